@@ -1,0 +1,85 @@
+package httpapi
+
+import (
+	"encoding/base64"
+	"strings"
+
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// Header names and values.
+const (
+	HeaderErrorCode     = "Fedledger-Error"
+	HeaderErrorMessage  = "Fedledger-Error-Message"
+	HeaderAuthorization = "Authorization"
+	HeaderTusResumable  = "Tus-Resumable"
+	HeaderUploadOffset  = "Upload-Offset"
+	HeaderUploadLength  = "Upload-Length"
+
+	TusVersion        = "1.0.0"
+	ContentTypeUpload = "application/offset+octet-stream"
+	ContentTypeCBOR   = "application/cbor"
+
+	authorizationScheme = "Fedledger "
+)
+
+// FormatAuthorization returns the value of HeaderAuthorization for an upload.
+func FormatAuthorization(authorization *protocol.UploadAuthorization) string {
+	return authorizationScheme + base64.RawURLEncoding.EncodeToString(protocol.Encode(authorization))
+}
+
+// ParseAuthorization decodes the value of HeaderAuthorization without verifying it.
+func ParseAuthorization(value string) (*protocol.UploadAuthorization, error) {
+	encoded, hasScheme := strings.CutPrefix(value, authorizationScheme)
+	data, err := base64.RawURLEncoding.DecodeString(encoded)
+	if !hasScheme || err != nil {
+		return nil, protocol.Errorf(protocol.CodeMalformed, "header %s must be %q followed by unpadded base64url",
+			HeaderAuthorization, authorizationScheme)
+	}
+	return protocol.Decode[protocol.UploadAuthorization](data)
+}
+
+// ReceiptResponse ends an upload attempt. Exactly one of Receipt and Closed is set.
+type ReceiptResponse struct {
+	_       struct{} `cbor:",toarray"`
+	Receipt *protocol.Receipt
+	// Closed is a head in which the round is closed. The store has no committed update of
+	// the unit; the round's manifest proves that.
+	Closed *protocol.Head
+	// Consistency is the consistency proof between QueryKnownSize and the checkpoint of
+	// this response. It is empty if QueryKnownSize is absent or is not the smaller size.
+	Consistency []protocol.Hash
+}
+
+// FeedItem is one frame of a feed. Blocks arrive in height order, and a checkpoint
+// arrives after its last block. The feed holds the checkpoint of every validator change.
+// An item without fields is a heartbeat, sent after FeedHeartbeatInterval of silence.
+type FeedItem struct {
+	_          struct{} `cbor:",toarray"`
+	Block      *protocol.CommittedBlock
+	Checkpoint *protocol.SignedCheckpoint
+}
+
+// Status is a store's unverified description of itself.
+type Status struct {
+	NetworkID  protocol.Hash `json:"network_id"`
+	Version    string        `json:"version"`
+	DepotIndex int           `json:"depot_index"`
+	StoreName  string        `json:"store_name"`
+	// Time is the store's clock, and BlockTime the time of the block at Height.
+	Time           protocol.Timestamp `json:"time_ms"`
+	Height         uint64             `json:"height"`
+	BlockTime      protocol.Timestamp `json:"block_time_ms"`
+	CheckpointSize uint64             `json:"checkpoint_size"`
+	Round          protocol.Round     `json:"round"`
+	UpdateCount    uint32             `json:"update_count"`
+	// IsCatchingUp is true while the mirror is behind or committed content is missing.
+	IsCatchingUp bool `json:"catching_up"`
+	// IsValidatorReachable tells whether the depot's own validator feeds this store.
+	IsValidatorReachable bool   `json:"validator_reachable"`
+	MissingBlobCount     uint64 `json:"missing_blob_count"`
+	DiskFreeBytes        uint64 `json:"disk_free_bytes"`
+	DiskTotalBytes       uint64 `json:"disk_total_bytes"`
+	// DiskDaysLeft is absent if retention keeps the disk from filling at the current rate.
+	DiskDaysLeft *float64 `json:"disk_days_left,omitempty"`
+}

@@ -1,0 +1,90 @@
+package protocol
+
+// Quorums. They count depots, never stores.
+const (
+	// DepotCount is the number of depots in a network.
+	DepotCount = 7
+	// MaxFaultyDepots is the number of Byzantine depots that a network tolerates.
+	MaxFaultyDepots = 2
+	// Quorum is the number of signatures on a consensus certificate, a checkpoint or
+	// a proposal. Two quorums share at least one honest depot.
+	Quorum = DepotCount - MaxFaultyDepots
+	// WeakQuorum is the smallest number of depots that includes an honest one.
+	WeakQuorum = MaxFaultyDepots + 1
+)
+
+// Update format.
+const (
+	// ChunkLength is the number of quantized values that share one multiplier.
+	ChunkLength = 256
+	// ChunkSize is the encoded size of a chunk: a little-endian uint16 multiplier
+	// followed by ChunkLength int8 values.
+	ChunkSize = 2 + ChunkLength
+	// StepsPerBound is a group's l2_bound divided by its quantization step.
+	StepsPerBound = 65536
+	// MaxSquaredNorm is the largest squared norm, in steps, of an in-bound group.
+	MaxSquaredNorm uint64 = StepsPerBound * StepsPerBound
+	// MaxSampleSize is the number of in-bound updates that cannot overflow an int32 sum.
+	MaxSampleSize = 32767
+)
+
+// Limits on decoded values.
+const (
+	// MaxNestingDepth limits the nesting of CBOR arrays and maps.
+	MaxNestingDepth = 16
+	// MaxArrayLength limits every CBOR array outside the unit registry.
+	MaxArrayLength = MaxSampleSize + 1
+	// MaxMapLength limits every CBOR map.
+	MaxMapLength = 16
+	// MaxBlockEntries limits the entries of one block.
+	MaxBlockEntries = 2048
+	// MaxBlockEntriesSize limits the total encoded size of the entries of one block.
+	MaxBlockEntriesSize = 2 << 20
+	// MaxBlockSize limits an encoded block with its header and certificates.
+	MaxBlockSize = MaxBlockEntriesSize + 64<<10
+	// MaxProposalSize limits an encoded signed proposal.
+	MaxProposalSize = 1 << 20
+	// MaxObjectSize limits a ledger object. The unit registry is the largest.
+	MaxObjectSize = 192 << 20
+	// MaxGenesisSize limits the genesis file.
+	MaxGenesisSize = 256 << 20
+	// MaxLogSize limits the size of a checkpoint, below the range in which the Merkle
+	// proof library does not terminate.
+	MaxLogSize = 1 << 48
+	// MaxTime is the last millisecond of the year 9999, the limit of a block time.
+	MaxTime Timestamp = 253402300799999
+)
+
+// Limits on membership and configuration.
+const (
+	// MaxUnitCount limits the active and revoked units together.
+	MaxUnitCount = 1 << 20
+	// MaxUnitsPerProposal limits one enrollment or revocation batch.
+	MaxUnitsPerProposal = 5000
+	// MaxStoresPerDepot limits the stores of one depot.
+	MaxStoresPerDepot = 16
+	// MaxDelegateCount limits the delegate keys, including withdrawn ones.
+	MaxDelegateCount = 256
+	// MaxEndpointChangesPerRound limits how often one operator key changes the roster.
+	MaxEndpointChangesPerRound = 8
+	// MaxNameSize limits the UTF-8 bytes of a network, depot, store, group or stop name.
+	MaxNameSize = 128
+	// MaxAddressSize limits a host:port address.
+	MaxAddressSize = 260
+	// MaxTensorNameSize limits the UTF-8 bytes of a tensor name.
+	MaxTensorNameSize = 256
+	// MaxTensorCount limits the tensors of a schema.
+	MaxTensorCount = 2048
+	// MaxTensorRank limits the dimensions of a tensor.
+	MaxTensorRank = 8
+	// MaxGroupCount limits the tensor groups of a schema.
+	MaxGroupCount = 16
+	// MaxParameterCount limits the elements of all tensors of a schema.
+	MaxParameterCount = 1 << 26
+	// MaxModelFileSize limits a model, its 8-bit copy and its optimizer state.
+	MaxModelFileSize = 8*MaxParameterCount + 4<<20
+	// MaxTrainerConfigSize limits the trainer configuration.
+	MaxTrainerConfigSize = 16 << 10
+	// MaxReplayWindow limits replay_window, which bounds the memory of a validator.
+	MaxReplayWindow = 2016
+)

@@ -1,0 +1,123 @@
+package protocol
+
+import (
+	"errors"
+	"time"
+	"unicode/utf8"
+)
+
+// Parameters holds the settings that are fixed for a round when it opens.
+type Parameters struct {
+	_ struct{} `cbor:",toarray"`
+	// RoundPeriod is the distance between the deadlines of consecutive round numbers.
+	RoundPeriod Milliseconds `json:"round_period_ms"`
+	// MinRoundDuration is the shortest time from the opening of a round to its deadline.
+	MinRoundDuration Milliseconds `json:"min_round_duration_ms"`
+	// SampleSize is the number of units sampled, or all active units if there are fewer.
+	SampleSize uint32 `json:"sample_size"`
+	// MinUpdates is the number of committed updates below which a round is void.
+	MinUpdates uint32 `json:"min_updates"`
+	// L2Bounds holds the L2 bound of each tensor group.
+	L2Bounds []Float32 `json:"l2_bounds"`
+	// Momentum is the coefficient of the server optimizer.
+	Momentum Float32 `json:"momentum"`
+	// ReplayWindow is the number of earlier rounds whose blob hashes are excluded.
+	ReplayWindow uint32 `json:"replay_window"`
+	// WriteQuorum is the number of depots that attest an update. Below Quorum, a saved
+	// update does not survive two lying and two stopped holders.
+	WriteQuorum uint8 `json:"write_quorum"`
+	// MinBlockInterval is the time for which a leader batches updates.
+	MinBlockInterval Milliseconds `json:"min_block_interval_ms"`
+	// ViewTimeout is the initial consensus timeout.
+	ViewTimeout Milliseconds `json:"view_timeout_ms"`
+	// MaxClockSkew is how far a block time may be ahead of a validator's clock.
+	MaxClockSkew Milliseconds `json:"max_clock_skew_ms"`
+	// RepairDelay is how long a holder is unreachable before its replicas are rebuilt.
+	RepairDelay Milliseconds `json:"repair_delay_ms"`
+	// TrainerConfig is a text, usually JSON, that units pass to their trainer.
+	TrainerConfig string `json:"trainer_config"`
+}
+
+// NewParameters returns the default parameters for roundPeriod and l2Bounds.
+func NewParameters(roundPeriod time.Duration, l2Bounds []Float32) Parameters {
+	period := NewMilliseconds(roundPeriod)
+	return Parameters{
+		RoundPeriod:      period,
+		MinRoundDuration: period * 8 / 10,
+		SampleSize:       2000,
+		MinUpdates:       500,
+		L2Bounds:         l2Bounds,
+		Momentum:         NewFloat32(0.8),
+		ReplayWindow:     288,
+		WriteQuorum:      Quorum,
+		MinBlockInterval: min(250, period/10),
+		ViewTimeout:      1000,
+		MaxClockSkew:     min(2000, period/20),
+		RepairDelay:      NewMilliseconds(time.Hour),
+	}
+}
+
+// The range of an L2 bound. The lower limit keeps the optimizer's scale a normal
+// float32. The upper limit keeps a step of the optimizer below half an ulp of the
+// largest float32, so no number of rounds produces an infinity.
+const (
+	minL2Bound  float32 = 0x1p-40
+	maxL2Bound  float32 = 0x1p40
+	maxMomentum float32 = 0.9990234375
+)
+
+// Config is the ledger object that holds the parameters and the schema of a round.
+type Config struct {
+	_          struct{}   `cbor:",toarray"`
+	Parameters Parameters `json:"parameters"`
+	Schema     Schema     `json:"schema"`
+}
+
+// Validate checks the schema and the range of every parameter.
+func (c *Config) Validate() error {
+	if err := c.Schema.Validate(); err != nil {
+		return err
+	}
+	p := &c.Parameters
+	const day = 24 * 60 * 60 * 1000
+	errs := []error{
+		checkRange("round_period_ms", p.RoundPeriod, 100, 7*day),
+		checkRange("min_round_duration_ms", p.MinRoundDuration, 1, p.RoundPeriod),
+		checkRange("sample_size", p.SampleSize, 1, MaxSampleSize),
+		checkRange("min_updates", p.MinUpdates, 1, p.SampleSize),
+		checkRange("number of l2_bounds", len(p.L2Bounds), len(c.Schema.Groups), len(c.Schema.Groups)),
+		checkRange("momentum", p.Momentum.ToFloat(), 0, maxMomentum),
+		checkRange("replay_window", p.ReplayWindow, 0, MaxReplayWindow),
+		checkRange("write_quorum", p.WriteQuorum, WeakQuorum, Quorum),
+		checkRange("min_block_interval_ms", p.MinBlockInterval, 0, min(5000, p.RoundPeriod/4)),
+		checkRange("view_timeout_ms", p.ViewTimeout, 10, 60000),
+		checkRange("max_clock_skew_ms", p.MaxClockSkew, 1, p.RoundPeriod/20),
+		checkRange("repair_delay_ms", p.RepairDelay, 100, 30*day),
+		checkRange("size of trainer_config", len(p.TrainerConfig), 0, MaxTrainerConfigSize),
+	}
+	for _, bound := range p.L2Bounds {
+		errs = append(errs, checkRange("l2_bound", bound.ToFloat(), minL2Bound, maxL2Bound))
+	}
+	if !utf8.ValidString(p.TrainerConfig) {
+		errs = append(errs, Errorf(CodeInvalidValue, "trainer_config is not valid UTF-8"))
+	}
+	return errors.Join(errs...)
+}
+
+// checkRange requires low <= value <= high, which NaN does not satisfy.
+func checkRange[T int | uint8 | uint32 | float32 | Milliseconds](name string, value, low, high T) error {
+	if value >= low && value <= high {
+		return nil
+	}
+	return Errorf(CodeInvalidValue, "%s is %v, expected %v to %v", name, value, low, high)
+}
+
+// RetainForever is the retention that never expires.
+const RetainForever = 0
+
+// Retention states for how many round numbers before the current one content is kept.
+type Retention struct {
+	_           struct{} `cbor:",toarray"`
+	BlobRounds  uint64   `json:"blob_rounds"`
+	ModelRounds uint64   `json:"model_rounds"`
+}

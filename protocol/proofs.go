@@ -1,0 +1,71 @@
+package protocol
+
+import (
+	"encoding/base64"
+	"fmt"
+)
+
+// Checkpoint identifies the log of the headers at heights 0 to Size-1.
+type Checkpoint struct {
+	_    struct{} `cbor:",toarray"`
+	Size uint64   `json:"size"`
+	Root Hash     `json:"root"`
+}
+
+// FormatLogOrigin returns the C2SP origin line, which is also the name of every
+// validator's note key.
+func FormatLogOrigin(networkID Hash) string { return "fedledger/log/" + networkID.String() }
+
+// BuildMessage returns the three-line C2SP checkpoint body that validators sign.
+func (c Checkpoint) BuildMessage(networkID Hash) []byte {
+	return fmt.Appendf(nil, "%s\n%d\n%s\n", FormatLogOrigin(networkID), c.Size, base64.StdEncoding.EncodeToString(c.Root[:]))
+}
+
+// SignedCheckpoint is a checkpoint with the signatures of the validator set that
+// committed its last block.
+type SignedCheckpoint struct {
+	_          struct{}       `cbor:",toarray"`
+	Checkpoint Checkpoint     `json:"checkpoint"`
+	Signatures MultiSignature `json:"signatures"`
+}
+
+// HeaderProof proves that a header, and the state after it, is in a log.
+type HeaderProof struct {
+	_      struct{} `cbor:",toarray"`
+	Header Header   `json:"header"`
+	// Proof is the RFC 6962 inclusion proof of the header.
+	Proof []Hash `json:"proof"`
+	State State  `json:"state"`
+}
+
+// Head is a signed checkpoint with its last header.
+type Head struct {
+	_          struct{}         `cbor:",toarray"`
+	Checkpoint SignedCheckpoint `json:"checkpoint"`
+	Last       HeaderProof      `json:"last"`
+}
+
+// Transition proves a change of validator set: Head ends with the block that installs
+// Validators, and the outgoing set signed it.
+type Transition struct {
+	_          struct{}     `cbor:",toarray"`
+	Head       Head         `json:"head"`
+	Validators ValidatorSet `json:"validators"`
+}
+
+// Receipt proves, given only the genesis file, that an update is saved.
+type Receipt struct {
+	_           struct{}                `cbor:",toarray"`
+	Version     uint64                  `json:"version"`
+	Certificate AvailabilityCertificate `json:"certificate"`
+	// EntryIndex and EntryProof prove that the certificate is an entry of Header.
+	EntryIndex uint32 `json:"entry_index"`
+	EntryProof []Hash `json:"entry_proof"`
+	// HeaderProof proves that Header is in the log of Checkpoint.
+	Header      Header           `json:"header"`
+	HeaderProof []Hash           `json:"header_proof"`
+	Checkpoint  SignedCheckpoint `json:"checkpoint"`
+	// Transitions holds the validator changes from epoch 1 that precede Checkpoint. A store
+	// sends none; the client adds those that it has verified before it saves the receipt.
+	Transitions []Transition `json:"transitions"`
+}

@@ -1,0 +1,193 @@
+package protocol
+
+import "slices"
+
+// Action is a union of the governance actions: exactly one field is set.
+type Action struct {
+	// These actions take effect when the next round opens.
+	EnrollUnits      *EnrollUnits  `cbor:"1,keyasint,omitempty" json:"enroll_units,omitempty"`
+	RevokeUnits      *RevokeUnits  `cbor:"2,keyasint,omitempty" json:"revoke_units,omitempty"`
+	ChangeParameters *Parameters   `cbor:"3,keyasint,omitempty" json:"change_parameters,omitempty"`
+	ReplaceDepot     *ReplaceDepot `cbor:"4,keyasint,omitempty" json:"replace_depot,omitempty"`
+	RollBackModel    *RollBack     `cbor:"5,keyasint,omitempty" json:"roll_back_model,omitempty"`
+	ReplaceModel     *ReplaceModel `cbor:"6,keyasint,omitempty" json:"replace_model,omitempty"`
+	SetDelegate      *SetDelegate  `cbor:"7,keyasint,omitempty" json:"set_delegate,omitempty"`
+	SwapUnit         *SwapUnit     `cbor:"8,keyasint,omitempty" json:"swap_unit,omitempty"`
+
+	// These actions take effect at commit.
+	SetRetention *Retention    `cbor:"9,keyasint,omitempty" json:"set_retention,omitempty"`
+	AbandonRound *AbandonRound `cbor:"10,keyasint,omitempty" json:"abandon_round,omitempty"`
+	SetEndpoints *SetEndpoints `cbor:"11,keyasint,omitempty" json:"set_endpoints,omitempty"`
+}
+
+// Validate checks that exactly one field is set.
+func (a *Action) Validate() error {
+	return checkUnion("action", a.EnrollUnits != nil, a.RevokeUnits != nil, a.ChangeParameters != nil,
+		a.ReplaceDepot != nil, a.RollBackModel != nil, a.ReplaceModel != nil, a.SetDelegate != nil,
+		a.SwapUnit != nil, a.SetRetention != nil, a.AbandonRound != nil, a.SetEndpoints != nil)
+}
+
+// EnrollUnits activates units that are not active.
+type EnrollUnits struct {
+	_     struct{} `cbor:",toarray"`
+	Units []Unit   `json:"units"`
+}
+
+// RevokeUnits revokes active units.
+type RevokeUnits struct {
+	_    struct{}    `cbor:",toarray"`
+	Keys []PublicKey `json:"keys"`
+}
+
+// ReplaceDepot replaces the descriptor of a depot, which rotates its keys.
+type ReplaceDepot struct {
+	_          struct{} `cbor:",toarray"`
+	DepotIndex uint8    `json:"depot_index"`
+	Depot      Depot    `json:"depot"`
+}
+
+// RollBack restores the model and optimizer state of an earlier round. The operators
+// who sign vouch that Model is the one in that round's summary.
+type RollBack struct {
+	_     struct{}    `cbor:",toarray"`
+	Round uint64      `json:"round"`
+	Model ModelHashes `json:"model"`
+	// Schema is the hash of the schema of Model, which must be the schema in force.
+	Schema Hash `json:"schema"`
+}
+
+// ReplaceModel installs a new model with its schema and parameters.
+type ReplaceModel struct {
+	_      struct{}    `cbor:",toarray"`
+	Config Config      `json:"config"`
+	Model  ModelHashes `json:"model"`
+}
+
+// SetDelegate lets Key sign SwapsPerDay SwapUnit actions per UTC day of block time.
+// Zero withdraws the key.
+type SetDelegate struct {
+	_           struct{}  `cbor:",toarray"`
+	Key         PublicKey `json:"key"`
+	SwapsPerDay uint32    `json:"swaps_per_day"`
+}
+
+// SwapUnit revokes OldKey and enrolls NewKey under the same stop name. Delegate alone
+// signs it.
+type SwapUnit struct {
+	_        struct{}  `cbor:",toarray"`
+	Delegate PublicKey `json:"delegate"`
+	OldKey   PublicKey `json:"old_key"`
+	NewKey   PublicKey `json:"new_key"`
+}
+
+// AbandonRound records the current round, whose number is Round, as void.
+type AbandonRound struct {
+	_     struct{} `cbor:",toarray"`
+	Round uint64   `json:"round"`
+}
+
+// SetEndpoints changes the addresses and stores of a depot. That depot's operator
+// alone signs it.
+type SetEndpoints struct {
+	_          struct{}  `cbor:",toarray"`
+	DepotIndex uint8     `json:"depot_index"`
+	Endpoints  Endpoints `json:"endpoints"`
+}
+
+// Proposal is a governance action with its replay protection.
+type Proposal struct {
+	_       struct{} `cbor:",toarray"`
+	Version uint64   `json:"version"`
+	// Sequence is one more than the last sequence number of the signing authority; see
+	// Governance.GetNextSequence.
+	Sequence uint64 `json:"sequence"`
+	// ExpiryRound is the last round number in which the proposal can commit.
+	ExpiryRound uint64 `json:"expiry_round"`
+	Action      Action `json:"action"`
+}
+
+// BuildMessage returns the message that an operator or delegate signs for p.
+func (p *Proposal) BuildMessage(networkID Hash) []byte {
+	return BuildSignedMessage(DomainProposal, networkID, p)
+}
+
+// KeySignature is a signature with the key that made it.
+type KeySignature struct {
+	_         struct{}  `cbor:",toarray"`
+	Key       PublicKey `json:"key"`
+	Signature Signature `json:"signature"`
+}
+
+// SignedProposal is a proposal with the signatures collected so far.
+type SignedProposal struct {
+	_        struct{} `cbor:",toarray"`
+	Proposal Proposal `json:"proposal"`
+	// Signatures is sorted by key, without repetition.
+	Signatures []KeySignature `json:"signatures"`
+}
+
+// AddSignature signs the proposal with key, unless key has signed it.
+func (s *SignedProposal) AddSignature(networkID Hash, key *PrivateKey) {
+	signature := KeySignature{Key: key.GetPublicKey(), Signature: key.Sign(s.Proposal.BuildMessage(networkID))}
+	index, isFound := slices.BinarySearchFunc(s.Signatures, signature, func(a, b KeySignature) int {
+		return a.Key.Compare(b.Key)
+	})
+	if !isFound {
+		s.Signatures = slices.Insert(s.Signatures, index, signature)
+	}
+}
+
+// Delegate is the state of a key that may swap units.
+type Delegate struct {
+	_   struct{}  `cbor:",toarray"`
+	Key PublicKey `json:"key"`
+	// SwapsPerDay is the limit in force; NextSwapsPerDay replaces it when a round opens.
+	SwapsPerDay     uint32 `json:"swaps_per_day"`
+	NextSwapsPerDay uint32 `json:"next_swaps_per_day"`
+	Sequence        uint64 `json:"sequence"`
+	// SwapCount is the number of swaps on Day, which counts days since the Unix epoch.
+	Day       uint64 `json:"day"`
+	SwapCount uint32 `json:"swap_count"`
+}
+
+// Governance is the ledger object with the last sequence number of each authority.
+// Authorities count separately, so that a single key cannot invalidate a proposal
+// that five operators are signing.
+type Governance struct {
+	_              struct{}           `cbor:",toarray"`
+	Sequence       uint64             `json:"sequence"`
+	DepotSequences [DepotCount]uint64 `json:"depot_sequences"`
+	// Delegates is in order of first delegation. A withdrawn key stays listed.
+	Delegates []Delegate `json:"delegates"`
+	// NextConfig is the hash of the Config object that the next round will use.
+	NextConfig Hash `json:"next_config"`
+}
+
+// FindDelegate returns the element of Delegates with key, or nil.
+func (g *Governance) FindDelegate(key PublicKey) *Delegate {
+	index := slices.IndexFunc(g.Delegates, func(delegate Delegate) bool { return delegate.Key == key })
+	if index < 0 {
+		return nil
+	}
+	return &g.Delegates[index]
+}
+
+// GetNextSequence returns the sequence number that a proposal of action must carry.
+func (g *Governance) GetNextSequence(action *Action) (uint64, error) {
+	switch {
+	case action.SetEndpoints != nil:
+		depotIndex := action.SetEndpoints.DepotIndex
+		if err := checkRange("depot_index", depotIndex, 0, DepotCount-1); err != nil {
+			return 0, err
+		}
+		return g.DepotSequences[depotIndex] + 1, nil
+	case action.SwapUnit != nil:
+		delegate := g.FindDelegate(action.SwapUnit.Delegate)
+		if delegate == nil || delegate.SwapsPerDay == 0 {
+			return 0, Errorf(CodeForbidden, "key %s is not an active delegate", action.SwapUnit.Delegate)
+		}
+		return delegate.Sequence + 1, nil
+	default:
+		return g.Sequence + 1, nil
+	}
+}

@@ -1,0 +1,154 @@
+package protocol
+
+import "slices"
+
+// DataType is the safetensors element type of a tensor.
+type DataType string
+
+// Supported element types.
+const (
+	DataTypeF32 DataType = "F32"
+	DataTypeI64 DataType = "I64"
+)
+
+// FrozenGroup is the group index of a tensor that updates do not change.
+const FrozenGroup = -1
+
+// TensorSpec describes one tensor of the model.
+type TensorSpec struct {
+	_        struct{} `cbor:",toarray"`
+	Name     string   `json:"name"`
+	DataType DataType `json:"dtype"`
+	// Shape is empty for a zero-dimensional tensor.
+	Shape []uint32 `json:"shape"`
+	// Group is an index into Schema.Groups, or FrozenGroup.
+	Group int `json:"group"`
+	// IsNonNegative clamps the tensor at zero after aggregation, as a variance needs.
+	IsNonNegative bool `json:"non_negative"`
+}
+
+// CountElements returns the product of the shape of a validated tensor.
+func (t *TensorSpec) CountElements() int {
+	count := 1
+	for _, dimension := range t.Shape {
+		count *= int(dimension)
+	}
+	return count
+}
+
+// GroupSpec describes tensors that share one L2 bound and one quantization step.
+type GroupSpec struct {
+	_    struct{} `cbor:",toarray"`
+	Name string   `json:"name"`
+	// HasMomentum is false for running statistics and integer buffers.
+	HasMomentum bool `json:"momentum"`
+}
+
+// Schema fixes the tensors of the model and therefore the size of an update. An
+// update holds the groups in order; a group holds its tensors in name order, padded
+// to a whole number of chunks.
+type Schema struct {
+	_ struct{} `cbor:",toarray"`
+	// Tensors is sorted bytewise by name.
+	Tensors []TensorSpec `json:"tensors"`
+	Groups  []GroupSpec  `json:"groups"`
+}
+
+// CountGroupElements returns the number of elements in each group.
+func (s *Schema) CountGroupElements() []int {
+	counts := make([]int, len(s.Groups))
+	for index := range s.Tensors {
+		if tensor := &s.Tensors[index]; tensor.Group != FrozenGroup {
+			counts[tensor.Group] += tensor.CountElements()
+		}
+	}
+	return counts
+}
+
+// CountGroupChunks returns the number of chunks in each group.
+func (s *Schema) CountGroupChunks() []int {
+	counts := s.CountGroupElements()
+	for groupIndex, elementCount := range counts {
+		counts[groupIndex] = (elementCount + ChunkLength - 1) / ChunkLength
+	}
+	return counts
+}
+
+// GetBlobSize returns the size in bytes of every update under s.
+func (s *Schema) GetBlobSize() int {
+	size := 0
+	for _, chunkCount := range s.CountGroupChunks() {
+		size += chunkCount * ChunkSize
+	}
+	return size
+}
+
+// Validate checks names, order, shapes, groups and limits.
+func (s *Schema) Validate() error {
+	if len(s.Tensors) == 0 || len(s.Tensors) > MaxTensorCount {
+		return Errorf(CodeInvalidValue, "schema has %d tensors, expected 1 to %d", len(s.Tensors), MaxTensorCount)
+	}
+	if len(s.Groups) == 0 || len(s.Groups) > MaxGroupCount {
+		return Errorf(CodeInvalidValue, "schema has %d groups, expected 1 to %d", len(s.Groups), MaxGroupCount)
+	}
+	parameterCount := 0
+	for index := range s.Tensors {
+		tensor := &s.Tensors[index]
+		if err := s.validateTensor(tensor); err != nil {
+			return err
+		}
+		if index > 0 && s.Tensors[index-1].Name >= tensor.Name {
+			return Errorf(CodeInvalidValue, "tensor %q is repeated or not sorted by name", tensor.Name)
+		}
+		if parameterCount += tensor.CountElements(); parameterCount > MaxParameterCount {
+			return Errorf(CodeInvalidValue, "schema has more than %d parameters", MaxParameterCount)
+		}
+	}
+	for groupIndex, elementCount := range s.CountGroupElements() {
+		name := s.Groups[groupIndex].Name
+		if err := validateName("group name", name, MaxNameSize); err != nil {
+			return err
+		}
+		if elementCount == 0 || slices.ContainsFunc(s.Groups[:groupIndex], func(g GroupSpec) bool { return g.Name == name }) {
+			return Errorf(CodeInvalidValue, "group %q is empty or occurs twice", name)
+		}
+	}
+	return nil
+}
+
+func (s *Schema) validateTensor(tensor *TensorSpec) error {
+	if err := validateName("tensor name", tensor.Name, MaxTensorNameSize); err != nil {
+		return err
+	}
+	switch {
+	case tensor.Name == "__metadata__":
+		return Errorf(CodeInvalidValue, "tensor name %q is reserved by safetensors", tensor.Name)
+	case tensor.DataType != DataTypeF32 && tensor.DataType != DataTypeI64:
+		return Errorf(CodeInvalidValue, "tensor %q has dtype %q, expected F32 or I64", tensor.Name, tensor.DataType)
+	case tensor.Group < FrozenGroup || tensor.Group >= len(s.Groups):
+		return Errorf(CodeInvalidValue, "tensor %q has group %d, expected %d to %d",
+			tensor.Name, tensor.Group, FrozenGroup, len(s.Groups)-1)
+	case tensor.DataType == DataTypeI64 && tensor.Group != FrozenGroup && s.Groups[tensor.Group].HasMomentum:
+		return Errorf(CodeInvalidValue, "I64 tensor %q is in group %q, which has momentum", tensor.Name, s.Groups[tensor.Group].Name)
+	case len(tensor.Shape) > MaxTensorRank:
+		return Errorf(CodeInvalidValue, "tensor %q has %d dimensions, limit is %d", tensor.Name, len(tensor.Shape), MaxTensorRank)
+	}
+	elementCount := uint64(1)
+	for _, dimension := range tensor.Shape {
+		if elementCount *= uint64(dimension); elementCount == 0 || elementCount > MaxParameterCount {
+			return Errorf(CodeInvalidValue, "tensor %q has shape %v, expected 1 to %d elements", tensor.Name, tensor.Shape, MaxParameterCount)
+		}
+	}
+	return nil
+}
+
+// ModelHashes names the three files of one model version by their SHA-256.
+type ModelHashes struct {
+	_ struct{} `cbor:",toarray"`
+	// Model is the canonical safetensors file.
+	Model Hash `json:"model"`
+	// Quantized is the 8-bit copy that units download.
+	Quantized Hash `json:"quantized"`
+	// Optimizer is the momentum state.
+	Optimizer Hash `json:"optimizer"`
+}

@@ -1,0 +1,119 @@
+package protocol
+
+// Phase is the stage of the current round.
+type Phase string
+
+// Phases. A network is in PhaseGenesis only at height 0.
+const (
+	PhaseGenesis     Phase = "genesis"
+	PhaseOpen        Phase = "open"
+	PhaseAggregating Phase = "aggregating"
+)
+
+// Round describes the current round.
+type Round struct {
+	_          struct{}  `cbor:",toarray"`
+	Number     uint64    `json:"number"`
+	Phase      Phase     `json:"phase"`
+	OpenHeight uint64    `json:"open_height"`
+	OpenTime   Timestamp `json:"open_time_ms"`
+	Deadline   Timestamp `json:"deadline_ms"`
+	Seed       Hash      `json:"seed"`
+	// SampleThreshold is the largest score of a sampled unit.
+	SampleThreshold Hash        `json:"sample_threshold"`
+	SampledCount    uint32      `json:"sampled_count"`
+	BaseModel       ModelHashes `json:"base_model"`
+	// ReplayStart is the first round whose blob hashes are excluded as replayed. It never
+	// decreases, so a longer replay_window does not reach into forgotten rounds.
+	ReplayStart uint64 `json:"replay_start"`
+	// Manifest is the hash of the manifest in PhaseAggregating, else zero.
+	Manifest Hash `json:"manifest"`
+}
+
+// ComputeSampleScore returns the score of unit under seed. The sample consists of the
+// active units with the lowest scores.
+func ComputeSampleScore(seed Hash, unit PublicKey) Hash {
+	var input [len(seed) + len(unit)]byte
+	copy(input[:], seed[:])
+	copy(input[len(seed):], unit[:])
+	return HashBytes(input[:])
+}
+
+// IsSampled reports whether unit is in the sample, provided that it is active.
+func (r *Round) IsSampled(unit PublicKey) bool {
+	return r.SampledCount > 0 && ComputeSampleScore(r.Seed, unit).Compare(r.SampleThreshold) <= 0
+}
+
+// IsClosed reports whether roundNumber can no longer commit updates.
+func (r *Round) IsClosed(roundNumber uint64) bool {
+	return roundNumber < r.Number || roundNumber == r.Number && r.Phase != PhaseOpen
+}
+
+// State is the ledger object that a header commits to. Its hashes name further
+// ledger objects, which together determine the chain at a block that opens a round.
+type State struct {
+	_       struct{} `cbor:",toarray"`
+	Version uint64   `json:"version"`
+	Round   Round    `json:"round"`
+	// Config, Roster, Units and Governance are the hashes of the Config, Roster,
+	// UnitRegistry and Governance objects.
+	Config     Hash `json:"config"`
+	Roster     Hash `json:"roster"`
+	Units      Hash `json:"units"`
+	Governance Hash `json:"governance"`
+	// LastSummary is the hash of the summary with index SummaryCount-1, or zero.
+	SummaryCount uint64    `json:"summary_count"`
+	LastSummary  Hash      `json:"last_summary"`
+	Retention    Retention `json:"retention"`
+	// BlobsRetainedFrom and ModelsRetainedFrom are the first round numbers whose content
+	// has not expired. They never decrease. The initial model counts as round 0.
+	BlobsRetainedFrom  uint64 `json:"blobs_retained_from"`
+	ModelsRetainedFrom uint64 `json:"models_retained_from"`
+}
+
+// Outcome is the result of a round number.
+type Outcome string
+
+// Outcomes.
+const (
+	OutcomeAggregated Outcome = "aggregated"
+	OutcomeVoid       Outcome = "void"
+)
+
+// VoidReason explains OutcomeVoid. It is empty for OutcomeAggregated.
+type VoidReason string
+
+// Reasons for a void round.
+const (
+	ReasonTooFewUpdates VoidReason = "too_few_updates"
+	ReasonSkipped       VoidReason = "skipped"
+	ReasonAbandoned     VoidReason = "abandoned"
+)
+
+// Summary records the outcome of the round numbers FirstRound to Round, which differ
+// only for ReasonSkipped. Summaries form a hash chain that covers every round number.
+type Summary struct {
+	_              struct{}   `cbor:",toarray"`
+	Version        uint64     `json:"version"`
+	Index          uint64     `json:"index"`
+	FirstRound     uint64     `json:"first_round"`
+	Round          uint64     `json:"round"`
+	Outcome        Outcome    `json:"outcome"`
+	Reason         VoidReason `json:"reason"`
+	SampledCount   uint32     `json:"sampled_count"`
+	CommittedCount uint32     `json:"committed_count"`
+	IncludedCount  uint32     `json:"included_count"`
+	// MedianLoss is the lower median of the losses of the included updates, or zero.
+	MedianLoss Float32 `json:"median_loss"`
+	// Manifest is zero for ReasonSkipped.
+	Manifest Hash `json:"manifest"`
+	// Model is the model after the round, and Config the Config object with its schema.
+	Model  ModelHashes `json:"model"`
+	Config Hash        `json:"config"`
+	// OpenHeight is the height that opened the round; it equals Height for ReasonSkipped.
+	OpenHeight uint64 `json:"open_height"`
+	// Height and Time belong to the block that recorded the summary.
+	Height   uint64    `json:"height"`
+	Time     Timestamp `json:"time_ms"`
+	Previous Hash      `json:"previous"`
+}
