@@ -1,0 +1,79 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"time"
+	"unicode"
+
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// writeJSON writes value as one line of JSON.
+func writeJSON(writer io.Writer, value any) error {
+	return json.NewEncoder(writer).Encode(value)
+}
+
+// printLine writes one formatted line, escaped by escapeText. It ignores write errors,
+// because a closed standard output raises SIGPIPE and diagnostics have no fallback.
+func printLine(writer io.Writer, format string, arguments ...any) {
+	_, _ = fmt.Fprintln(writer, escapeText(fmt.Sprintf(format, arguments...)))
+}
+
+// escapeText replaces invalid UTF-8 and writes each non-graphic character as a Go escape
+// sequence. Untrusted text, such as a stop name or a store's error message, then cannot
+// control a terminal, start a line or reverse the text direction.
+func escapeText(text string) string {
+	var escaped strings.Builder
+	for _, character := range text {
+		if unicode.IsGraphic(character) {
+			escaped.WriteRune(character)
+		} else {
+			escaped.WriteString(strings.Trim(strconv.QuoteRuneToASCII(character), "'"))
+		}
+	}
+	return escaped.String()
+}
+
+// table writes rows of escaped cells in aligned columns.
+type table struct{ writer *tabwriter.Writer }
+
+func newTable(writer io.Writer, headings ...any) *table {
+	const columnPadding = 2
+	newTable := &table{writer: tabwriter.NewWriter(writer, 0, 0, columnPadding, ' ', 0)}
+	newTable.addRow(headings...)
+	return newTable
+}
+
+func (t *table) addRow(cells ...any) {
+	texts := make([]string, len(cells))
+	for index, cell := range cells {
+		texts[index] = escapeText(fmt.Sprint(cell))
+	}
+	_, _ = fmt.Fprintln(t.writer, strings.Join(texts, "\t")) // The rows are buffered until flush.
+}
+
+func (t *table) flush() error { return t.writer.Flush() }
+
+// formatBytes returns byteCount with a decimal unit, such as "2.8 GB".
+func formatBytes(byteCount uint64) string {
+	if byteCount < 1000 {
+		return fmt.Sprintf("%d B", byteCount)
+	}
+	const prefixes = "kMGTPE"
+	value, prefixIndex := float64(byteCount)/1000, 0
+	for ; value >= 999.95; prefixIndex++ {
+		value /= 1000
+	}
+	return fmt.Sprintf("%.1f %cB", value, prefixes[prefixIndex])
+}
+
+// formatShortHash returns the first 8 bytes of hash in hexadecimal.
+func formatShortHash(hash protocol.Hash) string { return hash.String()[:16] }
+
+// formatTime returns timestamp in RFC 3339 form, in UTC.
+func formatTime(timestamp protocol.Timestamp) string { return timestamp.ToTime().Format(time.RFC3339) }

@@ -1,0 +1,59 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+type commandResult struct {
+	exitCode       int
+	stdout, stderr string
+}
+
+func runCommand(t *testing.T, arguments ...string) commandResult {
+	t.Helper()
+	var stdout, stderr strings.Builder
+	exitCode := Run(t.Context(), arguments, &stdout, &stderr)
+	return commandResult{exitCode: exitCode, stdout: stdout.String(), stderr: stderr.String()}
+}
+
+func TestRootCommandExitCodes(t *testing.T) {
+	for _, testCase := range []struct {
+		arguments        []string
+		expectedExitCode int
+		expectedOutput   string
+	}{
+		{nil, exitSuccess, "Exit codes:"},
+		{[]string{"version"}, exitSuccess, "format version 1"},
+		{[]string{"completion", "bash"}, exitSuccess, "complete -o default"},
+		{[]string{"versoin"}, exitUsage, "similar commands: version"},
+		{[]string{"version", "extra"}, exitUsage, "fedledger version --help"},
+		{[]string{"version", "--unknown"}, exitUsage, "unknown flag"},
+	} {
+		actual := runCommand(t, testCase.arguments...)
+		if actual.exitCode != testCase.expectedExitCode || !strings.Contains(actual.stdout+actual.stderr, testCase.expectedOutput) {
+			t.Errorf("arguments %q: result is %+v, expected exit code %d and output with %q",
+				testCase.arguments, actual, testCase.expectedExitCode, testCase.expectedOutput)
+		}
+	}
+}
+
+func TestGetExitCode(t *testing.T) {
+	for err, expected := range map[error]int{
+		errors.New("untyped"): exitFailure,
+		protocol.Errorf(protocol.CodeHashMismatch, "hash differs"): exitFailure,
+		newUsageError("flag is missing"):                           exitUsage,
+		protocol.Errorf(protocol.CodeNotYetAvailable, "too early"): exitUnavailable,
+		context.Canceled: exitUnavailable,
+		protocol.Errorf(protocol.CodeExpired, "round expired"): exitExpired,
+	} {
+		if actual := getExitCode(fmt.Errorf("wrapped: %w", err)); actual != expected {
+			t.Errorf("exit code of %q is %d, expected %d", err, actual, expected)
+		}
+	}
+}

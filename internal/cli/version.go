@@ -1,0 +1,23 @@
+package cli
+
+import (
+	"runtime"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ciderlane/fedledger/internal/version"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+func newVersionCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "version",
+		Short: "Print the release and the supported format version",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			printLine(command.OutOrStdout(), "fedledger %s (format version %d, %s, %s/%s)",
+				version.Get(), protocol.FormatVersion, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+			return nil
+		},
+	}
+}
