@@ -1,0 +1,40 @@
+package transport
+
+import "time"
+
+// Limits of a client.
+const (
+	// defaultMaxConnectionsPerHost bounds a pool. Sixteen transfers fill 1,000 Mbit/s.
+	defaultMaxConnectionsPerHost = 32
+	// clientIdleTimeout is below serverIdleTimeout, so that a client does not reuse a
+	// connection that the server is closing.
+	clientIdleTimeout = 90 * time.Second
+	// keepAliveIdleTime keeps a carrier NAT mapping alive during a long poll.
+	keepAliveIdleTime = 100 * time.Second
+	// maxErrorMessageSize limits the message of a remote error, and maxErrorCodeSize its code.
+	maxErrorMessageSize = 512
+	maxErrorCodeSize    = 64
+)
+
+// Limits of a server.
+const (
+	// defaultMaxConnections admits a long poll from each of 20,000 units. The limit is also
+	// at most three quarters of the descriptor limit, which leaves the rest for files.
+	defaultMaxConnections = 32768
+	// maxConnectionsPerUnit limits the connections that one unit protects from eviction.
+	maxConnectionsPerUnit = 4
+	// connectionSharesPerPeerKey divides the connection limit into the share that one peer
+	// key protects from eviction: the seven depots together hold less than half.
+	connectionSharesPerPeerKey = 16
+	// addressBucketCount is the number of queues into which source addresses are hashed.
+	addressBucketCount = 256
+	// requestHeaderTimeout limits the TLS handshake, and the request header.
+	requestHeaderTimeout = 30 * time.Second
+	// serverIdleTimeout closes a connection without a request.
+	serverIdleTimeout = 120 * time.Second
+	// shutdownTimeout limits the wait for running requests at shutdown.
+	shutdownTimeout = 2 * time.Second
+)
+
+// defaultStallTimeout limits the time without progress of a transfer, on both sides.
+const defaultStallTimeout = 30 * time.Second

@@ -1,0 +1,193 @@
+package transport
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"runtime/debug"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// ServerOptions configures Stack.Serve.
+type ServerOptions struct {
+	Handler http.Handler
+	// Key is the key that clients pin. If it is nil, the server speaks plain HTTP.
+	Key *protocol.PrivateKey
+	// WebCertificate is presented to clients that do not pin. If it is nil, a self-signed
+	// P-256 certificate is generated.
+	WebCertificate *tls.Certificate
+	// IsPeerKey reports whether a client key belongs to a depot. It is called for every
+	// request, so a retired key loses access on its open connections. Nil accepts no key.
+	IsPeerKey func(protocol.PublicKey) bool
+	// IsPeerOnly refuses every client that is not a peer.
+	IsPeerOnly bool
+	// MaxConnections limits the open connections. Zero selects the default.
+	MaxConnections int
+	// Logger receives internal errors, and failed handshakes at debug level. It may be nil.
+	Logger *slog.Logger
+}
+
+func (o *ServerOptions) authenticatePeer(state *tls.ConnectionState) (protocol.PublicKey, error) {
+	key, hasKey := getCertificateKey(state)
+	if !hasKey || o.IsPeerKey == nil || !o.IsPeerKey(key) {
+		return protocol.PublicKey{}, errNotPeer
+	}
+	return key, nil
+}
+
+var errNotPeer = protocol.Errorf(protocol.CodeForbidden, "client certificate does not hold the key of a depot")
+
+type (
+	connectionContextKey struct{}
+	requestContextKey    struct{}
+)
+
+// requestState is what Serve knows about a request.
+type requestState struct {
+	connection *serverConnection
+	// body is nil if the request has no body, and peerKey is zero if the client is no peer.
+	body    *stallReader
+	peerKey protocol.PublicKey
+	logger  *slog.Logger
+}
+
+// getRequestState returns the zero state for a request that did not arrive through Serve.
+func getRequestState(request *http.Request) requestState {
+	state, _ := request.Context().Value(requestContextKey{}).(requestState)
+	return state
+}
+
+// GetPeerKey returns the key of the client, if ServerOptions.IsPeerKey accepts it.
+func GetPeerKey(request *http.Request) (protocol.PublicKey, bool) {
+	key := getRequestState(request).peerKey
+	return key, key != protocol.PublicKey{}
+}
+
+// ProtectConnection records that the connection of request belongs to unit, whose signature
+// the caller has verified. A flood of anonymous connections then cannot evict it.
+func ProtectConnection(request *http.Request, unit protocol.PublicKey) {
+	if connection := getRequestState(request).connection; connection != nil {
+		connection.table.protect(connection, connectionOwner{key: unit})
+	}
+}
+
+// Serve serves listener until ctx is done, which also cancels the context of every request.
+// It closes listener, and returns after all handlers have returned.
+func (s Stack) Serve(ctx context.Context, listener net.Listener, options ServerOptions) error {
+	defer listener.Close()
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	if s.WrapHandler != nil {
+		options.Handler = s.WrapHandler(options.Handler)
+	}
+	wrappedListener, err := wrapListener(listener, &options)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var connections sync.WaitGroup
+	server := newHTTPServer(ctx, &options, &connections)
+	var shutdown sync.WaitGroup
+	shutdown.Go(func() {
+		<-ctx.Done()
+		shutdownContext, cancelShutdown := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
+		defer cancelShutdown()
+		if server.Shutdown(shutdownContext) != nil {
+			_ = server.Close() // Close reports only errors of the listener, which is closed.
+		}
+	})
+	err = server.Serve(wrappedListener)
+	isStopRequested := ctx.Err() != nil
+	cancel()
+	shutdown.Wait()
+	connections.Wait()
+	if isStopRequested {
+		return nil
+	}
+	return fmt.Errorf("serve %s: %w", listener.Addr(), err)
+}
+
+func wrapListener(listener net.Listener, options *ServerOptions) (net.Listener, error) {
+	var descriptorLimit unix.Rlimit
+	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &descriptorLimit); err != nil {
+		return nil, fmt.Errorf("read the file descriptor limit: %w", err)
+	}
+	maxConnections := min(uint64(cmp.Or(options.MaxConnections, defaultMaxConnections)), descriptorLimit.Cur/4*3)
+	listener = &limitedListener{Listener: listener, table: newConnectionTable(int(maxConnections))}
+	if options.Key == nil {
+		return listener, nil
+	}
+	config, err := newServerConfig(options)
+	if err != nil {
+		return nil, err
+	}
+	return tls.NewListener(listener, config), nil
+}
+
+func newHTTPServer(ctx context.Context, options *ServerOptions, connections *sync.WaitGroup) *http.Server {
+	return &http.Server{
+		Handler:           http.HandlerFunc(options.serveRequest),
+		ReadHeaderTimeout: requestHeaderTimeout,
+		IdleTimeout:       serverIdleTimeout,
+		MaxHeaderBytes:    httpapi.MaxHeaderSize,
+		ErrorLog:          slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
+			if encrypted, isTLS := connection.(*tls.Conn); isTLS {
+				connection = encrypted.NetConn()
+			}
+			return context.WithValue(ctx, connectionContextKey{}, connection)
+		},
+		ConnState: func(_ net.Conn, state http.ConnState) {
+			switch state {
+			case http.StateNew:
+				connections.Add(1)
+			case http.StateClosed, http.StateHijacked:
+				connections.Done()
+			}
+		},
+	}
+}
+
+func (o *ServerOptions) serveRequest(writer http.ResponseWriter, request *http.Request) {
+	defer o.logPanic(request)
+	state := requestState{connection: request.Context().Value(connectionContextKey{}).(*serverConnection), logger: o.Logger}
+	if request.Body != http.NoBody {
+		state.body = &stallReader{ReadCloser: request.Body, controller: http.NewResponseController(writer), timeout: defaultStallTimeout}
+		state.body.renewDeadline() // Also limits net/http's read of a body that the handler ignores.
+	}
+	var err error
+	if state.peerKey, err = o.authenticatePeer(request.TLS); err == nil {
+		state.connection.table.protect(state.connection, connectionOwner{key: state.peerKey, isPeer: true})
+	} else if o.IsPeerOnly {
+		WriteError(writer, err)
+		return
+	}
+	// The copy keeps the original body visible to net/http, which inspects its type.
+	request = request.WithContext(context.WithValue(request.Context(), requestContextKey{}, state))
+	if state.body != nil {
+		request.Body = state.body
+	}
+	o.Handler.ServeHTTP(writer, request)
+}
+
+// logPanic reports a panic as an error, because net/http's own log is at debug level.
+func (o *ServerOptions) logPanic(request *http.Request) {
+	value := recover()
+	if value == nil {
+		return
+	}
+	if value != http.ErrAbortHandler {
+		o.Logger.Error("handler panicked", "path", SanitizeText(request.URL.Path), "value", value, "stack", string(debug.Stack()))
+	}
+	panic(http.ErrAbortHandler)
+}

@@ -1,0 +1,50 @@
+// Package transport carries HTTP/1.1 over TLS 1.3 with pinned Ed25519 keys.
+//
+// A daemon receives a Stack, and uses Stack.Serve and Stack.NewClient. A pinned client
+// sends a reserved server name and accepts only the expected key; no certificate field
+// other than the key is read, so no clock is needed. A server gives every other client
+// a web certificate, because browsers do not support Ed25519. Depots authenticate to
+// each other with client certificates of the same kind.
+//
+// Transfers have no total timeout, because links differ by four orders of magnitude.
+// They fail when they stop making progress.
+//
+// All types are safe for concurrent use.
+package transport
+
+import (
+	"context"
+	"net"
+	"net/http"
+)
+
+// Stack holds the replaceable layers of the network. A nil field selects the default,
+// so the zero value is the network of the operating system.
+type Stack struct {
+	// Listen opens a listener, below TLS.
+	Listen func(ctx context.Context, network, address string) (net.Listener, error)
+	// Dial opens a connection, below TLS.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// WrapHandler wraps the handler of each server. GetPeerKey works in the wrapper.
+	WrapHandler func(http.Handler) http.Handler
+	// WrapRoundTripper wraps each connection pool of a client.
+	WrapRoundTripper func(http.RoundTripper) http.RoundTripper
+}
+
+// OpenListener listens on the TCP address.
+func (s Stack) OpenListener(ctx context.Context, address string) (net.Listener, error) {
+	if s.Listen != nil {
+		return s.Listen(ctx, "tcp", address)
+	}
+	// Every wait of a server has a timeout, so keepalive probes would only cost cellular data.
+	config := net.ListenConfig{KeepAlive: -1}
+	return config.Listen(ctx, "tcp", address)
+}
+
+func (s Stack) dial(ctx context.Context, network, address string) (net.Conn, error) {
+	if s.Dial != nil {
+		return s.Dial(ctx, network, address)
+	}
+	dialer := net.Dialer{KeepAlive: keepAliveIdleTime}
+	return dialer.DialContext(ctx, network, address)
+}

@@ -1,0 +1,126 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"sync"
+	"time"
+)
+
+// ErrStalled means that a transfer made no progress for its stall timeout.
+var ErrStalled = errors.New("transfer made no progress within the stall timeout")
+
+// requestPhase orders the parts of a round trip. A server may respond before the request
+// has been sent, so events of an earlier phase are ignored.
+type requestPhase int
+
+const (
+	phaseRequest requestPhase = iota
+	phaseResponse
+	phaseClosed
+)
+
+// stallMonitor cancels the context of a request with ErrStalled when its timer expires.
+type stallMonitor struct {
+	stallTimeout time.Duration
+	cancel       context.CancelCauseFunc
+
+	mutex sync.Mutex
+	phase requestPhase
+	timer *time.Timer
+}
+
+func startStallMonitor(ctx context.Context, stallTimeout time.Duration) (context.Context, *stallMonitor) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	timer := time.AfterFunc(stallTimeout, func() { cancel(ErrStalled) })
+	return ctx, &stallMonitor{stallTimeout: stallTimeout, cancel: cancel, timer: timer}
+}
+
+func (m *stallMonitor) restart(phase requestPhase, timeout time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if phase == m.phase {
+		m.timer.Reset(timeout)
+	}
+}
+
+func (m *stallMonitor) pause(phase requestPhase) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if phase >= m.phase {
+		m.phase = phase
+		m.timer.Stop()
+	}
+}
+
+func (m *stallMonitor) stop() {
+	m.pause(phaseClosed)
+	m.cancel(nil)
+}
+
+// requestBody runs the timer between reads, while the transport writes to the network.
+type requestBody struct {
+	io.ReadCloser
+	monitor *stallMonitor
+}
+
+func (b *requestBody) Read(buffer []byte) (int, error) {
+	b.monitor.pause(phaseRequest)
+	defer b.monitor.restart(phaseRequest, b.monitor.stallTimeout)
+	return b.ReadCloser.Read(buffer)
+}
+
+// responseBody runs the timer during reads.
+type responseBody struct {
+	io.ReadCloser
+	monitor *stallMonitor
+}
+
+func (b *responseBody) Read(buffer []byte) (int, error) {
+	b.monitor.restart(phaseResponse, b.monitor.stallTimeout)
+	defer b.monitor.pause(phaseResponse)
+	return b.ReadCloser.Read(buffer)
+}
+
+func (b *responseBody) Close() error {
+	defer b.monitor.stop()
+	return b.ReadCloser.Close()
+}
+
+// stallReader renews the read deadline of a server connection before each read of a
+// request body.
+type stallReader struct {
+	io.ReadCloser
+	controller *http.ResponseController
+	timeout    time.Duration
+	// err is sticky. After the end of the body, net/http reads in the background to detect
+	// a disconnect, and an expired deadline would cancel the request.
+	err error
+}
+
+// SetStallTimeout makes reads of the body of request fail with ErrStalled if no byte
+// arrives for timeout, instead of the default of Serve. It is called before reading.
+func SetStallTimeout(request *http.Request, timeout time.Duration) {
+	if body := getRequestState(request).body; body != nil {
+		body.timeout = timeout
+	}
+}
+
+func (r *stallReader) renewDeadline() {
+	// This fails only for a closed connection, which the next read reports.
+	_ = r.controller.SetReadDeadline(time.Now().Add(r.timeout))
+}
+
+func (r *stallReader) Read(buffer []byte) (size int, _ error) {
+	if r.err != nil {
+		return 0, r.err
+	}
+	r.renewDeadline()
+	if size, r.err = r.ReadCloser.Read(buffer); errors.Is(r.err, os.ErrDeadlineExceeded) {
+		r.err = ErrStalled
+	}
+	return size, r.err
+}

@@ -1,0 +1,129 @@
+package transport
+
+import (
+	"crypto"
+	"crypto/ecdsa"
+	"crypto/ed25519"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"errors"
+	"fmt"
+	"math/big"
+	"time"
+
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// pinnedServerName is the SNI value that selects the Ed25519 certificate.
+const pinnedServerName = "fedledger.invalid"
+
+// ErrKeyMismatch means that a server did not present the pinned key.
+var ErrKeyMismatch = errors.New("server key differs from the pinned key")
+
+// createCertificate returns a self-signed certificate without extensions or expiry.
+func createCertificate(key crypto.Signer, subject pkix.Name) (*tls.Certificate, error) {
+	template := &x509.Certificate{
+		SerialNumber: big.NewInt(1),
+		Subject:      subject,
+		NotBefore:    time.Unix(0, 0),
+		NotAfter:     protocol.MaxTime.ToTime(),
+	}
+	encoded, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	if err != nil {
+		return nil, fmt.Errorf("create TLS certificate: %w", err)
+	}
+	return &tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: key}, nil
+}
+
+func generateWebCertificate() (*tls.Certificate, error) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return nil, fmt.Errorf("generate web certificate key: %w", err)
+	}
+	// Firefox permanently refuses two certificates with the same issuer and serial number.
+	return createCertificate(key, pkix.Name{CommonName: "fedledger store " + rand.Text()})
+}
+
+// getCertificateKey returns the Ed25519 key that the other side presented. Possession of
+// the key is proven only once the handshake is complete.
+func getCertificateKey(state *tls.ConnectionState) (protocol.PublicKey, bool) {
+	if state == nil || len(state.PeerCertificates) == 0 {
+		return protocol.PublicKey{}, false
+	}
+	key, isEd25519 := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
+	if !isEd25519 {
+		return protocol.PublicKey{}, false
+	}
+	return protocol.PublicKey(key), true
+}
+
+// newPinnedConfig returns the settings that both sides of a pinned connection share.
+// X25519 alone makes a handshake 1 KB instead of 3.3 KB, and resumption saves almost nothing.
+func newPinnedConfig() *tls.Config {
+	return &tls.Config{
+		MinVersion:                  tls.VersionTLS13,
+		CurvePreferences:            []tls.CurveID{tls.X25519},
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+	}
+}
+
+// newClientConfig pins serverKey, unless it is zero. clientKey may be nil.
+func newClientConfig(serverKey protocol.PublicKey, clientKey *protocol.PrivateKey) *tls.Config {
+	if serverKey == (protocol.PublicKey{}) {
+		// A mirror is untrusted whatever its certificate: readers verify all content, and
+		// send it no credentials.
+		return &tls.Config{InsecureSkipVerify: true}
+	}
+	config := newPinnedConfig()
+	config.ServerName = pinnedServerName
+	config.InsecureSkipVerify = true // VerifyConnection replaces the check of chain, name and time.
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if actual, _ := getCertificateKey(&state); actual != serverKey {
+			return fmt.Errorf("%w: received %s, expected %s", ErrKeyMismatch, actual, serverKey)
+		}
+		return nil
+	}
+	if clientKey != nil {
+		config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			return createCertificate(clientKey.ToEd25519(), pkix.Name{})
+		}
+	}
+	return config
+}
+
+func newServerConfig(options *ServerOptions) (*tls.Config, error) {
+	pinnedCertificate, err := createCertificate(options.Key.ToEd25519(), pkix.Name{})
+	if err != nil {
+		return nil, err
+	}
+	pinned := newPinnedConfig()
+	pinned.Certificates = []tls.Certificate{*pinnedCertificate}
+	pinned.ClientAuth = tls.RequestClientCert
+	if options.IsPeerOnly {
+		pinned.VerifyConnection = func(state tls.ConnectionState) error {
+			_, err := options.authenticatePeer(&state)
+			return err
+		}
+		return pinned, nil
+	}
+	webCertificate := options.WebCertificate
+	if webCertificate == nil {
+		if webCertificate, err = generateWebCertificate(); err != nil {
+			return nil, err
+		}
+	}
+	return &tls.Config{
+		MinVersion:   tls.VersionTLS12,
+		Certificates: []tls.Certificate{*webCertificate},
+		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			if hello.ServerName == pinnedServerName {
+				return pinned, nil
+			}
+			return nil, nil
+		},
+	}, nil
+}
