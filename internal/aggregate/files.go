@@ -1,0 +1,70 @@
+package aggregate
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/ciderlane/fedledger/internal/tensor"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// Files holds one model version.
+type Files struct {
+	// Model is the canonical safetensors file.
+	Model []byte
+	// Quantized is the 8-bit copy that units download.
+	Quantized []byte
+	// Optimizer is the momentum state.
+	Optimizer []byte
+	Hashes    protocol.ModelHashes
+}
+
+// GetFileSizes returns the exact sizes of the files of every model under schema.
+func GetFileSizes(schema *protocol.Schema) (modelSize, quantizedSize, optimizerSize int) {
+	return tensor.ComputeFileLayout(schema.Tensors).Size, getQuantizedSize(schema), getOptimizerSize(schema)
+}
+
+// NewInitialFiles returns the files of the model in any safetensors file, with zero
+// momentum. The model must match schema, which is valid, and be finite.
+func NewInitialFiles(schema *protocol.Schema, safetensors []byte) (*Files, error) {
+	model, err := tensor.Parse(safetensors)
+	if err == nil {
+		err = model.CheckSchema(schema)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("initial model: %w", err)
+	}
+	optimizer := optimizerFormat.newFile(getOptimizerSize(schema))
+	return completeFiles(schema, tensor.ComputeFileLayout(schema.Tensors), model.Encode(), optimizer), nil
+}
+
+// ComputeNextModel applies the optimizer to base with the sum of includedCount updates.
+// It reads only base.Model and base.Optimizer, whose hashes the caller has verified, and
+// modifies no argument. If includedCount is zero, the result is equal to base.
+func ComputeNextModel(config *protocol.Config, base *Files, sum *Sum, includedCount int) (*Files, error) {
+	schema := &config.Schema
+	layout := tensor.ComputeFileLayout(schema.Tensors)
+	if len(base.Model) != layout.Size || !bytes.HasPrefix(base.Model, layout.Header) {
+		return nil, protocol.Errorf(protocol.CodeMalformed, "base model of %d bytes is not a canonical file of the schema", len(base.Model))
+	}
+	if err := optimizerFormat.checkFile(base.Optimizer, getOptimizerSize(schema)); err != nil {
+		return nil, err
+	}
+	if err := sum.checkChunkCount(countChunks(schema)); err != nil {
+		return nil, err
+	}
+	model, optimizer := bytes.Clone(base.Model), bytes.Clone(base.Optimizer)
+	if includedCount > 0 {
+		applyOptimizer(config, layout, model, optimizer, sum, includedCount)
+	}
+	return completeFiles(schema, layout, model, optimizer), nil
+}
+
+func completeFiles(schema *protocol.Schema, layout tensor.FileLayout, model, optimizer []byte) *Files {
+	quantized := encodeQuantized(schema, layout, model)
+	return &Files{Model: model, Quantized: quantized, Optimizer: optimizer, Hashes: protocol.ModelHashes{
+		Model:     protocol.HashBytes(model),
+		Quantized: protocol.HashBytes(quantized),
+		Optimizer: protocol.HashBytes(optimizer),
+	}}
+}

@@ -1,0 +1,180 @@
+// Package aggregate adds updates and derives the next model from their sum. It performs
+// no I/O, and its results are bit-identical on every architecture.
+//
+// Add the included blobs of a round to a Sum, in any order and grouping, and pass it to
+// ComputeNextModel. docs/model-formats.md specifies the arithmetic and the four byte
+// formats: encoded sum, model, 8-bit copy and optimizer state.
+//
+// Functions are safe for concurrent use. A Sum is safe for concurrent reads; AddBlobs,
+// AddRange, Merge and Reset need exclusive access to their receiver.
+package aggregate
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/ciderlane/fedledger/internal/update"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+const (
+	// maxPartialMultiplier is the sum of multipliers up to which biased bytes cannot
+	// overflow a 16-bit lane.
+	maxPartialMultiplier = math.MaxUint16 / math.MaxUint8
+	// cacheBlockSize is the number of bytes that AddBlobs takes from one blob before it
+	// moves to the next. The partial sums of a block, 16 KiB, stay in the L1 cache.
+	cacheBlockSize = 32 * protocol.ChunkSize
+)
+
+type chunkTotals = [protocol.ChunkLength]int32
+
+// partialSum holds the most recent additions to one chunk in 16-bit lanes, so that one
+// multiplication handles four values and an addition touches half as much memory.
+type partialSum struct {
+	// lanes[i][0] holds the sums of multiplier*(value+128) for the values 8i, 8i+2, 8i+4
+	// and 8i+6, and lanes[i][1] for the four values between them.
+	lanes [protocol.ChunkLength / 8][2]uint64
+	// multiplierSum is at most maxPartialMultiplier.
+	multiplierSum int32
+}
+
+func (p *partialSum) addValues(values *[protocol.ChunkLength]byte, multiplier uint64) {
+	const signBits, evenBytes = 0x8080808080808080, 0x00ff00ff00ff00ff
+	for index := range p.lanes {
+		biased := binary.LittleEndian.Uint64(values[8*index:8*index+8]) ^ signBits
+		p.lanes[index][0] += (biased & evenBytes) * multiplier
+		p.lanes[index][1] += (biased >> 8 & evenBytes) * multiplier
+	}
+	p.multiplierSum += int32(multiplier)
+}
+
+func (p *partialSum) addToTotals(totals *chunkTotals) {
+	bias := 128 * p.multiplierSum
+	for index := range p.lanes {
+		even, odd, values := p.lanes[index][0], p.lanes[index][1], (*[8]int32)(totals[8*index:8*index+8])
+		values[0] += int32(uint16(even)) - bias
+		values[1] += int32(uint16(odd)) - bias
+		values[2] += int32(uint16(even>>16)) - bias
+		values[3] += int32(uint16(odd>>16)) - bias
+		values[4] += int32(uint16(even>>32)) - bias
+		values[5] += int32(uint16(odd>>32)) - bias
+		values[6] += int32(even>>48) - bias
+		values[7] += int32(odd>>48) - bias
+	}
+}
+
+// Sum is the element-wise int32 sum of update vectors, in steps. It does not overflow
+// for up to protocol.MaxSampleSize in-bound updates, and wraps otherwise.
+type Sum struct {
+	// The value of chunk i is totals[i] plus partials[i].
+	totals []chunkTotals
+	// partials is nil until a blob is added.
+	partials []partialSum
+}
+
+func countChunks(schema *protocol.Schema) int { return schema.GetBlobSize() / protocol.ChunkSize }
+
+// NewSum returns the sum of no updates under schema.
+func NewSum(schema *protocol.Schema) *Sum {
+	return &Sum{totals: make([]chunkTotals, countChunks(schema))}
+}
+
+// Reset sets s to zero and keeps its memory.
+func (s *Sum) Reset() {
+	clear(s.totals)
+	clear(s.partials)
+}
+
+func (s *Sum) getBlobSize() int { return len(s.totals) * protocol.ChunkSize }
+
+// AddBlobs adds blobs, or nothing if one has the wrong size. One call with several blobs
+// is faster than a call for each.
+func (s *Sum) AddBlobs(blobs ...[]byte) error {
+	blobSize := s.getBlobSize()
+	for _, blob := range blobs {
+		if err := update.CheckBlobSize(len(blob), blobSize); err != nil {
+			return err
+		}
+	}
+	for offset := 0; offset < blobSize; offset += cacheBlockSize {
+		for _, blob := range blobs {
+			s.addChunks(offset/protocol.ChunkSize, blob[offset:min(offset+cacheBlockSize, blobSize)])
+		}
+	}
+	return nil
+}
+
+// AddRange adds data, the whole chunks of a blob that start at the byte offset. It lets
+// a caller stream a blob through a small buffer.
+func (s *Sum) AddRange(offset int, data []byte) error {
+	if offset < 0 || offset%protocol.ChunkSize != 0 || len(data)%protocol.ChunkSize != 0 || len(data) > s.getBlobSize()-offset {
+		return protocol.Errorf(protocol.CodeSizeMismatch, "range of %d bytes at offset %d is not whole chunks of a blob of %d bytes",
+			len(data), offset, s.getBlobSize())
+	}
+	s.addChunks(offset/protocol.ChunkSize, data)
+	return nil
+}
+
+func (s *Sum) addChunks(firstChunkIndex int, data []byte) {
+	if s.partials == nil {
+		s.partials = make([]partialSum, len(s.totals))
+	}
+	for index := range len(data) / protocol.ChunkSize {
+		chunk := update.GetChunk(data, index)
+		partial, totals := &s.partials[firstChunkIndex+index], &s.totals[firstChunkIndex+index]
+		multiplier := int32(chunk.GetMultiplier())
+		if multiplier > maxPartialMultiplier {
+			chunk.AddSteps(totals)
+			continue
+		}
+		if partial.multiplierSum+multiplier > maxPartialMultiplier {
+			partial.addToTotals(totals)
+			*partial = partialSum{}
+		}
+		partial.addValues(chunk.GetValues(), uint64(multiplier))
+	}
+}
+
+// loadChunk returns the value of a chunk, either in buffer or in the memory of s.
+func (s *Sum) loadChunk(chunkIndex int, buffer *chunkTotals) *chunkTotals {
+	if s.partials == nil {
+		return &s.totals[chunkIndex]
+	}
+	*buffer = s.totals[chunkIndex]
+	s.partials[chunkIndex].addToTotals(buffer)
+	return buffer
+}
+
+// Merge adds other to s.
+func (s *Sum) Merge(other *Sum) error {
+	if err := other.checkChunkCount(len(s.totals)); err != nil {
+		return err
+	}
+	var buffer chunkTotals
+	for chunkIndex := range s.totals {
+		totals := &s.totals[chunkIndex]
+		for index, value := range other.loadChunk(chunkIndex, &buffer) {
+			totals[index] += value
+		}
+	}
+	return nil
+}
+
+func (s *Sum) checkChunkCount(expected int) error {
+	if len(s.totals) != expected {
+		return protocol.Errorf(protocol.CodeSizeMismatch, "sum has %d chunks, expected %d", len(s.totals), expected)
+	}
+	return nil
+}
+
+// visitRange passes count elements from offset to visit, in consecutive slices. start is
+// the index of a slice's first element, relative to offset.
+func (s *Sum) visitRange(offset, count int, visit func(start int, steps []int32)) {
+	var buffer chunkTotals
+	for start := 0; start < count; {
+		steps := s.loadChunk((offset+start)/protocol.ChunkLength, &buffer)[(offset+start)%protocol.ChunkLength:]
+		steps = steps[:min(len(steps), count-start)]
+		visit(start, steps)
+		start += len(steps)
+	}
+}

@@ -1,0 +1,106 @@
+package aggregate
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// An encoded sum is the prefix and, for each chunk, one byte with a bit width followed by
+// the zigzag codes of its elements in that width, least significant bit first. The width
+// is the smallest possible, so a sum has exactly one encoding.
+const (
+	maxBitWidth  = 32
+	bytesPerBit  = protocol.ChunkLength / 8
+	maxChunkSize = 1 + maxBitWidth*bytesPerBit
+	// packingSlack is the room after a packed chunk for the last 8-byte load or store.
+	packingSlack = 8
+)
+
+// GetMaxEncodedSumSize returns the size limit of an encoded sum under schema.
+func GetMaxEncodedSumSize(schema *protocol.Schema) int {
+	return prefixSize + countChunks(schema)*maxChunkSize
+}
+
+// Hash returns the SHA-256 of the encoding of s.
+func (s *Sum) Hash() protocol.Hash { return protocol.HashBytes(s.Encode()) }
+
+// Encode returns the canonical encoding of s.
+func (s *Sum) Encode() []byte {
+	// The sum of a holder set at full size needs about 12 bits per element.
+	const expectedBitWidth = 14
+	encoded := slices.Grow(sumFormat.newFile(prefixSize), len(s.totals)*expectedBitWidth*bytesPerBit)
+	var buffer chunkTotals
+	var packed [maxChunkSize + packingSlack]byte
+	for chunkIndex := range s.totals {
+		totals := s.loadChunk(chunkIndex, &buffer)
+		bitWidth := computeBitWidth(totals)
+		packChunk(&packed, totals, bitWidth)
+		encoded = append(append(encoded, byte(bitWidth)), packed[:bitWidth*bytesPerBit]...)
+	}
+	return encoded
+}
+
+// DecodeSum parses the canonical encoding of a sum under schema.
+func DecodeSum(schema *protocol.Schema, data []byte) (*Sum, error) {
+	if err := sumFormat.checkPrefix(data); err != nil {
+		return nil, err
+	}
+	data = data[prefixSize:]
+	sum := NewSum(schema)
+	var packed [maxChunkSize + packingSlack]byte
+	for chunkIndex := range sum.totals {
+		if len(data) == 0 || data[0] > maxBitWidth || len(data) <= int(data[0])*bytesPerBit {
+			return nil, protocol.Errorf(protocol.CodeMalformed, "chunk %d of the sum is truncated or wider than %d bits", chunkIndex, maxBitWidth)
+		}
+		bitWidth := uint(data[0])
+		data = data[1+copy(packed[:bitWidth*bytesPerBit], data[1:]):]
+		if expected := unpackChunk(&sum.totals[chunkIndex], &packed, bitWidth); expected != bitWidth {
+			return nil, protocol.Errorf(protocol.CodeMalformed, "chunk %d of the sum has bit width %d, expected %d", chunkIndex, bitWidth, expected)
+		}
+	}
+	if len(data) != 0 {
+		return nil, protocol.Errorf(protocol.CodeMalformed, "sum has %d bytes after its last chunk", len(data))
+	}
+	return sum, nil
+}
+
+func encodeZigzag(value int32) uint32 { return uint32(value<<1 ^ value>>31) }
+
+func computeBitWidth(totals *chunkTotals) uint {
+	var codeBits uint32
+	for _, value := range totals {
+		codeBits |= encodeZigzag(value)
+	}
+	return uint(bits.Len32(codeBits))
+}
+
+// packChunk stores a whole word for each element, which avoids a branch.
+func packChunk(packed *[maxChunkSize + packingSlack]byte, totals *chunkTotals, bitWidth uint) {
+	var word uint64
+	var bitOffset uint
+	for _, value := range totals {
+		word |= uint64(encodeZigzag(value)) << (bitOffset % 8)
+		byteOffset := bitOffset / 8 % (maxChunkSize - 1)
+		binary.LittleEndian.PutUint64(packed[byteOffset:byteOffset+8], word)
+		word >>= (bitOffset%8 + bitWidth) & 56
+		bitOffset += bitWidth
+	}
+}
+
+// unpackChunk returns the smallest bit width of the elements.
+func unpackChunk(totals *chunkTotals, packed *[maxChunkSize + packingSlack]byte, bitWidth uint) uint {
+	mask := uint32(uint64(1)<<bitWidth - 1)
+	var codeBits uint32
+	var bitOffset uint
+	for index := range totals {
+		byteOffset := bitOffset / 8 % (maxChunkSize - 1)
+		code := uint32(binary.LittleEndian.Uint64(packed[byteOffset:byteOffset+8])>>(bitOffset%8)) & mask
+		totals[index] = int32(code>>1 ^ -(code & 1))
+		codeBits |= code
+		bitOffset += bitWidth
+	}
+	return uint(bits.Len32(codeBits))
+}

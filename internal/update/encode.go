@@ -1,0 +1,132 @@
+package update
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+
+	"github.com/ciderlane/fedledger/internal/tensor"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// ClipFraction is the fraction of the bound to which a delta is clipped. The margin
+// absorbs the norm that stochastic rounding adds.
+const ClipFraction = 0.99
+
+// ErrZeroUpdate reports a delta that quantizes to zero. Such a blob would be equal to
+// other units' blobs and be excluded as replayed content, so the unit skips the round.
+var ErrZeroUpdate = errors.New("update is zero after quantization: the trainer did not change the model, or l2_bound is far too large")
+
+// Encode returns the in-bound blob for the change from base, the decoded 8-bit copy, to
+// trained. The same arguments give the same blob.
+func Encode(config *protocol.Config, base, trained *tensor.Model, round uint64, unit protocol.PublicKey) ([]byte, error) {
+	delta, err := ComputeDelta(&config.Schema, base, trained)
+	if err != nil {
+		return nil, err
+	}
+	return EncodeDelta(config, delta, round, unit)
+}
+
+// ComputeDelta returns the vector trained - base, without the frozen tensors.
+func ComputeDelta(schema *protocol.Schema, base, trained *tensor.Model) ([]float32, error) {
+	if err := base.CheckSchema(schema); err != nil {
+		return nil, fmt.Errorf("base model: %w", err)
+	}
+	if err := trained.CheckSchema(schema); err != nil {
+		return nil, fmt.Errorf("trained model: %w", err)
+	}
+	layout := ComputeLayout(schema)
+	delta := make([]float32, layout.GetLength())
+	for index := range schema.Tensors {
+		if schema.Tensors[index].Group == protocol.FrozenGroup {
+			continue
+		}
+		differences, baseTensor := delta[layout.TensorOffsets[index]:], &base.Tensors[index]
+		for elementIndex, value := range trained.Tensors[index].Floats {
+			differences[elementIndex] = value - baseTensor.Floats[elementIndex]
+		}
+		for elementIndex, value := range trained.Tensors[index].Integers {
+			differences[elementIndex] = float32(value - baseTensor.Integers[elementIndex])
+		}
+	}
+	return delta, nil
+}
+
+// ComputeNorm returns the L2 norm of values.
+func ComputeNorm(values []float32) float64 {
+	var total float64
+	for _, value := range values {
+		total += float64(value) * float64(value)
+	}
+	return math.Sqrt(total)
+}
+
+// EncodeDelta clips each group of delta and rounds it stochastically, with a seed of
+// round and unit. Every group of the result is within its bound.
+func EncodeDelta(config *protocol.Config, delta []float32, round uint64, unit protocol.PublicKey) ([]byte, error) {
+	layout := ComputeLayout(&config.Schema)
+	if len(delta) != layout.GetLength() {
+		return nil, protocol.Errorf(protocol.CodeSizeMismatch, "delta has %d elements, expected %d", len(delta), layout.GetLength())
+	}
+	seed := protocol.HashValue([]any{round, unit})
+	random := rand.NewPCG(binary.LittleEndian.Uint64(seed[:]), binary.LittleEndian.Uint64(seed[8:]))
+	blob := make([]byte, config.Schema.GetBlobSize())
+	isZero := true
+	for groupIndex, group := range config.Schema.Groups {
+		start, end := layout.GroupOffsets[groupIndex], layout.GroupOffsets[groupIndex+1]
+		norm := ComputeNorm(delta[start:end])
+		if math.IsNaN(norm) || math.IsInf(norm, 0) {
+			return nil, protocol.Errorf(protocol.CodeInvalidValue, "delta of group %q has norm %v, expected a finite value", group.Name, norm)
+		}
+		bound := float64(config.Parameters.L2Bounds[groupIndex].ToFloat())
+		scale := protocol.StepsPerBound / max(bound, norm/ClipFraction)
+		chunks := blob[start/protocol.ChunkLength*protocol.ChunkSize:]
+		if quantizeGroup(chunks, delta[start:end], scale, random) != 0 {
+			isZero = false
+		}
+	}
+	if isZero {
+		return nil, ErrZeroUpdate
+	}
+	return blob, nil
+}
+
+// quantizeGroup writes values*scale to chunks and returns the squared norm. If
+// rounding exceeds the bound, it repeats with a smaller scale.
+func quantizeGroup(chunks []byte, values []float32, scale float64, random *rand.PCG) uint64 {
+	for ; ; scale *= ClipFraction {
+		var squaredNorm uint64
+		for chunkIndex := range len(values) / protocol.ChunkLength {
+			chunk := GetChunk(chunks, chunkIndex)
+			chunk.quantize((*[protocol.ChunkLength]float32)(values[chunkIndex*protocol.ChunkLength:]), scale, random)
+			squaredNorm += chunk.computeSquaredNorm()
+		}
+		if squaredNorm <= protocol.MaxSquaredNorm {
+			return squaredNorm
+		}
+	}
+}
+
+// quantize stores values*scale, whose magnitudes are at most StepsPerBound.
+func (c *Chunk) quantize(values *[protocol.ChunkLength]float32, scale float64, random *rand.PCG) {
+	var maxMagnitudeBits uint32
+	for _, value := range values {
+		maxMagnitudeBits = max(maxMagnitudeBits, math.Float32bits(value)&math.MaxInt32)
+	}
+	multiplier := max(1, math.Ceil(float64(math.Float32frombits(maxMagnitudeBits))*scale/math.MaxInt8))
+	binary.LittleEndian.PutUint16(c[:], uint16(multiplier))
+	// Values become fixed-point numbers with 16 fraction bits. Adding 16 random bits before
+	// the shift rounds up with a probability equal to the fraction.
+	fixedPointScale := scale / multiplier * (1 << 16)
+	quantized := c.GetValues()
+	var randomBits uint64
+	for index, value := range values {
+		if index%4 == 0 {
+			randomBits = random.Uint64()
+		}
+		quantized[index] = byte((int32(float64(value)*fixedPointScale) + int32(uint16(randomBits))) >> 16)
+		randomBits >>= 16
+	}
+}
