@@ -1,0 +1,94 @@
+package checkpoint
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// ValidatorHistory holds the verified validator sets of a network, indexed by epoch.
+type ValidatorHistory []protocol.ValidatorSet
+
+// NewValidatorHistory returns the history that the genesis alone establishes.
+func NewValidatorHistory(network *protocol.Network) ValidatorHistory {
+	return ValidatorHistory{network.GetInitialValidators()}
+}
+
+// GetSigners returns the set that signs the block at height and the checkpoint that
+// ends with it.
+func (h ValidatorHistory) GetSigners(height uint64) *protocol.ValidatorSet {
+	epoch := len(h) - 1
+	for epoch > 0 && h[epoch].ChangeHeight >= height {
+		epoch--
+	}
+	return &h[epoch]
+}
+
+// Extend verifies the transition that follows h and returns the longer history.
+func (h ValidatorHistory) Extend(networkID protocol.Hash, transition *protocol.Transition) (ValidatorHistory, error) {
+	next, height := transition.Validators, transition.Head.Last.Header.Height
+	if next.Epoch != uint64(len(h)) || next.ChangeHeight != height || height <= h[len(h)-1].ChangeHeight {
+		return nil, protocol.Errorf(protocol.CodeInvalidProof,
+			"transition at height %d installs epoch %d with change height %d, expected epoch %d above height %d",
+			height, next.Epoch, next.ChangeHeight, len(h), h[len(h)-1].ChangeHeight)
+	}
+	extended := append(slices.Clip(h), next)
+	if err := extended.VerifyHead(networkID, &transition.Head); err != nil {
+		return nil, fmt.Errorf("transition to epoch %d: %w", next.Epoch, err)
+	}
+	return extended, nil
+}
+
+// VerifyCheckpoint checks that a quorum of the responsible validator set signed signed.
+func (h ValidatorHistory) VerifyCheckpoint(networkID protocol.Hash, signed *protocol.SignedCheckpoint) error {
+	size := signed.Checkpoint.Size
+	if err := checkSizes(size, size); err != nil {
+		return err
+	}
+	if err := signed.Signatures.Verify(&h.GetSigners(size-1).Keys, signed.Checkpoint.BuildMessage(networkID), protocol.Quorum); err != nil {
+		return fmt.Errorf("checkpoint of size %d: %w", size, err)
+	}
+	return nil
+}
+
+// VerifyHead checks the checkpoint, its last header and the state. The history must
+// already reach the epoch of that header.
+func (h ValidatorHistory) VerifyHead(networkID protocol.Hash, head *protocol.Head) error {
+	if err := h.VerifyCheckpoint(networkID, &head.Checkpoint); err != nil {
+		return err
+	}
+	return h.CheckHeadProofs(head)
+}
+
+// CheckHeadProofs is VerifyHead for a head whose checkpoint is already verified.
+func (h ValidatorHistory) CheckHeadProofs(head *protocol.Head) error {
+	header, checkpoint := &head.Last.Header, head.Checkpoint.Checkpoint
+	if header.Height+1 != checkpoint.Size {
+		return protocol.Errorf(protocol.CodeInvalidProof, "head has height %d, but its checkpoint has size %d", header.Height, checkpoint.Size)
+	}
+	if err := VerifyHeaderProof(&head.Last, checkpoint); err != nil {
+		return err
+	}
+	if expected := h.GetSigners(header.Height + 1); header.Epoch != expected.Epoch || header.Validators != protocol.HashValue(expected) {
+		return protocol.Errorf(protocol.CodeInvalidProof, "header at height %d has validator set %s of epoch %d, expected %s of epoch %d",
+			header.Height, header.Validators, header.Epoch, protocol.HashValue(expected), expected.Epoch)
+	}
+	return nil
+}
+
+// VerifyHeaderProof checks that the header is in the log of a trusted checkpoint and
+// commits to the state.
+func VerifyHeaderProof(proof *protocol.HeaderProof, checkpoint protocol.Checkpoint) error {
+	header := &proof.Header
+	if err := VerifyInclusion(proof.Proof, header.ComputeHash(), header.Height, checkpoint); err != nil {
+		return fmt.Errorf("header at height %d: %w", header.Height, err)
+	}
+	if err := protocol.CheckVersion("header", header.Version); err != nil {
+		return err
+	}
+	if stateHash := protocol.HashValue(&proof.State); stateHash != header.State {
+		return protocol.Errorf(protocol.CodeHashMismatch, "state at height %d has hash %s, expected %s", header.Height, stateHash, header.State)
+	}
+	return protocol.CheckVersion("state", proof.State.Version)
+}

@@ -1,0 +1,111 @@
+package governance
+
+import "github.com/ciderlane/fedledger/protocol"
+
+// applyAction modifies s, which is a private copy with a private Record.
+func (s *State) applyAction(context Context, proposal *protocol.Proposal) error {
+	action := &proposal.Action
+	switch {
+	case action.SetEndpoints != nil:
+		s.Record.DepotSequences[action.SetEndpoints.DepotIndex] = proposal.Sequence
+		return s.setEndpoints(action.SetEndpoints)
+	case action.SwapUnit != nil:
+		delegate := s.Record.FindDelegate(action.SwapUnit.Delegate)
+		delegate.Sequence = proposal.Sequence
+		return s.swapUnit(context, delegate, action.SwapUnit)
+	}
+	s.Record.Sequence = proposal.Sequence
+	switch {
+	case action.EnrollUnits != nil:
+		return s.enrollUnits(action.EnrollUnits.Units)
+	case action.RevokeUnits != nil:
+		return s.revokeUnits(action.RevokeUnits.Keys)
+	case action.ChangeParameters != nil:
+		return s.setNextConfig(protocol.Config{Parameters: *action.ChangeParameters, Schema: s.Next.Config.Schema})
+	case action.ReplaceDepot != nil:
+		return s.replaceDepot(action.ReplaceDepot)
+	case action.RollBackModel != nil:
+		return s.rollBackModel(context, action.RollBackModel)
+	case action.ReplaceModel != nil:
+		s.PendingModel = &action.ReplaceModel.Model
+		return s.setNextConfig(action.ReplaceModel.Config)
+	case action.SetDelegate != nil:
+		return s.setDelegate(action.SetDelegate)
+	case action.SetRetention != nil:
+		s.Retention = *action.SetRetention
+		return nil
+	default:
+		if roundNumber := action.AbandonRound.Round; roundNumber != context.RoundNumber || roundNumber == 0 {
+			return protocol.Errorf(protocol.CodeInvalidValue, "round %d cannot be abandoned; the current round is %d", roundNumber, context.RoundNumber)
+		}
+		return nil
+	}
+}
+
+func (s *State) setNextConfig(config protocol.Config) error {
+	s.Next.Config = &config
+	s.Record.NextConfig = protocol.HashValue(&config)
+	return config.Validate()
+}
+
+func (s *State) rollBackModel(context Context, action *protocol.RollBack) error {
+	switch schemaHash := protocol.HashValue(&s.Next.Config.Schema); {
+	case action.Round >= context.RoundNumber:
+		return protocol.Errorf(protocol.CodeInvalidValue, "rollback target is round %d, expected a round before %d", action.Round, context.RoundNumber)
+	case action.Round < context.ModelsRetainedFrom:
+		return protocol.Errorf(protocol.CodeExpired, "model of round %d has expired; models are retained from round %d", action.Round, context.ModelsRetainedFrom)
+	case action.Schema != schemaHash:
+		return protocol.Errorf(protocol.CodeInvalidValue, "model of round %d has schema %s, but the next round has schema %s; replace the model instead",
+			action.Round, action.Schema, schemaHash)
+	}
+	s.PendingModel = &action.Model
+	return nil
+}
+
+// replaceDepot admits at most MaxFaultyDepots replacements per round, because a
+// replacement that is not running yet counts as a fault.
+func (s *State) replaceDepot(action *protocol.ReplaceDepot) error {
+	if err := checkDepotIndex(action.DepotIndex); err != nil {
+		return err
+	}
+	if s.replacedDepots = s.replacedDepots.Add(int(action.DepotIndex)); s.replacedDepots.Len() > protocol.MaxFaultyDepots {
+		return protocol.Errorf(protocol.CodeRateLimited, "at most %d depots can be replaced in one round", protocol.MaxFaultyDepots)
+	}
+	roster := *s.Next.Roster
+	roster[action.DepotIndex] = action.Depot
+	s.Next.Roster = &roster
+	return roster.Validate()
+}
+
+func (s *State) setEndpoints(action *protocol.SetEndpoints) error {
+	depotIndex := int(action.DepotIndex)
+	if s.endpointChangeCounts[depotIndex]++; s.endpointChangeCounts[depotIndex] > protocol.MaxEndpointChangesPerRound {
+		return protocol.Errorf(protocol.CodeRateLimited, "depot %d has already changed its endpoints %d times in this round",
+			depotIndex, protocol.MaxEndpointChangesPerRound)
+	}
+	current, next := *s.Current.Roster, *s.Next.Roster
+	current[depotIndex].Endpoints = action.Endpoints
+	// An outgoing operator has no authority over the endpoints of the replacement.
+	if !s.replacedDepots.Contains(depotIndex) {
+		next[depotIndex].Endpoints = action.Endpoints
+	}
+	s.Current.Roster, s.Next.Roster = &current, &next
+	return action.Endpoints.Validate()
+}
+
+func (s *State) setDelegate(action *protocol.SetDelegate) error {
+	if action.SwapsPerDay > protocol.MaxUnitsPerProposal {
+		return protocol.Errorf(protocol.CodeInvalidValue, "swaps_per_day is %d, limit is %d", action.SwapsPerDay, protocol.MaxUnitsPerProposal)
+	}
+	switch delegate := s.Record.FindDelegate(action.Key); {
+	case delegate != nil:
+		delegate.NextSwapsPerDay = action.SwapsPerDay
+	case action.SwapsPerDay == 0 || action.Key == (protocol.PublicKey{}):
+		return protocol.Errorf(protocol.CodeInvalidValue, "key %s is zero, or is withdrawn without being a delegate", action.Key)
+	case len(s.Record.Delegates) >= protocol.MaxDelegateCount:
+		return protocol.Errorf(protocol.CodeInvalidValue, "the network already has %d delegate keys", protocol.MaxDelegateCount)
+	default:
+		s.Record.Delegates = append(s.Record.Delegates, protocol.Delegate{Key: action.Key, NextSwapsPerDay: action.SwapsPerDay})
+	}
+	return nil
+}

@@ -1,0 +1,88 @@
+package governance
+
+import (
+	"slices"
+
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// GetAuthority returns the keys that may sign action and the number of signatures needed.
+func GetAuthority(roster *protocol.Roster, action *protocol.Action) (keys []protocol.PublicKey, threshold int, err error) {
+	if err := action.Validate(); err != nil {
+		return nil, 0, err
+	}
+	switch {
+	case action.SetEndpoints != nil:
+		if err := checkDepotIndex(action.SetEndpoints.DepotIndex); err != nil {
+			return nil, 0, err
+		}
+		return []protocol.PublicKey{roster[action.SetEndpoints.DepotIndex].OperatorKey}, 1, nil
+	case action.SwapUnit != nil:
+		return []protocol.PublicKey{action.SwapUnit.Delegate}, 1, nil
+	default:
+		return roster.GetOperatorKeys()[:], protocol.Quorum, nil
+	}
+}
+
+// authorizeProposal checks that enough keys of the action's authority, and no others,
+// signed the proposal.
+func (s *State) authorizeProposal(context Context, signed *protocol.SignedProposal) error {
+	keys, threshold, err := GetAuthority(s.Current.Roster, &signed.Proposal.Action)
+	if err != nil {
+		return err
+	}
+	for index, signature := range signed.Signatures {
+		if !slices.Contains(keys, signature.Key) {
+			return protocol.Errorf(protocol.CodeForbidden, "key %s is not authorized to sign this proposal", signature.Key)
+		}
+		if index > 0 && signed.Signatures[index-1].Key.Compare(signature.Key) >= 0 {
+			return protocol.Errorf(protocol.CodeMalformed, "signature of key %s is repeated or not sorted by key", signature.Key)
+		}
+	}
+	if len(signed.Signatures) < threshold {
+		return protocol.Errorf(protocol.CodeNoQuorum, "proposal has %d signatures, expected at least %d", len(signed.Signatures), threshold)
+	}
+	message := signed.Proposal.BuildMessage(context.NetworkID)
+	if len(message) > protocol.MaxProposalSize-maxSignaturesSize {
+		return protocol.Errorf(protocol.CodeTooLarge, "proposal has %d bytes, limit is %d", len(message), protocol.MaxProposalSize-maxSignaturesSize)
+	}
+	for _, signature := range signed.Signatures {
+		if !signature.Key.Verify(message, signature.Signature) {
+			return protocol.Errorf(protocol.CodeInvalidSignature, "proposal signature of key %s is invalid", signature.Key)
+		}
+	}
+	return nil
+}
+
+// maxSignaturesSize is the part of protocol.MaxProposalSize reserved for signatures.
+const maxSignaturesSize = 1024
+
+// checkFreshness checks the version, the sequence number and the expiry round.
+func (s *State) checkFreshness(context Context, proposal *protocol.Proposal) error {
+	if err := protocol.CheckVersion("proposal", proposal.Version); err != nil {
+		return err
+	}
+	if err := proposal.Action.Validate(); err != nil {
+		return err
+	}
+	expected, err := s.Record.GetNextSequence(&proposal.Action)
+	switch {
+	case err != nil:
+		return err
+	case proposal.Sequence < expected:
+		return protocol.Errorf(protocol.CodeProposalReplayed, "sequence number %d is already used; the next is %d", proposal.Sequence, expected)
+	case proposal.Sequence > expected:
+		return protocol.Errorf(protocol.CodeProposalOutOfOrder, "sequence number is %d, but proposal %d has not been committed", proposal.Sequence, expected)
+	case proposal.ExpiryRound < context.RoundNumber:
+		return protocol.Errorf(protocol.CodeProposalExpired, "proposal expired after round %d; the current round is %d", proposal.ExpiryRound, context.RoundNumber)
+	default:
+		return nil
+	}
+}
+
+func checkDepotIndex(depotIndex uint8) error {
+	if depotIndex >= protocol.DepotCount {
+		return protocol.Errorf(protocol.CodeInvalidValue, "depot_index is %d, expected 0 to %d", depotIndex, protocol.DepotCount-1)
+	}
+	return nil
+}

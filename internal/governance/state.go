@@ -1,0 +1,85 @@
+// Package governance applies proposals to the membership and parameters of a network.
+// It is pure: a State is immutable, and each operation returns a new one that shares the
+// objects it did not change, so callers detect changes by comparing pointers.
+package governance
+
+import (
+	"slices"
+
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// Settings holds the ledger objects that are in force during a round.
+type Settings struct {
+	Config *protocol.Config
+	Roster *protocol.Roster
+	Units  *protocol.UnitRegistry
+}
+
+// State is the governed part of the chain.
+type State struct {
+	// Current is in force, and Next replaces it when the next round opens.
+	Current, Next Settings
+	Record        *protocol.Governance
+	Retention     protocol.Retention
+	// PendingModel, unless nil, is the base model of the next round.
+	PendingModel *protocol.ModelHashes
+
+	// replacedDepots and endpointChangeCounts cover the current round.
+	replacedDepots       protocol.DepotSet
+	endpointChangeCounts [protocol.DepotCount]int
+}
+
+// NewState returns a state without pending changes, as it is when a round opens.
+func NewState(settings Settings, record *protocol.Governance, retention protocol.Retention) *State {
+	return &State{Current: settings, Next: settings, Record: record, Retention: retention}
+}
+
+// OpenRound returns the state in which the pending changes are in force.
+func (s *State) OpenRound() *State {
+	record := s.Record
+	if slices.ContainsFunc(record.Delegates, func(d protocol.Delegate) bool { return d.SwapsPerDay != d.NextSwapsPerDay }) {
+		record = cloneRecord(record)
+		for index := range record.Delegates {
+			record.Delegates[index].SwapsPerDay = record.Delegates[index].NextSwapsPerDay
+		}
+	}
+	return NewState(s.Next, record, s.Retention)
+}
+
+func cloneRecord(record *protocol.Governance) *protocol.Governance {
+	clone := *record
+	clone.Delegates = slices.Clone(record.Delegates)
+	return &clone
+}
+
+// Context is the position on the chain at which a proposal commits.
+type Context struct {
+	NetworkID          protocol.Hash
+	Time               protocol.Timestamp
+	RoundNumber        uint64
+	ModelsRetainedFrom uint64
+}
+
+// ApplyProposal verifies signed and returns the state after it. For AbandonRound it only
+// checks the round number; the chain closes the round.
+func (s *State) ApplyProposal(context Context, signed *protocol.SignedProposal) (*State, error) {
+	if err := s.authorizeProposal(context, signed); err != nil {
+		return nil, err
+	}
+	return s.PreviewProposal(context, &signed.Proposal)
+}
+
+// PreviewProposal is ApplyProposal without the check of signatures, for a proposal that
+// is still being signed.
+func (s *State) PreviewProposal(context Context, proposal *protocol.Proposal) (*State, error) {
+	if err := s.checkFreshness(context, proposal); err != nil {
+		return nil, err
+	}
+	next := *s
+	next.Record = cloneRecord(s.Record)
+	if err := next.applyAction(context, proposal); err != nil {
+		return nil, err
+	}
+	return &next, nil
+}

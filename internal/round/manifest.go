@@ -1,0 +1,87 @@
+package round
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// Update is a committed update.
+type Update struct {
+	// EntryIndex is the position of the certificate in its block.
+	EntryIndex  int
+	Certificate *protocol.AvailabilityCertificate
+	// Exclusion is nil for an included update.
+	Exclusion *protocol.Exclusion
+}
+
+// BuildManifest returns the manifest of the round in state, which cutoff closes.
+func BuildManifest(state *protocol.State, cutoff *protocol.Header, activeUnits []protocol.Unit, groupCount int, updates []Update) *protocol.Manifest {
+	manifest := &protocol.Manifest{
+		Version:      protocol.FormatVersion,
+		Round:        state.Round.Number,
+		CutoffHeight: cutoff.Height,
+		CutoffTime:   cutoff.Time,
+		BaseModel:    state.Round.BaseModel,
+		Config:       state.Config,
+		Sample:       ListSample(&state.Round, activeUnits),
+	}
+	for _, update := range slices.SortedFunc(slices.Values(updates), compareUpdates) {
+		certificate := update.Certificate
+		envelope := &certificate.Envelope.Envelope
+		manifest.Updates = append(manifest.Updates, protocol.CommittedUpdate{
+			Unit:         envelope.Unit,
+			Blob:         envelope.Blob,
+			Loss:         envelope.Loss,
+			SquaredNorms: certificate.SquaredNorms,
+			Holders:      certificate.Attestations.Signers,
+		})
+		if update.Exclusion != nil {
+			manifest.Exclusions = append(manifest.Exclusions, *update.Exclusion)
+		}
+	}
+	included := manifest.ListIncludedUpdates()
+	for groupIndex := range groupCount {
+		manifest.BoundUsage = append(manifest.BoundUsage, measureBoundUsage(included, groupIndex))
+	}
+	return manifest
+}
+
+func compareUpdates(a, b Update) int {
+	return a.Certificate.Envelope.Envelope.Unit.Compare(b.Certificate.Envelope.Envelope.Unit)
+}
+
+func measureBoundUsage(included []protocol.CommittedUpdate, groupIndex int) protocol.BoundUsage {
+	var usage protocol.BoundUsage
+	squaredNorms := make([]uint64, len(included))
+	for index := range included {
+		squaredNorms[index] = included[index].SquaredNorms[groupIndex]
+		if squaredNorms[index] >= protocol.ClippedSquaredNorm {
+			usage.ClippedCount++
+		}
+	}
+	usage.MedianSquaredNorm = selectLowerMedian(squaredNorms, cmp.Compare)
+	return usage
+}
+
+// ComputeMedianLoss returns the lower median of the losses of the included updates. It
+// orders by value and then by bit pattern, which separates the two zeros.
+func ComputeMedianLoss(manifest *protocol.Manifest) protocol.Float32 {
+	var losses []protocol.Float32
+	for _, update := range manifest.ListIncludedUpdates() {
+		losses = append(losses, update.Loss)
+	}
+	return selectLowerMedian(losses, func(a, b protocol.Float32) int {
+		return cmp.Or(cmp.Compare(a.ToFloat(), b.ToFloat()), cmp.Compare(a, b))
+	})
+}
+
+// selectLowerMedian sorts values and returns the lower median, or zero if there are none.
+func selectLowerMedian[T any](values []T, compare func(a, b T) int) (median T) {
+	if len(values) == 0 {
+		return median
+	}
+	slices.SortFunc(values, compare)
+	return values[(len(values)-1)/2]
+}

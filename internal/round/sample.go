@@ -1,0 +1,58 @@
+package round
+
+import (
+	"slices"
+
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// SelectSample returns the number of sampled units and the largest sampled score. The
+// threshold lets a unit check its own membership without the list of units.
+func SelectSample(seed protocol.Hash, activeUnits []protocol.Unit, sampleSize uint32) (sampledCount uint32, threshold protocol.Hash) {
+	if len(activeUnits) == 0 {
+		return 0, protocol.Hash{}
+	}
+	scores := make([]protocol.Hash, len(activeUnits))
+	for index, unit := range activeUnits {
+		scores[index] = protocol.ComputeSampleScore(seed, unit.Key)
+	}
+	slices.SortFunc(scores, protocol.Hash.Compare)
+	sampledCount = min(sampleSize, uint32(len(scores)))
+	return sampledCount, scores[sampledCount-1]
+}
+
+// ListSample returns the sampled units of round in key order.
+func ListSample(round *protocol.Round, activeUnits []protocol.Unit) []protocol.PublicKey {
+	sample := make([]protocol.PublicKey, 0, round.SampledCount)
+	for _, unit := range activeUnits {
+		if round.IsSampled(unit.Key) {
+			sample = append(sample, unit.Key)
+		}
+	}
+	return sample
+}
+
+// CheckEnvelope checks that envelope can be committed in round. It does not verify the
+// signature.
+func CheckEnvelope(round *protocol.Round, units *protocol.UnitRegistry, envelope *protocol.Envelope) error {
+	if round.IsClosed(envelope.Round) {
+		return protocol.Errorf(protocol.CodeRoundClosed, "round %d is closed", envelope.Round)
+	}
+	if envelope.Round != round.Number {
+		return protocol.Errorf(protocol.CodeRoundNotOpen, "round %d has not opened; the current round is %d", envelope.Round, round.Number)
+	}
+	if _, err := units.FindUnit(envelope.Unit); err != nil {
+		return err
+	}
+	switch {
+	case !round.IsSampled(envelope.Unit):
+		return protocol.Errorf(protocol.CodeNotSampled, "unit %s is not sampled in round %d", envelope.Unit, round.Number)
+	case envelope.BaseModel != round.BaseModel.Model:
+		return protocol.Errorf(protocol.CodeUnknownBaseModel, "base model is %s, but round %d has base model %s",
+			envelope.BaseModel, round.Number, round.BaseModel.Model)
+	case !envelope.Loss.IsFinite():
+		return protocol.Errorf(protocol.CodeInvalidValue, "loss is %s, expected a finite number", envelope.Loss)
+	default:
+		return nil
+	}
+}

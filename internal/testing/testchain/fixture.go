@@ -1,0 +1,116 @@
+// Package testchain builds networks and signed ledgers for tests, with deterministic keys
+// and without consensus. Its functions panic on invalid input.
+package testchain
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// Options selects the genesis of a Fixture. Zero fields have defaults.
+type Options struct {
+	// UnitCount is 8 by default.
+	UnitCount int
+	// Config is NewConfig(UnitCount) by default.
+	Config    *protocol.Config
+	Model     protocol.ModelHashes
+	Retention protocol.Retention
+	// Endpoints returns unresolvable names by default.
+	Endpoints func(depotIndex int) protocol.Endpoints
+}
+
+// Fixture is a signed genesis with all of its private keys.
+type Fixture struct {
+	Network       *protocol.Network
+	OperatorKeys  [protocol.DepotCount]*protocol.PrivateKey
+	ValidatorKeys [protocol.DepotCount]*protocol.PrivateKey
+	StoreKeys     [protocol.DepotCount]*protocol.PrivateKey
+	// UnitKeys is in the order of Genesis.Units.
+	UnitKeys []*protocol.PrivateKey
+}
+
+// DeriveKey returns the key that label and index determine.
+func DeriveKey(label string, index int) *protocol.PrivateKey {
+	return protocol.NewPrivateKey(protocol.HashValue([]any{label, index}))
+}
+
+// NewConfig returns a configuration with one tensor of 300 elements, a period of 10 s and
+// min_updates 2.
+func NewConfig(sampleSize int) *protocol.Config {
+	parameters := protocol.NewParameters(10*time.Second, []protocol.Float32{protocol.NewFloat32(1)})
+	parameters.SampleSize, parameters.MinUpdates = uint32(sampleSize), uint32(min(2, sampleSize))
+	return &protocol.Config{Parameters: parameters, Schema: protocol.Schema{
+		Tensors: []protocol.TensorSpec{{Name: "weight", DataType: protocol.DataTypeF32, Shape: []uint32{300}}},
+		Groups:  []protocol.GroupSpec{{Name: "weights", HasMomentum: true}},
+	}}
+}
+
+// NewDepot returns the descriptor of a depot with the given keys.
+func NewDepot(name string, operatorKey, validatorKey, storeKey *protocol.PrivateKey) protocol.Depot {
+	return protocol.Depot{
+		Name:         name,
+		OperatorKey:  operatorKey.GetPublicKey(),
+		ValidatorKey: validatorKey.GetPublicKey(),
+		VRFKey:       validatorKey.GetVRFKey(),
+		StoreKey:     storeKey.GetPublicKey(),
+		Endpoints: protocol.Endpoints{
+			ValidatorAddress: name + ".invalid:7400",
+			Stores:           []protocol.Store{{Name: "store-0", Address: name + ".invalid:7443"}},
+		},
+	}
+}
+
+// NewFixture returns the same network for the same options.
+func NewFixture(options Options) *Fixture {
+	if options.UnitCount == 0 {
+		options.UnitCount = 8
+	}
+	if options.Config == nil {
+		options.Config = NewConfig(options.UnitCount)
+	}
+	fixture := &Fixture{}
+	genesis := protocol.Genesis{
+		Version: protocol.FormatVersion, Name: "test", Config: *options.Config, Model: options.Model, Retention: options.Retention,
+	}
+	for index := range protocol.DepotCount {
+		operatorKey, validatorKey, storeKey := DeriveKey("operator", index), DeriveKey("validator", index), DeriveKey("store", index)
+		fixture.OperatorKeys[index], fixture.ValidatorKeys[index], fixture.StoreKeys[index] = operatorKey, validatorKey, storeKey
+		genesis.Depots[index] = NewDepot(fmt.Sprintf("depot-%d", index), operatorKey, validatorKey, storeKey)
+		if options.Endpoints != nil {
+			genesis.Depots[index].Endpoints = options.Endpoints(index)
+		}
+	}
+	for index := range options.UnitCount {
+		fixture.UnitKeys = append(fixture.UnitKeys, DeriveKey("unit", index))
+	}
+	slices.SortFunc(fixture.UnitKeys, func(a, b *protocol.PrivateKey) int { return a.GetPublicKey().Compare(b.GetPublicKey()) })
+	for index, key := range fixture.UnitKeys {
+		genesis.Units = append(genesis.Units, protocol.Unit{Key: key.GetPublicKey(), Name: fmt.Sprintf("stop-%d", index)})
+	}
+	fixture.Network = requireValue(protocol.NewNetwork(genesis))
+	for _, key := range fixture.OperatorKeys {
+		if err := fixture.Network.AddSignature(key); err != nil {
+			panic(err)
+		}
+	}
+	return fixture
+}
+
+// SignMessage returns the signatures of the keys of signers on message.
+func SignMessage(keys *[protocol.DepotCount]*protocol.PrivateKey, signers protocol.DepotSet, message []byte) protocol.MultiSignature {
+	var signatures protocol.MultiSignature
+	for depotIndex := range signers.All() {
+		signatures = signatures.Add(depotIndex, keys[depotIndex].Sign(message))
+	}
+	return signatures
+}
+
+func requireValue[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}

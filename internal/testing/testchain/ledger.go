@@ -1,0 +1,197 @@
+package testchain
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/ciderlane/fedledger/internal/chain"
+	"github.com/ciderlane/fedledger/internal/checkpoint"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// FirstQuorum is the set of the first five depots.
+const FirstQuorum protocol.DepotSet = 1<<protocol.Quorum - 1
+
+// StartTime is the time of block 1 under AppendNext.
+const StartTime protocol.Timestamp = 1_800_000_000_000
+
+// Ledger is a chain whose blocks the test appends. Blocks and Results are indexed by height.
+type Ledger struct {
+	*Fixture
+	Chain   *chain.Chain
+	Log     checkpoint.MemoryLog
+	Blocks  []*protocol.CommittedBlock
+	Results []*chain.Result
+	Objects map[protocol.Hash][]byte
+
+	privateKeys map[protocol.PublicKey]*protocol.PrivateKey
+}
+
+// NewLedger returns a ledger at height 0.
+func NewLedger(fixture *Fixture) *Ledger {
+	ledger := &Ledger{Fixture: fixture, Objects: map[protocol.Hash][]byte{}, privateKeys: map[protocol.PublicKey]*protocol.PrivateKey{}}
+	ledger.AddKeys(slices.Concat(fixture.OperatorKeys[:], fixture.ValidatorKeys[:], fixture.StoreKeys[:], fixture.UnitKeys)...)
+	var result *chain.Result
+	ledger.Chain, result = chain.New(fixture.Network)
+	ledger.recordBlock(result, protocol.VoteCertificate{})
+	return ledger
+}
+
+// AddKeys lets the ledger sign with keys that governance introduces.
+func (l *Ledger) AddKeys(keys ...*protocol.PrivateKey) {
+	for _, key := range keys {
+		l.privateKeys[key.GetPublicKey()] = key
+	}
+}
+
+func (l *Ledger) signMessage(publicKeys *protocol.DepotKeys, signers protocol.DepotSet, message []byte) protocol.MultiSignature {
+	var keys [protocol.DepotCount]*protocol.PrivateKey
+	for depotIndex, publicKey := range publicKeys {
+		keys[depotIndex] = l.privateKeys[publicKey]
+	}
+	return SignMessage(&keys, signers, message)
+}
+
+func (l *Ledger) recordBlock(result *chain.Result, certificate protocol.VoteCertificate) {
+	l.Log.Append(result.Snapshot.BlockHash)
+	l.Blocks = append(l.Blocks, &protocol.CommittedBlock{Block: *result.Block, Certificate: certificate})
+	l.Results = append(l.Results, result)
+	for _, object := range result.Objects {
+		l.Objects[object.Hash] = object.Data
+	}
+}
+
+// Append commits a block with all of entries at time.
+func (l *Ledger) Append(time protocol.Timestamp, entries ...protocol.Entry) *chain.Result {
+	parent := l.Chain.GetSnapshot()
+	proposer := (int(parent.Header.Proposer) + 1) % protocol.DepotCount
+	result := l.Chain.Build(entries, time, proposer, l.privateKeys[parent.Validators.Keys[proposer]])
+	if len(result.Block.Entries) != len(entries) {
+		var errs []error
+		for index := range entries {
+			errs = append(errs, l.Chain.CheckEntry(&entries[index], time))
+		}
+		panic(fmt.Sprintf("block holds %d of %d entries: %v", len(result.Block.Entries), len(entries), errs))
+	}
+	vote := protocol.Vote{Type: protocol.VoteCommit, Height: result.Block.Header.Height, View: 1, Block: result.Snapshot.BlockHash}
+	l.Chain.Commit(result)
+	l.recordBlock(result, protocol.VoteCertificate{
+		Vote: vote, Signatures: l.signMessage(&parent.Validators.Keys, FirstQuorum, vote.BuildMessage(l.Network.ID)),
+	})
+	return result
+}
+
+// AppendNext commits a block one millisecond after the last one. The first opens round 1.
+func (l *Ledger) AppendNext(entries ...protocol.Entry) *chain.Result {
+	if parent := l.Chain.GetSnapshot().Header; parent.Height > 0 {
+		return l.Append(parent.Time+1, entries...)
+	}
+	return l.Append(StartTime, entries...)
+}
+
+// AppendCutoff commits an empty block at the deadline of the open round.
+func (l *Ledger) AppendCutoff() *chain.Result {
+	return l.Append(l.Chain.GetSnapshot().State.Round.Deadline)
+}
+
+// ListSampledKeys returns the private keys of the sampled units of the current round.
+func (l *Ledger) ListSampledKeys() (keys []*protocol.PrivateKey) {
+	snapshot := l.Chain.GetSnapshot()
+	for _, unit := range snapshot.Units.Active {
+		if snapshot.State.Round.IsSampled(unit.Key) {
+			keys = append(keys, l.privateKeys[unit.Key])
+		}
+	}
+	return keys
+}
+
+// CertifyUpdate returns an update entry of the current round with loss 1.
+func (l *Ledger) CertifyUpdate(unitKey *protocol.PrivateKey, blob protocol.Hash, squaredNorms []uint64, holders protocol.DepotSet) protocol.Entry {
+	current := l.Chain.GetSnapshot().State.Round
+	return l.CertifyEnvelope(protocol.SignEnvelope(l.Network.ID, unitKey, protocol.Envelope{
+		Round: current.Number, Unit: unitKey.GetPublicKey(), BaseModel: current.BaseModel.Model, Blob: blob, Loss: protocol.NewFloat32(1),
+	}), squaredNorms, holders)
+}
+
+// CertifyEnvelope returns the update entry in which holders attest envelope.
+func (l *Ledger) CertifyEnvelope(envelope protocol.SignedEnvelope, squaredNorms []uint64, holders protocol.DepotSet) protocol.Entry {
+	message := protocol.BuildAttestationMessage(l.Network.ID, &envelope.Envelope, squaredNorms)
+	return protocol.Entry{Update: &protocol.AvailabilityCertificate{
+		Envelope: envelope, SquaredNorms: squaredNorms, Attestations: l.signMessage(l.Chain.GetSnapshot().StoreKeys, holders, message),
+	}}
+}
+
+// CertifyModel returns the entry that finishes the aggregating round with model.
+func (l *Ledger) CertifyModel(model protocol.ModelHashes) protocol.Entry {
+	snapshot := l.Chain.GetSnapshot()
+	statement := protocol.ModelStatement{Round: snapshot.State.Round.Number, Manifest: snapshot.State.Round.Manifest, Model: model}
+	return protocol.Entry{Model: &protocol.ModelCertificate{
+		Statement:    statement,
+		Attestations: l.signMessage(snapshot.StoreKeys, 1<<protocol.WeakQuorum-1, statement.BuildMessage(l.Network.ID)),
+	}}
+}
+
+// SignProposal returns the entry that proposes action with the next sequence number.
+func (l *Ledger) SignProposal(action protocol.Action) protocol.Entry {
+	snapshot := l.Chain.GetSnapshot()
+	signed := &protocol.SignedProposal{Proposal: protocol.Proposal{
+		Version: protocol.FormatVersion, Sequence: requireValue(snapshot.Governance.GetNextSequence(&action)),
+		ExpiryRound: math.MaxUint32, Action: action,
+	}}
+	signers := snapshot.Roster.GetOperatorKeys()[:protocol.Quorum]
+	if action.SetEndpoints != nil {
+		signers = []protocol.PublicKey{snapshot.Roster[action.SetEndpoints.DepotIndex].OperatorKey}
+	} else if action.SwapUnit != nil {
+		signers = []protocol.PublicKey{action.SwapUnit.Delegate}
+	}
+	for _, signer := range signers {
+		signed.AddSignature(l.Network.ID, l.privateKeys[signer])
+	}
+	return protocol.Entry{Proposal: signed}
+}
+
+// SignCheckpoint returns the checkpoint of size, signed by the first five validators.
+func (l *Ledger) SignCheckpoint(size uint64) *protocol.SignedCheckpoint {
+	body := protocol.Checkpoint{Size: size, Root: requireValue(checkpoint.ComputeRoot(size, &l.Log))}
+	signers := &l.Results[max(size, 2)-2].Snapshot.Validators.Keys
+	return &protocol.SignedCheckpoint{Checkpoint: body, Signatures: l.signMessage(signers, FirstQuorum, body.BuildMessage(l.Network.ID))}
+}
+
+// GetHeaderProof returns the proof of the header at height in the log of size.
+func (l *Ledger) GetHeaderProof(height, size uint64) *protocol.HeaderProof {
+	snapshot := l.Results[height].Snapshot
+	return &protocol.HeaderProof{Header: snapshot.Header, State: snapshot.State, Proof: requireValue(checkpoint.ProveInclusion(height, size, &l.Log))}
+}
+
+// GetHead returns the head of the log of size.
+func (l *Ledger) GetHead(size uint64) *protocol.Head {
+	return &protocol.Head{Checkpoint: *l.SignCheckpoint(size), Last: *l.GetHeaderProof(size-1, size)}
+}
+
+// GetTransition returns the proof of the validator change at height.
+func (l *Ledger) GetTransition(height uint64) *protocol.Transition {
+	return &protocol.Transition{Head: *l.GetHead(height + 1), Validators: l.Results[height].Snapshot.Validators}
+}
+
+// GetReceipt returns the receipt of the update at entryIndex and height in the log of size.
+func (l *Ledger) GetReceipt(height uint64, entryIndex int, size uint64) *protocol.Receipt {
+	block := &l.Blocks[height].Block
+	return &protocol.Receipt{
+		Version:     protocol.FormatVersion,
+		Certificate: *block.Entries[entryIndex].Update,
+		EntryIndex:  uint32(entryIndex),
+		EntryProof:  requireValue(checkpoint.ProveInclusion(uint64(entryIndex), uint64(len(block.Entries)), checkpoint.NewEntryTree(block.Entries))),
+		Header:      block.Header,
+		HeaderProof: l.GetHeaderProof(height, size).Proof,
+		Checkpoint:  *l.SignCheckpoint(size),
+	}
+}
+
+// GetObject is a chain.ObjectSource.
+func (l *Ledger) GetObject(hash protocol.Hash) ([]byte, error) {
+	if data, isFound := l.Objects[hash]; isFound {
+		return data, nil
+	}
+	return nil, protocol.Errorf(protocol.CodeNotFound, "object %s is not on the ledger", hash)
+}
