@@ -1,0 +1,169 @@
+package blobfiles
+
+import (
+	"crypto/sha256"
+	"errors"
+	"hash"
+	"math/rand/v2"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/vfs"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+const partialSuffix = ".partial"
+
+func isPartialName(name string) bool { return strings.HasSuffix(name, partialSuffix) }
+
+var errDiscarded = errors.New("partial blob was committed or discarded")
+
+// Partial is a blob that is being received. Each transfer has its own file, so a slow or
+// corrupt transfer of a blob does not affect another one. After any error the partial is
+// discarded, and its methods return that error.
+type Partial struct {
+	store *Store
+	round *openRound
+	key   Key
+	path  string
+	size  int
+
+	// file is nil before the first write and while the partial is suspended.
+	file   vfs.File
+	hasher hash.Hash
+	offset int
+	err    error
+}
+
+// CreatePartial starts a transfer of the blob of key, which has size bytes. The caller
+// ends it with Commit or Discard.
+func (s *Store) CreatePartial(key Key, size int) (*Partial, error) {
+	round, err := s.loadRound(key.Round)
+	if err != nil {
+		return nil, err
+	}
+	return s.createPartial(key, size, round)
+}
+
+func (s *Store) createPartial(key Key, size int, round *openRound) (*Partial, error) {
+	if err := s.CheckSpace(size); err != nil {
+		return nil, err
+	}
+	s.pendingBytes.Add(int64(size))
+	name := strconv.FormatUint(rand.Uint64(), 10) + partialSuffix
+	return &Partial{
+		store: s, round: round, key: key, size: size, hasher: sha256.New(),
+		path: s.fs.PathJoin(s.getRoundPath(key.Round), name),
+	}, nil
+}
+
+// GetOffset returns the number of bytes written.
+func (p *Partial) GetOffset() int { return p.offset }
+
+// GetError returns the error that discarded the partial, or nil if it can continue.
+func (p *Partial) GetError() error { return p.err }
+
+// Write appends data.
+func (p *Partial) Write(data []byte) (int, error) {
+	if len(data) > p.size-p.offset {
+		return 0, p.fail(protocol.Errorf(protocol.CodeTooLarge, "blob has more than %d bytes", p.size))
+	}
+	if err := p.openFile(); err != nil {
+		return 0, p.fail(err)
+	}
+	if _, err := p.file.WriteAt(data, int64(p.offset)); err != nil {
+		return 0, p.fail(err)
+	}
+	p.hasher.Write(data)
+	p.offset += len(data)
+	return len(data), nil
+}
+
+func (p *Partial) openFile() error {
+	if p.err != nil || p.file != nil {
+		return p.err
+	}
+	file, err := p.store.fs.OpenReadWrite(p.path, vfs.Category)
+	if err != nil {
+		return err
+	}
+	p.file = file
+	// OpenReadWrite creates a file that was deleted during a suspension again, without the
+	// bytes that the hasher has seen.
+	info, err := file.Stat()
+	if err == nil && info.Size() != int64(p.offset) {
+		return protocol.Errorf(protocol.CodeTruncated, "partial file has %d bytes, expected %d", info.Size(), p.offset)
+	}
+	return err
+}
+
+// Suspend releases the file descriptor until the next write. It fsyncs first, because a
+// write-back error is not reliably reported to a descriptor that is opened later.
+func (p *Partial) Suspend() error {
+	if p.file == nil {
+		return p.err
+	}
+	err := errors.Join(p.file.SyncData(), p.file.Close())
+	p.file = nil
+	if err != nil {
+		return p.fail(err)
+	}
+	return nil
+}
+
+// Commit verifies the size and hash, and returns nil once the blob is durable under its
+// final name. It fails with protocol.CodeDuplicateUpdate if another key of the same round
+// and unit was committed.
+func (p *Partial) Commit() error {
+	return p.commitWith(func() error {
+		if err := p.round.claimAndRename(p.store.fs, p.key, p.path, p.store.getBlobPath(p.key)); err != nil {
+			return err
+		}
+		return p.round.syncDirectory(p.store.fs, p.store.getRoundPath(p.key.Round))
+	})
+}
+
+// commitWith verifies and fsyncs the content, then calls renameDurably.
+func (p *Partial) commitWith(renameDurably func() error) error {
+	startTime := time.Now()
+	if p.offset != p.size {
+		return p.fail(protocol.Errorf(protocol.CodeTruncated, "blob has %d bytes, expected %d", p.offset, p.size))
+	}
+	if err := p.key.CheckHash(protocol.Hash(p.hasher.Sum(nil))); err != nil {
+		return p.fail(err)
+	}
+	if err := p.Suspend(); err != nil {
+		return err
+	}
+	if err := renameDurably(); err != nil {
+		return p.fail(err)
+	}
+	p.release(errDiscarded)
+	p.store.writtenBytes.Add(float64(p.size))
+	p.store.commitDuration.Observe(time.Since(startTime).Seconds())
+	return nil
+}
+
+// Discard deletes the partial file. It does nothing after Commit.
+func (p *Partial) Discard() { _ = p.fail(errDiscarded) }
+
+// fail discards the partial and returns its first error. A file that cannot be removed
+// remains until PruneRound.
+func (p *Partial) fail(err error) error {
+	if p.err != nil {
+		return p.err
+	}
+	if p.file != nil {
+		_ = p.file.Close()
+		p.file = nil
+	}
+	_ = p.store.fs.Remove(p.path)
+	p.release(convertWriteError(err))
+	return p.err
+}
+
+func (p *Partial) release(err error) {
+	p.err = err
+	p.store.pendingBytes.Add(-int64(p.size))
+}
