@@ -1,0 +1,72 @@
+package crowding_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/aggregate"
+	"github.com/ciderlane/fedledger/internal/trainer"
+	"github.com/ciderlane/fedledger/internal/trainer/crowding"
+	"github.com/ciderlane/fedledger/internal/update"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func newConfig() *protocol.Config {
+	parameters := protocol.NewParameters(time.Minute, []protocol.Float32{protocol.NewFloat32(crowding.DefaultL2Bound)})
+	parameters.MinUpdates = 1
+	return &protocol.Config{Parameters: parameters, Schema: *crowding.NewSchema()}
+}
+
+// runRound trains stopCount new synthetic stops and returns the next model and the mean loss.
+func runRound(t testing.TB, config *protocol.Config, base *aggregate.Files, round, stopCount int) (*aggregate.Files, float32) {
+	model, err := aggregate.DecodeQuantized(&config.Schema, base.Quantized)
+	requireNoError(t, err)
+	sum := aggregate.NewSum(&config.Schema)
+	var totalLoss float32
+	for index := range stopCount {
+		result, err := crowding.NewSyntheticTrainer(1, round*stopCount+index).Train(t.Context(), &trainer.Request{Model: model, Round: uint64(round)})
+		requireNoError(t, err)
+		blob, err := update.Encode(config, model, result.Model, uint64(round), protocol.PublicKey{byte(index)})
+		requireNoError(t, err)
+		requireNoError(t, sum.AddBlobs(blob))
+		totalLoss += result.Loss
+	}
+	next, err := aggregate.ComputeNextModel(config, base, sum, stopCount)
+	requireNoError(t, err)
+	return next, totalLoss / float32(stopCount)
+}
+
+func TestLossFallsWithDefaultBound(t *testing.T) {
+	config := newConfig()
+	files, err := aggregate.NewInitialFiles(&config.Schema, crowding.NewInitialModel(1).Encode())
+	requireNoError(t, err)
+	losses := make([]float32, 20)
+	for round := range losses {
+		files, losses[round] = runRound(t, config, files, round, 200)
+	}
+	for round := 1; round < 5; round++ {
+		if losses[round] >= losses[round-1] {
+			t.Errorf("loss does not fall in round %d: %v", round, losses)
+		}
+	}
+	if losses[4] > losses[0]/2 || losses[19] > losses[0]/4 {
+		t.Errorf("losses are %v, expected a half after 4 rounds and a quarter after 19", losses)
+	}
+}
+
+func BenchmarkUnitRound(b *testing.B) {
+	config, model := newConfig(), crowding.NewInitialModel(1)
+	for stopIndex := 0; b.Loop(); stopIndex++ {
+		result, err := crowding.NewSyntheticTrainer(1, stopIndex).Train(b.Context(), &trainer.Request{Model: model})
+		requireNoError(b, err)
+		_, err = update.Encode(config, model, result.Model, 1, protocol.PublicKey{})
+		requireNoError(b, err)
+	}
+}
