@@ -1,0 +1,47 @@
+package peers
+
+import "time"
+
+// Limits on connections.
+const (
+	// maxBulkConnections bounds the concurrent bulk requests to one store.
+	maxBulkConnections = 64
+	// maxControlConnections bounds the concurrent control requests to one store.
+	maxControlConnections = 16
+	// stallTimeout limits the time without progress of a request.
+	stallTimeout = 10 * time.Second
+)
+
+// Limits on liveness probes.
+const (
+	// liveProbeInterval separates the probes of a live store, and downProbeInterval those
+	// of a store that is down. A failed request triggers a probe at once.
+	liveProbeInterval = time.Second
+	downProbeInterval = 200 * time.Millisecond
+	// probeTimeout leaves room for two retransmissions on a saturated link.
+	probeTimeout = 3 * time.Second
+)
+
+// Limits on speed estimates.
+const (
+	// requestOverheadSize is the fixed cost of a request, expressed in bytes: about one
+	// round trip at 100 Mbit/s. It makes samples of different sizes comparable.
+	requestOverheadSize = 256 << 10
+	// sampleWeight is the weight of a new sample in the moving average.
+	sampleWeight = 0.25
+	// estimateHalfLife halves an estimate that gets no samples, so that a store which was
+	// slow once is tried again.
+	estimateHalfLife = 10 * time.Second
+)
+
+// Limits on FetchBlob.
+const (
+	// minFetchHedgeDelay and fetchHedgeFactor, a multiple of the estimated duration, give
+	// the time after which a further store is asked.
+	minFetchHedgeDelay = 250 * time.Millisecond
+	fetchHedgeFactor   = 3
+	// maxConcurrentFetches reaches an honest store while two faulty ones stall.
+	maxConcurrentFetches = 3
+	// minFetchBytesPerSecond ends a response that trickles too fast for the stall timeout.
+	minFetchBytesPerSecond = 32 << 10
+)

@@ -1,0 +1,175 @@
+package peers
+
+import (
+	"context"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/internal/transport"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// PathProbe answers a liveness probe with an empty body.
+const PathProbe = httpapi.PathPeerPrefix + "probe"
+
+// peerState is what the pool knows about one store. The mutex of the pool guards it.
+type peerState struct {
+	// downTime is zero while the store is live.
+	downTime time.Time
+	// probeTrigger wakes the probe loop. It is nil until Run has started one.
+	probeTrigger chan struct{}
+	speed        SpeedEstimator
+	fetchCount   int
+}
+
+// accessState calls access with the mutex held.
+func (p *Pool) accessState(peer Peer, access func(*peerState)) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	state := p.states[peer]
+	if state == nil {
+		state = &peerState{}
+		p.states[peer] = state
+	}
+	access(state)
+}
+
+// IsLive reports whether the last probe of peer succeeded. This store is always live.
+func (p *Pool) IsLive(peer Peer) (isLive bool) {
+	p.accessState(peer, func(state *peerState) { isLive = state.downTime.IsZero() })
+	return isLive
+}
+
+// GetDowntime returns for how long all probes of peer have failed, or zero if it is live.
+func (p *Pool) GetDowntime(peer Peer) (downtime time.Duration) {
+	p.accessState(peer, func(state *peerState) {
+		if !state.downTime.IsZero() {
+			downtime = time.Since(state.downTime)
+		}
+	})
+	return downtime
+}
+
+// WatchLiveness returns a channel that is closed when a store next goes down or comes up.
+func (p *Pool) WatchLiveness() <-chan struct{} {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.livenessChanged
+}
+
+func (p *Pool) triggerProbe(peer Peer) {
+	p.accessState(peer, func(state *peerState) {
+		if state.downTime.IsZero() {
+			select {
+			case state.probeTrigger <- struct{}{}:
+			default:
+			}
+		}
+	})
+}
+
+// Run probes the other stores of the roster until ctx is done, then closes the idle
+// connections.
+func (p *Pool) Run(ctx context.Context) error {
+	defer p.closeClients()
+	var probeLoops sync.WaitGroup
+	defer probeLoops.Wait()
+	ticker := time.NewTicker(liveProbeInterval)
+	defer ticker.Stop()
+	for {
+		for peer, trigger := range p.registerNewPeers() {
+			probeLoops.Go(func() { p.runProbeLoop(ctx, peer, trigger) })
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker.C:
+		}
+	}
+}
+
+func (p *Pool) closeClients() {
+	p.probeClient.Close()
+	for _, client := range p.clients {
+		client.Close()
+	}
+}
+
+// registerNewPeers returns the probe trigger of each store that has no probe loop.
+func (p *Pool) registerNewPeers() map[Peer]chan struct{} {
+	triggers := map[Peer]chan struct{}{}
+	for depotIndex := range protocol.DepotCount {
+		for _, peer := range p.ListStores(depotIndex) {
+			p.accessState(peer, func(state *peerState) {
+				if state.probeTrigger == nil && !p.IsSelf(peer) {
+					state.probeTrigger = make(chan struct{}, 1)
+					triggers[peer] = state.probeTrigger
+				}
+			})
+		}
+	}
+	return triggers
+}
+
+// runProbeLoop probes peer until ctx is done or the roster no longer lists it.
+func (p *Pool) runProbeLoop(ctx context.Context, peer Peer, trigger <-chan struct{}) {
+	defer p.forgetPeer(peer)
+	for slices.Contains(p.ListStores(peer.DepotIndex), peer) {
+		err := p.probeStore(ctx, peer)
+		if ctx.Err() != nil {
+			return
+		}
+		p.recordProbe(peer, err)
+		interval := liveProbeInterval
+		if err != nil {
+			interval = downProbeInterval
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-trigger:
+		case <-time.After(interval):
+		}
+	}
+}
+
+func (p *Pool) probeStore(ctx context.Context, peer Peer) error {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	_, err := p.probeClient.Fetch(ctx, peer.GetTarget(), transport.Request{Path: PathProbe}, 0)
+	return err
+}
+
+func (p *Pool) recordProbe(peer Peer, err error) {
+	isLive, hasChanged := err == nil, false
+	p.accessState(peer, func(state *peerState) {
+		if hasChanged = isLive != state.downTime.IsZero(); !hasChanged {
+			return
+		}
+		if state.downTime = (time.Time{}); !isLive {
+			state.downTime = time.Now()
+		}
+		close(p.livenessChanged)
+		p.livenessChanged = make(chan struct{})
+	})
+	gaugeValue := 0.0
+	if isLive {
+		gaugeValue = 1
+	}
+	p.isLiveGauge.WithLabelValues(strconv.Itoa(peer.DepotIndex), peer.Name).Set(gaugeValue)
+	if hasChanged && isLive {
+		p.options.Logger.Info("store is reachable", "depot", peer.DepotIndex, "store", peer.Name)
+	} else if hasChanged {
+		p.options.Logger.Warn("store is unreachable", "depot", peer.DepotIndex, "store", peer.Name, "error", err)
+	}
+}
+
+func (p *Pool) forgetPeer(peer Peer) {
+	p.isLiveGauge.DeleteLabelValues(strconv.Itoa(peer.DepotIndex), peer.Name)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	delete(p.states, peer)
+}
