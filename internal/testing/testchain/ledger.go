@@ -195,3 +195,22 @@ func (l *Ledger) GetObject(hash protocol.Hash) ([]byte, error) {
 	}
 	return nil, protocol.Errorf(protocol.CodeNotFound, "object %s is not on the ledger", hash)
 }
+
+// CertifyUpdates returns distinct in-bound updates of the first count sampled units.
+func (l *Ledger) CertifyUpdates(count int) (entries []protocol.Entry) {
+	snapshot := l.Chain.GetSnapshot()
+	for _, key := range l.ListSampledKeys()[:count] {
+		blob := protocol.HashValue([]any{snapshot.State.Round.Number, key.GetPublicKey()})
+		entries = append(entries, l.CertifyUpdate(key, blob, make([]uint64, len(snapshot.Config.Schema.Groups)), FirstQuorum))
+	}
+	return entries
+}
+
+// SignDepotReplacement returns the proposal that gives a depot the keys derived from name.
+func (l *Ledger) SignDepotReplacement(depotIndex int, name string) protocol.Entry {
+	operatorKey, validatorKey, storeKey := DeriveKey(name, 0), DeriveKey(name, 1), DeriveKey(name, 2)
+	l.AddKeys(operatorKey, validatorKey, storeKey)
+	return l.SignProposal(protocol.Action{ReplaceDepot: &protocol.ReplaceDepot{
+		DepotIndex: uint8(depotIndex), Depot: NewDepot(name, operatorKey, validatorKey, storeKey),
+	}})
+}
