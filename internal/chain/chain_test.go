@@ -135,7 +135,7 @@ func newRandomLedger(seed uint64) *testchain.Ledger {
 		}
 		if random.IntN(4) == 0 {
 			ledger.AppendNext(ledger.SignProposal(protocol.Action{AbandonRound: &protocol.AbandonRound{Round: getRound(ledger).Number}}))
-		} else if ledger.Append(getRound(ledger).Deadline + protocol.Timestamp(random.IntN(4000))).Snapshot.Manifest != nil {
+		} else if ledger.Append(getRound(ledger).Deadline+protocol.Timestamp(random.IntN(4000))).Snapshot.Manifest != nil {
 			ledger.AppendNext(ledger.CertifyModel(protocol.ModelHashes{Model: protocol.HashValue(roundIndex)}))
 		}
 	}
