@@ -1,0 +1,14 @@
+package command
+
+import "time"
+
+const (
+	// maxResultSize limits the JSON result.
+	maxResultSize = 64 << 10
+	// outputTimeout limits the wait for the end of the output after the program has exited,
+	// which a child process that inherited the pipe would otherwise delay.
+	outputTimeout = time.Second
+)
+
+// getMaxTrainedModelSize leaves room for F64 tensors and for metadata.
+func getMaxTrainedModelSize(baseSize int) int64 { return 2*int64(baseSize) + 4<<20 }

@@ -1,0 +1,15 @@
+"""Turns a PyTorch training function into a fedledger trainer command.
+
+    def train_model(model: torch.nn.Module, request: Request) -> float | None:
+        ...  # Train in place and return the loss, or None if there is no data.
+
+    run_trainer(build_model(), train_model)
+
+The script is then a trainer command for `fedledger unit`, and
+`python SCRIPT --initial-model FILE` writes the model for the genesis.
+"""
+
+from fedledger_trainer.request import Request
+from fedledger_trainer.runner import run_trainer, save_model
+
+__all__ = ["Request", "run_trainer", "save_model"]

@@ -1,0 +1,57 @@
+"""The request that the unit daemon passes to a trainer command."""
+
+import json
+import time
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+FORMAT_VERSION = 1
+
+
+@dataclass(frozen=True)
+class Request:
+    """The input of one round of local training."""
+
+    round_number: int
+    config: str
+    """The trainer_config on the ledger."""
+    data_path: Path | None
+    """The data path in the unit's configuration, if it has one."""
+    deadline: float
+    """The value of time.monotonic() at which the unit kills the command."""
+    base_model_path: Path
+    trained_model_path: Path
+    result_path: Path
+
+    def get_seconds_left(self) -> float:
+        """Return the time until the unit kills the command."""
+        return self.deadline - time.monotonic()
+
+    def parse_config(self) -> dict[str, Any]:
+        """Return config as a JSON object. An empty config gives an empty dictionary."""
+        options = json.loads(self.config.strip() or "{}")
+        if not isinstance(options, dict):
+            raise ValueError(f"trainer_config is a {type(options).__name__}, expected an object")
+        return options
+
+
+def read_request(path: Path) -> Request:
+    """Parse the request file at path."""
+    fields = json.loads(path.read_bytes())
+    if fields["version"] != FORMAT_VERSION:
+        raise ValueError(
+            f"request has format version {fields['version']}, "
+            f"but this package supports version {FORMAT_VERSION}"
+        )
+    # seconds_left counts from the writing of the file; importing torch takes seconds.
+    elapsed_seconds = max(0.0, time.time() - path.stat().st_mtime)
+    return Request(
+        round_number=fields["round"],
+        config=fields["config"],
+        data_path=Path(fields["data_path"]) if "data_path" in fields else None,
+        deadline=time.monotonic() + fields["seconds_left"] - elapsed_seconds,
+        base_model_path=Path(fields["base_model_path"]),
+        trained_model_path=Path(fields["trained_model_path"]),
+        result_path=Path(fields["result_path"]),
+    )

@@ -1,0 +1,84 @@
+"""Tests of the trainer contract."""
+
+import json
+import os
+import time
+from dataclasses import replace
+from pathlib import Path
+
+import pytest
+import torch
+from safetensors.torch import load_file, save_file
+from torch import nn
+
+from fedledger_trainer import Request, run_trainer, save_model
+from fedledger_trainer.request import read_request
+
+
+def report_no_data(model: nn.Module, request: Request) -> None:
+    return None
+
+
+def test_training_starts_from_base_model(request_path: Path, tmp_path: Path) -> None:
+    save_file({"weight": torch.tensor([[1.0, 2.0]])}, tmp_path / "base.safetensors")
+
+    def add_round_number(model: nn.Linear, request: Request) -> torch.Tensor:
+        model.weight.data += request.round_number
+        return torch.tensor(0.25)
+
+    run_trainer(nn.Linear(2, 1, bias=False), add_round_number, [])
+    assert load_file(tmp_path / "trained.safetensors")["weight"].tolist() == [[8.0, 9.0]]
+    assert json.loads((tmp_path / "result.json").read_text()) == {"loss": 0.25}
+
+
+def test_none_reports_no_data(request_path: Path, tmp_path: Path) -> None:
+    run_trainer(
+        nn.Linear(2, 1), report_no_data, ["--initial-model", str(tmp_path / "base.safetensors")]
+    )
+    run_trainer(nn.Linear(2, 1), report_no_data, [])
+    assert json.loads((tmp_path / "result.json").read_text()) == {"no_data": True}
+    assert not (tmp_path / "trained.safetensors").exists()
+
+
+def test_different_architecture_is_refused(request_path: Path, tmp_path: Path) -> None:
+    save_model(nn.Linear(3, 1), tmp_path / "base.safetensors")
+    with pytest.raises(RuntimeError, match="size mismatch for weight"):
+        run_trainer(nn.Linear(2, 1), report_no_data, [])
+    assert not (tmp_path / "result.json").exists()
+
+
+def test_tied_and_transposed_weights_are_saved(tmp_path: Path) -> None:
+    first, second = nn.Linear(2, 2), nn.Linear(2, 2)
+    first.weight = second.weight = nn.Parameter(torch.tensor([[1.0, 2.0], [3.0, 4.0]]).t())
+    save_model(nn.Sequential(first, second), tmp_path / "model.safetensors")
+    tensors = load_file(tmp_path / "model.safetensors")
+    assert tensors["0.weight"].tolist() == tensors["1.weight"].tolist() == [[1, 3], [2, 4]]
+
+
+def test_missing_request_is_a_usage_error(
+    monkeypatch: pytest.MonkeyPatch, capsys: pytest.CaptureFixture[str]
+) -> None:
+    monkeypatch.delenv("FEDLEDGER_REQUEST", raising=False)
+    with pytest.raises(SystemExit, match="2"):
+        run_trainer(nn.Linear(2, 1), report_no_data, [])
+    assert "FEDLEDGER_REQUEST is not set" in capsys.readouterr().err
+
+
+def test_unknown_version_is_refused(request_path: Path) -> None:
+    request_path.write_text('{"version": 2}')
+    with pytest.raises(ValueError, match="format version 2"):
+        read_request(request_path)
+
+
+def test_seconds_left_excludes_startup_time(request_path: Path) -> None:
+    written_time = time.time() - 100
+    os.utime(request_path, (written_time, written_time))
+    assert 400 < read_request(request_path).get_seconds_left() <= 500.1
+
+
+def test_config_is_a_json_object(request_path: Path) -> None:
+    request = read_request(request_path)
+    assert request.parse_config() == {"step_count": 5}
+    assert replace(request, config="").parse_config() == {}
+    with pytest.raises(ValueError, match="expected an object"):
+        replace(request, config="[1]").parse_config()
