@@ -1,0 +1,17 @@
+package config
+
+const (
+	// MaxFileSize limits a TOML file.
+	MaxFileSize = 1 << 20
+
+	// The default soft limits of the Go heap leave a fifth or more of each daemon's memory
+	// budget (256, 768 and 64 MB) to the binary, thread stacks and short peaks.
+	defaultValidatorMemoryLimitMiB = 192
+	defaultStoreMemoryLimitMiB     = 600
+	defaultUnitMemoryLimitMiB      = 40
+	// minMemoryLimitMiB is the limit below which an idle daemon collects continuously.
+	minMemoryLimitMiB = 16
+
+	// maxModelRefreshHours limits model_refresh_hours to one year.
+	maxModelRefreshHours = 365 * 24
+)
