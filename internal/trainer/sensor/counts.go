@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/ciderlane/fedledger/internal/csvtable"
 )
 
 // gapMarkers holds the lower-case spellings of a missing reading.
@@ -34,7 +36,7 @@ func (f numberFormat) parseCount(current row) (float64, error) {
 	}
 	count, err := strconv.ParseFloat(f.normalizer.Replace(current.count), 64)
 	if err != nil || !f.pattern.MatchString(current.count) {
-		return 0, newLineError(current.line, "count is not a number with the separators of the lines above; leave it empty for a gap")
+		return 0, csvtable.NewLineError(current.line, "count is not a number with the separators of the lines above; leave it empty for a gap")
 	}
 	return count, nil
 }
@@ -51,7 +53,7 @@ func parseCounts(rows []row, delimiter rune) ([]float64, error) {
 		"count has a separator that may mark decimals or thousands; write counts without thousands separators, and not with exactly three decimals")
 	for index, count := range counts {
 		if count < 0 || count > maxCount {
-			return nil, newLineError(rows[index].line, "count is out of range, expected 0 to %d; leave it empty for a gap", int(maxCount))
+			return nil, csvtable.NewLineError(rows[index].line, "count is out of range, expected 0 to %d; leave it empty for a gap", int(maxCount))
 		}
 	}
 	return counts, err

@@ -2,7 +2,6 @@ package sensor
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -11,53 +10,70 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
+	"github.com/ciderlane/fedledger/internal/csvtable"
 )
 
-var lineEndings = strings.NewReplacer("\r\r\n", "\n", "\r\n", "\n", "\r", "\n")
+// Indexes of the columns of fileFormat.
+const (
+	countColumn = iota
+	timestampColumn
+	dateColumn
+	timeColumn
+)
 
-// ReadFile parses the sensor CSV file at path.
+var fileFormat = csvtable.Format{MinColumnCount: 2, Columns: []csvtable.Column{
+	countColumn:     {Names: []string{"count", "passengers", "passenger_count", "boardings"}, IsRequired: true},
+	timestampColumn: {Names: []string{"timestamp", "datetime"}},
+	dateColumn:      {Names: []string{"date"}},
+	timeColumn:      {Names: []string{"time"}},
+}}
+
+// row holds the fields of a record, with all white space replaced by single spaces.
+type row struct {
+	line             int
+	timestamp, count string
+}
+
+func listRows(table *csvtable.Table) []row {
+	collapseSpaces := func(text string) string { return strings.Join(strings.Fields(text), " ") }
+	rows := make([]row, len(table.Rows))
+	for index, record := range table.Rows {
+		timestamp := record.Fields[timestampColumn]
+		if !table.HasColumn[timestampColumn] {
+			timestamp = record.Fields[dateColumn] + " " + record.Fields[timeColumn]
+		}
+		rows[index] = row{line: record.Line, timestamp: collapseSpaces(timestamp), count: collapseSpaces(record.Fields[countColumn])}
+	}
+	return rows
+}
+
+// ReadFile reads the sensor CSV file at path.
 func ReadFile(path string) (*Series, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	data, err := io.ReadAll(io.LimitReader(file, maxFileSize+1))
-	if err != nil {
-		return nil, err
-	}
-	series, err := Parse(data)
+	series, err := Read(file)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return series, nil
 }
 
-// Parse parses a sensor CSV file. Rows may be in any order, and the count of an hour is
-// the mean of its readings. A file without readings gives an empty series.
-func Parse(data []byte) (*Series, error) {
-	text, err := decodeText(data)
+// Read reads a sensor CSV file. Rows may be in any order, and the count of an hour is the
+// mean of its readings. A file without readings gives an empty series.
+func Read(reader io.Reader) (*Series, error) {
+	table, err := csvtable.Read(reader, fileFormat)
 	if err != nil {
 		return nil, err
 	}
-	if strings.TrimSpace(text) == "" {
-		return &Series{}, nil
-	}
-	header, body, err := findHeader(text)
-	if err != nil {
-		return nil, err
-	}
-	rows, err := header.readRows(body)
-	if err != nil {
-		return nil, err
-	}
+	rows := listRows(table)
 	timestamps, err := parseTimestamps(rows)
 	if err != nil {
 		return nil, err
 	}
-	counts, err := parseCounts(rows, header.delimiter)
+	counts, err := parseCounts(rows, table.Delimiter)
 	if err != nil {
 		return nil, err
 	}
@@ -70,24 +86,6 @@ func Parse(data []byte) (*Series, error) {
 	return buildSeries(readings)
 }
 
-func decodeText(data []byte) (string, error) {
-	if len(data) > maxFileSize {
-		return "", fmt.Errorf("file has more than %d bytes; remove old rows", maxFileSize)
-	}
-	decoded, _, err := transform.Bytes(unicode.BOMOverride(unicode.UTF8.NewDecoder()), data)
-	if err != nil {
-		return "", err
-	}
-	text := lineEndings.Replace(string(decoded))
-	line := 0
-	for lineText := range strings.Lines(text) {
-		if line++; len(lineText) > maxLineSize {
-			return "", newLineError(line, "line has more than %d bytes", maxLineSize)
-		}
-	}
-	return text, nil
-}
-
 // fieldParser parses one field of a row under one convention.
 type fieldParser[T any] func(row) (T, error)
 
@@ -96,7 +94,8 @@ type fieldParser[T any] func(row) (T, error)
 // returns ambiguityMessage with the first such line.
 func parseColumn[T int64 | float64](rows []row, parsers []fieldParser[T], ambiguityMessage string) ([]T, error) {
 	var accepted []T
-	lastError, maxParsedCount := errors.New("column has no parser"), -1
+	var lastError error
+	maxParsedCount := -1
 	for _, parser := range parsers {
 		values, err := parseRows(rows, parser)
 		switch {
@@ -110,7 +109,7 @@ func parseColumn[T int64 | float64](rows []row, parsers []fieldParser[T], ambigu
 			for index := range values {
 				// cmp.Compare treats two gaps, which are NaN, as equal.
 				if cmp.Compare(values[index], accepted[index]) != 0 {
-					return nil, newLineError(rows[index].line, "%s", ambiguityMessage)
+					return nil, csvtable.NewLineError(rows[index].line, "%s", ambiguityMessage)
 				}
 			}
 		}
@@ -169,7 +168,7 @@ func buildSeries(readings []reading) (*Series, error) {
 func checkReadings(readings []reading) error {
 	isAfterMidnight := func(current reading) bool { return current.getHour()%HoursPerDay != 0 }
 	if readings[0].getHour() != readings[len(readings)-1].getHour() && !slices.ContainsFunc(readings, isAfterMidnight) {
-		return newLineError(readings[0].line, "no timestamp has a time of day; the file needs a reading for each hour")
+		return csvtable.NewLineError(readings[0].line, "no timestamp has a time of day; the file needs a reading for each hour")
 	}
 	var conflictHour int64
 	for index := 1; index < len(readings); index++ {
@@ -178,7 +177,7 @@ func checkReadings(readings []reading) error {
 			continue
 		}
 		if current.getHour()-conflictHour < minClockChangeHours {
-			return newLineError(current.line, "timestamp repeats line %d with another count; a file holds the readings of one stop", previous.line)
+			return csvtable.NewLineError(current.line, "timestamp repeats line %d with another count; a file holds the readings of one stop", previous.line)
 		}
 		conflictHour = current.getHour()
 	}

@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/ciderlane/fedledger/internal/csvtable"
 )
 
 // unsetClockYear is the year that a board without a clock battery reports after booting.
@@ -38,11 +40,11 @@ func newTimestampParser(numericLayouts []string) fieldParser[int64] {
 			timestamp, isValid = parseNumericTimestamp(current.timestamp)
 		}
 		if !isValid {
-			return 0, newLineError(current.line,
+			return 0, csvtable.NewLineError(current.line,
 				"timestamp is not a date and time of day, or has day and month in another order than the lines above; write it as YYYY-MM-DD hh:mm")
 		}
 		if year := timestamp.Year(); year != unsetClockYear && (year < minYear || year > maxYear) {
-			return 0, newLineError(current.line, "year is out of range, expected %d to %d", minYear, maxYear)
+			return 0, csvtable.NewLineError(current.line, "year is out of range, expected %d to %d", minYear, maxYear)
 		}
 		return timestamp.Unix(), nil
 	}
