@@ -1,0 +1,239 @@
+// Package ledgerdb stores the ledger of a validator or a store in Pebble, and builds
+// the proofs that readers request.
+//
+// One goroutine writes, through batches. Any goroutine may read, and sees a block only
+// after it is durable. A missing item is an error with protocol.CodeNotFound. Opening
+// the database and building a proof take time logarithmic in the length of the ledger.
+//
+// A key is one byte, followed by big-endian uint64 numbers, hashes or public keys:
+//
+//	f                    format version and network ID
+//	h height             protocol.Header
+//	b height             the rest of the protocol.CommittedBlock: entries, certificate
+//	l index              log hash, in the order of tlog.StoredHashIndex
+//	o hash               ledger object
+//	s index              protocol.Summary
+//	r round              index of the summary whose last round number this is
+//	m hash               greatest round number that refers to the model file
+//	u unit round         height and entry index of the committed update
+//	v epoch              protocol.ValidatorSet
+//	c                    latest protocol.SignedCheckpoint
+//	t size               protocol.SignedCheckpoint that ends with a validator change
+//	w height sequence    consensus record, deleted when the height commits
+//	d name               metadata
+//
+// Structured values use the canonical encoding of package protocol.
+package ledgerdb
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/ciderlane/fedledger/internal/chain"
+	"github.com/ciderlane/fedledger/internal/checkpoint"
+	"github.com/ciderlane/fedledger/internal/vfs"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// DB is an open ledger database.
+type DB struct {
+	store     *pebble.DB
+	networkID protocol.Hash
+	// index describes the durable content. Batch.Commit replaces it.
+	index atomic.Pointer[index]
+	// writeErr is the first failed write, after which the content of the log file is unknown.
+	writeErr error
+
+	entryTrees   *lru.Cache[uint64, func() (*entryTree, error)]
+	largeObjects *lru.Cache[protocol.Hash, []byte]
+	closeOnce    func() error
+}
+
+// index is the part of the database that is kept in memory. It is immutable once shared.
+type index struct {
+	size       uint64
+	validators checkpoint.ValidatorHistory
+	checkpoint *protocol.SignedCheckpoint
+	// transitions holds the checkpoints that end with a validator change, by size.
+	transitions map[uint64]*protocol.SignedCheckpoint
+	// records identifies the stored consensus records.
+	records []recordID
+}
+
+type recordID struct{ height, sequence uint64 }
+
+func (r recordID) buildKey() []byte { return tableRecord.buildKey(nil, r.height, r.sequence) }
+
+// Open opens the database in directory. A new database starts with height 0 of network.
+// logger may be nil.
+func Open(fs vfs.FS, directory string, network *protocol.Network, logger *slog.Logger) (*DB, error) {
+	store, err := pebble.Open(directory, newPebbleOptions(fs, logger))
+	if err != nil {
+		return nil, fmt.Errorf("open ledger database %s: %w", directory, err)
+	}
+	db := &DB{store: store, networkID: network.ID, closeOnce: sync.OnceValue(store.Close)}
+	// lru.New fails only for a length below 1.
+	db.entryTrees, _ = lru.New[uint64, func() (*entryTree, error)](entryTreeCacheLength)
+	db.largeObjects, _ = lru.New[protocol.Hash, []byte](largeObjectCacheLength)
+	if err := db.initialize(network); err != nil {
+		return nil, errors.Join(fmt.Errorf("open ledger database %s: %w", directory, err), db.Close())
+	}
+	return db, nil
+}
+
+// Close closes the database, after all other calls have returned. It is idempotent.
+func (db *DB) Close() error { return db.closeOnce() }
+
+func (db *DB) initialize(network *protocol.Network) error {
+	stored, err := loadValue[identity](db, tableIdentity.buildKey(nil))
+	if errors.Is(err, pebble.ErrNotFound) {
+		db.index.Store(&index{})
+		_, genesis := chain.New(network)
+		batch := db.NewBatch()
+		batch.setValue(tableIdentity.buildKey(nil), identity{Version: protocol.FormatVersion, NetworkID: network.ID})
+		batch.AppendBlock(genesis, &protocol.VoteCertificate{})
+		return batch.Commit()
+	}
+	if err != nil {
+		return err
+	}
+	if err := protocol.CheckVersion("ledger database", stored.Version); err != nil {
+		return err
+	}
+	if stored.NetworkID != network.ID {
+		return fmt.Errorf("database has network ID %s, expected %s", stored.NetworkID, network.ID)
+	}
+	return db.loadIndex()
+}
+
+func (db *DB) loadIndex() error {
+	loaded := &index{transitions: map[uint64]*protocol.SignedCheckpoint{}}
+	err := errors.Join(
+		db.scanBackward(tableHeader.buildKey(nil), tableHeader.buildKey(nil, math.MaxUint64), 1, func(key, _ []byte) error {
+			loaded.size = parseLastNumber(key) + 1
+			return nil
+		}),
+		scanValues(db, tableValidators, func(set *protocol.ValidatorSet) { loaded.validators = append(loaded.validators, *set) }),
+		scanValues(db, tableCheckpoint, func(signed *protocol.SignedCheckpoint) { loaded.checkpoint = signed }),
+		scanValues(db, tableTransition, func(signed *protocol.SignedCheckpoint) { loaded.transitions[signed.Checkpoint.Size] = signed }),
+		db.scanTable(tableRecord, func(key, _ []byte) error {
+			loaded.records = append(loaded.records, recordID{height: parseLastNumber(key[:len(key)-8]), sequence: parseLastNumber(key)})
+			return nil
+		}),
+	)
+	db.index.Store(loaded)
+	return err
+}
+
+// LoadChain rebuilds the chain at the last block. It replays only the current round.
+func (db *DB) LoadChain() (*chain.Chain, error) {
+	size := db.GetSize()
+	_, state, err := db.getHeaderAndState(size - 1)
+	if err != nil {
+		return nil, err
+	}
+	openHeader, err := db.GetHeader(state.Round.OpenHeight)
+	if err != nil {
+		return nil, err
+	}
+	restored, err := chain.Restore(db.networkID, openHeader, db.GetObject)
+	if err != nil {
+		return nil, fmt.Errorf("restore chain at height %d: %w", openHeader.Height, err)
+	}
+	for height := openHeader.Height + 1; height < size; height++ {
+		committed, err := db.GetBlock(height)
+		if err != nil {
+			return nil, err
+		}
+		result, err := restored.Verify(&committed.Block, chain.TrustEntrySignatures)
+		if err != nil {
+			return nil, fmt.Errorf("replay height %d: %w", height, err)
+		}
+		restored.Commit(result)
+	}
+	return restored, nil
+}
+
+// loadBytes returns a copy of the value of key, or pebble.ErrNotFound.
+func (db *DB) loadBytes(key []byte) ([]byte, error) {
+	value, closer, err := db.store.Get(key)
+	if err != nil {
+		return nil, err
+	}
+	return bytes.Clone(value), closer.Close()
+}
+
+func loadValue[T any](db *DB, key []byte) (*T, error) {
+	data, err := db.loadBytes(key)
+	if err != nil {
+		return nil, err
+	}
+	return decodeStored[T](data)
+}
+
+// decodeStored drops the code of a decoding error, which would blame the reader's request.
+func decodeStored[T any](data []byte) (*T, error) {
+	value, err := protocol.Decode[T](data)
+	if err != nil {
+		return nil, fmt.Errorf("ledger database holds an unreadable value: %s", err.Error())
+	}
+	return value, nil
+}
+
+// describeNotFound replaces pebble.ErrNotFound with an error that names the missing item.
+func describeNotFound(err error, format string, arguments ...any) error {
+	if errors.Is(err, pebble.ErrNotFound) {
+		return protocol.Errorf(protocol.CodeNotFound, "ledger has no "+format, arguments...)
+	}
+	return err
+}
+
+// visitor receives a key and a value that are valid only during the call.
+type visitor func(key, value []byte) error
+
+func (db *DB) scanTable(source table, visit visitor) error {
+	lower, upper := source.getBounds()
+	return db.scanForward(lower, upper, math.MaxInt, visit)
+}
+
+func scanValues[T any](db *DB, source table, visit func(*T)) error {
+	return db.scanTable(source, func(_, data []byte) error {
+		value, err := decodeStored[T](data)
+		if err == nil {
+			visit(value)
+		}
+		return err
+	})
+}
+
+// scanForward visits the first limit keys from lower up to, and excluding, upper.
+func (db *DB) scanForward(lower, upper []byte, limit int, visit visitor) error {
+	return db.scan(lower, upper, limit, (*pebble.Iterator).First, (*pebble.Iterator).Next, visit)
+}
+
+// scanBackward is scanForward in descending order.
+func (db *DB) scanBackward(lower, upper []byte, limit int, visit visitor) error {
+	return db.scan(lower, upper, limit, (*pebble.Iterator).Last, (*pebble.Iterator).Prev, visit)
+}
+
+func (db *DB) scan(lower, upper []byte, limit int, start, advance func(*pebble.Iterator) bool, visit visitor) error {
+	iterator, err := db.store.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	if err != nil {
+		return err
+	}
+	for move := start; err == nil && limit > 0 && move(iterator); move, limit = advance, limit-1 {
+		var value []byte
+		if value, err = iterator.ValueAndErr(); err == nil {
+			err = visit(iterator.Key(), value)
+		}
+	}
+	return errors.Join(err, iterator.Close())
+}

@@ -1,0 +1,60 @@
+package ledgerdb
+
+import (
+	"encoding/binary"
+
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// table is the first byte of a key. The package comment gives the layout of each.
+type table byte
+
+const (
+	tableBody       table = 'b'
+	tableCheckpoint table = 'c'
+	tableMetadata   table = 'd'
+	tableIdentity   table = 'f'
+	tableHeader     table = 'h'
+	tableLogHash    table = 'l'
+	tableModel      table = 'm'
+	tableObject     table = 'o'
+	tableRound      table = 'r'
+	tableSummary    table = 's'
+	tableTransition table = 't'
+	tableUpdate     table = 'u'
+	tableValidators table = 'v'
+	tableRecord     table = 'w'
+)
+
+// buildKey returns the key with name, which may be nil, followed by numbers.
+func (t table) buildKey(name []byte, numbers ...uint64) []byte {
+	key := append(append(make([]byte, 0, 1+len(name)+8*len(numbers)), byte(t)), name...)
+	for _, number := range numbers {
+		key = binary.BigEndian.AppendUint64(key, number)
+	}
+	return key
+}
+
+// getBounds returns the range of all keys of t.
+func (t table) getBounds() (lower, upper []byte) { return []byte{byte(t)}, []byte{byte(t) + 1} }
+
+// parseLastNumber returns the last number of key.
+func parseLastNumber(key []byte) uint64 { return binary.BigEndian.Uint64(key[len(key)-8:]) }
+
+// identity is the value of tableIdentity.
+type identity struct {
+	_         struct{} `cbor:",toarray"`
+	Version   uint64
+	NetworkID protocol.Hash
+}
+
+// entryPosition is the value of tableUpdate.
+type entryPosition struct {
+	_          struct{} `cbor:",toarray"`
+	Height     uint64
+	EntryIndex uint32
+}
+
+// committedBlockPrefix precedes the header in the encoding of a protocol.CommittedBlock: it
+// starts the array of the committed block and the array of the block.
+var committedBlockPrefix = []byte{0x82, 0x82}

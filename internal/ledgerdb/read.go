@@ -1,0 +1,150 @@
+package ledgerdb
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/ciderlane/fedledger/internal/checkpoint"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// GetSize returns the number of durable blocks, which is the last height plus one.
+func (db *DB) GetSize() uint64 { return db.index.Load().size }
+
+// GetValidatorHistory returns the validator sets of all epochs. The caller must not modify it.
+func (db *DB) GetValidatorHistory() checkpoint.ValidatorHistory {
+	return slices.Clip(db.index.Load().validators)
+}
+
+// GetCheckpoint returns the largest signed checkpoint, or nil.
+func (db *DB) GetCheckpoint() *protocol.SignedCheckpoint { return db.index.Load().checkpoint }
+
+// GetTransitionCheckpoint returns the signed checkpoint of size if its last block changes
+// the validators, else nil.
+func (db *DB) GetTransitionCheckpoint(size uint64) *protocol.SignedCheckpoint {
+	return db.index.Load().transitions[size]
+}
+
+// ListMissingTransitionSizes returns, in ascending order, the sizes that end with a
+// validator change and have no signed checkpoint yet.
+func (db *DB) ListMissingTransitionSizes() []uint64 {
+	return db.index.Load().listMissingTransitionSizes()
+}
+
+func (i *index) listMissingTransitionSizes() (sizes []uint64) {
+	for _, set := range i.validators {
+		if size := set.ChangeHeight + 1; set.Epoch > 0 && i.transitions[size] == nil {
+			sizes = append(sizes, size)
+		}
+	}
+	return sizes
+}
+
+// ListRecords returns the consensus records by height, then in the order of appending.
+func (db *DB) ListRecords() (records [][]byte, err error) {
+	err = db.scanTable(tableRecord, func(_, value []byte) error {
+		records = append(records, bytes.Clone(value))
+		return nil
+	})
+	return records, err
+}
+
+// GetMetadata returns the value of name, or nil if there is none.
+func (db *DB) GetMetadata(name string) ([]byte, error) {
+	value, err := db.loadBytes(tableMetadata.buildKey([]byte(name)))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	}
+	return value, err
+}
+
+// ReadHashes implements tlog.HashReader.
+func (db *DB) ReadHashes(indexes []int64) ([]tlog.Hash, error) {
+	hashCount := tlog.StoredHashCount(int64(db.GetSize()))
+	hashes := make([]tlog.Hash, len(indexes))
+	for position, hashIndex := range indexes {
+		if hashIndex >= hashCount {
+			return nil, describeNotFound(pebble.ErrNotFound, "log hash with index %d", hashIndex)
+		}
+		value, err := db.loadBytes(tableLogHash.buildKey(nil, uint64(hashIndex)))
+		if err != nil {
+			return nil, fmt.Errorf("read log hash with index %d: %w", hashIndex, err)
+		}
+		copy(hashes[position][:], value)
+	}
+	return hashes, nil
+}
+
+// loadBlockPart hides a block that Pebble already shows while its sync is in progress.
+func (db *DB) loadBlockPart(source table, height uint64) (data []byte, err error) {
+	if err = pebble.ErrNotFound; height < db.GetSize() {
+		data, err = db.loadBytes(source.buildKey(nil, height))
+	}
+	return data, describeNotFound(err, "block at height %d", height)
+}
+
+// GetHeader returns the header at height.
+func (db *DB) GetHeader(height uint64) (*protocol.Header, error) {
+	data, err := db.loadBlockPart(tableHeader, height)
+	if err != nil {
+		return nil, err
+	}
+	return decodeStored[protocol.Header](data)
+}
+
+// GetEncodedBlock returns the encoding of the protocol.CommittedBlock at height.
+func (db *DB) GetEncodedBlock(height uint64) ([]byte, error) {
+	header, err := db.loadBlockPart(tableHeader, height)
+	if err != nil {
+		return nil, err
+	}
+	body, err := db.loadBlockPart(tableBody, height)
+	if err != nil {
+		return nil, err
+	}
+	return slices.Concat(committedBlockPrefix, header, body), nil
+}
+
+// GetBlock returns the block at height.
+func (db *DB) GetBlock(height uint64) (*protocol.CommittedBlock, error) {
+	data, err := db.GetEncodedBlock(height)
+	if err != nil {
+		return nil, err
+	}
+	return decodeStored[protocol.CommittedBlock](data)
+}
+
+// GetObject returns the ledger object with hash. The caller must not modify it.
+func (db *DB) GetObject(hash protocol.Hash) ([]byte, error) {
+	if data, isCached := db.largeObjects.Get(hash); isCached {
+		return data, nil
+	}
+	data, err := db.loadBytes(tableObject.buildKey(hash[:]))
+	if err == nil && len(data) >= largeObjectSize {
+		db.largeObjects.Add(hash, data)
+	}
+	return data, describeNotFound(err, "object with hash %s", hash)
+}
+
+// LoadObject returns the decoded ledger object with hash.
+func LoadObject[T any](db *DB, hash protocol.Hash) (*T, error) {
+	data, err := db.GetObject(hash)
+	if err != nil {
+		return nil, err
+	}
+	return decodeStored[T](data)
+}
+
+func (db *DB) getHeaderAndState(height uint64) (*protocol.Header, *protocol.State, error) {
+	header, err := db.GetHeader(height)
+	if err != nil {
+		return nil, nil, err
+	}
+	state, err := LoadObject[protocol.State](db, header.State)
+	return header, state, err
+}

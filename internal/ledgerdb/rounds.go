@@ -1,0 +1,99 @@
+package ledgerdb
+
+import (
+	"errors"
+	"math"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// ListSummaries returns the summaries with indexes start to end-1, all of which must exist.
+func (db *DB) ListSummaries(start, end uint64) ([]protocol.Summary, error) {
+	if start >= end {
+		return nil, nil
+	}
+	size := db.GetSize()
+	var summaries []protocol.Summary
+	err := db.scanForward(tableSummary.buildKey(nil, start), tableSummary.buildKey(nil, end), math.MaxInt, func(_, data []byte) error {
+		summary, err := decodeStored[protocol.Summary](data)
+		if err == nil && summary.Height < size {
+			summaries = append(summaries, *summary)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if missingIndex := start + uint64(len(summaries)); missingIndex < end {
+		return nil, describeNotFound(pebble.ErrNotFound, "summary with index %d", missingIndex)
+	}
+	return summaries, nil
+}
+
+// FindSummary returns the summary that covers round.
+func (db *DB) FindSummary(round uint64) (*protocol.Summary, error) {
+	var summaries []protocol.Summary
+	_, upper := tableRound.getBounds()
+	err := db.scanForward(tableRound.buildKey(nil, round), upper, 1, func(_, data []byte) error {
+		summaryIndex, err := decodeStored[uint64](data)
+		if err == nil {
+			summaries, err = db.ListSummaries(*summaryIndex, *summaryIndex+1)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if len(summaries) == 0 || round < summaries[0].FirstRound {
+		return nil, describeNotFound(pebble.ErrNotFound, "summary of round %d", round)
+	}
+	return &summaries[0], nil
+}
+
+// GetModelRound returns the greatest round number whose base model or result includes the
+// model, 8-bit copy or optimizer state with fileHash. The initial model counts as round 0.
+func (db *DB) GetModelRound(fileHash protocol.Hash) (round uint64, isFound bool, err error) {
+	stored, err := loadValue[uint64](db, tableModel.buildKey(fileHash[:]))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return 0, false, nil
+	}
+	if err != nil {
+		return 0, false, err
+	}
+	return *stored, true, nil
+}
+
+// UpdateLocation is the position of a committed update in the ledger.
+type UpdateLocation struct {
+	Round      uint64
+	Height     uint64
+	EntryIndex uint32
+}
+
+// FindUpdate returns the location of the update of unit in round.
+func (db *DB) FindUpdate(round uint64, unit protocol.PublicKey) (UpdateLocation, error) {
+	position, err := loadValue[entryPosition](db, tableUpdate.buildKey(unit[:], round))
+	if err == nil && position.Height >= db.GetSize() {
+		err = pebble.ErrNotFound
+	}
+	if err != nil {
+		return UpdateLocation{}, describeNotFound(err, "update of unit %s in round %d", unit, round)
+	}
+	return UpdateLocation{Round: round, Height: position.Height, EntryIndex: position.EntryIndex}, nil
+}
+
+// ListUnitUpdates returns at most limit updates of unit in the rounds below beforeRound,
+// newest first.
+func (db *DB) ListUnitUpdates(unit protocol.PublicKey, beforeRound uint64, limit int) (locations []UpdateLocation, err error) {
+	size := db.GetSize()
+	err = db.scanBackward(tableUpdate.buildKey(unit[:]), tableUpdate.buildKey(unit[:], beforeRound), limit, func(key, data []byte) error {
+		position, err := decodeStored[entryPosition](data)
+		if err == nil && position.Height < size {
+			locations = append(locations, UpdateLocation{Round: parseLastNumber(key), Height: position.Height, EntryIndex: position.EntryIndex})
+		}
+		return err
+	})
+	return locations, err
+}

@@ -1,0 +1,172 @@
+package mirror
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/ciderlane/fedledger/internal/chain"
+	"github.com/ciderlane/fedledger/internal/checkpoint"
+	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/internal/transport"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// source is one connection to an untrusted origin of blocks and checkpoints.
+type source struct {
+	target transport.Target
+	// disconnect ends the connection.
+	disconnect context.CancelCauseFunc
+	// queuedSize bounds the memory of the source's unapplied items.
+	queuedSize *semaphore.Weighted
+	// isRejected is set by the applying goroutine, which then ignores the source.
+	isRejected bool
+}
+
+func newSource(ctx context.Context, target transport.Target) (context.Context, *source) {
+	ctx, disconnect := context.WithCancelCause(ctx)
+	return ctx, &source{target: target, disconnect: disconnect, queuedSize: semaphore.NewWeighted(maxQueuedSize)}
+}
+
+// delivery is an unverified item.
+type delivery struct {
+	httpapi.FeedItem
+	source *source
+	size   int64
+}
+
+// deliver queues item, whose encoding has size bytes.
+func (m *Mirror) deliver(ctx context.Context, origin *source, item httpapi.FeedItem, size int) error {
+	if err := origin.queuedSize.Acquire(ctx, int64(size)); err != nil {
+		return err
+	}
+	select {
+	case m.deliveries <- delivery{FeedItem: item, source: origin, size: int64(size)}:
+		return nil
+	case <-ctx.Done():
+		origin.queuedSize.Release(int64(size))
+		return ctx.Err()
+	}
+}
+
+// waitUntilApplied waits until every delivered item has been applied or rejected.
+func (s *source) waitUntilApplied(ctx context.Context) error {
+	if err := s.queuedSize.Acquire(ctx, maxQueuedSize); err != nil {
+		return context.Cause(ctx)
+	}
+	s.queuedSize.Release(maxQueuedSize)
+	return nil
+}
+
+// applyDeliveries applies all queued items as one group, so that a mirror that is catching
+// up shares each fsync among many blocks, and one that is current adds no delay.
+func (m *Mirror) applyDeliveries(ctx context.Context) error {
+	for {
+		var group []delivery
+		select {
+		case <-ctx.Done():
+			return nil
+		case first := <-m.deliveries:
+			group = append(group, first)
+		}
+		for range len(m.deliveries) {
+			group = append(group, <-m.deliveries)
+		}
+		if err := m.applyBlocks(group); err != nil {
+			return err
+		}
+		if err := m.applyCheckpoints(group); err != nil {
+			return err
+		}
+		for _, item := range group {
+			item.source.queuedSize.Release(item.size)
+		}
+	}
+}
+
+func (m *Mirror) rejectSource(origin *source, err error) {
+	origin.isRejected = true
+	origin.disconnect(err)
+	m.metrics.rejectedItems.Inc()
+	m.options.Logger.Warn("ledger source sent an invalid item", "source", origin.target.URL, "error", err)
+}
+
+func (m *Mirror) applyBlocks(group []delivery) error {
+	batch := m.options.DB.NewBatch()
+	var results []*chain.Result
+	for _, item := range group {
+		if item.Block == nil || item.source.isRejected || item.Block.Block.Header.Height <= m.chain.GetSnapshot().Header.Height {
+			continue
+		}
+		// The commit certificate includes honest validators, who verified the entries.
+		result, err := m.chain.VerifyCommitted(item.Block, chain.TrustEntrySignatures)
+		if err != nil {
+			m.rejectSource(item.source, err)
+			continue
+		}
+		m.chain.Commit(result)
+		batch.AppendBlock(result, &item.Block.Certificate)
+		results = append(results, result)
+	}
+	timer := prometheus.NewTimer(m.metrics.commitSeconds)
+	if err := batch.Commit(); err != nil || len(results) == 0 {
+		return err
+	}
+	timer.ObserveDuration()
+	m.publishView(results)
+	return nil
+}
+
+// applyCheckpoints verifies only the checkpoints that the database would keep. It needs no
+// fsync: their blocks are durable, and any feed repeats a lost checkpoint.
+func (m *Mirror) applyCheckpoints(group []delivery) error {
+	db := m.options.DB
+	candidates := slices.DeleteFunc(slices.Clone(group), func(item delivery) bool { return item.Checkpoint == nil })
+	slices.SortStableFunc(candidates, func(a, b delivery) int {
+		return cmp.Compare(b.Checkpoint.Checkpoint.Size, a.Checkpoint.Checkpoint.Size)
+	})
+	for _, item := range candidates {
+		size := item.Checkpoint.Checkpoint.Size
+		if item.source.isRejected || size <= m.GetHead().GetSize() && !slices.Contains(db.ListMissingTransitionSizes(), size) {
+			continue
+		}
+		if err := m.verifyCheckpoint(item.Checkpoint); err != nil {
+			m.rejectSource(item.source, err)
+			continue
+		}
+		batch := db.NewBatch()
+		batch.PutCheckpoint(item.Checkpoint)
+		if err := batch.CommitWithoutSync(); err != nil {
+			return err
+		}
+		if err := m.publishHead(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (m *Mirror) verifyCheckpoint(signed *protocol.SignedCheckpoint) error {
+	db, size := m.options.DB, signed.Checkpoint.Size
+	if size > db.GetSize() {
+		return fmt.Errorf("checkpoint of size %d arrived before the block at height %d", size, db.GetSize())
+	}
+	if err := db.GetValidatorHistory().VerifyCheckpoint(m.options.Network.ID, signed); err != nil {
+		return err
+	}
+	root, err := checkpoint.ComputeRoot(size, db)
+	if err != nil {
+		return err
+	}
+	if root != signed.Checkpoint.Root {
+		m.metrics.conflictingCheckpoints.Inc()
+		m.options.Logger.Error("validators signed a checkpoint that conflicts with the committed blocks",
+			"size", size, "signed_checkpoint", fmt.Sprintf("%x", protocol.Encode(signed)))
+		return fmt.Errorf("checkpoint of size %d has root %s, expected %s", size, signed.Checkpoint.Root, root)
+	}
+	return nil
+}

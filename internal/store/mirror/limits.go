@@ -1,0 +1,49 @@
+package mirror
+
+import (
+	"time"
+
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// Limits on following the ledger.
+const (
+	// feedCount is the number of concurrent feeds, of which at least one is honest.
+	feedCount = protocol.WeakQuorum
+	// maxFeedItemSize limits one frame of a feed.
+	maxFeedItemSize = protocol.MaxBlockSize + 4<<10
+	// maxQueuedSize limits the encoded size of the unapplied items of one source.
+	maxQueuedSize = 2 * maxFeedItemSize
+	// maxGroupLength limits the items that share one fsync.
+	maxGroupLength = 1024
+	// stallTimeout ends a connection without traffic. A live feed has heartbeats.
+	stallTimeout = 4 * time.Second
+	// checkpointTimeout replaces a feed that delivers no current checkpoint. An idle
+	// network commits a block every 5 s.
+	checkpointTimeout = 8 * time.Second
+	// reconnectDelay is the time between two connections of one feed.
+	reconnectDelay = 200 * time.Millisecond
+	// pollInterval is the time between two polls of other stores while the feeds fail.
+	pollInterval = 500 * time.Millisecond
+	// pollTimeout limits one poll, so that a slow store cannot hold the mirror back.
+	pollTimeout = 20 * time.Second
+	// maxBlockAge is the age of the last block above which the mirror may be behind.
+	maxBlockAge = 15 * time.Second
+)
+
+// Limits on submitting entries.
+const (
+	// maxBatchSize is the size from which a request takes no further entry.
+	maxBatchSize = 512 << 10
+	// submitTimeout limits one request.
+	submitTimeout = 20 * time.Second
+	// An uncommitted entry is repeated after minResendDelay, which exceeds the usual time
+	// to commit. The delay doubles up to maxResendDelay.
+	minResendDelay = 500 * time.Millisecond
+	maxResendDelay = 2 * time.Second
+	// resendCheckInterval is the resolution of these delays.
+	resendCheckInterval = 250 * time.Millisecond
+	// maxProposalsPerAuthority limits the pending proposals of the operators' quorum, and of
+	// each key that signs alone. Updates are bounded by the sample.
+	maxProposalsPerAuthority = 4
+)

@@ -1,0 +1,81 @@
+package server
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/checkpoint"
+	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/internal/transport"
+)
+
+// parseWaitDuration returns how long request may wait.
+func parseWaitDuration(request *http.Request) (time.Duration, error) {
+	const maxSeconds = uint64(httpapi.MaxLongPollDuration / time.Second)
+	seconds, err := transport.ParseQueryUint(request, httpapi.QueryWaitSeconds, maxSeconds)
+	return time.Duration(min(seconds, maxSeconds)) * time.Second, err
+}
+
+// serveHead answers a long poll that times out with the current head.
+func (h *LedgerHandlers) serveHead(writer http.ResponseWriter, request *http.Request) error {
+	head, cacheControl := h.mirror.GetHead(), transport.CacheOneSecond
+	if request.URL.Query().Has(httpapi.QueryAfterRound) {
+		afterRound, err := transport.ParseQueryUint(request, httpapi.QueryAfterRound, 0)
+		if err != nil {
+			return err
+		}
+		waitDuration, err := parseWaitDuration(request)
+		if err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(request.Context(), waitDuration)
+		defer cancel()
+		if head = h.mirror.WaitForRound(ctx, afterRound); head.GetState().Round.Number <= afterRound {
+			cacheControl = transport.CacheNever // A cached timeout would end the next poll at once.
+		}
+	}
+	if err := checkCovered(head, 1); err != nil {
+		return err
+	}
+	transport.WriteBody(writer, httpapi.ContentTypeCBOR, cacheControl, head.Encoded)
+	return nil
+}
+
+func (h *LedgerHandlers) serveReceipt(writer http.ResponseWriter, request *http.Request) error {
+	round, err := transport.ParsePathUint(request, "round")
+	if err != nil {
+		return err
+	}
+	unit, err := transport.ParsePathKey(request, "unit")
+	if err != nil {
+		return err
+	}
+	knownSize, err := transport.ParseQueryUint(request, httpapi.QueryKnownSize, 0)
+	if err != nil {
+		return err
+	}
+	waitDuration, err := parseWaitDuration(request)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), waitDuration)
+	defer cancel()
+	head, location, err := h.mirror.WaitForUpdate(ctx, round, unit)
+	if err != nil {
+		return err
+	}
+	var response httpapi.ReceiptResponse
+	if location == nil {
+		response.Closed = head.Value
+	} else if response.Receipt, err = h.db.BuildReceipt(*location, &head.Value.Checkpoint); err != nil {
+		return err
+	}
+	if knownSize > 0 && knownSize < head.GetSize() {
+		if response.Consistency, err = checkpoint.ProveConsistency(knownSize, head.GetSize(), h.db); err != nil {
+			return err
+		}
+	}
+	transport.WriteValue(writer, transport.CacheNever, &response)
+	return nil
+}
