@@ -58,12 +58,6 @@ func (s *Store) createPartial(key Key, size int, round *openRound) (*Partial, er
 	}, nil
 }
 
-// GetOffset returns the number of bytes written.
-func (p *Partial) GetOffset() int { return p.offset }
-
-// GetError returns the error that discarded the partial, or nil if it can continue.
-func (p *Partial) GetError() error { return p.err }
-
 // Write appends data.
 func (p *Partial) Write(data []byte) (int, error) {
 	if len(data) > p.size-p.offset {

@@ -16,6 +16,7 @@
 package blobfiles
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -107,23 +108,48 @@ func (s *Store) OpenBlob(key Key) (vfs.File, error) { return s.fs.Open(s.getBlob
 // missing blob wraps fs.ErrNotExist, and that for a corrupt one has code
 // protocol.CodeHashMismatch.
 func (s *Store) ReadBlob(key Key, buffer []byte) error {
-	file, err := s.OpenBlob(key)
+	file, err := s.OpenSizedBlob(key, len(buffer))
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return err
-	}
-	if info.Size() != int64(len(buffer)) {
-		return protocol.Errorf(protocol.CodeHashMismatch, "blob of unit %s in round %d has %d bytes, expected %d",
-			key.Unit, key.Round, info.Size(), len(buffer))
-	}
 	if _, err := io.ReadFull(file, buffer); err != nil {
 		return fmt.Errorf("read blob of unit %s in round %d: %w", key.Unit, key.Round, err)
 	}
 	return key.CheckHash(protocol.HashBytes(buffer))
+}
+
+// CopyBlob is ReadBlob without holding the blob in memory. What it wrote is verified only
+// if it returns nil.
+func (s *Store) CopyBlob(key Key, size int, writer io.Writer) error {
+	file, err := s.OpenSizedBlob(key, size)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	hasher := sha256.New()
+	if _, err := io.CopyN(io.MultiWriter(hasher, writer), file, int64(size)); err != nil {
+		return fmt.Errorf("copy blob of unit %s in round %d: %w", key.Unit, key.Round, err)
+	}
+	return key.CheckHash(protocol.Hash(hasher.Sum(nil)))
+}
+
+// OpenSizedBlob is OpenBlob, but fails with protocol.CodeHashMismatch unless the file has
+// size bytes.
+func (s *Store) OpenSizedBlob(key Key, size int) (vfs.File, error) {
+	file, err := s.OpenBlob(key)
+	if err != nil {
+		return nil, err
+	}
+	info, err := file.Stat()
+	if err == nil && info.Size() != int64(size) {
+		err = protocol.Errorf(protocol.CodeHashMismatch, "blob of unit %s in round %d has %d bytes, expected %d",
+			key.Unit, key.Round, info.Size(), size)
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
 }
 
 // PutBlob durably stores the blob of a committed update, replacing a corrupt copy. It

@@ -24,6 +24,9 @@ type ClientOptions struct {
 	MaxConnectionsPerHost int
 	// StallTimeout limits a dial and a handshake, and is the default of Request.StallTimeout.
 	StallTimeout time.Duration
+	// DiscardsOnClose resets a closed connection. Otherwise the kernel still sends the
+	// buffered body of a cancelled request, which can be megabytes.
+	DiscardsOnClose bool
 }
 
 // Request describes an HTTP request.
@@ -100,7 +103,11 @@ func (c *Client) newTransport(serverKey protocol.PublicKey) *http.Transport {
 			// A dial outlives the request that started it, so it needs its own timeout.
 			ctx, cancel := context.WithTimeout(ctx, c.options.StallTimeout)
 			defer cancel()
-			return c.stack.dial(ctx, network, address)
+			connection, err := c.stack.dial(ctx, network, address)
+			if tcpConnection, isTCP := connection.(*net.TCPConn); isTCP && c.options.DiscardsOnClose {
+				_ = tcpConnection.SetLinger(0) // Fails only for a closed connection.
+			}
+			return connection, err
 		},
 		TLSClientConfig:        newClientConfig(serverKey, c.options.Key),
 		TLSHandshakeTimeout:    c.options.StallTimeout,

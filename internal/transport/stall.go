@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -96,6 +97,8 @@ type stallReader struct {
 	io.ReadCloser
 	controller *http.ResponseController
 	timeout    time.Duration
+	// isInterrupted is set by InterruptBody, from another goroutine.
+	isInterrupted atomic.Bool
 	// err is sticky. After the end of the body, net/http reads in the background to detect
 	// a disconnect, and an expired deadline would cancel the request.
 	err error
@@ -109,9 +112,21 @@ func SetStallTimeout(request *http.Request, timeout time.Duration) {
 	}
 }
 
+// InterruptBody makes a blocked read of the body of request, and all later ones, fail with
+// ErrStalled. It may be called from any goroutine.
+func InterruptBody(request *http.Request) {
+	if body := getRequestState(request).body; body != nil {
+		body.isInterrupted.Store(true)
+		_ = body.controller.SetReadDeadline(time.Now()) // Fails only for a closed connection.
+	}
+}
+
 func (r *stallReader) renewDeadline() {
 	// This fails only for a closed connection, which the next read reports.
 	_ = r.controller.SetReadDeadline(time.Now().Add(r.timeout))
+	if r.isInterrupted.Load() {
+		_ = r.controller.SetReadDeadline(time.Now())
+	}
 }
 
 func (r *stallReader) Read(buffer []byte) (size int, _ error) {

@@ -1,0 +1,67 @@
+package replication
+
+import "time"
+
+// Limits on receiving. journal/replication.md explains the choices in this file.
+const (
+	// roundWaitTimeout is how long a request waits for a round that the sender has seen
+	// open before this store.
+	roundWaitTimeout = time.Second
+	// maxOffersPerDepot bounds the concurrent offers of one depot, so that slow transfers
+	// occupy only the slots of their sender.
+	maxOffersPerDepot = 128
+	// copyBufferSize is the memory of one incoming transfer, and the size of its writes.
+	copyBufferSize = 64 << 10
+	// maxAttestationSize limits the response to an offer.
+	maxAttestationSize = 1 << 10
+)
+
+// Limits on concurrent outgoing transfers.
+const (
+	// maxBytesInFlight is the total size of the blobs in transit. It fills 1,000 Mbit/s at a
+	// round-trip time of about 100 ms.
+	maxBytesInFlight = 48 << 20
+	// minTransferLimit and maxTransferLimit bound the number of transfers for any blob size.
+	minTransferLimit = 8
+	maxTransferLimit = 64
+	// initialTransferLimit and initialWindow hold until transfers have been measured.
+	initialTransferLimit = 16
+	initialWindow        = 4
+	// windowDivisor limits the window of one store to a share of the transfer limit, so that
+	// two stalled stores leave a third of it.
+	windowDivisor = 3
+	// targetTransferDuration separates the attestations that raise the transfer limit and the
+	// window from those that lower them. It bounds the queue in front of votes and proofs.
+	targetTransferDuration = time.Second
+	// minExpectContinueSize is the blob size from which an offer waits for the peer's
+	// consent. A smaller body costs less than that round trip.
+	minExpectContinueSize = 32 << 10
+)
+
+// Limits on waiting for a peer.
+const (
+	// scheduleInterval is the resolution of the timeouts below.
+	scheduleInterval = 25 * time.Millisecond
+	// minHedgeDelay and hedgeFactor, a multiple of the estimated duration, give the time
+	// after which a transfer is replaced.
+	minHedgeDelay = 400 * time.Millisecond
+	hedgeFactor   = 3
+	// minTransferTimeout and transferTimeoutFactor end a transfer that cannot be replaced.
+	minTransferTimeout    = 15 * time.Second
+	transferTimeoutFactor = 8
+	// maxTransferTimeout also limits the estimate that a hostile peer can build up.
+	maxTransferTimeout = 5 * time.Minute
+	// minRetryDelay doubles, up to maxRetryDelay, while transfers to a store fail.
+	minRetryDelay = 25 * time.Millisecond
+	maxRetryDelay = time.Second
+	// maxRefusedBacklogAge is how long a refused update counts as backlog. Its unit may have
+	// signed two envelopes, in which case it never completes.
+	maxRefusedBacklogAge = 2 * time.Second
+)
+
+// A depot outside the preferred holder set is chosen only if its expected duration, times
+// diversionFactor, plus diversionDelay, is still the shorter one.
+const (
+	diversionFactor = 2
+	diversionDelay  = 50 * time.Millisecond
+)

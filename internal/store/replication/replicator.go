@@ -1,0 +1,196 @@
+package replication
+
+import (
+	"context"
+	"log/slog"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/ciderlane/fedledger/internal/blobfiles"
+	"github.com/ciderlane/fedledger/internal/store/peers"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// Submitter passes entries to the validators.
+type Submitter interface {
+	// Submit does not block, and repeats entry until it is committed or obsolete.
+	Submit(entry protocol.Entry) error
+}
+
+// ReplicatorOptions configures a Replicator.
+type ReplicatorOptions struct {
+	Ledger    Ledger
+	Submitter Submitter
+	Blobs     *blobfiles.Store
+	Peers     *peers.Pool
+	Logger    *slog.Logger
+	// Registerer may be nil.
+	Registerer prometheus.Registerer
+}
+
+// Replicator obtains and submits the availability certificates of an entry store.
+type Replicator struct {
+	options             ReplicatorOptions
+	transferCount       *prometheus.CounterVec
+	replicationDuration prometheus.Histogram
+	requests            sync.WaitGroup
+	// jobAdded wakes Run, and backlogReduced the admission of uploads.
+	jobAdded, backlogReduced chan struct{}
+
+	mutex     sync.Mutex
+	scheduler *scheduler
+	// startedUnits holds the units of round that have or had a job.
+	round        *Round
+	startedUnits map[protocol.PublicKey]bool
+	isStopped    bool
+}
+
+// NewReplicator returns a Replicator. It needs Run for its timeouts.
+func NewReplicator(options ReplicatorOptions) *Replicator {
+	factory := promauto.With(options.Registerer)
+	r := &Replicator{
+		options: options,
+		transferCount: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "fedledger_store_replica_transfers_total", Help: "Offers to other depots, by outcome.",
+		}, []string{"depot", "outcome"}),
+		replicationDuration: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "fedledger_store_replication_seconds", Help: "Time from a complete upload to its availability certificate.",
+		}),
+		jobAdded:       make(chan struct{}, 1),
+		backlogReduced: make(chan struct{}, 1),
+	}
+	r.scheduler = newScheduler(options.Peers, r)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "fedledger_store_replication_backlog", Help: "Blobs that wait for a transfer slot.",
+	}, func() float64 { return float64(r.GetLoad().Backlog) })
+	return r
+}
+
+// Load describes how busy a Replicator is.
+type Load struct {
+	// Backlog is the number of blobs that wait for a transfer slot.
+	Backlog int
+	// TransferLimit is the number of slots, which follows the speed of the link.
+	TransferLimit int
+}
+
+// GetLoad returns the current load.
+func (r *Replicator) GetLoad() Load {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return Load{Backlog: r.scheduler.backlog, TransferLimit: r.scheduler.transferLimit}
+}
+
+// WatchBacklog returns a channel, for one receiver, that signals a shorter backlog.
+func (r *Replicator) WatchBacklog() <-chan struct{} { return r.backlogReduced }
+
+// CheckQuorum fails with protocol.CodeOverloaded while too few depots are reachable for a
+// certificate, so that units try a depot with better connectivity.
+func (r *Replicator) CheckQuorum(round *Round) error {
+	if liveCount := r.options.Peers.GetLiveDepots().Add(round.depotIndex).Len(); liveCount < round.Quorum {
+		return protocol.Errorf(protocol.CodeOverloaded, "store reaches %d depots, but write_quorum is %d", liveCount, round.Quorum)
+	}
+	return nil
+}
+
+// Replicate starts the replication of a blob with the own attestation, once per unit. It
+// does not block. The job continues until the update is certified or committed, or the
+// round ends.
+func (r *Replicator) Replicate(round *Round, envelope *protocol.SignedEnvelope, attestation *Attestation) {
+	r.updateScheduler(func(now time.Time) {
+		if r.isStopped || round.ctx.Err() != nil {
+			return
+		}
+		if r.round != round {
+			r.round, r.startedUnits = round, map[protocol.PublicKey]bool{}
+			r.scheduler.removeRetiredLinks()
+		}
+		if r.startedUnits[envelope.Envelope.Unit] {
+			return
+		}
+		r.startedUnits[envelope.Envelope.Unit] = true
+		r.scheduler.addJob(&job{
+			round: round, envelope: *envelope, squaredNorms: attestation.SquaredNorms, startTime: now,
+			attestations: protocol.MultiSignature{}.Add(round.depotIndex, attestation.Signature),
+		})
+		signalChannel(r.jobAdded)
+	})
+}
+
+// updateScheduler applies change, runs a scheduling pass, and returns the number of jobs.
+func (r *Replicator) updateScheduler(change func(now time.Time)) int {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	now, previousBacklog := time.Now(), r.scheduler.backlog
+	change(now)
+	r.scheduler.removeJobs(func(job *job) bool { return r.isStopped || job.round.ctx.Err() != nil })
+	r.scheduler.schedule(now)
+	if r.scheduler.backlog < previousBacklog {
+		signalChannel(r.backlogReduced)
+	}
+	return len(r.scheduler.jobs)
+}
+
+func signalChannel(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}
+
+// Run drives hedging and retries until ctx is done, then cancels all transfers. It has no
+// timer while there are no jobs.
+func (r *Replicator) Run(ctx context.Context) error {
+	defer r.requests.Wait()
+	defer r.updateScheduler(func(time.Time) { r.isStopped = true })
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-r.jobAdded:
+		}
+		for jobCount := 1; jobCount > 0; jobCount = r.updateScheduler(r.removeCommittedJobs) {
+			select {
+			case <-ctx.Done():
+				return nil
+			case <-time.After(scheduleInterval):
+			}
+		}
+	}
+}
+
+// removeCommittedJobs ends the jobs whose unit was committed through another entry store.
+func (r *Replicator) removeCommittedJobs(time.Time) {
+	r.scheduler.removeJobs(func(job *job) bool {
+		return r.options.Ledger.FindUpdate(job.round.Number, job.envelope.Envelope.Unit) != nil
+	})
+}
+
+func (r *Replicator) startTransfer(started *transfer) func() {
+	ctx, cancel := context.WithTimeout(started.job.round.ctx, started.getTimeout())
+	r.requests.Go(func() {
+		signature, result := r.sendOffer(ctx, started)
+		r.updateScheduler(func(now time.Time) {
+			if started.job.round.ctx.Err() == nil { // The cutoff is no fault of the peer.
+				r.scheduler.finishTransfer(now, started, result, signature)
+			}
+		})
+	})
+	return cancel
+}
+
+func (r *Replicator) observeTransfer(ended *transfer, result outcome) {
+	r.transferCount.WithLabelValues(strconv.Itoa(ended.link.peer.DepotIndex), string(result)).Inc()
+}
+
+func (r *Replicator) submitCertificate(certified *job) {
+	r.replicationDuration.Observe(time.Since(certified.startTime).Seconds())
+	if err := r.options.Submitter.Submit(protocol.Entry{Update: certified.buildCertificate()}); err != nil {
+		r.options.Logger.Error("availability certificate was not submitted", "unit", certified.envelope.Envelope.Unit, "error", err)
+		delete(r.startedUnits, certified.envelope.Envelope.Unit) // The unit's next request starts again.
+	}
+}

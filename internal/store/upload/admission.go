@@ -1,0 +1,144 @@
+package upload
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/store/replication"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// ticket is the admission of one request.
+type ticket struct {
+	// getProgress returns the fraction of a blob that the request has delivered.
+	getProgress func() float64
+	// isResumed marks a unit that was admitted before in this round. It neither waits nor
+	// counts in full, so repeated requests cannot occupy the slots.
+	isResumed bool
+	admitTime time.Time
+	admitted  chan struct{}
+}
+
+// getWeight returns how many blobs the request is expected to add to the backlog soon.
+func (t *ticket) getWeight(now time.Time) float64 {
+	age := now.Sub(t.admitTime)
+	if age < measurementDelay && !t.isResumed {
+		return 1
+	}
+	return min(1, t.getProgress()*float64(loadHorizon)/float64(max(age, measurementDelay)))
+}
+
+// admission starts uploads only as fast as the store replicates them. The excess is refused
+// before its bytes use the link, which moves it to depots with spare capacity.
+type admission struct {
+	getLoad func() replication.Load
+
+	mutex   sync.Mutex
+	running map[*ticket]struct{}
+	// queue holds the waiting tickets in arrival order.
+	queue []*ticket
+}
+
+func newAdmission(getLoad func() replication.Load) *admission {
+	return &admission{getLoad: getLoad, running: map[*ticket]struct{}{}}
+}
+
+var errOverloaded = protocol.Errorf(protocol.CodeOverloaded, "store has a replication backlog; try another depot")
+
+// checkQueue fails with protocol.CodeOverloaded if acquireTicket would refuse at once.
+func (a *admission) checkQueue(blobSize int) error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.checkQueueLocked(blobSize)
+}
+
+func (a *admission) checkQueueLocked(blobSize int) error {
+	if len(a.queue) >= max(a.getLoad().TransferLimit/loadDivisor, min(maxQueueBytes/blobSize, maxQueueLength)) {
+		return errOverloaded
+	}
+	return nil
+}
+
+// acquireTicket returns nil once requested may run. The caller then calls releaseTicket.
+func (a *admission) acquireTicket(ctx context.Context, requested *ticket, blobSize int) error {
+	if err := a.enqueueTicket(requested, blobSize); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, queueTimeout, errOverloaded)
+	defer cancel()
+	for {
+		select {
+		case <-requested.admitted:
+			return nil
+		case <-ctx.Done():
+			a.releaseTicket(requested)
+			return context.Cause(ctx)
+		case <-time.After(queuePollInterval):
+			a.admitIfFirst(requested)
+		}
+	}
+}
+
+func (a *admission) enqueueTicket(requested *ticket, blobSize int) error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	requested.admitted = make(chan struct{})
+	if requested.isResumed {
+		a.startTicket(requested)
+		return nil
+	}
+	if err := a.checkQueueLocked(blobSize); err != nil {
+		return err
+	}
+	a.queue = append(a.queue, requested)
+	a.admitWaitersLocked()
+	return nil
+}
+
+// releaseTicket removes a running or waiting ticket.
+func (a *admission) releaseTicket(released *ticket) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	delete(a.running, released)
+	a.queue = slices.DeleteFunc(a.queue, func(other *ticket) bool { return other == released })
+	a.admitWaitersLocked()
+}
+
+// admitIfFirst lets only the head of the queue pay for measuring the running uploads.
+func (a *admission) admitIfFirst(waiting *ticket) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if len(a.queue) > 0 && a.queue[0] == waiting {
+		a.admitWaitersLocked()
+	}
+}
+
+// admitWaiters admits waiting tickets while the load is below its limit.
+func (a *admission) admitWaiters() {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.admitWaitersLocked()
+}
+
+func (a *admission) admitWaitersLocked() {
+	if len(a.queue) == 0 {
+		return
+	}
+	load, now := a.getLoad(), time.Now()
+	capacity := float64(load.TransferLimit/loadDivisor - load.Backlog)
+	for running := range a.running {
+		capacity -= running.getWeight(now)
+	}
+	for ; len(a.queue) > 0 && capacity > 0; capacity-- {
+		a.startTicket(a.queue[0])
+		a.queue = a.queue[1:]
+	}
+}
+
+func (a *admission) startTicket(started *ticket) {
+	started.admitTime = time.Now()
+	a.running[started] = struct{}{}
+	close(started.admitted)
+}

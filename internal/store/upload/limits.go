@@ -1,0 +1,33 @@
+package upload
+
+import "time"
+
+// Limits on admission. journal/replication.md explains the choices.
+const (
+	// loadDivisor turns the replicator's transfer limit into the limit on running uploads plus
+	// backlog. A quarter of the transfer limit sustains it; the second quarter absorbs jitter.
+	loadDivisor = 2
+	// measurementDelay is how long a new upload counts in full. Afterwards it counts with the
+	// fraction of a blob that it delivers in loadHorizon, so slow units do not block the others.
+	measurementDelay = 500 * time.Millisecond
+	loadHorizon      = time.Second
+	// maxQueueBytes and maxQueueLength bound the uploads that wait for admission, unless the
+	// load limit is larger. Further uploads are refused at once and go to another depot.
+	maxQueueBytes  = 16 << 20
+	maxQueueLength = 1024
+	// queueTimeout limits the wait for admission.
+	queueTimeout = 2 * time.Second
+	// queuePollInterval is how often the weights of running uploads are measured again while
+	// others wait.
+	queuePollInterval = 50 * time.Millisecond
+)
+
+// Limits per unit and round. Many units share an address, so none is per address.
+const (
+	// maxBlobsPerUnit limits the bytes received from a unit, in blob sizes. A resumed upload
+	// needs one; only corrupt content or a write error starts again.
+	maxBlobsPerUnit = 4
+	// requestsPerSecond and requestBurst limit the authenticated requests of a unit.
+	requestsPerSecond = 10
+	requestBurst      = 30
+)
