@@ -1,0 +1,84 @@
+package aggregate
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/ciderlane/fedledger/internal/update"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+const (
+	fullSizeLength = 2_000_000
+	holderSetCount = 21
+)
+
+// newFullSizeRound returns a config and blobs of normal deltas at the bound.
+func newFullSizeRound(b *testing.B, blobCount int) (*protocol.Config, [][]byte) {
+	random, config := rand.New(rand.NewPCG(8, 8)), newMixedConfig()
+	config.Schema = *newVectorSchema(fullSizeLength)
+	delta, blobs := make([]float32, update.ComputeLayout(&config.Schema).GetLength()), make([][]byte, blobCount)
+	for blobIndex := range blobs {
+		for index := range delta {
+			delta[index] = float32(random.NormFloat64())
+		}
+		var err error
+		blobs[blobIndex], err = update.EncodeDelta(config, delta, 1, protocol.PublicKey{})
+		requireNoError(b, err)
+	}
+	return config, blobs
+}
+
+// BenchmarkAddBlobs rotates through the sums of all holder sets, so they are not in a cache.
+func BenchmarkAddBlobs(b *testing.B) {
+	config, blobs := newFullSizeRound(b, 32)
+	sums := make([]*Sum, holderSetCount)
+	for index := range sums {
+		sums[index] = NewSum(&config.Schema)
+		requireNoError(b, sums[index].Merge(sums[0]))
+		requireNoError(b, sums[index].AddBlobs(blobs[0]))
+	}
+	b.Run("bytewise", func(b *testing.B) {
+		b.SetBytes(int64(len(blobs[0])))
+		for index := 0; b.Loop(); index++ {
+			totals := sums[index%len(sums)].totals
+			for chunkIndex := range totals {
+				update.GetChunk(blobs[index%len(blobs)], chunkIndex).AddSteps(&totals[chunkIndex])
+			}
+		}
+	})
+	for _, batchSize := range []int{1, 4, 16} {
+		b.Run(fmt.Sprint("batch=", batchSize), func(b *testing.B) {
+			b.SetBytes(int64(batchSize * len(blobs[0])))
+			for index := 0; b.Loop(); index++ {
+				requireNoError(b, sums[index%len(sums)].AddBlobs(blobs[index*batchSize%len(blobs):][:batchSize]...))
+			}
+		})
+	}
+}
+
+func BenchmarkPublication(b *testing.B) {
+	config, blobs := newFullSizeRound(b, 64)
+	schema := &config.Schema
+	sum, total := NewSum(schema), NewSum(schema)
+	requireNoError(b, sum.AddBlobs(blobs...))
+	encoded, base := sum.Encode(), newFiles(b, schema, newRandomModel(rand.New(rand.NewPCG(9, 9)), schema))
+	b.Logf("sum of %d blobs: %d bytes; 8-bit copy: %d bytes", len(blobs), len(encoded), len(base.Quantized))
+	for _, step := range []struct {
+		name string
+		run  func() error
+	}{
+		{"Encode", func() error { sum.Encode(); return nil }},
+		{"DecodeSum", func() error { _, err := DecodeSum(schema, encoded); return err }},
+		{"Merge", func() error { return total.Merge(sum) }},
+		{"ComputeNextModel", func() error { _, err := ComputeNextModel(config, base, total, len(blobs)); return err }},
+		{"DecodeQuantized", func() error { _, err := DecodeQuantized(schema, base.Quantized); return err }},
+	} {
+		b.Run(step.name, func(b *testing.B) {
+			for b.Loop() {
+				requireNoError(b, step.run())
+			}
+		})
+	}
+}

@@ -1,0 +1,192 @@
+package aggregate
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+	"math/big"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func newVectorSchema(length uint32) *protocol.Schema {
+	return &protocol.Schema{
+		Tensors: []protocol.TensorSpec{{Name: "w", DataType: protocol.DataTypeF32, Shape: []uint32{length}}},
+		Groups:  []protocol.GroupSpec{{Name: "weights", HasMomentum: true}},
+	}
+}
+
+// newRandomBlob returns a blob with uniform values and multipliers up to maxMultiplier.
+func newRandomBlob(random *rand.Rand, schema *protocol.Schema, maxMultiplier uint64) []byte {
+	blob := make([]byte, schema.GetBlobSize())
+	for index := range blob {
+		blob[index] = byte(random.Uint64())
+	}
+	for chunk := range slices.Chunk(blob, protocol.ChunkSize) {
+		binary.LittleEndian.PutUint16(chunk, uint16(random.Uint64()%(maxMultiplier+1)))
+	}
+	return blob
+}
+
+func computeReferenceSum(blobs [][]byte) []int32 {
+	steps := make([]int32, len(blobs[0])/258*256)
+	for _, blob := range blobs {
+		for index := range steps {
+			chunk := blob[index/256*258:]
+			steps[index] += (int32(chunk[0]) + 256*int32(chunk[1])) * int32(int8(chunk[2+index%256]))
+		}
+	}
+	return steps
+}
+
+// encodeReferenceSum follows "Encoded sum" in docs/model-formats.md.
+func encodeReferenceSum(steps []int32) []byte {
+	encoded := []byte("FLSM\x01\x00\x00\x00")
+	for chunk := range slices.Chunk(steps, 256) {
+		var codes []*big.Int
+		width := 0
+		for _, step := range chunk {
+			code := big.NewInt(max(2*int64(step), -2*int64(step)-1))
+			codes, width = append(codes, code), max(width, code.BitLen())
+		}
+		packed := new(big.Int)
+		for index, code := range codes {
+			packed.Or(packed, code.Lsh(code, uint(index*width)))
+		}
+		record := append(packed.FillBytes(make([]byte, 32*width)), byte(width))
+		slices.Reverse(record)
+		encoded = append(encoded, record...)
+	}
+	return encoded
+}
+
+func checkSum(t *testing.T, sum *Sum, blobs [][]byte) {
+	t.Helper()
+	expected := encodeReferenceSum(computeReferenceSum(blobs))
+	if !bytes.Equal(sum.Encode(), expected) || sum.Hash() != protocol.HashBytes(expected) {
+		t.Fatalf("sum of %d blobs differs from the reference", len(blobs))
+	}
+}
+
+func TestSumIsIndependentOfOrderAndGrouping(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for _, maxMultiplier := range []uint64{0, 1, 3, 40, 257, 300, math.MaxUint16} {
+		schema := newVectorSchema(8000 + random.Uint32N(2000))
+		blobs := make([][]byte, 300)
+		for index := range blobs {
+			blobs[index] = newRandomBlob(random, schema, maxMultiplier)
+		}
+		batched, streamed, merged := NewSum(schema), NewSum(schema), NewSum(schema)
+		requireNoError(t, batched.AddBlobs(blobs...))
+		checkSum(t, batched, blobs)
+
+		random.Shuffle(len(blobs), func(i, j int) { blobs[i], blobs[j] = blobs[j], blobs[i] })
+		for _, blob := range blobs[:100] {
+			offset := protocol.ChunkSize * random.IntN(countChunks(schema))
+			requireNoError(t, streamed.AddRange(offset, blob[offset:]))
+			requireNoError(t, streamed.AddRange(0, blob[:offset]))
+		}
+		batched.Reset()
+		requireNoError(t, batched.AddBlobs(blobs[100:200]...))
+		decoded, err := DecodeSum(schema, batched.Encode())
+		requireNoError(t, err)
+		requireNoError(t, merged.AddBlobs(blobs[200:250]...))
+		requireNoError(t, merged.Merge(streamed))
+		requireNoError(t, merged.Merge(decoded))
+		requireNoError(t, merged.AddBlobs(blobs[250:]...))
+		checkSum(t, merged, blobs)
+	}
+}
+
+func TestExtremeValuesDoNotOverflowLanes(t *testing.T) {
+	for _, value := range []byte{0x7f, 0x80} {
+		for _, multiplier := range []uint16{1, 129, 257, 258} {
+			blob := append(binary.LittleEndian.AppendUint16(nil, multiplier), bytes.Repeat([]byte{value}, protocol.ChunkLength)...)
+			blobs, sum := slices.Repeat([][]byte{blob}, 600), NewSum(newVectorSchema(1))
+			requireNoError(t, sum.AddBlobs(blobs...))
+			checkSum(t, sum, blobs)
+		}
+	}
+}
+
+func TestLargestSampleAtTheBoundFitsInt32(t *testing.T) {
+	blob := make([]byte, protocol.ChunkSize)
+	copy(blob, []byte{0, 4, 64})
+	sum := NewSum(newVectorSchema(1))
+	requireNoError(t, sum.AddBlobs(slices.Repeat([][]byte{blob}, protocol.MaxSampleSize)...))
+	if actual := sum.loadChunk(0, new(chunkTotals))[0]; actual != protocol.MaxSampleSize*protocol.StepsPerBound {
+		t.Errorf("sum is %d", actual)
+	}
+}
+
+func TestWrongSizesLeaveSumUnchanged(t *testing.T) {
+	schema := newVectorSchema(300)
+	blob, sum := newRandomBlob(rand.New(rand.NewPCG(2, 2)), schema, 9), NewSum(schema)
+	for index, err := range []error{
+		sum.AddBlobs(blob, blob[1:]), sum.AddRange(protocol.ChunkSize, blob), sum.AddRange(0, blob[1:]),
+		sum.AddRange(1, blob[:protocol.ChunkSize]), sum.AddRange(-protocol.ChunkSize, blob), sum.Merge(NewSum(newVectorSchema(1))),
+	} {
+		if protocol.GetErrorCode(err) != protocol.CodeSizeMismatch {
+			t.Errorf("call %d gives %v, expected a size mismatch", index, err)
+		}
+	}
+	checkSum(t, sum, [][]byte{make([]byte, len(blob))})
+}
+
+func TestEveryBitWidthIsDecoded(t *testing.T) {
+	random, schema := rand.New(rand.NewPCG(3, 3)), newVectorSchema(256)
+	for width := range maxBitWidth + 1 {
+		steps := make([]int32, 256)
+		for index := range steps {
+			steps[index] = int32(int64(random.Uint64N(1<<width)) - int64(1)<<width/2)
+		}
+		expected := encodeReferenceSum(steps)
+		sum, err := DecodeSum(schema, expected)
+		requireNoError(t, err)
+		if !slices.Equal(sum.totals[0][:], steps) || !bytes.Equal(sum.Encode(), expected) || len(expected) > GetMaxEncodedSumSize(schema) {
+			t.Errorf("width %d differs from the reference or exceeds the size limit", width)
+		}
+	}
+}
+
+var invalidSums = map[string]protocol.ErrorCode{
+	"":                                 protocol.CodeMalformed,
+	"FLOP\x01\x00\x00\x00\x00\x00":     protocol.CodeMalformed,
+	"FLSM\x02\x00\x00\x00\x00\x00":     protocol.CodeUnsupportedVersion,
+	"FLSM\x01\x00\x00\x00\x00":         protocol.CodeMalformed,
+	"FLSM\x01\x00\x00\x00\x00\x00\x00": protocol.CodeMalformed,
+	"FLSM\x01\x00\x00\x00\x00\x01\x01": protocol.CodeMalformed,
+	"FLSM\x01\x00\x00\x00\x00\x01" + string(make([]byte, 32)):    protocol.CodeMalformed,
+	"FLSM\x01\x00\x00\x00\x00\x21" + string(make([]byte, 32*33)): protocol.CodeMalformed,
+}
+
+func TestDecodeSumRefusesOtherEncodings(t *testing.T) {
+	for data, expected := range invalidSums {
+		if _, err := DecodeSum(newVectorSchema(300), []byte(data)); protocol.GetErrorCode(err) != expected {
+			t.Errorf("%q gives %v, expected code %s", data, err, expected)
+		}
+	}
+}
+
+func FuzzDecodeSum(f *testing.F) {
+	schema := newVectorSchema(300)
+	f.Add(encodeReferenceSum(computeReferenceSum([][]byte{newRandomBlob(rand.New(rand.NewPCG(4, 4)), schema, 3)})))
+	for data := range invalidSums {
+		f.Add([]byte(data))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if sum, err := DecodeSum(schema, data); err == nil && !bytes.Equal(sum.Encode(), data) {
+			t.Error("accepted an encoding that is not canonical")
+		}
+	})
+}
