@@ -6,7 +6,7 @@
 // formats: encoded sum, model, 8-bit copy and optimizer state.
 //
 // Functions are safe for concurrent use. A Sum is safe for concurrent reads; AddBlobs,
-// AddRange, Merge and Reset need exclusive access to their receiver.
+// AddRange, Merge, Subtract and Reset need exclusive access to their receiver.
 package aggregate
 
 import (
@@ -146,7 +146,12 @@ func (s *Sum) loadChunk(chunkIndex int, buffer *chunkTotals) *chunkTotals {
 }
 
 // Merge adds other to s.
-func (s *Sum) Merge(other *Sum) error {
+func (s *Sum) Merge(other *Sum) error { return s.addMultiple(other, 1) }
+
+// Subtract undoes Merge(other).
+func (s *Sum) Subtract(other *Sum) error { return s.addMultiple(other, -1) }
+
+func (s *Sum) addMultiple(other *Sum, factor int32) error {
 	if err := other.checkChunkCount(len(s.totals)); err != nil {
 		return err
 	}
@@ -154,7 +159,7 @@ func (s *Sum) Merge(other *Sum) error {
 	for chunkIndex := range s.totals {
 		totals := &s.totals[chunkIndex]
 		for index, value := range other.loadChunk(chunkIndex, &buffer) {
-			totals[index] += value
+			totals[index] += factor * value
 		}
 	}
 	return nil

@@ -122,6 +122,14 @@ func (p *Pool) ListStores(depotIndex int) []Peer {
 	return convertStores(depotIndex, depot, depot.Endpoints.Stores)
 }
 
+// ListAllStores returns the stores of all depots, including this one.
+func (p *Pool) ListAllStores() (stores []Peer) {
+	for depotIndex := range protocol.DepotCount {
+		stores = append(stores, p.ListStores(depotIndex)...)
+	}
+	return stores
+}
+
 // RankStores returns the stores of a depot in rendezvous order, live stores first. The
 // first is responsible for the update of unit in round.
 func (p *Pool) RankStores(depotIndex int, round uint64, unit protocol.PublicKey) []Peer {

@@ -1,0 +1,110 @@
+package publication
+
+import (
+	"bufio"
+	"context"
+	"net/http"
+
+	"github.com/ciderlane/fedledger/internal/notify"
+	"github.com/ciderlane/fedledger/internal/store/peers"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// Stores pull attestations from each other. A store that restarts or lags therefore gets
+// all of them again, and no store buffers messages about a round that it has not reached.
+
+// attestSum offers and attests encoded, which must be the complete sum of holders.
+func (a *aggregation) attestSum(holders protocol.DepotSet, encoded []byte) {
+	a.mutex.Lock()
+	_, isAttested := a.encodedSums[holders]
+	a.encodedSums[holders] = encoded
+	a.mutex.Unlock()
+	if !isAttested {
+		a.publishAttestation(&Attestation{Sum: &SumStatement{
+			Manifest: a.manifestHash, Holders: holders, Hash: protocol.HashBytes(encoded), Size: uint32(len(encoded)),
+		}})
+	}
+}
+
+func (a *aggregation) publishAttestation(attestation *Attestation) {
+	attestation.Signature = a.config.Key.Sign(attestation.BuildMessage(a.snapshot.NetworkID))
+	a.mutex.Lock()
+	a.attestations = protocol.AppendFrame(a.attestations, protocol.Encode(attestation))
+	a.mutex.Unlock()
+	a.attestationChanges.Broadcast()
+	a.tally.addAttestation(a.self, attestation)
+}
+
+// receiveAttestations counts the attestations of store until ctx ends.
+func (a *aggregation) receiveAttestations(ctx context.Context, store peers.Peer) {
+	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+		err := a.readAttestationStream(ctx, store)
+		if code := protocol.GetErrorCode(err); code == protocol.CodeInvalidSignature || code == protocol.CodeMalformed {
+			a.recordMisbehavior(store.DepotIndex, err.Error())
+			return
+		}
+		if notify.WaitForDuration(ctx, delay) != nil {
+			return
+		}
+	}
+}
+
+func (a *aggregation) readAttestationStream(ctx context.Context, store peers.Peer) error {
+	response, err := a.config.Peers.Do(ctx, store, peers.Control, http.MethodGet, formatAttestationsPath(a.manifestHash), nil)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	reader := bufio.NewReader(response.Body)
+	// The last read finds the end of an honest stream, which keeps the connection reusable.
+	for range maxAttestationCount + 1 {
+		frame, err := protocol.ReadFrame(reader, maxAttestationSize)
+		if err != nil {
+			return err
+		}
+		attestation, err := parseAttestation(frame, a.snapshot.NetworkID, a.manifestHash, a.snapshot.StoreKeys[store.DepotIndex])
+		if err != nil {
+			return err
+		}
+		a.tally.addAttestation(store, attestation)
+	}
+	return protocol.Errorf(protocol.CodeMalformed, "stream has more than %d attestations", maxAttestationCount)
+}
+
+// StreamAttestations passes the body of PatternAttestations to send, piece by piece, until
+// the round ends. The first piece may be empty. It returns an error only before that piece.
+func (p *Publisher) StreamAttestations(ctx context.Context, manifest protocol.Hash, send func([]byte) error) error {
+	current, err := p.waitForAggregation(ctx, manifest)
+	if err != nil {
+		return err
+	}
+	for sentSize := 0; ; {
+		changed := current.attestationChanges.Watch()
+		current.mutex.Lock()
+		frames := current.attestations[sentSize:]
+		current.mutex.Unlock()
+		if send(frames) != nil {
+			return nil
+		}
+		sentSize += len(frames)
+		select {
+		case <-changed:
+		case <-current.finished:
+			return nil
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// GetEncodedSum returns the body of PatternSum.
+func (p *Publisher) GetEncodedSum(manifest protocol.Hash, holders protocol.DepotSet) ([]byte, error) {
+	if current := p.currentAggregation.Load(); current != nil && current.manifestHash == manifest {
+		current.mutex.Lock()
+		defer current.mutex.Unlock()
+		if encoded := current.encodedSums[holders]; encoded != nil {
+			return encoded, nil
+		}
+	}
+	return nil, protocol.Errorf(protocol.CodeNotFound, "store has no sum of holder set %07b of manifest %s", holders, manifest)
+}

@@ -1,0 +1,239 @@
+package publication
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ciderlane/fedledger/internal/aggregate"
+	"github.com/ciderlane/fedledger/internal/notify"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// holderSet holds the included updates with one set of holders, and their complete sum.
+type holderSet struct {
+	holders protocol.DepotSet
+	updates []protocol.CommittedUpdate
+	// requested has capacity 1 and receives a value when this store needs the sum.
+	requested chan struct{}
+	// resolved is closed after result has been set.
+	resolved chan struct{}
+	result   *completeSum
+}
+
+// completeSum is the sum of all updates of a holder set.
+type completeSum struct {
+	encoded []byte
+	// decoded is set if it is in memory anyway. It is read-only.
+	decoded *aggregate.Sum
+}
+
+// computeSubtotal returns the sum of holderSets, each of which is resolved only once.
+func (a *aggregation) computeSubtotal(ctx context.Context, holderSets []protocol.DepotSet) (*aggregate.Sum, error) {
+	for _, holders := range holderSets {
+		set := a.sets[holders]
+		if set == nil {
+			return nil, protocol.Errorf(protocol.CodeNotFound, "manifest %s has no holder set %07b", a.manifestHash, holders)
+		}
+		select {
+		case set.requested <- struct{}{}:
+		default:
+		}
+	}
+	subtotal := a.newSharedSum()
+	group, ctx := errgroup.WithContext(ctx)
+	for _, holders := range holderSets {
+		set := a.sets[holders]
+		group.Go(func() error {
+			select {
+			case <-set.resolved:
+			case <-a.finished:
+				return protocol.Errorf(protocol.CodeRoundClosed, "round of manifest %s has ended", a.manifestHash)
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+			if set.result.decoded != nil {
+				return subtotal.mergeSum(set.result.decoded)
+			}
+			return subtotal.mergeEncodedSum(ctx, set.result.encoded)
+		})
+	}
+	return subtotal.sum, group.Wait()
+}
+
+func (a *aggregation) resolveOnRequest(ctx context.Context, set *holderSet) {
+	if notify.WaitForChannel(ctx, set.requested) != nil {
+		return
+	}
+	if a.retryUntilSuccess(ctx, "resolve sum", func() (err error) {
+		set.result, err = a.resolveSum(ctx, set)
+		return err
+	}) == nil {
+		close(set.resolved)
+		a.attestSum(set.holders, set.result.encoded)
+	}
+}
+
+// resolveSum obtains the sum of set by the cheapest method, and runs the other one beside
+// it when that is late.
+func (a *aggregation) resolveSum(ctx context.Context, set *holderSet) (*completeSum, error) {
+	if !set.holders.Contains(a.self.DepotIndex) && len(set.updates) > 1 {
+		quorumContext, cancel := context.WithTimeout(ctx, signatureTimeout)
+		signed, err := waitForQuorum(quorumContext, a.tally, a.tally.sums[set.holders])
+		cancel()
+		if err == nil && int64(signed.statement.Size) < int64(len(set.updates))*int64(a.schema.GetBlobSize()) {
+			if result, err := a.downloadSum(ctx, signed); err == nil {
+				return result, nil
+			}
+		}
+	}
+	return runHedged(ctx, 0,
+		func(ctx context.Context) (*completeSum, error) { return a.assembleSum(ctx, set) },
+		func(ctx context.Context) (*completeSum, error) { return a.downloadSumIfLagging(ctx, set.holders) })
+}
+
+func (a *aggregation) downloadSum(ctx context.Context, signed *quorum[SumStatement]) (*completeSum, error) {
+	statement := &signed.statement
+	if limit := aggregate.GetMaxEncodedSumSize(a.schema); int64(statement.Size) > int64(limit) {
+		return nil, protocol.Errorf(protocol.CodeTooLarge, "attested sum has %d bytes, limit is %d", statement.Size, limit)
+	}
+	file := remoteFile{path: formatSumPath(a.manifestHash, "sums", statement.Holders), hash: statement.Hash, size: int(statement.Size)}
+	encoded, err := a.downloadFile(ctx, file, signed.stores, protocol.AllDepots)
+	if err != nil {
+		return nil, err
+	}
+	a.metrics.sums.WithLabelValues("downloaded").Inc()
+	return &completeSum{encoded: encoded}, nil
+}
+
+// downloadSumIfLagging downloads a sum if ctx is still active computationGracePeriod after
+// three depots have attested it.
+func (a *aggregation) downloadSumIfLagging(ctx context.Context, holders protocol.DepotSet) (result *completeSum, err error) {
+	ballot := a.tally.sums[holders]
+	if _, err := waitForQuorum(ctx, a.tally, ballot); err != nil {
+		return nil, err
+	}
+	if err := notify.WaitForDuration(ctx, computationGracePeriod); err != nil {
+		return nil, err
+	}
+	err = a.retryUntilSuccess(ctx, "download sum", func() error {
+		signed, err := waitForQuorum(ctx, a.tally, ballot) // Includes the signers since the last attempt.
+		if err == nil {
+			result, err = a.downloadSum(ctx, signed)
+		}
+		return err
+	})
+	return result, err
+}
+
+// assembleSum combines the running sums of this depot's stores, and corrects the result with
+// blobs until it holds each update of set exactly once.
+func (a *aggregation) assembleSum(ctx context.Context, set *holderSet) (*completeSum, error) {
+	var local *runningSum
+	isHolder := set.holders.Contains(a.self.DepotIndex)
+	if isHolder {
+		var err error
+		if local, err = a.accumulator.waitForSum(ctx, set.holders); err != nil {
+			return nil, err
+		}
+	}
+	counts := newUpdateCounts(set.updates)
+	if local != nil && !counts.addMembers(local.members) {
+		return nil, errors.New("running sum holds an update that the manifest does not include")
+	}
+	if local != nil && len(counts.listMissing()) == 0 {
+		a.metrics.sums.WithLabelValues("running").Inc()
+		return &completeSum{encoded: local.sum.Encode(), decoded: local.sum}, nil
+	}
+
+	var parts []siblingSum
+	if isHolder {
+		parts = a.fetchRunningSums(ctx, set.holders)
+	}
+	if err := a.temporarySums.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer a.temporarySums.Release(1)
+	combined := a.newSharedSum()
+	group, groupContext := errgroup.WithContext(ctx)
+	if local != nil {
+		group.Go(func() error { return combined.mergeSum(local.sum) })
+	}
+	for _, part := range parts {
+		if counts.addMembers(part.members) {
+			group.Go(func() error { return combined.mergeEncodedSum(groupContext, part.encoded) })
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	if err := a.correctSum(ctx, combined.sum, counts); err != nil {
+		return nil, err
+	}
+	a.metrics.sums.WithLabelValues("assembled").Inc()
+	return &completeSum{encoded: combined.sum.Encode()}, nil
+}
+
+// correctSum adds the missing updates, and subtracts those that a failover left on several
+// stores of this depot.
+func (a *aggregation) correctSum(ctx context.Context, sum *aggregate.Sum, counts *updateCounts) error {
+	round := a.snapshot.Manifest.Round
+	if repeated := counts.listRepeated(); len(repeated) > 0 {
+		surplus := aggregate.NewSum(a.schema)
+		if err := a.addBlobs(ctx, surplus, a.schema, round, repeated); err != nil {
+			return err
+		}
+		if err := sum.Subtract(surplus); err != nil {
+			return err
+		}
+	}
+	return a.addBlobs(ctx, sum, a.schema, round, counts.listMissing())
+}
+
+// updateCounts counts how often a sum holds each update of a holder set.
+type updateCounts struct {
+	// updates is sorted by unit, and counts is parallel to it.
+	updates []protocol.CommittedUpdate
+	counts  []int
+}
+
+func newUpdateCounts(updates []protocol.CommittedUpdate) *updateCounts {
+	return &updateCounts{updates: updates, counts: make([]int, len(updates))}
+}
+
+// addMembers counts members. If one is not in the holder set, it counts none and returns false.
+func (c *updateCounts) addMembers(members []protocol.PublicKey) bool {
+	counts := slices.Clone(c.counts)
+	for _, unit := range members {
+		index, isFound := slices.BinarySearchFunc(c.updates, unit, func(update protocol.CommittedUpdate, unit protocol.PublicKey) int {
+			return update.Unit.Compare(unit)
+		})
+		if !isFound {
+			return false
+		}
+		counts[index]++
+	}
+	c.counts = counts
+	return true
+}
+
+func (c *updateCounts) listMissing() (missing []protocol.CommittedUpdate) {
+	for index, count := range c.counts {
+		if count == 0 {
+			missing = append(missing, c.updates[index])
+		}
+	}
+	return missing
+}
+
+// listRepeated lists an update once for each time that it was counted after the first.
+func (c *updateCounts) listRepeated() (repeated []protocol.CommittedUpdate) {
+	for index, count := range c.counts {
+		for range count - 1 {
+			repeated = append(repeated, c.updates[index])
+		}
+	}
+	return repeated
+}

@@ -1,0 +1,43 @@
+package publication
+
+import (
+	"strconv"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	attestationSeconds prometheus.Histogram
+	downloadedBytes    prometheus.Counter
+	sums               *prometheus.CounterVec
+	misbehavior        *prometheus.CounterVec
+}
+
+func newMetrics(registerer prometheus.Registerer) *metrics {
+	factory := promauto.With(registerer)
+	return &metrics{
+		attestationSeconds: factory.NewHistogram(prometheus.HistogramOpts{
+			Name:    "fedledger_publication_attestation_seconds",
+			Help:    "Time from a cutoff to this store's model attestation.",
+			Buckets: prometheus.ExponentialBuckets(0.025, 2, 12),
+		}),
+		downloadedBytes: factory.NewCounter(prometheus.CounterOpts{
+			Name: "fedledger_publication_downloaded_bytes_total",
+			Help: "Bytes of sums, blobs and model files downloaded for aggregation and model repair.",
+		}),
+		sums: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "fedledger_publication_sums_total",
+			Help: "Sums by origin: a complete running sum, assembled from siblings and blobs, or downloaded.",
+		}, []string{"origin"}),
+		misbehavior: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "fedledger_publication_misbehavior_total",
+			Help: "Invalid attestations and downloads, by depot index.",
+		}, []string{"depot"}),
+	}
+}
+
+func (p *Publisher) recordMisbehavior(depotIndex int, reason string) {
+	p.metrics.misbehavior.WithLabelValues(strconv.Itoa(depotIndex)).Inc()
+	p.config.Logger.Warn("depot misbehaved during publication", "depot", depotIndex, "reason", reason)
+}

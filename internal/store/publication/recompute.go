@@ -1,0 +1,71 @@
+package publication
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/ciderlane/fedledger/internal/aggregate"
+	"github.com/ciderlane/fedledger/internal/ledgerdb"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// recomputeModel derives model from blobs. model is the result of one of the first
+// summaryCount summaries. If no peer serves its base model either, that is recomputed first.
+func (p *Publisher) recomputeModel(ctx context.Context, summaryCount uint64, model protocol.ModelHashes) error {
+	db := p.config.Mirror.GetDB()
+	summary, err := p.findProducingSummary(ctx, summaryCount, model)
+	if err != nil {
+		return err
+	}
+	manifest, err := ledgerdb.LoadObject[protocol.Manifest](db, summary.Manifest)
+	if err != nil {
+		return err
+	}
+	config, err := ledgerdb.LoadObject[protocol.Config](db, manifest.Config)
+	if err != nil {
+		return err
+	}
+	if p.fetchModelFiles(ctx, ListModelFiles(manifest.BaseModel, &config.Schema), protocol.AllDepots) != nil {
+		if err := p.recomputeModel(ctx, summary.Index, manifest.BaseModel); err != nil {
+			return err
+		}
+	}
+	p.config.Logger.Warn("recomputing a model that no peer serves", "round", summary.Round, "model", model.Model)
+	base := &aggregate.Files{}
+	if base.Model, err = p.config.Models.ReadFile(manifest.BaseModel.Model); err != nil {
+		return err
+	}
+	if base.Optimizer, err = p.config.Models.ReadFile(manifest.BaseModel.Optimizer); err != nil {
+		return err
+	}
+	updates, sum := manifest.ListIncludedUpdates(), aggregate.NewSum(&config.Schema)
+	if err := p.addBlobs(ctx, sum, &config.Schema, manifest.Round, updates); err != nil {
+		return err
+	}
+	files, err := aggregate.ComputeNextModel(config, base, sum, len(updates))
+	if err != nil {
+		return err
+	}
+	if err := checkModelHashes(files.Hashes, model); err != nil {
+		return fmt.Errorf("recompute round %d: %w", summary.Round, err)
+	}
+	return p.putModel(files)
+}
+
+// findProducingSummary returns the aggregated round whose result the first summaryCount
+// summaries have kept since. A model that operators installed has no such round.
+func (p *Publisher) findProducingSummary(ctx context.Context, summaryCount uint64, model protocol.ModelHashes) (*protocol.Summary, error) {
+	for end := summaryCount; end > 0 && ctx.Err() == nil; end-- {
+		summaries, err := p.config.Mirror.GetDB().ListSummaries(end-1, end)
+		if err != nil {
+			return nil, err
+		}
+		if summaries[0].Model != model {
+			break
+		}
+		if summaries[0].Outcome == protocol.OutcomeAggregated {
+			return &summaries[0], nil
+		}
+	}
+	return nil, protocol.Errorf(protocol.CodeNotFound, "model %s is not the result of the last aggregated round", model.Model)
+}

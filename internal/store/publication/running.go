@@ -1,0 +1,165 @@
+package publication
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"runtime"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ciderlane/fedledger/internal/aggregate"
+	"github.com/ciderlane/fedledger/internal/blobfiles"
+	"github.com/ciderlane/fedledger/internal/notify"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// runningSum is the sum of the local, verified blobs of one holder set. It may lack any
+// update of the set, so it is compared with the manifest before it is used.
+type runningSum struct {
+	// mutex guards the fields until the accumulator is complete; then they are immutable.
+	mutex   sync.Mutex
+	sum     *aggregate.Sum
+	members []protocol.PublicKey
+}
+
+// accumulator adds the included updates of one round to running sums as they commit. It
+// keeps nothing on disk: after a restart it reads the round's blobs again.
+type accumulator struct {
+	publisher *Publisher
+	round     uint64
+	schema    *protocol.Schema
+	// complete is closed when every update up to the cutoff has been processed.
+	complete chan struct{}
+
+	mutex sync.Mutex
+	sums  map[protocol.DepotSet]*runningSum
+}
+
+func newAccumulator(publisher *Publisher, round uint64, schema *protocol.Schema) *accumulator {
+	return &accumulator{
+		publisher: publisher, round: round, schema: schema,
+		complete: make(chan struct{}), sums: map[protocol.DepotSet]*runningSum{},
+	}
+}
+
+// run returns after the cutoff of the round, or when ctx ends.
+func (a *accumulator) run(ctx context.Context) {
+	defer close(a.complete)
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	certificates := make(chan *protocol.AvailabilityCertificate)
+	defer close(certificates)
+	for range min(runtime.GOMAXPROCS(0), maxAccumulationWorkers) {
+		workers.Go(func() {
+			var blob []byte
+			for certificate := range certificates {
+				if blob == nil {
+					blob = make([]byte, a.schema.GetBlobSize())
+				}
+				a.addUpdate(certificate, blob)
+			}
+		})
+	}
+	a.forwardCertificates(ctx, certificates)
+}
+
+// forwardCertificates sends the certificates of the included updates that this depot holds.
+func (a *accumulator) forwardCertificates(ctx context.Context, certificates chan<- *protocol.AvailabilityCertificate) {
+	self, _ := a.publisher.config.Peers.GetSelf()
+	for processedCount := 0; ; {
+		view, changed := a.publisher.config.Mirror.Watch()
+		round := &view.Snapshot.State.Round
+		if round.Number != a.round {
+			return
+		}
+		for ; processedCount < len(view.Updates) && ctx.Err() == nil; processedCount++ {
+			update := &view.Updates[processedCount]
+			if update.Exclusion == nil && update.Certificate.Attestations.Signers.Contains(self.DepotIndex) {
+				certificates <- update.Certificate
+			}
+		}
+		if round.Phase != protocol.PhaseOpen || notify.WaitForChannel(ctx, changed) != nil {
+			return
+		}
+	}
+}
+
+func (a *accumulator) addUpdate(certificate *protocol.AvailabilityCertificate, blob []byte) {
+	key := blobfiles.NewEnvelopeKey(&certificate.Envelope.Envelope)
+	if !a.publisher.readLocalBlob(key, blob) {
+		return
+	}
+	running := a.getOrCreateSum(certificate.Attestations.Signers)
+	running.mutex.Lock()
+	defer running.mutex.Unlock()
+	if running.sum.AddBlobs(blob) == nil {
+		running.members = append(running.members, key.Unit)
+	}
+}
+
+func (a *accumulator) getOrCreateSum(holders protocol.DepotSet) *runningSum {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.sums[holders] == nil {
+		a.sums[holders] = &runningSum{sum: aggregate.NewSum(a.schema)}
+	}
+	return a.sums[holders]
+}
+
+// waitForSum returns the final running sum of holders, or nil if it has no member.
+func (a *accumulator) waitForSum(ctx context.Context, holders protocol.DepotSet) (*runningSum, error) {
+	if err := notify.WaitForChannel(ctx, a.complete); err != nil {
+		return nil, err
+	}
+	return a.sums[holders], nil
+}
+
+// readLocalBlob reports whether it filled blob with the verified content of key.
+func (p *Publisher) readLocalBlob(key blobfiles.Key, blob []byte) bool {
+	err := p.config.Blobs.ReadBlob(key, blob)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		p.config.Logger.Warn("committed blob is unreadable", "round", key.Round, "unit", key.Unit, "error", err)
+		p.config.OnDamagedBlob(key)
+	}
+	return err == nil
+}
+
+// addBlobs adds the blobs of updates to sum. It fetches the blobs that are not local, and
+// repeats a failed fetch until ctx ends.
+func (p *Publisher) addBlobs(ctx context.Context, sum *aggregate.Sum, schema *protocol.Schema, round uint64, updates []protocol.CommittedUpdate) error {
+	queue := make(chan *protocol.CommittedUpdate, len(updates))
+	for index := range updates {
+		queue <- &updates[index]
+	}
+	close(queue)
+	var sumMutex sync.Mutex
+	addBlob := func(update *protocol.CommittedUpdate, blob []byte) error {
+		key := blobfiles.NewUpdateKey(round, update)
+		if !p.readLocalBlob(key, blob) {
+			if err := p.retryUntilSuccess(ctx, "fetch blob", func() error {
+				return p.config.Peers.FetchBlob(ctx, key, update.Holders, blob)
+			}); err != nil {
+				return err
+			}
+			p.metrics.downloadedBytes.Add(float64(len(blob)))
+		}
+		sumMutex.Lock()
+		defer sumMutex.Unlock()
+		return errors.Join(ctx.Err(), sum.AddBlobs(blob))
+	}
+	var workers errgroup.Group
+	for range min(len(updates), maxBlobReadsPerSum) {
+		workers.Go(func() error {
+			blob := make([]byte, schema.GetBlobSize())
+			for update := range queue {
+				if err := addBlob(update, blob); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return workers.Wait()
+}

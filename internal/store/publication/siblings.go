@@ -1,0 +1,87 @@
+package publication
+
+import (
+	"context"
+	"sync"
+
+	"github.com/ciderlane/fedledger/internal/aggregate"
+	"github.com/ciderlane/fedledger/internal/store/peers"
+	"github.com/ciderlane/fedledger/internal/transport"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// The stores of a depot share its key and fail together in the fault model, so they accept
+// each other's sums without signatures.
+
+// siblingSum is the running sum of another store of this depot.
+type siblingSum struct {
+	members []protocol.PublicKey
+	encoded []byte
+}
+
+// fetchRunningSums returns the running sums that live siblings send within siblingTimeout.
+func (a *aggregation) fetchRunningSums(ctx context.Context, holders protocol.DepotSet) (parts []siblingSum) {
+	ctx, cancel := context.WithTimeout(ctx, siblingTimeout)
+	defer cancel()
+	var mutex sync.Mutex
+	var requests sync.WaitGroup
+	for _, store := range a.config.Peers.ListStores(a.self.DepotIndex) {
+		if store == a.self || !a.config.Peers.IsLive(store) {
+			continue
+		}
+		requests.Go(func() {
+			var part siblingSum
+			body, err := a.fetchFromSibling(ctx, store, formatSumPath(a.manifestHash, "running-sums", holders))
+			if err == nil {
+				part.members, part.encoded, err = splitRunningSum(body)
+			}
+			if err != nil {
+				a.config.Logger.Debug("running sum of a sibling is unavailable", "store", store.Name, "error", err)
+			} else if len(part.members) > 0 {
+				mutex.Lock()
+				defer mutex.Unlock()
+				parts = append(parts, part)
+			}
+		})
+	}
+	requests.Wait()
+	return parts
+}
+
+func (a *aggregation) fetchSubtotal(ctx context.Context, store peers.Peer, holderSets []protocol.DepotSet) (*aggregate.Sum, error) {
+	body, err := a.fetchFromSibling(ctx, store, formatSumPath(a.manifestHash, "subtotals", holderSets...))
+	if err != nil {
+		return nil, err
+	}
+	return aggregate.DecodeSum(a.schema, body)
+}
+
+func (a *aggregation) fetchFromSibling(ctx context.Context, store peers.Peer, path string) ([]byte, error) {
+	return a.config.Peers.Fetch(ctx, store, peers.Bulk, transport.Request{Path: path}, getMaxSiblingResponseSize(a.schema))
+}
+
+// GetRunningSum returns the body of PatternRunningSum.
+func (p *Publisher) GetRunningSum(ctx context.Context, manifest protocol.Hash, holders protocol.DepotSet) ([]byte, error) {
+	current, err := p.waitForAggregation(ctx, manifest)
+	if err != nil {
+		return nil, err
+	}
+	running, err := current.accumulator.waitForSum(ctx, holders)
+	if err != nil {
+		return nil, err
+	}
+	return encodeRunningSum(running), nil
+}
+
+// GetSubtotal returns the body of PatternSubtotal. It resolves the sums that it lacks.
+func (p *Publisher) GetSubtotal(ctx context.Context, manifest protocol.Hash, holderSets []protocol.DepotSet) ([]byte, error) {
+	current, err := p.waitForAggregation(ctx, manifest)
+	if err != nil {
+		return nil, err
+	}
+	subtotal, err := current.computeSubtotal(ctx, holderSets)
+	if err != nil {
+		return nil, err
+	}
+	return subtotal.Encode(), nil
+}

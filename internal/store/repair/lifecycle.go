@@ -1,0 +1,154 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/ciderlane/fedledger/internal/chain"
+	"github.com/ciderlane/fedledger/internal/notify"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// lifecycleKey holds the parts of a snapshot on which deletions depend.
+type lifecycleKey struct {
+	round, blobsRetainedFrom, modelsRetainedFrom uint64
+	phase                                        protocol.Phase
+}
+
+func getLifecycleKey(snapshot *chain.Snapshot) lifecycleKey {
+	state := &snapshot.State
+	return lifecycleKey{state.Round.Number, state.BlobsRetainedFrom, state.ModelsRetainedFrom, state.Round.Phase}
+}
+
+// runOnLifecycleChange runs step whenever the lifecycleKey changes, and repeats it until it
+// reports that it is done.
+func (r *Repairer) runOnLifecycleChange(ctx context.Context, step func(*chain.Snapshot) (isDone bool)) {
+	for ctx.Err() == nil {
+		snapshot := r.config.Mirror.GetSnapshot()
+		if step(snapshot) {
+			_, _ = r.config.Mirror.WaitForSnapshot(ctx, func(next *chain.Snapshot) bool { // Fails only with ctx.
+				return getLifecycleKey(next) != getLifecycleKey(snapshot)
+			})
+		} else {
+			_ = notify.WaitForDuration(ctx, expiryRetryInterval) // Fails only with ctx.
+		}
+	}
+}
+
+// advanceCursor visits the rounds from *cursor to end-1, all of which have a summary, and
+// moves the cursor past each round for which visit succeeds. cursor points into r.progress.
+func (r *Repairer) advanceCursor(ctx context.Context, cursor *uint64, end uint64, visit func(*roundContent) error) error {
+	var round uint64
+	r.accessProgress(func(*progress) { round = *cursor })
+	for round = max(round, 1); round < end && ctx.Err() == nil; {
+		content, err := r.loadRound(round)
+		if err == nil {
+			err = visit(content)
+		}
+		if err != nil {
+			return err
+		}
+		round = min(content.summary.Round+1, end)
+		r.accessProgress(func(*progress) { *cursor = round })
+	}
+	return ctx.Err()
+}
+
+// pruneRounds deletes uncommitted blobs. Only a durable manifest, which lists all committed
+// updates of its round, decides what is uncommitted.
+func (r *Repairer) pruneRounds(ctx context.Context) {
+	r.runOnLifecycleChange(ctx, func(snapshot *chain.Snapshot) bool {
+		err := r.advanceCursor(ctx, &r.progress.PrunedBelow, snapshot.State.Round.Number, func(content *roundContent) error {
+			return r.config.Blobs.PruneRound(content.manifest)
+		})
+		if err == nil && snapshot.Manifest != nil {
+			if err = r.config.Blobs.PruneRound(snapshot.Manifest); err == nil {
+				r.accessProgress(func(state *progress) { state.PrunedBelow = max(state.PrunedBelow, snapshot.Manifest.Round+1) })
+			}
+		}
+		r.logFailure(ctx, "uncommitted blobs were not deleted", err)
+		return err == nil
+	})
+}
+
+// expireContent deletes expired blobs and model files. It writes nothing, so it works on a
+// full disk.
+func (r *Repairer) expireContent(ctx context.Context) {
+	r.runOnLifecycleChange(ctx, func(snapshot *chain.Snapshot) bool {
+		state := &snapshot.State
+		var blobErr error
+		if r.getBlobsDeletedBelow() < state.BlobsRetainedFrom {
+			end := min(state.BlobsRetainedFrom, r.queryAttestedRound(ctx, state.BlobsRetainedFrom-1)+1)
+			blobErr = r.advanceCursor(ctx, &r.progress.BlobsDeletedBelow, end, func(content *roundContent) error {
+				r.metrics.expiredRounds.Inc()
+				return r.config.Blobs.DeleteRound(content.summary.Round)
+			})
+		}
+		blobsDeletedBelow := r.getBlobsDeletedBelow()
+		modelErr := r.advanceCursor(ctx, &r.progress.ModelsDeletedBelow, min(state.ModelsRetainedFrom, blobsDeletedBelow), r.deleteExpiredModelFiles)
+		err := errors.Join(blobErr, modelErr)
+		r.logFailure(ctx, "expired content was not deleted", err)
+		return err == nil && max(blobsDeletedBelow, 1) >= state.BlobsRetainedFrom
+	})
+}
+
+func (r *Repairer) getBlobsDeletedBelow() (round uint64) {
+	r.accessProgress(func(state *progress) { round = state.BlobsDeletedBelow })
+	return round
+}
+
+func (r *Repairer) deleteExpiredModelFiles(content *roundContent) error {
+	for _, file := range content.listModelFiles() {
+		status, err := r.GetModelStatus(file.Hash)
+		if err == nil && status == ModelExpired {
+			err = r.config.Models.DeleteFile(file.Hash)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ModelStatus tells whether a store keeps a model file.
+type ModelStatus int
+
+// Statuses of a model file.
+const (
+	// ModelUnknown means that this store's ledger does not refer to the file.
+	ModelUnknown ModelStatus = iota
+	ModelRetained
+	ModelExpired
+)
+
+// GetModelStatus applies the retention rules to the model file with hash.
+func (r *Repairer) GetModelStatus(hash protocol.Hash) (ModelStatus, error) {
+	// The snapshot is read first. A pending model that it lacks has already opened its round,
+	// and the index then has it.
+	snapshot, db := r.config.Mirror.GetSnapshot(), r.config.Mirror.GetDB()
+	if containsFile(&snapshot.State.Round.BaseModel, hash) || containsFile(snapshot.PendingModel, hash) ||
+		containsFile(r.config.Publisher.GetStagedModel(), hash) {
+		return ModelRetained, nil
+	}
+	// lastRound has the file as its base model or its result.
+	lastRound, isFound, err := db.GetModelRound(hash)
+	retainedFrom := snapshot.State.ModelsRetainedFrom
+	switch {
+	case err != nil || !isFound:
+		return ModelUnknown, err
+	case retainedFrom == 0 || lastRound > retainedFrom || lastRound >= min(r.getBlobsDeletedBelow(), snapshot.State.BlobsRetainedFrom):
+		return ModelRetained, nil
+	case lastRound < retainedFrom:
+		return ModelExpired, nil
+	}
+	summary, err := db.FindSummary(lastRound)
+	if err != nil || containsFile(&summary.Model, hash) {
+		return ModelRetained, err
+	}
+	return ModelExpired, nil
+}
+
+func containsFile(model *protocol.ModelHashes, hash protocol.Hash) bool {
+	return model != nil && slices.Contains([]protocol.Hash{model.Model, model.Quantized, model.Optimizer}, hash)
+}

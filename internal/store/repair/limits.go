@@ -1,0 +1,58 @@
+package repair
+
+import "time"
+
+// Limits on rates.
+const (
+	// DefaultBytesPerSecond limits repair downloads to about an eighth of 1,000 Mbit/s, which
+	// is twice the rate at which a depot receives blobs at full size.
+	DefaultBytesPerSecond = 16 << 20
+	// scrubBytesPerSecond verifies about 1.4 TB a day.
+	scrubBytesPerSecond = 16 << 20
+	// minFileCost is the size at which the rate limits count a smaller file.
+	minFileCost = 16 << 10
+	// burstSize is the number of bytes that the rate limits admit at once.
+	burstSize = 4 << 20
+	// publicationPause is the longest time for which a transfer yields to an aggregation.
+	publicationPause = time.Second
+)
+
+// Limits on concurrency and memory.
+const (
+	// maxConcurrentFetches limits the blobs of one round that are fetched at once.
+	maxConcurrentFetches = 4
+	// maxFailuresPerCheck ends the check of a round whose sources are unreachable.
+	maxFailuresPerCheck = 16
+	// maxIncompleteRounds limits the rounds that wait for a retry: two weeks at full size.
+	maxIncompleteRounds = 4096
+	// recentRoundCount is the number of newest rounds that get half of the probes.
+	recentRoundCount = 4
+	// maxProbeCandidates limits the updates that are searched for a blob of each store.
+	maxProbeCandidates = 128
+	// maxQueuedReports limits the reports of damage. Scrubbing finds what is dropped.
+	maxQueuedReports = 1024
+)
+
+// Intervals and timeouts.
+const (
+	// minRetryInterval doubles up to maxRetryInterval between the checks of an incomplete round.
+	minRetryInterval = 250 * time.Millisecond
+	maxRetryInterval = time.Minute
+	// expiryRetryInterval separates the attempts of a deletion that cannot proceed.
+	expiryRetryInterval = 500 * time.Millisecond
+	// saveInterval limits the work that a crash repeats.
+	saveInterval = 5 * time.Second
+	// Probes and scrubbing passes repeat probesPerRepairDelay times per repair_delay, but
+	// within minProbeInterval and maxProbeInterval.
+	probesPerRepairDelay = 8
+	minProbeInterval     = 100 * time.Millisecond
+	maxProbeInterval     = time.Minute
+	// peerQueryTimeout limits a request without a blob.
+	peerQueryTimeout = 3 * time.Second
+	// probeTimeout plus the transfer time at minProbeBytesPerSecond limits a probe.
+	probeTimeout           = 10 * time.Second
+	minProbeBytesPerSecond = 128 << 10
+	// unreferencedModelLifetime is the time for which a staged model waits for its proposal
+	// to commit. The model of an abandoned round is deleted after the same time.
+	unreferencedModelLifetime = 7 * 24 * time.Hour
+)

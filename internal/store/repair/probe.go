@@ -1,0 +1,139 @@
+package repair
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/blobfiles"
+	"github.com/ciderlane/fedledger/internal/notify"
+	"github.com/ciderlane/fedledger/internal/store/peers"
+	"github.com/ciderlane/fedledger/internal/transport"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// probeStores downloads one random blob from every other store per interval. An inventory
+// would be cheaper, but a store that discarded a blob can lie about it. A failed blob is
+// requested again until the store returns it, which an honest store does after repairing it.
+// Each store judges alone, so no depot can accuse another.
+func (r *Repairer) probeStores(ctx context.Context) {
+	for notify.WaitForDuration(ctx, r.getProbeInterval()) == nil {
+		layout := r.getPlacement()
+		if layout == nil {
+			continue
+		}
+		samples, err := r.sampleBlobs(layout)
+		r.logFailure(ctx, "no blobs were selected for probing", err)
+		stores := slices.DeleteFunc(r.config.Peers.ListAllStores(), r.config.Peers.IsSelf)
+		r.accessProgress(func(state *progress) {
+			state.Suspects = slices.DeleteFunc(state.Suspects, func(entry suspect) bool {
+				return !slices.ContainsFunc(stores, entry.isAbout)
+			})
+		})
+		var probes sync.WaitGroup
+		for _, store := range stores {
+			probes.Go(func() { r.probeStore(ctx, store, samples[storeID{store.DepotIndex, store.Name}]) })
+		}
+		probes.Wait()
+	}
+}
+
+func (s suspect) isAbout(store peers.Peer) bool {
+	return s.DepotIndex == store.DepotIndex && s.StoreName == store.Name
+}
+
+func (p *progress) findSuspect(store peers.Peer) int {
+	return slices.IndexFunc(p.Suspects, func(entry suspect) bool { return entry.isAbout(store) })
+}
+
+// sampleBlobs selects a finished round, and from it one random blob for each store that must
+// hold one. Half of the time it takes a round near the newest, to find a new fault early.
+func (r *Repairer) sampleBlobs(layout *placement) (map[storeID]*blobfiles.Key, error) {
+	state := &r.config.Mirror.GetSnapshot().State
+	firstRound := max(state.BlobsRetainedFrom, 1)
+	if firstRound >= state.Round.Number {
+		return nil, nil
+	}
+	roundCount := state.Round.Number - firstRound
+	if rand.IntN(2) == 0 {
+		roundCount = min(roundCount, recentRoundCount)
+	}
+	content, err := r.loadRound(state.Round.Number - 1 - rand.Uint64N(roundCount))
+	if err != nil {
+		return nil, err
+	}
+	samples := map[storeID]*blobfiles.Key{}
+	for _, index := range rand.Perm(len(content.manifest.Updates))[:min(len(content.manifest.Updates), maxProbeCandidates)] {
+		update := &content.manifest.Updates[index]
+		key := blobfiles.NewUpdateKey(content.manifest.Round, update)
+		for depotIndex := range update.Holders.All() {
+			samples[layout.getResponsibleStore(depotIndex, key)] = &key
+		}
+	}
+	return samples, nil
+}
+
+// probeStore requests the blob that store failed to return before, else sample, which may be nil.
+func (r *Repairer) probeStore(ctx context.Context, store peers.Peer, sample *blobfiles.Key) {
+	var evidence *blobfiles.Key
+	r.accessProgress(func(state *progress) {
+		if index := state.findSuspect(store); index >= 0 {
+			evidence = state.Suspects[index].Evidence
+		}
+	})
+	if evidence != nil && evidence.Round >= r.config.Mirror.GetSnapshot().State.BlobsRetainedFrom {
+		sample = evidence
+	}
+	switch {
+	case !r.config.Peers.IsLive(store):
+		r.recordFailedProbe(store, evidence)
+	case sample != nil && r.isWithheld(ctx, store, *sample):
+		r.recordFailedProbe(store, sample)
+	case ctx.Err() == nil && (sample != nil || evidence == nil):
+		r.accessProgress(func(state *progress) {
+			state.Suspects = slices.DeleteFunc(state.Suspects, func(entry suspect) bool { return entry.isAbout(store) })
+		})
+	}
+}
+
+// isWithheld reports whether store fails to return a blob that exists elsewhere. A blob that
+// is lost everywhere says nothing about one holder.
+func (r *Repairer) isWithheld(ctx context.Context, store peers.Peer, key blobfiles.Key) bool {
+	holders, size, err := r.findCommittedBlob(key)
+	if err != nil || r.waitForQuota(ctx, r.downloadLimiter, size) != nil {
+		return false
+	}
+	probeContext, cancel := context.WithTimeout(ctx, probeTimeout+time.Duration(size/minProbeBytesPerSecond)*time.Second)
+	defer cancel()
+	blob, err := r.config.Peers.Fetch(probeContext, store, peers.Bulk, transport.Request{Path: peers.FormatBlobPath(key)}, size)
+	if err == nil && protocol.HashBytes(blob) == key.Blob || ctx.Err() != nil {
+		return false
+	}
+	return r.config.Blobs.Has(key) || r.config.Peers.FetchBlob(ctx, key, holders.Remove(store.DepotIndex), make([]byte, size)) == nil
+}
+
+func (r *Repairer) recordFailedProbe(store peers.Peer, evidence *blobfiles.Key) {
+	now := protocol.NewTimestamp(r.config.Now())
+	repairDelay := r.config.Mirror.GetSnapshot().Config.Parameters.RepairDelay
+	isNewlyLost := false
+	r.accessProgress(func(state *progress) {
+		index := state.findSuspect(store)
+		if index < 0 {
+			index = len(state.Suspects)
+			state.Suspects = append(state.Suspects, suspect{DepotIndex: store.DepotIndex, StoreName: store.Name, Since: now})
+		}
+		entry := &state.Suspects[index]
+		entry.Evidence = evidence
+		if isNewlyLost = !entry.IsLost && now >= entry.Since.Add(repairDelay); isNewlyLost {
+			entry.IsLost = true
+			state.requeueAllRounds()
+		}
+	})
+	if isNewlyLost {
+		r.config.Logger.Warn("store is lost; substitute depots rebuild its replicas",
+			"depot", store.DepotIndex, "store", store.Name, "is_reachable", r.config.Peers.IsLive(store))
+		r.checkRequests.Broadcast()
+	}
+}

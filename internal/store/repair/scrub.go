@@ -1,0 +1,84 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+
+	"github.com/ciderlane/fedledger/internal/blobfiles"
+	"github.com/ciderlane/fedledger/internal/notify"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// scrubContent verifies all retained content, pass after pass. A restart resumes the pass.
+func (r *Repairer) scrubContent(ctx context.Context) {
+	for notify.WaitForDuration(ctx, r.getProbeInterval()) == nil {
+		state := &r.config.Mirror.GetSnapshot().State
+		r.accessProgress(func(saved *progress) { saved.ScrubRound = max(saved.ScrubRound, getFirstRetainedRound(state)) })
+		err := r.advanceCursor(ctx, &r.progress.ScrubRound, state.Round.Number, func(content *roundContent) error {
+			r.logFailure(ctx, "scrubbing left a damaged file", r.scrubRound(ctx, content), "round", content.summary.Round)
+			return ctx.Err()
+		})
+		if err == nil {
+			r.accessProgress(func(saved *progress) { saved.ScrubRound = 1 })
+			r.metrics.scrubbingPasses.Inc()
+			err = r.deleteLeftoverFiles()
+		}
+		r.logFailure(ctx, "scrubbing pass failed", err)
+	}
+}
+
+// scrubRound replaces corrupt files, and leaves missing ones to a check. It returns the last error.
+func (r *Repairer) scrubRound(ctx context.Context, content *roundContent) (lastErr error) {
+	for _, file := range content.listModelFiles() {
+		if err := r.waitForQuota(ctx, r.scrubLimiter, file.Size); err != nil {
+			return err
+		}
+		if _, err := r.config.Models.VerifyFile(file.Hash); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			lastErr = errors.Join(err, r.config.Models.DeleteFile(file.Hash))
+		}
+	}
+	var buffer []byte
+	for index := range content.manifest.Updates {
+		update := &content.manifest.Updates[index]
+		key := blobfiles.NewUpdateKey(content.manifest.Round, update)
+		if !r.config.Blobs.Has(key) {
+			continue
+		}
+		if buffer == nil {
+			buffer = make([]byte, content.schema.GetBlobSize())
+		}
+		if err := r.waitForQuota(ctx, r.scrubLimiter, len(buffer)); err != nil {
+			return err
+		}
+		if err := r.verifyOrFetchBlob(ctx, key, update.Holders, buffer); err != nil {
+			lastErr = err
+		}
+	}
+	if layout := r.getPlacement(); layout != nil {
+		if plan, err := r.planRepair(layout, content); err != nil || plan.getShortfall() != (shortfall{}) {
+			r.requestCheck(content.summary.Round)
+		}
+	}
+	return lastErr
+}
+
+// deleteLeftoverFiles deletes what the cursors cannot know about: model files that the ledger
+// never referred to, and expired content whose deletion a power loss has undone.
+func (r *Repairer) deleteLeftoverFiles() error {
+	rounds, err := r.config.Blobs.ListRounds()
+	errs := []error{err}
+	end := min(r.getBlobsDeletedBelow(), r.config.Mirror.GetSnapshot().State.BlobsRetainedFrom)
+	for _, round := range rounds {
+		if round < end {
+			errs = append(errs, r.config.Blobs.DeleteRound(round))
+		}
+	}
+	if !r.config.Mirror.GetStatus().IsCatchingUp { // Otherwise a later block may refer to any file.
+		errs = append(errs, r.config.Models.DeleteUnreferencedFiles(r.config.Now().Add(-unreferencedModelLifetime), func(hash protocol.Hash) bool {
+			status, err := r.GetModelStatus(hash)
+			return err != nil || status == ModelRetained
+		}))
+	}
+	return errors.Join(errs...)
+}

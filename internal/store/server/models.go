@@ -1,0 +1,135 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"net/http"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/store/mirror"
+	"github.com/ciderlane/fedledger/internal/store/modelfiles"
+	"github.com/ciderlane/fedledger/internal/store/publication"
+	"github.com/ciderlane/fedledger/internal/store/repair"
+	"github.com/ciderlane/fedledger/internal/transport"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+const (
+	patternModel      = "/v1/models/{hash}"
+	contentTypeBinary = "application/octet-stream"
+)
+
+// ModelHandlers serves model files to readers and peers, and stages replacement models.
+type ModelHandlers struct {
+	Mirror    *mirror.Mirror
+	Models    *modelfiles.Store
+	Publisher *publication.Publisher
+	Repairer  *repair.Repairer
+	// Downloads is shared with the other public downloads of the store.
+	Downloads *DownloadQueue
+
+	peerTransfers peerTransferLimiter
+}
+
+// RegisterRoutes adds the routes to mux, whose peer paths require peers.RequireCaller.
+func (h *ModelHandlers) RegisterRoutes(mux *http.ServeMux) {
+	mux.Handle("GET "+patternModel, newModelHandler(h.serveToReader))
+	mux.Handle("PUT "+patternModel, newModelHandler(h.stageModel))
+	mux.Handle("GET "+publication.PatternModelFile, h.peerTransfers.limitHandler(newModelHandler(h.serveFile)))
+}
+
+func newModelHandler(handle func(http.ResponseWriter, *http.Request, protocol.Hash) error) transport.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) error {
+		hash, err := transport.ParsePathHash(request, "hash")
+		if err != nil {
+			return err
+		}
+		return handle(writer, request, hash)
+	}
+}
+
+func (h *ModelHandlers) serveToReader(writer http.ResponseWriter, request *http.Request, hash protocol.Hash) error {
+	if !h.Models.HasFile(hash) {
+		// The reader may have seen the summary before this store, or before it has the file.
+		if err := h.explainMissingFile(hash); protocol.GetErrorCode(err) == protocol.CodeExpired {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(request.Context(), modelWaitTimeout)
+		defer cancel()
+		if h.Models.WaitForPresence(ctx, hash, true) != nil {
+			return h.explainMissingFile(hash)
+		}
+	}
+	release, err := h.Downloads.Acquire(request.Context(), h.getPriority(hash))
+	if err != nil {
+		return err
+	}
+	defer release()
+	return h.serveFile(writer, request, hash)
+}
+
+func (h *ModelHandlers) getPriority(hash protocol.Hash) DownloadPriority {
+	switch current := &h.Mirror.GetSnapshot().State.Round.BaseModel; hash {
+	case current.Quantized:
+		return PriorityOpenRound
+	case current.Model:
+		return PriorityCurrentModel
+	default:
+		return PriorityAudit
+	}
+}
+
+// serveFile streams a verified file from the page cache, so a slow reader holds no copy.
+func (h *ModelHandlers) serveFile(writer http.ResponseWriter, request *http.Request, hash protocol.Hash) error {
+	file, size, err := h.Models.OpenFile(hash)
+	if errors.Is(err, fs.ErrNotExist) {
+		return h.explainMissingFile(hash)
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	header := writer.Header()
+	header.Set("Content-Type", contentTypeBinary)
+	header.Set("Cache-Control", transport.CacheImmutable)
+	header.Set("Etag", `"`+hash.String()+`"`)
+	http.ServeContent(writer, request, "", time.Time{}, io.NewSectionReader(file, 0, size))
+	return nil
+}
+
+// explainMissingFile returns the error for a file that is not local, and starts its repair.
+func (h *ModelHandlers) explainMissingFile(hash protocol.Hash) error {
+	status, err := h.Repairer.GetModelStatus(hash)
+	switch {
+	case err != nil:
+		return err
+	case status == repair.ModelExpired:
+		return protocol.Errorf(protocol.CodeExpired, "model file %s has expired", hash)
+	case status == repair.ModelRetained:
+		h.Repairer.ReportMissingModelFile(hash)
+		return protocol.Errorf(protocol.CodeNotYetAvailable, "store is still fetching model file %s", hash)
+	case h.Mirror.GetStatus().IsCatchingUp || h.Mirror.GetSnapshot().Manifest != nil:
+		return protocol.Errorf(protocol.CodeNotYetAvailable, "store has not seen a block that refers to model file %s", hash)
+	default:
+		return protocol.Errorf(protocol.CodeNotFound, "ledger does not refer to model file %s", hash)
+	}
+}
+
+func (h *ModelHandlers) stageModel(writer http.ResponseWriter, request *http.Request, hash protocol.Hash) error {
+	frame, err := protocol.ReadFrame(request.Body, protocol.MaxProposalSize)
+	if err != nil && protocol.GetErrorCode(err) == "" {
+		return protocol.Errorf(protocol.CodeTruncated, "body does not start with a complete proposal frame: %v", err)
+	} else if err != nil {
+		return err
+	}
+	proposal, err := protocol.Decode[protocol.SignedProposal](frame)
+	if err != nil {
+		return err
+	}
+	if err := h.Publisher.StageModel(proposal, hash, request.Body); err != nil {
+		return err
+	}
+	writer.WriteHeader(http.StatusNoContent)
+	return nil
+}

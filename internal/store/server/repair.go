@@ -1,0 +1,42 @@
+package server
+
+import (
+	"net/http"
+
+	"github.com/ciderlane/fedledger/internal/blobfiles"
+	"github.com/ciderlane/fedledger/internal/store/peers"
+	"github.com/ciderlane/fedledger/internal/store/publication"
+	"github.com/ciderlane/fedledger/internal/store/repair"
+	"github.com/ciderlane/fedledger/internal/transport"
+)
+
+// RepairHandlers serves the peer paths of retention and repair.
+type RepairHandlers struct {
+	Publisher *publication.Publisher
+	Repairer  *repair.Repairer
+	Peers     *peers.Pool
+}
+
+// RegisterRoutes adds the routes to mux, whose peer paths require peers.RequireCaller.
+func (h *RepairHandlers) RegisterRoutes(mux *http.ServeMux) {
+	mux.HandleFunc("GET "+repair.PathStoredRound, func(writer http.ResponseWriter, _ *http.Request) {
+		transport.WriteValue(writer, transport.CacheNever, h.Publisher.GetStoredRound())
+	})
+	mux.Handle("GET "+repair.PatternHandover, requireSibling(h.Peers, h.serveHandover))
+}
+
+func (h *RepairHandlers) serveHandover(_ http.ResponseWriter, request *http.Request) error {
+	rosterHash, err := transport.ParsePathHash(request, "roster")
+	if err != nil {
+		return err
+	}
+	round, err := transport.ParsePathUint(request, "round")
+	if err != nil {
+		return err
+	}
+	key, err := blobfiles.ParseName(round, request.PathValue("name"))
+	if err != nil {
+		return err
+	}
+	return h.Repairer.ConfirmHandover(request.Context(), rosterHash, key)
+}

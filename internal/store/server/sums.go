@@ -1,0 +1,77 @@
+package server
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/ciderlane/fedledger/internal/store/peers"
+	"github.com/ciderlane/fedledger/internal/store/publication"
+	"github.com/ciderlane/fedledger/internal/transport"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// SumHandlers serves the peer paths of aggregation.
+type SumHandlers struct {
+	Publisher *publication.Publisher
+	Peers     *peers.Pool
+
+	transfers peerTransferLimiter
+}
+
+// RegisterRoutes adds the routes to mux, whose peer paths require peers.RequireCaller.
+func (h *SumHandlers) RegisterRoutes(mux *http.ServeMux) {
+	mux.Handle("GET "+publication.PatternAttestations, transport.HandlerFunc(h.serveAttestations))
+	mux.Handle("GET "+publication.PatternSum, h.transfers.limitHandler(newSumHandler(
+		func(_ context.Context, manifest protocol.Hash, holderSets []protocol.DepotSet) ([]byte, error) {
+			return h.Publisher.GetEncodedSum(manifest, holderSets[0])
+		})))
+	mux.Handle("GET "+publication.PatternRunningSum, requireSibling(h.Peers, newSumHandler(
+		func(ctx context.Context, manifest protocol.Hash, holderSets []protocol.DepotSet) ([]byte, error) {
+			return h.Publisher.GetRunningSum(ctx, manifest, holderSets[0])
+		})))
+	mux.Handle("GET "+publication.PatternSubtotal, requireSibling(h.Peers, newSumHandler(h.Publisher.GetSubtotal)))
+}
+
+func (h *SumHandlers) serveAttestations(writer http.ResponseWriter, request *http.Request) error {
+	manifest, err := transport.ParsePathHash(request, "manifest")
+	if err != nil {
+		return err
+	}
+	writer.Header().Set("Cache-Control", transport.CacheNever)
+	writer.Header().Set("Content-Type", contentTypeBinary)
+	return h.Publisher.StreamAttestations(request.Context(), manifest, func(frames []byte) error {
+		if _, err := writer.Write(frames); err != nil {
+			return err
+		}
+		return http.NewResponseController(writer).Flush()
+	})
+}
+
+// newSumHandler passes at least one holder set to getBody.
+func newSumHandler(getBody func(context.Context, protocol.Hash, []protocol.DepotSet) ([]byte, error)) transport.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) error {
+		manifest, err := transport.ParsePathHash(request, "manifest")
+		if err != nil {
+			return err
+		}
+		holderSets, err := publication.ParseHolderSets(request.PathValue("holders"))
+		if err != nil {
+			return err
+		}
+		body, err := getBody(request.Context(), manifest, holderSets)
+		if err == nil {
+			transport.WriteBody(writer, contentTypeBinary, transport.CacheNever, body)
+		}
+		return err
+	}
+}
+
+// requireSibling admits only the stores of this depot to handler.
+func requireSibling(pool *peers.Pool, handler transport.HandlerFunc) transport.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) error {
+		if self, isMember := pool.GetSelf(); !isMember || peers.GetCallerDepot(request.Context()) != self.DepotIndex {
+			return protocol.Errorf(protocol.CodeForbidden, "path requires the store key of this depot")
+		}
+		return handler(writer, request)
+	}
+}
