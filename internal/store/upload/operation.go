@@ -22,7 +22,7 @@ func (o *operation) execute(ctx context.Context, patch *Patch) (offset int, err 
 	if err := context.Cause(o.round.GetContext()); err != nil {
 		return 0, err
 	}
-	if err := checkPatchSize(patch, o.round.BlobSize); err != nil {
+	if err := checkPatchSize(patch, int64(o.round.BlobSize)); err != nil {
 		return o.getOffset(), err
 	}
 	if isComplete, err := o.completeFromStorage(); err != nil {
@@ -31,7 +31,7 @@ func (o *operation) execute(ctx context.Context, patch *Patch) (offset int, err 
 		o.slot.discardIntake()
 		return o.round.BlobSize, nil
 	}
-	if patch != nil && patch.Offset != uint64(o.getOffset()) {
+	if patch != nil && patch.Offset != int64(o.getOffset()) {
 		return o.getOffset(), protocol.Errorf(protocol.CodeOffsetMismatch, "upload offset is %d, expected %d", patch.Offset, o.getOffset())
 	}
 	if err := o.checkCapacity(); err != nil || patch == nil {
@@ -42,12 +42,18 @@ func (o *operation) execute(ctx context.Context, patch *Patch) (offset int, err 
 
 func (o *operation) getOffset() int { return o.slot.getOffset(&o.envelope.Envelope) }
 
-func checkPatchSize(patch *Patch, blobSize int) error {
-	if patch != nil && (patch.Offset > uint64(blobSize) || patch.Size > int64(blobSize)-int64(patch.Offset)) {
+func checkPatchSize(patch *Patch, blobSize int64) error {
+	switch {
+	case patch == nil:
+		return nil
+	case max(patch.Size, 0) > blobSize-patch.Offset:
 		return protocol.Errorf(protocol.CodeTooLarge, "request has %d bytes at offset %d, but a blob has %d bytes",
 			patch.Size, patch.Offset, blobSize)
+	case patch.BlobSize >= 0 && patch.BlobSize != blobSize:
+		return protocol.Errorf(protocol.CodeSizeMismatch, "upload length is %d, expected %d", patch.BlobSize, blobSize)
+	default:
+		return nil
 	}
-	return nil
 }
 
 // completeFromStorage reports whether the store needs no bytes, because the update is

@@ -85,9 +85,10 @@ type Request struct {
 
 // Patch is data to append to an upload.
 type Patch struct {
-	Offset uint64
-	// Size is the declared size of Body, or negative if it is unknown.
-	Size int64
+	// Offset is not negative.
+	Offset int64
+	// Size and BlobSize are the declared sizes of Body and of the whole upload, or negative.
+	Size, BlobSize int64
 	Body replication.Body
 }
 

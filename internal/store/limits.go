@@ -1,0 +1,7 @@
+package store
+
+import "time"
+
+// publicationPriorityDuration is how long after a cutoff blob readers are paced, unless the
+// round finishes earlier. A stalled round does not slow its own audit.
+const publicationPriorityDuration = 5 * time.Second

@@ -1,0 +1,142 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net/http"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/ciderlane/fedledger/internal/blobfiles"
+	"github.com/ciderlane/fedledger/internal/store/mirror"
+	"github.com/ciderlane/fedledger/internal/store/peers"
+	"github.com/ciderlane/fedledger/internal/transport"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// BlobOptions configures BlobHandlers.
+type BlobOptions struct {
+	Mirror *mirror.Mirror
+	Blobs  *blobfiles.Store
+	Peers  *peers.Pool
+	// IsLinkBusy reports whether replication or publication needs the link. Readers of blobs
+	// have the lowest priority, and are paced meanwhile.
+	IsLinkBusy func() bool
+	// OnDamagedBlob reports a replica that this store should hold but cannot read. It does
+	// not block.
+	OnDamagedBlob func(blobfiles.Key)
+}
+
+// BlobHandlers serves the committed blobs of closed rounds to anyone. A store without a
+// replica relays a verified copy, so an auditor needs access to only one store.
+type BlobHandlers struct {
+	options     BlobOptions
+	rounds      roundCache
+	relayMemory *semaphore.Weighted
+	busyLimiter *rate.Limiter
+}
+
+// NewBlobHandlers returns the handlers for options.
+func NewBlobHandlers(options BlobOptions) *BlobHandlers {
+	return &BlobHandlers{
+		options:     options,
+		rounds:      roundCache{mirror: options.Mirror},
+		relayMemory: semaphore.NewWeighted(maxRelayBytes),
+		busyLimiter: rate.NewLimiter(busyBlobBytesPerSecond, busyBlobBytesPerSecond/8),
+	}
+}
+
+// RegisterRoutes adds the public blob path to mux.
+func (h *BlobHandlers) RegisterRoutes(mux *http.ServeMux) {
+	mux.Handle("GET /v1/blobs/{round}/{unit}", transport.HandlerFunc(h.serveBlob))
+}
+
+func (h *BlobHandlers) serveBlob(writer http.ResponseWriter, request *http.Request) error {
+	round, update, err := h.findRequestedUpdate(request)
+	if err != nil {
+		return err
+	}
+	key := blobfiles.NewUpdateKey(round.manifest.Round, update)
+	writeContent := func(content io.ReadSeeker) {
+		writeBlob(writer, request, transport.CacheImmutable, key, &pacedReader{ReadSeeker: content, ctx: request.Context(), handlers: h})
+	}
+	if file, err := h.options.Blobs.OpenSizedBlob(key, round.blobSize); err == nil {
+		defer file.Close()
+		writeContent(io.NewSectionReader(file, 0, int64(round.blobSize)))
+		return nil
+	}
+	if self, isMember := h.options.Peers.GetSelf(); isMember && update.Holders.Contains(self.DepotIndex) &&
+		h.options.Peers.IsSelf(h.options.Peers.RankStores(self.DepotIndex, key.Round, key.Unit)[0]) {
+		h.options.OnDamagedBlob(key)
+	}
+	return h.relayBlob(request.Context(), key, update.Holders, round.blobSize, writeContent)
+}
+
+// findRequestedUpdate fails with protocol.CodeNotFound only if the ledger proves that the
+// unit has no update in the round.
+func (h *BlobHandlers) findRequestedUpdate(request *http.Request) (*closedRound, *protocol.CommittedUpdate, error) {
+	roundNumber, err := transport.ParsePathUint(request, "round")
+	if err != nil {
+		return nil, nil, err
+	}
+	unit, err := transport.ParsePathKey(request, "unit")
+	if err != nil {
+		return nil, nil, err
+	}
+	state := &h.options.Mirror.GetSnapshot().State
+	if !state.Round.IsClosed(roundNumber) {
+		return nil, nil, protocol.Errorf(protocol.CodeNotYetAvailable, "blobs of round %d become public at its cutoff", roundNumber)
+	}
+	if roundNumber < state.BlobsRetainedFrom {
+		return nil, nil, protocol.Errorf(protocol.CodeExpired, "blobs of round %d have expired; the first retained round is %d",
+			roundNumber, state.BlobsRetainedFrom)
+	}
+	round, err := h.rounds.getRound(roundNumber)
+	if err != nil {
+		return nil, nil, err
+	}
+	update := round.manifest.FindUpdate(unit)
+	if update == nil {
+		return nil, nil, protocol.Errorf(protocol.CodeNotFound, "unit %s has no committed update in round %d", unit, roundNumber)
+	}
+	return round, update, nil
+}
+
+func (h *BlobHandlers) relayBlob(ctx context.Context, key blobfiles.Key, holders protocol.DepotSet, size int, writeContent func(io.ReadSeeker)) error {
+	waitContext, cancel := context.WithTimeout(ctx, relayWaitTimeout)
+	defer cancel()
+	weight := min(int64(size), maxRelayBytes)
+	if h.relayMemory.Acquire(waitContext, weight) != nil {
+		return protocol.Errorf(protocol.CodeOverloaded, "store has no replica of the blob and is relaying others; ask one of its holders")
+	}
+	defer h.relayMemory.Release(weight)
+	buffer := make([]byte, size)
+	if err := h.options.Peers.FetchBlob(ctx, key, holders, buffer); err != nil {
+		return err
+	}
+	writeContent(bytes.NewReader(buffer))
+	return nil
+}
+
+// pacedReader waits for its share of busyBlobBytesPerSecond while the link is busy. It makes
+// no reservations, so it resumes at full speed as soon as the link is free.
+type pacedReader struct {
+	io.ReadSeeker
+	ctx      context.Context
+	handlers *BlobHandlers
+}
+
+func (r *pacedReader) Read(buffer []byte) (int, error) {
+	buffer = buffer[:min(len(buffer), pacedReadSize)]
+	for r.handlers.options.IsLinkBusy() && !r.handlers.busyLimiter.AllowN(time.Now(), len(buffer)) {
+		select {
+		case <-r.ctx.Done():
+			return 0, r.ctx.Err()
+		case <-time.After(pacingInterval):
+		}
+	}
+	return r.ReadSeeker.Read(buffer)
+}

@@ -1,0 +1,74 @@
+package server
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"net/http"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/blobfiles"
+	"github.com/ciderlane/fedledger/internal/store/peers"
+	"github.com/ciderlane/fedledger/internal/store/replication"
+	"github.com/ciderlane/fedledger/internal/transport"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// ReplicaHandlers lets other stores write and read the replicas of this one.
+type ReplicaHandlers struct {
+	Holder *replication.Holder
+	Blobs  *blobfiles.Store
+}
+
+// RegisterRoutes adds the peer paths for replicas to mux.
+func (h ReplicaHandlers) RegisterRoutes(mux *http.ServeMux) {
+	mux.Handle("PUT "+replication.PathReplicas, transport.HandlerFunc(h.acceptOffer))
+	mux.Handle("GET "+peers.PathBlobPrefix+"{round}/{name}", transport.HandlerFunc(h.serveReplica))
+}
+
+func (h ReplicaHandlers) acceptOffer(writer http.ResponseWriter, request *http.Request) error {
+	envelope, err := replication.ParseEnvelope(request.Header.Get(replication.HeaderEnvelope))
+	if err != nil {
+		return err
+	}
+	attestation, err := h.Holder.AcceptOffer(request.Context(), replication.Offer{
+		DepotIndex: peers.GetCallerDepot(request.Context()), Envelope: envelope,
+		Size: request.ContentLength, Body: interruptibleBody{request},
+	})
+	if err == nil {
+		transport.WriteValue(writer, transport.CacheNever, attestation)
+	}
+	return err
+}
+
+func (h ReplicaHandlers) serveReplica(writer http.ResponseWriter, request *http.Request) error {
+	round, err := transport.ParsePathUint(request, "round")
+	if err != nil {
+		return err
+	}
+	key, err := blobfiles.ParseName(round, request.PathValue("name"))
+	if err != nil {
+		return err
+	}
+	file, err := h.Blobs.OpenBlob(key)
+	if errors.Is(err, fs.ErrNotExist) {
+		return protocol.Errorf(protocol.CodeNotFound, "store has no replica of blob %s in round %d", key.Blob, round)
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err == nil {
+		writeBlob(writer, request, transport.CacheNever, key, io.NewSectionReader(file, 0, info.Size()))
+	}
+	return err
+}
+
+// writeBlob serves content with support for Range. The receiver verifies the hash.
+func writeBlob(writer http.ResponseWriter, request *http.Request, cacheControl string, key blobfiles.Key, content io.ReadSeeker) {
+	header := writer.Header()
+	header.Set("Content-Type", "application/octet-stream")
+	header.Set("Cache-Control", cacheControl)
+	header.Set("ETag", `"`+key.Blob.String()+`"`)
+	http.ServeContent(writer, request, "", time.Time{}, content)
+}

@@ -1,0 +1,68 @@
+// Package server holds the HTTP handlers of a store. Package httpapi defines the public
+// paths; the packages that use a peer path define it.
+//
+// Each group of handlers registers its routes on the mux of NewRouter. Handlers translate
+// between HTTP and the store's components, and are safe for concurrent use.
+package server
+
+import (
+	"net/http"
+	"strings"
+
+	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/internal/store/peers"
+	"github.com/ciderlane/fedledger/internal/transport"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// RouteGroup is a set of handlers.
+type RouteGroup interface {
+	RegisterRoutes(mux *http.ServeMux)
+}
+
+// NewRouter returns the handler of a store. Paths under httpapi.PathPeerPrefix are reachable
+// only by the stores of the roster, and all others from any web origin.
+func NewRouter(pool *peers.Pool, groups ...RouteGroup) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("/", transport.HandlerFunc(refuseUnknownPath))
+	mux.HandleFunc("OPTIONS /", serveOptions)
+	mux.HandleFunc("GET "+peers.PathProbe, func(http.ResponseWriter, *http.Request) {})
+	for _, group := range groups {
+		group.RegisterRoutes(mux)
+	}
+	peerHandler := pool.RequireCaller(mux)
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		// URL.Path is unescaped, and the mux redirects a path that is not canonical.
+		if strings.HasPrefix(request.URL.Path, httpapi.PathPeerPrefix) {
+			peerHandler.ServeHTTP(writer, request)
+			return
+		}
+		// The headers do not depend on Origin, so a cache needs only one copy. No response
+		// depends on cookies or on the reader's network position.
+		header := writer.Header()
+		header.Set("Access-Control-Allow-Origin", "*")
+		header.Set("Access-Control-Expose-Headers", "*")
+		header.Set("X-Content-Type-Options", "nosniff")
+		mux.ServeHTTP(writer, request)
+	})
+}
+
+func refuseUnknownPath(_ http.ResponseWriter, request *http.Request) error {
+	return protocol.Errorf(protocol.CodeNotFound, "store has no route for %.16s %.128q", request.Method, request.URL.Path)
+}
+
+// serveOptions answers both a CORS preflight and the version discovery of tus.
+func serveOptions(writer http.ResponseWriter, _ *http.Request) {
+	header := writer.Header()
+	header.Set("Access-Control-Allow-Methods", "GET, HEAD")
+	header.Set("Access-Control-Allow-Headers", "Range")
+	header.Set(headerTusVersion, httpapi.TusVersion)
+	writer.WriteHeader(http.StatusNoContent)
+}
+
+// interruptibleBody implements replication.Body.
+type interruptibleBody struct{ request *http.Request }
+
+func (b interruptibleBody) Read(buffer []byte) (int, error) { return b.request.Body.Read(buffer) }
+
+func (b interruptibleBody) Interrupt() { transport.InterruptBody(b.request) }

@@ -1,0 +1,47 @@
+package server
+
+import (
+	"encoding/json"
+	"net/http"
+
+	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/internal/transport"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// Paths for a load balancer. PathHealth succeeds while the store runs, and PathReadiness
+// while it is not catching up.
+const (
+	PathHealth    = "/healthz"
+	PathReadiness = "/readyz"
+)
+
+// StatusHandlers serves the store's unverified description of itself.
+type StatusHandlers struct{ GetStatus func() httpapi.Status }
+
+// RegisterRoutes adds the status, health and readiness paths to mux.
+func (h StatusHandlers) RegisterRoutes(mux *http.ServeMux) {
+	mux.Handle("GET "+httpapi.PathStatus, transport.HandlerFunc(h.serveStatus))
+	mux.HandleFunc("GET "+PathHealth, serveHealth)
+	mux.Handle("GET "+PathReadiness, transport.HandlerFunc(h.serveReadiness))
+}
+
+func (h StatusHandlers) serveStatus(writer http.ResponseWriter, _ *http.Request) error {
+	body, err := json.Marshal(h.GetStatus())
+	if err == nil {
+		transport.WriteBody(writer, "application/json", transport.CacheNever, append(body, '\n'))
+	}
+	return err
+}
+
+func serveHealth(writer http.ResponseWriter, _ *http.Request) {
+	transport.WriteBody(writer, "text/plain; charset=utf-8", transport.CacheNever, []byte("ok\n"))
+}
+
+func (h StatusHandlers) serveReadiness(writer http.ResponseWriter, request *http.Request) error {
+	if status := h.GetStatus(); status.IsCatchingUp {
+		return protocol.Errorf(protocol.CodeNotYetAvailable, "store is catching up: height %d, %d missing blobs", status.Height, status.MissingBlobCount)
+	}
+	serveHealth(writer, request)
+	return nil
+}
