@@ -39,13 +39,14 @@ type Entry struct {
 
 // Validate checks that exactly one field is set.
 func (e *Entry) Validate() error {
-	return checkUnion("entry", e.Update != nil, e.Model != nil, e.Proposal != nil)
+	return CheckUnion("entry", e.Update != nil, e.Model != nil, e.Proposal != nil)
 }
 
 // ComputeHash returns the leaf hash of e in the entry tree of a block.
 func (e *Entry) ComputeHash() Hash { return HashLeaf(Encode(e)) }
 
-func checkUnion(typeName string, isSet ...bool) error {
+// CheckUnion checks that exactly one variant of the union typeName is set.
+func CheckUnion(typeName string, isSet ...bool) error {
 	variantCount := 0
 	for _, isVariantSet := range isSet {
 		if isVariantSet {

@@ -1,0 +1,267 @@
+package consensus
+
+import (
+	"time"
+
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// Conditions holds the inputs of Tick that come from outside the instance.
+type Conditions struct {
+	Now Instant
+	// CanSign is false while the restart rule forbids voting.
+	CanSign bool
+	// ProposeTime is the monotonic time from which a leader builds a new block.
+	ProposeTime time.Duration
+	// DueTime is the monotonic time from which the view timer runs.
+	DueTime time.Duration
+	// StaleLeaders holds the validators whose views time out at once.
+	StaleLeaders protocol.DepotSet
+}
+
+// timers holds monotonic times. None is persisted.
+type timers struct {
+	// view is the view to which viewStart and expiry belong.
+	view      uint64
+	viewStart time.Duration
+	// expiry is the end of the view timer, or Never if it does not run.
+	expiry time.Duration
+	resend time.Duration
+	// blockRequest is the earliest time of the next request, and blockRequestCount
+	// rotates the requests among the signers.
+	blockRequest      time.Duration
+	blockRequestCount int
+	// servedPeers received a block since the last resend; each gets one per interval.
+	servedPeers protocol.DepotSet
+	wakeup      time.Duration
+}
+
+// Tick applies the rules until none applies. It returns the monotonic time of the next
+// Tick that is needed if no message arrives and conditions do not change.
+func (in *Instance) Tick(conditions Conditions) time.Duration {
+	now := conditions.Now.Monotonic
+	for view := uint64(0); view != in.view; {
+		view = in.view
+		in.timers.wakeup = Never
+		if in.timers.view != view {
+			in.timers.view, in.timers.viewStart, in.timers.expiry = view, now, Never
+			in.timers.resend = now + in.config.RetryInterval
+		}
+		in.findCertifiedBlock()
+		if conditions.CanSign && in.self >= 0 && in.commit == nil {
+			in.applyVotingRules(&conditions)
+		}
+	}
+	if in.commit != nil {
+		in.findCertifiedBlock()
+		in.requestMissingBlock(now)
+	}
+	if in.hasElapsed(now, in.timers.resend) {
+		in.timers.resend, in.timers.servedPeers = now+in.config.RetryInterval, 0
+		in.resendMessages()
+	}
+	return min(in.timers.wakeup, in.timers.resend)
+}
+
+// hasElapsed reports whether now has reached deadline, and otherwise schedules a wakeup.
+func (in *Instance) hasElapsed(now, deadline time.Duration) bool {
+	if now < deadline {
+		in.timers.wakeup = min(in.timers.wakeup, deadline)
+	}
+	return now >= deadline
+}
+
+// applyVotingRules returns early when one of its own votes changes the view.
+func (in *Instance) applyVotingRules(conditions *Conditions) {
+	view := in.view
+	if in.prepared != nil {
+		in.castVote(protocol.VoteCommit, in.prepared.Vote.View, in.prepared.Vote.Block)
+	}
+	if in.commit != nil {
+		return
+	}
+	in.proposeBlock(conditions)
+	in.prepareProposal(conditions.Now)
+	if in.view == view {
+		in.castTimeoutVotes(conditions)
+	}
+}
+
+func (in *Instance) castVote(voteType protocol.VoteType, view uint64, blockHash protocol.Hash) {
+	signed := in.signer.signVote(protocol.Vote{Type: voteType, Height: in.height, View: view, Block: blockHash})
+	if signed == nil {
+		return
+	}
+	message := &Message{Vote: signed}
+	in.appendRecord(message)
+	in.sendMessage(in.peers, message)
+	in.addVote(in.self, signed)
+}
+
+// isAwaitingCommit reports whether the previous view has just prepared a block, whose
+// commit certificate normally makes the current view unnecessary.
+func (in *Instance) isAwaitingCommit(now time.Duration) bool {
+	return in.prepared != nil && in.prepared.Vote.View+1 == in.view &&
+		!in.hasElapsed(now, in.timers.viewStart+in.config.RetryInterval)
+}
+
+func (in *Instance) proposeBlock(conditions *Conditions) {
+	now := conditions.Now
+	if in.GetLeader() != in.self || in.signer.getVote(in.view, protocol.VoteProposal) != nil || in.isAwaitingCommit(now.Monotonic) {
+		return
+	}
+	var block *protocol.Block
+	if in.prepared != nil {
+		if block = in.blocks[in.prepared.Vote.Block]; block == nil {
+			in.requestMissingBlock(now.Monotonic)
+			return
+		}
+	} else if in.hasElapsed(now.Monotonic, conditions.ProposeTime) {
+		block = in.config.Application.BuildBlock(max(in.config.Parent.Time+1, now.Wall), in.self)
+	} else {
+		return
+	}
+	blockHash := block.Header.ComputeHash()
+	in.blocks[blockHash] = block
+	signed := in.signer.signVote(protocol.Vote{Type: protocol.VoteProposal, Height: in.height, View: in.view, Block: blockHash})
+	proposal := &Proposal{Signed: *signed, Block: *block, Prepared: in.prepared}
+	for view := getPreparedView(in.prepared) + 1; view < in.view; view++ {
+		proposal.Timeouts = append(proposal.Timeouts, *in.findCertificate(view, protocol.VoteTimeout))
+	}
+	in.getViewState(in.view).proposal = proposal
+	message := &Message{Proposal: proposal}
+	in.appendRecord(message)
+	in.sendMessage(in.peers, message)
+}
+
+func (in *Instance) prepareProposal(now Instant) {
+	state := in.getViewState(in.view)
+	proposal := state.proposal
+	if proposal == nil || in.signer.getVote(in.view, protocol.VotePrepare) != nil {
+		return
+	}
+	isNewBlock := proposal.Prepared == nil
+	if isNewBlock {
+		validFrom, isTimely := in.checkBlockTime(proposal.Block.Header.Time, now)
+		if !isTimely {
+			state.isProposalInvalid = true
+			return
+		}
+		if !in.hasElapsed(now.Monotonic, validFrom) {
+			return
+		}
+	}
+	if in.addBlock(&proposal.Block, !isNewBlock) != nil {
+		state.proposal, state.isProposalInvalid = nil, true
+		return
+	}
+	if in.GetLeader() != in.self {
+		// The received entries are unchecked if a block with this hash was known already.
+		recorded := *proposal
+		recorded.Block = *in.blocks[proposal.Signed.Vote.Block]
+		in.appendRecord(&Message{Proposal: &recorded})
+	}
+	in.castVote(protocol.VotePrepare, in.view, proposal.Signed.Vote.Block)
+}
+
+// checkBlockTime returns the monotonic time from which blockTime is within the upper
+// bound. isTimely is false if that is more than a view timeout away, or if blockTime is
+// below the lower bound, which widens with the view.
+func (in *Instance) checkBlockTime(blockTime protocol.Timestamp, now Instant) (validFrom time.Duration, isTimely bool) {
+	timeout := in.computeTimeout()
+	maxAge := in.config.MaxClockSkew + protocol.NewMilliseconds(timeout)*protocol.Milliseconds(in.view)
+	if blockTime < now.Wall.Add(-maxAge) {
+		return Never, false
+	}
+	if blockTime <= in.config.Parent.Time+1 {
+		return now.Monotonic, true
+	}
+	validFrom = now.ToMonotonic(blockTime.Add(-in.config.MaxClockSkew))
+	return validFrom, validFrom-now.Monotonic <= timeout
+}
+
+func (in *Instance) computeTimeout() time.Duration {
+	return in.config.ViewTimeout << min((in.view-1)/viewsPerDoubling, maxDoublings)
+}
+
+func (in *Instance) castTimeoutVotes(conditions *Conditions) {
+	now, view := conditions.Now.Monotonic, in.view
+	state := in.getViewState(view)
+	if in.timers.expiry == Never && (state.proposal != nil || in.prepared != nil || in.hasElapsed(now, conditions.DueTime)) {
+		in.timers.expiry = now + in.computeTimeout()
+	}
+	timeoutVoters := state.listVoters(protocol.Vote{Type: protocol.VoteTimeout, Height: in.height, View: view})
+	if state.isProposalInvalid || (timeoutVoters&in.peers).Len() >= protocol.WeakQuorum || in.hasElapsed(now, in.timers.expiry) {
+		in.castVote(protocol.VoteTimeout, view, protocol.Hash{})
+	}
+	// Consecutive stale leaders are skipped together, in one message delay.
+	for skipped := view; skipped < view+protocol.MaxFaultyDepots && in.view == view &&
+		conditions.StaleLeaders.Contains(in.computeLeader(skipped)) && !in.isAwaitingCommit(now); skipped++ {
+		in.castVote(protocol.VoteTimeout, skipped, protocol.Hash{})
+	}
+}
+
+// getDecisiveCertificate returns the certificate whose block may be needed, or nil.
+func (in *Instance) getDecisiveCertificate() *protocol.VoteCertificate {
+	if in.commit != nil {
+		return in.commit
+	}
+	return in.prepared
+}
+
+// findCertifiedBlock validates a proposal that was certified without this validator.
+func (in *Instance) findCertifiedBlock() {
+	certificate := in.getDecisiveCertificate()
+	if certificate == nil || in.blocks[certificate.Vote.Block] != nil {
+		return
+	}
+	state := in.views[certificate.Vote.View]
+	if state.proposal != nil && state.proposal.Signed.Vote.Block == certificate.Vote.Block && in.addBlock(&state.proposal.Block, true) != nil {
+		state.proposal = nil
+	}
+}
+
+// requestMissingBlock asks one signer after another for the certified block.
+func (in *Instance) requestMissingBlock(now time.Duration) {
+	certificate := in.getDecisiveCertificate()
+	if in.blocks[certificate.Vote.Block] != nil || !in.hasElapsed(now, in.timers.blockRequest) {
+		return
+	}
+	signers := certificate.Signatures.Signers & in.peers
+	for {
+		in.timers.blockRequestCount++
+		if depotIndex := (in.self + in.timers.blockRequestCount) % protocol.DepotCount; signers.Contains(depotIndex) {
+			in.sendMessage(protocol.DepotSet(0).Add(depotIndex),
+				&Message{BlockRequest: &BlockRequest{Height: in.height, Block: certificate.Vote.Block}})
+			break
+		}
+	}
+	in.timers.blockRequest = now + in.config.RetryInterval
+	in.timers.wakeup = min(in.timers.wakeup, in.timers.blockRequest)
+}
+
+// resendMessages repeats the justification of the view and the recorded votes that can
+// still form a certificate. It never signs.
+func (in *Instance) resendMessages() {
+	if certificate := in.getDecisiveCertificate(); certificate != nil {
+		in.sendMessage(in.peers, &Message{Certificate: certificate})
+	}
+	preparedView := getPreparedView(in.prepared)
+	for view := preparedView + 1; view < in.view; view++ {
+		in.sendMessage(in.peers, &Message{Certificate: in.findCertificate(view, protocol.VoteTimeout)})
+	}
+	timeoutVote := in.signer.getVote(in.view, protocol.VoteTimeout)
+	if own := in.signer.getVote(in.view, protocol.VoteProposal); own != nil && timeoutVote == nil {
+		state := in.views[in.view]
+		prepareVote := own.Vote
+		prepareVote.Type = protocol.VotePrepare
+		in.sendMessage(in.peers&^state.listVoters(prepareVote), &Message{Proposal: state.proposal})
+	}
+	for _, signed := range []*SignedVote{
+		in.signer.getVote(preparedView, protocol.VoteCommit), in.signer.getVote(in.view, protocol.VotePrepare), timeoutVote,
+	} {
+		if signed != nil {
+			in.sendMessage(in.peers, &Message{Vote: signed})
+		}
+	}
+}
