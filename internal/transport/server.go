@@ -30,6 +30,9 @@ type ServerOptions struct {
 	IsPeerKey func(protocol.PublicKey) bool
 	// IsPeerOnly refuses every client that is not a peer.
 	IsPeerOnly bool
+	// OnForeignClient is called for each handshake or request that is not from a peer. It
+	// may be nil.
+	OnForeignClient func()
 	// MaxConnections limits the open connections. Zero selects the default.
 	MaxConnections int
 	// Logger receives internal errors, and failed handshakes at debug level. It may be nil.
@@ -39,6 +42,9 @@ type ServerOptions struct {
 func (o *ServerOptions) authenticatePeer(state *tls.ConnectionState) (protocol.PublicKey, error) {
 	key, hasKey := getCertificateKey(state)
 	if !hasKey || o.IsPeerKey == nil || !o.IsPeerKey(key) {
+		if o.OnForeignClient != nil {
+			o.OnForeignClient()
+		}
 		return protocol.PublicKey{}, errNotPeer
 	}
 	return key, nil

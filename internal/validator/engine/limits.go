@@ -1,0 +1,71 @@
+package engine
+
+import (
+	"time"
+
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// Limits on messages.
+const (
+	// MaxMessageSize limits a message with blocks or entries. A proposal also holds one
+	// timeout certificate per failed view.
+	MaxMessageSize = protocol.MaxBlockSize + 512<<10
+	// maxControlMessageSize limits every other message.
+	maxControlMessageSize = 4 << 10
+	// maxSyncBlockCount limits the blocks of one sync response. A response ends with the
+	// block that brings it to syncBatchSize bytes.
+	maxSyncBlockCount = 128
+	syncBatchSize     = 256 << 10
+	// maxForwardedEntries limits the entries that one message forwards to a leader.
+	maxForwardedEntries = 256
+	// maxEvidenceVotes limits the votes that a restart response shows to their signer.
+	maxEvidenceVotes = 16
+)
+
+// Limits per peer.
+const (
+	// maxFutureMessages limits the buffered consensus messages of later heights, of which
+	// at most maxFutureProposals hold a block. The oldest are dropped first.
+	maxFutureMessages  = 64
+	maxFutureProposals = 2
+	// maxFutureCheckpoints limits the buffered signatures of sizes beyond the local log.
+	maxFutureCheckpoints = 8
+	// syncBytesPerHeartbeat limits the blocks served per heartbeat interval. Each block
+	// counts as at least minSyncBlockCost bytes.
+	syncBytesPerHeartbeat = 4 << 20
+	minSyncBlockCost      = 2 << 10
+	// maxPendingProposals limits the governance proposals pending from one depot. The
+	// chain bounds the other entries: one update per sampled unit, and one model.
+	maxPendingProposals = 8
+)
+
+// Limits in heights.
+const (
+	// checkpointWindow is the number of recent sizes for which signatures are collected.
+	checkpointWindow = 64
+	// maxLeaderLag is how far a validator may be behind before it counts as stale.
+	maxLeaderLag = 16
+	// retiredPeerHeights is how long a retired key stays a peer, so that it can learn of
+	// its retirement. It stays longer while its transition checkpoint is incomplete.
+	retiredPeerHeights = 64
+	// maxRetiredEpochs limits the validator sets whose retired keys are peers.
+	maxRetiredEpochs = 2
+	// abstentionHeights is how far above its peers' highest block a validator that lost
+	// its signing record can have voted.
+	abstentionHeights = 2
+)
+
+// Intervals.
+const (
+	// IdleBlockInterval is the time after which an empty block is due.
+	IdleBlockInterval = 5 * time.Second
+	// heartbeatsPerTimeout divides view_timeout into heartbeat intervals, each at most
+	// maxHeartbeatInterval.
+	heartbeatsPerTimeout = 8
+	maxHeartbeatInterval = 250 * time.Millisecond
+	// heartbeatsPerRetry is the number of heartbeat intervals before a request is repeated.
+	heartbeatsPerRetry = 2
+	// heartbeatsUntilStale is the number of silent heartbeat intervals of a stale peer.
+	heartbeatsUntilStale = 4
+)

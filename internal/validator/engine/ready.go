@@ -1,0 +1,100 @@
+package engine
+
+import (
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/chain"
+	"github.com/ciderlane/fedledger/internal/checkpoint"
+	"github.com/ciderlane/fedledger/internal/consensus"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// Storage reads what the writes of earlier Ready values have made durable.
+type Storage interface {
+	checkpoint.HashReader
+	// LoadChain returns the chain after the last block.
+	LoadChain() (*chain.Chain, error)
+	// ListRecords returns the consensus records above the last block, in write order.
+	ListRecords() ([][]byte, error)
+	// GetEncodedBlock returns the encoded protocol.CommittedBlock of height.
+	GetEncodedBlock(height uint64) ([]byte, error)
+	GetObject(hash protocol.Hash) ([]byte, error)
+	GetValidatorHistory() checkpoint.ValidatorHistory
+	// GetCheckpoint returns the largest checkpoint, or nil.
+	GetCheckpoint() *protocol.SignedCheckpoint
+	// GetTransitionCheckpoint returns the checkpoint of size if it ends with a change of
+	// validator set, or nil.
+	GetTransitionCheckpoint(size uint64) *protocol.SignedCheckpoint
+	// ListMissingTransitionSizes returns the sizes of the validator changes that have no
+	// checkpoint yet, in ascending order.
+	ListMissingTransitionSizes() []uint64
+}
+
+// Commit is a decided block with its certificate.
+type Commit struct {
+	Result      *chain.Result
+	Certificate *protocol.VoteCertificate
+}
+
+// Send is a message with its recipients. Delivery is best effort.
+type Send struct {
+	To      []protocol.PublicKey
+	Message *Message
+}
+
+// Ready holds the effects of one Step. The caller must make Commits, Records,
+// Checkpoints and SigningRecord durable before it transmits Sends, publishes a commit or
+// calls the engine again. If a write fails, it must discard the engine.
+type Ready struct {
+	// Commits, Records and Checkpoints are one atomic write.
+	Commits []Commit
+	// Records belong to RecordHeight, and are deleted with the commit of that height.
+	Records      [][]byte
+	RecordHeight uint64
+	Checkpoints  []*protocol.SignedCheckpoint
+	// SigningRecord replaces the stored one unless it is nil.
+	SigningRecord *SigningRecord
+
+	Sends []Send
+	// Peers replaces the list of peers unless it is nil.
+	Peers         []Peer
+	Equivocations []consensus.Equivocation
+	// Wakeup is the monotonic time at which Step must run even without input.
+	Wakeup time.Duration
+}
+
+// HasLedgerWrites reports whether Commits, Records or Checkpoints is not empty.
+func (r *Ready) HasLedgerWrites() bool { return len(r.Commits)+len(r.Records)+len(r.Checkpoints) > 0 }
+
+// Mode tells whether a validator votes, or why it does not.
+type Mode string
+
+// Modes.
+const (
+	// ModeStarting waits for four peers and catches up with them.
+	ModeStarting Mode = "starting"
+	// ModeRecovering has an old or empty disk, and waits for five peers with intact records.
+	ModeRecovering Mode = "recovering"
+	// ModeAbstaining passes the heights at which it may have voted before it lost its disk.
+	ModeAbstaining Mode = "abstaining"
+	// ModeObserving has a key that is retired or not yet in the validator set.
+	ModeObserving Mode = "observing"
+	ModeVoting    Mode = "voting"
+)
+
+// Status describes an engine after a Step.
+type Status struct {
+	Mode Mode
+	// Height is the height of the last committed block; View and Leader belong to the next.
+	Height uint64
+	View   uint64
+	Leader int
+	// DepotIndex is -1 in ModeObserving.
+	DepotIndex int
+	// LivePeerCount is the number of other validators that vote and are not stale.
+	LivePeerCount     int
+	PendingEntryCount int
+	CheckpointSize    uint64
+	// IsReady is true if this validator votes and, with it, a quorum is live.
+	IsReady bool
+}

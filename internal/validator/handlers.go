@@ -1,0 +1,199 @@
+package validator
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/internal/transport"
+	"github.com/ciderlane/fedledger/internal/validator/engine"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// depotLimits keeps the stores of one depot from using the resources of another.
+type depotLimits struct {
+	inputQuota, submissions, feeds *semaphore.Weighted
+}
+
+func newDepotLimits() depotLimits {
+	return depotLimits{
+		inputQuota:  semaphore.NewWeighted(maxInputQueueSize),
+		submissions: semaphore.NewWeighted(maxSubmissionsPerDepot),
+		feeds:       semaphore.NewWeighted(maxFeedsPerDepot),
+	}
+}
+
+func (v *Validator) newHandler() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("GET "+pathMessages, transport.HandlerFunc(v.serveMessages))
+	mux.Handle("POST "+httpapi.PathEntries, transport.HandlerFunc(v.serveEntries))
+	mux.Handle("GET "+httpapi.PathFeed, transport.HandlerFunc(v.serveFeed))
+	return mux
+}
+
+// findDepotLimits returns the limits of the depot whose store or validator sent request.
+func (v *Validator) findDepotLimits(request *http.Request) (*depotLimits, error) {
+	key, _ := transport.GetPeerKey(request)
+	snapshot := v.view.Load().snapshot
+	for _, keys := range []*protocol.DepotKeys{snapshot.StoreKeys, &snapshot.Validators.Keys} {
+		if depotIndex, isFound := keys.FindDepot(key); isFound {
+			return &v.depots[depotIndex], nil
+		}
+	}
+	return nil, protocol.Errorf(protocol.CodeForbidden, "key %s is not a store or validator key of the roster", key)
+}
+
+func (v *Validator) serveEntries(writer http.ResponseWriter, request *http.Request) error {
+	limits, err := v.findDepotLimits(request)
+	if err != nil {
+		return err
+	}
+	ctx := request.Context()
+	errCanceled := protocol.Errorf(protocol.CodeOverloaded, "request was canceled before its entries were queued")
+	if limits.submissions.Acquire(ctx, 1) != nil {
+		return errCanceled
+	}
+	defer limits.submissions.Release(1)
+	sender, _ := transport.GetPeerKey(request)
+	for reader := bufio.NewReader(request.Body); ; {
+		entries, size, err := readEntryBatch(reader)
+		if err != nil {
+			return err
+		}
+		if size == 0 {
+			writer.WriteHeader(http.StatusAccepted)
+			return nil
+		}
+		entries = v.verifier.filterEntries(v.view.Load().snapshot, entries)
+		if len(entries) > 0 && v.enqueueInput(ctx, sender, &engine.Message{Entries: entries}, limits.inputQuota, size) != nil {
+			return errCanceled
+		}
+	}
+}
+
+// readEntryBatch returns size 0 at the end of the body.
+func readEntryBatch(reader io.Reader) (entries []protocol.Entry, size int, _ error) {
+	for len(entries) < maxEntryBatchLength && size < maxEntrySize {
+		frame, err := protocol.ReadFrame(reader, maxEntrySize)
+		if errors.Is(err, io.EOF) {
+			break
+		} else if protocol.GetErrorCode(err) != "" {
+			return nil, 0, err
+		} else if err != nil {
+			return nil, 0, protocol.Errorf(protocol.CodeTruncated, "read entry frame: %v", err)
+		}
+		entry, err := protocol.Decode[protocol.Entry](frame)
+		if err != nil {
+			return nil, 0, err
+		}
+		entries, size = append(entries, *entry), size+len(frame)
+	}
+	return entries, size, nil
+}
+
+// frameStream is a streaming response. Its first error is sticky.
+type frameStream struct {
+	writer http.ResponseWriter
+	err    error
+}
+
+func newFrameStream(writer http.ResponseWriter) *frameStream {
+	writer.Header().Set("Content-Type", "application/octet-stream")
+	writer.Header().Set("Cache-Control", transport.CacheNever)
+	return &frameStream{writer: writer}
+}
+
+func (s *frameStream) writeFrame(frame []byte) {
+	if s.err == nil {
+		_, s.err = s.writer.Write(frame)
+	}
+}
+
+func (s *frameStream) flushFrames() error {
+	if s.err == nil {
+		s.err = http.NewResponseController(s.writer).Flush()
+	}
+	return s.err
+}
+
+// feed is the position of one response of httpapi.PathFeed.
+type feed struct {
+	validator *Validator
+	stream    *frameStream
+	// nextHeight is the first height not yet sent.
+	nextHeight     uint64
+	checkpointSize uint64
+}
+
+func (v *Validator) serveFeed(writer http.ResponseWriter, request *http.Request) error {
+	limits, err := v.findDepotLimits(request)
+	if err != nil {
+		return err
+	}
+	fromHeight, err := transport.ParseQueryUint(request, httpapi.QueryFromHeight, 1)
+	if err != nil {
+		return err
+	}
+	if !limits.feeds.TryAcquire(1) {
+		return protocol.Errorf(protocol.CodeRateLimited, "depot has %d open feeds, which is the limit", maxFeedsPerDepot)
+	}
+	defer limits.feeds.Release(1)
+	position := feed{validator: v, stream: newFrameStream(writer), nextHeight: fromHeight}
+	heartbeat := time.NewTimer(httpapi.FeedHeartbeatInterval)
+	defer heartbeat.Stop()
+	for ctx := request.Context(); ctx.Err() == nil; heartbeat.Reset(httpapi.FeedHeartbeatInterval) {
+		view := v.view.Load()
+		if _, err := v.findDepotLimits(request); err != nil || position.writeItems(ctx, view) != nil {
+			break
+		}
+		select {
+		case <-ctx.Done():
+		case <-view.replaced:
+		case <-heartbeat.C:
+			position.writeItem(&httpapi.FeedItem{})
+		}
+	}
+	return nil
+}
+
+// writeItems sends what view adds. It does not pass a validator change before it has sent
+// that change's checkpoint, without which no client can verify a later one.
+func (f *feed) writeItems(ctx context.Context, view *ledgerView) error {
+	db := f.validator.db
+	for ; f.stream.err == nil && ctx.Err() == nil; f.nextHeight++ {
+		if slices.Contains(db.ListMissingTransitionSizes(), f.nextHeight) {
+			break
+		}
+		f.writeCheckpoint(db.GetTransitionCheckpoint(f.nextHeight))
+		if f.nextHeight > view.snapshot.Header.Height {
+			f.writeCheckpoint(view.checkpoint)
+			break
+		}
+		block, err := db.GetEncodedBlock(f.nextHeight)
+		if err != nil {
+			f.validator.config.Logger.Error("feed cannot read a block", "height", f.nextHeight, "error", err)
+			return err
+		}
+		f.writeItem([]any{cbor.RawMessage(block), nil}) // A FeedItem, without decoding the block.
+	}
+	return f.stream.flushFrames()
+}
+
+func (f *feed) writeCheckpoint(signed *protocol.SignedCheckpoint) {
+	if signed != nil && signed.Checkpoint.Size > f.checkpointSize {
+		f.checkpointSize = signed.Checkpoint.Size
+		f.writeItem(&httpapi.FeedItem{Checkpoint: signed})
+	}
+}
+
+func (f *feed) writeItem(item any) {
+	f.stream.writeFrame(protocol.AppendFrame(nil, protocol.Encode(item)))
+}
