@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/mod/sumdb/tlog"
 
+	"github.com/ciderlane/fedledger/internal/chain"
 	"github.com/ciderlane/fedledger/internal/checkpoint"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -133,11 +134,7 @@ func (db *DB) GetObject(hash protocol.Hash) ([]byte, error) {
 
 // LoadObject returns the decoded ledger object with hash.
 func LoadObject[T any](db *DB, hash protocol.Hash) (*T, error) {
-	data, err := db.GetObject(hash)
-	if err != nil {
-		return nil, err
-	}
-	return decodeStored[T](data)
+	return chain.LoadObject[T](db.GetObject, hash)
 }
 
 func (db *DB) getHeaderAndState(height uint64) (*protocol.Header, *protocol.State, error) {

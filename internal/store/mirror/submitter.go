@@ -47,11 +47,12 @@ func NewSubmitter(mirror *Mirror) *Submitter {
 	}
 	promauto.With(mirror.options.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "fedledger_mirror_pending_entries", Help: "Submitted entries that are not yet committed.",
-	}, func() float64 { return float64(s.countPending()) })
+	}, func() float64 { return float64(s.CountPending()) })
 	return s
 }
 
-func (s *Submitter) countPending() int {
+// CountPending returns the number of entries that are still being repeated.
+func (s *Submitter) CountPending() int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return len(s.pending)

@@ -1,0 +1,161 @@
+package ledgerdb
+
+import (
+	"flag"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/chain"
+	"github.com/ciderlane/fedledger/internal/checkpoint"
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/vfs"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+var syntheticBlockCount = flag.Uint64("block-count", 10_000, "length of the ledger of BenchmarkLongLedger")
+
+// syntheticLedger writes a valid chain with random bytes as signatures, which take the
+// same storage as real ones.
+type syntheticLedger struct {
+	*testchain.Fixture
+	test   testing.TB
+	db     *DB
+	batch  *Batch
+	chain  *chain.Chain
+	random *rand.ChaCha8
+	// sampledLocations holds one update of each round.
+	sampledLocations []UpdateLocation
+}
+
+func newSyntheticLedger(t testing.TB, fs vfs.FS, directory string, options testchain.Options) *syntheticLedger {
+	ledger := &syntheticLedger{Fixture: testchain.NewFixture(options), test: t, random: rand.NewChaCha8([32]byte{})}
+	var err error
+	ledger.db, err = Open(fs, directory, ledger.Network, nil)
+	testchain.RequireCode(t, err, "")
+	ledger.chain, _ = chain.New(ledger.Network)
+	ledger.batch = ledger.db.NewBatch()
+	ledger.appendBlock(testchain.StartTime)
+	return ledger
+}
+
+func (l *syntheticLedger) generateSignatures(signers protocol.DepotSet) protocol.MultiSignature {
+	signatures := make([]protocol.Signature, signers.Len())
+	for index := range signatures {
+		_, _ = l.random.Read(signatures[index][:])
+	}
+	return protocol.MultiSignature{Signers: signers, Signatures: signatures}
+}
+
+func (l *syntheticLedger) appendBlock(time protocol.Timestamp, entries ...protocol.Entry) *chain.Result {
+	result := l.chain.Build(entries, time, 0, l.ValidatorKeys[0])
+	if len(result.Block.Entries) != len(entries) {
+		l.test.Fatalf("block holds %d entries, expected %d", len(result.Block.Entries), len(entries))
+	}
+	l.chain.Commit(result)
+	l.batch.AppendBlock(result, &protocol.VoteCertificate{
+		Vote:       protocol.Vote{Type: protocol.VoteCommit, Height: result.Block.Header.Height, View: 1, Block: result.Snapshot.BlockHash},
+		Signatures: l.generateSignatures(testchain.FirstQuorum),
+	})
+	return result
+}
+
+// appendRound spreads an update of every sampled unit evenly over blockCount blocks.
+func (l *syntheticLedger) appendRound(blockCount int) {
+	snapshot := l.chain.GetSnapshot()
+	round := snapshot.State.Round
+	blocks, updateCount := make([][]protocol.Entry, blockCount), 0
+	for _, unit := range snapshot.Units.Active {
+		if round.IsSampled(unit.Key) {
+			envelope := protocol.Envelope{
+				Round: round.Number, Unit: unit.Key, BaseModel: round.BaseModel.Model,
+				Blob: protocol.HashValue(l.random.Uint64()), Loss: protocol.NewFloat32(float32(l.random.Uint64())),
+			}
+			blocks[updateCount%blockCount] = append(blocks[updateCount%blockCount], protocol.Entry{Update: &protocol.AvailabilityCertificate{
+				Envelope:     protocol.SignedEnvelope{Envelope: envelope, Signature: l.generateSignatures(1).Signatures[0]},
+				SquaredNorms: []uint64{l.random.Uint64() >> 32}, Attestations: l.generateSignatures(testchain.FirstQuorum),
+			}})
+			updateCount++
+		}
+	}
+	l.sampledLocations = append(l.sampledLocations, UpdateLocation{Round: round.Number, Height: round.OpenHeight + 1})
+	for index, entries := range blocks {
+		l.appendBlock(round.OpenTime+protocol.Timestamp(index+1), entries...)
+	}
+	manifest := l.appendBlock(round.Deadline).Snapshot.State.Round.Manifest
+	l.appendBlock(round.Deadline+1, protocol.Entry{Model: &protocol.ModelCertificate{
+		Statement:    protocol.ModelStatement{Round: round.Number, Manifest: manifest, Model: testchain.DeriveModel(round.Number)},
+		Attestations: l.generateSignatures(1<<protocol.WeakQuorum - 1),
+	}})
+	testchain.RequireCode(l.test, l.batch.Commit(), "")
+	l.batch = l.db.NewBatch()
+}
+
+// measureTableSize returns the bytes of all tables after a full compaction.
+func (l *syntheticLedger) measureTableSize() int64 {
+	testchain.RequireCode(l.test, l.db.store.Compact(l.test.Context(), []byte{0}, []byte{0xff}, false), "")
+	return l.db.store.Metrics().Total().TablesSize
+}
+
+// measureRoundGrowth returns the mean growth of a round with updateCount updates in blockCount blocks.
+func measureRoundGrowth(t testing.TB, updateCount, blockCount, roundCount int) int64 {
+	ledger := newSyntheticLedger(t, vfs.NewCrashableMem(), "ledger",
+		testchain.Options{UnitCount: 10 * updateCount, Config: testchain.NewConfig(updateCount)})
+	defer ledger.db.Close()
+	initialSize := ledger.measureTableSize()
+	for range roundCount {
+		ledger.appendRound(blockCount)
+	}
+	return (ledger.measureTableSize() - initialSize) / int64(roundCount)
+}
+
+// With 1,400 random arrivals, about 830 of the 1,200 block intervals of a round have an update.
+func TestFullRoundGrowsTheLedgerByLessThanTwoMegabytes(t *testing.T) {
+	if actual := measureRoundGrowth(t, 1400, 830, 2); actual >= 2_000_000 {
+		t.Fatalf("ledger grew by %d bytes per round, limit is 2000000", actual)
+	}
+}
+
+func BenchmarkRoundGrowth(b *testing.B) {
+	for name, counts := range map[string][2]int{"1400-burst": {1400, 80}, "1400-spread": {1400, 830}, "2000-spread": {2000, 975}} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				b.ReportMetric(float64(measureRoundGrowth(b, counts[0], counts[1], 10)), "B/round")
+			}
+		})
+	}
+}
+
+// BenchmarkLongLedger shows how restart and proofs depend on -block-count. Proofs use random
+// positions, so on a long ledger most reads miss the cache of the database.
+func BenchmarkLongLedger(b *testing.B) {
+	directory, start := b.TempDir(), time.Now()
+	ledger := newSyntheticLedger(b, vfs.Default, directory, testchain.Options{})
+	for ledger.db.GetSize() < *syntheticBlockCount {
+		ledger.appendRound(998)
+	}
+	db, size, random := ledger.db, ledger.db.GetSize(), rand.New(ledger.random)
+	b.Logf("wrote %d blocks and %d MB in %v", size, db.store.Metrics().DiskSpaceUsage()>>20, time.Since(start))
+	signed := &protocol.SignedCheckpoint{Checkpoint: protocol.Checkpoint{Size: size}}
+	measure := func(name string, operation func() error) {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				testchain.RequireCode(b, operation(), "")
+			}
+		})
+	}
+	measure("restart", func() (err error) {
+		testchain.RequireCode(b, db.Close(), "")
+		if db, err = Open(vfs.Default, directory, ledger.Network, nil); err == nil {
+			_, err = db.LoadChain()
+		}
+		return err
+	})
+	measure("head", func() error { _, err := db.BuildHead(signed); return err })
+	measure("consistency", func() error { _, err := checkpoint.ProveConsistency(1+random.Uint64N(size), size, db); return err })
+	measure("receipt", func() error {
+		_, err := db.BuildReceipt(ledger.sampledLocations[random.IntN(len(ledger.sampledLocations))], signed)
+		return err
+	})
+	testchain.RequireCode(b, db.Close(), "")
+}

@@ -1,0 +1,266 @@
+// Package testfeed serves a testchain ledger through seven scripted validators, for tests
+// of the mirror and of what is built on it.
+//
+// The test goroutine appends to the ledger and then publishes. The validators keep the
+// unresolvable addresses of the fixture, which only Network.Stack can dial.
+package testfeed
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/internal/ledgerdb"
+	"github.com/ciderlane/fedledger/internal/store/mirror"
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/transport"
+	"github.com/ciderlane/fedledger/internal/vfs"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// Filter modifies the copy of an item that a validator is about to send. Clearing both
+// fields turns the item into a heartbeat.
+type Filter func(item *httpapi.FeedItem)
+
+// Network is a ledger with its validators.
+type Network struct {
+	*testchain.Ledger
+	// Stack dials the servers of this network and nothing else.
+	Stack transport.Stack
+
+	test           testing.TB
+	publishedCount int
+
+	mutex sync.Mutex
+	// listenAddresses maps an address of the roster to a loopback address.
+	listenAddresses map[string]string
+	items           []httpapi.FeedItem
+	filters         [protocol.DepotCount]Filter
+	entries         [protocol.DepotCount][]protocol.Entry
+	feedCounts      [protocol.DepotCount]int
+	published       chan struct{}
+}
+
+// NewNetwork returns a network at height 0 in which no validator runs yet.
+func NewNetwork(t testing.TB, options testchain.Options) *Network {
+	n := &Network{
+		Ledger: testchain.NewLedger(testchain.NewFixture(options)), test: t, publishedCount: 1,
+		listenAddresses: map[string]string{}, published: make(chan struct{}),
+	}
+	n.Stack.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+		n.mutex.Lock()
+		listenAddress, isFound := n.listenAddresses[address]
+		n.mutex.Unlock()
+		if !isFound {
+			return nil, fmt.Errorf("no server has address %s", address)
+		}
+		return new(net.Dialer).DialContext(ctx, network, listenAddress)
+	}
+	return n
+}
+
+// RunUntilCleanup calls run in a goroutine, and stops it when the test ends or stop is called.
+func RunUntilCleanup(t testing.TB, run func(context.Context) error) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	result := make(chan error)
+	go func() { result <- run(ctx) }()
+	stop = sync.OnceFunc(func() {
+		cancel()
+		if err := <-result; err != nil {
+			t.Errorf("background task failed: %v", err)
+		}
+	})
+	t.Cleanup(stop)
+	return stop
+}
+
+// WaitUntil ends the test unless isSatisfied becomes true within a minute.
+func WaitUntil(t testing.TB, description string, isSatisfied func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !isSatisfied(); time.Sleep(2 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timed out waiting until %s", description)
+		}
+	}
+}
+
+// StartServer makes a server reachable at address through Stack, and returns its real address.
+func (n *Network) StartServer(address string, options transport.ServerOptions) (listenAddress string, stop func()) {
+	listener, err := n.Stack.OpenListener(context.Background(), "127.0.0.1:0")
+	testchain.RequireCode(n.test, err, "")
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.listenAddresses[address] = listener.Addr().String()
+	stopServer := RunUntilCleanup(n.test, func(ctx context.Context) error { return n.Stack.Serve(ctx, listener, options) })
+	return listener.Addr().String(), func() {
+		n.mutex.Lock()
+		delete(n.listenAddresses, address)
+		n.mutex.Unlock()
+		stopServer()
+	}
+}
+
+// StartValidators starts the genesis validators of depots.
+func (n *Network) StartValidators(depots protocol.DepotSet) {
+	for depotIndex := range depots.All() {
+		mux := http.NewServeMux()
+		mux.HandleFunc("GET "+httpapi.PathFeed, func(writer http.ResponseWriter, request *http.Request) {
+			n.serveFeed(writer, request, depotIndex)
+		})
+		mux.Handle("POST "+httpapi.PathEntries, transport.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) error {
+			return n.acceptEntries(writer, request, depotIndex)
+		}))
+		n.StartServer(n.Network.Genesis.Depots[depotIndex].Endpoints.ValidatorAddress, transport.ServerOptions{
+			Handler: mux, Key: n.ValidatorKeys[depotIndex], IsPeerOnly: true,
+			IsPeerKey: func(key protocol.PublicKey) bool {
+				return slices.Contains(n.Network.Genesis.Depots.GetStoreKeys()[:], key)
+			},
+		})
+	}
+}
+
+// NewMirror returns a mirror of depot 0 on fs, which is not yet running.
+func (n *Network) NewMirror(fs vfs.FS, mirrorURLs ...string) *mirror.Mirror {
+	db, err := ledgerdb.Open(fs, "ledger", n.Network, nil)
+	testchain.RequireCode(n.test, err, "")
+	n.test.Cleanup(func() { _ = db.Close() }) // Fails if the test has injected disk errors.
+	created, err := mirror.New(mirror.Options{
+		Network: n.Network, DB: db, Key: n.StoreKeys[0], Stack: n.Stack, MirrorURLs: mirrorURLs,
+		Now: testchain.StartTime.ToTime,
+	})
+	testchain.RequireCode(n.test, err, "")
+	return created
+}
+
+// SetFilter applies filter, which may be nil, to the feeds of depots.
+func (n *Network) SetFilter(depots protocol.DepotSet, filter Filter) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for depotIndex := range depots.All() {
+		n.filters[depotIndex] = filter
+	}
+}
+
+// PublishBlocks sends the new blocks, with the checkpoints of validator changes only.
+func (n *Network) PublishBlocks() {
+	for ; n.publishedCount < len(n.Blocks); n.publishedCount++ {
+		n.appendItem(httpapi.FeedItem{Block: n.Blocks[n.publishedCount]})
+		if n.Results[n.publishedCount].HasChangedValidators {
+			n.appendItem(httpapi.FeedItem{Checkpoint: n.SignCheckpoint(uint64(n.publishedCount + 1))})
+		}
+	}
+}
+
+// Publish sends the new blocks and the checkpoint of the whole ledger, and returns its size.
+func (n *Network) Publish() uint64 {
+	n.PublishBlocks()
+	n.appendItem(httpapi.FeedItem{Checkpoint: n.SignCheckpoint(uint64(len(n.Blocks)))})
+	return uint64(len(n.Blocks))
+}
+
+// PublishTo calls Publish and waits until follower serves the checkpoint.
+func (n *Network) PublishTo(follower *mirror.Mirror) uint64 {
+	n.test.Helper()
+	size := n.Publish()
+	WaitUntil(n.test, "the head has size "+strconv.FormatUint(size, 10), func() bool { return follower.GetHead().GetSize() == size })
+	return size
+}
+
+func (n *Network) appendItem(item httpapi.FeedItem) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.items = append(n.items, item)
+	close(n.published)
+	n.published = make(chan struct{})
+}
+
+func (n *Network) serveFeed(writer http.ResponseWriter, request *http.Request, depotIndex int) {
+	fromHeight, _ := transport.ParseQueryUint(request, httpapi.QueryFromHeight, 0)
+	n.mutex.Lock()
+	n.feedCounts[depotIndex]++
+	n.mutex.Unlock()
+	for sentCount := 0; request.Context().Err() == nil; {
+		n.mutex.Lock()
+		items, filter, published := n.items[sentCount:], n.filters[depotIndex], n.published
+		n.mutex.Unlock()
+		sentCount += len(items)
+		if len(items) == 0 {
+			items = []httpapi.FeedItem{{}}
+		}
+		for _, item := range items {
+			if item.Block != nil && item.Block.Block.Header.Height < fromHeight ||
+				item.Checkpoint != nil && item.Checkpoint.Checkpoint.Size < fromHeight {
+				continue
+			}
+			// A failed write cancels the request, which ends the loop.
+			_, _ = writer.Write(protocol.AppendFrame(nil, encodeFiltered(&item, filter)))
+		}
+		_ = http.NewResponseController(writer).Flush()
+		select {
+		case <-published:
+		case <-request.Context().Done():
+		case <-time.After(httpapi.FeedHeartbeatInterval):
+		}
+	}
+}
+
+func encodeFiltered(item *httpapi.FeedItem, filter Filter) []byte {
+	encoded := protocol.Encode(item)
+	if filter == nil {
+		return encoded
+	}
+	copied, err := protocol.Decode[httpapi.FeedItem](encoded)
+	if err != nil {
+		panic(err)
+	}
+	filter(copied)
+	return protocol.Encode(copied)
+}
+
+func (n *Network) acceptEntries(writer http.ResponseWriter, request *http.Request, depotIndex int) error {
+	for {
+		frame, err := protocol.ReadFrame(request.Body, protocol.MaxBlockSize)
+		if errors.Is(err, io.EOF) {
+			writer.WriteHeader(http.StatusAccepted)
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		entry, err := protocol.Decode[protocol.Entry](frame)
+		if err != nil {
+			return err
+		}
+		n.mutex.Lock()
+		n.entries[depotIndex] = append(n.entries[depotIndex], *entry)
+		n.mutex.Unlock()
+	}
+}
+
+// CountSubmissions returns how often the validator of a depot has received entry.
+func (n *Network) CountSubmissions(depotIndex int, entry protocol.Entry) (count int) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, received := range n.entries[depotIndex] {
+		if received.ComputeHash() == entry.ComputeHash() {
+			count++
+		}
+	}
+	return count
+}
+
+// CountFeeds returns how many feed requests the validator of a depot has received.
+func (n *Network) CountFeeds(depotIndex int) int {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.feedCounts[depotIndex]
+}

@@ -1,0 +1,80 @@
+package vfs
+
+import (
+	"errors"
+	"io"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+func readText(t *testing.T, fs FS, path string) string {
+	t.Helper()
+	data, err := ReadFile(fs, path)
+	testchain.RequireCode(t, err, "")
+	return string(data)
+}
+
+func TestWriteFileAtomicKeepsOldOrNewContentWhenAnyOperationFails(t *testing.T) {
+	const path = "a/b/c/file"
+	for failureIndex := int32(0); ; failureIndex++ {
+		fs := NewCrashableMem()
+		testchain.RequireCode(t, MakeDirectory(fs, "a/b/c/"), "")
+		testchain.RequireCode(t, WriteFileAtomic(fs, path, []byte("old")), "")
+		err := WriteFileAtomic(errorfs.Wrap(fs, errorfs.ErrInjected.If(errorfs.OnIndex(failureIndex))), path, []byte("new"))
+		actual := readText(t, Crash(fs), path)
+		if actual != "new" && (err == nil || actual != "old") {
+			t.Fatalf("operation %d failed with %v: content after a crash is %q", failureIndex, err, actual)
+		}
+		if err == nil {
+			return
+		}
+	}
+}
+
+func TestWriteAtomicRemovesTemporaryFileAfterContentError(t *testing.T) {
+	fs := NewCrashableMem()
+	err := WriteAtomic(fs, "file", func(io.Writer) error { return io.ErrUnexpectedEOF })
+	if names, _ := fs.List(""); !errors.Is(err, io.ErrUnexpectedEOF) || len(names) != 0 {
+		t.Fatalf("error is %v and files are %v, expected the content error and no file", err, names)
+	}
+}
+
+func TestOpenDataDirectoryRefusesAnotherOwner(t *testing.T) {
+	fs, networkID := NewCrashableMem(), protocol.Hash{1}
+	lock, err := OpenDataDirectory(fs, "data", "store", networkID)
+	testchain.RequireCode(t, err, "")
+	if _, err := OpenDataDirectory(fs, "data", "store", networkID); err == nil || !strings.Contains(err.Error(), "another process") {
+		t.Fatalf("second lock has error %v, expected a lock error", err)
+	}
+	testchain.RequireCode(t, lock.Close(), "")
+
+	fs = Crash(fs)
+	if _, err := OpenDataDirectory(fs, "data", "validator", networkID); err == nil {
+		t.Error("another role was accepted")
+	}
+	if _, err := OpenDataDirectory(fs, "data", "store", protocol.Hash{2}); err == nil {
+		t.Error("another network was accepted")
+	}
+	lock, err = OpenDataDirectory(fs, "data", "store", networkID)
+	testchain.RequireCode(t, errors.Join(err, lock.Close()), "")
+
+	testchain.RequireCode(t, WriteFileAtomic(fs, "data/"+markerFileName, []byte(`{"version":2,"role":[]}`)), "")
+	_, err = OpenDataDirectory(fs, "data", "store", networkID)
+	testchain.RequireCode(t, err, protocol.CodeUnsupportedVersion)
+}
+
+func FuzzCheckMarker(f *testing.F) {
+	f.Add([]byte(`{"version":1,"role":"store"}`))
+	f.Add([]byte(`{"version":1,"network_id":"00"}`))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		isAcceptedAsStore := checkMarker(data, marker{Version: 1, Role: "store"}) == nil
+		if isAcceptedAsStore && checkMarker(data, marker{Version: 1, Role: "unit"}) == nil {
+			t.Fatalf("marker %q is valid for two roles", data)
+		}
+	})
+}
