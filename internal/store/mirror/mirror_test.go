@@ -187,7 +187,7 @@ func TestFailedSyncStopsTheMirrorBeforeItPublishes(t *testing.T) {
 	failure.On()
 	defer failure.Off()
 	network.Publish()
-	if err := follower.Run(t.Context()); !errors.Is(err, errorfs.ErrInjected) || follower.GetSnapshot().Header.Height != 0 {
+	if err := follower.Run(t.Context()); !errors.As(err, new(errorfs.LabelledError)) || follower.GetSnapshot().Header.Height != 0 {
 		t.Fatalf("error is %v at height %d, expected the disk error at height 0", err, follower.GetSnapshot().Header.Height)
 	}
 }
