@@ -2,6 +2,7 @@ package chain
 
 import (
 	"github.com/ciderlane/fedledger/internal/checkpoint"
+	"github.com/ciderlane/fedledger/internal/governance"
 	"github.com/ciderlane/fedledger/internal/round"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -136,7 +137,7 @@ func (b *blockBuilder) addModel(certificate *protocol.ModelCertificate) error {
 }
 
 func (b *blockBuilder) addProposal(proposal *protocol.SignedProposal) error {
-	governed, err := b.next.governed.ApplyProposal(b.next.getGovernanceContext(b.next.Header.Time), proposal)
+	governed, err := b.next.governed.ApplyProposal(governance.NewContext(b.next.NetworkID, &b.next.State, b.next.Header.Time), proposal)
 	if err != nil {
 		return err
 	}

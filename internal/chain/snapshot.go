@@ -50,15 +50,6 @@ func (s *Snapshot) CheckEnvelope(envelope *protocol.Envelope) error {
 
 // CheckProposal returns a typed error unless proposal could commit at time now.
 func (s *Snapshot) CheckProposal(proposal *protocol.SignedProposal, now protocol.Timestamp) error {
-	_, err := s.governed.ApplyProposal(s.getGovernanceContext(now), proposal)
+	_, err := s.governed.ApplyProposal(governance.NewContext(s.NetworkID, &s.State, now), proposal)
 	return err
-}
-
-func (s *Snapshot) getGovernanceContext(now protocol.Timestamp) governance.Context {
-	return governance.Context{
-		NetworkID:          s.NetworkID,
-		Time:               now,
-		RoundNumber:        s.State.Round.Number,
-		ModelsRetainedFrom: s.State.ModelsRetainedFrom,
-	}
 }

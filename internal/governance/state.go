@@ -61,6 +61,11 @@ type Context struct {
 	ModelsRetainedFrom uint64
 }
 
+// NewContext returns the context of a block with time whose parent has state.
+func NewContext(networkID protocol.Hash, state *protocol.State, time protocol.Timestamp) Context {
+	return Context{NetworkID: networkID, Time: time, RoundNumber: state.Round.Number, ModelsRetainedFrom: state.ModelsRetainedFrom}
+}
+
 // ApplyProposal verifies signed and returns the state after it. For AbandonRound it only
 // checks the round number; the chain closes the round.
 func (s *State) ApplyProposal(context Context, signed *protocol.SignedProposal) (*State, error) {
