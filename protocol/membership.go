@@ -34,6 +34,29 @@ type Depot struct {
 	Endpoints    Endpoints `json:"endpoints"`
 }
 
+// NewDepot returns the descriptor of a depot whose servers hold validatorKey and storeKey.
+func NewDepot(name string, operatorKey PublicKey, validatorKey, storeKey *PrivateKey, endpoints Endpoints) Depot {
+	return Depot{
+		Name:         name,
+		OperatorKey:  operatorKey,
+		ValidatorKey: validatorKey.GetPublicKey(),
+		VRFKey:       validatorKey.GetVRFKey(),
+		StoreKey:     storeKey.GetPublicKey(),
+		Endpoints:    endpoints,
+	}
+}
+
+// Validate checks the name and the endpoints.
+func (d *Depot) Validate() error {
+	if err := validateName("depot name", d.Name, MaxNameSize); err != nil {
+		return err
+	}
+	if err := d.Endpoints.Validate(); err != nil {
+		return fmt.Errorf("depot %q: %w", d.Name, err)
+	}
+	return nil
+}
+
 // Roster lists the depots by index. Keys change only when a round opens; endpoints
 // change in any block.
 type Roster [DepotCount]Depot
@@ -73,8 +96,8 @@ func (r *Roster) Validate() error {
 	keys := map[PublicKey]bool{{}: true}
 	for depotIndex := range r {
 		depot := &r[depotIndex]
-		if err := validateName("name", depot.Name, MaxNameSize); err != nil {
-			return fmt.Errorf("depot %d: %w", depotIndex, err)
+		if err := depot.Validate(); err != nil {
+			return err
 		}
 		if names[depot.Name] {
 			return Errorf(CodeInvalidValue, "depot name %q occurs twice", depot.Name)
@@ -85,9 +108,6 @@ func (r *Roster) Validate() error {
 				return Errorf(CodeInvalidValue, "depot %q: key %s is zero or occurs twice", depot.Name, key)
 			}
 			keys[key] = true
-		}
-		if err := depot.Endpoints.Validate(); err != nil {
-			return fmt.Errorf("depot %q: %w", depot.Name, err)
 		}
 	}
 	return nil

@@ -93,7 +93,7 @@ func TestOutgoingOperatorCannotRedirectReplacement(t *testing.T) {
 	}
 	snapshot := ledger.AppendCutoff().Snapshot
 	requireEqual(t, "addresses", []string{snapshot.Roster[0].Endpoints.ValidatorAddress, snapshot.Roster[5].Endpoints.ValidatorAddress},
-		[]string{"first.invalid:7400", "moved.invalid:1"})
+		[]string{"first.invalid:7700", "moved.invalid:1"})
 	requireEqual(t, "epoch", snapshot.Header.Epoch, uint64(1))
 }
 

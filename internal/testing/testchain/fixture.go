@@ -50,17 +50,10 @@ func NewConfig(sampleSize int) *protocol.Config {
 
 // NewDepot returns the descriptor of a depot with the given keys.
 func NewDepot(name string, operatorKey, validatorKey, storeKey *protocol.PrivateKey) protocol.Depot {
-	return protocol.Depot{
-		Name:         name,
-		OperatorKey:  operatorKey.GetPublicKey(),
-		ValidatorKey: validatorKey.GetPublicKey(),
-		VRFKey:       validatorKey.GetVRFKey(),
-		StoreKey:     storeKey.GetPublicKey(),
-		Endpoints: protocol.Endpoints{
-			ValidatorAddress: name + ".invalid:7400",
-			Stores:           []protocol.Store{{Name: "store-0", Address: name + ".invalid:7443"}},
-		},
-	}
+	return protocol.NewDepot(name, operatorKey.GetPublicKey(), validatorKey, storeKey, protocol.Endpoints{
+		ValidatorAddress: name + ".invalid:7700",
+		Stores:           []protocol.Store{{Name: "store-0", Address: name + ".invalid:7701"}},
+	})
 }
 
 // NewFixture returns the same network for the same options.
