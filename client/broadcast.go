@@ -1,0 +1,119 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/internal/transport"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// StoreStatus is the unverified answer of one store or mirror to a status request.
+type StoreStatus struct {
+	// DepotIndex is -1 and Name is empty for a mirror. Name is the name of the depot.
+	DepotIndex int
+	Name, URL  string
+	// Body is the JSON document of the status endpoint, unless Err is set.
+	Body    []byte
+	Latency time.Duration
+	Err     error
+}
+
+// GetStatuses asks all stores or mirrors for their status, in parallel. The result is sorted by
+// depot index.
+func (c *Client) GetStatuses(ctx context.Context) []StoreStatus {
+	return c.broadcastRequest(ctx, maxFailoverTimeout, func() transport.Request { return transport.Request{Path: httpapi.PathStatus} })
+}
+
+// SubmitProposal sends proposal to all stores. It succeeds if three depots accept it, so that an
+// honest one forwards it to the validators; with fewer mirrors, all must accept it. The
+// Governance object of a later view shows whether it has committed.
+func (c *Client) SubmitProposal(ctx context.Context, proposal *protocol.SignedProposal) error {
+	body := protocol.Encode(proposal)
+	_, err := c.submitToAll(ctx, maxFailoverTimeout, func() transport.Request {
+		return transport.Request{
+			Method: http.MethodPost, Path: httpapi.PathProposals, Header: http.Header{"Content-Type": {httpapi.ContentTypeCBOR}},
+			Body: bytes.NewReader(body),
+		}
+	})
+	return err
+}
+
+// StageModel sends the model file of a ReplaceModel proposal to all stores, and returns the number
+// of depots that accepted it. It fails like SubmitProposal, which follows it.
+func (c *Client) StageModel(ctx context.Context, proposal *protocol.SignedProposal, modelFile []byte) (depotCount int, err error) {
+	action := proposal.Proposal.Action.ReplaceModel
+	if action == nil {
+		return 0, protocol.Errorf(protocol.CodeInvalidValue, "proposal does not replace the model")
+	}
+	if err := checkHash("model file", protocol.HashBytes(modelFile), action.Model.Model); err != nil {
+		return 0, err
+	}
+	frame := protocol.AppendFrame(nil, protocol.Encode(proposal))
+	return c.submitToAll(ctx, defaultTransferBudget, func() transport.Request {
+		return transport.Request{
+			Method: http.MethodPut, Path: httpapi.FormatModelPath(action.Model.Model),
+			Body: io.MultiReader(bytes.NewReader(frame), bytes.NewReader(modelFile)), ContentLength: int64(len(frame) + len(modelFile)),
+		}
+	})
+}
+
+// submitToAll broadcasts a request, and believes an acceptance or a refusal of three depots.
+func (c *Client) submitToAll(ctx context.Context, stallTimeout time.Duration, newRequest func() transport.Request) (acceptedCount int, err error) {
+	var all, accepted []source
+	refused := map[protocol.ErrorCode][]source{}
+	var failures []error
+	for _, response := range c.broadcastRequest(ctx, stallTimeout, newRequest) {
+		responder := source{target: transport.Target{URL: response.URL}, depotIndex: response.DepotIndex}
+		if all = append(all, responder); response.Err == nil {
+			accepted = append(accepted, responder)
+			continue
+		}
+		failures = append(failures, &SourceError{URL: response.URL, DepotIndex: response.DepotIndex, Err: response.Err})
+		code := getResponseCode(response.Err)
+		refused[code] = append(refused[code], responder)
+	}
+	quorum, acceptedCount := min(protocol.WeakQuorum, countGroups(all)), countGroups(accepted)
+	if acceptedCount >= quorum {
+		return acceptedCount, nil
+	}
+	for _, failure := range failures {
+		if code := getResponseCode(failure); code != "" && !code.IsRetryable() && countGroups(refused[code]) >= quorum {
+			return acceptedCount, fmt.Errorf("%w: %w", ErrRefused, failure)
+		}
+	}
+	return acceptedCount, summarizeFailures(fmt.Sprintf("%d of the required %d depots accepted", acceptedCount, quorum), failures)
+}
+
+func (c *Client) broadcastRequest(ctx context.Context, stallTimeout time.Duration, newRequest func() transport.Request) []StoreStatus {
+	roster := &c.network.Genesis.Depots
+	if view := c.GetView(); view != nil {
+		roster = &view.Roster
+	}
+	sources := c.sources.listForRead()
+	slices.SortStableFunc(sources, func(a, b source) int { return a.depotIndex - b.depotIndex })
+	responses := make([]StoreStatus, len(sources))
+	var group sync.WaitGroup
+	for index, source := range sources {
+		response := &responses[index]
+		if response.DepotIndex, response.URL = source.depotIndex, source.target.URL; source.depotIndex >= 0 {
+			response.Name = roster[source.depotIndex].Name
+		}
+		group.Go(func() {
+			startTime, request := time.Now(), newRequest()
+			ctx, cancel := context.WithTimeout(ctx, 4*stallTimeout+time.Duration(request.ContentLength/minBroadcastRate)*time.Second)
+			defer cancel()
+			response.Body, response.Err = c.requestBody(ctx, source, &timeouts{stall: stallTimeout}, request, httpapi.MaxProofSize)
+			response.Latency = time.Since(startTime)
+		})
+	}
+	group.Wait()
+	return responses
+}

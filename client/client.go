@@ -1,0 +1,136 @@
+// Package client is the light client of a fedledger network. It needs only the genesis
+// file, and verifies everything that it returns.
+//
+// Open a Client, call Sync or WaitForRound to obtain a View, and then read summaries,
+// manifests, blocks, blobs and models, or Submit an update. Every operation fails over
+// between sources, so two hostile depots cost time but never change a result. The error
+// of a failed read matches exactly one of ErrVerification, ErrUnavailable and ErrExpired,
+// unless local storage failed.
+//
+// A Client is safe for concurrent use, and returned values are immutable. It reads the
+// monotonic clock only, so it works on a device whose wall clock is wrong.
+//
+// The state directory holds one file, "checkpoint.cbor": the canonical CBOR array
+// [version, View]. It is replaced atomically and fsynced before a View is returned.
+// Conflicts add files named "evidence-*.json".
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/ciderlane/fedledger/internal/transport"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// Options configures a Client. The zero value reads from the depots of the roster and
+// keeps its state in memory.
+type Options struct {
+	// StateDirectory holds the verified checkpoint across restarts. It is created if
+	// missing, and locked until Close.
+	StateDirectory string
+	// Storage holds the state instead of StateDirectory.
+	Storage Storage
+	// Mirrors replaces the roster as the source of reads. An element is an http, https or
+	// file URL, or the path of a directory. Uploads always go to the roster.
+	Mirrors []string
+	// PreferredDepots lists the indexes of the depots to try first. The other depots
+	// follow in random order, and a depot that failed recently comes last.
+	PreferredDepots []int
+	// DialContext opens TCP connections. The default is a net.Dialer.
+	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
+	// Observer receives events, possibly from several goroutines at once. It must not block.
+	Observer func(Event)
+	// SignatureCache is shared by the clients of one process, if there are many.
+	SignatureCache *SignatureCache
+	// RetryDuration is how long a read repeats requests that fail with a retryable error.
+	// The default is 10 s.
+	RetryDuration time.Duration
+}
+
+// Client is a light client.
+type Client struct {
+	network       *protocol.Network
+	storage       Storage
+	storageLock   io.Closer
+	observer      func(Event)
+	signatures    *SignatureCache
+	retryDuration time.Duration
+
+	transport *transport.Client
+	sources   *sourceSet
+	traffic   trafficCounter
+	clock     networkClock
+
+	// viewLock is held from reading view as the base of a change until the new view is stored.
+	viewLock *semaphore.Weighted
+	// view is nil until the first Sync. It is durable before it is stored here.
+	view atomic.Pointer[View]
+	// config is the most recently used Config object.
+	config atomic.Pointer[cachedConfig]
+}
+
+// Open returns a client of network with the stored state, if any. It sends no request.
+func Open(network *protocol.Network, options Options) (*Client, error) {
+	if options.StateDirectory != "" && options.Storage != nil {
+		return nil, errors.New("options StateDirectory and Storage are mutually exclusive")
+	}
+	sources, err := newSourceSet(&network.Genesis.Depots, options.Mirrors, options.PreferredDepots)
+	if err != nil {
+		return nil, err
+	}
+	c := &Client{
+		network:       network,
+		storage:       options.Storage,
+		observer:      options.Observer,
+		signatures:    options.SignatureCache,
+		retryDuration: cmp.Or(options.RetryDuration, defaultRetryDuration),
+		sources:       sources,
+		viewLock:      semaphore.NewWeighted(1),
+	}
+	c.transport = newTransport(options.DialContext, &c.traffic)
+	c.config.Store(&cachedConfig{hash: protocol.HashValue(&network.Genesis.Config), config: &network.Genesis.Config})
+	if options.StateDirectory != "" {
+		if c.storage, c.storageLock, err = openDirectoryStorage(options.StateDirectory, network.ID); err != nil {
+			return nil, err
+		}
+	}
+	if err := c.loadView(); err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
+	return c, nil
+}
+
+// Close closes idle connections and unlocks the state directory.
+func (c *Client) Close() error {
+	c.transport.Close()
+	if c.storageLock == nil {
+		return nil
+	}
+	return c.storageLock.Close()
+}
+
+// GetNetwork returns the network that was passed to Open.
+func (c *Client) GetNetwork() *protocol.Network { return c.network }
+
+// GetView returns the latest verified view, or nil before the first Sync of a new client.
+func (c *Client) GetView() *View { return c.view.Load() }
+
+// requireView returns the latest view, after a Sync if there is none.
+func (c *Client) requireView(ctx context.Context) (*View, error) {
+	if view := c.GetView(); view != nil {
+		return view, nil
+	}
+	result, err := c.Sync(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return result.View, nil
+}

@@ -1,0 +1,75 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// networkClock estimates the current block time as the time of a verified block plus the
+// monotonic time since its arrival. The estimate is a lower bound, so a delayed or stale head
+// cannot lower it.
+type networkClock struct {
+	mutex       sync.Mutex
+	blockTime   protocol.Timestamp
+	arrivalTime time.Time
+}
+
+// estimateTime returns the block time at localTime. The clock is unset until a head arrives.
+func (k *networkClock) estimateTime(localTime time.Time) (estimate protocol.Timestamp, isSet bool) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if k.arrivalTime.IsZero() {
+		return 0, false
+	}
+	elapsed := localTime.Sub(k.arrivalTime)
+	return k.blockTime.Add(protocol.NewMilliseconds(elapsed - elapsed/maxDriftRatio)), true
+}
+
+// observeBlock raises the estimate. It lowers the estimate only if isLatest, which means that
+// a comparison of depots found no later block.
+func (k *networkClock) observeBlock(blockTime protocol.Timestamp, arrivalTime time.Time, isLatest bool) {
+	estimate, isSet := k.estimateTime(arrivalTime)
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if !isSet || blockTime > estimate || isLatest {
+		k.blockTime, k.arrivalTime = blockTime, arrivalTime
+	}
+}
+
+// getTimeUntil returns the estimated time until deadline, or zero if the clock is unset.
+func (k *networkClock) getTimeUntil(deadline protocol.Timestamp) time.Duration {
+	estimate, isSet := k.estimateTime(time.Now())
+	if !isSet {
+		return 0
+	}
+	return deadline.ToTime().Sub(estimate.ToTime())
+}
+
+// GetTimeLeft estimates the time until the deadline of the current round, from block times and
+// the monotonic clock. It is zero if the round is not open, or before the first Sync after Open.
+func (c *Client) GetTimeLeft() time.Duration {
+	view := c.GetView()
+	if view == nil || view.GetRound().Phase != protocol.PhaseOpen {
+		return 0
+	}
+	return max(0, c.clock.getTimeUntil(view.GetRound().Deadline))
+}
+
+// computeBackoff returns a random pause that grows with attemptCount, up to limit.
+func computeBackoff(attemptCount int, limit time.Duration) time.Duration {
+	pause := min(limit, minBackoff<<min(attemptCount, 16))
+	return pause/2 + rand.N(pause/2)
+}
+
+// sleepFor waits for duration, and reports whether ctx is still active.
+func sleepFor(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}

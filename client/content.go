@@ -1,0 +1,77 @@
+package client
+
+import (
+	"context"
+	"io"
+
+	"github.com/ciderlane/fedledger/internal/aggregate"
+	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// GetBlob fills buffer with the blob of an update from the manifest of round. The length of
+// buffer is the blob size of the round's schema.
+func (c *Client) GetBlob(ctx context.Context, round uint64, update *protocol.CommittedUpdate, buffer []byte) error {
+	transfer := &download{
+		client:       c,
+		path:         httpapi.FormatBlobPath(round, update.Unit),
+		expectedHash: update.Blob,
+		maxSize:      int64(len(buffer)),
+		destination:  new(memoryFile(buffer[:0])),
+	}
+	err := transfer.run(ctx, c.sources.listForBlob(round, update.Unit, update.Holders), func(state *protocol.State) bool {
+		return round < state.BlobsRetainedFrom
+	})
+	if err == nil && transfer.size != transfer.maxSize {
+		return markInvalid(protocol.Errorf(protocol.CodeSizeMismatch, "blob %s has %d bytes, expected %d", update.Blob, transfer.size, len(buffer)))
+	}
+	return err
+}
+
+// ModelFile identifies a model, its 8-bit copy or its optimizer state.
+type ModelFile struct {
+	// Hash is a field of the protocol.ModelHashes of a verified summary or state.
+	Hash protocol.Hash
+	// Round is the number of that summary or state, which determines when the file expires.
+	Round uint64
+	// Config is the hash of the Config object whose schema limits the size of the file.
+	Config protocol.Hash
+}
+
+// GetModel returns the verified content of file.
+func (c *Client) GetModel(ctx context.Context, file ModelFile) ([]byte, error) {
+	var content memoryFile
+	size, err := c.DownloadModel(ctx, file, &content)
+	if err != nil {
+		return nil, err
+	}
+	return content[:size], nil
+}
+
+// DownloadModel writes file to destination and returns its size. Only after a success are the
+// first size bytes verified; a corrupt source may have left more, which the caller truncates.
+// If destination is nil, the content is verified and discarded.
+func (c *Client) DownloadModel(ctx context.Context, file ModelFile, destination io.WriterAt) (size int64, err error) {
+	config, err := c.GetConfig(ctx, file.Config)
+	if err != nil {
+		return 0, err
+	}
+	modelSize, quantizedSize, optimizerSize := aggregate.GetFileSizes(&config.Schema)
+	transfer := &download{
+		client:       c,
+		path:         httpapi.FormatModelPath(file.Hash),
+		expectedHash: file.Hash,
+		maxSize:      int64(max(modelSize, quantizedSize, optimizerSize)),
+		destination:  destination,
+	}
+	err = transfer.run(ctx, c.sources.listForRead(), func(state *protocol.State) bool {
+		current := state.Round.BaseModel
+		isCurrent := file.Hash == current.Model || file.Hash == current.Quantized || file.Hash == current.Optimizer
+		return file.Round < state.ModelsRetainedFrom && !isCurrent
+	})
+	if err != nil {
+		return 0, err
+	}
+	c.emitEvent(transfer.lastSource, Event{Kind: EventModel, Round: file.Round, Hash: file.Hash})
+	return transfer.size, nil
+}

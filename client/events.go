@@ -1,0 +1,48 @@
+package client
+
+import (
+	"time"
+
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// EventKind is the type of an Event.
+type EventKind string
+
+// Kinds of events.
+const (
+	// EventHead reports a Head that was verified and stored.
+	EventHead EventKind = "head"
+	// EventLastByte reports that the last byte of an upload for Round was sent.
+	EventLastByte EventKind = "last_byte"
+	// EventReceipt reports a verified Receipt for Round.
+	EventReceipt EventKind = "receipt"
+	// EventClosed reports the proof that Round closed without the update.
+	EventClosed EventKind = "closed"
+	// EventModel reports that the model file with Hash was downloaded and verified.
+	EventModel EventKind = "model"
+	// EventFailure reports the Err of a source, after which the client fails over.
+	EventFailure EventKind = "failure"
+)
+
+// Event is an observation for timing and history recording. Kind determines which of the
+// fields after DepotIndex are set.
+type Event struct {
+	Kind EventKind
+	Time time.Time
+	// Source is the URL of the store or mirror, and DepotIndex is -1 for a mirror.
+	Source     string
+	DepotIndex int
+	Round      uint64
+	Head       *protocol.Head
+	Receipt    *protocol.Receipt
+	Hash       protocol.Hash
+	Err        error
+}
+
+func (c *Client) emitEvent(source source, event Event) {
+	if c.observer != nil {
+		event.Time, event.Source, event.DepotIndex = time.Now(), source.target.URL, source.depotIndex
+		c.observer(event)
+	}
+}

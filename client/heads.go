@@ -1,0 +1,131 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/checkpoint"
+	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/internal/transport"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// candidate is a validly signed head that is not yet tied to the stored checkpoint.
+type candidate struct {
+	source      source
+	head        *protocol.Head
+	transitions []protocol.Transition
+	arrivalTime time.Time
+	// prefixes holds the checkpoints that head provably extends.
+	prefixes []protocol.Checkpoint
+}
+
+func (h *candidate) getSize() uint64 { return h.head.Checkpoint.Checkpoint.Size }
+
+func newHeadStatement(head *protocol.Head, transitions []protocol.Transition) *Statement {
+	return &Statement{Checkpoint: head.Checkpoint, Transitions: transitions, Header: &head.Last}
+}
+
+func (h *candidate) getStatement() *Statement { return newHeadStatement(h.head, h.transitions) }
+
+// getStatement returns the largest checkpoint of v.
+func (v *View) getStatement() *Statement {
+	if v.Checkpoint.Checkpoint == v.Head.Checkpoint.Checkpoint {
+		return newHeadStatement(&v.Head, v.Transitions)
+	}
+	return &Statement{Checkpoint: v.Checkpoint, Transitions: v.Transitions}
+}
+
+// fetchHead requests a head from source and verifies it.
+func (c *Client) fetchHead(ctx context.Context, source source, limits *timeouts, request transport.Request) (*candidate, error) {
+	head, err := requestProof[protocol.Head](ctx, c, source, limits, request)
+	if err != nil {
+		return nil, err
+	}
+	return c.verifyHead(ctx, source, limits, head)
+}
+
+// verifyHead checks the signatures and the last header of head, after it has fetched the unknown
+// validator changes from the same source.
+func (c *Client) verifyHead(ctx context.Context, source source, limits *timeouts, head *protocol.Head) (*candidate, error) {
+	result := &candidate{source: source, head: head, arrivalTime: time.Now()}
+	if view := c.GetView(); view != nil {
+		result.transitions = slices.Clip(view.Transitions)
+	}
+	history := c.buildHistory(result.transitions)
+	for epoch := uint64(len(history)); epoch <= min(head.Last.Header.Epoch, maxEpoch); epoch++ {
+		transition, err := requestProof[protocol.Transition](ctx, c, source, limits, transport.Request{Path: httpapi.FormatTransitionPath(epoch)})
+		if err == nil {
+			history, err = history.Extend(c.network.ID, transition)
+			err = markInvalid(err)
+		}
+		if err != nil {
+			return nil, err
+		}
+		result.transitions = append(result.transitions, *transition)
+	}
+	err := c.signatures.verifyCheckpoint(c.network.ID, history, &head.Checkpoint)
+	if err == nil {
+		err = history.CheckHeadProofs(head)
+	}
+	if err != nil {
+		return nil, markInvalid(fmt.Errorf("head of size %d: %w", result.getSize(), err))
+	}
+	return result, nil
+}
+
+// checkFreshness returns an error that matches ErrStale if head is older than the checkpoint of
+// base, which may be nil, or a conflict if its time shows that it is not a part of that log.
+func (c *Client) checkFreshness(head *candidate, base *View) error {
+	if base == nil || head.getSize() >= base.Checkpoint.Checkpoint.Size {
+		return nil
+	}
+	if err := c.checkConflict(head.getStatement(), newHeadStatement(&base.Head, base.Transitions)); err != nil {
+		return err
+	}
+	return fmt.Errorf("%w: size is %d, but the stored checkpoint has size %d", ErrStale, head.getSize(), base.Checkpoint.Checkpoint.Size)
+}
+
+// proveExtension makes prover show that the log of newer extends the log of older, which is
+// not larger. An invalid proof fails only the prover: a conflict needs a valid proof of it.
+func (c *Client) proveExtension(ctx context.Context, prover source, limits *timeouts, older, newer *Statement) error {
+	olderLog, newerLog := older.Checkpoint.Checkpoint, newer.Checkpoint.Checkpoint
+	if err := c.checkConflict(older, newer); err != nil || olderLog == newerLog {
+		return err
+	}
+	proof, err := requestProof[[]protocol.Hash](ctx, c, prover, limits,
+		transport.Request{Path: httpapi.FormatConsistencyPath(olderLog.Size, newerLog.Size)})
+	if err == nil {
+		err = markInvalid(checkpoint.VerifyConsistency(*proof, olderLog, newerLog))
+	}
+	if err == nil || isRetryable(err) {
+		return err
+	}
+	header, headerErr := requestProof[protocol.HeaderProof](ctx, c, prover, limits,
+		transport.Request{Path: httpapi.FormatHeaderProofPath(olderLog.Size-1, newerLog.Size)})
+	if headerErr != nil || verifyHeaderAt(header, olderLog.Size-1, newerLog) != nil {
+		return fmt.Errorf("consistency of sizes %d and %d: %w", olderLog.Size, newerLog.Size, err)
+	}
+	return c.checkConflict(older, &Statement{Checkpoint: newer.Checkpoint, Transitions: newer.Transitions, Header: header})
+}
+
+// provePrefix makes the source of head show that head extends older, unless it already has.
+func (c *Client) provePrefix(ctx context.Context, limits *timeouts, older *Statement, head *candidate) error {
+	if slices.Contains(head.prefixes, older.Checkpoint.Checkpoint) {
+		return nil
+	}
+	if err := c.proveExtension(ctx, head.source, limits, older, head.getStatement()); err != nil {
+		return err
+	}
+	head.prefixes = append(head.prefixes, older.Checkpoint.Checkpoint)
+	return nil
+}
+
+func verifyHeaderAt(proof *protocol.HeaderProof, height uint64, log protocol.Checkpoint) error {
+	if proof.Header.Height != height {
+		return protocol.Errorf(protocol.CodeInvalidProof, "header has height %d, expected %d", proof.Header.Height, height)
+	}
+	return checkpoint.VerifyHeaderProof(proof, log)
+}

@@ -1,0 +1,206 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+
+	"github.com/ciderlane/fedledger/internal/checkpoint"
+	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/internal/transport"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// GetObject returns the encoded ledger object with hash.
+func (c *Client) GetObject(ctx context.Context, hash protocol.Hash) ([]byte, error) {
+	return c.fetchEncodedObject(ctx, c.sources.listForRead(), hash, protocol.MaxObjectSize)
+}
+
+// GetTypedObject returns the ledger object with hash, such as a protocol.UnitRegistry.
+func GetTypedObject[T any](ctx context.Context, c *Client, hash protocol.Hash) (*T, error) {
+	return fetchObject[T](ctx, c, c.sources.listForRead(), hash, protocol.MaxObjectSize)
+}
+
+func (c *Client) fetchEncodedObject(ctx context.Context, sources []source, hash protocol.Hash, maxSize int64) ([]byte, error) {
+	return c.fetchFrom(ctx, sources, httpapi.FormatObjectPath(hash), maxSize, func(body []byte) error {
+		return checkHash("object", protocol.HashBytes(body), hash)
+	})
+}
+
+func fetchObject[T any](ctx context.Context, c *Client, sources []source, hash protocol.Hash, maxSize int64) (*T, error) {
+	data, err := c.fetchEncodedObject(ctx, sources, hash, maxSize)
+	if err != nil {
+		return nil, err
+	}
+	value, err := protocol.Decode[T](data)
+	return value, markInvalid(err)
+}
+
+type cachedConfig struct {
+	hash   protocol.Hash
+	config *protocol.Config
+}
+
+// GetConfig returns the parameters and the schema with hash. The latest result is cached.
+func (c *Client) GetConfig(ctx context.Context, hash protocol.Hash) (*protocol.Config, error) {
+	if cached := c.config.Load(); cached.hash == hash {
+		return cached.config, nil
+	}
+	config, err := fetchObject[protocol.Config](ctx, c, c.sources.listForRead(), hash, maxConfigSize)
+	if err != nil {
+		return nil, err
+	}
+	if err := config.Validate(); err != nil {
+		return nil, markInvalid(err)
+	}
+	c.config.Store(&cachedConfig{hash: hash, config: config})
+	return config, nil
+}
+
+// GetHeader returns the header at height, and the state after it, from the log of the view.
+func (c *Client) GetHeader(ctx context.Context, height uint64) (*protocol.HeaderProof, error) {
+	view, err := c.requireView(ctx)
+	switch {
+	case err != nil:
+		return nil, err
+	case height > view.GetHeight():
+		return nil, fmt.Errorf("%w: height %d is above the verified height %d", ErrUnavailable, height, view.GetHeight())
+	case height == view.GetHeight():
+		return &view.Head.Last, nil
+	}
+	log := view.Head.Checkpoint.Checkpoint
+	return fetchValue(ctx, c, c.sources.listForRead(), httpapi.FormatHeaderProofPath(height, log.Size), httpapi.MaxProofSize,
+		func(proof *protocol.HeaderProof) error { return verifyHeaderAt(proof, height, log) })
+}
+
+// GetSummary returns the summary that covers round. It fails with ErrUnavailable if the round
+// has no outcome in the view.
+func (c *Client) GetSummary(ctx context.Context, round uint64) (*protocol.Summary, error) {
+	view, err := c.requireView(ctx)
+	switch {
+	case err != nil:
+		return nil, err
+	case round == 0 || view.LastSummary == nil || round > view.LastSummary.Round:
+		return nil, fmt.Errorf("%w: round %d has no outcome; the current round is %d", ErrUnavailable, round, view.GetRound().Number)
+	case round >= view.LastSummary.FirstRound:
+		return view.LastSummary, nil
+	}
+	var summary *protocol.Summary
+	path := httpapi.FormatRoundPath(round)
+	err = c.trySources(ctx, c.sources.listForRead(), "GET "+path, func(source source, limits *timeouts) (err error) {
+		if summary, err = requestProof[protocol.Summary](ctx, c, source, limits, transport.Request{Path: path}); err != nil {
+			return err
+		}
+		if round < summary.FirstRound || round > summary.Round || summary.Height > view.GetHeight() {
+			return markInvalid(fmt.Errorf("summary of rounds %d to %d at height %d does not cover round %d up to height %d",
+				summary.FirstRound, summary.Round, summary.Height, round, view.GetHeight()))
+		}
+		return c.verifySummary(ctx, source, limits, summary)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return summary, nil
+}
+
+// verifySummary checks summary against the state at its height. That state names it directly, or
+// names the skipped range that the same block recorded after it.
+func (c *Client) verifySummary(ctx context.Context, source source, limits *timeouts, summary *protocol.Summary) error {
+	log := c.GetView().Head.Checkpoint.Checkpoint
+	proof, err := requestProof[protocol.HeaderProof](ctx, c, source, limits, transport.Request{Path: httpapi.FormatHeaderProofPath(summary.Height, log.Size)})
+	if err != nil {
+		return err
+	}
+	if err := verifyHeaderAt(proof, summary.Height, log); err != nil {
+		return markInvalid(err)
+	}
+	chain := []protocol.Summary{*summary}
+	if proof.State.SummaryCount == summary.Index+2 {
+		next, err := requestProof[protocol.Summary](ctx, c, source, limits, transport.Request{Path: httpapi.FormatObjectPath(proof.State.LastSummary)})
+		if err != nil {
+			return err
+		}
+		chain = append(chain, *next)
+	}
+	return markInvalid(verifySummaryChain(chain, len(chain), proof.State.LastSummary))
+}
+
+// GetManifest returns the manifest of a round that is closed in the view, or nil for a skipped
+// round, which has none.
+func (c *Client) GetManifest(ctx context.Context, round uint64) (*protocol.Manifest, error) {
+	view, err := c.requireView(ctx)
+	if err != nil {
+		return nil, err
+	}
+	hash, sampledCount := view.GetRound().Manifest, view.GetRound().SampledCount
+	if round != view.GetRound().Number || view.GetRound().Phase != protocol.PhaseAggregating {
+		summary, err := c.GetSummary(ctx, round)
+		if err != nil || summary.Reason == protocol.ReasonSkipped {
+			return nil, err
+		}
+		hash, sampledCount = summary.Manifest, summary.SampledCount
+	}
+	return fetchObject[protocol.Manifest](ctx, c, c.sources.listForRead(), hash, httpapi.MaxProofSize+int64(sampledCount)*maxManifestSizePerUnit)
+}
+
+// GetBlocks returns the blocks at heights start to end-1, at most 256. They are in the log of the
+// view, and their entries and commit certificates match their headers. Package audit checks
+// that the entries are valid.
+func (c *Client) GetBlocks(ctx context.Context, start, end uint64) ([]*protocol.CommittedBlock, error) {
+	if start >= end || end-start > httpapi.MaxBlocksPerRequest {
+		return nil, fmt.Errorf("block range is %d to %d, expected 1 to %d blocks", start, end, httpapi.MaxBlocksPerRequest)
+	}
+	last, err := c.GetHeader(ctx, end-1)
+	if err != nil {
+		return nil, err
+	}
+	var blocks []*protocol.CommittedBlock
+	_, err = c.Fetch(ctx, httpapi.FormatBlocksPath(start, end), int64(end-start)*(protocol.MaxBlockSize+4), func(body []byte) (err error) {
+		if blocks, err = parseBlocks(body, start, end); err != nil {
+			return err
+		}
+		return c.verifyBlocks(blocks, last.Header.ComputeHash())
+	})
+	if err != nil {
+		return nil, err
+	}
+	return blocks, nil
+}
+
+func parseBlocks(body []byte, start, end uint64) ([]*protocol.CommittedBlock, error) {
+	reader := bytes.NewReader(body)
+	blocks := make([]*protocol.CommittedBlock, end-start)
+	for index := range blocks {
+		frame, err := protocol.ReadFrame(reader, protocol.MaxBlockSize)
+		if err == nil {
+			blocks[index], err = protocol.Decode[protocol.CommittedBlock](frame)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("block at height %d: %w", start+uint64(index), err)
+		}
+	}
+	if reader.Len() > 0 {
+		return nil, protocol.Errorf(protocol.CodeMalformed, "%d bytes follow the block at height %d", reader.Len(), end-1)
+	}
+	return blocks, nil
+}
+
+// verifyBlocks follows the parent hashes backward from lastHash.
+func (c *Client) verifyBlocks(blocks []*protocol.CommittedBlock, lastHash protocol.Hash) error {
+	history := c.buildHistory(c.GetView().Transitions)
+	for index := len(blocks) - 1; index >= 0; index-- {
+		block, header := blocks[index], &blocks[index].Block.Header
+		err := checkHash("header", header.ComputeHash(), lastHash)
+		if err == nil {
+			err = checkHash("entry tree", checkpoint.NewEntryTree(block.Block.Entries).GetCheckpoint().Root, header.EntriesRoot)
+		}
+		if err == nil && header.Height > 0 {
+			err = block.VerifyCertificate(c.network.ID, &history.GetSigners(header.Height).Keys)
+		}
+		if err != nil {
+			return fmt.Errorf("block at height %d: %w", header.Height, err)
+		}
+		lastHash = header.Parent
+	}
+	return nil
+}

@@ -1,0 +1,159 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/ciderlane/fedledger/internal/checkpoint"
+	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/internal/transport"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// VerifyReceipt checks offline that receipt proves a saved update in network.
+func VerifyReceipt(network *protocol.Network, receipt *protocol.Receipt) error {
+	return markInvalid(checkpoint.VerifyReceiptOffline(network, receipt))
+}
+
+// startReceiptPoll ensures that a long poll is open at store, and returns a channel that is
+// closed when it has ended.
+func (s *submission) startReceiptPoll(ctx context.Context, store source) <-chan struct{} {
+	if ended, isStarted := s.polls[store]; isStarted {
+		select {
+		case <-ended:
+		default:
+			return ended
+		}
+	}
+	ended, limits := make(chan struct{}), *s.limits
+	s.polls[store] = ended
+	s.pollGroup.Go(func() {
+		defer close(ended)
+		if err := s.pollReceipt(ctx, store, &limits); isFatal(err) {
+			s.finish(nil, err)
+		} else if err != nil && ctx.Err() == nil {
+			_ = s.client.recordFailure(store, err)
+		}
+	})
+	return ended
+}
+
+// pollReceipt finishes the submission if store serves a valid outcome.
+func (s *submission) pollReceipt(ctx context.Context, store source, limits *timeouts) error {
+	path := fmt.Sprintf("%s?%s=%d", httpapi.FormatReceiptPath(s.envelope.Round, s.envelope.Unit),
+		httpapi.QueryKnownSize, s.client.GetView().Checkpoint.Checkpoint.Size)
+	response, err := requestProof[httpapi.ReceiptResponse](ctx, s.client, store, limits,
+		transport.Request{Path: path, ResponseTimeout: httpapi.MaxLongPollDuration + limits.stall})
+	switch {
+	case err != nil:
+		return err
+	case response.Receipt != nil:
+		return s.acceptReceipt(ctx, store, limits, response)
+	case response.Closed != nil:
+		return s.acceptClosing(ctx, store, limits, response)
+	default:
+		return markInvalid(errors.New("receipt response has neither a receipt nor a head"))
+	}
+}
+
+func (s *submission) acceptReceipt(ctx context.Context, store source, limits *timeouts, response *httpapi.ReceiptResponse) error {
+	receipt := response.Receipt
+	committed := &receipt.Certificate.Envelope.Envelope
+	if committed.Round != s.envelope.Round || committed.Unit != s.envelope.Unit {
+		return markInvalid(fmt.Errorf("receipt is for unit %s in round %d", committed.Unit, committed.Round))
+	}
+	if err := s.client.verifyNewReceipt(ctx, receipt); err != nil {
+		return err
+	}
+	statement := &Statement{Checkpoint: receipt.Checkpoint, Transitions: receipt.Transitions}
+	if err := s.client.adoptCheckpoint(ctx, store, limits, statement, response.Consistency); err != nil {
+		return err
+	}
+	if *committed != *s.envelope {
+		s.finish(nil, fmt.Errorf("%w: %w", ErrRefused, protocol.Errorf(protocol.CodeDuplicateUpdate,
+			"round %d has committed another update of unit %s, with blob %s", committed.Round, committed.Unit, committed.Blob)))
+		return nil
+	}
+	s.finishOnce.Do(func() {
+		s.receipt = receipt
+		s.client.emitEvent(store, Event{Kind: EventReceipt, Round: committed.Round, Receipt: receipt})
+	})
+	s.cancel()
+	return nil
+}
+
+// verifyNewReceipt checks receipt, and adds the transitions that make it self-contained.
+func (c *Client) verifyNewReceipt(ctx context.Context, receipt *protocol.Receipt) error {
+	verifySignatures := func() error {
+		receipt.Transitions = c.GetView().Transitions
+		return c.signatures.verifyCheckpoint(c.network.ID, c.buildHistory(receipt.Transitions), &receipt.Checkpoint)
+	}
+	err := verifySignatures()
+	if err != nil {
+		// A later round may have opened with new validators, which signed the checkpoint.
+		if _, syncErr := c.Sync(ctx); isFatal(syncErr) {
+			return syncErr
+		}
+		err = verifySignatures()
+	}
+	if err == nil {
+		err = checkpoint.CheckReceiptProofs(receipt)
+	}
+	return markInvalid(err)
+}
+
+// adoptCheckpoint ties a signed checkpoint to the stored one, and stores the larger. It needs no
+// request if consistencyProof links them.
+func (c *Client) adoptCheckpoint(ctx context.Context, prover source, limits *timeouts, statement *Statement, consistencyProof []protocol.Hash) error {
+	if err := c.viewLock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer c.viewLock.Release(1)
+	view := *c.GetView()
+	storedLog, log := view.Checkpoint.Checkpoint, statement.Checkpoint.Checkpoint
+	if log.Size <= storedLog.Size {
+		return c.proveExtension(ctx, prover, limits, statement, view.getStatement())
+	}
+	if checkpoint.VerifyConsistency(consistencyProof, storedLog, log) != nil {
+		if err := c.proveExtension(ctx, prover, limits, view.getStatement(), statement); err != nil {
+			return err
+		}
+	}
+	view.Checkpoint = statement.Checkpoint
+	return c.storeView(&view)
+}
+
+// acceptClosing ends the submission if the round is closed and its manifest lacks the update.
+// The head alone is not enough, because a hostile store could serve it for a saved update.
+func (s *submission) acceptClosing(ctx context.Context, store source, limits *timeouts, response *httpapi.ReceiptResponse) error {
+	c, round := s.client, s.envelope.Round
+	if !c.GetView().GetRound().IsClosed(round) {
+		head, err := c.verifyHead(ctx, store, limits, response.Closed)
+		if err != nil {
+			return err
+		}
+		if !head.head.Last.State.Round.IsClosed(round) {
+			return markInvalid(fmt.Errorf("round %d is not closed in the head of size %d", round, head.getSize()))
+		}
+		if storedLog := c.GetView().Checkpoint.Checkpoint; checkpoint.VerifyConsistency(response.Consistency, storedLog, head.head.Checkpoint.Checkpoint) == nil {
+			head.prefixes = append(head.prefixes, storedLog)
+		}
+		if _, err := c.synchronize(ctx, head, 1); err != nil {
+			return err
+		}
+	}
+	manifest, err := c.GetManifest(ctx, round)
+	if err != nil {
+		return err
+	}
+	if manifest != nil && manifest.FindUpdate(s.envelope.Unit) != nil {
+		return markInvalid(fmt.Errorf("store denies an update that the manifest of round %d lists", round))
+	}
+	s.finishOnce.Do(func() {
+		s.err = fmt.Errorf("%w: round %d has no update of unit %s", ErrRoundClosed, round, s.envelope.Unit)
+		c.emitEvent(store, Event{Kind: EventClosed, Round: round})
+	})
+	s.cancel()
+	return nil
+}

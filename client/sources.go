@@ -1,0 +1,188 @@
+package client
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/transport"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// source is a store or a mirror.
+type source struct {
+	target transport.Target
+	// depotIndex is -1 for a mirror.
+	depotIndex int
+}
+
+// getGroup identifies the depot of a store, or a mirror. Comparisons count groups.
+func (s source) getGroup() source {
+	if s.depotIndex < 0 {
+		return s
+	}
+	return source{depotIndex: s.depotIndex}
+}
+
+func countGroups(sources []source) int {
+	groups := map[source]bool{}
+	for _, source := range sources {
+		groups[source.getGroup()] = true
+	}
+	return len(groups)
+}
+
+// moveToFront returns sources with those that satisfy isPreferred first, in the same order.
+func moveToFront(sources []source, isPreferred func(source) bool) []source {
+	others := slices.DeleteFunc(slices.Clone(sources), isPreferred)
+	return append(slices.DeleteFunc(sources, func(s source) bool { return !isPreferred(s) }), others...)
+}
+
+// penalty records the recent failures of a store, a depot or a mirror.
+type penalty struct {
+	failureCount int
+	// The source comes last until endTime, and failureCount is forgotten at resetTime.
+	endTime, resetTime time.Time
+}
+
+// sourceSet orders the sources of a client. The order is stable while nothing fails, so that
+// consecutive requests reuse one connection.
+type sourceSet struct {
+	mirrors    []source
+	depotOrder []int
+	// readKey spreads the readers of a depot over its stores.
+	readKey protocol.PublicKey
+
+	mutex     sync.Mutex
+	roster    *protocol.Roster
+	penalties map[source]penalty
+}
+
+func newSourceSet(roster *protocol.Roster, mirrors []string, preferredDepots []int) (*sourceSet, error) {
+	s := &sourceSet{roster: roster, penalties: map[source]penalty{}, readKey: protocol.PublicKey(protocol.HashValue(rand.Uint64()))}
+	for _, depotIndex := range slices.Concat(preferredDepots, rand.Perm(protocol.DepotCount)) {
+		if depotIndex < 0 || depotIndex >= protocol.DepotCount {
+			return nil, fmt.Errorf("preferred depot is %d, expected 0 to %d", depotIndex, protocol.DepotCount-1)
+		}
+		if !slices.Contains(s.depotOrder, depotIndex) {
+			s.depotOrder = append(s.depotOrder, depotIndex)
+		}
+	}
+	for _, mirror := range mirrors {
+		target, err := parseMirror(mirror)
+		if err != nil {
+			return nil, fmt.Errorf("mirror %q: %w", mirror, err)
+		}
+		if source := (source{target: target, depotIndex: -1}); !slices.Contains(s.mirrors, source) {
+			s.mirrors = append(s.mirrors, source)
+		}
+	}
+	return s, nil
+}
+
+func parseMirror(mirror string) (transport.Target, error) {
+	directory, isFileURL := strings.CutPrefix(mirror, "file://")
+	if !isFileURL && strings.Contains(mirror, "://") {
+		return transport.ParseMirrorTarget(mirror)
+	}
+	var err error
+	if isFileURL {
+		if directory, err = url.PathUnescape(directory); err != nil {
+			return transport.Target{}, err
+		}
+	}
+	if information, err := os.Stat(directory); err != nil || !information.IsDir() {
+		return transport.Target{}, fmt.Errorf("%q is neither an http or https URL nor an existing directory", directory)
+	}
+	directory, err = filepath.Abs(directory)
+	return transport.Target{URL: (&url.URL{Scheme: "file", Path: directory}).String()}, err
+}
+
+func (s *sourceSet) setRoster(roster *protocol.Roster) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.roster = roster
+}
+
+// listForRead returns the sources of ledger data and models.
+func (s *sourceSet) listForRead() []source { return s.listForBlob(0, s.readKey, protocol.AllDepots) }
+
+// listForBlob returns the sources of the blob of unit in round, starting with its holders.
+func (s *sourceSet) listForBlob(round uint64, unit protocol.PublicKey, holders protocol.DepotSet) []source {
+	if len(s.mirrors) > 0 {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		return s.sortByPenalty(slices.Clone(s.mirrors), source.getGroup)
+	}
+	depotOrder := s.depotOrder
+	if holders != protocol.AllDepots {
+		// A reader of many blobs spreads them over the holders.
+		depotOrder = rand.Perm(protocol.DepotCount)
+		slices.SortStableFunc(depotOrder, func(a, b int) int { return cmp.Compare(holders>>b&1, holders>>a&1) })
+	}
+	return s.listStores(depotOrder, round, unit)
+}
+
+// listForUpload returns the entry store of each depot for the update of unit in round.
+func (s *sourceSet) listForUpload(round uint64, unit protocol.PublicKey) []source {
+	return s.listStores(s.depotOrder, round, unit)[:protocol.DepotCount]
+}
+
+// listStores returns one store of every depot, and then their siblings, so that a hostile
+// depot gains nothing from listing many stores.
+func (s *sourceSet) listStores(depotOrder []int, round uint64, unit protocol.PublicKey) []source {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	firstStores := make([]source, 0, protocol.DepotCount)
+	var siblings []source
+	for _, depotIndex := range depotOrder {
+		depot := &s.roster[depotIndex]
+		var stores []source
+		for _, store := range depot.Endpoints.RankStores(round, unit) {
+			stores = append(stores, source{target: transport.NewPinnedTarget(store.Address, depot.StoreKey), depotIndex: depotIndex})
+		}
+		stores = s.sortByPenalty(stores, func(store source) source { return store })
+		firstStores, siblings = append(firstStores, stores[0]), append(siblings, stores[1:]...)
+	}
+	return append(s.sortByPenalty(firstStores, source.getGroup), s.sortByPenalty(siblings, source.getGroup)...)
+}
+
+func (s *sourceSet) sortByPenalty(sources []source, getKey func(source) source) []source {
+	if len(s.penalties) == 0 {
+		return sources
+	}
+	now := time.Now()
+	getRank := func(source source) int {
+		if penalty := s.penalties[getKey(source)]; now.Before(penalty.endTime) {
+			return penalty.failureCount
+		}
+		return 0
+	}
+	slices.SortStableFunc(sources, func(a, b source) int { return getRank(a) - getRank(b) })
+	return sources
+}
+
+// penalizeSource moves a source and its depot to the end of the order. A success does not
+// lift a penalty, because a depot that discards uploads may still serve heads.
+func (s *sourceSet) penalizeSource(failed source, roundPeriod time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := time.Now()
+	for key, penalty := range s.penalties {
+		if now.After(penalty.resetTime) {
+			delete(s.penalties, key)
+		}
+	}
+	for _, key := range slices.Compact([]source{failed, failed.getGroup()}) {
+		failureCount := s.penalties[key].failureCount
+		duration := penaltyPeriods * roundPeriod << min(failureCount, maxPenaltyDoublings)
+		s.penalties[key] = penalty{failureCount: failureCount + 1, endTime: now.Add(duration), resetTime: now.Add(2 * duration)}
+	}
+}

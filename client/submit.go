@@ -1,0 +1,183 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+var errNoReceipt = errors.New("no receipt within the failover timeout")
+
+// Update is a signed envelope with its blob. A unit stores both durably before it submits them,
+// because a depot attests only one envelope per round and unit.
+type Update struct {
+	Envelope protocol.SignedEnvelope
+	// Blob holds Size bytes, and supports concurrent reads.
+	Blob io.ReaderAt
+	Size int64
+}
+
+// NewUpdate signs blob as the update of the unit with key in round.
+func NewUpdate(networkID protocol.Hash, key *protocol.PrivateKey, round *protocol.Round, blob []byte, loss float32) *Update {
+	envelope := protocol.Envelope{
+		Round:     round.Number,
+		Unit:      key.GetPublicKey(),
+		BaseModel: round.BaseModel.Model,
+		Blob:      protocol.HashBytes(blob),
+		Loss:      protocol.NewFloat32(loss),
+	}
+	return &Update{Envelope: protocol.SignEnvelope(networkID, key, envelope), Blob: bytes.NewReader(blob), Size: int64(len(blob))}
+}
+
+// Submit uploads update, fails over between depots, and returns a verified receipt that extends
+// the stored checkpoint. It may be called again for the same update, also after its round.
+//
+// No single depot can end it with an error. It fails with ErrRoundClosed if the round's manifest
+// lacks the update, and with ErrRefused if three depots give the same final reason or another
+// update of the unit is committed. When ctx ends first, the outcome is unknown.
+func (c *Client) Submit(ctx context.Context, key *protocol.PrivateKey, update *Update) (*protocol.Receipt, error) {
+	envelope := &update.Envelope.Envelope
+	if envelope.Unit != key.GetPublicKey() {
+		return nil, fmt.Errorf("envelope belongs to unit %s, but key is %s", envelope.Unit, key.GetPublicKey())
+	}
+	view, err := c.requireView(ctx)
+	if err != nil {
+		return nil, err
+	}
+	s := &submission{client: c, key: key, update: update, envelope: envelope, limits: c.newTimeouts(ctx), polls: map[source]chan struct{}{}}
+	if timeLeft := c.GetTimeLeft(); timeLeft > 0 && view.GetRound().Number == envelope.Round {
+		s.limits.budget = max(s.limits.stall, timeLeft/protocol.WeakQuorum)
+	}
+	var offerContext context.Context
+	offerContext, s.cancel = context.WithCancel(ctx)
+	s.offerToDepots(offerContext)
+	s.pollGroup.Wait()
+	s.finish(nil, newCancellationError(ctx, fmt.Sprintf("submit the update of round %d", envelope.Round)))
+	return s.receipt, s.err
+}
+
+// submission is one call of Submit. One goroutine uploads to one depot at a time, while the
+// long polls for a receipt at earlier depots continue and can end it.
+type submission struct {
+	client   *Client
+	key      *protocol.PrivateKey
+	update   *Update
+	envelope *protocol.Envelope
+
+	// These fields belong to the uploading goroutine.
+	limits       *timeouts
+	attemptCount int
+	sentBytes    [protocol.DepotCount]int64
+	refusals     [protocol.DepotCount]protocol.ErrorCode
+	// polls holds, for each store, a channel that is closed when its long poll has ended.
+	polls     map[source]chan struct{}
+	pollGroup sync.WaitGroup
+
+	cancel     context.CancelFunc
+	finishOnce sync.Once
+	receipt    *protocol.Receipt
+	err        error
+}
+
+// finish sets the result, unless there is one, and stops all requests.
+func (s *submission) finish(receipt *protocol.Receipt, err error) {
+	s.finishOnce.Do(func() { s.receipt, s.err = receipt, err })
+	s.cancel()
+}
+
+func (s *submission) offerToDepots(ctx context.Context) {
+	for passCount := 0; ; passCount++ {
+		for _, store := range s.client.sources.listForUpload(s.envelope.Round, s.envelope.Unit) {
+			if s.offerToStore(ctx, store); ctx.Err() != nil {
+				return
+			}
+		}
+		if !sleepFor(ctx, computeBackoff(passCount+2, maxBackoff)) {
+			return
+		}
+	}
+}
+
+// offerToStore uploads to store, unless it is too late, and waits one failover timeout for its
+// receipt or proof of closing.
+func (s *submission) offerToStore(ctx context.Context, store source) {
+	waitStart := time.Now()
+	if !s.isTooLate() {
+		if s.refusals[store.depotIndex] != "" {
+			return
+		}
+		var err error
+		if waitStart, err = s.uploadTo(ctx, store); ctx.Err() != nil || err != nil && !s.handleUploadError(store, err) {
+			return
+		}
+	}
+	select {
+	case <-s.startReceiptPoll(ctx, store):
+	case <-time.After(time.Until(waitStart.Add(s.limits.stall))):
+		s.limits.recordExpiry()
+		_ = s.client.recordFailure(store, errNoReceipt)
+	case <-ctx.Done():
+	}
+}
+
+// isTooLate reports whether the round is closed, or its deadline has passed by more than the
+// error of the clock, so that no upload can commit.
+func (s *submission) isTooLate() bool {
+	round := s.client.GetView().GetRound()
+	clockSkew := s.client.config.Load().config.Parameters.MaxClockSkew.ToDuration()
+	return round.IsClosed(s.envelope.Round) ||
+		round.Number == s.envelope.Round && s.client.clock.getTimeUntil(round.Deadline) < -clockSkew
+}
+
+// handleUploadError records err, and reports whether store claims to have a receipt or a proof
+// of closing.
+func (s *submission) handleUploadError(store source, err error) (hasOutcome bool) {
+	code := getResponseCode(err)
+	if code == protocol.CodeRoundClosed || code == protocol.CodeDuplicateUpdate {
+		return true
+	}
+	if isFatal(err) {
+		s.finish(nil, err)
+		return false
+	}
+	_ = s.client.recordFailure(store, err)
+	if isTimeout(err) {
+		s.limits.recordExpiry()
+	}
+	if code != "" && !code.IsRetryable() {
+		s.refusals[store.depotIndex] = code
+		if isFinalRefusal(code) && s.countRefusals(code) >= protocol.WeakQuorum {
+			s.finish(nil, fmt.Errorf("%w by %d depots: %w", ErrRefused, protocol.WeakQuorum,
+				protocol.Errorf(code, "%s for unit %s in round %d", code, s.envelope.Unit, s.envelope.Round)))
+		}
+	}
+	return false
+}
+
+// isFinalRefusal reports whether code, from an honest depot, means that the envelope is invalid
+// on the chain and so can never commit.
+func isFinalRefusal(code protocol.ErrorCode) bool {
+	switch code {
+	case protocol.CodeUnknownUnit, protocol.CodeRevokedUnit, protocol.CodeNotSampled, protocol.CodeUnknownBaseModel,
+		protocol.CodeInvalidValue, protocol.CodeSizeMismatch, protocol.CodeTooLarge:
+		return true
+	default:
+		return false
+	}
+}
+
+func (s *submission) countRefusals(code protocol.ErrorCode) int {
+	count := 0
+	for _, refusal := range s.refusals {
+		if refusal == code {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,198 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// SyncResult describes one advance of the view.
+type SyncResult struct {
+	// View is the new view, and Previous the one before it, or nil for a new client.
+	View, Previous *View
+	// SummaryCount is the number of summaries that were verified: all since Previous, or the
+	// latest one for a new client. Summaries holds the last 1,024 of them.
+	SummaryCount uint64
+	Summaries    []protocol.Summary
+	// ComparedCount is the number of depots or mirrors whose heads belong to the log of View.
+	ComparedCount int
+	// Failures holds a *SourceError for each forged, stale or unreachable source.
+	Failures []error
+}
+
+// Sync advances the view to the largest head of three depots. It verifies the validator changes,
+// that the head extends the stored checkpoint, and every round summary since.
+//
+// A client that missed rounds needs answers from three depots, or from all mirrors if there are
+// fewer, because retired validator keys may have leaked. Otherwise one answer is enough.
+func (c *Client) Sync(ctx context.Context) (*SyncResult, error) {
+	return c.synchronize(ctx, nil, protocol.WeakQuorum)
+}
+
+// SyncAll is Sync with a comparison of every reachable depot or mirror.
+func (c *Client) SyncAll(ctx context.Context) (*SyncResult, error) {
+	return c.synchronize(ctx, nil, math.MaxInt)
+}
+
+// synchronize advances the view to the largest of at least targetCount heads, if so many are
+// available. The first of them is knownHead, unless that is nil.
+func (c *Client) synchronize(ctx context.Context, knownHead *candidate, targetCount int) (*SyncResult, error) {
+	if err := c.viewLock.Acquire(ctx, 1); err != nil {
+		return nil, newCancellationError(ctx, "sync")
+	}
+	defer c.viewLock.Release(1)
+	m := &comparison{client: c, limits: c.newTimeouts(ctx), base: c.GetView()}
+	if knownHead != nil {
+		if err := m.addHead(ctx, knownHead); err != nil {
+			return nil, err
+		}
+		if err := m.linkHeads(ctx); err != nil {
+			return nil, err
+		}
+		if len(m.heads) == 0 || hasMissedRounds(m.base, knownHead.head) {
+			targetCount = protocol.WeakQuorum
+		}
+	}
+	if len(m.heads) < targetCount {
+		if err := c.compareSources(ctx, m, targetCount); err != nil {
+			return nil, err
+		}
+	}
+	result, err := c.adoptHead(ctx, m.base, m.heads[0], len(m.heads) >= protocol.WeakQuorum)
+	if err != nil {
+		return nil, err
+	}
+	result.ComparedCount, result.Failures = len(m.heads), m.failures
+	return result, nil
+}
+
+// hasMissedRounds reports whether more rounds ended since base than one and a skipped range.
+func hasMissedRounds(base *View, head *protocol.Head) bool {
+	return base != nil && head.Last.State.SummaryCount > base.GetState().SummaryCount+2
+}
+
+// compareSources collects heads until m has enough of them.
+func (c *Client) compareSources(ctx context.Context, m *comparison, targetCount int) error {
+	startTime, sources := time.Now(), c.sources.listForRead()
+	quorum := min(protocol.WeakQuorum, countGroups(sources))
+	unpinnedSources := listUnpinnedSources(sources)
+	for passCount := 0; ; passCount++ {
+		m.retrySources, m.staleHeads = nil, nil
+		if err := m.collectHeads(ctx, sources, targetCount); err != nil {
+			return err
+		}
+		switch {
+		case ctx.Err() != nil:
+			return newCancellationError(ctx, "sync")
+		case len(m.heads) >= quorum || len(m.heads) > 0 && !hasMissedRounds(m.base, m.heads[0].head):
+			return nil
+		case len(m.retrySources) > 0 && time.Since(startTime) < c.retryDuration:
+			sources = m.retrySources
+			sleepFor(ctx, computeBackoff(passCount, maxBackoff))
+		case len(unpinnedSources) > 0 && m.hasKeyMismatch():
+			sources, unpinnedSources = unpinnedSources, nil
+		case len(m.heads) > 0:
+			return summarizeFailures(fmt.Sprintf("sync after missed rounds has %d of %d heads", len(m.heads), quorum), m.failures)
+		default:
+			return summarizeFailures("sync", m.failures)
+		}
+	}
+}
+
+// listUnpinnedSources returns the stores of sources as mirrors. A client that was offline while
+// most store keys were rotated learns the new roster from them.
+func listUnpinnedSources(sources []source) []source {
+	unpinnedSources := slices.DeleteFunc(slices.Clone(sources), func(s source) bool { return s.depotIndex < 0 })
+	for index := range unpinnedSources {
+		unpinnedSources[index].target.Key = protocol.PublicKey{}
+	}
+	return unpinnedSources
+}
+
+// adoptHead verifies the summaries and the roster of a head that extends base, and stores the
+// new view. isCompared tells that enough depots were asked to include an honest one.
+func (c *Client) adoptHead(ctx context.Context, base *View, head *candidate, isCompared bool) (*SyncResult, error) {
+	result := &SyncResult{View: base, Previous: base}
+	hasAdvanced := base == nil || head.getSize() > base.Head.Checkpoint.Checkpoint.Size
+	if hasAdvanced {
+		sources := slices.DeleteFunc(c.sources.listForRead(), func(s source) bool { return s == head.source })
+		sources = slices.Insert(sources, 0, head.source)
+		view := &View{Head: *head.head, Checkpoint: head.head.Checkpoint, Transitions: head.transitions}
+		result.View = view
+		if err := c.verifyNewSummaries(ctx, sources, result); err != nil {
+			return nil, err
+		}
+		roster, err := c.fetchRoster(ctx, sources, base, view.GetState().Roster)
+		if err != nil {
+			return nil, err
+		}
+		view.Roster = *roster
+		if err := c.storeView(view); err != nil {
+			return nil, err
+		}
+	}
+	c.clock.observeBlock(head.head.Last.Header.Time, head.arrivalTime, isCompared && hasAdvanced)
+	c.emitEvent(head.source, Event{Kind: EventHead, Round: result.View.GetRound().Number, Head: &result.View.Head})
+	return result, nil
+}
+
+func (c *Client) fetchRoster(ctx context.Context, sources []source, base *View, hash protocol.Hash) (*protocol.Roster, error) {
+	if base != nil && base.GetState().Roster == hash {
+		return &base.Roster, nil
+	}
+	if genesisRoster := &c.network.Genesis.Depots; protocol.HashValue(genesisRoster) == hash {
+		return genesisRoster, nil
+	}
+	roster, err := fetchObject[protocol.Roster](ctx, c, sources, hash, maxRosterSize)
+	if err != nil {
+		return nil, err
+	}
+	return roster, markInvalid(roster.Validate())
+}
+
+// verifyNewSummaries follows the hash chain of summaries from result.View back to
+// result.Previous, one request at a time, and sets the summaries of result and its view.
+func (c *Client) verifyNewSummaries(ctx context.Context, sources []source, result *SyncResult) error {
+	state := result.View.GetState()
+	start, end, expectedHash := max(1, state.SummaryCount)-1, state.SummaryCount, state.LastSummary
+	if result.Previous != nil {
+		start, result.View.LastSummary = result.Previous.GetState().SummaryCount, result.Previous.LastSummary
+	}
+	for end > start {
+		count := min(end-start, httpapi.MaxSummariesPerRequest)
+		summaries, err := fetchValue(ctx, c, sources, httpapi.FormatSummariesPath(end-count, end), int64(count+1)*httpapi.MaxSummarySize,
+			func(summaries *[]protocol.Summary) error {
+				return verifySummaryChain(*summaries, int(count), expectedHash)
+			})
+		if err != nil {
+			return err
+		}
+		if result.Summaries == nil {
+			result.Summaries, result.View.LastSummary = *summaries, new((*summaries)[count-1])
+		}
+		end, expectedHash, result.SummaryCount = end-count, (*summaries)[0].Previous, result.SummaryCount+count
+	}
+	if result.Previous == nil {
+		return nil
+	}
+	return markInvalid(checkHash("summary that precedes the new ones", expectedHash, result.Previous.GetState().LastSummary))
+}
+
+// verifySummaryChain checks that summaries is a hash chain of count elements that ends in lastHash.
+func verifySummaryChain(summaries []protocol.Summary, count int, lastHash protocol.Hash) error {
+	if len(summaries) != count {
+		return protocol.Errorf(protocol.CodeInvalidProof, "response has %d summaries, expected %d", len(summaries), count)
+	}
+	for _, summary := range slices.Backward(summaries) {
+		if err := checkHash("summary", protocol.HashValue(&summary), lastHash); err != nil {
+			return fmt.Errorf("round %d: %w", summary.Round, err)
+		}
+		lastHash = summary.Previous
+	}
+	return nil
+}

@@ -1,0 +1,116 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/transport"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+var errTooSlow = errors.New("transfer is too slow")
+
+// timeouts holds the limits of one attempt at one source.
+type timeouts struct {
+	// stall is the longest time without progress.
+	stall time.Duration
+	// budget is the longest projected duration of a transfer.
+	budget time.Duration
+	// expiryCount is the number of attempts of the operation that timed out.
+	expiryCount int
+}
+
+func (c *Client) getRoundPeriod() time.Duration {
+	return c.config.Load().config.Parameters.RoundPeriod.ToDuration()
+}
+
+func (c *Client) getFailoverTimeout() time.Duration {
+	return min(maxFailoverTimeout, max(minFailoverTimeout, c.getRoundPeriod()/failoverTimeoutsPerPeriod))
+}
+
+// newTimeouts returns the initial limits of an operation. Before a deadline, each of two slow
+// depots may use a third of the time left.
+func (c *Client) newTimeouts(ctx context.Context) *timeouts {
+	t := &timeouts{stall: c.getFailoverTimeout(), budget: defaultTransferBudget}
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		t.budget = max(t.stall, min(4*defaultTransferBudget, time.Until(deadline)/protocol.WeakQuorum))
+	}
+	return t
+}
+
+// recordExpiry doubles the limits once more attempts have timed out than there are faulty
+// depots, because then the client's own link or the whole network is slow.
+func (t *timeouts) recordExpiry() {
+	if t.expiryCount++; t.expiryCount > protocol.MaxFaultyDepots && t.canGrow() {
+		t.stall, t.budget = min(2*t.stall, 4*maxFailoverTimeout), 2*t.budget
+	}
+}
+
+func (t *timeouts) canGrow() bool {
+	return t.expiryCount <= protocol.MaxFaultyDepots+maxTimeoutDoublings
+}
+
+func isTimeout(err error) bool {
+	return errors.Is(err, transport.ErrStalled) || errors.Is(err, errTooSlow)
+}
+
+// progressMonitor cancels a transfer that will exceed its budget at its average rate. The
+// transport detects stalls; this detects a source that sends or reads a few bytes at a time.
+type progressMonitor struct {
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	// expectedSize is not positive if it is unknown.
+	expectedSize, transferredSize atomic.Int64
+	startTime                     time.Time
+	limits                        timeouts
+	timer                         atomic.Pointer[time.Timer]
+}
+
+func newProgressMonitor(ctx context.Context, limits *timeouts) *progressMonitor {
+	m := &progressMonitor{limits: *limits}
+	m.ctx, m.cancel = context.WithCancelCause(ctx)
+	return m
+}
+
+// startTransfer begins the measurement. It is called at most once.
+func (m *progressMonitor) startTransfer(expectedSize int64) {
+	m.expectedSize.Store(expectedSize)
+	m.startTime = time.Now()
+	m.timer.Store(time.AfterFunc(m.limits.stall, m.checkProgress))
+}
+
+func (m *progressMonitor) checkProgress() {
+	expectedSize, transferredSize := m.expectedSize.Load(), m.transferredSize.Load()
+	if m.ctx.Err() != nil || expectedSize > 0 && transferredSize >= expectedSize {
+		return
+	}
+	projectedSeconds := time.Since(m.startTime).Seconds()
+	if transferredSize > 0 && expectedSize > 0 {
+		projectedSeconds *= float64(expectedSize) / float64(transferredSize)
+	}
+	if projectedSeconds > m.limits.budget.Seconds() {
+		m.cancel(errTooSlow)
+		return
+	}
+	m.timer.Store(time.AfterFunc(m.limits.stall, m.checkProgress))
+}
+
+// endTransfer releases the monitor and returns err, or the reason for which it cancelled.
+func (m *progressMonitor) endTransfer(err error) error {
+	if cause := context.Cause(m.ctx); err != nil && isTimeout(cause) {
+		err = cause
+	}
+	m.cancel(nil)
+	if timer := m.timer.Load(); timer != nil {
+		timer.Stop()
+	}
+	return err
+}
+
+// Write counts data as transferred.
+func (m *progressMonitor) Write(data []byte) (int, error) {
+	m.transferredSize.Add(int64(len(data)))
+	return len(data), nil
+}

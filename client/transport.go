@@ -1,0 +1,84 @@
+package client
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"sync/atomic"
+
+	"github.com/ciderlane/fedledger/internal/transport"
+)
+
+// Traffic counts what a client has used since Open. Bytes include TLS and HTTP overhead.
+type Traffic struct {
+	SentBytes     uint64 `json:"sent_bytes"`
+	ReceivedBytes uint64 `json:"received_bytes"`
+	RequestCount  uint64 `json:"request_count"`
+}
+
+// Subtract returns the traffic since earlier.
+func (t Traffic) Subtract(earlier Traffic) Traffic {
+	return Traffic{t.SentBytes - earlier.SentBytes, t.ReceivedBytes - earlier.ReceivedBytes, t.RequestCount - earlier.RequestCount}
+}
+
+// GetTraffic returns the traffic since Open.
+func (c *Client) GetTraffic() Traffic {
+	return Traffic{c.traffic.sentBytes.Load(), c.traffic.receivedBytes.Load(), c.traffic.requestCount.Load()}
+}
+
+// CloseIdleConnections closes the connections that no request is using.
+func (c *Client) CloseIdleConnections() { c.transport.Close() }
+
+type trafficCounter struct{ sentBytes, receivedBytes, requestCount atomic.Uint64 }
+
+type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
+
+// newTransport returns an HTTP client that counts its traffic and also reads file URLs.
+func newTransport(dial dialFunc, counter *trafficCounter) *transport.Client {
+	if dial == nil {
+		dial = new(net.Dialer).DialContext
+	}
+	stack := transport.Stack{
+		Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+			connection, err := dial(ctx, network, address)
+			if err != nil {
+				return nil, err
+			}
+			return &countingConnection{Conn: connection, counter: counter}, nil
+		},
+		WrapRoundTripper: func(next http.RoundTripper) http.RoundTripper {
+			return &mirrorRoundTripper{next: next, counter: counter}
+		},
+	}
+	return stack.NewClient(transport.ClientOptions{MaxConnectionsPerHost: maxConnectionsPerStore})
+}
+
+type countingConnection struct {
+	net.Conn
+	counter *trafficCounter
+}
+
+func (c *countingConnection) Read(buffer []byte) (int, error) {
+	size, err := c.Conn.Read(buffer)
+	c.counter.receivedBytes.Add(uint64(size))
+	return size, err
+}
+
+func (c *countingConnection) Write(data []byte) (int, error) {
+	size, err := c.Conn.Write(data)
+	c.counter.sentBytes.Add(uint64(size))
+	return size, err
+}
+
+type mirrorRoundTripper struct {
+	next    http.RoundTripper
+	counter *trafficCounter
+}
+
+func (t *mirrorRoundTripper) RoundTrip(request *http.Request) (*http.Response, error) {
+	t.counter.requestCount.Add(1)
+	if request.URL.Scheme == "file" {
+		return http.NewFileTransport(http.Dir("/")).RoundTrip(request)
+	}
+	return t.next.RoundTrip(request)
+}

@@ -1,0 +1,80 @@
+package client
+
+import (
+	"github.com/ciderlane/fedledger/internal/checkpoint"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// View is everything that a client has verified and remembers.
+type View struct {
+	_ struct{} `cbor:",toarray"`
+	// Head is the latest head. Its height never decreases.
+	Head protocol.Head `json:"head"`
+	// Checkpoint is the largest checkpoint seen: that of Head, or of a later receipt.
+	Checkpoint protocol.SignedCheckpoint `json:"checkpoint"`
+	// Transitions holds the validator changes from epoch 1 to the epoch of Head.
+	Transitions []protocol.Transition `json:"transitions"`
+	// Roster is the roster of the state of Head.
+	Roster protocol.Roster `json:"roster"`
+	// LastSummary is nil until a round has an outcome.
+	LastSummary *protocol.Summary `json:"last_summary"`
+}
+
+// GetState returns the state at the head.
+func (v *View) GetState() *protocol.State { return &v.Head.Last.State }
+
+// GetRound returns the current round at the head.
+func (v *View) GetRound() *protocol.Round { return &v.Head.Last.State.Round }
+
+// GetHeight returns the height of the head.
+func (v *View) GetHeight() uint64 { return v.Head.Last.Header.Height }
+
+// verify checks a view that was read from storage.
+func (v *View) verify(network *protocol.Network) error {
+	history, err := verifyTransitions(network, v.Transitions)
+	if err != nil {
+		return err
+	}
+	if err := history.VerifyHead(network.ID, &v.Head); err != nil {
+		return err
+	}
+	if err := history.VerifyCheckpoint(network.ID, &v.Checkpoint); err != nil {
+		return err
+	}
+	if err := checkHash("roster", protocol.HashValue(&v.Roster), v.GetState().Roster); err != nil {
+		return err
+	}
+	var summaryHash protocol.Hash
+	if v.LastSummary != nil {
+		summaryHash = protocol.HashValue(v.LastSummary)
+	}
+	return checkHash("last summary", summaryHash, v.GetState().LastSummary)
+}
+
+// verifyTransitions returns the validator sets that transitions install.
+func verifyTransitions(network *protocol.Network, transitions []protocol.Transition) (checkpoint.ValidatorHistory, error) {
+	history := checkpoint.NewValidatorHistory(network)
+	for index := range transitions {
+		var err error
+		if history, err = history.Extend(network.ID, &transitions[index]); err != nil {
+			return nil, err
+		}
+	}
+	return history, nil
+}
+
+// buildHistory returns the validator sets of transitions that are already verified.
+func (c *Client) buildHistory(transitions []protocol.Transition) checkpoint.ValidatorHistory {
+	history := checkpoint.NewValidatorHistory(c.network)
+	for index := range transitions {
+		history = append(history, transitions[index].Validators)
+	}
+	return history
+}
+
+func checkHash(description string, actual, expected protocol.Hash) error {
+	if actual != expected {
+		return protocol.Errorf(protocol.CodeHashMismatch, "%s has hash %s, expected %s", description, actual, expected)
+	}
+	return nil
+}

@@ -1,0 +1,173 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/internal/transport"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+var errRoundWithheld = errors.New("long poll withheld a round that another depot served")
+
+// WaitForRound returns once the view has a round number above afterRound, and verifies like
+// Sync. It keeps one long poll open, and asks further depots when the next round is overdue.
+// It waits through outages, so it fails with ErrUnavailable only when ctx ends.
+func (c *Client) WaitForRound(ctx context.Context, afterRound uint64) (*SyncResult, error) {
+	total := &SyncResult{View: c.GetView(), Previous: c.GetView()}
+	for failureCount := 0; ; {
+		_, isClockSet := c.clock.estimateTime(time.Now())
+		if total.View = c.GetView(); isClockSet && total.View.GetRound().Number > afterRound {
+			return total, nil
+		}
+		result, err := c.syncNextRound(ctx, afterRound, isClockSet)
+		switch {
+		case err == nil:
+			total.addResult(result)
+		case ctx.Err() != nil:
+			return nil, newCancellationError(ctx, fmt.Sprintf("wait for a round after %d", afterRound))
+		case !errors.Is(err, ErrUnavailable):
+			return nil, err
+		default:
+			failureCount++
+			sleepFor(ctx, computeBackoff(failureCount, min(maxWaitBackoff, max(maxBackoff, c.getRoundPeriod()/10))))
+		}
+	}
+}
+
+func (r *SyncResult) addResult(later *SyncResult) {
+	r.SummaryCount, r.ComparedCount, r.Failures = r.SummaryCount+later.SummaryCount, later.ComparedCount, later.Failures
+	r.Summaries = append(r.Summaries, later.Summaries...)
+	r.Summaries = r.Summaries[max(0, len(r.Summaries)-maxResultSummaries):]
+}
+
+// syncNextRound advances the view once. A client that cannot tell a stale head from a fresh one,
+// because its clock is unset or no long poll works, compares depots instead.
+func (c *Client) syncNextRound(ctx context.Context, afterRound uint64, isClockSet bool) (*SyncResult, error) {
+	if !isClockSet {
+		return c.Sync(ctx)
+	}
+	head := c.pollSources(ctx, afterRound)
+	if head == nil {
+		result, err := c.Sync(ctx)
+		if err == nil && result.View.GetRound().Number <= afterRound {
+			sleepFor(ctx, computeBackoff(16, c.getFailoverTimeout()))
+		}
+		return result, err
+	}
+	// A round that opened much earlier than it arrived may not be the latest one.
+	if c.clock.getTimeUntil(head.head.Last.State.Round.Deadline) < 0 {
+		return c.synchronize(ctx, head, protocol.WeakQuorum)
+	}
+	return c.synchronize(ctx, head, 1)
+}
+
+// longPoll is one running request for the next round.
+type longPoll struct {
+	source    source
+	startTime time.Time
+	cancel    context.CancelFunc
+	head      *candidate
+	err       error
+}
+
+// pollSources returns a head with a round number above afterRound, or nil if every source has
+// failed or ctx has ended. While that round is overdue, it adds a long poll after each failover
+// timeout and keeps the latest three, of which at least one goes to an honest depot.
+func (c *Client) pollSources(ctx context.Context, afterRound uint64) *candidate {
+	var group sync.WaitGroup
+	defer group.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	idleSources := c.sources.listForRead()
+	results := make(chan *longPoll)
+	var polls []*longPoll
+	interval := c.getFailoverTimeout()
+	hedgeTimer := time.NewTimer(c.estimateTimeUntilRound(afterRound) + interval)
+	defer hedgeTimer.Stop()
+	for len(polls) > 0 || len(idleSources) > 0 {
+		if len(idleSources) > 0 {
+			polls = append(polls, c.startLongPoll(ctx, &group, idleSources[0], afterRound, results))
+			idleSources = idleSources[1:]
+		}
+		select {
+		case poll := <-results:
+			if poll.err == nil {
+				c.penalizeOvertakenPolls(polls, poll)
+				return poll.head
+			}
+			_ = c.recordFailure(poll.source, poll.err)
+			polls = slices.DeleteFunc(polls, func(other *longPoll) bool { return other == poll })
+		case <-hedgeTimer.C:
+			if len(polls) >= protocol.WeakQuorum && len(idleSources) > 0 {
+				polls[0].cancel()
+				polls, idleSources = polls[1:], append(idleSources, polls[0].source)
+				interval = min(2*interval, maxWaitBackoff)
+			}
+			hedgeTimer.Reset(interval)
+		case <-ctx.Done():
+			return nil
+		}
+	}
+	return nil
+}
+
+// estimateTimeUntilRound returns the time until the deadline of round number afterRound.
+func (c *Client) estimateTimeUntilRound(afterRound uint64) time.Duration {
+	round := c.GetView().GetRound()
+	periodCount := min(max(afterRound, round.Number)-round.Number, 1024)
+	return max(0, c.clock.getTimeUntil(round.Deadline)) + time.Duration(periodCount)*c.getRoundPeriod()
+}
+
+func (c *Client) startLongPoll(ctx context.Context, group *sync.WaitGroup, source source, afterRound uint64, results chan<- *longPoll) *longPoll {
+	ctx, cancel := context.WithCancel(ctx)
+	poll := &longPoll{source: source, startTime: time.Now(), cancel: cancel}
+	group.Go(func() {
+		defer cancel()
+		if poll.head, poll.err = c.pollSource(ctx, source, afterRound); ctx.Err() != nil {
+			return
+		}
+		select {
+		case results <- poll:
+		case <-ctx.Done():
+		}
+	})
+	return poll
+}
+
+// pollSource repeats a long poll for as long as source holds it open for a plausible time.
+func (c *Client) pollSource(ctx context.Context, source source, afterRound uint64) (*candidate, error) {
+	limits := c.newTimeouts(ctx)
+	for {
+		startTime := time.Now()
+		head, err := c.fetchHead(ctx, source, limits, transport.Request{
+			Path:            fmt.Sprintf("%s?%s=%d", httpapi.PathHead, httpapi.QueryAfterRound, afterRound),
+			ResponseTimeout: httpapi.MaxLongPollDuration + limits.stall,
+		})
+		if err == nil && head.head.Last.State.Round.Number > afterRound {
+			return head, nil
+		}
+		if err == nil {
+			err = fmt.Errorf("%w: long poll ended before a round after %d", ErrStale, afterRound)
+		}
+		if !isRetryable(err) || time.Since(startTime) < httpapi.MaxLongPollDuration/2 {
+			return nil, err
+		}
+	}
+}
+
+// penalizeOvertakenPolls penalizes the sources that were asked before winner, if winner answered
+// at once. After a longer wait, the round was late at all depots.
+func (c *Client) penalizeOvertakenPolls(polls []*longPoll, winner *longPoll) {
+	if time.Since(winner.startTime) > c.getFailoverTimeout()/4 {
+		return
+	}
+	for _, poll := range polls[:max(0, slices.Index(polls, winner))] {
+		_ = c.recordFailure(poll.source, errRoundWithheld)
+	}
+}
