@@ -29,6 +29,11 @@ func (v *View) GetRound() *protocol.Round { return &v.Head.Last.State.Round }
 // GetHeight returns the height of the head.
 func (v *View) GetHeight() uint64 { return v.Head.Last.Header.Height }
 
+// GetTrainingFile returns the 8-bit copy of the base model of the current round.
+func (v *View) GetTrainingFile() ModelFile {
+	return ModelFile{Hash: v.GetRound().BaseModel.Quantized, Round: v.GetRound().Number, Config: v.GetState().Config}
+}
+
 // verify checks a view that was read from storage.
 func (v *View) verify(network *protocol.Network) error {
 	history, err := verifyTransitions(network, v.Transitions)

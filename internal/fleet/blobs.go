@@ -1,0 +1,89 @@
+package fleet
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"io"
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// blobPool holds random chunks that all units of the process share, so that a random blob needs
+// one chunk of memory.
+type blobPool struct {
+	blobSize int
+	// Values are uniform from -amplitude to amplitude, with multiplier 1.
+	amplitude int
+	chunks    []byte
+}
+
+// newBlobPool chooses the amplitude at which the largest group uses 90% of the squared bound on
+// average. A group that is small enough to deviate by 10% is in bound with any values.
+func newBlobPool(schema *protocol.Schema, seed uint64) *blobPool {
+	valueCount := slices.Max(schema.CountGroupChunks()) * protocol.ChunkLength
+	amplitude := math.Sqrt(3*0.9*float64(protocol.MaxSquaredNorm)/float64(valueCount)) - 0.5
+	pool := &blobPool{blobSize: schema.GetBlobSize(), amplitude: int(min(math.MaxInt8, amplitude))}
+	pool.chunks = make([]byte, pool.blobSize+poolSpareChunks*protocol.ChunkSize)
+	random := newRandom("blob pool", seed, 0, 0)
+	for chunk := range slices.Chunk(pool.chunks, protocol.ChunkSize) {
+		pool.fillChunk(chunk, random)
+	}
+	return pool
+}
+
+func (p *blobPool) fillChunk(chunk []byte, random *rand.Rand) {
+	binary.LittleEndian.PutUint16(chunk, 1)
+	for index := 2; index < len(chunk); index++ {
+		chunk[index] = byte(random.IntN(2*p.amplitude+1) - p.amplitude)
+	}
+}
+
+// drawBlob returns a unique first chunk followed by a random window of the pool.
+func (p *blobPool) drawBlob(random *rand.Rand) *splitBlob {
+	start := random.IntN(poolSpareChunks) * protocol.ChunkSize
+	blob := &splitBlob{head: make([]byte, protocol.ChunkSize), tail: p.chunks[start : start+p.blobSize-protocol.ChunkSize]}
+	p.fillChunk(blob.head, random)
+	return blob
+}
+
+var errDroppedOut = errors.New("unit dropped out")
+
+// splitBlob is a blob of which the unit owns head, with at least one chunk, and may share tail.
+type splitBlob struct {
+	head, tail []byte
+	// dropOffset, if positive, is the offset at which reading fails with errDroppedOut.
+	dropOffset int64
+}
+
+func (b *splitBlob) getSize() int64 { return int64(len(b.head) + len(b.tail)) }
+
+func (b *splitBlob) computeHash() protocol.Hash {
+	hasher := sha256.New()
+	hasher.Write(b.head)
+	hasher.Write(b.tail)
+	return protocol.Hash(hasher.Sum(nil))
+}
+
+// exceedBound makes the first value larger than the bound of its group.
+func (b *splitBlob) exceedBound() {
+	binary.LittleEndian.PutUint16(b.head, math.MaxUint16)
+	b.head[2] = math.MaxInt8
+}
+
+// ReadAt implements io.ReaderAt.
+func (b *splitBlob) ReadAt(buffer []byte, offset int64) (size int, err error) {
+	if b.dropOffset > 0 && offset+int64(len(buffer)) > b.dropOffset {
+		buffer, err = buffer[:max(0, b.dropOffset-offset)], errDroppedOut
+	}
+	headSize := int64(len(b.head))
+	size = copy(buffer, b.head[min(offset, headSize):])
+	size += copy(buffer[size:], b.tail[min(max(0, offset-headSize), int64(len(b.tail))):])
+	if size < len(buffer) {
+		err = io.EOF
+	}
+	return size, err
+}

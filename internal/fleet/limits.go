@@ -1,0 +1,21 @@
+package fleet
+
+import "time"
+
+const (
+	// maxConcurrentStarts limits the units that perform their first sync at once, so that the
+	// handshakes of a large fleet do not time out on the simulator's own CPU.
+	maxConcurrentStarts = 32
+	// maxRememberedRounds limits the rounds that a unit can report as missed.
+	maxRememberedRounds = 256
+	// maxDrawnValue limits the parameters and values of a Distribution.
+	maxDrawnValue = 1_000_000
+	// linkBurstSize is the largest read or write on a rate-limited link.
+	linkBurstSize = 8 << 10
+	// poolSpareChunks is the number of positions at which a random blob can start in the pool.
+	poolSpareChunks = 4096
+	// retryPause is the pause after a verification failure of all sources.
+	retryPause = time.Second
+	// disconnectDelay lets the last byte leave before a unit drops out without its receipt.
+	disconnectDelay = 5 * time.Millisecond
+)

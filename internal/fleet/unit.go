@@ -1,0 +1,251 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/trainer"
+	"github.com/ciderlane/fedledger/internal/trainer/crowding"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+type simulatedUnit struct {
+	simulator *simulator
+	index     int
+	key       *protocol.PrivateKey
+	client    *client.Client
+	trainer   trainer.Trainer
+	// reportedTraffic is the traffic that earlier events have covered.
+	reportedTraffic client.Traffic
+
+	// mutex guards the fields that the client's observer uses.
+	mutex         sync.Mutex
+	lastByteTime  time.Time
+	depotIndex    int
+	failoverCount int
+	onLastByte    func()
+}
+
+func newSimulatedUnit(s *simulator, unitIndex int) (*simulatedUnit, error) {
+	config := &s.config
+	u := &simulatedUnit{simulator: s, index: unitIndex, key: DeriveKey(config.Seed, unitIndex), depotIndex: -1}
+	if config.NewTrainer != nil {
+		u.trainer = config.NewTrainer(unitIndex)
+	} else {
+		u.trainer = crowding.NewSyntheticTrainer(config.Seed, unitIndex)
+	}
+	random := newRandom("unit", config.Seed, unitIndex, 0)
+	preferredDepot := unitIndex % protocol.DepotCount
+	if weights := config.DepotWeights; len(weights) > 0 {
+		preferredDepot = min(drawIndex(random, weights, computeSum(weights)), protocol.DepotCount-1)
+	}
+	var err error
+	u.client, err = client.Open(config.Network, client.Options{
+		PreferredDepots: []int{preferredDepot},
+		DialContext:     newDialer(config, unitIndex, config.LinkMbits.drawValue(random)),
+		Observer:        u.observeEvent,
+		SignatureCache:  &s.signatures,
+	})
+	return u, err
+}
+
+func (u *simulatedUnit) observeEvent(event client.Event) {
+	if observer := u.simulator.config.Observer; observer != nil {
+		observer(u.index, event)
+	}
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	switch event.Kind {
+	case client.EventLastByte:
+		if u.lastByteTime.IsZero() {
+			u.lastByteTime = event.Time
+		}
+		if u.onLastByte != nil {
+			time.AfterFunc(disconnectDelay, u.onLastByte)
+		}
+	case client.EventReceipt, client.EventClosed:
+		u.depotIndex = event.DepotIndex
+	case client.EventFailure:
+		u.failoverCount++
+	}
+}
+
+// runRounds takes part in each round until the last one.
+func (u *simulatedUnit) runRounds(ctx context.Context) {
+	config := &u.simulator.config
+	isAfterLastRound := func(round uint64) bool { return config.LastRound > 0 && round > config.LastRound }
+	afterRound := max(config.FirstRound, u.client.GetView().GetRound().Number) - 1
+	for !isAfterLastRound(afterRound + 1) {
+		isCheckingIn := newRandom("check-in", config.Seed, u.index, afterRound).Float64() < config.CheckInFraction
+		if !isCheckingIn {
+			next := u.waitOffline(ctx, afterRound)
+			if next == nil || isAfterLastRound(next.Number) {
+				return
+			}
+			if !next.IsSampled(u.key.GetPublicKey()) {
+				afterRound = next.Number
+				u.client.CloseIdleConnections()
+				continue
+			}
+		}
+		view := u.simulator.waitForView(ctx, u.client, afterRound)
+		if view == nil {
+			return
+		}
+		missedRounds, _ := u.simulator.listRounds(afterRound)
+		afterRound = view.GetRound().Number
+		for index := range missedRounds {
+			if round := &missedRounds[index]; round.Number < afterRound && !isAfterLastRound(round.Number) && round.IsSampled(u.key.GetPublicKey()) {
+				u.reportEvent(u.newEvent(round, OutcomeSkipped))
+			}
+		}
+		if !isAfterLastRound(afterRound) {
+			u.runRound(ctx, view)
+		}
+	}
+}
+
+// waitOffline returns the first round after afterRound that the watcher has seen, or nil.
+func (u *simulatedUnit) waitOffline(ctx context.Context, afterRound uint64) *protocol.Round {
+	for {
+		rounds, roundOpened := u.simulator.listRounds(afterRound)
+		if len(rounds) > 0 {
+			return &rounds[0]
+		}
+		select {
+		case <-roundOpened:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (u *simulatedUnit) newEvent(round *protocol.Round, outcome Outcome) *Event {
+	return &Event{
+		UnitIndex: u.index, Unit: u.key.GetPublicKey(), Round: round.Number, Outcome: outcome,
+		IsOutOfBound: u.index < u.simulator.config.OutOfBoundCount, OpenTime: round.OpenTime.ToTime(), Deadline: round.Deadline.ToTime(),
+	}
+}
+
+// recordTraffic moves the traffic since the previous call into event.
+func (u *simulatedUnit) recordTraffic(event *Event) {
+	total := u.client.GetTraffic()
+	traffic := total.Subtract(u.reportedTraffic)
+	u.reportedTraffic = total
+	event.SentBytes, event.ReceivedBytes, event.RequestCount = traffic.SentBytes, traffic.ReceivedBytes, traffic.RequestCount
+}
+
+func (u *simulatedUnit) reportEvent(event *Event) {
+	u.mutex.Lock()
+	event.EndTime, event.LastByteTime, event.DepotIndex, event.FailoverCount = time.Now(), u.lastByteTime, u.depotIndex, u.failoverCount
+	u.lastByteTime, u.depotIndex, u.failoverCount, u.onLastByte = time.Time{}, -1, 0, nil
+	u.mutex.Unlock()
+	if onEvent := u.simulator.config.OnEvent; onEvent != nil {
+		onEvent(*event)
+	}
+}
+
+func (u *simulatedUnit) runRound(ctx context.Context, view *client.View) {
+	event := u.newEvent(view.GetRound(), OutcomeUnsampled)
+	event.SeenTime, event.Height = time.Now(), view.GetHeight()
+	if view.GetRound().IsSampled(event.Unit) {
+		err := u.contributeUpdate(ctx, view, event)
+		if err != nil && ctx.Err() != nil {
+			return
+		}
+		if event.Outcome = classifyError(err); event.Outcome != OutcomeDropped {
+			event.DropStage = ""
+			if err != nil {
+				event.Error = err.Error()
+			}
+		}
+	}
+	u.recordTraffic(event)
+	u.reportEvent(event)
+}
+
+func classifyError(err error) Outcome {
+	switch {
+	case err == nil:
+		return OutcomeSaved
+	case errors.Is(err, errDroppedOut):
+		return OutcomeDropped
+	case errors.Is(err, client.ErrRoundClosed):
+		return OutcomeClosed
+	case errors.Is(err, client.ErrRefused):
+		return OutcomeRefused
+	case errors.Is(err, context.DeadlineExceeded):
+		return OutcomeSkipped
+	default:
+		return OutcomeFailed
+	}
+}
+
+func drawDropStage(random *rand.Rand, dropout Dropout) string {
+	stages := []string{StageBeforeDownload, StageAfterDownload, StageMidUpload, StageBeforeReceipt, ""}
+	return stages[drawIndex(random, []float64{dropout.BeforeDownload, dropout.AfterDownload, dropout.MidUpload, dropout.BeforeReceipt}, 1)]
+}
+
+// contributeUpdate performs the round of a sampled unit, and records its stages in event.
+func (u *simulatedUnit) contributeUpdate(ctx context.Context, view *client.View, event *Event) error {
+	config := &u.simulator.config
+	random := newRandom("round", config.Seed, u.index, event.Round)
+	event.DropStage = drawDropStage(random, config.Dropout)
+	update, err := u.prepareUpdate(ctx, view, event, random)
+	if err != nil {
+		return err
+	}
+	if random.Float64() < config.FinishBeforeDeadlineFraction {
+		sleepFor(ctx, u.client.GetTimeLeft()-config.FinishBeforeDeadlineSeconds.drawDuration(random))
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	if event.DropStage == StageBeforeReceipt {
+		u.mutex.Lock()
+		u.onLastByte = func() { cancel(errDroppedOut) }
+		u.mutex.Unlock()
+	}
+	event.SubmitTime, event.Blob = time.Now(), update.Envelope.Envelope.Blob
+	event.Receipt, err = u.client.Submit(ctx, u.key, update)
+	return err
+}
+
+// prepareUpdate downloads the model and returns the signed update, unless the deadline passes.
+func (u *simulatedUnit) prepareUpdate(ctx context.Context, view *client.View, event *Event, random *rand.Rand) (*client.Update, error) {
+	config := &u.simulator.config
+	if event.DropStage == StageBeforeDownload {
+		return nil, errDroppedOut
+	}
+	ctx, cancel := context.WithTimeout(ctx, u.client.GetTimeLeft())
+	defer cancel()
+	if !sleepFor(ctx, config.ArrivalSeconds.drawDuration(random)) {
+		return nil, ctx.Err()
+	}
+	if _, err := u.client.DownloadModel(ctx, view.GetTrainingFile(), nil); err != nil {
+		return nil, err
+	}
+	if event.ModelTime = time.Now(); event.DropStage == StageAfterDownload {
+		return nil, errDroppedOut
+	}
+	if !sleepFor(ctx, config.TrainingSeconds.drawDuration(random)) {
+		return nil, ctx.Err()
+	}
+	blob, loss, err := u.produceBlob(ctx, view, random)
+	if err != nil {
+		return nil, err
+	}
+	if event.IsOutOfBound {
+		blob.exceedBound()
+	}
+	if event.DropStage == StageMidUpload {
+		blob.dropOffset = 1 + random.Int64N(blob.getSize()-1)
+	}
+	envelope := protocol.Envelope{
+		Round: event.Round, Unit: event.Unit, BaseModel: view.GetRound().BaseModel.Model, Blob: blob.computeHash(), Loss: protocol.NewFloat32(loss),
+	}
+	return &client.Update{Envelope: protocol.SignEnvelope(config.Network.ID, u.key, envelope), Blob: blob, Size: blob.getSize()}, nil
+}

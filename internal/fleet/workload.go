@@ -1,0 +1,78 @@
+package fleet
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/aggregate"
+	"github.com/ciderlane/fedledger/internal/tensor"
+	"github.com/ciderlane/fedledger/internal/trainer"
+	"github.com/ciderlane/fedledger/internal/update"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// inputCache holds the read-only inputs of the latest round.
+type inputCache struct {
+	mutex      sync.Mutex
+	poolConfig protocol.Hash
+	pool       *blobPool
+	modelHash  protocol.Hash
+	model      *tensor.Model
+}
+
+func (s *simulator) getBlobPool(configHash protocol.Hash, schema *protocol.Schema) *blobPool {
+	s.inputs.mutex.Lock()
+	defer s.inputs.mutex.Unlock()
+	if s.inputs.poolConfig != configHash {
+		s.inputs.poolConfig, s.inputs.pool = configHash, newBlobPool(schema, s.config.Seed)
+	}
+	return s.inputs.pool
+}
+
+// getBaseModel returns the decoded 8-bit model, which the watcher downloads once.
+func (s *simulator) getBaseModel(ctx context.Context, file client.ModelFile, schema *protocol.Schema) (*tensor.Model, error) {
+	s.inputs.mutex.Lock()
+	defer s.inputs.mutex.Unlock()
+	if s.inputs.modelHash == file.Hash {
+		return s.inputs.model, nil
+	}
+	data, err := s.watcher.GetModel(ctx, file)
+	if err != nil {
+		return nil, err
+	}
+	model, err := aggregate.DecodeQuantized(schema, data)
+	if err == nil {
+		s.inputs.modelHash, s.inputs.model = file.Hash, model
+	}
+	return model, err
+}
+
+// produceBlob returns the update of the unit for the round of view, and its loss.
+func (u *simulatedUnit) produceBlob(ctx context.Context, view *client.View, random *rand.Rand) (*splitBlob, float32, error) {
+	s, round := u.simulator, view.GetRound().Number
+	config, err := u.client.GetConfig(ctx, view.GetState().Config)
+	if err != nil {
+		return nil, 0, err
+	}
+	if s.config.Workload == WorkloadRandom {
+		return s.getBlobPool(view.GetState().Config, &config.Schema).drawBlob(random), random.Float32(), nil
+	}
+	base, err := s.getBaseModel(ctx, view.GetTrainingFile(), &config.Schema)
+	if err != nil {
+		return nil, 0, err
+	}
+	if err := s.trainingSlots.Acquire(ctx, 1); err != nil {
+		return nil, 0, err
+	}
+	defer s.trainingSlots.Release(1)
+	result, err := u.trainer.Train(ctx, &trainer.Request{
+		Model: base, Round: round, TimeLeft: u.client.GetTimeLeft(), Config: config.Parameters.TrainerConfig,
+	})
+	if err != nil {
+		return nil, 0, err
+	}
+	blob, err := update.Encode(config, base, result.Model, round, u.key.GetPublicKey())
+	return &splitBlob{head: blob}, result.Loss, err
+}
