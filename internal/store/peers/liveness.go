@@ -54,11 +54,7 @@ func (p *Pool) GetDowntime(peer Peer) (downtime time.Duration) {
 }
 
 // WatchLiveness returns a channel that is closed when a store next goes down or comes up.
-func (p *Pool) WatchLiveness() <-chan struct{} {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.livenessChanged
-}
+func (p *Pool) WatchLiveness() <-chan struct{} { return p.livenessChanges.Watch() }
 
 func (p *Pool) triggerProbe(peer Peer) {
 	p.accessState(peer, func(state *peerState) {
@@ -71,10 +67,8 @@ func (p *Pool) triggerProbe(peer Peer) {
 	})
 }
 
-// Run probes the other stores of the roster until ctx is done, then closes the idle
-// connections.
+// Run probes the other stores of the roster until ctx is done.
 func (p *Pool) Run(ctx context.Context) error {
-	defer p.closeClients()
 	var probeLoops sync.WaitGroup
 	defer probeLoops.Wait()
 	ticker := time.NewTicker(liveProbeInterval)
@@ -91,7 +85,8 @@ func (p *Pool) Run(ctx context.Context) error {
 	}
 }
 
-func (p *Pool) closeClients() {
+// Close closes the idle connections. Call it after the last request.
+func (p *Pool) Close() {
 	p.probeClient.Close()
 	for _, client := range p.clients {
 		client.Close()
@@ -152,8 +147,7 @@ func (p *Pool) recordProbe(peer Peer, err error) {
 		if state.downTime = (time.Time{}); !isLive {
 			state.downTime = time.Now()
 		}
-		close(p.livenessChanged)
-		p.livenessChanged = make(chan struct{})
+		p.livenessChanges.Broadcast()
 	})
 	gaugeValue := 0.0
 	if isLive {

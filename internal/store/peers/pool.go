@@ -21,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/ciderlane/fedledger/internal/notify"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -64,13 +65,12 @@ type Pool struct {
 	options Options
 	clients [Bulk + 1]*transport.Client
 	// probeClient is separate, so that exhausted pools do not make a store appear down.
-	probeClient *transport.Client
-	isLiveGauge *prometheus.GaugeVec
+	probeClient     *transport.Client
+	isLiveGauge     *prometheus.GaugeVec
+	livenessChanges notify.Signal
 
 	mutex  sync.Mutex
 	states map[Peer]*peerState
-	// livenessChanged is closed and replaced when a store goes down or comes up.
-	livenessChanged chan struct{}
 }
 
 // NewPool returns a pool in which every store counts as live until Run has probed it.
@@ -90,8 +90,7 @@ func NewPool(options Options) *Pool {
 		isLiveGauge: promauto.With(options.Registerer).NewGaugeVec(prometheus.GaugeOpts{
 			Name: "fedledger_store_peer_live", Help: "1 if the last probe of another store succeeded.",
 		}, []string{"depot", "store"}),
-		states:          map[Peer]*peerState{},
-		livenessChanged: make(chan struct{}),
+		states: map[Peer]*peerState{},
 	}
 }
 

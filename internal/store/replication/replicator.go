@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/ciderlane/fedledger/internal/blobfiles"
+	"github.com/ciderlane/fedledger/internal/notify"
 	"github.com/ciderlane/fedledger/internal/store/peers"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -147,20 +148,12 @@ func signalChannel(channel chan<- struct{}) {
 func (r *Replicator) Run(ctx context.Context) error {
 	defer r.requests.Wait()
 	defer r.updateScheduler(func(time.Time) { r.isStopped = true })
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-r.jobAdded:
-		}
-		for jobCount := 1; jobCount > 0; jobCount = r.updateScheduler(r.removeCommittedJobs) {
-			select {
-			case <-ctx.Done():
-				return nil
-			case <-time.After(scheduleInterval):
-			}
+	for notify.WaitForChannel(ctx, r.jobAdded) == nil {
+		for hasJobs := true; hasJobs && notify.WaitForDuration(ctx, scheduleInterval) == nil; {
+			hasJobs = r.updateScheduler(r.removeCommittedJobs) > 0
 		}
 	}
+	return nil
 }
 
 // removeCommittedJobs ends the jobs whose unit was committed through another entry store.

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/ciderlane/fedledger/internal/blobfiles"
+	"github.com/ciderlane/fedledger/internal/notify"
 	"github.com/ciderlane/fedledger/internal/store/mirror"
 	"github.com/ciderlane/fedledger/internal/store/peers"
 	"github.com/ciderlane/fedledger/internal/transport"
@@ -22,11 +23,13 @@ type BlobOptions struct {
 	Mirror *mirror.Mirror
 	Blobs  *blobfiles.Store
 	Peers  *peers.Pool
+	// Downloads is shared with the model downloads, which go first.
+	Downloads *DownloadQueue
 	// IsLinkBusy reports whether replication or publication needs the link. Readers of blobs
 	// have the lowest priority, and are paced meanwhile.
 	IsLinkBusy func() bool
-	// OnDamagedBlob reports a replica that this store should hold but cannot read. It does
-	// not block.
+	// OnDamagedBlob reports a replica that is missing or unreadable, whether or not this
+	// store should hold it. It does not block.
 	OnDamagedBlob func(blobfiles.Key)
 }
 
@@ -60,18 +63,21 @@ func (h *BlobHandlers) serveBlob(writer http.ResponseWriter, request *http.Reque
 		return err
 	}
 	key := blobfiles.NewUpdateKey(round.manifest.Round, update)
+	releaseSlot, err := h.options.Downloads.Acquire(request.Context(), PriorityAudit)
+	if err != nil {
+		return err
+	}
+	defer releaseSlot()
 	writeContent := func(content io.ReadSeeker) {
-		writeBlob(writer, request, transport.CacheImmutable, key, &pacedReader{ReadSeeker: content, ctx: request.Context(), handlers: h})
+		paced := &pacedReader{ReadSeeker: content, ctx: request.Context(), handlers: h, releaseSlot: releaseSlot}
+		writeBlob(writer, request, transport.CacheImmutable, key, paced)
 	}
 	if file, err := h.options.Blobs.OpenSizedBlob(key, round.blobSize); err == nil {
 		defer file.Close()
 		writeContent(io.NewSectionReader(file, 0, int64(round.blobSize)))
 		return nil
 	}
-	if self, isMember := h.options.Peers.GetSelf(); isMember && update.Holders.Contains(self.DepotIndex) &&
-		h.options.Peers.IsSelf(h.options.Peers.RankStores(self.DepotIndex, key.Round, key.Unit)[0]) {
-		h.options.OnDamagedBlob(key)
-	}
+	h.options.OnDamagedBlob(key)
 	return h.relayBlob(request.Context(), key, update.Holders, round.blobSize, writeContent)
 }
 
@@ -127,15 +133,16 @@ type pacedReader struct {
 	io.ReadSeeker
 	ctx      context.Context
 	handlers *BlobHandlers
+	// releaseSlot frees the download slot, which a waiting reader does not use. It is idempotent.
+	releaseSlot func()
 }
 
 func (r *pacedReader) Read(buffer []byte) (int, error) {
 	buffer = buffer[:min(len(buffer), pacedReadSize)]
 	for r.handlers.options.IsLinkBusy() && !r.handlers.busyLimiter.AllowN(time.Now(), len(buffer)) {
-		select {
-		case <-r.ctx.Done():
-			return 0, r.ctx.Err()
-		case <-time.After(pacingInterval):
+		r.releaseSlot()
+		if err := notify.WaitForDuration(r.ctx, pacingInterval); err != nil {
+			return 0, err
 		}
 	}
 	return r.ReadSeeker.Read(buffer)

@@ -18,6 +18,8 @@ import (
 type ReplicaHandlers struct {
 	Holder *replication.Holder
 	Blobs  *blobfiles.Store
+	// OnDamagedBlob is as in BlobOptions. The key comes from the peer and is untrusted.
+	OnDamagedBlob func(blobfiles.Key)
 }
 
 // RegisterRoutes adds the peer paths for replicas to mux.
@@ -52,6 +54,7 @@ func (h ReplicaHandlers) serveReplica(writer http.ResponseWriter, request *http.
 	}
 	file, err := h.Blobs.OpenBlob(key)
 	if errors.Is(err, fs.ErrNotExist) {
+		h.OnDamagedBlob(key)
 		return protocol.Errorf(protocol.CodeNotFound, "store has no replica of blob %s in round %d", key.Blob, round)
 	} else if err != nil {
 		return err

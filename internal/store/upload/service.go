@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/ciderlane/fedledger/internal/notify"
 	"github.com/ciderlane/fedledger/internal/store/replication"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -63,14 +64,10 @@ func NewService(options Options) *Service {
 
 // Run admits waiting uploads as the backlog shrinks, until ctx is done.
 func (s *Service) Run(ctx context.Context) error {
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-s.options.Replicator.WatchBacklog():
-			s.admission.admitWaiters()
-		}
+	for notify.WaitForChannel(ctx, s.options.Replicator.WatchBacklog()) == nil {
+		s.admission.admitWaiters()
 	}
+	return nil
 }
 
 // Request is a HEAD or PATCH request.
@@ -89,7 +86,7 @@ type Patch struct {
 	Offset int64
 	// Size and BlobSize are the declared sizes of Body and of the whole upload, or negative.
 	Size, BlobSize int64
-	Body replication.Body
+	Body           replication.Body
 }
 
 // Progress is the state of an upload. It is complete if Offset equals Size.

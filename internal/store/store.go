@@ -1,0 +1,236 @@
+// Package store assembles the store daemon: the ledger mirror, the write path for updates,
+// publication, repair and the HTTP handlers.
+//
+// Call New, then Run once. The data directory holds:
+//
+//	ledger/   the ledger database
+//	blobs/    update blobs, by round
+//	models/   model files, by hash
+//
+// All disk and network access passes through Config.FS and Config.Stack, so a test can
+// crash a store or make it misbehave. GetStatus is safe for concurrent use during Run.
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ciderlane/fedledger/internal/blobfiles"
+	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/internal/ledgerdb"
+	"github.com/ciderlane/fedledger/internal/store/mirror"
+	"github.com/ciderlane/fedledger/internal/store/modelfiles"
+	"github.com/ciderlane/fedledger/internal/store/peers"
+	"github.com/ciderlane/fedledger/internal/store/publication"
+	"github.com/ciderlane/fedledger/internal/store/repair"
+	"github.com/ciderlane/fedledger/internal/store/replication"
+	"github.com/ciderlane/fedledger/internal/store/server"
+	"github.com/ciderlane/fedledger/internal/store/upload"
+	"github.com/ciderlane/fedledger/internal/transport"
+	"github.com/ciderlane/fedledger/internal/vfs"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// Names within the data directory.
+const (
+	LedgerDirectoryName = "ledger"
+	BlobDirectoryName   = "blobs"
+	ModelDirectoryName  = "models"
+)
+
+// Store is one store process of a depot.
+type Store struct {
+	config Config
+	// closers holds what New opened, in that order.
+	closers []io.Closer
+
+	blobs      *blobfiles.Store
+	models     *modelfiles.Store
+	mirror     *mirror.Mirror
+	submitter  *mirror.Submitter
+	peers      *peers.Pool
+	holder     *replication.Holder
+	replicator *replication.Replicator
+	uploads    *upload.Service
+	publisher  *publication.Publisher
+	repairer   *repair.Repairer
+}
+
+// New opens the data directory. After a success, Run releases it and closes the listeners.
+func New(config Config) (*Store, error) {
+	if err := config.applyDefaults(); err != nil {
+		return nil, err
+	}
+	s := &Store{config: config}
+	for _, step := range []func() error{s.openLedger, s.openWritePath, s.openPublication} {
+		if err := step(); err != nil {
+			return nil, errors.Join(err, s.closeStorage())
+		}
+	}
+	s.warnIfUnlisted()
+	return s, nil
+}
+
+func (s *Store) getPath(name string) string { return s.config.FS.PathJoin(s.config.Directory, name) }
+
+func (s *Store) openLedger() error {
+	c := &s.config
+	lock, err := vfs.OpenDataDirectory(c.FS, c.Directory, "store", c.Network.ID)
+	if err != nil {
+		return err
+	}
+	s.closers = append(s.closers, lock)
+	db, err := ledgerdb.Open(c.FS, s.getPath(LedgerDirectoryName), c.Network, c.Logger)
+	if err != nil {
+		return err
+	}
+	s.closers = append(s.closers, db)
+	s.mirror, err = mirror.New(mirror.Options{
+		Network: c.Network, DB: db, Key: c.Key, Stack: c.Stack, MirrorURLs: c.MirrorURLs,
+		Now: c.Now, Logger: c.Logger, Registerer: c.Registerer,
+	})
+	if err == nil {
+		s.submitter = mirror.NewSubmitter(s.mirror)
+	}
+	return err
+}
+
+func (s *Store) openWritePath() (err error) {
+	c := &s.config
+	s.blobs, err = blobfiles.Open(blobfiles.Options{
+		FS: c.FS, Directory: s.getPath(BlobDirectoryName), ReserveBytes: c.DiskReserveBytes, Registerer: c.Registerer,
+	})
+	if err != nil {
+		return err
+	}
+	s.peers = peers.NewPool(peers.Options{
+		Key: c.Key, Name: c.Name, GetRoster: func() *protocol.Roster { return s.mirror.GetSnapshot().Roster },
+		Stack: c.Stack, Logger: c.Logger, Registerer: c.Registerer,
+	})
+	s.holder = replication.NewHolder(replication.HolderOptions{Key: c.Key, Ledger: s.mirror, Blobs: s.blobs, Logger: c.Logger})
+	s.replicator = replication.NewReplicator(replication.ReplicatorOptions{
+		Ledger: s.mirror, Submitter: s.submitter, Blobs: s.blobs, Peers: s.peers, Logger: c.Logger, Registerer: c.Registerer,
+	})
+	s.uploads = upload.NewService(upload.Options{
+		NetworkID: c.Network.ID, StoreKey: c.Key.GetPublicKey(), Holder: s.holder, Replicator: s.replicator, Registerer: c.Registerer,
+	})
+	return nil
+}
+
+func (s *Store) openPublication() (err error) {
+	c := &s.config
+	if s.models, err = modelfiles.Open(c.FS, s.getPath(ModelDirectoryName), c.Logger); err != nil {
+		return err
+	}
+	var initialModel []byte
+	if c.InitialModelPath != "" {
+		if initialModel, err = vfs.ReadFile(c.FS, c.InitialModelPath); err != nil {
+			return fmt.Errorf("read the initial model: %w", err)
+		}
+	}
+	s.publisher, err = publication.New(publication.Config{
+		Key: c.Key, Mirror: s.mirror, Peers: s.peers, Blobs: s.blobs, Models: s.models, SubmitEntry: s.submitter.Submit,
+		OnDamagedBlob: func(key blobfiles.Key) { s.repairer.ReportDamagedBlob(key) },
+		InitialModel:  initialModel, Logger: c.Logger, Registerer: c.Registerer,
+	})
+	if err != nil {
+		return err
+	}
+	s.repairer, err = repair.New(repair.Config{
+		Mirror: s.mirror, Peers: s.peers, Blobs: s.blobs, Models: s.models, Publisher: s.publisher,
+		FS: c.FS, BlobDirectory: s.getPath(BlobDirectoryName), ReserveBytes: c.DiskReserveBytes,
+		Now: c.Now, Logger: c.Logger, Registerer: c.Registerer,
+	})
+	return err
+}
+
+// warnIfUnlisted reports a likely mistake in the configuration. It is no error: a proposal
+// that adds this store may follow, or may be in blocks that the mirror has yet to fetch.
+func (s *Store) warnIfUnlisted() {
+	if self, _ := s.peers.GetSelf(); self.Address == "" {
+		s.config.Logger.Warn("stored roster has no store with this key and name; the store gets no uploads until it does",
+			"key", self.Key, "name", self.Name, "height", s.mirror.GetSnapshot().Header.Height)
+	}
+}
+
+func (s *Store) closeStorage() error {
+	var errs []error
+	for _, closer := range slices.Backward(s.closers) {
+		errs = append(errs, closer.Close())
+	}
+	return errors.Join(errs...)
+}
+
+// Run serves until ctx is done, and then returns nil. It returns an error if a listener or
+// the ledger database fails.
+func (s *Store) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, run := range []func(context.Context) error{
+		s.mirror.Run, s.submitter.Run, s.peers.Run, s.holder.Run, s.replicator.Run, s.uploads.Run, s.publisher.Run, s.repairer.Run,
+	} {
+		group.Go(func() error { return run(ctx) })
+	}
+	c, handler := &s.config, s.buildHandler()
+	group.Go(func() error {
+		return c.Stack.Serve(ctx, c.Listener, transport.ServerOptions{
+			Handler: handler, Key: c.Key, WebCertificate: c.WebCertificate, IsPeerKey: s.peers.IsStoreKey, Logger: c.Logger,
+		})
+	})
+	if c.PlainListener != nil {
+		group.Go(func() error {
+			return c.Stack.Serve(ctx, c.PlainListener, transport.ServerOptions{
+				Handler: handler, MaxConnections: maxPlainConnections, Logger: c.Logger,
+			})
+		})
+	}
+	err := group.Wait()
+	s.peers.Close()
+	return errors.Join(err, s.closeStorage())
+}
+
+func (s *Store) buildHandler() http.Handler {
+	downloads := &server.DownloadQueue{}
+	return server.NewRouter(s.peers,
+		server.NewLedgerHandlers(s.mirror, s.submitter),
+		server.StatusHandlers{GetStatus: s.GetStatus},
+		server.UploadHandlers{Service: s.uploads},
+		server.ReplicaHandlers{Holder: s.holder, Blobs: s.blobs, OnDamagedBlob: s.repairer.ReportDamagedBlob},
+		server.NewBlobHandlers(server.BlobOptions{
+			Mirror: s.mirror, Blobs: s.blobs, Peers: s.peers, Downloads: downloads,
+			IsLinkBusy: s.isLinkBusy, OnDamagedBlob: s.repairer.ReportDamagedBlob,
+		}),
+		&server.ModelHandlers{Mirror: s.mirror, Models: s.models, Publisher: s.publisher, Repairer: s.repairer, Downloads: downloads},
+		&server.SumHandlers{Publisher: s.publisher, Peers: s.peers},
+		&server.RepairHandlers{Publisher: s.publisher, Repairer: s.repairer, Peers: s.peers},
+	)
+}
+
+// isLinkBusy reports whether replication or publication is waiting for the link.
+func (s *Store) isLinkBusy() bool {
+	if manifest := s.mirror.GetSnapshot().Manifest; manifest != nil {
+		return s.config.Now().Sub(manifest.CutoffTime.ToTime()) < publicationPriorityDuration
+	}
+	return s.replicator.GetLoad().Backlog > 0
+}
+
+// GetStatus returns what the store serves at httpapi.PathStatus. DepotIndex is -1 while the
+// roster lacks the store's key.
+func (s *Store) GetStatus() httpapi.Status {
+	snapshot, ledger, content := s.mirror.GetSnapshot(), s.mirror.GetStatus(), s.repairer.GetStatus()
+	self, _ := s.peers.GetSelf()
+	usage, _ := s.config.FS.GetDiskUsage(s.config.Directory) // Zero if the filesystem cannot report it.
+	return httpapi.Status{
+		NetworkID: snapshot.NetworkID, Version: s.config.Version, DepotIndex: self.DepotIndex, StoreName: s.config.Name,
+		Time: protocol.NewTimestamp(s.config.Now()), Height: snapshot.Header.Height, BlockTime: snapshot.Header.Time,
+		CheckpointSize: ledger.CheckpointSize, Round: snapshot.State.Round, UpdateCount: snapshot.Header.UpdateCount,
+		IsCatchingUp: ledger.IsCatchingUp || content.IsCatchingUp, IsValidatorReachable: ledger.IsValidatorReachable,
+		MissingBlobCount: content.MissingBlobCount, DiskDaysLeft: content.DiskDaysLeft,
+		DiskFreeBytes: usage.AvailBytes, DiskTotalBytes: usage.TotalBytes,
+	}
+}
