@@ -1,0 +1,164 @@
+package simulation
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/chain"
+	"github.com/ciderlane/fedledger/internal/checkpoint"
+	"github.com/ciderlane/fedledger/internal/consensus"
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/validator/engine"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+type voteSlot struct {
+	key          protocol.PublicKey
+	height, view uint64
+	voteType     protocol.VoteType
+}
+
+// checker observes what honest nodes write and send, across their restarts.
+type checker struct {
+	world *world
+	// results and log hold the first block that an honest node stored at each height.
+	results []*chain.Result
+	log     checkpoint.MemoryLog
+	votes   map[voteSlot]protocol.Hash
+	// commitVoters holds the honest signers of each commit vote. decisions holds, by
+	// height, the block for which they and the Byzantine depots could form a certificate.
+	commitVoters map[protocol.Vote]protocol.DepotSet
+	decisions    map[uint64]protocol.Hash
+	// maxClockOffset is the largest offset that an honest clock has had.
+	maxClockOffset    time.Duration
+	equivocationCount int
+}
+
+func newChecker(w *world) checker {
+	_, genesis := chain.New(w.fixture.Network)
+	c := checker{
+		world: w, results: []*chain.Result{genesis}, votes: map[voteSlot]protocol.Hash{},
+		commitVoters: map[protocol.Vote]protocol.DepotSet{}, decisions: map[uint64]protocol.Hash{},
+	}
+	c.log.Append(genesis.Snapshot.BlockHash)
+	return c
+}
+
+func (c *checker) getSnapshot() *chain.Snapshot { return c.results[len(c.results)-1].Snapshot }
+
+func (c *checker) checkWrites(n *node, ready *engine.Ready) {
+	if n.role.isByzantine() {
+		return
+	}
+	for _, commit := range ready.Commits {
+		snapshot := commit.Result.Snapshot
+		c.checkDecision(snapshot.Header.Height, snapshot.BlockHash)
+		if snapshot.Header.Height == uint64(len(c.results)) {
+			c.checkNewBlock(commit)
+			c.results = append(c.results, commit.Result)
+			c.log.Append(snapshot.BlockHash)
+		}
+	}
+	for _, signed := range ready.Checkpoints {
+		c.checkCheckpoint(n, signed, protocol.Quorum)
+	}
+}
+
+func (c *checker) checkDecision(height uint64, blockHash protocol.Hash) {
+	if previous, isDecided := c.decisions[height]; isDecided && previous != blockHash {
+		c.world.reportViolation("fork at height %d: blocks %s and %s", height, previous, blockHash)
+	}
+	c.decisions[height] = blockHash
+}
+
+func (c *checker) checkNewBlock(commit engine.Commit) {
+	w, parent, block := c.world, c.getSnapshot(), commit.Result.Block
+	header, certificate := &block.Header, commit.Certificate
+	expectedVote := protocol.Vote{Type: protocol.VoteCommit, Height: header.Height, View: certificate.Vote.View, Block: header.ComputeHash()}
+	if certificate.Vote != expectedVote {
+		w.reportViolation("block %d has a certificate of vote %+v, expected %+v", header.Height, certificate.Vote, expectedVote)
+	}
+	c.checkSignatures(&parent.Validators.Keys, expectedVote.BuildMessage(parent.NetworkID), certificate.Signatures, protocol.Quorum)
+	maxTime := max(parent.Header.Time+1, testchain.StartTime.Add(protocol.NewMilliseconds(w.now+c.maxClockOffset+maxClockSkew)))
+	if header.Time > maxTime {
+		w.reportViolation("block %d has time %d, expected at most %d", header.Height, header.Time, maxTime)
+	}
+	for index := range block.Entries {
+		if err := verifyEntry(parent.NetworkID, parent.StoreKeys, &block.Entries[index]); err != nil {
+			w.reportViolation("block %d holds entry %d: %v", header.Height, index, err)
+		}
+	}
+}
+
+func (c *checker) checkSignatures(keys *protocol.DepotKeys, message []byte, signatures protocol.MultiSignature, threshold int) {
+	if err := signatures.CheckSigners(threshold); err != nil {
+		c.world.reportViolation("signatures on %q: %v", message, err)
+	}
+	for depotIndex, signature := range signatures.All() {
+		if !(hashScheme{}).Verify(keys[depotIndex], message, signature) {
+			c.world.reportViolation("signature of depot %d on %q is invalid", depotIndex, message)
+		}
+	}
+}
+
+func (c *checker) checkCheckpoint(n *node, signed *protocol.SignedCheckpoint, threshold int) {
+	size := signed.Checkpoint.Size
+	expectedRoot, err := checkpoint.ComputeRoot(size, &c.log)
+	if err != nil || size > n.disk.getHeight()+1 || signed.Checkpoint.Root != expectedRoot {
+		c.world.reportViolation("node %d at durable height %d has checkpoint %+v, expected root %s", n.index, n.disk.getHeight(), signed.Checkpoint, expectedRoot)
+		return
+	}
+	signers := &c.results[size-2].Snapshot.Validators.Keys
+	c.checkSignatures(signers, signed.Checkpoint.BuildMessage(c.world.fixture.Network.ID), signed.Signatures, threshold)
+}
+
+func (c *checker) checkSends(n *node, ready *engine.Ready) {
+	if n.role.isByzantine() {
+		return
+	}
+	for _, equivocation := range ready.Equivocations {
+		c.equivocationCount++
+		if !c.world.listByzantineDepots().Contains(equivocation.DepotIndex) {
+			c.world.reportViolation("node %d accuses honest depot %d", n.index, equivocation.DepotIndex)
+		}
+	}
+	for _, send := range ready.Sends {
+		message := send.Message
+		if message.Checkpoint != nil {
+			c.checkCheckpoint(n, message.Checkpoint, 1)
+		} else if message.Consensus != nil && message.Consensus.GetSignedVote() != nil {
+			c.checkVote(n, message.Consensus.GetSignedVote())
+		}
+		// A sample suffices, because decoding costs more than the rest of a step.
+		if c.world.drawChance(0.02) {
+			if _, err := engine.DecodeMessage(protocol.Encode(message)); err != nil {
+				c.world.reportViolation("node %d sends a message that peers refuse: %v", n.index, err)
+			}
+		}
+	}
+}
+
+func (c *checker) checkVote(n *node, signed *consensus.SignedVote) {
+	w, vote := c.world, signed.Vote
+	if vote.Height > n.disk.getHeight() && !slices.ContainsFunc(n.disk.records, func(record []byte) bool { return bytes.Contains(record, signed.Signature[:]) }) {
+		w.reportViolation("node %d sends vote %+v, which is not on its disk", n.index, vote)
+	}
+	slot := voteSlot{key: n.key.GetPublicKey(), height: vote.Height, view: vote.View, voteType: vote.Type}
+	if previous, isSigned := c.votes[slot]; isSigned && previous != vote.Block {
+		w.reportViolation("node %d signs vote %+v after one for block %s", n.index, vote, previous)
+	}
+	c.votes[slot] = vote.Block
+	commitSlot, timeoutSlot := slot, slot
+	commitSlot.voteType, timeoutSlot.voteType = protocol.VoteCommit, protocol.VoteTimeout
+	_, hasCommitVote := c.votes[commitSlot]
+	if _, hasTimeoutVote := c.votes[timeoutSlot]; hasCommitVote && hasTimeoutVote {
+		w.reportViolation("node %d signs a commit vote and a timeout vote at height %d in view %d", n.index, vote.Height, vote.View)
+	}
+	if vote.Type == protocol.VoteCommit {
+		c.commitVoters[vote] = c.commitVoters[vote].Add(n.depotIndex)
+		if (c.commitVoters[vote] | w.listByzantineDepots()).Len() >= protocol.Quorum {
+			c.checkDecision(vote.Height, vote.Block)
+		}
+	}
+}

@@ -1,0 +1,114 @@
+package simulation
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/ciderlane/fedledger/internal/chain"
+	"github.com/ciderlane/fedledger/internal/checkpoint"
+	"github.com/ciderlane/fedledger/internal/validator/engine"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// disk is an engine.Storage that holds only synced writes.
+type disk struct {
+	checkpoint.MemoryLog
+	network *protocol.Network
+	// commits is indexed by height.
+	commits       []engine.Commit
+	records       [][]byte
+	history       checkpoint.ValidatorHistory
+	latest        *protocol.SignedCheckpoint
+	transitions   map[uint64]*protocol.SignedCheckpoint
+	signingRecord engine.SigningRecord
+}
+
+func newEmptyDisk(network *protocol.Network) *disk {
+	d := &disk{network: network, transitions: map[uint64]*protocol.SignedCheckpoint{}}
+	_, genesis := chain.New(network)
+	d.appendCommit(engine.Commit{Result: genesis, Certificate: &protocol.VoteCertificate{}})
+	return d
+}
+
+func (d *disk) makeBackup() *disk {
+	backup := newEmptyDisk(d.network)
+	for _, commit := range d.commits[1:] {
+		backup.appendCommit(commit)
+	}
+	backup.records, backup.latest, backup.signingRecord = slices.Clone(d.records), d.latest, d.signingRecord
+	maps.Copy(backup.transitions, d.transitions)
+	return backup
+}
+
+func (d *disk) getHeight() uint64 { return uint64(len(d.commits) - 1) }
+
+func (d *disk) appendCommit(commit engine.Commit) {
+	snapshot := commit.Result.Snapshot
+	d.commits, d.records = append(d.commits, commit), nil
+	d.Append(snapshot.BlockHash)
+	if snapshot.Validators.Epoch == uint64(len(d.history)) {
+		d.history = append(d.history, snapshot.Validators)
+	}
+}
+
+func (d *disk) writeLedger(ready *engine.Ready) {
+	for _, commit := range ready.Commits {
+		d.appendCommit(commit)
+	}
+	d.records = append(d.records, ready.Records...)
+	for _, signed := range ready.Checkpoints {
+		size := signed.Checkpoint.Size
+		if d.latest == nil || size > d.latest.Checkpoint.Size {
+			d.latest = signed
+		}
+		if d.commits[size-1].Result.HasChangedValidators {
+			d.transitions[size] = signed
+		}
+	}
+}
+
+func (d *disk) LoadChain() (*chain.Chain, error) {
+	loaded, _ := chain.New(d.network)
+	for _, commit := range d.commits[1:] {
+		loaded.Commit(commit.Result)
+	}
+	return loaded, nil
+}
+
+func (d *disk) ListRecords() ([][]byte, error) { return d.records, nil }
+
+func (d *disk) GetEncodedBlock(height uint64) ([]byte, error) {
+	if height > d.getHeight() {
+		return nil, protocol.Errorf(protocol.CodeNotFound, "height %d is above the disk's height %d", height, d.getHeight())
+	}
+	commit := d.commits[height]
+	return protocol.Encode(&protocol.CommittedBlock{Block: *commit.Result.Block, Certificate: *commit.Certificate}), nil
+}
+
+func (d *disk) GetObject(hash protocol.Hash) ([]byte, error) {
+	for _, commit := range d.commits {
+		for _, object := range commit.Result.Objects {
+			if object.Hash == hash {
+				return object.Data, nil
+			}
+		}
+	}
+	return nil, protocol.Errorf(protocol.CodeNotFound, "object %s is not on the disk", hash)
+}
+
+func (d *disk) GetValidatorHistory() checkpoint.ValidatorHistory { return d.history }
+
+func (d *disk) GetCheckpoint() *protocol.SignedCheckpoint { return d.latest }
+
+func (d *disk) GetTransitionCheckpoint(size uint64) *protocol.SignedCheckpoint {
+	return d.transitions[size]
+}
+
+func (d *disk) ListMissingTransitionSizes() (sizes []uint64) {
+	for _, validators := range d.history[1:] {
+		if size := validators.ChangeHeight + 1; d.transitions[size] == nil {
+			sizes = append(sizes, size)
+		}
+	}
+	return sizes
+}

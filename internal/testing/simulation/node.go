@@ -1,0 +1,181 @@
+package simulation
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/consensus"
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/validator/engine"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// node is one validator process. It executes the engine as the daemon does.
+type node struct {
+	world      *world
+	index      int
+	depotIndex int
+	key        *protocol.PrivateKey
+	role       role
+	// attacker rewrites the traffic of a node with roleScripted.
+	attacker       *attacker
+	clockOffset    time.Duration
+	bootstrapPeers []engine.Peer
+	disk           *disk
+
+	// engine is nil while the process is down. The fields below are lost with it.
+	engine *engine.Engine
+	peers  map[protocol.PublicKey]bool
+	// writing is the step whose fsync is in progress, and inputs arrived since it began.
+	writing *engine.Ready
+	inputs  []func()
+	// stepTime is the time of the earliest scheduled step.
+	stepTime time.Duration
+}
+
+func (w *world) addNode(depotIndex int, key *protocol.PrivateKey) *node {
+	n := &node{world: w, index: len(w.nodes), depotIndex: depotIndex, key: key, disk: newEmptyDisk(w.fixture.Network)}
+	n.disk.signingRecord.IsComplete = true
+	w.nodes = append(w.nodes, n)
+	return n
+}
+
+func (n *node) readClocks() consensus.Instant {
+	now := n.world.now
+	return consensus.Instant{Monotonic: now, Wall: testchain.StartTime.Add(protocol.NewMilliseconds(now + n.clockOffset))}
+}
+
+// startProcess does nothing if the process is running.
+func (n *node) startProcess() {
+	if n.engine != nil {
+		return
+	}
+	config := engine.Config{
+		Key: n.key, Scheme: hashScheme{}, Storage: n.disk, VerifyEntry: verifyEntry,
+		SigningRecord: n.disk.signingRecord, BootstrapPeers: n.bootstrapPeers,
+	}
+	binary.BigEndian.PutUint64(config.Nonce[:], n.world.random.Uint64())
+	started, err := engine.New(config, n.readClocks())
+	if err != nil {
+		n.world.reportViolation("start node %d: %v", n.index, err)
+		return
+	}
+	n.engine, n.stepTime = started, consensus.Never
+	n.runStep()
+}
+
+// crashProcess stops the process. Each write in progress may or may not survive.
+func (n *node) crashProcess() {
+	if ready := n.writing; ready != nil {
+		n.persistWrites(ready, n.world.drawChance(0.5), n.world.drawChance(0.5))
+	}
+	n.engine, n.peers, n.writing, n.inputs = nil, nil, nil, nil
+}
+
+// deliverInput applies input at once, or after the fsync in progress.
+func (n *node) deliverInput(input func(), needsStep bool) {
+	switch {
+	case n.engine == nil:
+	case n.writing != nil:
+		n.inputs = append(n.inputs, input)
+	default:
+		input()
+		if needsStep {
+			n.scheduleStep(n.world.now + n.world.drawDuration(n.world.maxWriteLatency/4))
+		}
+	}
+}
+
+func (n *node) scheduleStep(stepTime time.Duration) {
+	if stepTime >= n.stepTime {
+		return
+	}
+	n.stepTime = stepTime
+	scheduledEngine := n.engine
+	n.world.scheduleEvent(stepTime-n.world.now, func() {
+		if n.engine == scheduledEngine && n.stepTime == stepTime {
+			n.runStep()
+		}
+	})
+}
+
+func (n *node) runStep() {
+	n.stepTime = consensus.Never
+	ready, err := n.engine.Step(n.readClocks())
+	if err != nil {
+		n.world.reportViolation("step of node %d: %v", n.index, err)
+		return
+	}
+	if ready.Wakeup <= n.world.now && len(ready.Commits) == 0 {
+		n.world.reportViolation("node %d requests a wakeup at %v, which is a busy loop", n.index, ready.Wakeup)
+	}
+	if !ready.HasLedgerWrites() && ready.SigningRecord == nil {
+		n.finishStep(ready)
+		return
+	}
+	n.writing = ready
+	n.world.scheduleEvent(n.world.drawDuration(n.world.maxWriteLatency), func() {
+		if n.writing == ready {
+			n.writing = nil
+			n.persistWrites(ready, true, true)
+			n.finishStep(ready)
+		}
+	})
+}
+
+func (n *node) persistWrites(ready *engine.Ready, isSigningRecordSynced, isLedgerSynced bool) {
+	if ready.SigningRecord != nil {
+		if !isSigningRecordSynced {
+			return // The daemon writes the ledger afterwards.
+		}
+		n.disk.signingRecord = *ready.SigningRecord
+	}
+	if isLedgerSynced {
+		n.disk.writeLedger(ready)
+		n.world.checker.checkWrites(n, ready)
+	}
+}
+
+func (n *node) finishStep(ready *engine.Ready) {
+	if ready.Peers != nil {
+		n.peers = map[protocol.PublicKey]bool{}
+		for _, peer := range ready.Peers {
+			n.peers[peer.Key] = true
+		}
+	}
+	n.world.checker.checkSends(n, ready)
+	for _, send := range ready.Sends {
+		if n.attacker != nil {
+			n.attacker.rewriteSend(send)
+			continue
+		}
+		for _, recipient := range send.To {
+			n.world.sendMessage(n, recipient, send.Message, 0)
+		}
+	}
+	if len(n.inputs) > 0 {
+		ready.Wakeup = n.world.now
+	}
+	for _, input := range n.inputs {
+		input()
+	}
+	n.inputs = nil
+	n.scheduleStep(max(ready.Wakeup, n.world.now))
+}
+
+func (n *node) receiveMessage(sender protocol.PublicKey, message *engine.Message) {
+	// A heartbeat waits for the next step, which is at most one heartbeat interval away.
+	n.deliverInput(func() {
+		if n.attacker == nil || n.attacker.observeMessage(message) {
+			n.engine.Receive(n.readClocks(), sender, message)
+		}
+	}, message.Heartbeat == nil)
+}
+
+func (n *node) submitEntry(entry protocol.Entry) {
+	n.deliverInput(func() {
+		if entries := []protocol.Entry{entry}; n.attacker == nil || n.attacker.observeMessage(&engine.Message{Entries: entries}) {
+			n.engine.Submit(n.readClocks(), n.depotIndex, entries)
+		}
+	}, true)
+}

@@ -1,0 +1,59 @@
+package simulation
+
+import (
+	"flag"
+	"runtime"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+var (
+	firstSeed = flag.Uint64("first-seed", 0, "first seed of TestSeeds")
+	seedCount = flag.Uint64("seed-count", 300, "number of seeds of TestSeeds")
+)
+
+func TestSeeds(t *testing.T) {
+	const maxFailureCount = 10
+	var (
+		mutex        sync.Mutex
+		total        Report
+		failureCount int
+		group        errgroup.Group
+	)
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		group.Go(func() error {
+			report, err := RunSeed(seed)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err != nil {
+				if failureCount++; failureCount <= maxFailureCount {
+					t.Error(err)
+				}
+			}
+			total.Checkpoint.Size += report.Checkpoint.Size
+			total.RoundCount += report.RoundCount
+			total.EpochCount += report.EpochCount
+			total.EquivocationCount += report.EquivocationCount
+			total.MaxView, total.RecoveryTime = max(total.MaxView, report.MaxView), max(total.RecoveryTime, report.RecoveryTime)
+			return nil
+		})
+	}
+	_ = group.Wait() // No function returns an error.
+	t.Logf("%d seeds, %d failed: %d blocks, %d rounds, %d validator changes, %d detected equivocations, highest view %d, longest recovery %v",
+		*seedCount, failureCount, total.Checkpoint.Size, total.RoundCount, total.EpochCount, total.EquivocationCount,
+		total.MaxView, total.RecoveryTime.Round(time.Millisecond))
+}
+
+func TestSeedDeterminesRun(t *testing.T) {
+	for seed := range uint64(10) {
+		expected, expectedErr := RunSeed(seed)
+		actual, actualErr := RunSeed(seed)
+		if expectedErr != nil || actualErr != nil || actual != expected {
+			t.Errorf("seed %d gave %+v (error %v), and then %+v (error %v)", seed, expected, expectedErr, actual, actualErr)
+		}
+	}
+}
