@@ -1,0 +1,130 @@
+package suspect
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/ciderlane/fedledger/internal/update"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// Sketch is the direction of an update, projected to at most sketchLength elements.
+type Sketch struct {
+	unit protocol.PublicKey
+	// rank orders the sketches of a round at random.
+	rank protocol.Hash
+	// direction has length 1 as a vector.
+	direction []float32
+}
+
+// chunkProjection adds one chunk of a blob to a sketch.
+type chunkProjection struct {
+	chunkIndex, offset int
+	isNegated          bool
+}
+
+// Sketcher projects the updates of one round. It adds each chunk with a random sign at a
+// random offset, which preserves inner products in expectation. An update that fits a sketch
+// is copied exactly. A Sketcher is safe for concurrent use.
+type Sketcher struct {
+	seed        protocol.Hash
+	projections []chunkProjection
+	length      int
+}
+
+// NewSketcher returns the projection that seed determines. Units must not know seed before
+// they submit, or they could hide an attack from the projection; the manifest hash is such a
+// seed. Groups without momentum hold statistics and counters, and are ignored.
+func NewSketcher(schema *protocol.Schema, seed protocol.Hash) *Sketcher {
+	s := &Sketcher{seed: seed}
+	firstChunkIndex := 0
+	for groupIndex, chunkCount := range schema.CountGroupChunks() {
+		if schema.Groups[groupIndex].HasMomentum {
+			for index := range chunkCount {
+				s.projections = append(s.projections, chunkProjection{chunkIndex: firstChunkIndex + index, offset: s.length})
+				s.length += protocol.ChunkLength
+			}
+		}
+		firstChunkIndex += chunkCount
+	}
+	if s.length > sketchLength {
+		s.length = sketchLength
+		random := rand.New(rand.NewChaCha8(seed))
+		for index := range s.projections {
+			s.projections[index].offset = random.IntN(sketchLength - protocol.ChunkLength + 1)
+			s.projections[index].isNegated = random.IntN(2) == 1
+		}
+	}
+	return s
+}
+
+// ComputeSketch returns the sketch of the in-bound blob of unit, or nil if its projection is
+// zero. The blob has the size of the schema.
+func (s *Sketcher) ComputeSketch(unit protocol.PublicKey, blob []byte) *Sketch {
+	added, subtracted := make([]int32, s.length), make([]int32, s.length)
+	for _, projection := range s.projections {
+		totals := added
+		if projection.isNegated {
+			totals = subtracted
+		}
+		update.GetChunk(blob, projection.chunkIndex).AddSteps((*[protocol.ChunkLength]int32)(totals[projection.offset:]))
+	}
+	direction := make([]float32, s.length)
+	for index := range direction {
+		direction[index] = float32(added[index] - subtracted[index])
+	}
+	norm := float32(math.Sqrt(float64(computeInnerProduct(direction, direction))))
+	if norm == 0 {
+		return nil
+	}
+	for index := range direction {
+		direction[index] /= norm
+	}
+	return &Sketch{unit: unit, rank: protocol.ComputeSampleScore(s.seed, unit), direction: direction}
+}
+
+// computeInnerProduct takes vectors whose common length is a multiple of 4. Four sums keep
+// the additions independent of each other.
+func computeInnerProduct(a, b []float32) float32 {
+	var sum0, sum1, sum2, sum3 float32
+	for ; len(a) >= 4 && len(b) >= 4; a, b = a[4:], b[4:] {
+		sum0 += a[0] * b[0]
+		sum1 += a[1] * b[1]
+		sum2 += a[2] * b[2]
+		sum3 += a[3] * b[3]
+	}
+	return sum0 + sum1 + sum2 + sum3
+}
+
+// Agreement is how far one update agrees with the others of its round.
+type Agreement struct {
+	Unit protocol.PublicKey
+	// Cosine is the median of the cosines with other updates, from -1 to 1. Unlike the cosine
+	// with the sum, it follows the majority of units even if a minority dominates the sum.
+	Cosine float64
+}
+
+// ComputeAgreements compares each sketch of one round with a random subset of the others. It
+// ignores nil elements, and returns nothing for a round of fewer than minRoundSize sketches.
+func ComputeAgreements(sketches []*Sketch) []Agreement {
+	sketches = slices.DeleteFunc(slices.Clone(sketches), func(sketch *Sketch) bool { return sketch == nil })
+	if len(sketches) < minRoundSize {
+		return nil
+	}
+	slices.SortFunc(sketches, func(a, b *Sketch) int { return a.rank.Compare(b.rank) })
+	references := sketches[:min(len(sketches), maxReferenceCount)]
+	agreements := make([]Agreement, len(sketches))
+	cosines := make([]float32, 0, len(references))
+	for index, sketch := range sketches {
+		cosines = cosines[:0]
+		for _, reference := range references {
+			if reference != sketch {
+				cosines = append(cosines, computeInnerProduct(sketch.direction, reference.direction))
+			}
+		}
+		slices.Sort(cosines)
+		agreements[index] = Agreement{Unit: sketch.unit, Cosine: float64(cosines[len(cosines)/2])}
+	}
+	return agreements
+}

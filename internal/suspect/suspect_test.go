@@ -1,0 +1,90 @@
+package suspect
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/ciderlane/fedledger/internal/update"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// newSchema returns a group with momentum of chunkCount chunks, after a chunk of statistics.
+func newSchema(chunkCount int) *protocol.Schema {
+	return &protocol.Schema{
+		Tensors: []protocol.TensorSpec{{Name: "mean", Shape: []uint32{3}}, {Name: "weight", Shape: []uint32{uint32(chunkCount * protocol.ChunkLength)}, Group: 1}},
+		Groups:  []protocol.GroupSpec{{Name: "statistics"}, {Name: "weights", HasMomentum: true}},
+	}
+}
+
+// generateBlob returns weight times a vector that all blobs share, plus noise of the same norm
+// as that vector. Its statistics are large and equal in all blobs.
+func generateBlob(schema *protocol.Schema, weight float64, noise *rand.Rand) []byte {
+	blob, shared := make([]byte, schema.GetBlobSize()), rand.New(rand.NewPCG(0, 0))
+	for chunkIndex := range len(blob) / protocol.ChunkSize {
+		chunk := update.GetChunk(blob, chunkIndex)
+		chunk[0] = 1
+		for index := range chunk.GetValues() {
+			chunk.GetValues()[index] = byte(int8(10 * (weight*shared.NormFloat64() + noise.NormFloat64())))
+		}
+	}
+	clear(blob[:protocol.ChunkSize])
+	blob[0], blob[2] = 255, 127
+	return blob
+}
+
+func TestSketchPreservesCosine(t *testing.T) {
+	noise := rand.New(rand.NewPCG(1, 1))
+	for _, chunkCount := range []int{8, 9, 1000} {
+		schema := newSchema(chunkCount)
+		sketcher := NewSketcher(schema, protocol.Hash{1})
+		reference := sketcher.ComputeSketch(protocol.PublicKey{}, generateBlob(schema, 1, noise))
+		for weight, expected := range map[float64]float64{1: 0.5, 0: 0, -1: -0.5} {
+			sketch := sketcher.ComputeSketch(protocol.PublicKey{}, generateBlob(schema, weight, rand.New(rand.NewPCG(2, 2))))
+			actual := float64(computeInnerProduct(sketch.direction, reference.direction))
+			if math.Abs(actual-expected) > 0.1 || len(sketch.direction) > sketchLength {
+				t.Errorf("%d chunks: cosine is %.3f from %d elements, expected %.1f from at most %d", chunkCount, actual, len(sketch.direction), expected, sketchLength)
+			}
+		}
+		if sketch := sketcher.ComputeSketch(protocol.PublicKey{}, make([]byte, schema.GetBlobSize())); sketch != nil {
+			t.Errorf("sketch of a zero update is %v, expected nil", sketch)
+		}
+	}
+}
+
+func TestTrackerFindsPersistentMinority(t *testing.T) {
+	const unitCount, attackerCount, occasionalUnit, excludedUnit = 150, 30, 40, 41
+	schema, noise, tracker := newSchema(2), rand.New(rand.NewPCG(1, 1)), NewTracker()
+	for round := range NewThresholds().MinComparedCount {
+		if findings := tracker.ListSuspects(NewThresholds()); round < 2 && len(findings) > 0 || len(findings) > 1 {
+			t.Fatalf("findings after %d rounds are %+v, expected no opposing unit yet", round, findings)
+		}
+		sketcher, sketches := NewSketcher(schema, protocol.HashValue(round)), make([]*Sketch, unitCount+1)
+		for index := range unitCount {
+			weight := 0.5
+			if index < attackerCount || index == occasionalUnit && round < 3 {
+				weight = -3 // The attackers dominate the sum.
+			}
+			sketches[index] = sketcher.ComputeSketch(protocol.PublicKey{byte(index)}, generateBlob(schema, weight, noise))
+		}
+		tracker.AddSketches(sketches)
+		tracker.AddManifest(&protocol.Manifest{Exclusions: []protocol.Exclusion{{Unit: protocol.PublicKey{excludedUnit}}}})
+	}
+	findings := tracker.ListSuspects(NewThresholds())
+	if len(findings) != attackerCount+1 || findings[0].Unit[0] != excludedUnit || findings[0].IsOpposing {
+		t.Fatalf("findings are %+v, expected the excluded unit and then %d attackers", findings, attackerCount)
+	}
+	for _, finding := range findings[1:] {
+		if finding.Unit[0] >= attackerCount || !finding.IsOpposing || finding.HasRepeatedExclusions {
+			t.Errorf("finding is %+v, expected an opposing attacker", finding)
+		}
+	}
+}
+
+func TestSmallRoundHasNoAgreements(t *testing.T) {
+	schema := newSchema(1)
+	sketch := NewSketcher(schema, protocol.Hash{}).ComputeSketch(protocol.PublicKey{}, generateBlob(schema, 1, rand.New(rand.NewPCG(1, 1))))
+	if agreements := ComputeAgreements([]*Sketch{sketch, nil, nil, nil, nil}); agreements != nil {
+		t.Errorf("agreements are %v, expected none", agreements)
+	}
+}
