@@ -1,0 +1,207 @@
+package audit
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/chain"
+	"github.com/ciderlane/fedledger/internal/checkpoint"
+	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/internal/vfs"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+const (
+	// archiveIndexPath is written last, so only a complete archive has it.
+	archiveIndexPath = "/v1/archive"
+	// archiveDirectoryMode lets a web server of another user read the archive.
+	archiveDirectoryMode = 0o755
+)
+
+// archiveIndex lists the rounds of an archive. It is unsigned: it limits what is audited,
+// and an audit reports exactly the rounds that it covered.
+type archiveIndex struct {
+	fileHeader
+	Summaries indexSet `json:"summaries"`
+}
+
+// Export audits like Run, and writes everything that it verifies to directory, at the paths
+// of the public HTTP API. A client with the directory, or a static web server that hosts it,
+// as its mirror can then repeat the audit with Options.IsArchive, also for fewer rounds.
+//
+// The directory must be missing, empty, or hold an interrupted export of the same network,
+// whose blobs are reused. The caller must not sync lightClient during the export.
+func Export(ctx context.Context, lightClient *client.Client, directory string, options Options) (*Report, error) {
+	if options.StateDirectory != "" {
+		return &Report{}, fmt.Errorf("%w: an export resumes from its directory and takes no StateDirectory", ErrInvalidOptions)
+	}
+	a := newAuditor(lightClient, options)
+	return a.execute(ctx, func(ctx context.Context) (err error) {
+		if a.source.archive, err = openArchiveWriter(directory, lightClient.GetNetwork()); err != nil {
+			return err
+		}
+		selected, err := a.auditSelection(ctx, &a.options, !options.hasSelection() && !options.IsArchive)
+		if err != nil {
+			return err
+		}
+		return finishArchive(ctx, a.source, selected)
+	})
+}
+
+// finishArchive writes the files that a new client needs for its first sync, and the index.
+func finishArchive(ctx context.Context, source *source, selected []*protocol.Summary) error {
+	archive, view := source.archive, source.view
+	state := view.GetState()
+	errs := []error{archive.writeValue(httpapi.PathHead, &view.Head)}
+	for index := range view.Transitions {
+		errs = append(errs, archive.writeValue(httpapi.FormatTransitionPath(uint64(index+1)), &view.Transitions[index]))
+	}
+	if count := state.SummaryCount; count > 0 {
+		errs = append(errs, archive.writeValue(httpapi.FormatSummariesPath(count-1, count), []*protocol.Summary{view.LastSummary}))
+	}
+	// The current config sizes the download of the current model.
+	for _, hash := range []protocol.Hash{state.Roster, state.Config} {
+		_, err := source.fetchObject(ctx, hash)
+		errs = append(errs, err)
+	}
+	if err := errors.Join(errs...); err != nil {
+		return err
+	}
+	index := archiveIndex{fileHeader: newFileHeader(source.client.GetNetwork().ID)}
+	for _, summary := range selected {
+		index.Summaries = index.Summaries.addIndex(summary.Index)
+	}
+	data, err := json.Marshal(&index)
+	if err != nil {
+		return err
+	}
+	return archive.writeFile(archiveIndexPath, append(data, '\n'))
+}
+
+func decodeArchiveIndex(data []byte, networkID protocol.Hash, summaryCount uint64) (indexSet, error) {
+	var index archiveIndex
+	if err := decodeFile(data, networkID, &index); err != nil {
+		return nil, err
+	}
+	return index.Summaries, index.Summaries.validate(summaryCount)
+}
+
+func fetchArchiveIndex(ctx context.Context, source *source, summaryCount uint64) (indexes indexSet, err error) {
+	_, err = source.client.Fetch(ctx, archiveIndexPath, maxArchiveIndexSize, func(body []byte) (err error) {
+		indexes, err = decodeArchiveIndex(body, source.client.GetNetwork().ID, summaryCount)
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("index of the archive: %w", err)
+	}
+	return indexes, nil
+}
+
+// archiveWriter writes the files of an archive. It is safe for concurrent use, and the
+// methods of a nil writer do nothing.
+type archiveWriter struct {
+	directory string
+	// writes joins concurrent writes of one path, which always have equivalent content.
+	writes singleflight.Group
+}
+
+func openArchiveWriter(directory string, network *protocol.Network) (*archiveWriter, error) {
+	w := &archiveWriter{directory: directory}
+	if _, err := os.Stat(w.getFilePath(archiveIndexPath)); err == nil {
+		return nil, fmt.Errorf("%w: directory %s already holds a complete archive", ErrInvalidOptions, directory)
+	}
+	if entries, _ := os.ReadDir(directory); len(entries) > 0 { // The first write reports an unusable path.
+		data, _ := os.ReadFile(w.getFilePath(httpapi.PathGenesis))
+		if existing, err := protocol.ParseNetwork(data); err != nil || existing.ID != network.ID {
+			return nil, fmt.Errorf("%w: directory %s is neither empty nor an interrupted export of this network", ErrInvalidOptions, directory)
+		}
+	}
+	genesisFile, err := network.FormatFile()
+	if err != nil {
+		return nil, err
+	}
+	return w, w.writeFile(httpapi.PathGenesis, genesisFile)
+}
+
+func (w *archiveWriter) getFilePath(urlPath string) string {
+	return filepath.Join(w.directory, filepath.FromSlash(urlPath))
+}
+
+// writeFile durably writes the response for urlPath.
+func (w *archiveWriter) writeFile(urlPath string, data []byte) error {
+	if w == nil {
+		return nil
+	}
+	_, err, _ := w.writes.Do(urlPath, func() (any, error) {
+		path := w.getFilePath(urlPath)
+		if err := makeArchiveDirectory(filepath.Dir(path)); err != nil {
+			return nil, err
+		}
+		return nil, vfs.WriteFileAtomic(vfs.Default, path, data)
+	})
+	return err
+}
+
+// makeArchiveDirectory durably creates the directory at path and its missing parents.
+func makeArchiveDirectory(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	if err := makeArchiveDirectory(filepath.Dir(path)); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(path, archiveDirectoryMode); err != nil {
+		return err
+	}
+	return vfs.SyncDirectory(vfs.Default, filepath.Dir(path))
+}
+
+func (w *archiveWriter) writeValue(urlPath string, value any) error {
+	if w == nil {
+		return nil
+	}
+	return w.writeFile(urlPath, protocol.Encode(value))
+}
+
+func (w *archiveWriter) writeObjects(objects []chain.Object) error {
+	for _, object := range objects {
+		if err := w.writeFile(httpapi.FormatObjectPath(object.Hash), object.Data); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// writeHeaderProof writes proof, which must be valid for the head of the archive.
+func (w *archiveWriter) writeHeaderProof(proof *protocol.HeaderProof, head protocol.Checkpoint) error {
+	if err := checkpoint.VerifyHeaderProof(proof, head); err != nil {
+		return fmt.Errorf("%w: the client's head advanced during the export; repeat the export", client.ErrUnavailable)
+	}
+	return w.writeValue(httpapi.FormatHeaderProofPath(proof.Header.Height, head.Size), proof)
+}
+
+// readExisting fills buffer from the file of an interrupted export, and reports whether the
+// file has that size and hash.
+func (w *archiveWriter) readExisting(urlPath string, hash protocol.Hash, buffer []byte) bool {
+	if w == nil {
+		return false
+	}
+	file, err := os.Open(w.getFilePath(urlPath))
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	if info, err := file.Stat(); err != nil || info.Size() != int64(len(buffer)) {
+		return false
+	}
+	_, err = io.ReadFull(file, buffer)
+	return err == nil && protocol.HashBytes(buffer) == hash
+}

@@ -1,0 +1,165 @@
+// Package audit verifies the history and the models of a fedledger network from public
+// data, given only its genesis file.
+//
+// Open a client.Client and pass it to Run, which audits up to the current head, or to
+// Follow, which audits each round as it finishes. Export writes an archive that Run
+// verifies offline.
+//
+// The ledger audit applies every block with the rules that validators use, so it detects
+// an invalid history even if five validators signed it. The content audit also checks the
+// hash and norms of every blob, and recomputes every model bit for bit. The client fails
+// over between depots and reports each failed one to its observer, so an audit fails only
+// if no source has a valid copy.
+//
+// An error matches client.ErrVerification, and is then a *Failure, or
+// client.ErrUnavailable or client.ErrExpired, unless it is a local one. The functions are
+// safe for concurrent use with distinct directories. The callbacks of one call never run
+// concurrently.
+package audit
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/suspect"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// Run compares the checkpoints of all reachable sources and audits the rounds that options
+// selects. Without a selection it also verifies the blocks of the unfinished round.
+//
+// The report is never nil, and after an error it covers the work that was completed. If
+// the content of a selected round has expired, Run audits the other rounds and then fails
+// with client.ErrExpired; without a selection, it only reports the round as expired.
+func Run(ctx context.Context, lightClient *client.Client, options Options) (*Report, error) {
+	a := newAuditor(lightClient, options)
+	return a.execute(ctx, a.auditToHead)
+}
+
+// Follow audits each round as soon as it finishes, so that a short retention does not
+// expire its content first. It returns after options.LastRound, on an error, or when ctx
+// ends. It supports no selection other than FirstRound and LastRound.
+func Follow(ctx context.Context, lightClient *client.Client, options Options) (*Report, error) {
+	a := newAuditor(lightClient, options)
+	if options.SampleSize > 0 || options.hasTimeRange() || options.IsArchive {
+		return &Report{}, fmt.Errorf("%w: Follow selects rounds only by FirstRound and LastRound", ErrInvalidOptions)
+	}
+	return a.execute(ctx, a.followHead)
+}
+
+// auditor holds the state of one call of Run, Follow or Export.
+type auditor struct {
+	options  Options
+	source   *source
+	progress *progressFile
+	replayer *replayer
+	content  *contentAuditor
+	// tracker is nil unless options.FindsSuspects.
+	tracker *suspect.Tracker
+
+	// mutex guards report and serializes the callbacks.
+	mutex  sync.Mutex
+	report Report
+}
+
+func newAuditor(lightClient *client.Client, options Options) *auditor {
+	a := &auditor{options: options, source: &source{client: lightClient}}
+	a.replayer = &replayer{source: a.source}
+	a.content = &contentAuditor{source: a.source, onBlob: a.countBlob}
+	if options.FindsSuspects {
+		a.tracker = suspect.NewTracker()
+		a.content.tracker = a.tracker
+	}
+	return a
+}
+
+// execute calls auditRounds with a verified head, and completes the report.
+func (a *auditor) execute(ctx context.Context, auditRounds func(context.Context) error) (*Report, error) {
+	if err := a.options.Validate(); err != nil {
+		return &a.report, err
+	}
+	// The progress is loaded first, because the sync replaces the stored checkpoint.
+	var err error
+	if a.progress, err = loadProgressFile(&a.options, a.source.client); err != nil {
+		return &a.report, err
+	}
+	result, err := a.source.client.SyncAll(ctx)
+	if err != nil {
+		return &a.report, fmt.Errorf("verify the head: %w", err)
+	}
+	a.report.ComparedCount = result.ComparedCount
+	a.setView(result.View)
+
+	err = auditRounds(ctx)
+	if saveErr := a.progress.save(); err == nil {
+		err = saveErr
+	}
+	if a.tracker != nil && a.replayer.chain != nil {
+		a.report.Suspects = listSuspects(a.tracker, a.replayer.chain.GetSnapshot().Units)
+	}
+	if err == nil && a.report.ExpiredCount > 0 && a.options.hasSelection() {
+		err = fmt.Errorf("%w: the ledger is verified, but the blobs of %d selected rounds are past their retention",
+			client.ErrExpired, a.report.ExpiredCount)
+	}
+	return &a.report, err
+}
+
+func (a *auditor) setView(view *client.View) {
+	a.source.view = view
+	a.source.summaries = newSummaryLog(a.source)
+	a.report.Checkpoint = view.Head.Checkpoint.Checkpoint
+}
+
+func (a *auditor) auditToHead(ctx context.Context) error {
+	_, err := a.auditSelection(ctx, &a.options, !a.options.hasSelection() && !a.options.IsArchive)
+	if err == nil && a.options.SampleSize > 0 {
+		a.progress.finishSample()
+	}
+	return err
+}
+
+func (a *auditor) followHead(ctx context.Context) error {
+	lastRound := a.options.LastRound
+	for nextRound := max(a.options.FirstRound, 1); ; {
+		if currentRound := a.source.view.GetRound().Number; currentRound > nextRound {
+			selection := a.options
+			selection.FirstRound, selection.LastRound = nextRound, currentRound-1
+			if lastRound != 0 {
+				selection.LastRound = min(selection.LastRound, lastRound)
+			}
+			if _, err := a.auditSelection(ctx, &selection, false); err != nil || selection.LastRound == lastRound {
+				return err
+			}
+			nextRound = currentRound
+		}
+		result, err := a.source.client.WaitForRound(ctx, nextRound)
+		if err != nil {
+			return fmt.Errorf("wait for the end of round %d: %w", nextRound, err)
+		}
+		a.setView(result.View)
+	}
+}
+
+// auditSelection audits the rounds that selection names in the current view, and returns
+// their summaries. If hasTail is true, it continues to the last block of the view.
+func (a *auditor) auditSelection(ctx context.Context, selection *Options, hasTail bool) ([]*protocol.Summary, error) {
+	summaries := a.source.summaries
+	selected, err := a.selectRounds(ctx, summaries, selection)
+	if err != nil {
+		return nil, err
+	}
+	steps, err := planSteps(ctx, summaries, selected, a.replayer.getHeight(), hasTail)
+	if err != nil {
+		return nil, err
+	}
+	if a.options.OnPlan != nil {
+		plan, err := a.estimatePlan(ctx, steps)
+		if err != nil {
+			return nil, err
+		}
+		a.options.OnPlan(plan)
+	}
+	return selected, a.runSteps(ctx, steps)
+}

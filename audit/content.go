@@ -1,0 +1,230 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"runtime"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/aggregate"
+	"github.com/ciderlane/fedledger/internal/suspect"
+	"github.com/ciderlane/fedledger/internal/update"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// contentAuditor verifies the blobs and model files of one round at a time.
+type contentAuditor struct {
+	source *source
+	onBlob func(size int)
+	// tracker is nil unless suspects are requested.
+	tracker *suspect.Tracker
+	// latest is the last verified model version, which is usually the next base model.
+	latest *aggregate.Files
+}
+
+// auditRound checks every blob of a round, recomputes its model, and checks that the stores
+// serve the base model and the result.
+func (c *contentAuditor) auditRound(ctx context.Context, round *replayedStep) error {
+	summary := round.summary
+	group, groupCtx := errgroup.WithContext(ctx)
+	var base *aggregate.Files
+	group.Go(func() (err error) {
+		base, err = c.loadBaseModel(groupCtx, round)
+		return err
+	})
+	// The result is downloaded beside the blobs, but a wrong hash on the ledger is reported
+	// in preference to the files being missing.
+	var servedErr error
+	if summary.Model != round.manifest.BaseModel {
+		group.Go(func() error {
+			_, servedErr = c.fetchModel(groupCtx, location{summary.Round, summary.Height}, summary.Model,
+				client.ModelFile{Round: summary.Round, Config: summary.Config})
+			return nil
+		})
+	}
+	blobs := newBlobAuditor(c, round)
+	blobs.startWorkers(groupCtx, group)
+	if err := group.Wait(); err != nil {
+		return err
+	}
+
+	result := base
+	if summary.Outcome == protocol.OutcomeAggregated {
+		sum, err := blobs.mergeSums()
+		if err == nil {
+			result, err = aggregate.ComputeNextModel(round.config, base, sum, int(summary.IncludedCount))
+		}
+		if err != nil {
+			return fmt.Errorf("recompute the model of round %d: %w", summary.Round, err)
+		}
+	}
+	if err := compareModels(location{summary.Round, summary.Height}, summary.Model, result.Hashes); err != nil {
+		return err
+	}
+	// A result that a rollback or replacement superseded may expire before the blobs. The head
+	// of an archive proves that expiry as well.
+	if servedErr != nil && !errors.Is(servedErr, client.ErrExpired) {
+		return servedErr
+	}
+	c.latest = result
+	if c.tracker != nil {
+		c.tracker.AddSketches(blobs.sketches)
+	}
+	return nil
+}
+
+// loadBaseModel returns the base model of round. One that this audit has not recomputed is
+// downloaded, and its 8-bit copy, on which the units trained, is derived again.
+func (c *contentAuditor) loadBaseModel(ctx context.Context, round *replayedStep) (*aggregate.Files, error) {
+	hashes, at := round.manifest.BaseModel, location{round.round, round.openHeight}
+	if c.latest != nil && c.latest.Hashes == hashes {
+		return c.latest, nil
+	}
+	// The base model does not expire before the blobs, whatever the retention of models.
+	served, err := c.fetchModel(ctx, at, hashes, client.ModelFile{Round: math.MaxUint64, Config: round.summary.Config})
+	if err != nil {
+		return nil, err
+	}
+	derived, err := aggregate.ComputeNextModel(round.config, served, aggregate.NewSum(&round.config.Schema), 0)
+	if err != nil {
+		return nil, at.newFailure("base model: %w", err)
+	}
+	return derived, compareModels(at, hashes, derived.Hashes)
+}
+
+// modelFileNames names the files of a model version in the order of listModelHashes.
+var modelFileNames = [...]string{"model", "8-bit copy", "optimizer state"}
+
+func listModelHashes(hashes protocol.ModelHashes) [len(modelFileNames)]protocol.Hash {
+	return [...]protocol.Hash{hashes.Model, hashes.Quantized, hashes.Optimizer}
+}
+
+// fetchModel downloads the three files with hashes. template holds their other properties.
+func (c *contentAuditor) fetchModel(ctx context.Context, at location, hashes protocol.ModelHashes, template client.ModelFile) (*aggregate.Files, error) {
+	var files [len(modelFileNames)][]byte
+	group, ctx := errgroup.WithContext(ctx)
+	for index, hash := range listModelHashes(hashes) {
+		group.Go(func() (err error) {
+			file := template
+			file.Hash = hash
+			files[index], err = c.source.fetchModelFile(ctx, file)
+			return at.wrapFetchError(fmt.Sprint(modelFileNames[index], " ", hash), err)
+		})
+	}
+	err := group.Wait()
+	return &aggregate.Files{Model: files[0], Quantized: files[1], Optimizer: files[2], Hashes: hashes}, err
+}
+
+func compareModels(at location, committed, recomputed protocol.ModelHashes) error {
+	recomputedHashes := listModelHashes(recomputed)
+	for index, hash := range listModelHashes(committed) {
+		if hash != recomputedHashes[index] {
+			return at.newFailure("%s has hash %s on the ledger, but %s when recomputed", modelFileNames[index], hash, recomputedHashes[index])
+		}
+	}
+	return nil
+}
+
+// blobAuditor downloads, checks and adds the blobs of one round. Its memory depends on the
+// blob size and not on the number of blobs, apart from the sketches.
+type blobAuditor struct {
+	*contentAuditor
+	round       *replayedStep
+	workerCount int
+	nextIndex   atomic.Int64
+	// sums holds the partial sums that no worker is using. A nil element is a zero sum.
+	sums chan *aggregate.Sum
+	// sketches has an element per update, which is nil for an excluded one. It and sketcher
+	// are nil unless suspects are requested.
+	sketches []*suspect.Sketch
+	sketcher *suspect.Sketcher
+}
+
+func newBlobAuditor(content *contentAuditor, round *replayedStep) *blobAuditor {
+	schema := &round.config.Schema
+	workerCount := min(max(2*runtime.GOMAXPROCS(0), minBlobWorkers), maxBlobWorkers,
+		max(maxBlobBufferBytes/schema.GetBlobSize(), 1), len(round.manifest.Updates))
+	b := &blobAuditor{contentAuditor: content, round: round, workerCount: workerCount}
+	b.sums = make(chan *aggregate.Sum, max(min(workerCount/workersPerSum, runtime.GOMAXPROCS(0)), 1))
+	for range cap(b.sums) {
+		b.sums <- nil
+	}
+	if content.tracker != nil {
+		b.sketches = make([]*suspect.Sketch, len(round.manifest.Updates))
+		b.sketcher = suspect.NewSketcher(schema, round.summary.Manifest)
+	}
+	return b
+}
+
+func (b *blobAuditor) startWorkers(ctx context.Context, group *errgroup.Group) {
+	for range b.workerCount {
+		group.Go(func() error {
+			buffer := make([]byte, b.round.config.Schema.GetBlobSize())
+			for ctx.Err() == nil {
+				index := int(b.nextIndex.Add(1) - 1)
+				if index >= len(b.round.manifest.Updates) {
+					return nil
+				}
+				if err := b.auditBlob(ctx, index, buffer); err != nil {
+					return err
+				}
+			}
+			return context.Cause(ctx)
+		})
+	}
+}
+
+func (b *blobAuditor) auditBlob(ctx context.Context, index int, blob []byte) error {
+	manifest, schema := b.round.manifest, &b.round.config.Schema
+	record := &manifest.Updates[index]
+	at := location{manifest.Round, b.round.commitHeights[record.Unit]}
+	if err := b.source.fetchBlob(ctx, manifest.Round, record, blob); err != nil {
+		return at.wrapFetchError(fmt.Sprint("blob of unit ", record.Unit), err)
+	}
+	squaredNorms, err := update.ComputeSquaredNorms(schema, blob)
+	if err != nil {
+		return err
+	}
+	if !slices.Equal(squaredNorms, record.SquaredNorms) {
+		return at.newFailure("blob of unit %s has squared norms %v, but depots %v attested %v",
+			record.Unit, squaredNorms, slices.Collect(record.Holders.All()), record.SquaredNorms)
+	}
+	b.onBlob(len(blob))
+	if manifest.FindExclusion(record.Unit) != nil {
+		return nil
+	}
+	if b.sketcher != nil {
+		b.sketches[index] = b.sketcher.ComputeSketch(record.Unit, blob)
+	}
+	if b.round.summary.Outcome != protocol.OutcomeAggregated {
+		return nil
+	}
+	sum := <-b.sums
+	if sum == nil {
+		sum = aggregate.NewSum(schema)
+	}
+	err = sum.AddBlobs(blob)
+	b.sums <- sum
+	return err
+}
+
+// mergeSums returns the sum of the included blobs, after the workers have returned.
+func (b *blobAuditor) mergeSums() (*aggregate.Sum, error) {
+	close(b.sums)
+	total := aggregate.NewSum(&b.round.config.Schema)
+	for sum := range b.sums {
+		if sum == nil {
+			continue
+		}
+		if err := total.Merge(sum); err != nil {
+			return nil, err
+		}
+	}
+	return total, nil
+}

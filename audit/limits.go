@@ -1,0 +1,45 @@
+package audit
+
+import "time"
+
+// Limits on requests. They are also part of the archive format, because an archive holds
+// one file per request.
+const (
+	// summariesPerPage is the length of the aligned ranges of summaries.
+	summariesPerPage = 256
+	// blocksPerRange is the length of the ranges into which the blocks of a round are split.
+	blocksPerRange = 64
+)
+
+// Limits on concurrency and memory.
+const (
+	// maxPendingDownloads limits the ranges of blocks, and the manifests of a replay window,
+	// that are downloading or await their use.
+	maxPendingDownloads = 32
+	// maxPendingSteps limits the replayed rounds that await their signatures or content.
+	maxPendingSteps = 8
+	// maxPendingSignatureJobs limits the entries that await a signature worker.
+	maxPendingSignatureJobs = 8192
+	// maxConcurrentPages limits the concurrent downloads of summary pages.
+	maxConcurrentPages = 8
+	// minBlobWorkers and maxBlobWorkers limit the concurrent blob downloads. Between them
+	// there are two per core, so that one computes while the other waits.
+	minBlobWorkers = 16
+	maxBlobWorkers = 64
+	// maxBlobBufferBytes limits the buffers of the blob workers together.
+	maxBlobBufferBytes = 256 << 20
+	// workersPerSum is the number of blob workers per partial sum. An addition is a small
+	// share of the work on a blob, and a sum has six times the size of a blob.
+	workersPerSum = 6
+	// maxArchiveIndexSize limits the index of an archive.
+	maxArchiveIndexSize = 64 << 20
+)
+
+// Intervals.
+const (
+	// progressInterval is the period of Options.OnProgress.
+	progressInterval = time.Second
+	// saveInterval is the least time between two writes of the progress file. It limits both
+	// the rate of fsyncs and the work that a crash repeats.
+	saveInterval = time.Second
+)

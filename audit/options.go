@@ -1,0 +1,76 @@
+package audit
+
+import (
+	"errors"
+	"fmt"
+	"time"
+)
+
+// ErrInvalidOptions is matched by the error for options that contradict each other.
+var ErrInvalidOptions = errors.New("invalid audit options")
+
+// Options configures an audit. The zero value audits every round in full.
+type Options struct {
+	// IsLedgerOnly skips blobs and model files.
+	IsLedgerOnly bool
+
+	// FirstRound and LastRound select an inclusive range of round numbers. Zero leaves that
+	// end open.
+	FirstRound, LastRound uint64
+	// StartTime and EndTime select the rounds that finished at or after StartTime and before
+	// EndTime, by block time. The zero time leaves that end open.
+	StartTime, EndTime time.Time
+	// SampleSize, if positive, selects that many rounds of the range at random. Skipped rounds
+	// are never drawn, nor expired ones unless IsLedgerOnly.
+	SampleSize int
+	// SampleSeed determines the sample. Zero draws a seed that no depot can predict, or
+	// continues the interrupted sample in StateDirectory.
+	SampleSeed uint64
+
+	// StateDirectory, if set, must be the client's state directory. The audit records its
+	// progress there and omits the rounds of a range that it has verified before. Without a
+	// selection, it audits everything since the checkpoint that the directory held before
+	// its first audit.
+	StateDirectory string
+	// IsArchive restricts the audit to the rounds of the archive that the client reads.
+	IsArchive bool
+
+	// FindsSuspects fills Report.Suspects from the rounds of this call. With IsLedgerOnly it
+	// finds only repeated exclusions.
+	FindsSuspects bool
+
+	// OnPlan receives the amount of work before any block, blob or model is downloaded.
+	// Follow calls it for every batch of finished rounds.
+	OnPlan func(Plan)
+	// OnRound receives each verified round, in order.
+	OnRound func(RoundReport)
+	// OnProgress receives the counts so far, once per second.
+	OnProgress func(Counts)
+}
+
+// Validate returns an error that matches ErrInvalidOptions if the options are contradictory.
+func (o *Options) Validate() error {
+	switch {
+	case o.LastRound != 0 && o.FirstRound > o.LastRound:
+		return fmt.Errorf("%w: first round %d is after last round %d", ErrInvalidOptions, o.FirstRound, o.LastRound)
+	case !o.EndTime.IsZero() && !o.StartTime.Before(o.EndTime):
+		return fmt.Errorf("%w: start time %s is not before end time %s", ErrInvalidOptions,
+			o.StartTime.Format(time.RFC3339), o.EndTime.Format(time.RFC3339))
+	case o.SampleSize < 0:
+		return fmt.Errorf("%w: sample size is %d, expected a positive number", ErrInvalidOptions, o.SampleSize)
+	case o.IsArchive && o.StateDirectory != "":
+		return fmt.Errorf("%w: an archive has no consistency proof for the checkpoint in a state directory", ErrInvalidOptions)
+	default:
+		return nil
+	}
+}
+
+func (o *Options) hasRoundRange() bool { return o.FirstRound != 0 || o.LastRound != 0 }
+
+func (o *Options) hasTimeRange() bool { return !o.StartTime.IsZero() || !o.EndTime.IsZero() }
+
+func (o *Options) hasSelection() bool {
+	return o.hasRoundRange() || o.hasTimeRange() || o.SampleSize > 0
+}
+
+func (o *Options) isSingleRound() bool { return o.FirstRound != 0 && o.FirstRound == o.LastRound }

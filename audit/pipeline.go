@@ -1,0 +1,157 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// runSteps runs four stages concurrently, joined by bounded queues: the download of blocks,
+// their replay, the signature workers, and the content audit with the report. Errors travel
+// through the queues, so every round before a failure is reported and recorded.
+func (a *auditor) runSteps(ctx context.Context, steps []step) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var stages sync.WaitGroup
+	defer stages.Wait()
+	defer cancel()
+
+	ranges := make(chan *blockRange, maxPendingDownloads)
+	signatureJobs := make(chan func(), maxPendingSignatureJobs)
+	replayedSteps := make(chan *replayedStep, maxPendingSteps)
+	stages.Go(func() { a.downloadBlocks(ctx, steps, ranges) })
+	stages.Go(func() {
+		defer close(signatureJobs)
+		defer close(replayedSteps)
+		for _, step := range steps {
+			replayed := a.replayer.replayStep(ctx, step, ranges, signatureJobs)
+			replayedSteps <- replayed
+			if replayed.replayErr != nil {
+				return
+			}
+		}
+	})
+	for range runtime.GOMAXPROCS(0) {
+		stages.Go(func() {
+			for job := range signatureJobs {
+				job()
+			}
+		})
+	}
+	if a.options.OnProgress != nil {
+		stages.Go(func() { a.reportProgress(ctx) })
+	}
+
+	var firstErr error
+	for replayed := range replayedSteps {
+		err := replayed.waitForChecks()
+		if firstErr != nil {
+			continue // The loop only drains the queue.
+		}
+		if err == nil {
+			err = a.finishStep(ctx, replayed)
+		}
+		if firstErr = err; err != nil {
+			cancel()
+		}
+	}
+	return firstErr
+}
+
+type blockRange = download[[]*protocol.CommittedBlock]
+
+// downloadBlocks starts the downloads of the blocks of steps and sends them to ranges in order.
+func (a *auditor) downloadBlocks(ctx context.Context, steps []step, ranges chan<- *blockRange) {
+	var downloads sync.WaitGroup
+	defer downloads.Wait()
+	for _, step := range steps {
+		for start := step.openHeight + 1; start <= step.lastHeight && ctx.Err() == nil; start += blocksPerRange {
+			end := min(start+blocksPerRange, step.lastHeight+1)
+			startDownload(ctx, &downloads, ranges, func() ([]*protocol.CommittedBlock, error) {
+				blocks, err := a.source.fetchBlocks(ctx, start, end)
+				return blocks, location{step.round, start}.wrapFetchError(fmt.Sprintf("blocks %d to %d", start, end-1), err)
+			})
+		}
+	}
+}
+
+// finishStep audits the content of a step whose ledger is verified, and reports it.
+func (a *auditor) finishStep(ctx context.Context, replayed *replayedStep) error {
+	a.mutex.Lock()
+	a.report.BlockCount += replayed.lastHeight - replayed.openHeight
+	a.report.SignatureCount += replayed.signatureCount
+	a.mutex.Unlock()
+	if !replayed.isSelected {
+		return nil
+	}
+	round := RoundReport{Summary: *replayed.summary, Content: a.getPlannedStatus(replayed.summary), Exclusions: []protocol.Exclusion{}}
+	if round.Content == ContentVerified {
+		switch err := a.content.auditRound(ctx, replayed); {
+		case err == nil:
+			round.BlobBytes = uint64(round.CommittedCount) * uint64(replayed.config.Schema.GetBlobSize())
+		case a.hasExpiredSince(ctx, round.Round, err):
+			round.Content = ContentExpired
+		default:
+			return err
+		}
+	}
+	if manifest := replayed.manifest; manifest != nil {
+		round.Exclusions = append(round.Exclusions, manifest.Exclusions...)
+		if a.tracker != nil {
+			a.tracker.AddManifest(manifest)
+		}
+	}
+	a.reportRound(round)
+	return a.progress.recordRound(&round)
+}
+
+// hasExpiredSince reports whether the download of round failed with err because its blobs
+// expired during the audit. Only a verified head proves that; a store's answer does not.
+func (a *auditor) hasExpiredSince(ctx context.Context, round uint64, err error) bool {
+	isMissing := errors.Is(err, client.ErrExpired) || errors.Is(err, client.ErrUnavailable)
+	// The head in an archive would contradict the missing blobs.
+	if !isMissing || a.source.archive != nil {
+		return false
+	}
+	result, err := a.source.client.Sync(ctx)
+	return err == nil && round < result.View.GetState().BlobsRetainedFrom
+}
+
+func (a *auditor) reportRound(round RoundReport) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.report.RoundCount++
+	if round.Content == ContentExpired {
+		a.report.ExpiredCount++
+	}
+	if a.options.OnRound != nil {
+		a.options.OnRound(round)
+	}
+}
+
+func (a *auditor) countBlob(size int) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.report.BlobCount++
+	a.report.BlobBytes += uint64(size)
+}
+
+func (a *auditor) reportProgress(ctx context.Context) {
+	ticker := time.NewTicker(progressInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			a.mutex.Lock()
+			a.options.OnProgress(a.report.Counts)
+			a.mutex.Unlock()
+		case <-ctx.Done():
+			return
+		}
+	}
+}

@@ -1,0 +1,152 @@
+package audit
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/vfs"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+const progressFileName = "audit-progress.json"
+
+// fileHeader starts the progress file and the index of an archive.
+type fileHeader struct {
+	Version   uint64        `json:"version"`
+	NetworkID protocol.Hash `json:"network_id"`
+}
+
+func newFileHeader(networkID protocol.Hash) fileHeader {
+	return fileHeader{Version: protocol.FormatVersion, NetworkID: networkID}
+}
+
+// decodeFile decodes the JSON in data into value, if its fileHeader has a supported version
+// and networkID.
+func decodeFile(data []byte, networkID protocol.Hash, value any) error {
+	var header fileHeader
+	if err := json.Unmarshal(data, &header); err != nil {
+		return err
+	}
+	if err := protocol.CheckVersion("the file", header.Version); err != nil {
+		return err
+	}
+	if header.NetworkID != networkID {
+		return fmt.Errorf("the file belongs to network %s, expected %s", header.NetworkID, networkID)
+	}
+	return json.Unmarshal(data, value)
+}
+
+// progressRecord is the content of the progress file. It refers to the log of the checkpoint
+// in the same directory, which the client only ever extends.
+type progressRecord struct {
+	fileHeader
+	// FirstIndex is the number of summaries at the checkpoint before the first audit.
+	FirstIndex uint64 `json:"first_index"`
+	// Ledger holds the summaries whose blocks are verified. Content holds those whose content
+	// is verified too, and Expired those whose content was reported as expired.
+	Ledger  indexSet `json:"ledger"`
+	Content indexSet `json:"content"`
+	Expired indexSet `json:"expired"`
+	// SampleSeed is the seed of an unfinished sample, or zero.
+	SampleSeed uint64 `json:"sample_seed,string"`
+}
+
+func decodeProgressRecord(data []byte, networkID protocol.Hash) (progressRecord, error) {
+	var record progressRecord
+	if err := decodeFile(data, networkID, &record); err != nil {
+		return record, err
+	}
+	return record, errors.Join(record.Ledger.validate(math.MaxUint64), record.Content.validate(math.MaxUint64),
+		record.Expired.validate(math.MaxUint64))
+}
+
+// progressFile records which rounds are verified, so that a later audit resumes.
+type progressFile struct {
+	// path is empty without a state directory.
+	path         string
+	isLedgerOnly bool
+	record       progressRecord
+	saveTime     time.Time
+}
+
+func loadProgressFile(options *Options, lightClient *client.Client) (*progressFile, error) {
+	networkID, view := lightClient.GetNetwork().ID, lightClient.GetView()
+	p := &progressFile{isLedgerOnly: options.IsLedgerOnly, record: progressRecord{fileHeader: newFileHeader(networkID)}}
+	if options.StateDirectory == "" {
+		return p, nil
+	}
+	p.path = filepath.Join(options.StateDirectory, progressFileName)
+	if view == nil { // Without its checkpoint, an existing record could describe another log.
+		return p, p.save()
+	}
+	data, err := os.ReadFile(p.path)
+	if errors.Is(err, os.ErrNotExist) {
+		p.record.FirstIndex = view.GetState().SummaryCount
+		return p, p.save()
+	}
+	if err == nil {
+		p.record, err = decodeProgressRecord(data, networkID)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read %s: %w", p.path, err)
+	}
+	return p, nil
+}
+
+// isVerified reports whether the summary with index is verified at the level of this audit.
+func (p *progressFile) isVerified(index uint64) bool {
+	return p.record.Content.containsIndex(index) || p.isLedgerOnly && p.record.Ledger.containsIndex(index)
+}
+
+// isCovered reports whether an audit without a selection omits the summary with index.
+func (p *progressFile) isCovered(index uint64) bool {
+	return index < p.record.FirstIndex || p.isVerified(index) || p.record.Expired.containsIndex(index)
+}
+
+// chooseSampleSeed returns requestedSeed, else the seed of the unfinished sample, else a
+// random one.
+func (p *progressFile) chooseSampleSeed(requestedSeed uint64) uint64 {
+	if requestedSeed != 0 {
+		p.record.SampleSeed = requestedSeed
+	} else if p.record.SampleSeed == 0 {
+		p.record.SampleSeed = rand.Uint64() | 1 // The runtime seeds ChaCha8 from the system.
+	}
+	return p.record.SampleSeed
+}
+
+func (p *progressFile) finishSample() { p.record.SampleSeed = 0 }
+
+func (p *progressFile) recordRound(round *RoundReport) error {
+	record := &p.record
+	record.Ledger = record.Ledger.addIndex(round.Index)
+	switch round.Content {
+	case ContentVerified, ContentNone:
+		record.Content = record.Content.addIndex(round.Index)
+	case ContentExpired:
+		record.Expired = record.Expired.addIndex(round.Index)
+	case ContentNotChecked:
+	}
+	if time.Since(p.saveTime) < saveInterval {
+		return nil
+	}
+	return p.save()
+}
+
+func (p *progressFile) save() error {
+	if p.path == "" {
+		return nil
+	}
+	data, err := json.Marshal(&p.record)
+	if err != nil {
+		return err
+	}
+	p.saveTime = time.Now()
+	return vfs.WriteFileAtomic(vfs.Default, p.path, append(data, '\n'))
+}

@@ -1,0 +1,189 @@
+package audit
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/ciderlane/fedledger/internal/chain"
+	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// replayer applies blocks to a chain in order. It is not safe for concurrent use.
+type replayer struct {
+	source *source
+	// chain is nil before the first step.
+	chain *chain.Chain
+	// frontier covers the leaves before the chain's last block.
+	frontier frontier
+	// lastSummaries holds the summaries that the chain's last block recorded.
+	lastSummaries []protocol.Summary
+}
+
+// replayedStep is the result of the replay of a step. It is verified only once
+// waitForChecks has returned nil.
+type replayedStep struct {
+	step
+	config *protocol.Config
+	// manifest is the recomputed manifest, or nil if the step closed no round.
+	manifest *protocol.Manifest
+	// commitHeights holds the height that committed the update of each unit.
+	commitHeights  map[protocol.PublicKey]uint64
+	signatureCount uint64
+	replayErr      error
+
+	checks   sync.WaitGroup
+	mutex    sync.Mutex
+	checkErr error
+}
+
+// recordCheck records the result of a check that ran beside the replay.
+func (s *replayedStep) recordCheck(err error) {
+	if err == nil {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.checkErr == nil {
+		s.checkErr = err
+	}
+}
+
+func (s *replayedStep) waitForChecks() error {
+	s.checks.Wait()
+	if s.replayErr != nil {
+		return s.replayErr
+	}
+	return s.checkErr
+}
+
+// getHeight returns the height of the last applied block.
+func (r *replayer) getHeight() uint64 {
+	if r.chain == nil {
+		return 0
+	}
+	return r.chain.GetSnapshot().Header.Height
+}
+
+// replayStep applies the blocks of step, which it takes from ranges, and sends the checks of
+// their entry signatures to signatureJobs.
+func (r *replayer) replayStep(ctx context.Context, step step, ranges <-chan *blockRange, signatureJobs chan<- func()) *replayedStep {
+	replayed := &replayedStep{step: step, commitHeights: map[protocol.PublicKey]uint64{}}
+	err := r.restoreChain(ctx, location{step.round, step.openHeight})
+	if err == nil {
+		replayed.config = r.chain.GetSnapshot().Config
+	}
+	for err == nil && r.getHeight() < step.lastHeight {
+		var blocks []*protocol.CommittedBlock
+		blocks, err = receiveDownload(ctx, ranges)
+		for index := 0; err == nil && index < len(blocks); index++ {
+			err = r.applyBlock(ctx, replayed, blocks[index], signatureJobs)
+		}
+	}
+	if err == nil {
+		err = r.startFinalChecks(ctx, replayed)
+	}
+	replayed.replayErr = err
+	return replayed
+}
+
+func (r *replayer) applyBlock(ctx context.Context, replayed *replayedStep, committed *protocol.CommittedBlock, signatureJobs chan<- func()) error {
+	parent := r.chain.GetSnapshot()
+	at := location{replayed.round, parent.Header.Height + 1}
+	result, err := r.chain.Verify(&committed.Block, func(networkID protocol.Hash, storeKeys *protocol.DepotKeys, entry *protocol.Entry) error {
+		replayed.checks.Add(1)
+		signatureJobs <- func() {
+			defer replayed.checks.Done()
+			if ctx.Err() != nil {
+				replayed.recordCheck(context.Cause(ctx))
+			} else if err := chain.VerifyEntrySignatures(networkID, storeKeys, entry); err != nil {
+				replayed.recordCheck(at.newFailure("invalid entry: %w", err))
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return at.newFailure("invalid block: %w", err)
+	}
+	if result.HasOpenedRound != (at.height == replayed.lastHeight) && (result.HasOpenedRound || replayed.summary != nil) {
+		return at.newFailure("the served summaries end the round at height %d, but its blocks do not", replayed.lastHeight)
+	}
+	r.chain.Commit(result)
+	r.frontier = r.frontier.appendLeaf(parent.BlockHash, parent.Header.Height)
+	r.lastSummaries = result.Summaries
+
+	replayed.signatureCount += countSignatures(committed)
+	for _, update := range result.Updates {
+		replayed.commitHeights[update.Certificate.Envelope.Envelope.Unit] = at.height
+	}
+	if result.Manifest != nil {
+		replayed.manifest = result.Manifest
+	}
+	if err := r.checkValidators(at); err != nil {
+		return err
+	}
+	// With these objects, an audit of the archive can start at any of its rounds.
+	return r.source.archive.writeObjects(result.Objects)
+}
+
+// checkValidators compares the chain's validator set with the one in the served transitions,
+// which the client uses to verify commit certificates.
+func (r *replayer) checkValidators(at location) error {
+	validators, transitions := &r.chain.GetSnapshot().Validators, r.source.view.Transitions
+	if epoch := validators.Epoch; epoch > uint64(len(transitions)) || epoch > 0 && transitions[epoch-1].Validators != *validators {
+		return at.newFailure("validator set of epoch %d differs from the served transition", epoch)
+	}
+	return nil
+}
+
+func countSignatures(committed *protocol.CommittedBlock) uint64 {
+	count := len(committed.Certificate.Signatures.Signatures)
+	for _, entry := range committed.Block.Entries {
+		switch {
+		case entry.Update != nil:
+			count += 1 + len(entry.Update.Attestations.Signatures)
+		case entry.Model != nil:
+			count += len(entry.Model.Attestations.Signatures)
+		default:
+			count += len(entry.Proposal.Signatures)
+		}
+	}
+	return uint64(count)
+}
+
+// startFinalChecks compares the result of a step with what the stores serve.
+func (r *replayer) startFinalChecks(ctx context.Context, replayed *replayedStep) error {
+	at, summary := location{replayed.round, replayed.lastHeight}, replayed.summary
+	if summary != nil && !slices.Contains(r.lastSummaries, *summary) {
+		return at.newFailure("served summary is %+v, but the block records %+v", *summary, r.lastSummaries)
+	}
+	if replayed.openHeight == replayed.lastHeight {
+		return nil
+	}
+	blockHash, roots := r.chain.GetSnapshot().BlockHash, slices.Clone(r.frontier)
+	replayed.checks.Go(func() { replayed.recordCheck(r.checkLog(ctx, at, blockHash, roots)) })
+	if replayed.isSelected {
+		// The summary holds the hash of the recomputed manifest.
+		manifestAt := location{replayed.round, replayed.manifest.CutoffHeight}
+		replayed.checks.Go(func() {
+			_, err := r.source.client.GetObject(ctx, summary.Manifest)
+			replayed.recordCheck(manifestAt.wrapFetchError("manifest", err))
+		})
+		return r.source.archive.writeValue(httpapi.FormatRoundPath(summary.Round), summary)
+	}
+	return nil
+}
+
+// checkLog checks that the replayed blocks, up to the one with blockHash, are the leaves of
+// the signed log. roots is their frontier without that block.
+func (r *replayer) checkLog(ctx context.Context, at location, blockHash protocol.Hash, roots frontier) error {
+	proof, err := r.source.fetchHeader(ctx, at.height)
+	if err != nil {
+		return at.wrapFetchError("header proof", err)
+	}
+	if proof.Header.ComputeHash() != blockHash || !slices.Equal(extractFrontier(proof.Proof, at.height), roots) {
+		return at.newFailure("the signed log has a leaf at or before this height that is not the block of the hash chain")
+	}
+	return nil
+}

@@ -1,0 +1,103 @@
+package audit
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync"
+
+	"github.com/ciderlane/fedledger/internal/chain"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// restoreChain moves the chain to the opening block at target, unless it is there.
+func (r *replayer) restoreChain(ctx context.Context, target location) error {
+	if r.chain != nil && r.getHeight() == target.height {
+		return nil
+	}
+	network := r.source.client.GetNetwork()
+	r.frontier, r.lastSummaries = nil, nil
+	if target.height == 0 {
+		var result *chain.Result
+		r.chain, result = chain.New(network)
+		return r.source.archive.writeObjects(result.Objects)
+	}
+	proof, err := r.source.fetchHeader(ctx, target.height)
+	if err != nil {
+		return target.wrapFetchError("opening header", err)
+	}
+	window, err := startWindowPrefetch(ctx, r.source, &proof.State)
+	if err != nil {
+		return err
+	}
+	defer window.stopDownloads()
+	var fetchErr error
+	restored, err := chain.Restore(network.ID, &proof.Header, func(hash protocol.Hash) ([]byte, error) {
+		data, err := window.fetchObject(ctx, hash)
+		fetchErr = cmp.Or(fetchErr, target.wrapFetchError(fmt.Sprint("object ", hash), err))
+		return data, err
+	})
+	if fetchErr != nil {
+		return fetchErr
+	}
+	if err != nil {
+		return target.newFailure("state of the opening block: %w", err)
+	}
+	r.chain, r.frontier = restored, extractFrontier(proof.Proof, target.height)
+	return r.checkValidators(target)
+}
+
+// windowPrefetch supplies the summaries and manifests of a replay window. chain.Restore asks
+// for them one at a time, newest first, which would cost two round trips per round.
+type windowPrefetch struct {
+	source    *source
+	summaries map[protocol.Hash][]byte
+	// manifestHashes holds the hashes of the manifests that remain in the queue manifests.
+	manifestHashes []protocol.Hash
+	manifests      chan *download[[]byte]
+	cancel         context.CancelFunc
+	downloads      sync.WaitGroup
+}
+
+func startWindowPrefetch(ctx context.Context, source *source, state *protocol.State) (*windowPrefetch, error) {
+	w := &windowPrefetch{source: source, summaries: map[protocol.Hash][]byte{}, manifests: make(chan *download[[]byte], maxPendingDownloads)}
+	for count := min(state.SummaryCount, source.summaries.count); count > 0; count-- {
+		summary, err := source.summaries.getSummary(ctx, count-1)
+		if err != nil {
+			return nil, err
+		}
+		encoded := protocol.Encode(summary)
+		w.summaries[protocol.HashBytes(encoded)] = encoded
+		if summary.Round < state.Round.ReplayStart {
+			break
+		}
+		if summary.CommittedCount > 0 {
+			w.manifestHashes = append(w.manifestHashes, summary.Manifest)
+		}
+	}
+	ctx, w.cancel = context.WithCancel(ctx)
+	hashes := w.manifestHashes
+	w.downloads.Go(func() {
+		for _, hash := range hashes {
+			startDownload(ctx, &w.downloads, w.manifests, func() ([]byte, error) { return source.fetchObject(ctx, hash) })
+		}
+	})
+	return w, nil
+}
+
+// fetchObject returns the object with hash, which it downloads if it is not prefetched.
+func (w *windowPrefetch) fetchObject(ctx context.Context, hash protocol.Hash) ([]byte, error) {
+	if encoded, isKnown := w.summaries[hash]; isKnown {
+		return encoded, nil
+	}
+	if len(w.manifestHashes) > 0 && w.manifestHashes[0] == hash {
+		w.manifestHashes = w.manifestHashes[1:]
+		return receiveDownload(ctx, w.manifests)
+	}
+	return w.source.fetchObject(ctx, hash)
+}
+
+func (w *windowPrefetch) stopDownloads() {
+	w.cancel()
+	w.downloads.Wait()
+}

@@ -1,0 +1,133 @@
+package audit
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sort"
+
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// selectRounds returns the summaries that selection names and that remain to be audited.
+func (a *auditor) selectRounds(ctx context.Context, summaries *summaryLog, selection *Options) ([]*protocol.Summary, error) {
+	candidates, err := a.listCandidates(ctx, summaries.count)
+	if err != nil {
+		return nil, err
+	}
+	indexes, err := findRange(ctx, summaries, candidates, selection)
+	if err != nil {
+		return nil, err
+	}
+	if !a.options.hasSelection() {
+		// Rounds that precede the stored checkpoint or are verified need no download.
+		indexes = slices.DeleteFunc(indexes, a.progress.isCovered)
+	}
+	selected, err := summaries.listSummaries(ctx, indexes)
+	if err != nil {
+		return nil, err
+	}
+	if selection.SampleSize > 0 {
+		a.report.SampleSeed = a.progress.chooseSampleSeed(selection.SampleSeed)
+		selected = drawSample(slices.DeleteFunc(selected, func(summary *protocol.Summary) bool {
+			status := a.getPlannedStatus(summary)
+			return status == ContentNone || status == ContentExpired
+		}), selection.SampleSize, a.report.SampleSeed)
+	}
+	if !a.options.hasSelection() {
+		return selected, nil
+	}
+	if err := checkCoverage(selected, selection); err != nil || a.options.isSingleRound() {
+		return selected, err
+	}
+	selectedCount := len(selected)
+	selected = slices.DeleteFunc(selected, func(summary *protocol.Summary) bool { return a.progress.isVerified(summary.Index) })
+	a.report.ResumedCount += uint64(selectedCount - len(selected))
+	return selected, nil
+}
+
+// listCandidates returns the indexes of the summaries that the source can provide.
+func (a *auditor) listCandidates(ctx context.Context, summaryCount uint64) (indexSet, error) {
+	if a.options.IsArchive {
+		return fetchArchiveIndex(ctx, a.source, summaryCount)
+	}
+	return indexSet{{End: summaryCount}}, nil
+}
+
+// findRange returns the candidates in the round and time range of selection, by binary search.
+func findRange(ctx context.Context, summaries *summaryLog, candidates indexSet, selection *Options) ([]uint64, error) {
+	var searchErr error
+	findFirst := func(isMatch func(*protocol.Summary) bool) int {
+		return sort.Search(candidates.countIndexes(), func(position int) bool {
+			if searchErr != nil {
+				return true
+			}
+			var summary *protocol.Summary
+			summary, searchErr = summaries.getSummary(ctx, candidates.getIndex(position))
+			return searchErr != nil || isMatch(summary)
+		})
+	}
+	start, end := 0, candidates.countIndexes()
+	if selection.FirstRound != 0 || !selection.StartTime.IsZero() {
+		start = findFirst(func(summary *protocol.Summary) bool {
+			return summary.Round >= selection.FirstRound && !summary.Time.ToTime().Before(selection.StartTime)
+		})
+	}
+	if selection.LastRound != 0 || !selection.EndTime.IsZero() {
+		end = findFirst(func(summary *protocol.Summary) bool {
+			return selection.LastRound != 0 && summary.FirstRound > selection.LastRound ||
+				!selection.EndTime.IsZero() && !summary.Time.ToTime().Before(selection.EndTime)
+		})
+	}
+	return candidates.listIndexes(start, end), searchErr
+}
+
+// checkCoverage fails if nothing is selected, or if a round of a plain range of round numbers
+// is missing, so that an audit never passes on less than was asked for.
+func checkCoverage(selected []*protocol.Summary, selection *Options) error {
+	if selection.hasRoundRange() && !selection.hasTimeRange() && selection.SampleSize == 0 {
+		nextRound := max(selection.FirstRound, 1)
+		for _, summary := range selected {
+			if summary.FirstRound <= nextRound {
+				nextRound = summary.Round + 1
+			}
+		}
+		if len(selected) == 0 || nextRound <= max(selection.LastRound, selected[len(selected)-1].Round) {
+			return fmt.Errorf("%w: round %d has not finished, or the source does not hold it", client.ErrUnavailable, nextRound)
+		}
+	}
+	if len(selected) == 0 {
+		return fmt.Errorf("%w: no finished round matches the selection", client.ErrUnavailable)
+	}
+	return nil
+}
+
+// drawSample returns the sampleSize summaries with the lowest scores under seed, in order.
+// A score does not depend on the other summaries, so a resumed sample changes only by rounds
+// that finished or expired in between.
+func drawSample(summaries []*protocol.Summary, sampleSize int, seed uint64) []*protocol.Summary {
+	scores := make(map[uint64]protocol.Hash, len(summaries))
+	for _, summary := range summaries {
+		scores[summary.Index] = protocol.HashValue([]uint64{seed, summary.Index})
+	}
+	slices.SortFunc(summaries, func(a, b *protocol.Summary) int { return scores[a.Index].Compare(scores[b.Index]) })
+	sample := summaries[:min(sampleSize, len(summaries))]
+	slices.SortFunc(sample, func(a, b *protocol.Summary) int { return cmp.Compare(a.Index, b.Index) })
+	return sample
+}
+
+// getPlannedStatus returns the content status of summary if its audit succeeds.
+func (a *auditor) getPlannedStatus(summary *protocol.Summary) ContentStatus {
+	switch {
+	case summary.Reason == protocol.ReasonSkipped:
+		return ContentNone
+	case a.options.IsLedgerOnly:
+		return ContentNotChecked
+	case summary.Round < a.source.view.GetState().BlobsRetainedFrom:
+		return ContentExpired
+	default:
+		return ContentVerified
+	}
+}

@@ -1,0 +1,80 @@
+package audit
+
+import (
+	"encoding/json"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/ciderlane/fedledger/internal/checkpoint"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+func TestFrontierMatchesEveryInclusionProof(t *testing.T) {
+	const maxSize = 70
+	var log checkpoint.MemoryLog
+	frontiers := []frontier{nil}
+	for index := range uint64(maxSize) {
+		log.Append(protocol.HashValue(index))
+		frontiers = append(frontiers, slices.Clone(frontiers[index]).appendLeaf(protocol.HashValue(index), index))
+	}
+	for size := uint64(1); size <= maxSize; size++ {
+		for index := range size {
+			proof, err := checkpoint.ProveInclusion(index, size, &log)
+			if actual := extractFrontier(proof, index); err != nil || !slices.Equal(actual, frontiers[index]) {
+				t.Fatalf("index %d of size %d: frontier is %v with error %v, expected %v", index, size, actual, err, frontiers[index])
+			}
+		}
+	}
+}
+
+func TestIndexSetMatchesMap(t *testing.T) {
+	const limit = 60
+	random := rand.New(rand.NewPCG(1, 2))
+	var set indexSet
+	isMember := map[uint64]bool{}
+	for range 4 * limit {
+		index := random.Uint64N(limit)
+		if set.containsIndex(index) != isMember[index] {
+			t.Fatalf("set %v: membership of %d is %t, expected %t", set, index, !isMember[index], isMember[index])
+		}
+		set, isMember[index] = set.addIndex(index), true
+		expected := slices.Sorted(maps.Keys(isMember))
+		start := random.IntN(len(expected))
+		if actual := set.listIndexes(start, set.countIndexes()); set.validate(limit) != nil || !slices.Equal(actual, expected[start:]) {
+			t.Fatalf("set %v lists %v from position %d, expected valid ranges and %v", set, actual, start, expected[start:])
+		}
+	}
+}
+
+func FuzzDecodeFiles(f *testing.F) {
+	const summaryCount = 100
+	header, ranges := newFileHeader(protocol.Hash{1}), indexSet{{Start: 1, End: 3}, {Start: 7, End: 9}}
+	for _, value := range []any{archiveIndex{header, ranges}, progressRecord{fileHeader: header, Ledger: ranges, Content: ranges}} {
+		data, err := json.Marshal(value)
+		if err != nil {
+			f.Fatal(err)
+		}
+		f.Add(data)
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if set, err := decodeArchiveIndex(data, header.NetworkID, summaryCount); err == nil {
+			if indexes := set.listIndexes(0, set.countIndexes()); len(indexes) > summaryCount || !slices.IsSorted(indexes) {
+				t.Errorf("accepted index lists %v, expected at most %d ascending indexes", indexes, summaryCount)
+			}
+		}
+		if record, err := decodeProgressRecord(data, header.NetworkID); err == nil && !record.Ledger.addIndex(5).containsIndex(5) {
+			t.Errorf("accepted record %+v lacks index 5 after it was added", record)
+		}
+	})
+}
+
+func FuzzDecodePage(f *testing.F) {
+	f.Add(protocol.Encode(newHistory(2).Summaries))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if page, err := decodePage(data, 0, 2, 100); err == nil && page[1].Previous != protocol.HashValue(&page[0]) {
+			t.Errorf("accepted page %+v is not a hash chain", page)
+		}
+	})
+}

@@ -1,0 +1,232 @@
+package audit
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testhistory"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// listRequestedPaths returns the paths that a passing audit with options requests.
+func listRequestedPaths(t *testing.T, history *testhistory.History, options Options) []string {
+	t.Helper()
+	var mutex sync.Mutex
+	var paths []string
+	result := runAudit(t, history, options, history.StartServer(t, func(path string, body []byte) []byte {
+		mutex.Lock()
+		defer mutex.Unlock()
+		paths = append(paths, path)
+		return body
+	}))
+	if result.err != nil {
+		t.Fatal(result.err)
+	}
+	slices.Sort(paths)
+	return slices.Compact(paths)
+}
+
+func flipByteOfPath(changedPath string, position int) testhistory.Filter {
+	return func(path string, body []byte) []byte {
+		if path != changedPath {
+			return body
+		}
+		return testhistory.FlipByte(path, position)(path, body)
+	}
+}
+
+func TestChangedByteInAnyResponseIsDetected(t *testing.T) {
+	history := newEventfulHistory()
+	options := Options{FirstRound: 8, LastRound: 9}
+	honestURL := history.StartServer(t, nil)
+	paths := listRequestedPaths(t, history, options)
+	for _, kind := range []string{"head", "transitions", "summaries", "headers", "objects", "blocks", "blobs", "models"} {
+		if !slices.ContainsFunc(paths, func(path string) bool { return strings.HasPrefix(path, "/v1/"+kind) }) {
+			t.Fatalf("paths are %v, expected one of kind %s", paths, kind)
+		}
+	}
+	for index, path := range paths {
+		t.Run(path, func(t *testing.T) {
+			t.Parallel()
+			changedURL := history.StartServer(t, flipByteOfPath(path, 7919*index))
+			runAudit(t, history, options, changedURL).requireClass(t, client.ErrVerification)
+
+			result := runAudit(t, history, options, changedURL, honestURL)
+			result.requireRounds(t, 8, 9)
+			if len(result.faults) != 1 || result.faults[0].URL != changedURL || !result.faults[0].IsInvalid {
+				t.Errorf("faults are %+v, expected invalid data from %s", result.faults, changedURL)
+			}
+		})
+	}
+}
+
+func TestChangedByteAnywhereInBlocksIsDetected(t *testing.T) {
+	history := testhistory.New(testchain.Options{})
+	summary := history.AppendRound(testhistory.Round{UpdateCount: 2})
+	path := httpapi.FormatBlocksPath(2, summary.Height+1)
+	// The stride is below the size of a hash, so every hash, key and signature is changed.
+	for position := 0; position < len(history.GetResponse(path)); position += 17 {
+		t.Run(fmt.Sprint(position), func(t *testing.T) {
+			t.Parallel()
+			runAudit(t, history, Options{IsLedgerOnly: true}, history.StartServer(t, flipByteOfPath(path, position))).
+				requireFailure(t, location{1, 2}, "block at height")
+		})
+	}
+}
+
+func TestFailureNamesRoundHeightAndContent(t *testing.T) {
+	history := newHistory(3)
+	summary := history.Summaries[1]
+	envelope := history.Blocks[summary.OpenHeight+2].Block.Entries[0].Update.Envelope.Envelope
+	for _, testCase := range []struct {
+		path, expectedText string
+		expectedHeight     uint64
+	}{
+		{httpapi.FormatBlobPath(2, envelope.Unit), "blob of unit " + envelope.Unit.String(), summary.OpenHeight + 2},
+		{httpapi.FormatObjectPath(summary.Manifest), "manifest", summary.Height - 1},
+		{httpapi.FormatModelPath(summary.Model.Model), "model " + summary.Model.Model.String(), summary.Height},
+		{httpapi.FormatModelPath(summary.Model.Quantized), "8-bit copy", summary.Height},
+		{httpapi.FormatModelPath(summary.Model.Optimizer), "optimizer state", summary.Height},
+	} {
+		result := runAudit(t, history, Options{}, history.StartServer(t, flipByteOfPath(testCase.path, 100)))
+		result.requireFailure(t, location{2, testCase.expectedHeight}, testCase.expectedText)
+		if actual := result.listRoundNumbers(); !slices.Equal(actual, []uint64{1}) {
+			t.Errorf("rounds reported before the change of %s are %v, expected only round 1", testCase.path, actual)
+		}
+	}
+}
+
+func TestChangedBlobThatIsNotSummedIsDetected(t *testing.T) {
+	for _, round := range []testhistory.Round{{EditBlob: exceedBound}, {UpdateCount: 1}, {IsAbandoned: true}} {
+		history := newHistory(0)
+		history.AppendRound(round)
+		path := httpapi.FormatBlobPath(1, history.Blocks[2].Block.Entries[0].Update.Envelope.Envelope.Unit)
+		runAudit(t, history, Options{}, history.StartServer(t, flipByteOfPath(path, 9))).requireFailure(t, location{1, 2}, "blob of unit")
+	}
+}
+
+// In the forged histories, round 2 opens at height 6, commits updates at heights 7 to 9, has
+// its cutoff at height 10 and finishes at height 11.
+func TestHistoryForgedByFiveValidatorsIsDetected(t *testing.T) {
+	certify := func(h *testhistory.History, key *protocol.PrivateKey, envelope protocol.Envelope, squaredNorm uint64) protocol.Entry {
+		envelope.Unit = key.GetPublicKey()
+		return h.CertifyEnvelope(protocol.SignEnvelope(h.Network.ID, key, envelope), []uint64{squaredNorm}, testchain.FirstQuorum)
+	}
+	for name, testCase := range map[string]struct {
+		height, expectedHeight uint64
+		expectedText           string
+		edit                   func(*testhistory.History, *protocol.Block)
+	}{
+		"unit signature": {8, 8, "envelope signature", func(_ *testhistory.History, b *protocol.Block) {
+			b.Entries[1].Update.Envelope.Signature[3] ^= 1
+		}},
+		"attestation": {8, 8, "attestations for unit", func(_ *testhistory.History, b *protocol.Block) {
+			b.Entries[2].Update.Attestations.Signatures[4][3] ^= 1
+		}},
+		"model attestation": {11, 11, "model attestations", func(_ *testhistory.History, b *protocol.Block) {
+			b.Entries[0].Model.Attestations.Signatures[0][3] ^= 1
+		}},
+		"unsampled unit": {7, 7, "not sampled", func(h *testhistory.History, b *protocol.Block) {
+			index := slices.IndexFunc(h.UnitKeys, func(key *protocol.PrivateKey) bool {
+				return !h.Results[6].Snapshot.State.Round.IsSampled(key.GetPublicKey())
+			})
+			b.Entries[0] = certify(h, h.UnitKeys[index], b.Entries[0].Update.Envelope.Envelope, 1)
+		}},
+		"replayed envelope": {7, 7, "round 1 is closed", func(h *testhistory.History, b *protocol.Block) {
+			b.Entries[0] = h.Blocks[2].Block.Entries[0]
+		}},
+		"second update of a unit": {8, 8, "already has a committed update", func(h *testhistory.History, b *protocol.Block) {
+			b.Entries[0] = h.Blocks[7].Block.Entries[0]
+		}},
+		"update at the deadline": {9, 9, "closes in this block", func(h *testhistory.History, b *protocol.Block) {
+			b.Header.Time = h.Results[6].Snapshot.State.Round.Deadline
+		}},
+		"early cutoff": {10, 10, "state hash", func(_ *testhistory.History, b *protocol.Block) { b.Header.Time-- }},
+		"omitted exclusion": {7, 10, "state hash", func(h *testhistory.History, b *protocol.Block) {
+			envelope := b.Entries[0].Update.Envelope.Envelope
+			index := slices.IndexFunc(h.UnitKeys, func(key *protocol.PrivateKey) bool { return key.GetPublicKey() == envelope.Unit })
+			b.Entries[0] = certify(h, h.UnitKeys[index], envelope, protocol.MaxSquaredNorm+1)
+		}},
+		"chosen seed": {6, 6, "seed proof", func(h *testhistory.History, b *protocol.Block) {
+			b.Header.SeedProof = h.ValidatorKeys[b.Header.Proposer].ProveSeed(h.Network.ID, protocol.Hash{1})
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			history := newHistory(3)
+			history.ForgeBlock(testCase.height, func(block *protocol.Block) { testCase.edit(history, block) })
+			url, expected := history.StartServer(t, nil), location{2, testCase.expectedHeight}
+			if expected.height == 6 {
+				expected.round = 1 // The block that opens round 2 finishes round 1.
+			}
+			runAudit(t, history, Options{IsLedgerOnly: true}, url).requireFailure(t, expected, testCase.expectedText)
+			runAudit(t, history, Options{IsLedgerOnly: true, FirstRound: 2, LastRound: 2}, url).requireFailure(t, expected, testCase.expectedText)
+		})
+	}
+}
+
+func TestForgeryInUnfinishedRoundIsDetected(t *testing.T) {
+	history := newHistory(1)
+	history.AppendNext(history.CertifyUpdates(1)...)
+	history.ForgeBlock(7, func(block *protocol.Block) { block.Entries[0].Update.Envelope.Signature[0] ^= 1 })
+	runAudit(t, history, Options{IsLedgerOnly: true}, history.StartServer(t, nil)).requireFailure(t, location{2, 7}, "envelope signature")
+}
+
+func TestForeignLeafInSignedLogIsDetected(t *testing.T) {
+	history := newHistory(4)
+	history.ForgeLeaf(13)
+	url := history.StartServer(t, nil)
+	for _, options := range []Options{{IsLedgerOnly: true}, {IsLedgerOnly: true, FirstRound: 3, LastRound: 3}} {
+		runAudit(t, history, options, url).requireFailure(t, location{3, 16}, "signed log has a leaf")
+	}
+}
+
+func TestFalseAttestationsAreDetected(t *testing.T) {
+	for expectedText, testCase := range map[string]struct {
+		round          testhistory.Round
+		expectedHeight uint64
+	}{
+		"model has hash":           {testhistory.Round{EditModel: func(hashes *protocol.ModelHashes) { hashes.Model[0] ^= 1 }}, 11},
+		"8-bit copy has hash":      {testhistory.Round{EditModel: func(hashes *protocol.ModelHashes) { hashes.Quantized[0] ^= 1 }}, 11},
+		"optimizer state has hash": {testhistory.Round{EditModel: func(hashes *protocol.ModelHashes) { hashes.Optimizer[0] ^= 1 }}, 11},
+		"has squared norms": {testhistory.Round{EditBlob: exceedBound, EditNorms: func(position int, squaredNorms []uint64) {
+			if position == 0 {
+				squaredNorms[0] = 1
+			}
+		}}, 7},
+	} {
+		history := newHistory(1)
+		history.AppendRound(testCase.round)
+		url := history.StartServer(t, nil)
+		runAudit(t, history, Options{IsLedgerOnly: true}, url).requireRounds(t, 1, 2)
+		runAudit(t, history, Options{}, url).requireFailure(t, location{2, testCase.expectedHeight}, expectedText)
+	}
+}
+
+func TestConflictingCheckpointsAreDetected(t *testing.T) {
+	history, fork := newHistory(2), newHistory(1)
+	fork.AppendRound(testhistory.Round{UpdateCount: 7})
+	fork.AppendRounds(1)
+	mirrors := []string{history.StartServer(t, nil), history.StartServer(t, nil), history.StartServer(t, nil), fork.StartServer(t, nil)}
+	if err := runAudit(t, history, Options{}, mirrors...).err; !isConflict(err) {
+		t.Errorf("error for a fork at the fourth source is %v, expected a conflict", err)
+	}
+
+	options := Options{StateDirectory: t.TempDir()}
+	runAudit(t, history, options, mirrors[0]).requireRounds(t, 1, 2)
+	if err := runAudit(t, history, options, mirrors[3]).err; !isConflict(err) {
+		t.Errorf("error for a fork of the stored checkpoint is %v, expected a conflict", err)
+	}
+}
+
+func isConflict(err error) bool {
+	_, isConflict := errors.AsType[*client.ConflictError](err)
+	return isConflict
+}

@@ -1,0 +1,210 @@
+// Package testhistory builds finished rounds with real blobs and models, forges them with the
+// keys of five validators, and serves them to readers. Its functions panic on invalid input.
+//
+// A History is safe for concurrent use through its methods; its fields are not.
+package testhistory
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"github.com/ciderlane/fedledger/internal/aggregate"
+	"github.com/ciderlane/fedledger/internal/checkpoint"
+	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/internal/tensor"
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/update"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// History is a ledger with its content.
+type History struct {
+	*testchain.Ledger
+	// Summaries holds every summary by index.
+	Summaries []protocol.Summary
+
+	mutex sync.RWMutex
+	// content holds the blobs and model files by URL path.
+	content map[string][]byte
+	// versions holds every model version by the hash of its model file.
+	versions map[protocol.Hash]*aggregate.Files
+}
+
+// New returns a history in which round 1 is open on a model of zeros. By default, 8 of 12
+// units are sampled.
+func New(options testchain.Options) *History {
+	if options.Config == nil {
+		options.UnitCount, options.Config = 12, testchain.NewConfig(8)
+	}
+	h := &History{content: map[string][]byte{}, versions: map[protocol.Hash]*aggregate.Files{}}
+	options.Model = h.AddZeroModel(&options.Config.Schema)
+	h.Ledger = testchain.NewLedger(testchain.NewFixture(options))
+	h.AppendNext()
+	return h
+}
+
+// AddZeroModel serves the model of zeros under schema, and returns its hashes.
+func (h *History) AddZeroModel(schema *protocol.Schema) protocol.ModelHashes {
+	return h.addVersion(requireValue(aggregate.NewInitialFiles(schema, tensor.NewModel(schema).Encode())))
+}
+
+func (h *History) addVersion(files *aggregate.Files) protocol.ModelHashes {
+	h.versions[files.Hashes.Model] = files
+	for _, data := range [][]byte{files.Model, files.Quantized, files.Optimizer} {
+		h.content[httpapi.FormatModelPath(protocol.HashBytes(data))] = data
+	}
+	return files.Hashes
+}
+
+// Round describes a round to append. The zero value is an honest round in which every sampled
+// unit reports.
+type Round struct {
+	// UpdateCount limits the number of updates, if it is positive.
+	UpdateCount int
+	// UpdatesPerBlock is 3 by default.
+	UpdatesPerBlock int
+	// Proposals commit before the updates.
+	Proposals []protocol.Action
+	// EditBlob changes the blob of a unit before it is signed. position counts the updates.
+	EditBlob func(position int, unit protocol.PublicKey, blob []byte)
+	// EditNorms changes the norms that the holders attest.
+	EditNorms func(position int, squaredNorms []uint64)
+	// EditModel changes the hashes that the depots certify.
+	EditModel func(hashes *protocol.ModelHashes)
+	// IsAbandoned abandons the round after its updates.
+	IsAbandoned bool
+	// PublicationDelay is the time from the cutoff to the model certificate. A long one skips
+	// round numbers.
+	PublicationDelay protocol.Milliseconds
+}
+
+// AppendRounds appends count honest rounds.
+func (h *History) AppendRounds(count int) {
+	for range count {
+		h.AppendRound(Round{})
+	}
+}
+
+// AppendRound finishes the open round, opens the next, and returns the summary.
+func (h *History) AppendRound(round Round) protocol.Summary {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, action := range round.Proposals {
+		h.AppendNext(h.SignProposal(action))
+	}
+	snapshot := h.Chain.GetSnapshot()
+	current := snapshot.State.Round
+	sum, includedCount := h.appendUpdates(&round)
+	if round.IsAbandoned {
+		h.AppendNext(h.SignProposal(protocol.Action{AbandonRound: &protocol.AbandonRound{Round: current.Number}}))
+	} else if !h.AppendCutoff().HasOpenedRound {
+		files := requireValue(aggregate.ComputeNextModel(snapshot.Config, h.versions[current.BaseModel.Model], sum, includedCount))
+		hashes := h.addVersion(files)
+		if round.EditModel != nil {
+			round.EditModel(&hashes)
+		}
+		h.Append(current.Deadline.Add(round.PublicationDelay+1), h.CertifyModel(hashes))
+	}
+	summaries := h.Results[len(h.Results)-1].Summaries
+	h.Summaries = append(h.Summaries, summaries...)
+	return summaries[0]
+}
+
+func (h *History) appendUpdates(round *Round) (sum *aggregate.Sum, includedCount int) {
+	snapshot := h.Chain.GetSnapshot()
+	schema, roundNumber, keys := &snapshot.Config.Schema, snapshot.State.Round.Number, h.ListSampledKeys()
+	if round.UpdateCount > 0 {
+		keys = keys[:round.UpdateCount]
+	}
+	entries := make([]protocol.Entry, len(keys))
+	for position, key := range keys {
+		blob := generateBlob(schema, protocol.HashValue([]any{roundNumber, key.GetPublicKey()}))
+		if round.EditBlob != nil {
+			round.EditBlob(position, key.GetPublicKey(), blob)
+		}
+		squaredNorms := requireValue(update.ComputeSquaredNorms(schema, blob))
+		if round.EditNorms != nil {
+			round.EditNorms(position, squaredNorms)
+		}
+		h.content[httpapi.FormatBlobPath(roundNumber, key.GetPublicKey())] = blob
+		entries[position] = h.CertifyUpdate(key, protocol.HashBytes(blob), squaredNorms, testchain.FirstQuorum<<(position%3))
+	}
+	sum = aggregate.NewSum(schema)
+	if round.UpdatesPerBlock == 0 {
+		round.UpdatesPerBlock = 3
+	}
+	for batch := range slices.Chunk(entries, round.UpdatesPerBlock) {
+		for _, committed := range h.AppendNext(batch...).Updates {
+			if committed.Exclusion == nil {
+				if err := sum.AddBlobs(h.content[httpapi.FormatBlobPath(roundNumber, committed.Certificate.Envelope.Envelope.Unit)]); err != nil {
+					panic(err)
+				}
+				includedCount++
+			}
+		}
+	}
+	return sum, includedCount
+}
+
+// generateBlob returns random values of 0 to 63 steps, which are in bound for up to two million
+// parameters and agree with each other.
+func generateBlob(schema *protocol.Schema, seed protocol.Hash) []byte {
+	blob := make([]byte, schema.GetBlobSize())
+	_, _ = rand.NewChaCha8(seed).Read(blob) // It never fails.
+	for chunk := range slices.Chunk(blob, protocol.ChunkSize) {
+		for index := range chunk {
+			chunk[index] &= 63
+		}
+		chunk[0], chunk[1] = 1, 0
+	}
+	return blob
+}
+
+// ForgeBlock edits the block at height, and then relinks and signs all blocks from there with
+// five validator keys. The state hashes stay those of the honest history.
+func (h *History) ForgeBlock(height uint64, edit func(*protocol.Block)) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	block := &h.Blocks[height].Block
+	edit(block)
+	block.Header.EntryCount, block.Header.EntriesRoot = uint32(len(block.Entries)), checkpoint.NewEntryTree(block.Entries).GetCheckpoint().Root
+	for ; height < uint64(len(h.Blocks)); height++ {
+		committed := h.Blocks[height]
+		header, vote := &committed.Block.Header, &committed.Certificate.Vote
+		header.Parent = h.Blocks[height-1].Block.Header.ComputeHash()
+		vote.Block = header.ComputeHash()
+		committed.Certificate.Signatures = testchain.SignMessage(&h.ValidatorKeys, testchain.FirstQuorum, vote.BuildMessage(h.Network.ID))
+		snapshot := *h.Results[height].Snapshot
+		snapshot.Header, snapshot.BlockHash = *header, vote.Block
+		h.Results[height].Snapshot = &snapshot
+	}
+	h.rebuildLog(func(uint64, *protocol.Hash) {})
+}
+
+// ForgeLeaf replaces the leaf at height in the signed log, and leaves the blocks unchanged.
+func (h *History) ForgeLeaf(height uint64) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.rebuildLog(func(leafHeight uint64, leaf *protocol.Hash) {
+		if leafHeight == height {
+			leaf[0] ^= 1
+		}
+	})
+}
+
+func (h *History) rebuildLog(editLeaf func(height uint64, leaf *protocol.Hash)) {
+	h.Log = checkpoint.MemoryLog{}
+	for height, committed := range h.Blocks {
+		leaf := committed.Block.Header.ComputeHash()
+		editLeaf(uint64(height), &leaf)
+		h.Log.Append(leaf)
+	}
+}
+
+func requireValue[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
