@@ -28,6 +28,9 @@ var (
 	ErrRefused = errors.New("refused")
 )
 
+// ErrInvalidMirror is matched by the error of Open for an unusable element of Options.Mirrors.
+var ErrInvalidMirror = errors.New("invalid mirror")
+
 // errStorage marks a failure of local storage, which no other source can repair.
 var errStorage = errors.New("local storage")
 

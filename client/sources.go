@@ -78,7 +78,7 @@ func newSourceSet(roster *protocol.Roster, mirrors []string, preferredDepots []i
 	for _, mirror := range mirrors {
 		target, err := parseMirror(mirror)
 		if err != nil {
-			return nil, fmt.Errorf("mirror %q: %w", mirror, err)
+			return nil, fmt.Errorf("%w %q: %w", ErrInvalidMirror, mirror, err)
 		}
 		if source := (source{target: target, depotIndex: -1}); !slices.Contains(s.mirrors, source) {
 			s.mirrors = append(s.mirrors, source)

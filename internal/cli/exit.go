@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/ciderlane/fedledger/audit"
+	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -27,16 +29,22 @@ func newUsageError(format string, arguments ...any) error {
 	return &usageError{fmt.Errorf(format, arguments...)}
 }
 
-// getExitCode returns the exit code of a command that failed with err.
+// getExitCode returns the exit code of a command that failed with err. The classes of the
+// client come before protocol codes, because a hostile source chooses the codes that it sends.
 func getExitCode(err error) int {
-	if _, isUsage := errors.AsType[*usageError](err); isUsage {
+	_, isUsage := errors.AsType[*usageError](err)
+	switch code := protocol.GetErrorCode(err); {
+	case isUsage, errors.Is(err, audit.ErrInvalidOptions):
 		return exitUsage
-	}
-	code := protocol.GetErrorCode(err)
-	switch {
+	case errors.Is(err, client.ErrVerification):
+		return exitFailure
+	case errors.Is(err, client.ErrExpired):
+		return exitExpired
+	case errors.Is(err, client.ErrUnavailable), errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
+		return exitUnavailable
 	case code == protocol.CodeExpired:
 		return exitExpired
-	case code.IsRetryable(), errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
+	case code.IsRetryable():
 		return exitUnavailable
 	default:
 		return exitFailure

@@ -72,6 +72,14 @@ func formatBytes(byteCount uint64) string {
 	return fmt.Sprintf("%.1f %cB", value, prefixes[prefixIndex])
 }
 
+// formatCount returns count with noun, which takes a regular plural.
+func formatCount[T int | uint64](count T, noun string) string {
+	if count != 1 {
+		noun += "s"
+	}
+	return fmt.Sprint(count, " ", noun)
+}
+
 // formatShortHash returns the first 8 bytes of hash in hexadecimal.
 func formatShortHash(hash protocol.Hash) string { return hash.String()[:16] }
 

@@ -1,11 +1,15 @@
 package cli
 
 import (
+	"errors"
 	"io"
 	"os"
 
 	"github.com/spf13/cobra"
 
+	"github.com/ciderlane/fedledger/audit"
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -14,12 +18,14 @@ type readerFlags struct {
 	genesisPath string
 	storeURLs   []string
 	isJSON      bool
+	// faults holds the failed sources of the client from openClient.
+	faults audit.FaultLog
 }
 
 func (f *readerFlags) register(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringVar(&f.genesisPath, "genesis", "genesis.json", "genesis `FILE` of the network, the only trusted input")
-	flags.StringArrayVar(&f.storeURLs, "store", nil, "read only from the store or mirror at `URL` (repeatable; default: all depots)")
+	flags.StringArrayVar(&f.storeURLs, "store", nil, "read only from the store, mirror or directory at `URL` (repeatable; default: all depots)")
 	flags.BoolVar(&f.isJSON, "json", false, "print the result as JSON")
 }
 
@@ -31,6 +37,46 @@ func (f *readerFlags) loadNetwork(command *cobra.Command) (*protocol.Network, er
 	}
 	printLine(command.ErrOrStderr(), "network %s, fingerprint %s", network.Genesis.Name, network.ID)
 	return network, nil
+}
+
+// openClient loads the network and returns its client, which keeps its state in memory if
+// stateDirectory is empty. Each source that fails gets a warning on standard error.
+func (f *readerFlags) openClient(command *cobra.Command, stateDirectory string) (*client.Client, error) {
+	network, err := f.loadNetwork(command)
+	if err != nil {
+		return nil, err
+	}
+	f.faults.OnFault = func(fault audit.Fault) {
+		if fault.DepotIndex < 0 {
+			printLine(command.ErrOrStderr(), "warning: %s: %s", fault.URL, fault.Message)
+		} else {
+			printLine(command.ErrOrStderr(), "warning: depot %d at %s: %s", fault.DepotIndex, fault.URL, fault.Message)
+		}
+	}
+	lightClient, err := client.Open(network, client.Options{StateDirectory: stateDirectory, Mirrors: f.storeURLs, Observer: f.faults.ObserveEvent})
+	if errors.Is(err, client.ErrInvalidMirror) {
+		return nil, &usageError{err}
+	}
+	return lightClient, err
+}
+
+// saveEvidence writes the evidence of a conflict in err to the working directory, unless the
+// client has saved it in its state directory.
+func saveEvidence(stderr io.Writer, err error) {
+	conflict, isConflict := errors.AsType[*client.ConflictError](err)
+	if !isConflict || conflict.Path != "" {
+		return
+	}
+	data, err := conflict.Evidence.FormatFile()
+	path := "evidence-" + formatShortHash(protocol.HashBytes(data)) + ".json"
+	if err == nil {
+		err = vfs.WriteFileAtomic(vfs.Default, path, data)
+	}
+	if err != nil {
+		printLine(stderr, "error: save the evidence: %v", err)
+	} else {
+		printLine(stderr, "evidence saved to %s", path)
+	}
 }
 
 // readNetworkFile parses the signed genesis file at path. An unreadable file is a usage

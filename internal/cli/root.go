@@ -31,6 +31,11 @@ Exit codes:
 
 func newRootCommand() *cobra.Command {
 	root := newGroupCommand("fedledger", "Auditable federated learning without a coordinator",
+		newStatusCommand(),
+		newSyncCommand(),
+		newAuditCommand(),
+		newArchiveCommand(),
+		newModelCommand(),
 		newVersionCommand(),
 	)
 	root.Long = rootDescription
@@ -73,7 +78,8 @@ func Main() int {
 	return Run(ctx, os.Args[1:], os.Stdout, os.Stderr)
 }
 
-// Run runs the command in arguments and returns its exit code.
+// Run runs the command in arguments and returns its exit code. stderr must be safe for
+// concurrent use.
 func Run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int {
 	root := newRootCommand()
 	// cobra reads os.Args if the arguments are nil.
@@ -94,6 +100,7 @@ func Run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 	for line := range strings.SplitSeq("error: "+err.Error(), "\n") {
 		printLine(stderr, "%s", line)
 	}
+	saveEvidence(stderr, err)
 	if exitCode == exitUsage {
 		printLine(stderr, "Run '%s --help' for usage.", command.CommandPath())
 	}

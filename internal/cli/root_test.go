@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/ciderlane/fedledger/protocol"
@@ -15,9 +16,21 @@ type commandResult struct {
 	stdout, stderr string
 }
 
+// lockedBuilder is a strings.Builder whose Write is safe for concurrent use.
+type lockedBuilder struct {
+	mutex sync.Mutex
+	strings.Builder
+}
+
+func (b *lockedBuilder) Write(data []byte) (int, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.Builder.Write(data)
+}
+
 func runCommand(t *testing.T, arguments ...string) commandResult {
 	t.Helper()
-	var stdout, stderr strings.Builder
+	var stdout, stderr lockedBuilder
 	exitCode := Run(t.Context(), arguments, &stdout, &stderr)
 	return commandResult{exitCode: exitCode, stdout: stdout.String(), stderr: stderr.String()}
 }
@@ -31,7 +44,7 @@ func TestRootCommandExitCodes(t *testing.T) {
 		{nil, exitSuccess, "Exit codes:"},
 		{[]string{"version"}, exitSuccess, "format version 1"},
 		{[]string{"completion", "bash"}, exitSuccess, "complete -o default"},
-		{[]string{"versoin"}, exitUsage, "similar commands: version"},
+		{[]string{"versio"}, exitUsage, "similar commands: version"},
 		{[]string{"version", "extra"}, exitUsage, "fedledger version --help"},
 		{[]string{"version", "--unknown"}, exitUsage, "unknown flag"},
 	} {

@@ -1,0 +1,62 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/ciderlane/fedledger/audit"
+)
+
+const auditDescription = `Verify the ledger and recompute the models from public data.
+
+The ledger audit checks every block, signature, seed, sample, cutoff and exclusion, and detects an
+invalid history even if five validators signed it. Unless --ledger-only is given, the audit also
+checks the hash and norms of every blob and recomputes every model bit for bit.
+
+Without a selection it covers all rounds, or with --state those since the stored checkpoint.
+A depot that fails is reported, and the audit continues with the others.`
+
+const auditExamples = `  fedledger audit --round 1200
+  fedledger audit --ledger-only --state audit-state
+  fedledger audit --since 2027-01-01 --until 2027-01-31 --sample 20 --state audit-state
+  fedledger audit --first-round 1000 --suspects
+  fedledger audit --archive january`
+
+func newAuditCommand() *cobra.Command {
+	var flags readerFlags
+	var selection selectionFlags
+	var archiveLocation string
+	var isFollowing bool
+	command := &cobra.Command{
+		Use:     "audit",
+		Short:   "Verify the ledger and recompute the models",
+		Long:    auditDescription,
+		Example: auditExamples,
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			options, err := selection.parseOptions(command)
+			if err != nil {
+				return err
+			}
+			if options.IsArchive = archiveLocation != ""; options.IsArchive {
+				flags.storeURLs = []string{archiveLocation}
+			}
+			runAudit := audit.Run
+			if isFollowing {
+				runAudit = audit.Follow
+			}
+			return reportAudit(command, &flags, options, runAudit)
+		},
+	}
+	flags.register(command)
+	selection.register(command)
+	command.Flags().StringVar(&selection.options.StateDirectory, "state", "", "check the log against the checkpoint in `DIR`, and resume from the progress recorded there")
+	command.Flags().StringVar(&archiveLocation, "archive", "", "audit the rounds of the archive at `LOCATION`, a directory or URL")
+	command.Flags().BoolVar(&selection.options.FindsSuspects, "suspects", false, "list units that are repeatedly excluded or persistently oppose the others")
+	command.Flags().BoolVar(&isFollowing, "follow", false, "keep auditing each round as it finishes, until --last-round")
+	command.MarkFlagsMutuallyExclusive("archive", "store")
+	command.MarkFlagsMutuallyExclusive("archive", "state")
+	for _, name := range []string{"archive", "since", "until", "sample"} {
+		command.MarkFlagsMutuallyExclusive("follow", name)
+	}
+	return command
+}

@@ -1,0 +1,154 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ciderlane/fedledger/audit"
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+const (
+	// progressPeriod is the time between progress lines.
+	progressPeriod = 5 * time.Second
+	// minAnnouncedBytes is the download size from which a followed batch of rounds is announced.
+	minAnnouncedBytes = 100e6
+)
+
+// auditOutput is the JSON result of an audit, which is also printed after an error.
+type auditOutput struct {
+	NetworkID  protocol.Hash `json:"network_id"`
+	IsVerified bool          `json:"verified"`
+	Error      *auditError   `json:"error,omitempty"`
+	*audit.Report
+	Rounds []audit.RoundReport `json:"rounds"`
+	Faults []audit.Fault       `json:"faults"`
+}
+
+// auditError has a round and a height if it is a failed verification of a round.
+type auditError struct {
+	Message  string `json:"message"`
+	ExitCode int    `json:"exit_code"`
+	Round    uint64 `json:"round,omitzero"`
+	Height   uint64 `json:"height,omitzero"`
+}
+
+type auditFunction func(context.Context, *client.Client, audit.Options) (*audit.Report, error)
+
+// reportAudit calls runAudit and prints its plan, progress and result.
+func reportAudit(command *cobra.Command, flags *readerFlags, options audit.Options, runAudit auditFunction) error {
+	lightClient, err := flags.openClient(command, options.StateDirectory)
+	if err != nil {
+		return err
+	}
+	defer lightClient.Close()
+	stdout := command.OutOrStdout()
+	output := &auditOutput{NetworkID: lightClient.GetNetwork().ID, Rounds: []audit.RoundReport{}}
+	progress := &progressPrinter{writer: command.ErrOrStderr(), startTime: time.Now()}
+	options.OnPlan, options.OnProgress = progress.printPlan, progress.printProgress
+	options.OnRound = func(round audit.RoundReport) {
+		if flags.isJSON {
+			output.Rounds = append(output.Rounds, round)
+		} else {
+			printLine(stdout, "%s%s", describeSummary(&round.Summary), contentDescriptions[round.Content])
+		}
+	}
+	output.Report, err = runAudit(command.Context(), lightClient, options)
+	output.IsVerified, output.Faults = err == nil, flags.faults.ListFaults()
+	if !flags.isJSON {
+		return cmp.Or(err, printAuditResult(stdout, output, options.IsLedgerOnly, time.Since(progress.startTime)))
+	}
+	if err != nil {
+		output.Error = &auditError{Message: err.Error(), ExitCode: getExitCode(err)}
+		if failure, isFailure := errors.AsType[*audit.Failure](err); isFailure {
+			output.Error.Round, output.Error.Height = failure.Round, failure.Height
+		}
+	}
+	return cmp.Or(err, writeJSON(stdout, output))
+}
+
+var contentDescriptions = map[audit.ContentStatus]string{
+	audit.ContentVerified:   "; verified",
+	audit.ContentExpired:    "; ledger verified, content expired",
+	audit.ContentNotChecked: "; ledger verified",
+}
+
+func printAuditResult(writer io.Writer, output *auditOutput, isLedgerOnly bool, duration time.Duration) error {
+	report := output.Report
+	if report.Suspects != nil {
+		if err := printSuspects(writer, report.Suspects); err != nil {
+			return err
+		}
+	}
+	if report.SampleSeed != 0 {
+		printLine(writer, "repeat this sample with --seed %d", report.SampleSeed)
+	}
+	if !output.IsVerified {
+		return nil
+	}
+	if report.ResumedCount > 0 {
+		printLine(writer, "an earlier audit verified %s of the selection", formatCount(report.ResumedCount, "round"))
+	}
+	if report.ExpiredCount > 0 {
+		printLine(writer, "the content of %s has expired and was not verified", formatCount(report.ExpiredCount, "round"))
+	}
+	level, blobs := "ledger audit", ""
+	if !isLedgerOnly {
+		level, blobs = "audit", fmt.Sprintf(", %s (%s)", formatCount(report.BlobCount, "blob"), formatBytes(report.BlobBytes))
+	}
+	printLine(writer, "%s passed in %.2f s: %s, %s, %s%s; checkpoint of size %d from %s", level, duration.Seconds(),
+		formatCount(report.RoundCount, "round"), formatCount(report.BlockCount, "block"), formatCount(report.SignatureCount, "signature"),
+		blobs, report.Checkpoint.Size, formatCount(report.ComparedCount, "source"))
+	return nil
+}
+
+func printSuspects(writer io.Writer, suspects []audit.Suspect) error {
+	printLine(writer, "found %s", formatCount(len(suspects), "suspect"))
+	if len(suspects) == 0 {
+		return nil
+	}
+	rows := newTable(writer, "UNIT", "UPDATES", "EXCLUDED", "MEAN AGREEMENT", "REVOKED", "STOP")
+	for _, suspect := range suspects {
+		agreement := "-"
+		if suspect.ComparedCount > 0 {
+			agreement = fmt.Sprintf("%.2f", suspect.MeanAgreement)
+		}
+		rows.addRow(suspect.Unit, suspect.UpdateCount, suspect.ExclusionCount, agreement, suspect.IsRevoked, suspect.Name)
+	}
+	return rows.flush()
+}
+
+// progressPrinter prints the plan of an audit, and its progress once per progressPeriod.
+type progressPrinter struct {
+	writer               io.Writer
+	startTime, printTime time.Time
+	// total is the sum of the plans so far.
+	total      audit.Plan
+	hasPrinted bool
+}
+
+func (p *progressPrinter) printPlan(plan audit.Plan) {
+	if !p.hasPrinted || plan.DownloadBytes >= minAnnouncedBytes {
+		printLine(p.writer, "auditing %s with %s: about %s to download",
+			formatCount(plan.RoundCount, "round"), formatCount(plan.BlobCount, "blob"), formatBytes(plan.DownloadBytes))
+	}
+	p.total.RoundCount += plan.RoundCount
+	p.total.BlobCount += plan.BlobCount
+	p.hasPrinted, p.printTime = true, time.Now()
+}
+
+func (p *progressPrinter) printProgress(counts audit.Counts) {
+	if time.Since(p.printTime) < progressPeriod {
+		return
+	}
+	p.printTime = time.Now()
+	printLine(p.writer, "progress after %s: %d of %d rounds, %d of %d blobs (%s)", time.Since(p.startTime).Round(time.Second),
+		counts.RoundCount, p.total.RoundCount, counts.BlobCount, p.total.BlobCount, formatBytes(counts.BlobBytes))
+}

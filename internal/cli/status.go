@@ -1,0 +1,189 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"math"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// storeHealth is the condition of a store, from its own unverified status.
+type storeHealth string
+
+const (
+	healthOK          storeHealth = "ok"
+	healthUnreachable storeHealth = "unreachable"
+	healthInvalid     storeHealth = "invalid_status"
+	healthNoValidator storeHealth = "validator_unreachable"
+	healthCatchingUp  storeHealth = "catching_up"
+	healthBehind      storeHealth = "behind"
+)
+
+// statusOutput is the result of the status command. Everything except Stores is verified.
+type statusOutput struct {
+	NetworkID protocol.Hash `json:"network_id"`
+	// headOutput is nil if no head could be verified.
+	*headOutput
+	Bounds []boundOutput `json:"bounds"`
+	Stores []storeOutput `json:"stores"`
+}
+
+// boundOutput describes an L2 bound by the included updates of the last finished round.
+type boundOutput struct {
+	Round      uint64                   `json:"round"`
+	Group      string                   `json:"group"`
+	L2Bound    protocol.Float32         `json:"l2_bound"`
+	Assessment protocol.BoundAssessment `json:"assessment"`
+	// MedianNormRatio is the median norm divided by the bound.
+	MedianNormRatio float64 `json:"median_norm_ratio"`
+	ClippedCount    uint32  `json:"clipped_count"`
+	IncludedCount   int     `json:"included_count"`
+}
+
+type storeOutput struct {
+	DepotIndex int             `json:"depot_index"`
+	DepotName  string          `json:"depot_name"`
+	URL        string          `json:"url"`
+	Health     storeHealth     `json:"health"`
+	Error      string          `json:"error,omitempty"`
+	Status     *httpapi.Status `json:"status,omitempty"`
+}
+
+func newStatusCommand() *cobra.Command {
+	var flags readerFlags
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Show the current round and the health of every depot",
+		Long: `Show the verified head, the current round, how well the L2 bounds fit, and what each store
+reports about itself. The command succeeds if it verifies a head, also if depots are down.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			lightClient, err := flags.openClient(command, "")
+			if err != nil {
+				return err
+			}
+			defer lightClient.Close()
+			output, statusErr := collectStatus(command.Context(), lightClient)
+			if flags.isJSON {
+				err = writeJSON(command.OutOrStdout(), output)
+			} else {
+				err = printStatus(command.OutOrStdout(), output)
+			}
+			if statusErr != nil {
+				return statusErr
+			}
+			return err
+		},
+	}
+	flags.register(command)
+	return command
+}
+
+// collectStatus returns the stores even with an error, because they explain an outage.
+func collectStatus(ctx context.Context, lightClient *client.Client) (*statusOutput, error) {
+	output := &statusOutput{NetworkID: lightClient.GetNetwork().ID, Bounds: []boundOutput{}}
+	result, err := lightClient.Sync(ctx)
+	for _, response := range lightClient.GetStatuses(ctx) {
+		output.Stores = append(output.Stores, assessStore(response, output.NetworkID, lightClient.GetView()))
+	}
+	if err != nil {
+		return output, err
+	}
+	output.headOutput = newHeadOutput(result.View)
+	if summary := result.View.LastSummary; summary != nil {
+		round := summary.Round
+		if summary.Reason == protocol.ReasonSkipped {
+			round = summary.FirstRound - 1
+		}
+		output.Bounds, err = assessBounds(ctx, lightClient, round)
+	}
+	return output, err
+}
+
+// assessStore interprets the response of a store. view is nil if no head is verified.
+func assessStore(response client.StoreStatus, networkID protocol.Hash, view *client.View) storeOutput {
+	// A healthy store trails the head by the blocks of a moment, not by this much block time.
+	const maxLag protocol.Milliseconds = 10_000
+	output := storeOutput{DepotIndex: response.DepotIndex, DepotName: response.Name, URL: response.URL, Health: healthOK}
+	if response.Err != nil {
+		output.Health, output.Error = healthUnreachable, response.Err.Error()
+		return output
+	}
+	var status httpapi.Status
+	if err := json.Unmarshal(response.Body, &status); err != nil || status.NetworkID != networkID {
+		output.Health, output.Error = healthInvalid, "the response is not a status of this network"
+		return output
+	}
+	output.Status = &status
+	switch {
+	case status.IsCatchingUp:
+		output.Health = healthCatchingUp
+	case view != nil && status.BlockTime.Add(maxLag) < view.Head.Last.Header.Time:
+		output.Health = healthBehind
+	case !status.IsValidatorReachable:
+		output.Health = healthNoValidator
+	}
+	return output
+}
+
+func assessBounds(ctx context.Context, lightClient *client.Client, round uint64) ([]boundOutput, error) {
+	bounds := []boundOutput{}
+	manifest, err := lightClient.GetManifest(ctx, round)
+	if err != nil || manifest == nil {
+		return bounds, err
+	}
+	config, err := lightClient.GetConfig(ctx, manifest.Config)
+	if err != nil {
+		return bounds, err
+	}
+	includedCount := len(manifest.Updates) - len(manifest.Exclusions)
+	for groupIndex, usage := range manifest.BoundUsage[:min(len(manifest.BoundUsage), len(config.Schema.Groups))] {
+		bounds = append(bounds, boundOutput{
+			Round:           round,
+			Group:           config.Schema.Groups[groupIndex].Name,
+			L2Bound:         config.Parameters.L2Bounds[groupIndex],
+			Assessment:      usage.AssessBound(includedCount),
+			MedianNormRatio: math.Sqrt(float64(usage.MedianSquaredNorm)) / protocol.StepsPerBound,
+			ClippedCount:    usage.ClippedCount,
+			IncludedCount:   includedCount,
+		})
+	}
+	return bounds, nil
+}
+
+func printStatus(writer io.Writer, output *statusOutput) error {
+	if output.headOutput != nil {
+		output.printHead(writer)
+	}
+	for _, bound := range output.Bounds {
+		printLine(writer, "l2_bound %s of group %s is %s: in round %d, the median norm was %.0f%% of it and %d of %d updates were clipped",
+			bound.L2Bound, bound.Group, bound.Assessment, bound.Round, 100*bound.MedianNormRatio, bound.ClippedCount, bound.IncludedCount)
+	}
+	printLine(writer, "")
+	rows := newTable(writer, "DEPOT", "STORE", "HEALTH", "HEIGHT", "ROUND", "MISSING BLOBS", "DISK FREE", "DAYS LEFT")
+	for _, store := range output.Stores {
+		depot := "-"
+		if store.DepotIndex >= 0 {
+			depot = fmt.Sprint(store.DepotIndex, " ", store.DepotName)
+		}
+		status := store.Status
+		if status == nil {
+			rows.addRow(depot, store.URL, store.Health, "-", "-", "-", "-", "-")
+			continue
+		}
+		daysLeft := "no limit"
+		if status.DiskDaysLeft != nil {
+			daysLeft = fmt.Sprintf("%.1f", *status.DiskDaysLeft)
+		}
+		rows.addRow(depot, store.URL, store.Health, status.Height, status.Round.Number, status.MissingBlobCount,
+			formatBytes(status.DiskFreeBytes), daysLeft)
+	}
+	return rows.flush()
+}
