@@ -1,7 +1,6 @@
 package aggregate
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"testing"
 
@@ -48,14 +47,12 @@ func BenchmarkAddBlobs(b *testing.B) {
 			}
 		}
 	})
-	for _, batchSize := range []int{1, 4, 16} {
-		b.Run(fmt.Sprint("batch=", batchSize), func(b *testing.B) {
-			b.SetBytes(int64(batchSize * len(blobs[0])))
-			for index := 0; b.Loop(); index++ {
-				requireNoError(b, sums[index%len(sums)].AddBlobs(blobs[index*batchSize%len(blobs):][:batchSize]...))
-			}
-		})
-	}
+	b.Run("lanes", func(b *testing.B) {
+		b.SetBytes(int64(len(blobs[0])))
+		for index := 0; b.Loop(); index++ {
+			requireNoError(b, sums[index%len(sums)].AddBlobs(blobs[index%len(blobs)]))
+		}
+	})
 }
 
 func BenchmarkPublication(b *testing.B) {

@@ -17,14 +17,9 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-const (
-	// maxPartialMultiplier is the sum of multipliers up to which biased bytes cannot
-	// overflow a 16-bit lane.
-	maxPartialMultiplier = math.MaxUint16 / math.MaxUint8
-	// cacheBlockSize is the number of bytes that AddBlobs takes from one blob before it
-	// moves to the next. The partial sums of a block, 16 KiB, stay in the L1 cache.
-	cacheBlockSize = 32 * protocol.ChunkSize
-)
+// maxPartialMultiplier is the sum of multipliers up to which biased bytes cannot overflow a
+// 16-bit lane.
+const maxPartialMultiplier = math.MaxUint16 / math.MaxUint8
 
 type chunkTotals = [protocol.ChunkLength]int32
 
@@ -38,14 +33,23 @@ type partialSum struct {
 	multiplierSum int32
 }
 
+// addValues is unrolled by hand, because the compiler does not unroll loops.
 func (p *partialSum) addValues(values *[protocol.ChunkLength]byte, multiplier uint64) {
-	const signBits, evenBytes = 0x8080808080808080, 0x00ff00ff00ff00ff
-	for index := range p.lanes {
-		biased := binary.LittleEndian.Uint64(values[8*index:8*index+8]) ^ signBits
-		p.lanes[index][0] += (biased & evenBytes) * multiplier
-		p.lanes[index][1] += (biased >> 8 & evenBytes) * multiplier
+	for index := range len(p.lanes) / 4 {
+		lanes, words := (*[4][2]uint64)(p.lanes[4*index:4*index+4]), (*[32]byte)(values[32*index:32*index+32])
+		addWord(&lanes[0], binary.LittleEndian.Uint64(words[0:]), multiplier)
+		addWord(&lanes[1], binary.LittleEndian.Uint64(words[8:]), multiplier)
+		addWord(&lanes[2], binary.LittleEndian.Uint64(words[16:]), multiplier)
+		addWord(&lanes[3], binary.LittleEndian.Uint64(words[24:]), multiplier)
 	}
 	p.multiplierSum += int32(multiplier)
+}
+
+func addWord(lanes *[2]uint64, word, multiplier uint64) {
+	const signBits, evenBytes = 0x8080808080808080, 0x00ff00ff00ff00ff
+	biased := word ^ signBits
+	lanes[0] += (biased & evenBytes) * multiplier
+	lanes[1] += (biased >> 8 & evenBytes) * multiplier
 }
 
 func (p *partialSum) addToTotals(totals *chunkTotals) {
@@ -87,19 +91,16 @@ func (s *Sum) Reset() {
 
 func (s *Sum) getBlobSize() int { return len(s.totals) * protocol.ChunkSize }
 
-// AddBlobs adds blobs, or nothing if one has the wrong size. One call with several blobs
-// is faster than a call for each.
+// AddBlobs adds blobs, or nothing if one has the wrong size. It makes one sequential pass
+// for each blob, which is faster than cache blocking; see journal/kernels.md.
 func (s *Sum) AddBlobs(blobs ...[]byte) error {
-	blobSize := s.getBlobSize()
 	for _, blob := range blobs {
-		if err := update.CheckBlobSize(len(blob), blobSize); err != nil {
+		if err := update.CheckBlobSize(len(blob), s.getBlobSize()); err != nil {
 			return err
 		}
 	}
-	for offset := 0; offset < blobSize; offset += cacheBlockSize {
-		for _, blob := range blobs {
-			s.addChunks(offset/protocol.ChunkSize, blob[offset:min(offset+cacheBlockSize, blobSize)])
-		}
+	for _, blob := range blobs {
+		s.addChunks(0, blob)
 	}
 	return nil
 }

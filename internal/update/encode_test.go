@@ -139,17 +139,13 @@ func BenchmarkEncodeDelta(b *testing.B) {
 	}
 }
 
-func BenchmarkSumSquares(b *testing.B) {
+func BenchmarkComputeSquaredNorms(b *testing.B) {
 	config := newConfig(fullSizeLength)
 	blob, _ := encodeDelta(b, config, newDelta(rand.New(rand.NewPCG(4, 4)), config, 1, 0.5), 1)
-	for name, kernel := range map[string]func(*[protocol.ChunkLength]byte) uint64{"wordwise": sumSquares, "bytewise": sumSquaresBytewise} {
-		b.Run(name, func(b *testing.B) {
-			b.SetBytes(int64(len(blob)))
-			for b.Loop() {
-				for chunkIndex := range len(blob) / protocol.ChunkSize {
-					kernel(GetChunk(blob, chunkIndex).GetValues())
-				}
-			}
-		})
+	b.SetBytes(int64(len(blob)))
+	for b.Loop() {
+		if _, err := ComputeSquaredNorms(&config.Schema, blob); err != nil {
+			b.Fatal(err)
+		}
 	}
 }

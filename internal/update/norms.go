@@ -1,7 +1,6 @@
 package update
 
 import (
-	"encoding/binary"
 	"math"
 	"math/bits"
 
@@ -87,30 +86,25 @@ func (c *Chunk) computeSquaredNorm() uint64 {
 	return multiplier * multiplier * sumSquares(c.GetValues())
 }
 
-// sumSquares handles eight values per iteration. A word with four magnitudes in 16-bit
-// lanes, multiplied by the word with the same lanes in reverse order, has the sum of
-// their squares in its top lane. Only four magnitudes of 128 overflow a lane.
-func sumSquares(values *[protocol.ChunkLength]byte) uint64 {
-	const lowBits, signBits, evenBytes = 0x0101010101010101, 0x8080808080808080, 0x00ff00ff00ff00ff
-	var total, magnitudeBits uint64
-	for offset := 0; offset <= len(values)-8; offset += 8 {
-		word := binary.LittleEndian.Uint64(values[offset : offset+8])
-		signs := word >> 7 & lowBits
-		magnitudes := (word ^ (signs<<8 - signs)) + signs
-		reversed := bits.ReverseBytes64(magnitudes)
-		total += (magnitudes&evenBytes)*(reversed>>8&evenBytes)>>48 + (magnitudes>>8&evenBytes)*(reversed&evenBytes)>>48
-		magnitudeBits |= magnitudes
+// squares holds the square of each byte as an int8. Unrolled lookups are faster than
+// word-parallel multiplication; see journal/kernels.md.
+var squares = computeSquares()
+
+func computeSquares() (table [math.MaxUint8 + 1]uint32) {
+	for index := range table {
+		value := int32(int8(index))
+		table[index] = uint32(value * value)
 	}
-	if magnitudeBits&signBits != 0 {
-		return sumSquaresBytewise(values)
-	}
-	return total
+	return table
 }
 
-func sumSquaresBytewise(values *[protocol.ChunkLength]byte) uint64 {
-	var total int32
-	for _, value := range values {
-		total += int32(int8(value)) * int32(int8(value))
+func sumSquares(values *[protocol.ChunkLength]byte) uint64 {
+	var total uint32
+	table := &squares
+	for offset := 0; offset <= len(values)-8; offset += 8 {
+		word := (*[8]byte)(values[offset : offset+8])
+		total += table[word[0]] + table[word[1]] + table[word[2]] + table[word[3]] +
+			table[word[4]] + table[word[5]] + table[word[6]] + table[word[7]]
 	}
 	return uint64(total)
 }

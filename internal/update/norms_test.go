@@ -60,15 +60,11 @@ func checkNorms(t *testing.T, schema *protocol.Schema, blob []byte, writeSize in
 
 func TestNormsMatchReference(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
-	for iteration := range 300 {
+	for range 300 {
 		schema := &newConfig(1+random.IntN(1000), 1+random.IntN(300), 256).Schema
 		blob := make([]byte, schema.GetBlobSize())
 		for index := range blob {
 			blob[index] = byte(random.Uint32())
-			// Most random chunks contain -128, which takes the bytewise path.
-			if iteration%2 == 0 && blob[index] == 0x80 {
-				blob[index] = 0x81
-			}
 		}
 		checkNorms(t, schema, blob, 1+random.IntN(700))
 	}
