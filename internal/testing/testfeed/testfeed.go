@@ -93,18 +93,29 @@ func WaitUntil(t testing.TB, description string, isSatisfied func() bool) {
 	}
 }
 
-// StartServer makes a server reachable at address through Stack, and returns its real address.
-func (n *Network) StartServer(address string, options transport.ServerOptions) (listenAddress string, stop func()) {
+// OpenListener returns a listener that Stack reaches at address, in place of an earlier one.
+func (n *Network) OpenListener(address string) net.Listener {
 	listener, err := n.Stack.OpenListener(context.Background(), "127.0.0.1:0")
 	testchain.RequireCode(n.test, err, "")
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.listenAddresses[address] = listener.Addr().String()
+	return listener
+}
+
+// RemoveAddress makes address unreachable, so that nothing dials its port after it is reused.
+func (n *Network) RemoveAddress(address string) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	delete(n.listenAddresses, address)
+}
+
+// StartServer makes a server reachable at address through Stack, and returns its real address.
+func (n *Network) StartServer(address string, options transport.ServerOptions) (listenAddress string, stop func()) {
+	listener := n.OpenListener(address)
 	stopServer := RunUntilCleanup(n.test, func(ctx context.Context) error { return n.Stack.Serve(ctx, listener, options) })
 	return listener.Addr().String(), func() {
-		n.mutex.Lock()
-		delete(n.listenAddresses, address)
-		n.mutex.Unlock()
+		n.RemoveAddress(address)
 		stopServer()
 	}
 }
@@ -256,6 +267,13 @@ func (n *Network) CountSubmissions(depotIndex int, entry protocol.Entry) (count 
 		}
 	}
 	return count
+}
+
+// ListSubmissions returns the entries that the validator of a depot has received.
+func (n *Network) ListSubmissions(depotIndex int) []protocol.Entry {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return slices.Clone(n.entries[depotIndex])
 }
 
 // CountFeeds returns how many feed requests the validator of a depot has received.
