@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
@@ -37,6 +38,8 @@ type delivery struct {
 	httpapi.FeedItem
 	source *source
 	size   int64
+	// certifiedBy is the validator set for which the certificate of Block is known to be valid.
+	certifiedBy *protocol.ValidatorSet
 }
 
 // deliver queues item, whose encoding has size bytes.
@@ -95,15 +98,44 @@ func (m *Mirror) rejectSource(origin *source, err error) {
 	m.options.Logger.Warn("ledger source sent an invalid item", "source", origin.target.URL, "error", err)
 }
 
+// verifyCertificates verifies the first copy of each expected block on all cores, because
+// signatures dominate the time to catch up. verifyBlock repeats a check that failed, or
+// that used the keys from before a validator change.
+func (m *Mirror) verifyCertificates(group []delivery) {
+	snapshot := m.chain.GetSnapshot()
+	nextHeight := snapshot.Header.Height + 1
+	var verifications sync.WaitGroup
+	defer verifications.Wait()
+	for index := range group {
+		if item := &group[index]; item.Block != nil && item.Block.Block.Header.Height == nextHeight {
+			nextHeight++
+			verifications.Go(func() {
+				if item.Block.VerifyCertificate(snapshot.NetworkID, &snapshot.Validators.Keys) == nil {
+					item.certifiedBy = &snapshot.Validators
+				}
+			})
+		}
+	}
+}
+
+// verifyBlock trusts the signatures of the entries: the commit certificate includes honest
+// validators, who verified them.
+func (m *Mirror) verifyBlock(item *delivery) (*chain.Result, error) {
+	if item.certifiedBy != nil && *item.certifiedBy == m.chain.GetSnapshot().Validators {
+		return m.chain.Verify(&item.Block.Block, chain.TrustEntrySignatures)
+	}
+	return m.chain.VerifyCommitted(item.Block, chain.TrustEntrySignatures)
+}
+
 func (m *Mirror) applyBlocks(group []delivery) error {
+	m.verifyCertificates(group)
 	batch := m.options.DB.NewBatch()
 	var results []*chain.Result
 	for _, item := range group {
 		if item.Block == nil || item.source.isRejected || item.Block.Block.Header.Height <= m.chain.GetSnapshot().Header.Height {
 			continue
 		}
-		// The commit certificate includes honest validators, who verified the entries.
-		result, err := m.chain.VerifyCommitted(item.Block, chain.TrustEntrySignatures)
+		result, err := m.verifyBlock(&item)
 		if err != nil {
 			m.rejectSource(item.source, err)
 			continue

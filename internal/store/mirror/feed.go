@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/internal/notify"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -72,7 +73,7 @@ func (m *Mirror) followFeeds(ctx context.Context, client *transport.Client, feed
 			m.options.Logger.Debug("feed ended", "source", target.URL, "error", err)
 		}
 		// A feed that timed out is reachable, and reconnects without the delay.
-		if !errors.Is(err, errNoCheckpoint) && !sleep(ctx, reconnectDelay) {
+		if !errors.Is(err, errNoCheckpoint) && notify.WaitForDuration(ctx, reconnectDelay) != nil {
 			return
 		}
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/checkpoint"
 	"github.com/ciderlane/fedledger/internal/ledgerdb"
+	"github.com/ciderlane/fedledger/internal/notify"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -81,9 +82,7 @@ func (m *Mirror) WaitForRound(ctx context.Context, afterRound uint64) *Head {
 		if head.GetState().Round.Number > afterRound {
 			return head
 		}
-		select {
-		case <-head.roundChanged:
-		case <-ctx.Done():
+		if notify.WaitForChannel(ctx, head.roundChanged) != nil {
 			return m.GetHead()
 		}
 	}

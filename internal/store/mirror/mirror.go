@@ -152,13 +152,3 @@ func (m *Mirror) GetStatus() Status {
 		CheckpointSize:       m.GetHead().GetSize(),
 	}
 }
-
-// sleep waits for duration, and reports whether ctx is still active.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
-}

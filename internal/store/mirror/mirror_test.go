@@ -163,6 +163,21 @@ func TestSignedCheckpointOfAnotherHistoryIsNotServed(t *testing.T) {
 	}
 }
 
+func TestRetiredValidatorKeyDoesNotCountTowardACertificate(t *testing.T) {
+	network := startNetwork(t, 1)
+	network.AppendNext(network.SignDepotReplacement(4, "replacement"))
+	network.AppendRound(2)
+	changeHeight := network.AppendNext().Block.Header.Height - 1
+	certificate := &network.Blocks[changeHeight+1].Certificate
+	certificate.Signatures = testchain.SignMessage(&network.ValidatorKeys, testchain.FirstQuorum, certificate.Vote.BuildMessage(network.Network.ID))
+	network.PublishBlocks()
+	follower := startMirror(t, network, vfs.NewCrashableMem())
+	testfeed.WaitUntil(t, "the mirror has reconnected", func() bool { return network.CountFeeds(0) > 1 })
+	if actual := follower.GetSnapshot().Header.Height; actual != changeHeight {
+		t.Fatalf("height is %d, expected %d", actual, changeHeight)
+	}
+}
+
 func TestWithheldTransitionCheckpointIsFetchedAgain(t *testing.T) {
 	network := startNetwork(t, 1)
 	network.AppendNext(network.SignDepotReplacement(6, "replacement"))
@@ -233,4 +248,21 @@ func TestStatusDistinguishesAStalledNetworkFromABacklog(t *testing.T) {
 	}
 	network.StartValidators(0b100)
 	testfeed.WaitUntil(t, "three feeds confirm the last block", func() bool { return !follower.GetStatus().IsCatchingUp })
+}
+
+func BenchmarkCatchUp(b *testing.B) {
+	network := testfeed.NewNetwork(b, testchain.Options{})
+	network.StartValidators(protocol.AllDepots)
+	for range 10_000 {
+		network.AppendNext()
+	}
+	for b.Loop() {
+		b.Chdir(b.TempDir())
+		follower := network.NewMirror(vfs.Default)
+		stop := testfeed.RunUntilCleanup(b, follower.Run)
+		network.PublishTo(follower)
+		stop()
+		testchain.RequireCode(b, follower.GetDB().Close(), "")
+	}
+	b.ReportMetric(float64(b.N*len(network.Blocks))/b.Elapsed().Seconds(), "blocks/s")
 }

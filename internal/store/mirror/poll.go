@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/internal/notify"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -19,7 +20,7 @@ func (m *Mirror) pollStores(ctx context.Context, client *transport.Client) {
 		headSize     uint64
 		headDuration time.Duration
 	)
-	for sleep(ctx, pollInterval) {
+	for notify.WaitForDuration(ctx, pollInterval) == nil {
 		if headDuration += pollInterval; m.GetHead().GetSize() != headSize {
 			headSize, headDuration = m.GetHead().GetSize(), 0
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/internal/notify"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -131,7 +132,7 @@ func (s *Submitter) Run(ctx context.Context) error {
 	for depotIndex := range protocol.DepotCount {
 		senders.Go(func() { s.sendQueue(ctx, client, depotIndex) })
 	}
-	for sleep(ctx, resendCheckInterval) {
+	for notify.WaitForDuration(ctx, resendCheckInterval) == nil {
 		s.resendEntries()
 	}
 	return nil
@@ -188,10 +189,7 @@ func (s *Submitter) sendQueue(ctx context.Context, client *transport.Client, dep
 	for ctx.Err() == nil {
 		batch := s.takeBatch(depotIndex)
 		if len(batch) == 0 {
-			select {
-			case <-s.wakeups[depotIndex]:
-			case <-ctx.Done():
-			}
+			_ = notify.WaitForChannel(ctx, s.wakeups[depotIndex]) // The loop checks ctx.
 			continue
 		}
 		target := getValidatorTarget(&s.mirror.GetSnapshot().Roster[depotIndex])
@@ -202,7 +200,7 @@ func (s *Submitter) sendQueue(ctx context.Context, client *transport.Client, dep
 		cancel()
 		if err != nil {
 			s.mirror.options.Logger.Debug("submission failed", "depot", depotIndex, "error", err)
-			sleep(ctx, reconnectDelay)
+			_ = notify.WaitForDuration(ctx, reconnectDelay) // The loop checks ctx.
 		}
 	}
 }

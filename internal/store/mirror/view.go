@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/ciderlane/fedledger/internal/chain"
+	"github.com/ciderlane/fedledger/internal/notify"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -53,10 +54,8 @@ func (m *Mirror) WaitForSnapshot(ctx context.Context, isReady func(*chain.Snapsh
 		if isReady(view.Snapshot) {
 			return view.Snapshot, nil
 		}
-		select {
-		case <-replaced:
-		case <-ctx.Done():
-			return nil, ctx.Err()
+		if err := notify.WaitForChannel(ctx, replaced); err != nil {
+			return nil, err
 		}
 	}
 }

@@ -7,6 +7,9 @@ import (
 	"net/http/httptest"
 	"sync"
 	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/ciderlane/fedledger/internal/checkpoint"
 	"github.com/ciderlane/fedledger/internal/httpapi"
@@ -194,4 +197,38 @@ func FuzzLedgerRequest(f *testing.F) {
 			t.Fatalf("%q has response %q", path, response.Body)
 		}
 	})
+}
+
+// BenchmarkLedgerRoundOpening measures the time from a new round on the feed until 8,000
+// long polls, each on its own TLS connection, have their response. Both ends of each
+// connection count toward the descriptor limit of the process.
+func BenchmarkLedgerRoundOpening(b *testing.B) {
+	const pollCount = 8_000
+	f := newLedgerFixture(b)
+	var waiting sync.WaitGroup
+	f.StartServer("store.invalid:443", transport.ServerOptions{Key: f.StoreKeys[0], Handler: http.HandlerFunc(
+		func(writer http.ResponseWriter, request *http.Request) {
+			waiting.Done()
+			f.mux.ServeHTTP(writer, request)
+		})})
+	target := transport.NewPinnedTarget("store.invalid:443", f.StoreKeys[0].GetPublicKey())
+	client := f.Stack.NewClient(transport.ClientOptions{MaxConnectionsPerHost: pollCount, StallTimeout: time.Minute})
+	defer client.Close()
+	for b.Loop() {
+		b.StopTimer()
+		request := transport.Request{Path: fmt.Sprint(httpapi.PathHead, "?after_round=", f.Chain.GetSnapshot().State.Round.Number)}
+		var polls errgroup.Group
+		waiting.Add(pollCount)
+		for range pollCount {
+			polls.Go(func() error {
+				_, err := client.Fetch(b.Context(), target, request, httpapi.MaxProofSize)
+				return err
+			})
+		}
+		waiting.Wait()
+		f.AppendRound(3)
+		b.StartTimer()
+		f.Publish()
+		testchain.RequireCode(b, polls.Wait(), "")
+	}
 }
