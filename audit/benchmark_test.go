@@ -1,0 +1,83 @@
+package audit
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"runtime"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testhistory"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// startFullSizeServer serves rounds of 1,400 updates from 20,000 units. It caches its responses,
+// so that their encoding is not measured.
+func startFullSizeServer(b *testing.B, roundCount int, parameterCount uint32) (*testhistory.History, string) {
+	config := testchain.NewConfig(2000)
+	config.Schema.Tensors[0].Shape = []uint32{parameterCount}
+	history := testhistory.New(testchain.Options{UnitCount: 20_000, Config: config})
+	for range roundCount {
+		history.AppendRound(testhistory.Round{UpdateCount: 1400, UpdatesPerBlock: 14})
+	}
+	var responses sync.Map
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		body, isCached := responses.Load(request.URL.Path)
+		if !isCached {
+			body, _ = responses.LoadOrStore(request.URL.Path, history.GetResponse(request.URL.Path))
+		}
+		_, _ = writer.Write(body.([]byte))
+	}))
+	b.Cleanup(server.Close)
+	return history, server.URL
+}
+
+// measureSignatureRoofline returns the time in which all cores verify signatureCount signatures.
+func measureSignatureRoofline(signatureCount uint64) time.Duration {
+	key, message := testchain.DeriveKey("roofline", 0), make([]byte, 180)
+	publicKey, signature := key.GetPublicKey(), key.Sign(message)
+	jobs := make(chan protocol.Signature, signatureCount)
+	for range signatureCount {
+		jobs <- signature
+	}
+	close(jobs)
+	var workers sync.WaitGroup
+	startTime := time.Now()
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for signature := range jobs {
+				publicKey.Verify(message, signature)
+			}
+		})
+	}
+	workers.Wait()
+	return time.Since(startTime)
+}
+
+func BenchmarkLedgerOnly(b *testing.B) {
+	history, url := startFullSizeServer(b, 40, 300)
+	runAudit(b, history, Options{IsLedgerOnly: true}, url)
+	var roofline time.Duration
+	for b.Loop() {
+		result := runAudit(b, history, Options{IsLedgerOnly: true}, url)
+		if result.err != nil {
+			b.Fatal(result.err)
+		}
+		b.StopTimer()
+		roofline += measureSignatureRoofline(result.SignatureCount)
+		b.StartTimer()
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(roofline), "x-roofline")
+}
+
+// BenchmarkFullRound holds 2.8 GB of blobs in memory.
+func BenchmarkFullRound(b *testing.B) {
+	history, url := startFullSizeServer(b, 1, 2_000_000)
+	for b.Loop() {
+		result := runAudit(b, history, Options{}, url)
+		result.requireRounds(b, 1)
+		b.SetBytes(int64(result.BlobBytes))
+	}
+}
