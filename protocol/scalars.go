@@ -35,6 +35,10 @@ func (h Hash) String() string { return hex.EncodeToString(h[:]) }
 // Compare orders hashes as big-endian integers.
 func (h Hash) Compare(other Hash) int { return bytes.Compare(h[:], other[:]) }
 
+// MarshalBinary implements encoding.BinaryMarshaler. Without it, the CBOR encoder produces
+// the same byte string, but copies each byte by reflection.
+func (h Hash) MarshalBinary() ([]byte, error) { return h[:], nil }
+
 // MarshalText implements encoding.TextMarshaler.
 func (h Hash) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h[:]), nil }
 

@@ -16,9 +16,24 @@ func SelectSample(seed protocol.Hash, activeUnits []protocol.Unit, sampleSize ui
 	for index, unit := range activeUnits {
 		scores[index] = protocol.ComputeSampleScore(seed, unit.Key)
 	}
-	slices.SortFunc(scores, protocol.Hash.Compare)
 	sampledCount = min(sampleSize, uint32(len(scores)))
-	return sampledCount, scores[sampledCount-1]
+	return sampledCount, selectScore(scores, int(sampledCount)-1)
+}
+
+// selectScore returns the score at rank in ascending order, and overwrites scores. Scores are
+// uniform, so it sorts only those that share the first byte of the result.
+func selectScore(scores []protocol.Hash, rank int) protocol.Hash {
+	var counts [256]int
+	for index := range scores {
+		counts[scores[index][0]]++
+	}
+	var firstByte byte
+	for ; rank >= counts[firstByte]; firstByte++ {
+		rank -= counts[firstByte]
+	}
+	scores = slices.DeleteFunc(scores, func(score protocol.Hash) bool { return score[0] != firstByte })
+	slices.SortFunc(scores, protocol.Hash.Compare)
+	return scores[rank]
 }
 
 // ListSample returns the sampled units of round in key order.
