@@ -1,0 +1,139 @@
+package repair_test
+
+import (
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testfeed"
+	"github.com/ciderlane/fedledger/internal/testing/teststores"
+	"github.com/ciderlane/fedledger/internal/transport"
+	"github.com/ciderlane/fedledger/internal/vfs"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// waitForBlobsFrom waits until node has no blob before firstRound, and checks that it has all later ones.
+func waitForBlobsFrom(t *testing.T, node *teststores.Node, blobs []teststores.Blob, firstRound uint64) {
+	t.Helper()
+	testfeed.WaitUntil(t, "the expired blobs are deleted", func() bool {
+		return !slices.ContainsFunc(blobs, func(blob teststores.Blob) bool { return blob.Key.Round < firstRound && node.HasBlob(blob) })
+	})
+	for _, blob := range blobs {
+		if blob.Key.Round >= firstRound && blob.Holders.Contains(node.DepotIndex) && !node.HasBlob(blob) {
+			t.Fatalf("depot %d deleted a blob of round %d, expected retention from round %d", node.DepotIndex, blob.Key.Round, firstRound)
+		}
+	}
+}
+
+// waitForScrubbing leaves the store the time of two passes to delete what it must not.
+func waitForScrubbing(t *testing.T, node *teststores.Node) {
+	t.Helper()
+	const name = "fedledger_repair_scrubbing_passes_total"
+	passCount := node.GetMetric(name, "")
+	testfeed.WaitUntil(t, "the store has scrubbed twice", func() bool { return node.GetMetric(name, "") >= passCount+2 })
+}
+
+func TestRetentionAfterFiveRounds(t *testing.T) {
+	for name, test := range map[string]struct {
+		retention                       protocol.Retention
+		firstBlobRound, firstModelRound int
+	}{
+		"models outlive blobs":                  {protocol.Retention{BlobRounds: 1, ModelRounds: 3}, 5, 3},
+		"base models of retained blobs remain":  {protocol.Retention{BlobRounds: 3, ModelRounds: 1}, 3, 2},
+		"models forever":                        {protocol.Retention{BlobRounds: 2}, 4, 0},
+		"blobs forever keep all of base models": {protocol.Retention{ModelRounds: 1}, 0, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := startCluster(t, teststores.Options{Retention: test.retention, ChangeConfig: shortenRepairDelay})
+			initialModel := cluster.Model.Hashes
+			blobs, models := runRounds(cluster, 5)
+			models = slices.Insert(models, 0, initialModel) // The index is now the round.
+			for _, node := range cluster.Nodes[:2] {
+				waitForModelFiles(t, node, 0, models[:test.firstModelRound]...)
+				waitForScrubbing(t, node)
+				waitForBlobsFrom(t, node, blobs, uint64(test.firstBlobRound))
+				for round, model := range models {
+					expected := protocol.CodeExpired
+					if round >= test.firstModelRound {
+						expected = ""
+					}
+					_, err := node.Send(transport.Request{Path: httpapi.FormatModelPath(model.Optimizer)})
+					testchain.RequireCode(t, err, expected)
+				}
+			}
+		})
+	}
+}
+
+func TestBlobsOutliveRetentionUntilFiveDepotsHaveTheModel(t *testing.T) {
+	cluster := startCluster(t, teststores.Options{Retention: protocol.Retention{BlobRounds: 1, ModelRounds: 1}, ChangeConfig: shortenRepairDelay})
+	initialModel, node := cluster.Model.Hashes, cluster.Nodes[0]
+	cluster.StopDepots(0b1110000)
+	blobs, models := runRounds(cluster, 3)
+	waitForScrubbing(t, node)
+	waitForBlobsFrom(t, node, blobs, 1)
+	if node.CountModelFiles(initialModel) != 3 {
+		t.Fatal("store deleted the base model of a round whose blobs it must keep")
+	}
+	cluster.StartDepots(0b0010000)
+	waitForBlobsFrom(t, node, blobs, 3)
+	waitForModelFiles(t, node, 0, initialModel, models[0])
+}
+
+func TestCurrentModelAndRollbackTargetNeverExpire(t *testing.T) {
+	cluster := startCluster(t, teststores.Options{ChangeConfig: shortenRepairDelay})
+	runRounds(cluster, 1)
+	target, node := cluster.Model, cluster.Nodes[0]
+	_, models := runRounds(cluster, 3)
+	cluster.CommitEntries(cluster.SignProposal(protocol.Action{RollBackModel: &protocol.RollBack{
+		Round: 1, Model: target.Hashes, Schema: protocol.HashValue(&cluster.Chain.GetSnapshot().Config.Schema),
+	}}))
+	cluster.CommitEntries(cluster.SignProposal(protocol.Action{SetRetention: &protocol.Retention{BlobRounds: 1, ModelRounds: 1}}))
+	waitForModelFiles(t, node, 0, models[0])
+	for range 4 { // Void rounds keep the restored model beyond its retention.
+		cluster.CloseRound()
+	}
+	waitForModelFiles(t, node, 0, models...)
+	cluster.Model = target
+	cluster.RunRound(cluster.NewBlobs(21, allHolderSets...))
+}
+
+// fullDisk has space only for the ledger.
+type fullDisk struct{ vfs.FS }
+
+func (d fullDisk) GetDiskUsage(string) (pebblevfs.DiskUsage, error) {
+	return pebblevfs.DiskUsage{TotalBytes: 1 << 30, UsedBytes: 1 << 30}, nil
+}
+
+func (d fullDisk) Create(path string, category pebblevfs.DiskWriteCategory) (vfs.File, error) {
+	if strings.HasPrefix(path, teststores.BlobDirectory) || strings.HasPrefix(path, teststores.ModelDirectory) {
+		return nil, syscall.ENOSPC
+	}
+	return d.FS.Create(path, category)
+}
+
+func TestRetentionProposalFreesFullDisks(t *testing.T) {
+	cluster := startCluster(t, teststores.Options{})
+	blobs, models := runRounds(cluster, 3)
+	for _, node := range cluster.Nodes {
+		node.Crash()
+		node.WrapFS = func(fs vfs.FS) vfs.FS { return fullDisk{fs} }
+	}
+	cluster.StartDepots(protocol.AllDepots)
+	for _, node := range cluster.Nodes {
+		if days := node.Daemon.GetStatus().DiskDaysLeft; days == nil || *days != 0 {
+			t.Fatalf("days of disk left are %v, expected 0", days)
+		}
+		waitForBlobsFrom(t, node, blobs, 1)
+	}
+	cluster.CommitEntries(cluster.SignProposal(protocol.Action{SetRetention: &protocol.Retention{BlobRounds: 1, ModelRounds: 1}}))
+	for _, node := range cluster.Nodes {
+		waitForBlobsFrom(t, node, blobs, 3)
+		waitForModelFiles(t, node, 0, models[0])
+	}
+}

@@ -1,0 +1,74 @@
+package server
+
+import (
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+func occupyDownloadSlots(t *testing.T, queue *DownloadQueue) (releases []func()) {
+	for range downloadSlotCount {
+		release, err := queue.Acquire(t.Context(), PriorityAudit)
+		testchain.RequireCode(t, err, "")
+		releases = append(releases, release)
+	}
+	return releases
+}
+
+func TestDownloadsStartByPriorityThenArrival(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var queue DownloadQueue
+		releases := occupyDownloadSlots(t, &queue)
+		var actual []int
+		var downloads sync.WaitGroup
+		for index, priority := range []DownloadPriority{PriorityAudit, PriorityOpenRound, PriorityCurrentModel, PriorityOpenRound} {
+			downloads.Go(func() {
+				if release, err := queue.Acquire(t.Context(), priority); err == nil {
+					actual = append(actual, index)
+					release()
+				}
+			})
+			synctest.Wait()
+		}
+		releases[0]()
+		downloads.Wait()
+		if expected := []int{1, 3, 2, 0}; !slices.Equal(actual, expected) {
+			t.Fatalf("downloads started in the order %v, expected %v", actual, expected)
+		}
+	})
+}
+
+func TestSlowDownloadsDelayTheOpenRoundByABoundedTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var queue DownloadQueue
+		var downloads sync.WaitGroup
+		startTime := time.Now()
+		for range 10 * downloadSlotCount { // None of these ever ends.
+			downloads.Go(func() {
+				if _, err := queue.Acquire(t.Context(), PriorityOpenRound); err != nil || time.Since(startTime) > downloadQueueTimeout {
+					t.Errorf("download started after %s of virtual time with error %v", time.Since(startTime), err)
+				}
+			})
+		}
+		synctest.Wait()
+		time.Sleep(downloadSlotLease / 2)
+		for range 10 * downloadSlotCount {
+			downloads.Go(func() { _, _ = queue.Acquire(t.Context(), PriorityOpenRound) })
+		}
+		synctest.Wait()
+		_, err := queue.Acquire(t.Context(), PriorityAudit)
+		testchain.RequireCode(t, err, protocol.CodeOverloaded)
+		downloads.Wait()
+		time.Sleep(2 * downloadSlotLease)
+		queue.mutex.Lock()
+		defer queue.mutex.Unlock()
+		if queue.activeCount != 0 {
+			t.Fatalf("%d slots are occupied after their leases", queue.activeCount)
+		}
+	})
+}

@@ -1,0 +1,235 @@
+// Package teststores runs real stores, on in-memory filesystems and loopback TLS, behind the
+// scripted validators of package testfeed.
+//
+// The test plays the units and the consensus: it writes blobs to the disks of their holders,
+// commits them, and commits the model certificate that the stores submit. A Cluster belongs to
+// the test goroutine, and its methods end the test on failure.
+package teststores
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/ciderlane/fedledger/internal/aggregate"
+	"github.com/ciderlane/fedledger/internal/blobfiles"
+	"github.com/ciderlane/fedledger/internal/store"
+	"github.com/ciderlane/fedledger/internal/tensor"
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testfeed"
+	"github.com/ciderlane/fedledger/internal/transport"
+	"github.com/ciderlane/fedledger/internal/vfs"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// Paths on the filesystem of a Node.
+const (
+	BlobDirectory    = dataDirectory + "/" + store.BlobDirectoryName
+	ModelDirectory   = dataDirectory + "/" + store.ModelDirectoryName
+	dataDirectory    = "data"
+	initialModelPath = "initial.safetensors"
+)
+
+// Options selects the genesis of a Cluster. Zero fields have defaults.
+type Options struct {
+	// StoresPerDepot is 1, and UnitCount 64.
+	StoresPerDepot, UnitCount int
+	Retention                 protocol.Retention
+	// ChangeConfig may modify testchain.NewConfig.
+	ChangeConfig func(*protocol.Config)
+}
+
+// Cluster is a network whose stores the test starts and stops.
+type Cluster struct {
+	*testfeed.Network
+	// Nodes holds the stores in order of creation.
+	Nodes []*Node
+	// Model holds the files of the current model, computed without the stores.
+	Model *aggregate.Files
+
+	test      testing.TB
+	startTime time.Time
+	client    *transport.Client
+	// includedBlobs belongs to the current round.
+	includedBlobs [][]byte
+}
+
+// Node is one store.
+type Node struct {
+	DepotIndex int
+	Store      protocol.Store
+	// The next Start uses FS, WrapFS and WrapHandler. The last two may be nil.
+	FS          *vfs.MemFS
+	WrapFS      func(vfs.FS) vfs.FS
+	WrapHandler func(http.Handler) http.Handler
+	// Daemon is nil while the store is stopped.
+	Daemon *store.Store
+
+	cluster  *Cluster
+	registry *prometheus.Registry
+	stop     func()
+}
+
+// NewEndpoints returns the endpoints of a depot with the stores of storeIndexes.
+func NewEndpoints(depotIndex int, storeIndexes ...int) protocol.Endpoints {
+	endpoints := protocol.Endpoints{ValidatorAddress: fmt.Sprintf("depot-%d.invalid:7400", depotIndex)}
+	for _, storeIndex := range storeIndexes {
+		endpoints.Stores = append(endpoints.Stores, protocol.Store{
+			Name: fmt.Sprintf("store-%d", storeIndex), Address: fmt.Sprintf("depot-%d.invalid:%d", depotIndex, 7443+storeIndex),
+		})
+	}
+	return endpoints
+}
+
+// NewCluster returns a cluster with round 1 open and no store running. Only the first store
+// has the initial model.
+func NewCluster(t testing.TB, options Options) *Cluster {
+	unitCount := cmp.Or(options.UnitCount, 64)
+	config := testchain.NewConfig(unitCount)
+	if options.ChangeConfig != nil {
+		options.ChangeConfig(config)
+	}
+	model, err := aggregate.NewInitialFiles(&config.Schema, tensor.NewModel(&config.Schema).Encode())
+	testchain.RequireCode(t, err, "")
+	storeIndexes := make([]int, max(options.StoresPerDepot, 1))
+	for index := range storeIndexes {
+		storeIndexes[index] = index
+	}
+	c := &Cluster{test: t, startTime: time.Now(), Model: model, Network: testfeed.NewNetwork(t, testchain.Options{
+		UnitCount: unitCount, Config: config, Model: model.Hashes, Retention: options.Retention,
+		Endpoints: func(depotIndex int) protocol.Endpoints { return NewEndpoints(depotIndex, storeIndexes...) },
+	})}
+	c.client = c.Stack.NewClient(transport.ClientOptions{})
+	t.Cleanup(c.client.Close)
+	for depotIndex, depot := range c.Network.Network.Genesis.Depots {
+		for _, entry := range depot.Endpoints.Stores {
+			c.AddNode(depotIndex, entry)
+		}
+	}
+	testchain.RequireCode(t, vfs.WriteFileAtomic(c.Nodes[0].FS, initialModelPath, model.Model), "")
+	c.StartValidators(protocol.AllDepots)
+	c.CommitEntries()
+	return c
+}
+
+// AddNode adds a stopped store with an empty disk. It does not change the roster.
+func (c *Cluster) AddNode(depotIndex int, entry protocol.Store) *Node {
+	node := &Node{DepotIndex: depotIndex, Store: entry, FS: vfs.NewCrashableMem(), cluster: c}
+	c.Nodes = append(c.Nodes, node)
+	return node
+}
+
+// ListNodes returns the stores of depots.
+func (c *Cluster) ListNodes(depots protocol.DepotSet) []*Node {
+	return slices.DeleteFunc(slices.Clone(c.Nodes), func(node *Node) bool { return !depots.Contains(node.DepotIndex) })
+}
+
+// StartDepots starts the stopped stores of depots.
+func (c *Cluster) StartDepots(depots protocol.DepotSet) {
+	for _, node := range c.ListNodes(depots) {
+		if node.Daemon == nil {
+			node.Start()
+		}
+	}
+}
+
+// StopDepots stops the running stores of depots.
+func (c *Cluster) StopDepots(depots protocol.DepotSet) {
+	for _, node := range c.ListNodes(depots) {
+		if node.Daemon != nil {
+			node.Stop()
+		}
+	}
+}
+
+// Start starts the store.
+func (n *Node) Start() {
+	c := n.cluster
+	listener := c.OpenListener(n.Store.Address)
+	n.registry = prometheus.NewRegistry()
+	config := store.Config{
+		Network: c.Network.Network, Key: c.StoreKeys[n.DepotIndex], Name: n.Store.Name, Directory: dataDirectory, Listener: listener,
+		FS: n.FS, Stack: c.Stack, Registerer: n.registry,
+		Now: func() time.Time { return testchain.StartTime.ToTime().Add(time.Since(c.startTime)) },
+		Logger: slog.New(slog.NewTextHandler(c.test.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).
+			With("at_depot", n.DepotIndex, "at_store", n.Store.Name),
+	}
+	config.Stack.WrapHandler = n.WrapHandler
+	if n.WrapFS != nil {
+		config.FS = n.WrapFS(n.FS)
+	}
+	if _, err := n.FS.Stat(initialModelPath); err == nil {
+		config.InitialModelPath = initialModelPath
+	}
+	daemon, err := store.New(config)
+	testchain.RequireCode(c.test, err, "")
+	stop := testfeed.RunUntilCleanup(c.test, daemon.Run)
+	n.Daemon, n.stop = daemon, func() { c.RemoveAddress(n.Store.Address); stop() }
+	c.test.Cleanup(n.stop) // Another test may get the port next.
+}
+
+// Stop shuts the store down.
+func (n *Node) Stop() {
+	n.stop()
+	n.Daemon = nil
+}
+
+// Crash stops the store and leaves only what it had fsynced before the call.
+func (n *Node) Crash() {
+	synced := vfs.Crash(n.FS)
+	n.Stop()
+	n.FS = synced
+}
+
+// Send sends a request to the store as an anonymous reader, and returns the response body.
+func (n *Node) Send(request transport.Request) ([]byte, error) {
+	target := transport.NewPinnedTarget(n.Store.Address, n.cluster.StoreKeys[n.DepotIndex].GetPublicKey())
+	return n.cluster.client.Fetch(context.Background(), target, request, protocol.MaxModelFileSize)
+}
+
+// OpenBlobs returns a second handle on the blob directory of the store.
+func (n *Node) OpenBlobs() *blobfiles.Store {
+	blobs, err := blobfiles.Open(blobfiles.Options{FS: n.FS, Directory: BlobDirectory})
+	testchain.RequireCode(n.cluster.test, err, "")
+	return blobs
+}
+
+// HasBlob reports whether the store has an intact replica of blob.
+func (n *Node) HasBlob(blob Blob) bool {
+	return n.OpenBlobs().ReadBlob(blob.Key, make([]byte, len(blob.Data))) == nil
+}
+
+// GetModelPath returns the path of the model file with hash on the filesystem of any store.
+func GetModelPath(hash protocol.Hash) string { return ModelDirectory + "/" + hash.String() }
+
+// CountModelFiles returns how many of the three files of model are intact on the store.
+func (n *Node) CountModelFiles(model protocol.ModelHashes) (count int) {
+	for _, hash := range []protocol.Hash{model.Model, model.Quantized, model.Optimizer} {
+		if data, err := vfs.ReadFile(n.FS, GetModelPath(hash)); err == nil && protocol.HashBytes(data) == hash {
+			count++
+		}
+	}
+	return count
+}
+
+// GetMetric returns the sum of the counters or gauges with name. If labelValue is not empty,
+// it counts only those whose first label has that value.
+func (n *Node) GetMetric(name, labelValue string) (sum float64) {
+	families, err := n.registry.Gather()
+	testchain.RequireCode(n.cluster.test, err, "")
+	for _, family := range families {
+		for _, metric := range family.GetMetric() {
+			if family.GetName() == name && (labelValue == "" || metric.GetLabel()[0].GetValue() == labelValue) {
+				sum += metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
+			}
+		}
+	}
+	return sum
+}

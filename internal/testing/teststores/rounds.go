@@ -1,0 +1,153 @@
+package teststores
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"github.com/ciderlane/fedledger/internal/aggregate"
+	"github.com/ciderlane/fedledger/internal/blobfiles"
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testfeed"
+	"github.com/ciderlane/fedledger/internal/update"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// Blob is an update of the test.
+type Blob struct {
+	Key     blobfiles.Key
+	Data    []byte
+	Holders protocol.DepotSet
+	Entry   protocol.Entry
+}
+
+// ListHolderSets returns all sets of size depots among depots.
+func ListHolderSets(depots protocol.DepotSet, size int) (holderSets []protocol.DepotSet) {
+	for holders := range protocol.AllDepots + 1 {
+		if holders.Len() == size && holders&^depots == 0 {
+			holderSets = append(holderSets, holders)
+		}
+	}
+	return holderSets
+}
+
+// NewBlob returns a seeded update of the unit at unitIndex in the open round. Its values are
+// from -15 to 15 times multiplier: in bound for 1 up to 19 million parameters.
+func (c *Cluster) NewBlob(unitIndex int, holders protocol.DepotSet, multiplier uint16) Blob {
+	snapshot := c.Chain.GetSnapshot()
+	random := rand.New(rand.NewPCG(snapshot.State.Round.Number, uint64(unitIndex)))
+	data := make([]byte, 0, snapshot.Config.Schema.GetBlobSize())
+	for len(data) < cap(data) {
+		data = append(data, byte(multiplier), byte(multiplier>>8))
+		for range protocol.ChunkLength {
+			data = append(data, byte(random.IntN(31)-15))
+		}
+	}
+	squaredNorms, err := update.ComputeSquaredNorms(&snapshot.Config.Schema, data)
+	testchain.RequireCode(c.test, err, "")
+	entry := c.CertifyUpdate(c.UnitKeys[unitIndex], protocol.HashBytes(data), squaredNorms, holders)
+	return Blob{Key: blobfiles.NewEnvelopeKey(&entry.Update.Envelope.Envelope), Data: data, Holders: holders, Entry: entry}
+}
+
+// NewBlobs returns count in-bound updates, which cycle through holderSets.
+func (c *Cluster) NewBlobs(count int, holderSets ...protocol.DepotSet) (blobs []Blob) {
+	for unitIndex := range count {
+		blobs = append(blobs, c.NewBlob(unitIndex, holderSets[unitIndex%len(holderSets)], 1))
+	}
+	return blobs
+}
+
+// RankNodes returns the stores of a depot in the rendezvous order of blob.
+func (c *Cluster) RankNodes(depotIndex int, blob Blob) (nodes []*Node) {
+	for _, entry := range c.Chain.GetSnapshot().Roster[depotIndex].Endpoints.RankStores(blob.Key.Round, blob.Key.Unit) {
+		nodes = append(nodes, c.Nodes[slices.IndexFunc(c.Nodes, func(node *Node) bool { return node.Store == entry })])
+	}
+	return nodes
+}
+
+// PutBlob writes blob to the disk of the store.
+func (n *Node) PutBlob(blob Blob) {
+	testchain.RequireCode(n.cluster.test, n.OpenBlobs().PutBlob(blob.Key, blob.Data), "")
+}
+
+// StoreBlobs writes each blob to the responsible store of those holders that are in depots.
+func (c *Cluster) StoreBlobs(depots protocol.DepotSet, blobs []Blob) {
+	for _, blob := range blobs {
+		for depotIndex := range (blob.Holders & depots).All() {
+			c.RankNodes(depotIndex, blob)[0].PutBlob(blob)
+		}
+	}
+}
+
+// CommitEntries commits and publishes one block.
+func (c *Cluster) CommitEntries(entries ...protocol.Entry) {
+	c.AppendNext(entries...)
+	c.Publish()
+}
+
+// CommitBlobs commits blobs in one block, whether or not they are stored.
+func (c *Cluster) CommitBlobs(blobs []Blob) {
+	var entries []protocol.Entry
+	for _, blob := range blobs {
+		entries = append(entries, blob.Entry)
+	}
+	for index, committed := range c.AppendNext(entries...).Updates {
+		if committed.Exclusion == nil {
+			c.includedBlobs = append(c.includedBlobs, blobs[index].Data)
+		}
+	}
+	c.Publish()
+}
+
+// CloseRound commits the cutoff. Unless the round is void, it sets Model to the result.
+func (c *Cluster) CloseRound() {
+	c.AppendCutoff()
+	if snapshot := c.Chain.GetSnapshot(); snapshot.Manifest != nil {
+		sum := aggregate.NewSum(&snapshot.Config.Schema)
+		testchain.RequireCode(c.test, sum.AddBlobs(c.includedBlobs...), "")
+		model, err := aggregate.ComputeNextModel(snapshot.Config, c.Model, sum, len(c.includedBlobs))
+		testchain.RequireCode(c.test, err, "")
+		c.Model = model
+	}
+	c.includedBlobs = nil
+	c.Publish()
+}
+
+// WaitForCertificate returns the model certificate that a store submits for the closed round,
+// after checking its signatures and that it states Model.
+func (c *Cluster) WaitForCertificate() (entry protocol.Entry) {
+	c.test.Helper()
+	snapshot := c.Chain.GetSnapshot()
+	testfeed.WaitUntil(c.test, "a store submits a model certificate", func() bool {
+		for _, entry = range c.ListSubmissions(0) {
+			if entry.Model != nil && entry.Model.Statement.Round == snapshot.State.Round.Number {
+				return true
+			}
+		}
+		return false
+	})
+	testchain.RequireCode(c.test, entry.Model.VerifySignatures(snapshot.NetworkID, snapshot.StoreKeys), "")
+	if actual := entry.Model.Statement.Model; actual != c.Model.Hashes {
+		c.test.Fatalf("certificate states model %v, expected %v", actual, c.Model.Hashes)
+	}
+	return entry
+}
+
+// WaitForModel waits until the running stores of depots have the three files of Model.
+func (c *Cluster) WaitForModel(depots protocol.DepotSet) {
+	c.test.Helper()
+	for _, node := range c.ListNodes(depots) {
+		testfeed.WaitUntil(c.test, node.Store.Address+" has the model", func() bool {
+			return node.Daemon == nil || node.CountModelFiles(c.Model.Hashes) == 3
+		})
+	}
+}
+
+// RunRound stores and commits blobs, closes the round, and commits the certificate of the stores.
+func (c *Cluster) RunRound(blobs []Blob) []Blob {
+	c.test.Helper()
+	c.StoreBlobs(protocol.AllDepots, blobs)
+	c.CommitBlobs(blobs)
+	c.CloseRound()
+	c.CommitEntries(c.WaitForCertificate())
+	return blobs
+}
