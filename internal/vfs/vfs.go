@@ -82,7 +82,8 @@ func WriteAtomic(fs FS, path string, writeContent func(io.Writer) error) error {
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
-	if err = writeContent(file); err == nil {
+	// File.Write may modify its argument, unlike io.Writer and File.WriteAt.
+	if err = writeContent(io.NewOffsetWriter(file, 0)); err == nil {
 		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err == nil {

@@ -1,0 +1,187 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/internal/store/server"
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testfeed"
+	"github.com/ciderlane/fedledger/internal/transport"
+	"github.com/ciderlane/fedledger/internal/validator"
+	"github.com/ciderlane/fedledger/internal/vfs"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+func TestAttestedBlobsSurvivePowerLoss(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, clusterOptions{}).startFirstRound(protocol.AllDepots)
+	node := c.getNode(0)
+	committed, attested, partial := c.newUpdate(0, 0), c.newUpdate(1, 0), c.newUpdate(2, 0)
+	c.uploadUpdate(node, committed)
+	holders := c.commitUpdate(committed)
+	c.uploadRange(node, partial, 0, 1000)
+	testchain.RequireCode(t, c.newOfferSender(node)(buildOffer(&attested.envelope, attested.blob)), "")
+	c.crashDepots(protocol.AllDepots)
+	c.requireReplicas(committed, holders)
+
+	c.startDepots(protocol.AllDepots)
+	second := c.newUpdate(1, 1)
+	testchain.RequireCode(t, c.newOfferSender(node)(buildOffer(&second.envelope, second.blob)), protocol.CodeDuplicateUpdate)
+	if offset := c.getUploadOffset(node, attested); offset != len(attested.blob) {
+		t.Fatalf("offset of the attested blob is %d, expected %d", offset, len(attested.blob))
+	}
+	c.requireReplicas(attested, c.commitUpdate(attested))
+	c.uploadUpdate(node, partial)
+	c.commitUpdate(partial)
+}
+
+func TestDiskErrorsYieldNoAttestation(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		kind         errorfs.OpKind
+		err          error
+		expectedCode protocol.ErrorCode
+	}{
+		"write":           {errorfs.OpFileWriteAt, syscall.ENOSPC, protocol.CodeDiskFull},
+		"file fsync":      {errorfs.OpFileSyncData, syscall.EIO, protocol.CodeInternal},
+		"directory fsync": {errorfs.OpFileSync, syscall.EIO, protocol.CodeInternal},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newTestCluster(t, clusterOptions{})
+			for _, node := range []*testNode{c.getNode(1), c.getNode(2)} {
+				node.fs = errorfs.Wrap(node.fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+					if operation.Kind == test.kind && strings.HasPrefix(operation.Path, "/data/blobs/1") {
+						return test.err
+					}
+					return nil
+				}))
+			}
+			requireHonestHolders(c.startFirstRound(protocol.AllDepots))
+			submitted := c.newUpdate(5, 0)
+			for range 2 { // The second offer finds what the first left on the disk.
+				request := buildOffer(&submitted.envelope, submitted.blob)
+				testchain.RequireCode(t, c.newOfferSender(c.getNode(1))(request), test.expectedCode)
+			}
+		})
+	}
+}
+
+func TestNearlyFullDiskRefusesUploadsAndKeepsBlobs(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, clusterOptions{}).startFirstRound(protocol.AllDepots)
+	node, stored, refused := c.getNode(0), c.newUpdate(0, 0), c.newUpdate(1, 0)
+	c.uploadUpdate(node, stored)
+	node.fs.(*vfs.MemFS).TestingSetDiskUsage(pebblevfs.DiskUsage{AvailBytes: 100 << 20, TotalBytes: 1 << 40})
+	request := c.buildPatch(node, refused, 0, len(refused.blob))
+	_, err := c.sendUpload(node, request)
+	testchain.RequireCode(t, err, protocol.CodeDiskFull)
+	if wasBodyRead(request) {
+		t.Fatal("store asked for a blob that does not fit")
+	}
+	c.requireReplicas(stored, c.commitUpdate(stored))
+}
+
+func TestMissingCommittedBlobIsRetryable(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, clusterOptions{}).startFirstRound(0b11)
+	node, submitted, absent := c.getNode(0), c.newUpdate(0, 0), c.newUpdate(1, 0)
+	c.AppendNext(c.CertifyEnvelope(submitted.envelope, []uint64{1}, testchain.FirstQuorum))
+	c.closeRound()
+	_, err := c.fetchBlob(node, submitted, nil)
+	testchain.RequireCode(t, err, protocol.CodeNotYetAvailable)
+	_, err = c.fetchBlob(node, absent, nil)
+	testchain.RequireCode(t, err, protocol.CodeNotFound)
+
+	testchain.RequireCode(t, c.getNode(1).store.blobs.PutBlob(submitted.getKey(), submitted.blob), "")
+	if blob, err := c.fetchBlob(node, submitted, nil); err != nil || !bytes.Equal(blob, submitted.blob) {
+		t.Fatalf("store returned %d bytes with error %v, expected the blob of another holder", len(blob), err)
+	}
+}
+
+func TestPlainListenerServesStatusAndDirectoryIsLocked(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, clusterOptions{})
+	config := Config{
+		Network: c.Ledger.Network, Key: c.StoreKeys[3], Name: "store-0", Directory: t.TempDir(), Version: "test", Stack: c.Stack,
+		Listener: c.OpenListener(c.getNode(3).Address), PlainListener: c.OpenListener("plain.invalid:80"),
+	}
+	store, err := New(config)
+	testchain.RequireCode(t, err, "")
+	testfeed.RunUntilCleanup(t, store.Run)
+	if _, err := New(config); err == nil {
+		t.Fatal("a second store opened the same directory")
+	}
+	fetchPath := func(path string) ([]byte, error) {
+		return c.client.Fetch(t.Context(), transport.Target{URL: "http://plain.invalid:80"}, transport.Request{Path: path}, httpapi.MaxProofSize)
+	}
+	body, err := fetchPath(httpapi.PathStatus)
+	var status httpapi.Status
+	if err != nil || json.Unmarshal(body, &status) != nil || status.DepotIndex != 3 || !status.IsCatchingUp || status.DiskTotalBytes == 0 {
+		t.Fatalf("status is %s with error %v, expected depot 3 catching up", body, err)
+	}
+	_, err = fetchPath(server.PathHealth)
+	testchain.RequireCode(t, err, "")
+	_, err = fetchPath(server.PathReadiness)
+	testchain.RequireCode(t, err, protocol.CodeNotYetAvailable)
+}
+
+func TestClientGetsReceiptsFromRealValidatorsWithTwoDepotsCrashing(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, clusterOptions{})
+	var stopValidators [protocol.DepotCount]func()
+	for depotIndex, depot := range c.Ledger.Network.Genesis.Depots {
+		fs := vfs.NewCrashableMem()
+		testchain.RequireCode(t, validator.Initialize(fs, "/data", depot.ValidatorKey), "")
+		daemon, err := validator.New(validator.Config{
+			Network: c.Ledger.Network, Key: c.ValidatorKeys[depotIndex], Directory: "/data", FS: fs, Stack: c.Stack,
+			Listener: c.OpenListener(depot.Endpoints.ValidatorAddress),
+		})
+		testchain.RequireCode(t, err, "")
+		stopValidators[depotIndex] = testfeed.RunUntilCleanup(t, daemon.Run)
+	}
+	c.startDepots(protocol.AllDepots)
+	unitClient, err := client.Open(c.Ledger.Network, client.Options{DialContext: c.Stack.Dial})
+	testchain.RequireCode(t, err, "")
+	defer unitClient.Close()
+	c.waitUntil("round 1 is open", func() bool { return c.getNode(0).store.GetStatus().CheckpointSize > 1 })
+	synced, err := unitClient.WaitForRound(t.Context(), 0)
+	testchain.RequireCode(t, err, "")
+
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	round := synced.View.GetRound()
+	var submissions errgroup.Group
+	var receiptCount atomic.Int32
+	for _, key := range c.UnitKeys {
+		if round.IsSampled(key.GetPublicKey()) {
+			submitted := client.NewUpdate(c.Ledger.Network.ID, key, round, c.signUpdate(key, round, 0).blob, 1)
+			submissions.Go(func() error {
+				_, err := unitClient.Submit(ctx, key, submitted)
+				receiptCount.Add(1)
+				return err
+			})
+		}
+	}
+	for _, depotIndex := range []int{2, 5} {
+		c.RemoveAddress(c.Ledger.Network.Genesis.Depots[depotIndex].Endpoints.ValidatorAddress)
+		stopValidators[depotIndex]()
+		c.crashDepots(protocol.DepotSet(0).Add(depotIndex))
+	}
+	if err := submissions.Wait(); err != nil || receiptCount.Load() != testSampleSize {
+		t.Fatalf("%d submissions ended with error %v, expected %d receipts", receiptCount.Load(), err, testSampleSize)
+	}
+}
