@@ -2,8 +2,8 @@ package cli
 
 import (
 	"errors"
+	"fmt"
 	"io"
-	"os"
 
 	"github.com/spf13/cobra"
 
@@ -82,14 +82,9 @@ func saveEvidence(stderr io.Writer, err error) {
 // readNetworkFile parses the signed genesis file at path. An unreadable file is a usage
 // error, and invalid content is a verification failure.
 func readNetworkFile(path string) (*protocol.Network, error) {
-	file, err := os.Open(path)
+	data, err := readLimitedFile(path, protocol.MaxGenesisSize)
 	if err != nil {
-		return nil, newUsageError("read the genesis file: %w", err)
-	}
-	defer file.Close()
-	data, err := io.ReadAll(io.LimitReader(file, protocol.MaxGenesisSize+1))
-	if err != nil {
-		return nil, newUsageError("read the genesis file: %w", err)
+		return nil, fmt.Errorf("read the genesis file: %w", err)
 	}
 	return protocol.ParseNetwork(data)
 }

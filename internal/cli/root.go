@@ -36,6 +36,10 @@ func newRootCommand() *cobra.Command {
 		newAuditCommand(),
 		newArchiveCommand(),
 		newModelCommand(),
+		newKeyCommand(),
+		newDepotCommand(),
+		newGenesisCommand(),
+		newProposalCommand(),
 		newVersionCommand(),
 	)
 	root.Long = rootDescription

@@ -1,0 +1,156 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+const defaultRoundPeriod = 5 * time.Minute
+
+func newGenesisCommand() *cobra.Command {
+	return newGroupCommand("genesis", "Assemble, inspect and sign the genesis file",
+		newGenesisCreateCommand(), newGenesisShowCommand(), newGenesisSignCommand())
+}
+
+func newGenesisCreateCommand() *cobra.Command {
+	var model modelFlags
+	var unitsPath, modelPath, outputPath string
+	genesis := protocol.Genesis{Version: protocol.FormatVersion}
+	command := &cobra.Command{
+		Use:   "create --name NAME --units UNITS.csv DESCRIPTOR.json...",
+		Short: "Assemble an unsigned genesis file from the descriptors of seven depots",
+		Long: "Assemble an unsigned genesis file from the descriptors of seven depots, and write the initial model beside it as " +
+			initialModelFileName + ". The command needs no key, so anyone can run it.",
+		Args: cobra.ExactArgs(protocol.DepotCount),
+	}
+	addRequiredFlag(command, &genesis.Name, "name", "`NAME` of the network")
+	addRequiredFlag(command, &unitsPath, "units", "CSV `FILE` of the initial units, with the columns key and name")
+	command.Flags().StringVar(&modelPath, "model", "", "safetensors `FILE` of the initial model (default: the built-in crowding network)")
+	command.Flags().StringVar(&outputPath, "output", genesisFileName, "genesis `FILE` to create")
+	registerRetentionFlags(command.Flags(), &genesis.Retention)
+	model.register(command.Flags())
+	command.RunE = func(command *cobra.Command, descriptorPaths []string) (err error) {
+		for depotIndex, path := range descriptorPaths {
+			if genesis.Depots[depotIndex], err = readDepotDescriptor(path); err != nil {
+				return err
+			}
+		}
+		if genesis.Units, err = readUnitList(unitsPath, true); err != nil {
+			return err
+		}
+		slices.SortFunc(genesis.Units, protocol.CompareUnits)
+		config, files, err := model.buildConfig(modelPath, protocol.NewParameters(defaultRoundPeriod, nil))
+		if err != nil {
+			return err
+		}
+		genesis.Config, genesis.Model = *config, files.Hashes
+		network, err := protocol.NewNetwork(genesis)
+		if err != nil {
+			return newUsageError("%w", err)
+		}
+		modelOutputPath := filepath.Join(filepath.Dir(outputPath), initialModelFileName)
+		if err := checkAbsent(outputPath, modelOutputPath); err != nil {
+			return err
+		}
+		if err := replaceFile(modelOutputPath, files.Model); err != nil {
+			return err
+		}
+		return writeNetwork(command.OutOrStdout(), outputPath, network)
+	}
+	return command
+}
+
+func newGenesisShowCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "show FILE",
+		Short: "Check a genesis file and print its content and signers",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			network, err := readDraftNetwork(arguments[0])
+			if err != nil {
+				return err
+			}
+			writer, genesis := command.OutOrStdout(), &network.Genesis
+			for depotIndex := range genesis.Depots {
+				printLine(writer, "depot %d", depotIndex)
+				printDepot(writer, &genesis.Depots[depotIndex])
+			}
+			printLine(writer, "%d units, %s", len(genesis.Units), formatRetention(genesis.Retention))
+			printConfig(writer, &genesis.Config, genesis.Model)
+			printNetworkStatus(writer, network)
+			return nil
+		},
+	}
+}
+
+func newGenesisSignCommand() *cobra.Command {
+	var keyPath, descriptorPath string
+	command := &cobra.Command{
+		Use:   "sign FILE --key FILE --depot DESCRIPTOR.json",
+		Short: "Check that the genesis holds your depot unchanged, and add your signature",
+		Args:  cobra.ExactArgs(1),
+	}
+	addRequiredFlag(command, &keyPath, "key", "private key `FILE` of the operator")
+	addRequiredFlag(command, &descriptorPath, "depot", "the operator's own copy of the descriptor `FILE` of the depot")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		network, err := readDraftNetwork(arguments[0])
+		if err != nil {
+			return err
+		}
+		key, err := readKeyFile(keyPath)
+		if err != nil {
+			return err
+		}
+		depot, err := readDepotDescriptor(descriptorPath)
+		if err != nil {
+			return err
+		}
+		depotIndex, isFound := network.Genesis.Depots.GetOperatorKeys().FindDepot(key.GetPublicKey())
+		if !isFound || protocol.HashValue(&network.Genesis.Depots[depotIndex]) != protocol.HashValue(&depot) {
+			return fmt.Errorf("%s does not list the depot of %s, unchanged, under operator key %s", arguments[0], descriptorPath, key.GetPublicKey())
+		}
+		if err := network.AddSignature(key); err != nil {
+			return err
+		}
+		return writeNetwork(command.OutOrStdout(), arguments[0], network)
+	}
+	return command
+}
+
+func readDraftNetwork(path string) (*protocol.Network, error) {
+	data, err := readLimitedFile(path, protocol.MaxGenesisSize)
+	if err != nil {
+		return nil, err
+	}
+	return protocol.ParseDraftNetwork(data)
+}
+
+func writeNetwork(writer io.Writer, path string, network *protocol.Network) error {
+	data, err := network.FormatFile()
+	if err == nil {
+		err = replaceFile(path, data)
+	}
+	if err == nil {
+		printNetworkStatus(writer, network)
+	}
+	return err
+}
+
+func printNetworkStatus(writer io.Writer, network *protocol.Network) {
+	genesis := &network.Genesis
+	printLine(writer, "network %s, fingerprint %s", genesis.Name, network.ID)
+	printLine(writer, "signed by %d of %d operators", network.Signatures.Signers.Len(), protocol.DepotCount)
+	for depotIndex := range (protocol.AllDepots &^ network.Signatures.Signers).All() {
+		printLine(writer, "  missing: %s", genesis.Depots[depotIndex].Name)
+	}
+	if minUpdates := genesis.Config.Parameters.MinUpdates; len(genesis.Units) < int(minUpdates) {
+		printLine(writer, "every round is void until at least min_updates (%d) units are enrolled; the genesis has %d", minUpdates, len(genesis.Units))
+	}
+}

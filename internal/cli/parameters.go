@@ -1,0 +1,154 @@
+package cli
+
+import (
+	"errors"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// bindParameterFlags returns one flag per parameter, bound to the fields of p. Flags,
+// descriptions and differences of parameters all derive from this list.
+func bindParameterFlags(p *protocol.Parameters) *pflag.FlagSet {
+	flags := pflag.NewFlagSet("parameters", pflag.ContinueOnError)
+	flags.SortFlags = false
+	flags.Var((*millisecondsValue)(&p.RoundPeriod), "round-period", "time between deadlines; also resets the three parameters that scale with it")
+	flags.Var((*millisecondsValue)(&p.MinRoundDuration), "min-round-duration", "shortest time from opening to deadline (0.8 periods)")
+	flags.Var((*millisecondsValue)(&p.MinBlockInterval), "min-block-interval", "time for which a leader batches updates (250ms, at most 0.1 periods)")
+	flags.Var((*millisecondsValue)(&p.MaxClockSkew), "max-clock-skew", "how far a block time may be ahead (2s, at most 0.05 periods)")
+	flags.Uint32Var(&p.SampleSize, "sample-size", p.SampleSize, "units sampled per round")
+	flags.Uint32Var(&p.MinUpdates, "min-updates", p.MinUpdates, "committed updates below which a round is void")
+	flags.Var((*boundsValue)(&p.L2Bounds), "l2-bound", "L2 bound of each tensor group, separated by commas (see calibrate)")
+	flags.Var((*float32Value)(&p.Momentum), "momentum", "momentum of the server optimizer")
+	flags.Uint32Var(&p.ReplayWindow, "replay-window", p.ReplayWindow, "earlier rounds whose blobs are excluded as replayed")
+	flags.Uint8Var(&p.WriteQuorum, "write-quorum", p.WriteQuorum, "depots that store an update; below 5, two hostile depots can lose it")
+	flags.Var((*millisecondsValue)(&p.ViewTimeout), "view-timeout", "initial consensus timeout")
+	flags.Var((*millisecondsValue)(&p.RepairDelay), "repair-delay", "outage after which a holder's replicas are rebuilt elsewhere")
+	flags.StringVar(&p.TrainerConfig, "trainer-config", p.TrainerConfig, "`TEXT` that units pass to their trainer")
+	return flags
+}
+
+// parameterFlags holds the parameters given on a command line, whose base values are known
+// only later.
+type parameterFlags struct {
+	flags  *pflag.FlagSet
+	values protocol.Parameters
+}
+
+func (f *parameterFlags) register(flags *pflag.FlagSet) {
+	f.flags = bindParameterFlags(&f.values)
+	flags.AddFlagSet(f.flags)
+}
+
+// overrideParameters returns parameters with the values of the flags that were given.
+func (f *parameterFlags) overrideParameters(parameters protocol.Parameters) (protocol.Parameters, error) {
+	if f.flags.Changed("round-period") {
+		defaults := protocol.NewParameters(f.values.RoundPeriod.ToDuration(), nil)
+		parameters.MinRoundDuration, parameters.MinBlockInterval, parameters.MaxClockSkew = defaults.MinRoundDuration, defaults.MinBlockInterval, defaults.MaxClockSkew
+	}
+	var errs []error
+	target := bindParameterFlags(&parameters)
+	f.flags.VisitAll(func(flag *pflag.Flag) {
+		if flag.Changed {
+			errs = append(errs, target.Set(flag.Name, flag.Value.String()))
+		}
+	})
+	return parameters, errors.Join(errs...)
+}
+
+type namedValue struct{ name, value string }
+
+func listParameters(parameters *protocol.Parameters) (values []namedValue) {
+	clone := *parameters
+	bindParameterFlags(&clone).VisitAll(func(flag *pflag.Flag) {
+		value := flag.Value.String()
+		if flag.Value.Type() == "string" {
+			value = strconv.Quote(value)
+		}
+		values = append(values, namedValue{flag.Name, value})
+	})
+	return values
+}
+
+type millisecondsValue protocol.Milliseconds
+
+func (*millisecondsValue) Type() string { return "duration" }
+
+func (v *millisecondsValue) String() string {
+	if *v == 0 {
+		return "0"
+	}
+	return protocol.Milliseconds(*v).ToDuration().String()
+}
+
+func (v *millisecondsValue) Set(text string) error {
+	duration, err := time.ParseDuration(text)
+	*v = millisecondsValue(protocol.NewMilliseconds(duration))
+	return err
+}
+
+type float32Value protocol.Float32
+
+func (*float32Value) Type() string     { return "float" }
+func (v *float32Value) String() string { return protocol.Float32(*v).String() }
+
+func (v *float32Value) Set(text string) error {
+	value, err := strconv.ParseFloat(strings.TrimSpace(text), 32)
+	*v = float32Value(protocol.NewFloat32(float32(value)))
+	return err
+}
+
+type boundsValue []protocol.Float32
+
+func (*boundsValue) Type() string { return "floats" }
+
+func (v *boundsValue) String() string {
+	texts := make([]string, len(*v))
+	for index, bound := range *v {
+		texts[index] = bound.String()
+	}
+	return strings.Join(texts, ",")
+}
+
+func (v *boundsValue) Set(text string) error {
+	*v = nil
+	for field := range strings.SplitSeq(text, ",") {
+		var bound float32Value
+		if err := bound.Set(field); err != nil {
+			return err
+		}
+		*v = append(*v, protocol.Float32(bound))
+	}
+	return nil
+}
+
+// retentionValue is a number of rounds or "forever". It refuses 0, which users could read
+// as either.
+type retentionValue uint64
+
+func (*retentionValue) Type() string { return "rounds" }
+
+func (v *retentionValue) String() string {
+	if *v == protocol.RetainForever {
+		return "forever"
+	}
+	return strconv.FormatUint(uint64(*v), 10) + " rounds"
+}
+
+func (v *retentionValue) Set(text string) error {
+	roundCount, err := strconv.ParseUint(text, 10, 32)
+	if text != "forever" && (err != nil || roundCount == 0) {
+		return errors.New(`expected a positive number of rounds or "forever"`)
+	}
+	*v = retentionValue(roundCount)
+	return nil
+}
+
+func registerRetentionFlags(flags *pflag.FlagSet, retention *protocol.Retention) {
+	flags.Var((*retentionValue)(&retention.BlobRounds), "retain-blobs", `rounds for which updates are kept, or "forever"`)
+	flags.Var((*retentionValue)(&retention.ModelRounds), "retain-models", `rounds for which models are kept, or "forever"`)
+}

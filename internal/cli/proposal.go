@@ -1,0 +1,144 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// maxProposalFileSize allows for the JSON form of the largest proposal.
+const maxProposalFileSize = 8 * protocol.MaxProposalSize
+
+// proposalFile is the JSON file that operators pass around to sign.
+type proposalFile struct {
+	NetworkID protocol.Hash `json:"network_id"`
+	protocol.SignedProposal
+}
+
+func newProposalCommand() *cobra.Command {
+	return newGroupCommand("proposal", "Create, inspect, sign and submit governance proposals",
+		newProposalCreateCommand(), newProposalShowCommand(), newProposalSignCommand(), newProposalSubmitCommand())
+}
+
+// readProposalFile parses the proposal at path and checks the signatures that it has.
+func readProposalFile(path string, network *protocol.Network) (*proposalFile, error) {
+	file, err := readJSONFile[proposalFile](path, maxProposalFileSize)
+	if err != nil {
+		return nil, err
+	}
+	if err := protocol.CheckVersion("proposal", file.Proposal.Version); err != nil {
+		return nil, err
+	}
+	if file.NetworkID != network.ID {
+		return nil, fmt.Errorf("%s is a proposal for network %s, but the genesis has fingerprint %s", path, file.NetworkID, network.ID)
+	}
+	if err := file.Proposal.Action.Validate(); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	message := file.Proposal.BuildMessage(network.ID)
+	for _, signature := range file.Signatures {
+		if !signature.Key.Verify(message, signature.Signature) {
+			return nil, fmt.Errorf("%s was modified after key %s signed it", path, signature.Key)
+		}
+	}
+	return file, nil
+}
+
+func newProposalShowCommand() *cobra.Command {
+	var reader readerFlags
+	command := &cobra.Command{
+		Use:   "show FILE",
+		Short: "Describe a proposal and check it against the ledger",
+		Args:  cobra.ExactArgs(1),
+	}
+	reader.register(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		ledger, err := openGovernedLedger(command, &reader)
+		if err != nil {
+			return err
+		}
+		defer ledger.client.Close()
+		file, err := readProposalFile(arguments[0], ledger.network)
+		if err != nil {
+			return err
+		}
+		if err := ledger.printProposal(command.OutOrStdout(), file, reader.isJSON); err != nil {
+			return err
+		}
+		return ledger.checkProposal(command.Context(), &file.Proposal)
+	}
+	return command
+}
+
+func newProposalSignCommand() *cobra.Command {
+	var genesisPath, keyPath string
+	command := &cobra.Command{
+		Use:   "sign FILE --key FILE",
+		Short: "Add a signature to a proposal, without network access",
+		Args:  cobra.ExactArgs(1),
+	}
+	command.Flags().StringVar(&genesisPath, "genesis", "genesis.json", "genesis `FILE` of the network")
+	addRequiredFlag(command, &keyPath, "key", "private key `FILE` of an operator or delegate")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		network, err := readNetworkFile(genesisPath)
+		if err != nil {
+			return err
+		}
+		file, err := readProposalFile(arguments[0], network)
+		if err != nil {
+			return err
+		}
+		key, err := readKeyFile(keyPath)
+		if err != nil {
+			return err
+		}
+		file.AddSignature(network.ID, key)
+		printProposal(command.OutOrStdout(), file)
+		return replaceFile(arguments[0], formatJSONFile(file))
+	}
+	return command
+}
+
+func newProposalSubmitCommand() *cobra.Command {
+	var reader readerFlags
+	var modelPath string
+	var timeout time.Duration
+	command := &cobra.Command{
+		Use:   "submit FILE",
+		Short: "Submit a signed proposal and wait until it is committed",
+		Args:  cobra.ExactArgs(1),
+	}
+	reader.register(command)
+	command.Flags().StringVar(&modelPath, "model", "", "safetensors `FILE` that a replace-model proposal installs")
+	command.Flags().DurationVar(&timeout, "timeout", 2*time.Minute, "how long to wait for the commit")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		ledger, err := openGovernedLedger(command, &reader)
+		if err != nil {
+			return err
+		}
+		defer ledger.client.Close()
+		file, err := readProposalFile(arguments[0], ledger.network)
+		if err != nil {
+			return err
+		}
+		if (modelPath != "") != (file.Proposal.Action.ReplaceModel != nil) {
+			return newUsageError("--model is required for a replace-model proposal, and only for one")
+		}
+		ctx, cancel := context.WithTimeout(command.Context(), timeout)
+		defer cancel()
+		height, err := ledger.commitProposal(ctx, &file.SignedProposal, modelPath)
+		if err != nil {
+			return err
+		}
+		if reader.isJSON {
+			return writeJSON(command.OutOrStdout(), map[string]uint64{"height": height})
+		}
+		printLine(command.OutOrStdout(), "committed at height %d", height)
+		return nil
+	}
+	return command
+}

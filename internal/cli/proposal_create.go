@@ -1,0 +1,216 @@
+package cli
+
+import (
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// actionBuilder returns the action of a new proposal from the arguments and the ledger.
+type actionBuilder func(command *cobra.Command, arguments []string, ledger *governedLedger) (protocol.Action, error)
+
+func newProposalCreateCommand() *cobra.Command {
+	return newGroupCommand("create", "Write an unsigned proposal, checked against the ledger",
+		newActionCommand("enroll UNITS.csv", "Enroll the units of a CSV file with the columns key and name", 1, buildEnrollment),
+		newActionCommand("revoke UNITS.csv", "Revoke the units of a CSV file with the column key", 1, buildRevocation),
+		newParametersActionCommand(),
+		newActionCommand("replace-depot DEPOT DESCRIPTOR.json", "Replace a depot, or rotate its keys", 2, buildDepotReplacement),
+		newActionCommand("rollback ROUND", "Restore the model of an earlier round; 0 is the initial model", 1, buildRollback),
+		newModelActionCommand(),
+		newActionCommand("delegate KEY SWAPS_PER_DAY", "Let a key swap units; 0 swaps withdraws it", 2, buildDelegation),
+		newActionCommand("swap DELEGATE_KEY OLD_KEY NEW_KEY", "Replace a stop's unit; the delegate alone signs", 3, buildSwap),
+		newRetentionActionCommand(),
+		newActionCommand("abandon ROUND", "Record the current round as void", 1, buildAbandonment),
+		newEndpointsActionCommand(),
+	)
+}
+
+func newActionCommand(use, short string, argumentCount int, buildAction actionBuilder) *cobra.Command {
+	var reader readerFlags
+	var outputPath string
+	var lifetime time.Duration
+	var sequence uint64
+	command := &cobra.Command{Use: use + " --output FILE", Short: short, Args: cobra.ExactArgs(argumentCount)}
+	reader.register(command)
+	addRequiredFlag(command, &outputPath, "output", "proposal `FILE` to create")
+	command.Flags().DurationVar(&lifetime, "expires-after", 7*24*time.Hour, "time to collect the signatures and submit")
+	command.Flags().Uint64Var(&sequence, "sequence", 0, "sequence number, to prepare several proposals at once (default: the next)")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if lifetime < 0 {
+			return newUsageError("--expires-after is %s, expected a positive duration", lifetime)
+		}
+		ledger, err := openGovernedLedger(command, &reader)
+		if err != nil {
+			return err
+		}
+		defer ledger.client.Close()
+		file := &proposalFile{NetworkID: ledger.network.ID}
+		proposal := &file.Proposal
+		proposal.Version, proposal.Sequence = protocol.FormatVersion, sequence
+		proposal.ExpiryRound = ledger.view.GetRound().Number + uint64(lifetime/ledger.state.Next.Config.Parameters.RoundPeriod.ToDuration())
+		if proposal.Action, err = buildAction(command, arguments, ledger); err != nil {
+			return err
+		}
+		if sequence == 0 {
+			if proposal.Sequence, err = ledger.state.Record.GetNextSequence(&proposal.Action); err != nil {
+				return err
+			}
+		}
+		if err := ledger.checkProposal(command.Context(), proposal); err != nil {
+			return err
+		}
+		if err := createFile(outputPath, formatJSONFile(file)); err != nil {
+			return err
+		}
+		return ledger.printProposal(command.OutOrStdout(), file, reader.isJSON)
+	}
+	return command
+}
+
+func buildEnrollment(_ *cobra.Command, arguments []string, _ *governedLedger) (protocol.Action, error) {
+	units, err := readUnitList(arguments[0], true)
+	return protocol.Action{EnrollUnits: &protocol.EnrollUnits{Units: units}}, err
+}
+
+func buildRevocation(_ *cobra.Command, arguments []string, _ *governedLedger) (protocol.Action, error) {
+	units, err := readUnitList(arguments[0], false)
+	action := &protocol.RevokeUnits{}
+	for _, unit := range units {
+		action.Keys = append(action.Keys, unit.Key)
+	}
+	return protocol.Action{RevokeUnits: action}, err
+}
+
+func newParametersActionCommand() *cobra.Command {
+	var flags parameterFlags
+	command := newActionCommand("parameters", "Change the given parameters and keep the others", 0,
+		func(_ *cobra.Command, _ []string, ledger *governedLedger) (protocol.Action, error) {
+			parameters, err := flags.overrideParameters(ledger.state.Next.Config.Parameters)
+			return protocol.Action{ChangeParameters: &parameters}, err
+		})
+	flags.register(command.Flags())
+	return command
+}
+
+func buildDepotReplacement(_ *cobra.Command, arguments []string, ledger *governedLedger) (protocol.Action, error) {
+	depotIndex, err := findDepotByName(&ledger.view.Roster, arguments[0])
+	if err != nil {
+		return protocol.Action{}, err
+	}
+	depot, err := readDepotDescriptor(arguments[1])
+	return protocol.Action{ReplaceDepot: &protocol.ReplaceDepot{DepotIndex: depotIndex, Depot: depot}}, err
+}
+
+func buildRollback(command *cobra.Command, arguments []string, ledger *governedLedger) (protocol.Action, error) {
+	round, err := parseUnsigned("ROUND", arguments[0], 64)
+	if err != nil {
+		return protocol.Action{}, err
+	}
+	target, err := ledger.findRollbackTarget(command.Context(), round)
+	return protocol.Action{RollBackModel: target}, err
+}
+
+func newModelActionCommand() *cobra.Command {
+	var flags modelFlags
+	command := newActionCommand("replace-model MODEL.safetensors", "Replace the model and its schema", 1,
+		func(_ *cobra.Command, arguments []string, ledger *governedLedger) (protocol.Action, error) {
+			config, files, err := flags.buildConfig(arguments[0], ledger.state.Next.Config.Parameters)
+			if err != nil {
+				return protocol.Action{}, err
+			}
+			return protocol.Action{ReplaceModel: &protocol.ReplaceModel{Config: *config, Model: files.Hashes}}, nil
+		})
+	flags.register(command.Flags())
+	return command
+}
+
+func buildDelegation(_ *cobra.Command, arguments []string, _ *governedLedger) (protocol.Action, error) {
+	key, err := parseKeyArgument("KEY", arguments[0])
+	if err != nil {
+		return protocol.Action{}, err
+	}
+	swapsPerDay, err := parseUnsigned("SWAPS_PER_DAY", arguments[1], 32)
+	return protocol.Action{SetDelegate: &protocol.SetDelegate{Key: key, SwapsPerDay: uint32(swapsPerDay)}}, err
+}
+
+func buildSwap(_ *cobra.Command, arguments []string, _ *governedLedger) (protocol.Action, error) {
+	var keys [3]protocol.PublicKey
+	for index, name := range []string{"DELEGATE_KEY", "OLD_KEY", "NEW_KEY"} {
+		var err error
+		if keys[index], err = parseKeyArgument(name, arguments[index]); err != nil {
+			return protocol.Action{}, err
+		}
+	}
+	return protocol.Action{SwapUnit: &protocol.SwapUnit{Delegate: keys[0], OldKey: keys[1], NewKey: keys[2]}}, nil
+}
+
+func newRetentionActionCommand() *cobra.Command {
+	var retention protocol.Retention
+	command := newActionCommand("retention", "Set how long updates and models are kept", 0,
+		func(*cobra.Command, []string, *governedLedger) (protocol.Action, error) {
+			return protocol.Action{SetRetention: &retention}, nil
+		})
+	registerRetentionFlags(command.Flags(), &retention)
+	markRequired(command, "retain-blobs", "retain-models")
+	return command
+}
+
+func buildAbandonment(_ *cobra.Command, arguments []string, _ *governedLedger) (protocol.Action, error) {
+	round, err := parseUnsigned("ROUND", arguments[0], 64)
+	return protocol.Action{AbandonRound: &protocol.AbandonRound{Round: round}}, err
+}
+
+func newEndpointsActionCommand() *cobra.Command {
+	var validatorAddress string
+	var setStores, removedStores []string
+	command := newActionCommand("endpoints DEPOT", "Change a depot's stores and addresses; its operator alone signs", 1,
+		func(_ *cobra.Command, arguments []string, ledger *governedLedger) (protocol.Action, error) {
+			depotIndex, err := findDepotByName(&ledger.view.Roster, arguments[0])
+			if err != nil {
+				return protocol.Action{}, err
+			}
+			endpoints := ledger.view.Roster[depotIndex].Endpoints
+			if validatorAddress != "" {
+				endpoints.ValidatorAddress = validatorAddress
+			}
+			endpoints.Stores, err = editStores(endpoints.Stores, setStores, removedStores)
+			return protocol.Action{SetEndpoints: &protocol.SetEndpoints{DepotIndex: depotIndex, Endpoints: endpoints}}, err
+		})
+	command.Flags().StringVar(&validatorAddress, "validator-address", "", "new `HOST:PORT` of the validator")
+	command.Flags().StringArrayVar(&setStores, "set-store", nil, "add or move a store, as `NAME=HOST:PORT` (repeatable)")
+	command.Flags().StringArrayVar(&removedStores, "remove-store", nil, "remove the store with `NAME` (repeatable)")
+	command.MarkFlagsOneRequired("validator-address", "set-store", "remove-store")
+	return command
+}
+
+func findDepotByName(roster *protocol.Roster, name string) (uint8, error) {
+	names := make([]string, len(roster))
+	for depotIndex := range roster {
+		names[depotIndex] = roster[depotIndex].Name
+	}
+	depotIndex := slices.Index(names, name)
+	if depotIndex < 0 {
+		return 0, newUsageError("DEPOT is %q, expected one of %q", name, names)
+	}
+	return uint8(depotIndex), nil
+}
+
+func parseUnsigned(name, text string, bitCount int) (uint64, error) {
+	value, err := strconv.ParseUint(text, 10, bitCount)
+	if err != nil {
+		return 0, newUsageError("%s is %q, expected an unsigned %d-bit integer", name, text, bitCount)
+	}
+	return value, nil
+}
+
+func parseKeyArgument(name, text string) (protocol.PublicKey, error) {
+	key, err := protocol.ParsePublicKey(text)
+	if err != nil {
+		return key, newUsageError("%s: %w", name, err)
+	}
+	return key, nil
+}

@@ -1,0 +1,119 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/ciderlane/fedledger/internal/governance"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// printProposal writes everything that a signature on file covers.
+func printProposal(writer io.Writer, file *proposalFile) {
+	proposal := &file.Proposal
+	printLine(writer, "proposal %s for network %s", protocol.HashValue(proposal), file.NetworkID)
+	printLine(writer, "sequence %d, expires after round %d, signatures: %d", proposal.Sequence, proposal.ExpiryRound, len(file.Signatures))
+	switch action := &proposal.Action; {
+	case action.EnrollUnits != nil:
+		printLine(writer, "at the next round: enroll %d units", len(action.EnrollUnits.Units))
+		for _, unit := range action.EnrollUnits.Units {
+			printLine(writer, "  %s %s", unit.Key, unit.Name)
+		}
+	case action.RevokeUnits != nil:
+		printLine(writer, "at the next round: revoke %d units", len(action.RevokeUnits.Keys))
+		for _, key := range action.RevokeUnits.Keys {
+			printLine(writer, "  %s", key)
+		}
+	case action.ChangeParameters != nil:
+		printLine(writer, "at the next round: use these parameters")
+		printParameters(writer, action.ChangeParameters)
+	case action.ReplaceDepot != nil:
+		printLine(writer, "at the next round: replace depot %d", action.ReplaceDepot.DepotIndex)
+		printDepot(writer, &action.ReplaceDepot.Depot)
+	case action.RollBackModel != nil:
+		printLine(writer, "at the next round: restore model %s of round %d", action.RollBackModel.Model.Model, action.RollBackModel.Round)
+	case action.ReplaceModel != nil:
+		printLine(writer, "at the next round: replace the model")
+		printConfig(writer, &action.ReplaceModel.Config, action.ReplaceModel.Model)
+	case action.SetDelegate != nil:
+		printLine(writer, "at the next round: key %s may swap %d units per day", action.SetDelegate.Key, action.SetDelegate.SwapsPerDay)
+	case action.SwapUnit != nil:
+		printLine(writer, "at the next round: replace unit %s with unit %s", action.SwapUnit.OldKey, action.SwapUnit.NewKey)
+	case action.SetRetention != nil:
+		printLine(writer, "at commit: %s; older content is deleted permanently", formatRetention(*action.SetRetention))
+	case action.AbandonRound != nil:
+		printLine(writer, "at commit: abandon round %d", action.AbandonRound.Round)
+	case action.SetEndpoints != nil:
+		printLine(writer, "at commit: change the addresses of depot %d", action.SetEndpoints.DepotIndex)
+		printEndpoints(writer, &action.SetEndpoints.Endpoints)
+	}
+}
+
+// printProposal writes file with the names of its signers and the parameters that change.
+func (l *governedLedger) printProposal(writer io.Writer, file *proposalFile, isJSON bool) error {
+	if isJSON {
+		return writeJSON(writer, file)
+	}
+	printProposal(writer, file)
+	roster, action := l.state.Current.Roster, &file.Proposal.Action
+	keys, threshold, err := governance.GetAuthority(roster, action)
+	if err != nil {
+		return err
+	}
+	if action.ChangeParameters != nil {
+		previous := listParameters(&l.state.Next.Config.Parameters)
+		for index, parameter := range listParameters(action.ChangeParameters) {
+			if parameter != previous[index] {
+				printLine(writer, "changes %s from %s to %s", parameter.name, previous[index].value, parameter.value)
+			}
+		}
+	}
+	for _, signature := range file.Signatures {
+		if !slices.Contains(keys, signature.Key) {
+			return fmt.Errorf("key %s is not authorized to sign this proposal; remove its signature", signature.Key)
+		}
+		signer := "delegate " + signature.Key.String()
+		if depotIndex, isOperator := roster.GetOperatorKeys().FindDepot(signature.Key); isOperator {
+			signer = "the operator of " + roster[depotIndex].Name
+		}
+		printLine(writer, "signed by %s", signer)
+	}
+	printLine(writer, "%d of %d required signatures", len(file.Signatures), threshold)
+	return nil
+}
+
+func printDepot(writer io.Writer, depot *protocol.Depot) {
+	printLine(writer, "  name %s", depot.Name)
+	printLine(writer, "  operator key  %s", depot.OperatorKey)
+	printLine(writer, "  validator key %s", depot.ValidatorKey)
+	printLine(writer, "  VRF key       %s", depot.VRFKey)
+	printLine(writer, "  store key     %s", depot.StoreKey)
+	printEndpoints(writer, &depot.Endpoints)
+}
+
+func printEndpoints(writer io.Writer, endpoints *protocol.Endpoints) {
+	printLine(writer, "  validator at %s", endpoints.ValidatorAddress)
+	for _, store := range endpoints.Stores {
+		printLine(writer, "  store %s at %s", store.Name, store.Address)
+	}
+}
+
+func printConfig(writer io.Writer, config *protocol.Config, model protocol.ModelHashes) {
+	schema := &config.Schema
+	printLine(writer, "  model %s: %d tensors, %s per update", model.Model, len(schema.Tensors), formatBytes(uint64(schema.GetBlobSize())))
+	for groupIndex, elementCount := range schema.CountGroupElements() {
+		printLine(writer, "  group %s: %d parameters", schema.Groups[groupIndex].Name, elementCount)
+	}
+	printParameters(writer, &config.Parameters)
+}
+
+func printParameters(writer io.Writer, parameters *protocol.Parameters) {
+	for _, parameter := range listParameters(parameters) {
+		printLine(writer, "  %s %s", parameter.name, parameter.value)
+	}
+}
+
+func formatRetention(retention protocol.Retention) string {
+	return fmt.Sprintf("retain blobs: %s, retain models: %s", (*retentionValue)(&retention.BlobRounds), (*retentionValue)(&retention.ModelRounds))
+}

@@ -1,0 +1,176 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/governance"
+	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// governedLedger is a client with the verified governance objects of its head.
+type governedLedger struct {
+	network *protocol.Network
+	client  *client.Client
+	view    *client.View
+	// state lacks the pending changes of units and depots, which only the blocks of the
+	// current round reveal. Stores and validators check a proposal against those too.
+	state *governance.State
+}
+
+func openGovernedLedger(command *cobra.Command, reader *readerFlags) (*governedLedger, error) {
+	lightClient, err := reader.openClient(command, "")
+	if err != nil {
+		return nil, err
+	}
+	ledger := &governedLedger{network: lightClient.GetNetwork(), client: lightClient}
+	if err := ledger.loadState(command.Context()); err != nil {
+		_ = lightClient.Close() // The client has no stored state.
+		return nil, err
+	}
+	return ledger, nil
+}
+
+func (l *governedLedger) loadState(ctx context.Context) error {
+	result, err := l.client.SyncAll(ctx)
+	if err != nil {
+		return err
+	}
+	l.view = result.View
+	state := l.view.GetState()
+	record, err := client.GetTypedObject[protocol.Governance](ctx, l.client, state.Governance)
+	if err != nil {
+		return err
+	}
+	settings := governance.Settings{Roster: &l.view.Roster}
+	if settings.Config, err = l.client.GetConfig(ctx, record.NextConfig); err != nil {
+		return err
+	}
+	if settings.Units, err = client.GetTypedObject[protocol.UnitRegistry](ctx, l.client, state.Units); err != nil {
+		return err
+	}
+	l.state = governance.NewState(settings, record, state.Retention)
+	return nil
+}
+
+func (l *governedLedger) getContext() governance.Context {
+	return governance.NewContext(l.network.ID, l.view.GetState(), l.view.Head.Last.Header.Time)
+}
+
+// checkProposal checks everything but the signatures, as if the proposals with lower
+// sequence numbers were committed and had no effect on it. It also checks a rollback target
+// against the round's summary, which the chain leaves to the signers.
+func (l *governedLedger) checkProposal(ctx context.Context, proposal *protocol.Proposal) error {
+	nextSequence, err := l.state.Record.GetNextSequence(&proposal.Action)
+	if err != nil {
+		return err
+	}
+	preview := *proposal
+	preview.Sequence = min(proposal.Sequence, nextSequence)
+	if _, err := l.state.PreviewProposal(l.getContext(), &preview); err != nil {
+		return err
+	}
+	if actual := proposal.Action.RollBackModel; actual != nil {
+		expected, err := l.findRollbackTarget(ctx, actual.Round)
+		if err != nil {
+			return err
+		}
+		if *actual != *expected {
+			return fmt.Errorf("proposal restores %+v, but the ledger has %+v", *actual, *expected)
+		}
+	}
+	return nil
+}
+
+func (l *governedLedger) findRollbackTarget(ctx context.Context, round uint64) (*protocol.RollBack, error) {
+	config, model := &l.network.Genesis.Config, l.network.Genesis.Model
+	if round > 0 {
+		summary, err := l.client.GetSummary(ctx, round)
+		if err != nil {
+			return nil, err
+		}
+		if config, err = l.client.GetConfig(ctx, summary.Config); err != nil {
+			return nil, err
+		}
+		model = summary.Model
+	}
+	return &protocol.RollBack{Round: round, Model: model, Schema: protocol.HashValue(&config.Schema)}, nil
+}
+
+// commitProposal submits signed and returns the height of the block that holds it.
+func (l *governedLedger) commitProposal(ctx context.Context, signed *protocol.SignedProposal, modelPath string) (uint64, error) {
+	if _, err := l.state.ApplyProposal(l.getContext(), signed); err != nil {
+		return 0, err
+	}
+	if err := l.checkProposal(ctx, &signed.Proposal); err != nil {
+		return 0, err
+	}
+	if modelPath != "" {
+		if err := l.stageModel(ctx, signed, modelPath); err != nil {
+			return 0, err
+		}
+	}
+	if err := l.client.SubmitProposal(ctx, signed); err != nil {
+		return 0, err
+	}
+	height, err := l.waitForProposal(ctx, &signed.Proposal)
+	if err != nil {
+		return 0, fmt.Errorf("the proposal was accepted and may still commit, but its commit was not observed: %w", err)
+	}
+	return height, nil
+}
+
+// stageModel uploads the model to a quorum, so that it survives as a saved update does.
+func (l *governedLedger) stageModel(ctx context.Context, signed *protocol.SignedProposal, modelPath string) error {
+	action := signed.Proposal.Action.ReplaceModel
+	files, err := readModelFiles(modelPath, &action.Config.Schema)
+	if err != nil {
+		return err
+	}
+	if files.Hashes != action.Model {
+		return fmt.Errorf("%s has model hash %s, but the proposal installs %s", modelPath, files.Hashes.Model, action.Model.Model)
+	}
+	depotCount, err := l.client.StageModel(ctx, signed, files.Model)
+	if err == nil && depotCount < protocol.Quorum {
+		return protocol.Errorf(protocol.CodeNotYetAvailable, "%d depots stored the model, expected at least %d", depotCount, protocol.Quorum)
+	}
+	return err
+}
+
+func (l *governedLedger) waitForProposal(ctx context.Context, proposal *protocol.Proposal) (uint64, error) {
+	const pollInterval = 200 * time.Millisecond
+	encoded := protocol.Encode(proposal)
+	isProposal := func(entry protocol.Entry) bool {
+		return entry.Proposal != nil && bytes.Equal(protocol.Encode(&entry.Proposal.Proposal), encoded)
+	}
+	for height := l.view.GetHeight() + 1; ; {
+		if size := l.client.GetView().GetHeight() + 1; height < size {
+			blocks, err := l.client.GetBlocks(ctx, height, min(size, height+httpapi.MaxBlocksPerRequest))
+			if err != nil {
+				return 0, err
+			}
+			for _, committed := range blocks {
+				if slices.ContainsFunc(committed.Block.Entries, isProposal) {
+					return height, nil
+				}
+				height++
+			}
+			continue
+		}
+		select {
+		case <-ctx.Done():
+			return 0, ctx.Err()
+		case <-time.After(pollInterval):
+		}
+		if _, err := l.client.Sync(ctx); err != nil {
+			return 0, err
+		}
+	}
+}

@@ -1,0 +1,49 @@
+package cli
+
+import (
+	"bytes"
+
+	"github.com/ciderlane/fedledger/internal/csvtable"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// readUnitList reads the units of a CSV file in file order. A repeated row counts once.
+func readUnitList(path string, isNameRequired bool) ([]protocol.Unit, error) {
+	data, err := readLimitedFile(path, csvtable.MaxFileSize)
+	if err != nil {
+		return nil, err
+	}
+	units, err := parseUnitList(data, isNameRequired)
+	if err != nil {
+		return nil, newUsageError("%s: %w", path, err)
+	}
+	return units, nil
+}
+
+func parseUnitList(data []byte, isNameRequired bool) ([]protocol.Unit, error) {
+	table, err := csvtable.Read(bytes.NewReader(data), csvtable.Format{Columns: []csvtable.Column{
+		{Names: []string{"key", "public_key", "unit_key", "unit"}, IsRequired: true},
+		{Names: []string{"name", "stop_name", "stop"}, IsRequired: isNameRequired},
+	}})
+	if err != nil {
+		return nil, err
+	}
+	var units []protocol.Unit
+	firstRows := map[protocol.PublicKey]csvtable.Row{}
+	for _, row := range table.Rows {
+		unit := protocol.Unit{Name: row.Fields[1]}
+		if unit.Key, err = protocol.ParsePublicKey(row.Fields[0]); err == nil && isNameRequired {
+			err = unit.Validate()
+		}
+		if err != nil {
+			return nil, csvtable.NewLineError(row.Line, "%v", err)
+		}
+		if first, isRepeated := firstRows[unit.Key]; !isRepeated {
+			firstRows[unit.Key] = row
+			units = append(units, unit)
+		} else if isNameRequired && first.Fields[1] != unit.Name {
+			return nil, csvtable.NewLineError(row.Line, "key %s has another name on line %d", unit.Key, first.Line)
+		}
+	}
+	return units, nil
+}
