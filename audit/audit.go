@@ -18,11 +18,16 @@
 package audit
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"math"
 	"sync"
+	"time"
 
 	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/notify"
 	"github.com/ciderlane/fedledger/internal/suspect"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -40,7 +45,8 @@ func Run(ctx context.Context, lightClient *client.Client, options Options) (*Rep
 
 // Follow audits each round as soon as it finishes, so that a short retention does not
 // expire its content first. It returns after options.LastRound, on an error, or when ctx
-// ends. It supports no selection other than FirstRound and LastRound.
+// ends. It waits for a stalled ledger without limit, and for unavailable data for five
+// minutes. It supports no selection other than FirstRound and LastRound.
 func Follow(ctx context.Context, lightClient *client.Client, options Options) (*Report, error) {
 	a := newAuditor(lightClient, options)
 	if options.SampleSize > 0 || options.hasTimeRange() || options.IsArchive {
@@ -58,6 +64,8 @@ type auditor struct {
 	content  *contentAuditor
 	// tracker is nil unless options.FindsSuspects.
 	tracker *suspect.Tracker
+	// nextRound follows the last reported round.
+	nextRound uint64
 
 	// mutex guards report and serializes the callbacks.
 	mutex  sync.Mutex
@@ -121,24 +129,45 @@ func (a *auditor) auditToHead(ctx context.Context) error {
 }
 
 func (a *auditor) followHead(ctx context.Context) error {
-	lastRound := a.options.LastRound
-	for nextRound := max(a.options.FirstRound, 1); ; {
-		if currentRound := a.source.view.GetRound().Number; currentRound > nextRound {
-			selection := a.options
-			selection.FirstRound, selection.LastRound = nextRound, currentRound-1
-			if lastRound != 0 {
-				selection.LastRound = min(selection.LastRound, lastRound)
+	a.nextRound = max(a.options.FirstRound, 1)
+	for lastRound := cmp.Or(a.options.LastRound, math.MaxUint64); a.nextRound <= lastRound; {
+		if a.source.view.GetRound().Number <= a.nextRound {
+			result, err := a.source.client.WaitForRound(ctx, a.nextRound)
+			if err != nil {
+				return fmt.Errorf("wait for the end of round %d: %w", a.nextRound, err)
 			}
-			if _, err := a.auditSelection(ctx, &selection, false); err != nil || selection.LastRound == lastRound {
-				return err
-			}
-			nextRound = currentRound
+			a.setView(result.View)
 		}
-		result, err := a.source.client.WaitForRound(ctx, nextRound)
-		if err != nil {
-			return fmt.Errorf("wait for the end of round %d: %w", nextRound, err)
+		if err := a.auditThroughOutage(ctx, min(a.source.view.GetRound().Number-1, lastRound)); err != nil {
+			return err
 		}
-		a.setView(result.View)
+	}
+	return nil
+}
+
+// auditThroughOutage audits the rounds from a.nextRound to lastRound. It retries unavailable data
+// until no round has been reported for maxOutageDuration.
+func (a *auditor) auditThroughOutage(ctx context.Context, lastRound uint64) error {
+	selection := a.options
+	var outageStartTime time.Time
+	for {
+		selection.FirstRound, selection.LastRound = a.nextRound, lastRound
+		_, err := a.auditSelection(ctx, &selection, false)
+		if err == nil {
+			a.nextRound = max(a.nextRound, lastRound+1)
+			return nil
+		}
+		if outageStartTime.IsZero() || a.nextRound != selection.FirstRound {
+			outageStartTime = time.Now()
+		}
+		if !errors.Is(err, client.ErrUnavailable) || time.Since(outageStartTime) > maxOutageDuration {
+			return err
+		}
+		// The replay may have passed blocks whose checks did not finish.
+		a.replayer = &replayer{source: a.source}
+		if notify.WaitForDuration(ctx, outageRetryInterval) != nil {
+			return err
+		}
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -167,6 +168,21 @@ func TestFollowAuditsRoundsBeforeTheyExpire(t *testing.T) {
 	if expectedBlockCount := history.Summaries[3].Height; err != nil || !slices.Equal(verifiedRounds, []uint64{1, 2, 3, 4}) || report.BlockCount != expectedBlockCount {
 		t.Errorf("verified rounds %v and %d blocks with error %v, expected rounds 1 to 4 and %d blocks", verifiedRounds, report.BlockCount, err, expectedBlockCount)
 	}
+}
+
+func TestFollowRetriesUnavailableData(t *testing.T) {
+	history := newHistory(4)
+	var hasFailed atomic.Bool
+	lightClient := openClient(t, history, client.Options{Mirrors: []string{history.StartServer(t, func(path string, body []byte) []byte {
+		if strings.HasPrefix(path, "/v1/blobs/3/") && !hasFailed.Swap(true) {
+			return nil
+		}
+		return body
+	})}})
+	defer lightClient.Close()
+	var result auditResult
+	_, result.err = Follow(t.Context(), lightClient, Options{LastRound: 4, OnRound: func(round RoundReport) { result.rounds = append(result.rounds, round) }})
+	result.requireRounds(t, 1, 2, 3, 4)
 }
 
 func TestRunFindsSuspects(t *testing.T) {

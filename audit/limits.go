@@ -31,6 +31,9 @@ const (
 	// workersPerSum is the number of blob workers per partial sum. An addition is a small
 	// share of the work on a blob, and a sum has six times the size of a blob.
 	workersPerSum = 6
+	// maxSelectedRounds limits the summaries in the range of one audit, which stay in memory.
+	// At a period of 300 s, they span 40 years.
+	maxSelectedRounds = 1 << 22
 	// maxArchiveIndexSize limits the index of an archive.
 	maxArchiveIndexSize = 64 << 20
 )
@@ -42,4 +45,7 @@ const (
 	// saveInterval is the least time between two writes of the progress file. It limits both
 	// the rate of fsyncs and the work that a crash repeats.
 	saveInterval = time.Second
+	// maxOutageDuration is how long Follow retries unavailable data, every outageRetryInterval.
+	maxOutageDuration   = 5 * time.Minute
+	outageRetryInterval = 500 * time.Millisecond
 )

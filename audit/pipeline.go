@@ -107,6 +107,7 @@ func (a *auditor) finishStep(ctx context.Context, replayed *replayedStep) error 
 		}
 	}
 	a.reportRound(round)
+	a.nextRound = round.Round + 1
 	return a.progress.recordRound(&round)
 }
 

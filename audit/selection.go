@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"sort"
 
@@ -13,6 +14,9 @@ import (
 
 // selectRounds returns the summaries that selection names and that remain to be audited.
 func (a *auditor) selectRounds(ctx context.Context, summaries *summaryLog, selection *Options) ([]*protocol.Summary, error) {
+	if view := a.source.view; summaries.count > math.MaxInt32 { // A position among them is an int.
+		return nil, location{view.GetRound().Number, view.GetHeight()}.newFailure("state has %d summaries, limit is %d", summaries.count, math.MaxInt32)
+	}
 	candidates, err := a.listCandidates(ctx, summaries.count)
 	if err != nil {
 		return nil, err
@@ -81,7 +85,13 @@ func findRange(ctx context.Context, summaries *summaryLog, candidates indexSet, 
 				!selection.EndTime.IsZero() && !summary.Time.ToTime().Before(selection.EndTime)
 		})
 	}
-	return candidates.listIndexes(start, end), searchErr
+	if searchErr != nil {
+		return nil, searchErr
+	}
+	if end-start > maxSelectedRounds {
+		return nil, fmt.Errorf("%w: the range has more than %d rounds; select a shorter one", ErrInvalidOptions, maxSelectedRounds)
+	}
+	return candidates.listIndexes(start, end), nil
 }
 
 // checkCoverage fails if nothing is selected, or if a round of a plain range of round numbers

@@ -179,6 +179,18 @@ func TestForgeryInUnfinishedRoundIsDetected(t *testing.T) {
 	runAudit(t, history, Options{IsLedgerOnly: true}, history.StartServer(t, nil)).requireFailure(t, location{2, 7}, "envelope signature")
 }
 
+// An audit of round 3 starts from the state at height 6, which it cannot recompute.
+func TestForgedStartingStateFailsWithoutPanic(t *testing.T) {
+	history := newHistory(3)
+	snapshot := *history.Results[6].Snapshot
+	snapshot.State.Round.Phase = protocol.PhaseAggregating
+	history.Results[6].Snapshot = &snapshot
+	stateHash := protocol.HashValue(&snapshot.State)
+	history.Objects[stateHash] = protocol.Encode(&snapshot.State)
+	history.ForgeBlock(6, func(block *protocol.Block) { block.Header.State = stateHash })
+	runAudit(t, history, Options{FirstRound: 3, LastRound: 3}, history.StartServer(t, nil)).requireFailure(t, location{2, 6}, "has phase")
+}
+
 func TestForeignLeafInSignedLogIsDetected(t *testing.T) {
 	history := newHistory(4)
 	history.ForgeLeaf(13)

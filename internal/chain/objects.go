@@ -100,6 +100,10 @@ func Restore(networkID protocol.Hash, header *protocol.Header, source ObjectSour
 		return nil, protocol.Errorf(protocol.CodeInvalidBlock, "block at height %d opens no round; round %d opened at height %d",
 			header.Height, state.Round.Number, state.Round.OpenHeight)
 	}
+	if header.Height > 0 && state.Round.Phase != protocol.PhaseOpen {
+		return nil, protocol.Errorf(protocol.CodeInvalidBlock, "round %d has phase %q at its opening block, expected %q",
+			state.Round.Number, state.Round.Phase, protocol.PhaseOpen)
+	}
 	config, configErr := LoadObject[protocol.Config](source, state.Config)
 	roster, rosterErr := LoadObject[protocol.Roster](source, state.Roster)
 	units, unitsErr := LoadObject[protocol.UnitRegistry](source, state.Units)
