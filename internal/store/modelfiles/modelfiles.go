@@ -158,9 +158,10 @@ func (s *Store) DeleteFile(hash protocol.Hash) error {
 }
 
 // DeleteUnreferencedFiles removes the files, including the remains of interrupted writes,
-// that were written before cutoffTime and for which isReferenced returns false. Its cost
+// that are at least minAge old and for which isReferenced returns false. Its cost
 // grows with the number of files.
-func (s *Store) DeleteUnreferencedFiles(cutoffTime time.Time, isReferenced func(protocol.Hash) bool) error {
+func (s *Store) DeleteUnreferencedFiles(minAge time.Duration, isReferenced func(protocol.Hash) bool) error {
+	defer s.changes.Broadcast()
 	names, err := s.fs.List(s.directory)
 	errs := []error{err}
 	for _, name := range names {
@@ -170,7 +171,7 @@ func (s *Store) DeleteUnreferencedFiles(cutoffTime time.Time, isReferenced func(
 			continue
 		}
 		path := s.fs.PathJoin(s.directory, name)
-		if info, err := s.fs.Stat(path); err == nil && info.ModTime().Before(cutoffTime) {
+		if info, err := s.fs.Stat(path); err == nil && time.Since(info.ModTime()) >= minAge {
 			errs = append(errs, s.fs.Remove(path))
 		}
 	}

@@ -52,10 +52,10 @@ func TestOnlyOldUnreferencedFilesAreDeleted(t *testing.T) {
 	store, hashes := openStore(t, vfs.NewCrashableMem(), "referenced", "unreferenced")
 	testchain.RequireCode(t, vfs.WriteFileAtomic(store.fs, store.getPath(hashes[0])+vfs.TemporarySuffix, []byte("ref")), "")
 	for _, test := range []struct {
-		cutoffTime    time.Time
+		minAge        time.Duration
 		expectedCount int
-	}{{time.Now().Add(-time.Hour), 3}, {time.Now().Add(time.Hour), 1}} {
-		testchain.RequireCode(t, store.DeleteUnreferencedFiles(test.cutoffTime, func(hash protocol.Hash) bool { return hash == hashes[0] }), "")
+	}{{time.Hour, 3}, {0, 1}} {
+		testchain.RequireCode(t, store.DeleteUnreferencedFiles(test.minAge, func(hash protocol.Hash) bool { return hash == hashes[0] }), "")
 		if names, err := store.fs.List("models"); err != nil || len(names) != test.expectedCount || !slices.Contains(names, hashes[0].String()) {
 			t.Fatalf("files are %v with error %v, expected %d including the referenced one", names, err, test.expectedCount)
 		}

@@ -75,10 +75,17 @@ func (r *Repairer) deleteLeftoverFiles() error {
 		}
 	}
 	if !r.config.Mirror.GetStatus().IsCatchingUp { // Otherwise a later block may refer to any file.
-		errs = append(errs, r.config.Models.DeleteUnreferencedFiles(r.config.Now().Add(-unreferencedModelLifetime), func(hash protocol.Hash) bool {
-			status, err := r.GetModelStatus(hash)
-			return err != nil || status == ModelRetained
-		}))
+		errs = append(errs, r.config.Models.DeleteUnreferencedFiles(unreferencedModelLifetime, r.isModelFileNeeded))
 	}
 	return errors.Join(errs...)
+}
+
+// isModelFileNeeded holds for every file during an aggregation, so that not even a jump of the
+// clock deletes a model between its attestation and its summary.
+func (r *Repairer) isModelFileNeeded(hash protocol.Hash) bool {
+	if r.config.Mirror.GetSnapshot().Manifest != nil {
+		return true
+	}
+	status, err := r.GetModelStatus(hash)
+	return err != nil || status == ModelRetained
 }

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"net/http"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -142,9 +143,11 @@ func (c *Cluster) StartDepots(depots protocol.DepotSet) {
 
 // StopDepots stops the running stores of depots.
 func (c *Cluster) StopDepots(depots protocol.DepotSet) {
+	var shutdowns sync.WaitGroup
+	defer shutdowns.Wait()
 	for _, node := range c.ListNodes(depots) {
 		if node.Daemon != nil {
-			node.Stop()
+			shutdowns.Go(node.Stop)
 		}
 	}
 }
@@ -172,7 +175,7 @@ func (n *Node) Start() {
 	testchain.RequireCode(c.test, err, "")
 	stop := testfeed.RunUntilCleanup(c.test, daemon.Run)
 	n.Daemon, n.stop = daemon, func() { c.RemoveAddress(n.Store.Address); stop() }
-	c.test.Cleanup(n.stop) // Another test may get the port next.
+	c.test.Cleanup(func() { c.StopDepots(protocol.AllDepots) }) // Runs before the sequential cleanups.
 }
 
 // Stop shuts the store down.
