@@ -50,6 +50,9 @@ type Options struct {
 	Observer func(Event)
 	// SignatureCache is shared by the clients of one process, if there are many.
 	SignatureCache *SignatureCache
+	// FailoverTimeout is how long a depot may make no progress, or withhold a receipt or the
+	// next round. The default is a fifth of the round period, from 250 ms to 5 s.
+	FailoverTimeout time.Duration
 	// RetryDuration is how long a read repeats requests that fail with a retryable error.
 	// The default is 10 s.
 	RetryDuration time.Duration
@@ -63,6 +66,8 @@ type Client struct {
 	observer      func(Event)
 	signatures    *SignatureCache
 	retryDuration time.Duration
+	// failoverTimeout is zero if it follows the round period.
+	failoverTimeout time.Duration
 
 	transport *transport.Client
 	sources   *sourceSet
@@ -87,13 +92,14 @@ func Open(network *protocol.Network, options Options) (*Client, error) {
 		return nil, err
 	}
 	c := &Client{
-		network:       network,
-		storage:       options.Storage,
-		observer:      options.Observer,
-		signatures:    options.SignatureCache,
-		retryDuration: cmp.Or(options.RetryDuration, defaultRetryDuration),
-		sources:       sources,
-		viewLock:      semaphore.NewWeighted(1),
+		network:         network,
+		storage:         options.Storage,
+		observer:        options.Observer,
+		signatures:      options.SignatureCache,
+		retryDuration:   cmp.Or(options.RetryDuration, defaultRetryDuration),
+		failoverTimeout: options.FailoverTimeout,
+		sources:         sources,
+		viewLock:        semaphore.NewWeighted(1),
 	}
 	c.transport = newTransport(options.DialContext, &c.traffic)
 	c.config.Store(&cachedConfig{hash: protocol.HashValue(&network.Genesis.Config), config: &network.Genesis.Config})

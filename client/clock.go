@@ -1,7 +1,6 @@
 package client
 
 import (
-	"context"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -63,13 +62,4 @@ func (c *Client) GetTimeLeft() time.Duration {
 func computeBackoff(attemptCount int, limit time.Duration) time.Duration {
 	pause := min(limit, minBackoff<<min(attemptCount, 16))
 	return pause/2 + rand.N(pause/2)
-}
-
-// sleepFor waits for duration, and reports whether ctx is still active.
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/internal/notify"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -79,7 +80,7 @@ func (c *Client) trySources(ctx context.Context, sources []source, description s
 		if len(retrySources) == 0 || !hasProgress && time.Since(startTime) >= c.retryDuration {
 			return summarizeFailures(description, slices.Collect(maps.Values(failures)))
 		}
-		if sources = retrySources; !sleepFor(ctx, computeBackoff(passCount, maxBackoff)) {
+		if sources = retrySources; notify.WaitForDuration(ctx, computeBackoff(passCount, maxBackoff)) != nil {
 			return newCancellationError(ctx, description)
 		}
 	}

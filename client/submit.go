@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/notify"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -98,7 +99,7 @@ func (s *submission) offerToDepots(ctx context.Context) {
 				return
 			}
 		}
-		if !sleepFor(ctx, computeBackoff(passCount+2, maxBackoff)) {
+		if notify.WaitForDuration(ctx, computeBackoff(passCount+2, maxBackoff)) != nil {
 			return
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/internal/notify"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -93,7 +94,7 @@ func (c *Client) compareSources(ctx context.Context, m *comparison, targetCount 
 			return nil
 		case len(m.retrySources) > 0 && time.Since(startTime) < c.retryDuration:
 			sources = m.retrySources
-			sleepFor(ctx, computeBackoff(passCount, maxBackoff))
+			_ = notify.WaitForDuration(ctx, computeBackoff(passCount, maxBackoff))
 		case len(unpinnedSources) > 0 && m.hasKeyMismatch():
 			sources, unpinnedSources = unpinnedSources, nil
 		case len(m.heads) > 0:

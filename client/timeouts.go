@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -27,7 +28,7 @@ func (c *Client) getRoundPeriod() time.Duration {
 }
 
 func (c *Client) getFailoverTimeout() time.Duration {
-	return min(maxFailoverTimeout, max(minFailoverTimeout, c.getRoundPeriod()/failoverTimeoutsPerPeriod))
+	return cmp.Or(c.failoverTimeout, min(maxFailoverTimeout, max(minFailoverTimeout, c.getRoundPeriod()/failoverTimeoutsPerPeriod)))
 }
 
 // newTimeouts returns the initial limits of an operation. Before a deadline, each of two slow
@@ -44,7 +45,7 @@ func (c *Client) newTimeouts(ctx context.Context) *timeouts {
 // depots, because then the client's own link or the whole network is slow.
 func (t *timeouts) recordExpiry() {
 	if t.expiryCount++; t.expiryCount > protocol.MaxFaultyDepots && t.canGrow() {
-		t.stall, t.budget = min(2*t.stall, 4*maxFailoverTimeout), 2*t.budget
+		t.stall, t.budget = max(t.stall, min(2*t.stall, 4*maxFailoverTimeout)), 2*t.budget
 	}
 }
 

@@ -36,7 +36,7 @@ type dialFunc = func(ctx context.Context, network, address string) (net.Conn, er
 // newTransport returns an HTTP client that counts its traffic and also reads file URLs.
 func newTransport(dial dialFunc, counter *trafficCounter) *transport.Client {
 	if dial == nil {
-		dial = new(net.Dialer).DialContext
+		dial = transport.NewDialer().DialContext
 	}
 	stack := transport.Stack{
 		Dial: func(ctx context.Context, network, address string) (net.Conn, error) {

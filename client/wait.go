@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/internal/notify"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -35,7 +36,7 @@ func (c *Client) WaitForRound(ctx context.Context, afterRound uint64) (*SyncResu
 			return nil, err
 		default:
 			failureCount++
-			sleepFor(ctx, computeBackoff(failureCount, min(maxWaitBackoff, max(maxBackoff, c.getRoundPeriod()/10))))
+			_ = notify.WaitForDuration(ctx, computeBackoff(failureCount, min(maxWaitBackoff, max(maxBackoff, c.getRoundPeriod()/10))))
 		}
 	}
 }
@@ -56,7 +57,7 @@ func (c *Client) syncNextRound(ctx context.Context, afterRound uint64, isClockSe
 	if head == nil {
 		result, err := c.Sync(ctx)
 		if err == nil && result.View.GetRound().Number <= afterRound {
-			sleepFor(ctx, computeBackoff(16, c.getFailoverTimeout()))
+			_ = notify.WaitForDuration(ctx, computeBackoff(16, c.getFailoverTimeout()))
 		}
 		return result, err
 	}

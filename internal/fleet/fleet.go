@@ -12,12 +12,12 @@ import (
 	"log/slog"
 	"runtime"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/notify"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -32,10 +32,9 @@ type simulator struct {
 	trainingSlots *semaphore.Weighted
 
 	mutex sync.Mutex
-	// rounds holds the latest rounds that the watcher has seen, and roundOpened is closed and
-	// replaced with each of them.
+	// rounds holds the latest rounds that the watcher has seen.
 	rounds      []protocol.Round
-	roundOpened chan struct{}
+	roundOpened notify.Signal
 }
 
 // Run simulates the units until they have all ended LastRound, or until ctx ends, which is not
@@ -66,7 +65,7 @@ func startSimulator(ctx context.Context, config Config) (*simulator, error) {
 		return nil, err
 	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	s := &simulator{config: config, trainingSlots: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))), roundOpened: make(chan struct{})}
+	s := &simulator{config: config, trainingSlots: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)))}
 	var err error
 	if s.watcher, err = client.Open(config.Network, client.Options{DialContext: config.DialContext, SignatureCache: &s.signatures}); err != nil {
 		return nil, err
@@ -122,7 +121,7 @@ func (s *simulator) waitForView(ctx context.Context, lightClient *client.Client,
 		} else if ctx.Err() == nil {
 			s.config.Logger.Warn("wait for the next round failed", "after_round", afterRound, "error", err)
 		}
-		if !sleepFor(ctx, retryPause) {
+		if notify.WaitForDuration(ctx, retryPause) != nil {
 			return nil
 		}
 	}
@@ -132,30 +131,18 @@ func (s *simulator) watchRounds(ctx context.Context) {
 	for view := s.watcher.GetView(); view != nil; view = s.waitForView(ctx, s.watcher, view.GetRound().Number) {
 		s.mutex.Lock()
 		s.rounds = append(s.rounds[max(0, len(s.rounds)-maxRememberedRounds):], *view.GetRound())
-		close(s.roundOpened)
-		s.roundOpened = make(chan struct{})
 		s.mutex.Unlock()
+		s.roundOpened.Broadcast()
 	}
 }
 
-// listRounds returns the rounds after afterRound that the watcher has seen, and a channel that is
-// closed when it sees another.
-func (s *simulator) listRounds(afterRound uint64) ([]protocol.Round, <-chan struct{}) {
+// listRounds returns the rounds after afterRound that the watcher has seen.
+func (s *simulator) listRounds(afterRound uint64) []protocol.Round {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	start := len(s.rounds)
 	for start > 0 && s.rounds[start-1].Number > afterRound {
 		start--
 	}
-	return s.rounds[start:], s.roundOpened
-}
-
-// sleepFor waits for duration, and reports whether ctx is still active.
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	if duration > 0 {
-		ctx, cancel := context.WithTimeout(ctx, duration)
-		defer cancel()
-		<-ctx.Done()
-	}
-	return ctx.Err() == nil
+	return s.rounds[start:]
 }

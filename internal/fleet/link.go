@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/ciderlane/fedledger/internal/transport"
 )
 
 type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
@@ -15,7 +17,7 @@ type dialFunc = func(ctx context.Context, network, address string) (net.Conn, er
 func newDialer(config *Config, unitIndex int, linkMbits float64) dialFunc {
 	dial := config.DialContext
 	if dial == nil {
-		var dialer net.Dialer
+		dialer := transport.NewDialer()
 		if addresses := config.SourceAddresses; len(addresses) > 0 {
 			dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(addresses[unitIndex%len(addresses)], 0))
 		}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/ciderlane/fedledger/internal/notify"
 )
 
 // Storm is a set of offline units that hold an old checkpoint and all return at once.
@@ -33,7 +35,7 @@ func (s *Storm) Run(ctx context.Context, shouldDownloadModel bool) error {
 
 func (u *simulatedUnit) catchUp(ctx context.Context, shouldDownloadModel bool) {
 	config := &u.simulator.config
-	sleepFor(ctx, config.ArrivalSeconds.drawDuration(newRandom("storm", config.Seed, u.index, 0)))
+	_ = notify.WaitForDuration(ctx, config.ArrivalSeconds.drawDuration(newRandom("storm", config.Seed, u.index, 0)))
 	startTime := time.Now()
 	_, err := u.client.Sync(ctx)
 	view := u.client.GetView()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/notify"
 	"github.com/ciderlane/fedledger/internal/trainer"
 	"github.com/ciderlane/fedledger/internal/trainer/crowding"
 	"github.com/ciderlane/fedledger/protocol"
@@ -96,7 +97,7 @@ func (u *simulatedUnit) runRounds(ctx context.Context) {
 		if view == nil {
 			return
 		}
-		missedRounds, _ := u.simulator.listRounds(afterRound)
+		missedRounds := u.simulator.listRounds(afterRound)
 		afterRound = view.GetRound().Number
 		for index := range missedRounds {
 			if round := &missedRounds[index]; round.Number < afterRound && !isAfterLastRound(round.Number) && round.IsSampled(u.key.GetPublicKey()) {
@@ -111,17 +112,14 @@ func (u *simulatedUnit) runRounds(ctx context.Context) {
 
 // waitOffline returns the first round after afterRound that the watcher has seen, or nil.
 func (u *simulatedUnit) waitOffline(ctx context.Context, afterRound uint64) *protocol.Round {
-	for {
-		rounds, roundOpened := u.simulator.listRounds(afterRound)
-		if len(rounds) > 0 {
-			return &rounds[0]
-		}
-		select {
-		case <-roundOpened:
-		case <-ctx.Done():
-			return nil
-		}
+	var rounds []protocol.Round
+	if u.simulator.roundOpened.WaitUntil(ctx, func() bool {
+		rounds = u.simulator.listRounds(afterRound)
+		return len(rounds) > 0
+	}) != nil {
+		return nil
 	}
+	return &rounds[0]
 }
 
 func (u *simulatedUnit) newEvent(round *protocol.Round, outcome Outcome) *Event {
@@ -200,7 +198,7 @@ func (u *simulatedUnit) contributeUpdate(ctx context.Context, view *client.View,
 		return err
 	}
 	if random.Float64() < config.FinishBeforeDeadlineFraction {
-		sleepFor(ctx, u.client.GetTimeLeft()-config.FinishBeforeDeadlineSeconds.drawDuration(random))
+		_ = notify.WaitForDuration(ctx, u.client.GetTimeLeft()-config.FinishBeforeDeadlineSeconds.drawDuration(random))
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -222,7 +220,7 @@ func (u *simulatedUnit) prepareUpdate(ctx context.Context, view *client.View, ev
 	}
 	ctx, cancel := context.WithTimeout(ctx, u.client.GetTimeLeft())
 	defer cancel()
-	if !sleepFor(ctx, config.ArrivalSeconds.drawDuration(random)) {
+	if notify.WaitForDuration(ctx, config.ArrivalSeconds.drawDuration(random)) != nil {
 		return nil, ctx.Err()
 	}
 	if _, err := u.client.DownloadModel(ctx, view.GetTrainingFile(), nil); err != nil {
@@ -231,7 +229,7 @@ func (u *simulatedUnit) prepareUpdate(ctx context.Context, view *client.View, ev
 	if event.ModelTime = time.Now(); event.DropStage == StageAfterDownload {
 		return nil, errDroppedOut
 	}
-	if !sleepFor(ctx, config.TrainingSeconds.drawDuration(random)) {
+	if notify.WaitForDuration(ctx, config.TrainingSeconds.drawDuration(random)) != nil {
 		return nil, ctx.Err()
 	}
 	blob, loss, err := u.produceBlob(ctx, view, random)

@@ -157,6 +157,8 @@ func (c *Client) roundTrip(ctx context.Context, target Target, request *Request)
 	response.Body = &responseBody{ReadCloser: response.Body, monitor: monitor}
 	if response.StatusCode/100 != 2 {
 		defer response.Body.Close()
+		// An error body that arrives byte by byte must not hold the caller.
+		defer time.AfterFunc(stallTimeout, monitor.stop).Stop()
 		return nil, parseResponseError(response)
 	}
 	return response, nil

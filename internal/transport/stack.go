@@ -45,6 +45,8 @@ func (s Stack) dial(ctx context.Context, network, address string) (net.Conn, err
 	if s.Dial != nil {
 		return s.Dial(ctx, network, address)
 	}
-	dialer := net.Dialer{KeepAlive: keepAliveIdleTime}
-	return dialer.DialContext(ctx, network, address)
+	return NewDialer().DialContext(ctx, network, address)
 }
+
+// NewDialer returns the dialer of a Stack without Dial.
+func NewDialer() *net.Dialer { return &net.Dialer{KeepAlive: keepAliveIdleTime} }

@@ -1,0 +1,214 @@
+// Package unit is the daemon that runs on a device. It follows the ledger, trains and submits an
+// update when it is sampled, and keeps the latest verified model at a stable path.
+//
+// The daemon never reads the wall clock: deadlines, days and months come from block time. Every
+// file is replaced atomically and fsynced, so power may fail at any moment. The directory holds:
+//
+//	unit.key            the private key
+//	checkpoint.cbor     the state of the light client
+//	unit.json           the traffic of the month, and which model is installed
+//	pending.bin         the update in flight: a frame with [version, envelope], then the blob
+//	receipts/ROUND.json the latest receipts
+//	model.safetensors   the model, unless Config.ModelPath names another path
+//
+// One goroutine runs everything, one round at a time.
+package unit
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"runtime/debug"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/keyfile"
+	"github.com/ciderlane/fedledger/internal/notify"
+	"github.com/ciderlane/fedledger/internal/trainer"
+	"github.com/ciderlane/fedledger/internal/vfs"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// KeyFileName is the name of the private key in Config.Directory.
+const KeyFileName = "unit.key"
+
+// Config configures a Daemon.
+type Config struct {
+	Network *protocol.Network
+	// FS is the filesystem of the operating system by default.
+	FS vfs.FS
+	// Directory holds all state. It is created if missing, and locked until Run returns.
+	Directory string
+	// Key is by default read from KeyFileName, which is generated on first boot.
+	Key     *protocol.PrivateKey
+	Trainer trainer.Trainer
+
+	// Mirrors, PreferredDepots and DialContext are passed to the light client.
+	Mirrors         []string
+	PreferredDepots []int
+	DialContext     func(ctx context.Context, network, address string) (net.Conn, error)
+
+	// ModelPath is the safetensors file that holds the latest verified model. By default its
+	// weights are those of the 8-bit copy, which costs no download after training.
+	ModelPath string
+	// IsModelExact installs the float32 model whose hash is on the ledger, which is four
+	// times the download.
+	IsModelExact bool
+	// PinnedRound keeps the exact model after that round at ModelPath. Round 0 is the genesis.
+	PinnedRound *uint64
+	// ModelRefreshInterval is the longest block time between two updates of ModelPath. The
+	// default is 24 hours.
+	ModelRefreshInterval time.Duration
+	// SkipModelAfterTraining leaves ModelPath to the periodic refresh.
+	SkipModelAfterTraining bool
+	// MonthlyByteLimit limits the bytes sent and received per UTC month. Zero is no limit.
+	MonthlyByteLimit uint64
+
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Daemon is a unit.
+type Daemon struct {
+	config  Config
+	logger  *slog.Logger
+	files   *directory
+	lock    io.Closer
+	client  *client.Client
+	metrics *metrics
+	quota   quota
+	state   state
+
+	// downloadDuration and uploadDuration are the latest measurements.
+	downloadDuration, uploadDuration time.Duration
+	// refusingRegistry is the hash of the unit registry in which this unit is not active.
+	refusingRegistry protocol.Hash
+}
+
+// New opens the directory, and generates the key on first boot. It sends no request.
+func New(config Config) (*Daemon, error) {
+	if config.Trainer == nil || config.Directory == "" {
+		return nil, errors.New("unit configuration requires Trainer and Directory")
+	}
+	config.FS = cmp.Or(config.FS, vfs.Default)
+	config.ModelRefreshInterval = cmp.Or(config.ModelRefreshInterval, defaultModelRefreshInterval)
+	files := &directory{fs: config.FS, path: config.Directory}
+	config.ModelPath = cmp.Or(config.ModelPath, files.GetPath(modelFileName))
+	// The role is that of a light client, so that readers accept the directory of a stopped unit.
+	lock, err := vfs.OpenDataDirectory(config.FS, config.Directory, "client", config.Network.ID)
+	if err != nil {
+		return nil, err
+	}
+	d := &Daemon{config: config, files: files, lock: lock, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler))}
+	if err := d.loadState(); err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	d.metrics = newMetrics(config.Registerer)
+	return d, nil
+}
+
+func (d *Daemon) loadState() (err error) {
+	if d.config.Key == nil {
+		if d.config.Key, err = keyfile.ReadOrGenerate(d.files.GetPath(KeyFileName)); err != nil {
+			return err
+		}
+	}
+	for _, path := range []string{d.files.GetPath(receiptDirectoryName), d.config.FS.PathDir(d.config.ModelPath)} {
+		if err := vfs.MakeDirectory(d.config.FS, path); err != nil {
+			return err
+		}
+	}
+	if d.state, err = d.files.readState(); err != nil {
+		return err
+	}
+	d.client, err = client.Open(d.config.Network, client.Options{
+		Storage: d.files, Mirrors: d.config.Mirrors, PreferredDepots: d.config.PreferredDepots,
+		DialContext: d.config.DialContext, Observer: d.observeEvent,
+	})
+	d.quota.initialize(d.client, d.config.MonthlyByteLimit, d.state.Usage)
+	return err
+}
+
+// GetPublicKey returns the key under which the unit is enrolled.
+func (d *Daemon) GetPublicKey() protocol.PublicKey { return d.config.Key.GetPublicKey() }
+
+func (d *Daemon) observeEvent(event client.Event) {
+	d.quota.enforceLimit()
+	if event.Kind != client.EventFailure {
+		return
+	}
+	d.metrics.failovers.Inc()
+	level := slog.LevelDebug
+	if errors.Is(event.Err, client.ErrVerification) {
+		level = slog.LevelWarn
+	}
+	d.logger.Log(context.Background(), level, "source failed", "depot", event.DepotIndex, "url", event.Source, "error", event.Err)
+}
+
+// Run takes part in rounds until ctx ends, and then releases the directory. A failure of the
+// network, the trainer or the disk costs one round at most, and is logged.
+func (d *Daemon) Run(ctx context.Context) error {
+	d.logger.Info("unit started", "key", d.GetPublicKey())
+	afterRound, retryPause := uint64(0), minRetryPause
+	for ctx.Err() == nil {
+		stepContext, endStep := d.quota.startStep(ctx)
+		round, err := d.runNextRound(stepContext, afterRound)
+		endStep()
+		d.saveState()
+		switch {
+		case ctx.Err() != nil:
+		case !d.quota.hasRoomFor(0):
+			d.waitForNextMonth(ctx)
+		case err != nil:
+			d.logger.Error("sync failed", "error", err)
+			_ = notify.WaitForDuration(ctx, retryPause)
+			retryPause = min(2*retryPause, maxRetryPause)
+		default:
+			afterRound, retryPause = round, minRetryPause
+		}
+	}
+	return errors.Join(d.client.Close(), d.lock.Close())
+}
+
+// runNextRound waits for a round after afterRound, performs it and returns its number.
+func (d *Daemon) runNextRound(ctx context.Context, afterRound uint64) (uint64, error) {
+	result, err := d.client.WaitForRound(ctx, afterRound)
+	if err != nil {
+		return 0, err
+	}
+	view := result.View
+	d.quota.observeBlockTime(view.Head.Last.Header.Time)
+	d.metrics.round.Set(float64(view.GetRound().Number))
+	if !d.quota.hasRoomFor(0) {
+		return 0, errMonthlyLimit
+	}
+	hasPendingUpdate := d.resendPendingUpdate(ctx, view.GetRound().Number)
+	if round := view.GetRound(); round.IsSampled(d.GetPublicKey()) && !hasPendingUpdate && !d.files.hasReceipt(round.Number) {
+		d.recordOutcome(round.Number, d.contributeUpdate(ctx, view))
+		debug.FreeOSMemory()
+	}
+	if err := d.refreshModel(ctx); err != nil && ctx.Err() == nil {
+		d.logger.Warn("model refresh failed", "error", err)
+	}
+	return view.GetRound().Number, nil
+}
+
+func (d *Daemon) waitForNextMonth(ctx context.Context) {
+	pause := d.quota.getTimeUntilNextMonth()
+	d.logger.Warn("monthly byte limit reached; pausing", "limit_bytes", d.config.MonthlyByteLimit, "pause", pause)
+	d.client.CloseIdleConnections()
+	_ = notify.WaitForDuration(ctx, pause)
+}
+
+func (d *Daemon) saveState() {
+	d.state.Usage = d.quota.getUsage()
+	d.metrics.monthBytes.Set(float64(d.state.Usage.Bytes))
+	if err := d.files.writeState(&d.state); err != nil {
+		d.logger.Error("saving the state failed", "error", err)
+	}
+}

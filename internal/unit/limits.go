@@ -1,0 +1,28 @@
+package unit
+
+import "time"
+
+const (
+	// defaultModelRefreshInterval is the default of Config.ModelRefreshInterval.
+	defaultModelRefreshInterval = 24 * time.Hour
+	// refreshJitterDivisor shortens each refresh interval by a random part of up to a quarter,
+	// so that units that started together do not download together.
+	refreshJitterDivisor = 4
+	// maxSavedReceipts limits the receipts directory: about a month of sampled rounds, in 4 MB.
+	maxSavedReceipts = 1000
+	// protocolOverheadBytes is reserved from the monthly limit for the proofs and handshakes of
+	// one step.
+	protocolOverheadBytes = 64 << 10
+	// maxCatchUpBytes limits the sync after a pause at the monthly limit: the summaries of a month.
+	maxCatchUpBytes = 4 << 20
+	// maxUploadMargin limits the time before the deadline that is kept for replication and commit.
+	maxUploadMargin = 10 * time.Second
+	// maxEnvelopeSize limits the envelope in the file of a pending update.
+	maxEnvelopeSize = 1 << 10
+	// minOutcomeTimeout is the least time that a unit waits after the deadline for the outcome
+	// of an update. It asks again when the next round opens.
+	minOutcomeTimeout = 20 * time.Second
+	// minRetryPause and maxRetryPause bound the pause after a failed sync, which doubles.
+	minRetryPause = time.Second
+	maxRetryPause = 10 * time.Minute
+)

@@ -1,0 +1,30 @@
+package unit
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	outcomes                      *prometheus.CounterVec
+	failovers                     prometheus.Counter
+	round, modelRound, monthBytes prometheus.Gauge
+}
+
+func newMetrics(registerer prometheus.Registerer) *metrics {
+	factory := promauto.With(registerer)
+	newGauge := func(name, help string) prometheus.Gauge {
+		return factory.NewGauge(prometheus.GaugeOpts{Name: name, Help: help})
+	}
+	return &metrics{
+		outcomes: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "fedledger_unit_sampled_rounds_total", Help: "Rounds in which the unit was sampled, by outcome.",
+		}, []string{"outcome"}),
+		failovers: factory.NewCounter(prometheus.CounterOpts{
+			Name: "fedledger_unit_source_failures_total", Help: "Requests after which the unit tried another store.",
+		}),
+		round:      newGauge("fedledger_unit_round", "Latest verified round number."),
+		modelRound: newGauge("fedledger_unit_model_round", "Round of the model that was installed last."),
+		monthBytes: newGauge("fedledger_unit_month_bytes", "Bytes sent and received in the current month."),
+	}
+}

@@ -1,0 +1,107 @@
+package unit
+
+import (
+	"context"
+	"math/rand/v2"
+
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/aggregate"
+	"github.com/ciderlane/fedledger/internal/vfs"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// InstalledModel describes the file at Config.ModelPath.
+type InstalledModel struct {
+	// Source is the hash, on the ledger, of the model or of the 8-bit copy that was decoded.
+	Source protocol.Hash `json:"source"`
+	// Round is the pinned round, or the round whose base model it is.
+	Round    uint64 `json:"round"`
+	IsPinned bool   `json:"pinned"`
+	// RefreshTime is the block time at which the daemon next compares it with the ledger.
+	RefreshTime protocol.Timestamp `json:"refresh_time_ms"`
+}
+
+func (d *Daemon) isModelExact() bool { return d.config.IsModelExact || d.config.PinnedRound != nil }
+
+// refreshModel installs the selected model if the installed one is due, missing or another pin.
+func (d *Daemon) refreshModel(ctx context.Context) error {
+	view, installed, pinnedRound := d.client.GetView(), d.state.Model, d.config.PinnedRound
+	_, statErr := d.config.FS.Stat(d.config.ModelPath)
+	isSelected := statErr == nil && installed.IsPinned == (pinnedRound != nil) && (pinnedRound == nil || installed.Round == *pinnedRound)
+	if isSelected && (installed.IsPinned || view.Head.Last.Header.Time < installed.RefreshTime) {
+		return nil
+	}
+	file, err := d.selectModelFile(ctx, view)
+	if err != nil {
+		return err
+	}
+	if isSelected && file.Hash == installed.Source {
+		d.recordModel(view, file)
+		return nil
+	}
+	content, err := d.downloadModel(ctx, file)
+	if err != nil {
+		return err
+	}
+	return d.installModel(view, file, content)
+}
+
+func (d *Daemon) selectModelFile(ctx context.Context, view *client.View) (client.ModelFile, error) {
+	file, genesis := view.GetTrainingFile(), &d.config.Network.Genesis
+	switch pinnedRound := d.config.PinnedRound; {
+	case pinnedRound == nil && d.config.IsModelExact:
+		file.Hash = view.GetRound().BaseModel.Model
+	case pinnedRound != nil && *pinnedRound == 0:
+		file = client.ModelFile{Hash: genesis.Model.Model, Config: protocol.HashValue(&genesis.Config)}
+	case pinnedRound != nil:
+		summary, err := d.client.GetSummary(ctx, *pinnedRound)
+		if err != nil {
+			return file, err
+		}
+		file = client.ModelFile{Hash: summary.Model.Model, Round: *pinnedRound, Config: summary.Config}
+	}
+	return file, nil
+}
+
+// downloadModel returns file as safetensors with the tensors of the schema.
+func (d *Daemon) downloadModel(ctx context.Context, file client.ModelFile) ([]byte, error) {
+	config, err := d.client.GetConfig(ctx, file.Config)
+	if err != nil {
+		return nil, err
+	}
+	size, quantizedSize, _ := aggregate.GetFileSizes(&config.Schema)
+	if !d.isModelExact() {
+		size = quantizedSize
+	}
+	if err := d.reserveBytes(size); err != nil {
+		return nil, err
+	}
+	data, err := d.client.GetModel(ctx, file)
+	if err != nil || d.isModelExact() {
+		return data, err
+	}
+	model, err := aggregate.DecodeQuantized(&config.Schema, data)
+	if err != nil {
+		return nil, err
+	}
+	return model.Encode(), nil
+}
+
+func (d *Daemon) installModel(view *client.View, file client.ModelFile, content []byte) error {
+	if err := vfs.WriteFileAtomic(d.config.FS, d.config.ModelPath, content); err != nil {
+		return err
+	}
+	d.recordModel(view, file)
+	d.logger.Info("model installed", "round", file.Round, "source", file.Hash, "path", d.config.ModelPath)
+	return nil
+}
+
+func (d *Daemon) recordModel(view *client.View, file client.ModelFile) {
+	interval := d.config.ModelRefreshInterval
+	interval -= rand.N(interval/refreshJitterDivisor + 1)
+	d.state.Model = InstalledModel{
+		Source: file.Hash, Round: file.Round, IsPinned: d.config.PinnedRound != nil,
+		RefreshTime: view.Head.Last.Header.Time.Add(protocol.NewMilliseconds(interval)),
+	}
+	d.metrics.modelRound.Set(float64(file.Round))
+}
