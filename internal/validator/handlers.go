@@ -72,7 +72,7 @@ func (v *Validator) serveEntries(writer http.ResponseWriter, request *http.Reque
 			writer.WriteHeader(http.StatusAccepted)
 			return nil
 		}
-		entries = v.verifier.filterEntries(v.view.Load().snapshot, entries)
+		entries = v.verifier.filterEntries(v.view.Load().snapshot, entries, v.readClocks().Wall)
 		if len(entries) > 0 && v.enqueueInput(ctx, sender, &engine.Message{Entries: entries}, limits.inputQuota, size) != nil {
 			return errCanceled
 		}

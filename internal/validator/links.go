@@ -162,11 +162,11 @@ func (v *Validator) readMessages(client *transport.Client, peerLink *link, quota
 
 // verifyMessageEntries fills the verification cache, so that the engine need not verify.
 func (v *Validator) verifyMessageEntries(message *engine.Message) {
-	snapshot := v.view.Load().snapshot
+	snapshot, now := v.view.Load().snapshot, v.readClocks().Wall
 	if len(message.Entries) > 0 {
-		message.Entries = v.verifier.filterEntries(snapshot, message.Entries)
+		message.Entries = v.verifier.filterEntries(snapshot, message.Entries, now)
 	} else if message.Consensus != nil && message.Consensus.Proposal != nil && message.Consensus.GetHeight() > snapshot.Header.Height {
 		entries := message.Consensus.Proposal.Block.Entries
-		v.verifier.filterEntries(snapshot, entries[:min(len(entries), protocol.MaxBlockEntries)])
+		v.verifier.filterEntries(snapshot, entries[:min(len(entries), protocol.MaxBlockEntries)], now)
 	}
 }

@@ -1,12 +1,24 @@
 package validator
 
 import (
+	"bytes"
+	"errors"
+	"math"
+	"net/http"
+	"sync/atomic"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"go.uber.org/goleak"
 
+	"github.com/ciderlane/fedledger/internal/chain"
+	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/internal/validator/engine"
 	"github.com/ciderlane/fedledger/internal/vfs"
+	"github.com/ciderlane/fedledger/protocol"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -54,4 +66,147 @@ func TestValidatorWithEmptyDiskAbstainsThenVotes(t *testing.T) {
 	cluster.waitForStatus(2, "votes", isVoting)
 	cluster.stopNodes(0, 1)
 	cluster.commitUpdates(2, 3)
+}
+
+// failingFS fails every fsync of a file once isFailing is set.
+type failingFS struct {
+	vfs.FS
+	isFailing *atomic.Bool
+}
+
+func newFailingFS(fs vfs.FS) failingFS {
+	isFailing := &atomic.Bool{}
+	return failingFS{isFailing: isFailing, FS: errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isFailing.Load() && (operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData) {
+			return errorfs.ErrInjected
+		}
+		return nil
+	}))}
+}
+
+// voteCounter is an Interceptor that counts the proposals and votes above minHeight.
+type voteCounter struct {
+	minHeight, voteCount atomic.Uint64
+}
+
+func (c *voteCounter) InterceptSend(recipient protocol.PublicKey, message *engine.Message, send func(protocol.PublicKey, *engine.Message)) {
+	if message.Consensus != nil && message.Consensus.GetSignedVote() != nil && message.Consensus.GetHeight() > c.minHeight.Load() {
+		c.voteCount.Add(1)
+	}
+	send(recipient, message)
+}
+
+func (*voteCounter) InterceptReceive(_ protocol.PublicKey, message *engine.Message) *engine.Message {
+	return message
+}
+
+func TestFailedFsyncYieldsNoVote(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t, 32)
+	failing, counter := cluster.nodes[6], &voteCounter{}
+	fs := newFailingFS(failing.config.FS)
+	failing.config.FS, failing.config.Interceptor = fs, counter
+	counter.minHeight.Store(math.MaxUint64)
+	cluster.startNodes(0, 1, 2, 3, 4, 5, 6)
+	cluster.waitForOpenRound(6)
+	cluster.waitForStatus(6, "votes", isVoting)
+	fs.isFailing.Store(true)
+	// A step that is in progress may have synced votes for the next two heights.
+	counter.minHeight.Store(failing.validator.GetStatus().Height + 2)
+	cluster.commitUpdates(0, 5)
+	waitUntil(t, "node 6 closes its listener", func() bool { return failing.config.Listener.(*portListener).ctx.Err() != nil })
+	if err := failing.stop(); !errors.Is(err, errorfs.ErrInjected) || counter.voteCount.Load() != 0 {
+		t.Fatalf("Run returned %v after %d votes, expected the injected error and no vote", err, counter.voteCount.Load())
+	}
+}
+
+func TestRotatedValidatorJoinsWithoutItsPredecessor(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t, 32)
+	cluster.startNodes(0, 1, 2, 3, 4)
+	cluster.waitForOpenRound(1)
+	key, port := testchain.DeriveKey("successor", 0), newSharedPort(t)
+	depot := cluster.ledger.Network.Genesis.Depots[2]
+	depot.ValidatorKey, depot.VRFKey, depot.Endpoints.ValidatorAddress = key.GetPublicKey(), key.GetVRFKey(), port.getAddress()
+	cluster.commitEntry(1, cluster.ledger.SignProposal(protocol.Action{ReplaceDepot: &protocol.ReplaceDepot{DepotIndex: 2, Depot: depot}}))
+	// Abandoning the round opens the next one, which installs the key.
+	cluster.commitEntry(1, cluster.ledger.SignProposal(protocol.Action{AbandonRound: &protocol.AbandonRound{Round: 1}}))
+	cluster.waitForStatus(2, "observes", func(status Status) bool { return status.Mode == engine.ModeObserving })
+	cluster.stopNodes(2)
+	successor := cluster.addNode(key, port)
+	cluster.startNodes(successor)
+	cluster.commitUpdates(successor, 3)
+}
+
+func TestEntriesAreVerifiedOnceAndInvalidOnesAreIgnored(t *testing.T) {
+	t.Parallel()
+	const entryCount = 300
+	cluster := newTestCluster(t, entryCount+1)
+	cluster.startNodes(0, 1, 2, 3, 4)
+	cluster.waitForOpenRound(0)
+	entries := cluster.ledger.CertifyUpdates(entryCount + 1)
+	entries[entryCount].Update.Attestations.Signatures[0][0] ^= 1
+	requireNoError(t, cluster.postEntries(0, encodeEntries(entries[entryCount])))
+	for nodeIndex := range 5 {
+		cluster.waitForStatus(nodeIndex, "has block 1", func(status Status) bool { return status.Height > 0 })
+		requireNoError(t, cluster.postEntries(nodeIndex, encodeEntries(entries[:entryCount]...)))
+	}
+	cluster.followFeed(0, nil, func(snapshot *chain.Snapshot) bool { return snapshot.Header.UpdateCount == entryCount })
+	if actual := testutil.ToFloat64(cluster.nodes[0].validator.metrics.verifiedEntries); actual != entryCount+1 {
+		t.Fatalf("node 0 verified %v entries, expected %d", actual, entryCount+1)
+	}
+}
+
+func TestBadRequestsAreRefused(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t, 8)
+	cluster.startNodes(0)
+	testchain.RequireCode(t, cluster.postEntries(0, protocol.AppendFrame(nil, []byte("text"))), protocol.CodeMalformed)
+	testchain.RequireCode(t, cluster.postEntries(0, []byte{0, 0, 0, 9, 1}), protocol.CodeTruncated)
+	testchain.RequireCode(t, cluster.postEntries(0, []byte{1, 0, 0, 0}), protocol.CodeTooLarge)
+	_, err := cluster.client.Fetch(t.Context(), cluster.getTarget(0), transport.Request{Path: pathMessages}, 0)
+	testchain.RequireCode(t, err, protocol.CodeForbidden)
+	for _, key := range []*protocol.PrivateKey{nil, cluster.ledger.UnitKeys[0]} {
+		client := transport.Stack{}.NewClient(transport.ClientOptions{Key: key})
+		if _, err := client.Fetch(t.Context(), cluster.getTarget(0), transport.Request{Method: http.MethodPost, Path: httpapi.PathEntries}, 0); err == nil {
+			t.Errorf("client with key %v was served", key)
+		}
+		client.Close()
+	}
+	if actual := testutil.ToFloat64(cluster.nodes[0].validator.metrics.foreignRequests); actual != 2 {
+		t.Fatalf("validator counted %v foreign requests, expected 2", actual)
+	}
+}
+
+func TestSigningRecordFile(t *testing.T) {
+	t.Parallel()
+	fs, key := vfs.NewCrashableMem(), protocol.PublicKey{1}
+	requireRecord := func(key protocol.PublicKey, expected engine.SigningRecord) {
+		t.Helper()
+		if actual, err := readSigningRecord(vfs.Crash(fs), "/data", key); err != nil || actual != expected {
+			t.Fatalf("record is %+v with error %v, expected %+v", actual, err, expected)
+		}
+	}
+	requireNoError(t, DeleteSigningRecord(fs, "/data"))
+	requireNoError(t, Initialize(fs, "/data", key))
+	requireRecord(key, engine.SigningRecord{IsComplete: true})
+	requireRecord(protocol.PublicKey{2}, engine.SigningRecord{})
+	requireNoError(t, DeleteSigningRecord(fs, "/data"))
+	requireRecord(key, engine.SigningRecord{})
+	requireNoError(t, vfs.WriteFileAtomic(fs, getSigningRecordPath(fs, "/data"), protocol.Encode(&signingRecordFile{Version: 2, Key: key})))
+	_, err := readSigningRecord(fs, "/data", key)
+	testchain.RequireCode(t, err, protocol.CodeUnsupportedVersion)
+}
+
+func FuzzReadEntryBatch(f *testing.F) {
+	ledger := testchain.NewLedger(testchain.NewFixture(testchain.Options{}))
+	ledger.AppendNext()
+	f.Add(encodeEntries(ledger.CertifyUpdates(2)...))
+	f.Add([]byte{0, 0, 0, 0})
+	f.Fuzz(func(t *testing.T, body []byte) {
+		entries, _, err := readEntryBatch(bytes.NewReader(body))
+		if err != nil && protocol.GetErrorCode(err) == "" || !bytes.HasPrefix(body, encodeEntries(entries...)) {
+			t.Fatalf("body %x gave %d entries and error %v, expected a prefix of the body or a typed error", body, len(entries), err)
+		}
+	})
 }

@@ -46,18 +46,28 @@ func (v *entryVerifier) verifyEntry(networkID protocol.Hash, storeKeys *protocol
 	return result.err
 }
 
+// checkEntry applies the checks that need only snapshot, the cheap ones first.
+func (v *entryVerifier) checkEntry(snapshot *chain.Snapshot, entry *protocol.Entry, now protocol.Timestamp) error {
+	if entry.Proposal != nil {
+		return snapshot.CheckProposal(entry.Proposal, now)
+	}
+	if entry.Update != nil {
+		if err := snapshot.CheckEnvelope(&entry.Update.Envelope.Envelope); err != nil {
+			return err
+		}
+	}
+	return v.verifyEntry(snapshot.NetworkID, snapshot.StoreKeys, entry)
+}
+
 // filterEntries verifies entries in parallel and returns those that may be valid after
 // snapshot. Only a faulty depot sends an invalid signature, so the first one ends the work.
-func (v *entryVerifier) filterEntries(snapshot *chain.Snapshot, entries []protocol.Entry) []protocol.Entry {
+func (v *entryVerifier) filterEntries(snapshot *chain.Snapshot, entries []protocol.Entry, now protocol.Timestamp) []protocol.Entry {
 	isValid := make([]bool, len(entries))
 	var nextIndex atomic.Int64
 	verifyRemaining := func() {
 		for index := nextIndex.Add(1) - 1; index < int64(len(entries)); index = nextIndex.Add(1) - 1 {
-			entry := &entries[index]
-			if entry.Update != nil && snapshot.CheckEnvelope(&entry.Update.Envelope.Envelope) != nil {
-				continue
-			}
-			if isValid[index] = v.verifyEntry(snapshot.NetworkID, snapshot.StoreKeys, entry) == nil; !isValid[index] {
+			err := v.checkEntry(snapshot, &entries[index], now)
+			if isValid[index] = err == nil; protocol.GetErrorCode(err) == protocol.CodeInvalidSignature {
 				nextIndex.Store(int64(len(entries)))
 			}
 		}

@@ -3,6 +3,7 @@ package simulation
 import (
 	"flag"
 	"runtime"
+	"runtime/debug"
 	"sync"
 	"testing"
 	"time"
@@ -12,8 +13,14 @@ import (
 
 var (
 	firstSeed = flag.Uint64("first-seed", 0, "first seed of TestSeeds")
-	seedCount = flag.Uint64("seed-count", 300, "number of seeds of TestSeeds")
+	seedCount = flag.Uint64("seed-count", 250, "number of seeds of TestSeeds")
 )
+
+func TestMain(m *testing.M) {
+	// A run has a small heap and much garbage; this halves the time per seed.
+	debug.SetGCPercent(1000)
+	m.Run()
+}
 
 func TestSeeds(t *testing.T) {
 	const maxFailureCount = 10

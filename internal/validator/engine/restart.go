@@ -72,7 +72,7 @@ func (e *Engine) answerRestartRequest(source *peer, nonce Nonce) {
 }
 
 func (e *Engine) receiveRestartResponse(source *peer, response *RestartResponse) {
-	if response.Nonce != e.config.Nonce {
+	if response.Nonce != e.config.Nonce || e.restart.isFinished && source.restartResponse != nil {
 		return
 	}
 	source.restartResponse = response

@@ -57,13 +57,15 @@ func (e *Engine) computeForwardTime() time.Duration {
 }
 
 // forwardEntries sends the oldest overdue entries to each new leader, so that an entry
-// known to one honest validator reaches the next honest leader.
+// known to one honest validator reaches the next honest leader. If the leader does not
+// react, the other validators get the oldest entry, which starts their view timers.
 func (e *Engine) forwardEntries() {
 	leader := e.instance.GetLeader()
 	if e.depotIndex < 0 || leader == e.depotIndex || !e.hasElapsed(e.computeForwardTime()) {
 		return
 	}
-	if e.forwarding.height == e.getHeight() && e.forwarding.view == e.instance.GetView() && !e.hasElapsed(e.forwarding.retryTime) {
+	isRetry := e.forwarding.height == e.getHeight() && e.forwarding.view == e.instance.GetView()
+	if isRetry && !e.hasElapsed(e.forwarding.retryTime) {
 		return
 	}
 	e.forwarding = forwarding{height: e.getHeight(), view: e.instance.GetView(), retryTime: e.now.Monotonic + e.getRetryInterval()}
@@ -76,4 +78,7 @@ func (e *Engine) forwardEntries() {
 		}
 	}
 	e.sendMessage(e.snapshot.Validators.Keys[leader], &Message{Entries: entries})
+	if isRetry {
+		e.broadcastMessage(&Message{Entries: entries[:1]})
+	}
 }

@@ -1,0 +1,277 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/validator/engine"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// runScenario runs scenario with several seeds, each time on seven ready validators with
+// min_block_interval 0, and then requires progress.
+func runScenario(t *testing.T, scenario func(*world)) {
+	t.Helper()
+	for seed := range uint64(7) {
+		w := newWorld(seed, getFixtures()[0])
+		for _, n := range w.nodes {
+			w.scheduleEvent(w.drawDuration(viewTimeout), n.startProcess)
+		}
+		w.runFor(viewTimeout)
+		w.waitForProgress(progressTimeout)
+		scenario(w)
+		w.waitForProgress(progressTimeout)
+		if w.err != nil {
+			t.Fatalf("seed %d: %v", seed, w.err)
+		}
+	}
+}
+
+func (w *world) getHeight() uint64 { return w.checker.getSnapshot().Header.Height }
+
+func (w *world) buildUncommittedEntry() protocol.Entry {
+	entry := w.buildEntry(w.checker.getSnapshot())
+	for entry.Update != nil && w.hasCommittedUpdate(&entry.Update.Envelope.Envelope) {
+		entry = w.buildEntry(w.checker.getSnapshot())
+	}
+	return entry
+}
+
+func (w *world) submitToAllNodes() {
+	entry := w.buildUncommittedEntry()
+	for _, n := range w.nodes {
+		n.submitEntry(entry)
+	}
+}
+
+func (w *world) hasCommittedUpdate(envelope *protocol.Envelope) bool {
+	for _, result := range w.checker.results {
+		for _, update := range result.Updates {
+			if committed := &update.Certificate.Envelope.Envelope; committed.Round == envelope.Round && committed.Unit == envelope.Unit {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// commitOneBlock requires that all running nodes commit a submitted entry within timeout.
+func (w *world) commitOneBlock(timeout time.Duration) {
+	height := w.getHeight()
+	w.submitToAllNodes()
+	w.runUntil("all nodes commit", timeout, func() bool { return w.getMinHeight() > height })
+}
+
+func (w *world) getMinHeight() uint64 {
+	height := w.getHeight()
+	for _, n := range w.listHonestValidators() {
+		height = min(height, n.disk.getHeight())
+	}
+	return height
+}
+
+func (w *world) requireStall(duration time.Duration) {
+	height := w.getHeight()
+	w.submitToAllNodes()
+	if w.runFor(duration); w.getHeight() != height {
+		w.reportViolation("height is %d, expected a stall at %d", w.getHeight(), height)
+	}
+}
+
+func crashNodes(nodes ...*node) {
+	for _, n := range nodes {
+		n.crashProcess()
+	}
+}
+
+func startNodes(nodes ...*node) {
+	for _, n := range nodes {
+		n.startProcess()
+	}
+}
+
+func wipeNodes(nodes ...*node) {
+	for _, n := range nodes {
+		n.crashProcess()
+		n.disk = newEmptyDisk(n.world.fixture.Network)
+		n.startProcess()
+	}
+}
+
+func blockVoteType(voteType protocol.VoteType) linkFilter {
+	return func(_, _ *node, message *engine.Message) bool { return getVoteType(message) == voteType }
+}
+
+func TestTwoCrashedLeadersCostNoTimeout(t *testing.T) {
+	for distance := 1; distance <= 3; distance++ {
+		runScenario(t, func(w *world) {
+			crashNodes(w.nodes[2], w.nodes[2+distance])
+			w.runFor(viewTimeout)
+			for range 10 {
+				// Three phases and one skip, each with one message delay and one fsync.
+				w.commitOneBlock(5 * (w.conditions.maxDelay + w.maxWriteLatency))
+			}
+		})
+	}
+}
+
+func TestFiveValidatorsRecoverAfterCrashingWithTimeoutVotes(t *testing.T) {
+	runScenario(t, func(w *world) {
+		crashNodes(w.nodes[5:]...)
+		w.conditions.isBlocked = func(_, _ *node, message *engine.Message) bool { return message.Consensus != nil }
+		w.requireStall(3 * viewTimeout)
+		crashNodes(w.nodes...)
+		w.conditions.isBlocked = nil
+		startNodes(w.nodes[:5]...)
+	})
+}
+
+func TestValidatorsWithDifferentCertificatesCommit(t *testing.T) {
+	runScenario(t, func(w *world) {
+		// Only node 0 gets a prepare certificate, and only the others a timeout certificate.
+		w.conditions.isBlocked = func(_, recipient *node, message *engine.Message) bool {
+			return getVoteType(message) == protocol.VoteCommit ||
+				recipient.index == 0 && getVoteType(message) == protocol.VoteTimeout ||
+				recipient.index != 0 && getVoteType(message) == protocol.VotePrepare
+		}
+		w.requireStall(4 * viewTimeout)
+		crashNodes(w.nodes[5:]...)
+		w.conditions.isBlocked = nil
+	})
+}
+
+func TestPartitionStallsAndResumesAfterHealing(t *testing.T) {
+	runScenario(t, func(w *world) {
+		w.conditions.isBlocked = func(sender, recipient *node, _ *engine.Message) bool {
+			return sender.index < 4 != (recipient.index < 4)
+		}
+		w.requireStall(4 * roundPeriod)
+		w.conditions.isBlocked = nil
+		w.commitOneBlock(2 * viewTimeout)
+	})
+}
+
+func TestLongDelaysAndClockSkewDoNotHaltTheChain(t *testing.T) {
+	runScenario(t, func(w *world) {
+		w.conditions.minDelay, w.conditions.maxDelay = viewTimeout, viewTimeout*5/4
+		w.checker.maxClockOffset = 10 * maxClockSkew
+		for _, n := range w.nodes {
+			n.clockOffset = w.drawDuration(2*w.checker.maxClockOffset) - w.checker.maxClockOffset
+		}
+		w.commitOneBlock(300 * viewTimeout)
+		w.endFaults()
+	})
+}
+
+func TestPeersThatClaimFalseHeightsDoNotStallSync(t *testing.T) {
+	runScenario(t, func(w *world) {
+		crashNodes(w.nodes[6])
+		for range 5 {
+			w.commitOneBlock(progressTimeout)
+		}
+		for _, n := range w.nodes[:2] {
+			n.role, n.attacker = roleScripted, &attacker{node: n, attacks: attackLieAboutState}
+		}
+		w.conditions.isBlocked = func(sender, _ *node, message *engine.Message) bool {
+			return sender.index < 2 && len(message.Blocks) > 0
+		}
+		startNodes(w.nodes[6])
+		w.runUntil("node 6 is ready", 2*viewTimeout, func() bool { return w.nodes[6].engine.GetStatus().IsReady })
+	})
+}
+
+// A validator votes at height H while its peers are at H-2, so it must abstain through
+// their height plus two.
+func TestWipedValidatorThatWasAheadDoesNotVoteAgain(t *testing.T) {
+	runScenario(t, func(w *world) {
+		w.runFor(viewTimeout / 4)
+		// The leader of the second height from now is the only one to commit the first.
+		ahead, height := w.nodes[(w.checker.getSnapshot().Header.Proposer+2)%protocol.DepotCount], w.getHeight()
+		w.conditions.isBlocked = func(sender, recipient *node, message *engine.Message) bool {
+			return recipient != ahead && getVoteType(message) == protocol.VoteCommit || sender == ahead && len(message.Blocks) > 0
+		}
+		w.submitToAllNodes()
+		w.runUntil("one node commits", viewTimeout, func() bool { return ahead.disk.getHeight() > height })
+		w.submitToAllNodes()
+		w.runUntil("that node proposes", viewTimeout, func() bool { return len(ahead.disk.records) > 0 })
+		wipeNodes(ahead)
+		w.runUntil("that node abstains", viewTimeout, func() bool { return ahead.engine.GetStatus().Mode == engine.ModeAbstaining })
+		w.conditions.isBlocked = nil
+		w.startWorkload(viewTimeout/10, 1)
+	})
+}
+
+func TestOldDiskWithEvidenceDoesNotVoteAgain(t *testing.T) {
+	runScenario(t, func(w *world) {
+		w.runFor(viewTimeout / 4)
+		leader := w.nodes[w.nodes[0].engine.GetStatus().Leader]
+		backup := leader.disk.makeBackup()
+		w.conditions.isBlocked = blockVoteType(protocol.VotePrepare)
+		w.requireStall(viewTimeout / 4)
+		crashNodes(leader)
+		leader.disk = backup
+		startNodes(leader)
+		w.requireStall(viewTimeout / 2)
+		if mode := leader.engine.GetStatus().Mode; mode != engine.ModeAbstaining {
+			w.reportViolation("mode is %q, expected %q", mode, engine.ModeAbstaining)
+		}
+		w.conditions.isBlocked = nil
+		w.startWorkload(viewTimeout/2, 1)
+	})
+}
+
+func TestThreeWipedValidatorsStallUntilOneIsOverridden(t *testing.T) {
+	runScenario(t, func(w *world) {
+		w.runFor(viewTimeout / 4)
+		wipeNodes(w.nodes[:3]...)
+		w.requireStall(3 * viewTimeout)
+		crashNodes(w.nodes[0])
+		w.nodes[0].disk.signingRecord = engine.SigningRecord{IsComplete: true, IncompleteThrough: w.getHeight() + 2}
+		startNodes(w.nodes[0])
+		w.startWorkload(viewTimeout/2, 1)
+	})
+}
+
+func TestRetiredKeySignsItsTransitionCheckpoint(t *testing.T) {
+	runScenario(t, func(w *world) {
+		crashNodes(w.nodes[5:]...)
+		successor := w.rotateValidatorKey(0, 0)
+		w.startWorkload(viewTimeout, 1)
+		w.runUntil("the transition has a checkpoint", progressTimeout, func() bool { return len(w.nodes[1].disk.transitions) == 1 })
+		if mode := w.nodes[0].engine.GetStatus().Mode; mode != engine.ModeObserving {
+			w.reportViolation("mode of the retired key is %q, expected %q", mode, engine.ModeObserving)
+		}
+		w.requireStall(3 * viewTimeout)
+		startNodes(successor)
+	})
+}
+
+func TestValidatorJoinsAfterAllGenesisKeysAreGone(t *testing.T) {
+	runScenario(t, func(w *world) {
+		w.startWorkload(viewTimeout, 1)
+		for depotIndex := range protocol.DepotCount {
+			successor := w.rotateValidatorKey(depotIndex, depotIndex)
+			if depotIndex > 0 {
+				successor.bootstrapPeers = []engine.Peer{{Key: w.nodes[protocol.DepotCount].key.GetPublicKey()}}
+			}
+			w.runUntil("the key is replaced", progressTimeout, func() bool { return w.checker.getSnapshot().Validators.Epoch > uint64(depotIndex) })
+			crashNodes(w.nodes[depotIndex])
+			startNodes(successor)
+			w.waitForProgress(progressTimeout)
+		}
+	})
+}
+
+func TestEntryOfOneValidatorPassesTwoCensoringLeaders(t *testing.T) {
+	runScenario(t, func(w *world) {
+		w.runFor(viewTimeout / 4)
+		leader := w.nodes[0].engine.GetStatus().Leader
+		for offset := range protocol.MaxFaultyDepots {
+			n := w.nodes[(leader+offset)%protocol.DepotCount]
+			n.role, n.attacker = roleScripted, &attacker{node: n, attacks: attackCensor}
+		}
+		entry := w.buildUncommittedEntry()
+		w.nodes[(leader+protocol.DepotCount-1)%protocol.DepotCount].submitEntry(entry)
+		w.runUntil("the entry commits", 3*viewTimeout, func() bool { return w.hasCommittedUpdate(&entry.Update.Envelope.Envelope) })
+	})
+}
