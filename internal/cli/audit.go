@@ -1,9 +1,14 @@
 package cli
 
 import (
+	"context"
+	"errors"
+	"fmt"
+
 	"github.com/spf13/cobra"
 
 	"github.com/ciderlane/fedledger/audit"
+	"github.com/ciderlane/fedledger/client"
 )
 
 const auditDescription = `Verify the ledger and recompute the models from public data.
@@ -24,7 +29,7 @@ const auditExamples = `  fedledger audit --round 1200
 func newAuditCommand() *cobra.Command {
 	var flags readerFlags
 	var selection selectionFlags
-	var archiveLocation string
+	var archiveLocation, suspectsPath string
 	var isFollowing bool
 	command := &cobra.Command{
 		Use:     "audit",
@@ -40,9 +45,15 @@ func newAuditCommand() *cobra.Command {
 			if options.IsArchive = archiveLocation != ""; options.IsArchive {
 				flags.storeURLs = []string{archiveLocation}
 			}
-			runAudit := audit.Run
+			runAudit := auditFunction(audit.Run)
 			if isFollowing {
 				runAudit = audit.Follow
+			}
+			if suspectsPath != "" {
+				if err := checkAbsent(suspectsPath); err != nil {
+					return err
+				}
+				options.FindsSuspects, runAudit = true, addSuspectsFile(runAudit, suspectsPath)
 			}
 			return reportAudit(command, &flags, options, runAudit)
 		},
@@ -52,6 +63,7 @@ func newAuditCommand() *cobra.Command {
 	command.Flags().StringVar(&selection.options.StateDirectory, "state", "", "check the log against the checkpoint in `DIR`, and resume from the progress recorded there")
 	command.Flags().StringVar(&archiveLocation, "archive", "", "audit the rounds of the archive at `LOCATION`, a directory or URL")
 	command.Flags().BoolVar(&selection.options.FindsSuspects, "suspects", false, "list units that are repeatedly excluded or persistently oppose the others")
+	command.Flags().StringVar(&suspectsPath, "suspects-file", "", "like --suspects, and write the active ones to a new CSV `FILE` for a revocation")
 	command.Flags().BoolVar(&isFollowing, "follow", false, "keep auditing each round as it finishes, until --last-round")
 	command.MarkFlagsMutuallyExclusive("archive", "store")
 	command.MarkFlagsMutuallyExclusive("archive", "state")
@@ -59,4 +71,26 @@ func newAuditCommand() *cobra.Command {
 		command.MarkFlagsMutuallyExclusive("follow", name)
 	}
 	return command
+}
+
+// addSuspectsFile makes runAudit write its suspects to path, unless verification stopped early.
+// The file has no stop names, because a spreadsheet could take one for a formula.
+func addSuspectsFile(runAudit auditFunction, path string) auditFunction {
+	return func(ctx context.Context, lightClient *client.Client, options audit.Options) (*audit.Report, error) {
+		report, err := runAudit(ctx, lightClient, options)
+		if err != nil && !errors.Is(err, client.ErrExpired) {
+			return report, err
+		}
+		data := []byte("key,update_count,exclusion_count,compared_count,mean_agreement\n")
+		for _, suspect := range report.Suspects {
+			if !suspect.IsRevoked {
+				data = fmt.Appendf(data, "%s,%d,%d,%d,%.3f\n",
+					suspect.Unit, suspect.UpdateCount, suspect.ExclusionCount, suspect.ComparedCount, suspect.MeanAgreement)
+			}
+		}
+		if writeErr := createFile(path, data); writeErr != nil {
+			return report, writeErr
+		}
+		return report, err
+	}
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ciderlane/fedledger/client"
-	"github.com/ciderlane/fedledger/internal/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -48,7 +47,7 @@ replaced atomically, and only by a verified model. Use "fedledger audit" to reco
 			if err != nil {
 				return err
 			}
-			if err := vfs.WriteFileAtomic(vfs.Default, outputPath, data); err != nil {
+			if err := replaceFile(outputPath, data); err != nil {
 				return err
 			}
 			if flags.isJSON {

@@ -3,13 +3,11 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"io"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ciderlane/fedledger/audit"
 	"github.com/ciderlane/fedledger/client"
-	"github.com/ciderlane/fedledger/internal/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -23,9 +21,14 @@ type readerFlags struct {
 }
 
 func (f *readerFlags) register(command *cobra.Command) {
+	f.registerOffline(command)
+	command.Flags().StringArrayVar(&f.storeURLs, "store", nil, "read only from the store, mirror or directory at `URL` (repeatable; default: all depots)")
+}
+
+// registerOffline adds the flags of a command that reads no store.
+func (f *readerFlags) registerOffline(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringVar(&f.genesisPath, "genesis", "genesis.json", "genesis `FILE` of the network, the only trusted input")
-	flags.StringArrayVar(&f.storeURLs, "store", nil, "read only from the store, mirror or directory at `URL` (repeatable; default: all depots)")
 	flags.BoolVar(&f.isJSON, "json", false, "print the result as JSON")
 }
 
@@ -58,25 +61,6 @@ func (f *readerFlags) openClient(command *cobra.Command, stateDirectory string) 
 		return nil, &usageError{err}
 	}
 	return lightClient, err
-}
-
-// saveEvidence writes the evidence of a conflict in err to the working directory, unless the
-// client has saved it in its state directory.
-func saveEvidence(stderr io.Writer, err error) {
-	conflict, isConflict := errors.AsType[*client.ConflictError](err)
-	if !isConflict || conflict.Path != "" {
-		return
-	}
-	data, err := conflict.Evidence.FormatFile()
-	path := "evidence-" + formatShortHash(protocol.HashBytes(data)) + ".json"
-	if err == nil {
-		err = vfs.WriteFileAtomic(vfs.Default, path, data)
-	}
-	if err != nil {
-		printLine(stderr, "error: save the evidence: %v", err)
-	} else {
-		printLine(stderr, "evidence saved to %s", path)
-	}
 }
 
 // readNetworkFile parses the signed genesis file at path. An unreadable file is a usage

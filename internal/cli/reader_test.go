@@ -9,7 +9,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/httpapi"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testhistory"
@@ -105,17 +104,30 @@ func TestConflictSavesEvidenceWithoutStateDirectory(t *testing.T) {
 	t.Chdir(t.TempDir())
 	result := f.runReader(t, exitFailure, "evidence saved to ", "audit", "--store", f.url, "--store", fork.url)
 	_, path, _ := strings.Cut(strings.TrimSpace(result.stderr), "evidence saved to ")
+	if actual := runCommand(t, "evidence", "verify", path, "--genesis", f.genesisPath); actual.exitCode != exitSuccess ||
+		!strings.Contains(actual.stdout, "depot 4: "+f.ValidatorKeys[4].GetPublicKey().String()) {
+		t.Errorf("result is %+v, expected the key of depot 4 among those at fault", actual)
+	}
 	data, err := os.ReadFile(path)
-	if err != nil {
-		t.Fatal(err)
+	if err == nil {
+		err = os.WriteFile(path, bytes.Replace(data, []byte(`"size": 22`), []byte(`"size": 21`), 1), 0o600)
 	}
-	evidence, err := client.ParseEvidence(data)
-	if err != nil {
-		t.Fatal(err)
+	if actual := runCommand(t, "evidence", "verify", path, "--genesis", f.genesisPath); err != nil || actual.exitCode != exitFailure {
+		t.Errorf("result for changed evidence is %+v with error %v, expected exit code %d", actual, err, exitFailure)
 	}
-	if faultyKeys, err := evidence.Verify(f.Network); err != nil || len(faultyKeys) != protocol.Quorum {
-		t.Errorf("evidence names %v with error %v, expected %d keys", faultyKeys, err, protocol.Quorum)
+}
+
+func TestSuspectsFileIsRevocationInput(t *testing.T) {
+	f, path := newReaderFixture(t), filepath.Join(t.TempDir(), "suspects.csv")
+	for range 2 {
+		f.AppendRound(testhistory.Round{EditBlob: func(_ int, _ protocol.PublicKey, blob []byte) { blob[1] = 0xff }})
 	}
+	result := f.runReader(t, exitSuccess, "stop-", "audit", "--ledger-only", "--suspects-file", path)
+	// Two samples of 8 among 12 units share at least 4.
+	if units, err := readUnitList(path, false); err != nil || len(units) < 4 || !strings.Contains(result.stdout, units[0].Key.String()) {
+		t.Errorf("file has units %v with error %v, expected at least 4 of the printed ones", units, err)
+	}
+	f.runReader(t, exitUsage, "already exists", "audit", "--suspects-file", path)
 }
 
 func TestArchiveCommand(t *testing.T) {
