@@ -23,16 +23,12 @@ func (f *modelFlags) register(flags *pflag.FlagSet) {
 // buildConfig returns the configuration and files of the model at modelPath, or of the
 // built-in model if modelPath is empty. Only the built-in model has a default bound.
 func (f *modelFlags) buildConfig(modelPath string, base protocol.Parameters) (*protocol.Config, *aggregate.Files, error) {
-	model := crowding.NewInitialModel(0)
+	model, err := readModel(modelPath)
+	if err != nil {
+		return nil, nil, err
+	}
 	base.L2Bounds = []protocol.Float32{protocol.NewFloat32(crowding.DefaultL2Bound)}
 	if modelPath != "" {
-		data, err := readLimitedFile(modelPath, protocol.MaxModelFileSize)
-		if err != nil {
-			return nil, nil, err
-		}
-		if model, err = tensor.Parse(data); err != nil {
-			return nil, nil, newUsageError("%s: %w", modelPath, err)
-		}
 		base.L2Bounds = nil
 	}
 	schema, err := tensor.InferSchema(model, tensor.SchemaOptions{FrozenPatterns: f.frozenPatterns})

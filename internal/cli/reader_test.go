@@ -25,6 +25,11 @@ func newReaderFixture(t *testing.T) *readerFixture {
 	t.Helper()
 	history := testhistory.New(testchain.Options{Retention: protocol.Retention{BlobRounds: 3, ModelRounds: 4}})
 	history.AppendRounds(4)
+	return serveHistory(t, history)
+}
+
+func serveHistory(t *testing.T, history *testhistory.History) *readerFixture {
+	t.Helper()
 	fixture := &readerFixture{History: history, genesisPath: filepath.Join(t.TempDir(), "genesis.json"), url: history.StartServer(t, nil)}
 	data, err := history.Network.FormatFile()
 	if err == nil {

@@ -41,6 +41,9 @@ func newRootCommand() *cobra.Command {
 		newDepotCommand(),
 		newGenesisCommand(),
 		newProposalCommand(),
+		newPredictCommand(),
+		newEvaluateCommand(),
+		newCalibrateCommand(),
 		newVersionCommand(),
 	)
 	root.Long = rootDescription

@@ -120,6 +120,9 @@ func (h *header) readRows(body string) ([]Row, error) {
 		if fields := h.selectFields(record); hasText(fields) && !slices.Equal(fields, headerFields) {
 			rows = append(rows, Row{Line: line, Fields: fields})
 		}
+		if len(rows) > maxRowCount {
+			return nil, NewLineError(line, "file has more than %d rows", maxRowCount)
+		}
 	}
 }
 

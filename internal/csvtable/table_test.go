@@ -57,6 +57,7 @@ func TestInvalidFilesAreRefused(t *testing.T) {
 		"line 3: row has 3 fields":        "stop,key,\nA,x,\nB,1,5\n",
 		`line 2: extraneous or missing "`: "stop,key\n\"A,x\nB,y\n",
 		"line 2: line has more than":      "stop\n" + strings.Repeat("x", maxLineSize+1),
+		"1048576 rows":                    "stop\n" + strings.Repeat("A\n", maxRowCount+1),
 		"file has more than":              strings.Repeat("\n", MaxFileSize+1),
 	} {
 		if _, err := Read(strings.NewReader(file), testFormat); err == nil || !strings.Contains(err.Error(), expected) {

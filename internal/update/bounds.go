@@ -6,11 +6,13 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// The root mean square change per element and round that a default bound allows.
 const (
-	defaultWeightChange    = 0.002
+	// defaultWeightBound does not depend on the size of the group, because the norm of a few
+	// steps of gradient descent hardly does.
+	defaultWeightBound = 0.05
+	// The root mean square change per element and round that the other default bounds allow.
 	defaultStatisticChange = 0.25
-	defaultCounterChange   = 100
+	defaultCounterChange   = 64
 )
 
 // GetDefaultBounds returns an L2 bound for each group of schema, based only on its size
@@ -24,13 +26,14 @@ func GetDefaultBounds(schema *protocol.Schema) []protocol.Float32 {
 	}
 	bounds := make([]protocol.Float32, len(schema.Groups))
 	for groupIndex, elementCount := range schema.CountGroupElements() {
-		change := defaultStatisticChange
-		if schema.Groups[groupIndex].HasMomentum {
-			change = defaultWeightChange
-		} else if hasIntegers[groupIndex] {
-			change = defaultCounterChange
+		switch rootCount := float32(math.Sqrt(float64(elementCount))); {
+		case schema.Groups[groupIndex].HasMomentum:
+			bounds[groupIndex] = protocol.NewFloat32(defaultWeightBound)
+		case hasIntegers[groupIndex]:
+			bounds[groupIndex] = protocol.NewFloat32(defaultCounterChange * rootCount)
+		default:
+			bounds[groupIndex] = protocol.NewFloat32(defaultStatisticChange * rootCount)
 		}
-		bounds[groupIndex] = protocol.NewFloat32(float32(change * math.Sqrt(float64(elementCount))))
 	}
 	return bounds
 }

@@ -17,9 +17,14 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// statisticsMargin is the bound of a group without momentum, over its largest norm. Clipping
-// would make statistics lag behind the weights and counters wrong.
-const statisticsMargin = 1.5
+const (
+	// medianFraction is the bound of a group with momentum, over its median norm. At the median
+	// itself, momentum overshoots and the loss oscillates.
+	medianFraction = 0.5
+	// statisticsMargin is the bound of a group without momentum, over its largest norm. Clipping
+	// would make statistics lag behind the weights and counters wrong.
+	statisticsMargin = 1.5
+)
 
 // Sample is the trainer of one stop's data.
 type Sample struct {
@@ -49,7 +54,7 @@ type Recommendation struct {
 	MinNorm    float64 `json:"min_norm"`
 	MedianNorm float64 `json:"median_norm"`
 	MaxNorm    float64 `json:"max_norm"`
-	// L2Bound has two significant digits. It is the median norm for a group with momentum.
+	// L2Bound has two significant digits.
 	L2Bound protocol.Float32 `json:"l2_bound"`
 }
 
@@ -131,7 +136,7 @@ func recommendBounds(schema *protocol.Schema, norms [][]float64) []Recommendatio
 			Group: schema.Groups[groupIndex].Name, L2Bound: defaultBound,
 			MinNorm: groupNorms[0], MedianNorm: groupNorms[len(norms)/2], MaxNorm: groupNorms[len(norms)-1],
 		}
-		bound := recommendation.MedianNorm
+		bound := medianFraction * recommendation.MedianNorm
 		if !schema.Groups[groupIndex].HasMomentum {
 			bound = statisticsMargin * recommendation.MaxNorm
 		}

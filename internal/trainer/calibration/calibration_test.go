@@ -57,13 +57,13 @@ func TestRecommendationsComeFromLaterRounds(t *testing.T) {
 	for _, recommendation := range recommendations {
 		actual = append(actual, recommendation.L2Bound)
 	}
-	expected := []protocol.Float32{protocol.NewFloat32(2), protocol.NewFloat32(12), update.GetDefaultBounds(config.Schema)[2]}
+	expected := []protocol.Float32{protocol.NewFloat32(1), protocol.NewFloat32(12), update.GetDefaultBounds(config.Schema)[2]}
 	if !slices.Equal(actual, expected) {
 		t.Errorf("bounds are %v, expected %v", actual, expected)
 	}
-	// Round 1 has the bound 200, so its mean is (198 + 100 + 198) / 3.
-	if len(baseWeights) != 2 || baseWeights[1] < 163 || baseWeights[1] > 168 {
-		t.Errorf("base weights are %v, expected 0 and about 165", baseWeights)
+	// Round 1 has the bound 100, so all of its updates are clipped to 99.
+	if len(baseWeights) != 2 || baseWeights[1] < 98 || baseWeights[1] > 100 {
+		t.Errorf("base weights are %v, expected 0 and about 99", baseWeights)
 	}
 }
 

@@ -14,7 +14,7 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// DefaultL2Bound is close to the median norm of an update with the default Options.
+// DefaultL2Bound is about half the median norm of early updates with the default Options.
 const DefaultL2Bound float32 = 0.04
 
 const hiddenCount = 56

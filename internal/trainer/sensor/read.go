@@ -44,7 +44,20 @@ func listRows(table *csvtable.Table) []row {
 		}
 		rows[index] = row{line: record.Line, timestamp: collapseSpaces(timestamp), count: collapseSpaces(record.Fields[countColumn])}
 	}
+	// A spreadsheet may have units in its first row and a total in its last.
+	if len(rows) > 1 && rows[0].isLabel() {
+		rows = rows[1:]
+	}
+	if len(rows) > 1 && rows[len(rows)-1].isLabel() {
+		rows = rows[:len(rows)-1]
+	}
 	return rows
+}
+
+// isLabel reports whether r has text but no digit in its timestamp, or no digit at all.
+func (r row) isLabel() bool {
+	const digits = "0123456789"
+	return !strings.ContainsAny(r.timestamp, digits) && (r.timestamp != "" || !strings.ContainsAny(r.count, digits))
 }
 
 // ReadFile reads the sensor CSV file at path.

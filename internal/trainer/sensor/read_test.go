@@ -29,7 +29,7 @@ func TestTimestampSpellings(t *testing.T) {
 		"2026-03-14 15:00", "2026-03-14T15:09:26Z", "2026-03-14t15:09:26.535-03:00", "2026-03-14 15:00:00 +0100 CET",
 		"2026/3/14 15:00", "14.03.2026 15:00", "14.3.26 15:00", "14/03/2026, 15:00", "3/14/2026 3:00 PM", "3/14/26 3:00:00\u202fpm",
 		"14-Mar-26 15:00", "14 March 2026 15:00", "Mar 14, 2026 3:00 PM", "Sat, 14 Mar 2026 15:00:00 GMT", "20260314T150000Z",
-		"202603141500", "1773500400", "1773500400000", "46095.625", "46095,62499",
+		"202603141500", "1773500400", "1773500400000", "46095.625", "46095,62499", "46095 15:00",
 	} {
 		checkFile(t, "timestamp;count\n"+timestamp+";4\n", "2026-03-14 15:00,4")
 	}
@@ -58,6 +58,8 @@ func TestFiles(t *testing.T) {
 		"time,count\n2026-01-12 07:00,2\n2026-01-12 07:30,4\n2026-01-12 07:00,2\n": "2026-01-12 07:00,3",
 		// The end of daylight saving time repeats an hour.
 		"time,count\n2026-10-25T02:00+02:00,2\n2026-10-25T02:00+01:00,4\n": "2026-10-25 02:00,3",
+		// A row of units and a total.
+		"time,count\nlocal,people\n2026-01-12 07:00,2\nTotal,2\n": "2026-01-12 07:00,2",
 		// The clock is not set after a reboot.
 		"time,count\n2026-01-12 07:00,2\n1970-01-01 00:01,9\n": "2026-01-12 07:00,2",
 	} {
@@ -67,14 +69,14 @@ func TestFiles(t *testing.T) {
 
 // Every data value below contains 77, which no message may contain.
 var invalidRows = map[string]string{
-	"01/02/2077 07:00;77":                          "line 2: date may be day/month or month/day",
-	"13/01/2077 07:00;77\n01/14/2077 07:00;77":     "line 3: timestamp is not a date",
-	"2077-02-30 07:00;77":                          "line 2: timestamp is not a date",
-	"2077-01-01 13:00 PM;77":                       "line 2: timestamp is not a date",
-	"2077-01-01 07:00;77\nTotal;77":                "line 3: timestamp is not a date",
-	"177;77":                                       "line 2: timestamp is not a date",
-	"1877-01-01 07:00;77":                          "line 2: year is out of range",
-	"2077-01-01;77\n2077-01-02;77":                 "line 2: no timestamp has a time of day",
+	"01/02/2077 07:00;77":                                "line 2: date may be day/month or month/day",
+	"13/01/2077 07:00;77\n01/14/2077 07:00;77":           "line 3: timestamp is not a date",
+	"2077-02-30 07:00;77":                                "line 2: timestamp is not a date",
+	"2077-01-01 13:00 PM;77":                             "line 2: timestamp is not a date",
+	"2077-01-01 07:00;77\nTotal;77\n2077-01-01 08:00;77": "line 3: timestamp is not a date",
+	"177;77":                       "line 2: timestamp is not a date",
+	"1877-01-01 07:00;77":          "line 2: year is out of range",
+	"2077-01-01;77\n2077-01-02;77": "line 2: no timestamp has a time of day",
 	"2077-01-01 07:00;77\n2077-01-01 08:00;1.770":  "line 3: count has a separator that may mark decimals or thousands",
 	"2077-01-01 07:00;7.77\n2077-01-01 08:00;7,77": "line 3: count is not a number",
 	"2077-01-01 07:00;77 people":                   "line 2: count is not a number",

@@ -35,10 +35,7 @@ func parseTimestamps(rows []row) ([]int64, error) {
 
 func newTimestampParser(numericLayouts []string) fieldParser[int64] {
 	return func(current row) (int64, error) {
-		timestamp, isValid := parseTextTimestamp(current.timestamp, numericLayouts)
-		if !isValid {
-			timestamp, isValid = parseNumericTimestamp(current.timestamp)
-		}
+		timestamp, isValid := parseTimestamp(current.timestamp, numericLayouts)
 		if !isValid {
 			return 0, csvtable.NewLineError(current.line,
 				"timestamp is not a date and time of day, or has day and month in another order than the lines above; write it as YYYY-MM-DD hh:mm")
@@ -50,7 +47,7 @@ func newTimestampParser(numericLayouts []string) fieldParser[int64] {
 	}
 }
 
-func parseTextTimestamp(text string, numericLayouts []string) (time.Time, bool) {
+func parseTimestamp(text string, numericLayouts []string) (time.Time, bool) {
 	match := timestampPattern.FindStringSubmatch(text)
 	if match == nil {
 		match = compactTimestampPattern.FindStringSubmatch(text)
@@ -77,7 +74,7 @@ func parseDate(text string, numericLayouts []string) (time.Time, bool) {
 			}
 		}
 	}
-	return time.Time{}, false
+	return parseNumericTimestamp(text)
 }
 
 // parseTimeOfDay takes strings of at most two digits; an empty one is zero.

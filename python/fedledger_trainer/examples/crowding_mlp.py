@@ -32,7 +32,10 @@ def build_model() -> nn.Sequential:
 
 
 def read_examples(path: Path) -> tuple[torch.Tensor, torch.Tensor]:
-    """Return features and targets, as log(1 + count), for the hours with a complete history."""
+    """Return features and targets for the hours with a complete history.
+
+    Values are log(1 + count) minus its recent mean, so busy and quiet stops have one scale.
+    """
     with path.open(encoding="utf-8-sig", newline="") as file:
         log_counts = {
             datetime.fromisoformat(row["timestamp"]): math.log1p(float(row["count"]))
@@ -45,8 +48,10 @@ def read_examples(path: Path) -> tuple[torch.Tensor, torch.Tensor]:
         lags = [log_counts[hour - offset] for offset in offsets if hour - offset in log_counts]
         if len(lags) == LAG_HOURS:
             angle = 2 * math.pi * hour.hour / 24
-            features.append([*lags, math.sin(angle), math.cos(angle), float(hour.weekday() >= 5)])
-            targets.append([log_count])
+            calendar = [math.sin(angle), math.cos(angle), float(hour.weekday() >= 5)]
+            baseline = sum(lags) / LAG_HOURS
+            features.append([lag - baseline for lag in lags] + calendar)
+            targets.append([log_count - baseline])
     return torch.tensor(features), torch.tensor(targets)
 
 

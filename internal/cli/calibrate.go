@@ -1,0 +1,109 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ciderlane/fedledger/internal/tensor"
+	"github.com/ciderlane/fedledger/internal/trainer/calibration"
+	trainercommand "github.com/ciderlane/fedledger/internal/trainer/command"
+	"github.com/ciderlane/fedledger/internal/trainer/crowding"
+)
+
+type calibrateFlags struct {
+	config         calibration.Config
+	modelPath      string
+	trainerCommand string
+	frozenPatterns []string
+	isJSON         bool
+}
+
+func newCalibrateCommand() *cobra.Command {
+	var settings calibrateFlags
+	command := &cobra.Command{
+		Use:   "calibrate DATA_PATH...",
+		Short: "Recommend l2_bound from training on sample data",
+		Long: `Simulate rounds in which each DATA_PATH is the data of one stop, measure the norms of the updates in
+the second half of the rounds, and recommend an l2_bound for each tensor group. No network is needed.`,
+		Args: cobra.MinimumNArgs(1),
+		RunE: settings.runCalibration,
+	}
+	flags := command.Flags()
+	flags.StringVar(&settings.modelPath, "model", "", "safetensors `FILE` to start from (default: the untrained built-in network)")
+	flags.StringVar(&settings.trainerCommand, "trainer", "", "shell `COMMAND` that trains (default: the built-in trainer)")
+	flags.StringVar(&settings.config.TrainerConfig, "trainer-config", "", "`TEXT` that is passed to the trainer")
+	flags.StringArrayVar(&settings.frozenPatterns, "freeze", nil, "do not train the tensors whose names match the glob `PATTERN` (repeatable)")
+	flags.IntVar(&settings.config.RoundCount, "rounds", 8, "simulate `N` rounds")
+	flags.DurationVar(&settings.config.Timeout, "timeout", 4*time.Minute, "time limit of one run of the trainer command")
+	flags.BoolVar(&settings.isJSON, "json", false, "print the result as JSON")
+	return command
+}
+
+func (f *calibrateFlags) runCalibration(command *cobra.Command, dataPaths []string) (err error) {
+	config := f.config
+	if config.RoundCount < 1 || config.Timeout <= 0 {
+		return newUsageError("--rounds is %d and --timeout is %v, expected positive values", config.RoundCount, config.Timeout)
+	}
+	if config.Model, err = readModel(f.modelPath); err != nil {
+		return err
+	}
+	if config.Schema, err = tensor.InferSchema(config.Model, tensor.SchemaOptions{FrozenPatterns: f.frozenPatterns}); err != nil {
+		return newUsageError("%w", err)
+	}
+	workDirectory, err := os.MkdirTemp("", "fedledger-calibrate-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(workDirectory)
+	if config.Samples, err = f.listSamples(dataPaths, workDirectory, command.ErrOrStderr()); err != nil {
+		return newUsageError("%w", err)
+	}
+	config.OnRound = func(round, updateCount int, medianLoss float32) {
+		printLine(command.ErrOrStderr(), "round %d of %d: %d of %d stops have data, median loss %.4g",
+			round, config.RoundCount, updateCount, len(dataPaths), medianLoss)
+	}
+	recommendations, err := calibration.Run(command.Context(), config)
+	if err != nil {
+		return err
+	}
+	if f.isJSON {
+		return writeJSON(command.OutOrStdout(), recommendations)
+	}
+	return writeRecommendations(command.OutOrStdout(), recommendations)
+}
+
+func (f *calibrateFlags) listSamples(dataPaths []string, workDirectory string, stderr io.Writer) ([]calibration.Sample, error) {
+	samples := make([]calibration.Sample, len(dataPaths))
+	for index, path := range dataPaths {
+		_, err := os.Stat(path)
+		samples[index] = calibration.Sample{Name: path, Trainer: crowding.NewFileTrainer(path)}
+		if err == nil && f.trainerCommand != "" {
+			samples[index].Trainer, err = trainercommand.New(trainercommand.Config{
+				Arguments: []string{"/bin/sh", "-c", f.trainerCommand}, DataPath: path, WorkDirectory: workDirectory, Stderr: stderr,
+			})
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return samples, nil
+}
+
+func writeRecommendations(writer io.Writer, recommendations []calibration.Recommendation) error {
+	table := newTable(writer, "GROUP", "MIN NORM", "MEDIAN NORM", "MAX NORM", "L2 BOUND")
+	bounds := make([]string, len(recommendations))
+	for index, group := range recommendations {
+		bounds[index] = group.L2Bound.String()
+		table.addRow(group.Group, fmt.Sprintf("%.3g", group.MinNorm), fmt.Sprintf("%.3g", group.MedianNorm), fmt.Sprintf("%.3g", group.MaxNorm), bounds[index])
+	}
+	if err := table.flush(); err != nil {
+		return err
+	}
+	printLine(writer, "recommended: --l2-bound %s", strings.Join(bounds, ","))
+	return nil
+}

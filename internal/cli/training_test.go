@@ -1,0 +1,99 @@
+package cli
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/ciderlane/fedledger/internal/tensor"
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testhistory"
+	"github.com/ciderlane/fedledger/internal/trainer/calibration"
+	"github.com/ciderlane/fedledger/internal/trainer/crowding"
+	"github.com/ciderlane/fedledger/internal/trainer/sensor"
+)
+
+// writeTrainingFiles changes to a directory with models and CSV files.
+func writeTrainingFiles(t *testing.T) {
+	directory := t.TempDir()
+	zeroModel := tensor.NewModel(crowding.NewSchema())
+	for name, content := range map[string][]byte{
+		"zero.safetensors":  zeroModel.Encode(),
+		"other.safetensors": (&tensor.Model{Tensors: zeroModel.Tensors[:1]}).Encode(),
+		"short.csv":         []byte("Count;Timestamp\r\n0;05.01.2026 07:00\r\n3,0;05.01.2026 08:00\r\n7;05.01.2026 10:00\r\n"),
+		"ambiguous.csv":     []byte("timestamp,count\n05/01/2026 07:00,1\n"),
+		"empty.csv":         nil,
+		"stop1.csv":         sensor.GenerateSeries(1, 1).FormatCSV(),
+		"stop2.csv":         sensor.GenerateSeries(1, 2).FormatCSV(),
+	} {
+		if err := os.WriteFile(filepath.Join(directory, name), content, 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	t.Chdir(directory)
+}
+
+func TestTrainingCommands(t *testing.T) {
+	writeTrainingFiles(t)
+	for _, testCase := range []struct {
+		arguments        string
+		expectedExitCode int
+		expectedOutput   string
+	}{
+		// The zero model predicts the geometric mean of 1 + count, minus 1.
+		{"predict short.csv --model zero.safetensors", exitSuccess,
+			"timestamp,count,predicted\n2026-01-05 08:00,3,0.00\n2026-01-05 09:00,,1.00\n2026-01-05 10:00,7,1.00\n2026-01-05 11:00,,2.17\n"},
+		{"predict short.csv --model zero.safetensors --json", exitSuccess, `{"timestamp":"2026-01-05 11:00","count":null,"predicted":2.17}]`},
+		{"predict empty.csv --model zero.safetensors", exitUsage, "empty.csv has no readings"},
+		{"predict ambiguous.csv --model zero.safetensors", exitUsage, "ambiguous.csv: line 2: date may be"},
+		{"predict short.csv --model other.safetensors", exitUsage, "not the built-in crowding network"},
+		{"predict short.csv --model zero.safetensors --round 1", exitUsage, "[model round]"},
+		{"evaluate short.csv --model zero.safetensors", exitSuccess, "model          2      1.9218  4.50"},
+		{"evaluate short.csv --model zero.safetensors --json", exitSuccess, `{"hour_count":2,"metrics":[{"predictor":"model","loss":1.92`},
+		{"evaluate empty.csv --model zero.safetensors", exitUsage, "no two readings"},
+		{"calibrate stop1.csv short.csv", exitSuccess, "round 8 of 8: 1 of 2 stops have data"},
+		{"calibrate stop1.csv", exitSuccess, "recommended: --l2-bound 0.0"},
+		{"calibrate short.csv", exitFailure, "no training data"},
+		{"calibrate stop1.csv missing.csv", exitUsage, "missing.csv"},
+		{"calibrate stop1.csv --rounds 0", exitUsage, "--rounds is 0"},
+		{"calibrate stop1.csv --trainer false", exitFailure, "train on stop1.csv in round 1: trainer command failed: exit status 1"},
+	} {
+		actual := runCommand(t, strings.Fields(testCase.arguments)...)
+		if actual.exitCode != testCase.expectedExitCode || !strings.Contains(actual.stdout+actual.stderr, testCase.expectedOutput) {
+			t.Errorf("%s: result is %+v, expected exit code %d and output with %q",
+				testCase.arguments, actual, testCase.expectedExitCode, testCase.expectedOutput)
+		}
+	}
+}
+
+func TestPredictRunsTheVerifiedModelOfARound(t *testing.T) {
+	writeTrainingFiles(t)
+	config := testchain.NewConfig(8)
+	config.Schema, config.Parameters.L2Bounds = *crowding.NewSchema(), config.Parameters.L2Bounds[:1]
+	history := testhistory.New(testchain.Options{Config: config})
+	history.AppendRounds(2)
+	f := serveHistory(t, history)
+	f.runReader(t, exitSuccess, "wrote", "model", "get", "--round", "1", "--output", "round1.safetensors")
+	expected := runCommand(t, "predict", "stop1.csv", "--model", "round1.safetensors").stdout
+	if actual := f.runReader(t, exitSuccess, "model after round 1", "predict", "stop1.csv", "--round", "1").stdout; actual != expected {
+		t.Error("predictions of round 1 differ from those of its model file")
+	}
+	if actual := f.runReader(t, exitSuccess, "model after round 2", "predict", "stop1.csv").stdout; actual == expected {
+		t.Error("predictions of the current model equal those of round 1")
+	}
+	f.runReader(t, exitFailure, "hash", "evaluate", "stop1.csv", "--store", f.StartServer(t, testhistory.FlipByte("/v1/models/", 400)))
+}
+
+func TestCalibrateConfirmsDefaultBound(t *testing.T) {
+	writeTrainingFiles(t)
+	result := runCommand(t, "calibrate", "stop1.csv", "stop2.csv", "--json")
+	var recommendations []calibration.Recommendation
+	if err := json.Unmarshal([]byte(result.stdout), &recommendations); err != nil || len(recommendations) != 1 {
+		t.Fatalf("result is %+v with error %v, expected one recommendation", result, err)
+	}
+	if ratio := recommendations[0].L2Bound.ToFloat() / crowding.DefaultL2Bound; ratio < 0.3 || ratio > 3 {
+		t.Errorf("recommended bound is %v times the default, expected 0.3 to 3", ratio)
+	}
+}
