@@ -1,0 +1,190 @@
+package client_test
+
+import (
+	"io"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/internal/testing/mockstore"
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+func startLargeNetwork(t *testing.T) *mockstore.Network {
+	return mockstore.Start(t, mockstore.Options{Model: mockstore.NewModel(largeElementCount)})
+}
+
+// requireSaved submits update and requires a receipt that verifies offline.
+func requireSaved(t *testing.T, c *client.Client, key *protocol.PrivateKey, update *client.Update) {
+	t.Helper()
+	receipt, err := c.Submit(newContext(t), key, update)
+	requireSuccess(t, err)
+	requireSuccess(t, client.VerifyReceipt(c.GetNetwork(), receipt))
+	requireEqual(t, "envelope", receipt.Certificate.Envelope, update.Envelope)
+	if storedSize := c.GetView().Checkpoint.Checkpoint.Size; storedSize < receipt.Checkpoint.Checkpoint.Size {
+		t.Fatalf("stored checkpoint has size %d, below that of the receipt", storedSize)
+	}
+}
+
+func countUploadedBytes(network *mockstore.Network) (size int64) {
+	for _, store := range network.Stores {
+		size += store.UploadedBytes.Load()
+	}
+	return size
+}
+
+func TestSubmitUploadsOnce(t *testing.T) {
+	network := startLargeNetwork(t)
+	var events eventLog
+	c := openSyncedClient(t, network, client.Options{Observer: events.recordEvent, FailoverTimeout: time.Minute})
+	update, _ := newUpdate(network, network.UnitKeys[0], 1)
+	before := c.GetTraffic()
+	requireSaved(t, c, network.UnitKeys[0], update)
+	requireEqual(t, "request count", c.GetTraffic().Subtract(before).RequestCount, 2)
+
+	requireSaved(t, c, network.UnitKeys[0], update)
+	network.FinishRounds(2)
+	requireSaved(t, c, network.UnitKeys[0], update)
+	requireEqual(t, "uploaded bytes", countUploadedBytes(network), update.Size)
+	requireEqual(t, "number of last byte events", len(events.listEvents(client.EventLastByte)), 1)
+	requireEqual(t, "number of receipt events", len(events.listEvents(client.EventReceipt)), 3)
+}
+
+func TestSubmitPassesTwoHostileDepots(t *testing.T) {
+	rewriteReceipt := func(change func(*httpapi.ReceiptResponse)) mockstore.Fault {
+		return mockstore.RewriteValue(change).RestrictTo("/v1/receipts/")
+	}
+	for name, fault := range map[string]mockstore.Fault{
+		"discard":          mockstore.DiscardUploads(),
+		"no response":      mockstore.NeverRespond(),
+		"slow error body":  mockstore.SendEndlessBody(http.StatusServiceUnavailable, 1, 20*time.Millisecond),
+		"overloaded":       mockstore.RefuseWith(protocol.CodeOverloaded),
+		"not sampled":      mockstore.RefuseWith(protocol.CodeNotSampled),
+		"round closed":     mockstore.RefuseWith(protocol.CodeRoundClosed),
+		"offset mismatch":  mockstore.RefuseWith(protocol.CodeOffsetMismatch),
+		"withheld receipt": mockstore.NeverRespond().RestrictTo("/v1/receipts/"),
+		"empty response":   rewriteReceipt(func(response *httpapi.ReceiptResponse) { response.Receipt = nil }),
+		"forged signature": rewriteReceipt(func(response *httpapi.ReceiptResponse) { response.Receipt.Checkpoint.Signatures.Signatures[0][0] ^= 1 }),
+		"forged entry":     rewriteReceipt(func(response *httpapi.ReceiptResponse) { response.Receipt.Certificate.Envelope.Envelope.Blob[0] ^= 1 }),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			network := startLargeNetwork(t)
+			var events eventLog
+			c := openSyncedClient(t, network, client.Options{FailoverTimeout: shortFailoverTimeout, Observer: events.recordEvent})
+			setFaults(network.Stores[:2], fault)
+			update, _ := newUpdate(network, network.UnitKeys[0], 1)
+			requireSaved(t, c, network.UnitKeys[0], update)
+			requireEqual(t, "accused honest depots", events.listAccusedDepots()&^0b11, 0)
+		})
+	}
+}
+
+func TestFailoverSendsNoBytesToAHolderAndIsRemembered(t *testing.T) {
+	t.Parallel()
+	network := startLargeNetwork(t)
+	c := openSyncedClient(t, network, client.Options{FailoverTimeout: 2 * time.Second})
+	network.Stores[0].SetFault(mockstore.NeverRespond().RestrictTo("/v1/receipts/"))
+	update, _ := newUpdate(network, network.UnitKeys[0], 1)
+	requireSaved(t, c, network.UnitKeys[0], update)
+	requireEqual(t, "uploaded bytes", countUploadedBytes(network), update.Size)
+
+	requestCount := network.Stores[0].RequestCount.Load()
+	update, _ = newUpdate(network, network.UnitKeys[1], 2)
+	requireSaved(t, c, network.UnitKeys[1], update)
+	requireEqual(t, "request count of the slow depot", network.Stores[0].RequestCount.Load(), requestCount)
+}
+
+func TestInterruptedUploadResumesAtTheSameStore(t *testing.T) {
+	network := startLargeNetwork(t)
+	c := openSyncedClient(t, network, client.Options{FailoverTimeout: time.Minute})
+	update, _ := newUpdate(network, network.UnitKeys[0], 1)
+	network.Stores[0].SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+		isInterrupted := request.ContentLength > update.Size/2
+		if isInterrupted {
+			request.Body = io.NopCloser(io.LimitReader(request.Body, update.Size/3))
+		}
+		if honest.ServeHTTP(writer, request); isInterrupted {
+			panic(http.ErrAbortHandler)
+		}
+	})
+	requireSaved(t, c, network.UnitKeys[0], update)
+	requireEqual(t, "bytes at the entry store", network.Stores[0].UploadedBytes.Load(), update.Size)
+}
+
+func TestSubmitOutlastsOverloadOfAllDepots(t *testing.T) {
+	network := startLargeNetwork(t)
+	c := openSyncedClient(t, network, client.Options{FailoverTimeout: time.Minute})
+	var requestCount atomic.Int64
+	setFaults(network.Stores[:], func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+		if requestCount.Add(1) > 2*protocol.DepotCount+3 {
+			honest.ServeHTTP(writer, request)
+		} else {
+			mockstore.RefuseWith(protocol.CodeOverloaded)(writer, request, honest)
+		}
+	})
+	update, _ := newUpdate(network, network.UnitKeys[0], 1)
+	before := c.GetTraffic()
+	requireSaved(t, c, network.UnitKeys[0], update)
+	if sentBytes := c.GetTraffic().Subtract(before).SentBytes; sentBytes > uint64(update.Size)*5/4 {
+		t.Fatalf("sent %d bytes for a blob of %d", sentBytes, update.Size)
+	}
+}
+
+func TestRoundClosedNeedsTheManifest(t *testing.T) {
+	network := mockstore.Start(t, mockstore.Options{})
+	c := openSyncedClient(t, network, client.Options{})
+	saved := commitUpdate(t, network, network.UnitKeys[0], 1)
+	late, _ := newUpdate(network, network.UnitKeys[1], 2)
+	openHead := network.GetHead()
+	network.Modify(func(ledger *testchain.Ledger) { ledger.AppendCutoff() })
+	for depotIndex, head := range []*protocol.Head{openHead, network.GetHead()} {
+		network.Stores[depotIndex].SetFault(mockstore.RewriteValue(func(response *httpapi.ReceiptResponse) {
+			response.Receipt, response.Closed = nil, head
+		}).RestrictTo("/v1/receipts/"))
+	}
+	requireSaved(t, c, network.UnitKeys[0], saved)
+	_, err := c.Submit(newContext(t), network.UnitKeys[1], late)
+	requireClass(t, err, client.ErrRoundClosed)
+}
+
+func TestReceiptOfAnEarlierRoundIsNotAccepted(t *testing.T) {
+	network := mockstore.Start(t, mockstore.Options{})
+	commitUpdate(t, network, network.UnitKeys[0], 1)
+	var replayed []byte
+	network.Modify(func(ledger *testchain.Ledger) {
+		replayed = protocol.Encode(&httpapi.ReceiptResponse{Receipt: ledger.GetReceipt(2, 0, 3)})
+	})
+	network.FinishRounds(1)
+	c := openSyncedClient(t, network, client.Options{})
+	setFaults(network.Stores[:2], mockstore.RewriteBody(func([]byte) []byte { return replayed }).RestrictTo("/v1/receipts/"))
+	update, _ := newUpdate(network, network.UnitKeys[0], 1)
+	requireSaved(t, c, network.UnitKeys[0], update)
+}
+
+func TestReceiptSignedByNewValidators(t *testing.T) {
+	network := mockstore.Start(t, mockstore.Options{})
+	c := openSyncedClient(t, network, client.Options{})
+	update := commitUpdate(t, network, network.UnitKeys[0], 1)
+	network.ReplaceDepot(t, 4, "successor", true)
+	network.FinishRounds(2)
+	requireSaved(t, c, network.UnitKeys[0], update)
+}
+
+func TestSubmitReportsRefusals(t *testing.T) {
+	network := mockstore.Start(t, mockstore.Options{})
+	c := openSyncedClient(t, network, client.Options{})
+	commitUpdate(t, network, network.UnitKeys[0], 1)
+	for key, expected := range map[*protocol.PrivateKey]protocol.ErrorCode{
+		network.UnitKeys[0]: protocol.CodeDuplicateUpdate, network.OperatorKeys[0]: protocol.CodeUnknownUnit,
+	} {
+		update, _ := newUpdate(network, key, 2)
+		_, err := c.Submit(newContext(t), key, update)
+		requireClass(t, err, client.ErrRefused)
+		testchain.RequireCode(t, err, expected)
+	}
+}

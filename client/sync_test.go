@@ -1,0 +1,269 @@
+package client_test
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/internal/testing/mockstore"
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+func listForgeries() map[string]mockstore.Fault {
+	rewriteHead := func(change func(*protocol.Head)) mockstore.Fault {
+		return mockstore.RewriteValue(change).RestrictTo(httpapi.PathHead)
+	}
+	return map[string]mockstore.Fault{
+		"forged signature": rewriteHead(func(head *protocol.Head) { head.Checkpoint.Signatures.Signatures[4][0] ^= 1 }),
+		"repeated signature": rewriteHead(func(head *protocol.Head) {
+			head.Checkpoint.Signatures.Signatures[4] = head.Checkpoint.Signatures.Signatures[0]
+		}),
+		"four signatures": rewriteHead(func(head *protocol.Head) {
+			head.Checkpoint.Signatures = protocol.MultiSignature{Signers: 0b1111, Signatures: head.Checkpoint.Signatures.Signatures[:4]}
+		}),
+		"changed state":   rewriteHead(func(head *protocol.Head) { head.Last.State.Round.BaseModel.Quantized[0] ^= 1 }),
+		"changed summary": mockstore.CorruptBody().RestrictTo("/v1/summaries/"),
+		"omitted summary": mockstore.RewriteValue(func(summaries *[]protocol.Summary) { *summaries = (*summaries)[1:] }).RestrictTo("/v1/summaries/"),
+		"invalid proofs": func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+			if request.URL.Path == httpapi.PathHead {
+				honest.ServeHTTP(writer, request)
+			} else {
+				mockstore.CorruptBody()(writer, request, honest)
+			}
+		},
+		"endless body": mockstore.SendEndlessBody(http.StatusOK, 8<<10, 0),
+	}
+}
+
+func TestSyncFailsOnlyIfAllDepotsForge(t *testing.T) {
+	for name, fault := range listForgeries() {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			network := mockstore.Start(t, mockstore.Options{})
+			var events eventLog
+			c := openSyncedClient(t, network, client.Options{Observer: events.recordEvent})
+			network.FinishRounds(4)
+			setFaults(network.Stores[:2], fault)
+			requireEqual(t, "summary count", requireLatestHead(t, c, network).SummaryCount, 4)
+			if accused := events.listAccusedDepots(); accused == 0 || accused&^0b11 != 0 {
+				t.Fatalf("accused depots are %07b, expected only depots 0 and 1", accused)
+			}
+
+			height := c.GetView().GetHeight()
+			network.FinishRounds(2)
+			setFaults(network.Stores[:], fault)
+			_, err := c.Sync(newContext(t))
+			requireClass(t, err, client.ErrVerification)
+			_, isConflict := errors.AsType[*client.ConflictError](err)
+			requireEqual(t, "presence of evidence", isConflict, false)
+			requireEqual(t, "height", c.GetView().GetHeight(), height)
+		})
+	}
+}
+
+func TestSyncPassesTwoUnhelpfulDepots(t *testing.T) {
+	for name, fault := range map[string]mockstore.Fault{
+		"no response":     mockstore.NeverRespond(),
+		"slow response":   mockstore.SendSlowly(),
+		"slow error body": mockstore.SendEndlessBody(http.StatusServiceUnavailable, 1, 20*time.Millisecond),
+		"refusal":         mockstore.RefuseWith(protocol.CodeExpired),
+		"withheld proofs": mockstore.NeverRespond().RestrictTo("/v1/consistency/"),
+		"stale head":      nil,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			network := mockstore.Start(t, mockstore.Options{})
+			c := openSyncedClient(t, network, client.Options{FailoverTimeout: shortFailoverTimeout})
+			for _, store := range network.Stores[:2] {
+				if store.SetFault(fault); fault == nil {
+					store.FreezeAt(c.GetView().GetHeight() + 1)
+				}
+			}
+			network.FinishRounds(5)
+			requireEqual(t, "compared count", requireLatestHead(t, c, network).ComparedCount, 3)
+		})
+	}
+}
+
+func TestHeightSurvivesRestartAndStaleDepots(t *testing.T) {
+	network := mockstore.Start(t, mockstore.Options{})
+	network.FinishRounds(3)
+	options := client.Options{StateDirectory: t.TempDir(), RetryDuration: time.Millisecond}
+	first := openSyncedClient(t, network, options)
+	if _, err := client.Open(network.Network, options); err == nil {
+		t.Fatal("a second client opened a locked state directory")
+	}
+	requireSuccess(t, first.Close())
+
+	for _, store := range network.Stores {
+		store.FreezeAt(3)
+	}
+	second := openClient(t, network, options)
+	_, err := second.Sync(newContext(t))
+	requireClass(t, err, client.ErrUnavailable)
+	requireEqual(t, "match of ErrStale", errors.Is(err, client.ErrStale), true)
+	requireEqual(t, "height", second.GetView().GetHeight(), first.GetView().GetHeight())
+	network.Stores[6].FreezeAt(0)
+	requireLatestHead(t, second, network)
+	requireSuccess(t, second.Close())
+}
+
+func TestDamagedStateIsRefused(t *testing.T) {
+	network := mockstore.Start(t, mockstore.Options{})
+	network.FinishRounds(1)
+	options := client.Options{StateDirectory: t.TempDir()}
+	requireSuccess(t, openSyncedClient(t, network, options).Close())
+	path := filepath.Join(options.StateDirectory, "checkpoint.cbor")
+	data, err := os.ReadFile(path)
+	requireSuccess(t, err)
+	for offset := 1; offset < len(data); offset += 61 {
+		data[offset] ^= 2
+		requireSuccess(t, os.WriteFile(path, data, 0o600))
+		if _, err := client.Open(network.Network, options); err == nil || !strings.Contains(err.Error(), path) {
+			t.Fatalf("error for a changed byte at offset %d is %v, expected one that names %s", offset, err, path)
+		}
+		data[offset] ^= 2
+	}
+}
+
+type fullStorage struct{}
+
+var errDiskFull = errors.New("disk is full")
+
+func (fullStorage) ReadFile(string) ([]byte, error) { return nil, os.ErrNotExist }
+func (fullStorage) WriteFile(string, []byte) error  { return errDiskFull }
+func (fullStorage) GetPath(name string) string      { return name }
+
+func TestViewIsNotUsedUnlessDurable(t *testing.T) {
+	c := openClient(t, mockstore.Start(t, mockstore.Options{}), client.Options{Storage: fullStorage{}})
+	_, err := c.WaitForRound(newContext(t), 0)
+	requireEqual(t, "match of the storage error", errors.Is(err, errDiskFull), true)
+	requireEqual(t, "view", c.GetView(), nil)
+}
+
+func TestMissedRoundsNeedThreeDepots(t *testing.T) {
+	network := mockstore.Start(t, mockstore.Options{})
+	c := openSyncedClient(t, network, client.Options{})
+	for _, store := range network.Stores[2:] {
+		store.Stop()
+	}
+	network.FinishRounds(1)
+	requireEqual(t, "compared count", requireLatestHead(t, c, network).ComparedCount, 2)
+	network.FinishRounds(3)
+	_, err := c.Sync(newContext(t))
+	requireClass(t, err, client.ErrUnavailable)
+}
+
+func TestCatchUpCost(t *testing.T) {
+	network := mockstore.Start(t, mockstore.Options{})
+	c := openSyncedClient(t, network, client.Options{FailoverTimeout: time.Minute})
+	c.CloseIdleConnections()
+	for range 150 {
+		commitUpdate(t, network, network.UnitKeys[0], 1)
+		network.FinishRounds(1)
+	}
+	// Three different heads need the most proofs.
+	size := network.GetHead().Checkpoint.Checkpoint.Size
+	network.Stores[0].FreezeAt(size - 2)
+	network.Stores[1].FreezeAt(size - 1)
+	before := c.GetTraffic()
+	requireEqual(t, "summary count", requireLatestHead(t, c, network).SummaryCount, 150)
+	traffic := c.GetTraffic().Subtract(before)
+	t.Logf("%+v", traffic)
+	if traffic.SentBytes+traffic.ReceivedBytes > 64_000 || traffic.RequestCount > 8 {
+		t.Fatalf("traffic is %+v, expected at most 64 KB and 8 requests", traffic)
+	}
+}
+
+func TestSyncVerifiesMoreSummariesThanOneRequestHolds(t *testing.T) {
+	t.Parallel()
+	network := mockstore.Start(t, mockstore.Options{})
+	c := openSyncedClient(t, network, client.Options{})
+	network.FinishRounds(httpapi.MaxSummariesPerRequest + 5)
+	result := requireLatestHead(t, c, network)
+	requireEqual(t, "summary count", result.SummaryCount, httpapi.MaxSummariesPerRequest+5)
+	requireEqual(t, "last summary", result.Summaries[len(result.Summaries)-1], *result.View.LastSummary)
+}
+
+func TestSyncFollowsReplacementOfEveryDepot(t *testing.T) {
+	for name, movedDepots := range map[string]protocol.DepotSet{"same addresses": 0, "four new addresses": 0b1111} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			network := mockstore.Start(t, mockstore.Options{})
+			options := client.Options{StateDirectory: t.TempDir()}
+			requireSuccess(t, openSyncedClient(t, network, options).Close())
+			for depotIndex := range protocol.DepotCount {
+				network.ReplaceDepot(t, depotIndex, fmt.Sprint("successor-", depotIndex), !movedDepots.Contains(depotIndex))
+				network.FinishRounds(1)
+			}
+			offline := openSyncedClient(t, network, options)
+			requireEqual(t, "transition count", len(offline.GetView().Transitions), protocol.DepotCount)
+			requireSuccess(t, offline.Close())
+
+			for _, store := range network.Stores[1:] {
+				store.Stop()
+			}
+			restarted := openClient(t, network, options)
+			update, _ := newUpdate(network, network.UnitKeys[0], 1)
+			receipt, err := restarted.Submit(newContext(t), network.UnitKeys[0], update)
+			requireSuccess(t, errors.Join(err, restarted.Close()))
+			requireSuccess(t, client.VerifyReceipt(network.Network, receipt))
+		})
+	}
+}
+
+func TestWaitForRoundCost(t *testing.T) {
+	network := mockstore.Start(t, mockstore.Options{})
+	c := openSyncedClient(t, network, client.Options{FailoverTimeout: time.Minute})
+	c.CloseIdleConnections()
+	before, requestCount := c.GetTraffic(), network.Stores[0].RequestCount.Load()
+	go func() {
+		for network.Stores[0].RequestCount.Load() == requestCount && t.Context().Err() == nil {
+			time.Sleep(time.Millisecond)
+		}
+		network.FinishRounds(1)
+	}()
+	result, err := c.WaitForRound(newContext(t), 1)
+	requireSuccess(t, err)
+	requireEqual(t, "round", result.View.GetRound().Number, 2)
+	requireEqual(t, "summary count", result.SummaryCount, 1)
+	traffic := c.GetTraffic().Subtract(before)
+	t.Logf("%+v", traffic)
+	if traffic.SentBytes+traffic.ReceivedBytes > 10_000 {
+		t.Fatalf("traffic is %+v, expected at most 10 KB", traffic)
+	}
+	if timeLeft := c.GetTimeLeft(); timeLeft <= 0 || timeLeft > mockstore.RoundPeriod {
+		t.Fatalf("time left is %v, expected up to one period, whatever the wall clock shows", timeLeft)
+	}
+}
+
+func TestTwoDepotsCannotHoldWaitForRound(t *testing.T) {
+	faults := listForgeries()
+	faults["endless long poll"] = mockstore.NeverRespond()
+	faults["slow response"] = mockstore.SendSlowly()
+	faults["old head at once"] = nil
+	for name, fault := range faults {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			network := mockstore.Start(t, mockstore.Options{})
+			network.Modify(func(ledger *testchain.Ledger) { ledger.Append(ledger.Chain.GetSnapshot().State.Round.Deadline - 1) })
+			c := openSyncedClient(t, network, client.Options{FailoverTimeout: shortFailoverTimeout})
+			if oldHead := protocol.Encode(network.GetHead()); fault == nil {
+				fault = mockstore.RewriteBody(func([]byte) []byte { return oldHead })
+			}
+			setFaults(network.Stores[:2], fault)
+			network.FinishRounds(2)
+			result, err := c.WaitForRound(newContext(t), 1)
+			requireSuccess(t, err)
+			requireEqual(t, "round", result.View.GetRound().Number, 3)
+		})
+	}
+}

@@ -1,0 +1,146 @@
+package mockstore
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+
+	"github.com/ciderlane/fedledger/internal/checkpoint"
+	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/internal/transport"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// query is a read of the first size blocks, with exclusive access to the history.
+type query struct {
+	*History
+	request *http.Request
+	size    uint64
+}
+
+func (s *Store) registerLedgerRoutes() {
+	// A route returns nil if the store does not have the answer yet.
+	for pattern, getBody := range map[string]func(query) []byte{
+		httpapi.PathHead:                query.getHead,
+		"/v1/receipts/{round}/{unit}":   query.getReceipt,
+		"/v1/headers/{start}/{end}":     query.getHeader,
+		"/v1/consistency/{start}/{end}": query.getConsistency,
+		"/v1/transitions/{start}":       query.getTransition,
+		"/v1/summaries/{start}/{end}":   query.getSummaries,
+		"/v1/rounds/{start}":            query.getRound,
+		"/v1/blocks/{start}/{end}":      query.getBlocks,
+		"/v1/objects/{hash}":            query.getObject,
+	} {
+		s.mux.Handle("GET "+pattern, transport.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) error {
+			history := s.history.Load()
+			isLongPoll := request.URL.RawQuery != ""
+			var body []byte
+			if err := history.changed.WaitUntil(request.Context(), func() bool {
+				history.mutex.Lock()
+				defer history.mutex.Unlock()
+				q := query{History: history, request: request, size: cmp.Or(s.frozenSize.Load(), uint64(len(history.ledger.Blocks)))}
+				body = getBody(q)
+				return body != nil || !isLongPoll
+			}); err != nil || body == nil {
+				return protocol.Errorf(protocol.CodeNotYetAvailable, "%s is not available", request.URL.Path)
+			}
+			transport.WriteBody(writer, httpapi.ContentTypeCBOR, transport.CacheNever, body)
+			return nil
+		}))
+	}
+}
+
+func parseUpdateKey(request *http.Request) updateKey {
+	return updateKey{requireValue(transport.ParsePathUint(request, "round")), requireValue(transport.ParsePathKey(request, "unit"))}
+}
+
+func (q query) parseNumber(name string) uint64 {
+	return requireValue(transport.ParsePathUint(q.request, name))
+}
+
+func (q query) getCurrentRound() *protocol.Round {
+	return &q.ledger.Results[q.size-1].Snapshot.State.Round
+}
+
+func (q query) getHead() []byte {
+	if q.getCurrentRound().Number <= requireValue(transport.ParseQueryUint(q.request, httpapi.QueryAfterRound, 0)) {
+		return nil
+	}
+	return protocol.Encode(q.ledger.GetHead(q.size))
+}
+
+func (q query) getReceipt() []byte {
+	key := parseUpdateKey(q.request)
+	var response httpapi.ReceiptResponse
+	switch height, isCommitted := q.heights[key]; {
+	case isCommitted && height < q.size:
+		response.Receipt = q.ledger.GetReceipt(height, 0, q.size)
+	case q.getCurrentRound().IsClosed(key.round):
+		response.Closed = q.ledger.GetHead(q.size)
+	default:
+		return nil
+	}
+	if knownSize := requireValue(transport.ParseQueryUint(q.request, httpapi.QueryKnownSize, q.size)); knownSize < q.size {
+		response.Consistency = requireValue(checkpoint.ProveConsistency(knownSize, q.size, &q.ledger.Log))
+	}
+	return protocol.Encode(&response)
+}
+
+func (q query) getHeader() []byte {
+	if q.parseNumber("end") > q.size {
+		return nil
+	}
+	return protocol.Encode(q.ledger.GetHeaderProof(q.parseNumber("start"), q.parseNumber("end")))
+}
+
+func (q query) getConsistency() []byte {
+	if q.parseNumber("end") > q.size {
+		return nil
+	}
+	return protocol.Encode(requireValue(checkpoint.ProveConsistency(q.parseNumber("start"), q.parseNumber("end"), &q.ledger.Log)))
+}
+
+func (q query) getTransition() []byte {
+	for height, result := range q.ledger.Results[:q.size] {
+		if result.Snapshot.Validators.Epoch == q.parseNumber("start") {
+			return protocol.Encode(q.ledger.GetTransition(uint64(height)))
+		}
+	}
+	return nil
+}
+
+func (q query) listSummaries() (summaries []protocol.Summary) {
+	for _, result := range q.ledger.Results[:q.size] {
+		summaries = append(summaries, result.Summaries...)
+	}
+	return summaries
+}
+
+func (q query) getSummaries() []byte {
+	if summaries := q.listSummaries(); q.parseNumber("end") <= uint64(len(summaries)) {
+		return protocol.Encode(summaries[q.parseNumber("start"):q.parseNumber("end")])
+	}
+	return nil
+}
+
+func (q query) getRound() []byte {
+	summaries := q.listSummaries()
+	if index := slices.IndexFunc(summaries, func(summary protocol.Summary) bool { return summary.Round >= q.parseNumber("start") }); index >= 0 {
+		return protocol.Encode(&summaries[index])
+	}
+	return nil
+}
+
+func (q query) getBlocks() (body []byte) {
+	if q.parseNumber("end") > q.size {
+		return nil
+	}
+	for _, block := range q.ledger.Blocks[q.parseNumber("start"):q.parseNumber("end")] {
+		body = protocol.AppendFrame(body, protocol.Encode(block))
+	}
+	return body
+}
+
+func (q query) getObject() []byte {
+	return q.ledger.Objects[requireValue(transport.ParsePathHash(q.request, "hash"))]
+}

@@ -1,0 +1,133 @@
+// Package mockstore serves a testchain ledger from seven mock stores over pinned TLS on loopback,
+// for tests of clients. An upload commits at once, and the test ends each round. A store is
+// honest until the test gives it another history, freezes it or installs a Fault.
+//
+// All methods are safe for concurrent use.
+package mockstore
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/aggregate"
+	"github.com/ciderlane/fedledger/internal/tensor"
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/transport"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// RoundPeriod is long enough that no deadline passes during a test.
+const RoundPeriod = 5 * time.Minute
+
+// Options selects the genesis. Zero fields have defaults.
+type Options struct {
+	// Model is one tensor of 300 zeros by default.
+	Model *tensor.Model
+	// Units replaces the eight units of the fixture.
+	Units []protocol.Unit
+	// SampleSize is all units by default.
+	SampleSize int
+	Retention  protocol.Retention
+}
+
+// Network is seven stores that serve History.
+type Network struct {
+	*History
+	Stores [protocol.DepotCount]*Store
+}
+
+// NewModel returns a model with one tensor of elementCount zeros.
+func NewModel(elementCount int) *tensor.Model {
+	return &tensor.Model{Tensors: []tensor.Tensor{{
+		Name: "weight", DataType: protocol.DataTypeF32, Shape: []uint32{uint32(elementCount)}, Floats: make([]float32, elementCount),
+	}}}
+}
+
+// Start returns a network in which round 1 is open. It stops when the test ends.
+func Start(t testing.TB, options Options) *Network {
+	t.Helper()
+	model := cmp.Or(options.Model, NewModel(300))
+	config := testchain.NewConfig(cmp.Or(options.SampleSize, len(options.Units), 8))
+	config.Schema = *requireValue(tensor.InferSchema(model, tensor.SchemaOptions{}))
+	config.Parameters.RoundPeriod, config.Parameters.MinUpdates = protocol.NewMilliseconds(RoundPeriod), 1
+	files := requireValue(aggregate.NewInitialFiles(&config.Schema, model.Encode()))
+	var listeners [protocol.DepotCount]*socket
+	fixture := testchain.NewFixture(testchain.Options{
+		Config: config, Model: files.Hashes, Retention: options.Retention,
+		Endpoints: func(depotIndex int) protocol.Endpoints {
+			listeners[depotIndex] = openSocket(t)
+			return newEndpoints(listeners[depotIndex].Addr().String())
+		},
+	})
+	if options.Units != nil {
+		fixture.Network.Genesis.Units = options.Units
+		fixture.Network = requireValue(protocol.NewNetwork(fixture.Network.Genesis))
+		for _, key := range fixture.OperatorKeys {
+			requireSuccess(fixture.Network.AddSignature(key))
+		}
+	}
+	network := &Network{History: newHistory(fixture, files)}
+	network.AppendEntries()
+	for depotIndex, listener := range listeners {
+		network.Stores[depotIndex] = startStore(t, network.History, listener, fixture.StoreKeys[depotIndex])
+	}
+	return network
+}
+
+// ReplaceDepot starts a store with new keys, at the old address or a new one, and commits the
+// proposal that installs it when the next round opens.
+func (n *Network) ReplaceDepot(t testing.TB, depotIndex int, name string, shouldKeepAddress bool) {
+	t.Helper()
+	n.Stores[depotIndex].Stop()
+	operatorKey, validatorKey, storeKey := testchain.DeriveKey(name, 0), testchain.DeriveKey(name, 1), testchain.DeriveKey(name, 2)
+	listener := n.Stores[depotIndex].socket
+	if !shouldKeepAddress {
+		listener = openSocket(t)
+	}
+	n.Stores[depotIndex] = startStore(t, n.History, listener, storeKey)
+	depot := testchain.NewDepot(name, operatorKey, validatorKey, storeKey)
+	depot.Endpoints = newEndpoints(listener.Addr().String())
+	n.Modify(func(ledger *testchain.Ledger) {
+		ledger.AddKeys(operatorKey, validatorKey, storeKey)
+		ledger.AppendNext(ledger.SignProposal(protocol.Action{ReplaceDepot: &protocol.ReplaceDepot{DepotIndex: uint8(depotIndex), Depot: depot}}))
+	})
+}
+
+func newEndpoints(address string) protocol.Endpoints {
+	return protocol.Endpoints{ValidatorAddress: "validator.invalid:7400", Stores: []protocol.Store{{Name: "store-0", Address: address}}}
+}
+
+func startStore(t testing.TB, history *History, listener *socket, key *protocol.PrivateKey) *Store {
+	t.Helper()
+	store := newStore(history, listener, key.GetPublicKey())
+	attached := listener.attachStore()
+	ctx, cancel := context.WithCancel(context.Background())
+	var group sync.WaitGroup
+	group.Go(func() {
+		if err := (transport.Stack{}).Serve(ctx, attached, transport.ServerOptions{Handler: store, Key: key, Logger: slog.New(slog.DiscardHandler)}); err != nil {
+			t.Errorf("serve the mock store: %v", err)
+		}
+	})
+	store.Stop = func() {
+		cancel()
+		group.Wait()
+	}
+	context.AfterFunc(t.Context(), cancel)
+	t.Cleanup(store.Stop)
+	return store
+}
+
+func requireValue[T any](value T, err error) T {
+	requireSuccess(err)
+	return value
+}
+
+func requireSuccess(err error) {
+	if err != nil {
+		panic(err)
+	}
+}

@@ -1,0 +1,142 @@
+package mockstore
+
+import (
+	"bytes"
+	"cmp"
+	"io"
+	"net/http"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/internal/transport"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// Store is the mock store of one depot. It is also a plain http.Handler.
+type Store struct {
+	// Stop makes the store unreachable.
+	Stop func()
+	// UploadedBytes counts the blob bytes that the honest handler has read.
+	UploadedBytes atomic.Int64
+	// RequestCount counts all requests.
+	RequestCount atomic.Int64
+
+	socket     *socket
+	key        protocol.PublicKey
+	mux        *http.ServeMux
+	history    atomic.Pointer[History]
+	frozenSize atomic.Uint64
+	fault      atomic.Pointer[Fault]
+	// partialUploads maps a path to the bytes received so far.
+	partialUploads sync.Map
+}
+
+func newStore(history *History, socket *socket, key protocol.PublicKey) *Store {
+	s := &Store{socket: socket, key: key, mux: http.NewServeMux()}
+	s.history.Store(history)
+	s.registerLedgerRoutes()
+	s.mux.Handle("GET /v1/models/{hash}", transport.HandlerFunc(s.serveModel))
+	s.mux.Handle("GET /v1/blobs/{round}/{unit}", transport.HandlerFunc(s.serveBlob))
+	s.mux.Handle("/v1/uploads/", transport.HandlerFunc(s.serveUpload))
+	s.mux.Handle("POST "+httpapi.PathProposals, transport.HandlerFunc(s.serveProposal))
+	s.mux.HandleFunc("PUT /v1/models/", func(_ http.ResponseWriter, request *http.Request) { _, _ = io.Copy(io.Discard, request.Body) })
+	s.mux.HandleFunc("GET "+httpapi.PathStatus, func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, "{}") })
+	return s
+}
+
+// GetURL returns the URL of the store as a mirror.
+func (s *Store) GetURL() string { return "https://" + s.socket.Addr().String() }
+
+// SetHistory makes the store serve another history.
+func (s *Store) SetHistory(history *History) { s.history.Store(history) }
+
+// FreezeAt makes the store serve the log of size as the latest one.
+func (s *Store) FreezeAt(size uint64) { s.frozenSize.Store(size) }
+
+// SetFault replaces the fault of the store. Nil makes it honest.
+func (s *Store) SetFault(fault Fault) { s.fault.Store(&fault) }
+
+func (s *Store) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	s.RequestCount.Add(1)
+	if fault := *cmp.Or(s.fault.Load(), new(Fault)); fault != nil {
+		fault(writer, request, s.mux)
+		return
+	}
+	s.mux.ServeHTTP(writer, request)
+}
+
+func (s *Store) serveContent(writer http.ResponseWriter, request *http.Request, hash protocol.Hash) error {
+	content := s.history.Load().GetContent(hash)
+	if content == nil {
+		return protocol.Errorf(protocol.CodeNotFound, "content %s is unknown", hash)
+	}
+	http.ServeContent(writer, request, "", time.Time{}, bytes.NewReader(content))
+	return nil
+}
+
+func (s *Store) serveModel(writer http.ResponseWriter, request *http.Request) error {
+	return s.serveContent(writer, request, requireValue(transport.ParsePathHash(request, "hash")))
+}
+
+func (s *Store) serveBlob(writer http.ResponseWriter, request *http.Request) error {
+	history := s.history.Load()
+	history.mutex.Lock()
+	block := history.ledger.Blocks[history.heights[parseUpdateKey(request)]].Block
+	history.mutex.Unlock()
+	return s.serveContent(writer, request, block.Entries[0].Update.Envelope.Envelope.Blob)
+}
+
+func (s *Store) serveProposal(writer http.ResponseWriter, request *http.Request) error {
+	proposal := requireValue(protocol.Decode[protocol.SignedProposal](requireValue(io.ReadAll(request.Body))))
+	history := s.history.Load()
+	history.mutex.Lock()
+	snapshot := history.ledger.Chain.GetSnapshot()
+	history.mutex.Unlock()
+	if err := snapshot.CheckProposal(proposal, snapshot.Header.Time); err != nil {
+		return err
+	}
+	writer.WriteHeader(http.StatusAccepted)
+	return nil
+}
+
+// serveUpload implements HEAD and PATCH. Every store holds a blob once it is committed.
+func (s *Store) serveUpload(writer http.ResponseWriter, request *http.Request) error {
+	history := s.history.Load()
+	authorization := requireValue(httpapi.ParseAuthorization(request.Header.Get(httpapi.HeaderAuthorization)))
+	history.mutex.Lock()
+	snapshot := history.ledger.Chain.GetSnapshot()
+	history.mutex.Unlock()
+	if err := cmp.Or(authorization.Verify(history.Network.ID, s.key), snapshot.CheckEnvelope(&authorization.Envelope.Envelope)); err != nil {
+		return err
+	}
+	blobSize := snapshot.Config.Schema.GetBlobSize()
+	stored, _ := s.partialUploads.LoadOrStore(request.URL.Path, []byte(nil))
+	blob := stored.([]byte)
+	if committed := history.GetContent(authorization.Envelope.Envelope.Blob); committed != nil {
+		blob = committed
+	}
+	var err error
+	if request.Method == http.MethodPatch && len(blob) < blobSize {
+		if request.Header.Get(httpapi.HeaderUploadOffset) != strconv.Itoa(len(blob)) {
+			return protocol.Errorf(protocol.CodeOffsetMismatch, "offset is %d", len(blob))
+		}
+		remainder, _ := io.ReadAll(request.Body) // An interrupted upload keeps its bytes.
+		s.UploadedBytes.Add(int64(len(remainder)))
+		blob = append(bytes.Clone(blob), remainder...)
+		if s.partialUploads.Store(request.URL.Path, blob); len(blob) < blobSize {
+			return protocol.Errorf(protocol.CodeTruncated, "upload has %d of %d bytes", len(blob), blobSize)
+		}
+	}
+	if len(blob) == blobSize {
+		err = history.CommitUpdate(authorization.Envelope, blob)
+	}
+	if err != nil && protocol.GetErrorCode(err) != protocol.CodeDuplicateUpdate {
+		return err
+	}
+	writer.Header().Set(httpapi.HeaderUploadOffset, strconv.Itoa(len(blob)))
+	writer.WriteHeader(http.StatusNoContent)
+	return nil
+}
