@@ -9,6 +9,7 @@ import (
 
 type metrics struct {
 	attestationSeconds prometheus.Histogram
+	accumulatedBlobs   prometheus.Counter
 	downloadedBytes    prometheus.Counter
 	sums               *prometheus.CounterVec
 	misbehavior        *prometheus.CounterVec
@@ -21,6 +22,10 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			Name:    "fedledger_publication_attestation_seconds",
 			Help:    "Time from a cutoff to this store's model attestation.",
 			Buckets: prometheus.ExponentialBuckets(0.025, 2, 12),
+		}),
+		accumulatedBlobs: factory.NewCounter(prometheus.CounterOpts{
+			Name: "fedledger_publication_accumulated_blobs_total",
+			Help: "Local blobs added to running sums.",
 		}),
 		downloadedBytes: factory.NewCounter(prometheus.CounterOpts{
 			Name: "fedledger_publication_downloaded_bytes_total",

@@ -96,6 +96,7 @@ func (a *accumulator) addUpdate(certificate *protocol.AvailabilityCertificate, b
 	defer running.mutex.Unlock()
 	if running.sum.AddBlobs(blob) == nil {
 		running.members = append(running.members, key.Unit)
+		a.publisher.metrics.accumulatedBlobs.Inc()
 	}
 }
 

@@ -149,7 +149,6 @@ func TestScrubbingReplacesCorruptAndDeletedFiles(t *testing.T) {
 	waitForModelFiles(t, node, 3, models...)
 }
 
-// With the default repair_delay, scrubbing starts only after the timeout of this test.
 func TestDamageFoundWhileServingIsRepaired(t *testing.T) {
 	cluster := startCluster(t, teststores.Options{})
 	blobs, models := runRounds(cluster, 3)
@@ -167,6 +166,9 @@ func TestDamageFoundWhileServingIsRepaired(t *testing.T) {
 		actual, _ := node.Send(transport.Request{Path: httpapi.FormatModelPath(models[0].Model)})
 		return protocol.HashBytes(actual) == models[0].Model
 	})
+	if count := node.GetMetric("fedledger_repair_scrubbing_passes_total", ""); count != 0 {
+		t.Fatalf("the repair waited for %v scrubbing passes", count)
+	}
 }
 
 func TestReplicasOfLostHoldersAreRebuilt(t *testing.T) {

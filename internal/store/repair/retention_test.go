@@ -43,10 +43,10 @@ func TestRetentionAfterFiveRounds(t *testing.T) {
 		retention                       protocol.Retention
 		firstBlobRound, firstModelRound int
 	}{
-		"models outlive blobs":                  {protocol.Retention{BlobRounds: 1, ModelRounds: 3}, 5, 3},
-		"base models of retained blobs remain":  {protocol.Retention{BlobRounds: 3, ModelRounds: 1}, 3, 2},
-		"models forever":                        {protocol.Retention{BlobRounds: 2}, 4, 0},
-		"blobs forever keep all of base models": {protocol.Retention{ModelRounds: 1}, 0, 0},
+		"models outlive blobs":                 {protocol.Retention{BlobRounds: 1, ModelRounds: 3}, 5, 3},
+		"base models of retained blobs remain": {protocol.Retention{BlobRounds: 3, ModelRounds: 1}, 3, 2},
+		"models forever":                       {protocol.Retention{BlobRounds: 2}, 4, 0},
+		"blobs forever keep all base models":   {protocol.Retention{ModelRounds: 1}, 0, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			cluster := startCluster(t, teststores.Options{Retention: test.retention, ChangeConfig: shortenRepairDelay})
@@ -120,8 +120,8 @@ func (d fullDisk) Create(path string, category pebblevfs.DiskWriteCategory) (vfs
 func TestRetentionProposalFreesFullDisks(t *testing.T) {
 	cluster := startCluster(t, teststores.Options{})
 	blobs, models := runRounds(cluster, 3)
+	cluster.StopDepots(protocol.AllDepots)
 	for _, node := range cluster.Nodes {
-		node.Crash()
 		node.WrapFS = func(fs vfs.FS) vfs.FS { return fullDisk{fs} }
 	}
 	cluster.StartDepots(protocol.AllDepots)

@@ -74,7 +74,7 @@ func (h *BlobHandlers) serveBlob(writer http.ResponseWriter, request *http.Reque
 	}
 	if file, err := h.options.Blobs.OpenSizedBlob(key, round.blobSize); err == nil {
 		defer file.Close()
-		writeContent(io.NewSectionReader(file, 0, int64(round.blobSize)))
+		writeContent(newVerifyingReader(file, int64(round.blobSize), key, h.options.OnDamagedBlob))
 		return nil
 	}
 	h.options.OnDamagedBlob(key)

@@ -62,7 +62,7 @@ func (h ReplicaHandlers) serveReplica(writer http.ResponseWriter, request *http.
 	defer file.Close()
 	info, err := file.Stat()
 	if err == nil {
-		writeBlob(writer, request, transport.CacheNever, key, io.NewSectionReader(file, 0, info.Size()))
+		writeBlob(writer, request, transport.CacheNever, key, newVerifyingReader(file, info.Size(), key, h.OnDamagedBlob))
 	}
 	return err
 }
