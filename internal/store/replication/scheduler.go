@@ -156,7 +156,7 @@ func (s *scheduler) rankCandidates(now time.Time, job *job, depots protocol.Depo
 		duration := link.estimateCompletion(now, job.round.BlobSize, s.transferLimit)
 		cost := duration
 		if !job.isPreferredDepot(depotIndex) {
-			cost = diversionFactor*max(duration, s.estimateFastestBusyLink(now, job.round.BlobSize)) + diversionDelay
+			cost = diversionFactor*max(duration, s.estimateFastestPreferredLink(now, job)) + diversionDelay
 		}
 		candidates = append(candidates, candidate{link: link, duration: duration, cost: cost})
 	}
@@ -164,17 +164,18 @@ func (s *scheduler) rankCandidates(now time.Time, job *job, depots protocol.Depo
 	return candidates
 }
 
-// estimateFastestBusyLink returns the shortest measured duration among the links in use, or
-// zero. The estimate of an idle link has decayed, but it shares the own uplink with them.
-func (s *scheduler) estimateFastestBusyLink(now time.Time, blobSize int) time.Duration {
+// estimateFastestPreferredLink returns a lower bound for the other links, whose estimates
+// decay while they are idle, although they share the own uplink. It is zero if all preferred
+// depots may be faulty.
+func (s *scheduler) estimateFastestPreferredLink(now time.Time, job *job) time.Duration {
 	var durations []time.Duration
-	for _, link := range s.links {
-		if len(link.transfers) > 0 {
-			durations = append(durations, link.speed.EstimateDuration(now, blobSize))
+	for peer, link := range s.links {
+		if job.isPreferredDepot(peer.DepotIndex) && s.directory.IsLive(peer) {
+			durations = append(durations, link.speed.EstimateDuration(now, job.round.BlobSize))
 		}
 	}
-	if len(durations) <= protocol.MaxFaultyDepots {
-		return 0 // All of them may be faulty.
+	if len(durations) == 0 || job.round.Quorum-1 <= protocol.MaxFaultyDepots {
+		return 0
 	}
 	return slices.Min(durations)
 }

@@ -1,0 +1,259 @@
+package blobfiles
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/vfs"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+const testRound = 7
+
+func openStore(t testing.TB, filesystem vfs.FS) *Store {
+	store, err := Open(Options{FS: filesystem, Directory: "/data/blobs"})
+	testchain.RequireCode(t, err, "")
+	return store
+}
+
+func newBlob(unitIndex int, content string) (Key, []byte) {
+	data := bytes.Repeat([]byte(content), 1024/len(content))
+	return Key{Round: testRound, Unit: protocol.PublicKey(protocol.HashValue(unitIndex)), Blob: protocol.HashBytes(data)}, data
+}
+
+// commitBlob writes data in two parts, with a suspension between them.
+func commitBlob(store *Store, key Key, data []byte) error {
+	partial, err := store.CreatePartial(key, len(data))
+	if err != nil {
+		return err
+	}
+	_, firstErr := partial.Write(data[:10])
+	suspendErr := partial.Suspend()
+	_, secondErr := partial.Write(data[10:])
+	return errors.Join(firstErr, suspendErr, secondErr, partial.Commit())
+}
+
+func requireNames(t *testing.T, store *Store, expectedKeys ...Key) {
+	t.Helper()
+	var expected []string
+	for _, key := range expectedKeys {
+		expected = append(expected, key.FormatName())
+	}
+	actual, err := store.fs.List(store.getRoundPath(testRound))
+	slices.Sort(expected)
+	slices.Sort(actual)
+	if err != nil || !slices.Equal(actual, expected) || store.pendingBytes.Load() != 0 {
+		t.Fatalf("files are %q with %d pending bytes and error %v, expected %q", actual, store.pendingBytes.Load(), err, expected)
+	}
+}
+
+// A crash before any operation, which keeps any part of the unsynced data, must keep every
+// committed blob and must not expose an incomplete one under its final name.
+func TestCrashAtEveryOperation(t *testing.T) {
+	memory, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 2))
+	var committedKeys []Key
+	checkCrashes := func(errorfs.Op) error {
+		for _, percent := range []int{0, 50, 50, 100} {
+			recovered := openStore(t, memory.CrashClone(pebblevfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random}))
+			keys, err := recovered.ListBlobs(testRound)
+			testchain.RequireCode(t, err, "")
+			for _, key := range slices.Concat(keys, committedKeys) {
+				testchain.RequireCode(t, recovered.ReadBlob(key, make([]byte, 1024)), "")
+				key.Loss++
+				_, err := recovered.CheckClaim(key)
+				testchain.RequireCode(t, err, protocol.CodeDuplicateUpdate)
+			}
+		}
+		return nil
+	}
+	store := openStore(t, errorfs.Wrap(memory, errorfs.InjectorFunc(checkCrashes)))
+	for unitIndex, write := range []func(*Store, Key, []byte) error{commitBlob, (*Store).PutBlob, commitBlob} {
+		key, data := newBlob(unitIndex, "a")
+		testchain.RequireCode(t, write(store, key, data), "")
+		committedKeys = append(committedKeys, key)
+	}
+	testchain.RequireCode(t, checkCrashes(errorfs.Op{}), "")
+}
+
+func TestFailureOfEveryOperationIsReported(t *testing.T) {
+	key, data := newBlob(0, "a")
+	for failingIndex := int32(0); ; failingIndex++ {
+		memory := vfs.NewCrashableMem()
+		var remainingCount atomic.Int32
+		store := openStore(t, errorfs.Wrap(memory, errorfs.InjectorFunc(func(errorfs.Op) error {
+			if remainingCount.Add(-1) == 0 {
+				return syscall.EIO
+			}
+			return nil
+		})))
+		remainingCount.Store(failingIndex + 1)
+		if commitBlob(store, key, data) == nil {
+			testchain.RequireCode(t, openStore(t, vfs.Crash(memory)).ReadBlob(key, make([]byte, len(data))), "")
+		}
+		if store.pendingBytes.Load() != 0 {
+			t.Fatalf("failure of operation %d leaves %d pending bytes", failingIndex, store.pendingBytes.Load())
+		}
+		if remainingCount.Load() > 0 {
+			return
+		}
+	}
+}
+
+func TestOneOfConcurrentEnvelopesCommits(t *testing.T) {
+	store := openStore(t, vfs.NewCrashableMem())
+	keys, errs := make([]Key, 16), make([]error, 16)
+	var writers sync.WaitGroup
+	for index := range keys {
+		key, data := newBlob(0, fmt.Sprintf("%02d", index))
+		keys[index] = key
+		writers.Go(func() { errs[index] = commitBlob(store, key, data) })
+	}
+	writers.Wait()
+	winnerIndex := slices.Index(errs, nil)
+	requireNames(t, store, keys[winnerIndex])
+	for _, err := range slices.Delete(errs, winnerIndex, winnerIndex+1) {
+		testchain.RequireCode(t, err, protocol.CodeDuplicateUpdate)
+	}
+}
+
+func TestInvalidContentLeavesNoFileOrClaim(t *testing.T) {
+	store := openStore(t, vfs.NewCrashableMem())
+	key, data := newBlob(0, "a")
+	_, otherData := newBlob(0, "b")
+	for expectedCode, content := range map[protocol.ErrorCode][]byte{
+		protocol.CodeHashMismatch: otherData, protocol.CodeTruncated: data[1:], protocol.CodeTooLarge: append(otherData, 0),
+	} {
+		partial, err := store.CreatePartial(key, len(data))
+		testchain.RequireCode(t, err, "")
+		_, _ = partial.Write(content) // Commit repeats its error.
+		testchain.RequireCode(t, partial.Commit(), expectedCode)
+	}
+	testchain.RequireCode(t, store.PutBlob(key, otherData), protocol.CodeHashMismatch)
+	requireNames(t, store)
+	key.Blob = protocol.HashBytes(otherData)
+	testchain.RequireCode(t, commitBlob(store, key, otherData), "")
+}
+
+func TestDeletedPartialFileIsNotResumed(t *testing.T) {
+	store := openStore(t, vfs.NewCrashableMem())
+	key, data := newBlob(0, "a")
+	partial, err := store.CreatePartial(key, len(data))
+	testchain.RequireCode(t, err, "")
+	_, err = partial.Write(data[:10])
+	testchain.RequireCode(t, errors.Join(err, partial.Suspend(), store.fs.Remove(partial.path)), "")
+	_, err = partial.Write(data[10:])
+	testchain.RequireCode(t, err, protocol.CodeTruncated)
+}
+
+func TestCorruptBlobIsDetectedAndReplaced(t *testing.T) {
+	store := openStore(t, vfs.NewCrashableMem())
+	key, data := newBlob(0, "a")
+	buffer := make([]byte, len(data))
+	if err := store.ReadBlob(key, buffer); !errors.Is(err, fs.ErrNotExist) {
+		t.Fatalf("error is %v, expected fs.ErrNotExist", err)
+	}
+	for _, corrupt := range [][]byte{nil, make([]byte, len(data)), append(slices.Clone(data), 0)} {
+		testchain.RequireCode(t, store.PutBlob(key, data), "")
+		testchain.RequireCode(t, store.ReadBlob(key, buffer), "")
+		testchain.RequireCode(t, vfs.WriteFileAtomic(store.fs, store.getBlobPath(key), corrupt), "")
+		testchain.RequireCode(t, store.ReadBlob(key, buffer), protocol.CodeHashMismatch)
+		testchain.RequireCode(t, store.CopyBlob(key, len(data), new(bytes.Buffer)), protocol.CodeHashMismatch)
+	}
+}
+
+func TestPruneKeepsOnlyCommittedBlobs(t *testing.T) {
+	store := openStore(t, vfs.NewCrashableMem())
+	manifest := &protocol.Manifest{Round: testRound}
+	var keys []Key
+	for unitIndex := range 3 {
+		key, data := newBlob(unitIndex, "a")
+		testchain.RequireCode(t, commitBlob(store, key, data), "")
+		keys = append(keys, key)
+	}
+	manifest.Updates = []protocol.CommittedUpdate{{Unit: keys[0].Unit, Blob: keys[0].Blob}, {Unit: keys[1].Unit}}
+	slices.SortFunc(manifest.Updates, func(a, b protocol.CommittedUpdate) int { return a.Unit.Compare(b.Unit) })
+	lateKey, data := newBlob(3, "a")
+	late, err := store.CreatePartial(lateKey, len(data))
+	testchain.RequireCode(t, err, "")
+	nextKey := lateKey
+	nextKey.Round++
+	testchain.RequireCode(t, commitBlob(store, nextKey, data), "")
+
+	testchain.RequireCode(t, store.PruneRound(manifest), "")
+	_, _ = late.Write(data) // Commit repeats its error.
+	testchain.RequireCode(t, late.Commit(), protocol.CodeRoundClosed)
+	requireNames(t, store, keys[0])
+	testchain.RequireCode(t, store.DeleteRound(testRound), "")
+	if rounds, err := store.ListRounds(); err != nil || !slices.Equal(rounds, []uint64{nextKey.Round}) || !store.Has(nextKey) {
+		t.Fatalf("rounds are %v with error %v, expected only the next round", rounds, err)
+	}
+}
+
+func TestReserveCountsTransfersInProgress(t *testing.T) {
+	memory := vfs.NewCrashableMem()
+	memory.TestingSetDiskUsage(pebblevfs.DiskUsage{AvailBytes: DefaultReserveBytes + 2047})
+	store := openStore(t, memory)
+	key, data := newBlob(0, "a")
+	partial, err := store.CreatePartial(key, len(data))
+	testchain.RequireCode(t, err, "")
+	testchain.RequireCode(t, store.PutBlob(key, data), protocol.CodeDiskFull)
+	partial.Discard()
+	testchain.RequireCode(t, store.PutBlob(key, data), "")
+}
+
+func FuzzParseName(f *testing.F) {
+	key, _ := newBlob(0, "a")
+	f.Add(key.FormatName())
+	f.Add("../" + key.FormatName())
+	f.Add("1.partial")
+	f.Fuzz(func(t *testing.T, name string) {
+		parsed, err := ParseName(testRound, name)
+		if err != nil {
+			testchain.RequireCode(t, err, protocol.CodeMalformed)
+		} else if parsed.FormatName() != name || len(name) != len(key.FormatName()) {
+			t.Fatalf("name %q parsed as %q", name, parsed.FormatName())
+		}
+	})
+}
+
+// BenchmarkCommit measures durable writes to the temporary directory by 32 writers.
+func BenchmarkCommit(b *testing.B) {
+	for _, size := range []int{1 << 10, 2 << 20} {
+		b.Run(fmt.Sprintf("%d_bytes", size), func(b *testing.B) {
+			store, err := Open(Options{FS: vfs.Default, Directory: b.TempDir()})
+			testchain.RequireCode(b, err, "")
+			data := make([]byte, size)
+			blobHash := protocol.HashBytes(data)
+			b.SetBytes(int64(size))
+			var unitIndex atomic.Int64
+			var writers sync.WaitGroup
+			for range 32 {
+				writers.Go(func() {
+					for index := unitIndex.Add(1); index <= int64(b.N); index = unitIndex.Add(1) {
+						partial, err := store.CreatePartial(Key{Unit: protocol.PublicKey(protocol.HashValue(index)), Blob: blobHash}, size)
+						if err == nil {
+							_, _ = partial.Write(data) // Commit repeats its error.
+							err = partial.Commit()
+						}
+						if err != nil {
+							b.Error(err)
+						}
+					}
+				})
+			}
+			writers.Wait()
+		})
+	}
+}
