@@ -144,12 +144,17 @@ func BenchmarkLongLedger(b *testing.B) {
 			}
 		})
 	}
-	measure("restart", func() (err error) {
-		testchain.RequireCode(b, db.Close(), "")
-		if db, err = Open(vfs.Default, directory, ledger.Network, nil); err == nil {
-			_, err = db.LoadChain()
+	b.Run("restart", func(b *testing.B) {
+		for b.Loop() {
+			b.StopTimer() // Close waits for the compactions that follow the bulk load.
+			testchain.RequireCode(b, db.Close(), "")
+			b.StartTimer()
+			var err error
+			if db, err = Open(vfs.Default, directory, ledger.Network, nil); err == nil {
+				_, err = db.LoadChain()
+			}
+			testchain.RequireCode(b, err, "")
 		}
-		return err
 	})
 	measure("head", func() error { _, err := db.BuildHead(signed); return err })
 	measure("consistency", func() error { _, err := checkpoint.ProveConsistency(1+random.Uint64N(size), size, db); return err })

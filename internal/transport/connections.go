@@ -145,14 +145,21 @@ type serverConnection struct {
 	owner   connectionOwner
 }
 
-// Write renews the deadline. TLS calls it once per record of at most 16 KiB.
-func (c *serverConnection) Write(data []byte) (int, error) {
-	if !c.hasWriteDeadline.Load() {
-		if err := c.Conn.SetWriteDeadline(time.Now().Add(defaultStallTimeout)); err != nil {
-			return 0, err
+// Write renews the deadline for each part of data, so that it limits a stall and not the
+// duration of a large response.
+func (c *serverConnection) Write(data []byte) (writtenSize int, _ error) {
+	for part := range slices.Chunk(data, maxUnsentSize) {
+		if !c.hasWriteDeadline.Load() {
+			if err := c.Conn.SetWriteDeadline(time.Now().Add(defaultStallTimeout)); err != nil {
+				return writtenSize, err
+			}
+		}
+		size, err := c.Conn.Write(part)
+		if writtenSize += size; err != nil {
+			return writtenSize, err
 		}
 	}
-	return c.Conn.Write(data)
+	return writtenSize, nil
 }
 
 func (c *serverConnection) SetWriteDeadline(deadline time.Time) error {

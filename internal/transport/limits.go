@@ -36,5 +36,11 @@ const (
 	shutdownTimeout = 2 * time.Second
 )
 
-// defaultStallTimeout limits the time without progress of a transfer, on both sides.
-const defaultStallTimeout = 30 * time.Second
+// Limits of both sides.
+const (
+	// defaultStallTimeout limits the time without progress of a transfer.
+	defaultStallTimeout = 30 * time.Second
+	// maxUnsentSize limits the bytes that the kernel has accepted but not yet sent, and the
+	// bytes of one write. The slowest link, 0.1 Mbit/s, sends them in 10 s.
+	maxUnsentSize = 128 << 10
+)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -192,7 +193,7 @@ func (o *ServerOptions) logPanic(request *http.Request) {
 	if value == nil {
 		return
 	}
-	if value != http.ErrAbortHandler {
+	if err, _ := value.(error); !errors.Is(err, http.ErrAbortHandler) {
 		o.Logger.Error("handler panicked", "path", SanitizeText(request.URL.Path), "value", value, "stack", string(debug.Stack()))
 	}
 	panic(http.ErrAbortHandler)

@@ -16,6 +16,9 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // Stack holds the replaceable layers of the network. A nil field selects the default,
@@ -37,7 +40,7 @@ func (s Stack) OpenListener(ctx context.Context, address string) (net.Listener, 
 		return s.Listen(ctx, "tcp", address)
 	}
 	// Every wait of a server has a timeout, so keepalive probes would only cost cellular data.
-	config := net.ListenConfig{KeepAlive: -1}
+	config := net.ListenConfig{KeepAlive: -1, Control: limitUnsentData}
 	return config.Listen(ctx, "tcp", address)
 }
 
@@ -49,4 +52,14 @@ func (s Stack) dial(ctx context.Context, network, address string) (net.Conn, err
 }
 
 // NewDialer returns the dialer of a Stack without Dial.
-func NewDialer() *net.Dialer { return &net.Dialer{KeepAlive: keepAliveIdleTime} }
+func NewDialer() *net.Dialer { return &net.Dialer{KeepAlive: keepAliveIdleTime, Control: limitUnsentData} }
+
+// limitUnsentData makes completed writes a measure of progress. By default the kernel accepts
+// megabytes at once, and a slow transfer then looks stalled while they drain. Accepted
+// connections inherit the option from their listener.
+func limitUnsentData(_, _ string, socket syscall.RawConn) error {
+	return socket.Control(func(descriptor uintptr) {
+		// A kernel without the option only measures progress more coarsely.
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentSize)
+	})
+}

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/ciderlane/fedledger/internal/httpapi"
 	"github.com/ciderlane/fedledger/internal/notify"
 	"github.com/ciderlane/fedledger/internal/transport"
@@ -92,15 +94,18 @@ func (m *Mirror) getFeedStart() uint64 {
 func (m *Mirror) followFeed(ctx context.Context, client *transport.Client, feedIndex int, target transport.Target) error {
 	connectionContext, origin := newSource(ctx, target)
 	defer origin.disconnect(nil)
-	timer := time.AfterFunc(checkpointTimeout, func() { origin.disconnect(errNoCheckpoint) })
-	defer timer.Stop()
-	path := fmt.Sprintf("%s?%s=%d", httpapi.PathFeed, httpapi.QueryFromHeight, m.getFeedStart())
+	connection := &feedConnection{
+		source: origin, state: &m.feeds[feedIndex], nextHeight: m.getFeedStart(),
+		checkpointTimer: time.AfterFunc(checkpointTimeout, func() { origin.disconnect(errNoCheckpoint) }),
+	}
+	defer connection.checkpointTimer.Stop()
+	path := fmt.Sprintf("%s?%s=%d", httpapi.PathFeed, httpapi.QueryFromHeight, connection.nextHeight)
 	response, err := client.Send(connectionContext, target, transport.Request{Path: path})
 	if err != nil {
 		return err
 	}
 	defer response.Body.Close()
-	err = m.readFeed(connectionContext, origin, &m.feeds[feedIndex], response.Body, func() { timer.Reset(checkpointTimeout) })
+	err = m.readFeed(connectionContext, connection, response.Body)
 	if connectionContext.Err() != nil {
 		err = context.Cause(connectionContext)
 	}
@@ -109,10 +114,21 @@ func (m *Mirror) followFeed(ctx context.Context, client *transport.Client, feedI
 	return err
 }
 
-// readFeed calls onProgress for each checkpoint that is new on this connection and not
-// behind the head. Only real commits can produce those: a larger false one is rejected.
-func (m *Mirror) readFeed(ctx context.Context, origin *source, state *feedState, body io.Reader, onProgress func()) error {
-	var checkpointSize uint64
+// feedConnection is the state of one response of httpapi.PathFeed.
+type feedConnection struct {
+	source *source
+	state  *feedState
+	// checkpointTimer ends the connection. Only a checkpoint that is new on the connection
+	// and not behind the head resets it. That takes real commits: a false one is rejected.
+	checkpointTimer *time.Timer
+	checkpointSize  uint64
+	nextHeight      uint64
+}
+
+// readFeed limits the rate of the items that bring no progress, so that a hostile validator
+// cannot occupy the link or a core with them.
+func (m *Mirror) readFeed(ctx context.Context, connection *feedConnection, body io.Reader) error {
+	limiter := rate.NewLimiter(maxRedundantBytesPerSecond, maxRedundantBytesPerSecond)
 	for {
 		frame, err := protocol.ReadFrame(body, maxFeedItemSize)
 		if err != nil {
@@ -122,18 +138,43 @@ func (m *Mirror) readFeed(ctx context.Context, origin *source, state *feedState,
 		if err != nil {
 			return err
 		}
-		state.isConnected.Store(true)
+		connection.state.isConnected.Store(true)
+		isProgress, err := connection.advancePosition(item, m.GetHead().GetSize())
+		if err == nil && !isProgress {
+			err = limiter.WaitN(ctx, len(frame))
+		}
+		if err != nil {
+			return err
+		}
 		if item.Block == nil && item.Checkpoint == nil {
-			state.lastHeartbeat.Store(&heartbeat{time: m.options.Now(), height: m.GetSnapshot().Header.Height})
-			continue
-		}
-		if signed := item.Checkpoint; signed != nil && signed.Checkpoint.Size > checkpointSize {
-			if checkpointSize = signed.Checkpoint.Size; checkpointSize >= m.GetHead().GetSize() {
-				onProgress()
-			}
-		}
-		if err := m.deliver(ctx, origin, *item, len(frame)); err != nil {
+			connection.state.lastHeartbeat.Store(&heartbeat{time: m.options.Now(), height: m.GetSnapshot().Header.Height})
+		} else if err := m.deliver(ctx, connection.source, *item, len(frame)); err != nil {
 			return err
 		}
 	}
+}
+
+// advancePosition reports whether item has the next block or a current checkpoint.
+func (c *feedConnection) advancePosition(item *httpapi.FeedItem, headSize uint64) (isProgress bool, _ error) {
+	if item.Block != nil {
+		if err := checkHeight(item.Block, c.nextHeight); err != nil {
+			return false, err
+		}
+		c.nextHeight++
+		isProgress = true
+	}
+	if signed := item.Checkpoint; signed != nil && signed.Checkpoint.Size > c.checkpointSize {
+		if c.checkpointSize = signed.Checkpoint.Size; c.checkpointSize >= headSize {
+			c.checkpointTimer.Reset(checkpointTimeout)
+			isProgress = true
+		}
+	}
+	return isProgress, nil
+}
+
+func checkHeight(block *protocol.CommittedBlock, expected uint64) error {
+	if actual := block.Block.Header.Height; actual != expected {
+		return fmt.Errorf("block has height %d, expected %d", actual, expected)
+	}
+	return nil
 }

@@ -16,6 +16,9 @@ const (
 	maxQueuedSize = 2 * maxFeedItemSize
 	// maxGroupLength limits the items that share one fsync.
 	maxGroupLength = 1024
+	// maxRedundantBytesPerSecond limits the heartbeats (3 bytes) and stale checkpoints (400 bytes)
+	// that are read from a feed.
+	maxRedundantBytesPerSecond = 32 << 10
 	// stallTimeout ends a connection without traffic. A live feed has heartbeats.
 	stallTimeout = 4 * time.Second
 	// checkpointTimeout replaces a feed that delivers no current checkpoint. An idle

@@ -16,7 +16,7 @@ import (
 // none is connected, the head has stopped, or the checkpoint of a validator change is missing.
 func (m *Mirror) pollStores(ctx context.Context, client *transport.Client) {
 	var (
-		targetIndex  int
+		pollCount    int
 		headSize     uint64
 		headDuration time.Duration
 	)
@@ -28,13 +28,10 @@ func (m *Mirror) pollStores(ctx context.Context, client *transport.Client) {
 			continue
 		}
 		targets := m.listStoreTargets()
-		targetIndex %= len(targets)
-		err := m.pollStore(ctx, client, targets[targetIndex])
-		if err != nil {
-			m.options.Logger.Debug("poll of a store failed", "source", targets[targetIndex].URL, "error", err)
-		}
-		if err != nil || m.GetHead().GetSize() == headSize {
-			targetIndex++
+		target := targets[pollCount%len(targets)]
+		pollCount++ // Also after a success: a hostile store could release one block per poll.
+		if err := m.pollStore(ctx, client, target); err != nil {
+			m.options.Logger.Debug("poll of a store failed", "source", target.URL, "error", err)
 		}
 		// Progress by polling does not show that the feeds have recovered.
 		headSize = m.GetHead().GetSize()
@@ -94,8 +91,8 @@ func (m *Mirror) fetchBlocks(ctx context.Context, client *transport.Client, orig
 		if err != nil {
 			return err
 		}
-		if actual := block.Block.Header.Height; actual != height {
-			return fmt.Errorf("block has height %d, expected %d", actual, height)
+		if err := checkHeight(block, height); err != nil {
+			return err
 		}
 		if err := m.deliver(ctx, origin, httpapi.FeedItem{Block: block}, len(frame)); err != nil {
 			return err
