@@ -2,8 +2,8 @@
 // the proofs that readers request.
 //
 // One goroutine writes, through batches. Any goroutine may read, and sees a block only
-// after it is durable. A missing item is an error with protocol.CodeNotFound. Opening
-// the database and building a proof take time logarithmic in the length of the ledger.
+// after it is durable. A missing item is an error with protocol.CodeNotFound. A restart
+// reads no block before the current round, and a proof reads O(log n) hashes.
 //
 // A key is one byte, followed by big-endian uint64 numbers, hashes or public keys:
 //

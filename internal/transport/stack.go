@@ -52,7 +52,9 @@ func (s Stack) dial(ctx context.Context, network, address string) (net.Conn, err
 }
 
 // NewDialer returns the dialer of a Stack without Dial.
-func NewDialer() *net.Dialer { return &net.Dialer{KeepAlive: keepAliveIdleTime, Control: limitUnsentData} }
+func NewDialer() *net.Dialer {
+	return &net.Dialer{KeepAlive: keepAliveIdleTime, Control: limitUnsentData}
+}
 
 // limitUnsentData makes completed writes a measure of progress. By default the kernel accepts
 // megabytes at once, and a slow transfer then looks stalled while they drain. Accepted
