@@ -51,7 +51,8 @@ type Options struct {
 	// SignatureCache is shared by the clients of one process, if there are many.
 	SignatureCache *SignatureCache
 	// FailoverTimeout is how long a depot may make no progress, or withhold a receipt or the
-	// next round. The default is a fifth of the round period, from 250 ms to 5 s.
+	// next round. The default is a fifth of the round period, from 250 ms to 5 s; an upload
+	// extends it to a third of the time left, up to 5 s.
 	FailoverTimeout time.Duration
 	// RetryDuration is how long a read repeats requests that fail with a retryable error.
 	// The default is 10 s.

@@ -75,7 +75,8 @@ func (d *download) resumeFrom(ctx context.Context, current source, limits *timeo
 		err = markInvalid(checkHash("content", protocol.Hash(d.hasher.Sum(nil)), d.expectedHash))
 	}
 	response, isRefusal := errors.AsType[*transport.ResponseError](err)
-	if !errors.Is(err, ErrVerification) && !(isRefusal && response.Status == http.StatusRequestedRangeNotSatisfiable) {
+	isPrefixTooLong := isRefusal && response.Status == http.StatusRequestedRangeNotSatisfiable
+	if !errors.Is(err, ErrVerification) && !isPrefixTooLong {
 		d.lastSource = current
 		return err
 	}

@@ -39,12 +39,6 @@ func countGroups(sources []source) int {
 	return len(groups)
 }
 
-// moveToFront returns sources with those that satisfy isPreferred first, in the same order.
-func moveToFront(sources []source, isPreferred func(source) bool) []source {
-	others := slices.DeleteFunc(slices.Clone(sources), isPreferred)
-	return append(slices.DeleteFunc(sources, func(s source) bool { return !isPreferred(s) }), others...)
-}
-
 // penalty records the recent failures of a store, a depot or a mirror.
 type penalty struct {
 	failureCount int

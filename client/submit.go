@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -53,7 +54,10 @@ func (c *Client) Submit(ctx context.Context, key *protocol.PrivateKey, update *U
 	}
 	s := &submission{client: c, key: key, update: update, envelope: envelope, limits: c.newTimeouts(ctx), polls: map[source]chan struct{}{}}
 	if timeLeft := c.GetTimeLeft(); timeLeft > 0 && view.GetRound().Number == envelope.Round {
+		// Each of two hostile depots may use a third of the time left. An earlier failover in a
+		// short round would only add work to a network that is slow because it is saturated.
 		s.limits.budget = max(s.limits.stall, timeLeft/protocol.WeakQuorum)
+		s.limits.stall = cmp.Or(c.failoverTimeout, min(maxFailoverTimeout, s.limits.budget))
 	}
 	var offerContext context.Context
 	offerContext, s.cancel = context.WithCancel(ctx)

@@ -88,10 +88,15 @@ func (d *Daemon) downloadModel(ctx context.Context, file client.ModelFile) ([]by
 }
 
 func (d *Daemon) installModel(view *client.View, file client.ModelFile, content []byte) error {
+	// After a power loss between the two files, an empty record causes a refresh, whereas the
+	// old record would describe a model that is gone.
+	d.state.Model = InstalledModel{}
+	d.saveState()
 	if err := vfs.WriteFileAtomic(d.config.FS, d.config.ModelPath, content); err != nil {
 		return err
 	}
 	d.recordModel(view, file)
+	d.saveState()
 	d.logger.Info("model installed", "round", file.Round, "source", file.Hash, "path", d.config.ModelPath)
 	return nil
 }

@@ -188,6 +188,9 @@ func (d *Daemon) resendPendingUpdate(ctx context.Context, currentRound uint64) b
 		return false
 	}
 	round := signed.Envelope.Envelope.Round
+	if d.files.hasReceipt(round) {
+		return round == currentRound
+	}
 	if round == currentRound {
 		err = d.reserveBytes(int(signed.Size))
 	}

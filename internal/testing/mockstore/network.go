@@ -10,7 +10,6 @@ import (
 	"context"
 	"log/slog"
 	"sync"
-	"testing"
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/aggregate"
@@ -22,6 +21,9 @@ import (
 
 // RoundPeriod is long enough that no deadline passes during a test.
 const RoundPeriod = 5 * time.Minute
+
+// Scope is the lifetime of a Network, usually a testing.TB.
+type Scope interface{ Cleanup(func()) }
 
 // Options selects the genesis. Zero fields have defaults.
 type Options struct {
@@ -48,8 +50,7 @@ func NewModel(elementCount int) *tensor.Model {
 }
 
 // Start returns a network in which round 1 is open. It stops when the test ends.
-func Start(t testing.TB, options Options) *Network {
-	t.Helper()
+func Start(scope Scope, options Options) *Network {
 	model := cmp.Or(options.Model, NewModel(300))
 	config := testchain.NewConfig(cmp.Or(options.SampleSize, len(options.Units), 8))
 	config.Schema = *requireValue(tensor.InferSchema(model, tensor.SchemaOptions{}))
@@ -59,7 +60,7 @@ func Start(t testing.TB, options Options) *Network {
 	fixture := testchain.NewFixture(testchain.Options{
 		Config: config, Model: files.Hashes, Retention: options.Retention,
 		Endpoints: func(depotIndex int) protocol.Endpoints {
-			listeners[depotIndex] = openSocket(t)
+			listeners[depotIndex] = openSocket(scope)
 			return newEndpoints(listeners[depotIndex].Addr().String())
 		},
 	})
@@ -73,22 +74,21 @@ func Start(t testing.TB, options Options) *Network {
 	network := &Network{History: newHistory(fixture, files)}
 	network.AppendEntries()
 	for depotIndex, listener := range listeners {
-		network.Stores[depotIndex] = startStore(t, network.History, listener, fixture.StoreKeys[depotIndex])
+		network.Stores[depotIndex] = startStore(scope, network.History, listener, fixture.StoreKeys[depotIndex])
 	}
 	return network
 }
 
 // ReplaceDepot starts a store with new keys, at the old address or a new one, and commits the
 // proposal that installs it when the next round opens.
-func (n *Network) ReplaceDepot(t testing.TB, depotIndex int, name string, shouldKeepAddress bool) {
-	t.Helper()
+func (n *Network) ReplaceDepot(scope Scope, depotIndex int, name string, shouldKeepAddress bool) {
 	n.Stores[depotIndex].Stop()
 	operatorKey, validatorKey, storeKey := testchain.DeriveKey(name, 0), testchain.DeriveKey(name, 1), testchain.DeriveKey(name, 2)
 	listener := n.Stores[depotIndex].socket
 	if !shouldKeepAddress {
-		listener = openSocket(t)
+		listener = openSocket(scope)
 	}
-	n.Stores[depotIndex] = startStore(t, n.History, listener, storeKey)
+	n.Stores[depotIndex] = startStore(scope, n.History, listener, storeKey)
 	depot := testchain.NewDepot(name, operatorKey, validatorKey, storeKey)
 	depot.Endpoints = newEndpoints(listener.Addr().String())
 	n.Modify(func(ledger *testchain.Ledger) {
@@ -101,23 +101,19 @@ func newEndpoints(address string) protocol.Endpoints {
 	return protocol.Endpoints{ValidatorAddress: "validator.invalid:7400", Stores: []protocol.Store{{Name: "store-0", Address: address}}}
 }
 
-func startStore(t testing.TB, history *History, listener *socket, key *protocol.PrivateKey) *Store {
-	t.Helper()
+func startStore(scope Scope, history *History, listener *socket, key *protocol.PrivateKey) *Store {
 	store := newStore(history, listener, key.GetPublicKey())
 	attached := listener.attachStore()
 	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup
 	group.Go(func() {
-		if err := (transport.Stack{}).Serve(ctx, attached, transport.ServerOptions{Handler: store, Key: key, Logger: slog.New(slog.DiscardHandler)}); err != nil {
-			t.Errorf("serve the mock store: %v", err)
-		}
+		requireSuccess((transport.Stack{}).Serve(ctx, attached, transport.ServerOptions{Handler: store, Key: key, Logger: slog.New(slog.DiscardHandler)}))
 	})
 	store.Stop = func() {
 		cancel()
 		group.Wait()
 	}
-	context.AfterFunc(t.Context(), cancel)
-	t.Cleanup(store.Stop)
+	scope.Cleanup(store.Stop)
 	return store
 }
 

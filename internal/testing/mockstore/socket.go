@@ -4,7 +4,6 @@ import (
 	"context"
 	"net"
 	"sync"
-	"testing"
 )
 
 // socket is a port that the test owns until it ends, so that a client of a stopped store cannot
@@ -37,14 +36,13 @@ func (a *attachment) Close() error {
 	return nil
 }
 
-func openSocket(t testing.TB) *socket {
-	t.Helper()
-	s := &socket{Listener: requireValue(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0"))}
+func openSocket(scope Scope) *socket {
+	s := &socket{Listener: requireValue(new(net.ListenConfig).Listen(context.Background(), "tcp", "127.0.0.1:0"))}
 	s.attachStore()
 	var group sync.WaitGroup
 	group.Go(s.forwardConnections)
-	t.Cleanup(func() {
-		_ = s.Listener.Close()
+	scope.Cleanup(func() {
+		_ = s.Close()
 		s.attachStore().cancel()
 		group.Wait()
 	})
