@@ -10,11 +10,15 @@ import (
 	"github.com/ciderlane/fedledger/internal/transport"
 )
 
-// parseWaitDuration returns how long request may wait.
-func parseWaitDuration(request *http.Request) (time.Duration, error) {
+// startLongPoll returns a context that ends when request may wait no longer.
+func startLongPoll(request *http.Request) (context.Context, context.CancelFunc, error) {
 	const maxSeconds = uint64(httpapi.MaxLongPollDuration / time.Second)
 	seconds, err := transport.ParseQueryUint(request, httpapi.QueryWaitSeconds, maxSeconds)
-	return time.Duration(min(seconds, maxSeconds)) * time.Second, err
+	if err != nil {
+		return nil, nil, err
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), time.Duration(min(seconds, maxSeconds))*time.Second)
+	return ctx, cancel, nil
 }
 
 // serveHead answers a long poll that times out with the current head.
@@ -25,11 +29,10 @@ func (h *LedgerHandlers) serveHead(writer http.ResponseWriter, request *http.Req
 		if err != nil {
 			return err
 		}
-		waitDuration, err := parseWaitDuration(request)
+		ctx, cancel, err := startLongPoll(request)
 		if err != nil {
 			return err
 		}
-		ctx, cancel := context.WithTimeout(request.Context(), waitDuration)
 		defer cancel()
 		if head = h.mirror.WaitForRound(ctx, afterRound); head.GetState().Round.Number <= afterRound {
 			cacheControl = transport.CacheNever // A cached timeout would end the next poll at once.
@@ -55,11 +58,10 @@ func (h *LedgerHandlers) serveReceipt(writer http.ResponseWriter, request *http.
 	if err != nil {
 		return err
 	}
-	waitDuration, err := parseWaitDuration(request)
+	ctx, cancel, err := startLongPoll(request)
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(request.Context(), waitDuration)
 	defer cancel()
 	head, location, err := h.mirror.WaitForUpdate(ctx, round, unit)
 	if err != nil {
