@@ -90,6 +90,28 @@ func Decode[T any](data []byte) (*T, error) {
 	return value, nil
 }
 
+// List is an array whose elements contain arrays themselves. It is decoded one element at
+// a time, up to the first invalid one. The CBOR library instead continues after an error,
+// and would allocate a signature for every byte of a malformed block.
+type List[T any] []T
+
+// UnmarshalCBOR implements cbor.Unmarshaler.
+func (l *List[T]) UnmarshalCBOR(data []byte) error {
+	var elements []cbor.RawMessage
+	if err := decodingMode.Unmarshal(data, &elements); err != nil {
+		return err
+	}
+	*l = make(List[T], len(elements))
+	for index, encoded := range elements {
+		element, err := Decode[T](encoded)
+		if err != nil {
+			return fmt.Errorf("element %d: %w", index, err)
+		}
+		(*l)[index] = *element
+	}
+	return nil
+}
+
 // versioned marks the formats whose first field is FormatVersion.
 type versioned interface{ markVersioned() }
 

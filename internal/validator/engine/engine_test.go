@@ -1,8 +1,10 @@
 package engine
 
 import (
+	"bytes"
 	"log/slog"
 	"math"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -226,6 +228,31 @@ func TestPoolKeepsValidEntriesWithinEachDepotsQuota(t *testing.T) {
 	e.deliverBlocks()
 	if actual := e.GetStatus().PendingEntryCount; actual != 1 {
 		t.Fatalf("pool holds %d entries after the commit, expected 1", actual)
+	}
+}
+
+func TestMalformedMessageAllocatesLittle(t *testing.T) {
+	const certificateCount, maxAllocation = 64, 32 << 20
+	signatures := protocol.MultiSignature{Signatures: make([]protocol.Signature, protocol.MaxArrayLength)}
+	// CBOR null stands in for each signature, so one byte would allocate 64.
+	encodedSignatures := bytes.ReplaceAll(protocol.Encode(signatures), protocol.Encode(protocol.Signature{}), protocol.Encode(nil))
+	marker := protocol.MultiSignature{Signers: math.MaxUint8}
+	timeouts := slices.Repeat([]protocol.VoteCertificate{{Signatures: marker}}, certificateCount)
+	entries := slices.Repeat([]protocol.Entry{{Model: &protocol.ModelCertificate{Attestations: marker}}}, certificateCount)
+	for index, message := range []*Message{
+		{Consensus: &consensus.Message{Proposal: &consensus.Proposal{Timeouts: timeouts}}},
+		{Consensus: &consensus.Message{Block: &protocol.Block{Entries: entries}}},
+		{Entries: entries},
+	} {
+		data := bytes.ReplaceAll(protocol.Encode(message), protocol.Encode(marker), encodedSignatures)
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		_, err := DecodeMessage(data)
+		runtime.ReadMemStats(&after)
+		testchain.RequireCode(t, err, protocol.CodeMalformed)
+		if allocation := after.TotalAlloc - before.TotalAlloc; allocation > maxAllocation {
+			t.Errorf("message %d of %d bytes allocated %d bytes, expected at most %d", index, len(data), allocation, maxAllocation)
+		}
 	}
 }
 
