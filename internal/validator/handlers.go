@@ -72,7 +72,7 @@ func (v *Validator) serveEntries(writer http.ResponseWriter, request *http.Reque
 			writer.WriteHeader(http.StatusAccepted)
 			return nil
 		}
-		entries = v.verifier.filterEntries(v.view.Load().snapshot, entries, v.readClocks().Wall)
+		entries = v.verifier.filterSubmission(v.view.Load().snapshot, entries, v.readClocks().Wall)
 		if len(entries) > 0 && v.enqueueInput(ctx, sender, &engine.Message{Entries: entries}, limits.inputQuota, size) != nil {
 			return errCanceled
 		}
@@ -111,6 +111,21 @@ func newFrameStream(writer http.ResponseWriter) *frameStream {
 	return &frameStream{writer: writer}
 }
 
+// abortWhenDone interrupts a blocked write when ctx ends. The handler calls the result
+// before it returns.
+func (s *frameStream) abortWhenDone(ctx context.Context) (stop func()) {
+	aborted := make(chan struct{})
+	cancelAbort := context.AfterFunc(ctx, func() {
+		defer close(aborted)
+		_ = http.NewResponseController(s.writer).SetWriteDeadline(time.Now()) // It fails only for a closed connection.
+	})
+	return func() {
+		if !cancelAbort() {
+			<-aborted
+		}
+	}
+}
+
 func (s *frameStream) writeFrame(frame []byte) {
 	if s.err == nil {
 		_, s.err = s.writer.Write(frame)
@@ -147,9 +162,9 @@ func (v *Validator) serveFeed(writer http.ResponseWriter, request *http.Request)
 	}
 	defer limits.feeds.Release(1)
 	position := feed{validator: v, stream: newFrameStream(writer), nextHeight: fromHeight}
-	heartbeat := time.NewTimer(httpapi.FeedHeartbeatInterval)
+	heartbeat := time.NewTicker(httpapi.FeedHeartbeatInterval)
 	defer heartbeat.Stop()
-	for ctx := request.Context(); ctx.Err() == nil; heartbeat.Reset(httpapi.FeedHeartbeatInterval) {
+	for ctx := request.Context(); ctx.Err() == nil; {
 		view := v.view.Load()
 		if _, err := v.findDepotLimits(request); err != nil || position.writeItems(ctx, view) != nil {
 			break

@@ -93,7 +93,10 @@ func (v *Validator) serveMessages(writer http.ResponseWriter, request *http.Requ
 	case peerLink.redial <- struct{}{}:
 	default:
 	}
-	queue.writeFrames(ctx, newFrameStream(writer))
+	stream := newFrameStream(writer)
+	// A peer that never reads must not keep the queues of replaced streams in memory.
+	defer stream.abortWhenDone(ctx)()
+	queue.writeFrames(ctx, stream)
 	return nil
 }
 
@@ -164,9 +167,8 @@ func (v *Validator) readMessages(client *transport.Client, peerLink *link, quota
 func (v *Validator) verifyMessageEntries(message *engine.Message) {
 	snapshot, now := v.view.Load().snapshot, v.readClocks().Wall
 	if len(message.Entries) > 0 {
-		message.Entries = v.verifier.filterEntries(snapshot, message.Entries, now)
+		message.Entries = v.verifier.filterSubmission(snapshot, message.Entries, now)
 	} else if message.Consensus != nil && message.Consensus.Proposal != nil && message.Consensus.GetHeight() > snapshot.Header.Height {
-		entries := message.Consensus.Proposal.Block.Entries
-		v.verifier.filterEntries(snapshot, entries[:min(len(entries), protocol.MaxBlockEntries)], now)
+		v.verifier.verifyBlockEntries(snapshot, &message.Consensus.Proposal.Block, now)
 	}
 }

@@ -83,6 +83,11 @@ func (v *Validator) applyInput(queued input) {
 	} else {
 		v.engine.Receive(v.readClocks(), queued.sender, message)
 	}
+	for _, entry := range message.Entries {
+		if entry.Update != nil && v.engine.IsUpdatePending(&entry.Update.Envelope.Envelope) {
+			v.verifier.markUpdateKnown(&entry.Update.Envelope.Envelope)
+		}
+	}
 }
 
 func (v *Validator) persistWrites(ready *engine.Ready) error {
@@ -137,6 +142,9 @@ func (v *Validator) transmitMessage(message *engine.Message, recipients ...proto
 
 func (v *Validator) reportEvents(ready *engine.Ready) {
 	for _, commit := range ready.Commits {
+		for _, update := range commit.Result.Updates {
+			v.verifier.markUpdateKnown(&update.Certificate.Envelope.Envelope)
+		}
 		v.metrics.committedEntries.Add(float64(len(commit.Result.Block.Entries)))
 		if commit.Certificate.Vote.View > 1 {
 			v.metrics.viewChanges.Inc()

@@ -152,6 +152,9 @@ func TestEntriesAreVerifiedOnceAndInvalidOnesAreIgnored(t *testing.T) {
 		requireNoError(t, cluster.postEntries(nodeIndex, encodeEntries(entries[:entryCount]...)))
 	}
 	cluster.followFeed(0, nil, func(snapshot *chain.Snapshot) bool { return snapshot.Header.UpdateCount == entryCount })
+	// A second certificate of a committed update needs no verification.
+	committed := entries[0].Update
+	requireNoError(t, cluster.postEntries(0, encodeEntries(cluster.ledger.CertifyEnvelope(committed.Envelope, committed.SquaredNorms, testchain.FirstQuorum<<1))))
 	if actual := testutil.ToFloat64(cluster.nodes[0].validator.metrics.verifiedEntries); actual != entryCount+1 {
 		t.Fatalf("node 0 verified %v entries, expected %d", actual, entryCount+1)
 	}

@@ -17,7 +17,15 @@ import (
 type entryVerifier struct {
 	// verifications is keyed by the hash of the entry and the store keys.
 	verifications *lru.Cache[protocol.Hash, *verification]
-	verifiedCount prometheus.Counter
+	knownUpdates  *lru.Cache[updateKey, struct{}]
+	// submissionSlots limits concurrent verifications, so that the engine keeps a core.
+	submissionSlots chan struct{}
+	verifiedCount   prometheus.Counter
+}
+
+type updateKey struct {
+	round uint64
+	unit  protocol.PublicKey
 }
 
 // verification makes concurrent callers wait for the first one.
@@ -27,8 +35,11 @@ type verification struct {
 }
 
 func newEntryVerifier(verifiedCount prometheus.Counter) *entryVerifier {
-	verifications, _ := lru.New[protocol.Hash, *verification](verificationCacheLength) // New fails only for a length below 1.
-	return &entryVerifier{verifications: verifications, verifiedCount: verifiedCount}
+	v := &entryVerifier{submissionSlots: make(chan struct{}, max(runtime.GOMAXPROCS(0)-1, 1)), verifiedCount: verifiedCount}
+	// lru.New fails only for a length below 1.
+	v.verifications, _ = lru.New[protocol.Hash, *verification](verificationCacheLength)
+	v.knownUpdates, _ = lru.New[updateKey, struct{}](verificationCacheLength)
+	return v
 }
 
 // verifyEntry is a chain.EntryVerifier for one network.
@@ -59,30 +70,56 @@ func (v *entryVerifier) checkEntry(snapshot *chain.Snapshot, entry *protocol.Ent
 	return v.verifyEntry(snapshot.NetworkID, snapshot.StoreKeys, entry)
 }
 
-// filterEntries verifies entries in parallel and returns those that may be valid after
-// snapshot. Only a faulty depot sends an invalid signature, so the first one ends the work.
-func (v *entryVerifier) filterEntries(snapshot *chain.Snapshot, entries []protocol.Entry, now protocol.Timestamp) []protocol.Entry {
-	isValid := make([]bool, len(entries))
+// markUpdateKnown records that the unit of envelope has a pending or committed update.
+func (v *entryVerifier) markUpdateKnown(envelope *protocol.Envelope) {
+	v.knownUpdates.Add(updateKey{envelope.Round, envelope.Unit}, struct{}{})
+}
+
+// filterSubmission returns the entries that may be valid after snapshot and are not known.
+// A unit that fails over has several certificates, of which one suffices.
+func (v *entryVerifier) filterSubmission(snapshot *chain.Snapshot, entries []protocol.Entry, now protocol.Timestamp) (accepted []protocol.Entry) {
+	isAccepted := make([]bool, len(entries))
+	checkInParallel(len(entries), func(index int) error {
+		v.submissionSlots <- struct{}{}
+		defer func() { <-v.submissionSlots }()
+		if update := entries[index].Update; update != nil && v.knownUpdates.Contains(updateKey{update.Envelope.Envelope.Round, update.Envelope.Envelope.Unit}) {
+			return nil
+		}
+		err := v.checkEntry(snapshot, &entries[index], now)
+		isAccepted[index] = err == nil
+		return err
+	})
+	for index := range entries {
+		if isAccepted[index] {
+			accepted = append(accepted, entries[index])
+		}
+	}
+	return accepted
+}
+
+// verifyBlockEntries fills the cache for a proposed block. It does not queue behind
+// submissions, because the view timer runs.
+func (v *entryVerifier) verifyBlockEntries(snapshot *chain.Snapshot, block *protocol.Block, now protocol.Timestamp) {
+	checkInParallel(min(len(block.Entries), protocol.MaxBlockEntries), func(index int) error {
+		return v.checkEntry(snapshot, &block.Entries[index], now)
+	})
+}
+
+// checkInParallel calls check for the indexes below count. Only a faulty depot sends an
+// invalid signature, so the first one ends the work.
+func checkInParallel(count int, check func(index int) error) {
 	var nextIndex atomic.Int64
-	verifyRemaining := func() {
-		for index := nextIndex.Add(1) - 1; index < int64(len(entries)); index = nextIndex.Add(1) - 1 {
-			err := v.checkEntry(snapshot, &entries[index], now)
-			if isValid[index] = err == nil; protocol.GetErrorCode(err) == protocol.CodeInvalidSignature {
-				nextIndex.Store(int64(len(entries)))
+	checkRemaining := func() {
+		for index := nextIndex.Add(1) - 1; index < int64(count); index = nextIndex.Add(1) - 1 {
+			if protocol.GetErrorCode(check(int(index))) == protocol.CodeInvalidSignature {
+				nextIndex.Store(int64(count))
 			}
 		}
 	}
 	var workers sync.WaitGroup
-	for range min(runtime.GOMAXPROCS(0), len(entries)) - 1 {
-		workers.Go(verifyRemaining)
+	for range min(runtime.GOMAXPROCS(0), count) - 1 {
+		workers.Go(checkRemaining)
 	}
-	verifyRemaining()
+	checkRemaining()
 	workers.Wait()
-	var valid []protocol.Entry
-	for index := range entries {
-		if isValid[index] {
-			valid = append(valid, entries[index])
-		}
-	}
-	return valid
 }

@@ -31,7 +31,8 @@ type Config struct {
 	SigningRecord SigningRecord
 	// Nonce must differ from that of every earlier start.
 	Nonce Nonce
-	// BootstrapPeers are sources of blocks in addition to the roster.
+	// BootstrapPeers are sources of blocks in addition to the roster, until the validator
+	// has caught up.
 	BootstrapPeers []Peer
 }
 

@@ -82,9 +82,10 @@ type peerTable struct {
 	list  []*peer
 	keys  []protocol.PublicKey
 	byKey map[protocol.PublicKey]*peer
-	// rosterHash and retiredHeights are the inputs from which the table was built.
-	rosterHash     protocol.Hash
-	retiredHeights []uint64
+	// The fields of this group are the inputs from which the table was built.
+	rosterHash        protocol.Hash
+	retiredHeights    []uint64
+	hasBootstrapPeers bool
 
 	heartbeatTime time.Duration
 	lastHeartbeat Heartbeat
@@ -93,11 +94,16 @@ type peerTable struct {
 // refreshPeers rebuilds the table if its inputs changed. A key keeps its state.
 func (e *Engine) refreshPeers() {
 	table, retiredHeights := &e.peers, e.listRetiredHeights()
-	if table.rosterHash == e.snapshot.State.Roster && slices.Equal(table.retiredHeights, retiredHeights) {
+	hasBootstrapPeers := !e.restart.isFinished && len(e.config.BootstrapPeers) > 0
+	if table.rosterHash == e.snapshot.State.Roster && slices.Equal(table.retiredHeights, retiredHeights) && table.hasBootstrapPeers == hasBootstrapPeers {
 		return
 	}
 	// The first address of a key is used, and the local roster may be years old.
-	candidates := appendRoster(slices.Clone(e.config.BootstrapPeers), e.snapshot.Roster)
+	var candidates []Peer
+	if hasBootstrapPeers {
+		candidates = slices.Clone(e.config.BootstrapPeers)
+	}
+	candidates = appendRoster(candidates, e.snapshot.Roster)
 	for _, height := range retiredHeights {
 		roster, err := e.readRoster(height)
 		if err != nil {
@@ -107,7 +113,7 @@ func (e *Engine) refreshPeers() {
 		candidates = appendRoster(candidates, roster)
 	}
 	previous := table.byKey
-	table.rosterHash, table.retiredHeights = e.snapshot.State.Roster, retiredHeights
+	table.rosterHash, table.retiredHeights, table.hasBootstrapPeers = e.snapshot.State.Roster, retiredHeights, hasBootstrapPeers
 	table.list, table.keys, table.byKey, e.ready.Peers = nil, nil, map[protocol.PublicKey]*peer{}, nil
 	for _, candidate := range candidates {
 		if candidate.Key == e.config.Key.GetPublicKey() || table.byKey[candidate.Key] != nil {

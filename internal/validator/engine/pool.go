@@ -109,3 +109,8 @@ func (e *Engine) Submit(now consensus.Instant, source int, entries []protocol.En
 		}
 	}
 }
+
+// IsUpdatePending reports whether the pool holds an update of the unit and round of envelope.
+func (e *Engine) IsUpdatePending(envelope *protocol.Envelope) bool {
+	return e.pool.keys[entryKey{round: envelope.Round, unit: envelope.Unit}]
+}
