@@ -30,7 +30,9 @@ type Partial struct {
 	size  int
 
 	// file is nil before the first write and while the partial is suspended.
-	file   vfs.File
+	file vfs.File
+	// data replaces the file for a blob that goes into a pack.
+	data   []byte
 	hasher hash.Hash
 	offset int
 	err    error
@@ -63,10 +65,7 @@ func (p *Partial) Write(data []byte) (int, error) {
 	if len(data) > p.size-p.offset {
 		return 0, p.fail(protocol.Errorf(protocol.CodeTooLarge, "blob has more than %d bytes", p.size))
 	}
-	if err := p.openFile(); err != nil {
-		return 0, p.fail(err)
-	}
-	if _, err := p.file.WriteAt(data, int64(p.offset)); err != nil {
+	if err := p.storeData(data); err != nil {
 		return 0, p.fail(err)
 	}
 	p.hasher.Write(data)
@@ -74,9 +73,26 @@ func (p *Partial) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-func (p *Partial) openFile() error {
-	if p.err != nil || p.file != nil {
+func (p *Partial) isPacked() bool { return p.size <= MaxPackedSize }
+
+func (p *Partial) storeData(data []byte) error {
+	if p.err != nil {
 		return p.err
+	}
+	if p.isPacked() {
+		p.data = append(p.data, data...)
+		return nil
+	}
+	if err := p.openFile(); err != nil {
+		return err
+	}
+	_, err := p.file.WriteAt(data, int64(p.offset))
+	return err
+}
+
+func (p *Partial) openFile() error {
+	if p.file != nil {
+		return nil
 	}
 	file, err := p.store.fs.OpenReadWrite(p.path, vfs.Category)
 	if err != nil {
@@ -106,20 +122,15 @@ func (p *Partial) Suspend() error {
 	return nil
 }
 
-// Commit verifies the size and hash, and returns nil once the blob is durable under its
-// final name. It fails with protocol.CodeDuplicateUpdate if another key of the same round
-// and unit was committed.
+// Commit verifies the size and hash, and returns nil once the blob is durable. It
+// fails with protocol.CodeDuplicateUpdate if another key of the same round and unit was
+// committed.
 func (p *Partial) Commit() error {
-	return p.commitWith(func() error {
-		if err := p.round.claimAndRename(p.store.fs, p.key, p.path, p.store.getBlobPath(p.key)); err != nil {
-			return err
-		}
-		return p.round.syncDirectory(p.store.fs, p.store.getRoundPath(p.key.Round))
-	})
+	return p.commitWith(p.round.newClaimGuard(p.key), func() error { return p.store.syncRoundDirectory(p.round, p.key.Round) })
 }
 
-// commitWith verifies and fsyncs the content, then calls renameDurably.
-func (p *Partial) commitWith(renameDurably func() error) error {
+// commitWith verifies the blob and makes it durable. syncDirectory follows a rename.
+func (p *Partial) commitWith(guardWrite writeGuard, syncDirectory func() error) error {
 	startTime := time.Now()
 	if p.offset != p.size {
 		return p.fail(protocol.Errorf(protocol.CodeTruncated, "blob has %d bytes, expected %d", p.offset, p.size))
@@ -130,13 +141,23 @@ func (p *Partial) commitWith(renameDurably func() error) error {
 	if err := p.Suspend(); err != nil {
 		return err
 	}
-	if err := renameDurably(); err != nil {
+	if err := p.installBlob(guardWrite, syncDirectory); err != nil {
 		return p.fail(err)
 	}
 	p.release(errDiscarded)
 	p.store.writtenBytes.Add(float64(p.size))
 	p.store.commitDuration.Observe(time.Since(startTime).Seconds())
 	return nil
+}
+
+func (p *Partial) installBlob(guardWrite writeGuard, syncDirectory func() error) error {
+	if p.isPacked() {
+		return p.store.accessPack(p.key.Round, func(pack *pack) error { return pack.writeBlob(p.key, p.data, guardWrite) })
+	}
+	if err := guardWrite(func() error { return p.store.fs.Rename(p.path, p.store.getBlobPath(p.key)) }); err != nil {
+		return err
+	}
+	return syncDirectory()
 }
 
 // Discard deletes the partial file. It does nothing after Commit.

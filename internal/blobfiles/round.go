@@ -3,7 +3,6 @@ package blobfiles
 import (
 	"fmt"
 	"sync"
-	"sync/atomic"
 
 	"github.com/ciderlane/fedledger/internal/vfs"
 	"github.com/ciderlane/fedledger/protocol"
@@ -14,17 +13,11 @@ type openRound struct {
 	// claims maps a protocol.PublicKey to the only Key that may commit for that unit.
 	claims sync.Map
 
-	// renameMutex orders renames before the listing of PruneRound.
-	renameMutex sync.Mutex
-	isClosed    bool
+	directorySyncs groupSync
 
-	// requestCount numbers the calls of syncDirectory.
-	requestCount atomic.Uint64
-	syncMutex    sync.Mutex
-	// syncedCount is the last request that a completed fsync covers.
-	syncedCount uint64
-	// syncErr is permanent: after a failed fsync, a successful one proves nothing.
-	syncErr error
+	// writeMutex orders the appearance of blobs before the listing of PruneRound.
+	writeMutex sync.Mutex
+	isClosed   bool
 }
 
 // loadRound returns the state of round, reading its claims from disk on the first call.
@@ -59,9 +52,9 @@ func (s *Store) closeRounds(lastRound uint64) {
 	s.firstOpenRound = max(s.firstOpenRound, lastRound+1)
 	for round, state := range s.openRounds {
 		if round <= lastRound {
-			state.renameMutex.Lock()
+			state.writeMutex.Lock()
 			state.isClosed = true
-			state.renameMutex.Unlock()
+			state.writeMutex.Unlock()
 			delete(s.openRounds, round)
 		}
 	}
@@ -90,48 +83,50 @@ func newDuplicateError(claim Key) error {
 		claim.Unit, claim.Blob, claim.Loss, claim.Round)
 }
 
-// SyncRound makes the names of the blobs of an open round durable. A process that was
-// killed may have renamed a blob without doing so.
-func (s *Store) SyncRound(round uint64) error {
-	state, err := s.loadRound(round)
+// SyncBlob makes a blob of an open round durable that was stored before a restart. The
+// process may have been killed before its last fsync, or that fsync may have failed.
+func (s *Store) SyncBlob(key Key, size int) error {
+	state, err := s.loadRound(key.Round)
 	if err != nil {
 		return err
 	}
-	return convertWriteError(state.syncDirectory(s.fs, s.getRoundPath(round)))
+	if size > MaxPackedSize {
+		return convertWriteError(s.syncRoundDirectory(state, key.Round))
+	}
+	data := make([]byte, size)
+	if err := s.ReadBlob(key, data); err != nil {
+		return err
+	}
+	return convertWriteError(s.accessPack(key.Round, func(pack *pack) error { return pack.writeBlob(key, data, state.newClaimGuard(key)) }))
 }
 
-// claimAndRename gives the fsynced file at partialPath its final name.
-func (r *openRound) claimAndRename(fs vfs.FS, key Key, partialPath, blobPath string) error {
-	r.renameMutex.Lock()
-	defer r.renameMutex.Unlock()
-	if r.isClosed {
-		return newClosedError(key.Round)
+// writeGuard calls write, which makes a blob readable, or refuses to.
+type writeGuard func(write func() error) error
+
+func writeUnguarded(write func() error) error { return write() }
+
+// newClaimGuard returns a guard that admits key only while the round is open, and only if
+// the unit has no other key.
+func (r *openRound) newClaimGuard(key Key) writeGuard {
+	return func(write func() error) error {
+		r.writeMutex.Lock()
+		defer r.writeMutex.Unlock()
+		if r.isClosed {
+			return newClosedError(key.Round)
+		}
+		if claim, _ := r.claims.LoadOrStore(key.Unit, key); claim != key {
+			return newDuplicateError(claim.(Key))
+		}
+		return write()
 	}
-	if claim, _ := r.claims.LoadOrStore(key.Unit, key); claim != key {
-		return newDuplicateError(claim.(Key))
-	}
-	return fs.Rename(partialPath, blobPath)
 }
 
-// syncDirectory returns after an fsync of path that started after the call. Callers that
-// wait for the same fsync share the next one.
-func (r *openRound) syncDirectory(fs vfs.FS, path string) error {
-	requestNumber := r.requestCount.Add(1)
-	r.syncMutex.Lock()
-	defer r.syncMutex.Unlock()
-	if r.syncErr != nil || r.syncedCount >= requestNumber {
-		return r.syncErr
-	}
-	coveredCount := r.requestCount.Load()
-	directory, err := fs.OpenDir(path)
+func (s *Store) syncRoundDirectory(state *openRound, round uint64) error {
+	// A failure to open is not permanent, so it happens outside the group.
+	directory, err := s.fs.OpenDir(s.getRoundPath(round))
 	if err != nil {
 		return err
 	}
 	defer directory.Close()
-	if err := directory.Sync(); err != nil {
-		r.syncErr = fmt.Errorf("fsync directory %s: %w", path, err)
-		return r.syncErr
-	}
-	r.syncedCount = coveredCount
-	return nil
+	return state.directorySyncs.waitForSync(directory.Sync)
 }

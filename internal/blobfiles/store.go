@@ -1,25 +1,24 @@
-// Package blobfiles stores update blobs, one file per round and unit:
+// Package blobfiles stores update blobs by round and unit:
 //
-//	<directory>/<round>/<unit>-<loss>-<hash>   the blob, without a header
+//	<directory>/<round>/<unit>-<loss>-<hash>   one blob, without a header
 //	<directory>/<round>/<number>.partial       a transfer in progress
+//	<directory>/<round>/blobs-<size>.pack      all blobs, if size is at most MaxPackedSize
 //
-// The round is decimal; the other fields are hexadecimal. The format version is that of
-// the enclosing data directory.
+// Unit, loss and hash are hexadecimal, and the other fields decimal. A pack is a sequence of
+// records of equal size: unit (32 bytes), big-endian loss (4), hash (32), blob. A record whose
+// blob lacks that hash is ignored. The format version is that of the enclosing data directory.
 //
-// A blob arrives through a Partial, and gets its final name only after its content is
-// verified and fsynced. Partial.Commit returns once that name is durable too, and accepts
-// one key per round and unit, also across restarts. A caller may therefore attest a blob
-// after Commit or SyncRound returned nil. Partial files do not survive a restart, because
-// their content is not durable.
+// A blob arrives through a Partial, and becomes readable only after it is verified.
+// Partial.Commit returns once the blob is durable, and accepts one key per round and unit,
+// also across restarts. A caller may therefore attest a blob after Commit or SyncBlob returned
+// nil. A Partial does not survive a restart, because its content is not durable.
 //
 // A Store is safe for concurrent use. A Partial belongs to one goroutine at a time.
 package blobfiles
 
 import (
-	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"slices"
 	"strconv"
@@ -55,6 +54,7 @@ type Store struct {
 	pendingBytes   atomic.Int64
 	writtenBytes   prometheus.Counter
 	commitDuration prometheus.Histogram
+	packs          packCache
 
 	mutex      sync.Mutex
 	openRounds map[uint64]*openRound
@@ -94,64 +94,6 @@ func (s *Store) getBlobPath(key Key) string {
 	return s.fs.PathJoin(s.getRoundPath(key.Round), key.FormatName())
 }
 
-// Has reports whether the file of key exists. It does not verify the content.
-func (s *Store) Has(key Key) bool {
-	_, err := s.fs.Stat(s.getBlobPath(key))
-	return err == nil
-}
-
-// OpenBlob opens the file of key without verifying it. The error for a missing blob
-// wraps fs.ErrNotExist.
-func (s *Store) OpenBlob(key Key) (vfs.File, error) { return s.fs.Open(s.getBlobPath(key)) }
-
-// ReadBlob fills buffer, whose length is the blob size of the round. The error for a
-// missing blob wraps fs.ErrNotExist, and that for a corrupt one has code
-// protocol.CodeHashMismatch.
-func (s *Store) ReadBlob(key Key, buffer []byte) error {
-	file, err := s.OpenSizedBlob(key, len(buffer))
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	if _, err := io.ReadFull(file, buffer); err != nil {
-		return fmt.Errorf("read blob of unit %s in round %d: %w", key.Unit, key.Round, err)
-	}
-	return key.CheckHash(protocol.HashBytes(buffer))
-}
-
-// CopyBlob is ReadBlob without holding the blob in memory. What it wrote is verified only
-// if it returns nil.
-func (s *Store) CopyBlob(key Key, size int, writer io.Writer) error {
-	file, err := s.OpenSizedBlob(key, size)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	hasher := sha256.New()
-	if _, err := io.CopyN(io.MultiWriter(hasher, writer), file, int64(size)); err != nil {
-		return fmt.Errorf("copy blob of unit %s in round %d: %w", key.Unit, key.Round, err)
-	}
-	return key.CheckHash(protocol.Hash(hasher.Sum(nil)))
-}
-
-// OpenSizedBlob is OpenBlob, but fails with protocol.CodeHashMismatch unless the file has
-// size bytes.
-func (s *Store) OpenSizedBlob(key Key, size int) (vfs.File, error) {
-	file, err := s.OpenBlob(key)
-	if err != nil {
-		return nil, err
-	}
-	info, err := file.Stat()
-	if err == nil && info.Size() != int64(size) {
-		err = protocol.Errorf(protocol.CodeHashMismatch, "blob of unit %s in round %d has %d bytes, expected %d",
-			key.Unit, key.Round, info.Size(), size)
-	}
-	if err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return file, nil
-}
-
 // PutBlob durably stores the blob of a committed update, replacing a corrupt copy. It
 // does not consult or change which envelope the store attested.
 func (s *Store) PutBlob(key Key, data []byte) error {
@@ -166,16 +108,16 @@ func (s *Store) PutBlob(key Key, data []byte) error {
 	if _, err := partial.Write(data); err != nil {
 		return err
 	}
-	return partial.commitWith(func() error {
-		if err := s.fs.Rename(partial.path, s.getBlobPath(key)); err != nil {
-			return err
-		}
-		return vfs.SyncDirectory(s.fs, s.getRoundPath(key.Round))
-	})
+	return partial.commitWith(writeUnguarded, func() error { return vfs.SyncDirectory(s.fs, s.getRoundPath(key.Round)) })
 }
 
-// DeleteBlob removes the file of key, if there is one.
-func (s *Store) DeleteBlob(key Key) error { return s.removeFile(s.getBlobPath(key)) }
+// DeleteBlob removes the blob of key, if there is one.
+func (s *Store) DeleteBlob(key Key) error {
+	if err := s.fs.Remove(s.getBlobPath(key)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return s.accessPack(key.Round, func(pack *pack) error { return pack.deleteBlob(key) })
+}
 
 func (s *Store) removeFile(path string) error {
 	if err := s.fs.Remove(path); !errors.Is(err, fs.ErrNotExist) {
@@ -222,9 +164,21 @@ func (s *Store) visitFiles(round uint64, visitBlob func(Key) error, visitPartial
 			errs = append(errs, visitBlob(key))
 		} else if isPartialName(name) {
 			errs = append(errs, visitPartial(s.fs.PathJoin(s.getRoundPath(round), name)))
+		} else if parsePackName(name) > 0 {
+			errs = append(errs, s.visitPackedBlobs(round, visitBlob))
 		}
 	}
 	return errors.Join(errs...)
+}
+
+func (s *Store) visitPackedBlobs(round uint64, visitBlob func(Key) error) error {
+	return s.accessPack(round, func(pack *pack) error {
+		keys, err := pack.listKeys()
+		for _, key := range keys {
+			err = errors.Join(err, visitBlob(key))
+		}
+		return err
+	})
 }
 
 // PruneRound deletes the partial files of a closed round and the blobs that its manifest

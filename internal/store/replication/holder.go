@@ -97,14 +97,14 @@ func (h *Holder) FindAttestation(round *Round, envelope *protocol.Envelope) (*At
 // file is missing or corrupt, so that the next transfer replaces it.
 func (h *Holder) attestStoredBlob(round *Round, envelope *protocol.Envelope) (*Attestation, error) {
 	norms := update.NewNormWriter(&round.snapshot.Config.Schema)
-	err := h.options.Blobs.CopyBlob(blobfiles.NewEnvelopeKey(envelope), round.BlobSize, norms)
-	if err != nil {
+	key := blobfiles.NewEnvelopeKey(envelope)
+	if err := h.options.Blobs.CopyBlob(key, round.BlobSize, norms); err != nil {
 		if !errors.Is(err, fs.ErrNotExist) {
 			h.options.Logger.Warn("stored blob is unusable", "round", round.Number, "unit", envelope.Unit, "error", err)
 		}
 		return nil, nil
 	}
-	if err := h.options.Blobs.SyncRound(round.Number); err != nil {
+	if err := h.options.Blobs.SyncBlob(key, round.BlobSize); err != nil {
 		return nil, err
 	}
 	return h.signAttestation(round, envelope, norms)

@@ -60,11 +60,8 @@ func (h ReplicaHandlers) serveReplica(writer http.ResponseWriter, request *http.
 		return err
 	}
 	defer file.Close()
-	info, err := file.Stat()
-	if err == nil {
-		writeBlob(writer, request, transport.CacheNever, key, newVerifyingReader(file, info.Size(), key, h.OnDamagedBlob))
-	}
-	return err
+	writeBlob(writer, request, transport.CacheNever, key, newVerifyingReader(file, file.Size(), key, h.OnDamagedBlob))
+	return nil
 }
 
 // writeBlob serves content with support for Range. The receiver verifies the hash.

@@ -94,6 +94,8 @@ func NewEndpoints(depotIndex int, storeIndexes ...int) protocol.Endpoints {
 func NewCluster(t testing.TB, options Options) *Cluster {
 	unitCount := cmp.Or(options.UnitCount, 64)
 	config := testchain.NewConfig(unitCount)
+	// Each blob has its own file at this size, so a test can damage it.
+	config.Schema.Tensors[0].Shape = []uint32{blobfiles.MaxPackedSize}
 	if options.ChangeConfig != nil {
 		options.ChangeConfig(config)
 	}
