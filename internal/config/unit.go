@@ -14,8 +14,9 @@ type Unit struct {
 	TrainerCommand         []string `toml:"trainer_command" comment:"Program and arguments of an external trainer, for example ['python3', 'train.py']. It runs\nwithout a shell. Empty selects the built-in trainer."`
 	TrainerDirectory       string   `toml:"trainer_directory" comment:"Working directory of trainer_command."`
 	ModelFile              string   `toml:"model_file" comment:"Path at which the latest verified model is replaced atomically.\nEmpty means model.safetensors in data_directory."`
+	IsModelExact           bool     `toml:"exact_model" comment:"Installs the float32 model whose hash is on the ledger, at four times the download. Otherwise\nmodel_file holds the weights of the verified 8-bit copy, which training has already fetched."`
 	ModelRefreshHours      uint32   `toml:"model_refresh_hours" comment:"Longest time between two updates of model_file."`
-	SkipModelAfterTraining bool     `toml:"skip_model_after_training" comment:"Updates model_file only every model_refresh_hours, not after each training. This saves one\nfull model download per sampled round."`
+	SkipModelAfterTraining bool     `toml:"skip_model_after_training" comment:"Updates model_file only every model_refresh_hours, not after each training. With exact_model,\nthis saves one download per sampled round."`
 	PinnedRound            int64    `toml:"pinned_round" comment:"Keeps model_file at the model of this round; 0 is the genesis model. -1 follows the latest."`
 	MonthlyLimitMB         uint32   `toml:"monthly_limit_mb" comment:"Megabytes that the unit may send and receive per calendar month. 0 means no limit."`
 	PreferredDepots        []int    `toml:"preferred_depots" comment:"Indexes, from 0 to 6, of the depots to try first. Empty chooses at random."`
