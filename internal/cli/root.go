@@ -44,6 +44,10 @@ func newRootCommand() *cobra.Command {
 		newPredictCommand(),
 		newEvaluateCommand(),
 		newCalibrateCommand(),
+		newDevnetCommand(),
+		newValidatorCommand(),
+		newStoreCommand(),
+		newUnitCommand(),
 		newVersionCommand(),
 	)
 	root.Long = rootDescription

@@ -1,0 +1,34 @@
+package devnet
+
+import "time"
+
+const (
+	// Ports are reserved below the ephemeral ranges of Linux (from 32768) and of other
+	// systems (from 49152), so that no outgoing connection occupies the port of a
+	// stopped process.
+	minPort = 10000
+	maxPort = 32767
+	// maxPortRangeAttempts limits the random ranges that ReservePorts tries.
+	maxPortRangeAttempts = 100
+	// portReleaseTimeout is how long a resumed network waits for the ports of processes
+	// that were just killed.
+	portReleaseTimeout = 5 * time.Second
+
+	// startTimeout limits the time until a started process is ready.
+	startTimeout = 2 * time.Minute
+	// stopTimeout is the time from SIGTERM to SIGKILL.
+	stopTimeout = 10 * time.Second
+	// probeInterval separates two probes of a starting process or an unreachable network.
+	probeInterval = 25 * time.Millisecond
+	// logTailSize limits the part of a log that an error quotes.
+	logTailSize = 1000
+
+	// maxUnitProcessCount and maxSimulatedUnitCount limit the fleet of a devnet.
+	maxUnitProcessCount   = 1000
+	maxSimulatedUnitCount = 50000
+	// maxUnitsPerSimulator keeps the connections of a simulator within a descriptor limit
+	// of 4096.
+	maxUnitsPerSimulator = 500
+	// maxNamedExclusions limits the exclusions that the line of a round names.
+	maxNamedExclusions = 5
+)

@@ -1,0 +1,78 @@
+package devnet
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"strconv"
+	"time"
+)
+
+const loopbackHost = "127.0.0.1"
+
+// PortRange is a reserved range of loopback TCP ports. It holds the UDP ports with the
+// same numbers, which keeps other launchers away while children bind the TCP ports.
+type PortRange struct {
+	// First is the lowest port.
+	First int
+	locks []net.PacketConn
+}
+
+// ReservePorts reserves a random range of portCount free ports.
+func ReservePorts(portCount int) (ports *PortRange, err error) {
+	for range maxPortRangeAttempts {
+		if ports, err = reservePortRange(minPort+rand.IntN(maxPort-minPort-portCount), portCount); err == nil {
+			return ports, nil
+		}
+	}
+	return nil, fmt.Errorf("found no %d consecutive free ports: %w", portCount, err)
+}
+
+// reclaimPorts reserves the range of an earlier run, whose processes may still be exiting.
+func reclaimPorts(ctx context.Context, firstPort, portCount int) (*PortRange, error) {
+	deadline := time.Now().Add(portReleaseTimeout)
+	for {
+		ports, err := reservePortRange(firstPort, portCount)
+		if err == nil {
+			return ports, nil
+		}
+		if time.Now().After(deadline) || ctx.Err() != nil {
+			return nil, fmt.Errorf("the genesis file fixes ports %d to %d, but another process uses one: %w", firstPort, firstPort+portCount-1, err)
+		}
+		time.Sleep(probeInterval)
+	}
+}
+
+func reservePortRange(firstPort, portCount int) (*PortRange, error) {
+	ports := &PortRange{First: firstPort}
+	for port := firstPort; port < firstPort+portCount; port++ {
+		if err := ports.lockPort(formatAddress(loopbackHost, port)); err != nil {
+			ports.Release()
+			return nil, err
+		}
+	}
+	return ports, nil
+}
+
+func (r *PortRange) lockPort(address string) error {
+	lock, err := net.ListenPacket("udp", address)
+	if err != nil {
+		return err
+	}
+	r.locks = append(r.locks, lock)
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return err
+	}
+	return listener.Close()
+}
+
+// Release ends the reservation.
+func (r *PortRange) Release() {
+	for _, lock := range r.locks {
+		_ = lock.Close() // The socket has carried no data.
+	}
+}
+
+func formatAddress(host string, port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }

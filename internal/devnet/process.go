@@ -1,0 +1,203 @@
+package devnet
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+// ProcessSpec describes a child process.
+type ProcessSpec struct {
+	// Name is a path relative to the directory of the Supervisor. Standard error is
+	// appended to Name.log, and Name.pid holds the process ID while the process runs.
+	Name string
+	// Arguments holds the executable and its arguments.
+	Arguments []string
+	// Stdout receives the standard output. Nil appends it to the log.
+	Stdout io.Writer
+}
+
+// Process is a child process. Its methods are safe for concurrent use.
+type Process struct {
+	// Name is ProcessSpec.Name.
+	Name    string
+	command *exec.Cmd
+	logPath string
+	// isExitRequested is set before Kill or Stop sends a signal.
+	isExitRequested atomic.Bool
+	// exitError is valid once exited is closed.
+	exitError error
+	exited    chan struct{}
+}
+
+// Supervisor starts child processes that never outlive this process. Its methods are safe
+// for concurrent use.
+type Supervisor struct {
+	// Directory holds the log and process ID files.
+	Directory string
+	// OnExit, if set, is called for each process that exits without Kill or Stop.
+	OnExit func(*Process)
+
+	mutex     sync.Mutex
+	processes []*Process
+}
+
+// Start starts a process.
+func (s *Supervisor) Start(spec ProcessSpec) (*Process, error) {
+	pathPrefix := filepath.Join(s.Directory, spec.Name)
+	if err := os.MkdirAll(filepath.Dir(pathPrefix), 0o700); err != nil {
+		return nil, err
+	}
+	logFile, err := os.OpenFile(pathPrefix+".log", os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return nil, err
+	}
+	defer logFile.Close()
+	command := exec.Command(spec.Arguments[0], spec.Arguments[1:]...)
+	command.Stdout, command.Stderr, command.SysProcAttr = logFile, logFile, newProcessAttributes()
+	if spec.Stdout != nil {
+		command.Stdout = spec.Stdout
+	}
+	process := &Process{Name: spec.Name, command: command, logPath: logFile.Name(), exited: make(chan struct{})}
+	startErrors := make(chan error)
+	go s.runProcess(process, pathPrefix+".pid", startErrors)
+	if err := <-startErrors; err != nil {
+		return nil, fmt.Errorf("start %s: %w", spec.Name, err)
+	}
+	return process, nil
+}
+
+func (s *Supervisor) runProcess(process *Process, pidPath string, startErrors chan<- error) {
+	// The parent-death signal is sent when the starting thread exits, so that thread is
+	// kept until the process has exited.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	if err := process.command.Start(); err != nil {
+		startErrors <- err
+		return
+	}
+	s.mutex.Lock()
+	s.processes = append(s.processes, process)
+	s.mutex.Unlock()
+	startErrors <- os.WriteFile(pidPath, []byte(strconv.Itoa(process.command.Process.Pid)+"\n"), 0o644)
+
+	process.exitError = process.command.Wait()
+	_ = os.Remove(pidPath) // The next start overwrites a file that remains.
+	close(process.exited)
+	if s.OnExit != nil && !process.isExitRequested.Load() {
+		s.OnExit(process)
+	}
+}
+
+// FindProcess returns the process that was last started under name, or nil.
+func (s *Supervisor) FindProcess(name string) *Process {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, process := range slices.Backward(s.processes) {
+		if process.Name == name {
+			return process
+		}
+	}
+	return nil
+}
+
+// StopAll stops every process that has been started.
+func (s *Supervisor) StopAll() {
+	s.mutex.Lock()
+	processes := slices.Clone(s.processes)
+	s.mutex.Unlock()
+	StopProcesses(processes)
+}
+
+// StopProcesses stops processes concurrently and waits for their exit.
+func StopProcesses(processes []*Process) {
+	var group sync.WaitGroup
+	for _, process := range processes {
+		group.Go(process.Stop)
+	}
+	group.Wait()
+}
+
+// Signal sends signal, unless the process has exited.
+func (p *Process) Signal(signal syscall.Signal) {
+	_ = p.command.Process.Signal(signal) // Signalling a child fails only after its exit.
+}
+
+// Kill sends SIGKILL and waits for the exit.
+func (p *Process) Kill() {
+	p.isExitRequested.Store(true)
+	p.Signal(syscall.SIGKILL)
+	<-p.exited
+}
+
+// Stop sends SIGTERM, also to a paused process, and SIGKILL after stopTimeout. It waits
+// for the exit.
+func (p *Process) Stop() {
+	p.isExitRequested.Store(true)
+	p.Signal(syscall.SIGTERM)
+	p.Signal(syscall.SIGCONT)
+	select {
+	case <-p.exited:
+	case <-time.After(stopTimeout):
+		p.Kill()
+	}
+}
+
+// Wait waits for the exit, and returns an error unless the exit code is 0.
+func (p *Process) Wait(ctx context.Context) error {
+	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-p.exited:
+		if p.exitError != nil {
+			return p.DescribeExit()
+		}
+		return nil
+	}
+}
+
+// WaitUntilReady polls isReady. It fails if the process exits or startTimeout passes.
+func (p *Process) WaitUntilReady(ctx context.Context, isReady func(context.Context) bool) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, startTimeout, fmt.Errorf("%s is not ready after %v; see %s", p.Name, startTimeout, p.logPath))
+	defer cancel()
+	for !isReady(ctx) {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-p.exited:
+			return p.DescribeExit()
+		case <-time.After(probeInterval):
+		}
+	}
+	return nil
+}
+
+// DescribeExit returns the status of an exited process with the end of its log.
+func (p *Process) DescribeExit() error {
+	return fmt.Errorf("%s exited (%v); %s ends with:\n%s", p.Name, p.command.ProcessState, p.logPath, readLogTail(p.logPath))
+}
+
+func readLogTail(path string) string {
+	file, err := os.Open(path)
+	if err != nil {
+		return err.Error()
+	}
+	defer file.Close()
+	_, _ = file.Seek(-logTailSize, io.SeekEnd) // The offset stays 0 in a shorter file.
+	tail, err := io.ReadAll(file)
+	if err != nil {
+		return err.Error()
+	}
+	return strings.TrimSpace(string(tail))
+}

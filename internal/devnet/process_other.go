@@ -1,0 +1,9 @@
+//go:build !linux
+
+package devnet
+
+import "syscall"
+
+// newProcessAttributes gives a child its own process group, so that Ctrl-C reaches only
+// the launcher. Only Linux can also kill the child when the launcher is killed.
+func newProcessAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
