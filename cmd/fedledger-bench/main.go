@@ -1,0 +1,85 @@
+// Command fedledger-bench runs benchmark and fault scenarios; see docs/scenarios.md.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ciderlane/fedledger/internal/testing/scenario"
+	"github.com/ciderlane/fedledger/internal/version"
+)
+
+func main() {
+	ctx, stopNotifications := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stopNotifications)
+	if err := newRootCommand().ExecuteContext(ctx); err != nil {
+		os.Exit(1)
+	}
+}
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:          "fedledger-bench",
+		Short:        "Run benchmark and fault scenarios on real fedledger processes",
+		Version:      version.Get(),
+		SilenceUsage: true,
+	}
+	root.AddCommand(newRunCommand(), newReportCommand(), newDepotCommand(), newNodeCommand(), newLoadCommand(), newObserveCommand())
+	return root
+}
+
+func newRunCommand() *cobra.Command {
+	var options scenario.LocalOptions
+	command := newReportingCommand(func(command *cobra.Command, settings *scenario.Scenario, arguments []string) (_ *scenario.Report, err error) {
+		options.ScenarioPath, options.Progress = arguments[0], command.ErrOrStderr()
+		if options.Executable, err = os.Executable(); err != nil {
+			return nil, err
+		}
+		return scenario.RunLocally(command.Context(), settings, options)
+	})
+	command.Use, command.Short, command.Args = "run SCENARIO.toml", "Run a scenario on this machine", cobra.ExactArgs(1)
+	command.Flags().StringVar(&options.Directory, "directory", "", "put the data in a new subdirectory of `DIR`, and keep its logs and events")
+	return command
+}
+
+func newReportCommand() *cobra.Command {
+	command := newReportingCommand(func(_ *cobra.Command, settings *scenario.Scenario, arguments []string) (*scenario.Report, error) {
+		return scenario.BuildReport(settings, arguments[1:]...)
+	})
+	command.Use, command.Short, command.Args = "report SCENARIO.toml DIR...", "Merge and check the event files of a run", cobra.MinimumNArgs(2)
+	return command
+}
+
+// newReportingCommand returns a command that prints the result of buildReport for the
+// scenario in its first argument, and fails if the report has a violation.
+func newReportingCommand(buildReport func(*cobra.Command, *scenario.Scenario, []string) (*scenario.Report, error)) *cobra.Command {
+	command := &cobra.Command{}
+	isJSON := command.Flags().Bool("json", false, "print the report as one line of JSON")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		settings, err := scenario.Load(arguments[0])
+		if err != nil {
+			return err
+		}
+		report, err := buildReport(command, settings, arguments)
+		if err != nil {
+			return err
+		}
+		if *isJSON {
+			err = json.NewEncoder(command.OutOrStdout()).Encode(report)
+		} else {
+			err = report.WriteText(command.OutOrStdout())
+		}
+		if err != nil || report.ViolationCount == 0 {
+			return err
+		}
+		command.SilenceErrors = true // The report lists the violations and stays the last line.
+		return fmt.Errorf("%d violations", report.ViolationCount)
+	}
+	return command
+}

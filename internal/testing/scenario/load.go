@@ -1,0 +1,115 @@
+package scenario
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/netip"
+	"os"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/devnet"
+	"github.com/ciderlane/fedledger/internal/fleet"
+	"github.com/ciderlane/fedledger/internal/notify"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// loadShard is the state of one load process.
+type loadShard struct {
+	*Deployment
+	shard   devnet.Shard
+	network *protocol.Network
+	log     *eventLog
+	// storm holds the offline units of a catch-up scenario, and knownSummaryCount the number
+	// of summaries that existed once they were offline.
+	storm             *fleet.Storm
+	knownSummaryCount uint64
+}
+
+func formatLoadName(shard devnet.Shard) string { return fmt.Sprintf("load-%d", shard.Index) }
+
+// RunLoad simulates shard of the units until the last measured round has finished. It prints
+// a line to output when its units hold a checkpoint.
+func (d *Deployment) RunLoad(ctx context.Context, shard devnet.Shard, output io.Writer) error {
+	_, network, err := d.buildNetwork()
+	if err != nil {
+		return err
+	}
+	reader, err := client.Open(network, client.Options{})
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	return d.runWithEventLog(formatLoadName(shard), nil, func(log *eventLog) error {
+		load := &loadShard{Deployment: d, shard: shard, network: network, log: log}
+		return load.run(ctx, reader, sync.OnceFunc(func() { fmt.Fprintln(output, "ready") }))
+	})
+}
+
+func (l *loadShard) run(ctx context.Context, reader *client.Client, onReady func()) error {
+	group, ctx := errgroup.WithContext(ctx)
+	fleetContext, stopFleet := context.WithCancel(ctx)
+	defer stopFleet()
+	fleetConfig := l.buildShardConfig(l.Fleet.UnitCount)
+	fleetConfig.OnReady = onReady
+	startFleet := sync.OnceFunc(func() { group.Go(func() error { return fleet.Run(fleetContext, fleetConfig) }) })
+	if l.Catchup.UnitCount == 0 {
+		startFleet()
+	} else {
+		// The fleet starts after the setup rounds, which are too short for it to follow.
+		if err := l.prepareStorm(ctx, reader); err != nil {
+			return err
+		}
+		onReady()
+	}
+	group.Go(func() error {
+		defer stopFleet()
+		err := l.followSchedule(ctx, reader, scheduleHandlers{
+			onOpen: func(ordinal int, view *client.View) error {
+				startFleet()
+				if l.storm != nil && ordinal == l.Catchup.Round {
+					l.log.record(Event{Storm: &StormEvent{MissedSummaryCount: view.GetState().SummaryCount - l.knownSummaryCount}})
+					group.Go(func() error { return l.storm.Run(ctx, l.Catchup.DownloadModel) })
+				}
+				return nil
+			},
+		})
+		if err == nil {
+			err = notify.WaitForDuration(ctx, l.getDrainDuration())
+		}
+		return err
+	})
+	return group.Wait()
+}
+
+// prepareStorm syncs the units of the catch-up storm.
+func (l *loadShard) prepareStorm(ctx context.Context, reader *client.Client) (err error) {
+	if l.storm, err = fleet.PrepareStorm(ctx, l.buildShardConfig(l.Catchup.UnitCount)); err != nil {
+		return err
+	}
+	result, err := reader.Sync(ctx)
+	if err == nil {
+		l.knownSummaryCount = result.View.GetState().SummaryCount
+	}
+	return err
+}
+
+// buildShardConfig returns the configuration of this shard's part of the first unitCount units.
+func (l *loadShard) buildShardConfig(unitCount int) fleet.Config {
+	fleetConfig := l.buildFleetConfig()
+	fleetConfig.Network = l.network
+	fleetConfig.FirstUnit, fleetConfig.UnitCount = l.shard.GetUnitRange(unitCount)
+	fleetConfig.Logger = slog.New(slog.NewTextHandler(os.Stderr, nil))
+	fleetConfig.OnEvent = func(event fleet.Event) { l.log.record(Event{Unit: &event}) }
+	if strings.HasPrefix(l.Layout.String(), "127.") {
+		for index := range byte(sourceAddressesPerShard) {
+			fleetConfig.SourceAddresses = append(fleetConfig.SourceAddresses, netip.AddrFrom4([4]byte{127, 1, byte(l.shard.Index), 1 + index}))
+		}
+	}
+	return fleetConfig
+}

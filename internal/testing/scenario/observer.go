@@ -1,0 +1,132 @@
+package scenario
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ciderlane/fedledger/audit"
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/devnet"
+	"github.com/ciderlane/fedledger/internal/notify"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// observer is the client that measures publication, and the auditor.
+type observer struct {
+	*Deployment
+	network *protocol.Network
+	log     *eventLog
+	output  io.Writer
+	// reader and auditor have separate connections, so an audit does not delay a download.
+	reader, auditor *client.Client
+	// firstRound is the setup round in which the observer started.
+	firstRound uint64
+}
+
+// RunObserver records and audits every round of the run, and prints its progress to output.
+func (d *Deployment) RunObserver(ctx context.Context, output io.Writer) (err error) {
+	observer := &observer{Deployment: d, output: output}
+	if _, observer.network, err = d.buildNetwork(); err != nil {
+		return err
+	}
+	for _, reader := range []**client.Client{&observer.reader, &observer.auditor} {
+		if *reader, err = client.Open(observer.network, client.Options{}); err != nil {
+			return err
+		}
+		defer (*reader).Close()
+	}
+	return d.runWithEventLog(observerName, nil, func(log *eventLog) error {
+		observer.log = log
+		return observer.run(ctx)
+	})
+}
+
+func (o *observer) run(ctx context.Context) error {
+	o.log.record(Event{Network: o.network})
+	fmt.Fprintf(o.output, "observing network %s\n", o.network.ID)
+	finishedRounds := make(chan *RoundEvent, o.countRounds())
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		defer close(finishedRounds)
+		return o.followSchedule(ctx, o.reader, scheduleHandlers{
+			onSetup: func(view *client.View) error { return o.endSetup(ctx, view) },
+			onFinish: func(ordinal int, summary *protocol.Summary) error {
+				round, err := devnet.FetchFinishedRound(ctx, o.reader, summary)
+				if err != nil {
+					return err
+				}
+				event := &RoundEvent{Ordinal: ordinal, FinishedRound: *round}
+				o.log.record(Event{Round: event})
+				fmt.Fprintf(o.output, "round %d is %s with %d updates\n", summary.Round, summary.Outcome, summary.CommittedCount)
+				finishedRounds <- event
+				return nil
+			},
+		})
+	})
+	group.Go(func() error {
+		for round := range finishedRounds {
+			o.auditRound(ctx, round)
+		}
+		if _, err := o.runAudit(ctx, audit.Options{IsLedgerOnly: true}); err != nil {
+			o.log.recordViolation("audit of the whole ledger: %v", err)
+		}
+		return ctx.Err()
+	})
+	return group.Wait()
+}
+
+// endSetup proposes the scenario's parameters once catchup.missed_rounds have passed. It
+// repeats the proposal in each round until it is in force.
+func (o *observer) endSetup(ctx context.Context, view *client.View) error {
+	o.firstRound = cmp.Or(o.firstRound, view.GetRound().Number)
+	if view.GetRound().Number < o.firstRound+o.Catchup.MissedCount {
+		return nil
+	}
+	const lifetimeRounds = 100
+	proposal := o.buildKeyPlan().SignProposal(o.network.ID, protocol.Proposal{
+		Version:     protocol.FormatVersion,
+		Sequence:    1,
+		ExpiryRound: view.GetRound().Number + lifetimeRounds,
+		Action:      protocol.Action{ChangeParameters: &o.buildConfig().Parameters},
+	})
+	if err := o.reader.SubmitProposal(ctx, proposal); protocol.GetErrorCode(err) != protocol.CodeProposalReplayed {
+		return err
+	}
+	return nil
+}
+
+// auditRound audits round after the audit delay, and records the result.
+func (o *observer) auditRound(ctx context.Context, round *RoundEvent) {
+	delay := (o.Rounds.Period * Seconds(o.Rounds.AuditDelayFraction)).ToDuration()
+	if round.Ordinal == o.Rounds.Count {
+		delay = o.getDrainDuration()
+	}
+	if notify.WaitForDuration(ctx, time.Until(round.Summary.Time.ToTime().Add(delay))) != nil {
+		return
+	}
+	roundNumber, startTime := round.Summary.Round, time.Now()
+	var content audit.ContentStatus
+	onRound := func(report audit.RoundReport) { content = report.Content }
+	report, err := o.runAudit(ctx, audit.Options{FirstRound: roundNumber, LastRound: roundNumber, OnRound: onRound})
+	switch {
+	case err != nil:
+		o.log.recordViolation("audit of round %d: %v", roundNumber, err)
+	case round.Summary.Outcome == protocol.OutcomeAggregated && content != audit.ContentVerified:
+		o.log.recordViolation("audit of round %d did not recompute its model", roundNumber)
+	default:
+		o.log.record(Event{Audit: &AuditEvent{Round: roundNumber, Duration: measureSeconds(startTime, time.Now()), BlobBytes: report.BlobBytes}})
+	}
+}
+
+func (o *observer) runAudit(ctx context.Context, options audit.Options) (report *audit.Report, err error) {
+	err = devnet.RetryWhileUnavailable(ctx, func() (err error) {
+		report, err = audit.Run(ctx, o.auditor, options)
+		return err
+	})
+	return report, err
+}

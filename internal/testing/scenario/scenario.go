@@ -1,0 +1,227 @@
+// Package scenario runs benchmarks and fault tests that a TOML file describes.
+// docs/scenarios.md is the reference of the format and of the reported figures.
+//
+// A run consists of independent processes that share no state. Each derives the same keys
+// and genesis from the scenario and the address list, follows the ledger to know the
+// current round, and appends what it sees to its own event file:
+//
+//	RunDepot     starts the nodes of one machine, each of which calls RunNode
+//	RunLoad      simulates a shard of the units
+//	RunObserver  measures publication, records manifests and audits each round
+//
+// The genesis has short setup rounds, in which the units get their first checkpoint. The
+// observer starts last, and begins the run with a proposal of the scenario's parameters.
+// BuildReport merges the event files and checks them. RunLocally does all of this on one
+// machine.
+package scenario
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/config"
+	"github.com/ciderlane/fedledger/internal/fleet"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// Seconds is a duration in a scenario or report.
+type Seconds float64
+
+// ToDuration converts s to a time.Duration.
+func (s Seconds) ToDuration() time.Duration { return time.Duration(float64(s) * float64(time.Second)) }
+
+// Scenario is the content of a scenario file.
+type Scenario struct {
+	Version uint64 `toml:"version"`
+	// Seed determines all keys, the initial model and every random choice of the fleet.
+	Seed    uint64          `toml:"seed"`
+	Rounds  RoundSettings   `toml:"rounds"`
+	Model   ModelSettings   `toml:"model"`
+	Depots  DepotSettings   `toml:"depots"`
+	Fleet   FleetSettings   `toml:"fleet"`
+	Catchup CatchupSettings `toml:"catchup"`
+	Checks  CheckSettings   `toml:"checks"`
+}
+
+// RoundSettings holds the length of the run and the ledger parameters.
+type RoundSettings struct {
+	// Count rounds are measured, after WarmupCount rounds that are only checked.
+	Count       int     `toml:"count"`
+	WarmupCount int     `toml:"warmup_count"`
+	Period      Seconds `toml:"period_seconds"`
+	// SetupPeriod is the period of the rounds, with a sample of one, that pass until the
+	// observer starts the run.
+	SetupPeriod Seconds `toml:"setup_period_seconds"`
+	SampleSize  uint32  `toml:"sample_size"`
+	MinUpdates  uint32  `toml:"min_updates"`
+	WriteQuorum uint8   `toml:"write_quorum"`
+	// MinBlockInterval and RepairDelay keep the protocol's defaults if they are absent.
+	MinBlockInterval *Seconds `toml:"min_block_interval_seconds"`
+	RepairDelay      *Seconds `toml:"repair_delay_seconds"`
+	ViewTimeout      Seconds  `toml:"view_timeout_seconds"`
+	// Retention is the number of finished rounds whose blobs are kept, or 0 for all.
+	Retention uint64 `toml:"retention"`
+	// AuditDelayFraction is the part of a period that passes between the end of a round and
+	// its audit, which would otherwise compete with the transfers of the next round.
+	AuditDelayFraction float64 `toml:"audit_delay_fraction"`
+}
+
+// ModelSettings selects the model and the updates.
+type ModelSettings struct {
+	// ParameterCount selects a model of that size with incompressible updates. Zero selects
+	// the built-in network, which the units really train.
+	ParameterCount uint32 `toml:"parameters"`
+}
+
+// DepotSettings describes the depots.
+type DepotSettings struct {
+	StoreCount int `toml:"stores"`
+	// LinkMbits is the emulated rate of each process: one value, or one per depot.
+	LinkMbits []float64 `toml:"link_mbits"`
+	RoundTrip Seconds   `toml:"round_trip_seconds"`
+	// Stopped lists the depots that never start.
+	Stopped []int `toml:"stopped"`
+}
+
+// FleetSettings describes the units; see fleet.Config.
+type FleetSettings struct {
+	UnitCount int `toml:"units"`
+	// ProcessCount is the number of load processes of a local run.
+	ProcessCount                 int                `toml:"processes"`
+	OutOfBoundCount              int                `toml:"out_of_bound_units"`
+	CheckInFraction              float64            `toml:"check_in_fraction"`
+	DepotWeights                 []float64          `toml:"depot_weights"`
+	ArrivalSeconds               fleet.Distribution `toml:"arrival_seconds"`
+	TrainingSeconds              fleet.Distribution `toml:"training_seconds"`
+	LinkMbits                    fleet.Distribution `toml:"link_mbits"`
+	FinishBeforeDeadlineFraction float64            `toml:"finish_before_deadline_fraction"`
+	FinishBeforeDeadlineSeconds  fleet.Distribution `toml:"finish_before_deadline_seconds"`
+	Dropout                      fleet.Dropout      `toml:"dropout"`
+}
+
+// CatchupSettings describes units that return after a long time offline.
+type CatchupSettings struct {
+	// UnitCount units sync at the start of the run, and again when Round opens. Zero
+	// disables the section.
+	UnitCount int `toml:"units"`
+	// Round counts the measured rounds from 1.
+	Round int `toml:"round"`
+	// MissedCount setup rounds pass before the other rounds of the run.
+	MissedCount   uint64 `toml:"missed_rounds"`
+	DownloadModel bool   `toml:"download_model"`
+}
+
+// CheckSettings states what the run must achieve, beyond the promises.
+type CheckSettings struct {
+	MinSavedFraction float64 `toml:"min_saved_fraction"`
+	// TimelyMargin, if positive, exempts from MinSavedFraction the updates that are
+	// submitted less than this long before the deadline.
+	TimelyMargin    Seconds `toml:"timely_margin_seconds"`
+	AllowVoidRounds bool    `toml:"allow_void_rounds"`
+}
+
+func newScenario() *Scenario {
+	defaults := protocol.NewParameters(5*time.Minute, nil)
+	return &Scenario{
+		Version: protocol.FormatVersion,
+		Rounds: RoundSettings{
+			Count:              3,
+			Period:             Seconds(defaults.RoundPeriod.ToDuration().Seconds()),
+			SetupPeriod:        3,
+			SampleSize:         defaults.SampleSize,
+			MinUpdates:         defaults.MinUpdates,
+			WriteQuorum:        defaults.WriteQuorum,
+			ViewTimeout:        Seconds(defaults.ViewTimeout.ToDuration().Seconds()),
+			Retention:          2,
+			AuditDelayFraction: 0.5,
+		},
+		Depots:  DepotSettings{StoreCount: 1, LinkMbits: []float64{0}},
+		Fleet:   FleetSettings{CheckInFraction: 1},
+		Catchup: CatchupSettings{Round: 1, DownloadModel: true},
+		Checks:  CheckSettings{MinSavedFraction: 0.99},
+	}
+}
+
+// Load reads and validates the scenario file at path.
+func Load(path string) (*Scenario, error) {
+	data, err := config.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return Parse(path, data)
+}
+
+// Parse parses and validates a scenario. fileName appears in errors.
+func Parse(fileName string, data []byte) (*Scenario, error) {
+	scenario := newScenario()
+	if err := config.Decode(fileName, data, scenario); err != nil {
+		return nil, err
+	}
+	if scenario.Fleet.ProcessCount == 0 {
+		unitCount := scenario.Fleet.UnitCount + scenario.Catchup.UnitCount
+		scenario.Fleet.ProcessCount = min(1+(unitCount-1)/maxUnitsPerLoadProcess, maxLoadProcessCount)
+	}
+	if err := scenario.validate(); err != nil {
+		return nil, fmt.Errorf("%s: %w", fileName, err)
+	}
+	return scenario, nil
+}
+
+func (s *Scenario) validate() error {
+	const maxRoundCount, maxMegabits = 1_000_000, 1e6
+	errs := []error{
+		protocol.CheckVersion("scenario", s.Version),
+		checkRange("rounds.count", s.Rounds.Count, 1, maxRoundCount),
+		checkRange("rounds.warmup_count", s.Rounds.WarmupCount, 0, maxRoundCount),
+		checkRange("rounds.period_seconds", s.Rounds.Period, 0.1, maxSeconds),
+		checkRange("rounds.setup_period_seconds", s.Rounds.SetupPeriod, 0.1, maxSeconds),
+		checkRange("rounds.audit_delay_fraction", s.Rounds.AuditDelayFraction, 0, 0.9),
+		checkRange("model.parameters", s.Model.ParameterCount, 0, protocol.MaxParameterCount),
+		checkRange("depots.stores", s.Depots.StoreCount, 1, protocol.MaxStoresPerDepot),
+		checkRange("depots.round_trip_seconds", s.Depots.RoundTrip, 0, 10),
+		checkRange("number of depots.stopped", len(s.Depots.Stopped), 0, protocol.MaxFaultyDepots),
+		checkRange("fleet.units", s.Fleet.UnitCount, 1, protocol.MaxUnitCount),
+		checkRange("fleet.processes", s.Fleet.ProcessCount, 1, min(s.Fleet.UnitCount, maxLoadProcessCount)),
+		checkRange("catchup.units", s.Catchup.UnitCount, 0, s.Fleet.UnitCount),
+		checkRange("catchup.round", s.Catchup.Round, 1, s.Rounds.Count),
+		checkRange("catchup.missed_rounds", s.Catchup.MissedCount, 0, maxRoundCount),
+		checkRange("checks.min_saved_fraction", s.Checks.MinSavedFraction, 0, 1),
+		checkRange("checks.timely_margin_seconds", s.Checks.TimelyMargin, 0, s.Rounds.Period),
+	}
+	if count := len(s.Depots.LinkMbits); count != 1 && count != protocol.DepotCount {
+		errs = append(errs, fmt.Errorf("depots.link_mbits has %d values, expected 1 or %d", count, protocol.DepotCount))
+	}
+	for _, megabits := range s.Depots.LinkMbits {
+		errs = append(errs, checkRange("depots.link_mbits", megabits, 0, maxMegabits))
+	}
+	for _, depotIndex := range s.Depots.Stopped {
+		errs = append(errs, checkRange("depots.stopped", depotIndex, 0, protocol.DepotCount-1))
+	}
+	if err := errors.Join(errs...); err != nil {
+		return err
+	}
+	fleetConfig := s.buildFleetConfig()
+	return errors.Join(s.buildConfig().Validate(), fleetConfig.Validate())
+}
+
+// checkRange requires low <= value <= high, which NaN does not satisfy.
+func checkRange[T int | uint32 | uint64 | ~float64](key string, value, low, high T) error {
+	if value >= low && value <= high {
+		return nil
+	}
+	return fmt.Errorf("%s is %v, expected %v to %v", key, value, low, high)
+}
+
+func (s *Scenario) isDepotStopped(depotIndex int) bool {
+	return slices.Contains(s.Depots.Stopped, depotIndex)
+}
+
+// countRounds returns the number of rounds in which the fleet takes part.
+func (s *Scenario) countRounds() int { return s.Rounds.WarmupCount + s.Rounds.Count }
+
+// getDrainDuration returns how long the load continues after the last measured round.
+func (s *Scenario) getDrainDuration() time.Duration {
+	return min(s.Rounds.Period.ToDuration()/4, maxDrainDuration)
+}
