@@ -1,11 +1,10 @@
-package store
+package store_test
 
 import (
 	"bytes"
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"slices"
 	"testing"
 	"time"
 
@@ -13,6 +12,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/store/peers"
 	"github.com/ciderlane/fedledger/internal/store/replication"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/teststores"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -67,9 +67,9 @@ func TestHostileHoldersDoNotBlockUpdates(t *testing.T) {
 	for name, handler := range hostileOfferHandlers {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := newTestCluster(t, clusterOptions{})
-			c.getNode(1).wrapHandler, c.getNode(2).wrapHandler = handler.wrapHandler, handler.wrapHandler
-			requireHonestHolders(c.startFirstRound(protocol.AllDepots))
+			c := newTestCluster(t, teststores.Options{})
+			c.getNode(1).WrapHandler, c.getNode(2).WrapHandler = handler.wrapHandler, handler.wrapHandler
+			requireHonestHolders(c.startDepots(protocol.AllDepots))
 		})
 	}
 }
@@ -92,23 +92,23 @@ func requireHonestHolders(c *testCluster) {
 
 func TestSignedWrongNormsAreIgnored(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t, clusterOptions{})
+	c := newTestCluster(t, teststores.Options{})
 	for _, depotIndex := range []int{1, 2} {
-		c.getNode(depotIndex).wrapHandler = offerHandler(func(writer http.ResponseWriter, request *http.Request, _ http.Handler) {
+		c.getNode(depotIndex).WrapHandler = offerHandler(func(writer http.ResponseWriter, request *http.Request, _ http.Handler) {
 			envelope, _ := replication.ParseEnvelope(request.Header.Get(replication.HeaderEnvelope))
 			message := protocol.BuildAttestationMessage(c.Ledger.Network.ID, &envelope.Envelope, []uint64{1})
 			transport.WriteValue(writer, transport.CacheNever,
 				replication.Attestation{SquaredNorms: []uint64{1}, Signature: c.StoreKeys[depotIndex].Sign(message)})
 		}).wrapHandler
 	}
-	requireHonestHolders(c.startFirstRound(protocol.AllDepots))
+	requireHonestHolders(c.startDepots(protocol.AllDepots))
 }
 
 func TestWriteQuorumOfThreeHedgesWhenBothReceiversStall(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t, clusterOptions{writeQuorum: 3})
-	c.getNode(1).wrapHandler, c.getNode(2).wrapHandler = offerHandler(neverAttest).wrapHandler, offerHandler(neverAttest).wrapHandler
-	requireHonestHolders(c.startFirstRound(protocol.AllDepots))
+	c := newTestCluster(t, teststores.Options{ChangeConfig: func(config *protocol.Config) { config.Parameters.WriteQuorum = 3 }})
+	c.getNode(1).WrapHandler, c.getNode(2).WrapHandler = offerHandler(neverAttest).wrapHandler, offerHandler(neverAttest).wrapHandler
+	requireHonestHolders(c.startDepots(protocol.AllDepots))
 }
 
 func buildOffer(envelope *protocol.SignedEnvelope, blob []byte) transport.Request {
@@ -120,11 +120,11 @@ func buildOffer(envelope *protocol.SignedEnvelope, blob []byte) transport.Reques
 }
 
 // newOfferSender returns a function that sends a request to node with the key of depot 6.
-func (c *testCluster) newOfferSender(node *testNode) func(transport.Request) error {
+func (c *testCluster) newOfferSender(node *teststores.Node) func(transport.Request) error {
 	client := c.Stack.NewClient(transport.ClientOptions{Key: c.StoreKeys[6], MaxConnectionsPerHost: 256})
 	c.t.Cleanup(client.Close)
 	return func(request transport.Request) error {
-		_, err := transport.FetchValue[replication.Attestation](c.t.Context(), client, node.GetTarget(), request, 1024)
+		_, err := transport.FetchValue[replication.Attestation](c.t.Context(), client, c.getTarget(node), request, 1024)
 		return err
 	}
 }
@@ -132,7 +132,7 @@ func (c *testCluster) newOfferSender(node *testNode) func(transport.Request) err
 func TestHostileOffersDoNotBlockTheUnit(t *testing.T) {
 	t.Parallel()
 	// Only five depots run, so the certificate needs the attacked one.
-	c := newTestCluster(t, clusterOptions{}).startFirstRound(testchain.FirstQuorum)
+	c := newTestCluster(t, teststores.Options{}).startDepots(testchain.FirstQuorum)
 	submitted, sendOffer := c.newUpdate(0, 0), c.newOfferSender(c.getNode(1))
 	forged := submitted.envelope
 	forged.Envelope.Loss++
@@ -151,7 +151,7 @@ func TestHostileOffersDoNotBlockTheUnit(t *testing.T) {
 
 func TestHolderBecomesEntryStoreWithoutBytes(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t, clusterOptions{}).startFirstRound(protocol.AllDepots)
+	c := newTestCluster(t, teststores.Options{}).startDepots(protocol.AllDepots)
 	node, submitted := c.getNode(1), c.newUpdate(0, 0)
 	sendOffer := c.newOfferSender(node)
 	// Depot 6 replicates to one holder and never submits a certificate.
@@ -169,17 +169,16 @@ func TestHolderBecomesEntryStoreWithoutBytes(t *testing.T) {
 
 func TestSiblingReplacesFailedStore(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t, clusterOptions{storesPerDepot: 2}).startFirstRound(testchain.FirstQuorum)
+	c := newTestCluster(t, teststores.Options{StoresPerDepot: 2}).startDepots(testchain.FirstQuorum)
 	submitted := c.newUpdate(0, 0)
-	responsible := c.Chain.GetSnapshot().Roster[1].Endpoints.RankStores(1, submitted.envelope.Envelope.Unit)[0]
-	c.stopNode(c.nodes[1][slices.IndexFunc(c.nodes[1], func(node *testNode) bool { return node.Name == responsible.Name })])
+	c.RankNodes(1, teststores.Blob{Key: submitted.getKey()})[0].Stop()
 	c.uploadUpdate(c.getNode(0), submitted)
 	c.requireReplicas(submitted, c.commitUpdate(submitted))
 }
 
 func TestPeerPathsRequireStoreKey(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t, clusterOptions{}).startFirstRound(testchain.FirstQuorum)
+	c := newTestCluster(t, teststores.Options{}).startDepots(testchain.FirstQuorum)
 	node, submitted := c.getNode(0), c.newUpdate(0, 0)
 	c.uploadUpdate(node, submitted)
 	path := peers.FormatBlobPath(submitted.getKey())
@@ -196,7 +195,7 @@ func TestPeerPathsRequireStoreKey(t *testing.T) {
 		{c.ValidatorKeys[0], path, protocol.CodeForbidden},
 	} {
 		client := c.Stack.NewClient(transport.ClientOptions{Key: test.key})
-		_, err := client.Fetch(t.Context(), node.GetTarget(), transport.Request{Path: test.path}, len(submitted.blob))
+		_, err := client.Fetch(t.Context(), c.getTarget(node), transport.Request{Path: test.path}, len(submitted.blob))
 		client.Close()
 		testchain.RequireCode(t, err, test.expectedCode)
 	}

@@ -1,11 +1,10 @@
-package store
+package store_test
 
 import (
 	"bytes"
 	"context"
 	"encoding/json"
 	"strings"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -16,9 +15,11 @@ import (
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/internal/store"
 	"github.com/ciderlane/fedledger/internal/store/server"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testfeed"
+	"github.com/ciderlane/fedledger/internal/testing/teststores"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/internal/validator"
 	"github.com/ciderlane/fedledger/internal/vfs"
@@ -27,14 +28,16 @@ import (
 
 func TestAttestedBlobsSurvivePowerLoss(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t, clusterOptions{}).startFirstRound(protocol.AllDepots)
+	c := newTestCluster(t, teststores.Options{}).startDepots(protocol.AllDepots)
 	node := c.getNode(0)
 	committed, attested, partial := c.newUpdate(0, 0), c.newUpdate(1, 0), c.newUpdate(2, 0)
 	c.uploadUpdate(node, committed)
 	holders := c.commitUpdate(committed)
 	c.uploadRange(node, partial, 0, 1000)
 	testchain.RequireCode(t, c.newOfferSender(node)(buildOffer(&attested.envelope, attested.blob)), "")
-	c.crashDepots(protocol.AllDepots)
+	for _, node := range c.Nodes {
+		node.Crash()
+	}
 	c.requireReplicas(committed, holders)
 
 	c.startDepots(protocol.AllDepots)
@@ -61,16 +64,17 @@ func TestDiskErrorsYieldNoAttestation(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := newTestCluster(t, clusterOptions{})
-			for _, node := range []*testNode{c.getNode(1), c.getNode(2)} {
-				node.fs = errorfs.Wrap(node.fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-					if operation.Kind == test.kind && strings.HasPrefix(operation.Path, "/data/blobs/1") {
-						return test.err
-					}
-					return nil
-				}))
+			c := newTestCluster(t, teststores.Options{})
+			injector := errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if operation.Kind == test.kind && strings.HasPrefix(operation.Path, firstRoundDirectory) {
+					return test.err
+				}
+				return nil
+			})
+			for _, node := range c.ListNodes(0b110) {
+				node.WrapFS = func(fs vfs.FS) vfs.FS { return errorfs.Wrap(fs, injector) }
 			}
-			requireHonestHolders(c.startFirstRound(protocol.AllDepots))
+			requireHonestHolders(c.startDepots(protocol.AllDepots))
 			submitted := c.newUpdate(5, 0)
 			for range 2 { // The second offer finds what the first left on the disk.
 				request := buildOffer(&submitted.envelope, submitted.blob)
@@ -82,10 +86,10 @@ func TestDiskErrorsYieldNoAttestation(t *testing.T) {
 
 func TestNearlyFullDiskRefusesUploadsAndKeepsBlobs(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t, clusterOptions{}).startFirstRound(protocol.AllDepots)
+	c := newTestCluster(t, teststores.Options{}).startDepots(protocol.AllDepots)
 	node, stored, refused := c.getNode(0), c.newUpdate(0, 0), c.newUpdate(1, 0)
 	c.uploadUpdate(node, stored)
-	node.fs.(*vfs.MemFS).TestingSetDiskUsage(pebblevfs.DiskUsage{AvailBytes: 100 << 20, TotalBytes: 1 << 40})
+	node.FS.TestingSetDiskUsage(pebblevfs.DiskUsage{AvailBytes: 100 << 20, TotalBytes: 1 << 40})
 	request := c.buildPatch(node, refused, 0, len(refused.blob))
 	_, err := c.sendUpload(node, request)
 	testchain.RequireCode(t, err, protocol.CodeDiskFull)
@@ -97,7 +101,7 @@ func TestNearlyFullDiskRefusesUploadsAndKeepsBlobs(t *testing.T) {
 
 func TestMissingCommittedBlobIsRetryable(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t, clusterOptions{}).startFirstRound(0b11)
+	c := newTestCluster(t, teststores.Options{}).startDepots(0b11)
 	node, submitted, absent := c.getNode(0), c.newUpdate(0, 0), c.newUpdate(1, 0)
 	c.AppendNext(c.CertifyEnvelope(submitted.envelope, []uint64{1}, testchain.FirstQuorum))
 	c.closeRound()
@@ -106,7 +110,7 @@ func TestMissingCommittedBlobIsRetryable(t *testing.T) {
 	_, err = c.fetchBlob(node, absent, nil)
 	testchain.RequireCode(t, err, protocol.CodeNotFound)
 
-	testchain.RequireCode(t, c.getNode(1).store.blobs.PutBlob(submitted.getKey(), submitted.blob), "")
+	c.getNode(1).PutBlob(teststores.Blob{Key: submitted.getKey(), Data: submitted.blob})
 	if blob, err := c.fetchBlob(node, submitted, nil); err != nil || !bytes.Equal(blob, submitted.blob) {
 		t.Fatalf("store returned %d bytes with error %v, expected the blob of another holder", len(blob), err)
 	}
@@ -114,15 +118,15 @@ func TestMissingCommittedBlobIsRetryable(t *testing.T) {
 
 func TestPlainListenerServesStatusAndDirectoryIsLocked(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t, clusterOptions{})
-	config := Config{
+	c := newTestCluster(t, teststores.Options{})
+	config := store.Config{
 		Network: c.Ledger.Network, Key: c.StoreKeys[3], Name: "store-0", Directory: t.TempDir(), Version: "test", Stack: c.Stack,
-		Listener: c.OpenListener(c.getNode(3).Address), PlainListener: c.OpenListener("plain.invalid:80"),
+		Listener: c.OpenListener(c.getNode(3).Store.Address), PlainListener: c.OpenListener("plain.invalid:80"),
 	}
-	store, err := New(config)
+	daemon, err := store.New(config)
 	testchain.RequireCode(t, err, "")
-	testfeed.RunUntilCleanup(t, store.Run)
-	if _, err := New(config); err == nil {
+	testfeed.RunUntilCleanup(t, daemon.Run)
+	if _, err := store.New(config); err == nil {
 		t.Fatal("a second store opened the same directory")
 	}
 	fetchPath := func(path string) ([]byte, error) {
@@ -141,7 +145,10 @@ func TestPlainListenerServesStatusAndDirectoryIsLocked(t *testing.T) {
 
 func TestClientGetsReceiptsFromRealValidatorsWithTwoDepotsCrashing(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t, clusterOptions{})
+	c := newTestCluster(t, teststores.Options{ChangeConfig: func(config *protocol.Config) {
+		config.Parameters.RoundPeriod, config.Parameters.MinRoundDuration = 600_000, 600_000
+	}})
+	// These validators take the addresses of the scripted ones, and build their own chain.
 	var stopValidators [protocol.DepotCount]func()
 	for depotIndex, depot := range c.Ledger.Network.Genesis.Depots {
 		fs := vfs.NewCrashableMem()
@@ -153,11 +160,11 @@ func TestClientGetsReceiptsFromRealValidatorsWithTwoDepotsCrashing(t *testing.T)
 		testchain.RequireCode(t, err, "")
 		stopValidators[depotIndex] = testfeed.RunUntilCleanup(t, daemon.Run)
 	}
-	c.startDepots(protocol.AllDepots)
+	c.StartDepots(protocol.AllDepots)
 	unitClient, err := client.Open(c.Ledger.Network, client.Options{DialContext: c.Stack.Dial})
 	testchain.RequireCode(t, err, "")
 	defer unitClient.Close()
-	c.waitUntil("round 1 is open", func() bool { return c.getNode(0).store.GetStatus().CheckpointSize > 1 })
+	c.waitUntil("round 1 is open", func() bool { return c.getNode(0).Daemon.GetStatus().CheckpointSize > 1 })
 	synced, err := unitClient.WaitForRound(t.Context(), 0)
 	testchain.RequireCode(t, err, "")
 
@@ -165,13 +172,11 @@ func TestClientGetsReceiptsFromRealValidatorsWithTwoDepotsCrashing(t *testing.T)
 	defer cancel()
 	round := synced.View.GetRound()
 	var submissions errgroup.Group
-	var receiptCount atomic.Int32
 	for _, key := range c.UnitKeys {
 		if round.IsSampled(key.GetPublicKey()) {
 			submitted := client.NewUpdate(c.Ledger.Network.ID, key, round, c.signUpdate(key, round, 0).blob, 1)
 			submissions.Go(func() error {
 				_, err := unitClient.Submit(ctx, key, submitted)
-				receiptCount.Add(1)
 				return err
 			})
 		}
@@ -179,9 +184,8 @@ func TestClientGetsReceiptsFromRealValidatorsWithTwoDepotsCrashing(t *testing.T)
 	for _, depotIndex := range []int{2, 5} {
 		c.RemoveAddress(c.Ledger.Network.Genesis.Depots[depotIndex].Endpoints.ValidatorAddress)
 		stopValidators[depotIndex]()
-		c.crashDepots(protocol.DepotSet(0).Add(depotIndex))
+		c.getNode(depotIndex).Crash()
 	}
-	if err := submissions.Wait(); err != nil || receiptCount.Load() != testSampleSize {
-		t.Fatalf("%d submissions ended with error %v, expected %d receipts", receiptCount.Load(), err, testSampleSize)
-	}
+	testchain.RequireCode(t, submissions.Wait(), "")
+	c.waitUntil("all sampled units are committed", func() bool { return c.getNode(0).Daemon.GetStatus().UpdateCount == testSampleSize })
 }

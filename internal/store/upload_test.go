@@ -1,4 +1,4 @@
-package store
+package store_test
 
 import (
 	"bytes"
@@ -11,13 +11,14 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/httpapi"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/teststores"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
 func TestInvalidUploadsAreRefusedBeforeTheBody(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t, clusterOptions{}).startFirstRound(protocol.AllDepots)
+	c := newTestCluster(t, teststores.Options{}).startDepots(protocol.AllDepots)
 	node, oldUpdate, revokedKey := c.getNode(0), c.newUpdate(0, 0), c.UnitKeys[0]
 	c.AppendNext(c.SignProposal(protocol.Action{RevokeUnits: &protocol.RevokeUnits{Keys: []protocol.PublicKey{revokedKey.GetPublicKey()}}}))
 	c.closeRound()
@@ -84,11 +85,11 @@ func TestInvalidUploadsAreRefusedBeforeTheBody(t *testing.T) {
 
 func TestWrongContentIsDiscardedAndLimited(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t, clusterOptions{}).startFirstRound(protocol.AllDepots)
+	c := newTestCluster(t, teststores.Options{}).startDepots(protocol.AllDepots)
 	node, valid := c.getNode(0), c.newUpdate(0, 0)
 	corrupt, size := *valid, len(valid.blob)
 	corrupt.blob = append(c.newUpdate(0, 1).blob, 0)
-	sendCorrupt := func(node *testNode, end int, contentLength int64) error {
+	sendCorrupt := func(node *teststores.Node, end int, contentLength int64) error {
 		_, err := c.sendWithRetries(node, func() transport.Request {
 			request := c.buildPatch(node, &corrupt, 0, end)
 			request.ContentLength = contentLength
@@ -124,7 +125,7 @@ func startStalledUpload(c *testCluster, send func(transport.Request) error, requ
 	return result
 }
 
-func (c *testCluster) startStalledPatch(node *testNode, submitted *testUpdate, sentSize int) <-chan error {
+func (c *testCluster) startStalledPatch(node *teststores.Node, submitted *testUpdate, sentSize int) <-chan error {
 	c.getUploadOffset(node, submitted) // Waits until the store admits uploads.
 	return startStalledUpload(c, func(request transport.Request) error {
 		_, err := c.sendUpload(node, request)
@@ -134,12 +135,12 @@ func (c *testCluster) startStalledPatch(node *testNode, submitted *testUpdate, s
 
 func TestRetryDisplacesAndResumesStalledUpload(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t, clusterOptions{}).startFirstRound(protocol.AllDepots)
+	c := newTestCluster(t, teststores.Options{}).startDepots(protocol.AllDepots)
 	node, submitted := c.getNode(0), c.newUpdate(0, 0)
 	const sentSize = 120_001
 	stalledResult := c.startStalledPatch(node, submitted, sentSize)
 	c.waitUntil("the store has written bytes", func() bool {
-		names, _ := node.fs.List("/data/blobs/1")
+		names, _ := node.FS.List(firstRoundDirectory)
 		return len(names) == 1
 	})
 	offset := c.getUploadOffset(node, submitted)
@@ -156,7 +157,7 @@ func TestRetryDisplacesAndResumesStalledUpload(t *testing.T) {
 
 func TestCutoffEndsUploadsAndDeletesUncommittedBlobs(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t, clusterOptions{}).startFirstRound(protocol.AllDepots)
+	c := newTestCluster(t, teststores.Options{}).startDepots(protocol.AllDepots)
 	node, committed := c.getNode(0), c.newUpdate(0, 0)
 	c.uploadUpdate(node, committed)
 	c.commitUpdate(committed)
@@ -166,18 +167,19 @@ func TestCutoffEndsUploadsAndDeletesUncommittedBlobs(t *testing.T) {
 	c.closeRound()
 	testchain.RequireCode(t, <-stalledResult, protocol.CodeRoundClosed)
 	c.waitUntil("only the committed blob remains", func() bool {
-		names, _ := node.fs.List("/data/blobs/1")
+		names, _ := node.FS.List(firstRoundDirectory)
 		return slices.Equal(names, []string{committed.getKey().FormatName()})
 	})
 }
 
 func TestStoreWithoutQuorumRefusesUploads(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t, clusterOptions{}).startFirstRound(0b0001111)
+	c := newTestCluster(t, teststores.Options{}).startDepots(0b0001111)
 	node, submitted := c.getNode(0), c.newUpdate(0, 0)
-	c.waitUntil("three depots are down", func() bool { return node.store.peers.GetLiveDepots() == 0b0001111 })
-	_, err := c.sendUpload(node, c.buildPatch(node, submitted, 0, len(submitted.blob)))
-	testchain.RequireCode(t, err, protocol.CodeOverloaded)
+	c.waitUntil("the store has noticed that three depots are down", func() bool {
+		_, err := c.sendUpload(node, c.buildHead(node, c.newUpdate(1, 0)))
+		return protocol.GetErrorCode(err) == protocol.CodeOverloaded
+	})
 	c.startDepots(0b1000000)
 	c.uploadUpdate(node, submitted)
 	if holders := c.commitUpdate(submitted); holders != 0b1001111 {
@@ -187,7 +189,7 @@ func TestStoreWithoutQuorumRefusesUploads(t *testing.T) {
 
 func TestBurstAtOneStoreIsSavedAndPublished(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t, clusterOptions{retention: protocol.Retention{BlobRounds: 1}}).startFirstRound(protocol.AllDepots)
+	c := newTestCluster(t, teststores.Options{Retention: protocol.Retention{BlobRounds: 1}}).startDepots(protocol.AllDepots)
 	node, updates := c.getNode(3), make([]*testUpdate, testSampleSize)
 	var uploads sync.WaitGroup
 	for index := range updates {
@@ -208,13 +210,13 @@ func TestBurstAtOneStoreIsSavedAndPublished(t *testing.T) {
 	testchain.RequireCode(t, err, protocol.CodeNotYetAvailable)
 
 	c.closeRound()
-	for _, node := range c.listRunningNodes() { // Two of them relay.
+	for _, node := range c.Nodes { // Two of them relay.
 		blob, err := c.fetchBlob(node, updates[0], http.Header{"Range": {"bytes=1000-"}})
 		if err != nil || !bytes.Equal(blob, updates[0].blob[1000:]) {
 			t.Fatalf("depot %d returned %d bytes with error %v, expected the range of the blob", node.DepotIndex, len(blob), err)
 		}
 	}
-	c.AppendNext(c.waitForEntry("a model certificate is submitted", func(entry protocol.Entry) bool { return entry.Model != nil }))
+	c.CommitEntries(c.WaitForCertificate())
 	c.closeRound()
 	_, err = c.fetchBlob(node, updates[0], nil)
 	testchain.RequireCode(t, err, protocol.CodeExpired)
