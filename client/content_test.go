@@ -111,6 +111,10 @@ func TestLedgerReadsAreVerified(t *testing.T) {
 	requireSuccess(t, err)
 	requireEqual(t, "entry count at height 2", len(blocks[2].Block.Entries), 1)
 
+	setFaults(network.Stores[:], mockstore.SendEndlessBody(http.StatusOK, 32<<10, 0).RestrictTo("/v1/blocks/"))
+	_, err = c.GetBlocks(ctx, 0, 5)
+	requireClass(t, err, client.ErrVerification)
+
 	readSummary := func() error { _, err := c.GetSummary(ctx, 2); return err }
 	readObject := func() error { _, err := c.GetManifest(ctx, 6); return err }
 	for prefix, read := range map[string]func() error{"/v1/rounds/": readSummary, "/v1/headers/": readSummary, "/v1/objects/": readObject} {

@@ -42,20 +42,24 @@ type FaultyKey struct {
 
 // ParseEvidence parses an evidence file without verifying it.
 func ParseEvidence(data []byte) (*Evidence, error) {
+	return parseJSONFile("evidence file", data, func(evidence *Evidence) uint64 { return evidence.Version })
+}
+
+// parseJSONFile decodes strictly. It reports a later version before that version's new fields.
+func parseJSONFile[T any](formatName string, data []byte, getVersion func(*T) uint64) (*T, error) {
 	if len(data) > MaxEvidenceSize {
-		return nil, protocol.Errorf(protocol.CodeTooLarge, "evidence file has %d bytes, limit is %d", len(data), MaxEvidenceSize)
+		return nil, protocol.Errorf(protocol.CodeTooLarge, "%s has %d bytes, limit is %d", formatName, len(data), MaxEvidenceSize)
 	}
-	var evidence Evidence
+	value := new(T)
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.DisallowUnknownFields()
-	err := decoder.Decode(&evidence)
-	if err != nil && evidence.Version <= protocol.FormatVersion {
-		return nil, protocol.Errorf(protocol.CodeMalformed, "evidence file: %v", err)
+	if err := decoder.Decode(value); err != nil && getVersion(value) <= protocol.FormatVersion {
+		return nil, protocol.Errorf(protocol.CodeMalformed, "%s: %v", formatName, err)
 	}
-	if err := protocol.CheckVersion("evidence file", evidence.Version); err != nil {
+	if err := protocol.CheckVersion(formatName, getVersion(value)); err != nil {
 		return nil, err
 	}
-	return &evidence, nil
+	return value, nil
 }
 
 // FormatFile returns the evidence file.

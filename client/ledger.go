@@ -1,11 +1,9 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 
-	"github.com/ciderlane/fedledger/internal/checkpoint"
 	"github.com/ciderlane/fedledger/internal/httpapi"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/protocol"
@@ -141,66 +139,4 @@ func (c *Client) GetManifest(ctx context.Context, round uint64) (*protocol.Manif
 		hash, sampledCount = summary.Manifest, summary.SampledCount
 	}
 	return fetchObject[protocol.Manifest](ctx, c, c.sources.listForRead(), hash, httpapi.MaxProofSize+int64(sampledCount)*maxManifestSizePerUnit)
-}
-
-// GetBlocks returns the blocks at heights start to end-1, at most 256. They are in the log of the
-// view, and their entries and commit certificates match their headers. Package audit checks
-// that the entries are valid.
-func (c *Client) GetBlocks(ctx context.Context, start, end uint64) ([]*protocol.CommittedBlock, error) {
-	if start >= end || end-start > httpapi.MaxBlocksPerRequest {
-		return nil, fmt.Errorf("block range is %d to %d, expected 1 to %d blocks", start, end, httpapi.MaxBlocksPerRequest)
-	}
-	last, err := c.GetHeader(ctx, end-1)
-	if err != nil {
-		return nil, err
-	}
-	var blocks []*protocol.CommittedBlock
-	_, err = c.Fetch(ctx, httpapi.FormatBlocksPath(start, end), int64(end-start)*(protocol.MaxBlockSize+4), func(body []byte) (err error) {
-		if blocks, err = parseBlocks(body, start, end); err != nil {
-			return err
-		}
-		return c.verifyBlocks(blocks, last.Header.ComputeHash())
-	})
-	if err != nil {
-		return nil, err
-	}
-	return blocks, nil
-}
-
-func parseBlocks(body []byte, start, end uint64) ([]*protocol.CommittedBlock, error) {
-	reader := bytes.NewReader(body)
-	blocks := make([]*protocol.CommittedBlock, end-start)
-	for index := range blocks {
-		frame, err := protocol.ReadFrame(reader, protocol.MaxBlockSize)
-		if err == nil {
-			blocks[index], err = protocol.Decode[protocol.CommittedBlock](frame)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("block at height %d: %w", start+uint64(index), err)
-		}
-	}
-	if reader.Len() > 0 {
-		return nil, protocol.Errorf(protocol.CodeMalformed, "%d bytes follow the block at height %d", reader.Len(), end-1)
-	}
-	return blocks, nil
-}
-
-// verifyBlocks follows the parent hashes backward from lastHash.
-func (c *Client) verifyBlocks(blocks []*protocol.CommittedBlock, lastHash protocol.Hash) error {
-	history := c.buildHistory(c.GetView().Transitions)
-	for index := len(blocks) - 1; index >= 0; index-- {
-		block, header := blocks[index], &blocks[index].Block.Header
-		err := checkHash("header", header.ComputeHash(), lastHash)
-		if err == nil {
-			err = checkHash("entry tree", checkpoint.NewEntryTree(block.Block.Entries).GetCheckpoint().Root, header.EntriesRoot)
-		}
-		if err == nil && header.Height > 0 {
-			err = block.VerifyCertificate(c.network.ID, &history.GetSigners(header.Height).Keys)
-		}
-		if err != nil {
-			return fmt.Errorf("block at height %d: %w", header.Height, err)
-		}
-		lastHash = header.Parent
-	}
-	return nil
 }

@@ -45,7 +45,7 @@ const (
 	maxConfigSize = 1 << 20
 	// maxManifestSizePerUnit limits the bytes of a manifest for each sampled unit.
 	maxManifestSizePerUnit = 256 + 9*protocol.MaxGroupCount
-	// MaxEvidenceSize limits an evidence file.
+	// MaxEvidenceSize limits an evidence file and a receipt file.
 	MaxEvidenceSize = 64 << 20
 	// maxCachedSignatures limits a SignatureCache.
 	maxCachedSignatures = 4096

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"encoding/json"
 	"strconv"
 	"testing"
 	"time"
@@ -37,12 +38,25 @@ func FuzzBlockRange(f *testing.F) {
 	c := &Client{network: ledger.Network}
 	c.view.Store(&View{})
 	f.Fuzz(func(t *testing.T, data []byte) {
-		blocks, err := parseBlocks(data, 1, 3)
-		if err == nil {
-			err = c.verifyBlocks(blocks, ledger.Results[2].Snapshot.BlockHash)
-		}
+		_, err := c.readBlocks(bytes.NewReader(data), 1, 3, ledger.Results[2].Snapshot.BlockHash)
 		if isExpected := bytes.Equal(data, expected); isExpected != (err == nil) {
 			t.Fatalf("error is %v for a range whose equality to the committed one is %t", err, isExpected)
+		}
+	})
+}
+
+func FuzzReceiptFile(f *testing.F) {
+	ledger := newTestLedger()
+	expected := ledger.GetReceipt(2, 0, 3)
+	data, err := json.Marshal(expected)
+	if err != nil {
+		f.Fatal(err)
+	}
+	f.Add(data)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		receipt, err := ParseReceipt(data)
+		if err == nil && VerifyReceipt(ledger.Network, receipt) == nil && receipt.Certificate.Envelope != expected.Certificate.Envelope {
+			t.Fatalf("accepted a receipt of %+v, which is not committed", receipt.Certificate.Envelope)
 		}
 	})
 }

@@ -11,6 +11,11 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
+// ParseReceipt parses the JSON file of a receipt without verifying it.
+func ParseReceipt(data []byte) (*protocol.Receipt, error) {
+	return parseJSONFile("receipt file", data, func(receipt *protocol.Receipt) uint64 { return receipt.Version })
+}
+
 // VerifyReceipt checks offline that receipt proves a saved update in network.
 func VerifyReceipt(network *protocol.Network, receipt *protocol.Receipt) error {
 	return markInvalid(checkpoint.VerifyReceiptOffline(network, receipt))

@@ -48,6 +48,9 @@ func (c *Client) Submit(ctx context.Context, key *protocol.PrivateKey, update *U
 	if envelope.Unit != key.GetPublicKey() {
 		return nil, fmt.Errorf("envelope belongs to unit %s, but key is %s", envelope.Unit, key.GetPublicKey())
 	}
+	if update.Size <= 0 {
+		return nil, protocol.Errorf(protocol.CodeSizeMismatch, "update has %d bytes", update.Size)
+	}
 	view, err := c.requireView(ctx)
 	if err != nil {
 		return nil, err

@@ -74,6 +74,7 @@ func (s *submission) sendRemainder(ctx context.Context, store source, header htt
 	header = header.Clone()
 	header.Set("Content-Type", httpapi.ContentTypeUpload)
 	header.Set(httpapi.HeaderUploadOffset, strconv.FormatInt(offset, 10))
+	header.Set(httpapi.HeaderUploadLength, strconv.FormatInt(s.update.Size, 10))
 	if size >= minExpectSize {
 		header.Set("Expect", "100-continue")
 	}

@@ -20,7 +20,9 @@ func newStoreCommand() *cobra.Command {
 }
 
 func newUnitCommand() *cobra.Command {
-	return newDaemonCommand("unit", "Run a unit, which trains and uploads when it is sampled", config.NewUnit(), daemon.RunUnit)
+	command := newDaemonCommand("unit", "Run a unit, which trains and uploads when it is sampled", config.NewUnit(), daemon.RunUnit)
+	command.AddCommand(newUnitCheckCommand(), newUnitExplainCommand())
+	return command
 }
 
 // newDaemonCommand returns a command that loads its configuration file into settings and

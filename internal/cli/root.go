@@ -36,6 +36,7 @@ func newRootCommand() *cobra.Command {
 		newAuditCommand(),
 		newArchiveCommand(),
 		newModelCommand(),
+		newReceiptCommand(),
 		newEvidenceCommand(),
 		newKeyCommand(),
 		newDepotCommand(),

@@ -20,7 +20,7 @@ type Unit struct {
 	PinnedRound            int64    `toml:"pinned_round" comment:"Keeps model_file at the model of this round; 0 is the genesis model. -1 follows the latest."`
 	MonthlyLimitMB         uint32   `toml:"monthly_limit_mb" comment:"Megabytes that the unit may send and receive per calendar month. 0 means no limit."`
 	PreferredDepots        []int    `toml:"preferred_depots" comment:"Indexes, from 0 to 6, of the depots to try first. Empty chooses at random."`
-	MirrorURLs             []string `toml:"mirror_urls" comment:"Stores or caches to use instead of the stores on the ledger."`
+	MirrorURLs             []string `toml:"mirror_urls" comment:"Stores or caches to read from instead of the stores on the ledger. Uploads never go there."`
 }
 
 // UnpinnedRound is the value of pinned_round that follows the latest model.

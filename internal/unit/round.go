@@ -145,11 +145,11 @@ func (d *Daemon) trainUpdate(ctx context.Context, round *protocol.Round, config 
 // submitPendingUpdate submits the saved update, and deletes it once its outcome is known.
 func (d *Daemon) submitPendingUpdate(ctx context.Context, signed *client.Update) error {
 	view, startTime := d.client.GetView(), time.Now()
-	timeout := minOutcomeTimeout
+	var timeLeft time.Duration
 	if signed.Envelope.Envelope.Round == view.GetRound().Number {
-		timeout += 2 * d.client.GetTimeLeft()
+		timeLeft = d.client.GetTimeLeft()
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeout(ctx, 2*timeLeft+minOutcomeTimeout)
 	defer cancel()
 	receipt, err := d.client.Submit(ctx, d.config.Key, signed)
 	switch code := protocol.GetErrorCode(err); {
@@ -158,7 +158,10 @@ func (d *Daemon) submitPendingUpdate(ctx context.Context, signed *client.Update)
 		if err := d.files.writeReceipt(receipt); err != nil {
 			return fmt.Errorf("update is saved, but its receipt could not be stored: %w", err)
 		}
-	case !errors.Is(err, client.ErrRoundClosed) && !errors.Is(err, client.ErrRefused):
+	case errors.Is(err, client.ErrRoundClosed):
+		// The upload needs more than it had, so the next one starts earlier or not at all.
+		d.uploadDuration = max(d.uploadDuration, min(time.Since(startTime), timeLeft)*5/4)
+	case !errors.Is(err, client.ErrRefused):
 		return err
 	case code == protocol.CodeUnknownUnit || code == protocol.CodeRevokedUnit:
 		d.refusingRegistry = view.GetState().Units
