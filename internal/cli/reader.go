@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -10,6 +11,10 @@ import (
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/protocol"
 )
+
+// readerFailoverTimeout does not shrink with the round period, as that of a unit does. A reader
+// has no deadline, and a shorter timeout reports busy depots as failed.
+const readerFailoverTimeout = 5 * time.Second
 
 // readerFlags holds the flags of every command that reads a network.
 type readerFlags struct {
@@ -56,7 +61,9 @@ func (f *readerFlags) openClient(command *cobra.Command, stateDirectory string) 
 			printLine(command.ErrOrStderr(), "warning: depot %d at %s: %s", fault.DepotIndex, fault.URL, fault.Message)
 		}
 	}
-	lightClient, err := client.Open(network, client.Options{StateDirectory: stateDirectory, Mirrors: f.storeURLs, Observer: f.faults.ObserveEvent})
+	lightClient, err := client.Open(network, client.Options{
+		StateDirectory: stateDirectory, Mirrors: f.storeURLs, Observer: f.faults.ObserveEvent, FailoverTimeout: readerFailoverTimeout,
+	})
 	if errors.Is(err, client.ErrInvalidMirror) {
 		return nil, &usageError{err}
 	}
