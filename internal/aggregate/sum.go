@@ -6,7 +6,7 @@
 // formats: encoded sum, model, 8-bit copy and optimizer state.
 //
 // Functions are safe for concurrent use. A Sum is safe for concurrent reads; AddBlobs,
-// AddRange, Merge, Subtract and Reset need exclusive access to their receiver.
+// AddRange, Merge, MergeEncoded, Subtract and Reset need exclusive access to their receiver.
 package aggregate
 
 import (

@@ -45,26 +45,35 @@ func (s *Sum) Encode() []byte {
 
 // DecodeSum parses the canonical encoding of a sum under schema.
 func DecodeSum(schema *protocol.Schema, data []byte) (*Sum, error) {
-	if err := sumFormat.checkPrefix(data); err != nil {
+	sum := NewSum(schema)
+	if err := sum.MergeEncoded(data); err != nil {
 		return nil, err
 	}
+	return sum, nil
+}
+
+// MergeEncoded adds the sum with the canonical encoding data to s, without allocating. After
+// an error, s holds a part of it and must be discarded.
+func (s *Sum) MergeEncoded(data []byte) error {
+	if err := sumFormat.checkPrefix(data); err != nil {
+		return err
+	}
 	data = data[prefixSize:]
-	sum := NewSum(schema)
 	var packed [maxChunkSize + packingSlack]byte
-	for chunkIndex := range sum.totals {
+	for chunkIndex := range s.totals {
 		if len(data) == 0 || data[0] > maxBitWidth || len(data) <= int(data[0])*bytesPerBit {
-			return nil, protocol.Errorf(protocol.CodeMalformed, "chunk %d of the sum is truncated or wider than %d bits", chunkIndex, maxBitWidth)
+			return protocol.Errorf(protocol.CodeMalformed, "chunk %d of the sum is truncated or wider than %d bits", chunkIndex, maxBitWidth)
 		}
 		bitWidth := uint(data[0])
 		data = data[1+copy(packed[:bitWidth*bytesPerBit], data[1:]):]
-		if expected := unpackChunk(&sum.totals[chunkIndex], &packed, bitWidth); expected != bitWidth {
-			return nil, protocol.Errorf(protocol.CodeMalformed, "chunk %d of the sum has bit width %d, expected %d", chunkIndex, bitWidth, expected)
+		if expected := addPackedChunk(&s.totals[chunkIndex], &packed, bitWidth); expected != bitWidth {
+			return protocol.Errorf(protocol.CodeMalformed, "chunk %d of the sum has bit width %d, expected %d", chunkIndex, bitWidth, expected)
 		}
 	}
 	if len(data) != 0 {
-		return nil, protocol.Errorf(protocol.CodeMalformed, "sum has %d bytes after its last chunk", len(data))
+		return protocol.Errorf(protocol.CodeMalformed, "sum has %d bytes after its last chunk", len(data))
 	}
-	return sum, nil
+	return nil
 }
 
 func encodeZigzag(value int32) uint32 { return uint32(value<<1 ^ value>>31) }
@@ -90,15 +99,15 @@ func packChunk(packed *[maxChunkSize + packingSlack]byte, totals *chunkTotals, b
 	}
 }
 
-// unpackChunk returns the smallest bit width of the elements.
-func unpackChunk(totals *chunkTotals, packed *[maxChunkSize + packingSlack]byte, bitWidth uint) uint {
+// addPackedChunk returns the smallest bit width of the packed elements.
+func addPackedChunk(totals *chunkTotals, packed *[maxChunkSize + packingSlack]byte, bitWidth uint) uint {
 	mask := uint32(uint64(1)<<bitWidth - 1)
 	var codeBits uint32
 	var bitOffset uint
 	for index := range totals {
 		byteOffset := bitOffset / 8 % (maxChunkSize - 1)
 		code := uint32(binary.LittleEndian.Uint64(packed[byteOffset:byteOffset+8])>>(bitOffset%8)) & mask
-		totals[index] = int32(code>>1 ^ -(code & 1))
+		totals[index] += int32(code>>1 ^ -(code & 1))
 		codeBits |= code
 		bitOffset += bitWidth
 	}

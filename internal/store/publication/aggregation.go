@@ -29,8 +29,8 @@ type aggregation struct {
 	// sets has an immutable key set: the holder sets of the included updates.
 	sets          map[protocol.DepotSet]*holderSet
 	includedCount int
-	// temporarySums and decodedSums bound the memory of intermediate sums.
-	temporarySums, decodedSums *semaphore.Weighted
+	// temporarySums bounds the memory of the sums that are being assembled.
+	temporarySums *semaphore.Weighted
 	// finished is closed when the round has ended.
 	finished           chan struct{}
 	attestationChanges notify.Signal
@@ -45,8 +45,8 @@ func newAggregation(publisher *Publisher, snapshot *chain.Snapshot, accumulator 
 	a := &aggregation{
 		Publisher: publisher, snapshot: snapshot, manifestHash: snapshot.State.Round.Manifest,
 		schema: &snapshot.Config.Schema, accumulator: accumulator, sets: map[protocol.DepotSet]*holderSet{},
-		temporarySums: semaphore.NewWeighted(maxTemporarySums), decodedSums: semaphore.NewWeighted(maxDecodedSums),
-		finished: make(chan struct{}), encodedSums: map[protocol.DepotSet][]byte{},
+		temporarySums: semaphore.NewWeighted(maxTemporarySums),
+		finished:      make(chan struct{}), encodedSums: map[protocol.DepotSet][]byte{},
 	}
 	a.self, _ = publisher.config.Peers.GetSelf()
 	for _, update := range snapshot.Manifest.ListIncludedUpdates() {
@@ -134,9 +134,15 @@ func (a *aggregation) computeTotal(ctx context.Context) (*aggregate.Sum, error) 
 	total := a.newSharedSum()
 	group, ctx := errgroup.WithContext(ctx)
 	for store, holderSets := range setsByStore {
-		attempts := []attempt[*aggregate.Sum]{
-			func(ctx context.Context) (*aggregate.Sum, error) { return a.fetchSubtotal(ctx, store, holderSets) },
-			func(ctx context.Context) (*aggregate.Sum, error) { return a.computeSubtotal(ctx, holderSets) },
+		attempts := []attempt[*completeSum]{
+			func(ctx context.Context) (*completeSum, error) {
+				encoded, err := a.fetchFromSibling(ctx, store, formatSumPath(a.manifestHash, "subtotals", holderSets...))
+				return &completeSum{encoded: encoded}, err
+			},
+			func(ctx context.Context) (*completeSum, error) {
+				subtotal, err := a.computeSubtotal(ctx, holderSets)
+				return &completeSum{decoded: subtotal}, err
+			},
 		}
 		if store == a.self {
 			attempts = attempts[1:]
@@ -174,31 +180,19 @@ func (a *aggregation) submitCertificate(ctx context.Context) {
 	}
 }
 
-// sharedSum is a sum to which several goroutines add.
+// sharedSum is a sum to which several goroutines add. It is discarded after an error.
 type sharedSum struct {
-	aggregation *aggregation
-	mutex       sync.Mutex
-	sum         *aggregate.Sum
+	mutex sync.Mutex
+	sum   *aggregate.Sum
 }
 
-func (a *aggregation) newSharedSum() *sharedSum {
-	return &sharedSum{aggregation: a, sum: aggregate.NewSum(a.schema)}
-}
+func (a *aggregation) newSharedSum() *sharedSum { return &sharedSum{sum: aggregate.NewSum(a.schema)} }
 
-func (s *sharedSum) mergeSum(other *aggregate.Sum) error {
+func (s *sharedSum) mergeSum(other *completeSum) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.sum.Merge(other)
-}
-
-func (s *sharedSum) mergeEncodedSum(ctx context.Context, encoded []byte) error {
-	if err := s.aggregation.decodedSums.Acquire(ctx, 1); err != nil {
-		return err
+	if other.decoded != nil {
+		return s.sum.Merge(other.decoded)
 	}
-	defer s.aggregation.decodedSums.Release(1)
-	other, err := aggregate.DecodeSum(s.aggregation.schema, encoded)
-	if err != nil {
-		return err
-	}
-	return s.mergeSum(other)
+	return s.sum.MergeEncoded(other.encoded)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -23,10 +24,10 @@ type holderSet struct {
 	result   *completeSum
 }
 
-// completeSum is the sum of all updates of a holder set.
+// completeSum is the read-only sum of all updates of one or more holder sets, in at least one
+// of two forms. The result of a holderSet always has the encoded form.
 type completeSum struct {
 	encoded []byte
-	// decoded is set if it is in memory anyway. It is read-only.
 	decoded *aggregate.Sum
 }
 
@@ -54,10 +55,7 @@ func (a *aggregation) computeSubtotal(ctx context.Context, holderSets []protocol
 			case <-ctx.Done():
 				return ctx.Err()
 			}
-			if set.result.decoded != nil {
-				return subtotal.mergeSum(set.result.decoded)
-			}
-			return subtotal.mergeEncodedSum(ctx, set.result.encoded)
+			return subtotal.mergeSum(set.result)
 		})
 	}
 	return subtotal.sum, group.Wait()
@@ -80,7 +78,7 @@ func (a *aggregation) resolveOnRequest(ctx context.Context, set *holderSet) {
 // it when that is late.
 func (a *aggregation) resolveSum(ctx context.Context, set *holderSet) (*completeSum, error) {
 	if !set.holders.Contains(a.self.DepotIndex) && len(set.updates) > 1 {
-		quorumContext, cancel := context.WithTimeout(ctx, signatureTimeout)
+		quorumContext, cancel := context.WithTimeout(ctx, a.getSignatureTimeout(set.holders))
 		signed, err := waitForQuorum(quorumContext, a.tally, a.tally.sums[set.holders])
 		cancel()
 		if err == nil && int64(signed.statement.Size) < int64(len(set.updates))*int64(a.schema.GetBlobSize()) {
@@ -92,6 +90,18 @@ func (a *aggregation) resolveSum(ctx context.Context, set *holderSet) (*complete
 	return runHedged(ctx, 0,
 		func(ctx context.Context) (*completeSum, error) { return a.assembleSum(ctx, set) },
 		func(ctx context.Context) (*completeSum, error) { return a.downloadSumIfLagging(ctx, set.holders) })
+}
+
+// getSignatureTimeout returns the wait for three matching signatures before blobs are fetched.
+func (a *aggregation) getSignatureTimeout(holders protocol.DepotSet) time.Duration {
+	switch {
+	case (holders & a.config.Peers.GetLiveDepots()).Len() < protocol.WeakQuorum:
+		return 0
+	case holders.Len() < protocol.Quorum:
+		return uncertainSignatureTimeout
+	default:
+		return signatureTimeout
+	}
 }
 
 func (a *aggregation) downloadSum(ctx context.Context, signed *quorum[SumStatement]) (*completeSum, error) {
@@ -156,24 +166,21 @@ func (a *aggregation) assembleSum(ctx context.Context, set *holderSet) (*complet
 		return nil, err
 	}
 	defer a.temporarySums.Release(1)
-	combined := a.newSharedSum()
-	group, groupContext := errgroup.WithContext(ctx)
+	combined := aggregate.NewSum(a.schema)
+	var errs []error
 	if local != nil {
-		group.Go(func() error { return combined.mergeSum(local.sum) })
+		errs = append(errs, combined.Merge(local.sum))
 	}
 	for _, part := range parts {
 		if counts.addMembers(part.members) {
-			group.Go(func() error { return combined.mergeEncodedSum(groupContext, part.encoded) })
+			errs = append(errs, combined.MergeEncoded(part.encoded))
 		}
 	}
-	if err := group.Wait(); err != nil {
-		return nil, err
-	}
-	if err := a.correctSum(ctx, combined.sum, counts); err != nil {
+	if err := errors.Join(append(errs, a.correctSum(ctx, combined, counts))...); err != nil {
 		return nil, err
 	}
 	a.metrics.sums.WithLabelValues("assembled").Inc()
-	return &completeSum{encoded: combined.sum.Encode()}, nil
+	return &completeSum{encoded: combined.Encode()}, nil
 }
 
 // correctSum adds the missing updates, and subtracts those that a failover left on several

@@ -5,14 +5,18 @@ import "time"
 // Timeouts. Each only decides when a second source or method starts beside the first, so
 // a timeout that is too short costs bandwidth and never the result.
 const (
-	// signatureTimeout is the wait for three matching signatures on a sum of other depots,
-	// after which its blobs are fetched as well.
-	signatureTimeout = 700 * time.Millisecond
+	// signatureTimeout is the wait for three matching signatures on a sum of five other depots,
+	// after which its blobs are fetched as well. Three of those depots are honest, so the
+	// signatures are late only under overload, which fetching blobs would worsen.
+	signatureTimeout = 3 * time.Second
+	// uncertainSignatureTimeout applies to fewer holders, whose signatures may never match.
+	uncertainSignatureTimeout = 500 * time.Millisecond
 	// computationGracePeriod is the time that a local computation may lag behind three
 	// matching signatures before its result is downloaded as well.
 	computationGracePeriod = 200 * time.Millisecond
-	// siblingTimeout is the wait for another store of this depot before its work is repeated.
-	siblingTimeout = time.Second
+	// siblingTimeout is the wait for another store of this depot that seems live, before its
+	// work is repeated. Meanwhile the sums of other depots can replace that work.
+	siblingTimeout = 3 * time.Second
 	// minHedgeDelay plus the transfer time at hedgeBytesPerSecond is the time after which a
 	// download starts at two more depots.
 	minHedgeDelay       = 150 * time.Millisecond
@@ -36,8 +40,6 @@ const (
 	maxAccumulationWorkers = 8
 	// maxTemporarySums limits the sums that are assembled from parts at once.
 	maxTemporarySums = 4
-	// maxDecodedSums limits the sums that are decoded at once.
-	maxDecodedSums = 4
 	// maxBlobReadsPerSum limits the blobs that are read or fetched at once for one sum.
 	maxBlobReadsPerSum = 8
 	// maxConcurrentStagings limits the replacement models that are held in memory.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"sync"
 
-	"github.com/ciderlane/fedledger/internal/aggregate"
 	"github.com/ciderlane/fedledger/internal/store/peers"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/protocol"
@@ -46,14 +45,6 @@ func (a *aggregation) fetchRunningSums(ctx context.Context, holders protocol.Dep
 	}
 	requests.Wait()
 	return parts
-}
-
-func (a *aggregation) fetchSubtotal(ctx context.Context, store peers.Peer, holderSets []protocol.DepotSet) (*aggregate.Sum, error) {
-	body, err := a.fetchFromSibling(ctx, store, formatSumPath(a.manifestHash, "subtotals", holderSets...))
-	if err != nil {
-		return nil, err
-	}
-	return aggregate.DecodeSum(a.schema, body)
 }
 
 func (a *aggregation) fetchFromSibling(ctx context.Context, store peers.Peer, path string) ([]byte, error) {
