@@ -67,11 +67,8 @@ func (a *aggregation) listHolderSets() []protocol.DepotSet { return slices.Sorte
 // run computes and attests the model, and serves the other stores until ctx ends.
 func (a *aggregation) run(ctx context.Context) {
 	var tasks sync.WaitGroup
-	for _, store := range a.config.Peers.ListAllStores() {
-		if store != a.self {
-			tasks.Go(func() { a.receiveAttestations(ctx, store) })
-		}
-	}
+	// A change of addresses takes effect at once, and may be what lets this round finish.
+	tasks.Go(func() { restartOnChange(ctx, a.config.Mirror, getRosterHash, a.receiveAllAttestations) })
 	for _, set := range a.sets {
 		tasks.Go(func() { a.resolveOnRequest(ctx, set) })
 	}
@@ -144,7 +141,7 @@ func (a *aggregation) computeTotal(ctx context.Context) (*aggregate.Sum, error) 
 				return &completeSum{decoded: subtotal}, err
 			},
 		}
-		if store == a.self {
+		if a.config.Peers.IsSelf(store) {
 			attempts = attempts[1:]
 		}
 		group.Go(func() error {

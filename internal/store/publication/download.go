@@ -27,7 +27,7 @@ func (p *Publisher) downloadFile(ctx context.Context, file remoteFile, stores []
 	self, _ := p.config.Peers.GetSelf()
 	var storesByDepot [protocol.DepotCount][]peers.Peer
 	for _, index := range rand.Perm(len(stores)) {
-		if store := stores[index]; store != self {
+		if store := stores[index]; !p.config.Peers.IsSelf(store) {
 			storesByDepot[store.DepotIndex] = append(storesByDepot[store.DepotIndex], store)
 		}
 	}

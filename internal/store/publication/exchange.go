@@ -4,7 +4,9 @@ import (
 	"bufio"
 	"context"
 	"net/http"
+	"sync"
 
+	"github.com/ciderlane/fedledger/internal/chain"
 	"github.com/ciderlane/fedledger/internal/notify"
 	"github.com/ciderlane/fedledger/internal/store/peers"
 	"github.com/ciderlane/fedledger/protocol"
@@ -35,6 +37,19 @@ func (a *aggregation) publishAttestation(attestation *Attestation) {
 	a.tally.addAttestation(a.self, attestation)
 }
 
+func getRosterHash(snapshot *chain.Snapshot) protocol.Hash { return snapshot.State.Roster }
+
+func (a *aggregation) receiveAllAttestations(ctx context.Context, _ *chain.Snapshot) {
+	var streams sync.WaitGroup
+	defer streams.Wait()
+	for _, store := range a.config.Peers.ListAllStores() {
+		// The next round may have opened with new keys, which this round does not know.
+		if !a.config.Peers.IsSelf(store) && store.Key == a.snapshot.StoreKeys[store.DepotIndex] {
+			streams.Go(func() { a.receiveAttestations(ctx, store) })
+		}
+	}
+}
+
 // receiveAttestations counts the attestations of store until ctx ends.
 func (a *aggregation) receiveAttestations(ctx context.Context, store peers.Peer) {
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
@@ -62,7 +77,7 @@ func (a *aggregation) readAttestationStream(ctx context.Context, store peers.Pee
 		if err != nil {
 			return err
 		}
-		attestation, err := parseAttestation(frame, a.snapshot.NetworkID, a.manifestHash, a.snapshot.StoreKeys[store.DepotIndex])
+		attestation, err := parseAttestation(frame, a.snapshot.NetworkID, a.manifestHash, store.Key)
 		if err != nil {
 			return err
 		}

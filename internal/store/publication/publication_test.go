@@ -155,6 +155,23 @@ func TestCrashBetweenCutoffAndCommitYieldsTheSameModel(t *testing.T) {
 	cluster.WaitForCertificate()
 }
 
+func TestChangedAddressesLetAStuckRoundFinish(t *testing.T) {
+	cluster := startCluster(t, teststores.Options{})
+	cluster.StopDepots(0b1111100)
+	blobs := cluster.NewBlobs(12, testchain.FirstQuorum)
+	cluster.StoreBlobs(protocol.AllDepots, blobs)
+	cluster.CommitBlobs(blobs)
+	cluster.CloseRound()
+	cluster.WaitForModel(protocol.AllDepots) // Two depots attest, which is one too few.
+	endpoints := teststores.NewEndpoints(2, 1)
+	cluster.CommitEntries(cluster.SignProposal(protocol.Action{SetEndpoints: &protocol.SetEndpoints{DepotIndex: 2, Endpoints: endpoints}}))
+	cluster.AddNode(2, endpoints.Stores[0]).Start()
+	testfeed.WaitUntil(t, "depot 0 receives the third attestation", func() bool {
+		return cluster.Nodes[0].GetMetric("fedledger_mirror_pending_entries", "") == 1
+	})
+	cluster.WaitForCertificate()
+}
+
 func TestAttestedModelSurvivesPowerLoss(t *testing.T) {
 	cluster := startCluster(t, teststores.Options{})
 	blobs := cluster.NewBlobs(21, allHolderSets...)

@@ -25,7 +25,7 @@ func (a *aggregation) fetchRunningSums(ctx context.Context, holders protocol.Dep
 	var mutex sync.Mutex
 	var requests sync.WaitGroup
 	for _, store := range a.config.Peers.ListStores(a.self.DepotIndex) {
-		if store == a.self || !a.config.Peers.IsLive(store) {
+		if a.config.Peers.IsSelf(store) || !a.config.Peers.IsLive(store) {
 			continue
 		}
 		requests.Go(func() {

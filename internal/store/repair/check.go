@@ -67,12 +67,13 @@ func (p *progress) selectRounds(ledger *protocol.State, placementHash protocol.H
 		}
 	}
 	retryDelay = maxRetryInterval
-	if len(p.Incomplete) > 0 {
-		next := slices.MinFunc(p.Incomplete, func(a, b incompleteRound) int { return cmp.Compare(a.RetryTime, b.RetryTime) })
+	finished := slices.DeleteFunc(slices.Clone(p.Incomplete), func(entry incompleteRound) bool { return entry.Round >= end })
+	if len(finished) > 0 {
+		next := slices.MinFunc(finished, func(a, b incompleteRound) int { return cmp.Compare(a.RetryTime, b.RetryTime) })
 		// A delay above the maximum means that the clock was set back.
 		if delay := next.RetryTime.ToTime().Sub(now); delay > 0 && delay <= maxRetryInterval {
 			retryDelay = delay
-		} else if next.Round < end {
+		} else {
 			rounds = append(rounds, next.Round)
 		}
 	}

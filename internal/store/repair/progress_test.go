@@ -75,6 +75,19 @@ func TestEachRetainedRoundIsCheckedOnceNewestFirst(t *testing.T) {
 	}
 }
 
+func TestDamageInTheOpenRoundDoesNotBlockARetry(t *testing.T) {
+	state, ledger, now := newProgress(), &protocol.State{Round: protocol.Round{Number: 5}}, time.UnixMilli(1000)
+	drainChecks(&state, ledger, protocol.Hash{})
+	state.scheduleCheck(5)
+	state.recordCheck(2, shortfall{HeldBlobs: 1}, false, now)
+	if rounds, delay := state.selectRounds(ledger, protocol.Hash{}, now); len(rounds) != 0 || delay != minRetryInterval {
+		t.Fatalf("rounds are %v with delay %s, expected none with delay %s", rounds, delay, minRetryInterval)
+	}
+	if rounds, _ := state.selectRounds(ledger, protocol.Hash{}, now.Add(minRetryInterval)); !slices.Equal(rounds, []uint64{2}) {
+		t.Fatalf("rounds are %v, expected round 2", rounds)
+	}
+}
+
 func TestOneSubstituteReplacesEachLostHolder(t *testing.T) {
 	roster := &testchain.NewFixture(testchain.Options{}).Network.Genesis.Depots
 	for lostDepots := range protocol.AllDepots {

@@ -17,6 +17,9 @@ import (
 const (
 	// downloadSlotCount transfers fill a link of 1,000 Mbit/s during TCP slow start.
 	downloadSlotCount = 32
+	// reservedSlotCount downloads of each priority may run beyond downloadSlotCount, so that
+	// the start of a round slows a reader of the new model but does not shut it out.
+	reservedSlotCount = 2
 	// downloadSlotLease is the longest time for which a download occupies a slot. A slower one
 	// continues without it, so slow readers cannot keep the link idle.
 	downloadSlotLease = time.Second
@@ -48,6 +51,8 @@ const (
 type DownloadQueue struct {
 	mutex       sync.Mutex
 	activeCount int
+	// activeCounts divides activeCount by priority.
+	activeCounts [PriorityAudit + 1]int
 	// waiters holds channels, each of which is closed when it gets a slot.
 	waiters [PriorityAudit + 1]list.List
 }
@@ -71,7 +76,7 @@ func (q *DownloadQueue) Acquire(ctx context.Context, priority DownloadPriority) 
 	defer q.mutex.Unlock()
 	select {
 	case <-granted:
-		releaseSlot := sync.OnceFunc(q.releaseSlot)
+		releaseSlot := sync.OnceFunc(func() { q.releaseSlot(priority) })
 		lease := time.AfterFunc(downloadSlotLease, releaseSlot)
 		return func() { lease.Stop(); releaseSlot() }, nil
 	default:
@@ -83,17 +88,21 @@ func (q *DownloadQueue) Acquire(ctx context.Context, priority DownloadPriority) 
 	return nil, protocol.Errorf(protocol.CodeOverloaded, "no download slot became free within %s", downloadQueueTimeout)
 }
 
-func (q *DownloadQueue) releaseSlot() {
+func (q *DownloadQueue) releaseSlot(priority DownloadPriority) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.activeCount--
+	q.activeCounts[priority]--
 	q.grantSlots()
 }
 
 // grantSlots requires the mutex.
 func (q *DownloadQueue) grantSlots() {
 	for priority := range q.waiters {
-		for waiters := &q.waiters[priority]; waiters.Len() > 0 && q.activeCount < downloadSlotCount; q.activeCount++ {
+		waiters := &q.waiters[priority]
+		for waiters.Len() > 0 && (q.activeCount < downloadSlotCount || q.activeCounts[priority] < reservedSlotCount) {
+			q.activeCount++
+			q.activeCounts[priority]++
 			close(waiters.Remove(waiters.Front()).(chan struct{}))
 		}
 	}

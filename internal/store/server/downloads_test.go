@@ -12,8 +12,8 @@ import (
 )
 
 func occupyDownloadSlots(t *testing.T, queue *DownloadQueue) (releases []func()) {
-	for range downloadSlotCount {
-		release, err := queue.Acquire(t.Context(), PriorityAudit)
+	for index := range downloadSlotCount {
+		release, err := queue.Acquire(t.Context(), DownloadPriority(index)%(PriorityAudit+1))
 		testchain.RequireCode(t, err, "")
 		releases = append(releases, release)
 	}
@@ -59,6 +59,16 @@ func TestSlowDownloadsDelayTheOpenRoundByABoundedTime(t *testing.T) {
 		time.Sleep(downloadSlotLease / 2)
 		for range 10 * downloadSlotCount {
 			downloads.Go(func() { _, _ = queue.Acquire(t.Context(), PriorityOpenRound) })
+		}
+		synctest.Wait()
+		for range reservedSlotCount {
+			requestTime := time.Now()
+			if _, err := queue.Acquire(t.Context(), PriorityAudit); err != nil || time.Since(requestTime) != 0 {
+				t.Errorf("reserved slot took %s of virtual time with error %v", time.Since(requestTime), err)
+			}
+		}
+		for range 10 * reservedSlotCount {
+			downloads.Go(func() { _, _ = queue.Acquire(t.Context(), PriorityAudit) })
 		}
 		synctest.Wait()
 		_, err := queue.Acquire(t.Context(), PriorityAudit)
