@@ -22,7 +22,7 @@ type ClientOptions struct {
 	Key *protocol.PrivateKey
 	// MaxConnectionsPerHost bounds the pool of each target; further requests wait.
 	MaxConnectionsPerHost int
-	// StallTimeout limits a dial and a handshake, and is the default of Request.StallTimeout.
+	// StallTimeout limits a dial with its handshake, and is the default of Request.StallTimeout.
 	StallTimeout time.Duration
 	// DiscardsOnClose resets a closed connection. Otherwise the kernel still sends the
 	// buffered body of a cancelled request, which can be megabytes.
@@ -95,22 +95,29 @@ func (c *Client) getRoundTripper(serverKey protocol.PublicKey) http.RoundTripper
 	return pool.wrapped
 }
 
-// newTransport returns an HTTP/1.1 transport: net/http disables HTTP/2 when the TLS
-// configuration is customized.
+// newTransport returns an HTTP/1.1 transport: net/http disables HTTP/2 when dialing is
+// customized.
 func (c *Client) newTransport(serverKey protocol.PublicKey) *http.Transport {
+	dial := func(ctx context.Context, network, address string, isTLS bool) (net.Conn, error) {
+		// A dial outlives the request that started it, so it needs its own timeout.
+		ctx, cancel := context.WithTimeoutCause(ctx, c.options.StallTimeout, ErrStalled)
+		defer cancel()
+		connection, err := c.stack.dial(ctx, network, address)
+		if err == nil && isTLS {
+			connection, err = startTLS(ctx, connection, newClientConfig(address, serverKey, c.options.Key))
+		}
+		if err != nil && ctx.Err() != nil {
+			return nil, context.Cause(ctx)
+		}
+		return connection, err
+	}
 	return &http.Transport{
 		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
-			// A dial outlives the request that started it, so it needs its own timeout.
-			ctx, cancel := context.WithTimeout(ctx, c.options.StallTimeout)
-			defer cancel()
-			connection, err := c.stack.dial(ctx, network, address)
-			if tcpConnection, isTCP := connection.(*net.TCPConn); isTCP && c.options.DiscardsOnClose {
-				_ = tcpConnection.SetLinger(0) // Fails only for a closed connection.
-			}
-			return connection, err
+			return dial(ctx, network, address, false)
 		},
-		TLSClientConfig:        newClientConfig(serverKey, c.options.Key),
-		TLSHandshakeTimeout:    c.options.StallTimeout,
+		DialTLSContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			return dial(ctx, network, address, true)
+		},
 		ExpectContinueTimeout:  c.options.StallTimeout,
 		MaxConnsPerHost:        c.options.MaxConnectionsPerHost,
 		MaxIdleConnsPerHost:    c.options.MaxConnectionsPerHost,

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"net"
 	"time"
 
 	"github.com/ciderlane/fedledger/protocol"
@@ -72,11 +73,12 @@ func newPinnedConfig() *tls.Config {
 }
 
 // newClientConfig pins serverKey, unless it is zero. clientKey may be nil.
-func newClientConfig(serverKey protocol.PublicKey, clientKey *protocol.PrivateKey) *tls.Config {
+func newClientConfig(address string, serverKey protocol.PublicKey, clientKey *protocol.PrivateKey) *tls.Config {
 	if serverKey == (protocol.PublicKey{}) {
 		// A mirror is untrusted whatever its certificate: readers verify all content, and
 		// send it no credentials.
-		return &tls.Config{InsecureSkipVerify: true}
+		host, _, _ := net.SplitHostPort(address) // net/http always adds the port.
+		return &tls.Config{ServerName: host, InsecureSkipVerify: true}
 	}
 	config := newPinnedConfig()
 	config.ServerName = pinnedServerName

@@ -29,7 +29,7 @@ var serverKey, peerKey = testchain.DeriveKey("server", 0), testchain.DeriveKey("
 
 func isPeerKey(key protocol.PublicKey) bool { return key == peerKey.GetPublicKey() }
 
-func startServer(t *testing.T, options transport.ServerOptions, handler transport.HandlerFunc) (target transport.Target, stop func()) {
+func startServer(t testing.TB, options transport.ServerOptions, handler transport.HandlerFunc) (target transport.Target, stop func()) {
 	var stack transport.Stack
 	listener, err := stack.OpenListener(t.Context(), "127.0.0.1:0")
 	testchain.RequireCode(t, err, "")
@@ -40,7 +40,7 @@ func startServer(t *testing.T, options transport.ServerOptions, handler transpor
 
 func getAddress(target transport.Target) string { return strings.TrimPrefix(target.URL, "https://") }
 
-func newClient(t *testing.T, key *protocol.PrivateKey) *transport.Client {
+func newClient(t testing.TB, key *protocol.PrivateKey) *transport.Client {
 	client := transport.Stack{}.NewClient(transport.ClientOptions{Key: key})
 	t.Cleanup(client.Close)
 	return client
