@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"crypto"
 	"crypto/ecdsa"
 	"crypto/ed25519"
@@ -128,4 +129,21 @@ func newServerConfig(options *ServerOptions) (*tls.Config, error) {
 			return nil, nil
 		},
 	}, nil
+}
+
+// clientConnection is an established TLS connection of a client.
+type clientConnection struct{ *tls.Conn }
+
+// Close sends no TLS alert. With a full send buffer the alert would block for 5 s, and with it
+// the cancellation of a stalled request. HTTP has its own framing.
+func (c clientConnection) Close() error { return c.NetConn().Close() }
+
+// startTLS completes the handshake on socket, or closes it.
+func startTLS(ctx context.Context, socket net.Conn, config *tls.Config) (net.Conn, error) {
+	connection := clientConnection{tls.Client(socket, config)}
+	if err := connection.HandshakeContext(ctx); err != nil {
+		_ = socket.Close() // A cancelled handshake has already closed it.
+		return nil, err
+	}
+	return connection, nil
 }
