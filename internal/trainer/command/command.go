@@ -17,6 +17,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"time"
 
 	"github.com/ciderlane/fedledger/internal/tensor"
 	"github.com/ciderlane/fedledger/internal/trainer"
@@ -90,8 +91,7 @@ func New(config Config) (trainer.Trainer, error) {
 }
 
 func (t *commandTrainer) Train(ctx context.Context, request *trainer.Request) (result *trainer.Result, err error) {
-	timeoutError := fmt.Errorf("trainer command exceeded its timeout of %v and was killed: %w", request.TimeLeft, context.DeadlineExceeded)
-	ctx, cancel := context.WithTimeoutCause(ctx, request.TimeLeft, timeoutError)
+	ctx, cancel := context.WithTimeout(ctx, request.TimeLeft)
 	defer cancel()
 	// Files that survived a power loss must not pass for the output of this round.
 	if err := t.removeFiles(); err != nil {
@@ -102,7 +102,10 @@ func (t *commandTrainer) Train(ctx context.Context, request *trainer.Request) (r
 	if err := t.writeInput(request, baseFile); err != nil {
 		return nil, fmt.Errorf("write the input of the trainer command: %w", err)
 	}
-	if err := runProcessGroup(ctx, t.config.Arguments, requestVariable+"="+t.requestPath, t.config.Stderr); err != nil {
+	err = runProcessGroup(ctx, t.config.Arguments, requestVariable+"="+t.requestPath, t.config.Stderr)
+	if errors.Is(err, context.DeadlineExceeded) {
+		return nil, fmt.Errorf("trainer command exceeded its timeout of %v and was killed: %w", request.TimeLeft.Round(time.Millisecond), err)
+	} else if err != nil {
 		return nil, err
 	}
 	loss, err := readLoss(t.template.ResultPath)

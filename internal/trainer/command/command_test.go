@@ -128,6 +128,15 @@ func TestOutputFromBeforeRestartIsIgnored(t *testing.T) {
 	}
 }
 
+func TestDeadlineOfCallerIsReportedAsTimeout(t *testing.T) {
+	scriptTrainer, _ := newScriptTrainer(t, "sleep 600", newModel("weight", 3, 4))
+	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer cancel()
+	if _, err := scriptTrainer.Train(ctx, newRequest()); err == nil || !strings.Contains(err.Error(), "exceeded its timeout") {
+		t.Errorf("error is %v, expected a timeout", err)
+	}
+}
+
 func TestTimeoutEndsCommand(t *testing.T) {
 	scriptTrainer, _ := newScriptTrainer(t, "trap '' TERM; sleep 600", newModel("weight", 3, 4))
 	request := newRequest()

@@ -33,7 +33,7 @@ func runProcessGroup(ctx context.Context, arguments []string, variable string, o
 	}
 	switch {
 	case ctx.Err() != nil:
-		return context.Cause(ctx)
+		return ctx.Err()
 	case err != nil && !errors.Is(err, exec.ErrWaitDelay):
 		return fmt.Errorf("trainer command failed: %w", err)
 	}
