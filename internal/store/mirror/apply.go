@@ -156,14 +156,14 @@ func (m *Mirror) applyBlocks(group []delivery) error {
 // applyCheckpoints verifies only the checkpoints that the database would keep. It needs no
 // fsync: their blocks are durable, and any feed repeats a lost checkpoint.
 func (m *Mirror) applyCheckpoints(group []delivery) error {
-	db := m.options.DB
+	db, latestSize := m.options.DB, m.GetHead().GetSize()
 	candidates := slices.DeleteFunc(slices.Clone(group), func(item delivery) bool { return item.Checkpoint == nil })
 	slices.SortStableFunc(candidates, func(a, b delivery) int {
 		return cmp.Compare(b.Checkpoint.Checkpoint.Size, a.Checkpoint.Checkpoint.Size)
 	})
 	for _, item := range candidates {
 		size := item.Checkpoint.Checkpoint.Size
-		if item.source.isRejected || size <= m.GetHead().GetSize() && !slices.Contains(db.ListMissingTransitionSizes(), size) {
+		if item.source.isRejected || size <= latestSize && !slices.Contains(db.ListMissingTransitionSizes(), size) {
 			continue
 		}
 		if err := m.verifyCheckpoint(item.Checkpoint); err != nil {
@@ -175,11 +175,10 @@ func (m *Mirror) applyCheckpoints(group []delivery) error {
 		if err := batch.CommitWithoutSync(); err != nil {
 			return err
 		}
-		if err := m.publishHead(); err != nil {
-			return err
-		}
+		latestSize = max(latestSize, size)
 	}
-	return nil
+	// A reader of the new head needs the transitions that arrived with it.
+	return m.publishHead()
 }
 
 func (m *Mirror) verifyCheckpoint(signed *protocol.SignedCheckpoint) error {
