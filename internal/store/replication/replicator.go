@@ -68,6 +68,9 @@ func NewReplicator(options ReplicatorOptions) *Replicator {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "fedledger_store_replication_backlog", Help: "Blobs that wait for a transfer slot.",
 	}, func() float64 { return float64(r.GetLoad().Backlog) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "fedledger_store_replication_transfer_limit", Help: "Limit on concurrent offers, which falls on a congested link.",
+	}, func() float64 { return float64(r.GetLoad().TransferLimit) })
 	return r
 }
 

@@ -12,6 +12,7 @@ package upload
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -57,7 +58,7 @@ func NewService(options Options) *Service {
 		options:   options,
 		admission: newAdmission(options.Replicator.GetLoad),
 		requestCount: promauto.With(options.Registerer).NewCounterVec(prometheus.CounterOpts{
-			Name: "fedledger_store_upload_requests_total", Help: "Upload requests, by error code or ok.",
+			Name: "fedledger_store_upload_requests_total", Help: "Upload requests, by result: ok, disconnected or an error code.",
 		}, []string{"result"}),
 	}
 }
@@ -97,7 +98,9 @@ type Progress struct{ Offset, Size int }
 func (s *Service) HandleRequest(ctx context.Context, request Request) (Progress, error) {
 	progress, err := s.processRequest(ctx, request)
 	result := protocol.ErrorCode("ok")
-	if err != nil {
+	if errors.Is(err, context.Canceled) {
+		result = "disconnected"
+	} else if err != nil {
 		result = cmp.Or(protocol.GetErrorCode(err), protocol.CodeInternal)
 	}
 	s.requestCount.WithLabelValues(string(result)).Inc()
