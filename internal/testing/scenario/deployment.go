@@ -55,12 +55,11 @@ func (s *Scenario) buildConfig() *protocol.Config {
 	return &protocol.Config{Parameters: s.buildParameters(s.Rounds.Period), Schema: *s.buildSchema()}
 }
 
-// buildSetupParameters returns the parameters of the genesis. No round number is skipped,
-// even if blocks are slow.
+// buildSetupParameters returns the parameters of the genesis. The period differs from the
+// scenario's, so the first round after the change has exactly one period.
 func (s *Scenario) buildSetupParameters() protocol.Parameters {
-	parameters := s.buildParameters(s.Rounds.SetupPeriod)
-	parameters.SampleSize, parameters.MinUpdates = 1, 1
-	parameters.MinRoundDuration, parameters.MinBlockInterval = 1, 0
+	parameters := s.buildParameters(max(minSetupPeriod, 2*s.Rounds.Period))
+	parameters.SampleSize, parameters.MinUpdates, parameters.MinBlockInterval = 1, 1, 0
 	return parameters
 }
 

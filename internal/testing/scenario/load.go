@@ -61,7 +61,7 @@ func (l *loadShard) run(ctx context.Context, reader *client.Client, onReady func
 	if l.Catchup.UnitCount == 0 {
 		startFleet()
 	} else {
-		// The fleet starts after the setup rounds, which are too short for it to follow.
+		// The fleet starts after the setup rounds, which follow each other too quickly.
 		if err := l.prepareStorm(ctx, reader); err != nil {
 			return err
 		}

@@ -79,8 +79,8 @@ func (d *Deployment) runAllProcesses(ctx context.Context, progress io.Writer) er
 
 // estimateTimeout allows three times the scheduled duration, for skipped rounds and stalls.
 func (s *Scenario) estimateTimeout() time.Duration {
-	duration := s.Rounds.Period*Seconds(s.countRounds()+1) + s.Rounds.SetupPeriod*Seconds(s.Catchup.MissedCount+1)
-	return 2*time.Minute + min(3*duration, maxSeconds).ToDuration()
+	duration := s.Rounds.Period*Seconds(s.countRounds()+1) + Seconds(s.Catchup.MissedCount)
+	return 2*time.Minute + min(3*duration, 365*maxSeconds).ToDuration()
 }
 
 // runClients starts the load processes and, once they are ready, the observer. It waits

@@ -1,7 +1,6 @@
 package scenario
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -24,8 +23,8 @@ type observer struct {
 	output  io.Writer
 	// reader and auditor have separate connections, so an audit does not delay a download.
 	reader, auditor *client.Client
-	// firstRound is the setup round in which the observer started.
-	firstRound uint64
+	// proposalCount is the sequence number of the last proposal.
+	proposalCount uint64
 }
 
 // RunObserver records and audits every round of the run, and prints its progress to output.
@@ -80,24 +79,30 @@ func (o *observer) run(ctx context.Context) error {
 	return group.Wait()
 }
 
-// endSetup proposes the scenario's parameters once catchup.missed_rounds have passed. It
-// repeats the proposal in each round until it is in force.
+// endSetup abandons the setup round of view. Before the last one, it commits the scenario's
+// parameters, which then apply to the next round.
 func (o *observer) endSetup(ctx context.Context, view *client.View) error {
-	o.firstRound = cmp.Or(o.firstRound, view.GetRound().Number)
-	if view.GetRound().Number < o.firstRound+o.Catchup.MissedCount {
-		return nil
+	roundNumber := view.GetRound().Number
+	if o.proposalCount == o.Catchup.MissedCount {
+		if err := o.submitProposal(ctx, roundNumber, protocol.Action{ChangeParameters: &o.buildConfig().Parameters}); err != nil {
+			return err
+		}
 	}
-	const lifetimeRounds = 100
+	return o.submitProposal(ctx, roundNumber, protocol.Action{AbandonRound: &protocol.AbandonRound{Round: roundNumber}})
+}
+
+// submitProposal submits action, and waits while the stores lack the previous proposal.
+func (o *observer) submitProposal(ctx context.Context, roundNumber uint64, action protocol.Action) error {
+	o.proposalCount++
 	proposal := o.buildKeyPlan().SignProposal(o.network.ID, protocol.Proposal{
-		Version:     protocol.FormatVersion,
-		Sequence:    1,
-		ExpiryRound: view.GetRound().Number + lifetimeRounds,
-		Action:      protocol.Action{ChangeParameters: &o.buildConfig().Parameters},
+		Version: protocol.FormatVersion, Sequence: o.proposalCount, ExpiryRound: roundNumber, Action: action,
 	})
-	if err := o.reader.SubmitProposal(ctx, proposal); protocol.GetErrorCode(err) != protocol.CodeProposalReplayed {
-		return err
+	for {
+		err := o.reader.SubmitProposal(ctx, proposal)
+		if protocol.GetErrorCode(err) != protocol.CodeProposalOutOfOrder || notify.WaitForDuration(ctx, proposalRetryDelay) != nil {
+			return err
+		}
 	}
-	return nil
 }
 
 // auditRound audits round after the audit delay, and records the result.

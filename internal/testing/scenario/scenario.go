@@ -9,8 +9,8 @@
 //	RunLoad      simulates a shard of the units
 //	RunObserver  measures publication, records manifests and audits each round
 //
-// The genesis has short setup rounds, in which the units get their first checkpoint. The
-// observer starts last, and begins the run with a proposal of the scenario's parameters.
+// A network begins with a long setup round, in which the units get their first checkpoint.
+// The observer starts last, proposes the scenario's parameters and abandons that round.
 // BuildReport merges the event files and checks them. RunLocally does all of this on one
 // machine.
 package scenario
@@ -51,9 +51,6 @@ type RoundSettings struct {
 	Count       int     `toml:"count"`
 	WarmupCount int     `toml:"warmup_count"`
 	Period      Seconds `toml:"period_seconds"`
-	// SetupPeriod is the period of the rounds, with a sample of one, that pass until the
-	// observer starts the run.
-	SetupPeriod Seconds `toml:"setup_period_seconds"`
 	SampleSize  uint32  `toml:"sample_size"`
 	MinUpdates  uint32  `toml:"min_updates"`
 	WriteQuorum uint8   `toml:"write_quorum"`
@@ -108,7 +105,7 @@ type CatchupSettings struct {
 	UnitCount int `toml:"units"`
 	// Round counts the measured rounds from 1.
 	Round int `toml:"round"`
-	// MissedCount setup rounds pass before the other rounds of the run.
+	// MissedCount additional setup rounds are abandoned before the other rounds of the run.
 	MissedCount   uint64 `toml:"missed_rounds"`
 	DownloadModel bool   `toml:"download_model"`
 }
@@ -129,7 +126,6 @@ func newScenario() *Scenario {
 		Rounds: RoundSettings{
 			Count:              3,
 			Period:             Seconds(defaults.RoundPeriod.ToDuration().Seconds()),
-			SetupPeriod:        3,
 			SampleSize:         defaults.SampleSize,
 			MinUpdates:         defaults.MinUpdates,
 			WriteQuorum:        defaults.WriteQuorum,
@@ -176,7 +172,6 @@ func (s *Scenario) validate() error {
 		checkRange("rounds.count", s.Rounds.Count, 1, maxRoundCount),
 		checkRange("rounds.warmup_count", s.Rounds.WarmupCount, 0, maxRoundCount),
 		checkRange("rounds.period_seconds", s.Rounds.Period, 0.1, maxSeconds),
-		checkRange("rounds.setup_period_seconds", s.Rounds.SetupPeriod, 0.1, maxSeconds),
 		checkRange("rounds.audit_delay_fraction", s.Rounds.AuditDelayFraction, 0, 0.9),
 		checkRange("model.parameters", s.Model.ParameterCount, 0, protocol.MaxParameterCount),
 		checkRange("depots.stores", s.Depots.StoreCount, 1, protocol.MaxStoresPerDepot),

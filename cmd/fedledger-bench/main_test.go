@@ -1,0 +1,127 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/devnet"
+	"github.com/ciderlane/fedledger/internal/testing/scenario"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// childVariable makes the test binary act as fedledger-bench, which starts itself.
+const childVariable = "FEDLEDGER_BENCH_TEST_CHILD"
+
+// testScenario requires no speed: a slow machine may save few updates.
+const testScenario = `
+rounds = { count = 2, period_seconds = 2.5, sample_size = 20, min_updates = 2, retention = 0 }
+model = { parameters = 5000 }
+fleet = { units = 30, processes = 2, out_of_bound_units = 3, dropout = { mid_upload = 0.2 } }
+checks = { min_saved_fraction = 0.01, allow_void_rounds = true }
+`
+
+func TestMain(m *testing.M) {
+	if os.Getenv(childVariable) != "" {
+		main()
+		return
+	}
+	if err := os.Setenv(childVariable, "1"); err != nil {
+		panic(err)
+	}
+	m.Run()
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func writeScenario(t *testing.T, extraText string) string {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "scenario.toml")
+	requireNoError(t, os.WriteFile(path, []byte(testScenario+extraText), 0o600))
+	return path
+}
+
+// requireReport runs a reporting command, and requires two audited rounds and no violation.
+func requireReport(t *testing.T, arguments ...string) *scenario.Report {
+	t.Helper()
+	var output bytes.Buffer
+	command := newRootCommand()
+	command.SetArgs(append(arguments, "--json"))
+	command.SetOut(&output)
+	command.SetErr(t.Output())
+	if err := command.ExecuteContext(t.Context()); err != nil {
+		t.Fatalf("%v\n%s", err, &output)
+	}
+	var report scenario.Report
+	requireNoError(t, json.Unmarshal(output.Bytes(), &report))
+	if report.AuditedRoundCount != 2 || report.TransferSecondsMax <= 0 || report.ValidatorClientRequestCount != 0 {
+		t.Errorf("unexpected report %s", &output)
+	}
+	return &report
+}
+
+func TestRunWithShapedLinksStoppedDepotAndStorm(t *testing.T) {
+	path := writeScenario(t, `
+depots = { link_mbits = [100], round_trip_seconds = 0.004, stopped = [6] }
+catchup = { units = 10, round = 2, missed_rounds = 3 }`)
+	directory := t.TempDir()
+	report := requireReport(t, "run", path, "--directory", directory)
+	if catchup := report.CatchupReport; catchup == nil || catchup.RoundsBehindMin < 3 || catchup.BytesMax == 0 {
+		t.Errorf("catch-up report is %+v, expected at least 3 missed rounds", catchup)
+	}
+	if expected := 6*2 + 2 + 1; len(report.Processes) != expected {
+		t.Errorf("report has %d processes, expected %d", len(report.Processes), expected)
+	}
+	if paths, err := filepath.Glob(filepath.Join(directory, "*", "depot-*", "*-data")); err != nil || len(paths) > 0 {
+		t.Errorf("data directories %q remain (%v)", paths, err)
+	}
+}
+
+func TestSeparateMachinesShareOnlyScenarioAndAddresses(t *testing.T) {
+	const storeCount, portsPerMachine = 2, 9
+	path := writeScenario(t, fmt.Sprintf("depots = { stores = %d }", storeCount))
+	addresses := make([]string, protocol.DepotCount*storeCount)
+	ports, err := devnet.ReservePorts(len(addresses) * portsPerMachine)
+	requireNoError(t, err)
+	defer ports.Release()
+	for index := range addresses {
+		addresses[index] = fmt.Sprintf("127.0.0.1:%d", ports.First+index*portsPerMachine)
+	}
+	supervisor := &devnet.Supervisor{Directory: t.TempDir()}
+	defer supervisor.StopAll()
+	startMachine := func(name string, arguments ...string) *devnet.Process {
+		arguments = append([]string{os.Args[0]}, arguments...)
+		arguments = append(arguments, path, "--addresses", strings.Join(addresses, ","), "--directory", filepath.Join(supervisor.Directory, name))
+		process, err := supervisor.Start(devnet.ProcessSpec{Name: name, Arguments: arguments})
+		requireNoError(t, err)
+		return process
+	}
+	for index := range addresses {
+		startMachine("depot"+strconv.Itoa(index), "depot", "--index", strconv.Itoa(index))
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	defer cancel()
+	load := startMachine("load", "load", "--shard", "0/1")
+	requireNoError(t, load.WaitUntilReady(ctx, func(context.Context) bool {
+		output, _ := os.ReadFile(filepath.Join(supervisor.Directory, "load.log"))
+		return bytes.Contains(output, []byte("ready\n"))
+	}))
+	requireNoError(t, startMachine("observer", "observe").Wait(ctx))
+	requireNoError(t, load.Wait(ctx))
+	supervisor.StopAll()
+	if report, expected := requireReport(t, "report", path, supervisor.Directory), protocol.DepotCount*(1+storeCount)+2; len(report.Processes) != expected {
+		t.Errorf("report has %d processes, expected %d", len(report.Processes), expected)
+	}
+}

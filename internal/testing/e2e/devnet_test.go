@@ -1,0 +1,109 @@
+package e2e
+
+import (
+	"context"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/ciderlane/fedledger/internal/daemon"
+	"github.com/ciderlane/fedledger/internal/devnet"
+)
+
+// smallFleetFlags select two unit processes and 20 simulated units, of which one is
+// compromised.
+var smallFleetFlags = strings.Fields("--unit-processes 2 --simulated-units 20 --compromised-units 1 --dropout 0 --period 2s")
+
+// devnetRun is a running `fedledger devnet`.
+type devnetRun struct {
+	t                  *testing.T
+	ctx                context.Context
+	directory, logPath string
+	process            *devnet.Process
+}
+
+func startDevnet(t *testing.T, directory string, flags ...string) *devnetRun {
+	t.Helper()
+	supervisor := &devnet.Supervisor{Directory: t.TempDir()}
+	t.Cleanup(supervisor.StopAll)
+	arguments := append([]string{executable, "devnet", "--directory", directory}, flags...)
+	process, err := supervisor.Start(devnet.ProcessSpec{Name: "launcher", Arguments: arguments})
+	requireNoError(t, err)
+	return &devnetRun{t, newTestContext(t), directory, filepath.Join(supervisor.Directory, "launcher.log"), process}
+}
+
+func (r *devnetRun) waitForOutput(pattern string) {
+	r.t.Helper()
+	requireNoError(r.t, r.process.WaitUntilReady(r.ctx, func(context.Context) bool {
+		output, err := os.ReadFile(r.logPath)
+		return err == nil && regexp.MustCompile(pattern).Match(output)
+	}))
+}
+
+func (r *devnetRun) readProcessID(pidPath string) int {
+	r.t.Helper()
+	text, err := os.ReadFile(pidPath)
+	requireNoError(r.t, err)
+	processID, err := strconv.Atoi(strings.TrimSpace(string(text)))
+	requireNoError(r.t, err)
+	return processID
+}
+
+// requireCommand runs fedledger, and requires its exit code and a text in its output.
+func requireCommand(t *testing.T, expectedCode int, expectedText string, arguments ...string) {
+	t.Helper()
+	command := exec.CommandContext(newTestContext(t), executable, arguments...)
+	output, err := command.CombinedOutput()
+	if command.ProcessState.ExitCode() != expectedCode || !strings.Contains(string(output), expectedText) {
+		t.Fatalf("fedledger %q returned %v, expected exit code %d and %q:\n%s", arguments, err, expectedCode, expectedText, output)
+	}
+}
+
+func TestDevnetSurvivesKilledChildAndResumesAfterKilledLauncher(t *testing.T) {
+	t.Parallel()
+	directory, stateDirectory := t.TempDir(), t.TempDir()
+	genesisPath := filepath.Join(directory, devnet.GenesisFileName)
+	first := startDevnet(t, directory, smallFleetFlags...)
+	first.waitForOutput(`saved 22/22 .* excluded 1: stop-0 \(.* l2_bound\)`)
+	requireCommand(t, 1, "in use by another devnet", "devnet", "--directory", directory)
+
+	requireNoError(t, syscall.Kill(first.readProcessID(filepath.Join(directory, "depot-2", "store-0.pid")), syscall.SIGKILL))
+	first.waitForOutput(`(?s)depot-2/store-0 exited.*loss`)
+	requireCommand(t, 0, "", "sync", "--genesis", genesisPath, "--state", stateDirectory)
+	first.process.Kill()
+
+	requireCommand(t, 2, "--period", "devnet", "--directory", directory, "--period", "3s")
+	// The second run gets its ports only if the kernel has killed the children of the first.
+	second := startDevnet(t, directory)
+	second.waitForOutput(`loss`)
+	requireCommand(t, 0, "", "audit", "--genesis", genesisPath, "--state", stateDirectory)
+	requireCommand(t, 0, "", "audit", "--genesis", genesisPath)
+
+	second.process.Signal(syscall.SIGINT)
+	requireNoError(t, second.process.Wait(second.ctx))
+	if pidPaths, err := filepath.Glob(filepath.Join(directory, "*", "*.pid")); err != nil || len(pidPaths) > 0 {
+		t.Errorf("process ID files %q remain after SIGINT (%v)", pidPaths, err)
+	}
+	network, err := daemon.ReadNetwork(genesisPath)
+	requireNoError(t, err)
+	if connection, err := net.Dial("tcp", network.Genesis.Depots[0].Endpoints.ValidatorAddress); err == nil {
+		t.Errorf("%s still accepts connections after SIGINT (%v)", connection.RemoteAddr(), connection.Close())
+	}
+}
+
+func TestDevnetTrainsAndAuditsRequestedRounds(t *testing.T) {
+	t.Parallel()
+	requireCommand(t, 0, "audit passed", append([]string{"devnet", "--rounds", "3", "--min-updates", "2"}, smallFleetFlags...)...)
+}
+
+func TestDevnetRefusesDirectoryWithOtherFiles(t *testing.T) {
+	directory := t.TempDir()
+	requireNoError(t, os.WriteFile(filepath.Join(directory, "notes.txt"), nil, 0o600))
+	requireCommand(t, 1, "holds notes.txt but no devnet", "devnet", "--directory", directory)
+}

@@ -1,0 +1,226 @@
+package e2e
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"log"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ciderlane/fedledger/audit"
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/devnet"
+	"github.com/ciderlane/fedledger/internal/fleet"
+	"github.com/ciderlane/fedledger/internal/trainer/crowding"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+const (
+	fleetSeed = 7
+	// testTimeout only ends a test that hangs.
+	testTimeout = 5 * time.Minute
+	// maxConcurrentUploads keeps a small machine from spending its time on failovers.
+	maxConcurrentUploads = 96
+)
+
+// executable is the fedledger binary that TestMain builds.
+var executable string
+
+func TestMain(m *testing.M) {
+	directory, err := os.MkdirTemp("", "fedledger-e2e-")
+	if err != nil {
+		log.Fatal(err)
+	}
+	executable = filepath.Join(directory, "fedledger")
+	output, err := exec.Command("go", "build", "-o", executable, "github.com/ciderlane/fedledger/cmd/fedledger").CombinedOutput()
+	if err == nil {
+		m.Run()
+	}
+	if err = errors.Join(err, os.RemoveAll(directory)); err != nil {
+		log.Fatalf("%v\n%s", err, output)
+	}
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func newTestContext(t *testing.T) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+type networkOptions struct {
+	unitCount, sampleSize, minUpdates int
+	period                            time.Duration
+}
+
+// smallNetwork makes a round cheap.
+var smallNetwork = networkOptions{unitCount: 20, sampleSize: 20, minUpdates: 10, period: 2 * time.Second}
+
+// testNetwork is a cluster of real processes with one client that acts for all units.
+type testNetwork struct {
+	t        *testing.T
+	ctx      context.Context
+	plan     *devnet.Plan
+	genesis  *protocol.Network
+	cluster  *devnet.Cluster
+	client   *client.Client
+	unitKeys []*protocol.PrivateKey
+	// lastRound is the number that waitForNewRound returned last.
+	lastRound uint64
+}
+
+// newNetwork writes the files of a network, and starts no process.
+func newNetwork(t *testing.T, options networkOptions) *testNetwork {
+	t.Helper()
+	ports, err := devnet.ReservePorts(devnet.CountPorts(1))
+	requireNoError(t, err)
+	t.Cleanup(ports.Release)
+	parameters := devnet.NewShortRoundParameters(options.period, []protocol.Float32{protocol.NewFloat32(crowding.DefaultL2Bound)})
+	parameters.SampleSize, parameters.MinUpdates = uint32(options.sampleSize), uint32(options.minUpdates)
+	n := &testNetwork{t: t, ctx: newTestContext(t), plan: &devnet.Plan{
+		Name:    "test",
+		KeySeed: protocol.HashBytes([]byte(t.Name())),
+		Layout:  devnet.NewLoopbackLayout(ports.First, 1),
+		Config:  protocol.Config{Parameters: parameters, Schema: *crowding.NewSchema()},
+		Model:   crowding.NewInitialModel(fleetSeed).Encode(),
+		Units:   fleet.ListUnits(fleetSeed, options.unitCount),
+	}}
+	for unitIndex := range options.unitCount {
+		n.unitKeys = append(n.unitKeys, fleet.DeriveKey(fleetSeed, unitIndex))
+	}
+	n.genesis, err = n.plan.BuildNetwork()
+	requireNoError(t, err)
+	n.cluster = devnet.NewCluster(t.TempDir(), n.plan.Layout, executable)
+	n.cluster.OnExit = func(process *devnet.Process) { log.Print(process.DescribeExit()) }
+	t.Cleanup(n.cluster.StopAll)
+	requireNoError(t, n.plan.WriteFiles(n.cluster.Directory, n.genesis, n.plan.Layout.ListNodes()))
+	n.client, err = client.Open(n.genesis, client.Options{SignatureCache: &client.SignatureCache{}})
+	requireNoError(t, err)
+	t.Cleanup(n.client.CloseIdleConnections)
+	return n
+}
+
+var allDepots = []int{0, 1, 2, 3, 4, 5, 6}
+
+func startNetwork(t *testing.T, options networkOptions) *testNetwork {
+	t.Helper()
+	n := newNetwork(t, options)
+	n.startDepots(allDepots...)
+	return n
+}
+
+func (n *testNetwork) listNodes(depotIndexes []int) []devnet.Node {
+	return slices.DeleteFunc(n.plan.Layout.ListNodes(), func(node devnet.Node) bool { return !slices.Contains(depotIndexes, node.DepotIndex) })
+}
+
+func (n *testNetwork) startDepots(depotIndexes ...int) {
+	n.t.Helper()
+	requireNoError(n.t, n.cluster.StartNodes(n.ctx, n.listNodes(depotIndexes)...))
+}
+
+func (n *testNetwork) killDepots(depotIndexes ...int) {
+	for _, node := range n.listNodes(depotIndexes) {
+		n.cluster.FindProcess(node.String()).Kill()
+	}
+}
+
+// waitForNewRound returns a round that it has not returned before.
+func (n *testNetwork) waitForNewRound() *protocol.Round {
+	n.t.Helper()
+	result, err := n.client.WaitForRound(n.ctx, n.lastRound)
+	requireNoError(n.t, err)
+	n.lastRound = result.View.GetRound().Number
+	return result.View.GetRound()
+}
+
+// buildBlob returns an in-bound blob that differs for each round and unit.
+func (n *testNetwork) buildBlob(round *protocol.Round, key *protocol.PrivateKey) []byte {
+	blob := binary.LittleEndian.AppendUint16(nil, 1)
+	values := protocol.HashValue([]any{round.Number, key.GetPublicKey()})
+	blob = append(blob, values[:]...)
+	return append(blob, make([]byte, n.plan.Config.Schema.GetBlobSize()-len(blob))...)
+}
+
+// submitUpdates returns the receipts of the units with keys that were not late for round.
+func (n *testNetwork) submitUpdates(round *protocol.Round, keys []*protocol.PrivateKey) []*protocol.Receipt {
+	n.t.Helper()
+	receipts := make([]*protocol.Receipt, len(keys))
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentUploads)
+	for index, key := range keys {
+		group.Go(func() (err error) {
+			receipts[index], err = n.client.Submit(n.ctx, key, client.NewUpdate(n.genesis.ID, key, round, n.buildBlob(round, key), 1))
+			if errors.Is(err, client.ErrRoundClosed) {
+				return nil
+			}
+			return err
+		})
+	}
+	requireNoError(n.t, group.Wait())
+	return slices.DeleteFunc(receipts, func(receipt *protocol.Receipt) bool { return receipt == nil })
+}
+
+// saveUpdates repeats rounds until the updates of all keys are saved in one of them.
+func (n *testNetwork) saveUpdates(keys []*protocol.PrivateKey) (*protocol.Round, []*protocol.Receipt) {
+	n.t.Helper()
+	for {
+		round := n.waitForNewRound()
+		receipts := n.submitUpdates(round, keys)
+		if len(receipts) == len(keys) {
+			return round, receipts
+		}
+		n.checkOutcome(round, receipts)
+	}
+}
+
+// checkOutcome waits for the end of round, and requires a manifest with exactly the updates
+// of receipts, and the outcome that their number implies.
+func (n *testNetwork) checkOutcome(round *protocol.Round, receipts []*protocol.Receipt) *protocol.Summary {
+	n.t.Helper()
+	_, err := n.client.WaitForRound(n.ctx, round.Number)
+	requireNoError(n.t, err)
+	summary, err := n.client.GetSummary(n.ctx, round.Number)
+	requireNoError(n.t, err)
+	manifest, err := n.client.GetManifest(n.ctx, round.Number)
+	requireNoError(n.t, err)
+	if len(manifest.Updates) != len(receipts) || len(manifest.Exclusions) != 0 {
+		n.t.Fatalf("round %d has %d updates and %d exclusions, expected %d and 0", round.Number, len(manifest.Updates), len(manifest.Exclusions), len(receipts))
+	}
+	for _, receipt := range receipts {
+		envelope := &receipt.Certificate.Envelope.Envelope
+		if update := manifest.FindUpdate(envelope.Unit); update == nil || update.Blob != envelope.Blob {
+			n.t.Fatalf("round %d lacks the saved update of unit %s", round.Number, envelope.Unit)
+		}
+	}
+	expected := protocol.OutcomeVoid
+	if len(receipts) >= int(n.plan.Config.Parameters.MinUpdates) {
+		expected = protocol.OutcomeAggregated
+	}
+	if summary.Outcome != expected {
+		n.t.Fatalf("round %d with %d updates is %s, expected %s", round.Number, len(receipts), summary.Outcome, expected)
+	}
+	return summary
+}
+
+// requireAudit audits the whole ledger with all blobs and models.
+func (n *testNetwork) requireAudit() {
+	n.t.Helper()
+	report, err := audit.Run(n.ctx, n.client, audit.Options{})
+	requireNoError(n.t, err)
+	if report.BlobCount == 0 {
+		n.t.Fatal("the audit verified no blob")
+	}
+}

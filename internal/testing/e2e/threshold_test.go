@@ -1,0 +1,38 @@
+package e2e
+
+import (
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+func TestRoundIsVoidWith499UpdatesAndAggregatedWith500(t *testing.T) {
+	const minUpdates = 500
+	options := networkOptions{unitCount: minUpdates, sampleSize: minUpdates, minUpdates: minUpdates}
+	options.period = 4*time.Second + 20*time.Second/time.Duration(runtime.GOMAXPROCS(0))
+	n := startNetwork(t, options)
+	// runRound doubles the period until updateCount updates fit in it.
+	runRound := func(updateCount int) (*protocol.Round, *protocol.Summary) {
+		for {
+			round := n.waitForNewRound()
+			receipts := n.submitUpdates(round, n.unitKeys[:updateCount])
+			if summary := n.checkOutcome(round, receipts); len(receipts) == updateCount {
+				return round, summary
+			}
+			n.cluster.StopAll()
+			options.period *= 2
+			n = startNetwork(t, options)
+		}
+	}
+	round, summary := runRound(minUpdates - 1)
+	if summary.Reason != protocol.ReasonTooFewUpdates || summary.CommittedCount != 499 || summary.Model != round.BaseModel {
+		t.Errorf("summary is %+v, expected a void round of 499 updates that keeps the model", summary)
+	}
+	round, summary = runRound(minUpdates)
+	if summary.Outcome != protocol.OutcomeAggregated || summary.IncludedCount != 500 || summary.Model == round.BaseModel {
+		t.Errorf("summary is %+v, expected a new model from 500 updates", summary)
+	}
+	n.requireAudit()
+}
