@@ -30,6 +30,9 @@ const (
 	// failure. It doubles with each further failure, at most maxPenaltyDoublings times.
 	penaltyPeriods      = 8
 	maxPenaltyDoublings = 5
+	// idleConnectionTimeout closes the connections that a sync or failover left at other
+	// depots. A fleet that kept them would multiply the connections of every store.
+	idleConnectionTimeout = 5 * time.Second
 	// maxDriftRatio is the inverse of the assumed worst drift of the monotonic clock.
 	maxDriftRatio = 2000
 )

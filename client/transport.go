@@ -50,7 +50,7 @@ func newTransport(dial dialFunc, counter *trafficCounter) *transport.Client {
 			return &mirrorRoundTripper{next: next, counter: counter}
 		},
 	}
-	return stack.NewClient(transport.ClientOptions{MaxConnectionsPerHost: maxConnectionsPerStore})
+	return stack.NewClient(transport.ClientOptions{MaxConnectionsPerHost: maxConnectionsPerStore, IdleTimeout: idleConnectionTimeout})
 }
 
 type countingConnection struct {

@@ -24,6 +24,8 @@ type ClientOptions struct {
 	MaxConnectionsPerHost int
 	// StallTimeout limits a dial with its handshake, and is the default of Request.StallTimeout.
 	StallTimeout time.Duration
+	// IdleTimeout closes a connection without a request. The default is 90 s.
+	IdleTimeout time.Duration
 	// DiscardsOnClose resets a closed connection. Otherwise the kernel still sends the
 	// buffered body of a cancelled request, which can be megabytes.
 	DiscardsOnClose bool
@@ -121,7 +123,7 @@ func (c *Client) newTransport(serverKey protocol.PublicKey) *http.Transport {
 		ExpectContinueTimeout:  c.options.StallTimeout,
 		MaxConnsPerHost:        c.options.MaxConnectionsPerHost,
 		MaxIdleConnsPerHost:    c.options.MaxConnectionsPerHost,
-		IdleConnTimeout:        clientIdleTimeout,
+		IdleConnTimeout:        cmp.Or(c.options.IdleTimeout, clientIdleTimeout),
 		MaxResponseHeaderBytes: httpapi.MaxHeaderSize,
 		DisableCompression:     true,
 	}
