@@ -141,6 +141,9 @@ func wrapListener(listener net.Listener, options *ServerOptions) (net.Listener, 
 }
 
 func newHTTPServer(ctx context.Context, options *ServerOptions, connections *sync.WaitGroup) *http.Server {
+	// Shutdown waits for a connection that has not sent a request, so those are closed with ctx.
+	// unusedConnections maps each to the function that cancels this.
+	var unusedConnections sync.Map
 	return &http.Server{
 		Handler:           http.HandlerFunc(options.serveRequest),
 		ReadHeaderTimeout: requestHeaderTimeout,
@@ -154,10 +157,14 @@ func newHTTPServer(ctx context.Context, options *ServerOptions, connections *syn
 			}
 			return context.WithValue(ctx, connectionContextKey{}, connection)
 		},
-		ConnState: func(_ net.Conn, state http.ConnState) {
+		ConnState: func(connection net.Conn, state http.ConnState) {
+			if cancelClose, isUnused := unusedConnections.LoadAndDelete(connection); isUnused {
+				cancelClose.(func() bool)()
+			}
 			switch state {
 			case http.StateNew:
 				connections.Add(1)
+				unusedConnections.Store(connection, context.AfterFunc(ctx, func() { _ = connection.Close() }))
 			case http.StateClosed, http.StateHijacked:
 				connections.Done()
 			}

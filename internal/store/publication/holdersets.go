@@ -94,14 +94,10 @@ func (a *aggregation) resolveSum(ctx context.Context, set *holderSet) (*complete
 
 // getSignatureTimeout returns the wait for three matching signatures before blobs are fetched.
 func (a *aggregation) getSignatureTimeout(holders protocol.DepotSet) time.Duration {
-	switch {
-	case (holders & a.config.Peers.GetLiveDepots()).Len() < protocol.WeakQuorum:
-		return 0
-	case holders.Len() < protocol.Quorum:
+	if holders.Len() < protocol.Quorum || (holders&a.config.Peers.GetLiveDepots()).Len() < protocol.WeakQuorum {
 		return uncertainSignatureTimeout
-	default:
-		return signatureTimeout
 	}
+	return signatureTimeout
 }
 
 func (a *aggregation) downloadSum(ctx context.Context, signed *quorum[SumStatement]) (*completeSum, error) {

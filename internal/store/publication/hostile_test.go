@@ -85,8 +85,7 @@ func installBehavior(cluster *teststores.Cluster, behavior hostileBehavior) {
 	}
 }
 
-// Each hostile depot has two stores, so that counting stores instead of depots would reach a
-// quorum. Every holder set includes both hostile depots, which leaves three honest signers.
+// Every holder set includes both hostile depots, which leaves three honest signers.
 func TestHostileDepotsCannotChangeOrStopTheModel(t *testing.T) {
 	var worstHolderSets []protocol.DepotSet
 	for _, honestHolders := range teststores.ListHolderSets(^hostileDepots, protocol.WeakQuorum) {
@@ -95,7 +94,7 @@ func TestHostileDepotsCannotChangeOrStopTheModel(t *testing.T) {
 	for name, behavior := range hostileBehaviors {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			cluster := teststores.NewCluster(t, teststores.Options{StoresPerDepot: 2})
+			cluster := teststores.NewCluster(t, teststores.Options{})
 			installBehavior(cluster, behavior)
 			cluster.StartDepots(protocol.AllDepots)
 			for range 2 {

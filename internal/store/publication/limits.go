@@ -9,8 +9,9 @@ const (
 	// after which its blobs are fetched as well. Three of those depots are honest, so the
 	// signatures are late only under overload, which fetching blobs would worsen.
 	signatureTimeout = 3 * time.Second
-	// uncertainSignatureTimeout applies to fewer holders, whose signatures may never match.
-	uncertainSignatureTimeout = 500 * time.Millisecond
+	// uncertainSignatureTimeout applies to fewer or unreachable holders, whose signatures may
+	// never come.
+	uncertainSignatureTimeout = 400 * time.Millisecond
 	// computationGracePeriod is the time that a local computation may lag behind three
 	// matching signatures before its result is downloaded as well.
 	computationGracePeriod = 200 * time.Millisecond
