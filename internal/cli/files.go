@@ -4,28 +4,20 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
-	"io"
 	"os"
 
 	"github.com/spf13/cobra"
 
+	"github.com/ciderlane/fedledger/internal/config"
 	"github.com/ciderlane/fedledger/internal/vfs"
 )
 
 // readLimitedFile returns the content of a file named by the user. A file that is
 // unreadable or larger than maxSize is a usage error.
 func readLimitedFile(path string, maxSize int64) ([]byte, error) {
-	file, err := os.Open(path)
+	data, err := config.ReadFile(path, maxSize)
 	if err != nil {
 		return nil, newUsageError("%w", err)
-	}
-	defer file.Close()
-	data, err := io.ReadAll(io.LimitReader(file, maxSize+1))
-	if err != nil {
-		return nil, newUsageError("%w", err)
-	}
-	if int64(len(data)) > maxSize {
-		return nil, newUsageError("%s is larger than %d bytes", path, maxSize)
 	}
 	return data, nil
 }

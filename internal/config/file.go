@@ -33,7 +33,7 @@ type File interface {
 // Load overwrites the defaults in settings with the file at path, resolves relative
 // paths and validates the result.
 func Load(path string, settings File) error {
-	data, err := ReadFile(path)
+	data, err := ReadFile(path, MaxFileSize)
 	if err != nil {
 		return err
 	}
@@ -51,16 +51,16 @@ func Load(path string, settings File) error {
 	return nil
 }
 
-// ReadFile returns the content of the TOML file at path, at most MaxFileSize bytes.
-func ReadFile(path string) ([]byte, error) {
+// ReadFile returns the content of the file at path, and fails if it exceeds maxSize bytes.
+func ReadFile(path string, maxSize int64) ([]byte, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	data, err := io.ReadAll(io.LimitReader(file, MaxFileSize+1))
-	if len(data) > MaxFileSize {
-		return nil, fmt.Errorf("%s is larger than the limit of %d bytes", path, MaxFileSize)
+	data, err := io.ReadAll(io.LimitReader(file, maxSize+1))
+	if int64(len(data)) > maxSize {
+		return nil, fmt.Errorf("%s is larger than %d bytes", path, maxSize)
 	}
 	return data, err
 }

@@ -62,7 +62,7 @@ func TestLoadNamesInvalidKey(t *testing.T) {
 		settings       File
 		text, expected string
 	}{
-		{NewValidator(), "\nlisten_adress = ':1'", "daemon.toml:2: listen_adress: unknown key"},
+		{NewValidator(), "\nlisten_addr = ':1'", "daemon.toml:2: listen_addr: unknown key"},
 		{NewValidator(), "memory_limit_mib = 'large'", "memory_limit_mib"},
 		{NewValidator(), "memory_limit_mib = 2", "memory_limit_mib is 2"},
 		{NewValidator(), "version = 2", "version 2"},
@@ -71,7 +71,7 @@ func TestLoadNamesInvalidKey(t *testing.T) {
 		{NewValidator(), "listen_address = ':9700'", "listen_address and monitoring_address both use port 9700"},
 		{NewValidator(), "bootstrap_peers = [{address = 'a:1'}]", "bootstrap_peers[0]"},
 		{NewValidator(), "log_level = 'verbose'", "log_level"},
-		{NewValidator(), strings.Repeat("#", MaxFileSize+1), "larger than the limit"},
+		{NewValidator(), strings.Repeat("#", MaxFileSize+1), "is larger than"},
 		{NewStore(), "web_key_file = 'web.key'", "web_certificate_file and web_key_file"},
 		{NewStore(), "web_certificate_file = 'a'\nweb_key_file = './store.key'", "must differ from key_file"},
 		{NewStore(), "data_directory = ''", "data_directory is empty"},

@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"os"
 	"runtime/debug"
 	"time"
 
@@ -108,14 +107,9 @@ func newLogger(settings *config.Common, output io.Writer) (*slog.Logger, error) 
 
 // ReadNetwork reads and verifies the genesis file at path.
 func ReadNetwork(path string) (*protocol.Network, error) {
-	file, err := os.Open(path)
+	data, err := config.ReadFile(path, protocol.MaxGenesisSize)
 	if err != nil {
 		return nil, fmt.Errorf("genesis file: %w", err)
-	}
-	defer file.Close()
-	data, err := transport.ReadLimited(file, protocol.MaxGenesisSize)
-	if err != nil {
-		return nil, fmt.Errorf("genesis file %s: %w", path, err)
 	}
 	return protocol.ParseNetwork(data)
 }

@@ -11,6 +11,7 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/config"
 	"github.com/ciderlane/fedledger/internal/fleet"
 	"github.com/ciderlane/fedledger/internal/tensor"
 	"github.com/ciderlane/fedledger/internal/trainer/crowding"
@@ -141,10 +142,10 @@ func (s *Settings) buildConfig() (*protocol.Config, []byte, error) {
 	if s.L2Bound != 0 {
 		bounds[0] = protocol.NewFloat32(s.L2Bound)
 	}
-	config := &protocol.Config{Schema: *schema, Parameters: NewShortRoundParameters(s.RoundPeriod, bounds)}
-	config.Parameters.SampleSize, config.Parameters.MinUpdates = s.SampleSize, s.MinUpdates
-	config.Parameters.TrainerConfig = s.TrainerConfig
-	return config, model.Encode(), config.Validate()
+	ledgerConfig := &protocol.Config{Schema: *schema, Parameters: NewShortRoundParameters(s.RoundPeriod, bounds)}
+	ledgerConfig.Parameters.SampleSize, ledgerConfig.Parameters.MinUpdates = s.SampleSize, s.MinUpdates
+	ledgerConfig.Parameters.TrainerConfig = s.TrainerConfig
+	return ledgerConfig, model.Encode(), ledgerConfig.Validate()
 }
 
 // NewShortRoundParameters returns the default parameters, except that publication may use
@@ -160,7 +161,7 @@ func (s *Settings) loadModel() (*tensor.Model, *protocol.Schema, []protocol.Floa
 	if s.ModelFile == "" {
 		return crowding.NewInitialModel(fleetSeed), crowding.NewSchema(), builtInBounds, nil
 	}
-	data, err := os.ReadFile(s.ModelFile)
+	data, err := config.ReadFile(s.ModelFile, protocol.MaxModelFileSize)
 	if err != nil {
 		return nil, nil, nil, err
 	}
@@ -183,10 +184,10 @@ func (s *Settings) loadModel() (*tensor.Model, *protocol.Schema, []protocol.Floa
 
 // buildPlan returns the plan of the devnet on layout.
 func (s *Settings) buildPlan(layout *Layout) (*Plan, error) {
-	config, model, err := s.buildConfig()
+	ledgerConfig, model, err := s.buildConfig()
 	if err != nil {
 		return nil, err
 	}
 	units := fleet.ListUnits(fleetSeed, s.countUnits())
-	return &Plan{Name: "devnet", KeySeed: s.KeySeed, Layout: layout, Config: *config, Model: model, Units: units}, nil
+	return &Plan{Name: "devnet", KeySeed: s.KeySeed, Layout: layout, Config: *ledgerConfig, Model: model, Units: units}, nil
 }

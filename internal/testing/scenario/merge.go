@@ -89,7 +89,7 @@ func (m *merger) addEvent(event *Event) error {
 	case event.Storm != nil && m.report.CatchupReport != nil:
 		m.report.RoundsBehindMin = min(cmp.Or(m.report.RoundsBehindMin, math.MaxUint64), event.Storm.MissedSummaryCount)
 	case event.Unit != nil && event.Unit.Outcome == fleet.OutcomeCaughtUp && m.report.CatchupReport != nil:
-		m.report.CatchupReport.addUnit(event.Unit)
+		m.report.addStormUnit(event.Unit)
 	case event.Unit != nil && m.rounds[event.Unit.Round] != nil:
 		m.addUnitEvent(m.rounds[event.Unit.Round], event.Unit)
 	case event.Usage != nil:
@@ -100,7 +100,7 @@ func (m *merger) addEvent(event *Event) error {
 	return nil
 }
 
-func (r *CatchupReport) addUnit(event *fleet.Event) {
+func (r *CatchupReport) addStormUnit(event *fleet.Event) {
 	r.UnitCount++
 	r.SecondsMax = max(r.SecondsMax, measureSeconds(event.SubmitTime, event.SeenTime))
 	r.ModelSecondsMax = max(r.ModelSecondsMax, measureSeconds(event.SubmitTime, event.ModelTime))

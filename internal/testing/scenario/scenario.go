@@ -142,7 +142,7 @@ func newScenario() *Scenario {
 
 // Load reads and validates the scenario file at path.
 func Load(path string) (*Scenario, error) {
-	data, err := config.ReadFile(path)
+	data, err := config.ReadFile(path, config.MaxFileSize)
 	if err != nil {
 		return nil, err
 	}
