@@ -1,0 +1,53 @@
+package cli
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ciderlane/fedledger/internal/config"
+	"github.com/ciderlane/fedledger/internal/keyfile"
+	"github.com/ciderlane/fedledger/internal/unit"
+	"github.com/ciderlane/fedledger/internal/vfs"
+)
+
+const unitConfigFileName = "unit.toml"
+
+func newUnitInitCommand() *cobra.Command {
+	var directory string
+	command := &cobra.Command{
+		Use:   "init --directory DIR",
+		Short: "Generate a unit's key and configuration if they are missing, and print its public key",
+		Args:  cobra.NoArgs,
+	}
+	addRequiredFlag(command, &directory, "directory", "`DIR` for the key, configuration and state")
+	dataFile := command.Flags().String("data-file", "sensor.csv", "sensor CSV `FILE` of a new configuration, relative to DIR")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if err := vfs.MakeDirectory(vfs.Default, directory); err != nil {
+			return err
+		}
+		configPath := filepath.Join(directory, unitConfigFileName)
+		if _, err := os.Stat(configPath); errors.Is(err, os.ErrNotExist) {
+			settings := config.NewUnit()
+			settings.DataFile = *dataFile
+			if err := config.Write(configPath, settings); err != nil {
+				return err
+			}
+		}
+		settings := config.NewUnit()
+		if err := config.Load(configPath, settings); err != nil {
+			return newUsageError("%w", err)
+		}
+		if err := vfs.MakeDirectory(vfs.Default, settings.DataDirectory); err != nil {
+			return err
+		}
+		key, err := keyfile.ReadOrGenerate(filepath.Join(settings.DataDirectory, unit.KeyFileName))
+		if err == nil {
+			printLine(command.OutOrStdout(), "%s", key.GetPublicKey())
+		}
+		return err
+	}
+	return command
+}
