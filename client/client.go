@@ -74,6 +74,7 @@ type Client struct {
 	sources   *sourceSet
 	traffic   trafficCounter
 	clock     networkClock
+	link      linkMeter
 
 	// viewLock is held from reading view as the base of a change until the new view is stored.
 	viewLock *semaphore.Weighted

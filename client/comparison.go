@@ -128,9 +128,7 @@ func (m *comparison) recordFailure(ctx context.Context, failed source, err error
 		return sourceError.URL == failed.target.URL && !errors.Is(earlier, ErrVerification)
 	})
 	m.failures = append(m.failures, m.client.recordFailure(failed, err))
-	if isTimeout(err) {
-		m.limits.recordExpiry()
-	}
+	m.limits.recordFailure(err)
 	if isRetryable(err) {
 		m.retrySources = append(m.retrySources, failed)
 	}

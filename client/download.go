@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/protocol"
@@ -108,7 +109,12 @@ func (d *download) requestRemainder(ctx context.Context, source source, limits *
 		if !slices.Contains(d.contributors, source) {
 			d.contributors = append(d.contributors, source)
 		}
-		return d.appendBody(body)
+		startTime, startSize := time.Now(), d.size
+		err := d.appendBody(body)
+		if err == nil {
+			d.client.link.recordTransfer(d.size-startSize, time.Since(startTime))
+		}
+		return err
 	})
 }
 

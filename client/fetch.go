@@ -69,13 +69,11 @@ func (c *Client) trySources(ctx context.Context, sources []source, description s
 				return newCancellationError(ctx, description)
 			}
 			failures[source] = c.recordFailure(source, err)
-			if isTimeout(err) {
-				limits.recordExpiry()
-			}
+			limits.recordFailure(err)
 			if isRetryable(err) {
 				retrySources = append(retrySources, source)
 			}
-			hasProgress = hasProgress || errors.Is(err, errTooSlow) && limits.canGrow()
+			hasProgress = hasProgress || isTooSlow(err) && limits.canGrow()
 		}
 		if len(retrySources) == 0 || !hasProgress && time.Since(startTime) >= c.retryDuration {
 			return summarizeFailures(description, slices.Collect(maps.Values(failures)))

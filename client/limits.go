@@ -18,6 +18,10 @@ const (
 	defaultTransferBudget = 30 * time.Second
 	// maxTimeoutDoublings limits the growth of both timeouts on a slow link.
 	maxTimeoutDoublings = 7
+	// maxProjectedDuration limits the budget that slow sources can obtain.
+	maxProjectedDuration = time.Hour
+	// overloadedTimeoutFactor multiplies the wait for a receipt in an overloaded network.
+	overloadedTimeoutFactor = 4
 	// defaultRetryDuration is the default of Options.RetryDuration.
 	defaultRetryDuration = 10 * time.Second
 	// minBackoff and maxBackoff bound the pause after all sources have failed. A longer
@@ -57,6 +61,8 @@ const (
 	// minExpectSize is the smallest upload that waits for "100 Continue". A smaller body
 	// costs less than the round trip.
 	minExpectSize = 64 << 10
+	// minMeasuredSize is the smallest transfer whose rate is not dominated by latency.
+	minMeasuredSize = 32 << 10
 	// socketBufferSize is the assumed number of written bytes that have not left the host.
 	socketBufferSize = 256 << 10
 	// maxUploadCopiesPerDepot limits the bytes that one depot can make a unit send, in blobs.

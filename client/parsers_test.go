@@ -86,6 +86,30 @@ func TestDelayedHeadDoesNotLowerTheClock(t *testing.T) {
 	}
 }
 
+func TestBudgetFollowsOnlyTwoSlowDepots(t *testing.T) {
+	slowMinute, slowHour := &slowTransferError{time.Minute}, &slowTransferError{time.Hour}
+	for name, test := range map[string]struct {
+		failures []error
+		expected time.Duration
+	}{
+		"no failure":              {nil, 20 * time.Second},
+		"refusal":                 {[]error{ErrRefused}, 20 * time.Second},
+		"one slow depot":          {[]error{slowHour}, 10 * time.Second},
+		"one slow and one silent": {[]error{slowHour, errNoReceipt}, 10 * time.Second},
+		"two slow depots":         {[]error{slowHour, slowMinute}, 90 * time.Second},
+		"three silent depots":     {[]error{errNoReceipt, errNoReceipt, errNoReceipt}, 20 * time.Second},
+	} {
+		limits := timeouts{stall: time.Second, budget: 10 * time.Second}
+		limits.extendForSlowLink(time.Hour)
+		for _, failure := range test.failures {
+			limits.recordFailure(failure)
+		}
+		if actual := limits.budget + limits.firstExtension; actual != test.expected {
+			t.Errorf("budget after %s is %v, expected %v", name, actual, test.expected)
+		}
+	}
+}
+
 func TestDepotWithManyStoresIsAskedOnceBeforeTheOthers(t *testing.T) {
 	roster := newTestLedger().Network.Genesis.Depots
 	roster[0].Endpoints.Stores = []protocol.Store{{Name: "a", Address: "a.invalid:1"}, {Name: "b", Address: "b.invalid:1"}}

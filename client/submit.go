@@ -62,6 +62,7 @@ func (c *Client) Submit(ctx context.Context, key *protocol.PrivateKey, update *U
 		s.limits.budget = max(s.limits.stall, timeLeft/protocol.WeakQuorum)
 		s.limits.stall = cmp.Or(c.failoverTimeout, min(maxFailoverTimeout, s.limits.budget))
 	}
+	s.limits.extendForSlowLink(c.link.estimateDuration(update.Size))
 	var offerContext context.Context
 	offerContext, s.cancel = context.WithCancel(ctx)
 	s.offerToDepots(offerContext)
@@ -83,6 +84,10 @@ type submission struct {
 	attemptCount int
 	sentBytes    [protocol.DepotCount]int64
 	refusals     [protocol.DepotCount]protocol.ErrorCode
+	// overloadedDepots have refused the upload for lack of capacity.
+	overloadedDepots protocol.DepotSet
+	// uploadEndTime is when a store last completed the upload, or zero.
+	uploadEndTime time.Time
 	// polls holds, for each store, a channel that is closed when its long poll has ended.
 	polls     map[source]chan struct{}
 	pollGroup sync.WaitGroup
@@ -117,21 +122,34 @@ func (s *submission) offerToDepots(ctx context.Context) {
 func (s *submission) offerToStore(ctx context.Context, store source) {
 	waitStart := time.Now()
 	if !s.isTooLate() {
-		if s.refusals[store.depotIndex] != "" {
+		if s.refusals[store.depotIndex] != "" || s.waitDuringOverload(ctx) != nil {
 			return
 		}
 		var err error
 		if waitStart, err = s.uploadTo(ctx, store); ctx.Err() != nil || err != nil && !s.handleUploadError(store, err) {
 			return
 		}
+		if err == nil {
+			s.uploadEndTime = waitStart
+		}
 	}
 	select {
 	case <-s.startReceiptPoll(ctx, store):
 	case <-time.After(time.Until(waitStart.Add(s.limits.stall))):
-		s.limits.recordExpiry()
+		s.limits.recordFailure(errNoReceipt)
 		_ = s.client.recordFailure(store, errNoReceipt)
 	case <-ctx.Done():
 	}
+}
+
+// waitDuringOverload gives a completed upload more time once three depots, and so an honest one,
+// have reported overload. Then a late receipt is normal, and a second copy delays every unit.
+func (s *submission) waitDuringOverload(ctx context.Context) error {
+	if s.uploadEndTime.IsZero() || s.overloadedDepots.Len() < protocol.WeakQuorum {
+		return nil
+	}
+	timeout := min(overloadedTimeoutFactor*s.limits.stall, s.limits.budget)
+	return notify.WaitForDuration(ctx, time.Until(s.uploadEndTime.Add(timeout)))
 }
 
 // isTooLate reports whether the round is closed, or its deadline has passed by more than the
@@ -155,8 +173,9 @@ func (s *submission) handleUploadError(store source, err error) (hasOutcome bool
 		return false
 	}
 	_ = s.client.recordFailure(store, err)
-	if isTimeout(err) {
-		s.limits.recordExpiry()
+	s.limits.recordFailure(err)
+	if code == protocol.CodeOverloaded {
+		s.overloadedDepots = s.overloadedDepots.Add(store.depotIndex)
 	}
 	if code != "" && !code.IsRetryable() {
 		s.refusals[store.depotIndex] = code

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -11,7 +13,17 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-var errTooSlow = errors.New("transfer is too slow")
+// slowTransferError cancels a transfer that would exceed its budget.
+type slowTransferError struct{ projectedDuration time.Duration }
+
+func (e *slowTransferError) Error() string {
+	return fmt.Sprintf("transfer is too slow: it would take %v", e.projectedDuration.Round(time.Millisecond))
+}
+
+func isTooSlow(err error) bool {
+	_, isSlow := errors.AsType[*slowTransferError](err)
+	return isSlow
+}
 
 // timeouts holds the limits of one attempt at one source.
 type timeouts struct {
@@ -21,6 +33,10 @@ type timeouts struct {
 	budget time.Duration
 	// expiryCount is the number of attempts of the operation that timed out.
 	expiryCount int
+	// projections holds the projected durations of the attempts that were too slow.
+	projections []time.Duration
+	// firstExtension is added to budget until an attempt times out.
+	firstExtension time.Duration
 }
 
 func (c *Client) getRoundPeriod() time.Duration {
@@ -41,11 +57,29 @@ func (c *Client) newTimeouts(ctx context.Context) *timeouts {
 	return t
 }
 
-// recordExpiry doubles the limits once more attempts have timed out than there are faulty
-// depots, because then the client's own link or the whole network is slow.
-func (t *timeouts) recordExpiry() {
+// extendForSlowLink lets the first attempt take expectedDuration with some slack, but at most
+// twice the budget, because a hostile depot may have caused that measurement.
+func (t *timeouts) extendForSlowLink(expectedDuration time.Duration) {
+	t.firstExtension = min(t.budget, max(0, addSlack(expectedDuration)-t.budget))
+}
+
+func addSlack(duration time.Duration) time.Duration { return duration + duration/2 }
+
+// recordFailure relaxes the limits if err is a timeout and the client's own link, or the whole
+// network, may be the cause. After two slow depots, the third may be as slow as the faster of
+// them: if the third is hostile, one of those was honest. From the third timeout, limits double.
+func (t *timeouts) recordFailure(err error) {
+	if !isTimeout(err) {
+		return
+	}
+	t.firstExtension = 0
 	if t.expiryCount++; t.expiryCount > protocol.MaxFaultyDepots && t.canGrow() {
 		t.stall, t.budget = max(t.stall, min(2*t.stall, 4*maxFailoverTimeout)), 2*t.budget
+	}
+	if slow, isSlow := errors.AsType[*slowTransferError](err); isSlow {
+		if t.projections = append(t.projections, slow.projectedDuration); len(t.projections) == protocol.MaxFaultyDepots {
+			t.budget = max(t.budget, addSlack(slices.Min(t.projections)))
+		}
 	}
 }
 
@@ -54,7 +88,7 @@ func (t *timeouts) canGrow() bool {
 }
 
 func isTimeout(err error) bool {
-	return errors.Is(err, transport.ErrStalled) || errors.Is(err, errTooSlow)
+	return errors.Is(err, transport.ErrStalled) || errors.Is(err, errNoReceipt) || isTooSlow(err)
 }
 
 // progressMonitor cancels a transfer that will exceed its budget at its average rate. The
@@ -91,8 +125,8 @@ func (m *progressMonitor) checkProgress() {
 	if transferredSize > 0 && expectedSize > 0 {
 		projectedSeconds *= float64(expectedSize) / float64(transferredSize)
 	}
-	if projectedSeconds > m.limits.budget.Seconds() {
-		m.cancel(errTooSlow)
+	if projectedSeconds > (m.limits.budget + m.limits.firstExtension).Seconds() {
+		m.cancel(&slowTransferError{time.Duration(min(projectedSeconds, maxProjectedDuration.Seconds()) * float64(time.Second))})
 		return
 	}
 	m.timer.Store(time.AfterFunc(m.limits.stall, m.checkProgress))
@@ -114,4 +148,21 @@ func (m *progressMonitor) endTransfer(err error) error {
 func (m *progressMonitor) Write(data []byte) (int, error) {
 	m.transferredSize.Add(int64(len(data)))
 	return len(data), nil
+}
+
+// linkMeter remembers the rate of the latest large transfer. It is safe for concurrent use.
+type linkMeter struct{ bytesPerSecond atomic.Int64 }
+
+func (l *linkMeter) recordTransfer(size int64, duration time.Duration) {
+	if size >= minMeasuredSize && duration > 0 {
+		l.bytesPerSecond.Store(int64(float64(size) / duration.Seconds()))
+	}
+}
+
+// estimateDuration returns zero if nothing was measured.
+func (l *linkMeter) estimateDuration(size int64) time.Duration {
+	if rate := l.bytesPerSecond.Load(); rate > 0 {
+		return time.Duration(size) * time.Second / time.Duration(rate)
+	}
+	return 0
 }

@@ -24,6 +24,15 @@ An invalid consistency proof shows only that one store lied. Evidence needs a va
 
 A stall timeout alone is defeated by one byte per second, and a fixed minimum rate is wrong for either cellular or datacenter links. A transfer is cancelled when its projected duration exceeds a third of the time left. The limits double from the third timeout of an operation, because at most two depots are hostile.
 
+That alone lost updates on honest networks, because an upload starts again at each depot. Two additions, each measured once on a loaded machine, in the same commit but on different scenarios:
+
+| Scenario | Addition | Before | After |
+| --- | --- | --- | --- |
+| 100 units at 0.09 to 0.3 Mbit/s, 200,000 parameters, 50 s round | The first depot gets up to twice the budget if the last transfer was that slow, and the third may be as slow as the faster of the first two | 86 saved, 49 failovers | 100 saved, 9 failovers |
+| 200 units, 2,000,000 parameters, depots at 60 Mbit/s, 60 s round | Once three depots report overload, a completed upload gets up to four timeouts before a second copy | 189 saved, at most 7.4 MB a unit | 200 saved, at most 6.1 MB a unit |
+
+In the second scenario the stores admitted so much that the median receipt took 18 s, so some units still sent two copies.
+
 A download resumes across depots, so a hash mismatch may have several authors. Then nobody is accused, and each source continues only its own bytes.
 
 ## Ending an upload
