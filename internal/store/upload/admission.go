@@ -21,10 +21,11 @@ type ticket struct {
 	admitted  chan struct{}
 }
 
-// getWeight returns how many blobs the request is expected to add to the backlog soon.
-func (t *ticket) getWeight(now time.Time) float64 {
+// getWeight returns how many blobs the request is expected to add to the backlog soon. On a
+// congested store, a low rate says nothing about the unit, and all such uploads end together.
+func (t *ticket) getWeight(now time.Time, isCongested bool) float64 {
 	age := now.Sub(t.admitTime)
-	if age < measurementDelay && !t.isResumed {
+	if (age < measurementDelay || isCongested) && !t.isResumed {
 		return 1
 	}
 	return min(1, t.getProgress()*float64(loadHorizon)/float64(max(age, measurementDelay)))
@@ -33,7 +34,8 @@ func (t *ticket) getWeight(now time.Time) float64 {
 // admission starts uploads only as fast as the store replicates them. The excess is refused
 // before its bytes use the link, which moves it to depots with spare capacity.
 type admission struct {
-	getLoad func() replication.Load
+	getLoad     func() replication.Load
+	isCongested func() bool
 
 	mutex   sync.Mutex
 	running map[*ticket]struct{}
@@ -41,8 +43,8 @@ type admission struct {
 	queue []*ticket
 }
 
-func newAdmission(getLoad func() replication.Load) *admission {
-	return &admission{getLoad: getLoad, running: map[*ticket]struct{}{}}
+func newAdmission(getLoad func() replication.Load, isCongested func() bool) *admission {
+	return &admission{getLoad: getLoad, isCongested: isCongested, running: map[*ticket]struct{}{}}
 }
 
 var errOverloaded = protocol.Errorf(protocol.CodeOverloaded, "store has a replication backlog; try another depot")
@@ -126,10 +128,10 @@ func (a *admission) admitWaitersLocked() {
 	if len(a.queue) == 0 {
 		return
 	}
-	load, now := a.getLoad(), time.Now()
+	load, isCongested, now := a.getLoad(), a.isCongested(), time.Now()
 	capacity := float64(load.TransferLimit/loadDivisor - load.Backlog)
 	for running := range a.running {
-		capacity -= running.getWeight(now)
+		capacity -= running.getWeight(now, isCongested)
 	}
 	for ; len(a.queue) > 0 && capacity > 0; capacity-- {
 		a.startTicket(a.queue[0])

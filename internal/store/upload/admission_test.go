@@ -2,6 +2,7 @@ package upload
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -19,10 +20,11 @@ const (
 
 type admissionFixture struct {
 	*admission
-	t       *testing.T
-	backlog int
-	tickets []*ticket
-	results []chan error
+	t                *testing.T
+	backlog          int
+	isStoreCongested atomic.Bool
+	tickets          []*ticket
+	results          []chan error
 }
 
 // runAdmissionTest runs test in virtual time.
@@ -31,7 +33,7 @@ func runAdmissionTest(t *testing.T, test func(*admissionFixture)) {
 		f := &admissionFixture{t: t}
 		f.admission = newAdmission(func() replication.Load {
 			return replication.Load{Backlog: f.backlog, TransferLimit: testTransferLimit}
-		})
+		}, f.isStoreCongested.Load)
 		test(f)
 	})
 }
@@ -80,10 +82,14 @@ func TestBurstIsAdmittedInOrderAndExcessRefusedAtOnce(t *testing.T) {
 	})
 }
 
-func TestSlowUploadsDoNotOccupySlots(t *testing.T) {
+func TestSlowUploadsOccupySlotsOnlyOnCongestedStore(t *testing.T) {
 	runAdmissionTest(t, func(f *admissionFixture) {
+		f.isStoreCongested.Store(true)
 		f.requestTickets(12, 100*time.Second, false)
-		time.Sleep(2 * (measurementDelay + queuePollInterval))
+		time.Sleep(time.Second)
+		f.requireAdmitted(4)
+		f.isStoreCongested.Store(false)
+		time.Sleep(measurementDelay + 3*queuePollInterval)
 		f.requireAdmitted(12)
 	})
 }

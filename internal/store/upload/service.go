@@ -56,7 +56,7 @@ type Service struct {
 func NewService(options Options) *Service {
 	return &Service{
 		options:   options,
-		admission: newAdmission(options.Replicator.GetLoad),
+		admission: newAdmission(options.Replicator.GetLoad, options.Holder.IsCongested),
 		requestCount: promauto.With(options.Registerer).NewCounterVec(prometheus.CounterOpts{
 			Name: "fedledger_store_upload_requests_total", Help: "Upload requests, by result: ok, disconnected or an error code.",
 		}, []string{"result"}),
