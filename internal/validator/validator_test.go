@@ -3,7 +3,6 @@ package validator
 import (
 	"bytes"
 	"errors"
-	"math"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -84,13 +83,13 @@ func newFailingFS(fs vfs.FS) failingFS {
 	}))}
 }
 
-// voteCounter is an Interceptor that counts the proposals and votes above minHeight.
+// voteCounter is an Interceptor that counts the proposals and votes.
 type voteCounter struct {
-	minHeight, voteCount atomic.Uint64
+	voteCount atomic.Uint64
 }
 
 func (c *voteCounter) InterceptSend(recipient protocol.PublicKey, message *engine.Message, send func(protocol.PublicKey, *engine.Message)) {
-	if message.Consensus != nil && message.Consensus.GetSignedVote() != nil && message.Consensus.GetHeight() > c.minHeight.Load() {
+	if message.Consensus != nil && message.Consensus.GetSignedVote() != nil {
 		c.voteCount.Add(1)
 	}
 	send(recipient, message)
@@ -106,14 +105,10 @@ func TestFailedFsyncYieldsNoVote(t *testing.T) {
 	failing, counter := cluster.nodes[6], &voteCounter{}
 	fs := newFailingFS(failing.config.FS)
 	failing.config.FS, failing.config.Interceptor = fs, counter
-	counter.minHeight.Store(math.MaxUint64)
-	cluster.startNodes(0, 1, 2, 3, 4, 5, 6)
-	cluster.waitForOpenRound(6)
-	cluster.waitForStatus(6, "votes", isVoting)
+	cluster.startNodes(6)
 	fs.isFailing.Store(true)
-	// A step that is in progress may have synced votes for the next two heights.
-	counter.minHeight.Store(failing.validator.GetStatus().Height + 2)
-	cluster.commitUpdates(0, 5)
+	// Four peers form no certificate, so the first write of node 6 is a vote.
+	cluster.startNodes(0, 1, 2, 3)
 	waitUntil(t, "node 6 closes its listener", func() bool { return failing.config.Listener.(*portListener).ctx.Err() != nil })
 	if err := failing.stop(); !errors.Is(err, errorfs.ErrInjected) || counter.voteCount.Load() != 0 {
 		t.Fatalf("Run returned %v after %d votes, expected the injected error and no vote", err, counter.voteCount.Load())

@@ -30,9 +30,12 @@ func runScenario(t *testing.T, scenario func(*world)) {
 func (w *world) getHeight() uint64 { return w.checker.getSnapshot().Header.Height }
 
 func (w *world) buildUncommittedEntry() protocol.Entry {
-	entry := w.buildEntry(w.checker.getSnapshot())
-	for entry.Update != nil && w.hasCommittedUpdate(&entry.Update.Envelope.Envelope) {
-		entry = w.buildEntry(w.checker.getSnapshot())
+	snapshot := w.checker.getSnapshot()
+	entry := w.buildEntry(snapshot)
+	for _, unit := range snapshot.Units.Active {
+		if entry.Update != nil && w.hasCommittedUpdate(&entry.Update.Envelope.Envelope) {
+			entry.Update.Envelope.Envelope.Unit = unit.Key
+		}
 	}
 	return entry
 }
@@ -196,6 +199,9 @@ func TestWipedValidatorThatWasAheadDoesNotVoteAgain(t *testing.T) {
 		w.runUntil("that node proposes", viewTimeout, func() bool { return len(ahead.disk.records) > 0 })
 		wipeNodes(ahead)
 		w.runUntil("that node abstains", viewTimeout, func() bool { return ahead.engine.GetStatus().Mode == engine.ModeAbstaining })
+		// With a pending entry, it would propose another block as soon as it may.
+		ahead.submitEntry(w.buildUncommittedEntry())
+		ahead.submitEntry(w.buildEntry(w.checker.getSnapshot()))
 		w.conditions.isBlocked = nil
 		w.startWorkload(viewTimeout/10, 1)
 	})
