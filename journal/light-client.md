@@ -52,4 +52,4 @@ Fetching the float32 model after each training would raise a sampled round from 
 
 ## The simulator
 
-Simulated units run the real client, with their own connections. They share verified checkpoint signatures, one decoded model and a pool of random chunks. A random blob is one unique chunk and a window of the pool, so 2,000 updates of 2 MB need under 4 MB. The bound limits values to about ±75 at 2,000,000 parameters, which is 7.2 bits of entropy per byte.
+Simulated units run the real client, with their own connections. A profile of the default devnet shows about 1.5 ms of CPU per unit and round, with training at 11% and no dominant cost. They share verified checkpoint signatures, one decoded model and a pool of random chunks. A random blob is one unique chunk and a window of the pool, so 2,000 updates of 2 MB need under 4 MB. The bound limits values to about ±75 at 2,000,000 parameters, which is 7.2 bits of entropy per byte.
