@@ -44,7 +44,7 @@ type RoundReport struct {
 	ExcludedCount      int              `json:"excluded_count"`
 	ExpectedCount      int              `json:"expected_count"`
 	SavedCount         int              `json:"saved_count"`
-	FailoverCount      int              `json:"failover_count"`
+	FailedRequestCount int              `json:"failed_request_count"`
 	CheckInCount       int              `json:"check_in_count"`
 	MedianLoss         protocol.Float32 `json:"median_loss"`
 	RoundSeconds       Seconds          `json:"round_seconds"`
@@ -85,10 +85,10 @@ func (r *Report) WriteText(output io.Writer) error {
 		fmt.Fprintf(table, "%s\t%.1f\t%.0f\t%.1f\t%.1f\t%d\t%d\n", process.Name, process.CPUSeconds, float64(process.PeakMemoryBytes)/megabyte,
 			float64(process.SentBytes)/megabyte, float64(process.ReceivedBytes)/megabyte, process.GoroutineCountMax, process.DescriptorCountMax)
 	}
-	fmt.Fprintln(table, "\nround\toutcome\tsaved\texcluded\tfailovers\tcheck-ins\tdownload s\ttransfer s\tpublication s\treceipt p99 s\taudit s")
+	fmt.Fprintln(table, "\nround\toutcome\tsaved\texcluded\tfailed requests\tcheck-ins\tdownload s\ttransfer s\tpublication s\treceipt p99 s\taudit s")
 	for _, round := range r.Rounds {
 		fmt.Fprintf(table, "%d\t%s\t%d/%d\t%d\t%d\t%d\t%.2f\t%.2f\t%.2f\t%.2f\t%.2f\n", round.Round, round.Outcome, round.SavedCount, round.ExpectedCount,
-			round.ExcludedCount, round.FailoverCount, round.CheckInCount, round.DownloadSeconds, round.TransferSeconds, round.PublicationSeconds,
+			round.ExcludedCount, round.FailedRequestCount, round.CheckInCount, round.DownloadSeconds, round.TransferSeconds, round.PublicationSeconds,
 			round.ReceiptSecondsP99, round.AuditSeconds)
 	}
 	fmt.Fprintln(table)

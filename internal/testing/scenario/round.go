@@ -56,7 +56,7 @@ func (m *merger) addUnitEvent(record *roundRecord, event *fleet.Event) {
 		m.report.addViolation("round %d, unit %d: %v", event.Round, event.UnitIndex, err)
 	}
 	report.SampledBytesMax = max(report.SampledBytesMax, byteCount)
-	report.FailoverCount += event.FailoverCount
+	report.FailedRequestCount += event.FailoverCount
 	report.DownloadSeconds = max(report.DownloadSeconds, measureSeconds(round.OpenTime.ToTime(), event.ModelTime))
 	isSaved := event.Outcome == fleet.OutcomeSaved && err == nil
 	if isSaved {
