@@ -70,6 +70,8 @@ type transfer struct {
 	link             *link
 	startTime        time.Time
 	expectedDuration time.Duration
+	// startShare is scheduler.linkShare at startTime.
+	startShare time.Duration
 	// cancel aborts the request.
 	cancel func()
 }

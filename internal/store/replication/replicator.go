@@ -80,13 +80,16 @@ type Load struct {
 	Backlog int
 	// TransferLimit is the number of slots, which follows the speed of the link.
 	TransferLimit int
+	// BlobInterval is the time in which the store replicates one blob, or zero before the
+	// first attestation. It is too long while the link has spare capacity.
+	BlobInterval time.Duration
 }
 
 // GetLoad returns the current load.
 func (r *Replicator) GetLoad() Load {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return Load{Backlog: r.scheduler.backlog, TransferLimit: r.scheduler.transferLimit}
+	return Load{Backlog: r.scheduler.backlog, TransferLimit: r.scheduler.transferLimit, BlobInterval: r.scheduler.blobInterval}
 }
 
 // WatchBacklog returns a channel, for one receiver, that signals a shorter backlog.

@@ -39,6 +39,12 @@ type scheduler struct {
 	transferCount, transferLimit int
 	// backlog is the number of jobs that waited for a transfer slot in the last pass.
 	backlog int
+	// blobInterval is Load.BlobInterval.
+	blobInterval time.Duration
+	// linkShare is the integral of 1/transferCount until shareTime. Its growth during a
+	// transfer is that transfer's part of the link's time.
+	linkShare time.Duration
+	shareTime time.Time
 }
 
 func newScheduler(directory directory, effects effects) *scheduler {
@@ -76,6 +82,7 @@ func (s *scheduler) removeRetiredLinks() {
 
 // schedule replaces overdue transfers, starts new ones and recounts the backlog.
 func (s *scheduler) schedule(now time.Time) {
+	s.advanceLinkShare(now)
 	liveDepots := s.directory.GetLiveDepots()
 	for _, link := range s.links {
 		link.waiterCount = 0
@@ -192,6 +199,7 @@ func (s *scheduler) startTransfer(now time.Time, job *job, link *link) {
 	job.transfers[link.peer.DepotIndex] = started
 	link.transfers = append(link.transfers, started)
 	s.transferCount++
+	started.startShare = s.linkShare
 	started.cancel = s.effects.startTransfer(started)
 }
 
@@ -203,6 +211,19 @@ func (s *scheduler) endTransfer(ended *transfer, result outcome) {
 	s.effects.observeTransfer(ended, result)
 }
 
+func (s *scheduler) advanceLinkShare(now time.Time) {
+	if s.transferCount > 0 {
+		s.linkShare += now.Sub(s.shareTime) / time.Duration(s.transferCount)
+	}
+	s.shareTime = now
+}
+
+func (s *scheduler) recordThroughput(finished *transfer) {
+	sample := (s.linkShare - finished.startShare) * time.Duration(finished.job.round.Quorum-1)
+	s.blobInterval = cmp.Or(s.blobInterval, sample)
+	s.blobInterval += (sample - s.blobInterval) / intervalSampleCount
+}
+
 // finishTransfer records the outcome of a transfer, unless it was hedged or cancelled.
 // signature is the verified attestation for outcomeAttested.
 func (s *scheduler) finishTransfer(now time.Time, finished *transfer, result outcome, signature protocol.Signature) {
@@ -211,10 +232,12 @@ func (s *scheduler) finishTransfer(now time.Time, finished *transfer, result out
 	if owner.transfers[depotIndex] != finished {
 		return
 	}
+	s.advanceLinkShare(now)
 	s.endTransfer(finished, result)
 	switch result {
 	case outcomeAttested:
 		link.recordAttestation(now, blobSize, duration)
+		s.recordThroughput(finished)
 		s.transferLimit = adjustLimit(s.transferLimit, duration, minTransferLimit, getMaxTransferLimit(blobSize))
 		owner.attestations = owner.attestations.Add(depotIndex, signature)
 		owner.slowestDuration = max(owner.slowestDuration, duration)

@@ -120,6 +120,11 @@ func TestEqualDepotsGiveOneHolderSetAndNoExtraTransfer(t *testing.T) {
 	if s.transferCount > s.transferLimit || s.backlog < 590 {
 		t.Fatalf("%d transfers run with limit %d and backlog %d", s.transferCount, s.transferLimit, s.backlog)
 	}
+	s.advanceTime(10 * time.Second)
+	// 24 transfers of 300 ms, four for each blob.
+	if actual := s.blobInterval.Round(10 * time.Millisecond); actual != 50*time.Millisecond {
+		t.Fatalf("blob interval is %s, expected 50 ms", s.blobInterval)
+	}
 	s.advanceTime(time.Minute)
 	if sets := slices.Compact(s.holderSets); !slices.Equal(sets, []protocol.DepotSet{0b11111}) || s.outcomes[outcomeAttested] != 2400 || len(s.outcomes) != 1 {
 		t.Fatalf("holder sets are %07b with outcomes %v, expected one set and 2400 attestations", sets, s.outcomes)

@@ -21,14 +21,24 @@ type ticket struct {
 	admitted  chan struct{}
 }
 
-// getWeight returns how many blobs the request is expected to add to the backlog soon. On a
-// congested store, a low rate says nothing about the unit, and all such uploads end together.
-func (t *ticket) getWeight(now time.Time, isCongested bool) float64 {
-	age := now.Sub(t.admitTime)
+// getWeight returns the fraction of a blob that the request delivers within horizon, so that
+// slow units do not block the others. A new upload counts in full until it has been measured.
+// So does every upload of a congested store, where a low rate says nothing about the unit.
+func (t *ticket) getWeight(now time.Time, horizon time.Duration, isCongested bool) float64 {
+	age, measurementDelay := now.Sub(t.admitTime), horizon/2
 	if (age < measurementDelay || isCongested) && !t.isResumed {
 		return 1
 	}
-	return min(1, t.getProgress()*float64(loadHorizon)/float64(max(age, measurementDelay)))
+	return min(1, t.getProgress()*float64(horizon)/float64(max(age, measurementDelay)))
+}
+
+// computeHorizon returns the horizon at which the weights reach the load limit when uploads
+// arrive as fast as the store replicates them.
+func computeHorizon(load replication.Load) time.Duration {
+	if load.BlobInterval == 0 {
+		return initialHorizon
+	}
+	return min(max(load.BlobInterval*time.Duration(load.TransferLimit/loadDivisor), minHorizon), maxHorizon)
 }
 
 // admission starts uploads only as fast as the store replicates them. The excess is refused
@@ -131,7 +141,7 @@ func (a *admission) admitWaitersLocked() {
 	load, isCongested, now := a.getLoad(), a.isCongested(), time.Now()
 	capacity := float64(load.TransferLimit/loadDivisor - load.Backlog)
 	for running := range a.running {
-		capacity -= running.getWeight(now, isCongested)
+		capacity -= running.getWeight(now, computeHorizon(load), isCongested)
 	}
 	for ; len(a.queue) > 0 && capacity > 0; capacity-- {
 		a.startTicket(a.queue[0])

@@ -23,6 +23,7 @@ type admissionFixture struct {
 	t                *testing.T
 	backlog          int
 	isStoreCongested atomic.Bool
+	blobInterval     time.Duration
 	tickets          []*ticket
 	results          []chan error
 }
@@ -30,9 +31,9 @@ type admissionFixture struct {
 // runAdmissionTest runs test in virtual time.
 func runAdmissionTest(t *testing.T, test func(*admissionFixture)) {
 	synctest.Test(t, func(t *testing.T) {
-		f := &admissionFixture{t: t}
+		f := &admissionFixture{t: t, blobInterval: time.Millisecond}
 		f.admission = newAdmission(func() replication.Load {
-			return replication.Load{Backlog: f.backlog, TransferLimit: testTransferLimit}
+			return replication.Load{Backlog: f.backlog, TransferLimit: testTransferLimit, BlobInterval: f.blobInterval}
 		}, f.isStoreCongested.Load)
 		test(f)
 	})
@@ -89,8 +90,19 @@ func TestSlowUploadsOccupySlotsOnlyOnCongestedStore(t *testing.T) {
 		time.Sleep(time.Second)
 		f.requireAdmitted(4)
 		f.isStoreCongested.Store(false)
-		time.Sleep(measurementDelay + 3*queuePollInterval)
+		time.Sleep(minHorizon/2 + 3*queuePollInterval)
 		f.requireAdmitted(12)
+	})
+}
+
+func TestUploadsAreAdmittedAtTheReplicationRate(t *testing.T) {
+	runAdmissionTest(t, func(f *admissionFixture) {
+		// Four uploads of 8 s each deliver one blob per interval.
+		f.blobInterval = 2 * time.Second
+		f.requestTickets(4, 7900*time.Millisecond, false)
+		time.Sleep(4 * time.Second)
+		f.requestTickets(1, time.Second, false)
+		testchain.RequireCode(f.t, <-f.results[4], protocol.CodeOverloaded)
 	})
 }
 

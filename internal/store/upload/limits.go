@@ -7,10 +7,11 @@ const (
 	// loadDivisor turns the replicator's transfer limit into the limit on running uploads plus
 	// backlog. A quarter of the transfer limit sustains it; the second quarter absorbs jitter.
 	loadDivisor = 2
-	// measurementDelay is how long a new upload counts in full. Afterwards it counts with the
-	// fraction of a blob that it delivers in loadHorizon, so slow units do not block the others.
-	measurementDelay = 500 * time.Millisecond
-	loadHorizon      = time.Second
+	// The horizon is the time in which the store replicates a full load, within these bounds.
+	// initialHorizon holds until that has been measured, and suits about 60 Mbit/s.
+	minHorizon     = time.Second
+	maxHorizon     = 30 * time.Second
+	initialHorizon = 4 * time.Second
 	// maxQueueBytes and maxQueueLength bound the uploads that wait for admission, unless the
 	// load limit is larger. Further uploads are refused at once and go to another depot.
 	maxQueueBytes  = 16 << 20
