@@ -1,0 +1,185 @@
+package history
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"math/bits"
+	"slices"
+)
+
+// Constants of docs/model-formats.md.
+const (
+	chunkLength          = 256
+	chunkSize            = 2 + chunkLength
+	stepsPerBound        = 65536
+	maxExactElementCount = 1024
+	maxScaleBits         = 0x7c010203
+	minScale             = 0x1p-126
+	optimizerPrefix      = "FLOP\x01\x00\x00\x00"
+	quantizedPrefix      = "FLQ8\x01\x00\x00\x00"
+	modelHeaderStart     = 8
+)
+
+var littleEndian = binary.LittleEndian
+
+// tensorLayout locates one tensor. The offsets into files exclude their prefix or header.
+type tensorLayout struct {
+	tensorSpec
+	elementCount, elementSize                 int
+	hasMomentum                               bool
+	vectorIndex, modelOffset, optimizerOffset int
+}
+
+type schemaLayout struct {
+	tensors                  []tensorLayout
+	groupEnds                []int // In elements of the update vector, with padding.
+	vectorLength             int
+	modelSize, optimizerSize int
+}
+
+func computeLayout(schema schema) schemaLayout {
+	var layout schemaLayout
+	for _, spec := range schema.Tensors {
+		tensor := tensorLayout{tensorSpec: spec, elementCount: 1, elementSize: 4, optimizerOffset: layout.optimizerSize}
+		for _, dimension := range spec.Shape {
+			tensor.elementCount *= int(dimension)
+		}
+		if spec.Dtype == "I64" {
+			tensor.elementSize = 8
+		}
+		if tensor.hasMomentum = spec.Group >= 0 && schema.Groups[spec.Group].HasMomentum; tensor.hasMomentum {
+			layout.optimizerSize += 4 * tensor.elementCount
+		}
+		layout.tensors = append(layout.tensors, tensor)
+	}
+	for group := range schema.Groups {
+		for index := range layout.tensors {
+			if tensor := &layout.tensors[index]; tensor.Group == group {
+				tensor.vectorIndex = layout.vectorLength
+				layout.vectorLength += tensor.elementCount
+			}
+		}
+		layout.vectorLength = (layout.vectorLength + chunkLength - 1) / chunkLength * chunkLength
+		layout.groupEnds = append(layout.groupEnds, layout.vectorLength)
+	}
+	for _, elementSize := range []int{8, 4} {
+		for index := range layout.tensors {
+			if tensor := &layout.tensors[index]; tensor.elementSize == elementSize {
+				tensor.modelOffset = layout.modelSize
+				layout.modelSize += elementSize * tensor.elementCount
+			}
+		}
+	}
+	return layout
+}
+
+func (l schemaLayout) getBlobSize() int { return l.vectorLength / chunkLength * chunkSize }
+
+// decodeBlob returns the update vector in steps.
+func decodeBlob(blob []byte) []int64 {
+	vector := make([]int64, 0, len(blob))
+	for chunk := range slices.Chunk(blob, chunkSize) {
+		multiplier := int64(littleEndian.Uint16(chunk))
+		for _, value := range chunk[2:] {
+			vector = append(vector, multiplier*int64(int8(value)))
+		}
+	}
+	return vector
+}
+
+func (l schemaLayout) computeSquaredNorms(vector []int64) []uint64 {
+	norms, start := make([]uint64, len(l.groupEnds)), 0
+	for group, end := range l.groupEnds {
+		for _, element := range vector[start:end] {
+			var carry uint64
+			if norms[group], carry = bits.Add64(norms[group], uint64(element*element), 0); carry != 0 {
+				norms[group] = math.MaxUint64
+			}
+		}
+		start = end
+	}
+	return norms
+}
+
+type modelFiles struct{ model, quantized, optimizer []byte }
+
+// computeNextModel applies the optimizer. The schema is unchanged, so the model keeps its header.
+func computeNextModel(config *config, model, optimizer []byte, sum []int64, includedCount int) (modelFiles, error) {
+	layout := computeLayout(config.Schema)
+	dataStart := len(model) - layout.modelSize
+	if dataStart < modelHeaderStart || littleEndian.Uint64(model) != uint64(dataStart-modelHeaderStart) || len(optimizer) != len(optimizerPrefix)+layout.optimizerSize {
+		return modelFiles{}, fmt.Errorf("a model of %d bytes and an optimizer state of %d bytes do not match the schema", len(model), len(optimizer))
+	}
+	next := modelFiles{slices.Clone(model), []byte(quantizedPrefix), slices.Clone(optimizer)}
+	parameters := config.Parameters
+	divisor := float64(max(includedCount, int(parameters.MinUpdates)))
+	for _, tensor := range layout.tensors {
+		weights := next.model[dataStart+tensor.modelOffset:][:tensor.elementCount*tensor.elementSize]
+		if tensor.Group >= 0 {
+			scale := float64(math.Float32frombits(parameters.L2Bounds[tensor.Group])) / (stepsPerBound * divisor)
+			steps := sum[tensor.vectorIndex:][:tensor.elementCount]
+			if tensor.Dtype == "I64" {
+				tensor.updateIntegers(weights, steps, scale)
+			} else {
+				velocities := next.optimizer[len(optimizerPrefix)+tensor.optimizerOffset:]
+				tensor.updateFloats(weights, velocities, steps, float32(scale), math.Float32frombits(parameters.Momentum))
+			}
+		}
+		next.quantized = tensor.appendQuantized(next.quantized, weights)
+	}
+	return next, nil
+}
+
+func (t tensorLayout) updateIntegers(weights []byte, steps []int64, scale float64) {
+	for index, step := range steps {
+		weight := int64(littleEndian.Uint64(weights[8*index:])) + int64(math.RoundToEven(float64(step)*scale))
+		if t.IsNonNegative {
+			weight = max(weight, 0)
+		}
+		littleEndian.PutUint64(weights[8*index:], uint64(weight))
+	}
+}
+
+// updateFloats converts every product explicitly, which forbids a fused multiply-add.
+func (t tensorLayout) updateFloats(weights, velocities []byte, steps []int64, scale, momentum float32) {
+	for index, step := range steps {
+		change := float32(float32(step) * scale)
+		if t.hasMomentum {
+			change = float32(momentum*readFloat(velocities, index)) + change
+			littleEndian.PutUint32(velocities[4*index:], math.Float32bits(change))
+		}
+		weight := readFloat(weights, index) + change
+		if t.IsNonNegative && math.Signbit(float64(weight)) {
+			weight = 0
+		}
+		littleEndian.PutUint32(weights[4*index:], math.Float32bits(weight))
+	}
+}
+
+func (t tensorLayout) appendQuantized(file, weights []byte) []byte {
+	if t.Dtype == "I64" || t.IsNonNegative || t.Group >= 0 && !t.hasMomentum || t.elementCount <= maxExactElementCount {
+		return append(file, weights...)
+	}
+	for chunk := range slices.Chunk(weights, 4*chunkLength) {
+		var maxMagnitude float32
+		for index := range len(chunk) / 4 {
+			weight := readFloat(chunk, index)
+			maxMagnitude = max(maxMagnitude, weight, -weight)
+		}
+		scale := min(maxMagnitude/127, math.Float32frombits(maxScaleBits))
+		if scale < minScale {
+			file = append(file, make([]byte, 4+len(chunk)/4)...)
+			continue
+		}
+		file = littleEndian.AppendUint32(file, math.Float32bits(scale))
+		for index := range len(chunk) / 4 {
+			file = append(file, byte(int8(math.RoundToEven(float64(readFloat(chunk, index)/scale)))))
+		}
+	}
+	return file
+}
+
+func readFloat(data []byte, index int) float32 {
+	return math.Float32frombits(littleEndian.Uint32(data[4*index:]))
+}

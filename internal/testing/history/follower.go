@@ -1,0 +1,141 @@
+package history
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+)
+
+// follower reads the ledger of one store in order.
+type follower struct {
+	prober        *Prober
+	store         Store
+	size          uint64 // The blocks below this height are recorded with their objects.
+	state         state
+	servedObjects map[digest]bool
+}
+
+func (p *Prober) newFollower(store Store) *follower {
+	return &follower{prober: p, store: store, servedObjects: map[digest]bool{}}
+}
+
+func (f *follower) readNewBlocks(ctx context.Context) error {
+	size, err := f.prober.readLogSize(ctx, f.store)
+	if err != nil {
+		return err
+	}
+	for f.size < size {
+		invokedAt, end := time.Now(), min(size, f.size+maxBlocksPerRequest)
+		frames, err := f.prober.fetchPath(ctx, f.store, fmt.Sprintf("/v1/blocks/%d/%d", f.size, end))
+		if err != nil {
+			return err
+		}
+		for f.size < end {
+			if len(frames) < 4 || uint64(binary.BigEndian.Uint32(frames)) > uint64(len(frames)-4) {
+				return fmt.Errorf("the frame of block %d is truncated", f.size)
+			}
+			body := frames[4:][:binary.BigEndian.Uint32(frames)]
+			frames = frames[4+len(body):]
+			if err := f.readBlockObjects(ctx, body); err != nil {
+				return fmt.Errorf("block %d: %w", f.size, err)
+			}
+			// The objects come first, so that the checker has those of every recorded block.
+			f.prober.recorder.Append(Event{Kind: KindStoreBlock, InvokedAt: invokedAt, Client: f.store.Name, Depot: f.store.Depot, Body: body})
+			f.size++
+		}
+	}
+	return nil
+}
+
+// readBlockObjects records the ledger objects that a block introduces.
+func (f *follower) readBlockObjects(ctx context.Context, body []byte) error {
+	var committed struct {
+		_     struct{} `cbor:",toarray"`
+		Block struct {
+			_       struct{} `cbor:",toarray"`
+			Header  header
+			Entries cbor.RawMessage
+		}
+		Certificate cbor.RawMessage
+	}
+	if err := decodingMode.Unmarshal(body, &committed); err != nil {
+		return err
+	}
+	header, after := committed.Block.Header, f.state
+	if header.Height != f.size {
+		return fmt.Errorf("the store served height %d instead", header.Height)
+	}
+	if header.State != hashValue(f.state) {
+		if err := f.readObject(ctx, header.State, &after); err != nil {
+			return err
+		}
+	}
+	for _, hash := range []digest{header.Validators, after.Config, after.Roster, after.Units, after.Round.Manifest} {
+		if hash != (digest{}) && !f.servedObjects[hash] {
+			if err := f.readObject(ctx, hash, new(cbor.RawMessage)); err != nil {
+				return err
+			}
+		}
+	}
+	var content []*contentFile
+	for hash := after.LastSummary; hash != f.state.LastSummary; {
+		var finished summary
+		if err := f.readSummary(ctx, hash, &finished); err != nil {
+			return err
+		}
+		if finished.Manifest != (digest{}) {
+			var err error
+			if content, err = f.readContentList(ctx, &finished); err != nil {
+				return err
+			}
+		}
+		hash = finished.Previous
+	}
+	f.state = after
+	f.prober.publishBlock(header.Height, &after, content)
+	return nil
+}
+
+func (f *follower) readObject(ctx context.Context, hash digest, value any) error {
+	body, err := f.prober.probePath(ctx, f.store, fmt.Sprintf("/v1/objects/%x", hash), Event{Kind: KindStoreObject, Key: hash})
+	if err != nil {
+		return err
+	}
+	if sha256.Sum256(body) != hash {
+		return fmt.Errorf("the bytes of object %x have another hash", hash)
+	}
+	f.servedObjects[hash] = true
+	return decodingMode.Unmarshal(body, value)
+}
+
+// readSummary reads a summary by its hash, and again by its first and last round number.
+func (f *follower) readSummary(ctx context.Context, hash digest, value *summary) error {
+	if err := f.readObject(ctx, hash, value); err != nil {
+		return err
+	}
+	for _, number := range slices.Compact([]uint64{value.FirstRound, value.Round}) {
+		if _, err := f.prober.probePath(ctx, f.store, fmt.Sprintf("/v1/rounds/%d", number), Event{Kind: KindStoreSummary, Round: number}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// probeWholeLedger retries until the store has served targetSize blocks, and records the result.
+func (f *follower) probeWholeLedger(ctx context.Context, targetSize uint64, invokedAt time.Time) {
+	event := Event{Kind: KindStoreLedger, InvokedAt: invokedAt, Client: f.store.Name, Depot: f.store.Depot, IsFinal: true}
+	repeatUntil(ctx, func() bool {
+		err := f.readNewBlocks(ctx)
+		event.Failure = ""
+		if f.size < targetSize {
+			event.Failure = fmt.Sprintf("it served %d of %d blocks; last error: %v", f.size, targetSize, err)
+		}
+		return event.Failure == ""
+	})
+	f.prober.recorder.Append(event)
+}

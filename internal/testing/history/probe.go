@@ -1,0 +1,175 @@
+package history
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"sync"
+	"time"
+)
+
+// Store is the public endpoint of one store.
+type Store struct {
+	Depot int
+	Name  string
+	URL   string // Without a trailing slash.
+}
+
+// Prober records what honest stores serve. It verifies nothing: Check does. Call Run during the
+// faults, and RunFinalProbe after it has returned.
+type Prober struct {
+	client   *http.Client
+	recorder *Recorder
+	stores   []Store
+	isFinal  bool
+	// isContentListFixed keeps the rounds that finish during the final probe from prolonging it.
+	isContentListFixed bool
+
+	mutex           sync.Mutex
+	contents        []*contentFile // The retained files of the finished rounds.
+	knownModelFiles map[digest]bool
+	latest          *state // Of the highest recorded block.
+	size            uint64 // Of the log that ends with that block.
+}
+
+// NewProber returns a prober of the given stores, none of which may be Byzantine.
+func NewProber(client *http.Client, recorder *Recorder, stores []Store) *Prober {
+	return &Prober{client: client, recorder: recorder, stores: stores, knownModelFiles: map[digest]bool{}, latest: new(state)}
+}
+
+// Run follows the ledger of every store, and reads the content of each finished round from one of
+// its holders, until ctx ends. Stores may fail meanwhile.
+func (p *Prober) Run(ctx context.Context) {
+	var group sync.WaitGroup
+	for _, store := range p.stores {
+		follower := p.newFollower(store)
+		group.Go(func() {
+			repeatUntil(ctx, func() bool {
+				_ = follower.readNewBlocks(ctx) // The next attempt resumes after the failure.
+				return false
+			})
+		})
+	}
+	repeatUntil(ctx, func() bool {
+		p.probeContents(ctx)
+		return false
+	})
+	group.Wait()
+}
+
+// RunFinalProbe reads the whole ledger again from each of stores, and all retained content from
+// every holder among them. It retries until they have served everything or ctx ends, so that a
+// store can finish its recovery. There must be at least one store, and all must be honest and running.
+func (p *Prober) RunFinalProbe(ctx context.Context, stores []Store) {
+	p.stores, p.isFinal = stores, true
+	invokedAt := time.Now()
+	var targetSize uint64
+	var depots uint8
+	for _, store := range stores {
+		depots |= 1 << store.Depot
+		if size, err := p.readLogSize(ctx, store); err == nil {
+			targetSize = max(targetSize, size)
+		}
+	}
+	var group sync.WaitGroup
+	followers := make([]*follower, len(stores))
+	for index, store := range stores {
+		followers[index] = p.newFollower(store)
+		group.Go(func() { followers[index].probeWholeLedger(ctx, max(targetSize, 1), invokedAt) })
+	}
+	group.Wait()
+	p.isContentListFixed = true
+	for _, file := range p.contents {
+		file.pending = file.holders & depots
+	}
+	// The checker needs the blocks up to the last probe, because they may expire the content.
+	follower := followers[0]
+	repeatUntil(ctx, func() bool {
+		isDone := p.probeContents(ctx)
+		_ = follower.readNewBlocks(ctx) // Without them, expired content is reported as missing.
+		return isDone
+	})
+}
+
+// repeatUntil calls attempt, with pauses, until it returns true or ctx ends.
+func repeatUntil(ctx context.Context, attempt func() (isDone bool)) {
+	for !attempt() {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(probeInterval):
+		}
+	}
+}
+
+// refusalError is an HTTP error response.
+type refusalError struct{ status, code string }
+
+func (e refusalError) Error() string { return fmt.Sprintf("status %s with code %q", e.status, e.code) }
+
+func (p *Prober) fetchPath(ctx context.Context, store Store, path string) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, responseTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, store.URL+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := p.client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxResponseBytes))
+	if response.StatusCode != http.StatusOK {
+		err = refusalError{response.Status, response.Header.Get("Fedledger-Error")}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("GET %s: %w", path, err)
+	}
+	return body, nil
+}
+
+// probePath fetches path and records the response as event, unless the end of ctx interrupted it.
+func (p *Prober) probePath(ctx context.Context, store Store, path string, event Event) ([]byte, error) {
+	event.InvokedAt, event.Client, event.Depot, event.IsFinal = time.Now(), store.Name, store.Depot, p.isFinal
+	body, err := p.fetchPath(ctx, store, path)
+	isFile := event.Kind == KindStoreBlob || event.Kind == KindStoreModel
+	switch {
+	case err != nil && ctx.Err() != nil:
+		return nil, err
+	case err != nil:
+		event.Failure, event.IsRefusal = err.Error(), errors.As(err, new(refusalError))
+	case isFile && len(body) > maxStoredFileBytes:
+		event.Hash = sha256.Sum256(body)
+	default:
+		event.Body = body
+	}
+	p.recorder.Append(event)
+	return body, err
+}
+
+func (p *Prober) readLogSize(ctx context.Context, store Store) (uint64, error) {
+	body, err := p.probePath(ctx, store, "/v1/head", Event{Kind: KindStoreHead})
+	if err != nil {
+		return 0, err
+	}
+	var served head
+	err = decode(body, &served)
+	return served.Signed.Checkpoint.Size, err
+}
+
+// publishBlock shares the effects of a block with the content probes, if no other store served it before.
+func (p *Prober) publishBlock(height uint64, after *state, content []*contentFile) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if height < p.size {
+		return
+	}
+	p.size, p.latest = height+1, after
+	if !p.isContentListFixed {
+		p.addContents(content)
+	}
+}
