@@ -154,6 +154,16 @@ func (p *Process) Stop() {
 	}
 }
 
+// HasExited reports whether the process has exited.
+func (p *Process) HasExited() bool {
+	select {
+	case <-p.exited:
+		return true
+	default:
+		return false
+	}
+}
+
 // Wait waits for the exit, and returns an error unless the exit code is 0.
 func (p *Process) Wait(ctx context.Context) error {
 	select {

@@ -42,7 +42,7 @@ func (d *Deployment) buildNetwork() (*devnet.Plan, *protocol.Network, error) {
 	plan.Name, plan.Layout, plan.Config = "benchmark", d.Layout, *d.buildConfig()
 	plan.Config.Parameters = d.buildSetupParameters()
 	plan.Model = d.buildInitialModel().Encode()
-	plan.Units = fleet.ListUnits(d.Seed, d.Fleet.UnitCount)
+	plan.Units = fleet.ListUnits(d.Seed, d.Fleet.UnitCount+d.Compromised.UnitCount)
 	if d.Rounds.Retention != protocol.RetainForever {
 		plan.Retention = protocol.Retention{BlobRounds: d.Rounds.Retention, ModelRounds: d.Rounds.Retention + 1}
 	}

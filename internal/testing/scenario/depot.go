@@ -63,10 +63,7 @@ func (d *Deployment) runMachine(ctx context.Context, name string, nodes []devnet
 		cluster.StopAll()
 		err = errors.Join(err, log.close())
 	}()
-	if err := cluster.StartNodes(ctx, nodes...); err != nil {
-		return err
-	}
-	return run(ctx, &machine{Deployment: d, network: network, nodes: nodes, cluster: cluster, log: log})
+	return (&machine{Deployment: d, network: network, nodes: nodes, cluster: cluster, log: log}).runWithTimeline(ctx, run)
 }
 
 func (d *Deployment) buildNodeArguments(node devnet.Node) []string {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/devnet"
 	"github.com/ciderlane/fedledger/internal/fleet"
+	"github.com/ciderlane/fedledger/internal/testing/byzantine"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -33,6 +34,11 @@ type Event struct {
 	Unit  *fleet.Event `json:"unit,omitzero"`
 	Storm *StormEvent  `json:"storm,omitzero"`
 	Usage *UsageEvent  `json:"usage,omitzero"`
+	// Fault and PairBlobCount, the blobs read while one pair of depots was stopped, come from a
+	// timeline. Activations comes from the compromised units.
+	Fault         *FaultEvent                   `json:"fault,omitzero"`
+	PairBlobCount int                           `json:"pair_blob_count,omitzero"`
+	Activations   map[byzantine.Behavior]uint64 `json:"activations,omitempty"`
 	// Violation describes a failure that a process detected itself.
 	Violation string `json:"violation,omitzero"`
 }

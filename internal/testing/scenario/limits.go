@@ -27,3 +27,30 @@ const (
 	// maxSeconds limits the period of a scenario to one day.
 	maxSeconds = 24 * 60 * 60
 )
+
+// Limits of the fault timeline.
+const (
+	// conditionsPollInterval is the resolution at which a node applies its faults.
+	conditionsPollInterval = 10 * time.Millisecond
+	// recoveryPollInterval is the resolution of a recovery time.
+	recoveryPollInterval = 50 * time.Millisecond
+	// agreementTimeout limits the wait for all stores to prove the last round.
+	agreementTimeout = time.Minute
+	// monitoringTimeout and maxMetricsSize limit a request to the monitoring listener of a node.
+	monitoringTimeout = time.Second
+	maxMetricsSize    = 1 << 20
+	// maxConcurrentBlobReads limits the reads while a pair of depots is stopped.
+	maxConcurrentBlobReads = 16
+	// corruptFileCount is the number of files that ActionCorruptBlobs damages in each store.
+	corruptFileCount = 10
+	// maxFreeMiB limits Fault.FreeMiB, and maxListedActions RandomFaultSettings.Actions, in
+	// which a repeated action is drawn more often.
+	maxFreeMiB       = 1 << 30
+	maxListedActions = 100
+	// A random clock offset has the standard deviation randomClockDeviation, in seconds, and a
+	// random slow link the rate randomLinkMbits.
+	randomClockDeviation = 10
+	randomLinkMbits      = 0.5
+	// minQuarterSampleCount is the number of usage samples from which a median shows growth.
+	minQuarterSampleCount = 30
+)

@@ -57,6 +57,7 @@ func (l *loadShard) run(ctx context.Context, reader *client.Client, onReady func
 	defer stopFleet()
 	fleetConfig := l.buildShardConfig(l.Fleet.UnitCount)
 	fleetConfig.OnReady = onReady
+	group.Go(func() error { return l.runCompromisedUnits(fleetContext, fleetConfig.SourceAddresses) })
 	startFleet := sync.OnceFunc(func() { group.Go(func() error { return fleet.Run(fleetContext, fleetConfig) }) })
 	if l.Catchup.UnitCount == 0 {
 		startFleet()

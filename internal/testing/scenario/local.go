@@ -80,6 +80,11 @@ func (d *Deployment) runAllProcesses(ctx context.Context, progress io.Writer) er
 // estimateTimeout allows three times the scheduled duration, for skipped rounds and stalls.
 func (s *Scenario) estimateTimeout() time.Duration {
 	duration := s.Rounds.Period*Seconds(s.countRounds()+1) + Seconds(s.Catchup.MissedCount)
+	for _, fault := range s.Faults {
+		if fault.Duration != nil {
+			duration += *fault.Duration
+		}
+	}
 	return 2*time.Minute + min(3*duration, 365*maxSeconds).ToDuration()
 }
 

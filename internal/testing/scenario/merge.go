@@ -24,6 +24,8 @@ type merger struct {
 	// usages holds the latest sample of each start of each process.
 	usages    map[processKey]*UsageEvent
 	processes map[string]*ProcessReport
+	// nodeSamples holds all samples of each start of each node.
+	nodeSamples map[processKey][]*UsageEvent
 }
 
 type processKey struct {
@@ -33,11 +35,12 @@ type processKey struct {
 
 func newMerger(scenario *Scenario) *merger {
 	merger := &merger{
-		scenario:  scenario,
-		report:    Report{Violations: []string{}},
-		rounds:    map[uint64]*roundRecord{},
-		usages:    map[processKey]*UsageEvent{},
-		processes: map[string]*ProcessReport{},
+		scenario:    scenario,
+		report:      Report{Violations: []string{}},
+		rounds:      map[uint64]*roundRecord{},
+		usages:      map[processKey]*UsageEvent{},
+		processes:   map[string]*ProcessReport{},
+		nodeSamples: map[processKey][]*UsageEvent{},
 	}
 	if scenario.Catchup.UnitCount > 0 {
 		merger.report.CatchupReport = &CatchupReport{}
@@ -84,6 +87,7 @@ func (m *merger) addEvent(event *Event) error {
 		return errors.New("a round event lacks its network or manifest")
 	case event.Round != nil:
 		m.rounds[event.Round.Summary.Round] = newRoundRecord(event.Round)
+		m.rounds[event.Round.Summary.Round].report.ExpectedCount -= m.scenario.countCompromisedUnits(&event.Round.Opening.Round)
 	case event.Audit != nil && m.rounds[event.Audit.Round] != nil:
 		m.rounds[event.Audit.Round].audit = event.Audit
 	case event.Storm != nil && m.report.CatchupReport != nil:
@@ -94,6 +98,12 @@ func (m *merger) addEvent(event *Event) error {
 		m.addUnitEvent(m.rounds[event.Unit.Round], event.Unit)
 	case event.Usage != nil:
 		m.addUsage(event.Usage)
+	case event.Fault != nil:
+		m.report.Faults = append(m.report.Faults, event.Fault)
+	case event.PairBlobCount > 0:
+		m.report.StoppedPairCount, m.report.PairBlobCount = m.report.StoppedPairCount+1, event.PairBlobCount
+	case event.Activations != nil:
+		m.report.addActivations(event.Activations)
 	case event.Violation != "":
 		m.report.addViolation("%s", event.Violation)
 	}
@@ -109,7 +119,10 @@ func (r *CatchupReport) addStormUnit(event *fleet.Event) {
 }
 
 func (m *merger) addUsage(usage *UsageEvent) {
-	m.usages[processKey{usage.Name, usage.ProcessID}] = usage
+	key := processKey{usage.Name, usage.ProcessID}
+	if m.usages[key] = usage; usage.SentBytes > 0 {
+		m.nodeSamples[key] = append(m.nodeSamples[key], usage)
+	}
 	process := cmp.Or(m.processes[usage.Name], &ProcessReport{Name: usage.Name})
 	m.processes[usage.Name] = process
 	process.PeakMemoryBytes = max(process.PeakMemoryBytes, usage.PeakMemoryBytes)
@@ -125,9 +138,12 @@ func (m *merger) finishReport() *Report {
 		process.SentBytes += usage.SentBytes
 		process.ReceivedBytes += usage.ReceivedBytes
 		report.ValidatorClientRequestCount += usage.ForeignRequestCount
+		report.addActivations(usage.Activations)
 	}
 	report.Processes = slices.SortedFunc(maps.Values(m.processes), func(a, b *ProcessReport) int { return cmp.Compare(a.Name, b.Name) })
 	m.summarizeRounds()
+	m.checkFaults()
+	m.checkGrowth()
 	if expectedCount := m.scenario.Rounds.Count; report.AuditedRoundCount != expectedCount {
 		report.addViolation("%d rounds passed the audit, expected %d", report.AuditedRoundCount, expectedCount)
 	}
@@ -149,8 +165,8 @@ func (m *merger) summarizeRounds() {
 		if record.Ordinal < 1 {
 			continue
 		}
-		if record.Summary.Outcome == protocol.OutcomeVoid && !m.scenario.Checks.AllowVoidRounds {
-			report.addViolation("round %d is void: %s", roundNumber, record.Summary.Reason)
+		if !m.scenario.Checks.isOutcomeAllowed(record.Ordinal, record.Summary.Outcome) {
+			report.addViolation("round %d is %s: %s", roundNumber, record.Summary.Outcome, cmp.Or(record.Summary.Reason, "expected void"))
 		}
 		if record.audit != nil {
 			report.AuditedRoundCount++

@@ -18,10 +18,15 @@ const foreignRequestsMetric = "fedledger_validator_foreign_requests_total"
 // RunLocally has written its files.
 func (d *Deployment) RunNode(ctx context.Context, node devnet.Node) error {
 	link := shaping.NewLink(d.Depots.RoundTrip.ToDuration() / 2)
-	link.SetRate(d.Depots.LinkMbits[node.DepotIndex%len(d.Depots.LinkMbits)])
+	link.SetRate(d.getLinkMbits(node))
 	environment := daemon.NewEnvironment(os.Stderr)
 	environment.Stack = link.WrapStack(environment.Stack)
+	activations, err := d.injectFaults(ctx, node, &environment, link)
+	if err != nil {
+		return err
+	}
 	completeUsage := func(usage *UsageEvent) {
+		usage.Activations = activations.GetCounts()
 		usage.SentBytes, usage.ReceivedBytes = link.GetByteCounts()
 		if node.Role == devnet.RoleValidator {
 			usage.ForeignRequestCount = sumCounter(environment.Registry, foreignRequestsMetric)

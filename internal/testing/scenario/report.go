@@ -21,6 +21,7 @@ type Report struct {
 	ValidatorClientRequestCount uint64 `json:"validator_client_request_count"`
 	// CatchupReport is nil unless the scenario has a catch-up storm.
 	*CatchupReport
+	FaultReport
 	Rounds     []*RoundReport   `json:"rounds"`
 	Processes  []*ProcessReport `json:"processes"`
 	Violations []string         `json:"violations"`
@@ -44,6 +45,7 @@ type RoundReport struct {
 	ExcludedCount      int              `json:"excluded_count"`
 	ExpectedCount      int              `json:"expected_count"`
 	SavedCount         int              `json:"saved_count"`
+	ClosedCount        int              `json:"closed_count"`
 	FailedRequestCount int              `json:"failed_request_count"`
 	CheckInCount       int              `json:"check_in_count"`
 	MedianLoss         protocol.Float32 `json:"median_loss"`
@@ -96,6 +98,7 @@ func (r *Report) WriteText(output io.Writer) error {
 		fmt.Fprintf(table, "catch-up: %d units %d rounds behind verified in %.2f s with at most %d bytes and %d requests, and held the model in %.2f s\n",
 			catchup.UnitCount, catchup.RoundsBehindMin, catchup.SecondsMax, catchup.BytesMax, catchup.RequestCountMax, catchup.ModelSecondsMax)
 	}
+	r.writeText(table)
 	for _, violation := range r.Violations {
 		fmt.Fprintf(table, "violation: %s\n", violation)
 	}

@@ -58,6 +58,9 @@ func (m *merger) addUnitEvent(record *roundRecord, event *fleet.Event) {
 	report.SampledBytesMax = max(report.SampledBytesMax, byteCount)
 	report.FailedRequestCount += event.FailoverCount
 	report.DownloadSeconds = max(report.DownloadSeconds, measureSeconds(round.OpenTime.ToTime(), event.ModelTime))
+	if event.Outcome == fleet.OutcomeClosed {
+		report.ClosedCount++
+	}
 	isSaved := event.Outcome == fleet.OutcomeSaved && err == nil
 	if isSaved {
 		report.TransferSeconds = max(report.TransferSeconds, measureSeconds(round.OpenTime.ToTime(), event.EndTime))
@@ -84,6 +87,8 @@ func checkUnitEvent(network *protocol.Network, manifest *protocol.Manifest, even
 		return errors.New("the unit was told that it missed the round, but the manifest holds its update")
 	case event.Outcome == fleet.OutcomeRefused:
 		return fmt.Errorf("a valid update was refused: %s", event.Error)
+	case event.Outcome == fleet.OutcomeFailed && !event.SubmitTime.IsZero():
+		return fmt.Errorf("an upload ended with neither a receipt nor a proof of closing: %s", event.Error)
 	case event.Outcome != fleet.OutcomeSaved:
 		return nil
 	case event.Receipt == nil:

@@ -43,6 +43,10 @@ type Scenario struct {
 	Fleet   FleetSettings   `toml:"fleet"`
 	Catchup CatchupSettings `toml:"catchup"`
 	Checks  CheckSettings   `toml:"checks"`
+	// Faults holds the faults of the file, followed by those of RandomFaults.
+	Faults       []Fault             `toml:"faults"`
+	RandomFaults RandomFaultSettings `toml:"random_faults"`
+	Compromised  CompromisedSettings `toml:"compromised"`
 }
 
 // RoundSettings holds the length of the run and the ledger parameters.
@@ -117,6 +121,12 @@ type CheckSettings struct {
 	// submitted less than this long before the deadline.
 	TimelyMargin    Seconds `toml:"timely_margin_seconds"`
 	AllowVoidRounds bool    `toml:"allow_void_rounds"`
+	// ExpectedOutcomes, unless empty, holds the outcome of each measured round, or "any".
+	ExpectedOutcomes []protocol.Outcome `toml:"expected_outcomes"`
+	// AllStoppedPairs reads every blob after a local run, once for each pair of stopped depots.
+	AllStoppedPairs bool `toml:"all_stopped_pairs"`
+	// MaxGrowthFactor, if positive, limits the growth of memory, goroutines and descriptors.
+	MaxGrowthFactor float64 `toml:"max_growth_factor"`
 }
 
 func newScenario() *Scenario {
@@ -137,6 +147,9 @@ func newScenario() *Scenario {
 		Fleet:   FleetSettings{CheckInFraction: 1},
 		Catchup: CatchupSettings{Round: 1, DownloadModel: true},
 		Checks:  CheckSettings{MinSavedFraction: 0.99},
+		RandomFaults: RandomFaultSettings{
+			Actions: slices.Clone(randomActions), Depots: slices.Collect(protocol.AllDepots.All()), MaxDuration: 3, MaxRecovery: 60,
+		},
 	}
 }
 
@@ -162,6 +175,7 @@ func Parse(fileName string, data []byte) (*Scenario, error) {
 	if err := scenario.validate(); err != nil {
 		return nil, fmt.Errorf("%s: %w", fileName, err)
 	}
+	scenario.addRandomFaults()
 	return scenario, nil
 }
 
@@ -184,6 +198,7 @@ func (s *Scenario) validate() error {
 		checkRange("catchup.missed_rounds", s.Catchup.MissedCount, 0, maxRoundCount),
 		checkRange("checks.min_saved_fraction", s.Checks.MinSavedFraction, 0, 1),
 		checkRange("checks.timely_margin_seconds", s.Checks.TimelyMargin, 0, s.Rounds.Period),
+		s.validateFaults(),
 	}
 	if count := len(s.Depots.LinkMbits); count != 1 && count != protocol.DepotCount {
 		errs = append(errs, fmt.Errorf("depots.link_mbits has %d values, expected 1 or %d", count, protocol.DepotCount))

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/ciderlane/fedledger/internal/notify"
+	"github.com/ciderlane/fedledger/internal/testing/byzantine"
 )
 
 // UsageEvent is a sample of the resources that a process has used since its start.
@@ -28,6 +29,8 @@ type UsageEvent struct {
 	ReceivedBytes uint64 `json:"received_bytes"`
 	// ForeignRequestCount counts a validator's requests from outside the roster.
 	ForeignRequestCount uint64 `json:"foreign_request_count"`
+	// Activations counts the effects of the faults of a node.
+	Activations map[byzantine.Behavior]uint64 `json:"activations,omitempty"`
 }
 
 // runWithEventLog calls run with the event log of processName. It records the usage of this

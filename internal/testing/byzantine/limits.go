@@ -1,0 +1,37 @@
+package byzantine
+
+import "time"
+
+// Intensities of the behaviors of a depot.
+const (
+	// proposalDelayFraction is the part of the view timeout for which a proposal is held.
+	proposalDelayFraction = 0.85
+	// uncensoredDivisor lets one update in so many pass, so that a censor still proposes.
+	uncensoredDivisor = 8
+	// floodBurstLength is the number of times that each flood message follows a heartbeat.
+	floodBurstLength = 16
+	// A slow transfer moves slowChunkSize bytes per slowInterval, which no stall timeout detects.
+	slowChunkSize = 64
+	slowInterval  = 100 * time.Millisecond
+	// endlessChunkSize is the size of one write of an endless response.
+	endlessChunkSize = 32 << 10
+)
+
+// Intensities of the behaviors of a unit, for each store.
+const (
+	// floodConnectionCount connections are held during a round. One in floodDownloadDivisor
+	// requests the model and never reads it.
+	floodConnectionCount = 256
+	floodDownloadDivisor = 4
+	// floodWorkerCount workers each send one request per floodRequestInterval.
+	floodWorkerCount     = 4
+	floodRequestInterval = 10 * time.Millisecond
+)
+
+// Resolution of the emulated faults.
+const (
+	// dialRetryInterval is TCP's first retransmission timeout of a connection request.
+	dialRetryInterval = time.Second
+	// diskMeasurementInterval is the age at which the size of the data directory is measured again.
+	diskMeasurementInterval = 50 * time.Millisecond
+)
