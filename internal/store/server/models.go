@@ -31,13 +31,14 @@ type ModelHandlers struct {
 	Downloads *DownloadQueue
 
 	peerTransfers peerTransferLimiter
+	precedence    publicationPrecedence
 }
 
 // RegisterRoutes adds the routes to mux, whose peer paths require peers.RequireCaller.
 func (h *ModelHandlers) RegisterRoutes(mux *http.ServeMux) {
 	mux.Handle("GET "+patternModel, newModelHandler(h.serveToReader))
 	mux.Handle("PUT "+patternModel, newModelHandler(h.stageModel))
-	mux.Handle("GET "+publication.PatternModelFile, h.peerTransfers.limitHandler(newModelHandler(h.serveFile)))
+	mux.Handle("GET "+publication.PatternModelFile, h.peerTransfers.limitHandler(newModelHandler(h.serveToPeer)))
 }
 
 func newModelHandler(handle func(http.ResponseWriter, *http.Request, protocol.Hash) error) transport.HandlerFunc {
@@ -62,16 +63,28 @@ func (h *ModelHandlers) serveToReader(writer http.ResponseWriter, request *http.
 			return h.explainMissingFile(hash)
 		}
 	}
-	release, err := h.Downloads.Acquire(request.Context(), h.getPriority(hash))
+	round := &h.Mirror.GetSnapshot().State.Round
+	priority := getModelPriority(&round.BaseModel, hash)
+	release, err := h.Downloads.Acquire(request.Context(), priority)
 	if err != nil {
 		return err
 	}
 	defer release()
-	return h.serveFile(writer, request, hash)
+	if priority == PriorityCurrentModel {
+		defer h.precedence.beginTransfer(round.Number)()
+	}
+	return h.serveFile(writer, request, hash, priority != PriorityCurrentModel)
 }
 
-func (h *ModelHandlers) getPriority(hash protocol.Hash) DownloadPriority {
-	switch current := &h.Mirror.GetSnapshot().State.Round.BaseModel; hash {
+func (h *ModelHandlers) serveToPeer(writer http.ResponseWriter, request *http.Request, hash protocol.Hash) error {
+	if round := &h.Mirror.GetSnapshot().State.Round; getModelPriority(&round.BaseModel, hash) != PriorityAudit {
+		defer h.precedence.beginTransfer(round.Number)()
+	}
+	return h.serveFile(writer, request, hash, false)
+}
+
+func getModelPriority(current *protocol.ModelHashes, hash protocol.Hash) DownloadPriority {
+	switch hash {
 	case current.Quantized:
 		return PriorityOpenRound
 	case current.Model:
@@ -82,7 +95,7 @@ func (h *ModelHandlers) getPriority(hash protocol.Hash) DownloadPriority {
 }
 
 // serveFile streams a verified file from the page cache, so a slow reader holds no copy.
-func (h *ModelHandlers) serveFile(writer http.ResponseWriter, request *http.Request, hash protocol.Hash) error {
+func (h *ModelHandlers) serveFile(writer http.ResponseWriter, request *http.Request, hash protocol.Hash, isYielding bool) error {
 	file, size, err := h.Models.OpenFile(hash)
 	if errors.Is(err, fs.ErrNotExist) {
 		return h.explainMissingFile(hash)
@@ -94,7 +107,11 @@ func (h *ModelHandlers) serveFile(writer http.ResponseWriter, request *http.Requ
 	header.Set("Content-Type", contentTypeBinary)
 	header.Set("Cache-Control", transport.CacheImmutable)
 	header.Set("Etag", `"`+hash.String()+`"`)
-	http.ServeContent(writer, request, "", time.Time{}, io.NewSectionReader(file, 0, size))
+	var content io.ReadSeeker = io.NewSectionReader(file, 0, size)
+	if isYielding {
+		content = yieldingReader{ReadSeeker: content, ctx: request.Context(), precedence: &h.precedence}
+	}
+	http.ServeContent(writer, request, "", time.Time{}, content)
 	return nil
 }
 
