@@ -84,7 +84,7 @@ func (s *Submitter) Submit(entry protocol.Entry) error {
 	if s.pending[added.id] != nil {
 		return nil
 	}
-	if entry.Proposal != nil && s.countProposals(getAuthority(entry.Proposal)) >= maxProposalsPerAuthority {
+	if entry.Proposal != nil && s.countCompetingProposals(entry.Proposal) >= maxProposalsPerAuthority {
 		return protocol.Errorf(protocol.CodeOverloaded, "%d proposals of the same signers are already pending", maxProposalsPerAuthority)
 	}
 	s.pending[added.id] = added
@@ -100,9 +100,12 @@ func getAuthority(proposal *protocol.SignedProposal) protocol.PublicKey {
 	return protocol.PublicKey{}
 }
 
-func (s *Submitter) countProposals(authority protocol.PublicKey) (count int) {
+// countCompetingProposals ignores lower sequence numbers than that of the verified proposal
+// added. Those have committed, and stay pending only until their next resend time.
+func (s *Submitter) countCompetingProposals(added *protocol.SignedProposal) (count int) {
 	for _, pending := range s.pending {
-		if proposal := pending.entry.Proposal; proposal != nil && getAuthority(proposal) == authority {
+		proposal := pending.entry.Proposal
+		if proposal != nil && getAuthority(proposal) == getAuthority(added) && proposal.Proposal.Sequence >= added.Proposal.Sequence {
 			count++
 		}
 	}
