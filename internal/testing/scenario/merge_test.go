@@ -91,7 +91,7 @@ func TestReportDetectsViolations(t *testing.T) {
 	for expected, change := range map[string]func(*recordedRun){
 		"not in the manifest":        func(r *recordedRun) { r.round.Manifest.Updates = r.round.Manifest.Updates[1:] },
 		"receipt is for another":     func(r *recordedRun) { r.units[0].Receipt = r.units[1].Receipt },
-		"signature":                  func(r *recordedRun) { r.units[0].Receipt.Checkpoint.Signatures = protocol.MultiSignature{} },
+		"0 depots signed":            func(r *recordedRun) { r.units[0].Receipt.Checkpoint.Signatures = protocol.MultiSignature{} },
 		"told that it missed":        func(r *recordedRun) { r.units[0].Outcome = fleet.OutcomeClosed },
 		"valid update was refused":   func(r *recordedRun) { r.units[0].Outcome = fleet.OutcomeRefused },
 		"out-of-bound update was":    func(r *recordedRun) { r.units[0].IsOutOfBound = true },

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -99,7 +100,13 @@ func (o *observer) submitProposal(ctx context.Context, roundNumber uint64, actio
 	})
 	for {
 		err := o.reader.SubmitProposal(ctx, proposal)
-		if protocol.GetErrorCode(err) != protocol.CodeProposalOutOfOrder || notify.WaitForDuration(ctx, proposalRetryDelay) != nil {
+		switch code := protocol.GetErrorCode(err); {
+		case code == protocol.CodeProposalReplayed:
+			return nil // It committed before enough depots had accepted it.
+		case code != protocol.CodeProposalOutOfOrder && !errors.Is(err, client.ErrUnavailable):
+			return err
+		}
+		if err := notify.WaitForDuration(ctx, proposalRetryDelay); err != nil {
 			return err
 		}
 	}
