@@ -27,6 +27,9 @@ type FaultEvent struct {
 	Action Action            `json:"action"`
 	Round  uint64            `json:"round"`
 	Depots protocol.DepotSet `json:"depots"`
+	// EndTime is zero for a fault that lasts for the rest of the run.
+	StartTime time.Time `json:"start_time"`
+	EndTime   time.Time `json:"end_time,omitzero"`
 	// Recovery is measured only if the fault has a MaxRecovery.
 	Recovery Seconds `json:"recovery_seconds"`
 }
@@ -152,10 +155,10 @@ func (t *timeline) executeFault(ctx context.Context, index int, round *protocol.
 		defer t.randomMutex.Unlock()
 	}
 	t.resolveTargets(ctx, fault)
+	event := &FaultEvent{Index: index, Action: fault.Action, Round: round.Number, Depots: fault.depots, StartTime: time.Now()}
 	if err := t.startFault(ctx, fault, round.Number); err != nil {
 		return err
 	}
-	event := &FaultEvent{Index: index, Action: fault.Action, Round: round.Number, Depots: fault.depots}
 	if len(fault.nodes) > 0 || fault.Action == ActionSetRetention {
 		defer t.log.record(Event{Fault: event})
 	}
@@ -165,12 +168,12 @@ func (t *timeline) executeFault(ctx context.Context, index int, round *protocol.
 	if err := notify.WaitForDuration(ctx, fault.Duration.ToDuration()); err != nil {
 		return err
 	}
-	endTime := time.Now()
+	event.EndTime = time.Now()
 	if err := t.endFault(ctx, fault); err != nil || fault.MaxRecovery == 0 {
 		return err
 	}
-	err := t.waitForRecovery(ctx, fault, endTime)
-	event.Recovery = measureSeconds(endTime, time.Now())
+	err := t.waitForRecovery(ctx, fault, event.EndTime)
+	event.Recovery = measureSeconds(event.EndTime, time.Now())
 	return err
 }
 
