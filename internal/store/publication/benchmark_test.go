@@ -13,31 +13,37 @@ import (
 // BenchmarkCutoffToCertificate runs all stores in one process, with 2,000,000 parameters and
 // 21 holder sets. Its time is that of the cutoff block to the model certificate.
 func BenchmarkCutoffToCertificate(b *testing.B) {
-	const updateCount = 84
 	for _, storeCount := range []int{1, 4} {
-		b.Run(fmt.Sprintf("stores=%d", storeCount), func(b *testing.B) {
-			cluster := teststores.NewCluster(b, teststores.Options{
-				StoresPerDepot: storeCount, UnitCount: updateCount, Retention: protocol.Retention{BlobRounds: 1, ModelRounds: 1},
-				ChangeConfig: func(config *protocol.Config) { config.Schema.Tensors[0].Shape = []uint32{2_000_000} },
-			})
-			cluster.StartDepots(protocol.AllDepots)
-			var total time.Duration
-			for b.Loop() {
-				cluster.WaitForModel(protocol.AllDepots)
-				blobs := cluster.NewBlobs(updateCount, allHolderSets...)
-				cluster.StoreBlobs(protocol.AllDepots, blobs)
-				expectedCount := countAccumulatedBlobs(cluster) + updateCount*protocol.Quorum
-				cluster.CommitBlobs(blobs)
-				testfeed.WaitUntil(b, "the running sums are complete", func() bool { return countAccumulatedBlobs(cluster) == expectedCount })
-				cluster.CloseRound()
-				startTime := time.Now()
-				certificate := cluster.WaitForCertificate()
-				total += time.Since(startTime)
-				cluster.CommitEntries(certificate)
-			}
-			b.ReportMetric(float64(total.Nanoseconds())/float64(b.N), "ns/op")
-		})
+		b.Run(fmt.Sprintf("stores=%d", storeCount), func(b *testing.B) { measureCertification(b, storeCount, hostileBehavior{}) })
 	}
+	for name, behavior := range hostileBehaviors {
+		b.Run(name, func(b *testing.B) { measureCertification(b, 1, behavior) })
+	}
+}
+
+func measureCertification(b *testing.B, storeCount int, behavior hostileBehavior) {
+	const updateCount = 84
+	cluster := teststores.NewCluster(b, teststores.Options{
+		StoresPerDepot: storeCount, UnitCount: updateCount, Retention: protocol.Retention{BlobRounds: 1, ModelRounds: 1},
+		ChangeConfig: func(config *protocol.Config) { config.Schema.Tensors[0].Shape = []uint32{2_000_000} },
+	})
+	installBehavior(cluster, behavior)
+	cluster.StartDepots(protocol.AllDepots)
+	var total time.Duration
+	for b.Loop() {
+		cluster.WaitForModel(protocol.AllDepots)
+		blobs := cluster.NewBlobs(updateCount, allHolderSets...)
+		cluster.StoreBlobs(protocol.AllDepots, blobs)
+		expectedCount := countAccumulatedBlobs(cluster) + updateCount*protocol.Quorum
+		cluster.CommitBlobs(blobs)
+		testfeed.WaitUntil(b, "the running sums are complete", func() bool { return countAccumulatedBlobs(cluster) == expectedCount })
+		cluster.CloseRound()
+		startTime := time.Now()
+		certificate := cluster.WaitForCertificate()
+		total += time.Since(startTime)
+		cluster.CommitEntries(certificate)
+	}
+	b.ReportMetric(float64(total.Nanoseconds())/float64(b.N), "ns/op")
 }
 
 func countAccumulatedBlobs(cluster *teststores.Cluster) (count float64) {

@@ -2,6 +2,7 @@ package publication_test
 
 import (
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -85,12 +86,12 @@ func installBehavior(cluster *teststores.Cluster, behavior hostileBehavior) {
 	}
 }
 
-// Every holder set includes both hostile depots, which leaves three honest signers.
+// listWorstHolderSets returns the sets with both hostile depots, which leave three honest signers.
+func listWorstHolderSets() []protocol.DepotSet {
+	return slices.DeleteFunc(slices.Clone(allHolderSets), func(holders protocol.DepotSet) bool { return holders&hostileDepots != hostileDepots })
+}
+
 func TestHostileDepotsCannotChangeOrStopTheModel(t *testing.T) {
-	var worstHolderSets []protocol.DepotSet
-	for _, honestHolders := range teststores.ListHolderSets(^hostileDepots, protocol.WeakQuorum) {
-		worstHolderSets = append(worstHolderSets, honestHolders|hostileDepots)
-	}
 	for name, behavior := range hostileBehaviors {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -98,7 +99,7 @@ func TestHostileDepotsCannotChangeOrStopTheModel(t *testing.T) {
 			installBehavior(cluster, behavior)
 			cluster.StartDepots(protocol.AllDepots)
 			for range 2 {
-				cluster.RunRound(cluster.NewBlobs(60, worstHolderSets...))
+				cluster.RunRound(cluster.NewBlobs(60, listWorstHolderSets()...))
 				cluster.WaitForModel(^hostileDepots)
 			}
 			for _, node := range cluster.ListNodes(^hostileDepots) {
