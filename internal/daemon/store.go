@@ -17,18 +17,19 @@ import (
 func RunStore(ctx context.Context, settings *config.Store, environment Environment) error {
 	return runService(ctx, "store", &settings.Common, environment, func(network *protocol.Network, logger *slog.Logger) (*service, error) {
 		storeConfig := store.Config{
-			Network:          network,
-			Name:             settings.Name,
-			Directory:        settings.DataDirectory,
-			InitialModelPath: settings.InitialModelFile,
-			MirrorURLs:       settings.MirrorURLs,
-			DiskReserveBytes: uint64(settings.DiskReserveMiB) << 20,
-			Version:          version.Get(),
-			FS:               environment.FS,
-			Stack:            environment.Stack,
-			Now:              environment.Now,
-			Logger:           logger,
-			Registerer:       environment.Registry,
+			Network:              network,
+			Name:                 settings.Name,
+			Directory:            settings.DataDirectory,
+			InitialModelPath:     settings.InitialModelFile,
+			MirrorURLs:           settings.MirrorURLs,
+			DiskReserveBytes:     uint64(settings.DiskReserveMiB) << 20,
+			RepairBytesPerSecond: uint64(settings.RepairMiBPerSecond) << 20,
+			Version:              version.Get(),
+			FS:                   environment.FS,
+			Stack:                environment.Stack,
+			Now:                  environment.Now,
+			Logger:               logger,
+			Registerer:           environment.Registry,
 		}
 		if err := readStoreKeys(settings, &storeConfig); err != nil {
 			return nil, err

@@ -44,6 +44,8 @@ type Config struct {
 	// DiskReserveBytes is the free space below which blobs are refused. Zero selects
 	// blobfiles.DefaultReserveBytes.
 	DiskReserveBytes uint64
+	// RepairBytesPerSecond limits repair downloads. Zero selects repair.DefaultBytesPerSecond.
+	RepairBytesPerSecond uint64
 	// Version is reported in the status.
 	Version string
 

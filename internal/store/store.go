@@ -145,7 +145,7 @@ func (s *Store) openPublication() (err error) {
 	s.repairer, err = repair.New(repair.Config{
 		Mirror: s.mirror, Peers: s.peers, Blobs: s.blobs, Models: s.models, Publisher: s.publisher,
 		FS: c.FS, BlobDirectory: s.getPath(BlobDirectoryName), ReserveBytes: c.DiskReserveBytes,
-		Now: c.Now, Logger: c.Logger, Registerer: c.Registerer,
+		BytesPerSecond: c.RepairBytesPerSecond, Now: c.Now, Logger: c.Logger, Registerer: c.Registerer,
 	})
 	return err
 }

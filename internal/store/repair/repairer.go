@@ -51,7 +51,7 @@ type Config struct {
 	// ReserveBytes is the disk space that Blobs leaves free. Zero selects its default.
 	ReserveBytes uint64
 	// BytesPerSecond limits repair downloads. Zero selects DefaultBytesPerSecond.
-	BytesPerSecond int
+	BytesPerSecond uint64
 	Now            func() time.Time
 	Logger         *slog.Logger
 	// Registerer may be nil.
