@@ -118,10 +118,12 @@ func TestMissingCommittedBlobIsRetryable(t *testing.T) {
 
 func TestPlainListenerServesStatusAndDirectoryIsLocked(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t, teststores.Options{})
+	network := testfeed.NewNetwork(t, testchain.Options{}) // No validator runs, so the store never catches up.
+	reader := network.Stack.NewClient(transport.ClientOptions{})
+	defer reader.Close()
 	config := store.Config{
-		Network: c.Ledger.Network, Key: c.StoreKeys[3], Name: "store-0", Directory: t.TempDir(), Version: "test", Stack: c.Stack,
-		Listener: c.OpenListener(c.getNode(3).Store.Address), PlainListener: c.OpenListener("plain.invalid:80"),
+		Network: network.Network, Key: network.StoreKeys[3], Name: "store-0", Directory: t.TempDir(), Stack: network.Stack,
+		Listener: network.OpenListener("tls.invalid:443"), PlainListener: network.OpenListener("plain.invalid:80"),
 	}
 	daemon, err := store.New(config)
 	testchain.RequireCode(t, err, "")
@@ -130,7 +132,7 @@ func TestPlainListenerServesStatusAndDirectoryIsLocked(t *testing.T) {
 		t.Fatal("a second store opened the same directory")
 	}
 	fetchPath := func(path string) ([]byte, error) {
-		return c.client.Fetch(t.Context(), transport.Target{URL: "http://plain.invalid:80"}, transport.Request{Path: path}, httpapi.MaxProofSize)
+		return reader.Fetch(t.Context(), transport.Target{URL: "http://plain.invalid:80"}, transport.Request{Path: path}, httpapi.MaxProofSize)
 	}
 	body, err := fetchPath(httpapi.PathStatus)
 	var status httpapi.Status

@@ -1,11 +1,10 @@
 package replication
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
-
-	"pgregory.net/rapid"
 
 	"github.com/ciderlane/fedledger/internal/store/peers"
 	"github.com/ciderlane/fedledger/protocol"
@@ -188,16 +187,16 @@ func TestJobsThatCannotCompleteAreNoBacklog(t *testing.T) {
 }
 
 func TestEveryJobCompletesWithTwoFaultyDepots(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		s := newSimulation(0)
+	for seed := range uint64(100) {
+		s, random := newSimulation(0), rand.New(rand.NewPCG(seed, 0))
 		for depotIndex := range s.depots {
-			s.depots[depotIndex].latency = time.Duration(rapid.IntRange(5, 3000).Draw(t, "latency")) * time.Millisecond
+			s.depots[depotIndex].latency = simulationStep << random.IntN(10)
 		}
 		for range protocol.MaxFaultyDepots {
-			depot := &s.depots[rapid.IntRange(1, protocol.DepotCount-1).Draw(t, "faulty depot")]
-			depot.result = rapid.SampledFrom([]outcome{outcomeFailed, outcomeInvalid, outcomeRefused}).Draw(t, "result")
-			depot.isDown = rapid.Bool().Draw(t, "is down")
-			if rapid.Bool().Draw(t, "is stalled") {
+			depot := &s.depots[1+random.IntN(protocol.DepotCount-1)]
+			depot.result = []outcome{outcomeFailed, outcomeInvalid, outcomeRefused}[random.IntN(3)]
+			depot.isDown = random.IntN(4) == 0
+			if random.IntN(2) == 0 {
 				depot.latency = stalled
 			}
 		}
@@ -207,7 +206,8 @@ func TestEveryJobCompletesWithTwoFaultyDepots(t *testing.T) {
 			s.advanceTime(time.Second)
 		}
 		if len(s.holderSets) != jobCount || s.transferCount != 0 || len(s.running) != 0 {
-			t.Fatalf("%d of %d jobs are certified with %d transfers left; outcomes are %v", len(s.holderSets), jobCount, s.transferCount, s.outcomes)
+			t.Fatalf("seed %d: %d of %d jobs are certified with %d transfers left; outcomes are %v",
+				seed, len(s.holderSets), jobCount, s.transferCount, s.outcomes)
 		}
-	})
+	}
 }
