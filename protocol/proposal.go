@@ -128,7 +128,11 @@ type SignedProposal struct {
 
 // AddSignature signs the proposal with key, unless key has signed it.
 func (s *SignedProposal) AddSignature(networkID Hash, key *PrivateKey) {
-	signature := KeySignature{Key: key.GetPublicKey(), Signature: key.Sign(s.Proposal.BuildMessage(networkID))}
+	s.InsertSignature(KeySignature{Key: key.GetPublicKey(), Signature: key.Sign(s.Proposal.BuildMessage(networkID))})
+}
+
+// InsertSignature adds signature without verifying it, unless its key has signed.
+func (s *SignedProposal) InsertSignature(signature KeySignature) {
 	index, isFound := slices.BinarySearchFunc(s.Signatures, signature, func(a, b KeySignature) int {
 		return a.Key.Compare(b.Key)
 	})

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"path/filepath"
@@ -16,7 +17,7 @@ const defaultRoundPeriod = 5 * time.Minute
 
 func newGenesisCommand() *cobra.Command {
 	return newGroupCommand("genesis", "Assemble, inspect and sign the genesis file",
-		newGenesisCreateCommand(), newGenesisShowCommand(), newGenesisSignCommand())
+		newGenesisCreateCommand(), newGenesisShowCommand(), newGenesisSignCommand(), newGenesisMergeCommand())
 }
 
 func newGenesisCreateCommand() *cobra.Command {
@@ -124,12 +125,50 @@ func newGenesisSignCommand() *cobra.Command {
 	return command
 }
 
+func newGenesisMergeCommand() *cobra.Command {
+	var outputPath string
+	command := &cobra.Command{
+		Use:   "merge COPY... --output FILE",
+		Short: "Combine the signatures of separately signed copies into the final genesis file",
+		Args:  cobra.MinimumNArgs(1),
+	}
+	addRequiredFlag(command, &outputPath, "output", "genesis `FILE` to create")
+	command.RunE = func(command *cobra.Command, paths []string) error {
+		var merged *protocol.Network
+		for _, path := range paths {
+			network, err := readDraftNetwork(path)
+			if err != nil {
+				return err
+			}
+			if merged = cmp.Or(merged, network); network.ID != merged.ID {
+				return fmt.Errorf("%s has fingerprint %s, but %s has %s", path, network.ID, paths[0], merged.ID)
+			}
+			for depotIndex, signature := range network.Signatures.All() {
+				merged.Signatures = merged.Signatures.Add(depotIndex, signature)
+			}
+		}
+		if err := merged.Signatures.CheckSigners(protocol.DepotCount); err != nil {
+			printNetworkStatus(command.OutOrStdout(), merged)
+			return err
+		}
+		if err := checkAbsent(outputPath); err != nil {
+			return err
+		}
+		return writeNetwork(command.OutOrStdout(), outputPath, merged)
+	}
+	return command
+}
+
 func readDraftNetwork(path string) (*protocol.Network, error) {
 	data, err := readLimitedFile(path, protocol.MaxGenesisSize)
 	if err != nil {
 		return nil, err
 	}
-	return protocol.ParseDraftNetwork(data)
+	network, err := protocol.ParseDraftNetwork(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return network, nil
 }
 
 func writeNetwork(writer io.Writer, path string, network *protocol.Network) error {

@@ -48,12 +48,32 @@ func readProposalFile(path string, network *protocol.Network) (*proposalFile, er
 	return file, nil
 }
 
+// mergeProposalFiles returns the proposal of which paths are copies, with all their signatures.
+func mergeProposalFiles(paths []string, network *protocol.Network) (*proposalFile, error) {
+	var merged *proposalFile
+	for _, path := range paths {
+		file, err := readProposalFile(path, network)
+		if err != nil {
+			return nil, err
+		}
+		if merged == nil {
+			merged = &proposalFile{NetworkID: network.ID, SignedProposal: protocol.SignedProposal{Proposal: file.Proposal}}
+		} else if protocol.HashValue(&file.Proposal) != protocol.HashValue(&merged.Proposal) {
+			return nil, fmt.Errorf("%s and %s hold different proposals", paths[0], path)
+		}
+		for _, signature := range file.Signatures {
+			merged.InsertSignature(signature)
+		}
+	}
+	return merged, nil
+}
+
 func newProposalShowCommand() *cobra.Command {
 	var reader readerFlags
 	command := &cobra.Command{
-		Use:   "show FILE",
-		Short: "Describe a proposal and check it against the ledger",
-		Args:  cobra.ExactArgs(1),
+		Use:   "show COPY...",
+		Short: "Describe a proposal, with the signatures of all copies, and check it against the ledger",
+		Args:  cobra.MinimumNArgs(1),
 	}
 	reader.register(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -62,7 +82,7 @@ func newProposalShowCommand() *cobra.Command {
 			return err
 		}
 		defer ledger.client.Close()
-		file, err := readProposalFile(arguments[0], ledger.network)
+		file, err := mergeProposalFiles(arguments, ledger.network)
 		if err != nil {
 			return err
 		}
@@ -107,21 +127,23 @@ func newProposalSubmitCommand() *cobra.Command {
 	var reader readerFlags
 	var modelPath string
 	var timeout time.Duration
+	var shouldWait bool
 	command := &cobra.Command{
-		Use:   "submit FILE",
-		Short: "Submit a signed proposal and wait until it is committed",
-		Args:  cobra.ExactArgs(1),
+		Use:   "submit COPY...",
+		Short: "Submit a proposal, with the signatures of all copies, and wait until it is committed",
+		Args:  cobra.MinimumNArgs(1),
 	}
 	reader.register(command)
 	command.Flags().StringVar(&modelPath, "model", "", "safetensors `FILE` that a replace-model proposal installs")
 	command.Flags().DurationVar(&timeout, "timeout", 2*time.Minute, "how long to wait for the commit")
+	command.Flags().BoolVar(&shouldWait, "wait", false, "also wait until the next round opens, when every change is in force")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		ledger, err := openGovernedLedger(command, &reader)
 		if err != nil {
 			return err
 		}
 		defer ledger.client.Close()
-		file, err := readProposalFile(arguments[0], ledger.network)
+		file, err := mergeProposalFiles(arguments, ledger.network)
 		if err != nil {
 			return err
 		}
@@ -135,10 +157,14 @@ func newProposalSubmitCommand() *cobra.Command {
 			return err
 		}
 		if reader.isJSON {
-			return writeJSON(command.OutOrStdout(), map[string]uint64{"height": height})
+			err = writeJSON(command.OutOrStdout(), map[string]uint64{"height": height})
+		} else {
+			printLine(command.OutOrStdout(), "committed at height %d", height)
 		}
-		printLine(command.OutOrStdout(), "committed at height %d", height)
-		return nil
+		if err != nil || !shouldWait {
+			return err
+		}
+		return ledger.waitForOpening(command.Context(), command.ErrOrStderr(), height)
 	}
 	return command
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"slices"
 	"time"
 
@@ -173,4 +174,15 @@ func (l *governedLedger) waitForProposal(ctx context.Context, proposal *protocol
 			return 0, err
 		}
 	}
+}
+
+// waitForOpening returns once a round has opened at or after height.
+func (l *governedLedger) waitForOpening(ctx context.Context, progress io.Writer, height uint64) error {
+	round := l.client.GetView().GetRound()
+	if round.OpenHeight >= height {
+		return nil
+	}
+	printLine(progress, "waiting for the end of round %d, whose deadline is %s", round.Number, formatTime(round.Deadline))
+	_, err := l.client.WaitForRound(ctx, round.Number)
+	return err
 }

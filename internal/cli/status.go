@@ -3,14 +3,17 @@ package cli
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"math"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/internal/notify"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -58,6 +61,7 @@ type storeOutput struct {
 
 func newStatusCommand() *cobra.Command {
 	var flags readerFlags
+	var waitTimeout time.Duration
 	command := &cobra.Command{
 		Use:   "status",
 		Short: "Show the current round and the health of every depot",
@@ -70,7 +74,7 @@ reports about itself. The command succeeds if it verifies a head, also if depots
 				return err
 			}
 			defer lightClient.Close()
-			output, statusErr := collectStatus(command.Context(), lightClient)
+			output, statusErr := waitUntilHealthy(command, lightClient, waitTimeout)
 			if flags.isJSON {
 				err = writeJSON(command.OutOrStdout(), output)
 			} else {
@@ -83,7 +87,47 @@ reports about itself. The command succeeds if it verifies a head, also if depots
 		},
 	}
 	flags.register(command)
+	command.Flags().DurationVar(&waitTimeout, "wait", 0, "wait this long until every store is healthy and the last round is aggregated, else exit with code 3")
 	return command
+}
+
+// waitUntilHealthy repeats collectStatus until checkHealth passes. Without a timeout, it returns
+// the first status.
+func waitUntilHealthy(command *cobra.Command, lightClient *client.Client, timeout time.Duration) (*statusOutput, error) {
+	const pollInterval = time.Second
+	ctx, lastReason := command.Context(), ""
+	for deadline := time.Now().Add(timeout); ; {
+		output, err := collectStatus(ctx, lightClient)
+		if err == nil && timeout > 0 {
+			err = output.checkHealth()
+		}
+		if !errors.Is(err, client.ErrUnavailable) || !time.Now().Before(deadline) {
+			return output, err
+		}
+		if reason := err.Error(); reason != lastReason {
+			lastReason = reason
+			printLine(command.ErrOrStderr(), "waiting: %s", reason)
+		}
+		if notify.WaitForDuration(ctx, pollInterval) != nil {
+			return output, err
+		}
+	}
+}
+
+func (s *statusOutput) checkHealth() error {
+	for _, store := range s.Stores {
+		if store.Health != healthOK {
+			return fmt.Errorf("%w: store at %s is %s", client.ErrUnavailable, store.URL, store.Health)
+		}
+	}
+	switch {
+	case s.LastSummary == nil:
+		return fmt.Errorf("%w: no round has ended yet", client.ErrUnavailable)
+	case s.LastSummary.Outcome != protocol.OutcomeAggregated:
+		return fmt.Errorf("%w: %s", client.ErrUnavailable, describeSummary(s.LastSummary))
+	default:
+		return nil
+	}
 }
 
 // collectStatus returns the stores even with an error, because they explain an outage.

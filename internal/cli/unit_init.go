@@ -11,6 +11,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/keyfile"
 	"github.com/ciderlane/fedledger/internal/unit"
 	"github.com/ciderlane/fedledger/internal/vfs"
+	"github.com/ciderlane/fedledger/protocol"
 )
 
 const unitConfigFileName = "unit.toml"
@@ -18,12 +19,13 @@ const unitConfigFileName = "unit.toml"
 func newUnitInitCommand() *cobra.Command {
 	var directory string
 	command := &cobra.Command{
-		Use:   "init --directory DIR",
+		Use:   "init --directory DIR [--name NAME]",
 		Short: "Generate a unit's key and configuration if they are missing, and print its public key",
 		Args:  cobra.NoArgs,
 	}
 	addRequiredFlag(command, &directory, "directory", "`DIR` for the key, configuration and state")
 	dataFile := command.Flags().String("data-file", "sensor.csv", "sensor CSV `FILE` of a new configuration, relative to DIR")
+	name := command.Flags().String("name", "", "`NAME` of the stop; prints an enrollment CSV file instead of only the key")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if err := vfs.MakeDirectory(vfs.Default, directory); err != nil {
 			return err
@@ -44,10 +46,17 @@ func newUnitInitCommand() *cobra.Command {
 			return err
 		}
 		key, err := keyfile.ReadOrGenerate(filepath.Join(settings.DataDirectory, unit.KeyFileName))
-		if err == nil {
-			printLine(command.OutOrStdout(), "%s", key.GetPublicKey())
+		if err != nil {
+			return err
 		}
-		return err
+		if !command.Flags().Changed("name") {
+			printLine(command.OutOrStdout(), "%s", key.GetPublicKey())
+			return nil
+		}
+		if err := (protocol.Unit{Key: key.GetPublicKey(), Name: *name}).Validate(); err != nil {
+			return newUsageError("--name: %w", err)
+		}
+		return writeUnitList(command.OutOrStdout(), key.GetPublicKey(), *name)
 	}
 	return command
 }

@@ -2,6 +2,9 @@ package cli
 
 import (
 	"bytes"
+	"encoding/csv"
+	"io"
+	"strings"
 
 	"github.com/ciderlane/fedledger/internal/csvtable"
 	"github.com/ciderlane/fedledger/protocol"
@@ -46,4 +49,13 @@ func parseUnitList(data []byte, isNameRequired bool) ([]protocol.Unit, error) {
 		}
 	}
 	return units, nil
+}
+
+// writeUnitList writes a list with one unit. Concatenated lists are a list. It refuses a name
+// that a spreadsheet would evaluate, because administrators edit these files in one.
+func writeUnitList(writer io.Writer, key protocol.PublicKey, name string) error {
+	if strings.IndexAny(strings.TrimSpace(name), "=+-@") == 0 {
+		return newUsageError("--name is %q, but a spreadsheet reads a leading =, +, - or @ as a formula", name)
+	}
+	return csv.NewWriter(writer).WriteAll([][]string{{"key", "name"}, {key.String(), name}})
 }

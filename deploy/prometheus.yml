@@ -1,0 +1,13 @@
+# Prometheus configuration for one depot. The alert rules select the jobs by these names.
+global:
+  scrape_interval: 15s
+  evaluation_interval: 15s
+rule_files:
+  - alerts.yml
+scrape_configs:
+  - job_name: fedledger-validator
+    static_configs:
+      - targets: ["127.0.0.1:9700"]
+  - job_name: fedledger-store
+    static_configs:
+      - targets: ["127.0.0.1:9701"]
