@@ -69,7 +69,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	if options.Directory, err = filepath.Abs(options.Directory); err != nil {
 		return err
 	}
-	lock, err := lockDirectory(options.Directory)
+	lock, err := lockDirectory(ctx, options.Directory)
 	if err != nil {
 		return err
 	}
@@ -93,7 +93,7 @@ func Run(ctx context.Context, options Options) (err error) {
 }
 
 // lockDirectory creates and locks directory, which must be empty or hold a devnet.
-func lockDirectory(directory string) (io.Closer, error) {
+func lockDirectory(ctx context.Context, directory string) (io.Closer, error) {
 	if err := vfs.MakeDirectory(vfs.Default, directory); err != nil {
 		return nil, err
 	}
@@ -105,7 +105,7 @@ func lockDirectory(directory string) (io.Closer, error) {
 	if len(entries) > 0 && isMissing(lockPath) && isMissing(filepath.Join(directory, settingsFileName)) {
 		return nil, fmt.Errorf("directory %s holds %s but no devnet; use an empty or new directory", directory, entries[0].Name())
 	}
-	lock, err := vfs.Default.Lock(lockPath)
+	lock, err := acquireAfterRelease(ctx, func() (io.Closer, error) { return vfs.Default.Lock(lockPath) })
 	if err != nil {
 		return nil, fmt.Errorf("directory %s is in use by another devnet: %w", directory, err)
 	}

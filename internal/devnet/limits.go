@@ -10,9 +10,9 @@ const (
 	maxPort = 32767
 	// maxPortRangeAttempts limits the random ranges that ReservePorts tries.
 	maxPortRangeAttempts = 100
-	// portReleaseTimeout is how long a resumed network waits for the ports of processes
-	// that were just killed.
-	portReleaseTimeout = 5 * time.Second
+	// releaseTimeout is how long a resumed devnet waits for the directory lock and the ports
+	// of processes that were just killed.
+	releaseTimeout = 3 * time.Second
 
 	// startTimeout limits the time until a started process is ready.
 	startTimeout = 2 * time.Minute

@@ -29,16 +29,23 @@ func ReservePorts(portCount int) (ports *PortRange, err error) {
 	return nil, fmt.Errorf("found no %d consecutive free ports: %w", portCount, err)
 }
 
-// reclaimPorts reserves the range of an earlier run, whose processes may still be exiting.
+// reclaimPorts reserves the range of an earlier run.
 func reclaimPorts(ctx context.Context, firstPort, portCount int) (*PortRange, error) {
-	deadline := time.Now().Add(portReleaseTimeout)
+	ports, err := acquireAfterRelease(ctx, func() (*PortRange, error) { return reservePortRange(firstPort, portCount) })
+	if err != nil {
+		return nil, fmt.Errorf("the genesis file fixes ports %d to %d, but another process uses one: %w", firstPort, firstPort+portCount-1, err)
+	}
+	return ports, nil
+}
+
+// acquireAfterRelease repeats acquire for releaseTimeout, because the processes of an
+// earlier run hold their resources for a moment after SIGKILL.
+func acquireAfterRelease[Resource any](ctx context.Context, acquire func() (Resource, error)) (Resource, error) {
+	deadline := time.Now().Add(releaseTimeout)
 	for {
-		ports, err := reservePortRange(firstPort, portCount)
-		if err == nil {
-			return ports, nil
-		}
-		if time.Now().After(deadline) || ctx.Err() != nil {
-			return nil, fmt.Errorf("the genesis file fixes ports %d to %d, but another process uses one: %w", firstPort, firstPort+portCount-1, err)
+		resource, err := acquire()
+		if err == nil || time.Now().After(deadline) || ctx.Err() != nil {
+			return resource, err
 		}
 		time.Sleep(probeInterval)
 	}
