@@ -4,7 +4,7 @@ A full round has 2.8 GB of blobs, and a depot holds five sevenths of them. Fetch
 cutoff would take 7 s at 1,000 Mbit/s; the target from deadline to model is 1.5 s. So stores sum per
 holder set while the round is open, and exchange sums of about 3 MB afterwards.
 
-All times below come from one 32-core machine that also ran other work (load average 15 to 60), so
+All times below come from one 32-core machine that also ran other work (load average 15 to 70 unless stated), so
 they are rough. "Benchmark" is `BenchmarkCutoffToCertificate`: all stores in one process, 2,000,000
 parameters, 21 holder sets, unshaped loopback, mean of two or three rounds. "Scenario" is
 `fedledger-bench` with 900 sampled units, 2,000,000 parameters, emulated links of 1,000 Mbit/s and
@@ -63,6 +63,9 @@ model's first readers are served, for at most 0.4 s per round.
 | --- | --- | --- |
 | Reserved slot | 2.80 s, 2.79 s | 2.58 s, 2.58 s |
 | Pause | 0.59 s, 0.48 s | 2.58 s, 2.61 s |
+
+With two depots stopped it took 0.36 s and 0.51 s. With two stores per depot it took 1.64 s and 1.52 s,
+at a load average of 640; a quiet machine was not available. A store's peak memory was 644 MB.
 
 Only a store's first readers of the float32 model gain; later ones share the link with the open round.
 
