@@ -118,7 +118,9 @@ func (l *governedLedger) commitProposal(ctx context.Context, signed *protocol.Si
 			return 0, err
 		}
 	}
-	if err := l.client.SubmitProposal(ctx, signed); err != nil {
+	if err := l.client.SubmitProposal(ctx, signed); protocol.GetErrorCode(err) == protocol.CodeProposalReplayed {
+		return l.findEarlyCommit(ctx, &signed.Proposal, err)
+	} else if err != nil {
 		return 0, err
 	}
 	height, err := l.waitForProposal(ctx, &signed.Proposal)
@@ -126,6 +128,18 @@ func (l *governedLedger) commitProposal(ctx context.Context, signed *protocol.Si
 		return 0, fmt.Errorf("the proposal was accepted and may still commit, but its commit was not observed: %w", err)
 	}
 	return height, nil
+}
+
+// findEarlyCommit returns refusal unless the ledger holds proposal. A proposal that commits
+// through the first depot is a replay by the time that it reaches the others.
+func (l *governedLedger) findEarlyCommit(ctx context.Context, proposal *protocol.Proposal, refusal error) (uint64, error) {
+	const checkpointTimeout = 10 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, checkpointTimeout)
+	defer cancel()
+	if height, err := l.waitForProposal(ctx, proposal); err == nil {
+		return height, nil
+	}
+	return 0, refusal
 }
 
 // stageModel uploads the model to a quorum, so that it survives as a saved update does.

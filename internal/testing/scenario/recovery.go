@@ -57,7 +57,7 @@ func (t *timeline) waitForRecovery(ctx context.Context, fault *activeFault, endT
 	})
 	for _, node := range fault.nodes {
 		if err == nil && slices.Contains([]Action{ActionWipe, ActionRestore, ActionCorruptBlobs}, fault.Action) {
-			err = t.waitForNode(ctx, reader, node)
+			err = t.waitForNode(ctx, node)
 		}
 	}
 	if err != nil {
@@ -66,7 +66,7 @@ func (t *timeline) waitForRecovery(ctx context.Context, fault *activeFault, endT
 	return nil
 }
 
-func (t *timeline) waitForNode(ctx context.Context, reader *client.Client, node devnet.Node) error {
+func (t *timeline) waitForNode(ctx context.Context, node devnet.Node) error {
 	err := retryUntilSuccess(ctx, func() error {
 		_, err := t.fetchMonitoring(ctx, node, daemon.PathReadiness)
 		return err
@@ -76,7 +76,7 @@ func (t *timeline) waitForNode(ctx context.Context, reader *client.Client, node 
 			break
 		}
 		err = retryUntilSuccess(ctx, func() error {
-			manifest, err := reader.GetManifest(ctx, summary.Round)
+			manifest, err := t.reader.GetManifest(ctx, summary.Round)
 			if err != nil || summary.Round < t.reader.GetView().GetState().BlobsRetainedFrom {
 				return err
 			}

@@ -296,3 +296,22 @@ func FuzzReceive(f *testing.F) {
 	})
 	e.t = f
 }
+
+func TestSyncFloodIsServedAtTheLimitedRate(t *testing.T) {
+	const heartbeatCount, requestsPerHeartbeat = 4, 200
+	e := newTestEngine(t, SigningRecord{IsComplete: true})
+	e.deliverBlocks()
+	blockCount := 0
+	for range heartbeatCount {
+		e.now.Monotonic += e.heartbeatInterval
+		for range requestsPerHeartbeat {
+			for _, send := range e.deliverMessage(0, &Message{SyncRequest: 1}).Sends {
+				blockCount += len(send.Message.Blocks)
+			}
+		}
+	}
+	// The last response of the flood may exceed the limit by two of its three blocks.
+	if expected := heartbeatCount * syncBytesPerHeartbeat / minSyncBlockCost; blockCount < expected || blockCount > expected+2 {
+		t.Fatalf("engine served %d blocks, expected %d to %d", blockCount, expected, expected+2)
+	}
+}

@@ -32,9 +32,10 @@ const (
 	// maxFutureCheckpoints limits the buffered signatures of sizes beyond the local log.
 	maxFutureCheckpoints = 8
 	// syncBytesPerHeartbeat limits the blocks served per heartbeat interval. Each block
-	// counts as at least minSyncBlockCost bytes.
-	syncBytesPerHeartbeat = 4 << 20
-	minSyncBlockCost      = 2 << 10
+	// counts as at least minSyncBlockCost bytes. At the default view timeout, a hostile peer
+	// takes 2 MB/s of the link, and an honest one syncs at 12 MB/s from its six peers.
+	syncBytesPerHeartbeat = 256 << 10
+	minSyncBlockCost      = 1 << 10
 	// maxPendingProposals limits the governance proposals pending from one depot. The
 	// chain bounds the other entries: one update per sampled unit, and one model.
 	maxPendingProposals = 8

@@ -30,7 +30,7 @@ type peer struct {
 
 	// requestedHeight is the first height of an unanswered sync request, or 0.
 	requestedHeight uint64
-	// servedSize counts the block bytes sent since the last heartbeat.
+	// servedSize counts the block bytes sent. Each heartbeat subtracts syncBytesPerHeartbeat.
 	servedSize int
 	// syncDuration is the time spent waiting for blocks from this peer.
 	syncDuration time.Duration
@@ -230,6 +230,6 @@ func (e *Engine) sendHeartbeats() {
 	e.broadcastMessage(&Message{Heartbeat: &heartbeat})
 	e.sendRestartRequests()
 	for _, source := range table.list {
-		source.servedSize = 0
+		source.servedSize = max(source.servedSize-syncBytesPerHeartbeat, 0)
 	}
 }
