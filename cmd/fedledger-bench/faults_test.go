@@ -1,0 +1,103 @@
+//go:build external
+
+package main
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/ciderlane/fedledger/internal/testing/byzantine"
+	"github.com/ciderlane/fedledger/internal/testing/scenario"
+)
+
+type table = map[string]any
+
+// requireNoViolation runs the scenario with text.
+func requireNoViolation(t *testing.T, text []byte) *scenario.Report {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "scenario.toml")
+	requireNoError(t, os.WriteFile(path, text, 0o600))
+	settings, err := scenario.Load(path)
+	requireNoError(t, err)
+	report, err := scenario.RunLocally(t.Context(), settings, scenario.LocalOptions{ScenarioPath: path, Executable: os.Args[0], Progress: t.Output()})
+	requireNoError(t, err)
+	requireNoError(t, report.WriteText(t.Output()))
+	if report.ViolationCount > 0 {
+		t.Fatalf("report has %d violations", report.ViolationCount)
+	}
+	return report
+}
+
+// runWithoutSpeedChecks runs the faults of a file in scenarios/ on a small fleet. It keeps every
+// check of correctness, and drops those that a slow machine would fail.
+func runWithoutSpeedChecks(t *testing.T, fileName string) *scenario.Report {
+	t.Helper()
+	const unitCount, maxRecoverySeconds = 100, 120
+	data, err := os.ReadFile(filepath.Join("..", "..", "scenarios", fileName))
+	requireNoError(t, err)
+	var settings table
+	requireNoError(t, toml.Unmarshal(data, &settings))
+	maps.Copy(settings["rounds"].(table), table{"sample_size": 60, "min_updates": 1, "retention": 0})
+	settings["fleet"].(table)["units"] = unitCount
+	checks, _ := settings["checks"].(table)
+	settings["checks"] = table{"allow_void_rounds": true, "min_saved_fraction": 0.01, "all_stopped_pairs": checks["all_stopped_pairs"] == true}
+	for _, fault := range settings["faults"].([]any) {
+		if fault := fault.(table); fault["max_recovery_seconds"] != nil {
+			fault["max_recovery_seconds"] = maxRecoverySeconds
+		}
+	}
+	data, err = toml.Marshal(settings)
+	requireNoError(t, err)
+	return requireNoViolation(t, data)
+}
+
+func TestExternalFaultScenarios(t *testing.T) {
+	for _, fileName := range []string{
+		"byzantine.toml", "faults/stopped-pairs.toml", "faults/lost-disks.toml", "faults/deadline.toml", "faults/partition.toml",
+	} {
+		t.Run(fileName, func(t *testing.T) {
+			t.Parallel()
+			runWithoutSpeedChecks(t, fileName)
+		})
+	}
+	t.Run("faults/full-disks.toml", func(t *testing.T) {
+		t.Parallel()
+		rounds := runWithoutSpeedChecks(t, "faults/full-disks.toml").Rounds
+		lastEmptyIndex := -1
+		for index, round := range rounds {
+			if round.CommittedCount == 0 {
+				lastEmptyIndex = index
+			}
+		}
+		if lastEmptyIndex < 0 || lastEmptyIndex == len(rounds)-1 {
+			t.Errorf("last round without updates has index %d, expected one before the last of %d rounds", lastEmptyIndex, len(rounds))
+		}
+	})
+}
+
+// TestEachBehaviorAlone also requires 99% saved updates and no void round. That depends on
+// speed, so its name keeps it out of CI.
+func TestEachBehaviorAlone(t *testing.T) {
+	const commonText = `
+seed = 11
+rounds = { count = 3, period_seconds = 8, sample_size = 150, min_updates = 100 }
+model = { parameters = 100_000 }
+fleet = { units = 200 }
+`
+	for _, behavior := range slices.Concat(byzantine.DepotBehaviors, byzantine.UnitBehaviors) {
+		format := `faults = [{ action = "byzantine", round = 1, depots = [2, 3], behaviors = [%q] }]`
+		if slices.Contains(byzantine.UnitBehaviors, behavior) {
+			format = `compromised = { units = 4, behaviors = [%q] }`
+		}
+		t.Run(string(behavior), func(t *testing.T) {
+			t.Parallel()
+			requireNoViolation(t, fmt.Appendf([]byte(commonText), format, behavior))
+		})
+	}
+}

@@ -1,0 +1,41 @@
+package cli
+
+import (
+	"net/http"
+	"sync"
+	"testing"
+
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/internal/testing/mockstore"
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+func TestProposalThatCommitsDuringItsSubmissionIsNotRefused(t *testing.T) {
+	network := mockstore.Start(t, mockstore.Options{})
+	var entry protocol.Entry
+	network.Modify(func(ledger *testchain.Ledger) {
+		entry = ledger.SignProposal(protocol.Action{SetRetention: &protocol.Retention{BlobRounds: 10}})
+	})
+	commitOnce := sync.OnceFunc(func() { network.AppendEntries(entry) })
+	for _, store := range network.Stores {
+		store.SetFault(mockstore.Fault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+			commitOnce()
+			honest.ServeHTTP(writer, request)
+		}).RestrictTo(httpapi.PathProposals))
+	}
+	reader, err := client.Open(network.Network, client.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer reader.Close()
+	ledger := &governedLedger{network: network.Network, client: reader}
+	if err := ledger.loadState(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	height, err := ledger.commitProposal(t.Context(), entry.Proposal, "")
+	if expected := network.GetHead().Last.Header.Height; err != nil || height != expected {
+		t.Fatalf("proposal committed at height %d with error %v, expected height %d", height, err, expected)
+	}
+}
