@@ -2,7 +2,7 @@
 
 A unit uploads once, and five depots must hold the blob before it commits. Links bind, two depots may be hostile, and the devnet moves 3,500 tiny replicas per round on two cores.
 
-Unless stated otherwise, figures are single runs of `fedledger-bench` with emulated links and a 20 ms round trip, on a shared 32-core machine at a load average of 70 to 300. They show directions, not ratios.
+Unless stated otherwise, figures are single runs of `fedledger-bench` with emulated links and a 20 ms round trip, on a shared 32-core machine at a load average of 70 to 470. They show directions, not ratios.
 
 ## Blob storage
 
@@ -31,6 +31,8 @@ The scheduler has no clock or I/O, and its tests run in virtual time.
 - A transfer is replaced after 400 ms, three times its estimate, or twice the duration of an attested transfer of the same blob, whichever is longest. Without the last term, congestion of the own link would cancel every transfer. A healthy full-size round had no hedge among 5,684 transfers.
 - A store's window grows by one per valid attestation and halves on any failure. It is at most a third of all slots, so two stalled depots leave a third.
 - Concurrency falls while transfers take over a second, which bounds the queue in front of votes: 24 transfers at 1,000 Mbit/s, about 9 at 200 Mbit/s.
+
+With about 430 updates from units of 3 to 10 Mbit/s arriving over 30 s, and depots at 1,000 Mbit/s, a round had 7 holder sets. Last byte to receipt p99 was 0.64 s, and 1.51 s in the next round, in which two depots were killed at peak.
 
 ## Admission
 
