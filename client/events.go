@@ -13,11 +13,13 @@ type EventKind string
 const (
 	// EventHead reports a Head that was verified and stored.
 	EventHead EventKind = "head"
+	// EventSubmit reports the start of the submission of Envelope. It has no source.
+	EventSubmit EventKind = "submit"
 	// EventLastByte reports that the last byte of an upload for Round was sent.
 	EventLastByte EventKind = "last_byte"
 	// EventReceipt reports a verified Receipt for Round.
 	EventReceipt EventKind = "receipt"
-	// EventClosed reports the proof that Round closed without the update.
+	// EventClosed reports the proof that Round closed without the update of Envelope.
 	EventClosed EventKind = "closed"
 	// EventModel reports that the model file with Hash was downloaded and verified.
 	EventModel EventKind = "model"
@@ -35,6 +37,7 @@ type Event struct {
 	DepotIndex int
 	Round      uint64
 	Head       *protocol.Head
+	Envelope   *protocol.Envelope
 	Receipt    *protocol.Receipt
 	Hash       protocol.Hash
 	Err        error

@@ -157,7 +157,7 @@ func (s *submission) acceptClosing(ctx context.Context, store source, limits *ti
 	}
 	s.finishOnce.Do(func() {
 		s.err = fmt.Errorf("%w: round %d has no update of unit %s", ErrRoundClosed, round, s.envelope.Unit)
-		c.emitEvent(store, Event{Kind: EventClosed, Round: round})
+		c.emitEvent(store, Event{Kind: EventClosed, Round: round, Envelope: s.envelope})
 	})
 	s.cancel()
 	return nil

@@ -55,6 +55,7 @@ func (c *Client) Submit(ctx context.Context, key *protocol.PrivateKey, update *U
 	if err != nil {
 		return nil, err
 	}
+	c.emitEvent(source{depotIndex: -1}, Event{Kind: EventSubmit, Round: envelope.Round, Envelope: envelope})
 	s := &submission{client: c, key: key, update: update, envelope: envelope, limits: c.newTimeouts(ctx), polls: map[source]chan struct{}{}}
 	if timeLeft := c.GetTimeLeft(); timeLeft > 0 && view.GetRound().Number == envelope.Round {
 		// Each of two hostile depots may use a third of the time left. An earlier failover in a

@@ -18,6 +18,14 @@ const (
 	proposalRetryDelay = 20 * time.Millisecond
 	// usageInterval separates two usage records of a process.
 	usageInterval = 2 * time.Second
+	// finalProbeTimeout is how long the honest stores may take to recover after the last round.
+	finalProbeTimeout = time.Minute
+	// maxIdleProbeConnections keeps the connections of all concurrent probes of one store open.
+	maxIdleProbeConnections = 16
+	// readerRestartInterval separates two starts of the restarting reader, and readerTimeout
+	// limits what it spends on one source.
+	readerRestartInterval = 200 * time.Millisecond
+	readerTimeout         = time.Second
 	// diskMarginFactor covers hedged replicas, models and late deletion in the disk check.
 	diskMarginFactor = 1.2
 	// maxListedViolations limits the violations that a report lists. It counts all.

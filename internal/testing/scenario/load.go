@@ -16,15 +16,17 @@ import (
 	"github.com/ciderlane/fedledger/internal/devnet"
 	"github.com/ciderlane/fedledger/internal/fleet"
 	"github.com/ciderlane/fedledger/internal/notify"
+	"github.com/ciderlane/fedledger/internal/testing/history"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
 // loadShard is the state of one load process.
 type loadShard struct {
 	*Deployment
-	shard   devnet.Shard
-	network *protocol.Network
-	log     *eventLog
+	shard    devnet.Shard
+	network  *protocol.Network
+	log      *eventLog
+	recorder *history.Recorder
 	// storm holds the offline units of a catch-up scenario, and knownSummaryCount the number
 	// of summaries that existed once they were offline.
 	storm             *fleet.Storm
@@ -46,8 +48,10 @@ func (d *Deployment) RunLoad(ctx context.Context, shard devnet.Shard, output io.
 	}
 	defer reader.Close()
 	return d.runWithEventLog(formatLoadName(shard), nil, func(log *eventLog) error {
-		load := &loadShard{Deployment: d, shard: shard, network: network, log: log}
-		return load.run(ctx, reader, sync.OnceFunc(func() { fmt.Fprintln(output, "ready") }))
+		return d.runWithRecorder(formatLoadName(shard), func(recorder *history.Recorder) error {
+			load := &loadShard{Deployment: d, shard: shard, network: network, log: log, recorder: recorder}
+			return load.run(ctx, reader, sync.OnceFunc(func() { fmt.Fprintln(output, "ready") }))
+		})
 	})
 }
 
@@ -55,7 +59,7 @@ func (l *loadShard) run(ctx context.Context, reader *client.Client, onReady func
 	group, ctx := errgroup.WithContext(ctx)
 	fleetContext, stopFleet := context.WithCancel(ctx)
 	defer stopFleet()
-	fleetConfig := l.buildShardConfig(l.Fleet.UnitCount)
+	fleetConfig := l.buildShardConfig(l.Fleet.UnitCount, "unit")
 	fleetConfig.OnReady = onReady
 	group.Go(func() error { return l.runCompromisedUnits(fleetContext, fleetConfig.SourceAddresses) })
 	startFleet := sync.OnceFunc(func() { group.Go(func() error { return fleet.Run(fleetContext, fleetConfig) }) })
@@ -90,7 +94,7 @@ func (l *loadShard) run(ctx context.Context, reader *client.Client, onReady func
 
 // prepareStorm syncs the units of the catch-up storm.
 func (l *loadShard) prepareStorm(ctx context.Context, reader *client.Client) (err error) {
-	if l.storm, err = fleet.PrepareStorm(ctx, l.buildShardConfig(l.Catchup.UnitCount)); err != nil {
+	if l.storm, err = fleet.PrepareStorm(ctx, l.buildShardConfig(l.Catchup.UnitCount, "returning-unit")); err != nil {
 		return err
 	}
 	result, err := reader.Sync(ctx)
@@ -101,11 +105,13 @@ func (l *loadShard) prepareStorm(ctx context.Context, reader *client.Client) (er
 }
 
 // buildShardConfig returns the configuration of this shard's part of the first unitCount units.
-func (l *loadShard) buildShardConfig(unitCount int) fleet.Config {
+// clientPrefix names them in the history.
+func (l *loadShard) buildShardConfig(unitCount int, clientPrefix string) fleet.Config {
 	fleetConfig := l.buildFleetConfig()
 	fleetConfig.Network = l.network
 	fleetConfig.FirstUnit, fleetConfig.UnitCount = l.shard.GetUnitRange(unitCount)
 	fleetConfig.Logger = slog.New(slog.NewTextHandler(os.Stderr, nil))
+	fleetConfig.Observer = l.newUnitObserver(l.recorder, clientPrefix)
 	fleetConfig.OnEvent = func(event fleet.Event) { l.log.record(Event{Unit: &event}) }
 	if strings.HasPrefix(l.Layout.String(), "127.") {
 		for index := range byte(sourceAddressesPerShard) {

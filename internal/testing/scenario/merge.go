@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"math"
 	"path/filepath"
@@ -48,21 +47,18 @@ func newMerger(scenario *Scenario) *merger {
 	return merger
 }
 
-// BuildReport merges and checks the event files of one run of scenario, which it finds
-// anywhere below directories.
-func BuildReport(scenario *Scenario, directories ...string) (*Report, error) {
+// mergeEventFiles builds a report from the event files below directories.
+func mergeEventFiles(scenario *Scenario, directories ...string) (*Report, error) {
+	paths, err := findFiles(directories, eventFileSuffix)
+	if err != nil {
+		return nil, err
+	}
 	var observerPaths, otherPaths []string
-	for _, directory := range directories {
-		err := filepath.WalkDir(directory, func(path string, _ fs.DirEntry, err error) error {
-			if filepath.Base(path) == observerName+eventFileSuffix {
-				observerPaths = append(observerPaths, path)
-			} else if filepath.Ext(path) == eventFileSuffix {
-				otherPaths = append(otherPaths, path)
-			}
-			return err
-		})
-		if err != nil {
-			return nil, err
+	for _, path := range paths {
+		if filepath.Base(path) == observerName+eventFileSuffix {
+			observerPaths = append(observerPaths, path)
+		} else {
+			otherPaths = append(otherPaths, path)
 		}
 	}
 	if len(observerPaths) != 1 {

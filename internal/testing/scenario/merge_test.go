@@ -68,7 +68,7 @@ func (r *recordedRun) buildReport(t *testing.T) *Report {
 	}
 	scenario := newScenario()
 	scenario.Rounds.Count = 1
-	report, err := BuildReport(scenario, directory)
+	report, err := mergeEventFiles(scenario, directory)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/devnet"
 	"github.com/ciderlane/fedledger/internal/notify"
+	"github.com/ciderlane/fedledger/internal/testing/history"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -42,7 +43,9 @@ func (d *Deployment) RunObserver(ctx context.Context, output io.Writer) (err err
 	}
 	return d.runWithEventLog(observerName, nil, func(log *eventLog) error {
 		observer.log = log
-		return observer.run(ctx)
+		return d.runWithRecorder(observerName, func(recorder *history.Recorder) error {
+			return observer.recordHistory(ctx, recorder, observer.run)
+		})
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"io"
 	"text/tabwriter"
 
+	"github.com/ciderlane/fedledger/internal/testing/history"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -22,9 +23,16 @@ type Report struct {
 	// CatchupReport is nil unless the scenario has a catch-up storm.
 	*CatchupReport
 	FaultReport
-	Rounds     []*RoundReport   `json:"rounds"`
-	Processes  []*ProcessReport `json:"processes"`
-	Violations []string         `json:"violations"`
+	PromiseCheck PromiseCheckReport `json:"promise_check"`
+	Rounds       []*RoundReport     `json:"rounds"`
+	Processes    []*ProcessReport   `json:"processes"`
+	Violations   []string           `json:"violations"`
+}
+
+// PromiseCheckReport holds what the history checker verified, and its violations by rule.
+type PromiseCheckReport struct {
+	history.Coverage
+	ViolationCounts map[history.Rule]int `json:"violation_counts"`
 }
 
 // CatchupReport holds the worst figures among the units of a catch-up storm.
@@ -99,6 +107,9 @@ func (r *Report) WriteText(output io.Writer) error {
 			catchup.UnitCount, catchup.RoundsBehindMin, catchup.SecondsMax, catchup.BytesMax, catchup.RequestCountMax, catchup.ModelSecondsMax)
 	}
 	r.writeText(table)
+	check := r.PromiseCheck
+	fmt.Fprintf(table, "promise check: %d blocks, %d heads, %d receipts, %d closings, %d replicas, %d recomputed models\n",
+		check.BlockCount, check.HeadCount, check.ReceiptCount, check.ClosingCount, check.ReplicaCount, check.RecomputedModelCount)
 	for _, violation := range r.Violations {
 		fmt.Fprintf(table, "violation: %s\n", violation)
 	}
