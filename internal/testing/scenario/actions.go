@@ -42,12 +42,16 @@ func (t *timeline) startFault(ctx context.Context, fault *activeFault, roundNumb
 	return errors.Join(t.updateFaults(func() { t.activeFaults = append(t.activeFaults, fault) }), group.Wait())
 }
 
-// damageNode performs the actions that need no cooperation of the process.
+// damageNode performs the part of an action that happens outside the process.
 func (t *timeline) damageNode(fault *activeFault, node devnet.Node) error {
 	process, dataDirectory := t.cluster.FindProcess(node.String()), devnet.GetDataDirectory(t.Directory, node)
 	switch fault.Action {
 	case ActionKill:
 		process.Kill()
+	case ActionPowerLoss: // The process exits once it has read its conditions.
+		ctx, cancel := context.WithTimeout(context.Background(), powerLossTimeout)
+		defer cancel()
+		return process.Wait(ctx)
 	case ActionRestart:
 		process.Stop()
 	case ActionPause:

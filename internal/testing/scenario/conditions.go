@@ -4,8 +4,10 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"log"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/ciderlane/fedledger/internal/daemon"
 	"github.com/ciderlane/fedledger/internal/devnet"
@@ -20,7 +22,8 @@ import (
 // The file also applies the faults to a node that restarts while they last.
 type nodeConditions struct {
 	byzantine.Conditions
-	LinkMbits float64
+	LinkMbits   float64
+	IsPowerLost bool
 }
 
 func (d *Deployment) getConditionsPath(node devnet.Node) string {
@@ -59,6 +62,10 @@ func (d *Deployment) injectFaults(ctx context.Context, node devnet.Node, environ
 	for depotIndex := range protocol.DepotCount {
 		config.ValidatorKeys[depotIndex] = keys.DeriveKey(devnet.RoleValidator, depotIndex)
 	}
+	disk := byzantine.NewVolatileDisk()
+	if slices.ContainsFunc(d.Faults, func(fault Fault) bool { return fault.Action == ActionPowerLoss }) {
+		environment.FS = disk // It serializes writes, so other scenarios do without it.
+	}
 	faulty := byzantine.NewNode(config)
 	*environment = faulty.WrapEnvironment(*environment)
 	var previousData string
@@ -69,6 +76,9 @@ func (d *Deployment) injectFaults(ctx context.Context, node devnet.Node, environ
 			previousData = string(data)
 			faulty.SetConditions(conditions.Conditions)
 			link.SetRate(conditions.LinkMbits)
+			if conditions.IsPowerLost {
+				exitWithPowerLoss(disk)
+			}
 		}
 	}
 	applyConditions()
@@ -78,6 +88,15 @@ func (d *Deployment) injectFaults(ctx context.Context, node devnet.Node, environ
 		}
 	}()
 	return &faulty.Activations, nil
+}
+
+// exitWithPowerLoss ends the process without any cleanup. Exit code 0 tells the timeline that the
+// unsynced writes are gone.
+func exitWithPowerLoss(disk *byzantine.VolatileDisk) {
+	if err := disk.LosePower(); err != nil {
+		log.Fatalf("drop the unsynced writes: %v", err)
+	}
+	os.Exit(0)
 }
 
 // activeFault is a fault whose targets are known.
@@ -109,6 +128,8 @@ func (f *activeFault) addToConditions(node devnet.Node, conditions *nodeConditio
 	case !isTarget:
 	case f.Action == ActionClockOffset:
 		conditions.ClockOffset += f.ClockOffset.ToDuration()
+	case f.Action == ActionPowerLoss:
+		conditions.IsPowerLost = true
 	case f.Action == ActionSlowLink:
 		conditions.LinkMbits = f.LinkMbits
 	case f.Action == ActionFullDisk:

@@ -18,6 +18,7 @@ type Action string
 // Actions. docs/scenarios.md describes each.
 const (
 	ActionKill         Action = "kill"
+	ActionPowerLoss    Action = "power_loss"
 	ActionRestart      Action = "restart"
 	ActionPause        Action = "pause"
 	ActionWipe         Action = "wipe"
@@ -37,7 +38,7 @@ const anyOutcome protocol.Outcome = "any"
 // randomActions lists the actions that RandomFaultSettings may draw.
 var randomActions = []Action{
 	ActionKill, ActionRestart, ActionPause, ActionWipe, ActionRestore, ActionCorruptBlobs,
-	ActionPartition, ActionClockOffset, ActionSlowLink, ActionFullDisk, ActionByzantine,
+	ActionPartition, ActionClockOffset, ActionSlowLink, ActionFullDisk, ActionByzantine, ActionPowerLoss,
 }
 
 // Fault is one element of the timeline.
@@ -199,6 +200,9 @@ func (s *Scenario) validateFault(fault *Fault, allDepots []int) error {
 	}
 	if fault.Action != ActionSetRetention && fault.IsLeader == (len(fault.Depots) > 0) {
 		errs = append(errs, errors.New("exactly one of depots and leader must be set"))
+	}
+	if fault.IsLeader && fault.Process != string(devnet.RoleValidator) && fault.isBeyondRecovery() {
+		errs = append(errs, errors.New(`a Byzantine or permanent fault of the leader requires process = "validator", because the promise check must know the healthy stores`))
 	}
 	if (fault.Action == ActionByzantine) != (len(fault.Behaviors) > 0) {
 		errs = append(errs, fmt.Errorf("behaviors must be set if and only if action is %q", ActionByzantine))

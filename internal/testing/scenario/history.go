@@ -10,13 +10,11 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ciderlane/fedledger/client"
-	"github.com/ciderlane/fedledger/internal/devnet"
 	"github.com/ciderlane/fedledger/internal/notify"
 	"github.com/ciderlane/fedledger/internal/testing/history"
 	"github.com/ciderlane/fedledger/protocol"
@@ -72,9 +70,11 @@ func (o *observer) recordHistory(ctx context.Context, recorder *history.Recorder
 	// The checker verifies all content against the genesis file, so the certificate is irrelevant.
 	transport := &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, MaxIdleConnsPerHost: maxIdleProbeConnections}
 	defer transport.CloseIdleConnections()
-	stores := o.listRunningStores()
-	honestStores := slices.DeleteFunc(slices.Clone(stores), func(store history.Store) bool { return o.isDepotByzantine(store.Depot) })
-	prober := history.NewProber(&http.Client{Transport: transport}, recorder, honestStores)
+	stores, finalStores := o.listStores(func(*Fault) bool { return false }), o.listStores((*Fault).isBeyondRecovery)
+	if len(finalStores) == 0 {
+		return errors.New("the promise check needs a depot whose stores are never Byzantine and run at the end")
+	}
+	prober := history.NewProber(&http.Client{Transport: transport}, recorder, o.listStores((*Fault).isByzantine))
 
 	probing, stopProbing := context.WithCancel(ctx)
 	var group errgroup.Group
@@ -89,19 +89,8 @@ func (o *observer) recordHistory(ctx context.Context, recorder *history.Recorder
 	}
 	finalProbe, cancel := context.WithTimeout(ctx, finalProbeTimeout)
 	defer cancel()
-	prober.RunFinalProbe(finalProbe, honestStores)
+	prober.RunFinalProbe(finalProbe, finalStores)
 	return ctx.Err()
-}
-
-func (d *Deployment) isDepotByzantine(int) bool { return false }
-
-func (d *Deployment) listRunningStores() (stores []history.Store) {
-	for _, node := range devnet.FilterNodes(d.Layout.ListNodes(), devnet.RoleStore) {
-		if !d.isDepotStopped(node.DepotIndex) {
-			stores = append(stores, history.Store{Depot: node.DepotIndex, Name: node.String(), URL: "https://" + d.Layout.GetAddress(node)})
-		}
-	}
-	return stores
 }
 
 // runRestartingReader reopens one client from its state directory again and again, each time with
@@ -166,6 +155,7 @@ func BuildReport(scenario *Scenario, directories ...string) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	record.Events = append(record.Events, scenario.convertFaults(report.Faults)...)
 	report.addPromiseCheck(history.Check(record))
 	return report, nil
 }

@@ -18,6 +18,10 @@ const (
 	proposalRetryDelay = 20 * time.Millisecond
 	// usageInterval separates two usage records of a process.
 	usageInterval = 2 * time.Second
+	// faultEffectDelay is the time that a process may take to obey a signal or its conditions.
+	faultEffectDelay = 500 * time.Millisecond
+	// powerLossTimeout is the time that a process may take to drop its unsynced writes.
+	powerLossTimeout = time.Minute
 	// finalProbeTimeout is how long the honest stores may take to recover after the last round.
 	finalProbeTimeout = time.Minute
 	// maxIdleProbeConnections keeps the connections of all concurrent probes of one store open.

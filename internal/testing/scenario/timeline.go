@@ -30,6 +30,8 @@ type FaultEvent struct {
 	// EndTime is zero for a fault that lasts for the rest of the run.
 	StartTime time.Time `json:"start_time"`
 	EndTime   time.Time `json:"end_time,omitzero"`
+	// AppliedTime is when the processes had been stopped, or their conditions written.
+	AppliedTime time.Time `json:"applied_time"`
 	// Recovery is measured only if the fault has a MaxRecovery.
 	Recovery Seconds `json:"recovery_seconds"`
 }
@@ -159,6 +161,7 @@ func (t *timeline) executeFault(ctx context.Context, index int, round *protocol.
 	if err := t.startFault(ctx, fault, round.Number); err != nil {
 		return err
 	}
+	event.AppliedTime = time.Now()
 	if len(fault.nodes) > 0 || fault.Action == ActionSetRetention {
 		defer t.log.record(Event{Fault: event})
 	}
@@ -189,9 +192,7 @@ func (t *timeline) resolveTargets(ctx context.Context, fault *activeFault) {
 	if fault.IsLeader {
 		depots = t.findLeader(ctx)
 	}
-	for _, depotIndex := range depots {
-		fault.depots = fault.depots.Add(depotIndex)
-	}
+	fault.depots = newDepotSet(depots)
 	fault.nodes = t.selectNodes(fault.Fault, depots)
 }
 
