@@ -43,12 +43,11 @@ type aggregation struct {
 
 func newAggregation(publisher *Publisher, snapshot *chain.Snapshot, accumulator *accumulator) *aggregation {
 	a := &aggregation{
-		Publisher: publisher, snapshot: snapshot, manifestHash: snapshot.State.Round.Manifest,
+		Publisher: publisher, self: accumulator.self, snapshot: snapshot, manifestHash: snapshot.State.Round.Manifest,
 		schema: &snapshot.Config.Schema, accumulator: accumulator, sets: map[protocol.DepotSet]*holderSet{},
 		temporarySums: semaphore.NewWeighted(maxTemporarySums),
 		finished:      make(chan struct{}), encodedSums: map[protocol.DepotSet][]byte{},
 	}
-	a.self, _ = publisher.config.Peers.GetSelf()
 	for _, update := range snapshot.Manifest.ListIncludedUpdates() {
 		set := a.sets[update.Holders]
 		if set == nil {

@@ -107,15 +107,20 @@ func restartOnChange[K comparable](ctx context.Context, ledger *mirror.Mirror, g
 
 // processRound works on the round of snapshot. ctx ends with that round.
 func (p *Publisher) processRound(ctx context.Context, snapshot *chain.Snapshot) {
+	// Keys change only when a round opens. A new or retired store has no part in the round.
+	self, isMember := p.config.Peers.GetSelf()
+	if !isMember {
+		return
+	}
 	round := getRoundNumber(snapshot)
-	running := newAccumulator(p, round, &snapshot.Config.Schema)
+	running := newAccumulator(p, self, round, &snapshot.Config.Schema)
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { running.run(ctx) })
 	cutoff, err := p.config.Mirror.WaitForSnapshot(ctx, func(next *chain.Snapshot) bool {
 		return next.Manifest != nil && getRoundNumber(next) == round
 	})
-	if _, isMember := p.config.Peers.GetSelf(); err != nil || !isMember {
+	if err != nil {
 		return
 	}
 	current := newAggregation(p, cutoff, running)

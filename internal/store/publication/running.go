@@ -12,6 +12,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/aggregate"
 	"github.com/ciderlane/fedledger/internal/blobfiles"
 	"github.com/ciderlane/fedledger/internal/notify"
+	"github.com/ciderlane/fedledger/internal/store/peers"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -28,6 +29,7 @@ type runningSum struct {
 // keeps nothing on disk: after a restart it reads the round's blobs again.
 type accumulator struct {
 	publisher *Publisher
+	self      peers.Peer
 	round     uint64
 	schema    *protocol.Schema
 	// complete is closed when every update up to the cutoff has been processed.
@@ -37,9 +39,9 @@ type accumulator struct {
 	sums  map[protocol.DepotSet]*runningSum
 }
 
-func newAccumulator(publisher *Publisher, round uint64, schema *protocol.Schema) *accumulator {
+func newAccumulator(publisher *Publisher, self peers.Peer, round uint64, schema *protocol.Schema) *accumulator {
 	return &accumulator{
-		publisher: publisher, round: round, schema: schema,
+		publisher: publisher, self: self, round: round, schema: schema,
 		complete: make(chan struct{}), sums: map[protocol.DepotSet]*runningSum{},
 	}
 }
@@ -67,7 +69,6 @@ func (a *accumulator) run(ctx context.Context) {
 
 // forwardCertificates sends the certificates of the included updates that this depot holds.
 func (a *accumulator) forwardCertificates(ctx context.Context, certificates chan<- *protocol.AvailabilityCertificate) {
-	self, _ := a.publisher.config.Peers.GetSelf()
 	for processedCount := 0; ; {
 		view, changed := a.publisher.config.Mirror.Watch()
 		round := &view.Snapshot.State.Round
@@ -76,7 +77,7 @@ func (a *accumulator) forwardCertificates(ctx context.Context, certificates chan
 		}
 		for ; processedCount < len(view.Updates) && ctx.Err() == nil; processedCount++ {
 			update := &view.Updates[processedCount]
-			if update.Exclusion == nil && update.Certificate.Attestations.Signers.Contains(self.DepotIndex) {
+			if update.Exclusion == nil && update.Certificate.Attestations.Signers.Contains(a.self.DepotIndex) {
 				certificates <- update.Certificate
 			}
 		}
