@@ -70,11 +70,11 @@ type Client struct {
 	// failoverTimeout is zero if it follows the round period.
 	failoverTimeout time.Duration
 
-	transport *transport.Client
-	sources   *sourceSet
-	traffic   trafficCounter
-	clock     networkClock
-	link      linkMeter
+	transport        *transport.Client
+	sources          *sourceSet
+	traffic          trafficCounter
+	clock            networkClock
+	downlink, uplink linkMeter
 
 	// viewLock is held from reading view as the base of a change until the new view is stored.
 	viewLock *semaphore.Weighted

@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"runtime"
 	"testing"
 	"time"
 
@@ -42,6 +43,22 @@ func TestModelDownloadPassesTwoHostileDepots(t *testing.T) {
 			requireEqual(t, "accused honest depots", events.listAccusedDepots()&^0b11, 0)
 		})
 	}
+}
+
+func TestDownloadLeavesADepotThatStaysWithinTheBudget(t *testing.T) {
+	// SendSlowly needs about 10 s for this model, and the budget is 30 s.
+	network := mockstore.Start(t, mockstore.Options{Model: mockstore.NewModel(1000)})
+	var events eventLog
+	c := openSyncedClient(t, network, client.Options{FailoverTimeout: shortFailoverTimeout, Observer: func(event client.Event) {
+		if event.Kind == client.EventModel && event.DepotIndex < 2 {
+			t.Errorf("slow depot %d completed the download", event.DepotIndex)
+		}
+		events.recordEvent(event)
+	}})
+	setFaults(network.Stores[:2], mockstore.SendSlowly().RestrictTo("/v1/models/"))
+	_, err := c.GetModel(t.Context(), c.GetView().GetTrainingFile())
+	requireSuccess(t, err)
+	requireEqual(t, "accused depots", events.listAccusedDepots(), 0)
 }
 
 func TestDownloadResumesAtAnotherDepot(t *testing.T) {
@@ -223,4 +240,31 @@ func TestProposalNeedsThreeMatchingAnswers(t *testing.T) {
 	requireEqual(t, "number of depots with the model", depotCount, 6)
 	_, err = c.StageModel(ctx, proposal, model[1:])
 	testchain.RequireCode(t, err, protocol.CodeHashMismatch)
+}
+
+func TestEndlessObjectOccupiesBoundedMemory(t *testing.T) {
+	network := mockstore.Start(t, mockstore.Options{})
+	c := openSyncedClient(t, network, client.Options{FailoverTimeout: time.Minute})
+	setFaults(network.Stores[:1], func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
+		for chunk, err := make([]byte, 32<<10), error(nil); err == nil; {
+			_, err = writer.Write(chunk)
+		}
+	})
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	_, err := client.GetTypedObject[protocol.UnitRegistry](t.Context(), c, c.GetView().GetState().Units)
+	requireSuccess(t, err)
+	runtime.ReadMemStats(&after)
+	if allocatedBytes := after.TotalAlloc - before.TotalAlloc; allocatedBytes >= protocol.MaxObjectSize {
+		t.Fatalf("allocated %d bytes, expected less than the %d of the response", allocatedBytes, protocol.MaxObjectSize)
+	}
+}
+
+func TestLargeObjectIsReturnedWhole(t *testing.T) {
+	network := mockstore.Start(t, mockstore.Options{})
+	c, expected := openSyncedClient(t, network, client.Options{}), bytes.Repeat([]byte("object"), 3<<20)
+	setFaults(network.Stores[:], func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) { _, _ = writer.Write(expected) })
+	actual, err := c.GetObject(t.Context(), protocol.HashBytes(expected))
+	requireSuccess(t, err)
+	requireEqual(t, "hash", protocol.HashBytes(actual), protocol.HashBytes(expected))
 }

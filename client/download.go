@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/protocol"
@@ -109,12 +108,7 @@ func (d *download) requestRemainder(ctx context.Context, source source, limits *
 		if !slices.Contains(d.contributors, source) {
 			d.contributors = append(d.contributors, source)
 		}
-		startTime, startSize := time.Now(), d.size
-		err := d.appendBody(body)
-		if err == nil {
-			d.client.link.recordTransfer(d.size-startSize, time.Since(startTime))
-		}
-		return err
+		return d.appendBody(body)
 	})
 }
 
@@ -147,4 +141,14 @@ type memoryFile []byte
 func (f *memoryFile) WriteAt(data []byte, offset int64) (int, error) {
 	*f = append((*f)[:offset], data...)
 	return len(data), nil
+}
+
+// prefixFile keeps the first maxUnverifiedObjectSize bytes, and discards the rest.
+type prefixFile struct{ memoryFile }
+
+func (f *prefixFile) WriteAt(data []byte, offset int64) (int, error) {
+	if offset+int64(len(data)) > maxUnverifiedObjectSize {
+		return len(data), nil
+	}
+	return f.memoryFile.WriteAt(data, offset)
 }

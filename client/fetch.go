@@ -56,6 +56,9 @@ func fetchValue[T any](ctx context.Context, c *Client, sources []source, path st
 // failure may pass for RetryDuration, and for longer while a slow transfer makes progress.
 func (c *Client) trySources(ctx context.Context, sources []source, description string, try func(source, *timeouts) error) error {
 	startTime, limits := time.Now(), c.newTimeouts(ctx)
+	if len(sources) >= protocol.WeakQuorum {
+		limits.minRate = c.getMinDownloadRate()
+	}
 	failures := map[source]error{}
 	for passCount := 0; ; passCount++ {
 		var retrySources []source
@@ -119,7 +122,9 @@ func (c *Client) streamResponse(ctx context.Context, source source, limits *time
 		return monitor.endTransfer(err)
 	}
 	monitor.startTransfer(response.ContentLength)
-	err = consume(response, io.TeeReader(response.Body, monitor))
+	if err = consume(response, io.TeeReader(response.Body, monitor)); err == nil {
+		monitor.recordSuccess(&c.downlink)
+	}
 	_ = response.Body.Close() // The content is verified independently of the connection.
 	return monitor.endTransfer(err)
 }

@@ -11,12 +11,20 @@ import (
 
 // GetObject returns the encoded ledger object with hash.
 func (c *Client) GetObject(ctx context.Context, hash protocol.Hash) ([]byte, error) {
-	return c.fetchEncodedObject(ctx, c.sources.listForRead(), hash, protocol.MaxObjectSize)
+	var prefix prefixFile
+	transfer := &download{client: c, path: httpapi.FormatObjectPath(hash), expectedHash: hash, maxSize: protocol.MaxObjectSize, destination: &prefix}
+	if err := transfer.run(ctx, c.sources.listForRead(), func(*protocol.State) bool { return false }); err != nil {
+		return nil, err
+	}
+	if transfer.size <= maxUnverifiedObjectSize {
+		return prefix.memoryFile[:transfer.size], nil
+	}
+	return c.fetchEncodedObject(ctx, c.sources.listForRead(), hash, transfer.size)
 }
 
 // GetTypedObject returns the ledger object with hash, such as a protocol.UnitRegistry.
 func GetTypedObject[T any](ctx context.Context, c *Client, hash protocol.Hash) (*T, error) {
-	return fetchObject[T](ctx, c, c.sources.listForRead(), hash, protocol.MaxObjectSize)
+	return decodeObject[T](c.GetObject(ctx, hash))
 }
 
 func (c *Client) fetchEncodedObject(ctx context.Context, sources []source, hash protocol.Hash, maxSize int64) ([]byte, error) {
@@ -26,7 +34,10 @@ func (c *Client) fetchEncodedObject(ctx context.Context, sources []source, hash 
 }
 
 func fetchObject[T any](ctx context.Context, c *Client, sources []source, hash protocol.Hash, maxSize int64) (*T, error) {
-	data, err := c.fetchEncodedObject(ctx, sources, hash, maxSize)
+	return decodeObject[T](c.fetchEncodedObject(ctx, sources, hash, maxSize))
+}
+
+func decodeObject[T any](data []byte, err error) (*T, error) {
 	if err != nil {
 		return nil, err
 	}

@@ -16,6 +16,11 @@ const (
 	// defaultTransferBudget is the projected duration above which a transfer without a
 	// deadline moves to another source.
 	defaultTransferBudget = 30 * time.Second
+	// maxSlowdownFactor is how much slower than the link's measured rate a depot may be, in a
+	// transfer that outlasts the failover timeout.
+	maxSlowdownFactor = 4
+	// maxLinkAsymmetry is the assumed ratio of downlink to uplink rate before the first upload.
+	maxLinkAsymmetry = 8
 	// maxTimeoutDoublings limits the growth of both timeouts on a slow link.
 	maxTimeoutDoublings = 7
 	// maxProjectedDuration limits the budget that slow sources can obtain.
@@ -50,6 +55,9 @@ const (
 	// maxRosterSize and maxConfigSize limit those ledger objects.
 	maxRosterSize = 64 << 10
 	maxConfigSize = 1 << 20
+	// maxUnverifiedObjectSize limits the memory that an endless response to GetObject occupies.
+	// A larger object, a registry of over 300,000 units, is fetched twice: first for its size.
+	maxUnverifiedObjectSize = 16 << 20
 	// maxManifestSizePerUnit limits the bytes of a manifest for each sampled unit.
 	maxManifestSizePerUnit = 256 + 9*protocol.MaxGroupCount
 	// MaxEvidenceSize limits an evidence file and a receipt file.

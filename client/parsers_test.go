@@ -87,7 +87,7 @@ func TestDelayedHeadDoesNotLowerTheClock(t *testing.T) {
 }
 
 func TestBudgetFollowsOnlyTwoSlowDepots(t *testing.T) {
-	slowMinute, slowHour := &slowTransferError{time.Minute}, &slowTransferError{time.Hour}
+	slowMinute, slowHour := &slowTransferError{projectedDuration: time.Minute}, &slowTransferError{projectedDuration: time.Hour}
 	for name, test := range map[string]struct {
 		failures []error
 		expected time.Duration
@@ -108,6 +108,28 @@ func TestBudgetFollowsOnlyTwoSlowDepots(t *testing.T) {
 			t.Errorf("budget after %s is %v, expected %v", name, actual, test.expected)
 		}
 	}
+}
+
+func TestOnlyAComparisonOfThreeDepotsLowersTheMinimumRate(t *testing.T) {
+	const size = 4_000_000
+	var meter linkMeter
+	requireMinRate := func(situation string, actual, expected float64) {
+		t.Helper()
+		if actual != expected {
+			t.Errorf("minimum rate after %s is %v, expected %v", situation, actual, expected)
+		}
+	}
+	meter.recordTransfer(size, time.Second, &timeouts{})
+	meter.recordTransfer(size, 3*time.Second, &timeouts{})
+	limits := &timeouts{minRate: meter.getMinRate(0)}
+	limits.recordFailure(&slowTransferError{bytesPerSecond: 400_000})
+	requireMinRate("a slower transfer and one slow depot", limits.minRate, 1_000_000)
+	limits.recordFailure(&slowTransferError{bytesPerSecond: 100})
+	requireMinRate("two slow depots", limits.minRate, 100_000)
+	meter.recordTransfer(size, 20*time.Second, limits)
+	requireMinRate("the transfer at the third depot", meter.getMinRate(0), 100_000)
+	limits.recordFailure(&slowTransferError{})
+	requireMinRate("three slow depots", limits.minRate, 0)
 }
 
 func TestDepotWithManyStoresIsAskedOnceBeforeTheOthers(t *testing.T) {

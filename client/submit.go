@@ -63,7 +63,8 @@ func (c *Client) Submit(ctx context.Context, key *protocol.PrivateKey, update *U
 		s.limits.budget = max(s.limits.stall, timeLeft/protocol.WeakQuorum)
 		s.limits.stall = cmp.Or(c.failoverTimeout, min(maxFailoverTimeout, s.limits.budget))
 	}
-	s.limits.extendForSlowLink(c.link.estimateDuration(update.Size))
+	s.limits.minRate = c.getMinUploadRate()
+	s.limits.extendForSlowLink(max(c.downlink.estimateDuration(update.Size), c.uplink.estimateDuration(update.Size)))
 	var offerContext context.Context
 	offerContext, s.cancel = context.WithCancel(ctx)
 	s.offerToDepots(offerContext)

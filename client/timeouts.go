@@ -13,8 +13,11 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// slowTransferError cancels a transfer that would exceed its budget.
-type slowTransferError struct{ projectedDuration time.Duration }
+// slowTransferError cancels a transfer that would exceed its budget, or is below the minimum rate.
+type slowTransferError struct {
+	projectedDuration time.Duration
+	bytesPerSecond    float64
+}
 
 func (e *slowTransferError) Error() string {
 	return fmt.Sprintf("transfer is too slow: it would take %v", e.projectedDuration.Round(time.Millisecond))
@@ -37,6 +40,11 @@ type timeouts struct {
 	projections []time.Duration
 	// firstExtension is added to budget until an attempt times out.
 	firstExtension time.Duration
+	// minRate is the lowest rate, in bytes per second, of a transfer that outlasts stall. With
+	// budget alone, a hostile depot could make every transfer take that long.
+	minRate float64
+	// fastestSlowRate is the highest rate of the attempts that were too slow.
+	fastestSlowRate float64
 }
 
 func (c *Client) getRoundPeriod() time.Duration {
@@ -58,7 +66,7 @@ func (c *Client) newTimeouts(ctx context.Context) *timeouts {
 }
 
 // extendForSlowLink lets the first attempt take expectedDuration with some slack, but at most
-// twice the budget, because a hostile depot may have caused that measurement.
+// twice the budget, because the depot of that attempt may be hostile.
 func (t *timeouts) extendForSlowLink(expectedDuration time.Duration) {
 	t.firstExtension = min(t.budget, max(0, addSlack(expectedDuration)-t.budget))
 }
@@ -77,11 +85,17 @@ func (t *timeouts) recordFailure(err error) {
 		t.stall, t.budget = max(t.stall, min(2*t.stall, 4*maxFailoverTimeout)), 2*t.budget
 	}
 	if slow, isSlow := errors.AsType[*slowTransferError](err); isSlow {
-		if t.projections = append(t.projections, slow.projectedDuration); len(t.projections) == protocol.MaxFaultyDepots {
-			t.budget = max(t.budget, addSlack(slices.Min(t.projections)))
+		t.projections, t.fastestSlowRate = append(t.projections, slow.projectedDuration), max(t.fastestSlowRate, slow.bytesPerSecond)
+		if len(t.projections) == protocol.MaxFaultyDepots {
+			t.budget, t.minRate = max(t.budget, addSlack(slices.Min(t.projections))), min(t.minRate, t.fastestSlowRate/maxSlowdownFactor)
+		} else if t.hasComparedDepots() {
+			t.minRate = 0
 		}
 	}
 }
+
+// hasComparedDepots reports whether the current attempt follows two that were too slow.
+func (t *timeouts) hasComparedDepots() bool { return len(t.projections) >= protocol.MaxFaultyDepots }
 
 func (t *timeouts) canGrow() bool {
 	return t.expiryCount <= protocol.MaxFaultyDepots+maxTimeoutDoublings
@@ -91,8 +105,8 @@ func isTimeout(err error) bool {
 	return errors.Is(err, transport.ErrStalled) || errors.Is(err, errNoReceipt) || isTooSlow(err)
 }
 
-// progressMonitor cancels a transfer that will exceed its budget at its average rate. The
-// transport detects stalls; this detects a source that sends or reads a few bytes at a time.
+// progressMonitor cancels a transfer whose average rate is below the minimum or will exceed its
+// budget. The transport detects stalls; this detects a source that sends or reads slowly.
 type progressMonitor struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
@@ -122,11 +136,12 @@ func (m *progressMonitor) checkProgress() {
 		return
 	}
 	projectedSeconds := time.Since(m.startTime).Seconds()
+	rate := float64(transferredSize) / projectedSeconds
 	if transferredSize > 0 && expectedSize > 0 {
 		projectedSeconds *= float64(expectedSize) / float64(transferredSize)
 	}
-	if projectedSeconds > (m.limits.budget + m.limits.firstExtension).Seconds() {
-		m.cancel(&slowTransferError{time.Duration(min(projectedSeconds, maxProjectedDuration.Seconds()) * float64(time.Second))})
+	if projectedSeconds > (m.limits.budget+m.limits.firstExtension).Seconds() || rate < m.limits.minRate {
+		m.cancel(&slowTransferError{time.Duration(min(projectedSeconds, maxProjectedDuration.Seconds()) * float64(time.Second)), rate})
 		return
 	}
 	m.timer.Store(time.AfterFunc(m.limits.stall, m.checkProgress))
@@ -144,25 +159,13 @@ func (m *progressMonitor) endTransfer(err error) error {
 	return err
 }
 
+// recordSuccess passes the rate of a complete transfer to meter.
+func (m *progressMonitor) recordSuccess(meter *linkMeter) {
+	meter.recordTransfer(m.transferredSize.Load(), time.Since(m.startTime), &m.limits)
+}
+
 // Write counts data as transferred.
 func (m *progressMonitor) Write(data []byte) (int, error) {
 	m.transferredSize.Add(int64(len(data)))
 	return len(data), nil
-}
-
-// linkMeter remembers the rate of the latest large transfer. It is safe for concurrent use.
-type linkMeter struct{ bytesPerSecond atomic.Int64 }
-
-func (l *linkMeter) recordTransfer(size int64, duration time.Duration) {
-	if size >= minMeasuredSize && duration > 0 {
-		l.bytesPerSecond.Store(int64(float64(size) / duration.Seconds()))
-	}
-}
-
-// estimateDuration returns zero if nothing was measured.
-func (l *linkMeter) estimateDuration(size int64) time.Duration {
-	if rate := l.bytesPerSecond.Load(); rate > 0 {
-		return time.Duration(size) * time.Second / time.Duration(rate)
-	}
-	return 0
 }

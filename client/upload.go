@@ -91,6 +91,8 @@ func (s *submission) sendRemainder(ctx context.Context, store source, header htt
 		_ = response.Body.Close() // Only the receipt is trusted.
 		if response.Header.Get(httpapi.HeaderUploadOffset) != strconv.FormatInt(s.update.Size, 10) {
 			err = errors.New("store acknowledged an incomplete upload")
+		} else if body.sentTime.Load() != nil {
+			body.monitor.recordSuccess(&s.client.uplink)
 		}
 	}
 	s.sentBytes[store.depotIndex] += body.monitor.transferredSize.Load()
