@@ -198,7 +198,10 @@ func (u *simulatedUnit) contributeUpdate(ctx context.Context, view *client.View,
 		return err
 	}
 	if random.Float64() < config.FinishBeforeDeadlineFraction {
-		_ = notify.WaitForDuration(ctx, u.client.GetTimeLeft()-config.FinishBeforeDeadlineSeconds.drawDuration(random))
+		// An abandoned round ends before its deadline.
+		delayContext, cancel := context.WithTimeout(ctx, u.client.GetTimeLeft()-config.FinishBeforeDeadlineSeconds.drawDuration(random))
+		u.waitOffline(delayContext, event.Round)
+		cancel()
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)

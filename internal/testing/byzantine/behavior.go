@@ -40,6 +40,7 @@ const (
 	WrongBytes       Behavior = "wrong_bytes"
 	SlowSend         Behavior = "slow_send"
 	SlowRead         Behavior = "slow_read"
+	Throttle         Behavior = "throttle"
 	WrongNorms       Behavior = "wrong_norms"
 	WrongSums        Behavior = "wrong_sums"
 	WorstHolders     Behavior = "worst_holders"
@@ -71,7 +72,7 @@ const (
 var (
 	DepotBehaviors = []Behavior{
 		Equivocate, Censor, DelayProposals, WithholdProposals, ShiftTime, WithholdVotes, FloodPeers,
-		Discard, NeverForward, NeverAttest, WrongBytes, SlowSend, SlowRead, WrongNorms, WrongSums, WorstHolders,
+		Discard, NeverForward, NeverAttest, WrongBytes, SlowSend, SlowRead, Throttle, WrongNorms, WrongSums, WorstHolders,
 		StaleResponses, ForgedResponses, CorruptResponses, EndlessResponses,
 	}
 	UnitBehaviors = []Behavior{CraftedValues, OldEnvelope, OldContent, TwoUpdates, FalseHistory, ConnectionFlood, RequestFlood}

@@ -13,6 +13,9 @@ const (
 	// A slow transfer moves slowChunkSize bytes per slowInterval, which no stall timeout detects.
 	slowChunkSize = 64
 	slowInterval  = 100 * time.Millisecond
+	// A throttled blob takes a round period divided by throttleDivisor, which is within the
+	// third that a client grants a transfer.
+	throttleDivisor = 4
 	// endlessChunkSize is the size of one write of an endless response.
 	endlessChunkSize = 32 << 10
 )

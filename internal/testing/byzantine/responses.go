@@ -2,12 +2,14 @@ package byzantine
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/ciderlane/fedledger/internal/checkpoint"
 	"github.com/ciderlane/fedledger/internal/httpapi"
@@ -19,7 +21,7 @@ import (
 
 // selectReadBehavior chooses the behavior for a GET of path, or "" for an honest response.
 func (s *store) selectReadBehavior(path string) Behavior {
-	candidates := []Behavior{SlowSend, CorruptResponses, EndlessResponses}
+	candidates := []Behavior{SlowSend, Throttle, CorruptResponses, EndlessResponses}
 	switch {
 	case strings.Contains(path, "/blobs/") && s.isEnabled(Discard):
 		return Discard
@@ -51,7 +53,7 @@ func (s *store) serveRead(inner http.Handler, writer http.ResponseWriter, reques
 			_, err = writer.Write(chunk)
 		}
 		return nil
-	case SlowSend, CorruptResponses, WrongSums:
+	case SlowSend, Throttle, CorruptResponses, WrongSums:
 		writer = &tamperingWriter{ResponseWriter: writer, store: s, ctx: request.Context(), behavior: behavior}
 	default:
 	}
@@ -98,7 +100,7 @@ func (s *store) forgeHead(last protocol.HeaderProof) (_ *protocol.Head, err erro
 	return &protocol.Head{Checkpoint: protocol.SignedCheckpoint{Checkpoint: forged, Signatures: signatures}, Last: last}, err
 }
 
-// tamperingWriter applies SlowSend, CorruptResponses or WrongSums to the body of a response.
+// tamperingWriter applies SlowSend, Throttle, CorruptResponses or WrongSums to the body of a response.
 type tamperingWriter struct {
 	http.ResponseWriter
 	store    *store
@@ -115,7 +117,7 @@ func (w *tamperingWriter) Write(data []byte) (_ int, err error) {
 	}
 	w.store.record(w.behavior)
 	switch w.behavior {
-	case SlowSend:
+	case SlowSend, Throttle:
 		err = w.writeSlowly(data)
 	case WrongSums:
 		_, err = w.ResponseWriter.Write(w.store.falsifyAttestations(data))
@@ -128,14 +130,15 @@ func (w *tamperingWriter) Write(data []byte) (_ int, err error) {
 }
 
 func (w *tamperingWriter) writeSlowly(data []byte) error {
-	for chunk := range slices.Chunk(data, slowChunkSize) {
+	chunkSize := w.store.getChunkSize(w.behavior)
+	for chunk := range slices.Chunk(data, chunkSize) {
 		if _, err := w.ResponseWriter.Write(chunk); err != nil {
 			return err
 		}
 		if err := http.NewResponseController(w.ResponseWriter).Flush(); err != nil {
 			return err
 		}
-		if err := notify.WaitForDuration(w.ctx, slowInterval); err != nil {
+		if err := notify.WaitForDuration(w.ctx, computeDelay(len(chunk), chunkSize)); err != nil {
 			return err
 		}
 	}
@@ -165,17 +168,33 @@ func (s *store) falsifyAttestations(frames []byte) (falsified []byte) {
 	return falsified
 }
 
+// getChunkSize returns the bytes that a transfer with behavior moves per slowInterval.
+func (s *store) getChunkSize(behavior Behavior) int {
+	if behavior != Throttle {
+		return slowChunkSize
+	}
+	config := s.config.Config
+	return 1 + int(float64(config.Schema.GetBlobSize())*throttleDivisor*slowInterval.Seconds()/config.Parameters.RoundPeriod.ToDuration().Seconds())
+}
+
+func computeDelay(size, chunkSize int) time.Duration {
+	return slowInterval * time.Duration(size) / time.Duration(chunkSize)
+}
+
 // slowBody is a request body that is read at the rate of a slow transfer.
 type slowBody struct {
 	io.ReadCloser
-	ctx context.Context
+	ctx       context.Context
+	chunkSize int
+}
+
+func (s *store) newSlowBody(request *http.Request, behavior Behavior) *slowBody {
+	return &slowBody{ReadCloser: request.Body, ctx: request.Context(), chunkSize: s.getChunkSize(behavior)}
 }
 
 func (b *slowBody) Read(buffer []byte) (int, error) {
-	if err := notify.WaitForDuration(b.ctx, slowInterval); err != nil {
-		return 0, err
-	}
-	return b.ReadCloser.Read(buffer[:min(len(buffer), slowChunkSize)])
+	size, err := b.ReadCloser.Read(buffer[:min(len(buffer), b.chunkSize)])
+	return size, cmp.Or(err, notify.WaitForDuration(b.ctx, computeDelay(size, b.chunkSize)))
 }
 
 // corruptBody changes one bit in each read of a request body.

@@ -18,7 +18,7 @@ import (
 )
 
 // uploadBehaviors are the behaviors of an entry store.
-var uploadBehaviors = []Behavior{NeverForward, SlowRead, WrongBytes, WorstHolders}
+var uploadBehaviors = []Behavior{NeverForward, SlowRead, Throttle, WrongBytes, WorstHolders}
 
 // store wraps the handlers and the requests of a real store. It always answers liveness
 // probes, so that its peers keep using it.
@@ -65,16 +65,16 @@ func (s *store) serveUpload(inner http.Handler, writer http.ResponseWriter, requ
 		writer.Header().Set(httpapi.HeaderUploadOffset, strconv.Itoa(s.config.Config.Schema.GetBlobSize()))
 		writer.WriteHeader(http.StatusNoContent)
 		return nil
-	case behavior == SlowRead && request.Method == http.MethodPatch:
+	case (behavior == SlowRead || behavior == Throttle) && request.Method == http.MethodPatch:
 		s.record(behavior)
-		request.Body = &slowBody{ReadCloser: request.Body, ctx: request.Context()}
+		request.Body = s.newSlowBody(request, behavior)
 	}
 	inner.ServeHTTP(writer, request)
 	return nil
 }
 
 func (s *store) serveOffer(inner http.Handler, writer http.ResponseWriter, request *http.Request) error {
-	behavior := s.selectBehavior(s.offerCount.Add(1), Discard, NeverAttest, WrongNorms, SlowRead)
+	behavior := s.selectBehavior(s.offerCount.Add(1), Discard, NeverAttest, WrongNorms, SlowRead, Throttle)
 	if behavior != "" {
 		s.record(behavior)
 	}
@@ -85,8 +85,8 @@ func (s *store) serveOffer(inner http.Handler, writer http.ResponseWriter, reque
 		_, err := io.Copy(io.Discard, request.Body)
 		<-request.Context().Done()
 		return err
-	case SlowRead:
-		request.Body = &slowBody{ReadCloser: request.Body, ctx: request.Context()}
+	case SlowRead, Throttle:
+		request.Body = s.newSlowBody(request, behavior)
 	default:
 	}
 	inner.ServeHTTP(writer, request)

@@ -46,7 +46,7 @@ const (
 	conditionsPollInterval = 10 * time.Millisecond
 	// recoveryPollInterval is the resolution of a recovery time.
 	recoveryPollInterval = 50 * time.Millisecond
-	// agreementTimeout limits the wait for all stores to prove the last round.
+	// agreementTimeout limits the wait for all stores and units to prove the last round.
 	agreementTimeout = time.Minute
 	// monitoringTimeout and maxMetricsSize limit a request to the monitoring listener of a node.
 	monitoringTimeout = time.Second

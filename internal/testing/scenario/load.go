@@ -61,6 +61,18 @@ func (l *loadShard) run(ctx context.Context, reader *client.Client, onReady func
 	defer stopFleet()
 	fleetConfig := l.buildShardConfig(l.Fleet.UnitCount, "unit")
 	fleetConfig.OnReady = onReady
+	var uploads uploadTracker
+	observeClient := fleetConfig.Observer
+	fleetConfig.Observer = func(unitIndex int, event client.Event) {
+		observeClient(unitIndex, event)
+		if event.Kind == client.EventSubmit {
+			uploads.startUpload(unitIndex, event.Round)
+		}
+	}
+	fleetConfig.OnEvent = func(event fleet.Event) {
+		l.log.record(Event{Unit: &event})
+		uploads.endUpload(event.UnitIndex)
+	}
 	group.Go(func() error { return l.runCompromisedUnits(fleetContext, fleetConfig.SourceAddresses) })
 	startFleet := sync.OnceFunc(func() { group.Go(func() error { return fleet.Run(fleetContext, fleetConfig) }) })
 	if l.Catchup.UnitCount == 0 {
@@ -74,7 +86,12 @@ func (l *loadShard) run(ctx context.Context, reader *client.Client, onReady func
 	}
 	group.Go(func() error {
 		defer stopFleet()
+		var lastRound uint64
 		err := l.followSchedule(ctx, reader, scheduleHandlers{
+			onFinish: func(_ int, summary *protocol.Summary) error {
+				lastRound = summary.Round
+				return nil
+			},
 			onOpen: func(ordinal int, view *client.View) error {
 				startFleet()
 				if l.storm != nil && ordinal == l.Catchup.Round {
@@ -86,6 +103,9 @@ func (l *loadShard) run(ctx context.Context, reader *client.Client, onReady func
 		})
 		if err == nil {
 			err = notify.WaitForDuration(ctx, l.getDrainDuration())
+		}
+		if err == nil {
+			err = uploads.waitForRound(ctx, lastRound)
 		}
 		return err
 	})

@@ -57,7 +57,7 @@ func (t *timeline) waitForRecovery(ctx context.Context, fault *activeFault, endT
 	})
 	for _, node := range fault.nodes {
 		if err == nil && slices.Contains([]Action{ActionWipe, ActionRestore, ActionCorruptBlobs}, fault.Action) {
-			err = t.waitForNode(ctx, node)
+			err = t.waitForNode(ctx, reader, node)
 		}
 	}
 	if err != nil {
@@ -66,18 +66,21 @@ func (t *timeline) waitForRecovery(ctx context.Context, fault *activeFault, endT
 	return nil
 }
 
-func (t *timeline) waitForNode(ctx context.Context, node devnet.Node) error {
+func (t *timeline) waitForNode(ctx context.Context, reader *client.Client, node devnet.Node) error {
 	err := retryUntilSuccess(ctx, func() error {
 		_, err := t.fetchMonitoring(ctx, node, daemon.PathReadiness)
 		return err
 	})
 	for _, summary := range slices.Backward(t.listSummaries()) {
-		if err != nil || node.Role != devnet.RoleStore || summary.Round < t.reader.GetView().GetState().BlobsRetainedFrom {
+		if err != nil || node.Role != devnet.RoleStore || summary.Round < reader.GetView().GetState().BlobsRetainedFrom {
 			break
 		}
 		err = retryUntilSuccess(ctx, func() error {
-			manifest, err := t.reader.GetManifest(ctx, summary.Round)
-			if err != nil || summary.Round < t.reader.GetView().GetState().BlobsRetainedFrom {
+			if result, err := reader.Sync(ctx); err != nil || summary.Round < result.View.GetState().BlobsRetainedFrom {
+				return err
+			}
+			manifest, err := reader.GetManifest(ctx, summary.Round)
+			if err != nil {
 				return err
 			}
 			return t.checkReplicas(node, manifest)
