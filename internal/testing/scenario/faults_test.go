@@ -89,7 +89,7 @@ func TestPartitionLosesTheSameDirectionAtBothEnds(t *testing.T) {
 func TestFaultWithoutEffectIsAViolation(t *testing.T) {
 	merger := newMerger(requireScenario(t, `faults = [
 		{ action = "byzantine", round = 1, depots = [0], behaviors = ["censor", "discard"] },
-		{ action = "kill", round = 1, leader = true },
+		{ action = "kill", round = 1, depots = [1] },
 	]`))
 	merger.report.Faults = []*FaultEvent{{Index: 0}}
 	merger.report.addActivations(map[byzantine.Behavior]uint64{byzantine.Censor: 1})
