@@ -1,0 +1,126 @@
+//go:build external
+
+package mutation
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"testing"
+
+	"github.com/ciderlane/fedledger/internal/testing/scenario"
+)
+
+// simulationSeedCount is the number of seeds within which the simulation must find each bug.
+const simulationSeedCount = "600"
+
+// runSlots limits the concurrent runs, each of which has 17 processes.
+var runSlots = make(chan struct{}, 8)
+
+func waitForRunSlot(t *testing.T) {
+	t.Parallel()
+	runSlots <- struct{}{}
+	t.Cleanup(func() { <-runSlots })
+}
+
+// writeOverlay returns the flag with which the go command builds the mutated product.
+func (m mutation) writeOverlay(t *testing.T) string {
+	t.Helper()
+	directory, overlayPaths := t.TempDir(), map[string]string{}
+	writeFile := func(name string, content []byte) string {
+		path := filepath.Join(directory, name)
+		if err := os.WriteFile(path, content, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		return path
+	}
+	for path, content := range m.applyReplacements(t) {
+		overlayPaths[path] = writeFile(fmt.Sprintf("%d.go", len(overlayPaths)), []byte(content))
+	}
+	overlay, err := json.Marshal(map[string]any{"Replace": overlayPaths})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return "-overlay=" + writeFile("overlay.json", overlay)
+}
+
+// buildExecutable runs a go command that takes -o. A mutation that does not compile is not detected.
+func (m mutation) buildExecutable(t *testing.T, packagePath string, arguments ...string) string {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "executable")
+	command := exec.CommandContext(t.Context(), "go", append(arguments, m.writeOverlay(t), "-o", path, packagePath)...)
+	command.Dir = repositoryRoot
+	if output, err := command.CombinedOutput(); err != nil {
+		t.Fatalf("build of %s: %v\n%s", packagePath, err, output)
+	}
+	return path
+}
+
+func (m mutation) runScenario(t *testing.T) *scenario.Report {
+	t.Helper()
+	executable := m.buildExecutable(t, "./cmd/fedledger-bench", "build")
+	var stdout, stderr bytes.Buffer
+	command := exec.CommandContext(t.Context(), executable, "run", filepath.Join("testdata", m.scenario), "--json", "--directory", t.TempDir())
+	command.Stdout, command.Stderr = &stdout, &stderr
+	exitErr := command.Run()
+	lines := bytes.Split(bytes.TrimSpace(stdout.Bytes()), []byte("\n"))
+	var report scenario.Report
+	if err := json.Unmarshal(lines[len(lines)-1], &report); err != nil {
+		t.Fatalf("the run ended with %v and without a report: %v\n%s%s", exitErr, err, &stdout, &stderr)
+	}
+	return &report
+}
+
+func TestExternalMutationsAreDetected(t *testing.T) {
+	isControlled := map[string]bool{}
+	for _, mutant := range mutations {
+		if mutant.simulationFailure != "" {
+			t.Run("simulation/"+mutant.name, mutant.requireSimulationFailure)
+		}
+		if mutant.scenario == "" {
+			continue
+		}
+		t.Run("history/"+mutant.name, mutant.requireViolations)
+		if !isControlled[mutant.scenario] {
+			isControlled[mutant.scenario] = true
+			t.Run("control/"+mutant.scenario, mutation{scenario: mutant.scenario}.requireNoViolation)
+		}
+	}
+}
+
+func (m mutation) requireViolations(t *testing.T) {
+	waitForRunSlot(t)
+	report := m.runScenario(t)
+	counts := report.PromiseCheck.ViolationCounts
+	t.Logf("%d violations, of which the history checker found %v", report.ViolationCount, counts)
+	for _, rule := range m.rules {
+		if counts[rule] == 0 {
+			t.Errorf("rule %q was not violated; the violations are %q", rule, report.Violations)
+		}
+	}
+}
+
+// requireNoViolation shows that the mutations, not their scenario, cause the violations.
+func (m mutation) requireNoViolation(t *testing.T) {
+	waitForRunSlot(t)
+	if report := m.runScenario(t); len(report.PromiseCheck.ViolationCounts) > 0 || report.PromiseCheck.ReceiptCount == 0 {
+		t.Errorf("the unchanged product has %d receipts and the violations %q", report.PromiseCheck.ReceiptCount, report.Violations)
+	}
+}
+
+// requireSimulationFailure needs no control, because CI runs the same seeds on the unchanged product.
+func (m mutation) requireSimulationFailure(t *testing.T) {
+	waitForRunSlot(t)
+	executable := m.buildExecutable(t, "./internal/testing/simulation", "test", "-c")
+	command := exec.CommandContext(t.Context(), executable, "-test.run", "^TestSeeds$", "-seed-count", simulationSeedCount)
+	command.Env = append(os.Environ(), "GOMAXPROCS=2") // The scenarios beside it run in real time.
+	output, err := command.CombinedOutput()
+	if err == nil || !regexp.MustCompile(m.simulationFailure).Match(output) {
+		t.Fatalf("the simulation ended with %v, expected a failure that matches %q:\n%s", err, m.simulationFailure, output)
+	}
+	t.Logf("%s: %s", regexp.MustCompile(`\d+ seeds, \d+ failed`).Find(output), regexp.MustCompile(`seed \d+.*`).Find(output))
+}

@@ -1,0 +1,160 @@
+package mutation
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/ciderlane/fedledger/internal/testing/history"
+)
+
+const repositoryRoot = "../../.."
+
+// replacement changes the only occurrence of old in the file at path.
+type replacement struct{ path, old, new string }
+
+// mutation is a seeded bug with the tests that must detect it.
+type mutation struct {
+	name         string
+	replacements []replacement
+	// A run of the file scenario in testdata must violate all of rules.
+	scenario string
+	rules    []history.Rule
+	// The seeds of the simulation must fail with a message that matches simulationFailure.
+	simulationFailure string
+}
+
+var mutations = []mutation{
+	{
+		name:              "quorum_of_four",
+		replacements:      []replacement{{"protocol/limits.go", "Quorum = DepotCount - MaxFaultyDepots\n", "Quorum = 4\n"}},
+		scenario:          "no-quorum.toml",
+		rules:             []history.Rule{history.RuleQuorum, history.RuleStall},
+		simulationFailure: "fork at height",
+	},
+	{
+		name: "attestation_without_fsync",
+		replacements: []replacement{
+			{"internal/blobfiles/partial.go", "errors.Join(p.file.SyncData(), p.file.Close())", "errors.Join(p.file.Close())"},
+		},
+		scenario: "power-loss.toml",
+		rules:    []history.Rule{history.RuleContent},
+	},
+	{
+		name: "attestation_without_directory_fsync",
+		replacements: []replacement{
+			{"internal/blobfiles/round.go", "return state.directorySyncs.waitForSync(directory.Sync)", "return nil"},
+		},
+		scenario: "power-loss.toml",
+		rules:    []history.Rule{history.RuleContent},
+	},
+	{
+		name: "retained_blobs_deleted",
+		replacements: []replacement{
+			{"internal/blobfiles/store.go", "s.closeRounds(manifest.Round)\n", "s.closeRounds(manifest.Round)\n_ = s.DeleteRound(max(manifest.Round, 2) - 2)\n"},
+		},
+		scenario: "hostile.toml",
+		rules:    []history.Rule{history.RuleContent},
+	},
+	{
+		name: "cutoff_by_local_clock",
+		replacements: []replacement{
+			{"internal/chain/chain.go", "type Chain struct {\n", "type Chain struct {\nLocalTime protocol.Timestamp\n"},
+			{"internal/chain/entries.go", "time >= parent.State.Round.Deadline", "c.LocalTime >= parent.State.Round.Deadline"},
+			{"internal/validator/engine/engine.go", "e.ready.Wakeup = consensus.Never\n", "e.ready.Wakeup = consensus.Never\ne.chain.LocalTime = now.Wall\n"},
+		},
+		simulationFailure: "timeout of .* expired|fork at height",
+	},
+	{
+		name: "cutoff_by_parent_time",
+		replacements: []replacement{
+			{"internal/chain/entries.go", "time >= parent.State.Round.Deadline", "parent.Header.Time >= parent.State.Round.Deadline"},
+		},
+		scenario: "hostile.toml",
+		rules:    []history.Rule{history.RuleCutoff},
+	},
+	{
+		name: "commit_vote_after_timeout_vote",
+		replacements: []replacement{
+			{"internal/consensus/signer.go", "return b[protocol.VoteTimeout]", "return nil"},
+		},
+		simulationFailure: "a commit vote and a timeout vote",
+	},
+	{
+		name: "vote_without_record",
+		replacements: []replacement{
+			{"internal/validator/engine/engine.go", "e.ready.Records = append(e.ready.Records, protocol.Encode(record))", "_ = record"},
+		},
+		simulationFailure: "which is not on its disk",
+	},
+	{
+		name: "no_abstention_after_lost_disk",
+		replacements: []replacement{
+			{"internal/validator/engine/restart.go", "AbstainThrough: lastHeight}", "AbstainThrough: 0}"},
+		},
+		simulationFailure: "signs vote .* after one for block|a commit vote and a timeout vote",
+	},
+	{
+		name:         "client_accepts_older_head",
+		replacements: []replacement{{"client/sync.go", "base: c.GetView()}", "base: nil}"}},
+		scenario:     "hostile.toml",
+		rules:        []history.Rule{history.RuleMonotonicHeight},
+	},
+	{
+		name:         "client_forgets_checkpoint_on_restart",
+		replacements: []replacement{{"client/storage.go", "c.publishView(view)\n\treturn nil\n}\n\nfunc parseStateFile", "_ = view\n\treturn nil\n}\n\nfunc parseStateFile"}},
+		scenario:     "hostile.toml",
+		rules:        []history.Rule{history.RuleMonotonicHeight},
+	},
+	{
+		name:         "replay_rule_dropped",
+		replacements: []replacement{{"internal/round/exclusion.go", "replays[envelope.Blob]; isReplayed {", "replays[envelope.Blob]; isReplayed && false {"}},
+		scenario:     "hostile.toml",
+		rules:        []history.Rule{history.RuleExclusion},
+	},
+	{
+		name:         "wrong_divisor",
+		replacements: []replacement{{"internal/aggregate/optimizer.go", "int(parameters.MinUpdates)", "int(parameters.SampleSize)"}},
+		scenario:     "hostile.toml",
+		rules:        []history.Rule{history.RuleModel},
+	},
+	{
+		name:         "min_updates_ignored",
+		replacements: []replacement{{"internal/chain/rounds.go", "UpdateCount < b.next.Config.Parameters.MinUpdates", "UpdateCount == 0"}},
+		scenario:     "too-few-updates.toml",
+		rules:        []history.Rule{history.RuleOutcome},
+	},
+}
+
+// applyReplacements returns the mutated content of each changed file by its absolute path.
+func (m mutation) applyReplacements(t *testing.T) map[string]string {
+	t.Helper()
+	contents := map[string]string{}
+	for _, replacement := range m.replacements {
+		path, err := filepath.Abs(filepath.Join(repositoryRoot, replacement.path))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, isRead := contents[path]; !isRead {
+			original, err := os.ReadFile(path)
+			if err != nil {
+				t.Fatal(err)
+			}
+			contents[path] = string(original)
+		}
+		if count := strings.Count(contents[path], replacement.old); count != 1 {
+			t.Fatalf("%s holds %q %d times, expected once; update the mutation %s", replacement.path, replacement.old, count, m.name)
+		}
+		contents[path] = strings.Replace(contents[path], replacement.old, replacement.new, 1)
+	}
+	return contents
+}
+
+func TestEveryMutationApplies(t *testing.T) {
+	for _, mutation := range mutations {
+		if len(mutation.applyReplacements(t)) == 0 || len(mutation.rules) == 0 && mutation.simulationFailure == "" {
+			t.Errorf("mutation %s lacks a replacement or a detector", mutation.name)
+		}
+	}
+}
