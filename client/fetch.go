@@ -87,6 +87,25 @@ func (c *Client) trySources(ctx context.Context, sources []source, description s
 	}
 }
 
+// RetryWhileUnavailable repeats operation, with a backoff, while it fails with ErrUnavailable. A
+// single read gives up at once if no source accepts a connection; this outlasts such an outage.
+// When ctx ends first, the error matches its cause and describes the last failure.
+func RetryWhileUnavailable(ctx context.Context, operation func() error) error {
+	var lastErr error
+	for failureCount := 0; ; failureCount++ {
+		err := operation()
+		if !errors.Is(err, ErrUnavailable) {
+			return err
+		}
+		if lastErr == nil || ctx.Err() == nil {
+			lastErr = err
+		}
+		if notify.WaitForDuration(ctx, computeBackoff(failureCount, maxBackoff)) != nil {
+			return fmt.Errorf("%w; last failure: %w", context.Cause(ctx), lastErr)
+		}
+	}
+}
+
 // errInterrupted marks a response that began and then failed.
 var errInterrupted = errors.New("response was interrupted")
 

@@ -3,9 +3,7 @@ package devnet
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
-	"time"
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/daemon"
@@ -67,19 +65,5 @@ func FollowRounds(ctx context.Context, reader *client.Client, onRound func(*clie
 		if isDone, err := onRound(result); isDone || err != nil {
 			return err
 		}
-	}
-}
-
-// RetryWhileUnavailable repeats operation while it fails with client.ErrUnavailable.
-func RetryWhileUnavailable(ctx context.Context, operation func() error) error {
-	for {
-		err := operation()
-		if err != nil && ctx.Err() != nil {
-			return context.Cause(ctx)
-		}
-		if !errors.Is(err, client.ErrUnavailable) {
-			return err
-		}
-		time.Sleep(probeInterval)
 	}
 }

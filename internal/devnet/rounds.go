@@ -28,7 +28,7 @@ type FinishedRound struct {
 // round of summary, which was not skipped. It waits while the network is unreachable.
 func FetchFinishedRound(ctx context.Context, reader *client.Client, summary *protocol.Summary) (*FinishedRound, error) {
 	round := &FinishedRound{Summary: *summary}
-	return round, RetryWhileUnavailable(ctx, func() error {
+	return round, client.RetryWhileUnavailable(ctx, func() error {
 		if summary.Outcome == protocol.OutcomeAggregated && round.ModelTime.IsZero() {
 			modelFile := client.ModelFile{Hash: summary.Model.Model, Round: summary.Round, Config: summary.Config}
 			if _, err := reader.DownloadModel(ctx, modelFile, nil); err != nil {

@@ -226,7 +226,11 @@ func (u *simulatedUnit) prepareUpdate(ctx context.Context, view *client.View, ev
 	if notify.WaitForDuration(ctx, config.ArrivalSeconds.drawDuration(random)) != nil {
 		return nil, ctx.Err()
 	}
-	if _, err := u.client.DownloadModel(ctx, view.GetTrainingFile(), nil); err != nil {
+	err := client.RetryWhileUnavailable(ctx, func() error {
+		_, err := u.client.DownloadModel(ctx, view.GetTrainingFile(), nil)
+		return err
+	})
+	if err != nil {
 		return nil, err
 	}
 	if event.ModelTime = time.Now(); event.DropStage == StageAfterDownload {

@@ -48,14 +48,21 @@ func (d *Daemon) recordOutcome(round uint64, err error) {
 
 // contributeUpdate downloads, trains and submits in the round of view.
 func (d *Daemon) contributeUpdate(ctx context.Context, view *client.View) error {
-	config, err := d.client.GetConfig(ctx, view.GetState().Config)
+	// The link may be down for a moment, so reads are repeated until the deadline.
+	untilDeadline, cancel := context.WithTimeout(ctx, d.client.GetTimeLeft())
+	defer cancel()
+	var config *protocol.Config
+	err := client.RetryWhileUnavailable(untilDeadline, func() (err error) {
+		config, err = d.client.GetConfig(ctx, view.GetState().Config)
+		return err
+	})
 	if err != nil {
 		return err
 	}
 	if err := d.checkFeasibility(view, config); err != nil {
 		return err
 	}
-	base, err := d.downloadBaseModel(ctx, view, &config.Schema)
+	base, err := d.downloadBaseModel(untilDeadline, view, &config.Schema)
 	if err != nil {
 		return err
 	}
@@ -102,11 +109,13 @@ func (d *Daemon) reserveBytes(payloadBytes int) error {
 }
 
 func (d *Daemon) downloadBaseModel(ctx context.Context, view *client.View, schema *protocol.Schema) (*tensor.Model, error) {
-	ctx, cancel := context.WithTimeout(ctx, d.client.GetTimeLeft())
-	defer cancel()
-	startTime := time.Now()
-	data, err := d.client.GetModel(ctx, view.GetTrainingFile())
-	d.downloadDuration = time.Since(startTime)
+	var data []byte
+	err := client.RetryWhileUnavailable(ctx, func() (err error) {
+		startTime := time.Now()
+		data, err = d.client.GetModel(ctx, view.GetTrainingFile())
+		d.downloadDuration = time.Since(startTime)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}

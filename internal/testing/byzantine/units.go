@@ -191,7 +191,7 @@ func (a *attacker) sendRequest(ctx context.Context, depotIndex int, request tran
 
 // checkAttempts compares attempts with the manifest of round.
 func (a *attacker) checkAttempts(ctx context.Context, round uint64, attempts []attempt) error {
-	err := devnet.RetryWhileUnavailable(ctx, func() (err error) {
+	err := client.RetryWhileUnavailable(ctx, func() (err error) {
 		a.previous, err = a.reader.GetManifest(ctx, round)
 		return err
 	})

@@ -22,6 +22,8 @@ const (
 	faultEffectDelay = 500 * time.Millisecond
 	// powerLossTimeout is the time that a process may take to drop its unsynced writes.
 	powerLossTimeout = time.Minute
+	// auditRetryTimeout plus three periods is how long an audit is repeated while its data is unavailable.
+	auditRetryTimeout = time.Minute
 	// finalProbeTimeout is how long the honest stores may take to recover after the last round.
 	finalProbeTimeout = time.Minute
 	// maxIdleProbeConnections keeps the connections of all concurrent probes of one store open.

@@ -139,7 +139,10 @@ func (o *observer) auditRound(ctx context.Context, round *RoundEvent) {
 }
 
 func (o *observer) runAudit(ctx context.Context, options audit.Options) (report *audit.Report, err error) {
-	err = devnet.RetryWhileUnavailable(ctx, func() (err error) {
+	// Lost content stays unavailable, and must end as a violation in the report.
+	retrying, cancel := context.WithTimeout(ctx, auditRetryTimeout+3*o.Rounds.Period.ToDuration())
+	defer cancel()
+	err = client.RetryWhileUnavailable(retrying, func() (err error) {
 		report, err = audit.Run(ctx, o.auditor, options)
 		return err
 	})

@@ -65,7 +65,7 @@ func findSummary(ctx context.Context, reader *client.Client, known []protocol.Su
 	if index := slices.IndexFunc(known, func(summary protocol.Summary) bool { return summary.FirstRound == roundNumber }); index >= 0 {
 		return &known[index], nil
 	}
-	err = devnet.RetryWhileUnavailable(ctx, func() (err error) {
+	err = client.RetryWhileUnavailable(ctx, func() (err error) {
 		summary, err = reader.GetSummary(ctx, roundNumber)
 		return err
 	})
