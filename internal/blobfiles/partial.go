@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"hash"
+	"hash/crc32"
 	"math/rand/v2"
 	"strconv"
 	"strings"
@@ -34,8 +35,10 @@ type Partial struct {
 	// data replaces the file for a blob that goes into a pack.
 	data   []byte
 	hasher hash.Hash
-	offset int
-	err    error
+	// checksum is the CRC-32 of the bytes that hasher has seen.
+	checksum uint32
+	offset   int
+	err      error
 }
 
 // CreatePartial starts a transfer of the blob of key, which has size bytes. The caller
@@ -69,6 +72,7 @@ func (p *Partial) Write(data []byte) (int, error) {
 		return 0, p.fail(err)
 	}
 	p.hasher.Write(data)
+	p.checksum = crc32.Update(p.checksum, crc32.IEEETable, data)
 	p.offset += len(data)
 	return len(data), nil
 }
@@ -126,7 +130,11 @@ func (p *Partial) Suspend() error {
 // fails with protocol.CodeDuplicateUpdate if another key of the same round and unit was
 // committed.
 func (p *Partial) Commit() error {
-	return p.commitWith(p.round.newClaimGuard(p.key), func() error { return p.store.syncRoundDirectory(p.round, p.key.Round) })
+	err := p.commitWith(p.round.newClaimGuard(p.key), func() error { return p.store.syncRoundDirectory(p.round, p.key.Round) })
+	if err == nil {
+		p.round.checksums.Store(p.key, p.checksum)
+	}
+	return err
 }
 
 // commitWith verifies the blob and makes it durable. syncDirectory follows a rename.

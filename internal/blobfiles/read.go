@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"io/fs"
 
@@ -73,7 +74,24 @@ func (s *Store) ReadBlob(key Key, buffer []byte) error {
 	if _, err := io.ReadFull(blob, buffer); err != nil {
 		return fmt.Errorf("read blob of unit %s in round %d: %w", key.Unit, key.Round, err)
 	}
+	if s.matchesChecksum(key, buffer) {
+		return nil
+	}
 	return key.CheckHash(protocol.HashBytes(buffer))
+}
+
+// matchesChecksum reports whether data has the CRC-32 that was computed together with the hash
+// when the blob arrived. Only the disk can have changed it since, so the running sums need not
+// hash each replica a second time. See journal/single-machine.md.
+func (s *Store) matchesChecksum(key Key, data []byte) bool {
+	s.mutex.Lock()
+	round := s.openRounds[key.Round]
+	s.mutex.Unlock()
+	if round == nil {
+		return false
+	}
+	checksum, isFound := round.checksums.Load(key)
+	return isFound && checksum == crc32.ChecksumIEEE(data)
 }
 
 // CopyBlob is ReadBlob without holding the blob in memory. What it wrote is verified only

@@ -177,7 +177,7 @@ func TestCorruptBlobIsDetectedAndReplaced(t *testing.T) {
 		if err := store.ReadBlob(key, buffer); !errors.Is(err, fs.ErrNotExist) {
 			t.Fatalf("error is %v, expected fs.ErrNotExist", err)
 		}
-		testchain.RequireCode(t, store.PutBlob(key, data), "")
+		testchain.RequireCode(t, commitBlob(store, key, data), "") // Records a checksum, unlike PutBlob.
 		names, _ := store.fs.List(store.getRoundPath(testRound))
 		path := store.fs.PathJoin(store.getRoundPath(testRound), names[0])
 		content, _ := vfs.ReadFile(store.fs, path)
