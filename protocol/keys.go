@@ -7,7 +7,7 @@ import (
 	"encoding/hex"
 	"fmt"
 
-	vrfkeys "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/ecvrf"
 )
 
@@ -34,11 +34,14 @@ func (k PublicKey) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (k *PublicKey) UnmarshalText(text []byte) error { return decodeHex(k[:], text, "public key") }
 
+// verifyOptions selects the rule of crypto/ed25519, whose implementation is slower.
+var verifyOptions = &voi.Options{Verify: voi.VerifyOptionsStdLib}
+
 // Verify reports whether signature is valid for message. It is the only Ed25519
 // verification rule of the protocol: the cofactorless equation with S below the
 // group order.
 func (k PublicKey) Verify(message []byte, signature Signature) bool {
-	return ed25519.Verify(k[:], message, signature[:])
+	return voi.VerifyWithOptions(k[:], message, signature[:], verifyOptions)
 }
 
 // Signature is an Ed25519 signature. Its text form is hexadecimal.
@@ -104,9 +107,9 @@ func BuildSignedMessage(domain Domain, networkID Hash, body any) []byte {
 
 // deriveVRFKey returns a second key pair, so that the VRF and Ed25519 never share a
 // secret scalar.
-func (k *PrivateKey) deriveVRFKey() vrfkeys.PrivateKey {
+func (k *PrivateKey) deriveVRFKey() voi.PrivateKey {
 	seed := HashBytes(append([]byte("fedledger/v1/vrf-key\x00"), k.key.Seed()...))
-	return vrfkeys.NewKeyFromSeed(seed[:])
+	return voi.NewKeyFromSeed(seed[:])
 }
 
 // GetVRFKey returns the public key that verifies the proofs of ProveSeed.

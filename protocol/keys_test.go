@@ -1,0 +1,71 @@
+package protocol_test
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"slices"
+	"testing"
+
+	"github.com/oasisprotocol/curve25519-voi/curve"
+	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
+
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+func requireStandardVerdict(t *testing.T, key protocol.PublicKey, message []byte, signature protocol.Signature) bool {
+	expected := ed25519.Verify(key[:], message, signature[:])
+	if actual := key.Verify(message, signature); actual != expected {
+		t.Fatalf("key %s, message %x, signature %x: Verify returned %t, expected %t", key, message, signature, actual, expected)
+	}
+	return expected
+}
+
+// listEdgeCasePoints returns the encodings of the points of small order, their sums with the
+// base point, and every encoding with y from p-1 to 2^255-1, each with both sign bits.
+func listEdgeCasePoints() (points [][32]byte) {
+	for _, torsion := range curve.EIGHT_TORSION {
+		for _, point := range []*curve.EdwardsPoint{torsion, new(curve.EdwardsPoint).Add(torsion, curve.ED25519_BASEPOINT_POINT)} {
+			points = append(points, *new(curve.CompressedEdwardsY).SetEdwardsPoint(point))
+		}
+	}
+	for lowByte := 0xec; lowByte <= 0xff; lowByte++ {
+		point := [32]byte(bytes.Repeat([]byte{0xff}, 32))
+		point[0] = byte(lowByte)
+		points = append(points, point)
+	}
+	for _, point := range points {
+		point[31] ^= 0x80
+		points = append(points, point)
+	}
+	return points
+}
+
+func TestVerifyAgreesWithStandardLibraryOnEdgeCases(t *testing.T) {
+	var groupOrder [32]byte
+	testchain.RequireCode(t, scalar.BASEPOINT_ORDER.ToBytes(groupOrder[:]), "")
+	points, validCount := listEdgeCasePoints(), 0
+	for keyIndex, key := range points {
+		for _, commitment := range points {
+			for _, response := range [][32]byte{{}, {1}, groupOrder} {
+				if requireStandardVerdict(t, key, []byte{byte(keyIndex)}, protocol.Signature(slices.Concat(commitment[:], response[:]))) {
+					validCount++
+				}
+			}
+		}
+	}
+	if validCount == 0 {
+		t.Fatal("no edge case has a valid signature")
+	}
+}
+
+func FuzzVerifyAgreesWithStandardLibrary(f *testing.F) {
+	key, message := testchain.DeriveKey("fuzz", 0), []byte("message")
+	publicKey, signature := key.GetPublicKey(), key.Sign(message)
+	f.Add(slices.Concat(publicKey[:], signature[:]), message)
+	f.Fuzz(func(t *testing.T, keyAndSignature, message []byte) {
+		var padded [96]byte
+		copy(padded[:], keyAndSignature)
+		requireStandardVerdict(t, protocol.PublicKey(padded[:32]), message, protocol.Signature(padded[32:]))
+	})
+}
