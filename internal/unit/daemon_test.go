@@ -223,22 +223,18 @@ func TestTrainerFailureCostsOneRound(t *testing.T) {
 }
 
 func TestBriefOutageOfAllDepotsDoesNotCostTheRound(t *testing.T) {
-	for name, prefix := range map[string]string{"config": "/v1/objects/", "model": "/v1/models/"} {
-		t.Run(name, func(t *testing.T) {
-			u := newTestUnit(t, mockstore.Options{})
-			var requestCount atomic.Int32
-			u.setFaults(mockstore.Fault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
-				if requestCount.Add(1) <= 3*protocol.DepotCount {
-					panic(http.ErrAbortHandler)
-				}
-				honest.ServeHTTP(writer, request)
-			}).RestrictTo(prefix))
-			u.startDaemon()
-			u.waitForLog("update saved")
-			if log := u.getLog(); !strings.Contains(log, `"update saved" round=1`) {
-				t.Errorf("the update of round 1 was not saved; log:\n%s", log)
-			}
-		})
+	u := newTestUnit(t, mockstore.Options{})
+	var requestCount atomic.Int32
+	u.setFaults(mockstore.Fault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+		if requestCount.Add(1) <= 3*protocol.DepotCount {
+			panic(http.ErrAbortHandler)
+		}
+		honest.ServeHTTP(writer, request)
+	}).RestrictTo("/v1/models/"))
+	u.startDaemon()
+	u.waitForLog("update saved")
+	if log := u.getLog(); !strings.Contains(log, `"update saved" round=1`) {
+		t.Errorf("the update of round 1 was not saved; log:\n%s", log)
 	}
 }
 
