@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -163,6 +164,17 @@ func TestModelGetCommand(t *testing.T) {
 	requireModel(f.Network.Genesis.Model)
 }
 
+func TestBlockCommand(t *testing.T) {
+	f := newReaderFixture(t)
+	for height, block := range f.Blocks {
+		f.runReader(t, exitSuccess, "has hash "+block.Block.Header.ComputeHash().String(), "block", strconv.Itoa(height))
+	}
+	f.runReader(t, exitSuccess, `"header":{"version":1,"height":2,`, "block", "2", "--json")
+	f.runReader(t, exitFailure, "height 2", "block", "2", "--store", f.StartServer(t, testhistory.FlipByte("/v1/blocks/", 300)))
+	f.runReader(t, exitUnavailable, "1000", "block", "1000")
+	f.runReader(t, exitUsage, "expected a decimal integer", "block", "18446744073709551615")
+}
+
 func TestStatusCommand(t *testing.T) {
 	f := newReaderFixture(t)
 	staleStatus := f.GetResponse(httpapi.PathStatus)
@@ -184,7 +196,7 @@ func TestStatusCommand(t *testing.T) {
 	if err := json.Unmarshal([]byte(result.stdout), &actual); err != nil || actual.Height != 31 {
 		t.Fatalf("output is %s with error %v, expected height 31", result.stdout, err)
 	}
-	for index, expected := range []storeHealth{healthOK, healthBehind, healthInvalid, healthUnreachable} {
+	for index, expected := range []httpapi.Health{httpapi.HealthOK, httpapi.HealthBehind, httpapi.HealthInvalid, httpapi.HealthUnreachable} {
 		if actual.Stores[index].Health != expected {
 			t.Errorf("store %d is %+v, expected health %s", index, actual.Stores[index], expected)
 		}

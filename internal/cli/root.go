@@ -36,6 +36,7 @@ func newRootCommand() *cobra.Command {
 		newAuditCommand(),
 		newArchiveCommand(),
 		newModelCommand(),
+		newBlockCommand(),
 		newReceiptCommand(),
 		newEvidenceCommand(),
 		newKeyCommand(),

@@ -2,11 +2,9 @@ package cli
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -14,19 +12,8 @@ import (
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/httpapi"
 	"github.com/ciderlane/fedledger/internal/notify"
+	"github.com/ciderlane/fedledger/internal/round"
 	"github.com/ciderlane/fedledger/protocol"
-)
-
-// storeHealth is the condition of a store, from its own unverified status.
-type storeHealth string
-
-const (
-	healthOK          storeHealth = "ok"
-	healthUnreachable storeHealth = "unreachable"
-	healthInvalid     storeHealth = "invalid_status"
-	healthNoValidator storeHealth = "validator_unreachable"
-	healthCatchingUp  storeHealth = "catching_up"
-	healthBehind      storeHealth = "behind"
 )
 
 // statusOutput is the result of the status command. Everything except Stores is verified.
@@ -34,27 +21,15 @@ type statusOutput struct {
 	NetworkID protocol.Hash `json:"network_id"`
 	// headOutput is nil if no head could be verified.
 	*headOutput
-	Bounds []boundOutput `json:"bounds"`
-	Stores []storeOutput `json:"stores"`
-}
-
-// boundOutput describes an L2 bound by the included updates of the last finished round.
-type boundOutput struct {
-	Round      uint64                   `json:"round"`
-	Group      string                   `json:"group"`
-	L2Bound    protocol.Float32         `json:"l2_bound"`
-	Assessment protocol.BoundAssessment `json:"assessment"`
-	// MedianNormRatio is the median norm divided by the bound.
-	MedianNormRatio float64 `json:"median_norm_ratio"`
-	ClippedCount    uint32  `json:"clipped_count"`
-	IncludedCount   int     `json:"included_count"`
+	Bounds []round.BoundReport `json:"bounds"`
+	Stores []storeOutput       `json:"stores"`
 }
 
 type storeOutput struct {
 	DepotIndex int             `json:"depot_index"`
 	DepotName  string          `json:"depot_name"`
 	URL        string          `json:"url"`
-	Health     storeHealth     `json:"health"`
+	Health     httpapi.Health  `json:"health"`
 	Error      string          `json:"error,omitempty"`
 	Status     *httpapi.Status `json:"status,omitempty"`
 }
@@ -116,7 +91,7 @@ func waitUntilHealthy(command *cobra.Command, lightClient *client.Client, timeou
 
 func (s *statusOutput) checkHealth() error {
 	for _, store := range s.Stores {
-		if store.Health != healthOK {
+		if store.Health != httpapi.HealthOK {
 			return fmt.Errorf("%w: store at %s is %s", client.ErrUnavailable, store.URL, store.Health)
 		}
 	}
@@ -132,7 +107,7 @@ func (s *statusOutput) checkHealth() error {
 
 // collectStatus returns the stores even with an error, because they explain an outage.
 func collectStatus(ctx context.Context, lightClient *client.Client) (*statusOutput, error) {
-	output := &statusOutput{NetworkID: lightClient.GetNetwork().ID, Bounds: []boundOutput{}}
+	output := &statusOutput{NetworkID: lightClient.GetNetwork().ID, Bounds: []round.BoundReport{}}
 	result, err := lightClient.Sync(ctx)
 	for _, response := range lightClient.GetStatuses(ctx) {
 		output.Stores = append(output.Stores, assessStore(response, output.NetworkID, lightClient.GetView()))
@@ -142,64 +117,42 @@ func collectStatus(ctx context.Context, lightClient *client.Client) (*statusOutp
 	}
 	output.headOutput = newHeadOutput(result.View)
 	if summary := result.View.LastSummary; summary != nil {
-		round := summary.Round
+		roundNumber := summary.Round
 		if summary.Reason == protocol.ReasonSkipped {
-			round = summary.FirstRound - 1
+			roundNumber = summary.FirstRound - 1
 		}
-		output.Bounds, err = assessBounds(ctx, lightClient, round)
+		output.Bounds, err = assessBounds(ctx, lightClient, roundNumber)
 	}
 	return output, err
 }
 
 // assessStore interprets the response of a store. view is nil if no head is verified.
 func assessStore(response client.StoreStatus, networkID protocol.Hash, view *client.View) storeOutput {
-	// A healthy store trails the head by the blocks of a moment, not by this much block time.
-	const maxLag protocol.Milliseconds = 10_000
-	output := storeOutput{DepotIndex: response.DepotIndex, DepotName: response.Name, URL: response.URL, Health: healthOK}
+	output := storeOutput{DepotIndex: response.DepotIndex, DepotName: response.Name, URL: response.URL}
 	if response.Err != nil {
-		output.Health, output.Error = healthUnreachable, response.Err.Error()
+		output.Health, output.Error = httpapi.HealthUnreachable, response.Err.Error()
 		return output
 	}
-	var status httpapi.Status
-	if err := json.Unmarshal(response.Body, &status); err != nil || status.NetworkID != networkID {
-		output.Health, output.Error = healthInvalid, "the response is not a status of this network"
-		return output
+	var blockTime protocol.Timestamp
+	if view != nil {
+		blockTime = view.Head.Last.Header.Time
 	}
-	output.Status = &status
-	switch {
-	case status.IsCatchingUp:
-		output.Health = healthCatchingUp
-	case view != nil && status.BlockTime.Add(maxLag) < view.Head.Last.Header.Time:
-		output.Health = healthBehind
-	case !status.IsValidatorReachable:
-		output.Health = healthNoValidator
+	if output.Health, output.Status = httpapi.AssessStatus(response.Body, networkID, blockTime); output.Status == nil {
+		output.Error = "the response is not a status of this network"
 	}
 	return output
 }
 
-func assessBounds(ctx context.Context, lightClient *client.Client, round uint64) ([]boundOutput, error) {
-	bounds := []boundOutput{}
-	manifest, err := lightClient.GetManifest(ctx, round)
+func assessBounds(ctx context.Context, lightClient *client.Client, roundNumber uint64) ([]round.BoundReport, error) {
+	manifest, err := lightClient.GetManifest(ctx, roundNumber)
 	if err != nil || manifest == nil {
-		return bounds, err
+		return []round.BoundReport{}, err
 	}
 	config, err := lightClient.GetConfig(ctx, manifest.Config)
 	if err != nil {
-		return bounds, err
+		return []round.BoundReport{}, err
 	}
-	includedCount := len(manifest.Updates) - len(manifest.Exclusions)
-	for groupIndex, usage := range manifest.BoundUsage[:min(len(manifest.BoundUsage), len(config.Schema.Groups))] {
-		bounds = append(bounds, boundOutput{
-			Round:           round,
-			Group:           config.Schema.Groups[groupIndex].Name,
-			L2Bound:         config.Parameters.L2Bounds[groupIndex],
-			Assessment:      usage.AssessBound(includedCount),
-			MedianNormRatio: math.Sqrt(float64(usage.MedianSquaredNorm)) / protocol.StepsPerBound,
-			ClippedCount:    usage.ClippedCount,
-			IncludedCount:   includedCount,
-		})
-	}
-	return bounds, nil
+	return round.ReportBounds(manifest, config), nil
 }
 
 func printStatus(writer io.Writer, output *statusOutput) error {

@@ -25,6 +25,9 @@ const (
 	PathHead = "/v1/head"
 	// PathStatus serves a Status as JSON. It is unverified and not cacheable.
 	PathStatus = "/v1/status"
+	// PathExplorerPrefix is the prefix of the JSON that the ledger explorer shows. It is
+	// unverified and cacheable for one second.
+	PathExplorerPrefix = "/v1/explorer/"
 	// PathProposals accepts a protocol.SignedProposal by POST. The store checks it against
 	// its chain, forwards it to the validators and answers 202.
 	PathProposals = "/v1/proposals"

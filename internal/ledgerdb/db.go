@@ -136,7 +136,7 @@ func (db *DB) loadIndex() error {
 // LoadChain rebuilds the chain at the last block. It replays only the current round.
 func (db *DB) LoadChain() (*chain.Chain, error) {
 	size := db.GetSize()
-	_, state, err := db.getHeaderAndState(size - 1)
+	_, state, err := db.GetHeaderAndState(size - 1)
 	if err != nil {
 		return nil, err
 	}

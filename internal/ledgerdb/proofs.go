@@ -12,7 +12,7 @@ import (
 
 // BuildHeaderProof proves that the header at height is in the log of size.
 func (db *DB) BuildHeaderProof(height, size uint64) (*protocol.HeaderProof, error) {
-	header, state, err := db.getHeaderAndState(height)
+	header, state, err := db.GetHeaderAndState(height)
 	if err != nil {
 		return nil, err
 	}

@@ -137,7 +137,8 @@ func LoadObject[T any](db *DB, hash protocol.Hash) (*T, error) {
 	return chain.LoadObject[T](db.GetObject, hash)
 }
 
-func (db *DB) getHeaderAndState(height uint64) (*protocol.Header, *protocol.State, error) {
+// GetHeaderAndState returns the header at height and the state after it.
+func (db *DB) GetHeaderAndState(height uint64) (*protocol.Header, *protocol.State, error) {
 	header, err := db.GetHeader(height)
 	if err != nil {
 		return nil, nil, err

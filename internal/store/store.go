@@ -22,12 +22,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ciderlane/fedledger/internal/blobfiles"
+	"github.com/ciderlane/fedledger/internal/explorer"
 	"github.com/ciderlane/fedledger/internal/httpapi"
 	"github.com/ciderlane/fedledger/internal/ledgerdb"
 	"github.com/ciderlane/fedledger/internal/store/mirror"
 	"github.com/ciderlane/fedledger/internal/store/modelfiles"
 	"github.com/ciderlane/fedledger/internal/store/peers"
 	"github.com/ciderlane/fedledger/internal/store/publication"
+	"github.com/ciderlane/fedledger/internal/store/query"
 	"github.com/ciderlane/fedledger/internal/store/repair"
 	"github.com/ciderlane/fedledger/internal/store/replication"
 	"github.com/ciderlane/fedledger/internal/store/server"
@@ -199,6 +201,8 @@ func (s *Store) buildHandler() http.Handler {
 	return server.NewRouter(s.peers,
 		server.NewLedgerHandlers(s.mirror, s.submitter),
 		server.StatusHandlers{GetStatus: s.GetStatus},
+		explorer.Handlers{},
+		server.QueryHandlers{Service: query.NewService(s.mirror, s.config.Now), Health: query.NewHealthCollector(s.mirror.GetSnapshot, s.peers)},
 		server.UploadHandlers{Service: s.uploads},
 		server.ReplicaHandlers{Holder: s.holder, Blobs: s.blobs, OnDamagedBlob: s.repairer.ReportDamagedBlob},
 		server.NewBlobHandlers(server.BlobOptions{

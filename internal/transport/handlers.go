@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"encoding/json"
 	"net/http"
 	"strconv"
 
@@ -42,6 +43,15 @@ func WriteBody(writer http.ResponseWriter, contentType, cacheControl string, bod
 // WriteValue writes the canonical encoding of value as a successful response.
 func WriteValue(writer http.ResponseWriter, cacheControl string, value any) {
 	WriteBody(writer, httpapi.ContentTypeCBOR, cacheControl, protocol.Encode(value))
+}
+
+// WriteJSON writes value as a successful JSON response, unless encoding it fails.
+func WriteJSON(writer http.ResponseWriter, cacheControl string, value any) error {
+	body, err := json.Marshal(value)
+	if err == nil {
+		WriteBody(writer, "application/json", cacheControl, append(body, '\n'))
+	}
+	return err
 }
 
 // ParsePathUint parses the path wildcard name as a decimal integer.

@@ -118,7 +118,7 @@ func (p *Pool) IsSelf(peer Peer) bool {
 // ListStores returns the stores of a depot in roster order, including this one.
 func (p *Pool) ListStores(depotIndex int) []Peer {
 	depot := &p.options.GetRoster()[depotIndex]
-	return convertStores(depotIndex, depot, depot.Endpoints.Stores)
+	return ConvertStores(depotIndex, depot, depot.Endpoints.Stores)
 }
 
 // ListAllStores returns the stores of all depots, including this one.
@@ -134,7 +134,7 @@ func (p *Pool) ListAllStores() (stores []Peer) {
 func (p *Pool) RankStores(depotIndex int, round uint64, unit protocol.PublicKey) []Peer {
 	depot := &p.options.GetRoster()[depotIndex]
 	var liveStores, downStores []Peer
-	for _, peer := range convertStores(depotIndex, depot, depot.Endpoints.RankStores(round, unit)) {
+	for _, peer := range ConvertStores(depotIndex, depot, depot.Endpoints.RankStores(round, unit)) {
 		if p.IsLive(peer) {
 			liveStores = append(liveStores, peer)
 		} else {
@@ -144,7 +144,8 @@ func (p *Pool) RankStores(depotIndex int, round uint64, unit protocol.PublicKey)
 	return append(liveStores, downStores...)
 }
 
-func convertStores(depotIndex int, depot *protocol.Depot, stores []protocol.Store) []Peer {
+// ConvertStores returns stores, which belong to depot, as peers.
+func ConvertStores(depotIndex int, depot *protocol.Depot, stores []protocol.Store) []Peer {
 	converted := make([]Peer, len(stores))
 	for storeIndex, store := range stores {
 		converted[storeIndex] = Peer{DepotIndex: depotIndex, Name: store.Name, Address: store.Address, Key: depot.StoreKey}

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"encoding/json"
 	"net/http"
 
 	"github.com/ciderlane/fedledger/internal/httpapi"
@@ -27,11 +26,7 @@ func (h StatusHandlers) RegisterRoutes(mux *http.ServeMux) {
 }
 
 func (h StatusHandlers) serveStatus(writer http.ResponseWriter, _ *http.Request) error {
-	body, err := json.Marshal(h.GetStatus())
-	if err == nil {
-		transport.WriteBody(writer, "application/json", transport.CacheNever, append(body, '\n'))
-	}
-	return err
+	return transport.WriteJSON(writer, transport.CacheNever, h.GetStatus())
 }
 
 func serveHealth(writer http.ResponseWriter, _ *http.Request) {

@@ -1,0 +1,69 @@
+package cli
+
+import (
+	"io"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// blockOutput is a verified block.
+type blockOutput struct {
+	Hash protocol.Hash `json:"hash"`
+	protocol.Block
+}
+
+func newBlockCommand() *cobra.Command {
+	var flags readerFlags
+	command := &cobra.Command{
+		Use:   "block HEIGHT",
+		Short: "Verify that a block is in the signed log, and print it",
+		Long: "Verify the commit certificate and the entry tree of a block, and that a signed checkpoint\n" +
+			"includes it. `fedledger audit` also checks that its entries are valid.",
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			height, err := strconv.ParseUint(arguments[0], 10, 64)
+			if err != nil || height >= protocol.MaxLogSize {
+				return newUsageError("HEIGHT is %q, expected a decimal integer from 0 to %d", arguments[0], uint64(protocol.MaxLogSize-1))
+			}
+			lightClient, err := flags.openClient(command, "")
+			if err != nil {
+				return err
+			}
+			defer lightClient.Close()
+			if _, err := lightClient.Sync(command.Context()); err != nil {
+				return err
+			}
+			blocks, err := lightClient.GetBlocks(command.Context(), height, height+1)
+			if err != nil {
+				return err
+			}
+			output := &blockOutput{Hash: blocks[0].Block.Header.ComputeHash(), Block: blocks[0].Block}
+			if flags.isJSON {
+				return writeJSON(command.OutOrStdout(), output)
+			}
+			output.printBlock(command.OutOrStdout())
+			return nil
+		},
+	}
+	flags.register(command)
+	return command
+}
+
+func (b *blockOutput) printBlock(writer io.Writer) {
+	printLine(writer, "block %d is verified and has hash %s", b.Header.Height, b.Hash)
+	printLine(writer, "time %s, proposer depot %d, entries: %d", formatTime(b.Header.Time), b.Header.Proposer, len(b.Entries))
+	for _, entry := range b.Entries {
+		switch {
+		case entry.Update != nil:
+			envelope := &entry.Update.Envelope.Envelope
+			printLine(writer, "update %s of unit %s in round %d", envelope.Blob, envelope.Unit, envelope.Round)
+		case entry.Model != nil:
+			printLine(writer, "model %s of round %d", entry.Model.Statement.Model.Model, entry.Model.Statement.Round)
+		default:
+			printLine(writer, "proposal %s", protocol.HashValue(&entry.Proposal.Proposal))
+		}
+	}
+}

@@ -1,0 +1,33 @@
+// The health of the depots, which their stores report without a signature.
+
+import { html } from "../dom.js";
+import { createBadge, createName } from "./elements.js";
+
+// The conditions of a store.
+const HEALTH_BADGES = {
+  ok: ["good", "Healthy"],
+  catching_up: ["warning", "Catching up"],
+  behind: ["warning", "Behind"],
+  validator_unreachable: ["warning", "Validator down"],
+  invalid_status: ["bad", "Invalid status"],
+  unreachable: ["bad", "Unreachable"],
+};
+
+export const createHealthBadge = (health) => createBadge(...HEALTH_BADGES[health]);
+
+/** Returns the badge arguments of a depot: those of its stores if they agree. */
+function assessDepot({ stores }) {
+  return stores.every(({ health }) => health === stores[0].health) ? HEALTH_BADGES[stores[0].health] : ["warning", "Degraded"];
+}
+
+export function describeHealthyCount(depots) {
+  return `${depots.filter((depot) => assessDepot(depot)[0] === "good").length} of ${depots.length} healthy`;
+}
+
+/** Returns the depots as the stations of a line diagram. */
+export function createDepotDiagram(depots) {
+  return html.ul({ class: "depot-diagram" }, depots.map((depot) => {
+    const [tone, label] = assessDepot(depot);
+    return html.li({ class: tone }, createName(depot.name), html.small({}, label));
+  }));
+}

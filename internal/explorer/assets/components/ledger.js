@@ -1,0 +1,63 @@
+// Links to and descriptions of the ledger's records.
+
+import { html } from "../dom.js";
+import { formatCount, formatDecimal, formatTime } from "../format.js";
+import { createBadge, createName, createTable } from "./elements.js";
+
+// protocol.StepsPerBound: the L2 bound in the unit of a squared norm's root.
+const STEPS_PER_BOUND = 65_536;
+const SHORT_HASH_LENGTH = 12;
+
+const VOID_LABELS = { too_few_updates: "Void: too few updates", abandoned: "Void: abandoned", skipped: "Skipped" };
+const ENROLLMENT_BADGES = { active: ["good", "Active"], pending: ["neutral", "Active from the next round"], revoked: ["bad", "Revoked"] };
+
+export const createRoundLink = (round, text = formatCount(round)) => html.a({ href: `#/rounds/${round}` }, text);
+export const createBlockLink = (height, text = formatCount(height)) => html.a({ href: `#/blocks/${height}` }, text);
+export const createUnitLink = ({ key, name }) => html.a({ href: `#/units/${key}` }, createName(name));
+export const createShortHash = (hash) => html.code({ title: hash }, hash.slice(0, SHORT_HASH_LENGTH));
+export const createEnrollmentBadge = (enrollment) => createBadge(...ENROLLMENT_BADGES[enrollment]);
+
+export function createOutcomeBadge({ outcome, reason }) {
+  return outcome === "aggregated" ? createBadge("good", "Model published") : createBadge("warning", VOID_LABELS[reason]);
+}
+
+/** Returns the largest norm of the tensor groups of update, as a multiple of its bound. */
+function computeNormRatio(update) {
+  return Math.sqrt(Math.max(...update.squared_norms)) / STEPS_PER_BOUND;
+}
+
+function describeExclusion({ rule, group, value }) {
+  return rule === "l2_bound"
+    ? `the norm of tensor group ${group} is ${formatDecimal(Math.sqrt(value) / STEPS_PER_BOUND)} times its bound`
+    : ["the same content was committed in round ", createRoundLink(value)];
+}
+
+/** Describes what became of an update. summary is undefined while its round is the current one. */
+export function describeResult({ update, exclusion }, summary) {
+  if (!update) return createBadge("neutral", "No update");
+  if (exclusion) {
+    return [createBadge("bad", "Excluded"), html.small({}, html.code({}, exclusion.rule), ": ", describeExclusion(exclusion))];
+  }
+  if (!summary) return createBadge("good", "Saved");
+  return summary.outcome === "aggregated" ? createBadge("good", "Counted") : createBadge("warning", "Saved; round void");
+}
+
+/** The columns of a table whose items have an optional update. */
+export const UPDATE_COLUMNS = [
+  { title: "Loss", isNumeric: true, getCell: ({ update }) => update && formatDecimal(update.loss) },
+  { title: "Norm ÷ bound", isNumeric: true, getCell: ({ update }) => update && formatDecimal(computeNormRatio(update)) },
+  { title: "Update hash", getCell: ({ update }) => update && createShortHash(update.blob) },
+];
+
+export function createSummaryTable(summaries) {
+  const formatIfSampled = (summary, count) => (summary.reason === "skipped" ? undefined : formatCount(count));
+  return createTable([
+    { title: "Round", getCell: ({ first_round: first, round }) => createRoundLink(round, [...new Set([first, round])].map(formatCount).join("–")) },
+    { title: "Outcome", getCell: createOutcomeBadge },
+    { title: "Sampled", isNumeric: true, getCell: (summary) => formatIfSampled(summary, summary.sampled_count) },
+    { title: "Saved", isNumeric: true, getCell: (summary) => formatIfSampled(summary, summary.committed_count) },
+    { title: "Counted", isNumeric: true, getCell: (summary) => formatIfSampled(summary, summary.included_count) },
+    { title: "Median loss", isNumeric: true, getCell: (summary) => (summary.included_count > 0 ? formatDecimal(summary.median_loss) : undefined) },
+    { title: "Finished", getCell: (summary) => formatTime(summary.time_ms) },
+  ], summaries, "No round has finished yet.");
+}

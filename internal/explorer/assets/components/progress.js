@@ -1,0 +1,43 @@
+// The live state of the current round.
+
+import { html } from "../dom.js";
+import { formatCount, formatDuration, formatQuantity } from "../format.js";
+import { createBadge, createNote } from "./elements.js";
+import { createRoundLink } from "./ledger.js";
+
+// Validators commit a block at least every 5 s.
+const STALL_THRESHOLD_MS = 30_000;
+
+const formatWidth = (fraction) => `${100 * Math.min(1, Math.max(0, fraction))}%`;
+
+function createPhaseBadge({ time_ms: time, header, round }) {
+  const silence = time - header.time_ms;
+  if (silence > STALL_THRESHOLD_MS) return createBadge("bad", `No block for ${formatDuration(silence)}`);
+  return createBadge("good", round.phase === "open" ? "Collecting updates" : "Computing the model");
+}
+
+function createTimeline({ time_ms: time, round }) {
+  const isOpen = round.phase === "open";
+  const elapsedFraction = isOpen ? (time - round.open_time_ms) / (round.deadline_ms - round.open_time_ms) : 1;
+  const createStage = (label, isReached, fraction) => html.li({ class: isReached ? "reached" : undefined },
+    fraction !== undefined && html.span({ class: "track" }, html.span({ style: { width: formatWidth(fraction) } })), label);
+  return html.ol({ class: "timeline" },
+    createStage("Opened", true, elapsedFraction),
+    createStage(isOpen ? `Cutoff in ${formatDuration(round.deadline_ms - time)}` : "Cutoff", !isOpen, 0),
+    createStage("New model", false));
+}
+
+export function createRoundProgress(overview) {
+  const { round, header: { update_count: updateCount }, min_updates: minUpdates } = overview;
+  if (round.phase === "genesis") return createNote("The first round opens when five depots are running.");
+  const sampledCount = Math.max(1, round.sampled_count);
+  return [
+    html.header({}, html.h2({}, createRoundLink(round.number, `Round ${formatCount(round.number)}`)), createPhaseBadge(overview)),
+    html.p({ class: "update-count" }, html.strong({}, formatCount(updateCount)), ` of ${formatQuantity(round.sampled_count, "sampled unit")} reported`),
+    html.div({ class: "meter", "aria-hidden": "true" },
+      html.span({ style: { width: formatWidth(updateCount / sampledCount) } }),
+      html.i({ style: { left: formatWidth(minUpdates / sampledCount) } })),
+    createNote(`A new model needs at least ${formatQuantity(minUpdates, "update")}.`),
+    createTimeline(overview),
+  ];
+}

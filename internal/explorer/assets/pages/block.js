@@ -1,0 +1,60 @@
+// One block: its header and entries.
+
+import { fetchJson } from "../api.js";
+import {
+  createButtonLink, createCard, createDefinitions, createHash, createName, createPageHeader, createPagination, createTable,
+} from "../components/elements.js";
+import { createRoundLink, createShortHash, createUnitLink } from "../components/ledger.js";
+import { createVerificationCard } from "../components/verification.js";
+import { html } from "../dom.js";
+import { formatCount, formatTime } from "../format.js";
+
+function describeProposal(proposal) {
+  const [actionName] = Object.keys(proposal.action);
+  return html.details({}, html.summary({}, html.code({}, actionName)), html.pre({ tabindex: 0 }, JSON.stringify(proposal, undefined, 2)));
+}
+
+function describeEntry({ update, model, proposal }) {
+  if (update) return { kind: "Update", subject: createUnitLink({ key: update.unit, name: update.name }), hash: update.blob };
+  if (model) return { kind: "Model", subject: createRoundLink(model.round, `Round ${formatCount(model.round)}`), hash: model.model.model };
+  return { kind: "Proposal", subject: describeProposal(proposal) };
+}
+
+function createHeaderCard({ hash, header, round, signers }, listDepots) {
+  const isGenesis = header.height === 0;
+  return createCard("Header", undefined, createDefinitions("fields", [
+    ["Hash", createHash(hash)],
+    !isGenesis && ["Time", formatTime(header.time_ms)],
+    !isGenesis && ["Round", createRoundLink(round.number), round.open_height === header.height && ", opened by this block"],
+    !isGenesis && ["Proposed by", listDepots([header.proposer])],
+    !isGenesis && ["Signed by", listDepots(signers)],
+    [isGenesis ? "Network ID" : "Parent", createHash(header.parent)],
+    ["Entries root", createHash(header.entries_root)],
+    ["State", createHash(header.state)],
+    ["Validator epoch", formatCount(header.epoch)],
+  ]));
+}
+
+export async function loadPage({ id, query, overview }) {
+  const block = await fetchJson(`blocks/${id}`, { offset: query.offset });
+  const { height } = block.header;
+  const listDepots = (indexes) => indexes.map((depotIndex, index) => [index > 0 && ", ", createName(block.depot_names[depotIndex])]);
+  const entries = block.entries.items.map((entry) => ({ ...describeEntry(entry), attesters: entry.attesters }));
+  return {
+    title: `Block ${height}`,
+    content: [
+      createPageHeader(height === 0 ? "Genesis block" : "Ledger block", `Block ${formatCount(height)}`,
+        html.nav({ class: "neighbors", "aria-label": "Neighboring blocks" },
+          createButtonLink("Previous", height > 0 && `#/blocks/${height - 1}`),
+          createButtonLink("Next", height < overview.header.height && `#/blocks/${height + 1}`))),
+      createHeaderCard(block, listDepots),
+      createCard(`Entries (${formatCount(block.entries.total)})`, undefined, createTable([
+        { title: "Subject", getCell: ({ subject }) => subject },
+        { title: "Kind", getCell: ({ kind }) => kind },
+        { title: "Content hash", getCell: ({ hash }) => hash && createShortHash(hash) },
+        { title: "Attested by", getCell: ({ attesters }) => (attesters.length > 0 ? listDepots(attesters) : undefined) },
+      ], entries, "No entries."), createPagination(block.entries, `/blocks/${height}`, query)),
+      createVerificationCard(overview, `block ${height}`, "This checks that the signed log includes the block, and prints its hash and entries."),
+    ],
+  };
+}

@@ -1,0 +1,43 @@
+// The health of every store.
+
+import { fetchJson } from "../api.js";
+import { createCard, createName, createNote, createPageHeader, createTable } from "../components/elements.js";
+import { createDepotDiagram, createHealthBadge, describeHealthyCount } from "../components/health.js";
+import { createVerificationCard } from "../components/verification.js";
+import { html, updateContent } from "../dom.js";
+import { formatCount, formatPercent } from "../format.js";
+
+function createStoreTable(depots) {
+  const createStatusColumn = (title, formatStatus) => ({ title, isNumeric: true, getCell: ({ status }) => status && formatStatus(status) });
+  return createTable([
+    { title: "Depot", getCell: ({ depotName }) => createName(depotName) },
+    { title: "Store", getCell: ({ name }) => createName(name) },
+    { title: "Health", getCell: ({ health }) => createHealthBadge(health) },
+    createStatusColumn("Height", (status) => formatCount(status.height)),
+    createStatusColumn("Round", (status) => formatCount(status.round.number)),
+    createStatusColumn("Missing updates", (status) => formatCount(status.missing_blob_count)),
+    createStatusColumn("Disk free", (status) => formatPercent(status.disk_free_bytes / Math.max(1, status.disk_total_bytes))),
+  ], depots.flatMap((depot) => depot.stores.map((store) => ({ ...store, depotName: depot.name }))));
+}
+
+export async function loadPage({ overview }) {
+  const body = html.div({ class: "stack" });
+
+  async function refresh() {
+    const depots = await fetchJson("depots");
+    updateContent(body,
+      createCard(describeHealthyCount(depots), undefined, createDepotDiagram(depots)),
+      createCard("Stores", undefined, createNote("Each store reports its own condition, without a signature."), createStoreTable(depots)));
+  }
+
+  await refresh();
+  return {
+    title: "Depots",
+    content: [
+      createPageHeader("Network", "Depots", html.p({}, "Five of the seven depots sign every block, so training continues if any two fail.")),
+      body,
+      createVerificationCard(overview, "status", "This asks every store directly, and compares its answer with the latest signed block."),
+    ],
+    refresh,
+  };
+}

@@ -1,0 +1,128 @@
+// One round: its outcome, sampled units, bounds and manifest.
+
+import { fetchJson, formatQuery } from "../api.js";
+import {
+  createBadge, createButtonLink, createCard, createDefinitions, createHash, createName, createNote, createPageHeader,
+  createPagination, createTable, createTabs,
+} from "../components/elements.js";
+import { UPDATE_COLUMNS, createBlockLink, createOutcomeBadge, createUnitLink, describeResult } from "../components/ledger.js";
+import { createRoundProgress } from "../components/progress.js";
+import { createVerificationCard } from "../components/verification.js";
+import { html, updateContent } from "../dom.js";
+import { formatCount, formatDecimal, formatPercent, formatQuantity, formatTime } from "../format.js";
+
+const ASSESSMENT_BADGES = {
+  suitable: ["good", "Suitable"], too_loose: ["warning", "Too loose"], too_tight: ["warning", "Too tight"], unknown: ["neutral", "No updates"],
+};
+
+function describeOutcome({ summary, manifest }) {
+  switch (summary.reason) {
+    case "skipped":
+      return "The network was not ready in time, so this round number was skipped and no unit was sampled.";
+    case "too_few_updates":
+      return `The round needed ${formatQuantity(manifest.min_updates, "update")} by its cutoff. The model did not change.`;
+    case "abandoned":
+      return "The operators abandoned this round by a signed proposal. The model did not change.";
+    default:
+      return `The updates of ${formatQuantity(summary.included_count, "unit")} were combined into a new model.`;
+  }
+}
+
+function createHeader(round, { summary, ...details }) {
+  const neighbors = html.nav({ class: "neighbors", "aria-label": "Neighboring rounds" },
+    createButtonLink("Previous", round > 1 && `#/rounds/${(summary?.first_round ?? round) - 1}`),
+    createButtonLink("Next", Boolean(summary) && `#/rounds/${summary.round + 1}`));
+  return createPageHeader("Training round", `Round ${formatCount(round)}`, neighbors,
+    summary && html.p({}, createOutcomeBadge(summary), " ", describeOutcome({ summary, ...details })));
+}
+
+function createStatistics({ summary, manifest }) {
+  return html.div({ class: "card" }, createDefinitions("statistics", [
+    ["Sampled units", formatCount(manifest.sampled_count)],
+    ["Saved updates", formatCount(manifest.committed_count)],
+    ["Excluded updates", formatCount(manifest.excluded_count)],
+    ["Median loss", summary?.included_count > 0 ? formatDecimal(summary.median_loss) : "–"],
+  ]));
+}
+
+function createUnitsCard(round, { summary, manifest }, query) {
+  const path = `/rounds/${round}`;
+  const filters = [
+    ["all", "All", manifest.sampled_count],
+    ["included", "Within bounds", manifest.committed_count - manifest.excluded_count],
+    ["excluded", "Excluded", manifest.excluded_count],
+    ["missing", "No update", manifest.sampled_count - manifest.committed_count],
+  ];
+  const tabs = createTabs("Filter of the units",
+    filters.map(([filter, label, count]) => [`${label} (${formatCount(count)})`, `#${path}${formatQuery({ filter })}`]),
+    filters.findIndex(([filter]) => filter === (query.filter || "all")));
+  return createCard("Sampled units", tabs, createTable([
+    { title: "Stop", getCell: ({ unit }) => createUnitLink(unit) },
+    { title: "Result", getCell: (participation) => describeResult(participation, summary) },
+    ...UPDATE_COLUMNS,
+  ], manifest.units.items, "No unit matches this filter."), createPagination(manifest.units, path, query));
+}
+
+function createBoundsCard({ bounds }) {
+  return createCard("Bounds", undefined,
+    createNote("A bound limits how far one update can move the model. It is too loose if the median norm is below 10% of it, "
+      + "and too tight if at least 99% of the updates were clipped to fit."),
+    createTable([
+      { title: "Tensor group", getCell: (bound) => [`${bounds.indexOf(bound)}: `, createName(bound.group)] },
+      { title: "Assessment", getCell: (bound) => createBadge(...ASSESSMENT_BADGES[bound.assessment]) },
+      { title: "L2 bound", isNumeric: true, getCell: (bound) => formatDecimal(bound.l2_bound) },
+      { title: "Median norm", isNumeric: true, getCell: (bound) => formatPercent(bound.median_norm_ratio) },
+      { title: "Clipped", isNumeric: true, getCell: (bound) => `${formatCount(bound.clipped_count)} of ${formatCount(bound.included_count)}` },
+    ], bounds));
+}
+
+function createRecordCard({ summary, current, manifest, expired: isExpired }) {
+  const isClosed = manifest && current?.phase !== "open";
+  const describeBlock = (height, time) => [createBlockLink(height, `Block ${formatCount(height)}`), time && `, ${formatTime(time)}`];
+  return createCard("Ledger record", undefined, createDefinitions("fields", [
+    manifest && ["Opened", describeBlock((summary ?? current).open_height)],
+    isClosed && ["Cutoff", describeBlock(manifest.cutoff_height, manifest.cutoff_time_ms)],
+    summary && ["Finished", describeBlock(summary.height, summary.time_ms)],
+    isClosed && ["Manifest", createHash((summary ?? current).manifest)],
+    manifest && ["Base model", createHash(manifest.base_model.model)],
+    summary && ["Resulting model", createHash(summary.model.model)],
+    manifest && isExpired && ["Content", "The retention period of the updates has expired. Their hashes remain on the ledger."],
+  ]));
+}
+
+function selectCommand(round, details) {
+  if (details.current) {
+    return [`audit --follow --round ${round}`, "This waits until the round finishes, and then recomputes its model bit for bit."];
+  }
+  if (details.expired || details.summary.outcome !== "aggregated") {
+    return [`audit --ledger-only --round ${round}`, "This checks every block, signature, sample, cutoff and exclusion of the round."];
+  }
+  return [`audit --round ${round}`, "This downloads the round's updates, checks every signature and exclusion, and recomputes the model bit for bit."];
+}
+
+function createDetails(round, details, query, overview) {
+  return [
+    details.manifest && [createStatistics(details), createUnitsCard(round, details, query), createBoundsCard(details.manifest)],
+    createRecordCard(details),
+    createVerificationCard(overview, ...selectCommand(round, details)),
+  ];
+}
+
+export async function loadPage({ id, query, overview: initialOverview }) {
+  const round = Number(id);
+  const [header, progress, body] = [html.div({}), html.section({ class: "card progress" }), html.div({ class: "stack" })];
+  let shownHeight, isFinished;
+
+  async function refresh(overview) {
+    if (!isFinished && overview.header.height !== shownHeight) {
+      const details = await fetchJson(`rounds/${round}`, { filter: query.filter, offset: query.offset });
+      updateContent(header, createHeader(round, details));
+      updateContent(body, createDetails(round, details, query, overview));
+      [shownHeight, isFinished] = [overview.header.height, Boolean(details.summary)];
+    }
+    updateContent(progress, overview.round.number === round && createRoundProgress(overview));
+  }
+
+  await refresh(initialOverview);
+  return { title: `Round ${round}`, content: [header, progress, body], refresh: isFinished ? undefined : refresh };
+}

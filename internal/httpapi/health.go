@@ -1,0 +1,41 @@
+package httpapi
+
+import (
+	"encoding/json"
+
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// Health is the condition of a store, from its own unverified Status.
+type Health string
+
+// Conditions of a store.
+const (
+	HealthOK          Health = "ok"
+	HealthUnreachable Health = "unreachable"
+	HealthInvalid     Health = "invalid_status"
+	HealthNoValidator Health = "validator_unreachable"
+	HealthCatchingUp  Health = "catching_up"
+	HealthBehind      Health = "behind"
+)
+
+// maxBlockTimeLag is the block time by which a healthy store may trail the reader.
+const maxBlockTimeLag protocol.Milliseconds = 10_000
+
+// AssessStatus interprets the body of PathStatus. blockTime is the time of the last block
+// that the reader knows, or zero. The status is nil for HealthInvalid.
+func AssessStatus(body []byte, networkID protocol.Hash, blockTime protocol.Timestamp) (Health, *Status) {
+	status := &Status{}
+	switch err := json.Unmarshal(body, status); {
+	case err != nil || status.NetworkID != networkID:
+		return HealthInvalid, nil
+	case status.IsCatchingUp:
+		return HealthCatchingUp, status
+	case status.BlockTime < blockTime.Add(-maxBlockTimeLag):
+		return HealthBehind, status
+	case !status.IsValidatorReachable:
+		return HealthNoValidator, status
+	default:
+		return HealthOK, status
+	}
+}

@@ -1,0 +1,105 @@
+package server
+
+import (
+	"cmp"
+	"math"
+	"net/http"
+
+	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/internal/store/query"
+	"github.com/ciderlane/fedledger/internal/transport"
+)
+
+// QueryHandlers serves the unverified JSON that the ledger explorer shows.
+type QueryHandlers struct {
+	Service *query.Service
+	Health  *query.HealthCollector
+}
+
+// ledgerQuery answers request, whose query parameter "offset" is already parsed.
+type ledgerQuery func(ledger *query.Ledger, request *http.Request, offset uint64) (any, error)
+
+// RegisterRoutes adds the paths under httpapi.PathExplorerPrefix to mux.
+func (h QueryHandlers) RegisterRoutes(mux *http.ServeMux) {
+	for path, handler := range map[string]transport.HandlerFunc{
+		"overview":        h.serveOverview,
+		"depots":          h.serveDepots,
+		"series":          h.buildHandler(querySeries),
+		"rounds":          h.buildHandler(querySummaries),
+		"rounds/{round}":  h.buildHandler(queryRound),
+		"blocks/{height}": h.buildHandler(queryBlock),
+		"units/{unit}":    h.buildHandler(queryUnit),
+		"search":          h.buildHandler(querySearch),
+	} {
+		mux.Handle("GET "+httpapi.PathExplorerPrefix+path, handler)
+	}
+}
+
+func (h QueryHandlers) serveOverview(writer http.ResponseWriter, _ *http.Request) error {
+	return transport.WriteJSON(writer, transport.CacheOneSecond, h.Service.GetOverview())
+}
+
+func (h QueryHandlers) serveDepots(writer http.ResponseWriter, _ *http.Request) error {
+	return transport.WriteJSON(writer, transport.CacheOneSecond, h.Health.ListDepots())
+}
+
+// buildHandler writes the response after Execute returns, so a slow reader delays no other.
+func (h QueryHandlers) buildHandler(answer ledgerQuery) transport.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) error {
+		offset, err := transport.ParseQueryUint(request, "offset", 0)
+		if err != nil {
+			return err
+		}
+		result, err := h.Service.Execute(request.Context(), func(ledger *query.Ledger) (any, error) {
+			return answer(ledger, request, offset)
+		})
+		if err != nil {
+			return err
+		}
+		return transport.WriteJSON(writer, transport.CacheOneSecond, result)
+	}
+}
+
+func querySeries(ledger *query.Ledger, request *http.Request, _ uint64) (any, error) {
+	length, err := transport.ParseQueryUint(request, "length", math.MaxUint64)
+	if err != nil {
+		return nil, err
+	}
+	return ledger.SampleSeries(length)
+}
+
+func querySummaries(ledger *query.Ledger, _ *http.Request, offset uint64) (any, error) {
+	return ledger.ListSummaries(offset)
+}
+
+func queryRound(ledger *query.Ledger, request *http.Request, offset uint64) (any, error) {
+	round, err := transport.ParsePathUint(request, "round")
+	if err != nil {
+		return nil, err
+	}
+	return ledger.DescribeRound(round, cmp.Or(query.Filter(request.URL.Query().Get("filter")), query.FilterAll), offset)
+}
+
+func queryBlock(ledger *query.Ledger, request *http.Request, offset uint64) (any, error) {
+	height, err := transport.ParsePathUint(request, "height")
+	if err != nil {
+		return nil, err
+	}
+	return ledger.DescribeBlock(height, offset)
+}
+
+func queryUnit(ledger *query.Ledger, request *http.Request, _ uint64) (any, error) {
+	key, err := transport.ParsePathKey(request, "unit")
+	if err != nil {
+		return nil, err
+	}
+	beforeRound, err := transport.ParseQueryUint(request, "before_round", math.MaxUint64)
+	if err != nil {
+		return nil, err
+	}
+	return ledger.DescribeUnit(key, beforeRound)
+}
+
+func querySearch(ledger *query.Ledger, request *http.Request, offset uint64) (any, error) {
+	return ledger.Search(request.URL.Query().Get("text"), offset)
+}
