@@ -64,6 +64,8 @@ func newTestContext(t *testing.T) context.Context {
 type networkOptions struct {
 	unitCount, sampleSize, minUpdates int
 	period                            time.Duration
+	// stopNames replaces the names of the first units.
+	stopNames []string
 }
 
 // smallNetwork makes a round cheap.
@@ -100,6 +102,10 @@ func newNetwork(t *testing.T, options networkOptions) *testNetwork {
 	}}
 	for unitIndex := range options.unitCount {
 		n.unitKeys = append(n.unitKeys, fleet.DeriveKey(fleetSeed, unitIndex))
+	}
+	for index, name := range options.stopNames {
+		position, _ := slices.BinarySearchFunc(n.plan.Units, protocol.Unit{Key: n.unitKeys[index].GetPublicKey()}, protocol.CompareUnits)
+		n.plan.Units[position].Name = name
 	}
 	n.genesis, err = n.plan.BuildNetwork()
 	requireNoError(t, err)

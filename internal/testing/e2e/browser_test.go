@@ -1,0 +1,108 @@
+//go:build external
+
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"os/exec"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+)
+
+// pageTimeout only ends a wait for a state that a page never reaches.
+const pageTimeout = time.Minute
+
+// browser is one tab of a headless Chromium.
+type browser struct {
+	t   *testing.T
+	ctx context.Context
+}
+
+// startBrowser starts Chromium from PATH. The test fails on an uncaught exception and on a
+// violation of the content security policy. chromedp disables the sandbox only for root.
+func startBrowser(t *testing.T) *browser {
+	executablePath, err := exec.LookPath("chromium")
+	requireNoError(t, err)
+	allocator, stopBrowser := chromedp.NewExecAllocator(newTestContext(t), append(chromedp.DefaultExecAllocatorOptions[:],
+		chromedp.ExecPath(executablePath), chromedp.DisableGPU, chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true))...)
+	ctx, closeTab := chromedp.NewContext(allocator)
+	var consoleReader sync.WaitGroup
+	t.Cleanup(func() {
+		closeTab()
+		stopBrowser()
+		consoleReader.Wait()
+	})
+	b := &browser{t, ctx}
+	b.runActions()
+	messages := chromedp.Console(ctx)
+	consoleReader.Go(func() {
+		for message, err := range messages {
+			if err == nil && (message.IsException() || message.Source == "security") {
+				t.Errorf("browser console: %s at %s:%d", message, message.URL, message.Line)
+			}
+		}
+	})
+	return b
+}
+
+func (b *browser) runActions(actions ...chromedp.Action[chromedp.Void]) {
+	b.t.Helper()
+	requireNoError(b.t, chromedp.Do(b.ctx, actions...))
+}
+
+func evaluateScript[T any](b *browser, format string, arguments ...any) T {
+	b.t.Helper()
+	result, err := chromedp.Run(b.ctx, chromedp.Evaluate[T](fmt.Sprintf(format, arguments...)))
+	requireNoError(b.t, err)
+	return result
+}
+
+// waitUntil ends the test unless the JavaScript expression becomes true.
+func (b *browser) waitUntil(expression string, arguments ...any) {
+	b.t.Helper()
+	for deadline := time.Now().Add(pageTimeout); !evaluateScript[bool](b, "Boolean("+expression+")", arguments...); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			b.t.Fatalf("%s is false for this page:\n%s", fmt.Sprintf(expression, arguments...), evaluateScript[string](b, "document.body.innerText"))
+		}
+	}
+}
+
+// waitForText waits until the element at selector contains all of texts.
+func (b *browser) waitForText(selector string, texts ...string) {
+	b.t.Helper()
+	for _, text := range texts {
+		b.waitUntil(`document.querySelector(%q)?.textContent.includes(%q)`, selector, text)
+	}
+}
+
+// openPage loads url as a new document and waits for its content.
+func (b *browser) openPage(url string) {
+	b.t.Helper()
+	b.runActions(chromedp.Navigate("about:blank"), chromedp.Navigate(url))
+	b.waitUntil(`document.querySelector("main").ariaBusy === "false"`)
+}
+
+// followLink focuses the first link whose text starts with prefix and presses Enter.
+func (b *browser) followLink(prefix string) {
+	b.t.Helper()
+	b.waitUntil(`[...document.links].find((link) => link.textContent.startsWith(%q) && (link.focus(), true))`, prefix)
+	b.runActions(chromedp.KeyEvent("\r"))
+}
+
+// runShownCommand runs the verification command of the page in directory, and returns its output.
+func (b *browser) runShownCommand(directory string) string {
+	b.t.Helper()
+	commandLine := evaluateScript[string](b, `document.querySelector(".command").textContent`)
+	command := exec.CommandContext(b.ctx, executable, strings.Fields(strings.TrimPrefix(commandLine, "fedledger "))...)
+	command.Dir = directory
+	output, err := command.CombinedOutput()
+	if err != nil {
+		b.t.Fatalf("%s failed with %v:\n%s", commandLine, err, output)
+	}
+	return string(output)
+}
