@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"time"
 
@@ -39,6 +40,9 @@ type HealthCollector struct {
 // NewHealthCollector returns a collector that reaches the stores through pool.
 func NewHealthCollector(getSnapshot func() *chain.Snapshot, pool *peers.Pool) *HealthCollector {
 	return &HealthCollector{GetSnapshot: getSnapshot, FetchStatus: func(ctx context.Context, store peers.Peer) ([]byte, error) {
+		if !pool.IsLive(store) { // A request would delay every reader by healthTimeout.
+			return nil, fmt.Errorf("store %q of depot %d fails its probes", store.Name, store.DepotIndex)
+		}
 		return pool.Fetch(ctx, store, peers.Control, transport.Request{Path: httpapi.PathStatus}, httpapi.MaxProofSize)
 	}}
 }

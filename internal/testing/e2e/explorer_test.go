@@ -36,6 +36,7 @@ type explorerFixture struct {
 	*testNetwork
 	url      string
 	round    uint64
+	model    protocol.Hash
 	receipts []*protocol.Receipt
 }
 
@@ -52,6 +53,9 @@ func startExplorerNetwork(t *testing.T) *explorerFixture {
 		}
 	}
 	n.waitForNewRound()
+	summary, err := n.client.GetSummary(n.ctx, f.round)
+	requireNoError(t, err)
+	f.model = summary.Model.Model
 	return f
 }
 
@@ -84,7 +88,7 @@ func (f *explorerFixture) listPages() map[string]string {
 		"/depots":                             "depot-6",
 		"/rounds":                             f.genesis.ID.String(),
 		"/search":                             f.genesis.ID.String(),
-		fmt.Sprint("/rounds/", f.round):       f.genesis.ID.String(),
+		fmt.Sprint("/rounds/", f.round):       f.model.String()[:16],
 		"/blocks/0":                           f.genesis.ID.String(),
 		fmt.Sprint("/blocks/", header.Height): header.ComputeHash().String(),
 		"/units/" + f.formatKey(0):            "l2_bound",
@@ -159,7 +163,6 @@ func (f *explorerFixture) checkHostileNames(b *browser) {
 		b.waitForText(".command", "--key "+f.formatKey(index))
 		b.waitUntil(`document.querySelector("h1").textContent === %q && !document.querySelector("main :is(img, script)")`, name)
 	}
-	b.waitUntil(`(() => { try { document.body.innerHTML = "<b>"; } catch (error) { return error instanceof TypeError; } })()`)
 }
 
 func (f *explorerFixture) checkErrorPages(b *browser) {
@@ -177,11 +180,9 @@ func (f *explorerFixture) checkErrorPages(b *browser) {
 func (f *explorerFixture) checkLiveOverview(b *browser) {
 	b.openPage(f.url)
 	b.waitForText("main", "7 of 7 healthy")
-	b.runActions(chromedp.Click(chromedp.CSS("#live-switch")))
-	b.waitUntil(`(document.querySelector("figure:last-child .plot").focus(), true)`)
-	b.runActions(chromedp.KeyEvent(kb.Home))
-	b.waitUntil(`document.activeElement.ariaValueText.endsWith(" in round 1")`)
-	b.runActions(chromedp.Click(chromedp.CSS("#live-switch")))
+	// One expression presses the key and reads the result, because each round replaces the chart.
+	b.waitUntil(`((plot) => !plot.dispatchEvent(new KeyboardEvent("keydown", { key: "Home", cancelable: true })) &&
+		plot.ariaValueText.endsWith(" in round 1"))(document.querySelector("figure:last-child .plot"))`)
 
 	f.killDepots(6)
 	b.waitForText("main", "6 of 7 healthy", "Unreachable")

@@ -44,7 +44,7 @@ export function createChart({ label, points, getValue, formatValue, range = [] }
   const ticks = computeTicks(Math.min(...values, ...range), Math.max(...values, ...range));
   const [firstRound, lastRound] = [points[0].round, points.at(-1).round];
   const scaleValue = (value) => (100 * (ticks.at(-1) - value)) / (ticks.at(-1) - ticks[0]);
-  const scaleRound = (round) => (firstRound === lastRound ? 100 : (100 * (round - firstRound)) / (lastRound - firstRound));
+  const scaleRound = (round) => (firstRound === lastRound ? 0 : (100 * (round - firstRound)) / (lastRound - firstRound));
   const positions = points.map((point, index) => ({ x: scaleRound(point.round), y: scaleValue(values[index]) }));
 
   const readout = html.p({ class: "readout" });
@@ -77,5 +77,5 @@ export function createChart({ label, points, getValue, formatValue, range = [] }
   selectPoint(points.length - 1);
   const createAxis = (className, labels) => html.div({ class: className, "aria-hidden": "true" }, labels.map((text) => html.span({}, text)));
   return html.div({ class: "chart" }, readout, createAxis("value-axis", ticks.map((tick) => formatValue(tick))), plot,
-    createAxis("round-axis", [firstRound, lastRound].map((round) => `Round ${formatCount(round)}`)));
+    createAxis("round-axis", [...new Set([firstRound, lastRound])].map((round) => `Round ${formatCount(round)}`)));
 }

@@ -32,11 +32,12 @@ export function createDefinitions(className, rows) {
 /** Returns a table. Each column is { title, getCell(item), isNumeric }. */
 export function createTable(columns, items, emptyText) {
   if (items.length === 0) return createNote(emptyText);
-  const getClass = (column) => (column.isNumeric ? "numeric" : undefined);
+  const getClass = (column) => (column.isNumeric ? "numeric" : "");
+  const createCell = (column, content) =>
+    html.td({ "data-title": column.title, class: `${getClass(column)} ${content === undefined ? "absent" : ""}` }, content ?? "–");
   return html.table({},
     html.thead({}, html.tr({}, columns.map((column) => html.th({ scope: "col", class: getClass(column) }, column.title)))),
-    html.tbody({}, items.map((item) => html.tr({}, columns.map((column) =>
-      html.td({ "data-title": column.title, class: getClass(column) }, column.getCell(item) ?? "–"))))));
+    html.tbody({}, items.map((item) => html.tr({}, columns.map((column) => createCell(column, column.getCell(item)))))));
 }
 
 /** Returns links to the [label, href] options, of which the one at currentIndex is marked. */

@@ -8,7 +8,7 @@ import { createBlockLink, createSummaryTable } from "../components/ledger.js";
 import { createRoundProgress } from "../components/progress.js";
 import { createVerificationCard } from "../components/verification.js";
 import { html, updateContent } from "../dom.js";
-import { formatCount, formatDecimal, formatDuration, formatPercent, formatQuantity } from "../format.js";
+import { formatCount, formatDecimal, formatDuration, formatPercent } from "../format.js";
 
 const LATEST_ROUND_COUNT = 5;
 const SERIES_LENGTHS = [["All rounds", undefined], ["Last 2,000", "2000"], ["Last 100", "100"]];
@@ -16,7 +16,7 @@ const SERIES_LENGTHS = [["All rounds", undefined], ["Last 2,000", "2000"], ["Las
 function createIntroduction(overview) {
   return [
     html.h1({}, "Bus stops train one model. Anyone can check it."),
-    html.p({}, "Each stop learns from its own sensors, and its data never leaves it. Seven depots record every contribution in this ledger."),
+    html.p({}, "Each stop learns from its own sensors, and keeps its data. Seven depots record every contribution in this ledger."),
     createDefinitions("statistics", [
       ["Active units", formatCount(overview.active_unit_count)],
       ["Round period", formatDuration(overview.round_period_ms)],
@@ -39,7 +39,7 @@ function createTrends({ stride, points }, length) {
       createFigure("Participation", "Sampled units whose update counted. A void round is 0%.", {
         points, getValue: (point) => point.included_count / Math.max(1, point.sampled_count), formatValue: formatPercent, range: [0, 1],
       })),
-    stride > 1 && createNote(`The charts show one round in every ${formatQuantity(stride, "round")}.`));
+    stride > 1 && createNote(`The charts show a sample of one round in every ${formatCount(stride)}.`));
 }
 
 export async function loadPage({ query: { length }, overview: initialOverview }) {

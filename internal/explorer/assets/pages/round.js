@@ -68,7 +68,7 @@ function createBoundsCard({ bounds }) {
     createNote("A bound limits how far one update can move the model. It is too loose if the median norm is below 10% of it, "
       + "and too tight if at least 99% of the updates were clipped to fit."),
     createTable([
-      { title: "Tensor group", getCell: (bound) => [`${bounds.indexOf(bound)}: `, createName(bound.group)] },
+      { title: "Tensor group", getCell: (bound) => [createName(bound.group), html.small({}, `Group ${bounds.indexOf(bound)}`)] },
       { title: "Assessment", getCell: (bound) => createBadge(...ASSESSMENT_BADGES[bound.assessment]) },
       { title: "L2 bound", isNumeric: true, getCell: (bound) => formatDecimal(bound.l2_bound) },
       { title: "Median norm", isNumeric: true, getCell: (bound) => formatPercent(bound.median_norm_ratio) },

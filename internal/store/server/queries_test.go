@@ -1,0 +1,42 @@
+package server
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/internal/store/query"
+)
+
+func TestQueriesApplyTheirParameters(t *testing.T) {
+	f := newLedgerFixture(t)
+	QueryHandlers{Service: query.NewService(f.mirror, time.Now)}.RegisterRoutes(f.mux)
+	unitPath := "units/" + f.UnitKeys[0].GetPublicKey().String()
+	for path, expected := range map[string]string{
+		"overview":                    `"summary_count":2,`,
+		"series":                      `"points":[{"round":1,`,
+		"series?length=1":             `"points":[{"round":2,`,
+		"series?length=0":             `"points":[]`,
+		"series?length=all":           `"code":"malformed"`,
+		"rounds?offset=2":             `"total":2,"items":[]`,
+		"rounds?offset=-1":            `"code":"malformed"`,
+		"rounds/1":                    `"total":8,`,
+		"rounds/1?filter=missing":     `"total":5,`,
+		"rounds/first":                `"code":"malformed"`,
+		"blocks/2":                    `"replace_depot"`,
+		"blocks/3?offset=2":           `"name":"stop-2"`,
+		"blocks/18446744073709551616": `"code":"malformed"`,
+		unitPath:                      `"updates":[{"round":2,`,
+		unitPath + "?before_round=2":  `"updates":[{"round":1,`,
+		unitPath + "?before_round=0":  `"updates":[]`,
+		"units/00":                    `"code":"malformed"`,
+		"search?text=STOP-7":          `"total":1,`,
+		"search?text=%ff":             `"total":0,`,
+	} {
+		if actual := f.sendRequest(http.MethodGet, httpapi.PathExplorerPrefix+path, nil).Body.String(); !strings.Contains(actual, expected) {
+			t.Errorf("%s has body %s, expected it to contain %s", path, actual, expected)
+		}
+	}
+}
