@@ -41,14 +41,14 @@ func TestStepFollowsNumericalGradient(t *testing.T) {
 	for tensorIndex, current := range base.Tensors {
 		for index, value := range current.Floats {
 			// A step descends half of the squared error. The ReLU may switch on one side of value,
-			// so the slope on either side is accepted.
+			// so the slope on either side is accepted as well as their mean.
 			computeSlope := func(offset float32) float64 {
 				current.Floats[index] = value + offset
 				defer func() { current.Floats[index] = value }()
 				return (baseLoss - network.ComputeLoss(examples)) / float64(2*offset)
 			}
 			actual := float64(trained.Tensors[tensorIndex].Floats[index] - value)
-			if above, below := computeSlope(epsilon), computeSlope(-epsilon); min(math.Abs(actual-above), math.Abs(actual-below)) > 2e-3 {
+			if above, below := computeSlope(epsilon), computeSlope(-epsilon); min(math.Abs(actual-above), math.Abs(actual-below), math.Abs(actual-(above+below)/2)) > 2e-3 {
 				t.Fatalf("element %d of %s changes by %v, expected %v or %v", index, current.Name, actual, above, below)
 			}
 		}

@@ -27,7 +27,11 @@ type Evaluation struct {
 // Evaluate predicts each reading of series that has another in the 24 hours before it. A naive
 // predictor whose reading is missing falls back to the example's baseline.
 func (n *Network) Evaluate(series *sensor.Series) (*Evaluation, error) {
-	examples := BuildExamples(series)
+	return n.EvaluateExamples(series, BuildExamples(series))
+}
+
+// EvaluateExamples is Evaluate for some of the examples of series, such as a held-out week.
+func (n *Network) EvaluateExamples(series *sensor.Series, examples []Example) (*Evaluation, error) {
 	if len(examples) == 0 {
 		return nil, fmt.Errorf("%w: no two readings are within 24 hours", trainer.ErrNoData)
 	}

@@ -11,11 +11,15 @@ import (
 const FeatureCount = 16
 
 // lags holds the distances, in hours, of the earlier readings that are features.
-var lags = [...]int{1, 2, 3, 23, 24, 25, 167, 168}
+var lags = [...]int{1, 2, 3, 24, 168}
 
-// Indexes of the features that follow the lags.
+// profileOffsets holds the distances from the predicted hour to the hours of the day whose
+// usual readings are features.
+var profileOffsets = [...]int64{-1, 0, 1}
+
+// Indexes of the features that follow the lags and the profile.
 const (
-	baselineFeature = len(lags) + iota
+	baselineFeature = len(lags) + len(profileOffsets) + iota
 	weeklyMeanFeature
 	hasLastWeekFeature
 	weekendFeature
@@ -39,7 +43,7 @@ type Example struct {
 	// Index is the index of the hour in the series.
 	Index int
 	// Baseline is the mean of the previous 24 hours. The network predicts the difference
-	// from it, and the lags are relative to it; a missing lag is zero.
+	// from it, and the lags and the profile are relative to it; a missing one is zero.
 	Baseline float32
 	Features [FeatureCount]float32
 	// Target is NaN if the hour has no reading.
@@ -66,6 +70,26 @@ func (m *movingMean) advance(logCounts []float32, index, length int) {
 
 func (m *movingMean) getMean() float32 { return float32(m.total / float64(m.count)) }
 
+// profile holds the usual reading at each hour of a weekday and of a weekend day. It is the mean
+// of the first profileDayCount readings, and then an exponential moving average.
+type profile [2][sensor.HoursPerDay]profileEntry
+
+type profileEntry struct{ mean, count float32 }
+
+func (p *profile) getEntry(hour int64) *profileEntry {
+	if sensor.IsWeekend(hour) {
+		return &p[1][hour%sensor.HoursPerDay]
+	}
+	return &p[0][hour%sensor.HoursPerDay]
+}
+
+func (p *profile) addReading(hour int64, logCount float32) {
+	if entry := p.getEntry(hour); !sensor.IsGap(logCount) {
+		entry.count = min(entry.count+1, profileDayCount)
+		entry.mean += (logCount - entry.mean) / entry.count
+	}
+}
+
 // BuildInputs returns an example for each hour that has a reading in the 24 hours before
 // it, up to the hour after the end of series.
 func BuildInputs(series *sensor.Series) []Example {
@@ -76,17 +100,20 @@ func BuildInputs(series *sensor.Series) []Example {
 	logCounts[len(series.Counts)] = float32(math.NaN())
 	examples := make([]Example, 0, len(series.Counts))
 	var day, week movingMean
+	var usual profile
 	for index := 1; index < len(logCounts); index++ {
 		day.advance(logCounts, index-1, sensor.HoursPerDay)
 		week.advance(logCounts, index-1, sensor.HoursPerWeek)
+		hour := series.StartHour + int64(index)
+		usual.addReading(hour-1, logCounts[index-1])
 		if day.count > 0 {
-			examples = append(examples, buildExample(logCounts, index, series.StartHour+int64(index), day.getMean(), week.getMean()))
+			examples = append(examples, buildExample(logCounts, index, hour, day.getMean(), week.getMean(), &usual))
 		}
 	}
 	return examples
 }
 
-func buildExample(logCounts []float32, index int, hour int64, dailyMean, weeklyMean float32) Example {
+func buildExample(logCounts []float32, index int, hour int64, dailyMean, weeklyMean float32, usual *profile) Example {
 	example := Example{Index: index, Baseline: dailyMean, Target: logCounts[index]}
 	for featureIndex, lag := range lags {
 		if index >= lag && !sensor.IsGap(logCounts[index-lag]) {
@@ -94,6 +121,11 @@ func buildExample(logCounts []float32, index int, hour int64, dailyMean, weeklyM
 			if lag == sensor.HoursPerWeek {
 				example.Features[hasLastWeekFeature] = 1
 			}
+		}
+	}
+	for offsetIndex, offset := range profileOffsets {
+		if entry := usual.getEntry(hour + offset); entry.count > 0 {
+			example.Features[len(lags)+offsetIndex] = entry.mean - dailyMean
 		}
 	}
 	example.Features[baselineFeature] = dailyMean / 2

@@ -8,6 +8,9 @@ const (
 	maxStepCount = 1 << 20
 	// lossExampleCount limits the examples on which the reported loss is measured.
 	lossExampleCount = 96
+	// profileDayCount is the memory of the usual reading at an hour of the day: four weeks of
+	// weekdays.
+	profileDayCount = 20
 	// maxResidual limits the error that one example contributes to a gradient.
 	maxResidual = 2
 	// maxLogCount limits a prediction to about a million passengers.
