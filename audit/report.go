@@ -76,16 +76,20 @@ type Suspect struct {
 	// Name is the name of the stop, which is untrusted text.
 	Name      string `json:"name"`
 	IsRevoked bool   `json:"revoked"`
-	// HasRepeatedExclusions and IsOpposing are the reasons; at least one is true.
+	// These are the reasons, whose rules docs/auditing.md states; at least one is true.
 	HasRepeatedExclusions bool `json:"repeated_exclusions"`
 	IsOpposing            bool `json:"opposing"`
+	IsCoordinated         bool `json:"coordinated"`
+	IsDominant            bool `json:"dominant"`
 	// UpdateCount counts the committed updates, and ExclusionCount the excluded ones.
 	UpdateCount    int `json:"update_count"`
 	ExclusionCount int `json:"exclusion_count"`
 	// ComparedCount counts the updates that were compared with the others of their round.
-	// MeanAgreement is the mean of their median cosines with those, from -1 to 1.
-	ComparedCount int     `json:"compared_count"`
-	MeanAgreement float64 `json:"mean_agreement"`
+	// The other fields are the means of their scores.
+	ComparedCount  int     `json:"compared_count"`
+	MeanAgreement  float64 `json:"mean_agreement"`
+	MeanSimilarity float64 `json:"mean_similarity"`
+	MeanDominance  float64 `json:"mean_dominance"`
 }
 
 func listSuspects(tracker *suspect.Tracker, registry *protocol.UnitRegistry) []Suspect {
@@ -98,10 +102,14 @@ func listSuspects(tracker *suspect.Tracker, registry *protocol.UnitRegistry) []S
 			IsRevoked:             protocol.GetErrorCode(err) == protocol.CodeRevokedUnit,
 			HasRepeatedExclusions: finding.HasRepeatedExclusions,
 			IsOpposing:            finding.IsOpposing,
+			IsCoordinated:         finding.IsCoordinated,
+			IsDominant:            finding.IsDominant,
 			UpdateCount:           finding.UpdateCount,
 			ExclusionCount:        finding.ExclusionCount,
 			ComparedCount:         finding.ComparedCount,
-			MeanAgreement:         finding.GetMeanAgreement(),
+			MeanAgreement:         finding.MeanScores.Agreement,
+			MeanSimilarity:        finding.MeanScores.Similarity,
+			MeanDominance:         finding.MeanScores.Dominance,
 		})
 	}
 	return suspects

@@ -62,7 +62,7 @@ func newAuditCommand() *cobra.Command {
 	selection.register(command)
 	command.Flags().StringVar(&selection.options.StateDirectory, "state", "", "check the log against the checkpoint in `DIR`, and resume from the progress recorded there")
 	command.Flags().StringVar(&archiveLocation, "archive", "", "audit the rounds of the archive at `LOCATION`, a directory or URL")
-	command.Flags().BoolVar(&selection.options.FindsSuspects, "suspects", false, "list units that are repeatedly excluded or persistently oppose the others")
+	command.Flags().BoolVar(&selection.options.FindsSuspects, "suspects", false, "list units that are repeatedly excluded or whose updates persistently stand out")
 	command.Flags().StringVar(&suspectsPath, "suspects-file", "", "like --suspects, and write the active ones to a new CSV `FILE` for a revocation")
 	command.Flags().BoolVar(&isFollowing, "follow", false, "keep auditing each round as it finishes, until --last-round")
 	command.MarkFlagsMutuallyExclusive("archive", "store")
@@ -81,11 +81,11 @@ func addSuspectsFile(runAudit auditFunction, path string) auditFunction {
 		if err != nil && !errors.Is(err, client.ErrExpired) {
 			return report, err
 		}
-		data := []byte("key,update_count,exclusion_count,compared_count,mean_agreement\n")
+		data := []byte("key,update_count,exclusion_count,compared_count,mean_agreement,mean_similarity,mean_dominance\n")
 		for _, suspect := range report.Suspects {
 			if !suspect.IsRevoked {
-				data = fmt.Appendf(data, "%s,%d,%d,%d,%.3f\n",
-					suspect.Unit, suspect.UpdateCount, suspect.ExclusionCount, suspect.ComparedCount, suspect.MeanAgreement)
+				data = fmt.Appendf(data, "%s,%d,%d,%d,%.3f,%.3f,%.3f\n", suspect.Unit, suspect.UpdateCount, suspect.ExclusionCount,
+					suspect.ComparedCount, suspect.MeanAgreement, suspect.MeanSimilarity, suspect.MeanDominance)
 			}
 		}
 		if writeErr := createFile(path, data); writeErr != nil {

@@ -114,13 +114,16 @@ func printSuspects(writer io.Writer, suspects []audit.Suspect) error {
 	if len(suspects) == 0 {
 		return nil
 	}
-	rows := newTable(writer, "UNIT", "UPDATES", "EXCLUDED", "MEAN AGREEMENT", "REVOKED", "STOP")
+	rows := newTable(writer, "UNIT", "UPDATES", "EXCLUDED", "AGREEMENT", "SIMILARITY", "DOMINANCE", "REVOKED", "STOP")
 	for _, suspect := range suspects {
-		agreement := "-"
-		if suspect.ComparedCount > 0 {
-			agreement = fmt.Sprintf("%.2f", suspect.MeanAgreement)
+		formatScore := func(score float64) string {
+			if suspect.ComparedCount == 0 {
+				return "-"
+			}
+			return fmt.Sprintf("%.2f", score)
 		}
-		rows.addRow(suspect.Unit, suspect.UpdateCount, suspect.ExclusionCount, agreement, suspect.IsRevoked, suspect.Name)
+		rows.addRow(suspect.Unit, suspect.UpdateCount, suspect.ExclusionCount,
+			formatScore(suspect.MeanAgreement), formatScore(suspect.MeanSimilarity), formatScore(suspect.MeanDominance), suspect.IsRevoked, suspect.Name)
 	}
 	return rows.flush()
 }

@@ -8,4 +8,7 @@ const (
 	maxReferenceCount = 128
 	// minRoundSize is the number of updates below which a round has no meaningful majority.
 	minRoundSize = 5
+	// similarityRank is the number of other updates that must be close to a coordinated one. Two
+	// stops with alike data are not a finding.
+	similarityRank = 3
 )

@@ -3,19 +3,20 @@ package suspect
 import (
 	"math"
 	"math/rand/v2"
-	"slices"
 
 	"github.com/ciderlane/fedledger/internal/update"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// Sketch is the direction of an update, projected to at most sketchLength elements.
+// Sketch is an update, projected to at most sketchLength elements.
 type Sketch struct {
 	unit protocol.PublicKey
 	// rank orders the sketches of a round at random.
 	rank protocol.Hash
 	// direction has length 1 as a vector.
 	direction []float32
+	// norm is the length of the projection, in steps.
+	norm float32
 }
 
 // chunkProjection adds one chunk of a blob to a sketch.
@@ -74,14 +75,18 @@ func (s *Sketcher) ComputeSketch(unit protocol.PublicKey, blob []byte) *Sketch {
 	for index := range direction {
 		direction[index] = float32(added[index] - subtracted[index])
 	}
-	norm := float32(math.Sqrt(float64(computeInnerProduct(direction, direction))))
+	norm := computeNorm(direction)
 	if norm == 0 {
 		return nil
 	}
 	for index := range direction {
 		direction[index] /= norm
 	}
-	return &Sketch{unit: unit, rank: protocol.ComputeSampleScore(s.seed, unit), direction: direction}
+	return &Sketch{unit: unit, rank: protocol.ComputeSampleScore(s.seed, unit), direction: direction, norm: norm}
+}
+
+func computeNorm(vector []float32) float32 {
+	return float32(math.Sqrt(float64(computeInnerProduct(vector, vector))))
 }
 
 // computeInnerProduct takes vectors whose common length is a multiple of 4. Four sums keep
@@ -95,36 +100,4 @@ func computeInnerProduct(a, b []float32) float32 {
 		sum3 += a[3] * b[3]
 	}
 	return sum0 + sum1 + sum2 + sum3
-}
-
-// Agreement is how far one update agrees with the others of its round.
-type Agreement struct {
-	Unit protocol.PublicKey
-	// Cosine is the median of the cosines with other updates, from -1 to 1. Unlike the cosine
-	// with the sum, it follows the majority of units even if a minority dominates the sum.
-	Cosine float64
-}
-
-// ComputeAgreements compares each sketch of one round with a random subset of the others. It
-// ignores nil elements, and returns nothing for a round of fewer than minRoundSize sketches.
-func ComputeAgreements(sketches []*Sketch) []Agreement {
-	sketches = slices.DeleteFunc(slices.Clone(sketches), func(sketch *Sketch) bool { return sketch == nil })
-	if len(sketches) < minRoundSize {
-		return nil
-	}
-	slices.SortFunc(sketches, func(a, b *Sketch) int { return a.rank.Compare(b.rank) })
-	references := sketches[:min(len(sketches), maxReferenceCount)]
-	agreements := make([]Agreement, len(sketches))
-	cosines := make([]float32, 0, len(references))
-	for index, sketch := range sketches {
-		cosines = cosines[:0]
-		for _, reference := range references {
-			if reference != sketch {
-				cosines = append(cosines, computeInnerProduct(sketch.direction, reference.direction))
-			}
-		}
-		slices.Sort(cosines)
-		agreements[index] = Agreement{Unit: sketch.unit, Cosine: float64(cosines[len(cosines)/2])}
-	}
-	return agreements
 }

@@ -81,10 +81,54 @@ func TestTrackerFindsPersistentMinority(t *testing.T) {
 	}
 }
 
-func TestSmallRoundHasNoAgreements(t *testing.T) {
+func TestSmallRoundHasNoScores(t *testing.T) {
 	schema := newSchema(1)
 	sketch := NewSketcher(schema, protocol.Hash{}).ComputeSketch(protocol.PublicKey{}, generateBlob(schema, 1, rand.New(rand.NewPCG(1, 1))))
-	if agreements := ComputeAgreements([]*Sketch{sketch, nil, nil, nil, nil}); agreements != nil {
-		t.Errorf("agreements are %v, expected none", agreements)
+	tracker := NewTracker()
+	if tracker.AddSketches([]*Sketch{sketch, nil, nil, nil, nil}); len(tracker.records) != 0 {
+		t.Errorf("records are %v, expected none", tracker.records)
+	}
+}
+
+func TestTrackerFindsSharedDirection(t *testing.T) {
+	const unitCount, attackerCount = 100, 20
+	schema := newSchema(2)
+	for name, test := range map[string]struct {
+		honestWeight, attackerWeight              float64
+		isNoiseShared, isAttackerSmall            bool
+		isCoordinatedExpected, isDominantExpected bool
+	}{
+		"equal updates":              {attackerWeight: 1, isNoiseShared: true, isCoordinatedExpected: true, isDominantExpected: true},
+		"shared direction and noise": {attackerWeight: 1, isDominantExpected: true},
+		"equal updates of tiny norm": {attackerWeight: 1, isNoiseShared: true, isAttackerSmall: true},
+		"all units in one direction": {honestWeight: 3, attackerWeight: 3},
+	} {
+		noise, tracker := rand.New(rand.NewPCG(1, 1)), NewTracker()
+		for round := range NewThresholds().MinComparedCount {
+			sketcher, sketches := NewSketcher(schema, protocol.HashValue(round)), make([]*Sketch, unitCount)
+			for index := range sketches {
+				weight, unitNoise := test.honestWeight, noise
+				if index < attackerCount {
+					if weight = test.attackerWeight; test.isNoiseShared {
+						unitNoise = rand.New(rand.NewPCG(2, uint64(round)))
+					}
+				}
+				sketches[index] = sketcher.ComputeSketch(protocol.PublicKey{byte(index)}, generateBlob(schema, weight, unitNoise))
+				if index < attackerCount && test.isAttackerSmall {
+					sketches[index].norm /= 10
+				}
+			}
+			tracker.AddSketches(sketches)
+		}
+		findings := tracker.ListSuspects(NewThresholds())
+		if test.isDominantExpected && len(findings) != attackerCount {
+			t.Errorf("%s: %d findings, expected %d", name, len(findings), attackerCount)
+		}
+		for _, finding := range findings {
+			if finding.Unit[0] >= attackerCount || finding.IsOpposing ||
+				finding.IsCoordinated != test.isCoordinatedExpected || finding.IsDominant != test.isDominantExpected {
+				t.Errorf("%s: finding is %+v, expected an attacker as in %+v", name, finding, test)
+			}
+		}
 	}
 }

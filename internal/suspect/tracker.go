@@ -1,6 +1,6 @@
-// Package suspect finds, from public data, the units that are repeatedly excluded or whose
-// updates persistently oppose those of the other units. It performs no I/O. Its findings are
-// statistical input to a revocation, and no rule of the ledger depends on them.
+// Package suspect finds, from public data, the units that are repeatedly excluded, or whose
+// updates persistently oppose the others, are nearly equal or dominate the sum. It performs no I/O.
+// Its findings are statistical input to a revocation, and no rule of the ledger depends on them.
 //
 // For each round, pass the manifest to Tracker.AddManifest, sketch the included blobs with a
 // Sketcher, and pass the sketches to Tracker.AddSketches. Then call Tracker.ListSuspects.
@@ -21,17 +21,28 @@ type Thresholds struct {
 	// MinExclusionCount is the number of exclusions that makes a suspect. An honest unit is
 	// never excluded.
 	MinExclusionCount int
-	// A unit is opposing if it was compared in at least MinComparedCount rounds, had a negative
-	// agreement in at least MinOpposedFraction of them, and has a mean agreement of at most
-	// MaxMeanAgreement.
-	MinComparedCount   int
+	// The other rules apply to a unit that was compared in at least MinComparedCount rounds.
+	MinComparedCount int
+	// A unit is opposing if it had a negative agreement in at least MinOpposedFraction of them, and
+	// has a mean agreement of at most MaxMeanAgreement.
 	MinOpposedFraction float64
 	MaxMeanAgreement   float64
+	// A unit is coordinated from a mean similarity of MinMeanSimilarity, and dominant from a mean
+	// dominance of MinMeanDominance.
+	MinMeanSimilarity float64
+	MinMeanDominance  float64
 }
 
 // NewThresholds returns the default thresholds. journal/suspects.md has their measurements.
 func NewThresholds() Thresholds {
-	return Thresholds{MinExclusionCount: 2, MinComparedCount: 5, MinOpposedFraction: 0.8, MaxMeanAgreement: -0.1}
+	return Thresholds{
+		MinExclusionCount:  2,
+		MinComparedCount:   5,
+		MinOpposedFraction: 0.8,
+		MaxMeanAgreement:   -0.25,
+		MinMeanSimilarity:  0.9,
+		MinMeanDominance:   0.4,
+	}
 }
 
 // Record holds the observations of one unit.
@@ -39,21 +50,30 @@ type Record struct {
 	Unit           protocol.PublicKey
 	UpdateCount    int
 	ExclusionCount int
-	// ComparedCount counts the agreements, OpposedCount the negative ones, and AgreementSum is
-	// their sum.
+	// ComparedCount counts the scored updates, and OpposedCount those with a negative agreement.
 	ComparedCount int
 	OpposedCount  int
-	AgreementSum  float64
+	MeanScores    Scores
 }
 
-// GetMeanAgreement returns the mean agreement, or zero if the unit was never compared.
-func (r *Record) GetMeanAgreement() float64 { return r.AgreementSum / float64(max(r.ComparedCount, 1)) }
+func (r *Record) addScores(scores Scores) {
+	r.ComparedCount++
+	if scores.Agreement < 0 {
+		r.OpposedCount++
+	}
+	mean, count := &r.MeanScores, float64(r.ComparedCount)
+	mean.Agreement += (scores.Agreement - mean.Agreement) / count
+	mean.Similarity += (scores.Similarity - mean.Similarity) / count
+	mean.Dominance += (scores.Dominance - mean.Dominance) / count
+}
 
 // Finding is a record with the thresholds that it meets.
 type Finding struct {
 	Record
 	HasRepeatedExclusions bool
 	IsOpposing            bool
+	IsCoordinated         bool
+	IsDominant            bool
 }
 
 // Tracker accumulates observations over rounds.
@@ -81,37 +101,37 @@ func (t *Tracker) AddManifest(manifest *protocol.Manifest) {
 	}
 }
 
-// AddSketches records the agreements among the sketches of one round.
+// AddSketches records the scores of the sketches of one round. It ignores nil elements, and a
+// round of fewer than minRoundSize sketches.
 func (t *Tracker) AddSketches(sketches []*Sketch) {
-	for _, agreement := range ComputeAgreements(sketches) {
-		record := t.getRecord(agreement.Unit)
-		record.ComparedCount++
-		record.AgreementSum += agreement.Cosine
-		if agreement.Cosine < 0 {
-			record.OpposedCount++
-		}
+	sketches = slices.DeleteFunc(slices.Clone(sketches), func(sketch *Sketch) bool { return sketch == nil })
+	if len(sketches) < minRoundSize {
+		return
+	}
+	for index, scores := range computeScores(sketches) {
+		t.getRecord(sketches[index].unit).addScores(scores)
 	}
 }
 
 // ListSuspects returns the units that meet a threshold: those with the most exclusions first,
-// and then by ascending mean agreement.
+// and then by descending mean similarity.
 func (t *Tracker) ListSuspects(thresholds Thresholds) []Finding {
 	var findings []Finding
 	for _, record := range t.records {
-		finding := Finding{
-			Record:                *record,
-			HasRepeatedExclusions: record.ExclusionCount >= thresholds.MinExclusionCount,
-			IsOpposing: record.ComparedCount >= thresholds.MinComparedCount &&
-				float64(record.OpposedCount) >= thresholds.MinOpposedFraction*float64(record.ComparedCount) &&
-				record.GetMeanAgreement() <= thresholds.MaxMeanAgreement,
+		finding := Finding{Record: *record, HasRepeatedExclusions: record.ExclusionCount >= thresholds.MinExclusionCount}
+		if record.ComparedCount >= thresholds.MinComparedCount {
+			finding.IsOpposing = record.MeanScores.Agreement <= thresholds.MaxMeanAgreement &&
+				float64(record.OpposedCount) >= thresholds.MinOpposedFraction*float64(record.ComparedCount)
+			finding.IsCoordinated = record.MeanScores.Similarity >= thresholds.MinMeanSimilarity
+			finding.IsDominant = record.MeanScores.Dominance >= thresholds.MinMeanDominance
 		}
-		if finding.HasRepeatedExclusions || finding.IsOpposing {
+		if finding.HasRepeatedExclusions || finding.IsOpposing || finding.IsCoordinated || finding.IsDominant {
 			findings = append(findings, finding)
 		}
 	}
 	slices.SortFunc(findings, func(a, b Finding) int {
 		return cmp.Or(cmp.Compare(b.ExclusionCount, a.ExclusionCount),
-			cmp.Compare(a.GetMeanAgreement(), b.GetMeanAgreement()), a.Unit.Compare(b.Unit))
+			cmp.Compare(b.MeanScores.Similarity, a.MeanScores.Similarity), a.Unit.Compare(b.Unit))
 	})
 	return findings
 }
