@@ -1,0 +1,201 @@
+"""Regenerates testdata/golden by running a devnet, in about two minutes.
+
+The data directories and the receipt are those after the first rounds. The network then resumes,
+commits every kind of proposal, and is exported as the archive.
+"""
+
+import json
+import shlex
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from safetensors.numpy import save_file
+
+REPOSITORY = Path(__file__).resolve().parents[3]
+TIMEOUT_SECONDS = 120
+PERIOD_SECONDS = 3
+OPERATOR_KEYS = tuple(f"depot-{index}/operator.key" for index in range(5))
+COPIED_PATHS = {
+    "genesis.json": "genesis.json",
+    "validator": "depot-0/validator-data",
+    "validator.key": "depot-0/validator.key",
+    "store": "depot-0/store-0-data",
+    "store.key": "depot-0/store.key",
+}
+
+RoundRecord = dict[str, Any]
+
+
+class Network:
+    """Runs fedledger commands in the directory of a devnet."""
+
+    def __init__(self, binary: Path, directory: Path) -> None:
+        self.binary = binary
+        self.directory = directory
+        self.proposal_count = 0
+
+    def run_command(self, arguments: str) -> str:
+        command = [str(self.binary), *shlex.split(arguments)]
+        result = subprocess.run(command, cwd=self.directory, text=True, capture_output=True)
+        if result.returncode:
+            raise RuntimeError(f"fedledger {arguments} failed: {result.stderr}")
+        return result.stdout.strip()
+
+    def commit_proposal(self, action: str, key_files: tuple[str, ...] = OPERATOR_KEYS) -> None:
+        self.proposal_count += 1
+        file_name = f"proposal-{self.proposal_count}.json"
+        self.run_command(f"proposal create {action} --output {file_name}")
+        for key_file in key_files:
+            self.run_command(f"proposal sign {file_name} --key {key_file}")
+        model_flag = "--model batchnorm.safetensors" if action.startswith("replace-model") else ""
+        self.run_command(f"proposal submit {file_name} {model_flag}")
+
+    def generate_key(self, name: str) -> str:
+        self.run_command(f"key generate {name}.key")
+        return self.run_command(f"key show {name}.key")
+
+    def list_rounds(self) -> list[RoundRecord]:
+        return list(json.loads(self.run_command("audit --ledger-only --json"))["rounds"])
+
+    def wait_for_round(self, is_expected: Callable[[RoundRecord], bool]) -> int:
+        """Returns the number of the first matching round that opens after this call."""
+        open_round = self.list_rounds()[-1]["round"] + 1
+        deadline = time.monotonic() + TIMEOUT_SECONDS
+        while time.monotonic() < deadline:
+            for record in self.list_rounds():
+                if record["round"] > open_round and is_expected(record):
+                    return int(record["round"])
+            time.sleep(0.2)
+        raise TimeoutError(f"no round satisfied {is_expected.__name__} in {TIMEOUT_SECONDS} s")
+
+
+def is_aggregated(record: RoundRecord) -> bool:
+    return bool(record["outcome"] == "aggregated")
+
+
+def has_too_few_updates(record: RoundRecord) -> bool:
+    return bool(record["reason"] == "too_few_updates")
+
+
+def has_bound_exclusion(record: RoundRecord) -> bool:
+    return any(exclusion["rule"] == "l2_bound" for exclusion in record.get("exclusions") or [])
+
+
+def has_replay(record: RoundRecord) -> bool:
+    return any(exclusion["rule"] != "l2_bound" for exclusion in record.get("exclusions") or [])
+
+
+def write_batchnorm_model(path: Path) -> None:
+    """Writes a model with a quantized tensor, a tensor to freeze, statistics and a counter."""
+    generator = np.random.default_rng(1)
+    weight = generator.normal(0, 0.1, (13, 80)).astype(np.float32)
+    tensors: dict[str, Any] = {
+        "hidden.weight": weight,
+        "hidden.bias": np.zeros(13, np.float32),
+        'máscara "frozen"': np.ones(3, np.float32),
+        "norm.running_mean": np.zeros(13, np.float32),
+        "norm.running_var": np.linspace(0, 1, 13, dtype=np.float32),
+        "norm.num_batches_tracked": np.zeros((), np.int64),
+    }
+    save_file(tensors, path)
+
+
+def copy_data_directories(network: Network, output_directory: Path) -> None:
+    receipt = min(network.directory.glob("unit-*/unit-data/receipts/*.json"))
+    shutil.copy(receipt, output_directory / "receipt.json")
+    shutil.copytree(receipt.parents[1], output_directory / "unit")
+    for name, source in COPIED_PATHS.items():
+        copy = shutil.copytree if (network.directory / source).is_dir() else shutil.copy
+        copy(network.directory / source, output_directory / name)
+
+
+def change_membership(network: Network) -> None:
+    delegate, old_key, new_key, operator = map(
+        network.generate_key, ["delegate", "old", "new", "operator"]
+    )
+    (network.directory / "old.csv").write_text(f"key,name\n{old_key},Plaza Independencia\n")
+    (network.directory / "new.csv").write_text(f"key\n{new_key}\n")
+    network.commit_proposal("enroll old.csv")
+    network.commit_proposal(f"delegate {delegate} 2")
+    network.wait_for_round(has_too_few_updates)
+    network.commit_proposal(f"swap {delegate} {old_key} {new_key}", ("delegate.key",))
+    network.commit_proposal(
+        "endpoints depot-6 --validator-address 127.0.0.1:1", ("depot-6/operator.key",)
+    )
+    network.run_command(
+        f"depot init --name spare --host 127.0.0.1 --port 2 --operator-key {operator} "
+        "--directory spare"
+    )
+    network.commit_proposal("replace-depot depot-6 spare/depot.json")
+    network.wait_for_round(has_too_few_updates)
+    network.commit_proposal("revoke new.csv")
+
+
+def abandon_round(network: Network) -> None:
+    """Abandons a round right after it has opened, so that the proposal arrives in time."""
+    network.commit_proposal(f"abandon {network.wait_for_round(has_too_few_updates) + 1}")
+
+
+def commit_proposals(network: Network) -> None:
+    last_round = network.wait_for_round(has_bound_exclusion)
+    network.commit_proposal(f"retention --retain-blobs {last_round - 1} --retain-models forever")
+    network.commit_proposal("retention --retain-blobs forever --retain-models forever")
+    write_batchnorm_model(network.directory / "batchnorm.safetensors")
+    network.commit_proposal(
+        "replace-model batchnorm.safetensors --freeze '*frozen*' --l2-bound 0.3,0.5,8 "
+        "--sample-size 6 --min-updates 2"
+    )
+    rollback_round = network.wait_for_round(is_aggregated)
+    network.commit_proposal("parameters --trainer-config replay --replay-window 3")
+    network.wait_for_round(has_replay)
+    network.commit_proposal("parameters --trainer-config idle --round-period 4s")
+    abandon_round(network)
+    change_membership(network)
+    network.commit_proposal(f"rollback {rollback_round}")
+    network.commit_proposal("parameters --trainer-config noise --momentum 0.5")
+    network.wait_for_round(is_aggregated)
+
+
+def record_network(network: Network, output_directory: Path) -> None:
+    trainer = shlex.join([sys.executable, str(Path(__file__).resolve().with_name("trainer.py"))])
+    network.run_command(
+        "devnet --directory . --rounds 2 --simulated-units 3 --compromised-units 1 --dropout 0 "
+        f"--unit-processes 3 --sample-size 4 --min-updates 2 --period {PERIOD_SECONDS}s "
+        f"--trainer {shlex.quote(trainer)}"
+    )
+    copy_data_directories(network, output_directory)
+    time.sleep(3 * PERIOD_SECONDS)  # The outage makes the ledger skip round numbers.
+    command = [str(network.binary), "devnet", "--directory", str(network.directory)]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as devnet:
+        try:
+            assert devnet.stdout is not None
+            next(line for line in devnet.stdout if line.startswith("round"))
+            commit_proposals(network)
+            network.run_command(f"archive --output {shlex.quote(str(output_directory))}/archive")
+        finally:
+            devnet.terminate()
+
+
+def main() -> None:
+    with tempfile.TemporaryDirectory() as name:
+        network = Network(Path(name, "fedledger"), Path(name, "devnet"))
+        output_directory = Path(name, "golden")
+        network.directory.mkdir()
+        output_directory.mkdir()
+        build_command = ["go", "build", "-o", str(network.binary), "./cmd/fedledger"]
+        subprocess.run(build_command, cwd=REPOSITORY, check=True)
+        record_network(network, output_directory)
+        golden_directory = REPOSITORY / "testdata" / "golden"
+        shutil.rmtree(golden_directory, ignore_errors=True)
+        shutil.copytree(output_directory, golden_directory)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,293 @@
+"""The sections "Genesis and height 0" and "Applying a block" of protocol.md."""
+
+from dataclasses import dataclass, replace
+
+from fedledger_audit import records, vrf
+from fedledger_audit.codec import DEPOT_COUNT, FORMAT_VERSION
+from fedledger_audit.errors import require, require_equal
+from fedledger_audit.governance import Governor
+from fedledger_audit.merkle import compute_root, hash_bytes, hash_header, hash_value
+from fedledger_audit.records import (
+    ZERO,
+    Config,
+    Header,
+    Manifest,
+    ModelHashes,
+    Round,
+    State,
+    Summary,
+    ValidatorSet,
+)
+from fedledger_audit.rounds import UpdateSet, compute_median_loss, draw_sample, list_included
+from fedledger_audit.signatures import build_message, verify_multi_signature
+from fedledger_audit.validation import check_range
+
+MODEL_THRESHOLD = 3
+MAX_TIME_MS = 253_402_300_799_999
+
+
+@dataclass(frozen=True)
+class RoundResult:
+    """A recomputed summary. Skipped round numbers have no manifest."""
+
+    summary: Summary
+    manifest: Manifest | None
+    config: Config
+
+
+@dataclass
+class BlockEffects:
+    """What the entries of one block have done so far."""
+
+    is_cutoff: bool
+    has_update: bool = False
+    is_abandoned: bool = False
+    certified_model: ModelHashes | None = None
+
+
+class Chain:
+    """The verified chain. It starts at height 0 or at a block that opens a round.
+
+    After an error from apply_block, the chain must not be used again.
+    """
+
+    def __init__(
+        self,
+        network_id: bytes,
+        header: Header,
+        state: State,
+        validators: ValidatorSet,
+        update_set: UpdateSet,
+    ) -> None:
+        self.network_id = network_id
+        self.header = header
+        self.state = state
+        self.validators = validators
+        self.update_set = update_set
+        self.governor = update_set.governor
+        self.manifest: Manifest | None = None
+
+    def apply_block(self, block: records.Block) -> list[RoundResult]:
+        """Applies a block that Log.verify_block accepts, and returns the finished rounds."""
+        header, entries = block.header, block.entries
+        require_equal(header.height, self.header.height + 1, "header.height")
+        require_equal(header.parent, hash_header(self.header), "header.parent")
+        check_range(header.time_ms, self.header.time_ms + 1, MAX_TIME_MS, "header.time_ms")
+        check_range(header.proposer, 0, DEPOT_COUNT - 1, "header.proposer")
+        current = self.state.round
+        effects = BlockEffects(current.phase == "open" and header.time_ms >= current.deadline_ms)
+        for entry in entries:
+            self._apply_entry(entry, header, effects)
+        if effects.is_cutoff or (effects.is_abandoned and current.phase == "open"):
+            self.manifest = self.update_set.close_round(header)
+            closed = replace(current, phase="aggregating", manifest=hash_value(self.manifest))
+            self.state = replace(self.state, round=closed)
+        results = self._record_outcome(header, effects)
+        self._finish_block(header)
+        return results
+
+    def _apply_entry(self, entry: records.Entry, header: Header, effects: BlockEffects) -> None:
+        current = self.state.round
+        is_finished = effects.is_abandoned or effects.certified_model is not None
+        match entry:
+            case records.AvailabilityCertificate():
+                is_open = current.phase == "open" and not effects.is_cutoff and not is_finished
+                require(is_open, "the block has an update after the cutoff")
+                self.update_set.add_update(entry, self.network_id)
+                effects.has_update = True
+            case records.ModelCertificate():
+                is_expected = current.phase == "aggregating" and not is_finished
+                require(is_expected, "the block certifies a model outside the aggregating phase")
+                self._verify_model_certificate(entry)
+                effects.certified_model = entry.statement.model
+            case records.SignedProposal():
+                self.governor.authorize_proposal(entry, self.network_id, current.number)
+                action = entry.proposal.action
+                if isinstance(action, records.AbandonRound):
+                    require(
+                        action.round == current.number != 0, "the abandoned round is not current"
+                    )
+                    require(
+                        not is_finished and not effects.has_update,
+                        "an abandonment follows an update, a model or another abandonment",
+                    )
+                    effects.is_abandoned = True
+                elif isinstance(action, records.Retention):
+                    self.state = replace(self.state, retention=action)
+                else:
+                    self.governor.apply_action(action, self.state, header.time_ms)
+
+    def _verify_model_certificate(self, certificate: records.ModelCertificate) -> None:
+        statement = certificate.statement
+        require_equal(statement.round, self.state.round.number, "the certified round")
+        require_equal(statement.manifest, self.state.round.manifest, "the certified manifest")
+        message = build_message("model", self.network_id, statement)
+        keys = [depot.store_key for depot in self.governor.roster]
+        verify_multi_signature(
+            keys, message, certificate.attestations, MODEL_THRESHOLD, "the model certificate"
+        )
+
+    def _record_outcome(self, header: Header, effects: BlockEffects) -> list[RoundResult]:
+        old, config, manifest = self.state.round, self.governor.config, self.manifest
+        if old.phase == "genesis":
+            self._open_round(header, old.base_model)
+            return []
+        if effects.is_abandoned:
+            reason = "abandoned"
+        elif effects.is_cutoff and len(self.update_set.updates) < config.parameters.min_updates:
+            reason = "too_few_updates"
+        elif effects.certified_model is not None:
+            reason = ""
+        else:
+            require_equal(len(header.seed_proof), 0, "the size of header.seed_proof")
+            return []
+        assert manifest is not None
+        included = [] if reason else list_included(manifest.updates, manifest.exclusions)
+        summary = Summary(
+            version=FORMAT_VERSION,
+            index=self.state.summary_count,
+            first_round=old.number,
+            round=old.number,
+            outcome="void" if reason else "aggregated",
+            reason=reason,
+            sampled_count=old.sampled_count,
+            committed_count=len(manifest.updates),
+            included_count=len(included),
+            median_loss=compute_median_loss(included),
+            manifest=old.manifest,
+            model=effects.certified_model or old.base_model,
+            config=manifest.config,
+            open_height=old.open_height,
+            height=header.height,
+            time_ms=header.time_ms,
+            previous=self.state.last_summary,
+        )
+        self._open_round(header, summary.model)
+        results = [RoundResult(summary, manifest, config)]
+        if self.state.round.number > old.number + 1:
+            results.append(RoundResult(self._summarize_skipped(summary), None, config))
+        last = results[-1].summary
+        self.state = replace(
+            self.state, summary_count=last.index + 1, last_summary=hash_value(last)
+        )
+        return results
+
+    def _summarize_skipped(self, finished: Summary) -> Summary:
+        return replace(
+            finished,
+            index=finished.index + 1,
+            first_round=finished.round + 1,
+            round=self.state.round.number - 1,
+            outcome="void",
+            reason="skipped",
+            sampled_count=0,
+            committed_count=0,
+            included_count=0,
+            median_loss=0,
+            manifest=ZERO,
+            open_height=finished.height,
+            previous=hash_value(finished),
+        )
+
+    def _open_round(self, header: Header, model: ModelHashes) -> None:
+        old, previous = self.state.round, self.governor
+        alpha = build_message("seed", self.network_id, old.seed)
+        vrf_key = previous.roster[header.proposer].vrf_key
+        seed = hash_bytes(vrf.verify_proof(vrf_key, alpha, header.seed_proof))
+        self.governor = previous.build_successor()
+        parameters = self.governor.config.parameters
+        period = parameters.round_period_ms
+        anchor = old.deadline_ms
+        if old.phase == "genesis":
+            anchor = header.time_ms
+        elif period != previous.config.parameters.round_period_ms:
+            anchor = min(anchor, header.time_ms)
+        earliest_deadline = header.time_ms + parameters.min_round_duration_ms
+        period_count = max(1, (earliest_deadline - anchor + period - 1) // period)
+        sample = draw_sample(seed, self.governor)
+        opened = Round(
+            number=old.number + period_count,
+            phase="open",
+            open_height=header.height,
+            open_time_ms=header.time_ms,
+            deadline_ms=anchor + period_count * period,
+            seed=seed,
+            sample_threshold=max(sample.values(), default=ZERO),
+            sampled_count=len(sample),
+            base_model=previous.pending_model or model,
+            replay_start=max(
+                old.replay_start, old.number + period_count - parameters.replay_window
+            ),
+            manifest=ZERO,
+        )
+        self.state = replace(self.state, round=opened)
+        self.update_set = UpdateSet(opened, self.governor, self.update_set.replays)
+        self.manifest = None
+        keys = tuple(depot.validator_key for depot in self.governor.roster)
+        if keys != self.validators.keys:
+            self.validators = ValidatorSet(self.validators.epoch + 1, header.height, keys)
+
+    def _finish_block(self, header: Header) -> None:
+        state, governor = self.state, self.governor
+
+        def advance_retention(first_round: int, round_count: int) -> int:
+            return (
+                max(first_round, state.round.number - round_count) if round_count else first_round
+            )
+
+        self.state = replace(
+            state,
+            config=hash_value(governor.config),
+            roster=hash_value(tuple(governor.roster)),
+            units=governor.units_hash,
+            governance=hash_value(governor.build_governance()),
+            blobs_retained_from=advance_retention(
+                state.blobs_retained_from, state.retention.blob_rounds
+            ),
+            models_retained_from=advance_retention(
+                state.models_retained_from, state.retention.model_rounds
+            ),
+        )
+        require_equal(header.state, hash_value(self.state), "header.state")
+        require_equal(header.update_count, len(self.update_set.updates), "header.update_count")
+        require_equal(header.epoch, self.validators.epoch, "header.epoch")
+        require_equal(header.validators, hash_value(self.validators), "header.validators")
+        self.header = header
+
+
+def start_chain(file: records.GenesisFile) -> Chain:
+    """Returns the chain at height 0."""
+    genesis, network_id = file.genesis, file.network_id
+    units = records.UnitRegistry(genesis.units, ())
+    governance = records.Governance(0, (0,) * DEPOT_COUNT, (), hash_value(genesis.config))
+    validators = ValidatorSet(0, 0, tuple(depot.validator_key for depot in genesis.depots))
+    first = Round(0, "genesis", 0, 0, 0, network_id, ZERO, 0, genesis.model, 0, ZERO)
+    state = State(
+        version=FORMAT_VERSION,
+        round=first,
+        config=hash_value(genesis.config),
+        roster=hash_value(genesis.depots),
+        units=hash_value(units),
+        governance=hash_value(governance),
+        summary_count=0,
+        last_summary=ZERO,
+        retention=genesis.retention,
+        blobs_retained_from=0,
+        models_retained_from=0,
+    )
+    header = Header(
+        version=FORMAT_VERSION,
+        height=0,
+        time_ms=0,
+        parent=network_id,
+        proposer=0,
+        entry_count=0,
+        entries_root=compute_root([]),
+        seed_proof=b"",
+        state=hash_value(state),
+        update_count=0,
+        epoch=0,
+        validators=hash_value(validators),
+    )
+    governor = Governor(genesis.config, genesis.depots, units, governance)
+    return Chain(network_id, header, state, validators, UpdateSet(first, governor, {}))

@@ -1,0 +1,190 @@
+"""Deterministic CBOR and the JSON form, both driven by the annotations of dataclasses.
+
+A dataclass is a structure and `tuple[T, ...]` is an array. `Annotated[A | B, Kind.UNION]` is a
+union in which A has key 1 and B has key 2. An f32 is kept as its bit pattern.
+"""
+
+import dataclasses
+import enum
+import functools
+import io
+import json
+from decimal import Decimal
+from fractions import Fraction
+from typing import Annotated, Any, TypeVar, get_args, get_origin
+
+import cbor2
+import numpy as np
+
+from fedledger_audit.errors import VerificationError, require, require_equal
+
+FORMAT_VERSION = 1
+DEPOT_COUNT = 7
+MAX_NESTING_DEPTH = 16
+MAX_ARRAY_LENGTH = 1 << 20
+
+T = TypeVar("T")
+
+
+class Kind(enum.Enum):
+    FLOAT = enum.auto()
+    DEPOT_SET = enum.auto()
+    UNION = enum.auto()
+
+
+@dataclasses.dataclass(frozen=True)
+class Length:
+    value: int
+
+
+U8 = Annotated[int, range(1 << 8)]
+U32 = Annotated[int, range(1 << 32)]
+U64 = Annotated[int, range(1 << 64)]
+I64 = Annotated[int, range(-(1 << 63), 1 << 63)]
+F32 = Annotated[U32, Kind.FLOAT]
+DepotSet = Annotated[int, range(1 << DEPOT_COUNT), Kind.DEPOT_SET]
+Hash = Annotated[bytes, Length(32)]
+Key = Hash
+Signature = Annotated[bytes, Length(64)]
+
+
+def decode_float(bits: int) -> np.float32:
+    return np.uint32(bits).view(np.float32)
+
+
+def encode(value: object, annotation: object = None) -> bytes:
+    """Returns the encoding of value. Only a union outside a structure needs an annotation."""
+    return cbor2.dumps(_build_item(value, annotation), canonical=True)
+
+
+def decode(value_type: type[T], data: bytes) -> T:
+    """Decodes data, and refuses it unless it is the one encoding of the result."""
+    name = value_type.__name__
+    value: T = _build_value(value_type, _read_item(io.BytesIO(data), 0), name)
+    require(encode(value) == data, f"{name} is not deterministic CBOR")
+    return value
+
+
+def decode_json(value_type: type[T], data: bytes) -> T:
+    try:
+        document = json.loads(data, parse_float=Decimal, parse_int=Decimal)
+        item = _convert_json(value_type, document)
+    except (ValueError, TypeError, ArithmeticError, RecursionError) as error:
+        raise VerificationError(f"{value_type.__name__} is malformed JSON: {error}") from error
+    value: T = _build_value(value_type, item, value_type.__name__)
+    return value
+
+
+def _split_annotation(annotation: object) -> tuple[Any, tuple[object, ...]]:
+    if get_origin(annotation) is Annotated:
+        return get_args(annotation)[0], get_args(annotation)[1:]
+    return annotation, ()
+
+
+@functools.cache
+def _list_fields(structure: type) -> dict[str, object]:
+    return {field.name: field.type for field in dataclasses.fields(structure)}
+
+
+def _read_item(stream: io.BytesIO, depth: int) -> object:
+    """Reads the protocol's subset of CBOR. cbor2.loads would expand tags in untrusted input."""
+
+    def read_bytes(count: int) -> bytes:
+        data = stream.read(min(count, 1 << 32))
+        require(len(data) == count, "CBOR input is truncated")
+        return data
+
+    require(depth <= MAX_NESTING_DEPTH, f"CBOR nesting exceeds {MAX_NESTING_DEPTH} levels")
+    major_type, argument = divmod(read_bytes(1)[0], 32)
+    require(argument < 28, "CBOR item has an indefinite or reserved length")
+    if argument >= 24:
+        argument = int.from_bytes(read_bytes(1 << (argument - 24)))
+    match major_type:
+        case 0 | 1:
+            return ~argument if major_type else argument
+        case 2:
+            return read_bytes(argument)
+        case 3:  # Invalid UTF-8 is replaced here, so that the comparison in decode refuses it.
+            return read_bytes(argument).decode(errors="replace")
+        case 4 if argument <= MAX_ARRAY_LENGTH:
+            return [_read_item(stream, depth + 1) for _ in range(argument)]
+        case 5 if argument == 1:
+            return {read_bytes(1)[0]: _read_item(stream, depth + 1)}
+        case 7 if argument in (20, 21):
+            return argument == 21
+    raise VerificationError(f"CBOR major type {major_type} with argument {argument} is not allowed")
+
+
+def _build_value(annotation: object, item: Any, path: str) -> Any:
+    base, constraints = _split_annotation(annotation)
+    if Kind.UNION in constraints:
+        require(type(item) is dict, f"{path} is not a union")
+        ((key, member),) = item.items()
+        require(1 <= key <= len(get_args(base)), f"{path} has the unknown union key {key}")
+        return _build_value(get_args(base)[key - 1], member, path)
+    if isinstance(base, type) and dataclasses.is_dataclass(base):
+        fields = _list_fields(base)
+        require(type(item) is list and item, f"{path} is not a structure")
+        if "version" in fields:
+            require_equal(item[0], FORMAT_VERSION, f"the format version of {path}")
+        require_equal(len(item), len(fields), f"the field count of {path}")
+        members = zip(fields.items(), item, strict=True)
+        return base(
+            *(_build_value(kind, member, f"{path}.{name}") for (name, kind), member in members)
+        )
+    is_array = get_origin(base) is tuple
+    require(type(item) is (list if is_array else base), f"{path} has the wrong type")
+    for constraint in constraints:
+        if isinstance(constraint, range):
+            require(item in constraint, f"{path} is out of range")
+        elif isinstance(constraint, Length):
+            require_equal(len(item), constraint.value, f"the length of {path}")
+    if is_array:
+        return tuple(_build_value(get_args(base)[0], element, path) for element in item)
+    return item
+
+
+def _build_item(value: object, annotation: object) -> object:
+    base, constraints = _split_annotation(annotation)
+    if Kind.UNION in constraints:
+        return {get_args(base).index(type(value)) + 1: _build_item(value, None)}
+    if dataclasses.is_dataclass(value):
+        fields = _list_fields(value.__class__)
+        return [_build_item(getattr(value, name), kind) for name, kind in fields.items()]
+    if isinstance(value, tuple):
+        element_annotation = get_args(base)[0] if base else None
+        return [_build_item(element, element_annotation) for element in value]
+    return value
+
+
+def _convert_json(annotation: object, document: Any) -> object:
+    """Returns the CBOR item that a JSON value stands for."""
+    base, constraints = _split_annotation(annotation)
+    if isinstance(base, type) and dataclasses.is_dataclass(base):
+        fields = _list_fields(base)
+        if "version" in fields and "version" in document:
+            version = _convert_json(U64, document["version"])
+            require_equal(version, FORMAT_VERSION, f"the format version of {base.__name__}")
+        require_equal(sorted(document), sorted(fields), f"the field list of {base.__name__}")
+        return [_convert_json(kind, document[name]) for name, kind in fields.items()]
+    if get_origin(base) is tuple:
+        return [_convert_json(get_args(base)[0], element) for element in document or []]
+    if Kind.DEPOT_SET in constraints:
+        return sum(1 << range(DEPOT_COUNT).index(index) for index in set(document or []))
+    if Kind.FLOAT in constraints:
+        return _round_to_float(Decimal(document))
+    if base is bytes:
+        return bytes.fromhex(document)
+    return int(str(document)) if isinstance(document, Decimal) else document
+
+
+def _round_to_float(number: Decimal) -> int:
+    """Returns the bits of the nearest binary32 number. Rounding through binary64 can miss it."""
+    require(abs(number.adjusted()) < 100, f"{number} is outside the range of binary32")
+    magnitude = abs(Fraction(number))
+    estimate = int(np.float32(float(magnitude)).view(np.uint32))
+    bits = min(
+        range(max(estimate - 1, 0), estimate + 2),
+        key=lambda bits: (abs(Fraction(float(decode_float(bits))) - magnitude), bits % 2),
+    )
+    return bits | number.is_signed() << 31

@@ -1,0 +1,51 @@
+"""The audit of a round's blobs and model files."""
+
+from dataclasses import astuple
+
+import numpy as np
+
+from fedledger_audit.chain import RoundResult
+from fedledger_audit.errors import require, require_equal
+from fedledger_audit.merkle import hash_bytes
+from fedledger_audit.model import Layout
+from fedledger_audit.reader import Reader
+from fedledger_audit.records import Manifest, ModelHashes
+from fedledger_audit.rounds import list_included
+
+FILE_NAMES = ("model", "8-bit copy", "optimizer state")
+
+
+def fetch_model_files(reader: Reader, layout: Layout, hashes: ModelHashes) -> list[bytes]:
+    """Returns the three files. The model file is the largest of them."""
+    return [
+        reader.fetch_content(f"/v1/models/{digest.hex()}", digest, layout.model_size)
+        for digest in astuple(hashes)
+    ]
+
+
+def verify_content(reader: Reader, result: RoundResult, manifest: Manifest) -> None:
+    layout = Layout(result.config.schema)
+    model_file, quantized_file, optimizer_file = fetch_model_files(
+        reader, layout, manifest.base_model
+    )
+    base = layout.decode_model(model_file, optimizer_file)
+    is_derived = layout.encode_model(base)[1] == quantized_file
+    require(is_derived, "the 8-bit copy of the base model does not derive from that model")
+    included_units = {
+        update.unit for update in list_included(manifest.updates, manifest.exclusions)
+    }
+    total = layout.decode_blob(bytes(layout.blob_size))
+    for update in manifest.updates:
+        path = f"/v1/blobs/{manifest.round}/{update.unit.hex()}"
+        steps = layout.decode_blob(reader.fetch_content(path, update.blob, layout.blob_size))
+        norms = layout.compute_squared_norms(steps)
+        require_equal(update.squared_norms, norms, f"squared_norms of unit {update.unit.hex()}")
+        if update.unit in included_units:
+            np.add(total, steps, out=total)
+    if result.summary.outcome != "aggregated":
+        return
+    model = layout.compute_next_model(base, total, len(included_units), result.config.parameters)
+    files = zip(FILE_NAMES, astuple(result.summary.model), layout.encode_model(model), strict=True)
+    for name, certified_hash, data in files:
+        require_equal(certified_hash, hash_bytes(data), f"the certified hash of the {name}")
+    fetch_model_files(reader, layout, result.summary.model)

@@ -1,0 +1,185 @@
+"""The section "Governance" of protocol.md."""
+
+from collections import Counter
+from dataclasses import replace
+
+from fedledger_audit import records
+from fedledger_audit.codec import DEPOT_COUNT
+from fedledger_audit.errors import require, require_equal
+from fedledger_audit.merkle import hash_value
+from fedledger_audit.records import (
+    ZERO,
+    Config,
+    Delegate,
+    Governance,
+    Roster,
+    State,
+    Unit,
+    UnitRegistry,
+)
+from fedledger_audit.signatures import QUORUM, build_message, verify_signature
+from fedledger_audit.validation import (
+    MAX_UNIT_COUNT,
+    check_ascending,
+    check_config,
+    check_distinct,
+    check_endpoints,
+    check_range,
+    check_roster,
+    check_unit,
+)
+
+MAX_MESSAGE_SIZE = 1_047_552
+MAX_UNITS_PER_PROPOSAL = 5000
+MAX_DELEGATE_COUNT = 256
+MAX_REPLACED_DEPOTS = 2
+MAX_ENDPOINT_CHANGES = 8
+DAY_MS = 86_400_000
+
+
+class Governor:
+    """Holds the governed objects during one round, and the changes for the next round."""
+
+    def __init__(
+        self, config: Config, roster: Roster, units: UnitRegistry, governance: Governance
+    ) -> None:
+        self.config = self.next_config = config
+        self.roster, self.next_roster = list(roster), list(roster)
+        self.units = units
+        self.units_hash = hash_value(units)
+        self.next_active = {unit.key: unit for unit in units.active}
+        self.next_revoked = {unit.key: unit for unit in units.revoked}
+        self.sequence = governance.sequence
+        self.depot_sequences = list(governance.depot_sequences)
+        self.delegates = {delegate.key: delegate for delegate in governance.delegates}
+        self.pending_model: records.ModelHashes | None = None
+        self.replaced_depots: set[int] = set()
+        self.endpoint_changes: Counter[int] = Counter()
+
+    def build_governance(self) -> Governance:
+        sequences, delegates = tuple(self.depot_sequences), tuple(self.delegates.values())
+        return Governance(self.sequence, sequences, delegates, hash_value(self.next_config))
+
+    def build_successor(self) -> "Governor":
+        """Returns the governor of the next round, in which the changes are in force."""
+        active, revoked = (
+            tuple(units[key] for key in sorted(units))
+            for units in (self.next_active, self.next_revoked)
+        )
+        delegates = tuple(
+            replace(delegate, swaps_per_day=delegate.next_swaps_per_day)
+            for delegate in self.delegates.values()
+        )
+        governance = replace(self.build_governance(), delegates=delegates)
+        units = UnitRegistry(active, revoked)
+        return Governor(self.next_config, tuple(self.next_roster), units, governance)
+
+    def authorize_proposal(
+        self, signed: records.SignedProposal, network_id: bytes, round_number: int
+    ) -> None:
+        """Verifies the signatures, expiry and sequence number, and consumes that number."""
+        proposal = signed.proposal
+        match proposal.action:
+            case records.SetEndpoints(depot_index=index):
+                check_range(index, 0, DEPOT_COUNT - 1, "depot_index")
+                keys, threshold = {self.roster[index].operator_key}, 1
+                last_sequence = self.depot_sequences[index]
+                self.depot_sequences[index] = proposal.sequence
+            case records.SwapUnit(delegate=key):
+                require(key in self.delegates, f"{key.hex()} is not a delegate")
+                keys, threshold = {key}, 1
+                last_sequence = self.delegates[key].sequence
+                self.delegates[key] = replace(self.delegates[key], sequence=proposal.sequence)
+            case _:
+                keys, threshold = {depot.operator_key for depot in self.roster}, QUORUM
+                last_sequence, self.sequence = self.sequence, proposal.sequence
+        require_equal(proposal.sequence, last_sequence + 1, "the proposal's sequence number")
+        require(proposal.expiry_round >= round_number, "the proposal has expired")
+        message = build_message("proposal", network_id, proposal)
+        check_range(len(message), 0, MAX_MESSAGE_SIZE, "the proposal's size")
+        check_ascending((signature.key for signature in signed.signatures), "the signer keys")
+        require(
+            len(signed.signatures) >= threshold, f"the proposal has fewer than {threshold} signers"
+        )
+        for signature in signed.signatures:
+            require(signature.key in keys, f"{signature.key.hex()} may not sign the proposal")
+            verify_signature(signature.key, message, signature.signature, "the proposal")
+
+    def apply_action(self, action: records.Action, state: State, time_ms: int) -> None:
+        """Applies any action but Retention and AbandonRound, which belong to the chain."""
+        match action:
+            case records.EnrollUnits(units):
+                self._enroll_units(units)
+            case records.RevokeUnits(keys):
+                self._revoke_units(keys)
+            case records.Parameters():
+                self.next_config = Config(action, self.next_config.schema)
+                check_config(self.next_config)
+            case records.ReplaceDepot(index, depot):
+                self._replace_depot(index, depot)
+            case records.RollBack(number, model, schema):
+                check_range(
+                    number, state.models_retained_from, state.round.number - 1, "the rollback round"
+                )
+                require_equal(schema, hash_value(self.next_config.schema), "the rollback schema")
+                self.pending_model = model
+            case records.ReplaceModel(config, model):
+                check_config(config)
+                self.next_config, self.pending_model = config, model
+            case records.SetDelegate(key, swaps_per_day):
+                self._set_delegate(key, swaps_per_day)
+            case records.SwapUnit():
+                self._swap_unit(action, time_ms // DAY_MS)
+            case records.SetEndpoints(index, endpoints):
+                self._set_endpoints(index, endpoints)
+
+    def _enroll_units(self, units: tuple[Unit, ...]) -> None:
+        check_range(len(units), 1, MAX_UNITS_PER_PROPOSAL, "the number of enrolled units")
+        for unit in units:
+            check_unit(unit)
+            require(unit.key not in self.next_active, f"unit {unit.key.hex()} is already active")
+            self.next_active[unit.key] = unit
+            self.next_revoked.pop(unit.key, None)
+        unit_count = len(self.next_active) + len(self.next_revoked)
+        check_range(unit_count, 0, MAX_UNIT_COUNT, "the unit count")
+
+    def _revoke_units(self, keys: tuple[bytes, ...]) -> None:
+        check_range(len(keys), 1, MAX_UNITS_PER_PROPOSAL, "the number of revoked units")
+        check_distinct(keys, "the revoked keys")
+        for key in keys:
+            require(key in self.next_active, f"unit {key.hex()} is not active")
+            self.next_revoked[key] = self.next_active.pop(key)
+
+    def _replace_depot(self, index: int, depot: records.Depot) -> None:
+        check_range(index, 0, DEPOT_COUNT - 1, "depot_index")
+        self.replaced_depots.add(index)
+        check_range(len(self.replaced_depots), 1, MAX_REPLACED_DEPOTS, "the replaced depot count")
+        self.next_roster[index] = depot
+        check_roster(tuple(self.next_roster))
+
+    def _set_delegate(self, key: bytes, swaps_per_day: int) -> None:
+        check_range(swaps_per_day, 0, MAX_UNITS_PER_PROPOSAL, "swaps_per_day")
+        if key not in self.delegates:
+            require(key != ZERO and swaps_per_day > 0, "a new delegate has a zero key or limit")
+            check_range(len(self.delegates) + 1, 1, MAX_DELEGATE_COUNT, "the delegate count")
+            self.delegates[key] = Delegate(key, 0, 0, 0, 0, 0)
+        self.delegates[key] = replace(self.delegates[key], next_swaps_per_day=swaps_per_day)
+
+    def _swap_unit(self, swap: records.SwapUnit, day: int) -> None:
+        delegate = self.delegates[swap.delegate]
+        swap_count = delegate.swap_count + 1 if day == delegate.day else 1
+        check_range(swap_count, 0, delegate.swaps_per_day, "the delegate's swap_count")
+        self.delegates[swap.delegate] = replace(delegate, day=day, swap_count=swap_count)
+        self._revoke_units((swap.old_key,))
+        require(swap.new_key not in self.next_revoked, f"unit {swap.new_key.hex()} is revoked")
+        self._enroll_units((Unit(swap.new_key, self.next_revoked[swap.old_key].name),))
+
+    def _set_endpoints(self, index: int, endpoints: records.Endpoints) -> None:
+        check_endpoints(endpoints)
+        self.endpoint_changes[index] += 1
+        check_range(
+            self.endpoint_changes[index], 1, MAX_ENDPOINT_CHANGES, "the endpoint change count"
+        )
+        self.roster[index] = replace(self.roster[index], endpoints=endpoints)
+        if index not in self.replaced_depots:
+            self.next_roster[index] = self.roster[index]

@@ -1,0 +1,165 @@
+"""The blob, the three model files and the optimizer of model-formats.md."""
+
+import json
+import math
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedledger_audit.codec import FORMAT_VERSION, decode_float
+from fedledger_audit.errors import require, require_equal
+from fedledger_audit.records import Parameters, Schema, TensorSpec
+from fedledger_audit.validation import FROZEN_GROUP
+
+CHUNK_LENGTH = 256
+CHUNK = np.dtype([("multiplier", "<u2"), ("values", "i1", CHUNK_LENGTH)])
+DTYPES: dict[str, np.dtype[Any]] = {"I64": np.dtype("<i8"), "F32": np.dtype("<f4")}
+STEPS_PER_BOUND = 65536
+MAX_EXACT_ELEMENT_COUNT = 1024
+MAX_SCALE = decode_float(0x7C010203)
+OPTIMIZER_PREFIX = b"FLOP" + FORMAT_VERSION.to_bytes(4, "little")
+QUANTIZED_PREFIX = b"FLQ8" + FORMAT_VERSION.to_bytes(4, "little")
+
+Tensors = dict[TensorSpec, NDArray[Any]]
+
+
+@dataclass(frozen=True)
+class Model:
+    """Flat arrays in schema order. Only tensors with momentum have velocities."""
+
+    weights: Tensors
+    velocities: Tensors
+
+
+def count_elements(tensor: TensorSpec) -> int:
+    return math.prod(tensor.shape)
+
+
+def count_bytes(tensors: list[TensorSpec]) -> int:
+    return sum(count_elements(tensor) * DTYPES[tensor.dtype].itemsize for tensor in tensors)
+
+
+class Layout:
+    """The positions of a schema's tensors in the update vector and in the files."""
+
+    def __init__(self, schema: Schema) -> None:
+        self.schema = schema
+        self.file_order = sorted(schema.tensors, key=lambda tensor: tensor.dtype != "I64")
+        self.momentum_tensors = [tensor for tensor in schema.tensors if self._has_momentum(tensor)]
+        self.header = self._build_header()
+        self.vector_offsets: dict[TensorSpec, int] = {}
+        self.group_chunks: list[slice] = []
+        self.chunk_count = 0
+        for group in range(len(schema.groups)):
+            offset = self.chunk_count * CHUNK_LENGTH
+            for tensor in schema.tensors:
+                if tensor.group == group:
+                    self.vector_offsets[tensor] = offset
+                    offset += count_elements(tensor)
+            self.group_chunks.append(slice(self.chunk_count, math.ceil(offset / CHUNK_LENGTH)))
+            self.chunk_count = self.group_chunks[-1].stop
+        self.blob_size = self.chunk_count * CHUNK.itemsize
+        self.model_size = len(self.header) + count_bytes(self.file_order)
+
+    def decode_blob(self, blob: bytes) -> NDArray[np.int32]:
+        """Returns the update vector in steps, with one row per chunk."""
+        require_equal(len(blob), self.blob_size, "the size of the blob")
+        chunks = np.frombuffer(blob, CHUNK)
+        return chunks["values"].astype(np.int32) * chunks["multiplier"].astype(np.int32)[:, None]
+
+    def compute_squared_norms(self, steps: NDArray[np.int32]) -> tuple[int, ...]:
+        # A chunk's sum is below 2^54; the sum of a group needs Python's unbounded integers.
+        chunk_norms = np.einsum("ij,ij->i", steps, steps, dtype=np.int64).tolist()
+        return tuple(min(sum(chunk_norms[chunks]), 2**64 - 1) for chunks in self.group_chunks)
+
+    def decode_model(self, model_file: bytes, optimizer_file: bytes) -> Model:
+        weights = _decode_tensors(model_file, self.header, self.file_order, "model file")
+        velocities = _decode_tensors(
+            optimizer_file, OPTIMIZER_PREFIX, self.momentum_tensors, "optimizer state"
+        )
+        return Model({tensor: weights[tensor] for tensor in self.schema.tensors}, velocities)
+
+    def encode_model(self, model: Model) -> tuple[bytes, bytes, bytes]:
+        """Returns the model file, the 8-bit copy and the optimizer state."""
+        quantized = (
+            weights.tobytes() if self._is_exact(tensor) else _quantize_tensor(weights)
+            for tensor, weights in model.weights.items()
+        )
+        return (
+            self.header + b"".join(model.weights[tensor].tobytes() for tensor in self.file_order),
+            QUANTIZED_PREFIX + b"".join(quantized),
+            OPTIMIZER_PREFIX + b"".join(array.tobytes() for array in model.velocities.values()),
+        )
+
+    def compute_next_model(
+        self, base: Model, total: NDArray[np.int32], included_count: int, parameters: Parameters
+    ) -> Model:
+        if included_count == 0:
+            return base
+        model = Model(dict(base.weights), dict(base.velocities))
+        divisor = STEPS_PER_BOUND * max(included_count, parameters.min_updates)
+        for tensor, offset in self.vector_offsets.items():
+            steps = total.reshape(-1)[offset : offset + count_elements(tensor)]
+            scale = float(decode_float(parameters.l2_bounds[tensor.group])) / divisor
+            delta: NDArray[Any]
+            if tensor.dtype == "I64":
+                delta = np.rint(steps.astype(np.float64) * scale).astype(np.int64)
+            else:
+                delta = steps.astype(np.float32) * np.float32(scale)
+            if tensor in base.velocities:
+                delta = decode_float(parameters.momentum) * base.velocities[tensor] + delta
+                model.velocities[tensor] = delta
+            weights = base.weights[tensor] + delta
+            if tensor.non_negative:
+                weights[np.signbit(weights)] = 0
+            model.weights[tensor] = weights
+        return model
+
+    def _has_momentum(self, tensor: TensorSpec) -> bool:
+        return tensor.group != FROZEN_GROUP and self.schema.groups[tensor.group].momentum
+
+    def _is_exact(self, tensor: TensorSpec) -> bool:
+        return (
+            tensor.dtype == "I64"
+            or tensor.non_negative
+            or (tensor.group != FROZEN_GROUP and not self._has_momentum(tensor))
+            or count_elements(tensor) <= MAX_EXACT_ELEMENT_COUNT
+        )
+
+    def _build_header(self) -> bytes:
+        entries, offset = {}, 0
+        for tensor in self.file_order:
+            end = offset + count_bytes([tensor])
+            entries[tensor.name] = {
+                "dtype": tensor.dtype,
+                "shape": tensor.shape,
+                "data_offsets": [offset, end],
+            }
+            offset = end
+        text = json.dumps(entries, separators=(",", ":"), ensure_ascii=False).encode()
+        text += b" " * (-len(text) % 8)
+        return len(text).to_bytes(8, "little") + text
+
+
+def _decode_tensors(data: bytes, prefix: bytes, tensors: list[TensorSpec], name: str) -> Tensors:
+    require(data.startswith(prefix), f"the {name} does not start with the canonical header")
+    require_equal(len(data), len(prefix) + count_bytes(tensors), f"the size of the {name}")
+    arrays, offset = {}, len(prefix)
+    for tensor in tensors:
+        arrays[tensor] = np.frombuffer(data, DTYPES[tensor.dtype], count_elements(tensor), offset)
+        require(np.isfinite(arrays[tensor]).all(), f"{tensor.name!r} in the {name} is not finite")
+        offset += arrays[tensor].nbytes
+    return arrays
+
+
+def _quantize_tensor(weights: NDArray[np.float32]) -> bytes:
+    padding = -len(weights) % CHUNK_LENGTH
+    rows = np.pad(weights, (0, padding)).reshape(-1, CHUNK_LENGTH)
+    scales = np.minimum(np.abs(rows).max(axis=1) / np.float32(127), MAX_SCALE)
+    is_normal = scales >= np.float32(2**-126)
+    blocks = np.zeros(len(rows), [("scale", "<f4"), ("values", "i1", CHUNK_LENGTH)])
+    blocks["scale"][is_normal] = scales[is_normal]
+    blocks["values"][is_normal] = np.rint(rows[is_normal] / scales[is_normal, None])
+    return blocks.tobytes()[: blocks.nbytes - padding]

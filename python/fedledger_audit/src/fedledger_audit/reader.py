@@ -1,0 +1,148 @@
+"""Typed reads of the HTTP API, each verified against one signed head."""
+
+from collections.abc import Iterator
+from functools import partial
+from typing import Any, TypeVar
+
+from fedledger_audit import records
+from fedledger_audit.codec import decode, decode_json
+from fedledger_audit.errors import require, require_equal
+from fedledger_audit.log import Log, verify_header_proof
+from fedledger_audit.merkle import hash_bytes, hash_header, hash_value
+from fedledger_audit.records import Block, Head, HeaderProof, Summary
+from fedledger_audit.sources import Sources
+
+PAGE_LENGTH = 256
+BLOCK_RANGE_LENGTH = 64
+MAX_FRAME_SIZE = 4 + 2_162_688
+MAX_RECORD_SIZE = 1 << 20  # A head, transition, header proof, archive index or page of summaries.
+MAX_OBJECT_SIZE = 1 << 28  # Fits a registry of 2^20 units with the longest names.
+
+T = TypeVar("T")
+
+
+def split_frames(data: bytes) -> Iterator[bytes]:
+    offset = 0
+    while offset < len(data):
+        end = offset + 4 + int.from_bytes(data[offset : offset + 4])
+        require(end <= min(len(data), offset + MAX_FRAME_SIZE), "a frame is truncated or too large")
+        yield data[offset + 4 : end]
+        offset = end
+
+
+class Reader:
+    """Fetches and verifies the head on construction."""
+
+    def __init__(self, sources: Sources, log: Log, is_archive: bool) -> None:
+        self.sources = sources
+        self.log = log
+        self.is_archive = is_archive
+        self.head = sources.fetch_value("/v1/head", MAX_RECORD_SIZE, self._verify_head)
+        self.checkpoint = self.head.checkpoint.checkpoint
+        self.state = self.head.last.state
+        self.pages: dict[int, tuple[Summary, ...]] = {}
+
+    def fetch_archive_indexes(self) -> list[int]:
+        """Returns the summary indexes that the archive claims to cover."""
+        parse = partial(decode_json, records.ArchiveIndex)
+        index = self.sources.fetch_value("/v1/archive", MAX_RECORD_SIZE, parse)
+        require_equal(index.network_id, self.log.network_id, "the network ID of the archive")
+        indexes: list[int] = []
+        for span in index.summaries:
+            is_ascending = not indexes or indexes[-1] < span.start
+            is_valid = is_ascending and span.start < span.end <= self.state.summary_count
+            require(is_valid, f"the archive lists the invalid range {span}")
+            indexes += range(span.start, span.end)
+        return indexes
+
+    def fetch_content(self, path: str, digest: bytes, max_size: int) -> bytes:
+        def verify(data: bytes) -> bytes:
+            require_equal(hash_bytes(data), digest, "the SHA-256 of the content")
+            return data
+
+        return self.sources.fetch_value(path, max_size, verify)
+
+    def fetch_encoded_object(self, digest: bytes) -> bytes:
+        return self.fetch_content(f"/v1/objects/{digest.hex()}", digest, MAX_OBJECT_SIZE)
+
+    def fetch_object(self, object_type: type[T], digest: bytes) -> T:
+        return decode(object_type, self.fetch_encoded_object(digest))
+
+    def fetch_roster(self, digest: bytes) -> records.Roster:
+        roster_type: Any = records.Roster
+        return tuple(self.fetch_object(roster_type, digest))
+
+    def fetch_header_proof(self, height: int) -> HeaderProof:
+        def verify(data: bytes) -> HeaderProof:
+            proof = decode(HeaderProof, data)
+            verify_header_proof(proof, self.checkpoint, height)
+            return proof
+
+        path = f"/v1/headers/{height}/{self.checkpoint.size}"
+        return self.sources.fetch_value(path, MAX_RECORD_SIZE, verify)
+
+    def fetch_blocks(self, start: int, end: int) -> Iterator[Block]:
+        """Yields the committed blocks at the heights start to end - 1."""
+        require(end <= self.checkpoint.size, f"block {end - 1} is beyond the checkpoint")
+        for first in range(start, end, BLOCK_RANGE_LENGTH):
+            heights = range(first, min(first + BLOCK_RANGE_LENGTH, end))
+            last_header = self.fetch_header_proof(heights[-1]).header
+            yield from self.sources.fetch_value(
+                f"/v1/blocks/{heights.start}/{heights.stop}",
+                len(heights) * MAX_FRAME_SIZE,
+                partial(self._verify_blocks, len(heights), hash_header(last_header)),
+            )
+
+    def get_summary(self, index: int) -> Summary:
+        """Returns a served summary, which tells the audit which blocks to fetch.
+
+        The pages of stores are linked to the head, so that one store cannot fail the audit. An
+        archive may lack the later pages, and has no other copy to offer.
+        """
+        start = index - index % PAGE_LENGTH
+        if start not in self.pages:
+            last_start = start if self.is_archive else self.state.summary_count - 1
+            for page_start in reversed(range(start, last_start + 1, PAGE_LENGTH)):
+                self.pages[page_start] = self.pages.get(page_start) or self._fetch_page(page_start)
+        return self.pages[start][index - start]
+
+    def _fetch_page(self, start: int) -> tuple[Summary, ...]:
+        end = min(start + PAGE_LENGTH, self.state.summary_count)
+
+        def verify(data: bytes) -> tuple[Summary, ...]:
+            page = decode(tuple[Summary, ...], data)
+            require([s.index for s in page] == [*range(start, end)], "the page has other indexes")
+            links = [summary.previous for summary in page[1:]]
+            if end == self.state.summary_count:
+                links.append(self.state.last_summary)
+            elif end in self.pages:
+                links.append(self.pages[end][0].previous)
+            for summary, link in zip(page, links, strict=False):
+                require_equal(hash_value(summary), link, f"the hash of summary {summary.index}")
+            return page
+
+        return self.sources.fetch_value(f"/v1/summaries/{start}/{end}", MAX_RECORD_SIZE, verify)
+
+    def _verify_head(self, data: bytes) -> Head:
+        head = decode(Head, data)
+        for epoch in range(len(self.log.validator_sets), head.last.header.epoch + 1):
+            self.log = self.sources.fetch_value(
+                f"/v1/transitions/{epoch}",
+                MAX_RECORD_SIZE,
+                lambda body: self.log.apply_transition(decode(records.Transition, body)),
+            )
+        self.log.verify_head(head)
+        return head
+
+    def _verify_blocks(self, count: int, last_hash: bytes, data: bytes) -> list[Block]:
+        frames = list(split_frames(data))
+        require_equal(len(frames), count, "the number of blocks")
+        blocks, expected_hash = [], last_hash
+        for frame in reversed(frames):
+            committed = decode(records.CommittedBlock, frame)
+            header = committed.block.header
+            require_equal(hash_header(header), expected_hash, f"the hash of block {header.height}")
+            self.log.verify_block(committed)
+            blocks.append(committed.block)
+            expected_hash = header.parent
+        return blocks[::-1]

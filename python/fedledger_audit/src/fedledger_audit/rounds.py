@@ -1,0 +1,113 @@
+"""The sample, updates, exclusions and manifest of one round."""
+
+import math
+from collections.abc import Iterable, Sequence
+
+from fedledger_audit.codec import FORMAT_VERSION, decode_float
+from fedledger_audit.errors import require, require_equal
+from fedledger_audit.governance import Governor
+from fedledger_audit.merkle import hash_bytes, hash_value
+from fedledger_audit.records import (
+    AvailabilityCertificate,
+    BoundUsage,
+    CommittedUpdate,
+    Exclusion,
+    Header,
+    Manifest,
+    Round,
+)
+from fedledger_audit.signatures import build_message, verify_multi_signature, verify_signature
+
+MAX_SQUARED_NORM = 1 << 32
+CLIPPED_SQUARED_NORM = MAX_SQUARED_NORM // 16 * 15
+
+
+def draw_sample(seed: bytes, governor: Governor) -> dict[bytes, bytes]:
+    """Returns the score of each sampled unit by key."""
+    scores = sorted((hash_bytes(seed + unit.key), unit.key) for unit in governor.units.active)
+    return {key: score for score, key in scores[: governor.config.parameters.sample_size]}
+
+
+def get_lower_median(sorted_values: Sequence[int]) -> int:
+    return sorted_values[(len(sorted_values) - 1) // 2] if sorted_values else 0
+
+
+def list_included(
+    updates: Iterable[CommittedUpdate], exclusions: Iterable[Exclusion]
+) -> list[CommittedUpdate]:
+    excluded_units = {exclusion.unit for exclusion in exclusions}
+    return [update for update in updates if update.unit not in excluded_units]
+
+
+def compute_median_loss(updates: Iterable[CommittedUpdate]) -> int:
+    losses = (update.loss for update in updates)
+    return get_lower_median(sorted(losses, key=lambda bits: (float(decode_float(bits)), bits)))
+
+
+class UpdateSet:
+    """The committed updates of one round. replays maps a blob hash to its latest closed round."""
+
+    def __init__(self, current: Round, governor: Governor, replays: dict[bytes, int]) -> None:
+        self.round = current
+        self.governor = governor
+        self.replays = {blob: n for blob, n in replays.items() if n >= current.replay_start}
+        self.sample = draw_sample(current.seed, governor)
+        self.updates: dict[bytes, CommittedUpdate] = {}
+        self.exclusions: dict[bytes, Exclusion] = {}
+
+    def add_update(self, certificate: AvailabilityCertificate, network_id: bytes) -> None:
+        self._verify_certificate(certificate, network_id)
+        envelope, norms = certificate.envelope.envelope, certificate.squared_norms
+        unit, holders = envelope.unit, certificate.attestations.signers
+        self.updates[unit] = CommittedUpdate(unit, envelope.blob, envelope.loss, norms, holders)
+        groups = [group for group, norm in enumerate(norms) if norm > MAX_SQUARED_NORM]
+        if groups:
+            self.exclusions[unit] = Exclusion(unit, "l2_bound", groups[0], norms[groups[0]])
+        elif envelope.blob in self.replays:
+            self.exclusions[unit] = Exclusion(
+                unit, "replayed_content", 0, self.replays[envelope.blob]
+            )
+
+    def close_round(self, header: Header) -> Manifest:
+        """Returns the manifest, and adds its blobs to replays."""
+        updates = tuple(self.updates[unit] for unit in sorted(self.updates))
+        exclusions = tuple(self.exclusions[unit] for unit in sorted(self.exclusions))
+        self.replays.update((update.blob, self.round.number) for update in updates)
+        included = list_included(updates, exclusions)
+        bound_usage = []
+        for group in range(len(self.governor.config.schema.groups)):
+            norms = sorted(update.squared_norms[group] for update in included)
+            clipped_count = sum(norm >= CLIPPED_SQUARED_NORM for norm in norms)
+            bound_usage.append(BoundUsage(get_lower_median(norms), clipped_count))
+        return Manifest(
+            version=FORMAT_VERSION,
+            round=self.round.number,
+            cutoff_height=header.height,
+            cutoff_time_ms=header.time_ms,
+            base_model=self.round.base_model,
+            config=hash_value(self.governor.config),
+            sample=tuple(sorted(self.sample)),
+            updates=updates,
+            exclusions=exclusions,
+            bound_usage=tuple(bound_usage),
+        )
+
+    def _verify_certificate(self, certificate: AvailabilityCertificate, network_id: bytes) -> None:
+        envelope, norms = certificate.envelope.envelope, certificate.squared_norms
+        config, attestations = self.governor.config, certificate.attestations
+        subject = f"the update of unit {envelope.unit.hex()}"
+        require_equal(envelope.round, self.round.number, f"the round of {subject}")
+        require_equal(
+            envelope.base_model, self.round.base_model.model, f"the base model of {subject}"
+        )
+        require(math.isfinite(decode_float(envelope.loss)), f"the loss of {subject} is not finite")
+        require(envelope.unit in self.sample, f"{subject} is outside the sample")
+        require(envelope.unit not in self.updates, f"{subject} is a duplicate")
+        require_equal(len(norms), len(config.schema.groups), f"the norm count of {subject}")
+        message = build_message("envelope", network_id, envelope)
+        verify_signature(envelope.unit, message, certificate.envelope.signature, subject)
+        quorum = config.parameters.write_quorum
+        require_equal(attestations.signers.bit_count(), quorum, f"the holder count of {subject}")
+        message = build_message("attestation", network_id, (envelope, norms))
+        keys = [depot.store_key for depot in self.governor.roster]
+        verify_multi_signature(keys, message, attestations, quorum, f"the attestation of {subject}")

@@ -1,0 +1,130 @@
+"""The section "Valid values" of protocol.md, and the genesis file."""
+
+import math
+import re
+from collections.abc import Hashable, Iterable
+from itertools import pairwise
+
+from fedledger_audit.codec import DEPOT_COUNT, FORMAT_VERSION, decode_float, decode_json
+from fedledger_audit.errors import require, require_equal
+from fedledger_audit.merkle import hash_value
+from fedledger_audit.records import ZERO, Config, Endpoints, GenesisFile, Roster, Schema, Unit
+from fedledger_audit.signatures import build_message, verify_multi_signature
+
+MAX_UNIT_COUNT = 1 << 20
+FROZEN_GROUP = -1
+CONTROL_CHARACTER = re.compile("[\x00-\x1f\x7f-\x9f\ud800-\udfff]")
+ADDRESS = re.compile(r"(?:[A-Za-z0-9._-]+|\[[0-9A-Fa-f:.]+\]):([1-9][0-9]{0,4})")
+
+
+def check_range(value: float, minimum: float, maximum: float, name: str) -> None:
+    require(minimum <= value <= maximum, f"{name} is {value}, expected {minimum} to {maximum}")
+
+
+def check_distinct(values: Iterable[Hashable], name: str) -> None:
+    elements = list(values)
+    require(len(set(elements)) == len(elements), f"{name} are not distinct")
+
+
+def check_ascending(values: Iterable[bytes], name: str) -> None:
+    require(all(a < b for a, b in pairwise(values)), f"{name} are not strictly ascending")
+
+
+def check_name(name: str, max_size: int = 128) -> None:
+    require(not CONTROL_CHARACTER.search(name), f"the name {name!r} has a control character")
+    check_range(len(name.encode()), 1, max_size, "the size of a name")
+
+
+def check_address(address: str) -> None:
+    match = ADDRESS.fullmatch(address)
+    is_valid = match and len(address) <= 260 and int(match[1]) <= 65535
+    require(is_valid, f"the address {address!r} is invalid")
+
+
+def check_endpoints(endpoints: Endpoints) -> None:
+    check_address(endpoints.validator_address)
+    check_range(len(endpoints.stores), 1, 16, "the store count")
+    check_distinct((store.name for store in endpoints.stores), "the store names")
+    check_distinct((store.address for store in endpoints.stores), "the store addresses")
+    for store in endpoints.stores:
+        check_name(store.name)
+        check_address(store.address)
+
+
+def check_roster(roster: Roster) -> None:
+    keys = [ZERO]
+    for depot in roster:
+        check_name(depot.name)
+        check_endpoints(depot.endpoints)
+        keys += [depot.operator_key, depot.validator_key, depot.vrf_key, depot.store_key]
+    check_distinct(keys, "the depot keys and the zero key")
+    check_distinct((depot.name for depot in roster), "the depot names")
+
+
+def check_unit(unit: Unit) -> None:
+    require(unit.key != ZERO, "a unit has the zero key")
+    check_name(unit.name)
+
+
+def check_schema(schema: Schema) -> None:
+    check_range(len(schema.tensors), 1, 2048, "the tensor count")
+    check_range(len(schema.groups), 1, 16, "the group count")
+    for tensor in schema.tensors:
+        subject = f"tensor {tensor.name!r}"
+        check_name(tensor.name, 256)
+        require(tensor.name != "__metadata__", f"{subject} has a reserved name")
+        require(tensor.dtype in ("F32", "I64"), f"{subject} has the dtype {tensor.dtype!r}")
+        check_range(tensor.group, FROZEN_GROUP, len(schema.groups) - 1, f"the group of {subject}")
+        require(len(tensor.shape) <= 8 and all(tensor.shape), f"{subject} has an invalid shape")
+        if tensor.dtype == "I64" and tensor.group != FROZEN_GROUP:
+            require(not schema.groups[tensor.group].momentum, f"I64 {subject} has momentum")
+    check_ascending((tensor.name.encode() for tensor in schema.tensors), "the tensor names")
+    element_count = sum(math.prod(tensor.shape) for tensor in schema.tensors)
+    check_range(element_count, 1, 1 << 26, "the element count")
+    check_distinct((group.name for group in schema.groups), "the group names")
+    for index, group in enumerate(schema.groups):
+        check_name(group.name)
+        require(any(t.group == index for t in schema.tensors), f"group {index} has no tensor")
+
+
+def check_config(config: Config) -> None:
+    check_schema(config.schema)
+    parameters = config.parameters
+    period = parameters.round_period_ms
+    for name, minimum, maximum in (
+        ("round_period_ms", 100, 604_800_000),
+        ("min_round_duration_ms", 1, period),
+        ("sample_size", 1, 32_767),
+        ("min_updates", 1, parameters.sample_size),
+        ("replay_window", 0, 2016),
+        ("write_quorum", 3, 5),
+        ("min_block_interval_ms", 0, min(5000, period // 4)),
+        ("view_timeout_ms", 10, 60_000),
+        ("max_clock_skew_ms", 1, period // 20),
+        ("repair_delay_ms", 100, 2_592_000_000),
+    ):
+        check_range(getattr(parameters, name), minimum, maximum, name)
+    require_equal(len(parameters.l2_bounds), len(config.schema.groups), "the count of l2_bounds")
+    for bound in parameters.l2_bounds:
+        check_range(float(decode_float(bound)), 2**-40, 2**40, "l2_bound")
+    check_range(float(decode_float(parameters.momentum)), 0, 1 - 2**-10, "momentum")
+    trainer_config = parameters.trainer_config.encode(errors="replace")
+    check_range(len(trainer_config), 0, 16_384, "the size of trainer_config")
+
+
+def parse_genesis_file(data: bytes) -> GenesisFile:
+    """Returns the content of a genesis file that is valid and signed by all operators."""
+    file = decode_json(GenesisFile, data)
+    genesis = file.genesis
+    check_name(genesis.name)
+    check_roster(genesis.depots)
+    check_config(genesis.config)
+    check_range(len(genesis.units), 0, MAX_UNIT_COUNT, "the unit count")
+    check_ascending((unit.key for unit in genesis.units), "the unit keys")
+    for unit in genesis.units:
+        check_unit(unit)
+    require_equal(file.network_id, hash_value(genesis), "network_id")
+    message = build_message("genesis", file.network_id, FORMAT_VERSION)
+    keys = [depot.operator_key for depot in genesis.depots]
+    verify_multi_signature(keys, message, file.signatures, DEPOT_COUNT, "the genesis file")
+    return file

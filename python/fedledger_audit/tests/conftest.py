@@ -1,0 +1,35 @@
+import json
+import shutil
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from fedledger_audit.cli import main
+
+GOLDEN_DIRECTORY = Path(__file__).resolve().parents[3] / "testdata" / "golden"
+
+RunAudit = Callable[..., tuple[int, dict[str, Any]]]
+
+
+@pytest.fixture
+def archive(tmp_path: Path) -> Path:
+    """Returns a copy of the golden archive, with the genesis file beside it."""
+    shutil.copy(GOLDEN_DIRECTORY / "genesis.json", tmp_path)
+    return shutil.copytree(GOLDEN_DIRECTORY / "archive", tmp_path / "archive")
+
+
+@pytest.fixture
+def run_audit(archive: Path, capsys: pytest.CaptureFixture[str]) -> RunAudit:
+    """Returns a function that runs the command, by default on archive, for its code and report."""
+
+    def run_command(*flags: object) -> tuple[int, dict[str, Any]]:
+        if "--store" not in flags:
+            flags = ("--archive", archive, *flags)
+        exit_code = main(["--genesis", str(archive.with_name("genesis.json")), *map(str, flags)])
+        report = json.loads(capsys.readouterr().out)
+        assert report["verified"] == (exit_code == 0)
+        return exit_code, report
+
+    return run_command

@@ -1,0 +1,127 @@
+"""Audits of the golden archive through the command line."""
+
+import json
+import threading
+from collections.abc import Iterator
+from functools import partial
+from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+
+import pytest
+
+from conftest import GOLDEN_DIRECTORY, RunAudit
+
+
+def flip_bit(path: Path, offset: int) -> None:
+    data = bytearray(path.read_bytes())
+    data[offset] ^= 1
+    path.write_bytes(data)
+
+
+@pytest.fixture
+def mirror_url() -> Iterator[str]:
+    handler = partial(SimpleHTTPRequestHandler, directory=GOLDEN_DIRECTORY / "archive")
+    with ThreadingHTTPServer(("127.0.0.1", 0), handler) as server:
+        threading.Thread(target=server.serve_forever).start()
+        yield f"http://127.0.0.1:{server.server_port}"
+        server.shutdown()
+
+
+def test_archive_has_every_outcome_and_exclusion(run_audit: RunAudit) -> None:
+    exit_code, report = run_audit()
+    rounds = report["rounds"]
+    assert exit_code == 0
+    assert {r["reason"] for r in rounds} == {"", "too_few_updates", "abandoned", "skipped"}
+    assert {r["content"] for r in rounds} == {"verified", "expired", "none"}
+    verified_rounds = [r for r in rounds if r["content"] == "verified"]
+    rules = {exclusion["rule"] for r in verified_rounds for exclusion in r["exclusions"]}
+    assert rules == {"l2_bound", "replayed_content"}
+
+
+def test_each_round_verifies_from_its_starting_point(run_audit: RunAudit) -> None:
+    for expected in run_audit()[1]["rounds"]:
+        exit_code, report = run_audit("--round", expected["first_round"])
+        assert report["rounds"] == [expected]
+        assert exit_code == (4 if expected["content"] == "expired" else 0)
+
+
+@pytest.mark.parametrize(
+    ("path_template", "offset"),
+    [
+        ("head", 10),  # The root of the checkpoint.
+        ("head", 60),  # A signature.
+        ("head", -1),  # The state.
+        ("transitions/1", 60),
+        ("transitions/1", -1),  # A validator key.
+        ("headers/{height}/*", 200),  # The inclusion proof.
+        ("blocks/1/2", 20),  # The header.
+        ("blocks/1/2", -1),  # The commit certificate.
+        ("blocks/*/{end}", 1000),  # An entry.
+        ("summaries/0/*", -1),
+        ("objects/{manifest}", -1),
+        ("blobs/{round}/*", 5),
+        ("models/{model[model]}", -1),
+        ("models/{model[quantized]}", -1),
+        ("models/{model[optimizer]}", -1),
+    ],
+)
+def test_changed_byte_fails(
+    run_audit: RunAudit, archive: Path, path_template: str, offset: int
+) -> None:
+    rounds = run_audit("--ledger-only")[1]["rounds"]
+    record = [r for r in rounds if r["outcome"] == "aggregated"][-1]
+    path = min((archive / "v1").glob(path_template.format(end=record["height"] + 1, **record)))
+    flip_bit(path, offset)
+    exit_code, report = run_audit()
+    assert exit_code == 1
+    assert str(path) in report["error"]["message"]
+
+
+@pytest.mark.parametrize(
+    ("file_name", "original", "replacement", "message"),
+    [
+        ("genesis.json", '"devnet"', '"devnes"', "network_id is"),
+        ("genesis.json", '"version": 1', '"version": 2', "format version of Genesis is 2"),
+        ("genesis.json", '"name"', '"title"', "field list"),
+        ("archive/v1/archive", '"version": 1', '"version": 2', "format version"),
+        ("archive/v1/archive", '"start": 0', '"start": 999', "invalid range"),
+    ],
+)
+def test_changed_json_fails(
+    run_audit: RunAudit,
+    archive: Path,
+    file_name: str,
+    original: str,
+    replacement: str,
+    message: str,
+) -> None:
+    path = archive.parent / file_name
+    path.write_text(json.dumps(json.loads(path.read_text())).replace(original, replacement, 1))
+    exit_code, report = run_audit()
+    assert exit_code == 1
+    assert message in report["error"]["message"]
+
+
+def test_missing_blob_is_unavailable(run_audit: RunAudit, archive: Path) -> None:
+    min(archive.glob("v1/blobs/*/*")).unlink()
+    assert run_audit()[0] == 3
+    assert run_audit("--ledger-only")[0] == 0
+
+
+def test_unfinished_round_is_unavailable(run_audit: RunAudit) -> None:
+    assert run_audit("--round", 1_000_000)[0] == 3
+
+
+def test_contradictory_selection_is_a_usage_error(run_audit: RunAudit) -> None:
+    with pytest.raises(SystemExit, match="2"):
+        run_audit("--first-round", 3, "--last-round", 2)
+
+
+@pytest.mark.parametrize("pattern", ["head", "summaries/0/*", "blocks/1/2", "blobs/*/*"])
+def test_invalid_copy_is_replaced_from_a_mirror(
+    run_audit: RunAudit, archive: Path, mirror_url: str, pattern: str
+) -> None:
+    expected = run_audit()
+    flip_bit(min((archive / "v1").glob(pattern)), -1)
+    assert run_audit("--store", archive)[0] == 1
+    assert run_audit("--store", archive, "--store", mirror_url) == expected
