@@ -30,7 +30,7 @@ func newRootCommand() *cobra.Command {
 		Version:      version.Get(),
 		SilenceUsage: true,
 	}
-	root.AddCommand(newRunCommand(), newReportCommand(), newDepotCommand(), newNodeCommand(), newLoadCommand(), newObserveCommand())
+	root.AddCommand(newRunCommand(), newReportCommand(), newDepotCommand(), newNodeCommand(), newLoadCommand(), newObserveCommand(), newStudyCommand())
 	return root
 }
 

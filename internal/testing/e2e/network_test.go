@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -66,6 +67,8 @@ type networkOptions struct {
 	period                            time.Duration
 	// stopNames replaces the names of the first units.
 	stopNames []string
+	// l2Bound replaces the default bound, unless it is zero.
+	l2Bound float32
 }
 
 // smallNetwork makes a round cheap.
@@ -90,7 +93,7 @@ func newNetwork(t *testing.T, options networkOptions) *testNetwork {
 	ports, err := devnet.ReservePorts(devnet.CountPorts(1))
 	requireNoError(t, err)
 	t.Cleanup(ports.Release)
-	parameters := devnet.NewShortRoundParameters(options.period, []protocol.Float32{protocol.NewFloat32(crowding.DefaultL2Bound)})
+	parameters := devnet.NewShortRoundParameters(options.period, []protocol.Float32{protocol.NewFloat32(cmp.Or(options.l2Bound, crowding.DefaultL2Bound))})
 	parameters.SampleSize, parameters.MinUpdates = uint32(options.sampleSize), uint32(options.minUpdates)
 	n := &testNetwork{t: t, ctx: newTestContext(t), plan: &devnet.Plan{
 		Name:    "test",
