@@ -49,6 +49,9 @@ func (t *timeline) damageNode(fault *activeFault, node devnet.Node) error {
 	case ActionKill:
 		process.Kill()
 	case ActionPowerLoss: // The process exits once it has read its conditions.
+		if process.HasExited() {
+			return nil
+		}
 		ctx, cancel := context.WithTimeout(context.Background(), powerLossTimeout)
 		defer cancel()
 		return process.Wait(ctx)
@@ -81,14 +84,24 @@ func (t *timeline) endFault(ctx context.Context, fault *activeFault) error {
 		} else if fault.Action == ActionFullDisk && fault.FreeMiB == 0 {
 			process.Kill() // A daemon that has not exited yet may be about to.
 		}
-		if process.HasExited() {
-			exitedNodes = append(exitedNodes, node)
-		}
 	}
 	err := t.updateFaults(func() {
 		t.activeFaults = slices.DeleteFunc(t.activeFaults, func(other *activeFault) bool { return other == fault })
+		for _, node := range fault.nodes {
+			if t.isRestartDue(fault, node) && t.cluster.FindProcess(node.String()).HasExited() {
+				exitedNodes = append(exitedNodes, node)
+			}
+		}
 	})
 	return errors.Join(err, t.cluster.StartNodes(ctx, exitedNodes...))
+}
+
+// isRestartDue reports whether ended is the last fault that keeps node stopped, so that overlapping
+// faults start it once. The caller holds the mutex.
+func (t *timeline) isRestartDue(ended *activeFault, node devnet.Node) bool {
+	return (ended.isStoppingProcesses() || ended.Action == ActionFullDisk) && !slices.ContainsFunc(t.activeFaults, func(other *activeFault) bool {
+		return other.isStoppingProcesses() && slices.Contains(other.nodes, node)
+	})
 }
 
 func (t *timeline) getCopyDirectory(faultIndex int, node devnet.Node) string {

@@ -37,9 +37,13 @@ func newDepotSet(depotIndexes []int) (depots protocol.DepotSet) {
 
 func (f *Fault) isByzantine() bool { return f.Action == ActionByzantine }
 
+func (f *Fault) isStoppingProcesses() bool {
+	return slices.Contains([]Action{ActionKill, ActionPowerLoss, ActionRestart, ActionWipe, ActionRestore}, f.Action)
+}
+
 // isOutage reports whether f disconnects its processes completely while it lasts.
 func (f *Fault) isOutage() bool {
-	return slices.Contains([]Action{ActionKill, ActionPowerLoss, ActionRestart, ActionPause, ActionWipe, ActionRestore, ActionPartition}, f.Action)
+	return f.isStoppingProcesses() || f.Action == ActionPause || f.Action == ActionPartition
 }
 
 // isBeyondRecovery reports whether the stores that f hits may lack data at the end of the run.
