@@ -36,6 +36,8 @@ type ModelFile struct {
 	Round uint64
 	// Config is the hash of the Config object whose schema limits the size of the file.
 	Config protocol.Hash
+	// IsUrgent asks stores to serve the file before those of units that are not training.
+	IsUrgent bool
 }
 
 // GetModel returns the verified content of file.
@@ -63,6 +65,7 @@ func (c *Client) DownloadModel(ctx context.Context, file ModelFile, destination 
 		expectedHash: file.Hash,
 		maxSize:      int64(max(modelSize, quantizedSize, optimizerSize)),
 		destination:  destination,
+		isUrgent:     file.IsUrgent,
 	}
 	err = transfer.run(ctx, c.sources.listForRead(), func(state *protocol.State) bool {
 		current := state.Round.BaseModel

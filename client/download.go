@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/ciderlane/fedledger/internal/httpapi"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -25,6 +26,7 @@ type download struct {
 	maxSize      int64
 	// destination is nil if the content is only verified.
 	destination io.WriterAt
+	isUrgent    bool
 
 	// hasher holds the first size bytes, which contributors sent.
 	hasher       hash.Hash
@@ -94,9 +96,12 @@ func (d *download) restart() {
 }
 
 func (d *download) requestRemainder(ctx context.Context, source source, limits *timeouts) error {
-	request := transport.Request{Path: d.path}
+	request := transport.Request{Path: d.path, Header: http.Header{}}
 	if d.size > 0 {
-		request.Header = http.Header{"Range": {fmt.Sprintf("bytes=%d-", d.size)}}
+		request.Header.Set("Range", fmt.Sprintf("bytes=%d-", d.size))
+	}
+	if d.isUrgent {
+		request.Header.Set(httpapi.HeaderPriority, httpapi.PriorityUrgent)
 	}
 	return d.client.streamResponse(ctx, source, limits, request, func(response *http.Response, body io.Reader) error {
 		if response.StatusCode != http.StatusPartialContent {

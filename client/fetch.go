@@ -53,7 +53,8 @@ func fetchValue[T any](ctx context.Context, c *Client, sources []source, path st
 }
 
 // trySources calls try for each source until one succeeds. It repeats the sources whose
-// failure may pass for RetryDuration, and for longer while a slow transfer makes progress.
+// failure may pass for RetryDuration, and for longer while a slow transfer makes progress
+// or an honest depot says that it is overloaded.
 func (c *Client) trySources(ctx context.Context, sources []source, description string, try func(source, *timeouts) error) error {
 	startTime, limits := time.Now(), c.newTimeouts(ctx)
 	if len(sources) >= protocol.WeakQuorum {
@@ -61,7 +62,7 @@ func (c *Client) trySources(ctx context.Context, sources []source, description s
 	}
 	failures := map[source]error{}
 	for passCount := 0; ; passCount++ {
-		var retrySources []source
+		var retrySources, overloadedSources []source
 		hasProgress := false
 		for _, source := range sources {
 			err := try(source, limits)
@@ -76,7 +77,10 @@ func (c *Client) trySources(ctx context.Context, sources []source, description s
 			if isRetryable(err) {
 				retrySources = append(retrySources, source)
 			}
-			hasProgress = hasProgress || isTooSlow(err) && limits.canGrow()
+			if getResponseCode(err) == protocol.CodeOverloaded {
+				overloadedSources = append(overloadedSources, source)
+			}
+			hasProgress = hasProgress || countGroups(overloadedSources) >= protocol.WeakQuorum || isTooSlow(err) && limits.canGrow()
 		}
 		if len(retrySources) == 0 || !hasProgress && time.Since(startTime) >= c.retryDuration {
 			return summarizeFailures(description, slices.Collect(maps.Values(failures)))

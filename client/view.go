@@ -29,9 +29,16 @@ func (v *View) GetRound() *protocol.Round { return &v.Head.Last.State.Round }
 // GetHeight returns the height of the head.
 func (v *View) GetHeight() uint64 { return v.Head.Last.Header.Height }
 
-// GetTrainingFile returns the 8-bit copy of the base model of the current round.
-func (v *View) GetTrainingFile() ModelFile {
+// GetQuantizedFile returns the 8-bit copy of the base model of the current round.
+func (v *View) GetQuantizedFile() ModelFile {
 	return ModelFile{Hash: v.GetRound().BaseModel.Quantized, Round: v.GetRound().Number, Config: v.GetState().Config}
+}
+
+// GetTrainingFile is GetQuantizedFile for a sampled unit, which has a deadline.
+func (v *View) GetTrainingFile() ModelFile {
+	file := v.GetQuantizedFile()
+	file.IsUrgent = true
+	return file
 }
 
 // verify checks a view that was read from storage.

@@ -120,7 +120,7 @@ func (c *unitChecker) checkTrainer(ctx context.Context) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	data, err := c.client.GetModel(ctx, view.GetTrainingFile())
+	data, err := c.client.GetModel(ctx, view.GetQuantizedFile())
 	if err != nil {
 		return "", err
 	}

@@ -197,7 +197,7 @@ func (s *Store) Run(ctx context.Context) error {
 }
 
 func (s *Store) buildHandler() http.Handler {
-	downloads := &server.DownloadQueue{}
+	downloads := &server.DownloadQueue{GetUploadPressure: s.uploads.GetPressure, IsLinkCongested: s.peers.IsLinkCongested}
 	return server.NewRouter(s.peers,
 		server.NewLedgerHandlers(s.mirror, s.submitter),
 		server.StatusHandlers{GetStatus: s.GetStatus},

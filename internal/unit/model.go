@@ -47,7 +47,7 @@ func (d *Daemon) refreshModel(ctx context.Context) error {
 }
 
 func (d *Daemon) selectModelFile(ctx context.Context, view *client.View) (client.ModelFile, error) {
-	file, genesis := view.GetTrainingFile(), &d.config.Network.Genesis
+	file, genesis := view.GetQuantizedFile(), &d.config.Network.Genesis
 	switch pinnedRound := d.config.PinnedRound; {
 	case pinnedRound == nil && d.config.IsModelExact:
 		file.Hash = view.GetRound().BaseModel.Model

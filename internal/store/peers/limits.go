@@ -22,6 +22,16 @@ const (
 	probeTimeout = 3 * time.Second
 )
 
+// Limits on the detection of a congested link.
+const (
+	// congestionDelay is the queueing delay from which a link is congested.
+	congestionDelay = 80 * time.Millisecond
+	// congestionProbeInterval separates probes while IsLinkCongested is being called.
+	congestionProbeInterval = 100 * time.Millisecond
+	// baselineDriftRatio raises the lowest round trip by one millisecond in two seconds.
+	baselineDriftRatio = 2000
+)
+
 // Limits on speed estimates.
 const (
 	// requestOverheadSize is the fixed cost of a request, expressed in bytes: about one

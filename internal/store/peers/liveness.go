@@ -22,7 +22,15 @@ type peerState struct {
 	// probeTrigger wakes the probe loop. It is nil until Run has started one.
 	probeTrigger chan struct{}
 	speed        SpeedEstimator
+	delay        delayEstimator
 	fetchCount   int
+}
+
+func (s *peerState) triggerProbe() {
+	select {
+	case s.probeTrigger <- struct{}{}:
+	default:
+	}
 }
 
 // accessState calls access with the mutex held.
@@ -59,10 +67,7 @@ func (p *Pool) WatchLiveness() <-chan struct{} { return p.livenessChanges.Watch(
 func (p *Pool) triggerProbe(peer Peer) {
 	p.accessState(peer, func(state *peerState) {
 		if state.downTime.IsZero() {
-			select {
-			case state.probeTrigger <- struct{}{}:
-			default:
-			}
+			state.triggerProbe()
 		}
 	})
 }
@@ -134,7 +139,9 @@ func (p *Pool) runProbeLoop(ctx context.Context, peer Peer, trigger <-chan struc
 func (p *Pool) probeStore(ctx context.Context, peer Peer) error {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
+	p.accessState(peer, func(state *peerState) { state.delay.startTime = time.Now() })
 	_, err := p.probeClient.Fetch(ctx, peer.GetTarget(), transport.Request{Path: PathProbe}, 0)
+	p.accessState(peer, func(state *peerState) { state.delay.finishProbe(time.Now(), err == nil) })
 	return err
 }
 

@@ -15,14 +15,21 @@ import (
 
 // Limits on downloads.
 const (
-	// downloadSlotCount transfers fill a link of 1,000 Mbit/s during TCP slow start.
-	downloadSlotCount = 32
-	// reservedSlotCount downloads of each priority may run beyond downloadSlotCount, so that
-	// the start of a round slows a reader of the new model but does not shut it out.
-	reservedSlotCount = 2
-	// downloadSlotLease is the longest time for which a download occupies a slot. A slower one
+	// downloadSlotCount transfers fill a link of 1,000 Mbit/s during TCP slow start. With more,
+	// the first units of a round would finish, and start to upload, later.
+	downloadSlotCount = 8
+	// reservedSlotCount downloads of each priority may run without a free slot, so that a busy
+	// round slows a reader but does not shut it out.
+	reservedSlotCount = 1
+	// downloadSlotLease is the time for which a download occupies a slot. A slower one
 	// continues without it, so slow readers cannot keep the link idle.
-	downloadSlotLease = time.Second
+	downloadSlotLease = 250 * time.Millisecond
+	// maxDownloadSlotLease limits the renewals of a lease on a congested link. It covers
+	// downloadSlotCount transfers of 2 MB beside replication at 100 Mbit/s.
+	maxDownloadSlotLease = 4 * time.Second
+	// minPacedDownloadSize is the update size from which a model download keeps its slot until it
+	// is acknowledged. A smaller one takes a round trip, not a share of the link.
+	minPacedDownloadSize = 256 << 10
 	// downloadQueueTimeout limits the wait for a slot, which is below a client's stall timeout.
 	downloadQueueTimeout = 3 * time.Second
 	// modelWaitTimeout limits the wait for a model file that this store is about to have.
@@ -39,8 +46,10 @@ type DownloadPriority int
 const (
 	// PriorityOpenRound is for the 8-bit copy that sampled units train from.
 	PriorityOpenRound DownloadPriority = iota
-	// PriorityCurrentModel is for the current model, which units use for prediction.
+	// PriorityCurrentModel is for the current float32 model.
 	PriorityCurrentModel
+	// PriorityRefresh is for the 8-bit copy, when the unit is not training.
+	PriorityRefresh
 	// PriorityAudit is for everything else.
 	PriorityAudit
 )
@@ -49,8 +58,17 @@ const (
 // the link equally, all would finish late and no upload could start; in order, the first
 // units upload while the last still download. The zero value is ready for concurrent use.
 type DownloadQueue struct {
+	// GetUploadPressure, unless nil, returns how full the queue of uploads is, from 0 to 1. The
+	// slots shrink with it. Replication needs the incoming and the outgoing link, and a
+	// download only the outgoing one, so downloads that ran first would leave half of it idle.
+	GetUploadPressure func() float64
+	// IsLinkCongested, unless nil, reports whether the link of this store has a queue.
+	IsLinkCongested func() bool
+
 	mutex       sync.Mutex
 	activeCount int
+	// busyTime is the last time at which an upload was seen waiting or the link congested.
+	busyTime time.Time
 	// activeCounts divides activeCount by priority.
 	activeCounts [PriorityAudit + 1]int
 	// waiters holds channels, each of which is closed when it gets a slot.
@@ -58,8 +76,9 @@ type DownloadQueue struct {
 }
 
 // Acquire waits for a slot. The caller calls release when its download has ended. After
-// downloadQueueTimeout a download of the open round starts without a slot, so that no flood
-// of requests can keep it out, and any other fails with protocol.CodeOverloaded.
+// downloadQueueTimeout it fails with protocol.CodeOverloaded, which sends the client to another
+// depot. If the store was never busy meanwhile, the slots are held by slow readers or a flood,
+// and a download of the open round starts without one.
 func (q *DownloadQueue) Acquire(ctx context.Context, priority DownloadPriority) (release func(), err error) {
 	granted := make(chan struct{})
 	q.mutex.Lock()
@@ -76,31 +95,71 @@ func (q *DownloadQueue) Acquire(ctx context.Context, priority DownloadPriority) 
 	defer q.mutex.Unlock()
 	select {
 	case <-granted:
-		releaseSlot := sync.OnceFunc(func() { q.releaseSlot(priority) })
-		lease := time.AfterFunc(downloadSlotLease, releaseSlot)
-		return func() { lease.Stop(); releaseSlot() }, nil
+		return q.leaseSlot(priority), nil
 	default:
 		q.waiters[priority].Remove(waiter)
 	}
-	if ctx.Err() != nil || priority == PriorityOpenRound {
+	if ctx.Err() != nil || priority == PriorityOpenRound && time.Since(q.busyTime) >= downloadQueueTimeout {
 		return func() {}, ctx.Err()
 	}
 	return nil, protocol.Errorf(protocol.CodeOverloaded, "no download slot became free within %s", downloadQueueTimeout)
 }
 
-func (q *DownloadQueue) releaseSlot(priority DownloadPriority) {
+// leaseSlot returns the function that releases a granted slot. The slot is also released when
+// its lease ends while the link has spare capacity, because then the reader is the bottleneck.
+func (q *DownloadQueue) leaseSlot(priority DownloadPriority) (release func()) {
+	var isReleased atomic.Bool
+	release = func() {
+		if isReleased.Swap(true) {
+			return
+		}
+		q.mutex.Lock()
+		defer q.mutex.Unlock()
+		q.activeCount--
+		q.activeCounts[priority]--
+		q.grantSlots()
+	}
+	startTime := time.Now()
+	var endLease func()
+	endLease = func() {
+		if !isReleased.Load() && time.Since(startTime) < maxDownloadSlotLease && q.checkCongestion() {
+			time.AfterFunc(downloadSlotLease, endLease)
+		} else {
+			release()
+		}
+	}
+	time.AfterFunc(downloadSlotLease, endLease)
+	return release
+}
+
+func (q *DownloadQueue) checkCongestion() bool {
+	if q.IsLinkCongested == nil || !q.IsLinkCongested() {
+		return false
+	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.activeCount--
-	q.activeCounts[priority]--
-	q.grantSlots()
+	q.busyTime = time.Now()
+	return true
+}
+
+// countSlots requires the mutex.
+func (q *DownloadQueue) countSlots() int {
+	if q.GetUploadPressure == nil {
+		return downloadSlotCount
+	}
+	pressure := q.GetUploadPressure()
+	if pressure > 0 {
+		q.busyTime = time.Now()
+	}
+	return int(downloadSlotCount * (1 - pressure))
 }
 
 // grantSlots requires the mutex.
 func (q *DownloadQueue) grantSlots() {
+	slotCount := q.countSlots()
 	for priority := range q.waiters {
 		waiters := &q.waiters[priority]
-		for waiters.Len() > 0 && (q.activeCount < downloadSlotCount || q.activeCounts[priority] < reservedSlotCount) {
+		for waiters.Len() > 0 && (q.activeCount < slotCount || q.activeCounts[priority] < reservedSlotCount) {
 			q.activeCount++
 			q.activeCounts[priority]++
 			close(waiters.Remove(waiters.Front()).(chan struct{}))

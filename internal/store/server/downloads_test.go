@@ -3,6 +3,7 @@ package server
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -44,11 +45,13 @@ func TestDownloadsStartByPriorityThenArrival(t *testing.T) {
 }
 
 func TestSlowDownloadsDelayTheOpenRoundByABoundedTime(t *testing.T) {
+	// Over three times as many requests as a slot can start within the queue timeout.
+	const requestsPerSlot = 3*int(downloadQueueTimeout/downloadSlotLease) + 1
 	synctest.Test(t, func(t *testing.T) {
 		var queue DownloadQueue
 		var downloads sync.WaitGroup
 		startTime := time.Now()
-		for range 10 * downloadSlotCount { // None of these ever ends.
+		for range requestsPerSlot * downloadSlotCount { // None of these ever ends.
 			downloads.Go(func() {
 				if _, err := queue.Acquire(t.Context(), PriorityOpenRound); err != nil || time.Since(startTime) > downloadQueueTimeout {
 					t.Errorf("download started after %s of virtual time with error %v", time.Since(startTime), err)
@@ -57,7 +60,7 @@ func TestSlowDownloadsDelayTheOpenRoundByABoundedTime(t *testing.T) {
 		}
 		synctest.Wait()
 		time.Sleep(downloadSlotLease / 2)
-		for range 10 * downloadSlotCount {
+		for range requestsPerSlot * downloadSlotCount {
 			downloads.Go(func() { _, _ = queue.Acquire(t.Context(), PriorityOpenRound) })
 		}
 		synctest.Wait()
@@ -67,7 +70,7 @@ func TestSlowDownloadsDelayTheOpenRoundByABoundedTime(t *testing.T) {
 				t.Errorf("reserved slot took %s of virtual time with error %v", time.Since(requestTime), err)
 			}
 		}
-		for range 10 * reservedSlotCount {
+		for range requestsPerSlot * reservedSlotCount {
 			downloads.Go(func() { _, _ = queue.Acquire(t.Context(), PriorityAudit) })
 		}
 		synctest.Wait()
@@ -81,4 +84,29 @@ func TestSlowDownloadsDelayTheOpenRoundByABoundedTime(t *testing.T) {
 			t.Fatalf("%d slots are occupied after their leases", queue.activeCount)
 		}
 	})
+}
+
+func TestBusyStoreKeepsSlotsAndSendsUnitsElsewhere(t *testing.T) {
+	for name, queue := range map[string]*DownloadQueue{
+		"congested link":  {IsLinkCongested: func() bool { return true }},
+		"waiting uploads": {GetUploadPressure: func() float64 { return 1 }},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var downloads sync.WaitGroup
+			var refusedCount atomic.Int32
+			const requestCount = 20 * downloadSlotCount
+			for range requestCount { // None of these ever ends.
+				downloads.Go(func() {
+					if _, err := queue.Acquire(t.Context(), PriorityOpenRound); protocol.GetErrorCode(err) == protocol.CodeOverloaded {
+						refusedCount.Add(1)
+					}
+				})
+			}
+			downloads.Wait()
+			if startedCount := requestCount - refusedCount.Load(); startedCount == 0 || startedCount > 2*downloadSlotCount {
+				t.Errorf("%s: %d downloads started, expected 1 to %d", name, startedCount, 2*downloadSlotCount)
+			}
+			time.Sleep(2 * maxDownloadSlotLease)
+		})
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/httpapi"
 	"github.com/ciderlane/fedledger/internal/store/mirror"
 	"github.com/ciderlane/fedledger/internal/store/modelfiles"
 	"github.com/ciderlane/fedledger/internal/store/publication"
@@ -64,31 +65,41 @@ func (h *ModelHandlers) serveToReader(writer http.ResponseWriter, request *http.
 		}
 	}
 	round := &h.Mirror.GetSnapshot().State.Round
-	priority := getModelPriority(&round.BaseModel, hash)
+	priority := getModelPriority(&round.BaseModel, hash, request.Header.Get(httpapi.HeaderPriority) == httpapi.PriorityUrgent)
 	release, err := h.Downloads.Acquire(request.Context(), priority)
 	if err != nil {
 		return err
 	}
 	defer release()
+	leaseContext, cancel := context.WithTimeout(request.Context(), maxDownloadSlotLease)
+	defer cancel()
 	if priority == PriorityCurrentModel {
 		defer h.precedence.beginTransfer(round.Number)()
 	}
-	return h.serveFile(writer, request, hash, priority != PriorityCurrentModel)
+	if err := h.serveFile(writer, request, hash, priority != PriorityCurrentModel); err != nil {
+		return err
+	}
+	if isLarge := h.Mirror.GetSnapshot().Config.Schema.GetBlobSize() >= minPacedDownloadSize; isLarge {
+		transport.WaitForDelivery(leaseContext, writer, request)
+	}
+	return nil
 }
 
 func (h *ModelHandlers) serveToPeer(writer http.ResponseWriter, request *http.Request, hash protocol.Hash) error {
-	if round := &h.Mirror.GetSnapshot().State.Round; getModelPriority(&round.BaseModel, hash) != PriorityAudit {
+	if round := &h.Mirror.GetSnapshot().State.Round; getModelPriority(&round.BaseModel, hash, true) != PriorityAudit {
 		defer h.precedence.beginTransfer(round.Number)()
 	}
 	return h.serveFile(writer, request, hash, false)
 }
 
-func getModelPriority(current *protocol.ModelHashes, hash protocol.Hash) DownloadPriority {
-	switch hash {
-	case current.Quantized:
+func getModelPriority(current *protocol.ModelHashes, hash protocol.Hash, isUrgent bool) DownloadPriority {
+	switch {
+	case hash == current.Quantized && isUrgent:
 		return PriorityOpenRound
-	case current.Model:
+	case hash == current.Model:
 		return PriorityCurrentModel
+	case hash == current.Quantized:
+		return PriorityRefresh
 	default:
 		return PriorityAudit
 	}

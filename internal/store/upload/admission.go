@@ -17,6 +17,7 @@ type ticket struct {
 	// isResumed marks a unit that was admitted before in this round. It neither waits nor
 	// counts in full, so repeated requests cannot occupy the slots.
 	isResumed bool
+	blobSize  int
 	admitTime time.Time
 	admitted  chan struct{}
 }
@@ -66,8 +67,22 @@ func (a *admission) checkQueue(blobSize int) error {
 	return a.checkQueueLocked(blobSize)
 }
 
+func (a *admission) getQueueLimit(blobSize int) int {
+	return max(a.getLoad().TransferLimit, min(maxQueueBytes/blobSize, maxQueueLength))
+}
+
+// getPressure returns the length of the queue as a fraction of its limit.
+func (a *admission) getPressure() float64 {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if len(a.queue) == 0 {
+		return 0
+	}
+	return min(1, float64(len(a.queue))/float64(a.getQueueLimit(a.queue[0].blobSize)))
+}
+
 func (a *admission) checkQueueLocked(blobSize int) error {
-	if len(a.queue) >= max(a.getLoad().TransferLimit/loadDivisor, min(maxQueueBytes/blobSize, maxQueueLength)) {
+	if len(a.queue) >= a.getQueueLimit(blobSize) {
 		return errOverloaded
 	}
 	return nil
@@ -96,7 +111,7 @@ func (a *admission) acquireTicket(ctx context.Context, requested *ticket, blobSi
 func (a *admission) enqueueTicket(requested *ticket, blobSize int) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	requested.admitted = make(chan struct{})
+	requested.blobSize, requested.admitted = blobSize, make(chan struct{})
 	if requested.isResumed {
 		a.startTicket(requested)
 		return nil

@@ -13,7 +13,7 @@ const (
 	maxHorizon     = 30 * time.Second
 	initialHorizon = 4 * time.Second
 	// maxQueueBytes and maxQueueLength bound the uploads that wait for admission, unless the
-	// load limit is larger. Further uploads are refused at once and go to another depot.
+	// transfer limit is larger. Further uploads are refused at once and go to another depot.
 	maxQueueBytes  = 16 << 20
 	maxQueueLength = 1024
 	// queueTimeout limits the wait for admission.

@@ -71,6 +71,9 @@ func (s *Service) Run(ctx context.Context) error {
 	return nil
 }
 
+// GetPressure returns how full the queue of waiting uploads is, from 0 to 1.
+func (s *Service) GetPressure() float64 { return s.admission.getPressure() }
+
 // Request is a HEAD or PATCH request.
 type Request struct {
 	// Authorization is not yet verified.

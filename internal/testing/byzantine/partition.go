@@ -71,3 +71,6 @@ func (c *partitionedConnection) Close() error {
 	c.closeOnce.Do(func() { close(c.closed) })
 	return c.Conn.Close()
 }
+
+// NetConn exposes the socket to transport.WaitForDelivery.
+func (c *partitionedConnection) NetConn() net.Conn { return c.Conn }
