@@ -42,9 +42,16 @@ func TestCeremonyYieldsGenesisOnlyWithAllSignatures(t *testing.T) {
 		if _, err := readNetworkFile("genesis.json"); protocol.GetErrorCode(err) != protocol.CodeNoQuorum {
 			t.Fatalf("with %d signatures the error is %v", index, err)
 		}
+		requireOutput(t, exitFailure, "missing: d6", "genesis merge genesis.json --output merged.json")
 		requireOutput(t, exitSuccess, "", fmt.Sprintf("genesis sign genesis.json --key operator-%[1]d.key --depot d%[1]d/depot.json", index))
 	}
-	network, err := readNetworkFile("genesis.json")
+	if err := os.Mkdir("other", 0o700); err != nil {
+		t.Fatal(err)
+	}
+	requireOutput(t, exitSuccess, "", create+" --momentum 0 --output other/genesis.json")
+	requireOutput(t, exitFailure, "other/genesis.json has fingerprint", "genesis merge genesis.json other/genesis.json --output merged.json")
+	requireOutput(t, exitSuccess, "signed by 7 of 7", "genesis merge genesis.json genesis.json --output merged.json")
+	network, err := readNetworkFile("merged.json")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -55,11 +62,12 @@ func TestCeremonyYieldsGenesisOnlyWithAllSignatures(t *testing.T) {
 }
 
 func TestUnitListAcceptsSpreadsheetExports(t *testing.T) {
-	expected := []protocol.Unit{{Key: protocol.PublicKey{0xab}, Name: "Plaza; Norte"}, {Key: protocol.PublicKey{2}, Name: "=1+1"}}
+	expected := []protocol.Unit{{Key: protocol.PublicKey{0xab}, Name: "#1; Norte"}, {Key: protocol.PublicKey{2}, Name: "=1+1"}}
 	first, second := expected[0].Key.String(), expected[1].Key.String()
 	for _, content := range []string{
-		"key,name\n" + first + ",Plaza; Norte\n" + second + ",=1+1\n",
-		"\ufeffNew units\r\n\r\nStop Name;Public Key\r\n\"Plaza; Norte\";" + strings.ToUpper(first) + "\r\n;\r\n=1+1; " + second + "\r\n=1+1;" + second,
+		"key,name\n" + first + ",#1; Norte\n" + second + ",=1+1\n",
+		"name,key\n#1; Norte," + first + "\nname,key\n=1+1," + second,
+		"\ufeffNew units\r\n\r\nStop Name;Public Key\r\n\"#1; Norte\";" + strings.ToUpper(first) + "\r\n;\r\n=1+1; " + second + "\r\n=1+1;" + second,
 	} {
 		if actual, err := parseUnitList([]byte(content), true); err != nil || !slices.Equal(actual, expected) {
 			t.Errorf("%q: units are %v, error is %v", content, actual, err)
@@ -67,6 +75,7 @@ func TestUnitListAcceptsSpreadsheetExports(t *testing.T) {
 	}
 	for content, expectedText := range map[string]string{
 		"key,name\n" + first + ",a\n" + first + ",b\n": "another name on line 2",
+		"key,name\n" + first + ",Caf\xe9\n":            "is not UTF-8",
 		"key,name\n1.2E+63,a\n":                        "line 2",
 		"key,name\n" + first + ",\n":                   "line 2",
 	} {
@@ -74,4 +83,11 @@ func TestUnitListAcceptsSpreadsheetExports(t *testing.T) {
 			t.Errorf("%q: error is %v, expected %q", content, err, expectedText)
 		}
 	}
+}
+
+func TestUnitInitPrintsItsEnrollmentList(t *testing.T) {
+	t.Chdir(t.TempDir())
+	key := requireOutput(t, exitSuccess, "", "unit init --directory unit")
+	requireOutput(t, exitSuccess, "key,name\n"+key+`,"Main,North"`, "unit init --directory unit --name Main,North")
+	requireOutput(t, exitUsage, "formula", "unit init --directory unit --name =1+1")
 }

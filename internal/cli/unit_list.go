@@ -3,8 +3,10 @@ package cli
 import (
 	"bytes"
 	"encoding/csv"
+	"fmt"
 	"io"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/ciderlane/fedledger/internal/csvtable"
 	"github.com/ciderlane/fedledger/protocol"
@@ -24,7 +26,7 @@ func readUnitList(path string, isNameRequired bool) ([]protocol.Unit, error) {
 }
 
 func parseUnitList(data []byte, isNameRequired bool) ([]protocol.Unit, error) {
-	table, err := csvtable.Read(bytes.NewReader(data), csvtable.Format{Columns: []csvtable.Column{
+	table, err := csvtable.Read(bytes.NewReader(data), csvtable.Format{HasNoComments: true, Columns: []csvtable.Column{
 		{Names: []string{"key", "public_key", "unit_key", "unit"}, IsRequired: true},
 		{Names: []string{"name", "stop_name", "stop"}, IsRequired: isNameRequired},
 	}})
@@ -36,7 +38,7 @@ func parseUnitList(data []byte, isNameRequired bool) ([]protocol.Unit, error) {
 	for _, row := range table.Rows {
 		unit := protocol.Unit{Name: row.Fields[1]}
 		if unit.Key, err = protocol.ParsePublicKey(row.Fields[0]); err == nil && isNameRequired {
-			err = unit.Validate()
+			err = validateListedUnit(unit)
 		}
 		if err != nil {
 			return nil, csvtable.NewLineError(row.Line, "%v", err)
@@ -49,6 +51,14 @@ func parseUnitList(data []byte, isNameRequired bool) ([]protocol.Unit, error) {
 		}
 	}
 	return units, nil
+}
+
+// validateListedUnit also refuses a name with undecodable bytes, which would stay on the ledger.
+func validateListedUnit(unit protocol.Unit) error {
+	if strings.ContainsRune(unit.Name, utf8.RuneError) {
+		return fmt.Errorf("name %q is not UTF-8; save the file as \"CSV UTF-8\"", unit.Name)
+	}
+	return unit.Validate()
 }
 
 // writeUnitList writes a list with one unit. Concatenated lists are a list. It refuses a name

@@ -22,6 +22,8 @@ type Format struct {
 	Columns []Column
 	// MinColumnCount is the number of Columns that the header must name, required or not.
 	MinColumnCount int
+	// HasNoComments makes a row that starts with "#" data, for a file whose fields may start so.
+	HasNoComments bool
 }
 
 type header struct {

@@ -62,7 +62,7 @@ func Read(reader io.Reader, format Format) (*Table, error) {
 	for columnIndex, fieldIndex := range header.fieldIndexes {
 		table.HasColumn[columnIndex] = fieldIndex >= 0
 	}
-	if table.Rows, err = header.readRows(body); err != nil {
+	if table.Rows, err = header.readRows(body, format.HasNoComments); err != nil {
 		return nil, err
 	}
 	return table, nil
@@ -99,8 +99,11 @@ func newRecordReader(text string, delimiter rune) *csv.Reader {
 }
 
 // readRows parses body, the text below the header.
-func (h *header) readRows(body string) ([]Row, error) {
+func (h *header) readRows(body string, hasNoComments bool) ([]Row, error) {
 	reader, headerFields := newRecordReader(body, h.delimiter), h.selectFields(h.names)
+	if hasNoComments {
+		reader.Comment = 0
+	}
 	var rows []Row
 	for {
 		record, err := reader.Read()
