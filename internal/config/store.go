@@ -14,7 +14,7 @@ type Store struct {
 	PlainListenAddress string   `toml:"plain_listen_address" comment:"host:port of a plain HTTP listener for readers and the explorer, for example behind a cache.\nEmpty disables it."`
 	WebCertificateFile string   `toml:"web_certificate_file" comment:"PEM certificate chain that browsers get. Empty generates a self-signed certificate.\nUnits and depots pin the store key instead."`
 	WebKeyFile         string   `toml:"web_key_file" comment:"PEM private key of web_certificate_file."`
-	InitialModelFile   string   `toml:"initial_model_file" comment:"The safetensors file of the genesis model. Empty fetches it from other stores, so at least\none store needs it when the network first starts."`
+	InitialModelFile   string   `toml:"initial_model_file" comment:"The safetensors file of the genesis model. If it is empty or does not exist, the model is fetched\nfrom other stores, so at least one store needs it when the network first starts."`
 	MirrorURLs         []string `toml:"mirror_urls" comment:"Stores or copies from which to fetch the ledger. Only a new store needs them, and only if the\naddresses or keys of the genesis file are no longer in use."`
 	DiskReserveMiB     uint32   `toml:"disk_reserve_mib" comment:"Free disk space below which uploads are refused, so that the ledger and models still fit.\n0 selects the built-in reserve."`
 	RepairMiBPerSecond uint16   `toml:"repair_mib_per_second" comment:"Download rate for restoring lost blobs and models. Keep it well below the link rate.\n0 selects 16."`

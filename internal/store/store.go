@@ -16,6 +16,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/http"
 	"slices"
 
@@ -132,7 +133,10 @@ func (s *Store) openPublication() (err error) {
 	}
 	var initialModel []byte
 	if c.InitialModelPath != "" {
-		if initialModel, err = vfs.ReadFile(c.FS, c.InitialModelPath); err != nil {
+		if initialModel, err = vfs.ReadFile(c.FS, c.InitialModelPath); errors.Is(err, fs.ErrNotExist) {
+			// A depot that joins later has no such file, and the model may have expired.
+			c.Logger.Warn("initial model file does not exist; other stores supply the model", "path", c.InitialModelPath)
+		} else if err != nil {
 			return fmt.Errorf("read the initial model: %w", err)
 		}
 	}
