@@ -1,0 +1,83 @@
+# Alert rules for one depot. docs/operations.md has a runbook under the name of each alert.
+groups:
+  - name: fedledger
+    rules:
+      - alert: DaemonDown
+        expr: up{job=~"fedledger-.+"} == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.job }} does not answer"
+
+      # An idle network commits an empty block every 5 s.
+      - alert: LedgerStalled
+        expr: time() - fedledger_mirror_block_timestamp_seconds > 60
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The store's last block is older than a minute
+
+      - alert: RoundStuck
+        expr: >
+          fedledger_mirror_block_timestamp_seconds - fedledger_mirror_round_deadline_timestamp_seconds
+            > fedledger_mirror_round_period_seconds
+          and fedledger_mirror_round > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Blocks commit, but the round has no model one period after its deadline
+
+      - alert: RoundVoid
+        expr: time() - fedledger_mirror_void_round_timestamp_seconds < 900
+        labels: {severity: warning}
+        annotations:
+          summary: "A round of the last 15 minutes is void: {{ $labels.reason }}"
+
+      # A store also follows two validators of other depots, so its height is the network's.
+      - alert: DepotBehind
+        expr: >
+          scalar(max(fedledger_mirror_height)) - fedledger_validator_height > 100
+          or scalar(max(fedledger_validator_height)) - fedledger_mirror_height > 100
+          or fedledger_validator_voting == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.job }} is over 100 blocks behind or does not vote"
+
+      - alert: PeersMissing
+        expr: fedledger_validator_live_peers < 6
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} of 6 other validators vote; the network stalls below 4"
+
+      - alert: UnderReplicated
+        expr: >
+          fedledger_repair_under_replicated_blobs + fedledger_repair_missing_model_files
+            + fedledger_repair_lost_stores > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: This store lacks committed content, or another store is lost
+
+      - alert: DiskFilling
+        expr: fedledger_repair_disk_days_left < 7 or fedledger_repair_disk_free_ratio < 0.05
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: The disk has less than 7 days or 5% left
+
+      # These stay active until the daemon restarts, so that no evidence is overlooked.
+      - alert: ValidatorMisbehavior
+        expr: fedledger_validator_equivocations_total > 0 or fedledger_mirror_conflicting_checkpoints_total > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.job }} logged conflicting validator signatures"
+
+      - alert: StoreMisbehavior
+        expr: >
+          fedledger_publication_misbehavior_total > 0
+          or sum without (outcome) (fedledger_store_replica_transfers_total{outcome="invalid"}) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Depot {{ $labels.depot }} sent an invalid attestation or download"

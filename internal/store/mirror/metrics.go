@@ -3,6 +3,9 @@ package mirror
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/ciderlane/fedledger/internal/chain"
+	"github.com/ciderlane/fedledger/protocol"
 )
 
 type metrics struct {
@@ -24,6 +27,13 @@ func newMetrics(m *Mirror) *metrics {
 		func() float64 { return float64(m.GetHead().GetSize()) })
 	addGauge("connected_feeds", "Number of connected validator feeds, normally 3.",
 		func() float64 { return float64(m.countConnectedFeeds()) })
+	addGauge("round", "Number of the current round.",
+		func() float64 { return float64(m.GetSnapshot().State.Round.Number) })
+	addGauge("round_deadline_timestamp_seconds", "Deadline of the current round, or 0 before the first block.",
+		func() float64 { return float64(m.GetSnapshot().State.Round.Deadline) / 1000 })
+	addGauge("round_period_seconds", "The round_period in force.",
+		func() float64 { return m.GetSnapshot().Config.Parameters.RoundPeriod.ToDuration().Seconds() })
+	observeVoidRounds(m, factory)
 	return &metrics{
 		rejectedItems: factory.NewCounter(prometheus.CounterOpts{
 			Name: "fedledger_mirror_rejected_items_total", Help: "Blocks and checkpoints that failed verification.",
@@ -35,4 +45,22 @@ func newMetrics(m *Mirror) *metrics {
 			Name: "fedledger_mirror_commit_seconds", Help: "Time to write and sync one group of blocks.",
 		}),
 	}
+}
+
+// observeVoidRounds exports block times and no counter, so that a store that replays old blocks
+// raises no alert.
+func observeVoidRounds(m *Mirror, factory promauto.Factory) {
+	times := factory.NewGaugeVec(prometheus.GaugeOpts{
+		Name: "fedledger_mirror_void_round_timestamp_seconds", Help: "Time of the last void round seen since the start, by reason, or 0.",
+	}, []string{"reason"})
+	for _, reason := range []protocol.VoidReason{protocol.ReasonTooFewUpdates, protocol.ReasonSkipped, protocol.ReasonAbandoned} {
+		times.WithLabelValues(string(reason))
+	}
+	m.Subscribe(func(result *chain.Result) {
+		for index := range result.Summaries {
+			if summary := &result.Summaries[index]; summary.Outcome == protocol.OutcomeVoid {
+				times.WithLabelValues(string(summary.Reason)).Set(float64(summary.Time) / 1000)
+			}
+		}
+	})
 }

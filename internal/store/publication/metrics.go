@@ -5,6 +5,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/ciderlane/fedledger/protocol"
 )
 
 type metrics struct {
@@ -17,7 +19,7 @@ type metrics struct {
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
 	factory := promauto.With(registerer)
-	return &metrics{
+	m := &metrics{
 		attestationSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name:    "fedledger_publication_attestation_seconds",
 			Help:    "Time from a cutoff to this store's model attestation.",
@@ -40,6 +42,10 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			Help: "Invalid attestations and downloads, by depot index.",
 		}, []string{"depot"}),
 	}
+	for depotIndex := range protocol.DepotCount {
+		m.misbehavior.WithLabelValues(strconv.Itoa(depotIndex))
+	}
+	return m
 }
 
 func (p *Publisher) recordMisbehavior(depotIndex int, reason string) {

@@ -215,7 +215,7 @@ func (r *Repairer) fetchModelFile(ctx context.Context, file publication.ModelFil
 	if err := r.config.Publisher.FetchModelFile(ctx, file, protocol.AllDepots); err != nil {
 		return err
 	}
-	r.metrics.restoredFiles.WithLabelValues("model").Inc()
+	r.metrics.restoredModels.Inc()
 	return nil
 }
 
@@ -237,7 +237,7 @@ func (r *Repairer) fetchBlob(ctx context.Context, key blobfiles.Key, holders pro
 	if err := r.config.Blobs.PutBlob(key, blob); err != nil {
 		return err
 	}
-	r.metrics.restoredFiles.WithLabelValues("blob").Inc()
+	r.metrics.restoredBlobs.Inc()
 	if key.Round < r.getBlobsDeletedBelow() { // The round expired during the download.
 		return r.config.Blobs.DeleteRound(key.Round)
 	}

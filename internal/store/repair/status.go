@@ -102,7 +102,7 @@ func (r *Repairer) estimateDiskDaysLeft() *float64 {
 }
 
 type metrics struct {
-	restoredFiles                                                 *prometheus.CounterVec
+	restoredBlobs, restoredModels                                 prometheus.Counter
 	corruptBlobs, handedOverBlobs, expiredRounds, scrubbingPasses prometheus.Counter
 }
 
@@ -128,13 +128,21 @@ func newMetrics(r *Repairer) *metrics {
 		}
 		return math.Inf(1)
 	})
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: prefix + "disk_free_ratio", Help: "Free fraction of the filesystem of the blobs, or NaN if it is unknown.",
+	}, func() float64 {
+		usage, _ := r.config.FS.GetDiskUsage(r.config.BlobDirectory) // A failure gives zero divided by zero.
+		return float64(usage.AvailBytes) / float64(usage.TotalBytes)
+	})
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: prefix + name, Help: help})
 	}
+	restoredFiles := factory.NewCounterVec(prometheus.CounterOpts{
+		Name: prefix + "restored_files_total", Help: "Blobs and model files fetched from other stores.",
+	}, []string{"kind"})
 	return &metrics{
-		restoredFiles: factory.NewCounterVec(prometheus.CounterOpts{
-			Name: prefix + "restored_files_total", Help: "Blobs and model files fetched from other stores.",
-		}, []string{"kind"}),
+		restoredBlobs:   restoredFiles.WithLabelValues("blob"),
+		restoredModels:  restoredFiles.WithLabelValues("model"),
 		corruptBlobs:    newCounter("corrupt_blobs_total", "Reads that found a local blob corrupt."),
 		handedOverBlobs: newCounter("handed_over_blobs_total", "Blobs deleted after the responsible sibling confirmed them."),
 		expiredRounds:   newCounter("expired_rounds_total", "Rounds whose blobs were deleted by retention."),

@@ -22,8 +22,6 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-const repositoryRoot = "../../.."
-
 // shellBlockPattern matches a block of the guide. Its first line lists the roles that run it.
 var shellBlockPattern = regexp.MustCompile("(?s)```sh\n# ([^\n]*)\n(.*?)```")
 
@@ -99,10 +97,9 @@ func listGuideMachines(t *testing.T) (machines []*guideMachine) {
 }
 
 func TestExternalDeploymentGuide(t *testing.T) {
-	guide, err := os.ReadFile(filepath.Join(repositoryRoot, "docs/deployment.md"))
-	requireNoError(t, err)
-	blocks := shellBlockPattern.FindAllStringSubmatch(string(guide), -1)
-	if expected := strings.Count(string(guide), "```sh\n"); len(blocks) != expected {
+	guide := readRepositoryFile(t, "docs/deployment.md")
+	blocks := shellBlockPattern.FindAllStringSubmatch(guide, -1)
+	if expected := strings.Count(guide, "```sh\n"); len(blocks) != expected {
 		t.Fatalf("%d of %d shell blocks start with their roles", len(blocks), expected)
 	}
 	machines := listGuideMachines(t)

@@ -1,0 +1,151 @@
+# promtool test rules deploy/alerts_test.yml
+# time() starts at 0.
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+tests:
+  - name: a restart is tolerated and an outage is not
+    interval: 1m
+    input_series:
+      - {series: 'up{job="fedledger-store"}', values: 1 0 1 0+0x5}
+      - {series: 'up{job="other"}', values: 0+0x9}
+    alert_rule_test:
+      - {alertname: DaemonDown, eval_time: 4m, exp_alerts: []}
+      - alertname: DaemonDown
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: fedledger-store}
+            exp_annotations: {summary: "fedledger-store does not answer"}
+
+  - name: blocks stop at minute 5
+    interval: 1m
+    input_series:
+      - {series: 'fedledger_mirror_block_timestamp_seconds', values: 0+60x5 300+0x9}
+    alert_rule_test:
+      - {alertname: LedgerStalled, eval_time: 7m, exp_alerts: []}
+      - alertname: LedgerStalled
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "The store's last block is older than a minute"}
+
+  - name: blocks continue past the deadline
+    interval: 1m
+    input_series:
+      - {series: 'fedledger_mirror_block_timestamp_seconds', values: 0+60x20}
+      - {series: 'fedledger_mirror_round_deadline_timestamp_seconds', values: 300+0x20}
+      - {series: 'fedledger_mirror_round_period_seconds', values: 300+0x20}
+      - {series: 'fedledger_mirror_round', values: 1+0x20}
+    alert_rule_test:
+      - {alertname: RoundStuck, eval_time: 10m, exp_alerts: []}
+      - alertname: RoundStuck
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "Blocks commit, but the round has no model one period after its deadline"}
+
+  - name: a round is void at minute 20
+    interval: 1m
+    input_series:
+      - {series: 'fedledger_mirror_void_round_timestamp_seconds{reason="skipped"}', values: 0+0x19 1200+0x30}
+    alert_rule_test:
+      - {alertname: RoundVoid, eval_time: 19m, exp_alerts: []}
+      - alertname: RoundVoid
+        eval_time: 21m
+        exp_alerts:
+          - exp_labels: {severity: warning, reason: skipped}
+            exp_annotations: {summary: "A round of the last 15 minutes is void: skipped"}
+      - {alertname: RoundVoid, eval_time: 36m, exp_alerts: []}
+
+  - name: the validator falls behind, then the store, then the validator abstains
+    interval: 1m
+    input_series:
+      - {series: 'fedledger_validator_height{job="fedledger-validator"}', values: 0+0x9 400+0x19}
+      - {series: 'fedledger_mirror_height{job="fedledger-store"}', values: 200+0x19 400+0x9}
+      - {series: 'fedledger_validator_voting{job="fedledger-validator"}', values: 1+0x21 0+0x7}
+    alert_rule_test:
+      - alertname: DepotBehind
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: fedledger-validator}
+            exp_annotations: {summary: "fedledger-validator is over 100 blocks behind or does not vote"}
+      - alertname: DepotBehind
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: fedledger-store}
+            exp_annotations: {summary: "fedledger-store is over 100 blocks behind or does not vote"}
+      - {alertname: DepotBehind, eval_time: 21m, exp_alerts: []}
+      - alertname: DepotBehind
+        eval_time: 28m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: fedledger-validator}
+            exp_annotations: {summary: "fedledger-validator is over 100 blocks behind or does not vote"}
+
+  - name: a peer stays down
+    interval: 1m
+    input_series:
+      - {series: 'fedledger_validator_live_peers', values: 6+0x9 5+0x20}
+    alert_rule_test:
+      - {alertname: PeersMissing, eval_time: 20m, exp_alerts: []}
+      - alertname: PeersMissing
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "5 of 6 other validators vote; the network stalls below 4"}
+
+  - name: a repair does not finish
+    interval: 1m
+    input_series:
+      - {series: 'fedledger_repair_under_replicated_blobs', values: 9+0x9 0+0x9 3+0x40}
+      - {series: 'fedledger_repair_missing_model_files', values: 0+0x60}
+      - {series: 'fedledger_repair_lost_stores', values: 0+0x60}
+    alert_rule_test:
+      - {alertname: UnderReplicated, eval_time: 45m, exp_alerts: []}
+      - alertname: UnderReplicated
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "This store lacks committed content, or another store is lost"}
+
+  - name: the disk fills by updates, then by other files
+    interval: 1m
+    input_series:
+      - {series: 'fedledger_repair_disk_days_left', values: 6+0x19 90+0x40}
+      - {series: 'fedledger_repair_disk_free_ratio', values: 0.5+0x39 0.04+0x20}
+    alert_rule_test:
+      - alertname: DiskFilling
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "The disk has less than 7 days or 5% left"}
+      - {alertname: DiskFilling, eval_time: 39m, exp_alerts: []}
+      - alertname: DiskFilling
+        eval_time: 59m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "The disk has less than 7 days or 5% left"}
+
+  - name: evidence appears at minute 5
+    interval: 1m
+    input_series:
+      - {series: 'fedledger_validator_equivocations_total{job="fedledger-validator"}', values: 0+0x4 1+0x5}
+      - {series: 'fedledger_mirror_conflicting_checkpoints_total{job="fedledger-store"}', values: 0+0x4 1+0x5}
+      - {series: 'fedledger_publication_misbehavior_total{depot="3"}', values: 0+0x4 1+0x5}
+      - {series: 'fedledger_store_replica_transfers_total{depot="4",outcome="invalid"}', values: _x5 1+0x5}
+      - {series: 'fedledger_store_replica_transfers_total{depot="5",outcome="attested"}', values: 0+9x10}
+    alert_rule_test:
+      - {alertname: ValidatorMisbehavior, eval_time: 4m, exp_alerts: []}
+      - {alertname: StoreMisbehavior, eval_time: 4m, exp_alerts: []}
+      - alertname: ValidatorMisbehavior
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: fedledger-validator}
+            exp_annotations: {summary: "fedledger-validator logged conflicting validator signatures"}
+          - exp_labels: {severity: critical, job: fedledger-store}
+            exp_annotations: {summary: "fedledger-store logged conflicting validator signatures"}
+      - alertname: StoreMisbehavior
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {severity: warning, depot: "3"}
+            exp_annotations: {summary: "Depot 3 sent an invalid attestation or download"}
+          - exp_labels: {severity: warning, depot: "4"}
+            exp_annotations: {summary: "Depot 4 sent an invalid attestation or download"}

@@ -1,0 +1,365 @@
+openapi: 3.1.0
+info:
+  title: fedledger store
+  version: "1"
+  license: {name: Apache License 2.0, identifier: Apache-2.0}
+  description: |
+    The public API of every store. protocol.md defines the named CBOR types and frames, and how
+    to verify them against the genesis file. A successful response is immutable unless its
+    summary says otherwise. The JSON under /v1/explorer/ is unverified, cacheable for 1 s, and
+    may change with the explorer.
+servers:
+  - url: https://{host}:7701
+    variables:
+      host: {default: localhost}
+security: []
+paths:
+  /v1/genesis:
+    get:
+      operationId: getGenesis
+      summary: The genesis file; compare its fingerprint with a trusted one
+      responses:
+        "200": {$ref: "#/components/responses/JSON"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/head:
+    get:
+      operationId: getHead
+      summary: The latest Head; cacheable for 1 s
+      description: A long poll that times out returns the current head.
+      parameters:
+        - $ref: "#/components/parameters/after_round"
+        - $ref: "#/components/parameters/wait_seconds"
+      responses:
+        "200": {$ref: "#/components/responses/CBOR"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/transitions/{epoch}:
+    get:
+      operationId: getTransition
+      summary: The Transition that starts an epoch
+      parameters:
+        - $ref: "#/components/parameters/epoch"
+      responses:
+        "200": {$ref: "#/components/responses/CBOR"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/headers/{height}/{size}:
+    get:
+      operationId: getHeaderProof
+      summary: The HeaderProof of a block in a log
+      parameters:
+        - $ref: "#/components/parameters/height"
+        - $ref: "#/components/parameters/size"
+      responses:
+        "200": {$ref: "#/components/responses/CBOR"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/consistency/{old_size}/{new_size}:
+    get:
+      operationId: getConsistencyProof
+      summary: An RFC 6962 consistency proof, as an array of hashes
+      parameters:
+        - $ref: "#/components/parameters/old_size"
+        - $ref: "#/components/parameters/new_size"
+      responses:
+        "200": {$ref: "#/components/responses/CBOR"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/blocks/{start}/{end}:
+    get:
+      operationId: listBlocks
+      summary: One frame with a CommittedBlock for each of at most 256 heights
+      parameters:
+        - $ref: "#/components/parameters/start"
+        - $ref: "#/components/parameters/end"
+      responses:
+        "200": {$ref: "#/components/responses/Bytes"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/summaries/{start}/{end}:
+    get:
+      operationId: listSummaries
+      summary: An array of at most 1,024 Summary values, by summary index
+      parameters:
+        - $ref: "#/components/parameters/start"
+        - $ref: "#/components/parameters/end"
+      responses:
+        "200": {$ref: "#/components/responses/CBOR"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/rounds/{round}:
+    get:
+      operationId: getSummary
+      summary: The Summary that covers a round number
+      parameters:
+        - $ref: "#/components/parameters/round"
+      responses:
+        "200": {$ref: "#/components/responses/CBOR"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/objects/{hash}:
+    get:
+      operationId: getObject
+      summary: A State, Config, Roster, UnitRegistry, Governance, ValidatorSet, Manifest or Summary
+      parameters:
+        - $ref: "#/components/parameters/hash"
+      responses:
+        "200": {$ref: "#/components/responses/CBOR"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/blobs/{round}/{unit}:
+    get:
+      operationId: getBlob
+      summary: A committed update of a closed round
+      parameters:
+        - $ref: "#/components/parameters/round"
+        - $ref: "#/components/parameters/unit"
+        - $ref: "#/components/parameters/Range"
+      responses:
+        "200": {$ref: "#/components/responses/Bytes"}
+        "206": {$ref: "#/components/responses/Bytes"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/models/{hash}:
+    get:
+      operationId: getModelFile
+      summary: A model, its 8-bit copy or an optimizer state
+      parameters:
+        - $ref: "#/components/parameters/hash"
+        - $ref: "#/components/parameters/Range"
+      responses:
+        "200": {$ref: "#/components/responses/Bytes"}
+        "206": {$ref: "#/components/responses/Bytes"}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: stageModel
+      summary: Stage the model of a proposal
+      description: The body is one frame with a SignedProposal that replaces the model, then the model file.
+      parameters:
+        - $ref: "#/components/parameters/hash"
+      requestBody: {required: true, content: {application/octet-stream: {}}}
+      responses:
+        "204": {description: Stored}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/receipts/{round}/{unit}:
+    get:
+      operationId: getReceipt
+      summary: A ReceiptResponse; not cacheable
+      description: Waits until the update is committed or the round is closed.
+      parameters:
+        - $ref: "#/components/parameters/round"
+        - $ref: "#/components/parameters/unit"
+        - $ref: "#/components/parameters/wait_seconds"
+        - $ref: "#/components/parameters/known_size"
+      responses:
+        "200": {$ref: "#/components/responses/CBOR"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/uploads/{round}/{unit}/{blob}:
+    head:
+      operationId: getUploadOffset
+      summary: The number of bytes received, as in tus 1.0.0
+      security: [{upload: []}]
+      parameters:
+        - $ref: "#/components/parameters/round"
+        - $ref: "#/components/parameters/unit"
+        - $ref: "#/components/parameters/blob"
+        - $ref: "#/components/parameters/Tus-Resumable"
+      responses:
+        "200": {$ref: "#/components/responses/Offset"}
+        default: {$ref: "#/components/responses/Error"}
+    patch:
+      operationId: appendUpload
+      summary: Append to an update, as in tus 1.0.0
+      description: Only a receipt proves that the update is saved.
+      security: [{upload: []}]
+      parameters:
+        - $ref: "#/components/parameters/round"
+        - $ref: "#/components/parameters/unit"
+        - $ref: "#/components/parameters/blob"
+        - $ref: "#/components/parameters/Tus-Resumable"
+        - $ref: "#/components/parameters/Upload-Offset"
+      requestBody: {required: true, content: {application/offset+octet-stream: {}}}
+      responses:
+        "204": {$ref: "#/components/responses/Offset"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/proposals:
+    post:
+      operationId: submitProposal
+      summary: Forward a SignedProposal of at most 1 MiB to the validators
+      requestBody: {required: true, content: {application/cbor: {}}}
+      responses:
+        "202": {description: "Forwarded, but not yet committed"}
+        default: {$ref: "#/components/responses/Error"}
+  /checkpoint:
+    get:
+      operationId: getCheckpoint
+      summary: The latest C2SP checkpoint, a signed note; cacheable for 1 s
+      responses:
+        "200": {$ref: "#/components/responses/Text"}
+        default: {$ref: "#/components/responses/Error"}
+  /tile/{tile}:
+    get:
+      operationId: getTile
+      summary: A C2SP tile or entry bundle
+      parameters:
+        - $ref: "#/components/parameters/tile"
+      responses:
+        "200": {$ref: "#/components/responses/Bytes"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: The store's unsigned description of itself; not cacheable
+      responses:
+        "200": {$ref: "#/components/responses/Status"}
+        default: {$ref: "#/components/responses/Error"}
+  /healthz:
+    get:
+      operationId: checkHealth
+      summary: Succeeds while the store runs
+      responses:
+        "200": {$ref: "#/components/responses/Text"}
+        default: {$ref: "#/components/responses/Error"}
+  /readyz:
+    get:
+      operationId: checkReadiness
+      summary: Succeeds unless the store is catching up
+      responses:
+        "200": {$ref: "#/components/responses/Text"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/explorer/overview:
+    get:
+      operationId: getExplorerOverview
+      summary: The head and the current round
+      responses:
+        "200": {$ref: "#/components/responses/JSON"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/explorer/depots:
+    get:
+      operationId: listExplorerDepots
+      summary: The health of every store
+      responses:
+        "200": {$ref: "#/components/responses/JSON"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/explorer/series:
+    get:
+      operationId: getExplorerSeries
+      summary: Sampled loss and participation over time
+      parameters:
+        - $ref: "#/components/parameters/length"
+      responses:
+        "200": {$ref: "#/components/responses/JSON"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/explorer/rounds:
+    get:
+      operationId: listExplorerRounds
+      summary: Round outcomes, newest first
+      parameters:
+        - $ref: "#/components/parameters/offset"
+      responses:
+        "200": {$ref: "#/components/responses/JSON"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/explorer/rounds/{round}:
+    get:
+      operationId: getExplorerRound
+      summary: A round and its units
+      parameters:
+        - $ref: "#/components/parameters/round"
+        - $ref: "#/components/parameters/filter"
+        - $ref: "#/components/parameters/offset"
+      responses:
+        "200": {$ref: "#/components/responses/JSON"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/explorer/blocks/{height}:
+    get:
+      operationId: getExplorerBlock
+      summary: A block and its entries
+      parameters:
+        - $ref: "#/components/parameters/height"
+        - $ref: "#/components/parameters/offset"
+      responses:
+        "200": {$ref: "#/components/responses/JSON"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/explorer/units/{unit}:
+    get:
+      operationId: getExplorerUnit
+      summary: A unit and its recent rounds
+      parameters:
+        - $ref: "#/components/parameters/unit"
+        - $ref: "#/components/parameters/before_round"
+      responses:
+        "200": {$ref: "#/components/responses/JSON"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/explorer/search:
+    get:
+      operationId: searchExplorer
+      summary: Rounds, blocks and units that match a text
+      parameters:
+        - $ref: "#/components/parameters/text"
+        - $ref: "#/components/parameters/offset"
+      responses:
+        "200": {$ref: "#/components/responses/JSON"}
+        default: {$ref: "#/components/responses/Error"}
+components:
+  securitySchemes:
+    upload:
+      type: http
+      scheme: Fedledger
+      description: Unpadded base64url of an UploadAuthorization, signed by the unit for this depot's store key.
+  parameters:
+    height: {name: height, in: path, required: true, schema: {type: integer, minimum: 0}, description: "Block height"}
+    size: {name: size, in: path, required: true, schema: {type: integer, minimum: 0}, description: "Log size, which is the last height plus 1"}
+    old_size: {name: old_size, in: path, required: true, schema: {type: integer, minimum: 0}, description: "Size of the older log"}
+    new_size: {name: new_size, in: path, required: true, schema: {type: integer, minimum: 0}, description: "Size of the newer log"}
+    epoch: {name: epoch, in: path, required: true, schema: {type: integer, minimum: 0}, description: "Number of the validator change, from 1"}
+    start: {name: start, in: path, required: true, schema: {type: integer, minimum: 0}, description: "First index"}
+    end: {name: end, in: path, required: true, schema: {type: integer, minimum: 0}, description: "Index after the last"}
+    round: {name: round, in: path, required: true, schema: {type: integer, minimum: 0}, description: "Round number"}
+    hash: {name: hash, in: path, required: true, schema: {type: string, pattern: "^[0-9a-f]{64}$"}, description: "SHA-256 of the content"}
+    blob: {name: blob, in: path, required: true, schema: {type: string, pattern: "^[0-9a-f]{64}$"}, description: "SHA-256 of the update"}
+    unit: {name: unit, in: path, required: true, schema: {type: string, pattern: "^[0-9a-f]{64}$"}, description: "Public key of the unit"}
+    tile: {name: tile, in: path, required: true, schema: {type: string}, description: "{level}/{index}[.p/{width}] or entries/{index}[.p/{width}], with unescaped slashes"}
+    after_round: {name: after_round, in: query, schema: {type: integer, minimum: 0}, description: "Wait until the round number is greater"}
+    wait_seconds: {name: wait_seconds, in: query, schema: {type: integer, minimum: 0}, description: "Longest wait; the default and limit is 330"}
+    known_size: {name: known_size, in: query, schema: {type: integer, minimum: 0}, description: "Log size from which to prove consistency"}
+    offset: {name: offset, in: query, schema: {type: integer, minimum: 0}, description: "Rows to skip"}
+    length: {name: length, in: query, schema: {type: integer, minimum: 0}, description: "Number of latest round outcomes to cover"}
+    filter: {name: filter, in: query, schema: {enum: [all, included, excluded, missing]}, description: "Units to list"}
+    before_round: {name: before_round, in: query, schema: {type: integer, minimum: 0}, description: "List earlier rounds only"}
+    text: {name: text, in: query, schema: {type: string}, description: "Number, hash, key or stop name"}
+    Range: {name: Range, in: header, schema: {type: string}, description: "One byte range"}
+    Tus-Resumable: {name: Tus-Resumable, in: header, required: true, schema: {const: 1.0.0}, description: "tus version"}
+    Upload-Offset: {name: Upload-Offset, in: header, required: true, schema: {type: integer, minimum: 0}, description: "Offset of the body in the blob"}
+  responses:
+    CBOR: {description: The canonical encoding of the named type, content: {application/cbor: {}}}
+    Bytes: {description: The content or the requested range, content: {application/octet-stream: {}}}
+    Text: {description: Plain text, content: {text/plain: {}}}
+    JSON: {description: A JSON document, content: {application/json: {}}}
+    Status:
+      description: The status
+      content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+    Offset:
+      description: The state of the upload
+      headers:
+        Upload-Offset: {schema: {type: integer}}
+    Error:
+      description: An unsigned error. protocol.md lists the codes, their statuses and which are retryable.
+      headers:
+        Fedledger-Error: {description: The code, schema: {type: string}}
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+  schemas:
+    Error:
+      type: object
+      properties:
+        code: {type: string}
+        message: {type: string}
+    Status:
+      type: object
+      properties:
+        network_id: {type: string}
+        version: {type: string}
+        depot_index: {type: integer, description: "-1 while the roster lacks the store's key"}
+        store_name: {type: string}
+        time_ms: {type: integer}
+        height: {type: integer}
+        block_time_ms: {type: integer}
+        checkpoint_size: {type: integer}
+        round: {type: object, description: The current Round}
+        update_count: {type: integer}
+        catching_up: {type: boolean}
+        validator_reachable: {type: boolean}
+        missing_blob_count: {type: integer}
+        disk_free_bytes: {type: integer}
+        disk_total_bytes: {type: integer}
+        disk_days_left: {type: number, description: Absent if retention keeps the disk from filling}
