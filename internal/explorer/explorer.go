@@ -38,7 +38,7 @@ var contentTypes = map[string]string{
 type Handlers struct{}
 
 // RegisterRoutes adds the paths of the explorer to mux.
-func (Handlers) RegisterRoutes(mux *http.ServeMux) {
+func (Handlers) RegisterRoutes(mux transport.Mux) {
 	mux.Handle("GET /{$}", transport.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) error {
 		return serveAsset(writer, request, "index.html")
 	}))

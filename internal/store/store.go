@@ -17,7 +17,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"net/http"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -182,7 +181,7 @@ func (s *Store) Run(ctx context.Context) error {
 	} {
 		group.Go(func() error { return run(ctx) })
 	}
-	c, handler := &s.config, s.buildHandler()
+	c, handler := &s.config, server.NewRouter(s.peers, s.buildRouteGroups()...)
 	group.Go(func() error {
 		return c.Stack.Serve(ctx, c.Listener, transport.ServerOptions{
 			Handler: handler, Key: c.Key, WebCertificate: c.WebCertificate, IsPeerKey: s.peers.IsStoreKey, Logger: c.Logger,
@@ -200,9 +199,9 @@ func (s *Store) Run(ctx context.Context) error {
 	return errors.Join(err, s.closeStorage())
 }
 
-func (s *Store) buildHandler() http.Handler {
+func (s *Store) buildRouteGroups() []server.RouteGroup {
 	downloads := &server.DownloadQueue{GetUploadPressure: s.uploads.GetPressure, IsLinkCongested: s.peers.IsLinkCongested}
-	return server.NewRouter(s.peers,
+	return []server.RouteGroup{
 		server.NewLedgerHandlers(s.mirror, s.submitter),
 		server.StatusHandlers{GetStatus: s.GetStatus},
 		explorer.Handlers{},
@@ -216,7 +215,7 @@ func (s *Store) buildHandler() http.Handler {
 		&server.ModelHandlers{Mirror: s.mirror, Models: s.models, Publisher: s.publisher, Repairer: s.repairer, Downloads: downloads},
 		&server.SumHandlers{Publisher: s.publisher, Peers: s.peers},
 		&server.RepairHandlers{Publisher: s.publisher, Repairer: s.repairer, Peers: s.peers},
-	)
+	}
 }
 
 // isLinkBusy reports whether replication or publication is waiting for the link.

@@ -16,6 +16,13 @@ const (
 	CacheNever     = "no-store"
 )
 
+// Mux is the part of http.ServeMux that registers routes. Unlike a ServeMux, an
+// implementation can list them.
+type Mux interface {
+	Handle(pattern string, handler http.Handler)
+	HandleFunc(pattern string, handler func(http.ResponseWriter, *http.Request))
+}
+
 // HandlerFunc is a handler that returns its error, before it has written a response.
 type HandlerFunc func(http.ResponseWriter, *http.Request) error
 

@@ -53,7 +53,7 @@ func NewBlobHandlers(options BlobOptions) *BlobHandlers {
 }
 
 // RegisterRoutes adds the public blob path to mux.
-func (h *BlobHandlers) RegisterRoutes(mux *http.ServeMux) {
+func (h *BlobHandlers) RegisterRoutes(mux transport.Mux) {
 	mux.Handle("GET /v1/blobs/{round}/{unit}", transport.HandlerFunc(h.serveBlob))
 }
 

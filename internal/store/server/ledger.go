@@ -32,7 +32,7 @@ func NewLedgerHandlers(source *mirror.Mirror, submitter *mirror.Submitter) *Ledg
 }
 
 // RegisterRoutes adds the public ledger paths to mux.
-func (h *LedgerHandlers) RegisterRoutes(mux *http.ServeMux) {
+func (h *LedgerHandlers) RegisterRoutes(mux transport.Mux) {
 	for pattern, handler := range map[string]transport.HandlerFunc{
 		"GET " + httpapi.PathCheckpoint:             h.serveCheckpoint,
 		"GET " + httpapi.PathTilePrefix:             h.serveTile,

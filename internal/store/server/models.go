@@ -36,7 +36,7 @@ type ModelHandlers struct {
 }
 
 // RegisterRoutes adds the routes to mux, whose peer paths require peers.RequireCaller.
-func (h *ModelHandlers) RegisterRoutes(mux *http.ServeMux) {
+func (h *ModelHandlers) RegisterRoutes(mux transport.Mux) {
 	mux.Handle("GET "+patternModel, newModelHandler(h.serveToReader))
 	mux.Handle("PUT "+patternModel, newModelHandler(h.stageModel))
 	mux.Handle("GET "+publication.PatternModelFile, h.peerTransfers.limitHandler(newModelHandler(h.serveToPeer)))

@@ -20,7 +20,7 @@ type QueryHandlers struct {
 type ledgerQuery func(ledger *query.Ledger, request *http.Request, offset uint64) (any, error)
 
 // RegisterRoutes adds the paths under httpapi.PathExplorerPrefix to mux.
-func (h QueryHandlers) RegisterRoutes(mux *http.ServeMux) {
+func (h QueryHandlers) RegisterRoutes(mux transport.Mux) {
 	for path, handler := range map[string]transport.HandlerFunc{
 		"overview":        h.serveOverview,
 		"depots":          h.serveDepots,

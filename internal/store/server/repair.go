@@ -18,7 +18,7 @@ type RepairHandlers struct {
 }
 
 // RegisterRoutes adds the routes to mux, whose peer paths require peers.RequireCaller.
-func (h *RepairHandlers) RegisterRoutes(mux *http.ServeMux) {
+func (h *RepairHandlers) RegisterRoutes(mux transport.Mux) {
 	mux.HandleFunc("GET "+repair.PathStoredRound, func(writer http.ResponseWriter, _ *http.Request) {
 		transport.WriteValue(writer, transport.CacheNever, h.Publisher.GetStoredRound())
 	})

@@ -23,7 +23,7 @@ type ReplicaHandlers struct {
 }
 
 // RegisterRoutes adds the peer paths for replicas to mux.
-func (h ReplicaHandlers) RegisterRoutes(mux *http.ServeMux) {
+func (h ReplicaHandlers) RegisterRoutes(mux transport.Mux) {
 	mux.Handle("PUT "+replication.PathReplicas, transport.HandlerFunc(h.acceptOffer))
 	mux.Handle("GET "+peers.PathBlobPrefix+"{round}/{name}", transport.HandlerFunc(h.serveReplica))
 }

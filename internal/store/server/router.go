@@ -17,7 +17,7 @@ import (
 
 // RouteGroup is a set of handlers.
 type RouteGroup interface {
-	RegisterRoutes(mux *http.ServeMux)
+	RegisterRoutes(mux transport.Mux)
 }
 
 // NewRouter returns the handler of a store. Paths under httpapi.PathPeerPrefix are reachable

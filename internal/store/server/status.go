@@ -19,7 +19,7 @@ const (
 type StatusHandlers struct{ GetStatus func() httpapi.Status }
 
 // RegisterRoutes adds the status, health and readiness paths to mux.
-func (h StatusHandlers) RegisterRoutes(mux *http.ServeMux) {
+func (h StatusHandlers) RegisterRoutes(mux transport.Mux) {
 	mux.Handle("GET "+httpapi.PathStatus, transport.HandlerFunc(h.serveStatus))
 	mux.HandleFunc("GET "+PathHealth, serveHealth)
 	mux.Handle("GET "+PathReadiness, transport.HandlerFunc(h.serveReadiness))

@@ -19,7 +19,7 @@ type SumHandlers struct {
 }
 
 // RegisterRoutes adds the routes to mux, whose peer paths require peers.RequireCaller.
-func (h *SumHandlers) RegisterRoutes(mux *http.ServeMux) {
+func (h *SumHandlers) RegisterRoutes(mux transport.Mux) {
 	mux.Handle("GET "+publication.PatternAttestations, transport.HandlerFunc(h.serveAttestations))
 	mux.Handle("GET "+publication.PatternSum, h.transfers.limitHandler(newSumHandler(
 		func(_ context.Context, manifest protocol.Hash, holderSets []protocol.DepotSet) ([]byte, error) {

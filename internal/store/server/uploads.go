@@ -16,7 +16,7 @@ const headerTusVersion = "Tus-Version"
 type UploadHandlers struct{ Service *upload.Service }
 
 // RegisterRoutes adds the upload path to mux.
-func (h UploadHandlers) RegisterRoutes(mux *http.ServeMux) {
+func (h UploadHandlers) RegisterRoutes(mux transport.Mux) {
 	const path = "/v1/uploads/{round}/{unit}/{blob}"
 	mux.Handle("HEAD "+path, transport.HandlerFunc(h.serveUpload))
 	mux.Handle("PATCH "+path, transport.HandlerFunc(h.serveUpload))
