@@ -26,7 +26,7 @@ func readUnitList(path string, isNameRequired bool) ([]protocol.Unit, error) {
 }
 
 func parseUnitList(data []byte, isNameRequired bool) ([]protocol.Unit, error) {
-	table, err := csvtable.Read(bytes.NewReader(data), csvtable.Format{HasNoComments: true, Columns: []csvtable.Column{
+	table, err := csvtable.Open(bytes.NewReader(data), csvtable.Format{HasNoComments: true, Columns: []csvtable.Column{
 		{Names: []string{"key", "public_key", "unit_key", "unit"}, IsRequired: true},
 		{Names: []string{"name", "stop_name", "stop"}, IsRequired: isNameRequired},
 	}})
@@ -35,22 +35,23 @@ func parseUnitList(data []byte, isNameRequired bool) ([]protocol.Unit, error) {
 	}
 	var units []protocol.Unit
 	firstRows := map[protocol.PublicKey]csvtable.Row{}
-	for _, row := range table.Rows {
+	err = table.VisitRows(func(row csvtable.Row) (err error) {
 		unit := protocol.Unit{Name: row.Fields[1]}
 		if unit.Key, err = protocol.ParsePublicKey(row.Fields[0]); err == nil && isNameRequired {
 			err = validateListedUnit(unit)
 		}
 		if err != nil {
-			return nil, csvtable.NewLineError(row.Line, "%v", err)
+			return csvtable.NewLineError(row.Line, "%v", err)
 		}
 		if first, isRepeated := firstRows[unit.Key]; !isRepeated {
 			firstRows[unit.Key] = row
 			units = append(units, unit)
 		} else if isNameRequired && first.Fields[1] != unit.Name {
-			return nil, csvtable.NewLineError(row.Line, "key %s has another name on line %d", unit.Key, first.Line)
+			return csvtable.NewLineError(row.Line, "key %s has another name on line %d", unit.Key, first.Line)
 		}
-	}
-	return units, nil
+		return nil
+	})
+	return units, err
 }
 
 // validateListedUnit also refuses a name with undecodable bytes, which would stay on the ledger.

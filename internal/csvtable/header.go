@@ -1,7 +1,10 @@
 package csvtable
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"unicode"
@@ -62,14 +65,28 @@ func (c Column) matchName(name string) bool {
 	return slices.ContainsFunc(c.Names, func(accepted string) bool { return normalizeName(accepted) == normalized })
 }
 
-// findHeader returns the header and the text below it.
-func (f Format) findHeader(text string) (*header, string, error) {
-	for line := 1; line <= maxHeaderLine; line++ {
-		var candidate string
-		candidate, text, _ = strings.Cut(text, "\n")
-		if found := f.matchLine(line, candidate); found != nil {
-			return found, text, f.checkRepeatedColumns(found)
+var errEmptyFile = errors.New("file has only white space")
+
+// findHeader reads lines up to and including the header.
+func (f Format) findHeader(lines *lineReader) (*header, error) {
+	isEmpty := true
+	for lines.line < maxHeaderLine || isEmpty {
+		text, err := lines.readLine()
+		if errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return nil, err
 		}
+		if len(bytes.TrimSpace(text)) == 0 {
+			continue
+		}
+		isEmpty = false
+		if found := f.matchLine(lines.line, string(text)); found != nil && found.line <= maxHeaderLine {
+			return found, f.checkRepeatedColumns(found)
+		}
+	}
+	if isEmpty {
+		return nil, errEmptyFile
 	}
 	descriptions := make([]string, len(f.Columns))
 	for index, column := range f.Columns {
@@ -78,7 +95,7 @@ func (f Format) findHeader(text string) (*header, string, error) {
 			descriptions[index] += " (required)"
 		}
 	}
-	return nil, "", fmt.Errorf("lines 1 to %d: no header row; expected at least %d of the columns: %s",
+	return nil, fmt.Errorf("lines 1 to %d: no header row; expected at least %d of the columns: %s",
 		maxHeaderLine, max(1, f.MinColumnCount), strings.Join(descriptions, "; "))
 }
 
@@ -87,7 +104,7 @@ func (f Format) matchLine(line int, text string) *header {
 	var best *header
 	minColumnCount := max(1, f.MinColumnCount)
 	for _, delimiter := range delimiters {
-		names, err := newRecordReader(text, delimiter).Read()
+		names, err := newRecordReader(strings.NewReader(text), delimiter).Read()
 		if err != nil {
 			continue
 		}

@@ -1,5 +1,5 @@
-// Package csvtable reads named columns from CSV files as spreadsheets save them. It
-// performs no I/O of its own and is safe for concurrent use.
+// Package csvtable reads named columns from CSV files as spreadsheets save them. It holds one
+// row in memory at a time, and performs no I/O of its own. A Table belongs to one goroutine.
 //
 // A file is UTF-8, or UTF-16 with a byte order mark, with any line ending. Its header is the
 // first line that names the expected columns with a comma, semicolon, tab or vertical bar
@@ -15,12 +15,9 @@ import (
 	"slices"
 	"strings"
 	"unicode"
-
-	encoding "golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 )
 
-var lineEndings = strings.NewReplacer("\r\r\n", "\n", "\r\n", "\n", "\r", "\n")
+const commentPrefix = '#'
 
 // Row is one record.
 type Row struct {
@@ -31,102 +28,91 @@ type Row struct {
 	Fields []string
 }
 
-// Table is the content of a file.
+// Table is a file whose header has been read.
 type Table struct {
 	Delimiter rune
 	// HasColumn tells, for each of Format.Columns, whether the header names it.
 	HasColumn []bool
-	Rows      []Row
+
+	lines         *lineReader
+	hasNoComments bool
+	// header is nil for an empty file.
+	header *header
 }
 
-// NewLineError returns an error about line, in the form of the errors of Read.
+// NewLineError returns an error about line, in the form of the errors of this package.
 func NewLineError(line int, format string, arguments ...any) error {
 	return fmt.Errorf("line %d: %w", line, fmt.Errorf(format, arguments...))
 }
 
-// Read reads a file of at most MaxFileSize bytes. An empty file has no rows.
-func Read(reader io.Reader, format Format) (*Table, error) {
-	text, err := readText(reader)
-	if err != nil {
-		return nil, err
-	}
-	table := &Table{HasColumn: make([]bool, len(format.Columns))}
-	if strings.TrimSpace(text) == "" {
+// Open reads the header of a file of at most MaxFileSize bytes. An empty file has no rows.
+func Open(reader io.Reader, format Format) (table *Table, err error) {
+	table = &Table{HasColumn: make([]bool, len(format.Columns)), lines: newLineReader(reader), hasNoComments: format.HasNoComments}
+	if table.header, err = format.findHeader(table.lines); errors.Is(err, errEmptyFile) {
 		return table, nil
-	}
-	header, body, err := format.findHeader(text)
-	if err != nil {
+	} else if err != nil {
 		return nil, err
 	}
-	table.Delimiter = header.delimiter
-	for columnIndex, fieldIndex := range header.fieldIndexes {
+	table.Delimiter = table.header.delimiter
+	for columnIndex, fieldIndex := range table.header.fieldIndexes {
 		table.HasColumn[columnIndex] = fieldIndex >= 0
-	}
-	if table.Rows, err = header.readRows(body, format.HasNoComments); err != nil {
-		return nil, err
 	}
 	return table, nil
 }
 
-func readText(reader io.Reader) (string, error) {
-	data, err := io.ReadAll(io.LimitReader(reader, MaxFileSize+1))
-	if err != nil {
-		return "", err
-	}
-	if len(data) > MaxFileSize {
-		return "", fmt.Errorf("file has more than %d bytes", MaxFileSize)
-	}
-	decoded, _, err := transform.Bytes(encoding.BOMOverride(encoding.UTF8.NewDecoder()), data)
-	if err != nil {
-		return "", err
-	}
-	text := lineEndings.Replace(string(decoded))
-	line := 0
-	for lineText := range strings.Lines(text) {
-		if line++; len(lineText) > maxLineSize {
-			return "", NewLineError(line, "line has more than %d bytes", maxLineSize)
-		}
-	}
-	return text, nil
-}
-
-func newRecordReader(text string, delimiter rune) *csv.Reader {
-	reader := csv.NewReader(strings.NewReader(text))
-	reader.Comma, reader.Comment = delimiter, '#'
+func newRecordReader(text io.Reader, delimiter rune) *csv.Reader {
+	reader := csv.NewReader(text)
+	reader.Comma, reader.Comment = delimiter, commentPrefix
 	reader.FieldsPerRecord, reader.ReuseRecord = -1, true
 	reader.TrimLeadingSpace = !unicode.IsSpace(delimiter)
 	return reader
 }
 
-// readRows parses body, the text below the header.
-func (h *header) readRows(body string, hasNoComments bool) ([]Row, error) {
-	reader, headerFields := newRecordReader(body, h.delimiter), h.selectFields(h.names)
-	if hasNoComments {
+// VisitRows calls visit for each row below the header, until either fails.
+func (t *Table) VisitRows(visit func(Row) error) error {
+	if t.header == nil {
+		return nil
+	}
+	reader, headerFields := newRecordReader(t.lines, t.Delimiter), t.header.selectFields(t.header.names)
+	if t.hasNoComments {
 		reader.Comment = 0
 	}
-	var rows []Row
-	for {
-		record, err := reader.Read()
+	for rowCount := 0; ; {
+		row, err := t.readRow(reader)
 		if errors.Is(err, io.EOF) {
-			return rows, nil
-		} else if parseError, isParseError := errors.AsType[*csv.ParseError](err); isParseError {
-			return nil, NewLineError(h.line+parseError.StartLine, "%w", parseError.Err)
+			return nil
 		} else if err != nil {
-			return nil, err
+			return err
 		}
-		line, _ := reader.FieldPos(0)
-		line += h.line
-		if len(record) > len(h.names) && hasText(record[len(h.names):]) {
-			return nil, NewLineError(line, "row has %d fields, but the header has %d; quote fields that contain %q",
-				len(record), len(h.names), h.delimiter)
+		if !hasText(row.Fields) || slices.Equal(row.Fields, headerFields) {
+			continue
 		}
-		if fields := h.selectFields(record); hasText(fields) && !slices.Equal(fields, headerFields) {
-			rows = append(rows, Row{Line: line, Fields: fields})
+		if rowCount++; rowCount > maxRowCount {
+			return NewLineError(row.Line, "file has more than %d rows", maxRowCount)
 		}
-		if len(rows) > maxRowCount {
-			return nil, NewLineError(line, "file has more than %d rows", maxRowCount)
+		if err := visit(row); err != nil {
+			return err
 		}
 	}
+}
+
+func (t *Table) readRow(reader *csv.Reader) (Row, error) {
+	t.lines.recordSize = 0
+	firstLine := t.lines.line + 1
+	record, err := reader.Read()
+	if parseError, isParseError := errors.AsType[*csv.ParseError](err); isParseError {
+		return Row{}, NewLineError(t.header.line+parseError.StartLine, "%w", parseError.Err)
+	} else if errors.Is(err, errRecordTooLarge) {
+		return Row{}, NewLineError(firstLine, "%w", err)
+	} else if err != nil {
+		return Row{}, err
+	}
+	line, _ := reader.FieldPos(0)
+	line += t.header.line
+	if names := t.header.names; len(record) > len(names) && hasText(record[len(names):]) {
+		return Row{}, NewLineError(line, "row has %d fields, but the header has %d; quote fields that contain %q", len(record), len(names), t.Delimiter)
+	}
+	return Row{Line: line, Fields: t.header.selectFields(record)}, nil
 }
 
 func hasText(fields []string) bool {

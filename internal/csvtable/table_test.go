@@ -1,12 +1,31 @@
 package csvtable
 
 import (
+	"io"
 	"reflect"
 	"strings"
 	"testing"
+	"testing/iotest"
 )
 
 var testFormat = Format{Columns: []Column{{Names: []string{"stop_name", "stop"}, IsRequired: true}, {Names: []string{"key"}}}}
+
+// readRows delivers a small file byte by byte, which splits every line ending and character.
+func readRows(file string) (rows []Row, err error) {
+	var reader io.Reader = strings.NewReader(file)
+	if len(file) < 1000 {
+		reader = iotest.OneByteReader(reader)
+	}
+	table, err := Open(reader, testFormat)
+	if err != nil {
+		return nil, err
+	}
+	err = table.VisitRows(func(row Row) error {
+		rows = append(rows, row)
+		return nil
+	})
+	return rows, err
+}
 
 func encodeUTF16(text string) string {
 	return "\xff\xfe" + strings.Join(strings.Split(text, ""), "\x00") + "\x00"
@@ -16,6 +35,7 @@ var dialects = map[string]string{
 	"plain":          "stop,key\nA 1,x\nB,\n",
 	"UTF-8 BOM":      "\ufeffstop,key\r\nA 1,x\r\nB,",
 	"UTF-16":         encodeUTF16("stop\tkey\r\nA 1\tx\r\nB\t\r\n"),
+	"CR CR LF":       "stop,key\r\r\nA 1,x\r\r\nB\r\r\n",
 	"CR":             "stop|key\rA 1|x\rB\r",
 	"reordered":      "KEY;Other;Stop Name (text)\nx;1,5;A 1\n;;B\n",
 	"title":          "sep=;\nStops \"2026\n\nstop;key\nA 1;x\nB;\n",
@@ -27,13 +47,13 @@ var dialects = map[string]string{
 func TestDialectsGiveSameFields(t *testing.T) {
 	expected := [][]string{{"A 1", "x"}, {"B", ""}}
 	for name, file := range dialects {
-		table, err := Read(strings.NewReader(file), testFormat)
+		rows, err := readRows(file)
 		if err != nil {
 			t.Errorf("%s: %v", name, err)
 			continue
 		}
 		var actual [][]string
-		for _, row := range table.Rows {
+		for _, row := range rows {
 			actual = append(actual, row.Fields)
 		}
 		if !reflect.DeepEqual(actual, expected) {
@@ -43,10 +63,10 @@ func TestDialectsGiveSameFields(t *testing.T) {
 }
 
 func TestLinesCountTitlesAndQuotedLineBreaks(t *testing.T) {
-	actual, err := Read(strings.NewReader("Title\nstop\n\"A\nB\"\n\nC\n"), testFormat)
-	expected := &Table{Delimiter: ',', HasColumn: []bool{true, false}, Rows: []Row{{3, []string{"A\nB", ""}}, {6, []string{"C", ""}}}}
+	actual, err := readRows("Title\nstop\n\"A\nB\"\n\nC\n")
+	expected := []Row{{3, []string{"A\nB", ""}}, {6, []string{"C", ""}}}
 	if err != nil || !reflect.DeepEqual(actual, expected) {
-		t.Errorf("table is %+v with error %v, expected %+v", actual, err, expected)
+		t.Errorf("rows are %+v with error %v, expected %+v", actual, err, expected)
 	}
 }
 
@@ -57,10 +77,11 @@ func TestInvalidFilesAreRefused(t *testing.T) {
 		"line 3: row has 3 fields":        "stop,key,\nA,x,\nB,1,5\n",
 		`line 2: extraneous or missing "`: "stop,key\n\"A,x\nB,y\n",
 		"line 2: line has more than":      "stop\n" + strings.Repeat("x", maxLineSize+1),
+		"line 2: row has more than":       "stop\n\"" + strings.Repeat("AB\n", maxRecordSize),
 		"1048576 rows":                    "stop\n" + strings.Repeat("A\n", maxRowCount+1),
 		"file has more than":              strings.Repeat("\n", MaxFileSize+1),
 	} {
-		if _, err := Read(strings.NewReader(file), testFormat); err == nil || !strings.Contains(err.Error(), expected) {
+		if _, err := readRows(file); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v, expected %q", err, expected)
 		}
 	}
@@ -71,12 +92,12 @@ func FuzzRead(f *testing.F) {
 		f.Add(file)
 	}
 	f.Fuzz(func(t *testing.T, file string) {
-		table, err := Read(strings.NewReader(file), testFormat)
+		rows, err := readRows(file)
 		if err != nil {
 			return
 		}
 		previousLine := 1
-		for _, row := range table.Rows {
+		for _, row := range rows {
 			if row.Line <= previousLine || len(row.Fields) != len(testFormat.Columns) || !hasText(row.Fields) {
 				t.Fatalf("invalid row %+v after line %d", row, previousLine)
 			}

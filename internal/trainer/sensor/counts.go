@@ -40,21 +40,3 @@ func (f numberFormat) parseCount(current row) (float64, error) {
 	}
 	return count, nil
 }
-
-// parseCounts returns the count of each row, or NaN for a gap.
-func parseCounts(rows []row, delimiter rune) ([]float64, error) {
-	parsers := []fieldParser[float64]{decimalPoint.parseCount, decimalComma.parseCount}
-	// A decimal comma in a comma-separated file needs quotes, so without a comma in any
-	// count the file has decimal points.
-	if delimiter == ',' && !slices.ContainsFunc(rows, func(current row) bool { return strings.Contains(current.count, ",") }) {
-		parsers = parsers[:1]
-	}
-	counts, err := parseColumn(rows, parsers,
-		"count has a separator that may mark decimals or thousands; write counts without thousands separators, and not with exactly three decimals")
-	for index, count := range counts {
-		if count < 0 || count > maxCount {
-			return nil, csvtable.NewLineError(rows[index].line, "count is out of range, expected 0 to %d; leave it empty for a gap", int(maxCount))
-		}
-	}
-	return counts, err
-}

@@ -34,24 +34,38 @@ type row struct {
 	timestamp, count string
 }
 
-func listRows(table *csvtable.Table) []row {
-	collapseSpaces := func(text string) string { return strings.Join(strings.Fields(text), " ") }
-	rows := make([]row, len(table.Rows))
-	for index, record := range table.Rows {
-		timestamp := record.Fields[timestampColumn]
-		if !table.HasColumn[timestampColumn] {
-			timestamp = record.Fields[dateColumn] + " " + record.Fields[timeColumn]
+// visitRows reads file from its start, and returns its delimiter. It omits the units that a
+// spreadsheet may have in its first row, and the total in its last.
+func visitRows(file io.ReadSeeker, visit func(row) error) (delimiter rune, err error) {
+	if _, err := file.Seek(0, io.SeekStart); err != nil {
+		return 0, err
+	}
+	table, err := csvtable.Open(file, fileFormat)
+	if err != nil {
+		return 0, err
+	}
+	var previous row
+	var rowCount, visitedCount int
+	err = table.VisitRows(func(record csvtable.Row) (err error) {
+		if rowCount > 1 || rowCount == 1 && !previous.isLabel() {
+			visitedCount, err = visitedCount+1, visit(previous)
 		}
-		rows[index] = row{line: record.Line, timestamp: collapseSpaces(timestamp), count: collapseSpaces(record.Fields[countColumn])}
+		previous, rowCount = newRow(record, table.HasColumn[timestampColumn]), rowCount+1
+		return err
+	})
+	if err == nil && rowCount > 0 && (visitedCount == 0 || !previous.isLabel()) {
+		err = visit(previous)
 	}
-	// A spreadsheet may have units in its first row and a total in its last.
-	if len(rows) > 1 && rows[0].isLabel() {
-		rows = rows[1:]
+	return table.Delimiter, err
+}
+
+func newRow(record csvtable.Row, hasTimestampColumn bool) row {
+	collapseSpaces := func(text string) string { return strings.Join(strings.Fields(text), " ") }
+	timestamp := record.Fields[timestampColumn]
+	if !hasTimestampColumn {
+		timestamp = record.Fields[dateColumn] + " " + record.Fields[timeColumn]
 	}
-	if len(rows) > 1 && rows[len(rows)-1].isLabel() {
-		rows = rows[:len(rows)-1]
-	}
-	return rows
+	return row{line: record.Line, timestamp: collapseSpaces(timestamp), count: collapseSpaces(record.Fields[countColumn])}
 }
 
 // isLabel reports whether r has text but no digit in its timestamp, or no digit at all.
@@ -76,83 +90,44 @@ func ReadFile(path string) (*Series, error) {
 
 // Read reads a sensor CSV file. Rows may be in any order, and the count of an hour is the
 // mean of its readings. A file without readings gives an empty series.
-func Read(reader io.Reader) (*Series, error) {
-	table, err := csvtable.Read(reader, fileFormat)
+//
+// It reads file twice, first for its conventions, so that it keeps only 16 bytes for each row.
+func Read(file io.ReadSeeker) (*Series, error) {
+	format, err := detectConventions(file)
 	if err != nil {
 		return nil, err
 	}
-	rows := listRows(table)
-	timestamps, err := parseTimestamps(rows)
-	if err != nil {
-		return nil, err
-	}
-	counts, err := parseCounts(rows, table.Delimiter)
-	if err != nil {
-		return nil, err
-	}
-	var readings []reading
-	for index, current := range rows {
-		if !math.IsNaN(counts[index]) && time.Unix(timestamps[index], 0).UTC().Year() != unsetClockYear {
-			readings = append(readings, reading{line: current.line, seconds: timestamps[index], count: counts[index]})
+	readings := make([]reading, 0, format.rowCount)
+	_, err = visitRows(file, func(current row) error {
+		seconds, err := format.parseTimestamp(current)
+		if err != nil {
+			return err
 		}
+		count, err := format.parseCount(current)
+		switch {
+		case err != nil:
+			return err
+		case count < 0 || count > maxCount:
+			return csvtable.NewLineError(current.line, "count is out of range, expected 0 to %d; leave it empty for a gap", int(maxCount))
+		case !math.IsNaN(count) && time.Unix(seconds, 0).UTC().Year() != unsetClockYear:
+			readings = append(readings, reading{line: int32(current.line), seconds: uint32(seconds), count: count})
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
 	}
 	return buildSeries(readings)
 }
 
-// fieldParser parses one field of a row under one convention.
-type fieldParser[T any] func(row) (T, error)
-
-// parseColumn finds the convention that the whole column follows. If none fits, it returns
-// the error of the one that fits the most rows. If two fit and give different values, it
-// returns ambiguityMessage with the first such line.
-func parseColumn[T int64 | float64](rows []row, parsers []fieldParser[T], ambiguityMessage string) ([]T, error) {
-	var accepted []T
-	var lastError error
-	maxParsedCount := -1
-	for _, parser := range parsers {
-		values, err := parseRows(rows, parser)
-		switch {
-		case err != nil:
-			if len(values) > maxParsedCount {
-				lastError, maxParsedCount = err, len(values)
-			}
-		case accepted == nil:
-			accepted = values
-		default:
-			for index := range values {
-				// cmp.Compare treats two gaps, which are NaN, as equal.
-				if cmp.Compare(values[index], accepted[index]) != 0 {
-					return nil, csvtable.NewLineError(rows[index].line, "%s", ambiguityMessage)
-				}
-			}
-		}
-	}
-	if accepted == nil {
-		return nil, lastError
-	}
-	return accepted, nil
-}
-
-// parseRows returns the values before the first error.
-func parseRows[T any](rows []row, parser fieldParser[T]) ([]T, error) {
-	values := make([]T, 0, len(rows))
-	for _, current := range rows {
-		value, err := parser(current)
-		if err != nil {
-			return values, err
-		}
-		values = append(values, value)
-	}
-	return values, nil
-}
-
 type reading struct {
-	line    int
-	seconds int64
+	line int32
+	// seconds counts from 1970, and suffices up to maxYear.
+	seconds uint32
 	count   float64
 }
 
-func (r reading) getHour() int64 { return r.seconds / secondsPerHour }
+func (r reading) getHour() int64 { return int64(r.seconds / secondsPerHour) }
 
 func buildSeries(readings []reading) (*Series, error) {
 	if len(readings) == 0 {
@@ -181,7 +156,7 @@ func buildSeries(readings []reading) (*Series, error) {
 func checkReadings(readings []reading) error {
 	isAfterMidnight := func(current reading) bool { return current.getHour()%HoursPerDay != 0 }
 	if readings[0].getHour() != readings[len(readings)-1].getHour() && !slices.ContainsFunc(readings, isAfterMidnight) {
-		return csvtable.NewLineError(readings[0].line, "no timestamp has a time of day; the file needs a reading for each hour")
+		return csvtable.NewLineError(int(readings[0].line), "no timestamp has a time of day; the file needs a reading for each hour")
 	}
 	var conflictHour int64
 	for index := 1; index < len(readings); index++ {
@@ -190,7 +165,7 @@ func checkReadings(readings []reading) error {
 			continue
 		}
 		if current.getHour()-conflictHour < minClockChangeHours {
-			return csvtable.NewLineError(current.line, "timestamp repeats line %d with another count; a file holds the readings of one stop", previous.line)
+			return csvtable.NewLineError(int(current.line), "timestamp repeats line %d with another count; a file holds the readings of one stop", previous.line)
 		}
 		conflictHour = current.getHour()
 	}

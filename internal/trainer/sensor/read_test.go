@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -153,4 +154,42 @@ func FuzzRead(f *testing.F) {
 			}
 		}
 	})
+}
+
+// heapSampler records the largest live heap at every megabyte that it delivers.
+type heapSampler struct {
+	*bytes.Reader
+	unsampledSize int
+	maxHeapSize   uint64
+}
+
+func measureLiveHeap() uint64 {
+	var statistics runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&statistics)
+	return statistics.HeapAlloc
+}
+
+func (s *heapSampler) Read(buffer []byte) (int, error) {
+	size, err := s.Reader.Read(buffer)
+	if s.unsampledSize += size; s.unsampledSize >= 1<<20 || err != nil {
+		s.unsampledSize, s.maxHeapSize = 0, max(s.maxHeapSize, measureLiveHeap())
+	}
+	return size, err
+}
+
+func TestReadKeepsFewerBytesThanTheTextOfARow(t *testing.T) {
+	const hourCount, rowCount, maxBytesPerRow = 2000, 2000 * 60, 18
+	file, startTime := []byte("timestamp,count\n"), time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)
+	for minute := range rowCount {
+		file = append(startTime.Add(time.Duration(minute)*time.Minute).AppendFormat(file, time.DateTime), ",12\n"...)
+	}
+	sampler, initialHeapSize := &heapSampler{Reader: bytes.NewReader(file)}, measureLiveHeap()
+	series, err := Read(sampler)
+	if err != nil || len(series.Counts) != hourCount {
+		t.Fatalf("Read failed with %v, expected %d hours", err, hourCount)
+	}
+	if limit := initialHeapSize + rowCount*maxBytesPerRow; sampler.maxHeapSize > limit {
+		t.Fatalf("live heap grew from %d to %d bytes, limit is %d", initialHeapSize, sampler.maxHeapSize, limit)
+	}
 }

@@ -27,12 +27,6 @@ var (
 	monthFirstLayouts  = []string{"1 2 2006", "1 2 06"}
 )
 
-// parseTimestamps returns the wall clock time of each row, in seconds from 1970.
-func parseTimestamps(rows []row) ([]int64, error) {
-	return parseColumn(rows, []fieldParser[int64]{newTimestampParser(dayFirstLayouts), newTimestampParser(monthFirstLayouts)},
-		"date may be day/month or month/day, and no line decides it; write dates as YYYY-MM-DD")
-}
-
 func newTimestampParser(numericLayouts []string) fieldParser[int64] {
 	return func(current row) (int64, error) {
 		timestamp, isValid := parseTimestamp(current.timestamp, numericLayouts)
