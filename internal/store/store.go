@@ -95,6 +95,7 @@ func (s *Store) openLedger() error {
 	s.closers = append(s.closers, db)
 	s.mirror, err = mirror.New(mirror.Options{
 		Network: c.Network, DB: db, Key: c.Key, Stack: c.Stack, MirrorURLs: c.MirrorURLs,
+		WriteEvidence: func(name string, data []byte) error { return vfs.WriteFileAtomic(c.FS, s.getPath(name), data) },
 		Now: c.Now, Logger: c.Logger, Registerer: c.Registerer,
 	})
 	if err == nil {

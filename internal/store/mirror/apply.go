@@ -153,8 +153,8 @@ func (m *Mirror) applyBlocks(group []delivery) error {
 	return nil
 }
 
-// applyCheckpoints verifies only the checkpoints that the database would keep. It needs no
-// fsync: their blocks are durable, and any feed repeats a lost checkpoint.
+// applyCheckpoints verifies only the checkpoints that the database would keep, and those of
+// another history. It needs no fsync: their blocks are durable, and any feed repeats a lost one.
 func (m *Mirror) applyCheckpoints(group []delivery) error {
 	db, latestSize := m.options.DB, m.GetHead().GetSize()
 	candidates := slices.DeleteFunc(slices.Clone(group), func(item delivery) bool { return item.Checkpoint == nil })
@@ -163,7 +163,8 @@ func (m *Mirror) applyCheckpoints(group []delivery) error {
 	})
 	for _, item := range candidates {
 		size := item.Checkpoint.Checkpoint.Size
-		if item.source.isRejected || size <= latestSize && !slices.Contains(db.ListMissingTransitionSizes(), size) {
+		isNeeded := size > latestSize || slices.Contains(db.ListMissingTransitionSizes(), size)
+		if item.source.isRejected || !isNeeded && m.isPrefix(item.Checkpoint.Checkpoint) {
 			continue
 		}
 		if err := m.verifyCheckpoint(item.Checkpoint); err != nil {
@@ -178,7 +179,18 @@ func (m *Mirror) applyCheckpoints(group []delivery) error {
 		latestSize = max(latestSize, size)
 	}
 	// A reader of the new head needs the transitions that arrived with it.
-	return m.publishHead()
+	err := m.publishHead()
+	m.saveEvidence()
+	return err
+}
+
+// isPrefix reports whether log is a part of the committed blocks.
+func (m *Mirror) isPrefix(log protocol.Checkpoint) bool {
+	if head := m.GetHead().Value; head != nil && head.Checkpoint.Checkpoint == log {
+		return true
+	}
+	root, err := checkpoint.ComputeRoot(log.Size, m.options.DB)
+	return err == nil && root == log.Root
 }
 
 func (m *Mirror) verifyCheckpoint(signed *protocol.SignedCheckpoint) error {
@@ -195,6 +207,7 @@ func (m *Mirror) verifyCheckpoint(signed *protocol.SignedCheckpoint) error {
 	}
 	if root != signed.Checkpoint.Root {
 		m.metrics.conflictingCheckpoints.Inc()
+		m.conflict = cmp.Or(m.conflict, signed)
 		m.options.Logger.Error("validators signed a checkpoint that conflicts with the committed blocks",
 			"size", size, "signed_checkpoint", fmt.Sprintf("%x", protocol.Encode(signed)))
 		return fmt.Errorf("checkpoint of size %d has root %s, expected %s", size, signed.Checkpoint.Root, root)

@@ -41,6 +41,8 @@ type Options struct {
 	// MirrorURLs are further sources of blocks. A new store needs one if no address of the
 	// genesis file is still in use.
 	MirrorURLs []string
+	// WriteEvidence durably stores an evidence file under name. It may be nil.
+	WriteEvidence func(name string, data []byte) error
 	// Now, Logger and Registerer may be nil.
 	Now        func() time.Time
 	Logger     *slog.Logger
@@ -54,8 +56,11 @@ type Mirror struct {
 	metrics       *metrics
 	deliveries    chan delivery
 	feeds         [feedCount]feedState
-	// chain belongs to the goroutine that applies deliveries.
-	chain *chain.Chain
+	// These fields belong to the goroutine that applies deliveries. conflict is the first
+	// validly signed checkpoint of another history.
+	chain           *chain.Chain
+	conflict        *protocol.SignedCheckpoint
+	isEvidenceSaved bool
 
 	view atomic.Pointer[View]
 	head atomic.Pointer[Head]

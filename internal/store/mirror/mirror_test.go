@@ -5,11 +5,13 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"go.uber.org/goleak"
 
+	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/chain"
 	"github.com/ciderlane/fedledger/internal/httpapi"
 	"github.com/ciderlane/fedledger/internal/store/mirror"
@@ -160,6 +162,43 @@ func TestSignedCheckpointOfAnotherHistoryIsNotServed(t *testing.T) {
 	testfeed.WaitUntil(t, "the mirror has reconnected", func() bool { return network.CountFeeds(0) > 1 })
 	if size, height := follower.GetHead().GetSize(), follower.GetSnapshot().Header.Height; size != 0 || height != 1 {
 		t.Fatalf("head size is %d and height is %d, expected 0 and 1", size, height)
+	}
+}
+
+func TestConflictingCheckpointIsSavedAsEvidence(t *testing.T) {
+	for name, isForgedFirst := range map[string]bool{"before the honest one": true, "after a larger honest one": false} {
+		t.Run(name, func(t *testing.T) {
+			network, fs := startNetwork(t, 1), vfs.NewCrashableMem()
+			fork := testchain.NewLedger(network.Fixture)
+			fork.Append(testchain.StartTime + 1)
+			forged, follower := fork.SignCheckpoint(2), startMirror(t, network, fs)
+			if !isForgedFirst {
+				network.AppendNext(network.SignDepotReplacement(4, "replacement"))
+				network.AppendRound(2)
+				network.AppendNext()
+				network.PublishTo(follower)
+				network.AppendNext()
+			}
+			var isForgerySent atomic.Bool
+			network.SetFilter(1, func(item *httpapi.FeedItem) {
+				if item.Checkpoint != nil && !isForgerySent.Swap(true) {
+					item.Checkpoint = forged
+				}
+			})
+			network.Publish()
+			var data []byte
+			testfeed.WaitUntil(t, "the evidence file exists", func() bool {
+				data, _ = vfs.ReadFile(fs, "evidence-2.json")
+				return data != nil
+			})
+			evidence, err := client.ParseEvidence(data)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if keys, err := evidence.Verify(network.Network); err != nil || len(keys) < protocol.WeakQuorum {
+				t.Fatalf("evidence names %d keys with error %v, expected at least %d", len(keys), err, protocol.WeakQuorum)
+			}
+		})
 	}
 }
 

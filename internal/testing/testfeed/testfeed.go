@@ -146,7 +146,8 @@ func (n *Network) NewMirror(fs vfs.FS, mirrorURLs ...string) *mirror.Mirror {
 	n.test.Cleanup(func() { _ = db.Close() }) // Fails if the test has injected disk errors.
 	created, err := mirror.New(mirror.Options{
 		Network: n.Network, DB: db, Key: n.StoreKeys[0], Stack: n.Stack, MirrorURLs: mirrorURLs,
-		Now: testchain.StartTime.ToTime,
+		Now:           testchain.StartTime.ToTime,
+		WriteEvidence: func(name string, data []byte) error { return vfs.WriteFileAtomic(fs, name, data) },
 	})
 	testchain.RequireCode(n.test, err, "")
 	return created
