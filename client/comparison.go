@@ -27,29 +27,42 @@ type comparison struct {
 }
 
 // collectHeads asks sources, in order and in parallel batches, until it has targetCount heads.
-// It returns only fatal errors.
+// It returns only fatal errors. It links the heads after the last batch: the head of a later
+// batch is usually the largest, and would need every proof again.
 func (m *comparison) collectHeads(ctx context.Context, sources []source, targetCount int) error {
-	for len(m.heads) < targetCount && ctx.Err() == nil {
+	isLinked := true
+	for ctx.Err() == nil {
 		var batch []source
-		if batch, sources = m.selectBatch(sources, targetCount-len(m.heads)); len(batch) == 0 {
-			break
+		var err error
+		switch batch, sources = m.selectBatch(sources, targetCount-len(m.heads)); {
+		case len(batch) > 0:
+			isLinked, err = false, m.fetchBatch(ctx, batch)
+		case isLinked:
+			return nil
+		default:
+			isLinked, err = true, m.linkHeads(ctx)
 		}
-		heads, errs := make([]*candidate, len(batch)), make([]error, len(batch))
-		var group sync.WaitGroup
-		for index, source := range batch {
-			group.Go(func() {
-				heads[index], errs[index] = m.client.fetchHead(ctx, source, m.limits, transport.Request{Path: httpapi.PathHead})
-			})
+		if err != nil {
+			return err
 		}
-		group.Wait()
-		for index, source := range batch {
-			if errs[index] != nil {
-				m.recordFailure(ctx, source, errs[index])
-			} else if err := m.addHead(ctx, heads[index]); err != nil {
-				return err
-			}
-		}
-		if err := m.linkHeads(ctx); err != nil {
+	}
+	return nil
+}
+
+// fetchBatch adds the heads of batch, which it requests in parallel.
+func (m *comparison) fetchBatch(ctx context.Context, batch []source) error {
+	heads, errs := make([]*candidate, len(batch)), make([]error, len(batch))
+	var group sync.WaitGroup
+	for index, source := range batch {
+		group.Go(func() {
+			heads[index], errs[index] = m.client.fetchHead(ctx, source, m.limits, transport.Request{Path: httpapi.PathHead})
+		})
+	}
+	group.Wait()
+	for index, source := range batch {
+		if errs[index] != nil {
+			m.recordFailure(ctx, source, errs[index])
+		} else if err := m.addHead(ctx, heads[index]); err != nil {
 			return err
 		}
 	}
