@@ -50,6 +50,9 @@ type Options struct {
 	Observer func(Event)
 	// SignatureCache is shared by the clients of one process, if there are many.
 	SignatureCache *SignatureCache
+	// Predecessor is a client of the same network whose verified view and time estimate
+	// replace the first Sync, unless this client has a stored view.
+	Predecessor *Client
 	// FailoverTimeout is how long a depot may make no progress, or withhold a receipt or the
 	// next round. The default is a fifth of the round period, from 250 ms to 5 s; an upload
 	// extends it to a third of the time left, up to 5 s.
@@ -113,7 +116,23 @@ func Open(network *protocol.Network, options Options) (*Client, error) {
 	if err := c.loadView(); err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
+	if options.Predecessor != nil && c.GetView() == nil {
+		if err := c.inheritView(options.Predecessor); err != nil {
+			return nil, errors.Join(err, c.Close())
+		}
+	}
 	return c, nil
+}
+
+func (c *Client) inheritView(predecessor *Client) error {
+	view, now := predecessor.GetView(), time.Now()
+	if err := checkHash("network of option Predecessor", predecessor.network.ID, c.network.ID); err != nil || view == nil {
+		return err
+	}
+	if blockTime, isSet := predecessor.clock.estimateTime(now); isSet {
+		c.clock.observeBlock(blockTime, now, true)
+	}
+	return c.storeView(view)
 }
 
 // Close closes idle connections and unlocks the state directory.

@@ -174,6 +174,8 @@ func TestCatchUpCost(t *testing.T) {
 	size := network.GetHead().Checkpoint.Checkpoint.Size
 	network.Stores[0].FreezeAt(size - 2)
 	network.Stores[1].FreezeAt(size - 1)
+	// The largest head then arrives last, from the depot that replaces this one.
+	network.Stores[2].SetFault(mockstore.RefuseWith(protocol.CodeOverloaded))
 	before := c.GetTraffic()
 	requireEqual(t, "summary count", requireLatestHead(t, c, network).SummaryCount, 150)
 	traffic := c.GetTraffic().Subtract(before)
@@ -266,4 +268,19 @@ func TestTwoDepotsCannotHoldWaitForRound(t *testing.T) {
 			requireEqual(t, "round", result.View.GetRound().Number, 3)
 		})
 	}
+}
+
+func TestPredecessorReplacesTheFirstSync(t *testing.T) {
+	network := mockstore.Start(t, mockstore.Options{})
+	predecessor := openSyncedClient(t, network, client.Options{})
+	c := openClient(t, network, client.Options{Predecessor: predecessor})
+	result, err := c.WaitForRound(newContext(t), 0)
+	requireSuccess(t, err)
+	requireEqual(t, "view", result.View, predecessor.GetView())
+	requireEqual(t, "request count", c.GetTraffic().RequestCount, 0)
+
+	otherNetwork := *network.Network
+	otherNetwork.ID[0]++
+	_, err = client.Open(&otherNetwork, client.Options{Predecessor: predecessor})
+	requireEqual(t, "error code for another network", protocol.GetErrorCode(err), protocol.CodeHashMismatch)
 }

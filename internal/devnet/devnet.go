@@ -81,7 +81,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	}
 	defer ports.Release()
 	devnet.cluster = NewCluster(options.Directory, NewLoopbackLayout(ports.First, storesPerDepot), options.Executable)
-	devnet.cluster.OnExit = devnet.printExit
+	devnet.cluster.OnExit, devnet.cluster.TimerSlack = devnet.printExit, timerSlack
 	defer devnet.cluster.StopAll()
 	if err := devnet.loadNetwork(); err != nil {
 		return err

@@ -48,6 +48,8 @@ type Supervisor struct {
 	Directory string
 	// OnExit, if set, is called for each process that exits without Kill or Stop.
 	OnExit func(*Process)
+	// TimerSlack, if set, lets the kernel delay the timers of each process by so much.
+	TimerSlack time.Duration
 
 	mutex     sync.Mutex
 	processes []*Process
@@ -83,6 +85,7 @@ func (s *Supervisor) runProcess(process *Process, pidPath string, startErrors ch
 	// kept until the process has exited.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
+	setTimerSlack(s.TimerSlack)
 	if err := process.command.Start(); err != nil {
 		startErrors <- err
 		return

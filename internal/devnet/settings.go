@@ -121,8 +121,8 @@ func (s *Settings) chooseRoundPeriod(coreCount int) time.Duration {
 	const (
 		// basePeriod covers the latencies that do not shrink with more cores.
 		basePeriod = 3000 * time.Millisecond
-		// costPerSampledUnit is the CPU time of all processes together, with a margin.
-		costPerSampledUnit = 30 * time.Millisecond
+		// costPerSampledUnit is the CPU time of all processes together: 17 ms were measured.
+		costPerSampledUnit = 21 * time.Millisecond
 		// costPerTrainerCommand allows for an interpreter that imports PyTorch.
 		costPerTrainerCommand = 12 * time.Second
 	)

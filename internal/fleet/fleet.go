@@ -2,7 +2,7 @@
 //
 // Each unit has its own key, light client, state and connections, and downloads and verifies
 // everything that a real unit does. To keep the simulator from being the bottleneck, the units
-// share the results of signature checks, one decoded base model and a pool of random chunks.
+// share their first view, signature checks, one decoded base model and a pool of random chunks.
 // One additional client, the watcher, wakes the sampled units that keep no long poll open.
 package fleet
 
@@ -13,7 +13,6 @@ import (
 	"runtime"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/ciderlane/fedledger/client"
@@ -59,7 +58,7 @@ func Run(ctx context.Context, config Config) error {
 	return nil
 }
 
-// startSimulator returns once every unit has verified a head of round 1 or later.
+// startSimulator returns once every unit holds a verified head of round 1 or later.
 func startSimulator(ctx context.Context, config Config) (*simulator, error) {
 	if err := config.Validate(); err != nil {
 		return nil, err
@@ -71,7 +70,7 @@ func startSimulator(ctx context.Context, config Config) (*simulator, error) {
 		return nil, err
 	}
 	if _, err = s.watcher.WaitForRound(ctx, 0); err == nil {
-		err = s.startUnits(ctx)
+		err = s.openUnits()
 	}
 	if err = cmp.Or(err, ctx.Err()); err != nil {
 		s.closeClients()
@@ -83,32 +82,23 @@ func startSimulator(ctx context.Context, config Config) (*simulator, error) {
 	return s, nil
 }
 
-func (s *simulator) startUnits(ctx context.Context) error {
-	s.units = make([]*simulatedUnit, s.config.UnitCount)
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentStarts)
-	for position := range s.units {
-		group.Go(func() error {
-			unit, err := newSimulatedUnit(s, s.config.FirstUnit+position)
-			if err != nil {
-				return err
-			}
-			s.units[position] = unit
-			_, err = unit.client.WaitForRound(ctx, 0)
-			unit.client.CloseIdleConnections()
-			unit.reportedTraffic = unit.client.GetTraffic()
+// openUnits gives each unit the view of the watcher. A real fleet is enrolled over weeks, so
+// its first syncs, of three handshakes each, do not compete with one round.
+func (s *simulator) openUnits() error {
+	for position := range s.config.UnitCount {
+		unit, err := newSimulatedUnit(s, s.config.FirstUnit+position)
+		if err != nil {
 			return err
-		})
+		}
+		s.units = append(s.units, unit)
 	}
-	return group.Wait()
+	return nil
 }
 
 func (s *simulator) closeClients() {
 	s.watcher.CloseIdleConnections()
 	for _, unit := range s.units {
-		if unit != nil {
-			unit.client.CloseIdleConnections()
-		}
+		unit.client.CloseIdleConnections()
 	}
 }
 

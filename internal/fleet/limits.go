@@ -3,9 +3,6 @@ package fleet
 import "time"
 
 const (
-	// maxConcurrentStarts limits the units that perform their first sync at once, so that the
-	// handshakes of a large fleet do not time out on the simulator's own CPU.
-	maxConcurrentStarts = 32
 	// maxRememberedRounds limits the rounds that a unit can report as missed.
 	maxRememberedRounds = 256
 	// maxDrawnValue limits the parameters and values of a Distribution.

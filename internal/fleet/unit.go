@@ -50,6 +50,7 @@ func newSimulatedUnit(s *simulator, unitIndex int) (*simulatedUnit, error) {
 		DialContext:     newDialer(config, unitIndex, config.LinkMbits.drawValue(random)),
 		Observer:        u.observeEvent,
 		SignatureCache:  &s.signatures,
+		Predecessor:     s.watcher,
 	})
 	return u, err
 }
