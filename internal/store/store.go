@@ -96,7 +96,7 @@ func (s *Store) openLedger() error {
 	s.mirror, err = mirror.New(mirror.Options{
 		Network: c.Network, DB: db, Key: c.Key, Stack: c.Stack, MirrorURLs: c.MirrorURLs,
 		WriteEvidence: func(name string, data []byte) error { return vfs.WriteFileAtomic(c.FS, s.getPath(name), data) },
-		Now: c.Now, Logger: c.Logger, Registerer: c.Registerer,
+		Now:           c.Now, Logger: c.Logger, Registerer: c.Registerer,
 	})
 	if err == nil {
 		s.submitter = mirror.NewSubmitter(s.mirror)
