@@ -8,7 +8,8 @@ import { createCard, createHash, createNote } from "./elements.js";
  * arguments hold only numbers and hexadecimal keys, never a name.
  */
 export function createVerificationCard(overview, commandArguments, description) {
-  const command = html.code({ class: "command" }, `fedledger ${commandArguments} --genesis genesis.json`);
+  const words = `fedledger ${commandArguments} --genesis genesis.json`.split(" ");
+  const command = html.code({ class: "command" }, words.map((word, index) => [index > 0 && " ", html.span({}, word)]));
   const copyCommand = async ({ target }) => {
     await navigator.clipboard.writeText(command.textContent);
     target.textContent = "Copied";

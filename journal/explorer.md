@@ -1,0 +1,28 @@
+# Explorer queries
+
+## Problem
+
+The explorer must stay fast at 100,000 rounds, and anonymous readers share a process with the upload path. The existing public API returns whole CBOR objects. A browser would have to download every summary for a chart, the whole unit registry for one name, and could not reach the other depots, whose certificates it cannot pin.
+
+## Options
+
+Figures are from `BenchmarkQueries` at 100,000 rounds, on a busy machine.
+
+| Chart data | Cost | Verdict |
+| --- | --- | --- |
+| Read all summaries per request | 1,160 ms and 71 MB with their JSON (9.6 ms at 1,000 rounds) | Grows with the ledger |
+| Exact aggregates per range in the database or in memory | Not built | A new stored format, or a scan after each restart, for a chart |
+| One summary per bucket, at most 240 | 3.2 ms and 22 kB (1.6 ms at 1,000 rounds) | Chosen |
+
+Sampling can miss a single void round, and the page says that it is a sample. A fixed stride would alias the daily cycle of 288 rounds into a slow false wave, so the offset within each bucket is pseudorandom. Buckets start at multiples of a power of two, so the curve does not change shape with every round.
+
+A unit's history reads manifests (4 ms each, 16 cached) and not blocks. `GetUpdateCertificate` would evict the entry trees that receipts share, a full block takes 21 to 27 ms to decode, and a block does not hold exclusions. An open round reuses `round.BuildManifest` on the updates so far (5.9 ms), so one code path serves all phases.
+
+Queries run one at a time, which caps public readers at one core without a per-client rate limit. The response is written after the query has returned, so a slow reader holds nothing.
+
+Verifying in the browser was rejected: the store that is being checked would serve the verifier. Each page shows a command instead. No existing command printed a block hash to compare, so `fedledger block` was added.
+
+## What failed
+
+- The search form overflowed at 390 px, because a flex item's minimum width is its content. The browser test now measures every page at 320 px, with a stop name of 128 wide letters.
+- The first health query asked every store, so one depot that drops packets would have delayed the overview by the 2 s timeout. It now skips stores that fail their liveness probes.
