@@ -91,7 +91,7 @@ func (c *contentAuditor) loadBaseModel(ctx context.Context, round *replayedStep)
 	if err != nil {
 		return nil, err
 	}
-	derived, err := aggregate.ComputeNextModel(round.config, served, aggregate.NewSum(&round.config.Schema), 0)
+	derived, err := aggregate.RestoreFiles(round.config, served)
 	if err != nil {
 		return nil, at.newFailure("base model: %w", err)
 	}

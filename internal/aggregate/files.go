@@ -2,6 +2,7 @@ package aggregate
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 
 	"github.com/ciderlane/fedledger/internal/tensor"
@@ -36,6 +37,26 @@ func NewInitialFiles(schema *protocol.Schema, safetensors []byte) (*Files, error
 	}
 	optimizer := optimizerFormat.newFile(getOptimizerSize(schema))
 	return completeFiles(schema, tensor.ComputeFileLayout(schema.Tensors), model.Encode(), optimizer), nil
+}
+
+// RestoreFiles checks the model and optimizer state of a version that was computed elsewhere,
+// and derives its 8-bit copy again. It refuses NaN and infinity, whose conversion to an
+// integer differs between processors.
+func RestoreFiles(config *protocol.Config, stored *Files) (*Files, error) {
+	files, err := ComputeNextModel(config, stored, NewSum(&config.Schema), 0)
+	if err != nil {
+		return nil, err
+	}
+	for offset := prefixSize; offset < len(files.Optimizer); offset += 4 {
+		if !protocol.Float32(binary.LittleEndian.Uint32(files.Optimizer[offset:])).IsFinite() {
+			return nil, protocol.Errorf(protocol.CodeInvalidValue, "optimizer state has a non-finite velocity at offset %d", offset)
+		}
+	}
+	model, err := tensor.Parse(files.Model)
+	if err != nil {
+		return nil, err
+	}
+	return files, model.CheckSchema(&config.Schema)
 }
 
 // ComputeNextModel applies the optimizer to base with the sum of includedCount updates.

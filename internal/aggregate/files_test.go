@@ -162,6 +162,23 @@ func TestNothingIncludedKeepsAllFiles(t *testing.T) {
 	}
 }
 
+func TestRestoreFilesRefusesNonFiniteValues(t *testing.T) {
+	config := newMixedConfig()
+	files := newFiles(t, &config.Schema, tensor.NewModel(&config.Schema))
+	if restored, err := RestoreFiles(config, files); err != nil || !reflect.DeepEqual(restored, files) {
+		t.Errorf("restored files differ from the valid ones, with error %v", err)
+	}
+	endWithInfinity := func(file []byte) []byte { return slices.Concat(file[:len(file)-4], []byte{0, 0, 0x80, 0x7f}) }
+	for name, stored := range map[string]*Files{
+		"weight":   {Model: endWithInfinity(files.Model), Optimizer: files.Optimizer},
+		"velocity": {Model: files.Model, Optimizer: endWithInfinity(files.Optimizer)},
+	} {
+		if _, err := RestoreFiles(config, stored); protocol.GetErrorCode(err) != protocol.CodeInvalidValue {
+			t.Errorf("an infinite %s gives %v, expected code %s", name, err, protocol.CodeInvalidValue)
+		}
+	}
+}
+
 func TestMismatchedInputsAreRefused(t *testing.T) {
 	config := newMixedConfig()
 	model := tensor.NewModel(&config.Schema)
