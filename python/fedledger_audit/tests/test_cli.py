@@ -108,6 +108,15 @@ def test_missing_blob_is_unavailable(run_audit: RunAudit, archive: Path) -> None
     assert run_audit("--ledger-only")[0] == 0
 
 
+def test_round_outside_the_archive_is_unavailable(run_audit: RunAudit, archive: Path) -> None:
+    path = archive / "v1" / "archive"
+    path.write_text(
+        json.dumps(json.loads(path.read_text()) | {"summaries": [{"start": 1, "end": 2}]})
+    )
+    assert [record["round"] for record in run_audit()[1]["rounds"]] == [2]
+    assert run_audit("--first-round", 1, "--last-round", 2)[0] == 3
+
+
 def test_unfinished_round_is_unavailable(run_audit: RunAudit) -> None:
     assert run_audit("--round", 1_000_000)[0] == 3
 

@@ -55,6 +55,14 @@ def test_example_of_the_model_formats() -> None:
     assert files[2].hex() == "464c4f5001000000abaaa63a5655e9ba"
 
 
+def test_non_finite_base_model_is_refused() -> None:
+    layout, tensor = build_layout(1)
+    model = Model({tensor: np.array([np.inf], np.float32)}, {tensor: np.zeros(1, np.float32)})
+    model_file, _, optimizer_file = layout.encode_model(model)
+    with pytest.raises(VerificationError, match="not finite"):
+        layout.decode_model(model_file, optimizer_file)
+
+
 def test_squared_norm_saturates() -> None:
     layout, _ = build_layout(256 * 1025)
     steps = layout.decode_blob((b"\xff\xff" + b"\x80" * 256) * 1025)

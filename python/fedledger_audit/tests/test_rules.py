@@ -118,3 +118,12 @@ def test_wrong_content_claim_is_refused(path: str, message: str) -> None:
     result = change_field(results[-1], path, flip_bit)
     with pytest.raises(VerificationError, match=message):
         verify_content(auditor.reader, result, result.manifest)
+
+
+def test_foreign_leaf_in_the_log_is_refused() -> None:
+    auditor = Auditor(GENESIS, Options([str(GOLDEN_DIRECTORY / "archive")], is_archive=True))
+    rounds = auditor.verify_rounds()
+    next(rounds)
+    auditor.frontier[0] = ZERO  # The applied blocks now differ from the leaves of the signed log.
+    with pytest.raises(VerificationError, match="foreign leaf"):
+        next(rounds)

@@ -15,7 +15,7 @@ from fedledger_audit.errors import (
 )
 from fedledger_audit.governance import Governor
 from fedledger_audit.log import Log
-from fedledger_audit.merkle import compute_root, hash_header, hash_value
+from fedledger_audit.merkle import extend_frontier, extract_frontier, hash_header, hash_value
 from fedledger_audit.reader import Reader
 from fedledger_audit.records import ZERO, Summary
 from fedledger_audit.rounds import UpdateSet
@@ -42,7 +42,7 @@ class Auditor:
         self.options = options
         self.has_selection = (options.first_round, options.last_round) != (None, None)
         self.chain = start_chain(genesis_file)
-        self.block_hashes = [hash_header(self.chain.header)]
+        self.frontier: list[bytes] = []  # Covers the leaves before the last applied block.
         sources = Sources(options.locations or list_store_urls(genesis_file.genesis.depots))
         log = Log(genesis_file.network_id, (self.chain.validators,))
         self.reader = Reader(sources, log, options.is_archive)
@@ -51,10 +51,9 @@ class Auditor:
 
     def verify_rounds(self) -> Iterator[tuple[RoundResult, str]]:
         """Yields each verified round and the status of its content, or raises an AuditError."""
-        indexes = self._select_indexes()
         results: dict[int, RoundResult] = {}
         expired_count = 0
-        for index in indexes:
+        for index in self._select_indexes():
             summary = self.reader.get_summary(index)
             try:
                 if index not in results:
@@ -65,8 +64,8 @@ class Auditor:
                 raise VerificationError(f"round {summary.round}: {error}") from error
             expired_count += content == "expired"
             yield results[index], content
-        if not self.has_selection and len(indexes) == self.reader.state.summary_count:
-            self._verify_whole_log()
+        if not self.has_selection and not self.options.is_archive:
+            self._apply_blocks(self.reader.checkpoint.size - 1)  # The unfinished round.
         if expired_count and self.has_selection:
             raise ExpiredError(f"the content of {expired_count} selected rounds has expired")
 
@@ -88,8 +87,15 @@ class Auditor:
                 break
             if summary.first_round <= last_round:
                 indexes.append(index)
-        if not indexes and self.has_selection:
-            raise UnavailableError("the archive has none of the selected rounds")
+        summaries = [reader.get_summary(index) for index in indexes]
+        covered_count = sum(
+            min(s.round, last_round) - max(s.first_round, first_round) + 1 for s in summaries
+        )
+        is_bounded = options.first_round and options.last_round
+        if self.has_selection and covered_count < (
+            last_round - first_round + 1 if is_bounded else 1
+        ):
+            raise UnavailableError("the archive lacks selected rounds")
         return indexes[::-1]
 
     def _find_finished_round(self, index: int) -> Summary:
@@ -104,7 +110,7 @@ class Auditor:
             self._apply_blocks(1)
         elif self.chain.header.height != summary.open_height:
             previous = self._find_finished_round(summary.index - 1)
-            self.chain = self._restore_chain(previous.open_height)
+            self._restore_chain(previous.open_height)
             results = self._apply_blocks(previous.height)
             if summary.index in results:
                 return results
@@ -113,16 +119,22 @@ class Auditor:
     def _apply_blocks(self, last_height: int) -> dict[int, RoundResult]:
         results = {}
         for block in self.reader.fetch_blocks(self.chain.header.height + 1, last_height + 1):
+            extend_frontier(self.frontier, self.chain.header.height, hash_header(self.chain.header))
             try:
                 results.update({r.summary.index: r for r in self.chain.apply_block(block)})
             except VerificationError as error:
                 raise VerificationError(f"block {block.header.height}: {error}") from error
-            self.block_hashes.append(hash_header(block.header))
+        is_logged = self.frontier == self._fetch_frontier(self.chain.header.height)[1]
+        require(is_logged, f"the log has a foreign leaf before height {last_height}")
         return results
 
-    def _restore_chain(self, height: int) -> Chain:
+    def _fetch_frontier(self, height: int) -> tuple[records.HeaderProof, list[bytes]]:
+        proof = self.reader.fetch_header_proof(height)
+        return proof, extract_frontier(height, self.reader.checkpoint.size, proof.proof)
+
+    def _restore_chain(self, height: int) -> None:
         reader = self.reader
-        proof = reader.fetch_header_proof(height)
+        proof, self.frontier = self._fetch_frontier(height)
         state = proof.state
         require_equal(state.round.open_height, height, "the opening height of the starting point")
         governor = Governor(
@@ -133,7 +145,7 @@ class Auditor:
         )
         update_set = UpdateSet(state.round, governor, self._collect_replays(state))
         validators = reader.log.get_validators(height + 1)
-        return Chain(reader.log.network_id, proof.header, state, validators, update_set)
+        self.chain = Chain(reader.log.network_id, proof.header, state, validators, update_set)
 
     def _collect_replays(self, state: records.State) -> dict[bytes, int]:
         replays: dict[bytes, int] = {}
@@ -160,10 +172,3 @@ class Auditor:
             return "expired"
         verify_content(self.reader, result, result.manifest)
         return "verified"
-
-    def _verify_whole_log(self) -> None:
-        checkpoint = self.reader.checkpoint
-        if self.chain.header.height == 0:
-            self._apply_blocks(min(1, checkpoint.size - 1))
-        self._apply_blocks(checkpoint.size - 1)
-        require_equal(compute_root(self.block_hashes), checkpoint.root, "the root of all blocks")

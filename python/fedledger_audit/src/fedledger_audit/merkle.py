@@ -52,3 +52,20 @@ def compute_proven_root(leaf: bytes, index: int, size: int, proof: Sequence[byte
         return hash_node(compute_proven_root(leaf, index, left_size, proof[:-1]), proof[-1])
     right = compute_proven_root(leaf, index - left_size, size - left_size, proof[:-1])
     return hash_node(proof[-1], right)
+
+
+def extract_frontier(index: int, size: int, proof: Sequence[bytes]) -> list[bytes]:
+    """Returns the left siblings of a valid inclusion proof, which cover the leaves before index."""
+    if size == 1:
+        return []
+    left_size = get_left_size(size)
+    if index < left_size:
+        return extract_frontier(index, left_size, proof[:-1])
+    return [proof[-1], *extract_frontier(index - left_size, size - left_size, proof[:-1])]
+
+
+def extend_frontier(frontier: list[bytes], index: int, leaf: bytes) -> None:
+    """Adds the leaf at index to the frontier of the leaves before it."""
+    while index & 1:
+        leaf, index = hash_node(frontier.pop(), leaf), index >> 1
+    frontier.append(leaf)
