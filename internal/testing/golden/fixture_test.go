@@ -1,0 +1,107 @@
+package golden
+
+import (
+	"context"
+	"errors"
+	"net"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/daemon"
+	"github.com/ciderlane/fedledger/internal/keyfile"
+	"github.com/ciderlane/fedledger/internal/store"
+	"github.com/ciderlane/fedledger/internal/trainer/crowding"
+	"github.com/ciderlane/fedledger/internal/transport"
+	"github.com/ciderlane/fedledger/internal/unit"
+	"github.com/ciderlane/fedledger/internal/validator"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+const (
+	repositoryRoot  = "../../.."
+	goldenDirectory = repositoryRoot + "/testdata/golden"
+	// depotIndex is the depot of the validator and the store.
+	depotIndex = 0
+)
+
+// fixture is a private copy of the golden directory.
+type fixture struct {
+	t         *testing.T
+	directory string
+	network   *protocol.Network
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func newFixture(t *testing.T) *fixture {
+	f := &fixture{t: t, directory: t.TempDir()}
+	requireNoError(t, os.CopyFS(f.directory, os.DirFS(goldenDirectory)))
+	for _, name := range []string{"validator.key", "store.key", "unit/unit.key"} {
+		requireNoError(t, os.Chmod(f.getPath(name), 0o600)) // Git does not keep this mode.
+	}
+	var err error
+	f.network, err = daemon.ReadNetwork(f.getPath("genesis.json"))
+	requireNoError(t, err)
+	return f
+}
+
+func (f *fixture) getPath(name string) string { return filepath.Join(f.directory, name) }
+
+func (f *fixture) readKey(name string) *protocol.PrivateKey {
+	key, err := keyfile.Read(f.getPath(name))
+	requireNoError(f.t, err)
+	return key
+}
+
+func refuseDial(context.Context, string, string) (net.Conn, error) {
+	return nil, errors.New("the test permits no outgoing connection")
+}
+
+func (f *fixture) openListener() net.Listener {
+	listener, err := transport.Stack{}.OpenListener(f.t.Context(), "127.0.0.1:0")
+	requireNoError(f.t, err)
+	return listener
+}
+
+// startDaemon calls run until the end of the test.
+func (f *fixture) startDaemon(run func(context.Context) error) {
+	result := make(chan error)
+	go func() { result <- run(f.t.Context()) }()
+	f.t.Cleanup(func() { requireNoError(f.t, <-result) })
+}
+
+func (f *fixture) openValidator() (*validator.Validator, error) {
+	return validator.New(validator.Config{
+		Network: f.network, Key: f.readKey("validator.key"), Directory: f.getPath("validator"),
+		Listener: f.openListener(), Stack: transport.Stack{Dial: refuseDial},
+	})
+}
+
+func (f *fixture) openStore(listener net.Listener) (*store.Store, error) {
+	return store.New(store.Config{
+		Network: f.network, Key: f.readKey("store.key"), Name: "store-0", Directory: f.getPath("store"),
+		Listener: listener, Stack: transport.Stack{Dial: refuseDial},
+	})
+}
+
+func (f *fixture) openUnit() (*unit.Daemon, error) {
+	return unit.New(unit.Config{
+		Network: f.network, Directory: f.getPath("unit"), Trainer: crowding.NewFileTrainer(f.getPath("sensor.csv")),
+		DialContext: refuseDial,
+	})
+}
+
+// openClient returns a client that reads only from mirror, and starts from stateDirectory if set.
+func (f *fixture) openClient(mirror, stateDirectory string) *client.Client {
+	lightClient, err := client.Open(f.network, client.Options{Mirrors: []string{mirror}, StateDirectory: stateDirectory})
+	requireNoError(f.t, err)
+	f.t.Cleanup(func() { requireNoError(f.t, lightClient.Close()) })
+	return lightClient
+}
