@@ -18,6 +18,8 @@ package scenario
 import (
 	"errors"
 	"fmt"
+	"math"
+	"runtime"
 	"slices"
 	"time"
 
@@ -58,6 +60,8 @@ type RoundSettings struct {
 	SampleSize  uint32  `toml:"sample_size"`
 	MinUpdates  uint32  `toml:"min_updates"`
 	WriteQuorum uint8   `toml:"write_quorum"`
+	// CPUTime, divided by the number of cores, extends Period. It is for runs on one machine.
+	CPUTime Seconds `toml:"cpu_seconds"`
 	// MinBlockInterval and RepairDelay keep the protocol's defaults if they are absent.
 	MinBlockInterval *Seconds `toml:"min_block_interval_seconds"`
 	RepairDelay      *Seconds `toml:"repair_delay_seconds"`
@@ -168,6 +172,7 @@ func Parse(fileName string, data []byte) (*Scenario, error) {
 	if err := config.Decode(fileName, data, scenario); err != nil {
 		return nil, err
 	}
+	scenario.Rounds.Period += Seconds(math.Floor(float64(scenario.Rounds.CPUTime) / float64(runtime.GOMAXPROCS(0))))
 	if scenario.Fleet.ProcessCount == 0 {
 		unitCount := scenario.Fleet.UnitCount + scenario.Catchup.UnitCount
 		scenario.Fleet.ProcessCount = min(1+(unitCount-1)/maxUnitsPerLoadProcess, maxLoadProcessCount)
@@ -191,6 +196,7 @@ func (s *Scenario) validate() error {
 		checkRange("depots.stores", s.Depots.StoreCount, 1, protocol.MaxStoresPerDepot),
 		checkRange("depots.round_trip_seconds", s.Depots.RoundTrip, 0, 10),
 		checkRange("number of depots.stopped", len(s.Depots.Stopped), 0, protocol.MaxFaultyDepots),
+		checkRange("rounds.cpu_seconds", s.Rounds.CPUTime, 0, s.Rounds.Period*Seconds(runtime.GOMAXPROCS(0))),
 		checkRange("fleet.units", s.Fleet.UnitCount, 1, protocol.MaxUnitCount),
 		checkRange("fleet.processes", s.Fleet.ProcessCount, 1, min(s.Fleet.UnitCount, maxLoadProcessCount)),
 		checkRange("catchup.units", s.Catchup.UnitCount, 0, s.Fleet.UnitCount),

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 )
@@ -43,4 +44,18 @@ func FuzzParse(f *testing.F) {
 			t.Errorf("valid scenario has estimates of %v bytes and %v", scenario.estimateStoreBytes(), scenario.estimateTimeout())
 		}
 	})
+}
+
+func TestCPUTimeExtendsThePeriodOnFewCores(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+	for coreCount, expected := range map[int]Seconds{2: 22, 32: 5} {
+		runtime.GOMAXPROCS(coreCount)
+		scenario, err := Load("../../../scenarios/small.toml")
+		if err != nil {
+			t.Fatal(err)
+		}
+		if actual := scenario.Rounds.Period; actual != expected {
+			t.Errorf("period on %d cores is %v s, expected %v s", coreCount, actual, expected)
+		}
+	}
 }
