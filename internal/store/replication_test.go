@@ -176,6 +176,26 @@ func TestSiblingReplacesFailedStore(t *testing.T) {
 	c.requireReplicas(submitted, c.commitUpdate(submitted))
 }
 
+func TestUnitWithEnvelopesAtTwoSiblingsKeepsTheCommittedOne(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, teststores.Options{StoresPerDepot: 2}).startDepots(testchain.FirstQuorum)
+	committed, other := c.newUpdate(0, 0), c.newUpdate(0, 1)
+	for depotIndex := range testchain.FirstQuorum.All() {
+		sendOffer := c.newOfferSender(c.RankNodes(depotIndex, teststores.Blob{Key: committed.getKey()})[1])
+		testchain.RequireCode(t, sendOffer(buildOffer(&other.envelope, other.blob)), "")
+	}
+	c.uploadUpdate(c.RankNodes(0, teststores.Blob{Key: committed.getKey()})[0], committed)
+	holders := c.commitUpdate(committed)
+	c.requireReplicas(committed, holders)
+	c.closeRound()
+	for depotIndex := range holders.All() {
+		actual, err := c.fetchBlob(c.RankNodes(depotIndex, teststores.Blob{Key: committed.getKey()})[1], committed, nil)
+		if err != nil || !bytes.Equal(actual, committed.blob) {
+			t.Fatalf("sibling in depot %d failed with %v or served another blob, expected the committed one", depotIndex, err)
+		}
+	}
+}
+
 func TestPeerPathsRequireStoreKey(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, teststores.Options{}).startDepots(testchain.FirstQuorum)
