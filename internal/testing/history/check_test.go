@@ -220,6 +220,15 @@ func TestProberRecordsMissingData(t *testing.T) {
 	requireViolation(t, run, RuleDurability, "did not serve the whole ledger")
 }
 
+func TestExpiredBaseModelIsNotRequired(t *testing.T) {
+	ledger := testhistory.New(testchain.Options{Retention: protocol.Retention{BlobRounds: 1, ModelRounds: 2}})
+	ledger.AppendRounds(2)
+	run := recordRun(t, ledger, testhistory.OmitPaths("/v1/models/"+ledger.Network.Genesis.Model.Model.String()), time.Minute)
+	if violations := Check(run.Record).Violations; len(violations) > 0 {
+		t.Errorf("violations: %q", violations)
+	}
+}
+
 func TestExpiredBlobsAreNotRequired(t *testing.T) {
 	ledger := testhistory.New(testchain.Options{Retention: protocol.Retention{BlobRounds: 1}})
 	ledger.AppendRounds(3)

@@ -32,8 +32,12 @@ func (f *follower) readContentList(ctx context.Context, finished *summary) ([]*c
 		return nil, err
 	}
 	var files []*contentFile
-	for _, hash := range slices.Concat(closed.BaseModel.listFiles(), finished.Model.listFiles()) {
-		files = append(files, &contentFile{event: Event{Kind: KindStoreModel, Round: finished.Round, Key: hash}, holders: allDepots, pending: allDepots})
+	// The base model expires with the previous round number.
+	for index, model := range []modelHashes{closed.BaseModel, finished.Model} {
+		for _, hash := range model.listFiles() {
+			event := Event{Kind: KindStoreModel, Round: finished.Round - 1 + uint64(index), Key: hash}
+			files = append(files, &contentFile{event: event, holders: allDepots, pending: allDepots})
+		}
 	}
 	blobCount := min(len(closed.Updates), max(1, maxBlobBytesPerRound/computeLayout(settings.Schema).getBlobSize()))
 	for _, index := range rand.Perm(len(closed.Updates))[:blobCount] {
