@@ -14,6 +14,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/httpapi"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -38,9 +39,9 @@ func TestModelDownloadPassesTwoHostileDepots(t *testing.T) {
 			setFaults(network.Stores[:2], fault)
 			file := c.GetView().GetTrainingFile()
 			content, err := c.GetModel(newContext(t), file)
-			requireSuccess(t, err)
-			requireEqual(t, "hash", protocol.HashBytes(content), file.Hash)
-			requireEqual(t, "accused honest depots", events.listAccusedDepots()&^0b11, 0)
+			testutil.RequireNoError(t, err)
+			testutil.RequireEqual(t, "hash", protocol.HashBytes(content), file.Hash)
+			testutil.RequireEqual(t, "accused honest depots", events.listAccusedDepots()&^0b11, 0)
 		})
 	}
 }
@@ -57,8 +58,8 @@ func TestDownloadLeavesADepotThatStaysWithinTheBudget(t *testing.T) {
 	}})
 	setFaults(network.Stores[:2], mockstore.SendSlowly().RestrictTo("/v1/models/"))
 	_, err := c.GetModel(t.Context(), c.GetView().GetTrainingFile())
-	requireSuccess(t, err)
-	requireEqual(t, "accused depots", events.listAccusedDepots(), 0)
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "accused depots", events.listAccusedDepots(), 0)
 }
 
 func TestDownloadResumesAtAnotherDepot(t *testing.T) {
@@ -67,7 +68,7 @@ func TestDownloadResumesAtAnotherDepot(t *testing.T) {
 	setFaults(network.Stores[:3], mockstore.InterruptBody(0))
 	before := c.GetTraffic()
 	size, err := c.DownloadModel(newContext(t), c.GetView().GetTrainingFile(), nil)
-	requireSuccess(t, err)
+	testutil.RequireNoError(t, err)
 	if receivedBytes := c.GetTraffic().Subtract(before).ReceivedBytes; receivedBytes > uint64(size)*11/10 {
 		t.Fatalf("received %d bytes for a file of %d", receivedBytes, size)
 	}
@@ -76,14 +77,14 @@ func TestDownloadResumesAtAnotherDepot(t *testing.T) {
 func TestExpiryIsBelievedOnlyFromVerifiedState(t *testing.T) {
 	network := mockstore.Start(t, mockstore.Options{Retention: protocol.Retention{BlobRounds: 2, ModelRounds: 2}})
 	update, blob := newUpdate(network, network.UnitKeys[0], 1)
-	requireSuccess(t, network.CommitUpdate(update.Envelope, blob))
+	testutil.RequireNoError(t, network.CommitUpdate(update.Envelope, blob))
 	network.FinishRounds(1)
 	c, ctx := openSyncedClient(t, network, client.Options{}), newContext(t)
 	manifest, err := c.GetManifest(ctx, 1)
-	requireSuccess(t, err)
+	testutil.RequireNoError(t, err)
 	buffer := make([]byte, len(blob))
-	requireSuccess(t, c.GetBlob(ctx, 1, &manifest.Updates[0], buffer))
-	requireEqual(t, "equality of the blob", bytes.Equal(buffer, blob), true)
+	testutil.RequireNoError(t, c.GetBlob(ctx, 1, &manifest.Updates[0], buffer))
+	testutil.RequireEqual(t, "equality of the blob", bytes.Equal(buffer, blob), true)
 
 	setFaults(network.Stores[:], mockstore.CorruptBody().RestrictTo("/v1/blobs/"))
 	requireClass(t, c.GetBlob(ctx, 1, &manifest.Updates[0], buffer), client.ErrVerification)
@@ -119,14 +120,14 @@ func TestLedgerReadsAreVerified(t *testing.T) {
 	setFaults(network.Stores[:2], mockstore.CorruptBody())
 	for round, expected := range map[uint64]protocol.VoidReason{1: "", 2: protocol.ReasonTooFewUpdates, 4: protocol.ReasonSkipped, 6: protocol.ReasonTooFewUpdates} {
 		summary, err := c.GetSummary(ctx, round)
-		requireSuccess(t, err)
-		requireEqual(t, "reason", summary.Reason, expected)
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "reason", summary.Reason, expected)
 	}
 	_, err := c.GetSummary(ctx, 7)
 	requireClass(t, err, client.ErrUnavailable)
 	blocks, err := c.GetBlocks(ctx, 0, 5)
-	requireSuccess(t, err)
-	requireEqual(t, "entry count at height 2", len(blocks[2].Block.Entries), 1)
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "entry count at height 2", len(blocks[2].Block.Entries), 1)
 
 	setFaults(network.Stores[:], mockstore.SendEndlessBody(http.StatusOK, 32<<10, 0).RestrictTo("/v1/blocks/"))
 	_, err = c.GetBlocks(ctx, 0, 5)
@@ -145,7 +146,7 @@ func TestEveryChangedByteOfABlockRangeIsDetected(t *testing.T) {
 	network := startSkippingNetwork(t)
 	c, ctx := openSyncedClient(t, network, client.Options{Mirrors: []string{network.Stores[0].GetURL()}}), newContext(t)
 	body, err := c.Fetch(ctx, httpapi.FormatBlocksPath(1, 3), 1<<20, func([]byte) error { return nil })
-	requireSuccess(t, err)
+	testutil.RequireNoError(t, err)
 	for offset := 0; offset < len(body); offset += 3 {
 		network.Stores[0].SetFault(mockstore.RewriteBody(func(body []byte) []byte {
 			body[offset] ^= 1
@@ -165,15 +166,15 @@ func TestDirectoryAndWebMirrors(t *testing.T) {
 	} {
 		recorder := httptest.NewRecorder()
 		network.Stores[0].ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, path, nil))
-		requireSuccess(t, os.MkdirAll(filepath.Dir(directory+path), 0o700))
-		requireSuccess(t, os.WriteFile(directory+path, recorder.Body.Bytes(), 0o600))
+		testutil.RequireNoError(t, os.MkdirAll(filepath.Dir(directory+path), 0o700))
+		testutil.RequireNoError(t, os.WriteFile(directory+path, recorder.Body.Bytes(), 0o600))
 	}
 	server := httptest.NewServer(http.FileServer(http.Dir(directory)))
 	defer server.Close()
 	for _, mirror := range []string{directory, server.URL} {
 		c := openSyncedClient(t, network, client.Options{Mirrors: []string{mirror}})
 		_, err := c.GetModel(newContext(t), c.GetView().GetTrainingFile())
-		requireSuccess(t, err)
+		testutil.RequireNoError(t, err)
 		_, err = c.GetSummary(newContext(t), 1)
 		requireClass(t, err, client.ErrUnavailable)
 	}
@@ -192,7 +193,7 @@ func TestExplainUpdate(t *testing.T) {
 	network.FinishRounds(1)
 	round := network.GetHead().Last.State.Round
 	for index, blob := range [][]byte{countedBlob, bytes.Repeat([]byte{0x7f}, len(countedBlob))} {
-		requireSuccess(t, network.CommitUpdate(client.NewUpdate(network.Network.ID, keys[1+index], &round, blob, 1).Envelope, blob))
+		testutil.RequireNoError(t, network.CommitUpdate(client.NewUpdate(network.Network.ID, keys[1+index], &round, blob, 1).Envelope, blob))
 	}
 	commitUpdate(t, network, keys[3], 3)
 	network.Modify(func(ledger *testchain.Ledger) { ledger.AppendCutoff() })
@@ -211,8 +212,8 @@ func TestExplainUpdate(t *testing.T) {
 		{8, keys[3], client.StatusPending},
 	} {
 		explanation, err := c.ExplainUpdate(newContext(t), test.round, test.key.GetPublicKey())
-		requireSuccess(t, err)
-		requireEqual(t, "status for: "+explanation.Reason, explanation.Status, test.expected)
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "status for: "+explanation.Reason, explanation.Status, test.expected)
 	}
 }
 
@@ -224,7 +225,7 @@ func TestProposalNeedsThreeMatchingAnswers(t *testing.T) {
 		proposal = ledger.SignProposal(protocol.Action{SetRetention: &protocol.Retention{BlobRounds: 10}}).Proposal
 	})
 	setFaults(network.Stores[:2], mockstore.RefuseWith(protocol.CodeProposalExpired))
-	requireSuccess(t, c.SubmitProposal(ctx, proposal))
+	testutil.RequireNoError(t, c.SubmitProposal(ctx, proposal))
 
 	setFaults(network.Stores[:2], func(http.ResponseWriter, *http.Request, http.Handler) {})
 	proposal.Signatures = proposal.Signatures[1:]
@@ -236,8 +237,8 @@ func TestProposalNeedsThreeMatchingAnswers(t *testing.T) {
 	proposal.Proposal.Action = protocol.Action{ReplaceModel: &protocol.ReplaceModel{Model: protocol.ModelHashes{Model: protocol.HashBytes(model)}}}
 	network.Stores[6].Stop()
 	depotCount, err := c.StageModel(ctx, proposal, model)
-	requireSuccess(t, err)
-	requireEqual(t, "number of depots with the model", depotCount, 6)
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "number of depots with the model", depotCount, 6)
 	_, err = c.StageModel(ctx, proposal, model[1:])
 	testchain.RequireCode(t, err, protocol.CodeHashMismatch)
 }
@@ -253,7 +254,7 @@ func TestEndlessObjectOccupiesBoundedMemory(t *testing.T) {
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	_, err := client.GetTypedObject[protocol.UnitRegistry](t.Context(), c, c.GetView().GetState().Units)
-	requireSuccess(t, err)
+	testutil.RequireNoError(t, err)
 	runtime.ReadMemStats(&after)
 	if allocatedBytes := after.TotalAlloc - before.TotalAlloc; allocatedBytes >= protocol.MaxObjectSize {
 		t.Fatalf("allocated %d bytes, expected less than the %d of the response", allocatedBytes, protocol.MaxObjectSize)
@@ -265,6 +266,6 @@ func TestLargeObjectIsReturnedWhole(t *testing.T) {
 	c, expected := openSyncedClient(t, network, client.Options{}), bytes.Repeat([]byte("object"), 3<<20)
 	setFaults(network.Stores[:], func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) { _, _ = writer.Write(expected) })
 	actual, err := c.GetObject(t.Context(), protocol.HashBytes(expected))
-	requireSuccess(t, err)
-	requireEqual(t, "hash", protocol.HashBytes(actual), protocol.HashBytes(expected))
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "hash", protocol.HashBytes(actual), protocol.HashBytes(expected))
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -32,11 +33,11 @@ func requireEvidence(t *testing.T, network *mockstore.Network, err error) []clie
 		t.Fatalf("error is %v, expected a conflict", err)
 	}
 	data, err := os.ReadFile(conflict.Path)
-	requireSuccess(t, err)
+	testutil.RequireNoError(t, err)
 	evidence, err := client.ParseEvidence(data)
-	requireSuccess(t, err)
+	testutil.RequireNoError(t, err)
 	keys, err := evidence.Verify(network.Network)
-	requireSuccess(t, err)
+	testutil.RequireNoError(t, err)
 	return keys
 }
 
@@ -55,9 +56,9 @@ func TestHistoryRewrittenWithAllKeysIsDetected(t *testing.T) {
 				store.SetHistory(fork)
 			}
 			_, err := c.Sync(newContext(t))
-			requireEqual(t, "number of faulty keys", len(requireEvidence(t, network, err)), protocol.Quorum)
-			requireEqual(t, "stored checkpoint", c.GetView().Checkpoint.Checkpoint, network.GetHead().Checkpoint.Checkpoint)
-			requireSuccess(t, c.Close())
+			testutil.RequireEqual(t, "number of faulty keys", len(requireEvidence(t, network, err)), protocol.Quorum)
+			testutil.RequireEqual(t, "stored checkpoint", c.GetView().Checkpoint.Checkpoint, network.GetHead().Checkpoint.Checkpoint)
+			testutil.RequireNoError(t, c.Close())
 		})
 	}
 }
@@ -72,8 +73,8 @@ func TestForkOfTwoDepotsIsFoundByComparison(t *testing.T) {
 		network.FinishRounds(5)
 		_, err := c.Sync(newContext(t))
 		requireEvidence(t, network, err)
-		requireEqual(t, "height", c.GetView().GetHeight(), 1)
-		requireSuccess(t, c.Close())
+		testutil.RequireEqual(t, "height", c.GetView().GetHeight(), 1)
+		testutil.RequireNoError(t, c.Close())
 	}
 }
 
@@ -85,7 +86,7 @@ func TestReceiptOfAnotherHistoryIsAConflict(t *testing.T) {
 	update, _ := newUpdate(network, network.UnitKeys[0], 1)
 	_, err := c.Submit(newContext(t), network.UnitKeys[0], update)
 	requireEvidence(t, network, err)
-	requireSuccess(t, c.Close())
+	testutil.RequireNoError(t, c.Close())
 }
 
 func TestRetiredKeysDoNotSignHeads(t *testing.T) {
@@ -126,7 +127,7 @@ func TestEvidenceHoldsExactlyForForks(t *testing.T) {
 			_, err := newEvidence(network.History, network.History, olderSize, newerSize).Verify(network.Network)
 			requireClass(t, err, client.ErrVerification)
 			_, err = newEvidence(network.History, fork, olderSize, newerSize).Verify(network.Network)
-			requireEqual(t, fmt.Sprintf("validity for sizes %d and %d", olderSize, newerSize), err == nil, olderSize > 2)
+			testutil.RequireEqual(t, fmt.Sprintf("validity for sizes %d and %d", olderSize, newerSize), err == nil, olderSize > 2)
 		}
 	}
 }
@@ -139,10 +140,10 @@ func TestEvidenceNamesOnlyKeysThatSignedBoth(t *testing.T) {
 	signed := &evidence.Newer.Checkpoint
 	signed.Signatures = testchain.SignMessage(&network.ValidatorKeys, 0b1111100, signed.Checkpoint.BuildMessage(network.Network.ID))
 	keys, err := evidence.Verify(network.Network)
-	requireSuccess(t, err)
-	requireEqual(t, "number of faulty keys", len(keys), 3)
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "number of faulty keys", len(keys), 3)
 	for index, key := range keys {
-		requireEqual(t, "faulty key", key, client.FaultyKey{DepotIndex: index + 2, Key: network.ValidatorKeys[index+2].GetPublicKey()})
+		testutil.RequireEqual(t, "faulty key", key, client.FaultyKey{DepotIndex: index + 2, Key: network.ValidatorKeys[index+2].GetPublicKey()})
 	}
 
 	signed.Signatures = signed.Signatures.Add(0, evidence.Older.Checkpoint.Signatures.Signatures[0])

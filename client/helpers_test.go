@@ -12,6 +12,7 @@ import (
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -34,7 +35,7 @@ func openClient(t *testing.T, network *mockstore.Network, options client.Options
 		options.PreferredDepots = []int{0, 1, 2, 3, 4, 5, 6}
 	}
 	c, err := client.Open(network.Network, options)
-	requireSuccess(t, err)
+	testutil.RequireNoError(t, err)
 	t.Cleanup(c.CloseIdleConnections)
 	return c
 }
@@ -50,28 +51,14 @@ func openSyncedClient(t *testing.T, network *mockstore.Network, options client.O
 func requireLatestHead(t *testing.T, c *client.Client, network *mockstore.Network) *client.SyncResult {
 	t.Helper()
 	result, err := c.Sync(newContext(t))
-	requireSuccess(t, err)
-	requireEqual(t, "checkpoint", result.View.Head.Checkpoint.Checkpoint, network.GetHead().Checkpoint.Checkpoint)
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "checkpoint", result.View.Head.Checkpoint.Checkpoint, network.GetHead().Checkpoint.Checkpoint)
 	return result
 }
 
 func setFaults(stores []*mockstore.Store, fault mockstore.Fault) {
 	for _, store := range stores {
 		store.SetFault(fault)
-	}
-}
-
-func requireSuccess(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatalf("unexpected error: %v", err)
-	}
-}
-
-func requireEqual[T comparable](t *testing.T, name string, actual, expected T) {
-	t.Helper()
-	if actual != expected {
-		t.Fatalf("%s is %v, expected %v", name, actual, expected)
 	}
 }
 
@@ -96,7 +83,7 @@ func newUpdate(network *mockstore.Network, key *protocol.PrivateKey, marker byte
 func commitUpdate(t *testing.T, network *mockstore.Network, key *protocol.PrivateKey, marker byte) *client.Update {
 	t.Helper()
 	update, blob := newUpdate(network, key, marker)
-	requireSuccess(t, network.CommitUpdate(update.Envelope, blob))
+	testutil.RequireNoError(t, network.CommitUpdate(update.Envelope, blob))
 	return update
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/httpapi"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -22,9 +23,9 @@ func startLargeNetwork(t *testing.T) *mockstore.Network {
 func requireSaved(t *testing.T, c *client.Client, key *protocol.PrivateKey, update *client.Update) {
 	t.Helper()
 	receipt, err := c.Submit(newContext(t), key, update)
-	requireSuccess(t, err)
-	requireSuccess(t, client.VerifyReceipt(c.GetNetwork(), receipt))
-	requireEqual(t, "envelope", receipt.Certificate.Envelope, update.Envelope)
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, client.VerifyReceipt(c.GetNetwork(), receipt))
+	testutil.RequireEqual(t, "envelope", receipt.Certificate.Envelope, update.Envelope)
 	if storedSize := c.GetView().Checkpoint.Checkpoint.Size; storedSize < receipt.Checkpoint.Checkpoint.Size {
 		t.Fatalf("stored checkpoint has size %d, below that of the receipt", storedSize)
 	}
@@ -44,14 +45,14 @@ func TestSubmitUploadsOnce(t *testing.T) {
 	update, _ := newUpdate(network, network.UnitKeys[0], 1)
 	before := c.GetTraffic()
 	requireSaved(t, c, network.UnitKeys[0], update)
-	requireEqual(t, "request count", c.GetTraffic().Subtract(before).RequestCount, 2)
+	testutil.RequireEqual(t, "request count", c.GetTraffic().Subtract(before).RequestCount, 2)
 
 	requireSaved(t, c, network.UnitKeys[0], update)
 	network.FinishRounds(2)
 	requireSaved(t, c, network.UnitKeys[0], update)
-	requireEqual(t, "uploaded bytes", countUploadedBytes(network), update.Size)
-	requireEqual(t, "number of last byte events", len(events.listEvents(client.EventLastByte)), 1)
-	requireEqual(t, "number of receipt events", len(events.listEvents(client.EventReceipt)), 3)
+	testutil.RequireEqual(t, "uploaded bytes", countUploadedBytes(network), update.Size)
+	testutil.RequireEqual(t, "number of last byte events", len(events.listEvents(client.EventLastByte)), 1)
+	testutil.RequireEqual(t, "number of receipt events", len(events.listEvents(client.EventReceipt)), 3)
 }
 
 func TestSubmitPassesTwoHostileDepots(t *testing.T) {
@@ -79,7 +80,7 @@ func TestSubmitPassesTwoHostileDepots(t *testing.T) {
 			setFaults(network.Stores[:2], fault)
 			update, _ := newUpdate(network, network.UnitKeys[0], 1)
 			requireSaved(t, c, network.UnitKeys[0], update)
-			requireEqual(t, "accused honest depots", events.listAccusedDepots()&^0b11, 0)
+			testutil.RequireEqual(t, "accused honest depots", events.listAccusedDepots()&^0b11, 0)
 		})
 	}
 }
@@ -91,12 +92,12 @@ func TestFailoverSendsNoBytesToAHolderAndIsRemembered(t *testing.T) {
 	network.Stores[0].SetFault(mockstore.NeverRespond().RestrictTo("/v1/receipts/"))
 	update, _ := newUpdate(network, network.UnitKeys[0], 1)
 	requireSaved(t, c, network.UnitKeys[0], update)
-	requireEqual(t, "uploaded bytes", countUploadedBytes(network), update.Size)
+	testutil.RequireEqual(t, "uploaded bytes", countUploadedBytes(network), update.Size)
 
 	requestCount := network.Stores[0].RequestCount.Load()
 	update, _ = newUpdate(network, network.UnitKeys[1], 2)
 	requireSaved(t, c, network.UnitKeys[1], update)
-	requireEqual(t, "request count of the slow depot", network.Stores[0].RequestCount.Load(), requestCount)
+	testutil.RequireEqual(t, "request count of the slow depot", network.Stores[0].RequestCount.Load(), requestCount)
 }
 
 func TestInterruptedUploadResumesAtTheSameStore(t *testing.T) {
@@ -113,7 +114,7 @@ func TestInterruptedUploadResumesAtTheSameStore(t *testing.T) {
 		}
 	})
 	requireSaved(t, c, network.UnitKeys[0], update)
-	requireEqual(t, "bytes at the entry store", network.Stores[0].UploadedBytes.Load(), update.Size)
+	testutil.RequireEqual(t, "bytes at the entry store", network.Stores[0].UploadedBytes.Load(), update.Size)
 }
 
 func TestSubmitOutlastsOverloadOfAllDepots(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/httpapi"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -52,7 +53,7 @@ func TestSyncFailsOnlyIfAllDepotsForge(t *testing.T) {
 			c := openSyncedClient(t, network, client.Options{Observer: events.recordEvent})
 			network.FinishRounds(4)
 			setFaults(network.Stores[:2], fault)
-			requireEqual(t, "summary count", requireLatestHead(t, c, network).SummaryCount, 4)
+			testutil.RequireEqual(t, "summary count", requireLatestHead(t, c, network).SummaryCount, 4)
 			if accused := events.listAccusedDepots(); accused == 0 || accused&^0b11 != 0 {
 				t.Fatalf("accused depots are %07b, expected only depots 0 and 1", accused)
 			}
@@ -63,8 +64,8 @@ func TestSyncFailsOnlyIfAllDepotsForge(t *testing.T) {
 			_, err := c.Sync(newContext(t))
 			requireClass(t, err, client.ErrVerification)
 			_, isConflict := errors.AsType[*client.ConflictError](err)
-			requireEqual(t, "presence of evidence", isConflict, false)
-			requireEqual(t, "height", c.GetView().GetHeight(), height)
+			testutil.RequireEqual(t, "presence of evidence", isConflict, false)
+			testutil.RequireEqual(t, "height", c.GetView().GetHeight(), height)
 		})
 	}
 }
@@ -88,7 +89,7 @@ func TestSyncPassesTwoUnhelpfulDepots(t *testing.T) {
 				}
 			}
 			network.FinishRounds(5)
-			requireEqual(t, "compared count", requireLatestHead(t, c, network).ComparedCount, 3)
+			testutil.RequireEqual(t, "compared count", requireLatestHead(t, c, network).ComparedCount, 3)
 		})
 	}
 }
@@ -101,7 +102,7 @@ func TestHeightSurvivesRestartAndStaleDepots(t *testing.T) {
 	if _, err := client.Open(network.Network, options); err == nil {
 		t.Fatal("a second client opened a locked state directory")
 	}
-	requireSuccess(t, first.Close())
+	testutil.RequireNoError(t, first.Close())
 
 	for _, store := range network.Stores {
 		store.FreezeAt(3)
@@ -109,24 +110,24 @@ func TestHeightSurvivesRestartAndStaleDepots(t *testing.T) {
 	second := openClient(t, network, options)
 	_, err := second.Sync(newContext(t))
 	requireClass(t, err, client.ErrUnavailable)
-	requireEqual(t, "match of ErrStale", errors.Is(err, client.ErrStale), true)
-	requireEqual(t, "height", second.GetView().GetHeight(), first.GetView().GetHeight())
+	testutil.RequireEqual(t, "match of ErrStale", errors.Is(err, client.ErrStale), true)
+	testutil.RequireEqual(t, "height", second.GetView().GetHeight(), first.GetView().GetHeight())
 	network.Stores[6].FreezeAt(0)
 	requireLatestHead(t, second, network)
-	requireSuccess(t, second.Close())
+	testutil.RequireNoError(t, second.Close())
 }
 
 func TestDamagedStateIsRefused(t *testing.T) {
 	network := mockstore.Start(t, mockstore.Options{})
 	network.FinishRounds(1)
 	options := client.Options{StateDirectory: t.TempDir()}
-	requireSuccess(t, openSyncedClient(t, network, options).Close())
+	testutil.RequireNoError(t, openSyncedClient(t, network, options).Close())
 	path := filepath.Join(options.StateDirectory, "checkpoint.cbor")
 	data, err := os.ReadFile(path)
-	requireSuccess(t, err)
+	testutil.RequireNoError(t, err)
 	for offset := 1; offset < len(data); offset += 61 {
 		data[offset] ^= 2
-		requireSuccess(t, os.WriteFile(path, data, 0o600))
+		testutil.RequireNoError(t, os.WriteFile(path, data, 0o600))
 		if _, err := client.Open(network.Network, options); err == nil || !strings.Contains(err.Error(), path) {
 			t.Fatalf("error for a changed byte at offset %d is %v, expected one that names %s", offset, err, path)
 		}
@@ -145,8 +146,8 @@ func (fullStorage) GetPath(name string) string      { return name }
 func TestViewIsNotUsedUnlessDurable(t *testing.T) {
 	c := openClient(t, mockstore.Start(t, mockstore.Options{}), client.Options{Storage: fullStorage{}})
 	_, err := c.WaitForRound(newContext(t), 0)
-	requireEqual(t, "match of the storage error", errors.Is(err, errDiskFull), true)
-	requireEqual(t, "view", c.GetView(), nil)
+	testutil.RequireEqual(t, "match of the storage error", errors.Is(err, errDiskFull), true)
+	testutil.RequireEqual(t, "view", c.GetView(), nil)
 }
 
 func TestMissedRoundsNeedThreeDepots(t *testing.T) {
@@ -156,7 +157,7 @@ func TestMissedRoundsNeedThreeDepots(t *testing.T) {
 		store.Stop()
 	}
 	network.FinishRounds(1)
-	requireEqual(t, "compared count", requireLatestHead(t, c, network).ComparedCount, 2)
+	testutil.RequireEqual(t, "compared count", requireLatestHead(t, c, network).ComparedCount, 2)
 	network.FinishRounds(3)
 	_, err := c.Sync(newContext(t))
 	requireClass(t, err, client.ErrUnavailable)
@@ -177,7 +178,7 @@ func TestCatchUpCost(t *testing.T) {
 	// The largest head then arrives last, from the depot that replaces this one.
 	network.Stores[2].SetFault(mockstore.RefuseWith(protocol.CodeOverloaded))
 	before := c.GetTraffic()
-	requireEqual(t, "summary count", requireLatestHead(t, c, network).SummaryCount, 150)
+	testutil.RequireEqual(t, "summary count", requireLatestHead(t, c, network).SummaryCount, 150)
 	traffic := c.GetTraffic().Subtract(before)
 	t.Logf("%+v", traffic)
 	if traffic.SentBytes+traffic.ReceivedBytes > 64_000 || traffic.RequestCount > 8 {
@@ -191,8 +192,8 @@ func TestSyncVerifiesMoreSummariesThanOneRequestHolds(t *testing.T) {
 	c := openSyncedClient(t, network, client.Options{})
 	network.FinishRounds(httpapi.MaxSummariesPerRequest + 5)
 	result := requireLatestHead(t, c, network)
-	requireEqual(t, "summary count", result.SummaryCount, httpapi.MaxSummariesPerRequest+5)
-	requireEqual(t, "last summary", result.Summaries[len(result.Summaries)-1], *result.View.LastSummary)
+	testutil.RequireEqual(t, "summary count", result.SummaryCount, httpapi.MaxSummariesPerRequest+5)
+	testutil.RequireEqual(t, "last summary", result.Summaries[len(result.Summaries)-1], *result.View.LastSummary)
 }
 
 func TestSyncFollowsReplacementOfEveryDepot(t *testing.T) {
@@ -201,14 +202,14 @@ func TestSyncFollowsReplacementOfEveryDepot(t *testing.T) {
 			t.Parallel()
 			network := mockstore.Start(t, mockstore.Options{})
 			options := client.Options{StateDirectory: t.TempDir()}
-			requireSuccess(t, openSyncedClient(t, network, options).Close())
+			testutil.RequireNoError(t, openSyncedClient(t, network, options).Close())
 			for depotIndex := range protocol.DepotCount {
 				network.ReplaceDepot(t, depotIndex, fmt.Sprint("successor-", depotIndex), !movedDepots.Contains(depotIndex))
 				network.FinishRounds(1)
 			}
 			offline := openSyncedClient(t, network, options)
-			requireEqual(t, "transition count", len(offline.GetView().Transitions), protocol.DepotCount)
-			requireSuccess(t, offline.Close())
+			testutil.RequireEqual(t, "transition count", len(offline.GetView().Transitions), protocol.DepotCount)
+			testutil.RequireNoError(t, offline.Close())
 
 			for _, store := range network.Stores[1:] {
 				store.Stop()
@@ -216,8 +217,8 @@ func TestSyncFollowsReplacementOfEveryDepot(t *testing.T) {
 			restarted := openClient(t, network, options)
 			update, _ := newUpdate(network, network.UnitKeys[0], 1)
 			receipt, err := restarted.Submit(newContext(t), network.UnitKeys[0], update)
-			requireSuccess(t, errors.Join(err, restarted.Close()))
-			requireSuccess(t, client.VerifyReceipt(network.Network, receipt))
+			testutil.RequireNoError(t, errors.Join(err, restarted.Close()))
+			testutil.RequireNoError(t, client.VerifyReceipt(network.Network, receipt))
 		})
 	}
 }
@@ -234,9 +235,9 @@ func TestWaitForRoundCost(t *testing.T) {
 		network.FinishRounds(1)
 	}()
 	result, err := c.WaitForRound(newContext(t), 1)
-	requireSuccess(t, err)
-	requireEqual(t, "round", result.View.GetRound().Number, 2)
-	requireEqual(t, "summary count", result.SummaryCount, 1)
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "round", result.View.GetRound().Number, 2)
+	testutil.RequireEqual(t, "summary count", result.SummaryCount, 1)
 	traffic := c.GetTraffic().Subtract(before)
 	t.Logf("%+v", traffic)
 	if traffic.SentBytes+traffic.ReceivedBytes > 10_000 {
@@ -264,8 +265,8 @@ func TestTwoDepotsCannotHoldWaitForRound(t *testing.T) {
 			setFaults(network.Stores[:2], fault)
 			network.FinishRounds(2)
 			result, err := c.WaitForRound(newContext(t), 1)
-			requireSuccess(t, err)
-			requireEqual(t, "round", result.View.GetRound().Number, 3)
+			testutil.RequireNoError(t, err)
+			testutil.RequireEqual(t, "round", result.View.GetRound().Number, 3)
 		})
 	}
 }
@@ -275,12 +276,12 @@ func TestPredecessorReplacesTheFirstSync(t *testing.T) {
 	predecessor := openSyncedClient(t, network, client.Options{})
 	c := openClient(t, network, client.Options{Predecessor: predecessor})
 	result, err := c.WaitForRound(newContext(t), 0)
-	requireSuccess(t, err)
-	requireEqual(t, "view", result.View, predecessor.GetView())
-	requireEqual(t, "request count", c.GetTraffic().RequestCount, 0)
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "view", result.View, predecessor.GetView())
+	testutil.RequireEqual(t, "request count", c.GetTraffic().RequestCount, 0)
 
 	otherNetwork := *network.Network
 	otherNetwork.ID[0]++
 	_, err = client.Open(&otherNetwork, client.Options{Predecessor: predecessor})
-	requireEqual(t, "error code for another network", protocol.GetErrorCode(err), protocol.CodeHashMismatch)
+	testutil.RequireEqual(t, "error code for another network", protocol.GetErrorCode(err), protocol.CodeHashMismatch)
 }

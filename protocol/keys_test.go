@@ -10,6 +10,7 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -43,7 +44,7 @@ func listEdgeCasePoints() (points [][32]byte) {
 
 func TestVerifyAgreesWithStandardLibraryOnEdgeCases(t *testing.T) {
 	var groupOrder [32]byte
-	testchain.RequireCode(t, scalar.BASEPOINT_ORDER.ToBytes(groupOrder[:]), "")
+	testutil.RequireNoError(t, scalar.BASEPOINT_ORDER.ToBytes(groupOrder[:]))
 	points, validCount := listEdgeCasePoints(), 0
 	for keyIndex, key := range points {
 		for _, commitment := range points {

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -69,7 +70,7 @@ func TestMultiSignatureCountsDistinctValidSigners(t *testing.T) {
 		valid = valid.Add(depotIndex, fixture.ValidatorKeys[depotIndex].Sign(message))
 		repeated = repeated.Add(depotIndex, fixture.ValidatorKeys[0].Sign(message))
 	}
-	testchain.RequireCode(t, valid.Verify(keys, message, 5), "")
+	testutil.RequireNoError(t, valid.Verify(keys, message, 5))
 	testchain.RequireCode(t, valid.Verify(keys, message, 6), protocol.CodeNoQuorum)
 	testchain.RequireCode(t, repeated.Verify(keys, message, 5), protocol.CodeInvalidSignature)
 	eighthSigner := valid.Add(7, protocol.Signature{})
@@ -82,7 +83,7 @@ func TestUploadAuthorizationIsBoundToNetworkAndDepot(t *testing.T) {
 	key, networkID, storeKey := testchain.DeriveKey("unit", 0), protocol.Hash{1}, protocol.PublicKey{2}
 	envelope := protocol.SignEnvelope(networkID, key, protocol.Envelope{Round: 1, Unit: key.GetPublicKey()})
 	authorization := protocol.AuthorizeUpload(networkID, key, envelope, storeKey)
-	testchain.RequireCode(t, authorization.Verify(networkID, storeKey), "")
+	testutil.RequireNoError(t, authorization.Verify(networkID, storeKey))
 	testchain.RequireCode(t, authorization.Verify(networkID, protocol.PublicKey{3}), protocol.CodeInvalidSignature)
 	testchain.RequireCode(t, authorization.Verify(protocol.Hash{4}, storeKey), protocol.CodeInvalidSignature)
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/testing/byzantine"
 	"github.com/ciderlane/fedledger/internal/testing/scenario"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
 
 type table = map[string]any
@@ -22,12 +23,12 @@ type table = map[string]any
 func requireNoViolation(t *testing.T, text []byte) *scenario.Report {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "scenario.toml")
-	requireNoError(t, os.WriteFile(path, text, 0o600))
+	testutil.RequireNoError(t, os.WriteFile(path, text, 0o600))
 	settings, err := scenario.Load(path)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	report, err := scenario.RunLocally(t.Context(), settings, scenario.LocalOptions{ScenarioPath: path, Executable: os.Args[0], Progress: t.Output()})
-	requireNoError(t, err)
-	requireNoError(t, report.WriteText(t.Output()))
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, report.WriteText(t.Output()))
 	if report.ViolationCount > 0 {
 		t.Fatalf("report has %d violations", report.ViolationCount)
 	}
@@ -40,9 +41,9 @@ func runWithoutSpeedChecks(t *testing.T, fileName string) *scenario.Report {
 	t.Helper()
 	const unitCount, maxRecoverySeconds = 100, 120
 	data, err := os.ReadFile(filepath.Join("..", "..", "scenarios", fileName))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	var settings table
-	requireNoError(t, toml.Unmarshal(data, &settings))
+	testutil.RequireNoError(t, toml.Unmarshal(data, &settings))
 	maps.Copy(settings["rounds"].(table), table{"sample_size": 60, "min_updates": 1, "retention": 0})
 	settings["fleet"].(table)["units"] = unitCount
 	checks, _ := settings["checks"].(table)
@@ -53,7 +54,7 @@ func runWithoutSpeedChecks(t *testing.T, fileName string) *scenario.Report {
 		}
 	}
 	data, err = toml.Marshal(settings)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return requireNoViolation(t, data)
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/devnet"
 	"github.com/ciderlane/fedledger/internal/testing/scenario"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -39,17 +40,10 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func writeScenario(t *testing.T, extraText string) string {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "scenario.toml")
-	requireNoError(t, os.WriteFile(path, []byte(testScenario+extraText), 0o600))
+	testutil.RequireNoError(t, os.WriteFile(path, []byte(testScenario+extraText), 0o600))
 	return path
 }
 
@@ -65,7 +59,7 @@ func requireReport(t *testing.T, arguments ...string) *scenario.Report {
 		t.Fatalf("%v\n%s", err, &output)
 	}
 	var report scenario.Report
-	requireNoError(t, json.Unmarshal(output.Bytes(), &report))
+	testutil.RequireNoError(t, json.Unmarshal(output.Bytes(), &report))
 	if report.AuditedRoundCount != 2 || report.TransferSecondsMax <= 0 || report.ValidatorClientRequestCount != 0 {
 		t.Errorf("unexpected report %s", &output)
 	}
@@ -94,7 +88,7 @@ func TestSeparateMachinesShareOnlyScenarioAndAddresses(t *testing.T) {
 	path := writeScenario(t, fmt.Sprintf("depots = { stores = %d }", storeCount))
 	addresses := make([]string, protocol.DepotCount*storeCount)
 	ports, err := devnet.ReservePorts(len(addresses) * portsPerMachine)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	defer ports.Release()
 	for index := range addresses {
 		addresses[index] = fmt.Sprintf("127.0.0.1:%d", ports.First+index*portsPerMachine)
@@ -105,7 +99,7 @@ func TestSeparateMachinesShareOnlyScenarioAndAddresses(t *testing.T) {
 		arguments = append([]string{os.Args[0]}, arguments...)
 		arguments = append(arguments, path, "--addresses", strings.Join(addresses, ","), "--directory", filepath.Join(supervisor.Directory, name))
 		process, err := supervisor.Start(devnet.ProcessSpec{Name: name, Arguments: arguments})
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		return process
 	}
 	for index := range addresses {
@@ -114,12 +108,12 @@ func TestSeparateMachinesShareOnlyScenarioAndAddresses(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
 	load := startMachine("load", "load", "--shard", "0/1")
-	requireNoError(t, load.WaitUntilReady(ctx, func(context.Context) bool {
+	testutil.RequireNoError(t, load.WaitUntilReady(ctx, func(context.Context) bool {
 		output, _ := os.ReadFile(filepath.Join(supervisor.Directory, "load.log"))
 		return bytes.Contains(output, []byte("ready\n"))
 	}))
-	requireNoError(t, startMachine("observer", "observe").Wait(ctx))
-	requireNoError(t, load.Wait(ctx))
+	testutil.RequireNoError(t, startMachine("observer", "observe").Wait(ctx))
+	testutil.RequireNoError(t, load.Wait(ctx))
 	supervisor.StopAll()
 	if report, expected := requireReport(t, "report", path, supervisor.Directory), protocol.DepotCount*(1+storeCount)+2; len(report.Processes) != expected {
 		t.Errorf("report has %d processes, expected %d", len(report.Processes), expected)

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/internal/update"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -24,7 +25,7 @@ func newFullSizeRound(b *testing.B, blobCount int) (*protocol.Config, [][]byte) 
 		}
 		var err error
 		blobs[blobIndex], err = update.EncodeDelta(config, delta, 1, protocol.PublicKey{})
-		requireNoError(b, err)
+		testutil.RequireNoError(b, err)
 	}
 	return config, blobs
 }
@@ -35,8 +36,8 @@ func BenchmarkAddBlobs(b *testing.B) {
 	sums := make([]*Sum, holderSetCount)
 	for index := range sums {
 		sums[index] = NewSum(&config.Schema)
-		requireNoError(b, sums[index].Merge(sums[0]))
-		requireNoError(b, sums[index].AddBlobs(blobs[0]))
+		testutil.RequireNoError(b, sums[index].Merge(sums[0]))
+		testutil.RequireNoError(b, sums[index].AddBlobs(blobs[0]))
 	}
 	b.Run("bytewise", func(b *testing.B) {
 		b.SetBytes(int64(len(blobs[0])))
@@ -50,7 +51,7 @@ func BenchmarkAddBlobs(b *testing.B) {
 	b.Run("lanes", func(b *testing.B) {
 		b.SetBytes(int64(len(blobs[0])))
 		for index := 0; b.Loop(); index++ {
-			requireNoError(b, sums[index%len(sums)].AddBlobs(blobs[index%len(blobs)]))
+			testutil.RequireNoError(b, sums[index%len(sums)].AddBlobs(blobs[index%len(blobs)]))
 		}
 	})
 }
@@ -59,7 +60,7 @@ func BenchmarkPublication(b *testing.B) {
 	config, blobs := newFullSizeRound(b, 64)
 	schema := &config.Schema
 	sum, total := NewSum(schema), NewSum(schema)
-	requireNoError(b, sum.AddBlobs(blobs...))
+	testutil.RequireNoError(b, sum.AddBlobs(blobs...))
 	encoded, base := sum.Encode(), newFiles(b, schema, newRandomModel(rand.New(rand.NewPCG(9, 9)), schema))
 	b.Logf("sum of %d blobs: %d bytes; 8-bit copy: %d bytes", len(blobs), len(encoded), len(base.Quantized))
 	for _, step := range []struct {
@@ -74,7 +75,7 @@ func BenchmarkPublication(b *testing.B) {
 	} {
 		b.Run(step.name, func(b *testing.B) {
 			for b.Loop() {
-				requireNoError(b, step.run())
+				testutil.RequireNoError(b, step.run())
 			}
 		})
 	}

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/ciderlane/fedledger/internal/tensor"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -56,16 +57,16 @@ func newRandomModel(random *rand.Rand, schema *protocol.Schema) *tensor.Model {
 func newFiles(t testing.TB, schema *protocol.Schema, model *tensor.Model) *Files {
 	t.Helper()
 	files, err := NewInitialFiles(schema, model.Encode())
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return files
 }
 
 func runRound(t *testing.T, config *protocol.Config, base *Files, blobs ...[]byte) *Files {
 	t.Helper()
 	sum := NewSum(&config.Schema)
-	requireNoError(t, sum.AddBlobs(blobs...))
+	testutil.RequireNoError(t, sum.AddBlobs(blobs...))
 	next, err := ComputeNextModel(config, base, sum, len(blobs))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return next
 }
 
@@ -107,7 +108,7 @@ func applyReferenceOptimizer(config *protocol.Config, model, velocities *tensor.
 func TestRoundsMatchReferenceAndPinnedHashes(t *testing.T) {
 	random, config := rand.New(rand.NewPCG(5, 5)), newMixedConfig()
 	schema := &config.Schema
-	requireNoError(t, schema.Validate())
+	testutil.RequireNoError(t, schema.Validate())
 	model, velocities := newRandomModel(random, schema), tensor.NewModel(schema)
 	files := newFiles(t, schema, model)
 	for round := range 600 {
@@ -216,7 +217,7 @@ func TestQuantizedCopyIsExactOrWithinHalfAScale(t *testing.T) {
 		}
 		model.FindTensor("a.weight").Floats[0] = -magnitude
 		decoded, err := DecodeQuantized(schema, newFiles(t, schema, model).Quantized)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		for _, expected := range model.Tensors {
 			actual := decoded.FindTensor(expected.Name)
 			if expected.Name != "a.weight" && expected.Name != "b.frozen" && !reflect.DeepEqual(*actual, expected) {

@@ -9,15 +9,9 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func newVectorSchema(length uint32) *protocol.Schema {
 	return &protocol.Schema{
@@ -87,23 +81,23 @@ func TestSumIsIndependentOfOrderAndGrouping(t *testing.T) {
 			blobs[index] = newRandomBlob(random, schema, maxMultiplier)
 		}
 		batched, streamed, merged := NewSum(schema), NewSum(schema), NewSum(schema)
-		requireNoError(t, batched.AddBlobs(blobs...))
+		testutil.RequireNoError(t, batched.AddBlobs(blobs...))
 		checkSum(t, batched, blobs)
 
 		random.Shuffle(len(blobs), func(i, j int) { blobs[i], blobs[j] = blobs[j], blobs[i] })
 		for _, blob := range blobs[:100] {
 			offset := protocol.ChunkSize * random.IntN(countChunks(schema))
-			requireNoError(t, streamed.AddRange(offset, blob[offset:]))
-			requireNoError(t, streamed.AddRange(0, blob[:offset]))
+			testutil.RequireNoError(t, streamed.AddRange(offset, blob[offset:]))
+			testutil.RequireNoError(t, streamed.AddRange(0, blob[:offset]))
 		}
 		batched.Reset()
-		requireNoError(t, batched.AddBlobs(blobs[100:200]...))
+		testutil.RequireNoError(t, batched.AddBlobs(blobs[100:200]...))
 		decoded, err := DecodeSum(schema, batched.Encode())
-		requireNoError(t, err)
-		requireNoError(t, merged.AddBlobs(blobs[200:250]...))
-		requireNoError(t, merged.Merge(streamed))
-		requireNoError(t, merged.Merge(decoded))
-		requireNoError(t, merged.AddBlobs(blobs[250:]...))
+		testutil.RequireNoError(t, err)
+		testutil.RequireNoError(t, merged.AddBlobs(blobs[200:250]...))
+		testutil.RequireNoError(t, merged.Merge(streamed))
+		testutil.RequireNoError(t, merged.Merge(decoded))
+		testutil.RequireNoError(t, merged.AddBlobs(blobs[250:]...))
 		checkSum(t, merged, blobs)
 	}
 }
@@ -113,7 +107,7 @@ func TestExtremeValuesDoNotOverflowLanes(t *testing.T) {
 		for _, multiplier := range []uint16{1, 129, 257, 258} {
 			blob := append(binary.LittleEndian.AppendUint16(nil, multiplier), bytes.Repeat([]byte{value}, protocol.ChunkLength)...)
 			blobs, sum := slices.Repeat([][]byte{blob}, 600), NewSum(newVectorSchema(1))
-			requireNoError(t, sum.AddBlobs(blobs...))
+			testutil.RequireNoError(t, sum.AddBlobs(blobs...))
 			checkSum(t, sum, blobs)
 		}
 	}
@@ -123,7 +117,7 @@ func TestLargestSampleAtTheBoundFitsInt32(t *testing.T) {
 	blob := make([]byte, protocol.ChunkSize)
 	copy(blob, []byte{0, 4, 64})
 	sum := NewSum(newVectorSchema(1))
-	requireNoError(t, sum.AddBlobs(slices.Repeat([][]byte{blob}, protocol.MaxSampleSize)...))
+	testutil.RequireNoError(t, sum.AddBlobs(slices.Repeat([][]byte{blob}, protocol.MaxSampleSize)...))
 	if actual := sum.loadChunk(0, new(chunkTotals))[0]; actual != protocol.MaxSampleSize*protocol.StepsPerBound {
 		t.Errorf("sum is %d", actual)
 	}
@@ -152,7 +146,7 @@ func TestEveryBitWidthIsDecoded(t *testing.T) {
 		}
 		expected := encodeReferenceSum(steps)
 		sum, err := DecodeSum(schema, expected)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		if !slices.Equal(sum.totals[0][:], steps) || !bytes.Equal(sum.Encode(), expected) || len(expected) > GetMaxEncodedSumSize(schema) {
 			t.Errorf("width %d differs from the reference or exceeds the size limit", width)
 		}

@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/internal/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -24,7 +25,7 @@ const testRound = 7
 
 func openStore(t testing.TB, filesystem vfs.FS) *Store {
 	store, err := Open(Options{FS: filesystem, Directory: "/data/blobs"})
-	testchain.RequireCode(t, err, "")
+	testutil.RequireNoError(t, err)
 	return store
 }
 
@@ -74,9 +75,9 @@ func TestCrashAtEveryOperation(t *testing.T) {
 			for _, percent := range []int{0, 50, 50, 100} {
 				recovered := openStore(t, memory.CrashClone(pebblevfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random}))
 				keys, err := recovered.ListBlobs(testRound)
-				testchain.RequireCode(t, err, "")
+				testutil.RequireNoError(t, err)
 				for _, key := range slices.Concat(keys, committedKeys) {
-					testchain.RequireCode(t, recovered.ReadBlob(key, make([]byte, size)), "")
+					testutil.RequireNoError(t, recovered.ReadBlob(key, make([]byte, size)))
 					key.Loss++
 					_, err := recovered.CheckClaim(key)
 					testchain.RequireCode(t, err, protocol.CodeDuplicateUpdate)
@@ -87,10 +88,10 @@ func TestCrashAtEveryOperation(t *testing.T) {
 		store := openStore(t, errorfs.Wrap(memory, errorfs.InjectorFunc(checkCrashes)))
 		for unitIndex, write := range []func(*Store, Key, []byte) error{commitBlob, (*Store).PutBlob, commitBlob} {
 			key, data := newBlob(size, unitIndex, "a")
-			testchain.RequireCode(t, write(store, key, data), "")
+			testutil.RequireNoError(t, write(store, key, data))
 			committedKeys = append(committedKeys, key)
 		}
-		testchain.RequireCode(t, checkCrashes(errorfs.Op{}), "")
+		testutil.RequireNoError(t, checkCrashes(errorfs.Op{}))
 	})
 }
 
@@ -108,7 +109,7 @@ func TestFailureOfEveryOperationIsReported(t *testing.T) {
 			})))
 			remainingCount.Store(failingIndex + 1)
 			if commitBlob(store, key, data) == nil {
-				testchain.RequireCode(t, openStore(t, vfs.Crash(memory)).ReadBlob(key, make([]byte, len(data))), "")
+				testutil.RequireNoError(t, openStore(t, vfs.Crash(memory)).ReadBlob(key, make([]byte, len(data))))
 			}
 			if store.pendingBytes.Load() != 0 {
 				t.Fatalf("failure of operation %d leaves %d pending bytes", failingIndex, store.pendingBytes.Load())
@@ -148,14 +149,14 @@ func TestInvalidContentLeavesNoFileOrClaim(t *testing.T) {
 			protocol.CodeHashMismatch: otherData, protocol.CodeTruncated: data[1:], protocol.CodeTooLarge: append(otherData, 0),
 		} {
 			partial, err := store.CreatePartial(key, len(data))
-			testchain.RequireCode(t, err, "")
+			testutil.RequireNoError(t, err)
 			_, _ = partial.Write(content) // Commit repeats its error.
 			testchain.RequireCode(t, partial.Commit(), expectedCode)
 		}
 		testchain.RequireCode(t, store.PutBlob(key, otherData), protocol.CodeHashMismatch)
 		requireBlobs(t, store)
 		key.Blob = protocol.HashBytes(otherData)
-		testchain.RequireCode(t, commitBlob(store, key, otherData), "")
+		testutil.RequireNoError(t, commitBlob(store, key, otherData))
 	})
 }
 
@@ -163,9 +164,9 @@ func TestDeletedPartialFileIsNotResumed(t *testing.T) {
 	store := openStore(t, vfs.NewCrashableMem())
 	key, data := newBlob(2*MaxPackedSize, 0, "a")
 	partial, err := store.CreatePartial(key, len(data))
-	testchain.RequireCode(t, err, "")
+	testutil.RequireNoError(t, err)
 	_, err = partial.Write(data[:10])
-	testchain.RequireCode(t, errors.Join(err, partial.Suspend(), store.fs.Remove(partial.path)), "")
+	testutil.RequireNoError(t, errors.Join(err, partial.Suspend(), store.fs.Remove(partial.path)))
 	_, err = partial.Write(data[10:])
 	testchain.RequireCode(t, err, protocol.CodeTruncated)
 }
@@ -183,14 +184,14 @@ func TestCorruptBlobIsDetectedAndReplaced(t *testing.T) {
 		content, _ := vfs.ReadFile(store.fs, path)
 		truncated := content[:len(content)-1]
 		for _, corrupt := range [][]byte{append(slices.Clone(truncated), 'b'), truncated, nil} {
-			testchain.RequireCode(t, vfs.WriteFileAtomic(store.fs, path, corrupt), "")
+			testutil.RequireNoError(t, vfs.WriteFileAtomic(store.fs, path, corrupt))
 			for _, err := range []error{store.ReadBlob(key, buffer), store.CopyBlob(key, size, new(bytes.Buffer))} {
 				if protocol.GetErrorCode(err) != protocol.CodeHashMismatch && !errors.Is(err, fs.ErrNotExist) {
 					t.Fatalf("error is %v, expected a hash mismatch or a missing blob", err)
 				}
 			}
-			testchain.RequireCode(t, store.PutBlob(key, data), "")
-			testchain.RequireCode(t, openStore(t, vfs.Crash(store.fs.(*vfs.MemFS))).ReadBlob(key, buffer), "")
+			testutil.RequireNoError(t, store.PutBlob(key, data))
+			testutil.RequireNoError(t, openStore(t, vfs.Crash(store.fs.(*vfs.MemFS))).ReadBlob(key, buffer))
 		}
 	})
 }
@@ -208,8 +209,8 @@ func TestSyncBlobMakesBlobOfKilledProcessDurable(t *testing.T) {
 		if commitBlob(killed, key, data) == nil || openStore(t, vfs.Crash(memory)).Has(key) {
 			t.Fatal("blob is committed or durable without an fsync of its directory")
 		}
-		testchain.RequireCode(t, openStore(t, memory).SyncBlob(key, size), "")
-		testchain.RequireCode(t, openStore(t, vfs.Crash(memory)).ReadBlob(key, data), "")
+		testutil.RequireNoError(t, openStore(t, memory).SyncBlob(key, size))
+		testutil.RequireNoError(t, openStore(t, vfs.Crash(memory)).ReadBlob(key, data))
 	})
 }
 
@@ -226,10 +227,10 @@ func TestConcurrentWritersOfMorePacksThanAreCached(t *testing.T) {
 		writers.Go(func() { errs[index] = commitBlob(store, key, data) })
 	}
 	writers.Wait()
-	testchain.RequireCode(t, errors.Join(errs...), "")
+	testutil.RequireNoError(t, errors.Join(errs...))
 	recovered := openStore(t, vfs.Crash(memory))
 	for _, key := range keys {
-		testchain.RequireCode(t, recovered.ReadBlob(key, make([]byte, size)), "")
+		testutil.RequireNoError(t, recovered.ReadBlob(key, make([]byte, size)))
 	}
 	if packCount := len(recovered.packs.packs); packCount != maxCachedPacks {
 		t.Fatalf("%d packs are cached, expected %d", packCount, maxCachedPacks)
@@ -246,12 +247,12 @@ func FuzzLoadPack(f *testing.F) {
 	f.Fuzz(func(t *testing.T, content []byte) {
 		store := openStore(t, vfs.NewCrashableMem())
 		path := store.fs.PathJoin(store.getRoundPath(testRound), fmt.Sprintf(packNameFormat, size))
-		testchain.RequireCode(t, vfs.MakeDirectory(store.fs, store.getRoundPath(testRound)), "")
-		testchain.RequireCode(t, vfs.WriteFileAtomic(store.fs, path, content), "")
+		testutil.RequireNoError(t, vfs.MakeDirectory(store.fs, store.getRoundPath(testRound)))
+		testutil.RequireNoError(t, vfs.WriteFileAtomic(store.fs, path, content))
 		keys, err := store.ListBlobs(testRound)
-		testchain.RequireCode(t, errors.Join(err, store.PutBlob(key, data)), "")
+		testutil.RequireNoError(t, errors.Join(err, store.PutBlob(key, data)))
 		for _, listed := range append(keys, key) {
-			testchain.RequireCode(t, openStore(t, store.fs).ReadBlob(listed, make([]byte, size)), "")
+			testutil.RequireNoError(t, openStore(t, store.fs).ReadBlob(listed, make([]byte, size)))
 		}
 	})
 }
@@ -263,23 +264,23 @@ func TestPruneKeepsOnlyCommittedBlobs(t *testing.T) {
 		var keys []Key
 		for unitIndex := range 3 {
 			key, data := newBlob(size, unitIndex, "a")
-			testchain.RequireCode(t, commitBlob(store, key, data), "")
+			testutil.RequireNoError(t, commitBlob(store, key, data))
 			keys = append(keys, key)
 		}
 		manifest.Updates = []protocol.CommittedUpdate{{Unit: keys[0].Unit, Blob: keys[0].Blob}, {Unit: keys[1].Unit}}
 		slices.SortFunc(manifest.Updates, func(a, b protocol.CommittedUpdate) int { return a.Unit.Compare(b.Unit) })
 		lateKey, data := newBlob(size, 3, "a")
 		late, err := store.CreatePartial(lateKey, len(data))
-		testchain.RequireCode(t, err, "")
+		testutil.RequireNoError(t, err)
 		nextKey := lateKey
 		nextKey.Round++
-		testchain.RequireCode(t, commitBlob(store, nextKey, data), "")
+		testutil.RequireNoError(t, commitBlob(store, nextKey, data))
 
-		testchain.RequireCode(t, store.PruneRound(manifest), "")
+		testutil.RequireNoError(t, store.PruneRound(manifest))
 		_, _ = late.Write(data) // Commit repeats its error.
 		testchain.RequireCode(t, late.Commit(), protocol.CodeRoundClosed)
 		requireBlobs(t, store, keys[0])
-		testchain.RequireCode(t, store.DeleteRound(testRound), "")
+		testutil.RequireNoError(t, store.DeleteRound(testRound))
 		if rounds, err := store.ListRounds(); err != nil || !slices.Equal(rounds, []uint64{nextKey.Round}) || !store.Has(nextKey) {
 			t.Fatalf("rounds are %v with error %v, expected only the next round", rounds, err)
 		}
@@ -292,10 +293,10 @@ func TestReserveCountsTransfersInProgress(t *testing.T) {
 	store := openStore(t, memory)
 	key, data := newBlob(2*MaxPackedSize, 0, "a")
 	partial, err := store.CreatePartial(key, len(data))
-	testchain.RequireCode(t, err, "")
+	testutil.RequireNoError(t, err)
 	testchain.RequireCode(t, store.PutBlob(key, data), protocol.CodeDiskFull)
 	partial.Discard()
-	testchain.RequireCode(t, store.PutBlob(key, data), "")
+	testutil.RequireNoError(t, store.PutBlob(key, data))
 }
 
 func FuzzParseName(f *testing.F) {
@@ -318,7 +319,7 @@ func BenchmarkCommit(b *testing.B) {
 	for _, size := range []int{1 << 10, 2 << 20} {
 		b.Run(fmt.Sprintf("%d_bytes", size), func(b *testing.B) {
 			store, err := Open(Options{FS: vfs.Default, Directory: b.TempDir()})
-			testchain.RequireCode(b, err, "")
+			testutil.RequireNoError(b, err)
 			data := make([]byte, size)
 			blobHash := protocol.HashBytes(data)
 			b.SetBytes(int64(size))

@@ -3,11 +3,11 @@ package chain_test
 import (
 	"bytes"
 	"math/rand/v2"
-	"reflect"
 	"testing"
 
 	"github.com/ciderlane/fedledger/internal/chain"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -22,13 +22,6 @@ func openLedger(unitCount int, modify func(*protocol.Parameters)) *testchain.Led
 	return ledger
 }
 
-func requireEqual(t *testing.T, name string, actual, expected any) {
-	t.Helper()
-	if !reflect.DeepEqual(actual, expected) {
-		t.Fatalf("%s is %+v, expected %+v", name, actual, expected)
-	}
-}
-
 func requireEntryCode(t *testing.T, ledger *testchain.Ledger, entry protocol.Entry, expected protocol.ErrorCode) {
 	t.Helper()
 	testchain.RequireCode(t, ledger.Chain.CheckEntry(&entry, ledger.Chain.GetSnapshot().Header.Time+1), expected)
@@ -38,36 +31,36 @@ func getRound(ledger *testchain.Ledger) protocol.Round { return ledger.Chain.Get
 
 func TestMinUpdatesSeparatesVoidFromAggregated(t *testing.T) {
 	ledger := openLedger(600, func(p *protocol.Parameters) { p.SampleSize, p.MinUpdates = 550, 500 })
-	requireEqual(t, "sample size", len(ledger.ListSampledKeys()), 550)
+	testutil.RequireEqual(t, "sample size", len(ledger.ListSampledKeys()), 550)
 	ledger.AppendNext(ledger.CertifyUpdates(499)...)
 	void := ledger.AppendCutoff().Summaries[0]
-	requireEqual(t, "void summary", []any{void.Outcome, void.Reason, void.CommittedCount}, []any{protocol.OutcomeVoid, protocol.ReasonTooFewUpdates, uint32(499)})
+	testutil.RequireEqual(t, "void summary", []any{void.Outcome, void.Reason, void.CommittedCount}, []any{protocol.OutcomeVoid, protocol.ReasonTooFewUpdates, uint32(499)})
 
 	ledger.AppendNext(ledger.CertifyUpdates(500)...)
-	requireEqual(t, "summaries at cutoff", len(ledger.AppendCutoff().Summaries), 0)
+	testutil.RequireEqual(t, "summaries at cutoff", len(ledger.AppendCutoff().Summaries), 0)
 	model := protocol.ModelHashes{Model: protocol.Hash{1}}
 	aggregated := ledger.AppendNext(ledger.CertifyModel(model)).Summaries[0]
-	requireEqual(t, "summary", []any{aggregated.Round, aggregated.Outcome, aggregated.IncludedCount, aggregated.Previous},
+	testutil.RequireEqual(t, "summary", []any{aggregated.Round, aggregated.Outcome, aggregated.IncludedCount, aggregated.Previous},
 		[]any{uint64(2), protocol.OutcomeAggregated, uint32(500), protocol.HashValue(&void)})
-	requireEqual(t, "base model", getRound(ledger).BaseModel, model)
+	testutil.RequireEqual(t, "base model", getRound(ledger).BaseModel, model)
 }
 
 func TestCutoffBlockHoldsNoUpdate(t *testing.T) {
 	ledger := openLedger(8, nil)
 	entries, deadline := ledger.CertifyUpdates(1), getRound(ledger).Deadline
-	testchain.RequireCode(t, ledger.Chain.CheckEntry(&entries[0], deadline-1), "")
+	testutil.RequireNoError(t, ledger.Chain.CheckEntry(&entries[0], deadline-1))
 	testchain.RequireCode(t, ledger.Chain.CheckEntry(&entries[0], deadline), protocol.CodeRoundClosed)
-	requireEqual(t, "entry count", len(ledger.Chain.Build(entries, deadline, 2, ledger.ValidatorKeys[2]).Block.Entries), 0)
+	testutil.RequireEqual(t, "entry count", len(ledger.Chain.Build(entries, deadline, 2, ledger.ValidatorKeys[2]).Block.Entries), 0)
 }
 
 func TestLateOpeningRecordsSkippedRange(t *testing.T) {
 	for delay, expectedRound := range map[protocol.Timestamp]uint64{2000: 2, 2001: 3, 32000: 5, 32001: 6} {
 		ledger := openLedger(8, nil)
 		summaries := ledger.Append(getRound(ledger).Deadline + delay).Summaries
-		requireEqual(t, "round", getRound(ledger).Number, expectedRound)
-		requireEqual(t, "deadline", getRound(ledger).Deadline, testchain.StartTime+protocol.Timestamp(expectedRound)*10000)
+		testutil.RequireEqual(t, "round", getRound(ledger).Number, expectedRound)
+		testutil.RequireEqual(t, "deadline", getRound(ledger).Deadline, testchain.StartTime+protocol.Timestamp(expectedRound)*10000)
 		if last := summaries[len(summaries)-1]; expectedRound > 2 {
-			requireEqual(t, "skipped range", []any{last.FirstRound, last.Round, last.Reason}, []any{uint64(2), expectedRound - 1, protocol.ReasonSkipped})
+			testutil.RequireEqual(t, "skipped range", []any{last.FirstRound, last.Round, last.Reason}, []any{uint64(2), expectedRound - 1, protocol.ReasonSkipped})
 		}
 	}
 }
@@ -109,13 +102,13 @@ func TestBoundRulesNameRuleAndValue(t *testing.T) {
 		return ledger.CertifyUpdate(keys[unitIndex], protocol.Hash{blob}, []uint64{squaredNorm}, testchain.FirstQuorum)
 	}
 	ledger.AppendNext(certify(0, 1, protocol.MaxSquaredNorm), certify(1, 2, protocol.MaxSquaredNorm+1), certify(2, 1, 5))
-	requireEqual(t, "exclusions of round 1", ledger.AppendCutoff().Manifest.Exclusions,
+	testutil.RequireEqual(t, "exclusions of round 1", ledger.AppendCutoff().Manifest.Exclusions,
 		[]protocol.Exclusion{{Unit: keys[1].GetPublicKey(), Rule: protocol.RuleL2Bound, Value: protocol.MaxSquaredNorm + 1}})
 	ledger.AppendNext(certify(3, 1, 5))
-	requireEqual(t, "exclusions of round 2", ledger.AppendCutoff().Manifest.Exclusions,
+	testutil.RequireEqual(t, "exclusions of round 2", ledger.AppendCutoff().Manifest.Exclusions,
 		[]protocol.Exclusion{{Unit: keys[3].GetPublicKey(), Rule: protocol.RuleReplayedContent, Value: 1}})
 	ledger.AppendNext(certify(3, 2, 5))
-	requireEqual(t, "exclusions outside the window", len(ledger.AppendCutoff().Manifest.Exclusions), 0)
+	testutil.RequireEqual(t, "exclusions outside the window", len(ledger.AppendCutoff().Manifest.Exclusions), 0)
 }
 
 // newRandomLedger returns a history with replays, stalls, abandonment and governance.
@@ -147,7 +140,7 @@ func TestRestoredChainVerifiesAllLaterBlocks(t *testing.T) {
 		ledger, nextRound := newRandomLedger(seed), uint64(1)
 		for height, result := range ledger.Results {
 			for _, summary := range result.Summaries {
-				requireEqual(t, "first round of summary", summary.FirstRound, nextRound)
+				testutil.RequireEqual(t, "first round of summary", summary.FirstRound, nextRound)
 				nextRound = summary.Round + 1
 			}
 			restored, err := chain.Restore(ledger.Network.ID, &result.Block.Header, ledger.GetObject)
@@ -155,7 +148,7 @@ func TestRestoredChainVerifiesAllLaterBlocks(t *testing.T) {
 				testchain.RequireCode(t, err, protocol.CodeInvalidBlock)
 				continue
 			}
-			testchain.RequireCode(t, err, "")
+			testutil.RequireNoError(t, err)
 			for _, block := range ledger.Blocks[height+1:] {
 				verified, err := restored.VerifyCommitted(block, chain.VerifyEntrySignatures)
 				if err != nil {

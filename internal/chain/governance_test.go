@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -73,7 +74,7 @@ func TestDelegateSwapsWithinItsDailyLimit(t *testing.T) {
 	requireEntryCode(t, ledger, swap(4, protocol.PublicKey{2}), protocol.CodeRateLimited)
 	units := ledger.Append(getRound(ledger).Deadline + 24*3600*1000).Snapshot.Units
 	unit, _ := units.FindUnit(protocol.PublicKey{1})
-	requireEqual(t, "stop name", unit.Name, "stop-3")
+	testutil.RequireEqual(t, "stop name", unit.Name, "stop-3")
 	requireEntryCode(t, ledger, swap(4, ledger.UnitKeys[3].GetPublicKey()), protocol.CodeInvalidValue)
 	pending := swap(4, protocol.PublicKey{2})
 	requireEntryCode(t, ledger, pending, "")
@@ -89,12 +90,12 @@ func TestOutgoingOperatorCannotRedirectReplacement(t *testing.T) {
 	requireEntryCode(t, ledger, ledger.SignDepotReplacement(2, "third"), protocol.CodeRateLimited)
 	for _, depotIndex := range []uint8{0, 5} {
 		result := ledger.AppendNext(ledger.SignProposal(protocol.Action{SetEndpoints: &protocol.SetEndpoints{DepotIndex: depotIndex, Endpoints: endpoints}}))
-		requireEqual(t, "endpoints at commit", result.Snapshot.Roster[depotIndex].Endpoints, endpoints)
+		testutil.RequireEqual(t, "endpoints at commit", result.Snapshot.Roster[depotIndex].Endpoints, endpoints)
 	}
 	snapshot := ledger.AppendCutoff().Snapshot
-	requireEqual(t, "addresses", []string{snapshot.Roster[0].Endpoints.ValidatorAddress, snapshot.Roster[5].Endpoints.ValidatorAddress},
+	testutil.RequireEqual(t, "addresses", []string{snapshot.Roster[0].Endpoints.ValidatorAddress, snapshot.Roster[5].Endpoints.ValidatorAddress},
 		[]string{"first.invalid:7700", "moved.invalid:1"})
-	requireEqual(t, "epoch", snapshot.Header.Epoch, uint64(1))
+	testutil.RequireEqual(t, "epoch", snapshot.Header.Epoch, uint64(1))
 }
 
 func TestExpiryIsPermanentAndLimitsRollback(t *testing.T) {
@@ -102,8 +103,8 @@ func TestExpiryIsPermanentAndLimitsRollback(t *testing.T) {
 	for range 5 {
 		ledger.AppendCutoff()
 	}
-	requireEqual(t, "first retained round", ledger.AppendNext(signRetention(ledger, 2)).Snapshot.State.BlobsRetainedFrom, uint64(4))
-	requireEqual(t, "first retained round", ledger.AppendNext(signRetention(ledger, 100)).Snapshot.State.BlobsRetainedFrom, uint64(4))
+	testutil.RequireEqual(t, "first retained round", ledger.AppendNext(signRetention(ledger, 2)).Snapshot.State.BlobsRetainedFrom, uint64(4))
+	testutil.RequireEqual(t, "first retained round", ledger.AppendNext(signRetention(ledger, 100)).Snapshot.State.BlobsRetainedFrom, uint64(4))
 	model, schema := protocol.ModelHashes{Model: protocol.Hash{7}}, protocol.HashValue(&ledger.Network.Genesis.Config.Schema)
 	rollBack := func(round uint64, schema protocol.Hash) protocol.Entry {
 		return ledger.SignProposal(protocol.Action{RollBackModel: &protocol.RollBack{Round: round, Model: model, Schema: schema}})
@@ -112,7 +113,7 @@ func TestExpiryIsPermanentAndLimitsRollback(t *testing.T) {
 	requireEntryCode(t, ledger, rollBack(6, schema), protocol.CodeInvalidValue)
 	requireEntryCode(t, ledger, rollBack(4, protocol.Hash{}), protocol.CodeInvalidValue)
 	ledger.AppendNext(rollBack(4, schema))
-	requireEqual(t, "base model", ledger.AppendCutoff().Snapshot.State.Round.BaseModel, model)
+	testutil.RequireEqual(t, "base model", ledger.AppendCutoff().Snapshot.State.Round.BaseModel, model)
 }
 
 func TestAbandonmentEndsRoundInEitherPhase(t *testing.T) {
@@ -123,6 +124,6 @@ func TestAbandonmentEndsRoundInEitherPhase(t *testing.T) {
 			ledger.AppendCutoff()
 		}
 		summary := ledger.AppendNext(ledger.SignProposal(protocol.Action{AbandonRound: &protocol.AbandonRound{Round: 1}})).Summaries[0]
-		requireEqual(t, "summary", []any{summary.Reason, summary.CommittedCount, getRound(ledger).Number}, []any{protocol.ReasonAbandoned, uint32(3), uint64(2)})
+		testutil.RequireEqual(t, "summary", []any{summary.Reason, summary.CommittedCount, getRound(ledger).Number}, []any{protocol.ReasonAbandoned, uint32(3), uint64(2)})
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/checkpoint"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -29,7 +30,7 @@ func TestEveryByteOfReceiptIsVerified(t *testing.T) {
 	receipt := ledger.GetReceipt(4, 1, 6)
 	testchain.RequireCode(t, checkpoint.VerifyReceiptOffline(ledger.Network, receipt), protocol.CodeInvalidSignature)
 	receipt.Transitions = []protocol.Transition{*ledger.GetTransition(transitionHeight)}
-	testchain.RequireCode(t, checkpoint.VerifyReceiptOffline(ledger.Network, receipt), "")
+	testutil.RequireNoError(t, checkpoint.VerifyReceiptOffline(ledger.Network, receipt))
 	encoded := protocol.Encode(receipt)
 	for offset := range encoded {
 		changed := bytes.Clone(encoded)
@@ -43,10 +44,10 @@ func TestEveryByteOfReceiptIsVerified(t *testing.T) {
 func TestRetiredKeyDoesNotCount(t *testing.T) {
 	ledger := newLedger()
 	history, err := checkpoint.NewValidatorHistory(ledger.Network).Extend(ledger.Network.ID, ledger.GetTransition(transitionHeight))
-	testchain.RequireCode(t, err, "")
+	testutil.RequireNoError(t, err)
 	for size := uint64(1); size <= 6; size++ {
 		head := ledger.GetHead(size)
-		testchain.RequireCode(t, history.VerifyHead(ledger.Network.ID, head), "")
+		testutil.RequireNoError(t, history.VerifyHead(ledger.Network.ID, head))
 		head.Checkpoint.Signatures = testchain.SignMessage(&ledger.ValidatorKeys, testchain.FirstQuorum, head.Checkpoint.Checkpoint.BuildMessage(ledger.Network.ID))
 		if isAccepted := history.VerifyHead(ledger.Network.ID, head) == nil; isAccepted != (size <= transitionHeight+1) {
 			t.Errorf("size %d signed by the genesis keys: accepted is %t", size, isAccepted)
@@ -66,7 +67,7 @@ func TestConsistencyProofDetectsEachChangedHash(t *testing.T) {
 	for index, older := range checkpoints {
 		for _, newer := range checkpoints[index:] {
 			proof, _ := checkpoint.ProveConsistency(older.Size, newer.Size, &log)
-			testchain.RequireCode(t, checkpoint.VerifyConsistency(proof, older, newer), "")
+			testutil.RequireNoError(t, checkpoint.VerifyConsistency(proof, older, newer))
 			for position := range proof {
 				proof[position][0] ^= 1
 				testchain.RequireCode(t, checkpoint.VerifyConsistency(proof, older, newer), protocol.CodeInvalidProof)
@@ -84,7 +85,7 @@ func TestNoteOpensWithEachSignerKey(t *testing.T) {
 	keys, signed := ledger.Network.Genesis.Depots.GetValidatorKeys(), ledger.SignCheckpoint(2)
 	for depotIndex, key := range keys {
 		verifier, err := note.NewVerifier(checkpoint.FormatVerifierKey(ledger.Network.ID, key))
-		testchain.RequireCode(t, err, "")
+		testutil.RequireNoError(t, err)
 		_, err = note.Open(checkpoint.FormatNote(ledger.Network.ID, signed, keys), note.VerifierList(verifier))
 		if (err == nil) != signed.Signatures.Signers.Contains(depotIndex) {
 			t.Errorf("depot %d: error is %v with signers %07b", depotIndex, err, signed.Signatures.Signers)

@@ -9,17 +9,18 @@ import (
 	"testing"
 
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
 func TestWriteCreatesOwnerOnlyFileAndNeverReplacesIt(t *testing.T) {
 	path, key := filepath.Join(t.TempDir(), "keys", "unit.key"), protocol.GeneratePrivateKey()
-	testchain.RequireCode(t, Write(path, key), "")
+	testutil.RequireNoError(t, Write(path, key))
 	if err := Write(path, protocol.GeneratePrivateKey()); !errors.Is(err, os.ErrExist) {
 		t.Fatalf("second write has error %v, expected os.ErrExist", err)
 	}
 	actual, err := Read(path)
-	testchain.RequireCode(t, err, "")
+	testutil.RequireNoError(t, err)
 	if actual.GetPublicKey() != key.GetPublicKey() {
 		t.Fatalf("key is %v, expected %v", actual, key)
 	}
@@ -27,7 +28,7 @@ func TestWriteCreatesOwnerOnlyFileAndNeverReplacesIt(t *testing.T) {
 		t.Fatalf("directory holds %v, expected only the key file", files)
 	}
 	for _, mode := range []os.FileMode{0o640, 0o604, 0o620} {
-		testchain.RequireCode(t, os.Chmod(path, mode), "")
+		testutil.RequireNoError(t, os.Chmod(path, mode))
 		if _, err := ReadOrGenerate(path); err == nil || !strings.Contains(err.Error(), "chmod 600") {
 			t.Errorf("mode %o has error %v, expected a refusal", mode, err)
 		}
@@ -43,7 +44,7 @@ func TestConcurrentReadOrGenerateReturnsOneKey(t *testing.T) {
 		group.Go(func() { keys[index], errs[index] = ReadOrGenerate(path) })
 	}
 	group.Wait()
-	testchain.RequireCode(t, errors.Join(errs[:]...), "")
+	testutil.RequireNoError(t, errors.Join(errs[:]...))
 	for _, key := range keys {
 		if key.GetPublicKey() != keys[0].GetPublicKey() {
 			t.Fatalf("key is %v, expected %v", key, keys[0])
@@ -53,9 +54,9 @@ func TestConcurrentReadOrGenerateReturnsOneKey(t *testing.T) {
 
 func FuzzParseKey(f *testing.F) {
 	path := filepath.Join(f.TempDir(), "seed.key")
-	testchain.RequireCode(f, Write(path, testchain.DeriveKey("seed", 0)), "")
+	testutil.RequireNoError(f, Write(path, testchain.DeriveKey("seed", 0)))
 	seed, err := os.ReadFile(path)
-	testchain.RequireCode(f, err, "")
+	testutil.RequireNoError(f, err)
 	f.Add(seed)
 	f.Add(seed[:60])
 	f.Fuzz(func(t *testing.T, data []byte) {

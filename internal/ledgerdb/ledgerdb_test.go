@@ -13,6 +13,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/checkpoint"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/internal/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -35,7 +36,7 @@ func buildLedger() *testchain.Ledger {
 func openDB(t testing.TB, fs vfs.FS, ledger *testchain.Ledger) *DB {
 	t.Helper()
 	db, err := Open(fs, "ledger", ledger.Network, nil)
-	testchain.RequireCode(t, err, "")
+	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { _ = db.Close() }) // Fails if the test has injected disk errors.
 	return db
 }
@@ -50,7 +51,7 @@ func appendBlocks(db *DB, ledger *testchain.Ledger, size int) error {
 
 func openFilledDB(t testing.TB, fs vfs.FS, ledger *testchain.Ledger) *DB {
 	db := openDB(t, fs, ledger)
-	testchain.RequireCode(t, appendBlocks(db, ledger, len(ledger.Blocks)), "")
+	testutil.RequireNoError(t, appendBlocks(db, ledger, len(ledger.Blocks)))
 	return db
 }
 
@@ -65,14 +66,14 @@ func TestEveryCommittedBlockSurvivesACrashWithAnyUnsyncedData(t *testing.T) {
 	ledger, fs, random := buildLedger(), vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 1))
 	db := openDB(t, fs, ledger)
 	for size := 1; size <= len(ledger.Blocks); size++ {
-		testchain.RequireCode(t, appendBlocks(db, ledger, size), "")
+		testutil.RequireNoError(t, appendBlocks(db, ledger, size))
 		batch := db.NewBatch()
 		batch.PutCheckpoint(ledger.SignCheckpoint(uint64(size)))
-		testchain.RequireCode(t, batch.CommitWithoutSync(), "")
+		testutil.RequireNoError(t, batch.CommitWithoutSync())
 		fs = fs.CrashClone(pebblevfs.CrashCloneCfg{UnsyncedDataPercent: size % 3 * 50, RNG: random})
 		db = openDB(t, fs, ledger)
 		restored, err := db.LoadChain()
-		testchain.RequireCode(t, err, "")
+		testutil.RequireNoError(t, err)
 		requireEncoding(t, restored.GetSnapshot().BlockHash, nil, ledger.Results[size-1].Snapshot.BlockHash)
 		block, err := db.GetBlock(uint64(size - 1))
 		requireEncoding(t, block, err, ledger.Blocks[size-1])
@@ -129,7 +130,7 @@ func TestOpenRefusesAnotherNetworkOrVersion(t *testing.T) {
 	}
 	batch := db.NewBatch()
 	batch.setValue(tableIdentity.buildKey(nil), identity{Version: 2, NetworkID: ledger.Network.ID})
-	testchain.RequireCode(t, batch.Commit(), "")
+	testutil.RequireNoError(t, batch.Commit())
 	_, err := Open(vfs.Crash(fs), "ledger", ledger.Network, nil)
 	testchain.RequireCode(t, err, protocol.CodeUnsupportedVersion)
 }
@@ -140,12 +141,12 @@ func TestRecordsSurviveCrashesUntilTheirHeightCommits(t *testing.T) {
 		batch := openDB(t, fs, ledger).NewBatch()
 		batch.AppendRecord(height, []byte{byte(index)})
 		batch.PutMetadata("name", []byte{byte(index)})
-		testchain.RequireCode(t, batch.Commit(), "")
+		testutil.RequireNoError(t, batch.Commit())
 		fs = vfs.Crash(fs)
 	}
 	db := openDB(t, fs, ledger)
 	for height, expected := range [][][]byte{{{1}, {0}, {2}}, {{0}, {2}}, {}} {
-		testchain.RequireCode(t, appendBlocks(db, ledger, height+1), "")
+		testutil.RequireNoError(t, appendBlocks(db, ledger, height+1))
 		records, err := db.ListRecords()
 		requireEncoding(t, records, err, expected)
 	}
@@ -162,14 +163,14 @@ func TestTransitionCheckpointMayArriveAfterALargerOne(t *testing.T) {
 	batch := db.NewBatch()
 	batch.PutCheckpoint(ledger.SignCheckpoint(db.GetSize()))
 	batch.PutCheckpoint(ledger.SignCheckpoint(changeHeight + 1))
-	testchain.RequireCode(t, batch.Commit(), "")
+	testutil.RequireNoError(t, batch.Commit())
 
 	db = openDB(t, vfs.Crash(fs), ledger)
 	requireEncoding(t, db.GetCheckpoint(), nil, ledger.SignCheckpoint(db.GetSize()))
 	requireEncoding(t, db.ListMissingTransitionSizes(), nil, []uint64{})
 	transition, err := db.BuildTransition(1)
 	requireEncoding(t, transition, err, ledger.GetTransition(changeHeight))
-	testchain.RequireCode(t, db.GetValidatorHistory().VerifyCheckpoint(ledger.Network.ID, db.GetCheckpoint()), "")
+	testutil.RequireNoError(t, db.GetValidatorHistory().VerifyCheckpoint(ledger.Network.ID, db.GetCheckpoint()))
 }
 
 func TestEveryUpdateHasAReceiptAndAHistory(t *testing.T) {
@@ -180,7 +181,7 @@ func TestEveryUpdateHasAReceiptAndAHistory(t *testing.T) {
 		for _, update := range result.Updates {
 			envelope := update.Certificate.Envelope.Envelope
 			location, err := db.FindUpdate(envelope.Round, envelope.Unit)
-			testchain.RequireCode(t, err, "")
+			testutil.RequireNoError(t, err)
 			receipt, err := db.BuildReceipt(location, ledger.SignCheckpoint(db.GetSize()))
 			requireEncoding(t, receipt, err, ledger.GetReceipt(uint64(height), update.EntryIndex, db.GetSize()))
 			histories[envelope.Unit] = slices.Insert(histories[envelope.Unit], 0, location)
@@ -235,13 +236,13 @@ func TestTilesHoldTheHeadersAndTheirHashes(t *testing.T) {
 		hashes = append(hashes, result.Snapshot.BlockHash[:]...)
 	}
 	firstTileRoot, err := checkpoint.ComputeRoot(256, &ledger.Log)
-	testchain.RequireCode(t, err, "")
+	testutil.RequireNoError(t, err)
 	for path, expected := range map[string][]byte{
 		"/tile/entries/001.p/2": bundle, "/tile/0/001.p/2": hashes, "/tile/1/000.p/1": firstTileRoot[:],
 		"/tile/0/001.p/4": nil, "/tile/entries/001": nil, "/tile/1/000.p/2": nil,
 	} {
 		tile, err := ParseTilePath(path)
-		testchain.RequireCode(t, err, "")
+		testutil.RequireNoError(t, err)
 		if actual, err := db.ReadTile(tile); !bytes.Equal(actual, expected) || (err != nil) != (expected == nil) {
 			t.Errorf("%s is %x with error %v, expected %x", path, actual, err, expected)
 		}

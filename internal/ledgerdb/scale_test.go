@@ -9,6 +9,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/chain"
 	"github.com/ciderlane/fedledger/internal/checkpoint"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/internal/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -32,7 +33,7 @@ func newSyntheticLedger(t testing.TB, fs vfs.FS, directory string, options testc
 	ledger := &syntheticLedger{Fixture: testchain.NewFixture(options), test: t, random: rand.NewChaCha8([32]byte{})}
 	var err error
 	ledger.db, err = Open(fs, directory, ledger.Network, nil)
-	testchain.RequireCode(t, err, "")
+	testutil.RequireNoError(t, err)
 	ledger.chain, _ = chain.New(ledger.Network)
 	ledger.batch = ledger.db.NewBatch()
 	ledger.appendBlock(testchain.StartTime)
@@ -87,13 +88,13 @@ func (l *syntheticLedger) appendRound(blockCount int) {
 		Statement:    protocol.ModelStatement{Round: round.Number, Manifest: manifest, Model: testchain.DeriveModel(round.Number)},
 		Attestations: l.generateSignatures(1<<protocol.WeakQuorum - 1),
 	}})
-	testchain.RequireCode(l.test, l.batch.Commit(), "")
+	testutil.RequireNoError(l.test, l.batch.Commit())
 	l.batch = l.db.NewBatch()
 }
 
 // measureTableSize returns the bytes of all tables after a full compaction.
 func (l *syntheticLedger) measureTableSize() int64 {
-	testchain.RequireCode(l.test, l.db.store.Compact(l.test.Context(), []byte{0}, []byte{0xff}, false), "")
+	testutil.RequireNoError(l.test, l.db.store.Compact(l.test.Context(), []byte{0}, []byte{0xff}, false))
 	return l.db.store.Metrics().Total().TablesSize
 }
 
@@ -140,20 +141,20 @@ func BenchmarkLongLedger(b *testing.B) {
 	measure := func(name string, operation func() error) {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				testchain.RequireCode(b, operation(), "")
+				testutil.RequireNoError(b, operation())
 			}
 		})
 	}
 	b.Run("restart", func(b *testing.B) {
 		for b.Loop() {
 			b.StopTimer() // Close waits for the compactions that follow the bulk load.
-			testchain.RequireCode(b, db.Close(), "")
+			testutil.RequireNoError(b, db.Close())
 			b.StartTimer()
 			var err error
 			if db, err = Open(vfs.Default, directory, ledger.Network, nil); err == nil {
 				_, err = db.LoadChain()
 			}
-			testchain.RequireCode(b, err, "")
+			testutil.RequireNoError(b, err)
 		}
 	})
 	measure("head", func() error { _, err := db.BuildHead(signed); return err })
@@ -162,5 +163,5 @@ func BenchmarkLongLedger(b *testing.B) {
 		_, err := db.BuildReceipt(ledger.sampledLocations[random.IntN(len(ledger.sampledLocations))], signed)
 		return err
 	})
-	testchain.RequireCode(b, db.Close(), "")
+	testutil.RequireNoError(b, db.Close())
 }

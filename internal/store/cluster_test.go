@@ -15,9 +15,8 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/blobfiles"
 	"github.com/ciderlane/fedledger/internal/httpapi"
-	"github.com/ciderlane/fedledger/internal/testing/testchain"
-	"github.com/ciderlane/fedledger/internal/testing/testfeed"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/internal/update"
 	"github.com/ciderlane/fedledger/protocol"
@@ -72,7 +71,7 @@ func (c *testCluster) getTarget(node *teststores.Node) transport.Target {
 
 func (c *testCluster) waitUntil(description string, isSatisfied func() bool) {
 	c.t.Helper()
-	testfeed.WaitUntil(c.t, description, isSatisfied)
+	testutil.WaitUntil(c.t, description, isSatisfied)
 }
 
 func (c *testCluster) publishBlocks() {
@@ -100,7 +99,7 @@ func (c *testCluster) waitForCertificate(submitted *testUpdate) (entry protocol.
 func (c *testCluster) commitUpdate(submitted *testUpdate) protocol.DepotSet {
 	c.t.Helper()
 	entry := c.waitForCertificate(submitted)
-	testchain.RequireCode(c.t, entry.Update.VerifySignatures(c.Ledger.Network.ID, c.Chain.GetSnapshot().StoreKeys), "")
+	testutil.RequireNoError(c.t, entry.Update.VerifySignatures(c.Ledger.Network.ID, c.Chain.GetSnapshot().StoreKeys))
 	expectedNorms, err := update.ComputeSquaredNorms(&c.Chain.GetSnapshot().Config.Schema, submitted.blob)
 	if err != nil || !slices.Equal(entry.Update.SquaredNorms, expectedNorms) {
 		c.t.Fatalf("squared norms are %v, expected %v (error %v)", entry.Update.SquaredNorms, expectedNorms, err)
@@ -215,7 +214,7 @@ func (c *testCluster) uploadUpdate(node *teststores.Node, submitted *testUpdate)
 func (c *testCluster) getUploadOffset(node *teststores.Node, submitted *testUpdate) int {
 	c.t.Helper()
 	offset, err := c.sendWithRetries(node, func() transport.Request { return c.buildHead(node, submitted) })
-	testchain.RequireCode(c.t, err, "")
+	testutil.RequireNoError(c.t, err)
 	return offset
 }
 

@@ -13,8 +13,8 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/explorer"
 	"github.com/ciderlane/fedledger/internal/httpapi"
-	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
 
 // publicPatterns implements transport.Mux.
@@ -37,14 +37,14 @@ func requireSameKeys[Actual any](t *testing.T, name string, expected map[string]
 
 func TestOpenAPIMatchesRoutesAndStatus(t *testing.T) {
 	data, err := os.ReadFile("../../docs/openapi.yaml")
-	testchain.RequireCode(t, err, "")
+	testutil.RequireNoError(t, err)
 	var document struct {
 		Paths      map[string]map[string]any
 		Components struct {
 			Schemas map[string]struct{ Properties map[string]any }
 		}
 	}
-	testchain.RequireCode(t, yaml.Unmarshal(data, &document), "")
+	testutil.RequireNoError(t, yaml.Unmarshal(data, &document))
 
 	documented, registered := publicPatterns{}, publicPatterns{}
 	for path, operations := range document.Paths {

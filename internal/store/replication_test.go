@@ -13,6 +13,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/store/replication"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -155,9 +156,9 @@ func TestHolderBecomesEntryStoreWithoutBytes(t *testing.T) {
 	node, submitted := c.getNode(1), c.newUpdate(0, 0)
 	sendOffer := c.newOfferSender(node)
 	// Depot 6 replicates to one holder and never submits a certificate.
-	testchain.RequireCode(t, sendOffer(buildOffer(&submitted.envelope, submitted.blob)), "")
+	testutil.RequireNoError(t, sendOffer(buildOffer(&submitted.envelope, submitted.blob)))
 	offer, patch := buildOffer(&submitted.envelope, submitted.blob), c.buildPatch(node, submitted, 0, len(submitted.blob))
-	testchain.RequireCode(t, sendOffer(offer), "")
+	testutil.RequireNoError(t, sendOffer(offer))
 	if offset, err := c.sendUpload(node, patch); err != nil || offset != len(submitted.blob) {
 		t.Fatalf("offset is %d with error %v, expected %d", offset, err, len(submitted.blob))
 	}
@@ -182,7 +183,7 @@ func TestUnitWithEnvelopesAtTwoSiblingsKeepsTheCommittedOne(t *testing.T) {
 	committed, other := c.newUpdate(0, 0), c.newUpdate(0, 1)
 	for depotIndex := range testchain.FirstQuorum.All() {
 		sendOffer := c.newOfferSender(c.RankNodes(depotIndex, teststores.Blob{Key: committed.getKey()})[1])
-		testchain.RequireCode(t, sendOffer(buildOffer(&other.envelope, other.blob)), "")
+		testutil.RequireNoError(t, sendOffer(buildOffer(&other.envelope, other.blob)))
 	}
 	c.uploadUpdate(c.RankNodes(0, teststores.Blob{Key: committed.getKey()})[0], committed)
 	holders := c.commitUpdate(committed)

@@ -20,6 +20,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testfeed"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/internal/validator"
 	"github.com/ciderlane/fedledger/internal/vfs"
@@ -34,7 +35,7 @@ func TestAttestedBlobsSurvivePowerLoss(t *testing.T) {
 	c.uploadUpdate(node, committed)
 	holders := c.commitUpdate(committed)
 	c.uploadRange(node, partial, 0, 1000)
-	testchain.RequireCode(t, c.newOfferSender(node)(buildOffer(&attested.envelope, attested.blob)), "")
+	testutil.RequireNoError(t, c.newOfferSender(node)(buildOffer(&attested.envelope, attested.blob)))
 	for _, node := range c.Nodes {
 		node.Crash()
 	}
@@ -126,8 +127,8 @@ func TestPlainListenerServesStatusAndDirectoryIsLocked(t *testing.T) {
 		Listener: network.OpenListener("tls.invalid:443"), PlainListener: network.OpenListener("plain.invalid:80"),
 	}
 	daemon, err := store.New(config)
-	testchain.RequireCode(t, err, "")
-	testfeed.RunUntilCleanup(t, daemon.Run)
+	testutil.RequireNoError(t, err)
+	testutil.RunUntilCleanup(t, daemon.Run)
 	if _, err := store.New(config); err == nil {
 		t.Fatal("a second store opened the same directory")
 	}
@@ -140,7 +141,7 @@ func TestPlainListenerServesStatusAndDirectoryIsLocked(t *testing.T) {
 		t.Fatalf("status is %s with error %v, expected depot 3 catching up", body, err)
 	}
 	_, err = fetchPath(server.PathHealth)
-	testchain.RequireCode(t, err, "")
+	testutil.RequireNoError(t, err)
 	_, err = fetchPath(server.PathReadiness)
 	testchain.RequireCode(t, err, protocol.CodeNotYetAvailable)
 }
@@ -154,21 +155,21 @@ func TestClientGetsReceiptsFromRealValidatorsWithTwoDepotsCrashing(t *testing.T)
 	var stopValidators [protocol.DepotCount]func()
 	for depotIndex, depot := range c.Ledger.Network.Genesis.Depots {
 		fs := vfs.NewCrashableMem()
-		testchain.RequireCode(t, validator.Initialize(fs, "/data", depot.ValidatorKey), "")
+		testutil.RequireNoError(t, validator.Initialize(fs, "/data", depot.ValidatorKey))
 		daemon, err := validator.New(validator.Config{
 			Network: c.Ledger.Network, Key: c.ValidatorKeys[depotIndex], Directory: "/data", FS: fs, Stack: c.Stack,
 			Listener: c.OpenListener(depot.Endpoints.ValidatorAddress),
 		})
-		testchain.RequireCode(t, err, "")
-		stopValidators[depotIndex] = testfeed.RunUntilCleanup(t, daemon.Run)
+		testutil.RequireNoError(t, err)
+		stopValidators[depotIndex] = testutil.RunUntilCleanup(t, daemon.Run)
 	}
 	c.StartDepots(protocol.AllDepots)
 	unitClient, err := client.Open(c.Ledger.Network, client.Options{DialContext: c.Stack.Dial})
-	testchain.RequireCode(t, err, "")
+	testutil.RequireNoError(t, err)
 	defer unitClient.Close()
 	c.waitUntil("round 1 is open", func() bool { return c.getNode(0).Daemon.GetStatus().CheckpointSize > 1 })
 	synced, err := unitClient.WaitForRound(t.Context(), 0)
-	testchain.RequireCode(t, err, "")
+	testutil.RequireNoError(t, err)
 
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
@@ -188,6 +189,6 @@ func TestClientGetsReceiptsFromRealValidatorsWithTwoDepotsCrashing(t *testing.T)
 		stopValidators[depotIndex]()
 		c.getNode(depotIndex).Crash()
 	}
-	testchain.RequireCode(t, submissions.Wait(), "")
+	testutil.RequireNoError(t, submissions.Wait())
 	c.waitUntil("all sampled units are committed", func() bool { return c.getNode(0).Daemon.GetStatus().UpdateCount == testSampleSize })
 }

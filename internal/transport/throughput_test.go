@@ -7,13 +7,13 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/internal/transport"
 )
 
 func getCPUSeconds(t testing.TB) float64 {
 	var usage syscall.Rusage
-	testchain.RequireCode(t, syscall.Getrusage(syscall.RUSAGE_SELF, &usage), "")
+	testutil.RequireNoError(t, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	return float64(usage.Utime.Nano()+usage.Stime.Nano()) / 1e9
 }
 

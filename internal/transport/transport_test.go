@@ -18,7 +18,7 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
-	"github.com/ciderlane/fedledger/internal/testing/testfeed"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -32,9 +32,9 @@ func isPeerKey(key protocol.PublicKey) bool { return key == peerKey.GetPublicKey
 func startServer(t testing.TB, options transport.ServerOptions, handler transport.HandlerFunc) (target transport.Target, stop func()) {
 	var stack transport.Stack
 	listener, err := stack.OpenListener(t.Context(), "127.0.0.1:0")
-	testchain.RequireCode(t, err, "")
+	testutil.RequireNoError(t, err)
 	options.Key, options.Handler = serverKey, handler
-	stop = testfeed.RunUntilCleanup(t, func(ctx context.Context) error { return stack.Serve(ctx, listener, options) })
+	stop = testutil.RunUntilCleanup(t, func(ctx context.Context) error { return stack.Serve(ctx, listener, options) })
 	return transport.NewPinnedTarget(listener.Addr().String(), serverKey.GetPublicKey()), stop
 }
 
@@ -103,7 +103,7 @@ func TestPeerOnlyServerRefusesOtherAndRetiredKeys(t *testing.T) {
 func TestBrowserReceivesWebCertificate(t *testing.T) {
 	target, _ := startServer(t, transport.ServerOptions{}, describeClient)
 	connection, err := tls.Dial("tcp", getAddress(target), &tls.Config{ServerName: "depot.example", InsecureSkipVerify: true})
-	testchain.RequireCode(t, err, "")
+	testutil.RequireNoError(t, err)
 	defer connection.Close()
 	actual := connection.ConnectionState().PeerCertificates[0].PublicKey
 	if _, isECDSA := actual.(*ecdsa.PublicKey); !isECDSA {
@@ -233,10 +233,10 @@ func TestServerDetectsStalledRequestBody(t *testing.T) {
 		return err
 	})
 	connection, err := tls.Dial("tcp", getAddress(target), &tls.Config{InsecureSkipVerify: true})
-	testchain.RequireCode(t, err, "")
+	testutil.RequireNoError(t, err)
 	defer connection.Close()
 	_, err = io.WriteString(connection, "POST / HTTP/1.1\r\nHost: store\r\nContent-Length: 2\r\n\r\n1")
-	testchain.RequireCode(t, err, "")
+	testutil.RequireNoError(t, err)
 	if actual := <-readErrors; !errors.Is(actual, transport.ErrStalled) {
 		t.Fatalf("read error is %v, expected ErrStalled", actual)
 	}
@@ -278,23 +278,23 @@ func TestConnectionFloodFromTheSameAddressLocksNobodyOut(t *testing.T) {
 	localAddresses := map[string]string{}
 	for path, client := range clients {
 		address, err := fetchText(t, client, target, transport.Request{Path: path})
-		testchain.RequireCode(t, err, "")
+		testutil.RequireNoError(t, err)
 		localAddresses[path] = address
 	}
 	var flood []net.Conn
 	for range 4 * maxConnections {
 		connection, err := net.Dial("tcp", getAddress(target))
-		testchain.RequireCode(t, err, "")
+		testutil.RequireNoError(t, err)
 		defer connection.Close()
 		flood = append(flood, connection)
 	}
 	_, err := fetchText(t, newClient(t, nil), target, transport.Request{})
-	testchain.RequireCode(t, err, "")
+	testutil.RequireNoError(t, err)
 	for path, client := range clients {
 		requireText(t, client, target, transport.Request{Path: path}, localAddresses[path])
 	}
 	for index, connection := range flood[:3*maxConnections] {
-		testchain.RequireCode(t, connection.SetReadDeadline(time.Now().Add(10*time.Second)), "")
+		testutil.RequireNoError(t, connection.SetReadDeadline(time.Now().Add(10*time.Second)))
 		if _, err := connection.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
 			t.Fatalf("flood connection %d has read error %v, expected io.EOF", index, err)
 		}

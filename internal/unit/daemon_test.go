@@ -23,6 +23,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/aggregate"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/internal/trainer"
 	"github.com/ciderlane/fedledger/internal/vfs"
 	"github.com/ciderlane/fedledger/protocol"
@@ -80,23 +81,16 @@ func (u *testUnit) getLog() string {
 	return u.log.String()
 }
 
-func (u *testUnit) requireSuccess(err error) {
-	u.Helper()
-	if err != nil {
-		u.Fatalf("unexpected error: %v", err)
-	}
-}
-
 func (u *testUnit) startDaemon() {
 	u.config.FS = u.fs
 	daemon, err := New(u.config)
-	u.requireSuccess(err)
+	testutil.RequireNoError(u, err)
 	ctx, cancel := context.WithCancel(u.Context())
 	result := make(chan error, 1)
 	go func() { result <- daemon.Run(ctx) }()
 	u.stop = sync.OnceFunc(func() {
 		cancel()
-		u.requireSuccess(<-result)
+		testutil.RequireNoError(u, <-result)
 	})
 	u.Cleanup(u.stop)
 }
@@ -123,7 +117,7 @@ func (u *testUnit) waitForLog(text string) {
 
 func (u *testUnit) readStatus() *Status {
 	status, err := ReadStatus(u.fs, u.config.Directory)
-	u.requireSuccess(err)
+	testutil.RequireNoError(u, err)
 	return status
 }
 
@@ -137,7 +131,7 @@ func (u *testUnit) requireTrainingCount(expected int32) {
 func (u *testUnit) requireModel(expected []byte) {
 	u.Helper()
 	actual, err := vfs.ReadFile(u.fs, "/unit/"+modelFileName)
-	if u.requireSuccess(err); !bytes.Equal(actual, expected) {
+	if testutil.RequireNoError(u, err); !bytes.Equal(actual, expected) {
 		u.Fatalf("installed model has hash %s, expected %s", protocol.HashBytes(actual), protocol.HashBytes(expected))
 	}
 }
@@ -158,11 +152,11 @@ func TestRoundsSaveReceiptsAndInstallTheModel(t *testing.T) {
 
 	data, err := vfs.ReadFile(u.fs, u.readStatus().LastReceiptPath)
 	var receipt protocol.Receipt
-	u.requireSuccess(errors.Join(err, json.Unmarshal(data, &receipt)))
-	u.requireSuccess(client.VerifyReceipt(u.network.Network, &receipt))
+	testutil.RequireNoError(u, errors.Join(err, json.Unmarshal(data, &receipt)))
+	testutil.RequireNoError(u, client.VerifyReceipt(u.network.Network, &receipt))
 	quantized := u.network.GetContent(u.network.GetHead().Last.State.Round.BaseModel.Quantized)
 	expected, err := aggregate.DecodeQuantized(&u.network.Network.Genesis.Config.Schema, quantized)
-	u.requireSuccess(err)
+	testutil.RequireNoError(u, err)
 	u.requireModel(expected.Encode())
 
 	u.startDaemon()
@@ -186,7 +180,7 @@ func TestPowerLossDuringUploadResendsTheSameUpdate(t *testing.T) {
 	u.waitForLog(`"update saved" round=1`)
 	u.requireTrainingCount(1)
 	blobHash, err := protocol.ParseHash(filepath.Base(*uploadPath.Load()))
-	if u.requireSuccess(err); u.network.GetContent(blobHash) == nil {
+	if testutil.RequireNoError(u, err); u.network.GetContent(blobHash) == nil {
 		t.Fatalf("blob %s of the first attempt was not committed", blobHash)
 	}
 }

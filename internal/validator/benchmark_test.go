@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/chain"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/internal/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -48,7 +49,7 @@ func measureLatencies(b *testing.B, nodeIndexes []int, load workload) (latencies
 	cluster := newTestCluster(b, entryCount)
 	for _, node := range cluster.nodes {
 		node.config.FS, node.config.Directory = vfs.Default, b.TempDir()
-		requireNoError(b, Initialize(node.config.FS, node.config.Directory, node.config.Key.GetPublicKey()))
+		testutil.RequireNoError(b, Initialize(node.config.FS, node.config.Directory, node.config.Key.GetPublicKey()))
 	}
 	cluster.startNodes(nodeIndexes...)
 	defer cluster.stopNodes(nodeIndexes...)
@@ -57,7 +58,7 @@ func measureLatencies(b *testing.B, nodeIndexes []int, load workload) (latencies
 		cluster.waitForStatus(nodeIndex, "sees all peers", func(status Status) bool {
 			return status.Height > 0 && status.LivePeerCount == len(nodeIndexes)-1
 		})
-		requireNoError(b, cluster.postEntries(nodeIndex, nil)) // Opens the connection.
+		testutil.RequireNoError(b, cluster.postEntries(nodeIndex, nil)) // Opens the connection.
 	}
 	var bodies [][]byte
 	submitOffsets := map[protocol.PublicKey]time.Duration{}

@@ -14,6 +14,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/checkpoint"
 	"github.com/ciderlane/fedledger/internal/httpapi"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/internal/vfs"
 	"github.com/ciderlane/fedledger/protocol"
@@ -38,7 +39,7 @@ type portListener struct {
 
 func newSharedPort(t testing.TB) *sharedPort {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
 	port := &sharedPort{listener: listener}
 	_ = port.openListener().Close()
@@ -99,22 +100,6 @@ type testCluster struct {
 	client  *transport.Client
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func waitUntil(t testing.TB, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(2 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout of %v expired before: %s", testTimeout, description)
-		}
-	}
-}
-
 // newTestCluster returns seven initialized, stopped nodes on in-memory filesystems.
 func newTestCluster(t testing.TB, unitCount int) *testCluster {
 	config := testchain.NewConfig(unitCount)
@@ -138,7 +123,7 @@ func newTestCluster(t testing.TB, unitCount int) *testCluster {
 
 func (c *testCluster) addNode(key *protocol.PrivateKey, port *sharedPort) (nodeIndex int) {
 	node := &testNode{port: port, config: Config{Network: c.ledger.Network, Key: key, Directory: "/data", FS: vfs.NewCrashableMem()}}
-	requireNoError(c.t, Initialize(node.config.FS, node.config.Directory, key.GetPublicKey()))
+	testutil.RequireNoError(c.t, Initialize(node.config.FS, node.config.Directory, key.GetPublicKey()))
 	c.nodes = append(c.nodes, node)
 	return len(c.nodes) - 1
 }
@@ -148,7 +133,7 @@ func (c *testCluster) startNodes(nodeIndexes ...int) {
 		node := c.nodes[nodeIndex]
 		node.config.Listener = node.port.openListener()
 		validator, err := New(node.config)
-		requireNoError(c.t, err)
+		testutil.RequireNoError(c.t, err)
 		ctx, cancel := context.WithCancel(context.Background())
 		result := make(chan error, 1)
 		go func() { result <- validator.Run(ctx) }()
@@ -163,14 +148,14 @@ func (c *testCluster) startNodes(nodeIndexes ...int) {
 
 func (c *testCluster) stopNodes(nodeIndexes ...int) {
 	for _, nodeIndex := range nodeIndexes {
-		requireNoError(c.t, c.nodes[nodeIndex].stop())
+		testutil.RequireNoError(c.t, c.nodes[nodeIndex].stop())
 		c.nodes[nodeIndex].stop = nil
 	}
 }
 
 func (c *testCluster) waitForStatus(nodeIndex int, description string, condition func(Status) bool) {
 	c.t.Helper()
-	waitUntil(c.t, fmt.Sprintf("node %d %s", nodeIndex, description), func() bool { return condition(c.nodes[nodeIndex].validator.GetStatus()) })
+	testutil.WaitUntil(c.t, fmt.Sprintf("node %d %s", nodeIndex, description), func() bool { return condition(c.nodes[nodeIndex].validator.GetStatus()) })
 }
 
 func (c *testCluster) getTarget(nodeIndex int) transport.Target {
@@ -200,13 +185,13 @@ func (c *testCluster) followFeed(nodeIndex int, onBlock func(*chain.Result), isD
 	ledger := c.ledger
 	path := fmt.Sprintf("%s?%s=%d", httpapi.PathFeed, httpapi.QueryFromHeight, ledger.Log.GetCheckpoint().Size)
 	response, err := c.client.Send(ctx, c.getTarget(nodeIndex), transport.Request{Path: path})
-	requireNoError(c.t, err)
+	testutil.RequireNoError(c.t, err)
 	defer response.Body.Close()
 	for {
 		frame, err := protocol.ReadFrame(response.Body, protocol.MaxBlockSize)
-		requireNoError(c.t, err)
+		testutil.RequireNoError(c.t, err)
 		item, err := protocol.Decode[httpapi.FeedItem](frame)
-		requireNoError(c.t, err)
+		testutil.RequireNoError(c.t, err)
 		if item.Block != nil {
 			c.applyBlock(item.Block, onBlock)
 		}
@@ -221,7 +206,7 @@ func (c *testCluster) applyBlock(committed *protocol.CommittedBlock, onBlock fun
 		c.t.Fatalf("feed sent block %d before the checkpoint that starts epoch %d", committed.Block.Header.Height, epoch)
 	}
 	result, err := c.ledger.Chain.VerifyCommitted(committed, chain.TrustEntrySignatures)
-	requireNoError(c.t, err)
+	testutil.RequireNoError(c.t, err)
 	c.ledger.Chain.Commit(result)
 	c.ledger.Log.Append(result.Snapshot.BlockHash)
 	if onBlock != nil {
@@ -231,9 +216,9 @@ func (c *testCluster) applyBlock(committed *protocol.CommittedBlock, onBlock fun
 
 // verifyCheckpoint reports whether signed covers all received blocks.
 func (c *testCluster) verifyCheckpoint(signed *protocol.SignedCheckpoint) bool {
-	requireNoError(c.t, c.history.VerifyCheckpoint(c.ledger.Network.ID, signed))
+	testutil.RequireNoError(c.t, c.history.VerifyCheckpoint(c.ledger.Network.ID, signed))
 	expectedRoot, err := checkpoint.ComputeRoot(signed.Checkpoint.Size, &c.ledger.Log)
-	requireNoError(c.t, err)
+	testutil.RequireNoError(c.t, err)
 	if signed.Checkpoint.Root != expectedRoot {
 		c.t.Fatalf("checkpoint of size %d has root %s, expected %s", signed.Checkpoint.Size, signed.Checkpoint.Root, expectedRoot)
 	}
@@ -254,7 +239,7 @@ func (c *testCluster) commitEntry(nodeIndex int, entry protocol.Entry) {
 	c.t.Helper()
 	height := c.ledger.Chain.GetSnapshot().Header.Height
 	c.waitForStatus(nodeIndex, "has caught up", func(status Status) bool { return status.Height >= height })
-	requireNoError(c.t, c.postEntries(nodeIndex, encodeEntries(entry)))
+	testutil.RequireNoError(c.t, c.postEntries(nodeIndex, encodeEntries(entry)))
 	isCommitted := false
 	c.followFeed(nodeIndex, func(result *chain.Result) {
 		for _, committed := range result.Block.Entries {

@@ -8,12 +8,13 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-	"github.com/prometheus/client_golang/prometheus/testutil"
+	promtestutil "github.com/prometheus/client_golang/prometheus/testutil"
 	"go.uber.org/goleak"
 
 	"github.com/ciderlane/fedledger/internal/chain"
 	"github.com/ciderlane/fedledger/internal/httpapi"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/internal/validator/engine"
 	"github.com/ciderlane/fedledger/internal/vfs"
@@ -109,7 +110,7 @@ func TestFailedFsyncYieldsNoVote(t *testing.T) {
 	fs.isFailing.Store(true)
 	// Four peers form no certificate, so the first write of node 6 is a vote.
 	cluster.startNodes(0, 1, 2, 3)
-	waitUntil(t, "node 6 closes its listener", func() bool { return failing.config.Listener.(*portListener).ctx.Err() != nil })
+	testutil.WaitUntil(t, "node 6 closes its listener", func() bool { return failing.config.Listener.(*portListener).ctx.Err() != nil })
 	if err := failing.stop(); !errors.Is(err, errorfs.ErrInjected) || counter.voteCount.Load() != 0 {
 		t.Fatalf("Run returned %v after %d votes, expected the injected error and no vote", err, counter.voteCount.Load())
 	}
@@ -141,16 +142,16 @@ func TestEntriesAreVerifiedOnceAndInvalidOnesAreIgnored(t *testing.T) {
 	cluster.waitForOpenRound(0)
 	entries := cluster.ledger.CertifyUpdates(entryCount + 1)
 	entries[entryCount].Update.Attestations.Signatures[0][0] ^= 1
-	requireNoError(t, cluster.postEntries(0, encodeEntries(entries[entryCount])))
+	testutil.RequireNoError(t, cluster.postEntries(0, encodeEntries(entries[entryCount])))
 	for nodeIndex := range 5 {
 		cluster.waitForStatus(nodeIndex, "has block 1", func(status Status) bool { return status.Height > 0 })
-		requireNoError(t, cluster.postEntries(nodeIndex, encodeEntries(entries[:entryCount]...)))
+		testutil.RequireNoError(t, cluster.postEntries(nodeIndex, encodeEntries(entries[:entryCount]...)))
 	}
 	cluster.followFeed(0, nil, func(snapshot *chain.Snapshot) bool { return snapshot.Header.UpdateCount == entryCount })
 	// A second certificate of a committed update needs no verification.
 	committed := entries[0].Update
-	requireNoError(t, cluster.postEntries(0, encodeEntries(cluster.ledger.CertifyEnvelope(committed.Envelope, committed.SquaredNorms, testchain.FirstQuorum<<1))))
-	if actual := testutil.ToFloat64(cluster.nodes[0].validator.metrics.verifiedEntries); actual != entryCount+1 {
+	testutil.RequireNoError(t, cluster.postEntries(0, encodeEntries(cluster.ledger.CertifyEnvelope(committed.Envelope, committed.SquaredNorms, testchain.FirstQuorum<<1))))
+	if actual := promtestutil.ToFloat64(cluster.nodes[0].validator.metrics.verifiedEntries); actual != entryCount+1 {
 		t.Fatalf("node 0 verified %v entries, expected %d", actual, entryCount+1)
 	}
 }
@@ -171,7 +172,7 @@ func TestBadRequestsAreRefused(t *testing.T) {
 		}
 		client.Close()
 	}
-	if actual := testutil.ToFloat64(cluster.nodes[0].validator.metrics.foreignRequests); actual != 2 {
+	if actual := promtestutil.ToFloat64(cluster.nodes[0].validator.metrics.foreignRequests); actual != 2 {
 		t.Fatalf("validator counted %v foreign requests, expected 2", actual)
 	}
 }
@@ -185,13 +186,13 @@ func TestSigningRecordFile(t *testing.T) {
 			t.Fatalf("record is %+v with error %v, expected %+v", actual, err, expected)
 		}
 	}
-	requireNoError(t, DeleteSigningRecord(fs, "/data"))
-	requireNoError(t, Initialize(fs, "/data", key))
+	testutil.RequireNoError(t, DeleteSigningRecord(fs, "/data"))
+	testutil.RequireNoError(t, Initialize(fs, "/data", key))
 	requireRecord(key, engine.SigningRecord{IsComplete: true})
 	requireRecord(protocol.PublicKey{2}, engine.SigningRecord{})
-	requireNoError(t, DeleteSigningRecord(fs, "/data"))
+	testutil.RequireNoError(t, DeleteSigningRecord(fs, "/data"))
 	requireRecord(key, engine.SigningRecord{})
-	requireNoError(t, vfs.WriteFileAtomic(fs, getSigningRecordPath(fs, "/data"), protocol.Encode(&signingRecordFile{Version: 2, Key: key})))
+	testutil.RequireNoError(t, vfs.WriteFileAtomic(fs, getSigningRecordPath(fs, "/data"), protocol.Encode(&signingRecordFile{Version: 2, Key: key})))
 	_, err := readSigningRecord(fs, "/data", key)
 	testchain.RequireCode(t, err, protocol.CodeUnsupportedVersion)
 }

@@ -9,13 +9,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
 func readText(t *testing.T, fs FS, path string) string {
 	t.Helper()
 	data, err := ReadFile(fs, path)
-	testchain.RequireCode(t, err, "")
+	testutil.RequireNoError(t, err)
 	return string(data)
 }
 
@@ -23,8 +24,8 @@ func TestWriteFileAtomicKeepsOldOrNewContentWhenAnyOperationFails(t *testing.T) 
 	const path = "a/b/c/file"
 	for failureIndex := int32(0); ; failureIndex++ {
 		fs := NewCrashableMem()
-		testchain.RequireCode(t, MakeDirectory(fs, "a/b/c/"), "")
-		testchain.RequireCode(t, WriteFileAtomic(fs, path, []byte("old")), "")
+		testutil.RequireNoError(t, MakeDirectory(fs, "a/b/c/"))
+		testutil.RequireNoError(t, WriteFileAtomic(fs, path, []byte("old")))
 		err := WriteFileAtomic(errorfs.Wrap(fs, errorfs.ErrInjected.If(errorfs.OnIndex(failureIndex))), path, []byte("new"))
 		actual := readText(t, Crash(fs), path)
 		if actual != "new" && (err == nil || actual != "old") {
@@ -47,11 +48,11 @@ func TestWriteAtomicRemovesTemporaryFileAfterContentError(t *testing.T) {
 func TestOpenDataDirectoryRefusesAnotherOwner(t *testing.T) {
 	fs, networkID := NewCrashableMem(), protocol.Hash{1}
 	lock, err := OpenDataDirectory(fs, "data", "store", networkID)
-	testchain.RequireCode(t, err, "")
+	testutil.RequireNoError(t, err)
 	if _, err := OpenDataDirectory(fs, "data", "store", networkID); err == nil || !strings.Contains(err.Error(), "another process") {
 		t.Fatalf("second lock has error %v, expected a lock error", err)
 	}
-	testchain.RequireCode(t, lock.Close(), "")
+	testutil.RequireNoError(t, lock.Close())
 
 	fs = Crash(fs)
 	if _, err := OpenDataDirectory(fs, "data", "validator", networkID); err == nil {
@@ -61,9 +62,9 @@ func TestOpenDataDirectoryRefusesAnotherOwner(t *testing.T) {
 		t.Error("another network was accepted")
 	}
 	lock, err = OpenDataDirectory(fs, "data", "store", networkID)
-	testchain.RequireCode(t, errors.Join(err, lock.Close()), "")
+	testutil.RequireNoError(t, errors.Join(err, lock.Close()))
 
-	testchain.RequireCode(t, WriteFileAtomic(fs, "data/"+markerFileName, []byte(`{"version":2,"role":[]}`)), "")
+	testutil.RequireNoError(t, WriteFileAtomic(fs, "data/"+markerFileName, []byte(`{"version":2,"role":[]}`)))
 	_, err = OpenDataDirectory(fs, "data", "store", networkID)
 	testchain.RequireCode(t, err, protocol.CodeUnsupportedVersion)
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/store/mirror"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testfeed"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/internal/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -34,7 +35,7 @@ func startNetwork(t *testing.T, liveDepots protocol.DepotSet) *testfeed.Network 
 
 func startMirror(t *testing.T, network *testfeed.Network, fs vfs.FS) *mirror.Mirror {
 	follower := network.NewMirror(fs)
-	testfeed.RunUntilCleanup(t, follower.Run)
+	testutil.RunUntilCleanup(t, follower.Run)
 	return follower
 }
 
@@ -51,7 +52,7 @@ func TestSubscriberReceivesEachBlockOnceInOrder(t *testing.T) {
 	follower := network.NewMirror(vfs.NewCrashableMem())
 	var heights []uint64
 	follower.Subscribe(func(result *chain.Result) { heights = append(heights, result.Block.Header.Height) })
-	testfeed.RunUntilCleanup(t, follower.Run)
+	testutil.RunUntilCleanup(t, follower.Run)
 	for range 20 {
 		network.AppendRound(4)
 		network.Publish()
@@ -125,7 +126,7 @@ func TestFaultyFeedsChangeNothing(t *testing.T) {
 			network.AppendRound(4)
 			network.Publish()
 			follower := startMirror(t, network, vfs.NewCrashableMem())
-			testfeed.WaitUntil(t, "a faulty feed is connected", func() bool { return network.CountFeeds(0) > 0 })
+			testutil.WaitUntil(t, "a faulty feed is connected", func() bool { return network.CountFeeds(0) > 0 })
 			network.StartValidators(0b1111100)
 			requireCurrentHead(t, network, follower)
 			for height, expected := range network.Blocks {
@@ -159,7 +160,7 @@ func TestSignedCheckpointOfAnotherHistoryIsNotServed(t *testing.T) {
 	})
 	network.Publish()
 	follower := startMirror(t, network, vfs.NewCrashableMem())
-	testfeed.WaitUntil(t, "the mirror has reconnected", func() bool { return network.CountFeeds(0) > 1 })
+	testutil.WaitUntil(t, "the mirror has reconnected", func() bool { return network.CountFeeds(0) > 1 })
 	if size, height := follower.GetHead().GetSize(), follower.GetSnapshot().Header.Height; size != 0 || height != 1 {
 		t.Fatalf("head size is %d and height is %d, expected 0 and 1", size, height)
 	}
@@ -187,7 +188,7 @@ func TestConflictingCheckpointIsSavedAsEvidence(t *testing.T) {
 			})
 			network.Publish()
 			var data []byte
-			testfeed.WaitUntil(t, "the evidence file exists", func() bool {
+			testutil.WaitUntil(t, "the evidence file exists", func() bool {
 				data, _ = vfs.ReadFile(fs, "evidence-2.json")
 				return data != nil
 			})
@@ -211,7 +212,7 @@ func TestRetiredValidatorKeyDoesNotCountTowardACertificate(t *testing.T) {
 	certificate.Signatures = testchain.SignMessage(&network.ValidatorKeys, testchain.FirstQuorum, certificate.Vote.BuildMessage(network.Network.ID))
 	network.PublishBlocks()
 	follower := startMirror(t, network, vfs.NewCrashableMem())
-	testfeed.WaitUntil(t, "the mirror has reconnected", func() bool { return network.CountFeeds(0) > 1 })
+	testutil.WaitUntil(t, "the mirror has reconnected", func() bool { return network.CountFeeds(0) > 1 })
 	if actual := follower.GetSnapshot().Header.Height; actual != changeHeight {
 		t.Fatalf("height is %d, expected %d", actual, changeHeight)
 	}
@@ -231,7 +232,7 @@ func TestWithheldTransitionCheckpointIsFetchedAgain(t *testing.T) {
 	follower := startMirror(t, network, vfs.NewCrashableMem())
 	requireCurrentHead(t, network, follower)
 	network.StartValidators(0b10)
-	testfeed.WaitUntil(t, "the transition is stored", func() bool { return follower.GetDB().GetTransitionCheckpoint(transitionSize) != nil })
+	testutil.WaitUntil(t, "the transition is stored", func() bool { return follower.GetDB().GetTransitionCheckpoint(transitionSize) != nil })
 }
 
 func TestFailedSyncStopsTheMirrorBeforeItPublishes(t *testing.T) {
@@ -264,7 +265,7 @@ func TestUpdateIsDecidedOnlyByASignedCheckpoint(t *testing.T) {
 	network.AppendCutoff()
 	network.PublishBlocks()
 	_, err := follower.WaitForSnapshot(t.Context(), func(snapshot *chain.Snapshot) bool { return snapshot.Manifest != nil })
-	testchain.RequireCode(t, err, "")
+	testutil.RequireNoError(t, err)
 	cancelled, cancel := context.WithCancel(t.Context())
 	cancel()
 	for _, key := range network.ListSampledKeys() {
@@ -286,7 +287,7 @@ func TestStatusDistinguishesAStalledNetworkFromABacklog(t *testing.T) {
 		t.Fatal("two feeds sufficed to confirm an old block as the last")
 	}
 	network.StartValidators(0b100)
-	testfeed.WaitUntil(t, "three feeds confirm the last block", func() bool { return !follower.GetStatus().IsCatchingUp })
+	testutil.WaitUntil(t, "three feeds confirm the last block", func() bool { return !follower.GetStatus().IsCatchingUp })
 }
 
 func BenchmarkCatchUp(b *testing.B) {
@@ -298,10 +299,10 @@ func BenchmarkCatchUp(b *testing.B) {
 	for b.Loop() {
 		b.Chdir(b.TempDir())
 		follower := network.NewMirror(vfs.Default)
-		stop := testfeed.RunUntilCleanup(b, follower.Run)
+		stop := testutil.RunUntilCleanup(b, follower.Run)
 		network.PublishTo(follower)
 		stop()
-		testchain.RequireCode(b, follower.GetDB().Close(), "")
+		testutil.RequireNoError(b, follower.GetDB().Close())
 	}
 	b.ReportMetric(float64(b.N*len(network.Blocks))/b.Elapsed().Seconds(), "blocks/s")
 }

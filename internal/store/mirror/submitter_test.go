@@ -7,7 +7,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/store/mirror"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
-	"github.com/ciderlane/fedledger/internal/testing/testfeed"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/internal/vfs"
 	"github.com/ciderlane/fedledger/protocol"
@@ -24,18 +24,18 @@ func TestSubmitterRepeatsEntriesUntilTheyAreCommittedOrObsolete(t *testing.T) {
 	follower := startMirror(t, network, vfs.NewCrashableMem())
 	network.PublishTo(follower)
 	submitter := mirror.NewSubmitter(follower)
-	testfeed.RunUntilCleanup(t, submitter.Run)
+	testutil.RunUntilCleanup(t, submitter.Run)
 	submitAndWait := func(depotIndex, count int, entries ...protocol.Entry) {
 		for _, entry := range entries {
-			testchain.RequireCode(t, submitter.Submit(entry), "")
+			testutil.RequireNoError(t, submitter.Submit(entry))
 		}
 		for _, entry := range entries {
-			testfeed.WaitUntil(t, "the entry is received", func() bool { return network.CountSubmissions(depotIndex, entry) >= count })
+			testutil.WaitUntil(t, "the entry is received", func() bool { return network.CountSubmissions(depotIndex, entry) >= count })
 		}
 	}
 	publishAndWait := func(pendingCount int) {
 		network.PublishTo(follower)
-		testfeed.WaitUntil(t, fmt.Sprint(pendingCount, " entries are pending"), func() bool { return submitter.CountPending() == pendingCount })
+		testutil.WaitUntil(t, fmt.Sprint(pendingCount, " entries are pending"), func() bool { return submitter.CountPending() == pendingCount })
 	}
 
 	entries := append(network.CertifyUpdates(3), network.SignDepotReplacement(6, "replacement"))
@@ -62,5 +62,5 @@ func TestOneOperatorCannotFillTheProposalQueue(t *testing.T) {
 		err = submitter.Submit(network.SignProposal(protocol.Action{SetEndpoints: &protocol.SetEndpoints{Endpoints: endpoints}}))
 	}
 	testchain.RequireCode(t, err, protocol.CodeOverloaded)
-	testchain.RequireCode(t, submitter.Submit(network.SignDepotReplacement(0, "replacement")), "")
+	testutil.RequireNoError(t, submitter.Submit(network.SignDepotReplacement(0, "replacement")))
 }

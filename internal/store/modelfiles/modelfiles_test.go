@@ -9,17 +9,17 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/internal/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
 func openStore(t *testing.T, filesystem vfs.FS, contents ...string) (store *Store, hashes []protocol.Hash) {
 	store, err := Open(filesystem, "models", slog.New(slog.DiscardHandler))
-	testchain.RequireCode(t, err, "")
+	testutil.RequireNoError(t, err)
 	for index, content := range contents {
 		hashes = append(hashes, protocol.HashBytes([]byte(content)))
-		testchain.RequireCode(t, store.PutFile(hashes[index], []byte(content)), "")
+		testutil.RequireNoError(t, store.PutFile(hashes[index], []byte(content)))
 	}
 	return store, hashes
 }
@@ -40,8 +40,8 @@ func TestEveryReadDeletesACorruptFile(t *testing.T) {
 		"OpenFile":   func(store *Store, hash protocol.Hash) error { _, _, err := store.OpenFile(hash); return err },
 	} {
 		store, hashes := openStore(t, vfs.NewCrashableMem(), "model")
-		testchain.RequireCode(t, read(store, hashes[0]), "")
-		testchain.RequireCode(t, vfs.WriteFileAtomic(store.fs, store.getPath(hashes[0]), []byte("modal")), "")
+		testutil.RequireNoError(t, read(store, hashes[0]))
+		testutil.RequireNoError(t, vfs.WriteFileAtomic(store.fs, store.getPath(hashes[0]), []byte("modal")))
 		if err := read(store, hashes[0]); !errors.Is(err, fs.ErrNotExist) || store.HasFile(hashes[0]) {
 			t.Errorf("%s returned %v, and presence of the corrupt file is %t", name, err, store.HasFile(hashes[0]))
 		}
@@ -50,12 +50,12 @@ func TestEveryReadDeletesACorruptFile(t *testing.T) {
 
 func TestOnlyOldUnreferencedFilesAreDeleted(t *testing.T) {
 	store, hashes := openStore(t, vfs.NewCrashableMem(), "referenced", "unreferenced")
-	testchain.RequireCode(t, vfs.WriteFileAtomic(store.fs, store.getPath(hashes[0])+vfs.TemporarySuffix, []byte("ref")), "")
+	testutil.RequireNoError(t, vfs.WriteFileAtomic(store.fs, store.getPath(hashes[0])+vfs.TemporarySuffix, []byte("ref")))
 	for _, test := range []struct {
 		minAge        time.Duration
 		expectedCount int
 	}{{time.Hour, 3}, {0, 1}} {
-		testchain.RequireCode(t, store.DeleteUnreferencedFiles(test.minAge, func(hash protocol.Hash) bool { return hash == hashes[0] }), "")
+		testutil.RequireNoError(t, store.DeleteUnreferencedFiles(test.minAge, func(hash protocol.Hash) bool { return hash == hashes[0] }))
 		if names, err := store.fs.List("models"); err != nil || len(names) != test.expectedCount || !slices.Contains(names, hashes[0].String()) {
 			t.Fatalf("files are %v with error %v, expected %d including the referenced one", names, err, test.expectedCount)
 		}

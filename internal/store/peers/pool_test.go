@@ -12,6 +12,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/blobfiles"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testfeed"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -72,7 +73,7 @@ func TestFetchBlobWithoutCopyIsRetryable(t *testing.T) {
 
 func TestRankingFollowsRosterAndLiveness(t *testing.T) {
 	f := newPoolFixture(t)
-	testfeed.RunUntilCleanup(t, f.pool.Run)
+	testutil.RunUntilCleanup(t, f.pool.Run)
 	roster := *f.roster.Load()
 	roster[1].Endpoints.Stores = []protocol.Store{{Name: "a", Address: "a.invalid:1"}, {Name: "b", Address: "b.invalid:1"}}
 	ranked := ConvertStores(1, &roster[1], roster[1].Endpoints.RankStores(1, protocol.PublicKey{}))
@@ -80,7 +81,7 @@ func TestRankingFollowsRosterAndLiveness(t *testing.T) {
 	f.startStore(ranked[1], serveProbe)
 	f.roster.Store(&roster)
 	waitForRanking := func(expected ...Peer) {
-		testfeed.WaitUntil(t, "the ranking changes", func() bool {
+		testutil.WaitUntil(t, "the ranking changes", func() bool {
 			return slices.Equal(f.pool.RankStores(1, 1, protocol.PublicKey{}), expected) && f.pool.GetLiveDepots() == 0b11
 		})
 	}

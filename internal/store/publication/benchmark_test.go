@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ciderlane/fedledger/internal/testing/testfeed"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -36,7 +36,7 @@ func measureCertification(b *testing.B, storeCount int, behavior hostileBehavior
 		cluster.StoreBlobs(protocol.AllDepots, blobs)
 		expectedCount := countAccumulatedBlobs(cluster) + updateCount*protocol.Quorum
 		cluster.CommitBlobs(blobs)
-		testfeed.WaitUntil(b, "the running sums are complete", func() bool { return countAccumulatedBlobs(cluster) == expectedCount })
+		testutil.WaitUntil(b, "the running sums are complete", func() bool { return countAccumulatedBlobs(cluster) == expectedCount })
 		cluster.CloseRound()
 		startTime := time.Now()
 		certificate := cluster.WaitForCertificate()

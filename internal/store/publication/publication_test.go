@@ -8,8 +8,8 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/httpapi"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
-	"github.com/ciderlane/fedledger/internal/testing/testfeed"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/internal/vfs"
 	"github.com/ciderlane/fedledger/protocol"
@@ -36,7 +36,7 @@ func TestConsecutiveRoundsYieldTheReferenceModel(t *testing.T) {
 				cluster.RunRound(append(cluster.NewBlobs(63, allHolderSets...), outOfBound))
 				for _, node := range cluster.Nodes {
 					var actual []byte
-					testfeed.WaitUntil(t, "the store serves the 8-bit copy", func() bool {
+					testutil.WaitUntil(t, "the store serves the 8-bit copy", func() bool {
 						var err error
 						actual, err = node.Send(transport.Request{Path: httpapi.FormatModelPath(cluster.Model.Hashes.Quantized)})
 						return err == nil
@@ -72,7 +72,7 @@ func TestForeignSumIsDownloadedInsteadOfItsBlobs(t *testing.T) {
 	cluster.WaitForModel(protocol.AllDepots)
 	// The running sums are now the only source.
 	for _, node := range cluster.Nodes {
-		testchain.RequireCode(t, node.OpenBlobs().DeleteRound(1), "")
+		testutil.RequireNoError(t, node.OpenBlobs().DeleteRound(1))
 	}
 	cluster.Nodes[outsiderIndex].Start()
 	cluster.WaitForModel(protocol.AllDepots)
@@ -105,12 +105,12 @@ func TestCorruptAndMissingReplicasNeverEnterASum(t *testing.T) {
 	blobs := cluster.NewBlobs(12, testchain.FirstQuorum)
 	cluster.StoreBlobs(protocol.AllDepots, blobs)
 	path := fmt.Sprintf("%s/1/%s", teststores.BlobDirectory, blobs[0].Key.FormatName())
-	testchain.RequireCode(t, vfs.WriteFileAtomic(cluster.Nodes[0].FS, path, blobs[1].Data), "")
-	testchain.RequireCode(t, cluster.Nodes[1].OpenBlobs().DeleteBlob(blobs[2].Key), "")
+	testutil.RequireNoError(t, vfs.WriteFileAtomic(cluster.Nodes[0].FS, path, blobs[1].Data))
+	testutil.RequireNoError(t, cluster.Nodes[1].OpenBlobs().DeleteBlob(blobs[2].Key))
 	cluster.CommitBlobs(blobs)
 	cluster.CloseRound()
 	cluster.WaitForCertificate()
-	testfeed.WaitUntil(t, "the corrupt replica is replaced", func() bool { return cluster.Nodes[0].HasBlob(blobs[0]) })
+	testutil.WaitUntil(t, "the corrupt replica is replaced", func() bool { return cluster.Nodes[0].HasBlob(blobs[0]) })
 }
 
 func TestFailoverLeavesBlobsOnSeveralSiblings(t *testing.T) {
@@ -147,7 +147,7 @@ func TestCrashBetweenCutoffAndCommitYieldsTheSameModel(t *testing.T) {
 	for _, node := range cluster.Nodes {
 		node.Crash()
 		for _, hash := range []protocol.Hash{cluster.Model.Hashes.Model, cluster.Model.Hashes.Optimizer} {
-			testchain.RequireCode(t, node.FS.RemoveAll(teststores.GetModelPath(hash)), "")
+			testutil.RequireNoError(t, node.FS.RemoveAll(teststores.GetModelPath(hash)))
 		}
 	}
 	cluster.StartDepots(protocol.AllDepots)
@@ -166,7 +166,7 @@ func TestChangedAddressesLetAStuckRoundFinish(t *testing.T) {
 	endpoints := teststores.NewEndpoints(2, 1)
 	cluster.CommitEntries(cluster.SignProposal(protocol.Action{SetEndpoints: &protocol.SetEndpoints{DepotIndex: 2, Endpoints: endpoints}}))
 	cluster.AddNode(2, endpoints.Stores[0]).Start()
-	testfeed.WaitUntil(t, "depot 0 receives the third attestation", func() bool {
+	testutil.WaitUntil(t, "depot 0 receives the third attestation", func() bool {
 		return cluster.Nodes[0].GetMetric("fedledger_mirror_pending_entries", "") == 1
 	})
 	cluster.WaitForCertificate()
@@ -206,8 +206,8 @@ func TestCorruptCurrentModelIsReplacedWhenServed(t *testing.T) {
 	cluster := startCluster(t, teststores.Options{})
 	node, path := cluster.Nodes[3], httpapi.FormatModelPath(cluster.Model.Hashes.Model)
 	corrupt := bytes.Repeat([]byte{1}, len(cluster.Model.Model))
-	testchain.RequireCode(t, vfs.WriteFileAtomic(node.FS, teststores.GetModelPath(cluster.Model.Hashes.Model), corrupt), "")
-	testfeed.WaitUntil(t, "the store serves a range of the model", func() bool {
+	testutil.RequireNoError(t, vfs.WriteFileAtomic(node.FS, teststores.GetModelPath(cluster.Model.Hashes.Model), corrupt))
+	testutil.WaitUntil(t, "the store serves a range of the model", func() bool {
 		actual, err := node.Send(transport.Request{Path: path, Header: http.Header{"Range": {"bytes=10-19"}}})
 		if err != nil && !protocol.GetErrorCode(err).IsRetryable() || err == nil && !bytes.Equal(actual, cluster.Model.Model[10:20]) {
 			t.Fatalf("response is %x with error %v, expected bytes 10 to 19 of the model or a retryable error", actual, err)
@@ -222,7 +222,7 @@ func TestRequestForAnUnfinishedModelIsRetryable(t *testing.T) {
 	cluster.CommitBlobs(cluster.NewBlobs(4, testchain.FirstQuorum)) // The blobs are stored nowhere.
 	cluster.CloseRound()
 	node := cluster.Nodes[0]
-	testfeed.WaitUntil(t, "the store sees the cutoff", func() bool { return node.Daemon.GetStatus().Round.Phase == protocol.PhaseAggregating })
+	testutil.WaitUntil(t, "the store sees the cutoff", func() bool { return node.Daemon.GetStatus().Round.Phase == protocol.PhaseAggregating })
 	_, err := node.Send(transport.Request{Path: httpapi.FormatModelPath(cluster.Model.Hashes.Model)})
 	testchain.RequireCode(t, err, protocol.CodeNotYetAvailable)
 	_, err = node.Send(transport.Request{Path: "/v1/models/xyz"})

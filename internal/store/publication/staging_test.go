@@ -10,6 +10,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/tensor"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -22,7 +23,7 @@ func TestStagedReplacementReachesAllStores(t *testing.T) {
 	otherModelFile := model.Encode()
 	model.Tensors[0].Floats[7] = 1
 	files, err := aggregate.NewInitialFiles(&config.Schema, model.Encode())
-	testchain.RequireCode(t, err, "")
+	testutil.RequireNoError(t, err)
 	entry := cluster.SignProposal(protocol.Action{ReplaceModel: &protocol.ReplaceModel{Config: *config, Model: files.Hashes}})
 	underSigned := protocol.SignedProposal{Proposal: entry.Proposal.Proposal, Signatures: entry.Proposal.Signatures[1:]}
 	frame := protocol.AppendFrame(nil, protocol.Encode(entry.Proposal))

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/internal/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -72,9 +73,9 @@ func BenchmarkQueries(b *testing.B) {
 					for b.Loop() {
 						ledger.manifests.Purge()
 						result, err := query.execute()
-						testchain.RequireCode(b, err, "")
+						testutil.RequireNoError(b, err)
 						body, err := json.Marshal(result)
-						testchain.RequireCode(b, err, "")
+						testutil.RequireNoError(b, err)
 						b.ReportMetric(float64(len(body)), "response-bytes")
 					}
 				})

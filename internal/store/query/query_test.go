@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"reflect"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -19,6 +18,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/store/mirror"
 	"github.com/ciderlane/fedledger/internal/store/peers"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/internal/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -29,17 +29,17 @@ const testUnitCount = pageLength + 5
 func openService(t testing.TB, source *testchain.Ledger, fs vfs.FS, directory string) *Service {
 	const blocksPerBatch = 1000
 	db, err := ledgerdb.Open(fs, directory, source.Network, nil)
-	testchain.RequireCode(t, err, "")
+	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { testchain.RequireCode(t, db.Close(), "") })
 	for results := range slices.Chunk(source.Results[1:], blocksPerBatch) {
 		batch := db.NewBatch()
 		for _, result := range results {
 			batch.AppendBlock(result, &source.Blocks[result.Block.Header.Height].Certificate)
 		}
-		testchain.RequireCode(t, batch.Commit(), "")
+		testutil.RequireNoError(t, batch.Commit())
 	}
 	follower, err := mirror.New(mirror.Options{Network: source.Network, DB: db, Key: source.StoreKeys[0], Now: time.Now})
-	testchain.RequireCode(t, err, "")
+	testutil.RequireNoError(t, err)
 	return NewService(follower, time.Now)
 }
 
@@ -52,13 +52,6 @@ func newOpenRound() *testchain.Ledger {
 	source := testchain.NewLedger(testchain.NewFixture(testchain.Options{UnitCount: testUnitCount}))
 	source.AppendNext()
 	return source
-}
-
-func requireEqual(t *testing.T, description string, actual, expected any) {
-	t.Helper()
-	if !reflect.DeepEqual(actual, expected) {
-		t.Fatalf("%s is %+v, expected %+v", description, actual, expected)
-	}
 }
 
 func TestRoundListsUnitsByFilterInEveryPhase(t *testing.T) {
@@ -81,16 +74,16 @@ func TestRoundListsUnitsByFilterInEveryPhase(t *testing.T) {
 			var actual []protocol.Unit
 			for _, offset := range []uint64{0, pageLength, math.MaxUint64} {
 				details, err := ledger.DescribeRound(1, filter, offset)
-				testchain.RequireCode(t, err, "")
-				requireEqual(t, "presence of the summary", details.Summary != nil, step.phase == "finished")
-				requireEqual(t, "total", details.Manifest.Units.Total, len(expected))
-				requireEqual(t, "assessment", details.Manifest.Bounds[0].Assessment, protocol.BoundTooLoose)
+				testutil.RequireNoError(t, err)
+				testutil.RequireEqual(t, "presence of the summary", details.Summary != nil, step.phase == "finished")
+				testutil.RequireEqual(t, "total", details.Manifest.Units.Total, len(expected))
+				testutil.RequireEqual(t, "assessment", details.Manifest.Bounds[0].Assessment, protocol.BoundTooLoose)
 				for _, item := range details.Manifest.Units.Items {
-					requireEqual(t, "presence of the exclusion", item.Exclusion != nil, item.Unit == units[3])
+					testutil.RequireEqual(t, "presence of the exclusion", item.Exclusion != nil, item.Unit == units[3])
 					actual = append(actual, item.Unit)
 				}
 			}
-			requireEqual(t, fmt.Sprintf("list of %s units in phase %s", filter, step.phase), actual, expected)
+			testutil.RequireEqual(t, fmt.Sprintf("list of %s units in phase %s", filter, step.phase), actual, expected)
 		}
 	}
 }
@@ -99,8 +92,8 @@ func TestSkippedRoundHasNoManifest(t *testing.T) {
 	source := newOpenRound()
 	source.Append(source.Chain.GetSnapshot().State.Round.Deadline.Add(35_000))
 	details, err := openLedger(t, source).DescribeRound(3, FilterAll, 0)
-	testchain.RequireCode(t, err, "")
-	requireEqual(t, "round 3", details, &RoundDetails{Summary: &source.Results[2].Summaries[1]})
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "round 3", details, &RoundDetails{Summary: &source.Results[2].Summaries[1]})
 }
 
 func TestHistoriesAreCompleteAcrossPages(t *testing.T) {
@@ -115,30 +108,30 @@ func TestHistoriesAreCompleteAcrossPages(t *testing.T) {
 	expectedRound := uint64(roundCount + 1)
 	for hasOlderUpdates := true; hasOlderUpdates; {
 		details, err := ledger.DescribeUnit(key, expectedRound+1)
-		testchain.RequireCode(t, err, "")
+		testutil.RequireNoError(t, err)
 		for _, update := range details.Updates {
-			requireEqual(t, "blob", update.Update.Blob, protocol.HashValue([]any{expectedRound, key}))
-			requireEqual(t, "presence of the summary", update.Summary != nil, expectedRound <= roundCount)
+			testutil.RequireEqual(t, "blob", update.Update.Blob, protocol.HashValue([]any{expectedRound, key}))
+			testutil.RequireEqual(t, "presence of the summary", update.Summary != nil, expectedRound <= roundCount)
 			expectedRound--
 		}
 		hasOlderUpdates = details.HasOlderUpdates
 	}
-	requireEqual(t, "number of unlisted updates", expectedRound, uint64(0))
+	testutil.RequireEqual(t, "number of unlisted updates", expectedRound, uint64(0))
 
 	expectedRound = roundCount
 	for _, offset := range []uint64{0, pageLength, math.MaxUint64} {
 		page, err := ledger.ListSummaries(offset)
-		testchain.RequireCode(t, err, "")
+		testutil.RequireNoError(t, err)
 		for _, summary := range page.Items {
-			requireEqual(t, "round", summary.Round, expectedRound)
+			testutil.RequireEqual(t, "round", summary.Round, expectedRound)
 			expectedRound--
 		}
 	}
-	requireEqual(t, "number of unlisted rounds", expectedRound, uint64(0))
+	testutil.RequireEqual(t, "number of unlisted rounds", expectedRound, uint64(0))
 
 	series, err := ledger.SampleSeries(2)
-	testchain.RequireCode(t, err, "")
-	requireEqual(t, "rounds of the series", []uint64{series.Points[0].Round, series.Points[1].Round}, []uint64{roundCount - 1, roundCount})
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "rounds of the series", []uint64{series.Points[0].Round, series.Points[1].Round}, []uint64{roundCount - 1, roundCount})
 }
 
 func TestSeriesIsBoundedAndCoversItsRange(t *testing.T) {
@@ -176,20 +169,20 @@ func TestSearchAndBlocksFollowGovernance(t *testing.T) {
 		"stop-1":                 {revoked, EnrollmentRevoked}, // It precedes stop-10 to stop-19.
 	} {
 		result, err := ledger.Search(text, 0)
-		testchain.RequireCode(t, err, "")
-		requireEqual(t, "first match of "+text, result.Units.Items[0], expected)
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "first match of "+text, result.Units.Items[0], expected)
 	}
 	for text, expected := range map[string][2]bool{"0": {false, true}, "2": {true, true}, "7": {false, true}, "8": {false, false}} {
 		result, err := ledger.Search(text, 0)
-		testchain.RequireCode(t, err, "")
-		requireEqual(t, "presence of round and block "+text, [2]bool{result.Round != nil, result.Height != nil}, expected)
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "presence of round and block "+text, [2]bool{result.Round != nil, result.Height != nil}, expected)
 	}
 	for height, result := range source.Results {
 		details, err := ledger.DescribeBlock(uint64(height), 0)
-		testchain.RequireCode(t, err, "")
-		requireEqual(t, "hash", details.Hash, result.Snapshot.BlockHash)
-		requireEqual(t, "number of entries", len(details.Entries.Items), len(result.Block.Entries))
-		requireEqual(t, "replacement of the signer", details.DepotNames[0] == "replacement", height == 7)
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "hash", details.Hash, result.Snapshot.BlockHash)
+		testutil.RequireEqual(t, "number of entries", len(details.Entries.Items), len(result.Block.Entries))
+		testutil.RequireEqual(t, "replacement of the signer", details.DepotNames[0] == "replacement", height == 7)
 	}
 }
 
@@ -237,7 +230,7 @@ func TestReadersShareOneHealthRequestPerStore(t *testing.T) {
 	collector.expiryTime = collector.expiryTime.Add(time.Hour)
 	depots := collector.ListDepots()
 	for depotIndex, expected := range []httpapi.Health{httpapi.HealthOK, httpapi.HealthUnreachable, httpapi.HealthInvalid} {
-		requireEqual(t, "health", depots[depotIndex].Stores[0].Health, expected)
+		testutil.RequireEqual(t, "health", depots[depotIndex].Stores[0].Health, expected)
 	}
-	requireEqual(t, "number of requests", int(requestCount.Load()), protocol.DepotCount)
+	testutil.RequireEqual(t, "number of requests", int(requestCount.Load()), protocol.DepotCount)
 }

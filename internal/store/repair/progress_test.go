@@ -9,6 +9,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/blobfiles"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -30,7 +31,7 @@ func TestProgressRejectsCorruptionAndUnknownVersions(t *testing.T) {
 	state := newProgress()
 	data := encodeProgress(&state)
 	_, err := decodeProgress(data)
-	testchain.RequireCode(t, err, "")
+	testutil.RequireNoError(t, err)
 	for index := range data {
 		corrupt := slices.Clone(data)
 		corrupt[index] ^= 2
@@ -70,7 +71,7 @@ func TestEachRetainedRoundIsCheckedOnceNewestFirst(t *testing.T) {
 			t.Fatalf("checked rounds are %v, expected %v", actual, step.expected)
 		}
 		restarted, err := decodeProgress(encodeProgress(&state))
-		testchain.RequireCode(t, err, "")
+		testutil.RequireNoError(t, err)
 		state = *restarted
 	}
 }

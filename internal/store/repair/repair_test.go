@@ -11,8 +11,8 @@ import (
 	"github.com/ciderlane/fedledger/internal/httpapi"
 	"github.com/ciderlane/fedledger/internal/store/peers"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
-	"github.com/ciderlane/fedledger/internal/testing/testfeed"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/internal/vfs"
 	"github.com/ciderlane/fedledger/protocol"
@@ -48,7 +48,7 @@ func waitForPlacement(t *testing.T, cluster *teststores.Cluster, depots protocol
 	for _, blob := range blobs {
 		for _, node := range cluster.ListNodes(depots & blob.Holders) {
 			isResponsible := cluster.RankNodes(node.DepotIndex, blob)[0] == node
-			testfeed.WaitUntil(t, fmt.Sprintf("presence of a blob of round %d at %s is %t", blob.Key.Round, node.Store.Address, isResponsible),
+			testutil.WaitUntil(t, fmt.Sprintf("presence of a blob of round %d at %s is %t", blob.Key.Round, node.Store.Address, isResponsible),
 				func() bool { return node.HasBlob(blob) == isResponsible })
 		}
 	}
@@ -57,7 +57,7 @@ func waitForPlacement(t *testing.T, cluster *teststores.Cluster, depots protocol
 func waitForModelFiles(t *testing.T, node *teststores.Node, expectedCount int, models ...protocol.ModelHashes) {
 	t.Helper()
 	for _, model := range models {
-		testfeed.WaitUntil(t, fmt.Sprintf("%s has %d files of model %s", node.Store.Address, expectedCount, model.Model),
+		testutil.WaitUntil(t, fmt.Sprintf("%s has %d files of model %s", node.Store.Address, expectedCount, model.Model),
 			func() bool { return node.CountModelFiles(model) == expectedCount })
 	}
 }
@@ -65,9 +65,9 @@ func waitForModelFiles(t *testing.T, node *teststores.Node, expectedCount int, m
 func corruptFile(t *testing.T, node *teststores.Node, path string) {
 	t.Helper()
 	data, err := vfs.ReadFile(node.FS, path)
-	testchain.RequireCode(t, err, "")
+	testutil.RequireNoError(t, err)
 	data[len(data)/2] ^= 1
-	testchain.RequireCode(t, vfs.WriteFileAtomic(node.FS, path, data), "")
+	testutil.RequireNoError(t, vfs.WriteFileAtomic(node.FS, path, data))
 }
 
 func getBlobPath(blob teststores.Blob) string {
@@ -94,7 +94,7 @@ func TestOnlyUncommittedBlobsAreDeletedAfterTheCutoff(t *testing.T) {
 		if node.Daemon == nil {
 			node.Start() // It sees the three cutoffs while it catches up.
 		}
-		testfeed.WaitUntil(t, "the uncommitted blobs are deleted", func() bool { return !slices.ContainsFunc(uncommitted, node.HasBlob) })
+		testutil.WaitUntil(t, "the uncommitted blobs are deleted", func() bool { return !slices.ContainsFunc(uncommitted, node.HasBlob) })
 		for _, blob := range slices.Concat(committed, open) {
 			if !node.HasBlob(blob) {
 				t.Errorf("depot %d deleted the blob of unit %s in round %d", node.DepotIndex, blob.Key.Unit, blob.Key.Round)
@@ -117,7 +117,7 @@ func TestWipedStoreRegainsItsBlobsAndModels(t *testing.T) {
 	laterBlobs, _ := runRounds(cluster, 1)
 	waitForPlacement(t, cluster, 0b100, append(blobs, laterBlobs...))
 	waitForModelFiles(t, node, 3, append(models, initialModel)...)
-	testfeed.WaitUntil(t, "no blob is missing", func() bool { return node.Daemon.GetStatus().MissingBlobCount == 0 })
+	testutil.WaitUntil(t, "no blob is missing", func() bool { return node.Daemon.GetStatus().MissingBlobCount == 0 })
 }
 
 func TestMissingBlobsAreReportedAndFetchedWhenAHolderReturns(t *testing.T) {
@@ -125,9 +125,9 @@ func TestMissingBlobsAreReportedAndFetchedWhenAHolderReturns(t *testing.T) {
 	blobs := cluster.RunRound(cluster.NewBlobs(30, testchain.FirstQuorum))
 	cluster.StopDepots(testchain.FirstQuorum)
 	node := cluster.Nodes[0]
-	testchain.RequireCode(t, node.FS.RemoveAll(teststores.BlobDirectory), "")
+	testutil.RequireNoError(t, node.FS.RemoveAll(teststores.BlobDirectory))
 	node.Start()
-	testfeed.WaitUntil(t, "the status shows the missing blobs", func() bool {
+	testutil.WaitUntil(t, "the status shows the missing blobs", func() bool {
 		status := node.Daemon.GetStatus()
 		return status.MissingBlobCount == 30 && status.IsCatchingUp && node.GetMetric("fedledger_repair_under_replicated_blobs", "") == 30
 	})
@@ -144,7 +144,7 @@ func TestScrubbingReplacesCorruptAndDeletedFiles(t *testing.T) {
 	corruptFile(t, node, getBlobPath(blobs[0]))
 	corruptFile(t, node, teststores.GetModelPath(models[0].Optimizer))
 	corruptFile(t, node, teststores.GetModelPath(models[2].Quantized))
-	testchain.RequireCode(t, node.FS.RemoveAll(teststores.BlobDirectory+"/2"), "")
+	testutil.RequireNoError(t, node.FS.RemoveAll(teststores.BlobDirectory+"/2"))
 	waitForPlacement(t, cluster, 0b1, blobs)
 	waitForModelFiles(t, node, 3, models...)
 }
@@ -155,14 +155,14 @@ func TestDamageFoundWhileServingIsRepaired(t *testing.T) {
 	node := cluster.Nodes[0]
 	corruptFile(t, node, getBlobPath(blobs[0]))
 	corruptFile(t, node, teststores.GetModelPath(models[0].Model))
-	testchain.RequireCode(t, node.OpenBlobs().DeleteBlob(blobs[21].Key), "")
+	testutil.RequireNoError(t, node.OpenBlobs().DeleteBlob(blobs[21].Key))
 	for _, blob := range []teststores.Blob{blobs[0], blobs[21]} {
-		testfeed.WaitUntil(t, "the store serves and holds the blob", func() bool {
+		testutil.WaitUntil(t, "the store serves and holds the blob", func() bool {
 			actual, _ := node.Send(transport.Request{Path: httpapi.FormatBlobPath(blob.Key.Round, blob.Key.Unit)})
 			return bytes.Equal(actual, blob.Data) && node.HasBlob(blob)
 		})
 	}
-	testfeed.WaitUntil(t, "the store serves the model", func() bool {
+	testutil.WaitUntil(t, "the store serves the model", func() bool {
 		actual, _ := node.Send(transport.Request{Path: httpapi.FormatModelPath(models[0].Model)})
 		return protocol.HashBytes(actual) == models[0].Model
 	})
@@ -187,12 +187,12 @@ func TestReplicasOfLostHoldersAreRebuilt(t *testing.T) {
 	}
 	cluster.Nodes[1].Start()
 	for _, blob := range blobs {
-		testfeed.WaitUntil(t, "the five honest depots hold the blob", func() bool {
+		testutil.WaitUntil(t, "the five honest depots hold the blob", func() bool {
 			return !slices.ContainsFunc(cluster.Nodes[2:], func(node *teststores.Node) bool { return !node.HasBlob(blob) })
 		})
 	}
 	cluster.Nodes[0].Start()
-	testfeed.WaitUntil(t, "only the lying store counts as lost", func() bool {
+	testutil.WaitUntil(t, "only the lying store counts as lost", func() bool {
 		return cluster.Nodes[2].GetMetric("fedledger_repair_lost_stores", "") == 1
 	})
 }

@@ -10,8 +10,8 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/httpapi"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
-	"github.com/ciderlane/fedledger/internal/testing/testfeed"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/internal/vfs"
 	"github.com/ciderlane/fedledger/protocol"
@@ -20,7 +20,7 @@ import (
 // waitForBlobsFrom waits until node has no blob before firstRound, and checks that it has all later ones.
 func waitForBlobsFrom(t *testing.T, node *teststores.Node, blobs []teststores.Blob, firstRound uint64) {
 	t.Helper()
-	testfeed.WaitUntil(t, "the expired blobs are deleted", func() bool {
+	testutil.WaitUntil(t, "the expired blobs are deleted", func() bool {
 		return !slices.ContainsFunc(blobs, func(blob teststores.Blob) bool { return blob.Key.Round < firstRound && node.HasBlob(blob) })
 	})
 	for _, blob := range blobs {
@@ -35,7 +35,7 @@ func waitForScrubbing(t *testing.T, node *teststores.Node) {
 	t.Helper()
 	const name = "fedledger_repair_scrubbing_passes_total"
 	passCount := node.GetMetric(name, "")
-	testfeed.WaitUntil(t, "the store has scrubbed twice", func() bool { return node.GetMetric(name, "") >= passCount+2 })
+	testutil.WaitUntil(t, "the store has scrubbed twice", func() bool { return node.GetMetric(name, "") >= passCount+2 })
 }
 
 func TestRetentionAfterFiveRounds(t *testing.T) {

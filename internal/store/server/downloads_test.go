@@ -9,13 +9,14 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
 func occupyDownloadSlots(t *testing.T, queue *DownloadQueue) (releases []func()) {
 	for index := range downloadSlotCount {
 		release, err := queue.Acquire(t.Context(), DownloadPriority(index)%(PriorityAudit+1))
-		testchain.RequireCode(t, err, "")
+		testutil.RequireNoError(t, err)
 		releases = append(releases, release)
 	}
 	return releases

@@ -16,6 +16,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/store/mirror"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testfeed"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/internal/vfs"
 	"github.com/ciderlane/fedledger/protocol"
@@ -37,8 +38,8 @@ func newLedgerFixture(t testing.TB) *ledgerFixture {
 	f.StartValidators(protocol.AllDepots)
 	f.mirror = f.NewMirror(vfs.NewCrashableMem())
 	submitter := mirror.NewSubmitter(f.mirror)
-	testfeed.RunUntilCleanup(t, f.mirror.Run)
-	testfeed.RunUntilCleanup(t, submitter.Run)
+	testutil.RunUntilCleanup(t, f.mirror.Run)
+	testutil.RunUntilCleanup(t, submitter.Run)
 	NewLedgerHandlers(f.mirror, submitter).RegisterRoutes(f.mux)
 	f.AppendNext()
 	f.AppendNext(f.SignDepotReplacement(6, "replacement"))
@@ -64,14 +65,14 @@ func (f *ledgerFixture) checkResponse(t *testing.T, path, cacheControl string, e
 
 func (f *ledgerFixture) proveConsistency(t *testing.T, oldSize, newSize uint64) []protocol.Hash {
 	proof, err := checkpoint.ProveConsistency(oldSize, newSize, &f.Log)
-	testchain.RequireCode(t, err, "")
+	testutil.RequireNoError(t, err)
 	return proof
 }
 
 func TestLedgerResponsesMatchTheChain(t *testing.T) {
 	f := newLedgerFixture(t)
 	genesis, err := f.Ledger.Network.FormatFile()
-	testchain.RequireCode(t, err, "")
+	testutil.RequireNoError(t, err)
 	summary, snapshot := f.Results[ledgerChangeHeight].Summaries[0], f.Chain.GetSnapshot()
 	for path, expected := range map[string][]byte{
 		httpapi.PathGenesis:                        genesis,
@@ -101,7 +102,7 @@ func TestLedgerRefusesInvalidRequestsAndBlocksBeyondTheCheckpoint(t *testing.T) 
 	f := newLedgerFixture(t)
 	f.AppendRound(3)
 	f.PublishBlocks()
-	testfeed.WaitUntil(t, "round 4 is open", func() bool { return f.mirror.GetSnapshot().State.Round.Number == 4 })
+	testutil.WaitUntil(t, "round 4 is open", func() bool { return f.mirror.GetSnapshot().State.Round.Number == 4 })
 	for expected, paths := range map[protocol.ErrorCode][]string{
 		protocol.CodeNotYetAvailable: {
 			fmt.Sprint("/tile/entries/000.p/", f.size+1), httpapi.FormatHeaderProofPath(0, f.size+1),
@@ -157,7 +158,7 @@ func TestLedgerForwardsOnlyValidProposals(t *testing.T) {
 			t.Errorf("response is %q, expected code %q", response.Body, expected)
 		}
 	}
-	testfeed.WaitUntil(t, "a validator has the proposal", func() bool { return f.CountSubmissions(3, entry) > 0 })
+	testutil.WaitUntil(t, "a validator has the proposal", func() bool { return f.CountSubmissions(3, entry) > 0 })
 }
 
 func TestNewMirrorBootstrapsFromLedgerHandlersWithoutValidators(t *testing.T) {
@@ -175,8 +176,8 @@ func TestNewMirrorBootstrapsFromLedgerHandlersWithoutValidators(t *testing.T) {
 	isolated.StartServer(f.Ledger.Network.Genesis.Depots[0].Endpoints.Stores[0].Address,
 		transport.ServerOptions{Handler: f.mux, Key: testchain.DeriveKey("rotated", 0)})
 	follower := isolated.NewMirror(vfs.NewCrashableMem(), "http://corrupt.invalid")
-	testfeed.RunUntilCleanup(t, follower.Run)
-	testfeed.WaitUntil(t, "the new mirror has the head and the transition", func() bool {
+	testutil.RunUntilCleanup(t, follower.Run)
+	testutil.WaitUntil(t, "the new mirror has the head and the transition", func() bool {
 		return follower.GetHead().GetSize() == size && follower.GetDB().GetTransitionCheckpoint(ledgerChangeHeight+1) != nil
 	})
 }
@@ -229,6 +230,6 @@ func BenchmarkLedgerRoundOpening(b *testing.B) {
 		f.AppendRound(3)
 		b.StartTimer()
 		f.Publish()
-		testchain.RequireCode(b, polls.Wait(), "")
+		testutil.RequireNoError(b, polls.Wait())
 	}
 }

@@ -13,7 +13,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/ciderlane/fedledger/internal/checkpoint"
-	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -41,12 +41,12 @@ func (f *ledgerFixture) runFsck(t *testing.T, corruptPath string) error {
 	}))
 	defer server.Close()
 	rootURL, err := url.Parse(server.URL)
-	testchain.RequireCode(t, err, "")
+	testutil.RequireNoError(t, err)
 	fetcher, err := client.NewHTTPFetcher(rootURL, server.Client())
-	testchain.RequireCode(t, err, "")
+	testutil.RequireNoError(t, err)
 	networkID := f.Ledger.Network.ID
 	verifier, err := note.NewVerifier(checkpoint.FormatVerifierKey(networkID, f.ValidatorKeys[2].GetPublicKey()))
-	testchain.RequireCode(t, err, "")
+	testutil.RequireNoError(t, err)
 	return fsck.New(protocol.FormatLogOrigin(networkID), verifier, fetcher, hashEntryBundle, fsck.Opts{N: 8}).Check(t.Context())
 }
 
@@ -56,7 +56,7 @@ func TestTesseraVerifiesTheServedLog(t *testing.T) {
 		f.AppendNext()
 	}
 	f.PublishTo(f.mirror)
-	testchain.RequireCode(t, f.runFsck(t, ""), "")
+	testutil.RequireNoError(t, f.runFsck(t, ""))
 	for _, path := range []string{"/checkpoint", "/tile/entries/001", "/tile/0/000", "/tile/0/002.p/5", "/tile/1/000.p/2"} {
 		if f.runFsck(t, path) == nil {
 			t.Errorf("corrupt %s passed the check", path)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/store/replication"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -115,6 +116,6 @@ func TestLongBacklogRefusesNewUploadsButNotResumedOnes(t *testing.T) {
 		f.requireAdmitted(20)
 		f.setBacklog(0)
 		f.requestTickets(1, time.Second, false)
-		testchain.RequireCode(f.t, <-f.results[21], "")
+		testutil.RequireNoError(f.t, <-f.results[21])
 	})
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/checkpoint"
 	"github.com/ciderlane/fedledger/internal/consensus"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/internal/validator/engine"
 	"github.com/ciderlane/fedledger/internal/vfs"
 	"github.com/ciderlane/fedledger/protocol"
@@ -21,13 +22,6 @@ import (
 
 // colluders holds depots 5 and 6.
 const colluders protocol.DepotSet = 0b1100000
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // newTestNode returns the validator of depot 6 and a ledger in which round 1 is open.
 func newTestNode(t *testing.T, conditions Conditions) (*Node, *testchain.Ledger) {
@@ -53,7 +47,7 @@ func TestEquivocationSplitsHonestValidatorsBetweenTwoValidBlocks(t *testing.T) {
 		interceptor.InterceptSend(ledger.ValidatorKeys[depotIndex].GetPublicKey(), message, func(_ protocol.PublicKey, sent *engine.Message) {
 			proposal := sent.Consensus.Proposal
 			result, err := ledger.Chain.Verify(&proposal.Block, chain.VerifyEntrySignatures)
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 			if proposal.Signed.Vote.Block == result.Snapshot.BlockHash && verifier.IsVoteValid(ledger.ValidatorKeys[6].GetPublicKey(), &proposal.Signed) {
 				recipientCounts[result.Snapshot.BlockHash]++
 			}
@@ -67,8 +61,8 @@ func TestEquivocationSplitsHonestValidatorsBetweenTwoValidBlocks(t *testing.T) {
 func TestForgedHeadLacksOnlyHonestSignatures(t *testing.T) {
 	node, ledger := newTestNode(t, Conditions{Colluders: colluders})
 	head, err := (&store{Node: node}).forgeHead(ledger.GetHead(2).Last)
-	requireNoError(t, err)
-	requireNoError(t, checkpoint.VerifyHeaderProof(&head.Last, head.Checkpoint.Checkpoint))
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, checkpoint.VerifyHeaderProof(&head.Last, head.Checkpoint.Checkpoint))
 	keys, message := &ledger.Chain.GetSnapshot().Validators.Keys, head.Checkpoint.Checkpoint.BuildMessage(ledger.Network.ID)
 	testchain.RequireCode(t, head.Checkpoint.Signatures.Verify(keys, message, protocol.Quorum), protocol.CodeInvalidSignature)
 }
@@ -79,7 +73,7 @@ func TestOneWayPartitionDropsOneDirectionForGood(t *testing.T) {
 	dial := node.wrapDial(func(context.Context, string, string) (net.Conn, error) { return local, nil })
 	address := ledger.Network.Genesis.Depots[0].Endpoints.ValidatorAddress
 	connection, err := dial(t.Context(), "tcp", address)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	defer connection.Close()
 
 	node.SetConditions(Conditions{LostSends: protocol.DepotSet(0).Add(0)})
@@ -90,12 +84,12 @@ func TestOneWayPartitionDropsOneDirectionForGood(t *testing.T) {
 	}
 	go func() { _, _ = remote.Write([]byte{1}) }()
 	_, err = io.ReadFull(connection, make([]byte, 1))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	// Nothing reads remote, so a write that is not dropped fails at the deadline.
-	requireNoError(t, local.SetWriteDeadline(time.Now()))
+	testutil.RequireNoError(t, local.SetWriteDeadline(time.Now()))
 	for range 2 {
 		_, err = connection.Write([]byte{1})
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		node.SetConditions(Conditions{})
 	}
 }
@@ -103,12 +97,12 @@ func TestOneWayPartitionDropsOneDirectionForGood(t *testing.T) {
 func TestFullDiskAcceptsWritesAfterADeletion(t *testing.T) {
 	node, _ := newTestNode(t, Conditions{})
 	disk, directory := newLimitedDisk(node, vfs.Default), node.config.DataDirectory
-	requireNoError(t, vfs.WriteFileAtomic(disk, filepath.Join(directory, "old"), make([]byte, 100)))
+	testutil.RequireNoError(t, vfs.WriteFileAtomic(disk, filepath.Join(directory, "old"), make([]byte, 100)))
 	node.SetConditions(Conditions{DiskCapacity: new(uint64(100))})
 	if err := vfs.WriteFileAtomic(disk, filepath.Join(directory, "new"), []byte{1}); !vfs.IsNoSpaceError(err) {
 		t.Fatalf("write to a full disk returned %v, expected ENOSPC", err)
 	}
-	requireNoError(t, os.Remove(filepath.Join(directory, "old")))
+	testutil.RequireNoError(t, os.Remove(filepath.Join(directory, "old")))
 	disk.measurementTime = time.Time{}
-	requireNoError(t, vfs.WriteFileAtomic(disk, filepath.Join(directory, "new"), []byte{1}))
+	testutil.RequireNoError(t, vfs.WriteFileAtomic(disk, filepath.Join(directory, "new"), []byte{1}))
 }

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/chromedp/chromedp"
+
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
 
 // pageTimeout only ends a wait for a state that a page never reaches.
@@ -27,7 +29,7 @@ type browser struct {
 // violation of the content security policy. chromedp disables the sandbox only for root.
 func startBrowser(t *testing.T) *browser {
 	executablePath, err := exec.LookPath("chromium")
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	allocator, stopBrowser := chromedp.NewExecAllocator(newTestContext(t), append(chromedp.DefaultExecAllocatorOptions[:],
 		chromedp.ExecPath(executablePath), chromedp.DisableGPU, chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true))...)
 	ctx, closeTab := chromedp.NewContext(allocator)
@@ -52,13 +54,13 @@ func startBrowser(t *testing.T) *browser {
 
 func (b *browser) runActions(actions ...chromedp.Action[chromedp.Void]) {
 	b.t.Helper()
-	requireNoError(b.t, chromedp.Do(b.ctx, actions...))
+	testutil.RequireNoError(b.t, chromedp.Do(b.ctx, actions...))
 }
 
 func evaluateScript[T any](b *browser, format string, arguments ...any) T {
 	b.t.Helper()
 	result, err := chromedp.Run(b.ctx, chromedp.Evaluate[T](fmt.Sprintf(format, arguments...)))
-	requireNoError(b.t, err)
+	testutil.RequireNoError(b.t, err)
 	return result
 }
 

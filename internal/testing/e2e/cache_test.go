@@ -17,6 +17,7 @@ import (
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/devnet"
 	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
 
 var (
@@ -35,16 +36,16 @@ http {
 // startCache runs the shipped configuration in front of depot 0.
 func (n *operatedNetwork) startCache(site string) (address string) {
 	ports, err := devnet.ReservePorts(1)
-	requireNoError(n.t, err)
+	testutil.RequireNoError(n.t, err)
 	n.t.Cleanup(ports.Release)
 	address = fmt.Sprint("127.0.0.1:", ports.First)
 	origin := strings.TrimPrefix(n.plan.Layout.GetPlainURL(devnet.Node{Role: devnet.RoleStore}), "http://")
 	site = strings.NewReplacer("/var/cache/nginx/fedledger", "cache", "127.0.0.1:7702", origin, "listen 8080", "listen "+address).Replace(site)
 	configPath := filepath.Join(n.cluster.Directory, "nginx.conf")
-	requireNoError(n.t, os.WriteFile(configPath, fmt.Appendf(nil, nginxMainConfig, site), 0o600))
+	testutil.RequireNoError(n.t, os.WriteFile(configPath, fmt.Appendf(nil, nginxMainConfig, site), 0o600))
 	process, err := n.cluster.Start(devnet.ProcessSpec{Name: "nginx", Arguments: []string{"nginx", "-e", "stderr", "-p", n.cluster.Directory, "-c", configPath}})
-	requireNoError(n.t, err)
-	requireNoError(n.t, process.WaitUntilReady(n.ctx, func(ctx context.Context) bool {
+	testutil.RequireNoError(n.t, err)
+	testutil.RequireNoError(n.t, process.WaitUntilReady(n.ctx, func(ctx context.Context) bool {
 		_, err := fetchText(ctx, address, httpapi.PathHead)
 		return err == nil
 	}))
@@ -63,7 +64,7 @@ func TestExternalCacheAbsorbsCatchUpStorm(t *testing.T) {
 		for index := range cohort {
 			var err error
 			cohort[index], err = client.Open(n.genesis, options)
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 		}
 		n.catchUp(cohort)
 		units = append(units, cohort...)
@@ -71,7 +72,7 @@ func TestExternalCacheAbsorbsCatchUpStorm(t *testing.T) {
 	for range 3 {
 		n.finishRound()
 	}
-	requireNoError(t, os.Truncate("access.log", 0))
+	testutil.RequireNoError(t, os.Truncate("access.log", 0))
 	n.catchUp(units)
 
 	requestCounts, originCounts := map[string]int{}, map[string]int{}
@@ -108,5 +109,5 @@ func (n *operatedNetwork) catchUp(units []*client.Client) {
 			return err
 		})
 	}
-	requireNoError(n.t, group.Wait())
+	testutil.RequireNoError(n.t, group.Wait())
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/devnet"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -34,7 +35,7 @@ func TestRoundsStallWithThreeDepotsKilledAndResumeWhenOneReturns(t *testing.T) {
 	killTime := protocol.NewTimestamp(time.Now())
 	time.Sleep(2 * smallNetwork.period)
 	result, err := n.client.SyncAll(n.ctx)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	if header := result.View.Head.Last.Header; header.Time > killTime {
 		t.Fatalf("four depots committed block %d, proposed %d ms after the kill", header.Height, header.Time-killTime)
 	}
@@ -62,7 +63,7 @@ func TestNewValidatorsStartInAnyOrder(t *testing.T) {
 	for seed := range uint64(2) {
 		n := newNetwork(t, smallNetwork)
 		nodes := n.plan.Layout.ListNodes()
-		requireNoError(t, n.cluster.StartNodes(n.ctx, devnet.FilterNodes(nodes, devnet.RoleStore)...))
+		testutil.RequireNoError(t, n.cluster.StartNodes(n.ctx, devnet.FilterNodes(nodes, devnet.RoleStore)...))
 		order := rand.New(rand.NewPCG(seed, 0)).Perm(protocol.DepotCount)
 		for startedCount, depotIndex := range order {
 			switch startedCount {
@@ -71,7 +72,7 @@ func TestNewValidatorsStartInAnyOrder(t *testing.T) {
 			case protocol.Quorum:
 				n.waitForNewRound()
 			}
-			requireNoError(t, n.cluster.StartNodes(n.ctx, devnet.Node{Role: devnet.RoleValidator, DepotIndex: depotIndex}))
+			testutil.RequireNoError(t, n.cluster.StartNodes(n.ctx, devnet.Node{Role: devnet.RoleValidator, DepotIndex: depotIndex}))
 		}
 		// The remaining five include the two that started after the first block.
 		n.killDepots(order[:protocol.MaxFaultyDepots]...)

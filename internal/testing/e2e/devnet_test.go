@@ -14,6 +14,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/daemon"
 	"github.com/ciderlane/fedledger/internal/devnet"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
 
 // smallFleetFlags select two unit processes and 20 simulated units, of which one is
@@ -34,13 +35,13 @@ func startDevnet(t *testing.T, directory string, flags ...string) *devnetRun {
 	t.Cleanup(supervisor.StopAll)
 	arguments := append([]string{executable, "devnet", "--directory", directory}, flags...)
 	process, err := supervisor.Start(devnet.ProcessSpec{Name: "launcher", Arguments: arguments})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return &devnetRun{t, newTestContext(t), directory, filepath.Join(supervisor.Directory, "launcher.log"), process}
 }
 
 func (r *devnetRun) waitForOutput(pattern string) {
 	r.t.Helper()
-	requireNoError(r.t, r.process.WaitUntilReady(r.ctx, func(context.Context) bool {
+	testutil.RequireNoError(r.t, r.process.WaitUntilReady(r.ctx, func(context.Context) bool {
 		output, err := os.ReadFile(r.logPath)
 		return err == nil && regexp.MustCompile(pattern).Match(output)
 	}))
@@ -49,9 +50,9 @@ func (r *devnetRun) waitForOutput(pattern string) {
 func (r *devnetRun) readProcessID(pidPath string) int {
 	r.t.Helper()
 	text, err := os.ReadFile(pidPath)
-	requireNoError(r.t, err)
+	testutil.RequireNoError(r.t, err)
 	processID, err := strconv.Atoi(strings.TrimSpace(string(text)))
-	requireNoError(r.t, err)
+	testutil.RequireNoError(r.t, err)
 	return processID
 }
 
@@ -73,7 +74,7 @@ func TestDevnetSurvivesKilledChildAndResumesAfterKilledLauncher(t *testing.T) {
 	first.waitForOutput(`saved 22/22 .* excluded 1: stop-0 \(.* l2_bound\)`)
 	requireCommand(t, 1, "in use by another devnet", "devnet", "--directory", directory)
 
-	requireNoError(t, syscall.Kill(first.readProcessID(filepath.Join(directory, "depot-2", "store-0.pid")), syscall.SIGKILL))
+	testutil.RequireNoError(t, syscall.Kill(first.readProcessID(filepath.Join(directory, "depot-2", "store-0.pid")), syscall.SIGKILL))
 	first.waitForOutput(`(?s)depot-2/store-0 exited.*loss`)
 	requireCommand(t, 0, "", "sync", "--genesis", genesisPath, "--state", stateDirectory)
 	first.process.Kill()
@@ -86,12 +87,12 @@ func TestDevnetSurvivesKilledChildAndResumesAfterKilledLauncher(t *testing.T) {
 	requireCommand(t, 0, "", "audit", "--genesis", genesisPath)
 
 	second.process.Signal(syscall.SIGINT)
-	requireNoError(t, second.process.Wait(second.ctx))
+	testutil.RequireNoError(t, second.process.Wait(second.ctx))
 	if pidPaths, err := filepath.Glob(filepath.Join(directory, "*", "*.pid")); err != nil || len(pidPaths) > 0 {
 		t.Errorf("process ID files %q remain after SIGINT (%v)", pidPaths, err)
 	}
 	network, err := daemon.ReadNetwork(genesisPath)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	if connection, err := net.Dial("tcp", network.Genesis.Depots[0].Endpoints.ValidatorAddress); err == nil {
 		t.Errorf("%s still accepts connections after SIGINT (%v)", connection.RemoteAddr(), connection.Close())
 	}
@@ -104,6 +105,6 @@ func TestDevnetTrainsAndAuditsRequestedRounds(t *testing.T) {
 
 func TestDevnetRefusesDirectoryWithOtherFiles(t *testing.T) {
 	directory := t.TempDir()
-	requireNoError(t, os.WriteFile(filepath.Join(directory, "notes.txt"), nil, 0o600))
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, "notes.txt"), nil, 0o600))
 	requireCommand(t, 1, "holds notes.txt but no devnet", "devnet", "--directory", directory)
 }

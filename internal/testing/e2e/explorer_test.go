@@ -16,6 +16,7 @@ import (
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/devnet"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -48,13 +49,13 @@ func startExplorerNetwork(t *testing.T) *explorerFixture {
 		blob := n.buildBlob(round, n.unitKeys[0])
 		blob[0], blob[1] = 0xff, 0xff // The multiplier of the first chunk.
 		if _, err := n.client.Submit(n.ctx, n.unitKeys[0], client.NewUpdate(n.genesis.ID, n.unitKeys[0], round, blob, 1)); !errors.Is(err, client.ErrRoundClosed) {
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 			f.round, f.receipts = round.Number, n.submitUpdates(round, n.unitKeys[1:len(n.unitKeys)-1])
 		}
 	}
 	n.waitForNewRound()
 	summary, err := n.client.GetSummary(n.ctx, f.round)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	f.model = summary.Model.Model
 	return f
 }
@@ -105,7 +106,7 @@ func (f *explorerFixture) checkCommands(b *browser) {
 	}
 	// No unit reports in this round. Its command waits while it is open, and changes when it is void.
 	result, err := f.client.Sync(f.ctx)
-	requireNoError(b.t, err)
+	testutil.RequireNoError(b.t, err)
 	b.openPage(fmt.Sprint(f.url, "/"))
 	b.waitUntil(`document.querySelector(".progress a").hash !== "#/rounds/%d"`, result.View.GetRound().Number)
 	b.followLink("Round ")
@@ -122,7 +123,7 @@ func (f *explorerFixture) checkPhoneLayout(b *browser) {
 		_, err := chromedp.Call(b.ctx, emulation.SetEmulatedMedia, emulation.SetEmulatedMediaParams{
 			Features: []*emulation.MediaFeature{{Name: "prefers-color-scheme", Value: scheme}},
 		})
-		requireNoError(b.t, err)
+		testutil.RequireNoError(b.t, err)
 		b.openPage(f.url)
 		backgrounds[evaluateScript[string](b, "getComputedStyle(document.body).backgroundColor")] = true
 	}

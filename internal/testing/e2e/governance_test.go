@@ -14,6 +14,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/devnet"
 	"github.com/ciderlane/fedledger/internal/fleet"
 	"github.com/ciderlane/fedledger/internal/tensor"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -46,7 +47,7 @@ func (g *governanceTest) allocateAddress() string {
 func TestExternalGovernanceUnderLoad(t *testing.T) {
 	const sparePortCount = 16
 	ports, err := devnet.ReservePorts(sparePortCount)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	t.Cleanup(ports.Release)
 	// Every active unit is sampled.
 	options := networkOptions{unitCount: firstEnrolledUnit, sampleSize: 2000, minUpdates: 30, period: 6 * time.Second}
@@ -118,7 +119,7 @@ func (g *governanceTest) stopDepot(depotIndex int) {
 	for _, node := range g.listNodes([]int{depotIndex}) {
 		process := g.cluster.FindProcess(node.String())
 		process.Stop()
-		requireNoError(g.t, process.Wait(g.ctx))
+		testutil.RequireNoError(g.t, process.Wait(g.ctx))
 	}
 }
 
@@ -216,7 +217,7 @@ func (g *governanceTest) replaceDepot() {
 func (g *governanceTest) rotateServerKeys() {
 	endpoints := g.syncView().Roster[5].Endpoints
 	host, port, err := net.SplitHostPort(endpoints.ValidatorAddress)
-	requireNoError(g.t, err)
+	testutil.RequireNoError(g.t, err)
 	g.runCommand("depot init --name depot-5 --host %s --port %s --operator-key %s --directory rotated", host, port, g.runCommand("key show %s", getOperatorKeyPath(5)))
 	g.applyProposal("replace-depot depot-5 rotated/depot.json")
 	g.stopDepot(5)
@@ -246,7 +247,7 @@ func (g *governanceTest) recoverCorruptLedgers() {
 func (g *governanceTest) changeParameters() {
 	view := g.applyProposal("parameters --round-period 7s --min-round-duration 4s --min-updates 40 --momentum 0.5")
 	config, err := g.client.GetConfig(g.ctx, view.GetState().Config)
-	requireNoError(g.t, err)
+	testutil.RequireNoError(g.t, err)
 	requireEqual(g.t, "min_updates", 40, config.Parameters.MinUpdates)
 	requireEqual(g.t, "replay_window", 100, config.Parameters.ReplayWindow)
 	requireEqual(g.t, "round_period_ms", 7000, config.Parameters.RoundPeriod)
@@ -256,7 +257,7 @@ func (g *governanceTest) changeParameters() {
 func (g *governanceTest) requireBaseModel(firstRound uint64, expected protocol.Hash) {
 	for lastRound := g.finishRound(); firstRound <= lastRound; firstRound++ {
 		manifest, err := g.client.GetManifest(g.ctx, firstRound)
-		requireNoError(g.t, err)
+		testutil.RequireNoError(g.t, err)
 		if manifest.BaseModel.Model == expected {
 			return
 		}
@@ -267,7 +268,7 @@ func (g *governanceTest) requireBaseModel(firstRound uint64, expected protocol.H
 func (g *governanceTest) rollBackModel() {
 	currentRound := g.syncView().GetRound().Number
 	target, err := g.client.GetSummary(g.ctx, currentRound-5)
-	requireNoError(g.t, err)
+	testutil.RequireNoError(g.t, err)
 	g.applyProposal(fmt.Sprint("rollback ", target.Round))
 	g.requireBaseModel(currentRound, target.Model.Model)
 }
@@ -277,7 +278,7 @@ func (g *governanceTest) abandonRound() {
 	g.abandonedRound = g.lastRound
 	g.applyProposal(fmt.Sprint("abandon ", g.abandonedRound))
 	summary, err := g.client.GetSummary(g.ctx, g.abandonedRound)
-	requireNoError(g.t, err)
+	testutil.RequireNoError(g.t, err)
 	requireEqual(g.t, "reason", protocol.ReasonAbandoned, summary.Reason)
 }
 
@@ -287,7 +288,7 @@ func (g *governanceTest) replaceArchitecture(offlineName string) {
 	model := tensor.NewModel(&protocol.Schema{Tensors: []protocol.TensorSpec{
 		{Name: "wide.weight", DataType: protocol.DataTypeF32, Shape: []uint32{200, 200}},
 	}}).Encode()
-	requireNoError(g.t, os.WriteFile("wide.safetensors", model, 0o600))
+	testutil.RequireNoError(g.t, os.WriteFile("wide.safetensors", model, 0o600))
 	g.runCommand("model get --output crowding.safetensors")
 	replaceModel := func(path string) {
 		g.runCommand("proposal submit --wait --model %s %s", path, g.signProposal("replace-model "+path+" --l2-bound 0.04", g.operatorKeys...))
@@ -308,12 +309,12 @@ func (g *governanceTest) checkOutcomes(firstRound uint64) {
 	lastRound, manifests := g.finishRound(), map[uint64]*protocol.Manifest{}
 	for round := firstRound; round <= lastRound; round++ {
 		summary, err := g.client.GetSummary(g.ctx, round)
-		requireNoError(g.t, err)
+		testutil.RequireNoError(g.t, err)
 		if round != g.abandonedRound && (summary.Outcome != protocol.OutcomeAggregated || summary.IncludedCount != summary.CommittedCount) {
 			g.t.Errorf("round %d is %s %s with %d of %d updates included", round, summary.Outcome, summary.Reason, summary.IncludedCount, summary.CommittedCount)
 		}
 		manifests[round], err = g.client.GetManifest(g.ctx, round)
-		requireNoError(g.t, err)
+		testutil.RequireNoError(g.t, err)
 	}
 	counts := map[fleet.Outcome]int{}
 	for _, event := range g.listEvents() {
@@ -351,7 +352,7 @@ func (g *governanceTest) checkRetiredValidatorKey() {
 	killTime := protocol.NewTimestamp(time.Now())
 	time.Sleep(10 * time.Second) // Longer than a round and than the interval of empty blocks.
 	_, err := fetchText(g.ctx, g.plan.Layout.GetMonitoringAddress(devnet.Node{Role: devnet.RoleValidator, DepotIndex: replacedDepot}), daemon.PathHealth)
-	requireNoError(g.t, err)
+	testutil.RequireNoError(g.t, err)
 	if header := g.syncView().Head.Last.Header; header.Time > killTime {
 		g.t.Fatalf("block %d was proposed %d ms after only four current validators remained", header.Height, header.Time-killTime)
 	}

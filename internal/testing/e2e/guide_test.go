@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ciderlane/fedledger/internal/devnet"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/internal/trainer/sensor"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -38,7 +39,7 @@ func (m *guideMachine) runScript(ctx context.Context, t *testing.T, script strin
 	command.Dir, command.Env, command.SysProcAttr = m.directory, m.variables, &syscall.SysProcAttr{Setpgid: true}
 	output, err := command.CombinedOutput()
 	if strings.Contains(script, "nohup") && command.Process != nil {
-		t.Cleanup(func() { requireNoError(t, syscall.Kill(-command.Process.Pid, syscall.SIGKILL)) })
+		t.Cleanup(func() { testutil.RequireNoError(t, syscall.Kill(-command.Process.Pid, syscall.SIGKILL)) })
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w\n%s\n%s", m.roles[0], err, script, output)
@@ -66,7 +67,7 @@ func runProgram(t *testing.T, name string, arguments ...string) string {
 func listGuideMachines(t *testing.T) (machines []*guideMachine) {
 	const portsPerDepot, firstUnitCount, newUnitCount = 4, 3, 2
 	ports, err := devnet.ReservePorts(portsPerDepot * protocol.DepotCount)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	t.Cleanup(ports.Release)
 	release, exchange := buildRelease(t, runtime.GOARCH), t.TempDir()
 	addMachine := func(roles []string, variables ...string) *guideMachine {
@@ -90,7 +91,7 @@ func listGuideMachines(t *testing.T) (machines []*guideMachine) {
 		if unitIndex >= firstUnitCount {
 			roles = []string{"new-unit"}
 		}
-		requireNoError(t, os.WriteFile(sensorPath, sensor.GenerateSeries(fleetSeed, unitIndex).FormatCSV(), 0o600))
+		testutil.RequireNoError(t, os.WriteFile(sensorPath, sensor.GenerateSeries(fleetSeed, unitIndex).FormatCSV(), 0o600))
 		addMachine(roles, fmt.Sprint("SERIAL=", unitIndex), fmt.Sprint(`STOP=Café "Nord", $HOME; platform `, unitIndex), "SENSOR_FILE="+sensorPath)
 	}
 	return machines
@@ -113,7 +114,7 @@ func TestExternalDeploymentGuide(t *testing.T) {
 				group.Go(func() error { return machine.runScript(ctx, t, script) })
 			}
 		}
-		requireNoError(t, group.Wait())
+		testutil.RequireNoError(t, group.Wait())
 		if machineCount == 0 && !strings.HasSuffix(block[1], " with systemd") {
 			t.Fatalf("no machine has one of the roles %q", roles)
 		}

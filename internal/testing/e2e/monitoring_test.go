@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/ciderlane/fedledger/internal/daemon"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/internal/transport"
 )
 
@@ -17,7 +18,7 @@ const repositoryRoot = "../../.."
 func readRepositoryFile(t *testing.T, path string) string {
 	t.Helper()
 	data, err := os.ReadFile(filepath.Join(repositoryRoot, path))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return string(data)
 }
 
@@ -33,7 +34,7 @@ func (n *testNetwork) fetchMetrics() string {
 	var metrics strings.Builder
 	for _, node := range n.plan.Layout.ListNodes() {
 		text, err := fetchText(n.ctx, n.plan.Layout.GetMonitoringAddress(node), daemon.PathMetrics)
-		requireNoError(n.t, err)
+		testutil.RequireNoError(n.t, err)
 		metrics.WriteString(text)
 	}
 	return metrics.String()

@@ -19,6 +19,7 @@ import (
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/devnet"
 	"github.com/ciderlane/fedledger/internal/fleet"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/internal/trainer/crowding"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -46,13 +47,6 @@ func TestMain(m *testing.M) {
 	}
 	if err = errors.Join(err, os.RemoveAll(directory)); err != nil {
 		log.Fatalf("%v\n%s", err, output)
-	}
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
 	}
 }
 
@@ -91,7 +85,7 @@ type testNetwork struct {
 func newNetwork(t *testing.T, options networkOptions) *testNetwork {
 	t.Helper()
 	ports, err := devnet.ReservePorts(devnet.CountPorts(1))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	t.Cleanup(ports.Release)
 	parameters := devnet.NewShortRoundParameters(options.period, []protocol.Float32{protocol.NewFloat32(cmp.Or(options.l2Bound, crowding.DefaultL2Bound))})
 	parameters.SampleSize, parameters.MinUpdates = uint32(options.sampleSize), uint32(options.minUpdates)
@@ -111,13 +105,13 @@ func newNetwork(t *testing.T, options networkOptions) *testNetwork {
 		n.plan.Units[position].Name = name
 	}
 	n.genesis, err = n.plan.BuildNetwork()
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	n.cluster = devnet.NewCluster(t.TempDir(), n.plan.Layout, executable)
 	n.cluster.OnExit = func(process *devnet.Process) { log.Print(process.DescribeExit()) }
 	t.Cleanup(n.cluster.StopAll)
-	requireNoError(t, n.plan.WriteFiles(n.cluster.Directory, n.genesis, n.plan.Layout.ListNodes()))
+	testutil.RequireNoError(t, n.plan.WriteFiles(n.cluster.Directory, n.genesis, n.plan.Layout.ListNodes()))
 	n.client, err = client.Open(n.genesis, client.Options{SignatureCache: &client.SignatureCache{}})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	t.Cleanup(n.client.CloseIdleConnections)
 	return n
 }
@@ -137,7 +131,7 @@ func (n *testNetwork) listNodes(depotIndexes []int) []devnet.Node {
 
 func (n *testNetwork) startDepots(depotIndexes ...int) {
 	n.t.Helper()
-	requireNoError(n.t, n.cluster.StartNodes(n.ctx, n.listNodes(depotIndexes)...))
+	testutil.RequireNoError(n.t, n.cluster.StartNodes(n.ctx, n.listNodes(depotIndexes)...))
 }
 
 func (n *testNetwork) killDepots(depotIndexes ...int) {
@@ -150,7 +144,7 @@ func (n *testNetwork) killDepots(depotIndexes ...int) {
 func (n *testNetwork) waitForNewRound() *protocol.Round {
 	n.t.Helper()
 	result, err := n.client.WaitForRound(n.ctx, n.lastRound)
-	requireNoError(n.t, err)
+	testutil.RequireNoError(n.t, err)
 	n.lastRound = result.View.GetRound().Number
 	return result.View.GetRound()
 }
@@ -178,7 +172,7 @@ func (n *testNetwork) submitUpdates(round *protocol.Round, keys []*protocol.Priv
 			return err
 		})
 	}
-	requireNoError(n.t, group.Wait())
+	testutil.RequireNoError(n.t, group.Wait())
 	return slices.DeleteFunc(receipts, func(receipt *protocol.Receipt) bool { return receipt == nil })
 }
 
@@ -200,11 +194,11 @@ func (n *testNetwork) saveUpdates(keys []*protocol.PrivateKey) (*protocol.Round,
 func (n *testNetwork) checkOutcome(round *protocol.Round, receipts []*protocol.Receipt) *protocol.Summary {
 	n.t.Helper()
 	_, err := n.client.WaitForRound(n.ctx, round.Number)
-	requireNoError(n.t, err)
+	testutil.RequireNoError(n.t, err)
 	summary, err := n.client.GetSummary(n.ctx, round.Number)
-	requireNoError(n.t, err)
+	testutil.RequireNoError(n.t, err)
 	manifest, err := n.client.GetManifest(n.ctx, round.Number)
-	requireNoError(n.t, err)
+	testutil.RequireNoError(n.t, err)
 	if len(manifest.Updates) != len(receipts) || len(manifest.Exclusions) != 0 {
 		n.t.Fatalf("round %d has %d updates and %d exclusions, expected %d and 0", round.Number, len(manifest.Updates), len(manifest.Exclusions), len(receipts))
 	}
@@ -228,7 +222,7 @@ func (n *testNetwork) checkOutcome(round *protocol.Round, receipts []*protocol.R
 func (n *testNetwork) requireAudit() {
 	n.t.Helper()
 	report, err := audit.Run(n.ctx, n.client, audit.Options{})
-	requireNoError(n.t, err)
+	testutil.RequireNoError(n.t, err)
 	if report.BlobCount == 0 {
 		n.t.Fatal("the audit verified no blob")
 	}

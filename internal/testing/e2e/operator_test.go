@@ -20,6 +20,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/devnet"
 	"github.com/ciderlane/fedledger/internal/fleet"
 	"github.com/ciderlane/fedledger/internal/keyfile"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/internal/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/unit"
 )
@@ -98,7 +99,7 @@ func (n *operatedNetwork) applyProposal(action string, keyPaths ...string) *clie
 func (n *operatedNetwork) syncView() *client.View {
 	n.t.Helper()
 	result, err := n.client.SyncAll(n.ctx)
-	requireNoError(n.t, err)
+	testutil.RequireNoError(n.t, err)
 	return result.View
 }
 
@@ -115,13 +116,13 @@ func (n *operatedNetwork) finishRound() uint64 {
 func (n *operatedNetwork) startDaemon(role, name string) *devnet.Process {
 	n.t.Helper()
 	process, err := n.cluster.Start(devnet.ProcessSpec{Name: name, Arguments: []string{executable, role, "--config", name + ".toml"}})
-	requireNoError(n.t, err)
+	testutil.RequireNoError(n.t, err)
 	return process
 }
 
 func (n *operatedNetwork) waitUntilReady(name, monitoringAddress string) {
 	n.t.Helper()
-	requireNoError(n.t, n.cluster.FindProcess(name).WaitUntilReady(n.ctx, func(ctx context.Context) bool {
+	testutil.RequireNoError(n.t, n.cluster.FindProcess(name).WaitUntilReady(n.ctx, func(ctx context.Context) bool {
 		_, err := fetchText(ctx, monitoringAddress, daemon.PathReadiness)
 		return err == nil
 	}))
@@ -130,9 +131,9 @@ func (n *operatedNetwork) waitUntilReady(name, monitoringAddress string) {
 // editConfig writes the file at sourcePath, after change, to targetPath.
 func editConfig[Settings config.File](t *testing.T, settings Settings, sourcePath, targetPath string, change func(Settings)) {
 	t.Helper()
-	requireNoError(t, config.Load(sourcePath, settings))
+	testutil.RequireNoError(t, config.Load(sourcePath, settings))
 	change(settings)
-	requireNoError(t, config.Write(targetPath, settings))
+	testutil.RequireNoError(t, config.Write(targetPath, settings))
 }
 
 // startFleet simulates the units from firstUnit until the returned function is called.
@@ -169,16 +170,16 @@ func (n *operatedNetwork) writeUnitList(path string, firstUnit, unitCount int) {
 	for unitIndex := firstUnit; unitIndex < firstUnit+unitCount; unitIndex++ {
 		rows = append(rows, fmt.Sprintf("%s,stop-%d", fleet.DeriveKey(fleetSeed, unitIndex).GetPublicKey(), unitIndex))
 	}
-	requireNoError(n.t, os.WriteFile(path, []byte(strings.Join(rows, "\n")), 0o600))
+	testutil.RequireNoError(n.t, os.WriteFile(path, []byte(strings.Join(rows, "\n")), 0o600))
 }
 
 // writeUnitFiles prepares a unit daemon with the key of a simulated unit, and returns its name.
 func (n *operatedNetwork) writeUnitFiles(unitIndex int) string {
 	directory, settings := fmt.Sprint("unit-", unitIndex), config.NewUnit()
 	settings.GenesisFile, settings.DataFile = filepath.Join("..", devnet.GenesisFileName), "sensor.csv"
-	requireNoError(n.t, keyfile.Write(filepath.Join(directory, settings.DataDirectory, unit.KeyFileName), fleet.DeriveKey(fleetSeed, unitIndex)))
-	requireNoError(n.t, os.WriteFile(filepath.Join(directory, settings.DataFile), sensor.GenerateSeries(fleetSeed, unitIndex).FormatCSV(), 0o600))
-	requireNoError(n.t, config.Write(filepath.Join(directory, "unit.toml"), settings))
+	testutil.RequireNoError(n.t, keyfile.Write(filepath.Join(directory, settings.DataDirectory, unit.KeyFileName), fleet.DeriveKey(fleetSeed, unitIndex)))
+	testutil.RequireNoError(n.t, os.WriteFile(filepath.Join(directory, settings.DataFile), sensor.GenerateSeries(fleetSeed, unitIndex).FormatCSV(), 0o600))
+	testutil.RequireNoError(n.t, config.Write(filepath.Join(directory, "unit.toml"), settings))
 	return filepath.Join(directory, "unit")
 }
 
@@ -187,7 +188,7 @@ func (n *operatedNetwork) waitForLog(name, text string) {
 	n.t.Helper()
 	countMatches := func() int {
 		log, err := os.ReadFile(name + ".log")
-		requireNoError(n.t, err)
+		testutil.RequireNoError(n.t, err)
 		return strings.Count(string(log), text)
 	}
 	previousCount := countMatches()
@@ -201,11 +202,11 @@ func (n *operatedNetwork) waitForLog(name, text string) {
 // searchLogs returns the lines that match pattern in the logs of all daemons.
 func (n *operatedNetwork) searchLogs(pattern string) (lines []string) {
 	paths, err := filepath.Glob("*/*.log")
-	requireNoError(n.t, err)
+	testutil.RequireNoError(n.t, err)
 	expression := regexp.MustCompile(`.*(?:` + pattern + `).*`)
 	for _, path := range paths {
 		log, err := os.ReadFile(path)
-		requireNoError(n.t, err)
+		testutil.RequireNoError(n.t, err)
 		for _, line := range expression.FindAllString(string(log), -1) {
 			lines = append(lines, path+": "+line)
 		}

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
 
 func requireText(t *testing.T, output, expected string) {
@@ -23,7 +25,7 @@ func requireText(t *testing.T, output, expected string) {
 func installArchive(t *testing.T, release, architecture string) (prefix, version string) {
 	t.Helper()
 	paths, err := filepath.Glob(filepath.Join(release, "fedledger_v*_linux_"+architecture+".tar.gz"))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	requireEqual(t, "archives for "+architecture, 1, len(paths))
 	prefix = t.TempDir()
 	runProgram(t, "tar", "-xzf", paths[0], "-C", prefix)
@@ -44,9 +46,9 @@ func TestExternalReleaseArchives(t *testing.T) {
 		prefix, version := installArchive(t, release, architecture)
 		binaryPath := filepath.Join(prefix, "bin/fedledger")
 		binary, err := elf.Open(binaryPath)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		requireEqual(t, architecture+" binary is dynamic", false, binary.Section(".interp") != nil)
-		requireNoError(t, binary.Close())
+		testutil.RequireNoError(t, binary.Close())
 		if architecture == runtime.GOARCH {
 			emulator = "env"
 		}
@@ -67,7 +69,7 @@ func TestExternalReleaseArchives(t *testing.T) {
 func checkSystemdUnit(t *testing.T, prefix string) {
 	unitPath := filepath.Join(prefix, "fedledger@store.service")
 	unit := strings.ReplaceAll(runProgram(t, "cat", prefix+"/lib/systemd/system/fedledger@.service"), "/usr/local", prefix)
-	requireNoError(t, os.WriteFile(unitPath, []byte(unit), 0o600))
+	testutil.RequireNoError(t, os.WriteFile(unitPath, []byte(unit), 0o600))
 	if output := runProgram(t, "systemd-analyze", "verify", unitPath); strings.Contains(output, "fedledger") {
 		t.Errorf("systemd-analyze verify:\n%s", output)
 	}
@@ -76,12 +78,12 @@ func checkSystemdUnit(t *testing.T, prefix string) {
 
 func TestExternalInstallationFromGitURL(t *testing.T) {
 	repository, err := filepath.Abs(repositoryRoot)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	checkout, binaryDirectory := t.TempDir(), t.TempDir()
 	runProgram(t, "git", "clone", "--quiet", "--depth=1", "file://"+repository, checkout)
 	t.Setenv("GOBIN", binaryDirectory)
 	runProgram(t, "go", "-C", checkout, "install", "-trimpath", "./cmd/fedledger")
-	requireNoError(t, os.RemoveAll(checkout))
+	testutil.RequireNoError(t, os.RemoveAll(checkout))
 	requireInstalledDevnet(t, binaryDirectory)
 }
 

@@ -19,6 +19,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/fleet"
 	"github.com/ciderlane/fedledger/internal/tensor"
 	"github.com/ciderlane/fedledger/internal/testing/study"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/internal/trainer"
 	"github.com/ciderlane/fedledger/internal/trainer/crowding"
 	"github.com/ciderlane/fedledger/internal/trainer/sensor"
@@ -63,7 +64,7 @@ func (n *testNetwork) trainRounds(roundCount int) (roundNumber string, loss floa
 	for round := n.waitForNewRound(); roundCount > 0; {
 		nextRound := n.waitForNewRound()
 		summary, err := n.client.GetSummary(n.ctx, round.Number)
-		requireNoError(n.t, err)
+		testutil.RequireNoError(n.t, err)
 		if summary.Outcome == protocol.OutcomeAggregated {
 			roundNumber, roundCount = strconv.FormatUint(round.Number, 10), roundCount-1
 		}
@@ -72,11 +73,11 @@ func (n *testNetwork) trainRounds(roundCount int) (roundNumber string, loss floa
 	path := filepath.Join(n.t.TempDir(), "model.safetensors")
 	n.runCommand("model", "get", "--round", roundNumber, "--output", path)
 	file, err := os.ReadFile(path)
-	requireNoError(n.t, err)
+	testutil.RequireNoError(n.t, err)
 	model, err := tensor.Parse(file)
-	requireNoError(n.t, err)
+	testutil.RequireNoError(n.t, err)
 	network, err := crowding.NewNetwork(model)
-	requireNoError(n.t, err)
+	testutil.RequireNoError(n.t, err)
 	var heldOut []crowding.Example
 	for stopIndex := range 100 {
 		heldOut = append(heldOut, crowding.BuildExamples(sensor.GenerateSeries(fleetSeed+1, stopIndex))...)
@@ -93,7 +94,7 @@ func TestExternalRevocationAndRollbackRestoreLoss(t *testing.T) {
 	fleetContext, stopFleet := context.WithCancel(n.ctx)
 	defer func() {
 		stopFleet()
-		requireNoError(t, group.Wait())
+		testutil.RequireNoError(t, group.Wait())
 	}()
 	group.Go(func() error {
 		return fleet.Run(fleetContext, fleet.Config{Network: n.genesis, Seed: fleetSeed, UnitCount: unitCount, NewTrainer: func(unitIndex int) trainer.Trainer {
@@ -111,7 +112,7 @@ func TestExternalRevocationAndRollbackRestoreLoss(t *testing.T) {
 	suspectsPath := filepath.Join(t.TempDir(), "suspects.csv")
 	n.runCommand("audit", "--first-round", cleanRound, "--suspects-file", suspectsPath)
 	suspects, err := os.ReadFile(suspectsPath)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	for unitIndex, key := range n.unitKeys {
 		if actual := strings.Contains(string(suspects), key.GetPublicKey().String()); actual != (unitIndex < attackerCount) {
 			t.Fatalf("unit %d is a suspect: %t, expected only the first %d units:\n%s", unitIndex, actual, attackerCount, suspects)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -59,7 +60,7 @@ func TestInvalidUploadsGetTypedErrorsAndAffectNoOtherUnit(t *testing.T) {
 	closedRound := n.waitForNewRound()
 	abandon := protocol.Action{AbandonRound: &protocol.AbandonRound{Round: closedRound.Number}}
 	proposal := protocol.Proposal{Version: protocol.FormatVersion, Sequence: 1, ExpiryRound: closedRound.Number, Action: abandon}
-	requireNoError(t, n.client.SubmitProposal(n.ctx, n.plan.SignProposal(n.genesis.ID, proposal)))
+	testutil.RequireNoError(t, n.client.SubmitProposal(n.ctx, n.plan.SignProposal(n.genesis.ID, proposal)))
 	round := n.waitForNewRound()
 	isUnsampled := func(key *protocol.PrivateKey) bool { return !round.IsSampled(key.GetPublicKey()) }
 	unsampledKey := n.unitKeys[slices.IndexFunc(n.unitKeys, isUnsampled)]

@@ -12,6 +12,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemon"
 	"github.com/ciderlane/fedledger/internal/keyfile"
 	"github.com/ciderlane/fedledger/internal/store"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/internal/trainer/crowding"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/internal/unit"
@@ -33,22 +34,15 @@ type fixture struct {
 	network   *protocol.Network
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{t: t, directory: t.TempDir()}
-	requireNoError(t, os.CopyFS(f.directory, os.DirFS(goldenDirectory)))
+	testutil.RequireNoError(t, os.CopyFS(f.directory, os.DirFS(goldenDirectory)))
 	for _, name := range []string{"validator.key", "store.key", "unit/unit.key"} {
-		requireNoError(t, os.Chmod(f.getPath(name), 0o600)) // Git does not keep this mode.
+		testutil.RequireNoError(t, os.Chmod(f.getPath(name), 0o600)) // Git does not keep this mode.
 	}
 	var err error
 	f.network, err = daemon.ReadNetwork(f.getPath("genesis.json"))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return f
 }
 
@@ -56,7 +50,7 @@ func (f *fixture) getPath(name string) string { return filepath.Join(f.directory
 
 func (f *fixture) readKey(name string) *protocol.PrivateKey {
 	key, err := keyfile.Read(f.getPath(name))
-	requireNoError(f.t, err)
+	testutil.RequireNoError(f.t, err)
 	return key
 }
 
@@ -66,7 +60,7 @@ func refuseDial(context.Context, string, string) (net.Conn, error) {
 
 func (f *fixture) openListener() net.Listener {
 	listener, err := transport.Stack{}.OpenListener(f.t.Context(), "127.0.0.1:0")
-	requireNoError(f.t, err)
+	testutil.RequireNoError(f.t, err)
 	return listener
 }
 
@@ -74,7 +68,7 @@ func (f *fixture) openListener() net.Listener {
 func (f *fixture) startDaemon(run func(context.Context) error) {
 	result := make(chan error)
 	go func() { result <- run(f.t.Context()) }()
-	f.t.Cleanup(func() { requireNoError(f.t, <-result) })
+	f.t.Cleanup(func() { testutil.RequireNoError(f.t, <-result) })
 }
 
 func (f *fixture) openValidator() (*validator.Validator, error) {
@@ -101,7 +95,7 @@ func (f *fixture) openUnit() (*unit.Daemon, error) {
 // openClient returns a client that reads only from mirror, and starts from stateDirectory if set.
 func (f *fixture) openClient(mirror, stateDirectory string) *client.Client {
 	lightClient, err := client.Open(f.network, client.Options{Mirrors: []string{mirror}, StateDirectory: stateDirectory})
-	requireNoError(f.t, err)
-	f.t.Cleanup(func() { requireNoError(f.t, lightClient.Close()) })
+	testutil.RequireNoError(f.t, err)
+	f.t.Cleanup(func() { testutil.RequireNoError(f.t, lightClient.Close()) })
 	return lightClient
 }

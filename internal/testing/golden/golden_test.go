@@ -14,6 +14,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/cli"
 	"github.com/ciderlane/fedledger/internal/httpapi"
 	"github.com/ciderlane/fedledger/internal/ledgerdb"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/internal/unit"
 	"github.com/ciderlane/fedledger/internal/vfs"
 	"github.com/ciderlane/fedledger/protocol"
@@ -25,9 +26,9 @@ const recordedRoundCount = 2
 // runCommand runs fedledger with the genesis file. A failure has the diagnostics as its message.
 func (f *fixture) runCommand(arguments ...string) error {
 	output, err := os.Create(f.getPath("output.txt"))
-	requireNoError(f.t, err)
+	testutil.RequireNoError(f.t, err)
 	exitCode := cli.Run(f.t.Context(), append(arguments, "--genesis", f.getPath("genesis.json")), output, output)
-	requireNoError(f.t, output.Close())
+	testutil.RequireNoError(f.t, output.Close())
 	if exitCode == 0 {
 		return nil
 	}
@@ -36,7 +37,7 @@ func (f *fixture) runCommand(arguments ...string) error {
 
 func (f *fixture) readFile(name string) []byte {
 	data, err := os.ReadFile(f.getPath(name))
-	requireNoError(f.t, err)
+	testutil.RequireNoError(f.t, err)
 	return data
 }
 
@@ -50,36 +51,36 @@ func (f *fixture) verifyReceipt() error {
 
 func (f *fixture) readArchivedSummary(round uint64) *protocol.Summary {
 	summary, err := protocol.Decode[protocol.Summary](f.readFile("archive" + httpapi.FormatRoundPath(round)))
-	requireNoError(f.t, err)
+	testutil.RequireNoError(f.t, err)
 	return summary
 }
 
 func TestArchiveAndReceiptVerify(t *testing.T) {
 	f := newFixture(t)
-	requireNoError(t, errors.Join(f.auditArchive(), f.verifyReceipt()))
+	testutil.RequireNoError(t, errors.Join(f.auditArchive(), f.verifyReceipt()))
 }
 
 func TestValidatorResumesItsLedger(t *testing.T) {
 	f := newFixture(t)
 	db, err := ledgerdb.Open(vfs.Default, f.getPath("validator/ledger"), f.network, slog.New(slog.DiscardHandler))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	replayed, _ := chain.New(f.network)
 	lastHeight := db.GetSize() - 1
 	for height := uint64(1); height <= lastHeight; height++ {
 		committed, err := db.GetBlock(height)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		result, err := replayed.Verify(&committed.Block, chain.VerifyEntrySignatures)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		replayed.Commit(result)
 	}
 	summary, err := db.FindSummary(recordedRoundCount)
-	requireNoError(t, errors.Join(err, db.Close()))
+	testutil.RequireNoError(t, errors.Join(err, db.Close()))
 	if expected := f.readArchivedSummary(recordedRoundCount); *summary != *expected {
 		t.Errorf("summary is %+v, expected %+v", summary, expected)
 	}
 
 	instance, err := newFixture(t).openValidator()
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	f.startDaemon(instance.Run)
 	if status := instance.GetStatus(); status.Height != lastHeight {
 		t.Errorf("validator has height %d, expected %d", status.Height, lastHeight)
@@ -90,20 +91,20 @@ func TestStoreServesItsLedgerBlobsAndModels(t *testing.T) {
 	f := newFixture(t)
 	listener := f.openListener()
 	instance, err := f.openStore(listener)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	f.startDaemon(instance.Run)
 	reader := f.openClient("https://"+listener.Addr().String(), "")
 	_, err = audit.Run(t.Context(), reader, audit.Options{IsLedgerOnly: true})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 
 	// Without its peers, a store serves only the blobs that it holds.
 	blob, blobCount := make([]byte, f.network.Genesis.Config.Schema.GetBlobSize()), 0
 	for round := uint64(1); round <= recordedRoundCount; round++ {
 		manifest, err := reader.GetManifest(t.Context(), round)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		for _, update := range manifest.Updates {
 			if update.Holders.Contains(depotIndex) {
-				requireNoError(t, reader.GetBlob(t.Context(), round, &update, blob))
+				testutil.RequireNoError(t, reader.GetBlob(t.Context(), round, &update, blob))
 				blobCount++
 			}
 		}
@@ -124,22 +125,22 @@ func TestStoreServesItsLedgerBlobsAndModels(t *testing.T) {
 func TestUnitResumesItsState(t *testing.T) {
 	f := newFixture(t)
 	status, err := unit.ReadStatus(vfs.Default, f.getPath("unit"))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	if status.Usage.Bytes == 0 || status.Model.Source == (protocol.Hash{}) {
 		t.Errorf("status is %+v, expected traffic and an installed model", status)
 	}
 	receipt, err := os.ReadFile(status.LastReceiptPath)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	parsed, err := client.ParseReceipt(receipt)
-	requireNoError(t, err)
-	requireNoError(t, client.VerifyReceipt(f.network, parsed))
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, client.VerifyReceipt(f.network, parsed))
 	view := f.openClient(f.getPath("archive"), f.getPath("unit")).GetView()
 	if view == nil || view.GetRound().Number < parsed.Certificate.Envelope.Envelope.Round {
 		t.Errorf("stored view is %+v, expected one of the last receipt's round or later", view)
 	}
 
 	instance, err := newFixture(t).openUnit()
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	f.startDaemon(instance.Run)
 	if actual, expected := instance.GetPublicKey(), parsed.Certificate.Envelope.Envelope.Unit; actual != expected {
 		t.Errorf("unit has key %s, expected %s", actual, expected)
@@ -175,7 +176,7 @@ func TestUnknownVersionIsRefused(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
 			changed := raiseVersion(f.readFile(name))
-			requireNoError(t, os.WriteFile(f.getPath(name), changed, 0o600))
+			testutil.RequireNoError(t, os.WriteFile(f.getPath(name), changed, 0o600))
 			const expected = "has format version 2, but this release supports version 1"
 			if err := open(f); err == nil || !strings.Contains(err.Error(), expected) {
 				t.Errorf("error is %v, expected one with %q", err, expected)

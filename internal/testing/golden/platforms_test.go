@@ -11,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -39,7 +40,7 @@ func runAuditor(t *testing.T, environment []string, command ...string) []audited
 	t.Helper()
 	flags := []string{"--genesis", "testdata/golden/genesis.json", "--archive", "testdata/golden/archive"}
 	var report struct{ Rounds []auditedRound }
-	requireNoError(t, json.Unmarshal(runProgram(t, environment, slices.Concat(command, flags)...), &report))
+	testutil.RequireNoError(t, json.Unmarshal(runProgram(t, environment, slices.Concat(command, flags)...), &report))
 	return report.Rounds
 }
 

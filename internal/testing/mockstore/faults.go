@@ -11,6 +11,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/httpapi"
 	"github.com/ciderlane/fedledger/internal/notify"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -71,7 +72,7 @@ func RewriteBody(change func(body []byte) []byte) Fault {
 // RewriteValue lets change modify each honest body, which is a T.
 func RewriteValue[T any](change func(*T)) Fault {
 	return RewriteBody(func(body []byte) []byte {
-		value := requireValue(protocol.Decode[T](body))
+		value := testutil.RequireValue(protocol.Decode[T](body))
 		change(value)
 		return protocol.Encode(value)
 	})

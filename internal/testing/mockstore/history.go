@@ -7,6 +7,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/aggregate"
 	"github.com/ciderlane/fedledger/internal/notify"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/internal/update"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -97,7 +98,7 @@ func (h *History) FinishRounds(count int) {
 			for _, included := range updates {
 				requireSuccess(sum.AddBlobs(h.content[included.Blob]))
 			}
-			h.installFiles(requireValue(aggregate.ComputeNextModel(snapshot.Config, h.files, sum, len(updates))))
+			h.installFiles(testutil.RequireValue(aggregate.ComputeNextModel(snapshot.Config, h.files, sum, len(updates))))
 			ledger.AppendNext(ledger.CertifyModel(h.files.Hashes))
 		}
 	})

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/checkpoint"
 	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -51,11 +52,11 @@ func (s *Store) registerLedgerRoutes() {
 }
 
 func parseUpdateKey(request *http.Request) updateKey {
-	return updateKey{requireValue(transport.ParsePathUint(request, "round")), requireValue(transport.ParsePathKey(request, "unit"))}
+	return updateKey{testutil.RequireValue(transport.ParsePathUint(request, "round")), testutil.RequireValue(transport.ParsePathKey(request, "unit"))}
 }
 
 func (q query) parseNumber(name string) uint64 {
-	return requireValue(transport.ParsePathUint(q.request, name))
+	return testutil.RequireValue(transport.ParsePathUint(q.request, name))
 }
 
 func (q query) getCurrentRound() *protocol.Round {
@@ -63,7 +64,7 @@ func (q query) getCurrentRound() *protocol.Round {
 }
 
 func (q query) getHead() []byte {
-	if q.getCurrentRound().Number <= requireValue(transport.ParseQueryUint(q.request, httpapi.QueryAfterRound, 0)) {
+	if q.getCurrentRound().Number <= testutil.RequireValue(transport.ParseQueryUint(q.request, httpapi.QueryAfterRound, 0)) {
 		return nil
 	}
 	return protocol.Encode(q.ledger.GetHead(q.size))
@@ -80,8 +81,8 @@ func (q query) getReceipt() []byte {
 	default:
 		return nil
 	}
-	if knownSize := requireValue(transport.ParseQueryUint(q.request, httpapi.QueryKnownSize, q.size)); knownSize < q.size {
-		response.Consistency = requireValue(checkpoint.ProveConsistency(knownSize, q.size, &q.ledger.Log))
+	if knownSize := testutil.RequireValue(transport.ParseQueryUint(q.request, httpapi.QueryKnownSize, q.size)); knownSize < q.size {
+		response.Consistency = testutil.RequireValue(checkpoint.ProveConsistency(knownSize, q.size, &q.ledger.Log))
 	}
 	return protocol.Encode(&response)
 }
@@ -97,7 +98,7 @@ func (q query) getConsistency() []byte {
 	if q.parseNumber("end") > q.size {
 		return nil
 	}
-	return protocol.Encode(requireValue(checkpoint.ProveConsistency(q.parseNumber("start"), q.parseNumber("end"), &q.ledger.Log)))
+	return protocol.Encode(testutil.RequireValue(checkpoint.ProveConsistency(q.parseNumber("start"), q.parseNumber("end"), &q.ledger.Log)))
 }
 
 func (q query) getTransition() []byte {
@@ -142,5 +143,5 @@ func (q query) getBlocks() (body []byte) {
 }
 
 func (q query) getObject() []byte {
-	return q.ledger.Objects[requireValue(transport.ParsePathHash(q.request, "hash"))]
+	return q.ledger.Objects[testutil.RequireValue(transport.ParsePathHash(q.request, "hash"))]
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/aggregate"
 	"github.com/ciderlane/fedledger/internal/tensor"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -53,9 +54,9 @@ func NewModel(elementCount int) *tensor.Model {
 func Start(scope Scope, options Options) *Network {
 	model := cmp.Or(options.Model, NewModel(300))
 	config := testchain.NewConfig(cmp.Or(options.SampleSize, len(options.Units), 8))
-	config.Schema = *requireValue(tensor.InferSchema(model, tensor.SchemaOptions{}))
+	config.Schema = *testutil.RequireValue(tensor.InferSchema(model, tensor.SchemaOptions{}))
 	config.Parameters.RoundPeriod, config.Parameters.MinUpdates = protocol.NewMilliseconds(RoundPeriod), 1
-	files := requireValue(aggregate.NewInitialFiles(&config.Schema, model.Encode()))
+	files := testutil.RequireValue(aggregate.NewInitialFiles(&config.Schema, model.Encode()))
 	var listeners [protocol.DepotCount]*socket
 	fixture := testchain.NewFixture(testchain.Options{
 		Config: config, Model: files.Hashes, Retention: options.Retention,
@@ -66,7 +67,7 @@ func Start(scope Scope, options Options) *Network {
 	})
 	if options.Units != nil {
 		fixture.Network.Genesis.Units = options.Units
-		fixture.Network = requireValue(protocol.NewNetwork(fixture.Network.Genesis))
+		fixture.Network = testutil.RequireValue(protocol.NewNetwork(fixture.Network.Genesis))
 		for _, key := range fixture.OperatorKeys {
 			requireSuccess(fixture.Network.AddSignature(key))
 		}
@@ -115,11 +116,6 @@ func startStore(scope Scope, history *History, listener *socket, key *protocol.P
 	}
 	scope.Cleanup(store.Stop)
 	return store
-}
-
-func requireValue[T any](value T, err error) T {
-	requireSuccess(err)
-	return value
 }
 
 func requireSuccess(err error) {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"net"
 	"sync"
+
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
 
 // socket is a port that the test owns until it ends, so that a client of a stopped store cannot
@@ -37,7 +39,7 @@ func (a *attachment) Close() error {
 }
 
 func openSocket(scope Scope) *socket {
-	s := &socket{Listener: requireValue(new(net.ListenConfig).Listen(context.Background(), "tcp", "127.0.0.1:0"))}
+	s := &socket{Listener: testutil.RequireValue(new(net.ListenConfig).Listen(context.Background(), "tcp", "127.0.0.1:0"))}
 	s.attachStore()
 	var group sync.WaitGroup
 	group.Go(s.forwardConnections)

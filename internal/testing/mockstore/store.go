@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -78,7 +79,7 @@ func (s *Store) serveContent(writer http.ResponseWriter, request *http.Request, 
 }
 
 func (s *Store) serveModel(writer http.ResponseWriter, request *http.Request) error {
-	return s.serveContent(writer, request, requireValue(transport.ParsePathHash(request, "hash")))
+	return s.serveContent(writer, request, testutil.RequireValue(transport.ParsePathHash(request, "hash")))
 }
 
 func (s *Store) serveBlob(writer http.ResponseWriter, request *http.Request) error {
@@ -90,7 +91,7 @@ func (s *Store) serveBlob(writer http.ResponseWriter, request *http.Request) err
 }
 
 func (s *Store) serveProposal(writer http.ResponseWriter, request *http.Request) error {
-	proposal := requireValue(protocol.Decode[protocol.SignedProposal](requireValue(io.ReadAll(request.Body))))
+	proposal := testutil.RequireValue(protocol.Decode[protocol.SignedProposal](testutil.RequireValue(io.ReadAll(request.Body))))
 	history := s.history.Load()
 	history.mutex.Lock()
 	snapshot := history.ledger.Chain.GetSnapshot()
@@ -105,7 +106,7 @@ func (s *Store) serveProposal(writer http.ResponseWriter, request *http.Request)
 // serveUpload implements HEAD and PATCH. Every store holds a blob once it is committed.
 func (s *Store) serveUpload(writer http.ResponseWriter, request *http.Request) error {
 	history := s.history.Load()
-	authorization := requireValue(httpapi.ParseAuthorization(request.Header.Get(httpapi.HeaderAuthorization)))
+	authorization := testutil.RequireValue(httpapi.ParseAuthorization(request.Header.Get(httpapi.HeaderAuthorization)))
 	history.mutex.Lock()
 	snapshot := history.ledger.Chain.GetSnapshot()
 	history.mutex.Unlock()

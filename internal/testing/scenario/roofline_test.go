@@ -19,6 +19,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/aggregate"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/internal/update"
 )
 
@@ -87,7 +88,7 @@ func (s rooflineStep) measureSeconds(b *testing.B) float64 {
 			return err
 		})
 	}
-	testchain.RequireCode(b, workers.Wait(), "")
+	testutil.RequireNoError(b, workers.Wait())
 	seconds := time.Since(startTime).Seconds()
 	b.ReportMetric(seconds, s.metricName)
 	return seconds

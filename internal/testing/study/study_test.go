@@ -11,16 +11,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/internal/trainer/crowding"
 	"github.com/ciderlane/fedledger/internal/trainer/sensor"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // newSmallSettings returns settings whose rounds take a few milliseconds.
 func newSmallSettings(roundCount int) Settings {
@@ -40,7 +34,7 @@ func formatStopsFile(hourCount int) string {
 
 func TestFinalWeekOfFileIsHeldOut(t *testing.T) {
 	allSeries, err := ParseStops([]byte(formatStopsFile(600)), time.Date(2020, time.October, 1, 0, 0, 0, 0, time.UTC))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	if len(allSeries) != 2 || allSeries[0].Counts[29] != 5 || sensor.FormatHour(allSeries[1].StartHour) != "2020-10-01 00:00" {
 		t.Fatalf("series are %+v, expected two from 2020-10-01", allSeries)
 	}
@@ -75,7 +69,7 @@ func TestFederatedForecastMatchesUnquantizedAndBeatsPreviousWeek(t *testing.T) {
 		allSeries = append(allSeries, sensor.GenerateSeries(1, stopIndex))
 	}
 	report, err := CompareForecasts(t.Context(), newSmallSettings(100), allSeries)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	losses := map[string]float64{}
 	for _, forecast := range report.Forecasts {
 		losses[forecast.Method] = forecast.Metrics[0].Loss
@@ -102,9 +96,9 @@ func TestEachAttackIsDeterministicAndChangesTheModel(t *testing.T) {
 	population := generatePopulation(1, settings.StopCount)
 	runAttack := func(name string, attackerPercent int) float64 {
 		s, _, err := newSimulation(&settings, population, 1)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		s.startAttack(name, attackerPercent)
-		requireNoError(t, s.runUntil(t.Context(), curvePeriod))
+		testutil.RequireNoError(t, s.runUntil(t.Context(), curvePeriod))
 		return s.getLastLoss()
 	}
 	namesByLoss := map[float64]string{runAttack(noAttackName, 0): noAttackName}
@@ -120,7 +114,7 @@ func TestEachAttackIsDeterministicAndChangesTheModel(t *testing.T) {
 func TestScalingIsExcludedAndReported(t *testing.T) {
 	t.Parallel()
 	report, err := MeasureAttacks(t.Context(), newSmallSettings(earlyRound+auditRoundCount), []string{"scaling"})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	for _, c := range report.Cases[2:] {
 		run := c.Runs[0]
 		if ratio := run.Ratios[len(run.Ratios)-1]; ratio > 1.05 || run.HonestExcludedCount != 0 ||
@@ -136,7 +130,7 @@ func TestScalingIsExcludedAndReported(t *testing.T) {
 func TestRevocationAndRollbackRestoreLoss(t *testing.T) {
 	t.Parallel()
 	report, err := MeasureRecovery(t.Context(), newSmallSettings(100), []string{"implant"})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	if run := report.Runs[0][0]; run.Attacked < 1.5 || run.RevokedAndRolledBack > 1.02 || run.RolledBack <= run.RevokedAndRolledBack {
 		t.Errorf("expected harm that a rollback repairs only together with a revocation:\n%s", report.FormatMarkdown())
 	}

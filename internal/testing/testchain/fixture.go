@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -83,7 +84,7 @@ func NewFixture(options Options) *Fixture {
 	for index, key := range fixture.UnitKeys {
 		genesis.Units = append(genesis.Units, protocol.Unit{Key: key.GetPublicKey(), Name: fmt.Sprintf("stop-%d", index)})
 	}
-	fixture.Network = requireValue(protocol.NewNetwork(genesis))
+	fixture.Network = testutil.RequireValue(protocol.NewNetwork(genesis))
 	for _, key := range fixture.OperatorKeys {
 		if err := fixture.Network.AddSignature(key); err != nil {
 			panic(err)
@@ -99,11 +100,4 @@ func SignMessage(keys *[protocol.DepotCount]*protocol.PrivateKey, signers protoc
 		signatures = signatures.Add(depotIndex, keys[depotIndex].Sign(message))
 	}
 	return signatures
-}
-
-func requireValue[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/chain"
 	"github.com/ciderlane/fedledger/internal/checkpoint"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -136,7 +137,7 @@ func (l *Ledger) CertifyModel(model protocol.ModelHashes) protocol.Entry {
 func (l *Ledger) SignProposal(action protocol.Action) protocol.Entry {
 	snapshot := l.Chain.GetSnapshot()
 	signed := &protocol.SignedProposal{Proposal: protocol.Proposal{
-		Version: protocol.FormatVersion, Sequence: requireValue(snapshot.Governance.GetNextSequence(&action)),
+		Version: protocol.FormatVersion, Sequence: testutil.RequireValue(snapshot.Governance.GetNextSequence(&action)),
 		ExpiryRound: math.MaxUint32, Action: action,
 	}}
 	signers := snapshot.Roster.GetOperatorKeys()[:protocol.Quorum]
@@ -153,7 +154,7 @@ func (l *Ledger) SignProposal(action protocol.Action) protocol.Entry {
 
 // SignCheckpoint returns the checkpoint of size, signed by the first five validators.
 func (l *Ledger) SignCheckpoint(size uint64) *protocol.SignedCheckpoint {
-	body := protocol.Checkpoint{Size: size, Root: requireValue(checkpoint.ComputeRoot(size, &l.Log))}
+	body := protocol.Checkpoint{Size: size, Root: testutil.RequireValue(checkpoint.ComputeRoot(size, &l.Log))}
 	signers := &l.Results[max(size, 2)-2].Snapshot.Validators.Keys
 	return &protocol.SignedCheckpoint{Checkpoint: body, Signatures: l.signMessage(signers, FirstQuorum, body.BuildMessage(l.Network.ID))}
 }
@@ -161,7 +162,7 @@ func (l *Ledger) SignCheckpoint(size uint64) *protocol.SignedCheckpoint {
 // GetHeaderProof returns the proof of the header at height in the log of size.
 func (l *Ledger) GetHeaderProof(height, size uint64) *protocol.HeaderProof {
 	snapshot := l.Results[height].Snapshot
-	return &protocol.HeaderProof{Header: snapshot.Header, State: snapshot.State, Proof: requireValue(checkpoint.ProveInclusion(height, size, &l.Log))}
+	return &protocol.HeaderProof{Header: snapshot.Header, State: snapshot.State, Proof: testutil.RequireValue(checkpoint.ProveInclusion(height, size, &l.Log))}
 }
 
 // GetHead returns the head of the log of size.
@@ -181,7 +182,7 @@ func (l *Ledger) GetReceipt(height uint64, entryIndex int, size uint64) *protoco
 		Version:     protocol.FormatVersion,
 		Certificate: *block.Entries[entryIndex].Update,
 		EntryIndex:  uint32(entryIndex),
-		EntryProof:  requireValue(checkpoint.ProveInclusion(uint64(entryIndex), uint64(len(block.Entries)), checkpoint.NewEntryTree(block.Entries))),
+		EntryProof:  testutil.RequireValue(checkpoint.ProveInclusion(uint64(entryIndex), uint64(len(block.Entries)), checkpoint.NewEntryTree(block.Entries))),
 		Header:      block.Header,
 		HeaderProof: l.GetHeaderProof(height, size).Proof,
 		Checkpoint:  *l.SignCheckpoint(size),

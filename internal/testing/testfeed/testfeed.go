@@ -22,6 +22,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/ledgerdb"
 	"github.com/ciderlane/fedledger/internal/store/mirror"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/internal/vfs"
 	"github.com/ciderlane/fedledger/protocol"
@@ -68,35 +69,10 @@ func NewNetwork(t testing.TB, options testchain.Options) *Network {
 	return n
 }
 
-// RunUntilCleanup calls run in a goroutine, and stops it when the test ends or stop is called.
-func RunUntilCleanup(t testing.TB, run func(context.Context) error) (stop func()) {
-	ctx, cancel := context.WithCancel(context.Background())
-	result := make(chan error)
-	go func() { result <- run(ctx) }()
-	stop = sync.OnceFunc(func() {
-		cancel()
-		if err := <-result; err != nil {
-			t.Errorf("background task failed: %v", err)
-		}
-	})
-	t.Cleanup(stop)
-	return stop
-}
-
-// WaitUntil ends the test unless isSatisfied becomes true within a minute.
-func WaitUntil(t testing.TB, description string, isSatisfied func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !isSatisfied(); time.Sleep(2 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out waiting until %s", description)
-		}
-	}
-}
-
 // OpenListener returns a listener that Stack reaches at address, in place of an earlier one.
 func (n *Network) OpenListener(address string) net.Listener {
 	listener, err := n.Stack.OpenListener(context.Background(), "127.0.0.1:0")
-	testchain.RequireCode(n.test, err, "")
+	testutil.RequireNoError(n.test, err)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.listenAddresses[address] = listener.Addr().String()
@@ -113,7 +89,7 @@ func (n *Network) RemoveAddress(address string) {
 // StartServer makes a server reachable at address through Stack, and returns its real address.
 func (n *Network) StartServer(address string, options transport.ServerOptions) (listenAddress string, stop func()) {
 	listener := n.OpenListener(address)
-	stopServer := RunUntilCleanup(n.test, func(ctx context.Context) error { return n.Stack.Serve(ctx, listener, options) })
+	stopServer := testutil.RunUntilCleanup(n.test, func(ctx context.Context) error { return n.Stack.Serve(ctx, listener, options) })
 	return listener.Addr().String(), func() {
 		n.RemoveAddress(address)
 		stopServer()
@@ -142,14 +118,14 @@ func (n *Network) StartValidators(depots protocol.DepotSet) {
 // NewMirror returns a mirror of depot 0 on fs, which is not yet running.
 func (n *Network) NewMirror(fs vfs.FS, mirrorURLs ...string) *mirror.Mirror {
 	db, err := ledgerdb.Open(fs, "ledger", n.Network, nil)
-	testchain.RequireCode(n.test, err, "")
+	testutil.RequireNoError(n.test, err)
 	n.test.Cleanup(func() { _ = db.Close() }) // Fails if the test has injected disk errors.
 	created, err := mirror.New(mirror.Options{
 		Network: n.Network, DB: db, Key: n.StoreKeys[0], Stack: n.Stack, MirrorURLs: mirrorURLs,
 		Now:           testchain.StartTime.ToTime,
 		WriteEvidence: func(name string, data []byte) error { return vfs.WriteFileAtomic(fs, name, data) },
 	})
-	testchain.RequireCode(n.test, err, "")
+	testutil.RequireNoError(n.test, err)
 	return created
 }
 
@@ -183,7 +159,7 @@ func (n *Network) Publish() uint64 {
 func (n *Network) PublishTo(follower *mirror.Mirror) uint64 {
 	n.test.Helper()
 	size := n.Publish()
-	WaitUntil(n.test, "the head has size "+strconv.FormatUint(size, 10), func() bool { return follower.GetHead().GetSize() == size })
+	testutil.WaitUntil(n.test, "the head has size "+strconv.FormatUint(size, 10), func() bool { return follower.GetHead().GetSize() == size })
 	return size
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/httpapi"
 	"github.com/ciderlane/fedledger/internal/tensor"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/internal/update"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -46,7 +47,7 @@ func New(options testchain.Options) *History {
 
 // AddZeroModel serves the model of zeros under schema, and returns its hashes.
 func (h *History) AddZeroModel(schema *protocol.Schema) protocol.ModelHashes {
-	return h.addVersion(requireValue(aggregate.NewInitialFiles(schema, tensor.NewModel(schema).Encode())))
+	return h.addVersion(testutil.RequireValue(aggregate.NewInitialFiles(schema, tensor.NewModel(schema).Encode())))
 }
 
 func (h *History) addVersion(files *aggregate.Files) protocol.ModelHashes {
@@ -99,7 +100,7 @@ func (h *History) AppendRound(round Round) protocol.Summary {
 	if round.IsAbandoned {
 		h.AppendNext(h.SignProposal(protocol.Action{AbandonRound: &protocol.AbandonRound{Round: current.Number}}))
 	} else if !h.AppendCutoff().HasOpenedRound {
-		files := requireValue(aggregate.ComputeNextModel(snapshot.Config, h.versions[current.BaseModel.Model], sum, includedCount))
+		files := testutil.RequireValue(aggregate.ComputeNextModel(snapshot.Config, h.versions[current.BaseModel.Model], sum, includedCount))
 		hashes := h.addVersion(files)
 		if round.EditModel != nil {
 			round.EditModel(&hashes)
@@ -123,7 +124,7 @@ func (h *History) appendUpdates(round *Round) (sum *aggregate.Sum, includedCount
 		if round.EditBlob != nil {
 			round.EditBlob(position, key.GetPublicKey(), blob)
 		}
-		squaredNorms := requireValue(update.ComputeSquaredNorms(schema, blob))
+		squaredNorms := testutil.RequireValue(update.ComputeSquaredNorms(schema, blob))
 		if round.EditNorms != nil {
 			round.EditNorms(position, squaredNorms)
 		}
@@ -200,11 +201,4 @@ func (h *History) rebuildLog(editLeaf func(height uint64, leaf *protocol.Hash)) 
 		editLeaf(uint64(height), &leaf)
 		h.Log.Append(leaf)
 	}
-}
-
-func requireValue[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/checkpoint"
 	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -76,18 +77,18 @@ func (h *History) GetResponse(path string) []byte {
 	}
 	switch hashText, isObject := strings.CutPrefix(path, "/v1/objects/"); {
 	case isObject:
-		return h.Objects[requireValue(protocol.ParseHash(hashText))]
+		return h.Objects[testutil.RequireValue(protocol.ParseHash(hashText))]
 	case path == httpapi.PathHead:
 		return protocol.Encode(h.GetHead(size))
 	case path == httpapi.PathStatus:
-		return requireValue(json.Marshal(httpapi.Status{
+		return testutil.RequireValue(json.Marshal(httpapi.Status{
 			NetworkID: h.Network.ID, Height: size - 1, BlockTime: snapshot.Header.Time, Round: snapshot.State.Round,
 			IsValidatorReachable: true, DiskFreeBytes: 5e12, DiskDaysLeft: new(8.5),
 		}))
 	case isMatch("/v1/headers/%d/%d") && second <= size:
 		return protocol.Encode(h.GetHeaderProof(first, second))
 	case isMatch("/v1/consistency/%d/%d") && second <= size:
-		return protocol.Encode(requireValue(checkpoint.ProveConsistency(first, second, &h.Log)))
+		return protocol.Encode(testutil.RequireValue(checkpoint.ProveConsistency(first, second, &h.Log)))
 	case isMatch("/v1/transitions/%d"):
 		return h.encodeTransition(first)
 	case isMatch("/v1/summaries/%d/%d") && second <= uint64(len(h.Summaries)):

@@ -25,6 +25,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/tensor"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testfeed"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/internal/vfs"
 	"github.com/ciderlane/fedledger/protocol"
@@ -100,7 +101,7 @@ func NewCluster(t testing.TB, options Options) *Cluster {
 		options.ChangeConfig(config)
 	}
 	model, err := aggregate.NewInitialFiles(&config.Schema, tensor.NewModel(&config.Schema).Encode())
-	testchain.RequireCode(t, err, "")
+	testutil.RequireNoError(t, err)
 	storeIndexes := make([]int, max(options.StoresPerDepot, 1))
 	for index := range storeIndexes {
 		storeIndexes[index] = index
@@ -116,7 +117,7 @@ func NewCluster(t testing.TB, options Options) *Cluster {
 			c.AddNode(depotIndex, entry)
 		}
 	}
-	testchain.RequireCode(t, vfs.WriteFileAtomic(c.Nodes[0].FS, initialModelPath, model.Model), "")
+	testutil.RequireNoError(t, vfs.WriteFileAtomic(c.Nodes[0].FS, initialModelPath, model.Model))
 	c.StartValidators(protocol.AllDepots)
 	c.CommitEntries()
 	return c
@@ -174,8 +175,8 @@ func (n *Node) Start() {
 		config.InitialModelPath = initialModelPath
 	}
 	daemon, err := store.New(config)
-	testchain.RequireCode(c.test, err, "")
-	stop := testfeed.RunUntilCleanup(c.test, daemon.Run)
+	testutil.RequireNoError(c.test, err)
+	stop := testutil.RunUntilCleanup(c.test, daemon.Run)
 	n.Daemon, n.stop = daemon, func() { c.RemoveAddress(n.Store.Address); stop() }
 	c.test.Cleanup(func() { c.StopDepots(protocol.AllDepots) }) // Runs before the sequential cleanups.
 }
@@ -202,7 +203,7 @@ func (n *Node) Send(request transport.Request) ([]byte, error) {
 // OpenBlobs returns a second handle on the blob directory of the store.
 func (n *Node) OpenBlobs() *blobfiles.Store {
 	blobs, err := blobfiles.Open(blobfiles.Options{FS: n.FS, Directory: BlobDirectory})
-	testchain.RequireCode(n.cluster.test, err, "")
+	testutil.RequireNoError(n.cluster.test, err)
 	return blobs
 }
 
@@ -228,7 +229,7 @@ func (n *Node) CountModelFiles(model protocol.ModelHashes) (count int) {
 // it counts only those whose first label has that value.
 func (n *Node) GetMetric(name, labelValue string) (sum float64) {
 	families, err := n.registry.Gather()
-	testchain.RequireCode(n.cluster.test, err, "")
+	testutil.RequireNoError(n.cluster.test, err)
 	for _, family := range families {
 		for _, metric := range family.GetMetric() {
 			if family.GetName() == name && (labelValue == "" || metric.GetLabel()[0].GetValue() == labelValue) {

@@ -6,8 +6,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/aggregate"
 	"github.com/ciderlane/fedledger/internal/blobfiles"
-	"github.com/ciderlane/fedledger/internal/testing/testchain"
-	"github.com/ciderlane/fedledger/internal/testing/testfeed"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/internal/update"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -43,7 +42,7 @@ func (c *Cluster) NewBlob(unitIndex int, holders protocol.DepotSet, multiplier u
 		}
 	}
 	squaredNorms, err := update.ComputeSquaredNorms(&snapshot.Config.Schema, data)
-	testchain.RequireCode(c.test, err, "")
+	testutil.RequireNoError(c.test, err)
 	entry := c.CertifyUpdate(c.UnitKeys[unitIndex], protocol.HashBytes(data), squaredNorms, holders)
 	return Blob{Key: blobfiles.NewEnvelopeKey(&entry.Update.Envelope.Envelope), Data: data, Holders: holders, Entry: entry}
 }
@@ -66,7 +65,7 @@ func (c *Cluster) RankNodes(depotIndex int, blob Blob) (nodes []*Node) {
 
 // PutBlob writes blob to the disk of the store.
 func (n *Node) PutBlob(blob Blob) {
-	testchain.RequireCode(n.cluster.test, n.OpenBlobs().PutBlob(blob.Key, blob.Data), "")
+	testutil.RequireNoError(n.cluster.test, n.OpenBlobs().PutBlob(blob.Key, blob.Data))
 }
 
 // StoreBlobs writes each blob to the responsible store of those holders that are in depots.
@@ -103,9 +102,9 @@ func (c *Cluster) CloseRound() {
 	c.AppendCutoff()
 	if snapshot := c.Chain.GetSnapshot(); snapshot.Manifest != nil {
 		sum := aggregate.NewSum(&snapshot.Config.Schema)
-		testchain.RequireCode(c.test, sum.AddBlobs(c.includedBlobs...), "")
+		testutil.RequireNoError(c.test, sum.AddBlobs(c.includedBlobs...))
 		model, err := aggregate.ComputeNextModel(snapshot.Config, c.Model, sum, len(c.includedBlobs))
-		testchain.RequireCode(c.test, err, "")
+		testutil.RequireNoError(c.test, err)
 		c.Model = model
 	}
 	c.includedBlobs = nil
@@ -117,7 +116,7 @@ func (c *Cluster) CloseRound() {
 func (c *Cluster) WaitForCertificate() (entry protocol.Entry) {
 	c.test.Helper()
 	snapshot := c.Chain.GetSnapshot()
-	testfeed.WaitUntil(c.test, "a store submits a model certificate", func() bool {
+	testutil.WaitUntil(c.test, "a store submits a model certificate", func() bool {
 		for _, entry = range c.ListSubmissions(0) {
 			if entry.Model != nil && entry.Model.Statement.Round == snapshot.State.Round.Number {
 				return true
@@ -125,7 +124,7 @@ func (c *Cluster) WaitForCertificate() (entry protocol.Entry) {
 		}
 		return false
 	})
-	testchain.RequireCode(c.test, entry.Model.VerifySignatures(snapshot.NetworkID, snapshot.StoreKeys), "")
+	testutil.RequireNoError(c.test, entry.Model.VerifySignatures(snapshot.NetworkID, snapshot.StoreKeys))
 	if actual := entry.Model.Statement.Model; actual != c.Model.Hashes {
 		c.test.Fatalf("certificate states model %v, expected %v", actual, c.Model.Hashes)
 	}
@@ -136,7 +135,7 @@ func (c *Cluster) WaitForCertificate() (entry protocol.Entry) {
 func (c *Cluster) WaitForModel(depots protocol.DepotSet) {
 	c.test.Helper()
 	for _, node := range c.ListNodes(depots) {
-		testfeed.WaitUntil(c.test, node.Store.Address+" has the model", func() bool {
+		testutil.WaitUntil(c.test, node.Store.Address+" has the model", func() bool {
 			return node.Daemon == nil || node.CountModelFiles(c.Model.Hashes) == 3
 		})
 	}

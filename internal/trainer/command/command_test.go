@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/tensor"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/internal/trainer"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -23,13 +24,6 @@ import (
 const scriptPrefix = `result="$0/work/trainer-result.json"; trained="$0/work/trainer-trained.safetensors"; `
 
 const successScript = `cp "$0/output" "$trained"; echo '{"loss": 0.5}' > "$result"`
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func newModel(name string, values ...float32) *tensor.Model {
 	return &tensor.Model{Tensors: []tensor.Tensor{{Name: name, DataType: protocol.DataTypeF32, Shape: []uint32{uint32(len(values))}, Floats: values}}}
@@ -42,14 +36,14 @@ func newRequest() *trainer.Request {
 // newScriptTrainer returns a trainer that runs script, and the directory that holds output.
 func newScriptTrainer(t *testing.T, script string, output *tensor.Model) (trainer.Trainer, string) {
 	directory := t.TempDir()
-	requireNoError(t, os.WriteFile(filepath.Join(directory, "output"), output.Encode(), 0o600))
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, "output"), output.Encode(), 0o600))
 	scriptTrainer, err := New(Config{
 		Arguments:     []string{"sh", "-c", scriptPrefix + script, directory},
 		DataPath:      filepath.Join(directory, "data.csv"),
 		WorkDirectory: filepath.Join(directory, "work"),
 		Stderr:        io.Discard,
 	})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return scriptTrainer, directory
 }
 
@@ -58,14 +52,14 @@ func TestCommandReceivesRequestAndReturnsModel(t *testing.T) {
 	script := `cp "$FEDLEDGER_REQUEST" "$0/request"; cp "$0/work/trainer-base.safetensors" "$0/base"; ` + successScript
 	scriptTrainer, directory := newScriptTrainer(t, script, expected)
 	result, err := scriptTrainer.Train(t.Context(), request)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	if result.Loss != 0.5 || !reflect.DeepEqual(result.Model, expected) {
 		t.Errorf("result is %v with loss %v, expected %v with loss 0.5", result.Model, result.Loss, expected)
 	}
 	data, err := os.ReadFile(filepath.Join(directory, "request"))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	var actualRequest map[string]any
-	requireNoError(t, json.Unmarshal(data, &actualRequest))
+	testutil.RequireNoError(t, json.Unmarshal(data, &actualRequest))
 	expectedRequest := map[string]any{
 		"version": 1.0, "round": 7.0, "seconds_left": 60.0, "config": request.Config, "data_path": directory + "/data.csv",
 		"base_model_path":    directory + "/work/trainer-base.safetensors",
@@ -111,18 +105,18 @@ func TestFailureNamesItsCauseAndAffectsOneRound(t *testing.T) {
 			if _, err := scriptTrainer.Train(t.Context(), newRequest()); err == nil || !strings.Contains(err.Error(), testCase.expected) {
 				t.Errorf("error is %v, expected %q", err, testCase.expected)
 			}
-			requireNoError(t, os.WriteFile(filepath.Join(directory, "output"), valid.Encode(), 0o600))
+			testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, "output"), valid.Encode(), 0o600))
 			_, err := scriptTrainer.Train(t.Context(), newRequest())
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 		})
 	}
 }
 
 func TestOutputFromBeforeRestartIsIgnored(t *testing.T) {
 	scriptTrainer, directory := newScriptTrainer(t, "true", newModel("weight", 3, 4))
-	requireNoError(t, os.Mkdir(filepath.Join(directory, "work"), 0o700))
-	requireNoError(t, os.Rename(filepath.Join(directory, "output"), filepath.Join(directory, "work", "trainer-trained.safetensors")))
-	requireNoError(t, os.WriteFile(filepath.Join(directory, "work", "trainer-result.json"), []byte(`{"loss": 1}`), 0o600))
+	testutil.RequireNoError(t, os.Mkdir(filepath.Join(directory, "work"), 0o700))
+	testutil.RequireNoError(t, os.Rename(filepath.Join(directory, "output"), filepath.Join(directory, "work", "trainer-trained.safetensors")))
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, "work", "trainer-result.json"), []byte(`{"loss": 1}`), 0o600))
 	if _, err := scriptTrainer.Train(t.Context(), newRequest()); !errors.Is(err, os.ErrNotExist) {
 		t.Errorf("error is %v, expected a missing result", err)
 	}
@@ -155,7 +149,7 @@ func TestChildProcessesAreKilled(t *testing.T) {
 			script += "; wait"
 		}
 		scriptTrainer, directory := newScriptTrainer(t, script, newModel("weight", 3, 4))
-		requireNoError(t, syscall.Mkfifo(filepath.Join(directory, "fifo"), 0o600))
+		testutil.RequireNoError(t, syscall.Mkfifo(filepath.Join(directory, "fifo"), 0o600))
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		trainErrors := make(chan error, 1)
@@ -164,7 +158,7 @@ func TestChildProcessesAreKilled(t *testing.T) {
 			trainErrors <- err
 		}()
 		fifo, err := os.Open(filepath.Join(directory, "fifo"))
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		defer fifo.Close()
 		var expected error
 		if isCancelled {

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/ciderlane/fedledger/internal/tensor"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/internal/trainer"
 	"github.com/ciderlane/fedledger/internal/trainer/crowding"
 	"github.com/ciderlane/fedledger/internal/trainer/sensor"
@@ -19,7 +20,7 @@ import (
 func newNetwork(t *testing.T, model *tensor.Model) *crowding.Network {
 	t.Helper()
 	network, err := crowding.NewNetwork(model)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return network
 }
 
@@ -69,7 +70,7 @@ func TestEvaluateComputesMetrics(t *testing.T) {
 	// The zero model predicts the geometric mean of 1 + count, minus 1: first 0, then 1.
 	series := &sensor.Series{Counts: []float32{0, 3, float32(math.NaN()), 7}}
 	evaluation, err := newNetwork(t, tensor.NewModel(crowding.NewSchema())).Evaluate(series)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	metrics := evaluation.Metrics[0]
 	actual := []float64{float64(evaluation.HourCount), metrics.Loss, metrics.MeanAbsoluteError, metrics.RootMeanSquaredError}
 	expected := []float64{2, math.Log(4) * math.Log(4), 4.5, math.Sqrt(22.5)}
@@ -86,12 +87,12 @@ func TestFileTrainerReadsTheFileInEachRound(t *testing.T) {
 			t.Errorf("error is %v, expected ErrNoData", err)
 		}
 		prefix := sensor.Series{StartHour: series.StartHour, Counts: series.Counts[:nextHourCount]}
-		requireNoError(t, os.WriteFile(path, prefix.FormatCSV(), 0o600))
+		testutil.RequireNoError(t, os.WriteFile(path, prefix.FormatCSV(), 0o600))
 	}
 	actual, err := fileTrainer.Train(t.Context(), request)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	expected, err := crowding.NewSyntheticTrainer(1, 3).Train(t.Context(), request)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	if !reflect.DeepEqual(actual, expected) || !reflect.DeepEqual(request.Model, crowding.NewInitialModel(1)) {
 		t.Error("the file trains differently from its series, or training modified the base model")
 	}

@@ -5,18 +5,12 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/aggregate"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/internal/trainer"
 	"github.com/ciderlane/fedledger/internal/trainer/crowding"
 	"github.com/ciderlane/fedledger/internal/update"
 	"github.com/ciderlane/fedledger/protocol"
 )
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func newConfig() *protocol.Config {
 	parameters := protocol.NewParameters(time.Minute, []protocol.Float32{protocol.NewFloat32(crowding.DefaultL2Bound)})
@@ -27,26 +21,26 @@ func newConfig() *protocol.Config {
 // runRound trains stopCount new synthetic stops and returns the next model and the mean loss.
 func runRound(t testing.TB, config *protocol.Config, base *aggregate.Files, round, stopCount int) (*aggregate.Files, float32) {
 	model, err := aggregate.DecodeQuantized(&config.Schema, base.Quantized)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	sum := aggregate.NewSum(&config.Schema)
 	var totalLoss float32
 	for index := range stopCount {
 		result, err := crowding.NewSyntheticTrainer(1, round*stopCount+index).Train(t.Context(), &trainer.Request{Model: model, Round: uint64(round)})
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		blob, err := update.Encode(config, model, result.Model, uint64(round), protocol.PublicKey{byte(index)})
-		requireNoError(t, err)
-		requireNoError(t, sum.AddBlobs(blob))
+		testutil.RequireNoError(t, err)
+		testutil.RequireNoError(t, sum.AddBlobs(blob))
 		totalLoss += result.Loss
 	}
 	next, err := aggregate.ComputeNextModel(config, base, sum, stopCount)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return next, totalLoss / float32(stopCount)
 }
 
 func TestLossFallsWithDefaultBound(t *testing.T) {
 	config := newConfig()
 	files, err := aggregate.NewInitialFiles(&config.Schema, crowding.NewInitialModel(1).Encode())
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	losses := make([]float32, 20)
 	for round := range losses {
 		files, losses[round] = runRound(t, config, files, round, 200)
@@ -65,8 +59,8 @@ func BenchmarkUnitRound(b *testing.B) {
 	config, model := newConfig(), crowding.NewInitialModel(1)
 	for stopIndex := 0; b.Loop(); stopIndex++ {
 		result, err := crowding.NewSyntheticTrainer(1, stopIndex).Train(b.Context(), &trainer.Request{Model: model})
-		requireNoError(b, err)
+		testutil.RequireNoError(b, err)
 		_, err = update.Encode(config, model, result.Model, 1, protocol.PublicKey{})
-		requireNoError(b, err)
+		testutil.RequireNoError(b, err)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/consensus"
 	"github.com/ciderlane/fedledger/internal/ledgerdb"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/internal/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -26,13 +27,6 @@ type testEngine struct {
 	ledger *testchain.Ledger
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // newTestEngine returns an engine at height 0 whose peers are at height 3.
 func newTestEngine(t testing.TB, record SigningRecord) *testEngine {
 	ledger := testchain.NewLedger(testchain.NewFixture(testchain.Options{}))
@@ -40,25 +34,25 @@ func newTestEngine(t testing.TB, record SigningRecord) *testEngine {
 		ledger.AppendNext()
 	}
 	db, err := ledgerdb.Open(vfs.NewCrashableMem(), "/ledger", ledger.Network, slog.New(slog.DiscardHandler))
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, db.Close()) })
+	testutil.RequireNoError(t, err)
+	t.Cleanup(func() { testutil.RequireNoError(t, db.Close()) })
 	started, err := New(Config{
 		Key: ledger.ValidatorKeys[6], Scheme: consensus.Ed25519{}, Storage: db, VerifyEntry: chain.VerifyEntrySignatures,
 		SigningRecord: record, Nonce: Nonce{1},
 	}, consensus.Instant{Wall: testchain.StartTime})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return &testEngine{t: t, Engine: started, db: db, ledger: ledger}
 }
 
 func (e *testEngine) deliverMessage(depotIndex int, message *Message) *Ready {
 	e.Receive(e.now, e.ledger.ValidatorKeys[depotIndex].GetPublicKey(), message)
 	ready, err := e.Step(e.now)
-	requireNoError(e.t, err)
+	testutil.RequireNoError(e.t, err)
 	batch := e.db.NewBatch()
 	for _, commit := range ready.Commits {
 		batch.AppendBlock(commit.Result, commit.Certificate)
 	}
-	requireNoError(e.t, batch.Commit())
+	testutil.RequireNoError(e.t, batch.Commit())
 	return ready
 }
 
@@ -188,7 +182,7 @@ func TestCheckpointIsSignedOnlyAfterItsBlockIsDurable(t *testing.T) {
 		t.Fatal("the next step signs no checkpoint")
 	}
 	signed := e.GetCheckpoint()
-	requireNoError(t, signed.Signatures.Verify(&e.snapshot.Validators.Keys, e.ledger.Log.GetCheckpoint().BuildMessage(e.ledger.Network.ID), protocol.Quorum))
+	testutil.RequireNoError(t, signed.Signatures.Verify(&e.snapshot.Validators.Keys, e.ledger.Log.GetCheckpoint().BuildMessage(e.ledger.Network.ID), protocol.Quorum))
 }
 
 func TestFutureMessagesOccupyBoundedMemory(t *testing.T) {
