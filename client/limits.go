@@ -27,6 +27,8 @@ const (
 	maxProjectedDuration = time.Hour
 	// overloadedTimeoutFactor multiplies the wait for a receipt in an overloaded network.
 	overloadedTimeoutFactor = 4
+	// replicationDelayFactor multiplies the replication delay of another depot, to end that wait.
+	replicationDelayFactor = 3
 	// defaultRetryDuration is the default of Options.RetryDuration.
 	defaultRetryDuration = 10 * time.Second
 	// minBackoff and maxBackoff bound the pause after all sources have failed. A longer

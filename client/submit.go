@@ -4,13 +4,16 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"sync"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/httpapi"
 	"github.com/ciderlane/fedledger/internal/notify"
+	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -88,7 +91,7 @@ type submission struct {
 	refusals     [protocol.DepotCount]protocol.ErrorCode
 	// overloadedDepots have refused the upload for lack of capacity.
 	overloadedDepots protocol.DepotSet
-	// uploadEndTime is when a store last completed the upload, or zero.
+	// uploadEndTime is when a store last completed the upload, until waitDuringOverload clears it.
 	uploadEndTime time.Time
 	// polls holds, for each store, a channel that is closed when its long poll has ended.
 	polls     map[source]chan struct{}
@@ -145,13 +148,39 @@ func (s *submission) offerToStore(ctx context.Context, store source) {
 }
 
 // waitDuringOverload gives a completed upload more time once three depots, and so an honest one,
-// have reported overload. Then a late receipt is normal, and a second copy delays every unit.
+// have reported overload. Then a late receipt may be normal, and a second copy delays every unit.
+// The wait ends when it is long compared with the replication delay of any of those depots, so
+// a depot that drops uploads cannot prolong it.
 func (s *submission) waitDuringOverload(ctx context.Context) error {
-	if s.uploadEndTime.IsZero() || s.overloadedDepots.Len() < protocol.WeakQuorum {
+	uploadEndTime := s.uploadEndTime
+	if s.uploadEndTime = (time.Time{}); uploadEndTime.IsZero() || s.overloadedDepots.Len() < protocol.WeakQuorum {
 		return nil
 	}
-	timeout := min(overloadedTimeoutFactor*s.limits.stall, s.limits.budget)
-	return notify.WaitForDuration(ctx, time.Until(s.uploadEndTime.Add(timeout)))
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	waitContext, endWait := context.WithDeadline(ctx, uploadEndTime.Add(min(overloadedTimeoutFactor*s.limits.stall, s.limits.budget)))
+	defer endWait()
+	for _, store := range s.client.sources.listForUpload(s.envelope.Round, s.envelope.Unit) {
+		if s.overloadedDepots.Contains(store.depotIndex) {
+			requests.Go(func() {
+				if delay, err := s.requestReplicationDelay(waitContext, store); err == nil {
+					_ = notify.WaitForDuration(waitContext, time.Until(uploadEndTime.Add(replicationDelayFactor*delay)))
+					endWait()
+				}
+			})
+		}
+	}
+	<-waitContext.Done()
+	return ctx.Err()
+}
+
+func (s *submission) requestReplicationDelay(ctx context.Context, store source) (time.Duration, error) {
+	body, err := s.client.requestBody(ctx, store, s.limits, transport.Request{Path: httpapi.PathStatus}, httpapi.MaxProofSize)
+	var status httpapi.Status
+	if err == nil {
+		err = json.Unmarshal(body, &status)
+	}
+	return min(status.ReplicationDelay.ToDuration(), maxProjectedDuration), err
 }
 
 // isTooLate reports whether the round is closed, or its deadline has passed by more than the

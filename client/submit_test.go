@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"sync/atomic"
@@ -133,6 +134,31 @@ func TestSubmitOutlastsOverloadOfAllDepots(t *testing.T) {
 	requireSaved(t, c, network.UnitKeys[0], update)
 	if sentBytes := c.GetTraffic().Subtract(before).SentBytes; sentBytes > uint64(update.Size)*5/4 {
 		t.Fatalf("sent %d bytes for a blob of %d", sentBytes, update.Size)
+	}
+}
+
+func TestWaitDuringOverloadFollowsTheFastestDepot(t *testing.T) {
+	for replicationDelay, expectedLongWait := range map[time.Duration]bool{0: false, time.Hour: true} {
+		network := startLargeNetwork(t)
+		const failoverTimeout = 1500 * time.Millisecond
+		var lastByteTime atomic.Pointer[time.Time]
+		var isWaitLong atomic.Bool
+		c := openSyncedClient(t, network, client.Options{FailoverTimeout: failoverTimeout, Observer: func(event client.Event) {
+			if event.Kind == client.EventLastByte && !lastByteTime.CompareAndSwap(nil, &event.Time) {
+				isWaitLong.Store(event.Time.Sub(*lastByteTime.Load()) >= 4*failoverTimeout)
+			}
+		}})
+		setFaults(network.Stores[:3], func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+			if request.URL.Path == httpapi.PathStatus {
+				fmt.Fprintf(writer, `{"replication_delay_ms": %d}`, replicationDelay.Milliseconds())
+			} else {
+				mockstore.RefuseWith(protocol.CodeOverloaded)(writer, request, honest)
+			}
+		})
+		network.Stores[3].SetFault(mockstore.DiscardUploads())
+		update, _ := newUpdate(network, network.UnitKeys[0], 1)
+		requireSaved(t, c, network.UnitKeys[0], update)
+		requireEqual(t, "use of all four timeouts", isWaitLong.Load(), expectedLongWait)
 	}
 }
 

@@ -84,6 +84,8 @@ type Status struct {
 	MissingBlobCount     uint64 `json:"missing_blob_count"`
 	DiskFreeBytes        uint64 `json:"disk_free_bytes"`
 	DiskTotalBytes       uint64 `json:"disk_total_bytes"`
+	// ReplicationDelay is the current time from a complete upload to its availability certificate.
+	ReplicationDelay protocol.Milliseconds `json:"replication_delay_ms"`
 	// DiskDaysLeft is absent if retention keeps the disk from filling at the current rate.
 	DiskDaysLeft *float64 `json:"disk_days_left,omitempty"`
 }

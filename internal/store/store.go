@@ -240,5 +240,6 @@ func (s *Store) GetStatus() httpapi.Status {
 		IsCatchingUp: ledger.IsCatchingUp || content.IsCatchingUp, IsValidatorReachable: ledger.IsValidatorReachable,
 		MissingBlobCount: content.MissingBlobCount, DiskDaysLeft: content.DiskDaysLeft,
 		DiskFreeBytes: usage.AvailBytes, DiskTotalBytes: usage.TotalBytes,
+		ReplicationDelay: protocol.NewMilliseconds(s.replicator.EstimateDelay()),
 	}
 }

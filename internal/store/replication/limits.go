@@ -33,6 +33,8 @@ const (
 	// targetTransferDuration separates the attestations that raise the transfer limit and the
 	// window from those that lower them. It bounds the queue in front of votes and proofs.
 	targetTransferDuration = time.Second
+	// delaySampleCount is the length of the moving average of Replicator.EstimateDelay.
+	delaySampleCount = 4
 	// intervalSampleCount is the length of the moving average of Load.BlobInterval.
 	intervalSampleCount = 16
 	// minExpectContinueSize is the blob size from which an offer waits for the peer's

@@ -48,6 +48,8 @@ type Replicator struct {
 	round        *Round
 	startedUnits map[protocol.PublicKey]bool
 	isStopped    bool
+	// averageDelay is the moving average of the duration of the certified jobs.
+	averageDelay time.Duration
 }
 
 // NewReplicator returns a Replicator. It needs Run for its timeouts.
@@ -90,6 +92,18 @@ func (r *Replicator) GetLoad() Load {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return Load{Backlog: r.scheduler.backlog, TransferLimit: r.scheduler.transferLimit, BlobInterval: r.scheduler.blobInterval}
+}
+
+// EstimateDelay returns the current time from a complete upload to its availability certificate.
+func (r *Replicator) EstimateDelay() time.Duration {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, oldest := range r.scheduler.jobs {
+		if oldest.refused == 0 { // A refused job may never end.
+			return max(r.averageDelay, time.Since(oldest.startTime))
+		}
+	}
+	return r.averageDelay
 }
 
 // WatchBacklog returns a channel, for one receiver, that signals a shorter backlog.
@@ -187,7 +201,9 @@ func (r *Replicator) observeTransfer(ended *transfer, result outcome) {
 }
 
 func (r *Replicator) submitCertificate(certified *job) {
-	r.replicationDuration.Observe(time.Since(certified.startTime).Seconds())
+	duration := time.Since(certified.startTime)
+	r.replicationDuration.Observe(duration.Seconds())
+	r.averageDelay += (duration - r.averageDelay) / delaySampleCount
 	if err := r.options.Submitter.Submit(protocol.Entry{Update: certified.buildCertificate()}); err != nil {
 		r.options.Logger.Error("availability certificate was not submitted", "unit", certified.envelope.Envelope.Unit, "error", err)
 		delete(r.startedUnits, certified.envelope.Envelope.Unit) // The unit's next request starts again.
