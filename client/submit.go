@@ -91,6 +91,8 @@ type submission struct {
 	refusals     [protocol.DepotCount]protocol.ErrorCode
 	// overloadedDepots have refused the upload for lack of capacity.
 	overloadedDepots protocol.DepotSet
+	// timedOutDepots were too slow, or served no receipt in time.
+	timedOutDepots protocol.DepotSet
 	// uploadEndTime is when a store last completed the upload, until waitDuringOverload clears it.
 	uploadEndTime time.Time
 	// polls holds, for each store, a channel that is closed when its long poll has ended.
@@ -127,7 +129,7 @@ func (s *submission) offerToDepots(ctx context.Context) {
 func (s *submission) offerToStore(ctx context.Context, store source) {
 	waitStart := time.Now()
 	if !s.isTooLate() {
-		if s.refusals[store.depotIndex] != "" || s.waitDuringOverload(ctx) != nil {
+		if s.refusals[store.depotIndex] != "" || s.hasBetterDepots(store) || s.waitDuringOverload(ctx) != nil {
 			return
 		}
 		var err error
@@ -141,10 +143,28 @@ func (s *submission) offerToStore(ctx context.Context, store source) {
 	select {
 	case <-s.startReceiptPoll(ctx, store):
 	case <-time.After(time.Until(waitStart.Add(s.limits.stall))):
-		s.limits.recordFailure(errNoReceipt)
-		_ = s.client.recordFailure(store, errNoReceipt)
+		s.recordFailure(store, errNoReceipt)
 	case <-ctx.Done():
 	}
+}
+
+func (s *submission) recordFailure(store source, err error) {
+	_ = s.client.recordFailure(store, err)
+	s.limits.recordFailure(err)
+	switch {
+	case getResponseCode(err) == protocol.CodeOverloaded:
+		s.overloadedDepots = s.overloadedDepots.Add(store.depotIndex)
+	case isTimeout(err):
+		s.timedOutDepots = s.timedOutDepots.Add(store.depotIndex)
+	default:
+		s.overloadedDepots = s.overloadedDepots.Remove(store.depotIndex)
+	}
+}
+
+// hasBetterDepots reports whether store has timed out, while three depots, and so an honest one,
+// are only busy. A hostile depot is never busy, so it would otherwise get every retry.
+func (s *submission) hasBetterDepots(store source) bool {
+	return s.timedOutDepots.Contains(store.depotIndex) && (s.overloadedDepots&^s.timedOutDepots).Len() >= protocol.WeakQuorum
 }
 
 // waitDuringOverload gives a completed upload more time once three depots, and so an honest one,
@@ -203,11 +223,7 @@ func (s *submission) handleUploadError(store source, err error) (hasOutcome bool
 		s.finish(nil, err)
 		return false
 	}
-	_ = s.client.recordFailure(store, err)
-	s.limits.recordFailure(err)
-	if code == protocol.CodeOverloaded {
-		s.overloadedDepots = s.overloadedDepots.Add(store.depotIndex)
-	}
+	s.recordFailure(store, err)
 	if code != "" && !code.IsRetryable() {
 		s.refusals[store.depotIndex] = code
 		if isFinalRefusal(code) && s.countRefusals(code) >= protocol.WeakQuorum {

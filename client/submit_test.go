@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -159,6 +160,32 @@ func TestWaitDuringOverloadFollowsTheFastestDepot(t *testing.T) {
 		update, _ := newUpdate(network, network.UnitKeys[0], 1)
 		requireSaved(t, c, network.UnitKeys[0], update)
 		requireEqual(t, "use of all four timeouts", isWaitLong.Load(), expectedLongWait)
+	}
+}
+
+func TestDepotThatDroppedAnUploadGetsNoRetryDuringOverload(t *testing.T) {
+	network := startLargeNetwork(t)
+	c := openSyncedClient(t, network, client.Options{FailoverTimeout: time.Second})
+	var refusalCount, copyCount atomic.Int64
+	setFaults(network.Stores[1:], func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+		if strings.HasPrefix(request.URL.Path, "/v1/uploads/") && refusalCount.Add(1) <= 3*protocol.DepotCount {
+			mockstore.RefuseWith(protocol.CodeOverloaded)(writer, request, honest)
+		} else {
+			honest.ServeHTTP(writer, request)
+		}
+	})
+	network.Stores[0].SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+		if request.Method != http.MethodPatch {
+			honest.ServeHTTP(writer, request)
+			return
+		}
+		copyCount.Add(1)
+		mockstore.DiscardUploads()(writer, request, honest)
+	})
+	update, _ := newUpdate(network, network.UnitKeys[0], 1)
+	requireSaved(t, c, network.UnitKeys[0], update)
+	if copyCount.Load() != 1 {
+		t.Fatalf("hostile depot received %d copies, expected 1", copyCount.Load())
 	}
 }
 
