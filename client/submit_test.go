@@ -159,7 +159,7 @@ func TestWaitDuringOverloadFollowsTheFastestDepot(t *testing.T) {
 		network.Stores[3].SetFault(mockstore.DiscardUploads())
 		update, _ := newUpdate(network, network.UnitKeys[0], 1)
 		requireSaved(t, c, network.UnitKeys[0], update)
-		requireEqual(t, "use of all four timeouts", isWaitLong.Load(), expectedLongWait)
+		testutil.RequireEqual(t, "use of all four timeouts", isWaitLong.Load(), expectedLongWait)
 	}
 }
 
