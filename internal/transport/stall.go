@@ -104,14 +104,6 @@ type stallReader struct {
 	err error
 }
 
-// SetStallTimeout makes reads of the body of request fail with ErrStalled if no byte
-// arrives for timeout, instead of the default of Serve. It is called before reading.
-func SetStallTimeout(request *http.Request, timeout time.Duration) {
-	if body := getRequestState(request).body; body != nil {
-		body.timeout = timeout
-	}
-}
-
 // InterruptBody makes a blocked read of the body of request, and all later ones, fail with
 // ErrStalled. It may be called from any goroutine.
 func InterruptBody(request *http.Request) {

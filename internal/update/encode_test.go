@@ -32,7 +32,7 @@ func encodeDelta(t testing.TB, config *protocol.Config, delta []float32, round u
 	t.Helper()
 	blob, err := EncodeDelta(config, delta, round, protocol.PublicKey{})
 	if err == nil {
-		steps, err = DecodeSteps(&config.Schema, blob)
+		steps, err = decodeSteps(&config.Schema, blob)
 	}
 	if err != nil {
 		t.Fatal(err)
@@ -108,7 +108,7 @@ func TestEncodeClipsGroupsSeparatelyAndOmitsFrozenTensors(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	steps, err := DecodeSteps(&config.Schema, blob)
+	steps, err := decodeSteps(&config.Schema, blob)
 	if err != nil || len(steps) != 512 || steps[0] > -64000 || steps[0] < -65536 || steps[256] != 5 {
 		t.Errorf("steps are %v with error %v, expected about -64881 at index 0 and 5 at index 256", steps, err)
 	}
@@ -148,4 +148,17 @@ func BenchmarkComputeSquaredNorms(b *testing.B) {
 			b.Fatal(err)
 		}
 	}
+}
+
+// decodeSteps returns the vector of blob, in steps.
+func decodeSteps(schema *protocol.Schema, blob []byte) ([]int32, error) {
+	if err := CheckBlobSize(len(blob), schema.GetBlobSize()); err != nil {
+		return nil, err
+	}
+	chunkCount := len(blob) / protocol.ChunkSize
+	steps := make([]int32, chunkCount*protocol.ChunkLength)
+	for chunkIndex := range chunkCount {
+		GetChunk(blob, chunkIndex).AddSteps((*[protocol.ChunkLength]int32)(steps[chunkIndex*protocol.ChunkLength:]))
+	}
+	return steps, nil
 }

@@ -77,16 +77,3 @@ func CheckBlobSize(actualSize, expectedSize int) error {
 	}
 	return nil
 }
-
-// DecodeSteps returns the vector of blob, in steps.
-func DecodeSteps(schema *protocol.Schema, blob []byte) ([]int32, error) {
-	if err := CheckBlobSize(len(blob), schema.GetBlobSize()); err != nil {
-		return nil, err
-	}
-	chunkCount := len(blob) / protocol.ChunkSize
-	steps := make([]int32, chunkCount*protocol.ChunkLength)
-	for chunkIndex := range chunkCount {
-		GetChunk(blob, chunkIndex).AddSteps((*[protocol.ChunkLength]int32)(steps[chunkIndex*protocol.ChunkLength:]))
-	}
-	return steps, nil
-}

@@ -90,7 +90,7 @@ func TestWrongBlobSizeIsRefused(t *testing.T) {
 	schema := &newConfig(300).Schema
 	for _, size := range []int{0, protocol.ChunkSize, schema.GetBlobSize() - 1, schema.GetBlobSize() + 1} {
 		_, normError := ComputeSquaredNorms(schema, make([]byte, size))
-		_, decodeError := DecodeSteps(schema, make([]byte, size))
+		_, decodeError := decodeSteps(schema, make([]byte, size))
 		if protocol.GetErrorCode(normError) != protocol.CodeSizeMismatch || protocol.GetErrorCode(decodeError) != protocol.CodeSizeMismatch {
 			t.Errorf("size %d gives the errors %v and %v", size, normError, decodeError)
 		}
