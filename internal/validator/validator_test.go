@@ -3,6 +3,7 @@ package validator
 import (
 	"bytes"
 	"errors"
+	"flag"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -21,7 +22,14 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+func TestMain(m *testing.M) {
+	// By default the fuzzer spends up to 60 s on minimizing each new input, and an entry is large
+	// enough to use all of it. The command line overrides this value.
+	if err := flag.Set("test.fuzzminimizetime", "100x"); err != nil {
+		panic(err)
+	}
+	goleak.VerifyTestMain(m)
+}
 
 func isVoting(status Status) bool { return status.Mode == engine.ModeVoting }
 
