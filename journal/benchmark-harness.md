@@ -22,7 +22,7 @@ A full round holds 14 GB, so `retention = 1` keeps two rounds on disk, and each 
 
 ## Devnet period
 
-A default round of about 600 updates costs about 20 s of CPU in all processes together.
+These trials were made when a default round of about 600 updates cost about 20 s of CPU in all processes together.
 
 | Cores | Period | Arrivals | Result |
 | --- | --- | --- | --- |
@@ -30,7 +30,20 @@ A default round of about 600 updates costs about 20 s of CPU in all processes to
 | 2 | 16 s | over half the period | No void round; last receipt after 13.1 s in round 1, which includes every unit's first sync, then about 10 s |
 | 32 | 4 s | over half the period | No void round; last receipt after 2.4 to 2.6 s |
 
-Between the first row and the others, validators also stopped verifying a second certificate for a unit, and stores began to pack small blobs. The period is 3 s plus 30 ms per sampled unit divided by the cores. Validators start after the stores and the fleet processes.
+Between the first row and the others, validators also stopped verifying a second certificate for a unit, and stores began to pack small blobs. Validators start after the stores and the fleet processes.
+
+Three rounds of 16 s were too slow for a first run. A `perf` profile of two rounds on 2 cores was flat: TLS handshakes 12%, the Go runtime's monitor thread 10%, Ed25519 verification 10%, CBOR 8%, garbage collection 3%. Each row below is one run on a loaded machine, and includes the rows above it.
+
+| Change | CPU s, two rounds and the audit | Kept |
+| --- | --- | --- |
+| None, under `perf` | 51.2 | |
+| Simulated units inherit the watcher's view, instead of 3,000 handshakes in round 1 | 36.3; the absence of `perf` contributes | Yes |
+| 1 ms of timer slack for the child processes | 32.4 | Yes, in the devnet only: benchmarks measure latency |
+| `GOMAXPROCS=1` in each process | 30.7 | No; within the noise, and wrong for many cores |
+
+Serving an unsigned head of height 0 would also have moved the first syncs out of round 1. It was rejected: a store with an empty disk would answer with it, and every reader would need an exception to the five-signature rule.
+
+The period is now 3 s plus 21 ms per sampled unit divided by the cores. That is 12 s on 2 cores, where the last receipt arrives after 7.7 s and `--rounds 3` takes 39 s.
 
 ## Ports and orphans
 

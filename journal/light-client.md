@@ -42,6 +42,7 @@ A head with the round closed does not prove absence: a hostile store can serve i
 ## What went wrong
 
 - A failover timeout of a fifth of the period made short rounds worse on two saturated cores: 587 updates produced 1,067 certificates. An upload now waits up to a third of the time left. The validators began to skip duplicates at the same time, so the gain of this change alone is not measured.
+- A catch-up storm on a loaded machine needed up to 11 requests instead of 7. Heads were linked after each batch, and the head that replaced a timed-out one was the largest, so every consistency proof was fetched again. They are now linked after the last batch, and a failed depot costs one request.
 - The stall timeout did not cover an error body sent byte by byte. It now has a total timeout.
 - A block range was read whole before verification, so an endless response could cost 550 MB. Blocks are now verified as they arrive.
 - The power loss test found the installed model and its record out of step. The record is now cleared before the model is replaced.
@@ -52,4 +53,4 @@ Fetching the float32 model after each training would raise a sampled round from 
 
 ## The simulator
 
-Simulated units run the real client, with their own connections. A profile of the default devnet shows about 1.5 ms of CPU per unit and round, with training at 11% and no dominant cost. They share verified checkpoint signatures, one decoded model and a pool of random chunks. A random blob is one unique chunk and a window of the pool, so 2,000 updates of 2 MB need under 4 MB. The bound limits values to about ±75 at 2,000,000 parameters, which is 7.2 bits of entropy per byte.
+Simulated units run the real client, with their own connections. A profile of the default devnet shows about 1.5 ms of CPU per unit and round, with training at 11% and no dominant cost. They share their first view, verified checkpoint signatures, one decoded model and a pool of random chunks. A random blob is one unique chunk and a window of the pool, so 2,000 updates of 2 MB need under 4 MB. The bound limits values to about ±75 at 2,000,000 parameters, which is 7.2 bits of entropy per byte.

@@ -21,7 +21,7 @@ const (
 	// probeInterval separates two probes of a starting process or an unreachable network.
 	probeInterval = 25 * time.Millisecond
 	// timerSlack merges the wakeups of the Go runtime's monitor thread, which sleeps for 20 us
-	// at a time. They cost a tenth of a devnet's CPU time (journal/devnet-cost.md).
+	// at a time. They cost a tenth of a devnet's CPU time (journal/benchmark-harness.md).
 	timerSlack = time.Millisecond
 	// logTailSize limits the part of a log that an error quotes.
 	logTailSize = 1000
