@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"math"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"time"
@@ -79,6 +80,9 @@ func (c *Client) trySources(ctx context.Context, sources []source, description s
 			}
 			if getResponseCode(err) == protocol.CodeOverloaded {
 				overloadedSources = append(overloadedSources, source)
+				if passCount > 0 {
+					pauseUnderOverload(ctx, time.Since(startTime))
+				}
 			}
 			hasProgress = hasProgress || countGroups(overloadedSources) >= protocol.WeakQuorum || isTooSlow(err) && limits.canGrow()
 		}
@@ -108,6 +112,14 @@ func RetryWhileUnavailable(ctx context.Context, operation func() error) error {
 			return fmt.Errorf("%w; last failure: %w", context.Cause(ctx), lastErr)
 		}
 	}
+}
+
+// pauseUnderOverload separates the requests of an operation that every source has refused and
+// that has waited for waitDuration. Thousands of units that asked each depot in turn, without a
+// pause, would fill a thin link with handshakes.
+func pauseUnderOverload(ctx context.Context, waitDuration time.Duration) {
+	limit := min(waitDuration/overloadPauseRatio, maxOverloadPause)
+	_ = notify.WaitForDuration(ctx, time.Duration(rand.Float64()*float64(limit))) // The next request reports the cancellation.
 }
 
 // errInterrupted marks a response that began and then failed.

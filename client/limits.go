@@ -35,6 +35,10 @@ const (
 	// pause leaves the links of overloaded depots idle.
 	minBackoff = 20 * time.Millisecond
 	maxBackoff = time.Second
+	// overloadPauseRatio and maxOverloadPause bound the random pause between the requests of a
+	// refused operation, as a fraction of the time for which it has waited and absolutely.
+	overloadPauseRatio = 8
+	maxOverloadPause   = 8 * time.Second
 	// maxWaitBackoff bounds the pauses of WaitForRound during an outage.
 	maxWaitBackoff = time.Minute
 	// penaltyPeriods is the number of round periods for which a source comes last after a

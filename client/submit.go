@@ -112,10 +112,14 @@ func (s *submission) finish(receipt *protocol.Receipt, err error) {
 }
 
 func (s *submission) offerToDepots(ctx context.Context) {
+	startTime := time.Now()
 	for passCount := 0; ; passCount++ {
 		for _, store := range s.client.sources.listForUpload(s.envelope.Round, s.envelope.Unit) {
 			if s.offerToStore(ctx, store); ctx.Err() != nil {
 				return
+			}
+			if passCount > 0 && !s.isTooLate() {
+				pauseUnderOverload(ctx, min(time.Since(startTime), s.client.GetTimeLeft()))
 			}
 		}
 		if notify.WaitForDuration(ctx, computeBackoff(passCount+2, maxBackoff)) != nil {

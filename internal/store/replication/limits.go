@@ -22,7 +22,7 @@ const (
 	// round-trip time of about 100 ms.
 	maxBytesInFlight = 48 << 20
 	// minTransferLimit and maxTransferLimit bound the number of transfers for any blob size.
-	minTransferLimit = 8
+	minTransferLimit = 12
 	maxTransferLimit = 64
 	// initialTransferLimit and initialWindow hold until transfers have been measured.
 	initialTransferLimit = 16
