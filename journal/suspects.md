@@ -19,6 +19,28 @@
 | One fixed random direction | 100 | 0 / 1 | 0 / 0 | 0 / 0 | 0.180 |
 | One fixed random direction | 200 | 0 / 109 | 0 / 0 | 0 / 0 | 0.194 |
 
-The first guess, -0.2, missed 81% of a 10% attack. The default is -0.1. It was chosen on these runs, so they overstate its accuracy.
+The first guess, -0.2, missed 81% of a 10% attack. The first default was -0.1.
 
-**What fails.** Near convergence, honest updates are almost orthogonal (median agreement 0.004), so a negated honest update looks honest. A fixed random direction is orthogonal to everything and is not found either, although it raises the loss. A statistic for units that agree too much with each other would be needed for it.
+**What failed.** Near convergence, honest updates are almost orthogonal (median agreement 0.004), so a negated honest update looks honest. A fixed random direction is orthogonal to everything and is not found either, although it raises the loss.
+
+## Similarity and dominance
+
+The most harmful attack, the implant of [learning-studies.md](learning-studies.md), has an agreement of 0.00. On 675 honest real stops, the limit of -0.1 also named 46 of them; -0.2 named none at convergence but 46 in the first 100 rounds, and -0.3 named 2 there. The limit is now -0.25, and two more scores do most of the work.
+
+Seed 101, 2,000 synthetic stops, rounds 201 to 300. Each cell is attackers found of 400 / honest units named; 390 attackers had the five updates that a finding needs.
+
+| Attack | Agreement, -0.1 | Similarity, 0.9 | Dominance, 0.4 |
+| --- | --- | --- | --- |
+| Opposition | 390 / 0 | 390 / 0 | 24 / 0 |
+| Label flipping | 379 / 8 | 390 / 0 | 12 / 0 |
+| ALIE | 3 / 4 | 390 / 0 | 323 / 0 |
+| Drift | 0 / 0 | 390 / 0 | 390 / 0 |
+| Implant | 0 / 2 | 390 / 0 | 390 / 0 |
+| Disguised implant | 0 / 0 | 0 / 0 | 390 / 0 |
+| Negation, or a learned backdoor | 0 / 0 | 0 / 0 | 0 / 0 |
+
+- The cosine with the sum, rejected above, works with the opposite sign: the units that dominate the sum are the suspects. The sketches are already in memory, so it needs no second pass.
+- Plain similarity named 19 real stops under a tight bound, because nearly empty stops have nearly equal updates. Scaling by the norm relative to the bound fixed that, but found only 45 ALIE attackers. Scaling relative to the round's upper quartile does both.
+- Dividing each element by its median magnitude before the cosine exposed the disguised implant, but honest units then reached 0.97. Rejected.
+
+**What still fails.** No score separated negated updates from honest ones; they raise the loss by at most 4%. The thresholds were chosen on rounds 201 to 300, and the evaluation then showed that the report loses the disguised implant by round 900. [learning.md](../docs/learning.md#finding-attackers) has the results on other seeds.

@@ -11,14 +11,14 @@ import (
 const (
 	panelWidth, panelHeight = 340, 300
 	panelMargin             = 56
-	legendWidth             = 130
+	legendWidth             = 150
 	legendLineHeight        = 20
 )
 
 // The logarithmic vertical axis.
-const minPlotRatio, maxPlotRatio = 0.9, 32
+const minPlotRatio, maxPlotRatio = 0.9, 60
 
-var plotRatioTicks = []float64{1, 1.5, 2, 3, 5, 10, 20}
+var plotRatioTicks = []float64{1, 1.5, 2, 3, 5, 10, 20, 50}
 
 // plotColors has a color for each attack.
 var plotColors = []string{"#999999", "#56b4e9", "#009e73", "#cc79a7", "#0072b2", "#7b3294", "#8c6d31", "#d7191c", "#e69f00"}
