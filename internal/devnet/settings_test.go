@@ -11,8 +11,8 @@ func TestDefaultSettingsKeepRealThreshold(t *testing.T) {
 	if err := settings.Complete(); err != nil || settings.MinUpdates != 500 || settings.SampleSize != 850 {
 		t.Errorf("Complete returned %v with min_updates %d and sample size %d", err, settings.MinUpdates, settings.SampleSize)
 	}
-	if slow, fast := settings.chooseRoundPeriod(2), settings.chooseRoundPeriod(32); slow <= fast {
-		t.Errorf("period is %v on 2 cores and %v on 32", slow, fast)
+	if slow, fast := settings.chooseRoundPeriod(2), settings.chooseRoundPeriod(32); slow <= fast || slow > 13*time.Second {
+		t.Errorf("period is %v on 2 cores and %v on 32, expected at most 13 s on 2 and less on 32", slow, fast)
 	}
 }
 

@@ -172,7 +172,7 @@ func Parse(fileName string, data []byte) (*Scenario, error) {
 	if err := config.Decode(fileName, data, scenario); err != nil {
 		return nil, err
 	}
-	scenario.Rounds.Period += Seconds(math.Floor(float64(scenario.Rounds.CPUTime) / float64(runtime.GOMAXPROCS(0))))
+	scenario.adaptToCores(runtime.GOMAXPROCS(0))
 	if scenario.Fleet.ProcessCount == 0 {
 		unitCount := scenario.Fleet.UnitCount + scenario.Catchup.UnitCount
 		scenario.Fleet.ProcessCount = min(1+(unitCount-1)/maxUnitsPerLoadProcess, maxLoadProcessCount)
@@ -240,4 +240,14 @@ func (s *Scenario) countRounds() int { return s.Rounds.WarmupCount + s.Rounds.Co
 // getDrainDuration returns how long the load continues after the last measured round.
 func (s *Scenario) getDrainDuration() time.Duration {
 	return min(s.Rounds.Period.ToDuration()/4, maxDrainDuration)
+}
+
+// adaptToCores applies Rounds.CPUTime. It also spreads the arrivals: on saturated cores, units
+// that arrive at once time out, and their retries multiply the work.
+func (s *Scenario) adaptToCores(coreCount int) {
+	extension := math.Floor(float64(s.Rounds.CPUTime) / float64(coreCount))
+	s.Rounds.Period += Seconds(extension)
+	if extension > 0 && s.Fleet.ArrivalSeconds == (fleet.Distribution{}) {
+		s.Fleet.ArrivalSeconds = fleet.Distribution{Kind: "uniform", Max: extension * 2 / 3}
+	}
 }

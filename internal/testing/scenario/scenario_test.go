@@ -48,7 +48,7 @@ func FuzzParse(f *testing.F) {
 
 func TestCPUTimeExtendsThePeriodOnFewCores(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
-	for coreCount, expected := range map[int]Seconds{2: 22, 32: 5} {
+	for coreCount, expected := range map[int]Seconds{2: 28, 32: 5} {
 		runtime.GOMAXPROCS(coreCount)
 		scenario, err := Load("../../../scenarios/small.toml")
 		if err != nil {
