@@ -20,32 +20,10 @@ unit's history.
 
 ## Measurements
 
-Shared 32-core AMD EPYC machine under other load, warm page cache.
-
-Growth after compaction (`go test ./internal/ledgerdb -bench RoundGrowth`), with one tensor group,
-one holder set and random bytes as signatures:
-
-| Updates | Blocks | Growth per round |
-| --- | --- | --- |
-| 1,400 | 80 (a burst) | 0.99 MB |
-| 1,400 | 830 (random arrivals over 300 s) | 1.43 MB |
-| 2,000 | 975 | 1.92 MB |
-
-Length (`-bench LongLedger -block-count N`; rounds of 1,000 mostly empty blocks), two runs each:
-
-| Operation | 10,000 blocks | 10,000,000 blocks (5.2 GB) |
-| --- | --- | --- |
-| Open and rebuild the chain | 16 ms | 118 ms |
-| Head | 39, 40 us | 54, 63 us |
-| Consistency proof from a random size | 53, 57 us | 301, 530 us |
-| Receipt at a random height | 59, 65 us | 691, 759 us |
-
-The restart row is the second run. The first also timed `Close`, which waits for compactions, and
-gave 6 and 283 ms.
-
-A ledger 1,000 times longer is therefore 1.5 to 13 times slower, not constant. Restart checks the
-size of each table file, and reloads a replay window that the short ledger has not yet filled. Random
-proofs miss the 24 MB cache, which holds the short ledger whole.
+The figures for growth and length are in [docs/performance.md](../docs/performance.md#ledger-length-and-growth).
+Growth was measured with one tensor group, one holder set and random bytes as signatures. A first
+measurement of restart also timed `Close`, which waits for compactions, and gave 6 ms at 10,000
+blocks and 283 ms at 10,000,000.
 
 ## What failed
 
