@@ -43,8 +43,7 @@ func (p *Publisher) FetchModelFile(ctx context.Context, file ModelFile, preferre
 		_ = p.config.Models.WaitForPresence(ctx, file.Hash, true) // Fails only with ctx.
 		cancel()
 	})
-	remote := remoteFile{path: modelFilePrefix + file.Hash.String(), hash: file.Hash, size: file.Size}
-	data, err := p.downloadFile(ctx, remote, p.config.Peers.ListAllStores(), preferredDepots)
+	data, err := p.downloadModelFile(ctx, file, preferredDepots)
 	switch {
 	case p.config.Models.HasFile(file.Hash):
 		return nil
@@ -53,6 +52,20 @@ func (p *Publisher) FetchModelFile(ctx context.Context, file ModelFile, preferre
 	default:
 		return p.config.Models.PutFile(file.Hash, data)
 	}
+}
+
+// ReplaceModelFile overwrites the local copy of file with a verified one from a peer.
+func (p *Publisher) ReplaceModelFile(ctx context.Context, file ModelFile) error {
+	data, err := p.downloadModelFile(ctx, file, protocol.AllDepots)
+	if err != nil {
+		return err
+	}
+	return p.config.Models.PutFile(file.Hash, data)
+}
+
+func (p *Publisher) downloadModelFile(ctx context.Context, file ModelFile, preferredDepots protocol.DepotSet) ([]byte, error) {
+	remote := remoteFile{path: modelFilePrefix + file.Hash.String(), hash: file.Hash, size: file.Size}
+	return p.downloadFile(ctx, remote, p.config.Peers.ListAllStores(), preferredDepots)
 }
 
 // keepBaseModel keeps the base model of the round of snapshot on disk. If no peer serves it,

@@ -6,7 +6,11 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
+	"syscall"
 	"testing"
+
+	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ciderlane/fedledger/internal/httpapi"
 	"github.com/ciderlane/fedledger/internal/store/peers"
@@ -147,6 +151,43 @@ func TestScrubbingReplacesCorruptAndDeletedFiles(t *testing.T) {
 	testutil.RequireNoError(t, node.FS.RemoveAll(teststores.BlobDirectory+"/2"))
 	waitForPlacement(t, cluster, 0b1, blobs)
 	waitForModelFiles(t, node, 3, models...)
+}
+
+// unreadableModels fails to open the model files whose paths it holds, until they are replaced.
+type unreadableModels struct {
+	vfs.FS
+	paths *sync.Map
+}
+
+func (d unreadableModels) Open(path string, options ...pebblevfs.OpenOption) (vfs.File, error) {
+	if _, isUnreadable := d.paths.Load(path); isUnreadable {
+		return nil, syscall.EMFILE
+	}
+	return d.FS.Open(path, options...)
+}
+
+func (d unreadableModels) Rename(oldPath, newPath string) error {
+	defer d.paths.Delete(newPath)
+	return d.FS.Rename(oldPath, newPath)
+}
+
+func TestUnreadableModelFileIsKeptUntilItIsReplaced(t *testing.T) {
+	cluster := startCluster(t, teststores.Options{ChangeConfig: shortenRepairDelay})
+	_, models := runRounds(cluster, 2)
+	cluster.StopDepots(protocol.AllDepots)
+	node, path, unreadablePaths := cluster.Nodes[0], teststores.GetModelPath(models[0].Model), &sync.Map{}
+	unreadablePaths.Store(path, true)
+	node.WrapFS = func(fs vfs.FS) vfs.FS { return unreadableModels{fs, unreadablePaths} }
+	node.Start()
+	waitForScrubbing(t, node)
+	if count := node.CountModelFiles(models[0]); count != 3 {
+		t.Fatalf("store has %d files of the model after a read error, expected 3", count)
+	}
+	cluster.Nodes[1].Start()
+	testutil.WaitUntil(t, "the unreadable file is replaced", func() bool {
+		_, isUnreadable := unreadablePaths.Load(path)
+		return !isUnreadable
+	})
 }
 
 func TestDamageFoundWhileServingIsRepaired(t *testing.T) {

@@ -34,8 +34,9 @@ func (r *Repairer) scrubRound(ctx context.Context, content *roundContent) (lastE
 		if err := r.waitForQuota(ctx, r.scrubLimiter, file.Size); err != nil {
 			return err
 		}
+		// A read error may be transient, and this copy may be the last, so it is never deleted.
 		if _, err := r.config.Models.VerifyFile(file.Hash); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			lastErr = errors.Join(err, r.config.Models.DeleteFile(file.Hash))
+			lastErr = errors.Join(err, r.config.Publisher.ReplaceModelFile(ctx, file))
 		}
 	}
 	var buffer []byte
