@@ -46,10 +46,10 @@ func (p *Publisher) StageModel(signed *protocol.SignedProposal, hash protocol.Ha
 // protects its files from expiry.
 func (p *Publisher) authorizeStaging(signed *protocol.SignedProposal) (*protocol.Schema, error) {
 	snapshot, replacement := p.config.Mirror.GetSnapshot(), signed.Proposal.Action.ReplaceModel
-	switch replacement.Model {
-	case snapshot.State.Round.BaseModel:
+	switch {
+	case replacement.Model == snapshot.State.Round.BaseModel:
 		return &snapshot.Config.Schema, nil
-	case getPendingModel(snapshot):
+	case snapshot.PendingModel != nil && replacement.Model == *snapshot.PendingModel:
 		return p.loadNextSchema(snapshot)
 	}
 	if err := p.config.Mirror.CheckProposal(signed); err != nil {

@@ -27,6 +27,7 @@ func TestStagedReplacementReachesAllStores(t *testing.T) {
 	entry := cluster.SignProposal(protocol.Action{ReplaceModel: &protocol.ReplaceModel{Config: *config, Model: files.Hashes}})
 	underSigned := protocol.SignedProposal{Proposal: entry.Proposal.Proposal, Signatures: entry.Proposal.Signatures[1:]}
 	frame := protocol.AppendFrame(nil, protocol.Encode(entry.Proposal))
+	zeroHashes := protocol.SignedProposal{Proposal: protocol.Proposal{Action: protocol.Action{ReplaceModel: &protocol.ReplaceModel{}}}}
 
 	node := cluster.Nodes[5]
 	for _, test := range []struct {
@@ -36,6 +37,7 @@ func TestStagedReplacementReachesAllStores(t *testing.T) {
 	}{
 		{files.Hashes.Model, [][]byte{frame[:9]}, protocol.CodeTruncated},
 		{files.Hashes.Model, [][]byte{protocol.AppendFrame(nil, protocol.Encode(&underSigned)), files.Model}, protocol.CodeNoQuorum},
+		{protocol.Hash{}, [][]byte{protocol.AppendFrame(nil, protocol.Encode(&zeroHashes))}, protocol.CodeNoQuorum},
 		{files.Hashes.Quantized, [][]byte{frame, files.Model}, protocol.CodeInvalidValue},
 		{files.Hashes.Model, [][]byte{frame, otherModelFile}, protocol.CodeHashMismatch},
 		{files.Hashes.Model, [][]byte{frame, files.Model, {0}}, protocol.CodeTooLarge},
