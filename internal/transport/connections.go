@@ -29,6 +29,7 @@ type connectionOwner struct {
 type connectionTable struct {
 	maxConnections int
 	addressSeed    maphash.Seed
+	buffers        bufferTable
 
 	mutex sync.Mutex
 	count int

@@ -28,6 +28,10 @@ const (
 	connectionSharesPerPeerKey = 16
 	// addressBucketCount is the number of queues into which source addresses are hashed.
 	addressBucketCount = 256
+	// maxTrackedBytes limits the request and response buffers that wait for their clients. A
+	// buffer below minTrackedBufferSize costs less than its connection, and is not counted.
+	maxTrackedBytes      = 128 << 20
+	minTrackedBufferSize = 32 << 10
 	// requestHeaderTimeout limits the TLS handshake, and the request header.
 	requestHeaderTimeout = 30 * time.Second
 	// serverIdleTimeout closes a connection without a request.

@@ -106,7 +106,7 @@ func (h *LedgerHandlers) serveTile(writer http.ResponseWriter, request *http.Req
 	if err != nil {
 		return err
 	}
-	transport.WriteBody(writer, "application/octet-stream", transport.CacheImmutable, data)
+	writeTrackedBody(writer, request, contentTypeBinary, data)
 	return nil
 }
 
@@ -164,7 +164,10 @@ func (h *LedgerHandlers) serveSummaries(writer http.ResponseWriter, request *htt
 		return protocol.Errorf(protocol.CodeNotYetAvailable, "end is %d, but this store has %d summaries", end, summaryCount)
 	}
 	summaries, err := h.db.ListSummaries(start, end)
-	return writeImmutableValue(writer, summaries, err)
+	if err == nil {
+		writeTrackedBody(writer, request, httpapi.ContentTypeCBOR, protocol.Encode(summaries))
+	}
+	return err
 }
 
 func (h *LedgerHandlers) serveRound(writer http.ResponseWriter, request *http.Request) error {
@@ -190,7 +193,7 @@ func (h *LedgerHandlers) serveObject(writer http.ResponseWriter, request *http.R
 	if err != nil {
 		return convertNotFound(err)
 	}
-	transport.WriteBody(writer, httpapi.ContentTypeCBOR, transport.CacheImmutable, data)
+	writeTrackedBody(writer, request, httpapi.ContentTypeCBOR, data)
 	return nil
 }
 
@@ -205,21 +208,28 @@ func (h *LedgerHandlers) serveBlocks(writer http.ResponseWriter, request *http.R
 	}
 	writer.Header().Set("Content-Type", "application/octet-stream")
 	writer.Header().Set("Cache-Control", transport.CacheImmutable)
-	var frame []byte
 	for height := start; height < end; height++ {
 		block, err := h.db.GetEncodedBlock(height)
 		if err != nil && height == start {
 			return err
 		}
 		if err == nil {
-			frame = protocol.AppendFrame(frame[:0], block)
+			frame := protocol.AppendFrame(nil, block)
+			release := transport.TrackResponseBuffer(request, frame)
 			_, err = writer.Write(frame)
+			release()
 		}
 		if err != nil {
 			panic(http.ErrAbortHandler) // A cache must not keep the truncated body.
 		}
 	}
 	return nil
+}
+
+// writeTrackedBody writes an immutable body that may be large, within the server's memory limit.
+func writeTrackedBody(writer http.ResponseWriter, request *http.Request, contentType string, body []byte) {
+	defer transport.TrackResponseBuffer(request, body)()
+	transport.WriteBody(writer, contentType, transport.CacheImmutable, body)
 }
 
 // writeImmutableValue writes value, unless computing it failed with err.
@@ -231,6 +241,7 @@ func writeImmutableValue(writer http.ResponseWriter, value any, err error) error
 }
 
 func (h *LedgerHandlers) acceptProposal(writer http.ResponseWriter, request *http.Request) error {
+	defer transport.TrackRequestBuffer(request, protocol.MaxProposalSize)()
 	body, err := transport.ReadLimited(request.Body, protocol.MaxProposalSize)
 	if err != nil {
 		return err

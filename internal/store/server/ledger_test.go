@@ -2,7 +2,10 @@ package server
 
 import (
 	"bytes"
+	"context"
 	"fmt"
+	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"sync"
@@ -159,6 +162,29 @@ func TestLedgerForwardsOnlyValidProposals(t *testing.T) {
 		}
 	}
 	testutil.WaitUntil(t, "a validator has the proposal", func() bool { return f.CountSubmissions(3, entry) > 0 })
+}
+
+func TestStalledProposalsAreEvictedAtTheMemoryLimit(t *testing.T) {
+	f := newLedgerFixture(t)
+	listener := testutil.RequireValue(net.Listen("tcp", "127.0.0.1:0"))
+	testutil.RunUntilCleanup(t, func(ctx context.Context) error {
+		return transport.Stack{}.Serve(ctx, listener, transport.ServerOptions{Handler: f.mux})
+	})
+	const connectionCount = 160
+	responseSizes := make(chan int64, connectionCount)
+	for range connectionCount {
+		connection := testutil.RequireValue(net.Dial("tcp", listener.Addr().String()))
+		t.Cleanup(func() { _ = connection.Close() })
+		_, err := fmt.Fprintf(connection, "POST %s HTTP/1.1\r\nHost: store\r\nContent-Length: %d\r\n\r\n", httpapi.PathProposals, protocol.MaxProposalSize)
+		testutil.RequireNoError(t, err)
+		go func() {
+			size, _ := io.Copy(io.Discard, connection) // An eviction may reset the connection.
+			responseSizes <- size
+		}()
+	}
+	if size := <-responseSizes; size != 0 {
+		t.Fatalf("first connection ended with a response of %d bytes, expected an eviction before the stall timeout", size)
+	}
 }
 
 func TestNewMirrorBootstrapsFromLedgerHandlersWithoutValidators(t *testing.T) {

@@ -145,7 +145,9 @@ func (h *ModelHandlers) explainMissingFile(hash protocol.Hash) error {
 }
 
 func (h *ModelHandlers) stageModel(writer http.ResponseWriter, request *http.Request, hash protocol.Hash) error {
+	release := transport.TrackRequestBuffer(request, protocol.MaxProposalSize)
 	frame, err := protocol.ReadFrame(request.Body, protocol.MaxProposalSize)
+	release()
 	if err != nil && protocol.GetErrorCode(err) == "" {
 		return protocol.Errorf(protocol.CodeTruncated, "body does not start with a complete proposal frame: %v", err)
 	} else if err != nil {
