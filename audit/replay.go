@@ -123,6 +123,9 @@ func (r *replayer) applyBlock(ctx context.Context, replayed *replayedStep, commi
 	if err := r.checkValidators(at); err != nil {
 		return err
 	}
+	if err := r.checkRollbacks(ctx, at, &committed.Block); err != nil {
+		return err
+	}
 	// With these objects, an audit of the archive can start at any of its rounds.
 	return r.source.archive.writeObjects(result.Objects)
 }

@@ -222,6 +222,31 @@ func TestFalseAttestationsAreDetected(t *testing.T) {
 	}
 }
 
+func TestRollbackToAnotherModelIsDetected(t *testing.T) {
+	// Round 2 skips the numbers 3 and 4, and the rollback commits in round 6.
+	for targetRound := range uint64(6) {
+		for _, isForged := range []bool{false, true} {
+			history := newHistory(0)
+			genesis := &history.Network.Genesis
+			first := history.AppendRound(testhistory.Round{}).Model
+			second := history.AppendRound(testhistory.Round{PublicationDelay: 15_000}).Model
+			fifth := history.AppendRound(testhistory.Round{}).Model
+			models := []protocol.ModelHashes{genesis.Model, first, second, second, second, fifth}
+			rollBack := &protocol.RollBack{Round: targetRound, Model: models[targetRound], Schema: protocol.HashValue(&genesis.Config.Schema)}
+			if isForged {
+				rollBack.Model = models[(targetRound+3)%6]
+			}
+			last := history.AppendRound(testhistory.Round{Proposals: []protocol.Action{{RollBackModel: rollBack}}})
+			result := runAudit(t, history, Options{IsLedgerOnly: true, FirstRound: 6, LastRound: 6}, history.StartServer(t, nil))
+			if isForged {
+				result.requireFailure(t, location{6, last.OpenHeight + 1}, "rollback to round")
+			} else {
+				result.requireRounds(t, 6)
+			}
+		}
+	}
+}
+
 func TestConflictingCheckpointsAreDetected(t *testing.T) {
 	history, fork := newHistory(2), newHistory(1)
 	fork.AppendRound(testhistory.Round{UpdateCount: 7})

@@ -47,7 +47,7 @@ type ReplaceDepot struct {
 }
 
 // RollBack restores the model and optimizer state of an earlier round. The operators
-// who sign vouch that Model is the one in that round's summary.
+// who sign, and auditors, check that Model is the one in that round's summary.
 type RollBack struct {
 	_     struct{}    `cbor:",toarray"`
 	Round uint64      `json:"round"`

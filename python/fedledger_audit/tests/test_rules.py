@@ -127,3 +127,12 @@ def test_foreign_leaf_in_the_log_is_refused() -> None:
     auditor.frontier[0] = ZERO  # The applied blocks now differ from the leaves of the signed log.
     with pytest.raises(VerificationError, match="foreign leaf"):
         next(rounds)
+
+
+def test_rollback_to_another_model_is_refused(monkeypatch: pytest.MonkeyPatch) -> None:
+    options = Options([str(GOLDEN_DIRECTORY / "archive")], is_archive=True, is_ledger_only=True)
+    auditor = Auditor(GENESIS, options)
+    model = change_field(auditor.initial_model, "optimizer", flip_bit)
+    monkeypatch.setattr(auditor, "_find_model", lambda _: model)
+    with pytest.raises(VerificationError, match="the rollback model"):
+        list(auditor.verify_rounds())

@@ -1,5 +1,6 @@
 """The section "Audit procedure" of protocol.md."""
 
+from bisect import bisect_left
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
@@ -41,6 +42,7 @@ class Auditor:
     def __init__(self, genesis_file: records.GenesisFile, options: Options) -> None:
         self.options = options
         self.has_selection = (options.first_round, options.last_round) != (None, None)
+        self.initial_model = genesis_file.genesis.model
         self.chain = start_chain(genesis_file)
         self.frontier: list[bytes] = []  # Covers the leaves before the last applied block.
         sources = Sources(options.locations or list_store_urls(genesis_file.genesis.depots))
@@ -122,11 +124,27 @@ class Auditor:
             extend_frontier(self.frontier, self.chain.header.height, hash_header(self.chain.header))
             try:
                 results.update({r.summary.index: r for r in self.chain.apply_block(block)})
+                self._check_rollbacks(block)
             except VerificationError as error:
                 raise VerificationError(f"block {block.header.height}: {error}") from error
         is_logged = self.frontier == self._fetch_frontier(self.chain.header.height)[1]
         require(is_logged, f"the log has a foreign leaf before height {last_height}")
         return results
+
+    def _check_rollbacks(self, block: records.Block) -> None:
+        for entry in block.entries:
+            action = entry.proposal.action if isinstance(entry, records.SignedProposal) else None
+            if isinstance(action, records.RollBack):
+                require_equal(action.model, self._find_model(action.round), "the rollback model")
+
+    def _find_model(self, round_number: int) -> records.ModelHashes:
+        """Returns the model after a round. The initial model counts as round 0."""
+        if round_number == 0:
+            return self.initial_model
+        indexes = range(self.reader.state.summary_count)
+        index = bisect_left(indexes, round_number, key=lambda i: self.reader.get_summary(i).round)
+        require(index in indexes, f"no summary covers round {round_number}")
+        return self.reader.get_summary(index).model
 
     def _fetch_frontier(self, height: int) -> tuple[records.HeaderProof, list[bytes]]:
         proof = self.reader.fetch_header_proof(height)
