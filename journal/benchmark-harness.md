@@ -45,6 +45,10 @@ Serving an unsigned head of height 0 would also have moved the first syncs out o
 
 The period is now 3 s plus 21 ms per sampled unit divided by the cores. That is 12 s on 2 cores, where the last receipt arrives after 7.7 s and `--rounds 3` takes 39 s.
 
+## The small scenario on two cores
+
+`small.toml` costs about 95 s of CPU. On 2 cores shared with other load, with all units arriving at once, a 12 s period made every round void, 16 s passed once, and 22 s failed three times while the run got 1.1 to 1.2 cores on average. Late uploads time out and are retried, so an overloaded round costs more than a timely one. `cpu_seconds` therefore extends the period to 28 s and spreads the arrivals over 16 s. That passed one of two runs under similar load; it was not run on idle cores.
+
 ## Ports and orphans
 
 A launcher takes a random range below the ephemeral ports and holds the UDP ports with the same numbers. That excludes other launchers while its children bind and rebind the TCP ports. Children have a parent-death signal rather than a pipe to watch, because a paused process cannot see a pipe close.

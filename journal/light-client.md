@@ -42,7 +42,7 @@ A head with the round closed does not prove absence: a hostile store can serve i
 ## What went wrong
 
 - A failover timeout of a fifth of the period made short rounds worse on two saturated cores: 587 updates produced 1,067 certificates. An upload now waits up to a third of the time left. The validators began to skip duplicates at the same time, so the gain of this change alone is not measured.
-- A catch-up storm on a loaded machine needed up to 11 requests instead of 7. Heads were linked after each batch, and the head that replaced a timed-out one was the largest, so every consistency proof was fetched again. They are now linked after the last batch, and a failed depot costs one request.
+- A catch-up storm on a loaded machine needed up to 11 requests instead of 7. Heads were linked after each batch, and the head that replaced a timed-out one was the largest, so every consistency proof was fetched again. They are now linked after the last batch, and a failed depot costs one request. With 5,000 units and a 10,000-parameter model, at a load average above 100 on 32 cores, the worst unit needed 9 requests and 7.4 s; with 1,000 units, 7 requests and 2.1 s.
 - The stall timeout did not cover an error body sent byte by byte. It now has a total timeout.
 - A block range was read whole before verification, so an endless response could cost 550 MB. Blocks are now verified as they arrive.
 - The power loss test found the installed model and its record out of step. The record is now cleared before the model is replaced.
