@@ -1,10 +1,6 @@
 package protocol
 
-import (
-	"bytes"
-	"encoding/json"
-	"fmt"
-)
+import "crypto/sha256"
 
 // Genesis is the initial state of a network. Its hash is the network ID.
 type Genesis struct {
@@ -44,6 +40,24 @@ func (g *Genesis) Validate() error {
 	return g.Config.Validate()
 }
 
+// computeHash returns HashValue(g) without holding the encoding of all units. Units is the
+// last field, so its elements follow the rest of the encoding.
+func (g *Genesis) computeHash() Hash {
+	const cborArrayType = 0x80
+	withoutUnits := *g
+	withoutUnits.Units = nil
+	prefix := Encode(&withoutUnits)
+	// The head of an array is that of its length as an integer, with another major type.
+	arrayHead := Encode(len(g.Units))
+	arrayHead[0] |= cborArrayType
+	digest := sha256.New()
+	digest.Write(append(prefix[:len(prefix)-1], arrayHead...))
+	for index := range g.Units {
+		digest.Write(Encode(&g.Units[index]))
+	}
+	return Hash(digest.Sum(nil))
+}
+
 // Network is the content of the genesis file, the trust root of every role.
 type Network struct {
 	// ID is the hash of Genesis, which is shown to users as the fingerprint.
@@ -58,40 +72,7 @@ func NewNetwork(genesis Genesis) (*Network, error) {
 	if err := genesis.Validate(); err != nil {
 		return nil, err
 	}
-	return &Network{ID: HashValue(&genesis), Genesis: genesis}, nil
-}
-
-// ParseNetwork parses a genesis file that all operators have signed.
-func ParseNetwork(data []byte) (*Network, error) { return parseNetwork(data, DepotCount) }
-
-// ParseDraftNetwork parses a genesis file that may still lack signatures.
-func ParseDraftNetwork(data []byte) (*Network, error) { return parseNetwork(data, 0) }
-
-func parseNetwork(data []byte, signatureCount int) (*Network, error) {
-	if len(data) > MaxGenesisSize {
-		return nil, Errorf(CodeTooLarge, "genesis file has %d bytes, limit is %d", len(data), MaxGenesisSize)
-	}
-	var network Network
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	err := decoder.Decode(&network)
-	if version := network.Genesis.Version; version != 0 && version != FormatVersion {
-		return nil, CheckVersion("genesis", version)
-	}
-	if err != nil {
-		return nil, Errorf(CodeMalformed, "genesis file: %v", err)
-	}
-	if err := network.Genesis.Validate(); err != nil {
-		return nil, fmt.Errorf("genesis file: %w", err)
-	}
-	if id := HashValue(&network.Genesis); id != network.ID {
-		return nil, Errorf(CodeHashMismatch, "genesis file was modified: network_id is %s, but the content hashes to %s", network.ID, id)
-	}
-	operatorKeys := network.Genesis.Depots.GetOperatorKeys()
-	if err := network.Signatures.Verify(operatorKeys, network.buildSignedMessage(), signatureCount); err != nil {
-		return nil, fmt.Errorf("genesis file: %w", err)
-	}
-	return &network, nil
+	return &Network{ID: genesis.computeHash(), Genesis: genesis}, nil
 }
 
 func (n *Network) buildSignedMessage() []byte {
@@ -106,12 +87,6 @@ func (n *Network) AddSignature(operatorKey *PrivateKey) error {
 	}
 	n.Signatures = n.Signatures.Add(depotIndex, operatorKey.Sign(n.buildSignedMessage()))
 	return nil
-}
-
-// FormatFile returns the genesis file.
-func (n *Network) FormatFile() ([]byte, error) {
-	data, err := json.MarshalIndent(n, "", " ")
-	return append(data, '\n'), err
 }
 
 // GetInitialValidators returns the validator set of epoch 0.

@@ -108,6 +108,10 @@ func TestParseNetworkDetectsChanges(t *testing.T) {
 	for replacement, expected := range map[[2]string]protocol.ErrorCode{
 		{`"stop-3"`, `"stop-9"`}:         protocol.CodeHashMismatch,
 		{`"version": 1`, `"version": 2`}: protocol.CodeUnsupportedVersion,
+		{`"units"`, `"unit"`}:            protocol.CodeMalformed,
+		{`"units": [`, `"units": {`}:     protocol.CodeMalformed,
+		{"\n}\n", "\n}\n{}"}:             protocol.CodeMalformed,
+		{"\n}\n", ""}:                    protocol.CodeMalformed,
 		{`"momentum"`, `"momentun"`}:     protocol.CodeMalformed,
 	} {
 		_, err := protocol.ParseNetwork(bytes.Replace(file, []byte(replacement[0]), []byte(replacement[1]), 1))
@@ -117,6 +121,27 @@ func TestParseNetworkDetectsChanges(t *testing.T) {
 	file, _ = network.FormatFile()
 	_, err = protocol.ParseNetwork(file)
 	testchain.RequireCode(t, err, protocol.CodeNoQuorum)
+}
+
+// The unit counts cover each size of a CBOR array head.
+func TestNetworkIDIsTheHashOfTheGenesis(t *testing.T) {
+	for _, unitCount := range []int{0, 23, 24, 256, 65536} {
+		genesis := testchain.NewFixture(testchain.Options{}).Network.Genesis
+		genesis.Units = nil
+		for index := range unitCount {
+			key := protocol.PublicKey{1, byte(index >> 8), byte(index)}
+			genesis.Units = append(genesis.Units, protocol.Unit{Key: key, Name: "stop"})
+		}
+		network, err := protocol.NewNetwork(genesis)
+		testutil.RequireNoError(t, err)
+		file, err := network.FormatFile()
+		testutil.RequireNoError(t, err)
+		parsed, err := protocol.DecodeNetwork(bytes.NewReader(file), 0)
+		testutil.RequireNoError(t, err)
+		if expected := protocol.HashValue(&genesis); parsed.ID != expected {
+			t.Errorf("network ID with %d units is %s, expected %s", unitCount, parsed.ID, expected)
+		}
+	}
 }
 
 func TestConfigRefusesUnsafeValues(t *testing.T) {

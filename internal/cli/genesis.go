@@ -159,17 +159,7 @@ func newGenesisMergeCommand() *cobra.Command {
 	return command
 }
 
-func readDraftNetwork(path string) (*protocol.Network, error) {
-	data, err := readLimitedFile(path, protocol.MaxGenesisSize)
-	if err != nil {
-		return nil, err
-	}
-	network, err := protocol.ParseDraftNetwork(data)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return network, nil
-}
+func readDraftNetwork(path string) (*protocol.Network, error) { return readGenesisFile(path, 0) }
 
 func writeNetwork(writer io.Writer, path string, network *protocol.Network) error {
 	data, err := network.FormatFile()

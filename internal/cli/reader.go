@@ -1,8 +1,11 @@
 package cli
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
+	"io"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -70,12 +73,26 @@ func (f *readerFlags) openClient(command *cobra.Command, stateDirectory string) 
 	return lightClient, err
 }
 
-// readNetworkFile parses the signed genesis file at path. An unreadable file is a usage
-// error, and invalid content is a verification failure.
+// readNetworkFile parses the genesis file at path, which all operators must have signed.
 func readNetworkFile(path string) (*protocol.Network, error) {
-	data, err := readLimitedFile(path, protocol.MaxGenesisSize)
+	return readGenesisFile(path, protocol.DepotCount)
+}
+
+// readGenesisFile parses a genesis file with at least minSignatureCount signatures. An
+// unreadable file is a usage error, and invalid content is a verification failure.
+func readGenesisFile(path string, minSignatureCount int) (*protocol.Network, error) {
+	file, err := os.Open(path)
 	if err != nil {
-		return nil, fmt.Errorf("read the genesis file: %w", err)
+		return nil, newUsageError("read the genesis file: %w", err)
 	}
-	return protocol.ParseNetwork(data)
+	defer file.Close()
+	reader := bufio.NewReader(file)
+	if _, err := reader.Peek(1); err != nil && !errors.Is(err, io.EOF) {
+		return nil, newUsageError("read the genesis file: %w", err)
+	}
+	network, err := protocol.DecodeNetwork(reader, minSignatureCount)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return network, nil
 }

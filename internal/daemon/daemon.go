@@ -7,10 +7,12 @@
 package daemon
 
 import (
+	"bufio"
 	"context"
 	"fmt"
 	"io"
 	"log/slog"
+	"os"
 	"runtime/debug"
 	"time"
 
@@ -107,9 +109,10 @@ func newLogger(settings *config.Common, output io.Writer) (*slog.Logger, error) 
 
 // ReadNetwork reads and verifies the genesis file at path.
 func ReadNetwork(path string) (*protocol.Network, error) {
-	data, err := config.ReadFile(path, protocol.MaxGenesisSize)
+	file, err := os.Open(path)
 	if err != nil {
 		return nil, fmt.Errorf("genesis file: %w", err)
 	}
-	return protocol.ParseNetwork(data)
+	defer file.Close()
+	return protocol.DecodeNetwork(bufio.NewReader(file), protocol.DepotCount)
 }

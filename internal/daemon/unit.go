@@ -20,6 +20,8 @@ import (
 // RunUnit runs a unit.
 func RunUnit(ctx context.Context, settings *config.Unit, environment Environment) error {
 	return runService(ctx, "unit", &settings.Common, environment, func(network *protocol.Network, logger *slog.Logger) (*service, error) {
+		// A unit proves its membership without the unit list, which would fill its heap.
+		network.Genesis.Units = nil
 		unitConfig, err := BuildUnitConfig(network, settings, environment)
 		if err != nil {
 			return nil, err
