@@ -105,5 +105,9 @@ func summarizeFailures(description string, failures []error) error {
 		}
 		messages[index] = failure.Error()
 	}
+	const maxQuotedFailures = 2
+	if omittedCount := len(messages) - maxQuotedFailures; omittedCount > 1 {
+		messages = append(messages[:maxQuotedFailures], fmt.Sprintf("and %d other failures", omittedCount))
+	}
 	return fmt.Errorf("%s: %w: %s", description, class, strings.Join(messages, "; "))
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ciderlane/fedledger/audit"
 	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/devnet"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -34,7 +35,7 @@ func newUsageError(format string, arguments ...any) error {
 func getExitCode(err error) int {
 	_, isUsage := errors.AsType[*usageError](err)
 	switch code := protocol.GetErrorCode(err); {
-	case isUsage, errors.Is(err, audit.ErrInvalidOptions):
+	case isUsage, errors.Is(err, audit.ErrInvalidOptions), errors.Is(err, devnet.ErrInvalidDirectory):
 		return exitUsage
 	case errors.Is(err, client.ErrVerification):
 		return exitFailure

@@ -3,10 +3,13 @@ package cli
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/ciderlane/fedledger/internal/config"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -90,4 +93,16 @@ func TestUnitInitPrintsItsEnrollmentList(t *testing.T) {
 	key := requireOutput(t, exitSuccess, "", "unit init --directory unit")
 	requireOutput(t, exitSuccess, "key,name\n"+key+`,"Main,North"`, "unit init --directory unit --name Main,North")
 	requireOutput(t, exitUsage, "formula", "unit init --directory unit --name =1+1")
+}
+
+func TestUnitInitResolvesDataFileInWorkingDirectory(t *testing.T) {
+	t.Chdir(t.TempDir())
+	if actual := runCommand(t, "unit", "init", "--directory", "unit", "--data-file", "counts.csv"); actual.exitCode != exitSuccess {
+		t.Fatalf("result is %+v, expected success", actual)
+	}
+	settings := config.NewUnit()
+	testutil.RequireNoError(t, config.Load("unit/unit.toml", settings))
+	if expected, _ := filepath.Abs("counts.csv"); settings.DataFile != expected {
+		t.Errorf("data_file is %s, expected %s", settings.DataFile, expected)
+	}
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"os"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -37,6 +38,12 @@ replaced atomically, and only by a verified model. Use "fedledger audit" to reco
 			}
 			if info, err := os.Stat(outputPath); err == nil && !info.Mode().IsRegular() {
 				return newUsageError("--output %s exists and is not a regular file", outputPath)
+			}
+			if outputPath == "-" {
+				return newUsageError("--output is -, expected the path of a file")
+			}
+			if _, err := os.Stat(filepath.Dir(outputPath)); err != nil {
+				return newUsageError("directory of --output: %w", err)
 			}
 			lightClient, err := flags.openClient(command, "")
 			if err != nil {

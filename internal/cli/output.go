@@ -6,6 +6,7 @@ import (
 	"io"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"text/tabwriter"
 	"time"
 	"unicode"
@@ -16,6 +17,17 @@ import (
 // writeJSON writes value as one line of JSON.
 func writeJSON(writer io.Writer, value any) error {
 	return json.NewEncoder(writer).Encode(value)
+}
+
+// trackingWriter records whether a command has printed a result.
+type trackingWriter struct {
+	io.Writer
+	hasWritten atomic.Bool
+}
+
+func (w *trackingWriter) Write(data []byte) (int, error) {
+	w.hasWritten.Store(true)
+	return w.Writer.Write(data)
 }
 
 // printLine writes one formatted line, escaped by escapeText. It ignores write errors,

@@ -30,28 +30,13 @@ Exit codes:
   4  content expired`
 
 func newRootCommand() *cobra.Command {
-	root := newGroupCommand("fedledger", "Auditable federated learning without a coordinator",
-		newStatusCommand(),
-		newSyncCommand(),
-		newAuditCommand(),
-		newArchiveCommand(),
-		newModelCommand(),
-		newBlockCommand(),
-		newReceiptCommand(),
-		newEvidenceCommand(),
-		newKeyCommand(),
-		newDepotCommand(),
-		newGenesisCommand(),
-		newProposalCommand(),
-		newPredictCommand(),
-		newEvaluateCommand(),
-		newCalibrateCommand(),
-		newDevnetCommand(),
-		newValidatorCommand(),
-		newStoreCommand(),
-		newUnitCommand(),
-		newVersionCommand(),
-	)
+	root := newGroupCommand("fedledger", "Auditable federated learning without a coordinator", newVersionCommand())
+	addSection(root, "Run:", newDevnetCommand(), newValidatorCommand(), newStoreCommand(), newUnitCommand())
+	addSection(root, "Read and verify:",
+		newStatusCommand(), newSyncCommand(), newAuditCommand(), newArchiveCommand(),
+		newModelCommand(), newBlockCommand(), newReceiptCommand(), newEvidenceCommand())
+	addSection(root, "Set up and govern:", newKeyCommand(), newDepotCommand(), newGenesisCommand(), newProposalCommand())
+	addSection(root, "Work with sensor data:", newPredictCommand(), newEvaluateCommand(), newCalibrateCommand())
 	root.Long = rootDescription
 	root.Version = version.Get()
 	root.SilenceErrors = true
@@ -59,15 +44,23 @@ func newRootCommand() *cobra.Command {
 	return root
 }
 
+// addSection adds commands to root, whose help lists them under title.
+func addSection(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title})
+	for _, command := range commands {
+		command.GroupID = title
+		root.AddCommand(command)
+	}
+}
+
 // newGroupCommand returns a command that only holds subcommands. Calling it with an
 // unknown subcommand is a usage error; calling it with none prints its help.
 func newGroupCommand(use, short string, subcommands ...*cobra.Command) *cobra.Command {
 	group := &cobra.Command{
-		Use:                        use,
-		Short:                      short,
-		Args:                       rejectUnknownSubcommand,
-		SuggestionsMinimumDistance: 2,
-		RunE:                       func(command *cobra.Command, _ []string) error { return command.Help() },
+		Use:   use,
+		Short: short,
+		Args:  rejectUnknownSubcommand,
+		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	group.AddCommand(subcommands...)
 	return group
@@ -77,6 +70,7 @@ func rejectUnknownSubcommand(command *cobra.Command, arguments []string) error {
 	if len(arguments) == 0 {
 		return nil
 	}
+	command.SuggestionsMinimumDistance = 2
 	if suggestions := command.SuggestionsFor(arguments[0]); len(suggestions) > 0 {
 		return newUsageError("unknown command %q; similar commands: %s", arguments[0], strings.Join(suggestions, ", "))
 	}
@@ -98,7 +92,8 @@ func Run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 	root := newRootCommand()
 	// cobra reads os.Args if the arguments are nil.
 	root.SetArgs(append([]string{}, arguments...))
-	root.SetOut(stdout)
+	output := &trackingWriter{Writer: stdout}
+	root.SetOut(output)
 	root.SetErr(stderr)
 	hasStarted := false
 	notifyOnStart(root, func() { hasStarted = true })
@@ -113,6 +108,9 @@ func Run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 	}
 	for line := range strings.SplitSeq("error: "+err.Error(), "\n") {
 		printLine(stderr, "%s", line)
+	}
+	if isJSON, _ := command.Flags().GetBool("json"); isJSON && !output.hasWritten.Load() {
+		_ = writeJSON(stdout, map[string]any{"error": map[string]any{"message": err.Error(), "exit_code": exitCode}})
 	}
 	saveEvidence(stderr, err)
 	if exitCode == exitUsage {

@@ -45,6 +45,13 @@ func TestRootCommandExitCodes(t *testing.T) {
 		{[]string{"version"}, exitSuccess, "format version 1"},
 		{[]string{"completion", "bash"}, exitSuccess, "complete -o default"},
 		{[]string{"versio"}, exitUsage, "similar commands: version"},
+		{[]string{"unit", "chek"}, exitUsage, "similar commands: check"},
+		{[]string{"devnet", "--directory", "."}, exitUsage, "but no devnet"},
+		{[]string{"status", "--genesis", "."}, exitUsage, "is a directory"},
+		{[]string{"status", "--genesis", "root.go"}, exitFailure, "root.go: not a genesis file"},
+		{[]string{"sync", "--json"}, exitUsage, `{"error":{"exit_code":2,"message":"flag --state is required"}}`},
+		{[]string{"model", "get", "--output", "-"}, exitUsage, "expected the path of a file"},
+		{[]string{"model", "get", "--output", "missing/model"}, exitUsage, "directory of --output"},
 		{[]string{"version", "extra"}, exitUsage, "fedledger version --help"},
 		{[]string{"version", "--unknown"}, exitUsage, "unknown flag"},
 	} {

@@ -24,7 +24,7 @@ func newUnitInitCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	addRequiredFlag(command, &directory, "directory", "`DIR` for the key, configuration and state")
-	dataFile := command.Flags().String("data-file", "sensor.csv", "sensor CSV `FILE` of a new configuration, relative to DIR")
+	dataFile := command.Flags().String("data-file", "", "sensor CSV `FILE` of a new configuration (default: DIR/sensor.csv)")
 	name := command.Flags().String("name", "", "`NAME` of the stop; prints an enrollment CSV file instead of only the key")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if err := vfs.MakeDirectory(vfs.Default, directory); err != nil {
@@ -33,7 +33,13 @@ func newUnitInitCommand() *cobra.Command {
 		configPath := filepath.Join(directory, unitConfigFileName)
 		if _, err := os.Stat(configPath); errors.Is(err, os.ErrNotExist) {
 			settings := config.NewUnit()
-			settings.DataFile = *dataFile
+			settings.DataFile = "sensor.csv"
+			if *dataFile != "" {
+				// The configuration resolves a relative path against DIR, not the working directory.
+				if settings.DataFile, err = filepath.Abs(*dataFile); err != nil {
+					return err
+				}
+			}
 			if err := config.Write(configPath, settings); err != nil {
 				return err
 			}

@@ -31,6 +31,9 @@ import (
 
 const lockFileName = "devnet.lock"
 
+// ErrInvalidDirectory means that Options.Directory holds unrelated files.
+var ErrInvalidDirectory = errors.New("invalid directory")
+
 // Options configures Run.
 type Options struct {
 	// Directory holds the network. Empty selects a temporary directory, which is deleted
@@ -103,7 +106,7 @@ func lockDirectory(ctx context.Context, directory string) (io.Closer, error) {
 	}
 	lockPath := filepath.Join(directory, lockFileName)
 	if len(entries) > 0 && isMissing(lockPath) && isMissing(filepath.Join(directory, settingsFileName)) {
-		return nil, fmt.Errorf("directory %s holds %s but no devnet; use an empty or new directory", directory, entries[0].Name())
+		return nil, fmt.Errorf("%w: %s holds %s but no devnet; use an empty or new directory", ErrInvalidDirectory, directory, entries[0].Name())
 	}
 	lock, err := acquireAfterRelease(ctx, func() (io.Closer, error) { return vfs.Default.Lock(lockPath) })
 	if err != nil {

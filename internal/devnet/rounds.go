@@ -56,7 +56,7 @@ func (l *launcher) watchRounds(ctx context.Context, reader *client.Client, start
 				continue
 			}
 			if summary.Reason == protocol.ReasonSkipped {
-				l.PrintLine("round %s  skipped: the previous round finished late", formatRoundRange(summary.FirstRound, summary.Round))
+				l.PrintLine("round %s  skipped: the network was stopped, or the previous round finished late", formatRoundRange(summary.FirstRound, summary.Round))
 				continue
 			}
 			round, err := FetchFinishedRound(ctx, reader, &summary)
@@ -135,8 +135,8 @@ func (l *launcher) auditRounds(ctx context.Context, reader *client.Client, summa
 	if err != nil {
 		return fmt.Errorf("audit: %w", err)
 	}
-	l.PrintLine("audit passed for rounds %s: %d blocks, %d signatures and %d updates verified, %d models recomputed bit for bit",
-		formatRoundRange(firstRound, lastRound), report.BlockCount, report.SignatureCount, report.BlobCount, modelCount)
+	l.PrintLine("audit passed for rounds %s: %d blocks, %d signatures and %d updates verified, %d of %d models recomputed bit for bit",
+		formatRoundRange(firstRound, lastRound), report.BlockCount, report.SignatureCount, report.BlobCount, modelCount, len(summaries))
 	if modelCount == 0 {
 		return errors.New("no round produced a model; the logs of the units in " + l.Directory + " name the cause")
 	}

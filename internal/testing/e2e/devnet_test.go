@@ -106,5 +106,5 @@ func TestDevnetTrainsAndAuditsRequestedRounds(t *testing.T) {
 func TestDevnetRefusesDirectoryWithOtherFiles(t *testing.T) {
 	directory := t.TempDir()
 	testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, "notes.txt"), nil, 0o600))
-	requireCommand(t, 1, "holds notes.txt but no devnet", "devnet", "--directory", directory)
+	requireCommand(t, 2, "holds notes.txt but no devnet", "devnet", "--directory", directory)
 }
