@@ -43,4 +43,4 @@ Seed 101, 2,000 synthetic stops, rounds 201 to 300. Each cell is attackers found
 - Plain similarity named 19 real stops under a tight bound, because nearly empty stops have nearly equal updates. Scaling by the norm relative to the bound fixed that, but found only 45 ALIE attackers. Scaling relative to the round's upper quartile does both.
 - Dividing each element by its median magnitude before the cosine exposed the disguised implant, but honest units then reached 0.97. Rejected.
 
-**What still fails.** No score separated negated updates from honest ones; they raise the loss by at most 4%. The thresholds were chosen on rounds 201 to 300, and the evaluation then showed that the report loses the disguised implant by round 900. [learning.md](../docs/learning.md#finding-attackers) has the results on other seeds.
+**What still fails.** No score separated negated updates from honest ones; they raise the loss by 1% to 4%. The thresholds were chosen on rounds 201 to 300, and the evaluation then showed that the report loses the disguised implant by round 900. [learning.md](../docs/learning.md#finding-attackers) has the results on other seeds.
