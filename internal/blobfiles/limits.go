@@ -1,7 +1,7 @@
 package blobfiles
 
 // DefaultReserveBytes is the disk space that blobs leave free for the ledger and the
-// models: at full size, about 25 rounds of both.
+// models: at full size, about 13 rounds of both. The second half is for the ledger alone.
 const DefaultReserveBytes = 512 << 20
 
 // Limits on packs.

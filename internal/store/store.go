@@ -12,6 +12,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -128,7 +129,10 @@ func (s *Store) openWritePath() (err error) {
 
 func (s *Store) openPublication() (err error) {
 	c := &s.config
-	if s.models, err = modelfiles.Open(c.FS, s.getPath(ModelDirectoryName), c.Logger); err != nil {
+	// Rounds continue while two stores are full. Their models must not displace the ledger, which
+	// has yet to receive the retention proposal that frees the disk.
+	ledgerReserveBytes := cmp.Or(c.DiskReserveBytes, blobfiles.DefaultReserveBytes) / 2
+	if s.models, err = modelfiles.Open(c.FS, s.getPath(ModelDirectoryName), ledgerReserveBytes, c.Logger); err != nil {
 		return err
 	}
 	var initialModel []byte

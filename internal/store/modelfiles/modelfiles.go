@@ -35,8 +35,10 @@ const verificationLifetime = time.Minute
 type Store struct {
 	fs        vfs.FS
 	directory string
-	logger    *slog.Logger
-	changes   notify.Signal
+	// reserveBytes is the disk space that PutFile leaves free.
+	reserveBytes uint64
+	logger       *slog.Logger
+	changes      notify.Signal
 	// writes and checks merge the concurrent operations on one hash.
 	writes, checks singleflight.Group
 
@@ -46,12 +48,13 @@ type Store struct {
 
 type verification struct{ checkTime, modificationTime time.Time }
 
-// Open creates directory if necessary. It does not list the files.
-func Open(filesystem vfs.FS, directory string, logger *slog.Logger) (*Store, error) {
+// Open creates directory if necessary. It does not list the files. Model files leave
+// reserveBytes of the disk free.
+func Open(filesystem vfs.FS, directory string, reserveBytes uint64, logger *slog.Logger) (*Store, error) {
 	if err := vfs.MakeDirectory(filesystem, directory); err != nil {
 		return nil, err
 	}
-	return &Store{fs: filesystem, directory: directory, logger: logger, verifications: map[protocol.Hash]verification{}}, nil
+	return &Store{fs: filesystem, directory: directory, reserveBytes: reserveBytes, logger: logger, verifications: map[protocol.Hash]verification{}}, nil
 }
 
 func (s *Store) getPath(hash protocol.Hash) string { return s.fs.PathJoin(s.directory, hash.String()) }
@@ -67,8 +70,13 @@ func (s *Store) WaitForPresence(ctx context.Context, hash protocol.Hash, isPrese
 	return s.changes.WaitUntil(ctx, func() bool { return s.HasFile(hash) == isPresent })
 }
 
-// PutFile durably stores data, whose SHA-256 the caller has verified to be hash.
+// PutFile durably stores data, whose SHA-256 the caller has verified to be hash. It fails with
+// protocol.CodeDiskFull if data would reach into the reserve.
 func (s *Store) PutFile(hash protocol.Hash, data []byte) error {
+	if usage, err := s.fs.GetDiskUsage(s.directory); err == nil && usage.AvailBytes < s.reserveBytes+uint64(len(data)) {
+		return protocol.Errorf(protocol.CodeDiskFull, "disk has %d free bytes, but the model file needs %d and the ledger's reserve is %d",
+			usage.AvailBytes, len(data), s.reserveBytes)
+	}
 	_, err, _ := s.writes.Do(hash.String(), func() (any, error) {
 		defer s.changes.Broadcast()
 		return nil, vfs.WriteFileAtomic(s.fs, s.getPath(hash), data)

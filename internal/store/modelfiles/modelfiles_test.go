@@ -15,7 +15,7 @@ import (
 )
 
 func openStore(t *testing.T, filesystem vfs.FS, contents ...string) (store *Store, hashes []protocol.Hash) {
-	store, err := Open(filesystem, "models", slog.New(slog.DiscardHandler))
+	store, err := Open(filesystem, "models", 0, slog.New(slog.DiscardHandler))
 	testutil.RequireNoError(t, err)
 	for index, content := range contents {
 		hashes = append(hashes, protocol.HashBytes([]byte(content)))

@@ -5,9 +5,11 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/ciderlane/fedledger/internal/blobfiles"
 	"github.com/ciderlane/fedledger/internal/httpapi"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
@@ -136,4 +138,68 @@ func TestRetentionProposalFreesFullDisks(t *testing.T) {
 		waitForBlobsFrom(t, node, blobs, 3)
 		waitForModelFiles(t, node, 0, models[0])
 	}
+}
+
+// nearlyFullDisk has half of the default reserve left.
+type nearlyFullDisk struct{ vfs.FS }
+
+func (d nearlyFullDisk) GetDiskUsage(string) (pebblevfs.DiskUsage, error) {
+	return pebblevfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: blobfiles.DefaultReserveBytes / 2}, nil
+}
+
+func TestModelFilesLeaveHalfOfTheReserveToTheLedger(t *testing.T) {
+	cluster := startCluster(t, teststores.Options{ChangeConfig: shortenRepairDelay})
+	node, otherDepots := cluster.Nodes[0], protocol.AllDepots.Remove(0)
+	node.Stop()
+	node.WrapFS = func(fs vfs.FS) vfs.FS { return nearlyFullDisk{fs} }
+	node.Start()
+	cluster.RunRound(cluster.NewBlobs(12, teststores.ListHolderSets(otherDepots, protocol.Quorum)...))
+	cluster.WaitForModel(otherDepots)
+	waitForScrubbing(t, node)
+	if count := node.CountModelFiles(cluster.Model.Hashes); count != 0 {
+		t.Fatalf("store wrote %d model files into the space of the ledger, expected 0", count)
+	}
+}
+
+// agedFiles reports the age of the paths that it lists.
+type agedFiles struct {
+	vfs.FS
+	ages map[string]time.Duration
+}
+
+type agedFileInfo struct {
+	pebblevfs.FileInfo
+	age time.Duration
+}
+
+func (i agedFileInfo) ModTime() time.Time { return i.FileInfo.ModTime().Add(-i.age) }
+
+func (d agedFiles) Stat(path string) (pebblevfs.FileInfo, error) {
+	info, err := d.FS.Stat(path)
+	if err != nil {
+		return nil, err
+	}
+	return agedFileInfo{info, d.ages[path]}, nil
+}
+
+// The feeds of hostile validators and of one that syncs itself are idle, although the ledger is old.
+func TestModelFilesNewerThanTheLedgerAreNotDeletedAsUnreferenced(t *testing.T) {
+	const day = 24 * time.Hour
+	cluster := startCluster(t, teststores.Options{ChangeConfig: shortenRepairDelay})
+	node := cluster.Nodes[0]
+	node.Stop()
+	newerPath, olderPath := teststores.GetModelPath(protocol.Hash{1}), teststores.GetModelPath(protocol.Hash{2})
+	ages := map[string]time.Duration{newerPath: 8 * day, olderPath: 38 * day}
+	for path := range ages {
+		testutil.RequireNoError(t, vfs.WriteFileAtomic(node.FS, path, nil))
+	}
+	node.ClockOffset, node.WrapFS = 30*day, func(fs vfs.FS) vfs.FS { return agedFiles{fs, ages} }
+	node.Start()
+	testutil.WaitUntil(t, "the file from before the last block is deleted", func() bool {
+		_, err := node.FS.Stat(olderPath)
+		return err != nil
+	})
+	waitForScrubbing(t, node)
+	_, err := node.FS.Stat(newerPath)
+	testutil.RequireNoError(t, err)
 }

@@ -75,9 +75,9 @@ func (r *Repairer) deleteLeftoverFiles() error {
 			errs = append(errs, r.config.Blobs.DeleteRound(round))
 		}
 	}
-	if !r.config.Mirror.GetStatus().IsCatchingUp { // Otherwise a later block may refer to any file.
-		errs = append(errs, r.config.Models.DeleteUnreferencedFiles(unreferencedModelLifetime, r.isModelFileNeeded))
-	}
+	// The lifetime ends in block time, because a block that this store lacks may refer to a newer file.
+	blockAge := max(r.config.Now().Sub(r.config.Mirror.GetSnapshot().Header.Time.ToTime()), 0)
+	errs = append(errs, r.config.Models.DeleteUnreferencedFiles(unreferencedModelLifetime+blockAge, r.isModelFileNeeded))
 	return errors.Join(errs...)
 }
 

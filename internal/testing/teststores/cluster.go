@@ -71,6 +71,8 @@ type Node struct {
 	FS          *vfs.MemFS
 	WrapFS      func(vfs.FS) vfs.FS
 	WrapHandler func(http.Handler) http.Handler
+	// ClockOffset is added to the wall clock of the store from the next Start.
+	ClockOffset time.Duration
 	// Daemon is nil while the store is stopped.
 	Daemon *store.Store
 
@@ -157,13 +159,13 @@ func (c *Cluster) StopDepots(depots protocol.DepotSet) {
 
 // Start starts the store.
 func (n *Node) Start() {
-	c := n.cluster
+	c, clockOffset := n.cluster, n.ClockOffset
 	listener := c.OpenListener(n.Store.Address)
 	n.registry = prometheus.NewRegistry()
 	config := store.Config{
 		Network: c.Network.Network, Key: c.StoreKeys[n.DepotIndex], Name: n.Store.Name, Directory: dataDirectory, Listener: listener,
 		FS: n.FS, Stack: c.Stack, Registerer: n.registry,
-		Now: func() time.Time { return testchain.StartTime.ToTime().Add(time.Since(c.startTime)) },
+		Now: func() time.Time { return testchain.StartTime.ToTime().Add(time.Since(c.startTime) + clockOffset) },
 		Logger: slog.New(slog.NewTextHandler(c.test.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).
 			With("at_depot", n.DepotIndex, "at_store", n.Store.Name),
 	}
