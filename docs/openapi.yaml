@@ -360,6 +360,7 @@ components:
         catching_up: {type: boolean}
         validator_reachable: {type: boolean}
         missing_blob_count: {type: integer}
+        replication_delay_ms: {type: integer}
         disk_free_bytes: {type: integer}
         disk_total_bytes: {type: integer}
         disk_days_left: {type: number, description: Absent if retention keeps the disk from filling}
