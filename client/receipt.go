@@ -120,6 +120,12 @@ func (c *Client) adoptCheckpoint(ctx context.Context, prover source, limits *tim
 	if log.Size <= storedLog.Size {
 		return c.proveExtension(ctx, prover, limits, statement, view.getStatement())
 	}
+	// A concurrent sync may have retired a signer, and loadView would then refuse the stored view.
+	if len(view.Transitions) != len(statement.Transitions) {
+		if err := c.buildHistory(view.Transitions).VerifyCheckpoint(c.network.ID, &statement.Checkpoint); err != nil {
+			return markInvalid(err)
+		}
+	}
 	if checkpoint.VerifyConsistency(consistencyProof, storedLog, log) != nil {
 		if err := c.proveExtension(ctx, prover, limits, view.getStatement(), statement); err != nil {
 			return err
