@@ -27,8 +27,9 @@ func FormatBlobPath(key blobfiles.Key) string {
 }
 
 type fetchResult struct {
-	buffer []byte
-	err    error
+	depotIndex int
+	buffer     []byte
+	err        error
 }
 
 // FetchBlob fills buffer, whose length is the blob size, with the verified blob of key
@@ -44,24 +45,26 @@ func (p *Pool) FetchBlob(ctx context.Context, key blobfiles.Key, holders protoco
 }
 
 // fetchWithHedging returns the buffer of the first successful request, after all other
-// requests have ended. It allocates a further buffer only for a concurrent request.
+// requests have ended. It allocates a further buffer only for a concurrent request. A depot
+// has one request at a time, so that two hostile depots cannot occupy all with their stores.
 func (p *Pool) fetchWithHedging(ctx context.Context, key blobfiles.Key, sources []Peer, buffer []byte) ([]byte, error) {
 	var requests sync.WaitGroup
 	defer requests.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make(chan fetchResult, maxConcurrentFetches)
-	size, activeCount, lastErr := len(buffer), 0, errors.New("the roster has no other store")
-	for len(sources) > 0 || activeCount > 0 {
+	size, activeDepots, lastErr := len(buffer), protocol.DepotSet(0), errors.New("the roster has no other store")
+	for len(sources) > 0 || activeDepots != 0 {
 		var hedgeTimeout <-chan time.Time
-		if len(sources) > 0 && activeCount < maxConcurrentFetches {
-			source, target := sources[0], buffer
+		index := slices.IndexFunc(sources, func(source Peer) bool { return !activeDepots.Contains(source.DepotIndex) })
+		if index >= 0 && activeDepots.Len() < maxConcurrentFetches {
+			source, target := sources[index], buffer
 			if target == nil {
 				target = make([]byte, size)
 			}
-			sources, buffer, activeCount = sources[1:], nil, activeCount+1
+			sources, buffer, activeDepots = slices.Delete(sources, index, index+1), nil, activeDepots.Add(source.DepotIndex)
 			hedgeTimeout = time.After(max(minFetchHedgeDelay, fetchHedgeFactor*p.EstimateDuration(source, size)))
-			requests.Go(func() { results <- fetchResult{target, p.fetchFromStore(ctx, source, key, target)} })
+			requests.Go(func() { results <- fetchResult{source.DepotIndex, target, p.fetchFromStore(ctx, source, key, target)} })
 		}
 		select {
 		case <-ctx.Done():
@@ -71,7 +74,7 @@ func (p *Pool) fetchWithHedging(ctx context.Context, key blobfiles.Key, sources 
 			if result.err == nil {
 				return result.buffer, nil
 			}
-			buffer, activeCount, lastErr = result.buffer, activeCount-1, result.err
+			buffer, activeDepots, lastErr = result.buffer, activeDepots.Remove(result.depotIndex), result.err
 		}
 	}
 	return nil, protocol.Errorf(protocol.CodeNotYetAvailable, "no store returned the blob of unit %s in round %d; last error: %v",

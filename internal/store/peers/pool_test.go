@@ -2,6 +2,8 @@ package peers
 
 import (
 	"bytes"
+	"context"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"slices"
@@ -63,6 +65,28 @@ func TestFetchBlobPassesFaultyHolders(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestStalledDepotWithManyStoresOccupiesOneFetch(t *testing.T) {
+	blob := []byte("blob")
+	f := newPoolFixture(t)
+	roster := *f.roster.Load()
+	for _, depotIndex := range []int{1, 2} {
+		endpoints := &roster[depotIndex].Endpoints
+		endpoints.Stores = nil
+		for storeIndex := range protocol.MaxStoresPerDepot {
+			endpoints.Stores = append(endpoints.Stores, protocol.Store{Name: fmt.Sprint(storeIndex), Address: fmt.Sprintf("store-%d-%d.invalid:1", depotIndex, storeIndex)})
+		}
+		for _, peer := range ConvertStores(depotIndex, &roster[depotIndex], endpoints.Stores) {
+			f.startStore(peer, func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() })
+		}
+	}
+	f.roster.Store(&roster)
+	f.startStore(f.pool.ListStores(6)[0], func(writer http.ResponseWriter, _ *http.Request) { _, _ = writer.Write(blob) })
+	// Waiting for each of the 32 stalled stores would take more than ten stall timeouts.
+	ctx, cancel := context.WithTimeout(t.Context(), 3*stallTimeout)
+	defer cancel()
+	testutil.RequireNoError(t, f.pool.FetchBlob(ctx, blobfiles.Key{Round: 1, Blob: protocol.HashBytes(blob)}, testchain.FirstQuorum, make([]byte, len(blob))))
 }
 
 func TestFetchBlobWithoutCopyIsRetryable(t *testing.T) {
