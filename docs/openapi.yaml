@@ -363,5 +363,4 @@ components:
         replication_delay_ms: {type: integer}
         disk_free_bytes: {type: integer}
         disk_total_bytes: {type: integer}
-        replication_delay_ms: {type: integer, description: Current time from a complete upload to its availability certificate}
         disk_days_left: {type: number, description: Absent if retention keeps the disk from filling}
