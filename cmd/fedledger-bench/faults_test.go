@@ -45,7 +45,8 @@ func runWithoutSpeedChecks(t *testing.T, fileName string) *scenario.Report {
 	var settings table
 	testutil.RequireNoError(t, toml.Unmarshal(data, &settings))
 	maps.Copy(settings["rounds"].(table), table{"sample_size": 60, "min_updates": 1, "retention": 0})
-	settings["fleet"].(table)["units"] = unitCount
+	// Arrivals over 2 s give a small fleet enough blocks for every validator to lead.
+	maps.Copy(settings["fleet"].(table), table{"units": unitCount, "arrival_seconds": table{"kind": "uniform", "min": 0, "max": 2}})
 	checks, _ := settings["checks"].(table)
 	settings["checks"] = table{"allow_void_rounds": true, "min_saved_fraction": 0.01, "all_stopped_pairs": checks["all_stopped_pairs"] == true}
 	for _, fault := range settings["faults"].([]any) {
@@ -60,7 +61,8 @@ func runWithoutSpeedChecks(t *testing.T, fileName string) *scenario.Report {
 
 func TestExternalFaultScenarios(t *testing.T) {
 	for _, fileName := range []string{
-		"byzantine.toml", "faults/stopped-pairs.toml", "faults/lost-disks.toml", "faults/deadline.toml", "faults/partition.toml", "faults/power-loss.toml",
+		"byzantine.toml", "faults/stopped-pairs.toml", "faults/lost-disks.toml", "faults/deadline.toml", "faults/partition.toml",
+		"faults/outages.toml", "faults/power-loss.toml",
 	} {
 		t.Run(fileName, func(t *testing.T) {
 			t.Parallel()

@@ -6,8 +6,6 @@ import "time"
 const (
 	// proposalDelayFraction is the part of the view timeout for which a proposal is held.
 	proposalDelayFraction = 0.85
-	// uncensoredDivisor lets one update in so many pass, so that a censor still proposes.
-	uncensoredDivisor = 8
 	// floodBurstLength is the number of times that each flood message follows a heartbeat.
 	floodBurstLength = 16
 	// A slow transfer moves slowChunkSize bytes per slowInterval, which no stall timeout detects.

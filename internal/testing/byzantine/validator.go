@@ -23,6 +23,8 @@ type validator struct {
 	lastHeader protocol.Header
 	// lastUpdate is a valid certificate, from which floods derive invalid ones.
 	lastUpdate *protocol.AvailabilityCertificate
+	// hasAdmittedUpdate lets one update per heartbeat pass, so that a censor still proposes.
+	hasAdmittedUpdate bool
 }
 
 func newValidator(node *Node) *validator { return &validator{Node: node} }
@@ -81,16 +83,12 @@ func (v *validator) InterceptReceive(_ protocol.PublicKey, message *engine.Messa
 	if !v.isEnabled(Censor) {
 		return message
 	}
-	entries := slices.DeleteFunc(slices.Clone(message.Entries), func(entry protocol.Entry) bool {
-		return entry.Update == nil || entry.Update.Envelope.Envelope.Unit[0]%uncensoredDivisor != 0
-	})
-	if len(entries) < len(message.Entries) {
-		v.record(Censor)
-	}
-	if len(entries) == 0 {
+	v.record(Censor)
+	if v.hasAdmittedUpdate || message.Entries[0].Update == nil {
 		return nil
 	}
-	return &engine.Message{Entries: entries}
+	v.hasAdmittedUpdate = true
+	return &engine.Message{Entries: message.Entries[:1]}
 }
 
 // InterceptSend implements validator.Interceptor.
@@ -102,9 +100,11 @@ func (v *validator) InterceptSend(recipient protocol.PublicKey, message *engine.
 		v.sendStatement(recipient, message, message.Consensus.GetHeight(), send)
 	case message.Checkpoint != nil:
 		v.sendStatement(recipient, message, message.Checkpoint.Checkpoint.Size-1, send)
-	case message.Heartbeat != nil && v.isEnabled(FloodPeers):
-		send(recipient, message)
-		v.floodPeer(recipient, message.Heartbeat.Height, send)
+	case message.Heartbeat != nil:
+		v.hasAdmittedUpdate = false
+		if send(recipient, message); v.isEnabled(FloodPeers) {
+			v.floodPeer(recipient, message.Heartbeat.Height, send)
+		}
 	default:
 		send(recipient, message)
 	}
@@ -119,7 +119,7 @@ func (v *validator) sendProposal(recipient protocol.PublicKey, message *engine.M
 			v.record(ShiftTime)
 		}
 	}
-	switch behavior := v.selectBehavior(v.proposalCount.Load(), Equivocate, DelayProposals, WithholdProposals); {
+	switch behavior := v.selectBehavior(v.proposalCount.Load()+uint64(v.config.DepotIndex), Equivocate, DelayProposals, WithholdProposals); {
 	case behavior == WithholdProposals:
 		v.record(behavior)
 	case behavior == DelayProposals:
