@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -60,6 +61,27 @@ func TestDownloadLeavesADepotThatStaysWithinTheBudget(t *testing.T) {
 	_, err := c.GetModel(t.Context(), c.GetView().GetTrainingFile())
 	testutil.RequireNoError(t, err)
 	testutil.RequireEqual(t, "accused depots", events.listAccusedDepots(), 0)
+}
+
+func TestSlowSmallResponseMovesItsDepotToTheEnd(t *testing.T) {
+	const failoverTimeout = 8 * time.Second
+	network := mockstore.Start(t, mockstore.Options{})
+	c := openSyncedClient(t, network, client.Options{FailoverTimeout: failoverTimeout})
+	var requestCount atomic.Int64
+	network.Stores[0].SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+		requestCount.Add(1)
+		_ = http.NewResponseController(writer).Flush()
+		time.Sleep(failoverTimeout / 3)
+		honest.ServeHTTP(writer, request)
+	})
+	for range 2 {
+		if _, err := c.GetObject(t.Context(), c.GetView().GetState().Units); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if requestCount.Load() != 1 {
+		t.Fatalf("slow depot received %d requests, expected 1", requestCount.Load())
+	}
 }
 
 func TestDownloadResumesAtAnotherDepot(t *testing.T) {

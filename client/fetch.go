@@ -159,6 +159,9 @@ func (c *Client) streamResponse(ctx context.Context, source source, limits *time
 	monitor.startTransfer(response.ContentLength)
 	if err = consume(response, io.TeeReader(response.Body, monitor)); err == nil {
 		monitor.recordSuccess(&c.downlink)
+		if monitor.isSlowForItsSize(c.getMinDownloadRate()) {
+			c.sources.penalizeSource(source, c.getRoundPeriod())
+		}
 	}
 	_ = response.Body.Close() // The content is verified independently of the connection.
 	return monitor.endTransfer(err)

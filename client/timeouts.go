@@ -159,6 +159,13 @@ func (m *progressMonitor) endTransfer(err error) error {
 	return err
 }
 
+// isSlowForItsSize reports whether a small body, now complete, was slower than minRate for a
+// large part of the timeout. No single one times out, but an audit needs many in sequence.
+func (m *progressMonitor) isSlowForItsSize(minRate float64) bool {
+	size, duration := m.transferredSize.Load(), time.Since(m.startTime)
+	return size < minMeasuredSize && duration > m.limits.stall/maxSlowdownFactor && float64(size) < minRate*duration.Seconds()
+}
+
 // recordSuccess passes the rate of a complete transfer to meter.
 func (m *progressMonitor) recordSuccess(meter *linkMeter) {
 	meter.recordTransfer(m.transferredSize.Load(), time.Since(m.startTime), &m.limits)
