@@ -34,3 +34,14 @@ address change. The cost: a stolen store machine needs a key rotation signed by 
 With one counter for all proposals, a single hostile operator could invalidate every proposal that
 five others were signing offline, by changing its own address. Operators together, each operator
 alone and each delegate have separate counters.
+
+## The size of the genesis file
+
+Timing every command with 200,000 initial units showed one common cost: the 26 MB genesis file. The
+first parser held the text twice and the CBOR encoding once. A reader peaked at 146 MiB. A unit
+peaked at 101 MiB and spent 3.4 s of CPU, because it collected garbage continually above its 40 MiB limit.
+
+Decoding one unit at a time and hashing the encoding incrementally gives 74 MiB for a reader, and
+59 MiB and 0.9 s for a unit. The reader's 0.6 s hardly changed. A genesis file that names the
+unit list only by its hash would remove that too, but changes a frozen format and splits the trust
+root into two files, so it was not built.
