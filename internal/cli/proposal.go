@@ -3,10 +3,13 @@ package cli
 import (
 	"context"
 	"fmt"
+	"io"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/ciderlane/fedledger/internal/governance"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -68,6 +71,29 @@ func mergeProposalFiles(paths []string, network *protocol.Network) (*proposalFil
 	return merged, nil
 }
 
+// readProposalCopies merges the copies at paths and drops, with a warning, each signature of an
+// unauthorized key. Signing works offline, so it cannot refuse a wrong or retired key.
+func (l *governedLedger) readProposalCopies(warnings io.Writer, paths []string) (*proposalFile, error) {
+	file, err := mergeProposalFiles(paths, l.network)
+	if err != nil {
+		return nil, err
+	}
+	keys, _, err := governance.GetAuthority(l.state.Current.Roster, &file.Proposal.Action)
+	if err != nil {
+		return nil, err
+	}
+	signatures := file.Signatures
+	file.Signatures = nil
+	for _, signature := range signatures {
+		if slices.Contains(keys, signature.Key) {
+			file.InsertSignature(signature)
+		} else {
+			printLine(warnings, "warning: key %s is not authorized to sign this proposal, so its signature is ignored", signature.Key)
+		}
+	}
+	return file, nil
+}
+
 func newProposalShowCommand() *cobra.Command {
 	var reader readerFlags
 	command := &cobra.Command{
@@ -82,7 +108,7 @@ func newProposalShowCommand() *cobra.Command {
 			return err
 		}
 		defer ledger.client.Close()
-		file, err := mergeProposalFiles(arguments, ledger.network)
+		file, err := ledger.readProposalCopies(command.ErrOrStderr(), arguments)
 		if err != nil {
 			return err
 		}
@@ -143,7 +169,7 @@ func newProposalSubmitCommand() *cobra.Command {
 			return err
 		}
 		defer ledger.client.Close()
-		file, err := mergeProposalFiles(arguments, ledger.network)
+		file, err := ledger.readProposalCopies(command.ErrOrStderr(), arguments)
 		if err != nil {
 			return err
 		}

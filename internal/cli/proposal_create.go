@@ -90,6 +90,9 @@ func newParametersActionCommand() *cobra.Command {
 	command := newActionCommand("parameters", "Change the given parameters and keep the others", 0,
 		func(_ *cobra.Command, _ []string, ledger *governedLedger) (protocol.Action, error) {
 			parameters, err := flags.overrideParameters(ledger.state.Next.Config.Parameters)
+			if err == nil && protocol.HashValue(&parameters) == protocol.HashValue(&ledger.state.Next.Config.Parameters) {
+				err = newUsageError("the proposal changes no parameter")
+			}
 			return protocol.Action{ChangeParameters: &parameters}, err
 		})
 	flags.register(command.Flags())

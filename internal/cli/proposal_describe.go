@@ -3,7 +3,6 @@ package cli
 import (
 	"fmt"
 	"io"
-	"slices"
 
 	"github.com/ciderlane/fedledger/internal/governance"
 	"github.com/ciderlane/fedledger/protocol"
@@ -57,7 +56,7 @@ func (l *governedLedger) printProposal(writer io.Writer, file *proposalFile, isJ
 	}
 	printProposal(writer, file)
 	roster, action := l.state.Current.Roster, &file.Proposal.Action
-	keys, threshold, err := governance.GetAuthority(roster, action)
+	_, threshold, err := governance.GetAuthority(roster, action)
 	if err != nil {
 		return err
 	}
@@ -70,9 +69,6 @@ func (l *governedLedger) printProposal(writer io.Writer, file *proposalFile, isJ
 		}
 	}
 	for _, signature := range file.Signatures {
-		if !slices.Contains(keys, signature.Key) {
-			return fmt.Errorf("key %s is not authorized to sign this proposal; remove its signature", signature.Key)
-		}
 		signer := "delegate " + signature.Key.String()
 		if depotIndex, isOperator := roster.GetOperatorKeys().FindDepot(signature.Key); isOperator {
 			signer = "the operator of " + roster[depotIndex].Name

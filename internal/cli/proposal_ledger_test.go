@@ -39,3 +39,16 @@ func TestProposalThatCommitsDuringItsSubmissionIsNotRefused(t *testing.T) {
 		t.Fatalf("proposal committed at height %d with error %v, expected height %d", height, err, expected)
 	}
 }
+
+func TestProposalCommandsWithMistakes(t *testing.T) {
+	t.Chdir(t.TempDir())
+	fixture := newReaderFixture(t)
+	fixture.runReader(t, exitUsage, "changes no parameter", "proposal", "create", "parameters", "--output", "proposal.json")
+	fixture.runReader(t, exitSuccess, "changes momentum", "proposal", "create", "parameters", "--momentum", "0.25", "--output", "proposal.json")
+	runCommand(t, "key", "generate", "unrelated.key")
+	if actual := runCommand(t, "proposal", "sign", "proposal.json", "--key", "unrelated.key", "--genesis", fixture.genesisPath); actual.exitCode != exitSuccess {
+		t.Fatalf("result is %+v, expected success", actual)
+	}
+	fixture.runReader(t, exitSuccess, "its signature is ignored", "proposal", "show", "proposal.json")
+	fixture.runReader(t, exitFailure, "proposal has 0 signatures", "proposal", "submit", "proposal.json")
+}

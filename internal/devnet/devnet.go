@@ -20,6 +20,8 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -194,5 +196,18 @@ func (l *launcher) printIntroduction(store Node) {
 
 func (l *launcher) printExit(process *Process) {
 	l.PrintLine("%s exited (%v) and stays down; see %s. To restart it: %s",
-		process.Name, process.command.ProcessState, process.logPath, strings.Join(process.command.Args, " "))
+		process.Name, process.command.ProcessState, process.logPath, formatCommandLine(process.command.Args))
+}
+
+var shellWordPattern = regexp.MustCompile(`^[\w./=:-]+$`)
+
+// formatCommandLine joins arguments, and quotes those that a POSIX shell would interpret.
+func formatCommandLine(arguments []string) string {
+	words := slices.Clone(arguments)
+	for index, word := range words {
+		if !shellWordPattern.MatchString(word) {
+			words[index] = "'" + strings.ReplaceAll(word, "'", `'\''`) + "'"
+		}
+	}
+	return strings.Join(words, " ")
 }
