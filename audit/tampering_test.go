@@ -247,6 +247,22 @@ func TestRollbackToAnotherModelIsDetected(t *testing.T) {
 	}
 }
 
+func TestRollbackAcrossASchemaChangeIsDetected(t *testing.T) {
+	for targetRound := range uint64(2) {
+		history := newHistory(0)
+		config := testchain.NewConfig(6)
+		config.Schema.Tensors[0].Shape = []uint32{40, 70}
+		first := history.AppendRound(testhistory.Round{Proposals: []protocol.Action{
+			{ReplaceModel: &protocol.ReplaceModel{Config: *config, Model: history.AddZeroModel(&config.Schema)}},
+		}})
+		models := []protocol.ModelHashes{history.Network.Genesis.Model, first.Model}
+		rollBack := &protocol.RollBack{Round: targetRound, Model: models[targetRound], Schema: protocol.HashValue(&config.Schema)}
+		last := history.AppendRound(testhistory.Round{Proposals: []protocol.Action{{RollBackModel: rollBack}}})
+		result := runAudit(t, history, Options{IsLedgerOnly: true, FirstRound: 2, LastRound: 2}, history.StartServer(t, nil))
+		result.requireFailure(t, location{2, last.OpenHeight + 1}, "names the schema")
+	}
+}
+
 func TestConflictingCheckpointsAreDetected(t *testing.T) {
 	history, fork := newHistory(2), newHistory(1)
 	fork.AppendRound(testhistory.Round{UpdateCount: 7})

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import replace
+from pathlib import Path
 from typing import Any, get_args
 
 import pytest
@@ -10,7 +11,7 @@ from conftest import GOLDEN_DIRECTORY
 from fedledger_audit import records
 from fedledger_audit.audit import Auditor, Options
 from fedledger_audit.chain import start_chain
-from fedledger_audit.codec import decode
+from fedledger_audit.codec import decode, encode
 from fedledger_audit.content import verify_content
 from fedledger_audit.errors import VerificationError
 from fedledger_audit.reader import split_frames
@@ -129,10 +130,29 @@ def test_foreign_leaf_in_the_log_is_refused() -> None:
         next(rounds)
 
 
-def test_rollback_to_another_model_is_refused(monkeypatch: pytest.MonkeyPatch) -> None:
+@pytest.mark.parametrize("path", ["model.optimizer", "schema"])
+def test_rollback_to_another_target_is_refused(path: str, monkeypatch: pytest.MonkeyPatch) -> None:
     options = Options([str(GOLDEN_DIRECTORY / "archive")], is_archive=True, is_ledger_only=True)
     auditor = Auditor(GENESIS, options)
-    model = change_field(auditor.initial_model, "optimizer", flip_bit)
-    monkeypatch.setattr(auditor, "_find_model", lambda _: model)
-    with pytest.raises(VerificationError, match="the rollback model"):
+    find_target = auditor._find_rollback_target
+    monkeypatch.setattr(
+        auditor,
+        "_find_rollback_target",
+        lambda number: change_field(find_target(number), path, flip_bit),
+    )
+    with pytest.raises(VerificationError, match=f"the rollback {path.partition('.')[0]}"):
         list(auditor.verify_rounds())
+
+
+def test_forged_older_page_of_an_archive_is_refused(
+    archive: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    options = Options([str(archive)], is_archive=True)
+    first = Auditor(GENESIS, options).reader.get_summary(0)
+    monkeypatch.setattr("fedledger_audit.reader.PAGE_LENGTH", 1)
+    page_path = archive / "v1/summaries/0/1"
+    page_path.write_bytes(encode((first,)))
+    assert Auditor(GENESIS, options).reader.get_summary(0) == first
+    page_path.write_bytes(encode((change_field(first, "model.optimizer", flip_bit),)))
+    with pytest.raises(VerificationError, match="the hash of summary 0"):
+        Auditor(GENESIS, options).reader.get_summary(0)

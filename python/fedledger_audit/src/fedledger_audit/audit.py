@@ -42,12 +42,12 @@ class Auditor:
     def __init__(self, genesis_file: records.GenesisFile, options: Options) -> None:
         self.options = options
         self.has_selection = (options.first_round, options.last_round) != (None, None)
-        self.initial_model = genesis_file.genesis.model
+        self.genesis = genesis_file.genesis
         self.chain = start_chain(genesis_file)
         self.frontier: list[bytes] = []  # Covers the leaves before the last applied block.
         sources = Sources(options.locations or list_store_urls(genesis_file.genesis.depots))
         log = Log(genesis_file.network_id, (self.chain.validators,))
-        self.reader = Reader(sources, log, options.is_archive)
+        self.reader = Reader(sources, log)
         if not options.locations:
             sources.locations = list_store_urls(self.reader.fetch_roster(self.reader.state.roster))
 
@@ -135,16 +135,20 @@ class Auditor:
         for entry in block.entries:
             action = entry.proposal.action if isinstance(entry, records.SignedProposal) else None
             if isinstance(action, records.RollBack):
-                require_equal(action.model, self._find_model(action.round), "the rollback model")
+                expected = self._find_rollback_target(action.round)
+                require_equal(action.model, expected.model, "the rollback model")
+                require_equal(action.schema, expected.schema, "the rollback schema")
 
-    def _find_model(self, round_number: int) -> records.ModelHashes:
-        """Returns the model after a round. The initial model counts as round 0."""
+    def _find_rollback_target(self, round_number: int) -> records.RollBack:
+        """Returns the valid rollback to a round. The initial model counts as round 0."""
         if round_number == 0:
-            return self.initial_model
+            return records.RollBack(0, self.genesis.model, hash_value(self.genesis.config.schema))
         indexes = range(self.reader.state.summary_count)
         index = bisect_left(indexes, round_number, key=lambda i: self.reader.get_summary(i).round)
         require(index in indexes, f"no summary covers round {round_number}")
-        return self.reader.get_summary(index).model
+        summary = self.reader.get_summary(index)
+        config = self.reader.fetch_object(records.Config, summary.config)
+        return records.RollBack(round_number, summary.model, hash_value(config.schema))
 
     def _fetch_frontier(self, height: int) -> tuple[records.HeaderProof, list[bytes]]:
         proof = self.reader.fetch_header_proof(height)

@@ -33,10 +33,9 @@ def split_frames(data: bytes) -> Iterator[bytes]:
 class Reader:
     """Fetches and verifies the head on construction."""
 
-    def __init__(self, sources: Sources, log: Log, is_archive: bool) -> None:
+    def __init__(self, sources: Sources, log: Log) -> None:
         self.sources = sources
         self.log = log
-        self.is_archive = is_archive
         self.head = sources.fetch_value("/v1/head", MAX_RECORD_SIZE, self._verify_head)
         self.checkpoint = self.head.checkpoint.checkpoint
         self.state = self.head.last.state
@@ -94,16 +93,10 @@ class Reader:
             )
 
     def get_summary(self, index: int) -> Summary:
-        """Returns a served summary, which tells the audit which blocks to fetch.
-
-        The pages of stores are linked to the head, so that one store cannot fail the audit. An
-        archive may lack the later pages, and has no other copy to offer.
-        """
+        """Returns a summary of the signed log."""
         start = index - index % PAGE_LENGTH
         if start not in self.pages:
-            last_start = start if self.is_archive else self.state.summary_count - 1
-            for page_start in reversed(range(start, last_start + 1, PAGE_LENGTH)):
-                self.pages[page_start] = self.pages.get(page_start) or self._fetch_page(page_start)
+            self.pages[start] = self._fetch_page(start)
         return self.pages[start][index - start]
 
     def _fetch_page(self, start: int) -> tuple[Summary, ...]:
@@ -113,15 +106,25 @@ class Reader:
             page = decode(tuple[Summary, ...], data)
             require([s.index for s in page] == [*range(start, end)], "the page has other indexes")
             links = [summary.previous for summary in page[1:]]
-            if end == self.state.summary_count:
-                links.append(self.state.last_summary)
-            elif end in self.pages:
-                links.append(self.pages[end][0].previous)
-            for summary, link in zip(page, links, strict=False):
+            links.append(self._fetch_summary_hash(page[-1]))
+            for summary, link in zip(page, links, strict=True):
                 require_equal(hash_value(summary), link, f"the hash of summary {summary.index}")
             return page
 
         return self.sources.fetch_value(f"/v1/summaries/{start}/{end}", MAX_RECORD_SIZE, verify)
+
+    def _fetch_summary_hash(self, served: Summary) -> bytes:
+        """Returns the logged hash at the index of served. An archive may lack the later pages."""
+        end, state = served.index + 1, self.state
+        if end != state.summary_count:
+            require(
+                served.height < self.checkpoint.size, f"summary {served.index} is beyond the log"
+            )
+            state = self.fetch_header_proof(served.height).state
+        if state.summary_count == end + 1:  # The same block also recorded skipped round numbers.
+            return self.fetch_object(Summary, state.last_summary).previous
+        require_equal(state.summary_count, end, f"the summary count at height {served.height}")
+        return state.last_summary
 
     def _verify_head(self, data: bytes) -> Head:
         head = decode(Head, data)
