@@ -26,10 +26,15 @@ func FormatBlobPath(key blobfiles.Key) string {
 	return fmt.Sprintf("%s%d/%s", PathBlobPrefix, key.Round, key.FormatName())
 }
 
+type fetchAttempt struct {
+	Peer
+	isRetry bool
+}
+
 type fetchResult struct {
-	depotIndex int
-	buffer     []byte
-	err        error
+	attempt fetchAttempt
+	buffer  []byte
+	err     error
 }
 
 // FetchBlob fills buffer, whose length is the blob size, with the verified blob of key
@@ -47,34 +52,47 @@ func (p *Pool) FetchBlob(ctx context.Context, key blobfiles.Key, holders protoco
 // fetchWithHedging returns the buffer of the first successful request, after all other
 // requests have ended. It allocates a further buffer only for a concurrent request. A depot
 // has one request at a time, so that two hostile depots cannot occupy all with their stores.
+// While it waits for slow stores it retries those that failed, until each has failed once.
 func (p *Pool) fetchWithHedging(ctx context.Context, key blobfiles.Key, sources []Peer, buffer []byte) ([]byte, error) {
 	var requests sync.WaitGroup
 	defer requests.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	var queue, retries []fetchAttempt
+	for _, source := range sources {
+		queue = append(queue, fetchAttempt{Peer: source})
+	}
 	results := make(chan fetchResult, maxConcurrentFetches)
 	size, activeDepots, lastErr := len(buffer), protocol.DepotSet(0), errors.New("the roster has no other store")
-	for len(sources) > 0 || activeDepots != 0 {
-		var hedgeTimeout <-chan time.Time
-		index := slices.IndexFunc(sources, func(source Peer) bool { return !activeDepots.Contains(source.DepotIndex) })
-		if index >= 0 && activeDepots.Len() < maxConcurrentFetches {
-			source, target := sources[index], buffer
+	for remainingCount := len(sources); remainingCount > 0; {
+		var hedgeTimeout, retryTimeout <-chan time.Time
+		index := slices.IndexFunc(queue, func(attempt fetchAttempt) bool { return !activeDepots.Contains(attempt.DepotIndex) })
+		if index < 0 {
+			retryTimeout = time.After(fetchRetryDelay)
+		} else if activeDepots.Len() < maxConcurrentFetches {
+			attempt, target := queue[index], buffer
 			if target == nil {
 				target = make([]byte, size)
 			}
-			sources, buffer, activeDepots = slices.Delete(sources, index, index+1), nil, activeDepots.Add(source.DepotIndex)
-			hedgeTimeout = time.After(max(minFetchHedgeDelay, fetchHedgeFactor*p.EstimateDuration(source, size)))
-			requests.Go(func() { results <- fetchResult{source.DepotIndex, target, p.fetchFromStore(ctx, source, key, target)} })
+			queue, buffer, activeDepots = slices.Delete(queue, index, index+1), nil, activeDepots.Add(attempt.DepotIndex)
+			hedgeTimeout = time.After(max(minFetchHedgeDelay, fetchHedgeFactor*p.EstimateDuration(attempt.Peer, size)))
+			requests.Go(func() { results <- fetchResult{attempt, target, p.fetchFromStore(ctx, attempt.Peer, key, target)} })
 		}
 		select {
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		case <-hedgeTimeout:
+		case <-retryTimeout:
+			queue, retries = append(queue, retries...), nil
 		case result := <-results:
 			if result.err == nil {
 				return result.buffer, nil
 			}
-			buffer, activeDepots, lastErr = result.buffer, activeDepots.Remove(result.depotIndex), result.err
+			if !result.attempt.isRetry {
+				remainingCount--
+			}
+			retries = append(retries, fetchAttempt{Peer: result.attempt.Peer, isRetry: true})
+			buffer, activeDepots, lastErr = result.buffer, activeDepots.Remove(result.attempt.DepotIndex), result.err
 		}
 	}
 	return nil, protocol.Errorf(protocol.CodeNotYetAvailable, "no store returned the blob of unit %s in round %d; last error: %v",

@@ -50,6 +50,8 @@ const (
 	// the time after which a further store is asked.
 	minFetchHedgeDelay = 250 * time.Millisecond
 	fetchHedgeFactor   = 3
+	// fetchRetryDelay is the wait for slow stores after which the failed ones are asked again.
+	fetchRetryDelay = time.Second
 	// maxConcurrentFetches reaches an honest store while two faulty ones stall.
 	maxConcurrentFetches = 3
 	// minFetchBytesPerSecond ends a response that trickles too fast for the stall timeout.

@@ -135,3 +135,23 @@ func TestSpeedEstimateScalesAndDecays(t *testing.T) {
 	now = now.Add(estimateHalfLife)
 	requireEstimate(0, time.Second)
 }
+
+func TestFailedSourceIsRetriedWhileOthersStall(t *testing.T) {
+	blob := []byte("blob")
+	f := newPoolFixture(t)
+	for _, depotIndex := range []int{1, 2} {
+		f.startStore(f.pool.ListStores(depotIndex)[0], func(writer http.ResponseWriter, request *http.Request) {
+			_ = http.NewResponseController(writer).Flush()
+			<-request.Context().Done()
+		})
+	}
+	var requestCount atomic.Int64
+	f.startStore(f.pool.ListStores(3)[0], func(writer http.ResponseWriter, request *http.Request) {
+		if requestCount.Add(1) == 1 {
+			http.NotFound(writer, request)
+		} else {
+			_, _ = writer.Write(blob)
+		}
+	})
+	testutil.RequireNoError(t, f.pool.FetchBlob(t.Context(), blobfiles.Key{Round: 1, Blob: protocol.HashBytes(blob)}, testchain.FirstQuorum, make([]byte, len(blob))))
+}
