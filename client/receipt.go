@@ -7,6 +7,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/checkpoint"
 	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/internal/notify"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -35,13 +36,36 @@ func (s *submission) startReceiptPoll(ctx context.Context, store source) <-chan 
 	s.polls[store] = ended
 	s.pollGroup.Go(func() {
 		defer close(ended)
-		if err := s.pollReceipt(ctx, store, &limits); isFatal(err) {
-			s.finish(nil, err)
-		} else if err != nil && ctx.Err() == nil {
-			_ = s.client.recordFailure(store, err)
-		}
+		s.runReceiptPoll(ctx, store, &limits)
+		s.startContinuousPoll(ctx, limits)
 	})
 	return ended
+}
+
+// startContinuousPoll keeps one long poll open until ctx ends, at each depot in turn. The update
+// may commit at any time, while the uploading goroutine pauses or waits for a slow depot.
+func (s *submission) startContinuousPoll(ctx context.Context, limits timeouts) {
+	s.continuousPollOnce.Do(func() {
+		s.pollGroup.Go(func() {
+			for attemptCount := 0; ; {
+				for _, store := range s.client.sources.listForUpload(s.envelope.Round, s.envelope.Unit) {
+					if attemptCount++; notify.WaitForDuration(ctx, computeBackoff(attemptCount, maxBackoff)) != nil {
+						return
+					}
+					s.runReceiptPoll(ctx, store, &limits)
+				}
+			}
+		})
+	})
+}
+
+// runReceiptPoll sends one long poll to store. It returns with ctx alive only after a failure.
+func (s *submission) runReceiptPoll(ctx context.Context, store source, limits *timeouts) {
+	if err := s.pollReceipt(ctx, store, limits); isFatal(err) {
+		s.finish(nil, err)
+	} else if err != nil && ctx.Err() == nil {
+		_ = s.client.recordFailure(store, err)
+	}
 }
 
 // pollReceipt finishes the submission if store serves a valid outcome.

@@ -99,6 +99,8 @@ type submission struct {
 	polls     map[source]chan struct{}
 	pollGroup sync.WaitGroup
 
+	continuousPollOnce sync.Once
+
 	cancel     context.CancelFunc
 	finishOnce sync.Once
 	receipt    *protocol.Receipt
@@ -137,7 +139,13 @@ func (s *submission) offerToStore(ctx context.Context, store source) {
 			return
 		}
 		var err error
-		if waitStart, err = s.uploadTo(ctx, store); ctx.Err() != nil || err != nil && !s.handleUploadError(store, err) {
+		if waitStart, err = s.uploadTo(ctx, store); ctx.Err() != nil {
+			return
+		}
+		if err != nil && !s.handleUploadError(store, err) {
+			if s.sentBytes[store.depotIndex] >= s.update.Size { // Only the acknowledgement may be lost.
+				s.startContinuousPoll(ctx, *s.limits)
+			}
 			return
 		}
 		if err == nil {

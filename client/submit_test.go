@@ -1,9 +1,11 @@
 package client_test
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -186,6 +188,34 @@ func TestDepotThatDroppedAnUploadGetsNoRetryDuringOverload(t *testing.T) {
 	requireSaved(t, c, network.UnitKeys[0], update)
 	if copyCount.Load() != 1 {
 		t.Fatalf("hostile depot received %d copies, expected 1", copyCount.Load())
+	}
+}
+
+func TestReceiptArrivesWhileALaterUploadStalls(t *testing.T) {
+	for name, interruptedPrefix := range map[string]string{"interrupted poll": "/v1/receipts/", "lost acknowledgement": "/v1/uploads/"} {
+		t.Run(name, func(t *testing.T) {
+			network := startLargeNetwork(t)
+			c := openSyncedClient(t, network, client.Options{FailoverTimeout: time.Hour})
+			setFaults(network.Stores[1:], mockstore.NeverRespond().RestrictTo("/v1/uploads/"))
+			var isDown atomic.Bool
+			network.Stores[0].SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+				switch {
+				case isDown.Load():
+				case strings.HasPrefix(request.URL.Path, interruptedPrefix):
+					honest.ServeHTTP(httptest.NewRecorder(), request)
+					isDown.Store(true)
+				default:
+					honest.ServeHTTP(writer, request)
+					return
+				}
+				panic(http.ErrAbortHandler)
+			})
+			update, _ := newUpdate(network, network.UnitKeys[0], 1)
+			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+			defer cancel()
+			_, err := c.Submit(ctx, network.UnitKeys[0], update)
+			testutil.RequireNoError(t, err)
+		})
 	}
 }
 
