@@ -126,6 +126,9 @@ func (d *Daemon) loadState() (err error) {
 	if d.state, err = d.files.readState(); err != nil {
 		return err
 	}
+	if err := d.files.checkPendingVersion(d.config.Network.ID); err != nil {
+		return err
+	}
 	d.client, err = client.Open(d.config.Network, client.Options{
 		Storage: d.files, Mirrors: d.config.Mirrors, PreferredDepots: d.config.PreferredDepots,
 		DialContext: d.config.DialContext, Observer: d.observeEvent,

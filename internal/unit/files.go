@@ -104,6 +104,19 @@ func parsePendingUpdate(networkID protocol.Hash, data []byte) (*client.Update, e
 	return &client.Update{Envelope: header.Envelope, Blob: bytes.NewReader(blob), Size: int64(len(blob))}, nil
 }
 
+// checkPendingVersion refuses the pending update of another release, which would otherwise be
+// discarded as corrupt.
+func (d *directory) checkPendingVersion(networkID protocol.Hash) error {
+	data, err := d.ReadFile(pendingFileName)
+	if err == nil {
+		_, err = parsePendingUpdate(networkID, data)
+	}
+	if protocol.GetErrorCode(err) == protocol.CodeUnsupportedVersion {
+		return err
+	}
+	return nil
+}
+
 // removePendingUpdate needs no fsync: submitting a finished update again has the same outcome.
 func (d *directory) removePendingUpdate() error { return d.fs.Remove(d.GetPath(pendingFileName)) }
 

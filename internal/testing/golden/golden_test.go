@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/ciderlane/fedledger/audit"
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/chain"
@@ -157,10 +159,19 @@ func raiseVersion(data []byte) []byte {
 	return data
 }
 
+func openValidator(f *fixture) error { _, err := f.openValidator(); return err }
+func openStore(f *fixture) error     { _, err := f.openStore(f.openListener()); return err }
+func openUnit(f *fixture) error      { _, err := f.openUnit(); return err }
+
+func requireVersionError(t *testing.T, err error) {
+	t.Helper()
+	const expected = "has format version 2, but this release supports version 1"
+	if err == nil || !strings.Contains(err.Error(), expected) {
+		t.Errorf("error is %v, expected one with %q", err, expected)
+	}
+}
+
 func TestUnknownVersionIsRefused(t *testing.T) {
-	openValidator := func(f *fixture) error { _, err := f.openValidator(); return err }
-	openStore := func(f *fixture) error { _, err := f.openStore(f.openListener()); return err }
-	openUnit := func(f *fixture) error { _, err := f.openUnit(); return err }
 	for name, open := range map[string]func(*fixture) error{
 		"genesis.json":                    (*fixture).auditArchive,
 		"archive/v1/archive":              (*fixture).auditArchive,
@@ -177,13 +188,38 @@ func TestUnknownVersionIsRefused(t *testing.T) {
 			f := newFixture(t)
 			changed := raiseVersion(f.readFile(name))
 			testutil.RequireNoError(t, os.WriteFile(f.getPath(name), changed, 0o600))
-			const expected = "has format version 2, but this release supports version 1"
-			if err := open(f); err == nil || !strings.Contains(err.Error(), expected) {
-				t.Errorf("error is %v, expected one with %q", err, expected)
-			}
+			requireVersionError(t, open(f))
 			if !bytes.Equal(f.readFile(name), changed) {
 				t.Error("the refused file was overwritten")
 			}
 		})
+	}
+}
+
+func TestUnknownLedgerVersionIsRefused(t *testing.T) {
+	identityKey := []byte("f")
+	for name, open := range map[string]func(*fixture) error{"validator/ledger": openValidator, "store/ledger": openStore} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			db := testutil.RequireValue(pebble.Open(f.getPath(name), &pebble.Options{}))
+			identity, closer, err := db.Get(identityKey)
+			testutil.RequireNoError(t, err)
+			testutil.RequireNoError(t, errors.Join(db.Set(identityKey, raiseVersion(identity), pebble.Sync), closer.Close(), db.Close()))
+			requireVersionError(t, open(f))
+			requireVersionError(t, open(f)) // The refusal has not reset the version.
+		})
+	}
+}
+
+// The golden unit had no update in flight, so the test frames the envelope of the receipt.
+func TestUnknownPendingUpdateVersionIsRefused(t *testing.T) {
+	const name = "unit/pending.bin"
+	f := newFixture(t)
+	receipt := testutil.RequireValue(client.ParseReceipt(f.readFile("receipt.json")))
+	pending := protocol.AppendFrame(nil, protocol.Encode([]any{protocol.FormatVersion + 1, receipt.Certificate.Envelope}))
+	testutil.RequireNoError(t, os.WriteFile(f.getPath(name), pending, 0o600))
+	requireVersionError(t, openUnit(f))
+	if !bytes.Equal(f.readFile(name), pending) {
+		t.Error("the refused file was overwritten")
 	}
 }
