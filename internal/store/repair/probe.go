@@ -27,11 +27,7 @@ func (r *Repairer) probeStores(ctx context.Context) {
 		samples, err := r.sampleBlobs(layout)
 		r.logFailure(ctx, "no blobs were selected for probing", err)
 		stores := slices.DeleteFunc(r.config.Peers.ListAllStores(), r.config.Peers.IsSelf)
-		r.accessProgress(func(state *progress) {
-			state.Suspects = slices.DeleteFunc(state.Suspects, func(entry suspect) bool {
-				return !slices.ContainsFunc(stores, entry.isAbout)
-			})
-		})
+		r.accessProgress(func(state *progress) { state.transferSuspects(layout, stores) })
 		var probes sync.WaitGroup
 		for _, store := range stores {
 			probes.Go(func() { r.probeStore(ctx, store, samples[storeID{store.DepotIndex, store.Name}]) })
@@ -46,6 +42,32 @@ func (s suspect) isAbout(store peers.Peer) bool {
 
 func (p *progress) findSuspect(store peers.Peer) int {
 	return slices.IndexFunc(p.Suspects, func(entry suspect) bool { return entry.isAbout(store) })
+}
+
+// transferSuspects passes the record of a store that stores no longer lists to its successors
+// in the depot, so that a new name does not reset the downtime. The successor is the store that
+// now owes the withheld blob, or else every store, until its next probe succeeds.
+func (p *progress) transferSuspects(layout *placement, stores []peers.Peer) {
+	isRemoved := func(entry suspect) bool { return !slices.ContainsFunc(stores, entry.isAbout) }
+	previous := slices.Clone(p.Suspects)
+	p.Suspects = slices.DeleteFunc(p.Suspects, isRemoved)
+	for _, entry := range previous {
+		if !isRemoved(entry) {
+			continue
+		}
+		for _, store := range stores {
+			if store.DepotIndex != entry.DepotIndex ||
+				entry.Evidence != nil && layout.getResponsibleStore(store.DepotIndex, *entry.Evidence).name != store.Name {
+				continue
+			}
+			entry.StoreName = store.Name
+			if index := p.findSuspect(store); index < 0 {
+				p.Suspects = append(p.Suspects, entry)
+			} else if entry.Since < p.Suspects[index].Since {
+				p.Suspects[index] = entry
+			}
+		}
+	}
 }
 
 // sampleBlobs selects a finished round, and from it one random blob for each store that must

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 
@@ -235,6 +236,24 @@ func TestReplicasOfLostHoldersAreRebuilt(t *testing.T) {
 	cluster.Nodes[0].Start()
 	testutil.WaitUntil(t, "only the lying store counts as lost", func() bool {
 		return cluster.Nodes[2].GetMetric("fedledger_repair_lost_stores", "") == 1
+	})
+}
+
+func TestRenamedStoreKeepsItsDowntime(t *testing.T) {
+	cluster := startCluster(t, teststores.Options{ChangeConfig: func(config *protocol.Config) { config.Parameters.RepairDelay = 3000 }})
+	blobs := cluster.RunRound(cluster.NewBlobs(12, testchain.FirstQuorum))
+	cluster.StopDepots(0b1)
+	substitutes, storeIndex := cluster.ListNodes(protocol.AllDepots&^testchain.FirstQuorum), 0
+	var renameTime time.Time
+	testutil.WaitUntil(t, "a substitute holds each blob", func() bool {
+		if time.Since(renameTime) > time.Second {
+			storeIndex, renameTime = storeIndex+1, time.Now()
+			cluster.CommitEntries(cluster.SignProposal(protocol.Action{SetEndpoints: &protocol.SetEndpoints{
+				DepotIndex: 0, Endpoints: teststores.NewEndpoints(0, storeIndex),
+			}}))
+			cluster.CloseRound()
+		}
+		return !slices.ContainsFunc(blobs, func(blob teststores.Blob) bool { return !substitutes[0].HasBlob(blob) && !substitutes[1].HasBlob(blob) })
 	})
 }
 
