@@ -34,6 +34,8 @@ clock, and no such file is deleted during an aggregation or while the ledger is 
 A store that fails to return a blob is asked for the same one until it does. The request itself makes
 an honest store repair it. After `repair_delay` the store counts as lost, and for each of its blobs the
 next depot in rendezvous order takes a copy. Copies stay when the store returns.
+The record of a failing store first ended with its name, so renaming it reset the delay. It now passes
+to the stores that the depot lists instead.
 
 Sampling has limits. A store that discards a fraction f of its blobs lasts about 1/f minutes before it
 is suspected. One that fetches each requested blob from other holders is not found while they are up.
@@ -57,3 +59,10 @@ change could each delete for the other.
 Repair and scrubbing each run at 16 MiB/s, and pause during an aggregation. At that rate a wiped depot
 regains a full round of 2 GB in two minutes, against five minutes for a new round to arrive. These
 figures are computed, not measured.
+
+## A disk without space for the ledger
+
+A full store exited after about 11 hours of further rounds, and could then never store the retention
+proposal that frees it. A ballast file or a larger reserve only delays that, because the ledger keeps
+growing. Below 32 MiB the mirror now verifies blocks in memory only, the repairer deletes the blobs that
+expired in them, and the mirror fetches the same blocks again once there is space.

@@ -95,7 +95,7 @@ func (s *Store) openLedger() error {
 	}
 	s.closers = append(s.closers, db)
 	s.mirror, err = mirror.New(mirror.Options{
-		Network: c.Network, DB: db, Key: c.Key, Stack: c.Stack, MirrorURLs: c.MirrorURLs,
+		Network: c.Network, DB: db, Key: c.Key, Stack: c.Stack, MirrorURLs: c.MirrorURLs, IsDiskFull: s.isLedgerDiskFull,
 		WriteEvidence: func(name string, data []byte) error { return vfs.WriteFileAtomic(c.FS, s.getPath(name), data) },
 		Now:           c.Now, Logger: c.Logger, Registerer: c.Registerer,
 	})
@@ -103,6 +103,13 @@ func (s *Store) openLedger() error {
 		s.submitter = mirror.NewSubmitter(s.mirror)
 	}
 	return err
+}
+
+// isLedgerDiskFull leaves the database enough space to flush and to reopen. A filesystem that
+// cannot report its usage is not full.
+func (s *Store) isLedgerDiskFull() bool {
+	usage, err := s.config.FS.GetDiskUsage(s.config.Directory)
+	return err == nil && usage.AvailBytes < cmp.Or(s.config.DiskReserveBytes, blobfiles.DefaultReserveBytes)/ledgerFloorRatio
 }
 
 func (s *Store) openWritePath() (err error) {

@@ -26,6 +26,8 @@ type source struct {
 	queuedSize *semaphore.Weighted
 	// isRejected is set by the applying goroutine, which then ignores the source.
 	isRejected bool
+	// isAhead is set by the same goroutine if the source has delivered an item that was not stored.
+	isAhead bool
 }
 
 func newSource(ctx context.Context, target transport.Target) (context.Context, *source) {
@@ -69,25 +71,45 @@ func (s *source) waitUntilApplied(ctx context.Context) error {
 // up shares each fsync among many blocks, and one that is current adds no delay.
 func (m *Mirror) applyDeliveries(ctx context.Context) error {
 	for {
-		var group []delivery
 		select {
 		case <-ctx.Done():
 			return nil
 		case first := <-m.deliveries:
-			group = append(group, first)
+			if err := m.applyGroup(ctx, m.collectGroup(first)); err != nil || ctx.Err() != nil {
+				return err
+			}
 		}
-		for range len(m.deliveries) {
-			group = append(group, <-m.deliveries)
+	}
+}
+
+// collectGroup returns first and the queued items.
+func (m *Mirror) collectGroup(first delivery) []delivery {
+	group := []delivery{first}
+	for range len(m.deliveries) {
+		group = append(group, <-m.deliveries)
+	}
+	return group
+}
+
+func (m *Mirror) applyGroup(ctx context.Context, group []delivery) error {
+	if m.options.IsDiskFull() {
+		return m.followWithoutStoring(ctx, group)
+	}
+	defer releaseGroup(group)
+	for _, item := range group {
+		if item.source.isAhead {
+			item.source.restart()
 		}
-		if err := m.applyBlocks(group); err != nil {
-			return err
-		}
-		if err := m.applyCheckpoints(group); err != nil {
-			return err
-		}
-		for _, item := range group {
-			item.source.queuedSize.Release(item.size)
-		}
+	}
+	if err := m.applyBlocks(group); err != nil {
+		return err
+	}
+	return m.applyCheckpoints(group)
+}
+
+func releaseGroup(group []delivery) {
+	for _, item := range group {
+		item.source.queuedSize.Release(item.size)
 	}
 }
 
@@ -127,10 +149,9 @@ func (m *Mirror) verifyBlock(item *delivery) (*chain.Result, error) {
 	return m.chain.VerifyCommitted(item.Block, chain.TrustEntrySignatures)
 }
 
-func (m *Mirror) applyBlocks(group []delivery) error {
+// advanceChain commits the valid new blocks of group in memory, and passes each to onCommit.
+func (m *Mirror) advanceChain(group []delivery, onCommit func(*chain.Result, *protocol.CommittedBlock)) {
 	m.verifyCertificates(group)
-	batch := m.options.DB.NewBatch()
-	var results []*chain.Result
 	for _, item := range group {
 		if item.Block == nil || item.source.isRejected || item.Block.Block.Header.Height <= m.chain.GetSnapshot().Header.Height {
 			continue
@@ -141,9 +162,17 @@ func (m *Mirror) applyBlocks(group []delivery) error {
 			continue
 		}
 		m.chain.Commit(result)
-		batch.AppendBlock(result, &item.Block.Certificate)
-		results = append(results, result)
+		onCommit(result, item.Block)
 	}
+}
+
+func (m *Mirror) applyBlocks(group []delivery) error {
+	batch := m.options.DB.NewBatch()
+	var results []*chain.Result
+	m.advanceChain(group, func(result *chain.Result, block *protocol.CommittedBlock) {
+		batch.AppendBlock(result, &block.Certificate)
+		results = append(results, result)
+	})
 	timer := prometheus.NewTimer(m.metrics.commitSeconds)
 	if err := batch.Commit(); err != nil || len(results) == 0 {
 		return err

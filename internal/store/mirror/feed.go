@@ -84,10 +84,10 @@ func (m *Mirror) followFeeds(ctx context.Context, client *transport.Client, feed
 // getFeedStart returns the first height to request. A feed sends the checkpoint of a
 // validator change only after its block, so a missing one requires that block again.
 func (m *Mirror) getFeedStart() uint64 {
-	if missing := m.options.DB.ListMissingTransitionSizes(); len(missing) > 0 {
+	if missing := m.options.DB.ListMissingTransitionSizes(); len(missing) > 0 && m.GetUnstoredSnapshot() == nil {
 		return missing[0] - 1
 	}
-	return m.options.DB.GetSize()
+	return m.getNextHeight()
 }
 
 // followFeed delivers the items of one connection, and returns why it ended.

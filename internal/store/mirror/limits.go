@@ -30,6 +30,8 @@ const (
 	pollInterval = 500 * time.Millisecond
 	// pollTimeout limits one poll, so that a slow store cannot hold the mirror back.
 	pollTimeout = 20 * time.Second
+	// spaceCheckInterval is the longest time between two checks of a full disk.
+	spaceCheckInterval = time.Second
 	// maxBlockAge is the age of the last block above which the mirror may be behind.
 	maxBlockAge = 15 * time.Second
 )

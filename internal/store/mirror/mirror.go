@@ -43,6 +43,8 @@ type Options struct {
 	MirrorURLs []string
 	// WriteEvidence durably stores an evidence file under name. It may be nil.
 	WriteEvidence func(name string, data []byte) error
+	// IsDiskFull reports whether DB must not grow. It may be nil.
+	IsDiskFull func() bool
 	// Now, Logger and Registerer may be nil.
 	Now        func() time.Time
 	Logger     *slog.Logger
@@ -64,6 +66,8 @@ type Mirror struct {
 
 	view atomic.Pointer[View]
 	head atomic.Pointer[Head]
+	// unstoredSnapshot is nil unless the disk is full.
+	unstoredSnapshot atomic.Pointer[chain.Snapshot]
 
 	// publishMutex makes a subscription atomic with respect to a new view.
 	publishMutex sync.Mutex
@@ -79,6 +83,9 @@ type Mirror struct {
 func New(options Options) (*Mirror, error) {
 	if options.Now == nil {
 		options.Now = time.Now
+	}
+	if options.IsDiskFull == nil {
+		options.IsDiskFull = func() bool { return false }
 	}
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	m := &Mirror{
@@ -145,7 +152,7 @@ type Status struct {
 // GetStatus returns the current status.
 func (m *Mirror) GetStatus() Status {
 	header, now := &m.GetSnapshot().Header, m.options.Now()
-	areFeedsIdle := true
+	areFeedsIdle := m.GetUnstoredSnapshot() == nil
 	for feedIndex := range m.feeds {
 		idle := m.feeds[feedIndex].lastHeartbeat.Load()
 		areFeedsIdle = areFeedsIdle && idle != nil && idle.height == header.Height && now.Sub(idle.time) <= maxBlockAge

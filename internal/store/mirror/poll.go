@@ -62,7 +62,7 @@ func (m *Mirror) pollStore(ctx context.Context, client *transport.Client, target
 		return err
 	}
 	size := head.Checkpoint.Checkpoint.Size
-	for start := m.options.DB.GetSize(); start < size; start += httpapi.MaxBlocksPerRequest {
+	for start := m.getNextHeight(); start < size; start += httpapi.MaxBlocksPerRequest {
 		if err := m.fetchBlocks(pollContext, client, origin, start, min(start+httpapi.MaxBlocksPerRequest, size)); err != nil {
 			return err
 		}

@@ -93,6 +93,32 @@ func (r *Repairer) expireContent(ctx context.Context) {
 	})
 }
 
+// expireAheadOfLedger deletes the blobs that have expired in blocks for which the disk has no
+// space. Otherwise a full store could never store the retention proposal that frees it.
+func (r *Repairer) expireAheadOfLedger(ctx context.Context) {
+	for notify.WaitForDuration(ctx, expiryRetryInterval) == nil {
+		if snapshot := r.config.Mirror.GetUnstoredSnapshot(); snapshot != nil {
+			r.logFailure(ctx, "expired blobs were not deleted", r.deleteExpiredRounds(ctx, snapshot.State.BlobsRetainedFrom))
+		}
+	}
+}
+
+// deleteExpiredRounds applies the rule of expireContent to the round directories.
+func (r *Repairer) deleteExpiredRounds(ctx context.Context, retainedFrom uint64) error {
+	rounds, err := r.config.Blobs.ListRounds()
+	rounds = slices.DeleteFunc(rounds, func(round uint64) bool { return round >= retainedFrom })
+	if err != nil || len(rounds) == 0 {
+		return err
+	}
+	attestedRound := r.queryAttestedRound(ctx, slices.Max(rounds))
+	for _, round := range rounds {
+		if round <= attestedRound {
+			err = errors.Join(err, r.config.Blobs.DeleteRound(round))
+		}
+	}
+	return err
+}
+
 func (r *Repairer) getBlobsDeletedBelow() (round uint64) {
 	r.accessProgress(func(state *progress) { round = state.BlobsDeletedBelow })
 	return round

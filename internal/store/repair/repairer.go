@@ -95,8 +95,8 @@ func New(config Config) (*Repairer, error) {
 func (r *Repairer) Run(ctx context.Context) error {
 	var tasks sync.WaitGroup
 	for _, task := range []func(context.Context){
-		r.pruneRounds, r.expireContent, r.checkRounds, r.repairReportedBlobs, r.scrubContent, r.probeStores,
-		r.saveProgressPeriodically,
+		r.pruneRounds, r.expireContent, r.expireAheadOfLedger, r.checkRounds, r.repairReportedBlobs, r.scrubContent,
+		r.probeStores, r.saveProgressPeriodically,
 	} {
 		tasks.Go(func() { task(ctx) })
 	}

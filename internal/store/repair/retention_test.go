@@ -109,7 +109,7 @@ func TestCurrentModelAndRollbackTargetNeverExpire(t *testing.T) {
 type fullDisk struct{ vfs.FS }
 
 func (d fullDisk) GetDiskUsage(string) (pebblevfs.DiskUsage, error) {
-	return pebblevfs.DiskUsage{TotalBytes: 1 << 30, UsedBytes: 1 << 30}, nil
+	return pebblevfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: blobfiles.DefaultReserveBytes / 4}, nil
 }
 
 func (d fullDisk) Create(path string, category pebblevfs.DiskWriteCategory) (vfs.File, error) {
@@ -138,6 +138,35 @@ func TestRetentionProposalFreesFullDisks(t *testing.T) {
 		waitForBlobsFrom(t, node, blobs, 3)
 		waitForModelFiles(t, node, 0, models[0])
 	}
+}
+
+// exhaustedDisk has no space, not even for the ledger, while the blobs of round 1 exist.
+type exhaustedDisk struct{ vfs.FS }
+
+func (d exhaustedDisk) GetDiskUsage(string) (pebblevfs.DiskUsage, error) {
+	if _, err := d.Stat(teststores.BlobDirectory + "/1"); err == nil {
+		return pebblevfs.DiskUsage{TotalBytes: 1 << 30}, nil
+	}
+	return pebblevfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 30}, nil
+}
+
+func TestRetentionProposalFreesADiskWithoutSpaceForTheLedger(t *testing.T) {
+	cluster := startCluster(t, teststores.Options{})
+	blobs, _ := runRounds(cluster, 3)
+	node, otherDepots := cluster.Nodes[0], protocol.AllDepots.Remove(0)
+	node.Stop()
+	node.WrapFS = func(fs vfs.FS) vfs.FS { return exhaustedDisk{fs} }
+	node.Start()
+	storedHeight := node.Daemon.GetStatus().Height
+	for range 2 {
+		cluster.RunRound(cluster.NewBlobs(12, teststores.ListHolderSets(otherDepots, protocol.Quorum)...))
+		cluster.WaitForModel(otherDepots)
+	}
+	testutil.RequireEqual(t, "height on the exhausted disk", node.Daemon.GetStatus().Height, storedHeight)
+	waitForBlobsFrom(t, node, blobs, 1)
+	cluster.CommitEntries(cluster.SignProposal(protocol.Action{SetRetention: &protocol.Retention{BlobRounds: 3, ModelRounds: 3}}))
+	waitForBlobsFrom(t, node, blobs, 3)
+	cluster.WaitForModel(protocol.AllDepots)
 }
 
 // nearlyFullDisk has half of the default reserve left.
