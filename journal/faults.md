@@ -1,0 +1,62 @@
+# Faults on real processes
+
+## Problem
+
+The simulation covers consensus, but not stores, clients or the links between them. The promises had to be tested end to end, with evidence that each fault took place.
+
+## Design of the injector
+
+| Question | Choice | Rejected |
+| --- | --- | --- |
+| Who triggers a fault | Each machine reads round times from the ledger and acts on its own processes | A central controller, which a partition or a second machine would need a channel to |
+| How a running node changes | It polls a conditions file, which also covers a node that restarts during the fault | Signals, which carry no data |
+| Where a partition acts | In the dialer, in both directions. A connection that lost bytes never recovers. | Blocking until healing, which delivers everything at once and flatters the recovery time |
+| Full disk | A capacity over the real directory size, so that deletion frees space | A switch, with which a retention proposal would prove nothing |
+| Combined behaviors | They take turns, and a store that attacks uploads answers most reads well | All at once: units leave after the first bad read, and no upload behavior fires |
+
+## What the scenarios found
+
+No run found a fork, a lost update or a wrong model. Every defect cost time, memory or traffic, or misreported an outcome. All figures are single runs on one 32-core machine that was shared, with a load average of 15 to 250. Data was on tmpfs, except in the first runs of `byzantine.toml`, `soak.toml` and `lost-disks.toml`.
+
+| Scenario | Defect | Change | Before | After |
+| --- | --- | --- | --- | --- |
+| `throttle.toml` | A depot that stayed within the limit on duration was never left or penalized | A transfer that outlasts the failover timeout must reach a quarter of the client's measured rate. One depot can raise that rate; only a comparison of three lowers it. | Transfer 31.4 and 31.6 s | 10.9 and 4.8 s |
+| `slow_send` alone | Small responses stayed below the timeout, so an audit outlasted the retention of its round | A small body that takes a quarter of the timeout demotes its depot | 3 of 3 audits expired; 1 of 3 with the rate rule alone | 0 of 6 |
+| `byzantine-full.toml` | After three overload refusals, each depot that dropped the upload cost 20 s | The wait ends at three times the shortest replication delay that those depots report | Transfer 41.0, 41.2 and 49.7 s | 40.9, 34.5 and 32.9 s |
+| The same | A hostile depot is never overloaded, so it got every retry, up to five copies in all | A depot that timed out is skipped while three others are only busy | As above | 22.0, 23.9 and 20.4 s, together with unrelated tuning of admission |
+| `soak.toml` | An endless response to an object request was buffered up to 192 MiB | At most 16 MiB are kept unverified. A larger object is hashed first and fetched again. | Observer peak 900 MB | 66 MB |
+| `byzantine.toml` | Flooded sync requests were served at up to 32 MB/s per peer | 2 MB/s per peer, and an oversized response counts against later intervals | 491 MB sent by an honest validator | 212 MB |
+| `lost-disks.toml` | A proposal that committed before it reached three depots was reported as a refused replay | `proposal submit` looks for it on the ledger | Exit with an error | Reports the height |
+| `deadline.toml` | A simulated unit that waited for the deadline of an abandoned round slept through the run | The wait ends with the round | 1 unit missing in every round | 0 |
+
+The rate rule has a cost. A unit without a measurement compares three depots once if its first download is slow: 100 units at 0.09 to 0.3 Mbit/s made 125 failed requests instead of 9, and all 100 were saved. On honest depots saturated at 60 Mbit/s, transfer took 53.8 s before, 52.1 s with the rate rule and 52.6 s with the shorter wait too. The lower sync rate limits a validator's catch-up to 12 MB/s from six peers.
+
+## Results
+
+| Scenario | Result |
+| --- | --- |
+| `byzantine.toml` | 100% saved, no void round, transfer 8.3 to 10.4 s of a 12 s period. The command took 43 to 46 s in four runs, and 56 s once beside a full-size run. |
+| `byzantine-full.toml` | 100% of 4,233 updates saved, no void round, all 28 behaviors fired. Transfer 17.0, 16.2 and 13.0 s; publication at most 2.9 s. |
+| Each behavior alone | All 28 saved 100% without a void round. Only `slow_send` failed, as above. Most were last run before the changes to the client. |
+| `stopped-pairs.toml` | 300 blobs read for each of 21 pairs |
+| `lost-disks.toml` | 100% saved. Full redundancy 2.5 s after a wipe, 2.5 s after a restore, 0.4 s after corruption. |
+| `deadline.toml` | 100% of the timely updates saved, 852 proofs of closing, one summary chain at all stores |
+| `partition.toml` | Commits resumed 0.34 s after the 4-3 partition, and 0.59 s after the one-way partition |
+| `full-disks.toml` | Three void rounds. The round in which the proposal committed saved 60 of 60. |
+| `outages.toml` | Commits resumed 0.6 s after a kill of all depots, 0.9 s after ENOSPC at all, 0.3 s after a pause of three |
+| `soak.toml` | 500 rounds, 98 faults, no violation, 95.9% saved. Slowest recovery 15.8 s. Largest growth from the third to the last quarter: heap 8.0 to 9.1 MB, goroutines 89 to 93, descriptors 44 to 47. |
+
+## Failures that were not the product's
+
+- At a load average of 700 on a shared disk, `deadline.toml`, `lost-disks.toml` and two single behaviors had void rounds. They passed unchanged on tmpfs.
+- The first soak had 11 violations. In six, the recovery check read manifests through a client that had stopped syncing. The other five concern the last three faults, which those waits had delayed, presumably until their blobs had expired.
+- The load processes stopped before the late units of the last round had their proofs. They now wait for every upload, and fail if one has no outcome.
+- With a small fleet, a validator that censored by unit key had nothing to propose, so two behaviors never fired. It now admits one update per heartbeat.
+- `partition.toml` first kept blobs for two rounds, and its audit found them expired. It now keeps all. Retention counts round numbers, including skipped ones, so a stall that is longer than the retention expires the stalled round's blobs as soon as it ends.
+
+## Open
+
+- Two hostile depots still cost a unit one failover timeout each, for its download and for its upload, until it has penalized them.
+- A depot that serves a large file just within one failover timeout, or delays only its response headers, is not demoted.
+- `byzantine.toml` has little slack: its slowest round used 10.6 s of 12 s, so it needs a machine with free cores.
+- The full-disk scenario fills the disks to the stores' reserve. With no free byte at three depots, the ledger cannot commit the retention proposal either, and an operator must free space.
