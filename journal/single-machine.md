@@ -1,0 +1,53 @@
+# Round time on one machine
+
+**Problem.** With all depots and units on 32 cores, a full round should take at most 1.3 times the larger of its CPU and disk rooflines. It does not; [docs/performance.md](../docs/performance.md#one-machine) has the current figures.
+
+Times are from an idle virtual machine, with `scenarios/full.toml` on tmpfs at a period of 12 or 14 s. CPU figures are for a whole run of three rounds, with setup and audits.
+
+## Where the time went
+
+A profile of one round on a loaded machine, before the changes, showed about 160 core-seconds and no dominant function. Of the stores' 100: SHA-256 16, socket writes 9, reading blobs 8, writing blobs 7, AES-GCM 7, allocation 5, deleting the expired round 4, signatures 3 and handshakes 3.
+
+I expected `pwrite` to dominate. It does only on memory that the virtual machine has never touched: 20 s in a first round and 7 s in the next. On a fresh machine the first two rounds took 8.3 and 9.0 s instead of about 5, so the final runs wrote 100 GB to tmpfs beforehand.
+
+## Kept
+
+| Change | Gain by itself |
+| --- | --- |
+| Running sums check a replica by the CRC-32 recorded on arrival, instead of hashing it again | Removes 7 core-seconds a round in the profile |
+| curve25519-voi verifies Ed25519, under the standard library's rule | Validator CPU 47-49 s to 40-41 s. p99 of a burst of 14,000 entries 2.67-2.84 s to 2.00-2.28 s |
+| Download pacing and fewer refusals, from the tuning on real links | Failed requests 20,000 to under 400 a round. Worst round 6.6-7.4 s to 4.9-6.2 s, together with the other commits in between |
+
+The first two did not move the round time beyond the noise: 6.6-7.4 s against 6.8-9.9 s, of which the 9.9 was on untouched memory. Store CPU was 537-561 s against 556-578 s, without that run.
+
+The checksum is computed over the same bytes as the verified hash, stays in memory and ends with the round. It has to catch only a faulty disk, and a sum still needs three matching signatures. Scrubbing, serving and all reads after a restart use SHA-256.
+
+Faster signatures lowered the roofline of `audit --ledger-only` and left its serial replay as it was, so that ratio rose from 1.2, measured on a loaded machine, to 1.37.
+
+## Tried and not kept
+
+One run each. The unchanged commit took 5.46 s with 480 s of store CPU, in a run that lost more time to the host, and a later commit took 4.92 to 6.15 s. No variant is outside that range.
+
+| Variant | Worst round | Store CPU | Cost |
+| --- | --- | --- | --- |
+| 256 KB instead of 64 KB per write of an incoming blob | 5.25 s | 447 s | Four times the memory for each slow upload |
+| Eight TLS records per system call | 4.96 s | 454 s | 80 lines; see [transport.md](transport.md) |
+| `GOMAXPROCS=6` for each process | 5.39 s | 435 s | Audit 1.4 s instead of 0.8 s |
+| `GOGC=400` for the load processes | 5.32 s | 463 s | Their heap may grow 2.5 times as large |
+
+Not tried: reading a blob once for its four transfers, and deleting the expired round after the transfers instead of during them.
+
+## Disk
+
+A period of 22 s was too short. Transfer times of the three rounds, in three alternating runs:
+
+| Commit | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| Baseline | 7.3, 9.8, 14.3 s | 11.1, 23.6 (void), 18.4 s | 10.5, 22.0, 10.6 s |
+| Tuned | 10.5, 10.5, 17.0 s | 12.5, 21.8, 22.1 s | 12.6, 20.6, 22.5 s |
+
+Runs 2 and 3 of both commits saved under 99% and audited only two rounds; their violation messages were not kept. The raw write of 14 GB took 7.8 to 9.3 s on an otherwise idle disk. Candidates for the slower later rounds are the deletion of 14 GB at each opening, audits that overlap a late round, and a host that absorbs only the first burst. None was isolated. The tuned commit was slower than the baseline in every first round; pacing may leave the disk idle, which was not tested.
+
+## Peers
+
+CometBFT ran side by side. Its figures with two validators down varied fourfold between runs. Flower could not be installed on the measuring machine, so it has no side-by-side figure, on loopback or behind a limited link.
