@@ -358,6 +358,7 @@ components:
         round: {type: object, description: The current Round}
         update_count: {type: integer}
         catching_up: {type: boolean}
+        disk_full: {type: boolean}
         validator_reachable: {type: boolean}
         missing_blob_count: {type: integer}
         replication_delay_ms: {type: integer}

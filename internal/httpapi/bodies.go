@@ -86,6 +86,8 @@ type Status struct {
 	DiskTotalBytes       uint64 `json:"disk_total_bytes"`
 	// ReplicationDelay is the current time from a complete upload to its availability certificate.
 	ReplicationDelay protocol.Milliseconds `json:"replication_delay_ms"`
+	// IsDiskFull is true while the store refuses uploads for lack of space.
+	IsDiskFull bool `json:"disk_full"`
 	// DiskDaysLeft is absent if retention keeps the disk from filling at the current rate.
 	DiskDaysLeft *float64 `json:"disk_days_left,omitempty"`
 }

@@ -17,6 +17,7 @@ const (
 	HealthNoValidator Health = "validator_unreachable"
 	HealthCatchingUp  Health = "catching_up"
 	HealthBehind      Health = "behind"
+	HealthDiskFull    Health = "disk_full"
 )
 
 // maxBlockTimeLag is the block time by which a healthy store may trail the reader.
@@ -29,6 +30,8 @@ func AssessStatus(body []byte, networkID protocol.Hash, blockTime protocol.Times
 	switch err := json.Unmarshal(body, status); {
 	case err != nil || status.NetworkID != networkID:
 		return HealthInvalid, nil
+	case status.IsDiskFull:
+		return HealthDiskFull, status
 	case status.IsCatchingUp:
 		return HealthCatchingUp, status
 	case status.BlockTime < blockTime.Add(-maxBlockTimeLag):

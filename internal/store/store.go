@@ -251,6 +251,7 @@ func (s *Store) GetStatus() httpapi.Status {
 		IsCatchingUp: ledger.IsCatchingUp || content.IsCatchingUp, IsValidatorReachable: ledger.IsValidatorReachable,
 		MissingBlobCount: content.MissingBlobCount, DiskDaysLeft: content.DiskDaysLeft,
 		DiskFreeBytes: usage.AvailBytes, DiskTotalBytes: usage.TotalBytes,
+		IsDiskFull:       s.blobs.CheckSpace(snapshot.Config.Schema.GetBlobSize()) != nil,
 		ReplicationDelay: protocol.NewMilliseconds(s.replicator.EstimateDelay()),
 	}
 }

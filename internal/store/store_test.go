@@ -97,6 +97,9 @@ func TestNearlyFullDiskRefusesUploadsAndKeepsBlobs(t *testing.T) {
 	if wasBodyRead(request) {
 		t.Fatal("store asked for a blob that does not fit")
 	}
+	if !node.Daemon.GetStatus().IsDiskFull || c.getNode(1).Daemon.GetStatus().IsDiskFull {
+		t.Fatal("status must report a full disk on depot 0 only")
+	}
 	c.requireReplicas(stored, c.commitUpdate(stored))
 }
 

@@ -9,6 +9,7 @@ const HEALTH_BADGES = {
   catching_up: ["warning", "Catching up"],
   behind: ["warning", "Behind"],
   validator_unreachable: ["warning", "Validator down"],
+  disk_full: ["bad", "Disk full"],
   invalid_status: ["bad", "Invalid status"],
   unreachable: ["bad", "Unreachable"],
 };
