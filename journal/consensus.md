@@ -86,4 +86,4 @@ with heavy other load (load average 30 to 100). Ranges of three runs, in ms:
 A commit is four fsyncs and three message delays in sequence. A burst needs six signature checks
 per entry at each validator: at 70 us each, 41 core-seconds for 14,000 entries at seven
 validators. curve25519-voi with the standard library's verification rule took 43 us in the same
-microbenchmark, and was adopted later.
+microbenchmark, and was adopted later; see [single-machine.md](single-machine.md).

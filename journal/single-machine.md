@@ -48,6 +48,8 @@ A period of 22 s was too short. Transfer times of the three rounds, in three alt
 
 Runs 2 and 3 of both commits saved under 99% and audited only two rounds; their violation messages were not kept. The raw write of 14 GB took 7.8 to 9.3 s on an otherwise idle disk. Candidates for the slower later rounds are the deletion of 14 GB at each opening, audits that overlap a late round, and a host that absorbs only the first burst. None was isolated. The tuned commit was slower than the baseline in every first round; pacing may leave the disk idle, which was not tested.
 
+One run of the unchanged scenario, with its 45 s period, passed on another machine of the same kind. Its transfers took 7.1, 8.3 and 10.4 s, so later rounds were slower there too. It had no baseline or raw write beside it.
+
 ## Peers
 
 CometBFT ran side by side. Its figures with two validators down varied fourfold between runs. Flower could not be installed on the measuring machine, so it has no side-by-side figure, on loopback or behind a limited link.
