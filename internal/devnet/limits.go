@@ -3,11 +3,10 @@ package devnet
 import "time"
 
 const (
-	// Ports are reserved below the ephemeral ranges of Linux (from 32768) and of other
-	// systems (from 49152), so that no outgoing connection occupies the port of a
-	// stopped process.
-	minPort = 10000
-	maxPort = 32767
+	// minPort and maxPort bound the reserved ports. An outgoing connection can take an ephemeral
+	// port while its daemon restarts, and some hosts start those at 16384. Browsers refuse 10080.
+	minPort = 10100
+	maxPort = 16384
 	// maxPortRangeAttempts limits the random ranges that ReservePorts tries.
 	maxPortRangeAttempts = 100
 	// releaseTimeout is how long a resumed devnet waits for the directory lock and the ports
