@@ -120,40 +120,38 @@ func initializeDepot(flags *depotInitFlags) (*protocol.Depot, error) {
 }
 
 func newDepotMarkRestoredCommand() *cobra.Command {
-	var configPath string
 	command := &cobra.Command{
 		Use:   "mark-restored --config FILE",
 		Short: "Delete the signing record of a stopped validator after restoring its data",
 		Long: "Delete the signing record of a stopped validator after restoring its data from a backup or snapshot. " +
 			"The validator then abstains until it can no longer repeat a vote that the copy lacks.",
 		Args: cobra.NoArgs,
-		RunE: func(*cobra.Command, []string) error {
-			settings, err := loadValidatorConfig(configPath)
-			if err != nil {
+		RunE: func(command *cobra.Command, _ []string) error {
+			settings := config.NewValidator()
+			if err := loadConfigFile(command, settings); err != nil {
 				return err
 			}
 			return validator.DeleteSigningRecord(vfs.Default, settings.DataDirectory)
 		},
 	}
-	addRequiredFlag(command, &configPath, "config", "configuration `FILE` of the validator")
+	addRequiredFlag(command, new(string), configFlagName, "configuration `FILE` of the validator")
 	return command
 }
 
 func newDepotForceVotingCommand() *cobra.Command {
-	var configPath string
 	command := &cobra.Command{
 		Use:   "force-voting HEIGHT --config FILE",
 		Short: "Let a stopped validator with a lost disk vote again, when three of them stall the network",
 		Long: "Let a stopped validator vote although its disk may lack votes up to HEIGHT. It counts as a Byzantine depot at those " +
 			"heights, so follow the procedure in docs/consensus.md.",
 		Args: cobra.ExactArgs(1),
-		RunE: func(_ *cobra.Command, arguments []string) error {
+		RunE: func(command *cobra.Command, arguments []string) error {
 			height, err := parseUnsigned("HEIGHT", arguments[0], 64)
 			if err != nil {
 				return err
 			}
-			settings, err := loadValidatorConfig(configPath)
-			if err != nil {
+			settings := config.NewValidator()
+			if err := loadConfigFile(command, settings); err != nil {
 				return err
 			}
 			key, err := readKeyFile(settings.KeyFile)
@@ -163,16 +161,8 @@ func newDepotForceVotingCommand() *cobra.Command {
 			return validator.OverrideSigningRecord(vfs.Default, settings.DataDirectory, key.GetPublicKey(), height)
 		},
 	}
-	addRequiredFlag(command, &configPath, "config", "configuration `FILE` of the validator")
+	addRequiredFlag(command, new(string), configFlagName, "configuration `FILE` of the validator")
 	return command
-}
-
-func loadValidatorConfig(path string) (*config.Validator, error) {
-	settings := config.NewValidator()
-	if err := config.Load(path, settings); err != nil {
-		return nil, newUsageError("%w", err)
-	}
-	return settings, nil
 }
 
 // editStores returns stores without the removed names and with each NAME=HOST:PORT of

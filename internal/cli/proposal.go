@@ -94,6 +94,22 @@ func (l *governedLedger) readProposalCopies(warnings io.Writer, paths []string) 
 	return file, nil
 }
 
+// runOnProposalCopies returns the body of a command whose arguments are copies of one proposal.
+func runOnProposalCopies(reader *readerFlags, run func(*cobra.Command, *governedLedger, *proposalFile) error) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, paths []string) error {
+		ledger, err := openGovernedLedger(command, reader)
+		if err != nil {
+			return err
+		}
+		defer ledger.client.Close()
+		file, err := ledger.readProposalCopies(command.ErrOrStderr(), paths)
+		if err != nil {
+			return err
+		}
+		return run(command, ledger, file)
+	}
+}
+
 func newProposalShowCommand() *cobra.Command {
 	var reader readerFlags
 	command := &cobra.Command{
@@ -102,21 +118,12 @@ func newProposalShowCommand() *cobra.Command {
 		Args:  cobra.MinimumNArgs(1),
 	}
 	reader.register(command)
-	command.RunE = func(command *cobra.Command, arguments []string) error {
-		ledger, err := openGovernedLedger(command, &reader)
-		if err != nil {
-			return err
-		}
-		defer ledger.client.Close()
-		file, err := ledger.readProposalCopies(command.ErrOrStderr(), arguments)
-		if err != nil {
-			return err
-		}
+	command.RunE = runOnProposalCopies(&reader, func(command *cobra.Command, ledger *governedLedger, file *proposalFile) error {
 		if err := ledger.printProposal(command.OutOrStdout(), file, reader.isJSON); err != nil {
 			return err
 		}
 		return ledger.checkProposal(command.Context(), &file.Proposal)
-	}
+	})
 	return command
 }
 
@@ -163,16 +170,7 @@ func newProposalSubmitCommand() *cobra.Command {
 	command.Flags().StringVar(&modelPath, "model", "", "safetensors `FILE` that a replace-model proposal installs")
 	command.Flags().DurationVar(&timeout, "timeout", 2*time.Minute, "how long to wait for the commit")
 	command.Flags().BoolVar(&shouldWait, "wait", false, "also wait until the next round opens, when every change is in force")
-	command.RunE = func(command *cobra.Command, arguments []string) error {
-		ledger, err := openGovernedLedger(command, &reader)
-		if err != nil {
-			return err
-		}
-		defer ledger.client.Close()
-		file, err := ledger.readProposalCopies(command.ErrOrStderr(), arguments)
-		if err != nil {
-			return err
-		}
+	command.RunE = runOnProposalCopies(&reader, func(command *cobra.Command, ledger *governedLedger, file *proposalFile) error {
 		if (modelPath != "") != (file.Proposal.Action.ReplaceModel != nil) {
 			return newUsageError("--model is required for a replace-model proposal, and only for one")
 		}
@@ -191,6 +189,6 @@ func newProposalSubmitCommand() *cobra.Command {
 			return err
 		}
 		return ledger.waitForOpening(command.Context(), command.ErrOrStderr(), height)
-	}
+	})
 	return command
 }
