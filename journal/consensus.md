@@ -45,7 +45,7 @@ leader, and chained HotStuff needs filler blocks before a block is final.
 
 Seeds 1,000 to 50,999 passed: 489,332 blocks, 53,112 rounds, 6,556 validator changes, views up
 to 26, and full progress at most 2.7 s after the faults ended (view timeout 160 ms). A seed costs
-about 55 ms of CPU, so a million need about 15 core-hours. The checker reports a fork as soon as
+about 55 ms of CPU, and seeds 1,000,000 to 1,999,999 later passed on 200 cores in about six minutes. The checker reports a fork as soon as
 the honest commit votes and all Byzantine keys could certify two blocks, whether or not the
 attacker does so.
 

@@ -57,4 +57,4 @@ The roofline counts egress, but every depot also receives 5/7 of all blobs, and 
 | 200 Mbit/s | 209 | 2.7 s | 13.4 s | 17.3 s |
 | 60 Mbit/s | 200 | 8.6 s | 42.9 s | 52.2 s |
 
-Only overlapping the two phases removes the difference. With links of 100 to 1,000 Mbit/s and most units preferring a 200 Mbit/s depot, replication avoided the slow depots, but model downloads took 16 of 20 s.
+Only overlapping the two phases removes the difference; [link-pacing.md](link-pacing.md) does that. With links of 100 to 1,000 Mbit/s and most units preferring a 200 Mbit/s depot, replication avoided the slow depots, but model downloads took 16 of 20 s.
