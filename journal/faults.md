@@ -53,6 +53,8 @@ The rate rule has a cost. A unit without a measurement compares three depots onc
 - The load processes stopped before the late units of the last round had their proofs. They now wait for every upload, and fail if one has no outcome.
 - With a small fleet, a validator that censored by unit key had nothing to propose, so two behaviors never fired. It now admits one update per heartbeat.
 - `partition.toml` first kept blobs for two rounds, and its audit found them expired. It now keeps all. Retention counts round numbers, including skipped ones, so a stall that is longer than the retention expires the stalled round's blobs as soon as it ends.
+- Two soaks of a build with `CGO_ENABLED=0` failed the heap check: a store grew from 17 to 22 MB and from 21 to 27 MB. Without cgo, Pebble keeps its cache and memtables, at most 24 MB, on the Go heap, and heap profiles five minutes apart differed by 7.2 MB there and by 2.2 MB of pooled buffers. The same commit with cgo passed. The check is unchanged.
+- On a host whose ephemeral ports start at 16384, restarting daemons found their ports taken by outgoing connections. The launcher now reserves ports below that.
 
 ## Open
 

@@ -20,6 +20,11 @@ held the model at once and cycled through the depots: 35,000 to 50,000 refusals 
 | A slot is held until the client has acknowledged the data | 21.6 s; 25.8 s with one straggler | 3,000 | Uploads run at full rate from the second second |
 | Leases are renewed on a congested link | 22.7-23.9 s | 3,900 | For thin links, below. The period was 34 s, and audits overlapped the rounds |
 | The same with a period of 50 s, and the pauses below | 21.6-21.9 s | 3,700 | |
+| Two later runs, after the fixes to failover and repair | 21.2-24.4 s | 3,700 | A few late units set the time in three of six rounds |
+
+The baseline took 23.2 to 25.3 s on the same machines just before, with 41,000 to 56,000 refusals. The
+median round gains about 0.7 s and the worst 0.8 s; on four cores the gain is 5 s. The 21.9 s run was the
+best of three, and it may have been luck. The late units are the next thing to trace.
 
 ## Thin and unequal links
 
