@@ -3,7 +3,6 @@ package server
 import (
 	"net/http"
 
-	"github.com/ciderlane/fedledger/internal/blobfiles"
 	"github.com/ciderlane/fedledger/internal/store/peers"
 	"github.com/ciderlane/fedledger/internal/store/publication"
 	"github.com/ciderlane/fedledger/internal/store/repair"
@@ -30,11 +29,7 @@ func (h *RepairHandlers) serveHandover(_ http.ResponseWriter, request *http.Requ
 	if err != nil {
 		return err
 	}
-	round, err := transport.ParsePathUint(request, "round")
-	if err != nil {
-		return err
-	}
-	key, err := blobfiles.ParseName(round, request.PathValue("name"))
+	key, err := parseBlobKey(request)
 	if err != nil {
 		return err
 	}

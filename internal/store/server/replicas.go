@@ -43,19 +43,24 @@ func (h ReplicaHandlers) acceptOffer(writer http.ResponseWriter, request *http.R
 	return err
 }
 
-func (h ReplicaHandlers) serveReplica(writer http.ResponseWriter, request *http.Request) error {
+// parseBlobKey parses the path wildcards round and name of a peer request.
+func parseBlobKey(request *http.Request) (blobfiles.Key, error) {
 	round, err := transport.ParsePathUint(request, "round")
 	if err != nil {
-		return err
+		return blobfiles.Key{}, err
 	}
-	key, err := blobfiles.ParseName(round, request.PathValue("name"))
+	return blobfiles.ParseName(round, request.PathValue("name"))
+}
+
+func (h ReplicaHandlers) serveReplica(writer http.ResponseWriter, request *http.Request) error {
+	key, err := parseBlobKey(request)
 	if err != nil {
 		return err
 	}
 	file, err := h.Blobs.OpenBlob(key)
 	if errors.Is(err, fs.ErrNotExist) {
 		h.OnDamagedBlob(key)
-		return protocol.Errorf(protocol.CodeNotFound, "store has no replica of blob %s in round %d", key.Blob, round)
+		return protocol.Errorf(protocol.CodeNotFound, "store has no replica of blob %s in round %d", key.Blob, key.Round)
 	} else if err != nil {
 		return err
 	}

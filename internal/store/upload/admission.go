@@ -89,8 +89,8 @@ func (a *admission) checkQueueLocked(blobSize int) error {
 }
 
 // acquireTicket returns nil once requested may run. The caller then calls releaseTicket.
-func (a *admission) acquireTicket(ctx context.Context, requested *ticket, blobSize int) error {
-	if err := a.enqueueTicket(requested, blobSize); err != nil {
+func (a *admission) acquireTicket(ctx context.Context, requested *ticket) error {
+	if err := a.enqueueTicket(requested); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, queueTimeout, errOverloaded)
@@ -108,15 +108,15 @@ func (a *admission) acquireTicket(ctx context.Context, requested *ticket, blobSi
 	}
 }
 
-func (a *admission) enqueueTicket(requested *ticket, blobSize int) error {
+func (a *admission) enqueueTicket(requested *ticket) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	requested.blobSize, requested.admitted = blobSize, make(chan struct{})
+	requested.admitted = make(chan struct{})
 	if requested.isResumed {
 		a.startTicket(requested)
 		return nil
 	}
-	if err := a.checkQueueLocked(blobSize); err != nil {
+	if err := a.checkQueueLocked(requested.blobSize); err != nil {
 		return err
 	}
 	a.queue = append(a.queue, requested)

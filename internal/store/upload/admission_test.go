@@ -43,10 +43,10 @@ func runAdmissionTest(t *testing.T, test func(*admissionFixture)) {
 // requestTickets starts count uploads, each of which would deliver a blob in uploadDuration.
 func (f *admissionFixture) requestTickets(count int, uploadDuration time.Duration, isResumed bool) {
 	for range count {
-		requested, result := &ticket{isResumed: isResumed}, make(chan error, 1)
+		requested, result := &ticket{isResumed: isResumed, blobSize: testBlobSize}, make(chan error, 1)
 		requested.getProgress = func() float64 { return min(1, float64(time.Since(requested.admitTime))/float64(uploadDuration)) }
 		f.tickets, f.results = append(f.tickets, requested), append(f.results, result)
-		go func() { result <- f.acquireTicket(f.t.Context(), requested, testBlobSize) }()
+		go func() { result <- f.acquireTicket(f.t.Context(), requested) }()
 		synctest.Wait()
 	}
 }

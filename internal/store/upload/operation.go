@@ -91,10 +91,10 @@ func (o *operation) appendBody(ctx context.Context, body replication.Body) (offs
 		return 0, err
 	}
 	startOffset := intake.GetOffset()
-	ticket := &ticket{isResumed: o.slot.wasAdmitted, getProgress: func() float64 {
+	ticket := &ticket{isResumed: o.slot.wasAdmitted, blobSize: o.round.BlobSize, getProgress: func() float64 {
 		return float64(intake.GetOffset()-startOffset) / float64(o.round.BlobSize)
 	}}
-	if err := o.admission.acquireTicket(ctx, ticket, o.round.BlobSize); err != nil {
+	if err := o.admission.acquireTicket(ctx, ticket); err != nil {
 		return o.suspendIntake(err)
 	}
 	// The ticket outlives the call of Replicate, so the blob always counts in one of them.
