@@ -1,40 +1,34 @@
-package ledgerdb
+package ledgerdb_test
 
 import (
-	"flag"
 	"math/rand/v2"
 	"testing"
-	"time"
 
 	"github.com/ciderlane/fedledger/internal/chain"
-	"github.com/ciderlane/fedledger/internal/checkpoint"
+	"github.com/ciderlane/fedledger/internal/ledgerdb"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/internal/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-var syntheticBlockCount = flag.Uint64("block-count", 10_000, "length of the ledger of BenchmarkLongLedger")
-
 // syntheticLedger writes a valid chain with random bytes as signatures, which take the
 // same storage as real ones.
 type syntheticLedger struct {
 	*testchain.Fixture
 	test   testing.TB
-	db     *DB
-	batch  *Batch
+	db     *ledgerdb.DB
+	batch  *ledgerdb.Batch
 	chain  *chain.Chain
 	random *rand.ChaCha8
-	// sampledLocations holds one update of each round.
-	sampledLocations []UpdateLocation
 }
 
 func newSyntheticLedger(t testing.TB, fs vfs.FS, directory string, options testchain.Options) *syntheticLedger {
 	ledger := &syntheticLedger{Fixture: testchain.NewFixture(options), test: t, random: rand.NewChaCha8([32]byte{})}
 	var err error
-	ledger.db, err = Open(fs, directory, ledger.Network, nil)
+	ledger.db, err = ledgerdb.Open(fs, directory, ledger.Network, nil)
 	testutil.RequireNoError(t, err)
-	ledger.chain, _ = chain.New(ledger.Network)
+	ledger.chain = testutil.RequireValue(ledger.db.LoadChain())
 	ledger.batch = ledger.db.NewBatch()
 	ledger.appendBlock(testchain.StartTime)
 	return ledger
@@ -79,7 +73,6 @@ func (l *syntheticLedger) appendRound(blockCount int) {
 			updateCount++
 		}
 	}
-	l.sampledLocations = append(l.sampledLocations, UpdateLocation{Round: round.Number, Height: round.OpenHeight + 1})
 	for index, entries := range blocks {
 		l.appendBlock(round.OpenTime+protocol.Timestamp(index+1), entries...)
 	}
@@ -94,8 +87,8 @@ func (l *syntheticLedger) appendRound(blockCount int) {
 
 // measureTableSize returns the bytes of all tables after a full compaction.
 func (l *syntheticLedger) measureTableSize() int64 {
-	testutil.RequireNoError(l.test, l.db.store.Compact(l.test.Context(), []byte{0}, []byte{0xff}, false))
-	return l.db.store.Metrics().Total().TablesSize
+	testutil.RequireNoError(l.test, l.db.GetPebbleDB().Compact(l.test.Context(), []byte{0}, []byte{0xff}, false))
+	return l.db.GetPebbleDB().Metrics().Total().TablesSize
 }
 
 // measureRoundGrowth returns the mean growth of a round with updateCount updates in blockCount blocks.
@@ -125,43 +118,4 @@ func BenchmarkRoundGrowth(b *testing.B) {
 			}
 		})
 	}
-}
-
-// BenchmarkLongLedger shows how restart and proofs depend on -block-count. Proofs use random
-// positions, so on a long ledger most reads miss the cache of the database.
-func BenchmarkLongLedger(b *testing.B) {
-	directory, start := b.TempDir(), time.Now()
-	ledger := newSyntheticLedger(b, vfs.Default, directory, testchain.Options{})
-	for ledger.db.GetSize() < *syntheticBlockCount {
-		ledger.appendRound(998)
-	}
-	db, size, random := ledger.db, ledger.db.GetSize(), rand.New(ledger.random)
-	b.Logf("wrote %d blocks and %d MB in %v", size, db.store.Metrics().DiskSpaceUsage()>>20, time.Since(start))
-	signed := &protocol.SignedCheckpoint{Checkpoint: protocol.Checkpoint{Size: size}}
-	measure := func(name string, operation func() error) {
-		b.Run(name, func(b *testing.B) {
-			for b.Loop() {
-				testutil.RequireNoError(b, operation())
-			}
-		})
-	}
-	b.Run("restart", func(b *testing.B) {
-		for b.Loop() {
-			b.StopTimer() // Close waits for the compactions that follow the bulk load.
-			testutil.RequireNoError(b, db.Close())
-			b.StartTimer()
-			var err error
-			if db, err = Open(vfs.Default, directory, ledger.Network, nil); err == nil {
-				_, err = db.LoadChain()
-			}
-			testutil.RequireNoError(b, err)
-		}
-	})
-	measure("head", func() error { _, err := db.BuildHead(signed); return err })
-	measure("consistency", func() error { _, err := checkpoint.ProveConsistency(1+random.Uint64N(size), size, db); return err })
-	measure("receipt", func() error {
-		_, err := db.BuildReceipt(ledger.sampledLocations[random.IntN(len(ledger.sampledLocations))], signed)
-		return err
-	})
-	testutil.RequireNoError(b, db.Close())
 }
