@@ -36,6 +36,8 @@ type Environment struct {
 	FS vfs.FS
 	// Stack carries the traffic of a validator or store, except monitoring.
 	Stack transport.Stack
+	// ForcesCompression is as in store.Config, for a Stack that emulates a slow link.
+	ForcesCompression bool
 	// Interceptor sees a validator's outgoing messages. It may be nil.
 	Interceptor validator.Interceptor
 	// LogOutput receives the logs.

@@ -127,6 +127,7 @@ func (s *Store) openWritePath() (err error) {
 	s.holder = replication.NewHolder(replication.HolderOptions{Key: c.Key, Ledger: s.mirror, Blobs: s.blobs, Logger: c.Logger})
 	s.replicator = replication.NewReplicator(replication.ReplicatorOptions{
 		Ledger: s.mirror, Submitter: s.submitter, Blobs: s.blobs, Peers: s.peers, Logger: c.Logger, Registerer: c.Registerer,
+		ForcesCompression: c.ForcesCompression,
 	})
 	s.uploads = upload.NewService(upload.Options{
 		NetworkID: c.Network.ID, StoreKey: c.Key.GetPublicKey(), Holder: s.holder, Replicator: s.replicator, Registerer: c.Registerer,

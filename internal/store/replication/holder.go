@@ -130,6 +130,8 @@ type Offer struct {
 	// DepotIndex is the authenticated sender.
 	DepotIndex int
 	Envelope   *protocol.SignedEnvelope
+	// Encoding is the Content-Encoding of Body: empty or EncodingHuffman.
+	Encoding string
 	// Size is the declared size of Body.
 	Size int64
 	Body Body
@@ -151,8 +153,9 @@ func (h *Holder) AcceptOffer(ctx context.Context, offer Offer) (*Attestation, er
 	if err != nil {
 		return nil, err
 	}
-	if offer.Size != int64(round.BlobSize) {
-		return nil, protocol.Errorf(protocol.CodeSizeMismatch, "offer has %d bytes, expected %d", offer.Size, round.BlobSize)
+	blob, err := offer.OpenBlob(round.BlobSize)
+	if err != nil {
+		return nil, err
 	}
 	if attestation, err := h.FindAttestation(round, envelope); attestation != nil || err != nil {
 		return attestation, err
@@ -160,10 +163,10 @@ func (h *Holder) AcceptOffer(ctx context.Context, offer Offer) (*Attestation, er
 	if h.options.Ledger.FindUpdate(envelope.Round, envelope.Unit) != nil {
 		return nil, protocol.Errorf(protocol.CodeDuplicateUpdate, "update of unit %s is already committed", envelope.Unit)
 	}
-	return h.receiveOffer(ctx, round, offer)
+	return h.receiveOffer(ctx, round, offer, blob)
 }
 
-func (h *Holder) receiveOffer(ctx context.Context, round *Round, offer Offer) (*Attestation, error) {
+func (h *Holder) receiveOffer(ctx context.Context, round *Round, offer Offer, blob Body) (*Attestation, error) {
 	intake, err := h.StartIntake(round, &offer.Envelope.Envelope)
 	if err != nil {
 		return nil, err
@@ -172,7 +175,7 @@ func (h *Holder) receiveOffer(ctx context.Context, round *Round, offer Offer) (*
 	defer h.trackSlowOffer(offer.DepotIndex)()
 	ctx, cancel := round.BindContext(ctx)
 	defer cancel(nil)
-	if err := intake.Receive(ctx, offer.Body); err != nil {
+	if err := intake.Receive(ctx, blob); err != nil {
 		return nil, err
 	}
 	return intake.Attest()

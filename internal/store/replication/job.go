@@ -14,6 +14,9 @@ type job struct {
 	squaredNorms []uint64
 	startTime    time.Time
 
+	// compressed has its own mutex.
+	compressed compressedBlob
+
 	// attestations includes that of the own depot.
 	attestations protocol.MultiSignature
 	// refused holds the depots that will never attest the envelope.

@@ -69,3 +69,22 @@ const (
 	diversionFactor = 2
 	diversionDelay  = 50 * time.Millisecond
 )
+
+// Limits on compression. journal/compression.md has the measurements.
+const (
+	// segmentSize is the number of bytes that share a Huffman table in EncodingHuffman.
+	segmentSize = 32 << 10
+	// minCompressedBlobSize excludes blobs whose transfer time is mostly round trips, and
+	// maxCompressedBlobSize bounds the compressed blobs in transit to 2 * maxBytesInFlight.
+	minCompressedBlobSize = 32 << 10
+	maxCompressedBlobSize = 2 * maxBytesInFlight / minTransferLimit
+	// maxCompressionRatio is the largest predicted compressed size, relative to the blob, that
+	// is worth the CPU time.
+	maxCompressionRatio = 0.9
+	// The prediction reads entropySampleCount evenly spaced ranges of entropySampleSize bytes.
+	entropySampleCount = 32
+	entropySampleSize  = 512
+	// maxCompressedBytesPerSecond is the rate of outgoing replicas, in decoded bytes, from which
+	// a store does not compress. Encoding and decoding take about half a core at this rate.
+	maxCompressedBytesPerSecond = 250e6
+)

@@ -32,12 +32,19 @@ func (r *Replicator) sendOffer(ctx context.Context, offered *transfer) (protocol
 	}
 	body := &offerBody{ReadCloser: file} // The HTTP client closes it.
 	header := http.Header{HeaderEnvelope: {FormatEnvelope(&job.envelope)}}
+	size := int64(job.round.BlobSize)
+	if content := r.compressOffer(offered, file.SectionReader); content != nil {
+		_ = file.Close() // It was only read.
+		size = content.Size()
+		body.ReadCloser = io.NopCloser(io.NewSectionReader(content, 0, size))
+		header.Set("Content-Encoding", EncodingHuffman)
+	}
 	expectsContinue := job.round.BlobSize >= minExpectContinueSize
 	if expectsContinue {
 		header.Set("Expect", "100-continue")
 	}
 	response, err := r.options.Peers.Fetch(ctx, peer, peers.Bulk, transport.Request{
-		Method: http.MethodPut, Path: PathReplicas, Header: header, Body: body, ContentLength: int64(job.round.BlobSize),
+		Method: http.MethodPut, Path: PathReplicas, Header: header, Body: body, ContentLength: size,
 		// The response follows the drain of the socket buffer, which may hold the whole blob.
 		StallTimeout: offered.getTimeout(),
 	}, maxAttestationSize)

@@ -29,6 +29,8 @@ type ReplicatorOptions struct {
 	Blobs     *blobfiles.Store
 	Peers     *peers.Pool
 	Logger    *slog.Logger
+	// ForcesCompression is as in store.Config.
+	ForcesCompression bool
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
 }

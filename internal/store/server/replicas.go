@@ -28,15 +28,21 @@ func (h ReplicaHandlers) RegisterRoutes(mux transport.Mux) {
 	mux.Handle("GET "+peers.PathBlobPrefix+"{round}/{name}", transport.HandlerFunc(h.serveReplica))
 }
 
-func (h ReplicaHandlers) acceptOffer(writer http.ResponseWriter, request *http.Request) error {
+// ParseOffer returns the unverified offer in request, without its sender.
+func ParseOffer(request *http.Request) (replication.Offer, error) {
 	envelope, err := replication.ParseEnvelope(request.Header.Get(replication.HeaderEnvelope))
+	return replication.Offer{
+		Envelope: envelope, Encoding: request.Header.Get("Content-Encoding"), Size: request.ContentLength, Body: interruptibleBody{request},
+	}, err
+}
+
+func (h ReplicaHandlers) acceptOffer(writer http.ResponseWriter, request *http.Request) error {
+	offer, err := ParseOffer(request)
 	if err != nil {
 		return err
 	}
-	attestation, err := h.Holder.AcceptOffer(request.Context(), replication.Offer{
-		DepotIndex: peers.GetCallerDepot(request.Context()), Envelope: envelope,
-		Size: request.ContentLength, Body: interruptibleBody{request},
-	})
+	offer.DepotIndex = peers.GetCallerDepot(request.Context())
+	attestation, err := h.Holder.AcceptOffer(request.Context(), offer)
 	if err == nil {
 		transport.WriteValue(writer, transport.CacheNever, attestation)
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/httpapi"
 	"github.com/ciderlane/fedledger/internal/store/peers"
 	"github.com/ciderlane/fedledger/internal/store/replication"
+	"github.com/ciderlane/fedledger/internal/store/server"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/internal/update"
 	"github.com/ciderlane/fedledger/protocol"
@@ -94,12 +95,16 @@ func (s *store) serveOffer(inner http.Handler, writer http.ResponseWriter, reque
 }
 
 func (s *store) attestWithoutStoring(writer http.ResponseWriter, request *http.Request, hasWrongNorms bool) error {
-	envelope, err := replication.ParseEnvelope(request.Header.Get(replication.HeaderEnvelope))
+	offer, err := server.ParseOffer(request)
+	if err != nil {
+		return err
+	}
+	blob, err := offer.OpenBlob(s.config.Config.Schema.GetBlobSize())
 	if err != nil {
 		return err
 	}
 	norms := update.NewNormWriter(&s.config.Config.Schema)
-	if _, err := io.Copy(norms, request.Body); err != nil {
+	if _, err := io.Copy(norms, blob); err != nil {
 		return err
 	}
 	squaredNorms, err := norms.GetSquaredNorms()
@@ -111,7 +116,7 @@ func (s *store) attestWithoutStoring(writer http.ResponseWriter, request *http.R
 	} else if hasWrongNorms {
 		squaredNorms[0] = protocol.MaxSquaredNorm + 1
 	}
-	signature := s.config.StoreKey.Sign(protocol.BuildAttestationMessage(s.config.Network.ID, &envelope.Envelope, squaredNorms))
+	signature := s.config.StoreKey.Sign(protocol.BuildAttestationMessage(s.config.Network.ID, &offer.Envelope.Envelope, squaredNorms))
 	transport.WriteValue(writer, transport.CacheNever, &replication.Attestation{SquaredNorms: squaredNorms, Signature: signature})
 	return nil
 }
