@@ -12,21 +12,31 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
+// trainedStandardDeviation is that of the normal distribution that compresses like the updates
+// of the PyTorch example; see journal/compression.md.
+const trainedStandardDeviation = 22
+
 // blobPool holds random chunks that all units of the process share, so that a random blob needs
 // one chunk of memory.
 type blobPool struct {
 	blobSize int
-	// Values are uniform from -amplitude to amplitude, with multiplier 1.
-	amplitude int
-	chunks    []byte
+	// Values range from -amplitude to amplitude, with multiplier 1. They are normally
+	// distributed if standardDeviation is positive, and uniform otherwise.
+	amplitude         int
+	standardDeviation float64
+	chunks            []byte
 }
 
 // newBlobPool chooses the amplitude at which the largest group uses 90% of the squared bound on
 // average. A group that is small enough to deviate by 10% is in bound with any values.
-func newBlobPool(schema *protocol.Schema, seed uint64) *blobPool {
+func newBlobPool(schema *protocol.Schema, seed uint64, workload Workload) *blobPool {
 	valueCount := slices.Max(schema.CountGroupChunks()) * protocol.ChunkLength
 	amplitude := math.Sqrt(3*0.9*float64(protocol.MaxSquaredNorm)/float64(valueCount)) - 0.5
 	pool := &blobPool{blobSize: schema.GetBlobSize(), amplitude: int(min(math.MaxInt8, amplitude))}
+	if workload == WorkloadCompressible {
+		// The variance is at most that of the uniform values, so the blob is in bound too.
+		pool.standardDeviation = min(trainedStandardDeviation, float64(pool.amplitude)/math.Sqrt(3))
+	}
 	pool.chunks = make([]byte, pool.blobSize+poolSpareChunks*protocol.ChunkSize)
 	random := newRandom("blob pool", seed, 0, 0)
 	for chunk := range slices.Chunk(pool.chunks, protocol.ChunkSize) {
@@ -38,8 +48,15 @@ func newBlobPool(schema *protocol.Schema, seed uint64) *blobPool {
 func (p *blobPool) fillChunk(chunk []byte, random *rand.Rand) {
 	binary.LittleEndian.PutUint16(chunk, 1)
 	for index := 2; index < len(chunk); index++ {
-		chunk[index] = byte(random.IntN(2*p.amplitude+1) - p.amplitude)
+		chunk[index] = byte(p.drawValue(random))
 	}
+}
+
+func (p *blobPool) drawValue(random *rand.Rand) int {
+	if p.standardDeviation == 0 {
+		return random.IntN(2*p.amplitude+1) - p.amplitude
+	}
+	return min(max(int(math.Round(random.NormFloat64()*p.standardDeviation)), -p.amplitude), p.amplitude)
 }
 
 // drawBlob returns a unique first chunk followed by a random window of the pool.

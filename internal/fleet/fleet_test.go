@@ -17,6 +17,7 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/store/replication"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/trainer/crowding"
 	"github.com/ciderlane/fedledger/internal/update"
@@ -126,13 +127,44 @@ func TestStormUnitsCatchUp(t *testing.T) {
 	}
 }
 
-func TestRandomBlobsAreDistinctAndInBound(t *testing.T) {
-	for _, elementCount := range []uint32{1, 300, 270_000, 2_000_000} {
-		schema := &protocol.Schema{
-			Tensors: []protocol.TensorSpec{{Name: "weight", DataType: protocol.DataTypeF32, Shape: []uint32{elementCount}}},
-			Groups:  []protocol.GroupSpec{{Name: "weights"}},
+func buildSchema(elementCount uint32) *protocol.Schema {
+	return &protocol.Schema{
+		Tensors: []protocol.TensorSpec{{Name: "weight", DataType: protocol.DataTypeF32, Shape: []uint32{elementCount}}},
+		Groups:  []protocol.GroupSpec{{Name: "weights"}},
+	}
+}
+
+// The round-time targets assume incompressible updates.
+func TestStoresCompressOnlyTheCompressibleWorkload(t *testing.T) {
+	for _, workload := range []Workload{WorkloadRandom, WorkloadCompressible} {
+		pool := newBlobPool(buildSchema(2_000_000), testSeed, workload)
+		for unitIndex := range 2000 {
+			blob := pool.drawBlob(newRandom("round", testSeed, unitIndex, 1))
+			if actual := replication.IsCompressible(io.NewSectionReader(blob, 0, blob.getSize())); actual != (workload == WorkloadCompressible) {
+				t.Fatalf("IsCompressible is %t for unit %d with workload %q", actual, unitIndex, workload)
+			}
 		}
-		pool, hashes := newBlobPool(schema, testSeed), map[protocol.Hash]bool{}
+	}
+}
+
+func TestCompressibleWorkloadHasTheRatioOfTrainedUpdates(t *testing.T) {
+	blob := newBlobPool(buildSchema(2_000_000), testSeed, WorkloadCompressible).drawBlob(newRandom("round", testSeed, 0, 1))
+	encoded, err := replication.EncodeBlob(io.NewSectionReader(blob, 0, blob.getSize()))
+	if ratio := float64(len(encoded)) / float64(blob.getSize()); err != nil || ratio < 0.81 || ratio > 0.83 {
+		t.Fatalf("compression ratio is %.3f with error %v, expected 0.81 to 0.83", ratio, err)
+	}
+}
+
+func TestRandomBlobsAreDistinctAndInBound(t *testing.T) {
+	requireDistinctBlobsInBound(t, WorkloadRandom)
+	requireDistinctBlobsInBound(t, WorkloadCompressible)
+}
+
+func requireDistinctBlobsInBound(t *testing.T, workload Workload) {
+	t.Helper()
+	for _, elementCount := range []uint32{1, 300, 270_000, 2_000_000} {
+		schema := buildSchema(elementCount)
+		pool, hashes := newBlobPool(schema, testSeed, workload), map[protocol.Hash]bool{}
 		for unitIndex := range 4 {
 			blob := pool.drawBlob(newRandom("round", testSeed, unitIndex, 1))
 			if unitIndex == 0 {

@@ -26,7 +26,7 @@ func (s *simulator) getBlobPool(configHash protocol.Hash, schema *protocol.Schem
 	s.inputs.mutex.Lock()
 	defer s.inputs.mutex.Unlock()
 	if s.inputs.poolConfig != configHash {
-		s.inputs.poolConfig, s.inputs.pool = configHash, newBlobPool(schema, s.config.Seed)
+		s.inputs.poolConfig, s.inputs.pool = configHash, newBlobPool(schema, s.config.Seed, s.config.Workload)
 	}
 	return s.inputs.pool
 }
@@ -56,7 +56,7 @@ func (u *simulatedUnit) produceBlob(ctx context.Context, view *client.View, rand
 	if err != nil {
 		return nil, 0, err
 	}
-	if s.config.Workload == WorkloadRandom {
+	if s.config.Workload == WorkloadRandom || s.config.Workload == WorkloadCompressible {
 		return s.getBlobPool(view.GetState().Config, &config.Schema).drawBlob(random), random.Float32(), nil
 	}
 	base, err := s.getBaseModel(ctx, view.GetTrainingFile(), &config.Schema)

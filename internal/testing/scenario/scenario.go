@@ -75,9 +75,11 @@ type RoundSettings struct {
 
 // ModelSettings selects the model and the updates.
 type ModelSettings struct {
-	// ParameterCount selects a model of that size with incompressible updates. Zero selects
+	// ParameterCount selects a model of that size with random updates. Zero selects
 	// the built-in network, which the units really train.
 	ParameterCount uint32 `toml:"parameters"`
+	// HasCompressibleUpdates gives the random updates the byte entropy of trained ones.
+	HasCompressibleUpdates bool `toml:"compressible_updates"`
 }
 
 // DepotSettings describes the depots.
