@@ -19,7 +19,7 @@ type Hash [sha256.Size]byte
 func HashBytes(data []byte) Hash { return sha256.Sum256(data) }
 
 // HashValue returns the SHA-256 digest of the canonical encoding of value.
-func HashValue(value any) Hash { return HashBytes(Encode(value)) }
+func HashValue(value any) Hash { return visitEncoding(value, HashBytes) }
 
 // HashLeaf returns the RFC 6962 leaf hash of data.
 func HashLeaf(data []byte) Hash { return HashBytes(append([]byte{0}, data...)) }
@@ -34,10 +34,6 @@ func (h Hash) String() string { return hex.EncodeToString(h[:]) }
 
 // Compare orders hashes as big-endian integers.
 func (h Hash) Compare(other Hash) int { return bytes.Compare(h[:], other[:]) }
-
-// MarshalBinary implements encoding.BinaryMarshaler. Without it, the CBOR encoder produces
-// the same byte string, but copies each byte by reflection.
-func (h Hash) MarshalBinary() ([]byte, error) { return h[:], nil }
 
 // MarshalText implements encoding.TextMarshaler.
 func (h Hash) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h[:]), nil }
