@@ -186,7 +186,10 @@ func (u Unit) Validate() error {
 	if u.Key == (PublicKey{}) {
 		return Errorf(CodeInvalidValue, "unit %q has a zero key", u.Name)
 	}
-	return validateName("name of unit "+u.Key.String(), u.Name, MaxNameSize)
+	if err := validateName("name", u.Name, MaxNameSize); err != nil {
+		return fmt.Errorf("unit %s: %w", u.Key, err)
+	}
+	return nil
 }
 
 // CompareUnits orders units by key.

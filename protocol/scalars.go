@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"math"
 	"strconv"
+	"strings"
 	"time"
 	"unicode"
 	"unicode/utf8"
@@ -106,7 +107,7 @@ func validateName(field, name string, maxSize int) error {
 	if len(name) == 0 || len(name) > maxSize {
 		return Errorf(CodeInvalidValue, "%s has %d bytes, expected 1 to %d", field, len(name), maxSize)
 	}
-	if !utf8.ValidString(name) || bytes.ContainsFunc([]byte(name), unicode.IsControl) {
+	if !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl) {
 		return Errorf(CodeInvalidValue, "%s %q contains a control character or invalid UTF-8", field, name)
 	}
 	return nil

@@ -7,7 +7,6 @@
 package daemon
 
 import (
-	"bufio"
 	"context"
 	"fmt"
 	"io"
@@ -116,5 +115,5 @@ func ReadNetwork(path string) (*protocol.Network, error) {
 		return nil, fmt.Errorf("genesis file: %w", err)
 	}
 	defer file.Close()
-	return protocol.DecodeNetwork(bufio.NewReader(file), protocol.DepotCount)
+	return protocol.DecodeNetwork(file, protocol.DepotCount)
 }
