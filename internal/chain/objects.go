@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/ciderlane/fedledger/internal/governance"
+	"github.com/ciderlane/fedledger/internal/round"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -118,6 +119,7 @@ func Restore(networkID protocol.Hash, header *protocol.Header, source ObjectSour
 	}
 	snapshot := &Snapshot{NetworkID: networkID, BlockHash: header.ComputeHash(), Header: *header, State: *state, Validators: *validators}
 	snapshot.setGovernance(governance.NewState(governance.Settings{Config: config, Roster: roster, Units: units}, record, state.Retention))
+	snapshot.Sample = round.ListSample(&state.Round, units.Active)
 	chain := newChain(snapshot)
 	if err := chain.restoreReplayIndex(source); err != nil {
 		return nil, err

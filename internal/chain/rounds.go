@@ -40,7 +40,7 @@ func (b *blockBuilder) finishBlock(proposer uint8, seedProof []byte, getVRFKey f
 // closeRound fixes the manifest.
 func (b *blockBuilder) closeRound() {
 	next := &b.next
-	next.Manifest = round.BuildManifest(&next.State, &next.Header, next.Units.Active, len(next.Config.Schema.Groups), b.chain.updates)
+	next.Manifest = round.BuildManifest(&next.State, &next.Header, next.Sample, len(next.Config.Schema.Groups), b.chain.updates)
 	next.State.Round.Phase = protocol.PhaseAggregating
 	next.State.Round.Manifest = b.addObject(next.Manifest)
 	b.result.Manifest = next.Manifest
@@ -98,7 +98,8 @@ func (b *blockBuilder) openRound(seed protocol.Hash) {
 	}
 	opened := protocol.Round{Phase: protocol.PhaseOpen, OpenHeight: header.Height, OpenTime: header.Time, Seed: seed, BaseModel: previous.BaseModel}
 	opened.Number, opened.Deadline = round.ScheduleRound(previous.Number, anchorTime, header.Time, parameters)
-	opened.SampledCount, opened.SampleThreshold = round.SelectSample(seed, next.Units.Active, parameters.SampleSize)
+	next.Sample, opened.SampleThreshold = round.SelectSample(seed, next.Units.Active, parameters.SampleSize)
+	opened.SampledCount = uint32(len(next.Sample))
 	opened.ReplayStart = round.AdvanceWindow(previous.ReplayStart, opened.Number, uint64(parameters.ReplayWindow))
 	if b.model != nil {
 		opened.BaseModel = *b.model

@@ -22,6 +22,8 @@ type Snapshot struct {
 	Validators protocol.ValidatorSet
 	// PendingModel is a rollback target or replacement that awaits the next round.
 	PendingModel *protocol.ModelHashes
+	// Sample holds the sampled units of the current round in key order.
+	Sample []protocol.PublicKey
 	// Manifest is the manifest of the current round in PhaseAggregating, else nil.
 	Manifest *protocol.Manifest
 

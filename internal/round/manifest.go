@@ -2,6 +2,7 @@ package round
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 
 	"github.com/ciderlane/fedledger/protocol"
@@ -17,7 +18,7 @@ type Update struct {
 }
 
 // BuildManifest returns the manifest of the round in state, which cutoff closes.
-func BuildManifest(state *protocol.State, cutoff *protocol.Header, activeUnits []protocol.Unit, groupCount int, updates []Update) *protocol.Manifest {
+func BuildManifest(state *protocol.State, cutoff *protocol.Header, sample []protocol.PublicKey, groupCount int, updates []Update) *protocol.Manifest {
 	manifest := &protocol.Manifest{
 		Version:      protocol.FormatVersion,
 		Round:        state.Round.Number,
@@ -25,9 +26,11 @@ func BuildManifest(state *protocol.State, cutoff *protocol.Header, activeUnits [
 		CutoffTime:   cutoff.Time,
 		BaseModel:    state.Round.BaseModel,
 		Config:       state.Config,
-		Sample:       ListSample(&state.Round, activeUnits),
+		Sample:       sample,
+		Updates:      slices.Grow([]protocol.CommittedUpdate(nil), len(updates)),
 	}
-	for _, update := range slices.SortedFunc(slices.Values(updates), compareUpdates) {
+	for _, key := range sortByUnit(updates) {
+		update := key.update
 		certificate := update.Certificate
 		envelope := &certificate.Envelope.Envelope
 		manifest.Updates = append(manifest.Updates, protocol.CommittedUpdate{
@@ -48,8 +51,24 @@ func BuildManifest(state *protocol.State, cutoff *protocol.Header, activeUnits [
 	return manifest
 }
 
-func compareUpdates(a, b Update) int {
-	return a.Certificate.Envelope.Envelope.Unit.Compare(b.Certificate.Envelope.Envelope.Unit)
+// sortKey holds the first bytes of a unit's key, so that most comparisons follow no pointer.
+type sortKey struct {
+	prefix uint64
+	update *Update
+}
+
+func sortByUnit(updates []Update) []sortKey {
+	keys := make([]sortKey, len(updates))
+	for index := range updates {
+		keys[index] = sortKey{binary.BigEndian.Uint64(updates[index].Certificate.Envelope.Envelope.Unit[:]), &updates[index]}
+	}
+	slices.SortFunc(keys, func(a, b sortKey) int {
+		if a.prefix != b.prefix {
+			return cmp.Compare(a.prefix, b.prefix)
+		}
+		return a.update.Certificate.Envelope.Envelope.Unit.Compare(b.update.Certificate.Envelope.Envelope.Unit)
+	})
+	return keys
 }
 
 func measureBoundUsage(included []protocol.CommittedUpdate, groupIndex int) protocol.BoundUsage {

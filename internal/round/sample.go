@@ -6,22 +6,28 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// SelectSample returns the number of sampled units and the largest sampled score. The
+// SelectSample returns the sampled units in key order and the largest sampled score. The
 // threshold lets a unit check its own membership without the list of units.
-func SelectSample(seed protocol.Hash, activeUnits []protocol.Unit, sampleSize uint32) (sampledCount uint32, threshold protocol.Hash) {
+func SelectSample(seed protocol.Hash, activeUnits []protocol.Unit, sampleSize uint32) (sample []protocol.PublicKey, threshold protocol.Hash) {
+	sample = make([]protocol.PublicKey, 0, min(int(sampleSize), len(activeUnits)))
 	if len(activeUnits) == 0 {
-		return 0, protocol.Hash{}
+		return sample, protocol.Hash{}
 	}
 	scores := make([]protocol.Hash, len(activeUnits))
-	for index, unit := range activeUnits {
-		scores[index] = protocol.ComputeSampleScore(seed, unit.Key)
+	for index := range activeUnits {
+		scores[index] = protocol.ComputeSampleScore(seed, activeUnits[index].Key)
 	}
-	sampledCount = min(sampleSize, uint32(len(scores)))
-	return sampledCount, selectScore(scores, int(sampledCount)-1)
+	threshold = selectScore(scores, cap(sample)-1)
+	for index := range scores {
+		if scores[index].Compare(threshold) <= 0 {
+			sample = append(sample, activeUnits[index].Key)
+		}
+	}
+	return sample, threshold
 }
 
-// selectScore returns the score at rank in ascending order, and overwrites scores. Scores are
-// uniform, so it sorts only those that share the first byte of the result.
+// selectScore returns the score at rank in ascending order. Scores are uniform, so it sorts only
+// those that share the first byte of the result.
 func selectScore(scores []protocol.Hash, rank int) protocol.Hash {
 	var counts [256]int
 	for index := range scores {
@@ -31,9 +37,14 @@ func selectScore(scores []protocol.Hash, rank int) protocol.Hash {
 	for ; rank >= counts[firstByte]; firstByte++ {
 		rank -= counts[firstByte]
 	}
-	scores = slices.DeleteFunc(scores, func(score protocol.Hash) bool { return score[0] != firstByte })
-	slices.SortFunc(scores, protocol.Hash.Compare)
-	return scores[rank]
+	bucket := make([]protocol.Hash, 0, counts[firstByte])
+	for index := range scores {
+		if scores[index][0] == firstByte {
+			bucket = append(bucket, scores[index])
+		}
+	}
+	slices.SortFunc(bucket, protocol.Hash.Compare)
+	return bucket[rank]
 }
 
 // ListSample returns the sampled units of round in key order.

@@ -13,7 +13,7 @@ func TestSelectScoreMatchesSort(t *testing.T) {
 		scores = append(scores, protocol.HashValue(index))
 	}
 	for rank, expected := range slices.SortedFunc(slices.Values(scores), protocol.Hash.Compare) {
-		if actual := selectScore(slices.Clone(scores), rank); actual != expected {
+		if actual := selectScore(scores, rank); actual != expected {
 			t.Fatalf("score at rank %d is %s, expected %s", rank, actual, expected)
 		}
 	}

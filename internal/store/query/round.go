@@ -134,5 +134,5 @@ func (l *Ledger) getCurrentManifest() *protocol.Manifest {
 	if snapshot.Manifest != nil {
 		return snapshot.Manifest
 	}
-	return round.BuildManifest(&snapshot.State, &snapshot.Header, snapshot.Units.Active, len(snapshot.Config.Schema.Groups), l.updates)
+	return round.BuildManifest(&snapshot.State, &snapshot.Header, snapshot.Sample, len(snapshot.Config.Schema.Groups), l.updates)
 }

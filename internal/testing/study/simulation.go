@@ -116,9 +116,8 @@ func (s *simulation) revokeUnits(findings []suspect.Finding) {
 }
 
 func (s *simulation) listSample() []protocol.PublicKey {
-	state := protocol.Round{Seed: protocol.HashValue([]uint64{s.seed, s.roundNumber})}
-	state.SampledCount, state.SampleThreshold = round.SelectSample(state.Seed, s.activeUnits, s.config.Parameters.SampleSize)
-	return round.ListSample(&state, s.activeUnits)
+	sample, _ := round.SelectSample(protocol.HashValue([]uint64{s.seed, s.roundNumber}), s.activeUnits, s.config.Parameters.SampleSize)
+	return sample
 }
 
 func (s *simulation) newRandom(stopIndex int) *rand.Rand {
