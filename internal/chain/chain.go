@@ -42,11 +42,11 @@ type Chain struct {
 	updates   []Update
 	hasUpdate map[protocol.PublicKey]bool
 	// replays covers the closed rounds from State.Round.ReplayStart.
-	replays round.ReplayIndex
+	replays *round.ReplayIndex
 }
 
 func newChain(snapshot *Snapshot) *Chain {
-	return &Chain{snapshot: snapshot, hasUpdate: map[protocol.PublicKey]bool{}, replays: round.ReplayIndex{}}
+	return &Chain{snapshot: snapshot, hasUpdate: map[protocol.PublicKey]bool{}, replays: &round.ReplayIndex{}}
 }
 
 // GetSnapshot returns the state after the last committed block.

@@ -109,7 +109,7 @@ var mutations = []mutation{
 	},
 	{
 		name:         "replay_rule_dropped",
-		replacements: []replacement{{"internal/round/exclusion.go", "replays[envelope.Blob]; isReplayed {", "replays[envelope.Blob]; isReplayed && false {"}},
+		replacements: []replacement{{"internal/round/exclusion.go", "replays.findRound(envelope.Blob); isReplayed {", "replays.findRound(envelope.Blob); isReplayed && false {"}},
 		scenario:     "hostile.toml",
 		rules:        []history.Rule{history.RuleExclusion},
 	},

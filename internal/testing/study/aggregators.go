@@ -34,7 +34,7 @@ type aggregator interface {
 type productAggregator struct {
 	config  *protocol.Config
 	files   *aggregate.Files
-	replays round.ReplayIndex
+	replays *round.ReplayIndex
 	// tracker is nil outside the audited rounds.
 	tracker *suspect.Tracker
 	// honestCount counts the committed honest updates, honestClippedCount those at the bound, and
@@ -44,7 +44,7 @@ type productAggregator struct {
 
 func newProductAggregator(config *protocol.Config, seed uint64) (*productAggregator, error) {
 	files, err := aggregate.NewInitialFiles(&config.Schema, crowding.NewInitialModel(seed).Encode())
-	return &productAggregator{config: config, files: files, replays: round.ReplayIndex{}}, err
+	return &productAggregator{config: config, files: files, replays: &round.ReplayIndex{}}, err
 }
 
 func (a *productAggregator) getModel() (*tensor.Model, error) { return tensor.Parse(a.files.Model) }

@@ -3,7 +3,6 @@ package study
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 )
 
@@ -65,7 +64,7 @@ func runRecovery(ctx context.Context, s *simulation, product *productAggregator,
 	}{{false, true, &run.RolledBack}, {true, false, &run.Revoked}, {true, true, &run.RevokedAndRolledBack}} {
 		branch, branchProduct := *s, *product
 		branch.aggregator, branch.activeUnits, branch.losses = &branchProduct, slices.Clone(s.activeUnits), nil
-		branchProduct.replays = maps.Clone(product.replays)
+		branchProduct.replays = product.replays.Clone()
 		if response.hasRevocation {
 			branch.revokeUnits(findings)
 		}
