@@ -111,3 +111,14 @@ func summarizeFailures(description string, failures []error) error {
 	}
 	return fmt.Errorf("%s: %w: %s", description, class, strings.Join(messages, "; "))
 }
+
+// summarizeSyncFailures classifies a sync that obtained no head. Signatures cover the network ID,
+// so those of another network look forged. A stale head shows that network is the right one.
+func summarizeSyncFailures(network *protocol.Network, failures []error) error {
+	err := summarizeFailures("sync", failures)
+	if protocol.GetErrorCode(err) != protocol.CodeInvalidSignature || errors.Is(errors.Join(failures...), ErrStale) {
+		return err
+	}
+	return fmt.Errorf("%w; no source has a head that is signed for network %q with fingerprint %s: "+
+		"the genesis file probably belongs to another network than the sources, or else the signature is forged", err, network.Genesis.Name, network.ID)
+}

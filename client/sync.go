@@ -100,7 +100,7 @@ func (c *Client) compareSources(ctx context.Context, m *comparison, targetCount 
 		case len(m.heads) > 0:
 			return summarizeFailures(fmt.Sprintf("sync after missed rounds has %d of %d heads", len(m.heads), quorum), m.failures)
 		default:
-			return summarizeFailures("sync", m.failures)
+			return summarizeSyncFailures(c.network, m.failures)
 		}
 	}
 }
