@@ -112,6 +112,10 @@ func (p *Partial) openFile() error {
 	return err
 }
 
+// OpenReader opens the unverified bytes of a blob that is larger than MaxPackedSize, including
+// those of later writes. It may be called concurrently, after the first write.
+func (p *Partial) OpenReader() (vfs.File, error) { return p.store.fs.Open(p.path) }
+
 // Suspend releases the file descriptor until the next write. It fsyncs first, because a
 // write-back error is not reliably reported to a descriptor that is opened later.
 func (p *Partial) Suspend() error {

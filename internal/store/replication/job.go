@@ -98,4 +98,6 @@ const (
 	// outcomeHedged is a transfer that was replaced, and outcomeCancelled one whose job ended.
 	outcomeHedged    outcome = "hedged"
 	outcomeCancelled outcome = "cancelled"
+	// outcomeAbandoned is a stream that no transfer adopted.
+	outcomeAbandoned outcome = "abandoned"
 )

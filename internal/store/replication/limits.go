@@ -42,6 +42,20 @@ const (
 	minExpectContinueSize = 32 << 10
 )
 
+// Limits on streams. journal/receipt-latency.md has the measurements.
+const (
+	// streamLeadTime is how long before the expected end of an upload its streams start. It
+	// covers a handshake and TCP slow start.
+	streamLeadTime = 500 * time.Millisecond
+	// streamCheckInterval is the resolution of streamLeadTime.
+	streamCheckInterval = 50 * time.Millisecond
+	// streamTimeout ends a stream that no transfer has adopted. It is below targetTransferDuration,
+	// so that units which stall their uploads cannot make a peer consider its link congested.
+	streamTimeout = targetTransferDuration * 9 / 10
+	// streamDivisor gives the share of the transfer limit above which no stream starts.
+	streamDivisor = 3
+)
+
 // Limits on waiting for a peer.
 const (
 	// scheduleInterval is the resolution of the timeouts below.

@@ -43,6 +43,8 @@ type Replicator struct {
 	requests            sync.WaitGroup
 	// jobAdded wakes Run, and backlogReduced the admission of uploads.
 	jobAdded, backlogReduced chan struct{}
+	// streams maps a streamKey to a *stream that no transfer has adopted.
+	streams sync.Map
 
 	mutex     sync.Mutex
 	scheduler *scheduler
@@ -52,6 +54,8 @@ type Replicator struct {
 	isStopped    bool
 	// averageDelay is the moving average of the duration of the certified jobs.
 	averageDelay time.Duration
+	// streamCount is the number of running streams.
+	streamCount int
 }
 
 // NewReplicator returns a Replicator. It needs Run for its timeouts.
@@ -188,7 +192,7 @@ func (r *Replicator) removeCommittedJobs(time.Time) {
 func (r *Replicator) startTransfer(started *transfer) func() {
 	ctx, cancel := context.WithTimeout(started.job.round.ctx, started.getTimeout())
 	r.requests.Go(func() {
-		signature, result := r.sendOffer(ctx, started)
+		signature, result := r.performTransfer(ctx, started)
 		r.updateScheduler(func(now time.Time) {
 			if started.job.round.ctx.Err() == nil { // The cutoff is no fault of the peer.
 				r.scheduler.finishTransfer(now, started, result, signature)
@@ -199,7 +203,11 @@ func (r *Replicator) startTransfer(started *transfer) func() {
 }
 
 func (r *Replicator) observeTransfer(ended *transfer, result outcome) {
-	r.transferCount.WithLabelValues(strconv.Itoa(ended.link.peer.DepotIndex), string(result)).Inc()
+	r.countOutcome(ended.link.peer, result)
+}
+
+func (r *Replicator) countOutcome(peer peers.Peer, result outcome) {
+	r.transferCount.WithLabelValues(strconv.Itoa(peer.DepotIndex), string(result)).Inc()
 }
 
 func (r *Replicator) submitCertificate(certified *job) {

@@ -99,6 +99,9 @@ func (o *operation) appendBody(ctx context.Context, body replication.Body) (offs
 	}
 	// The ticket outlives the call of Replicate, so the blob always counts in one of them.
 	defer o.admission.releaseTicket(ticket)
+	if !o.slot.wasAdmitted { // Once per unit, which bounds the unverified bytes that it can send to peers.
+		o.options.Replicator.StreamUpload(ctx, o.envelope, intake)
+	}
 	o.slot.wasAdmitted = true
 	err = intake.Receive(ctx, body)
 	o.slot.receivedBytes += int64(intake.GetOffset() - startOffset)

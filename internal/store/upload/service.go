@@ -26,6 +26,7 @@ import (
 // Replicator is the part of *replication.Replicator that uploads use.
 type Replicator interface {
 	Replicate(*replication.Round, *protocol.SignedEnvelope, *replication.Attestation)
+	StreamUpload(context.Context, *protocol.SignedEnvelope, *replication.Intake)
 	CheckQuorum(*replication.Round) error
 	GetLoad() replication.Load
 	WatchBacklog() <-chan struct{}
