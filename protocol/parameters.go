@@ -26,7 +26,7 @@ type Parameters struct {
 	// WriteQuorum is the number of depots that attest an update. Below Quorum, a saved
 	// update does not survive two lying and two stopped holders.
 	WriteQuorum uint8 `json:"write_quorum"`
-	// MinBlockInterval is the time for which a leader batches updates.
+	// MinBlockInterval is the time for which a leader batches updates, from the oldest one.
 	MinBlockInterval Milliseconds `json:"min_block_interval_ms"`
 	// ViewTimeout is the initial consensus timeout.
 	ViewTimeout Milliseconds `json:"view_timeout_ms"`
@@ -50,7 +50,7 @@ func NewParameters(roundPeriod time.Duration, l2Bounds []Float32) Parameters {
 		Momentum:         NewFloat32(0.8),
 		ReplayWindow:     288,
 		WriteQuorum:      Quorum,
-		MinBlockInterval: min(250, period/10),
+		MinBlockInterval: min(150, period/10),
 		ViewTimeout:      1000,
 		MaxClockSkew:     min(2000, period/20),
 		RepairDelay:      NewMilliseconds(time.Hour),

@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/ciderlane/fedledger/internal/chain"
 	"github.com/ciderlane/fedledger/internal/consensus"
@@ -307,5 +308,26 @@ func TestSyncFloodIsServedAtTheLimitedRate(t *testing.T) {
 	// The last response of the flood may exceed the limit by two of its three blocks.
 	if expected := heartbeatCount * syncBytesPerHeartbeat / minSyncBlockCost; blockCount < expected || blockCount > expected+2 {
 		t.Fatalf("engine served %d blocks, expected %d to %d", blockCount, expected, expected+2)
+	}
+}
+
+func TestBatchEndsOneIntervalAfterItsOldestUpdate(t *testing.T) {
+	e := newTestEngine(t, SigningRecord{})
+	e.deliverBlocks()
+	interval, deadline := e.snapshot.Config.Parameters.MinBlockInterval.ToDuration(), e.now.ToMonotonic(e.snapshot.State.Round.Deadline)
+	for _, test := range []struct{ arrivalTime, expected time.Duration }{
+		{interval / 2, interval/2 + interval},
+		{time.Second, time.Second + interval},
+		{deadline - interval/2, deadline - interval},
+	} {
+		e.pool, e.heightStart = newPool(), max(0, test.arrivalTime-time.Second)
+		for index, entry := range e.ledger.CertifyUpdates(2) {
+			arrivalTime := test.arrivalTime + time.Duration(index)*time.Millisecond
+			now := consensus.Instant{Monotonic: arrivalTime, Wall: testchain.StartTime.Add(protocol.NewMilliseconds(arrivalTime))}
+			e.Submit(now, 0, []protocol.Entry{entry})
+		}
+		if actual, _ := e.computeSchedule(); actual != test.expected {
+			t.Errorf("update that arrived at %s is proposed at %s, expected %s", test.arrivalTime, actual, test.expected)
+		}
 	}
 }

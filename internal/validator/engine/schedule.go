@@ -23,7 +23,7 @@ func (e *Engine) computeSchedule() (proposeTime, dueTime time.Duration) {
 	round := &e.snapshot.State.Round
 	dueTime = e.heightStart + IdleBlockInterval
 	batchInterval := e.snapshot.Config.Parameters.MinBlockInterval.ToDuration()
-	batchEnd := e.heightStart + batchInterval
+	latestBatchEnd := consensus.Never
 	switch {
 	case round.Phase == protocol.PhaseGenesis, round.Phase == protocol.PhaseOpen && e.getNextBlockTime() >= round.Deadline:
 		dueTime = e.heightStart
@@ -31,13 +31,14 @@ func (e *Engine) computeSchedule() (proposeTime, dueTime time.Duration) {
 		deadline := e.now.ToMonotonic(round.Deadline)
 		dueTime = min(dueTime, deadline)
 		// The closing block holds no updates, so batching must not delay one past the deadline.
-		batchEnd = min(batchEnd, deadline-batchInterval/2)
+		latestBatchEnd = deadline - batchInterval
 	}
 	proposeTime = dueTime
 	if len(e.pool.urgent) > 0 {
 		proposeTime = e.heightStart
 	} else if len(e.pool.updates) > 0 {
-		proposeTime = min(proposeTime, batchEnd)
+		// Counting from the last commit would need twice the interval for the same number of blocks.
+		proposeTime = min(proposeTime, latestBatchEnd, e.pool.updates[0].arrivalTime+batchInterval)
 	}
 	return proposeTime, min(dueTime, max(proposeTime, e.computeForwardTime()))
 }
