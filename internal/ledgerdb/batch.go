@@ -78,7 +78,7 @@ func (b *Batch) appendLogHashes(height uint64, blockHash protocol.Hash) {
 	for offset, hash := range hashes {
 		hashIndex := firstIndex + int64(offset)
 		b.logHashes[hashIndex] = hash
-		b.setBytes(tableLogHash.buildKey(nil, uint64(hashIndex)), hash[:])
+		b.setBytes(buildLogHashKey(hashIndex), hash[:])
 	}
 }
 

@@ -10,7 +10,7 @@
 //	f                    format version and network ID
 //	h height             protocol.Header
 //	b height             the rest of the protocol.CommittedBlock: entries, certificate
-//	l index              log hash, in the order of tlog.StoredHashIndex
+//	l tier index         log hash; tier is one byte, and index is tlog.StoredHashIndex
 //	o hash               ledger object
 //	s index              protocol.Summary
 //	r round              index of the summary whose last round number this is
@@ -36,6 +36,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/ciderlane/fedledger/internal/chain"
 	"github.com/ciderlane/fedledger/internal/checkpoint"
@@ -54,6 +55,7 @@ type DB struct {
 
 	entryTrees   *lru.Cache[uint64, func() (*entryTree, error)]
 	largeObjects *lru.Cache[protocol.Hash, []byte]
+	logHashes    *lru.Cache[int64, tlog.Hash]
 	closeOnce    func() error
 }
 
@@ -83,6 +85,7 @@ func Open(fs vfs.FS, directory string, network *protocol.Network, logger *slog.L
 	// lru.New fails only for a length below 1.
 	db.entryTrees, _ = lru.New[uint64, func() (*entryTree, error)](entryTreeCacheLength)
 	db.largeObjects, _ = lru.New[protocol.Hash, []byte](largeObjectCacheLength)
+	db.logHashes, _ = lru.New[int64, tlog.Hash](logHashCacheLength)
 	if err := db.initialize(network); err != nil {
 		return nil, errors.Join(fmt.Errorf("open ledger database %s: %w", directory, err), db.Close())
 	}

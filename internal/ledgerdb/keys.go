@@ -3,6 +3,8 @@ package ledgerdb
 import (
 	"encoding/binary"
 
+	"golang.org/x/mod/sumdb/tlog"
+
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -33,6 +35,17 @@ func (t table) buildKey(name []byte, numbers ...uint64) []byte {
 		key = binary.BigEndian.AppendUint64(key, number)
 	}
 	return key
+}
+
+// logLevelsPerTier is the number of tree levels that are stored together. The 62 hashes of
+// such a subtree fit one table block.
+const logLevelsPerTier = 5
+
+// buildLogHashKey returns the key of the log hash with a tlog.StoredHashIndex. Within a tier, that
+// order keeps each subtree contiguous, so a proof reads one table block per tier instead of per level.
+func buildLogHashKey(hashIndex int64) []byte {
+	level, _ := tlog.SplitStoredHashIndex(hashIndex)
+	return tableLogHash.buildKey([]byte{byte(level / logLevelsPerTier)}, uint64(hashIndex))
 }
 
 // getBounds returns the range of all keys of t.

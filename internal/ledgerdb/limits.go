@@ -2,12 +2,24 @@ package ledgerdb
 
 // Memory limits. None depends on the length of the ledger.
 const (
-	// cacheSize is the size of Pebble's cache, from which it also reserves the memtables.
-	cacheSize = 24 << 20
-	// memTableSize is the size of one of at most two memtables.
-	memTableSize = 4 << 20
+	// cacheSize is the size of Pebble's cache, from which it also reserves the memtables. The rest
+	// holds index blocks and the upper log hashes. The page cache holds what is read only once.
+	cacheSize = 4 << 20
+	// memTableSize is the size of a memtable. There are two, and up to maxMemTableCount in a burst.
+	memTableSize     = 1 << 20
+	maxMemTableCount = 8
+	// baseLevelSize limits the level that a compaction of flushed memtables rewrites.
+	baseLevelSize = 8 * memTableSize
+	// level0CompactionThreshold is twice Pebble's default, because the memtables are small.
+	level0CompactionThreshold = 8
+	// maxTableSize is the size of the tables that hold most of a long ledger. Opening the database
+	// takes time per table, and compactions rewrite more bytes with larger ones.
+	maxTableSize = 32 << 20
 	// maxOpenFiles limits the open tables.
 	maxOpenFiles = 256
+	// logHashCacheLength is the number of recently read log hashes that are kept. It covers the
+	// right edge of the tree, which every proof shares, and the blocks of the last round.
+	logHashCacheLength = 4096
 	// entryTreeCacheLength is the number of recent blocks whose entry tree is kept, so that
 	// the receipts of one block share one decoding and one tree.
 	entryTreeCacheLength = 8

@@ -12,11 +12,16 @@ import (
 
 func newPebbleOptions(fs vfs.FS, logger *slog.Logger) *pebble.Options {
 	return &pebble.Options{
-		FS:           fs,
-		Logger:       pebbleLogger{cmp.Or(logger, slog.New(slog.DiscardHandler))},
-		CacheSize:    cacheSize,
-		MemTableSize: memTableSize,
-		MaxOpenFiles: maxOpenFiles,
+		FS:                          fs,
+		Logger:                      pebbleLogger{cmp.Or(logger, slog.New(slog.DiscardHandler))},
+		CacheSize:                   cacheSize,
+		MemTableSize:                memTableSize,
+		MemTableStopWritesThreshold: maxMemTableCount,
+		LBaseMaxBytes:               baseLevelSize,
+		L0CompactionThreshold:       level0CompactionThreshold,
+		L0StopWritesThreshold:       3 * level0CompactionThreshold,
+		TargetFileSizes:             [...]int64{maxTableSize / 8, maxTableSize / 4, maxTableSize / 2, maxTableSize, maxTableSize, maxTableSize, maxTableSize},
+		MaxOpenFiles:                maxOpenFiles,
 		// From this version the write-ahead log records what was synced, so recovery tells
 		// corruption from a torn tail instead of silently dropping durable blocks.
 		FormatMajorVersion: pebble.FormatWALSyncChunks,

@@ -2,6 +2,7 @@ package ledgerdb
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -65,18 +66,30 @@ func (db *DB) GetMetadata(name string) ([]byte, error) {
 }
 
 // ReadHashes implements tlog.HashReader.
-func (db *DB) ReadHashes(indexes []int64) ([]tlog.Hash, error) {
+func (db *DB) ReadHashes(indexes []int64) (hashes []tlog.Hash, err error) {
 	hashCount := tlog.StoredHashCount(int64(db.GetSize()))
-	hashes := make([]tlog.Hash, len(indexes))
+	// One iterator keeps its tables and blocks open from one hash to the next.
+	lower, upper := tableLogHash.getBounds()
+	iterator, err := db.store.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = cmp.Or(iterator.Close(), err) }()
+	hashes = make([]tlog.Hash, len(indexes))
 	for position, hashIndex := range indexes {
 		if hashIndex >= hashCount {
 			return nil, describeNotFound(pebble.ErrNotFound, "log hash with index %d", hashIndex)
 		}
-		value, err := db.loadBytes(tableLogHash.buildKey(nil, uint64(hashIndex)))
-		if err != nil {
-			return nil, fmt.Errorf("read log hash with index %d: %w", hashIndex, err)
+		var isCached bool
+		if hashes[position], isCached = db.logHashes.Get(hashIndex); isCached {
+			continue
 		}
-		copy(hashes[position][:], value)
+		key := buildLogHashKey(hashIndex)
+		if !iterator.SeekGE(key) || !bytes.Equal(iterator.Key(), key) || len(iterator.Value()) != tlog.HashSize {
+			return nil, fmt.Errorf("ledger database lacks the log hash with index %d", hashIndex)
+		}
+		hashes[position] = tlog.Hash(iterator.Value())
+		db.logHashes.Add(hashIndex, hashes[position])
 	}
 	return hashes, nil
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/ciderlane/fedledger/internal/chain"
+	"github.com/ciderlane/fedledger/internal/checkpoint"
 	"github.com/ciderlane/fedledger/internal/ledgerdb"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -117,5 +118,29 @@ func BenchmarkRoundGrowth(b *testing.B) {
 				b.ReportMetric(float64(measureRoundGrowth(b, counts[0], counts[1], 10)), "B/round")
 			}
 		})
+	}
+}
+
+// The ledger is several times larger than the cache, and its log has hashes in three tiers.
+func TestReadingTheWholeLedgerUsesBoundedMemory(t *testing.T) {
+	ledger := newSyntheticLedger(t, vfs.NewCrashableMem(), "ledger", testchain.Options{})
+	defer ledger.db.Close()
+	for range 20 {
+		ledger.appendRound(998)
+	}
+	var expectedLog checkpoint.MemoryLog
+	log := ledger.signCheckpoint(ledger.db.GetSize()).Checkpoint
+	for height := range log.Size {
+		blockHash := testutil.RequireValue(ledger.db.GetBlock(height)).Block.Header.ComputeHash()
+		expectedLog.Append(blockHash)
+		proof := testutil.RequireValue(checkpoint.ProveInclusion(height, log.Size, ledger.db))
+		testutil.RequireNoError(t, checkpoint.VerifyInclusion(proof, blockHash, height, log))
+	}
+	testutil.RequireEqual(t, "checkpoint", log, expectedLog.GetCheckpoint())
+	testutil.RequireNoError(t, ledger.db.GetPebbleDB().Flush())
+	metrics := ledger.db.GetPebbleDB().Metrics()
+	const limit = 5 << 20
+	if size := metrics.BlockCache.Size + int64(metrics.MemTable.Size); size > limit {
+		t.Fatalf("cache and memtables hold %d bytes, limit is %d", size, limit)
 	}
 }
