@@ -12,6 +12,7 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"time"
 
@@ -69,7 +70,6 @@ func runService(ctx context.Context, role string, settings *config.Common, envir
 	logger = logger.With("role", role)
 	if settings.MemoryLimitMiB > 0 {
 		debug.SetMemoryLimit(int64(settings.MemoryLimitMiB) << 20)
-		debug.SetGCPercent(gcPercentUnderLimit)
 	}
 	network, err := ReadNetwork(settings.GenesisFile)
 	if err != nil {
@@ -79,6 +79,11 @@ func runService(ctx context.Context, role string, settings *config.Common, envir
 	daemon, err := newService(network, logger)
 	if err != nil {
 		return err
+	}
+	if settings.MemoryLimitMiB > 0 {
+		// A first start holds several copies of the unit list, which must not set the heap target.
+		runtime.GC()
+		debug.SetGCPercent(gcPercentUnderLimit)
 	}
 
 	logger.Info("started", "version", version.Get(), "network", network.ID, "data_directory", settings.DataDirectory)
