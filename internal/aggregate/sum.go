@@ -70,18 +70,31 @@ func (p *partialSum) addToTotals(totals *chunkTotals) {
 // Sum is the element-wise int32 sum of update vectors, in steps. It does not overflow
 // for up to protocol.MaxSampleSize in-bound updates, and wraps otherwise.
 type Sum struct {
-	// The value of chunk i is totals[i] plus partials[i].
-	totals []chunkTotals
-	// partials is nil until a blob is added.
+	chunkCount int
+	// The value of chunk i is totals[i] plus partials[i]. Each is nil until its first write.
+	totals   []chunkTotals
 	partials []partialSum
+}
+
+// allocateOnce returns *elements, after allocating count of them if it is nil.
+func allocateOnce[T any](elements *[]T, count int) []T {
+	if *elements == nil {
+		*elements = make([]T, count)
+		// An addition reads before it writes. On a new page, that costs two faults and an
+		// interrupt of every core that runs the process.
+		clear(*elements)
+	}
+	return *elements
+}
+
+func (s *Sum) getWritableTotals(chunkIndex int) *chunkTotals {
+	return &allocateOnce(&s.totals, s.chunkCount)[chunkIndex]
 }
 
 func countChunks(schema *protocol.Schema) int { return schema.GetBlobSize() / protocol.ChunkSize }
 
 // NewSum returns the sum of no updates under schema.
-func NewSum(schema *protocol.Schema) *Sum {
-	return &Sum{totals: make([]chunkTotals, countChunks(schema))}
-}
+func NewSum(schema *protocol.Schema) *Sum { return &Sum{chunkCount: countChunks(schema)} }
 
 // Reset sets s to zero and keeps its memory.
 func (s *Sum) Reset() {
@@ -89,7 +102,7 @@ func (s *Sum) Reset() {
 	clear(s.partials)
 }
 
-func (s *Sum) getBlobSize() int { return len(s.totals) * protocol.ChunkSize }
+func (s *Sum) getBlobSize() int { return s.chunkCount * protocol.ChunkSize }
 
 // AddBlobs adds blobs, or nothing if one has the wrong size. It makes one sequential pass
 // for each blob, which is faster than cache blocking; see journal/kernels.md.
@@ -117,19 +130,16 @@ func (s *Sum) AddRange(offset int, data []byte) error {
 }
 
 func (s *Sum) addChunks(firstChunkIndex int, data []byte) {
-	if s.partials == nil {
-		s.partials = make([]partialSum, len(s.totals))
-	}
+	partials := allocateOnce(&s.partials, s.chunkCount)
 	for index := range len(data) / protocol.ChunkSize {
-		chunk := update.GetChunk(data, index)
-		partial, totals := &s.partials[firstChunkIndex+index], &s.totals[firstChunkIndex+index]
-		multiplier := int32(chunk.GetMultiplier())
+		chunk, chunkIndex := update.GetChunk(data, index), firstChunkIndex+index
+		partial, multiplier := &partials[chunkIndex], int32(chunk.GetMultiplier())
 		if multiplier > maxPartialMultiplier {
-			chunk.AddSteps(totals)
+			chunk.AddSteps(s.getWritableTotals(chunkIndex))
 			continue
 		}
 		if partial.multiplierSum+multiplier > maxPartialMultiplier {
-			partial.addToTotals(totals)
+			partial.addToTotals(s.getWritableTotals(chunkIndex))
 			*partial = partialSum{}
 		}
 		partial.addValues(chunk.GetValues(), uint64(multiplier))
@@ -138,11 +148,17 @@ func (s *Sum) addChunks(firstChunkIndex int, data []byte) {
 
 // loadChunk returns the value of a chunk, either in buffer or in the memory of s.
 func (s *Sum) loadChunk(chunkIndex int, buffer *chunkTotals) *chunkTotals {
-	if s.partials == nil {
+	switch {
+	case s.totals == nil:
+		*buffer = chunkTotals{}
+	case s.partials == nil:
 		return &s.totals[chunkIndex]
+	default:
+		*buffer = s.totals[chunkIndex]
 	}
-	*buffer = s.totals[chunkIndex]
-	s.partials[chunkIndex].addToTotals(buffer)
+	if s.partials != nil {
+		s.partials[chunkIndex].addToTotals(buffer)
+	}
 	return buffer
 }
 
@@ -153,12 +169,12 @@ func (s *Sum) Merge(other *Sum) error { return s.addMultiple(other, 1) }
 func (s *Sum) Subtract(other *Sum) error { return s.addMultiple(other, -1) }
 
 func (s *Sum) addMultiple(other *Sum, factor int32) error {
-	if err := other.checkChunkCount(len(s.totals)); err != nil {
+	if err := other.checkChunkCount(s.chunkCount); err != nil {
 		return err
 	}
 	var buffer chunkTotals
-	for chunkIndex := range s.totals {
-		totals := &s.totals[chunkIndex]
+	for chunkIndex := range s.chunkCount {
+		totals := s.getWritableTotals(chunkIndex)
 		for index, value := range other.loadChunk(chunkIndex, &buffer) {
 			totals[index] += factor * value
 		}
@@ -167,8 +183,8 @@ func (s *Sum) addMultiple(other *Sum, factor int32) error {
 }
 
 func (s *Sum) checkChunkCount(expected int) error {
-	if len(s.totals) != expected {
-		return protocol.Errorf(protocol.CodeSizeMismatch, "sum has %d chunks, expected %d", len(s.totals), expected)
+	if s.chunkCount != expected {
+		return protocol.Errorf(protocol.CodeSizeMismatch, "sum has %d chunks, expected %d", s.chunkCount, expected)
 	}
 	return nil
 }

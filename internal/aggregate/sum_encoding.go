@@ -31,10 +31,10 @@ func (s *Sum) Hash() protocol.Hash { return protocol.HashBytes(s.Encode()) }
 func (s *Sum) Encode() []byte {
 	// The sum of a holder set at full size needs about 12 bits per element.
 	const expectedBitWidth = 14
-	encoded := slices.Grow(sumFormat.newFile(prefixSize), len(s.totals)*expectedBitWidth*bytesPerBit)
+	encoded := slices.Grow(sumFormat.newFile(prefixSize), s.chunkCount*expectedBitWidth*bytesPerBit)
 	var buffer chunkTotals
 	var packed [maxChunkSize + packingSlack]byte
-	for chunkIndex := range s.totals {
+	for chunkIndex := range s.chunkCount {
 		totals := s.loadChunk(chunkIndex, &buffer)
 		bitWidth := computeBitWidth(totals)
 		packChunk(&packed, totals, bitWidth)
@@ -60,13 +60,13 @@ func (s *Sum) MergeEncoded(data []byte) error {
 	}
 	data = data[prefixSize:]
 	var packed [maxChunkSize + packingSlack]byte
-	for chunkIndex := range s.totals {
+	for chunkIndex := range s.chunkCount {
 		if len(data) == 0 || data[0] > maxBitWidth || len(data) <= int(data[0])*bytesPerBit {
 			return protocol.Errorf(protocol.CodeMalformed, "chunk %d of the sum is truncated or wider than %d bits", chunkIndex, maxBitWidth)
 		}
 		bitWidth := uint(data[0])
 		data = data[1+copy(packed[:bitWidth*bytesPerBit], data[1:]):]
-		if expected := addPackedChunk(&s.totals[chunkIndex], &packed, bitWidth); expected != bitWidth {
+		if expected := addPackedChunk(s.getWritableTotals(chunkIndex), &packed, bitWidth); expected != bitWidth {
 			return protocol.Errorf(protocol.CodeMalformed, "chunk %d of the sum has bit width %d, expected %d", chunkIndex, bitWidth, expected)
 		}
 	}
