@@ -157,7 +157,6 @@ func (p *Partial) commitWith(guardWrite writeGuard, syncDirectory func() error) 
 		return p.fail(err)
 	}
 	p.release(errDiscarded)
-	p.store.commitCount.Add(1)
 	p.store.writtenBytes.Add(float64(p.size))
 	p.store.commitDuration.Observe(time.Since(startTime).Seconds())
 	return nil

@@ -17,7 +17,6 @@
 package blobfiles
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -25,12 +24,10 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/ciderlane/fedledger/internal/notify"
 	"github.com/ciderlane/fedledger/internal/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -54,9 +51,7 @@ type Store struct {
 	reserveBytes uint64
 
 	// pendingBytes is the final size of all partial files.
-	pendingBytes atomic.Int64
-	// commitCount is the number of blobs that were made durable.
-	commitCount    atomic.Uint64
+	pendingBytes   atomic.Int64
 	writtenBytes   prometheus.Counter
 	commitDuration prometheus.Histogram
 	packs          packCache
@@ -202,17 +197,6 @@ func (s *Store) PruneRound(manifest *protocol.Manifest) error {
 func (s *Store) DeleteRound(round uint64) error {
 	s.closeRounds(round)
 	return s.fs.RemoveAll(s.getRoundPath(round))
-}
-
-// WaitForIdleDisk returns once it has seen no blob commit for idleDuration. It returns earlier
-// if the disk lacks space for spareBytes, or if ctx ends.
-func (s *Store) WaitForIdleDisk(ctx context.Context, spareBytes int) {
-	previousCount, idleStart := s.commitCount.Load(), time.Now()
-	for time.Since(idleStart) < idleDuration && s.CheckSpace(spareBytes) == nil && notify.WaitForDuration(ctx, idlePollInterval) == nil {
-		if count := s.commitCount.Load(); count != previousCount {
-			previousCount, idleStart = count, time.Now()
-		}
-	}
 }
 
 // CheckSpace returns an error with code protocol.CodeDiskFull if size more bytes would

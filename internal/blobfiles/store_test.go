@@ -2,7 +2,6 @@ package blobfiles
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -12,8 +11,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -343,37 +340,6 @@ func BenchmarkCommit(b *testing.B) {
 				})
 			}
 			writers.Wait()
-		})
-	}
-}
-
-func TestWaitForIdleDisk(t *testing.T) {
-	const lastCommitTime = 5*time.Second - idlePollInterval/2
-	for name, test := range map[string]struct {
-		spareBytes                int
-		timeout, expectedDuration time.Duration
-	}{
-		"commits end":      {1, time.Hour, 5*time.Second + idleDuration},
-		"context ends":     {1, 3 * time.Second, 3 * time.Second},
-		"disk lacks space": {DefaultReserveBytes + 1, time.Hour, 0},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			memory := vfs.NewCrashableMem()
-			memory.TestingSetDiskUsage(pebblevfs.DiskUsage{AvailBytes: 2 * DefaultReserveBytes})
-			store, startTime := openStore(t, memory), time.Now()
-			var writers sync.WaitGroup
-			defer writers.Wait()
-			for unitIndex := range 5 {
-				writers.Go(func() {
-					time.Sleep(lastCommitTime - time.Duration(unitIndex)*time.Second)
-					key, data := newBlob(2*MaxPackedSize, unitIndex, "a")
-					testutil.RequireNoError(t, commitBlob(store, key, data))
-				})
-			}
-			ctx, cancel := context.WithTimeout(t.Context(), test.timeout)
-			defer cancel()
-			store.WaitForIdleDisk(ctx, test.spareBytes)
-			testutil.RequireEqual(t, "simulated duration if the "+name, time.Since(startTime), test.expectedDuration)
 		})
 	}
 }

@@ -3,7 +3,6 @@ package repair
 import (
 	"context"
 	"errors"
-	"math"
 	"slices"
 
 	"github.com/ciderlane/fedledger/internal/chain"
@@ -80,7 +79,6 @@ func (r *Repairer) expireContent(ctx context.Context) {
 		state := &snapshot.State
 		var blobErr error
 		if r.getBlobsDeletedBelow() < state.BlobsRetainedFrom {
-			r.postponeDeletion(ctx, snapshot)
 			end := min(state.BlobsRetainedFrom, r.queryAttestedRound(ctx, state.BlobsRetainedFrom-1)+1)
 			blobErr = r.advanceCursor(ctx, &r.progress.BlobsDeletedBelow, end, func(content *roundContent) error {
 				r.metrics.expiredRounds.Inc()
@@ -93,17 +91,6 @@ func (r *Repairer) expireContent(ctx context.Context) {
 		r.logFailure(ctx, "expired content was not deleted", err)
 		return err == nil && max(blobsDeletedBelow, 1) >= state.BlobsRetainedFrom
 	})
-}
-
-// postponeDeletion waits for a pause in the transfers, because blobs expire just when a round
-// opens, and deleting them can occupy the disk as long as writing them. It waits at most half a
-// period, and only while the disk has space for two more rounds.
-func (r *Repairer) postponeDeletion(ctx context.Context, snapshot *chain.Snapshot) {
-	if roundBytes := r.blobBytesPerRound.Load(); roundBytes >= minPostponedBytes {
-		ctx, cancel := context.WithTimeout(ctx, snapshot.Config.Parameters.RoundPeriod.ToDuration()/2)
-		defer cancel()
-		r.config.Blobs.WaitForIdleDisk(ctx, int(min(2*roundBytes, math.MaxInt)))
-	}
 }
 
 // expireAheadOfLedger deletes the blobs that have expired in blocks for which the disk has no

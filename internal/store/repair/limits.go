@@ -15,8 +15,6 @@ const (
 	burstSize = 4 << 20
 	// publicationPause is the longest time for which a transfer yields to an aggregation.
 	publicationPause = time.Second
-	// minPostponedBytes is the size of a round from which its deletion yields to transfers.
-	minPostponedBytes = 64 << 20
 )
 
 // Limits on concurrency and memory.
