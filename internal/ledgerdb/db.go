@@ -147,7 +147,7 @@ func (db *DB) LoadChain() (*chain.Chain, error) {
 	if err != nil {
 		return nil, err
 	}
-	restored, err := chain.Restore(db.networkID, openHeader, db.GetObject)
+	restored, err := chain.Restore(db.networkID, openHeader, db.readObject)
 	if err != nil {
 		return nil, fmt.Errorf("restore chain at height %d: %w", openHeader.Height, err)
 	}

@@ -138,10 +138,16 @@ func (db *DB) GetObject(hash protocol.Hash) ([]byte, error) {
 	if data, isCached := db.largeObjects.Get(hash); isCached {
 		return data, nil
 	}
-	data, err := db.loadBytes(tableObject.buildKey(hash[:]))
+	data, err := db.readObject(hash)
 	if err == nil && len(data) >= largeObjectSize {
 		db.largeObjects.Add(hash, data)
 	}
+	return data, err
+}
+
+// readObject is GetObject without the cache, for an object that is read once.
+func (db *DB) readObject(hash protocol.Hash) ([]byte, error) {
+	data, err := db.loadBytes(tableObject.buildKey(hash[:]))
 	return data, describeNotFound(err, "object with hash %s", hash)
 }
 
