@@ -150,7 +150,7 @@ func decodeFields(decoder *json.Decoder, fields map[string]any) error {
 }
 
 // decodeUnits appends the elements of a JSON array, or of null, to units. It takes them from source
-// while they have the layout of FormatFile, and leaves the rest to decoder, which is ten times slower.
+// while they have the layout of FormatFile, and leaves the rest to decoder, which is several times slower.
 func decodeUnits(decoder *json.Decoder, source *bufio.Reader, units *[]Unit) error {
 	token, err := decoder.Token()
 	if err != nil || token == nil {

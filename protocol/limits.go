@@ -36,8 +36,8 @@ const (
 	MaxArrayLength = MaxSampleSize + 1
 	// MaxMapLength limits every CBOR map.
 	MaxMapLength = 16
-	// maxPooledBufferSize limits a reused encoding buffer. It covers a block, but not the unit registry.
-	maxPooledBufferSize = 2 * MaxBlockSize
+	// maxPooledBufferSize limits a reused encoding buffer.
+	maxPooledBufferSize = 1 << 20
 	// MaxBlockEntries limits the entries of one block.
 	MaxBlockEntries = 2048
 	// MaxBlockEntriesSize limits the total encoded size of the entries of one block.

@@ -145,6 +145,9 @@ func (v *Validator) reportEvents(ready *engine.Ready) {
 		for _, update := range commit.Result.Updates {
 			v.verifier.markUpdateKnown(&update.Certificate.Envelope.Envelope)
 		}
+		if commit.Result.HasOpenedRound {
+			v.verifier.clearCaches()
+		}
 		v.metrics.committedEntries.Add(float64(len(commit.Result.Block.Entries)))
 		if commit.Certificate.Vote.View > 1 {
 			v.metrics.viewChanges.Inc()

@@ -75,6 +75,12 @@ func (v *entryVerifier) markUpdateKnown(envelope *protocol.Envelope) {
 	v.knownUpdates.Add(updateKey{envelope.Round, envelope.Unit}, struct{}{})
 }
 
+// clearCaches frees the entries of a finished round, whose updates checkEntry refuses unverified.
+func (v *entryVerifier) clearCaches() {
+	v.verifications.Purge()
+	v.knownUpdates.Purge()
+}
+
 // filterSubmission returns the entries that may be valid after snapshot and are not known.
 // A unit that fails over has several certificates, of which one suffices.
 func (v *entryVerifier) filterSubmission(snapshot *chain.Snapshot, entries []protocol.Entry, now protocol.Timestamp) (accepted []protocol.Entry) {
