@@ -169,11 +169,18 @@ func (c *Client) streamResponse(ctx context.Context, source source, limits *time
 
 // requestBody returns the body of a response. A body above maxSize is a verification failure.
 func (c *Client) requestBody(ctx context.Context, source source, limits *timeouts, request transport.Request, maxSize int64) ([]byte, error) {
+	body, _, err := c.requestResponse(ctx, source, limits, request, maxSize)
+	return body, err
+}
+
+// requestResponse is requestBody that also returns the response header.
+func (c *Client) requestResponse(ctx context.Context, source source, limits *timeouts, request transport.Request, maxSize int64,
+) (data []byte, header http.Header, err error) {
 	if maxSize <= httpapi.MaxProofSize {
 		limits = &timeouts{stall: limits.stall, budget: limits.stall}
 	}
-	var data []byte
-	err := c.streamResponse(ctx, source, limits, request, func(response *http.Response, body io.Reader) (err error) {
+	err = c.streamResponse(ctx, source, limits, request, func(response *http.Response, body io.Reader) (err error) {
+		header = response.Header
 		if response.ContentLength > maxSize {
 			return newOversizeError(maxSize)
 		}
@@ -185,7 +192,7 @@ func (c *Client) requestBody(ctx context.Context, source source, limits *timeout
 		}
 		return nil
 	})
-	return data, err
+	return data, header, err
 }
 
 // requestProof returns the decoded and unverified body of a small response from one source.

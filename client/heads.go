@@ -20,6 +20,8 @@ type candidate struct {
 	arrivalTime time.Time
 	// prefixes holds the checkpoints that head provably extends.
 	prefixes []protocol.Checkpoint
+	// extension is unverified. A part that does not verify is requested separately.
+	extension httpapi.HeadExtension
 }
 
 func (h *candidate) getSize() uint64 { return h.head.Checkpoint.Checkpoint.Size }
@@ -40,17 +42,21 @@ func (v *View) getStatement() *Statement {
 
 // fetchHead requests a head from source and verifies it.
 func (c *Client) fetchHead(ctx context.Context, source source, limits *timeouts, request transport.Request) (*candidate, error) {
-	head, err := requestProof[protocol.Head](ctx, c, source, limits, request)
+	body, header, err := c.requestResponse(ctx, source, limits, request, httpapi.MaxProofSize)
 	if err != nil {
 		return nil, err
 	}
-	return c.verifyHead(ctx, source, limits, head)
+	head, err := protocol.Decode[protocol.Head](body)
+	if err != nil {
+		return nil, markInvalid(err)
+	}
+	return c.verifyHead(ctx, source, limits, head, httpapi.ParseHeadExtension(header.Get(httpapi.HeaderHeadExtension)))
 }
 
 // verifyHead checks the signatures and the last header of head, after it has fetched the unknown
 // validator changes from the same source.
-func (c *Client) verifyHead(ctx context.Context, source source, limits *timeouts, head *protocol.Head) (*candidate, error) {
-	result := &candidate{source: source, head: head, arrivalTime: time.Now()}
+func (c *Client) verifyHead(ctx context.Context, source source, limits *timeouts, head *protocol.Head, extension httpapi.HeadExtension) (*candidate, error) {
+	result := &candidate{source: source, head: head, extension: extension, arrivalTime: time.Now()}
 	if view := c.GetView(); view != nil {
 		result.transitions = slices.Clip(view.Transitions)
 	}
@@ -90,9 +96,10 @@ func (c *Client) checkFreshness(head *candidate, base *View) error {
 
 // proveExtension makes prover show that the log of newer extends the log of older, which is
 // not larger. An invalid proof fails only the prover: a conflict needs a valid proof of it.
-func (c *Client) proveExtension(ctx context.Context, prover source, limits *timeouts, older, newer *Statement) error {
+// It sends no request if knownProof, which may be nil, verifies.
+func (c *Client) proveExtension(ctx context.Context, prover source, limits *timeouts, older, newer *Statement, knownProof []protocol.Hash) error {
 	olderLog, newerLog := older.Checkpoint.Checkpoint, newer.Checkpoint.Checkpoint
-	if err := c.checkConflict(older, newer); err != nil || olderLog == newerLog {
+	if err := c.checkConflict(older, newer); err != nil || olderLog == newerLog || checkpoint.VerifyConsistency(knownProof, olderLog, newerLog) == nil {
 		return err
 	}
 	proof, err := requestProof[[]protocol.Hash](ctx, c, prover, limits,
@@ -116,7 +123,7 @@ func (c *Client) provePrefix(ctx context.Context, limits *timeouts, older *State
 	if slices.Contains(head.prefixes, older.Checkpoint.Checkpoint) {
 		return nil
 	}
-	if err := c.proveExtension(ctx, head.source, limits, older, head.getStatement()); err != nil {
+	if err := c.proveExtension(ctx, head.source, limits, older, head.getStatement(), head.extension.Consistency); err != nil {
 		return err
 	}
 	head.prefixes = append(head.prefixes, older.Checkpoint.Checkpoint)

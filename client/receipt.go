@@ -142,7 +142,7 @@ func (c *Client) adoptCheckpoint(ctx context.Context, prover source, limits *tim
 	view := *c.GetView()
 	storedLog, log := view.Checkpoint.Checkpoint, statement.Checkpoint.Checkpoint
 	if log.Size <= storedLog.Size {
-		return c.proveExtension(ctx, prover, limits, statement, view.getStatement())
+		return c.proveExtension(ctx, prover, limits, statement, view.getStatement(), nil)
 	}
 	// A concurrent sync may have retired a signer, and loadView would then refuse the stored view.
 	if len(view.Transitions) != len(statement.Transitions) {
@@ -150,10 +150,8 @@ func (c *Client) adoptCheckpoint(ctx context.Context, prover source, limits *tim
 			return markInvalid(err)
 		}
 	}
-	if checkpoint.VerifyConsistency(consistencyProof, storedLog, log) != nil {
-		if err := c.proveExtension(ctx, prover, limits, view.getStatement(), statement); err != nil {
-			return err
-		}
+	if err := c.proveExtension(ctx, prover, limits, view.getStatement(), statement, consistencyProof); err != nil {
+		return err
 	}
 	view.Checkpoint = statement.Checkpoint
 	return c.storeView(&view)
@@ -164,15 +162,12 @@ func (c *Client) adoptCheckpoint(ctx context.Context, prover source, limits *tim
 func (s *submission) acceptClosing(ctx context.Context, store source, limits *timeouts, response *httpapi.ReceiptResponse) error {
 	c, round := s.client, s.envelope.Round
 	if !c.GetView().GetRound().IsClosed(round) {
-		head, err := c.verifyHead(ctx, store, limits, response.Closed)
+		head, err := c.verifyHead(ctx, store, limits, response.Closed, httpapi.HeadExtension{Consistency: response.Consistency})
 		if err != nil {
 			return err
 		}
 		if !head.head.Last.State.Round.IsClosed(round) {
 			return markInvalid(fmt.Errorf("round %d is not closed in the head of size %d", round, head.getSize()))
-		}
-		if storedLog := c.GetView().Checkpoint.Checkpoint; checkpoint.VerifyConsistency(response.Consistency, storedLog, head.head.Checkpoint.Checkpoint) == nil {
-			head.prefixes = append(head.prefixes, storedLog)
 		}
 		if _, err := c.synchronize(ctx, head, 1); err != nil {
 			return err

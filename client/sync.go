@@ -125,7 +125,7 @@ func (c *Client) adoptHead(ctx context.Context, base *View, head *candidate, isC
 		sources = slices.Insert(sources, 0, head.source)
 		view := &View{Head: *head.head, Checkpoint: head.head.Checkpoint, Transitions: head.transitions}
 		result.View = view
-		if err := c.verifyNewSummaries(ctx, sources, result); err != nil {
+		if err := c.verifyNewSummaries(ctx, sources, head.extension.Summaries, result); err != nil {
 			return nil, err
 		}
 		roster, err := c.fetchRoster(ctx, sources, base, view.GetState().Roster)
@@ -158,7 +158,8 @@ func (c *Client) fetchRoster(ctx context.Context, sources []source, base *View, 
 
 // verifyNewSummaries follows the hash chain of summaries from result.View back to
 // result.Previous, one request at a time, and sets the summaries of result and its view.
-func (c *Client) verifyNewSummaries(ctx context.Context, sources []source, result *SyncResult) error {
+// knownSummaries replaces a request if it verifies.
+func (c *Client) verifyNewSummaries(ctx context.Context, sources []source, knownSummaries []protocol.Summary, result *SyncResult) error {
 	state := result.View.GetState()
 	start, end, expectedHash := max(1, state.SummaryCount)-1, state.SummaryCount, state.LastSummary
 	if result.Previous != nil {
@@ -166,10 +167,13 @@ func (c *Client) verifyNewSummaries(ctx context.Context, sources []source, resul
 	}
 	for end > start {
 		count := min(end-start, httpapi.MaxSummariesPerRequest)
-		summaries, err := fetchValue(ctx, c, sources, httpapi.FormatSummariesPath(end-count, end), int64(count+1)*httpapi.MaxSummarySize,
-			func(summaries *[]protocol.Summary) error {
-				return verifySummaryChain(*summaries, int(count), expectedHash)
-			})
+		verify := func(summaries *[]protocol.Summary) error {
+			return verifySummaryChain(*summaries, int(count), expectedHash)
+		}
+		summaries, err := &knownSummaries, verify(&knownSummaries)
+		if err != nil {
+			summaries, err = fetchValue(ctx, c, sources, httpapi.FormatSummariesPath(end-count, end), int64(count+1)*httpapi.MaxSummarySize, verify)
+		}
 		if err != nil {
 			return err
 		}

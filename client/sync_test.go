@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -238,6 +239,7 @@ func TestWaitForRoundCost(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	testutil.RequireEqual(t, "round", result.View.GetRound().Number, 2)
 	testutil.RequireEqual(t, "summary count", result.SummaryCount, 1)
+	testutil.RequireEqual(t, "request count", network.Stores[0].RequestCount.Load()-requestCount, 1)
 	traffic := c.GetTraffic().Subtract(before)
 	t.Logf("%+v", traffic)
 	if traffic.SentBytes+traffic.ReceivedBytes > 10_000 {
@@ -246,6 +248,45 @@ func TestWaitForRoundCost(t *testing.T) {
 	if timeLeft := c.GetTimeLeft(); timeLeft <= 0 || timeLeft > mockstore.RoundPeriod {
 		t.Fatalf("time left is %v, expected up to one period, whatever the wall clock shows", timeLeft)
 	}
+}
+
+func TestInvalidHeadExtensionIsReplacedByRequests(t *testing.T) {
+	for name, test := range map[string]struct {
+		change               func(*httpapi.HeadExtension)
+		expectedRequestCount int
+	}{
+		"changed proof":   {func(extension *httpapi.HeadExtension) { extension.Consistency[0][0] ^= 1 }, 2},
+		"changed summary": {func(extension *httpapi.HeadExtension) { extension.Summaries[0].CommittedCount++ }, 2},
+		"empty":           {func(extension *httpapi.HeadExtension) { *extension = httpapi.HeadExtension{} }, 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			network := mockstore.Start(t, mockstore.Options{})
+			c, store := openSyncedClient(t, network, client.Options{FailoverTimeout: time.Minute}), network.Stores[0]
+			store.SetFault(mockstore.Fault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+				response := httptest.NewRecorder()
+				honest.ServeHTTP(response, request)
+				extension := httpapi.ParseHeadExtension(response.Header().Get(httpapi.HeaderHeadExtension))
+				test.change(&extension)
+				writer.Header().Set(httpapi.HeaderHeadExtension, httpapi.FormatHeadExtension(&extension))
+				_, _ = response.Body.WriteTo(writer) // The client reports a broken connection.
+			}).RestrictTo(httpapi.PathHead))
+			network.FinishRounds(1)
+			requestCount := store.RequestCount.Load()
+			result, err := c.WaitForRound(newContext(t), 1)
+			testutil.RequireNoError(t, err)
+			testutil.RequireEqual(t, "summary hash", protocol.HashValue(result.View.LastSummary), network.GetHead().Last.State.LastSummary)
+			testutil.RequireEqual(t, "request count", int(store.RequestCount.Load()-requestCount), test.expectedRequestCount)
+		})
+	}
+}
+
+func FuzzParseHeadExtension(f *testing.F) {
+	f.Add(httpapi.FormatHeadExtension(&httpapi.HeadExtension{Consistency: make([]protocol.Hash, 2), Summaries: make([]protocol.Summary, 1)}))
+	f.Add("not base64")
+	f.Fuzz(func(t *testing.T, value string) {
+		formatted := httpapi.FormatHeadExtension(new(httpapi.ParseHeadExtension(value)))
+		testutil.RequireEqual(t, "extension", httpapi.FormatHeadExtension(new(httpapi.ParseHeadExtension(formatted))), formatted)
+	})
 }
 
 func TestTwoDepotsCannotHoldWaitForRound(t *testing.T) {

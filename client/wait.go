@@ -147,7 +147,8 @@ func (c *Client) pollSource(ctx context.Context, source source, afterRound uint6
 	for {
 		startTime := time.Now()
 		head, err := c.fetchHead(ctx, source, limits, transport.Request{
-			Path:            fmt.Sprintf("%s?%s=%d", httpapi.PathHead, httpapi.QueryAfterRound, afterRound),
+			Path: fmt.Sprintf("%s?%s=%d&%s=%d", httpapi.PathHead, httpapi.QueryAfterRound, afterRound,
+				httpapi.QueryKnownSize, c.GetView().Checkpoint.Checkpoint.Size),
 			ResponseTimeout: httpapi.MaxLongPollDuration + limits.stall,
 		})
 		if err == nil && head.head.Last.State.Round.Number > afterRound {

@@ -25,9 +25,10 @@ paths:
     get:
       operationId: getHead
       summary: The latest Head; cacheable for 1 s
-      description: A long poll that times out returns the current head.
+      description: A long poll that times out returns the current head. With known_size, the header Fedledger-Extension holds a HeadExtension.
       parameters:
         - $ref: "#/components/parameters/after_round"
+        - $ref: "#/components/parameters/known_size"
         - $ref: "#/components/parameters/wait_seconds"
       responses:
         "200": {$ref: "#/components/responses/CBOR"}

@@ -11,6 +11,7 @@ import (
 const (
 	HeaderErrorCode     = "Fedledger-Error"
 	HeaderErrorMessage  = "Fedledger-Error-Message"
+	HeaderHeadExtension = "Fedledger-Extension"
 	HeaderAuthorization = "Authorization"
 	HeaderTusResumable  = "Tus-Resumable"
 	HeaderUploadOffset  = "Upload-Offset"
@@ -41,6 +42,31 @@ func ParseAuthorization(value string) (*protocol.UploadAuthorization, error) {
 			HeaderAuthorization, authorizationScheme)
 	}
 	return protocol.Decode[protocol.UploadAuthorization](data)
+}
+
+// HeadExtension accompanies a head, and saves a client that is one round behind two requests.
+type HeadExtension struct {
+	_ struct{} `cbor:",toarray"`
+	// Consistency is the consistency proof between QueryKnownSize and the head.
+	Consistency []protocol.Hash
+	// Summaries holds the last summary of the head, if it has one.
+	Summaries []protocol.Summary
+}
+
+// FormatHeadExtension returns the value of HeaderHeadExtension.
+func FormatHeadExtension(extension *HeadExtension) string {
+	return base64.RawURLEncoding.EncodeToString(protocol.Encode(extension))
+}
+
+// ParseHeadExtension decodes the value of HeaderHeadExtension without verifying it. An absent
+// or malformed value gives the zero extension.
+func ParseHeadExtension(value string) HeadExtension {
+	if data, err := base64.RawURLEncoding.DecodeString(value); err == nil {
+		if extension, err := protocol.Decode[HeadExtension](data); err == nil {
+			return *extension
+		}
+	}
+	return HeadExtension{}
 }
 
 // ReceiptResponse ends an upload attempt. Exactly one of Receipt and Closed is set.

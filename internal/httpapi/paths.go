@@ -54,7 +54,7 @@ const (
 	QueryAfterRound = "after_round"
 	// QueryWaitSeconds shortens a long poll. Zero answers at once.
 	QueryWaitSeconds = "wait_seconds"
-	// QueryKnownSize is the size of the client's checkpoint in a receipt request.
+	// QueryKnownSize is the size of the client's checkpoint in a receipt or head request.
 	QueryKnownSize = "known_size"
 	// QueryFromHeight is the first height of a feed.
 	QueryFromHeight = "from_height"

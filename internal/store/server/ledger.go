@@ -4,6 +4,8 @@ import (
 	"net/http"
 	"sync"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/ciderlane/fedledger/internal/checkpoint"
 	"github.com/ciderlane/fedledger/internal/httpapi"
 	"github.com/ciderlane/fedledger/internal/ledgerdb"
@@ -19,15 +21,18 @@ type LedgerHandlers struct {
 	db                *ledgerdb.DB
 	submitter         *mirror.Submitter
 	formatGenesisFile func() ([]byte, error)
+	extensions        *lru.Cache[extensionKey, string]
 }
 
 // NewLedgerHandlers returns the handlers of the ledger in source.
 func NewLedgerHandlers(source *mirror.Mirror, submitter *mirror.Submitter) *LedgerHandlers {
+	extensions, _ := lru.New[extensionKey, string](maxCachedExtensions) // Fails only for a size below 1.
 	return &LedgerHandlers{
 		mirror:            source,
 		db:                source.GetDB(),
 		submitter:         submitter,
 		formatGenesisFile: sync.OnceValues(source.GetNetwork().FormatFile),
+		extensions:        extensions,
 	}
 }
 

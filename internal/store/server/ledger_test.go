@@ -101,6 +101,24 @@ func TestLedgerResponsesMatchTheChain(t *testing.T) {
 		protocol.Encode(httpapi.ReceiptResponse{Closed: head}))
 }
 
+func TestHeadExtensionFollowsTheHead(t *testing.T) {
+	f := newLedgerFixture(t)
+	for range 2 {
+		summaries := f.Results[f.size-1].Summaries
+		for _, knownSize := range []uint64{0, 2, 3, 2, f.size, f.size + 1} {
+			var expected string
+			if knownSize > 0 && knownSize < f.size {
+				expected = httpapi.FormatHeadExtension(&httpapi.HeadExtension{Consistency: f.proveConsistency(t, knownSize, f.size), Summaries: summaries})
+			}
+			response := f.sendRequest(http.MethodGet, fmt.Sprint(httpapi.PathHead, "?known_size=", knownSize), nil)
+			testutil.RequireEqual(t, "status", response.Code, http.StatusOK)
+			testutil.RequireEqual(t, "extension", response.Header().Get(httpapi.HeaderHeadExtension), expected)
+		}
+		f.AppendRound(3)
+		f.size = f.PublishTo(f.mirror)
+	}
+}
+
 func TestLedgerRefusesInvalidRequestsAndBlocksBeyondTheCheckpoint(t *testing.T) {
 	f := newLedgerFixture(t)
 	f.AppendRound(3)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/checkpoint"
 	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/internal/store/mirror"
 	"github.com/ciderlane/fedledger/internal/transport"
 )
 
@@ -23,6 +24,10 @@ func startLongPoll(request *http.Request) (context.Context, context.CancelFunc, 
 
 // serveHead answers a long poll that times out with the current head.
 func (h *LedgerHandlers) serveHead(writer http.ResponseWriter, request *http.Request) error {
+	knownSize, err := transport.ParseQueryUint(request, httpapi.QueryKnownSize, 0)
+	if err != nil {
+		return err
+	}
 	head, cacheControl := h.mirror.GetHead(), transport.CacheOneSecond
 	if request.URL.Query().Has(httpapi.QueryAfterRound) {
 		afterRound, err := transport.ParseQueryUint(request, httpapi.QueryAfterRound, 0)
@@ -41,8 +46,37 @@ func (h *LedgerHandlers) serveHead(writer http.ResponseWriter, request *http.Req
 	if err := checkCovered(head, 1); err != nil {
 		return err
 	}
+	if knownSize > 0 && knownSize < head.GetSize() {
+		extension, err := h.formatHeadExtension(head, knownSize)
+		if err != nil {
+			return err
+		}
+		writer.Header().Set(httpapi.HeaderHeadExtension, extension)
+	}
 	transport.WriteBody(writer, httpapi.ContentTypeCBOR, cacheControl, head.Encoded)
 	return nil
+}
+
+type extensionKey struct{ knownSize, headSize uint64 }
+
+// formatHeadExtension caches its result, because most units have the same knownSize.
+func (h *LedgerHandlers) formatHeadExtension(head *mirror.Head, knownSize uint64) (string, error) {
+	key := extensionKey{knownSize, head.GetSize()}
+	if formatted, isFound := h.extensions.Get(key); isFound {
+		return formatted, nil
+	}
+	proof, err := checkpoint.ProveConsistency(knownSize, head.GetSize(), h.db)
+	if err != nil {
+		return "", err
+	}
+	summaryCount := head.GetState().SummaryCount
+	summaries, err := h.db.ListSummaries(max(summaryCount, 1)-1, summaryCount)
+	if err != nil {
+		return "", err
+	}
+	formatted := httpapi.FormatHeadExtension(&httpapi.HeadExtension{Consistency: proof, Summaries: summaries})
+	h.extensions.Add(key, formatted)
+	return formatted, nil
 }
 
 func (h *LedgerHandlers) serveReceipt(writer http.ResponseWriter, request *http.Request) error {

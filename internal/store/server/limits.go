@@ -19,3 +19,6 @@ const (
 	pacedReadSize  = 32 << 10
 	pacingInterval = 20 * time.Millisecond
 )
+
+// maxCachedExtensions limits the cached head extensions, of about 1 KB each.
+const maxCachedExtensions = 256

@@ -16,6 +16,7 @@ import (
 type query struct {
 	*History
 	request *http.Request
+	header  http.Header
 	size    uint64
 }
 
@@ -39,7 +40,7 @@ func (s *Store) registerLedgerRoutes() {
 			if err := history.changed.WaitUntil(request.Context(), func() bool {
 				history.mutex.Lock()
 				defer history.mutex.Unlock()
-				q := query{History: history, request: request, size: cmp.Or(s.frozenSize.Load(), uint64(len(history.ledger.Blocks)))}
+				q := query{History: history, request: request, header: writer.Header(), size: cmp.Or(s.frozenSize.Load(), uint64(len(history.ledger.Blocks)))}
 				body = getBody(q)
 				return body != nil || !isLongPoll
 			}); err != nil || body == nil {
@@ -67,7 +68,18 @@ func (q query) getHead() []byte {
 	if q.getCurrentRound().Number <= testutil.RequireValue(transport.ParseQueryUint(q.request, httpapi.QueryAfterRound, 0)) {
 		return nil
 	}
+	if proof := q.proveKnownSize(); proof != nil {
+		extension := &httpapi.HeadExtension{Consistency: proof, Summaries: q.ledger.Results[q.size-1].Summaries}
+		q.header.Set(httpapi.HeaderHeadExtension, httpapi.FormatHeadExtension(extension))
+	}
 	return protocol.Encode(q.ledger.GetHead(q.size))
+}
+
+func (q query) proveKnownSize() []protocol.Hash {
+	if knownSize := testutil.RequireValue(transport.ParseQueryUint(q.request, httpapi.QueryKnownSize, q.size)); knownSize < q.size {
+		return testutil.RequireValue(checkpoint.ProveConsistency(knownSize, q.size, &q.ledger.Log))
+	}
+	return nil
 }
 
 func (q query) getReceipt() []byte {
@@ -81,9 +93,7 @@ func (q query) getReceipt() []byte {
 	default:
 		return nil
 	}
-	if knownSize := testutil.RequireValue(transport.ParseQueryUint(q.request, httpapi.QueryKnownSize, q.size)); knownSize < q.size {
-		response.Consistency = testutil.RequireValue(checkpoint.ProveConsistency(knownSize, q.size, &q.ledger.Log))
-	}
+	response.Consistency = q.proveKnownSize()
 	return protocol.Encode(&response)
 }
 
