@@ -91,7 +91,7 @@ func (a *aggregation) publishModel(ctx context.Context) error {
 		return err
 	})
 	inputs.Go(func() (err error) {
-		total, err = runHedged(inputContext, 0, a.computeTotal, a.downloadTotal)
+		total, err = runHedged(inputContext, time.After(0), a.computeTotal, a.downloadTotal)
 		return err
 	})
 	if err := inputs.Wait(); err != nil {
@@ -144,7 +144,7 @@ func (a *aggregation) computeTotal(ctx context.Context) (*aggregate.Sum, error) 
 			attempts = attempts[1:]
 		}
 		group.Go(func() error {
-			subtotal, err := runHedged(ctx, siblingTimeout, attempts...)
+			subtotal, err := runHedged(ctx, time.After(siblingTimeout), attempts...)
 			if err != nil {
 				return err
 			}

@@ -7,8 +7,10 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/notify"
 	"github.com/ciderlane/fedledger/internal/store/peers"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -60,7 +62,33 @@ func (p *Publisher) downloadFile(ctx context.Context, file remoteFile, stores []
 			})
 		}
 	}
-	return runHedged(ctx, minHedgeDelay+computeTransferTime(file.size, hedgeBytesPerSecond), attempts...)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	return runHedged(ctx, p.downloads.startHedgeTimer(ctx, file.size), attempts...)
+}
+
+// downloadMeter counts the bytes of all downloads. It is safe for concurrent use.
+type downloadMeter struct{ size atomic.Int64 }
+
+func (m *downloadMeter) Write(data []byte) (int, error) {
+	m.size.Add(int64(len(data)))
+	return len(data), nil
+}
+
+// startHedgeTimer returns a timer that fires when a download of size bytes is overdue and the
+// downloads together leave the link idle. On a busy link, more sources would only repeat bytes.
+func (m *downloadMeter) startHedgeTimer(ctx context.Context, size int) <-chan time.Time {
+	timer := make(chan time.Time)
+	go func() {
+		delay := minHedgeDelay + computeTransferTime(size, hedgeBytesPerSecond)
+		for previousSize := m.size.Load(); notify.WaitForDuration(ctx, delay) == nil; previousSize, delay = m.size.Load(), minHedgeDelay {
+			if computeTransferTime(int(m.size.Load()-previousSize), busyBytesPerSecond) < delay {
+				close(timer)
+				return
+			}
+		}
+	}()
+	return timer
 }
 
 func computeTransferTime(size, bytesPerSecond int) time.Duration {
@@ -76,7 +104,7 @@ func (p *Publisher) downloadFromStore(ctx context.Context, file remoteFile, stor
 	}
 	defer response.Body.Close()
 	data := make([]byte, file.size)
-	size, err := io.ReadFull(response.Body, data)
+	size, err := io.ReadFull(io.TeeReader(response.Body, &p.downloads), data)
 	p.metrics.downloadedBytes.Add(float64(size))
 	if err != nil {
 		return nil, fmt.Errorf("read %s from depot %d: %w", file.path, store.DepotIndex, err)

@@ -14,9 +14,9 @@ import (
 type attempt[T any] func(context.Context) (T, error)
 
 // runHedged returns the first successful result of attempts. It starts them in order: one
-// at once, another after each failure, and after hedgeDelay as many as needed for
+// at once, another after each failure, and after hedgeTimer as many as needed for
 // protocol.WeakQuorum to run, so that one of them does not depend on a faulty depot.
-func runHedged[T any](ctx context.Context, hedgeDelay time.Duration, attempts ...attempt[T]) (T, error) {
+func runHedged[T any](ctx context.Context, hedgeTimer <-chan time.Time, attempts ...attempt[T]) (T, error) {
 	type result struct {
 		value T
 		err   error
@@ -27,7 +27,6 @@ func runHedged[T any](ctx context.Context, hedgeDelay time.Duration, attempts ..
 	defer cancel()
 
 	results := make(chan result, len(attempts))
-	hedgeTimer := time.After(hedgeDelay)
 	concurrency, startedCount := 1, 0
 	var errs []error
 	for len(errs) < len(attempts) {

@@ -87,7 +87,7 @@ func (a *aggregation) resolveSum(ctx context.Context, set *holderSet) (*complete
 			}
 		}
 	}
-	return runHedged(ctx, 0,
+	return runHedged(ctx, time.After(0),
 		func(ctx context.Context) (*completeSum, error) { return a.assembleSum(ctx, set) },
 		func(ctx context.Context) (*completeSum, error) { return a.downloadSumIfLagging(ctx, set.holders) })
 }

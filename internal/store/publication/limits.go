@@ -22,6 +22,8 @@ const (
 	// download starts at two more depots.
 	minHedgeDelay       = 150 * time.Millisecond
 	hedgeBytesPerSecond = 25 << 20
+	// busyBytesPerSecond is the rate of all downloads together that postpones those hedges.
+	busyBytesPerSecond = 3 << 20
 	// minDownloadTimeout plus the transfer time at minBytesPerSecond ends one download.
 	minDownloadTimeout = 10 * time.Second
 	minBytesPerSecond  = 256 << 10

@@ -110,7 +110,7 @@ func TestHedgingWaitsOnceForTwoStalledSources(t *testing.T) {
 		t.Run(fmt.Sprint(index), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				startTime := time.Now()
-				actual, err := runHedged(t.Context(), hedgeDelay, test.attempts...)
+				actual, err := runHedged(t.Context(), time.After(hedgeDelay), test.attempts...)
 				if actual != test.expectedValue || (err == nil) != (actual != 0) || time.Since(startTime) != test.expectedDuration {
 					t.Fatalf("result is %d, %v after %s of virtual time, expected %d after %s",
 						actual, err, time.Since(startTime), test.expectedValue, test.expectedDuration)

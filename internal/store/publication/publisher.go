@@ -63,6 +63,7 @@ type Publisher struct {
 	storedRound  atomic.Uint64
 	stagedModel  atomic.Pointer[protocol.ModelHashes]
 	stagingCount atomic.Int32
+	downloads    downloadMeter
 }
 
 // New returns a publisher, after storing config.InitialModel if the ledger still needs it.
