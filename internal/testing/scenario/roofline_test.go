@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -21,6 +22,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/internal/update"
+	"github.com/ciderlane/fedledger/protocol"
 )
 
 // The work in the transfer time of scenarios/full.toml that the protocol requires.
@@ -40,13 +42,12 @@ const (
 // its seconds. cpu-s is their sum without write-s, which stores 14 GB in TMPDIR. On tmpfs the
 // roofline is cpu-s plus write-s; on a disk it is the larger of the two.
 func BenchmarkRoofline(b *testing.B) {
-	schema := &testchain.NewConfig(1).Schema
-	schema.Tensors[0].Shape = []uint32{2_000_000}
-	blob := bytes.Repeat([]byte{1, 0}, schema.GetBlobSize()/2)
+	schema, blob := newRooflineBlob()
 	sums := make([]*aggregate.Sum, runtime.GOMAXPROCS(0))
 	for index := range sums {
 		sums[index] = aggregate.NewSum(schema)
-		sums[index].Reset() // Maps its pages.
+		// These operations map the pages of both of its arrays.
+		testutil.RequireNoError(b, errors.Join(sums[index].AddBlobs(blob), sums[index].Merge(aggregate.NewSum(schema))))
 	}
 	key, message := testchain.DeriveKey("roofline", 0), make([]byte, 180)
 	signature := key.Sign(message)
@@ -63,11 +64,44 @@ func BenchmarkRoofline(b *testing.B) {
 			cpuSeconds += step.measureSeconds(b)
 		}
 		b.ReportMetric(cpuSeconds, "cpu-s")
-		directory := b.TempDir()
-		rooflineStep{"write-s", rooflineReplicaCount, func(_, index int) error {
-			return writeDurableFile(filepath.Join(directory, strconv.Itoa(index)), blob)
-		}}.measureSeconds(b)
+		measureRoundWrite(b, "write-s", blob)
 	}
+}
+
+// BenchmarkSustainedWrite repeats write-s with the period and retention of scenarios/full.toml.
+// A virtual disk may write only the first round at full speed.
+func BenchmarkSustainedWrite(b *testing.B) {
+	const roundCount, period = 3, 45 * time.Second
+	_, blob := newRooflineBlob()
+	for b.Loop() {
+		var directories []string
+		var deletions errgroup.Group
+		startTime := time.Now()
+		for roundIndex := range roundCount {
+			time.Sleep(time.Until(startTime.Add(time.Duration(roundIndex) * period)))
+			if roundIndex >= 2 {
+				expiredDirectory := directories[roundIndex-2]
+				deletions.Go(func() error { return os.RemoveAll(expiredDirectory) })
+			}
+			directories = append(directories, measureRoundWrite(b, fmt.Sprintf("round%d-s", roundIndex+1), blob))
+		}
+		testutil.RequireNoError(b, deletions.Wait())
+	}
+}
+
+func newRooflineBlob() (*protocol.Schema, []byte) {
+	schema := &testchain.NewConfig(1).Schema
+	schema.Tensors[0].Shape = []uint32{2_000_000}
+	return schema, bytes.Repeat([]byte{1, 0}, schema.GetBlobSize()/2)
+}
+
+// measureRoundWrite writes the replicas of one round to a new directory, and returns its path.
+func measureRoundWrite(b *testing.B, metricName string, blob []byte) string {
+	directory := b.TempDir()
+	rooflineStep{metricName, rooflineReplicaCount, func(_, index int) error {
+		return writeDurableFile(filepath.Join(directory, strconv.Itoa(index)), blob)
+	}}.measureSeconds(b)
+	return directory
 }
 
 type rooflineStep struct {
