@@ -92,8 +92,8 @@ func TestBudgetFollowsOnlyTwoSlowDepots(t *testing.T) {
 		failures []error
 		expected time.Duration
 	}{
-		"no failure":              {nil, 20 * time.Second},
-		"refusal":                 {[]error{ErrRefused}, 20 * time.Second},
+		"no failure":              {nil, 30 * time.Second},
+		"refusal":                 {[]error{ErrRefused}, 30 * time.Second},
 		"one slow depot":          {[]error{slowHour}, 10 * time.Second},
 		"one slow and one silent": {[]error{slowHour, errNoReceipt}, 10 * time.Second},
 		"two slow depots":         {[]error{slowHour, slowMinute}, 90 * time.Second},

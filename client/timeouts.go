@@ -65,10 +65,11 @@ func (c *Client) newTimeouts(ctx context.Context) *timeouts {
 	return t
 }
 
-// extendForSlowLink lets the first attempt take expectedDuration with some slack, but at most
-// twice the budget, because the depot of that attempt may be hostile.
+// extendForSlowLink lets the first attempt take expectedDuration with some slack, up to the
+// budgets of all three attempts. An upload starts again at each depot, so a unit that needs most
+// of the time left has no second attempt, even if the first depot is hostile.
 func (t *timeouts) extendForSlowLink(expectedDuration time.Duration) {
-	t.firstExtension = min(t.budget, max(0, addSlack(expectedDuration)-t.budget))
+	t.firstExtension = min(protocol.MaxFaultyDepots*t.budget, max(0, addSlack(expectedDuration)-t.budget))
 }
 
 func addSlack(duration time.Duration) time.Duration { return duration + duration/2 }
