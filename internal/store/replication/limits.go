@@ -47,13 +47,18 @@ const (
 	// streamLeadTime is how long before the expected end of an upload its streams start. It
 	// covers a handshake and TCP slow start.
 	streamLeadTime = 500 * time.Millisecond
+	// minStreamedDuration is the age of an upload before which no stream starts. Faster units
+	// can saturate the link before any transfer has shown it.
+	minStreamedDuration = time.Second
 	// streamCheckInterval is the resolution of streamLeadTime.
 	streamCheckInterval = 50 * time.Millisecond
 	// streamTimeout ends a stream that no transfer has adopted. It is below targetTransferDuration,
 	// so that units which stall their uploads cannot make a peer consider its link congested.
 	streamTimeout = targetTransferDuration * 9 / 10
-	// streamDivisor gives the share of the transfer limit above which no stream starts.
-	streamDivisor = 3
+	// No stream starts for streamIdleDelay after a backlog, or after more transfers than the
+	// transfer limit divided by streamDivisor.
+	streamIdleDelay = 3 * time.Second
+	streamDivisor   = 2
 )
 
 // Limits on waiting for a peer.

@@ -56,6 +56,8 @@ type Replicator struct {
 	averageDelay time.Duration
 	// streamCount is the number of running streams.
 	streamCount int
+	// busyTime is the last time at which the load was too high for streams.
+	busyTime time.Time
 }
 
 // NewReplicator returns a Replicator. It needs Run for its timeouts.
@@ -158,6 +160,9 @@ func (r *Replicator) updateScheduler(change func(now time.Time)) int {
 	r.scheduler.schedule(now)
 	if r.scheduler.backlog < previousBacklog {
 		signalChannel(r.backlogReduced)
+	}
+	if s := r.scheduler; s.backlog > 0 || s.transferCount > s.transferLimit/streamDivisor {
+		r.busyTime = now
 	}
 	return len(r.scheduler.jobs)
 }

@@ -69,7 +69,7 @@ func (r *Replicator) StreamUpload(ctx context.Context, envelope *protocol.Signed
 				offset = latestOffset
 				expectedDuration = time.Duration(float64(time.Since(startTime)) * float64(intake.round.BlobSize) / float64(offset))
 			}
-			if offset > 0 && time.Since(startTime) >= expectedDuration-streamLeadTime {
+			if offset > 0 && time.Since(startTime) >= max(minStreamedDuration, expectedDuration-streamLeadTime) {
 				r.startStreams(&job{round: intake.round, envelope: *envelope}, intake)
 				return
 			}
@@ -82,12 +82,11 @@ func (r *Replicator) StreamUpload(ctx context.Context, envelope *protocol.Signed
 func (r *Replicator) startStreams(expected *job, intake *Intake) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	s := r.scheduler
-	isBusy := s.backlog > 0 || s.transferCount > s.transferLimit/streamDivisor || r.streamCount >= s.transferLimit
+	isBusy := time.Since(r.busyTime) < streamIdleDelay || r.streamCount >= r.scheduler.transferLimit
 	if isBusy || r.isStopped || r.round == expected.round && r.startedUnits[expected.envelope.Envelope.Unit] {
 		return
 	}
-	candidates := s.rankCandidates(time.Now(), expected, r.options.Peers.GetLiveDepots())
+	candidates := r.scheduler.rankCandidates(time.Now(), expected, r.options.Peers.GetLiveDepots())
 	for _, candidate := range candidates[:min(expected.round.Quorum-1, len(candidates))] {
 		r.startStream(candidate.link.peer, &expected.envelope, intake)
 	}
