@@ -104,15 +104,15 @@ func measureRoundGrowth(t testing.TB, updateCount, blockCount, roundCount int) i
 	return (ledger.measureTableSize() - initialSize) / int64(roundCount)
 }
 
-// With 1,400 random arrivals, about 830 of the 1,200 block intervals of a round have an update.
+// With 2,000 random arrivals in 300 s, a block holds two updates on average.
 func TestFullRoundGrowsTheLedgerByLessThanTwoMegabytes(t *testing.T) {
-	if actual := measureRoundGrowth(t, 1400, 830, 2); actual >= 2_000_000 {
+	if actual := measureRoundGrowth(t, 2000, 1000, 2); actual >= 2_000_000 {
 		t.Fatalf("ledger grew by %d bytes per round, limit is 2000000", actual)
 	}
 }
 
 func BenchmarkRoundGrowth(b *testing.B) {
-	for name, counts := range map[string][2]int{"1400-burst": {1400, 80}, "1400-spread": {1400, 830}, "2000-spread": {2000, 975}} {
+	for name, counts := range map[string][2]int{"1400-burst": {1400, 80}, "1400-spread": {1400, 830}, "2000-spread": {2000, 1000}} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				b.ReportMetric(float64(measureRoundGrowth(b, counts[0], counts[1], 10)), "B/round")
