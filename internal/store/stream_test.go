@@ -13,7 +13,7 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// streamedUpload is an upload to depot 0 that lacks its last byte, and whose four streams run.
+// streamedUpload is an upload to depot 0 that lacks its last byte, and whose streams have started.
 type streamedUpload struct {
 	*testCluster
 	update     *testUpdate
@@ -48,7 +48,10 @@ func startStreamedUpload(t *testing.T, hostileHandler offerHandler) *streamedUpl
 		_, err := u.sendUpload(node, request)
 		u.result <- err
 	}()
-	u.waitUntil("four peers have an offer before the last byte", func() bool { return u.offerCount.Load() == protocol.Quorum-1 })
+	u.waitUntil("four streams have started before the last byte", func() bool {
+		// On busy cores, a stream can be abandoned before its peer has seen it.
+		return max(u.offerCount.Load(), u.countOutcomes()) == protocol.Quorum-1
+	})
 	return u
 }
 
