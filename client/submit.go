@@ -179,13 +179,13 @@ func (s *submission) hasBetterDepots(store source) bool {
 	return s.timedOutDepots.Contains(store.depotIndex) && (s.overloadedDepots&^s.timedOutDepots).Len() >= protocol.WeakQuorum
 }
 
-// waitDuringOverload gives a completed upload more time once three depots, and so an honest one,
-// have reported overload. Then a late receipt may be normal, and a second copy delays every unit.
-// The wait ends when it is long compared with the replication delay of any of those depots, so
-// a depot that drops uploads cannot prolong it.
+// waitDuringOverload gives a completed upload more time in a busy network, where a late receipt may
+// be normal and a second copy delays every unit. It asks the depots that reported overload, if an
+// honest one is among them, and otherwise all. The wait ends when it is long compared with the
+// replication delay of any of those, so a depot that drops uploads cannot prolong it.
 func (s *submission) waitDuringOverload(ctx context.Context) error {
 	uploadEndTime := s.uploadEndTime
-	if s.uploadEndTime = (time.Time{}); uploadEndTime.IsZero() || s.overloadedDepots.Len() < protocol.WeakQuorum {
+	if s.uploadEndTime = (time.Time{}); uploadEndTime.IsZero() {
 		return nil
 	}
 	var requests sync.WaitGroup
@@ -193,7 +193,7 @@ func (s *submission) waitDuringOverload(ctx context.Context) error {
 	waitContext, endWait := context.WithDeadline(ctx, uploadEndTime.Add(min(overloadedTimeoutFactor*s.limits.stall, s.limits.budget)))
 	defer endWait()
 	for _, store := range s.client.sources.listForUpload(s.envelope.Round, s.envelope.Unit) {
-		if s.overloadedDepots.Contains(store.depotIndex) {
+		if s.overloadedDepots.Contains(store.depotIndex) || s.overloadedDepots.Len() < protocol.WeakQuorum {
 			requests.Go(func() {
 				if delay, err := s.requestReplicationDelay(waitContext, store); err == nil {
 					_ = notify.WaitForDuration(waitContext, time.Until(uploadEndTime.Add(replicationDelayFactor*delay)))

@@ -41,7 +41,8 @@ func TestOfferEncodingFollowsContent(t *testing.T) {
 				node.ForcesCompression = true
 				node.WrapHandler = offerHandler(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
 					if encoding := request.Header.Get("Content-Encoding"); encoding != test.expectedEncoding {
-						t.Errorf("Content-Encoding is %q, expected %q", encoding, test.expectedEncoding)
+						writer.WriteHeader(http.StatusUnsupportedMediaType) // Only the expected encoding can commit.
+						return
 					}
 					next.ServeHTTP(writer, request)
 				}).wrapHandler

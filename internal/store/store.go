@@ -19,6 +19,7 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -28,6 +29,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/ledgerdb"
 	"github.com/ciderlane/fedledger/internal/store/mirror"
 	"github.com/ciderlane/fedledger/internal/store/modelfiles"
+	"github.com/ciderlane/fedledger/internal/store/pacing"
 	"github.com/ciderlane/fedledger/internal/store/peers"
 	"github.com/ciderlane/fedledger/internal/store/publication"
 	"github.com/ciderlane/fedledger/internal/store/query"
@@ -58,6 +60,7 @@ type Store struct {
 	mirror     *mirror.Mirror
 	submitter  *mirror.Submitter
 	peers      *peers.Pool
+	pacer      *pacing.Pacer
 	holder     *replication.Holder
 	replicator *replication.Replicator
 	uploads    *upload.Service
@@ -124,13 +127,15 @@ func (s *Store) openWritePath() (err error) {
 		Key: c.Key, Name: c.Name, GetRoster: func() *protocol.Roster { return s.mirror.GetSnapshot().Roster },
 		Stack: c.Stack, Logger: c.Logger, Registerer: c.Registerer,
 	})
+	s.pacer = pacing.NewPacer(func() time.Duration { return s.peers.GetQueueingDelay().Outgoing }, c.Registerer)
 	s.holder = replication.NewHolder(replication.HolderOptions{Key: c.Key, Ledger: s.mirror, Blobs: s.blobs, Logger: c.Logger})
 	s.replicator = replication.NewReplicator(replication.ReplicatorOptions{
 		Ledger: s.mirror, Submitter: s.submitter, Blobs: s.blobs, Peers: s.peers, Logger: c.Logger, Registerer: c.Registerer,
-		ForcesCompression: c.ForcesCompression,
+		Pacer: s.pacer, ForcesCompression: c.ForcesCompression,
 	})
 	s.uploads = upload.NewService(upload.Options{
 		NetworkID: c.Network.ID, StoreKey: c.Key.GetPublicKey(), Holder: s.holder, Replicator: s.replicator, Registerer: c.Registerer,
+		GetIncomingDelay: func() time.Duration { return s.peers.GetQueueingDelay().Incoming },
 	})
 	return nil
 }
@@ -213,7 +218,7 @@ func (s *Store) Run(ctx context.Context) error {
 }
 
 func (s *Store) buildRouteGroups() []server.RouteGroup {
-	downloads := &server.DownloadQueue{GetUploadPressure: s.uploads.GetPressure, IsLinkCongested: s.peers.IsLinkCongested}
+	downloads := &server.DownloadQueue{GetUploadPressure: s.uploads.GetPressure, IsLinkCongested: s.pacer.IsSaturated, GetLinkCapacity: s.pacer.GetCapacity}
 	return []server.RouteGroup{
 		server.NewLedgerHandlers(s.mirror, s.submitter),
 		server.StatusHandlers{GetStatus: s.GetStatus},
@@ -222,10 +227,10 @@ func (s *Store) buildRouteGroups() []server.RouteGroup {
 		server.UploadHandlers{Service: s.uploads},
 		server.ReplicaHandlers{Holder: s.holder, Blobs: s.blobs, OnDamagedBlob: s.repairer.ReportDamagedBlob},
 		server.NewBlobHandlers(server.BlobOptions{
-			Mirror: s.mirror, Blobs: s.blobs, Peers: s.peers, Downloads: downloads,
+			Mirror: s.mirror, Blobs: s.blobs, Peers: s.peers, Downloads: downloads, Pacer: s.pacer,
 			IsLinkBusy: s.isLinkBusy, OnDamagedBlob: s.repairer.ReportDamagedBlob,
 		}),
-		&server.ModelHandlers{Mirror: s.mirror, Models: s.models, Publisher: s.publisher, Repairer: s.repairer, Downloads: downloads},
+		&server.ModelHandlers{Mirror: s.mirror, Models: s.models, Publisher: s.publisher, Repairer: s.repairer, Downloads: downloads, Pacer: s.pacer},
 		&server.SumHandlers{Publisher: s.publisher, Peers: s.peers},
 		&server.RepairHandlers{Publisher: s.publisher, Repairer: s.repairer, Peers: s.peers},
 	}

@@ -26,9 +26,6 @@ type ClientOptions struct {
 	StallTimeout time.Duration
 	// IdleTimeout closes a connection without a request. The default is 90 s.
 	IdleTimeout time.Duration
-	// DiscardsOnClose resets a closed connection. Otherwise the kernel still sends the
-	// buffered body of a cancelled request, which can be megabytes.
-	DiscardsOnClose bool
 }
 
 // Request describes an HTTP request.

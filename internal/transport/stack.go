@@ -14,6 +14,7 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/http"
 	"syscall"
@@ -48,10 +49,21 @@ func (s Stack) dial(ctx context.Context, network, address string) (net.Conn, err
 	if s.Dial != nil {
 		return s.Dial(ctx, network, address)
 	}
-	return NewDialer().DialContext(ctx, network, address)
+	dialer := NewDialer()
+	dialer.Control = configurePeerSocket
+	return dialer.DialContext(ctx, network, address)
 }
 
-// NewDialer returns the dialer of a Stack without Dial.
+// configurePeerSocket selects CUBIC for a connection between depots. BBR limits a persistent
+// connection to the rate of its last transfers, so it cannot use capacity that becomes free.
+func configurePeerSocket(network, address string, socket syscall.RawConn) error {
+	return errors.Join(limitUnsentData(network, address, socket), socket.Control(func(descriptor uintptr) {
+		// A kernel that does not allow it keeps its default.
+		_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic")
+	}))
+}
+
+// NewDialer returns the dialer of a unit or reader.
 func NewDialer() *net.Dialer {
 	return &net.Dialer{KeepAlive: keepAliveIdleTime, Control: limitUnsentData}
 }

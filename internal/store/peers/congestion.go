@@ -1,57 +1,80 @@
 package peers
 
 import (
+	"net/http"
+	"slices"
+	"strconv"
 	"time"
 
 	"github.com/ciderlane/fedledger/protocol"
 )
 
+// QueueingDelay is the time that packets wait in the two directions of a link.
+type QueueingDelay struct{ Outgoing, Incoming time.Duration }
+
+// ServeProbe answers PathProbe with the local time in decimal microseconds.
+func ServeProbe(writer http.ResponseWriter, _ *http.Request) {
+	_, _ = writer.Write(strconv.AppendInt(nil, time.Now().UnixMicro(), 10)) // The prober notices a failure.
+}
+
 // delayEstimator derives the queueing delay towards one store from its probes.
 type delayEstimator struct {
 	// baseline is the lowest round trip, which drifts upward so that it follows a new route.
-	baseline, latest time.Duration
-	// sampleTime is the end of the latest probe, and startTime the start of a running one.
-	sampleTime, startTime time.Time
+	baseline time.Duration
+	// clockOffset is the remote minus the local time of the latest probe that met no queue.
+	clockOffset time.Duration
+	latest      QueueingDelay
+	// sampleTime is the end of the latest successful probe.
+	sampleTime time.Time
 }
 
-func (e *delayEstimator) finishProbe(now time.Time, isSuccess bool) {
-	if isSuccess {
-		e.latest = now.Sub(e.startTime)
-		if e.baseline += now.Sub(e.sampleTime) / baselineDriftRatio; e.sampleTime.IsZero() || e.latest < e.baseline {
-			e.baseline = e.latest
-		}
-		e.sampleTime = now
+// recordProbe uses remoteTime only to divide the delay between the directions, so a wrong
+// clock cannot add any.
+func (e *delayEstimator) recordProbe(startTime, remoteTime, endTime time.Time) {
+	roundTrip := endTime.Sub(startTime)
+	if e.baseline += endTime.Sub(e.sampleTime) / baselineDriftRatio; e.sampleTime.IsZero() || roundTrip < e.baseline {
+		e.baseline = roundTrip
 	}
-	e.startTime = time.Time{}
-}
-
-func (e *delayEstimator) estimateDelay(now time.Time) time.Duration {
-	if e.startTime.IsZero() {
-		return e.latest - e.baseline
+	delay := roundTrip - e.baseline
+	if delay <= maxClockOffsetError {
+		e.clockOffset = remoteTime.Sub(startTime)
 	}
-	return max(e.latest, now.Sub(e.startTime)) - e.baseline
+	outgoing := min(max(remoteTime.Sub(startTime)-e.clockOffset, 0), delay)
+	e.latest, e.sampleTime = QueueingDelay{Outgoing: outgoing, Incoming: delay - outgoing}, endTime
 }
 
-// IsLinkCongested reports whether the link of this store has a queue. Probes to more depots than
-// can be faulty must be delayed, and at most that many may be prompt, so that neither hostile
-// depots nor the congested links of others decide. Frequent calls make the probes frequent.
-func (p *Pool) IsLinkCongested() bool {
-	var delayed, prompt protocol.DepotSet
-	now := time.Now()
+// GetQueueingDelay returns the delay of this store's own link, which all probes have in common.
+// Frequent calls make the probes frequent.
+func (p *Pool) GetQueueingDelay() QueueingDelay {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	var newest [protocol.DepotCount]*peerState
 	for peer, state := range p.states {
-		if state.delay.sampleTime.IsZero() {
-			continue
-		}
-		if state.downTime.IsZero() && state.delay.startTime.IsZero() && now.Sub(state.delay.sampleTime) > congestionProbeInterval {
-			state.triggerProbe()
-		}
-		if state.delay.estimateDelay(now) > congestionDelay {
-			delayed = delayed.Add(peer.DepotIndex)
-		} else if state.downTime.IsZero() {
-			prompt = prompt.Add(peer.DepotIndex)
+		other := newest[peer.DepotIndex]
+		if state.downTime.IsZero() && !state.delay.sampleTime.IsZero() && peer.Key != p.options.Key.GetPublicKey() &&
+			(other == nil || state.delay.sampleTime.After(other.delay.sampleTime)) {
+			newest[peer.DepotIndex] = state
 		}
 	}
-	return (delayed&^prompt).Len() > protocol.MaxFaultyDepots && prompt.Len() <= protocol.MaxFaultyDepots
+	var outgoing, incoming []time.Duration
+	for _, state := range newest {
+		if state == nil {
+			continue
+		}
+		if time.Since(state.triggerTime) > congestionProbeInterval {
+			state.triggerTime = time.Now()
+			state.triggerProbe()
+		}
+		outgoing, incoming = append(outgoing, state.delay.latest.Outgoing), append(incoming, state.delay.latest.Incoming)
+	}
+	return QueueingDelay{Outgoing: selectCommonDelay(outgoing), Incoming: selectCommonDelay(incoming)}
+}
+
+// selectCommonDelay returns the lowest of the delays to other depots, if one of them must be
+// honest. Hostile depots can thus hide a queue, which leaves it to TCP, but cannot invent one.
+func selectCommonDelay(delays []time.Duration) time.Duration {
+	if len(delays) < protocol.WeakQuorum {
+		return 0
+	}
+	return slices.Min(delays)
 }

@@ -5,42 +5,51 @@ import (
 	"time"
 )
 
-func TestCongestionNeedsDelayTowardsHonestDepots(t *testing.T) {
+func TestHostileDepotsCannotInventAQueue(t *testing.T) {
 	for _, test := range []struct {
-		delayedCount, promptCount int
-		expected                  bool
-	}{{6, 0, true}, {4, 2, true}, {4, 0, true}, {3, 3, false}, {2, 4, false}, {2, 2, false}} {
-		pool, now := &Pool{states: map[Peer]*peerState{}}, time.Now()
-		for depotIndex := range test.delayedCount + test.promptCount {
-			state := &peerState{delay: delayEstimator{baseline: time.Second, latest: time.Second, sampleTime: now}}
-			if depotIndex < test.delayedCount {
-				state.delay.latest += 2 * congestionDelay
-			}
-			pool.states[Peer{DepotIndex: depotIndex}] = state
+		delays   []time.Duration
+		expected time.Duration
+	}{{[]time.Duration{50, 40, 60, 900, 900, 45}, 40}, {[]time.Duration{900, 900, 0}, 0}, {[]time.Duration{900, 900}, 0}} {
+		if actual := selectCommonDelay(test.delays); actual != test.expected {
+			t.Errorf("common delay of %v is %s, expected %s", test.delays, actual, test.expected)
 		}
-		if actual := pool.IsLinkCongested(); actual != test.expected {
-			t.Errorf("%+v: congested is %t", test, actual)
+	}
+}
+
+// probedLink has a one-way delay of 10 ms and is probed once a second.
+type probedLink struct {
+	estimator   delayEstimator
+	now         time.Time
+	clockOffset time.Duration
+}
+
+func (l *probedLink) sendProbe(queues QueueingDelay) QueueingDelay {
+	l.now = l.now.Add(time.Second)
+	arrivalTime := l.now.Add(10*time.Millisecond + queues.Outgoing)
+	l.estimator.recordProbe(l.now, arrivalTime.Add(l.clockOffset), arrivalTime.Add(10*time.Millisecond+queues.Incoming))
+	return l.estimator.latest
+}
+
+func TestProbesSeparateTheDirectionsWithAnyRemoteClock(t *testing.T) {
+	link := probedLink{now: time.Now()}
+	link.sendProbe(QueueingDelay{})
+	for _, link.clockOffset = range []time.Duration{0, time.Hour, -24 * time.Hour} {
+		for _, expected := range []QueueingDelay{{}, {Outgoing: 80 * time.Millisecond}, {Outgoing: 20 * time.Millisecond, Incoming: 90 * time.Millisecond}} {
+			actual := link.sendProbe(expected)
+			if (actual.Outgoing-expected.Outgoing).Abs()+(actual.Incoming-expected.Incoming).Abs() > maxClockOffsetError {
+				t.Errorf("delay is %v with clock offset %s, expected %v", actual, link.clockOffset, expected)
+			}
 		}
 	}
 }
 
 func TestBaselineFollowsLongerRoute(t *testing.T) {
-	var estimator delayEstimator
-	now := time.Now()
-	probe := func(roundTrip time.Duration) time.Duration {
-		estimator.startTime = now
-		estimator.finishProbe(now.Add(roundTrip), true)
-		now = now.Add(time.Second)
-		return estimator.estimateDelay(now)
-	}
-	probe(20 * time.Millisecond)
-	if delay := probe(200 * time.Millisecond); delay < congestionDelay {
-		t.Errorf("delay is %s after the round trip rose by 180 ms", delay)
-	}
+	link, detour := probedLink{now: time.Now()}, QueueingDelay{Outgoing: 180 * time.Millisecond}
+	link.sendProbe(QueueingDelay{})
 	for range 600 {
-		probe(200 * time.Millisecond)
+		link.sendProbe(detour)
 	}
-	if delay := probe(200 * time.Millisecond); delay != 0 {
-		t.Errorf("delay is %s after ten minutes on the new route, expected 0", delay)
+	if delay := link.sendProbe(detour); delay != (QueueingDelay{}) {
+		t.Errorf("delay is %v after ten minutes on the new route, expected 0", delay)
 	}
 }

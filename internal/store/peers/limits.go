@@ -24,10 +24,12 @@ const (
 
 // Limits on the detection of a congested link.
 const (
-	// congestionDelay is the queueing delay from which a link is congested.
-	congestionDelay = 80 * time.Millisecond
-	// congestionProbeInterval separates probes while IsLinkCongested is being called.
-	congestionProbeInterval = 100 * time.Millisecond
+	// maxClockOffsetError is the highest delay of a probe from which the clock offset is taken.
+	maxClockOffsetError = 3 * time.Millisecond
+	// congestionProbeInterval separates probes while GetQueueingDelay is being called.
+	congestionProbeInterval = 40 * time.Millisecond
+	// maxProbeSize limits the response to a probe.
+	maxProbeSize = 20
 	// baselineDriftRatio raises the lowest round trip by one millisecond in two seconds.
 	baselineDriftRatio = 2000
 )

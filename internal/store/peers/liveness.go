@@ -12,7 +12,7 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// PathProbe answers a liveness probe with an empty body.
+// PathProbe is the path of ServeProbe.
 const PathProbe = httpapi.PathPeerPrefix + "probe"
 
 // peerState is what the pool knows about one store. The mutex of the pool guards it.
@@ -21,9 +21,11 @@ type peerState struct {
 	downTime time.Time
 	// probeTrigger wakes the probe loop. It is nil until Run has started one.
 	probeTrigger chan struct{}
-	speed        SpeedEstimator
-	delay        delayEstimator
-	fetchCount   int
+	// triggerTime is when GetQueueingDelay last asked for a probe.
+	triggerTime time.Time
+	speed       SpeedEstimator
+	delay       delayEstimator
+	fetchCount  int
 }
 
 func (s *peerState) triggerProbe() {
@@ -139,9 +141,13 @@ func (p *Pool) runProbeLoop(ctx context.Context, peer Peer, trigger <-chan struc
 func (p *Pool) probeStore(ctx context.Context, peer Peer) error {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	p.accessState(peer, func(state *peerState) { state.delay.startTime = time.Now() })
-	_, err := p.probeClient.Fetch(ctx, peer.GetTarget(), transport.Request{Path: PathProbe}, 0)
-	p.accessState(peer, func(state *peerState) { state.delay.finishProbe(time.Now(), err == nil) })
+	startTime := time.Now()
+	body, err := p.probeClient.Fetch(ctx, peer.GetTarget(), transport.Request{Path: PathProbe}, maxProbeSize)
+	if remoteMicroseconds, parseErr := strconv.ParseInt(string(body), 10, 64); parseErr == nil {
+		p.accessState(peer, func(state *peerState) {
+			state.delay.recordProbe(startTime, time.UnixMicro(remoteMicroseconds), time.Now())
+		})
+	}
 	return err
 }
 

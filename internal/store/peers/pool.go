@@ -77,7 +77,7 @@ type Pool struct {
 func NewPool(options Options) *Pool {
 	newClient := func(maxConnections int, timeout time.Duration) *transport.Client {
 		return options.Stack.NewClient(transport.ClientOptions{
-			Key: options.Key, MaxConnectionsPerHost: maxConnections, StallTimeout: timeout, DiscardsOnClose: true,
+			Key: options.Key, MaxConnectionsPerHost: maxConnections, StallTimeout: timeout,
 		})
 	}
 	return &Pool{

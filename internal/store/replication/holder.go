@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/ciderlane/fedledger/internal/blobfiles"
 	"github.com/ciderlane/fedledger/internal/httpapi"
@@ -58,8 +57,6 @@ type Holder struct {
 	options HolderOptions
 	// offerCounts holds the number of running offers of each depot.
 	offerCounts [protocol.DepotCount]atomic.Int32
-	// slowOfferCounts counts those that have run for longer than targetTransferDuration.
-	slowOfferCounts [protocol.DepotCount]atomic.Int32
 
 	mutex     sync.Mutex
 	round     *Round
@@ -172,34 +169,10 @@ func (h *Holder) receiveOffer(ctx context.Context, round *Round, offer Offer, bl
 		return nil, err
 	}
 	defer intake.Discard()
-	defer h.trackSlowOffer(offer.DepotIndex)()
 	ctx, cancel := round.BindContext(ctx)
 	defer cancel(nil)
 	if err := intake.Receive(ctx, blob); err != nil {
 		return nil, err
 	}
 	return intake.Attest()
-}
-
-// trackSlowOffer counts an offer as slow from targetTransferDuration until stop is called.
-func (h *Holder) trackSlowOffer(depotIndex int) (stop func()) {
-	slowCount := &h.slowOfferCounts[depotIndex]
-	timer := time.AfterFunc(targetTransferDuration, func() { slowCount.Add(1) })
-	return func() {
-		if !timer.Stop() {
-			slowCount.Add(-1)
-		}
-	}
-}
-
-// IsCongested reports whether the link or disk of this store delays incoming blobs: offers
-// from more depots than can be faulty are slow.
-func (h *Holder) IsCongested() bool {
-	depotCount := 0
-	for depotIndex := range h.slowOfferCounts {
-		if h.slowOfferCounts[depotIndex].Load() > 0 {
-			depotCount++
-		}
-	}
-	return depotCount >= protocol.WeakQuorum
 }

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/ciderlane/fedledger/protocol"
@@ -58,8 +59,11 @@ func (j *job) isPreferredDepot(depotIndex int) bool {
 // so it is compared with the attested transfers of the same blob. One of those arrives
 // unless all receivers can be faulty.
 func (j *job) isOverdue(now time.Time, transfer *transfer) bool {
-	hasReference := j.attestations.Signers.Len() > 1 || j.getActiveDepots().Len() <= protocol.MaxFaultyDepots
+	hasReference := j.attestations.Signers.Len() > 1 || j.round.Quorum-1 <= protocol.MaxFaultyDepots
 	delay := max(minHedgeDelay, hedgeFactor*transfer.expectedDuration, 2*j.slowestDuration)
+	if max(transfer.expectedDuration, j.slowestDuration) > busyTransferDuration && 2*transfer.sentSize.Load() > int64(j.round.BlobSize) {
+		delay *= 2 // Finishing costs fewer bytes than starting again.
+	}
 	return hasReference && now.Sub(transfer.startTime) > delay
 }
 
@@ -75,6 +79,8 @@ type transfer struct {
 	expectedDuration time.Duration
 	// startShare is scheduler.linkShare at startTime.
 	startShare time.Duration
+	// sentSize counts the bytes that the connection has taken.
+	sentSize atomic.Int64
 	// cancel aborts the request.
 	cancel func()
 }

@@ -18,21 +18,21 @@ const (
 
 // Limits on concurrent outgoing transfers.
 const (
-	// maxBytesInFlight is the total size of the blobs in transit. It fills 1,000 Mbit/s at a
-	// round-trip time of about 100 ms.
-	maxBytesInFlight = 48 << 20
-	// minTransferLimit and maxTransferLimit bound the number of transfers for any blob size.
-	minTransferLimit = 12
-	maxTransferLimit = 64
-	// initialTransferLimit and initialWindow hold until transfers have been measured.
+	// The transfer limit is minTransferLimit plus the blobs that the link sends in
+	// targetTransferDuration. Those are at most maxBytesInFlight, and all at most maxTransferLimit.
+	minTransferLimit       = 6
+	targetTransferDuration = 450 * time.Millisecond
+	maxBytesInFlight       = 52 << 20
+	maxTransferLimit       = 64
+	// initialTransferLimit holds until the blob size is known, and initialWindow until transfers
+	// have been measured.
 	initialTransferLimit = 16
-	initialWindow        = 4
+	initialWindow        = 8
 	// windowDivisor limits the window of one store to a share of the transfer limit, so that
 	// two stalled stores leave a third of it.
 	windowDivisor = 3
-	// targetTransferDuration separates the attestations that raise the transfer limit and the
-	// window from those that lower them. It bounds the queue in front of votes and proofs.
-	targetTransferDuration = time.Second
+	// slowTransferDuration separates the attestations that raise the window from those that lower it.
+	slowTransferDuration = 3 * time.Second
 	// delaySampleCount is the length of the moving average of Replicator.EstimateDelay.
 	delaySampleCount = 4
 	// intervalSampleCount is the length of the moving average of Load.BlobInterval.
@@ -52,9 +52,8 @@ const (
 	minStreamedDuration = time.Second
 	// streamCheckInterval is the resolution of streamLeadTime.
 	streamCheckInterval = 50 * time.Millisecond
-	// streamTimeout ends a stream that no transfer has adopted. It is below targetTransferDuration,
-	// so that units which stall their uploads cannot make a peer consider its link congested.
-	streamTimeout = targetTransferDuration * 9 / 10
+	// streamTimeout ends a stream that no transfer has adopted.
+	streamTimeout = 900 * time.Millisecond
 	// No stream starts for streamIdleDelay after a backlog, or after more transfers than the
 	// transfer limit divided by streamDivisor.
 	streamIdleDelay = 3 * time.Second
@@ -69,6 +68,9 @@ const (
 	// after which a transfer is replaced.
 	minHedgeDelay = 400 * time.Millisecond
 	hedgeFactor   = 3
+	// busyTransferDuration is the normal duration of a transfer from which the links count as
+	// saturated. Durations then vary more, and wasted bytes cost other updates their time.
+	busyTransferDuration = 300 * time.Millisecond
 	// minTransferTimeout and transferTimeoutFactor end a transfer that cannot be replaced.
 	minTransferTimeout    = 15 * time.Second
 	transferTimeoutFactor = 8
@@ -83,10 +85,12 @@ const (
 )
 
 // A depot outside the preferred holder set is chosen only if its expected duration, times
-// diversionFactor, plus diversionDelay, is still the shorter one.
+// diversionFactor, plus diversionDelay, is still the shorter one. Saturated links have
+// busyDiversionFactor instead.
 const (
-	diversionFactor = 2
-	diversionDelay  = 50 * time.Millisecond
+	diversionFactor     = 2
+	busyDiversionFactor = 3
+	diversionDelay      = 50 * time.Millisecond
 )
 
 // Limits on compression. journal/compression.md has the measurements.
@@ -96,7 +100,7 @@ const (
 	// minCompressedBlobSize excludes blobs whose transfer time is mostly round trips, and
 	// maxCompressedBlobSize bounds the compressed blobs in transit to 2 * maxBytesInFlight.
 	minCompressedBlobSize = 32 << 10
-	maxCompressedBlobSize = 2 * maxBytesInFlight / minTransferLimit
+	maxCompressedBlobSize = maxBytesInFlight / minTransferLimit
 	// maxCompressionRatio is the largest predicted compressed size, relative to the blob, that
 	// is worth the CPU time.
 	maxCompressionRatio = 0.9

@@ -47,7 +47,11 @@ func (l *link) removeTransfer(ended *transfer) {
 
 func (l *link) recordAttestation(now time.Time, blobSize int, duration time.Duration) {
 	l.speed.RecordTransfer(now, blobSize, duration)
-	l.window = adjustLimit(l.window, duration, 1, maxTransferLimit/windowDivisor)
+	if duration <= slowTransferDuration {
+		l.window = min(l.window+1, maxTransferLimit/windowDivisor)
+	} else {
+		l.window = max(min(l.window, len(l.transfers)+1)-1, 1)
+	}
 	l.retryDelay = 0
 }
 
@@ -66,12 +70,4 @@ func (l *link) recordFailure(now time.Time, blobSize int, duration time.Duration
 		l.retryDelay = min(max(2*l.retryDelay, minRetryDelay), maxRetryDelay)
 		l.retryTime = now.Add(l.retryDelay)
 	}
-}
-
-// adjustLimit raises a concurrency limit after a fast transfer and lowers it after a slow one.
-func adjustLimit(limit int, duration time.Duration, minLimit, maxLimit int) int {
-	if duration <= targetTransferDuration {
-		return min(limit+1, maxLimit)
-	}
-	return max(min(limit, maxLimit)-1, minLimit)
 }

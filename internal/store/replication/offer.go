@@ -7,20 +7,23 @@ import (
 	"sync/atomic"
 
 	"github.com/ciderlane/fedledger/internal/blobfiles"
+	"github.com/ciderlane/fedledger/internal/store/pacing"
 	"github.com/ciderlane/fedledger/internal/store/peers"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// offerBody records whether the peer asked for the blob.
+// offerBody counts the bytes that the peer asks for.
 type offerBody struct {
-	io.ReadCloser
-	wasRead atomic.Bool
+	io.Reader
+	io.Closer
+	sentSize *atomic.Int64
 }
 
 func (b *offerBody) Read(buffer []byte) (int, error) {
-	b.wasRead.Store(true)
-	return b.ReadCloser.Read(buffer)
+	size, err := b.Reader.Read(buffer)
+	b.sentSize.Add(int64(size))
+	return size, err
 }
 
 // sendOffer performs one transfer. The signature is valid for outcomeAttested only.
@@ -30,15 +33,15 @@ func (r *Replicator) sendOffer(ctx context.Context, offered *transfer) (protocol
 	if err != nil {
 		return protocol.Signature{}, r.reportFailure(ctx, offered, err)
 	}
-	body := &offerBody{ReadCloser: file} // The HTTP client closes it.
+	body := &offerBody{Reader: file, Closer: file, sentSize: &offered.sentSize} // The HTTP client closes it.
 	header := http.Header{HeaderEnvelope: {FormatEnvelope(&job.envelope)}}
 	size := int64(job.round.BlobSize)
 	if content := r.compressOffer(offered, file.SectionReader); content != nil {
-		_ = file.Close() // It was only read.
 		size = content.Size()
-		body.ReadCloser = io.NopCloser(io.NewSectionReader(content, 0, size))
+		body.Reader = io.NewSectionReader(content, 0, size)
 		header.Set("Content-Encoding", EncodingHuffman)
 	}
+	body.Reader = r.options.Pacer.PaceReader(ctx, pacing.ClassReplica, body.Reader)
 	expectsContinue := job.round.BlobSize >= minExpectContinueSize
 	if expectsContinue {
 		header.Set("Expect", "100-continue")
@@ -49,7 +52,7 @@ func (r *Replicator) sendOffer(ctx context.Context, offered *transfer) (protocol
 		StallTimeout: offered.getTimeout(),
 	}, maxAttestationSize)
 	code := protocol.GetErrorCode(err)
-	hasWastedBlob := expectsContinue && body.wasRead.Load()
+	hasWastedBlob := expectsContinue && offered.sentSize.Load() > 0
 	if (code == protocol.CodeDuplicateUpdate || code == protocol.CodeRoundClosed) && !hasWastedBlob {
 		return protocol.Signature{}, outcomeRefused
 	}

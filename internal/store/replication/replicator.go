@@ -12,6 +12,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/blobfiles"
 	"github.com/ciderlane/fedledger/internal/notify"
+	"github.com/ciderlane/fedledger/internal/store/pacing"
 	"github.com/ciderlane/fedledger/internal/store/peers"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -28,6 +29,7 @@ type ReplicatorOptions struct {
 	Submitter Submitter
 	Blobs     *blobfiles.Store
 	Peers     *peers.Pool
+	Pacer     *pacing.Pacer
 	Logger    *slog.Logger
 	// ForcesCompression is as in store.Config.
 	ForcesCompression bool
@@ -79,7 +81,7 @@ func NewReplicator(options ReplicatorOptions) *Replicator {
 		Name: "fedledger_store_replication_backlog", Help: "Blobs that wait for a transfer slot.",
 	}, func() float64 { return float64(r.GetLoad().Backlog) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "fedledger_store_replication_transfer_limit", Help: "Limit on concurrent offers, which falls on a congested link.",
+		Name: "fedledger_store_replication_transfer_limit", Help: "Limit on concurrent offers, which follows the capacity of the link.",
 	}, func() float64 { return float64(r.GetLoad().TransferLimit) })
 	return r
 }
@@ -156,6 +158,9 @@ func (r *Replicator) updateScheduler(change func(now time.Time)) int {
 	defer r.mutex.Unlock()
 	now, previousBacklog := time.Now(), r.scheduler.backlog
 	change(now)
+	if r.round != nil {
+		r.scheduler.setLinkRate(r.options.Pacer.GetCapacity(), r.round.BlobSize)
+	}
 	r.scheduler.removeJobs(func(job *job) bool { return r.isStopped || job.round.ctx.Err() != nil })
 	r.scheduler.schedule(now)
 	if r.scheduler.backlog < previousBacklog {

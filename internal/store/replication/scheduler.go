@@ -51,12 +51,13 @@ func newScheduler(directory directory, effects effects) *scheduler {
 	return &scheduler{directory: directory, effects: effects, links: map[peers.Peer]*link{}, transferLimit: initialTransferLimit}
 }
 
-func getMaxTransferLimit(blobSize int) int {
-	return min(max(maxBytesInFlight/blobSize, minTransferLimit), maxTransferLimit)
+// setLinkRate derives the transfer limit from the rate of the own link, in bytes per second.
+func (s *scheduler) setLinkRate(rate float64, blobSize int) {
+	size := int(min(rate*targetTransferDuration.Seconds(), maxBytesInFlight))
+	s.transferLimit = min(size/blobSize+minTransferLimit, maxTransferLimit)
 }
 
 func (s *scheduler) addJob(added *job) {
-	s.transferLimit = min(s.transferLimit, getMaxTransferLimit(added.round.BlobSize))
 	s.jobs = append(s.jobs, added)
 }
 
@@ -163,7 +164,11 @@ func (s *scheduler) rankCandidates(now time.Time, job *job, depots protocol.Depo
 		duration := link.estimateCompletion(now, job.round.BlobSize, s.transferLimit)
 		cost := duration
 		if !job.isPreferredDepot(depotIndex) {
-			cost = diversionFactor*max(duration, s.estimateFastestPreferredLink(now, job)) + diversionDelay
+			fastestDuration, factor := s.estimateFastestPreferredLink(now, job), time.Duration(diversionFactor)
+			if fastestDuration > busyTransferDuration {
+				factor = busyDiversionFactor
+			}
+			cost = factor*max(duration, fastestDuration) + diversionDelay
 		}
 		candidates = append(candidates, candidate{link: link, duration: duration, cost: cost})
 	}
@@ -238,7 +243,6 @@ func (s *scheduler) finishTransfer(now time.Time, finished *transfer, result out
 	case outcomeAttested:
 		link.recordAttestation(now, blobSize, duration)
 		s.recordThroughput(finished)
-		s.transferLimit = adjustLimit(s.transferLimit, duration, minTransferLimit, getMaxTransferLimit(blobSize))
 		owner.attestations = owner.attestations.Add(depotIndex, signature)
 		owner.slowestDuration = max(owner.slowestDuration, duration)
 	case outcomeRefused:

@@ -40,6 +40,7 @@ type simulation struct {
 func newSimulation(latency time.Duration) *simulation {
 	s := &simulation{round: &Round{BlobSize: simulatedBlobSize, Quorum: protocol.Quorum}, now: time.Unix(1, 0), outcomes: map[outcome]int{}}
 	s.scheduler = newScheduler(s, s)
+	s.setLinkRate(41*simulatedBlobSize, simulatedBlobSize) // 24 transfers.
 	for depotIndex := range s.depots {
 		s.depots[depotIndex] = simulatedDepot{latency: latency, result: outcomeAttested}
 	}
@@ -136,6 +137,7 @@ func TestCongestedUplinkReducesConcurrencyWithoutHedging(t *testing.T) {
 	for depotIndex := range s.depots {
 		s.depots[depotIndex].latency = 3 * time.Second
 	}
+	s.setLinkRate(1e6, simulatedBlobSize)
 	s.addJobs(6)
 	s.advanceTime(3 * time.Second)
 	if s.outcomes[outcomeHedged] != 0 || s.transferLimit != minTransferLimit {

@@ -13,6 +13,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/blobfiles"
 	"github.com/ciderlane/fedledger/internal/notify"
 	"github.com/ciderlane/fedledger/internal/store/mirror"
+	"github.com/ciderlane/fedledger/internal/store/pacing"
 	"github.com/ciderlane/fedledger/internal/store/peers"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/protocol"
@@ -25,6 +26,7 @@ type BlobOptions struct {
 	Peers  *peers.Pool
 	// Downloads is shared with the model downloads, which go first.
 	Downloads *DownloadQueue
+	Pacer     *pacing.Pacer
 	// IsLinkBusy reports whether replication or publication needs the link. Readers of blobs
 	// have the lowest priority, and are paced meanwhile.
 	IsLinkBusy func() bool
@@ -70,7 +72,7 @@ func (h *BlobHandlers) serveBlob(writer http.ResponseWriter, request *http.Reque
 	defer releaseSlot()
 	writeContent := func(content io.ReadSeeker) {
 		paced := &pacedReader{ReadSeeker: content, ctx: request.Context(), handlers: h, releaseSlot: releaseSlot}
-		writeBlob(writer, request, transport.CacheImmutable, key, paced)
+		writeBlob(writer, request, transport.CacheImmutable, key, h.options.Pacer.PaceContent(request.Context(), pacing.ClassBackground, paced))
 	}
 	if file, err := h.options.Blobs.OpenSizedBlob(key, round.blobSize); err == nil {
 		defer file.Close()

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/store/pacing"
 	"github.com/ciderlane/fedledger/internal/store/peers"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/protocol"
@@ -15,9 +16,12 @@ import (
 
 // Limits on downloads.
 const (
-	// downloadSlotCount transfers fill a link of 1,000 Mbit/s during TCP slow start. With more,
-	// the first units of a round would finish, and start to upload, later.
-	downloadSlotCount = 8
+	// A store has minDownloadSlotCount slots plus one for each slotBytesPerSecond of its link, up to
+	// downloadSlotCount. These fill the link during TCP slow start. With more, the first units of a
+	// round would finish, and start to upload, later.
+	minDownloadSlotCount = 2
+	slotBytesPerSecond   = 8e6
+	downloadSlotCount    = 16
 	// reservedSlotCount downloads of each priority may run without a free slot, so that a busy
 	// round slows a reader but does not shut it out.
 	reservedSlotCount = 1
@@ -54,16 +58,29 @@ const (
 	PriorityAudit
 )
 
+func (p DownloadPriority) getPacingClass() pacing.Class {
+	switch p {
+	case PriorityOpenRound:
+		return pacing.ClassDownload
+	case PriorityCurrentModel:
+		return pacing.ClassPublication
+	default:
+		return pacing.ClassBackground
+	}
+}
+
 // DownloadQueue starts downloads by priority, then in order of arrival. If 2,000 units shared
 // the link equally, all would finish late and no upload could start; in order, the first
 // units upload while the last still download. The zero value is ready for concurrent use.
 type DownloadQueue struct {
 	// GetUploadPressure, unless nil, returns how full the queue of uploads is, from 0 to 1. The
-	// slots shrink with it. Replication needs the incoming and the outgoing link, and a
+	// slots shrink with it, to half. Replication needs the incoming and the outgoing link, and a
 	// download only the outgoing one, so downloads that ran first would leave half of it idle.
 	GetUploadPressure func() float64
 	// IsLinkCongested, unless nil, reports whether the link of this store has a queue.
 	IsLinkCongested func() bool
+	// GetLinkCapacity, unless nil, returns the rate of that link in bytes per second.
+	GetLinkCapacity func() float64
 
 	mutex       sync.Mutex
 	activeCount int
@@ -144,14 +161,17 @@ func (q *DownloadQueue) checkCongestion() bool {
 
 // countSlots requires the mutex.
 func (q *DownloadQueue) countSlots() int {
-	if q.GetUploadPressure == nil {
-		return downloadSlotCount
+	slotCount, pressure := float64(downloadSlotCount), 0.0
+	if q.GetLinkCapacity != nil {
+		slotCount = min(slotCount, minDownloadSlotCount+q.GetLinkCapacity()/slotBytesPerSecond)
 	}
-	pressure := q.GetUploadPressure()
+	if q.GetUploadPressure != nil {
+		pressure = q.GetUploadPressure()
+	}
 	if pressure > 0 {
 		q.busyTime = time.Now()
 	}
-	return int(downloadSlotCount * (1 - pressure))
+	return int(slotCount * (1 - pressure/2))
 }
 
 // grantSlots requires the mutex.

@@ -88,9 +88,9 @@ func TestSlowDownloadsDelayTheOpenRoundByABoundedTime(t *testing.T) {
 }
 
 func TestBusyStoreKeepsSlotsAndSendsUnitsElsewhere(t *testing.T) {
-	for name, queue := range map[string]*DownloadQueue{
-		"congested link":  {IsLinkCongested: func() bool { return true }},
-		"waiting uploads": {GetUploadPressure: func() float64 { return 1 }},
+	for maxCount, queue := range map[int32]*DownloadQueue{
+		2 * downloadSlotCount: {IsLinkCongested: func() bool { return true }},
+		downloadSlotCount / 2 * int32(downloadQueueTimeout/downloadSlotLease+1): {GetUploadPressure: func() float64 { return 1 }},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			var downloads sync.WaitGroup
@@ -104,8 +104,8 @@ func TestBusyStoreKeepsSlotsAndSendsUnitsElsewhere(t *testing.T) {
 				})
 			}
 			downloads.Wait()
-			if startedCount := requestCount - refusedCount.Load(); startedCount == 0 || startedCount > 2*downloadSlotCount {
-				t.Errorf("%s: %d downloads started, expected 1 to %d", name, startedCount, 2*downloadSlotCount)
+			if startedCount := requestCount - refusedCount.Load(); startedCount == 0 || startedCount > maxCount {
+				t.Errorf("%d downloads started, expected 1 to %d", startedCount, maxCount)
 			}
 			time.Sleep(2 * maxDownloadSlotLease)
 		})

@@ -11,6 +11,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/httpapi"
 	"github.com/ciderlane/fedledger/internal/store/mirror"
 	"github.com/ciderlane/fedledger/internal/store/modelfiles"
+	"github.com/ciderlane/fedledger/internal/store/pacing"
 	"github.com/ciderlane/fedledger/internal/store/publication"
 	"github.com/ciderlane/fedledger/internal/store/repair"
 	"github.com/ciderlane/fedledger/internal/transport"
@@ -30,9 +31,9 @@ type ModelHandlers struct {
 	Repairer  *repair.Repairer
 	// Downloads is shared with the other public downloads of the store.
 	Downloads *DownloadQueue
+	Pacer     *pacing.Pacer
 
 	peerTransfers peerTransferLimiter
-	precedence    publicationPrecedence
 }
 
 // RegisterRoutes adds the routes to mux, whose peer paths require peers.RequireCaller.
@@ -73,10 +74,7 @@ func (h *ModelHandlers) serveToReader(writer http.ResponseWriter, request *http.
 	defer release()
 	leaseContext, cancel := context.WithTimeout(request.Context(), maxDownloadSlotLease)
 	defer cancel()
-	if priority == PriorityCurrentModel {
-		defer h.precedence.beginTransfer(round.Number)()
-	}
-	if err := h.serveFile(writer, request, hash, priority != PriorityCurrentModel); err != nil {
+	if err := h.serveFile(writer, request, hash, priority.getPacingClass()); err != nil {
 		return err
 	}
 	if isLarge := h.Mirror.GetSnapshot().Config.Schema.GetBlobSize() >= minPacedDownloadSize; isLarge {
@@ -87,9 +85,9 @@ func (h *ModelHandlers) serveToReader(writer http.ResponseWriter, request *http.
 
 func (h *ModelHandlers) serveToPeer(writer http.ResponseWriter, request *http.Request, hash protocol.Hash) error {
 	if round := &h.Mirror.GetSnapshot().State.Round; getModelPriority(&round.BaseModel, hash, true) != PriorityAudit {
-		defer h.precedence.beginTransfer(round.Number)()
+		return h.serveFile(writer, request, hash, pacing.ClassPublication)
 	}
-	return h.serveFile(writer, request, hash, false)
+	return h.serveFile(writer, request, hash, pacing.ClassBackground)
 }
 
 func getModelPriority(current *protocol.ModelHashes, hash protocol.Hash, isUrgent bool) DownloadPriority {
@@ -106,7 +104,7 @@ func getModelPriority(current *protocol.ModelHashes, hash protocol.Hash, isUrgen
 }
 
 // serveFile streams a verified file from the page cache, so a slow reader holds no copy.
-func (h *ModelHandlers) serveFile(writer http.ResponseWriter, request *http.Request, hash protocol.Hash, isYielding bool) error {
+func (h *ModelHandlers) serveFile(writer http.ResponseWriter, request *http.Request, hash protocol.Hash, class pacing.Class) error {
 	file, size, err := h.Models.OpenFile(hash)
 	if errors.Is(err, fs.ErrNotExist) {
 		return h.explainMissingFile(hash)
@@ -118,11 +116,7 @@ func (h *ModelHandlers) serveFile(writer http.ResponseWriter, request *http.Requ
 	header.Set("Content-Type", contentTypeBinary)
 	header.Set("Cache-Control", transport.CacheImmutable)
 	header.Set("Etag", `"`+hash.String()+`"`)
-	var content io.ReadSeeker = io.NewSectionReader(file, 0, size)
-	if isYielding {
-		content = yieldingReader{ReadSeeker: content, ctx: request.Context(), precedence: &h.precedence}
-	}
-	http.ServeContent(writer, request, "", time.Time{}, content)
+	http.ServeContent(writer, request, "", time.Time{}, h.Pacer.PaceContent(request.Context(), class, io.NewSectionReader(file, 0, size)))
 	return nil
 }
 

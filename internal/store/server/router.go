@@ -26,7 +26,7 @@ func NewRouter(pool *peers.Pool, groups ...RouteGroup) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", transport.HandlerFunc(refuseUnknownPath))
 	mux.HandleFunc("OPTIONS /", serveOptions)
-	mux.HandleFunc("GET "+peers.PathProbe, func(http.ResponseWriter, *http.Request) {})
+	mux.HandleFunc("GET "+peers.PathProbe, peers.ServeProbe)
 	for _, group := range groups {
 		group.RegisterRoutes(mux)
 	}

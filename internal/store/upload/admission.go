@@ -154,7 +154,11 @@ func (a *admission) admitWaitersLocked() {
 		return
 	}
 	load, isCongested, now := a.getLoad(), a.isCongested(), time.Now()
-	capacity := float64(load.TransferLimit/loadDivisor - load.Backlog)
+	capacity := float64(load.TransferLimit) / loadDivisor
+	if isCongested { // Replicas must use this link, while uploads can enter at another depot.
+		capacity /= 2
+	}
+	capacity -= float64(load.Backlog)
 	for running := range a.running {
 		capacity -= running.getWeight(now, computeHorizon(load), isCongested)
 	}

@@ -13,10 +13,10 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// With this size and transfer limit, 4 uploads run and 8 wait.
+// With this size and transfer limit, 4 uploads run and 12 wait.
 const (
 	testBlobSize      = 2 << 20
-	testTransferLimit = 8
+	testTransferLimit = 12
 )
 
 type admissionFixture struct {
@@ -70,11 +70,11 @@ func (f *admissionFixture) requireAdmitted(expectedCount int) {
 
 func TestBurstIsAdmittedInOrderAndExcessRefusedAtOnce(t *testing.T) {
 	runAdmissionTest(t, func(f *admissionFixture) {
-		f.requestTickets(13, time.Second, false)
+		f.requestTickets(17, time.Second, false)
 		f.requireAdmitted(4)
-		testchain.RequireCode(f.t, <-f.results[12], protocol.CodeOverloaded)
+		testchain.RequireCode(f.t, <-f.results[16], protocol.CodeOverloaded)
 		testchain.RequireCode(f.t, f.checkQueue(testBlobSize), protocol.CodeOverloaded)
-		time.Sleep(time.Second)
+		time.Sleep(queueTimeout / 2)
 		f.requireAdmitted(4)
 		f.setBacklog(1) // The first upload has become a replication job.
 		f.releaseTicket(f.tickets[0])
@@ -88,11 +88,11 @@ func TestSlowUploadsOccupySlotsOnlyOnCongestedStore(t *testing.T) {
 	runAdmissionTest(t, func(f *admissionFixture) {
 		f.isStoreCongested.Store(true)
 		f.requestTickets(12, 100*time.Second, false)
-		time.Sleep(time.Second)
-		f.requireAdmitted(4)
+		time.Sleep(minHorizon/2 + queuePollInterval)
+		f.requireAdmitted(2)
 		f.isStoreCongested.Store(false)
-		time.Sleep(minHorizon/2 + 3*queuePollInterval)
-		f.requireAdmitted(12)
+		time.Sleep(queuePollInterval)
+		f.requireAdmitted(6)
 	})
 }
 

@@ -5,8 +5,10 @@ import "time"
 // Limits on admission. journal/replication.md explains the choices.
 const (
 	// loadDivisor turns the replicator's transfer limit into the limit on running uploads plus
-	// backlog. A quarter of the transfer limit sustains it; the second quarter absorbs jitter.
-	loadDivisor = 2
+	// backlog. A quarter of the transfer limit sustains it; the rest absorbs jitter.
+	loadDivisor = 3
+	// congestionDelay is the queueing delay from which the incoming link is congested.
+	congestionDelay = 50 * time.Millisecond
 	// The horizon is the time in which the store replicates a full load, within these bounds.
 	// initialHorizon holds until that has been measured, and suits about 60 Mbit/s.
 	minHorizon     = time.Second
@@ -16,8 +18,8 @@ const (
 	// transfer limit is larger. Further uploads are refused at once and go to another depot.
 	maxQueueBytes  = 16 << 20
 	maxQueueLength = 1024
-	// queueTimeout limits the wait for admission.
-	queueTimeout = 2 * time.Second
+	// queueTimeout limits the wait for admission, during which another depot may become idle.
+	queueTimeout = 700 * time.Millisecond
 	// queuePollInterval is how often the weights of running uploads are measured again while
 	// others wait.
 	queuePollInterval = 50 * time.Millisecond

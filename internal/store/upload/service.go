@@ -14,6 +14,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -39,6 +40,8 @@ type Options struct {
 	StoreKey   protocol.PublicKey
 	Holder     *replication.Holder
 	Replicator Replicator
+	// GetIncomingDelay returns the queueing delay of the incoming link.
+	GetIncomingDelay func() time.Duration
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
 }
@@ -57,7 +60,7 @@ type Service struct {
 func NewService(options Options) *Service {
 	return &Service{
 		options:   options,
-		admission: newAdmission(options.Replicator.GetLoad, options.Holder.IsCongested),
+		admission: newAdmission(options.Replicator.GetLoad, func() bool { return options.GetIncomingDelay() > congestionDelay }),
 		requestCount: promauto.With(options.Registerer).NewCounterVec(prometheus.CounterOpts{
 			Name: "fedledger_store_upload_requests_total", Help: "Upload requests, by result: ok, disconnected or an error code.",
 		}, []string{"result"}),

@@ -35,7 +35,7 @@ var layers = [][]string{
 	{"ledgerdb", "blobfiles"},
 	{"client", "audit"},
 	{"validator"},
-	{"store/peers", "store/modelfiles", "store/mirror", "store/replication", "store/upload", "store/publication", "store/repair", "store/query"},
+	{"store/pacing", "store/peers", "store/modelfiles", "store/mirror", "store/replication", "store/upload", "store/publication", "store/repair", "store/query"},
 	{"explorer"},
 	{"store"},
 	{"trainer", "unit"},

@@ -1,0 +1,77 @@
+package pacing
+
+import "time"
+
+// controller finds the rate that saturates the outgoing link with a short queue. It has no clock.
+type controller struct {
+	// capacity is in bytes per second, averaged over sampleCount intervals.
+	capacity    float64
+	sampleCount int
+	// delay is the queueing delay after the previous interval.
+	delay time.Duration
+	// spareCount is the number of limited intervals since the link last had a queue.
+	spareCount int
+	// yieldDuration is the limited time with a long queue, less that with a short one.
+	yieldDuration time.Duration
+	// remainingCompetition is positive while the delay is ignored.
+	remainingCompetition time.Duration
+}
+
+// interval is the traffic between two adjustments of the rate.
+type interval struct {
+	duration time.Duration
+	size     int
+	// hasWaited tells whether the rate delayed a writer.
+	hasWaited bool
+}
+
+// getRate returns bytes per second.
+func (c *controller) getRate() float64 {
+	return c.capacity * max(minGain, 1+(targetDelay-c.delay).Seconds()/drainDuration.Seconds())
+}
+
+// recordInterval adjusts the rate to the queueing delay at the end of traffic.
+func (c *controller) recordInterval(traffic interval, delay time.Duration) {
+	rate := float64(traffic.size) / traffic.duration.Seconds()
+	isLimited := traffic.hasWaited && rate > limitedFraction*c.getRate()
+	if c.updateCompetition(traffic.duration, delay, isLimited) {
+		delay = 0
+	}
+	queueGrowth := min(max((delay-c.delay).Seconds()/traffic.duration.Seconds(), -2), 2)
+	c.delay = delay
+	switch {
+	case traffic.duration > idleInterval:
+	case delay > targetDelay/2:
+		c.spareCount = 0
+		if isLimited || delay > targetDelay || c.sampleCount == 0 {
+			// The link carried what was written, less what stayed in its queue.
+			c.addSample(rate - queueGrowth*min(rate, c.capacity))
+		}
+	case isLimited && c.sampleCount == 0:
+		c.capacity *= maxGrowth
+	case isLimited:
+		c.spareCount++
+		c.capacity *= min(minGrowth+growthStep*float64(c.spareCount), maxGrowth)
+	}
+}
+
+func (c *controller) addSample(bytesPerSecond float64) {
+	c.sampleCount = min(max(c.sampleCount+1, minSampleCount), maxSampleCount)
+	c.capacity = max(minCapacity, c.capacity+(bytesPerSecond-c.capacity)/float64(c.sampleCount))
+}
+
+// updateCompetition reports whether to ignore delay. Yielding to a queue that other traffic keeps
+// full would starve the round, so TCP divides the link instead.
+func (c *controller) updateCompetition(duration, delay time.Duration, isLimited bool) bool {
+	switch {
+	case c.remainingCompetition > 0:
+		c.remainingCompetition -= duration
+	case delay <= targetDelay*5/4:
+		c.yieldDuration = max(0, c.yieldDuration-duration)
+	case isLimited:
+		if c.yieldDuration += duration; c.yieldDuration > drainTimeout {
+			c.yieldDuration, c.sampleCount, c.remainingCompetition = 0, 0, competitionDuration
+		}
+	}
+	return c.remainingCompetition > 0
+}

@@ -1,0 +1,42 @@
+package pacing
+
+import "time"
+
+// Limits of the rate controller. journal/link-pacing.md explains the choices.
+const (
+	// controlInterval separates two adjustments of the rate. An interval that reaches
+	// idleInterval had a pause, and is no sample.
+	controlInterval = 50 * time.Millisecond
+	idleInterval    = 3 * controlInterval
+	// targetDelay is the queueing delay that keeps the link busy between two writes.
+	targetDelay = 30 * time.Millisecond
+	// drainDuration is the time in which the rate would bring the delay to its target, and
+	// minGain the lowest rate as a fraction of the capacity.
+	drainDuration = 500 * time.Millisecond
+	minGain       = 0.7
+	// initialCapacity and minCapacity are in bytes per second. Only TCP paces a slower link.
+	initialCapacity = 50e6
+	minCapacity     = 6e6
+	// The capacity is a moving average of at least minSampleCount and at most maxSampleCount intervals.
+	minSampleCount = 5
+	maxSampleCount = 20
+	// limitedFraction is the part of the rate from which waiting writers count as limited by it.
+	limitedFraction = 0.8
+	// While limited writers cause no queue, the capacity grows by minGrowth per interval, plus
+	// growthStep for each such interval in a row, up to maxGrowth. An unmeasured one grows by maxGrowth.
+	minGrowth  = 1.006
+	growthStep = 0.0015
+	maxGrowth  = 1.15
+	// drainTimeout is the time for which limited writers yield to a queue that does not shrink.
+	// Other traffic or jitter then causes it, and the delay is ignored for competitionDuration.
+	drainTimeout        = 4 * time.Second
+	competitionDuration = 30 * time.Second
+)
+
+// Limits of the queue of writers.
+const (
+	// burstDuration is the unused link time that writers can take at once.
+	burstDuration = 10 * time.Millisecond
+	// maxChunkSize limits one paced read.
+	maxChunkSize = 64 << 10
+)
