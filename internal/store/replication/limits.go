@@ -46,14 +46,14 @@ const (
 const (
 	// streamLeadTime is how long before the expected end of an upload its streams start. It
 	// covers a handshake and TCP slow start.
-	streamLeadTime = time.Hour
+	streamLeadTime = 500 * time.Millisecond
 	// minStreamedDuration is the age of an upload before which no stream starts. Faster units
 	// can saturate the link before any transfer has shown it.
-	minStreamedDuration = 0
+	minStreamedDuration = time.Second
 	// streamCheckInterval is the resolution of streamLeadTime.
-	streamCheckInterval = 20 * time.Millisecond
+	streamCheckInterval = 50 * time.Millisecond
 	// streamTimeout ends a stream that no transfer has adopted.
-	streamTimeout = 40 * time.Second
+	streamTimeout = 900 * time.Millisecond
 	// No stream starts for streamIdleDelay after a backlog, or after more transfers than the
 	// transfer limit divided by streamDivisor.
 	streamIdleDelay = 3 * time.Second

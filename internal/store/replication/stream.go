@@ -82,7 +82,8 @@ func (r *Replicator) StreamUpload(ctx context.Context, envelope *protocol.Signed
 func (r *Replicator) startStreams(expected *job, intake *Intake) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.isStopped || r.round == expected.round && r.startedUnits[expected.envelope.Envelope.Unit] {
+	isBusy := time.Since(r.busyTime) < streamIdleDelay || r.streamCount >= r.scheduler.transferLimit
+	if isBusy || r.isStopped || r.round == expected.round && r.startedUnits[expected.envelope.Envelope.Unit] {
 		return
 	}
 	candidates := r.scheduler.rankCandidates(time.Now(), expected, r.options.Peers.GetLiveDepots())
