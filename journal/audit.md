@@ -22,4 +22,6 @@
 
 The two ratios come from different loads, so they do not show the gain of the replay changes.
 
+**The replay again.** On an idle machine the ratio was 1.35 to 1.40, still bound by the replay. In a profile, the replay was 4% of the audit's CPU, and decoding blocks almost as much. With the codec and the kept sample of [ledger-state.md](ledger-state.md), which replaced the `MarshalBinary` methods, the ratio is 1.14 to 1.16 in three alternating runs. That entry has the gain of each; the audit measured them only together.
+
 **A wrong default.** The client's failover timeout is a fifth of the round period. With a 3 s period on a saturated machine, an audit warned about six honest depots. The reader commands now use 5 s.

@@ -46,6 +46,25 @@ The rate rule has a cost. A unit without a measurement compares three depots onc
 | `outages.toml` | Commits resumed 0.6 s after a kill of all depots, 0.9 s after ENOSPC at all, 0.3 s after a pause of three |
 | `soak.toml` | 500 rounds, 98 faults, no violation, 95.9% saved. Slowest recovery 15.8 s. Largest growth from the third to the last quarter: heap 8.0 to 9.1 MB, goroutines 89 to 93, descriptors 44 to 47. |
 
+## Heap growth without cgo
+
+Without cgo, which is how releases are built, Pebble keeps its memtables and cache on the Go heap. Three soaks of that build failed the heap check: a store grew from 17 to 22 MB twice, and from 21 to 27 MB. The first guess was the 24 MB block cache. Heap profiles of the third soak, 30 s apart, showed three causes:
+
+| Cause | Size | Change |
+| --- | --- | --- |
+| Memtables double from 256 KB to 4 MB, and the small ones stay reachable for several more flushes. The store's second full one came in the last quarter, and was the step that failed. | 12 MB | Memtables of 1 MB, up to eight in a burst |
+| The block cache, at the validator only | 5 MB | 4 MB including the memtables; see [ledger-storage.md](ledger-storage.md) |
+| The validator's verification caches kept updates of closed rounds | 4 to 6 MB | They are cleared when a round opens |
+
+The scenario is unchanged. Each row is one run on a loaded machine.
+
+| Build | Largest heap growth (limit 1.25) | Store and validator at the end |
+| --- | --- | --- |
+| Before | 17.1 to 21.9 MB, 1.28 | 22 and 23 MB |
+| Small memtables and cache | 11.2 to 12.0 MB, 1.08 | 12 and 12 MB |
+| The same, with the final table sizes | 11.8 to 13.7 MB, 1.16 | 13 and 13 MB |
+| With cleared verification caches and smaller pooled encoding buffers | 11.6 to 12.2 MB, 1.05 | 12.5 and 9 MB |
+
 ## Failures that were not the product's
 
 - At a load average of 700 on a shared disk, `deadline.toml`, `lost-disks.toml` and two single behaviors had void rounds. They passed unchanged on tmpfs.
@@ -53,7 +72,6 @@ The rate rule has a cost. A unit without a measurement compares three depots onc
 - The load processes stopped before the late units of the last round had their proofs. They now wait for every upload, and fail if one has no outcome.
 - With a small fleet, a validator that censored by unit key had nothing to propose, so two behaviors never fired. It now admits one update per heartbeat.
 - `partition.toml` first kept blobs for two rounds, and its audit found them expired. It now keeps all. Retention counts round numbers, including skipped ones, so a stall that is longer than the retention expires the stalled round's blobs as soon as it ends.
-- Two soaks of a build with `CGO_ENABLED=0` failed the heap check: a store grew from 17 to 22 MB and from 21 to 27 MB. Without cgo, Pebble keeps its cache and memtables, at most 24 MB, on the Go heap, and heap profiles five minutes apart differed by 7.2 MB there and by 2.2 MB of pooled buffers. The same commit with cgo passed. The check is unchanged.
 - On a host whose ephemeral ports start at 16384, restarting daemons found their ports taken by outgoing connections. The launcher now reserves ports below that.
 
 ## Open

@@ -9,6 +9,12 @@ lenient (the Go library pads a short byte string into a fixed array and reads nu
 encoding per value. The two unions are maps with one integer key, so a new kind of entry or action
 changes no existing bytes.
 
+The library later bounded the audit and the restart. It decodes a byte array one element at a time,
+and it continues after an error, so a block's entries had to be decoded and checked one by one.
+`protocol/codec.go` now covers the few shapes that the protocol uses, still by reflection and without
+code per type, and stops at the first error. Other types go to the library, and a fuzz test compares
+the two. The comparison found one wrong guess at once: a pointer to an empty union is not omitted.
+
 ## Snapshots
 
 Restart time must not grow with the ledger, and an auditor must be able to start at one round.
@@ -45,3 +51,33 @@ Decoding one unit at a time and hashing the encoding incrementally gives 74 MiB 
 59 MiB and 0.9 s for a unit. The reader's 0.6 s hardly changed. A genesis file that names the
 unit list only by its hash would remove that too, but changes a frozen format and splits the trust
 root into two files, so it was not built.
+
+Most of the 0.6 s was `encoding/json`. Units in the exact layout of `FormatFile` now bypass it, in both
+directions; any other layout takes the old path. Validation also built an error label for every unit.
+
+A store's peak on its first start was mostly the collector's target: four times a live heap that held
+several temporary copies of the unit list. In runs of 25 s with 14 daemons, three stores peaked at 268
+to 424 MiB before, and at 472 to 476 MiB after the changes to parsing and storage. Raising the target
+only after the start gave 352 to 376 MiB, and not caching the encoded registry 246 to 316 MiB. Trimming
+the unit slice by a copy saved a store about 25 MiB but cost every reader 10 MiB, and was not kept. A
+validator stays at its soft limit, 186 to 211 MiB, before and after.
+
+## Tenfold rounds
+
+`BenchmarkTenfold` in `internal/chain` has 200,000 units, 20,000 sampled and 14,000 updates. Times are
+milliseconds. The last two columns are three alternating runs on an idle machine; the second is single
+runs of the intermediate commits on a loaded one.
+
+| Step | Gain of each change | Before | After |
+| --- | --- | --- | --- |
+| Parse the genesis file | Codec 536 to 532; direct unit list 119 | 401-499 | 75-101 |
+| Format it | Direct unit list 330 to 86 | 238-322 | 47-62 |
+| Build height 0 and restore it | Codec 237 to 122 | 155-185 | 64-77 |
+| Apply the updates | Codec 141 to 79 | 49-60 | 37-47 |
+| Close the round | Codec 84 to 64; kept sample and sort by key prefix 14 | 51-56 | 9-10 |
+| Open a round | None: it hashes 200,000 scores | 34-40 | 38-39 |
+| The same with a full replay window | Sweeping one of 16 shards 189 to 47 | | |
+| Restore with a full replay window | All changes 10,700 to 5,000 | | |
+
+Closing and opening were thus 0.1 to 0.2 s per process, and do not alone explain a publication time of
+3.7 s. The replay index of that size holds four million hashes in memory, which was left as it is.
