@@ -37,7 +37,7 @@ const (
 	maxBackoff = time.Second
 	// overloadPauseRatio and maxOverloadPause bound the random pause between the requests of a
 	// refused operation, as a fraction of the time for which it has waited and absolutely.
-	overloadPauseRatio = 8
+	overloadPauseRatio = 16
 	maxOverloadPause   = 8 * time.Second
 	// maxWaitBackoff bounds the pauses of WaitForRound during an outage.
 	maxWaitBackoff = time.Minute

@@ -36,6 +36,10 @@ const (
 	minPacedDownloadSize = 256 << 10
 	// downloadQueueTimeout limits the wait for a slot, which is below a client's stall timeout.
 	downloadQueueTimeout = 3 * time.Second
+	// A sampled unit waits for minQueueTimeout plus queueTimeoutPerWaiter. Near the end of a round,
+	// few units wait and another depot may be idle; earlier, moving them all would waste handshakes.
+	minQueueTimeout       = 500 * time.Millisecond
+	queueTimeoutPerWaiter = 8 * time.Millisecond
 	// modelWaitTimeout limits the wait for a model file that this store is about to have.
 	modelWaitTimeout = time.Second
 	// maxTransfersPerDepot limits the share of the link that one depot takes with requests
@@ -92,7 +96,7 @@ type DownloadQueue struct {
 	waiters [PriorityAudit + 1]list.List
 }
 
-// Acquire waits for a slot. The caller calls release when its download has ended. After
+// Acquire waits for a slot. The caller calls release when its download has ended. After at most
 // downloadQueueTimeout it fails with protocol.CodeOverloaded, which sends the client to another
 // depot. If the store was never busy meanwhile, the slots are held by slow readers or a flood,
 // and a download of the open round starts without one.
@@ -101,12 +105,16 @@ func (q *DownloadQueue) Acquire(ctx context.Context, priority DownloadPriority) 
 	q.mutex.Lock()
 	waiter := q.waiters[priority].PushBack(granted)
 	q.grantSlots()
+	timeout := downloadQueueTimeout
+	if priority == PriorityOpenRound {
+		timeout = min(timeout, minQueueTimeout+time.Duration(q.waiters[priority].Len())*queueTimeoutPerWaiter)
+	}
 	q.mutex.Unlock()
 
 	select {
 	case <-granted:
 	case <-ctx.Done():
-	case <-time.After(downloadQueueTimeout):
+	case <-time.After(timeout):
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -119,7 +127,7 @@ func (q *DownloadQueue) Acquire(ctx context.Context, priority DownloadPriority) 
 	if ctx.Err() != nil || priority == PriorityOpenRound && time.Since(q.busyTime) >= downloadQueueTimeout {
 		return func() {}, ctx.Err()
 	}
-	return nil, protocol.Errorf(protocol.CodeOverloaded, "no download slot became free within %s", downloadQueueTimeout)
+	return nil, protocol.Errorf(protocol.CodeOverloaded, "no download slot became free within %s", timeout)
 }
 
 // leaseSlot returns the function that releases a granted slot. The slot is also released when
