@@ -86,11 +86,10 @@ type DownloadQueue struct {
 	// GetLinkCapacity, unless nil, returns the rate of that link in bytes per second.
 	GetLinkCapacity func() float64
 
-	mutex       sync.Mutex
-	activeCount int
+	mutex sync.Mutex
 	// busyTime is the last time at which an upload was seen waiting or the link congested.
 	busyTime time.Time
-	// activeCounts divides activeCount by priority.
+	// activeCounts holds the occupied slots of each priority.
 	activeCounts [PriorityAudit + 1]int
 	// waiters holds channels, each of which is closed when it gets a slot.
 	waiters [PriorityAudit + 1]list.List
@@ -140,7 +139,6 @@ func (q *DownloadQueue) leaseSlot(priority DownloadPriority) (release func()) {
 		}
 		q.mutex.Lock()
 		defer q.mutex.Unlock()
-		q.activeCount--
 		q.activeCounts[priority]--
 		q.grantSlots()
 	}
@@ -182,16 +180,17 @@ func (q *DownloadQueue) countSlots() int {
 	return int(slotCount * (1 - pressure/2))
 }
 
-// grantSlots requires the mutex.
+// grantSlots requires the mutex. Less urgent downloads do not count against a priority, because
+// the pacer already makes them yield.
 func (q *DownloadQueue) grantSlots() {
-	slotCount := q.countSlots()
+	freeCount := q.countSlots()
 	for priority := range q.waiters {
 		waiters := &q.waiters[priority]
-		for waiters.Len() > 0 && (q.activeCount < slotCount || q.activeCounts[priority] < reservedSlotCount) {
-			q.activeCount++
+		for waiters.Len() > 0 && q.activeCounts[priority] < max(freeCount, reservedSlotCount) {
 			q.activeCounts[priority]++
 			close(waiters.Remove(waiters.Front()).(chan struct{}))
 		}
+		freeCount -= q.activeCounts[priority]
 	}
 }
 

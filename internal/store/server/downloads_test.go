@@ -14,8 +14,8 @@ import (
 )
 
 func occupyDownloadSlots(t *testing.T, queue *DownloadQueue) (releases []func()) {
-	for index := range downloadSlotCount {
-		release, err := queue.Acquire(t.Context(), DownloadPriority(index)%(PriorityAudit+1))
+	for index := range downloadSlotCount + int(PriorityAudit) {
+		release, err := queue.Acquire(t.Context(), max(PriorityAudit-DownloadPriority(index), PriorityOpenRound))
 		testutil.RequireNoError(t, err)
 		releases = append(releases, release)
 	}
@@ -81,8 +81,8 @@ func TestSlowDownloadsDelayTheOpenRoundByABoundedTime(t *testing.T) {
 		time.Sleep(2 * downloadSlotLease)
 		queue.mutex.Lock()
 		defer queue.mutex.Unlock()
-		if queue.activeCount != 0 {
-			t.Fatalf("%d slots are occupied after their leases", queue.activeCount)
+		if queue.activeCounts != [PriorityAudit + 1]int{} {
+			t.Fatalf("%d slots are occupied after their leases", queue.activeCounts)
 		}
 	})
 }
