@@ -13,32 +13,46 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-func occupyDownloadSlots(t *testing.T, queue *DownloadQueue) (releases []func()) {
-	for index := range downloadSlotCount + int(PriorityAudit) {
-		release, err := queue.Acquire(t.Context(), max(PriorityAudit-DownloadPriority(index), PriorityOpenRound))
+func occupyDownloadSlots(t *testing.T, queue *DownloadQueue, priority DownloadPriority, count int) (releases []func()) {
+	startTime := time.Now()
+	for range count {
+		release, err := queue.Acquire(t.Context(), priority)
 		testutil.RequireNoError(t, err)
 		releases = append(releases, release)
 	}
+	if delay := time.Since(startTime); delay != 0 {
+		t.Fatalf("%d downloads of priority %d waited for %s of virtual time", count, priority, delay)
+	}
 	return releases
+}
+
+func TestAuditsDoNotOccupyTheSlotsOfTheRound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var queue DownloadQueue
+		occupyDownloadSlots(t, &queue, PriorityAudit, downloadSlotCount)
+		occupyDownloadSlots(t, &queue, PriorityOpenRound, downloadSlotCount)
+	})
 }
 
 func TestDownloadsStartByPriorityThenArrival(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var queue DownloadQueue
-		releases := occupyDownloadSlots(t, &queue)
+		releases := occupyDownloadSlots(t, &queue, PriorityOpenRound, downloadSlotCount)
+		occupyDownloadSlots(t, &queue, PriorityAudit, reservedSlotCount)
+		occupyDownloadSlots(t, &queue, PriorityCurrentModel, reservedSlotCount)
 		var actual []int
-		var downloads sync.WaitGroup
 		for index, priority := range []DownloadPriority{PriorityAudit, PriorityOpenRound, PriorityCurrentModel, PriorityOpenRound} {
-			downloads.Go(func() {
-				if release, err := queue.Acquire(t.Context(), priority); err == nil {
+			go func() {
+				if _, err := queue.Acquire(t.Context(), priority); err == nil {
 					actual = append(actual, index)
-					release()
 				}
-			})
+			}()
 			synctest.Wait()
 		}
-		releases[0]()
-		downloads.Wait()
+		for _, release := range releases {
+			release()
+			synctest.Wait()
+		}
 		if expected := []int{1, 3, 2, 0}; !slices.Equal(actual, expected) {
 			t.Fatalf("downloads started in the order %v, expected %v", actual, expected)
 		}
