@@ -54,10 +54,12 @@ const (
 	streamCheckInterval = 50 * time.Millisecond
 	// streamTimeout ends a stream that no transfer has adopted.
 	streamTimeout = 900 * time.Millisecond
-	// No stream starts for streamIdleDelay after a backlog, or after more transfers than the
-	// transfer limit divided by streamDivisor.
-	streamIdleDelay = 3 * time.Second
-	streamDivisor   = 2
+	// No stream starts for streamIdleDelay after a backlog, or after more than maxIdleTransfers
+	// concurrent transfers.
+	streamIdleDelay  = 3 * time.Second
+	maxIdleTransfers = 12
+	// maxStreams does not follow the transfer limit, which is low until the link has been saturated.
+	maxStreams = 24
 )
 
 // Limits on waiting for a peer.

@@ -166,7 +166,7 @@ func (r *Replicator) updateScheduler(change func(now time.Time)) int {
 	if r.scheduler.backlog < previousBacklog {
 		signalChannel(r.backlogReduced)
 	}
-	if s := r.scheduler; s.backlog > 0 || s.transferCount > s.transferLimit/streamDivisor {
+	if s := r.scheduler; s.backlog > 0 || s.transferCount > maxIdleTransfers {
 		r.busyTime = now
 	}
 	return len(r.scheduler.jobs)

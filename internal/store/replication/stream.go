@@ -82,7 +82,7 @@ func (r *Replicator) StreamUpload(ctx context.Context, envelope *protocol.Signed
 func (r *Replicator) startStreams(expected *job, intake *Intake) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	isBusy := time.Since(r.busyTime) < streamIdleDelay || r.streamCount >= r.scheduler.transferLimit
+	isBusy := time.Since(r.busyTime) < streamIdleDelay || r.streamCount >= maxStreams
 	if isBusy || r.isStopped || r.round == expected.round && r.startedUnits[expected.envelope.Envelope.Unit] {
 		return
 	}
