@@ -39,7 +39,7 @@ func runHedged[T any](ctx context.Context, hedgeTimer <-chan time.Time, attempts
 		}
 		select {
 		case <-hedgeTimer:
-			concurrency = protocol.WeakQuorum
+			concurrency, hedgeTimer = protocol.WeakQuorum, nil // A closed channel stays ready.
 		case result := <-results:
 			if result.err == nil {
 				return result.value, nil
