@@ -139,6 +139,9 @@ func (m *Mirror) GetNetwork() *protocol.Network { return m.options.Network }
 // GetDB returns the database, for reading.
 func (m *Mirror) GetDB() *ledgerdb.DB { return m.options.DB }
 
+// GetLocalTime returns the time of the store's clock, on which no result may depend.
+func (m *Mirror) GetLocalTime() time.Time { return m.options.Now() }
+
 // Status describes the progress of a mirror.
 type Status struct {
 	// IsCatchingUp is true unless the last block is recent, or all feeds have recently

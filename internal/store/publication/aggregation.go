@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -17,10 +18,12 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// aggregation is the work of this store between the cutoff of a round and its summary.
+// aggregation is the work of this store on one manifest: the committed one, between the cutoff
+// of a round and its summary, or a speculative one before the cutoff.
 type aggregation struct {
 	*Publisher
 	snapshot     *chain.Snapshot
+	manifest     *protocol.Manifest
 	manifestHash protocol.Hash
 	schema       *protocol.Schema
 	self         peers.Peer
@@ -31,8 +34,12 @@ type aggregation struct {
 	includedCount int
 	// temporarySums bounds the memory of the sums that are being assembled.
 	temporarySums *semaphore.Weighted
-	// finished is closed when the round has ended.
-	finished           chan struct{}
+	// result is nil until the model has been computed.
+	result atomic.Pointer[aggregationResult]
+	// finished is closed when the round has ended or another manifest has replaced this one.
+	finished chan struct{}
+	// computationEnded is closed when the model is on disk, or will not be computed.
+	computationEnded   chan struct{}
 	attestationChanges notify.Signal
 
 	mutex sync.Mutex
@@ -41,14 +48,19 @@ type aggregation struct {
 	encodedSums  map[protocol.DepotSet][]byte
 }
 
-func newAggregation(publisher *Publisher, snapshot *chain.Snapshot, accumulator *accumulator) *aggregation {
+type aggregationResult struct {
+	total *completeSum
+	files *aggregate.Files
+}
+
+func newAggregation(accumulator *accumulator, snapshot *chain.Snapshot, manifest *protocol.Manifest, manifestHash protocol.Hash) *aggregation {
 	a := &aggregation{
-		Publisher: publisher, self: accumulator.self, snapshot: snapshot, manifestHash: snapshot.State.Round.Manifest,
+		Publisher: accumulator.publisher, self: accumulator.self, snapshot: snapshot, manifest: manifest, manifestHash: manifestHash,
 		schema: &snapshot.Config.Schema, accumulator: accumulator, sets: map[protocol.DepotSet]*holderSet{},
 		temporarySums: semaphore.NewWeighted(maxTemporarySums),
-		finished:      make(chan struct{}), encodedSums: map[protocol.DepotSet][]byte{},
+		finished:      make(chan struct{}), computationEnded: make(chan struct{}), encodedSums: map[protocol.DepotSet][]byte{},
 	}
-	for _, update := range snapshot.Manifest.ListIncludedUpdates() {
+	for _, update := range manifest.ListIncludedUpdates() {
 		set := a.sets[update.Holders]
 		if set == nil {
 			set = &holderSet{holders: update.Holders, requested: make(chan struct{}, 1), resolved: make(chan struct{})}
@@ -63,8 +75,9 @@ func newAggregation(publisher *Publisher, snapshot *chain.Snapshot, accumulator 
 
 func (a *aggregation) listHolderSets() []protocol.DepotSet { return slices.Sorted(maps.Keys(a.sets)) }
 
-// run computes and attests the model, and serves the other stores until ctx ends.
-func (a *aggregation) run(ctx context.Context) {
+// run computes and attests the model, and serves the other stores until ctx ends. If three
+// depots have attested the total by then, it finishes the model unless totalContext ends.
+func (a *aggregation) run(ctx, totalContext context.Context) {
 	var tasks sync.WaitGroup
 	// A change of addresses takes effect at once, and may be what lets this round finish.
 	tasks.Go(func() { restartOnChange(ctx, a.config.Mirror, getRosterHash, a.receiveAllAttestations) })
@@ -72,44 +85,46 @@ func (a *aggregation) run(ctx context.Context) {
 		tasks.Go(func() { a.resolveOnRequest(ctx, set) })
 	}
 	tasks.Go(func() { a.submitCertificate(ctx) })
-	_ = a.retryUntilSuccess(ctx, "compute model", func() error { return a.publishModel(ctx) }) // Fails only with ctx.
+	tasks.Go(func() {
+		defer close(a.computationEnded)
+		_ = a.retryUntilSuccess(ctx, "compute model", func() error { return a.publishModel(ctx, totalContext) }) // Fails only with ctx.
+	})
 	<-ctx.Done()
 	close(a.finished)
+	a.tally.closeBallots()
 	tasks.Wait()
 	for depotIndex := range a.tally.findDissenters().All() {
 		a.recordMisbehavior(depotIndex, "attestation contradicts three other depots")
 	}
 }
 
-func (a *aggregation) publishModel(ctx context.Context) error {
+func (a *aggregation) publishModel(ctx, totalContext context.Context) error {
 	startTime := time.Now()
-	var base *aggregate.Files
-	var total *aggregate.Sum
-	inputs, inputContext := errgroup.WithContext(ctx)
-	inputs.Go(func() (err error) {
-		base, err = a.loadBaseModel(inputContext, a.snapshot.Manifest.BaseModel)
-		return err
-	})
-	inputs.Go(func() (err error) {
-		total, err = runHedged(inputContext, time.After(0), a.computeTotal, a.downloadTotal)
-		return err
-	})
-	if err := inputs.Wait(); err != nil {
-		return err
+	var sumDuration time.Duration
+	if reused := a.result.Load(); reused != nil {
+		// The total may have been downloaded, and other depots may still need its parts.
+		if err := a.requestSums(a.assignHolderSets()[a.self]); err != nil {
+			return err
+		}
+		a.attestSum(TotalHolders, reused.total)
+	} else {
+		base, total, err := a.loadInputs(ctx, totalContext)
+		if err != nil {
+			return err
+		}
+		sumDuration = time.Since(startTime)
+		if err := a.computeResult(base, total); err != nil {
+			return err
+		}
 	}
-	sumDuration := time.Since(startTime)
-
-	var background sync.WaitGroup
-	defer background.Wait()
-	background.Go(func() { a.attestSum(TotalHolders, total.Encode()) })
-	files, err := aggregate.ComputeNextModel(a.snapshot.Config, base, total, a.includedCount)
-	if err != nil {
-		return err
+	if a.isSpeculative() {
+		a.metrics.speculativeModels.Inc()
+		return nil
 	}
+	files, round := a.result.Load().files, a.manifest.Round
 	if err := a.retryUntilSuccess(ctx, "write model", func() error { return a.putModel(files) }); err != nil {
 		return err
 	}
-	round := a.snapshot.Manifest.Round
 	a.publishAttestation(&Attestation{Model: &protocol.ModelStatement{Round: round, Manifest: a.manifestHash, Model: files.Hashes}})
 	a.metrics.attestationSeconds.Observe(time.Since(startTime).Seconds())
 	a.config.Logger.Info("attested model", "round", round, "model", files.Hashes.Model, "included_count", a.includedCount,
@@ -117,13 +132,50 @@ func (a *aggregation) publishModel(ctx context.Context) error {
 	return nil
 }
 
-// computeTotal divides the holder sets among the live stores of this depot.
-func (a *aggregation) computeTotal(ctx context.Context) (*aggregate.Sum, error) {
+// loadInputs returns the inputs of the optimizer.
+func (a *aggregation) loadInputs(ctx, totalContext context.Context) (base *aggregate.Files, total *aggregate.Sum, err error) {
+	inputs, totalContext := errgroup.WithContext(totalContext)
+	inputs.Go(func() (err error) {
+		base, err = a.loadBaseModel(ctx, a.manifest.BaseModel)
+		return err
+	})
+	inputs.Go(func() (err error) {
+		total, err = runHedged(totalContext, time.After(0), a.computeTotal, a.downloadTotal)
+		return err
+	})
+	err = inputs.Wait()
+	return base, total, err
+}
+
+// computeResult attests total while it applies the optimizer, and sets a.result.
+func (a *aggregation) computeResult(base *aggregate.Files, total *aggregate.Sum) (err error) {
+	var result aggregationResult
+	var background sync.WaitGroup
+	background.Go(func() {
+		result.total = newCompleteSum(total)
+		a.attestSum(TotalHolders, result.total)
+	})
+	result.files, err = aggregate.ComputeNextModel(a.snapshot.Config, base, total, a.includedCount)
+	background.Wait()
+	if err == nil {
+		a.result.Store(&result)
+	}
+	return err
+}
+
+// assignHolderSets divides the holder sets among the live stores of this depot.
+func (a *aggregation) assignHolderSets() map[peers.Peer][]protocol.DepotSet {
 	setsByStore := map[peers.Peer][]protocol.DepotSet{}
 	for _, holders := range a.listHolderSets() {
-		store := a.config.Peers.RankStores(a.self.DepotIndex, a.snapshot.Manifest.Round, protocol.PublicKey{byte(holders)})[0]
+		store := a.config.Peers.RankStores(a.self.DepotIndex, a.manifest.Round, protocol.PublicKey{byte(holders)})[0]
 		setsByStore[store] = append(setsByStore[store], holders)
 	}
+	return setsByStore
+}
+
+// computeTotal adds the subtotals of this depot's stores.
+func (a *aggregation) computeTotal(ctx context.Context) (*aggregate.Sum, error) {
+	setsByStore := a.assignHolderSets()
 	if len(setsByStore[a.self]) == len(a.sets) {
 		return a.computeSubtotal(ctx, setsByStore[a.self])
 	}

@@ -15,15 +15,25 @@ import (
 // Stores pull attestations from each other. A store that restarts or lags therefore gets
 // all of them again, and no store buffers messages about a round that it has not reached.
 
-// attestSum offers and attests encoded, which must be the complete sum of holders.
-func (a *aggregation) attestSum(holders protocol.DepotSet, encoded []byte) {
+// retainedTotal is the total of a committed manifest. It outlives its aggregation, so that
+// lagging stores can finish after the summary.
+type retainedTotal struct {
+	manifestHash protocol.Hash
+	encoded      []byte
+}
+
+// attestSum offers and attests sum, which must be that of holders.
+func (a *aggregation) attestSum(holders protocol.DepotSet, sum *completeSum) {
+	if holders == TotalHolders && !a.isSpeculative() {
+		a.lastTotal.Store(&retainedTotal{manifestHash: a.manifestHash, encoded: sum.encoded})
+	}
 	a.mutex.Lock()
 	_, isAttested := a.encodedSums[holders]
-	a.encodedSums[holders] = encoded
+	a.encodedSums[holders] = sum.encoded
 	a.mutex.Unlock()
 	if !isAttested {
 		a.publishAttestation(&Attestation{Sum: &SumStatement{
-			Manifest: a.manifestHash, Holders: holders, Hash: protocol.HashBytes(encoded), Size: uint32(len(encoded)),
+			Manifest: a.manifestHash, Holders: holders, Hash: sum.hash, Size: uint32(len(sum.encoded)),
 		}})
 	}
 }
@@ -114,6 +124,9 @@ func (p *Publisher) StreamAttestations(ctx context.Context, manifest protocol.Ha
 
 // GetEncodedSum returns the body of PatternSum.
 func (p *Publisher) GetEncodedSum(manifest protocol.Hash, holders protocol.DepotSet) ([]byte, error) {
+	if total := p.lastTotal.Load(); total != nil && total.manifestHash == manifest && holders == TotalHolders {
+		return total.encoded, nil
+	}
 	if current := p.currentAggregation.Load(); current != nil && current.manifestHash == manifest {
 		current.mutex.Lock()
 		defer current.mutex.Unlock()

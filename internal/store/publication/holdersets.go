@@ -25,23 +25,37 @@ type holderSet struct {
 }
 
 // completeSum is the read-only sum of all updates of one or more holder sets, in at least one
-// of two forms. The result of a holderSet always has the encoded form.
+// of two forms. The result of a holderSet always has the encoded form and its hash.
 type completeSum struct {
 	encoded []byte
+	hash    protocol.Hash
 	decoded *aggregate.Sum
 }
 
-// computeSubtotal returns the sum of holderSets, each of which is resolved only once.
-func (a *aggregation) computeSubtotal(ctx context.Context, holderSets []protocol.DepotSet) (*aggregate.Sum, error) {
+func newCompleteSum(sum *aggregate.Sum) *completeSum {
+	encoded := sum.Encode()
+	return &completeSum{encoded: encoded, hash: protocol.HashBytes(encoded)}
+}
+
+// requestSums starts to resolve holderSets, each of which is resolved only once.
+func (a *aggregation) requestSums(holderSets []protocol.DepotSet) error {
 	for _, holders := range holderSets {
 		set := a.sets[holders]
 		if set == nil {
-			return nil, protocol.Errorf(protocol.CodeNotFound, "manifest %s has no holder set %07b", a.manifestHash, holders)
+			return protocol.Errorf(protocol.CodeNotFound, "manifest %s has no holder set %07b", a.manifestHash, holders)
 		}
 		select {
 		case set.requested <- struct{}{}:
 		default:
 		}
+	}
+	return nil
+}
+
+// computeSubtotal returns the sum of holderSets.
+func (a *aggregation) computeSubtotal(ctx context.Context, holderSets []protocol.DepotSet) (*aggregate.Sum, error) {
+	if err := a.requestSums(holderSets); err != nil {
+		return nil, err
 	}
 	subtotal := a.newSharedSum()
 	group, ctx := errgroup.WithContext(ctx)
@@ -51,7 +65,7 @@ func (a *aggregation) computeSubtotal(ctx context.Context, holderSets []protocol
 			select {
 			case <-set.resolved:
 			case <-a.finished:
-				return protocol.Errorf(protocol.CodeRoundClosed, "round of manifest %s has ended", a.manifestHash)
+				return errAggregationFinished
 			case <-ctx.Done():
 				return ctx.Err()
 			}
@@ -62,6 +76,10 @@ func (a *aggregation) computeSubtotal(ctx context.Context, holderSets []protocol
 }
 
 func (a *aggregation) resolveOnRequest(ctx context.Context, set *holderSet) {
+	if set.result != nil { // It was reused.
+		a.attestSum(set.holders, set.result)
+		return
+	}
 	if notify.WaitForChannel(ctx, set.requested) != nil {
 		return
 	}
@@ -70,7 +88,7 @@ func (a *aggregation) resolveOnRequest(ctx context.Context, set *holderSet) {
 		return err
 	}) == nil {
 		close(set.resolved)
-		a.attestSum(set.holders, set.result.encoded)
+		a.attestSum(set.holders, set.result)
 	}
 }
 
@@ -82,7 +100,7 @@ func (a *aggregation) resolveSum(ctx context.Context, set *holderSet) (*complete
 		signed, err := waitForQuorum(quorumContext, a.tally, a.tally.sums[set.holders])
 		cancel()
 		if err == nil && int64(signed.statement.Size) < int64(len(set.updates))*int64(a.schema.GetBlobSize()) {
-			if result, err := a.downloadSum(ctx, signed); err == nil {
+			if result, err := a.downloadSum(ctx, set.holders); err == nil {
 				return result, nil
 			}
 		}
@@ -100,35 +118,39 @@ func (a *aggregation) getSignatureTimeout(holders protocol.DepotSet) time.Durati
 	return signatureTimeout
 }
 
-func (a *aggregation) downloadSum(ctx context.Context, signed *quorum[SumStatement]) (*completeSum, error) {
+func (a *aggregation) downloadSum(ctx context.Context, holders protocol.DepotSet) (*completeSum, error) {
+	signed, sourceIndex, err := a.tally.acquireSource(ctx, holders, a.config.Peers.GetLiveDepots().Remove(a.self.DepotIndex))
+	if err != nil {
+		return nil, err
+	}
+	defer a.tally.releaseSource(sourceIndex)
 	statement := &signed.statement
 	if limit := aggregate.GetMaxEncodedSumSize(a.schema); int64(statement.Size) > int64(limit) {
 		return nil, protocol.Errorf(protocol.CodeTooLarge, "attested sum has %d bytes, limit is %d", statement.Size, limit)
 	}
 	file := remoteFile{path: formatSumPath(a.manifestHash, "sums", statement.Holders), hash: statement.Hash, size: int(statement.Size)}
-	encoded, err := a.downloadFile(ctx, file, signed.stores, protocol.AllDepots)
+	encoded, err := a.downloadFile(ctx, file, signed.stores, protocol.DepotSet(0).Add(sourceIndex).Add(a.self.DepotIndex))
 	if err != nil {
 		return nil, err
 	}
 	a.metrics.sums.WithLabelValues("downloaded").Inc()
-	return &completeSum{encoded: encoded}, nil
+	return &completeSum{encoded: encoded, hash: statement.Hash}, nil
 }
 
 // downloadSumIfLagging downloads a sum if ctx is still active computationGracePeriod after
-// three depots have attested it.
+// three depots have attested it, or when the aggregation finishes.
 func (a *aggregation) downloadSumIfLagging(ctx context.Context, holders protocol.DepotSet) (result *completeSum, err error) {
-	ballot := a.tally.sums[holders]
-	if _, err := waitForQuorum(ctx, a.tally, ballot); err != nil {
+	if _, err := waitForQuorum(ctx, a.tally, a.tally.sums[holders]); err != nil {
 		return nil, err
 	}
-	if err := notify.WaitForDuration(ctx, computationGracePeriod); err != nil {
-		return nil, err
+	select {
+	case <-time.After(computationGracePeriod):
+	case <-a.finished:
+	case <-ctx.Done():
+		return nil, ctx.Err()
 	}
-	err = a.retryUntilSuccess(ctx, "download sum", func() error {
-		signed, err := waitForQuorum(ctx, a.tally, ballot) // Includes the signers since the last attempt.
-		if err == nil {
-			result, err = a.downloadSum(ctx, signed)
-		}
+	err = a.retryUntilSuccess(ctx, "download sum", func() (err error) {
+		result, err = a.downloadSum(ctx, holders)
 		return err
 	})
 	return result, err
@@ -141,22 +163,33 @@ func (a *aggregation) assembleSum(ctx context.Context, set *holderSet) (*complet
 	isHolder := set.holders.Contains(a.self.DepotIndex)
 	if isHolder {
 		var err error
-		if local, err = a.accumulator.waitForSum(ctx, set.holders); err != nil {
+		if local, err = a.waitForRunningSum(ctx, set.holders); err != nil {
 			return nil, err
 		}
 	}
-	counts := newUpdateCounts(set.updates)
-	if local != nil && !counts.addMembers(local.members) {
-		return nil, errors.New("running sum holds an update that the manifest does not include")
+	counts, members := newUpdateCounts(set.updates), local.listMembers()
+	if !counts.addMembers(members) {
+		return nil, errRunningSumAhead
 	}
-	if local != nil && len(counts.listMissing()) == 0 {
-		a.metrics.sums.WithLabelValues("running").Inc()
-		return &completeSum{encoded: local.sum.Encode(), decoded: local.sum}, nil
+	if len(counts.listMissing()) == 0 {
+		var result *completeSum
+		err := local.readSum(len(members), func(sum *aggregate.Sum) error {
+			if result = newCompleteSum(sum); !a.isSpeculative() {
+				result.decoded = sum // It is immutable after the cutoff.
+			}
+			a.metrics.sums.WithLabelValues("running").Inc()
+			return nil
+		})
+		return result, err
 	}
 
 	var parts []siblingSum
 	if isHolder {
-		parts = a.fetchRunningSums(ctx, set.holders)
+		parts = slices.DeleteFunc(a.fetchRunningSums(ctx, set.holders), func(part siblingSum) bool { return !counts.addMembers(part.members) })
+	}
+	if a.isSpeculative() && len(counts.listMissing()) > maxSpeculativeBlobs {
+		<-ctx.Done() // The sum is downloaded, or assembled after the cutoff.
+		return nil, ctx.Err()
 	}
 	if err := a.temporarySums.Acquire(ctx, 1); err != nil {
 		return nil, err
@@ -165,24 +198,26 @@ func (a *aggregation) assembleSum(ctx context.Context, set *holderSet) (*complet
 	combined := aggregate.NewSum(a.schema)
 	var errs []error
 	if local != nil {
-		errs = append(errs, combined.Merge(local.sum))
+		errs = append(errs, local.readSum(len(members), combined.Merge))
 	}
 	for _, part := range parts {
-		if counts.addMembers(part.members) {
-			errs = append(errs, combined.MergeEncoded(part.encoded))
-		}
+		errs = append(errs, combined.MergeEncoded(part.encoded))
 	}
 	if err := errors.Join(append(errs, a.correctSum(ctx, combined, counts))...); err != nil {
 		return nil, err
 	}
 	a.metrics.sums.WithLabelValues("assembled").Inc()
-	return &completeSum{encoded: combined.Encode()}, nil
+	return newCompleteSum(combined), nil
+}
+
+func (a *aggregation) waitForRunningSum(ctx context.Context, holders protocol.DepotSet) (*runningSum, error) {
+	return a.accumulator.waitForSum(ctx, holders, len(a.manifest.Updates))
 }
 
 // correctSum adds the missing updates, and subtracts those that a failover left on several
 // stores of this depot.
 func (a *aggregation) correctSum(ctx context.Context, sum *aggregate.Sum, counts *updateCounts) error {
-	round := a.snapshot.Manifest.Round
+	round := a.manifest.Round
 	if repeated := counts.listRepeated(); len(repeated) > 0 {
 		surplus := aggregate.NewSum(a.schema)
 		if err := a.addBlobs(ctx, surplus, a.schema, round, repeated); err != nil {

@@ -32,9 +32,25 @@ const (
 	// minRetryDelay doubles up to maxRetryDelay between the attempts of a failing operation.
 	minRetryDelay = 25 * time.Millisecond
 	maxRetryDelay = time.Second
+	// lateTotalTimeout limits the download of a total after its round has ended. The model's
+	// files are fetched after it.
+	lateTotalTimeout = 5 * time.Second
 	// recomputationDelay is the time for which no depot serves the current model before this
 	// store recomputes it from blobs.
 	recomputationDelay = 2 * time.Second
+)
+
+// Limits on speculative aggregation.
+const (
+	// maxSpeculationWindow is the time before the deadline from which stores speculate. It covers
+	// an exchange of sums at 50 Mbit/s. The window is at most the last third of a round.
+	maxSpeculationWindow     = 10 * time.Second
+	speculationWindowDivisor = 3
+	// speculationIdleDelay is the time without a committed update after which a speculation
+	// starts, so that it does not compete with a backlog of uploads.
+	speculationIdleDelay = 500 * time.Millisecond
+	// maxSpeculativeBlobs limits the missing blobs that a speculation fetches for one sum.
+	maxSpeculativeBlobs = 2
 )
 
 // Limits on memory and concurrency. A sum takes 6 bytes per parameter and a blob 1.

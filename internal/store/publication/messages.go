@@ -17,7 +17,7 @@ const DomainSum protocol.Domain = "sum"
 const TotalHolders protocol.DepotSet = 0
 
 // Patterns of the peer paths, for http.ServeMux. The wildcard manifest is the hash of a
-// manifest, and holders is one byte per holder set, in hexadecimal.
+// committed or speculative manifest, and holders is one byte per holder set, in hexadecimal.
 const (
 	// PatternAttestations streams frames that each hold one Attestation of the store.
 	PatternAttestations = aggregationPrefix + "{manifest}/attestations"
@@ -112,6 +112,8 @@ func encodeRunningSum(running *runningSum) []byte {
 	if running == nil {
 		return protocol.AppendFrame(nil, protocol.Encode([]protocol.PublicKey{}))
 	}
+	running.mutex.Lock()
+	defer running.mutex.Unlock()
 	return append(protocol.AppendFrame(nil, protocol.Encode(running.members)), running.sum.Encode()...)
 }
 

@@ -12,6 +12,7 @@ import (
 type metrics struct {
 	attestationSeconds prometheus.Histogram
 	accumulatedBlobs   prometheus.Counter
+	speculativeModels  prometheus.Counter
 	downloadedBytes    prometheus.Counter
 	sums               *prometheus.CounterVec
 	misbehavior        *prometheus.CounterVec
@@ -28,6 +29,10 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		accumulatedBlobs: factory.NewCounter(prometheus.CounterOpts{
 			Name: "fedledger_publication_accumulated_blobs_total",
 			Help: "Local blobs added to running sums.",
+		}),
+		speculativeModels: factory.NewCounter(prometheus.CounterOpts{
+			Name: "fedledger_publication_speculative_models_total",
+			Help: "Models computed before a cutoff, from the updates committed until then.",
 		}),
 		downloadedBytes: factory.NewCounter(prometheus.CounterOpts{
 			Name: "fedledger_publication_downloaded_bytes_total",

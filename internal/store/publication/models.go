@@ -10,6 +10,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/aggregate"
 	"github.com/ciderlane/fedledger/internal/chain"
 	"github.com/ciderlane/fedledger/internal/ledgerdb"
+	"github.com/ciderlane/fedledger/internal/notify"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -75,6 +76,10 @@ func (p *Publisher) keepBaseModel(ctx context.Context, snapshot *chain.Snapshot)
 	files := ListModelFiles(round.BaseModel, &snapshot.Config.Schema)
 	if staged := p.stagedModel.Load(); staged != nil && *staged == round.BaseModel {
 		p.stagedModel.CompareAndSwap(staged, nil)
+	}
+	if previous := p.currentAggregation.Load(); previous != nil && previous.manifest.Round < round.Number {
+		// It needs at most the total, which has a fifth of the size of the files.
+		_ = notify.WaitForChannel(ctx, previous.computationEnded) // Fails only with ctx.
 	}
 	signers := p.findModelSigners(round.OpenHeight)
 	for ctx.Err() == nil {

@@ -7,6 +7,9 @@
 // the optimizer, fsyncs the three model files and attests them. Every store that sees three
 // matching model attestations submits a certificate.
 //
+// Shortly before the deadline, whenever no update commits, stores do the same for a speculative
+// manifest, up to the model in memory. The cutoff then leaves only the work that changed.
+//
 // Only model files are written to disk. Every sum is checked against the manifest or against
 // three signatures, so a crash at any point leads to the same model.
 //
@@ -20,6 +23,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -59,6 +63,7 @@ type Publisher struct {
 
 	currentAggregation atomic.Pointer[aggregation]
 	aggregationChanges notify.Signal
+	lastTotal          atomic.Pointer[retainedTotal]
 	// storedRound is the result of GetStoredRound.
 	storedRound  atomic.Uint64
 	stagedModel  atomic.Pointer[protocol.ModelHashes]
@@ -81,7 +86,14 @@ func New(config Config) (*Publisher, error) {
 // Run follows the ledger until ctx ends, and then returns nil.
 func (p *Publisher) Run(ctx context.Context) error {
 	var tasks sync.WaitGroup
-	tasks.Go(func() { restartOnChange(ctx, p.config.Mirror, getRoundNumber, p.processRound) })
+	tasks.Go(func() {
+		restartOnChange(ctx, p.config.Mirror, getRoundNumber, func(roundContext context.Context, snapshot *chain.Snapshot) {
+			totalContext, cancel := context.WithCancel(ctx)
+			defer cancel()
+			context.AfterFunc(roundContext, func() { time.AfterFunc(lateTotalTimeout, cancel) })
+			p.processRound(roundContext, totalContext, snapshot)
+		})
+	})
 	tasks.Go(func() { restartOnChange(ctx, p.config.Mirror, getRoundNumber, p.keepBaseModel) })
 	tasks.Go(func() { restartOnChange(ctx, p.config.Mirror, getPendingModel, p.keepPendingModel) })
 	tasks.Wait()
@@ -106,29 +118,35 @@ func restartOnChange[K comparable](ctx context.Context, ledger *mirror.Mirror, g
 	}
 }
 
-// processRound works on the round of snapshot. ctx ends with that round.
-func (p *Publisher) processRound(ctx context.Context, snapshot *chain.Snapshot) {
+// processRound works on the round of snapshot. ctx ends with that round, and totalContext
+// lateTotalTimeout later.
+func (p *Publisher) processRound(ctx, totalContext context.Context, snapshot *chain.Snapshot) {
 	// Keys change only when a round opens. A new or retired store has no part in the round.
 	self, isMember := p.config.Peers.GetSelf()
 	if !isMember {
 		return
 	}
-	round := getRoundNumber(snapshot)
-	running := newAccumulator(p, self, round, &snapshot.Config.Schema)
+	running := newAccumulator(p, self, getRoundNumber(snapshot), &snapshot.Config.Schema)
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { running.run(ctx) })
-	cutoff, err := p.config.Mirror.WaitForSnapshot(ctx, func(next *chain.Snapshot) bool {
-		return next.Manifest != nil && getRoundNumber(next) == round
-	})
-	if err != nil {
+	cutoff, speculation := p.speculateUntilCutoff(ctx, running, &tasks)
+	if cutoff == nil {
 		return
 	}
-	current := newAggregation(p, cutoff, running)
+	current := newAggregation(running, cutoff, cutoff.Manifest, cutoff.State.Round.Manifest)
+	current.reuseResults(speculation)
+	p.startAggregation(ctx, totalContext, current, &tasks)
+}
+
+// startAggregation runs current as one of tasks, and directs the requests of peers to it.
+func (p *Publisher) startAggregation(ctx, totalContext context.Context, current *aggregation, tasks *sync.WaitGroup) {
 	p.currentAggregation.Store(current)
 	p.aggregationChanges.Broadcast()
-	current.run(ctx)
-	p.currentAggregation.CompareAndSwap(current, nil)
+	tasks.Go(func() {
+		current.run(ctx, totalContext)
+		p.currentAggregation.CompareAndSwap(current, nil)
+	})
 }
 
 // waitForAggregation waits briefly, because a peer may see the cutoff before this store.

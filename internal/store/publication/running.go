@@ -19,10 +19,31 @@ import (
 // runningSum is the sum of the local, verified blobs of one holder set. It may lack any
 // update of the set, so it is compared with the manifest before it is used.
 type runningSum struct {
-	// mutex guards the fields until the accumulator is complete; then they are immutable.
 	mutex   sync.Mutex
 	sum     *aggregate.Sum
 	members []protocol.PublicKey
+}
+
+var errRunningSumAhead = errors.New("running sum holds an update that the manifest does not include")
+
+// listMembers returns the units whose updates are in the sum. r may be nil.
+func (r *runningSum) listMembers() []protocol.PublicKey {
+	if r == nil {
+		return nil
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.members
+}
+
+// readSum passes the sum to read, unless it has grown beyond memberCount members.
+func (r *runningSum) readSum(memberCount int, read func(*aggregate.Sum) error) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(r.members) != memberCount {
+		return errRunningSumAhead
+	}
+	return read(r.sum)
 }
 
 // accumulator adds the included updates of one round to running sums as they commit. It
@@ -32,23 +53,21 @@ type accumulator struct {
 	self      peers.Peer
 	round     uint64
 	schema    *protocol.Schema
-	// complete is closed when every update up to the cutoff has been processed.
-	complete chan struct{}
+	progress  notify.Signal
 
 	mutex sync.Mutex
 	sums  map[protocol.DepotSet]*runningSum
+	// forwardedCount is the number of updates, in commit order, that were skipped or passed to
+	// the workers, and pendingCount the number that the workers have not finished.
+	forwardedCount, pendingCount int
 }
 
 func newAccumulator(publisher *Publisher, self peers.Peer, round uint64, schema *protocol.Schema) *accumulator {
-	return &accumulator{
-		publisher: publisher, self: self, round: round, schema: schema,
-		complete: make(chan struct{}), sums: map[protocol.DepotSet]*runningSum{},
-	}
+	return &accumulator{publisher: publisher, self: self, round: round, schema: schema, sums: map[protocol.DepotSet]*runningSum{}}
 }
 
 // run returns after the cutoff of the round, or when ctx ends.
 func (a *accumulator) run(ctx context.Context) {
-	defer close(a.complete)
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	certificates := make(chan *protocol.AvailabilityCertificate)
@@ -61,6 +80,7 @@ func (a *accumulator) run(ctx context.Context) {
 					blob = make([]byte, a.schema.GetBlobSize())
 				}
 				a.addUpdate(certificate, blob)
+				a.recordProgress(0, -1)
 			}
 		})
 	}
@@ -78,13 +98,24 @@ func (a *accumulator) forwardCertificates(ctx context.Context, certificates chan
 		for ; processedCount < len(view.Updates) && ctx.Err() == nil; processedCount++ {
 			update := &view.Updates[processedCount]
 			if update.Exclusion == nil && update.Certificate.Attestations.Signers.Contains(a.self.DepotIndex) {
+				a.recordProgress(1, 1)
 				certificates <- update.Certificate
+			} else {
+				a.recordProgress(1, 0)
 			}
 		}
 		if round.Phase != protocol.PhaseOpen || notify.WaitForChannel(ctx, changed) != nil {
 			return
 		}
 	}
+}
+
+func (a *accumulator) recordProgress(forwardedDelta, pendingDelta int) {
+	defer a.progress.Broadcast()
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.forwardedCount += forwardedDelta
+	a.pendingCount += pendingDelta
 }
 
 func (a *accumulator) addUpdate(certificate *protocol.AvailabilityCertificate, blob []byte) {
@@ -110,12 +141,16 @@ func (a *accumulator) getOrCreateSum(holders protocol.DepotSet) *runningSum {
 	return a.sums[holders]
 }
 
-// waitForSum returns the final running sum of holders, or nil if it has no member.
-func (a *accumulator) waitForSum(ctx context.Context, holders protocol.DepotSet) (*runningSum, error) {
-	if err := notify.WaitForChannel(ctx, a.complete); err != nil {
-		return nil, err
-	}
-	return a.sums[holders], nil
+// waitForSum returns the running sum of holders after the first updateCount updates of the
+// round have been processed, or nil if it has no member.
+func (a *accumulator) waitForSum(ctx context.Context, holders protocol.DepotSet, updateCount int) (running *runningSum, err error) {
+	err = a.progress.WaitUntil(ctx, func() bool {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		running = a.sums[holders]
+		return a.forwardedCount >= updateCount && a.pendingCount == 0
+	})
+	return running, err
 }
 
 // readLocalBlob reports whether it filled blob with the verified content of key.

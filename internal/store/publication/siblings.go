@@ -57,7 +57,7 @@ func (p *Publisher) GetRunningSum(ctx context.Context, manifest protocol.Hash, h
 	if err != nil {
 		return nil, err
 	}
-	running, err := current.accumulator.waitForSum(ctx, holders)
+	running, err := current.waitForRunningSum(ctx, holders)
 	if err != nil {
 		return nil, err
 	}

@@ -1,7 +1,9 @@
 package publication
 
 import (
+	"cmp"
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 
@@ -18,6 +20,9 @@ type tally struct {
 	mutex  sync.Mutex
 	sums   map[protocol.DepotSet]*ballot[SumStatement]
 	models ballot[protocol.ModelStatement]
+	// busySources holds the depots that acquireSource has reserved.
+	busySources protocol.DepotSet
+	isClosed    bool
 }
 
 // ballot holds the statements of the depots about one subject.
@@ -102,13 +107,55 @@ func (t *tally) findDissenters() protocol.DepotSet {
 	return dissenters
 }
 
+var errAggregationFinished = protocol.Errorf(protocol.CodeRoundClosed, "aggregation of the manifest has finished")
+
+// closeBallots ends the waits for quorums that have not been reached.
+func (t *tally) closeBallots() {
+	defer t.changes.Broadcast()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.isClosed = true
+}
+
 // waitForQuorum waits until ballot, which belongs to t, has a quorum.
 func waitForQuorum[S comparable](ctx context.Context, t *tally, ballot *ballot[S]) (result *quorum[S], err error) {
 	err = t.changes.WaitUntil(ctx, func() bool {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		result = ballot.findQuorum()
-		return result != nil
+		return result != nil || t.isClosed
 	})
+	if err == nil && result == nil {
+		return nil, errAggregationFinished
+	}
 	return result, err
+}
+
+// acquireSource waits for a quorum on the sum of holders with a signer that serves no other
+// download of this store, and reserves it. Downloads thereby spread over the depots, and fast
+// ones serve more. It chooses among preferredDepots if one of them has signed.
+func (t *tally) acquireSource(ctx context.Context, holders, preferredDepots protocol.DepotSet) (signed *quorum[SumStatement], depotIndex int, err error) {
+	err = t.changes.WaitUntil(ctx, func() bool {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		if signed = t.sums[holders].findQuorum(); signed == nil {
+			return false
+		}
+		signers := signed.signatures.Signers
+		candidates := slices.Collect((cmp.Or(signers&preferredDepots, signers) &^ t.busySources).All())
+		if len(candidates) == 0 {
+			return false
+		}
+		depotIndex = candidates[rand.IntN(len(candidates))]
+		t.busySources = t.busySources.Add(depotIndex)
+		return true
+	})
+	return signed, depotIndex, err
+}
+
+func (t *tally) releaseSource(depotIndex int) {
+	defer t.changes.Broadcast()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.busySources = t.busySources.Remove(depotIndex)
 }
