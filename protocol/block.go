@@ -61,9 +61,9 @@ func CheckUnion(typeName string, isSet ...bool) error {
 
 // Block is a header with its entries.
 type Block struct {
-	_       struct{} `cbor:",toarray"`
-	Header  Header   `json:"header"`
-	Entries []Entry  `json:"entries"`
+	_       struct{}    `cbor:",toarray"`
+	Header  Header      `json:"header"`
+	Entries List[Entry] `json:"entries"`
 }
 
 // VoteType is the consensus phase of a vote.

@@ -16,8 +16,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"reflect"
-	"sync"
 
 	"github.com/fxamacker/cbor/v2"
 )
@@ -26,11 +24,9 @@ import (
 const FormatVersion = 1
 
 var (
-	// encodingMode and decodingMode cover the types of kindLibrary.
-	encodingMode = newEncodingMode()
-	decodingMode = newDecodingMode()
-
-	encodingBuffers = sync.Pool{New: func() any { return new([]byte) }}
+	encodingMode         = newEncodingMode()
+	decodingMode         = newDecodingMode(MaxArrayLength)
+	registryDecodingMode = newDecodingMode(MaxUnitCount)
 )
 
 func newEncodingMode() cbor.EncMode {
@@ -43,10 +39,10 @@ func newEncodingMode() cbor.EncMode {
 	return mode
 }
 
-func newDecodingMode() cbor.DecMode {
+func newDecodingMode(maxArrayLength int) cbor.DecMode {
 	mode, err := cbor.DecOptions{
 		MaxNestedLevels:  MaxNestingDepth,
-		MaxArrayElements: MaxArrayLength,
+		MaxArrayElements: maxArrayLength,
 		MaxMapPairs:      MaxMapLength,
 		IndefLength:      cbor.IndefLengthForbidden,
 		TagsMd:           cbor.TagsForbidden,
@@ -59,41 +55,61 @@ func newDecodingMode() cbor.DecMode {
 
 // Encode returns the canonical encoding of value. It panics if the type of value
 // has no CBOR representation, which is a programming error.
-func Encode(value any) []byte { return visitEncoding(value, bytes.Clone) }
-
-// visitEncoding passes the encoding of value to visit, which must not retain it.
-func visitEncoding[Result any](value any, visit func([]byte) Result) Result {
-	buffer := encodingBuffers.Get().(*[]byte)
-	*buffer = appendEncoding((*buffer)[:0], value)
-	if cap(*buffer) <= maxPooledBufferSize {
-		defer encodingBuffers.Put(buffer)
+func Encode(value any) []byte {
+	data, err := encodingMode.Marshal(value)
+	if err != nil {
+		panic(fmt.Sprintf("encode %T: %v", value, err))
 	}
-	return visit(*buffer)
+	return data
 }
 
 // Decode parses data, which must be the canonical encoding of one T. Errors have
 // code CodeMalformed, or CodeUnsupportedVersion for a versioned format.
 func Decode[T any](data []byte) (*T, error) {
 	value := new(T)
-	input := decoder{data: data, maxArrayLength: MaxArrayLength}
+	mode := decodingMode
 	if _, isRegistry := any(value).(*UnitRegistry); isRegistry {
-		input.maxArrayLength = MaxUnitCount
+		mode = registryDecodingMode
 	}
 	if _, isVersioned := any(value).(versioned); isVersioned {
 		// A versioned format is an array of fewer than 24 fields that starts with its
 		// version, so the check does not depend on the layout of the other fields.
-		fields := decoder{data: data[min(1, len(data)):]}
-		if version, err := fields.readHead(cborUnsigned); err == nil && version != FormatVersion {
-			return nil, CheckVersion(fmt.Sprintf("%T", *value), version)
+		var version uint64
+		if len(data) > 1 {
+			if _, err := mode.UnmarshalFirst(data[1:], &version); err == nil && version != FormatVersion {
+				return nil, CheckVersion(fmt.Sprintf("%T", *value), version)
+			}
 		}
 	}
-	if err := input.readValue(getCodec(reflect.TypeFor[T]()), reflect.ValueOf(value).Elem()); err != nil {
+	if err := mode.Unmarshal(data, value); err != nil {
 		return nil, Errorf(CodeMalformed, "decode %T: %v", *value, err)
 	}
-	if !visitEncoding(value, func(encoded []byte) bool { return bytes.Equal(encoded, data) }) {
+	if !bytes.Equal(Encode(value), data) {
 		return nil, Errorf(CodeMalformed, "decode %T: encoding is not canonical", *value)
 	}
 	return value, nil
+}
+
+// List is an array whose elements contain arrays themselves. It is decoded one element at
+// a time, up to the first invalid one. The CBOR library instead continues after an error,
+// and would allocate a signature for every byte of a malformed block.
+type List[T any] []T
+
+// UnmarshalCBOR implements cbor.Unmarshaler.
+func (l *List[T]) UnmarshalCBOR(data []byte) error {
+	var elements []cbor.RawMessage
+	if err := decodingMode.Unmarshal(data, &elements); err != nil {
+		return err
+	}
+	*l = make(List[T], len(elements))
+	for index, encoded := range elements {
+		element, err := Decode[T](encoded)
+		if err != nil {
+			return fmt.Errorf("element %d: %w", index, err)
+		}
+		(*l)[index] = *element
+	}
+	return nil
 }
 
 // versioned marks the formats whose first field is FormatVersion.

@@ -43,14 +43,17 @@ func (g *Genesis) Validate() error {
 // computeHash returns HashValue(g) without holding the encoding of all units. Units is the
 // last field, so its elements follow the rest of the encoding.
 func (g *Genesis) computeHash() Hash {
+	const cborArrayType = 0x80
 	withoutUnits := *g
 	withoutUnits.Units = nil
-	buffer := Encode(&withoutUnits)
+	prefix := Encode(&withoutUnits)
+	// The head of an array is that of its length as an integer, with another major type.
+	arrayHead := Encode(len(g.Units))
+	arrayHead[0] |= cborArrayType
 	digest := sha256.New()
-	digest.Write(appendHead(buffer[:len(buffer)-1], cborArray, uint64(len(g.Units))))
+	digest.Write(append(prefix[:len(prefix)-1], arrayHead...))
 	for index := range g.Units {
-		buffer = appendEncoding(buffer[:0], &g.Units[index])
-		digest.Write(buffer)
+		digest.Write(Encode(&g.Units[index]))
 	}
 	return Hash(digest.Sum(nil))
 }

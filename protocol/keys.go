@@ -25,6 +25,12 @@ func (k PublicKey) String() string { return hex.EncodeToString(k[:]) }
 // Compare orders keys bytewise.
 func (k PublicKey) Compare(other PublicKey) int { return bytes.Compare(k[:], other[:]) }
 
+// MarshalBinary implements encoding.BinaryMarshaler, like Hash.MarshalBinary.
+func (k *PublicKey) MarshalBinary() ([]byte, error) { return k[:], nil }
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (k *PublicKey) UnmarshalBinary(data []byte) error { return copyFixedBytes(k[:], data) }
+
 // MarshalText implements encoding.TextMarshaler.
 func (k PublicKey) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, k[:]), nil }
 
@@ -43,6 +49,12 @@ func (k PublicKey) Verify(message []byte, signature Signature) bool {
 
 // Signature is an Ed25519 signature. Its text form is hexadecimal.
 type Signature [ed25519.SignatureSize]byte
+
+// MarshalBinary implements encoding.BinaryMarshaler, like Hash.MarshalBinary.
+func (s *Signature) MarshalBinary() ([]byte, error) { return s[:], nil }
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (s *Signature) UnmarshalBinary(data []byte) error { return copyFixedBytes(s[:], data) }
 
 // MarshalText implements encoding.TextMarshaler.
 func (s Signature) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, s[:]), nil }

@@ -36,8 +36,6 @@ const (
 	MaxArrayLength = MaxSampleSize + 1
 	// MaxMapLength limits every CBOR map.
 	MaxMapLength = 16
-	// maxPooledBufferSize limits a reused encoding buffer.
-	maxPooledBufferSize = 1 << 20
 	// MaxBlockEntries limits the entries of one block.
 	MaxBlockEntries = 2048
 	// MaxBlockEntriesSize limits the total encoded size of the entries of one block.

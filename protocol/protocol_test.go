@@ -28,6 +28,9 @@ func TestDecodeRefusesNonCanonicalInput(t *testing.T) {
 	for name, encoded := range map[string]string{
 		"long integer":      "821801" + hash,
 		"short hash":        "820141ff",
+		"long hash":         "82015821" + strings.Repeat("00", 33),
+		"hash as array":     "82019820" + strings.Repeat("00", 32),
+		"hash as text":      "82017840" + strings.Repeat("30", 64),
 		"null hash":         "8201f6",
 		"missing field":     "8101",
 		"trailing byte":     "8201" + hash + "00",
@@ -44,6 +47,14 @@ func TestDecodeRefusesNonCanonicalInput(t *testing.T) {
 func TestDecodeRefusesUnknownVersion(t *testing.T) {
 	_, err := protocol.Decode[protocol.Receipt](protocol.Encode([]any{2, "another layout"}))
 	testchain.RequireCode(t, err, protocol.CodeUnsupportedVersion)
+}
+
+func TestOnlyTheRegistryExceedsMaxArrayLength(t *testing.T) {
+	units := make([]protocol.Unit, protocol.MaxArrayLength+1)
+	_, err := protocol.Decode[[]protocol.Unit](protocol.Encode(units))
+	testchain.RequireCode(t, err, protocol.CodeMalformed)
+	_, err = protocol.Decode[protocol.UnitRegistry](protocol.Encode(&protocol.UnitRegistry{Active: units}))
+	testutil.RequireNoError(t, err)
 }
 
 func TestReadFrameDistinguishesEndFromTruncation(t *testing.T) {

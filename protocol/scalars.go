@@ -20,7 +20,7 @@ type Hash [sha256.Size]byte
 func HashBytes(data []byte) Hash { return sha256.Sum256(data) }
 
 // HashValue returns the SHA-256 digest of the canonical encoding of value.
-func HashValue(value any) Hash { return visitEncoding(value, HashBytes) }
+func HashValue(value any) Hash { return HashBytes(Encode(value)) }
 
 // HashLeaf returns the RFC 6962 leaf hash of data.
 func HashLeaf(data []byte) Hash { return HashBytes(append([]byte{0}, data...)) }
@@ -35,6 +35,22 @@ func (h Hash) String() string { return hex.EncodeToString(h[:]) }
 
 // Compare orders hashes as big-endian integers.
 func (h Hash) Compare(other Hash) int { return bytes.Compare(h[:], other[:]) }
+
+// MarshalBinary implements encoding.BinaryMarshaler. Without it, the CBOR encoder produces
+// the same byte string, but copies each byte by reflection. The result aliases h, which saves
+// an allocation.
+func (h *Hash) MarshalBinary() ([]byte, error) { return h[:], nil }
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (h *Hash) UnmarshalBinary(data []byte) error { return copyFixedBytes(h[:], data) }
+
+func copyFixedBytes(destination, data []byte) error {
+	if len(data) != len(destination) {
+		return Errorf(CodeMalformed, "byte string has %d bytes, expected %d", len(data), len(destination))
+	}
+	copy(destination, data)
+	return nil
+}
 
 // MarshalText implements encoding.TextMarshaler.
 func (h Hash) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h[:]), nil }

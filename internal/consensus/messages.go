@@ -23,7 +23,7 @@ type Proposal struct {
 	Prepared *protocol.VoteCertificate
 	// Timeouts has one certificate for each view between Prepared and the proposal, in
 	// ascending order.
-	Timeouts []protocol.VoteCertificate
+	Timeouts protocol.List[protocol.VoteCertificate]
 }
 
 // BlockRequest asks a signer of a certificate for the certified block.

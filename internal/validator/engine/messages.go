@@ -10,7 +10,7 @@ type Message struct {
 	Consensus *consensus.Message `cbor:"1,keyasint,omitempty"`
 	Heartbeat *Heartbeat         `cbor:"2,keyasint,omitempty"`
 	// Entries holds pending entries for the leader.
-	Entries []protocol.Entry `cbor:"3,keyasint,omitempty"`
+	Entries protocol.List[protocol.Entry] `cbor:"3,keyasint,omitempty"`
 	// SyncRequest is the first height, at least 1, of the blocks that the sender lacks.
 	SyncRequest uint64 `cbor:"4,keyasint,omitempty"`
 	// Blocks holds consecutive encoded protocol.CommittedBlock values.
