@@ -2,6 +2,7 @@ package chain_test
 
 import (
 	"bytes"
+	"math"
 	"math/rand/v2"
 	"testing"
 
@@ -157,6 +158,22 @@ func TestRestoredChainVerifiesAllLaterBlocks(t *testing.T) {
 				restored.Commit(verified)
 			}
 		}
+	}
+}
+
+func TestRestoreRefusesForgedSampledCount(t *testing.T) {
+	ledger := openLedger(8, nil)
+	for _, sampledCount := range []uint32{math.MaxUint32, 7, 9} {
+		header, state := ledger.Results[1].Snapshot.Header, ledger.Results[1].Snapshot.State
+		state.Round.SampledCount = sampledCount
+		header.State = protocol.HashValue(&state)
+		_, err := chain.Restore(ledger.Network.ID, &header, func(hash protocol.Hash) ([]byte, error) {
+			if hash == header.State {
+				return protocol.Encode(&state), nil
+			}
+			return ledger.GetObject(hash)
+		})
+		testchain.RequireCode(t, err, protocol.CodeInvalidBlock)
 	}
 }
 

@@ -120,6 +120,9 @@ func Restore(networkID protocol.Hash, header *protocol.Header, source ObjectSour
 	snapshot := &Snapshot{NetworkID: networkID, BlockHash: header.ComputeHash(), Header: *header, State: *state, Validators: *validators}
 	snapshot.setGovernance(governance.NewState(governance.Settings{Config: config, Roster: roster, Units: units}, record, state.Retention))
 	snapshot.Sample = round.ListSample(&state.Round, units.Active)
+	if err := compareField("sampled count", state.Round.SampledCount, uint32(len(snapshot.Sample))); err != nil {
+		return nil, err
+	}
 	chain := newChain(snapshot)
 	if err := chain.restoreReplayIndex(source); err != nil {
 		return nil, err

@@ -47,9 +47,9 @@ func selectScore(scores []protocol.Hash, rank int) protocol.Hash {
 	return bucket[rank]
 }
 
-// ListSample returns the sampled units of round in key order.
+// ListSample returns the sampled units of round in key order. round.SampledCount need not be trusted.
 func ListSample(round *protocol.Round, activeUnits []protocol.Unit) []protocol.PublicKey {
-	sample := make([]protocol.PublicKey, 0, round.SampledCount)
+	sample := make([]protocol.PublicKey, 0, min(round.SampledCount, uint32(len(activeUnits))))
 	for _, unit := range activeUnits {
 		if round.IsSampled(unit.Key) {
 			sample = append(sample, unit.Key)
