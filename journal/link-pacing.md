@@ -1,5 +1,7 @@
 # Pacing on real links
 
+[pacer.md](pacer.md) and [receipt-latency.md](receipt-latency.md) continue this entry, and replace several of its choices.
+
 All figures are full-size rounds on seven virtual machines with capped links, 20 ms apart, in which
 2,000 units download the model and about 1,400 upload. Rows are single runs of one to three rounds,
 and machines differ by up to 15%, so small differences are noise.
