@@ -50,6 +50,22 @@ the blocked version and the word-parallel norm.
 
 Norms and sums together now cost about 6 core-seconds a round, less than the 9 of SHA-256.
 
+## Page faults of a new sum
+
+An addition reads before it writes. On a new page the kernel therefore mapped the zero page, replaced
+it and interrupted every core of the process: 3 core-seconds in the profile of a first round. Most
+running sums also never write their 8 MB of totals. Each array is now allocated and cleared at its first
+write. In three alternating full-size runs on an idle machine, the third store had the total 98 to
+133 ms after the cutoff instead of 150 to 173 ms.
+
+## SIMD
+
+With `simd/archsimd`, an AVX2 norm of five lines gave the same integers at 4.8 to 6.4 GB/s, against 0.8
+to 2.0 for the table beside it on an oversubscribed machine. That would save about 3 of a round's 130
+core-seconds. It was not kept: in Go 1.26 the package exists only with `GOEXPERIMENT=simd`, only for
+amd64 and outside the compatibility promise, so `go install` would never run that code. A vector sum was
+not built.
+
 ## Publication path
 
 | Step | Time | Note |

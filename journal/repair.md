@@ -12,6 +12,9 @@ Committing the late attestations would add entries to every round. A store inste
 the last round that they hold, only when it has something to delete, and takes the fifth highest
 answer. The pinned connection authenticates the answer, and nobody relays it.
 
+Blobs expire just when a round opens. Deleting them after that round's transfers was slower on disk; see
+[single-machine.md](single-machine.md#disk).
+
 ## Which model files expire
 
 Void rounds, rollbacks and zero momentum make many rounds share one file, so deleting by round would
