@@ -22,6 +22,9 @@ const (
 	minDownloadSlotCount = 2
 	slotBytesPerSecond   = 8e6
 	downloadSlotCount    = 16
+	// Above fastLinkBytesPerSecond the CPU or the disk limits a round, and an early download only
+	// leads to a refused upload. Half the slots then suffice, and a full upload queue leaves none.
+	fastLinkBytesPerSecond = 250e6
 	// reservedSlotCount downloads of each priority may run without a free slot, so that a busy
 	// round slows a reader but does not shut it out.
 	reservedSlotCount = 1
@@ -167,15 +170,19 @@ func (q *DownloadQueue) checkCongestion() bool {
 
 // countSlots requires the mutex.
 func (q *DownloadQueue) countSlots() int {
-	slotCount, pressure := float64(downloadSlotCount), 0.0
+	slotCount, capacity, pressure := float64(downloadSlotCount), 0.0, 0.0
 	if q.GetLinkCapacity != nil {
-		slotCount = min(slotCount, minDownloadSlotCount+q.GetLinkCapacity()/slotBytesPerSecond)
+		capacity = q.GetLinkCapacity()
+		slotCount = min(slotCount, minDownloadSlotCount+capacity/slotBytesPerSecond)
 	}
 	if q.GetUploadPressure != nil {
 		pressure = q.GetUploadPressure()
 	}
 	if pressure > 0 {
 		q.busyTime = time.Now()
+	}
+	if capacity > fastLinkBytesPerSecond {
+		return int(slotCount / 2 * (1 - pressure))
 	}
 	return int(slotCount * (1 - pressure/2))
 }

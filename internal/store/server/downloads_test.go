@@ -125,3 +125,12 @@ func TestBusyStoreKeepsSlotsAndSendsUnitsElsewhere(t *testing.T) {
 		})
 	}
 }
+
+func TestFullUploadQueueLeavesDownloadSlotsOnlyOnSlowerLinks(t *testing.T) {
+	for capacity, expectedCount := range map[float64]int{fastLinkBytesPerSecond: downloadSlotCount / 2, 2 * fastLinkBytesPerSecond: 0} {
+		queue := DownloadQueue{GetLinkCapacity: func() float64 { return capacity }, GetUploadPressure: func() float64 { return 1 }}
+		if slotCount := queue.countSlots(); slotCount != expectedCount {
+			t.Errorf("link of %g bytes per second has %d slots, expected %d", capacity, slotCount, expectedCount)
+		}
+	}
+}
