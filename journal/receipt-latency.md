@@ -37,6 +37,15 @@ p99 in seconds, one figure per run. Runs were consecutive, not simultaneous.
 
 Machine load hides each single gain in the totals; the stages show them. In the run with 1.33 s every stage was slow. The worst receipts of a crash, 2 to 16 s, are mostly those of units that must upload again.
 
+Two runs of the unchanged `scenarios/links/cellular.toml`, on disk, saved every timely update without a violation:
+
+| Run | Median | p99, healthy | p99, crash | Publication, healthy | Two down |
+| --- | --- | --- | --- | --- | --- |
+| Both changes, load average about 140 | 0.35 | 0.71 | 1.46 | 3.5 | 4.7 |
+| Final, load average about 80 | 0.31 | 0.51 | 0.92 | 2.2 | 1.2 |
+
+The healthy round misses the publication target of 1.5 s. Its summary had a block time of 0.8 s after the deadline; the cause of the rest is not isolated. No measured round follows the second one, so its model download had less competition.
+
 ## Streaming replication
 
 Store-and-forward spends a consent round trip, TCP slow start and 72 ms of link time after the last byte. A *stream* is the same `PUT`, started early and read from the partial file. It withholds the last byte until the entry store has verified the blob and the scheduler has chosen that peer. Otherwise it expires, and an ordinary offer follows.
