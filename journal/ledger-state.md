@@ -11,9 +11,17 @@ changes no existing bytes.
 
 The library later bounded the audit and the restart. It decodes a byte array one element at a time,
 and it continues after an error, so a block's entries had to be decoded and checked one by one.
-`protocol/codec.go` now covers the few shapes that the protocol uses, still by reflection and without
-code per type, and stops at the first error. Other types go to the library, and a fuzz test compares
-the two. The comparison found one wrong guess at once: a pointer to an empty union is not omitted.
+
+**Rejected: our own codec** (commit 1e1ab56). It covered the protocol's shapes by reflection in 355
+lines, and left other types to the library. Its gains are under "Tenfold rounds" and in
+[audit.md](audit.md). It was a second implementation of the bytes that every hash and signature
+covers, and a fuzz test against the library found a difference at once: a pointer to an empty union
+is not omitted. Commit 203a9e2 removed it.
+
+**Chosen: the library's hooks.** Hashes, keys and signatures have `MarshalBinary` and `UnmarshalBinary`.
+In three alternating runs on a loaded machine, `UnmarshalBinary` cut building and restoring height 0
+from 207-247 to 104-131 ms. A pointer receiver for `MarshalBinary` avoids a copy; applying 14,000
+updates took 63-82 instead of 73-107 ms, which is within the noise.
 
 ## Snapshots
 
@@ -27,6 +35,9 @@ The replay window was the trap. A live chain forgets old blob hashes while a res
 them from manifests, so raising `replay_window` would have made the two disagree. The state now
 holds the first round of the window, which never decreases. Retention uses the same rule, so raising
 it cannot promise content that was already deleted.
+
+Keeping the sample in the snapshot made `Restore` size a slice by the signed `sampled_count`. Colluding
+validators could thus end an auditor with an allocation of 137 GB. `Restore` now bounds and checks it.
 
 ## One store key per depot
 
@@ -52,15 +63,18 @@ Decoding one unit at a time and hashing the encoding incrementally gives 74 MiB 
 unit list only by its hash would remove that too, but changes a frozen format and splits the trust
 root into two files, so it was not built.
 
-Most of the 0.6 s was `encoding/json`. Units in the exact layout of `FormatFile` now bypass it, in both
-directions; any other layout takes the old path. Validation also built an error label for every unit.
+Most of the 0.6 s is `encoding/json`. Commit 5597d71 bypassed it, in both directions, for units in the
+exact layout of `FormatFile`, and saved about 0.4 s. That was rejected: it gave the trust root two
+parsers, and depended on how `json.Decoder` buffers, for a cost that is paid once per process.
+Validation no longer builds an error label for every unit.
 
 A store's peak on its first start was mostly the collector's target: four times a live heap that held
 several temporary copies of the unit list. In runs of 25 s with 14 daemons, three stores peaked at 268
 to 424 MiB before, and at 472 to 476 MiB after the changes to parsing and storage. Raising the target
 only after the start gave 352 to 376 MiB, and not caching the encoded registry 246 to 316 MiB. Trimming
 the unit slice by a copy saved a store about 25 MiB but cost every reader 10 MiB, and was not kept. A
-validator stays at its soft limit, 186 to 211 MiB, before and after.
+validator stays at its soft limit, 186 to 211 MiB, before and after. These peaks were measured with the
+rejected codec and parser, and not again without them.
 
 ## Tenfold rounds
 
