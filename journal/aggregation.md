@@ -46,8 +46,58 @@ A download starts at one signer, and at two more after 150 ms plus its size at 2
 time would let two hostile depots cost two delays. Hashed pieces from all signers at once were not
 built: the duplicate requests at the end would be a large share of a 3 MB sum.
 
+The hedge waits while all downloads together exceed 3 MiB/s, so a hostile source that sends just above that
+rate can stretch a sum to 1 s. The first test of this rule hung on a simulated clock, which exposed a bug: the
+closed timer channel made each hedged download spin on a core. The gain of that fix was not measured by itself.
+
 With two hostile depots the benchmark took 0.28 s (silent), 0.33 s (false attestations), 0.30 s (true
 attestations, then a trickle) and 0.47 s (true attestations, then wrong bytes).
+
+## Aggregating before the deadline
+
+The figures of this section come from network namespaces with emulated links on one machine: 20 ms round trip,
+4,000 units, 200 to 300 sampled, 2,000,000 parameters, 14 cores shared with other work (load average 75 to 165).
+Each cell is one run and lists all its rounds, which is less than the three alternating runs that a claim needs.
+
+A trace at 200 Mbit/s with 21 holder sets showed three terms after the cutoff:
+
+- 0.2 to 0.8 s to encode and hash 15 sums.
+- 0.9 to 1.8 s to fetch six sums of 2.5 MB, for which the link needs 0.7 s. Random choice gave one signer up to
+  three of a store's downloads.
+- Up to 4.9 s after the summary until a lagging store had fetched the float32 model.
+
+Three changes followed:
+
+1. **Speculation.** In the last 10 s of a round, after 0.5 s without a commit, stores aggregate a manifest of the
+   updates so far, with the same code and signatures. The next aggregation reuses each sum whose update count is
+   unchanged, and the model if all are. The clock only decides when this starts.
+2. **Finishing from the total.** Stores serve the total after the summary, and a lagging store fetches these
+   3 MB instead of 18 MB of files.
+3. **One download per signer** at a time from each store.
+
+| Deadline to verified model, s | Before | After | Peak store memory, MB |
+| --- | --- | --- | --- |
+| 200 Mbit/s | 2.19, 2.24 | 0.91, 0.62 | 476 to 476 |
+| 200, 1,000, 1,000, 100, 500, 1,000, 1,000 Mbit/s | 1.57, 1.75 | 0.42, 0.30 | 493 to 488 |
+| 1,000 Mbit/s, at load average 157 | 2.38, 1.22 | 0.99, 0.91 | 398 to 462 |
+| 1,000 Mbit/s, four stores per depot | 3.11, 2.75 | 0.59, 0.74 | 536 to 602 |
+| 200 Mbit/s, a fifth of the uploads in the last 6 s | 2.35, 2.38, 3.11, 2.02 | 1.32, 1.08, 1.62, 1.55 | 631 to 646 |
+| 200 Mbit/s, a fifth of the uploads in the last 9 s | 2.27, 2.15 | 2.70, 5.51 | 446 to 536 |
+
+In the first four rows the uploads end before the deadline, so they show the gain of speculation. In the last two,
+new commits keep cancelling it, and they mostly show changes 2 and 3 and the spin fix, which were not measured apart.
+
+The last row is a miss. Its summaries committed 0.8 to 1.1 s after the cutoff, but lagging stores needed up to 3.1 s
+for the total, which bypasses the pacer and competes with the next round. Two remedies were tried on the workload
+of the fifth row. Neither beat its 1.08 to 1.62 s, so both were dropped:
+
+| Remedy | Deadline to verified model, s | Slowest download of a total, s |
+| --- | --- | --- |
+| Sending the total through the pacer, in the class of model files | 1.35, 2.51, 1.95, 1.24 | 0.84 |
+| That, and fetching it 10 ms instead of 200 ms after its third signature | 1.60, 2.21, 1.61, 1.66 | 0.64 |
+
+A commit cancels all running downloads of a speculation, including those of unchanged sets. Keeping them would help
+when updates arrive about a second apart; it was not built.
 
 ## The new model competes with the next round
 
