@@ -37,6 +37,10 @@ const (
 const (
 	// burstDuration is the unused link time that writers can take at once.
 	burstDuration = 10 * time.Millisecond
+	// Classes outside the open round overtake its transfers with at most 1/overtakingDivisor of the
+	// link, after a burst of maxOvertakingDuration that covers a publication.
+	overtakingDivisor     = 4
+	maxOvertakingDuration = 4 * time.Second
 	// maxChunkSize limits one paced read.
 	maxChunkSize = 64 << 10
 )

@@ -33,6 +33,8 @@ const (
 	ClassBackground  = Class(2 * time.Second)
 )
 
+func (c Class) isOpenRound() bool { return c == ClassReplica || c == ClassDownload }
+
 // Pacer limits the bulk data of one link.
 type Pacer struct {
 	getQueueingDelay func() time.Duration
@@ -45,12 +47,14 @@ type Pacer struct {
 	idleTime time.Time
 	// waitTime is when a writer last had to wait.
 	waitTime time.Time
+	// refillTime is when the allowance for overtaking the open round will be full again.
+	refillTime time.Time
 	// waiters is sorted by dueTime. A timer runs while it is not empty.
 	waiters []waiter
 }
 
 type waiter struct {
-	dueTime  time.Time
+	*reader
 	size     int
 	released chan struct{}
 }
@@ -79,7 +83,7 @@ func (p *Pacer) IsSaturated() bool {
 	return time.Since(p.waitTime) < controlInterval || p.controller.delay > 2*targetDelay && time.Since(p.intervalStart) < drainDuration
 }
 
-func (p *Pacer) waitForLink(ctx context.Context, dueTime time.Time, size int) error {
+func (p *Pacer) waitForLink(transfer *reader, size int) error {
 	p.mutex.Lock()
 	if now := time.Now(); len(p.waiters) == 0 && !p.idleTime.After(now) {
 		p.chargeBytes(now, size)
@@ -89,24 +93,48 @@ func (p *Pacer) waitForLink(ctx context.Context, dueTime time.Time, size int) er
 	if len(p.waiters) == 0 {
 		time.AfterFunc(time.Until(p.idleTime), p.releaseWaiters)
 	}
-	added := waiter{dueTime: dueTime, size: size, released: make(chan struct{})}
+	added := waiter{reader: transfer, size: size, released: make(chan struct{})}
 	index, _ := slices.BinarySearchFunc(p.waiters, added, func(a, b waiter) int { return a.dueTime.Compare(b.dueTime) })
 	p.waiters = slices.Insert(p.waiters, index, added)
 	p.mutex.Unlock()
-	return notify.WaitForChannel(ctx, added.released)
+	return notify.WaitForChannel(transfer.ctx, added.released)
 }
 
 func (p *Pacer) releaseWaiters() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for now := time.Now(); len(p.waiters) > 0 && !p.idleTime.After(now); p.waiters = p.waiters[1:] {
-		p.traffic.hasWaited, p.waitTime = true, now
-		p.chargeBytes(now, p.waiters[0].size)
-		close(p.waiters[0].released)
+	for now := time.Now(); len(p.waiters) > 0 && !p.idleTime.After(now); {
+		if next := p.removeNextWaiter(now); next.ctx.Err() == nil {
+			p.traffic.hasWaited, p.waitTime = true, now
+			p.chargeBytes(now, next.size)
+			close(next.released)
+		}
 	}
 	if len(p.waiters) > 0 {
 		time.AfterFunc(time.Until(p.idleTime), p.releaseWaiters)
 	}
+}
+
+// removeNextWaiter requires the mutex. Anyone can request a model file again and again, so the
+// order of due times alone would let readers or a hostile depot starve the round.
+func (p *Pacer) removeNextWaiter(now time.Time) waiter {
+	index := 0
+	roundIndex := slices.IndexFunc(p.waiters, func(w waiter) bool { return w.class.isOpenRound() })
+	if first := p.waiters[0]; roundIndex > 0 && first.ctx.Err() == nil {
+		if refillDuration := max(0, p.refillTime.Sub(now)); refillDuration < (overtakingDivisor-1)*maxOvertakingDuration {
+			p.refillTime = now.Add(refillDuration + overtakingDivisor*p.computeLinkTime(first.size))
+		} else {
+			index = roundIndex
+		}
+	}
+	next := p.waiters[index]
+	p.waiters = slices.Delete(p.waiters, index, index+1)
+	return next
+}
+
+// computeLinkTime requires the mutex.
+func (p *Pacer) computeLinkTime(size int) time.Duration {
+	return time.Duration(float64(size) / p.controller.getRate() * float64(time.Second))
 }
 
 // chargeBytes requires the mutex.
@@ -116,15 +144,12 @@ func (p *Pacer) chargeBytes(now time.Time, size int) {
 		p.traffic, p.intervalStart = interval{}, now
 	}
 	p.traffic.size += size
-	if rate := p.controller.getRate(); rate > 0 {
-		backlog := max(p.idleTime.Sub(now), -burstDuration)
-		p.idleTime = now.Add(backlog + time.Duration(float64(size)/rate*float64(time.Second)))
-	}
+	p.idleTime = now.Add(max(p.idleTime.Sub(now), -burstDuration) + p.computeLinkTime(size))
 }
 
 // PaceReader returns a reader of source for one transfer, which fails when ctx is done.
 func (p *Pacer) PaceReader(ctx context.Context, class Class, source io.Reader) io.Reader {
-	return &reader{pacer: p, ctx: ctx, dueTime: time.Now().Add(time.Duration(class)), source: source}
+	return &reader{pacer: p, ctx: ctx, class: class, dueTime: time.Now().Add(time.Duration(class)), source: source}
 }
 
 // PaceContent is PaceReader for http.ServeContent.
@@ -138,6 +163,7 @@ func (p *Pacer) PaceContent(ctx context.Context, class Class, content io.ReadSee
 type reader struct {
 	pacer   *Pacer
 	ctx     context.Context
+	class   Class
 	dueTime time.Time
 	source  io.Reader
 }
@@ -145,7 +171,7 @@ type reader struct {
 func (r *reader) Read(buffer []byte) (int, error) {
 	size, err := r.source.Read(buffer[:min(len(buffer), maxChunkSize)])
 	if size > 0 {
-		if waitErr := r.pacer.waitForLink(r.ctx, r.dueTime, size); waitErr != nil {
+		if waitErr := r.pacer.waitForLink(r, size); waitErr != nil {
 			return 0, waitErr
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -101,6 +102,68 @@ func TestWaitingReadEndsWithItsContext(t *testing.T) {
 		paced := NewPacer(func() time.Duration { return 0 }, nil).PaceReader(ctx, ClassReplica, bytes.NewReader(make([]byte, 8<<20)))
 		if _, err := io.Copy(io.Discard, paced); !errors.Is(err, context.DeadlineExceeded) {
 			t.Fatalf("error is %v, expected context.DeadlineExceeded", err)
+		}
+	})
+}
+
+// measureReplicaRate returns the rate of 12 concurrent replicas beside 32 loops of readModel,
+// as a fraction of the capacity.
+func measureReplicaRate(t *testing.T, readModel func(context.Context, *Pacer)) (fraction float64) {
+	synctest.Test(t, func(t *testing.T) {
+		const duration = time.Minute
+		ctx, cancel := context.WithTimeout(t.Context(), duration)
+		defer cancel()
+		pacer := NewPacer(func() time.Duration { return targetDelay }, nil)
+		pacer.controller = controller{capacity: 22e6, sampleCount: maxSampleCount, delay: targetDelay}
+		var sentSize atomic.Int64
+		var transfers sync.WaitGroup
+		for index := range 12 + 32 {
+			transfers.Go(func() {
+				for ctx.Err() == nil {
+					if index < 12 {
+						sentSize.Add(transferBytes(ctx, pacer, ClassReplica, 2e6))
+					} else {
+						readModel(ctx, pacer)
+					}
+				}
+			})
+		}
+		transfers.Wait()
+		fraction = float64(sentSize.Load()) / duration.Seconds() / pacer.GetCapacity()
+	})
+	return fraction
+}
+
+// endlessReader leaves the buffer unchanged.
+type endlessReader struct{}
+
+func (endlessReader) Read(buffer []byte) (int, error) { return len(buffer), nil }
+
+func transferBytes(ctx context.Context, pacer *Pacer, class Class, size int64) int64 {
+	sentSize, _ := io.CopyN(struct{ io.Writer }{io.Discard}, pacer.PaceReader(ctx, class, endlessReader{}), size) // Fails only with ctx.
+	return sentSize
+}
+
+func TestRepeatedModelDownloadsLeaveMostOfTheLinkToTheRound(t *testing.T) {
+	for _, class := range []Class{ClassPublication, ClassBackground} {
+		fraction := measureReplicaRate(t, func(ctx context.Context, pacer *Pacer) { transferBytes(ctx, pacer, class, 8e6) })
+		if t.Logf("replicas have %.2f of the link beside class %s", fraction, time.Duration(class)); fraction < 0.6 {
+			t.Error("expected at least 0.6")
+		}
+	}
+}
+
+func TestCancelledReadsUseNoLinkTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pacer := NewPacer(func() time.Duration { return targetDelay }, nil)
+		ctx, cancel := context.WithCancel(t.Context())
+		cancel()
+		for range 5000 {
+			transferBytes(ctx, pacer, ClassPublication, maxChunkSize)
+		}
+		startTime := time.Now()
+		if transferBytes(t.Context(), pacer, ClassReplica, 2e6); time.Since(startTime) > 100*time.Millisecond {
+			t.Errorf("replica took %s, expected at most 100ms", time.Since(startTime))
 		}
 	})
 }
