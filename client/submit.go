@@ -8,7 +8,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/httpapi"
@@ -182,7 +184,8 @@ func (s *submission) hasBetterDepots(store source) bool {
 // waitDuringOverload gives a completed upload more time in a busy network, where a late receipt may
 // be normal and a second copy delays every unit. It asks the depots that reported overload, if an
 // honest one is among them, and otherwise all. The wait ends when it is long compared with the
-// replication delay of any of those, so a depot that drops uploads cannot prolong it.
+// replication delay of any of those, so a depot that drops uploads cannot prolong it. It also ends
+// when fewer than three are reachable, because stores that restart forget their replications.
 func (s *submission) waitDuringOverload(ctx context.Context) error {
 	uploadEndTime := s.uploadEndTime
 	if s.uploadEndTime = (time.Time{}); uploadEndTime.IsZero() {
@@ -192,15 +195,20 @@ func (s *submission) waitDuringOverload(ctx context.Context) error {
 	defer requests.Wait()
 	waitContext, endWait := context.WithDeadline(ctx, uploadEndTime.Add(min(overloadedTimeoutFactor*s.limits.stall, s.limits.budget)))
 	defer endWait()
-	for _, store := range s.client.sources.listForUpload(s.envelope.Round, s.envelope.Unit) {
-		if s.overloadedDepots.Contains(store.depotIndex) || s.overloadedDepots.Len() < protocol.WeakQuorum {
-			requests.Go(func() {
-				if delay, err := s.requestReplicationDelay(waitContext, store); err == nil {
-					_ = notify.WaitForDuration(waitContext, time.Until(uploadEndTime.Add(replicationDelayFactor*delay)))
-					endWait()
-				}
-			})
-		}
+	stores := slices.DeleteFunc(s.client.sources.listForUpload(s.envelope.Round, s.envelope.Unit), func(store source) bool {
+		return s.overloadedDepots.Len() >= protocol.WeakQuorum && !s.overloadedDepots.Contains(store.depotIndex)
+	})
+	var unreachableCount atomic.Int64
+	for _, store := range stores {
+		requests.Go(func() {
+			if delay, err := s.requestReplicationDelay(waitContext, store); err == nil {
+				_ = notify.WaitForDuration(waitContext, time.Until(uploadEndTime.Add(replicationDelayFactor*delay)))
+				endWait()
+			} else if isUnreachable := !isTimeout(err) && getResponseCode(err) == ""; isUnreachable &&
+				len(stores)-int(unreachableCount.Add(1)) < protocol.WeakQuorum {
+				endWait()
+			}
+		})
 	}
 	<-waitContext.Done()
 	return ctx.Err()

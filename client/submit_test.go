@@ -165,6 +165,37 @@ func TestWaitDuringOverloadFollowsTheFastestDepot(t *testing.T) {
 	}
 }
 
+func TestUploadIsOfferedAgainSoonAfterAnOutageOfAllHonestDepots(t *testing.T) {
+	network := startLargeNetwork(t)
+	const failoverTimeout = 5 * time.Second
+	c := openSyncedClient(t, network, client.Options{FailoverTimeout: failoverTimeout})
+	// The outage starts after the first upload, which it loses, and ends after five status requests.
+	var hasLostUpload atomic.Bool
+	var statusRequestCount atomic.Int64
+	setFaults(network.Stores[:5], func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+		switch {
+		case request.URL.Path == httpapi.PathStatus:
+			statusRequestCount.Add(1)
+			panic(http.ErrAbortHandler)
+		case statusRequestCount.Load() >= 5:
+			honest.ServeHTTP(writer, request)
+		case !hasLostUpload.Swap(true):
+			mockstore.DiscardUploads()(writer, request, honest)
+		default:
+			panic(http.ErrAbortHandler)
+		}
+	})
+	setFaults(network.Stores[5:], func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
+		fmt.Fprintf(writer, `{"replication_delay_ms": %d}`, time.Hour.Milliseconds())
+	})
+	update, _ := newUpdate(network, network.UnitKeys[0], 1)
+	startTime := time.Now()
+	requireSaved(t, c, network.UnitKeys[0], update)
+	if duration := time.Since(startTime); duration > 2*failoverTimeout {
+		t.Fatalf("Submit took %s, expected at most %s", duration, 2*failoverTimeout)
+	}
+}
+
 func TestDepotThatDroppedAnUploadGetsNoRetryDuringOverload(t *testing.T) {
 	network := startLargeNetwork(t)
 	c := openSyncedClient(t, network, client.Options{FailoverTimeout: time.Second})
