@@ -80,11 +80,20 @@ func (u *streamedUpload) waitUntilAbandoned() {
 
 func TestTransfersAdoptStreams(t *testing.T) {
 	t.Parallel()
-	u := startStreamedUpload(t, nil)
-	testutil.RequireNoError(t, u.finishUpload(0))
-	u.requireReplicas(u.update, u.commitUpdate(u.update))
-	// A transfer that sent a second offer beside its stream would have two offers and one outcome.
-	u.waitUntil("each offer has an outcome", func() bool { return u.countOutcomes() >= u.offerCount.Load() })
+	// On busy cores, a stream can expire before the last byte. Without adoption, all always do.
+	const maxUploadCount = 5
+	for range maxUploadCount {
+		u := startStreamedUpload(t, nil)
+		earlyOfferCount := u.offerCount.Load()
+		testutil.RequireNoError(t, u.finishUpload(0))
+		u.requireReplicas(u.update, u.commitUpdate(u.update))
+		// A transfer that sent a second offer beside its stream would have two offers and one outcome.
+		u.waitUntil("each offer has an outcome", func() bool { return u.countOutcomes() >= u.offerCount.Load() })
+		if earlyOfferCount == protocol.Quorum-1 && u.offerCount.Load() < 2*earlyOfferCount {
+			return
+		}
+	}
+	t.Fatalf("none of %d uploads had four offers before its last byte and an adopted stream", maxUploadCount)
 }
 
 func TestStreamsOfCorruptUploadLeaveNoFile(t *testing.T) {
