@@ -14,7 +14,7 @@ a backlog and refused uploads, which all went to that depot and kept its queue f
 
 ## Design
 
-Probes return the peer's clock, which splits the queueing delay by direction. The lowest delay to any depot is the
+Probes return the peer's clock, which splits the queueing delay by direction. The second lowest delay to the depots is the
 store's own; a liar can hide a queue but not invent one. A controller keeps 30 ms in the outgoing queue, and the rest
 waits in the process, ordered by start time plus a class offset. The estimated capacity sets the number of transfers,
 uploads and downloads. This replaced two congestion signals and a special pause for publication.
@@ -43,6 +43,17 @@ The second row explains the late units of the earlier entry. Units changed depot
 always first in each queue. Once they were served, that depot was idle for 12 s while 600 units waited elsewhere.
 
 At full size, a round took 23.1 s instead of 26.7 s at 1,000 Mbit/s, 111 s at 200 Mbit/s, and 149 s with two depots down.
+
+## Virtual machines
+
+Their links queue only 50 ms, and then dropped a fifth of all packets. The lowest of six delays rarely passed the
+target, so the capacity was overestimated by up to 2.4 times and downloads ran ahead again: 113 to 118 s at 200
+Mbit/s. The next variants use the second lowest delay, a stronger gain, and leases that last while uploads wait.
+
+| Goodput | Before | Target 20 ms | Target 28 ms, kept |
+| --- | --- | --- | --- |
+| 1,000 Mbit/s, 1,400 sampled, two rounds | 101-106 MB/s | 94-99 MB/s | 105-106 MB/s |
+| 200 Mbit/s, 800 sampled, one round | 19.1-19.3 MB/s at full size | 18.9 MB/s | 19.6 MB/s |
 
 ## Wrong guesses
 

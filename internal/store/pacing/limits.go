@@ -9,10 +9,10 @@ const (
 	controlInterval = 50 * time.Millisecond
 	idleInterval    = 3 * controlInterval
 	// targetDelay is the queueing delay that keeps the link busy between two writes.
-	targetDelay = 30 * time.Millisecond
+	targetDelay = 28 * time.Millisecond
 	// drainDuration is the time in which the rate would bring the delay to its target, and
 	// minGain the lowest rate as a fraction of the capacity.
-	drainDuration = 500 * time.Millisecond
+	drainDuration = 300 * time.Millisecond
 	minGain       = 0.7
 	// initialCapacity and minCapacity are in bytes per second. Only TCP paces a slower link.
 	initialCapacity = 50e6

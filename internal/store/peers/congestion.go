@@ -70,11 +70,13 @@ func (p *Pool) GetQueueingDelay() QueueingDelay {
 	return QueueingDelay{Outgoing: selectCommonDelay(outgoing), Incoming: selectCommonDelay(incoming)}
 }
 
-// selectCommonDelay returns the lowest of the delays to other depots, if one of them must be
-// honest. Hostile depots can thus hide a queue, which leaves it to TCP, but cannot invent one.
+// selectCommonDelay returns the second lowest of the delays to other depots, because the lowest is
+// often an old or lucky sample. At least three are as high, so hostile depots cannot invent a queue.
+// They can hide one, which leaves it to TCP.
 func selectCommonDelay(delays []time.Duration) time.Duration {
 	if len(delays) < protocol.WeakQuorum {
 		return 0
 	}
-	return slices.Min(delays)
+	slices.Sort(delays)
+	return delays[min(1, len(delays)-protocol.WeakQuorum)]
 }

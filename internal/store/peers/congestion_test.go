@@ -9,7 +9,7 @@ func TestHostileDepotsCannotInventAQueue(t *testing.T) {
 	for _, test := range []struct {
 		delays   []time.Duration
 		expected time.Duration
-	}{{[]time.Duration{50, 40, 60, 900, 900, 45}, 40}, {[]time.Duration{900, 900, 0}, 0}, {[]time.Duration{900, 900}, 0}} {
+	}{{[]time.Duration{50, 40, 60, 900, 900, 45}, 45}, {[]time.Duration{900, 900, 0}, 0}, {[]time.Duration{900, 900}, 0}} {
 		if actual := selectCommonDelay(test.delays); actual != test.expected {
 			t.Errorf("common delay of %v is %s, expected %s", test.delays, actual, test.expected)
 		}

@@ -133,7 +133,8 @@ func (q *DownloadQueue) Acquire(ctx context.Context, priority DownloadPriority) 
 }
 
 // leaseSlot returns the function that releases a granted slot. The slot is also released when
-// its lease ends while the link has spare capacity, because then the reader is the bottleneck.
+// its lease ends while the link has spare capacity and no upload waits,
+// because then the reader is the bottleneck.
 func (q *DownloadQueue) leaseSlot(priority DownloadPriority) (release func()) {
 	var isReleased atomic.Bool
 	release = func() {
@@ -159,7 +160,8 @@ func (q *DownloadQueue) leaseSlot(priority DownloadPriority) (release func()) {
 }
 
 func (q *DownloadQueue) checkCongestion() bool {
-	if q.IsLinkCongested == nil || !q.IsLinkCongested() {
+	hasUploadQueue := q.GetUploadPressure != nil && q.GetUploadPressure() > 0
+	if !hasUploadQueue && (q.IsLinkCongested == nil || !q.IsLinkCongested()) {
 		return false
 	}
 	q.mutex.Lock()

@@ -8,7 +8,7 @@ const (
 	// backlog. A quarter of the transfer limit sustains it; the rest absorbs jitter.
 	loadDivisor = 3
 	// congestionDelay is the queueing delay from which the incoming link is congested.
-	congestionDelay = 50 * time.Millisecond
+	congestionDelay = 25 * time.Millisecond
 	// The horizon is the time in which the store replicates a full load, within these bounds.
 	// initialHorizon holds until that has been measured, and suits about 60 Mbit/s.
 	minHorizon     = time.Second
