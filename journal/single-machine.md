@@ -35,7 +35,25 @@ One run each. The unchanged commit took 5.46 s with 480 s of store CPU, in a run
 | `GOMAXPROCS=6` for each process | 5.39 s | 435 s | Audit 1.4 s instead of 0.8 s |
 | `GOGC=400` for the load processes | 5.32 s | 463 s | Their heap may grow 2.5 times as large |
 
-Not tried: reading a blob once for its four transfers, and deleting the expired round after the transfers instead of during them.
+Not built: keeping a blob in memory for its four transfers and its sum. Reading back costs 10 core-seconds a round, about 3 of them for activating tmpfs pages. But a blob would stay until its commit, an estimated 280 MB per store here.
+
+## Check-ins, sums and download slots
+
+A later profile of all processes had 155 core-seconds in a first round, about 35 of them for check-ins and their handshakes. Each unit followed its long poll with requests for a consistency proof and a summary. Both now come in a header of the head; a header needs no new format version, and a mirror may omit it.
+
+Three alternating runs each, on tmpfs:
+
+| Change | Worst round | Other effects |
+| --- | --- | --- |
+| [Sums allocate at their first write](kernels.md#page-faults-of-a-new-sum), with the postponed deletion below | 5.05-5.55 s to 4.92-5.03 s | The first transfer, which has no deletion, 4.39-4.54 s to 4.15-4.34 s |
+| The [pacer](link-pacing.md) with its admission limits, on a busy host | 4.27-6.09 s to 5.62-6.98 s | Failed requests 80-470 to 1,500-5,000 a round |
+| All commits from 888f074, with one request per check-in and the fix below | 4.92-4.98 s to 4.76-5.39 s | CPU of the load processes 137-141 s to 114-119 s, and of the stores 438-449 s to 407-415 s. Later transfers 3.97-4.33 s to 3.71-4.16 s |
+
+With the pacer, a full upload queue only halved the download slots, which suits a limited link. Above 250 MB/s it now closes them again, and 360 to 720 requests fail. Neither that fix nor the check-in was timed by itself.
+
+The worst round did not improve, because it is the first. It also has the last of the fleet's 20,000 first handshakes and the pacer's ramp from 50 MB/s.
+
+The roofline fell from 3.3-3.5 s to 2.8-2.9 s. Its sums took 0.14 to 0.16 s instead of 0.41 s once the benchmark mapped both arrays beforehand. The other steps did not change, and ran on another machine.
 
 ## Disk
 
@@ -46,9 +64,25 @@ A period of 22 s was too short. Transfer times of the three rounds, in three alt
 | Baseline | 7.3, 9.8, 14.3 s | 11.1, 23.6 (void), 18.4 s | 10.5, 22.0, 10.6 s |
 | Tuned | 10.5, 10.5, 17.0 s | 12.5, 21.8, 22.1 s | 12.6, 20.6, 22.5 s |
 
-Runs 2 and 3 of both commits saved under 99% and audited only two rounds; their violation messages were not kept. The raw write of 14 GB took 7.8 to 9.3 s on an otherwise idle disk. Candidates for the slower later rounds are the deletion of 14 GB at each opening, audits that overlap a late round, and a host that absorbs only the first burst. None was isolated. The tuned commit was slower than the baseline in every first round; pacing may leave the disk idle, which was not tested.
+Runs 2 and 3 of both commits saved under 99% and audited only two rounds; their violation messages were not kept. The raw write of 14 GB took 7.8 to 9.3 s on an otherwise idle disk. The tuned commit was slower than the baseline in every first round; pacing may leave the disk idle, which was not tested.
 
 One run of the unchanged scenario, with its 45 s period, passed on another machine of the same kind. Its transfers took 7.1, 8.3 and 10.4 s, so later rounds were slower there too. It had no baseline or raw write beside it.
+
+**The virtual disk causes the slower later rounds.** A program that only wrote and synced 7,000 files of 2 MB took, in three runs without pauses:
+
+| Step | Seconds |
+| --- | --- |
+| First 14 GB | 7.7-8.1 |
+| Second 14 GB, with no deletion | 17.0-20.1 |
+| Third 14 GB, while deleting the first | 6.8-10.0 |
+| Overwriting the second, as recycled files would | 11.1-22.6 |
+| Deleting the second, with one discard per file | 9.2-17.5 |
+| First 14 GB with `O_DIRECT`, in other runs | 8.1-10.1 |
+| 14 GB with a single flush, the limit of group fsync | 7.0-7.3 |
+
+I had blamed the deletion, and commit 900b79c postponed it until the transfers paused. At a period of 30 s the worst round rose from 11.4-20.5 s to 16.0-25.8 s, so it was removed. With both commits, the disk fell from about 1,500 to 400 MB/s for up to 16 s, also in second rounds, which delete nothing. A host cache that a third round overfills would explain both; the host cannot be observed.
+
+At the scenario's own 45 s, neither the stores nor `BenchmarkSustainedWrite` showed that fall, so the single write remains a valid roofline there. The stores wrote 1.0 to 1.8 GB/s, and the raw write 1.3 to 3.0 GB/s. That gap is not isolated. The stores also rename each file and sync its directory, and 25,000 to 32,000 requests fail in each round.
 
 ## Peers
 
