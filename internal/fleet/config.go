@@ -73,8 +73,8 @@ type Config struct {
 	SourceAddresses []netip.Addr
 	// DialContext optionally replaces the dialer, and then SourceAddresses has no effect.
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
-	// The units take part in the rounds FirstRound to LastRound. Zero is no limit.
-	FirstRound, LastRound uint64
+	// LastRound is the last round in which the units take part. Zero is no limit.
+	LastRound uint64
 
 	// OnReady is called once all units hold a verified checkpoint.
 	OnReady func()

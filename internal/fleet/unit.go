@@ -80,7 +80,7 @@ func (u *simulatedUnit) observeEvent(event client.Event) {
 func (u *simulatedUnit) runRounds(ctx context.Context) {
 	config := &u.simulator.config
 	isAfterLastRound := func(round uint64) bool { return config.LastRound > 0 && round > config.LastRound }
-	afterRound := max(config.FirstRound, u.client.GetView().GetRound().Number) - 1
+	afterRound := u.client.GetView().GetRound().Number - 1
 	for !isAfterLastRound(afterRound + 1) {
 		isCheckingIn := newRandom("check-in", config.Seed, u.index, afterRound).Float64() < config.CheckInFraction
 		if !isCheckingIn {

@@ -20,7 +20,6 @@ import (
 // which is the unverified claim of the server.
 type ResponseError struct {
 	Status int
-	Header http.Header
 	cause  protocol.Error
 }
 
@@ -42,7 +41,6 @@ func parseResponseError(response *http.Response) *ResponseError {
 	message := cmp.Or(cause.Message, response.Header.Get(httpapi.HeaderErrorMessage), fmt.Sprintf("HTTP status %d", response.StatusCode))
 	return &ResponseError{
 		Status: response.StatusCode,
-		Header: response.Header,
 		cause:  protocol.Error{Code: protocol.ErrorCode(code), Message: SanitizeText(message)},
 	}
 }

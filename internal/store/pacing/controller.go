@@ -37,11 +37,11 @@ func (c *controller) recordInterval(traffic interval, delay time.Duration) {
 	if c.updateCompetition(traffic.duration, delay, isLimited) {
 		delay = 0
 	}
-	queueGrowth := min(max((delay-c.delay).Seconds()/traffic.duration.Seconds(), -2), 2)
+	queueGrowth := min(max((delay-c.delay).Seconds()/traffic.duration.Seconds(), -maxQueueGrowth), maxQueueGrowth)
 	c.delay = delay
 	switch {
 	case traffic.duration > idleInterval:
-	case delay > targetDelay/2:
+	case delay > minQueueDelay:
 		c.spareCount = 0
 		if isLimited || delay > targetDelay || c.sampleCount == 0 {
 			// The link carried what was written, less what stayed in its queue.
@@ -66,7 +66,7 @@ func (c *controller) updateCompetition(duration, delay time.Duration, isLimited 
 	switch {
 	case c.remainingCompetition > 0:
 		c.remainingCompetition -= duration
-	case delay <= targetDelay*5/4:
+	case delay <= longQueueDelay:
 		c.yieldDuration = max(0, c.yieldDuration-duration)
 	case isLimited:
 		if c.yieldDuration += duration; c.yieldDuration > drainTimeout {

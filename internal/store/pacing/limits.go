@@ -2,14 +2,21 @@ package pacing
 
 import "time"
 
-// Limits of the rate controller. journal/link-pacing.md explains the choices.
+// Limits of the rate controller. journal/pacer.md explains the choices.
 const (
-	// controlInterval separates two adjustments of the rate. An interval that reaches
+	// controlInterval separates two adjustments of the rate. An interval that exceeds
 	// idleInterval had a pause, and is no sample.
 	controlInterval = 50 * time.Millisecond
 	idleInterval    = 3 * controlInterval
 	// targetDelay is the queueing delay that keeps the link busy between two writes.
 	targetDelay = 28 * time.Millisecond
+	// A delay above minQueueDelay is a queue, and one above longQueueDelay counts towards
+	// drainTimeout. Above saturationDelay the link is saturated even if no writer waits.
+	minQueueDelay   = targetDelay / 2
+	longQueueDelay  = targetDelay * 5 / 4
+	saturationDelay = 2 * targetDelay
+	// maxQueueGrowth bounds the change of the delay in one sample, in seconds per second.
+	maxQueueGrowth = 2
 	// drainDuration is the time in which the rate would bring the delay to its target, and
 	// minGain the lowest rate as a fraction of the capacity.
 	drainDuration = 300 * time.Millisecond

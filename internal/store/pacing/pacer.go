@@ -22,7 +22,7 @@ import (
 )
 
 // Class orders transfers. A transfer yields to all that started before its own start time plus
-// its class, so they finish one after another and none starves.
+// its class, so they finish one after another and none starves. removeNextWaiter has the exception.
 type Class time.Duration
 
 // Classes of transfers.
@@ -76,11 +76,11 @@ func (p *Pacer) GetCapacity() float64 {
 	return p.controller.capacity
 }
 
-// IsSaturated reports whether data waits for the link.
+// IsSaturated reports whether data has just waited for the link, in the process or in the network.
 func (p *Pacer) IsSaturated() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return time.Since(p.waitTime) < controlInterval || p.controller.delay > 2*targetDelay && time.Since(p.intervalStart) < drainDuration
+	return time.Since(p.waitTime) < controlInterval || p.controller.delay > saturationDelay && time.Since(p.intervalStart) < drainDuration
 }
 
 func (p *Pacer) waitForLink(transfer *reader, size int) error {

@@ -17,6 +17,12 @@ func ServeProbe(writer http.ResponseWriter, _ *http.Request) {
 	_, _ = writer.Write(strconv.AppendInt(nil, time.Now().UnixMicro(), 10)) // The prober notices a failure.
 }
 
+// parseProbeResponse returns the unverified time in a response of ServeProbe.
+func parseProbeResponse(body []byte) (remoteTime time.Time, isValid bool) {
+	microseconds, err := strconv.ParseInt(string(body), 10, 64)
+	return time.UnixMicro(microseconds), err == nil
+}
+
 // delayEstimator derives the queueing delay towards one store from its probes.
 type delayEstimator struct {
 	// baseline is the lowest round trip, which drifts upward so that it follows a new route.
@@ -71,8 +77,8 @@ func (p *Pool) GetQueueingDelay() QueueingDelay {
 }
 
 // selectCommonDelay returns the second lowest of the delays to other depots, because the lowest is
-// often an old or lucky sample. At least three are as high, so hostile depots cannot invent a queue.
-// They can hide one, which leaves it to TCP.
+// often an old or lucky sample. Of three it returns the lowest. At least three are thus as high as the
+// result, so hostile depots cannot invent a queue. They can hide one, which leaves it to TCP.
 func selectCommonDelay(delays []time.Duration) time.Duration {
 	if len(delays) < protocol.WeakQuorum {
 		return 0

@@ -53,3 +53,21 @@ func TestBaselineFollowsLongerRoute(t *testing.T) {
 		t.Errorf("delay is %v after ten minutes on the new route, expected 0", delay)
 	}
 }
+
+func FuzzProbeResponseAddsNoDelay(f *testing.F) {
+	f.Add([]byte("1700000000000000"), []byte("1700000001040000"))
+	f.Add([]byte("-9223372036854775808"), []byte("9223372036854775807"))
+	f.Fuzz(func(t *testing.T, idleResponse, delayedResponse []byte) {
+		const roundTrip, queueingDelay = 20 * time.Millisecond, 50 * time.Millisecond
+		var estimator delayEstimator
+		for index, response := range [][]byte{idleResponse, delayedResponse} {
+			startTime := time.Unix(1_700_000_000+int64(index), 0)
+			if remoteTime, isValid := parseProbeResponse(response); isValid {
+				estimator.recordProbe(startTime, remoteTime, startTime.Add(roundTrip+time.Duration(index)*queueingDelay))
+			}
+		}
+		if delay := estimator.latest; min(delay.Outgoing, delay.Incoming) < 0 || delay.Outgoing+delay.Incoming > queueingDelay {
+			t.Fatalf("delay is %v, expected two parts of at most %s in total", delay, queueingDelay)
+		}
+	})
+}

@@ -22,7 +22,7 @@ const (
 	probeTimeout = 3 * time.Second
 )
 
-// Limits on the detection of a congested link.
+// Limits on the measurement of queueing delay.
 const (
 	// maxClockOffsetError is the highest delay of a probe from which the clock offset is taken.
 	maxClockOffsetError = 3 * time.Millisecond

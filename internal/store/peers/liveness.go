@@ -143,9 +143,9 @@ func (p *Pool) probeStore(ctx context.Context, peer Peer) error {
 	defer cancel()
 	startTime := time.Now()
 	body, err := p.probeClient.Fetch(ctx, peer.GetTarget(), transport.Request{Path: PathProbe}, maxProbeSize)
-	if remoteMicroseconds, parseErr := strconv.ParseInt(string(body), 10, 64); parseErr == nil {
+	if remoteTime, isValid := parseProbeResponse(body); isValid {
 		p.accessState(peer, func(state *peerState) {
-			state.delay.recordProbe(startTime, time.UnixMicro(remoteMicroseconds), time.Now())
+			state.delay.recordProbe(startTime, remoteTime, time.Now())
 		})
 	}
 	return err

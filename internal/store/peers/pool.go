@@ -1,6 +1,7 @@
 // Package peers connects a store to the other stores of the current roster. It keeps
 // separate connection pools for bulk and control traffic, tracks which stores are live and
-// how fast they are, and fetches blobs from their holders.
+// how fast they are, measures the queueing delay of the own link, and fetches blobs from
+// their holders.
 //
 // Liveness and speed only order the choices of a caller. A hostile store controls both,
 // so no result may depend on them.

@@ -60,9 +60,9 @@ func (j *job) isPreferredDepot(depotIndex int) bool {
 // unless all receivers can be faulty.
 func (j *job) isOverdue(now time.Time, transfer *transfer) bool {
 	hasReference := j.attestations.Signers.Len() > 1 || j.round.Quorum-1 <= protocol.MaxFaultyDepots
-	delay := max(minHedgeDelay, hedgeFactor*transfer.expectedDuration, 2*j.slowestDuration)
+	delay := max(minHedgeDelay, hedgeFactor*transfer.expectedDuration, slowestHedgeFactor*j.slowestDuration)
 	if max(transfer.expectedDuration, j.slowestDuration) > busyTransferDuration && 2*transfer.sentSize.Load() > int64(j.round.BlobSize) {
-		delay *= 2 // Finishing costs fewer bytes than starting again.
+		delay *= busyHedgeFactor // Finishing costs fewer bytes than starting again.
 	}
 	return hasReference && now.Sub(transfer.startTime) > delay
 }

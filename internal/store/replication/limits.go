@@ -2,7 +2,7 @@ package replication
 
 import "time"
 
-// Limits on receiving. journal/replication.md explains the choices in this file.
+// Limits on receiving. journal/replication.md and journal/pacer.md explain the choices in this file.
 const (
 	// roundWaitTimeout is how long a request waits for a round that the sender has seen
 	// open before this store.
@@ -19,7 +19,8 @@ const (
 // Limits on concurrent outgoing transfers.
 const (
 	// The transfer limit is minTransferLimit plus the blobs that the link sends in
-	// targetTransferDuration. Those are at most maxBytesInFlight, and all at most maxTransferLimit.
+	// targetTransferDuration. Those blobs have at most maxBytesInFlight bytes, and the limit is at
+	// most maxTransferLimit.
 	minTransferLimit       = 6
 	targetTransferDuration = 450 * time.Millisecond
 	maxBytesInFlight       = 52 << 20
@@ -52,6 +53,8 @@ const (
 	minStreamedDuration = time.Second
 	// streamCheckInterval is the resolution of streamLeadTime.
 	streamCheckInterval = 50 * time.Millisecond
+	// streamPollInterval is how often a stream that has sent all received bytes checks for more.
+	streamPollInterval = 25 * time.Millisecond
 	// streamTimeout ends a stream that no transfer has adopted.
 	streamTimeout = 900 * time.Millisecond
 	// No stream starts for streamIdleDelay after a backlog, or after more than maxIdleTransfers
@@ -70,6 +73,10 @@ const (
 	// after which a transfer is replaced.
 	minHedgeDelay = 400 * time.Millisecond
 	hedgeFactor   = 3
+	// slowestHedgeFactor times the slowest attested transfer of the blob is a third lower bound.
+	slowestHedgeFactor = 2
+	// busyHedgeFactor extends that time for a transfer that has sent half its blob on a saturated link.
+	busyHedgeFactor = 2
 	// busyTransferDuration is the normal duration of a transfer from which the links count as
 	// saturated. Durations then vary more, and wasted bytes cost other updates their time.
 	busyTransferDuration = 300 * time.Millisecond

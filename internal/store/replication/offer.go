@@ -26,6 +26,15 @@ func (b *offerBody) Read(buffer []byte) (int, error) {
 	return size, err
 }
 
+// newOfferRequest returns the request that offers body, the uncompressed blob of envelope.
+func newOfferRequest(round *Round, envelope *protocol.SignedEnvelope, body io.Reader) transport.Request {
+	header := http.Header{HeaderEnvelope: {FormatEnvelope(envelope)}}
+	if round.BlobSize >= minExpectContinueSize {
+		header.Set("Expect", "100-continue")
+	}
+	return transport.Request{Method: http.MethodPut, Path: PathReplicas, Header: header, Body: body, ContentLength: int64(round.BlobSize)}
+}
+
 // sendOffer performs one transfer. The signature is valid for outcomeAttested only.
 func (r *Replicator) sendOffer(ctx context.Context, offered *transfer) (protocol.Signature, outcome) {
 	job, peer := offered.job, offered.link.peer
@@ -34,25 +43,17 @@ func (r *Replicator) sendOffer(ctx context.Context, offered *transfer) (protocol
 		return protocol.Signature{}, r.reportFailure(ctx, offered, err)
 	}
 	body := &offerBody{Reader: file, Closer: file, sentSize: &offered.sentSize} // The HTTP client closes it.
-	header := http.Header{HeaderEnvelope: {FormatEnvelope(&job.envelope)}}
-	size := int64(job.round.BlobSize)
+	request := newOfferRequest(job.round, &job.envelope, body)
+	// The response follows the drain of the socket buffer, which may hold the whole blob.
+	request.StallTimeout = offered.getTimeout()
 	if content := r.compressOffer(offered, file.SectionReader); content != nil {
-		size = content.Size()
-		body.Reader = io.NewSectionReader(content, 0, size)
-		header.Set("Content-Encoding", EncodingHuffman)
+		body.Reader, request.ContentLength = io.NewSectionReader(content, 0, content.Size()), content.Size()
+		request.Header.Set("Content-Encoding", EncodingHuffman)
 	}
 	body.Reader = r.options.Pacer.PaceReader(ctx, pacing.ClassReplica, body.Reader)
-	expectsContinue := job.round.BlobSize >= minExpectContinueSize
-	if expectsContinue {
-		header.Set("Expect", "100-continue")
-	}
-	response, err := r.options.Peers.Fetch(ctx, peer, peers.Bulk, transport.Request{
-		Method: http.MethodPut, Path: PathReplicas, Header: header, Body: body, ContentLength: size,
-		// The response follows the drain of the socket buffer, which may hold the whole blob.
-		StallTimeout: offered.getTimeout(),
-	}, maxAttestationSize)
+	response, err := r.options.Peers.Fetch(ctx, peer, peers.Bulk, request, maxAttestationSize)
 	code := protocol.GetErrorCode(err)
-	hasWastedBlob := expectsContinue && offered.sentSize.Load() > 0
+	hasWastedBlob := request.Header.Get("Expect") != "" && offered.sentSize.Load() > 0
 	if (code == protocol.CodeDuplicateUpdate || code == protocol.CodeRoundClosed) && !hasWastedBlob {
 		return protocol.Signature{}, outcomeRefused
 	}

@@ -90,7 +90,7 @@ func NewReplicator(options ReplicatorOptions) *Replicator {
 type Load struct {
 	// Backlog is the number of blobs that wait for a transfer slot.
 	Backlog int
-	// TransferLimit is the number of slots, which follows the speed of the link.
+	// TransferLimit is the number of slots, which follows the estimated capacity of the link.
 	TransferLimit int
 	// BlobInterval is the time in which the store replicates one blob, or zero before the
 	// first attestation. It is too long while the link has spare capacity.

@@ -10,9 +10,9 @@
 //	Fedledger-Envelope: <unpadded base64url of the protocol.SignedEnvelope>
 //	Expect: 100-continue
 //
-// The request body is the blob, and the response body an Attestation. A store that holds
-// the blob, or refuses it, responds without reading the body. On an idle link, an offer
-// starts as a stream, shortly before its upload ends.
+// The request body is the blob, possibly in EncodingHuffman, and the response body an
+// Attestation. A store that holds the blob, or refuses it, responds without reading the body.
+// On an idle link, an offer starts as a stream, shortly before its upload ends.
 //
 // All state belongs to the open round and is dropped at its cutoff. Exported types are safe
 // for concurrent use, except Intake.

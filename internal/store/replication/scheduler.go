@@ -35,7 +35,7 @@ type scheduler struct {
 	// jobs is in arrival order. Older jobs go first, so that overload delays the newest
 	// updates instead of all of them.
 	jobs []*job
-	// transferLimit bounds transferCount, and adapts to the speed of the own link.
+	// transferLimit bounds transferCount, and setLinkRate sets it.
 	transferCount, transferLimit int
 	// backlog is the number of jobs that waited for a transfer slot in the last pass.
 	backlog int

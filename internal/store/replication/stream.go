@@ -2,12 +2,10 @@ package replication
 
 import (
 	"context"
-	"net/http"
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/notify"
 	"github.com/ciderlane/fedledger/internal/store/peers"
-	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/internal/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -20,6 +18,7 @@ type streamKey struct {
 
 // stream is an offer that starts while its upload is still arriving. It withholds the last
 // byte until a transfer adopts it, so a peer never completes a blob that failed its hash here.
+// It runs on an idle link, and is neither paced nor compressed.
 type stream struct {
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -44,7 +43,7 @@ func (b *streamBody) Read(buffer []byte) (int, error) {
 			select {
 			case <-b.stream.adopted:
 				endOffset = b.offset + len(buffer)
-			case <-time.After(scheduleInterval):
+			case <-time.After(streamPollInterval):
 				continue
 			case <-b.stream.ctx.Done():
 				return 0, b.stream.ctx.Err()
@@ -119,10 +118,8 @@ func (r *Replicator) sendStream(sent *stream, peer peers.Peer, envelope *protoco
 	if err != nil {
 		return nil, err
 	}
-	return r.options.Peers.Fetch(sent.ctx, peer, peers.Bulk, transport.Request{
-		Method: http.MethodPut, Path: PathReplicas, Header: http.Header{HeaderEnvelope: {FormatEnvelope(envelope)}, "Expect": {"100-continue"}},
-		Body: &streamBody{File: file, stream: sent, intake: intake}, ContentLength: int64(intake.round.BlobSize),
-	}, maxAttestationSize)
+	request := newOfferRequest(intake.round, envelope, &streamBody{File: file, stream: sent, intake: intake})
+	return r.options.Peers.Fetch(sent.ctx, peer, peers.Bulk, request, maxAttestationSize)
 }
 
 // performTransfer completes the stream of the same blob and peer, or else sends an offer.

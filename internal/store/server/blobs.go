@@ -28,7 +28,7 @@ type BlobOptions struct {
 	Downloads *DownloadQueue
 	Pacer     *pacing.Pacer
 	// IsLinkBusy reports whether replication or publication needs the link. Readers of blobs
-	// have the lowest priority, and are paced meanwhile.
+	// have the lowest priority, and are throttled meanwhile.
 	IsLinkBusy func() bool
 	// OnDamagedBlob reports a replica that is missing or unreadable, whether or not this
 	// store should hold it. It does not block.
@@ -71,8 +71,8 @@ func (h *BlobHandlers) serveBlob(writer http.ResponseWriter, request *http.Reque
 	}
 	defer releaseSlot()
 	writeContent := func(content io.ReadSeeker) {
-		paced := &pacedReader{ReadSeeker: content, ctx: request.Context(), handlers: h, releaseSlot: releaseSlot}
-		writeBlob(writer, request, transport.CacheImmutable, key, h.options.Pacer.PaceContent(request.Context(), pacing.ClassBackground, paced))
+		throttled := &throttledReader{ReadSeeker: content, ctx: request.Context(), handlers: h, releaseSlot: releaseSlot}
+		writeBlob(writer, request, transport.CacheImmutable, key, h.options.Pacer.PaceContent(request.Context(), pacing.ClassBackground, throttled))
 	}
 	if file, err := h.options.Blobs.OpenSizedBlob(key, round.blobSize); err == nil {
 		defer file.Close()
@@ -129,9 +129,9 @@ func (h *BlobHandlers) relayBlob(ctx context.Context, key blobfiles.Key, holders
 	return nil
 }
 
-// pacedReader waits for its share of busyBlobBytesPerSecond while the link is busy. It makes
+// throttledReader waits for its share of busyBlobBytesPerSecond while the link is busy. It makes
 // no reservations, so it resumes at full speed as soon as the link is free.
-type pacedReader struct {
+type throttledReader struct {
 	io.ReadSeeker
 	ctx      context.Context
 	handlers *BlobHandlers
@@ -139,11 +139,11 @@ type pacedReader struct {
 	releaseSlot func()
 }
 
-func (r *pacedReader) Read(buffer []byte) (int, error) {
-	buffer = buffer[:min(len(buffer), pacedReadSize)]
+func (r *throttledReader) Read(buffer []byte) (int, error) {
+	buffer = buffer[:min(len(buffer), throttledReadSize)]
 	for r.handlers.options.IsLinkBusy() && !r.handlers.busyLimiter.AllowN(time.Now(), len(buffer)) {
 		r.releaseSlot()
-		if err := notify.WaitForDuration(r.ctx, pacingInterval); err != nil {
+		if err := notify.WaitForDuration(r.ctx, throttleInterval); err != nil {
 			return 0, err
 		}
 	}

@@ -3,51 +3,12 @@ package server
 import (
 	"container/list"
 	"context"
-	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/store/pacing"
-	"github.com/ciderlane/fedledger/internal/store/peers"
-	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/protocol"
-)
-
-// Limits on downloads.
-const (
-	// A store has minDownloadSlotCount slots plus one for each slotBytesPerSecond of its link, up to
-	// downloadSlotCount. These fill the link during TCP slow start. With more, the first units of a
-	// round would finish, and start to upload, later.
-	minDownloadSlotCount = 2
-	slotBytesPerSecond   = 8e6
-	downloadSlotCount    = 16
-	// Above fastLinkBytesPerSecond the CPU or the disk limits a round, and an early download only
-	// leads to a refused upload. Half the slots then suffice, and a full upload queue leaves none.
-	fastLinkBytesPerSecond = 250e6
-	// reservedSlotCount downloads of each priority may run without a free slot, so that a busy
-	// round slows a reader but does not shut it out.
-	reservedSlotCount = 1
-	// downloadSlotLease is the time for which a download occupies a slot. A slower one
-	// continues without it, so slow readers cannot keep the link idle.
-	downloadSlotLease = 250 * time.Millisecond
-	// maxDownloadSlotLease limits the renewals of a lease on a congested link. It covers
-	// downloadSlotCount transfers of 2 MB beside replication at 100 Mbit/s.
-	maxDownloadSlotLease = 4 * time.Second
-	// minPacedDownloadSize is the update size from which a model download keeps its slot until it
-	// is acknowledged. A smaller one takes a round trip, not a share of the link.
-	minPacedDownloadSize = 256 << 10
-	// downloadQueueTimeout limits the wait for a slot, which is below a client's stall timeout.
-	downloadQueueTimeout = 3 * time.Second
-	// A sampled unit waits for minQueueTimeout plus queueTimeoutPerWaiter. Near the end of a round,
-	// few units wait and another depot may be idle; earlier, moving them all would waste handshakes.
-	minQueueTimeout       = 500 * time.Millisecond
-	queueTimeoutPerWaiter = 8 * time.Millisecond
-	// modelWaitTimeout limits the wait for a model file that this store is about to have.
-	modelWaitTimeout = time.Second
-	// maxTransfersPerDepot limits the share of the link that one depot takes with requests
-	// for sums, and with requests for model files.
-	maxTransfersPerDepot = 16
 )
 
 // DownloadPriority orders public downloads, from the most to the least urgent.
@@ -81,8 +42,8 @@ func (p DownloadPriority) getPacingClass() pacing.Class {
 // units upload while the last still download. The zero value is ready for concurrent use.
 type DownloadQueue struct {
 	// GetUploadPressure, unless nil, returns how full the queue of uploads is, from 0 to 1. The
-	// slots shrink with it, to half. Replication needs the incoming and the outgoing link, and a
-	// download only the outgoing one, so downloads that ran first would leave half of it idle.
+	// slots shrink with it, as in countSlots. Replication needs both directions of the link, and a
+	// download only the outgoing one, so downloads that ran first would leave the other idle.
 	GetUploadPressure func() float64
 	// IsLinkCongested, unless nil, reports whether the link of this store has a queue.
 	IsLinkCongested func() bool
@@ -100,8 +61,8 @@ type DownloadQueue struct {
 
 // Acquire waits for a slot. The caller calls release when its download has ended. After at most
 // downloadQueueTimeout it fails with protocol.CodeOverloaded, which sends the client to another
-// depot. If the store was never busy meanwhile, the slots are held by slow readers or a flood,
-// and a download of the open round starts without one.
+// depot. If the store has not been busy for downloadQueueTimeout, the slots are held by slow
+// readers or a flood, and a download of the open round starts without one.
 func (q *DownloadQueue) Acquire(ctx context.Context, priority DownloadPriority) (release func(), err error) {
 	granted := make(chan struct{})
 	q.mutex.Lock()
@@ -133,8 +94,8 @@ func (q *DownloadQueue) Acquire(ctx context.Context, priority DownloadPriority) 
 }
 
 // leaseSlot returns the function that releases a granted slot. The slot is also released when
-// its lease ends while the link has spare capacity and no upload waits,
-// because then the reader is the bottleneck.
+// its lease ends while the link has spare capacity and no upload waits, because then the reader
+// is the bottleneck.
 func (q *DownloadQueue) leaseSlot(priority DownloadPriority) (release func()) {
 	var isReleased atomic.Bool
 	release = func() {
@@ -172,7 +133,7 @@ func (q *DownloadQueue) checkCongestion() bool {
 
 // countSlots requires the mutex.
 func (q *DownloadQueue) countSlots() int {
-	slotCount, capacity, pressure := float64(downloadSlotCount), 0.0, 0.0
+	slotCount, capacity, pressure := float64(maxDownloadSlotCount), 0.0, 0.0
 	if q.GetLinkCapacity != nil {
 		capacity = q.GetLinkCapacity()
 		slotCount = min(slotCount, minDownloadSlotCount+capacity/slotBytesPerSecond)
@@ -200,21 +161,5 @@ func (q *DownloadQueue) grantSlots() {
 			close(waiters.Remove(waiters.Front()).(chan struct{}))
 		}
 		freeCount -= q.activeCounts[priority]
-	}
-}
-
-// peerTransferLimiter bounds the concurrent requests of each depot. The zero value is ready.
-type peerTransferLimiter struct {
-	activeCounts [protocol.DepotCount]atomic.Int32
-}
-
-func (l *peerTransferLimiter) limitHandler(handler transport.HandlerFunc) transport.HandlerFunc {
-	return func(writer http.ResponseWriter, request *http.Request) error {
-		activeCount := &l.activeCounts[peers.GetCallerDepot(request.Context())]
-		defer activeCount.Add(-1)
-		if activeCount.Add(1) > maxTransfersPerDepot {
-			return protocol.Errorf(protocol.CodeRateLimited, "depot has more than %d concurrent transfers", maxTransfersPerDepot)
-		}
-		return handler(writer, request)
 	}
 }

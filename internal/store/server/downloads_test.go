@@ -29,15 +29,15 @@ func occupyDownloadSlots(t *testing.T, queue *DownloadQueue, priority DownloadPr
 func TestAuditsDoNotOccupyTheSlotsOfTheRound(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var queue DownloadQueue
-		occupyDownloadSlots(t, &queue, PriorityAudit, downloadSlotCount)
-		occupyDownloadSlots(t, &queue, PriorityOpenRound, downloadSlotCount)
+		occupyDownloadSlots(t, &queue, PriorityAudit, maxDownloadSlotCount)
+		occupyDownloadSlots(t, &queue, PriorityOpenRound, maxDownloadSlotCount)
 	})
 }
 
 func TestDownloadsStartByPriorityThenArrival(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var queue DownloadQueue
-		releases := occupyDownloadSlots(t, &queue, PriorityOpenRound, downloadSlotCount)
+		releases := occupyDownloadSlots(t, &queue, PriorityOpenRound, maxDownloadSlotCount)
 		occupyDownloadSlots(t, &queue, PriorityAudit, reservedSlotCount)
 		occupyDownloadSlots(t, &queue, PriorityCurrentModel, reservedSlotCount)
 		var actual []int
@@ -66,7 +66,7 @@ func TestSlowDownloadsDelayTheOpenRoundByABoundedTime(t *testing.T) {
 		var queue DownloadQueue
 		var downloads sync.WaitGroup
 		startTime := time.Now()
-		for range requestsPerSlot * downloadSlotCount { // None of these ever ends.
+		for range requestsPerSlot * maxDownloadSlotCount { // None of these ever ends.
 			downloads.Go(func() {
 				if _, err := queue.Acquire(t.Context(), PriorityOpenRound); err != nil || time.Since(startTime) > downloadQueueTimeout {
 					t.Errorf("download started after %s of virtual time with error %v", time.Since(startTime), err)
@@ -75,7 +75,7 @@ func TestSlowDownloadsDelayTheOpenRoundByABoundedTime(t *testing.T) {
 		}
 		synctest.Wait()
 		time.Sleep(downloadSlotLease / 2)
-		for range requestsPerSlot * downloadSlotCount {
+		for range requestsPerSlot * maxDownloadSlotCount {
 			downloads.Go(func() { _, _ = queue.Acquire(t.Context(), PriorityOpenRound) })
 		}
 		synctest.Wait()
@@ -103,13 +103,13 @@ func TestSlowDownloadsDelayTheOpenRoundByABoundedTime(t *testing.T) {
 
 func TestBusyStoreKeepsSlotsAndSendsUnitsElsewhere(t *testing.T) {
 	for maxCount, queue := range map[int32]*DownloadQueue{
-		2 * downloadSlotCount: {IsLinkCongested: func() bool { return true }},
-		downloadSlotCount / 2 * int32(downloadQueueTimeout/downloadSlotLease+1): {GetUploadPressure: func() float64 { return 1 }},
+		2 * maxDownloadSlotCount: {IsLinkCongested: func() bool { return true }},
+		maxDownloadSlotCount / 2 * int32(downloadQueueTimeout/downloadSlotLease+1): {GetUploadPressure: func() float64 { return 1 }},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			var downloads sync.WaitGroup
 			var refusedCount atomic.Int32
-			const requestCount = 20 * downloadSlotCount
+			const requestCount = 20 * maxDownloadSlotCount
 			for range requestCount { // None of these ever ends.
 				downloads.Go(func() {
 					if _, err := queue.Acquire(t.Context(), PriorityOpenRound); protocol.GetErrorCode(err) == protocol.CodeOverloaded {
@@ -127,7 +127,7 @@ func TestBusyStoreKeepsSlotsAndSendsUnitsElsewhere(t *testing.T) {
 }
 
 func TestFullUploadQueueLeavesDownloadSlotsOnlyOnSlowerLinks(t *testing.T) {
-	for capacity, expectedCount := range map[float64]int{fastLinkBytesPerSecond: downloadSlotCount / 2, 2 * fastLinkBytesPerSecond: 0} {
+	for capacity, expectedCount := range map[float64]int{fastLinkBytesPerSecond: maxDownloadSlotCount / 2, 2 * fastLinkBytesPerSecond: 0} {
 		queue := DownloadQueue{GetLinkCapacity: func() float64 { return capacity }, GetUploadPressure: func() float64 { return 1 }}
 		if slotCount := queue.countSlots(); slotCount != expectedCount {
 			t.Errorf("link of %g bytes per second has %d slots, expected %d", capacity, slotCount, expectedCount)

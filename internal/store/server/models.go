@@ -77,7 +77,7 @@ func (h *ModelHandlers) serveToReader(writer http.ResponseWriter, request *http.
 	if err := h.serveFile(writer, request, hash, priority.getPacingClass()); err != nil {
 		return err
 	}
-	if isLarge := h.Mirror.GetSnapshot().Config.Schema.GetBlobSize() >= minPacedDownloadSize; isLarge {
+	if isLarge := h.Mirror.GetSnapshot().Config.Schema.GetBlobSize() >= minAcknowledgedDownloadSize; isLarge {
 		transport.WaitForDelivery(leaseContext, writer, request)
 	}
 	return nil

@@ -156,7 +156,7 @@ func (a *admission) admitWaitersLocked() {
 	load, isCongested, now := a.getLoad(), a.isCongested(), time.Now()
 	capacity := float64(load.TransferLimit) / loadDivisor
 	if isCongested { // Replicas must use this link, while uploads can enter at another depot.
-		capacity /= 2
+		capacity /= congestedLoadDivisor
 	}
 	capacity -= float64(load.Backlog)
 	for running := range a.running {

@@ -2,13 +2,15 @@ package upload
 
 import "time"
 
-// Limits on admission. journal/replication.md explains the choices.
+// Limits on admission. journal/replication.md and journal/pacer.md explain the choices.
 const (
 	// loadDivisor turns the replicator's transfer limit into the limit on running uploads plus
-	// backlog. A quarter of the transfer limit sustains it; the rest absorbs jitter.
+	// backlog. A blob needs four transfers, so 4 would just fill the slots; 3 also absorbs jitter.
 	loadDivisor = 3
-	// congestionDelay is the queueing delay from which the incoming link is congested.
-	congestionDelay = 25 * time.Millisecond
+	// congestionDelay is the queueing delay from which the incoming link is congested. The load
+	// limit is then divided by congestedLoadDivisor.
+	congestionDelay      = 25 * time.Millisecond
+	congestedLoadDivisor = 2
 	// The horizon is the time in which the store replicates a full load, within these bounds.
 	// initialHorizon holds until that has been measured, and suits about 60 Mbit/s.
 	minHorizon     = time.Second

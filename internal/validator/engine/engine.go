@@ -279,7 +279,6 @@ func (e *Engine) GetStatus() Status {
 		Height:            e.getHeight(),
 		View:              e.instance.GetView(),
 		Leader:            e.instance.GetLeader(),
-		DepotIndex:        e.depotIndex,
 		LivePeerCount:     (e.listOtherValidators() &^ e.listStalePeers()).Len(),
 		PendingEntryCount: e.pool.getEntryCount(),
 		CheckpointSize:    e.checkpoints.getLatestSize(),

@@ -89,8 +89,6 @@ type Status struct {
 	Height uint64
 	View   uint64
 	Leader int
-	// DepotIndex is -1 in ModeObserving.
-	DepotIndex int
 	// LivePeerCount is the number of other validators that vote and are not stale.
 	LivePeerCount     int
 	PendingEntryCount int
