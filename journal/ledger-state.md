@@ -79,19 +79,21 @@ rejected codec and parser, and not again without them.
 ## Tenfold rounds
 
 `BenchmarkTenfold` in `internal/chain` has 200,000 units, 20,000 sampled and 14,000 updates. Times are
-milliseconds. The last two columns are three alternating runs on an idle machine; the second is single
-runs of the intermediate commits on a loaded one.
+milliseconds. The last three columns are three runs on an idle machine; the second is single runs of
+the intermediate commits on a loaded one. The codec and the direct unit list were rejected, so the last
+column is the current code. It comes from a later set of runs, alternating with the codec.
 
-| Step | Gain of each change | Before | After |
-| --- | --- | --- | --- |
-| Parse the genesis file | Codec 536 to 532; direct unit list 119 | 401-499 | 75-101 |
-| Format it | Direct unit list 330 to 86 | 238-322 | 47-62 |
-| Build height 0 and restore it | Codec 237 to 122 | 155-185 | 64-77 |
-| Apply the updates | Codec 141 to 79 | 49-60 | 37-47 |
-| Close the round | Codec 84 to 64; kept sample and sort by key prefix 14 | 51-56 | 9-10 |
-| Open a round | None: it hashes 200,000 scores | 34-40 | 38-39 |
-| The same with a full replay window | Sweeping one of 16 shards 189 to 47 | | |
-| Restore with a full replay window | All changes 10,700 to 5,000 | | |
+| Step | Gain of each change | Before | With codec and direct list | Libraries only |
+| --- | --- | --- | --- | --- |
+| Parse the genesis file | Codec 536 to 532; direct unit list 119 | 401-499 | 75-101 | 353-397 |
+| Format it | Direct unit list 330 to 86 | 238-322 | 47-62 | 252-332 |
+| Build height 0 and restore it | Codec 237 to 122 | 155-185 | 64-77 | 106-149 |
+| Apply the updates | Codec 141 to 79 | 49-60 | 37-47 | 45-58 |
+| Close the round | Codec 84 to 64; kept sample and sort by key prefix 14 | 51-56 | 9-10 | 9-21 |
+| Open a round | None: it hashes 200,000 scores | 34-40 | 38-39 | 36-42 |
+| The same with a full replay window | Sweeping one of 16 shards 189 to 47 | | | |
+| Restore after nine rounds | | | 173-188 | 306-318 |
+| Restore with a full replay window | All changes, with the codec, 10,700 to 5,000 | | | Not measured |
 
 Closing and opening were thus 0.1 to 0.2 s per process, and do not alone explain a publication time of
 3.7 s. The replay index of that size holds four million hashes in memory, which was left as it is.

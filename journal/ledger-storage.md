@@ -48,7 +48,8 @@ differed by less than the noise at 600,000 blocks, which was a factor of two to 
 
 Growth is reduced, not removed. A proof has log n hashes, and a random one misses the cache. Pebble
 still lists and checks one table per 26 MB at a restart. The replay window is a larger cost, but a
-constant one: 288 manifests of 14,000 updates take 5 s to load.
+constant one: 288 manifests of 14,000 updates took 5 s to load with the codec that
+[ledger-state.md](ledger-state.md) rejects. The times above also predate its removal.
 
 ## What failed
 
