@@ -101,6 +101,8 @@ when updates arrive about a second apart; it was not built.
 
 ## The new model competes with the next round
 
+The slot counts and the pause of this section were replaced by the [pacer](pacer.md).
+
 The block that publishes a model also opens the next round, and 2,000 units ask for the 8-bit copy.
 Downloads start in order of arrival, 32 at a time, so that the first units upload while the last still
 download. A slot is leased for 1 s, which keeps slow readers from idling the link.

@@ -22,7 +22,7 @@
 
 The two ratios come from different loads, so they do not show the gain of the replay changes.
 
-**The replay again.** On an idle machine the ratio was 1.35 to 1.40, still bound by the replay. In a profile, the replay was 4% of the audit's CPU, and decoding blocks almost as much. With the codec and the kept sample of [ledger-state.md](ledger-state.md), which replaced the `MarshalBinary` methods, the ratio was 1.14 to 1.16 in three alternating runs. That entry has the gain of each; the audit measured them only together.
+**The replay again.** On an idle machine the ratio was 1.35 to 1.40, still bound by the replay. In a profile, the replay was 4% of the audit's CPU, and decoding blocks almost as much. With the codec and the kept sample of [ledger-state.md](ledger-state.md), which replaced the `MarshalBinary` methods, the ratio was 1.14 to 1.16 in three alternating runs. That entry has the gain of each; the audit measured them only together. The codec was removed later; that entry says why.
 
 **The codec was not needed.** It was rejected as a second implementation of the encoding (added in 1e1ab56, removed in 203a9e2). In three alternating runs on 32 idle cores, the ratio is 1.11 to 1.17 with it and 1.15 to 1.19 with the library; the medians are 1.15 and 1.16. Encoding is now 19% of the replay and the sample scores 31%, so no work was moved to the parallel stage.
 

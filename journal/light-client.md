@@ -1,5 +1,7 @@
 # Light client: failover without trusting any one depot
 
+Two choices changed later: a check-in takes [one request](single-machine.md#check-ins-sums-and-download-slots), and the first depot of a slow unit gets [all the time left](receipt-latency.md#slow-units-near-the-deadline).
+
 ## Problem
 
 Two depots may lie, stall or stay silent, and a unit on a 0.1 Mbit/s link cannot tell a slow depot from its own link. It has no wall clock. The budgets are 10 KB for an unsampled round, and 64 KB and 8 requests for a catch-up over 150 rounds. Options without a number below were rejected by reasoning, not built.

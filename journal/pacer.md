@@ -15,7 +15,7 @@ a backlog and refused uploads, which all went to that depot and kept its queue f
 ## Design
 
 Probes return the peer's clock, which splits the queueing delay by direction. The second lowest delay to the depots is the
-store's own; a liar can hide a queue but not invent one. A controller keeps 30 ms in the outgoing queue, and the rest
+store's own; a liar can hide a queue but not invent one. A controller keeps 28 ms in the outgoing queue, and the rest
 waits in the process, ordered by start time plus a class offset. The estimated capacity sets the number of transfers,
 uploads and downloads. This replaced two congestion signals and a special pause for publication.
 

@@ -1,5 +1,7 @@
 # Replication and admission
 
+[pacer.md](pacer.md) replaces the rules of this entry for the number of transfers and for detecting congestion.
+
 A unit uploads once, and five depots must hold the blob before it commits. Links bind, two depots may be hostile, and the devnet moves 3,500 tiny replicas per round on two cores.
 
 Unless stated otherwise, figures are single runs of `fedledger-bench` with emulated links and a 20 ms round trip, on a shared 32-core machine at a load average of 70 to 470. They show directions, not ratios.

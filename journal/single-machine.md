@@ -46,7 +46,7 @@ Three alternating runs each, on tmpfs:
 | Change | Worst round | Other effects |
 | --- | --- | --- |
 | [Sums allocate at their first write](kernels.md#page-faults-of-a-new-sum), with the postponed deletion below | 5.05-5.55 s to 4.92-5.03 s | The first transfer, which has no deletion, 4.39-4.54 s to 4.15-4.34 s |
-| The [pacer](link-pacing.md) with its admission limits, on a busy host | 4.27-6.09 s to 5.62-6.98 s | Failed requests 80-470 to 1,500-5,000 a round |
+| The [pacer](pacer.md) with its admission limits, on a busy host | 4.27-6.09 s to 5.62-6.98 s | Failed requests 80-470 to 1,500-5,000 a round |
 | All commits from 888f074, with one request per check-in and the fix below | 4.92-4.98 s to 4.76-5.39 s | CPU of the load processes 137-141 s to 114-119 s, and of the stores 438-449 s to 407-415 s. Later transfers 3.97-4.33 s to 3.71-4.16 s |
 
 With the pacer, a full upload queue only halved the download slots, which suits a limited link. Above 250 MB/s it now closes them again, and 360 to 720 requests fail. Neither that fix nor the check-in was timed by itself.

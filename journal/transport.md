@@ -32,4 +32,4 @@ per call was built and measured with `go test ./internal/transport -bench Upload
 alternating runs on a heavily loaded machine. Sender and receiver together used 1.67 to 1.89 CPU seconds
 per GB instead of 1.85 to 1.99; AES-GCM is a third of that, and the kernel 40%. The gain of 7% is about
 2 CPU seconds in a full round, and nothing where links bind, so the 80 lines were removed again. They are
-in the commit "Coalesce the TLS records of a request body".
+in commit f6d3e31.
