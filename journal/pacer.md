@@ -27,12 +27,13 @@ uploads and downloads. This replaced two congestion signals and a special pause 
 | Windows do not shrink after a transfer of 1 s | 18.3 MB/s | | |
 | Pacer, and download slots from the capacity | 19.1 MB/s; median receipt 3.9 s instead of 5.9 | 18.7 MB/s | 83-85 MB/s |
 | Transfers from the capacity; fewer uploads on a full incoming link | | 18.1 MB/s, in a shorter round | 83-87 MB/s |
-| CUBIC between depots | | 17.8 MB/s | 86 MB/s |
+| No change: CUBIC between depots, which the benchmark bypassed | | 17.8 MB/s | 86 MB/s |
 | Uploads plus backlog at a third of the transfer limit, not half | | 18.7 MB/s | 88-94 MB/s |
 | Later hedges on saturated links; a shorter wait for admission | | 18.8 MB/s | 83-93 MB/s; 7 hedges instead of 71-94 |
 
-CUBIC on every connection, those of units too, gave 93 to 96 MB/s. Between depots alone its gain is within the noise.
-It stays because it makes replication independent of the host's default.
+CUBIC as the host's default gave 93 to 96 MB/s. Commit d9e025c requested it between depots, but the benchmark had its
+own dialer, so no run used that option and its row shows only noise. It was removed unmeasured. A test now compares the
+socket options of the benchmark with those of a daemon.
 
 | Other change | Gain by itself |
 | --- | --- |

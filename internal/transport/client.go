@@ -101,7 +101,7 @@ func (c *Client) newTransport(serverKey protocol.PublicKey) *http.Transport {
 		// A dial outlives the request that started it, so it needs its own timeout.
 		ctx, cancel := context.WithTimeoutCause(ctx, c.options.StallTimeout, ErrStalled)
 		defer cancel()
-		connection, err := c.stack.dial(ctx, network, address)
+		connection, err := c.stack.OpenConnection(ctx, network, address)
 		if err == nil && isTLS {
 			connection, err = startTLS(ctx, connection, newClientConfig(address, serverKey, c.options.Key))
 		}

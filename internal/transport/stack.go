@@ -14,7 +14,6 @@ package transport
 
 import (
 	"context"
-	"errors"
 	"net"
 	"net/http"
 	"syscall"
@@ -45,25 +44,15 @@ func (s Stack) OpenListener(ctx context.Context, address string) (net.Listener, 
 	return config.Listen(ctx, "tcp", address)
 }
 
-func (s Stack) dial(ctx context.Context, network, address string) (net.Conn, error) {
+// OpenConnection connects to address, below TLS.
+func (s Stack) OpenConnection(ctx context.Context, network, address string) (net.Conn, error) {
 	if s.Dial != nil {
 		return s.Dial(ctx, network, address)
 	}
-	dialer := NewDialer()
-	dialer.Control = configurePeerSocket
-	return dialer.DialContext(ctx, network, address)
+	return NewDialer().DialContext(ctx, network, address)
 }
 
-// configurePeerSocket selects CUBIC for a connection between depots. BBR limits a persistent
-// connection to the rate of its last transfers, so it cannot use capacity that becomes free.
-func configurePeerSocket(network, address string, socket syscall.RawConn) error {
-	return errors.Join(limitUnsentData(network, address, socket), socket.Control(func(descriptor uintptr) {
-		// A kernel that does not allow it keeps its default.
-		_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic")
-	}))
-}
-
-// NewDialer returns the dialer of a unit or reader.
+// NewDialer returns the dialer of a Stack without Dial.
 func NewDialer() *net.Dialer {
 	return &net.Dialer{KeepAlive: keepAliveIdleTime, Control: limitUnsentData}
 }

@@ -60,7 +60,7 @@ func (l *Link) WrapStack(stack transport.Stack) transport.Stack {
 	}
 	stack.Dial = func(ctx context.Context, networkName, address string) (net.Conn, error) {
 		time.Sleep(2 * l.delay) // The TCP handshake takes one round trip.
-		inner, err := transport.NewDialer().DialContext(ctx, networkName, address)
+		inner, err := network.OpenConnection(ctx, networkName, address)
 		if err != nil {
 			return nil, err
 		}

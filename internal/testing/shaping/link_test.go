@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/internal/transport"
 )
 
@@ -78,5 +80,32 @@ func TestDelayAppliesToHandshakeAndData(t *testing.T) {
 	const delay = 50 * time.Millisecond
 	if duration := transferData(t, NewLink(delay), NewLink(0), 1, []byte("vote")); duration < 3*delay {
 		t.Errorf("handshake and one message took %v, expected at least %v", duration, 3*delay)
+	}
+}
+
+// Every node of a scenario runs behind a link, so other options would make its times unrepresentative.
+func TestLinkKeepsTheSocketOptionsOfADaemon(t *testing.T) {
+	type socketOptions struct {
+		congestionControl string
+		maxUnsentSize     int
+	}
+	var stack transport.Stack
+	listener := testutil.RequireValue(stack.OpenListener(t.Context(), "127.0.0.1:0"))
+	defer listener.Close()
+	readOptions := func(stack transport.Stack) (options socketOptions) {
+		connection := testutil.RequireValue(stack.OpenConnection(t.Context(), "tcp", listener.Addr().String()))
+		defer connection.Close()
+		if limited, isLimited := connection.(*limitedConnection); isLimited {
+			connection = limited.NetConn()
+		}
+		socket := testutil.RequireValue(connection.(*net.TCPConn).SyscallConn())
+		testutil.RequireNoError(t, socket.Control(func(descriptor uintptr) {
+			options.congestionControl = testutil.RequireValue(unix.GetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION))
+			options.maxUnsentSize, _ = unix.GetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT) // A kernel may lack the option.
+		}))
+		return options
+	}
+	if actual, expected := readOptions(NewLink(0).WrapStack(stack)), readOptions(stack); actual != expected {
+		t.Fatalf("socket behind a link has options %+v, expected %+v", actual, expected)
 	}
 }
