@@ -106,7 +106,7 @@ func (a *aggregation) resolveSum(ctx context.Context, set *holderSet) (*complete
 		}
 	}
 	return runHedged(ctx, time.After(0),
-		func(ctx context.Context) (*completeSum, error) { return a.assembleSum(ctx, set) },
+		func(ctx context.Context) (*completeSum, error) { return a.assembleSumWhenAvailable(ctx, set) },
 		func(ctx context.Context) (*completeSum, error) { return a.downloadSumIfLagging(ctx, set.holders) })
 }
 
@@ -156,6 +156,21 @@ func (a *aggregation) downloadSumIfLagging(ctx context.Context, holders protocol
 	return result, err
 }
 
+var errTooManyMissingBlobs = errors.New("running sums lack more blobs than a speculation fetches")
+
+// assembleSumWhenAvailable repeats assembleSum while a speculation lacks the running sum of a
+// sibling. If three holders stopped asking, no store could download the sum either.
+func (a *aggregation) assembleSumWhenAvailable(ctx context.Context, set *holderSet) (*completeSum, error) {
+	for {
+		if result, err := a.assembleSum(ctx, set); !errors.Is(err, errTooManyMissingBlobs) {
+			return result, err
+		}
+		if err := notify.WaitForDuration(ctx, speculationRetryDelay); err != nil {
+			return nil, err
+		}
+	}
+}
+
 // assembleSum combines the running sums of this depot's stores, and corrects the result with
 // blobs until it holds each update of set exactly once.
 func (a *aggregation) assembleSum(ctx context.Context, set *holderSet) (*completeSum, error) {
@@ -188,8 +203,7 @@ func (a *aggregation) assembleSum(ctx context.Context, set *holderSet) (*complet
 		parts = slices.DeleteFunc(a.fetchRunningSums(ctx, set.holders), func(part siblingSum) bool { return !counts.addMembers(part.members) })
 	}
 	if a.isSpeculative() && len(counts.listMissing()) > maxSpeculativeBlobs {
-		<-ctx.Done() // The sum is downloaded, or assembled after the cutoff.
-		return nil, ctx.Err()
+		return nil, errTooManyMissingBlobs
 	}
 	if err := a.temporarySums.Acquire(ctx, 1); err != nil {
 		return nil, err

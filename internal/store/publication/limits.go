@@ -51,6 +51,8 @@ const (
 	speculationIdleDelay = 500 * time.Millisecond
 	// maxSpeculativeBlobs limits the missing blobs that a speculation fetches for one sum.
 	maxSpeculativeBlobs = 2
+	// speculationRetryDelay separates the attempts to assemble a sum that lacks more blobs.
+	speculationRetryDelay = time.Second
 )
 
 // Limits on memory and concurrency. A sum takes 6 bytes per parameter and a blob 1.

@@ -90,6 +90,27 @@ func TestUpdatesAfterASpeculationEnterTheModel(t *testing.T) {
 	}
 }
 
+func TestSpeculationRetriesAFailedRequestToASibling(t *testing.T) {
+	t.Parallel()
+	cluster := teststores.NewCluster(t, teststores.Options{StoresPerDepot: 2})
+	for _, node := range cluster.Nodes {
+		var hasFailed atomic.Bool
+		node.WrapHandler = func(handler http.Handler) http.Handler {
+			return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				if strings.Contains(request.URL.Path, "/running-sums/") && !hasFailed.Swap(true) {
+					writer.WriteHeader(http.StatusServiceUnavailable)
+					return
+				}
+				handler.ServeHTTP(writer, request)
+			})
+		}
+	}
+	startAtDeadline(cluster)
+	commitAndSpeculate(t, cluster, protocol.AllDepots, cluster.NewBlobs(30, testchain.FirstQuorum))
+	cluster.CloseRound()
+	cluster.WaitForCertificate()
+}
+
 func TestHostileDepotsCannotChangeOrStopASpeculation(t *testing.T) {
 	for name, behavior := range hostileBehaviors {
 		t.Run(name, func(t *testing.T) {
