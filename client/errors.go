@@ -98,7 +98,7 @@ func summarizeFailures(description string, failures []error) error {
 	messages := make([]string, len(failures))
 	for index, failure := range failures {
 		if errors.Is(failure, ErrVerification) {
-			return fmt.Errorf("%s: %w", description, failure)
+			return markOutage(fmt.Errorf("%s: %w", description, failure), failures)
 		}
 		if errors.Is(failure, ErrStale) {
 			class = fmt.Errorf("%w: %w", ErrUnavailable, ErrStale)
@@ -110,6 +110,39 @@ func summarizeFailures(description string, failures []error) error {
 		messages = append(messages[:maxQuotedFailures], fmt.Sprintf("and %d other failures", omittedCount))
 	}
 	return fmt.Errorf("%s: %w: %s", description, class, strings.Join(messages, "; "))
+}
+
+// outageError is an ErrVerification that faulty depots can cause while the honest ones are down.
+type outageError struct{ error }
+
+func (e outageError) Unwrap() error { return e.error }
+
+// markOutage wraps err in outageError if at most protocol.MaxFaultyDepots depots or mirrors served
+// invalid data, and another source failed without doing so.
+func markOutage(err error, failures []error) error {
+	invalidSources, hasOtherFailure := map[any]bool{}, false
+	for _, failure := range failures {
+		switch failed, hasSource := errors.AsType[*SourceError](failure); {
+		case !errors.Is(failure, ErrVerification):
+			hasOtherFailure = true
+		case !hasSource:
+			return err
+		case failed.DepotIndex < 0:
+			invalidSources[failed.URL] = true
+		default:
+			invalidSources[failed.DepotIndex] = true
+		}
+	}
+	if hasOtherFailure && len(invalidSources) <= protocol.MaxFaultyDepots {
+		return outageError{err}
+	}
+	return err
+}
+
+// isOutage reports whether an operation that failed with err may succeed once its sources recover.
+func isOutage(err error) bool {
+	_, isMarked := errors.AsType[outageError](err)
+	return isMarked || errors.Is(err, ErrUnavailable)
 }
 
 // summarizeSyncFailures classifies a sync that obtained no head. Signatures cover the network ID,

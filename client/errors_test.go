@@ -1,7 +1,11 @@
 package client_test
 
 import (
+	"context"
+	"errors"
+	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -44,4 +48,36 @@ func TestStaleHeadRulesOutAnotherNetwork(t *testing.T) {
 	_, err := c.Sync(newContext(t))
 	requireClass(t, err, client.ErrVerification)
 	testutil.RequireEqual(t, "presence of the hint", strings.Contains(err.Error(), otherNetworkHint), false)
+}
+
+func TestHostileDepotsDoNotEndTheWaitForAnOutage(t *testing.T) {
+	for name, operation := range map[string]func(context.Context, *client.Client) error{
+		"download": func(ctx context.Context, c *client.Client) error {
+			return client.RetryWhileUnavailable(ctx, func() error {
+				_, err := c.GetModel(ctx, c.GetView().GetTrainingFile())
+				return err
+			})
+		},
+		"next round": func(ctx context.Context, c *client.Client) error {
+			_, err := c.WaitForRound(ctx, c.GetView().GetRound().Number)
+			return err
+		},
+	} {
+		for hostileCount, expected := range map[int]error{2: nil, 3: client.ErrVerification} {
+			network := mockstore.Start(t, mockstore.Options{})
+			var failureCount atomic.Int64
+			c := openSyncedClient(t, network, client.Options{})
+			network.FinishRounds(1)
+			setFaults(network.Stores[:hostileCount], mockstore.RewriteBody(func([]byte) []byte { return []byte("invalid") }))
+			setFaults(network.Stores[hostileCount:], func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+				if failureCount.Add(1) <= 3*protocol.DepotCount {
+					panic(http.ErrAbortHandler)
+				}
+				honest.ServeHTTP(writer, request)
+			})
+			if err := operation(newContext(t), c); !errors.Is(err, expected) {
+				t.Errorf("%s with %d hostile depots has error %v, expected %v", name, hostileCount, err, expected)
+			}
+		}
+	}
 }

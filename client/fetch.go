@@ -96,13 +96,14 @@ func (c *Client) trySources(ctx context.Context, sources []source, description s
 }
 
 // RetryWhileUnavailable repeats operation, with a backoff, while it fails with ErrUnavailable. A
-// single read gives up at once if no source accepts a connection; this outlasts such an outage.
+// single read gives up at once if no source accepts a connection; this outlasts such an outage,
+// also if up to two depots serve invalid data during it.
 // When ctx ends first, the error matches its cause and describes the last failure.
 func RetryWhileUnavailable(ctx context.Context, operation func() error) error {
 	var lastErr error
 	for failureCount := 0; ; failureCount++ {
 		err := operation()
-		if !errors.Is(err, ErrUnavailable) {
+		if !isOutage(err) {
 			return err
 		}
 		if lastErr == nil || ctx.Err() == nil {

@@ -32,7 +32,7 @@ func (c *Client) WaitForRound(ctx context.Context, afterRound uint64) (*SyncResu
 			total.addResult(result)
 		case ctx.Err() != nil:
 			return nil, newCancellationError(ctx, fmt.Sprintf("wait for a round after %d", afterRound))
-		case !errors.Is(err, ErrUnavailable):
+		case !isOutage(err):
 			return nil, err
 		default:
 			failureCount++
