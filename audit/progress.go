@@ -110,6 +110,11 @@ func (p *progressFile) isCovered(index uint64) bool {
 	return index < p.record.FirstIndex || p.isVerified(index) || p.record.Expired.containsIndex(index)
 }
 
+// isUnaudited reports whether the summary with index is covered only by the stored checkpoint.
+func (p *progressFile) isUnaudited(index uint64) bool {
+	return index < p.record.FirstIndex && !p.isVerified(index) && !p.record.Expired.containsIndex(index)
+}
+
 // chooseSampleSeed returns requestedSeed, else the seed of the unfinished sample, else a
 // random one.
 func (p *progressFile) chooseSampleSeed(requestedSeed uint64) uint64 {

@@ -63,6 +63,9 @@ type Report struct {
 	Counts
 	// ResumedCount is the number of selected rounds that an earlier audit had verified.
 	ResumedCount uint64 `json:"resumed_count"`
+	// UnauditedCount is the number of rounds that an audit without a selection omitted because
+	// they precede the stored checkpoint, although no earlier audit has verified them.
+	UnauditedCount uint64 `json:"unaudited_count,omitzero"`
 	// SampleSeed reproduces the sample through Options.SampleSeed.
 	SampleSeed uint64 `json:"sample_seed,omitzero,string"`
 	// Suspects is sorted by descending suspicion.

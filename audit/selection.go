@@ -26,6 +26,11 @@ func (a *auditor) selectRounds(ctx context.Context, summaries *summaryLog, selec
 		return nil, err
 	}
 	if !a.options.hasSelection() {
+		for _, index := range indexes {
+			if a.progress.isUnaudited(index) {
+				a.report.UnauditedCount++
+			}
+		}
 		// Rounds that precede the stored checkpoint or are verified need no download.
 		indexes = slices.DeleteFunc(indexes, a.progress.isCovered)
 	}

@@ -32,6 +32,8 @@ const (
 type Event struct {
 	Kind EventKind
 	Time time.Time
+	// StoreKey is the pinned key of the source, or zero if none was pinned.
+	StoreKey protocol.PublicKey
 	// Source is the URL of the store or mirror, and DepotIndex is -1 for a mirror.
 	Source     string
 	DepotIndex int
@@ -45,7 +47,7 @@ type Event struct {
 
 func (c *Client) emitEvent(source source, event Event) {
 	if c.observer != nil {
-		event.Time, event.Source, event.DepotIndex = time.Now(), source.target.URL, source.depotIndex
+		event.Time, event.StoreKey, event.Source, event.DepotIndex = time.Now(), source.target.Key, source.target.URL, source.depotIndex
 		c.observer(event)
 	}
 }

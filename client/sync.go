@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -11,6 +12,9 @@ import (
 	"github.com/ciderlane/fedledger/internal/notify"
 	"github.com/ciderlane/fedledger/protocol"
 )
+
+// allSourcesCount is the targetCount of SyncAll.
+const allSourcesCount = math.MaxInt
 
 // SyncResult describes one advance of the view.
 type SyncResult struct {
@@ -37,7 +41,7 @@ func (c *Client) Sync(ctx context.Context) (*SyncResult, error) {
 
 // SyncAll is Sync with a comparison of every reachable depot or mirror.
 func (c *Client) SyncAll(ctx context.Context) (*SyncResult, error) {
-	return c.synchronize(ctx, nil, math.MaxInt)
+	return c.synchronize(ctx, nil, allSourcesCount)
 }
 
 // synchronize advances the view to the largest of at least targetCount heads, if so many are
@@ -61,6 +65,11 @@ func (c *Client) synchronize(ctx context.Context, knownHead *candidate, targetCo
 	}
 	if len(m.heads) < targetCount {
 		if err := c.compareSources(ctx, m, targetCount); err != nil {
+			return nil, err
+		}
+	}
+	if targetCount == allSourcesCount {
+		if err := c.compareAddedSources(ctx, m); err != nil {
 			return nil, err
 		}
 	}
@@ -105,6 +114,41 @@ func (c *Client) compareSources(ctx context.Context, m *comparison, targetCount 
 	}
 }
 
+// compareAddedSources collects the heads of the stores that the roster of the largest head adds,
+// and discards the connection failures of those that it removes.
+func (c *Client) compareAddedSources(ctx context.Context, m *comparison) error {
+	previousSources, head := c.sources.listForRead(), m.heads[0]
+	roster, err := c.fetchRoster(ctx, c.listSourcesForHead(head), m.base, head.head.Last.State.Roster)
+	if err != nil {
+		return err
+	}
+	c.sources.setRoster(roster)
+	sources := c.sources.listForRead()
+	m.failures = slices.DeleteFunc(m.failures, func(failure error) bool {
+		sourceError, _ := errors.AsType[*SourceError](failure)
+		return !errors.Is(failure, ErrVerification) && slices.ContainsFunc(previousSources, func(s source) bool {
+			return s.target.URL == sourceError.URL && !slices.Contains(sources, s)
+		})
+	})
+	addedSources := slices.DeleteFunc(sources, func(s source) bool { return slices.Contains(previousSources, s) })
+	if err := m.collectHeads(ctx, addedSources, allSourcesCount); err != nil {
+		return err
+	}
+	if ctx.Err() != nil {
+		return newCancellationError(ctx, "sync")
+	}
+	if len(m.heads) == 0 {
+		return summarizeSyncFailures(c.network, m.failures)
+	}
+	return nil
+}
+
+// listSourcesForHead returns the sources for reading, starting with that of head.
+func (c *Client) listSourcesForHead(head *candidate) []source {
+	sources := slices.DeleteFunc(c.sources.listForRead(), func(s source) bool { return s == head.source })
+	return slices.Insert(sources, 0, head.source)
+}
+
 // listUnpinnedSources returns the stores of sources as mirrors. A client that was offline while
 // most store keys were rotated learns the new roster from them.
 func listUnpinnedSources(sources []source) []source {
@@ -121,8 +165,7 @@ func (c *Client) adoptHead(ctx context.Context, base *View, head *candidate, isC
 	result := &SyncResult{View: base, Previous: base}
 	hasAdvanced := base == nil || head.getSize() > base.Head.Checkpoint.Checkpoint.Size
 	if hasAdvanced {
-		sources := slices.DeleteFunc(c.sources.listForRead(), func(s source) bool { return s == head.source })
-		sources = slices.Insert(sources, 0, head.source)
+		sources := c.listSourcesForHead(head)
 		view := &View{Head: *head.head, Checkpoint: head.head.Checkpoint, Transitions: head.transitions}
 		result.View = view
 		if err := c.verifyNewSummaries(ctx, sources, head.extension.Summaries, result); err != nil {

@@ -61,7 +61,7 @@ func reportAudit(command *cobra.Command, flags *readerFlags, options audit.Optio
 		}
 	}
 	output.Report, err = runAudit(command.Context(), lightClient, options)
-	output.IsVerified, output.Faults = err == nil, flags.faults.ListFaults()
+	output.IsVerified, output.Faults = err == nil, flags.faults.listFaults()
 	if !flags.isJSON {
 		return cmp.Or(err, printAuditResult(stdout, output, options.IsLedgerOnly, time.Since(progress.startTime)))
 	}
@@ -95,6 +95,9 @@ func printAuditResult(writer io.Writer, output *auditOutput, isLedgerOnly bool, 
 	}
 	if report.ResumedCount > 0 {
 		printLine(writer, "an earlier audit verified %s of the selection", formatCount(report.ResumedCount, "round"))
+	}
+	if report.UnauditedCount > 0 {
+		printLine(writer, "no audit has verified %s before the stored checkpoint; add --first-round 1 to include all", formatCount(report.UnauditedCount, "round"))
 	}
 	if report.ExpiredCount > 0 {
 		printLine(writer, "the content of %s has expired and was not verified", formatCount(report.ExpiredCount, "round"))

@@ -15,12 +15,12 @@ func printProposal(writer io.Writer, file *proposalFile) {
 	printLine(writer, "sequence %d, expires after round %d, signatures: %d", proposal.Sequence, proposal.ExpiryRound, len(file.Signatures))
 	switch action := &proposal.Action; {
 	case action.EnrollUnits != nil:
-		printLine(writer, "at the next round: enroll %d units", len(action.EnrollUnits.Units))
+		printLine(writer, "at the next round: enroll %s", formatCount(len(action.EnrollUnits.Units), "unit"))
 		for _, unit := range action.EnrollUnits.Units {
 			printLine(writer, "  %s %s", unit.Key, unit.Name)
 		}
 	case action.RevokeUnits != nil:
-		printLine(writer, "at the next round: revoke %d units", len(action.RevokeUnits.Keys))
+		printLine(writer, "at the next round: revoke %s", formatCount(len(action.RevokeUnits.Keys), "unit"))
 		for _, key := range action.RevokeUnits.Keys {
 			printLine(writer, "  %s", key)
 		}

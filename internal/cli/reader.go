@@ -25,7 +25,7 @@ type readerFlags struct {
 	storeURLs   []string
 	isJSON      bool
 	// faults holds the failed sources of the client from openClient.
-	faults audit.FaultLog
+	faults readerFaultLog
 }
 
 func (f *readerFlags) register(command *cobra.Command) {
@@ -57,7 +57,7 @@ func (f *readerFlags) openClient(command *cobra.Command, stateDirectory string) 
 	if err != nil {
 		return nil, err
 	}
-	f.faults.OnFault = func(fault audit.Fault) {
+	f.faults.log.OnFault = func(fault audit.Fault) {
 		if fault.DepotIndex < 0 {
 			printLine(command.ErrOrStderr(), "warning: %s: %s", fault.URL, fault.Message)
 		} else {
@@ -65,11 +65,12 @@ func (f *readerFlags) openClient(command *cobra.Command, stateDirectory string) 
 		}
 	}
 	lightClient, err := client.Open(network, client.Options{
-		StateDirectory: stateDirectory, Mirrors: f.storeURLs, Observer: f.faults.ObserveEvent, FailoverTimeout: readerFailoverTimeout,
+		StateDirectory: stateDirectory, Mirrors: f.storeURLs, Observer: f.faults.observeEvent, FailoverTimeout: readerFailoverTimeout,
 	})
 	if errors.Is(err, client.ErrInvalidMirror) {
 		return nil, &usageError{err}
 	}
+	f.faults.client = lightClient
 	return lightClient, err
 }
 

@@ -11,8 +11,10 @@ import (
 	"testing"
 
 	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testhistory"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -100,6 +102,9 @@ func TestSyncThenAuditCommands(t *testing.T) {
 	f.runReader(t, exitSuccess, "stored the first checkpoint", "sync", "--state", stateDirectory)
 	f.AppendRounds(2)
 	f.runReader(t, exitSuccess, "auditing 2 rounds", "audit", "--state", stateDirectory)
+	f.runReader(t, exitSuccess, "no audit has verified 4 rounds", "audit", "--state", stateDirectory)
+	f.runReader(t, exitSuccess, "auditing 1 round", "audit", "--state", stateDirectory, "--round", "4")
+	f.runReader(t, exitSuccess, `"unaudited_count":3`, "audit", "--state", stateDirectory, "--json")
 	f.AppendRounds(1)
 	f.runReader(t, exitSuccess, `"previous_height":31,"verified_summary_count":1`, "sync", "--state", stateDirectory, "--json")
 }
@@ -205,4 +210,29 @@ func TestStatusCommand(t *testing.T) {
 		f.runReader(t, exitSuccess, expectedText, "status")
 	}
 	f.runReader(t, exitUnavailable, "unreachable", "status", "--store", f.StartServer(t, testhistory.OmitPaths("/")))
+}
+
+func TestReaderReportsOnlyStoresOfCurrentRoster(t *testing.T) {
+	t.Chdir(t.TempDir())
+	network := mockstore.Start(t, mockstore.Options{})
+	genesis, err := network.Network.FormatFile()
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, replaceFile("genesis.json", genesis))
+	requireOutput(t, exitSuccess, "", "unit init --directory .")
+	for depotIndex, shouldKeepAddress := range []bool{true, false} {
+		network.ReplaceDepot(t, depotIndex, "successor-"+strconv.Itoa(depotIndex), shouldKeepAddress)
+		network.FinishRounds(1)
+	}
+	requireConnectivity := func(expectedText string, expectedWarningCount int) {
+		t.Helper()
+		actual := runCommand(t, "unit", "check", "--config", "unit.toml")
+		if !strings.Contains(actual.stdout, expectedText) || strings.Count(actual.stderr, "warning: depot") != expectedWarningCount {
+			t.Fatalf("result is %+v, expected %q and %d warnings", actual, expectedText, expectedWarningCount)
+		}
+	}
+	requireConnectivity("7 sources verified, 0 failed", 0)
+	for _, store := range network.Stores[:3] {
+		store.Stop()
+	}
+	requireConnectivity("4 sources verified, 3 failed", 3)
 }

@@ -97,7 +97,7 @@ func newSyncCommand() *cobra.Command {
 				SummaryCount:  result.SummaryCount,
 				ComparedCount: result.ComparedCount,
 				ReceivedBytes: lightClient.GetTraffic().ReceivedBytes,
-				Faults:        flags.faults.ListFaults(),
+				Faults:        flags.faults.listFaults(),
 			}
 			if result.Previous != nil {
 				output.PreviousHeight = new(result.Previous.GetHeight())
