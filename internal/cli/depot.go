@@ -131,7 +131,9 @@ func newDepotMarkRestoredCommand() *cobra.Command {
 			if err := loadConfigFile(command, settings); err != nil {
 				return err
 			}
-			return validator.DeleteSigningRecord(vfs.Default, settings.DataDirectory)
+			return vfs.ModifyDataDirectory(vfs.Default, settings.DataDirectory, func() error {
+				return validator.DeleteSigningRecord(vfs.Default, settings.DataDirectory)
+			})
 		},
 	}
 	addRequiredFlag(command, new(string), configFlagName, "configuration `FILE` of the validator")
@@ -158,7 +160,9 @@ func newDepotForceVotingCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return validator.OverrideSigningRecord(vfs.Default, settings.DataDirectory, key.GetPublicKey(), height)
+			return vfs.ModifyDataDirectory(vfs.Default, settings.DataDirectory, func() error {
+				return validator.OverrideSigningRecord(vfs.Default, settings.DataDirectory, key.GetPublicKey(), height)
+			})
 		},
 	}
 	addRequiredFlag(command, new(string), configFlagName, "configuration `FILE` of the validator")

@@ -29,13 +29,33 @@ func OpenDataDirectory(fs FS, path, role string, networkID protocol.Hash) (lock 
 	if err := MakeDirectory(fs, path); err != nil {
 		return nil, fmt.Errorf("create data directory %s: %w", path, err)
 	}
-	lock, err = fs.Lock(fs.PathJoin(path, lockFileName))
-	if err != nil {
-		return nil, fmt.Errorf("lock data directory %s, which another process may be using: %w", path, err)
+	if lock, err = lockDataDirectory(fs, path); err != nil {
+		return nil, err
 	}
 	expected := marker{Version: protocol.FormatVersion, Role: role, NetworkID: networkID}
 	if err := ensureMarker(fs, fs.PathJoin(path, markerFileName), expected); err != nil {
 		return nil, errors.Join(fmt.Errorf("data directory %s: %w", path, err), lock.Close())
+	}
+	return lock, nil
+}
+
+// ModifyDataDirectory calls modify, unless a daemon has the directory at path open. It creates
+// no lock file, which a daemon that runs as another user could not open.
+func ModifyDataDirectory(fs FS, path string, modify func() error) error {
+	if _, err := fs.Stat(fs.PathJoin(path, lockFileName)); errors.Is(err, os.ErrNotExist) {
+		return modify()
+	}
+	lock, err := lockDataDirectory(fs, path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(modify(), lock.Close())
+}
+
+func lockDataDirectory(fs FS, path string) (io.Closer, error) {
+	lock, err := fs.Lock(fs.PathJoin(path, lockFileName))
+	if err != nil {
+		return nil, fmt.Errorf("lock data directory %s, which another process may be using: %w", path, err)
 	}
 	return lock, nil
 }
