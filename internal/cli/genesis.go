@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -134,14 +136,14 @@ func newGenesisMergeCommand() *cobra.Command {
 	}
 	addRequiredFlag(command, &outputPath, "output", "genesis `FILE` to create")
 	command.RunE = func(command *cobra.Command, paths []string) error {
-		var merged *protocol.Network
-		for _, path := range paths {
-			network, err := readDraftNetwork(path)
-			if err != nil {
-				return err
-			}
-			if merged = cmp.Or(merged, network); network.ID != merged.ID {
-				return fmt.Errorf("%s has fingerprint %s, but %s has %s", path, network.ID, paths[0], merged.ID)
+		networks, err := readSignedCopies(paths)
+		if err != nil {
+			return err
+		}
+		merged := networks[0]
+		for index, network := range networks {
+			if network.ID != merged.ID {
+				return fmt.Errorf("%s has fingerprint %s, but %s has %s", paths[index], network.ID, paths[0], merged.ID)
 			}
 			for depotIndex, signature := range network.Signatures.All() {
 				merged.Signatures = merged.Signatures.Add(depotIndex, signature)
@@ -157,6 +159,26 @@ func newGenesisMergeCommand() *cobra.Command {
 		return writeNetwork(command.OutOrStdout(), outputPath, merged)
 	}
 	return command
+}
+
+// readSignedCopies verifies the genesis files at paths in parallel, and returns the error of the
+// first invalid one. Only the first network keeps its unit list.
+func readSignedCopies(paths []string) ([]*protocol.Network, error) {
+	networks, errs := make([]*protocol.Network, len(paths)), make([]error, len(paths))
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for index, path := range paths {
+		group.Go(func() error {
+			if networks[index], errs[index] = readDraftNetwork(path); errs[index] == nil && index > 0 {
+				networks[index].Genesis.Units = nil
+			}
+			return errs[index]
+		})
+	}
+	if group.Wait() != nil {
+		return nil, cmp.Or(errs...)
+	}
+	return networks, nil
 }
 
 func readDraftNetwork(path string) (*protocol.Network, error) { return readGenesisFile(path, 0) }

@@ -106,3 +106,12 @@ func TestUnitInitResolvesDataFileInWorkingDirectory(t *testing.T) {
 		t.Errorf("data_file is %s, expected %s", settings.DataFile, expected)
 	}
 }
+
+func TestGenesisMergeReportsFirstInvalidCopy(t *testing.T) {
+	t.Chdir(t.TempDir())
+	// The first copy fails later than the missing second one.
+	if err := replaceFile("first.json", []byte(strings.Repeat(" ", 1<<18))); err != nil {
+		t.Fatal(err)
+	}
+	requireOutput(t, exitFailure, "first.json: not a genesis file", "genesis merge first.json second.json --output merged.json")
+}
