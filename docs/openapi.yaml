@@ -25,7 +25,7 @@ paths:
     get:
       operationId: getHead
       summary: The latest Head; cacheable for 1 s
-      description: A long poll that times out returns the current head. With known_size, the header Fedledger-Extension holds a HeadExtension.
+      description: A long poll that times out returns the current head. If known_size is smaller than the head, the header Fedledger-Extension holds a HeadExtension in unpadded base64url.
       parameters:
         - $ref: "#/components/parameters/after_round"
         - $ref: "#/components/parameters/known_size"

@@ -13,6 +13,9 @@
 | A store whose key was not in the roster panicked at the first committed update, on the depot index -1. That hit both the new and the retired store of every depot replacement. | Such a store skips aggregation. |
 | A depot that joined later could not start without the genesis model file. | A missing file is a warning. |
 | In an enrollment file, a first column such as `#5 Harbor` made the row a comment, and Windows-1252 names got replacement characters. | Unit lists have no comments, and such a name is refused. |
+| After three depots had changed addresses or keys, every reader warned about them, and an audit compared four of seven checkpoints. | `SyncAll` also asks the stores of the verified roster, and readers omit the failures of retired ones. |
+| `mark-restored` and `force-voting` succeeded beside a running validator, which had already read its signing record. | Both take the lock of the data directory. |
+| An audit after a first `sync` passed with 0 rounds and no remark. | It reports the unaudited rounds. Auditing them by default would make an audit from a unit's checkpoint download the whole history. |
 | `RestartPreventExitStatus=2` looked right for a bad configuration, but a Go panic also exits with 2. | The unit always restarts. |
 
 ## Skipped rounds on starved cores
