@@ -99,6 +99,9 @@ of the fifth row. Neither beat its 1.08 to 1.62 s, so both were dropped:
 A commit cancels all running downloads of a speculation, including those of unchanged sets. Keeping them would help
 when updates arrive about a second apart; it was not built.
 
+The first version asked a sibling for its running sum only once. When that failed at three holders, the speculation
+stalled until the next commit. A run with the race detector on two cores exposed it; stores now ask every second.
+
 ## The new model competes with the next round
 
 The slot counts and the pause of this section were replaced by the [pacer](pacer.md).
