@@ -65,6 +65,24 @@ The scenario is unchanged. Each row is one run on a loaded machine.
 | The same, with the final table sizes | 11.8 to 13.7 MB, 1.16 | 13 and 13 MB |
 | With cleared verification caches and smaller pooled encoding buffers | 11.6 to 12.2 MB, 1.05 | 12.5 and 9 MB |
 
+## Release check after streaming, pacing and speculation
+
+Generated timelines had blobs of 150 KB to 1 MB, mostly compressible, links of 60 to 1,000 Mbit/s, cellular units, one or two stores per depot, and a fault of up to seven depots in five of six rounds. Half had two Byzantine depots, and the others a wipe. Again, no run found a fork, a lost update or a wrong model.
+
+| Defect | Change | Before | After |
+| --- | --- | --- | --- |
+| Repeated model downloads overtook all replicas in the pacer | After 4 s, they take at most a quarter of the link from the round | Replicas had 5% of the link beside 32 readers, in virtual time | 70% |
+| Cancelled requests were charged link time | They are skipped | 5,000 delayed a replica by 3.2 s | Under 0.1 s |
+| If an outage followed the last byte, no status request succeeded and the unit waited four timeouts. This probably caused the receipt of 26 s in [history-checker.md](history-checker.md). | The wait needs three reachable depots | Last byte to receipt up to 25.4 s | 8.8 s |
+| One invalid response during an outage of the honest depots ended a unit's round | Retries tolerate invalid data from two depots | 17 of 1,368 units gave up, with `byzantine-full.toml` and a power loss of all depots | 0 |
+| The stream tests passed with streaming disabled | One requires an adopted stream | | |
+
+The repeat on 7c8cbde passed `byzantine.toml`, all ten fault files and 16 of 17 new timelines, with 29,449 receipts, 115,526 heads, 95,198 replicas and 607 recomputed models. Simulation seeds 73,000,000 to 73,099,999 passed. So did the commands and unit daemons under 14 kills, pauses and wipes, a stall, a fork of the whole network, and an audit on linux/386.
+
+One timeline (seed 8010, 80 Mbit/s) timed out in its audits, while the chain advanced and the honest stores answered. The two hostile depots sent 1.4 and 1.5 GB, with 259 endless responses; one for an object ends only at 192 MiB. Sources are ranked by their number of failures, so outages can leave honest depots behind hostile ones. A client test reproduces that order. With depots that served invalid data ranked last, one run of the timeline passed.
+
+Two delays remain unexplained. At full size, with two Byzantine depots and a power loss of all seven, the last receipts come 37 s after the last byte. On saturated links of 80 Mbit/s, beside the checker's probes, publication takes up to 8.6 s without faults (17.9 s before the pacer) and 16.3 s with them.
+
 ## Failures that were not the product's
 
 - At a load average of 700 on a shared disk, `deadline.toml`, `lost-disks.toml` and two single behaviors had void rounds. They passed unchanged on tmpfs.
