@@ -81,3 +81,24 @@ func TestHostileDepotsDoNotEndTheWaitForAnOutage(t *testing.T) {
 		}
 	}
 }
+
+func TestDepotWithInvalidDataRanksAfterDepotsThatWereDown(t *testing.T) {
+	network := mockstore.Start(t, mockstore.Options{})
+	c := openSyncedClient(t, network, client.Options{})
+	var invalidCount atomic.Int64
+	readObjects := func() {
+		for range 10 {
+			_, _ = c.GetObject(newContext(t), c.GetView().GetState().Config) // It fails during the outage.
+		}
+	}
+	network.Stores[0].SetFault(mockstore.RefuseWith(protocol.CodeNotFound))
+	setFaults(network.Stores[1:], func(http.ResponseWriter, *http.Request, http.Handler) { panic(http.ErrAbortHandler) })
+	readObjects()
+	network.Stores[0].SetFault(mockstore.RewriteBody(func([]byte) []byte { return []byte{byte(invalidCount.Add(1))} }))
+	setFaults(network.Stores[1:], func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+		honest.ServeHTTP(writer, request)
+	})
+	if readObjects(); invalidCount.Load() != 1 {
+		t.Fatalf("hostile depot got %d requests, expected 1", invalidCount.Load())
+	}
+}

@@ -140,7 +140,7 @@ func (c *Client) recordFailure(source source, err error) error {
 	case protocol.CodeOverloaded, protocol.CodeRateLimited, protocol.CodeRoundNotOpen, protocol.CodeRoundClosed,
 		protocol.CodeNotYetAvailable, protocol.CodeNotFound, protocol.CodeExpired:
 	default:
-		c.sources.penalizeSource(source, c.getRoundPeriod())
+		c.sources.penalizeSource(source, errors.Is(err, ErrVerification), c.getRoundPeriod())
 	}
 	c.emitEvent(source, Event{Kind: EventFailure, Err: err})
 	return &SourceError{URL: source.target.URL, DepotIndex: source.depotIndex, Err: err}
@@ -161,7 +161,7 @@ func (c *Client) streamResponse(ctx context.Context, source source, limits *time
 	if err = consume(response, io.TeeReader(response.Body, monitor)); err == nil {
 		monitor.recordSuccess(&c.downlink)
 		if monitor.isSlowForItsSize(c.getMinDownloadRate()) {
-			c.sources.penalizeSource(source, c.getRoundPeriod())
+			c.sources.penalizeSource(source, errors.Is(err, ErrVerification), c.getRoundPeriod())
 		}
 	}
 	_ = response.Body.Close() // The content is verified independently of the connection.

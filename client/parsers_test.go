@@ -140,7 +140,7 @@ func TestDepotWithManyStoresIsAskedOnceBeforeTheOthers(t *testing.T) {
 		t.Fatal(err)
 	}
 	first := sources.listForUpload(1, protocol.PublicKey{})
-	sources.penalizeSource(first[0], time.Hour)
+	sources.penalizeSource(first[0], false, time.Hour)
 	second := sources.listForUpload(1, protocol.PublicKey{})
 	if last := second[len(second)-1]; countGroups(first) != protocol.DepotCount || last.depotIndex != 0 || last == first[0] {
 		t.Fatalf("order is %v and then %v, expected the sibling of the failed store last", first, second)

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net/url"
 	"os"
@@ -41,7 +42,10 @@ func countGroups(sources []source) int {
 
 // penalty records the recent failures of a store, a depot or a mirror.
 type penalty struct {
-	failureCount int
+	// hasServedInvalidData ranks a source after all others, because an outage gives an honest one
+	// any failureCount.
+	hasServedInvalidData bool
+	failureCount         int
 	// The source comes last until endTime, and failureCount is forgotten at resetTime.
 	endTime, resetTime time.Time
 }
@@ -155,6 +159,9 @@ func (s *sourceSet) sortByPenalty(sources []source, getKey func(source) source) 
 	now := time.Now()
 	getRank := func(source source) int {
 		if penalty := s.penalties[getKey(source)]; now.Before(penalty.endTime) {
+			if penalty.hasServedInvalidData {
+				return math.MaxInt/2 + penalty.failureCount
+			}
 			return penalty.failureCount
 		}
 		return 0
@@ -165,7 +172,7 @@ func (s *sourceSet) sortByPenalty(sources []source, getKey func(source) source) 
 
 // penalizeSource moves a source and its depot to the end of the order. A success does not
 // lift a penalty, because a depot that discards uploads may still serve heads.
-func (s *sourceSet) penalizeSource(failed source, roundPeriod time.Duration) {
+func (s *sourceSet) penalizeSource(failed source, isInvalid bool, roundPeriod time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now := time.Now()
@@ -177,6 +184,9 @@ func (s *sourceSet) penalizeSource(failed source, roundPeriod time.Duration) {
 	for _, key := range slices.Compact([]source{failed, failed.getGroup()}) {
 		failureCount := s.penalties[key].failureCount
 		duration := penaltyPeriods * roundPeriod << min(failureCount, maxPenaltyDoublings)
-		s.penalties[key] = penalty{failureCount: failureCount + 1, endTime: now.Add(duration), resetTime: now.Add(2 * duration)}
+		s.penalties[key] = penalty{
+			failureCount: failureCount + 1, endTime: now.Add(duration), resetTime: now.Add(2 * duration),
+			hasServedInvalidData: isInvalid || s.penalties[key].hasServedInvalidData,
+		}
 	}
 }
