@@ -71,3 +71,9 @@ A delay-based controller yields to any other queue. In a fluid model, a constant
 
 A link that drops packets before it has queued 15 to 30 ms gives no usable signal. With 20 ms queues at 200 Mbit/s, goodput was
 16.3 MB/s, against 15.1 MB/s before the pacer.
+
+## Open
+
+- One of three rounds at 200 Mbit/s with two depots down took 168 s instead of 148 s, while one link stayed full for
+  40 s. Three ways to bound the capacity while the delay is ignored cut utilization under jitter to 72-76%, and were dropped.
+- With Byzantine depots, returning to busy depots after a timeout gave 38.5-44.1 s against 35.5-47.2 s, and was dropped.
