@@ -102,9 +102,9 @@ func TestSlowDownloadsDelayTheOpenRoundByABoundedTime(t *testing.T) {
 }
 
 func TestBusyStoreKeepsSlotsAndSendsUnitsElsewhere(t *testing.T) {
-	for maxCount, queue := range map[int32]*DownloadQueue{
-		2 * maxDownloadSlotCount: {IsLinkCongested: func() bool { return true }},
-		maxDownloadSlotCount / 2 * int32(downloadQueueTimeout/downloadSlotLease+1): {GetUploadPressure: func() float64 { return 1 }},
+	for name, queue := range map[string]*DownloadQueue{
+		"congested link":  {IsLinkCongested: func() bool { return true }},
+		"waiting uploads": {GetUploadPressure: func() float64 { return 1 }},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			var downloads sync.WaitGroup
@@ -118,8 +118,8 @@ func TestBusyStoreKeepsSlotsAndSendsUnitsElsewhere(t *testing.T) {
 				})
 			}
 			downloads.Wait()
-			if startedCount := requestCount - refusedCount.Load(); startedCount == 0 || startedCount > maxCount {
-				t.Errorf("%d downloads started, expected 1 to %d", startedCount, maxCount)
+			if startedCount := requestCount - refusedCount.Load(); startedCount == 0 || startedCount > 2*maxDownloadSlotCount {
+				t.Errorf("%s: %d downloads started, expected 1 to %d", name, startedCount, 2*maxDownloadSlotCount)
 			}
 			time.Sleep(2 * maxDownloadSlotLease)
 		})
