@@ -36,6 +36,12 @@ The scheduler has no clock or I/O, and its tests run in virtual time.
 
 With about 430 updates from units of 3 to 10 Mbit/s arriving over 30 s, and depots at 1,000 Mbit/s, a round had 7 holder sets. Last byte to receipt p99 was 0.64 s, and 1.51 s in the next round, in which two depots were killed at peak.
 
+## A refusal belongs to a store
+
+A refusal first excluded the whole depot for the rest of the job. After one failed probe, an offer could go to a sibling that held another envelope of the unit, and with five live depots the update was then never certified. A refusal now ends when another store of the depot becomes responsible. Offering to every sibling at once was not built: a hostile depot could delay a job once for each of its 16 stores.
+
+With 56 copies of `TestUnitWithEnvelopesAtTwoSiblingsKeepsTheCommittedOne` on four cores, 4 of 300 runs met such a refusal before the change, and all 4 timed out. After it, 10 of 300 met one, and none failed.
+
 ## Admission
 
 Counting only complete blobs admits a whole burst before the first one ends. Counting every running upload lets a few cellular units block a depot. So an upload counts with the fraction of a blob that it delivers within a horizon.

@@ -20,8 +20,12 @@ type job struct {
 
 	// attestations includes that of the own depot.
 	attestations protocol.MultiSignature
-	// refused holds the depots that will never attest the envelope.
+	// refused holds the depots whose responsible store will never attest the envelope.
 	refused protocol.DepotSet
+	// refusingLinks holds the link of the last refusal of each depot, or nil.
+	refusingLinks [protocol.DepotCount]*link
+	// refusalCheckTime is when scheduler.expireRefusals next examines refused.
+	refusalCheckTime time.Time
 	// transfers holds the running transfer to each depot, or nil.
 	transfers [protocol.DepotCount]*transfer
 	// slowestDuration is the longest transfer that ended with a valid attestation.
@@ -36,6 +40,9 @@ func (j *job) getActiveDepots() (depots protocol.DepotSet) {
 	}
 	return depots
 }
+
+// wasRefused reports whether any store has refused the envelope, so that the job may never end.
+func (j *job) wasRefused() bool { return j.refusingLinks != [protocol.DepotCount]*link{} }
 
 // countMissingTransfers returns how many more transfers must start to reach the quorum.
 func (j *job) countMissingTransfers() int {

@@ -91,6 +91,9 @@ const (
 	// maxRefusedBacklogAge is how long a refused update counts as backlog. Its unit may have
 	// signed two envelopes, in which case it never completes.
 	maxRefusedBacklogAge = 2 * time.Second
+	// refusalCheckInterval limits the rendezvous hashing for refused updates, which compromised
+	// units can accumulate until the cutoff.
+	refusalCheckInterval = 500 * time.Millisecond
 )
 
 // A depot outside the preferred holder set is chosen only if its expected duration, times

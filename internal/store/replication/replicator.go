@@ -109,7 +109,7 @@ func (r *Replicator) EstimateDelay() time.Duration {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, oldest := range r.scheduler.jobs {
-		if oldest.refused == 0 { // A refused job may never end.
+		if !oldest.wasRefused() {
 			return max(r.averageDelay, time.Since(oldest.startTime))
 		}
 	}

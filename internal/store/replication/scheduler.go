@@ -90,16 +90,35 @@ func (s *scheduler) schedule(now time.Time) {
 	}
 	s.backlog = 0
 	for _, job := range s.jobs {
+		s.expireRefusals(now, job)
 		s.hedgeTransfers(now, job, liveDepots)
 		missingCount, spareDepots := job.countMissingTransfers(), job.getSpareDepots(liveDepots)
 		if missingCount == 0 || missingCount > spareDepots.Len() {
 			continue
 		}
 		s.startTransfers(now, job, spareDepots)
-		if job.countMissingTransfers() > 0 && (job.refused == 0 || now.Sub(job.startTime) < maxRefusedBacklogAge) {
+		if job.countMissingTransfers() > 0 && (!job.wasRefused() || now.Sub(job.startTime) < maxRefusedBacklogAge) {
 			s.backlog++
 		}
 	}
+}
+
+// expireRefusals forgets the refusal of a store that is no longer responsible for job. The
+// stores of a depot decide independently, so its sibling may attest.
+func (s *scheduler) expireRefusals(now time.Time, job *job) {
+	if job.refused == 0 || now.Before(job.refusalCheckTime) {
+		return
+	}
+	job.refusalCheckTime = now.Add(refusalCheckInterval)
+	for depotIndex := range job.refused.All() {
+		if s.getResponsibleStore(job, depotIndex) != job.refusingLinks[depotIndex].peer {
+			job.refused = job.refused.Remove(depotIndex)
+		}
+	}
+}
+
+func (s *scheduler) getResponsibleStore(job *job, depotIndex int) peers.Peer {
+	return s.directory.RankStores(depotIndex, job.round.Number, job.envelope.Envelope.Unit)[0]
 }
 
 // startTransfers starts transfers to the best spare depots. If one of those has a full
@@ -157,7 +176,7 @@ func (s *scheduler) rankCandidates(now time.Time, job *job, depots protocol.Depo
 		if !depots.Contains(depotIndex) {
 			continue
 		}
-		link := s.getLink(s.directory.RankStores(depotIndex, job.round.Number, job.envelope.Envelope.Unit)[0])
+		link := s.getLink(s.getResponsibleStore(job, depotIndex))
 		if now.Before(link.retryTime) {
 			continue
 		}
@@ -247,7 +266,7 @@ func (s *scheduler) finishTransfer(now time.Time, finished *transfer, result out
 		owner.slowestDuration = max(owner.slowestDuration, duration)
 	case outcomeRefused:
 		link.speed.RecordLowerBound(now, blobSize, duration)
-		owner.refused = owner.refused.Add(depotIndex)
+		owner.refused, owner.refusingLinks[depotIndex] = owner.refused.Add(depotIndex), link
 	default:
 		link.recordFailure(now, blobSize, duration)
 	}

@@ -22,6 +22,8 @@ type simulatedDepot struct {
 	latency time.Duration
 	result  outcome
 	isDown  bool
+	// storeName is the name of the responsible store.
+	storeName string
 }
 
 // simulation drives a scheduler of depot 0 in virtual time.
@@ -57,7 +59,7 @@ func (s *simulation) GetLiveDepots() (depots protocol.DepotSet) {
 }
 
 func (s *simulation) ListStores(depotIndex int) []peers.Peer {
-	return []peers.Peer{{DepotIndex: depotIndex}}
+	return []peers.Peer{{DepotIndex: depotIndex, Name: s.depots[depotIndex].storeName}}
 }
 
 func (s *simulation) RankStores(depotIndex int, _ uint64, _ protocol.PublicKey) []peers.Peer {
@@ -186,6 +188,20 @@ func TestJobsThatCannotCompleteAreNoBacklog(t *testing.T) {
 	}
 	s.depots[1].result, s.depots[2].result = outcomeAttested, outcomeAttested
 	s.runSteadyLoad(t, 10)
+}
+
+func TestRefusalOfASiblingEndsWhenTheResponsibleStoreReturns(t *testing.T) {
+	s := newSimulation(10 * time.Millisecond)
+	s.depots[5].isDown, s.depots[6].isDown = true, true
+	responsible := s.depots[1]
+	s.depots[1].storeName, s.depots[1].result = "sibling", outcomeRefused
+	s.addJobs(1)
+	s.advanceTime(10 * time.Second)
+	s.depots[1] = responsible
+	s.advanceTime(time.Second)
+	if len(s.holderSets) != 1 || s.outcomes[outcomeRefused] != 1 {
+		t.Fatalf("%d jobs were certified with outcomes %v, expected 1 job and 1 refusal", len(s.holderSets), s.outcomes)
+	}
 }
 
 func TestEveryJobCompletesWithTwoFaultyDepots(t *testing.T) {
