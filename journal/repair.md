@@ -38,7 +38,16 @@ A store that fails to return a blob is asked for the same one until it does. The
 an honest store repair it. After `repair_delay` the store counts as lost, and for each of its blobs the
 next depot in rendezvous order takes a copy. Copies stay when the store returns.
 The record of a failing store first ended with its name, so renaming it reset the delay. It now passes
-to the stores that the depot lists instead.
+to the stores that the depot lists instead. That left three gaps:
+
+- A new name counted as live until its first liveness probe, so a pass without a sampled blob deleted the
+  record. Such a store is now probed first.
+- The record moved only once per probe interval, and a round checked before that saw no lost holder.
+  Every placement now applies the transfer.
+- The transfer read the roster twice, and could drop the record if the roster changed in between.
+
+With 32 copies of `TestRenamedStoreKeepsItsDowntime` on four busy cores, 9 of 96 runs timed out before
+these changes and 0 of 192 after. They were not measured separately.
 
 Sampling has limits. A store that discards a fraction f of its blobs lasts about 1/f minutes before it
 is suspected. One that fetches each requested blob from other holders is not found while they are up.

@@ -19,6 +19,8 @@ const PathProbe = httpapi.PathPeerPrefix + "probe"
 type peerState struct {
 	// downTime is zero while the store is live.
 	downTime time.Time
+	// wasProbed is false while the store is only assumed to be live.
+	wasProbed bool
 	// probeTrigger wakes the probe loop. It is nil until Run has started one.
 	probeTrigger chan struct{}
 	// triggerTime is when GetQueueingDelay last asked for a probe.
@@ -47,10 +49,20 @@ func (p *Pool) accessState(peer Peer, access func(*peerState)) {
 	access(state)
 }
 
-// IsLive reports whether the last probe of peer succeeded. This store is always live.
+// IsLive is true unless the last probe of peer failed. This store is always live.
 func (p *Pool) IsLive(peer Peer) (isLive bool) {
 	p.accessState(peer, func(state *peerState) { isLive = state.downTime.IsZero() })
 	return isLive
+}
+
+// ConfirmLiveness is IsLive, except that it probes a store that has not been probed yet.
+func (p *Pool) ConfirmLiveness(ctx context.Context, peer Peer) bool {
+	var isLive, wasProbed bool
+	p.accessState(peer, func(state *peerState) { isLive, wasProbed = state.downTime.IsZero(), state.wasProbed })
+	if wasProbed {
+		return isLive
+	}
+	return p.probeStore(ctx, peer) == nil
 }
 
 // GetDowntime returns for how long all probes of peer have failed, or zero if it is live.
@@ -154,6 +166,7 @@ func (p *Pool) probeStore(ctx context.Context, peer Peer) error {
 func (p *Pool) recordProbe(peer Peer, err error) {
 	isLive, hasChanged := err == nil, false
 	p.accessState(peer, func(state *peerState) {
+		state.wasProbed = true
 		if hasChanged = isLive != state.downTime.IsZero(); !hasChanged {
 			return
 		}

@@ -46,7 +46,7 @@ func (r *Repairer) getPlacement() *placement {
 	}
 	lostDepots := protocol.DepotSet(0).Add(self.DepotIndex)
 	r.accessProgress(func(state *progress) {
-		for _, entry := range state.Suspects {
+		for _, entry := range p.transferSuspects(state.Suspects) { // The roster may be newer than the last probe.
 			if entry.IsLost {
 				p.lostStores[storeID{entry.DepotIndex, entry.StoreName}], lostDepots = true, lostDepots.Add(entry.DepotIndex)
 			}
@@ -66,6 +66,15 @@ func (p *placement) computeHash() protocol.Hash {
 	}
 	slices.Sort(names)
 	return protocol.HashValue([]any{p.self.depotIndex, p.self.name, names})
+}
+
+// listOtherStores returns all stores of the roster except this one.
+func (p *placement) listOtherStores() (stores []peers.Peer) {
+	for depotIndex := range p.roster {
+		depot := &p.roster[depotIndex]
+		stores = append(stores, peers.ConvertStores(depotIndex, depot, depot.Endpoints.Stores)...)
+	}
+	return slices.DeleteFunc(stores, func(store peers.Peer) bool { return storeID{store.DepotIndex, store.Name} == p.self })
 }
 
 func (p *placement) getResponsibleStore(depotIndex int, key blobfiles.Key) storeID {

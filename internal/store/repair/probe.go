@@ -26,10 +26,9 @@ func (r *Repairer) probeStores(ctx context.Context) {
 		}
 		samples, err := r.sampleBlobs(layout)
 		r.logFailure(ctx, "no blobs were selected for probing", err)
-		stores := slices.DeleteFunc(r.config.Peers.ListAllStores(), r.config.Peers.IsSelf)
-		r.accessProgress(func(state *progress) { state.transferSuspects(layout, stores) })
+		r.accessProgress(func(state *progress) { state.Suspects = layout.transferSuspects(state.Suspects) })
 		var probes sync.WaitGroup
-		for _, store := range stores {
+		for _, store := range layout.listOtherStores() {
 			probes.Go(func() { r.probeStore(ctx, store, samples[storeID{store.DepotIndex, store.Name}]) })
 		}
 		probes.Wait()
@@ -40,34 +39,39 @@ func (s suspect) isAbout(store peers.Peer) bool {
 	return s.DepotIndex == store.DepotIndex && s.StoreName == store.Name
 }
 
-func (p *progress) findSuspect(store peers.Peer) int {
-	return slices.IndexFunc(p.Suspects, func(entry suspect) bool { return entry.isAbout(store) })
+func findSuspect(suspects []suspect, store peers.Peer) int {
+	return slices.IndexFunc(suspects, func(entry suspect) bool { return entry.isAbout(store) })
 }
 
-// transferSuspects passes the record of a store that stores no longer lists to its successors
-// in the depot, so that a new name does not reset the downtime. The successor is the store that
-// now owes the withheld blob, or else every store, until its next probe succeeds.
-func (p *progress) transferSuspects(layout *placement, stores []peers.Peer) {
+// transferSuspects returns a copy of suspects in which the record of a store that the roster no
+// longer lists has passed to its successors in the depot, so that a new name does not reset the
+// downtime. The successor is the store that now owes the withheld blob, or else every store,
+// until its next probe succeeds.
+func (p *placement) transferSuspects(suspects []suspect) []suspect {
+	if len(suspects) == 0 {
+		return nil
+	}
+	stores := p.listOtherStores()
 	isRemoved := func(entry suspect) bool { return !slices.ContainsFunc(stores, entry.isAbout) }
-	previous := slices.Clone(p.Suspects)
-	p.Suspects = slices.DeleteFunc(p.Suspects, isRemoved)
-	for _, entry := range previous {
+	current := slices.DeleteFunc(slices.Clone(suspects), isRemoved)
+	for _, entry := range suspects {
 		if !isRemoved(entry) {
 			continue
 		}
 		for _, store := range stores {
 			if store.DepotIndex != entry.DepotIndex ||
-				entry.Evidence != nil && layout.getResponsibleStore(store.DepotIndex, *entry.Evidence).name != store.Name {
+				entry.Evidence != nil && p.getResponsibleStore(store.DepotIndex, *entry.Evidence).name != store.Name {
 				continue
 			}
 			entry.StoreName = store.Name
-			if index := p.findSuspect(store); index < 0 {
-				p.Suspects = append(p.Suspects, entry)
-			} else if entry.Since < p.Suspects[index].Since {
-				p.Suspects[index] = entry
+			if index := findSuspect(current, store); index < 0 {
+				current = append(current, entry)
+			} else if entry.Since < current[index].Since {
+				current[index] = entry
 			}
 		}
 	}
+	return current
 }
 
 // sampleBlobs selects a finished round, and from it one random blob for each store that must
@@ -101,15 +105,16 @@ func (r *Repairer) sampleBlobs(layout *placement) (map[storeID]*blobfiles.Key, e
 func (r *Repairer) probeStore(ctx context.Context, store peers.Peer, sample *blobfiles.Key) {
 	var evidence *blobfiles.Key
 	r.accessProgress(func(state *progress) {
-		if index := state.findSuspect(store); index >= 0 {
+		if index := findSuspect(state.Suspects, store); index >= 0 {
 			evidence = state.Suspects[index].Evidence
 		}
 	})
 	if evidence != nil && evidence.Round >= r.config.Mirror.GetSnapshot().State.BlobsRetainedFrom {
 		sample = evidence
 	}
-	switch {
-	case !r.config.Peers.IsLive(store):
+	switch isLive := r.config.Peers.ConfirmLiveness(ctx, store); {
+	case ctx.Err() != nil:
+	case !isLive:
 		r.recordFailedProbe(store, evidence)
 	case sample != nil && r.isWithheld(ctx, store, *sample):
 		r.recordFailedProbe(store, sample)
@@ -141,7 +146,7 @@ func (r *Repairer) recordFailedProbe(store peers.Peer, evidence *blobfiles.Key) 
 	repairDelay := r.config.Mirror.GetSnapshot().Config.Parameters.RepairDelay
 	isNewlyLost := false
 	r.accessProgress(func(state *progress) {
-		index := state.findSuspect(store)
+		index := findSuspect(state.Suspects, store)
 		if index < 0 {
 			index = len(state.Suspects)
 			state.Suspects = append(state.Suspects, suspect{DepotIndex: store.DepotIndex, StoreName: store.Name, Since: now})
