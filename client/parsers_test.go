@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"strconv"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
@@ -130,6 +131,24 @@ func TestOnlyAComparisonOfThreeDepotsLowersTheMinimumRate(t *testing.T) {
 	requireMinRate("the transfer at the third depot", meter.getMinRate(0), 100_000)
 	limits.recordFailure(&slowTransferError{})
 	requireMinRate("three slow depots", limits.minRate, 0)
+}
+
+func TestQueueOfAStoreDoesNotLowerTheMeasuredLinkRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const chunkSize, chunkCount = 100_000, 20
+		var meter linkMeter
+		monitor := newProgressMonitor(t.Context(), &timeouts{stall: time.Minute})
+		monitor.startTransfer(chunkCount * chunkSize)
+		time.Sleep(3 * time.Second)
+		for range chunkCount {
+			time.Sleep(100 * time.Millisecond)
+			_, _ = monitor.Write(make([]byte, chunkSize))
+		}
+		monitor.recordSuccess(&meter)
+		if actual := meter.estimateDuration(chunkCount * chunkSize); monitor.endTransfer(nil) != nil || actual != 2*time.Second {
+			t.Errorf("estimated duration is %s, expected 2s", actual)
+		}
+	})
 }
 
 func TestDepotWithManyStoresIsAskedOnceBeforeTheOthers(t *testing.T) {

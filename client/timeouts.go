@@ -116,6 +116,8 @@ type progressMonitor struct {
 	startTime                     time.Time
 	limits                        timeouts
 	timer                         atomic.Pointer[time.Timer]
+	// halfTime is the last Write within the first half of a download.
+	halfTime time.Time
 }
 
 func newProgressMonitor(ctx context.Context, limits *timeouts) *progressMonitor {
@@ -167,13 +169,20 @@ func (m *progressMonitor) isSlowForItsSize(minRate float64) bool {
 	return size < minMeasuredSize && duration > m.limits.stall/maxSlowdownFactor && float64(size) < minRate*duration.Seconds()
 }
 
-// recordSuccess passes the rate of a complete transfer to meter.
+// recordSuccess passes the rate of a complete transfer to meter. A download counts with the rate of
+// its second half if that is higher, because the first includes slow start and the queue of the store.
 func (m *progressMonitor) recordSuccess(meter *linkMeter) {
-	meter.recordTransfer(m.transferredSize.Load(), time.Since(m.startTime), &m.limits)
+	duration := time.Since(m.startTime)
+	if !m.halfTime.IsZero() {
+		duration = min(duration, 2*time.Since(m.halfTime))
+	}
+	meter.recordTransfer(m.transferredSize.Load(), duration, &m.limits)
 }
 
 // Write counts data as transferred.
 func (m *progressMonitor) Write(data []byte) (int, error) {
-	m.transferredSize.Add(int64(len(data)))
+	if halfSize := m.expectedSize.Load() / 2; m.transferredSize.Add(int64(len(data))) <= halfSize && halfSize > 2*socketBufferSize {
+		m.halfTime = time.Now()
+	}
 	return len(data), nil
 }
