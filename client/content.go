@@ -67,6 +67,9 @@ func (c *Client) DownloadModel(ctx context.Context, file ModelFile, destination 
 		destination:  destination,
 		isUrgent:     file.IsUrgent,
 	}
+	if view := c.GetView(); view != nil && file.Hash == view.GetRound().BaseModel.Quantized {
+		transfer.maxSize = int64(quantizedSize) // Each hostile source can waste maxSize bytes of cellular data.
+	}
 	err = transfer.run(ctx, c.sources.listForRead(), func(state *protocol.State) bool {
 		current := state.Round.BaseModel
 		isCurrent := file.Hash == current.Model || file.Hash == current.Quantized || file.Hash == current.Optimizer

@@ -47,6 +47,16 @@ func TestModelDownloadPassesTwoHostileDepots(t *testing.T) {
 	}
 }
 
+func TestEndlessResponseEndsAtTheSizeOfTheQuantizedModel(t *testing.T) {
+	network := mockstore.Start(t, mockstore.Options{Model: mockstore.NewModel(largeElementCount)})
+	c := openSyncedClient(t, network, client.Options{})
+	setFaults(network.Stores[:2], mockstore.SendEndlessBody(http.StatusOK, 32<<10, 0).RestrictTo("/v1/models/"))
+	destination := testutil.RequireValue(os.Create(filepath.Join(t.TempDir(), "model")))
+	defer destination.Close()
+	size := testutil.RequireValue(c.DownloadModel(newContext(t), c.GetView().GetTrainingFile(), destination))
+	testutil.RequireEqual(t, "written size", testutil.RequireValue(destination.Stat()).Size(), size)
+}
+
 func TestDownloadLeavesADepotThatStaysWithinTheBudget(t *testing.T) {
 	// SendSlowly needs about 10 s for this model, and the budget is 30 s.
 	network := mockstore.Start(t, mockstore.Options{Model: mockstore.NewModel(1000)})
