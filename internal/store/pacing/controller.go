@@ -15,6 +15,8 @@ type controller struct {
 	yieldDuration time.Duration
 	// remainingCompetition is positive while the delay is ignored.
 	remainingCompetition time.Duration
+	// throughput is the rate of the writers, in bytes per second, averaged over throughputDuration.
+	throughput float64
 }
 
 // interval is the traffic between two adjustments of the rate.
@@ -30,9 +32,19 @@ func (c *controller) getRate() float64 {
 	return c.capacity * max(minGain, 1+(targetDelay-c.delay).Seconds()/drainDuration.Seconds())
 }
 
+// getUsableCapacity returns the bytes per second for which writers should be started. While the
+// delay is ignored, only the writers limit capacity, so each would raise the other without bound.
+func (c *controller) getUsableCapacity() float64 {
+	if c.remainingCompetition > 0 {
+		return max(minCapacity, c.throughput)
+	}
+	return c.capacity
+}
+
 // recordInterval adjusts the rate to the queueing delay at the end of traffic.
 func (c *controller) recordInterval(traffic interval, delay time.Duration) {
 	rate := float64(traffic.size) / traffic.duration.Seconds()
+	c.throughput += (rate - c.throughput) * min(1, traffic.duration.Seconds()/throughputDuration.Seconds())
 	isLimited := traffic.hasWaited && rate > limitedFraction*c.getRate()
 	if c.updateCompetition(traffic.duration, delay, isLimited) {
 		delay = 0

@@ -38,6 +38,8 @@ const (
 	// Other traffic or jitter then causes it, and the delay is ignored for competitionDuration.
 	drainTimeout        = 4 * time.Second
 	competitionDuration = 30 * time.Second
+	// throughputDuration is long enough to average out the filling of socket buffers.
+	throughputDuration = 2 * time.Second
 )
 
 // Limits of the queue of writers.

@@ -73,7 +73,7 @@ func NewPacer(getQueueingDelay func() time.Duration, registerer prometheus.Regis
 func (p *Pacer) GetCapacity() float64 {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.controller.capacity
+	return p.controller.getUsableCapacity()
 }
 
 // IsSaturated reports whether data has just waited for the link, in the process or in the network.

@@ -63,6 +63,15 @@ func TestDelayOfOtherTrafficDoesNotStarveWriters(t *testing.T) {
 	}
 }
 
+func TestIgnoredDelayDoesNotInflateTheUsableCapacity(t *testing.T) {
+	const capacity = 22e6
+	link := fluidLink{controller: controller{capacity: capacity, remainingCompetition: competitionDuration}}
+	link.runFor(competitionDuration/2, capacity, func() time.Duration { return 0 })
+	if ratio := link.controller.getUsableCapacity() / capacity; ratio < 0.9 || ratio > 1.1 {
+		t.Errorf("usable capacity is %.2f times that of the link, expected 0.9 to 1.1", ratio)
+	}
+}
+
 func TestTransfersFinishByClassThenStartAtThePacedRate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const size = 2_000_000
