@@ -67,8 +67,8 @@ func (j *job) isPreferredDepot(depotIndex int) bool {
 // unless all receivers can be faulty.
 func (j *job) isOverdue(now time.Time, transfer *transfer) bool {
 	hasReference := j.attestations.Signers.Len() > 1 || j.round.Quorum-1 <= protocol.MaxFaultyDepots
-	delay := max(minHedgeDelay, hedgeFactor*transfer.expectedDuration, slowestHedgeFactor*j.slowestDuration)
-	if max(transfer.expectedDuration, j.slowestDuration) > busyTransferDuration && 2*transfer.sentSize.Load() > int64(j.round.BlobSize) {
+	delay := max(minHedgeDelay, hedgeFactor*transfer.attestedDuration, slowestHedgeFactor*j.slowestDuration)
+	if max(transfer.attestedDuration, j.slowestDuration) > busyTransferDuration && 2*transfer.sentSize.Load() > int64(j.round.BlobSize) {
 		delay *= busyHedgeFactor // Finishing costs fewer bytes than starting again.
 	}
 	return hasReference && now.Sub(transfer.startTime) > delay
@@ -80,10 +80,11 @@ func (j *job) buildCertificate() *protocol.AvailabilityCertificate {
 
 // transfer is one offer of a blob to one store.
 type transfer struct {
-	job              *job
-	link             *link
-	startTime        time.Time
-	expectedDuration time.Duration
+	job       *job
+	link      *link
+	startTime time.Time
+	// expectedDuration and attestedDuration are the estimates of link.speed and link.attestedSpeed at startTime.
+	expectedDuration, attestedDuration time.Duration
 	// startShare is scheduler.linkShare at startTime.
 	startShare time.Duration
 	// sentSize counts the bytes that the connection has taken.

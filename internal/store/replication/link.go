@@ -9,8 +9,10 @@ import (
 
 // link is the sender's state for one other store. It outlives rounds.
 type link struct {
-	peer  peers.Peer
-	speed peers.SpeedEstimator
+	peer peers.Peer
+	// speed ranks the store. attestedSpeed sets the time that a transfer may take, and omits failures,
+	// with which a hostile store could otherwise extend that time.
+	speed, attestedSpeed peers.SpeedEstimator
 	// window limits the unattested blobs in transit. Only a valid attestation raises it.
 	window int
 	// transfers holds the running transfers, oldest first.
@@ -47,6 +49,7 @@ func (l *link) removeTransfer(ended *transfer) {
 
 func (l *link) recordAttestation(now time.Time, blobSize int, duration time.Duration) {
 	l.speed.RecordTransfer(now, blobSize, duration)
+	l.attestedSpeed.RecordTransfer(now, blobSize, duration)
 	if duration <= slowTransferDuration {
 		l.window = min(l.window+1, maxTransferLimit/windowDivisor)
 	} else {

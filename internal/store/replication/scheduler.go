@@ -220,6 +220,7 @@ func (s *scheduler) getLink(peer peers.Peer) *link {
 
 func (s *scheduler) startTransfer(now time.Time, job *job, link *link) {
 	started := &transfer{job: job, link: link, startTime: now, expectedDuration: link.speed.EstimateDuration(now, job.round.BlobSize)}
+	started.attestedDuration = link.attestedSpeed.EstimateDuration(now, job.round.BlobSize)
 	job.transfers[link.peer.DepotIndex] = started
 	link.transfers = append(link.transfers, started)
 	s.transferCount++

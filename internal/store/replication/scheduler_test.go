@@ -160,6 +160,17 @@ func TestSilentCrashCostsOneHedgeDelay(t *testing.T) {
 	}
 }
 
+func TestFailuresDoNotExtendTheHedgeDelay(t *testing.T) {
+	s := newSimulation(400 * time.Millisecond)
+	s.runSteadyLoad(t, 20)
+	s.getLink(peers.Peer{DepotIndex: 1}).recordTimeout(s.now, simulatedBlobSize, 280*time.Millisecond)
+	s.depots[1].latency = stalled
+	s.runSteadyLoad(t, 1)
+	if s.outcomes[outcomeHedged] != 1 || s.latencies[0] > 1600*time.Millisecond {
+		t.Fatalf("latency is %s with outcomes %v, expected one hedge and at most 1.6 s", s.latencies[0], s.outcomes)
+	}
+}
+
 func TestSlowDepotIsAvoidedAndUsedAgainAfterRecovery(t *testing.T) {
 	s := newSimulation(100 * time.Millisecond)
 	s.depots[3].latency = 380 * time.Millisecond // Just below the hedge delay.
