@@ -9,9 +9,11 @@ import (
 	"testing"
 	"unicode"
 
+	"golang.org/x/sys/unix"
 	"pgregory.net/rapid"
 
 	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -96,4 +98,17 @@ func FuzzParseMirrorTarget(f *testing.F) {
 			t.Fatalf("URL %q gives request %v with error %v", text, request, err)
 		}
 	})
+}
+
+func TestAcceptedConnectionInheritsTheReceiveBuffer(t *testing.T) {
+	listener := testutil.RequireValue(Stack{}.OpenListener(t.Context(), "127.0.0.1:0"))
+	defer listener.Close()
+	defer testutil.RequireValue(Stack{}.OpenConnection(t.Context(), "tcp", listener.Addr().String())).Close()
+	accepted := testutil.RequireValue(listener.Accept())
+	defer accepted.Close()
+	var size int
+	testutil.RequireNoError(t, testutil.RequireValue(accepted.(*net.TCPConn).SyscallConn()).Control(func(descriptor uintptr) {
+		size = testutil.RequireValue(unix.GetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVBUF))
+	}))
+	testutil.RequireEqual(t, "SO_RCVBUF", size, 2*receiveBufferSize)
 }

@@ -32,6 +32,9 @@ const (
 	// buffer below minTrackedBufferSize costs less than its connection, and is not counted.
 	maxTrackedBytes      = 128 << 20
 	minTrackedBufferSize = 32 << 10
+	// receiveBufferSize is the SO_RCVBUF of a connection. Linux doubles it, and by default permits no
+	// more. One connection then carries about 20 MB/s at a round trip of 20 ms; see journal/pacer.md.
+	receiveBufferSize = 208 << 10
 	// requestHeaderTimeout limits the TLS handshake, and the request header.
 	requestHeaderTimeout = 30 * time.Second
 	// serverIdleTimeout closes a connection without a request.

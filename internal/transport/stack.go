@@ -14,6 +14,7 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/http"
 	"syscall"
@@ -40,7 +41,7 @@ func (s Stack) OpenListener(ctx context.Context, address string) (net.Listener, 
 		return s.Listen(ctx, "tcp", address)
 	}
 	// Every wait of a server has a timeout, so keepalive probes would only cost cellular data.
-	config := net.ListenConfig{KeepAlive: -1, Control: limitUnsentData}
+	config := net.ListenConfig{KeepAlive: -1, Control: limitServerBuffers}
 	return config.Listen(ctx, "tcp", address)
 }
 
@@ -65,4 +66,14 @@ func limitUnsentData(_, _ string, socket syscall.RawConn) error {
 		// A kernel without the option only measures progress more coarsely.
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentSize)
 	})
+}
+
+// limitServerBuffers also fixes the receive buffer, which bounds the window of each sender. By default
+// it grows until concurrent uploads and replicas overflow the queue of the incoming link.
+func limitServerBuffers(network, address string, socket syscall.RawConn) error {
+	var optionErr error
+	err := socket.Control(func(descriptor uintptr) {
+		optionErr = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVBUF, receiveBufferSize)
+	})
+	return errors.Join(err, optionErr, limitUnsentData(network, address, socket))
 }
