@@ -15,7 +15,8 @@ import (
 // entryVerifier verifies the signatures of each entry once, although it arrives from a
 // store, in a block and perhaps forwarded. It is safe for concurrent use.
 type entryVerifier struct {
-	// verifications is keyed by the hash of the entry and the store keys.
+	// verifications is keyed by the hash of the entry and the store keys, or, for the check of a
+	// proposal, of the entry and the block hash of the snapshot.
 	verifications *lru.Cache[protocol.Hash, *verification]
 	knownUpdates  *lru.Cache[updateKey, struct{}]
 	// submissionSlots limits concurrent verifications, so that the engine keeps a core.
@@ -44,13 +45,20 @@ func newEntryVerifier(verifiedCount prometheus.Counter) *entryVerifier {
 
 // verifyEntry is a chain.EntryVerifier for one network.
 func (v *entryVerifier) verifyEntry(networkID protocol.Hash, storeKeys *protocol.DepotKeys, entry *protocol.Entry) error {
-	key, result := protocol.HashValue([]any{storeKeys, entry}), &verification{}
+	return v.verifyOnce(protocol.HashValue([]any{storeKeys, entry}), func() error {
+		v.verifiedCount.Inc()
+		return chain.VerifyEntrySignatures(networkID, storeKeys, entry)
+	})
+}
+
+// verifyOnce calls verify, unless a call with the same key is running or has succeeded.
+func (v *entryVerifier) verifyOnce(key protocol.Hash, verify func() error) error {
+	result := &verification{}
 	if cached, isCached, _ := v.verifications.PeekOrAdd(key, result); isCached {
 		result = cached
 	}
 	result.once.Do(func() {
-		v.verifiedCount.Inc()
-		if result.err = chain.VerifyEntrySignatures(networkID, storeKeys, entry); result.err != nil {
+		if result.err = verify(); result.err != nil {
 			v.verifications.Remove(key) // Invalid entries must not evict valid ones.
 		}
 	})
@@ -60,7 +68,11 @@ func (v *entryVerifier) verifyEntry(networkID protocol.Hash, storeKeys *protocol
 // checkEntry applies the checks that need only snapshot, the cheap ones first.
 func (v *entryVerifier) checkEntry(snapshot *chain.Snapshot, entry *protocol.Entry, now protocol.Timestamp) error {
 	if entry.Proposal != nil {
-		return snapshot.CheckProposal(entry.Proposal, now)
+		// CheckProposal may copy the unit list, and each peer forwards a pending proposal several
+		// times a second, ahead of its votes. The key omits now, which the engine checks again.
+		return v.verifyOnce(protocol.HashValue([]any{snapshot.BlockHash, entry}), func() error {
+			return snapshot.CheckProposal(entry.Proposal, now)
+		})
 	}
 	if entry.Update != nil {
 		if err := snapshot.CheckEnvelope(&entry.Update.Envelope.Envelope); err != nil {
