@@ -56,6 +56,8 @@ type service struct {
 	run func(context.Context) error
 	// checkReadiness returns the reason why the daemon cannot do its work, or nil.
 	checkReadiness func() error
+	// hasFixedMemoryLimit disables maintainHeadroom, for a device with less memory than CPU time to spare.
+	hasFixedMemoryLimit bool
 }
 
 // runService constructs a daemon with newService and runs it beside its monitoring
@@ -89,6 +91,9 @@ func runService(ctx context.Context, role string, settings *config.Common, envir
 	logger.Info("started", "version", version.Get(), "network", network.ID, "data_directory", settings.DataDirectory)
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return daemon.run(groupContext) })
+	if settings.MemoryLimitMiB > 0 && !daemon.hasFixedMemoryLimit {
+		go maintainHeadroom(groupContext, int64(settings.MemoryLimitMiB)<<20)
+	}
 	if settings.MonitoringAddress != "" {
 		handler := newMonitoringHandler(environment.Registry, daemon.checkReadiness)
 		group.Go(func() error { return serveMonitoring(groupContext, settings.MonitoringAddress, handler, logger) })

@@ -31,7 +31,7 @@ func RunUnit(ctx context.Context, settings *config.Unit, environment Environment
 		if err != nil {
 			return nil, err
 		}
-		return &service{run: instance.Run, checkReadiness: func() error { return nil }}, nil
+		return &service{hasFixedMemoryLimit: true, run: instance.Run, checkReadiness: func() error { return nil }}, nil
 	})
 }
 
