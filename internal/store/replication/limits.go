@@ -22,8 +22,8 @@ const (
 	// targetTransferDuration. Those blobs have at most maxBytesInFlight bytes, and the limit is at
 	// most maxTransferLimit.
 	minTransferLimit       = 6
-	targetTransferDuration = 450 * time.Millisecond
-	maxBytesInFlight       = 52 << 20
+	targetTransferDuration = 560 * time.Millisecond
+	maxBytesInFlight       = 68 << 20
 	maxTransferLimit       = 64
 	// initialTransferLimit holds until the blob size is known, and initialWindow until transfers
 	// have been measured.

@@ -42,7 +42,7 @@ type simulation struct {
 func newSimulation(latency time.Duration) *simulation {
 	s := &simulation{round: &Round{BlobSize: simulatedBlobSize, Quorum: protocol.Quorum}, now: time.Unix(1, 0), outcomes: map[outcome]int{}}
 	s.scheduler = newScheduler(s, s)
-	s.setLinkRate(41*simulatedBlobSize, simulatedBlobSize) // 24 transfers.
+	s.setLinkRate(33*simulatedBlobSize, simulatedBlobSize) // 24 transfers.
 	for depotIndex := range s.depots {
 		s.depots[depotIndex] = simulatedDepot{latency: latency, result: outcomeAttested}
 	}
