@@ -30,6 +30,8 @@ type job struct {
 	transfers [protocol.DepotCount]*transfer
 	// slowestDuration is the longest transfer that ended with a valid attestation.
 	slowestDuration time.Duration
+	// hedgedDurations holds the age at which the last transfer to each depot was replaced as overdue.
+	hedgedDurations [protocol.DepotCount]time.Duration
 }
 
 func (j *job) getActiveDepots() (depots protocol.DepotSet) {
@@ -71,6 +73,7 @@ func (j *job) isOverdue(now time.Time, transfer *transfer) bool {
 	if max(transfer.attestedDuration, j.slowestDuration) > busyTransferDuration && 2*transfer.sentSize.Load() > int64(j.round.BlobSize) {
 		delay *= busyHedgeFactor // Finishing costs fewer bytes than starting again.
 	}
+	delay = max(delay, repeatedHedgeFactor*j.hedgedDurations[transfer.link.peer.DepotIndex])
 	return hasReference && now.Sub(transfer.startTime) > delay
 }
 

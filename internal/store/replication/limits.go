@@ -75,6 +75,9 @@ const (
 	hedgeFactor   = 3
 	// slowestHedgeFactor times the slowest attested transfer of the blob is a third lower bound.
 	slowestHedgeFactor = 2
+	// repeatedHedgeFactor times the age of a replaced transfer is a lower bound for the next one of
+	// that blob and depot. Without it, slow depots can replace each other until the cutoff.
+	repeatedHedgeFactor = 6
 	// busyHedgeFactor extends that time for a transfer that has sent half its blob on a saturated link.
 	busyHedgeFactor = 2
 	// busyTransferDuration is the normal duration of a transfer from which the links count as

@@ -152,6 +152,9 @@ func (s *scheduler) hedgeTransfers(now time.Time, job *job, liveDepots protocol.
 		}
 		for _, candidate := range s.rankCandidates(now, job, spareDepots) {
 			if candidate.link.hasFreeSlot(s.transferLimit) && (isDown || candidate.duration < elapsed) {
+				if !isDown {
+					job.hedgedDurations[depotIndex] = elapsed
+				}
 				late.link.recordTimeout(now, job.round.BlobSize, elapsed)
 				s.endTransfer(late, outcomeHedged)
 				s.startTransfer(now, job, candidate.link)

@@ -171,6 +171,18 @@ func TestFailuresDoNotExtendTheHedgeDelay(t *testing.T) {
 	}
 }
 
+func TestSlowDepotsDoNotReplaceEachOtherIndefinitely(t *testing.T) {
+	const slowLatency = 6 * time.Second
+	for _, otherLatency := range []time.Duration{slowLatency, stalled} {
+		s := newSimulation(100 * time.Millisecond)
+		s.depots[4].latency, s.depots[5].latency, s.depots[6].latency = otherLatency, otherLatency, slowLatency
+		s.addJobs(1)
+		if s.advanceTime(time.Minute); len(s.holderSets) != 1 {
+			t.Errorf("job has no certificate with two depots of latency %s, and outcomes %v", otherLatency, s.outcomes)
+		}
+	}
+}
+
 func TestSlowDepotIsAvoidedAndUsedAgainAfterRecovery(t *testing.T) {
 	s := newSimulation(100 * time.Millisecond)
 	s.depots[3].latency = 380 * time.Millisecond // Just below the hedge delay.
