@@ -97,3 +97,21 @@ column is the current code. It comes from a later set of runs, alternating with 
 
 Closing and opening were thus 0.1 to 0.2 s per process, and do not alone explain a publication time of
 3.7 s. The replay index of that size holds four million hashes in memory, which was left as it is.
+
+## A large proposal stalled consensus
+
+With 200,000 units and all 14 daemons on four busy cores, a revocation of 5,000 units did not commit
+within two minutes, and neither did any other block. I first suspected that slow leaders were skipped as
+stale, but only six views passed in 40 s. A profile showed 83% of a validator's CPU in `CheckProposal`.
+Each peer forwards an overdue entry four times a second, and the check of each copy cloned the unit
+list, in the goroutine that reads that peer's votes. Once copies arrived faster than they were checked,
+votes fell ever further behind.
+
+A validator now caches a successful check by entry and block hash, as it already did for signatures.
+
+| Validator | `proposal submit` |
+| --- | --- |
+| Checks every copy | 2.9-3.8 s in three of six runs; no commit within 40 or 120 s in the others |
+| Checks once per block | 1.2-1.9 s in all ten runs, three of them alternating with the row above |
+
+Enrolling 5,000 units takes 2.7 to 3.5 s with the cache.

@@ -50,6 +50,8 @@ Growth is reduced, not removed. A proof has log n hashes, and a random one misse
 still lists and checks one table per 26 MB at a restart. The replay window is a larger cost, but a
 constant one: 288 manifests of 14,000 updates took 5 s to load with the codec that
 [ledger-state.md](ledger-state.md) rejects. The times above also predate its removal.
+Measured again without it, the step from 1,000,000 to 10,000,000 blocks still costs a restart 7 ms and a
+random receipt 0.1 ms, which does not justify larger tables or caches.
 
 ## What failed
 

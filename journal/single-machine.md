@@ -82,7 +82,27 @@ One run of the unchanged scenario, with its 45 s period, passed on another machi
 
 I had blamed the deletion, and commit 900b79c postponed it until the transfers paused. At a period of 30 s the worst round rose from 11.4-20.5 s to 16.0-25.8 s, so it was removed. With both commits, the disk fell from about 1,500 to 400 MB/s for up to 16 s, also in second rounds, which delete nothing. A host cache that a third round overfills would explain both; the host cannot be observed.
 
-At the scenario's own 45 s, neither the stores nor `BenchmarkSustainedWrite` showed that fall, so the single write remains a valid roofline there. The stores wrote 1.0 to 1.8 GB/s, and the raw write 1.3 to 3.0 GB/s. That gap is not isolated. The stores also rename each file and sync its directory, and 25,000 to 32,000 requests fail in each round.
+## What limits the disk
+
+I had concluded from the totals that the fall does not occur at the scenario's own 45 s. The device's counters, read every second, show it in all nine rounds of commit 438e41e and in six of the baseline's nine. The stores write 1.2 to 1.8 GB/s with the device 80 to 100% busy. After 12.6 to 13.6 GB they write about 360 MB/s, with the device still busy and the CPU at 15%, so the last tenth of a round takes up to 6 s. They write only 3% more than the blobs.
+
+A temporary program wrote 8,000 files of 2 MB, four times per variant, after pauses of 35 s:
+
+| Variant | First 13.1 GB | Next 1 GB | Write requests |
+| --- | --- | --- | --- |
+| Raw, the roofline's repeated bytes, 32 writers | 4.6-6.3 s | 1.3-2.0 s | 23,000-29,000 |
+| Raw, random bytes | 5.1-6.3 s | 1.5-2.0 s; 0.4 s once | 23,000-29,000 |
+| `blobfiles` alone, 224 writers | 6.9-7.5 s; 33 s once | 1.9-2.7 s | 33,000-34,000 |
+
+So the fall belongs to the device, and compressible content does not favor the roofline. Six shuffled runs of 3 GB, on a busier host, separated the rest:
+
+| Variant | 32 writers | Flushes | 224 writers | Flushes |
+| --- | --- | --- | --- | --- |
+| Raw | 1.5-1.8 s | 365-556 | 1.3-1.7 s | 89-162 |
+| Writes of 64 KB | 1.7-1.9 s | 365-466 | 1.6-2.0 s; 6.3 s once | 107-208 |
+| `blobfiles`: also hash, rename and directory sync | 1.9-3.0 s | 937-1,291 | 1.8-2.7 s; 7.9 s once | 200-348 |
+
+`blobfiles` thus needs about 1.25 times the raw write. Writing to the final name would save the directory sync, but a name must imply verified and durable content, because it records what the store may have attested. It was not built. The remaining gap, from 1.8 GB/s to the stores' 1.5, is not isolated; 14 ledgers flush to the same device.
 
 ## Peers
 

@@ -112,7 +112,9 @@ func TestFullRoundGrowsTheLedgerByLessThanTwoMegabytes(t *testing.T) {
 }
 
 func BenchmarkRoundGrowth(b *testing.B) {
-	for name, counts := range map[string][2]int{"1400-burst": {1400, 80}, "1400-spread": {1400, 830}, "2000-spread": {2000, 1000}} {
+	for name, counts := range map[string][2]int{
+		"1400-burst": {1400, 80}, "1400-spread": {1400, 830}, "2000-spread": {2000, 1000}, "2000-unbatched": {2000, 2000},
+	} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				b.ReportMetric(float64(measureRoundGrowth(b, counts[0], counts[1], 10)), "B/round")
