@@ -98,10 +98,16 @@ func TestFailoverSendsNoBytesToAHolderAndIsRemembered(t *testing.T) {
 	requireSaved(t, c, network.UnitKeys[0], update)
 	testutil.RequireEqual(t, "uploaded bytes", countUploadedBytes(network), update.Size)
 
-	requestCount := network.Stores[0].RequestCount.Load()
+	var requestCount atomic.Int64
+	network.Stores[0].SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+		if request.URL.Path != httpapi.PathStatus { // The cancelled request of the first Submit can arrive at any time.
+			requestCount.Add(1)
+		}
+		honest.ServeHTTP(writer, request)
+	})
 	update, _ = newUpdate(network, network.UnitKeys[1], 2)
 	requireSaved(t, c, network.UnitKeys[1], update)
-	testutil.RequireEqual(t, "request count of the slow depot", network.Stores[0].RequestCount.Load(), requestCount)
+	testutil.RequireEqual(t, "request count of the slow depot", requestCount.Load(), 0)
 }
 
 func TestInterruptedUploadResumesAtTheSameStore(t *testing.T) {
