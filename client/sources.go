@@ -143,7 +143,7 @@ func (s *sourceSet) listStores(depotOrder []int, round uint64, unit protocol.Pub
 	for _, depotIndex := range depotOrder {
 		depot := &s.roster[depotIndex]
 		var stores []source
-		for _, store := range depot.Endpoints.RankStores(round, unit) {
+		for _, store := range s.roster.RankStores(depotIndex, round, unit) {
 			stores = append(stores, source{target: transport.NewPinnedTarget(store.Address, depot.StoreKey), depotIndex: depotIndex})
 		}
 		stores = s.sortByPenalty(stores, func(store source) source { return store })

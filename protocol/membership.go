@@ -137,17 +137,19 @@ func (e *Endpoints) Validate() error {
 	return nil
 }
 
-// RankStores orders the stores by rendezvous hashing. The first live store of the
-// result is responsible for the update of unit in round.
-func (e *Endpoints) RankStores(round uint64, unit PublicKey) []Store {
-	if len(e.Stores) == 1 {
-		return e.Stores
+// RankStores orders the stores of a depot by rendezvous hashing. The first live store of the
+// result is responsible for the update of unit in round. Depots that use the same store names
+// have independent orders, so load that leaves a slow store spreads over all others.
+func (r *Roster) RankStores(depotIndex int, round uint64, unit PublicKey) []Store {
+	stores := r[depotIndex].Endpoints.Stores
+	if len(stores) == 1 {
+		return stores
 	}
-	scores := make(map[string]Hash, len(e.Stores))
-	for _, store := range e.Stores {
-		scores[store.Name] = HashValue([]any{round, unit, store.Name})
+	scores := make(map[string]Hash, len(stores))
+	for _, store := range stores {
+		scores[store.Name] = HashValue([]any{depotIndex, round, unit, store.Name})
 	}
-	return slices.SortedFunc(slices.Values(e.Stores), func(a, b Store) int {
+	return slices.SortedFunc(slices.Values(stores), func(a, b Store) int {
 		return scores[a.Name].Compare(scores[b.Name])
 	})
 }

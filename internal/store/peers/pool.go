@@ -133,9 +133,9 @@ func (p *Pool) ListAllStores() (stores []Peer) {
 // RankStores returns the stores of a depot in rendezvous order, live stores first. The
 // first is responsible for the update of unit in round.
 func (p *Pool) RankStores(depotIndex int, round uint64, unit protocol.PublicKey) []Peer {
-	depot := &p.options.GetRoster()[depotIndex]
+	roster := p.options.GetRoster()
 	var liveStores, downStores []Peer
-	for _, peer := range ConvertStores(depotIndex, depot, depot.Endpoints.RankStores(round, unit)) {
+	for _, peer := range ConvertStores(depotIndex, &roster[depotIndex], roster.RankStores(depotIndex, round, unit)) {
 		if p.IsLive(peer) {
 			liveStores = append(liveStores, peer)
 		} else {

@@ -100,7 +100,7 @@ func TestRankingFollowsRosterAndLiveness(t *testing.T) {
 	testutil.RunUntilCleanup(t, f.pool.Run)
 	roster := *f.roster.Load()
 	roster[1].Endpoints.Stores = []protocol.Store{{Name: "a", Address: "a.invalid:1"}, {Name: "b", Address: "b.invalid:1"}}
-	ranked := ConvertStores(1, &roster[1], roster[1].Endpoints.RankStores(1, protocol.PublicKey{}))
+	ranked := ConvertStores(1, &roster[1], roster.RankStores(1, 1, protocol.PublicKey{}))
 	serveProbe := func(http.ResponseWriter, *http.Request) {}
 	f.startStore(ranked[1], serveProbe)
 	f.roster.Store(&roster)

@@ -78,7 +78,7 @@ func (p *placement) listOtherStores() (stores []peers.Peer) {
 }
 
 func (p *placement) getResponsibleStore(depotIndex int, key blobfiles.Key) storeID {
-	return storeID{depotIndex, p.roster[depotIndex].Endpoints.RankStores(key.Round, key.Unit)[0].Name}
+	return storeID{depotIndex, p.roster.RankStores(depotIndex, key.Round, key.Unit)[0].Name}
 }
 
 func (p *placement) isResponsible(key blobfiles.Key) bool {

@@ -100,10 +100,11 @@ func (t *timeline) checkReplicas(node devnet.Node, manifest *protocol.Manifest) 
 	if err != nil {
 		return err
 	}
-	endpoints, buffer := &t.network.Genesis.Depots[node.DepotIndex].Endpoints, make([]byte, t.buildSchema().GetBlobSize())
+	roster, buffer := &t.network.Genesis.Depots, make([]byte, t.buildSchema().GetBlobSize())
 	for index := range manifest.Updates {
 		update := &manifest.Updates[index]
-		if update.Holders.Contains(node.DepotIndex) && endpoints.RankStores(manifest.Round, update.Unit)[0] == endpoints.Stores[node.StoreIndex] {
+		if update.Holders.Contains(node.DepotIndex) &&
+			roster.RankStores(node.DepotIndex, manifest.Round, update.Unit)[0] == roster[node.DepotIndex].Endpoints.Stores[node.StoreIndex] {
 			if err := blobs.ReadBlob(blobfiles.NewUpdateKey(manifest.Round, update), buffer); err != nil {
 				return err
 			}

@@ -57,7 +57,7 @@ func (c *Cluster) NewBlobs(count int, holderSets ...protocol.DepotSet) (blobs []
 
 // RankNodes returns the stores of a depot in the rendezvous order of blob.
 func (c *Cluster) RankNodes(depotIndex int, blob Blob) (nodes []*Node) {
-	for _, entry := range c.Chain.GetSnapshot().Roster[depotIndex].Endpoints.RankStores(blob.Key.Round, blob.Key.Unit) {
+	for _, entry := range c.Chain.GetSnapshot().Roster.RankStores(depotIndex, blob.Key.Round, blob.Key.Unit) {
 		nodes = append(nodes, c.Nodes[slices.IndexFunc(c.Nodes, func(node *Node) bool { return node.Store == entry })])
 	}
 	return nodes
