@@ -83,6 +83,31 @@ One timeline (seed 8010, 80 Mbit/s) timed out in its audits, while the chain adv
 
 Two delays remain unexplained. At full size, with two Byzantine depots and a power loss of all seven, the last receipts come 37 s after the last byte. On saturated links of 80 Mbit/s, beside the checker's probes, publication takes up to 8.6 s without faults (17.9 s before the pacer) and 16.3 s with them.
 
+## Release check after the changes to hedging and failover
+
+The runs used 12 cores and tmpfs, up to three at once. Generated timelines had one to three stores per depot, blobs of up to 2 MB, links from 40 Mbit/s, Byzantine pairs, power losses, partitions, slow links, wipes and restores.
+
+| Commit | Scenario files passed | New timelines passed |
+| --- | --- | --- |
+| 043ceca | `byzantine.toml` and all ten fault files | 8 of 8 |
+| e62f867 | The same | 27 of 27 |
+| c3ec5c1 | `byzantine.toml` and the five fault files that ran | 9 of 10, all with several stores |
+
+The 72 finished runs had no violation in 66,997 receipts, 272,445 heads, 240,739 replicas and 1,256 recomputed models. Simulation seeds 91,000,000 to 91,049,999 passed on 043ceca. On e62f867, so did the commands and unit daemons under eight kills, pauses, wipes and restores, a stall, a renamed store, a memory limit of 16 MiB and a fork of the whole network. The Python auditor verified those 34 rounds.
+
+The failed timeline (seed 91400) stalled at height 71 until its timeout, so its history was not checked. Two Byzantine validators withheld their votes while a wiped third one abstained. That is three faults, and the abstention ends only with further commits.
+
+The review found that hedging could livelock. Cancelled transfers no longer raised the hedge delay, so three slow depots replaced each other. e62f867 gives a repeated transfer of one blob to one depot six times the age of the cancelled one. Factors of 3 and 8 also certified every blob. These are times to one certificate in the scheduler's simulation, where the other three peers need 100 ms:
+
+| Three peers need | 7c8cbde | 043ceca | e62f867 |
+| --- | --- | --- | --- |
+| 3 s | 8.8 s | 17.3 s | 9.4 s |
+| 6 s | 15.1 s | None in 126 s | 16.9 s |
+| 6 s, but two never respond | 29.4 s | None in 126 s | 46.2 s |
+| 10 s, but two never respond | None in 130 s | None in 130 s | 50.2 s |
+
+`TestTransfersAdoptStreams` detected four of four seeded bugs, and its predecessor three. It tries up to five uploads, so an intermittent failure of streams can pass. `TestFailoverSendsNoBytesToAHolderAndIsRemembered` no longer counts status requests; both versions detected three of three seeded bugs.
+
 ## Failures that were not the product's
 
 - At a load average of 700 on a shared disk, `deadline.toml`, `lost-disks.toml` and two single behaviors had void rounds. They passed unchanged on tmpfs.
