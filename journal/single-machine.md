@@ -84,7 +84,7 @@ I had blamed the deletion, and commit 900b79c postponed it until the transfers p
 
 ## What limits the disk
 
-I had concluded from the totals that the fall does not occur at the scenario's own 45 s. The device's counters, read every second, show it in all nine rounds of commit 438e41e and in six of the baseline's nine. The stores write 1.2 to 1.8 GB/s with the device 80 to 100% busy. After 12.6 to 13.6 GB they write about 360 MB/s, with the device still busy and the CPU at 15%, so the last tenth of a round takes up to 6 s. They write only 3% more than the blobs.
+I had concluded from the totals that the fall does not occur at the scenario's own 45 s. The device's counters, read every second, show it in all nine rounds of commit 438e41e and in five of the baseline's nine. The stores write 1.2 to 1.8 GB/s with the device 80 to 100% busy. After 12.6 to 13.6 GB they write about 360 MB/s, with the device still busy and the CPU at 15%, so the last tenth of a round takes up to 6 s. They write only 3% more than the blobs.
 
 A temporary program wrote 8,000 files of 2 MB, four times per variant, after pauses of 35 s:
 
@@ -103,6 +103,8 @@ So the fall belongs to the device, and compressible content does not favor the r
 | `blobfiles`: also hash, rename and directory sync | 1.9-3.0 s | 937-1,291 | 1.8-2.7 s; 7.9 s once | 200-348 |
 
 `blobfiles` thus needs about 1.25 times the raw write. Writing to the final name would save the directory sync, but a name must imply verified and durable content, because it records what the store may have attested. It was not built. The remaining gap, from 1.8 GB/s to the stores' 1.5, is not isolated; 14 ledgers flush to the same device.
+
+Some second rounds are slow from their start: 39 s once for the baseline and 31 s once for commit 505a19e, mostly at 0.4 GB/s, and 26 to 33 s in three of six raw writes. The ratio of worst rounds therefore measures the host, so the manual also gives the medians of nine rounds. Those of commit 438e41e were 13.1 s and 7.6 s for the raw write; its worst rounds took 14.1 to 15.2 s, and the baseline's 13.3 to 15.7 s.
 
 ## Peers
 
