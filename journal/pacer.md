@@ -72,8 +72,83 @@ A delay-based controller yields to any other queue. In a fluid model, a constant
 A link that drops packets before it has queued 15 to 30 ms gives no usable signal. With 20 ms queues at 200 Mbit/s, goodput was
 16.3 MB/s, against 15.1 MB/s before the pacer.
 
-## Open
+## The round of 168 s
 
-- One of three rounds at 200 Mbit/s with two depots down took 168 s instead of 148 s, while one link stayed full for
-  40 s. Three ways to bound the capacity while the delay is ignored cut utilization under jitter to 72-76%, and were dropped.
-- With Byzantine depots, returning to busy depots after a timeout gave 38.5-44.1 s against 35.5-47.2 s, and was dropped.
+One of three rounds at 200 Mbit/s with two depots down took 168 s instead of 148 s, while one link stayed full for
+40 s. This and the next section use a 60,000-byte MTU and 50 ms queues, like the virtual machines.
+
+- Wrong guess: the baseline of the round trip drifts into the queue. With four times the drift, a round took 156 s
+  and no link stayed full, because the queue empties every few seconds.
+- Forcing one store to ignore the delay reproduced it: 166 s, with a receipt p99 of 29 s. Its estimated capacity grew
+  without bound, and with it the downloads and uploads that it admitted.
+- Three ways to bound that estimate cut utilization under jitter to 72-76%, and were dropped.
+- Kept: the rate stays unbounded, but admission follows the measured throughput. The forced run took 157 s, with a p99 of 11 s.
+
+## The receive window
+
+The pacer controls only the outgoing queue. At 200 Mbit/s the incoming one dropped 9% of its bytes, because
+several senders chose one receiver at once, and each retransmission used an outgoing link again. A limit on the
+receive buffer bounds every sender, including units. One run per cell, with `tcp_rmem` as the limit:
+
+| Buffer | 200 Mbit/s, two down, 800 sampled | The same, 1,500-byte MTU and 200 ms queues | 1,000 Mbit/s, full size, two rounds |
+| --- | --- | --- | --- |
+| Automatic | 62.2 s | 60.1 s | 20.6-21.5 s |
+| 512 KiB | 58.5 s | | 19.3-19.9 s |
+| 384 KiB | 54.9 s | | |
+| 256 KiB | 56.3 s | 56.6 s | 20.7-21.6 s |
+
+Listeners now set 416 KiB, the most that a default `rmem_max` permits. That slowed each replica, so at 1,000 Mbit/s
+downloads ran ahead again. Raising the transfer limit there from 32 to 40 cut healthy rounds from 20.9-21.2 to
+19.5-20.4 s, and those with two depots down from 28.1-28.5 to 26.8-27.4 s.
+
+The cost is a limit per connection of one buffer per round trip. Depots more than 20 ms apart were not measured.
+
+## Byzantine depots
+
+99% of the receipts came within 29 to 35 s, and the last after 34 to 42 s. Traces of the last units showed three causes.
+Each row is one full-size run of three rounds; the worst round depends on single units, so it hides the gains.
+
+| Change, added to the one above | Effect | Transfer time |
+| --- | --- | --- |
+| None, two runs | Units waited up to 12 s more after a timeout, because honest depots reported old replication jobs | 33.5-42.3 s |
+| Only attested transfers set the hedge delay. Failures used to extend a hostile depot's time. | Those waits fell to about 4 s. It also allowed a [livelock](faults.md), now fixed. | 33.3-41.3 s |
+| A unit measures its downlink over the second half of a download, after the pacer's queue | Undetected throttled uploads of 15 s: 22 to 8 | 37.5-38.5 s |
+| The receive window | 8 to 0 | 36.6-45.8 s |
+| The higher transfer limit and the fix of the livelock | | 35.3-38.1 s |
+
+The third cause remains. A hostile depot is rarely busy, so some of the last units try both, and lose at least one
+failover timeout at each. Returning to the busy depots after a timeout gave 38.5-44.1 s against 35.5-47.2 s on virtual
+machines, and was dropped. Uploading to two depots at once would cost cellular data, and was not built.
+
+## Several stores
+
+The tenfold scenario took 84, 65 and 67 s on four-core machines, which were 80 to 90% busy, mostly in the kernel. For the last
+10 to 15 s only the first store of each depot worked. Those share a machine with a validator, and equal store names gave an update
+the same position in every depot, so neither a unit nor a replica could leave the slow stores. That run also lost two
+audits to a retention of two rounds.
+
+The rendezvous hash now includes the depot index. With two stores per depot and 1,400 sampled units, one round each:
+
+| Links of a depot's stores | Before | After |
+| --- | --- | --- |
+| 120 and 240 Mbit/s | 61.5 s | 48.9 s |
+| 200 and 200 Mbit/s | 37.2 s | 36.7 s |
+
+The tenfold scenario then took 50 s, but on eight-core machines, so its gain mixes both changes.
+
+## Memory
+
+With unequal links, the favorite store held 14,000 connections of 40 KB each. Its live memory reached the limit of
+600 MiB, and the collector ran continuously. Keeping the limit a sixth above the live memory cut its CPU time for two
+rounds from 372 to 96 s and raised its peak from 771 to 825 MB. Transfer time did not change measurably.
+
+## Catch-up storm
+
+The live round was 14% slower during a storm. I suspected the storm's model downloads, and gave them one slot while
+uploads waited. The round was still 13% slower, so that was dropped. The whole loss is in the first three seconds,
+when links are mostly idle and the returning units sync. Whether stores or the load generator limit then is not isolated.
+
+## Runs that did not count
+
+A first run with 2,000 uploads at 200 Mbit/s was ended by a timeout outside the scenario, after rounds of 190 and 196 s.
+Three emulated networks on six cores starved each other, and saved 8 to 29% of their updates.
