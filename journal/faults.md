@@ -97,6 +97,8 @@ The 72 finished runs had no violation in 66,997 receipts, 272,445 heads, 240,739
 
 The failed timeline (seed 91400) stalled at height 71 until its timeout, so its history was not checked. Two Byzantine validators withheld their votes while a wiped third one abstained. That is three faults, and the abstention ends only with further commits.
 
+A last repeat on the code of c3ec5c1 passed `byzantine.toml`, all ten fault files and 15 of 16 timelines with new seeds. The 16 had 4,401 receipts and broke no promise. Seed 95515 failed because none of its 49 saved uploads met the behavior `never_forward`.
+
 The review found that hedging could livelock. Cancelled transfers no longer raised the hedge delay, so three slow depots replaced each other. e62f867 gives a repeated transfer of one blob to one depot six times the age of the cancelled one. Factors of 3 and 8 also certified every blob. These are times to one certificate in the scheduler's simulation, where the other three peers need 100 ms:
 
 | Three peers need | 7c8cbde | 043ceca | e62f867 |
