@@ -4,15 +4,8 @@ import (
 	"context"
 	"runtime/debug"
 	"runtime/metrics"
-	"time"
 
 	"github.com/ciderlane/fedledger/internal/notify"
-)
-
-const (
-	// The memory limit exceeds the live memory by at least 1/headroomDivisor of it.
-	headroomDivisor       = 6
-	headroomCheckInterval = 250 * time.Millisecond
 )
 
 // maintainHeadroom raises the memory limit above configuredLimit while the live memory approaches
