@@ -161,7 +161,7 @@ func (c *Client) streamResponse(ctx context.Context, source source, limits *time
 	if err = consume(response, io.TeeReader(response.Body, monitor)); err == nil {
 		monitor.recordSuccess(&c.downlink)
 		if monitor.isSlowForItsSize(c.getMinDownloadRate()) {
-			c.sources.penalizeSource(source, errors.Is(err, ErrVerification), c.getRoundPeriod())
+			c.sources.penalizeSource(source, false, c.getRoundPeriod())
 		}
 	}
 	_ = response.Body.Close() // The content is verified independently of the connection.

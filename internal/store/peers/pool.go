@@ -123,9 +123,13 @@ func (p *Pool) ListStores(depotIndex int) []Peer {
 }
 
 // ListAllStores returns the stores of all depots, including this one.
-func (p *Pool) ListAllStores() (stores []Peer) {
-	for depotIndex := range protocol.DepotCount {
-		stores = append(stores, p.ListStores(depotIndex)...)
+func (p *Pool) ListAllStores() []Peer { return ConvertRoster(p.options.GetRoster()) }
+
+// ConvertRoster returns the stores of all depots of roster as peers.
+func ConvertRoster(roster *protocol.Roster) (stores []Peer) {
+	for depotIndex := range roster {
+		depot := &roster[depotIndex]
+		stores = append(stores, ConvertStores(depotIndex, depot, depot.Endpoints.Stores)...)
 	}
 	return stores
 }

@@ -69,12 +69,8 @@ func (p *placement) computeHash() protocol.Hash {
 }
 
 // listOtherStores returns all stores of the roster except this one.
-func (p *placement) listOtherStores() (stores []peers.Peer) {
-	for depotIndex := range p.roster {
-		depot := &p.roster[depotIndex]
-		stores = append(stores, peers.ConvertStores(depotIndex, depot, depot.Endpoints.Stores)...)
-	}
-	return slices.DeleteFunc(stores, func(store peers.Peer) bool { return storeID{store.DepotIndex, store.Name} == p.self })
+func (p *placement) listOtherStores() []peers.Peer {
+	return slices.DeleteFunc(peers.ConvertRoster(p.roster), func(store peers.Peer) bool { return storeID{store.DepotIndex, store.Name} == p.self })
 }
 
 func (p *placement) getResponsibleStore(depotIndex int, key blobfiles.Key) storeID {
