@@ -15,6 +15,9 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
+// fileVersion is the format version of the progress file and of the index of an archive.
+const fileVersion = 1
+
 const progressFileName = "audit-progress.json"
 
 // fileHeader starts the progress file and the index of an archive.
@@ -24,7 +27,7 @@ type fileHeader struct {
 }
 
 func newFileHeader(networkID protocol.Hash) fileHeader {
-	return fileHeader{Version: protocol.FormatVersion, NetworkID: networkID}
+	return fileHeader{Version: fileVersion, NetworkID: networkID}
 }
 
 // decodeFile decodes the JSON in data into value, if its fileHeader has a supported version
@@ -34,7 +37,7 @@ func decodeFile(data []byte, networkID protocol.Hash, value any) error {
 	if err := json.Unmarshal(data, &header); err != nil {
 		return err
 	}
-	if err := protocol.CheckVersion("the file", header.Version); err != nil {
+	if err := protocol.CheckVersion("the file", header.Version, fileVersion); err != nil {
 		return err
 	}
 	if header.NetworkID != networkID {

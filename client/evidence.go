@@ -12,6 +12,9 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
+// EvidenceVersion is the format version of an evidence file.
+const EvidenceVersion = 1
+
 // Statement is a signed checkpoint with what is needed to verify it from the genesis.
 type Statement struct {
 	Checkpoint protocol.SignedCheckpoint `json:"checkpoint"`
@@ -42,21 +45,21 @@ type FaultyKey struct {
 
 // ParseEvidence parses an evidence file without verifying it.
 func ParseEvidence(data []byte) (*Evidence, error) {
-	return parseJSONFile("evidence file", data, func(evidence *Evidence) uint64 { return evidence.Version })
+	return parseJSONFile("evidence file", EvidenceVersion, data, func(evidence *Evidence) uint64 { return evidence.Version })
 }
 
 // parseJSONFile decodes strictly. It reports a later version before that version's new fields.
-func parseJSONFile[T any](formatName string, data []byte, getVersion func(*T) uint64) (*T, error) {
+func parseJSONFile[T any](formatName string, latestVersion uint64, data []byte, getVersion func(*T) uint64) (*T, error) {
 	if len(data) > MaxEvidenceSize {
 		return nil, protocol.Errorf(protocol.CodeTooLarge, "%s has %d bytes, limit is %d", formatName, len(data), MaxEvidenceSize)
 	}
 	value := new(T)
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(value); err != nil && getVersion(value) <= protocol.FormatVersion {
+	if err := decoder.Decode(value); err != nil && getVersion(value) <= latestVersion {
 		return nil, protocol.Errorf(protocol.CodeMalformed, "%s: %v", formatName, err)
 	}
-	if err := protocol.CheckVersion(formatName, getVersion(value)); err != nil {
+	if err := protocol.CheckVersion(formatName, getVersion(value), latestVersion); err != nil {
 		return nil, err
 	}
 	return value, nil
@@ -150,7 +153,7 @@ func (c *Client) checkConflict(older, newer *Statement) error {
 	if !isConflict(older, newer) {
 		return nil
 	}
-	conflict := &ConflictError{Evidence: &Evidence{Version: protocol.FormatVersion, NetworkID: c.network.ID, Older: *older, Newer: *newer}}
+	conflict := &ConflictError{Evidence: &Evidence{Version: EvidenceVersion, NetworkID: c.network.ID, Older: *older, Newer: *newer}}
 	if c.storage == nil {
 		return conflict
 	}

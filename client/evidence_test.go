@@ -104,7 +104,7 @@ func TestRetiredKeysDoNotSignHeads(t *testing.T) {
 
 // newEvidence pairs the log of olderSize with a proof of its last height in the log of newerSize.
 func newEvidence(older, newer *mockstore.History, olderSize, newerSize uint64) *client.Evidence {
-	evidence := &client.Evidence{Version: protocol.FormatVersion, NetworkID: older.Network.ID}
+	evidence := &client.Evidence{Version: client.EvidenceVersion, NetworkID: older.Network.ID}
 	older.Modify(func(ledger *testchain.Ledger) {
 		evidence.Older = client.Statement{Checkpoint: *ledger.SignCheckpoint(olderSize), Header: ledger.GetHeaderProof(olderSize-1, olderSize)}
 	})

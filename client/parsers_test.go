@@ -22,7 +22,7 @@ func newTestLedger() *testchain.Ledger {
 func FuzzStateFile(f *testing.F) {
 	ledger := newTestLedger()
 	head := ledger.GetHead(3)
-	f.Add(protocol.Encode(&stateFile{Version: protocol.FormatVersion, View: View{Head: *head, Checkpoint: head.Checkpoint, Roster: ledger.Network.Genesis.Depots}}))
+	f.Add(protocol.Encode(&stateFile{Version: stateFileVersion, View: View{Head: *head, Checkpoint: head.Checkpoint, Roster: ledger.Network.Genesis.Depots}}))
 	f.Add([]byte{0x82, 2, 0})
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if view, err := parseStateFile(ledger.Network, data); err == nil && view.Head.Last.Header.ComputeHash() != head.Last.Header.ComputeHash() {

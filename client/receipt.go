@@ -14,7 +14,7 @@ import (
 
 // ParseReceipt parses the JSON file of a receipt without verifying it.
 func ParseReceipt(data []byte) (*protocol.Receipt, error) {
-	return parseJSONFile("receipt file", data, func(receipt *protocol.Receipt) uint64 { return receipt.Version })
+	return parseJSONFile("receipt file", protocol.ReceiptVersion, data, func(receipt *protocol.Receipt) uint64 { return receipt.Version })
 }
 
 // VerifyReceipt checks offline that receipt proves a saved update in network.

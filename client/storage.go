@@ -11,6 +11,9 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
+// stateFileVersion is the format version of the state file.
+const stateFileVersion = 1
+
 const stateFileName = "checkpoint.cbor"
 
 // Storage holds the few small files of one Client.
@@ -72,7 +75,7 @@ func parseStateFile(network *protocol.Network, data []byte) (*View, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := protocol.CheckVersion("state file", file.Version); err != nil {
+	if err := protocol.CheckVersion("state file", file.Version, stateFileVersion); err != nil {
 		return nil, err
 	}
 	return &file.View, file.View.verify(network)
@@ -81,7 +84,7 @@ func parseStateFile(network *protocol.Network, data []byte) (*View, error) {
 // storeView makes view durable and then current. The caller holds viewLock.
 func (c *Client) storeView(view *View) error {
 	if c.storage != nil {
-		data := protocol.Encode(&stateFile{Version: protocol.FormatVersion, View: *view})
+		data := protocol.Encode(&stateFile{Version: stateFileVersion, View: *view})
 		if err := c.storage.WriteFile(stateFileName, data); err != nil {
 			return fmt.Errorf("%w: %w", errStorage, err)
 		}

@@ -20,9 +20,6 @@ import (
 	"github.com/fxamacker/cbor/v2"
 )
 
-// FormatVersion is the version of all formats that this package defines.
-const FormatVersion = 1
-
 var (
 	encodingMode         = newEncodingMode()
 	decodingMode         = newDecodingMode(MaxArrayLength)
@@ -71,13 +68,13 @@ func Decode[T any](data []byte) (*T, error) {
 	if _, isRegistry := any(value).(*UnitRegistry); isRegistry {
 		mode = registryDecodingMode
 	}
-	if _, isVersioned := any(value).(versioned); isVersioned {
+	if format, isVersioned := any(value).(versioned); isVersioned {
 		// A versioned format is an array of fewer than 24 fields that starts with its
 		// version, so the check does not depend on the layout of the other fields.
 		var version uint64
 		if len(data) > 1 {
-			if _, err := mode.UnmarshalFirst(data[1:], &version); err == nil && version != FormatVersion {
-				return nil, CheckVersion(fmt.Sprintf("%T", *value), version)
+			if _, err := mode.UnmarshalFirst(data[1:], &version); err == nil && version > format.getLatestVersion() {
+				return nil, CheckVersion(fmt.Sprintf("%T", *value), version, format.getLatestVersion())
 			}
 		}
 	}
@@ -108,26 +105,6 @@ func (l *List[T]) UnmarshalCBOR(data []byte) error {
 			return fmt.Errorf("element %d: %w", index, err)
 		}
 		(*l)[index] = *element
-	}
-	return nil
-}
-
-// versioned marks the formats whose first field is FormatVersion.
-type versioned interface{ markVersioned() }
-
-func (Header) markVersioned()   {}
-func (State) markVersioned()    {}
-func (Manifest) markVersioned() {}
-func (Summary) markVersioned()  {}
-func (Receipt) markVersioned()  {}
-func (Proposal) markVersioned() {}
-
-// CheckVersion returns an error with code CodeUnsupportedVersion unless version is
-// FormatVersion.
-func CheckVersion(formatName string, version uint64) error {
-	if version != FormatVersion {
-		return Errorf(CodeUnsupportedVersion, "%s has format version %d, but this release supports version %d",
-			formatName, version, FormatVersion)
 	}
 	return nil
 }

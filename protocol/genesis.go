@@ -17,7 +17,10 @@ type Genesis struct {
 
 // Validate checks every field.
 func (g *Genesis) Validate() error {
-	if err := CheckVersion("genesis", g.Version); err != nil {
+	if err := CheckVersion("genesis", g.Version, LatestVersion); err != nil {
+		return err
+	}
+	if err := CheckFieldVersions("genesis", g, g.Version); err != nil {
 		return err
 	}
 	if err := validateName("network name", g.Name, MaxNameSize); err != nil {
@@ -43,7 +46,6 @@ func (g *Genesis) Validate() error {
 // computeHash returns HashValue(g) without holding the encoding of all units. Units is the
 // last field, so its elements follow the rest of the encoding.
 func (g *Genesis) computeHash() Hash {
-	const cborArrayType = 0x80
 	withoutUnits := *g
 	withoutUnits.Units = nil
 	prefix := Encode(&withoutUnits)
@@ -76,7 +78,7 @@ func NewNetwork(genesis Genesis) (*Network, error) {
 }
 
 func (n *Network) buildSignedMessage() []byte {
-	return BuildSignedMessage(DomainGenesis, n.ID, FormatVersion)
+	return BuildSignedMessage(DomainGenesis, n.ID, n.Genesis.Version)
 }
 
 // AddSignature signs the genesis with the key of one of its operators.

@@ -21,8 +21,8 @@ func DecodeNetwork(reader io.Reader, minSignatureCount int) (*Network, error) {
 	if limitedReader.N == 0 {
 		return nil, Errorf(CodeTooLarge, "genesis file is larger than %d bytes", MaxGenesisSize)
 	}
-	if version := network.Genesis.Version; version != 0 && version != FormatVersion {
-		return nil, CheckVersion("genesis", version)
+	if version := network.Genesis.Version; version > LatestVersion {
+		return nil, CheckVersion("genesis", version, LatestVersion)
 	}
 	if err != nil {
 		return nil, Errorf(CodeMalformed, "not a genesis file: %v", err)

@@ -35,7 +35,7 @@ const (
 	// MaxArrayLength limits every CBOR array outside the unit registry.
 	MaxArrayLength = MaxSampleSize + 1
 	// MaxMapLength limits every CBOR map.
-	MaxMapLength = 16
+	MaxMapLength = 23
 	// MaxBlockEntries limits the entries of one block.
 	MaxBlockEntries = 2048
 	// MaxBlockEntriesSize limits the total encoded size of the entries of one block.

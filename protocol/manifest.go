@@ -10,7 +10,12 @@ type CommittedUpdate struct {
 	Loss         Float32   `json:"loss"`
 	SquaredNorms []uint64  `json:"squared_norms"`
 	Holders      DepotSet  `json:"holders"`
+
+	CommittedUpdateExtension `cbor:"extension" version:"2"`
 }
+
+// CommittedUpdateExtension holds the fields that version 2 adds to CommittedUpdate.
+type CommittedUpdateExtension struct{}
 
 // ExclusionRule names a bound rule.
 type ExclusionRule string
@@ -49,7 +54,12 @@ type Manifest struct {
 	Exclusions []Exclusion       `json:"exclusions"`
 	// BoundUsage has one element per group and describes the included updates.
 	BoundUsage []BoundUsage `json:"bound_usage"`
+
+	ManifestExtension `cbor:"extension" version:"2"`
 }
+
+// ManifestExtension holds the fields that version 2 adds to Manifest.
+type ManifestExtension struct{}
 
 // FindUpdate returns the committed update of unit, or nil.
 func (m *Manifest) FindUpdate(unit PublicKey) *CommittedUpdate {

@@ -36,7 +36,12 @@ type Parameters struct {
 	RepairDelay Milliseconds `json:"repair_delay_ms"`
 	// TrainerConfig is a text, usually JSON, that units pass to their trainer.
 	TrainerConfig string `json:"trainer_config"`
+
+	ParametersExtension `cbor:"extension" version:"2"`
 }
+
+// ParametersExtension holds the fields that version 2 adds to Parameters.
+type ParametersExtension struct{}
 
 // NewParameters returns the default parameters for roundPeriod and l2Bounds.
 func NewParameters(roundPeriod time.Duration, l2Bounds []Float32) Parameters {

@@ -104,7 +104,12 @@ type Proposal struct {
 	// ExpiryRound is the last round number in which the proposal can commit.
 	ExpiryRound uint64 `json:"expiry_round"`
 	Action      Action `json:"action"`
+
+	ProposalExtension `cbor:"extension" version:"2"`
 }
+
+// ProposalExtension holds the fields that version 2 adds to Proposal.
+type ProposalExtension struct{}
 
 // BuildMessage returns the message that an operator or delegate signs for p.
 func (p *Proposal) BuildMessage(networkID Hash) []byte {
@@ -165,7 +170,12 @@ type Governance struct {
 	Delegates []Delegate `json:"delegates"`
 	// NextConfig is the hash of the Config object that the next round will use.
 	NextConfig Hash `json:"next_config"`
+
+	GovernanceExtension `cbor:"extension" version:"2"`
 }
+
+// GovernanceExtension holds the fields that version 2 adds to Governance.
+type GovernanceExtension struct{}
 
 // FindDelegate returns the element of Delegates with key, or nil.
 func (g *Governance) FindDelegate(key PublicKey) *Delegate {

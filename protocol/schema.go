@@ -25,7 +25,12 @@ type TensorSpec struct {
 	Group int `json:"group"`
 	// IsNonNegative clamps the tensor at zero after aggregation, as a variance needs.
 	IsNonNegative bool `json:"non_negative"`
+
+	TensorSpecExtension `cbor:"extension" version:"2"`
 }
+
+// TensorSpecExtension holds the fields that version 2 adds to TensorSpec.
+type TensorSpecExtension struct{}
 
 // CountElements returns the product of the shape of a validated tensor.
 func (t *TensorSpec) CountElements() int {
@@ -42,7 +47,12 @@ type GroupSpec struct {
 	Name string   `json:"name"`
 	// HasMomentum is false for running statistics and integer buffers.
 	HasMomentum bool `json:"momentum"`
+
+	GroupSpecExtension `cbor:"extension" version:"2"`
 }
+
+// GroupSpecExtension holds the fields that version 2 adds to GroupSpec.
+type GroupSpecExtension struct{}
 
 // Schema fixes the tensors of the model and therefore the size of an update. An
 // update holds the groups in order; a group holds its tensors in name order, padded

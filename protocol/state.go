@@ -28,7 +28,12 @@ type Round struct {
 	ReplayStart uint64 `json:"replay_start"`
 	// Manifest is the hash of the manifest in PhaseAggregating, else zero.
 	Manifest Hash `json:"manifest"`
+
+	RoundExtension `cbor:"extension" version:"2"`
 }
+
+// RoundExtension holds the fields that version 2 adds to Round.
+type RoundExtension struct{}
 
 // ComputeSampleScore returns the score of unit under seed. The sample consists of the
 // active units with the lowest scores.
@@ -69,7 +74,12 @@ type State struct {
 	// has not expired. They never decrease. The initial model counts as round 0.
 	BlobsRetainedFrom  uint64 `json:"blobs_retained_from"`
 	ModelsRetainedFrom uint64 `json:"models_retained_from"`
+
+	StateExtension `cbor:"extension" version:"2"`
 }
+
+// StateExtension holds the fields that version 2 adds to State.
+type StateExtension struct{}
 
 // Outcome is the result of a round number.
 type Outcome string
@@ -116,4 +126,9 @@ type Summary struct {
 	Height   uint64    `json:"height"`
 	Time     Timestamp `json:"time_ms"`
 	Previous Hash      `json:"previous"`
+
+	SummaryExtension `cbor:"extension" version:"2"`
 }
+
+// SummaryExtension holds the fields that version 2 adds to Summary.
+type SummaryExtension struct{}

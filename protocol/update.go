@@ -13,7 +13,12 @@ type Envelope struct {
 	Blob Hash `json:"blob"`
 	// Loss is the finite loss that the unit reports. It has no effect on the model.
 	Loss Float32 `json:"loss"`
+
+	EnvelopeExtension `cbor:"extension" version:"2"`
 }
+
+// EnvelopeExtension holds the fields that version 2 adds to Envelope.
+type EnvelopeExtension struct{}
 
 // SignedEnvelope is an envelope with the signature of its unit.
 type SignedEnvelope struct {
@@ -97,7 +102,12 @@ type ModelStatement struct {
 	Round    uint64      `json:"round"`
 	Manifest Hash        `json:"manifest"`
 	Model    ModelHashes `json:"model"`
+
+	ModelStatementExtension `cbor:"extension" version:"2"`
 }
+
+// ModelStatementExtension holds the fields that version 2 adds to ModelStatement.
+type ModelStatementExtension struct{}
 
 // BuildMessage returns the message that a depot signs with its store key after it
 // has fsynced the three model files.

@@ -7,6 +7,9 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
+// formatVersion is the format version of the files with a prefix.
+const formatVersion = 1
+
 // prefixSize is the size of the four magic bytes and the little-endian uint32 version
 // that start each format of this package.
 const prefixSize = 8
@@ -23,7 +26,7 @@ var (
 func (f fileFormat) newFile(size int) []byte {
 	file := make([]byte, size)
 	copy(file, f.magic)
-	binary.LittleEndian.PutUint32(file[len(f.magic):], protocol.FormatVersion)
+	binary.LittleEndian.PutUint32(file[len(f.magic):], formatVersion)
 	return file
 }
 
@@ -31,7 +34,7 @@ func (f fileFormat) checkPrefix(file []byte) error {
 	if len(file) < prefixSize || !bytes.HasPrefix(file, []byte(f.magic)) {
 		return protocol.Errorf(protocol.CodeMalformed, "%s does not start with %q and a version", f.name, f.magic)
 	}
-	return protocol.CheckVersion(f.name, uint64(binary.LittleEndian.Uint32(file[len(f.magic):])))
+	return protocol.CheckVersion(f.name, uint64(binary.LittleEndian.Uint32(file[len(f.magic):])), formatVersion)
 }
 
 func (f fileFormat) checkFile(file []byte, expectedSize int) error {

@@ -145,7 +145,7 @@ func checkLinkage(parent *Snapshot, header *protocol.Header) error {
 		return protocol.Errorf(protocol.CodeInvalidBlock, "proposer is %d, expected 0 to %d", header.Proposer, protocol.DepotCount-1)
 	default:
 		return errors.Join(
-			protocol.CheckVersion("header", header.Version),
+			protocol.CheckVersion("header", header.Version, protocol.LatestVersion),
 			compareField("height", header.Height, parent.Header.Height+1),
 			compareField("parent hash", header.Parent, parent.BlockHash))
 	}
@@ -154,6 +154,7 @@ func checkLinkage(parent *Snapshot, header *protocol.Header) error {
 // compareHeaders compares the fields that executing a block determines.
 func compareHeaders(actual, expected *protocol.Header) error {
 	return errors.Join(
+		compareField("version", actual.Version, expected.Version),
 		compareField("entry count", actual.EntryCount, expected.EntryCount),
 		compareField("entries root", actual.EntriesRoot, expected.EntriesRoot),
 		compareField("state hash", actual.State, expected.State),

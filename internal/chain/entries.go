@@ -65,6 +65,9 @@ func (b *blockBuilder) addEntry(entry *protocol.Entry) error {
 	if err := entry.Validate(); err != nil {
 		return err
 	}
+	if err := protocol.CheckFieldVersions("entry", entry, b.next.State.Version); err != nil {
+		return err
+	}
 	if len(b.entries) >= protocol.MaxBlockEntries {
 		return protocol.Errorf(protocol.CodeTooLarge, "block has more than %d entries", protocol.MaxBlockEntries)
 	}

@@ -76,10 +76,10 @@ func New(network *protocol.Network) (*Chain, *Result) {
 	genesis := &network.Genesis
 	builder := &blockBuilder{next: Snapshot{
 		NetworkID:  network.ID,
-		Header:     protocol.Header{Version: protocol.FormatVersion, Parent: network.ID},
+		Header:     protocol.Header{Version: genesis.Version, Parent: network.ID},
 		Validators: network.GetInitialValidators(),
 		State: protocol.State{
-			Version: protocol.FormatVersion,
+			Version: genesis.Version,
 			Round:   protocol.Round{Phase: protocol.PhaseGenesis, Seed: network.ID, BaseModel: genesis.Model},
 		},
 	}}

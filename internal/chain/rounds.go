@@ -75,7 +75,7 @@ func (b *blockBuilder) recordOutcome() {
 // appendSummary completes the position of summary and links it into the summary chain.
 func (b *blockBuilder) appendSummary(summary protocol.Summary) {
 	state, header := &b.next.State, &b.next.Header
-	summary.Version, summary.Index, summary.Previous = protocol.FormatVersion, state.SummaryCount, state.LastSummary
+	summary.Version, summary.Index, summary.Previous = b.chain.snapshot.State.Version, state.SummaryCount, state.LastSummary
 	summary.Config, summary.Height, summary.Time = state.Config, header.Height, header.Time
 	state.SummaryCount++
 	state.LastSummary = b.addObject(&summary)

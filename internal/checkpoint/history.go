@@ -84,11 +84,11 @@ func VerifyHeaderProof(proof *protocol.HeaderProof, checkpoint protocol.Checkpoi
 	if err := VerifyInclusion(proof.Proof, header.ComputeHash(), header.Height, checkpoint); err != nil {
 		return fmt.Errorf("header at height %d: %w", header.Height, err)
 	}
-	if err := protocol.CheckVersion("header", header.Version); err != nil {
+	if err := protocol.CheckVersion("header", header.Version, protocol.LatestVersion); err != nil {
 		return err
 	}
 	if stateHash := protocol.HashValue(&proof.State); stateHash != header.State {
 		return protocol.Errorf(protocol.CodeHashMismatch, "state at height %d has hash %s, expected %s", header.Height, stateHash, header.State)
 	}
-	return protocol.CheckVersion("state", proof.State.Version)
+	return protocol.CheckVersion("state", proof.State.Version, protocol.LatestVersion)
 }

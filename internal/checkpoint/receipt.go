@@ -17,7 +17,7 @@ func (h ValidatorHistory) VerifyReceipt(networkID protocol.Hash, receipt *protoc
 
 // CheckReceiptProofs is VerifyReceipt for a receipt whose checkpoint is already verified.
 func CheckReceiptProofs(receipt *protocol.Receipt) error {
-	if err := protocol.CheckVersion("receipt", receipt.Version); err != nil {
+	if err := protocol.CheckVersion("receipt", receipt.Version, protocol.ReceiptVersion); err != nil {
 		return err
 	}
 	header := &receipt.Header

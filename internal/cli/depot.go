@@ -17,6 +17,9 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
+// descriptorVersion is the format version of a depot descriptor.
+const descriptorVersion = 1
+
 // Files of a depot's directory.
 const (
 	genesisFileName         = "genesis.json"
@@ -39,7 +42,7 @@ func readDepotDescriptor(path string) (protocol.Depot, error) {
 	if err != nil {
 		return protocol.Depot{}, err
 	}
-	return descriptor.Depot, protocol.CheckVersion(path, descriptor.Version)
+	return descriptor.Depot, protocol.CheckVersion(path, descriptor.Version, descriptorVersion)
 }
 
 func newDepotCommand() *cobra.Command {
@@ -116,7 +119,7 @@ func initializeDepot(flags *depotInitFlags) (*protocol.Depot, error) {
 		return nil, err
 	}
 	// The descriptor is last, so that it exists only for a complete depot.
-	return &depot, replaceFile(getPath(descriptorFileName), formatJSONFile(depotDescriptor{Version: protocol.FormatVersion, Depot: depot}))
+	return &depot, replaceFile(getPath(descriptorFileName), formatJSONFile(depotDescriptor{Version: descriptorVersion, Depot: depot}))
 }
 
 func newDepotMarkRestoredCommand() *cobra.Command {

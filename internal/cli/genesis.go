@@ -25,7 +25,7 @@ func newGenesisCommand() *cobra.Command {
 func newGenesisCreateCommand() *cobra.Command {
 	var model modelFlags
 	var unitsPath, modelPath, outputPath string
-	genesis := protocol.Genesis{Version: protocol.FormatVersion}
+	genesis := protocol.Genesis{Version: protocol.LatestVersion}
 	command := &cobra.Command{
 		Use:   "create --name NAME --units UNITS.csv DESCRIPTOR.json...",
 		Short: "Assemble an unsigned genesis file from the descriptors of seven depots",

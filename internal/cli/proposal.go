@@ -33,7 +33,7 @@ func readProposalFile(path string, network *protocol.Network) (*proposalFile, er
 	if err != nil {
 		return nil, err
 	}
-	if err := protocol.CheckVersion("proposal", file.Proposal.Version); err != nil {
+	if err := protocol.CheckVersion("proposal", file.Proposal.Version, protocol.LatestVersion); err != nil {
 		return nil, err
 	}
 	if file.NetworkID != network.ID {

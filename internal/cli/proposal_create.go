@@ -50,7 +50,7 @@ func newActionCommand(use, short string, argumentCount int, buildAction actionBu
 		defer ledger.client.Close()
 		file := &proposalFile{NetworkID: ledger.network.ID}
 		proposal := &file.Proposal
-		proposal.Version, proposal.Sequence = protocol.FormatVersion, sequence
+		proposal.Version, proposal.Sequence = protocol.Version1, sequence
 		proposal.ExpiryRound = ledger.view.GetRound().Number + uint64(lifetime/ledger.state.Next.Config.Parameters.RoundPeriod.ToDuration())
 		if proposal.Action, err = buildAction(command, arguments, ledger); err != nil {
 			return err

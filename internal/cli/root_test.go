@@ -42,7 +42,7 @@ func TestRootCommandExitCodes(t *testing.T) {
 		expectedOutput   string
 	}{
 		{nil, exitSuccess, "Exit codes:"},
-		{[]string{"version"}, exitSuccess, "format version 1"},
+		{[]string{"version"}, exitSuccess, "protocol versions 1 to 2"},
 		{[]string{"completion", "bash"}, exitSuccess, "complete -o default"},
 		{[]string{"versio"}, exitUsage, "similar commands: version"},
 		{[]string{"unit", "chek"}, exitUsage, "similar commands: check"},

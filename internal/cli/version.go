@@ -12,11 +12,11 @@ import (
 func newVersionCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "version",
-		Short: "Print the release and the supported format version",
+		Short: "Print the release and the supported protocol versions",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			printLine(command.OutOrStdout(), "fedledger %s (format version %d, %s, %s/%s)",
-				version.Get(), protocol.FormatVersion, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+			printLine(command.OutOrStdout(), "fedledger %s (protocol versions 1 to %d, %s, %s/%s)",
+				version.Get(), protocol.LatestVersion, runtime.Version(), runtime.GOOS, runtime.GOARCH)
 			return nil
 		},
 	}

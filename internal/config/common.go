@@ -11,6 +11,9 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
+// fileVersion is the format version of the configuration files.
+const fileVersion = 1
+
 // Values of log_format.
 const (
 	LogFormatText = "text"
@@ -31,7 +34,7 @@ type Common struct {
 
 func newCommon(dataDirectory, monitoringAddress string, memoryLimitMiB uint32) Common {
 	return Common{
-		Version:           protocol.FormatVersion,
+		Version:           fileVersion,
 		GenesisFile:       "genesis.json",
 		DataDirectory:     dataDirectory,
 		MonitoringAddress: monitoringAddress,
@@ -51,7 +54,7 @@ func (c *Common) ParseLogLevel() (slog.Level, error) {
 }
 
 func (c *Common) validate() error {
-	if err := protocol.CheckVersion("configuration file", c.Version); err != nil {
+	if err := protocol.CheckVersion("configuration file", c.Version, fileVersion); err != nil {
 		return err
 	}
 	_, levelError := c.ParseLogLevel()

@@ -25,7 +25,7 @@ var testKeys = testchain.NewFixture(testchain.Options{}).ValidatorKeys
 type testApplication struct{}
 
 func (testApplication) BuildBlock(blockTime protocol.Timestamp, proposer int) *protocol.Block {
-	return &protocol.Block{Header: protocol.Header{Version: protocol.FormatVersion, Height: testHeight, Time: blockTime, Proposer: uint8(proposer)}}
+	return &protocol.Block{Header: protocol.Header{Version: protocol.LatestVersion, Height: testHeight, Time: blockTime, Proposer: uint8(proposer)}}
 }
 
 func (testApplication) ValidateBlock(block *protocol.Block, _ bool) error {

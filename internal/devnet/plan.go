@@ -62,7 +62,7 @@ func (p *Plan) BuildNetwork() (*protocol.Network, error) {
 		return nil, fmt.Errorf("initial model: %w", err)
 	}
 	network, err := protocol.NewNetwork(protocol.Genesis{
-		Version:   protocol.FormatVersion,
+		Version:   protocol.LatestVersion,
 		Name:      p.Name,
 		Depots:    p.buildRoster(),
 		Config:    p.Config,

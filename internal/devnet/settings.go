@@ -20,6 +20,9 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
+// settingsVersion is the format version of the settings file.
+const settingsVersion = 1
+
 const (
 	settingsFileName = "devnet.json"
 	// fleetSeed determines the keys and data of the units, and the built-in initial model.
@@ -57,7 +60,7 @@ type Settings struct {
 // NewSettings returns a fleet of 1,000 units. About 595 report in a round, which is 7
 // standard deviations above the 500 that it needs.
 func NewSettings() Settings {
-	return Settings{Version: protocol.FormatVersion, UnitProcessCount: 3, SimulatedUnitCount: 997, CompromisedUnitCount: 4, DropoutFraction: 0.3}
+	return Settings{Version: settingsVersion, UnitProcessCount: 3, SimulatedUnitCount: 997, CompromisedUnitCount: 4, DropoutFraction: 0.3}
 }
 
 // ReadSettings returns the settings of the devnet in directory, or os.ErrNotExist.
@@ -71,7 +74,7 @@ func ReadSettings(directory string) (*Settings, error) {
 	if err := json.Unmarshal(data, &settings); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return &settings, protocol.CheckVersion(path, settings.Version)
+	return &settings, protocol.CheckVersion(path, settings.Version, settingsVersion)
 }
 
 func (s *Settings) write(directory string) error {

@@ -59,7 +59,7 @@ const maxSignaturesSize = 1024
 
 // checkFreshness checks the version, the sequence number and the expiry round.
 func (s *State) checkFreshness(context Context, proposal *protocol.Proposal) error {
-	if err := protocol.CheckVersion("proposal", proposal.Version); err != nil {
+	if err := protocol.CheckVersion("proposal", proposal.Version, protocol.LatestVersion); err != nil {
 		return err
 	}
 	if err := proposal.Action.Validate(); err != nil {

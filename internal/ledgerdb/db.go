@@ -44,6 +44,9 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
+// formatVersion is the format version of the database.
+const formatVersion = 1
+
 // DB is an open ledger database.
 type DB struct {
 	store     *pebble.DB
@@ -101,14 +104,14 @@ func (db *DB) initialize(network *protocol.Network) error {
 		db.index.Store(&index{})
 		_, genesis := chain.New(network)
 		batch := db.NewBatch()
-		batch.setValue(tableIdentity.buildKey(nil), identity{Version: protocol.FormatVersion, NetworkID: network.ID})
+		batch.setValue(tableIdentity.buildKey(nil), identity{Version: formatVersion, NetworkID: network.ID})
 		batch.AppendBlock(genesis, &protocol.VoteCertificate{})
 		return batch.Commit()
 	}
 	if err != nil {
 		return err
 	}
-	if err := protocol.CheckVersion("ledger database", stored.Version); err != nil {
+	if err := protocol.CheckVersion("ledger database", stored.Version, formatVersion); err != nil {
 		return err
 	}
 	if stored.NetworkID != network.ID {

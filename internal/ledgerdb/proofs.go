@@ -107,7 +107,7 @@ func (db *DB) BuildReceipt(location UpdateLocation, signed *protocol.SignedCheck
 		return nil, err
 	}
 	return &protocol.Receipt{
-		Version:     protocol.FormatVersion,
+		Version:     protocol.ReceiptVersion,
 		Certificate: *certificate,
 		EntryIndex:  location.EntryIndex,
 		EntryProof:  entryProof,

@@ -20,7 +20,7 @@ type Update struct {
 // BuildManifest returns the manifest of the round in state, which cutoff closes.
 func BuildManifest(state *protocol.State, cutoff *protocol.Header, sample []protocol.PublicKey, groupCount int, updates []Update) *protocol.Manifest {
 	manifest := &protocol.Manifest{
-		Version:      protocol.FormatVersion,
+		Version:      state.Version,
 		Round:        state.Round.Number,
 		CutoffHeight: cutoff.Height,
 		CutoffTime:   cutoff.Time,

@@ -16,6 +16,9 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
+// fileVersion is the format version of the state file and of the pending update.
+const fileVersion = 1
+
 const (
 	stateFileName        = "unit.json"
 	pendingFileName      = "pending.bin"
@@ -48,7 +51,7 @@ type state struct {
 func (d *directory) readState() (state, error) {
 	data, err := d.ReadFile(stateFileName)
 	if errors.Is(err, fs.ErrNotExist) {
-		return state{Version: protocol.FormatVersion}, nil
+		return state{Version: fileVersion}, nil
 	} else if err != nil {
 		return state{}, err
 	}
@@ -56,7 +59,7 @@ func (d *directory) readState() (state, error) {
 	if err := json.Unmarshal(data, &stored); err != nil {
 		return state{}, fmt.Errorf("%s is damaged; deleting it resets the monthly byte count: %w", d.GetPath(stateFileName), err)
 	}
-	return stored, protocol.CheckVersion(d.GetPath(stateFileName), stored.Version)
+	return stored, protocol.CheckVersion(d.GetPath(stateFileName), stored.Version, fileVersion)
 }
 
 func (d *directory) writeState(current *state) error { return d.writeJSON(stateFileName, current) }
@@ -77,7 +80,7 @@ type pendingHeader struct {
 
 func (d *directory) writePendingUpdate(update *client.Update) error {
 	return vfs.WriteAtomic(d.fs, d.GetPath(pendingFileName), func(writer io.Writer) error {
-		header := protocol.AppendFrame(nil, protocol.Encode(&pendingHeader{Version: protocol.FormatVersion, Envelope: update.Envelope}))
+		header := protocol.AppendFrame(nil, protocol.Encode(&pendingHeader{Version: fileVersion, Envelope: update.Envelope}))
 		_, err := io.Copy(writer, io.MultiReader(bytes.NewReader(header), io.NewSectionReader(update.Blob, 0, update.Size)))
 		return err
 	})
@@ -94,7 +97,7 @@ func parsePendingUpdate(networkID protocol.Hash, data []byte) (*client.Update, e
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(protocol.CheckVersion(pendingFileName, header.Version), header.Envelope.Verify(networkID)); err != nil {
+	if err := errors.Join(protocol.CheckVersion(pendingFileName, header.Version, fileVersion), header.Envelope.Verify(networkID)); err != nil {
 		return nil, err
 	}
 	blob := data[len(data)-reader.Len():]

@@ -10,6 +10,9 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
+// recordVersion is the format version of the signing record.
+const recordVersion = 1
+
 // The signing record is inside the ledger directory, which holds the votes that it
 // vouches for, so deleting that directory deletes both.
 const (
@@ -57,7 +60,7 @@ func DeleteSigningRecord(fs vfs.FS, directory string) error {
 }
 
 func writeSigningRecord(fs vfs.FS, directory string, key protocol.PublicKey, record engine.SigningRecord) error {
-	data := protocol.Encode(&signingRecordFile{Version: protocol.FormatVersion, Key: key, Record: record})
+	data := protocol.Encode(&signingRecordFile{Version: recordVersion, Key: key, Record: record})
 	if err := vfs.WriteFileAtomic(fs, getSigningRecordPath(fs, directory), data); err != nil {
 		return fmt.Errorf("write signing record: %w", err)
 	}
@@ -75,7 +78,7 @@ func readSigningRecord(fs vfs.FS, directory string, key protocol.PublicKey) (eng
 	}
 	file, err := protocol.Decode[signingRecordFile](data)
 	if err == nil {
-		err = protocol.CheckVersion("signing record", file.Version)
+		err = protocol.CheckVersion("signing record", file.Version, recordVersion)
 	}
 	if err != nil {
 		return engine.SigningRecord{}, fmt.Errorf("read %s (without this file, the validator recovers as from a lost disk): %w", path, err)

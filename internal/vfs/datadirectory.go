@@ -10,6 +10,9 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
+// markerVersion is the format version of a data directory.
+const markerVersion = 1
+
 const (
 	lockFileName   = "fedledger.lock"
 	markerFileName = "fedledger.json"
@@ -32,7 +35,7 @@ func OpenDataDirectory(fs FS, path, role string, networkID protocol.Hash) (lock 
 	if lock, err = lockDataDirectory(fs, path); err != nil {
 		return nil, err
 	}
-	expected := marker{Version: protocol.FormatVersion, Role: role, NetworkID: networkID}
+	expected := marker{Version: markerVersion, Role: role, NetworkID: networkID}
 	if err := ensureMarker(fs, fs.PathJoin(path, markerFileName), expected); err != nil {
 		return nil, errors.Join(fmt.Errorf("data directory %s: %w", path, err), lock.Close())
 	}
@@ -79,7 +82,7 @@ func checkMarker(data []byte, expected marker) error {
 	err := json.Unmarshal(data, &actual)
 	switch {
 	case actual.Version != 0 && actual.Version != expected.Version:
-		return protocol.CheckVersion(markerFileName, actual.Version)
+		return protocol.CheckVersion(markerFileName, actual.Version, markerVersion)
 	case err != nil:
 		return fmt.Errorf("parse %s: %w", markerFileName, err)
 	case actual != expected:

@@ -40,7 +40,7 @@ func (m *Mirror) formatEvidence() ([]byte, error) {
 		transitions = append(transitions, *transition)
 	}
 	evidence := client.Evidence{
-		Version: protocol.FormatVersion, NetworkID: m.options.Network.ID,
+		Version: client.EvidenceVersion, NetworkID: m.options.Network.ID,
 		Older: client.Statement{Checkpoint: *m.conflict, Transitions: transitions},
 		Newer: client.Statement{Checkpoint: head.Value.Checkpoint, Transitions: transitions, Header: header},
 	}

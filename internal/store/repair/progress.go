@@ -14,6 +14,9 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
+// progressVersion is the format version of the progress file.
+const progressVersion = 1
+
 // progress is the state that survives a restart, so that no pass starts over. All work is
 // idempotent: an old or missing file costs time only.
 type progress struct {
@@ -88,7 +91,7 @@ func newProgress() progress {
 
 func encodeProgress(state *progress) []byte {
 	content := protocol.Encode(state)
-	return protocol.Encode(&progressFile{Version: protocol.FormatVersion, Checksum: protocol.HashBytes(content), Content: content})
+	return protocol.Encode(&progressFile{Version: progressVersion, Checksum: protocol.HashBytes(content), Content: content})
 }
 
 func decodeProgress(data []byte) (*progress, error) {
@@ -96,7 +99,7 @@ func decodeProgress(data []byte) (*progress, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := protocol.CheckVersion("repair progress", file.Version); err != nil {
+	if err := protocol.CheckVersion("repair progress", file.Version, progressVersion); err != nil {
 		return nil, err
 	}
 	if actual := protocol.HashBytes(file.Content); actual != file.Checksum {

@@ -59,7 +59,7 @@ func TestInvalidUploadsGetTypedErrorsAndAffectNoOtherUnit(t *testing.T) {
 	n := startNetwork(t, networkOptions{unitCount: 20, sampleSize: 10, minUpdates: 5, period: time.Hour})
 	closedRound := n.waitForNewRound()
 	abandon := protocol.Action{AbandonRound: &protocol.AbandonRound{Round: closedRound.Number}}
-	proposal := protocol.Proposal{Version: protocol.FormatVersion, Sequence: 1, ExpiryRound: closedRound.Number, Action: abandon}
+	proposal := protocol.Proposal{Version: protocol.LatestVersion, Sequence: 1, ExpiryRound: closedRound.Number, Action: abandon}
 	testutil.RequireNoError(t, n.client.SubmitProposal(n.ctx, n.plan.SignProposal(n.genesis.ID, proposal)))
 	round := n.waitForNewRound()
 	isUnsampled := func(key *protocol.PrivateKey) bool { return !round.IsSampled(key.GetPublicKey()) }

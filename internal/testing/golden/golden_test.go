@@ -152,10 +152,10 @@ func TestUnitResumesItsState(t *testing.T) {
 // raiseVersion changes the first "version" of a JSON file, or the first element of a CBOR array.
 func raiseVersion(data []byte) []byte {
 	if data[0] != '{' {
-		return append([]byte{data[0], protocol.FormatVersion + 1}, data[2:]...)
+		return append([]byte{data[0], protocol.LatestVersion + 1}, data[2:]...)
 	}
 	start := bytes.Index(data, []byte(`"version":`))
-	data[start+bytes.IndexByte(data[start:], '1')]++
+	data[start+bytes.IndexByte(data[start:], '1')] = '0' + protocol.LatestVersion + 1
 	return data
 }
 
@@ -165,9 +165,10 @@ func openUnit(f *fixture) error      { _, err := f.openUnit(); return err }
 
 func requireVersionError(t *testing.T, err error) {
 	t.Helper()
-	const expected = "has format version 2, but this release supports version 1"
-	if err == nil || !strings.Contains(err.Error(), expected) {
-		t.Errorf("error is %v, expected one with %q", err, expected)
+	for _, expected := range []string{"has format version 3, but this release supports", "install fedledger 0.3 or later"} {
+		if err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error is %v, expected one with %q", err, expected)
+		}
 	}
 }
 
@@ -216,7 +217,7 @@ func TestUnknownPendingUpdateVersionIsRefused(t *testing.T) {
 	const name = "unit/pending.bin"
 	f := newFixture(t)
 	receipt := testutil.RequireValue(client.ParseReceipt(f.readFile("receipt.json")))
-	pending := protocol.AppendFrame(nil, protocol.Encode([]any{protocol.FormatVersion + 1, receipt.Certificate.Envelope}))
+	pending := protocol.AppendFrame(nil, protocol.Encode([]any{protocol.LatestVersion + 1, receipt.Certificate.Envelope}))
 	testutil.RequireNoError(t, os.WriteFile(f.getPath(name), pending, 0o600))
 	requireVersionError(t, openUnit(f))
 	if !bytes.Equal(f.readFile(name), pending) {

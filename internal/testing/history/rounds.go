@@ -11,6 +11,7 @@ import (
 // roundHistory is what the blocks say about one round, by the checker's own rules.
 type roundHistory struct {
 	round      // As it opened.
+	version    uint64
 	configHash digest
 	config     *config
 	storeKeys  [depotCount]publicKey
@@ -168,7 +169,7 @@ func (c *checker) closeRound(history *roundHistory, cutoff header, manifestHash 
 	}
 	actual := history.manifest
 	expected := manifest{
-		Version: 1, Round: history.Number, CutoffHeight: cutoff.Height, CutoffTimeMs: cutoff.TimeMs,
+		Version: history.version, Round: history.Number, CutoffHeight: cutoff.Height, CutoffTimeMs: cutoff.TimeMs,
 		BaseModel: history.BaseModel, Config: history.configHash, Sample: history.sample,
 		Exclusions: actual.Exclusions, BoundUsage: actual.BoundUsage,
 	}
@@ -239,7 +240,7 @@ func (c *checker) openRound(before *state, current *chainBlock, skipped []*summa
 		return false
 	}
 	history := &roundHistory{
-		round: after.Round, configHash: after.Config, config: config,
+		round: after.Round, version: after.Version, configHash: after.Config, config: config,
 		sample:  drawSample(units.Active, after.Round.Seed, int(config.Parameters.SampleSize)),
 		updates: map[publicKey]*availabilityCertificate{}, exclusions: map[publicKey]exclusion{}, actions: map[int]bool{},
 	}

@@ -70,6 +70,7 @@ type parameters struct {
 	WriteQuorum                                                      uint8
 	MinBlockIntervalMs, ViewTimeoutMs, MaxClockSkewMs, RepairDelayMs int64
 	TrainerConfig                                                    string
+	Extension                                                        extension
 }
 
 type tensorSpec struct {
@@ -78,12 +79,14 @@ type tensorSpec struct {
 	Shape         []uint32
 	Group         int
 	IsNonNegative bool
+	Extension     extension
 }
 
 type groupSpec struct {
 	_           struct{} `cbor:",toarray"`
 	Name        string
 	HasMomentum bool
+	Extension   extension
 }
 
 type schema struct {
@@ -116,6 +119,7 @@ type header struct {
 	UpdateCount     uint32
 	Epoch           uint64
 	Validators      digest
+	Extension       extension
 }
 
 type block struct {
@@ -149,6 +153,7 @@ type envelope struct {
 	Unit            publicKey
 	BaseModel, Blob digest
 	Loss            uint32
+	Extension       extension
 }
 
 type signedEnvelope struct {
@@ -165,10 +170,11 @@ type availabilityCertificate struct {
 }
 
 type modelStatement struct {
-	_        struct{} `cbor:",toarray"`
-	Round    uint64
-	Manifest digest
-	Model    modelHashes
+	_         struct{} `cbor:",toarray"`
+	Round     uint64
+	Manifest  digest
+	Model     modelHashes
+	Extension extension
 }
 
 type modelCertificate struct {
@@ -181,6 +187,7 @@ type proposal struct {
 	_                              struct{} `cbor:",toarray"`
 	Version, Sequence, ExpiryRound uint64
 	Action                         map[int]cbor.RawMessage
+	Extension                      extension
 }
 
 type signedProposal struct {
@@ -200,6 +207,7 @@ type round struct {
 	BaseModel              modelHashes
 	ReplayStart            uint64
 	Manifest               digest
+	Extension              extension
 }
 
 type retention struct {
@@ -216,6 +224,7 @@ type state struct {
 	LastSummary                           digest
 	Retention                             retention
 	BlobsRetainedFrom, ModelsRetainedFrom uint64
+	Extension                             extension
 }
 
 type committedUpdate struct {
@@ -225,6 +234,7 @@ type committedUpdate struct {
 	Loss         uint32
 	SquaredNorms []uint64
 	Holders      uint8
+	Extension    extension
 }
 
 type exclusion struct {
@@ -245,6 +255,7 @@ type manifest struct {
 	Updates                      []committedUpdate
 	Exclusions                   []exclusion
 	BoundUsage                   cbor.RawMessage
+	Extension                    extension
 }
 
 type summary struct {
@@ -258,6 +269,7 @@ type summary struct {
 	OpenHeight, Height                                      uint64
 	TimeMs                                                  int64
 	Previous                                                digest
+	Extension                                               extension
 }
 
 type checkpoint struct {

@@ -161,7 +161,7 @@ func (t *timeline) setRetention(ctx context.Context, fault *activeFault, roundNu
 		}
 	}
 	proposal := t.buildKeyPlan().SignProposal(t.network.ID, protocol.Proposal{
-		Version: protocol.FormatVersion, Sequence: sequence, ExpiryRound: roundNumber + 1,
+		Version: protocol.LatestVersion, Sequence: sequence, ExpiryRound: roundNumber + 1,
 		Action: protocol.Action{SetRetention: &protocol.Retention{BlobRounds: fault.Retention, ModelRounds: fault.Retention + 1}},
 	})
 	for {

@@ -17,6 +17,9 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
+// eventFileVersion is the format version of an event file.
+const eventFileVersion = 1
+
 const (
 	eventFileSuffix = ".jsonl"
 	observerName    = "observer"
@@ -81,7 +84,7 @@ func openEventLog(directory, processName string) (*eventLog, error) {
 		return nil, err
 	}
 	log := &eventLog{file: file, writer: bufio.NewWriter(file)}
-	log.record(Event{Version: protocol.FormatVersion})
+	log.record(Event{Version: eventFileVersion})
 	return log, nil
 }
 
@@ -123,7 +126,7 @@ func readEvents(reader io.Reader, onEvent func(*Event) error) error {
 		case errors.Is(err, io.EOF):
 			return nil
 		case err == nil && (isFirst || event.Version != 0):
-			err = protocol.CheckVersion("event file", event.Version)
+			err = protocol.CheckVersion("event file", event.Version, eventFileVersion)
 		case err == nil:
 			err = onEvent(&event)
 		}

@@ -99,7 +99,7 @@ func (o *observer) endSetup(ctx context.Context, view *client.View) error {
 func (o *observer) submitProposal(ctx context.Context, roundNumber uint64, action protocol.Action) error {
 	o.proposalCount++
 	proposal := o.buildKeyPlan().SignProposal(o.network.ID, protocol.Proposal{
-		Version: protocol.FormatVersion, Sequence: o.proposalCount, ExpiryRound: roundNumber, Action: action,
+		Version: protocol.LatestVersion, Sequence: o.proposalCount, ExpiryRound: roundNumber, Action: action,
 	})
 	for {
 		err := o.reader.SubmitProposal(ctx, proposal)

@@ -28,6 +28,9 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
+// scenarioVersion is the format version of a scenario file.
+const scenarioVersion = 1
+
 // Seconds is a duration in a scenario or report.
 type Seconds float64
 
@@ -138,7 +141,7 @@ type CheckSettings struct {
 func newScenario() *Scenario {
 	defaults := protocol.NewParameters(5*time.Minute, nil)
 	return &Scenario{
-		Version: protocol.FormatVersion,
+		Version: scenarioVersion,
 		Rounds: RoundSettings{
 			Count:              3,
 			Period:             Seconds(defaults.RoundPeriod.ToDuration().Seconds()),
@@ -189,7 +192,7 @@ func Parse(fileName string, data []byte) (*Scenario, error) {
 func (s *Scenario) validate() error {
 	const maxRoundCount, maxMegabits = 1_000_000, 1e6
 	errs := []error{
-		protocol.CheckVersion("scenario", s.Version),
+		protocol.CheckVersion("scenario", s.Version, scenarioVersion),
 		checkRange("rounds.count", s.Rounds.Count, 1, maxRoundCount),
 		checkRange("rounds.warmup_count", s.Rounds.WarmupCount, 0, maxRoundCount),
 		checkRange("rounds.period_seconds", s.Rounds.Period, 0.1, maxSeconds),

@@ -59,7 +59,7 @@ func (w *world) rotateValidatorKey(depotIndex, keyIndex int) *node {
 	depot := snapshot.Roster[depotIndex]
 	depot.ValidatorKey, depot.VRFKey = key.GetPublicKey(), key.GetVRFKey()
 	signed := &protocol.SignedProposal{Proposal: protocol.Proposal{
-		Version: protocol.FormatVersion, Sequence: snapshot.Governance.Sequence + 1, ExpiryRound: math.MaxUint32,
+		Version: snapshot.State.Version, Sequence: snapshot.Governance.Sequence + 1, ExpiryRound: math.MaxUint32,
 		Action: protocol.Action{ReplaceDepot: &protocol.ReplaceDepot{DepotIndex: uint8(depotIndex), Depot: depot}},
 	}}
 	for _, operatorKey := range w.fixture.OperatorKeys[:protocol.Quorum] {

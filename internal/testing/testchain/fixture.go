@@ -3,6 +3,7 @@
 package testchain
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -13,6 +14,8 @@ import (
 
 // Options selects the genesis of a Fixture. Zero fields have defaults.
 type Options struct {
+	// Version is protocol.LatestVersion by default. Version 1 drops the extension of the parameters.
+	Version uint64
 	// UnitCount is 8 by default.
 	UnitCount int
 	// Config is NewConfig(UnitCount) by default.
@@ -67,7 +70,10 @@ func NewFixture(options Options) *Fixture {
 	}
 	fixture := &Fixture{}
 	genesis := protocol.Genesis{
-		Version: protocol.FormatVersion, Name: "test", Config: *options.Config, Model: options.Model, Retention: options.Retention,
+		Version: cmp.Or(options.Version, protocol.LatestVersion), Name: "test", Config: *options.Config, Model: options.Model, Retention: options.Retention,
+	}
+	if genesis.Version == protocol.Version1 {
+		genesis.Config.Parameters.ParametersExtension = protocol.ParametersExtension{}
 	}
 	for index := range protocol.DepotCount {
 		operatorKey, validatorKey, storeKey := DeriveKey("operator", index), DeriveKey("validator", index), DeriveKey("store", index)

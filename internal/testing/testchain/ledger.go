@@ -137,7 +137,7 @@ func (l *Ledger) CertifyModel(model protocol.ModelHashes) protocol.Entry {
 func (l *Ledger) SignProposal(action protocol.Action) protocol.Entry {
 	snapshot := l.Chain.GetSnapshot()
 	signed := &protocol.SignedProposal{Proposal: protocol.Proposal{
-		Version: protocol.FormatVersion, Sequence: testutil.RequireValue(snapshot.Governance.GetNextSequence(&action)),
+		Version: snapshot.State.Version, Sequence: testutil.RequireValue(snapshot.Governance.GetNextSequence(&action)),
 		ExpiryRound: math.MaxUint32, Action: action,
 	}}
 	signers := snapshot.Roster.GetOperatorKeys()[:protocol.Quorum]
@@ -179,7 +179,7 @@ func (l *Ledger) GetTransition(height uint64) *protocol.Transition {
 func (l *Ledger) GetReceipt(height uint64, entryIndex int, size uint64) *protocol.Receipt {
 	block := &l.Blocks[height].Block
 	return &protocol.Receipt{
-		Version:     protocol.FormatVersion,
+		Version:     protocol.ReceiptVersion,
 		Certificate: *block.Entries[entryIndex].Update,
 		EntryIndex:  uint32(entryIndex),
 		EntryProof:  testutil.RequireValue(checkpoint.ProveInclusion(uint64(entryIndex), uint64(len(block.Entries)), checkpoint.NewEntryTree(block.Entries))),

@@ -24,6 +24,9 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
+// contractVersion is the format version of a trainer's request.
+const contractVersion = 1
+
 const requestVariable = "FEDLEDGER_REQUEST"
 
 // Config describes a trainer command.
@@ -77,7 +80,7 @@ func New(config Config) (trainer.Trainer, error) {
 		return nil, err
 	}
 	template := requestFile{
-		Version:          protocol.FormatVersion,
+		Version:          contractVersion,
 		BaseModelPath:    filepath.Join(config.WorkDirectory, "trainer-base.safetensors"),
 		TrainedModelPath: filepath.Join(config.WorkDirectory, "trainer-trained.safetensors"),
 		ResultPath:       filepath.Join(config.WorkDirectory, "trainer-result.json"),

@@ -81,7 +81,7 @@ def test_changed_byte_fails(
     ("file_name", "original", "replacement", "message"),
     [
         ("genesis.json", '"devnet"', '"devnes"', "network_id is"),
-        ("genesis.json", '"version": 1', '"version": 2', "format version of Genesis is 2"),
+        ("genesis.json", '"version": 1', '"version": 3', "format version of Genesis is 3"),
         ("genesis.json", '"name"', '"title"', "field list"),
         ("archive/v1/archive", '"version": 1', '"version": 2', "format version"),
         ("archive/v1/archive", '"start": 0', '"start": 999', "invalid range"),

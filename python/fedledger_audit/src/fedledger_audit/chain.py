@@ -3,7 +3,7 @@
 from dataclasses import dataclass, replace
 
 from fedledger_audit import records, vrf
-from fedledger_audit.codec import DEPOT_COUNT, FORMAT_VERSION
+from fedledger_audit.codec import DEPOT_COUNT, has_extension
 from fedledger_audit.errors import require, require_equal
 from fedledger_audit.governance import Governor
 from fedledger_audit.merkle import compute_root, hash_bytes, hash_header, hash_value
@@ -79,7 +79,7 @@ class Chain:
         for entry in entries:
             self._apply_entry(entry, header, effects)
         if effects.is_cutoff or (effects.is_abandoned and current.phase == "open"):
-            self.manifest = self.update_set.close_round(header)
+            self.manifest = self.update_set.close_round(header, self.state.version)
             closed = replace(current, phase="aggregating", manifest=hash_value(self.manifest))
             self.state = replace(self.state, round=closed)
         results = self._record_outcome(header, effects)
@@ -89,6 +89,7 @@ class Chain:
     def _apply_entry(self, entry: records.Entry, header: Header, effects: BlockEffects) -> None:
         current = self.state.round
         is_finished = effects.is_abandoned or effects.certified_model is not None
+        require(self.state.version > 1 or not has_extension(entry), "an entry needs version 2")
         match entry:
             case records.AvailabilityCertificate():
                 is_open = current.phase == "open" and not effects.is_cutoff and not is_finished
@@ -144,7 +145,7 @@ class Chain:
         assert manifest is not None
         included = [] if reason else list_included(manifest.updates, manifest.exclusions)
         summary = Summary(
-            version=FORMAT_VERSION,
+            version=manifest.version,
             index=self.state.summary_count,
             first_round=old.number,
             round=old.number,
@@ -248,6 +249,7 @@ class Chain:
                 state.models_retained_from, state.retention.model_rounds
             ),
         )
+        require_equal(header.version, self.state.version, "header.version")
         require_equal(header.state, hash_value(self.state), "header.state")
         require_equal(header.update_count, len(self.update_set.updates), "header.update_count")
         require_equal(header.epoch, self.validators.epoch, "header.epoch")
@@ -263,7 +265,7 @@ def start_chain(file: records.GenesisFile) -> Chain:
     validators = ValidatorSet(0, 0, tuple(depot.validator_key for depot in genesis.depots))
     first = Round(0, "genesis", 0, 0, 0, network_id, ZERO, 0, genesis.model, 0, ZERO)
     state = State(
-        version=FORMAT_VERSION,
+        version=genesis.version,
         round=first,
         config=hash_value(genesis.config),
         roster=hash_value(genesis.depots),
@@ -276,7 +278,7 @@ def start_chain(file: records.GenesisFile) -> Chain:
         models_retained_from=0,
     )
     header = Header(
-        version=FORMAT_VERSION,
+        version=genesis.version,
         height=0,
         time_ms=0,
         parent=network_id,

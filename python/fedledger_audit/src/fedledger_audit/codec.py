@@ -1,7 +1,8 @@
 """Deterministic CBOR and the JSON form, both driven by the annotations of dataclasses.
 
 A dataclass is a structure and `tuple[T, ...]` is an array. `Annotated[A | B, Kind.UNION]` is a
-union in which A has key 1 and B has key 2. An f32 is kept as its bit pattern.
+union in which A has key 1 and B has key 2. An f32 is kept as its bit pattern. A field
+`Annotated[T, Extension(key)] = zero` belongs to the extension map, which omits its default value.
 """
 
 import dataclasses
@@ -11,6 +12,7 @@ import io
 import json
 from decimal import Decimal
 from fractions import Fraction
+from types import NoneType
 from typing import Annotated, Any, TypeVar, get_args, get_origin
 
 import cbor2
@@ -18,10 +20,11 @@ import numpy as np
 
 from fedledger_audit.errors import VerificationError, require, require_equal
 
-FORMAT_VERSION = 1
+LATEST_VERSION = 2
 DEPOT_COUNT = 7
 MAX_NESTING_DEPTH = 16
 MAX_ARRAY_LENGTH = 1 << 20
+MAX_MAP_LENGTH = 23
 
 T = TypeVar("T")
 
@@ -35,6 +38,11 @@ class Kind(enum.Enum):
 @dataclasses.dataclass(frozen=True)
 class Length:
     value: int
+
+
+@dataclasses.dataclass(frozen=True)
+class Extension:
+    key: int
 
 
 U8 = Annotated[int, range(1 << 8)]
@@ -77,13 +85,57 @@ def decode_json(value_type: type[T], data: bytes) -> T:
 
 def _split_annotation(annotation: object) -> tuple[Any, tuple[object, ...]]:
     if get_origin(annotation) is Annotated:
-        return get_args(annotation)[0], get_args(annotation)[1:]
+        base, *constraints = get_args(annotation)
+        if NoneType in get_args(base):  # None stands for an absent field of an extension.
+            base, inner_constraints = _split_annotation(get_args(base)[0])
+            constraints += inner_constraints
+        return base, tuple(constraints)
     return annotation, ()
 
 
 @functools.cache
 def _list_fields(structure: type) -> dict[str, object]:
-    return {field.name: field.type for field in dataclasses.fields(structure)}
+    """Returns the fields that precede the extension."""
+    extension_fields = _list_extension_fields(structure).values()
+    fields = dataclasses.fields(structure)
+    return {field.name: field.type for field in fields if field not in extension_fields}
+
+
+@functools.cache
+def _list_extension_fields(structure: type) -> dict[int, dataclasses.Field[Any]]:
+    return {
+        constraint.key: field
+        for field in dataclasses.fields(structure)
+        for constraint in _split_annotation(field.type)[1]
+        if isinstance(constraint, Extension)
+    }
+
+
+def has_extension(value: object) -> bool:
+    """Reports whether value, or a value inside it, sets a field of an extension."""
+    if isinstance(value, tuple):
+        return any(has_extension(element) for element in value)
+    if not dataclasses.is_dataclass(value):
+        return False
+    members = (getattr(value, name) for name in _list_fields(value.__class__))
+    return bool(_build_extension(value)) or any(has_extension(member) for member in members)
+
+
+def _build_extension(value: object) -> dict[int, object]:
+    return {
+        key: _build_item(getattr(value, field.name), field.type)
+        for key, field in _list_extension_fields(value.__class__).items()
+        if getattr(value, field.name) != field.default
+    }
+
+
+def _check_version(structure: type, version: object, path: str) -> None:
+    latest_version = getattr(structure, "LATEST_VERSION", LATEST_VERSION)
+    require(
+        version in range(1, latest_version + 1),
+        f"the format version of {path} is {version}, expected 1 to {latest_version}; "
+        f"version N needs release 0.N or later",
+    )
 
 
 def _read_item(stream: io.BytesIO, depth: int) -> object:
@@ -108,8 +160,8 @@ def _read_item(stream: io.BytesIO, depth: int) -> object:
             return read_bytes(argument).decode(errors="replace")
         case 4 if argument <= MAX_ARRAY_LENGTH:
             return [_read_item(stream, depth + 1) for _ in range(argument)]
-        case 5 if argument == 1:
-            return {read_bytes(1)[0]: _read_item(stream, depth + 1)}
+        case 5 if argument <= MAX_MAP_LENGTH:
+            return {read_bytes(1)[0]: _read_item(stream, depth + 1) for _ in range(argument)}
         case 7 if argument in (20, 21):
             return argument == 21
     raise VerificationError(f"CBOR major type {major_type} with argument {argument} is not allowed")
@@ -118,7 +170,7 @@ def _read_item(stream: io.BytesIO, depth: int) -> object:
 def _build_value(annotation: object, item: Any, path: str) -> Any:
     base, constraints = _split_annotation(annotation)
     if Kind.UNION in constraints:
-        require(type(item) is dict, f"{path} is not a union")
+        require(type(item) is dict and len(item) == 1, f"{path} is not a union")
         ((key, member),) = item.items()
         require(1 <= key <= len(get_args(base)), f"{path} has the unknown union key {key}")
         return _build_value(get_args(base)[key - 1], member, path)
@@ -126,11 +178,19 @@ def _build_value(annotation: object, item: Any, path: str) -> Any:
         fields = _list_fields(base)
         require(type(item) is list and item, f"{path} is not a structure")
         if "version" in fields:
-            require_equal(item[0], FORMAT_VERSION, f"the format version of {path}")
+            _check_version(base, item[0], path)
+        extension = {}
+        if len(item) == len(fields) + 1 and type(item[-1]) is dict:
+            extension_fields = _list_extension_fields(base)
+            for key, member in item.pop().items():
+                require(key in extension_fields, f"{path} has the unknown extension key {key}")
+                field = extension_fields[key]
+                extension[field.name] = _build_value(field.type, member, f"{path}.{field.name}")
         require_equal(len(item), len(fields), f"the field count of {path}")
         members = zip(fields.items(), item, strict=True)
         return base(
-            *(_build_value(kind, member, f"{path}.{name}") for (name, kind), member in members)
+            *(_build_value(kind, member, f"{path}.{name}") for (name, kind), member in members),
+            **extension,
         )
     is_array = get_origin(base) is tuple
     require(type(item) is (list if is_array else base), f"{path} has the wrong type")
@@ -150,7 +210,9 @@ def _build_item(value: object, annotation: object) -> object:
         return {get_args(base).index(type(value)) + 1: _build_item(value, None)}
     if dataclasses.is_dataclass(value):
         fields = _list_fields(value.__class__)
-        return [_build_item(getattr(value, name), kind) for name, kind in fields.items()]
+        items = [_build_item(getattr(value, name), kind) for name, kind in fields.items()]
+        extension = _build_extension(value)
+        return [*items, extension] if extension else items
     if isinstance(value, tuple):
         element_annotation = get_args(base)[0] if base else None
         return [_build_item(element, element_annotation) for element in value]
@@ -164,9 +226,14 @@ def _convert_json(annotation: object, document: Any) -> object:
         fields = _list_fields(base)
         if "version" in fields and "version" in document:
             version = _convert_json(U64, document["version"])
-            require_equal(version, FORMAT_VERSION, f"the format version of {base.__name__}")
+            _check_version(base, version, base.__name__)
+        extension = {
+            key: _convert_json(field.type, document.pop(field.name))
+            for key, field in _list_extension_fields(base).items()
+            if type(document) is dict and field.name in document
+        }
         require_equal(sorted(document), sorted(fields), f"the field list of {base.__name__}")
-        return [_convert_json(kind, document[name]) for name, kind in fields.items()]
+        return [*(_convert_json(kind, document[name]) for name, kind in fields.items()), extension]
     if get_origin(base) is tuple:
         return [_convert_json(get_args(base)[0], element) for element in document or []]
     if Kind.DEPOT_SET in constraints:

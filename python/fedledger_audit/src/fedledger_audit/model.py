@@ -8,7 +8,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from fedledger_audit.codec import FORMAT_VERSION, decode_float
+from fedledger_audit.codec import decode_float
 from fedledger_audit.errors import require, require_equal
 from fedledger_audit.records import Parameters, Schema, TensorSpec
 from fedledger_audit.validation import FROZEN_GROUP
@@ -19,8 +19,8 @@ DTYPES: dict[str, np.dtype[Any]] = {"I64": np.dtype("<i8"), "F32": np.dtype("<f4
 STEPS_PER_BOUND = 65536
 MAX_EXACT_ELEMENT_COUNT = 1024
 MAX_SCALE = decode_float(0x7C010203)
-OPTIMIZER_PREFIX = b"FLOP" + FORMAT_VERSION.to_bytes(4, "little")
-QUANTIZED_PREFIX = b"FLQ8" + FORMAT_VERSION.to_bytes(4, "little")
+OPTIMIZER_PREFIX = b"FLOP" + (1).to_bytes(4, "little")
+QUANTIZED_PREFIX = b"FLQ8" + (1).to_bytes(4, "little")
 
 Tensors = dict[TensorSpec, NDArray[Any]]
 

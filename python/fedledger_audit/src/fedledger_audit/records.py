@@ -460,6 +460,8 @@ class SummaryRange:
 
 @dataclass(frozen=True)
 class ArchiveIndex:
+    LATEST_VERSION = 1
+
     version: U64
     network_id: Hash
     summaries: tuple[SummaryRange, ...]

@@ -3,7 +3,7 @@
 import math
 from collections.abc import Iterable, Sequence
 
-from fedledger_audit.codec import FORMAT_VERSION, decode_float
+from fedledger_audit.codec import decode_float
 from fedledger_audit.errors import require, require_equal
 from fedledger_audit.governance import Governor
 from fedledger_audit.merkle import hash_bytes, hash_value
@@ -68,7 +68,7 @@ class UpdateSet:
                 unit, "replayed_content", 0, self.replays[envelope.blob]
             )
 
-    def close_round(self, header: Header) -> Manifest:
+    def close_round(self, header: Header, version: int) -> Manifest:
         """Returns the manifest, and adds its blobs to replays."""
         updates = tuple(self.updates[unit] for unit in sorted(self.updates))
         exclusions = tuple(self.exclusions[unit] for unit in sorted(self.exclusions))
@@ -80,7 +80,7 @@ class UpdateSet:
             clipped_count = sum(norm >= CLIPPED_SQUARED_NORM for norm in norms)
             bound_usage.append(BoundUsage(get_lower_median(norms), clipped_count))
         return Manifest(
-            version=FORMAT_VERSION,
+            version=version,
             round=self.round.number,
             cutoff_height=header.height,
             cutoff_time_ms=header.time_ms,

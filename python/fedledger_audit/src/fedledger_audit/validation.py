@@ -5,7 +5,7 @@ import re
 from collections.abc import Hashable, Iterable
 from itertools import pairwise
 
-from fedledger_audit.codec import DEPOT_COUNT, FORMAT_VERSION, decode_float, decode_json
+from fedledger_audit.codec import DEPOT_COUNT, decode_float, decode_json, has_extension
 from fedledger_audit.errors import require, require_equal
 from fedledger_audit.merkle import hash_value
 from fedledger_audit.records import ZERO, Config, Endpoints, GenesisFile, Roster, Schema, Unit
@@ -116,6 +116,7 @@ def parse_genesis_file(data: bytes) -> GenesisFile:
     """Returns the content of a genesis file that is valid and signed by all operators."""
     file = decode_json(GenesisFile, data)
     genesis = file.genesis
+    require(genesis.version > 1 or not has_extension(genesis), "the genesis needs version 2")
     check_name(genesis.name)
     check_roster(genesis.depots)
     check_config(genesis.config)
@@ -124,7 +125,7 @@ def parse_genesis_file(data: bytes) -> GenesisFile:
     for unit in genesis.units:
         check_unit(unit)
     require_equal(file.network_id, hash_value(genesis), "network_id")
-    message = build_message("genesis", file.network_id, FORMAT_VERSION)
+    message = build_message("genesis", file.network_id, file.genesis.version)
     keys = [depot.operator_key for depot in genesis.depots]
     verify_multi_signature(keys, message, file.signatures, DEPOT_COUNT, "the genesis file")
     return file

@@ -1,0 +1,190 @@
+package protocol
+
+import "slices"
+
+// A structure gains fields after version 1 through its last field, an embedded extension. The
+// extension is a map with integer keys that omits zero values, and the structure's array omits an
+// empty map, so a version 1 value has the same encoding in every version. In JSON, its fields
+// stand beside the others. Every field of an extension has these tags:
+//
+//	`cbor:"1,keyasint,omitempty,omitzero" json:"name,omitzero"`
+
+const (
+	cborArrayType = 0x80
+	cborEmptyMap  = 0xa0
+)
+
+// encodeExtensible encodes structure, which has fewer than 24 fields and ends with extension.
+func encodeExtensible(structure, extension any) ([]byte, error) {
+	data := Encode(structure)
+	if data[len(data)-1] == cborEmptyMap && len(Encode(extension)) == 1 {
+		data[0]--
+		data = data[:len(data)-1]
+	}
+	return data, nil
+}
+
+// decodeExtensible decodes a structure that has baseFieldCount fields before its extension.
+func decodeExtensible(data []byte, structure any, baseFieldCount byte) error {
+	if data[0] == cborArrayType+baseFieldCount {
+		data = slices.Concat(data, []byte{cborEmptyMap})
+		data[0]++
+	}
+	return decodingMode.Unmarshal(data, structure)
+}
+
+type plainEnvelope Envelope
+
+// MarshalCBOR implements cbor.Marshaler.
+func (e *Envelope) MarshalCBOR() ([]byte, error) {
+	return encodeExtensible((*plainEnvelope)(e), &e.EnvelopeExtension)
+}
+
+// UnmarshalCBOR implements cbor.Unmarshaler.
+func (e *Envelope) UnmarshalCBOR(data []byte) error {
+	return decodeExtensible(data, (*plainEnvelope)(e), 5)
+}
+
+type plainModelStatement ModelStatement
+
+// MarshalCBOR implements cbor.Marshaler.
+func (s *ModelStatement) MarshalCBOR() ([]byte, error) {
+	return encodeExtensible((*plainModelStatement)(s), &s.ModelStatementExtension)
+}
+
+// UnmarshalCBOR implements cbor.Unmarshaler.
+func (s *ModelStatement) UnmarshalCBOR(data []byte) error {
+	return decodeExtensible(data, (*plainModelStatement)(s), 3)
+}
+
+type plainCommittedUpdate CommittedUpdate
+
+// MarshalCBOR implements cbor.Marshaler.
+func (u *CommittedUpdate) MarshalCBOR() ([]byte, error) {
+	return encodeExtensible((*plainCommittedUpdate)(u), &u.CommittedUpdateExtension)
+}
+
+// UnmarshalCBOR implements cbor.Unmarshaler.
+func (u *CommittedUpdate) UnmarshalCBOR(data []byte) error {
+	return decodeExtensible(data, (*plainCommittedUpdate)(u), 5)
+}
+
+type plainManifest Manifest
+
+// MarshalCBOR implements cbor.Marshaler.
+func (m *Manifest) MarshalCBOR() ([]byte, error) {
+	return encodeExtensible((*plainManifest)(m), &m.ManifestExtension)
+}
+
+// UnmarshalCBOR implements cbor.Unmarshaler.
+func (m *Manifest) UnmarshalCBOR(data []byte) error {
+	return decodeExtensible(data, (*plainManifest)(m), 10)
+}
+
+type plainRound Round
+
+// MarshalCBOR implements cbor.Marshaler.
+func (r *Round) MarshalCBOR() ([]byte, error) {
+	return encodeExtensible((*plainRound)(r), &r.RoundExtension)
+}
+
+// UnmarshalCBOR implements cbor.Unmarshaler.
+func (r *Round) UnmarshalCBOR(data []byte) error {
+	return decodeExtensible(data, (*plainRound)(r), 11)
+}
+
+type plainState State
+
+// MarshalCBOR implements cbor.Marshaler.
+func (s *State) MarshalCBOR() ([]byte, error) {
+	return encodeExtensible((*plainState)(s), &s.StateExtension)
+}
+
+// UnmarshalCBOR implements cbor.Unmarshaler.
+func (s *State) UnmarshalCBOR(data []byte) error {
+	return decodeExtensible(data, (*plainState)(s), 11)
+}
+
+type plainSummary Summary
+
+// MarshalCBOR implements cbor.Marshaler.
+func (s *Summary) MarshalCBOR() ([]byte, error) {
+	return encodeExtensible((*plainSummary)(s), &s.SummaryExtension)
+}
+
+// UnmarshalCBOR implements cbor.Unmarshaler.
+func (s *Summary) UnmarshalCBOR(data []byte) error {
+	return decodeExtensible(data, (*plainSummary)(s), 17)
+}
+
+type plainParameters Parameters
+
+// MarshalCBOR implements cbor.Marshaler.
+func (p *Parameters) MarshalCBOR() ([]byte, error) {
+	return encodeExtensible((*plainParameters)(p), &p.ParametersExtension)
+}
+
+// UnmarshalCBOR implements cbor.Unmarshaler.
+func (p *Parameters) UnmarshalCBOR(data []byte) error {
+	return decodeExtensible(data, (*plainParameters)(p), 13)
+}
+
+type plainTensorSpec TensorSpec
+
+// MarshalCBOR implements cbor.Marshaler.
+func (t *TensorSpec) MarshalCBOR() ([]byte, error) {
+	return encodeExtensible((*plainTensorSpec)(t), &t.TensorSpecExtension)
+}
+
+// UnmarshalCBOR implements cbor.Unmarshaler.
+func (t *TensorSpec) UnmarshalCBOR(data []byte) error {
+	return decodeExtensible(data, (*plainTensorSpec)(t), 5)
+}
+
+type plainGroupSpec GroupSpec
+
+// MarshalCBOR implements cbor.Marshaler.
+func (g *GroupSpec) MarshalCBOR() ([]byte, error) {
+	return encodeExtensible((*plainGroupSpec)(g), &g.GroupSpecExtension)
+}
+
+// UnmarshalCBOR implements cbor.Unmarshaler.
+func (g *GroupSpec) UnmarshalCBOR(data []byte) error {
+	return decodeExtensible(data, (*plainGroupSpec)(g), 2)
+}
+
+type plainProposal Proposal
+
+// MarshalCBOR implements cbor.Marshaler.
+func (p *Proposal) MarshalCBOR() ([]byte, error) {
+	return encodeExtensible((*plainProposal)(p), &p.ProposalExtension)
+}
+
+// UnmarshalCBOR implements cbor.Unmarshaler.
+func (p *Proposal) UnmarshalCBOR(data []byte) error {
+	return decodeExtensible(data, (*plainProposal)(p), 4)
+}
+
+type plainGovernance Governance
+
+// MarshalCBOR implements cbor.Marshaler.
+func (g *Governance) MarshalCBOR() ([]byte, error) {
+	return encodeExtensible((*plainGovernance)(g), &g.GovernanceExtension)
+}
+
+// UnmarshalCBOR implements cbor.Unmarshaler.
+func (g *Governance) UnmarshalCBOR(data []byte) error {
+	return decodeExtensible(data, (*plainGovernance)(g), 4)
+}
+
+type plainHeader Header
+
+// MarshalCBOR implements cbor.Marshaler.
+func (h *Header) MarshalCBOR() ([]byte, error) {
+	return encodeExtensible((*plainHeader)(h), &h.HeaderExtension)
+}
+
+// UnmarshalCBOR implements cbor.Unmarshaler.
+func (h *Header) UnmarshalCBOR(data []byte) error {
+	return decodeExtensible(data, (*plainHeader)(h), 12)
+}

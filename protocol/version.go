@@ -1,0 +1,106 @@
+package protocol
+
+import (
+	"fmt"
+	"reflect"
+	"strconv"
+	"sync"
+)
+
+// Protocol versions. A network runs the one in State.Version.
+const (
+	Version1 = 1
+	Version2 = 2
+	// LatestVersion is the version of a new network, and the newest that this release supports.
+	LatestVersion = Version2
+)
+
+// ReceiptVersion is the format version of a Receipt, whatever the protocol version of its header.
+const ReceiptVersion = 1
+
+// FormatRelease returns the first release that supports version. The protocol and every file
+// format take the number of the release that introduces them, so a binary can name a later release.
+func FormatRelease(version uint64) string { return fmt.Sprintf("0.%d", version) }
+
+// CheckVersion returns an error with code CodeUnsupportedVersion unless version is 1 to latestVersion.
+func CheckVersion(formatName string, version, latestVersion uint64) error {
+	switch {
+	case version == 0:
+		return Errorf(CodeUnsupportedVersion, "%s has format version 0, but this release supports version %d", formatName, latestVersion)
+	case version > latestVersion:
+		return Errorf(CodeUnsupportedVersion, "%s has format version %d, but this release supports version %d; install fedledger %s or later",
+			formatName, version, latestVersion, FormatRelease(version))
+	default:
+		return nil
+	}
+}
+
+// versioned is a format whose first field is its version.
+type versioned interface{ getLatestVersion() uint64 }
+
+func (Header) getLatestVersion() uint64   { return LatestVersion }
+func (State) getLatestVersion() uint64    { return LatestVersion }
+func (Manifest) getLatestVersion() uint64 { return LatestVersion }
+func (Summary) getLatestVersion() uint64  { return LatestVersion }
+func (Proposal) getLatestVersion() uint64 { return LatestVersion }
+func (Receipt) getLatestVersion() uint64  { return ReceiptVersion }
+
+// CheckFieldVersions returns an error if value sets a field that a protocol version after
+// version introduced. The struct tag `version:"2"` marks such a field.
+func CheckFieldVersions(name string, value any, version uint64) error {
+	if version >= LatestVersion {
+		return nil
+	}
+	if required := getRequiredVersion(reflect.ValueOf(value)); required > version {
+		return Errorf(CodeUnsupportedVersion, "%s needs protocol version %d, but the network runs version %d", name, required, version)
+	}
+	return nil
+}
+
+func getRequiredVersion(value reflect.Value) (required uint64) {
+	switch value.Kind() {
+	case reflect.Pointer:
+		return getRequiredVersion(value.Elem())
+	case reflect.Slice, reflect.Array:
+		if len(listVersionedFields(value.Type())) > 0 {
+			for index := range value.Len() {
+				required = max(required, getRequiredVersion(value.Index(index)))
+			}
+		}
+	case reflect.Struct:
+		for _, field := range listVersionedFields(value.Type()) {
+			if member := value.Field(field.index); !member.IsZero() {
+				required = max(required, field.version, getRequiredVersion(member))
+			}
+		}
+	}
+	return required
+}
+
+// versionedField is a struct field that has a version tag or contains a field with one.
+type versionedField struct {
+	index   int
+	version uint64
+}
+
+var versionedFieldCache sync.Map
+
+// listVersionedFields returns the versioned fields of valueType, or of its element type.
+func listVersionedFields(valueType reflect.Type) (fields []versionedField) {
+	switch valueType.Kind() {
+	case reflect.Pointer, reflect.Slice, reflect.Array:
+		return listVersionedFields(valueType.Elem())
+	case reflect.Struct:
+		if cached, isCached := versionedFieldCache.Load(valueType); isCached {
+			return cached.([]versionedField)
+		}
+		for field := range valueType.Fields() {
+			version, _ := strconv.ParseUint(field.Tag.Get("version"), 10, 64) // No tag yields 0.
+			if version > 0 || len(listVersionedFields(field.Type)) > 0 {
+				fields = append(fields, versionedField{field.Index[0], version})
+			}
+		}
+		versionedFieldCache.Store(valueType, fields)
+	}
+	return fields
+}
