@@ -91,7 +91,7 @@ var mutations = []mutation{
 	{
 		name: "no_abstention_after_lost_disk",
 		replacements: []replacement{
-			{"internal/validator/engine/restart.go", "AbstainThrough: lastHeight}", "AbstainThrough: 0}"},
+			{"internal/validator/engine/restart.go", "\t\t}\n\t\treturn ModeAbstaining", "}\nreturn ModeVoting"},
 		},
 		simulationFailure: "signs vote .* after one for block|a commit vote and a timeout vote",
 	},

@@ -202,7 +202,7 @@ func (e *Engine) Step(now consensus.Instant) (*Ready, error) {
 // runConsensus ticks the instance, and those of the next heights while they commit.
 func (e *Engine) runConsensus() {
 	for e.err == nil {
-		e.advanceRestart()
+		e.advanceStart()
 		proposeTime, dueTime := e.computeSchedule()
 		wakeup := e.instance.Tick(consensus.Conditions{
 			Now:          e.now,
@@ -239,6 +239,7 @@ func (e *Engine) collectOutput() {
 // commitBlock applies the block of the next height, whether consensus or sync decided it.
 func (e *Engine) commitBlock(result *chain.Result, certificate *protocol.VoteCertificate) {
 	e.collectOutput()
+	e.advanceRecovery()
 	e.chain.Commit(result)
 	e.ready.Commits = append(e.ready.Commits, Commit{Result: result, Certificate: certificate})
 	e.ready.Records = nil // The block replaces the records of its height.

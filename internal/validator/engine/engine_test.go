@@ -111,15 +111,15 @@ func TestLostRecordNeedsFiveIntactPeersAndAbstainsForTwoHeights(t *testing.T) {
 	e.deliverBlocks()
 	e.requireMode(ModeRecovering)
 	ready := e.deliverMessage(4, &Message{RestartResponse: new(e.buildResponse())})
-	if expected := (SigningRecord{IsComplete: true, IncompleteThrough: 5, AbstainThrough: 5}); *ready.SigningRecord != expected {
-		t.Fatalf("signing record is %+v, expected %+v", *ready.SigningRecord, expected)
-	}
 	for range 2 {
 		e.requireMode(ModeAbstaining)
 		e.ledger.AppendNext()
-		e.deliverBlocks()
+		ready = e.deliverBlocks()
 	}
 	e.requireMode(ModeVoting)
+	if expected := (SigningRecord{IsComplete: true, IncompleteThrough: 5, AbstainThrough: 5}); *ready.SigningRecord != expected {
+		t.Fatalf("signing record is %+v, expected %+v", *ready.SigningRecord, expected)
+	}
 }
 
 func TestUnrecordedVoteRevealsOldDisk(t *testing.T) {

@@ -52,9 +52,6 @@ const (
 	retiredPeerHeights = 64
 	// maxRetiredEpochs limits the validator sets whose retired keys are peers.
 	maxRetiredEpochs = 2
-	// abstentionHeights is how far above its peers' highest block a validator that lost
-	// its signing record can have voted.
-	abstentionHeights = 2
 )
 
 // Intervals.

@@ -32,7 +32,10 @@ func (e *Engine) getMode() Mode {
 	case e.depotIndex < 0:
 		return ModeObserving
 	case !e.restart.record.IsComplete:
-		return ModeRecovering
+		if _, intactCount := e.countResponses(e.getHeight()); intactCount < protocol.Quorum {
+			return ModeRecovering
+		}
+		return ModeAbstaining
 	case !e.restart.isFinished:
 		return ModeStarting
 	case e.getHeight() < e.restart.record.AbstainThrough:
@@ -43,11 +46,9 @@ func (e *Engine) getMode() Mode {
 }
 
 // sendRestartRequests asks each validator until its response counts. A repeated request
-// lets a peer correct a response that does not count.
+// lets a peer correct a response that does not count. Validators that were silent or not
+// yet known when voting began are still asked, because they may prove that the disk is old.
 func (e *Engine) sendRestartRequests() {
-	if e.restart.isFinished {
-		return
-	}
 	for depotIndex := range e.listOtherValidators().All() {
 		source := e.findValidator(depotIndex)
 		if source != nil && (source.restartResponse == nil || !e.restart.record.IsComplete && !source.restartResponse.HasIntactRecord) {
@@ -98,35 +99,46 @@ func (e *Engine) isUnrecordedVote(signed consensus.SignedVote) bool {
 		e.verifier.IsVoteValid(e.config.Key.GetPublicKey(), &signed)
 }
 
-// advanceRestart ends the start once enough responses count. A response counts when this
-// validator has reached its height, so a false height can only delay that one response.
-func (e *Engine) advanceRestart() {
-	if e.restart.isFinished || e.depotIndex < 0 {
-		return
-	}
-	responseCount, intactCount, maxHeight := 0, 0, uint64(0)
+// countResponses counts the validators of the next height whose responses state at most
+// maxHeight. A false height can therefore only delay that one response.
+func (e *Engine) countResponses(maxHeight uint64) (responseCount, intactCount int) {
 	for depotIndex := range e.listOtherValidators().All() {
 		source := e.findValidator(depotIndex)
-		if source == nil || source.restartResponse == nil || source.restartResponse.Commit.Vote.Height > e.getHeight() {
+		if source == nil || source.restartResponse == nil || source.restartResponse.Commit.Vote.Height > maxHeight {
 			continue
 		}
 		responseCount++
 		if source.restartResponse.HasIntactRecord {
 			intactCount++
-			maxHeight = max(maxHeight, source.restartResponse.Commit.Vote.Height)
 		}
 	}
-	switch {
-	case e.restart.record.IsComplete && responseCount >= protocol.Quorum-1:
-	case intactCount >= protocol.Quorum:
-		// A vote at height H follows a commit certificate of H-1, whose signers had all
-		// stored H-2. One of the five responses comes from an honest one of those signers.
-		lastHeight := maxHeight + abstentionHeights
-		e.storeSigningRecord(SigningRecord{IsComplete: true, IncompleteThrough: lastHeight, AbstainThrough: lastHeight})
-	default:
+	return responseCount, intactCount
+}
+
+// advanceStart ends the start of a validator with a complete record once it has caught up
+// with four peers.
+func (e *Engine) advanceStart() {
+	if !e.restart.isFinished && e.restart.record.IsComplete && e.depotIndex >= 0 {
+		responseCount, _ := e.countResponses(e.getHeight())
+		e.restart.isFinished = responseCount >= protocol.Quorum-1
+	}
+}
+
+// advanceRecovery runs before the block of the next height is applied. It completes a lost
+// record if that height had no commit certificate when this process started, because the key
+// then cannot have voted above it.
+//
+// The signers of a certificate had stored the parent block, and they share an honest validator
+// with any five responders of the same set. So five responses below the parent's height prove
+// that no certificate existed. Responses of any other set prove nothing about this height.
+func (e *Engine) advanceRecovery() {
+	parentHeight := e.getHeight()
+	if e.restart.record.IsComplete || parentHeight == 0 {
 		return
 	}
-	e.restart.isFinished, e.restart.startInstance = true, nil
+	if _, intactCount := e.countResponses(parentHeight - 1); intactCount >= protocol.Quorum {
+		e.storeSigningRecord(SigningRecord{IsComplete: true, IncompleteThrough: parentHeight + 1, AbstainThrough: parentHeight + 1})
+	}
 }
 
 func (e *Engine) storeSigningRecord(record SigningRecord) {
