@@ -1,0 +1,42 @@
+package sensor
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"math"
+	"slices"
+)
+
+// NoiseScale is the scale of the Laplace noise on log(1 + count). It gives epsilon 4 for a
+// factor of two in 1 + count of one hour. See journal/privacy.md.
+const NoiseScale = math.Ln2 / 4
+
+// NoiseKey is the secret from which the noise of a unit derives.
+type NoiseKey [sha256.Size]byte
+
+// addNoise returns the noisy value of count in the UTC hour. It is above -1, and negative for
+// half of the zeros, because clamping would bias quiet stops upward.
+//
+// The noise also depends on count. If it did not, two values of one hour would reveal the exact
+// ratio of their counts.
+func (k *NoiseKey) addNoise(hour int64, count float32) float32 {
+	function := hmac.New(sha256.New, k[:])
+	function.Write(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, uint64(hour)), math.Float32bits(count)))
+	bits := binary.BigEndian.Uint64(function.Sum(nil))
+	uniform, sign := float64(bits>>11+1)/(1<<53), float64(bits&1)*2-1
+	return float32(math.Expm1(math.Log1p(float64(count)) + float64(sign*NoiseScale*math.Log(uniform))))
+}
+
+// AddNoise returns a copy of s with the noise of key in each hour. Equal arguments give equal
+// results.
+func (s *Series) AddNoise(key NoiseKey) *Series {
+	noisy := *s
+	noisy.Counts = slices.Clone(s.Counts)
+	for index, count := range s.Counts {
+		if !IsGap(count) {
+			noisy.Counts[index] = key.addNoise(s.StartHour+int64(index), count)
+		}
+	}
+	return &noisy
+}
