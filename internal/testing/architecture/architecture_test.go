@@ -26,7 +26,7 @@ var layers = [][]string{
 	{"tensor", "update"},
 	{"aggregate", "suspect"},
 	{"checkpoint"},
-	{"governance", "round"},
+	{"governance", "release", "round"},
 	{"chain"},
 	{"consensus"},
 	{"validator/engine"},
@@ -49,7 +49,7 @@ var layers = [][]string{
 
 // purePackages perform no I/O, read no clock and start no goroutine.
 var purePackages = []string{
-	"protocol", "tensor", "update", "aggregate", "suspect", "checkpoint", "governance", "round", "chain", "consensus", "validator/engine", "httpapi",
+	"protocol", "tensor", "update", "aggregate", "suspect", "checkpoint", "governance", "release", "round", "chain", "consensus", "validator/engine", "httpapi",
 }
 
 // parsePackages returns the source files, without tests, of each package.

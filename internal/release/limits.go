@@ -1,0 +1,19 @@
+package release
+
+// The constants of the rule are part of the protocol. journal/release-rule.md has their reasons.
+const (
+	// One in falseScoreDivisor sampled units may report any score.
+	falseScoreDivisor = 5
+	// A verdict needs the reports of more than one in quorumDivisor sampled units.
+	quorumDivisor = 3
+	// clearLevel is the score level, about 5% of the loss, of a clear difference.
+	clearLevel = 50
+
+	// The default interval samples each unit sampledTenthsPerInterval / 10 times. A sampled round
+	// transfers two files, so one candidate per interval adds 7% to a unit's traffic.
+	sampledTenthsPerInterval = 72
+	// The download phase and the scoring phase each last the interval divided by phaseDivisor.
+	phaseDivisor = 4
+	// maxScoringRounds limits the scoring phase.
+	maxScoringRounds = 8
+)

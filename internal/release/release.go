@@ -1,0 +1,97 @@
+// Package release holds the rule that decides which model stops serve. It is pure.
+//
+// Once per interval, the training model is frozen as the candidate. Units download it during
+// the download phase, and report held-out scores during the scoring phase. The verdict on those
+// scores releases the candidate, returns training to the released model, or changes nothing.
+//
+// A state starts as protocol.Release{Released: model}. When a round ends, the caller applies
+// FinishRound, and then Force, RollBack or Replace for the proposals of that round.
+package release
+
+import "github.com/ciderlane/fedledger/protocol"
+
+// ComputeInterval returns the number of aggregated rounds between two candidates: configured,
+// or the default if that is zero. The default is 72 if a tenth of the units is sampled.
+func ComputeInterval(configured uint32, activeCount int, sampledCount uint32) uint32 {
+	if configured > 0 {
+		return configured
+	}
+	divisor := 10 * max(1, sampledCount)
+	return (sampledTenthsPerInterval*uint32(max(1, activeCount)) + divisor - 1) / divisor
+}
+
+func countPhaseRounds(interval uint32) uint32 { return max(1, interval/phaseDivisor) }
+
+// Round is the input of the rule from one finished round.
+type Round struct {
+	// Model is the model after the round.
+	Model        protocol.RoundModel
+	IsAggregated bool
+	SampledCount uint32
+	// Scores holds the valid score of each committed update. It is read only if state.IsScoring().
+	Scores []protocol.Score
+}
+
+// FinishRound advances state by one round. The result is zero unless that round ends a scoring
+// phase. For protocol.EffectReturned, the next base model is state.Released.Model.
+func FinishRound(state *protocol.Release, interval uint32, round *Round) (decision protocol.Decision) {
+	state.DownloadRounds -= min(1, state.DownloadRounds)
+	if !round.IsAggregated {
+		return decision
+	}
+	if candidate := &state.Candidate; state.IsScoring() {
+		AddScores(&candidate.Tally, round.SampledCount, round.Scores)
+		if candidate.ScoringRounds--; candidate.ScoringRounds == 0 {
+			decision = decideCandidate(state, interval)
+		}
+	} else if state.HasCandidate() {
+		// The minimum lets a shorter interval take effect at once.
+		candidate.DownloadRounds = min(candidate.DownloadRounds, countPhaseRounds(interval)) - 1
+	}
+	if state.Age++; state.Age >= interval && !state.HasCandidate() && decision.Effect != protocol.EffectReturned {
+		phaseRounds := countPhaseRounds(interval)
+		state.Candidate = protocol.Candidate{Model: round.Model, DownloadRounds: phaseRounds, ScoringRounds: min(phaseRounds, maxScoringRounds)}
+		state.Age = 0
+	}
+	return decision
+}
+
+func decideCandidate(state *protocol.Release, interval uint32) protocol.Decision {
+	candidate := state.Candidate
+	decision := protocol.Decision{
+		CandidateRound: candidate.Model.Round,
+		BaselineRound:  state.Released.Round,
+		Tally:          candidate.Tally,
+		Verdict:        ComputeVerdict(&candidate.Tally),
+		Effect:         protocol.EffectNone,
+	}
+	state.Candidate, state.LastVerdict = protocol.Candidate{}, decision.Verdict
+	switch verdict := decision.Verdict; {
+	case state.IsHeld:
+	case verdict == protocol.VerdictNoWorse || verdict == protocol.VerdictClearlyBetter || verdict == protocol.VerdictUngated:
+		Force(state, interval, candidate.Model)
+		decision.Effect = protocol.EffectReleased
+	case verdict == protocol.VerdictClearlyWorse && state.Released.Round >= state.ReplacedRound:
+		decision.Effect = protocol.EffectReturned
+	}
+	return decision
+}
+
+// Force releases model. It drops any candidate, whose scores refer to the previous release.
+func Force(state *protocol.Release, interval uint32, model protocol.RoundModel) {
+	state.Released, state.DownloadRounds, state.Candidate = model, countPhaseRounds(interval), protocol.Candidate{}
+}
+
+// RollBack records that training continues from target. If the released model is from one of
+// the discarded rounds, target replaces it.
+func RollBack(state *protocol.Release, interval uint32, target protocol.RoundModel) {
+	state.Candidate, state.Age = protocol.Candidate{}, 0
+	if target.Round < state.Released.Round {
+		Force(state, interval, target)
+	}
+}
+
+// Replace records that training continues from a new model in firstRound.
+func Replace(state *protocol.Release, firstRound uint64) {
+	state.Candidate, state.Age, state.ReplacedRound = protocol.Candidate{}, 0, firstRound
+}

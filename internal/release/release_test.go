@@ -1,0 +1,79 @@
+package release
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// runRounds finishes the aggregated rounds firstRound to lastRound at an interval of 72. All
+// units report ratio. It describes each decision.
+func runRounds(state *protocol.Release, firstRound, lastRound uint64, ratio float64) (decisions []string) {
+	for number := firstRound; number <= lastRound; number++ {
+		round := Round{Model: protocol.RoundModel{Round: number}, IsAggregated: true, SampledCount: 10, Scores: repeatRatio(7, ratio)}
+		if decision := FinishRound(state, 72, &round); decision != (protocol.Decision{}) {
+			decisions = append(decisions, fmt.Sprintf("round %d: %d against %d, %d sampled, %s",
+				number, decision.CandidateRound, decision.BaselineRound, decision.Tally.SampledCount, decision.Effect))
+		}
+	}
+	return decisions
+}
+
+func checkDecisions(t *testing.T, actual []string, expected ...string) {
+	t.Helper()
+	if !slices.Equal(actual, expected) {
+		t.Errorf("decisions are %q, expected %q", actual, expected)
+	}
+}
+
+func TestDefaultIntervalFollowsSampleFraction(t *testing.T) {
+	actual := []uint32{ComputeInterval(0, 20000, 2000), ComputeInterval(0, 12, 12), ComputeInterval(0, 0, 0), ComputeInterval(0, protocol.MaxUnitCount, 1), ComputeInterval(5, 20000, 2000)}
+	if expected := []uint32{72, 8, 8, 7549748, 5}; !slices.Equal(actual, expected) {
+		t.Errorf("intervals are %v, expected %v", actual, expected)
+	}
+}
+
+func TestCycleReleasesAndReturns(t *testing.T) {
+	var state protocol.Release
+	checkDecisions(t, runRounds(&state, 1, 200, 0.9), "round 98: 72 against 0, 80 sampled, released", "round 170: 144 against 72, 80 sampled, released")
+	checkDecisions(t, runRounds(&state, 201, 250, 1.01), "round 242: 216 against 144, 80 sampled, none")
+	checkDecisions(t, runRounds(&state, 251, 320, 2), "round 314: 288 against 144, 80 sampled, returned")
+}
+
+func TestVoidRoundDoesNotAdvanceCandidate(t *testing.T) {
+	var state protocol.Release
+	runRounds(&state, 1, 97, 0.9)
+	before := state
+	if FinishRound(&state, 72, &Round{SampledCount: 10}); state != before {
+		t.Errorf("state is %+v, expected %+v", state, before)
+	}
+}
+
+func TestHoldSuspendsEffects(t *testing.T) {
+	state := protocol.Release{IsHeld: true}
+	checkDecisions(t, runRounds(&state, 1, 100, 0.9), "round 98: 72 against 0, 80 sampled, none")
+	checkDecisions(t, runRounds(&state, 101, 200, 2), "round 170: 144 against 0, 80 sampled, none")
+}
+
+func TestReturnNeverCrossesReplacement(t *testing.T) {
+	var state protocol.Release
+	runRounds(&state, 1, 150, 0.9)
+	Replace(&state, 151)
+	checkDecisions(t, runRounds(&state, 151, 250, 2), "round 248: 222 against 72, 80 sampled, none")
+	checkDecisions(t, runRounds(&state, 251, 320, 0.9), "round 320: 294 against 72, 80 sampled, released")
+	checkDecisions(t, runRounds(&state, 321, 400, 2), "round 392: 366 against 294, 80 sampled, returned")
+	Force(&state, 72, protocol.RoundModel{Round: 150})
+	checkDecisions(t, runRounds(&state, 401, 470, 2), "round 464: 438 against 150, 80 sampled, none")
+}
+
+func TestRollBackWithdrawsOnlyDiscardedRelease(t *testing.T) {
+	for target, expected := range map[uint64]uint64{100: 72, 50: 50} {
+		var state protocol.Release
+		runRounds(&state, 1, 150, 0.9)
+		if RollBack(&state, 72, protocol.RoundModel{Round: target}); state.Released.Round != expected || state.HasCandidate() {
+			t.Errorf("state after a rollback to round %d is %+v, expected released round %d and no candidate", target, state, expected)
+		}
+	}
+}

@@ -1,0 +1,109 @@
+package release
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// repeatRatio returns count scores of a candidate with ratio times the released model's loss.
+func repeatRatio(count int, ratio float64) []protocol.Score {
+	return repeatScore(count, protocol.NewScore(ratio, 1))
+}
+
+func repeatScore(count int, score protocol.Score) []protocol.Score {
+	return slices.Repeat([]protocol.Score{score}, count)
+}
+
+// judgeScores returns the verdict on groups of scores from 1,000 sampled units.
+func judgeScores(groups ...[]protocol.Score) protocol.Verdict {
+	var tally protocol.Tally
+	AddScores(&tally, 1000, slices.Concat(groups...))
+	return ComputeVerdict(&tally)
+}
+
+func TestScoreRoundsUpToLevel(t *testing.T) {
+	infinity := math.Inf(1)
+	for _, test := range []struct {
+		candidateLoss, releasedLoss float64
+		expectedLevel               int
+	}{
+		{1, 1, 0}, {0, 0, 0}, {0.9999, 1, 0}, {1.0001, 1, 2}, {0.95, 1, -50}, {950, 1000, -50}, {0.952, 1, -35}, {2, 1, 1000},
+		{0, 1, -500}, {1, 0, 2000}, {1e9, 1, 2000}, {1, infinity, -500}, {1, math.NaN(), -500}, {math.NaN(), 1, 2000}, {infinity, infinity, 2000},
+	} {
+		score := protocol.NewScore(test.candidateLoss, test.releasedLoss)
+		if level := protocol.ListScoreLevels()[score-protocol.FirstLevelScore]; level != test.expectedLevel {
+			t.Errorf("losses %v and %v have level %d, expected %d", test.candidateLoss, test.releasedLoss, level, test.expectedLevel)
+		}
+	}
+}
+
+func TestVerdicts(t *testing.T) {
+	falseGains, falseLosses, falseAbsences := repeatRatio(200, 0), repeatRatio(200, 100), repeatScore(200, protocol.ScoreAbsent)
+	for name, test := range map[string]struct{ actual, expected protocol.Verdict }{
+		"equal models":                         {judgeScores(repeatRatio(700, 1)), protocol.VerdictNoWorse},
+		"small gain with noise":                {judgeScores(repeatRatio(550, 0.985), repeatRatio(150, 1.01)), protocol.VerdictNoWorse},
+		"smallest loss with false gains":       {judgeScores(repeatRatio(560, 1.0001), falseGains), protocol.VerdictNotBetter},
+		"harm to a tenth with false gains":     {judgeScores(repeatRatio(504, 0.97), repeatRatio(56, 1.3), falseGains), protocol.VerdictNotBetter},
+		"clear gain of a minority":             {judgeScores(repeatRatio(270, 0.9), repeatRatio(290, 3), falseGains), protocol.VerdictNotBetter},
+		"poisoned model with false gains":      {judgeScores(repeatRatio(560, 1.06), falseGains), protocol.VerdictClearlyWorse},
+		"clear gain with false losses":         {judgeScores(repeatRatio(400, 0.9), repeatRatio(100, 0.99), repeatRatio(60, 1.1), falseLosses), protocol.VerdictClearlyBetter},
+		"equal models with false losses":       {judgeScores(repeatRatio(140, 1), falseLosses), protocol.VerdictNotBetter},
+		"outage with false gains":              {judgeScores(repeatRatio(80, 0.9), falseGains), protocol.VerdictTooFewScores},
+		"outage with false losses":             {judgeScores(repeatRatio(80, 1.1), falseLosses), protocol.VerdictTooFewScores},
+		"outage with false absences":           {judgeScores(falseAbsences), protocol.VerdictTooFewScores},
+		"scores at the quorum":                 {judgeScores(repeatRatio(333, 0.5)), protocol.VerdictTooFewScores},
+		"scores above the quorum":              {judgeScores(repeatRatio(334, 0.5)), protocol.VerdictNoWorse},
+		"no evaluation":                        {judgeScores(repeatScore(334, protocol.ScoreAbsent)), protocol.VerdictUngated},
+		"no evaluation with false losses":      {judgeScores(repeatScore(560, protocol.ScoreAbsent), falseLosses), protocol.VerdictUngated},
+		"abstentions with false absences":      {judgeScores(repeatScore(280, protocol.ScoreAbstained), repeatScore(280, protocol.ScoreAbsent), falseAbsences), protocol.VerdictTooFewScores},
+		"half evaluates, with false absences":  {judgeScores(repeatRatio(280, 2), repeatScore(280, protocol.ScoreAbsent), falseAbsences), protocol.VerdictTooFewScores},
+		"quorum evaluates, and most units not": {judgeScores(repeatRatio(340, 2), repeatScore(660, protocol.ScoreAbsent)), protocol.VerdictClearlyWorse},
+	} {
+		if test.actual != test.expected {
+			t.Errorf("%s: verdict is %q, expected %q", name, test.actual, test.expected)
+		}
+	}
+}
+
+// Each verdict implies a statement about the honest units, whatever a fifth of the sample reports.
+func TestVerdictHoldsForHonestUnits(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	verdictCounts := map[protocol.Verdict]int{}
+	for trial := range 5000 {
+		center, deviation, harmedShare := 0.1*random.NormFloat64(), 0.1*random.Float64(), 0.2*random.Float64()
+		var scores []protocol.Score
+		var logRatioSum float64
+		var noWorseCount, clearlyWorseCount int
+		honestCount := random.IntN(801)
+		for range honestCount {
+			logRatio := center + deviation*random.NormFloat64()
+			if random.Float64() < harmedShare {
+				logRatio = random.Float64()
+			}
+			if logRatio <= 0 {
+				noWorseCount++
+			} else if logRatio > 0.05 {
+				clearlyWorseCount++
+			}
+			scores, logRatioSum = append(scores, protocol.NewScore(math.Exp(logRatio), 1)), logRatioSum+logRatio
+		}
+		for falseScore := range protocol.LastLevelScore + 1 {
+			verdict := judgeScores(scores, repeatScore(200-random.IntN(2)*random.IntN(201), falseScore))
+			verdictCounts[verdict]++
+			if verdict == protocol.VerdictUngated || verdict == protocol.VerdictNoWorse && logRatioSum > 0 ||
+				verdict == protocol.VerdictClearlyBetter && 2*noWorseCount <= honestCount ||
+				verdict == protocol.VerdictClearlyWorse && clearlyWorseCount < 134 ||
+				verdict != protocol.VerdictTooFewScores && honestCount < 134 {
+				t.Fatalf("trial %d with false score %d has verdict %q: %d honest units, %d no worse, %d clearly worse, sum %v",
+					trial, falseScore, verdict, honestCount, noWorseCount, clearlyWorseCount, logRatioSum)
+			}
+		}
+	}
+	if len(verdictCounts) != 5 {
+		t.Errorf("trials had the verdicts %v, expected five kinds", verdictCounts)
+	}
+}
