@@ -16,7 +16,7 @@ type Header struct {
 	EntryCount uint32 `json:"entry_count"`
 	// EntriesRoot is the RFC 6962 root of the encoded entries.
 	EntriesRoot Hash `json:"entries_root"`
-	// SeedProof is the proposer's VRF proof if the block opens a round, else empty.
+	// SeedProof is the proposer's VRF proof if one is due, else empty.
 	SeedProof []byte `json:"seed_proof"`
 	// State is the hash of the State after the block.
 	State Hash `json:"state"`

@@ -1,6 +1,11 @@
 package protocol
 
-import "slices"
+import (
+	"reflect"
+	"slices"
+	"strconv"
+	"strings"
+)
 
 // A structure gains fields after version 1 through its last field, an embedded extension. The
 // extension is a map with integer keys that omits zero values, and the structure's array omits an
@@ -17,11 +22,30 @@ const (
 // encodeExtensible encodes structure, which has fewer than 24 fields and ends with extension.
 func encodeExtensible(structure, extension any) ([]byte, error) {
 	data := Encode(structure)
-	if data[len(data)-1] == cborEmptyMap && len(Encode(extension)) == 1 {
-		data[0]--
-		data = data[:len(data)-1]
+	data = data[:len(data)-len(Encode(extension))]
+	if fields := listNonzeroFields(reflect.ValueOf(extension).Elem()); fields != nil {
+		return append(data, Encode(fields)...), nil
 	}
+	data[0]--
 	return data, nil
+}
+
+// listNonzeroFields returns the fields of extension by key. The CBOR library's omitzero would keep a
+// zero structure that is encoded as an array.
+func listNonzeroFields(extension reflect.Value) (fields map[int]any) {
+	for index := range extension.NumField() {
+		value := extension.Field(index)
+		if value.IsZero() || value.Kind() == reflect.Slice && value.Len() == 0 {
+			continue
+		}
+		keyText, _, _ := strings.Cut(extension.Type().Field(index).Tag.Get("cbor"), ",")
+		key, _ := strconv.Atoi(keyText) // A test checks the tags.
+		if fields == nil {
+			fields = map[int]any{}
+		}
+		fields[key] = value.Addr().Interface()
+	}
+	return fields
 }
 
 // decodeExtensible decodes a structure that has baseFieldCount fields before its extension.

@@ -18,13 +18,18 @@ type Action struct {
 	SetRetention *Retention    `cbor:"9,keyasint,omitempty" json:"set_retention,omitempty"`
 	AbandonRound *AbandonRound `cbor:"10,keyasint,omitempty" json:"abandon_round,omitempty"`
 	SetEndpoints *SetEndpoints `cbor:"11,keyasint,omitempty" json:"set_endpoints,omitempty"`
+
+	// These actions are valid in every version, because they lead to the next.
+	Upgrade        *Upgrade        `cbor:"12,keyasint,omitempty" json:"upgrade,omitempty"`
+	SupportUpgrade *SupportUpgrade `cbor:"13,keyasint,omitempty" json:"support_upgrade,omitempty"`
 }
 
 // Validate checks that exactly one field is set.
 func (a *Action) Validate() error {
 	return CheckUnion("action", a.EnrollUnits != nil, a.RevokeUnits != nil, a.ChangeParameters != nil,
 		a.ReplaceDepot != nil, a.RollBackModel != nil, a.ReplaceModel != nil, a.SetDelegate != nil,
-		a.SwapUnit != nil, a.SetRetention != nil, a.AbandonRound != nil, a.SetEndpoints != nil)
+		a.SwapUnit != nil, a.SetRetention != nil, a.AbandonRound != nil, a.SetEndpoints != nil,
+		a.Upgrade != nil, a.SupportUpgrade != nil)
 }
 
 // EnrollUnits activates units that are not active.
@@ -109,7 +114,10 @@ type Proposal struct {
 }
 
 // ProposalExtension holds the fields that version 2 adds to Proposal.
-type ProposalExtension struct{}
+type ProposalExtension struct {
+	// Base is set exactly if the action changes the configuration.
+	Base *ConfigBase `cbor:"1,keyasint,omitempty,omitzero" json:"base,omitzero"`
+}
 
 // BuildMessage returns the message that an operator or delegate signs for p.
 func (p *Proposal) BuildMessage(networkID Hash) []byte {
@@ -175,7 +183,10 @@ type Governance struct {
 }
 
 // GovernanceExtension holds the fields that version 2 adds to Governance.
-type GovernanceExtension struct{}
+type GovernanceExtension struct {
+	// Upgrade is also set in version 1, from the commit of the upgrade.
+	Upgrade PendingUpgrade `cbor:"1,keyasint,omitempty,omitzero" json:"upgrade,omitzero"`
+}
 
 // FindDelegate returns the element of Delegates with key, or nil.
 func (g *Governance) FindDelegate(key PublicKey) *Delegate {
@@ -201,6 +212,11 @@ func (g *Governance) GetNextSequence(action *Action) (uint64, error) {
 			return 0, Errorf(CodeForbidden, "key %s is not an active delegate", action.SwapUnit.Delegate)
 		}
 		return delegate.Sequence + 1, nil
+	case action.SupportUpgrade != nil:
+		if depotIndex := action.SupportUpgrade.DepotIndex; g.Upgrade.Version == 0 || g.Upgrade.Supporters.Contains(int(depotIndex)) {
+			return 0, Errorf(CodeProposalReplayed, "no upgrade awaits the support of depot %d", depotIndex)
+		}
+		return g.Upgrade.Sequence, nil
 	default:
 		return g.Sequence + 1, nil
 	}

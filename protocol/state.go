@@ -79,7 +79,12 @@ type State struct {
 }
 
 // StateExtension holds the fields that version 2 adds to State.
-type StateExtension struct{}
+type StateExtension struct {
+	// NextSeed is the VRF output with the highest priority, 1 to 7, that a proposer has
+	// revealed in this round. It seeds the next round.
+	NextSeed         Hash  `cbor:"1,keyasint,omitempty,omitzero" json:"next_seed,omitzero"`
+	NextSeedPriority uint8 `cbor:"2,keyasint,omitempty,omitzero" json:"next_seed_priority,omitzero"`
+}
 
 // Outcome is the result of a round number.
 type Outcome string

@@ -77,7 +77,7 @@ func (c *Chain) Build(candidates []protocol.Entry, time protocol.Timestamp, prop
 		}
 	}
 	var seedProof []byte
-	if builder.isOpeningRound() {
+	if builder.isSeedProofDue(uint8(proposer)) {
 		seedProof = key.ProveSeed(c.snapshot.NetworkID, c.snapshot.State.Round.Seed)
 	}
 	result, err := builder.finishBlock(uint8(proposer), seedProof, key.GetVRFKey)

@@ -47,7 +47,6 @@ func TestMembershipChangesAtNextRound(t *testing.T) {
 	}
 	enroll := protocol.Action{EnrollUnits: &protocol.EnrollUnits{Units: []protocol.Unit{{Key: newKey.GetPublicKey(), Name: "new"}}}}
 	ledger.AppendNext(ledger.SignProposal(enroll))
-	requireEntryCode(t, ledger, ledger.SignProposal(enroll), protocol.CodeInvalidValue)
 	ledger.AppendNext(ledger.SignProposal(protocol.Action{RevokeUnits: &protocol.RevokeUnits{Keys: []protocol.PublicKey{revokedKey.GetPublicKey()}}}))
 	requireEntryCode(t, ledger, certify(newKey), protocol.CodeUnknownUnit)
 	requireEntryCode(t, ledger, certify(revokedKey), "")
@@ -70,13 +69,13 @@ func TestDelegateSwapsWithinItsDailyLimit(t *testing.T) {
 		ledger.AppendCutoff()
 	}
 	setLimit(1)
-	ledger.AppendNext(swap(3, protocol.PublicKey{1}))
-	requireEntryCode(t, ledger, swap(4, protocol.PublicKey{2}), protocol.CodeRateLimited)
+	ledger.AppendNext(swap(3, testchain.DeriveKey("spare", 1).GetPublicKey()))
+	requireEntryCode(t, ledger, swap(4, testchain.DeriveKey("spare", 2).GetPublicKey()), protocol.CodeRateLimited)
 	units := ledger.Append(getRound(ledger).Deadline + 24*3600*1000).Snapshot.Units
-	unit, _ := units.FindUnit(protocol.PublicKey{1})
+	unit, _ := units.FindUnit(testchain.DeriveKey("spare", 1).GetPublicKey())
 	testutil.RequireEqual(t, "stop name", unit.Name, "stop-3")
 	requireEntryCode(t, ledger, swap(4, ledger.UnitKeys[3].GetPublicKey()), protocol.CodeInvalidValue)
-	pending := swap(4, protocol.PublicKey{2})
+	pending := swap(4, testchain.DeriveKey("spare", 2).GetPublicKey())
 	requireEntryCode(t, ledger, pending, "")
 	setLimit(0)
 	requireEntryCode(t, ledger, pending, protocol.CodeForbidden)

@@ -11,22 +11,18 @@ func (b *blockBuilder) isOpeningRound() bool {
 	return b.next.State.Round.Phase == protocol.PhaseGenesis || isVoid || b.isAbandoned || b.model != nil
 }
 
-// finishBlock advances the round state machine and completes the header. It calls
-// getVRFKey, for the proposer's key, only if the block opens a round.
+// finishBlock advances the round state machine and completes the header.
 func (b *blockBuilder) finishBlock(proposer uint8, seedProof []byte, getVRFKey func() protocol.PublicKey) (*Result, error) {
 	current := &b.next.State.Round
 	isOpening := b.isOpeningRound()
-	if !isOpening && len(seedProof) > 0 {
-		return nil, protocol.Errorf(protocol.CodeInvalidBlock, "block has a seed proof but opens no round")
+	seed, err := b.applySeedProof(proposer, seedProof, getVRFKey)
+	if err != nil {
+		return nil, err
 	}
 	if b.isCutoff || b.isAbandoned && current.Phase == protocol.PhaseOpen {
 		b.closeRound()
 	}
 	if isOpening {
-		seed, err := protocol.VerifySeed(getVRFKey(), b.next.NetworkID, current.Seed, seedProof)
-		if err != nil {
-			return nil, err
-		}
 		if current.Phase != protocol.PhaseGenesis {
 			b.recordOutcome()
 		}
@@ -86,7 +82,11 @@ func (b *blockBuilder) appendSummary(summary protocol.Summary) {
 func (b *blockBuilder) openRound(seed protocol.Hash) {
 	next, header := &b.next, &b.next.Header
 	previous, previousPeriod, pendingModel := next.State.Round, next.Config.Parameters.RoundPeriod, next.PendingModel
-	next.setGovernance(next.governed.OpenRound())
+	governed, newVersion := next.governed.OpenRound()
+	next.setGovernance(governed)
+	if newVersion != 0 {
+		next.State.Version, header.Version = newVersion, newVersion
+	}
 	parameters := &next.Config.Parameters
 
 	anchorTime := previous.Deadline

@@ -47,7 +47,10 @@ func (s *Snapshot) GetNextSettings() governance.Settings { return s.governed.Nex
 // CheckEnvelope returns a typed error unless envelope belongs to a sampled unit of the
 // open round. It does not verify the signature.
 func (s *Snapshot) CheckEnvelope(envelope *protocol.Envelope) error {
-	return round.CheckEnvelope(&s.State.Round, s.Units, envelope)
+	if err := round.CheckEnvelope(&s.State.Round, s.Units, envelope); err != nil || s.State.Version == protocol.Version1 {
+		return err
+	}
+	return envelope.Unit.CheckStrength() // Version 1 enrolled any key.
 }
 
 // CheckProposal returns a typed error unless proposal could commit at time now.

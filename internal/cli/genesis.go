@@ -55,7 +55,7 @@ func newGenesisCreateCommand() *cobra.Command {
 		}
 		genesis.Config, genesis.Model = *config, files.Hashes
 		network, err := protocol.NewNetwork(genesis)
-		if err != nil {
+		if err := cmp.Or(err, genesis.CheckKeyStrength()); err != nil {
 			return newUsageError("%w", err)
 		}
 		modelOutputPath := filepath.Join(filepath.Dir(outputPath), initialModelFileName)
@@ -119,7 +119,7 @@ func newGenesisSignCommand() *cobra.Command {
 		if !isFound || protocol.HashValue(&network.Genesis.Depots[depotIndex]) != protocol.HashValue(&depot) {
 			return fmt.Errorf("%s does not list the depot of %s, unchanged, under operator key %s", arguments[0], descriptorPath, key.GetPublicKey())
 		}
-		if err := network.AddSignature(key); err != nil {
+		if err := cmp.Or(network.Genesis.CheckKeyStrength(), network.AddSignature(key)); err != nil {
 			return err
 		}
 		return writeNetwork(command.OutOrStdout(), arguments[0], network)

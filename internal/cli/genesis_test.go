@@ -33,7 +33,7 @@ func TestCeremonyYieldsGenesisOnlyWithAllSignatures(t *testing.T) {
 		requireOutput(t, exitUsage, "already exists", initialize)
 		create += fmt.Sprintf(" d%d/depot.json", index)
 	}
-	if err := os.WriteFile("units.csv", []byte("key,name\n"+protocol.PublicKey{1}.String()+",Main St\n"), 0o600); err != nil {
+	if err := os.WriteFile("units.csv", []byte("key,name\n"+protocol.GeneratePrivateKey().GetPublicKey().String()+",Main St\n"), 0o600); err != nil {
 		t.Fatal(err)
 	}
 	requireOutput(t, exitUsage, "min_updates is 1, expected", create+" --sample-size 0")

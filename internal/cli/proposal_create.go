@@ -26,6 +26,7 @@ func newProposalCreateCommand() *cobra.Command {
 		newRetentionActionCommand(),
 		newActionCommand("abandon ROUND", "Record the current round as void", 1, buildAbandonment),
 		newEndpointsActionCommand(),
+		newActionCommand("upgrade VERSION", "Move to the next protocol version; the current one cancels that", 1, buildUpgrade),
 	)
 }
 
@@ -50,11 +51,12 @@ func newActionCommand(use, short string, argumentCount int, buildAction actionBu
 		defer ledger.client.Close()
 		file := &proposalFile{NetworkID: ledger.network.ID}
 		proposal := &file.Proposal
-		proposal.Version, proposal.Sequence = protocol.Version1, sequence
+		proposal.Version, proposal.Sequence = ledger.view.GetState().Version, sequence
 		proposal.ExpiryRound = ledger.view.GetRound().Number + uint64(lifetime/ledger.state.Next.Config.Parameters.RoundPeriod.ToDuration())
 		if proposal.Action, err = buildAction(command, arguments, ledger); err != nil {
 			return err
 		}
+		proposal.SetBase(ledger.state.Next.Config)
 		if sequence == 0 {
 			if proposal.Sequence, err = ledger.state.Record.GetNextSequence(&proposal.Action); err != nil {
 				return err
@@ -165,6 +167,14 @@ func newRetentionActionCommand() *cobra.Command {
 func buildAbandonment(_ *cobra.Command, arguments []string, _ *governedLedger) (protocol.Action, error) {
 	round, err := parseUnsigned("ROUND", arguments[0], 64)
 	return protocol.Action{AbandonRound: &protocol.AbandonRound{Round: round}}, err
+}
+
+func buildUpgrade(_ *cobra.Command, arguments []string, _ *governedLedger) (protocol.Action, error) {
+	version, err := parseUnsigned("VERSION", arguments[0], 64)
+	if err == nil {
+		err = protocol.CheckVersion("the upgrade", version, protocol.LatestVersion)
+	}
+	return protocol.Action{Upgrade: &protocol.Upgrade{Version: version}}, err
 }
 
 func newEndpointsActionCommand() *cobra.Command {

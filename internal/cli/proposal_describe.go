@@ -46,6 +46,11 @@ func printProposal(writer io.Writer, file *proposalFile) {
 	case action.SetEndpoints != nil:
 		printLine(writer, "at commit: change the addresses of depot %d", action.SetEndpoints.DepotIndex)
 		printEndpoints(writer, &action.SetEndpoints.Endpoints)
+	case action.Upgrade != nil:
+		printLine(writer, "at the first round with five supporting validators: run protocol version %d, which needs fedledger %s or later on every unit and auditor",
+			action.Upgrade.Version, protocol.FormatRelease(action.Upgrade.Version))
+	case action.SupportUpgrade != nil:
+		printLine(writer, "at commit: the validator of depot %d supports the upgrade", action.SupportUpgrade.DepotIndex)
 	}
 }
 

@@ -13,27 +13,32 @@ func (s *State) applyAction(context Context, proposal *protocol.Proposal) error 
 		delegate := s.Record.FindDelegate(action.SwapUnit.Delegate)
 		delegate.Sequence = proposal.Sequence
 		return s.swapUnit(context, delegate, action.SwapUnit)
+	case action.SupportUpgrade != nil:
+		s.Record.Upgrade.Supporters = s.Record.Upgrade.Supporters.Add(int(action.SupportUpgrade.DepotIndex))
+		return nil
 	}
 	s.Record.Sequence = proposal.Sequence
 	switch {
 	case action.EnrollUnits != nil:
-		return s.enrollUnits(action.EnrollUnits.Units)
+		return s.enrollUnits(context, action.EnrollUnits.Units)
 	case action.RevokeUnits != nil:
-		return s.revokeUnits(action.RevokeUnits.Keys)
+		return s.revokeUnits(context, action.RevokeUnits.Keys)
 	case action.ChangeParameters != nil:
-		return s.setNextConfig(protocol.Config{Parameters: *action.ChangeParameters, Schema: s.Next.Config.Schema})
+		return s.changeConfig(proposal)
 	case action.ReplaceDepot != nil:
 		return s.replaceDepot(action.ReplaceDepot)
 	case action.RollBackModel != nil:
 		return s.rollBackModel(context, action.RollBackModel)
 	case action.ReplaceModel != nil:
 		s.PendingModel = &action.ReplaceModel.Model
-		return s.setNextConfig(action.ReplaceModel.Config)
+		return s.changeConfig(proposal)
 	case action.SetDelegate != nil:
 		return s.setDelegate(action.SetDelegate)
 	case action.SetRetention != nil:
 		s.Retention = *action.SetRetention
 		return nil
+	case action.Upgrade != nil:
+		return s.requestUpgrade(context, action.Upgrade.Version)
 	default:
 		if roundNumber := action.AbandonRound.Round; roundNumber != context.RoundNumber || roundNumber == 0 {
 			return protocol.Errorf(protocol.CodeInvalidValue, "round %d cannot be abandoned; the current round is %d", roundNumber, context.RoundNumber)
@@ -42,7 +47,11 @@ func (s *State) applyAction(context Context, proposal *protocol.Proposal) error 
 	}
 }
 
-func (s *State) setNextConfig(config protocol.Config) error {
+func (s *State) changeConfig(proposal *protocol.Proposal) error {
+	config, err := proposal.MergeConfig(s.Next.Config)
+	if err != nil {
+		return err
+	}
 	s.Next.Config = &config
 	s.Record.NextConfig = protocol.HashValue(&config)
 	return config.Validate()

@@ -19,6 +19,11 @@ func GetAuthority(roster *protocol.Roster, action *protocol.Action) (keys []prot
 		return []protocol.PublicKey{roster[action.SetEndpoints.DepotIndex].OperatorKey}, 1, nil
 	case action.SwapUnit != nil:
 		return []protocol.PublicKey{action.SwapUnit.Delegate}, 1, nil
+	case action.SupportUpgrade != nil:
+		if err := checkDepotIndex(action.SupportUpgrade.DepotIndex); err != nil {
+			return nil, 0, err
+		}
+		return []protocol.PublicKey{roster[action.SupportUpgrade.DepotIndex].ValidatorKey}, 1, nil
 	default:
 		return roster.GetOperatorKeys()[:], protocol.Quorum, nil
 	}
@@ -78,6 +83,20 @@ func (s *State) checkFreshness(context Context, proposal *protocol.Proposal) err
 	default:
 		return nil
 	}
+}
+
+// checkVersionRules checks the conditions that the protocol version puts on the content of proposal.
+func checkVersionRules(version uint64, proposal *protocol.Proposal) error {
+	if proposal.Version > version {
+		return protocol.Errorf(protocol.CodeUnsupportedVersion, "proposal has version %d, but the network runs version %d", proposal.Version, version)
+	}
+	if err := protocol.CheckFieldVersions("proposal", proposal, proposal.Version); err != nil || version == protocol.Version1 {
+		return err
+	}
+	if proposal.Action.IsChangingConfig() != (proposal.Base != nil) {
+		return protocol.Errorf(protocol.CodeInvalidValue, "since protocol version 2, a proposal names a base exactly if it changes the configuration; create it again")
+	}
+	return proposal.Action.CheckKeyStrength()
 }
 
 func checkDepotIndex(depotIndex uint8) error {

@@ -35,8 +35,9 @@ func NewState(settings Settings, record *protocol.Governance, retention protocol
 	return &State{Current: settings, Next: settings, Record: record, Retention: retention}
 }
 
-// OpenRound returns the state in which the pending changes are in force.
-func (s *State) OpenRound() *State {
+// OpenRound returns the state in which the pending changes are in force, and the protocol version
+// that takes effect, or 0.
+func (s *State) OpenRound() (opened *State, newVersion uint64) {
 	record := s.Record
 	if slices.ContainsFunc(record.Delegates, func(d protocol.Delegate) bool { return d.SwapsPerDay != d.NextSwapsPerDay }) {
 		record = cloneRecord(record)
@@ -44,7 +45,11 @@ func (s *State) OpenRound() *State {
 			record.Delegates[index].SwapsPerDay = record.Delegates[index].NextSwapsPerDay
 		}
 	}
-	return NewState(s.Next, record, s.Retention)
+	opened = NewState(s.Next, record, s.Retention)
+	if record.Upgrade.Version != 0 {
+		newVersion = opened.activateUpgrade(s.Current.Roster)
+	}
+	return opened, newVersion
 }
 
 func cloneRecord(record *protocol.Governance) *protocol.Governance {
@@ -56,6 +61,7 @@ func cloneRecord(record *protocol.Governance) *protocol.Governance {
 // Context is the position on the chain at which a proposal commits.
 type Context struct {
 	NetworkID          protocol.Hash
+	Version            uint64
 	Time               protocol.Timestamp
 	RoundNumber        uint64
 	ModelsRetainedFrom uint64
@@ -63,7 +69,7 @@ type Context struct {
 
 // NewContext returns the context of a block with time whose parent has state.
 func NewContext(networkID protocol.Hash, state *protocol.State, time protocol.Timestamp) Context {
-	return Context{NetworkID: networkID, Time: time, RoundNumber: state.Round.Number, ModelsRetainedFrom: state.ModelsRetainedFrom}
+	return Context{NetworkID: networkID, Version: state.Version, Time: time, RoundNumber: state.Round.Number, ModelsRetainedFrom: state.ModelsRetainedFrom}
 }
 
 // ApplyProposal verifies signed and returns the state after it. For AbandonRound it only
@@ -79,6 +85,9 @@ func (s *State) ApplyProposal(context Context, signed *protocol.SignedProposal) 
 // is still being signed.
 func (s *State) PreviewProposal(context Context, proposal *protocol.Proposal) (*State, error) {
 	if err := s.checkFreshness(context, proposal); err != nil {
+		return nil, err
+	}
+	if err := checkVersionRules(context.Version, proposal); err != nil {
 		return nil, err
 	}
 	next := *s

@@ -8,12 +8,14 @@ import (
 
 const millisecondsPerDay = 24 * 60 * 60 * 1000
 
-func (s *State) enrollUnits(units []protocol.Unit) error {
+// enrollUnits accepts active units from version 2, as revokeUnits accepts revoked ones. Otherwise one
+// swap by a delegate would invalidate a batch that five operators have signed.
+func (s *State) enrollUnits(context Context, units []protocol.Unit) error {
 	for _, unit := range units {
 		if err := unit.Validate(); err != nil {
 			return err
 		}
-		if _, err := s.Next.Units.FindUnit(unit.Key); err == nil {
+		if _, err := s.Next.Units.FindUnit(unit.Key); err == nil && context.Version == protocol.Version1 {
 			return protocol.Errorf(protocol.CodeInvalidValue, "unit %s is already enrolled", unit.Key)
 		}
 	}
@@ -22,11 +24,12 @@ func (s *State) enrollUnits(units []protocol.Unit) error {
 	return err
 }
 
-func (s *State) revokeUnits(keys []protocol.PublicKey) error {
+func (s *State) revokeUnits(context Context, keys []protocol.PublicKey) error {
 	units := make([]protocol.Unit, len(keys))
 	for index, key := range keys {
 		var err error
-		if units[index], err = s.Next.Units.FindUnit(key); err != nil {
+		units[index], err = s.Next.Units.FindUnit(key)
+		if err != nil && (context.Version == protocol.Version1 || protocol.GetErrorCode(err) != protocol.CodeRevokedUnit) {
 			return err
 		}
 	}
@@ -50,10 +53,10 @@ func (s *State) swapUnit(context Context, delegate *protocol.Delegate, action *p
 	if _, err := s.Next.Units.FindUnit(action.NewKey); protocol.GetErrorCode(err) != protocol.CodeUnknownUnit {
 		return protocol.Errorf(protocol.CodeInvalidValue, "new key %s is already enrolled or revoked", action.NewKey)
 	}
-	if err := s.revokeUnits([]protocol.PublicKey{action.OldKey}); err != nil {
+	if err := s.revokeUnits(context, []protocol.PublicKey{action.OldKey}); err != nil {
 		return err
 	}
-	return s.enrollUnits([]protocol.Unit{{Key: action.NewKey, Name: oldUnit.Name}})
+	return s.enrollUnits(context, []protocol.Unit{{Key: action.NewKey, Name: oldUnit.Name}})
 }
 
 // moveUnits returns copies of the sorted lists source, without batch, and destination,

@@ -98,9 +98,9 @@ func (o *observer) endSetup(ctx context.Context, view *client.View) error {
 // submitProposal submits action, and waits while the stores lack the previous proposal.
 func (o *observer) submitProposal(ctx context.Context, roundNumber uint64, action protocol.Action) error {
 	o.proposalCount++
-	proposal := o.buildKeyPlan().SignProposal(o.network.ID, protocol.Proposal{
-		Version: protocol.LatestVersion, Sequence: o.proposalCount, ExpiryRound: roundNumber, Action: action,
-	})
+	unsigned := protocol.Proposal{Version: protocol.LatestVersion, Sequence: o.proposalCount, ExpiryRound: roundNumber, Action: action}
+	unsigned.SetBase(&o.network.Genesis.Config)
+	proposal := o.buildKeyPlan().SignProposal(o.network.ID, unsigned)
 	for {
 		err := o.reader.SubmitProposal(ctx, proposal)
 		switch code := protocol.GetErrorCode(err); {

@@ -140,8 +140,11 @@ func (l *Ledger) SignProposal(action protocol.Action) protocol.Entry {
 		Version: snapshot.State.Version, Sequence: testutil.RequireValue(snapshot.Governance.GetNextSequence(&action)),
 		ExpiryRound: math.MaxUint32, Action: action,
 	}}
+	signed.Proposal.SetBase(snapshot.GetNextSettings().Config)
 	signers := snapshot.Roster.GetOperatorKeys()[:protocol.Quorum]
-	if action.SetEndpoints != nil {
+	if action.SupportUpgrade != nil {
+		signers = []protocol.PublicKey{snapshot.Roster[action.SupportUpgrade.DepotIndex].ValidatorKey}
+	} else if action.SetEndpoints != nil {
 		signers = []protocol.PublicKey{snapshot.Roster[action.SetEndpoints.DepotIndex].OperatorKey}
 	} else if action.SwapUnit != nil {
 		signers = []protocol.PublicKey{action.SwapUnit.Delegate}

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from dataclasses import replace
 from pathlib import Path
-from typing import Any, get_args
+from typing import Any
 
 import pytest
 
@@ -17,6 +17,7 @@ from fedledger_audit.errors import VerificationError
 from fedledger_audit.reader import split_frames
 from fedledger_audit.records import ZERO, AvailabilityCertificate, ModelCertificate, SignedProposal
 from fedledger_audit.validation import parse_genesis_file
+from fedledger_audit.versions import VERSION_1_ACTIONS
 
 GENESIS = parse_genesis_file((GOLDEN_DIRECTORY / "genesis.json").read_bytes())
 BLOCKS = sorted(
@@ -57,7 +58,7 @@ def apply_changed_block(entry_type: type | None, path: str, change: Callable[[An
 def test_archive_has_every_action() -> None:
     entries = [entry for block in BLOCKS for entry in block.entries]
     actions = {type(e.proposal.action) for e in entries if isinstance(e, SignedProposal)}
-    assert actions == set(get_args(get_args(records.Action)[0]))
+    assert actions == set(VERSION_1_ACTIONS)
 
 
 @pytest.mark.parametrize(

@@ -21,6 +21,7 @@ from fedledger_audit.records import (
 from fedledger_audit.rounds import UpdateSet, compute_median_loss, draw_sample, list_included
 from fedledger_audit.signatures import build_message, verify_multi_signature
 from fedledger_audit.validation import check_range
+from fedledger_audit.versions import check_version_rules, merge_action
 
 MODEL_THRESHOLD = 3
 MAX_TIME_MS = 253_402_300_799_999
@@ -78,6 +79,8 @@ class Chain:
         effects = BlockEffects(current.phase == "open" and header.time_ms >= current.deadline_ms)
         for entry in entries:
             self._apply_entry(entry, header, effects)
+        if self.state.version > 1:
+            self._reveal_seed(header)
         if effects.is_cutoff or (effects.is_abandoned and current.phase == "open"):
             self.manifest = self.update_set.close_round(header, self.state.version)
             closed = replace(current, phase="aggregating", manifest=hash_value(self.manifest))
@@ -85,6 +88,19 @@ class Chain:
         results = self._record_outcome(header, effects)
         self._finish_block(header)
         return results
+
+    def _verify_seed_proof(self, header: Header) -> bytes:
+        alpha = build_message("seed", self.network_id, self.state.round.seed)
+        vrf_key = self.governor.roster[header.proposer].vrf_key
+        return hash_bytes(vrf.verify_proof(vrf_key, alpha, header.seed_proof))
+
+    def _reveal_seed(self, header: Header) -> None:
+        priority = DEPOT_COUNT - (header.proposer - self.state.round.number) % DEPOT_COUNT
+        if priority > self.state.next_seed_priority:
+            seed = self._verify_seed_proof(header)
+            self.state = replace(self.state, next_seed=seed, next_seed_priority=priority)
+        else:
+            require_equal(len(header.seed_proof), 0, "the size of header.seed_proof")
 
     def _apply_entry(self, entry: records.Entry, header: Header, effects: BlockEffects) -> None:
         current = self.state.round
@@ -95,6 +111,8 @@ class Chain:
                 is_open = current.phase == "open" and not effects.is_cutoff and not is_finished
                 require(is_open, "the block has an update after the cutoff")
                 self.update_set.add_update(entry, self.network_id)
+                if self.state.version > 1:
+                    vrf.check_key_strength(entry.envelope.envelope.unit)
                 effects.has_update = True
             case records.ModelCertificate():
                 is_expected = current.phase == "aggregating" and not is_finished
@@ -103,7 +121,8 @@ class Chain:
                 effects.certified_model = entry.statement.model
             case records.SignedProposal():
                 self.governor.authorize_proposal(entry, self.network_id, current.number)
-                action = entry.proposal.action
+                check_version_rules(entry.proposal, self.state.version)
+                action = merge_action(entry.proposal, self.governor.next_config)
                 if isinstance(action, records.AbandonRound):
                     require(
                         action.round == current.number != 0, "the abandoned round is not current"
@@ -140,7 +159,8 @@ class Chain:
         elif effects.certified_model is not None:
             reason = ""
         else:
-            require_equal(len(header.seed_proof), 0, "the size of header.seed_proof")
+            if self.state.version == 1:
+                require_equal(len(header.seed_proof), 0, "the size of header.seed_proof")
             return []
         assert manifest is not None
         included = [] if reason else list_included(manifest.updates, manifest.exclusions)
@@ -192,10 +212,10 @@ class Chain:
 
     def _open_round(self, header: Header, model: ModelHashes) -> None:
         old, previous = self.state.round, self.governor
-        alpha = build_message("seed", self.network_id, old.seed)
-        vrf_key = previous.roster[header.proposer].vrf_key
-        seed = hash_bytes(vrf.verify_proof(vrf_key, alpha, header.seed_proof))
+        seed = self._verify_seed_proof(header) if self.state.version == 1 else self.state.next_seed
         self.governor = previous.build_successor()
+        version = self.governor.activate_upgrade(previous.roster) or self.state.version
+        self.state = replace(self.state, version=version, next_seed=ZERO, next_seed_priority=0)
         parameters = self.governor.config.parameters
         period = parameters.round_period_ms
         anchor = old.deadline_ms

@@ -121,7 +121,7 @@ def has_extension(value: object) -> bool:
     return bool(_build_extension(value)) or any(has_extension(member) for member in members)
 
 
-def _build_extension(value: object) -> dict[int, object]:
+def _build_extension(value: Any) -> dict[int, object]:
     return {
         key: _build_item(getattr(value, field.name), field.type)
         for key, field in _list_extension_fields(value.__class__).items()

@@ -5,7 +5,7 @@ from dataclasses import replace
 
 from fedledger_audit import records
 from fedledger_audit.codec import DEPOT_COUNT
-from fedledger_audit.errors import require, require_equal
+from fedledger_audit.errors import VerificationError, require, require_equal
 from fedledger_audit.merkle import hash_value
 from fedledger_audit.records import (
     ZERO,
@@ -28,6 +28,7 @@ from fedledger_audit.validation import (
     check_roster,
     check_unit,
 )
+from fedledger_audit.versions import upgrade_config
 
 MAX_MESSAGE_SIZE = 1_047_552
 MAX_UNITS_PER_PROPOSAL = 5000
@@ -52,13 +53,16 @@ class Governor:
         self.sequence = governance.sequence
         self.depot_sequences = list(governance.depot_sequences)
         self.delegates = {delegate.key: delegate for delegate in governance.delegates}
+        self.upgrade = governance.upgrade
         self.pending_model: records.ModelHashes | None = None
         self.replaced_depots: set[int] = set()
         self.endpoint_changes: Counter[int] = Counter()
 
     def build_governance(self) -> Governance:
         sequences, delegates = tuple(self.depot_sequences), tuple(self.delegates.values())
-        return Governance(self.sequence, sequences, delegates, hash_value(self.next_config))
+        return Governance(
+            self.sequence, sequences, delegates, hash_value(self.next_config), self.upgrade
+        )
 
     def build_successor(self) -> "Governor":
         """Returns the governor of the next round, in which the changes are in force."""
@@ -73,6 +77,21 @@ class Governor:
         governance = replace(self.build_governance(), delegates=delegates)
         units = UnitRegistry(active, revoked)
         return Governor(self.next_config, tuple(self.next_roster), units, governance)
+
+    def activate_upgrade(self, previous_roster: list[records.Depot]) -> int | None:
+        """Returns the version that takes effect with the round of this governor, if any."""
+        if self.upgrade is None:
+            return None
+        supporters, version = self.upgrade.supporters, self.upgrade.new_version
+        for index, depot in enumerate(self.roster):
+            if depot.validator_key != previous_roster[index].validator_key:
+                supporters &= ~(1 << index)
+        if supporters.bit_count() < QUORUM:
+            self.upgrade = replace(self.upgrade, supporters=supporters)
+            return None
+        self.config = self.next_config = upgrade_config(self.config)
+        self.upgrade = None
+        return version
 
     def authorize_proposal(
         self, signed: records.SignedProposal, network_id: bytes, round_number: int
@@ -90,6 +109,14 @@ class Governor:
                 keys, threshold = {key}, 1
                 last_sequence = self.delegates[key].sequence
                 self.delegates[key] = replace(self.delegates[key], sequence=proposal.sequence)
+            case records.SupportUpgrade(index):
+                check_range(index, 0, DEPOT_COUNT - 1, "depot_index")
+                if self.upgrade is None or self.upgrade.supporters >> index & 1:
+                    raise VerificationError(f"no upgrade awaits the support of depot {index}")
+                keys, threshold = {self.roster[index].validator_key}, 1
+                last_sequence = self.upgrade.sequence - 1
+                supporters = self.upgrade.supporters | 1 << index
+                self.upgrade = replace(self.upgrade, supporters=supporters)
             case _:
                 keys, threshold = {depot.operator_key for depot in self.roster}, QUORUM
                 last_sequence, self.sequence = self.sequence, proposal.sequence
@@ -109,9 +136,9 @@ class Governor:
         """Applies any action but Retention and AbandonRound, which belong to the chain."""
         match action:
             case records.EnrollUnits(units):
-                self._enroll_units(units)
+                self._enroll_units(units, state.version > 1)
             case records.RevokeUnits(keys):
-                self._revoke_units(keys)
+                self._revoke_units(keys, state.version > 1)
             case records.Parameters():
                 self.next_config = Config(action, self.next_config.schema)
                 check_config(self.next_config)
@@ -132,21 +159,32 @@ class Governor:
                 self._swap_unit(action, time_ms // DAY_MS)
             case records.SetEndpoints(index, endpoints):
                 self._set_endpoints(index, endpoints)
+            case records.Upgrade(version) if version == state.version and self.upgrade:
+                self.upgrade = None
+            case records.Upgrade(version):
+                require_equal(version, state.version + 1, "the version of the upgrade")
+                self.upgrade = records.PendingUpgrade(version, self.sequence, 0)
 
-    def _enroll_units(self, units: tuple[Unit, ...]) -> None:
+    def _enroll_units(self, units: tuple[Unit, ...], is_idempotent: bool = False) -> None:
         check_range(len(units), 1, MAX_UNITS_PER_PROPOSAL, "the number of enrolled units")
+        check_distinct([unit.key for unit in units], "the enrolled keys")
         for unit in units:
             check_unit(unit)
-            require(unit.key not in self.next_active, f"unit {unit.key.hex()} is already active")
+            require(
+                is_idempotent or unit.key not in self.next_active,
+                f"unit {unit.key.hex()} is already active",
+            )
             self.next_active[unit.key] = unit
             self.next_revoked.pop(unit.key, None)
         unit_count = len(self.next_active) + len(self.next_revoked)
         check_range(unit_count, 0, MAX_UNIT_COUNT, "the unit count")
 
-    def _revoke_units(self, keys: tuple[bytes, ...]) -> None:
+    def _revoke_units(self, keys: tuple[bytes, ...], is_idempotent: bool = False) -> None:
         check_range(len(keys), 1, MAX_UNITS_PER_PROPOSAL, "the number of revoked units")
         check_distinct(keys, "the revoked keys")
         for key in keys:
+            if is_idempotent and key in self.next_revoked:
+                continue
             require(key in self.next_active, f"unit {key.hex()} is not active")
             self.next_revoked[key] = self.next_active.pop(key)
 

@@ -11,6 +11,7 @@ from fedledger_audit.codec import (
     U32,
     U64,
     DepotSet,
+    Extension,
     Hash,
     Key,
     Kind,
@@ -199,6 +200,16 @@ class SetEndpoints:
     endpoints: Endpoints
 
 
+@dataclass(frozen=True)
+class Upgrade:
+    new_version: U64
+
+
+@dataclass(frozen=True)
+class SupportUpgrade:
+    depot_index: U8
+
+
 Action = Annotated[
     EnrollUnits
     | RevokeUnits
@@ -210,9 +221,17 @@ Action = Annotated[
     | SwapUnit
     | Retention
     | AbandonRound
-    | SetEndpoints,
+    | SetEndpoints
+    | Upgrade
+    | SupportUpgrade,
     Kind.UNION,
 ]
+
+
+@dataclass(frozen=True)
+class ConfigBase:
+    parameters: Parameters
+    schema: Hash
 
 
 @dataclass(frozen=True)
@@ -221,6 +240,7 @@ class Proposal:
     sequence: U64
     expiry_round: U64
     action: Action
+    base: Annotated[ConfigBase | None, Extension(1)] = None
 
 
 @dataclass(frozen=True)
@@ -246,11 +266,19 @@ class Delegate:
 
 
 @dataclass(frozen=True)
+class PendingUpgrade:
+    new_version: U64
+    sequence: U64
+    supporters: DepotSet
+
+
+@dataclass(frozen=True)
 class Governance:
     sequence: U64
     depot_sequences: Annotated[tuple[U64, ...], Length(DEPOT_COUNT)]
     delegates: tuple[Delegate, ...]
     next_config: Hash
+    upgrade: Annotated[PendingUpgrade | None, Extension(1)] = None
 
 
 @dataclass(frozen=True)
@@ -361,6 +389,8 @@ class State:
     retention: Retention
     blobs_retained_from: U64
     models_retained_from: U64
+    next_seed: Annotated[Hash, Extension(1)] = ZERO
+    next_seed_priority: Annotated[U8, Extension(2)] = 0
 
 
 @dataclass(frozen=True)

@@ -3,6 +3,7 @@
 All inputs are public, so the arithmetic need not run in constant time.
 """
 
+import functools
 import hashlib
 
 from fedledger_audit.errors import VerificationError, require, require_equal
@@ -24,7 +25,7 @@ def verify_proof(key: bytes, alpha: bytes, proof: bytes) -> bytes:
     """Returns the 64-byte output beta of a valid proof."""
     require_equal(len(proof), PROOF_SIZE, "the size of the VRF proof")
     key_point, gamma = _decode_point(key), _decode_point(proof[:32])
-    require(_multiply_point(key_point, COFACTOR)[0] != 0, "the VRF key has small order")
+    check_key_strength(key)
     challenge = int.from_bytes(proof[32:48], "little")
     response = int.from_bytes(proof[48:], "little")
     require(response < GROUP_ORDER, "the scalar of the VRF proof is not reduced")
@@ -37,6 +38,12 @@ def verify_proof(key: bytes, alpha: bytes, proof: bytes) -> bytes:
     digest = _hash_points(2, key_point, input_point, gamma, *commitments)
     require(digest[:16] == proof[32:48], "the VRF proof is invalid")
     return _hash_points(3, _multiply_point(gamma, COFACTOR))
+
+
+@functools.lru_cache(maxsize=1 << 18)
+def check_key_strength(key: bytes) -> None:
+    """Refuses a key that is not the canonical encoding of a point, or has small order."""
+    require(_multiply_point(_decode_point(key), COFACTOR)[0] != 0, f"{key.hex()} has small order")
 
 
 def _hash_points(separator: int, *points: Point) -> bytes:
@@ -90,7 +97,7 @@ def _decode_point(data: bytes) -> Point:
     parity, y = divmod(int.from_bytes(data, "little"), 1 << 255)
     x = _find_square_root((y * y - 1) * _invert_element(EDWARDS_D * y * y + 1), parity)
     if x is None or _encode_point((x, y, 1)) != data:
-        raise VerificationError(f"{data.hex()} in the VRF key or proof is not a curve point")
+        raise VerificationError(f"{data.hex()} is not a curve point")
     return x, y, 1
 
 

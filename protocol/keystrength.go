@@ -1,0 +1,63 @@
+package protocol
+
+import (
+	"cmp"
+
+	"github.com/oasisprotocol/curve25519-voi/curve"
+)
+
+// CheckStrength refuses a key for which nobody or anybody can sign: one that is not the canonical
+// encoding of a curve point, or whose point has small order.
+func (k PublicKey) CheckStrength() error {
+	encoded := curve.CompressedEdwardsY(k)
+	point, err := curve.NewEdwardsPoint().SetCompressedY(&encoded)
+	switch {
+	case err != nil || !encoded.IsCanonicalVartime():
+		return Errorf(CodeInvalidValue, "key %s is not an Ed25519 public key", k)
+	case point.IsSmallOrder():
+		return Errorf(CodeInvalidValue, "key %s has small order, so anyone can sign for it", k)
+	default:
+		return nil
+	}
+}
+
+// CheckKeyStrength checks the four keys of d.
+func (d *Depot) CheckKeyStrength() error {
+	return cmp.Or(d.OperatorKey.CheckStrength(), d.ValidatorKey.CheckStrength(), d.VRFKey.CheckStrength(), d.StoreKey.CheckStrength())
+}
+
+func checkUnitKeyStrength(units []Unit) error {
+	for _, unit := range units {
+		if err := unit.Key.CheckStrength(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CheckKeyStrength checks the keys to which a grants authority.
+func (a *Action) CheckKeyStrength() error {
+	switch {
+	case a.EnrollUnits != nil:
+		return checkUnitKeyStrength(a.EnrollUnits.Units)
+	case a.SwapUnit != nil:
+		return a.SwapUnit.NewKey.CheckStrength()
+	case a.ReplaceDepot != nil:
+		return a.ReplaceDepot.Depot.CheckKeyStrength()
+	case a.SetDelegate != nil && a.SetDelegate.SwapsPerDay > 0:
+		return a.SetDelegate.Key.CheckStrength()
+	default:
+		return nil
+	}
+}
+
+// CheckKeyStrength checks every key. Authors and signers of a genesis call it; readers do not,
+// because it decodes one curve point per unit.
+func (g *Genesis) CheckKeyStrength() error {
+	for depotIndex := range g.Depots {
+		if err := g.Depots[depotIndex].CheckKeyStrength(); err != nil {
+			return err
+		}
+	}
+	return checkUnitKeyStrength(g.Units)
+}

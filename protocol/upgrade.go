@@ -1,0 +1,29 @@
+package protocol
+
+// Upgrade asks for the next protocol version. The version in force cancels a pending upgrade.
+type Upgrade struct {
+	_       struct{} `cbor:",toarray"`
+	Version uint64   `json:"version"`
+}
+
+// SupportUpgrade records that a validator can run the version of the pending upgrade. That
+// validator alone signs it, with the sequence number of the Upgrade proposal.
+type SupportUpgrade struct {
+	_          struct{} `cbor:",toarray"`
+	DepotIndex uint8    `json:"depot_index"`
+}
+
+// PendingUpgrade is a committed Upgrade. It takes effect when a round opens and Quorum
+// validators of that round support it.
+type PendingUpgrade struct {
+	_       struct{} `cbor:",toarray"`
+	Version uint64   `json:"version"`
+	// Sequence is the sequence number of the Upgrade proposal.
+	Sequence   uint64   `json:"sequence"`
+	Supporters DepotSet `json:"supporters"`
+}
+
+// UpgradeConfig returns the configuration with which a version 1 network enters version 2.
+func UpgradeConfig(config Config) Config {
+	return config
+}

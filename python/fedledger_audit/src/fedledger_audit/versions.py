@@ -1,0 +1,67 @@
+"""The rules of protocol.md that a protocol version puts on proposals and configurations."""
+
+from dataclasses import fields, replace
+from typing import get_args
+
+from fedledger_audit import records
+from fedledger_audit.codec import has_extension
+from fedledger_audit.errors import require, require_equal
+from fedledger_audit.merkle import hash_value
+from fedledger_audit.records import Config, Parameters, Proposal, ReplaceModel
+from fedledger_audit.vrf import check_key_strength
+
+# The actions with the keys 1 to 13.
+VERSION_1_ACTIONS = get_args(get_args(records.Action)[0])[:13]
+
+
+def upgrade_config(config: Config) -> Config:
+    """Returns the configuration with which a version 1 network enters version 2."""
+    return config
+
+
+def check_version_rules(proposal: Proposal, version: int) -> None:
+    action = proposal.action
+    require(proposal.version <= version, "the proposal's version is not in force")
+    if proposal.version == 1:
+        is_version_1 = isinstance(action, VERSION_1_ACTIONS) and not has_extension(proposal)
+        require(is_version_1, "the proposal needs version 2")
+    if version > 1:
+        has_base = isinstance(action, Parameters | ReplaceModel)
+        require_equal(proposal.base is not None, has_base, "the presence of the proposal's base")
+        for key in _list_authorized_keys(action):
+            check_key_strength(key)
+
+
+def _list_authorized_keys(action: records.Action) -> list[bytes]:
+    match action:
+        case records.EnrollUnits(units):
+            return [unit.key for unit in units]
+        case records.SwapUnit(new_key=key):
+            return [key]
+        case records.ReplaceDepot(depot=depot):
+            return [depot.operator_key, depot.validator_key, depot.vrf_key, depot.store_key]
+        case records.SetDelegate(key, swaps_per_day) if swaps_per_day > 0:
+            return [key]
+    return []
+
+
+def merge_action(proposal: Proposal, current: Config) -> records.Action:
+    """Returns the action with the current value of each parameter that equals its base."""
+    action, base = proposal.action, proposal.base
+    if base is None:
+        return action
+    proposed = action.config.parameters if isinstance(action, ReplaceModel) else action
+    assert isinstance(proposed, Parameters)
+    kept = {}
+    for name in (field.name for field in fields(Parameters)):
+        is_list = isinstance(getattr(proposed, name), tuple)
+        if is_list and isinstance(action, ReplaceModel):
+            continue
+        if getattr(proposed, name) == getattr(base.parameters, name):
+            kept[name] = getattr(current.parameters, name)
+        elif is_list:
+            require_equal(base.schema, hash_value(current.schema), f"the base schema of {name}")
+    merged = replace(proposed, **kept)
+    if isinstance(action, ReplaceModel):
+        return replace(action, config=replace(action.config, parameters=merged))
+    return merged
