@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/ciderlane/fedledger/internal/chain"
 	"github.com/ciderlane/fedledger/internal/validator/engine"
+	"github.com/ciderlane/fedledger/internal/validator/votelog"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -91,29 +93,30 @@ func (v *Validator) applyInput(queued input) {
 }
 
 func (v *Validator) persistWrites(ready *engine.Ready) error {
-	if ready.SigningRecord != nil {
-		if err := writeSigningRecord(v.config.FS, v.config.Directory, v.config.Key.GetPublicKey(), *ready.SigningRecord); err != nil {
-			return err
-		}
+	if !ready.HasLedgerWrites() && ready.SigningRecord == nil {
+		return nil
 	}
+	defer prometheus.NewTimer(v.metrics.writeDuration).ObserveDuration()
+	if err := v.writeLedger(ready); err != nil || ready.SigningRecord == nil {
+		return err
+	}
+	return v.votes.AppendChange(&votelog.Content{SigningRecord: *ready.SigningRecord, Records: ready.Records})
+}
+
+func (v *Validator) writeLedger(ready *engine.Ready) error {
 	if !ready.HasLedgerWrites() {
 		return nil
 	}
-	startTime := time.Now()
 	batch := v.db.NewBatch()
 	for _, commit := range ready.Commits {
 		batch.AppendBlock(commit.Result, commit.Certificate)
-	}
-	for _, record := range ready.Records {
-		batch.AppendRecord(ready.RecordHeight, record)
 	}
 	for _, signed := range ready.Checkpoints {
 		batch.PutCheckpoint(signed)
 	}
 	if err := batch.Commit(); err != nil {
-		return fmt.Errorf("write ledger at height %d: %w", ready.RecordHeight, err)
+		return fmt.Errorf("write ledger at height %d: %w", v.db.GetSize(), err)
 	}
-	v.metrics.writeDuration.Observe(time.Since(startTime).Seconds())
 	return nil
 }
 

@@ -6,30 +6,16 @@ import (
 	"os"
 
 	"github.com/ciderlane/fedledger/internal/validator/engine"
+	"github.com/ciderlane/fedledger/internal/validator/votelog"
 	"github.com/ciderlane/fedledger/internal/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// recordVersion is the format version of the signing record.
-const recordVersion = 1
-
-// The signing record is inside the ledger directory, which holds the votes that it
-// vouches for, so deleting that directory deletes both.
+// Names in the data directory.
 const (
-	ledgerDirectoryName   = "ledger"
-	signingRecordFileName = "signing-record"
+	ledgerDirectoryName = "ledger"
+	voteLogFileName     = "votes"
 )
-
-type signingRecordFile struct {
-	_       struct{} `cbor:",toarray"`
-	Version uint64
-	Key     protocol.PublicKey
-	Record  engine.SigningRecord
-}
-
-func getSigningRecordPath(fs vfs.FS, directory string) string {
-	return fs.PathJoin(directory, ledgerDirectoryName, signingRecordFileName)
-}
 
 // Initialize records in the data directory that key has never signed. Call it only when
 // the key is generated: a validator that starts without the record treats its disk as
@@ -42,49 +28,36 @@ func Initialize(fs vfs.FS, directory string, key protocol.PublicKey) error {
 // height, that the data directory lacks. The validator then counts as Byzantine at those
 // heights. docs/consensus.md describes when operators need this.
 func OverrideSigningRecord(fs vfs.FS, directory string, key protocol.PublicKey, height uint64) error {
-	if err := vfs.MakeDirectory(fs, fs.PathJoin(directory, ledgerDirectoryName)); err != nil {
+	if err := vfs.MakeDirectory(fs, directory); err != nil {
 		return fmt.Errorf("create data directory %s: %w", directory, err)
 	}
-	return writeSigningRecord(fs, directory, key, engine.SigningRecord{IsComplete: true, IncompleteThrough: height})
+	if err := deleteFile(fs, getLegacyRecordPath(fs, directory)); err != nil {
+		return err
+	}
+	content := votelog.Content{SigningRecord: engine.SigningRecord{IsComplete: true, IncompleteThrough: height}}
+	return votelog.Create(fs, fs.PathJoin(directory, voteLogFileName), key, content)
 }
 
 // DeleteSigningRecord marks a data directory as old. Call it after restoring a backup.
 func DeleteSigningRecord(fs vfs.FS, directory string) error {
-	path := getSigningRecordPath(fs, directory)
+	return errors.Join(deleteFile(fs, getLegacyRecordPath(fs, directory)), deleteFile(fs, fs.PathJoin(directory, voteLogFileName)))
+}
+
+// deleteFile durably deletes the file at path, if there is one.
+func deleteFile(fs vfs.FS, path string) error {
 	if err := fs.Remove(path); errors.Is(err, os.ErrNotExist) {
 		return nil
 	} else if err != nil {
-		return fmt.Errorf("delete signing record: %w", err)
+		return err
 	}
 	return vfs.SyncDirectory(fs, fs.PathDir(path))
 }
 
-func writeSigningRecord(fs vfs.FS, directory string, key protocol.PublicKey, record engine.SigningRecord) error {
-	data := protocol.Encode(&signingRecordFile{Version: recordVersion, Key: key, Record: record})
-	if err := vfs.WriteFileAtomic(fs, getSigningRecordPath(fs, directory), data); err != nil {
-		return fmt.Errorf("write signing record: %w", err)
+// openVoteLog requires the open database.
+func (v *Validator) openVoteLog() (err error) {
+	config := &v.config
+	if v.votes, err = votelog.Open(config.FS, config.FS.PathJoin(config.Directory, voteLogFileName), config.Key.GetPublicKey(), config.Logger); err != nil {
+		return err
 	}
-	return nil
-}
-
-// readSigningRecord returns the zero record if there is none for key.
-func readSigningRecord(fs vfs.FS, directory string, key protocol.PublicKey) (engine.SigningRecord, error) {
-	path := getSigningRecordPath(fs, directory)
-	data, err := vfs.ReadFile(fs, path)
-	if errors.Is(err, os.ErrNotExist) {
-		return engine.SigningRecord{}, nil
-	} else if err != nil {
-		return engine.SigningRecord{}, fmt.Errorf("read signing record: %w", err)
-	}
-	file, err := protocol.Decode[signingRecordFile](data)
-	if err == nil {
-		err = protocol.CheckVersion("signing record", file.Version, recordVersion)
-	}
-	if err != nil {
-		return engine.SigningRecord{}, fmt.Errorf("read %s (without this file, the validator recovers as from a lost disk): %w", path, err)
-	}
-	if file.Key != key {
-		return engine.SigningRecord{}, nil
-	}
-	return file.Record, nil
+	return v.migrateVotes()
 }

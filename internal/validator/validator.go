@@ -30,6 +30,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/ledgerdb"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/internal/validator/engine"
+	"github.com/ciderlane/fedledger/internal/validator/votelog"
 	"github.com/ciderlane/fedledger/internal/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -81,6 +82,7 @@ type Validator struct {
 	startTime time.Time
 	lock      io.Closer
 	db        *ledgerdb.DB
+	votes     *votelog.Log
 	engine    *engine.Engine
 	verifier  *entryVerifier
 	metrics   *metrics
@@ -125,9 +127,10 @@ func (v *Validator) openEngine() (err error) {
 	engineConfig := engine.Config{
 		Key: config.Key, Scheme: consensus.Ed25519{}, Storage: v.db, VerifyEntry: v.verifier.verifyEntry, BootstrapPeers: config.BootstrapPeers,
 	}
-	if engineConfig.SigningRecord, err = readSigningRecord(config.FS, config.Directory, config.Key.GetPublicKey()); err != nil {
+	if err := v.openVoteLog(); err != nil {
 		return err
 	}
+	engineConfig.SigningRecord, engineConfig.Records = v.votes.GetContent().SigningRecord, v.votes.GetContent().Records
 	_, _ = rand.Read(engineConfig.Nonce[:]) // crypto/rand.Read never returns an error.
 	if v.engine, err = engine.New(engineConfig, v.readClocks()); err != nil {
 		return fmt.Errorf("data directory %s: %w", config.Directory, err)
@@ -138,6 +141,9 @@ func (v *Validator) openEngine() (err error) {
 func (v *Validator) closeStorage() (err error) {
 	if v.db != nil {
 		err = v.db.Close()
+	}
+	if v.votes != nil {
+		err = errors.Join(err, v.votes.Close())
 	}
 	if v.lock != nil {
 		err = errors.Join(err, v.lock.Close())

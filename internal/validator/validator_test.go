@@ -185,26 +185,6 @@ func TestBadRequestsAreRefused(t *testing.T) {
 	}
 }
 
-func TestSigningRecordFile(t *testing.T) {
-	t.Parallel()
-	fs, key := vfs.NewCrashableMem(), protocol.PublicKey{1}
-	requireRecord := func(key protocol.PublicKey, expected engine.SigningRecord) {
-		t.Helper()
-		if actual, err := readSigningRecord(vfs.Crash(fs), "/data", key); err != nil || actual != expected {
-			t.Fatalf("record is %+v with error %v, expected %+v", actual, err, expected)
-		}
-	}
-	testutil.RequireNoError(t, DeleteSigningRecord(fs, "/data"))
-	testutil.RequireNoError(t, Initialize(fs, "/data", key))
-	requireRecord(key, engine.SigningRecord{IsComplete: true})
-	requireRecord(protocol.PublicKey{2}, engine.SigningRecord{})
-	testutil.RequireNoError(t, DeleteSigningRecord(fs, "/data"))
-	requireRecord(key, engine.SigningRecord{})
-	testutil.RequireNoError(t, vfs.WriteFileAtomic(fs, getSigningRecordPath(fs, "/data"), protocol.Encode(&signingRecordFile{Version: 2, Key: key})))
-	_, err := readSigningRecord(fs, "/data", key)
-	testchain.RequireCode(t, err, protocol.CodeUnsupportedVersion)
-}
-
 func FuzzReadEntryBatch(f *testing.F) {
 	ledger := testchain.NewLedger(testchain.NewFixture(testchain.Options{}))
 	ledger.AppendNext()

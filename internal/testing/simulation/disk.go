@@ -7,6 +7,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/chain"
 	"github.com/ciderlane/fedledger/internal/checkpoint"
 	"github.com/ciderlane/fedledger/internal/validator/engine"
+	"github.com/ciderlane/fedledger/internal/validator/votelog"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -44,7 +45,7 @@ func (d *disk) getHeight() uint64 { return uint64(len(d.commits) - 1) }
 
 func (d *disk) appendCommit(commit engine.Commit) {
 	snapshot := commit.Result.Snapshot
-	d.commits, d.records = append(d.commits, commit), nil
+	d.commits = append(d.commits, commit)
 	d.Append(snapshot.BlockHash)
 	if snapshot.Validators.Epoch == uint64(len(d.history)) {
 		d.history = append(d.history, snapshot.Validators)
@@ -55,7 +56,6 @@ func (d *disk) writeLedger(ready *engine.Ready) {
 	for _, commit := range ready.Commits {
 		d.appendCommit(commit)
 	}
-	d.records = append(d.records, ready.Records...)
 	for _, signed := range ready.Checkpoints {
 		size := signed.Checkpoint.Size
 		if d.latest == nil || size > d.latest.Checkpoint.Size {
@@ -67,6 +67,12 @@ func (d *disk) writeLedger(ready *engine.Ready) {
 	}
 }
 
+func (d *disk) writeVotes(ready *engine.Ready) {
+	content := votelog.Content{SigningRecord: d.signingRecord, Records: d.records}
+	content.ApplyChange(&votelog.Content{SigningRecord: *ready.SigningRecord, Records: ready.Records})
+	d.signingRecord, d.records = content.SigningRecord, content.Records
+}
+
 func (d *disk) LoadChain() (*chain.Chain, error) {
 	loaded, _ := chain.New(d.network)
 	for _, commit := range d.commits[1:] {
@@ -74,8 +80,6 @@ func (d *disk) LoadChain() (*chain.Chain, error) {
 	}
 	return loaded, nil
 }
-
-func (d *disk) ListRecords() ([][]byte, error) { return d.records, nil }
 
 func (d *disk) GetEncodedBlock(height uint64) ([]byte, error) {
 	if height > d.getHeight() {

@@ -52,7 +52,7 @@ func (n *node) startProcess() {
 	}
 	config := engine.Config{
 		Key: n.key, Scheme: hashScheme{}, Storage: n.disk, VerifyEntry: verifyEntry,
-		SigningRecord: n.disk.signingRecord, BootstrapPeers: n.bootstrapPeers,
+		SigningRecord: n.disk.signingRecord, Records: n.disk.records, BootstrapPeers: n.bootstrapPeers,
 	}
 	binary.BigEndian.PutUint64(config.Nonce[:], n.world.random.Uint64())
 	started, err := engine.New(config, n.readClocks())
@@ -123,16 +123,14 @@ func (n *node) runStep() {
 	})
 }
 
-func (n *node) persistWrites(ready *engine.Ready, isSigningRecordSynced, isLedgerSynced bool) {
-	if ready.SigningRecord != nil {
-		if !isSigningRecordSynced {
-			return // The daemon writes the ledger afterwards.
-		}
-		n.disk.signingRecord = *ready.SigningRecord
+func (n *node) persistWrites(ready *engine.Ready, isLedgerSynced, isVoteLogSynced bool) {
+	if !isLedgerSynced {
+		return // The daemon writes the vote log afterwards.
 	}
-	if isLedgerSynced {
-		n.disk.writeLedger(ready)
-		n.world.checker.checkWrites(n, ready)
+	n.disk.writeLedger(ready)
+	n.world.checker.checkWrites(n, ready)
+	if isVoteLogSynced && ready.SigningRecord != nil {
+		n.disk.writeVotes(ready)
 	}
 }
 

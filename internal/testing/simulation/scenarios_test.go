@@ -196,7 +196,7 @@ func TestWipedValidatorThatWasAheadDoesNotVoteAgain(t *testing.T) {
 		w.submitToAllNodes()
 		w.runUntil("one node commits", viewTimeout, func() bool { return ahead.disk.getHeight() > height })
 		w.submitToAllNodes()
-		w.runUntil("that node proposes", viewTimeout, func() bool { return len(ahead.disk.records) > 0 })
+		w.runUntil("that node proposes", viewTimeout, func() bool { return ahead.disk.signingRecord.AbstainThrough > height && len(ahead.disk.records) > 0 })
 		wipeNodes(ahead)
 		w.runUntil("that node abstains", viewTimeout, func() bool { return ahead.engine.GetStatus().Mode == engine.ModeAbstaining })
 		// With a pending entry, it would propose another block as soon as it may.

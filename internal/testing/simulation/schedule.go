@@ -132,7 +132,7 @@ func (w *world) assignRole(n *node, duration time.Duration) {
 		w.scheduleEvent(faultTime, func() {
 			n.crashProcess()
 			if n.disk = backup; n.role == roleWiped {
-				n.disk.signingRecord = engine.SigningRecord{}
+				n.disk.signingRecord, n.disk.records = engine.SigningRecord{}, nil
 			}
 			n.startProcess()
 		})

@@ -56,16 +56,17 @@ func (e *Engine) isCheckpointNeeded(size uint64) bool {
 
 // signCheckpoint returns the checkpoint of a durable size, with this validator's
 // signature if its key belongs to the set that committed the last block.
-func (e *Engine) signCheckpoint(size uint64) *protocol.SignedCheckpoint {
+func (e *Engine) signCheckpoint(size uint64) (*protocol.SignedCheckpoint, error) {
 	root, err := checkpoint.ComputeRoot(size, e.config.Storage)
-	signed := &protocol.SignedCheckpoint{Checkpoint: protocol.Checkpoint{Size: size, Root: root}}
 	if err != nil {
-		e.recordFailure(fmt.Errorf("compute root of size %d: %w", size, err))
-	} else if depotIndex, isSigner := e.getCheckpointSigners(size).FindDepot(e.config.Key.GetPublicKey()); isSigner {
+		return nil, fmt.Errorf("compute root of size %d: %w", size, err)
+	}
+	signed := &protocol.SignedCheckpoint{Checkpoint: protocol.Checkpoint{Size: size, Root: root}}
+	if depotIndex, isSigner := e.getCheckpointSigners(size).FindDepot(e.config.Key.GetPublicKey()); isSigner {
 		signature := e.config.Scheme.Sign(e.config.Key, signed.Checkpoint.BuildMessage(e.snapshot.NetworkID))
 		signed.Signatures = signed.Signatures.Add(depotIndex, signature)
 	}
-	return signed
+	return signed, nil
 }
 
 // signCheckpoints broadcasts signatures for the last blocks that became durable.
@@ -76,7 +77,11 @@ func (e *Engine) signCheckpoints() {
 	}
 	firstSize := max(state.signedSize, max(durableSize, maxFutureCheckpoints)-maxFutureCheckpoints) + 1
 	for size := firstSize; size <= durableSize; size++ {
-		signed := e.signCheckpoint(size)
+		signed, err := e.signCheckpoint(size)
+		if err != nil {
+			e.recordFailure(err)
+			return
+		}
 		if state.partial[size] == nil {
 			state.partial[size] = signed
 		}
@@ -106,7 +111,11 @@ func (e *Engine) receiveCheckpoint(source *peer, received *protocol.SignedCheckp
 		return
 	}
 	if state.partial[size] == nil {
-		state.partial[size] = e.signCheckpoint(size)
+		signed, err := e.signCheckpoint(size)
+		if err != nil {
+			return
+		}
+		state.partial[size] = signed
 	}
 	merged := *state.partial[size]
 	keys, message := e.getCheckpointSigners(size), merged.Checkpoint.BuildMessage(e.snapshot.NetworkID)
@@ -142,9 +151,9 @@ func (e *Engine) answerCheckpointRequest(source *peer, size uint64) {
 	if size == e.checkpoints.getLatestSize() {
 		signed = e.checkpoints.latest
 	} else if signed == nil {
-		signed = e.signCheckpoint(size)
+		signed, _ = e.signCheckpoint(size) // The peer asks the other validators too.
 	}
-	if signed.Signatures.Signers != 0 {
+	if signed != nil && signed.Signatures.Signers != 0 {
 		e.sendMessage(source.Key, &Message{Checkpoint: signed})
 	}
 }

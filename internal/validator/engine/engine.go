@@ -29,6 +29,8 @@ type Config struct {
 	VerifyEntry chain.EntryVerifier
 	// SigningRecord is the stored record of Key, or the zero value if there is none.
 	SigningRecord SigningRecord
+	// Records holds the consensus records that are stored with SigningRecord, in write order.
+	Records [][]byte
 	// Nonce must differ from that of every earlier start.
 	Nonce Nonce
 	// BootstrapPeers are sources of blocks in addition to the roster, until the validator
@@ -82,37 +84,19 @@ func New(config Config, now consensus.Instant) (*Engine, error) {
 		now:           now,
 		durableHeight: snapshot.Header.Height,
 		pool:          newPool(),
-		restart:       restartState{record: config.SigningRecord, startHeight: snapshot.Header.Height},
+		restart:       restartState{record: config.SigningRecord},
 		checkpoints:   newCheckpointState(config.Storage.GetCheckpoint(), snapshot.Header.Height),
 	}
 	lastBlock, err := e.readBlock(e.durableHeight)
 	if err != nil {
 		return nil, err
 	}
-	e.startHeight(&lastBlock.Certificate)
-	if err := e.restoreRecords(); err != nil {
-		return nil, fmt.Errorf("restore consensus records: %w", err)
+	if err := e.decodeStoredRecords(); err != nil {
+		return nil, fmt.Errorf("decode consensus records: %w", err)
 	}
-	e.restart.startInstance = e.instance
+	e.startHeight(&lastBlock.Certificate)
 	e.refreshPeers()
 	return e, e.err
-}
-
-func (e *Engine) restoreRecords() error {
-	records, err := e.config.Storage.ListRecords()
-	if err != nil {
-		return err
-	}
-	for _, data := range records {
-		record, err := protocol.Decode[consensus.Message](data)
-		if err != nil {
-			return err
-		}
-		if err := e.instance.Restore(record); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 func (e *Engine) readBlock(height uint64) (*protocol.CommittedBlock, error) {
@@ -186,6 +170,7 @@ func (e *Engine) Step(now consensus.Instant) (*Ready, error) {
 	e.requestBlocks()
 	e.requestCheckpoints()
 	e.queueCheckpointWrite()
+	e.queueRecordWrite()
 	if len(e.ready.Commits) > 0 {
 		// The next Step signs the checkpoints of the blocks that this one makes durable.
 		e.ready.Wakeup = now.Monotonic
@@ -194,7 +179,6 @@ func (e *Engine) Step(now consensus.Instant) (*Ready, error) {
 		return nil, e.err
 	}
 	ready := e.ready
-	ready.RecordHeight = e.getHeight() + 1
 	e.ready, e.durableHeight = Ready{}, e.getHeight()
 	return &ready, nil
 }
@@ -225,6 +209,7 @@ func (e *Engine) collectOutput() {
 	output := e.instance.TakeOutput()
 	for _, record := range output.Records {
 		e.ready.Records = append(e.ready.Records, protocol.Encode(record))
+		e.restart.hasUnwrittenVote = e.restart.hasUnwrittenVote || record.GetSignedVote() != nil
 	}
 	for _, send := range output.Sends {
 		recipients := make([]protocol.PublicKey, 0, send.To.Len())
@@ -242,8 +227,8 @@ func (e *Engine) commitBlock(result *chain.Result, certificate *protocol.VoteCer
 	e.advanceRecovery()
 	e.chain.Commit(result)
 	e.ready.Commits = append(e.ready.Commits, Commit{Result: result, Certificate: certificate})
-	e.ready.Records = nil // The block replaces the records of its height.
 	e.startHeight(certificate)
+	e.discardRecords(result)
 	e.pool.removeEntries(func(entry *protocol.Entry) bool { return e.chain.CheckEntry(entry, e.getNextBlockTime()) != nil })
 	for _, source := range e.peers.list {
 		for _, message := range source.takeFutureMessages(e.getHeight() + 1) {
@@ -268,6 +253,7 @@ func (e *Engine) startHeight(lastCommit *protocol.VoteCertificate) {
 		RetryInterval: e.getRetryInterval(),
 		MaxClockSkew:  parameters.MaxClockSkew,
 	})
+	e.restoreRecords()
 }
 
 // GetSnapshot returns the state after the last committed block.

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -105,12 +104,9 @@ func (e *Engine) refreshPeers() {
 	}
 	candidates = appendRoster(candidates, e.snapshot.Roster)
 	for _, height := range retiredHeights {
-		roster, err := e.readRoster(height)
-		if err != nil {
-			e.recordFailure(fmt.Errorf("read roster of height %d: %w", height, err))
-			return
+		if roster, err := e.readRoster(height); err == nil {
+			candidates = appendRoster(candidates, roster)
 		}
-		candidates = appendRoster(candidates, roster)
 	}
 	previous := table.byKey
 	table.rosterHash, table.retiredHeights, table.hasBootstrapPeers = e.snapshot.State.Roster, retiredHeights, hasBootstrapPeers

@@ -9,13 +9,12 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// Storage reads what the writes of earlier Ready values have made durable.
+// Storage reads what the writes of earlier Ready values have made durable. Old blocks may be
+// absent or damaged, so a failed read on behalf of a peer only leaves that peer without an answer.
 type Storage interface {
 	checkpoint.HashReader
 	// LoadChain returns the chain after the last block.
 	LoadChain() (*chain.Chain, error)
-	// ListRecords returns the consensus records above the last block, in write order.
-	ListRecords() ([][]byte, error)
 	// GetEncodedBlock returns the encoded protocol.CommittedBlock of height.
 	GetEncodedBlock(height uint64) ([]byte, error)
 	GetObject(hash protocol.Hash) ([]byte, error)
@@ -42,18 +41,18 @@ type Send struct {
 	Message *Message
 }
 
-// Ready holds the effects of one Step. The caller must make Commits, Records,
-// Checkpoints and SigningRecord durable before it transmits Sends, publishes a commit or
-// calls the engine again. If a write fails, it must discard the engine.
+// Ready holds the effects of one Step. The caller must make its writes durable before it
+// transmits Sends, publishes a commit or calls the engine again. If a write fails, it must
+// discard the engine.
 type Ready struct {
-	// Commits, Records and Checkpoints are one atomic write.
-	Commits []Commit
-	// Records belong to RecordHeight, and are deleted with the commit of that height.
-	Records      [][]byte
-	RecordHeight uint64
-	Checkpoints  []*protocol.SignedCheckpoint
-	// SigningRecord replaces the stored one unless it is nil.
+	// Commits and Checkpoints are one atomic write to Storage.
+	Commits     []Commit
+	Checkpoints []*protocol.SignedCheckpoint
+	// SigningRecord, unless nil, and Records are a second atomic write. It comes after the first,
+	// or a power loss could leave a quorum abstaining at a height that none of them has stored.
+	// Records follow the stored ones, or replace them if AbstainThrough changes.
 	SigningRecord *SigningRecord
+	Records       [][]byte
 
 	Sends []Send
 	// Peers replaces the list of peers unless it is nil.
@@ -63,8 +62,8 @@ type Ready struct {
 	Wakeup time.Duration
 }
 
-// HasLedgerWrites reports whether Commits, Records or Checkpoints is not empty.
-func (r *Ready) HasLedgerWrites() bool { return len(r.Commits)+len(r.Records)+len(r.Checkpoints) > 0 }
+// HasLedgerWrites reports whether Commits or Checkpoints is not empty.
+func (r *Ready) HasLedgerWrites() bool { return len(r.Commits)+len(r.Checkpoints) > 0 }
 
 // Mode tells whether a validator votes, or why it does not.
 type Mode string
@@ -75,7 +74,8 @@ const (
 	ModeStarting Mode = "starting"
 	// ModeRecovering has an old or empty disk, and waits for five peers with intact records.
 	ModeRecovering Mode = "recovering"
-	// ModeAbstaining passes the heights at which it may have voted before it lost its disk.
+	// ModeAbstaining passes the heights at which it may have voted before it lost its disk
+	// or its ledger.
 	ModeAbstaining Mode = "abstaining"
 	// ModeObserving has a key that is retired or not yet in the validator set.
 	ModeObserving Mode = "observing"

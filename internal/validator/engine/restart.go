@@ -7,24 +7,13 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// SigningRecord tells whether the stored consensus records account for everything that
-// a key has signed. The zero value describes a lost disk.
-type SigningRecord struct {
-	_ struct{} `cbor:",toarray"`
-	// IsComplete is true if the records hold every vote above IncompleteThrough.
-	IsComplete        bool
-	IncompleteThrough uint64
-	// AbstainThrough is the last height at which the key must not vote.
-	AbstainThrough uint64
-}
-
 type restartState struct {
 	record SigningRecord
-	// startHeight is the height of the disk at the start, and startInstance holds the
-	// votes that the disk had for the height after it. Both are unused once isFinished.
-	startHeight   uint64
-	startInstance *consensus.Instance
-	isFinished    bool
+	// storedRecords holds the decoded Config.Records.
+	storedRecords []*consensus.Message
+	// hasUnwrittenVote is true if Ready.Records holds a proposal or a vote.
+	hasUnwrittenVote bool
+	isFinished       bool
 }
 
 func (e *Engine) getMode() Mode {
@@ -58,11 +47,10 @@ func (e *Engine) sendRestartRequests() {
 }
 
 func (e *Engine) answerRestartRequest(source *peer, nonce Nonce) {
-	record := &e.restart.record
 	response := &RestartResponse{
 		Nonce:           nonce,
 		Commit:          e.lastCommit,
-		HasIntactRecord: record.IsComplete && e.getHeight() >= record.AbstainThrough,
+		HasIntactRecord: e.hasIntactRecord(),
 		Votes:           slices.Clone(source.votes),
 	}
 	if depotIndex, isMember := e.snapshot.Validators.Keys.FindDepot(source.Key); isMember {
@@ -84,18 +72,18 @@ func (e *Engine) receiveRestartResponse(source *peer, response *RestartResponse)
 	}
 	if e.restart.record.IsComplete && slices.ContainsFunc(votes, e.isUnrecordedVote) {
 		e.restart.isFinished = false
-		e.storeSigningRecord(SigningRecord{})
+		e.storeSigningRecord(SigningRecord{AbstainThrough: e.restart.record.AbstainThrough})
 	}
 }
 
 // isUnrecordedVote reports whether signed proves that the disk is old. After voting has
 // begun, a late response proves that only for heights that are not committed.
 func (e *Engine) isUnrecordedVote(signed consensus.SignedVote) bool {
-	height, instance := e.restart.startHeight, e.restart.startInstance
+	coveredHeight := max(e.config.SigningRecord.AbstainThrough, e.restart.record.IncompleteThrough)
 	if e.restart.isFinished {
-		height, instance = e.getHeight(), e.instance
+		coveredHeight = max(coveredHeight, e.getHeight())
 	}
-	return signed.Vote.Height > max(height, e.restart.record.IncompleteThrough) && !instance.HasSigned(&signed.Vote) &&
+	return signed.Vote.Height > coveredHeight && !e.isStoredVote(&signed.Vote) && !e.instance.HasSigned(&signed.Vote) &&
 		e.verifier.IsVoteValid(e.config.Key.GetPublicKey(), &signed)
 }
 
@@ -139,8 +127,4 @@ func (e *Engine) advanceRecovery() {
 	if _, intactCount := e.countResponses(parentHeight - 1); intactCount >= protocol.Quorum {
 		e.storeSigningRecord(SigningRecord{IsComplete: true, IncompleteThrough: parentHeight + 1, AbstainThrough: parentHeight + 1})
 	}
-}
-
-func (e *Engine) storeSigningRecord(record SigningRecord) {
-	e.restart.record, e.ready.SigningRecord = record, &record
 }

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"fmt"
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/chain"
@@ -92,12 +91,13 @@ func (e *Engine) serveBlocks() {
 		for size := 0; height <= e.durableHeight && size < syncBatchSize && len(blocks) < maxSyncBlockCount; height++ {
 			data, err := e.config.Storage.GetEncodedBlock(height)
 			if err != nil {
-				e.recordFailure(fmt.Errorf("read block %d: %w", height, err))
-				return
+				break
 			}
 			blocks, size = append(blocks, data), size+len(data)
 			source.servedSize += max(len(data), minSyncBlockCost)
 		}
-		e.sendMessage(source.Key, &Message{Blocks: blocks})
+		if len(blocks) > 0 {
+			e.sendMessage(source.Key, &Message{Blocks: blocks})
+		}
 	}
 }
