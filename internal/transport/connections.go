@@ -185,7 +185,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	connection := &serverConnection{Conn: accepted, table: l.table}
-	if victim := l.table.add(connection); victim != nil {
+	if victim := processBudget.admitConnection(connection); victim != nil {
 		_ = victim.Close() // Its handler reports the failure of its next read or write.
 	}
 	return connection, nil

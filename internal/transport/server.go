@@ -12,8 +12,6 @@ import (
 	"runtime/debug"
 	"sync"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/ciderlane/fedledger/internal/httpapi"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -34,7 +32,8 @@ type ServerOptions struct {
 	// OnForeignClient is called for each handshake or request that is not from a peer. It
 	// may be nil.
 	OnForeignClient func()
-	// MaxConnections limits the open connections. Zero selects the default.
+	// MaxConnections limits the open connections. Zero selects the default. All servers of a
+	// process together also stay within a share of its descriptor limit.
 	MaxConnections int
 	// Logger receives internal errors, and failed handshakes at debug level. It may be nil.
 	Logger *slog.Logger
@@ -95,7 +94,13 @@ func (s Stack) Serve(ctx context.Context, listener net.Listener, options ServerO
 	if s.WrapHandler != nil {
 		options.Handler = s.WrapHandler(options.Handler)
 	}
-	wrappedListener, err := wrapListener(listener, &options)
+	connectionLimit, err := readConnectionLimit()
+	if err != nil {
+		return err
+	}
+	table := newConnectionTable(min(cmp.Or(options.MaxConnections, defaultMaxConnections), connectionLimit))
+	defer processBudget.addTable(table, connectionLimit)()
+	wrappedListener, err := wrapListener(&limitedListener{Listener: listener, table: table}, &options)
 	if err != nil {
 		return err
 	}
@@ -124,12 +129,6 @@ func (s Stack) Serve(ctx context.Context, listener net.Listener, options ServerO
 }
 
 func wrapListener(listener net.Listener, options *ServerOptions) (net.Listener, error) {
-	var descriptorLimit unix.Rlimit
-	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &descriptorLimit); err != nil {
-		return nil, fmt.Errorf("read the file descriptor limit: %w", err)
-	}
-	maxConnections := min(uint64(cmp.Or(options.MaxConnections, defaultMaxConnections)), descriptorLimit.Cur/4*3)
-	listener = &limitedListener{Listener: listener, table: newConnectionTable(int(maxConnections))}
 	if options.Key == nil {
 		return listener, nil
 	}

@@ -1,0 +1,90 @@
+package transport
+
+import (
+	"fmt"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+// minReservedDescriptors covers the open tables of the ledger database, the connections to other
+// depots and the files in transfer.
+const minReservedDescriptors = 1024
+
+// processBudget is global because the descriptor limit applies to the process.
+var processBudget descriptorBudget
+
+// descriptorBudget limits the accepted connections of several listeners together.
+type descriptorBudget struct {
+	mutex          sync.Mutex
+	maxConnections int
+	tables         map[*connectionTable]bool
+}
+
+// readConnectionLimit returns how many descriptors the process may use for accepted connections.
+func readConnectionLimit() (int, error) {
+	var limit unix.Rlimit
+	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
+		return 0, fmt.Errorf("read the file descriptor limit: %w", err)
+	}
+	return computeConnectionLimit(int(min(limit.Cur, 1<<30))), nil
+}
+
+// computeConnectionLimit returns a quarter to three quarters of descriptorLimit.
+func computeConnectionLimit(descriptorLimit int) int {
+	return max(descriptorLimit/4, min(descriptorLimit/4*3, descriptorLimit-minReservedDescriptors))
+}
+
+// addTable makes table share the budget, whose size becomes maxConnections, until remove is called.
+func (b *descriptorBudget) addTable(table *connectionTable, maxConnections int) (remove func()) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.tables == nil {
+		b.tables = map[*connectionTable]bool{}
+	}
+	b.tables[table], b.maxConnections = true, maxConnections
+	return func() {
+		b.mutex.Lock()
+		defer b.mutex.Unlock()
+		delete(b.tables, table)
+	}
+}
+
+// admitConnection adds connection to its table, and returns the connection to close in exchange,
+// or nil. If the budget is used up, the listener with the most anonymous connections evicts one, so
+// a flood of one listener displaces no authenticated client of another.
+func (b *descriptorBudget) admitConnection(connection *serverConnection) (victim *serverConnection) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	var selected *connectionTable
+	totalCount, selectedCount, selectedAnonymousCount := 0, 0, 0
+	for table := range b.tables {
+		count, anonymousCount := table.countConnections()
+		if totalCount += count; anonymousCount > selectedAnonymousCount || anonymousCount == selectedAnonymousCount && count > selectedCount {
+			selected, selectedCount, selectedAnonymousCount = table, count, anonymousCount
+		}
+	}
+	if ownCount, _ := connection.table.countConnections(); totalCount < b.maxConnections || ownCount >= connection.table.maxConnections {
+		return connection.table.add(connection)
+	}
+	victim = selected.evictConnection()
+	connection.table.add(connection) // The table is below its own limit.
+	return victim
+}
+
+func (t *connectionTable) countConnections() (count, anonymousCount int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.count, t.count - t.units.Len() - t.peers.Len()
+}
+
+// evictConnection returns the connection to close, or nil if the table is empty.
+func (t *connectionTable) evictConnection() (victim *serverConnection) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.count > 0 {
+		victim = t.selectVictim()
+		t.unlink(victim)
+	}
+	return victim
+}

@@ -1,0 +1,46 @@
+package transport
+
+import (
+	"testing"
+
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+func TestConnectionLimitLeavesDescriptorsForFiles(t *testing.T) {
+	for descriptorLimit, expected := range map[int]int{1024: 256, 2048: 1024, 4096: 3072, 65536: 49152} {
+		testutil.RequireEqual(t, "connection limit", computeConnectionLimit(descriptorLimit), expected)
+	}
+}
+
+func TestFloodsOfTwoListenersShareOneBudget(t *testing.T) {
+	const maxConnections = 32
+	var budget descriptorBudget
+	encrypted, plain, monitoring := newConnectionTable(maxConnections), newConnectionTable(maxConnections), newConnectionTable(4)
+	for _, table := range []*connectionTable{encrypted, plain, monitoring} {
+		defer budget.addTable(table, maxConnections)()
+	}
+	openCount := 0
+	openConnection := func(table *connectionTable) *serverConnection {
+		connection := &serverConnection{Conn: addressedConnection{}, table: table}
+		if budget.admitConnection(connection) == nil {
+			openCount++
+		}
+		return connection
+	}
+	peer, unit, scraper := openConnection(encrypted), openConnection(encrypted), openConnection(monitoring)
+	encrypted.protect(peer, connectionOwner{key: protocol.PublicKey{1}, isPeer: true})
+	encrypted.protect(unit, connectionOwner{key: protocol.PublicKey{2}})
+	for _, table := range []*connectionTable{plain, encrypted, plain} {
+		for range 100 {
+			openConnection(table)
+		}
+		testutil.RequireEqual(t, "number of open connections", openCount, maxConnections)
+	}
+	if peer.queue == nil || unit.queue == nil || scraper.queue == nil {
+		t.Fatal("a flood evicted the peer, the unit or the monitoring client")
+	}
+	if encrypted.count < maxConnections/2 {
+		t.Fatalf("TLS listener keeps %d connections, expected at least %d", encrypted.count, maxConnections/2)
+	}
+}
