@@ -28,6 +28,8 @@ const (
 	reconnectDelay = 200 * time.Millisecond
 	// pollInterval is the time between two polls of other stores while the feeds fail.
 	pollInterval = 500 * time.Millisecond
+	// headComparisonInterval is that time while the feeds work.
+	headComparisonInterval = 2 * time.Second
 	// pollTimeout limits one poll, so that a slow store cannot hold the mirror back.
 	pollTimeout = 20 * time.Second
 	// spaceCheckInterval is the longest time between two checks of a full disk.

@@ -3,7 +3,6 @@ package mirror
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/httpapi"
@@ -12,46 +11,49 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// pollStores reads the public interface of other stores while the feeds are insufficient:
-// none is connected, the head has stopped, or the checkpoint of a validator change is missing.
+// pollStores reads the public interface of one source after another. It polls often while the feeds
+// are insufficient: none is connected, the head has stopped, or the checkpoint of a validator change
+// is missing. Otherwise it still compares heads, because feeds can make progress and yet be far behind.
 func (m *Mirror) pollStores(ctx context.Context, client *transport.Client) {
 	var (
-		pollCount    int
-		headSize     uint64
-		headDuration time.Duration
+		pollCount                  int
+		headSize                   uint64
+		headDuration, idleDuration time.Duration
 	)
 	for notify.WaitForDuration(ctx, pollInterval) == nil {
 		if headDuration += pollInterval; m.GetHead().GetSize() != headSize {
 			headSize, headDuration = m.GetHead().GetSize(), 0
 		}
-		if m.countConnectedFeeds() > 0 && headDuration < checkpointTimeout && len(m.options.DB.ListMissingTransitionSizes()) == 0 {
+		hasWorkingFeed := m.countConnectedFeeds() > 0 && headDuration < checkpointTimeout && len(m.options.DB.ListMissingTransitionSizes()) == 0
+		if idleDuration += pollInterval; hasWorkingFeed && idleDuration < headComparisonInterval {
 			continue
 		}
-		targets := m.listStoreTargets()
-		target := targets[pollCount%len(targets)]
-		pollCount++ // Also after a success: a hostile store could release one block per poll.
-		if err := m.pollStore(ctx, client, target); err != nil {
+		target := m.selectPollTarget(pollCount)
+		pollCount, idleDuration = pollCount+1, 0 // Also after a success: a hostile store could release one block per poll.
+		if err := m.pollStore(ctx, client, target, hasWorkingFeed); err != nil {
 			m.options.Logger.Debug("poll of a store failed", "source", target.URL, "error", err)
 		}
-		// Progress by polling does not show that the feeds have recovered.
-		headSize = m.GetHead().GetSize()
+		if !hasWorkingFeed { // Progress by polling does not show that the feeds have recovered.
+			headSize = m.GetHead().GetSize()
+		}
 	}
 }
 
-// listStoreTargets pins no key: the content is verified, and a mirror that is behind knows
-// only retired keys.
-func (m *Mirror) listStoreTargets() []transport.Target {
-	targets := slices.Clone(m.mirrorTargets)
-	for _, depot := range m.GetSnapshot().Roster {
-		for _, store := range depot.Endpoints.Stores {
-			targets = append(targets, transport.Target{URL: "https://" + store.Address})
-		}
+// selectPollTarget gives each mirror and each depot one turn, however many stores it has. It pins
+// no key: the content is verified, and a mirror that is behind knows only retired keys.
+func (m *Mirror) selectPollTarget(pollCount int) transport.Target {
+	turnCount := len(m.mirrorTargets) + protocol.DepotCount
+	turn := pollCount % turnCount
+	if turn < len(m.mirrorTargets) {
+		return m.mirrorTargets[turn]
 	}
-	return targets
+	stores := m.GetSnapshot().Roster[turn-len(m.mirrorTargets)].Endpoints.Stores
+	return transport.Target{URL: "https://" + stores[pollCount/turnCount%len(stores)].Address}
 }
 
 // pollStore copies the blocks, the transitions and the checkpoint that target has in addition.
-func (m *Mirror) pollStore(ctx context.Context, client *transport.Client, target transport.Target) error {
+// With hasWorkingFeed, it copies only what the feeds do not deliver within pollInterval.
+func (m *Mirror) pollStore(ctx context.Context, client *transport.Client, target transport.Target, hasWorkingFeed bool) error {
 	pollContext, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	pollContext, origin := newSource(pollContext, target)
@@ -62,6 +64,9 @@ func (m *Mirror) pollStore(ctx context.Context, client *transport.Client, target
 		return err
 	}
 	size := head.Checkpoint.Checkpoint.Size
+	if hasWorkingFeed && (notify.WaitForDuration(pollContext, pollInterval) != nil || size <= m.getNextHeight()) {
+		return nil
+	}
 	for start := m.getNextHeight(); start < size; start += httpapi.MaxBlocksPerRequest {
 		if err := m.fetchBlocks(pollContext, client, origin, start, min(start+httpapi.MaxBlocksPerRequest, size)); err != nil {
 			return err
