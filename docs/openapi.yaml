@@ -366,3 +366,9 @@ components:
         disk_free_bytes: {type: integer}
         disk_total_bytes: {type: integer}
         disk_days_left: {type: number, description: Absent if retention keeps the disk from filling}
+        handover:
+          type: object
+          description: Absent unless the depot has removed or replaced a store
+          properties:
+            roster: {type: string, description: Hash of the roster to which the statement applies}
+            complete: {type: boolean, description: This store needs nothing more from the former stores}

@@ -23,6 +23,8 @@ type statusOutput struct {
 	*headOutput
 	Bounds []round.BoundReport `json:"bounds"`
 	Stores []storeOutput       `json:"stores"`
+	// Handovers is derived from Stores.
+	Handovers []handoverOutput `json:"handovers"`
 }
 
 type storeOutput struct {
@@ -95,6 +97,9 @@ func (s *statusOutput) checkHealth() error {
 			return fmt.Errorf("%w: store at %s is %s", client.ErrUnavailable, store.URL, store.Health)
 		}
 	}
+	if err := checkHandovers(s.Handovers); err != nil {
+		return err
+	}
 	switch {
 	case s.LastSummary == nil:
 		return fmt.Errorf("%w: no round has ended yet", client.ErrUnavailable)
@@ -116,6 +121,7 @@ func collectStatus(ctx context.Context, lightClient *client.Client) (*statusOutp
 		return output, err
 	}
 	output.headOutput = newHeadOutput(result.View)
+	output.Handovers = listHandovers(output.Stores, result.View.GetState().Roster)
 	if summary := result.View.LastSummary; summary != nil {
 		roundNumber := summary.Round
 		if summary.Reason == protocol.ReasonSkipped {
@@ -163,6 +169,7 @@ func printStatus(writer io.Writer, output *statusOutput) error {
 		printLine(writer, "l2_bound %s of group %s is %s: in round %d, the median norm was %.0f%% of it and %d of %d updates were clipped",
 			bound.L2Bound, bound.Group, bound.Assessment, bound.Round, 100*bound.MedianNormRatio, bound.ClippedCount, bound.IncludedCount)
 	}
+	printHandovers(writer, output.Handovers)
 	printLine(writer, "")
 	rows := newTable(writer, "DEPOT", "STORE", "HEALTH", "HEIGHT", "ROUND", "MISSING BLOBS", "DISK FREE", "DAYS LEFT")
 	for _, store := range output.Stores {

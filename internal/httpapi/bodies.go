@@ -116,4 +116,6 @@ type Status struct {
 	IsDiskFull bool `json:"disk_full"`
 	// DiskDaysLeft is absent if retention keeps the disk from filling at the current rate.
 	DiskDaysLeft *float64 `json:"disk_days_left,omitempty"`
+	// Handover is absent unless the depot has removed or replaced a store.
+	Handover *Handover `json:"handover,omitempty"`
 }

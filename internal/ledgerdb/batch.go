@@ -64,6 +64,8 @@ func (b *Batch) AppendBlock(result *chain.Result, certificate *protocol.VoteCert
 		b.setValue(tableUpdate.buildKey(envelope.Unit[:], envelope.Round), entryPosition{Height: height, EntryIndex: uint32(update.EntryIndex)})
 	}
 	b.indexRounds(result)
+	b.indexFormerStores(b.index.roster, result.Snapshot)
+	b.index.roster = result.Snapshot.Roster
 	if validators := result.Snapshot.Validators; validators.Epoch == uint64(len(b.index.validators)) {
 		b.setValue(tableValidators.buildKey(nil, validators.Epoch), &validators)
 		b.index.validators = append(slices.Clip(b.index.validators), validators)

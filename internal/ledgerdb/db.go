@@ -20,6 +20,7 @@
 //	c                    latest protocol.SignedCheckpoint
 //	t size               protocol.SignedCheckpoint that ends with a validator change
 //	w height sequence    consensus record, deleted when the height commits
+//	x                    former stores
 //	d name               metadata
 //
 // Structured values use the canonical encoding of package protocol.
@@ -69,6 +70,9 @@ type index struct {
 	checkpoint *protocol.SignedCheckpoint
 	// transitions holds the checkpoints that end with a validator change, by size.
 	transitions map[uint64]*protocol.SignedCheckpoint
+	// roster is the roster after the last block.
+	roster       *protocol.Roster
+	formerStores []FormerStore
 	// records identifies the stored consensus records.
 	records []recordID
 }
@@ -130,12 +134,20 @@ func (db *DB) loadIndex() error {
 		scanValues(db, tableValidators, func(set *protocol.ValidatorSet) { loaded.validators = append(loaded.validators, *set) }),
 		scanValues(db, tableCheckpoint, func(signed *protocol.SignedCheckpoint) { loaded.checkpoint = signed }),
 		scanValues(db, tableTransition, func(signed *protocol.SignedCheckpoint) { loaded.transitions[signed.Checkpoint.Size] = signed }),
+		scanValues(db, tableFormerStores, func(stores *[]FormerStore) { loaded.formerStores = *stores }),
 		db.scanTable(tableRecord, func(key, _ []byte) error {
 			loaded.records = append(loaded.records, recordID{height: parseLastNumber(key[:len(key)-8]), sequence: parseLastNumber(key)})
 			return nil
 		}),
 	)
 	db.index.Store(loaded)
+	if err != nil {
+		return err
+	}
+	_, state, err := db.GetHeaderAndState(loaded.size - 1)
+	if err == nil {
+		loaded.roster, err = LoadObject[protocol.Roster](db, state.Roster)
+	}
 	return err
 }
 

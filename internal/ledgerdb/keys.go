@@ -26,6 +26,8 @@ const (
 	tableUpdate     table = 'u'
 	tableValidators table = 'v'
 	tableRecord     table = 'w'
+
+	tableFormerStores table = 'x'
 )
 
 // buildKey returns the key with name, which may be nil, followed by numbers.

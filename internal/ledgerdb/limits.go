@@ -1,5 +1,7 @@
 package ledgerdb
 
+import "github.com/ciderlane/fedledger/protocol"
+
 // Memory limits. None depends on the length of the ledger.
 const (
 	// cacheSize is the size of Pebble's cache, from which it also reserves the memtables. The rest
@@ -28,3 +30,7 @@ const (
 	largeObjectCacheLength = 4
 	largeObjectSize        = 64 << 10
 )
+
+// maxFormerStoresPerDepot limits the removed stores that are remembered. It covers two
+// replacements of a depot with the most stores.
+const maxFormerStoresPerDepot = 2 * protocol.MaxStoresPerDepot

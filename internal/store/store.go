@@ -125,7 +125,7 @@ func (s *Store) openWritePath() (err error) {
 	}
 	s.peers = peers.NewPool(peers.Options{
 		Key: c.Key, Name: c.Name, GetRoster: func() *protocol.Roster { return s.mirror.GetSnapshot().Roster },
-		Stack: c.Stack, Logger: c.Logger, Registerer: c.Registerer,
+		ListFormerStores: s.listFormerStores, Stack: c.Stack, Logger: c.Logger, Registerer: c.Registerer,
 	})
 	s.pacer = pacing.NewPacer(func() time.Duration { return s.peers.GetQueueingDelay().Outgoing }, c.Registerer)
 	s.holder = replication.NewHolder(replication.HolderOptions{Key: c.Key, Ledger: s.mirror, Blobs: s.blobs, Logger: c.Logger})
@@ -138,6 +138,13 @@ func (s *Store) openWritePath() (err error) {
 		GetIncomingDelay: func() time.Duration { return s.peers.GetQueueingDelay().Incoming },
 	})
 	return nil
+}
+
+func (s *Store) listFormerStores() (stores []peers.Peer) {
+	for _, former := range s.mirror.GetDB().ListFormerStores() {
+		stores = append(stores, peers.Peer{DepotIndex: former.DepotIndex, Address: former.Address, Key: former.Key})
+	}
+	return stores
 }
 
 func (s *Store) openPublication() (err error) {
@@ -255,7 +262,7 @@ func (s *Store) GetStatus() httpapi.Status {
 		Time: protocol.NewTimestamp(s.config.Now()), Height: snapshot.Header.Height, BlockTime: snapshot.Header.Time,
 		CheckpointSize: ledger.CheckpointSize, Round: snapshot.State.Round, UpdateCount: snapshot.Header.UpdateCount,
 		IsCatchingUp: ledger.IsCatchingUp || content.IsCatchingUp, IsValidatorReachable: ledger.IsValidatorReachable,
-		MissingBlobCount: content.MissingBlobCount, DiskDaysLeft: content.DiskDaysLeft,
+		MissingBlobCount: content.MissingBlobCount, DiskDaysLeft: content.DiskDaysLeft, Handover: s.repairer.GetHandover(),
 		DiskFreeBytes: usage.AvailBytes, DiskTotalBytes: usage.TotalBytes,
 		IsDiskFull:       s.blobs.CheckSpace(snapshot.Config.Schema.GetBlobSize()) != nil,
 		ReplicationDelay: protocol.NewMilliseconds(s.replicator.EstimateDelay()),

@@ -137,6 +137,7 @@ const (
 	tierResponsibleHolder = iota
 	tierSiblingHolder
 	tierOtherDepot
+	tierFormer
 	tierDown
 )
 
@@ -164,6 +165,9 @@ func (p *Pool) rankSources(key blobfiles.Key, holders protocol.DepotSet, size in
 			})
 			sources = append(sources, peer)
 		}
+	}
+	for _, peer := range p.ListFormerStores() {
+		tiers[peer], sources = tierFormer, append(sources, peer)
 	}
 	slices.SortStableFunc(sources, func(a, b Peer) int {
 		return cmp.Or(cmp.Compare(tiers[a], tiers[b]), cmp.Compare(costs[a], costs[b]))

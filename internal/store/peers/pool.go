@@ -55,8 +55,10 @@ type Options struct {
 	Name string
 	// GetRoster returns the current roster. It is called often.
 	GetRoster func() *protocol.Roster
-	Stack     transport.Stack
-	Logger    *slog.Logger
+	// ListFormerStores returns the stores that earlier rosters listed, without names. It may be nil.
+	ListFormerStores func() []Peer
+	Stack            transport.Stack
+	Logger           *slog.Logger
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
 }
@@ -173,7 +175,7 @@ func (p *Pool) GetLiveDepots() protocol.DepotSet {
 func (p *Pool) Send(ctx context.Context, peer Peer, class Class, request transport.Request) (*http.Response, error) {
 	response, err := p.clients[class].Send(ctx, peer.GetTarget(), request)
 	if err != nil && ctx.Err() == nil && !isResponseError(err) {
-		p.triggerProbe(peer)
+		p.recordUnreachableStore(peer)
 	}
 	return response, err
 }

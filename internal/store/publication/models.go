@@ -66,7 +66,11 @@ func (p *Publisher) ReplaceModelFile(ctx context.Context, file ModelFile) error 
 
 func (p *Publisher) downloadModelFile(ctx context.Context, file ModelFile, preferredDepots protocol.DepotSet) ([]byte, error) {
 	remote := remoteFile{path: modelFilePrefix + file.Hash.String(), hash: file.Hash, size: file.Size}
-	return p.downloadFile(ctx, remote, p.config.Peers.ListAllStores(), preferredDepots)
+	data, err := p.downloadFile(ctx, remote, p.config.Peers.ListAllStores(), preferredDepots)
+	if formerStores := p.config.Peers.ListFormerStores(); err != nil && len(formerStores) > 0 {
+		return p.downloadFile(ctx, remote, formerStores, preferredDepots)
+	}
+	return data, err
 }
 
 // keepBaseModel keeps the base model of the round of snapshot on disk. If no peer serves it,

@@ -208,6 +208,9 @@ func (p *progress) scheduleCheck(round uint64) *incompleteRound {
 // recordCheck removes a complete round from Incomplete, and delays the retry of another.
 func (p *progress) recordCheck(round uint64, remaining shortfall, isComplete bool, now time.Time) {
 	if isComplete {
+		if len(p.Incomplete) >= maxIncompleteRounds && p.findIncomplete(round) >= 0 {
+			p.requeueAllRounds() // The rounds that did not fit must not count as complete.
+		}
 		p.Incomplete = slices.DeleteFunc(p.Incomplete, func(entry incompleteRound) bool { return entry.Round == round })
 		return
 	}

@@ -1,0 +1,58 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// handoverOutput tells whether a depot still needs the disks of its removed or replaced stores.
+type handoverOutput struct {
+	DepotIndex int    `json:"depot_index"`
+	DepotName  string `json:"depot_name"`
+	IsComplete bool   `json:"complete"`
+}
+
+// listHandovers returns the depots of which a store reports a handover. It is complete only if all
+// stores of the depot say so about the verified roster with rosterHash.
+func listHandovers(stores []storeOutput, rosterHash protocol.Hash) []handoverOutput {
+	handovers := []handoverOutput{}
+	for depotIndex := range protocol.DepotCount {
+		handover, isReported := handoverOutput{DepotIndex: depotIndex, IsComplete: true}, false
+		for _, store := range stores {
+			switch {
+			case store.DepotIndex != depotIndex:
+			case store.Status == nil || store.Status.Handover == nil:
+				handover.IsComplete = false
+			default:
+				handover.DepotName, isReported = store.DepotName, true
+				handover.IsComplete = handover.IsComplete && store.Status.Handover.IsComplete && store.Status.Handover.Roster == rosterHash
+			}
+		}
+		if isReported {
+			handovers = append(handovers, handover)
+		}
+	}
+	return handovers
+}
+
+func checkHandovers(handovers []handoverOutput) error {
+	for _, handover := range handovers {
+		if !handover.IsComplete {
+			return fmt.Errorf("%w: handover at depot %d %s is not complete", client.ErrUnavailable, handover.DepotIndex, handover.DepotName)
+		}
+	}
+	return nil
+}
+
+func printHandovers(writer io.Writer, handovers []handoverOutput) {
+	for _, handover := range handovers {
+		advice := "is not complete: keep its former stores running, with their disks"
+		if handover.IsComplete {
+			advice = "is complete: only the stores listed below need their disks"
+		}
+		printLine(writer, "handover at depot %d %s %s", handover.DepotIndex, handover.DepotName, advice)
+	}
+}

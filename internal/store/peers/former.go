@@ -1,0 +1,30 @@
+package peers
+
+import (
+	"slices"
+	"time"
+)
+
+// formerStoreRetryDelay is the time for which an unreachable former store is not asked again.
+const formerStoreRetryDelay = 30 * time.Second
+
+// ListFormerStores returns the removed or replaced stores that are worth asking for content that
+// the current ones lack: all except those that were unreachable within formerStoreRetryDelay.
+func (p *Pool) ListFormerStores() []Peer {
+	if p.options.ListFormerStores == nil {
+		return nil
+	}
+	return slices.DeleteFunc(p.options.ListFormerStores(), func(peer Peer) bool {
+		downtime := p.GetDowntime(peer)
+		return downtime > 0 && downtime < formerStoreRetryDelay
+	})
+}
+
+// recordUnreachableStore handles a request that got no response. A former store has no probes.
+func (p *Pool) recordUnreachableStore(peer Peer) {
+	if peer.Name != "" {
+		p.triggerProbe(peer)
+		return
+	}
+	p.accessState(peer, func(state *peerState) { state.downTime = time.Now() })
+}
