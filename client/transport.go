@@ -35,8 +35,9 @@ type dialFunc = func(ctx context.Context, network, address string) (net.Conn, er
 
 // newTransport returns an HTTP client that counts its traffic and also reads file URLs.
 func newTransport(dial dialFunc, counter *trafficCounter) *transport.Client {
+	options := transport.ClientOptions{MaxConnectionsPerHost: maxConnectionsPerStore, IdleTimeout: idleConnectionTimeout}
 	if dial == nil {
-		dial = transport.NewDialer().DialContext
+		dial, options.Proxy = transport.NewDialer().DialContext, http.ProxyFromEnvironment
 	}
 	stack := transport.Stack{
 		Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
@@ -50,7 +51,7 @@ func newTransport(dial dialFunc, counter *trafficCounter) *transport.Client {
 			return &mirrorRoundTripper{next: next, counter: counter}
 		},
 	}
-	return stack.NewClient(transport.ClientOptions{MaxConnectionsPerHost: maxConnectionsPerStore, IdleTimeout: idleConnectionTimeout})
+	return stack.NewClient(options)
 }
 
 type countingConnection struct {

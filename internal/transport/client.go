@@ -3,12 +3,14 @@ package transport
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"maps"
 	"net"
 	"net/http"
 	"net/http/httptrace"
+	"net/url"
 	"sync"
 	"time"
 
@@ -26,6 +28,8 @@ type ClientOptions struct {
 	StallTimeout time.Duration
 	// IdleTimeout closes a connection without a request. The default is 90 s.
 	IdleTimeout time.Duration
+	// Proxy is http.Transport.Proxy. Pinned keys are checked through the proxy's tunnel.
+	Proxy func(*http.Request) (*url.URL, error)
 }
 
 // Request describes an HTTP request.
@@ -48,7 +52,7 @@ type Request struct {
 }
 
 // Client sends requests over one pool of persistent connections per target. Traffic that
-// must not wait behind bulk transfers uses its own Client. Redirects are not followed.
+// must not wait behind bulk transfers uses its own Client.
 type Client struct {
 	stack   Stack
 	options ClientOptions
@@ -97,13 +101,30 @@ func (c *Client) getRoundTripper(serverKey protocol.PublicKey) http.RoundTripper
 // newTransport returns an HTTP/1.1 transport: net/http disables HTTP/2 when dialing is
 // customized.
 func (c *Client) newTransport(serverKey protocol.PublicKey) *http.Transport {
+	// net/http also passes the address of an https proxy to DialTLSContext.
+	var proxyConfigs sync.Map
+	selectProxy := func(request *http.Request) (proxy *url.URL, err error) {
+		if c.options.Proxy != nil {
+			proxy, err = c.options.Proxy(request)
+		}
+		if proxy != nil && proxy.Scheme == "https" {
+			proxyConfigs.Store(net.JoinHostPort(proxy.Hostname(), cmp.Or(proxy.Port(), "443")), &tls.Config{ServerName: proxy.Hostname()})
+		}
+		return proxy, err
+	}
+	selectConfig := func(address string) *tls.Config {
+		if config, isProxy := proxyConfigs.Load(address); isProxy {
+			return config.(*tls.Config)
+		}
+		return newClientConfig(address, serverKey, c.options.Key)
+	}
 	dial := func(ctx context.Context, network, address string, isTLS bool) (net.Conn, error) {
 		// A dial outlives the request that started it, so it needs its own timeout.
 		ctx, cancel := context.WithTimeoutCause(ctx, c.options.StallTimeout, ErrStalled)
 		defer cancel()
 		connection, err := c.stack.OpenConnection(ctx, network, address)
 		if err == nil && isTLS {
-			connection, err = startTLS(ctx, connection, newClientConfig(address, serverKey, c.options.Key))
+			connection, err = startTLS(ctx, connection, selectConfig(address))
 		}
 		if err != nil && ctx.Err() != nil {
 			return nil, context.Cause(ctx)
@@ -117,6 +138,10 @@ func (c *Client) newTransport(serverKey protocol.PublicKey) *http.Transport {
 		DialTLSContext: func(ctx context.Context, network, address string) (net.Conn, error) {
 			return dial(ctx, network, address, true)
 		},
+		Proxy: selectProxy,
+		// Inside a proxy's tunnel, net/http performs the handshake itself.
+		TLSClientConfig:        newClientConfig("", serverKey, c.options.Key),
+		TLSHandshakeTimeout:    c.options.StallTimeout,
 		ExpectContinueTimeout:  c.options.StallTimeout,
 		MaxConnsPerHost:        c.options.MaxConnectionsPerHost,
 		MaxIdleConnsPerHost:    c.options.MaxConnectionsPerHost,
@@ -154,7 +179,11 @@ func (c *Client) roundTrip(ctx context.Context, target Target, request *Request)
 		monitor.stop()
 		return nil, err
 	}
-	response, err := c.getRoundTripper(target.Key).RoundTrip(httpRequest)
+	sendRequest := http.RoundTripper.RoundTrip
+	if target.FollowsRedirects && httpRequest.Method == http.MethodGet {
+		sendRequest = followRedirects
+	}
+	response, err := sendRequest(c.getRoundTripper(target.Key), httpRequest)
 	if err != nil {
 		monitor.stop()
 		return nil, err

@@ -53,3 +53,6 @@ const (
 	// bytes of one write. The slowest link, 0.1 Mbit/s, sends them in 10 s.
 	maxUnsentSize = 128 << 10
 )
+
+// maxRedirectCount limits the redirects of one request to a mirror.
+const maxRedirectCount = 10

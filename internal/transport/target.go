@@ -14,6 +14,8 @@ type Target struct {
 	// Key is the pinned key of the server. It is zero for a mirror, which is not
 	// authenticated.
 	Key protocol.PublicKey
+	// FollowsRedirects is set for a URL that the user chose. A depot cannot redirect its clients.
+	FollowsRedirects bool
 }
 
 // NewPinnedTarget returns the target of the daemon with key at the host:port address.
@@ -29,7 +31,7 @@ func ParseMirrorTarget(text string) (Target, error) {
 		return Target{}, protocol.Errorf(protocol.CodeInvalidValue,
 			"store URL is %q, expected http://host[:port][/path] or https://host[:port][/path]", text)
 	}
-	return Target{URL: strings.TrimRight(parsed.String(), "/")}, nil
+	return Target{URL: strings.TrimRight(parsed.String(), "/"), FollowsRedirects: true}, nil
 }
 
 func (t Target) String() string { return t.URL }
