@@ -15,6 +15,8 @@ type networkClock struct {
 	mutex       sync.Mutex
 	blockTime   protocol.Timestamp
 	arrivalTime time.Time
+	// lastHeadTime is the arrival of the latest head, even if that did not change the estimate.
+	lastHeadTime time.Time
 }
 
 // estimateTime returns the block time at localTime. The clock is unset until a head arrives.
@@ -28,12 +30,26 @@ func (k *networkClock) estimateTime(localTime time.Time) (estimate protocol.Time
 	return k.blockTime.Add(protocol.NewMilliseconds(elapsed - elapsed/maxDriftRatio)), true
 }
 
+// estimateLatestTime returns the current estimate plus the time for which the machine may have been
+// suspended since the latest head. The monotonic clock stops meanwhile, but the wall clock does not.
+func (k *networkClock) estimateLatestTime() (estimate protocol.Timestamp, isSet bool) {
+	now := time.Now()
+	if estimate, isSet = k.estimateTime(now); !isSet {
+		return 0, false
+	}
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	suspendedDuration := now.Round(0).Sub(k.lastHeadTime) - now.Sub(k.lastHeadTime)
+	return estimate.Add(protocol.NewMilliseconds(max(0, suspendedDuration))), true
+}
+
 // observeBlock raises the estimate. It lowers the estimate only if isLatest, which means that
 // a comparison of depots found no later block.
 func (k *networkClock) observeBlock(blockTime protocol.Timestamp, arrivalTime time.Time, isLatest bool) {
 	estimate, isSet := k.estimateTime(arrivalTime)
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
+	k.lastHeadTime = arrivalTime
 	if !isSet || blockTime > estimate || isLatest {
 		k.blockTime, k.arrivalTime = blockTime, arrivalTime
 	}

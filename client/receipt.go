@@ -114,6 +114,11 @@ func (s *submission) acceptReceipt(ctx context.Context, store source, limits *ti
 
 // verifyNewReceipt checks receipt, and adds the transitions that make it self-contained.
 func (c *Client) verifyNewReceipt(ctx context.Context, receipt *protocol.Receipt) error {
+	if !c.isFollowingLedger(c.GetView()) { // The stored validator keys may be retired.
+		if _, err := c.Sync(ctx); err != nil {
+			return err
+		}
+	}
 	verifySignatures := func() error {
 		receipt.Transitions = c.GetView().Transitions
 		return c.signatures.verifyCheckpoint(c.network.ID, c.buildHistory(receipt.Transitions), &receipt.Checkpoint)

@@ -33,8 +33,12 @@ type SyncResult struct {
 // Sync advances the view to the largest head of three depots. It verifies the validator changes,
 // that the head extends the stored checkpoint, and every round summary since.
 //
-// A client that missed rounds needs answers from three depots, or from all mirrors if there are
-// fewer, because retired validator keys may have leaked. Otherwise one answer is enough.
+// A client that was restarted, was offline for a round or missed one needs answers from three
+// depots, or from all mirrors if there are fewer, because retired validator keys may have leaked.
+// Otherwise one answer is enough.
+//
+// Sync reads no blocks. Only package audit detects an invalid entry in a new block that five
+// validators signed.
 func (c *Client) Sync(ctx context.Context) (*SyncResult, error) {
 	return c.synchronize(ctx, nil, protocol.WeakQuorum)
 }
@@ -59,7 +63,7 @@ func (c *Client) synchronize(ctx context.Context, knownHead *candidate, targetCo
 		if err := m.linkHeads(ctx); err != nil {
 			return nil, err
 		}
-		if len(m.heads) == 0 || hasMissedRounds(m.base, knownHead.head) {
+		if len(m.heads) == 0 || c.needsComparison(m.base, knownHead.head) {
 			targetCount = protocol.WeakQuorum
 		}
 	}
@@ -81,11 +85,6 @@ func (c *Client) synchronize(ctx context.Context, knownHead *candidate, targetCo
 	return result, nil
 }
 
-// hasMissedRounds reports whether more rounds ended since base than one and a skipped range.
-func hasMissedRounds(base *View, head *protocol.Head) bool {
-	return base != nil && head.Last.State.SummaryCount > base.GetState().SummaryCount+2
-}
-
 // compareSources collects heads until m has enough of them.
 func (c *Client) compareSources(ctx context.Context, m *comparison, targetCount int) error {
 	startTime, sources := time.Now(), c.sources.listForRead()
@@ -99,7 +98,7 @@ func (c *Client) compareSources(ctx context.Context, m *comparison, targetCount 
 		switch {
 		case ctx.Err() != nil:
 			return newCancellationError(ctx, "sync")
-		case len(m.heads) >= quorum || len(m.heads) > 0 && !hasMissedRounds(m.base, m.heads[0].head):
+		case len(m.heads) >= quorum || len(m.heads) > 0 && !c.needsComparison(m.base, m.heads[0].head):
 			return nil
 		case len(m.retrySources) > 0 && time.Since(startTime) < c.retryDuration:
 			sources = m.retrySources
@@ -107,7 +106,7 @@ func (c *Client) compareSources(ctx context.Context, m *comparison, targetCount 
 		case len(unpinnedSources) > 0 && m.hasKeyMismatch():
 			sources, unpinnedSources = unpinnedSources, nil
 		case len(m.heads) > 0:
-			return summarizeFailures(fmt.Sprintf("sync after missed rounds has %d of %d heads", len(m.heads), quorum), m.failures)
+			return summarizeFailures(fmt.Sprintf("sync after a restart or missed rounds has %d of %d heads", len(m.heads), quorum), m.failures)
 		default:
 			return summarizeSyncFailures(c.network, m.failures)
 		}

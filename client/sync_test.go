@@ -113,7 +113,9 @@ func TestHeightSurvivesRestartAndStaleDepots(t *testing.T) {
 	requireClass(t, err, client.ErrUnavailable)
 	testutil.RequireEqual(t, "match of ErrStale", errors.Is(err, client.ErrStale), true)
 	testutil.RequireEqual(t, "height", second.GetView().GetHeight(), first.GetView().GetHeight())
-	network.Stores[6].FreezeAt(0)
+	for _, store := range network.Stores[protocol.DepotCount-protocol.WeakQuorum:] {
+		store.FreezeAt(0)
+	}
 	requireLatestHead(t, second, network)
 	testutil.RequireNoError(t, second.Close())
 }
@@ -212,7 +214,7 @@ func TestSyncFollowsReplacementOfEveryDepot(t *testing.T) {
 			testutil.RequireEqual(t, "transition count", len(offline.GetView().Transitions), protocol.DepotCount)
 			testutil.RequireNoError(t, offline.Close())
 
-			for _, store := range network.Stores[1:] {
+			for _, store := range network.Stores[protocol.WeakQuorum:] {
 				store.Stop()
 			}
 			restarted := openClient(t, network, options)

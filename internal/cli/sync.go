@@ -77,7 +77,13 @@ func newSyncCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "sync --state DIR",
 		Short: "Verify that the ledger extends the stored checkpoint, and store the new one",
-		Args:  cobra.NoArgs,
+		Long: `Verify that the ledger extends the stored checkpoint, and store the new one. This detects any change
+before that checkpoint, and any later head or round outcome that five current validators did not sign.
+
+It reads no blocks. If five validators sign a later block with a forged unit, store or operator
+signature, a replayed update, or a wrong sample, exclusion or outcome, only
+"fedledger audit --ledger-only" detects it. A wrong norm or model needs the full audit.`,
+		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if stateDirectory == "" {
 				return newUsageError("flag --state is required")
@@ -122,4 +128,5 @@ func printSync(writer io.Writer, output *syncOutput) {
 	}
 	printLine(writer, "%s; verified %s, compared %s", result,
 		formatCount(output.SummaryCount, "round outcome"), formatCount(output.ComparedCount, "source"))
+	printLine(writer, "not checked: signatures, replays and rules inside new blocks; fedledger audit --ledger-only checks them")
 }
