@@ -57,6 +57,11 @@ func TestExternalReleaseArchives(t *testing.T) {
 		requireText(t, output, "linux/"+architecture+")")
 	}
 	readChecksums := func(directory string) string { return runProgram(t, "cat", filepath.Join(directory, "SHA256SUMS")) }
+	for name, value := range map[string]string{
+		"GOFLAGS": "-tags=purego", "GOAMD64": "v2", "GOARM64": "v8.1", "GOEXPERIMENT": "jsonv2", "GZIP": "-1", "TAR_OPTIONS": "--blocking-factor=1", "TZ": "Asia/Tokyo",
+	} {
+		t.Setenv(name, value)
+	}
 	requireText(t, readChecksums(release), readChecksums(buildRelease(t, runtime.GOARCH)))
 
 	prefix, _ := installArchive(t, release, runtime.GOARCH)
@@ -74,6 +79,13 @@ func checkSystemdUnit(t *testing.T, prefix string) {
 		t.Errorf("systemd-analyze verify:\n%s", output)
 	}
 	runProgram(t, "systemd-analyze", "security", "--offline=true", "--threshold=20", unitPath)
+
+	// Only the unit role, whose trainer may generate machine code, has writable executable memory.
+	for role, isDenied := range map[string]string{"store": "true", "unit": "false"} {
+		instancePath := prefix + "/lib/systemd/system/fedledger@" + role + ".service"
+		requireText(t, runProgram(t, "systemd-analyze", "security", "--offline=true", "--json=short", "--threshold=20", instancePath),
+			`"set":`+isDenied+`,"name":"MemoryDenyWriteExecute="`)
+	}
 }
 
 func TestExternalInstallationFromGitURL(t *testing.T) {
