@@ -8,9 +8,11 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/ciderlane/fedledger/internal/testing/emulator"
 	"github.com/ciderlane/fedledger/internal/testing/scenario"
 	"github.com/ciderlane/fedledger/internal/version"
 )
@@ -30,20 +32,45 @@ func newRootCommand() *cobra.Command {
 		Version:      version.Get(),
 		SilenceUsage: true,
 	}
-	root.AddCommand(newRunCommand(), newReportCommand(), newDepotCommand(), newNodeCommand(), newLoadCommand(), newObserveCommand(), newStudyCommand())
+	root.AddCommand(newRunCommand(), newEmulateCommand(), newReportCommand(), newDepotCommand(), newNodeCommand(), newLoadCommand(), newObserveCommand(), newStudyCommand())
 	return root
 }
 
 func newRunCommand() *cobra.Command {
-	var options scenario.LocalOptions
+	command := newLocalCommand(&scenario.LocalOptions{})
+	command.Use, command.Short = "run SCENARIO.toml", "Run a scenario on this machine"
+	return command
+}
+
+func newEmulateCommand() *cobra.Command {
+	emulation := &scenario.Emulation{Settings: emulator.NewSettings()}
+	options := &scenario.LocalOptions{Emulation: emulation}
+	command := newLocalCommand(options)
+	command.Use, command.Short = "emulate SCENARIO.toml", "Run a scenario in network namespaces with emulated links, as root"
+	flags := command.Flags()
+	flags.Float64SliceVar(&emulation.LinkMbits, "link-mbits", []float64{1000}, "line `RATES` of the stores: one value, or one per depot")
+	flags.DurationVar(&emulation.RoundTrip, "round-trip", 20*time.Millisecond, "round trip between two stores")
+	flags.DurationVar(&emulation.UnitRoundTrip, "unit-round-trip", 20*time.Millisecond, "round trip between a store and a client")
+	flags.DurationVar(&emulation.QueueDuration, "queue", 50*time.Millisecond, "length of the drop-tail queue of a link")
+	flags.Float64Var(&emulation.LossFraction, "loss", 0, "`FRACTION` of the packets that are lost at random")
+	flags.IntVar(&emulation.MTU, "mtu", emulation.MTU, "largest packet in `BYTES`")
+	flags.StringVar(&emulation.CongestionControl, "congestion-control", emulation.CongestionControl, "TCP `ALGORITHM`")
+	flags.StringVar(&options.Executable, "executable", "", "`PATH` of another fedledger-bench that runs the processes, to compare commits")
+	return command
+}
+
+// newLocalCommand returns a command that runs a scenario on this machine with options.
+func newLocalCommand(options *scenario.LocalOptions) *cobra.Command {
 	command := newReportingCommand(func(command *cobra.Command, settings *scenario.Scenario, arguments []string) (_ *scenario.Report, err error) {
 		options.ScenarioPath, options.Progress = arguments[0], command.ErrOrStderr()
-		if options.Executable, err = os.Executable(); err != nil {
-			return nil, err
+		if options.Executable == "" {
+			if options.Executable, err = os.Executable(); err != nil {
+				return nil, err
+			}
 		}
-		return scenario.RunLocally(command.Context(), settings, options)
+		return scenario.RunLocally(command.Context(), settings, *options)
 	})
-	command.Use, command.Short, command.Args = "run SCENARIO.toml", "Run a scenario on this machine", cobra.ExactArgs(1)
+	command.Args = cobra.ExactArgs(1)
 	command.Flags().StringVar(&options.Directory, "directory", "", "put the data in a new subdirectory of `DIR`, and keep its logs and events")
 	return command
 }

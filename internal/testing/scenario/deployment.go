@@ -7,6 +7,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/devnet"
 	"github.com/ciderlane/fedledger/internal/fleet"
 	"github.com/ciderlane/fedledger/internal/tensor"
+	"github.com/ciderlane/fedledger/internal/testing/emulator"
 	"github.com/ciderlane/fedledger/internal/trainer/crowding"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -23,6 +24,8 @@ type Deployment struct {
 	EventDirectory string
 	// Executable is the fedledger-bench binary.
 	Executable string
+	// emulator is nil unless this process connects the others through emulated links.
+	emulator *emulator.Network
 }
 
 // buildArguments returns the command line of a child process with the same deployment.

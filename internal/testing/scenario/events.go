@@ -42,6 +42,8 @@ type Event struct {
 	Fault         *FaultEvent                   `json:"fault,omitzero"`
 	PairBlobCount int                           `json:"pair_blob_count,omitzero"`
 	Activations   map[byzantine.Behavior]uint64 `json:"activations,omitempty"`
+	// ReaderBytes is what the public readers of a load process received.
+	ReaderBytes int64 `json:"reader_bytes,omitzero"`
 	// Violation describes a failure that a process detected itself.
 	Violation string `json:"violation,omitzero"`
 }

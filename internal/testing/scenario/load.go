@@ -74,6 +74,7 @@ func (l *loadShard) run(ctx context.Context, reader *client.Client, onReady func
 		uploads.endUpload(event.UnitIndex)
 	}
 	group.Go(func() error { return l.runCompromisedUnits(fleetContext, fleetConfig.SourceAddresses) })
+	group.Go(func() error { return l.runReaders(fleetContext) })
 	startFleet := sync.OnceFunc(func() { group.Go(func() error { return fleet.Run(fleetContext, fleetConfig) }) })
 	if l.Catchup.UnitCount == 0 {
 		startFleet()

@@ -25,6 +25,8 @@ type LocalOptions struct {
 	Executable string
 	// Progress receives a line per round.
 	Progress io.Writer
+	// Emulation, unless nil, connects the processes through emulated links instead of loopback.
+	Emulation *Emulation
 }
 
 // RunLocally runs all processes of scenario on this machine, and deletes their data.
@@ -58,19 +60,23 @@ func RunLocally(ctx context.Context, scenario *Scenario, options LocalOptions) (
 		EventDirectory: filepath.Join(directory, "events"),
 		Executable:     options.Executable,
 	}
-	if err := deployment.runAllProcesses(ctx, options.Progress); err != nil {
+	if err := deployment.runAllProcesses(ctx, options); err != nil {
 		return nil, err
 	}
 	return BuildReport(scenario, deployment.EventDirectory)
 }
 
-func (d *Deployment) runAllProcesses(ctx context.Context, progress io.Writer) error {
+func (d *Deployment) runAllProcesses(ctx context.Context, options LocalOptions) (err error) {
 	timeout := d.estimateTimeout()
 	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("the scenario did not finish in %v", timeout))
 	defer cancel()
-	err := d.runMachine(ctx, "machine", d.Layout.ListNodes(), func(ctx context.Context, machine *machine) error {
-		return d.runClients(ctx, &machine.cluster.Supervisor, progress)
-	})
+	if options.Emulation != nil {
+		err = d.runEmulated(ctx, options.Emulation, options.Progress)
+	} else {
+		err = d.runMachine(ctx, "machine", d.Layout.ListNodes(), func(ctx context.Context, machine *machine) error {
+			return d.runClients(ctx, &machine.cluster.Supervisor, options.Progress)
+		})
+	}
 	for _, node := range d.Layout.ListNodes() {
 		err = errors.Join(err, os.RemoveAll(devnet.GetDataDirectory(d.Directory, node)))
 	}
@@ -102,7 +108,7 @@ func (d *Deployment) runClients(ctx context.Context, supervisor *devnet.Supervis
 	if err := starts.Wait(); err != nil {
 		return err
 	}
-	observer, err := supervisor.Start(devnet.ProcessSpec{Name: observerName, Arguments: d.buildArguments("observe"), Stdout: progress})
+	observer, err := supervisor.Start(devnet.ProcessSpec{Name: observerName, Arguments: d.buildClientArguments(len(processes), "observe"), Stdout: progress})
 	if err != nil {
 		return err
 	}
@@ -115,7 +121,7 @@ func (d *Deployment) runClients(ctx context.Context, supervisor *devnet.Supervis
 
 func (d *Deployment) startLoad(ctx context.Context, supervisor *devnet.Supervisor, shard devnet.Shard) (*devnet.Process, error) {
 	var output outputDetector
-	arguments := d.buildArguments("load", "--shard", shard.String())
+	arguments := d.buildClientArguments(shard.Index, "load", "--shard", shard.String())
 	process, err := supervisor.Start(devnet.ProcessSpec{Name: formatLoadName(shard), Arguments: arguments, Stdout: &output})
 	if err != nil {
 		return nil, err

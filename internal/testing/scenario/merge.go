@@ -100,6 +100,8 @@ func (m *merger) addEvent(event *Event) error {
 		m.report.StoppedPairCount, m.report.PairBlobCount = m.report.StoppedPairCount+1, event.PairBlobCount
 	case event.Activations != nil:
 		m.report.addActivations(event.Activations)
+	case event.ReaderBytes > 0:
+		m.report.ReaderBytes += event.ReaderBytes
 	case event.Violation != "":
 		m.report.addViolation("%s", event.Violation)
 	}
@@ -140,6 +142,9 @@ func (m *merger) finishReport() *Report {
 	m.summarizeRounds()
 	m.checkFaults()
 	m.checkGrowth()
+	if m.scenario.Readers.CountPerStore > 0 && report.ReaderBytes == 0 {
+		report.addViolation("the public readers received no bytes")
+	}
 	if expectedCount := m.scenario.Rounds.Count; report.AuditedRoundCount != expectedCount {
 		report.addViolation("%d rounds passed the audit, expected %d", report.AuditedRoundCount, expectedCount)
 	}

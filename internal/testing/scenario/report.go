@@ -20,6 +20,8 @@ type Report struct {
 	ViolationCount        int     `json:"violation_count"`
 	// ValidatorClientRequestCount counts requests to validators from outside the roster.
 	ValidatorClientRequestCount uint64 `json:"validator_client_request_count"`
+	// ReaderBytes is what all public readers received.
+	ReaderBytes int64 `json:"reader_bytes,omitzero"`
 	// CatchupReport is nil unless the scenario has a catch-up storm.
 	*CatchupReport
 	FaultReport

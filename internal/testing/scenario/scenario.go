@@ -47,6 +47,7 @@ type Scenario struct {
 	Depots  DepotSettings   `toml:"depots"`
 	Fleet   FleetSettings   `toml:"fleet"`
 	Catchup CatchupSettings `toml:"catchup"`
+	Readers ReaderSettings  `toml:"readers"`
 	Checks  CheckSettings   `toml:"checks"`
 	// Faults holds the faults of the file, followed by those of RandomFaults.
 	Faults       []Fault             `toml:"faults"`
@@ -209,6 +210,7 @@ func (s *Scenario) validate() error {
 		checkRange("catchup.missed_rounds", s.Catchup.MissedCount, 0, maxRoundCount),
 		checkRange("checks.min_saved_fraction", s.Checks.MinSavedFraction, 0, 1),
 		checkRange("checks.timely_margin_seconds", s.Checks.TimelyMargin, 0, s.Rounds.Period),
+		s.Readers.validate(),
 		s.validateFaults(),
 	}
 	if count := len(s.Depots.LinkMbits); count != 1 && count != protocol.DepotCount {
