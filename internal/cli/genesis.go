@@ -55,7 +55,7 @@ func newGenesisCreateCommand() *cobra.Command {
 		}
 		genesis.Config, genesis.Model = *config, files.Hashes
 		network, err := protocol.NewNetwork(genesis)
-		if err := cmp.Or(err, genesis.CheckKeyStrength()); err != nil {
+		if err := cmp.Or(err, genesis.CheckKeyStrength(), checkTrainable(config, &protocol.Config{}, len(genesis.Units))); err != nil {
 			return newUsageError("%w", err)
 		}
 		modelOutputPath := filepath.Join(filepath.Dir(outputPath), initialModelFileName)
@@ -200,8 +200,5 @@ func printNetworkStatus(writer io.Writer, network *protocol.Network) {
 	printLine(writer, "signed by %d of %d operators", network.Signatures.Signers.Len(), protocol.DepotCount)
 	for depotIndex := range (protocol.AllDepots &^ network.Signatures.Signers).All() {
 		printLine(writer, "  missing: %s", genesis.Depots[depotIndex].Name)
-	}
-	if minUpdates := genesis.Config.Parameters.MinUpdates; len(genesis.Units) < int(minUpdates) {
-		printLine(writer, "every round is void until at least min_updates (%d) units are enrolled; the genesis has %d", minUpdates, len(genesis.Units))
 	}
 }

@@ -20,6 +20,8 @@ const maxProposalFileSize = 8 * protocol.MaxProposalSize
 type proposalFile struct {
 	NetworkID protocol.Hash `json:"network_id"`
 	protocol.SignedProposal
+	// Overwrites is the result of hashOverwrittenValue when the proposal was created.
+	Overwrites protocol.Hash `json:"overwrites,omitzero"`
 }
 
 func newProposalCommand() *cobra.Command {
@@ -60,7 +62,7 @@ func mergeProposalFiles(paths []string, network *protocol.Network) (*proposalFil
 			return nil, err
 		}
 		if merged == nil {
-			merged = &proposalFile{NetworkID: network.ID, SignedProposal: protocol.SignedProposal{Proposal: file.Proposal}}
+			merged = &proposalFile{NetworkID: network.ID, Overwrites: file.Overwrites, SignedProposal: protocol.SignedProposal{Proposal: file.Proposal}}
 		} else if protocol.HashValue(&file.Proposal) != protocol.HashValue(&merged.Proposal) {
 			return nil, fmt.Errorf("%s and %s hold different proposals", paths[0], path)
 		}
@@ -122,7 +124,7 @@ func newProposalShowCommand() *cobra.Command {
 		if err := ledger.printProposal(command.OutOrStdout(), file, reader.isJSON); err != nil {
 			return err
 		}
-		return ledger.checkProposal(command.Context(), &file.Proposal)
+		return ledger.checkProposal(command.Context(), file)
 	})
 	return command
 }
@@ -176,7 +178,7 @@ func newProposalSubmitCommand() *cobra.Command {
 		}
 		ctx, cancel := context.WithTimeout(command.Context(), timeout)
 		defer cancel()
-		height, err := ledger.commitProposal(ctx, &file.SignedProposal, modelPath)
+		height, err := ledger.commitProposal(ctx, file, modelPath)
 		if err != nil {
 			return err
 		}

@@ -57,12 +57,13 @@ func newActionCommand(use, short string, argumentCount int, buildAction actionBu
 			return err
 		}
 		proposal.SetBase(ledger.state.Next.Config)
+		file.Overwrites = ledger.hashOverwrittenValue(proposal)
 		if sequence == 0 {
 			if proposal.Sequence, err = ledger.state.Record.GetNextSequence(&proposal.Action); err != nil {
 				return err
 			}
 		}
-		if err := ledger.checkProposal(command.Context(), proposal); err != nil {
+		if err := ledger.checkProposal(command.Context(), file); err != nil {
 			return err
 		}
 		if err := createFile(outputPath, formatJSONFile(file)); err != nil {

@@ -24,6 +24,9 @@ func printProposal(writer io.Writer, file *proposalFile) {
 		for _, key := range action.RevokeUnits.Keys {
 			printLine(writer, "  %s", key)
 		}
+	case action.ChangeParameters != nil && proposal.Base != nil:
+		printLine(writer, "at the next round: change these parameters and keep the others")
+		printChanges(writer, &proposal.Base.Parameters, action.ChangeParameters)
 	case action.ChangeParameters != nil:
 		printLine(writer, "at the next round: use these parameters")
 		printParameters(writer, action.ChangeParameters)
@@ -65,14 +68,10 @@ func (l *governedLedger) printProposal(writer io.Writer, file *proposalFile, isJ
 	if err != nil {
 		return err
 	}
-	if action.ChangeParameters != nil {
-		previous := listParameters(&l.state.Next.Config.Parameters)
-		for index, parameter := range listParameters(action.ChangeParameters) {
-			if parameter != previous[index] {
-				printLine(writer, "changes %s from %s to %s", parameter.name, previous[index].value, parameter.value)
-			}
-		}
+	if action.ChangeParameters != nil && file.Proposal.Base == nil {
+		printChanges(writer, &l.state.Next.Config.Parameters, action.ChangeParameters)
 	}
+	l.printUnitEffects(writer, &file.Proposal)
 	for _, signature := range file.Signatures {
 		signer := "delegate " + signature.Key.String()
 		if depotIndex, isOperator := roster.GetOperatorKeys().FindDepot(signature.Key); isOperator {
@@ -82,6 +81,38 @@ func (l *governedLedger) printProposal(writer io.Writer, file *proposalFile, isJ
 	}
 	printLine(writer, "%d of %d required signatures", len(file.Signatures), threshold)
 	return nil
+}
+
+func printChanges(writer io.Writer, base, proposed *protocol.Parameters) {
+	previous := listParameters(base)
+	for index, parameter := range listParameters(proposed) {
+		if parameter != previous[index] {
+			printLine(writer, "changes %s from %s to %s", parameter.name, previous[index].value, parameter.value)
+		}
+	}
+}
+
+// printUnitEffects names the effects of an enrollment or revocation that its author may not expect.
+func (l *governedLedger) printUnitEffects(writer io.Writer, proposal *protocol.Proposal) {
+	units := l.state.Next.Units
+	if enrollment := proposal.Action.EnrollUnits; enrollment != nil {
+		for _, unit := range enrollment.Units {
+			if _, err := units.FindUnit(unit.Key); err == nil {
+				printLine(writer, "unit %s is already enrolled", unit.Key)
+			}
+		}
+	}
+	if revocation := proposal.Action.RevokeUnits; revocation != nil {
+		for _, key := range revocation.Keys {
+			if _, err := units.FindUnit(key); protocol.GetErrorCode(err) == protocol.CodeRevokedUnit {
+				printLine(writer, "unit %s is already revoked; if a delegate swapped it, its replacement stays enrolled", key)
+			}
+		}
+		minUpdates := l.state.Next.Config.Parameters.MinUpdates
+		if next, err := l.previewProposal(*proposal); err == nil && len(next.Next.Units.Active) < int(minUpdates) {
+			printLine(writer, "leaves %s, so rounds are void until min_updates (%d) is lowered or units are enrolled", formatCount(len(next.Next.Units.Active), "unit"), minUpdates)
+		}
+	}
 }
 
 func printDepot(writer io.Writer, depot *protocol.Depot) {

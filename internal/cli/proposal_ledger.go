@@ -65,31 +65,6 @@ func (l *governedLedger) getContext() governance.Context {
 	return governance.NewContext(l.network.ID, l.view.GetState(), l.view.Head.Last.Header.Time)
 }
 
-// checkProposal checks everything but the signatures, as if the proposals with lower
-// sequence numbers were committed and had no effect on it. It also checks a rollback target
-// against the round's summary, which the chain leaves to the signers.
-func (l *governedLedger) checkProposal(ctx context.Context, proposal *protocol.Proposal) error {
-	nextSequence, err := l.state.Record.GetNextSequence(&proposal.Action)
-	if err != nil {
-		return err
-	}
-	preview := *proposal
-	preview.Sequence = min(proposal.Sequence, nextSequence)
-	if _, err := l.state.PreviewProposal(l.getContext(), &preview); err != nil {
-		return err
-	}
-	if actual := proposal.Action.RollBackModel; actual != nil {
-		expected, err := l.findRollbackTarget(ctx, actual.Round)
-		if err != nil {
-			return err
-		}
-		if *actual != *expected {
-			return fmt.Errorf("proposal restores %+v, but the ledger has %+v", *actual, *expected)
-		}
-	}
-	return nil
-}
-
 func (l *governedLedger) findRollbackTarget(ctx context.Context, round uint64) (*protocol.RollBack, error) {
 	config, model := &l.network.Genesis.Config, l.network.Genesis.Model
 	if round > 0 {
@@ -106,11 +81,12 @@ func (l *governedLedger) findRollbackTarget(ctx context.Context, round uint64) (
 }
 
 // commitProposal submits signed and returns the height of the block that holds it.
-func (l *governedLedger) commitProposal(ctx context.Context, signed *protocol.SignedProposal, modelPath string) (uint64, error) {
+func (l *governedLedger) commitProposal(ctx context.Context, file *proposalFile, modelPath string) (uint64, error) {
+	signed := &file.SignedProposal
 	if _, err := l.state.ApplyProposal(l.getContext(), signed); err != nil {
 		return 0, err
 	}
-	if err := l.checkProposal(ctx, &signed.Proposal); err != nil {
+	if err := l.checkProposal(ctx, file); err != nil {
 		return 0, err
 	}
 	if modelPath != "" {

@@ -34,7 +34,7 @@ func TestProposalThatCommitsDuringItsSubmissionIsNotRefused(t *testing.T) {
 	if err := ledger.loadState(t.Context()); err != nil {
 		t.Fatal(err)
 	}
-	height, err := ledger.commitProposal(t.Context(), entry.Proposal, "")
+	height, err := ledger.commitProposal(t.Context(), &proposalFile{SignedProposal: *entry.Proposal}, "")
 	if expected := network.GetHead().Last.Header.Height; err != nil || height != expected {
 		t.Fatalf("proposal committed at height %d with error %v, expected height %d", height, err, expected)
 	}

@@ -163,6 +163,7 @@ func (e *Engine) Step(now consensus.Instant) (*Ready, error) {
 	e.ready.Wakeup = consensus.Never
 	e.refreshPeers()
 	e.signCheckpoints()
+	e.supportUpgrade(now)
 	e.runConsensus()
 	e.forwardEntries()
 	e.sendHeartbeats()

@@ -58,7 +58,7 @@ def apply_changed_block(entry_type: type | None, path: str, change: Callable[[An
 def test_archive_has_every_action() -> None:
     entries = [entry for block in BLOCKS for entry in block.entries]
     actions = {type(e.proposal.action) for e in entries if isinstance(e, SignedProposal)}
-    assert actions == set(VERSION_1_ACTIONS)
+    assert actions == set(VERSION_1_ACTIONS) - {records.Upgrade, records.SupportUpgrade}
 
 
 @pytest.mark.parametrize(
