@@ -14,8 +14,8 @@ import (
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/chain"
 	"github.com/ciderlane/fedledger/internal/checkpoint"
+	"github.com/ciderlane/fedledger/internal/durable"
 	"github.com/ciderlane/fedledger/internal/httpapi"
-	"github.com/ciderlane/fedledger/internal/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -119,7 +119,7 @@ func openArchiveWriter(directory string, network *protocol.Network) (*archiveWri
 		return nil, fmt.Errorf("%w: directory %s already holds a complete archive", ErrInvalidOptions, directory)
 	}
 	if entries, _ := os.ReadDir(directory); len(entries) > 0 { // The first write reports an unusable path.
-		data, _ := os.ReadFile(w.getFilePath(httpapi.PathGenesis))
+		data, _ := durable.ReadFile(durable.OS, w.getFilePath(httpapi.PathGenesis), protocol.MaxGenesisSize)
 		if existing, err := protocol.ParseNetwork(data); err != nil || existing.ID != network.ID {
 			return nil, fmt.Errorf("%w: directory %s is neither empty nor an interrupted export of this network", ErrInvalidOptions, directory)
 		}
@@ -145,7 +145,7 @@ func (w *archiveWriter) writeFile(urlPath string, data []byte) error {
 		if err := makeArchiveDirectory(filepath.Dir(path)); err != nil {
 			return nil, err
 		}
-		return nil, vfs.WriteFileAtomic(vfs.Default, path, data)
+		return nil, durable.WriteFile(durable.OS, path, data)
 	})
 	return err
 }
@@ -161,7 +161,7 @@ func makeArchiveDirectory(path string) error {
 	if err := os.MkdirAll(path, archiveDirectoryMode); err != nil {
 		return err
 	}
-	return vfs.SyncDirectory(vfs.Default, filepath.Dir(path))
+	return durable.SyncDirectory(durable.OS, filepath.Dir(path))
 }
 
 func (w *archiveWriter) writeValue(urlPath string, value any) error {

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/client"
-	"github.com/ciderlane/fedledger/internal/vfs"
+	"github.com/ciderlane/fedledger/internal/durable"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -89,7 +89,7 @@ func loadProgressFile(options *Options, lightClient *client.Client) (*progressFi
 	if view == nil { // Without its checkpoint, an existing record could describe another log.
 		return p, p.save()
 	}
-	data, err := os.ReadFile(p.path)
+	data, err := durable.ReadFile(durable.OS, p.path, client.MaxStateSize)
 	if errors.Is(err, os.ErrNotExist) {
 		p.record.FirstIndex = view.GetState().SummaryCount
 		return p, p.save()
@@ -156,5 +156,5 @@ func (p *progressFile) save() error {
 		return err
 	}
 	p.saveTime = time.Now()
-	return vfs.WriteFileAtomic(vfs.Default, p.path, append(data, '\n'))
+	return durable.WriteFile(durable.OS, p.path, append(data, '\n'))
 }

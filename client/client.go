@@ -7,11 +7,12 @@
 // of a failed read matches exactly one of ErrVerification, ErrUnavailable and ErrExpired,
 // unless local storage failed.
 //
-// A Client is safe for concurrent use, and returned values are immutable. It reads the
-// monotonic clock only, so it works on a device whose wall clock is wrong.
+// A Client is safe for concurrent use, and returned values are immutable. Deadlines
+// follow the monotonic clock, so it works on a device whose wall clock is wrong.
 //
-// The state directory holds one file, "checkpoint.cbor": the canonical CBOR array
-// [version, View]. It is replaced atomically and fsynced before a View is returned.
+// The state directory holds "checkpoint.cbor" and its copy "checkpoint.backup.cbor": the
+// canonical CBOR array [version, View]. Both are replaced atomically and fsynced before a
+// View is returned, and Open repairs either from the other.
 // Conflicts add files named "evidence-*.json".
 package client
 
@@ -38,13 +39,18 @@ type Options struct {
 	StateDirectory string
 	// Storage holds the state instead of StateDirectory.
 	Storage Storage
+	// ResetDamagedState starts from the genesis if both state files are damaged, so that a device
+	// that nobody visits recovers. It is off because the client then cannot detect a rewrite of
+	// the history that it had verified; see journal/unit-file-repair.md.
+	ResetDamagedState bool
 	// Mirrors replaces the roster as the source of reads. An element is an http, https or
 	// file URL, or the path of a directory. Uploads always go to the roster.
 	Mirrors []string
 	// PreferredDepots lists the indexes of the depots to try first. The other depots
 	// follow in random order, and a depot that failed recently comes last.
 	PreferredDepots []int
-	// DialContext opens TCP connections. The default is a net.Dialer.
+	// DialContext opens TCP connections. The default is a net.Dialer, with the proxy that
+	// HTTPS_PROXY, HTTP_PROXY and NO_PROXY select.
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 	// Observer receives events, possibly from several goroutines at once. It must not block.
 	Observer func(Event)
@@ -83,6 +89,8 @@ type Client struct {
 	viewLock *semaphore.Weighted
 	// view is nil until the first Sync. It is durable before it is stored here.
 	view atomic.Pointer[View]
+	// hasLostView tells that Open discarded damaged state files.
+	hasLostView bool
 	// config is the most recently used Config object.
 	config atomic.Pointer[cachedConfig]
 }
@@ -113,7 +121,7 @@ func Open(network *protocol.Network, options Options) (*Client, error) {
 			return nil, err
 		}
 	}
-	if err := c.loadView(); err != nil {
+	if err := c.loadView(options.ResetDamagedState); err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
 	if options.Predecessor != nil && c.GetView() == nil {

@@ -25,6 +25,8 @@ const (
 	EventModel EventKind = "model"
 	// EventFailure reports the Err of a source, after which the client fails over.
 	EventFailure EventKind = "failure"
+	// EventRepair reports, during Open, the Err of damaged state files. It has no source.
+	EventRepair EventKind = "repair"
 )
 
 // Event is an observation for timing and history recording. Kind determines which of the

@@ -16,5 +16,8 @@ func (c *Client) isFollowingLedger(view *View) bool {
 // needsComparison reports whether head may replace base, which may be nil, only after a comparison
 // that includes an honest depot.
 func (c *Client) needsComparison(base *View, head *protocol.Head) bool {
-	return base != nil && (!c.isFollowingLedger(base) || head.Last.State.Round.Number > base.GetRound().Number+1)
+	if base == nil {
+		return c.hasLostView
+	}
+	return !c.isFollowingLedger(base) || head.Last.State.Round.Number > base.GetRound().Number+1
 }

@@ -1,20 +1,25 @@
 package client
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"path/filepath"
 
-	"github.com/ciderlane/fedledger/internal/vfs"
+	"github.com/ciderlane/fedledger/internal/durable"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
 // stateFileVersion is the format version of the state file.
 const stateFileVersion = 1
 
-const stateFileName = "checkpoint.cbor"
+// MaxStateSize limits a file of a state directory. A view with maxEpoch transitions has about 10 MB.
+const MaxStateSize = 16 << 20
+
+// stateFileNames names two equal files, so that the loss of one does not lower the height.
+var stateFileNames = [...]string{"checkpoint.cbor", "checkpoint.backup.cbor"}
 
 // Storage holds the few small files of one Client.
 type Storage interface {
@@ -29,18 +34,18 @@ type Storage interface {
 type directoryStorage string
 
 func openDirectoryStorage(directory string, networkID protocol.Hash) (Storage, io.Closer, error) {
-	lock, err := vfs.OpenDataDirectory(vfs.Default, directory, "client", networkID)
+	lock, err := durable.OpenDataDirectory(durable.OS, directory, durable.RoleClient, networkID)
 	return directoryStorage(directory), lock, err
 }
 
 func (d directoryStorage) GetPath(name string) string { return filepath.Join(string(d), name) }
 
 func (d directoryStorage) ReadFile(name string) ([]byte, error) {
-	return vfs.ReadFile(vfs.Default, d.GetPath(name))
+	return durable.ReadFile(durable.OS, d.GetPath(name), MaxStateSize)
 }
 
 func (d directoryStorage) WriteFile(name string, data []byte) error {
-	return vfs.WriteFileAtomic(vfs.Default, d.GetPath(name), data)
+	return durable.WriteFile(durable.OS, d.GetPath(name), data)
 }
 
 type stateFile struct {
@@ -49,24 +54,42 @@ type stateFile struct {
 	View    View
 }
 
-// loadView restores the stored view. A damaged file is an error, not a fresh start, because
-// forgetting the checkpoint would let the height go backward.
-func (c *Client) loadView() error {
+// loadView restores the latest view of the state files that verify, and repairs the other file.
+func (c *Client) loadView(shouldResetDamagedState bool) error {
 	if c.storage == nil {
 		return nil
 	}
-	data, err := c.storage.ReadFile(stateFileName)
-	if errors.Is(err, fs.ErrNotExist) {
+	var latest *View
+	var contents [len(stateFileNames)][]byte
+	var failures []error
+	for index, name := range stateFileNames {
+		var view *View
+		var err error
+		if contents[index], err = c.storage.ReadFile(name); err == nil {
+			view, err = parseStateFile(c.network, contents[index])
+		}
+		switch {
+		case errors.Is(err, fs.ErrNotExist):
+		case err != nil:
+			failures = append(failures, fmt.Errorf("state file %s is unusable: %w", c.storage.GetPath(name), err))
+			shouldResetDamagedState = shouldResetDamagedState && durable.IsDamage(err)
+		case latest == nil || view.GetHeight() > latest.GetHeight() || view.Checkpoint.Checkpoint.Size > latest.Checkpoint.Checkpoint.Size:
+			latest = view
+		}
+	}
+	if err := errors.Join(failures...); err != nil {
+		if c.hasLostView = latest == nil; c.hasLostView && !shouldResetDamagedState {
+			return fmt.Errorf("%w; without its state files, a client starts from the genesis", err)
+		}
+		c.emitEvent(source{depotIndex: -1}, Event{Kind: EventRepair, Err: err})
+	}
+	if latest == nil {
 		return nil
-	} else if err != nil {
-		return err
 	}
-	view, err := parseStateFile(c.network, data)
-	if err != nil {
-		return fmt.Errorf("state file %s is unusable; restore it, or delete it to start from the genesis: %w",
-			c.storage.GetPath(stateFileName), err)
+	// On a full disk the view is still usable, and the next change of it reports the error.
+	if bytes.Equal(contents[0], contents[1]) || c.storeView(latest) != nil {
+		c.publishView(latest)
 	}
-	c.publishView(view)
 	return nil
 }
 
@@ -85,8 +108,10 @@ func parseStateFile(network *protocol.Network, data []byte) (*View, error) {
 func (c *Client) storeView(view *View) error {
 	if c.storage != nil {
 		data := protocol.Encode(&stateFile{Version: stateFileVersion, View: *view})
-		if err := c.storage.WriteFile(stateFileName, data); err != nil {
-			return fmt.Errorf("%w: %w", errStorage, err)
+		for _, name := range stateFileNames {
+			if err := c.storage.WriteFile(name, data); err != nil {
+				return fmt.Errorf("%w: %w", errStorage, err)
+			}
 		}
 	}
 	c.publishView(view)

@@ -6,8 +6,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -118,24 +116,6 @@ func TestHeightSurvivesRestartAndStaleDepots(t *testing.T) {
 	}
 	requireLatestHead(t, second, network)
 	testutil.RequireNoError(t, second.Close())
-}
-
-func TestDamagedStateIsRefused(t *testing.T) {
-	network := mockstore.Start(t, mockstore.Options{})
-	network.FinishRounds(1)
-	options := client.Options{StateDirectory: t.TempDir()}
-	testutil.RequireNoError(t, openSyncedClient(t, network, options).Close())
-	path := filepath.Join(options.StateDirectory, "checkpoint.cbor")
-	data, err := os.ReadFile(path)
-	testutil.RequireNoError(t, err)
-	for offset := 1; offset < len(data); offset += 61 {
-		data[offset] ^= 2
-		testutil.RequireNoError(t, os.WriteFile(path, data, 0o600))
-		if _, err := client.Open(network.Network, options); err == nil || !strings.Contains(err.Error(), path) {
-			t.Fatalf("error for a changed byte at offset %d is %v, expected one that names %s", offset, err, path)
-		}
-		data[offset] ^= 2
-	}
 }
 
 type fullStorage struct{}

@@ -12,17 +12,16 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 
-	"github.com/ciderlane/fedledger/internal/vfs"
+	"github.com/ciderlane/fedledger/internal/durable"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
 const (
 	pemBlockType = "PRIVATE KEY"
-	// maxFileSize limits the bytes that are read. A key file has 119.
+	// maxFileSize limits a key file, which has 119 bytes.
 	maxFileSize = 4 << 10
 	// groupAndOtherPermissions must be clear in the mode of a key file.
 	groupAndOtherPermissions = 0o077
@@ -42,11 +41,14 @@ func createFile(path string, key *protocol.PrivateKey) error {
 	if err != nil {
 		return err
 	}
-	directory := filepath.Dir(path)
-	if err := vfs.MakeDirectory(vfs.Default, directory); err != nil {
+	if err := durable.MakeDirectory(durable.OS, filepath.Dir(path)); err != nil {
 		return err
 	}
-	file, err := os.CreateTemp(directory, filepath.Base(path)+".*"+vfs.TemporarySuffix) // Mode 0600.
+	if path, err = durable.ResolveLinks(path); err != nil {
+		return err
+	}
+	directory := filepath.Dir(path)
+	file, err := os.CreateTemp(directory, filepath.Base(path)+".*"+durable.TemporarySuffix) // Mode 0600.
 	if err != nil {
 		return err
 	}
@@ -57,22 +59,17 @@ func createFile(path string, key *protocol.PrivateKey) error {
 			err = os.ErrExist
 		}
 	}
-	return errors.Join(err, os.Remove(file.Name()), vfs.SyncDirectory(vfs.Default, directory))
+	return errors.Join(err, os.Remove(file.Name()), durable.SyncDirectory(durable.OS, directory))
 }
 
 // Read returns the key in the file at path. It refuses a file that the group or other
 // users can access.
 func Read(path string) (*protocol.PrivateKey, error) {
-	file, err := os.Open(path)
+	info, err := os.Stat(path)
 	if err != nil {
 		return nil, fmt.Errorf("read key file: %w", err)
 	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return nil, fmt.Errorf("read key file: %w", err)
-	}
-	data, err := io.ReadAll(io.LimitReader(file, maxFileSize))
+	data, err := durable.ReadFile(durable.OS, path, maxFileSize)
 	if err != nil {
 		return nil, fmt.Errorf("read key file: %w", err)
 	}

@@ -1,5 +1,5 @@
-// Package vfs is the filesystem interface of all daemons, and the durable
-// operations built on it.
+// Package vfs is the filesystem interface of all daemons, and applies the operations of
+// package durable to it.
 //
 // FS is Pebble's interface, so one filesystem serves the ledger database and plain
 // files, and a test can drop the unsynced writes of both with Crash. A file is
@@ -9,13 +9,13 @@
 package vfs
 
 import (
-	"bytes"
-	"errors"
-	"fmt"
 	"io"
 	"os"
 
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ciderlane/fedledger/internal/durable"
+	"github.com/ciderlane/fedledger/protocol"
 )
 
 type (
@@ -31,9 +31,7 @@ const (
 	// Category is the write category to pass to FS.Create and FS.OpenReadWrite.
 	Category = pebblevfs.WriteCategoryUnspecified
 	// TemporarySuffix ends the name of the file that an interrupted WriteAtomic leaves.
-	TemporarySuffix = ".tmp"
-
-	directoryMode = 0o700
+	TemporarySuffix = durable.TemporarySuffix
 )
 
 // Default is the filesystem of the operating system.
@@ -48,79 +46,53 @@ func Crash(fs *MemFS) *MemFS { return fs.CrashClone(pebblevfs.CrashCloneCfg{}) }
 // IsNoSpaceError reports whether err means that the disk is full.
 func IsNoSpaceError(err error) bool { return pebblevfs.IsNoSpaceError(err) }
 
-// ReadFile returns the content of the file at path.
+// ReadFile is durable.ReadFile with the limit of the largest file that a daemon stores.
 func ReadFile(fs FS, path string) ([]byte, error) {
-	file, err := fs.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return nil, err
-	}
-	buffer := bytes.NewBuffer(make([]byte, 0, info.Size()+bytes.MinRead))
-	if _, err := buffer.ReadFrom(file); err != nil {
-		return nil, err
-	}
-	return buffer.Bytes(), nil
+	return durable.ReadFile(ToDurable(fs), path, protocol.MaxModelFileSize)
 }
 
-// WriteFileAtomic is WriteAtomic for content that is in memory.
+// WriteFileAtomic is durable.WriteFile.
 func WriteFileAtomic(fs FS, path string, data []byte) error {
-	return WriteAtomic(fs, path, func(writer io.Writer) error {
-		_, err := writer.Write(data)
-		return err
-	})
+	return durable.WriteFile(ToDurable(fs), path, data)
 }
 
-// WriteAtomic durably replaces the file at path with the output of writeContent.
-// After an error or a crash, the file has either its old or its new content.
+// WriteAtomic is durable.WriteAtomic.
 func WriteAtomic(fs FS, path string, writeContent func(io.Writer) error) error {
-	temporaryPath := path + TemporarySuffix
-	file, err := fs.Create(temporaryPath, Category)
-	if err != nil {
-		return fmt.Errorf("write %s: %w", path, err)
-	}
-	// File.Write may modify its argument, unlike io.Writer and File.WriteAt.
-	if err = writeContent(io.NewOffsetWriter(file, 0)); err == nil {
-		err = file.Sync()
-	}
-	if err = errors.Join(err, file.Close()); err == nil {
-		err = fs.Rename(temporaryPath, path)
-	}
-	if err != nil {
-		_ = fs.Remove(temporaryPath) // The next write of path replaces a file that remains.
-		return fmt.Errorf("write %s: %w", path, err)
-	}
-	return SyncDirectory(fs, fs.PathDir(path))
+	return durable.WriteAtomic(ToDurable(fs), path, writeContent)
 }
 
-// SyncDirectory makes the creation, renaming and removal of the entries of the
-// directory at path durable.
-func SyncDirectory(fs FS, path string) error {
-	directory, err := fs.OpenDir(path)
-	if err == nil {
-		err = errors.Join(directory.Sync(), directory.Close())
-	}
-	if err != nil {
-		return fmt.Errorf("sync directory %s: %w", path, err)
-	}
-	return nil
+// SyncDirectory is durable.SyncDirectory.
+func SyncDirectory(fs FS, path string) error { return durable.SyncDirectory(ToDurable(fs), path) }
+
+// MakeDirectory is durable.MakeDirectory.
+func MakeDirectory(fs FS, path string) error { return durable.MakeDirectory(ToDurable(fs), path) }
+
+// OpenDataDirectory is durable.OpenDataDirectory.
+func OpenDataDirectory(fs FS, path, role string, networkID protocol.Hash) (lock io.Closer, err error) {
+	return durable.OpenDataDirectory(ToDurable(fs), path, role, networkID)
 }
 
-// MakeDirectory durably creates the directory at path and its missing parents.
-func MakeDirectory(fs FS, path string) error {
-	path = fs.PathJoin(path) // Removes a trailing separator.
-	parent := fs.PathDir(path)
-	if _, err := fs.Stat(parent); errors.Is(err, os.ErrNotExist) && parent != path {
-		if err := MakeDirectory(fs, parent); err != nil {
-			return err
-		}
+// ModifyDataDirectory is durable.ModifyDataDirectory.
+func ModifyDataDirectory(fs FS, path string, modify func() error) error {
+	return durable.ModifyDataDirectory(ToDurable(fs), path, modify)
+}
+
+// ToDurable returns fs as a durable.FS. Only Default has symbolic links and permissions.
+func ToDurable(fs FS) durable.FS {
+	if fs == Default {
+		return durable.OS
 	}
-	if err := fs.MkdirAll(path, directoryMode); err != nil {
-		return err
-	}
-	// An existing directory is synced too: its creator may have been killed before the sync.
-	return SyncDirectory(fs, parent)
+	return durableAdapter{fs}
+}
+
+type durableAdapter struct{ FS }
+
+func (a durableAdapter) Open(path string) (durable.File, error)    { return a.FS.Open(path) }
+func (a durableAdapter) OpenDir(path string) (durable.File, error) { return a.FS.OpenDir(path) }
+func (a durableAdapter) Stat(path string) (os.FileInfo, error)     { return a.FS.Stat(path) }
+func (durableAdapter) Chmod(string, os.FileMode) error             { return nil }
+
+func (a durableAdapter) CreateReplacement(path string) (durable.File, string, error) {
+	file, err := a.Create(path+TemporarySuffix, Category)
+	return file, path, err
 }

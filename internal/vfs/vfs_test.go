@@ -64,18 +64,7 @@ func TestOpenDataDirectoryRefusesAnotherOwner(t *testing.T) {
 	lock, err = OpenDataDirectory(fs, "data", "store", networkID)
 	testutil.RequireNoError(t, errors.Join(err, lock.Close()))
 
-	testutil.RequireNoError(t, WriteFileAtomic(fs, "data/"+markerFileName, []byte(`{"version":2,"role":[]}`)))
+	testutil.RequireNoError(t, WriteFileAtomic(fs, "data/fedledger.json", []byte(`{"version":2,"role":[]}`)))
 	_, err = OpenDataDirectory(fs, "data", "store", networkID)
 	testchain.RequireCode(t, err, protocol.CodeUnsupportedVersion)
-}
-
-func FuzzCheckMarker(f *testing.F) {
-	f.Add([]byte(`{"version":1,"role":"store"}`))
-	f.Add([]byte(`{"version":1,"network_id":"00"}`))
-	f.Fuzz(func(t *testing.T, data []byte) {
-		isAcceptedAsStore := checkMarker(data, marker{Version: 1, Role: "store"}) == nil
-		if isAcceptedAsStore && checkMarker(data, marker{Version: 1, Role: "unit"}) == nil {
-			t.Fatalf("marker %q is valid for two roles", data)
-		}
-	})
 }

@@ -31,7 +31,7 @@ var layers = [][]string{
 	{"consensus"},
 	{"validator/engine"},
 	{"httpapi"},
-	{"vfs", "keyfile", "transport", "csvtable", "notify"},
+	{"durable", "vfs", "keyfile", "transport", "csvtable", "notify"},
 	{"ledgerdb", "blobfiles"},
 	{"client", "audit"},
 	{"validator"},

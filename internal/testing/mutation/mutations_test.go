@@ -103,7 +103,7 @@ var mutations = []mutation{
 	},
 	{
 		name:         "client_forgets_checkpoint_on_restart",
-		replacements: []replacement{{"client/storage.go", "c.publishView(view)\n\treturn nil\n}\n\nfunc parseStateFile", "_ = view\n\treturn nil\n}\n\nfunc parseStateFile"}},
+		replacements: []replacement{{"client/storage.go", "if latest == nil {", "if latest = nil; latest == nil {"}},
 		scenario:     "hostile.toml",
 		rules:        []history.Rule{history.RuleMonotonicHeight},
 	},

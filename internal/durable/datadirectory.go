@@ -1,11 +1,12 @@
-package vfs
+package durable
 
 import (
-	"encoding/json"
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -18,6 +19,9 @@ const (
 	markerFileName = "fedledger.json"
 )
 
+// RoleClient is the role of the directory of a light client or a unit.
+const RoleClient = "client"
+
 // marker identifies the owner and the format of a data directory.
 type marker struct {
 	Version   uint64        `json:"version"`
@@ -27,7 +31,8 @@ type marker struct {
 
 // OpenDataDirectory creates the directory at path if needed and locks it until the
 // result is closed or the process ends. It refuses a directory that was created for
-// another role, network or format version.
+// another role, network or format version. It replaces the damaged marker of a client,
+// which verifies its other files against the network anyway.
 func OpenDataDirectory(fs FS, path, role string, networkID protocol.Hash) (lock io.Closer, err error) {
 	if err := MakeDirectory(fs, path); err != nil {
 		return nil, fmt.Errorf("create data directory %s: %w", path, err)
@@ -36,7 +41,7 @@ func OpenDataDirectory(fs FS, path, role string, networkID protocol.Hash) (lock 
 		return nil, err
 	}
 	expected := marker{Version: markerVersion, Role: role, NetworkID: networkID}
-	if err := ensureMarker(fs, fs.PathJoin(path, markerFileName), expected); err != nil {
+	if err := ensureMarker(fs, filepath.Join(path, markerFileName), expected); err != nil {
 		return nil, errors.Join(fmt.Errorf("data directory %s: %w", path, err), lock.Close())
 	}
 	return lock, nil
@@ -45,7 +50,7 @@ func OpenDataDirectory(fs FS, path, role string, networkID protocol.Hash) (lock 
 // ModifyDataDirectory calls modify, unless a daemon has the directory at path open. It creates
 // no lock file, which a daemon that runs as another user could not open.
 func ModifyDataDirectory(fs FS, path string, modify func() error) error {
-	if _, err := fs.Stat(fs.PathJoin(path, lockFileName)); errors.Is(err, os.ErrNotExist) {
+	if _, err := fs.Stat(filepath.Join(path, lockFileName)); errors.Is(err, os.ErrNotExist) {
 		return modify()
 	}
 	lock, err := lockDataDirectory(fs, path)
@@ -56,7 +61,7 @@ func ModifyDataDirectory(fs FS, path string, modify func() error) error {
 }
 
 func lockDataDirectory(fs FS, path string) (io.Closer, error) {
-	lock, err := fs.Lock(fs.PathJoin(path, lockFileName))
+	lock, err := fs.Lock(filepath.Join(path, lockFileName))
 	if err != nil {
 		return nil, fmt.Errorf("lock data directory %s, which another process may be using: %w", path, err)
 	}
@@ -64,31 +69,28 @@ func lockDataDirectory(fs FS, path string) (io.Closer, error) {
 }
 
 func ensureMarker(fs FS, path string, expected marker) error {
-	data, err := ReadFile(fs, path)
-	if errors.Is(err, os.ErrNotExist) {
-		if data, err = json.Marshal(expected); err != nil {
-			return err
-		}
-		return WriteFileAtomic(fs, path, append(data, '\n'))
-	}
-	if err != nil {
-		return err
-	}
-	return checkMarker(data, expected)
-}
-
-func checkMarker(data []byte, expected marker) error {
 	var actual marker
-	err := json.Unmarshal(data, &actual)
+	data, err := ReadFile(fs, path, maxMarkerSize)
+	if err == nil {
+		err = ParseChecksummedJSON(markerFileName, data, markerVersion, &actual)
+	}
 	switch {
-	case actual.Version != 0 && actual.Version != expected.Version:
-		return protocol.CheckVersion(markerFileName, actual.Version, markerVersion)
+	case errors.Is(err, os.ErrNotExist), IsDamage(err) && expected.Role == RoleClient:
+	case IsDamage(err):
+		return fmt.Errorf("%w; delete it if this is the directory of a %s of network %s", err, expected.Role, expected.NetworkID)
 	case err != nil:
-		return fmt.Errorf("parse %s: %w", markerFileName, err)
+		return err
 	case actual != expected:
 		return fmt.Errorf("%s has role %q and network ID %s, expected role %q and network ID %s",
 			markerFileName, actual.Role, actual.NetworkID, expected.Role, expected.NetworkID)
-	default:
-		return nil
 	}
+	expectedData, err := FormatChecksummedJSON(expected)
+	if err != nil || bytes.Equal(data, expectedData) {
+		return err
+	}
+	// A marker that lacks only its checksum does not prevent a start on a full disk.
+	if err := WriteFile(fs, path, expectedData); actual != expected {
+		return err
+	}
+	return nil
 }

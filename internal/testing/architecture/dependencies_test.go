@@ -1,0 +1,24 @@
+package architecture
+
+import (
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// A program that embeds the light client or the auditor links no database, metrics or crash reporting.
+func TestPublicPackagesLinkOnlySmallModules(t *testing.T) {
+	permittedPrefixes := []string{modulePrefix, "golang.org/x/", "github.com/fxamacker/cbor/", "github.com/x448/float16",
+		"github.com/oasisprotocol/curve25519-voi/", "github.com/klauspost/compress"}
+	output, err := exec.CommandContext(t.Context(), "go", "list", "-deps", "-f", "{{if not .Standard}}{{.ImportPath}}{{end}}",
+		modulePrefix+"client", modulePrefix+"audit").Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for path := range strings.FieldsSeq(string(output)) {
+		if !slices.ContainsFunc(permittedPrefixes, func(prefix string) bool { return strings.HasPrefix(path, prefix) }) {
+			t.Errorf("client or audit links %s", path)
+		}
+	}
+}
