@@ -72,8 +72,10 @@ func moveUnits(batch, source, destination []protocol.Unit) (newSource, newDestin
 		}
 		isInBatch[unit.Key] = true
 	}
-	newSource = slices.DeleteFunc(slices.Clone(source), func(unit protocol.Unit) bool { return isInBatch[unit.Key] })
-	newDestination = slices.Concat(destination, batch)
+	removeBatch := func(units []protocol.Unit) []protocol.Unit {
+		return slices.DeleteFunc(slices.Clone(units), func(unit protocol.Unit) bool { return isInBatch[unit.Key] })
+	}
+	newSource, newDestination = removeBatch(source), append(removeBatch(destination), batch...)
 	if len(newSource)+len(newDestination) > protocol.MaxUnitCount {
 		return nil, nil, protocol.Errorf(protocol.CodeInvalidValue, "the network would have more than %d units", protocol.MaxUnitCount)
 	}
