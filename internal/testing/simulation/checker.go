@@ -141,11 +141,13 @@ func (c *checker) checkSends(n *node, ready *engine.Ready) {
 
 func (c *checker) checkVote(n *node, signed *consensus.SignedVote) {
 	w, vote := c.world, signed.Vote
-	if vote.Height > n.disk.getHeight() && !slices.ContainsFunc(n.disk.records, func(record []byte) bool { return bytes.Contains(record, signed.Signature[:]) }) {
+	slot := voteSlot{key: n.key.GetPublicKey(), height: vote.Height, view: vote.View, voteType: vote.Type}
+	previous, isSigned := c.votes[slot]
+	if !isSigned && vote.Height > n.disk.signingRecord.AbstainThrough &&
+		!slices.ContainsFunc(n.disk.records, func(record []byte) bool { return bytes.Contains(record, signed.Signature[:]) }) {
 		w.reportViolation("node %d sends vote %+v, which is not on its disk", n.index, vote)
 	}
-	slot := voteSlot{key: n.key.GetPublicKey(), height: vote.Height, view: vote.View, voteType: vote.Type}
-	if previous, isSigned := c.votes[slot]; isSigned && previous != vote.Block {
+	if isSigned && previous != vote.Block {
 		w.reportViolation("node %d signs vote %+v after one for block %s", n.index, vote, previous)
 	}
 	c.votes[slot] = vote.Block

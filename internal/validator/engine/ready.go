@@ -50,7 +50,7 @@ type Ready struct {
 	Checkpoints []*protocol.SignedCheckpoint
 	// SigningRecord, unless nil, and Records are a second atomic write. It comes after the first,
 	// or a power loss could leave a quorum abstaining at a height that none of them has stored.
-	// Records follow the stored ones, or replace them if AbstainThrough changes.
+	// Records follow the stored ones, or replace them if AbstainThrough or IsComplete changes.
 	SigningRecord *SigningRecord
 	Records       [][]byte
 

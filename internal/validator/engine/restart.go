@@ -72,7 +72,7 @@ func (e *Engine) receiveRestartResponse(source *peer, response *RestartResponse)
 	}
 	if e.restart.record.IsComplete && slices.ContainsFunc(votes, e.isUnrecordedVote) {
 		e.restart.isFinished = false
-		e.storeSigningRecord(SigningRecord{AbstainThrough: e.restart.record.AbstainThrough})
+		e.storeSigningRecord(SigningRecord{})
 	}
 }
 
