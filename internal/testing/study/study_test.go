@@ -20,7 +20,7 @@ import (
 func newSmallSettings(roundCount int) Settings {
 	settings := NewSettings()
 	settings.Seeds, settings.StopCount, settings.SampleSize, settings.RoundCount = []uint{1}, 60, 30, roundCount
-	settings.TrainerConfig = `{"step_count": 48, "learning_rate": 0.003}`
+	settings.TrainerConfig = `{"step_count": 48, "learning_rate": 0.003, "augmentation_rate": 0}`
 	return settings
 }
 

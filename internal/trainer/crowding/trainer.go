@@ -22,11 +22,13 @@ type Options struct {
 	StepCount int `json:"step_count"`
 	// HistoryHours is the number of most recent examples from which the steps draw.
 	HistoryHours int `json:"history_hours"`
+	// AugmentationRate is the fraction of the steps whose example gets random lags.
+	AugmentationRate float32 `json:"augmentation_rate"`
 }
 
 // ParseOptions returns the default options, overridden by config, which may be empty.
 func ParseOptions(config string) (Options, error) {
-	options := Options{LearningRate: 0.001, StepCount: 192, HistoryHours: 8 * sensor.HoursPerWeek}
+	options := Options{LearningRate: 0.001, StepCount: 192, HistoryHours: 8 * sensor.HoursPerWeek, AugmentationRate: 0.1}
 	if strings.TrimSpace(config) == "" {
 		return options, nil
 	}
@@ -41,6 +43,8 @@ func ParseOptions(config string) (Options, error) {
 		return Options{}, fmt.Errorf("trainer_config: learning_rate is %v, expected above 0 and at most 1", options.LearningRate)
 	case options.StepCount < 1 || options.StepCount > maxStepCount:
 		return Options{}, fmt.Errorf("trainer_config: step_count is %d, expected 1 to %d", options.StepCount, maxStepCount)
+	case options.AugmentationRate < 0 || options.AugmentationRate > 1:
+		return Options{}, fmt.Errorf("trainer_config: augmentation_rate is %v, expected 0 to 1", options.AugmentationRate)
 	case options.HistoryHours < minExampleCount:
 		return Options{}, fmt.Errorf("trainer_config: history_hours is %d, expected at least %d", options.HistoryHours, minExampleCount)
 	}
@@ -66,7 +70,11 @@ func TrainModel(base *tensor.Model, examples []Example, options Options, seed ui
 	}
 	loss := float32(network.ComputeLoss(sample[:]))
 	for range options.StepCount {
-		network.TrainExample(&examples[random.IntN(len(examples))], options.LearningRate)
+		example := examples[random.IntN(len(examples))]
+		if random.Float32() < options.AugmentationRate {
+			perturbLags(&example, random)
+		}
+		network.TrainExample(&example, options.LearningRate)
 	}
 	if !protocol.NewFloat32(loss).IsFinite() || model.CheckSchema(NewSchema()) != nil {
 		return nil, fmt.Errorf("training diverged with learning_rate %v: the loss or a weight is not finite", options.LearningRate)
