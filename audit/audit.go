@@ -66,6 +66,8 @@ type auditor struct {
 	tracker *suspect.Tracker
 	// nextRound follows the last reported round.
 	nextRound uint64
+	// firstKeptRound is the first round whose content the audit requests.
+	firstKeptRound uint64
 
 	// mutex guards report and serializes the callbacks.
 	mutex  sync.Mutex

@@ -115,6 +115,9 @@ func (a *auditor) finishStep(ctx context.Context, replayed *replayedStep) error 
 // expired during the audit. Only a verified head proves that; a store's answer does not.
 func (a *auditor) hasExpiredSince(ctx context.Context, round uint64, err error) bool {
 	isMissing := errors.Is(err, client.ErrExpired) || errors.Is(err, client.ErrUnavailable)
+	if isMissing && round < a.source.view.GetState().BlobsRetainedFrom {
+		return ctx.Err() == nil
+	}
 	// The head in an archive would contradict the missing blobs.
 	if !isMissing || a.source.archive != nil {
 		return false

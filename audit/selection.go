@@ -38,6 +38,9 @@ func (a *auditor) selectRounds(ctx context.Context, summaries *summaryLog, selec
 	if err != nil {
 		return nil, err
 	}
+	if err := a.findKeptRounds(ctx, summaries, selected); err != nil {
+		return nil, err
+	}
 	if selection.SampleSize > 0 {
 		a.report.SampleSeed = a.progress.chooseSampleSeed(selection.SampleSeed)
 		selected = drawSample(slices.DeleteFunc(selected, func(summary *protocol.Summary) bool {
@@ -68,27 +71,28 @@ func (a *auditor) listCandidates(ctx context.Context, summaryCount uint64) (inde
 // findRange returns the candidates in the round and time range of selection, by binary search.
 func findRange(ctx context.Context, summaries *summaryLog, candidates indexSet, selection *Options) ([]uint64, error) {
 	var searchErr error
-	findFirst := func(isMatch func(*protocol.Summary) bool) int {
-		return sort.Search(candidates.countIndexes(), func(position int) bool {
-			if searchErr != nil {
-				return true
-			}
-			var summary *protocol.Summary
+	getSummary := func(position int) (summary *protocol.Summary) {
+		if searchErr == nil {
 			summary, searchErr = summaries.getSummary(ctx, candidates.getIndex(position))
-			return searchErr != nil || isMatch(summary)
-		})
+		}
+		return cmp.Or(summary, &protocol.Summary{})
 	}
-	start, end := 0, candidates.countIndexes()
-	if selection.FirstRound != 0 || !selection.StartTime.IsZero() {
-		start = findFirst(func(summary *protocol.Summary) bool {
-			return summary.Round >= selection.FirstRound && !summary.Time.ToTime().Before(selection.StartTime)
-		})
+	count := candidates.countIndexes()
+	findFirst := func(isMatch func(*protocol.Summary) bool) int {
+		return sort.Search(count, func(position int) bool { return isMatch(getSummary(position)) })
 	}
-	if selection.LastRound != 0 || !selection.EndTime.IsZero() {
-		end = findFirst(func(summary *protocol.Summary) bool {
-			return selection.LastRound != 0 && summary.FirstRound > selection.LastRound ||
-				!selection.EndTime.IsZero() && !summary.Time.ToTime().Before(selection.EndTime)
-		})
+	start, end := 0, count
+	if selection.FirstRound != 0 {
+		start = findFirst(func(summary *protocol.Summary) bool { return summary.Round >= selection.FirstRound })
+	}
+	if selection.LastRound != 0 {
+		end = findFirst(func(summary *protocol.Summary) bool { return summary.FirstRound > selection.LastRound })
+	}
+	if !selection.StartTime.IsZero() {
+		start = max(start, findWallTime(selection.StartTime, count, getSummary, findFirst))
+	}
+	if !selection.EndTime.IsZero() {
+		end = min(end, findWallTime(selection.EndTime, count, getSummary, findFirst))
 	}
 	if searchErr != nil {
 		return nil, searchErr
@@ -140,7 +144,7 @@ func (a *auditor) getPlannedStatus(summary *protocol.Summary) ContentStatus {
 		return ContentNone
 	case a.options.IsLedgerOnly:
 		return ContentNotChecked
-	case summary.Round < a.source.view.GetState().BlobsRetainedFrom:
+	case summary.Round < a.firstKeptRound:
 		return ContentExpired
 	default:
 		return ContentVerified

@@ -20,6 +20,11 @@ type View struct {
 	LastSummary *protocol.Summary `json:"last_summary"`
 }
 
+// GetWallTime returns the time of the validators' clocks at the last block.
+func (v *View) GetWallTime() protocol.Timestamp {
+	return v.GetState().ToWallTime(v.Head.Last.Header.Time)
+}
+
 // GetState returns the state at the head.
 func (v *View) GetState() *protocol.State { return &v.Head.Last.State }
 

@@ -22,13 +22,14 @@ type Action struct {
 	// These actions are valid in every version, because they lead to the next.
 	Upgrade        *Upgrade        `cbor:"12,keyasint,omitempty" json:"upgrade,omitempty"`
 	SupportUpgrade *SupportUpgrade `cbor:"13,keyasint,omitempty" json:"support_upgrade,omitempty"`
+	SetTimeOffset  *SetTimeOffset  `cbor:"14,keyasint,omitempty" json:"set_time_offset,omitempty" version:"2"`
 }
 
 // Validate checks that exactly one field is set.
 func (a *Action) Validate() error {
 	return CheckUnion("action", a.EnrollUnits != nil, a.RevokeUnits != nil, a.ChangeParameters != nil,
 		a.ReplaceDepot != nil, a.RollBackModel != nil, a.ReplaceModel != nil, a.SetDelegate != nil,
-		a.SwapUnit != nil, a.SetRetention != nil, a.AbandonRound != nil, a.SetEndpoints != nil,
+		a.SwapUnit != nil, a.SetRetention != nil, a.AbandonRound != nil, a.SetEndpoints != nil, a.SetTimeOffset != nil,
 		a.Upgrade != nil, a.SupportUpgrade != nil)
 }
 

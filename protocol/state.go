@@ -84,6 +84,14 @@ type StateExtension struct {
 	// revealed in this round. It seeds the next round.
 	NextSeed         Hash  `cbor:"1,keyasint,omitempty,omitzero" json:"next_seed,omitzero"`
 	NextSeedPriority uint8 `cbor:"2,keyasint,omitempty,omitzero" json:"next_seed_priority,omitzero"`
+	// TimeOffset is what validators add to their clocks to get the ledger time, in which all
+	// timestamps of the ledger are given.
+	TimeOffset Milliseconds `cbor:"3,keyasint,omitempty,omitzero" json:"time_offset_ms,omitzero"`
+	// VoidRanges is the hash of the last VoidRangePage, or zero.
+	VoidRanges Hash `cbor:"4,keyasint,omitempty,omitzero" json:"void_ranges,omitzero"`
+	// RetentionPeriod is the shortest round period since Retention was set. Zero stands for the
+	// period in force.
+	RetentionPeriod Milliseconds `cbor:"5,keyasint,omitempty,omitzero" json:"retention_period_ms,omitzero"`
 }
 
 // Outcome is the result of a round number.
@@ -136,4 +144,7 @@ type Summary struct {
 }
 
 // SummaryExtension holds the fields that version 2 adds to Summary.
-type SummaryExtension struct{}
+type SummaryExtension struct {
+	// TimeOffset is that of the state at Height.
+	TimeOffset Milliseconds `cbor:"1,keyasint,omitempty,omitzero" json:"time_offset_ms,omitzero"`
+}

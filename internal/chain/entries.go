@@ -151,5 +151,6 @@ func (b *blockBuilder) addProposal(proposal *protocol.SignedProposal) error {
 		b.isAbandoned = true
 	}
 	b.next.setGovernance(governed)
+	b.applyStateAction(&proposal.Proposal.Action)
 	return nil
 }

@@ -91,7 +91,8 @@ func New(network *protocol.Network) (*Chain, *Result) {
 }
 
 // Restore returns the chain after a trusted header that opens a round or has height 0.
-// It loads a number of objects that depends on replay_window, not on the height.
+// It loads a number of objects that depends on replay_window and the retained void ranges,
+// not on the height.
 func Restore(networkID protocol.Hash, header *protocol.Header, source ObjectSource) (*Chain, error) {
 	state, err := LoadObject[protocol.State](source, header.State)
 	if err != nil {
@@ -121,6 +122,9 @@ func Restore(networkID protocol.Hash, header *protocol.Header, source ObjectSour
 	snapshot.setGovernance(governance.NewState(governance.Settings{Config: config, Roster: roster, Units: units}, record, state.Retention))
 	snapshot.Sample = round.ListSample(&state.Round, units.Active)
 	if err := compareField("sampled count", state.Round.SampledCount, uint32(len(snapshot.Sample))); err != nil {
+		return nil, err
+	}
+	if err := snapshot.restoreVoidPages(source); err != nil {
 		return nil, err
 	}
 	chain := newChain(snapshot)

@@ -73,6 +73,8 @@ func (b *blockBuilder) appendSummary(summary protocol.Summary) {
 	state, header := &b.next.State, &b.next.Header
 	summary.Version, summary.Index, summary.Previous = b.chain.snapshot.State.Version, state.SummaryCount, state.LastSummary
 	summary.Config, summary.Height, summary.Time = state.Config, header.Height, header.Time
+	summary.TimeOffset = state.TimeOffset
+	b.recordVoidRange(&summary)
 	state.SummaryCount++
 	state.LastSummary = b.addObject(&summary)
 	b.result.Summaries = append(b.result.Summaries, summary)
@@ -87,6 +89,7 @@ func (b *blockBuilder) openRound(seed protocol.Hash) {
 	if newVersion != 0 {
 		next.State.Version, header.Version = newVersion, newVersion
 	}
+	b.scaleRetention(previousPeriod)
 	parameters := &next.Config.Parameters
 
 	anchorTime := previous.Deadline
@@ -100,7 +103,6 @@ func (b *blockBuilder) openRound(seed protocol.Hash) {
 	opened.Number, opened.Deadline = round.ScheduleRound(previous.Number, anchorTime, header.Time, parameters)
 	next.Sample, opened.SampleThreshold = round.SelectSample(seed, next.Units.Active, parameters.SampleSize)
 	opened.SampledCount = uint32(len(next.Sample))
-	opened.ReplayStart = round.AdvanceWindow(previous.ReplayStart, opened.Number, uint64(parameters.ReplayWindow))
 	if b.model != nil {
 		opened.BaseModel = *b.model
 	}
@@ -114,6 +116,7 @@ func (b *blockBuilder) openRound(seed protocol.Hash) {
 			OpenHeight: header.Height,
 		})
 	}
+	opened.ReplayStart = next.advanceWindow(previous.ReplayStart, opened.Number, uint64(parameters.ReplayWindow), true)
 	if pendingModel != nil {
 		opened.BaseModel = *pendingModel
 	}
@@ -123,16 +126,5 @@ func (b *blockBuilder) openRound(seed protocol.Hash) {
 	if keys := *next.Roster.GetValidatorKeys(); keys != next.Validators.Keys {
 		next.Validators = protocol.ValidatorSet{Epoch: next.Validators.Epoch + 1, ChangeHeight: header.Height, Keys: keys}
 		b.result.HasChangedValidators = true
-	}
-}
-
-// advanceRetention expires the rounds that the retention in force no longer covers.
-func (b *blockBuilder) advanceRetention() {
-	state := &b.next.State
-	if length := state.Retention.BlobRounds; length != protocol.RetainForever {
-		state.BlobsRetainedFrom = round.AdvanceWindow(state.BlobsRetainedFrom, state.Round.Number, length)
-	}
-	if length := state.Retention.ModelRounds; length != protocol.RetainForever {
-		state.ModelsRetainedFrom = round.AdvanceWindow(state.ModelsRetainedFrom, state.Round.Number, length)
 	}
 }

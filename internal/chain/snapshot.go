@@ -27,7 +27,8 @@ type Snapshot struct {
 	// Manifest is the manifest of the current round in PhaseAggregating, else nil.
 	Manifest *protocol.Manifest
 
-	governed *governance.State
+	governed  *governance.State
+	voidPages *voidPage
 }
 
 // setGovernance sets the fields that derive from governed.

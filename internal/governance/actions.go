@@ -34,6 +34,12 @@ func (s *State) applyAction(context Context, proposal *protocol.Proposal) error 
 		return s.changeConfig(proposal)
 	case action.SetDelegate != nil:
 		return s.setDelegate(action.SetDelegate)
+	case action.SetTimeOffset != nil:
+		// A greater offset would imply a clock before 1970, and could exhaust the range of block times.
+		if offset := action.SetTimeOffset.Offset; offset <= context.TimeOffset || offset > protocol.Milliseconds(context.Time) {
+			return protocol.Errorf(protocol.CodeInvalidValue, "time offset is %d ms, expected %d to %d", offset, context.TimeOffset+1, context.Time)
+		}
+		return nil
 	case action.SetRetention != nil:
 		s.Retention = *action.SetRetention
 		return nil

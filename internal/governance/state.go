@@ -65,11 +65,12 @@ type Context struct {
 	Time               protocol.Timestamp
 	RoundNumber        uint64
 	ModelsRetainedFrom uint64
+	TimeOffset         protocol.Milliseconds
 }
 
 // NewContext returns the context of a block with time whose parent has state.
 func NewContext(networkID protocol.Hash, state *protocol.State, time protocol.Timestamp) Context {
-	return Context{NetworkID: networkID, Version: state.Version, Time: time, RoundNumber: state.Round.Number, ModelsRetainedFrom: state.ModelsRetainedFrom}
+	return Context{NetworkID: networkID, Version: state.Version, Time: time, RoundNumber: state.Round.Number, ModelsRetainedFrom: state.ModelsRetainedFrom, TimeOffset: state.TimeOffset}
 }
 
 // ApplyProposal verifies signed and returns the state after it. For AbandonRound it only

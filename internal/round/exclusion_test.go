@@ -10,7 +10,7 @@ func TestReplayIndexHidesExpiredRoundsAndFreesThemLater(t *testing.T) {
 	const windowLength = 5
 	var replays ReplayIndex
 	for current := uint64(1); current < 10*replayShardCount; current++ {
-		replayStart := AdvanceWindow(0, current, windowLength)
+		replayStart := current - min(current, windowLength)
 		replays.RemoveBefore(replayStart)
 		for earlier := uint64(1); earlier < current; earlier++ {
 			if actual, isFound := replays.findRound(protocol.HashValue(earlier)); isFound != (earlier >= replayStart) || isFound && actual != earlier {

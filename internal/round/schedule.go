@@ -13,9 +13,3 @@ func ScheduleRound(anchorNumber uint64, anchorTime, openTime protocol.Timestamp,
 	periodCount := max(1, (distance+period-1)/period)
 	return anchorNumber + uint64(periodCount), anchorTime.Add(periodCount * period)
 }
-
-// AdvanceWindow returns the start of a window that covers the length round numbers before
-// roundNumber and never moves back from previousStart.
-func AdvanceWindow(previousStart, roundNumber, length uint64) uint64 {
-	return max(previousStart, roundNumber-min(roundNumber, length))
-}

@@ -230,7 +230,7 @@ func (s *Store) buildRouteGroups() []server.RouteGroup {
 		server.NewLedgerHandlers(s.mirror, s.submitter),
 		server.StatusHandlers{GetStatus: s.GetStatus},
 		explorer.Handlers{},
-		server.QueryHandlers{Service: query.NewService(s.mirror, s.config.Now), Health: query.NewHealthCollector(s.mirror.GetSnapshot, s.peers)},
+		server.QueryHandlers{Service: query.NewService(s.mirror), Health: query.NewHealthCollector(s.mirror.GetSnapshot, s.peers)},
 		server.UploadHandlers{Service: s.uploads},
 		server.ReplicaHandlers{Holder: s.holder, Blobs: s.blobs, OnDamagedBlob: s.repairer.ReportDamagedBlob},
 		server.NewBlobHandlers(server.BlobOptions{
@@ -246,7 +246,7 @@ func (s *Store) buildRouteGroups() []server.RouteGroup {
 // isLinkBusy reports whether replication or publication is waiting for the link.
 func (s *Store) isLinkBusy() bool {
 	if manifest := s.mirror.GetSnapshot().Manifest; manifest != nil {
-		return s.config.Now().Sub(manifest.CutoffTime.ToTime()) < publicationPriorityDuration
+		return s.mirror.GetLedgerTime().Sub(manifest.CutoffTime.ToTime()) < publicationPriorityDuration
 	}
 	return s.replicator.GetLoad().Backlog > 0
 }

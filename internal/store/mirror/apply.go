@@ -162,6 +162,9 @@ func (m *Mirror) advanceChain(group []delivery, onCommit func(*chain.Result, *pr
 			continue
 		}
 		m.chain.Commit(result)
+		if err := m.retention.addBlock(result); err != nil {
+			m.options.Logger.Warn("expiry of content is deferred", "error", err)
+		}
 		onCommit(result, item.Block)
 	}
 }
@@ -173,11 +176,16 @@ func (m *Mirror) applyBlocks(group []delivery) error {
 		batch.AppendBlock(result, &block.Certificate)
 		results = append(results, result)
 	})
+	retained := m.retention.RetainedRounds
+	if len(results) > 0 {
+		batch.PutMetadata(retainedRoundsName, protocol.Encode(&retained))
+	}
 	timer := prometheus.NewTimer(m.metrics.commitSeconds)
 	if err := batch.Commit(); err != nil || len(results) == 0 {
 		return err
 	}
 	timer.ObserveDuration()
+	m.retainedRounds.Store(&retained)
 	m.publishView(results)
 	return nil
 }

@@ -12,7 +12,7 @@ import (
 var errSourceAhead = errors.New("source is ahead of the stored ledger")
 
 // GetUnstoredSnapshot returns the latest committed snapshot while the disk has no space for its
-// blocks, and nil otherwise. Its retention tells which files may be deleted.
+// blocks, and nil otherwise.
 func (m *Mirror) GetUnstoredSnapshot() *chain.Snapshot { return m.unstoredSnapshot.Load() }
 
 // getNextHeight returns the height of the first block that the mirror needs.
@@ -25,13 +25,14 @@ func (m *Mirror) getNextHeight() uint64 {
 
 // followWithoutStoring verifies blocks in memory only, beginning with the nonempty group, until
 // the disk has space. It then returns to the stored ledger. The view and the head do not advance.
-func (m *Mirror) followWithoutStoring(ctx context.Context, group []delivery) (err error) {
+func (m *Mirror) followWithoutStoring(ctx context.Context, group []delivery) error {
 	m.options.Logger.Error("disk has no space for the ledger; blocks are verified but not stored", "height", m.GetSnapshot().Header.Height)
 	spaceChecks := time.NewTicker(spaceCheckInterval)
 	defer spaceChecks.Stop()
 	var lastSource *source
 	for isDiskFull := true; isDiskFull; isDiskFull = m.options.IsDiskFull() {
 		m.advanceChain(group, func(*chain.Result, *protocol.CommittedBlock) {})
+		m.unstoredRetainedRounds.Store(new(m.retention.RetainedRounds))
 		m.unstoredSnapshot.Store(m.chain.GetSnapshot())
 		for _, item := range group {
 			item.source.isAhead, lastSource = true, item.source
@@ -48,13 +49,13 @@ func (m *Mirror) followWithoutStoring(ctx context.Context, group []delivery) (er
 	}
 	m.options.Logger.Info("disk has space for the ledger again")
 	m.unstoredSnapshot.Store(nil)
+	m.unstoredRetainedRounds.Store(nil)
 	lastSource.restart() // The other sources restart with their next item.
 	for _, item := range group {
 		item.source.restart()
 	}
 	releaseGroup(group)
-	m.chain, err = m.options.DB.LoadChain()
-	return err
+	return m.loadChain()
 }
 
 // restart ends the connection without blame, so that the next one begins at the stored height.

@@ -61,6 +61,7 @@ type Mirror struct {
 	// These fields belong to the goroutine that applies deliveries. conflict is the first
 	// validly signed checkpoint of another history.
 	chain           *chain.Chain
+	retention       *retentionTracker
 	conflict        *protocol.SignedCheckpoint
 	isEvidenceSaved bool
 
@@ -68,6 +69,8 @@ type Mirror struct {
 	head atomic.Pointer[Head]
 	// unstoredSnapshot is nil unless the disk is full.
 	unstoredSnapshot atomic.Pointer[chain.Snapshot]
+	// These belong to the view and to unstoredSnapshot.
+	retainedRounds, unstoredRetainedRounds atomic.Pointer[RetainedRounds]
 
 	// publishMutex makes a subscription atomic with respect to a new view.
 	publishMutex sync.Mutex
@@ -101,8 +104,7 @@ func New(options Options) (*Mirror, error) {
 		}
 		m.mirrorTargets = append(m.mirrorTargets, target)
 	}
-	var err error
-	if m.chain, err = options.DB.LoadChain(); err != nil {
+	if err := m.loadChain(); err != nil {
 		return nil, err
 	}
 	m.restoreView()
@@ -139,9 +141,6 @@ func (m *Mirror) GetNetwork() *protocol.Network { return m.options.Network }
 // GetDB returns the database, for reading.
 func (m *Mirror) GetDB() *ledgerdb.DB { return m.options.DB }
 
-// GetLocalTime returns the time of the store's clock, on which no result may depend.
-func (m *Mirror) GetLocalTime() time.Time { return m.options.Now() }
-
 // Status describes the progress of a mirror.
 type Status struct {
 	// IsCatchingUp is true unless the last block is recent, or all feeds have recently
@@ -162,7 +161,7 @@ func (m *Mirror) GetStatus() Status {
 	}
 	_, isMember := m.GetSnapshot().StoreKeys.FindDepot(m.options.Key.GetPublicKey())
 	return Status{
-		IsCatchingUp:         !areFeedsIdle && now.Sub(header.Time.ToTime()) > maxBlockAge,
+		IsCatchingUp:         !areFeedsIdle && m.GetLedgerTime().Sub(header.Time.ToTime()) > maxBlockAge,
 		IsValidatorReachable: isMember && m.feeds[ownFeedIndex].isConnected.Load(),
 		CheckpointSize:       m.GetHead().GetSize(),
 	}

@@ -184,7 +184,7 @@ func (s *Submitter) isObsolete(entry *protocol.Entry) bool {
 // CheckProposal checks that proposal could commit in the next block.
 func (m *Mirror) CheckProposal(proposal *protocol.SignedProposal) error {
 	snapshot := m.GetSnapshot()
-	return snapshot.CheckProposal(proposal, max(protocol.NewTimestamp(m.options.Now()), snapshot.Header.Time))
+	return snapshot.CheckProposal(proposal, protocol.NewTimestamp(m.GetLedgerTime()))
 }
 
 // sendQueue drops the batch of a failed request; resendEntries queues its entries again.

@@ -59,7 +59,7 @@ func (p *Publisher) waitForUpdateOrCutoff(ctx context.Context, view *mirror.View
 func (p *Publisher) computeSpeculationDelay(snapshot *chain.Snapshot) time.Duration {
 	openTime, deadline := snapshot.State.Round.OpenTime.ToTime(), snapshot.State.Round.Deadline.ToTime()
 	window := min(maxSpeculationWindow, deadline.Sub(openTime)/speculationWindowDivisor)
-	return max(speculationIdleDelay, deadline.Add(-window).Sub(p.config.Mirror.GetLocalTime()))
+	return max(speculationIdleDelay, deadline.Add(-window).Sub(p.config.Mirror.GetLedgerTime()))
 }
 
 // reuseResults takes over what previous, an earlier aggregation of the round or nil, has resolved

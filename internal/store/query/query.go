@@ -7,7 +7,6 @@ package query
 
 import (
 	"context"
-	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
@@ -21,16 +20,15 @@ import (
 // Service executes queries.
 type Service struct {
 	mirror *mirror.Mirror
-	now    func() time.Time
 	// core admits one query at a time, so readers cannot starve the rounds of CPU.
 	core      *semaphore.Weighted
 	manifests *lru.Cache[protocol.Hash, *protocol.Manifest]
 }
 
-// NewService returns the service of the ledger in source. now is the store's clock.
-func NewService(source *mirror.Mirror, now func() time.Time) *Service {
+// NewService returns the service of the ledger in source.
+func NewService(source *mirror.Mirror) *Service {
 	manifests, _ := lru.New[protocol.Hash, *protocol.Manifest](maxCachedManifests) // Fails only for a length below 1.
-	return &Service{mirror: source, now: now, core: semaphore.NewWeighted(1), manifests: manifests}
+	return &Service{mirror: source, core: semaphore.NewWeighted(1), manifests: manifests}
 }
 
 // Ledger is the ledger at one height. Its methods are the queries.
@@ -38,6 +36,7 @@ type Ledger struct {
 	db        *ledgerdb.DB
 	snapshot  *chain.Snapshot
 	updates   []chain.Update
+	retained  mirror.RetainedRounds
 	manifests *lru.Cache[protocol.Hash, *protocol.Manifest]
 }
 
@@ -55,14 +54,14 @@ func (s *Service) Execute(ctx context.Context, query func(*Ledger) (any, error))
 
 func (s *Service) getLedger() *Ledger {
 	view, _ := s.mirror.Watch()
-	return &Ledger{db: s.mirror.GetDB(), snapshot: view.Snapshot, updates: view.Updates, manifests: s.manifests}
+	return &Ledger{db: s.mirror.GetDB(), snapshot: view.Snapshot, updates: view.Updates, retained: s.mirror.GetRetainedRounds(), manifests: s.manifests}
 }
 
 // Overview describes the network and its current round.
 type Overview struct {
 	NetworkID   protocol.Hash `json:"network_id"`
 	NetworkName string        `json:"network_name"`
-	// Time is the store's clock, against which a browser counts down to the deadline.
+	// Time is the ledger time by the store's clock, against which a browser counts down to the deadline.
 	Time            protocol.Timestamp    `json:"time_ms"`
 	Header          protocol.Header       `json:"header"`
 	Round           protocol.Round        `json:"round"`
@@ -78,7 +77,7 @@ func (s *Service) GetOverview() *Overview {
 	return &Overview{
 		NetworkID:       snapshot.NetworkID,
 		NetworkName:     s.mirror.GetNetwork().Genesis.Name,
-		Time:            protocol.NewTimestamp(s.now()),
+		Time:            protocol.NewTimestamp(s.mirror.GetLedgerTime()),
 		Header:          snapshot.Header,
 		Round:           snapshot.State.Round,
 		RoundPeriod:     snapshot.Config.Parameters.RoundPeriod,

@@ -40,7 +40,7 @@ func openService(t testing.TB, source *testchain.Ledger, fs vfs.FS, directory st
 	}
 	follower, err := mirror.New(mirror.Options{Network: source.Network, DB: db, Key: source.StoreKeys[0], Now: time.Now})
 	testutil.RequireNoError(t, err)
-	return NewService(follower, time.Now)
+	return NewService(follower)
 }
 
 func openLedger(t testing.TB, source *testchain.Ledger) *Ledger {

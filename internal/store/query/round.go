@@ -60,7 +60,7 @@ func (l *Ledger) DescribeRound(roundNumber uint64, filter Filter, offset uint64)
 	if err != nil {
 		return nil, err
 	}
-	details := &RoundDetails{Summary: summary, IsExpired: roundNumber < l.snapshot.State.BlobsRetainedFrom}
+	details := &RoundDetails{Summary: summary, IsExpired: roundNumber < l.retained.BlobsFrom}
 	if summary == nil {
 		details.Current = &l.snapshot.State.Round
 	}

@@ -26,7 +26,7 @@ func (r *Repairer) checkRounds(ctx context.Context) {
 		retryDelay := maxRetryInterval
 		if layout := r.getPlacement(); layout != nil {
 			r.accessProgress(func(state *progress) {
-				rounds, retryDelay = state.selectRounds(&view.Snapshot.State, layout.computeHash(), r.config.Now())
+				rounds, retryDelay = state.selectRounds(r.getFirstRetainedRound(), view.Snapshot.State.Round.Number, layout.computeHash(), r.config.Now())
 			})
 		}
 		for _, round := range rounds {
@@ -44,18 +44,18 @@ func (r *Repairer) checkRounds(ctx context.Context) {
 }
 
 // getFirstRetainedRound returns the first round that has retained blobs or a retained model.
-func getFirstRetainedRound(state *protocol.State) uint64 {
-	return max(min(state.BlobsRetainedFrom, state.ModelsRetainedFrom), 1)
+func (r *Repairer) getFirstRetainedRound() uint64 {
+	retained := r.config.Mirror.GetRetainedRounds()
+	return max(min(retained.BlobsFrom, retained.ModelsFrom), 1)
 }
 
-// selectRounds brings the queues up to date with the ledger. It returns the rounds to check
-// now, and the time until the next retry.
-func (p *progress) selectRounds(ledger *protocol.State, placementHash protocol.Hash, now time.Time) (rounds []uint64, retryDelay time.Duration) {
+// selectRounds brings the queues up to date with the rounds firstRound to end-1. It returns the
+// rounds to check now, and the time until the next retry.
+func (p *progress) selectRounds(firstRound, end uint64, placementHash protocol.Hash, now time.Time) (rounds []uint64, retryDelay time.Duration) {
 	if p.Placement != placementHash {
 		p.Placement = placementHash
 		p.requeueAllRounds()
 	}
-	firstRound, end := getFirstRetainedRound(ledger), ledger.Round.Number
 	p.queueRounds(end)
 	p.removeUnchecked(0, firstRound)
 	p.Incomplete = slices.DeleteFunc(p.Incomplete, func(entry incompleteRound) bool { return entry.Round < firstRound })
@@ -148,7 +148,7 @@ func (r *Repairer) planRepair(layout *placement, content *roundContent) (*repair
 		}
 	}
 	round := content.manifest.Round
-	if round < state.BlobsRetainedFrom {
+	if round < r.config.Mirror.GetRetainedRounds().BlobsFrom {
 		return plan, nil
 	}
 	localKeys, err := r.config.Blobs.ListBlobs(round)
@@ -221,7 +221,7 @@ func (r *Repairer) fetchModelFile(ctx context.Context, file publication.ModelFil
 
 // fetchBlob stores the blob of a committed update from another store, unless it has expired.
 func (r *Repairer) fetchBlob(ctx context.Context, key blobfiles.Key, holders protocol.DepotSet, size int) error {
-	if key.Round < r.config.Mirror.GetSnapshot().State.BlobsRetainedFrom {
+	if key.Round < r.config.Mirror.GetRetainedRounds().BlobsFrom {
 		return nil
 	}
 	if err := r.config.Blobs.CheckSpace(size); err != nil {

@@ -75,21 +75,21 @@ func (r *Repairer) pruneRounds(ctx context.Context) {
 // expireContent deletes expired blobs and model files. It writes nothing, so it works on a
 // full disk.
 func (r *Repairer) expireContent(ctx context.Context) {
-	r.runOnLifecycleChange(ctx, func(snapshot *chain.Snapshot) bool {
-		state := &snapshot.State
+	r.runOnLifecycleChange(ctx, func(*chain.Snapshot) bool {
+		retained := r.config.Mirror.GetRetainedRounds()
 		var blobErr error
-		if r.getBlobsDeletedBelow() < state.BlobsRetainedFrom {
-			end := min(state.BlobsRetainedFrom, r.queryAttestedRound(ctx, state.BlobsRetainedFrom-1)+1)
+		if r.getBlobsDeletedBelow() < retained.BlobsFrom {
+			end := min(retained.BlobsFrom, r.queryAttestedRound(ctx, retained.BlobsFrom-1)+1)
 			blobErr = r.advanceCursor(ctx, &r.progress.BlobsDeletedBelow, end, func(content *roundContent) error {
 				r.metrics.expiredRounds.Inc()
 				return r.config.Blobs.DeleteRound(content.summary.Round)
 			})
 		}
 		blobsDeletedBelow := r.getBlobsDeletedBelow()
-		modelErr := r.advanceCursor(ctx, &r.progress.ModelsDeletedBelow, min(state.ModelsRetainedFrom, blobsDeletedBelow), r.deleteExpiredModelFiles)
+		modelErr := r.advanceCursor(ctx, &r.progress.ModelsDeletedBelow, min(retained.ModelsFrom, blobsDeletedBelow), r.deleteExpiredModelFiles)
 		err := errors.Join(blobErr, modelErr)
 		r.logFailure(ctx, "expired content was not deleted", err)
-		return err == nil && max(blobsDeletedBelow, 1) >= state.BlobsRetainedFrom
+		return err == nil && max(blobsDeletedBelow, 1) >= retained.BlobsFrom
 	})
 }
 
@@ -97,8 +97,8 @@ func (r *Repairer) expireContent(ctx context.Context) {
 // space. Otherwise a full store could never store the retention proposal that frees it.
 func (r *Repairer) expireAheadOfLedger(ctx context.Context) {
 	for notify.WaitForDuration(ctx, expiryRetryInterval) == nil {
-		if snapshot := r.config.Mirror.GetUnstoredSnapshot(); snapshot != nil {
-			r.logFailure(ctx, "expired blobs were not deleted", r.deleteExpiredRounds(ctx, snapshot.State.BlobsRetainedFrom))
+		if retained := r.config.Mirror.GetUnstoredRetainedRounds(); retained != nil {
+			r.logFailure(ctx, "expired blobs were not deleted", r.deleteExpiredRounds(ctx, retained.BlobsFrom))
 		}
 	}
 }
@@ -150,7 +150,8 @@ const (
 
 // GetModelStatus applies the retention rules to the model file with hash.
 func (r *Repairer) GetModelStatus(hash protocol.Hash) (ModelStatus, error) {
-	// The snapshot is read first. A pending model that it lacks has already opened its round,
+	retained := r.config.Mirror.GetRetainedRounds()
+	// The snapshot precedes the index. A pending model that it lacks has already opened its round,
 	// and the index then has it.
 	snapshot, db := r.config.Mirror.GetSnapshot(), r.config.Mirror.GetDB()
 	if containsFile(&snapshot.State.Round.BaseModel, hash) || containsFile(snapshot.PendingModel, hash) ||
@@ -159,11 +160,11 @@ func (r *Repairer) GetModelStatus(hash protocol.Hash) (ModelStatus, error) {
 	}
 	// lastRound has the file as its base model or its result.
 	lastRound, isFound, err := db.GetModelRound(hash)
-	retainedFrom := snapshot.State.ModelsRetainedFrom
+	retainedFrom := retained.ModelsFrom
 	switch {
 	case err != nil || !isFound:
 		return ModelUnknown, err
-	case retainedFrom == 0 || lastRound > retainedFrom || lastRound >= min(r.getBlobsDeletedBelow(), snapshot.State.BlobsRetainedFrom):
+	case retainedFrom == 0 || lastRound > retainedFrom || lastRound >= min(r.getBlobsDeletedBelow(), retained.BlobsFrom):
 		return ModelRetained, nil
 	case lastRound < retainedFrom:
 		return ModelExpired, nil

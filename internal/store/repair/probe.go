@@ -78,7 +78,7 @@ func (p *placement) transferSuspects(suspects []suspect) []suspect {
 // hold one. Half of the time it takes a round near the newest, to find a new fault early.
 func (r *Repairer) sampleBlobs(layout *placement) (map[storeID]*blobfiles.Key, error) {
 	state := &r.config.Mirror.GetSnapshot().State
-	firstRound := max(state.BlobsRetainedFrom, 1)
+	firstRound := max(r.config.Mirror.GetRetainedRounds().BlobsFrom, 1)
 	if firstRound >= state.Round.Number {
 		return nil, nil
 	}
@@ -109,7 +109,7 @@ func (r *Repairer) probeStore(ctx context.Context, store peers.Peer, sample *blo
 			evidence = state.Suspects[index].Evidence
 		}
 	})
-	if evidence != nil && evidence.Round >= r.config.Mirror.GetSnapshot().State.BlobsRetainedFrom {
+	if evidence != nil && evidence.Round >= r.config.Mirror.GetRetainedRounds().BlobsFrom {
 		sample = evidence
 	}
 	switch isLive := r.config.Peers.ConfirmLiveness(ctx, store); {
@@ -152,7 +152,8 @@ func (r *Repairer) recordFailedProbe(store peers.Peer, evidence *blobfiles.Key) 
 			state.Suspects = append(state.Suspects, suspect{DepotIndex: store.DepotIndex, StoreName: store.Name, Since: now})
 		}
 		entry := &state.Suspects[index]
-		entry.Evidence = evidence
+		// Since is in the future if it was read from a wrong clock.
+		entry.Evidence, entry.Since = evidence, min(entry.Since, now)
 		if isNewlyLost = !entry.IsLost && now >= entry.Since.Add(repairDelay); isNewlyLost {
 			entry.IsLost = true
 			state.requeueAllRounds()

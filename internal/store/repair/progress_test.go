@@ -45,7 +45,7 @@ func TestProgressRejectsCorruptionAndUnknownVersions(t *testing.T) {
 
 func drainChecks(state *progress, ledger *protocol.State, placementHash protocol.Hash) (checked []uint64) {
 	for {
-		rounds, _ := state.selectRounds(ledger, placementHash, time.Time{})
+		rounds, _ := state.selectRounds(max(ledger.BlobsRetainedFrom, 1), ledger.Round.Number, placementHash, time.Time{})
 		if len(rounds) == 0 {
 			return checked
 		}
@@ -81,10 +81,10 @@ func TestDamageInTheOpenRoundDoesNotBlockARetry(t *testing.T) {
 	drainChecks(&state, ledger, protocol.Hash{})
 	state.scheduleCheck(5)
 	state.recordCheck(2, shortfall{HeldBlobs: 1}, false, now)
-	if rounds, delay := state.selectRounds(ledger, protocol.Hash{}, now); len(rounds) != 0 || delay != minRetryInterval {
+	if rounds, delay := state.selectRounds(1, ledger.Round.Number, protocol.Hash{}, now); len(rounds) != 0 || delay != minRetryInterval {
 		t.Fatalf("rounds are %v with delay %s, expected none with delay %s", rounds, delay, minRetryInterval)
 	}
-	if rounds, _ := state.selectRounds(ledger, protocol.Hash{}, now.Add(minRetryInterval)); !slices.Equal(rounds, []uint64{2}) {
+	if rounds, _ := state.selectRounds(1, ledger.Round.Number, protocol.Hash{}, now.Add(minRetryInterval)); !slices.Equal(rounds, []uint64{2}) {
 		t.Fatalf("rounds are %v, expected round 2", rounds)
 	}
 }

@@ -14,7 +14,7 @@ import (
 func (r *Repairer) scrubContent(ctx context.Context) {
 	for notify.WaitForDuration(ctx, r.getProbeInterval()) == nil {
 		state := &r.config.Mirror.GetSnapshot().State
-		r.accessProgress(func(saved *progress) { saved.ScrubRound = max(saved.ScrubRound, getFirstRetainedRound(state)) })
+		r.accessProgress(func(saved *progress) { saved.ScrubRound = max(saved.ScrubRound, r.getFirstRetainedRound()) })
 		err := r.advanceCursor(ctx, &r.progress.ScrubRound, state.Round.Number, func(content *roundContent) error {
 			r.logFailure(ctx, "scrubbing left a damaged file", r.scrubRound(ctx, content), "round", content.summary.Round)
 			return ctx.Err()
@@ -69,14 +69,14 @@ func (r *Repairer) scrubRound(ctx context.Context, content *roundContent) (lastE
 func (r *Repairer) deleteLeftoverFiles() error {
 	rounds, err := r.config.Blobs.ListRounds()
 	errs := []error{err}
-	end := min(r.getBlobsDeletedBelow(), r.config.Mirror.GetSnapshot().State.BlobsRetainedFrom)
+	end := min(r.getBlobsDeletedBelow(), r.config.Mirror.GetRetainedRounds().BlobsFrom)
 	for _, round := range rounds {
 		if round < end {
 			errs = append(errs, r.config.Blobs.DeleteRound(round))
 		}
 	}
 	// The lifetime ends in block time, because a block that this store lacks may refer to a newer file.
-	blockAge := max(r.config.Now().Sub(r.config.Mirror.GetSnapshot().Header.Time.ToTime()), 0)
+	blockAge := max(r.config.Mirror.GetLedgerTime().Sub(r.config.Mirror.GetSnapshot().Header.Time.ToTime()), 0)
 	errs = append(errs, r.config.Models.DeleteUnreferencedFiles(unreferencedModelLifetime+blockAge, r.isModelFileNeeded))
 	return errors.Join(errs...)
 }

@@ -86,7 +86,7 @@ func (r *Repairer) estimateDiskDaysLeft() *float64 {
 			return math.Inf(1)
 		}
 		// The open round needs space beyond the retained ones.
-		return max(float64(retention)-float64(state.Round.Number-retainedFrom), 0) + 1
+		return max(float64(retention)-float64(snapshot.CountAggregatedRounds(retainedFrom)), 0) + 1
 	}
 	blobs := growth{float64(r.blobBytesPerRound.Load()), countGrowthRounds(state.Retention.BlobRounds, state.BlobsRetainedFrom)}
 	modelSize, quantizedSize, optimizerSize := aggregate.GetFileSizes(&snapshot.Config.Schema)

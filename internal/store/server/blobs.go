@@ -98,9 +98,9 @@ func (h *BlobHandlers) findRequestedUpdate(request *http.Request) (*closedRound,
 	if !state.Round.IsClosed(roundNumber) {
 		return nil, nil, protocol.Errorf(protocol.CodeNotYetAvailable, "blobs of round %d become public at its cutoff", roundNumber)
 	}
-	if roundNumber < state.BlobsRetainedFrom {
+	if firstRound := h.options.Mirror.GetRetainedRounds().BlobsFrom; roundNumber < firstRound {
 		return nil, nil, protocol.Errorf(protocol.CodeExpired, "blobs of round %d have expired; the first retained round is %d",
-			roundNumber, state.BlobsRetainedFrom)
+			roundNumber, firstRound)
 	}
 	round, err := h.rounds.getRound(roundNumber)
 	if err != nil {

@@ -4,7 +4,6 @@ import (
 	"net/http"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/ciderlane/fedledger/internal/httpapi"
 	"github.com/ciderlane/fedledger/internal/store/query"
@@ -12,7 +11,7 @@ import (
 
 func TestQueriesApplyTheirParameters(t *testing.T) {
 	f := newLedgerFixture(t)
-	QueryHandlers{Service: query.NewService(f.mirror, time.Now)}.RegisterRoutes(f.mux)
+	QueryHandlers{Service: query.NewService(f.mirror)}.RegisterRoutes(f.mux)
 	unitPath := "units/" + f.UnitKeys[0].GetPublicKey().String()
 	for path, expected := range map[string]string{
 		"overview":                    `"summary_count":2,`,

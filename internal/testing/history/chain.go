@@ -16,6 +16,8 @@ type chainBlock struct {
 	state   *state
 	// createdAfter is a time before which this block cannot have been committed.
 	createdAfter time.Time
+	// blobsOwedFrom and modelsOwedFrom are the first rounds that stores must serve after the block.
+	blobsOwedFrom, modelsOwedFrom uint64
 }
 
 // assembleChain merges the blocks of all stores, and reports whether they form a chain to check.

@@ -30,6 +30,7 @@ const (
 	RuleReceipt      Rule = "receipt"      // A receipt proves the offered update, which is in the chain and its manifest.
 	RuleClosing      Rule = "closing"      // An update that was reported as late is not in the chain.
 	RuleAvailability Rule = "availability" // A committed update is signed by its sampled unit and write_quorum holders.
+	RuleRetention    Rule = "retention"    // Content expires only after as many aggregated rounds as the operators set.
 	RuleContent      Rule = "content"      // Honest stores serve each retained blob and model file unchanged.
 
 	// Promise 2: there is one chain.

@@ -7,10 +7,10 @@ import (
 	"sort"
 )
 
-// getStateAfter returns the latest state that can have existed when event returned.
-func (c *checker) getStateAfter(event *Event) *state {
+// getBlockAfter returns the latest block that can have existed when event returned.
+func (c *checker) getBlockAfter(event *Event) *chainBlock {
 	count := sort.Search(len(c.chain), func(height int) bool { return c.chain[height].createdAfter.After(event.ReturnedAt) })
-	return c.chain[max(count, 1)-1].state
+	return c.chain[max(count, 1)-1]
 }
 
 // checkReplicas checks the blob probes. A blob survives two liars and two stopped depots only if
@@ -33,7 +33,7 @@ func (c *checker) checkReplicas() {
 			if event.Hash != history.updates[event.Key].Signed.Envelope.Blob {
 				c.reportf(RuleContent, "%s served other bytes than the blob of round %d and unit %x", event.Client, event.Round, event.Key)
 			}
-		} else if event.Round < c.getStateAfter(event).BlobsRetainedFrom || !event.IsRefusal && !event.IsFinal {
+		} else if event.Round < c.getBlockAfter(event).blobsOwedFrom || !event.IsRefusal && !event.IsFinal {
 			continue
 		}
 		id := blobID{event.Round, event.Key}
@@ -65,7 +65,7 @@ func (c *checker) checkModelFiles() {
 		if event.Failure == "" && event.Hash != event.Key {
 			c.reportf(RuleContent, "%s served other bytes than the model file %x", event.Client, event.Key)
 		}
-		if event.Failure != "" && event.IsFinal && !isDecided[id] && event.Round >= c.getStateAfter(event).ModelsRetainedFrom {
+		if event.Failure != "" && event.IsFinal && !isDecided[id] && event.Round >= c.getBlockAfter(event).modelsOwedFrom {
 			c.reportf(RuleContent, "%s did not serve the retained model file %x of round %d: %s", event.Client, event.Key, event.Round, event.Failure)
 		}
 		isDecided[id] = true

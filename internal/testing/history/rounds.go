@@ -32,6 +32,7 @@ func (c *checker) replayRounds() bool {
 		if !c.replayBlock(c.chain[height-1].state, c.chain[height]) {
 			return false
 		}
+		c.checkRetention(c.chain[height-1], c.chain[height])
 	}
 	return true
 }
@@ -276,7 +277,7 @@ func (c *checker) checkSchedule(previous, next *roundHistory, openTimeMs int64) 
 	if next.Number != number || next.DeadlineMs != deadlineMs {
 		c.reportf(RuleCutoff, "round %d has deadline %d, but the grid gives round %d and deadline %d", next.Number, next.DeadlineMs, number, deadlineMs)
 	}
-	if start := max(old.ReplayStart, number-min(number, uint64(parameters.ReplayWindow))); next.ReplayStart != start {
+	if start := max(old.ReplayStart, c.findReplayStart(number, parameters.ReplayWindow)); next.ReplayStart != start {
 		c.reportf(RuleExclusion, "round %d has replay_start %d, expected %d", next.Number, next.ReplayStart, start)
 	}
 }

@@ -3,6 +3,7 @@
 from bisect import bisect_left
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
+from functools import cached_property
 
 from fedledger_audit import records
 from fedledger_audit.chain import Chain, RoundResult, start_chain
@@ -168,6 +169,9 @@ class Auditor:
         update_set = UpdateSet(state.round, governor, self._collect_replays(state))
         validators = reader.log.get_validators(height + 1)
         self.chain = Chain(reader.log.network_id, proof.header, state, validators, update_set)
+        self.chain.void_ranges.restore_pages(
+            state, lambda digest: reader.fetch_object(records.VoidRangePage, digest)
+        )
 
     def _collect_replays(self, state: records.State) -> dict[bytes, int]:
         replays: dict[bytes, int] = {}
@@ -190,7 +194,27 @@ class Auditor:
         self.reader.fetch_encoded_object(hash_value(result.manifest))
         if self.options.is_ledger_only:
             return "not_checked"
-        if result.summary.round < self.reader.state.blobs_retained_from:
-            return "expired"
-        verify_content(self.reader, result, result.manifest)
+        is_expired = result.summary.round < self.reader.state.blobs_retained_from
+        try:
+            if is_expired and (result.summary.version > 1 or result.summary.round < self.kept_from):
+                return "expired"
+            verify_content(self.reader, result, result.manifest)
+        except UnavailableError:
+            if is_expired:
+                return "expired"
+            raise
         return "verified"
+
+    @cached_property
+    def kept_from(self) -> int:
+        """The first round that stores keep if only aggregated rounds count, also in version 1."""
+        state = self.reader.state
+        remaining_count = state.retention.blob_rounds
+        if remaining_count == 0:
+            return 0
+        for index in reversed(range(state.summary_count)):
+            summary = self.reader.get_summary(index)
+            remaining_count -= summary.outcome == "aggregated"
+            if remaining_count == 0:
+                return summary.round
+        return 0

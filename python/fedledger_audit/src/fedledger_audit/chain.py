@@ -22,6 +22,7 @@ from fedledger_audit.rounds import UpdateSet, compute_median_loss, draw_sample, 
 from fedledger_audit.signatures import build_message, verify_multi_signature
 from fedledger_audit.validation import check_range
 from fedledger_audit.versions import check_version_rules, merge_action
+from fedledger_audit.windows import VoidRanges, scale_retention
 
 MODEL_THRESHOLD = 3
 MAX_TIME_MS = 253_402_300_799_999
@@ -67,6 +68,7 @@ class Chain:
         self.update_set = update_set
         self.governor = update_set.governor
         self.manifest: Manifest | None = None
+        self.void_ranges = VoidRanges()
 
     def apply_block(self, block: records.Block) -> list[RoundResult]:
         """Applies a block that Log.verify_block accepts, and returns the finished rounds."""
@@ -132,8 +134,16 @@ class Chain:
                         "an abandonment follows an update, a model or another abandonment",
                     )
                     effects.is_abandoned = True
+                elif isinstance(action, records.SetTimeOffset):
+                    require(self.state.version > 1, "a time offset needs version 2")
+                    min_offset = self.state.time_offset_ms + 1
+                    check_range(action.offset_ms, min_offset, header.time_ms, "the time offset")
+                    self.state = replace(self.state, time_offset_ms=action.offset_ms)
                 elif isinstance(action, records.Retention):
                     self.state = replace(self.state, retention=action)
+                    if self.state.version > 1:
+                        period = self.governor.next_config.parameters.round_period_ms
+                        self.state = replace(self.state, retention_period_ms=period)
                 else:
                     self.governor.apply_action(action, self.state, header.time_ms)
 
@@ -150,7 +160,7 @@ class Chain:
     def _record_outcome(self, header: Header, effects: BlockEffects) -> list[RoundResult]:
         old, config, manifest = self.state.round, self.governor.config, self.manifest
         if old.phase == "genesis":
-            self._open_round(header, old.base_model)
+            self._open_round(header, None)
             return []
         if effects.is_abandoned:
             reason = "abandoned"
@@ -182,8 +192,9 @@ class Chain:
             height=header.height,
             time_ms=header.time_ms,
             previous=self.state.last_summary,
+            time_offset_ms=self.state.time_offset_ms,
         )
-        self._open_round(header, summary.model)
+        self._open_round(header, summary)
         results = [RoundResult(summary, manifest, config)]
         if self.state.round.number > old.number + 1:
             results.append(RoundResult(self._summarize_skipped(summary), None, config))
@@ -210,7 +221,8 @@ class Chain:
             previous=hash_value(finished),
         )
 
-    def _open_round(self, header: Header, model: ModelHashes) -> None:
+    def _open_round(self, header: Header, finished: Summary | None) -> None:
+        model = finished.model if finished else self.state.round.base_model
         old, previous = self.state.round, self.governor
         seed = self._verify_seed_proof(header) if self.state.version == 1 else self.state.next_seed
         self.governor = previous.build_successor()
@@ -226,6 +238,11 @@ class Chain:
         earliest_deadline = header.time_ms + parameters.min_round_duration_ms
         period_count = max(1, (earliest_deadline - anchor + period - 1) // period)
         sample = draw_sample(seed, self.governor)
+        if finished:
+            self.void_ranges.record_outcome(finished, old.number + period_count)
+        replay_start = self.void_ranges.find_window_start(
+            old.number + period_count, parameters.replay_window, counts_void=True
+        )
         opened = Round(
             number=old.number + period_count,
             phase="open",
@@ -236,12 +253,11 @@ class Chain:
             sample_threshold=max(sample.values(), default=ZERO),
             sampled_count=len(sample),
             base_model=previous.pending_model or model,
-            replay_start=max(
-                old.replay_start, old.number + period_count - parameters.replay_window
-            ),
+            replay_start=max(old.replay_start, replay_start),
             manifest=ZERO,
         )
         self.state = replace(self.state, round=opened)
+        self.state = scale_retention(self.state, previous.config.parameters.round_period_ms, period)
         self.update_set = UpdateSet(opened, self.governor, self.update_set.replays)
         self.manifest = None
         keys = tuple(depot.validator_key for depot in self.governor.roster)
@@ -252,9 +268,10 @@ class Chain:
         state, governor = self.state, self.governor
 
         def advance_retention(first_round: int, round_count: int) -> int:
-            return (
-                max(first_round, state.round.number - round_count) if round_count else first_round
-            )
+            if round_count == 0:
+                return first_round
+            find_start = self.void_ranges.find_window_start
+            return max(first_round, find_start(state.round.number, round_count, counts_void=False))
 
         self.state = replace(
             state,
@@ -262,6 +279,7 @@ class Chain:
             roster=hash_value(tuple(governor.roster)),
             units=governor.units_hash,
             governance=hash_value(governor.build_governance()),
+            void_ranges=self.void_ranges.compute_hash(),
             blobs_retained_from=advance_retention(
                 state.blobs_retained_from, state.retention.blob_rounds
             ),

@@ -210,6 +210,11 @@ class SupportUpgrade:
     depot_index: U8
 
 
+@dataclass(frozen=True)
+class SetTimeOffset:
+    offset_ms: I64
+
+
 Action = Annotated[
     EnrollUnits
     | RevokeUnits
@@ -223,7 +228,8 @@ Action = Annotated[
     | AbandonRound
     | SetEndpoints
     | Upgrade
-    | SupportUpgrade,
+    | SupportUpgrade
+    | SetTimeOffset,
     Kind.UNION,
 ]
 
@@ -391,6 +397,22 @@ class State:
     models_retained_from: U64
     next_seed: Annotated[Hash, Extension(1)] = ZERO
     next_seed_priority: Annotated[U8, Extension(2)] = 0
+    time_offset_ms: Annotated[I64, Extension(3)] = 0
+    void_ranges: Annotated[Hash, Extension(4)] = ZERO
+    retention_period_ms: Annotated[I64, Extension(5)] = 0
+
+
+@dataclass(frozen=True)
+class VoidRange:
+    first_round: U64
+    last_round: U64
+    skipped: bool
+
+
+@dataclass(frozen=True)
+class VoidRangePage:
+    ranges: tuple[VoidRange, ...]
+    previous: Hash
 
 
 @dataclass(frozen=True)
@@ -449,6 +471,7 @@ class Summary:
     height: U64
     time_ms: I64
     previous: Hash
+    time_offset_ms: Annotated[I64, Extension(1)] = 0
 
 
 @dataclass(frozen=True)

@@ -1,0 +1,47 @@
+package history
+
+import "slices"
+
+// findWindowStart returns the number of the length-th latest finished round that isCounted
+// selects, or 0 if there are fewer.
+func (c *checker) findWindowStart(length uint64, isCounted func(*summary) bool) uint64 {
+	for _, finished := range slices.Backward(c.summaries) {
+		if !isCounted(finished) {
+			continue
+		}
+		count := finished.Round - finished.FirstRound + 1
+		if length <= count {
+			return finished.Round + 1 - length
+		}
+		length -= count
+	}
+	return 0
+}
+
+// findReplayStart returns the start of the replay window of the round that opens with number.
+func (c *checker) findReplayStart(number uint64, length uint32) uint64 {
+	if length == 0 {
+		return number
+	}
+	return c.findWindowStart(uint64(length), func(finished *summary) bool { return finished.Version == 1 || finished.Reason != "skipped" })
+}
+
+// checkRetention checks the expiry that the state of a block declares. It then derives the
+// rounds that stores owe, for which only aggregated rounds count in version 1 as well.
+func (c *checker) checkRetention(parent, current *chainBlock) {
+	check := func(name string, length, before, after, owedFrom uint64) uint64 {
+		expected := before
+		if length > 0 {
+			isAggregated := func(finished *summary) bool { return finished.Outcome == outcomeAggregated }
+			expected = max(before, c.findWindowStart(length, func(finished *summary) bool { return finished.Version == 1 || isAggregated(finished) }))
+			owedFrom = max(owedFrom, min(after, c.findWindowStart(length, isAggregated)))
+		}
+		if after != expected {
+			c.reportf(RuleRetention, "block %d retains %s from round %d, expected %d", current.Header.Height, name, after, expected)
+		}
+		return owedFrom
+	}
+	before, after := parent.state, current.state
+	current.blobsOwedFrom = check("blobs", after.Retention.BlobRounds, before.BlobsRetainedFrom, after.BlobsRetainedFrom, parent.blobsOwedFrom)
+	current.modelsOwedFrom = check("models", after.Retention.ModelRounds, before.ModelsRetainedFrom, after.ModelsRetainedFrom, parent.modelsOwedFrom)
+}

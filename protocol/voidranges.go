@@ -1,0 +1,22 @@
+package protocol
+
+// MaxVoidRangesPerPage is the length of every VoidRangePage but the last.
+const MaxVoidRangesPerPage = 256
+
+// VoidRange is a range of consecutive round numbers that were not aggregated.
+type VoidRange struct {
+	_          struct{} `cbor:",toarray"`
+	FirstRound uint64   `json:"first_round"`
+	LastRound  uint64   `json:"last_round"`
+	// IsSkipped is true if the numbers were skipped, and false if their rounds opened.
+	IsSkipped bool `json:"skipped"`
+}
+
+// VoidRangePage is the ledger object that lists void ranges in ascending order. The pages let
+// the chain count aggregated rounds without one summary per round.
+type VoidRangePage struct {
+	_      struct{}    `cbor:",toarray"`
+	Ranges []VoidRange `json:"ranges"`
+	// Previous is the hash of the page with the earlier ranges, or zero.
+	Previous Hash `json:"previous"`
+}

@@ -1,0 +1,70 @@
+"""The section "Windows" of protocol.md."""
+
+from collections.abc import Callable
+from dataclasses import replace
+
+from fedledger_audit.merkle import hash_value
+from fedledger_audit.records import ZERO, Retention, State, Summary, VoidRange, VoidRangePage
+
+MAX_RANGES_PER_PAGE = 256
+
+
+class VoidRanges:
+    """The pages of void round numbers that reach into a window, oldest first."""
+
+    def __init__(self) -> None:
+        self.pages: list[VoidRangePage] = []
+
+    def restore_pages(self, state: State, fetch_page: Callable[[bytes], VoidRangePage]) -> None:
+        starts = (state.blobs_retained_from, state.models_retained_from, state.round.replay_start)
+        digest = state.void_ranges
+        while digest != ZERO:
+            page = fetch_page(digest)
+            self.pages.insert(0, page)
+            is_sufficient = not page.ranges or page.ranges[0].first_round <= min(starts)
+            digest = ZERO if is_sufficient else page.previous
+
+    def add_range(self, added: VoidRange) -> None:
+        page = self.pages.pop() if self.pages else VoidRangePage((), ZERO)
+        last = page.ranges[-1] if page.ranges else None
+        if last and (last.last_round + 1, last.skipped) == (added.first_round, added.skipped):
+            added = replace(added, first_round=last.first_round)
+            page = replace(page, ranges=page.ranges[:-1])
+        elif len(page.ranges) >= MAX_RANGES_PER_PAGE:
+            self.pages.append(page)
+            page = VoidRangePage((), hash_value(page))
+        self.pages.append(replace(page, ranges=(*page.ranges, added)))
+
+    def record_outcome(self, finished: Summary, opened_number: int) -> None:
+        """Records a finished round and the numbers that are skipped after it."""
+        if finished.version > 1 and finished.outcome == "void":
+            self.add_range(VoidRange(finished.round, finished.round, False))
+        if finished.version > 1 and opened_number > finished.round + 1:
+            self.add_range(VoidRange(finished.round + 1, opened_number - 1, True))
+
+    def compute_hash(self) -> bytes:
+        return hash_value(self.pages[-1]) if self.pages else ZERO
+
+    def find_window_start(self, round_number: int, length: int, *, counts_void: bool) -> int:
+        """Returns window_start, which may be negative."""
+        start = round_number - length
+        for void in (void for page in reversed(self.pages) for void in reversed(page.ranges)):
+            if void.last_round < start:
+                break
+            if void.skipped or not counts_void:
+                start -= void.last_round - void.first_round + 1
+        return start
+
+
+def scale_retention(state: State, previous_period_ms: int, period_ms: int) -> State:
+    """Returns the state with the retention of a round that opens with period_ms."""
+    reference_ms = state.retention_period_ms or previous_period_ms
+    if state.version == 1 or period_ms == reference_ms:
+        return state
+
+    def scale_rounds(count: int) -> int:
+        return max(count, (min(count, 2**32 - 1) * reference_ms + period_ms - 1) // period_ms)
+
+    old = state.retention
+    retention = Retention(scale_rounds(old.blob_rounds), scale_rounds(old.model_rounds))
+    return replace(state, retention=retention, retention_period_ms=min(reference_ms, period_ms))
