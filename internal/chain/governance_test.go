@@ -100,7 +100,7 @@ func TestOutgoingOperatorCannotRedirectReplacement(t *testing.T) {
 func TestExpiryIsPermanentAndLimitsRollback(t *testing.T) {
 	ledger := openLedger(8, nil)
 	for range 5 {
-		ledger.AppendCutoff()
+		ledger.AppendRound(3)
 	}
 	testutil.RequireEqual(t, "first retained round", ledger.AppendNext(signRetention(ledger, 2)).Snapshot.State.BlobsRetainedFrom, uint64(4))
 	testutil.RequireEqual(t, "first retained round", ledger.AppendNext(signRetention(ledger, 100)).Snapshot.State.BlobsRetainedFrom, uint64(4))

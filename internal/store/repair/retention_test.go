@@ -100,9 +100,11 @@ func TestCurrentModelAndRollbackTargetNeverExpire(t *testing.T) {
 	for range 4 { // Void rounds keep the restored model beyond its retention.
 		cluster.CloseRound()
 	}
-	waitForModelFiles(t, node, 0, models...)
+	waitForScrubbing(t, node)
+	waitForModelFiles(t, node, 3, target.Hashes, models[2])
 	cluster.Model = target
 	cluster.RunRound(cluster.NewBlobs(21, allHolderSets...))
+	waitForModelFiles(t, node, 0, models...)
 }
 
 // fullDisk has space only for the ledger.
