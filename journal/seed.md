@@ -13,7 +13,7 @@ depot, and must be checkable by a unit that has 10 KB per round and no list of u
 | Hash of Ed25519 signatures | Any signer, without limit: a verifier cannot check the nonce | Rejected |
 | Combination of five VRF outputs | The leader picks one of 21 subsets, in every round that it opens | Rejected |
 | Threshold signature | Nobody, but it needs distributed key generation, repeated at each depot change | Rejected for its cost in operation |
-| The opening proposer's VRF output over the previous seed | A hostile depot chooses between its own output and giving up the turn | Chosen |
+| The opening proposer's VRF output over the previous seed | A hostile depot chooses between its own output and giving up the turn | Version 1 |
 
 These are arguments, not measurements. Two hostile depots get a choice among a few seeds. With
 2,000 of 20,000 units sampled and 10% compromised, the compromised count has a standard deviation
@@ -21,6 +21,25 @@ of 12.7, so the best of three seeds adds about 11 units to an expected 200.
 
 The VRF key is derived from the validator's seed by hashing, so the two schemes share no scalar and
 a depot still manages one file.
+
+### Version 2
+
+That estimate looked at the number of compromised units, and missed the single unit. A choice between
+two seeds lowers a chosen unit's rate from 10% to 1%, and looking four rounds ahead kept it out of 500
+samples. Any design in which a hostile depot has a choice in every round fails this way, so in at least
+half of the rounds it must have none.
+
+| Option | Verdict |
+| --- | --- |
+| A VRF input without the previous seed | Ends the lookahead, but leaves the 1% |
+| A fixed leader for the opening block | Changes the leader rule, and a hostile leader of every height after the cutoff could delay the model |
+| A fixed order of depots per round; each proposer reveals its output if it precedes the recorded one | Chosen |
+
+The leader rotates, so the first depot of the order proposes within seven blocks, at most 35 s. Five
+rounds in seven then have an honest seed that nobody can replace. In the test, two depots that know all
+outputs in advance and withhold at will leave their target 126 of the expected 175 samples (72%). It
+costs about two 80-byte proofs per round. The seed is known during the preceding round, so a key that
+is enrolled in that round can be chosen to be in its first sample, but in no later one.
 
 ## Sample
 
