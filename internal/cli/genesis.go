@@ -37,7 +37,8 @@ func newGenesisCreateCommand() *cobra.Command {
 	addRequiredFlag(command, &unitsPath, "units", "CSV `FILE` of the initial units, with the columns key and name")
 	command.Flags().StringVar(&modelPath, "model", "", "safetensors `FILE` of the initial model (default: the built-in crowding network)")
 	command.Flags().StringVar(&outputPath, "output", genesisFileName, "genesis `FILE` to create")
-	registerRetentionFlags(command.Flags(), &genesis.Retention)
+	var retention retentionFlags
+	retention.register(command.Flags())
 	model.register(command.Flags())
 	command.RunE = func(command *cobra.Command, descriptorPaths []string) (err error) {
 		for depotIndex, path := range descriptorPaths {
@@ -54,6 +55,7 @@ func newGenesisCreateCommand() *cobra.Command {
 			return err
 		}
 		genesis.Config, genesis.Model = *config, files.Hashes
+		genesis.Retention = retention.buildRetention(config.Parameters.RoundPeriod)
 		network, err := protocol.NewNetwork(genesis)
 		if err := cmp.Or(err, genesis.CheckKeyStrength(), checkTrainable(config, &protocol.Config{}, len(genesis.Units))); err != nil {
 			return newUsageError("%w", err)

@@ -125,30 +125,3 @@ func (v *boundsValue) Set(text string) error {
 	}
 	return nil
 }
-
-// retentionValue is a number of rounds or "forever". It refuses 0, which users could read
-// as either.
-type retentionValue uint64
-
-func (*retentionValue) Type() string { return "rounds" }
-
-func (v *retentionValue) String() string {
-	if *v == protocol.RetainForever {
-		return "forever"
-	}
-	return strconv.FormatUint(uint64(*v), 10) + " rounds"
-}
-
-func (v *retentionValue) Set(text string) error {
-	roundCount, err := strconv.ParseUint(text, 10, 32)
-	if text != "forever" && (err != nil || roundCount == 0) {
-		return errors.New(`expected a positive number of rounds or "forever"`)
-	}
-	*v = retentionValue(roundCount)
-	return nil
-}
-
-func registerRetentionFlags(flags *pflag.FlagSet, retention *protocol.Retention) {
-	flags.Var((*retentionValue)(&retention.BlobRounds), "retain-blobs", `rounds for which updates are kept, or "forever"`)
-	flags.Var((*retentionValue)(&retention.ModelRounds), "retain-models", `rounds for which models are kept, or "forever"`)
-}

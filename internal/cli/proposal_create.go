@@ -24,6 +24,7 @@ func newProposalCreateCommand() *cobra.Command {
 		newActionCommand("delegate KEY SWAPS_PER_DAY", "Let a key swap units; 0 swaps withdraws it", 2, buildDelegation),
 		newActionCommand("swap DELEGATE_KEY OLD_KEY NEW_KEY", "Replace a stop's unit; the delegate alone signs", 3, buildSwap),
 		newRetentionActionCommand(),
+		newActionCommand("time-offset", "Resume rounds after wrong clocks committed a future time", 0, buildTimeOffset),
 		newActionCommand("abandon ROUND", "Record the current round as void", 1, buildAbandonment),
 		newEndpointsActionCommand(),
 		newActionCommand("upgrade VERSION", "Move to the next protocol version; the current one cancels that", 1, buildUpgrade),
@@ -152,17 +153,6 @@ func buildSwap(_ *cobra.Command, arguments []string, _ *governedLedger) (protoco
 		}
 	}
 	return protocol.Action{SwapUnit: &protocol.SwapUnit{Delegate: keys[0], OldKey: keys[1], NewKey: keys[2]}}, nil
-}
-
-func newRetentionActionCommand() *cobra.Command {
-	var retention protocol.Retention
-	command := newActionCommand("retention", "Set how long updates and models are kept", 0,
-		func(*cobra.Command, []string, *governedLedger) (protocol.Action, error) {
-			return protocol.Action{SetRetention: &retention}, nil
-		})
-	registerRetentionFlags(command.Flags(), &retention)
-	markRequired(command, "retain-blobs", "retain-models")
-	return command
 }
 
 func buildAbandonment(_ *cobra.Command, arguments []string, _ *governedLedger) (protocol.Action, error) {

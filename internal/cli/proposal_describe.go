@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"fmt"
 	"io"
 
 	"github.com/ciderlane/fedledger/internal/governance"
@@ -44,6 +43,8 @@ func printProposal(writer io.Writer, file *proposalFile) {
 		printLine(writer, "at the next round: replace unit %s with unit %s", action.SwapUnit.OldKey, action.SwapUnit.NewKey)
 	case action.SetRetention != nil:
 		printLine(writer, "at commit: %s; older content is deleted permanently", formatRetention(*action.SetRetention))
+	case action.SetTimeOffset != nil:
+		printLine(writer, "at commit: validators add %s to their clocks", action.SetTimeOffset.Offset.ToDuration())
 	case action.AbandonRound != nil:
 		printLine(writer, "at commit: abandon round %d", action.AbandonRound.Round)
 	case action.SetEndpoints != nil:
@@ -72,6 +73,8 @@ func (l *governedLedger) printProposal(writer io.Writer, file *proposalFile, isJ
 		printChanges(writer, &l.state.Next.Config.Parameters, action.ChangeParameters)
 	}
 	l.printUnitEffects(writer, &file.Proposal)
+	printRetentionEffect(writer, l.view.GetState(), l.state.Next.Config.Parameters.RoundPeriod, action)
+	printTimeOffsetEffect(writer, l.view, action)
 	for _, signature := range file.Signatures {
 		signer := "delegate " + signature.Key.String()
 		if depotIndex, isOperator := roster.GetOperatorKeys().FindDepot(signature.Key); isOperator {
@@ -144,8 +147,4 @@ func printParameters(writer io.Writer, parameters *protocol.Parameters) {
 	for _, parameter := range listParameters(parameters) {
 		printLine(writer, "  %s %s", parameter.name, parameter.value)
 	}
-}
-
-func formatRetention(retention protocol.Retention) string {
-	return fmt.Sprintf("retain blobs: %s, retain models: %s", (*retentionValue)(&retention.BlobRounds), (*retentionValue)(&retention.ModelRounds))
 }

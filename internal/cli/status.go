@@ -23,6 +23,8 @@ type statusOutput struct {
 	*headOutput
 	Bounds []round.BoundReport `json:"bounds"`
 	Stores []storeOutput       `json:"stores"`
+	// ClockWarning derives from Stores.
+	ClockWarning string `json:"clock_warning,omitempty"`
 	// Handovers is derived from Stores.
 	Handovers []handoverOutput `json:"handovers"`
 }
@@ -101,6 +103,8 @@ func (s *statusOutput) checkHealth() error {
 		return err
 	}
 	switch {
+	case s.ClockWarning != "":
+		return fmt.Errorf("%w: %s", client.ErrUnavailable, s.ClockWarning)
 	case s.LastSummary == nil:
 		return fmt.Errorf("%w: no round has ended yet", client.ErrUnavailable)
 	case s.LastSummary.Outcome != protocol.OutcomeAggregated:
@@ -121,6 +125,11 @@ func collectStatus(ctx context.Context, lightClient *client.Client) (*statusOutp
 		return output, err
 	}
 	output.headOutput = newHeadOutput(result.View)
+	config, err := lightClient.GetConfig(ctx, result.View.GetState().Config)
+	if err != nil {
+		return output, err
+	}
+	output.ClockWarning = describeLedgerLead(result.View, &config.Parameters, output.Stores)
 	output.Handovers = listHandovers(output.Stores, result.View.GetState().Roster)
 	if summary := result.View.LastSummary; summary != nil {
 		roundNumber := summary.Round
@@ -164,6 +173,9 @@ func assessBounds(ctx context.Context, lightClient *client.Client, roundNumber u
 func printStatus(writer io.Writer, output *statusOutput) error {
 	if output.headOutput != nil {
 		output.printHead(writer)
+	}
+	if output.ClockWarning != "" {
+		printLine(writer, "warning: %s", output.ClockWarning)
 	}
 	for _, bound := range output.Bounds {
 		printLine(writer, "l2_bound %s of group %s is %s: in round %d, the median norm was %.0f%% of it and %d of %d updates were clipped",

@@ -40,6 +40,8 @@ type Environment struct {
 	ForcesCompression bool
 	// Interceptor sees a validator's outgoing messages. It may be nil.
 	Interceptor validator.Interceptor
+	// GetTimeShift, unless nil, is added to a validator's time_offset_seconds.
+	GetTimeShift func() time.Duration
 	// LogOutput receives the logs.
 	LogOutput io.Writer
 	// Registry receives the metrics.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"time"
 
 	"github.com/ciderlane/fedledger/internal/config"
 	"github.com/ciderlane/fedledger/internal/keyfile"
@@ -38,6 +39,13 @@ func RunValidator(ctx context.Context, settings *config.Validator, environment E
 			Logger:         logger,
 			Registerer:     environment.Registry,
 			Interceptor:    environment.Interceptor,
+			GetLocalTimeOffset: func() time.Duration {
+				offset := time.Duration(settings.TimeOffsetSeconds) * time.Second
+				if environment.GetTimeShift != nil {
+					offset += environment.GetTimeShift()
+				}
+				return offset
+			},
 		})
 		if err != nil {
 			return nil, err

@@ -184,6 +184,7 @@ func (v *Validator) publishState() {
 	}
 	status := v.engine.GetStatus()
 	v.metrics.setStatus(&status)
+	v.metrics.ignoredClockStep.Set(float64(v.engine.GetIgnoredClockStep()) / 1000)
 	if previous := v.status.Swap(&status); previous == nil || previous.Mode != status.Mode || previous.IsReady != status.IsReady {
 		v.config.Logger.Info("validator state changed", "mode", status.Mode, "ready", status.IsReady, "height", status.Height,
 			"live_peer_count", status.LivePeerCount)

@@ -15,6 +15,8 @@ type metrics struct {
 	committedEntries, verifiedEntries, viewChanges, equivocations prometheus.Counter
 	foreignRequests, droppedMessages, malformedMessages           prometheus.Counter
 
+	ignoredClockStep prometheus.Gauge
+
 	writeDuration prometheus.Histogram
 }
 
@@ -35,6 +37,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		livePeers:         newGauge("live_peers", "Other validators that vote and are not stale."),
 		pendingEntries:    newGauge("pending_entries", "Valid entries that are not yet committed."),
 		checkpointSize:    newGauge("checkpoint_size", "Size of the largest checkpoint with five signatures."),
+		ignoredClockStep:  newGauge("ignored_clock_step_seconds", "Step of the wall clock that the ledger time does not include."),
 		committedEntries:  newCounter("committed_entries_total", "Entries in committed blocks."),
 		verifiedEntries:   newCounter("verified_entries_total", "Entries whose signatures were verified and not taken from the cache."),
 		viewChanges:       newCounter("view_changes_total", "Blocks that were committed in a view after the first."),

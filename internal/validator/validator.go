@@ -70,6 +70,8 @@ type Config struct {
 	BootstrapPeers []BootstrapPeer
 	// Now is the wall clock, time.Now by default. Timeouts use the monotonic clock.
 	Now func() time.Time
+	// GetLocalTimeOffset, which may be nil, returns the time offset for as long as the ledger has none.
+	GetLocalTimeOffset func() time.Duration
 	// Logger, Registerer and Interceptor may be nil.
 	Logger      *slog.Logger
 	Registerer  prometheus.Registerer
@@ -126,6 +128,7 @@ func (v *Validator) openEngine() (err error) {
 	v.verifier = newEntryVerifier(v.metrics.verifiedEntries)
 	engineConfig := engine.Config{
 		Key: config.Key, Scheme: consensus.Ed25519{}, Storage: v.db, VerifyEntry: v.verifier.verifyEntry, BootstrapPeers: config.BootstrapPeers,
+		GetLocalTimeOffset: config.GetLocalTimeOffset,
 	}
 	if err := v.openVoteLog(); err != nil {
 		return err

@@ -76,12 +76,12 @@ func (n *Node) WrapEnvironment(environment daemon.Environment) daemon.Environmen
 		if offset != 0 {
 			n.record(ClockOffset)
 		}
-		return readClock().Add(offset + validator.getTimeShift())
+		return readClock().Add(offset)
 	}
 	environment.FS = newLimitedDisk(n, environment.FS)
 	environment.Stack.Dial = n.wrapDial(environment.Stack.Dial)
 	if n.config.IsValidator {
-		environment.Interceptor = validator
+		environment.Interceptor, environment.GetTimeShift = validator, validator.getTimeShift
 	} else {
 		store := &store{Node: n}
 		environment.Stack.WrapHandler, environment.Stack.WrapRoundTripper = store.wrapHandler, store.wrapRoundTripper

@@ -36,6 +36,8 @@ type Config struct {
 	// BootstrapPeers are sources of blocks in addition to the roster, until the validator
 	// has caught up.
 	BootstrapPeers []Peer
+	// GetLocalTimeOffset, which may be nil, returns the time offset for as long as the state has none.
+	GetLocalTimeOffset func() time.Duration
 }
 
 // Engine is the state machine of one validator.
@@ -43,7 +45,9 @@ type Engine struct {
 	config   Config
 	verifier consensus.Verifier
 	chain    *chain.Chain
-	now      consensus.Instant
+	clock    ledgerClock
+	// clockReading is the last reading of the local clocks, and now the same with the ledger time.
+	clockReading, now consensus.Instant
 
 	// The fields of this group are replaced at each commit.
 	snapshot *chain.Snapshot
@@ -81,6 +85,7 @@ func New(config Config, now consensus.Instant) (*Engine, error) {
 		config:        config,
 		verifier:      consensus.Verifier{NetworkID: snapshot.NetworkID, Scheme: config.Scheme},
 		chain:         loadedChain,
+		clockReading:  now,
 		now:           now,
 		durableHeight: snapshot.Header.Height,
 		pool:          newPool(),
@@ -109,7 +114,7 @@ func (e *Engine) readBlock(height uint64) (*protocol.CommittedBlock, error) {
 
 // Receive handles a message that passed DecodeMessage, from the authenticated sender.
 func (e *Engine) Receive(now consensus.Instant, sender protocol.PublicKey, message *Message) {
-	e.now = now
+	e.setTime(now)
 	source := e.peers.byKey[sender]
 	if source == nil {
 		return
@@ -159,7 +164,7 @@ func (e *Engine) receiveConsensusMessage(source *peer, message *consensus.Messag
 
 // Step applies all rules and returns the effects of the calls since the previous Step.
 func (e *Engine) Step(now consensus.Instant) (*Ready, error) {
-	e.now = now
+	e.setTime(now)
 	e.ready.Wakeup = consensus.Never
 	e.refreshPeers()
 	e.signCheckpoints()
@@ -241,6 +246,7 @@ func (e *Engine) commitBlock(result *chain.Result, certificate *protocol.VoteCer
 func (e *Engine) startHeight(lastCommit *protocol.VoteCertificate) {
 	e.snapshot, e.lastCommit, e.heightStart = e.chain.GetSnapshot(), *lastCommit, e.now.Monotonic
 	e.depotIndex, _ = e.snapshot.Validators.Keys.FindDepot(e.config.Key.GetPublicKey())
+	e.setTime(e.clockReading) // The block may have changed the time offset.
 	parameters := &e.snapshot.Config.Parameters
 	e.heartbeatInterval = min(parameters.ViewTimeout.ToDuration()/heartbeatsPerTimeout, maxHeartbeatInterval)
 	e.application = &application{engine: e, results: map[protocol.Hash]*chain.Result{}}

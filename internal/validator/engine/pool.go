@@ -96,7 +96,7 @@ func (p *pool) listEntries(maxCount int, arrivalLimit time.Duration) []protocol.
 // Submit adds the entries that the next block could hold, and ignores the others. source
 // is the index of the depot that sent them.
 func (e *Engine) Submit(now consensus.Instant, source int, entries []protocol.Entry) {
-	e.now = now
+	e.setTime(now)
 	for index := range entries {
 		entry := &entries[index]
 		if entry.Validate() != nil {
