@@ -212,3 +212,15 @@ func (h *Header) MarshalCBOR() ([]byte, error) {
 func (h *Header) UnmarshalCBOR(data []byte) error {
 	return decodeExtensible(data, (*plainHeader)(h), 12)
 }
+
+type plainTransition Transition
+
+// MarshalCBOR implements cbor.Marshaler.
+func (t *Transition) MarshalCBOR() ([]byte, error) {
+	return encodeExtensible((*plainTransition)(t), &t.TransitionExtension)
+}
+
+// UnmarshalCBOR implements cbor.Unmarshaler.
+func (t *Transition) UnmarshalCBOR(data []byte) error {
+	return decodeExtensible(data, (*plainTransition)(t), 2)
+}

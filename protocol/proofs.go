@@ -46,11 +46,30 @@ type Head struct {
 }
 
 // Transition proves a change of validator set: Head ends with the block that installs
-// Validators, and the outgoing set signed it.
+// Validators, and the outgoing set signed Commit or, without it, the checkpoint of Head.
 type Transition struct {
 	_          struct{}     `cbor:",toarray"`
 	Head       Head         `json:"head"`
 	Validators ValidatorSet `json:"validators"`
+
+	TransitionExtension `cbor:"extension"`
+}
+
+// TransitionExtension holds the fields that version 2 adds to Transition. A transition is not a
+// part of the ledger, so they may also prove a change of version 1.
+type TransitionExtension struct {
+	// Commit is the commit certificate of the block. Unlike a checkpoint, which the outgoing set
+	// signs afterwards, it exists for every committed change.
+	Commit *VoteCertificate `cbor:"1,keyasint,omitempty,omitzero" json:"commit,omitzero"`
+}
+
+// NewCommitTransition returns the transition that the commit certificate of header proves. Its
+// head has a zero checkpoint and no inclusion proof.
+func NewCommitTransition(header *Header, state *State, validators ValidatorSet, commit VoteCertificate) *Transition {
+	return &Transition{
+		Head: Head{Last: HeaderProof{Header: *header, State: *state}}, Validators: validators,
+		TransitionExtension: TransitionExtension{Commit: &commit},
+	}
 }
 
 // Receipt proves, given only the genesis file, that an update is saved.

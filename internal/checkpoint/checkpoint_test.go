@@ -27,18 +27,34 @@ func newLedger() *testchain.Ledger {
 
 func TestEveryByteOfReceiptIsVerified(t *testing.T) {
 	ledger := newLedger()
-	receipt := ledger.GetReceipt(4, 1, 6)
+	receipt, change := ledger.GetReceipt(4, 1, 6), ledger.Results[transitionHeight].Snapshot
 	testchain.RequireCode(t, checkpoint.VerifyReceiptOffline(ledger.Network, receipt), protocol.CodeInvalidSignature)
-	receipt.Transitions = []protocol.Transition{*ledger.GetTransition(transitionHeight)}
-	testutil.RequireNoError(t, checkpoint.VerifyReceiptOffline(ledger.Network, receipt))
-	encoded := protocol.Encode(receipt)
-	for offset := range encoded {
-		changed := bytes.Clone(encoded)
-		changed[offset] ^= 1
-		if decoded, err := protocol.Decode[protocol.Receipt](changed); err == nil && checkpoint.VerifyReceiptOffline(ledger.Network, decoded) == nil {
-			t.Errorf("receipt with a changed byte at offset %d is accepted", offset)
+	for proofName, transition := range map[string]*protocol.Transition{
+		"checkpoint":         {Head: *ledger.GetHead(transitionHeight + 1), Validators: change.Validators},
+		"commit certificate": protocol.NewCommitTransition(&change.Header, &change.State, change.Validators, ledger.Blocks[transitionHeight].Certificate),
+	} {
+		receipt.Transitions = []protocol.Transition{*transition}
+		testutil.RequireNoError(t, checkpoint.VerifyReceiptOffline(ledger.Network, receipt))
+		encoded := protocol.Encode(receipt)
+		for offset := range encoded {
+			changed := bytes.Clone(encoded)
+			changed[offset] ^= 1
+			if decoded, err := protocol.Decode[protocol.Receipt](changed); err == nil && checkpoint.VerifyReceiptOffline(ledger.Network, decoded) == nil {
+				t.Errorf("receipt whose transition has a %s is accepted with a changed byte at offset %d", proofName, offset)
+			}
 		}
 	}
+}
+
+func TestIncomingSetCannotCertifyItsOwnTransition(t *testing.T) {
+	ledger := newLedger()
+	change, commit := ledger.Results[transitionHeight].Snapshot, ledger.Blocks[transitionHeight].Certificate
+	keys := ledger.ValidatorKeys
+	keys[0] = testchain.DeriveKey("replacement", 1)
+	commit.Signatures = testchain.SignMessage(&keys, testchain.FirstQuorum, commit.Vote.BuildMessage(ledger.Network.ID))
+	_, err := checkpoint.NewValidatorHistory(ledger.Network).Extend(ledger.Network.ID,
+		protocol.NewCommitTransition(&change.Header, &change.State, change.Validators, commit))
+	testchain.RequireCode(t, err, protocol.CodeInvalidSignature)
 }
 
 func TestRetiredKeyDoesNotCount(t *testing.T) {

@@ -34,10 +34,29 @@ func (h ValidatorHistory) Extend(networkID protocol.Hash, transition *protocol.T
 			height, next.Epoch, next.ChangeHeight, len(h), h[len(h)-1].ChangeHeight)
 	}
 	extended := append(slices.Clip(h), next)
-	if err := extended.VerifyHead(networkID, &transition.Head); err != nil {
+	if err := extended.verifyTransition(networkID, transition); err != nil {
 		return nil, fmt.Errorf("transition to epoch %d: %w", next.Epoch, err)
 	}
 	return extended, nil
+}
+
+// verifyTransition requires that h ends with the set of transition.
+func (h ValidatorHistory) verifyTransition(networkID protocol.Hash, transition *protocol.Transition) error {
+	head, header := &transition.Head, &transition.Head.Last.Header
+	if transition.Commit == nil {
+		return h.VerifyHead(networkID, head)
+	}
+	if protocol.HashValue(&head.Checkpoint) != protocol.HashValue(&protocol.SignedCheckpoint{}) || len(head.Last.Proof) > 0 {
+		return protocol.Errorf(protocol.CodeInvalidProof, "transition has a commit certificate, and also a checkpoint or an inclusion proof")
+	}
+	committed := protocol.CommittedBlock{Block: protocol.Block{Header: *header}, Certificate: *transition.Commit}
+	if err := committed.VerifyCertificate(networkID, &h.GetSigners(header.Height).Keys); err != nil {
+		return err
+	}
+	if err := checkState(&head.Last); err != nil {
+		return err
+	}
+	return h.checkValidators(header)
 }
 
 // VerifyCheckpoint checks that a quorum of the responsible validator set signed signed.
@@ -70,6 +89,10 @@ func (h ValidatorHistory) CheckHeadProofs(head *protocol.Head) error {
 	if err := VerifyHeaderProof(&head.Last, checkpoint); err != nil {
 		return err
 	}
+	return h.checkValidators(header)
+}
+
+func (h ValidatorHistory) checkValidators(header *protocol.Header) error {
 	if expected := h.GetSigners(header.Height + 1); header.Epoch != expected.Epoch || header.Validators != protocol.HashValue(expected) {
 		return protocol.Errorf(protocol.CodeInvalidProof, "header at height %d has validator set %s of epoch %d, expected %s of epoch %d",
 			header.Height, header.Validators, header.Epoch, protocol.HashValue(expected), expected.Epoch)
@@ -84,6 +107,12 @@ func VerifyHeaderProof(proof *protocol.HeaderProof, checkpoint protocol.Checkpoi
 	if err := VerifyInclusion(proof.Proof, header.ComputeHash(), header.Height, checkpoint); err != nil {
 		return fmt.Errorf("header at height %d: %w", header.Height, err)
 	}
+	return checkState(proof)
+}
+
+// checkState checks that the header of proof commits to its state, and the versions of both.
+func checkState(proof *protocol.HeaderProof) error {
+	header := &proof.Header
 	if err := protocol.CheckVersion("header", header.Version, protocol.LatestVersion); err != nil {
 		return err
 	}

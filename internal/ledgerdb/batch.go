@@ -138,16 +138,6 @@ func (b *Batch) PutCheckpoint(signed *protocol.SignedCheckpoint) {
 	}
 }
 
-// AppendRecord adds an opaque consensus record, which is kept until height commits.
-func (b *Batch) AppendRecord(height uint64, value []byte) {
-	id := recordID{height: height}
-	for _, other := range b.index.records {
-		id.sequence = max(id.sequence, other.sequence+1)
-	}
-	b.setBytes(id.buildKey(), value)
-	b.index.records = append(b.index.records, id)
-}
-
 // deleteRecords uses point deletions, because every read pays for range deletions.
 func (b *Batch) deleteRecords(committedHeight uint64) {
 	b.index.records = slices.DeleteFunc(b.index.records, func(id recordID) bool {

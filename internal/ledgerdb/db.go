@@ -19,7 +19,7 @@
 //	v epoch              protocol.ValidatorSet
 //	c                    latest protocol.SignedCheckpoint
 //	t size               protocol.SignedCheckpoint that ends with a validator change
-//	w height sequence    consensus record, deleted when the height commits
+//	w height sequence    consensus record of release 0.1, deleted when the height commits
 //	x                    former stores
 //	d name               metadata
 //

@@ -32,21 +32,30 @@ func (db *DB) BuildHead(signed *protocol.SignedCheckpoint) (*protocol.Head, erro
 	return &protocol.Head{Checkpoint: *signed, Last: *last}, nil
 }
 
-// BuildTransition proves the validator change that starts epoch.
+// BuildTransition proves the validator change that starts epoch. It uses the commit certificate
+// unless the change has a stored checkpoint, which readers of release 0.1 need.
 func (db *DB) BuildTransition(epoch uint64) (*protocol.Transition, error) {
 	current := db.index.Load()
-	var signed *protocol.SignedCheckpoint
-	if epoch < uint64(len(current.validators)) {
-		signed = current.transitions[current.validators[epoch].ChangeHeight+1]
+	if epoch == 0 || epoch >= uint64(len(current.validators)) {
+		return nil, describeNotFound(pebble.ErrNotFound, "transition to epoch %d", epoch)
 	}
-	if signed == nil {
-		return nil, describeNotFound(pebble.ErrNotFound, "signed transition to epoch %d", epoch)
+	validators := current.validators[epoch]
+	if signed := current.transitions[validators.ChangeHeight+1]; signed != nil {
+		head, err := db.BuildHead(signed)
+		if err != nil {
+			return nil, err
+		}
+		return &protocol.Transition{Head: *head, Validators: validators}, nil
 	}
-	head, err := db.BuildHead(signed)
+	header, state, err := db.GetHeaderAndState(validators.ChangeHeight)
 	if err != nil {
 		return nil, err
 	}
-	return &protocol.Transition{Head: *head, Validators: current.validators[epoch]}, nil
+	committed, err := db.GetBlock(validators.ChangeHeight)
+	if err != nil {
+		return nil, err
+	}
+	return protocol.NewCommitTransition(header, state, validators, committed.Certificate), nil
 }
 
 // entryTree is a block with the Merkle tree of its entries.

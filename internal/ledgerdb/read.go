@@ -47,7 +47,7 @@ func (i *index) listMissingTransitionSizes() (sizes []uint64) {
 	return sizes
 }
 
-// ListRecords returns the consensus records by height, then in the order of appending.
+// ListRecords returns the consensus records that release 0.1 stored, in write order.
 func (db *DB) ListRecords() (records [][]byte, err error) {
 	err = db.scanTable(tableRecord, func(_, value []byte) error {
 		records = append(records, bytes.Clone(value))

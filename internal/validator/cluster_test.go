@@ -202,13 +202,13 @@ func (c *testCluster) followFeed(nodeIndex int, onBlock func(*chain.Result), isD
 }
 
 func (c *testCluster) applyBlock(committed *protocol.CommittedBlock, onBlock func(*chain.Result)) {
-	if epoch := c.ledger.Chain.GetSnapshot().Header.Epoch; epoch >= uint64(len(c.history)) {
-		c.t.Fatalf("feed sent block %d before the checkpoint that starts epoch %d", committed.Block.Header.Height, epoch)
-	}
 	result, err := c.ledger.Chain.VerifyCommitted(committed, chain.TrustEntrySignatures)
 	testutil.RequireNoError(c.t, err)
 	c.ledger.Chain.Commit(result)
 	c.ledger.Log.Append(result.Snapshot.BlockHash)
+	if result.HasChangedValidators {
+		c.history = append(c.history, result.Snapshot.Validators)
+	}
 	if onBlock != nil {
 		onBlock(result)
 	}
@@ -222,11 +222,7 @@ func (c *testCluster) verifyCheckpoint(signed *protocol.SignedCheckpoint) bool {
 	if signed.Checkpoint.Root != expectedRoot {
 		c.t.Fatalf("checkpoint of size %d has root %s, expected %s", signed.Checkpoint.Size, signed.Checkpoint.Root, expectedRoot)
 	}
-	snapshot := c.ledger.Chain.GetSnapshot()
-	if snapshot.Validators.Epoch == uint64(len(c.history)) && signed.Checkpoint.Size == snapshot.Validators.ChangeHeight+1 {
-		c.history = append(c.history, snapshot.Validators)
-	}
-	return signed.Checkpoint.Size == snapshot.Header.Height+1
+	return signed.Checkpoint.Size == c.ledger.Chain.GetSnapshot().Header.Height+1
 }
 
 func (c *testCluster) waitForOpenRound(nodeIndex int) {

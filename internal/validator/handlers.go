@@ -146,6 +146,8 @@ type feed struct {
 	// nextHeight is the first height not yet sent.
 	nextHeight     uint64
 	checkpointSize uint64
+	// transitionSizes holds the sizes of the sent checkpoints of validator changes.
+	transitionSizes []uint64
 }
 
 func (v *Validator) serveFeed(writer http.ResponseWriter, request *http.Request) error {
@@ -179,15 +181,11 @@ func (v *Validator) serveFeed(writer http.ResponseWriter, request *http.Request)
 	return nil
 }
 
-// writeItems sends what view adds. It does not pass a validator change before it has sent
-// that change's checkpoint, without which no client can verify a later one.
+// writeItems sends what view adds.
 func (f *feed) writeItems(ctx context.Context, view *ledgerView) error {
 	db := f.validator.db
 	for ; f.stream.err == nil && ctx.Err() == nil; f.nextHeight++ {
-		if slices.Contains(db.ListMissingTransitionSizes(), f.nextHeight) {
-			break
-		}
-		f.writeCheckpoint(db.GetTransitionCheckpoint(f.nextHeight))
+		f.writeTransitionCheckpoints()
 		if f.nextHeight > view.snapshot.Header.Height {
 			f.writeCheckpoint(view.checkpoint)
 			break
@@ -200,6 +198,19 @@ func (f *feed) writeItems(ctx context.Context, view *ledgerView) error {
 		f.writeItem([]any{cbor.RawMessage(block), nil}) // A FeedItem, without decoding the block.
 	}
 	return f.stream.flushFrames()
+}
+
+// writeTransitionCheckpoints sends each stored checkpoint of a validator change below nextHeight
+// once. The feed does not wait for one, because the outgoing set may never complete it.
+func (f *feed) writeTransitionCheckpoints() {
+	db := f.validator.db
+	for _, validators := range db.GetValidatorHistory()[1:] {
+		size := validators.ChangeHeight + 1
+		if signed := db.GetTransitionCheckpoint(size); signed != nil && size <= f.nextHeight && !slices.Contains(f.transitionSizes, size) {
+			f.transitionSizes, f.checkpointSize = append(f.transitionSizes, size), max(f.checkpointSize, size)
+			f.writeItem(&httpapi.FeedItem{Checkpoint: signed})
+		}
+	}
 }
 
 func (f *feed) writeCheckpoint(signed *protocol.SignedCheckpoint) {

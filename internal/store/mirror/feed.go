@@ -81,21 +81,12 @@ func (m *Mirror) followFeeds(ctx context.Context, client *transport.Client, feed
 	}
 }
 
-// getFeedStart returns the first height to request. A feed sends the checkpoint of a
-// validator change only after its block, so a missing one requires that block again.
-func (m *Mirror) getFeedStart() uint64 {
-	if missing := m.options.DB.ListMissingTransitionSizes(); len(missing) > 0 && m.GetUnstoredSnapshot() == nil {
-		return missing[0] - 1
-	}
-	return m.getNextHeight()
-}
-
 // followFeed delivers the items of one connection, and returns why it ended.
 func (m *Mirror) followFeed(ctx context.Context, client *transport.Client, feedIndex int, target transport.Target) error {
 	connectionContext, origin := newSource(ctx, target)
 	defer origin.disconnect(nil)
 	connection := &feedConnection{
-		source: origin, state: &m.feeds[feedIndex], nextHeight: m.getFeedStart(),
+		source: origin, state: &m.feeds[feedIndex], nextHeight: m.getNextHeight(),
 		checkpointTimer: time.AfterFunc(checkpointTimeout, func() { origin.disconnect(errNoCheckpoint) }),
 	}
 	defer connection.checkpointTimer.Stop()
@@ -148,10 +139,19 @@ func (m *Mirror) readFeed(ctx context.Context, connection *feedConnection, body 
 		}
 		if item.Block == nil && item.Checkpoint == nil {
 			connection.state.lastHeartbeat.Store(&heartbeat{time: m.options.Now(), height: m.GetSnapshot().Header.Height})
+		} else if item.Block == nil && m.hasTransitionCheckpoint(item.Checkpoint.Checkpoint) {
+			continue
 		} else if err := m.deliver(ctx, connection.source, *item, len(frame)); err != nil {
 			return err
 		}
 	}
+}
+
+// hasTransitionCheckpoint reports whether log is the stored checkpoint of a validator change. Every
+// connection begins with those.
+func (m *Mirror) hasTransitionCheckpoint(log protocol.Checkpoint) bool {
+	stored := m.options.DB.GetTransitionCheckpoint(log.Size)
+	return stored != nil && stored.Checkpoint == log
 }
 
 // advancePosition reports whether item has the next block or a current checkpoint.

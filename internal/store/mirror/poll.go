@@ -3,6 +3,7 @@ package mirror
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/httpapi"
@@ -12,8 +13,8 @@ import (
 )
 
 // pollStores reads the public interface of one source after another. It polls often while the feeds
-// are insufficient: none is connected, the head has stopped, or the checkpoint of a validator change
-// is missing. Otherwise it still compares heads, because feeds can make progress and yet be far behind.
+// are insufficient: none is connected, or the head has stopped. Otherwise it still compares heads,
+// because feeds can make progress and yet be far behind.
 func (m *Mirror) pollStores(ctx context.Context, client *transport.Client) {
 	var (
 		pollCount                  int
@@ -24,7 +25,7 @@ func (m *Mirror) pollStores(ctx context.Context, client *transport.Client) {
 		if headDuration += pollInterval; m.GetHead().GetSize() != headSize {
 			headSize, headDuration = m.GetHead().GetSize(), 0
 		}
-		hasWorkingFeed := m.countConnectedFeeds() > 0 && headDuration < checkpointTimeout && len(m.options.DB.ListMissingTransitionSizes()) == 0
+		hasWorkingFeed := m.countConnectedFeeds() > 0 && headDuration < checkpointTimeout
 		if idleDuration += pollInterval; hasWorkingFeed && idleDuration < headComparisonInterval {
 			continue
 		}
@@ -111,13 +112,16 @@ func (m *Mirror) fetchBlocks(ctx context.Context, client *transport.Client, orig
 func (m *Mirror) fetchMissingTransitions(ctx context.Context, client *transport.Client, origin *source) error {
 	db := m.options.DB
 	for _, validators := range db.GetValidatorHistory()[1:] {
-		if db.GetTransitionCheckpoint(validators.ChangeHeight+1) != nil {
+		if !slices.Contains(db.ListMissingTransitionSizes(), validators.ChangeHeight+1) {
 			continue
 		}
 		request := transport.Request{Path: httpapi.FormatTransitionPath(validators.Epoch)}
 		transition, err := transport.FetchValue[protocol.Transition](ctx, client, origin.target, request, httpapi.MaxProofSize)
 		if err != nil {
 			return err
+		}
+		if transition.Commit != nil {
+			continue // That store lacks the checkpoint too.
 		}
 		if err := m.deliver(ctx, origin, httpapi.FeedItem{Checkpoint: &transition.Head.Checkpoint}, httpapi.MaxProofSize); err != nil {
 			return err

@@ -45,6 +45,7 @@ type Network struct {
 	// listenAddresses maps an address of the roster to a loopback address.
 	listenAddresses map[string]string
 	items           []httpapi.FeedItem
+	transitionSizes []uint64
 	filters         [protocol.DepotCount]Filter
 	entries         [protocol.DepotCount][]protocol.Entry
 	feedCounts      [protocol.DepotCount]int
@@ -143,6 +144,9 @@ func (n *Network) PublishBlocks() {
 	for ; n.publishedCount < len(n.Blocks); n.publishedCount++ {
 		n.appendItem(httpapi.FeedItem{Block: n.Blocks[n.publishedCount]})
 		if n.Results[n.publishedCount].HasChangedValidators {
+			n.mutex.Lock()
+			n.transitionSizes = append(n.transitionSizes, uint64(n.publishedCount+1))
+			n.mutex.Unlock()
 			n.appendItem(httpapi.FeedItem{Checkpoint: n.SignCheckpoint(uint64(n.publishedCount + 1))})
 		}
 	}
@@ -178,7 +182,7 @@ func (n *Network) serveFeed(writer http.ResponseWriter, request *http.Request, d
 	n.mutex.Unlock()
 	for sentCount := 0; request.Context().Err() == nil; {
 		n.mutex.Lock()
-		items, filter, published := n.items[sentCount:], n.filters[depotIndex], n.published
+		items, transitionSizes, filter, published := n.items[sentCount:], n.transitionSizes, n.filters[depotIndex], n.published
 		n.mutex.Unlock()
 		sentCount += len(items)
 		if len(items) == 0 {
@@ -186,7 +190,7 @@ func (n *Network) serveFeed(writer http.ResponseWriter, request *http.Request, d
 		}
 		for _, item := range items {
 			if item.Block != nil && item.Block.Block.Header.Height < fromHeight ||
-				item.Checkpoint != nil && item.Checkpoint.Checkpoint.Size < fromHeight {
+				item.Checkpoint != nil && item.Checkpoint.Checkpoint.Size < fromHeight && !slices.Contains(transitionSizes, item.Checkpoint.Checkpoint.Size) {
 				continue
 			}
 			// A failed write cancels the request, which ends the loop.

@@ -18,13 +18,17 @@ from fedledger_audit.records import (
     Head,
     Header,
     HeaderProof,
+    MultiSignature,
+    SignedCheckpoint,
     Transition,
     ValidatorSet,
+    VoteCertificate,
 )
 from fedledger_audit.signatures import QUORUM, build_message, verify_multi_signature
 from fedledger_audit.validation import check_range
 
 COMMIT_VOTE = 3
+ZERO_CHECKPOINT = SignedCheckpoint(Checkpoint(0, bytes(32)), MultiSignature(0, ()))
 MAX_LOG_SIZE = 1 << 48
 MAX_ENTRY_COUNT = 2048
 MAX_ENTRIES_SIZE = 2_097_152
@@ -56,7 +60,16 @@ class Log:
         require_equal(validators.change_height, height, "the change_height of the transition")
         require(height > last.change_height, "the transition precedes that of the previous epoch")
         log = Log(self.network_id, (*self.validator_sets, validators))
-        log.verify_head(transition.head)
+        if transition.commit is None:
+            log.verify_head(transition.head)
+            return log
+        proof = transition.head.last
+        require(
+            transition.head.checkpoint == ZERO_CHECKPOINT and not proof.proof,
+            "the transition has a commit certificate, and also a checkpoint or an inclusion proof",
+        )
+        log._verify_commit(proof.header, transition.commit)
+        require_equal(hash_value(proof.state), proof.header.state, "the hash of the proven state")
         return log
 
     def verify_head(self, head: Head) -> None:
@@ -69,17 +82,21 @@ class Log:
         verify_header_proof(head.last, checkpoint, checkpoint.size - 1)
         self._check_validators(head.last.header)
 
-    def verify_block(self, committed: CommittedBlock) -> None:
-        """Verifies that a quorum committed the header, and that the entries belong to it."""
-        header, vote = committed.block.header, committed.certificate.vote
+    def _verify_commit(self, header: Header, certificate: VoteCertificate) -> None:
+        vote = certificate.vote
         subject = f"the commit certificate of block {header.height}"
         message = build_message("vote", self.network_id, vote)
         keys = self.get_validators(header.height).keys
-        verify_multi_signature(keys, message, committed.certificate.signatures, QUORUM, subject)
+        verify_multi_signature(keys, message, certificate.signatures, QUORUM, subject)
         require_equal(vote.type, COMMIT_VOTE, f"the vote type of {subject}")
         require_equal(vote.height, header.height, f"the height of {subject}")
         require_equal(vote.block, hash_header(header), f"the block hash of {subject}")
         self._check_validators(header)
+
+    def verify_block(self, committed: CommittedBlock) -> None:
+        """Verifies that a quorum committed the header, and that the entries belong to it."""
+        header = committed.block.header
+        self._verify_commit(header, committed.certificate)
         encodings = [encode(entry, Entry) for entry in committed.block.entries]
         check_range(len(encodings), 0, MAX_ENTRY_COUNT, "the entry count")
         check_range(sum(map(len, encodings)), 0, MAX_ENTRIES_SIZE, "the size of the entries")

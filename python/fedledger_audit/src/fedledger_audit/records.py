@@ -503,6 +503,7 @@ class Head:
 class Transition:
     head: Head
     validators: ValidatorSet
+    commit: Annotated[VoteCertificate | None, Extension(1)] = None
 
 
 @dataclass(frozen=True)
