@@ -22,6 +22,42 @@ func VerifyReceipt(network *protocol.Network, receipt *protocol.Receipt) error {
 	return markInvalid(checkpoint.VerifyReceiptOffline(network, receipt))
 }
 
+// GetReceipt returns a new receipt for the update that unit has saved in round.
+func (c *Client) GetReceipt(ctx context.Context, round uint64, unit protocol.PublicKey) (*protocol.Receipt, error) {
+	if _, err := c.requireView(ctx); err != nil {
+		return nil, err
+	}
+	var response *httpapi.ReceiptResponse
+	path := httpapi.FormatReceiptPath(round, unit)
+	err := c.trySources(ctx, c.sources.listForUpload(round, unit), "GET "+path, func(store source, limits *timeouts) (err error) {
+		if response, err = requestProof[httpapi.ReceiptResponse](ctx, c, store, limits, transport.Request{Path: path}); err != nil {
+			return err
+		}
+		if response.Receipt == nil {
+			return fmt.Errorf("store has no update of unit %s in round %d", unit, round)
+		}
+		return c.adoptReceipt(ctx, store, limits, response, round, unit)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return response.Receipt, nil
+}
+
+// adoptReceipt verifies that response has a receipt of unit in round, in the log of the view.
+func (c *Client) adoptReceipt(ctx context.Context, store source, limits *timeouts, response *httpapi.ReceiptResponse,
+	round uint64, unit protocol.PublicKey,
+) error {
+	receipt := response.Receipt
+	if committed := &receipt.Certificate.Envelope.Envelope; committed.Round != round || committed.Unit != unit {
+		return markInvalid(fmt.Errorf("receipt is for unit %s in round %d", committed.Unit, committed.Round))
+	}
+	if err := c.verifyNewReceipt(ctx, receipt); err != nil {
+		return err
+	}
+	return c.adoptCheckpoint(ctx, store, limits, &Statement{Checkpoint: receipt.Checkpoint, Transitions: receipt.Transitions}, response.Consistency)
+}
+
 // startReceiptPoll ensures that a long poll is open at store, and returns a channel that is
 // closed when it has ended.
 func (s *submission) startReceiptPoll(ctx context.Context, store source) <-chan struct{} {
@@ -89,14 +125,7 @@ func (s *submission) pollReceipt(ctx context.Context, store source, limits *time
 func (s *submission) acceptReceipt(ctx context.Context, store source, limits *timeouts, response *httpapi.ReceiptResponse) error {
 	receipt := response.Receipt
 	committed := &receipt.Certificate.Envelope.Envelope
-	if committed.Round != s.envelope.Round || committed.Unit != s.envelope.Unit {
-		return markInvalid(fmt.Errorf("receipt is for unit %s in round %d", committed.Unit, committed.Round))
-	}
-	if err := s.client.verifyNewReceipt(ctx, receipt); err != nil {
-		return err
-	}
-	statement := &Statement{Checkpoint: receipt.Checkpoint, Transitions: receipt.Transitions}
-	if err := s.client.adoptCheckpoint(ctx, store, limits, statement, response.Consistency); err != nil {
+	if err := s.client.adoptReceipt(ctx, store, limits, response, s.envelope.Round, s.envelope.Unit); err != nil {
 		return err
 	}
 	if *committed != *s.envelope {

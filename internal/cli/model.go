@@ -94,7 +94,7 @@ func downloadModel(ctx context.Context, lightClient *client.Client, round *uint6
 	var file client.ModelFile
 	switch {
 	case round == nil:
-		file = client.ModelFile{Hash: state.Round.BaseModel.Model, Round: max(state.Round.Number, 1) - 1, Config: state.Config}
+		file = client.ModelFile{Hash: state.Round.BaseModel.Model, Round: result.View.GetBaseModelRound(), Config: state.Config}
 	case *round == 0:
 		file = client.ModelFile{Hash: genesis.Model.Model, Config: protocol.HashValue(&genesis.Config)}
 	default:

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -19,6 +20,10 @@ import (
 
 // RunUnit runs a unit.
 func RunUnit(ctx context.Context, settings *config.Unit, environment Environment) error {
+	damageErr, err := restoreGenesisFile(settings)
+	if err != nil {
+		return errors.Join(damageErr, err)
+	}
 	return runService(ctx, "unit", &settings.Common, environment, func(network *protocol.Network, logger *slog.Logger) (*service, error) {
 		// A unit proves its membership without the unit list, which would fill its heap.
 		network.Genesis.Units = nil
@@ -30,6 +35,12 @@ func RunUnit(ctx context.Context, settings *config.Unit, environment Environment
 		instance, err := unit.New(unitConfig)
 		if err != nil {
 			return nil, err
+		}
+		if damageErr != nil {
+			logger.Warn("restored the genesis file from its copy", "error", damageErr)
+		}
+		if err := copyGenesisFile(getGenesisCopyPath(settings), settings.GenesisFile); err != nil {
+			logger.Warn("copying the genesis file failed", "error", err)
 		}
 		return &service{hasFixedMemoryLimit: true, run: instance.Run, checkReadiness: func() error { return nil }}, nil
 	})

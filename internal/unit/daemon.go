@@ -1,7 +1,7 @@
 // Package unit is the daemon that runs on a device. It follows the ledger, trains and submits an
 // update when it is sampled, and keeps the latest verified model at a stable path.
 //
-// The daemon never reads the wall clock: deadlines, days and months come from block time. Every
+// The daemon needs no wall clock: deadlines, days and months come from block time. Every
 // file is replaced atomically and fsynced, so power may fail at any moment. The directory holds:
 //
 //	unit.key            the private key
@@ -10,6 +10,9 @@
 //	pending.bin         the update in flight: a frame with [version, envelope], then the blob
 //	receipts/ROUND.json the latest receipts
 //	model.safetensors   the model, unless Config.ModelPath names another path
+//
+// A name with ".backup" is a copy. Every damaged file but the key is restored from its copy or
+// fetched again.
 //
 // One goroutine runs everything, one round at a time.
 package unit
@@ -27,6 +30,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/durable"
 	"github.com/ciderlane/fedledger/internal/keyfile"
 	"github.com/ciderlane/fedledger/internal/notify"
 	"github.com/ciderlane/fedledger/internal/trainer"
@@ -88,6 +92,8 @@ type Daemon struct {
 	downloadDuration, uploadDuration time.Duration
 	// refusingRegistry is the hash of the unit registry in which this unit is not active.
 	refusingRegistry protocol.Hash
+	// scrubbedRound is the round of the receipt that was verified last.
+	scrubbedRound uint64
 }
 
 // New opens the directory, and generates the key on first boot. It sends no request.
@@ -100,15 +106,15 @@ func New(config Config) (*Daemon, error) {
 	files := &directory{fs: config.FS, path: config.Directory}
 	config.ModelPath = cmp.Or(config.ModelPath, files.GetPath(modelFileName))
 	// The role is that of a light client, so that readers accept the directory of a stopped unit.
-	lock, err := vfs.OpenDataDirectory(config.FS, config.Directory, "client", config.Network.ID)
+	lock, err := vfs.OpenDataDirectory(config.FS, config.Directory, durable.RoleClient, config.Network.ID)
 	if err != nil {
 		return nil, err
 	}
 	d := &Daemon{config: config, files: files, lock: lock, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler))}
+	d.metrics = newMetrics(config.Registerer)
 	if err := d.loadState(); err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
-	d.metrics = newMetrics(config.Registerer)
 	return d, nil
 }
 
@@ -118,20 +124,23 @@ func (d *Daemon) loadState() (err error) {
 			return err
 		}
 	}
-	for _, path := range []string{d.files.GetPath(receiptDirectoryName), d.config.FS.PathDir(d.config.ModelPath)} {
-		if err := vfs.MakeDirectory(d.config.FS, path); err != nil {
-			return err
-		}
-	}
-	if d.state, err = d.files.readState(); err != nil {
+	err = errors.Join(d.makeModelDirectory(d.config.FS.PathDir(d.config.ModelPath)), vfs.MakeDirectory(d.config.FS, d.files.GetPath(receiptDirectoryName)))
+	if err != nil {
 		return err
+	}
+	d.addPermissions(d.config.ModelPath, modelPermissions)
+	var damageErr error
+	if d.state, damageErr, err = d.files.readState(); err != nil {
+		return err
+	} else if damageErr != nil {
+		d.reportDamage(damageErr)
 	}
 	if err := d.files.checkPendingVersion(d.config.Network.ID); err != nil {
 		return err
 	}
 	d.client, err = client.Open(d.config.Network, client.Options{
 		Storage: d.files, Mirrors: d.config.Mirrors, PreferredDepots: d.config.PreferredDepots,
-		DialContext: d.config.DialContext, Observer: d.observeEvent,
+		DialContext: d.config.DialContext, Observer: d.observeEvent, ResetDamagedState: true,
 	})
 	d.quota.initialize(d.client, d.config.MonthlyByteLimit, d.state.Usage)
 	return err
@@ -141,6 +150,10 @@ func (d *Daemon) loadState() (err error) {
 func (d *Daemon) GetPublicKey() protocol.PublicKey { return d.config.Key.GetPublicKey() }
 
 func (d *Daemon) observeEvent(event client.Event) {
+	if event.Kind == client.EventRepair {
+		d.reportDamage(event.Err)
+		return
+	}
 	d.quota.enforceLimit()
 	if event.Kind != client.EventFailure {
 		return
@@ -197,6 +210,9 @@ func (d *Daemon) runNextRound(ctx context.Context, afterRound uint64) (uint64, e
 	}
 	if err := d.refreshModel(ctx); err != nil && ctx.Err() == nil {
 		d.logger.Warn("model refresh failed", "error", err)
+	}
+	if err := d.scrubNextReceipt(ctx); err != nil && ctx.Err() == nil {
+		d.logger.Warn("receipt repair failed", "error", err)
 	}
 	return view.GetRound().Number, nil
 }

@@ -160,7 +160,7 @@ func TestRoundsSaveReceiptsAndInstallTheModel(t *testing.T) {
 	u.requireModel(expected.Encode())
 
 	u.startDaemon()
-	u.waitUntil("the model of round 2 to be recorded", func() bool { return u.readStatus().Model.Round == 2 })
+	u.waitUntil("the model after round 1 to be recorded", func() bool { return u.readStatus().Model.Round == 1 })
 	u.requireTrainingCount(2)
 }
 

@@ -2,9 +2,9 @@ package unit
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"slices"
@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/durable"
 	"github.com/ciderlane/fedledger/internal/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -20,7 +21,7 @@ import (
 const fileVersion = 1
 
 const (
-	stateFileName        = "unit.json"
+	pinnedModelFileName  = "pinned.backup.safetensors"
 	pendingFileName      = "pending.bin"
 	modelFileName        = "model.safetensors"
 	receiptDirectoryName = "receipts"
@@ -35,34 +36,20 @@ type directory struct {
 
 func (d *directory) GetPath(name string) string { return d.fs.PathJoin(d.path, name) }
 
-func (d *directory) ReadFile(name string) ([]byte, error) { return vfs.ReadFile(d.fs, d.GetPath(name)) }
+func (d *directory) ReadFile(name string) ([]byte, error) {
+	if name == pendingFileName {
+		return d.readLimitedFile(name, maxPendingSize)
+	}
+	return d.readLimitedFile(name, client.MaxStateSize)
+}
+
+func (d *directory) readLimitedFile(name string, maxSize int64) ([]byte, error) {
+	return durable.ReadFile(vfs.ToDurable(d.fs), d.GetPath(name), maxSize)
+}
 
 func (d *directory) WriteFile(name string, data []byte) error {
 	return vfs.WriteFileAtomic(d.fs, d.GetPath(name), data)
 }
-
-// state is the content of stateFileName.
-type state struct {
-	Version uint64         `json:"version"`
-	Usage   Usage          `json:"usage"`
-	Model   InstalledModel `json:"model"`
-}
-
-func (d *directory) readState() (state, error) {
-	data, err := d.ReadFile(stateFileName)
-	if errors.Is(err, fs.ErrNotExist) {
-		return state{Version: fileVersion}, nil
-	} else if err != nil {
-		return state{}, err
-	}
-	var stored state
-	if err := json.Unmarshal(data, &stored); err != nil {
-		return state{}, fmt.Errorf("%s is damaged; deleting it resets the monthly byte count: %w", d.GetPath(stateFileName), err)
-	}
-	return stored, protocol.CheckVersion(d.GetPath(stateFileName), stored.Version, fileVersion)
-}
-
-func (d *directory) writeState(current *state) error { return d.writeJSON(stateFileName, current) }
 
 func (d *directory) writeJSON(name string, value any) error {
 	data, err := json.Marshal(value)
@@ -97,12 +84,14 @@ func parsePendingUpdate(networkID protocol.Hash, data []byte) (*client.Update, e
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(protocol.CheckVersion(pendingFileName, header.Version, fileVersion), header.Envelope.Verify(networkID)); err != nil {
-		return nil, err
+	// An update that verifies is usable whatever its version, which may be a flipped bit.
+	versionErr := protocol.CheckVersion(pendingFileName, header.Version, fileVersion)
+	if err := header.Envelope.Verify(networkID); err != nil {
+		return nil, cmp.Or(versionErr, err)
 	}
 	blob := data[len(data)-reader.Len():]
 	if hash, expected := protocol.HashBytes(blob), header.Envelope.Envelope.Blob; hash != expected {
-		return nil, protocol.Errorf(protocol.CodeHashMismatch, "blob has hash %s, expected %s", hash, expected)
+		return nil, cmp.Or[error](versionErr, protocol.Errorf(protocol.CodeHashMismatch, "blob has hash %s, expected %s", hash, expected))
 	}
 	return &client.Update{Envelope: header.Envelope, Blob: bytes.NewReader(blob), Size: int64(len(blob))}, nil
 }
@@ -169,7 +158,7 @@ type Status struct {
 // ReadStatus reads the directory of a unit, which may be running or may never have run.
 func ReadStatus(fileSystem vfs.FS, path string) (*Status, error) {
 	files := &directory{fs: fileSystem, path: path}
-	stored, err := files.readState()
+	stored, _, err := files.readState()
 	if err != nil {
 		return nil, err
 	}

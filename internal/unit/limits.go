@@ -1,6 +1,10 @@
 package unit
 
-import "time"
+import (
+	"time"
+
+	"github.com/ciderlane/fedledger/protocol"
+)
 
 const (
 	// defaultModelRefreshInterval is the default of Config.ModelRefreshInterval.
@@ -19,6 +23,10 @@ const (
 	maxUploadMargin = 10 * time.Second
 	// maxEnvelopeSize limits the envelope in the file of a pending update.
 	maxEnvelopeSize = 1 << 10
+	// maxPendingSize limits that file. An update has about one byte per parameter.
+	maxPendingSize = 2 * protocol.MaxParameterCount
+	// maxStateSize limits unit.json.
+	maxStateSize = 64 << 10
 	// minOutcomeTimeout is the least time that a unit waits after the deadline for the outcome
 	// of an update. It asks again when the next round opens.
 	minOutcomeTimeout = 20 * time.Second

@@ -7,7 +7,7 @@ import (
 
 type metrics struct {
 	outcomes                      *prometheus.CounterVec
-	failovers                     prometheus.Counter
+	failovers, damagedFiles       prometheus.Counter
 	round, modelRound, monthBytes prometheus.Gauge
 }
 
@@ -22,6 +22,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		}, []string{"outcome"}),
 		failovers: factory.NewCounter(prometheus.CounterOpts{
 			Name: "fedledger_unit_source_failures_total", Help: "Requests after which the unit tried another store.",
+		}),
+		damagedFiles: factory.NewCounter(prometheus.CounterOpts{
+			Name: "fedledger_unit_damaged_files_total", Help: "Damaged files that the unit found in its data directory.",
 		}),
 		round:      newGauge("fedledger_unit_round", "Latest verified round number."),
 		modelRound: newGauge("fedledger_unit_model_round", "Round of the model that was installed last."),

@@ -2,6 +2,7 @@ package unit
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 
 	"github.com/ciderlane/fedledger/client"
@@ -14,7 +15,9 @@ import (
 type InstalledModel struct {
 	// Source is the hash, on the ledger, of the model or of the 8-bit copy that was decoded.
 	Source protocol.Hash `json:"source"`
-	// Round is the pinned round, or the round whose base model it is.
+	// FileHash is the SHA-256 of the file. It is zero in a record of release 0.1.0.
+	FileHash protocol.Hash `json:"file_hash"`
+	// Round is the round after which this was the model, as in "model get" and Config.PinnedRound.
 	Round    uint64 `json:"round"`
 	IsPinned bool   `json:"pinned"`
 	// RefreshTime is the block time at which the daemon next compares it with the ledger.
@@ -23,11 +26,18 @@ type InstalledModel struct {
 
 func (d *Daemon) isModelExact() bool { return d.config.IsModelExact || d.config.PinnedRound != nil }
 
-// refreshModel installs the selected model if the installed one is due, missing or another pin.
+// refreshModel installs the selected model if the installed one is due, damaged or another pin.
 func (d *Daemon) refreshModel(ctx context.Context) error {
 	view, installed, pinnedRound := d.client.GetView(), d.state.Model, d.config.PinnedRound
-	_, statErr := d.config.FS.Stat(d.config.ModelPath)
-	isSelected := statErr == nil && installed.IsPinned == (pinnedRound != nil) && (pinnedRound == nil || installed.Round == *pinnedRound)
+	fileHash := d.hashFile(d.config.ModelPath)
+	isIntact := fileHash != protocol.Hash{} && fileHash == installed.FileHash
+	if !isIntact && installed.FileHash != (protocol.Hash{}) {
+		d.reportDamage(fmt.Errorf("%s has hash %s, expected %s", d.config.ModelPath, fileHash, installed.FileHash))
+	}
+	if pinnedRound != nil {
+		isIntact = isIntact && d.hashFile(d.files.GetPath(pinnedModelFileName)) == fileHash
+	}
+	isSelected := isIntact && installed.IsPinned == (pinnedRound != nil) && (pinnedRound == nil || installed.Round == *pinnedRound)
 	if isSelected && (installed.IsPinned || view.Head.Last.Header.Time < installed.RefreshTime) {
 		return nil
 	}
@@ -36,7 +46,7 @@ func (d *Daemon) refreshModel(ctx context.Context) error {
 		return err
 	}
 	if isSelected && file.Hash == installed.Source {
-		d.recordModel(view, file)
+		d.recordModel(view, file, fileHash)
 		return nil
 	}
 	content, err := d.downloadModel(ctx, file)
@@ -70,6 +80,11 @@ func (d *Daemon) downloadModel(ctx context.Context, file client.ModelFile) ([]by
 		return nil, err
 	}
 	size, quantizedSize, _ := aggregate.GetFileSizes(&config.Schema)
+	for _, path := range []string{d.config.ModelPath, d.files.GetPath(pinnedModelFileName)} {
+		if d.hashFile(path) == file.Hash {
+			return vfs.ReadFile(d.config.FS, path)
+		}
+	}
 	if !d.isModelExact() {
 		size = quantizedSize
 	}
@@ -95,18 +110,28 @@ func (d *Daemon) installModel(view *client.View, file client.ModelFile, content 
 	if err := vfs.WriteFileAtomic(d.config.FS, d.config.ModelPath, content); err != nil {
 		return err
 	}
-	d.recordModel(view, file)
+	d.addPermissions(d.config.ModelPath, modelPermissions)
+	if d.config.PinnedRound != nil { // A pin can outlast the retention of its model at the stores.
+		if err := d.files.WriteFile(pinnedModelFileName, content); err != nil {
+			return err
+		}
+	}
+	d.recordModel(view, file, protocol.HashBytes(content))
 	d.saveState()
-	d.logger.Info("model installed", "round", file.Round, "source", file.Hash, "path", d.config.ModelPath)
+	d.logger.Info("model installed", "round", d.state.Model.Round, "source", file.Hash, "path", d.config.ModelPath)
 	return nil
 }
 
-func (d *Daemon) recordModel(view *client.View, file client.ModelFile) {
+func (d *Daemon) recordModel(view *client.View, file client.ModelFile, fileHash protocol.Hash) {
+	round := view.GetBaseModelRound()
+	if d.config.PinnedRound != nil {
+		round = *d.config.PinnedRound
+	}
 	interval := d.config.ModelRefreshInterval
 	interval -= rand.N(interval/refreshJitterDivisor + 1)
 	d.state.Model = InstalledModel{
-		Source: file.Hash, Round: file.Round, IsPinned: d.config.PinnedRound != nil,
+		Source: file.Hash, FileHash: fileHash, Round: round, IsPinned: d.config.PinnedRound != nil,
 		RefreshTime: view.Head.Last.Header.Time.Add(protocol.NewMilliseconds(interval)),
 	}
-	d.metrics.modelRound.Set(float64(file.Round))
+	d.metrics.modelRound.Set(float64(round))
 }

@@ -1,0 +1,43 @@
+package daemon
+
+import (
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/ciderlane/fedledger/internal/config"
+	"github.com/ciderlane/fedledger/internal/durable"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// A unit keeps a copy of the genesis file, its largest file after the model, in its data directory.
+func getGenesisCopyPath(settings *config.Unit) string {
+	return filepath.Join(settings.DataDirectory, "genesis.backup.json")
+}
+
+// restoreGenesisFile replaces a genesis file that does not verify with a copy that does, and
+// keeps the replaced content beside the copy. damageErr is the reason for a replacement.
+func restoreGenesisFile(settings *config.Unit) (damageErr, err error) {
+	copyPath := getGenesisCopyPath(settings)
+	if _, damageErr = ReadNetwork(settings.GenesisFile); damageErr == nil {
+		return nil, nil
+	}
+	if _, err := ReadNetwork(copyPath); err != nil {
+		return nil, damageErr
+	}
+	_ = copyGenesisFile(copyPath+".replaced", settings.GenesisFile) // The file may be unreadable.
+	return damageErr, copyGenesisFile(settings.GenesisFile, copyPath)
+}
+
+// copyGenesisFile streams the file, which can be larger than the memory limit of a unit.
+func copyGenesisFile(destinationPath, sourcePath string) error {
+	source, err := os.Open(sourcePath)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	return durable.WriteAtomic(durable.OS, destinationPath, func(writer io.Writer) error {
+		_, err := io.Copy(writer, io.LimitReader(source, protocol.MaxGenesisSize))
+		return err
+	})
+}
