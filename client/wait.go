@@ -14,6 +14,9 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
+// maxPolledHeadAge is several times the interval of the blocks of an idle network.
+const maxPolledHeadAge protocol.Milliseconds = 30_000
+
 var errRoundWithheld = errors.New("long poll withheld a round that another depot served")
 
 // WaitForRound returns once the view has a round number above afterRound, and verifies like
@@ -61,8 +64,10 @@ func (c *Client) syncNextRound(ctx context.Context, afterRound uint64, isClockSe
 		}
 		return result, err
 	}
-	// A round that opened much earlier than it arrived may not be the latest one.
-	if c.clock.getTimeUntil(head.head.Last.State.Round.Deadline) < 0 {
+	// A round that opened much earlier than it arrived may not be the latest one. If it is, the
+	// ledger time has stood still, as before a new time offset, and the comparison corrects the clock.
+	if last := &head.head.Last; c.clock.getTimeUntil(min(last.State.Round.Deadline, last.Header.Time.Add(maxPolledHeadAge))) < 0 ||
+		last.State.TimeOffset != c.GetView().GetState().TimeOffset {
 		return c.synchronize(ctx, head, protocol.WeakQuorum)
 	}
 	return c.synchronize(ctx, head, 1)

@@ -17,6 +17,16 @@ groups:
         annotations:
           summary: The store's last block is older than a minute
 
+      # A leader may be ahead by max_clock_skew, which is at most a twentieth of the period.
+      - alert: ClockWrong
+        expr: >
+          abs(fedledger_validator_ignored_clock_step_seconds) > 1
+          or fedledger_mirror_block_timestamp_seconds - time() > 1 + fedledger_mirror_round_period_seconds / 10
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: The clock of this server disagrees with the ledger
+
       - alert: RoundStuck
         expr: >
           fedledger_mirror_block_timestamp_seconds - fedledger_mirror_round_deadline_timestamp_seconds

@@ -28,6 +28,22 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "The store's last block is older than a minute"}
 
+  - name: a clock steps back by a day, and the ledger is a day ahead of another
+    interval: 1m
+    input_series:
+      - {series: 'fedledger_validator_ignored_clock_step_seconds{job="fedledger-validator"}', values: 0 -86400 0 -86400+0x9}
+      - {series: 'fedledger_mirror_block_timestamp_seconds{job="fedledger-store"}', values: 2+60x2 86400+0x9}
+      - {series: 'fedledger_mirror_round_period_seconds{job="fedledger-store"}', values: 300+0x12}
+    alert_rule_test:
+      - {alertname: ClockWrong, eval_time: 4m, exp_alerts: []}
+      - alertname: ClockWrong
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: fedledger-validator}
+            exp_annotations: {summary: "The clock of this server disagrees with the ledger"}
+          - exp_labels: {severity: critical, job: fedledger-store}
+            exp_annotations: {summary: "The clock of this server disagrees with the ledger"}
+
   - name: blocks continue past the deadline
     interval: 1m
     input_series:

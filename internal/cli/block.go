@@ -13,6 +13,8 @@ import (
 type blockOutput struct {
 	Hash protocol.Hash `json:"hash"`
 	protocol.Block
+	// TimeOffset is the difference between ledger time and wall time.
+	TimeOffset protocol.Milliseconds `json:"time_offset_ms,omitzero"`
 }
 
 func newBlockCommand() *cobra.Command {
@@ -41,6 +43,13 @@ func newBlockCommand() *cobra.Command {
 				return err
 			}
 			output := &blockOutput{Hash: blocks[0].Block.Header.ComputeHash(), Block: blocks[0].Block}
+			if lightClient.GetView().GetState().TimeOffset != 0 {
+				proof, err := lightClient.GetHeader(command.Context(), height)
+				if err != nil {
+					return err
+				}
+				output.TimeOffset = proof.State.TimeOffset
+			}
 			if flags.isJSON {
 				return writeJSON(command.OutOrStdout(), output)
 			}
@@ -54,7 +63,7 @@ func newBlockCommand() *cobra.Command {
 
 func (b *blockOutput) printBlock(writer io.Writer) {
 	printLine(writer, "block %d is verified and has hash %s", b.Header.Height, b.Hash)
-	printLine(writer, "time %s, proposer depot %d, entries: %d", formatTime(b.Header.Time), b.Header.Proposer, len(b.Entries))
+	printLine(writer, "time %s, proposer depot %d, entries: %d", formatTime(b.Header.Time.Add(-b.TimeOffset)), b.Header.Proposer, len(b.Entries))
 	for _, entry := range b.Entries {
 		switch {
 		case entry.Update != nil:

@@ -172,7 +172,7 @@ func (l *governedLedger) waitForOpening(ctx context.Context, progress io.Writer,
 	if round.OpenHeight >= height {
 		return nil
 	}
-	printLine(progress, "waiting for the end of round %d, whose deadline is %s", round.Number, formatTime(round.Deadline))
+	printLine(progress, "waiting for the end of round %d, whose deadline is %s", round.Number, formatTime(l.client.GetView().GetState().ToWallTime(round.Deadline)))
 	_, err := l.client.WaitForRound(ctx, round.Number)
 	return err
 }

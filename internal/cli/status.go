@@ -103,10 +103,10 @@ func (s *statusOutput) checkHealth() error {
 		return err
 	}
 	switch {
-	case s.ClockWarning != "":
-		return fmt.Errorf("%w: %s", client.ErrUnavailable, s.ClockWarning)
 	case s.LastSummary == nil:
 		return fmt.Errorf("%w: no round has ended yet", client.ErrUnavailable)
+	case s.ClockWarning != "" && s.LastSummary.Version != protocol.Version1: // Version 1 may run with time_offset_seconds.
+		return fmt.Errorf("%w: %s", client.ErrUnavailable, s.ClockWarning)
 	case s.LastSummary.Outcome != protocol.OutcomeAggregated:
 		return fmt.Errorf("%w: %s", client.ErrUnavailable, describeSummary(s.LastSummary))
 	default:

@@ -19,6 +19,8 @@ type headOutput struct {
 	Round       protocol.Round      `json:"round"`
 	UpdateCount uint32              `json:"update_count"`
 	LastSummary *protocol.Summary   `json:"last_summary"`
+	// TimeOffset is the difference between ledger time and wall time.
+	TimeOffset protocol.Milliseconds `json:"time_offset_ms,omitzero"`
 }
 
 func newHeadOutput(view *client.View) *headOutput {
@@ -30,17 +32,18 @@ func newHeadOutput(view *client.View) *headOutput {
 		Round:       *view.GetRound(),
 		UpdateCount: header.UpdateCount,
 		LastSummary: view.LastSummary,
+		TimeOffset:  view.GetState().TimeOffset,
 	}
 }
 
 func (h *headOutput) printHead(writer io.Writer) {
-	printLine(writer, "verified height %d of %s, log root %s", h.Height, formatTime(h.BlockTime), formatShortHash(h.Checkpoint.Root))
+	printLine(writer, "verified height %d of %s, log root %s", h.Height, formatTime(h.BlockTime.Add(-h.TimeOffset)), formatShortHash(h.Checkpoint.Root))
 	if h.LastSummary != nil {
 		printLine(writer, "%s", describeSummary(h.LastSummary))
 	}
 	if round := &h.Round; round.Phase != protocol.PhaseGenesis {
 		printLine(writer, "round %d: %s, %d of %d sampled units saved, deadline %s",
-			round.Number, round.Phase, h.UpdateCount, round.SampledCount, formatTime(round.Deadline))
+			round.Number, round.Phase, h.UpdateCount, round.SampledCount, formatTime(round.Deadline.Add(-h.TimeOffset)))
 	}
 }
 

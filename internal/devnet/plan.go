@@ -1,6 +1,7 @@
 package devnet
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -27,6 +28,8 @@ const roleOperator Role = "operator"
 // genesis files on every machine.
 type Plan struct {
 	Name string
+	// Version is the protocol version of the genesis, by default the latest.
+	Version uint64
 	// KeySeed determines the keys of the depots.
 	KeySeed protocol.Hash
 	Layout  *Layout
@@ -62,7 +65,7 @@ func (p *Plan) BuildNetwork() (*protocol.Network, error) {
 		return nil, fmt.Errorf("initial model: %w", err)
 	}
 	network, err := protocol.NewNetwork(protocol.Genesis{
-		Version:   protocol.LatestVersion,
+		Version:   cmp.Or(p.Version, protocol.LatestVersion),
 		Name:      p.Name,
 		Depots:    p.buildRoster(),
 		Config:    p.Config,

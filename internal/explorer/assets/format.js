@@ -12,6 +12,7 @@ export const formatPercent = percentFormat.format;
 
 /** Formats milliseconds since the Unix epoch in the reader's time zone. */
 export const formatTime = timeFormat.format;
+export const formatLedgerTime = (time, timeOffset = 0) => formatTime(time - timeOffset);
 
 /** Formats any finite float32 in a few characters: a unit may report a loss of 3e38. */
 export function formatDecimal(value) {

@@ -22,7 +22,7 @@ func newMetrics(m *Mirror) *metrics {
 	addGauge("height", "Height of the last durable block.",
 		func() float64 { return float64(m.GetSnapshot().Header.Height) })
 	addGauge("block_timestamp_seconds", "Time of the last durable block.",
-		func() float64 { return float64(m.GetSnapshot().Header.Time) / 1000 })
+		func() float64 { return m.toUnixSeconds(m.GetSnapshot().Header.Time) })
 	addGauge("checkpoint_size", "Size of the served checkpoint.",
 		func() float64 { return float64(m.GetHead().GetSize()) })
 	addGauge("connected_feeds", "Number of connected validator feeds, normally 3.",
@@ -30,7 +30,7 @@ func newMetrics(m *Mirror) *metrics {
 	addGauge("round", "Number of the current round.",
 		func() float64 { return float64(m.GetSnapshot().State.Round.Number) })
 	addGauge("round_deadline_timestamp_seconds", "Deadline of the current round, or 0 before the first block.",
-		func() float64 { return float64(m.GetSnapshot().State.Round.Deadline) / 1000 })
+		func() float64 { return m.toUnixSeconds(m.GetSnapshot().State.Round.Deadline) })
 	addGauge("round_period_seconds", "The round_period in force.",
 		func() float64 { return m.GetSnapshot().Config.Parameters.RoundPeriod.ToDuration().Seconds() })
 	observeVoidRounds(m, factory)
@@ -47,6 +47,11 @@ func newMetrics(m *Mirror) *metrics {
 	}
 }
 
+// toUnixSeconds converts to wall time, which alert rules compare with their clock.
+func (m *Mirror) toUnixSeconds(ledgerTime protocol.Timestamp) float64 {
+	return float64(m.GetSnapshot().State.ToWallTime(ledgerTime)) / 1000
+}
+
 // observeVoidRounds exports block times and no counter, so that a store that replays old blocks
 // raises no alert.
 func observeVoidRounds(m *Mirror, factory promauto.Factory) {
@@ -59,7 +64,7 @@ func observeVoidRounds(m *Mirror, factory promauto.Factory) {
 	m.Subscribe(func(result *chain.Result) {
 		for index := range result.Summaries {
 			if summary := &result.Summaries[index]; summary.Outcome == protocol.OutcomeVoid {
-				times.WithLabelValues(string(summary.Reason)).Set(float64(summary.Time) / 1000)
+				times.WithLabelValues(string(summary.Reason)).Set(float64(summary.GetWallTime()) / 1000)
 			}
 		}
 	})

@@ -9,6 +9,8 @@ import (
 type BlockDetails struct {
 	Hash   protocol.Hash   `json:"hash"`
 	Header protocol.Header `json:"header"`
+	// TimeOffset is the difference between ledger time and wall time.
+	TimeOffset protocol.Milliseconds `json:"time_offset_ms,omitzero"`
 	// Signers holds the depots in this store's commit certificate.
 	Signers protocol.DepotSet `json:"signers"`
 	// DepotNames is indexed by depot, from the roster that committed the block.
@@ -50,7 +52,7 @@ func (l *Ledger) DescribeBlock(height, offset uint64) (*BlockDetails, error) {
 	header := &committed.Block.Header
 	details := &BlockDetails{
 		Hash: header.ComputeHash(), Header: *header, Signers: committed.Certificate.Signatures.Signers, Round: state.Round,
-		Entries: buildPage(committed.Block.Entries, offset, l.describeEntry),
+		TimeOffset: state.TimeOffset, Entries: buildPage(committed.Block.Entries, offset, l.describeEntry),
 	}
 	details.DepotNames, err = l.loadDepotNames(max(height, 1) - 1)
 	return details, err

@@ -25,6 +25,8 @@ type RoundDetails struct {
 	Current *protocol.Round   `json:"current,omitempty"`
 	// IsExpired is true if the retention of the round's blobs has expired.
 	IsExpired bool `json:"expired"`
+	// TimeOffset is the difference between ledger time and wall time.
+	TimeOffset protocol.Milliseconds `json:"time_offset_ms,omitzero"`
 	// Manifest is nil for a skipped round number.
 	Manifest *ManifestDetails `json:"manifest,omitempty"`
 }
@@ -62,7 +64,9 @@ func (l *Ledger) DescribeRound(roundNumber uint64, filter Filter, offset uint64)
 	}
 	details := &RoundDetails{Summary: summary, IsExpired: roundNumber < l.retained.BlobsFrom}
 	if summary == nil {
-		details.Current = &l.snapshot.State.Round
+		details.Current, details.TimeOffset = &l.snapshot.State.Round, l.snapshot.State.TimeOffset
+	} else {
+		details.TimeOffset = summary.TimeOffset
 	}
 	if manifest != nil {
 		details.Manifest, err = l.describeManifest(manifest, filter, offset)

@@ -50,7 +50,7 @@ func (l *Ledger) SampleSeries(length uint64) (*Series, error) {
 		}
 		summary := &summaries[0]
 		series.Points = append(series.Points, SeriesPoint{
-			Round: summary.Round, Time: summary.Time, Outcome: summary.Outcome,
+			Round: summary.Round, Time: summary.GetWallTime(), Outcome: summary.Outcome,
 			SampledCount: summary.SampledCount, IncludedCount: summary.IncludedCount, MedianLoss: summary.MedianLoss,
 		})
 	}

@@ -63,6 +63,8 @@ type networkOptions struct {
 	stopNames []string
 	// l2Bound replaces the default bound, unless it is zero.
 	l2Bound float32
+	// version is the protocol version, by default the latest.
+	version uint64
 }
 
 // smallNetwork makes a round cheap.
@@ -91,6 +93,7 @@ func newNetwork(t *testing.T, options networkOptions) *testNetwork {
 	parameters.SampleSize, parameters.MinUpdates = uint32(options.sampleSize), uint32(options.minUpdates)
 	n := &testNetwork{t: t, ctx: newTestContext(t), plan: &devnet.Plan{
 		Name:    "test",
+		Version: options.version,
 		KeySeed: protocol.HashBytes([]byte(t.Name())),
 		Layout:  devnet.NewLoopbackLayout(ports.First, 1),
 		Config:  protocol.Config{Parameters: parameters, Schema: *crowding.NewSchema()},

@@ -7,6 +7,8 @@ import (
 	"time"
 )
 
+const stateTimeOffsetKey = 3
+
 // boundBlockCreationTimes sets createdAfter for each block. A block is younger than its parent and
 // than the offers of its updates, and honest validators refuse a time far ahead of their clocks.
 func (c *checker) boundBlockCreationTimes() {
@@ -20,7 +22,8 @@ func (c *checker) boundBlockCreationTimes() {
 		// A time of 1 ms after the parent's is valid under any clock.
 		if history := c.rounds[parent.state.Round.Number]; history != nil && current.Header.TimeMs > parent.Header.TimeMs+1 {
 			maxClockSkew := time.Duration(history.config.Parameters.MaxClockSkewMs) * time.Millisecond
-			current.createdAfter = selectLater(current.createdAfter, time.UnixMilli(current.Header.TimeMs).Add(-maxClockSkew-maxClockOffset-clockTolerance))
+			wallTime := time.UnixMilli(current.Header.TimeMs - getField[int64](parent.state.Extension, stateTimeOffsetKey))
+			current.createdAfter = selectLater(current.createdAfter, wallTime.Add(-maxClockSkew-maxClockOffset-clockTolerance))
 		}
 		for _, entry := range current.Entries {
 			if entry.Update == nil {

@@ -187,7 +187,7 @@ func (s *Scenario) validateFault(fault *Fault, allDepots []int) error {
 		checkRange("round", fault.Round, 1-s.Rounds.WarmupCount, s.Rounds.Count),
 		checkRange("offset_seconds", fault.Offset, -s.Rounds.Period, maxSeconds),
 		checkRange("max_recovery_seconds", fault.MaxRecovery, 0, maxSeconds),
-		checkRange("clock_offset_seconds", fault.ClockOffset, -365*maxSeconds, 365*maxSeconds),
+		checkRange("clock_offset_seconds", fault.ClockOffset, -36_500*maxSeconds, 36_500*maxSeconds),
 		checkRange("free_mib", fault.FreeMiB, 0, maxFreeMiB),
 		checkMembers("depots", fault.Depots, allDepots),
 		checkMembers("process", []string{fault.Process}, processNames),

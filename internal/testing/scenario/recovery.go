@@ -50,7 +50,7 @@ func (t *timeline) waitForRecovery(ctx context.Context, fault *activeFault, endT
 	defer reader.Close()
 	err = retryUntilSuccess(ctx, func() error {
 		result, err := reader.Sync(ctx)
-		if err == nil && result.View.Head.Last.Header.Time < protocol.NewTimestamp(endTime) {
+		if err == nil && result.View.GetWallTime() < protocol.NewTimestamp(endTime) {
 			return fmt.Errorf("no block followed height %d", result.View.GetHeight())
 		}
 		return err

@@ -1,7 +1,7 @@
 // Links to and descriptions of the ledger's records.
 
 import { html } from "../dom.js";
-import { formatCount, formatDecimal, formatTime } from "../format.js";
+import { formatCount, formatDecimal, formatLedgerTime } from "../format.js";
 import { createBadge, createName, createTable } from "./elements.js";
 
 // protocol.StepsPerBound: the L2 bound in the unit of a squared norm's root.
@@ -58,6 +58,6 @@ export function createSummaryTable(summaries) {
     { title: "Saved", isNumeric: true, getCell: (summary) => formatIfSampled(summary, summary.committed_count) },
     { title: "Counted", isNumeric: true, getCell: (summary) => formatIfSampled(summary, summary.included_count) },
     { title: "Median loss", isNumeric: true, getCell: (summary) => (summary.included_count > 0 ? formatDecimal(summary.median_loss) : undefined) },
-    { title: "Finished", getCell: (summary) => formatTime(summary.time_ms) },
+    { title: "Finished", getCell: (summary) => formatLedgerTime(summary.time_ms, summary.time_offset_ms) },
   ], summaries, "No round has finished yet.");
 }

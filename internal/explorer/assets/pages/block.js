@@ -7,7 +7,7 @@ import {
 import { createRoundLink, createShortHash, createUnitLink } from "../components/ledger.js";
 import { createVerificationCard } from "../components/verification.js";
 import { html } from "../dom.js";
-import { formatCount, formatTime } from "../format.js";
+import { formatCount, formatLedgerTime } from "../format.js";
 
 function describeProposal(proposal) {
   const [actionName] = Object.keys(proposal.action);
@@ -20,11 +20,11 @@ function describeEntry({ update, model, proposal }) {
   return { kind: "Proposal", subject: describeProposal(proposal) };
 }
 
-function createHeaderCard({ hash, header, round, signers }, listDepots) {
+function createHeaderCard({ hash, header, round, signers, time_offset_ms: timeOffset }, listDepots) {
   const isGenesis = header.height === 0;
   return createCard("Header", undefined, createDefinitions("fields", [
     ["Hash", createHash(hash)],
-    !isGenesis && ["Time", formatTime(header.time_ms)],
+    !isGenesis && ["Time", formatLedgerTime(header.time_ms, timeOffset)],
     !isGenesis && ["Round", createRoundLink(round.number), round.open_height === header.height && ", opened by this block"],
     !isGenesis && ["Proposed by", listDepots([header.proposer])],
     !isGenesis && ["Signed by", listDepots(signers)],

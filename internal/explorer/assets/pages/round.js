@@ -9,7 +9,7 @@ import { UPDATE_COLUMNS, createBlockLink, createOutcomeBadge, createUnitLink, de
 import { createRoundProgress } from "../components/progress.js";
 import { createVerificationCard } from "../components/verification.js";
 import { html, updateContent } from "../dom.js";
-import { formatCount, formatDecimal, formatPercent, formatQuantity, formatTime } from "../format.js";
+import { formatCount, formatDecimal, formatPercent, formatQuantity, formatLedgerTime } from "../format.js";
 
 const ASSESSMENT_BADGES = {
   suitable: ["good", "Suitable"], too_loose: ["warning", "Too loose"], too_tight: ["warning", "Too tight"], unknown: ["neutral", "No updates"],
@@ -76,9 +76,9 @@ function createBoundsCard({ bounds }) {
     ], bounds));
 }
 
-function createRecordCard({ summary, current, manifest, expired: isExpired }) {
+function createRecordCard({ summary, current, manifest, expired: isExpired, time_offset_ms: timeOffset }) {
   const isClosed = manifest && current?.phase !== "open";
-  const describeBlock = (height, time) => [createBlockLink(height, `Block ${formatCount(height)}`), time && `, ${formatTime(time)}`];
+  const describeBlock = (height, time) => [createBlockLink(height, `Block ${formatCount(height)}`), time && `, ${formatLedgerTime(time, timeOffset)}`];
   return createCard("Ledger record", undefined, createDefinitions("fields", [
     manifest && ["Opened", describeBlock((summary ?? current).open_height)],
     isClosed && ["Cutoff", describeBlock(manifest.cutoff_height, manifest.cutoff_time_ms)],

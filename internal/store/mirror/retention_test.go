@@ -1,0 +1,40 @@
+package mirror
+
+import (
+	"log/slog"
+	"testing"
+
+	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/internal/ledgerdb"
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/internal/vfs"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+func TestVersion1StoreCountsOnlyAggregatedRoundsAcrossRestarts(t *testing.T) {
+	ledger := testchain.NewLedger(testchain.NewFixture(testchain.Options{Version: protocol.Version1, Retention: protocol.Retention{BlobRounds: 2, ModelRounds: 3}}))
+	db := testutil.RequireValue(ledgerdb.Open(vfs.NewCrashableMem(), "/ledger", ledger.Network, slog.New(slog.DiscardHandler)))
+	defer db.Close()
+	requireRetained := func(blobsFrom, modelsFrom uint64) {
+		t.Helper()
+		restarted := testutil.RequireValue(New(Options{Network: ledger.Network, DB: db, Key: ledger.StoreKeys[0]}))
+		for _, block := range ledger.Blocks[db.GetSize():] {
+			testutil.RequireNoError(t, restarted.applyBlocks([]delivery{{FeedItem: httpapi.FeedItem{Block: block}, source: &source{}}}))
+		}
+		testutil.RequireEqual(t, "retained rounds", restarted.GetRetainedRounds(), RetainedRounds{BlobsFrom: blobsFrom, ModelsFrom: modelsFrom})
+	}
+	ledger.AppendNext()
+	for range 4 {
+		ledger.AppendRound(3)
+	}
+	requireRetained(3, 2)
+	state := ledger.Append(ledger.Chain.GetSnapshot().State.Round.Deadline + 1_000_000).Snapshot.State
+	testutil.RequireEqual(t, "round and first retained round of the state", []uint64{state.Round.Number, state.BlobsRetainedFrom}, []uint64{106, 104})
+	requireRetained(3, 2)
+	requireRetained(3, 2)
+	ledger.AppendRound(3)
+	requireRetained(4, 3)
+	ledger.AppendNext(ledger.SignProposal(protocol.Action{SetRetention: &protocol.Retention{BlobRounds: 1, ModelRounds: 100}}))
+	requireRetained(106, 3)
+}

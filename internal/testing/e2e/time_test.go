@@ -1,0 +1,105 @@
+//go:build external
+
+package e2e
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/config"
+	"github.com/ciderlane/fedledger/internal/devnet"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+func runInBothVersions(t *testing.T, runTest func(t *testing.T, n *operatedNetwork)) {
+	for _, version := range []uint64{protocol.Version1, protocol.Version2} {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
+			options := smallNetwork
+			options.version = version
+			runTest(t, startOperatedNetwork(t, options))
+		})
+	}
+}
+
+// aggregateRound returns the number of a new aggregated round.
+func (n *operatedNetwork) aggregateRound() uint64 {
+	n.t.Helper()
+	return n.checkOutcome(n.saveUpdates(n.unitKeys)).Round
+}
+
+func (n *operatedNetwork) restartWithTimeOffset(offset time.Duration) {
+	n.killDepots(allDepots...)
+	for _, node := range devnet.FilterNodes(n.listNodes(allDepots), devnet.RoleValidator) {
+		path := devnet.GetConfigPath(n.cluster.Directory, node)
+		editConfig(n.t, config.NewValidator(), path, path, func(settings *config.Validator) { settings.TimeOffsetSeconds = int64(offset.Seconds()) })
+	}
+	n.startDepots(allDepots...)
+}
+
+// requireBothAudits audits a range of rounds with their content. Expired content fails it.
+func (n *operatedNetwork) requireBothAudits(firstRound, lastRound uint64) {
+	n.t.Helper()
+	arguments := fmt.Sprintf("--genesis %s --first-round %d --last-round %d", devnet.GenesisFileName, firstRound, lastRound)
+	n.runCommand("audit %s", arguments)
+	runProgram(n.t, "python3", strings.Fields("-m fedledger_audit "+arguments)...)
+}
+
+func TestExternalOutageLongerThanTheRetentionExpiresNothing(t *testing.T) {
+	usePythonAuditor(t)
+	runInBothVersions(t, func(t *testing.T, n *operatedNetwork) {
+		n.waitForNewRound()
+		view := n.applyProposal("retention --retain-blobs 5s --retain-models 3")
+		testutil.RequireEqual(t, "retention", view.GetState().Retention, protocol.Retention{BlobRounds: 3, ModelRounds: 3})
+		first := n.aggregateRound()
+		interrupted, receipts := n.saveUpdates(n.unitKeys)
+		n.restartWithTimeOffset(time.Hour) // The ledger cannot tell this from an outage of an hour.
+		n.checkOutcome(interrupted, receipts)
+		last := n.aggregateRound()
+		n.requireBothAudits(first, last)
+		n.runCommand("model get --round %d --output first.safetensors", first)
+		n.runCommand("archive --round %d --output archive", first)
+		n.runCommand("audit --archive archive --round %d", first)
+		if view.GetState().Version != protocol.Version1 {
+			n.runCommand("proposal create rollback %d --output rollback.json", first)
+		}
+		n.requireBothAudits(interrupted.Number, n.aggregateRound())
+		n.requireFailure(4, "expired", "audit --round %d", first)
+	})
+}
+
+func TestExternalRoundsResumeAfterAStartWithWrongClocks(t *testing.T) {
+	usePythonAuditor(t)
+	runInBothVersions(t, func(t *testing.T, n *operatedNetwork) {
+		const clockError = 40 * 365 * 24 * time.Hour
+		n.waitForNewRound()
+		n.applyProposal("retention --retain-blobs 1min --retain-models 1min")
+		first := n.aggregateRound()
+		n.restartWithTimeOffset(clockError)
+		n.lastRound = first + 1_000_000
+		n.waitForNewRound()
+		n.restartWithTimeOffset(0)
+		n.requireFailure(0, "ahead of the depots' clocks", "status")
+
+		if n.genesis.Genesis.Version == protocol.Version1 {
+			n.requireFailure(2, "set time_offset_seconds = 12614", "proposal create time-offset --output offset.json")
+			n.restartWithTimeOffset(time.Until(n.syncView().GetWallTime().ToTime()))
+		} else {
+			n.applyProposal("time-offset")
+			n.applyProposal("parameters --round-period 1500ms")
+			view := n.syncView()
+			testutil.RequireEqual(t, "retention", view.GetState().Retention, protocol.Retention{BlobRounds: 40, ModelRounds: 40})
+			if age := time.Since(view.GetWallTime().ToTime()); age.Abs() > testTimeout || strings.Contains(n.runCommand("status"), "ahead of") {
+				t.Fatalf("the last block is %s old or status warns about it, expected a recent block", age)
+			}
+		}
+		n.requireBothAudits(first, n.aggregateRound())
+	})
+}
+
+func usePythonAuditor(t *testing.T) {
+	t.Setenv("PYTHONPATH", testutil.RequireValue(filepath.Abs("../../../python/fedledger_audit/src")))
+}
