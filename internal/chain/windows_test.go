@@ -67,7 +67,7 @@ func TestWindowsMatchTheOutcomesAcrossPagesAndRestores(t *testing.T) {
 			return ledger.GetObject(hash)
 		}))
 	}
-	testutil.RequireEqual(t, "pages loaded without and with a retention", []int{pageCounts[559], pageCounts[699]}, []int{3, 1})
+	testutil.RequireEqual(t, "pages loaded with a retention of forever, 3 and 20", []int{pageCounts[559], pageCounts[619], pageCounts[699]}, []int{3, 1, 2})
 	testutil.RequireEqual(t, "retained aggregated rounds", ledger.Chain.GetSnapshot().CountAggregatedRounds(expectedStart), retention)
 }
 
