@@ -1,14 +1,13 @@
 // Package command runs an external program, in any language, as a trainer.
 //
 // The program finds the path of a JSON request in the environment variable
-// FEDLEDGER_REQUEST. It reads base_model_path, writes trained_model_path and result_path,
-// and exits with status 0. docs/training.md specifies the contract.
+// FEDLEDGER_REQUEST. It performs the request's task on the model at base_model_path, writes
+// result_path, and exits with status 0. docs/training.md specifies the contract.
 //
-// Calls of Train are sequential, and each trainer needs its own work directory.
+// Calls are sequential, and each trainer needs its own work directory.
 package command
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -17,6 +16,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/tensor"
@@ -24,8 +24,18 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// contractVersion is the format version of a trainer's request.
-const contractVersion = 1
+// A request to train has format version 1, which every trainer supports. The other tasks need version 2.
+const (
+	trainingVersion = 1
+	contractVersion = 2
+)
+
+// Tasks. A request to train names none.
+const (
+	taskTrain    = ""
+	taskEvaluate = "evaluate"
+	taskPredict  = "predict"
+)
 
 const requestVariable = "FEDLEDGER_REQUEST"
 
@@ -44,6 +54,8 @@ type Config struct {
 // requestFile is the JSON request.
 type requestFile struct {
 	Version          int     `json:"version"`
+	Task             string  `json:"task,omitempty"`
+	HorizonHours     int     `json:"horizon_hours,omitempty"`
 	Round            uint64  `json:"round"`
 	SecondsLeft      float64 `json:"seconds_left"`
 	Config           string  `json:"config"`
@@ -53,22 +65,18 @@ type requestFile struct {
 	ResultPath       string  `json:"result_path"`
 }
 
-// resultFile is the JSON result. Exactly one field is set.
-type resultFile struct {
-	Loss      *float32 `json:"loss"`
-	HasNoData bool     `json:"no_data"`
-}
-
-type commandTrainer struct {
+// Trainer runs a program once for each call. It implements trainer.Trainer and trainer.Evaluator.
+type Trainer struct {
 	config      Config
 	requestPath string
 	// template holds the fields of the request that are the same in every round.
 	template requestFile
+	// declaredTasks holds the tasks of the program's latest result.
+	declaredTasks []string
 }
 
-// New returns a trainer that runs the command once in each round. It fails if the program
-// does not exist.
-func New(config Config) (trainer.Trainer, error) {
+// New fails if the program does not exist.
+func New(config Config) (*Trainer, error) {
 	if len(config.Arguments) == 0 || config.WorkDirectory == "" {
 		return nil, errors.New("trainer command needs a program and a work directory")
 	}
@@ -80,7 +88,7 @@ func New(config Config) (trainer.Trainer, error) {
 		return nil, err
 	}
 	template := requestFile{
-		Version:          contractVersion,
+		Version:          trainingVersion,
 		BaseModelPath:    filepath.Join(config.WorkDirectory, "trainer-base.safetensors"),
 		TrainedModelPath: filepath.Join(config.WorkDirectory, "trainer-trained.safetensors"),
 		ResultPath:       filepath.Join(config.WorkDirectory, "trainer-result.json"),
@@ -90,45 +98,82 @@ func New(config Config) (trainer.Trainer, error) {
 			return nil, err
 		}
 	}
-	return &commandTrainer{config: config, requestPath: filepath.Join(config.WorkDirectory, "trainer-request.json"), template: template}, nil
+	return &Trainer{config: config, requestPath: filepath.Join(config.WorkDirectory, "trainer-request.json"), template: template}, nil
 }
 
-func (t *commandTrainer) Train(ctx context.Context, request *trainer.Request) (result *trainer.Result, err error) {
+// Train implements trainer.Trainer.
+func (t *Trainer) Train(ctx context.Context, request *trainer.Request) (trained *trainer.Result, err error) {
+	err = t.runTask(ctx, request, t.template, func(result *resultFile, baseSize int) error {
+		model, err := readTrainedModel(t.template.TrainedModelPath, request.Model, getMaxTrainedModelSize(baseSize))
+		if err != nil {
+			return fmt.Errorf("trainer command returned an invalid model: %w", err)
+		}
+		trained = &trainer.Result{Model: model, Loss: *result.Loss}
+		return nil
+	})
+	return trained, err
+}
+
+// CanEvaluate implements trainer.Evaluator.
+func (t *Trainer) CanEvaluate() bool { return slices.Contains(t.declaredTasks, taskEvaluate) }
+
+// Evaluate implements trainer.Evaluator.
+func (t *Trainer) Evaluate(ctx context.Context, request *trainer.Request) (loss float64, err error) {
+	content := t.template
+	content.Version, content.Task = contractVersion, taskEvaluate
+	err = t.runTask(ctx, request, content, func(result *resultFile, _ int) error {
+		loss = result.getHeldOutLoss()
+		return nil
+	})
+	return loss, err
+}
+
+// CanPredict reports whether the program's latest result declared the task of Predict.
+func (t *Trainer) CanPredict() bool { return slices.Contains(t.declaredTasks, taskPredict) }
+
+// Predict returns a count, or NaN, for each hour of the data and for horizonHours after it.
+func (t *Trainer) Predict(ctx context.Context, request *trainer.Request, horizonHours int) (predictions []float64, err error) {
+	content := t.template
+	content.Version, content.Task, content.HorizonHours = contractVersion, taskPredict, horizonHours
+	err = t.runTask(ctx, request, content, func(result *resultFile, _ int) error {
+		predictions = result.listPredictions()
+		return nil
+	})
+	return predictions, err
+}
+
+// runTask runs the program, and calls readOutput with a valid result while its files exist.
+func (t *Trainer) runTask(ctx context.Context, request *trainer.Request, content requestFile, readOutput func(result *resultFile, baseSize int) error) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, request.TimeLeft)
 	defer cancel()
 	// Files that survived a power loss must not pass for the output of this round.
 	if err := t.removeFiles(); err != nil {
-		return nil, err
+		return err
 	}
 	defer func() { err = errors.Join(err, t.removeFiles()) }()
 	baseFile := request.Model.Encode()
-	if err := t.writeInput(request, baseFile); err != nil {
-		return nil, fmt.Errorf("write the input of the trainer command: %w", err)
+	if err := t.writeInput(request, content, baseFile); err != nil {
+		return fmt.Errorf("write the input of the trainer command: %w", err)
 	}
 	err = runProcessGroup(ctx, t.config.Arguments, requestVariable+"="+t.requestPath, t.config.Stderr)
 	if errors.Is(err, context.DeadlineExceeded) {
-		return nil, fmt.Errorf("trainer command exceeded its timeout of %v and was killed: %w", request.TimeLeft.Round(time.Millisecond), err)
+		return fmt.Errorf("trainer command exceeded its timeout of %v and was killed: %w", request.TimeLeft.Round(time.Millisecond), err)
 	} else if err != nil {
-		return nil, err
+		return err
 	}
-	loss, err := readLoss(t.template.ResultPath)
+	result, err := t.readResult(content.Task)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	model, err := readTrainedModel(t.template.TrainedModelPath, request.Model, getMaxTrainedModelSize(len(baseFile)))
-	if err != nil {
-		return nil, fmt.Errorf("trainer command returned an invalid model: %w", err)
-	}
-	return &trainer.Result{Model: model, Loss: loss}, nil
+	return readOutput(result, len(baseFile))
 }
 
-func (t *commandTrainer) removeFiles() error {
+func (t *Trainer) removeFiles() error {
 	return errors.Join(os.RemoveAll(t.requestPath), os.RemoveAll(t.template.BaseModelPath),
 		os.RemoveAll(t.template.TrainedModelPath), os.RemoveAll(t.template.ResultPath))
 }
 
-func (t *commandTrainer) writeInput(request *trainer.Request, baseFile []byte) error {
-	content := t.template
+func (t *Trainer) writeInput(request *trainer.Request, content requestFile, baseFile []byte) error {
 	content.Round, content.SecondsLeft, content.Config = request.Round, request.TimeLeft.Seconds(), request.Config
 	encoded, err := json.Marshal(content)
 	if err != nil {
@@ -140,28 +185,19 @@ func (t *commandTrainer) writeInput(request *trainer.Request, baseFile []byte) e
 	return errors.Join(os.WriteFile(content.BaseModelPath, baseFile, 0o600), os.WriteFile(t.requestPath, encoded, 0o600))
 }
 
-func readLoss(path string) (float32, error) {
-	data, err := readOutputFile(path, maxResultSize)
+func (t *Trainer) readResult(task string) (*resultFile, error) {
+	data, err := readOutputFile(t.template.ResultPath, getMaxResultSize(task))
 	if err != nil {
-		return 0, fmt.Errorf("trainer command exited without a valid result: %w", err)
+		return nil, fmt.Errorf("trainer command exited without a valid result: %w", err)
 	}
-	return parseResult(data)
-}
-
-// parseResult does not quote data in its errors, because a faulty program may have written
-// sensor readings to it.
-func parseResult(data []byte) (float32, error) {
-	var result resultFile
-	err := json.Unmarshal(data, &result)
-	switch {
-	case err != nil && (bytes.Contains(bytes.ToLower(data), []byte("nan")) || bytes.Contains(bytes.ToLower(data), []byte("inf"))):
-		return 0, errors.New("trainer command returned a loss that is NaN or infinite")
-	case err != nil || (result.Loss != nil) == result.HasNoData:
-		return 0, errors.New(`trainer command returned an invalid result, expected {"loss": FINITE_FLOAT32} or {"no_data": true}`)
-	case result.HasNoData:
-		return 0, trainer.ErrNoData
+	result, err := parseResult(task, data)
+	if err != nil {
+		return nil, err
 	}
-	return *result.Loss, nil
+	if t.declaredTasks = result.Tasks; result.HasNoData {
+		return nil, trainer.ErrNoData
+	}
+	return result, nil
 }
 
 func readTrainedModel(path string, base *tensor.Model, maxSize int64) (*tensor.Model, error) {

@@ -34,7 +34,7 @@ func newRequest() *trainer.Request {
 }
 
 // newScriptTrainer returns a trainer that runs script, and the directory that holds output.
-func newScriptTrainer(t *testing.T, script string, output *tensor.Model) (trainer.Trainer, string) {
+func newScriptTrainer(t *testing.T, script string, output *tensor.Model) (*Trainer, string) {
 	directory := t.TempDir()
 	testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, "output"), output.Encode(), 0o600))
 	scriptTrainer, err := New(Config{
@@ -185,12 +185,15 @@ func TestNewRefusesMissingProgram(t *testing.T) {
 }
 
 func FuzzParseResult(f *testing.F) {
-	for _, seed := range []string{`{"loss": 0.5}`, `{"no_data": true}`, `{"loss": -Infinity}`, `{"loss": 1e39}`, `null`} {
+	for _, seed := range []string{`{"loss": 0.5}`, `{"no_data": true}`, `{"loss": -Infinity}`, `{"loss": 1e39}`, `null`, `{"held_out_loss": 1}`, `{"predictions": [null, -1]}`} {
 		f.Add([]byte(seed))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if loss, err := parseResult(data); err == nil && !protocol.NewFloat32(loss).IsFinite() {
-			t.Errorf("accepted loss %v", loss)
+		if result, err := parseResult(taskTrain, data); err == nil && !result.HasNoData && !protocol.NewFloat32(*result.Loss).IsFinite() {
+			t.Errorf("accepted loss %v", *result.Loss)
+		}
+		if result, err := parseResult(taskEvaluate, data); err == nil && !result.HasNoData && result.getHeldOutLoss() < 0 {
+			t.Errorf("accepted held-out loss %v", result.getHeldOutLoss())
 		}
 	})
 }

@@ -12,11 +12,15 @@ from pathlib import Path
 import torch
 from torch import nn
 
-from fedledger_trainer import Request, run_trainer
+from fedledger_trainer import Request, is_held_out, run_trainer
 
 LAG_HOURS = 48
 FEATURE_COUNT = LAG_HOURS + 3
 BATCH_SIZE = 64
+MIN_HELD_OUT_COUNT = 20
+MAX_HELD_OUT_COUNT = 134
+"""The held-out hours of four weeks."""
+MAX_LOG_COUNT = 14.0
 SAVE_SECONDS = 1.0
 """The time that training leaves for writing the model."""
 
@@ -31,35 +35,71 @@ def build_model() -> nn.Sequential:
     return model.append(nn.Linear(896, 1))
 
 
-def read_examples(path: Path) -> tuple[torch.Tensor, torch.Tensor]:
-    """Return features and targets for the hours with a complete history.
-
-    Values are log(1 + count) minus its recent mean, so busy and quiet stops have one scale.
-    """
+def read_series(path: Path | None) -> tuple[list[datetime], list[float]]:
+    """Return the hour and log(1 + count) of each row. A gap is NaN."""
+    if path is None or not path.exists():
+        return [], []
     with path.open(encoding="utf-8-sig", newline="") as file:
-        log_counts = {
-            datetime.fromisoformat(row["timestamp"]): math.log1p(float(row["count"]))
-            for row in csv.DictReader(file)
-            if row["count"]
-        }
-    offsets = [timedelta(hours=lag) for lag in range(1, LAG_HOURS + 1)]
+        rows = list(csv.DictReader(file))
+    hours = [datetime.fromisoformat(row["timestamp"]) for row in rows]
+    return hours, [math.log1p(float(row["count"] or "nan")) for row in rows]
+
+
+def build_input(hour: datetime, history: list[float]) -> tuple[list[float], float] | None:
+    """Return the features of hour and their baseline, or None if history is incomplete.
+
+    Values are relative to the baseline, so busy and quiet stops have one scale.
+    """
+    baseline = sum(history) / LAG_HOURS
+    if len(history) < LAG_HOURS or math.isnan(baseline):
+        return None
+    angle = 2 * math.pi * hour.hour / 24
+    calendar = [math.sin(angle), math.cos(angle), float(hour.weekday() >= 5)]
+    return [lag - baseline for lag in reversed(history)] + calendar, baseline
+
+
+def read_examples(path: Path | None, *, held_out: bool) -> tuple[torch.Tensor, torch.Tensor]:
+    """Return the features and targets of the held-out hours, or of the others."""
+    hours, log_counts = read_series(path)
     features, targets = [], []
-    for hour, log_count in log_counts.items():
-        lags = [log_counts[hour - offset] for offset in offsets if hour - offset in log_counts]
-        if len(lags) == LAG_HOURS:
-            angle = 2 * math.pi * hour.hour / 24
-            calendar = [math.sin(angle), math.cos(angle), float(hour.weekday() >= 5)]
-            baseline = sum(lags) / LAG_HOURS
-            features.append([lag - baseline for lag in lags] + calendar)
-            targets.append([log_count - baseline])
+    for index in range(LAG_HOURS, len(hours)):
+        built = build_input(hours[index], log_counts[index - LAG_HOURS : index])
+        if built and is_held_out(hours[index]) == held_out and not math.isnan(log_counts[index]):
+            features.append(built[0])
+            targets.append([log_counts[index] - built[1]])
     return torch.tensor(features), torch.tensor(targets)
+
+
+def evaluate_model(model: nn.Module, request: Request) -> float | None:
+    """Return the loss on the recent held-out hours."""
+    features, targets = read_examples(request.data_path, held_out=True)
+    if len(targets) < MIN_HELD_OUT_COUNT:
+        return None
+    recent = slice(-MAX_HELD_OUT_COUNT, None)
+    return nn.functional.mse_loss(model(features[recent]), targets[recent]).item()
+
+
+def predict_counts(model: nn.Module, request: Request) -> list[float] | None:
+    """Predict each row from the earlier ones, and the horizon also from earlier predictions."""
+    hours, log_counts = read_series(request.data_path)
+    if not hours:
+        return None
+    hours += [hours[-1] + timedelta(hours=1 + offset) for offset in range(request.horizon_hours)]
+    counts = []
+    for index, hour in enumerate(hours):
+        log_count = math.nan
+        if built := build_input(hour, log_counts[max(0, index - LAG_HOURS) : index]):
+            features, baseline = built
+            log_count = (model(torch.tensor([features])) + baseline).clamp(0, MAX_LOG_COUNT).item()
+        if index == len(log_counts):
+            log_counts.append(log_count)
+        counts.append(math.expm1(log_count))
+    return counts
 
 
 def train_model(model: nn.Module, request: Request) -> float | None:
     """Train model and return the loss that it had before, with its running statistics."""
-    if request.data_path is None or not request.data_path.exists():
-        return None
-    features, targets = read_examples(request.data_path)
+    features, targets = read_examples(request.data_path, held_out=False)
     if len(targets) < BATCH_SIZE:
         return None
     with torch.no_grad():
@@ -80,4 +120,6 @@ def train_model(model: nn.Module, request: Request) -> float | None:
 if __name__ == "__main__":
     # Units share their few cores with other work.
     torch.set_num_threads(1)
-    run_trainer(build_model(), train_model)
+    run_trainer(
+        build_model(), train_model, evaluate_model=evaluate_model, predict_counts=predict_counts
+    )

@@ -65,8 +65,8 @@ def test_missing_request_is_a_usage_error(
 
 
 def test_unknown_version_is_refused(request_path: Path) -> None:
-    request_path.write_text('{"version": 2}')
-    with pytest.raises(ValueError, match="format version 2"):
+    request_path.write_text('{"version": 3}')
+    with pytest.raises(ValueError, match="format version 3"):
         read_request(request_path)
 
 

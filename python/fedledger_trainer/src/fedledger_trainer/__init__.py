@@ -3,13 +3,17 @@
     def train_model(model: torch.nn.Module, request: Request) -> float | None:
         ...  # Train in place and return the loss, or None if there is no data.
 
-    run_trainer(build_model(), train_model)
+    def evaluate_model(model: torch.nn.Module, request: Request) -> float | None:
+        ...  # Return the loss on the hours for which is_held_out is true.
+
+    run_trainer(build_model(), train_model, evaluate_model=evaluate_model)
 
 The script is then a trainer command for `fedledger unit`, and
 `python SCRIPT --initial-model FILE` writes the model for the genesis.
 """
 
+from fedledger_trainer.held_out import is_held_out
 from fedledger_trainer.request import Request
 from fedledger_trainer.runner import run_trainer, save_model
 
-__all__ = ["Request", "run_trainer", "save_model"]
+__all__ = ["Request", "is_held_out", "run_trainer", "save_model"]

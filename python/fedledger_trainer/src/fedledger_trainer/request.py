@@ -6,12 +6,12 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 
 
 @dataclass(frozen=True)
 class Request:
-    """The input of one round of local training."""
+    """The input of one run of a trainer command."""
 
     round_number: int
     config: str
@@ -23,6 +23,10 @@ class Request:
     base_model_path: Path
     trained_model_path: Path
     result_path: Path
+    task: str = "train"
+    """One of train, evaluate and predict."""
+    horizon_hours: int = 0
+    """The number of hours to predict after the last row of the data."""
 
     def get_seconds_left(self) -> float:
         """Return the time until the unit kills the command."""
@@ -39,7 +43,7 @@ class Request:
 def read_request(path: Path) -> Request:
     """Parse the request file at path."""
     fields = json.loads(path.read_bytes())
-    if fields["version"] != FORMAT_VERSION:
+    if fields["version"] not in range(1, FORMAT_VERSION + 1):
         raise ValueError(
             f"request has format version {fields['version']}, "
             f"but this package supports version {FORMAT_VERSION}"
@@ -54,4 +58,6 @@ def read_request(path: Path) -> Request:
         base_model_path=Path(fields["base_model_path"]),
         trained_model_path=Path(fields["trained_model_path"]),
         result_path=Path(fields["result_path"]),
+        task=fields.get("task", "train"),
+        horizon_hours=fields.get("horizon_hours", 0),
     )

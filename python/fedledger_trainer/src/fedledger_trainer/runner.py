@@ -2,8 +2,9 @@
 
 import argparse
 import json
+import math
 import os
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 from typing import SupportsFloat, TypeVar
 
@@ -31,10 +32,16 @@ def run_trainer(
     model: ModelType,
     train_model: Callable[[ModelType, Request], SupportsFloat | None],
     arguments: Sequence[str] | None = None,
+    *,
+    evaluate_model: Callable[[ModelType, Request], SupportsFloat | None] | None = None,
+    predict_counts: Callable[[ModelType, Request], Iterable[SupportsFloat] | None] | None = None,
 ) -> None:
-    """Load the base model into model, call train_model and write the result.
+    """Load the base model into model, call the function of the task and write the result.
 
-    train_model trains model in place and returns its loss, or None if there is no data.
+    train_model trains model in place and returns its loss.
+    evaluate_model returns a non-negative loss on recent data that train_model never uses.
+    predict_counts returns a count, or NaN, for each row of the data and each hour of the horizon.
+    Each returns None if there is no data. The last two run in evaluation mode, without gradients.
     arguments defaults to the command line; a script with its own options passes [].
     With `--initial-model FILE`, this function only writes model to FILE.
     """
@@ -53,9 +60,24 @@ def run_trainer(
         )
     request = read_request(Path(os.environ[REQUEST_VARIABLE]))
     model.load_state_dict(load_file(request.base_model_path))
-    loss = train_model(model, request)
-    if loss is None:
-        request.result_path.write_text(json.dumps({"no_data": True}))
-        return
-    save_model(model, request.trained_model_path)
-    request.result_path.write_text(json.dumps({"loss": float(loss)}))
+    result: dict[str, object] = {"no_data": True}
+    if request.task == "train":
+        if (loss := train_model(model, request)) is not None:
+            save_model(model, request.trained_model_path)
+            result = {"loss": float(loss)}
+    elif request.task == "evaluate" and evaluate_model is not None:
+        with torch.no_grad():
+            if (loss := evaluate_model(model.eval(), request)) is not None:
+                is_finite = math.isfinite(loss)
+                result = {"held_out_loss": float(loss)} if is_finite else {"diverged": True}
+    elif request.task == "predict" and predict_counts is not None:
+        with torch.no_grad():
+            if (counts := predict_counts(model.eval(), request)) is not None:
+                predictions = [float(count) if math.isfinite(count) else None for count in counts]
+                result = {"predictions": predictions}
+    else:
+        parser.error(f"task is {request.task}, but run_trainer received no function for it")
+    functions = {"evaluate": evaluate_model, "predict": predict_counts}
+    if tasks := [task for task, function in functions.items() if function is not None]:
+        result["tasks"] = tasks
+    request.result_path.write_text(json.dumps(result))

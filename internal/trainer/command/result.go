@@ -1,0 +1,70 @@
+package command
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+)
+
+// resultFile is the JSON result of any task.
+type resultFile struct {
+	// Tasks lists the tasks that the program supports besides training.
+	Tasks     []string `json:"tasks"`
+	HasNoData bool     `json:"no_data"`
+	Loss      *float32 `json:"loss"`
+	// HasDiverged replaces a held-out loss that is NaN or infinite.
+	HeldOutLoss *float64 `json:"held_out_loss"`
+	HasDiverged bool     `json:"diverged"`
+	// Predictions holds nil for an hour without a prediction.
+	Predictions []*float64 `json:"predictions"`
+}
+
+var expectedResults = map[string]string{
+	taskTrain:    `{"loss": FINITE_FLOAT32}`,
+	taskEvaluate: `{"held_out_loss": NON_NEGATIVE_NUMBER}, {"diverged": true}`,
+	taskPredict:  `{"predictions": [NUMBER_OR_NULL, ...]}`,
+}
+
+// parseResult does not quote data in its errors, because a faulty program may have written
+// sensor readings to it.
+func parseResult(task string, data []byte) (*resultFile, error) {
+	var result resultFile
+	err := json.Unmarshal(data, &result)
+	switch {
+	case err != nil && (bytes.Contains(bytes.ToLower(data), []byte("nan")) || bytes.Contains(bytes.ToLower(data), []byte("inf"))):
+		return nil, errors.New("trainer command returned a prediction or loss that is NaN or infinite")
+	case err != nil || result.hasOutput(task) == result.HasNoData:
+		return nil, fmt.Errorf(`trainer command returned an invalid result, expected %s or {"no_data": true}`, expectedResults[task])
+	}
+	return &result, nil
+}
+
+func (r *resultFile) hasOutput(task string) bool {
+	switch task {
+	case taskEvaluate:
+		return r.HasDiverged || r.HeldOutLoss != nil && *r.HeldOutLoss >= 0
+	case taskPredict:
+		return r.Predictions != nil
+	default:
+		return r.Loss != nil
+	}
+}
+
+func (r *resultFile) getHeldOutLoss() float64 {
+	if r.HasDiverged {
+		return math.Inf(1)
+	}
+	return *r.HeldOutLoss
+}
+
+func (r *resultFile) listPredictions() []float64 {
+	predictions := make([]float64, len(r.Predictions))
+	for index, prediction := range r.Predictions {
+		if predictions[index] = math.NaN(); prediction != nil {
+			predictions[index] = max(*prediction, 0)
+		}
+	}
+	return predictions
+}
