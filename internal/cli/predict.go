@@ -8,59 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ciderlane/fedledger/internal/tensor"
-	"github.com/ciderlane/fedledger/internal/trainer/crowding"
 	"github.com/ciderlane/fedledger/internal/trainer/sensor"
 )
-
-// inferenceFlags selects the model that predict and evaluate run.
-type inferenceFlags struct {
-	readerFlags
-	modelPath string
-}
-
-func (f *inferenceFlags) register(command *cobra.Command) {
-	f.readerFlags.register(command)
-	registerModelRound(command)
-	command.Flags().StringVar(&f.modelPath, "model", "", "run the safetensors `FILE` instead of a model on the ledger")
-	for _, name := range []string{"genesis", "store", "round"} {
-		command.MarkFlagsMutuallyExclusive("model", name)
-	}
-}
-
-// loadInputs reads the CSV file first, so that an invalid one costs no download.
-func (f *inferenceFlags) loadInputs(command *cobra.Command, csvPath string) (*crowding.Network, *sensor.Series, error) {
-	series, err := sensor.ReadFile(csvPath)
-	if err != nil {
-		return nil, nil, newUsageError("%w", err)
-	}
-	model, err := f.loadModel(command)
-	if err != nil {
-		return nil, nil, err
-	}
-	network, err := crowding.NewNetwork(model)
-	if err != nil {
-		return nil, nil, newUsageError(`%w; download it with "fedledger model get" and run it with its own code`, err)
-	}
-	return network, series, nil
-}
-
-func (f *inferenceFlags) loadModel(command *cobra.Command) (*tensor.Model, error) {
-	if f.modelPath != "" {
-		return readModel(f.modelPath)
-	}
-	lightClient, err := f.openClient(command, "")
-	if err != nil {
-		return nil, err
-	}
-	defer lightClient.Close()
-	file, data, err := downloadModel(command.Context(), lightClient, getModelRound(command))
-	if err != nil {
-		return nil, err
-	}
-	printLine(command.ErrOrStderr(), "model after round %d, SHA-256 %s", file.Round, file.Hash)
-	return tensor.Parse(data)
-}
 
 type prediction struct {
 	Timestamp string `json:"timestamp"`
@@ -78,11 +27,19 @@ func newPredictCommand() *cobra.Command {
 The last row is the forecast for the hour after the last reading. The file is not sent anywhere.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			network, series, err := flags.loadInputs(command, arguments[0])
+			models, err := flags.loadModels(command, 1)
 			if err != nil {
 				return err
 			}
-			predictions := listPredictions(network, series)
+			series, err := flags.sensor.readSeries(command, arguments[0], flags.networkTimeZone)
+			if err != nil {
+				return err
+			}
+			counts, err := flags.predictSeries(models[0].model, series, 0)
+			if err != nil {
+				return err
+			}
+			predictions := listPredictions(series, counts)
 			if len(predictions) == 0 {
 				return newUsageError("%s has no readings", arguments[0])
 			}
@@ -96,15 +53,15 @@ The last row is the forecast for the hour after the last reading. The file is no
 	return command
 }
 
-func listPredictions(network *crowding.Network, series *sensor.Series) []prediction {
+func listPredictions(series *sensor.Series, counts []float32) []prediction {
 	var predictions []prediction
-	for _, example := range crowding.BuildInputs(series) {
-		current := prediction{
-			Timestamp: sensor.FormatHour(series.StartHour + int64(example.Index)),
-			Predicted: float32(math.Round(100*network.PredictCount(&example)) / 100),
+	for index, count := range counts {
+		if sensor.IsGap(count) {
+			continue
 		}
-		if !sensor.IsGap(example.Target) {
-			current.Count = &series.Counts[example.Index]
+		current := prediction{Timestamp: sensor.FormatHour(series.GetLocalHour(index)), Predicted: float32(math.Round(100*float64(count)) / 100)}
+		if index < len(series.Counts) && !sensor.IsGap(series.Counts[index]) {
+			current.Count = &series.Counts[index]
 		}
 		predictions = append(predictions, current)
 	}

@@ -1,7 +1,6 @@
 package csvtable
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -15,18 +14,24 @@ const delimiters = ",;\t|"
 // Column describes one expected column.
 type Column struct {
 	// Names holds the accepted names. Case, spaces, punctuation and a unit in brackets are
-	// ignored, so "passenger_count" also matches "Passenger Count (total)".
-	Names      []string
-	IsRequired bool
+	// ignored, so "passenger_count" also matches "Passenger Count (total)". A name with its own
+	// brackets matches only that unit.
+	Names []string
+	// FallbackNames are tried in order if the header has none of Names.
+	FallbackNames []string
+	IsRequired    bool
 }
 
 // Format describes the expected header.
 type Format struct {
 	Columns []Column
-	// MinColumnCount is the number of Columns that the header must name, required or not.
+	// MinColumnCount is the number of Columns that the header must name, required or not. A column
+	// with only FallbackNames does not count.
 	MinColumnCount int
 	// HasNoComments makes a row that starts with "#" data, for a file whose fields may start so.
 	HasNoComments bool
+	// IsGrowing leaves a last line without an ending unread, because its writer has not finished it.
+	IsGrowing bool
 }
 
 type header struct {
@@ -49,9 +54,6 @@ func (h *header) selectFields(record []string) []string {
 }
 
 func normalizeName(name string) string {
-	if index := strings.IndexAny(name, "(["); index >= 0 {
-		name = name[:index]
-	}
 	return strings.Map(func(character rune) rune {
 		if unicode.IsLetter(character) || unicode.IsDigit(character) {
 			return unicode.ToLower(character)
@@ -60,43 +62,56 @@ func normalizeName(name string) string {
 	}, name)
 }
 
-func (c Column) matchName(name string) bool {
-	normalized := normalizeName(name)
-	return slices.ContainsFunc(c.Names, func(accepted string) bool { return normalizeName(accepted) == normalized })
+// findField returns the index in names of the column and the accepted name that it has, or -1.
+func (c Column) findField(names []string) (fieldIndex int, acceptedName string) {
+	namesWithoutUnit, wholeNames := make([]string, len(names)), make([]string, len(names))
+	for index, name := range names {
+		namesWithoutUnit[index], wholeNames[index] = normalizeName(name[:strings.IndexAny(name+"(", "([")]), normalizeName(name)
+	}
+	for _, accepted := range slices.Concat(c.Names, c.FallbackNames) {
+		normalizedNames := namesWithoutUnit
+		if strings.ContainsAny(accepted, "([") {
+			normalizedNames = wholeNames
+		}
+		if index := slices.Index(normalizedNames, normalizeName(accepted)); index >= 0 {
+			return index, accepted
+		}
+	}
+	return -1, ""
 }
 
 var errEmptyFile = errors.New("file has only white space")
 
+// ErrNoHeader reports that no line names the expected columns.
+var ErrNoHeader = errors.New("no header row")
+
 // findHeader reads lines up to and including the header.
 func (f Format) findHeader(lines *lineReader) (*header, error) {
 	isEmpty := true
-	for lines.line < maxHeaderLine || isEmpty {
-		text, err := lines.readLine()
-		if errors.Is(err, io.EOF) {
+	for range maxHeaderLine {
+		line, err := lines.readLine()
+		if errors.Is(err, io.EOF) && isEmpty {
+			return nil, errEmptyFile
+		} else if errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {
 			return nil, err
 		}
-		if len(bytes.TrimSpace(text)) == 0 {
-			continue
-		}
-		isEmpty = false
-		if found := f.matchLine(lines.line, string(text)); found != nil && found.line <= maxHeaderLine {
+		isEmpty = isEmpty && !line.isTooLong && strings.TrimSpace(line.text) == ""
+		if found := f.matchLine(line.number, line.text); found != nil && !strings.HasPrefix(line.text, commentPrefix) {
 			return found, f.checkRepeatedColumns(found)
 		}
 	}
-	if isEmpty {
-		return nil, errEmptyFile
-	}
-	descriptions := make([]string, len(f.Columns))
-	for index, column := range f.Columns {
-		descriptions[index] = strings.Join(column.Names, " or ")
-		if column.IsRequired {
-			descriptions[index] += " (required)"
+	var descriptions []string
+	for _, column := range f.Columns {
+		if description := strings.Join(column.Names, " or "); column.IsRequired {
+			descriptions = append(descriptions, description+" (required)")
+		} else if description != "" {
+			descriptions = append(descriptions, description)
 		}
 	}
-	return nil, fmt.Errorf("lines 1 to %d: no header row; expected at least %d of the columns: %s",
-		maxHeaderLine, max(1, f.MinColumnCount), strings.Join(descriptions, "; "))
+	return nil, fmt.Errorf("lines 1 to %d: %w; expected at least %d of the columns: %s",
+		maxHeaderLine, ErrNoHeader, max(1, f.MinColumnCount), strings.Join(descriptions, "; "))
 }
 
 // matchLine returns the header for the delimiter that finds the most columns, or nil.
@@ -104,7 +119,7 @@ func (f Format) matchLine(line int, text string) *header {
 	var best *header
 	minColumnCount := max(1, f.MinColumnCount)
 	for _, delimiter := range delimiters {
-		names, err := newRecordReader(strings.NewReader(text), delimiter).Read()
+		names, err := new(recordParser).parseRecord(text, delimiter)
 		if err != nil {
 			continue
 		}
@@ -122,10 +137,10 @@ func (f Format) matchLine(line int, text string) *header {
 // matchNames returns a columnCount of zero if a required column is missing.
 func (f Format) matchNames(names []string) (fieldIndexes []int, columnCount int) {
 	for _, column := range f.Columns {
-		fieldIndex := slices.IndexFunc(names, column.matchName)
-		if fieldIndex >= 0 {
+		fieldIndex, _ := column.findField(names)
+		if fieldIndex >= 0 && len(column.Names) > 0 {
 			columnCount++
-		} else if column.IsRequired {
+		} else if fieldIndex < 0 && column.IsRequired {
 			return nil, 0
 		}
 		fieldIndexes = append(fieldIndexes, fieldIndex)
@@ -134,9 +149,17 @@ func (f Format) matchNames(names []string) (fieldIndexes []int, columnCount int)
 }
 
 func (f Format) checkRepeatedColumns(found *header) error {
-	for columnIndex, column := range f.Columns {
-		if slices.ContainsFunc(found.names[found.fieldIndexes[columnIndex]+1:], column.matchName) {
-			return NewLineError(found.line, "header has several columns named %s; rename all but one", strings.Join(column.Names, " or "))
+	for _, column := range f.Columns {
+		fieldIndex, acceptedName := column.findField(found.names)
+		if fieldIndex < 0 {
+			continue
+		}
+		synonyms := Column{Names: column.Names}
+		if !slices.Contains(column.Names, acceptedName) {
+			synonyms.Names = []string{acceptedName}
+		}
+		if otherIndex, _ := synonyms.findField(slices.Delete(slices.Clone(found.names), fieldIndex, fieldIndex+1)); otherIndex >= 0 {
+			return NewLineError(found.line, "header has several columns named %s; rename all but one", strings.Join(synonyms.Names, " or "))
 		}
 	}
 	return nil

@@ -1,88 +1,124 @@
 package csvtable
 
 import (
-	"bufio"
 	"bytes"
 	"errors"
-	"fmt"
 	"io"
+	"slices"
 
 	encoding "golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 )
 
-// lineReader decodes a file to UTF-8 lines that end in "\n", and enforces the size limits.
+// textLine is a line without its ending.
+type textLine struct {
+	// number counts from 1.
+	number int
+	// text is empty if isTooLong.
+	text      string
+	isTooLong bool
+}
+
+// lineReader decodes a file to UTF-8 lines. Unlike a bufio.Scanner, it continues after a line
+// that is too long, and after io.EOF.
 type lineReader struct {
-	file    *io.LimitedReader
-	scanner *bufio.Scanner
-	// line is the number of the last scanned line, and unread the part that Read has not returned.
-	line   int
-	unread []byte
-	// recordSize counts the bytes outside comments since the caller reset it.
-	recordSize int
+	file io.Reader
+	// isGrowing holds back a last line that has no ending yet.
+	isGrowing bool
+	decoder   transform.Transformer
+	// undecoded holds the start of an incomplete character.
+	undecoded []byte
+	// decoded[position:] is not yet split into lines.
+	decoded  []byte
+	position int
+	// isInLongLine tells that the start of the current line was discarded.
+	isInLongLine bool
+	lineCount    int
+	// lookahead holds the lines that peekLine has read and readLine has not returned.
+	lookahead []textLine
 }
 
-var errRecordTooLarge = fmt.Errorf("row has more than %d bytes; a quote may not be closed", maxRecordSize)
-
-func newLineReader(reader io.Reader) *lineReader {
-	file := &io.LimitedReader{R: reader, N: MaxFileSize + 1}
-	scanner := bufio.NewScanner(transform.NewReader(file, encoding.BOMOverride(encoding.UTF8.NewDecoder())))
-	scanner.Buffer(nil, maxLineSize)
-	scanner.Split(splitLine)
-	return &lineReader{file: file, scanner: scanner}
+func newLineReader(file io.Reader, isGrowing bool) *lineReader {
+	return &lineReader{file: file, isGrowing: isGrowing, decoder: encoding.BOMOverride(encoding.UTF8.NewDecoder()), undecoded: make([]byte, 0, readSize)}
 }
 
-// splitLine is a bufio.SplitFunc for the line endings CR CR LF, CR LF, CR and LF.
-func splitLine(data []byte, isAtEOF bool) (advance int, line []byte, err error) {
+// splitLine finds the first line, which ends in CR CR LF, CR LF, CR or LF. advance is zero if
+// data holds no complete line.
+func splitLine(data []byte, isAtEOF bool) (advance int, line []byte) {
 	const longestEnding = "\r\r\n"
 	end := bytes.IndexAny(data, "\r\n")
 	switch {
-	case end < 0 && isAtEOF && len(data) > 0:
-		return len(data), data, nil
-	case end < 0 || !isAtEOF && data[end] == '\r' && len(data)-end < len(longestEnding):
-		return 0, nil, nil
+	case end < 0 && isAtEOF:
+		return len(data), data
+	case end < 0 || !isAtEOF && bytes.HasPrefix([]byte("\r\r"), data[end:]):
+		return 0, nil
 	}
 	for _, ending := range []string{longestEnding, "\r\n"} {
 		if bytes.HasPrefix(data[end:], []byte(ending)) {
-			return end + len(ending), data[:end], nil
+			return end + len(ending), data[:end]
 		}
 	}
-	return end + 1, data[:end], nil
+	return end + 1, data[:end]
 }
 
-// readLine returns the next line without its ending, valid until the next call, or io.EOF.
-func (r *lineReader) readLine() ([]byte, error) {
-	hasLine := r.scanner.Scan()
-	switch err := r.scanner.Err(); {
-	case r.file.N == 0:
-		return nil, fmt.Errorf("file has more than %d bytes", MaxFileSize)
-	case errors.Is(err, bufio.ErrTooLong):
-		return nil, NewLineError(r.line+1, "line has more than %d bytes", maxLineSize)
-	case err != nil:
-		return nil, err
-	case !hasLine:
-		return nil, io.EOF
+// readLine returns the next line, or io.EOF.
+func (r *lineReader) readLine() (textLine, error) {
+	if len(r.lookahead) == 0 {
+		return r.scanLine()
 	}
-	r.line++
-	return r.scanner.Bytes(), nil
+	line := r.lookahead[0]
+	r.lookahead = r.lookahead[1:]
+	return line, nil
 }
 
-// Read returns at most one line, so a csv.Reader never reads beyond its current record.
-func (r *lineReader) Read(buffer []byte) (int, error) {
-	if len(r.unread) == 0 {
-		line, err := r.readLine()
+// peekLine returns the line that readLine will return after index others, or io.EOF.
+func (r *lineReader) peekLine(index int) (textLine, error) {
+	for len(r.lookahead) <= index {
+		line, err := r.scanLine()
 		if err != nil {
-			return 0, err
+			return textLine{}, err
 		}
-		if !bytes.HasPrefix(line, []byte{commentPrefix}) {
-			r.recordSize += len(line)
-		}
-		if r.recordSize > maxRecordSize {
-			return 0, errRecordTooLarge
-		}
-		r.unread = append(append(r.unread, line...), '\n')
+		r.lookahead = append(r.lookahead, line)
 	}
-	size := copy(buffer, r.unread)
-	r.unread = r.unread[:copy(r.unread, r.unread[size:])]
-	return size, nil
+	return r.lookahead[index], nil
+}
+
+func (r *lineReader) scanLine() (line textLine, err error) {
+	for isAtEOF := false; ; {
+		unread, isLastLine := r.decoded[r.position:], isAtEOF && !r.isGrowing
+		if advance, text := splitLine(unread, isLastLine); advance > 0 || isLastLine && r.isInLongLine {
+			r.position, r.lineCount = r.position+advance, r.lineCount+1
+			if line = (textLine{number: r.lineCount, isTooLong: r.isInLongLine || len(text) > maxLineSize}); !line.isTooLong {
+				line.text = string(text)
+			}
+			r.isInLongLine = false
+			return line, nil
+		}
+		if isAtEOF {
+			return line, io.EOF
+		}
+		if text := bytes.TrimRight(unread, "\r"); len(text) > maxLineSize {
+			r.position, r.isInLongLine = r.position+len(text), true
+		}
+		if isAtEOF, err = r.decodeBlock(); err != nil {
+			return line, err
+		}
+	}
+}
+
+func (r *lineReader) decodeBlock() (isAtEOF bool, err error) {
+	// An invalid byte becomes a replacement character of three bytes.
+	const maxExpansion = 3
+	size, err := r.file.Read(r.undecoded[len(r.undecoded):cap(r.undecoded)])
+	if isAtEOF = errors.Is(err, io.EOF); err != nil && !isAtEOF {
+		return false, err
+	}
+	source := r.undecoded[:len(r.undecoded)+size]
+	decoded := slices.Grow(append(r.decoded[:0], r.decoded[r.position:]...), maxExpansion*len(source))
+	decodedSize, sourceSize, err := r.decoder.Transform(decoded[len(decoded):cap(decoded)], source, isAtEOF && !r.isGrowing)
+	r.decoded, r.position, r.undecoded = decoded[:len(decoded)+decodedSize], 0, append(source[:0], source[sourceSize:]...)
+	if errors.Is(err, transform.ErrShortSrc) {
+		err = nil
+	}
+	return isAtEOF, err
 }

@@ -8,16 +8,18 @@
 package csvtable
 
 import (
+	"bufio"
 	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"slices"
 	"strings"
 	"unicode"
 )
 
-const commentPrefix = '#'
+const commentPrefix = "#"
 
 // Row is one record.
 type Row struct {
@@ -26,68 +28,88 @@ type Row struct {
 	// Fields holds one field for each of Format.Columns, without surrounding white space. It
 	// is empty for a column that the header or the record lacks.
 	Fields []string
+
+	header *header
+	// record is valid until the next row is read.
+	record []string
+}
+
+// HasField reports whether the record reaches the column, which the header names.
+func (r *Row) HasField(columnIndex int) bool {
+	return r.header.fieldIndexes[columnIndex] < len(r.record)
+}
+
+// ListOtherFields yields the fields outside Format.Columns that are not empty, with their index
+// in the record. It is valid until the next row is read.
+func (r *Row) ListOtherFields() iter.Seq2[int, string] {
+	return func(yield func(int, string) bool) {
+		for index, field := range r.record {
+			if field = strings.TrimSpace(field); field != "" && !slices.Contains(r.header.fieldIndexes, index) && !yield(index, field) {
+				return
+			}
+		}
+	}
 }
 
 // Table is a file whose header has been read.
 type Table struct {
 	Delimiter rune
-	// HasColumn tells, for each of Format.Columns, whether the header names it.
-	HasColumn []bool
+	// ColumnNames holds, for each of Format.Columns, the accepted name that the header has, or "".
+	ColumnNames []string
 
 	lines         *lineReader
 	hasNoComments bool
 	// header is nil for an empty file.
-	header *header
+	header       *header
+	headerFields []string
+	parser       recordParser
 }
 
-// NewLineError returns an error about line, in the form of the errors of this package.
+// LineError is an error about one line.
+type LineError struct {
+	Line int
+	Err  error
+}
+
+func (e *LineError) Error() string { return fmt.Sprintf("line %d: %v", e.Line, e.Err) }
+func (e *LineError) Unwrap() error { return e.Err }
+
+// NewLineError returns a *LineError.
 func NewLineError(line int, format string, arguments ...any) error {
-	return fmt.Errorf("line %d: %w", line, fmt.Errorf(format, arguments...))
+	return &LineError{Line: line, Err: fmt.Errorf(format, arguments...)}
 }
 
-// Open reads the header of a file of at most MaxFileSize bytes. An empty file has no rows.
+// Open reads the header of a file. An empty file has no rows.
 func Open(reader io.Reader, format Format) (table *Table, err error) {
-	table = &Table{HasColumn: make([]bool, len(format.Columns)), lines: newLineReader(reader), hasNoComments: format.HasNoComments}
-	if table.header, err = format.findHeader(table.lines); errors.Is(err, errEmptyFile) {
+	lines := newLineReader(io.LimitReader(reader, maxHeaderOffset), format.IsGrowing)
+	table = &Table{ColumnNames: make([]string, len(format.Columns)), lines: lines, hasNoComments: format.HasNoComments}
+	table.headerFields = make([]string, len(format.Columns))
+	if table.header, err = format.findHeader(lines); errors.Is(err, errEmptyFile) {
 		return table, nil
 	} else if err != nil {
 		return nil, err
 	}
-	table.Delimiter = table.header.delimiter
-	for columnIndex, fieldIndex := range table.header.fieldIndexes {
-		table.HasColumn[columnIndex] = fieldIndex >= 0
+	lines.file = reader
+	table.Delimiter, table.headerFields = table.header.delimiter, table.header.selectFields(table.header.names)
+	for columnIndex, column := range format.Columns {
+		_, table.ColumnNames[columnIndex] = column.findField(table.header.names)
 	}
 	return table, nil
 }
 
-func newRecordReader(text io.Reader, delimiter rune) *csv.Reader {
-	reader := csv.NewReader(text)
-	reader.Comma, reader.Comment = delimiter, commentPrefix
-	reader.FieldsPerRecord, reader.ReuseRecord = -1, true
-	reader.TrimLeadingSpace = !unicode.IsSpace(delimiter)
-	return reader
-}
+// GetHeaderField returns the text that the header has for a column, or "".
+func (t *Table) GetHeaderField(columnIndex int) string { return t.headerFields[columnIndex] }
 
 // VisitRows calls visit for each row below the header, until either fails.
 func (t *Table) VisitRows(visit func(Row) error) error {
-	if t.header == nil {
-		return nil
-	}
-	reader, headerFields := newRecordReader(t.lines, t.Delimiter), t.header.selectFields(t.header.names)
-	if t.hasNoComments {
-		reader.Comment = 0
-	}
-	for rowCount := 0; ; {
-		row, err := t.readRow(reader)
-		if errors.Is(err, io.EOF) {
+	for rowCount := 1; ; rowCount++ {
+		row, err := t.ReadRow()
+		switch {
+		case errors.Is(err, io.EOF):
 			return nil
-		} else if err != nil {
+		case err != nil:
 			return err
-		}
-		if !hasText(row.Fields) || slices.Equal(row.Fields, headerFields) {
-			continue
-		}
-		if rowCount++; rowCount > maxRowCount {
+		case rowCount > maxRowCount:
 			return NewLineError(row.Line, "file has more than %d rows", maxRowCount)
 		}
 		if err := visit(row); err != nil {
@@ -96,23 +118,79 @@ func (t *Table) VisitRows(visit func(Row) error) error {
 	}
 }
 
-func (t *Table) readRow(reader *csv.Reader) (Row, error) {
-	t.lines.recordSize = 0
-	firstLine := t.lines.line + 1
+// ReadRow returns the next row, or io.EOF. A *LineError costs only its line, and the next call
+// continues below it. With Format.IsGrowing, a call after io.EOF returns the rows added since.
+func (t *Table) ReadRow() (Row, error) {
+	for t.header != nil {
+		line, err := t.lines.readLine()
+		if err != nil {
+			return Row{}, err
+		}
+		if !t.hasNoComments && strings.HasPrefix(line.text, commentPrefix) {
+			continue
+		}
+		record, err := t.readRecord(line)
+		if err != nil {
+			return Row{}, err
+		}
+		if names := t.header.names; len(record) > len(names) && hasText(record[len(names):]) {
+			return Row{}, NewLineError(line.number, "row has %d fields, but the header has %d; quote fields that contain %q", len(record), len(names), t.Delimiter)
+		}
+		if fields := t.header.selectFields(record); hasText(fields) && !slices.Equal(fields, t.headerFields) {
+			return Row{Line: line.number, Fields: fields, header: t.header, record: record}, nil
+		}
+	}
+	return Row{}, io.EOF
+}
+
+// readRecord returns the record that starts at first. It consumes later lines only if they
+// complete a quoted field, so the open quote of a torn line does not swallow the rows below it.
+func (t *Table) readRecord(first textLine) ([]string, error) {
+	if first.isTooLong {
+		return nil, NewLineError(first.number, "line has more than %d bytes", maxLineSize)
+	}
+	if strings.ContainsRune(first.text, 0) {
+		return nil, NewLineError(first.number, "line has NUL bytes")
+	}
+	// Concatenated files each keep their byte order mark.
+	text, laterLineCount := strings.TrimPrefix(first.text, "\ufeff"), 0
+	for ; strings.Count(text, `"`)%2 == 1 && laterLineCount+1 < maxRecordLineCount; laterLineCount++ {
+		next, err := t.lines.peekLine(laterLineCount)
+		if errors.Is(err, io.EOF) || next.isTooLong {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		text += "\n" + next.text
+	}
+	record, err := t.parser.parseRecord(text, t.Delimiter)
+	if err != nil {
+		return nil, &LineError{Line: first.number, Err: err}
+	}
+	t.lines.lookahead = t.lines.lookahead[laterLineCount:]
+	return record, nil
+}
+
+// recordParser holds the buffers that parseRecord reuses.
+type recordParser struct {
+	buffer bufio.Reader
+	record []string
+}
+
+// parseRecord returns the fields of text, which are valid until the next call.
+func (p *recordParser) parseRecord(text string, delimiter rune) ([]string, error) {
+	if !strings.Contains(text, `"`) {
+		p.record = slices.AppendSeq(p.record[:0], strings.SplitSeq(text, string(delimiter)))
+		return p.record, nil
+	}
+	p.buffer.Reset(strings.NewReader(text))
+	reader := csv.NewReader(&p.buffer)
+	reader.Comma, reader.TrimLeadingSpace = delimiter, !unicode.IsSpace(delimiter)
 	record, err := reader.Read()
 	if parseError, isParseError := errors.AsType[*csv.ParseError](err); isParseError {
-		return Row{}, NewLineError(t.header.line+parseError.StartLine, "%w", parseError.Err)
-	} else if errors.Is(err, errRecordTooLarge) {
-		return Row{}, NewLineError(firstLine, "%w", err)
-	} else if err != nil {
-		return Row{}, err
+		err = parseError.Err
 	}
-	line, _ := reader.FieldPos(0)
-	line += t.header.line
-	if names := t.header.names; len(record) > len(names) && hasText(record[len(names):]) {
-		return Row{}, NewLineError(line, "row has %d fields, but the header has %d; quote fields that contain %q", len(record), len(names), t.Delimiter)
-	}
-	return Row{Line: line, Fields: t.header.selectFields(record)}, nil
+	return record, err
 }
 
 func hasText(fields []string) bool {

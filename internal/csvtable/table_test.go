@@ -1,6 +1,9 @@
 package csvtable
 
 import (
+	"bytes"
+	"errors"
+	"fmt"
 	"io"
 	"reflect"
 	"strings"
@@ -64,7 +67,10 @@ func TestDialectsGiveSameFields(t *testing.T) {
 
 func TestLinesCountTitlesAndQuotedLineBreaks(t *testing.T) {
 	actual, err := readRows("Title\nstop\n\"A\nB\"\n\nC\n")
-	expected := []Row{{3, []string{"A\nB", ""}}, {6, []string{"C", ""}}}
+	for index, row := range actual {
+		actual[index] = Row{Line: row.Line, Fields: row.Fields}
+	}
+	expected := []Row{{Line: 3, Fields: []string{"A\nB", ""}}, {Line: 6, Fields: []string{"C", ""}}}
 	if err != nil || !reflect.DeepEqual(actual, expected) {
 		t.Errorf("rows are %+v with error %v, expected %+v", actual, err, expected)
 	}
@@ -77,12 +83,63 @@ func TestInvalidFilesAreRefused(t *testing.T) {
 		"line 3: row has 3 fields":        "stop,key,\nA,x,\nB,1,5\n",
 		`line 2: extraneous or missing "`: "stop,key\n\"A,x\nB,y\n",
 		"line 2: line has more than":      "stop\n" + strings.Repeat("x", maxLineSize+1),
-		"line 2: row has more than":       "stop\n\"" + strings.Repeat("AB\n", maxRecordSize),
+		"line 2: line has NUL":            "stop\nA\x00\n",
 		"1048576 rows":                    "stop\n" + strings.Repeat("A\n", maxRowCount+1),
-		"file has more than":              strings.Repeat("\n", MaxFileSize+1),
+		"lines 1 to 50":                   strings.Repeat("\x00", 2*maxHeaderOffset),
 	} {
 		if _, err := readRows(file); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v, expected %q", err, expected)
+		}
+	}
+}
+
+// listOutcomes returns the first field of each remaining row, and "line N" for each damaged line.
+func listOutcomes(t *testing.T, table *Table) (outcomes []string) {
+	t.Helper()
+	for {
+		row, err := table.ReadRow()
+		switch lineError, isLineError := errors.AsType[*LineError](err); {
+		case err == nil:
+			outcomes = append(outcomes, row.Fields[0])
+		case isLineError:
+			outcomes = append(outcomes, fmt.Sprint("line ", lineError.Line))
+		case errors.Is(err, io.EOF):
+			return outcomes
+		default:
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestDamagedLineCostsOnlyItself(t *testing.T) {
+	file := "stop,key\n\"A\nB,x\n\"C\",x\n" + strings.Repeat("\x00", 3*maxLineSize) + "D,x\nE,x\nF,xG,x\nH,\"x\ny\"\n\"I"
+	table, err := Open(strings.NewReader(file), testFormat)
+	if err != nil {
+		t.Fatal(err)
+	}
+	expected := []string{"line 2", "B", "C", "line 5", "E", "line 7", "H", "line 10"}
+	if actual := listOutcomes(t, table); !reflect.DeepEqual(actual, expected) {
+		t.Errorf("outcomes are %q, expected %q", actual, expected)
+	}
+}
+
+func TestGrowingFileGivesEachCompleteRowOnce(t *testing.T) {
+	const header, rows = "stop,key\r\n", "AB,x\r\nCD,y\r\nEF"
+	format := testFormat
+	format.IsGrowing = true
+	for headerSize, file := range map[int]string{len(header): header + rows, len(encodeUTF16(header)): encodeUTF16(header + rows)} {
+		buffer := bytes.NewBufferString(file[:headerSize])
+		table, err := Open(buffer, format)
+		if err != nil {
+			t.Fatal(err)
+		}
+		var actual []string
+		for _, nextByte := range []byte(file[headerSize:]) {
+			buffer.WriteByte(nextByte)
+			actual = append(actual, listOutcomes(t, table)...)
+		}
+		if expected := []string{"AB", "CD"}; !reflect.DeepEqual(actual, expected) {
+			t.Errorf("outcomes are %q, expected %q", actual, expected)
 		}
 	}
 }

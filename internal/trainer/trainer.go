@@ -14,6 +14,13 @@ import (
 // ErrNoData reports that the unit has too little data to train in this round.
 var ErrNoData = errors.New("no training data")
 
+// Clock is the time of the network, by which a unit tells complete, stale and future hours.
+type Clock struct {
+	Now time.Time
+	// TimeZone is the time_zone on the ledger, which may be empty.
+	TimeZone string
+}
+
 // Request is the input of one round of local training.
 type Request struct {
 	// Model is the base model. A trainer does not modify it, so callers may share it.
@@ -23,6 +30,7 @@ type Request struct {
 	TimeLeft time.Duration
 	// Config is the trainer_config of the round.
 	Config string
+	Clock  Clock
 }
 
 // Result is the output of one round of local training.

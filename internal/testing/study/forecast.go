@@ -3,12 +3,12 @@ package study
 import (
 	"context"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 
 	"github.com/ciderlane/fedledger/internal/tensor"
 	"github.com/ciderlane/fedledger/internal/trainer/crowding"
+	"github.com/ciderlane/fedledger/internal/trainer/evaluation"
 	"github.com/ciderlane/fedledger/internal/trainer/sensor"
 )
 
@@ -23,7 +23,7 @@ const stepsPerExample, maxStageStepCount = 4, 1 << 20
 type Forecast struct {
 	Method string
 	// Metrics has an element per seed.
-	Metrics []crowding.Metrics
+	Metrics []evaluation.Metrics
 }
 
 // ForecastReport is the result of CompareForecasts.
@@ -37,7 +37,7 @@ type ForecastReport struct {
 
 // forecastRun is the result of one seed.
 type forecastRun struct {
-	metrics      []crowding.Metrics
+	metrics      []evaluation.Metrics
 	product      *productAggregator
 	suspectCount int
 }
@@ -95,7 +95,7 @@ func runForecasts(ctx context.Context, settings *Settings, population *populatio
 		{"central", false, func(*stop) (*tensor.Model, error) { return trainBaseline(pooled, seed) }},
 		{"each stop alone", true, func(stop *stop) (*tensor.Model, error) { return trainBaseline(stop.training, seed) }},
 	}
-	var pooledMetrics []crowding.Metrics
+	var pooledMetrics []evaluation.Metrics
 	for _, method := range methods {
 		if pooledMetrics, err = population.evaluateMethod(method.trainModel, method.isPerStop); err != nil {
 			return run, err
@@ -122,9 +122,9 @@ func trainBaseline(examples []crowding.Example, seed uint64) (*tensor.Model, err
 
 // evaluateMethod returns the metrics of the model, and then of the naive predictors, over the
 // held-out hours of all stops. It calls trainModel once, or for each stop if isPerStop.
-func (p *population) evaluateMethod(trainModel func(*stop) (*tensor.Model, error), isPerStop bool) ([]crowding.Metrics, error) {
+func (p *population) evaluateMethod(trainModel func(*stop) (*tensor.Model, error), isPerStop bool) ([]evaluation.Metrics, error) {
 	var network *crowding.Network
-	evaluations := make([]*crowding.Evaluation, len(p.stops))
+	comparison := evaluation.Comparison{ModelNames: []string{"model"}}
 	for stopIndex := range p.stops {
 		stop := &p.stops[stopIndex]
 		if network == nil || isPerStop {
@@ -136,31 +136,15 @@ func (p *population) evaluateMethod(trainModel func(*stop) (*tensor.Model, error
 				return nil, err
 			}
 		}
-		var err error
-		if evaluations[stopIndex], err = network.EvaluateExamples(stop.series, stop.heldOut); err != nil {
-			return nil, err
+		for _, example := range stop.heldOut {
+			comparison.AddHour(stop.series, example.Index, float32(network.PredictCount(&example)))
 		}
 	}
-	return poolEvaluations(evaluations), nil
-}
-
-func poolEvaluations(evaluations []*crowding.Evaluation) []crowding.Metrics {
-	hourCount := 0
-	for _, evaluation := range evaluations {
-		hourCount += evaluation.HourCount
+	result, err := comparison.ComputeResult()
+	if err != nil {
+		return nil, err
 	}
-	pooled := make([]crowding.Metrics, len(evaluations[0].Metrics))
-	for _, evaluation := range evaluations {
-		weight := float64(evaluation.HourCount) / float64(hourCount)
-		for index, metrics := range evaluation.Metrics {
-			total := &pooled[index]
-			total.Predictor = metrics.Predictor
-			total.Loss += weight * metrics.Loss
-			total.MeanAbsoluteError += weight * metrics.MeanAbsoluteError
-			total.RootMeanSquaredError = math.Hypot(total.RootMeanSquaredError, math.Sqrt(weight)*metrics.RootMeanSquaredError)
-		}
-	}
-	return pooled
+	return result.Metrics, nil
 }
 
 // FormatMarkdown returns the report as a table.
@@ -168,9 +152,9 @@ func (r *ForecastReport) FormatMarkdown() string {
 	table := newTable("Method", "Loss", "Mean absolute error", "Root mean squared error")
 	for _, forecast := range r.Forecasts {
 		table.addRow(strings.ReplaceAll(forecast.Method, "_", " "),
-			formatRange("%.4f", forecast.Metrics, func(m crowding.Metrics) float64 { return m.Loss }),
-			formatRange("%.3f", forecast.Metrics, func(m crowding.Metrics) float64 { return m.MeanAbsoluteError }),
-			formatRange("%.3f", forecast.Metrics, func(m crowding.Metrics) float64 { return m.RootMeanSquaredError }))
+			formatRange("%.4f", forecast.Metrics, func(m evaluation.Metrics) float64 { return m.Loss }),
+			formatRange("%.3f", forecast.Metrics, func(m evaluation.Metrics) float64 { return m.MeanAbsoluteError }),
+			formatRange("%.3f", forecast.Metrics, func(m evaluation.Metrics) float64 { return m.RootMeanSquaredError }))
 	}
 	return fmt.Sprintf("%s\n%d of %d honest updates were excluded. Suspects per seed: %v.\n", table, r.ExcludedCount, r.HonestCount, r.SuspectCounts)
 }

@@ -6,13 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"reflect"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
-	"github.com/ciderlane/fedledger/internal/trainer/crowding"
 	"github.com/ciderlane/fedledger/internal/trainer/sensor"
 )
 
@@ -77,16 +75,6 @@ func TestFederatedForecastMatchesUnquantizedAndBeatsPreviousWeek(t *testing.T) {
 	if math.Abs(losses["federated"]/losses[referenceName]-1) > 0.02 || losses["federated"] >= losses["previous_week"] ||
 		losses["central"] >= losses["federated"] || report.ExcludedCount != 0 || report.HonestCount == 0 {
 		t.Errorf("expected a federated loss within 2%% of the reference, between central and previous week, and no exclusion:\n%s", report.FormatMarkdown())
-	}
-}
-
-func TestPooledErrorsAreWeightedByHours(t *testing.T) {
-	actual := poolEvaluations([]*crowding.Evaluation{
-		{HourCount: 3, Metrics: []crowding.Metrics{{}}},
-		{HourCount: 1, Metrics: []crowding.Metrics{{Loss: 4, MeanAbsoluteError: 8, RootMeanSquaredError: 6}}},
-	})
-	if expected := []crowding.Metrics{{Loss: 1, MeanAbsoluteError: 2, RootMeanSquaredError: 3}}; !reflect.DeepEqual(actual, expected) {
-		t.Errorf("metrics are %+v, expected %+v", actual, expected)
 	}
 }
 

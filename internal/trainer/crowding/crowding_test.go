@@ -3,8 +3,6 @@ package crowding_test
 import (
 	"errors"
 	"math"
-	"os"
-	"path/filepath"
 	"reflect"
 	"slices"
 	"strings"
@@ -66,35 +64,45 @@ func TestFeaturesDoNotDependOnLaterReadings(t *testing.T) {
 	}
 }
 
-func TestEvaluateComputesMetrics(t *testing.T) {
-	// The zero model predicts the geometric mean of 1 + count, minus 1: first 0, then 1.
-	series := &sensor.Series{Counts: []float32{0, 3, float32(math.NaN()), 7}}
-	evaluation, err := newNetwork(t, tensor.NewModel(crowding.NewSchema())).Evaluate(series)
-	testutil.RequireNoError(t, err)
-	metrics := evaluation.Metrics[0]
-	actual := []float64{float64(evaluation.HourCount), metrics.Loss, metrics.MeanAbsoluteError, metrics.RootMeanSquaredError}
-	expected := []float64{2, math.Log(4) * math.Log(4), 4.5, math.Sqrt(22.5)}
-	if !slices.EqualFunc(actual, expected, func(a, b float64) bool { return math.Abs(a-b) < 1e-5 }) {
-		t.Errorf("metrics are %v, expected %v", actual, expected)
+func TestGuardedPredictionsDoNotDependOnLaterReadings(t *testing.T) {
+	const hourCount = 300
+	network, series := newNetwork(t, crowding.NewInitialModel(1)), sensor.GenerateSeries(1, 2)
+	expected := network.PredictSeries(series, 0, true)[100:hourCount]
+	if actual := network.PredictSeries(series.Slice(0, hourCount), 100, true)[100:hourCount]; !slices.Equal(actual, expected) {
+		t.Errorf("predictions are %v without later readings, expected %v", actual, expected)
 	}
 }
 
-func TestFileTrainerReadsTheFileInEachRound(t *testing.T) {
-	path, series := filepath.Join(t.TempDir(), "stop.csv"), sensor.GenerateSeries(1, 3)
-	fileTrainer, request := crowding.NewFileTrainer(path), &trainer.Request{Model: crowding.NewInitialModel(1), Round: 1}
-	for _, nextHourCount := range []int{0, 24, len(series.Counts)} {
-		if _, err := fileTrainer.Train(t.Context(), request); !errors.Is(err, trainer.ErrNoData) {
-			t.Errorf("error is %v, expected ErrNoData", err)
-		}
-		prefix := sensor.Series{StartHour: series.StartHour, Counts: series.Counts[:nextHourCount]}
-		testutil.RequireNoError(t, os.WriteFile(path, prefix.FormatCSV(), 0o600))
+func TestForecastFollowsTheDailyPatternUnderAPoisonedModel(t *testing.T) {
+	getCount := func(index int) float32 { return float32(60 - 4*math.Abs(float64(index%sensor.HoursPerDay-12))) }
+	series, model := &sensor.Series{}, crowding.NewInitialModel(1)
+	for index := range 3 * sensor.HoursPerWeek {
+		series.Counts = append(series.Counts, getCount(index))
 	}
-	actual, err := fileTrainer.Train(t.Context(), request)
-	testutil.RequireNoError(t, err)
-	expected, err := crowding.NewSyntheticTrainer(1, 3).Train(t.Context(), request)
-	testutil.RequireNoError(t, err)
-	if !reflect.DeepEqual(actual, expected) || !reflect.DeepEqual(request.Model, crowding.NewInitialModel(1)) {
-		t.Error("the file trains differently from its series, or training modified the base model")
+	model.FindTensor("output.bias").Floats[0] = 5
+	network := newNetwork(t, model)
+	forecast := network.ForecastSeries(series, sensor.HoursPerDay)
+	testutil.RequireEqual(t, "first hour", forecast[0], network.PredictSeries(series, 0, true)[len(series.Counts)])
+	for index := range sensor.HoursPerDay {
+		if ratio := forecast[index] / getCount(index); !(ratio > 0.8 && ratio < 1.25) {
+			t.Errorf("forecast of hour %d is %v, expected about %v", index, forecast[index], getCount(index))
+		}
+	}
+}
+
+func TestTrainerUsesNoisyCountsOfAtLeastAWeek(t *testing.T) {
+	series, request := sensor.GenerateSeries(1, 3), &trainer.Request{Model: crowding.NewInitialModel(1), Round: 1}
+	trainOn := func(series *sensor.Series, key sensor.NoiseKey) (*trainer.Result, error) {
+		return crowding.NewTrainer(sensor.NewStaticSource(series, key)).Train(t.Context(), request)
+	}
+	if _, err := trainOn(series.Slice(0, sensor.HoursPerWeek-1), sensor.NoiseKey{}); !errors.Is(err, trainer.ErrNoData) {
+		t.Errorf("error is %v, expected ErrNoData", err)
+	}
+	first, firstErr := trainOn(series, sensor.NoiseKey{1})
+	second, secondErr := trainOn(series, sensor.NoiseKey{2})
+	testutil.RequireNoError(t, errors.Join(firstErr, secondErr))
+	if reflect.DeepEqual(first, second) || !reflect.DeepEqual(request.Model, crowding.NewInitialModel(1)) {
+		t.Error("the result does not depend on the noise key, or training modified the base model")
 	}
 }
 

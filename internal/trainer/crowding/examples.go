@@ -104,20 +104,19 @@ func BuildInputs(series *sensor.Series) []Example {
 	for index := 1; index < len(logCounts); index++ {
 		day.advance(logCounts, index-1, sensor.HoursPerDay)
 		week.advance(logCounts, index-1, sensor.HoursPerWeek)
-		hour := series.StartHour + int64(index)
-		usual.addReading(hour-1, logCounts[index-1])
+		usual.addReading(series.GetLocalHour(index-1), logCounts[index-1])
 		if day.count > 0 {
-			examples = append(examples, buildExample(logCounts, index, hour, day.getMean(), week.getMean(), &usual))
+			examples = append(examples, buildExample(series, logCounts, index, day.getMean(), week.getMean(), &usual))
 		}
 	}
 	return examples
 }
 
-func buildExample(logCounts []float32, index int, hour int64, dailyMean, weeklyMean float32, usual *profile) Example {
-	example := Example{Index: index, Baseline: dailyMean, Target: logCounts[index]}
+func buildExample(series *sensor.Series, logCounts []float32, index int, dailyMean, weeklyMean float32, usual *profile) Example {
+	example, hour := Example{Index: index, Baseline: dailyMean, Target: logCounts[index]}, series.GetLocalHour(index)
 	for featureIndex, lag := range lags {
-		if index >= lag && !sensor.IsGap(logCounts[index-lag]) {
-			example.Features[featureIndex] = logCounts[index-lag] - dailyMean
+		if lagIndex := series.GetLagIndex(index, lag); lagIndex >= 0 && !sensor.IsGap(logCounts[lagIndex]) {
+			example.Features[featureIndex] = logCounts[lagIndex] - dailyMean
 			if lag == sensor.HoursPerWeek {
 				example.Features[hasLastWeekFeature] = 1
 			}

@@ -83,29 +83,35 @@ func TrainModel(base *tensor.Model, examples []Example, options Options, seed ui
 }
 
 type seriesTrainer struct {
-	loadSeries func() (*sensor.Series, error)
+	source sensor.Source
 }
 
-// NewTrainer returns a trainer that calls loadSeries once in each round.
-func NewTrainer(loadSeries func() (*sensor.Series, error)) trainer.Trainer {
-	return seriesTrainer{loadSeries: loadSeries}
-}
+// NewTrainer returns the trainer of the stop that source reads.
+func NewTrainer(source sensor.Source) trainer.Trainer { return seriesTrainer{source: source} }
 
 // NewSyntheticTrainer returns the trainer of a synthetic stop. It keeps no data between rounds.
 func NewSyntheticTrainer(seed uint64, stopIndex int) trainer.Trainer {
-	return NewTrainer(func() (*sensor.Series, error) { return sensor.GenerateSeries(seed, stopIndex), nil })
+	return NewTrainer(&sensor.StaticSource{
+		GetSeries: func() *sensor.Series { return sensor.GenerateSeries(seed, stopIndex) },
+		NoiseKey:  sensor.NoiseKey(protocol.HashValue([]any{seed, stopIndex})),
+	})
 }
 
-// NewFileTrainer returns a trainer that reads the sensor CSV file at path in each round. A
-// file that does not exist yet counts as no data.
-func NewFileTrainer(path string) trainer.Trainer {
-	return NewTrainer(func() (*sensor.Series, error) {
-		series, err := sensor.ReadFile(path)
-		if errors.Is(err, fs.ErrNotExist) {
-			return nil, fmt.Errorf("%w: %w", trainer.ErrNoData, err)
-		}
-		return series, err
-	})
+// NewFileTrainer returns a trainer that reads the sensor CSV file at path in each round.
+func NewFileTrainer(path string) trainer.Trainer { return NewTrainer(plainFile(path)) }
+
+type plainFile string
+
+func (f plainFile) LoadTrainingSeries(clock trainer.Clock) (*sensor.Series, error) {
+	return f.LoadExactSeries(clock)
+}
+
+func (f plainFile) LoadExactSeries(trainer.Clock) (*sensor.Series, error) {
+	series, _, err := sensor.ReadFile(string(f), sensor.Options{})
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w: %w", trainer.ErrNoData, err)
+	}
+	return series, err
 }
 
 func (t seriesTrainer) Train(ctx context.Context, request *trainer.Request) (*trainer.Result, error) {
@@ -113,7 +119,7 @@ func (t seriesTrainer) Train(ctx context.Context, request *trainer.Request) (*tr
 	if err != nil {
 		return nil, err
 	}
-	series, err := t.loadSeries()
+	series, err := t.source.LoadTrainingSeries(request.Clock)
 	if err != nil {
 		return nil, err
 	}

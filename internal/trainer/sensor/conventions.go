@@ -1,87 +1,90 @@
 package sensor
 
-import (
-	"cmp"
-	"io"
-	"strings"
+// convention decides which of two interpretations a column follows, such as day/month or month/day. The
+// rows that have only one valid interpretation vote, so a damaged row cannot overturn the others.
+type convention struct {
+	// choice is the interpretation in force. If it is undecided, each row takes its only valid interpretation.
+	choice interpretation
+	// fallback wins a tie.
+	fallback interpretation
+	votes    [2]int
+	// ambiguousCount counts the rows with two different valid interpretations, from ambiguousLine.
+	ambiguousCount, ambiguousLine int
+}
 
-	"github.com/ciderlane/fedledger/internal/csvtable"
+type interpretation int
+
+const (
+	undecided interpretation = iota
+	firstInterpretation
+	secondInterpretation
 )
 
-// fieldParser parses one field of a row under one convention.
-type fieldParser[T any] func(row) (T, error)
+// candidate is the value of a field under one interpretation.
+type candidate[T comparable] struct {
+	value   T
+	isValid bool
+}
 
-// conventions holds the parsers that fit every row of a file.
+// selectCandidate records the vote of a row, and returns its value under the choice in force.
+func selectCandidate[T comparable](c *convention, line int, candidates [2]candidate[T]) candidate[T] {
+	var onlyValid candidate[T]
+	switch first, second := candidates[0], candidates[1]; {
+	case first == second:
+		return first
+	case first.isValid && second.isValid:
+		if c.ambiguousCount++; c.ambiguousCount == 1 {
+			c.ambiguousLine = line
+		}
+	case first.isValid:
+		c.votes[0], onlyValid = c.votes[0]+1, first
+	case second.isValid:
+		c.votes[1], onlyValid = c.votes[1]+1, second
+	}
+	if c.choice == undecided {
+		return onlyValid
+	}
+	return candidates[c.choice-firstInterpretation]
+}
+
+func (c *convention) getWinner() interpretation {
+	switch {
+	case c.votes[0] > c.votes[1]:
+		return firstInterpretation
+	case c.votes[1] > c.votes[0]:
+		return secondInterpretation
+	default:
+		return c.fallback
+	}
+}
+
+// isOutvoted reports whether some row would have another value under the winner.
+func (c *convention) isOutvoted() bool {
+	isAnyRowAffected := c.choice != undecided || c.ambiguousCount > 0 || min(c.votes[0], c.votes[1]) > 0
+	return c.getWinner() != c.choice && isAnyRowAffected
+}
+
+func (c *convention) isAmbiguous(rowCount int) bool {
+	return c.choice == undecided && float64(c.ambiguousCount) > maxAmbiguousFraction*float64(rowCount)
+}
+
+// conventions holds what only a whole file decides.
 type conventions struct {
-	// parseTimestamp returns the wall clock time in seconds from 1970.
-	parseTimestamp fieldParser[int64]
-	// parseCount returns NaN for a gap.
-	parseCount fieldParser[float64]
-	rowCount   int
+	// dateOrder is day first or month first.
+	dateOrder convention
+	// decimalSeparator is a point or a comma.
+	decimalSeparator convention
+	// timeKind is local times or instants, which can mix only if the time zone is known.
+	timeKind convention
 }
 
-func detectConventions(file io.ReadSeeker) (result conventions, err error) {
-	timestamps := conventionDetector[int64]{parsers: [2]fieldParser[int64]{newTimestampParser(dayFirstLayouts), newTimestampParser(monthFirstLayouts)}}
-	counts := conventionDetector[float64]{parsers: [2]fieldParser[float64]{decimalPoint.parseCount, decimalComma.parseCount}}
-	hasComma := false
-	delimiter, err := visitRows(file, func(current row) error {
-		timestamps.addRow(current)
-		counts.addRow(current)
-		hasComma, result.rowCount = hasComma || strings.Contains(current.count, ","), result.rowCount+1
-		return nil
-	})
-	if err != nil {
-		return result, err
-	}
-	result.parseTimestamp, err = timestamps.selectParser("date may be day/month or month/day, and no line decides it; write dates as YYYY-MM-DD")
-	if err != nil {
-		return result, err
-	}
-	// A decimal comma in a comma-separated file needs quotes, so without a comma in any
-	// count the file has decimal points.
-	if delimiter == ',' && !hasComma {
-		result.parseCount = decimalPoint.parseCount
-		return result, nil
-	}
-	result.parseCount, err = counts.selectParser(
-		"count has a separator that may mark decimals or thousands; write counts without thousands separators, and not with exactly three decimals")
-	return result, err
+func (c *conventions) isOutvoted() bool {
+	return c.dateOrder.isOutvoted() || c.decimalSeparator.isOutvoted() || c.timeKind.isOutvoted()
 }
 
-// conventionDetector finds which of two conventions a whole column follows.
-type conventionDetector[T int64 | float64] struct {
-	parsers [2]fieldParser[T]
-	// failures holds the first error of each parser, and parsedCounts the rows before it.
-	failures     [2]error
-	parsedCounts [2]int
-	// ambiguousLine is the first line that both parsers accept with different values, or zero.
-	ambiguousLine int
-}
-
-func (d *conventionDetector[T]) addRow(current row) {
-	var values [2]T
-	for index, parser := range d.parsers {
-		if d.failures[index] != nil {
-			continue
-		}
-		if values[index], d.failures[index] = parser(current); d.failures[index] == nil {
-			d.parsedCounts[index]++
-		}
-	}
-	// cmp.Compare treats two gaps, which are NaN, as equal.
-	if d.ambiguousLine == 0 && cmp.Compare(values[0], values[1]) != 0 {
-		d.ambiguousLine = current.line
-	}
-}
-
-// selectParser returns the parser that fits the most rows, with its first error. If both fit
-// all rows and give different values, it returns ambiguityMessage with the first such line.
-func (d *conventionDetector[T]) selectParser(ambiguityMessage string) (fieldParser[T], error) {
-	if d.failures[0] == nil && d.failures[1] == nil && d.ambiguousLine > 0 {
-		return nil, csvtable.NewLineError(d.ambiguousLine, "%s", ambiguityMessage)
-	}
-	if d.parsedCounts[1] > d.parsedCounts[0] {
-		return d.parsers[1], d.failures[1]
-	}
-	return d.parsers[0], d.failures[0]
+// adoptWinners sets the choices with which to read a file again.
+func (c *conventions) adoptWinners(previous *conventions) {
+	c.dateOrder.choice = previous.dateOrder.getWinner()
+	c.decimalSeparator.choice = previous.decimalSeparator.getWinner()
+	c.timeKind.choice = previous.timeKind.getWinner()
 }

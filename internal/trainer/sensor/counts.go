@@ -1,13 +1,10 @@
 package sensor
 
 import (
-	"math"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
-
-	"github.com/ciderlane/fedledger/internal/csvtable"
 )
 
 // gapMarkers holds the lower-case spellings of a missing reading.
@@ -30,13 +27,17 @@ func newNumberFormat(decimalSeparator, thousandsSeparator string) numberFormat {
 
 var decimalPoint, decimalComma = newNumberFormat(".", ","), newNumberFormat(",", ".")
 
-func (f numberFormat) parseCount(current row) (float64, error) {
-	if slices.Contains(gapMarkers, strings.ToLower(current.count)) {
-		return math.NaN(), nil
-	}
-	count, err := strconv.ParseFloat(f.normalizer.Replace(current.count), 64)
-	if err != nil || !f.pattern.MatchString(current.count) {
-		return 0, csvtable.NewLineError(current.line, "count is not a number with the separators of the lines above; leave it empty for a gap")
-	}
-	return count, nil
+func (f numberFormat) parseCount(text string) candidate[float64] {
+	count, err := strconv.ParseFloat(f.normalizer.Replace(text), 64)
+	return candidate[float64]{count, err == nil && f.pattern.MatchString(text)}
 }
+
+// parseCount returns the value of text with a decimal point and with a decimal comma.
+func parseCount(text string) [2]candidate[float64] {
+	if count, err := strconv.Atoi(text); err == nil {
+		return [2]candidate[float64]{{float64(count), true}, {float64(count), true}}
+	}
+	return [2]candidate[float64]{decimalPoint.parseCount(text), decimalComma.parseCount(text)}
+}
+
+func isGapMarker(text string) bool { return slices.Contains(gapMarkers, strings.ToLower(text)) }

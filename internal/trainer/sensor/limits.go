@@ -1,12 +1,41 @@
 package sensor
 
-// The limits on the size of a file are in package csvtable.
+// The limits on lines and records are in package csvtable. The size of a file has no limit.
 const (
 	// minYear and maxYear limit timestamps, and with them the length of a series.
 	minYear, maxYear = 2000, 2099
+	// maxServiceDayHours limits a time of day. Timetables count past 24:00 until service ends.
+	maxServiceDayHours = 2 * HoursPerDay
 	// maxCount limits a reading. A larger one is a sensor's error code or a wrong column.
 	maxCount = 1e6
-	// minClockChangeHours is the shortest distance between two hours that may each hold
-	// conflicting readings, as the hour does that repeats when daylight saving time ends.
-	minClockChangeHours = 90 * HoursPerDay
+	// duplicateWindowRows is the least number of earlier rows with which a row is compared.
+	duplicateWindowRows = 100_000
+	// maxAmbiguousFraction is the share of rows with two interpretations, such as 1.234, that counts as
+	// damage. Skipping more would remove the peak hours, so the file is refused.
+	maxAmbiguousFraction = 0.01
+	// minRegularFraction is the share of hours that must have readings at the same minutes for a
+	// file to have a fixed interval.
+	minRegularFraction = 0.9
+	// maxClusterGapHours is the longest gap inside a cluster of hours.
+	maxClusterGapHours = 2 * HoursPerDay
+	// minStrayDistanceHours is the distance from all other readings at which less than a day of
+	// readings has a wrong date. It is below a year, so that it catches a mistyped year.
+	minStrayDistanceHours = 180 * HoursPerDay
+	// fingerprintSize is the number of bytes, at each end of the part of a file that has been
+	// read, which tell an appended file from a rewritten one.
+	fingerprintSize = 32 << 10
+
+	// maxHistoryHours limits the series of a unit, and with it the work of a round.
+	maxHistoryHours = 53 * HoursPerWeek
+	// MinTrainingHours is the number of complete hours with a reading that a unit needs to train.
+	// An update from fewer would reveal them.
+	MinTrainingHours = HoursPerWeek
+	// maxSilentHours is the age of the latest reading at which a sensor is stale. It allows for a
+	// weekend without service, or for daily exports of which one fails.
+	maxSilentHours = 3 * HoursPerDay
+	// minStuckHours is the number of equal consecutive readings at which a sensor is stuck.
+	minStuckHours = HoursPerDay
+	// minStuckQuietHours replaces it for counts of up to maxQuietCount, which a quiet stop repeats
+	// for days.
+	minStuckQuietHours, maxQuietCount = HoursPerWeek, 1
 )

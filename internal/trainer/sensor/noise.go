@@ -6,6 +6,8 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+
+	"github.com/ciderlane/fedledger/protocol"
 )
 
 // NoiseScale is the scale of the Laplace noise on log(1 + count). It gives epsilon 4 for a
@@ -14,6 +16,13 @@ const NoiseScale = math.Ln2 / 4
 
 // NoiseKey is the secret from which the noise of a unit derives.
 type NoiseKey [sha256.Size]byte
+
+// DeriveNoiseKey returns the noise key of the unit with key. It is the same in every network.
+func DeriveNoiseKey(key *protocol.PrivateKey) NoiseKey {
+	function := hmac.New(sha256.New, key.ToEd25519().Seed())
+	function.Write([]byte("fedledger sensor noise"))
+	return NoiseKey(function.Sum(nil))
+}
 
 // addNoise returns the noisy value of count in the UTC hour. It is above -1, and negative for
 // half of the zeros, because clamping would bias quiet stops upward.

@@ -2,12 +2,15 @@ package sensor
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
 	"runtime"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
 
 // formatRows returns the rows of series on one line.
@@ -15,28 +18,157 @@ func formatRows(series *Series) string {
 	return strings.Join(strings.Split(strings.TrimSpace(string(series.FormatCSV())), "\n")[1:], " | ")
 }
 
-func checkFile(t *testing.T, file, expected string) {
+func checkFile(t *testing.T, file, expected string) { checkRead(t, Options{}, file, expected, 0) }
+
+func checkRead(t *testing.T, options Options, file, expected string, expectedSkipCount int) {
 	t.Helper()
-	series, err := Read(strings.NewReader(file))
+	series, report, err := Read(strings.NewReader(file), options)
 	if err != nil {
 		t.Errorf("%q: %v", file, err)
-	} else if actual := formatRows(series); actual != expected {
-		t.Errorf("%q gives %q, expected %q", file, actual, expected)
+	} else if actual := formatRows(series); actual != expected || report.CountSkippedLines() != expectedSkipCount {
+		t.Errorf("%q gives %q (%s), expected %q and %d skipped lines", file, actual, report, expected, expectedSkipCount)
 	}
 }
 
 func TestTimestampSpellings(t *testing.T) {
 	for _, timestamp := range []string{
-		"2026-03-14 15:00", "2026-03-14T15:09:26Z", "2026-03-14t15:09:26.535-03:00", "2026-03-14 15:00:00 +0100 CET",
+		"2026-03-14 15:00", "2026-03-14t15:09:26.535-03:00", "2026-03-14 15:00:00 +0100 CET", "2026-03-14 15:00 CDT", "2026-03-14 15",
 		"2026/3/14 15:00", "14.03.2026 15:00", "14.3.26 15:00", "14/03/2026, 15:00", "3/14/2026 3:00 PM", "3/14/26 3:00:00\u202fpm",
-		"14-Mar-26 15:00", "14 March 2026 15:00", "Mar 14, 2026 3:00 PM", "Sat, 14 Mar 2026 15:00:00 GMT", "20260314T150000Z",
-		"202603141500", "1773500400", "1773500400000", "46095.625", "46095,62499", "46095 15:00",
+		"14-Mar-26 15:00", "14 March 2026 15:00", "Mar 14, 2026 3:00 p.m.", "3/14/2026 3 PM", "202603141500", "46095.625", "46095,62499",
+		"46095 15:00", "2026-03-13 39:10:00", "2026-03-14T15:00+05:45[Asia/Kathmandu]",
 	} {
 		checkFile(t, "timestamp;count\n"+timestamp+";4\n", "2026-03-14 15:00,4")
 	}
 	for _, timestamp := range []string{"2026-03-14", "3/14/2026 12:00 AM", "2026-03-13 24:00"} {
 		checkFile(t, "timestamp;count\n"+timestamp+";4\n", "2026-03-14 00:00,4")
 	}
+}
+
+func TestDateAndTimeColumns(t *testing.T) {
+	for _, date := range []string{"2026-03-14", "20260314", "03/14/2026 12:00:00 AM", "2026-03-14T00:00:00.000Z", "46095"} {
+		for _, hour := range []string{"7", "07", "7.0", "7h", "7 AM", "0730", "7:10:00", "07:00-07:59", "07:00 - 08:00", "7-8", "0.291667"} {
+			checkFile(t, "Service Date,Hour,Ridership\n"+date+","+hour+",4\n", "2026-03-14 07:00,4")
+		}
+	}
+	checkFile(t, "timestamp,hour,count\n2026-03-14,7,4\n", "2026-03-14 07:00,4")
+	checkFile(t, "date,departure_time,ons\n20260314,23:50:00,1\n20260314,24:10:00,2\n20260315,0:20:00,3\n", "2026-03-14 23:00,1 | 2026-03-15 00:00,5")
+}
+
+func TestInstantsAreConvertedToTheTimeZone(t *testing.T) {
+	for _, instant := range []string{
+		"2026-03-14T15:00:00Z", "2026-03-14 15:00:00+00", "Sat, 14 Mar 2026 15:00:00 GMT", "20260314T150000Z", "2026-03-14 15:00 UTC",
+		"1773500400", "1773500400.25", "1773500400000", "1773500400000000000",
+	} {
+		file := "timestamp;count\n" + instant + ";4\n"
+		checkRead(t, Options{TimeZone: "America/Chicago"}, file, "2026-03-14 10:00,4", 0)
+		if _, _, err := Read(strings.NewReader(file), Options{}); err == nil || !strings.Contains(err.Error(), "--time-zone (time_zone in unit.toml)") {
+			t.Errorf("%s without a time zone gives the error %v, expected the name of the setting", instant, err)
+		}
+	}
+	chicago := Options{TimeZone: "America/Chicago"}
+	checkRead(t, chicago, "Timestamp (UTC),count\n2026-03-14 15:00,4\n", "2026-03-14 10:00,4", 0)
+	checkRead(t, chicago, "time,count\n2026-03-14T16:00+01:00,4\n2026-03-14 11:00,5\n", "2026-03-14 10:00,4 | 2026-03-14 11:00,5", 0)
+	// The hours of India start at minute 30 of UTC.
+	checkRead(t, Options{TimeZone: "Asia/Kolkata"}, "time,entries\n2026-03-14T01:15Z,1\n2026-03-14T01:45Z,2\n2026-03-14T02:15Z,4\n", "2026-03-14 06:00,1 | 2026-03-14 07:00,6", 0)
+}
+
+func TestClockChanges(t *testing.T) {
+	const autumn = "2026-10-25 01:00,1 | 2026-10-25 02:00,2 | 2026-10-25 02:00,4 | 2026-10-25 03:00,8"
+	berlin := Options{TimeZone: "Europe/Berlin"}
+	buildFile := func(rows ...string) string {
+		return "time,entries,fare\n2026-10-25 " + strings.Join(rows, "\n2026-10-25 ")
+	}
+	withOffsets := buildFile("01:00+02:00,1", "02:00+02:00,2", "02:00+01:00,4", "03:00+01:00,8")
+	checkFile(t, withOffsets, autumn)
+	checkRead(t, berlin, withOffsets, autumn, 0)
+	checkRead(t, berlin, buildFile("03:00,8", "02:00,4", "02:00,2", "01:00,1"), autumn, 0)
+	checkRead(t, berlin, buildFile("01:00,1", "02:10,1", "02:50,1", "02:20,4", "03:00,8"), autumn, 0)
+	checkRead(t, berlin, buildFile("01:00,1", "02:00,1,adult", "02:00,1,child", "02:00,1,adult", "02:00,3,child", "03:00,8"), autumn, 0)
+	checkRead(t, berlin, "time,count\n2026-03-29 01:00,1\n2026-03-29 02:00,0\n2026-03-29 03:00,2\n", "2026-03-29 01:00,1 | 2026-03-29 03:00,2", 1)
+	checkFile(t, "time,count\n2026-03-29T00:00Z,1\n2026-03-29T02:00+01:00,2\n", "2026-03-29 00:00,1 | 2026-03-29 02:00,2")
+}
+
+func TestSeriesAgreesWithTheZoneDatabase(t *testing.T) {
+	for _, name := range []string{"America/Chicago", "America/St_Johns", "Australia/Adelaide", "Asia/Kathmandu", "Pacific/Kiritimati"} {
+		location, err := LoadLocation(name)
+		testutil.RequireNoError(t, err)
+		startTime, file := time.Date(2026, 1, 1, 0, 0, 0, 0, location), []byte("time,count\n")
+		for index := range 365 * HoursPerDay {
+			file = fmt.Appendf(file, "%s,%d\n", startTime.Add(time.Duration(index)*time.Hour).Format(time.DateTime), index)
+		}
+		series, _, err := Read(bytes.NewReader(file), Options{TimeZone: name})
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "hour count", len(series.Counts), 365*HoursPerDay)
+		for index, count := range series.Counts {
+			expected := startTime.Add(time.Duration(index) * time.Hour)
+			if actual := series.GetTime(index); count != float32(index) || actual.Format(time.RFC3339) != expected.Format(time.RFC3339) {
+				t.Fatalf("%s: index %d has count %v at %v, expected %v", name, index, count, actual, expected)
+			}
+			if lagTime := series.GetTime(series.GetLagIndex(index, HoursPerWeek)); expected.Hour() > 3 && !lagTime.Equal(expected.AddDate(0, 0, -7)) {
+				t.Fatalf("%s: the week before %v is %v", name, expected, lagTime)
+			}
+		}
+	}
+}
+
+func TestFlowsAddUpAndLevelsAverage(t *testing.T) {
+	const rows = "\n2026-01-12 07:10,2\n2026-01-12 07:40,4\n"
+	for column, expected := range map[string]string{"Boardings": "6", "ridership": "6", "ENTRIES": "6", "count": "3", "occupancy": "3", "Passenger Count": "3"} {
+		checkFile(t, "time,"+column+rows, "2026-01-12 07:00,"+expected)
+		checkRead(t, Options{Aggregation: "sum"}, "time,"+column+rows, "2026-01-12 07:00,6", 0)
+		checkRead(t, Options{Aggregation: "mean"}, "time,"+column+rows, "2026-01-12 07:00,3", 0)
+	}
+	checkRead(t, Options{}, "time,fare,ridership\n2026-01-12 07:00,adult,5\n2026-01-12 07:00,child,5\n2026-01-12 07:00,adult,5\n", "2026-01-12 07:00,10", 1)
+	checkFile(t, "time,entries,count\n2026-01-12 07:00,1,2\n", "2026-01-12 07:00,2")
+}
+
+func TestNamedColumnsAndStops(t *testing.T) {
+	checkRead(t, Options{DateColumn: "Datum", TimeColumn: "Stunde", CountColumn: "Fahrgäste (aus)"},
+		"timestamp;Datum;Stunde;Fahrgäste (ein);Fahrgäste (aus)\n2027-01-01 00:00;14.03.2026;7;1;2\n", "2026-03-14 07:00,2", 0)
+	const file = "time,stop_id,boardings,pax\n2026-01-12 07:00,A,1,1\n2026-01-12 07:10,B,2,1\n2026-01-12 07:20,B,4,1\n"
+	checkRead(t, Options{Stop: "B"}, file, "2026-01-12 07:00,6", 0)
+	checkRead(t, Options{Stop: "*"}, file, "2026-01-12 07:00,7", 0)
+	for expected, options := range map[string]Options{
+		"several stops; select one with --stop": {},
+		`no row has the stop "C"`:               {Stop: "C"},
+		"add up or average; set --aggregation":  {Stop: "B", CountColumn: "pax"},
+		"name other columns with":               {CountColumn: "people"},
+		"expected sum or mean":                  {Aggregation: "max"},
+		"expected an IANA name":                 {TimeZone: "Local"},
+	} {
+		if _, _, err := Read(strings.NewReader(file), options); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error is %v, expected %q", err, expected)
+		}
+	}
+}
+
+func TestDamagedLineBecomesACountedGap(t *testing.T) {
+	for _, line := range []string{
+		"2026-01-12 08:00,-1", "2026-01-12 08:00,4294967295", "2026-01-12 08:00,ERR", "2026-01-12 08:00", "2026-01-12026-01-12 08:00,5",
+		"2026-01-12 08:00,52026-01-12 08:30,5", "\x00\x002026-01-12 08:00,5", "2026-01-12 08:00,5\x00", `"2026-01-12 08`, "\xff\xfe\x01",
+		"2036-02-07 06:00,5", "2026-01-21 08:00,5", "2000-01-01 00:01,5", "1970-01-01 00:01,5", "2106-02-07 06:28,5", "2026-01-12T08:00Z,5",
+	} {
+		checkRead(t, Options{}, "time,count\n2026-01-12 06:00,1\n2026-01-12 07:00,2\n"+line+"\n2026-01-12 09:00,3\n",
+			"2026-01-12 06:00,1 | 2026-01-12 07:00,2 | 2026-01-12 08:00, | 2026-01-12 09:00,3", 1)
+	}
+}
+
+func TestLastRowIsStrayOnlyIfFarAway(t *testing.T) {
+	for date, expectedSkipCount := range map[string]int{"2026-03-01": 0, "2027-01-26": 1} {
+		_, report, err := Read(strings.NewReader(string(GenerateSeries(1, 1).FormatCSV())+date+" 07:00,5\n"), Options{})
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "skipped lines with "+date, report.CountSkippedLines(), expectedSkipCount)
+	}
+}
+
+func TestHourThatLacksAnIntervalHasNoSum(t *testing.T) {
+	file := "time,boardings\n"
+	for quarter := range 4 * HoursPerDay {
+		file += fmt.Sprintf("2026-01-12 %d:%02d,3\n", quarter/4, quarter%4*15)
+	}
+	series, _, err := Read(strings.NewReader(strings.Replace(file, "2026-01-12 1:15,3", "2026-0", 1)), Options{})
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "rows", formatRows(series.Slice(0, 3)), "2026-01-12 00:00,12 | 2026-01-12 01:00, | 2026-01-12 02:00,12")
 }
 
 func TestCountSpellings(t *testing.T) {
@@ -55,14 +187,10 @@ func TestFiles(t *testing.T) {
 		"time;count\n12/01/2026 23:00;1.500\n13/01/2026 00:00;2,5\n": "2026-01-12 23:00,1500 | 2026-01-13 00:00,2.5",
 		"time;count\n01/12/2026 23:00;1.500\n01/13/2026 00:00;2.5\n": "2026-01-12 23:00,1.5 | 2026-01-13 00:00,2.5",
 		"time,count\n2026-01-12 23:00,1.500\n":                       "2026-01-12 23:00,1.5",
-		// A duplicate row counts once in the mean of its hour.
-		"time,count\n2026-01-12 07:00,2\n2026-01-12 07:30,4\n2026-01-12 07:00,2\n": "2026-01-12 07:00,3",
-		// The end of daylight saving time repeats an hour.
-		"time,count\n2026-10-25T02:00+02:00,2\n2026-10-25T02:00+01:00,4\n": "2026-10-25 02:00,3",
+		// Without a time zone, the hour that daylight saving time repeats is one hour.
+		"time,count\n2026-10-25 02:00,2\n2026-10-25 02:00,4\n": "2026-10-25 02:00,3",
 		// A row of units and a total.
 		"time,count\nlocal,people\n2026-01-12 07:00,2\nTotal,2\n": "2026-01-12 07:00,2",
-		// The clock is not set after a reboot.
-		"time,count\n2026-01-12 07:00,2\n1970-01-01 00:01,9\n": "2026-01-12 07:00,2",
 	} {
 		checkFile(t, file, expected)
 	}
@@ -70,22 +198,19 @@ func TestFiles(t *testing.T) {
 
 // Every data value below contains 77, which no message may contain.
 var invalidRows = map[string]string{
-	"01/02/2077 07:00;77":                                "line 2: date may be day/month or month/day",
-	"13/01/2077 07:00;77\n01/14/2077 07:00;77":           "line 3: timestamp is not a date",
-	"2077-02-30 07:00;77":                                "line 2: timestamp is not a date",
-	"2077-01-01 13:00 PM;77":                             "line 2: timestamp is not a date",
-	"2077-01-01 07:00;77\nTotal;77\n2077-01-01 08:00;77": "line 3: timestamp is not a date",
-	"177;77":                       "line 2: timestamp is not a date",
-	"1877-01-01 07:00;77":          "line 2: year is out of range",
-	"2077-01-01;77\n2077-01-02;77": "line 2: no timestamp has a time of day",
-	"2077-01-01 07:00;77\n2077-01-01 08:00;1.770":  "line 3: count has a separator that may mark decimals or thousands",
-	"2077-01-01 07:00;7.77\n2077-01-01 08:00;7,77": "line 3: count is not a number",
-	"2077-01-01 07:00;77 people":                   "line 2: count is not a number",
-	"2077-01-01 07:00;0x77":                        "line 2: count is not a number",
-	"2077-01-01 07:00;-77":                         "line 2: count is out of range",
-	"2077-01-01 07:00;77e9":                        "line 2: count is out of range",
-	"2077-01-01 07:00;77;77":                       "line 2: row has 3 fields",
-	"2077-01-01 07:00;77\n2077-01-01 07:00;177\n2077-01-01 08:00;77\n2077-01-01 08:00;177": "line 5: timestamp repeats line 4",
+	"01/02/2077 07:00;77":                         "line 2: date may be day/month or month/day",
+	"2077-02-30 07:00;77":                         "line 2: timestamp is not a date",
+	"2077-01-01 13:00 PM;77":                      "line 2: timestamp is not a date",
+	"177;77":                                      "line 2: timestamp is not a date",
+	"1877-01-01 07:00;77":                         "line 2: year is out of range",
+	"2077-01-01;77\n2077-01-02;77":                "no timestamp has a time of day",
+	"2077-01-01 07:00;77\n2077-01-01 08:00;1.770": "line 3: count has a separator that may mark decimals or thousands",
+	"2077-01-01 07:00;77 people":                  "line 2: count is not a number",
+	"2077-01-01 07:00;0x77":                       "line 2: count is not a number",
+	"2077-01-01 07:00;-77":                        "line 2: count is out of range",
+	"2077-01-01 07:00;77e9":                       "line 2: count is out of range",
+	"2077-01-01 07:00;77;77":                      "line 2: line is torn",
+	"2077-01-01 07:00;77\n2077-01-01 07:00;177\n2077-01-01 08:00;77\n2077-01-01 08:00;177": "line 2: timestamp repeats",
 }
 
 func TestErrorsNameFileLineAndCauseButNoValue(t *testing.T) {
@@ -94,7 +219,7 @@ func TestErrorsNameFileLineAndCauseButNoValue(t *testing.T) {
 		if err := os.WriteFile(path, []byte("timestamp;count\n"+rows), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		_, err := ReadFile(path)
+		_, _, err := ReadFile(path, Options{})
 		if err == nil || !strings.HasPrefix(err.Error(), path+": "+expected) || strings.Contains(strings.TrimPrefix(err.Error(), path), "77") {
 			t.Errorf("%q: error is %v, expected %q and no value", rows, err, expected)
 		}
@@ -109,7 +234,7 @@ func TestSyntheticSeriesIsSeededSkewedAndReadable(t *testing.T) {
 		if !bytes.Equal(file, GenerateSeries(1, stopIndex).FormatCSV()) || bytes.Equal(file, GenerateSeries(2, stopIndex).FormatCSV()) {
 			t.Fatalf("stop %d is not a function of the seed", stopIndex)
 		}
-		parsed, err := Read(bytes.NewReader(file))
+		parsed, _, err := Read(bytes.NewReader(file), Options{})
 		if err != nil || len(parsed.Counts) < 2*HoursPerWeek || !strings.Contains(formatRows(series), formatRows(parsed)) {
 			t.Fatalf("stop %d changes when it is written and read; error: %v", stopIndex, err)
 		}
@@ -136,12 +261,13 @@ func TestIsWeekendMatchesCalendar(t *testing.T) {
 }
 
 func FuzzRead(f *testing.F) {
-	f.Add("date,time,count\n14/03/2026,3:00 PM,\"1,5\"\n")
+	f.Add("date,time,count\n14/03/2026,3:00 PM,\"1,5\"\n", true)
+	f.Add("time,entries\n2026-10-25 02:00,1\n2026-10-25 02:00,1\n1773500400,3\n", true)
 	for rows := range invalidRows {
-		f.Add("timestamp;count\n" + rows)
+		f.Add("timestamp;count\n"+rows, false)
 	}
-	f.Fuzz(func(t *testing.T, file string) {
-		series, err := Read(strings.NewReader(file))
+	f.Fuzz(func(t *testing.T, file string, hasTimeZone bool) {
+		series, _, err := Read(strings.NewReader(file), Options{TimeZone: map[bool]string{true: "Europe/Berlin"}[hasTimeZone]})
 		if err != nil {
 			return
 		}
@@ -178,18 +304,22 @@ func (s *heapSampler) Read(buffer []byte) (int, error) {
 	return size, err
 }
 
-func TestReadKeepsFewerBytesThanTheTextOfARow(t *testing.T) {
-	const hourCount, rowCount, maxBytesPerRow = 2000, 2000 * 60, 18
-	file, startTime := []byte("timestamp,count\n"), time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)
+func appendMinuteRows(file []byte, startTime time.Time, rowCount int) []byte {
 	for minute := range rowCount {
-		file = append(startTime.Add(time.Duration(minute)*time.Minute).AppendFormat(file, time.DateTime), ",12\n"...)
+		file = fmt.Appendf(startTime.Add(time.Duration(minute)*time.Minute).AppendFormat(file, time.DateTime), ",%d\n", (int(startTime.Unix()/60)+minute)%97)
 	}
+	return file
+}
+
+func TestMemoryDoesNotGrowWithTheRowsOfALargeFile(t *testing.T) {
+	const hourCount, maxHeapGrowth = 18_000, 10 << 20
+	file := appendMinuteRows([]byte("timestamp,count\n"), time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC), hourCount*60)
 	sampler, initialHeapSize := &heapSampler{Reader: bytes.NewReader(file)}, measureLiveHeap()
-	series, err := Read(sampler)
+	series, _, err := Read(sampler, Options{})
 	if err != nil || len(series.Counts) != hourCount {
 		t.Fatalf("Read failed with %v, expected %d hours", err, hourCount)
 	}
-	if limit := initialHeapSize + rowCount*maxBytesPerRow; sampler.maxHeapSize > limit {
+	if limit := initialHeapSize + maxHeapGrowth; sampler.maxHeapSize > limit {
 		t.Fatalf("live heap grew from %d to %d bytes, limit is %d", initialHeapSize, sampler.maxHeapSize, limit)
 	}
 }

@@ -1,8 +1,11 @@
-// Package sensor reads hourly passenger counts from CSV files and generates synthetic
-// ones. docs/training.md describes the accepted files.
+// Package sensor turns a stop's CSV file into the hourly series that every trainer and command
+// uses, and generates synthetic series. docs/training.md describes the accepted files.
 //
-// Errors name the file, the line and the cause, but never a value from the file, because
-// logs may leave the unit. All functions are safe for concurrent use.
+// Commands call ReadFile. A unit keeps a FileSource, which reads only appended lines, detects a
+// stale or stuck sensor, and adds permanent noise for training.
+//
+// Errors name the file, the line and the cause, but never a value from the file, because logs may
+// leave the unit. All exported functions are safe for concurrent use.
 package sensor
 
 import (
@@ -16,28 +19,79 @@ const (
 	HoursPerDay    = 24
 	HoursPerWeek   = 7 * HoursPerDay
 	secondsPerHour = 3600
+	secondsPerDay  = HoursPerDay * secondsPerHour
 )
 
-// Series holds the counts of one stop in consecutive hours of its local wall clock.
+// Series holds the counts of one stop in consecutive elapsed hours. These are the hours of the
+// local clock, each identified by the UTC hour in which it starts.
 type Series struct {
-	// StartHour is the hour of Counts[0], counted from 1970-01-01 00:00.
+	// StartHour is the UTC hour of Counts[0], counted from 1970-01-01 00:00.
 	StartHour int64
-	// Counts holds non-negative values, and NaN for an hour without a reading.
+	// Counts holds NaN for an hour without a reading. Only noisy counts can be negative.
 	Counts []float32
+	// Zone is empty for local times without a known zone, which then stand in for UTC.
+	Zone Zone
 }
+
+// GetTime returns the local time at which the hour at index starts. index may be outside Counts.
+func (s *Series) GetTime(index int) time.Time { return s.Zone.getTime(s.StartHour + int64(index)) }
+
+// GetLocalHour returns the hour of the local clock at index, counted from 1970-01-01 00:00.
+func (s *Series) GetLocalHour(index int) int64 {
+	return s.Zone.getLocalHour(s.StartHour + int64(index))
+}
+
+// GetLagIndex returns the index lag hours before index, which may be negative. A lag of whole days
+// keeps the time of day across a change of the clock.
+func (s *Series) GetLagIndex(index, lag int) int {
+	if lag%HoursPerDay != 0 {
+		return index - lag
+	}
+	clockChange := int(s.GetLocalHour(index)-s.GetLocalHour(index-lag)) - lag
+	return min(index-lag+clockChange, index-1)
+}
+
+// Slice returns the hours from startIndex to before endIndex. It shares the counts of s.
+func (s *Series) Slice(startIndex, endIndex int) *Series {
+	return &Series{StartHour: s.StartHour + int64(startIndex), Counts: s.Counts[startIndex:endIndex:endIndex], Zone: s.Zone}
+}
+
+// trimGaps returns s without the gaps at its start and end.
+func (s *Series) trimGaps() *Series {
+	startIndex, endIndex := 0, len(s.Counts)
+	for startIndex < endIndex && IsGap(s.Counts[startIndex]) {
+		startIndex++
+	}
+	for startIndex < endIndex && IsGap(s.Counts[endIndex-1]) {
+		endIndex--
+	}
+	return s.Slice(startIndex, endIndex)
+}
+
+// CountReadings returns the number of hours that are not gaps.
+func (s *Series) CountReadings() (readingCount int) {
+	for _, count := range s.Counts {
+		if !IsGap(count) {
+			readingCount++
+		}
+	}
+	return readingCount
+}
+
+var gap = float32(math.NaN())
 
 // IsGap reports whether count marks an hour without a reading.
 func IsGap(count float32) bool { return math.IsNaN(float64(count)) }
 
-// IsWeekend reports whether hour is on a Saturday or a Sunday.
-func IsWeekend(hour int64) bool {
-	weekday := time.Weekday((hour/HoursPerDay + int64(time.Thursday)) % 7)
+// IsWeekend reports whether localHour is on a Saturday or a Sunday.
+func IsWeekend(localHour int64) bool {
+	weekday := time.Weekday((localHour/HoursPerDay + int64(time.Thursday)) % 7)
 	return weekday == time.Saturday || weekday == time.Sunday
 }
 
-// FormatHour returns the start of hour as "2006-01-02 15:04".
-func FormatHour(hour int64) string {
-	return time.Unix(hour*secondsPerHour, 0).UTC().Format("2006-01-02 15:04")
+// FormatHour returns the start of localHour as "2006-01-02 15:04".
+func FormatHour(localHour int64) string {
+	return time.Unix(localHour*secondsPerHour, 0).UTC().Format("2006-01-02 15:04")
 }
 
 // FormatCount returns the shortest decimal form of count, or "" for a gap.
@@ -48,11 +102,21 @@ func FormatCount(count float32) string {
 	return strconv.FormatFloat(float64(count), 'f', -1, 32)
 }
 
-// FormatCSV returns s as a sensor CSV file.
+// FormatCSV returns s as a sensor CSV file in local time, with a row for each hour. A negative
+// noisy count becomes zero.
 func (s *Series) FormatCSV() []byte {
-	file := []byte("timestamp,count\n")
+	return s.formatColumn("count", func(count float32) float32 { return max(count, 0) })
+}
+
+// FormatLogCSV is FormatCSV with the column log_count, which is log(1 + count) and not clamped.
+func (s *Series) FormatLogCSV() []byte {
+	return s.formatColumn("log_count", func(count float32) float32 { return float32(math.Log1p(float64(count))) })
+}
+
+func (s *Series) formatColumn(name string, convertCount func(float32) float32) []byte {
+	file := []byte("timestamp," + name + "\n")
 	for index, count := range s.Counts {
-		file = append(file, FormatHour(s.StartHour+int64(index))+","+FormatCount(count)+"\n"...)
+		file = append(file, FormatHour(s.GetLocalHour(index))+","+FormatCount(convertCount(count))+"\n"...)
 	}
 	return file
 }

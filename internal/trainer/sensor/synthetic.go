@@ -3,6 +3,8 @@ package sensor
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
+	"time"
 )
 
 const (
@@ -35,12 +37,21 @@ func GenerateSeries(seed uint64, stopIndex int) *Series {
 		if IsWeekend(series.StartHour + int64(index)) {
 			rates = &weekendRates
 		}
-		series.Counts[index] = float32(math.NaN())
+		series.Counts[index] = gap
 		if index >= outageEnd {
 			series.Counts[index] = float32(samplePoisson(random, dayFactor*rates[index%HoursPerDay]))
 		}
 	}
 	return series
+}
+
+// GenerateRecentSeries returns the three weeks before now of a stop that repeats GenerateSeries
+// forever. Its hours are those of the clock of now's location.
+func GenerateRecentSeries(seed uint64, stopIndex int, now time.Time) *Series {
+	_, offsetSeconds := now.Zone()
+	startHour := (now.Unix()+int64(offsetSeconds))/secondsPerHour - syntheticHourCount
+	counts, phase := GenerateSeries(seed, stopIndex).Counts, (startHour-syntheticStartHour%syntheticHourCount)%syntheticHourCount
+	return &Series{StartHour: startHour, Counts: slices.Concat(counts[phase:], counts[:phase])}
 }
 
 func generateRates(random *rand.Rand) (weekdayRates, weekendRates [HoursPerDay]float64) {

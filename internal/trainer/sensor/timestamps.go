@@ -6,20 +6,36 @@ import (
 	"strconv"
 	"strings"
 	"time"
-
-	"github.com/ciderlane/fedledger/internal/csvtable"
 )
 
-// unsetClockYear is the year that a board without a clock battery reports after booting.
-const unsetClockYear = 1970
+const (
+	weekdayPattern = `(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*,? )?`
+	// zonePattern captures Z or an abbreviation, and the sign, hours and minutes of an offset.
+	zonePattern = ` ?(z|[a-z]{3,4})?(?: ?([+-])(\d\d?)(?::?(\d\d))?)?(?: [a-z]{3,4}| ?\[[\w/+-]+\])?$`
+	// clockPattern captures hour, minute, second, A or P, and the groups of zonePattern.
+	clockPattern = `(\d{1,2}):(\d\d)(?::(\d\d)(?:[.,]\d+)?)? ?(?:([ap])\.? ?m\.?)?` + zonePattern
+	// hourPattern has the groups of clockPattern for an hour with AM or PM.
+	hourPattern = `(\d{1,2})()() ?([ap])\.? ?m\.?` + zonePattern
+)
 
 var (
-	// timestampPattern splits a timestamp into date, hour, minute, second and AM or PM. It
-	// drops a weekday, fractional seconds and a time zone.
-	timestampPattern = regexp.MustCompile(`(?i)^(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*,? )?(.+?)(?:t|,? |_)` +
-		`(\d{1,2}):(\d\d)(?::(\d\d)(?:[.,]\d+)?)? ?([ap]m)?(?: ?(?:z|[a-z]{3,4}|(?:utc|gmt)?[+-]\d\d(?::?\d\d)?)){0,2}$`)
-	compactTimestampPattern = regexp.MustCompile(`^(\d{8})T?(\d\d)(\d\d)(\d\d)?()Z?$`)
-	dateSeparators          = strings.NewReplacer("/", " ", "-", " ", ".", " ", ",", " ")
+	// timestampPatterns capture a date and the groups of clockPattern.
+	timestampPatterns = []*regexp.Regexp{
+		regexp.MustCompile(`^` + weekdayPattern + `(.+?)(?:t|,? |_)` + clockPattern),
+		regexp.MustCompile(`^` + weekdayPattern + `(.+?),? ` + hourPattern),
+		regexp.MustCompile(`^(20\d{6})t?(\d\d)(\d\d)(\d\d)?()` + zonePattern),
+		regexp.MustCompile(`^(\d{4}-\d\d-\d\d)[t ](\d\d)()()()` + zonePattern),
+	}
+	// timePatterns capture the groups of clockPattern in a text without a date.
+	timePatterns = []*regexp.Regexp{
+		regexp.MustCompile(`^` + clockPattern),
+		regexp.MustCompile(`^` + hourPattern),
+		regexp.MustCompile(`^(\d{1,2})(?:[.,]0+| ?h(\d\d)?)?()()()()()()$`),
+		regexp.MustCompile(`^(\d\d)(\d\d)()()()()()()$`),
+	}
+	// timeRangePattern captures the two ends of a range such as 07:00-07:59.
+	timeRangePattern = regexp.MustCompile(`^(\d{1,2}(?::\d\d)?(?: ?[ap]m)?) ?(?:-|–|to) ?(\d{1,2}(?::\d\d)?(?: ?[ap]m)?)$`)
+	dateSeparators   = strings.NewReplacer("/", " ", "-", " ", ".", " ", ",", " ")
 
 	// Layouts of dates whose separators are replaced by single spaces.
 	unambiguousLayouts = []string{"2006 1 2", "20060102", "2 Jan 2006", "2 Jan 06", "2 January 2006", "Jan 2 2006", "January 2 2006"}
@@ -27,35 +43,153 @@ var (
 	monthFirstLayouts  = []string{"1 2 2006", "1 2 06"}
 )
 
-func newTimestampParser(numericLayouts []string) fieldParser[int64] {
-	return func(current row) (int64, error) {
-		timestamp, isValid := parseTimestamp(current.timestamp, numericLayouts)
-		if !isValid {
-			return 0, csvtable.NewLineError(current.line,
-				"timestamp is not a date and time of day, or has day and month in another order than the lines above; write it as YYYY-MM-DD hh:mm")
-		}
-		if year := timestamp.Year(); year != unsetClockYear && (year < minYear || year > maxYear) {
-			return 0, csvtable.NewLineError(current.line, "year is out of range, expected %d to %d", minYear, maxYear)
-		}
-		return timestamp.Unix(), nil
-	}
+// timestamp is a time as a file states it. Its offset is zero unless isInstant.
+type timestamp struct {
+	zonedTime
+	isInstant    bool
+	hasTimeOfDay bool
 }
 
-func parseTimestamp(text string, numericLayouts []string) (time.Time, bool) {
-	match := timestampPattern.FindStringSubmatch(text)
-	if match == nil {
-		match = compactTimestampPattern.FindStringSubmatch(text)
-	}
-	if match == nil {
-		// Spreadsheets and databases omit the time of day at midnight.
-		return parseDate(text, numericLayouts)
-	}
-	date, isValidDate := parseDate(match[1], numericLayouts)
-	timeOfDay, isValidTime := parseTimeOfDay(match[2], match[3], match[4], strings.ToLower(match[5]))
-	return date.Add(timeOfDay), isValidDate && isValidTime
+// timestampParser parses fields in lower case, with single spaces. It remembers dates and times of
+// day, which recur in many rows.
+type timestampParser struct {
+	dateText string
+	dates    [2]candidate[timestamp]
+	times    map[string]candidate[timestamp]
 }
 
-func parseDate(text string, numericLayouts []string) (time.Time, bool) {
+// parseTimestamp returns the value of text with the day first and with the month first.
+func (p *timestampParser) parseTimestamp(text string) [2]candidate[timestamp] {
+	if rest, hasSameDate := strings.CutPrefix(text, p.dateText); hasSameDate && len(rest) > 1 && (rest[0] == ' ' || rest[0] == 't') && strings.Contains(rest, ":") {
+		if timeOfDay := p.parseTime(rest[1:]); timeOfDay.isValid {
+			return addTimeOfDay(p.dates, timeOfDay)
+		}
+	}
+	for _, pattern := range timestampPatterns {
+		if match := pattern.FindStringSubmatch(text); match != nil {
+			return addTimeOfDay(p.parseDates(match[1]), parseClockGroups(match[2:]))
+		}
+	}
+	// Spreadsheets and databases omit the time of day at midnight.
+	return p.parseDates(text)
+}
+
+func (p *timestampParser) parseDates(text string) [2]candidate[timestamp] {
+	if text != p.dateText {
+		p.dateText, p.dates = text, [2]candidate[timestamp]{parseDate(text, dayFirstLayouts), parseDate(text, monthFirstLayouts)}
+	}
+	return p.dates
+}
+
+// parseFields returns the value of the timestamp, date and time columns of a row. hasTimeColumn
+// tells an empty timeText from a missing column.
+func (p *timestampParser) parseFields(timestampText, dateText, timeText string, hasTimeColumn bool) [2]candidate[timestamp] {
+	switch {
+	case timestampText != "":
+		candidates := p.parseText(timestampText)
+		if timeOfDay := p.parseTimeField(timeText); timeOfDay.isValid && !candidates[0].value.hasTimeOfDay && !candidates[1].value.hasTimeOfDay {
+			return addTimeOfDay(candidates, timeOfDay)
+		}
+		return candidates
+	case !hasTimeColumn:
+		return p.parseText(dateText)
+	case dateText != "":
+		if timeOfDay := p.parseTimeField(timeText); timeOfDay.isValid {
+			return addTimeOfDay(p.parseText(dateText), timeOfDay)
+		}
+	}
+	return p.parseText(timeText)
+}
+
+// parseText is parseTimestamp with shortcuts for a repeated date and for a number.
+func (p *timestampParser) parseText(text string) [2]candidate[timestamp] {
+	if text == p.dateText {
+		return p.dates
+	}
+	if numeric := parseNumericTimestamp(text); numeric.isValid {
+		return [2]candidate[timestamp]{numeric, numeric}
+	}
+	return p.parseTimestamp(text)
+}
+
+// addTimeOfDay requires dates at midnight, which exports may write with a time and an offset.
+func addTimeOfDay(dates [2]candidate[timestamp], timeOfDay candidate[timestamp]) (sums [2]candidate[timestamp]) {
+	for index, date := range dates {
+		if date.isValid && timeOfDay.isValid && date.value.localSeconds%secondsPerDay == 0 {
+			sums[index] = timeOfDay
+			sums[index].value.localSeconds += date.value.localSeconds
+		}
+	}
+	return sums
+}
+
+// parseTimeField also accepts the fraction of a day that a spreadsheet stores, and a range of up
+// to an hour, which would otherwise read as a time with an offset.
+func (p *timestampParser) parseTimeField(text string) candidate[timestamp] {
+	if strings.ContainsAny(text, "-–t") {
+		if match := timeRangePattern.FindStringSubmatch(text); match != nil {
+			start, end := p.parseTime(match[1]), p.parseTime(match[2])
+			if end.isValid && (end.value.localSeconds-start.value.localSeconds+2*secondsPerDay)%secondsPerDay <= secondsPerHour {
+				return start
+			}
+		}
+	}
+	if strings.HasPrefix(text, "0.") || strings.HasPrefix(text, "0,") {
+		fraction, err := strconv.ParseFloat("0."+text[2:], 64)
+		return candidate[timestamp]{timestamp{zonedTime: zonedTime{localSeconds: convertDays(fraction)}, hasTimeOfDay: true}, err == nil && fraction < 1}
+	}
+	return p.parseTime(text)
+}
+
+// parseTime returns a time of day as a timestamp on 1970-01-01.
+func (p *timestampParser) parseTime(text string) candidate[timestamp] {
+	const maxCacheSize = 2 * HoursPerDay * 60
+	timeOfDay, isCached := p.times[text]
+	if isCached {
+		return timeOfDay
+	}
+	for _, pattern := range timePatterns {
+		if match := pattern.FindStringSubmatch(text); match != nil {
+			timeOfDay = parseClockGroups(match[1:])
+			break
+		}
+	}
+	if p.times == nil || len(p.times) > maxCacheSize {
+		p.times = map[string]candidate[timestamp]{"": {}}
+	}
+	if timeOfDay.isValid {
+		p.times[strings.Clone(text)] = timeOfDay
+	}
+	return timeOfDay
+}
+
+// parseClockGroups converts the groups of clockPattern. An empty number is zero.
+func parseClockGroups(groups []string) candidate[timestamp] {
+	parseGroup := func(index int) int {
+		number, _ := strconv.Atoi("0" + groups[index])
+		return number
+	}
+	hour, minute, second, meridiem := parseGroup(0), parseGroup(1), parseGroup(2), groups[3]
+	abbreviation, sign, offsetHours, offsetMinutes := groups[4], groups[5], parseGroup(6), parseGroup(7)
+	if hour >= maxServiceDayHours || minute > 59 || second > 59 || offsetHours > 14 || offsetMinutes > 59 || (meridiem != "" && (hour < 1 || hour > 12)) {
+		return candidate[timestamp]{}
+	}
+	switch meridiem {
+	case "a":
+		hour %= 12
+	case "p":
+		hour = hour%12 + 12
+	}
+	value := zonedTime{int64(hour*secondsPerHour + minute*60 + second), int32(offsetHours*secondsPerHour + offsetMinutes*60)}
+	if sign == "-" {
+		value.offsetSeconds = -value.offsetSeconds
+	}
+	// Other abbreviations are ambiguous, and mark local times.
+	isInstant := sign != "" || abbreviation == "z" || abbreviation == "utc" || abbreviation == "gmt"
+	return candidate[timestamp]{timestamp{zonedTime: value, isInstant: isInstant, hasTimeOfDay: true}, true}
+}
+
+func parseDate(text string, numericLayouts []string) candidate[timestamp] {
 	if strings.Contains(text, ".") {
 		// No locale writes the month first with dots.
 		numericLayouts = dayFirstLayouts
@@ -64,47 +198,33 @@ func parseDate(text string, numericLayouts []string) (time.Time, bool) {
 	for _, layouts := range [][]string{unambiguousLayouts, numericLayouts} {
 		for _, layout := range layouts {
 			if date, err := time.Parse(layout, normalized); err == nil {
-				return date, true
+				return candidate[timestamp]{timestamp{zonedTime: zonedTime{localSeconds: date.Unix()}}, true}
 			}
 		}
 	}
 	return parseNumericTimestamp(text)
 }
 
-// parseTimeOfDay takes strings of at most two digits; an empty one is zero.
-func parseTimeOfDay(hourDigits, minuteDigits, secondDigits, meridiem string) (time.Duration, bool) {
-	hour, _ := strconv.Atoi(hourDigits)
-	minute, _ := strconv.Atoi(minuteDigits)
-	second, _ := strconv.Atoi(secondDigits)
-	if minute > 59 || second > 59 || (meridiem != "" && (hour < 1 || hour > 12)) {
-		return 0, false
-	}
-	switch meridiem {
-	case "am":
-		hour %= 12
-	case "pm":
-		hour = hour%12 + 12
-	}
-	timeOfDay := time.Duration(hour*secondsPerHour+minute*60+second) * time.Second
-	return timeOfDay, timeOfDay <= HoursPerDay*time.Hour
-}
+// convertDays returns seconds, rounded to the minute because spreadsheets save few decimals.
+func convertDays(days float64) int64 { return 60 * int64(math.Round(days*HoursPerDay*60)) }
 
-// parseNumericTimestamp accepts spreadsheet serial days, Unix seconds and Unix
-// milliseconds. Their ranges do not overlap for the years minYear to maxYear.
-func parseNumericTimestamp(text string) (time.Time, bool) {
-	const serialDayOfUnixEpoch, minutesPerDay = 25569, HoursPerDay * 60
-	value, err := strconv.ParseFloat(strings.Replace(text, ",", ".", 1), 64)
-	switch {
-	case err != nil:
-		return time.Time{}, false
-	case value >= 36526 && value < 73051:
-		// A serial day is rounded to the minute because it is saved with few decimals.
-		return time.Unix(60*int64(math.Round((value-serialDayOfUnixEpoch)*minutesPerDay)), 0).UTC(), true
-	case value >= 9e8 && value < 2e9:
-		return time.Unix(int64(value), 0).UTC(), true
-	case value >= 9e11 && value < 2e12:
-		return time.UnixMilli(int64(value)).UTC(), true
-	default:
-		return time.Time{}, false
+// parseNumericTimestamp accepts spreadsheet serial days, and Unix time in seconds to nanoseconds.
+// Their ranges do not overlap, and exclude the digits of YYYYMMDDhh.
+func parseNumericTimestamp(text string) candidate[timestamp] {
+	const serialDayOfUnixEpoch = 25569
+	if strings.ContainsAny(text, ":-/") {
+		return candidate[timestamp]{}
 	}
+	value, _ := strconv.ParseFloat(strings.Replace(text, ",", ".", 1), 64) // An error gives a value outside all ranges.
+	if value >= 36526 && value < 73051 {
+		seconds := convertDays(value - serialDayOfUnixEpoch)
+		return candidate[timestamp]{timestamp{zonedTime: zonedTime{localSeconds: seconds}, hasTimeOfDay: seconds%secondsPerDay != 0}, true}
+	}
+	for _, unitsPerSecond := range []float64{1, 1e3, 1e6, 1e9} {
+		// A spreadsheet that shows 1.7735E+09 saves only those digits.
+		if seconds := value / unitsPerSecond; seconds >= 9e8 && seconds < 2e9 && !strings.Contains(text, "e") {
+			return candidate[timestamp]{timestamp{zonedTime: zonedTime{localSeconds: int64(seconds)}, isInstant: true, hasTimeOfDay: true}, true}
+		}
+	}
+	return candidate[timestamp]{}
 }

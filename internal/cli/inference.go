@@ -1,0 +1,96 @@
+package cli
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ciderlane/fedledger/internal/tensor"
+	"github.com/ciderlane/fedledger/internal/trainer/crowding"
+	"github.com/ciderlane/fedledger/internal/trainer/sensor"
+)
+
+// inferenceFlags selects the models that predict and evaluate run, and how they read files.
+type inferenceFlags struct {
+	readerFlags
+	sensor      sensorFlags
+	modelPaths  []string
+	rounds      []uint
+	isUnguarded bool
+	// networkTimeZone is set by loadModels.
+	networkTimeZone string
+}
+
+type namedModel struct {
+	name  string
+	model *tensor.Model
+}
+
+func (f *inferenceFlags) register(command *cobra.Command) {
+	f.readerFlags.register(command)
+	f.sensor.register(command)
+	flags := command.Flags()
+	flags.UintSliceVar(&f.rounds, "round", nil, "use the model after round `R`; 0 is the initial model (default: the model that stops use)")
+	flags.Lookup("round").DefValue = ""
+	flags.StringArrayVar(&f.modelPaths, "model", nil, "run the safetensors `FILE` instead of a model on the ledger")
+	flags.BoolVar(&f.isUnguarded, "no-guard", false, "run the built-in network alone, without the prediction guard of a stop")
+	for _, name := range []string{"genesis", "store", "round"} {
+		command.MarkFlagsMutuallyExclusive("model", name)
+	}
+}
+
+// loadModels returns one to maxModelCount models.
+func (f *inferenceFlags) loadModels(command *cobra.Command, maxModelCount int) (models []namedModel, err error) {
+	if modelCount := len(f.modelPaths) + len(f.rounds); modelCount > maxModelCount {
+		return nil, newUsageError("--round and --model select %d models, expected at most %d", modelCount, maxModelCount)
+	}
+	if err := f.sensor.options.Validate(); err != nil {
+		return nil, newUsageError("%w", err)
+	}
+	if len(f.modelPaths) == 0 {
+		return f.downloadModels(command)
+	}
+	for _, path := range f.modelPaths {
+		model, err := readModel(path)
+		if err != nil {
+			return nil, err
+		}
+		models = append(models, namedModel{path, model})
+	}
+	return models, nil
+}
+
+func (f *inferenceFlags) downloadModels(command *cobra.Command) ([]namedModel, error) {
+	lightClient, err := f.openClient(command, "")
+	if err != nil {
+		return nil, err
+	}
+	defer lightClient.Close()
+	models := make([]namedModel, max(1, len(f.rounds)))
+	for index := range models {
+		var round *uint64
+		if len(f.rounds) > 0 {
+			round = new(uint64(f.rounds[index]))
+		}
+		file, data, err := downloadModel(command.Context(), lightClient, round)
+		if err != nil {
+			return nil, err
+		}
+		printLine(command.ErrOrStderr(), "model after round %d, SHA-256 %s", file.Round, file.Hash)
+		models[index].name = fmt.Sprintf("round_%d", file.Round)
+		if models[index].model, err = tensor.Parse(data); err != nil {
+			return nil, err
+		}
+	}
+	return models, nil
+}
+
+// predictSeries returns a count, or NaN, for each hour of series and for the hour after it. The
+// caller needs none before firstIndex.
+func (f *inferenceFlags) predictSeries(model *tensor.Model, series *sensor.Series, firstIndex int) ([]float32, error) {
+	network, err := crowding.NewNetwork(model)
+	if err != nil {
+		return nil, newUsageError(`%w; download it with "fedledger model get" and run it with its own code`, err)
+	}
+	return network.PredictSeries(series, firstIndex, !f.isUnguarded), nil
+}

@@ -1,0 +1,95 @@
+package sensor
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+)
+
+// cause is the reason for which a line gives no reading.
+type cause uint8
+
+const (
+	noCause cause = iota
+	causeMalformedLine
+	causeInvalidTimestamp
+	causeMixedTimeKinds
+	causeInvalidCount
+	causeCountOutOfRange
+	causeSeveralStops
+	causeRepeatedTimestamp
+	causeUnknownAggregation
+	causeYearOutOfRange
+	// The causes from here on are no sign that a file is misread.
+	causeUnsetClock
+	causeSkippedTime
+	causeStrayDate
+	causeFutureTime
+	causeIncompleteHour
+	causeDuplicateRow
+	causeCount
+)
+
+var causeMessages = [causeCount]string{
+	causeMalformedLine:      "line is torn, or has NUL bytes, a stray quote or more fields than the header",
+	causeInvalidTimestamp:   "timestamp is not a date and time of day like those of the other lines; write it as YYYY-MM-DD hh:mm",
+	causeMixedTimeKinds:     "timestamps with and without an offset are mixed; set " + formatSetting("time_zone"),
+	causeInvalidCount:       "count is not a number with the separators of the other lines",
+	causeCountOutOfRange:    fmt.Sprintf("count is out of range, expected 0 to %d", int(maxCount)),
+	causeSeveralStops:       "hour has rows of several stops; select one with " + formatSetting("stop"),
+	causeRepeatedTimestamp:  "timestamp repeats with another count; keep the rows of one stop, or set " + formatSetting("aggregation"),
+	causeUnknownAggregation: "hour has several rows, which may add up or average; set " + formatSetting("aggregation"),
+	causeYearOutOfRange:     fmt.Sprintf("year is out of range, expected %d to %d", minYear, maxYear),
+	causeUnsetClock:         "year is 1970, from a clock that was not set",
+	causeSkippedTime:        "local time does not exist in the time zone",
+	causeStrayDate:          "date is far from those of the other lines",
+	causeFutureTime:         "timestamp is in the future; check the sensor's clock and the time zone",
+	causeIncompleteHour:     "another reading of the hour is missing, so its sum is unknown",
+	causeDuplicateRow:       "row is a duplicate",
+}
+
+type skippedLines struct{ count, firstLine int }
+
+// skipCounts holds the lines that gave no reading, by cause.
+type skipCounts [causeCount]skippedLines
+
+func (s *skipCounts) addLines(reason cause, firstLine, lineCount int) {
+	s[reason] = skippedLines{count: s[reason].count + lineCount, firstLine: min(cmp.Or(s[reason].firstLine, firstLine), firstLine)}
+}
+
+// Report tells how a file was read.
+type Report struct {
+	// Aggregation is empty if the column implies none, and no hour needed one.
+	Aggregation string
+	CountColumn string
+	// TimeZone is empty if times are used as written.
+	TimeZone string
+	skipped  skipCounts
+}
+
+// CountSkippedLines returns the number of lines that gave no reading, without explicit gaps.
+func (r *Report) CountSkippedLines() (lineCount int) {
+	for _, lines := range r.skipped {
+		lineCount += lines.count
+	}
+	return lineCount
+}
+
+// String returns the report on one line.
+func (r *Report) String() string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "%s of %s per hour", cmp.Or(r.Aggregation, "one value"), cmp.Or(r.CountColumn, "no column"))
+	if r.TimeZone == "" {
+		text.WriteString(", times as written")
+	} else {
+		text.WriteString(", time zone " + r.TimeZone)
+	}
+	for reason, lines := range r.skipped {
+		if lines.count == 1 {
+			fmt.Fprintf(&text, "; skipped 1 line (line %d: %s)", lines.firstLine, causeMessages[reason])
+		} else if lines.count > 1 {
+			fmt.Fprintf(&text, "; skipped %d lines (first line %d: %s)", lines.count, lines.firstLine, causeMessages[reason])
+		}
+	}
+	return text.String()
+}

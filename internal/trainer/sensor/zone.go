@@ -1,0 +1,143 @@
+package sensor
+
+import (
+	"fmt"
+	"sort"
+	"time"
+	_ "time/tzdata" // A unit's image may have no zone database.
+)
+
+// LoadLocation returns the time zone with the IANA name, or nil for an empty name.
+func LoadLocation(name string) (location *time.Location, err error) {
+	if name != "" {
+		location, err = time.LoadLocation(name)
+	}
+	if err != nil || location == time.Local {
+		return nil, fmt.Errorf("time zone is %q, expected an IANA name such as America/Chicago or UTC", name)
+	}
+	return location, nil
+}
+
+// Zone lists the offsets of a local clock from UTC, in ascending order of their start. The first
+// one also applies before its start. An empty Zone is UTC.
+type Zone []zonePeriod
+
+type zonePeriod struct {
+	startHour     int64
+	offsetSeconds int32
+}
+
+// newZone returns the offsets of location from a week before startHour to a week after endHour.
+func newZone(location *time.Location, startHour, endHour int64) (zone Zone) {
+	if location == nil {
+		return nil
+	}
+	for hour := startHour - HoursPerWeek; hour < endHour+HoursPerWeek; hour++ {
+		// A zone with a fractional offset changes its clock inside a UTC hour.
+		zone = zone.appendOffset(hour, getOffset(location, (hour+1)*secondsPerHour-1))
+	}
+	return zone
+}
+
+func getOffset(location *time.Location, instant int64) int32 {
+	_, offsetSeconds := time.Unix(instant, 0).In(location).Zone()
+	return int32(offsetSeconds)
+}
+
+func (z Zone) appendOffset(hour int64, offsetSeconds int32) Zone {
+	if len(z) > 0 && z[len(z)-1].offsetSeconds == offsetSeconds {
+		return z
+	}
+	return append(z, zonePeriod{startHour: hour, offsetSeconds: offsetSeconds})
+}
+
+func (z Zone) getOffset(hour int64) int64 {
+	if len(z) == 0 {
+		return 0
+	}
+	return int64(z[sort.Search(len(z)-1, func(index int) bool { return z[index+1].startHour > hour })].offsetSeconds)
+}
+
+// getLocalHour returns the local hour that starts in the UTC hour.
+func (z Zone) getLocalHour(hour int64) int64 {
+	return ((hour+1)*secondsPerHour - 1 + z.getOffset(hour)) / secondsPerHour
+}
+
+func (z Zone) getTime(hour int64) time.Time {
+	offsetSeconds := z.getOffset(hour)
+	return time.Unix(z.getLocalHour(hour)*secondsPerHour-offsetSeconds, 0).In(time.FixedZone("", int(offsetSeconds)))
+}
+
+// zonedTime is an instant with the offset of the local clock.
+type zonedTime struct {
+	localSeconds  int64
+	offsetSeconds int32
+}
+
+// getHour returns the UTC hour in which the local hour of t starts.
+func (t zonedTime) getHour() int64 {
+	return (t.localSeconds - t.localSeconds%secondsPerHour - int64(t.offsetSeconds)) / secondsPerHour
+}
+
+// zoneResolver assigns the offsets of a location to the timestamps of consecutive rows.
+type zoneResolver struct {
+	location *time.Location
+	// offsets holds those of the day before and the day after cachedDay.
+	cachedDay int64
+	offsets   [2]int32
+	// previousSeconds is the local time of the previous row.
+	previousSeconds int64
+	repetition      *clockRepetition
+}
+
+// clockRepetition tracks consecutive rows in the hour that occurs twice when the clock is set
+// back. They change to the other occurrence when their order reverses or a row recurs.
+type clockRepetition struct {
+	isDescending, hasWrapped bool
+	firstSeconds             int64
+	firstIdentity            uint64
+}
+
+func (r *zoneResolver) getNearbyOffsets(seconds int64) (before, after int32) {
+	if day := seconds / secondsPerDay; day != r.cachedDay {
+		r.cachedDay, r.offsets = day, [2]int32{getOffset(r.location, (day-1)*secondsPerDay), getOffset(r.location, (day+2)*secondsPerDay)}
+	}
+	return r.offsets[0], r.offsets[1]
+}
+
+// resolveTimestamp fails for a local time that the clock skips. identity distinguishes rows with
+// one timestamp, such as fare classes.
+func (r *zoneResolver) resolveTimestamp(written timestamp, identity uint64) (resolved zonedTime, isValid bool) {
+	seconds := written.localSeconds - int64(written.offsetSeconds)
+	before, after := r.getNearbyOffsets(seconds)
+	if written.isInstant {
+		if before != after {
+			after = getOffset(r.location, seconds)
+		}
+		return zonedTime{seconds + int64(after), after}, true
+	}
+	fitsBefore, fitsAfter := true, false
+	if before != after {
+		fitsBefore, fitsAfter = getOffset(r.location, seconds-int64(before)) == before, getOffset(r.location, seconds-int64(after)) == after
+	}
+	if fitsBefore && fitsAfter {
+		fitsBefore = r.isFirstOccurrence(seconds, identity)
+	} else {
+		r.repetition = nil
+	}
+	if r.previousSeconds = seconds; fitsBefore {
+		return zonedTime{seconds, before}, true
+	}
+	return zonedTime{seconds, after}, fitsAfter
+}
+
+func (r *zoneResolver) isFirstOccurrence(seconds int64, identity uint64) bool {
+	switch repetition := r.repetition; {
+	case repetition == nil:
+		r.repetition = &clockRepetition{isDescending: seconds < r.previousSeconds, firstSeconds: seconds, firstIdentity: identity}
+	case seconds == repetition.firstSeconds && identity == repetition.firstIdentity,
+		seconds != r.previousSeconds && (seconds < r.previousSeconds) != repetition.isDescending:
+		repetition.hasWrapped = true
+	}
+	return r.repetition.isDescending == r.repetition.hasWrapped
+}
