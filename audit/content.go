@@ -58,7 +58,7 @@ func (c *contentAuditor) auditRound(ctx context.Context, round *replayedStep) er
 	if summary.Outcome == protocol.OutcomeAggregated {
 		sum, err := blobs.mergeSums()
 		if err == nil {
-			result, err = aggregate.ComputeNextModel(round.config, base, sum, int(summary.IncludedCount))
+			result, err = aggregate.ComputeNextModel(round.config, base, sum, round.manifest.ListIncludedUpdates())
 		}
 		if err != nil {
 			return fmt.Errorf("recompute the model of round %d: %w", summary.Round, err)
@@ -127,6 +127,9 @@ func compareModels(at location, committed, recomputed protocol.ModelHashes) erro
 		if hash != recomputedHashes[index] {
 			return at.newFailure("%s has hash %s on the ledger, but %s when recomputed", modelFileNames[index], hash, recomputedHashes[index])
 		}
+	}
+	if committed.BoundReduction != recomputed.BoundReduction {
+		return at.newFailure("bound_reduction is %d on the ledger, but %d when recomputed", committed.BoundReduction, recomputed.BoundReduction)
 	}
 	return nil
 }

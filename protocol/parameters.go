@@ -41,7 +41,14 @@ type Parameters struct {
 }
 
 // ParametersExtension holds the fields that version 2 adds to Parameters.
-type ParametersExtension struct{}
+type ParametersExtension struct {
+	// MinBoundRatio is the fraction of l2_bound to which the bound of a group with momentum may
+	// fall as the updates get smaller. Zero fixes the bound.
+	MinBoundRatio Float32 `cbor:"10,keyasint,omitempty,omitzero" json:"min_bound_ratio,omitzero"`
+	// CoordinateLimit limits each element of the mean update of a tensor with momentum, relative
+	// to the bound spread evenly over that tensor. Zero sets no limit.
+	CoordinateLimit Float32 `cbor:"11,keyasint,omitempty,omitzero" json:"coordinate_limit,omitzero"`
+}
 
 // NewParameters returns the default parameters for roundPeriod and l2Bounds.
 func NewParameters(roundPeriod time.Duration, l2Bounds []Float32) Parameters {
@@ -100,6 +107,7 @@ func (c *Config) Validate() error {
 		checkRange("repair_delay_ms", p.RepairDelay, 100, 30*day),
 		checkRange("size of trainer_config", len(p.TrainerConfig), 0, MaxTrainerConfigSize),
 	}
+	errs = append(errs, c.checkAggregationRules()...)
 	for _, bound := range p.L2Bounds {
 		errs = append(errs, checkRange("l2_bound", bound.ToFloat(), minL2Bound, maxL2Bound))
 	}

@@ -161,4 +161,6 @@ type ModelHashes struct {
 	Quantized Hash `json:"quantized"`
 	// Optimizer is the momentum state.
 	Optimizer Hash `json:"optimizer"`
+
+	ModelHashesExtension `cbor:"extension" version:"2"`
 }

@@ -24,7 +24,7 @@ func newFullSizeRound(b *testing.B, blobCount int) (*protocol.Config, [][]byte) 
 			delta[index] = float32(random.NormFloat64())
 		}
 		var err error
-		blobs[blobIndex], err = update.EncodeDelta(config, delta, 1, protocol.PublicKey{})
+		blobs[blobIndex], err = update.EncodeDelta(config, delta, &protocol.Round{Number: 1}, protocol.PublicKey{})
 		testutil.RequireNoError(b, err)
 	}
 	return config, blobs
@@ -70,7 +70,10 @@ func BenchmarkPublication(b *testing.B) {
 		{"Encode", func() error { sum.Encode(); return nil }},
 		{"DecodeSum", func() error { _, err := DecodeSum(schema, encoded); return err }},
 		{"Merge", func() error { return total.Merge(sum) }},
-		{"ComputeNextModel", func() error { _, err := ComputeNextModel(config, base, total, len(blobs)); return err }},
+		{"ComputeNextModel", func() error {
+			_, err := ComputeNextModel(config, base, total, make([]protocol.CommittedUpdate, len(blobs)))
+			return err
+		}},
 		{"DecodeQuantized", func() error { _, err := DecodeQuantized(schema, base.Quantized); return err }},
 	} {
 		b.Run(step.name, func(b *testing.B) {

@@ -43,7 +43,7 @@ func NewInitialFiles(schema *protocol.Schema, safetensors []byte) (*Files, error
 // and derives its 8-bit copy again. It refuses NaN and infinity, whose conversion to an
 // integer differs between processors.
 func RestoreFiles(config *protocol.Config, stored *Files) (*Files, error) {
-	files, err := ComputeNextModel(config, stored, NewSum(&config.Schema), 0)
+	files, err := ComputeNextModel(config, stored, NewSum(&config.Schema), nil)
 	if err != nil {
 		return nil, err
 	}
@@ -59,10 +59,10 @@ func RestoreFiles(config *protocol.Config, stored *Files) (*Files, error) {
 	return files, model.CheckSchema(&config.Schema)
 }
 
-// ComputeNextModel applies the optimizer to base with the sum of includedCount updates.
-// It reads only base.Model and base.Optimizer, whose hashes the caller has verified, and
-// modifies no argument. If includedCount is zero, the result is equal to base.
-func ComputeNextModel(config *protocol.Config, base *Files, sum *Sum, includedCount int) (*Files, error) {
+// ComputeNextModel applies the optimizer to base with the sum of the included updates.
+// base.Hashes is from the ledger, and the caller has verified base.Model and base.Optimizer
+// against it. It modifies no argument. If included is empty, the result is equal to base.
+func ComputeNextModel(config *protocol.Config, base *Files, sum *Sum, included []protocol.CommittedUpdate) (*Files, error) {
 	schema := &config.Schema
 	layout := tensor.ComputeFileLayout(schema.Tensors)
 	if len(base.Model) != layout.Size || !bytes.HasPrefix(base.Model, layout.Header) {
@@ -75,10 +75,14 @@ func ComputeNextModel(config *protocol.Config, base *Files, sum *Sum, includedCo
 		return nil, err
 	}
 	model, optimizer := bytes.Clone(base.Model), bytes.Clone(base.Optimizer)
-	if includedCount > 0 {
-		applyOptimizer(config, layout, model, optimizer, sum, includedCount)
+	boundReduction := base.Hashes.BoundReduction
+	if len(included) > 0 {
+		applyOptimizer(config, config.ListBounds(&base.Hashes), layout, model, optimizer, sum, len(included))
+		boundReduction = computeBoundReduction(config, &base.Hashes, included)
 	}
-	return completeFiles(schema, layout, model, optimizer), nil
+	files := completeFiles(schema, layout, model, optimizer)
+	files.Hashes.BoundReduction = boundReduction
+	return files, nil
 }
 
 func completeFiles(schema *protocol.Schema, layout tensor.FileLayout, model, optimizer []byte) *Files {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/tensor"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/internal/update"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -65,7 +66,11 @@ func runRound(t *testing.T, config *protocol.Config, base *Files, blobs ...[]byt
 	t.Helper()
 	sum := NewSum(&config.Schema)
 	testutil.RequireNoError(t, sum.AddBlobs(blobs...))
-	next, err := ComputeNextModel(config, base, sum, len(blobs))
+	updates := make([]protocol.CommittedUpdate, len(blobs))
+	for index, blob := range blobs {
+		updates[index].SquaredNorms = testutil.RequireValue(update.ComputeSquaredNorms(&config.Schema, blob))
+	}
+	next, err := ComputeNextModel(config, base, sum, updates)
 	testutil.RequireNoError(t, err)
 	return next
 }
@@ -195,7 +200,7 @@ func TestMismatchedInputsAreRefused(t *testing.T) {
 		{base.Model, bytes.Replace(base.Optimizer, []byte{1}, []byte{2}, 1), sum, protocol.CodeUnsupportedVersion},
 		{base.Model, base.Optimizer, NewSum(newVectorSchema(1)), protocol.CodeSizeMismatch},
 	} {
-		_, err := ComputeNextModel(config, &Files{Model: testCase.model, Optimizer: testCase.optimizer}, testCase.sum, 1)
+		_, err := ComputeNextModel(config, &Files{Model: testCase.model, Optimizer: testCase.optimizer}, testCase.sum, make([]protocol.CommittedUpdate, 1))
 		if protocol.GetErrorCode(err) != testCase.expected {
 			t.Errorf("case %d gives %v, expected code %s", index, err, testCase.expected)
 		}

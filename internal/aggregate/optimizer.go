@@ -32,9 +32,9 @@ func getOptimizerSize(schema *protocol.Schema) int {
 }
 
 // applyOptimizer modifies the files model and optimizer.
-func applyOptimizer(config *protocol.Config, layout tensor.FileLayout, model, optimizer []byte, sum *Sum, includedCount int) {
+func applyOptimizer(config *protocol.Config, bounds []protocol.Float32, layout tensor.FileLayout, model, optimizer []byte, sum *Sum, includedCount int) {
 	schema, parameters := &config.Schema, &config.Parameters
-	sumOffsets := update.ComputeLayout(schema).TensorOffsets
+	sumOffsets, groupLengths := update.ComputeLayout(schema).TensorOffsets, schema.CountGroupElements()
 	divisor := float64(max(includedCount, int(parameters.MinUpdates)))
 	velocities := optimizer[prefixSize:]
 	for index := range schema.Tensors {
@@ -43,13 +43,14 @@ func applyOptimizer(config *protocol.Config, layout tensor.FileLayout, model, op
 			continue
 		}
 		data := model[layout.Offsets[index]:][:tensor.GetDataSize(spec)]
-		scale := float64(parameters.L2Bounds[spec.Group].ToFloat()) / (protocol.StepsPerBound * divisor)
+		scale := float64(bounds[spec.Group].ToFloat()) / (protocol.StepsPerBound * divisor)
+		maxSteps := computeCoordinateLimit(parameters, spec.CountElements(), groupLengths[spec.Group], divisor)
 		sum.visitRange(sumOffsets[index], spec.CountElements(), func(start int, steps []int32) {
 			switch {
 			case spec.DataType == protocol.DataTypeI64:
 				addRoundedMean(data[integerSize*start:], steps, scale)
 			case hasMomentum(schema, spec):
-				addVelocity(data[floatSize*start:], velocities, steps, float32(scale), parameters.Momentum.ToFloat())
+				addVelocity(data[floatSize*start:], velocities, steps, maxSteps, float32(scale), parameters.Momentum.ToFloat())
 				velocities = velocities[floatSize*len(steps):]
 			default:
 				addMean(data[floatSize*start:], steps, float32(scale))
@@ -61,11 +62,11 @@ func applyOptimizer(config *protocol.Config, layout tensor.FileLayout, model, op
 	}
 }
 
-func addVelocity(weights, velocities []byte, steps []int32, scale, momentum float32) {
+func addVelocity(weights, velocities []byte, steps []int32, maxSteps int32, scale, momentum float32) {
 	for index, step := range steps {
 		start, end := floatSize*index, floatSize*index+floatSize
 		weightBytes, velocityBytes := weights[start:end:end], velocities[start:end:end]
-		velocity := float32(momentum*tensor.LoadFloat(velocityBytes)) + float32(float32(step)*scale)
+		velocity := float32(momentum*tensor.LoadFloat(velocityBytes)) + float32(float32(min(max(step, -maxSteps), maxSteps))*scale)
 		tensor.StoreFloat(velocityBytes, velocity)
 		tensor.StoreFloat(weightBytes, tensor.LoadFloat(weightBytes)+velocity)
 	}

@@ -73,6 +73,6 @@ func (u *simulatedUnit) produceBlob(ctx context.Context, view *client.View, rand
 	if err != nil {
 		return nil, 0, err
 	}
-	blob, err := update.Encode(config, base, result.Model, round, u.key.GetPublicKey())
+	blob, err := update.EncodeModel(config, base, result.Model, view.GetRound(), u.key.GetPublicKey())
 	return &splitBlob{head: blob}, result.Loss, err
 }

@@ -26,7 +26,7 @@ func ReportBounds(manifest *protocol.Manifest, config *protocol.Config) []BoundR
 		reports = append(reports, BoundReport{
 			Round:           manifest.Round,
 			Group:           config.Schema.Groups[groupIndex].Name,
-			L2Bound:         config.Parameters.L2Bounds[groupIndex],
+			L2Bound:         config.ListBounds(&manifest.BaseModel)[groupIndex],
 			Assessment:      usage.AssessBound(includedCount),
 			MedianNormRatio: math.Sqrt(float64(usage.MedianSquaredNorm)) / protocol.StepsPerBound,
 			ClippedCount:    usage.ClippedCount,

@@ -144,7 +144,7 @@ func (d *Daemon) trainUpdate(ctx context.Context, round *protocol.Round, config 
 		return nil, fmt.Errorf("%w: %w", errTrainer, err)
 	}
 	runtime.GC()
-	blob, err := update.Encode(config, base, result.Model, round.Number, d.GetPublicKey())
+	blob, err := update.EncodeModel(config, base, result.Model, round, d.GetPublicKey())
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errTrainer, err)
 	}

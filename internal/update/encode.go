@@ -19,9 +19,9 @@ const ClipFraction = 0.99
 // other units' blobs and be excluded as replayed content, so the unit skips the round.
 var ErrZeroUpdate = errors.New("update is zero after quantization: the trainer did not change the model, or l2_bound is far too large")
 
-// Encode returns the in-bound blob for the change from base, the decoded 8-bit copy, to
+// EncodeModel returns the in-bound blob for the change from base, the decoded 8-bit copy, to
 // trained. The same arguments give the same blob.
-func Encode(config *protocol.Config, base, trained *tensor.Model, round uint64, unit protocol.PublicKey) ([]byte, error) {
+func EncodeModel(config *protocol.Config, base, trained *tensor.Model, round *protocol.Round, unit protocol.PublicKey) ([]byte, error) {
 	delta, err := ComputeDelta(&config.Schema, base, trained)
 	if err != nil {
 		return nil, err
@@ -64,23 +64,23 @@ func ComputeNorm(values []float32) float64 {
 }
 
 // EncodeDelta clips each group of delta and rounds it stochastically, with a seed of
-// round and unit. Every group of the result is within its bound.
-func EncodeDelta(config *protocol.Config, delta []float32, round uint64, unit protocol.PublicKey) ([]byte, error) {
+// round and unit. Every group of the result is within its bound in round.
+func EncodeDelta(config *protocol.Config, delta []float32, round *protocol.Round, unit protocol.PublicKey) ([]byte, error) {
 	layout := ComputeLayout(&config.Schema)
 	if len(delta) != layout.GetLength() {
 		return nil, protocol.Errorf(protocol.CodeSizeMismatch, "delta has %d elements, expected %d", len(delta), layout.GetLength())
 	}
-	seed := protocol.HashValue([]any{round, unit})
+	seed := protocol.HashValue([]any{round.Number, unit})
 	random := rand.NewPCG(binary.LittleEndian.Uint64(seed[:]), binary.LittleEndian.Uint64(seed[8:]))
 	blob := make([]byte, config.Schema.GetBlobSize())
-	isZero := true
+	bounds, isZero := config.ListBounds(&round.BaseModel), true
 	for groupIndex, group := range config.Schema.Groups {
 		start, end := layout.GroupOffsets[groupIndex], layout.GroupOffsets[groupIndex+1]
 		norm := ComputeNorm(delta[start:end])
 		if math.IsNaN(norm) || math.IsInf(norm, 0) {
 			return nil, protocol.Errorf(protocol.CodeInvalidValue, "delta of group %q has norm %v, expected a finite value", group.Name, norm)
 		}
-		bound := float64(config.Parameters.L2Bounds[groupIndex].ToFloat())
+		bound := float64(bounds[groupIndex].ToFloat())
 		scale := protocol.StepsPerBound / max(bound, norm/ClipFraction)
 		chunks := blob[start/protocol.ChunkLength*protocol.ChunkSize:]
 		if quantizeGroup(chunks, delta[start:end], scale, random) != 0 {
@@ -129,4 +129,9 @@ func (c *Chunk) quantize(values *[protocol.ChunkLength]float32, scale float64, r
 		quantized[index] = byte((int32(float64(value)*fixedPointScale) + int32(uint16(randomBits))) >> 16)
 		randomBits >>= 16
 	}
+}
+
+// Encode is EncodeModel with the largest bounds.
+func Encode(config *protocol.Config, base, trained *tensor.Model, round uint64, unit protocol.PublicKey) ([]byte, error) {
+	return EncodeModel(config, base, trained, &protocol.Round{Number: round}, unit)
 }

@@ -30,7 +30,7 @@ func newDelta(random *rand.Rand, config *protocol.Config, norm, tailWeight float
 
 func encodeDelta(t testing.TB, config *protocol.Config, delta []float32, round uint64) (blob []byte, steps []int32) {
 	t.Helper()
-	blob, err := EncodeDelta(config, delta, round, protocol.PublicKey{})
+	blob, err := EncodeDelta(config, delta, &protocol.Round{Number: round}, protocol.PublicKey{})
 	if err == nil {
 		steps, err = decodeSteps(&config.Schema, blob)
 	}
@@ -90,7 +90,7 @@ func TestRoundingDependsOnRoundAndUnitOnly(t *testing.T) {
 	first, _ := encodeDelta(t, config, delta, 1)
 	retry, _ := encodeDelta(t, config, delta, 1)
 	otherRound, _ := encodeDelta(t, config, delta, 2)
-	otherUnit, err := EncodeDelta(config, delta, 1, protocol.PublicKey{1})
+	otherUnit, err := EncodeDelta(config, delta, &protocol.Round{Number: 1}, protocol.PublicKey{1})
 	if err != nil || !bytes.Equal(first, retry) || bytes.Equal(first, otherRound) || bytes.Equal(first, otherUnit) {
 		t.Errorf("only the retry must give the same blob; error: %v", err)
 	}
@@ -104,7 +104,7 @@ func TestEncodeClipsGroupsSeparatelyAndOmitsFrozenTensors(t *testing.T) {
 	base, trained := tensor.NewModel(&config.Schema), tensor.NewModel(&config.Schema)
 	base.Tensors[1].Integers[0], trained.Tensors[1].Integers[0] = 1<<50, 1<<50+5
 	trained.Tensors[0].Floats[0], trained.Tensors[2].Floats[0] = -1000, 1
-	blob, err := Encode(config, base, trained, 1, protocol.PublicKey{})
+	blob, err := EncodeModel(config, base, trained, &protocol.Round{Number: 1}, protocol.PublicKey{})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -117,13 +117,13 @@ func TestEncodeClipsGroupsSeparatelyAndOmitsFrozenTensors(t *testing.T) {
 func TestEncodeRefusesUnusableModels(t *testing.T) {
 	config := newConfig(3)
 	base, trained := tensor.NewModel(&config.Schema), tensor.NewModel(&config.Schema)
-	if _, err := Encode(config, base, trained, 1, protocol.PublicKey{}); !errors.Is(err, ErrZeroUpdate) {
+	if _, err := EncodeModel(config, base, trained, &protocol.Round{Number: 1}, protocol.PublicKey{}); !errors.Is(err, ErrZeroUpdate) {
 		t.Errorf("error is %v, expected ErrZeroUpdate", err)
 	}
 	base.Tensors[0].Floats[0] = -math.MaxFloat32
 	for expected, value := range map[string]float32{`trained model: tensor "group0" has NaN`: float32(math.NaN()), "has norm +Inf": math.MaxFloat32} {
 		trained.Tensors[0].Floats[0] = value
-		if _, err := Encode(config, base, trained, 1, protocol.PublicKey{}); err == nil || !strings.Contains(err.Error(), expected) {
+		if _, err := EncodeModel(config, base, trained, &protocol.Round{Number: 1}, protocol.PublicKey{}); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v, expected %q", err, expected)
 		}
 	}
@@ -133,7 +133,7 @@ func BenchmarkEncodeDelta(b *testing.B) {
 	config := newConfig(fullSizeLength)
 	delta := newDelta(rand.New(rand.NewPCG(4, 4)), config, 1, 0.5)
 	for b.Loop() {
-		if _, err := EncodeDelta(config, delta, 1, protocol.PublicKey{}); err != nil {
+		if _, err := EncodeDelta(config, delta, &protocol.Round{Number: 1}, protocol.PublicKey{}); err != nil {
 			b.Fatal(err)
 		}
 	}

@@ -31,7 +31,7 @@ func (p *Publisher) recomputeModel(ctx context.Context, summaryCount uint64, mod
 		}
 	}
 	p.config.Logger.Warn("recomputing a model that no peer serves", "round", summary.Round, "model", model.Model)
-	base := &aggregate.Files{}
+	base := &aggregate.Files{Hashes: manifest.BaseModel}
 	if base.Model, err = p.config.Models.ReadFile(manifest.BaseModel.Model); err != nil {
 		return err
 	}
@@ -42,7 +42,7 @@ func (p *Publisher) recomputeModel(ctx context.Context, summaryCount uint64, mod
 	if err := p.addBlobs(ctx, sum, &config.Schema, manifest.Round, updates); err != nil {
 		return err
 	}
-	files, err := aggregate.ComputeNextModel(config, base, sum, len(updates))
+	files, err := aggregate.ComputeNextModel(config, base, sum, updates)
 	if err != nil {
 		return err
 	}

@@ -79,14 +79,14 @@ func (a *productAggregator) applyRound(roundNumber uint64, submissions []submiss
 		a.tracker.AddSketches(sketches)
 	}
 	if len(manifest.Updates) >= int(a.config.Parameters.MinUpdates) {
-		a.files, err = aggregate.ComputeNextModel(a.config, a.files, sum, len(manifest.Updates)-len(manifest.Exclusions))
+		a.files, err = aggregate.ComputeNextModel(a.config, a.files, sum, manifest.ListIncludedUpdates())
 	}
 	return err
 }
 
 // commitUpdate adds submission to manifest and returns its blob, or nil if it is not included.
 func (a *productAggregator) commitUpdate(manifest *protocol.Manifest, submission submission) ([]byte, error) {
-	blob, err := update.EncodeDelta(a.config, submission.delta, manifest.Round, submission.unit)
+	blob, err := update.EncodeDelta(a.config, submission.delta, &protocol.Round{Number: manifest.Round}, submission.unit)
 	if errors.Is(err, update.ErrZeroUpdate) {
 		return nil, nil
 	}

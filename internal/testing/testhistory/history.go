@@ -96,11 +96,13 @@ func (h *History) AppendRound(round Round) protocol.Summary {
 	}
 	snapshot := h.Chain.GetSnapshot()
 	current := snapshot.State.Round
-	sum, includedCount := h.appendUpdates(&round)
+	sum := h.appendUpdates(&round)
 	if round.IsAbandoned {
 		h.AppendNext(h.SignProposal(protocol.Action{AbandonRound: &protocol.AbandonRound{Round: current.Number}}))
 	} else if !h.AppendCutoff().HasOpenedRound {
-		files := testutil.RequireValue(aggregate.ComputeNextModel(snapshot.Config, h.versions[current.BaseModel.Model], sum, includedCount))
+		base := *h.versions[current.BaseModel.Model]
+		base.Hashes = current.BaseModel
+		files := testutil.RequireValue(aggregate.ComputeNextModel(snapshot.Config, &base, sum, h.Chain.GetSnapshot().Manifest.ListIncludedUpdates()))
 		hashes := h.addVersion(files)
 		if round.EditModel != nil {
 			round.EditModel(&hashes)
@@ -112,7 +114,7 @@ func (h *History) AppendRound(round Round) protocol.Summary {
 	return summaries[0]
 }
 
-func (h *History) appendUpdates(round *Round) (sum *aggregate.Sum, includedCount int) {
+func (h *History) appendUpdates(round *Round) (sum *aggregate.Sum) {
 	snapshot := h.Chain.GetSnapshot()
 	schema, roundNumber, keys := &snapshot.Config.Schema, snapshot.State.Round.Number, h.ListSampledKeys()
 	if round.UpdateCount > 0 {
@@ -141,11 +143,10 @@ func (h *History) appendUpdates(round *Round) (sum *aggregate.Sum, includedCount
 				if err := sum.AddBlobs(h.content[httpapi.FormatBlobPath(roundNumber, committed.Certificate.Envelope.Envelope.Unit)]); err != nil {
 					panic(err)
 				}
-				includedCount++
 			}
 		}
 	}
-	return sum, includedCount
+	return sum
 }
 
 // generateBlob returns random values of 0 to 63 steps, which are in bound for up to two million

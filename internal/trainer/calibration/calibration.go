@@ -159,7 +159,7 @@ func aggregateDeltas(schema *protocol.Schema, base *aggregate.Files, deltas [][]
 	}
 	sum, includedCount := aggregate.NewSum(schema), 0
 	for index, delta := range deltas {
-		blob, err := update.EncodeDelta(config, delta, uint64(round), protocol.PublicKey{byte(index), byte(index >> 8)})
+		blob, err := update.EncodeDelta(config, delta, &protocol.Round{Number: uint64(round)}, protocol.PublicKey{byte(index), byte(index >> 8)})
 		if errors.Is(err, update.ErrZeroUpdate) {
 			continue
 		} else if err != nil {
@@ -173,5 +173,5 @@ func aggregateDeltas(schema *protocol.Schema, base *aggregate.Files, deltas [][]
 	if includedCount == 0 {
 		return nil, update.ErrZeroUpdate
 	}
-	return aggregate.ComputeNextModel(config, base, sum, includedCount)
+	return aggregate.ComputeNextModel(config, base, sum, make([]protocol.CommittedUpdate, includedCount))
 }

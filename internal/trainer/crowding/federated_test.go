@@ -27,12 +27,12 @@ func runRound(t testing.TB, config *protocol.Config, base *aggregate.Files, roun
 	for index := range stopCount {
 		result, err := crowding.NewSyntheticTrainer(1, round*stopCount+index).Train(t.Context(), &trainer.Request{Model: model, Round: uint64(round)})
 		testutil.RequireNoError(t, err)
-		blob, err := update.Encode(config, model, result.Model, uint64(round), protocol.PublicKey{byte(index)})
+		blob, err := update.EncodeModel(config, model, result.Model, &protocol.Round{Number: uint64(round)}, protocol.PublicKey{byte(index)})
 		testutil.RequireNoError(t, err)
 		testutil.RequireNoError(t, sum.AddBlobs(blob))
 		totalLoss += result.Loss
 	}
-	next, err := aggregate.ComputeNextModel(config, base, sum, stopCount)
+	next, err := aggregate.ComputeNextModel(config, base, sum, make([]protocol.CommittedUpdate, stopCount))
 	testutil.RequireNoError(t, err)
 	return next, totalLoss / float32(stopCount)
 }
@@ -60,7 +60,7 @@ func BenchmarkUnitRound(b *testing.B) {
 	for stopIndex := 0; b.Loop(); stopIndex++ {
 		result, err := crowding.NewSyntheticTrainer(1, stopIndex).Train(b.Context(), &trainer.Request{Model: model})
 		testutil.RequireNoError(b, err)
-		_, err = update.Encode(config, model, result.Model, 1, protocol.PublicKey{})
+		_, err = update.EncodeModel(config, model, result.Model, &protocol.Round{Number: 1}, protocol.PublicKey{})
 		testutil.RequireNoError(b, err)
 	}
 }
