@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -54,9 +53,7 @@ func parseJSONFile[T any](formatName string, latestVersion uint64, data []byte, 
 		return nil, protocol.Errorf(protocol.CodeTooLarge, "%s has %d bytes, limit is %d", formatName, len(data), MaxEvidenceSize)
 	}
 	value := new(T)
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(value); err != nil && getVersion(value) <= latestVersion {
+	if err := protocol.DecodeJSON(data, value); err != nil && getVersion(value) <= latestVersion {
 		return nil, protocol.Errorf(protocol.CodeMalformed, "%s: %v", formatName, err)
 	}
 	if err := protocol.CheckVersion(formatName, getVersion(value), latestVersion); err != nil {

@@ -25,7 +25,7 @@ func DecodeNetwork(reader io.Reader, minSignatureCount int) (*Network, error) {
 		return nil, CheckVersion("genesis", version, LatestVersion)
 	}
 	if err != nil {
-		return nil, Errorf(CodeMalformed, "not a genesis file: %v", err)
+		return nil, Errorf(CodeMalformed, "not a genesis file: %.*v", maxQuotedErrorLength, err)
 	}
 	if err := network.Genesis.Validate(); err != nil {
 		return nil, fmt.Errorf("genesis file: %w", err)
@@ -48,8 +48,7 @@ func (n *Network) FormatFile() ([]byte, error) {
 
 // decodeGenesisFile returns, also with an error, the fields that it has decoded.
 func decodeGenesisFile(reader io.Reader) (*Network, error) {
-	decoder := json.NewDecoder(reader)
-	decoder.DisallowUnknownFields()
+	decoder := newStreamDecoder(reader)
 	network := &Network{}
 	genesis := &network.Genesis
 	genesisFields := map[string]any{
@@ -87,7 +86,10 @@ func decodeFields(decoder *json.Decoder, fields map[string]any) error {
 		case func() error:
 			err = field()
 		default:
-			err = decoder.Decode(field)
+			var encoded json.RawMessage
+			if err = decoder.Decode(&encoded); err == nil {
+				err = DecodeJSON(encoded, field)
+			}
 		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", name, err)

@@ -48,6 +48,12 @@ const (
 	MaxObjectSize = 192 << 20
 	// MaxGenesisSize limits the genesis file.
 	MaxGenesisSize = 256 << 20
+	// MaxGenesisValueSize limits each unit of the genesis file, and each of its other fields.
+	MaxGenesisValueSize = 8 << 20
+	// MaxJSONValueCount limits the values of any other JSON file.
+	MaxJSONValueCount = 1 << 20
+	// maxQuotedErrorLength limits a message of the JSON decoder, which may quote its input.
+	maxQuotedErrorLength = 300
 	// MaxLogSize limits the size of a checkpoint, below the range in which the Merkle
 	// proof library does not terminate.
 	MaxLogSize = 1 << 48

@@ -1,21 +1,20 @@
 package cli
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"os"
 
 	"github.com/spf13/cobra"
 
-	"github.com/ciderlane/fedledger/internal/config"
-	"github.com/ciderlane/fedledger/internal/vfs"
+	"github.com/ciderlane/fedledger/internal/durable"
+	"github.com/ciderlane/fedledger/protocol"
 )
 
 // readLimitedFile returns the content of a file named by the user. A file that is
 // unreadable or larger than maxSize is a usage error.
 func readLimitedFile(path string, maxSize int64) ([]byte, error) {
-	data, err := config.ReadFile(path, maxSize)
+	data, err := durable.ReadFile(durable.OS, path, maxSize)
 	if err != nil {
 		return nil, newUsageError("%w", err)
 	}
@@ -29,9 +28,7 @@ func readJSONFile[T any](path string, maxSize int64) (*T, error) {
 		return nil, err
 	}
 	value := new(T)
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(value); err != nil {
+	if err := protocol.DecodeJSON(data, value); err != nil {
 		return nil, newUsageError("%s: %w", path, err)
 	}
 	return value, nil
@@ -49,7 +46,7 @@ func formatJSONFile(value any) []byte {
 // checkAbsent returns a usage error if one of paths exists.
 func checkAbsent(paths ...string) error {
 	for _, path := range paths {
-		if _, err := os.Lstat(path); !errors.Is(err, os.ErrNotExist) {
+		if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
 			return newUsageError("%s already exists or is not accessible", path)
 		}
 	}
@@ -65,7 +62,7 @@ func createFile(path string, data []byte) error {
 	return replaceFile(path, data)
 }
 
-func replaceFile(path string, data []byte) error { return vfs.WriteFileAtomic(vfs.Default, path, data) }
+func replaceFile(path string, data []byte) error { return durable.WriteFile(durable.OS, path, data) }
 
 func addRequiredFlag(command *cobra.Command, value *string, name, usage string) {
 	command.Flags().StringVar(value, name, "", usage)

@@ -14,12 +14,12 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io"
-	"os"
 	"path/filepath"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
+
+	"github.com/ciderlane/fedledger/internal/durable"
 )
 
 // File is the configuration of one daemon.
@@ -33,11 +33,7 @@ type File interface {
 // Load overwrites the defaults in settings with the file at path, resolves relative
 // paths and validates the result.
 func Load(path string, settings File) error {
-	data, err := ReadFile(path, MaxFileSize)
-	if err != nil {
-		return err
-	}
-	if err := Decode(path, data, settings); err != nil {
+	if err := DecodeFile(path, settings); err != nil {
 		return err
 	}
 	directory, err := filepath.Abs(filepath.Dir(path))
@@ -51,18 +47,13 @@ func Load(path string, settings File) error {
 	return nil
 }
 
-// ReadFile returns the content of the file at path, and fails if it exceeds maxSize bytes.
-func ReadFile(path string, maxSize int64) ([]byte, error) {
-	file, err := os.Open(path)
+// DecodeFile is Decode for the file at path, of at most MaxFileSize bytes.
+func DecodeFile(path string, destination any) error {
+	data, err := durable.ReadFile(durable.OS, path, MaxFileSize)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	defer file.Close()
-	data, err := io.ReadAll(io.LimitReader(file, maxSize+1))
-	if int64(len(data)) > maxSize {
-		return nil, fmt.Errorf("%s is larger than %d bytes", path, maxSize)
-	}
-	return data, err
+	return Decode(path, data, destination)
 }
 
 // Decode parses TOML data into destination. An unknown key is an error, and each error
@@ -73,7 +64,7 @@ func Decode(fileName string, data []byte, destination any) error {
 	err := toml.NewDecoder(reader).DisallowUnknownFields().Decode(destination)
 	if unknownKeys, hasUnknownKeys := errors.AsType[*toml.StrictMissingError](err); hasUnknownKeys {
 		var errs []error
-		for index := range unknownKeys.Errors {
+		for index := range min(len(unknownKeys.Errors), maxReportedKeys) {
 			errs = append(errs, formatDecodeError(fileName, &unknownKeys.Errors[index], "unknown key"))
 		}
 		return errors.Join(errs...)
@@ -90,9 +81,9 @@ func Decode(fileName string, data []byte, destination any) error {
 func formatDecodeError(fileName string, decodeError *toml.DecodeError, message string) error {
 	line, _ := decodeError.Position()
 	if key := decodeError.Key(); len(key) > 0 {
-		message = strings.Join(key, ".") + ": " + message
+		message = fmt.Sprintf("%.100s: %s", strings.Join(key, "."), message)
 	}
-	return fmt.Errorf("%s:%d: %s", fileName, line, message)
+	return fmt.Errorf("%s:%d: %.400s", fileName, line, message)
 }
 
 // Format validates settings and returns its file, with a comment above each key.
@@ -122,7 +113,7 @@ func Write(path string, settings File) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
-	return os.WriteFile(path, data, 0o644)
+	return durable.WriteFile(durable.OS, path, data)
 }
 
 // ResolvePaths joins directory with each path that is neither empty nor absolute.

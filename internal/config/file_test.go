@@ -85,6 +85,16 @@ func TestLoadNamesInvalidKey(t *testing.T) {
 	}
 }
 
+func TestLargestFilesGetShortErrors(t *testing.T) {
+	for _, text := range []string{
+		strings.Repeat("a.", MaxFileSize/2-2) + "a=1", strings.Repeat("[[a]]\n", MaxFileSize/6), "a=" + strings.Repeat("[", MaxFileSize-2),
+	} {
+		if _, err := loadText(t, text, NewUnit()); err == nil || len(err.Error()) > 4000 {
+			t.Errorf("Load(%.20q) returned %.5000v, expected a short error", text, err)
+		}
+	}
+}
+
 func FuzzDecode(f *testing.F) {
 	f.Add([]byte("bootstrap_peers = [{address = 'a:1', key = '00'}]"))
 	f.Add([]byte("log_level = 'warn'\nmonitoring_address = '[::1]:80'"))

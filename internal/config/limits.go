@@ -1,8 +1,10 @@
 package config
 
 const (
-	// MaxFileSize limits a TOML file.
-	MaxFileSize = 1 << 20
+	// MaxFileSize limits a TOML file. The parser needs quadratic time in the number of keys.
+	MaxFileSize = 64 << 10
+	// maxReportedKeys limits the unknown keys that an error lists.
+	maxReportedKeys = 10
 
 	// The default soft limits of the Go heap leave a fifth or more of each daemon's memory
 	// budget (256, 768 and 64 MB) to the binary, thread stacks and short peaks.

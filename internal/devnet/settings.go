@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/config"
+	"github.com/ciderlane/fedledger/internal/durable"
 	"github.com/ciderlane/fedledger/internal/fleet"
 	"github.com/ciderlane/fedledger/internal/tensor"
 	"github.com/ciderlane/fedledger/internal/trainer/crowding"
@@ -66,7 +67,7 @@ func NewSettings() Settings {
 // ReadSettings returns the settings of the devnet in directory, or os.ErrNotExist.
 func ReadSettings(directory string) (*Settings, error) {
 	path := filepath.Join(directory, settingsFileName)
-	data, err := os.ReadFile(path)
+	data, err := durable.ReadFile(durable.OS, path, config.MaxFileSize)
 	if err != nil {
 		return nil, err
 	}
@@ -164,7 +165,7 @@ func (s *Settings) loadModel() (*tensor.Model, *protocol.Schema, []protocol.Floa
 	if s.ModelFile == "" {
 		return crowding.NewInitialModel(fleetSeed), crowding.NewSchema(), builtInBounds, nil
 	}
-	data, err := config.ReadFile(s.ModelFile, protocol.MaxModelFileSize)
+	data, err := durable.ReadFile(durable.OS, s.ModelFile, protocol.MaxModelFileSize)
 	if err != nil {
 		return nil, nil, nil, err
 	}

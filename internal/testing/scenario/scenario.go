@@ -24,6 +24,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/config"
+	"github.com/ciderlane/fedledger/internal/durable"
 	"github.com/ciderlane/fedledger/internal/fleet"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -165,7 +166,7 @@ func newScenario() *Scenario {
 
 // Load reads and validates the scenario file at path.
 func Load(path string) (*Scenario, error) {
-	data, err := config.ReadFile(path, config.MaxFileSize)
+	data, err := durable.ReadFile(durable.OS, path, config.MaxFileSize)
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,90 @@
+package protocol
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/json"
+	"errors"
+	"io"
+)
+
+const byteOrderMark = "\uFEFF"
+
+// DecodeJSON parses a file that holds one JSON value without unknown fields. It refuses more than
+// MaxJSONValueCount values, or MaxArrayLength in one array, before it allocates any of them.
+func DecodeJSON(data []byte, value any) error {
+	if err := checkValueCounts(data); err != nil {
+		return err
+	}
+	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(data, []byte(byteOrderMark))))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(value); err != nil {
+		return Errorf(CodeMalformed, "%.*v", maxQuotedErrorLength, err)
+	}
+	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
+		return Errorf(CodeMalformed, "data follows the JSON value")
+	}
+	return nil
+}
+
+// checkValueCounts leaves syntax errors to the decoder. Three bytes, "{},", can decode to a
+// structure of a kilobyte, so the size of a file does not bound its memory.
+func checkValueCounts(data []byte) error {
+	var commaCounts [MaxNestingDepth + 1]int
+	depth, valueCount, isInString := 0, 0, false
+	for index := 0; index < len(data); index++ {
+		switch character := data[index]; {
+		case character == '\\':
+			index++
+		case character == '"':
+			isInString = !isInString
+		case isInString:
+		case character == '[' || character == '{':
+			if depth++; depth > MaxNestingDepth {
+				return Errorf(CodeTooLarge, "JSON has more than %d levels of nesting", MaxNestingDepth)
+			}
+			commaCounts[depth] = 0
+			valueCount++
+		case character == ']' || character == '}':
+			depth = max(depth, 1) - 1
+		case character == ',':
+			if commaCounts[depth]++; commaCounts[depth] >= MaxArrayLength {
+				return Errorf(CodeTooLarge, "JSON array or object has more than %d elements", MaxArrayLength)
+			}
+			valueCount++
+		}
+		if valueCount > MaxJSONValueCount {
+			return Errorf(CodeTooLarge, "JSON has more than %d values", MaxJSONValueCount)
+		}
+	}
+	return nil
+}
+
+// newStreamDecoder returns a strict decoder that fails at a value above MaxGenesisValueSize.
+func newStreamDecoder(reader io.Reader) *json.Decoder {
+	buffered := bufio.NewReader(reader)
+	if prefix, _ := buffered.Peek(len(byteOrderMark)); string(prefix) == byteOrderMark { // The decoder reports a read error.
+		_, _ = buffered.Discard(len(prefix)) // The bytes are buffered.
+	}
+	limiter := &valueLimiter{reader: buffered}
+	limiter.decoder = json.NewDecoder(limiter)
+	limiter.decoder.DisallowUnknownFields()
+	return limiter.decoder
+}
+
+// valueLimiter bounds how far decoder reads beyond its last complete token.
+type valueLimiter struct {
+	reader   io.Reader
+	decoder  *json.Decoder
+	readSize int64
+}
+
+func (l *valueLimiter) Read(buffer []byte) (int, error) {
+	remainingSize := l.decoder.InputOffset() + MaxGenesisValueSize - l.readSize
+	if remainingSize <= 0 {
+		return 0, Errorf(CodeTooLarge, "value is larger than %d bytes", MaxGenesisValueSize)
+	}
+	size, err := l.reader.Read(buffer[:min(len(buffer), int(remainingSize))])
+	l.readSize += int64(size)
+	return size, err
+}
