@@ -128,7 +128,7 @@ func checkRange[T int | uint8 | uint32 | float32 | Milliseconds](name string, va
 // RetainForever is the retention that never expires.
 const RetainForever = 0
 
-// Retention states for how many round numbers before the current one content is kept.
+// Retention states for how many aggregated rounds content is kept.
 type Retention struct {
 	_           struct{} `cbor:",toarray"`
 	BlobRounds  uint64   `json:"blob_rounds"`

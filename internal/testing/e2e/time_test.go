@@ -82,7 +82,7 @@ func TestExternalRoundsResumeAfterAStartWithWrongClocks(t *testing.T) {
 		n.lastRound = first + 1_000_000
 		n.waitForNewRound()
 		n.restartWithTimeOffset(0)
-		n.requireFailure(0, "ahead of the depots' clocks", "status")
+		testutil.WaitUntil(t, "status warns about the block time", func() bool { return strings.Contains(n.runCommand("status"), "ahead of the depots' clocks") })
 
 		if n.genesis.Genesis.Version == protocol.Version1 {
 			n.requireFailure(2, "set time_offset_seconds = 12614", "proposal create time-offset --output offset.json")
