@@ -86,6 +86,7 @@ var recordDefects = []struct {
 	{RuleAvailability, "not sampled", func(r *testRun) { r.editFirstUpdate(func(v *availabilityCertificate) { v.Signed.Envelope.Unit[0]++ }) }},
 	{RuleAvailability, "another round", func(r *testRun) { r.editFirstUpdate(func(v *availabilityCertificate) { v.Signed.Envelope.Round++ }) }},
 	{RuleAvailability, "second update", func(r *testRun) { r.editBlock(2, func(v *committedBlock) { v.Block.Entries[1] = v.Block.Entries[0] }) }},
+	{RuleRetention, "retains blobs from round 2", func(r *testRun) { r.editState(5, func(v *state) { v.BlobsRetainedFrom = 2 }) }},
 	{RuleContent, "1 of 5 probed holders", func(r *testRun) { r.failBlobProbes(1, true) }},
 	{RuleContent, "5 of 5 probed holders", func(r *testRun) { r.failBlobProbes(5, false) }},
 	{RuleContent, "other bytes than the blob", func(r *testRun) { r.listEvents(KindStoreBlob)[0].Hash[0]++ }},
