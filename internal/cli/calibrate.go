@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -13,6 +14,8 @@ import (
 	"github.com/ciderlane/fedledger/internal/trainer/calibration"
 	trainercommand "github.com/ciderlane/fedledger/internal/trainer/command"
 	"github.com/ciderlane/fedledger/internal/trainer/crowding"
+	"github.com/ciderlane/fedledger/internal/trainer/sensor"
+	"github.com/ciderlane/fedledger/protocol"
 )
 
 type calibrateFlags struct {
@@ -21,6 +24,8 @@ type calibrateFlags struct {
 	trainerCommand string
 	frozenPatterns []string
 	isJSON         bool
+	sensor         sensorFlags
+	isDataRaw      bool
 }
 
 func newCalibrateCommand() *cobra.Command {
@@ -41,6 +46,8 @@ the second half of the rounds, and recommend an l2_bound for each tensor group. 
 	flags.IntVar(&settings.config.RoundCount, "rounds", 8, "simulate `N` rounds")
 	flags.DurationVar(&settings.config.Timeout, "timeout", 4*time.Minute, "time limit of one run of the trainer command")
 	flags.BoolVar(&settings.isJSON, "json", false, "print the result as JSON")
+	flags.BoolVar(&settings.isDataRaw, "raw-data", false, "pass each DATA_PATH to --trainer as it is, like raw_data in unit.toml")
+	settings.sensor.register(command)
 	return command
 }
 
@@ -60,7 +67,7 @@ func (f *calibrateFlags) runCalibration(command *cobra.Command, dataPaths []stri
 		return err
 	}
 	defer os.RemoveAll(workDirectory)
-	if config.Samples, err = f.listSamples(dataPaths, workDirectory, command.ErrOrStderr()); err != nil {
+	if config.Samples, err = f.listSamples(command, dataPaths, workDirectory); err != nil {
 		return newUsageError("%w", err)
 	}
 	config.OnRound = func(round, updateCount int, medianLoss float32) {
@@ -77,14 +84,17 @@ func (f *calibrateFlags) runCalibration(command *cobra.Command, dataPaths []stri
 	return writeRecommendations(command.OutOrStdout(), recommendations)
 }
 
-func (f *calibrateFlags) listSamples(dataPaths []string, workDirectory string, stderr io.Writer) ([]calibration.Sample, error) {
+func (f *calibrateFlags) listSamples(command *cobra.Command, dataPaths []string, workDirectory string) ([]calibration.Sample, error) {
+	if f.isDataRaw && f.trainerCommand == "" {
+		return nil, errors.New("--raw-data needs --trainer")
+	}
 	samples := make([]calibration.Sample, len(dataPaths))
 	for index, path := range dataPaths {
-		_, err := os.Stat(path)
-		samples[index] = calibration.Sample{Name: path, Trainer: crowding.NewFileTrainer(path)}
+		source, err := f.openSource(command, path, index)
+		samples[index] = calibration.Sample{Name: path, Trainer: crowding.NewTrainer(source)}
 		if err == nil && f.trainerCommand != "" {
 			samples[index].Trainer, err = trainercommand.New(trainercommand.Config{
-				Arguments: []string{"/bin/sh", "-c", f.trainerCommand}, DataPath: path, WorkDirectory: workDirectory, Stderr: stderr,
+				Arguments: []string{"/bin/sh", "-c", f.trainerCommand}, Source: source, DataPath: path, WorkDirectory: workDirectory, Stderr: command.ErrOrStderr(),
 			})
 		}
 		if err != nil {
@@ -92,6 +102,18 @@ func (f *calibrateFlags) listSamples(dataPaths []string, workDirectory string, s
 		}
 	}
 	return samples, nil
+}
+
+// openSource returns nil for raw data. Nothing is published, so the noise key needs no secret.
+func (f *calibrateFlags) openSource(command *cobra.Command, path string, index int) (sensor.Source, error) {
+	if _, err := os.Stat(path); err != nil || f.isDataRaw {
+		return nil, err
+	}
+	series, err := f.sensor.readSeries(command, path, "")
+	if errors.Is(err, sensor.ErrNotSensorFile) && f.trainerCommand != "" {
+		return nil, fmt.Errorf("%w; for other data, pass --raw-data", err)
+	}
+	return sensor.NewStaticSource(series, sensor.NoiseKey(protocol.HashValue(index))), err
 }
 
 func writeRecommendations(writer io.Writer, recommendations []calibration.Recommendation) error {

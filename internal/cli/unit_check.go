@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/config"
 	"github.com/ciderlane/fedledger/internal/daemon"
 	"github.com/ciderlane/fedledger/internal/trainer"
+	"github.com/ciderlane/fedledger/internal/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/unit"
 	"github.com/ciderlane/fedledger/internal/update"
 	"github.com/ciderlane/fedledger/internal/vfs"
@@ -32,14 +34,16 @@ type unitChecker struct {
 	environment daemon.Environment
 	client      *client.Client
 	key         protocol.PublicKey
+	// source is nil if the unit reads no sensor file.
+	source *sensor.FileSource
 }
 
 func newUnitCheckCommand() *cobra.Command {
 	var flags readerFlags
 	command := &cobra.Command{
 		Use:   "check --config FILE",
-		Short: "Check a unit's key, connectivity, enrollment, trainer and last receipt",
-		Long:  "Check a unit's key, connectivity, enrollment, trainer and last receipt. It downloads the unit list and the\n8-bit model, and trains once without uploading. The daemon may be running.",
+		Short: "Check a unit's key, connectivity, enrollment, sensor, trainer and last receipt",
+		Long:  "Check a unit's key, connectivity, enrollment, sensor, trainer and last receipt. It downloads the unit list and the\n8-bit model, and trains once without uploading. The daemon may be running.",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			checker := &unitChecker{settings: config.NewUnit(), environment: daemon.NewEnvironment(command.ErrOrStderr())}
@@ -83,7 +87,9 @@ func (c *unitChecker) runChecks(ctx context.Context) (results []checkResult, fir
 		if hasKey {
 			runCheck("enrollment", c.checkEnrollment)
 		}
-		runCheck("trainer", c.checkTrainer)
+		if runCheck("sensor", c.checkSensor) && hasKey {
+			runCheck("trainer", c.checkTrainer)
+		}
 	}
 	runCheck("last receipt", c.checkLastReceipt)
 	return results, firstErr
@@ -113,6 +119,26 @@ func (c *unitChecker) checkEnrollment(ctx context.Context) (string, error) {
 	return fmt.Sprintf("enrolled as %q; sampled in round %d: %t", enrolled.Name, view.GetRound().Number, view.GetRound().IsSampled(c.key)), err
 }
 
+func (c *unitChecker) checkSensor(ctx context.Context) (string, error) {
+	if c.source = daemon.NewSensorSource(c.settings, vfs.Default, slog.New(slog.DiscardHandler)); c.source == nil {
+		return "none; trainer_command reads its own data, to which the unit adds no noise", nil
+	}
+	c.source.IsReadOnly = true
+	view := c.client.GetView()
+	roundConfig, err := c.client.GetConfig(ctx, view.GetState().Config)
+	if err != nil {
+		return "", err
+	}
+	series, err := c.source.LoadExactSeries(unit.NewClock(view, roundConfig))
+	if errors.Is(err, sensor.ErrNotSensorFile) && len(c.settings.TrainerCommand) > 0 {
+		return "", fmt.Errorf("%w; for other data, set raw_data = true", err)
+	} else if err != nil {
+		return "", err
+	}
+	return fmt.Sprintf("%s up to %s, %s", formatCount(series.CountReadings(), "hour"),
+		sensor.FormatHour(series.GetLocalHour(len(series.Counts)-1)), c.source.GetReport()), nil
+}
+
 // checkTrainer trains on the current model and encodes the update, within one round period.
 func (c *unitChecker) checkTrainer(ctx context.Context) (string, error) {
 	view := c.client.GetView()
@@ -134,15 +160,15 @@ func (c *unitChecker) checkTrainer(ctx context.Context) (string, error) {
 		return "", err
 	}
 	defer os.RemoveAll(settings.DataDirectory)
-	unitConfig, err := daemon.BuildUnitConfig(c.client.GetNetwork(), &settings, c.environment)
+	unitTrainer, err := daemon.NewTrainer(&settings, c.source, c.environment.LogOutput)
 	if err != nil {
 		return "", err
 	}
 	startTime, timeLeft := time.Now(), roundConfig.Parameters.RoundPeriod.ToDuration()
 	ctx, cancel := context.WithTimeout(ctx, timeLeft)
 	defer cancel()
-	result, err := unitConfig.Trainer.Train(ctx, &trainer.Request{
-		Model: base, Round: view.GetRound().Number, TimeLeft: timeLeft, Config: roundConfig.Parameters.TrainerConfig,
+	result, err := unitTrainer.Train(ctx, &trainer.Request{
+		Model: base, Round: view.GetRound().Number, TimeLeft: timeLeft, Config: roundConfig.Parameters.TrainerConfig, Clock: unit.NewClock(view, roundConfig),
 	})
 	if err != nil {
 		return "", err

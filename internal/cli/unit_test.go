@@ -11,6 +11,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/config"
 	"github.com/ciderlane/fedledger/internal/keyfile"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/trainer/crowding"
 	"github.com/ciderlane/fedledger/internal/trainer/sensor"
 )
@@ -35,7 +36,7 @@ func runUnitUntilFileExists(t *testing.T, path string) {
 func TestUnitAndReceiptCommands(t *testing.T) {
 	t.Chdir(t.TempDir())
 	network := mockstore.Start(t, mockstore.Options{Model: crowding.NewInitialModel(1)})
-	settings := config.NewUnit()
+	settings, now := config.NewUnit(), testchain.StartTime.ToTime().UTC()
 	settings.DataFile, settings.DataDirectory = "stop.csv", "."
 	genesis, err := network.Network.FormatFile()
 	if err := errors.Join(err, replaceFile("genesis.json", genesis), config.Write("unit.toml", settings)); err != nil {
@@ -51,9 +52,14 @@ func TestUnitAndReceiptCommands(t *testing.T) {
 	}
 
 	if err := errors.Join(os.Remove("unit.key"), keyfile.Write("unit.key", network.UnitKeys[0]),
-		replaceFile("stop.csv", sensor.GenerateSeries(1, 0).FormatCSV())); err != nil {
+		replaceFile("stop.csv", sensor.GenerateRecentSeries(1, 0, now.AddDate(0, 0, -5)).FormatCSV())); err != nil {
 		t.Fatal(err)
 	}
+	requireOutput(t, exitFailure, "sensor is stale: its latest reading is 120 hours old", "unit check --config unit.toml")
+	if err := replaceFile("stop.csv", append(sensor.GenerateRecentSeries(1, 0, now).FormatCSV(), "\x00\x00\n"...)); err != nil {
+		t.Fatal(err)
+	}
+	requireOutput(t, exitSuccess, "mean of count per hour, times as written; skipped 1 line", "unit check --config unit.toml")
 	runUnitUntilFileExists(t, "receipts/1.json")
 	requireOutput(t, exitSuccess, "round 1, saved at", "unit check --config unit.toml")
 	requireOutput(t, exitUnavailable, "no round has ended", "unit explain --config unit.toml")

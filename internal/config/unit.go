@@ -4,13 +4,16 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/ciderlane/fedledger/internal/trainer/sensor"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
 // Unit is the file of `fedledger unit`.
 type Unit struct {
 	Common
-	DataFile               string   `toml:"data_file" comment:"Training data: a sensor CSV file for the built-in trainer, or any path for trainer_command."`
+	DataFile string `toml:"data_file" comment:"Sensor CSV file of the stop, or any path with raw_data."`
+	sensor.Options
+	IsDataRaw              bool     `toml:"raw_data" comment:"Passes data_file to trainer_command as it is, for data that is no sensor CSV file. The unit then\nadds no noise, so updates may reveal that data (journal/privacy.md)."`
 	TrainerCommand         []string `toml:"trainer_command" comment:"Program and arguments of an external trainer, for example ['python3', 'train.py']. It runs\nwithout a shell. Empty selects the built-in trainer."`
 	TrainerDirectory       string   `toml:"trainer_directory" comment:"Working directory of trainer_command."`
 	ModelFile              string   `toml:"model_file" comment:"Path at which the latest verified model is replaced atomically.\nEmpty means model.safetensors in data_directory."`
@@ -39,7 +42,10 @@ func NewUnit() *Unit {
 
 // Validate implements File.
 func (u *Unit) Validate() error {
-	errs := []error{u.validate(), u.validateListeners()}
+	errs := []error{u.validate(), u.validateListeners(), u.Options.Validate()}
+	if u.IsDataRaw && len(u.TrainerCommand) == 0 {
+		errs = append(errs, errors.New("raw_data is true, but trainer_command is empty"))
+	}
 	if u.DataFile == "" && len(u.TrainerCommand) == 0 {
 		errs = append(errs, errors.New("data_file and trainer_command are both empty, but one is required"))
 	}

@@ -11,10 +11,13 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/config"
+	"github.com/ciderlane/fedledger/internal/keyfile"
 	"github.com/ciderlane/fedledger/internal/trainer"
 	"github.com/ciderlane/fedledger/internal/trainer/command"
 	"github.com/ciderlane/fedledger/internal/trainer/crowding"
+	"github.com/ciderlane/fedledger/internal/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/unit"
+	"github.com/ciderlane/fedledger/internal/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -27,11 +30,11 @@ func RunUnit(ctx context.Context, settings *config.Unit, environment Environment
 	return runService(ctx, "unit", &settings.Common, environment, func(network *protocol.Network, logger *slog.Logger) (*service, error) {
 		// A unit proves its membership without the unit list, which would fill its heap.
 		network.Genesis.Units = nil
-		unitConfig, err := BuildUnitConfig(network, settings, environment)
-		if err != nil {
+		unitConfig, source := buildUnitConfig(network, settings, environment), NewSensorSource(settings, environment.FS, logger)
+		unitConfig.Logger = logger
+		if unitConfig.Trainer, err = NewTrainer(settings, source, environment.LogOutput); err != nil {
 			return nil, err
 		}
-		unitConfig.Logger = logger
 		instance, err := unit.New(unitConfig)
 		if err != nil {
 			return nil, err
@@ -46,15 +49,11 @@ func RunUnit(ctx context.Context, settings *config.Unit, environment Environment
 	})
 }
 
-// BuildUnitConfig converts settings and constructs the trainer that they select. For
-// trainer_command it changes the working directory of the process.
-func BuildUnitConfig(network *protocol.Network, settings *config.Unit, environment Environment) (unit.Config, error) {
-	unitTrainer, err := newTrainer(settings, environment.LogOutput)
+func buildUnitConfig(network *protocol.Network, settings *config.Unit, environment Environment) unit.Config {
 	unitConfig := unit.Config{
 		Network:                network,
 		FS:                     environment.FS,
 		Directory:              settings.DataDirectory,
-		Trainer:                unitTrainer,
 		Mirrors:                settings.MirrorURLs,
 		PreferredDepots:        settings.PreferredDepots,
 		ModelPath:              settings.ModelFile,
@@ -67,20 +66,35 @@ func BuildUnitConfig(network *protocol.Network, settings *config.Unit, environme
 	if settings.PinnedRound != config.UnpinnedRound {
 		unitConfig.PinnedRound = new(uint64(settings.PinnedRound))
 	}
-	return unitConfig, err
+	return unitConfig
 }
 
-func newTrainer(settings *config.Unit, output io.Writer) (trainer.Trainer, error) {
+// NewSensorSource returns the source that reads data_file, or nil if that is no sensor file.
+func NewSensorSource(settings *config.Unit, fileSystem vfs.FS, logger *slog.Logger) *sensor.FileSource {
+	if settings.IsDataRaw || settings.DataFile == "" {
+		return nil
+	}
+	keyPath := filepath.Join(settings.DataDirectory, unit.KeyFileName)
+	return &sensor.FileSource{
+		Path: settings.DataFile, Options: settings.Options, FS: fileSystem, Directory: settings.DataDirectory, Logger: logger,
+		LoadKey: func() (*protocol.PrivateKey, error) { return keyfile.Read(keyPath) },
+	}
+}
+
+// NewTrainer returns the trainer that settings select, for the source of NewSensorSource. For
+// trainer_command it changes the working directory of the process.
+func NewTrainer(settings *config.Unit, source *sensor.FileSource, output io.Writer) (trainer.Trainer, error) {
 	if len(settings.TrainerCommand) == 0 {
-		return crowding.NewFileTrainer(settings.DataFile), nil
+		return crowding.NewTrainer(source), nil
 	}
 	if err := os.Chdir(settings.TrainerDirectory); err != nil {
 		return nil, fmt.Errorf("trainer_directory: %w", err)
 	}
-	return command.New(command.Config{
-		Arguments:     settings.TrainerCommand,
-		DataPath:      settings.DataFile,
-		WorkDirectory: filepath.Join(settings.DataDirectory, "trainer"),
-		Stderr:        output,
-	})
+	commandConfig := command.Config{Arguments: settings.TrainerCommand, WorkDirectory: filepath.Join(settings.DataDirectory, "trainer"), Stderr: output}
+	if source != nil {
+		commandConfig.Source = source
+	} else {
+		commandConfig.DataPath = settings.DataFile
+	}
+	return command.New(commandConfig)
 }

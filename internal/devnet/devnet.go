@@ -163,6 +163,7 @@ func (l *launcher) runNetwork(ctx context.Context) error {
 	if err := l.cluster.StartNodes(ctx, FilterNodes(nodes, RoleStore)...); err != nil {
 		return err
 	}
+	defer l.startSensors(ctx)()
 	fleetProcesses, err := l.startFleet(ctx)
 	if err != nil {
 		return err

@@ -17,7 +17,6 @@ import (
 	"github.com/ciderlane/fedledger/internal/config"
 	"github.com/ciderlane/fedledger/internal/daemon"
 	"github.com/ciderlane/fedledger/internal/fleet"
-	"github.com/ciderlane/fedledger/internal/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/unit"
 	"github.com/ciderlane/fedledger/internal/vfs"
 )
@@ -74,7 +73,7 @@ func formatUnitName(processIndex int) string { return fmt.Sprintf("unit-%d/unit"
 // processes follow the simulated units in the fleet.
 func (l *launcher) writeUnitFiles(processIndex int) error {
 	settings := config.NewUnit()
-	settings.GenesisFile, settings.DataFile = filepath.Join("..", GenesisFileName), "sensor.csv"
+	settings.GenesisFile, settings.DataFile = filepath.Join("..", GenesisFileName), sensorFileName
 	if l.Settings.TrainerCommand != "" {
 		settings.TrainerCommand = []string{"/bin/sh", "-c", l.Settings.TrainerCommand}
 		settings.TrainerDirectory = l.Settings.TrainerDirectory
@@ -87,7 +86,7 @@ func (l *launcher) writeUnitFiles(processIndex int) error {
 	unitIndex := l.Settings.SimulatedUnitCount + processIndex
 	return errors.Join(
 		writeMissingKey(filepath.Join(dataDirectory, unit.KeyFileName), fleet.DeriveKey(fleetSeed, unitIndex)),
-		os.WriteFile(filepath.Join(filepath.Dir(configPath), settings.DataFile), sensor.GenerateSeries(fleetSeed, unitIndex).FormatCSV(), 0o644),
+		os.WriteFile(filepath.Join(filepath.Dir(configPath), settings.DataFile), l.generateSensorFile(processIndex), 0o644),
 		config.Write(configPath, settings),
 	)
 }

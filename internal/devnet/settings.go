@@ -41,6 +41,7 @@ type Settings struct {
 	ModelFile            string        `json:"model_file"`
 	TrainerCommand       string        `json:"trainer_command"`
 	TrainerConfig        string        `json:"trainer_config"`
+	TimeZone             string        `json:"time_zone"`
 	UnitProcessCount     int           `json:"unit_process_count"`
 	SimulatedUnitCount   int           `json:"simulated_unit_count"`
 	CompromisedUnitCount int           `json:"compromised_unit_count"`

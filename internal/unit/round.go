@@ -139,7 +139,7 @@ func (d *Daemon) trainUpdate(ctx context.Context, round *protocol.Round, config 
 	// Each stage leaves garbage of the size of the model. Collecting between the stages keeps
 	// the peak at the live data of one stage.
 	runtime.GC()
-	result, err := d.config.Trainer.Train(ctx, &trainer.Request{Model: base, Round: round.Number, TimeLeft: timeLeft, Config: config.Parameters.TrainerConfig})
+	result, err := d.config.Trainer.Train(ctx, &trainer.Request{Model: base, Round: round.Number, TimeLeft: timeLeft, Config: config.Parameters.TrainerConfig, Clock: NewClock(d.client.GetView(), config)})
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errTrainer, err)
 	}

@@ -14,6 +14,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -91,7 +92,7 @@ func listGuideMachines(t *testing.T) (machines []*guideMachine) {
 		if unitIndex >= firstUnitCount {
 			roles = []string{"new-unit"}
 		}
-		testutil.RequireNoError(t, os.WriteFile(sensorPath, sensor.GenerateSeries(fleetSeed, unitIndex).FormatCSV(), 0o600))
+		testutil.RequireNoError(t, os.WriteFile(sensorPath, sensor.GenerateRecentSeries(fleetSeed, unitIndex, time.Now()).FormatCSV(), 0o600))
 		addMachine(roles, fmt.Sprint("SERIAL=", unitIndex), fmt.Sprint(`STOP=Café "Nord", $HOME; platform `, unitIndex), "SENSOR_FILE="+sensorPath)
 	}
 	return machines

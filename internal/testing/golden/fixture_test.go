@@ -87,7 +87,7 @@ func (f *fixture) openStore(listener net.Listener) (*store.Store, error) {
 
 func (f *fixture) openUnit() (*unit.Daemon, error) {
 	return unit.New(unit.Config{
-		Network: f.network, Directory: f.getPath("unit"), Trainer: crowding.NewFileTrainer(f.getPath("sensor.csv")),
+		Network: f.network, Directory: f.getPath("unit"), Trainer: crowding.NewSyntheticTrainer(1, 0),
 		DialContext: refuseDial,
 	})
 }

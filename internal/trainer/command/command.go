@@ -21,6 +21,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/tensor"
 	"github.com/ciderlane/fedledger/internal/trainer"
+	"github.com/ciderlane/fedledger/internal/trainer/sensor"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -43,7 +44,10 @@ const requestVariable = "FEDLEDGER_REQUEST"
 type Config struct {
 	// Arguments holds the program and its arguments. No shell interprets them.
 	Arguments []string
-	// DataPath is passed to the program as an absolute path. It may be empty.
+	// Source provides the series that the program receives: with noise, except for Predict.
+	Source sensor.Source
+	// DataPath replaces a nil Source, for data that is no sensor file. It is passed to the program
+	// as an absolute path, and may be empty.
 	DataPath string
 	// WorkDirectory holds the files of a round while the program runs. It is created if needed.
 	WorkDirectory string
@@ -60,6 +64,7 @@ type requestFile struct {
 	SecondsLeft      float64 `json:"seconds_left"`
 	Config           string  `json:"config"`
 	DataPath         string  `json:"data_path,omitempty"`
+	LogCountsPath    string  `json:"log_counts_path,omitempty"`
 	BaseModelPath    string  `json:"base_model_path"`
 	TrainedModelPath string  `json:"trained_model_path"`
 	ResultPath       string  `json:"result_path"`
@@ -93,7 +98,9 @@ func New(config Config) (*Trainer, error) {
 		TrainedModelPath: filepath.Join(config.WorkDirectory, "trainer-trained.safetensors"),
 		ResultPath:       filepath.Join(config.WorkDirectory, "trainer-result.json"),
 	}
-	if config.DataPath != "" {
+	if config.Source != nil {
+		template.DataPath, template.LogCountsPath = filepath.Join(config.WorkDirectory, countsFileName), filepath.Join(config.WorkDirectory, logCountsFileName)
+	} else if config.DataPath != "" {
 		if template.DataPath, err = filepath.Abs(config.DataPath); err != nil {
 			return nil, err
 		}
@@ -151,6 +158,9 @@ func (t *Trainer) runTask(ctx context.Context, request *trainer.Request, content
 		return err
 	}
 	defer func() { err = errors.Join(err, t.removeFiles()) }()
+	if err := t.writeSeries(request.Clock, content.Task); err != nil {
+		return err
+	}
 	baseFile := request.Model.Encode()
 	if err := t.writeInput(request, content, baseFile); err != nil {
 		return fmt.Errorf("write the input of the trainer command: %w", err)
@@ -170,7 +180,7 @@ func (t *Trainer) runTask(ctx context.Context, request *trainer.Request, content
 
 func (t *Trainer) removeFiles() error {
 	return errors.Join(os.RemoveAll(t.requestPath), os.RemoveAll(t.template.BaseModelPath),
-		os.RemoveAll(t.template.TrainedModelPath), os.RemoveAll(t.template.ResultPath))
+		os.RemoveAll(t.template.TrainedModelPath), os.RemoveAll(t.template.ResultPath), t.removeSeries())
 }
 
 func (t *Trainer) writeInput(request *trainer.Request, content requestFile, baseFile []byte) error {

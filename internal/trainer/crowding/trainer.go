@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"math/rand/v2"
 	"strings"
 
@@ -97,23 +96,6 @@ func NewSyntheticTrainer(seed uint64, stopIndex int) trainer.Trainer {
 	})
 }
 
-// NewFileTrainer returns a trainer that reads the sensor CSV file at path in each round.
-func NewFileTrainer(path string) trainer.Trainer { return NewTrainer(plainFile(path)) }
-
-type plainFile string
-
-func (f plainFile) LoadTrainingSeries(clock trainer.Clock) (*sensor.Series, error) {
-	return f.LoadExactSeries(clock)
-}
-
-func (f plainFile) LoadExactSeries(trainer.Clock) (*sensor.Series, error) {
-	series, _, err := sensor.ReadFile(string(f), sensor.Options{})
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%w: %w", trainer.ErrNoData, err)
-	}
-	return series, err
-}
-
 func (t seriesTrainer) Train(ctx context.Context, request *trainer.Request) (*trainer.Result, error) {
 	options, err := ParseOptions(request.Config)
 	if err != nil {
@@ -126,8 +108,21 @@ func (t seriesTrainer) Train(ctx context.Context, request *trainer.Request) (*tr
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	examples := BuildExamples(series)
+	examples, _ := SplitExamples(series)
 	return TrainModel(request.Model, examples, options, request.Round^hashTargets(examples))
+}
+
+// CanEvaluate implements trainer.Evaluator.
+func (seriesTrainer) CanEvaluate() bool { return true }
+
+// Evaluate implements trainer.Evaluator.
+func (t seriesTrainer) Evaluate(_ context.Context, request *trainer.Request) (float64, error) {
+	series, err := t.source.LoadTrainingSeries(request.Clock)
+	if err != nil {
+		return 0, err
+	}
+	_, heldOut := SplitExamples(series)
+	return EvaluateModel(request.Model, heldOut)
 }
 
 // hashTargets makes the random order differ between stops. With one order for all, the

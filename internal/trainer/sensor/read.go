@@ -1,11 +1,15 @@
 package sensor
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"math"
 	"os"
 )
+
+// ErrNotSensorFile reports a path that is no regular file, or lacks the expected columns.
+var ErrNotSensorFile = errors.New("not a sensor CSV file")
 
 // ReadFile reads the sensor CSV file at path.
 func ReadFile(path string, options Options) (*Series, *Report, error) {
@@ -24,7 +28,7 @@ func ReadFile(path string, options Options) (*Series, *Report, error) {
 // openRegularFile refuses a pipe or a device, which may block or never end.
 func openRegularFile(path string) (*os.File, error) {
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
-		return nil, fmt.Errorf("%s is not a regular file", path)
+		return nil, fmt.Errorf("%s: %w: it is a directory, pipe or device", path, ErrNotSensorFile)
 	}
 	return os.Open(path)
 }

@@ -60,7 +60,7 @@ func newRowReader(file io.Reader, options Options, isGrowing bool) (*rowReader, 
 	format.IsGrowing = isGrowing
 	table, err := csvtable.Open(file, format)
 	if errors.Is(err, csvtable.ErrNoHeader) {
-		return nil, fmt.Errorf("%w; name other columns with %s and %s", err, formatSetting("count_column"), formatSetting("timestamp_column"))
+		return nil, fmt.Errorf("%w: %w; name other columns with %s and %s", ErrNotSensorFile, err, formatSetting("count_column"), formatSetting("timestamp_column"))
 	} else if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,6 @@
 """Predicts a stop's next hourly count with a BatchNorm network of 2.0 million parameters.
 
-The unit's data is a CSV file with the columns timestamp (ISO 8601) and count, one row per hour.
+The unit reads the sensor file, and passes a cleaned series with one row per hour.
 trainer_config may set learning_rate and step_count.
 """
 
@@ -39,23 +39,25 @@ def read_series(path: Path | None) -> tuple[list[datetime], list[float]]:
     """Return the hour and log(1 + count) of each row. A gap is NaN."""
     if path is None or not path.exists():
         return [], []
-    with path.open(encoding="utf-8-sig", newline="") as file:
+    with path.open(encoding="utf-8", newline="") as file:
         rows = list(csv.DictReader(file))
     hours = [datetime.fromisoformat(row["timestamp"]) for row in rows]
-    return hours, [math.log1p(float(row["count"] or "nan")) for row in rows]
+    return hours, [float(row["log_count"] or "nan") for row in rows]
 
 
 def build_input(hour: datetime, history: list[float]) -> tuple[list[float], float] | None:
-    """Return the features of hour and their baseline, or None if history is incomplete.
+    """Return the features of hour and their baseline, or None if history is too short or empty.
 
-    Values are relative to the baseline, so busy and quiet stops have one scale.
+    Values are relative to the baseline, so busy and quiet stops have one scale. A gap is zero.
     """
-    baseline = sum(history) / LAG_HOURS
-    if len(history) < LAG_HOURS or math.isnan(baseline):
+    readings = [lag for lag in history if not math.isnan(lag)]
+    if len(history) < LAG_HOURS or not readings:
         return None
+    baseline = sum(readings) / len(readings)
+    lags = [0.0 if math.isnan(lag) else lag - baseline for lag in reversed(history)]
     angle = 2 * math.pi * hour.hour / 24
     calendar = [math.sin(angle), math.cos(angle), float(hour.weekday() >= 5)]
-    return [lag - baseline for lag in reversed(history)] + calendar, baseline
+    return lags + calendar, baseline
 
 
 def read_examples(path: Path | None, *, held_out: bool) -> tuple[torch.Tensor, torch.Tensor]:
@@ -72,7 +74,7 @@ def read_examples(path: Path | None, *, held_out: bool) -> tuple[torch.Tensor, t
 
 def evaluate_model(model: nn.Module, request: Request) -> float | None:
     """Return the loss on the recent held-out hours."""
-    features, targets = read_examples(request.data_path, held_out=True)
+    features, targets = read_examples(request.log_counts_path, held_out=True)
     if len(targets) < MIN_HELD_OUT_COUNT:
         return None
     recent = slice(-MAX_HELD_OUT_COUNT, None)
@@ -81,7 +83,7 @@ def evaluate_model(model: nn.Module, request: Request) -> float | None:
 
 def predict_counts(model: nn.Module, request: Request) -> list[float] | None:
     """Predict each row from the earlier ones, and the horizon also from earlier predictions."""
-    hours, log_counts = read_series(request.data_path)
+    hours, log_counts = read_series(request.log_counts_path)
     if not hours:
         return None
     hours += [hours[-1] + timedelta(hours=1 + offset) for offset in range(request.horizon_hours)]
@@ -99,7 +101,7 @@ def predict_counts(model: nn.Module, request: Request) -> list[float] | None:
 
 def train_model(model: nn.Module, request: Request) -> float | None:
     """Train model and return the loss that it had before, with its running statistics."""
-    features, targets = read_examples(request.data_path, held_out=False)
+    features, targets = read_examples(request.log_counts_path, held_out=False)
     if len(targets) < BATCH_SIZE:
         return None
     with torch.no_grad():

@@ -16,6 +16,7 @@ def request_path(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Path:
         "seconds_left": 600.0,
         "config": '{"step_count": 5}',
         "data_path": str(tmp_path / "data.csv"),
+        "log_counts_path": str(tmp_path / "log-counts.csv"),
         "base_model_path": str(tmp_path / "base.safetensors"),
         "trained_model_path": str(tmp_path / "trained.safetensors"),
         "result_path": str(tmp_path / "result.json"),

@@ -25,8 +25,9 @@ def test_missing_file_is_no_data(request_path: Path, tmp_path: Path) -> None:
 def test_loss_falls_and_counters_advance(request_path: Path, tmp_path: Path) -> None:
     torch.manual_seed(0)
     hours = [datetime(2026, 1, 5) + timedelta(hours=index) for index in range(200)]
-    rows = [f"{hour},{40 - 3 * abs(hour.hour - 12)}\n" for hour in hours]
-    (tmp_path / "data.csv").write_text("timestamp,count\n" + "".join(rows))
+    # The stop has no service, and no readings, at night.
+    rows = [f"{hour},{'' if hour.hour < 5 else 4 - abs(hour.hour - 12) / 4}\n" for hour in hours]
+    (tmp_path / "log-counts.csv").write_text("timestamp,log_count\n" + "".join(rows))
     base_path = tmp_path / "base.safetensors"
     save_model(build_model(), base_path)
     losses = []

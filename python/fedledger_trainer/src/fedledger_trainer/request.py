@@ -17,7 +17,7 @@ class Request:
     config: str
     """The trainer_config on the ledger."""
     data_path: Path | None
-    """The data path in the unit's configuration, if it has one."""
+    """A CSV file with a timestamp and a count for each hour, or the unit's raw data, if any."""
     deadline: float
     """The value of time.monotonic() at which the unit kills the command."""
     base_model_path: Path
@@ -27,6 +27,8 @@ class Request:
     """One of train, evaluate and predict."""
     horizon_hours: int = 0
     """The number of hours to predict after the last row of the data."""
+    log_counts_path: Path | None = None
+    """The hours of data_path with the column log_count, whose noise is unbiased also at zero."""
 
     def get_seconds_left(self) -> float:
         """Return the time until the unit kills the command."""
@@ -60,4 +62,5 @@ def read_request(path: Path) -> Request:
         result_path=Path(fields["result_path"]),
         task=fields.get("task", "train"),
         horizon_hours=fields.get("horizon_hours", 0),
+        log_counts_path=Path(fields["log_counts_path"]) if "log_counts_path" in fields else None,
     )
