@@ -49,6 +49,9 @@ type Options struct {
 	// PreferredDepots lists the indexes of the depots to try first. The other depots
 	// follow in random order, and a depot that failed recently comes last.
 	PreferredDepots []int
+	// UnitKey, the key of an enrolled unit, signs the downloads that have ModelFile.IsUrgent. From
+	// protocol version 2, stores serve them first only with that signature.
+	UnitKey *protocol.PrivateKey
 	// DialContext opens TCP connections. The default is a net.Dialer, with the proxy that
 	// HTTPS_PROXY, HTTP_PROXY and NO_PROXY select.
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
@@ -71,6 +74,7 @@ type Options struct {
 // Client is a light client.
 type Client struct {
 	network       *protocol.Network
+	unitKey       *protocol.PrivateKey
 	storage       Storage
 	storageLock   io.Closer
 	observer      func(Event)
@@ -106,6 +110,7 @@ func Open(network *protocol.Network, options Options) (*Client, error) {
 	}
 	c := &Client{
 		network:         network,
+		unitKey:         options.UnitKey,
 		storage:         options.Storage,
 		observer:        options.Observer,
 		signatures:      options.SignatureCache,

@@ -65,7 +65,9 @@ func (c *Client) DownloadModel(ctx context.Context, file ModelFile, destination 
 		expectedHash: file.Hash,
 		maxSize:      int64(max(modelSize, quantizedSize, optimizerSize)),
 		destination:  destination,
-		isUrgent:     file.IsUrgent,
+	}
+	if file.IsUrgent {
+		transfer.urgentRound = file.Round
 	}
 	if view := c.GetView(); view != nil && file.Hash == view.GetRound().BaseModel.Quantized {
 		transfer.maxSize = int64(quantizedSize) // Each hostile source can waste maxSize bytes of cellular data.

@@ -26,7 +26,8 @@ type download struct {
 	maxSize      int64
 	// destination is nil if the content is only verified.
 	destination io.WriterAt
-	isUrgent    bool
+	// urgentRound, unless zero, is the round in which the unit trains from the file.
+	urgentRound uint64
 
 	// hasher holds the first size bytes, which contributors sent.
 	hasher       hash.Hash
@@ -100,8 +101,12 @@ func (d *download) requestRemainder(ctx context.Context, source source, limits *
 	if d.size > 0 {
 		request.Header.Set("Range", fmt.Sprintf("bytes=%d-", d.size))
 	}
-	if d.isUrgent {
+	if c := d.client; d.urgentRound > 0 {
 		request.Header.Set(httpapi.HeaderPriority, httpapi.PriorityUrgent)
+		if c.unitKey != nil && source.depotIndex >= 0 {
+			authorization := protocol.AuthorizeDownload(c.network.ID, c.unitKey, d.urgentRound, source.target.Key)
+			request.Header.Set(httpapi.HeaderSampledUnit, httpapi.FormatHeaderValue(authorization))
+		}
 	}
 	return d.client.streamResponse(ctx, source, limits, request, func(response *http.Response, body io.Reader) error {
 		if response.StatusCode != http.StatusPartialContent {

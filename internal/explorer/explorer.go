@@ -14,6 +14,7 @@ import (
 	"path"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/flow"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -39,12 +40,12 @@ type Handlers struct{}
 
 // RegisterRoutes adds the paths of the explorer to mux.
 func (Handlers) RegisterRoutes(mux transport.Mux) {
-	mux.Handle("GET /{$}", transport.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) error {
+	mux.Handle("GET /{$}", flow.ClassBackground, func(writer http.ResponseWriter, request *http.Request) error {
 		return serveAsset(writer, request, "index.html")
-	}))
-	mux.Handle("GET /assets/{name...}", transport.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) error {
+	})
+	mux.Handle("GET /assets/{name...}", flow.ClassBackground, func(writer http.ResponseWriter, request *http.Request) error {
 		return serveAsset(writer, request, request.PathValue("name"))
-	}))
+	})
 }
 
 // serveAsset makes the browser revalidate each file, so an upgrade never mixes two versions.

@@ -7,11 +7,13 @@ import (
 	"path"
 	"regexp"
 	"testing"
+
+	"github.com/ciderlane/fedledger/internal/testing/testfeed"
 )
 
 func requestPath(requestedPath, entityTag string) *httptest.ResponseRecorder {
 	mux, response := http.NewServeMux(), httptest.NewRecorder()
-	Handlers{}.RegisterRoutes(mux)
+	Handlers{}.RegisterRoutes(testfeed.UnpacedMux{ServeMux: mux})
 	request := httptest.NewRequest(http.MethodGet, requestedPath, nil)
 	request.Header.Set("If-None-Match", entityTag)
 	mux.ServeHTTP(response, request)

@@ -46,6 +46,7 @@ func newSimulatedUnit(s *simulator, unitIndex int) (*simulatedUnit, error) {
 	}
 	var err error
 	u.client, err = client.Open(config.Network, client.Options{
+		UnitKey:         u.key,
 		PreferredDepots: []int{preferredDepot},
 		DialContext:     newDialer(config, unitIndex, config.LinkMbits.drawValue(random)),
 		Observer:        u.observeEvent,

@@ -44,7 +44,7 @@ type Config struct {
 	// DiskReserveBytes is the free space below which blobs are refused. Zero selects
 	// blobfiles.DefaultReserveBytes.
 	DiskReserveBytes uint64
-	// RepairBytesPerSecond limits repair downloads. Zero selects repair.DefaultBytesPerSecond.
+	// RepairBytesPerSecond limits repair downloads. Zero is no limit.
 	RepairBytesPerSecond uint64
 	// ForcesCompression compresses replicas also on loopback and on fast links. It saves about
 	// a fifth of their bytes, but is off because CPU time is scarcer there; turn it on for

@@ -2,7 +2,6 @@ package store_test
 
 import (
 	"maps"
-	"net/http"
 	"os"
 	"reflect"
 	"slices"
@@ -12,17 +11,17 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/ciderlane/fedledger/internal/explorer"
+	"github.com/ciderlane/fedledger/internal/flow"
 	"github.com/ciderlane/fedledger/internal/httpapi"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/internal/transport"
 )
 
 // publicPatterns implements transport.Mux.
 type publicPatterns map[string]bool
 
-func (p publicPatterns) Handle(pattern string, _ http.Handler) { p.HandleFunc(pattern, nil) }
-
-func (p publicPatterns) HandleFunc(pattern string, _ func(http.ResponseWriter, *http.Request)) {
+func (p publicPatterns) Handle(pattern string, _ flow.Class, _ transport.HandlerFunc) {
 	if !strings.Contains(pattern, httpapi.PathPeerPrefix) {
 		p[pattern] = true
 	}

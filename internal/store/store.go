@@ -23,7 +23,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/ciderlane/fedledger/internal/aggregate"
 	"github.com/ciderlane/fedledger/internal/blobfiles"
+	"github.com/ciderlane/fedledger/internal/chain"
 	"github.com/ciderlane/fedledger/internal/explorer"
 	"github.com/ciderlane/fedledger/internal/httpapi"
 	"github.com/ciderlane/fedledger/internal/ledgerdb"
@@ -203,10 +205,11 @@ func (s *Store) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, run := range []func(context.Context) error{
 		s.mirror.Run, s.submitter.Run, s.peers.Run, s.holder.Run, s.replicator.Run, s.uploads.Run, s.publisher.Run, s.repairer.Run,
+		s.renewAllowances,
 	} {
 		group.Go(func() error { return run(ctx) })
 	}
-	c, handler := &s.config, server.NewRouter(s.peers, s.buildRouteGroups()...)
+	c, handler := &s.config, server.NewRouter(s.peers, s.pacer, s.buildRouteGroups()...)
 	group.Go(func() error {
 		return c.Stack.Serve(ctx, c.Listener, transport.ServerOptions{
 			Handler: handler, Key: c.Key, WebCertificate: c.WebCertificate, IsPeerKey: s.peers.IsStoreKey, Logger: c.Logger,
@@ -225,7 +228,6 @@ func (s *Store) Run(ctx context.Context) error {
 }
 
 func (s *Store) buildRouteGroups() []server.RouteGroup {
-	downloads := &server.DownloadQueue{GetUploadPressure: s.uploads.GetPressure, IsLinkCongested: s.pacer.IsSaturated, GetLinkCapacity: s.pacer.GetCapacity}
 	return []server.RouteGroup{
 		server.NewLedgerHandlers(s.mirror, s.submitter),
 		server.StatusHandlers{GetStatus: s.GetStatus},
@@ -234,21 +236,24 @@ func (s *Store) buildRouteGroups() []server.RouteGroup {
 		server.UploadHandlers{Service: s.uploads},
 		server.ReplicaHandlers{Holder: s.holder, Blobs: s.blobs, OnDamagedBlob: s.repairer.ReportDamagedBlob},
 		server.NewBlobHandlers(server.BlobOptions{
-			Mirror: s.mirror, Blobs: s.blobs, Peers: s.peers, Downloads: downloads, Pacer: s.pacer,
-			IsLinkBusy: s.isLinkBusy, OnDamagedBlob: s.repairer.ReportDamagedBlob,
+			Mirror: s.mirror, Blobs: s.blobs, Peers: s.peers, OnDamagedBlob: s.repairer.ReportDamagedBlob,
 		}),
-		&server.ModelHandlers{Mirror: s.mirror, Models: s.models, Publisher: s.publisher, Repairer: s.repairer, Downloads: downloads, Pacer: s.pacer},
+		&server.ModelHandlers{Mirror: s.mirror, Models: s.models, Publisher: s.publisher, Repairer: s.repairer, SampledUnits: &server.SampledUnits{StoreKey: s.config.Key.GetPublicKey()}},
 		&server.SumHandlers{Publisher: s.publisher, Peers: s.peers},
 		&server.RepairHandlers{Publisher: s.publisher, Repairer: s.repairer, Peers: s.peers},
 	}
 }
 
-// isLinkBusy reports whether replication or publication is waiting for the link.
-func (s *Store) isLinkBusy() bool {
-	if manifest := s.mirror.GetSnapshot().Manifest; manifest != nil {
-		return s.mirror.GetLedgerTime().Sub(manifest.CutoffTime.ToTime()) < publicationPriorityDuration
+// renewAllowances calls pacing.Pacer.StartRound for each round, until ctx is done.
+func (s *Store) renewAllowances(ctx context.Context) error {
+	for ctx.Err() == nil {
+		snapshot := s.mirror.GetSnapshot()
+		modelSize, _, _ := aggregate.GetFileSizes(&snapshot.Config.Schema)
+		s.pacer.StartRound(modelSize)
+		round := snapshot.State.Round.Number
+		_, _ = s.mirror.WaitForSnapshot(ctx, func(next *chain.Snapshot) bool { return next.State.Round.Number != round }) // Fails only with ctx.
 	}
-	return s.replicator.GetLoad().Backlog > 0
+	return nil
 }
 
 // GetStatus returns what the store serves at httpapi.PathStatus. DepotIndex is -1 while the

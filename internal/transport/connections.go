@@ -78,11 +78,16 @@ func (t *connectionTable) selectVictim() *serverConnection {
 }
 
 func (t *connectionTable) getAnonymousQueue(connection *serverConnection) *list.List {
-	// Addresses that are not IP addresses share the zero prefix.
-	addressAndPort, _ := netip.ParseAddrPort(connection.RemoteAddr().String())
+	return &t.anonymous[maphash.Comparable(t.addressSeed, ParseAddressPrefix(connection.RemoteAddr().String()))%addressBucketCount]
+}
+
+// ParseAddressPrefix returns the addresses that the client at the host:port remoteAddress controls.
+// Addresses that are not IP addresses share the zero prefix.
+func ParseAddressPrefix(remoteAddress string) netip.Prefix {
+	addressAndPort, _ := netip.ParseAddrPort(remoteAddress)
 	address := addressAndPort.Addr().Unmap()
 	prefix, _ := address.Prefix(min(address.BitLen(), 64)) // One IPv6 subscriber controls a /64.
-	return &t.anonymous[maphash.Comparable(t.addressSeed, prefix)%addressBucketCount]
+	return prefix
 }
 
 // protect assigns an anonymous connection to owner. If the owner then has too many, its

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"strconv"
 
+	"github.com/ciderlane/fedledger/internal/flow"
 	"github.com/ciderlane/fedledger/internal/httpapi"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -16,11 +17,10 @@ const (
 	CacheNever     = "no-store"
 )
 
-// Mux is the part of http.ServeMux that registers routes. Unlike a ServeMux, an
-// implementation can list them.
+// Mux registers the routes of a store. Every route names the share of the link that its
+// responses use.
 type Mux interface {
-	Handle(pattern string, handler http.Handler)
-	HandleFunc(pattern string, handler func(http.ResponseWriter, *http.Request))
+	Handle(pattern string, class flow.Class, handler HandlerFunc)
 }
 
 // HandlerFunc is a handler that returns its error, before it has written a response.

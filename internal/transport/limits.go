@@ -39,8 +39,6 @@ const (
 	requestHeaderTimeout = 30 * time.Second
 	// serverIdleTimeout closes a connection without a request.
 	serverIdleTimeout = 120 * time.Second
-	// deliveryPollInterval is the resolution of WaitForDelivery.
-	deliveryPollInterval = 4 * time.Millisecond
 	// shutdownTimeout limits the wait for running requests at shutdown.
 	shutdownTimeout = 2 * time.Second
 )

@@ -42,6 +42,7 @@ func (s Stack) OpenListener(ctx context.Context, address string) (net.Listener, 
 	}
 	// Every wait of a server has a timeout, so keepalive probes would only cost cellular data.
 	config := net.ListenConfig{KeepAlive: -1, Control: limitServerBuffers}
+	config.SetMultipathTCP(false) // Its connections do not inherit TCP_NOTSENT_LOWAT.
 	return config.Listen(ctx, "tcp", address)
 }
 

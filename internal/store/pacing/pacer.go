@@ -1,177 +1,130 @@
-// Package pacing moves the queue of a store's outgoing link into the process.
+// Package pacing runs the flow.Link of a store in real time.
 //
 // Dozens of TCP transfers fill the buffer of a saturated link. Votes, receipts and the
-// acknowledgements of incoming transfers then wait behind them, or are dropped. A Pacer measures
-// the capacity of the link, releases bulk data at that rate and in order of urgency, and lets
-// everything else bypass it.
+// acknowledgements of incoming transfers then wait behind them, or are dropped, and the link goes
+// to whoever opens the most connections. So every byte waits for the Pacer first.
 //
-// A Pacer is safe for concurrent use.
+// All types are safe for concurrent use.
 package pacing
 
 import (
 	"context"
 	"io"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/ciderlane/fedledger/internal/notify"
+	"github.com/ciderlane/fedledger/internal/flow"
 )
 
-// Class orders transfers. A transfer yields to all that started before its own start time plus
-// its class, so they finish one after another and none starves. removeNextWaiter has the exception.
-type Class time.Duration
-
-// Classes of transfers.
-const (
-	ClassPublication = Class(-4 * time.Second)
-	ClassReplica     = Class(0)
-	ClassDownload    = Class(500 * time.Millisecond)
-	ClassBackground  = Class(2 * time.Second)
-)
-
-func (c Class) isOpenRound() bool { return c == ClassReplica || c == ClassDownload }
-
-// Pacer limits the bulk data of one link.
+// Pacer owns the outgoing link of a store.
 type Pacer struct {
-	getQueueingDelay func() time.Duration
-
-	mutex         sync.Mutex
-	controller    controller
-	traffic       interval
-	intervalStart time.Time
-	// idleTime is when the link will have sent all released bytes.
-	idleTime time.Time
-	// waitTime is when a writer last had to wait.
-	waitTime time.Time
-	// refillTime is when the allowance for overtaking the open round will be full again.
-	refillTime time.Time
-	// waiters is sorted by dueTime. A timer runs while it is not empty.
-	waiters []waiter
-}
-
-type waiter struct {
-	*reader
-	size     int
-	released chan struct{}
+	mutex sync.Mutex
+	link  *flow.Link
+	// timer advances the link at wakeTime, which is zero while it does not run.
+	timer    *time.Timer
+	wakeTime time.Time
 }
 
 // NewPacer returns a Pacer for the link whose outgoing delay getQueueingDelay measures.
 // registerer may be nil.
 func NewPacer(getQueueingDelay func() time.Duration, registerer prometheus.Registerer) *Pacer {
-	p := &Pacer{getQueueingDelay: getQueueingDelay, controller: controller{capacity: initialCapacity}}
+	p := &Pacer{link: flow.NewLink(getQueueingDelay)}
+	p.timer = time.AfterFunc(time.Hour, func() { p.updateLink(func(time.Time) { p.wakeTime = time.Time{} }) })
+	p.timer.Stop()
 	promauto.With(registerer).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "fedledger_store_link_capacity_bytes_per_second", Help: "Estimated capacity of the outgoing link.",
 	}, p.GetCapacity)
 	return p
 }
 
+// updateLink applies change, and grants the writes that are due.
+func (p *Pacer) updateLink(change func(now time.Time)) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	now := time.Now()
+	change(now)
+	if wakeTime := p.link.Advance(now); !wakeTime.IsZero() && !wakeTime.Equal(p.wakeTime) {
+		p.wakeTime = wakeTime
+		p.timer.Reset(wakeTime.Sub(now))
+	}
+}
+
 // GetCapacity returns the estimated capacity of the link in bytes per second.
 func (p *Pacer) GetCapacity() float64 {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.controller.getUsableCapacity()
+	return p.link.GetCapacity()
 }
 
-// IsSaturated reports whether data has just waited for the link, in the process or in the network.
-func (p *Pacer) IsSaturated() bool {
+// StartRound is flow.Link.StartRound.
+func (p *Pacer) StartRound(modelSize int) {
+	p.updateLink(func(time.Time) { p.link.StartRound(modelSize) })
+}
+
+// Transfer is an open transfer of a Pacer.
+type Transfer struct {
+	pacer *Pacer
+	state *flow.Transfer
+}
+
+// OpenTransfer adds a transfer, which the caller closes.
+func (p *Pacer) OpenTransfer(spec flow.TransferSpec) *Transfer {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return time.Since(p.waitTime) < controlInterval || p.controller.delay > saturationDelay && time.Since(p.intervalStart) < drainDuration
+	return &Transfer{pacer: p, state: p.link.OpenTransfer(spec)}
 }
 
-func (p *Pacer) waitForLink(transfer *reader, size int) error {
-	p.mutex.Lock()
-	if now := time.Now(); len(p.waiters) == 0 && !p.idleTime.After(now) {
-		p.chargeBytes(now, size)
-		p.mutex.Unlock()
+// Close ends the transfer.
+func (t *Transfer) Close() {
+	t.pacer.updateLink(func(time.Time) { t.pacer.link.CloseTransfer(t.state) })
+}
+
+// RequestWrite returns a channel that is closed when size bytes, at most flow.MaxWriteSize, may be
+// sent. A caller that stops waiting calls cancel.
+func (t *Transfer) RequestWrite(size int) (granted <-chan struct{}, cancel func()) {
+	link, channel := t.pacer.link, make(chan struct{})
+	write := &flow.Write{Transfer: t.state, Size: size, OnGrant: func() { close(channel) }}
+	t.pacer.updateLink(func(now time.Time) {
+		if link.RequestWrite(now, write) {
+			close(channel)
+		}
+	})
+	return channel, func() { t.pacer.updateLink(func(time.Time) { link.CancelWrite(write) }) }
+}
+
+// WaitForWrite returns when size bytes may be sent, or with the cause of ctx.
+func (t *Transfer) WaitForWrite(ctx context.Context, size int) error {
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	granted, cancel := t.RequestWrite(size)
+	select {
+	case <-granted:
 		return nil
-	}
-	if len(p.waiters) == 0 {
-		time.AfterFunc(time.Until(p.idleTime), p.releaseWaiters)
-	}
-	added := waiter{reader: transfer, size: size, released: make(chan struct{})}
-	index, _ := slices.BinarySearchFunc(p.waiters, added, func(a, b waiter) int { return a.dueTime.Compare(b.dueTime) })
-	p.waiters = slices.Insert(p.waiters, index, added)
-	p.mutex.Unlock()
-	return notify.WaitForChannel(transfer.ctx, added.released)
-}
-
-func (p *Pacer) releaseWaiters() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for now := time.Now(); len(p.waiters) > 0 && !p.idleTime.After(now); {
-		if next := p.removeNextWaiter(now); next.ctx.Err() == nil {
-			p.traffic.hasWaited, p.waitTime = true, now
-			p.chargeBytes(now, next.size)
-			close(next.released)
-		}
-	}
-	if len(p.waiters) > 0 {
-		time.AfterFunc(time.Until(p.idleTime), p.releaseWaiters)
+	case <-ctx.Done():
+		cancel()
+		return context.Cause(ctx)
 	}
 }
 
-// removeNextWaiter requires the mutex. Anyone can request a model file again and again, so the
-// order of due times alone would let readers or a hostile depot starve the round.
-func (p *Pacer) removeNextWaiter(now time.Time) waiter {
-	index := 0
-	roundIndex := slices.IndexFunc(p.waiters, func(w waiter) bool { return w.class.isOpenRound() })
-	if first := p.waiters[0]; roundIndex > 0 && first.ctx.Err() == nil {
-		if refillDuration := max(0, p.refillTime.Sub(now)); refillDuration < (overtakingDivisor-1)*maxOvertakingDuration {
-			p.refillTime = now.Add(refillDuration + overtakingDivisor*p.computeLinkTime(first.size))
-		} else {
-			index = roundIndex
-		}
-	}
-	next := p.waiters[index]
-	p.waiters = slices.Delete(p.waiters, index, index+1)
-	return next
-}
-
-// computeLinkTime requires the mutex.
-func (p *Pacer) computeLinkTime(size int) time.Duration {
-	return time.Duration(float64(size) / p.controller.getRate() * float64(time.Second))
-}
-
-// chargeBytes requires the mutex.
-func (p *Pacer) chargeBytes(now time.Time, size int) {
-	if p.traffic.duration = now.Sub(p.intervalStart); p.traffic.duration >= controlInterval {
-		p.controller.recordInterval(p.traffic, p.getQueueingDelay())
-		p.traffic, p.intervalStart = interval{}, now
-	}
-	p.traffic.size += size
-	p.idleTime = now.Add(max(p.idleTime.Sub(now), -burstDuration) + p.computeLinkTime(size))
-}
-
-// PaceReader returns a reader of source for one transfer, which fails when ctx is done.
-func (p *Pacer) PaceReader(ctx context.Context, class Class, source io.Reader) io.Reader {
-	return &reader{pacer: p, ctx: ctx, class: class, dueTime: time.Now().Add(time.Duration(class)), source: source}
-}
-
-// PaceContent is PaceReader for http.ServeContent.
-func (p *Pacer) PaceContent(ctx context.Context, class Class, content io.ReadSeeker) io.ReadSeeker {
-	return struct {
-		io.Reader
-		io.Seeker
-	}{p.PaceReader(ctx, class, content), content}
+// PaceReader returns a reader of source whose bytes belong to the transfer.
+func (t *Transfer) PaceReader(ctx context.Context, source io.Reader) io.Reader {
+	return &reader{transfer: t, ctx: ctx, source: source}
 }
 
 type reader struct {
-	pacer   *Pacer
-	ctx     context.Context
-	class   Class
-	dueTime time.Time
-	source  io.Reader
+	transfer *Transfer
+	ctx      context.Context
+	source   io.Reader
 }
 
 func (r *reader) Read(buffer []byte) (int, error) {
-	size, err := r.source.Read(buffer[:min(len(buffer), maxChunkSize)])
+	size, err := r.source.Read(buffer[:min(len(buffer), flow.MaxWriteSize)])
 	if size > 0 {
-		if waitErr := r.pacer.waitForLink(r, size); waitErr != nil {
+		if waitErr := r.transfer.WaitForWrite(r.ctx, size); waitErr != nil {
 			return 0, waitErr
 		}
 	}

@@ -32,3 +32,9 @@ func (p *Pool) RequireCaller(handler http.Handler) http.Handler {
 // GetCallerDepot returns the depot that sent a request. It panics unless ctx belongs to a
 // request that passed RequireCaller.
 func GetCallerDepot(ctx context.Context) int { return ctx.Value(callerContextKey{}).(int) }
+
+// FindCallerDepot is GetCallerDepot for any request.
+func FindCallerDepot(ctx context.Context) (depotIndex int, isDepot bool) {
+	depotIndex, isDepot = ctx.Value(callerContextKey{}).(int)
+	return depotIndex, isDepot
+}

@@ -13,8 +13,9 @@ import (
 type QueueingDelay struct{ Outgoing, Incoming time.Duration }
 
 // ServeProbe answers PathProbe with the local time in decimal microseconds.
-func ServeProbe(writer http.ResponseWriter, _ *http.Request) {
+func ServeProbe(writer http.ResponseWriter, _ *http.Request) error {
 	_, _ = writer.Write(strconv.AppendInt(nil, time.Now().UnixMicro(), 10)) // The prober notices a failure.
+	return nil
 }
 
 // parseProbeResponse returns the unverified time in a response of ServeProbe.

@@ -4,9 +4,6 @@ import "time"
 
 // Limits on rates.
 const (
-	// DefaultBytesPerSecond limits repair downloads to about an eighth of 1,000 Mbit/s, which
-	// is twice the rate at which a depot receives blobs at full size.
-	DefaultBytesPerSecond = 16 << 20
 	// scrubBytesPerSecond verifies about 1.4 TB a day.
 	scrubBytesPerSecond = 16 << 20
 	// minFileCost is the size at which the rate limits count a smaller file.
@@ -20,7 +17,7 @@ const (
 // Limits on concurrency and memory.
 const (
 	// maxConcurrentFetches limits the blobs of one round that are fetched at once.
-	maxConcurrentFetches = 4
+	maxConcurrentFetches = 12
 	// maxFailuresPerCheck ends the check of a round whose sources are unreachable.
 	maxFailuresPerCheck = 16
 	// maxIncompleteRounds limits the rounds that wait for a retry: two weeks at full size.

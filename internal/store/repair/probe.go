@@ -129,7 +129,7 @@ func (r *Repairer) probeStore(ctx context.Context, store peers.Peer, sample *blo
 // is lost everywhere says nothing about one holder.
 func (r *Repairer) isWithheld(ctx context.Context, store peers.Peer, key blobfiles.Key) bool {
 	holders, size, err := r.findCommittedBlob(key)
-	if err != nil || r.waitForQuota(ctx, r.downloadLimiter, size) != nil {
+	if err != nil || r.waitForQuota(ctx, r.scrubLimiter, size) != nil {
 		return false
 	}
 	probeContext, cancel := context.WithTimeout(ctx, probeTimeout+time.Duration(size/minProbeBytesPerSecond)*time.Second)

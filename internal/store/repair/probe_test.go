@@ -2,7 +2,6 @@ package repair
 
 import (
 	"log/slog"
-	"net/http"
 	"testing"
 	"time"
 
@@ -40,7 +39,7 @@ func TestUnprobedStoreRemainsSuspectUntilItResponds(t *testing.T) {
 	r.probeStore(t.Context(), store, nil)
 	testutil.RequireEqual(t, "suspects", r.progress.Suspects, []suspect{lost})
 
-	network.StartServer(store.Address, transport.ServerOptions{Handler: http.HandlerFunc(peers.ServeProbe), Key: network.StoreKeys[1]})
+	network.StartServer(store.Address, transport.ServerOptions{Handler: transport.HandlerFunc(peers.ServeProbe), Key: network.StoreKeys[1]})
 	testutil.WaitUntil(t, "the store is no longer a suspect", func() bool {
 		r.probeStore(t.Context(), store, nil)
 		return len(r.progress.Suspects) == 0

@@ -50,7 +50,7 @@ type Config struct {
 	BlobDirectory string
 	// ReserveBytes is the disk space that Blobs leaves free. Zero selects its default.
 	ReserveBytes uint64
-	// BytesPerSecond limits repair downloads. Zero selects DefaultBytesPerSecond.
+	// BytesPerSecond limits repair downloads. Zero leaves that to the pacers of the sources.
 	BytesPerSecond uint64
 	Now            func() time.Time
 	Logger         *slog.Logger
@@ -80,7 +80,7 @@ func New(config Config) (*Repairer, error) {
 	config.ReserveBytes = cmp.Or(config.ReserveBytes, blobfiles.DefaultReserveBytes)
 	r := &Repairer{
 		config:          config,
-		downloadLimiter: rate.NewLimiter(rate.Limit(cmp.Or(config.BytesPerSecond, DefaultBytesPerSecond)), burstSize),
+		downloadLimiter: rate.NewLimiter(cmp.Or(rate.Limit(config.BytesPerSecond), rate.Inf), burstSize),
 		scrubLimiter:    rate.NewLimiter(scrubBytesPerSecond, burstSize),
 		damagedBlobs:    make(chan blobfiles.Key, maxQueuedReports),
 	}

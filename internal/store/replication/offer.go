@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/ciderlane/fedledger/internal/blobfiles"
-	"github.com/ciderlane/fedledger/internal/store/pacing"
+	"github.com/ciderlane/fedledger/internal/flow"
 	"github.com/ciderlane/fedledger/internal/store/peers"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/protocol"
@@ -50,7 +50,9 @@ func (r *Replicator) sendOffer(ctx context.Context, offered *transfer) (protocol
 		body.Reader, request.ContentLength = io.NewSectionReader(content, 0, content.Size()), content.Size()
 		request.Header.Set("Content-Encoding", EncodingHuffman)
 	}
-	body.Reader = r.options.Pacer.PaceReader(ctx, pacing.ClassReplica, body.Reader)
+	paced := r.options.Pacer.OpenTransfer(flow.TransferSpec{Class: flow.ClassReplica, Size: int(request.ContentLength)})
+	defer paced.Close()
+	body.Reader = paced.PaceReader(ctx, body.Reader)
 	response, err := r.options.Peers.Fetch(ctx, peer, peers.Bulk, request, maxAttestationSize)
 	code := protocol.GetErrorCode(err)
 	hasWastedBlob := request.Header.Get("Expect") != "" && offered.sentSize.Load() > 0

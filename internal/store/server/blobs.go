@@ -5,15 +5,12 @@ import (
 	"context"
 	"io"
 	"net/http"
-	"time"
 
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"github.com/ciderlane/fedledger/internal/blobfiles"
-	"github.com/ciderlane/fedledger/internal/notify"
+	"github.com/ciderlane/fedledger/internal/flow"
 	"github.com/ciderlane/fedledger/internal/store/mirror"
-	"github.com/ciderlane/fedledger/internal/store/pacing"
 	"github.com/ciderlane/fedledger/internal/store/peers"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/protocol"
@@ -24,12 +21,6 @@ type BlobOptions struct {
 	Mirror *mirror.Mirror
 	Blobs  *blobfiles.Store
 	Peers  *peers.Pool
-	// Downloads is shared with the model downloads, which go first.
-	Downloads *DownloadQueue
-	Pacer     *pacing.Pacer
-	// IsLinkBusy reports whether replication or publication needs the link. Readers of blobs
-	// have the lowest priority, and are throttled meanwhile.
-	IsLinkBusy func() bool
 	// OnDamagedBlob reports a replica that is missing or unreadable, whether or not this
 	// store should hold it. It does not block.
 	OnDamagedBlob func(blobfiles.Key)
@@ -41,7 +32,6 @@ type BlobHandlers struct {
 	options     BlobOptions
 	rounds      roundCache
 	relayMemory *semaphore.Weighted
-	busyLimiter *rate.Limiter
 }
 
 // NewBlobHandlers returns the handlers for options.
@@ -50,13 +40,12 @@ func NewBlobHandlers(options BlobOptions) *BlobHandlers {
 		options:     options,
 		rounds:      roundCache{mirror: options.Mirror},
 		relayMemory: semaphore.NewWeighted(maxRelayBytes),
-		busyLimiter: rate.NewLimiter(busyBlobBytesPerSecond, busyBlobBytesPerSecond/8),
 	}
 }
 
 // RegisterRoutes adds the public blob path to mux.
 func (h *BlobHandlers) RegisterRoutes(mux transport.Mux) {
-	mux.Handle("GET /v1/blobs/{round}/{unit}", transport.HandlerFunc(h.serveBlob))
+	mux.Handle("GET /v1/blobs/{round}/{unit}", flow.ClassBackground, h.serveBlob)
 }
 
 func (h *BlobHandlers) serveBlob(writer http.ResponseWriter, request *http.Request) error {
@@ -65,15 +54,7 @@ func (h *BlobHandlers) serveBlob(writer http.ResponseWriter, request *http.Reque
 		return err
 	}
 	key := blobfiles.NewUpdateKey(round.manifest.Round, update)
-	releaseSlot, err := h.options.Downloads.Acquire(request.Context(), PriorityAudit)
-	if err != nil {
-		return err
-	}
-	defer releaseSlot()
-	writeContent := func(content io.ReadSeeker) {
-		throttled := &throttledReader{ReadSeeker: content, ctx: request.Context(), handlers: h, releaseSlot: releaseSlot}
-		writeBlob(writer, request, transport.CacheImmutable, key, h.options.Pacer.PaceContent(request.Context(), pacing.ClassBackground, throttled))
-	}
+	writeContent := func(content io.ReadSeeker) { writeBlob(writer, request, transport.CacheImmutable, key, content) }
 	if file, err := h.options.Blobs.OpenSizedBlob(key, round.blobSize); err == nil {
 		defer file.Close()
 		writeContent(newVerifyingReader(file, int64(round.blobSize), key, h.options.OnDamagedBlob))
@@ -127,25 +108,4 @@ func (h *BlobHandlers) relayBlob(ctx context.Context, key blobfiles.Key, holders
 	}
 	writeContent(bytes.NewReader(buffer))
 	return nil
-}
-
-// throttledReader waits for its share of busyBlobBytesPerSecond while the link is busy. It makes
-// no reservations, so it resumes at full speed as soon as the link is free.
-type throttledReader struct {
-	io.ReadSeeker
-	ctx      context.Context
-	handlers *BlobHandlers
-	// releaseSlot frees the download slot, which a waiting reader does not use. It is idempotent.
-	releaseSlot func()
-}
-
-func (r *throttledReader) Read(buffer []byte) (int, error) {
-	buffer = buffer[:min(len(buffer), throttledReadSize)]
-	for r.handlers.options.IsLinkBusy() && !r.handlers.busyLimiter.AllowN(time.Now(), len(buffer)) {
-		r.releaseSlot()
-		if err := notify.WaitForDuration(r.ctx, throttleInterval); err != nil {
-			return 0, err
-		}
-	}
-	return r.ReadSeeker.Read(buffer)
 }

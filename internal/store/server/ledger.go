@@ -7,6 +7,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/ciderlane/fedledger/internal/checkpoint"
+	"github.com/ciderlane/fedledger/internal/flow"
 	"github.com/ciderlane/fedledger/internal/httpapi"
 	"github.com/ciderlane/fedledger/internal/ledgerdb"
 	"github.com/ciderlane/fedledger/internal/store/mirror"
@@ -40,21 +41,21 @@ func NewLedgerHandlers(source *mirror.Mirror, submitter *mirror.Submitter) *Ledg
 func (h *LedgerHandlers) RegisterRoutes(mux transport.Mux) {
 	for pattern, handler := range map[string]transport.HandlerFunc{
 		"GET " + httpapi.PathCheckpoint:             h.serveCheckpoint,
-		"GET " + httpapi.PathTilePrefix:             h.serveTile,
-		"GET " + httpapi.PathGenesis:                h.serveGenesis,
 		"GET " + httpapi.PathHead:                   h.serveHead,
 		"GET /v1/headers/{height}/{size}":           h.serveHeaderProof,
 		"GET /v1/consistency/{old_size}/{new_size}": h.serveConsistencyProof,
 		"GET /v1/transitions/{epoch}":               h.serveTransition,
 		"GET /v1/summaries/{start}/{end}":           h.serveSummaries,
 		"GET /v1/rounds/{round}":                    h.serveRound,
-		"GET /v1/objects/{hash}":                    h.serveObject,
-		"GET /v1/blocks/{start}/{end}":              h.serveBlocks,
 		"GET /v1/receipts/{round}/{unit}":           h.serveReceipt,
 		"POST " + httpapi.PathProposals:             h.acceptProposal,
 	} {
-		mux.Handle(pattern, handler)
+		mux.Handle(pattern, flow.ClassControl, handler)
 	}
+	mux.Handle("GET "+httpapi.PathTilePrefix, flow.ClassBackground, h.serveTile)
+	mux.Handle("GET "+httpapi.PathGenesis, flow.ClassBackground, h.serveGenesis)
+	mux.Handle("GET /v1/objects/{hash}", flow.ClassBackground, h.serveObject)
+	mux.Handle("GET /v1/blocks/{start}/{end}", flow.ClassBackground, h.serveBlocks)
 }
 
 // checkCovered checks that the signed checkpoint has at least size blocks.

@@ -12,43 +12,18 @@ const (
 	maxRelayBytes = 64 << 20
 	// relayWaitTimeout limits the wait for that memory.
 	relayWaitTimeout = 2 * time.Second
-	// busyBlobBytesPerSecond is shared by all blob readers while the round needs the link.
-	busyBlobBytesPerSecond = 2 << 20
-	// throttledReadSize is the granularity of that limit, and throttleInterval how long a reader
-	// waits before it checks again.
-	throttledReadSize = 32 << 10
-	throttleInterval  = 20 * time.Millisecond
 )
 
 // Limits on downloads.
 const (
-	// A store has minDownloadSlotCount slots plus one for each slotBytesPerSecond of its link, up to
-	// maxDownloadSlotCount. These fill the link during TCP slow start. With more, the first units of a
-	// round would finish, and start to upload, later.
-	minDownloadSlotCount = 2
-	slotBytesPerSecond   = 8e6
-	maxDownloadSlotCount = 16
-	// Above fastLinkBytesPerSecond the CPU or the disk limits a round, and an early download only
-	// leads to a refused upload. Half the slots then suffice, and a full upload queue leaves none.
-	fastLinkBytesPerSecond = 250e6
-	// reservedSlotCount downloads of each priority may run without a free slot, so that a busy
-	// round slows a reader but does not shut it out.
-	reservedSlotCount = 1
-	// downloadSlotLease is the time for which a download occupies a slot. A slower one
-	// continues without it, so slow readers cannot keep the link idle.
-	downloadSlotLease = 250 * time.Millisecond
-	// maxDownloadSlotLease limits the renewals of a lease on a congested link. It covers
-	// maxDownloadSlotCount transfers of 2 MB beside replication at 100 Mbit/s.
-	maxDownloadSlotLease = 4 * time.Second
-	// minAcknowledgedDownloadSize is the update size from which a model download keeps its slot until it
-	// is acknowledged. A smaller one takes a round trip, not a share of the link.
-	minAcknowledgedDownloadSize = 256 << 10
-	// downloadQueueTimeout limits the wait for a slot, which is below a client's stall timeout.
-	downloadQueueTimeout = 3 * time.Second
-	// A sampled unit waits for minQueueTimeout plus queueTimeoutPerWaiter. Near the end of a round,
-	// few units wait and another depot may be idle; earlier, moving them all would waste handshakes.
-	minQueueTimeout       = 500 * time.Millisecond
-	queueTimeoutPerWaiter = 8 * time.Millisecond
+	// queueTimeout limits the wait of a public read for its first byte. It is below a client's stall timeout.
+	queueTimeout = 3 * time.Second
+	// responseHeaderSize is what the pacer charges for a header, and unknownResponseSize the size
+	// by which it ranks a response without Content-Length.
+	responseHeaderSize  = 400
+	unknownResponseSize = 1 << 20
+	// maxDownloadsPerUnit limits the downloads of a sampled unit that belong to the open round.
+	maxDownloadsPerUnit = 3
 	// modelWaitTimeout limits the wait for a model file that this store is about to have.
 	modelWaitTimeout = time.Second
 	// maxTransfersPerDepot limits the share of the link that one depot takes with requests

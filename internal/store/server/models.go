@@ -8,10 +8,10 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/internal/chain"
+	"github.com/ciderlane/fedledger/internal/flow"
 	"github.com/ciderlane/fedledger/internal/store/mirror"
 	"github.com/ciderlane/fedledger/internal/store/modelfiles"
-	"github.com/ciderlane/fedledger/internal/store/pacing"
 	"github.com/ciderlane/fedledger/internal/store/publication"
 	"github.com/ciderlane/fedledger/internal/store/repair"
 	"github.com/ciderlane/fedledger/internal/transport"
@@ -25,22 +25,20 @@ const (
 
 // ModelHandlers serves model files to readers and peers, and stages replacement models.
 type ModelHandlers struct {
-	Mirror    *mirror.Mirror
-	Models    *modelfiles.Store
-	Publisher *publication.Publisher
-	Repairer  *repair.Repairer
-	// Downloads is shared with the other public downloads of the store.
-	Downloads *DownloadQueue
-	Pacer     *pacing.Pacer
+	Mirror       *mirror.Mirror
+	Models       *modelfiles.Store
+	Publisher    *publication.Publisher
+	Repairer     *repair.Repairer
+	SampledUnits *SampledUnits
 
 	peerTransfers peerTransferLimiter
 }
 
 // RegisterRoutes adds the routes to mux, whose peer paths require peers.RequireCaller.
 func (h *ModelHandlers) RegisterRoutes(mux transport.Mux) {
-	mux.Handle("GET "+patternModel, newModelHandler(h.serveToReader))
-	mux.Handle("PUT "+patternModel, newModelHandler(h.stageModel))
-	mux.Handle("GET "+publication.PatternModelFile, h.peerTransfers.limitHandler(newModelHandler(h.serveToPeer)))
+	mux.Handle("GET "+patternModel, flow.ClassBackground, newModelHandler(h.serveToReader))
+	mux.Handle("PUT "+patternModel, flow.ClassControl, newModelHandler(h.stageModel))
+	mux.Handle("GET "+publication.PatternModelFile, flow.ClassBackground, h.peerTransfers.limitHandler(newModelHandler(h.serveToPeer)))
 }
 
 func newModelHandler(handle func(http.ResponseWriter, *http.Request, protocol.Hash) error) transport.HandlerFunc {
@@ -65,46 +63,34 @@ func (h *ModelHandlers) serveToReader(writer http.ResponseWriter, request *http.
 			return h.explainMissingFile(hash)
 		}
 	}
-	round := &h.Mirror.GetSnapshot().State.Round
-	priority := getModelPriority(&round.BaseModel, hash, request.Header.Get(httpapi.HeaderPriority) == httpapi.PriorityUrgent)
-	release, err := h.Downloads.Acquire(request.Context(), priority)
-	if err != nil {
-		return err
+	snapshot := h.waitForSummary(request.Context())
+	if current := &snapshot.State.Round.BaseModel; hash == current.Model {
+		setTrafficClass(writer, flow.ClassPublication)
+	} else if hash == current.Quantized && h.SampledUnits.AcceptDownload(snapshot, request.Header) {
+		setTrafficClass(writer, flow.ClassDownload)
 	}
-	defer release()
-	leaseContext, cancel := context.WithTimeout(request.Context(), maxDownloadSlotLease)
+	return h.serveFile(writer, request, hash)
+}
+
+// waitForSummary returns the latest snapshot. A client may have seen the next round open at
+// another depot, so its request waits briefly while this store still aggregates.
+func (h *ModelHandlers) waitForSummary(ctx context.Context) *chain.Snapshot {
+	ctx, cancel := context.WithTimeout(ctx, modelWaitTimeout)
 	defer cancel()
-	if err := h.serveFile(writer, request, hash, priority.getPacingClass()); err != nil {
-		return err
-	}
-	if isLarge := h.Mirror.GetSnapshot().Config.Schema.GetBlobSize() >= minAcknowledgedDownloadSize; isLarge {
-		transport.WaitForDelivery(leaseContext, writer, request)
-	}
-	return nil
+	// After a timeout, the request gets the class that the latest snapshot gives it.
+	_, _ = h.Mirror.WaitForSnapshot(ctx, func(snapshot *chain.Snapshot) bool { return snapshot.Manifest == nil })
+	return h.Mirror.GetSnapshot()
 }
 
 func (h *ModelHandlers) serveToPeer(writer http.ResponseWriter, request *http.Request, hash protocol.Hash) error {
-	if round := &h.Mirror.GetSnapshot().State.Round; getModelPriority(&round.BaseModel, hash, true) != PriorityAudit {
-		return h.serveFile(writer, request, hash, pacing.ClassPublication)
+	if current := h.Mirror.GetSnapshot().State.Round.BaseModel; hash == current.Model || hash == current.Quantized || hash == current.Optimizer {
+		setTrafficClass(writer, flow.ClassPublication)
 	}
-	return h.serveFile(writer, request, hash, pacing.ClassBackground)
-}
-
-func getModelPriority(current *protocol.ModelHashes, hash protocol.Hash, isUrgent bool) DownloadPriority {
-	switch {
-	case hash == current.Quantized && isUrgent:
-		return PriorityOpenRound
-	case hash == current.Model:
-		return PriorityCurrentModel
-	case hash == current.Quantized:
-		return PriorityRefresh
-	default:
-		return PriorityAudit
-	}
+	return h.serveFile(writer, request, hash)
 }
 
 // serveFile streams a verified file from the page cache, so a slow reader holds no copy.
-func (h *ModelHandlers) serveFile(writer http.ResponseWriter, request *http.Request, hash protocol.Hash, class pacing.Class) error {
+func (h *ModelHandlers) serveFile(writer http.ResponseWriter, request *http.Request, hash protocol.Hash) error {
 	file, size, err := h.Models.OpenFile(hash)
 	if errors.Is(err, fs.ErrNotExist) {
 		return h.explainMissingFile(hash)
@@ -116,7 +102,7 @@ func (h *ModelHandlers) serveFile(writer http.ResponseWriter, request *http.Requ
 	header.Set("Content-Type", contentTypeBinary)
 	header.Set("Cache-Control", transport.CacheImmutable)
 	header.Set("Etag", `"`+hash.String()+`"`)
-	http.ServeContent(writer, request, "", time.Time{}, h.Pacer.PaceContent(request.Context(), class, io.NewSectionReader(file, 0, size)))
+	http.ServeContent(writer, request, "", time.Time{}, io.NewSectionReader(file, 0, size))
 	return nil
 }
 

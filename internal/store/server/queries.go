@@ -5,6 +5,7 @@ import (
 	"math"
 	"net/http"
 
+	"github.com/ciderlane/fedledger/internal/flow"
 	"github.com/ciderlane/fedledger/internal/httpapi"
 	"github.com/ciderlane/fedledger/internal/store/query"
 	"github.com/ciderlane/fedledger/internal/transport"
@@ -31,7 +32,7 @@ func (h QueryHandlers) RegisterRoutes(mux transport.Mux) {
 		"units/{unit}":    h.buildHandler(queryUnit),
 		"search":          h.buildHandler(querySearch),
 	} {
-		mux.Handle("GET "+httpapi.PathExplorerPrefix+path, handler)
+		mux.Handle("GET "+httpapi.PathExplorerPrefix+path, flow.ClassBackground, handler)
 	}
 }
 

@@ -7,11 +7,12 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/httpapi"
 	"github.com/ciderlane/fedledger/internal/store/query"
+	"github.com/ciderlane/fedledger/internal/testing/testfeed"
 )
 
 func TestQueriesApplyTheirParameters(t *testing.T) {
 	f := newLedgerFixture(t)
-	QueryHandlers{Service: query.NewService(f.mirror)}.RegisterRoutes(f.mux)
+	QueryHandlers{Service: query.NewService(f.mirror)}.RegisterRoutes(testfeed.UnpacedMux{ServeMux: f.mux})
 	unitPath := "units/" + f.UnitKeys[0].GetPublicKey().String()
 	for path, expected := range map[string]string{
 		"overview":                    `"summary_count":2,`,

@@ -3,6 +3,7 @@ package server
 import (
 	"net/http"
 
+	"github.com/ciderlane/fedledger/internal/flow"
 	"github.com/ciderlane/fedledger/internal/store/peers"
 	"github.com/ciderlane/fedledger/internal/store/publication"
 	"github.com/ciderlane/fedledger/internal/store/repair"
@@ -18,10 +19,11 @@ type RepairHandlers struct {
 
 // RegisterRoutes adds the routes to mux, whose peer paths require peers.RequireCaller.
 func (h *RepairHandlers) RegisterRoutes(mux transport.Mux) {
-	mux.HandleFunc("GET "+repair.PathStoredRound, func(writer http.ResponseWriter, _ *http.Request) {
+	mux.Handle("GET "+repair.PathStoredRound, flow.ClassControl, func(writer http.ResponseWriter, _ *http.Request) error {
 		transport.WriteValue(writer, transport.CacheNever, h.Publisher.GetStoredRound())
+		return nil
 	})
-	mux.Handle("GET "+repair.PatternHandover, requireSibling(h.Peers, h.serveHandover))
+	mux.Handle("GET "+repair.PatternHandover, flow.ClassControl, requireSibling(h.Peers, h.serveHandover))
 }
 
 func (h *RepairHandlers) serveHandover(_ http.ResponseWriter, request *http.Request) error {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/blobfiles"
+	"github.com/ciderlane/fedledger/internal/flow"
 	"github.com/ciderlane/fedledger/internal/store/peers"
 	"github.com/ciderlane/fedledger/internal/store/replication"
 	"github.com/ciderlane/fedledger/internal/transport"
@@ -24,8 +25,8 @@ type ReplicaHandlers struct {
 
 // RegisterRoutes adds the peer paths for replicas to mux.
 func (h ReplicaHandlers) RegisterRoutes(mux transport.Mux) {
-	mux.Handle("PUT "+replication.PathReplicas, transport.HandlerFunc(h.acceptOffer))
-	mux.Handle("GET "+peers.PathBlobPrefix+"{round}/{name}", transport.HandlerFunc(h.serveReplica))
+	mux.Handle("PUT "+replication.PathReplicas, flow.ClassControl, h.acceptOffer)
+	mux.Handle("GET "+peers.PathBlobPrefix+"{round}/{name}", flow.ClassBackground, h.serveReplica)
 }
 
 // ParseOffer returns the unverified offer in request, without its sender.

@@ -1,15 +1,17 @@
 // Package server holds the HTTP handlers of a store. Package httpapi defines the public
 // paths; the packages that use a peer path define it.
 //
-// Each group of handlers registers its routes on the mux of NewRouter. Handlers translate
-// between HTTP and the store's components, and are safe for concurrent use.
+// Each group of handlers registers its routes, each with a traffic class, on the mux of NewRouter.
+// Handlers translate between HTTP and the store's components, and are safe for concurrent use.
 package server
 
 import (
 	"net/http"
 	"strings"
 
+	"github.com/ciderlane/fedledger/internal/flow"
 	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/internal/store/pacing"
 	"github.com/ciderlane/fedledger/internal/store/peers"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/protocol"
@@ -22,15 +24,15 @@ type RouteGroup interface {
 
 // NewRouter returns the handler of a store. Paths under httpapi.PathPeerPrefix are reachable
 // only by the stores of the roster, and all others from any web origin.
-func NewRouter(pool *peers.Pool, groups ...RouteGroup) http.Handler {
-	mux := http.NewServeMux()
-	mux.Handle("/", transport.HandlerFunc(refuseUnknownPath))
-	mux.HandleFunc("OPTIONS /", serveOptions)
-	mux.HandleFunc("GET "+peers.PathProbe, peers.ServeProbe)
+func NewRouter(pool *peers.Pool, pacer *pacing.Pacer, groups ...RouteGroup) http.Handler {
+	mux := pacedMux{routes: http.NewServeMux(), pacer: pacer}
+	mux.Handle("/", flow.ClassControl, refuseUnknownPath)
+	mux.Handle("OPTIONS /", flow.ClassControl, serveOptions)
+	mux.Handle("GET "+peers.PathProbe, flow.ClassControl, peers.ServeProbe)
 	for _, group := range groups {
 		group.RegisterRoutes(mux)
 	}
-	peerHandler := pool.RequireCaller(mux)
+	peerHandler := pool.RequireCaller(mux.routes)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		// URL.Path is unescaped, and the mux redirects a path that is not canonical.
 		if strings.HasPrefix(request.URL.Path, httpapi.PathPeerPrefix) {
@@ -43,7 +45,7 @@ func NewRouter(pool *peers.Pool, groups ...RouteGroup) http.Handler {
 		header.Set("Access-Control-Allow-Origin", "*")
 		header.Set("Access-Control-Expose-Headers", "*")
 		header.Set("X-Content-Type-Options", "nosniff")
-		mux.ServeHTTP(writer, request)
+		mux.routes.ServeHTTP(writer, request)
 	})
 }
 
@@ -52,12 +54,13 @@ func refuseUnknownPath(_ http.ResponseWriter, request *http.Request) error {
 }
 
 // serveOptions answers both a CORS preflight and the version discovery of tus.
-func serveOptions(writer http.ResponseWriter, _ *http.Request) {
+func serveOptions(writer http.ResponseWriter, _ *http.Request) error {
 	header := writer.Header()
 	header.Set("Access-Control-Allow-Methods", "GET, HEAD")
 	header.Set("Access-Control-Allow-Headers", "Range")
 	header.Set(headerTusVersion, httpapi.TusVersion)
 	writer.WriteHeader(http.StatusNoContent)
+	return nil
 }
 
 // interruptibleBody implements replication.Body.

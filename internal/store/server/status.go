@@ -3,6 +3,7 @@ package server
 import (
 	"net/http"
 
+	"github.com/ciderlane/fedledger/internal/flow"
 	"github.com/ciderlane/fedledger/internal/httpapi"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/protocol"
@@ -20,23 +21,23 @@ type StatusHandlers struct{ GetStatus func() httpapi.Status }
 
 // RegisterRoutes adds the status, health and readiness paths to mux.
 func (h StatusHandlers) RegisterRoutes(mux transport.Mux) {
-	mux.Handle("GET "+httpapi.PathStatus, transport.HandlerFunc(h.serveStatus))
-	mux.HandleFunc("GET "+PathHealth, serveHealth)
-	mux.Handle("GET "+PathReadiness, transport.HandlerFunc(h.serveReadiness))
+	mux.Handle("GET "+httpapi.PathStatus, flow.ClassControl, h.serveStatus)
+	mux.Handle("GET "+PathHealth, flow.ClassControl, serveHealth)
+	mux.Handle("GET "+PathReadiness, flow.ClassControl, h.serveReadiness)
 }
 
 func (h StatusHandlers) serveStatus(writer http.ResponseWriter, _ *http.Request) error {
 	return transport.WriteJSON(writer, transport.CacheNever, h.GetStatus())
 }
 
-func serveHealth(writer http.ResponseWriter, _ *http.Request) {
+func serveHealth(writer http.ResponseWriter, _ *http.Request) error {
 	transport.WriteBody(writer, "text/plain; charset=utf-8", transport.CacheNever, []byte("ok\n"))
+	return nil
 }
 
 func (h StatusHandlers) serveReadiness(writer http.ResponseWriter, request *http.Request) error {
 	if status := h.GetStatus(); status.IsCatchingUp {
 		return protocol.Errorf(protocol.CodeNotYetAvailable, "store is catching up: height %d, %d missing blobs", status.Height, status.MissingBlobCount)
 	}
-	serveHealth(writer, request)
-	return nil
+	return serveHealth(writer, request)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 
+	"github.com/ciderlane/fedledger/internal/flow"
 	"github.com/ciderlane/fedledger/internal/store/peers"
 	"github.com/ciderlane/fedledger/internal/store/publication"
 	"github.com/ciderlane/fedledger/internal/transport"
@@ -20,16 +21,16 @@ type SumHandlers struct {
 
 // RegisterRoutes adds the routes to mux, whose peer paths require peers.RequireCaller.
 func (h *SumHandlers) RegisterRoutes(mux transport.Mux) {
-	mux.Handle("GET "+publication.PatternAttestations, transport.HandlerFunc(h.serveAttestations))
-	mux.Handle("GET "+publication.PatternSum, h.transfers.limitHandler(newSumHandler(
+	mux.Handle("GET "+publication.PatternAttestations, flow.ClassControl, h.serveAttestations)
+	mux.Handle("GET "+publication.PatternSum, flow.ClassPublication, h.transfers.limitHandler(newSumHandler(
 		func(_ context.Context, manifest protocol.Hash, holderSets []protocol.DepotSet) ([]byte, error) {
 			return h.Publisher.GetEncodedSum(manifest, holderSets[0])
 		})))
-	mux.Handle("GET "+publication.PatternRunningSum, requireSibling(h.Peers, newSumHandler(
+	mux.Handle("GET "+publication.PatternRunningSum, flow.ClassPublication, requireSibling(h.Peers, newSumHandler(
 		func(ctx context.Context, manifest protocol.Hash, holderSets []protocol.DepotSet) ([]byte, error) {
 			return h.Publisher.GetRunningSum(ctx, manifest, holderSets[0])
 		})))
-	mux.Handle("GET "+publication.PatternSubtotal, requireSibling(h.Peers, newSumHandler(h.Publisher.GetSubtotal)))
+	mux.Handle("GET "+publication.PatternSubtotal, flow.ClassPublication, requireSibling(h.Peers, newSumHandler(h.Publisher.GetSubtotal)))
 }
 
 func (h *SumHandlers) serveAttestations(writer http.ResponseWriter, request *http.Request) error {

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"strconv"
 
+	"github.com/ciderlane/fedledger/internal/flow"
 	"github.com/ciderlane/fedledger/internal/httpapi"
 	"github.com/ciderlane/fedledger/internal/store/upload"
 	"github.com/ciderlane/fedledger/internal/transport"
@@ -18,8 +19,8 @@ type UploadHandlers struct{ Service *upload.Service }
 // RegisterRoutes adds the upload path to mux.
 func (h UploadHandlers) RegisterRoutes(mux transport.Mux) {
 	const path = "/v1/uploads/{round}/{unit}/{blob}"
-	mux.Handle("HEAD "+path, transport.HandlerFunc(h.serveUpload))
-	mux.Handle("PATCH "+path, transport.HandlerFunc(h.serveUpload))
+	mux.Handle("HEAD "+path, flow.ClassControl, h.serveUpload)
+	mux.Handle("PATCH "+path, flow.ClassControl, h.serveUpload)
 }
 
 func (h UploadHandlers) serveUpload(writer http.ResponseWriter, request *http.Request) error {

@@ -30,7 +30,7 @@ var layers = [][]string{
 	{"chain"},
 	{"consensus"},
 	{"validator/engine"},
-	{"httpapi"},
+	{"httpapi", "flow"},
 	{"durable", "vfs", "keyfile", "transport", "csvtable", "notify"},
 	{"ledgerdb", "blobfiles"},
 	{"client", "audit"},
@@ -49,7 +49,7 @@ var layers = [][]string{
 
 // purePackages perform no I/O, read no clock and start no goroutine.
 var purePackages = []string{
-	"protocol", "tensor", "update", "aggregate", "suspect", "checkpoint", "governance", "release", "round", "chain", "consensus", "validator/engine", "httpapi",
+	"protocol", "tensor", "update", "aggregate", "suspect", "checkpoint", "governance", "release", "round", "chain", "consensus", "validator/engine", "httpapi", "flow",
 }
 
 // parsePackages returns the source files, without tests, of each package.
@@ -134,7 +134,7 @@ func TestPurePackagesHaveNoEffects(t *testing.T) {
 			}
 		}
 		for _, imported := range external {
-			if root, _, _ := strings.Cut(imported, "/"); slices.Contains([]string{"os", "net", "syscall", "log"}, root) {
+			if root, _, _ := strings.Cut(imported, "/"); slices.Contains([]string{"os", "net", "syscall", "log"}, root) && imported != "net/netip" {
 				t.Errorf("%s imports %s", name, imported)
 			}
 		}

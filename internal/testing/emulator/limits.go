@@ -10,7 +10,7 @@ const (
 	// nine tenths of the system calls at an MTU of 1,500 bytes.
 	maxOffloadSize = 24 << 10
 	// maxQueuedPackets limits the frames in one direction of a link, queued or in flight.
-	maxQueuedPackets = 1 << 16
+	maxQueuedPackets = 30_000
 	// ethernetOverhead is the size of the header, checksum, preamble and gap of one packet.
 	ethernetOverhead = 38
 	// minSleepDuration is how early a packet may be delivered to save a timer.

@@ -93,11 +93,16 @@ func (d *Deployment) runEmulated(ctx context.Context, emulation *Emulation, prog
 		cancel(nil)
 		supervisor.StopAll()
 		err = errors.Join(err, background.Wait(), d.emulator.Close())
+		for _, node := range d.Layout.ListNodes() {
+			err = errors.Join(err, os.RemoveAll(devnet.GetDataDirectory(d.getMachineDirectory(d.Layout.GetMachineIndex(node)), node)))
+		}
 	}()
 	background.Go(func() error { return d.recordLinkTraffic(ctx) })
 	for hostIndex := range d.countStores() {
-		arguments := d.emulator.WrapCommand(hostIndex, d.buildArguments("depot", "--index", strconv.Itoa(hostIndex))...)
-		depot, err := supervisor.Start(devnet.ProcessSpec{Name: fmt.Sprintf("machine-%d", hostIndex), Arguments: arguments})
+		machine := *d
+		machine.Directory = d.getMachineDirectory(hostIndex)
+		arguments := d.emulator.WrapCommand(hostIndex, machine.buildArguments("depot", "--index", strconv.Itoa(hostIndex))...)
+		depot, err := supervisor.Start(devnet.ProcessSpec{Name: filepath.Base(machine.Directory), Arguments: arguments})
 		if err != nil {
 			return err
 		}
@@ -107,6 +112,10 @@ func (d *Deployment) runEmulated(ctx context.Context, emulation *Emulation, prog
 		})
 	}
 	return d.runClients(ctx, supervisor, progress)
+}
+
+func (d *Deployment) getMachineDirectory(hostIndex int) string {
+	return filepath.Join(d.Directory, fmt.Sprintf("machine-%d", hostIndex))
 }
 
 // recordLinkTraffic writes the totals of each store's link to links.csv once per second.

@@ -127,6 +127,3 @@ func getSegmentSize(limiter *rate.Limiter, size int) int {
 func waitForTokens(limiter *rate.Limiter, size int) {
 	time.Sleep(limiter.ReserveN(time.Now(), min(size, burstSize)).Delay())
 }
-
-// NetConn exposes the socket to transport.WaitForDelivery.
-func (c *limitedConnection) NetConn() net.Conn { return c.Conn }

@@ -96,7 +96,7 @@ func TestLinkKeepsTheSocketOptionsOfADaemon(t *testing.T) {
 		connection := testutil.RequireValue(stack.OpenConnection(t.Context(), "tcp", listener.Addr().String()))
 		defer connection.Close()
 		if limited, isLimited := connection.(*limitedConnection); isLimited {
-			connection = limited.NetConn()
+			connection = limited.Conn
 		}
 		socket := testutil.RequireValue(connection.(*net.TCPConn).SyscallConn())
 		testutil.RequireNoError(t, socket.Control(func(descriptor uintptr) {

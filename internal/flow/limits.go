@@ -1,4 +1,4 @@
-package pacing
+package flow
 
 import "time"
 
@@ -23,7 +23,7 @@ const (
 	minGain       = 0.7
 	// initialCapacity and minCapacity are in bytes per second. Only TCP paces a slower link.
 	initialCapacity = 50e6
-	minCapacity     = 6e6
+	minCapacity     = 2.5e6
 	// The capacity is a moving average of at least minSampleCount and at most maxSampleCount intervals.
 	minSampleCount = 5
 	maxSampleCount = 20
@@ -34,22 +34,50 @@ const (
 	minGrowth  = 1.006
 	growthStep = 0.0015
 	maxGrowth  = 1.15
+	// While a long queue shrinks by less than drainingQueueGrowth, the capacity falls by
+	// reductionStep for each such interval in a row.
+	drainingQueueGrowth = 0.2
+	reductionStep       = 0.006
+	// After flushInterval with a queue, the link pauses for flushDuration. The probes would otherwise
+	// take a permanent queue for a longer route.
+	flushInterval = 5 * time.Second
+	flushDuration = 3 * targetDelay / 2
 	// drainTimeout is the time for which limited writers yield to a queue that does not shrink.
 	// Other traffic or jitter then causes it, and the delay is ignored for competitionDuration.
-	drainTimeout        = 4 * time.Second
+	drainTimeout        = 3 * time.Second
 	competitionDuration = 30 * time.Second
 	// throughputDuration is long enough to average out the filling of socket buffers.
 	throughputDuration = 2 * time.Second
 )
 
-// Limits of the queue of writers.
+// Weights of the shares of a Link. Beside a busy round, the public takes at most 7% of the link
+// and a depot 1.3%.
+const (
+	roundWeight        = 100
+	publicWeight       = 3
+	publicationWeight  = 1
+	depotControlWeight = 0.3
+)
+
+// Allowances of a Link, per round.
+const (
+	// The heads and proofs of the fleet get controlAllowanceDuration of the link, and at least
+	// minControlAllowance bytes.
+	controlAllowanceDuration = 400 * time.Millisecond
+	minControlAllowance      = 8 << 20
+	// The public gets publicModelAllowance models, and each depot depotModelAllowance.
+	publicModelAllowance = 3
+	depotModelAllowance  = 2
+)
+
+// Limits on the writes of a Link.
 const (
 	// burstDuration is the unused link time that writers can take at once.
 	burstDuration = 10 * time.Millisecond
-	// Classes outside the open round overtake its transfers with at most 1/overtakingDivisor of the
-	// link, after a burst of maxOvertakingDuration that covers a publication.
-	overtakingDivisor     = 4
-	maxOvertakingDuration = 4 * time.Second
-	// maxChunkSize limits one paced read.
-	maxChunkSize = 64 << 10
+	// admissionGain is the multiple of the link's rate at which the open round may start transfers.
+	admissionGain = 2
+	// maxSparseWriteSize limits a write of ClassControl that does not wait for the link.
+	maxSparseWriteSize = 4 << 10
+	// MaxWriteSize limits a write, and so the time for which it delays another share.
+	MaxWriteSize = 64 << 10
 )

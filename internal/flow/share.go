@@ -1,0 +1,108 @@
+package flow
+
+import (
+	"cmp"
+	"net/netip"
+)
+
+// TransferSpec describes the bytes of one response, or of all replicas of one blob.
+type TransferSpec struct {
+	Class Class
+	// DepotIndex is the depot that requested the bytes, or Public.
+	DepotIndex int
+	// Address groups the public clients. A share serves all addresses at the same rate.
+	Address netip.Prefix
+	// Size is the expected number of bytes.
+	Size int
+}
+
+// Transfer is an open transfer of a Link.
+type Transfer struct {
+	spec  TransferSpec
+	share *share
+	// Writes leave a share in the order of tier, then rank, then sequence. Transfers therefore
+	// finish one after another, and the first units upload while the last still download.
+	tier     int
+	rank     float64
+	sequence uint64
+	// reservedSize is the part of Size that is charged to Link.admissionTime and not yet sent.
+	reservedSize int
+}
+
+// startedTier is the tier of a transfer of the open round from its first write. Before that, its
+// tier is its class, so a transfer starts only when the running ones leave the link idle.
+const startedTier = 0
+
+func (t *Transfer) needsAdmission() bool { return t.spec.Class.isOpenRound() && t.tier != startedTier }
+
+// Write is a request to send Size bytes of Transfer.
+type Write struct {
+	Transfer *Transfer
+	Size     int
+	// OnGrant is called by Link.Advance, unless Link.RequestWrite granted the write at once.
+	OnGrant func()
+
+	// queue is nil unless the write waits, at index.
+	queue *writeQueue
+	index int
+}
+
+// share is a part of the link that no other traffic can take.
+type share struct {
+	weight float64
+	writes writeQueue
+	// finishTag is the virtual time of the link at which the last write ends.
+	finishTag float64
+	// allowance is the number of bytes that go before all shares without one.
+	allowance int
+	// addressCounts holds the number of open transfers of each address, and addressSize the bytes
+	// that an address would have received if all were served at the same rate.
+	addressCounts map[netip.Prefix]int
+	addressSize   float64
+}
+
+// addTransfer ranks added by the addressSize at which it would end. A small response thus
+// overtakes large ones, and a flood from few addresses delays mostly itself.
+func (s *share) addTransfer(added *Transfer) {
+	added.share, added.tier = s, int(added.spec.Class)
+	if !added.spec.Class.isOpenRound() {
+		s.addressCounts[added.spec.Address]++
+		added.rank = s.addressSize + float64(added.spec.Size)*float64(s.addressCounts[added.spec.Address])
+	}
+}
+
+func (s *share) removeTransfer(removed *Transfer) {
+	if s.addressCounts[removed.spec.Address]--; s.addressCounts[removed.spec.Address] <= 0 {
+		delete(s.addressCounts, removed.spec.Address)
+	}
+}
+
+// writeQueue implements heap.Interface.
+type writeQueue []*Write
+
+func (q *writeQueue) Len() int { return len(*q) }
+
+func (q *writeQueue) Less(i, j int) bool {
+	a, b := (*q)[i].Transfer, (*q)[j].Transfer
+	return cmp.Or(cmp.Compare(a.tier, b.tier), cmp.Compare(a.rank, b.rank), cmp.Compare(a.sequence, b.sequence)) < 0
+}
+
+func (q *writeQueue) Swap(i, j int) {
+	writes := *q
+	writes[i], writes[j] = writes[j], writes[i]
+	writes[i].index, writes[j].index = i, j
+}
+
+func (q *writeQueue) Push(value any) {
+	added := value.(*Write)
+	added.queue, added.index = q, len(*q)
+	*q = append(*q, added)
+}
+
+func (q *writeQueue) Pop() any {
+	lastIndex := len(*q) - 1
+	removed := (*q)[lastIndex]
+	(*q)[lastIndex], removed.queue = nil, nil
+	*q = (*q)[:lastIndex]
+	return removed
+}

@@ -1,0 +1,24 @@
+package httpapi
+
+import (
+	"encoding/base64"
+
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// HeaderSampledUnit holds a protocol.DownloadAuthorization.
+const HeaderSampledUnit = "Fedledger-Sampled-Unit"
+
+// FormatHeaderValue returns the canonical encoding of value in unpadded base64url.
+func FormatHeaderValue(value any) string {
+	return base64.RawURLEncoding.EncodeToString(protocol.Encode(value))
+}
+
+// ParseHeaderValue decodes text, a result of FormatHeaderValue in the header name.
+func ParseHeaderValue[T any](name, text string) (*T, error) {
+	data, err := base64.RawURLEncoding.DecodeString(text)
+	if err != nil {
+		return nil, protocol.Errorf(protocol.CodeMalformed, "header %s must be unpadded base64url", name)
+	}
+	return protocol.Decode[T](data)
+}
