@@ -198,7 +198,7 @@ func (d *Daemon) runNextRound(ctx context.Context, afterRound uint64) (uint64, e
 		return 0, err
 	}
 	view := result.View
-	d.quota.observeBlockTime(view.Head.Last.Header.Time)
+	d.quota.observeBlockTime(view.GetWallTime())
 	d.metrics.round.Set(float64(view.GetRound().Number))
 	if !d.quota.hasRoomFor(0) {
 		return 0, errMonthlyLimit

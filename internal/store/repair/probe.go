@@ -82,11 +82,22 @@ func (r *Repairer) sampleBlobs(layout *placement) (map[storeID]*blobfiles.Key, e
 	if firstRound >= state.Round.Number {
 		return nil, nil
 	}
-	roundCount := state.Round.Number - firstRound
-	if rand.IntN(2) == 0 {
-		roundCount = min(roundCount, recentRoundCount)
+	// It draws a summary, because most round numbers may be skipped ones.
+	db := r.config.Mirror.GetDB()
+	first, err := db.FindSummary(firstRound)
+	if err != nil {
+		return nil, err
 	}
-	content, err := r.loadRound(state.Round.Number - 1 - rand.Uint64N(roundCount))
+	summaryCount := state.SummaryCount - first.Index
+	if rand.IntN(2) == 0 {
+		summaryCount = min(summaryCount, recentRoundCount)
+	}
+	end := state.SummaryCount - rand.Uint64N(summaryCount)
+	summaries, err := db.ListSummaries(end-1, end)
+	if err != nil {
+		return nil, err
+	}
+	content, err := r.loadRound(summaries[0].Round)
 	if err != nil {
 		return nil, err
 	}
