@@ -121,7 +121,7 @@ func (o *observer) auditRound(ctx context.Context, round *RoundEvent) {
 	if round.Ordinal == o.Rounds.Count {
 		delay = o.getDrainDuration()
 	}
-	if notify.WaitForDuration(ctx, time.Until(round.Summary.Time.ToTime().Add(delay))) != nil {
+	if notify.WaitForDuration(ctx, min(delay, time.Until(round.Summary.GetWallTime().ToTime().Add(delay)))) != nil {
 		return
 	}
 	roundNumber, startTime := round.Summary.Round, time.Now()
