@@ -21,8 +21,8 @@ def run_task(request_path: Path, task: str, bias: float) -> dict[str, Any]:
     """Run the example with a model that adds bias to the baseline, on 200 counts of 9."""
     fields = json.loads(request_path.read_text()) | {"version": 2, "task": task, "horizon_hours": 3}
     request_path.write_text(json.dumps(fields))
-    rows = "".join(f"{hour},9\n" for hour in HOURS[:200])
-    Path(fields["data_path"]).write_text("timestamp,count\n" + rows)
+    rows = "".join(f"{hour},{math.log1p(9)}\n" for hour in HOURS[:200])
+    Path(fields["log_counts_path"]).write_text("timestamp,log_count\n" + rows)
     model = nn.Sequential(nn.Linear(crowding_mlp.FEATURE_COUNT, 1), nn.Dropout())
     model.load_state_dict(
         {"0.weight": torch.zeros(1, crowding_mlp.FEATURE_COUNT), "0.bias": torch.tensor([bias])}
