@@ -15,7 +15,9 @@ type CommittedUpdate struct {
 }
 
 // CommittedUpdateExtension holds the fields that version 2 adds to CommittedUpdate.
-type CommittedUpdateExtension struct{}
+type CommittedUpdateExtension struct {
+	Score Score `cbor:"1,keyasint,omitempty,omitzero" json:"score,omitzero"`
+}
 
 // ExclusionRule names a bound rule.
 type ExclusionRule string

@@ -42,6 +42,9 @@ type Parameters struct {
 
 // ParametersExtension holds the fields that version 2 adds to Parameters.
 type ParametersExtension struct {
+	// ReleaseInterval is the number of aggregated rounds between two release candidates. Zero
+	// derives it from the fraction of sampled units.
+	ReleaseInterval uint32 `cbor:"1,keyasint,omitempty,omitzero" json:"release_interval,omitzero"`
 	// MinBoundRatio is the fraction of l2_bound to which the bound of a group with momentum may
 	// fall as the updates get smaller. Zero fixes the bound.
 	MinBoundRatio Float32 `cbor:"10,keyasint,omitempty,omitzero" json:"min_bound_ratio,omitzero"`

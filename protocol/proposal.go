@@ -23,6 +23,11 @@ type Action struct {
 	Upgrade        *Upgrade        `cbor:"12,keyasint,omitempty" json:"upgrade,omitempty"`
 	SupportUpgrade *SupportUpgrade `cbor:"13,keyasint,omitempty" json:"support_upgrade,omitempty"`
 	SetTimeOffset  *SetTimeOffset  `cbor:"14,keyasint,omitempty" json:"set_time_offset,omitempty" version:"2"`
+
+	// These actions take effect when the next round opens. The operators who sign ForceRelease,
+	// and auditors, check it against the summary of its round.
+	HoldRelease  *HoldRelease `cbor:"15,keyasint,omitempty" json:"hold_release,omitempty" version:"2"`
+	ForceRelease *RoundModel  `cbor:"16,keyasint,omitempty" json:"force_release,omitempty" version:"2"`
 }
 
 // Validate checks that exactly one field is set.
@@ -30,7 +35,7 @@ func (a *Action) Validate() error {
 	return CheckUnion("action", a.EnrollUnits != nil, a.RevokeUnits != nil, a.ChangeParameters != nil,
 		a.ReplaceDepot != nil, a.RollBackModel != nil, a.ReplaceModel != nil, a.SetDelegate != nil,
 		a.SwapUnit != nil, a.SetRetention != nil, a.AbandonRound != nil, a.SetEndpoints != nil, a.SetTimeOffset != nil,
-		a.Upgrade != nil, a.SupportUpgrade != nil)
+		a.Upgrade != nil, a.SupportUpgrade != nil, a.HoldRelease != nil, a.ForceRelease != nil)
 }
 
 // EnrollUnits activates units that are not active.

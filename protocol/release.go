@@ -15,11 +15,6 @@ type RoundModel struct {
 	Config Hash `json:"config"`
 }
 
-// GetRoundModel returns the model after the last round of s.
-func (s *Summary) GetRoundModel() RoundModel {
-	return RoundModel{Round: s.Round, Model: s.Model, Config: s.Config}
-}
-
 // ScoreLevelCount is the number of levels that a Score can state.
 const ScoreLevelCount = 25
 
@@ -121,21 +116,22 @@ type Candidate struct {
 
 // Release is the state of the release rule. It changes only when a round opens.
 type Release struct {
+	_ struct{} `cbor:",toarray"`
 	// Released is the model that stops serve. Its files do not expire.
-	Released RoundModel `cbor:"1,keyasint" json:"released"`
+	Released RoundModel `json:"released"`
 	// DownloadRounds counts the rounds that remain for units to spread their downloads of Released.
-	DownloadRounds uint32 `cbor:"2,keyasint,omitzero" json:"download_rounds"`
+	DownloadRounds uint32 `json:"download_rounds"`
 	// Candidate is zero between a decision and the next nomination.
-	Candidate Candidate `cbor:"3,keyasint,omitzero" json:"candidate,omitzero"`
+	Candidate Candidate `json:"candidate,omitzero"`
 	// Age counts the aggregated rounds since the last nomination, rollback or replacement.
-	Age uint32 `cbor:"4,keyasint,omitzero" json:"age"`
+	Age uint32 `json:"age"`
 	// LastVerdict is empty before the first decision.
-	LastVerdict Verdict `cbor:"5,keyasint,omitzero" json:"last_verdict"`
+	LastVerdict Verdict `json:"last_verdict"`
 	// IsHeld suspends the effects of verdicts.
-	IsHeld bool `cbor:"6,keyasint,omitzero" json:"held"`
+	IsHeld bool `json:"held"`
 	// ReplacedRound is the first round after the latest ReplaceModel action, or zero. Training
 	// never returns to the model of an earlier round.
-	ReplacedRound uint64 `cbor:"7,keyasint,omitzero" json:"replaced_round"`
+	ReplacedRound uint64 `json:"replaced_round"`
 }
 
 // HasCandidate reports whether a candidate awaits its decision.

@@ -92,6 +92,8 @@ type StateExtension struct {
 	// RetentionPeriod is the shortest round period since Retention was set. Zero stands for the
 	// period in force.
 	RetentionPeriod Milliseconds `cbor:"5,keyasint,omitempty,omitzero" json:"retention_period_ms,omitzero"`
+	// Release names the model that stops serve.
+	Release Release `cbor:"6,keyasint,omitempty,omitzero" json:"release,omitzero"`
 }
 
 // Outcome is the result of a round number.
@@ -147,4 +149,8 @@ type Summary struct {
 type SummaryExtension struct {
 	// TimeOffset is that of the state at Height.
 	TimeOffset Milliseconds `cbor:"1,keyasint,omitempty,omitzero" json:"time_offset_ms,omitzero"`
+	// Decision is set if the round ended the scoring of a candidate.
+	Decision Decision `cbor:"2,keyasint,omitempty,omitzero" json:"decision,omitzero"`
+	// Released is set if the round changed the released model, by Decision or by a proposal.
+	Released RoundModel `cbor:"3,keyasint,omitempty,omitzero" json:"released,omitzero"`
 }

@@ -18,7 +18,10 @@ type Envelope struct {
 }
 
 // EnvelopeExtension holds the fields that version 2 adds to Envelope.
-type EnvelopeExtension struct{}
+type EnvelopeExtension struct {
+	// Score refers to the candidate and the released model of the round.
+	Score Score `cbor:"1,keyasint,omitempty,omitzero" json:"score,omitzero"`
+}
 
 // SignedEnvelope is an envelope with the signature of its unit.
 type SignedEnvelope struct {

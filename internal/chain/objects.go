@@ -85,6 +85,9 @@ func New(network *protocol.Network) (*Chain, *Result) {
 	}}
 	settings := governance.Settings{Config: &genesis.Config, Roster: &genesis.Depots, Units: &protocol.UnitRegistry{Active: genesis.Units}}
 	record := &protocol.Governance{NextConfig: protocol.HashValue(&genesis.Config)}
+	if genesis.Version > protocol.Version1 {
+		builder.next.State.Release.Released = protocol.RoundModel{Model: genesis.Model, Config: record.NextConfig}
+	}
 	builder.next.setGovernance(governance.NewState(settings, record, genesis.Retention))
 	result := builder.sealBlock(&Snapshot{})
 	return newChain(result.Snapshot), result

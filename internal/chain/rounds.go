@@ -26,7 +26,9 @@ func (b *blockBuilder) finishBlock(proposer uint8, seedProof []byte, getVRFKey f
 		if current.Phase != protocol.PhaseGenesis {
 			b.recordOutcome()
 		}
+		isReplaced := b.next.governed.ReleaseActions.IsReplaced
 		b.openRound(seed)
+		b.openRelease(isReplaced)
 	}
 	b.advanceRetention()
 	b.next.Header.Proposer, b.next.Header.SeedProof = proposer, seedProof
@@ -65,6 +67,7 @@ func (b *blockBuilder) recordOutcome() {
 		summary.IncludedCount = uint32(len(manifest.Updates) - len(manifest.Exclusions))
 		summary.MedianLoss = round.ComputeMedianLoss(manifest)
 	}
+	b.advanceRelease(&summary)
 	b.appendSummary(summary)
 }
 

@@ -48,6 +48,9 @@ func (s *Snapshot) GetNextSettings() governance.Settings { return s.governed.Nex
 // CheckEnvelope returns a typed error unless envelope belongs to a sampled unit of the
 // open round. It does not verify the signature.
 func (s *Snapshot) CheckEnvelope(envelope *protocol.Envelope) error {
+	if err := protocol.CheckFieldVersions("envelope", envelope, s.State.Version); err != nil {
+		return err
+	}
 	if err := round.CheckEnvelope(&s.State.Round, s.Units, envelope); err != nil || s.State.Version == protocol.Version1 {
 		return err
 	}

@@ -31,7 +31,13 @@ func (s *State) applyAction(context Context, proposal *protocol.Proposal) error 
 		return s.rollBackModel(context, action.RollBackModel)
 	case action.ReplaceModel != nil:
 		s.PendingModel = &action.ReplaceModel.Model
+		s.ReleaseActions.IsReplaced, s.ReleaseActions.RollBack = true, nil
 		return s.changeConfig(proposal)
+	case action.HoldRelease != nil:
+		return s.holdRelease(context, action.HoldRelease)
+	case action.ForceRelease != nil:
+		s.ReleaseActions.Forced = action.ForceRelease
+		return checkRetainedModel(context, "release", action.ForceRelease.Round)
 	case action.SetDelegate != nil:
 		return s.setDelegate(action.SetDelegate)
 	case action.SetTimeOffset != nil:
@@ -64,16 +70,14 @@ func (s *State) changeConfig(proposal *protocol.Proposal) error {
 }
 
 func (s *State) rollBackModel(context Context, action *protocol.RollBack) error {
-	switch schemaHash := protocol.HashValue(&s.Next.Config.Schema); {
-	case action.Round >= context.RoundNumber:
-		return protocol.Errorf(protocol.CodeInvalidValue, "rollback target is round %d, expected a round before %d", action.Round, context.RoundNumber)
-	case action.Round < context.ModelsRetainedFrom:
-		return protocol.Errorf(protocol.CodeExpired, "model of round %d has expired; models are retained from round %d", action.Round, context.ModelsRetainedFrom)
-	case action.Schema != schemaHash:
+	if err := checkRetainedModel(context, "rollback", action.Round); err != nil {
+		return err
+	}
+	if schemaHash := protocol.HashValue(&s.Next.Config.Schema); action.Schema != schemaHash {
 		return protocol.Errorf(protocol.CodeInvalidValue, "model of round %d has schema %s, but the next round has schema %s; replace the model instead",
 			action.Round, action.Schema, schemaHash)
 	}
-	s.PendingModel = &action.Model
+	s.PendingModel, s.ReleaseActions.RollBack = &action.Model, action
 	return nil
 }
 

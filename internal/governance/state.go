@@ -23,7 +23,8 @@ type State struct {
 	Record        *protocol.Governance
 	Retention     protocol.Retention
 	// PendingModel, unless nil, is the base model of the next round.
-	PendingModel *protocol.ModelHashes
+	PendingModel   *protocol.ModelHashes
+	ReleaseActions ReleaseActions
 
 	// replacedDepots and endpointChangeCounts cover the current round.
 	replacedDepots       protocol.DepotSet
@@ -65,12 +66,16 @@ type Context struct {
 	Time               protocol.Timestamp
 	RoundNumber        uint64
 	ModelsRetainedFrom uint64
+	ReleasedRound      uint64
 	TimeOffset         protocol.Milliseconds
 }
 
 // NewContext returns the context of a block with time whose parent has state.
 func NewContext(networkID protocol.Hash, state *protocol.State, time protocol.Timestamp) Context {
-	return Context{NetworkID: networkID, Version: state.Version, Time: time, RoundNumber: state.Round.Number, ModelsRetainedFrom: state.ModelsRetainedFrom, TimeOffset: state.TimeOffset}
+	return Context{
+		NetworkID: networkID, Version: state.Version, Time: time, RoundNumber: state.Round.Number,
+		ModelsRetainedFrom: state.ModelsRetainedFrom, ReleasedRound: state.Release.Released.Round, TimeOffset: state.TimeOffset,
+	}
 }
 
 // ApplyProposal verifies signed and returns the state after it. For AbandonRound it only

@@ -10,7 +10,7 @@ const (
 	// summary, a receipt response, a status and an error body.
 	MaxProofSize = 16 << 10
 	// MaxSummarySize limits one encoded summary.
-	MaxSummarySize = 512
+	MaxSummarySize = 1024
 	// MaxSummariesPerRequest limits a range of summaries.
 	MaxSummariesPerRequest = 1024
 	// MaxBlocksPerRequest limits a range of blocks.

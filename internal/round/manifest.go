@@ -39,6 +39,8 @@ func BuildManifest(state *protocol.State, cutoff *protocol.Header, sample []prot
 			Loss:         envelope.Loss,
 			SquaredNorms: certificate.SquaredNorms,
 			Holders:      certificate.Attestations.Signers,
+
+			CommittedUpdateExtension: protocol.CommittedUpdateExtension{Score: envelope.Score},
 		})
 		if update.Exclusion != nil {
 			manifest.Exclusions = append(manifest.Exclusions, *update.Exclusion)

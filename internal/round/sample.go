@@ -78,6 +78,8 @@ func CheckEnvelope(round *protocol.Round, units *protocol.UnitRegistry, envelope
 			envelope.BaseModel, round.Number, round.BaseModel.Model)
 	case !envelope.Loss.IsFinite():
 		return protocol.Errorf(protocol.CodeInvalidValue, "loss is %s, expected a finite number", envelope.Loss)
+	case envelope.Score > protocol.LastLevelScore:
+		return protocol.Errorf(protocol.CodeInvalidValue, "score is %d, expected 0 to %d", envelope.Score, protocol.LastLevelScore)
 	default:
 		return nil
 	}

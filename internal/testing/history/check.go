@@ -43,6 +43,7 @@ const (
 	RuleExclusion Rule = "exclusion" // Exclusions follow the published rules, and spare honest units.
 	RuleNorm      Rule = "norm"      // The committed norms are those of the blob.
 	RuleModel     Rule = "model"     // A model follows from its base model and the included blobs.
+	RuleRelease   Rule = "release"   // Only the committed scores or a proposal change the released model.
 	RuleDownload  Rule = "download"  // A client accepts only the committed model of a round.
 
 	// Promise 4: a client detects forgery. Rewrites fall under RuleSingleChain, replays under RuleExclusion.

@@ -19,6 +19,8 @@ type roundHistory struct {
 	updates    map[publicKey]*availabilityCertificate
 	exclusions map[publicKey]exclusion
 	actions    map[int]bool // Of the proposals committed during the round.
+	// actionBodies holds the last action of each kind. A replacement removes an earlier rollback.
+	actionBodies map[int][]byte
 
 	certifiedModel *modelHashes
 	cutoffHeight   uint64    // 0 while the round is open.
@@ -123,8 +125,10 @@ func (c *checker) replayEntries(history *roundHistory, current *chainBlock, isCu
 			}
 			history.certifiedModel = &statement.Model
 		case entry.Proposal != nil:
-			for action := range entry.Proposal.Proposal.Action {
-				history.actions[action] = true
+			for action, body := range entry.Proposal.Proposal.Action {
+				if history.actions[action], history.actionBodies[action] = true, body; action == actionReplaceModel {
+					delete(history.actionBodies, actionRollBack)
+				}
 			}
 		}
 	}
@@ -180,6 +184,7 @@ func (c *checker) closeRound(history *roundHistory, cutoff header, manifestHash 
 		envelope := update.Signed.Envelope
 		expected.Updates = append(expected.Updates, committedUpdate{
 			Unit: key, Blob: envelope.Blob, Loss: envelope.Loss, SquaredNorms: update.SquaredNorms, Holders: update.Attestations.Signers,
+			Extension: copyScore(envelope.Extension),
 		})
 		c.replays[envelope.Blob] = history.Number
 		if excluded, isExcluded := history.exclusions[key]; isExcluded {
@@ -244,6 +249,7 @@ func (c *checker) openRound(before *state, current *chainBlock, skipped []*summa
 		round: after.Round, version: after.Version, configHash: after.Config, config: config,
 		sample:  drawSample(units.Active, after.Round.Seed, int(config.Parameters.SampleSize)),
 		updates: map[publicKey]*availabilityCertificate{}, exclusions: map[publicKey]exclusion{}, actions: map[int]bool{},
+		actionBodies: map[int][]byte{},
 	}
 	for index, depot := range depots {
 		history.storeKeys[index] = depot.StoreKey
@@ -256,7 +262,7 @@ func (c *checker) openRound(before *state, current *chainBlock, skipped []*summa
 	previous := c.rounds[before.Round.Number]
 	c.checkSchedule(previous, history, current.Header.TimeMs)
 	if previous != nil {
-		c.checkContinuity(previous, history)
+		c.checkContinuity(previous, history, c.checkRelease(previous, before, after))
 	}
 	c.rounds[history.Number] = history
 	return true
@@ -282,8 +288,9 @@ func (c *checker) checkSchedule(previous, next *roundHistory, openTimeMs int64) 
 	}
 }
 
-// checkContinuity checks that only a proposal changes the bounds or substitutes the model between two rounds.
-func (c *checker) checkContinuity(previous, next *roundHistory) {
+// checkContinuity checks that only a proposal changes the bounds between two rounds, and only a
+// proposal or a return substitutes the model.
+func (c *checker) checkContinuity(previous, next *roundHistory, returned *modelHashes) {
 	if previous.actions[actionReplaceModel] {
 		return
 	}
@@ -291,7 +298,9 @@ func (c *checker) checkContinuity(previous, next *roundHistory) {
 		c.reportf(RuleExclusion, "the config of round %d differs from that of round %d without a proposal", next.Number, previous.Number)
 	}
 	expected := previous.BaseModel
-	if previous.certifiedModel != nil && !previous.actions[actionAbandonRound] {
+	if returned != nil {
+		expected = *returned
+	} else if previous.certifiedModel != nil && !previous.actions[actionAbandonRound] {
 		expected = *previous.certifiedModel
 	}
 	if next.BaseModel != expected && !previous.actions[actionRollBack] {

@@ -139,17 +139,24 @@ class Auditor:
                 expected = self._find_rollback_target(action.round)
                 require_equal(action.model, expected.model, "the rollback model")
                 require_equal(action.schema, expected.schema, "the rollback schema")
+            elif isinstance(action, records.RoundModel):
+                require_equal(action, self._find_round_model(action.round), "the forced release")
 
     def _find_rollback_target(self, round_number: int) -> records.RollBack:
-        """Returns the valid rollback to a round. The initial model counts as round 0."""
+        target, config = self._find_round_model(round_number), self.genesis.config
+        if round_number > 0:
+            config = self.reader.fetch_object(records.Config, target.config)
+        return records.RollBack(round_number, target.model, hash_value(config.schema))
+
+    def _find_round_model(self, round_number: int) -> records.RoundModel:
+        """Returns the model after a round. The initial model counts as round 0."""
         if round_number == 0:
-            return records.RollBack(0, self.genesis.model, hash_value(self.genesis.config.schema))
+            return records.RoundModel(0, self.genesis.model, hash_value(self.genesis.config))
         indexes = range(self.reader.state.summary_count)
         index = bisect_left(indexes, round_number, key=lambda i: self.reader.get_summary(i).round)
         require(index in indexes, f"no summary covers round {round_number}")
         summary = self.reader.get_summary(index)
-        config = self.reader.fetch_object(records.Config, summary.config)
-        return records.RollBack(round_number, summary.model, hash_value(config.schema))
+        return records.RoundModel(round_number, summary.model, summary.config)
 
     def _fetch_frontier(self, height: int) -> tuple[records.HeaderProof, list[bytes]]:
         proof = self.reader.fetch_header_proof(height)

@@ -18,6 +18,7 @@ from fedledger_audit.records import (
     Summary,
     ValidatorSet,
 )
+from fedledger_audit.release import ReleaseRule, compute_interval, start_release
 from fedledger_audit.rounds import UpdateSet, compute_median_loss, draw_sample, list_included
 from fedledger_audit.signatures import build_message, verify_multi_signature
 from fedledger_audit.validation import check_range
@@ -194,6 +195,7 @@ class Chain:
             previous=self.state.last_summary,
             time_offset_ms=self.state.time_offset_ms,
         )
+        summary = self._advance_release(summary, manifest)
         self._open_round(header, summary)
         results = [RoundResult(summary, manifest, config)]
         if self.state.round.number > old.number + 1:
@@ -203,6 +205,31 @@ class Chain:
             self.state, summary_count=last.index + 1, last_summary=hash_value(last)
         )
         return results
+
+    def _advance_release(self, summary: Summary, manifest: Manifest) -> Summary:
+        if self.state.release is None:
+            return summary
+        governor = self.governor
+        configured = governor.config.parameters.release_interval
+        interval = compute_interval(configured, len(governor.units.active), summary.sampled_count)
+        rule, next_config = ReleaseRule(self.state.release, interval), governor.next_config
+        summary = rule.finish_round(
+            summary, manifest, governor.release_actions, hash_value(next_config)
+        )
+        self.state = replace(self.state, release=rule.state)
+        return summary
+
+    def _open_release(
+        self, result: records.RoundModel, finished: Summary | None, *, is_replaced: bool
+    ) -> None:
+        release, opened = self.state.release or start_release(result), self.state.round
+        if is_replaced:
+            release = replace(
+                release, candidate=records.NO_CANDIDATE, age=0, replaced_round=opened.number
+            )
+        if finished and finished.decision and finished.decision.effect == "returned":
+            opened = replace(opened, base_model=release.released.model)
+        self.state = replace(self.state, round=opened, release=release)
 
     def _summarize_skipped(self, finished: Summary) -> Summary:
         return replace(
@@ -219,6 +246,8 @@ class Chain:
             manifest=ZERO,
             open_height=finished.height,
             previous=hash_value(finished),
+            decision=None,
+            released=None,
         )
 
     def _open_round(self, header: Header, finished: Summary | None) -> None:
@@ -258,7 +287,10 @@ class Chain:
         )
         self.state = replace(self.state, round=opened)
         self.state = scale_retention(self.state, previous.config.parameters.round_period_ms, period)
-        self.update_set = UpdateSet(opened, self.governor, self.update_set.replays)
+        if version > 1:
+            result = records.RoundModel(old.number, model, self.state.config)
+            self._open_release(result, finished, is_replaced=previous.release_actions.is_replaced)
+        self.update_set = UpdateSet(self.state.round, self.governor, self.update_set.replays)
         self.manifest = None
         keys = tuple(depot.validator_key for depot in self.governor.roster)
         if keys != self.validators.keys:
@@ -315,6 +347,9 @@ def start_chain(file: records.GenesisFile) -> Chain:
         blobs_retained_from=0,
         models_retained_from=0,
     )
+    if genesis.version > 1:
+        initial = records.RoundModel(0, genesis.model, state.config)
+        state = replace(state, release=start_release(initial))
     header = Header(
         version=genesis.version,
         height=0,

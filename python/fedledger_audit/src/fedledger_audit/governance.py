@@ -17,6 +17,7 @@ from fedledger_audit.records import (
     Unit,
     UnitRegistry,
 )
+from fedledger_audit.release import ReleaseActions
 from fedledger_audit.signatures import QUORUM, build_message, verify_signature
 from fedledger_audit.validation import (
     MAX_UNIT_COUNT,
@@ -38,6 +39,12 @@ MAX_ENDPOINT_CHANGES = 8
 DAY_MS = 86_400_000
 
 
+def _check_retained_model(number: int, state: State, subject: str) -> None:
+    is_released = state.release is not None and number == state.release.released.round
+    first_round = 0 if is_released else state.models_retained_from
+    check_range(number, first_round, state.round.number - 1, subject)
+
+
 class Governor:
     """Holds the governed objects during one round, and the changes for the next round."""
 
@@ -55,6 +62,7 @@ class Governor:
         self.delegates = {delegate.key: delegate for delegate in governance.delegates}
         self.upgrade = governance.upgrade
         self.pending_model: records.ModelHashes | None = None
+        self.release_actions = ReleaseActions()
         self.replaced_depots: set[int] = set()
         self.endpoint_changes: Counter[int] = Counter()
 
@@ -145,14 +153,19 @@ class Governor:
             case records.ReplaceDepot(index, depot):
                 self._replace_depot(index, depot)
             case records.RollBack(number, model, schema):
-                check_range(
-                    number, state.models_retained_from, state.round.number - 1, "the rollback round"
-                )
+                _check_retained_model(number, state, "the rollback round")
                 require_equal(schema, hash_value(self.next_config.schema), "the rollback schema")
-                self.pending_model = model
+                self.pending_model, self.release_actions.rollback = model, action
             case records.ReplaceModel(config, model):
                 check_config(config)
                 self.next_config, self.pending_model = config, model
+                self.release_actions.is_replaced, self.release_actions.rollback = True, None
+            case records.HoldRelease(held):
+                require(state.round.number > 0, "a hold precedes round 1")
+                self.release_actions.held = held
+            case records.RoundModel(number):
+                _check_retained_model(number, state, "the released round")
+                self.release_actions.forced = action
             case records.SetDelegate(key, swaps_per_day):
                 self._set_delegate(key, swaps_per_day)
             case records.SwapUnit():

@@ -20,6 +20,7 @@ from fedledger_audit.codec import (
 )
 
 ZERO = bytes(32)
+LEVEL_COUNT = 25
 
 
 @dataclass(frozen=True)
@@ -87,6 +88,7 @@ class Parameters:
     max_clock_skew_ms: I64
     repair_delay_ms: I64
     trainer_config: str
+    release_interval: Annotated[U32, Extension(1)] = 0
 
 
 @dataclass(frozen=True)
@@ -215,6 +217,59 @@ class SetTimeOffset:
     offset_ms: I64
 
 
+@dataclass(frozen=True)
+class HoldRelease:
+    held: bool
+
+
+@dataclass(frozen=True)
+class RoundModel:
+    round: U64
+    model: ModelHashes
+    config: Hash
+
+
+@dataclass(frozen=True)
+class Tally:
+    sampled_count: U32
+    absent_count: U32
+    abstained_count: U32
+    level_counts: Annotated[tuple[U32, ...], Length(LEVEL_COUNT)]
+
+
+@dataclass(frozen=True)
+class Candidate:
+    model: RoundModel
+    download_rounds: U32
+    scoring_rounds: U32
+    tally: Tally
+
+
+NO_CANDIDATE = Candidate(
+    RoundModel(0, ModelHashes(ZERO, ZERO, ZERO), ZERO), 0, 0, Tally(0, 0, 0, (0,) * LEVEL_COUNT)
+)
+
+
+@dataclass(frozen=True)
+class Release:
+    released: RoundModel
+    download_rounds: U32
+    candidate: Candidate
+    age: U32
+    last_verdict: str
+    held: bool
+    replaced_round: U64
+
+
+@dataclass(frozen=True)
+class Decision:
+    candidate_round: U64
+    baseline_round: U64
+    tally: Tally
+    verdict: str
+    effect: str
+
+
 Action = Annotated[
     EnrollUnits
     | RevokeUnits
@@ -229,7 +284,9 @@ Action = Annotated[
     | SetEndpoints
     | Upgrade
     | SupportUpgrade
-    | SetTimeOffset,
+    | SetTimeOffset
+    | HoldRelease
+    | RoundModel,
     Kind.UNION,
 ]
 
@@ -294,6 +351,7 @@ class Envelope:
     base_model: Hash
     blob: Hash
     loss: F32
+    score: Annotated[U8, Extension(1)] = 0
 
 
 @dataclass(frozen=True)
@@ -400,6 +458,7 @@ class State:
     time_offset_ms: Annotated[I64, Extension(3)] = 0
     void_ranges: Annotated[Hash, Extension(4)] = ZERO
     retention_period_ms: Annotated[I64, Extension(5)] = 0
+    release: Annotated[Release | None, Extension(6)] = None
 
 
 @dataclass(frozen=True)
@@ -422,6 +481,7 @@ class CommittedUpdate:
     loss: F32
     squared_norms: tuple[U64, ...]
     holders: DepotSet
+    score: Annotated[U8, Extension(1)] = 0
 
 
 @dataclass(frozen=True)
@@ -472,6 +532,8 @@ class Summary:
     time_ms: I64
     previous: Hash
     time_offset_ms: Annotated[I64, Extension(1)] = 0
+    decision: Annotated[Decision | None, Extension(2)] = None
+    released: Annotated[RoundModel | None, Extension(3)] = None
 
 
 @dataclass(frozen=True)

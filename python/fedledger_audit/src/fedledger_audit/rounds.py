@@ -16,6 +16,7 @@ from fedledger_audit.records import (
     Manifest,
     Round,
 )
+from fedledger_audit.release import MAX_SCORE
 from fedledger_audit.signatures import build_message, verify_multi_signature, verify_signature
 
 MAX_SQUARED_NORM = 1 << 32
@@ -59,7 +60,9 @@ class UpdateSet:
         self._verify_certificate(certificate, network_id)
         envelope, norms = certificate.envelope.envelope, certificate.squared_norms
         unit, holders = envelope.unit, certificate.attestations.signers
-        self.updates[unit] = CommittedUpdate(unit, envelope.blob, envelope.loss, norms, holders)
+        self.updates[unit] = CommittedUpdate(
+            unit, envelope.blob, envelope.loss, norms, holders, score=envelope.score
+        )
         groups = [group for group, norm in enumerate(norms) if norm > MAX_SQUARED_NORM]
         if groups:
             self.exclusions[unit] = Exclusion(unit, "l2_bound", groups[0], norms[groups[0]])
@@ -101,6 +104,7 @@ class UpdateSet:
             envelope.base_model, self.round.base_model.model, f"the base model of {subject}"
         )
         require(math.isfinite(decode_float(envelope.loss)), f"the loss of {subject} is not finite")
+        require(envelope.score <= MAX_SCORE, f"the score of {subject} exceeds {MAX_SCORE}")
         require(envelope.unit in self.sample, f"{subject} is outside the sample")
         require(envelope.unit not in self.updates, f"{subject} is a duplicate")
         require_equal(len(norms), len(config.schema.groups), f"the norm count of {subject}")

@@ -1,0 +1,190 @@
+package history
+
+import (
+	"slices"
+
+	"github.com/fxamacker/cbor/v2"
+)
+
+// The keys of the section "Released model" of docs/protocol.md.
+const (
+	actionHoldRelease  = 15
+	actionForceRelease = 16
+
+	envelopeScoreKey   = 1
+	releaseIntervalKey = 1
+	stateReleaseKey    = 6
+	summaryDecisionKey = 2
+	summaryReleasedKey = 3
+)
+
+var scoreLevels = [...]int{-500, -250, -150, -100, -70, -50, -35, -20, -10, -5, -2, 0, 2, 5, 10, 20, 35, 50, 70, 100, 150, 250, 500, 1000, 2000}
+
+type roundModel struct {
+	_      struct{} `cbor:",toarray"`
+	Round  uint64
+	Model  modelHashes
+	Config digest
+}
+
+type tally struct {
+	_                                         struct{} `cbor:",toarray"`
+	SampledCount, AbsentCount, AbstainedCount int
+	LevelCounts                               [len(scoreLevels)]int
+}
+
+type releaseCandidate struct {
+	_                             struct{} `cbor:",toarray"`
+	Model                         roundModel
+	DownloadRounds, ScoringRounds int
+	Tally                         tally
+}
+
+type release struct {
+	_              struct{} `cbor:",toarray"`
+	Released       roundModel
+	DownloadRounds int
+	Candidate      releaseCandidate
+	Age            int
+	LastVerdict    string
+	IsHeld         bool
+	ReplacedRound  uint64
+}
+
+type decision struct {
+	_                             struct{} `cbor:",toarray"`
+	CandidateRound, BaselineRound uint64
+	Tally                         tally
+	Verdict, Effect               string
+}
+
+func (t *tally) addRound(history *roundHistory) {
+	t.SampledCount += len(history.sample)
+	for _, update := range history.updates {
+		switch score := getField[uint](update.Signed.Envelope.Extension, envelopeScoreKey); {
+		case score == 0:
+			t.AbsentCount++
+		case score == 1:
+			t.AbstainedCount++
+		case score-2 < uint(len(t.LevelCounts)):
+			t.LevelCounts[score-2]++
+		}
+	}
+}
+
+func (t *tally) computeVerdict() string {
+	var levels []int
+	for index, count := range t.LevelCounts {
+		levels = append(levels, slices.Repeat(scoreLevels[index:index+1], count)...)
+	}
+	count, falseCount, quorum := len(levels), t.SampledCount/5, t.SampledCount/3
+	if count <= quorum {
+		if t.AbsentCount > max(quorum, falseCount+t.AbstainedCount+count) {
+			return "ungated"
+		}
+		return "too_few_scores"
+	}
+	sum := 0
+	for _, level := range levels[falseCount:] {
+		sum += level
+	}
+	switch majority := max(quorum, count/2); {
+	case levels[count-1-majority] > 50:
+		return "clearly_worse"
+	case sum <= 0:
+		return "no_worse"
+	case levels[majority] <= -50 && levels[(count+falseCount)/2] <= 0:
+		return "clearly_better"
+	default:
+		return "not_better"
+	}
+}
+
+// decodeAction returns the last action with key that was committed in a round, or nil.
+func decodeAction[T any](history *roundHistory, key int) *T {
+	action := new(T)
+	if cbor.Unmarshal(history.actionBodies[key], action) != nil {
+		return nil
+	}
+	return action
+}
+
+// checkRelease checks that only the committed scores or a proposal change the released model when
+// the round of history ends. It returns the model to which training returns, or nil.
+func (c *checker) checkRelease(history *roundHistory, before, after *state) (returned *modelHashes) {
+	finished := c.findSummary(history.Number)
+	if after.Version == 1 || finished == nil {
+		return nil
+	}
+	result := roundModel{Round: finished.Round, Model: finished.Model, Config: finished.Config}
+	old, actual := getField[release](before.Extension, stateReleaseKey), getField[release](after.Extension, stateReleaseKey)
+	if before.Version == 1 {
+		old.Released = result
+	}
+	expected, expectedDecision := old, decision{}
+	if hold := decodeAction[[1]bool](history, actionHoldRelease); hold != nil {
+		expected.IsHeld = hold[0]
+	}
+	if history.actions[actionRollBack] || history.actions[actionForceRelease] || history.actions[actionReplaceModel] {
+		expected.applyProposals(history, after)
+	} else if finished.Outcome == outcomeAggregated && old.Candidate.ScoringRounds > 0 && old.Candidate.DownloadRounds == 0 {
+		expectedDecision = expected.applyScores(history)
+	}
+	// The schedule of candidates is no promise, so it is taken from the ledger.
+	if expected.Candidate.ScoringRounds == 0 && actual.Candidate.Model == result {
+		expected.Candidate = releaseCandidate{Model: result, ScoringRounds: actual.Candidate.ScoringRounds}
+	}
+	expected.Age, expected.DownloadRounds, expected.Candidate.DownloadRounds = actual.Age, actual.DownloadRounds, actual.Candidate.DownloadRounds
+	if actual != expected {
+		c.reportf(RuleRelease, "the release state after round %d is %+v, expected %+v", history.Number, actual, expected)
+	}
+	if recorded := getField[decision](finished.Extension, summaryDecisionKey); recorded != expectedDecision {
+		c.reportf(RuleRelease, "round %d records the decision %+v, expected %+v", history.Number, recorded, expectedDecision)
+	}
+	if recorded := getField[roundModel](finished.Extension, summaryReleasedKey); (recorded == actual.Released) != (actual.Released != old.Released) {
+		c.reportf(RuleRelease, "round %d changes the released round from %d to %d, but records %+v", history.Number, old.Released.Round, actual.Released.Round, recorded)
+	}
+	if expectedDecision.Effect == "returned" {
+		return &old.Released.Model
+	}
+	return nil
+}
+
+func (r *release) applyProposals(history *roundHistory, after *state) {
+	r.Candidate = releaseCandidate{}
+	if target := decodeAction[roundModel](history, actionRollBack); target != nil && target.Round < r.Released.Round && history.version > 1 {
+		r.Released = roundModel{Round: target.Round, Model: target.Model, Config: after.Config}
+	}
+	if forced := decodeAction[roundModel](history, actionForceRelease); forced != nil {
+		r.Released = *forced
+	}
+	if history.actions[actionReplaceModel] {
+		r.ReplacedRound = after.Round.Number
+	}
+}
+
+func (r *release) applyScores(history *roundHistory) decision {
+	r.Candidate.Tally.addRound(history)
+	if r.Candidate.ScoringRounds--; r.Candidate.ScoringRounds > 0 {
+		return decision{}
+	}
+	candidate := r.Candidate
+	result := decision{
+		CandidateRound: candidate.Model.Round, BaselineRound: r.Released.Round, Tally: candidate.Tally, Verdict: candidate.Tally.computeVerdict(), Effect: "none",
+	}
+	r.Candidate, r.LastVerdict = releaseCandidate{}, result.Verdict
+	if !r.IsHeld && slices.Contains([]string{"no_worse", "clearly_better", "ungated"}, result.Verdict) {
+		r.Released, result.Effect = candidate.Model, "released"
+	} else if !r.IsHeld && result.Verdict == "clearly_worse" && r.Released.Round >= r.ReplacedRound {
+		result.Effect = "returned"
+	}
+	return result
+}
+
+// copyScore returns the extension of the committed update whose envelope has the extension source.
+func copyScore(source extension) extension {
+	if score := getField[uint](source, envelopeScoreKey); score > 0 {
+		return extension(encode(map[int]uint{envelopeScoreKey: score}))
+	}
+	return ""
+}

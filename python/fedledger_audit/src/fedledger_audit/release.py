@@ -1,0 +1,133 @@
+"""The section "Released model" of protocol.md."""
+
+from collections import Counter
+from dataclasses import dataclass, replace
+
+from fedledger_audit.records import (
+    NO_CANDIDATE,
+    Candidate,
+    Decision,
+    Manifest,
+    Release,
+    RollBack,
+    RoundModel,
+    Summary,
+    Tally,
+)
+
+SMALL_LEVELS = (2, 5, 10, 20, 35, 50, 70, 100, 150, 250, 500)
+LEVELS = (*(-level for level in reversed(SMALL_LEVELS)), 0, *SMALL_LEVELS, 1000, 2000)
+SCORE_ABSENT, SCORE_ABSTAINED, FIRST_LEVEL_SCORE = range(3)
+MAX_SCORE = FIRST_LEVEL_SCORE + len(LEVELS) - 1
+CLEAR_LEVEL = 50
+MAX_SCORING_ROUNDS = 8
+
+
+@dataclass
+class ReleaseActions:
+    """The proposals of one round that affect the release rule."""
+
+    held: bool | None = None
+    forced: RoundModel | None = None
+    rollback: RollBack | None = None
+    is_replaced: bool = False
+
+
+def start_release(model: RoundModel) -> Release:
+    return Release(model, 0, NO_CANDIDATE, 0, "", held=False, replaced_round=0)
+
+
+def compute_interval(configured: int, active_count: int, sampled_count: int) -> int:
+    return configured or -(-72 * max(1, active_count) // (10 * max(1, sampled_count)))
+
+
+def compute_verdict(tally: Tally) -> str:
+    counts = zip(LEVELS, tally.level_counts, strict=True)
+    levels = [level for level, count in counts for _ in range(count)]
+    false_count, quorum = tally.sampled_count // 5, tally.sampled_count // 3
+    if len(levels) <= quorum:
+        limit = max(quorum, false_count + tally.abstained_count + len(levels))
+        return "ungated" if tally.absent_count > limit else "too_few_scores"
+    majority = max(quorum, len(levels) // 2)
+    if sum(level > CLEAR_LEVEL for level in levels) > majority:
+        return "clearly_worse"
+    if sum(levels[false_count:]) <= 0:
+        return "no_worse"
+    lead = sum(1 if level <= 0 else -1 for level in levels)
+    if sum(level <= -CLEAR_LEVEL for level in levels) > majority and lead > false_count:
+        return "clearly_better"
+    return "not_better"
+
+
+class ReleaseRule:
+    """Advances a Release by one round."""
+
+    def __init__(self, state: Release, interval: int) -> None:
+        self.state = state
+        self.interval = interval
+        self.phase_rounds = max(1, interval // 4)
+
+    def finish_round(
+        self, summary: Summary, manifest: Manifest, actions: ReleaseActions, next_config: bytes
+    ) -> Summary:
+        """Returns summary with the decision and the newly released model, if any."""
+        previous = self.state.released
+        if actions.held is not None:
+            self.state = replace(self.state, held=actions.held)
+        if not (actions.rollback or actions.forced or actions.is_replaced):
+            self.state = replace(self.state, download_rounds=max(0, self.state.download_rounds - 1))
+            if summary.outcome == "aggregated":
+                summary = replace(summary, decision=self._advance_candidate(manifest))
+                self._nominate_candidate(summary)
+        if target := actions.rollback:
+            self.state = replace(self.state, candidate=NO_CANDIDATE, age=0)
+            if target.round < previous.round:
+                self._release_model(RoundModel(target.round, target.model, next_config))
+        if actions.forced:
+            self._release_model(actions.forced)
+        released = self.state.released
+        return summary if released == previous else replace(summary, released=released)
+
+    def _release_model(self, model: RoundModel) -> None:
+        self.state = replace(
+            self.state, released=model, download_rounds=self.phase_rounds, candidate=NO_CANDIDATE
+        )
+
+    def _advance_candidate(self, manifest: Manifest) -> Decision | None:
+        candidate = self.state.candidate
+        if candidate.scoring_rounds == 0:
+            return None
+        if candidate.download_rounds > 0:
+            remaining = min(candidate.download_rounds, self.phase_rounds) - 1
+            candidate = replace(candidate, download_rounds=remaining)
+        else:
+            old, counts = candidate.tally, Counter(update.score for update in manifest.updates)
+            tally = Tally(
+                old.sampled_count + len(manifest.sample),
+                old.absent_count + counts[SCORE_ABSENT],
+                old.abstained_count + counts[SCORE_ABSTAINED],
+                tuple(n + counts[i] for i, n in enumerate(old.level_counts, FIRST_LEVEL_SCORE)),
+            )
+            candidate = replace(candidate, scoring_rounds=candidate.scoring_rounds - 1, tally=tally)
+        self.state = replace(self.state, candidate=candidate)
+        return None if candidate.scoring_rounds else self._decide_candidate(candidate)
+
+    def _decide_candidate(self, candidate: Candidate) -> Decision:
+        old, verdict, effect = self.state, compute_verdict(candidate.tally), "none"
+        self.state = replace(old, candidate=NO_CANDIDATE, last_verdict=verdict)
+        if not old.held and verdict in ("no_worse", "clearly_better", "ungated"):
+            self._release_model(candidate.model)
+            effect = "released"
+        elif not old.held and verdict == "clearly_worse":
+            effect = "returned" if old.released.round >= old.replaced_round else "none"
+        return Decision(candidate.model.round, old.released.round, candidate.tally, verdict, effect)
+
+    def _nominate_candidate(self, summary: Summary) -> None:
+        self.state = replace(self.state, age=self.state.age + 1)
+        is_returned = summary.decision is not None and summary.decision.effect == "returned"
+        if self.state.age < self.interval or self.state.candidate.scoring_rounds or is_returned:
+            return
+        model = RoundModel(summary.round, summary.model, summary.config)
+        scoring_rounds = min(self.phase_rounds, MAX_SCORING_ROUNDS)
+        candidate = Candidate(model, self.phase_rounds, scoring_rounds, NO_CANDIDATE.tally)
+        self.state = replace(self.state, candidate=candidate, age=0)
