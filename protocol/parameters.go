@@ -45,6 +45,11 @@ type ParametersExtension struct {
 	// ReleaseInterval is the number of aggregated rounds between two release candidates. Zero
 	// derives it from the fraction of sampled units.
 	ReleaseInterval uint32 `cbor:"1,keyasint,omitempty,omitzero" json:"release_interval,omitzero"`
+	// TimeZone is the IANA time zone of the stops, or empty. Validators do not look it up, because
+	// their zone databases may differ.
+	TimeZone string `cbor:"5,keyasint,omitempty,omitzero" json:"time_zone,omitzero"`
+	// HasPrivateStopNames tells the commands to enroll units under pseudonyms.
+	HasPrivateStopNames bool `cbor:"6,keyasint,omitempty,omitzero" json:"private_stop_names,omitzero"`
 	// MinBoundRatio is the fraction of l2_bound to which the bound of a group with momentum may
 	// fall as the updates get smaller. Zero fixes the bound.
 	MinBoundRatio Float32 `cbor:"10,keyasint,omitempty,omitzero" json:"min_bound_ratio,omitzero"`
@@ -108,6 +113,7 @@ func (c *Config) Validate() error {
 		checkRange("view_timeout_ms", p.ViewTimeout, 10, 60000),
 		checkRange("max_clock_skew_ms", p.MaxClockSkew, 1, p.RoundPeriod/20),
 		checkRange("repair_delay_ms", p.RepairDelay, 100, 30*day),
+		checkRange("size of time_zone", len(p.TimeZone), 0, MaxNameSize),
 		checkRange("size of trainer_config", len(p.TrainerConfig), 0, MaxTrainerConfigSize),
 	}
 	errs = append(errs, c.checkAggregationRules()...)

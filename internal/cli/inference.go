@@ -82,6 +82,11 @@ func (f *inferenceFlags) downloadModels(command *cobra.Command) ([]namedModel, e
 			return nil, err
 		}
 	}
+	config, err := lightClient.GetConfig(command.Context(), lightClient.GetView().GetState().Config)
+	if err != nil {
+		return nil, err
+	}
+	f.networkTimeZone = config.Parameters.TimeZone
 	return models, nil
 }
 

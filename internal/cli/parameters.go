@@ -28,6 +28,9 @@ func bindParameterFlags(p *protocol.Parameters) *pflag.FlagSet {
 	flags.Uint8Var(&p.WriteQuorum, "write-quorum", p.WriteQuorum, "depots that store an update; below 5, two hostile depots can lose it")
 	flags.Var((*millisecondsValue)(&p.ViewTimeout), "view-timeout", "initial consensus timeout")
 	flags.Var((*millisecondsValue)(&p.RepairDelay), "repair-delay", "outage after which a holder's replicas are rebuilt elsewhere")
+	flags.Var((*timeZoneValue)(&p.TimeZone), "time-zone", "IANA time zone of the stops, such as America/Chicago")
+	flags.Var((*stopNamesValue)(&p.HasPrivateStopNames), "stop-names", "whether the names of enrolled stops are `private|public`; private ones stay off the ledger (new networks: private)")
+	flags.Lookup("stop-names").DefValue = ""
 	flags.StringVar(&p.TrainerConfig, "trainer-config", p.TrainerConfig, "`TEXT` that units pass to their trainer")
 	return flags
 }
@@ -66,7 +69,7 @@ func listParameters(parameters *protocol.Parameters) (values []namedValue) {
 	clone := *parameters
 	bindParameterFlags(&clone).VisitAll(func(flag *pflag.Flag) {
 		value := flag.Value.String()
-		if flag.Value.Type() == "string" {
+		if flag.Value.Type() == "string" || flag.Value.Type() == "zone" {
 			value = strconv.Quote(value)
 		}
 		values = append(values, namedValue{flag.Name, value})

@@ -8,5 +8,5 @@ import (
 
 // NewClock returns the time of view in the time zone of config.
 func NewClock(view *client.View, config *protocol.Config) trainer.Clock {
-	return trainer.Clock{Now: view.GetWallTime().ToTime()}
+	return trainer.Clock{Now: view.GetWallTime().ToTime(), TimeZone: config.Parameters.TimeZone}
 }

@@ -89,6 +89,8 @@ class Parameters:
     repair_delay_ms: I64
     trainer_config: str
     release_interval: Annotated[U32, Extension(1)] = 0
+    time_zone: Annotated[str, Extension(5)] = ""
+    private_stop_names: Annotated[bool, Extension(6)] = False
 
 
 @dataclass(frozen=True)
