@@ -30,7 +30,10 @@ type TensorSpec struct {
 }
 
 // TensorSpecExtension holds the fields that version 2 adds to TensorSpec.
-type TensorSpecExtension struct{}
+type TensorSpecExtension struct {
+	// IsVerbatim marks a frozen tensor that is never quantized, and may be empty or hold infinities.
+	IsVerbatim bool `cbor:"1,keyasint,omitempty,omitzero" json:"verbatim,omitzero"`
+}
 
 // CountElements returns the product of the shape of a validated tensor.
 func (t *TensorSpec) CountElements() int {
@@ -140,12 +143,14 @@ func (s *Schema) validateTensor(tensor *TensorSpec) error {
 			tensor.Name, tensor.Group, FrozenGroup, len(s.Groups)-1)
 	case tensor.DataType == DataTypeI64 && tensor.Group != FrozenGroup && s.Groups[tensor.Group].HasMomentum:
 		return Errorf(CodeInvalidValue, "I64 tensor %q is in group %q, which has momentum", tensor.Name, s.Groups[tensor.Group].Name)
+	case tensor.IsVerbatim && tensor.Group != FrozenGroup:
+		return Errorf(CodeInvalidValue, "tensor %q is verbatim but not frozen", tensor.Name)
 	case len(tensor.Shape) > MaxTensorRank:
 		return Errorf(CodeInvalidValue, "tensor %q has %d dimensions, limit is %d", tensor.Name, len(tensor.Shape), MaxTensorRank)
 	}
 	elementCount := uint64(1)
 	for _, dimension := range tensor.Shape {
-		if elementCount *= uint64(dimension); elementCount == 0 || elementCount > MaxParameterCount {
+		if elementCount *= uint64(max(dimension, 1)); dimension == 0 && !tensor.IsVerbatim || elementCount > MaxParameterCount {
 			return Errorf(CodeInvalidValue, "tensor %q has shape %v, expected 1 to %d elements", tensor.Name, tensor.Shape, MaxParameterCount)
 		}
 	}

@@ -28,7 +28,7 @@ const (
 
 func isExact(schema *protocol.Schema, spec *protocol.TensorSpec) bool {
 	isStatistic := spec.Group != protocol.FrozenGroup && !hasMomentum(schema, spec)
-	return spec.DataType == protocol.DataTypeI64 || spec.IsNonNegative || isStatistic || spec.CountElements() <= maxExactElements
+	return spec.DataType == protocol.DataTypeI64 || spec.IsNonNegative || spec.IsVerbatim || isStatistic || spec.CountElements() <= maxExactElements
 }
 
 func getQuantizedTensorSize(schema *protocol.Schema, spec *protocol.TensorSpec) int {

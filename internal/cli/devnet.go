@@ -48,6 +48,7 @@ func newDevnetCommand() *cobra.Command {
 func newDevnetSettingsFlags(settings *devnet.Settings) *pflag.FlagSet {
 	flags := pflag.NewFlagSet("settings", pflag.ContinueOnError)
 	flags.StringVar(&settings.ModelFile, "model", "", "initial model, a safetensors `FILE` (default: the built-in crowding network)")
+	flags.StringArrayVar(&settings.FrozenPatterns, "freeze", nil, "do not train the tensors of --model whose names match the glob `PATTERN` (repeatable)")
 	flags.StringVar(&settings.TrainerCommand, "trainer", "", "shell `COMMAND` that the unit processes train with (default: the built-in trainer)")
 	flags.StringVar(&settings.TrainerConfig, "trainer-config", "", "`TEXT` that the ledger passes to every trainer")
 	flags.IntVar(&settings.UnitProcessCount, "unit-processes", settings.UnitProcessCount, "`N` units that are real 'fedledger unit' processes")

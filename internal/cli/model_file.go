@@ -1,9 +1,10 @@
 package cli
 
 import (
+	"os"
+
 	"github.com/ciderlane/fedledger/internal/tensor"
 	"github.com/ciderlane/fedledger/internal/trainer/crowding"
-	"github.com/ciderlane/fedledger/protocol"
 )
 
 // readModel returns the model in the safetensors file at path, or the untrained built-in
@@ -12,11 +13,12 @@ func readModel(path string) (*tensor.Model, error) {
 	if path == "" {
 		return crowding.NewInitialModel(0), nil
 	}
-	data, err := readLimitedFile(path, protocol.MaxModelFileSize)
+	file, err := os.Open(path)
 	if err != nil {
-		return nil, err
+		return nil, newUsageError("%w", err)
 	}
-	model, err := tensor.Parse(data)
+	defer file.Close()
+	model, err := tensor.Read(file)
 	if err != nil {
 		return nil, newUsageError("%s: %w", path, err)
 	}

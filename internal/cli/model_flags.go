@@ -55,9 +55,9 @@ func (f *modelFlags) buildConfig(modelPath string, base protocol.Parameters) (*p
 
 // readModelFiles derives the canonical files of the model at path.
 func readModelFiles(path string, schema *protocol.Schema) (*aggregate.Files, error) {
-	data, err := readLimitedFile(path, protocol.MaxModelFileSize)
+	model, err := readModel(path)
 	if err != nil {
 		return nil, err
 	}
-	return aggregate.NewInitialFiles(schema, data)
+	return aggregate.NewInitialFiles(schema, model.Encode())
 }

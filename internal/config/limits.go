@@ -2,7 +2,7 @@ package config
 
 const (
 	// MaxFileSize limits a TOML file. The parser needs quadratic time in the number of keys.
-	MaxFileSize = 64 << 10
+	MaxFileSize = 32 << 10
 	// maxReportedKeys limits the unknown keys that an error lists.
 	maxReportedKeys = 10
 

@@ -50,6 +50,7 @@ type Settings struct {
 	MinUpdates           uint32        `json:"min_updates"`
 	RoundPeriod          time.Duration `json:"round_period_ns"`
 	L2Bound              float32       `json:"l2_bound"`
+	FrozenPatterns       []string      `json:"frozen_patterns,omitempty"`
 
 	// TrainerDirectory is the working directory in which the devnet was created.
 	TrainerDirectory string `json:"trainer_directory"`
@@ -163,14 +164,18 @@ func NewShortRoundParameters(roundPeriod time.Duration, l2Bounds []protocol.Floa
 
 func (s *Settings) loadModel() (*tensor.Model, *protocol.Schema, []protocol.Float32, error) {
 	builtInBounds := []protocol.Float32{protocol.NewFloat32(crowding.DefaultL2Bound)}
+	if len(s.FrozenPatterns) > 0 && (s.ModelFile == "" || s.TrainerCommand == "" || s.SimulatedUnitCount > 0) {
+		return nil, nil, nil, errors.New("--freeze needs --model, --trainer and no simulated units")
+	}
 	if s.ModelFile == "" {
 		return crowding.NewInitialModel(fleetSeed), crowding.NewSchema(), builtInBounds, nil
 	}
-	data, err := durable.ReadFile(durable.OS, s.ModelFile, protocol.MaxModelFileSize)
+	file, err := os.Open(s.ModelFile)
 	if err != nil {
 		return nil, nil, nil, err
 	}
-	model, err := tensor.Parse(data)
+	defer file.Close()
+	model, err := tensor.Read(file)
 	if err != nil {
 		return nil, nil, nil, err
 	}
@@ -180,7 +185,7 @@ func (s *Settings) loadModel() (*tensor.Model, *protocol.Schema, []protocol.Floa
 		}
 		return model, crowding.NewSchema(), builtInBounds, nil
 	}
-	schema, err := tensor.InferSchema(model, tensor.SchemaOptions{})
+	schema, err := tensor.InferSchema(model, tensor.SchemaOptions{FrozenPatterns: s.FrozenPatterns})
 	if err != nil {
 		return nil, nil, nil, err
 	}

@@ -9,34 +9,47 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// elementFormat converts one safetensors dtype. Exactly one function is set.
+// elementFormat converts one safetensors dtype. Exactly one decoding function is set.
 type elementFormat struct {
-	size          int
+	bitCount      int
 	decodeFloat   func([]byte) float32
 	decodeInteger func([]byte) int64
+	// roundFloat returns the nearest value of a floating-point dtype that is narrower than F32.
+	roundFloat func(float32) float32
 }
 
-const supportedDataTypes = "F64, F32, F16, BF16, I64, I32, I16, I8, U32, U16, U8 or BOOL"
+// complexDataType is read as F32, with a last dimension for the real and the imaginary part.
+const complexDataType = "C64"
 
 var elementFormats = map[string]elementFormat{
-	"F64": {size: 8, decodeFloat: func(data []byte) float32 {
+	"F64": {bitCount: 64, decodeFloat: func(data []byte) float32 {
 		return float32(math.Float64frombits(binary.LittleEndian.Uint64(data)))
 	}},
-	"F32": {size: 4, decodeFloat: LoadFloat},
-	"F16": {size: 2, decodeFloat: func(data []byte) float32 {
+	"F32": {bitCount: 32, decodeFloat: LoadFloat},
+	"F16": {bitCount: 16, roundFloat: func(value float32) float32 { return float16.Fromfloat32(value).Float32() }, decodeFloat: func(data []byte) float32 {
 		return float16.Frombits(binary.LittleEndian.Uint16(data)).Float32()
 	}},
-	"BF16": {size: 2, decodeFloat: func(data []byte) float32 {
+	"BF16": {bitCount: 16, roundFloat: roundToBFloat16, decodeFloat: func(data []byte) float32 {
 		return math.Float32frombits(uint32(binary.LittleEndian.Uint16(data)) << 16)
 	}},
-	"I64":  {size: 8, decodeInteger: func(data []byte) int64 { return int64(binary.LittleEndian.Uint64(data)) }},
-	"I32":  {size: 4, decodeInteger: func(data []byte) int64 { return int64(int32(binary.LittleEndian.Uint32(data))) }},
-	"I16":  {size: 2, decodeInteger: func(data []byte) int64 { return int64(int16(binary.LittleEndian.Uint16(data))) }},
-	"I8":   {size: 1, decodeInteger: func(data []byte) int64 { return int64(int8(data[0])) }},
-	"U32":  {size: 4, decodeInteger: func(data []byte) int64 { return int64(binary.LittleEndian.Uint32(data)) }},
-	"U16":  {size: 2, decodeInteger: func(data []byte) int64 { return int64(binary.LittleEndian.Uint16(data)) }},
-	"U8":   {size: 1, decodeInteger: func(data []byte) int64 { return int64(data[0]) }},
-	"BOOL": {size: 1, decodeInteger: func(data []byte) int64 { return int64(min(data[0], 1)) }},
+	"F8_E4M3":     newMinifloatFormat(8, 3, 7, 127, math.NaN()),
+	"F8_E5M2":     newMinifloatFormat(8, 2, 15, 124, math.Inf(1)),
+	"F8_E4M3FNUZ": newMinifloatFormat(8, 3, 8, 128, math.NaN()),
+	"F8_E5M2FNUZ": newMinifloatFormat(8, 2, 16, 128, math.NaN()),
+	"F8_E8M0":     {bitCount: 8, decodeFloat: decodeExponent},
+	"F6_E2M3":     newMinifloatFormat(6, 3, 1, 32, 0),
+	"F6_E3M2":     newMinifloatFormat(6, 2, 3, 32, 0),
+	"F4":          newMinifloatFormat(4, 1, 1, 8, 0),
+
+	"U64":  {bitCount: 64, decodeInteger: func(data []byte) int64 { return int64(binary.LittleEndian.Uint64(data)) }},
+	"I64":  {bitCount: 64, decodeInteger: func(data []byte) int64 { return int64(binary.LittleEndian.Uint64(data)) }},
+	"I32":  {bitCount: 32, decodeInteger: func(data []byte) int64 { return int64(int32(binary.LittleEndian.Uint32(data))) }},
+	"I16":  {bitCount: 16, decodeInteger: func(data []byte) int64 { return int64(int16(binary.LittleEndian.Uint16(data))) }},
+	"I8":   {bitCount: 8, decodeInteger: func(data []byte) int64 { return int64(int8(data[0])) }},
+	"U32":  {bitCount: 32, decodeInteger: func(data []byte) int64 { return int64(binary.LittleEndian.Uint32(data)) }},
+	"U16":  {bitCount: 16, decodeInteger: func(data []byte) int64 { return int64(binary.LittleEndian.Uint16(data)) }},
+	"U8":   {bitCount: 8, decodeInteger: func(data []byte) int64 { return int64(data[0]) }},
+	"BOOL": {bitCount: 8, decodeInteger: func(data []byte) int64 { return int64(min(data[0], 1)) }},
 }
 
 // LoadFloat returns the little-endian float32 at the start of data.
@@ -53,10 +66,13 @@ func DecodeTensor(spec *protocol.TensorSpec, data []byte) Tensor {
 }
 
 func (f elementFormat) decodeTensor(name string, shape []uint32, data []byte) Tensor {
-	if f.decodeFloat != nil {
-		return Tensor{Name: name, DataType: protocol.DataTypeF32, Shape: shape, Floats: decodeElements(data, f.size, f.decodeFloat)}
+	if f.bitCount < 8 {
+		data, f.bitCount = unpackElements(data, f.bitCount), 8
 	}
-	return Tensor{Name: name, DataType: protocol.DataTypeI64, Shape: shape, Integers: decodeElements(data, f.size, f.decodeInteger)}
+	if f.decodeFloat != nil {
+		return Tensor{Name: name, DataType: protocol.DataTypeF32, Shape: shape, Floats: decodeElements(data, f.bitCount/8, f.decodeFloat)}
+	}
+	return Tensor{Name: name, DataType: protocol.DataTypeI64, Shape: shape, Integers: decodeElements(data, f.bitCount/8, f.decodeInteger)}
 }
 
 func decodeElements[T any](data []byte, elementSize int, decodeElement func([]byte) T) []T {

@@ -28,7 +28,7 @@ type FileLayout struct {
 
 // GetDataSize returns the size in bytes of the elements of spec.
 func GetDataSize(spec *protocol.TensorSpec) int {
-	return spec.CountElements() * elementFormats[string(spec.DataType)].size
+	return elementFormats[string(spec.DataType)].bitCount / 8 * spec.CountElements()
 }
 
 // ComputeFileLayout returns the layout of the canonical file of specs, which are

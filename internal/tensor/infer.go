@@ -2,8 +2,7 @@ package tensor
 
 import (
 	"path"
-	"slices"
-	"strings"
+	"regexp"
 
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -15,10 +14,10 @@ var (
 	countersGroup   = protocol.GroupSpec{Name: "counters"}
 )
 
-// The last name components of BatchNorm statistics in PyTorch and Keras.
+// The names of BatchNorm statistics in PyTorch, Keras and MXNet; in PaddlePaddle; and in Flax.
 var (
-	meanNames     = []string{"running_mean", "moving_mean"}
-	varianceNames = []string{"running_var", "moving_variance"}
+	meanPattern     = regexp.MustCompile(`((^|[./_])(running|moving)_|(^|[./])_|(^|[./])batch_stats([./].*)?[./])mean(:\d+)?$`)
+	variancePattern = regexp.MustCompile(`((^|[./_])(running|moving)_|(^|[./])_|(^|[./])batch_stats([./].*)?[./])(var|variance|stddev)(:\d+)?$`)
 )
 
 // SchemaOptions controls InferSchema.
@@ -30,12 +29,20 @@ type SchemaOptions struct {
 
 // InferSchema returns a valid schema for model. I64 tensors form the group "counters",
 // BatchNorm running statistics the group "statistics", and all others the group
-// "weights", which alone has momentum. Empty groups are omitted.
+// "weights", which alone has momentum. Empty groups are omitted, and empty tensors frozen.
 func InferSchema(model *Model, options SchemaOptions) (*protocol.Schema, error) {
 	schema := &protocol.Schema{Tensors: model.ListSpecs()}
 	isFrozen, err := matchPatterns(schema.Tensors, options.FrozenPatterns)
 	if err != nil {
 		return nil, err
+	}
+	for index := range schema.Tensors {
+		spec := &schema.Tensors[index]
+		isEmpty := spec.CountElements() == 0
+		isFrozen[index], spec.IsVerbatim = isFrozen[index] || isEmpty, isEmpty || model.Tensors[index].hasInfinity()
+		if spec.IsVerbatim && !isFrozen[index] {
+			return nil, protocol.Errorf(protocol.CodeInvalidValue, "tensor %q has an infinite element; if it is a constant such as a mask, name it with --freeze", spec.Name)
+		}
 	}
 	for _, group := range []protocol.GroupSpec{weightsGroup, statisticsGroup, countersGroup} {
 		groupIndex := len(schema.Groups)
@@ -50,7 +57,7 @@ func InferSchema(model *Model, options SchemaOptions) (*protocol.Schema, error) 
 		return nil, protocol.Errorf(protocol.CodeInvalidValue, "model has no tensor that is not frozen")
 	}
 	for index := range schema.Tensors {
-		schema.Tensors[index].IsNonNegative = hasLastComponent(schema.Tensors[index].Name, varianceNames)
+		schema.Tensors[index].IsNonNegative = variancePattern.MatchString(schema.Tensors[index].Name)
 	}
 	if err := schema.Validate(); err != nil {
 		return nil, err
@@ -83,13 +90,9 @@ func selectGroup(spec *protocol.TensorSpec) protocol.GroupSpec {
 	switch {
 	case spec.DataType == protocol.DataTypeI64:
 		return countersGroup
-	case hasLastComponent(spec.Name, meanNames) || hasLastComponent(spec.Name, varianceNames):
+	case meanPattern.MatchString(spec.Name) || variancePattern.MatchString(spec.Name):
 		return statisticsGroup
 	default:
 		return weightsGroup
 	}
-}
-
-func hasLastComponent(name string, components []string) bool {
-	return slices.Contains(components, name[strings.LastIndexAny(name, "./")+1:])
 }

@@ -1,6 +1,9 @@
 package tensor
 
-// maxHeaderSize limits the JSON header of a safetensors file. The header of the
-// largest schema has less than 2 MiB, which leaves room for metadata. The limits on
-// tensors, ranks and elements are in package protocol.
-const maxHeaderSize = 4 << 20
+// The limits on tensors, ranks and elements are in package protocol.
+const (
+	// maxHeaderSize limits the JSON header of a safetensors file, as the safetensors library does.
+	maxHeaderSize = 100_000_000
+	// maxEntrySize limits the name and the JSON value of one tensor in the header.
+	maxEntrySize = 4 << 10
+)

@@ -10,6 +10,7 @@
 package tensor
 
 import (
+	"math"
 	"slices"
 	"strings"
 
@@ -80,8 +81,8 @@ func (m *Model) ListSpecs() []protocol.TensorSpec {
 }
 
 // CheckSchema requires that m has exactly the tensors of schema, with their dtypes
-// and shapes, and that every element is finite. Then m.Tensors and schema.Tensors
-// have the same indexes.
+// and shapes, and that every element is finite, or infinite in a verbatim tensor.
+// Then m.Tensors and schema.Tensors have the same indexes.
 func (m *Model) CheckSchema(schema *protocol.Schema) error {
 	for index := range schema.Tensors {
 		spec := &schema.Tensors[index]
@@ -109,9 +110,13 @@ func (t *Tensor) checkSpec(spec *protocol.TensorSpec) error {
 		return protocol.Errorf(protocol.CodeInvalidValue, "tensor %q has shape %v, expected %v", t.Name, t.Shape, spec.Shape)
 	}
 	for index, value := range t.Floats {
-		if !protocol.NewFloat32(value).IsFinite() {
+		if !protocol.NewFloat32(value).IsFinite() && (!spec.IsVerbatim || !isInfinite(value)) {
 			return protocol.Errorf(protocol.CodeInvalidValue, "tensor %q has %v at index %d, expected a finite value", t.Name, value, index)
 		}
 	}
 	return nil
 }
+
+func (t *Tensor) hasInfinity() bool { return slices.ContainsFunc(t.Floats, isInfinite) }
+
+func isInfinite(value float32) bool { return math.IsInf(float64(value), 0) }

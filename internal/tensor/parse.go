@@ -2,9 +2,10 @@ package tensor
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"encoding/json"
+	"io"
+	"maps"
 	"slices"
 	"strings"
 	"unicode"
@@ -26,79 +27,117 @@ func newFormatError(format string, arguments ...any) error {
 	return protocol.Errorf(protocol.CodeMalformed, "safetensors: "+format, arguments...)
 }
 
-// Parse reads a safetensors file. It converts floating-point tensors to F32, converts
-// integer and boolean tensors to I64, and drops metadata. It refuses repeated names,
-// and data that overlaps or belongs to no tensor.
+// Parse reads a safetensors file. It converts floating-point and complex tensors to F32,
+// converts integer and boolean tensors to I64, and drops metadata. It refuses data that
+// overlaps or belongs to no tensor.
 func Parse(file []byte) (*Model, error) {
-	header, data, err := splitFile(file)
+	model, _, err := parseFile(file)
+	return model, err
+}
+
+// Read is Parse for a stream, of which it reads at most one byte more than the header declares.
+func Read(reader io.Reader) (*Model, error) {
+	entries, dataSize, err := readHeader(reader)
 	if err != nil {
 		return nil, err
 	}
-	entries, err := parseHeader(header)
+	data, err := io.ReadAll(io.LimitReader(reader, int64(dataSize)+1))
 	if err != nil {
 		return nil, err
 	}
-	if err := checkCoverage(entries, uint64(len(data))); err != nil {
-		return nil, err
+	return decodeModel(entries, dataSize, data)
+}
+
+// parseFile also returns the header entry of each tensor.
+func parseFile(file []byte) (*Model, []headerEntry, error) {
+	remainder := bytes.NewBuffer(file)
+	entries, dataSize, err := readHeader(remainder)
+	if err != nil {
+		return nil, nil, err
 	}
-	slices.SortFunc(entries, func(a, b headerEntry) int { return strings.Compare(a.name, b.name) })
+	model, err := decodeModel(entries, dataSize, remainder.Bytes())
+	return model, entries, err
+}
+
+func decodeModel(entries []headerEntry, dataSize uint64, data []byte) (*Model, error) {
+	if uint64(len(data)) != dataSize {
+		return nil, newFormatError("read %d bytes of tensor data, expected %d", len(data), dataSize)
+	}
 	model := &Model{Tensors: make([]Tensor, len(entries))}
 	for index, entry := range entries {
-		if index > 0 && entries[index-1].name == entry.name {
-			return nil, newFormatError("tensor %q occurs twice", entry.name)
-		}
 		model.Tensors[index] = elementFormats[entry.DataType].decodeTensor(entry.name, entry.Shape, data[entry.DataOffsets[0]:entry.DataOffsets[1]])
 	}
 	return model, nil
 }
 
-func splitFile(file []byte) (header, data []byte, err error) {
-	if len(file) <= headerSizeLength || file[headerSizeLength] != '{' {
-		return nil, nil, newFormatError("file of %d bytes has no JSON header at offset %d; write it with safetensors, not torch.save",
-			len(file), headerSizeLength)
+// readHeader returns the valid entries of a file, sorted by name, and the size of their data.
+func readHeader(reader io.Reader) (entries []headerEntry, dataSize uint64, err error) {
+	const hint = "write the file with safetensors, not torch.save"
+	var headerSize uint64
+	if err := binary.Read(reader, binary.LittleEndian, &headerSize); err != nil {
+		return nil, 0, newFormatError("read the header size: %v", err)
 	}
-	headerSize, content := binary.LittleEndian.Uint64(file), file[headerSizeLength:]
 	if headerSize > maxHeaderSize {
-		return nil, nil, protocol.Errorf(protocol.CodeTooLarge, "safetensors: header has %d bytes, limit is %d", headerSize, maxHeaderSize)
+		return nil, 0, protocol.Errorf(protocol.CodeTooLarge, "safetensors: header has %d bytes, limit is %d; %s", headerSize, maxHeaderSize, hint)
 	}
-	if headerSize > uint64(len(content)) {
-		return nil, nil, newFormatError("header has %d bytes, but the file ends after %d", headerSize, len(content))
+	header, err := io.ReadAll(io.LimitReader(reader, int64(headerSize)))
+	switch {
+	case err != nil:
+		return nil, 0, err
+	case uint64(len(header)) < headerSize:
+		return nil, 0, newFormatError("header has %d bytes, but the file ends after %d; %s", headerSize, len(header), hint)
+	case !utf8.Valid(header) || !json.Valid(header):
+		return nil, 0, newFormatError("header is not valid UTF-8 JSON; %s", hint)
 	}
-	return content[:headerSize], content[headerSize:], nil
+	if entries, err = parseHeader(header); err != nil {
+		return nil, 0, err
+	}
+	dataSize, err = computeDataSize(entries)
+	return entries, dataSize, err
 }
 
-// parseHeader reads the header by tokens, because decoding it into a map would hide
-// repeated names.
+// parseHeader reads the header by tokens, which bounds the memory of one with too many entries.
+// As in the safetensors library, the last entry of a repeated name counts.
 func parseHeader(header []byte) ([]headerEntry, error) {
-	if !utf8.Valid(header) || !json.Valid(header) {
-		return nil, newFormatError("header is not valid UTF-8 JSON")
-	}
 	decoder := json.NewDecoder(bytes.NewReader(header))
-	if _, err := decoder.Token(); err != nil {
-		return nil, newFormatError("header: %v", err)
+	if token, err := decoder.Token(); err != nil || token != json.Delim('{') {
+		return nil, newFormatError("header is not a JSON object")
 	}
-	var entries []headerEntry
-	for decoder.More() {
+	namedEntries := map[string]headerEntry{}
+	for entryCount := 0; decoder.More(); {
 		token, err := decoder.Token()
-		name, isName := token.(string)
-		if err != nil || !isName {
-			return nil, newFormatError("header is not a JSON object")
-		}
-		entry := headerEntry{name: name}
-		if name == metadataKey {
-			err = decoder.Decode(new(map[string]string))
-		} else {
-			err = decoder.Decode(&entry)
-			entries = append(entries, entry)
+		name, _ := token.(string)
+		if err == nil && name == metadataKey {
+			err = decoder.Decode(&struct{}{})
+		} else if err == nil {
+			entryCount++
+			namedEntries[name], err = decodeEntry(decoder, name)
 		}
 		if err != nil {
-			return nil, newFormatError("header entry %q: %v", name, err)
+			return nil, newFormatError("header entry %.*q: %v", protocol.MaxTensorNameSize, name, err)
 		}
-		if len(entries) > protocol.MaxTensorCount {
+		if entryCount > protocol.MaxTensorCount {
 			return nil, protocol.Errorf(protocol.CodeTooLarge, "safetensors: file has more than %d tensors", protocol.MaxTensorCount)
 		}
 	}
+	entries := slices.SortedFunc(maps.Values(namedEntries), func(a, b headerEntry) int { return strings.Compare(a.name, b.name) })
 	return entries, checkEntries(entries)
+}
+
+func decodeEntry(decoder *json.Decoder, name string) (headerEntry, error) {
+	entry := headerEntry{name: name}
+	var encoded json.RawMessage
+	if err := decoder.Decode(&encoded); err != nil {
+		return entry, err
+	}
+	if size := len(name) + len(encoded); size > maxEntrySize {
+		return entry, protocol.Errorf(protocol.CodeTooLarge, "it has %d bytes, limit is %d", size, maxEntrySize)
+	}
+	err := json.Unmarshal(encoded, &entry)
+	if entry.DataType == complexDataType {
+		entry.DataType, entry.Shape = string(protocol.DataTypeF32), append(entry.Shape, 2)
+	}
+	return entry, err
 }
 
 func checkEntries(entries []headerEntry) error {
@@ -109,7 +148,7 @@ func checkEntries(entries []headerEntry) error {
 		case strings.ContainsFunc(entry.name, unicode.IsControl):
 			return newFormatError("tensor name %q contains a control character", entry.name)
 		case !isSupported:
-			return newFormatError("tensor %q has dtype %q, expected %s", entry.name, entry.DataType, supportedDataTypes)
+			return newFormatError("tensor %q has the unknown dtype %q", entry.name, entry.DataType)
 		case entry.Shape == nil || len(entry.DataOffsets) != 2 || entry.DataOffsets[0] > entry.DataOffsets[1]:
 			return newFormatError("tensor %q needs a shape and two ascending data_offsets", entry.name)
 		}
@@ -120,27 +159,23 @@ func checkEntries(entries []headerEntry) error {
 		if parameterCount += elementCount; parameterCount > protocol.MaxParameterCount {
 			return protocol.Errorf(protocol.CodeTooLarge, "safetensors: file has more than %d parameters", protocol.MaxParameterCount)
 		}
-		if actual, expected := entry.DataOffsets[1]-entry.DataOffsets[0], elementCount*uint64(format.size); actual != expected {
-			return newFormatError("tensor %q has %d bytes, expected %d for dtype %s and shape %v", entry.name, actual, expected, entry.DataType, entry.Shape)
+		bitCount := elementCount * uint64(format.bitCount)
+		if actual, expected := entry.DataOffsets[1]-entry.DataOffsets[0], float64(bitCount)/8; float64(actual) != expected {
+			return newFormatError("tensor %q has %d bytes, expected %.12g for dtype %s and shape %v", entry.name, actual, expected, entry.DataType, entry.Shape)
 		}
 	}
 	return nil
 }
 
-// checkCoverage requires that the tensors partition dataSize bytes. It reorders entries.
-func checkCoverage(entries []headerEntry, dataSize uint64) error {
-	slices.SortFunc(entries, func(a, b headerEntry) int {
-		return cmp.Or(slices.Compare(a.DataOffsets, b.DataOffsets), strings.Compare(a.name, b.name))
-	})
+// computeDataSize requires that the data of the tensors has no gaps or overlaps.
+func computeDataSize(entries []headerEntry) (uint64, error) {
 	var offset uint64
-	for _, entry := range entries {
+	compareOffsets := func(a, b headerEntry) int { return slices.Compare(a.DataOffsets, b.DataOffsets) }
+	for _, entry := range slices.SortedStableFunc(slices.Values(entries), compareOffsets) {
 		if entry.DataOffsets[0] != offset {
-			return newFormatError("tensor %q starts at data offset %d, expected %d", entry.name, entry.DataOffsets[0], offset)
+			return 0, newFormatError("tensor %q starts at data offset %d, expected %d", entry.name, entry.DataOffsets[0], offset)
 		}
 		offset = entry.DataOffsets[1]
 	}
-	if offset != dataSize {
-		return newFormatError("file has %d bytes of tensor data, expected %d", dataSize, offset)
-	}
-	return nil
+	return offset, nil
 }

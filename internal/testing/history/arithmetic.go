@@ -158,7 +158,8 @@ func (t tensorLayout) updateFloats(weights, velocities []byte, steps []int64, sc
 }
 
 func (t tensorLayout) appendQuantized(file, weights []byte) []byte {
-	if t.Dtype == "I64" || t.IsNonNegative || t.Group >= 0 && !t.hasMomentum || t.elementCount <= maxExactElementCount {
+	isVerbatim := getField[bool](t.Extension, 1)
+	if t.Dtype == "I64" || t.IsNonNegative || isVerbatim || t.Group >= 0 && !t.hasMomentum || t.elementCount <= maxExactElementCount {
 		return append(file, weights...)
 	}
 	for chunk := range slices.Chunk(weights, 4*chunkLength) {

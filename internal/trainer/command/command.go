@@ -22,7 +22,6 @@ import (
 	"github.com/ciderlane/fedledger/internal/tensor"
 	"github.com/ciderlane/fedledger/internal/trainer"
 	"github.com/ciderlane/fedledger/internal/trainer/sensor"
-	"github.com/ciderlane/fedledger/protocol"
 )
 
 // A request to train has format version 1, which every trainer supports. The other tasks need version 2.
@@ -215,11 +214,7 @@ func readTrainedModel(path string, base *tensor.Model, maxSize int64) (*tensor.M
 	if err != nil {
 		return nil, err
 	}
-	model, err := tensor.Parse(data)
-	if err != nil {
-		return nil, err
-	}
-	return model, model.CheckSchema(&protocol.Schema{Tensors: base.ListSpecs()})
+	return tensor.ParseTrained(data, base)
 }
 
 func readOutputFile(path string, maxSize int64) ([]byte, error) {

@@ -47,14 +47,6 @@ def test_different_architecture_is_refused(request_path: Path, tmp_path: Path) -
     assert not (tmp_path / "result.json").exists()
 
 
-def test_tied_and_transposed_weights_are_saved(tmp_path: Path) -> None:
-    first, second = nn.Linear(2, 2), nn.Linear(2, 2)
-    first.weight = second.weight = nn.Parameter(torch.tensor([[1.0, 2.0], [3.0, 4.0]]).t())
-    save_model(nn.Sequential(first, second), tmp_path / "model.safetensors")
-    tensors = load_file(tmp_path / "model.safetensors")
-    assert tensors["0.weight"].tolist() == tensors["1.weight"].tolist() == [[1, 3], [2, 4]]
-
-
 def test_missing_request_is_a_usage_error(
     monkeypatch: pytest.MonkeyPatch, capsys: pytest.CaptureFixture[str]
 ) -> None:

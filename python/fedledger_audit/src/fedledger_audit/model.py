@@ -124,6 +124,7 @@ class Layout:
         return (
             tensor.dtype == "I64"
             or tensor.non_negative
+            or tensor.verbatim
             or (tensor.group != FROZEN_GROUP and not self._has_momentum(tensor))
             or count_elements(tensor) <= MAX_EXACT_ELEMENT_COUNT
         )
@@ -149,7 +150,8 @@ def _decode_tensors(data: bytes, prefix: bytes, tensors: list[TensorSpec], name:
     arrays, offset = {}, len(prefix)
     for tensor in tensors:
         arrays[tensor] = np.frombuffer(data, DTYPES[tensor.dtype], count_elements(tensor), offset)
-        require(np.isfinite(arrays[tensor]).all(), f"{tensor.name!r} in the {name} is not finite")
+        is_valid = ~np.isnan(arrays[tensor]) if tensor.verbatim else np.isfinite(arrays[tensor])
+        require(is_valid.all(), f"{tensor.name!r} in the {name} is not finite")
         offset += arrays[tensor].nbytes
     return arrays
 

@@ -100,6 +100,7 @@ class TensorSpec:
     shape: tuple[U32, ...]
     group: I64
     non_negative: bool
+    verbatim: Annotated[bool, Extension(1)] = False
 
 
 @dataclass(frozen=True)

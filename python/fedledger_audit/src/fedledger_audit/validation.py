@@ -75,7 +75,12 @@ def check_schema(schema: Schema) -> None:
         require(tensor.name != "__metadata__", f"{subject} has a reserved name")
         require(tensor.dtype in ("F32", "I64"), f"{subject} has the dtype {tensor.dtype!r}")
         check_range(tensor.group, FROZEN_GROUP, len(schema.groups) - 1, f"the group of {subject}")
-        require(len(tensor.shape) <= 8 and all(tensor.shape), f"{subject} has an invalid shape")
+        check_range(len(tensor.shape), 0, 8, f"the rank of {subject}")
+        check_range(math.prod(filter(None, tensor.shape)), 1, 1 << 26, f"the size of {subject}")
+        if tensor.verbatim:
+            require(tensor.group == FROZEN_GROUP, f"{subject} is verbatim but not frozen")
+        else:
+            require(all(tensor.shape), f"{subject} has an invalid shape")
         if tensor.dtype == "I64" and tensor.group != FROZEN_GROUP:
             require(not schema.groups[tensor.group].momentum, f"I64 {subject} has momentum")
     check_ascending((tensor.name.encode() for tensor in schema.tensors), "the tensor names")

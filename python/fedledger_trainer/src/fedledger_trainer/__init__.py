@@ -13,7 +13,8 @@ The script is then a trainer command for `fedledger unit`, and
 """
 
 from fedledger_trainer.held_out import is_held_out
+from fedledger_trainer.model_files import load_model, save_model
 from fedledger_trainer.request import Request
-from fedledger_trainer.runner import run_trainer, save_model
+from fedledger_trainer.runner import run_trainer
 
-__all__ = ["Request", "is_held_out", "run_trainer", "save_model"]
+__all__ = ["Request", "is_held_out", "load_model", "run_trainer", "save_model"]

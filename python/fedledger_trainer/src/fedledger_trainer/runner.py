@@ -9,23 +9,13 @@ from pathlib import Path
 from typing import SupportsFloat, TypeVar
 
 import torch
-from safetensors.torch import load_file, save_file
 
+from fedledger_trainer.model_files import load_model, save_model
 from fedledger_trainer.request import Request, read_request
 
 REQUEST_VARIABLE = "FEDLEDGER_REQUEST"
 
 ModelType = TypeVar("ModelType", bound=torch.nn.Module)
-
-
-def save_model(model: torch.nn.Module, path: Path) -> None:
-    """Write the parameters and buffers of model to a safetensors file at path."""
-    # The copies are contiguous and separate tied weights, both of which safetensors requires.
-    tensors = {
-        name: tensor.cpu().clone(memory_format=torch.contiguous_format)
-        for name, tensor in model.state_dict().items()
-    }
-    save_file(tensors, path)
 
 
 def run_trainer(
@@ -59,11 +49,11 @@ def run_trainer(
             "`fedledger calibrate --trainer`, `fedledger devnet --trainer` or a unit"
         )
     request = read_request(Path(os.environ[REQUEST_VARIABLE]))
-    model.load_state_dict(load_file(request.base_model_path))
+    tensor_names = load_model(model, request.base_model_path)
     result: dict[str, object] = {"no_data": True}
     if request.task == "train":
         if (loss := train_model(model, request)) is not None:
-            save_model(model, request.trained_model_path)
+            save_model(model, request.trained_model_path, tensor_names)
             result = {"loss": float(loss)}
     elif request.task == "evaluate" and evaluate_model is not None:
         with torch.no_grad():

@@ -1,0 +1,64 @@
+"""Conversion between PyTorch modules and the safetensors files of a network."""
+
+from collections.abc import Collection, Hashable, Mapping
+from pathlib import Path
+
+import torch
+from safetensors.torch import load_file, save_file
+
+
+def save_model(model: torch.nn.Module, path: Path, names: Collection[str] | None = None) -> None:
+    """Write the parameters and buffers of model to a safetensors file at path.
+
+    names selects the tensors. By default, tied weights are written once.
+    """
+    state = model.state_dict()
+    if names is None:
+        names = set(_find_owners(state, ()).values())
+    # safetensors requires contiguous tensors that share no memory.
+    save_file(
+        {name: state[name].cpu().clone(memory_format=torch.contiguous_format) for name in names},
+        path,
+    )
+
+
+def load_model(model: torch.nn.Module, path: Path) -> list[str]:
+    """Load the safetensors file at path into model, and return the names in the file.
+
+    Unlike load_state_dict, it accepts one name for tied weights, and complex numbers as pairs.
+    """
+    tensors, state = load_file(path), model.state_dict()
+    for name in tensors.keys() & state.keys():
+        if state[name].is_complex() and not tensors[name].is_complex():
+            tensors[name] = torch.view_as_complex(tensors[name].clone())
+    owners = _find_owners(state, tensors)
+    result = model.load_state_dict(tensors, strict=False)
+    missing_names = [name for name in result.missing_keys if owners[name] not in tensors]
+    if missing_names or result.unexpected_keys:
+        raise RuntimeError(
+            f"{path} does not match the model: missing tensors {missing_names}, "
+            f"unexpected tensors {result.unexpected_keys}"
+        )
+    return list(tensors)
+
+
+def _find_owners(
+    state: Mapping[str, torch.Tensor], preferred_names: Collection[str]
+) -> dict[str, str]:
+    """Map each name to that of a tensor that holds all its elements, usually the same name."""
+    owners = {name: name for name in state}
+    names = [name for name in state if not torch.nn.parameter.is_lazy(state[name])]
+    names.sort(key=lambda name: (not _covers_storage(state[name]), name not in preferred_names))
+    region_owners: dict[Hashable, str] = {}
+    for name in names:
+        tensor = state[name]
+        if tensor.numel() > 0:
+            region: Hashable = (tensor.device, tensor.untyped_storage().data_ptr())
+            if not _covers_storage(tensor) and region not in region_owners:
+                region = (region, tensor.storage_offset(), tensor.shape, tensor.stride())
+            owners[name] = region_owners.setdefault(region, name)
+    return owners
+
+
+def _covers_storage(tensor: torch.Tensor) -> bool:
+    return tensor.nbytes == tensor.untyped_storage().nbytes() and 0 not in tensor.stride()
