@@ -9,6 +9,7 @@ import (
 
 	"github.com/ciderlane/fedledger/audit"
 	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/protocol"
 )
 
 const auditDescription = `Verify the ledger and recompute the models from public data.
@@ -29,7 +30,7 @@ const auditExamples = `  fedledger audit --round 1200
 func newAuditCommand() *cobra.Command {
 	var flags readerFlags
 	var selection selectionFlags
-	var archiveLocation, suspectsPath string
+	var archiveLocation, suspectsPath, namesPath string
 	var isFollowing bool
 	command := &cobra.Command{
 		Use:     "audit",
@@ -55,7 +56,11 @@ func newAuditCommand() *cobra.Command {
 				}
 				options.FindsSuspects, runAudit = true, addSuspectsFile(runAudit, suspectsPath)
 			}
-			return reportAudit(command, &flags, options, runAudit)
+			names, err := readStopNames(namesPath)
+			if err != nil {
+				return err
+			}
+			return reportAudit(command, &flags, options, addSuspectNames(runAudit, names))
 		},
 	}
 	flags.register(command)
@@ -64,6 +69,7 @@ func newAuditCommand() *cobra.Command {
 	command.Flags().StringVar(&archiveLocation, "archive", "", "audit the rounds of the archive at `LOCATION`, a directory or URL")
 	command.Flags().BoolVar(&selection.options.FindsSuspects, "suspects", false, "list units that are repeatedly excluded or whose updates persistently stand out")
 	command.Flags().StringVar(&suspectsPath, "suspects-file", "", "like --suspects, and write the active ones to a new CSV `FILE` for a revocation")
+	command.Flags().StringVar(&namesPath, "names", "", stopNamesUsage)
 	command.Flags().BoolVar(&isFollowing, "follow", false, "keep auditing each round as it finishes, until --last-round")
 	command.MarkFlagsMutuallyExclusive("archive", "store")
 	command.MarkFlagsMutuallyExclusive("archive", "state")
@@ -90,6 +96,19 @@ func addSuspectsFile(runAudit auditFunction, path string) auditFunction {
 		}
 		if writeErr := createFile(path, data); writeErr != nil {
 			return report, writeErr
+		}
+		return report, err
+	}
+}
+
+// addSuspectNames makes runAudit report the private names of its suspects.
+func addSuspectNames(runAudit auditFunction, names stopNames) auditFunction {
+	return func(ctx context.Context, lightClient *client.Client, options audit.Options) (*audit.Report, error) {
+		report, err := runAudit(ctx, lightClient, options)
+		if report != nil {
+			for index, suspect := range report.Suspects {
+				report.Suspects[index].Name = names.getName(protocol.Unit{Key: suspect.Unit, Name: suspect.Name})
+			}
 		}
 		return report, err
 	}

@@ -21,7 +21,7 @@ func newStoreCommand() *cobra.Command {
 
 func newUnitCommand() *cobra.Command {
 	command := newDaemonCommand("unit", "Run a unit, which trains and uploads when it is sampled", config.NewUnit(), daemon.RunUnit)
-	command.AddCommand(newUnitInitCommand(), newUnitCheckCommand(), newUnitExplainCommand())
+	command.AddCommand(newUnitInitCommand(), newUnitCheckCommand(), newUnitExplainCommand(), newUnitFindCommand())
 	return command
 }
 

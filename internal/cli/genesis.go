@@ -50,10 +50,13 @@ func newGenesisCreateCommand() *cobra.Command {
 			return err
 		}
 		slices.SortFunc(genesis.Units, protocol.CompareUnits)
-		config, files, err := model.buildConfig(modelPath, protocol.NewParameters(defaultRoundPeriod, nil))
+		parameters := protocol.NewParameters(defaultRoundPeriod, nil)
+		parameters.HasPrivateStopNames = true
+		config, files, err := model.buildConfig(modelPath, parameters)
 		if err != nil {
 			return err
 		}
+		hideStopNames(genesis.Units, &config.Parameters)
 		genesis.Config, genesis.Model = *config, files.Hashes
 		genesis.Retention = retention.buildRetention(config.Parameters.RoundPeriod)
 		network, err := protocol.NewNetwork(genesis)

@@ -53,7 +53,13 @@ func TestCeremonyYieldsGenesisOnlyWithAllSignatures(t *testing.T) {
 	if err := os.Mkdir("other", 0o700); err != nil {
 		t.Fatal(err)
 	}
-	requireOutput(t, exitSuccess, "", create+" --momentum 0 --output other/genesis.json")
+	requireOutput(t, exitSuccess, "", create+" --stop-names public --time-zone America/Chicago --output other/genesis.json")
+	requireOutput(t, exitSuccess, `time-zone "America/Chicago"`, "genesis show other/genesis.json")
+	for path, isPublic := range map[string]bool{"genesis.json": false, "other/genesis.json": true} {
+		if file, err := os.ReadFile(path); err != nil || strings.Contains(string(file), "Main St") != isPublic {
+			t.Errorf("%s has the stop's name: %t; read error: %v", path, !isPublic, err)
+		}
+	}
 	requireOutput(t, exitFailure, "other/genesis.json has fingerprint", "genesis merge genesis.json other/genesis.json --output merged.json")
 	requireOutput(t, exitSuccess, "signed by 7 of 7", "genesis merge genesis.json genesis.json --output merged.json")
 	network, err := readNetworkFile("merged.json")

@@ -30,7 +30,7 @@ func (l *governedLedger) previewProposal(proposal protocol.Proposal) (*governanc
 func (l *governedLedger) checkProposal(ctx context.Context, file *proposalFile) error {
 	action := &file.Proposal.Action
 	next, err := l.previewProposal(file.Proposal)
-	if err := cmp.Or(err, action.CheckKeyStrength()); err != nil {
+	if err := cmp.Or(err, action.CheckKeyStrength(), checkStopNames(action, &l.state.Next.Config.Parameters)); err != nil {
 		return err
 	}
 	if file.Overwrites != (protocol.Hash{}) && file.Overwrites != l.hashOverwrittenValue(&file.Proposal) {

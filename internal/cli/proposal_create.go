@@ -75,8 +75,9 @@ func newActionCommand(use, short string, argumentCount int, buildAction actionBu
 	return command
 }
 
-func buildEnrollment(_ *cobra.Command, arguments []string, _ *governedLedger) (protocol.Action, error) {
+func buildEnrollment(_ *cobra.Command, arguments []string, ledger *governedLedger) (protocol.Action, error) {
 	units, err := readUnitList(arguments[0], true)
+	hideStopNames(units, &ledger.state.Next.Config.Parameters)
 	return protocol.Action{EnrollUnits: &protocol.EnrollUnits{Units: units}}, err
 }
 

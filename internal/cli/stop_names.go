@@ -10,7 +10,7 @@ import (
 
 // formatPseudonym returns the name on the ledger of a private stop that is enrolled with key. A
 // swap keeps it, so it identifies the stop across its units.
-func formatPseudonym(key protocol.PublicKey) string { return "unit-" + key.String()[:12] }
+func formatPseudonym(key protocol.PublicKey) string { return "unit-" + key.String()[:20] }
 
 // hideStopNames replaces the names of units with pseudonyms if parameters keep them private.
 func hideStopNames(units []protocol.Unit, parameters *protocol.Parameters) {

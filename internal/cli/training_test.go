@@ -82,6 +82,7 @@ func TestPredictRunsTheVerifiedModelOfARound(t *testing.T) {
 	writeTrainingFiles(t)
 	config := testchain.NewConfig(8)
 	config.Schema, config.Parameters.L2Bounds = *crowding.NewSchema(), config.Parameters.L2Bounds[:1]
+	config.Parameters.TimeZone = "America/Chicago"
 	history := testhistory.New(testchain.Options{Config: config})
 	history.AppendRounds(2)
 	f := serveHistory(t, history)
@@ -93,6 +94,8 @@ func TestPredictRunsTheVerifiedModelOfARound(t *testing.T) {
 	if actual := f.runReader(t, exitSuccess, "model after round 2", "predict", "--no-guard", "stop1.csv").stdout; actual == expected {
 		t.Error("predictions of the current model equal those of round 1")
 	}
+	f.runReader(t, exitSuccess, "2026-01-05 08:00,10,", "predict", "utc.csv")
+	f.runReader(t, exitSuccess, "2026-01-05 15:00,10,", "predict", "utc.csv", "--time-zone", "Europe/Berlin")
 	f.runReader(t, exitSuccess, "round_1", "evaluate", "stop1.csv", "--round", "1", "--round", "2")
 	f.runReader(t, exitFailure, "hash", "evaluate", "stop1.csv", "--store", f.StartServer(t, testhistory.FlipByte("/v1/models/", 400)))
 }

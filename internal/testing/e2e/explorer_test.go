@@ -70,6 +70,7 @@ func TestExternalExplorer(t *testing.T) {
 		{"pages fit a phone", f.checkPhoneLayout},
 		{"round is navigable by keyboard", f.checkRoundNavigation},
 		{"stop names stay text", f.checkHostileNames},
+		{"private names stay in the browser", f.checkPrivateNames},
 		{"errors are explained", f.checkErrorPages},
 		{"overview is live", f.checkLiveOverview}, // It stops depots, so it is the last.
 	} {

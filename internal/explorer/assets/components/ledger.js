@@ -2,6 +2,7 @@
 
 import { html } from "../dom.js";
 import { formatCount, formatDecimal, formatLedgerTime } from "../format.js";
+import { getStopName } from "../names.js";
 import { createBadge, createName, createTable } from "./elements.js";
 
 // protocol.StepsPerBound: the L2 bound in the unit of a squared norm's root.
@@ -13,7 +14,7 @@ const ENROLLMENT_BADGES = { active: ["good", "Active"], pending: ["neutral", "Ac
 
 export const createRoundLink = (round, text = formatCount(round)) => html.a({ href: `#/rounds/${round}` }, text);
 export const createBlockLink = (height, text = formatCount(height)) => html.a({ href: `#/blocks/${height}` }, text);
-export const createUnitLink = ({ key, name }) => html.a({ href: `#/units/${key}` }, createName(name));
+export const createUnitLink = (unit) => html.a({ href: `#/units/${unit.key}` }, createName(getStopName(unit)));
 export const createShortHash = (hash) => html.code({ title: hash }, hash.slice(0, SHORT_HASH_LENGTH));
 export const createEnrollmentBadge = (enrollment) => createBadge(...ENROLLMENT_BADGES[enrollment]);
 

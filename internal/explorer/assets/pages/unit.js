@@ -8,6 +8,7 @@ import { UPDATE_COLUMNS, createBlockLink, createEnrollmentBadge, createRoundLink
 import { createVerificationCard } from "../components/verification.js";
 import { html } from "../dom.js";
 import { formatCount } from "../format.js";
+import { getStopName } from "../names.js";
 
 function createHistoryCard({ unit, updates, has_older_updates: hasOlderUpdates }, isFirstPage) {
   const path = `#/units/${unit.key}`;
@@ -27,9 +28,9 @@ export async function loadPage({ id, query, overview }) {
   const { unit, current_round: currentRound } = details;
   const finishedRound = details.updates.find(({ summary }) => summary)?.round;
   return {
-    title: unit.name,
+    title: getStopName(unit),
     content: [
-      createPageHeader("Unit at the stop", createName(unit.name)),
+      createPageHeader("Unit at the stop", createName(getStopName(unit))),
       html.div({ class: "card" }, createDefinitions("fields", [
         ["Enrollment", createEnrollmentBadge(unit.enrollment)],
         ["Public key", createHash(unit.key)],

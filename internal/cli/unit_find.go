@@ -1,0 +1,73 @@
+package cli
+
+import (
+	"strings"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/text/language"
+	"golang.org/x/text/search"
+
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// minKeyPrefixLength keeps the number of a stop from matching keys.
+const minKeyPrefixLength = 6
+
+type foundUnit struct {
+	protocol.Unit
+	// LedgerName is a pseudonym if the name is private.
+	LedgerName string `json:"ledger_name"`
+	IsRevoked  bool   `json:"revoked"`
+}
+
+func newUnitFindCommand() *cobra.Command {
+	var flags readerFlags
+	command := &cobra.Command{
+		Use:   "find [TEXT] [--names UNITS.csv]",
+		Short: "Find units by the name of their stop, or stops by their unit",
+		Long: `List the units whose stop name or pseudonym contains TEXT, or whose key starts with it. Without TEXT,
+list all. The explorer can load the output of --json.`,
+		Args: cobra.MaximumNArgs(1),
+	}
+	flags.register(command)
+	namesPath := command.Flags().String("names", "", stopNamesUsage)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		names, err := readStopNames(*namesPath)
+		if err != nil {
+			return err
+		}
+		ledger, err := openGovernedLedger(command, &flags)
+		if err != nil {
+			return err
+		}
+		defer ledger.client.Close()
+		if *namesPath == "" && ledger.state.Next.Config.Parameters.HasPrivateStopNames {
+			printLine(command.ErrOrStderr(), "stop names are private; pass the enrollment file with --names")
+		}
+		units := findUnits(ledger.state.Next.Units, names, strings.TrimSpace(strings.Join(arguments, "")))
+		if flags.isJSON {
+			return writeJSON(command.OutOrStdout(), units)
+		}
+		table := newTable(command.OutOrStdout(), "UNIT", "REVOKED", "STOP")
+		for _, unit := range units {
+			table.addRow(unit.Key, unit.IsRevoked, unit.Name)
+		}
+		return table.flush()
+	}
+	return command
+}
+
+// findUnits ignores case and accents.
+func findUnits(registry *protocol.UnitRegistry, names stopNames, text string) []foundUnit {
+	found, pattern := []foundUnit{}, search.New(language.Und, search.Loose).CompileString(text)
+	for listIndex, units := range [][]protocol.Unit{registry.Active, registry.Revoked} {
+		for _, unit := range units {
+			name := names.getName(unit)
+			matchIndex, _ := pattern.IndexString(name + "\n" + unit.Name)
+			if text == "" || matchIndex >= 0 || len(text) >= minKeyPrefixLength && strings.HasPrefix(unit.Key.String(), strings.ToLower(text)) {
+				found = append(found, foundUnit{Unit: protocol.Unit{Key: unit.Key, Name: name}, LedgerName: unit.Name, IsRevoked: listIndex == 1})
+			}
+		}
+	}
+	return found
+}

@@ -1,0 +1,27 @@
+//go:build external
+
+package e2e
+
+func (f *explorerFixture) checkPrivateNames(b *browser) {
+	const name = "<b>Estación Norte"
+	selectFile := func(content string) {
+		evaluateScript[bool](b, `{
+			const [input, transfer] = [document.querySelector("input[type=file]"), new DataTransfer()];
+			transfer.items.add(new File([%q], "names.json"));
+			input.files = transfer.files;
+			input.dispatchEvent(new Event("change"));
+		}`, content)
+	}
+	b.openPage(f.url + "/search")
+	selectFile("key,name")
+	b.waitForText("main", "not the output of that command")
+	selectFile(`[{"key": "` + f.formatKey(5) + `", "ledger_name": "unit-5", "name": "` + name + `"}]`)
+	b.waitForText("main", "1 name loaded")
+	b.openPage(f.url + "/search?text=estacion")
+	b.followLink(name)
+	b.waitForText("h1", name)
+	b.waitForText("main", f.formatKey(5))
+	if evaluateScript[bool](b, `performance.getEntriesByType("resource").some(({ name }) => name.includes("estacion"))`) {
+		b.t.Error("the page sent the search text to the store")
+	}
+}
