@@ -18,6 +18,10 @@ Two depots may lie, stall or stay silent, and a unit on a 0.1 Mbit/s link cannot
 
 The source of the largest head must prove that it extends the stored checkpoint and the other heads. If it does not, its head is dropped. No other source is known to have that log, so none can be blamed.
 
+### A returning client
+
+The first rule compared depots when a head skipped rounds. That trusted the head: retired keys can sign just the next round, with any time, and a client stored such a head after asking one of four sources. Comparing in every round was rejected above. The client now compares when its own clock shows an absence: after a restart, or one round's duration past the deadline of its view. A forward step of the wall clock counts as absence, because the monotonic clock stops during a suspend; a false alarm costs one comparison. Receipts follow the same rule. A normal check-in still takes one request. The cost is that a restarted client with fewer than three reachable depots waits.
+
 ## What counts as evidence
 
 An invalid consistency proof shows only that one store lied. Evidence needs a valid proof of the opposite. The inclusion proof of the last leaf of the smaller size, in the larger log, yields the root of that prefix from its left siblings, so the existing header endpoint is enough. A rewritten history that is shorter has no such proof, but is caught when its block time is not earlier than the stored one. Only keys that signed both checkpoints are named. A test checks all 171 pairs of sizes up to 18, honest and forked.

@@ -33,6 +33,7 @@ func newTestConfig() *protocol.Config {
 			{Name: "bias", DataType: protocol.DataTypeF32, Shape: []uint32{7}},
 			{Name: "count", DataType: protocol.DataTypeI64, Shape: []uint32{3}, Group: 1, IsNonNegative: true},
 			{Name: "frozen", DataType: protocol.DataTypeF32, Shape: []uint32{1100}, Group: -1},
+			{Name: "mask", DataType: protocol.DataTypeF32, Shape: []uint32{1100}, Group: -1, TensorSpecExtension: protocol.TensorSpecExtension{IsVerbatim: true}},
 			{Name: "variance", DataType: protocol.DataTypeF32, Shape: []uint32{9}, Group: 1, IsNonNegative: true},
 			{Name: "weight", DataType: protocol.DataTypeF32, Shape: []uint32{35, 31}},
 		},
