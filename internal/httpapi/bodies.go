@@ -117,6 +117,10 @@ type Status struct {
 	IsDiskFull bool `json:"disk_full"`
 	// DiskDaysLeft is absent if retention keeps the disk from filling at the current rate.
 	DiskDaysLeft *float64 `json:"disk_days_left,omitempty"`
+	// MissingBlockCount counts the older blocks that the store has yet to fetch after a snapshot.
+	MissingBlockCount uint64 `json:"missing_block_count"`
+	// DamagedDatabaseCount counts the damaged ledger databases on the disk, in use or set aside.
+	DamagedDatabaseCount int `json:"damaged_database_count"`
 	// Handover is absent unless the depot has removed or replaced a store.
 	Handover *Handover `json:"handover,omitempty"`
 }

@@ -51,6 +51,16 @@ func (b *Batch) AppendBlock(result *chain.Result, certificate *protocol.VoteCert
 		return
 	}
 	b.index.size++
+	b.putBlock(result, certificate)
+	b.indexFormerStores(b.index.roster, result.Snapshot)
+	b.index.roster = result.Snapshot.Roster
+	b.indexValidators(result.Snapshot.Validators)
+	b.deleteRecords(height)
+}
+
+// putBlock writes a block and the keys derived from it. Later blocks may already be stored.
+func (b *Batch) putBlock(result *chain.Result, certificate *protocol.VoteCertificate) {
+	height := result.Block.Header.Height
 	header := protocol.Encode(&result.Block.Header)
 	committed := protocol.Encode(&protocol.CommittedBlock{Block: *result.Block, Certificate: *certificate})
 	b.setBytes(tableHeader.buildKey(nil, height), header)
@@ -64,13 +74,13 @@ func (b *Batch) AppendBlock(result *chain.Result, certificate *protocol.VoteCert
 		b.setValue(tableUpdate.buildKey(envelope.Unit[:], envelope.Round), entryPosition{Height: height, EntryIndex: uint32(update.EntryIndex)})
 	}
 	b.indexRounds(result)
-	b.indexFormerStores(b.index.roster, result.Snapshot)
-	b.index.roster = result.Snapshot.Roster
-	if validators := result.Snapshot.Validators; validators.Epoch == uint64(len(b.index.validators)) {
+}
+
+func (b *Batch) indexValidators(validators protocol.ValidatorSet) {
+	if validators.Epoch == uint64(len(b.index.validators)) {
 		b.setValue(tableValidators.buildKey(nil, validators.Epoch), &validators)
 		b.index.validators = append(slices.Clip(b.index.validators), validators)
 	}
-	b.deleteRecords(height)
 }
 
 func (b *Batch) appendLogHashes(height uint64, blockHash protocol.Hash) {
@@ -78,10 +88,16 @@ func (b *Batch) appendLogHashes(height uint64, blockHash protocol.Hash) {
 	b.recordError(err)
 	firstIndex := tlog.StoredHashIndex(0, int64(height))
 	for offset, hash := range hashes {
-		hashIndex := firstIndex + int64(offset)
-		b.logHashes[hashIndex] = hash
-		b.setBytes(buildLogHashKey(hashIndex), hash[:])
+		// The subtrees directly before a snapshot keep the roots that its checkpoint has proved.
+		if gap := b.index.gap; gap == nil || height >= gap.End || height>>offset != gap.End>>offset^1 {
+			b.putLogHash(firstIndex+int64(offset), hash)
+		}
 	}
+}
+
+func (b *Batch) putLogHash(hashIndex int64, hash tlog.Hash) {
+	b.logHashes[hashIndex] = hash
+	b.setBytes(buildLogHashKey(hashIndex), hash[:])
 }
 
 func (b *Batch) readLogHashes(indexes []int64) ([]tlog.Hash, error) {
@@ -114,6 +130,12 @@ func (b *Batch) indexRounds(result *chain.Result) {
 
 func (b *Batch) indexModel(model protocol.ModelHashes, round uint64) {
 	for _, hash := range []protocol.Hash{model.Model, model.Quantized, model.Optimizer} {
+		if gap := b.index.gap; gap != nil && round <= gap.EndRound {
+			laterRound, _, err := b.db.loadModelRound(hash)
+			if b.recordError(err); laterRound > round {
+				continue
+			}
+		}
 		b.setValue(tableModel.buildKey(hash[:]), round)
 	}
 }
@@ -130,7 +152,11 @@ func (b *Batch) PutCheckpoint(signed *protocol.SignedCheckpoint) {
 		b.setValue(tableCheckpoint.buildKey(nil), signed)
 		b.index.checkpoint = signed
 	}
-	if slices.Contains(b.index.listMissingTransitionSizes(), size) {
+	b.putTransitionCheckpoint(signed)
+}
+
+func (b *Batch) putTransitionCheckpoint(signed *protocol.SignedCheckpoint) {
+	if size := signed.Checkpoint.Size; slices.Contains(b.index.listMissingTransitionSizes(), size) {
 		b.setValue(tableTransition.buildKey(nil, size), signed)
 		transitions := map[uint64]*protocol.SignedCheckpoint{size: signed}
 		maps.Copy(transitions, b.index.transitions)
@@ -166,7 +192,7 @@ func (b *Batch) Commit() error {
 }
 
 // CommitWithoutSync is Commit for writes that a crash may drop because they can be
-// fetched again, such as a checkpoint. It refuses a batch with a block.
+// fetched again, such as a checkpoint. It refuses a batch with a new last block.
 func (b *Batch) CommitWithoutSync() error {
 	if b.index.size != b.db.GetSize() {
 		b.recordError(errors.New("a batch with a block must be synced"))

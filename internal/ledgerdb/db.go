@@ -5,6 +5,10 @@
 // after it is durable. A missing item is an error with protocol.CodeNotFound. A restart
 // reads no block before the current round, and a proof reads O(log n) hashes.
 //
+// A database may skip to a Snapshot, and then has a Gap until the older blocks are added. An item
+// that may be in the gap is an error with ErrIncomplete instead. Damage is reported through
+// WatchDamage, and fails only the reads that meet it.
+//
 // A key is one byte, followed by big-endian uint64 numbers, hashes or public keys:
 //
 //	f                    format version and network ID
@@ -20,6 +24,8 @@
 //	c                    latest protocol.SignedCheckpoint
 //	t size               protocol.SignedCheckpoint that ends with a validator change
 //	w height sequence    consensus record of release 0.1, deleted when the height commits
+//	e epoch              protocol.Transition that came with a snapshot
+//	g                    Gap
 //	x                    former stores
 //	d name               metadata
 //
@@ -28,6 +34,7 @@ package ledgerdb
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -50,8 +57,15 @@ const formatVersion = 1
 
 // DB is an open ledger database.
 type DB struct {
-	store     *pebble.DB
-	networkID protocol.Hash
+	fs        vfs.FS
+	directory string
+	network   *protocol.Network
+	logger    *slog.Logger
+	damage    atomic.Pointer[damageSignal]
+
+	// storeMutex guards store, which is nil while it is closed. The writing goroutine reads it freely.
+	storeMutex sync.RWMutex
+	store      *pebble.DB
 	// index describes the durable content. Batch.Commit replaces it.
 	index atomic.Pointer[index]
 	// writeErr is the first failed write, after which the content of the log file is unknown.
@@ -60,7 +74,6 @@ type DB struct {
 	entryTrees   *lru.Cache[uint64, func() (*entryTree, error)]
 	largeObjects *lru.Cache[protocol.Hash, []byte]
 	logHashes    *lru.Cache[int64, tlog.Hash]
-	closeOnce    func() error
 }
 
 // index is the part of the database that is kept in memory. It is immutable once shared.
@@ -70,6 +83,8 @@ type index struct {
 	checkpoint *protocol.SignedCheckpoint
 	// transitions holds the checkpoints that end with a validator change, by size.
 	transitions map[uint64]*protocol.SignedCheckpoint
+	// gap is nil if no block is missing.
+	gap *Gap
 	// roster is the roster after the last block.
 	roster       *protocol.Roster
 	formerStores []FormerStore
@@ -81,26 +96,98 @@ type recordID struct{ height, sequence uint64 }
 
 func (r recordID) buildKey() []byte { return tableRecord.buildKey(nil, r.height, r.sequence) }
 
-// Open opens the database in directory. A new database starts with height 0 of network.
-// logger may be nil.
+// Open opens the database in directory. A new database starts with height 0 of network. So does
+// one that is too damaged to start from, after it has been set aside. logger may be nil.
 func Open(fs vfs.FS, directory string, network *protocol.Network, logger *slog.Logger) (*DB, error) {
-	store, err := pebble.Open(directory, newPebbleOptions(fs, logger))
+	db := newDB(fs, directory, network, logger)
+	err := db.openAndCheck()
+	if isDamage(err) {
+		db.reportDamage(db.damage.Load(), err)
+		db = newDB(fs, directory, network, logger)
+		if err = db.setAside(); err == nil {
+			err = db.openAndCheck()
+		}
+	}
 	if err != nil {
 		return nil, fmt.Errorf("open ledger database %s: %w", directory, err)
-	}
-	db := &DB{store: store, networkID: network.ID, closeOnce: sync.OnceValue(store.Close)}
-	// lru.New fails only for a length below 1.
-	db.entryTrees, _ = lru.New[uint64, func() (*entryTree, error)](entryTreeCacheLength)
-	db.largeObjects, _ = lru.New[protocol.Hash, []byte](largeObjectCacheLength)
-	db.logHashes, _ = lru.New[int64, tlog.Hash](logHashCacheLength)
-	if err := db.initialize(network); err != nil {
-		return nil, errors.Join(fmt.Errorf("open ledger database %s: %w", directory, err), db.Close())
 	}
 	return db, nil
 }
 
-// Close closes the database, after all other calls have returned. It is idempotent.
-func (db *DB) Close() error { return db.closeOnce() }
+func newDB(fs vfs.FS, directory string, network *protocol.Network, logger *slog.Logger) *DB {
+	db := &DB{fs: fs, directory: fs.PathJoin(directory), network: network, logger: cmp.Or(logger, slog.New(slog.DiscardHandler))}
+	// lru.New fails only for a length below 1.
+	db.entryTrees, _ = lru.New[uint64, func() (*entryTree, error)](entryTreeCacheLength)
+	db.largeObjects, _ = lru.New[protocol.Hash, []byte](largeObjectCacheLength)
+	db.logHashes, _ = lru.New[int64, tlog.Hash](logHashCacheLength)
+	db.damage.Store(&damageSignal{detected: make(chan struct{})})
+	return db
+}
+
+func (db *DB) openAndCheck() error {
+	if err := db.adoptReplacement(); err != nil {
+		return err
+	}
+	if err := db.checkManifest(); err != nil {
+		return err
+	}
+	if err := db.openStore(false); err != nil {
+		return err
+	}
+	err := db.initialize(db.network)
+	if code := protocol.GetErrorCode(err); code == protocol.CodeNotFound || code == protocol.CodeHashMismatch {
+		err = fmt.Errorf("%w: %w", errDamaged, err)
+	}
+	if err != nil {
+		_ = db.closeStore() // The first error is the cause.
+	}
+	return err
+}
+
+func (db *DB) openStore(isReadOnly bool) (err error) {
+	signal, options := &damageSignal{detected: make(chan struct{})}, newPebbleOptions(db.fs, db.logger)
+	db.damage.Store(signal)
+	// The default listener ends the process.
+	options.EventListener = &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
+		db.reportDamage(signal, fmt.Errorf("table %s: %w", info.Path, info.Details))
+	}}
+	if isReadOnly {
+		options.ReadOnly, options.MaxOpenFiles, options.DisableConsistencyCheck = true, maxOpenFilesOfCopy, true
+	}
+	db.store, err = pebble.Open(db.directory, options)
+	return err
+}
+
+// useStore calls use unless the store is closed. It does not wait for Replace, so calls may be nested.
+func (db *DB) useStore(use func(*pebble.DB) error) error {
+	if !db.storeMutex.TryRLock() {
+		return ErrIncomplete
+	}
+	defer db.storeMutex.RUnlock()
+	if db.store == nil {
+		return pebble.ErrClosed
+	}
+	err := use(db.store)
+	if err != nil && !errors.Is(err, pebble.ErrNotFound) && isDamage(err) {
+		db.reportDamage(db.damage.Load(), err)
+		return errDamagedRead
+	}
+	return err
+}
+
+func (db *DB) closeStore() (err error) {
+	if db.store != nil {
+		err, db.store = db.store.Close(), nil
+	}
+	return err
+}
+
+// Close closes the database, after all writes have returned. It is idempotent.
+func (db *DB) Close() error {
+	db.storeMutex.Lock()
+	defer db.storeMutex.Unlock()
+	return db.closeStore()
+}
 
 func (db *DB) initialize(network *protocol.Network) error {
 	stored, err := loadValue[identity](db, tableIdentity.buildKey(nil))
@@ -121,7 +208,10 @@ func (db *DB) initialize(network *protocol.Network) error {
 	if stored.NetworkID != network.ID {
 		return fmt.Errorf("database has network ID %s, expected %s", stored.NetworkID, network.ID)
 	}
-	return db.loadIndex()
+	if err := db.loadIndex(); err != nil {
+		return err
+	}
+	return db.checkRecentData()
 }
 
 func (db *DB) loadIndex() error {
@@ -135,6 +225,7 @@ func (db *DB) loadIndex() error {
 		scanValues(db, tableCheckpoint, func(signed *protocol.SignedCheckpoint) { loaded.checkpoint = signed }),
 		scanValues(db, tableTransition, func(signed *protocol.SignedCheckpoint) { loaded.transitions[signed.Checkpoint.Size] = signed }),
 		scanValues(db, tableFormerStores, func(stores *[]FormerStore) { loaded.formerStores = *stores }),
+		scanValues(db, tableGap, func(gap *Gap) { loaded.gap = gap }),
 		db.scanTable(tableRecord, func(key, _ []byte) error {
 			loaded.records = append(loaded.records, recordID{height: parseLastNumber(key[:len(key)-8]), sequence: parseLastNumber(key)})
 			return nil
@@ -152,9 +243,11 @@ func (db *DB) loadIndex() error {
 }
 
 // LoadChain rebuilds the chain at the last block. It replays only the current round.
-func (db *DB) LoadChain() (*chain.Chain, error) {
-	size := db.GetSize()
-	_, state, err := db.GetHeaderAndState(size - 1)
+func (db *DB) LoadChain() (*chain.Chain, error) { return db.LoadChainAt(db.GetSize() - 1) }
+
+// LoadChainAt rebuilds the chain after the block at lastHeight.
+func (db *DB) LoadChainAt(lastHeight uint64) (*chain.Chain, error) {
+	_, state, err := db.GetHeaderAndState(lastHeight)
 	if err != nil {
 		return nil, err
 	}
@@ -162,11 +255,11 @@ func (db *DB) LoadChain() (*chain.Chain, error) {
 	if err != nil {
 		return nil, err
 	}
-	restored, err := chain.Restore(db.networkID, openHeader, db.readObject)
+	restored, err := chain.Restore(db.network.ID, openHeader, db.readObject)
 	if err != nil {
 		return nil, fmt.Errorf("restore chain at height %d: %w", openHeader.Height, err)
 	}
-	for height := openHeader.Height + 1; height < size; height++ {
+	for height := openHeader.Height + 1; height <= lastHeight; height++ {
 		committed, err := db.GetBlock(height)
 		if err != nil {
 			return nil, err
@@ -181,12 +274,16 @@ func (db *DB) LoadChain() (*chain.Chain, error) {
 }
 
 // loadBytes returns a copy of the value of key, or pebble.ErrNotFound.
-func (db *DB) loadBytes(key []byte) ([]byte, error) {
-	value, closer, err := db.store.Get(key)
-	if err != nil {
-		return nil, err
-	}
-	return bytes.Clone(value), closer.Close()
+func (db *DB) loadBytes(key []byte) (data []byte, _ error) {
+	err := db.useStore(func(store *pebble.DB) error {
+		value, closer, err := store.Get(key)
+		if err != nil {
+			return err
+		}
+		data = bytes.Clone(value)
+		return closer.Close()
+	})
+	return data, err
 }
 
 func loadValue[T any](db *DB, key []byte) (*T, error) {
@@ -243,15 +340,24 @@ func (db *DB) scanBackward(lower, upper []byte, limit int, visit visitor) error 
 }
 
 func (db *DB) scan(lower, upper []byte, limit int, start, advance func(*pebble.Iterator) bool, visit visitor) error {
-	iterator, err := db.store.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
-	if err != nil {
-		return err
-	}
-	for move := start; err == nil && limit > 0 && move(iterator); move, limit = advance, limit-1 {
-		var value []byte
-		if value, err = iterator.ValueAndErr(); err == nil {
-			err = visit(iterator.Key(), value)
+	return db.useIterator(lower, upper, func(iterator *pebble.Iterator) (err error) {
+		for move := start; err == nil && limit > 0 && move(iterator); move, limit = advance, limit-1 {
+			var value []byte
+			if value, err = iterator.ValueAndErr(); err == nil {
+				err = visit(iterator.Key(), value)
+			}
 		}
-	}
-	return errors.Join(err, iterator.Close())
+		return err
+	})
+}
+
+func (db *DB) useIterator(lower, upper []byte, use func(*pebble.Iterator) error) error {
+	return db.useStore(func(store *pebble.DB) error {
+		iterator, err := store.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+		if err != nil {
+			return err
+		}
+		err = use(iterator)
+		return cmp.Or(iterator.Close(), err)
+	})
 }

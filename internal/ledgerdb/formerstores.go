@@ -38,7 +38,8 @@ func (b *Batch) indexFormerStores(previous *protocol.Roster, snapshot *chain.Sna
 	if previous == nil || previous == snapshot.Roster {
 		return
 	}
-	stores, lastRound := slices.Clone(b.index.formerStores), snapshot.State.Round.Number
+	var stores []FormerStore
+	lastRound := snapshot.State.Round.Number
 	if snapshot.State.Round.OpenHeight == snapshot.Header.Height {
 		lastRound--
 	}
@@ -53,9 +54,14 @@ func (b *Batch) indexFormerStores(previous *protocol.Roster, snapshot *chain.Sna
 			}
 		}
 	}
-	if len(stores) == len(b.index.formerStores) {
+	b.addFormerStores(stores)
+}
+
+func (b *Batch) addFormerStores(added []FormerStore) {
+	if len(added) == 0 {
 		return
 	}
+	stores := slices.Concat(b.index.formerStores, added)
 	slices.SortStableFunc(stores, func(a, b FormerStore) int { return cmp.Compare(b.Height, a.Height) })
 	var counts [protocol.DepotCount]int
 	isKept := map[FormerStore]bool{}

@@ -27,7 +27,9 @@ const (
 	tableValidators table = 'v'
 	tableRecord     table = 'w'
 
-	tableFormerStores table = 'x'
+	tableTransitionProof table = 'e'
+	tableGap             table = 'g'
+	tableFormerStores    table = 'x'
 )
 
 // buildKey returns the key with name, which may be nil, followed by numbers.

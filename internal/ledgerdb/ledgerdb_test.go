@@ -35,7 +35,7 @@ func buildLedger() *testchain.Ledger {
 
 func openDB(t testing.TB, fs vfs.FS, ledger *testchain.Ledger) *DB {
 	t.Helper()
-	db, err := Open(fs, "ledger", ledger.Network, nil)
+	db, err := Open(fs, "/ledger", ledger.Network, nil)
 	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { _ = db.Close() }) // Fails if the test has injected disk errors.
 	return db

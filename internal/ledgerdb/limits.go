@@ -34,3 +34,9 @@ const (
 // maxFormerStoresPerDepot limits the removed stores that are remembered. It covers two
 // replacements of a depot with the most stores.
 const maxFormerStoresPerDepot = 2 * protocol.MaxStoresPerDepot
+
+// maxOpenFilesOfCopy limits the open tables of a damaged database that is read in sequence.
+const maxOpenFilesOfCopy = 16
+
+// minFreeBytesForBulkWrites is the disk space that a rebuild leaves for new blocks.
+const minFreeBytesForBulkWrites = 256 << 20

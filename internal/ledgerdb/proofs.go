@@ -40,6 +40,9 @@ func (db *DB) BuildTransition(epoch uint64) (*protocol.Transition, error) {
 		return nil, describeNotFound(pebble.ErrNotFound, "transition to epoch %d", epoch)
 	}
 	validators := current.validators[epoch]
+	if current.gap != nil && validators.ChangeHeight >= current.gap.Start && validators.ChangeHeight < current.gap.End {
+		return loadValue[protocol.Transition](db, tableTransitionProof.buildKey(nil, epoch))
+	}
 	if signed := current.transitions[validators.ChangeHeight+1]; signed != nil {
 		head, err := db.BuildHead(signed)
 		if err != nil {

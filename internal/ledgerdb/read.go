@@ -2,7 +2,6 @@ package ledgerdb
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -22,6 +21,9 @@ func (db *DB) GetSize() uint64 { return db.index.Load().size }
 func (db *DB) GetValidatorHistory() checkpoint.ValidatorHistory {
 	return slices.Clip(db.index.Load().validators)
 }
+
+// GetRoster returns the roster after the last block.
+func (db *DB) GetRoster() *protocol.Roster { return db.index.Load().roster }
 
 // GetCheckpoint returns the largest signed checkpoint, or nil.
 func (db *DB) GetCheckpoint() *protocol.SignedCheckpoint { return db.index.Load().checkpoint }
@@ -66,40 +68,40 @@ func (db *DB) GetMetadata(name string) ([]byte, error) {
 }
 
 // ReadHashes implements tlog.HashReader.
-func (db *DB) ReadHashes(indexes []int64) (hashes []tlog.Hash, err error) {
-	hashCount := tlog.StoredHashCount(int64(db.GetSize()))
+func (db *DB) ReadHashes(indexes []int64) ([]tlog.Hash, error) {
+	hashCount, hashes := tlog.StoredHashCount(int64(db.GetSize())), make([]tlog.Hash, len(indexes))
 	// One iterator keeps its tables and blocks open from one hash to the next.
 	lower, upper := tableLogHash.getBounds()
-	iterator, err := db.store.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
-	if err != nil {
-		return nil, err
-	}
-	defer func() { err = cmp.Or(iterator.Close(), err) }()
-	hashes = make([]tlog.Hash, len(indexes))
-	for position, hashIndex := range indexes {
-		if hashIndex >= hashCount {
-			return nil, describeNotFound(pebble.ErrNotFound, "log hash with index %d", hashIndex)
+	return hashes, db.useIterator(lower, upper, func(iterator *pebble.Iterator) error {
+		for position, hashIndex := range indexes {
+			if hashIndex >= hashCount {
+				return describeNotFound(pebble.ErrNotFound, "log hash with index %d", hashIndex)
+			}
+			var isCached bool
+			if hashes[position], isCached = db.logHashes.Get(hashIndex); isCached {
+				continue
+			}
+			key := buildLogHashKey(hashIndex)
+			if !iterator.SeekGE(key) || !bytes.Equal(iterator.Key(), key) || len(iterator.Value()) != tlog.HashSize {
+				if db.GetGap() != nil {
+					return fmt.Errorf("log hash with index %d: %w", hashIndex, ErrIncomplete)
+				}
+				return fmt.Errorf("ledger database lacks the log hash with index %d", hashIndex)
+			}
+			hashes[position] = tlog.Hash(iterator.Value())
+			db.logHashes.Add(hashIndex, hashes[position])
 		}
-		var isCached bool
-		if hashes[position], isCached = db.logHashes.Get(hashIndex); isCached {
-			continue
-		}
-		key := buildLogHashKey(hashIndex)
-		if !iterator.SeekGE(key) || !bytes.Equal(iterator.Key(), key) || len(iterator.Value()) != tlog.HashSize {
-			return nil, fmt.Errorf("ledger database lacks the log hash with index %d", hashIndex)
-		}
-		hashes[position] = tlog.Hash(iterator.Value())
-		db.logHashes.Add(hashIndex, hashes[position])
-	}
-	return hashes, nil
+		return nil
+	})
 }
 
 // loadBlockPart hides a block that Pebble already shows while its sync is in progress.
-func (db *DB) loadBlockPart(source table, height uint64) (data []byte, err error) {
-	if err = pebble.ErrNotFound; height < db.GetSize() {
-		data, err = db.loadBytes(source.buildKey(nil, height))
+func (db *DB) loadBlockPart(source table, height uint64) ([]byte, error) {
+	if height >= db.GetSize() {
+		return nil, describeNotFound(pebble.ErrNotFound, "block at height %d", height)
 	}
-	return data, describeNotFound(err, "block at height %d", height)
+	data, err := db.loadBytes(source.buildKey(nil, height))
+	return data, describeMissing(err, true, "block at height %d", height)
 }
 
 // GetHeader returns the header at height.
@@ -147,8 +149,9 @@ func (db *DB) GetObject(hash protocol.Hash) ([]byte, error) {
 
 // readObject is GetObject without the cache, for an object that is read once.
 func (db *DB) readObject(hash protocol.Hash) ([]byte, error) {
+	hadGap := db.GetGap() != nil
 	data, err := db.loadBytes(tableObject.buildKey(hash[:]))
-	return data, describeNotFound(err, "object with hash %s", hash)
+	return data, describeMissing(err, hadGap || db.GetGap() != nil, "object with hash %s", hash)
 }
 
 // LoadObject returns the decoded ledger object with hash.

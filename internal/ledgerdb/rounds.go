@@ -1,7 +1,9 @@
 package ledgerdb
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"math"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -14,11 +16,11 @@ func (db *DB) ListSummaries(start, end uint64) ([]protocol.Summary, error) {
 	if start >= end {
 		return nil, nil
 	}
-	size := db.GetSize()
+	size, hadGap := db.GetSize(), db.GetGap() != nil
 	var summaries []protocol.Summary
 	err := db.scanForward(tableSummary.buildKey(nil, start), tableSummary.buildKey(nil, end), math.MaxInt, func(_, data []byte) error {
 		summary, err := decodeStored[protocol.Summary](data)
-		if err == nil && summary.Height < size {
+		if err == nil && summary.Height < size && summary.Index == start+uint64(len(summaries)) {
 			summaries = append(summaries, *summary)
 		}
 		return err
@@ -27,7 +29,7 @@ func (db *DB) ListSummaries(start, end uint64) ([]protocol.Summary, error) {
 		return nil, err
 	}
 	if missingIndex := start + uint64(len(summaries)); missingIndex < end {
-		return nil, describeNotFound(pebble.ErrNotFound, "summary with index %d", missingIndex)
+		return nil, describeMissing(pebble.ErrNotFound, hadGap || db.GetGap() != nil, "summary with index %d", missingIndex)
 	}
 	return summaries, nil
 }
@@ -35,6 +37,7 @@ func (db *DB) ListSummaries(start, end uint64) ([]protocol.Summary, error) {
 // FindSummary returns the summary that covers round.
 func (db *DB) FindSummary(round uint64) (*protocol.Summary, error) {
 	var summaries []protocol.Summary
+	isInGap := db.watchRoundInGap(round)
 	_, upper := tableRound.getBounds()
 	err := db.scanForward(tableRound.buildKey(nil, round), upper, 1, func(_, data []byte) error {
 		summaryIndex, err := decodeStored[uint64](data)
@@ -47,7 +50,7 @@ func (db *DB) FindSummary(round uint64) (*protocol.Summary, error) {
 		return nil, err
 	}
 	if len(summaries) == 0 || round < summaries[0].FirstRound {
-		return nil, describeNotFound(pebble.ErrNotFound, "summary of round %d", round)
+		return nil, describeMissing(pebble.ErrNotFound, round > 0 && isInGap(), "summary of round %d", round)
 	}
 	return &summaries[0], nil
 }
@@ -55,6 +58,15 @@ func (db *DB) FindSummary(round uint64) (*protocol.Summary, error) {
 // GetModelRound returns the greatest round number whose base model or result includes the
 // model, 8-bit copy or optimizer state with fileHash. The initial model counts as round 0.
 func (db *DB) GetModelRound(fileHash protocol.Hash) (round uint64, isFound bool, err error) {
+	earlierGap := db.GetGap()
+	round, isFound, err = db.loadModelRound(fileHash)
+	if gap := cmp.Or(db.GetGap(), earlierGap); err == nil && gap != nil && round < gap.EndRound {
+		return 0, false, fmt.Errorf("last round of model file %s: %w", fileHash, ErrIncomplete)
+	}
+	return round, isFound, err
+}
+
+func (db *DB) loadModelRound(fileHash protocol.Hash) (round uint64, isFound bool, err error) {
 	stored, err := loadValue[uint64](db, tableModel.buildKey(fileHash[:]))
 	if errors.Is(err, pebble.ErrNotFound) {
 		return 0, false, nil
@@ -74,12 +86,13 @@ type UpdateLocation struct {
 
 // FindUpdate returns the location of the update of unit in round.
 func (db *DB) FindUpdate(round uint64, unit protocol.PublicKey) (UpdateLocation, error) {
+	isInGap := db.watchRoundInGap(round)
 	position, err := loadValue[entryPosition](db, tableUpdate.buildKey(unit[:], round))
 	if err == nil && position.Height >= db.GetSize() {
 		err = pebble.ErrNotFound
 	}
 	if err != nil {
-		return UpdateLocation{}, describeNotFound(err, "update of unit %s in round %d", unit, round)
+		return UpdateLocation{}, describeMissing(err, isInGap(), "update of unit %s in round %d", unit, round)
 	}
 	return UpdateLocation{Round: round, Height: position.Height, EntryIndex: position.EntryIndex}, nil
 }
@@ -87,7 +100,7 @@ func (db *DB) FindUpdate(round uint64, unit protocol.PublicKey) (UpdateLocation,
 // ListUnitUpdates returns at most limit updates of unit in the rounds below beforeRound,
 // newest first.
 func (db *DB) ListUnitUpdates(unit protocol.PublicKey, beforeRound uint64, limit int) (locations []UpdateLocation, err error) {
-	size := db.GetSize()
+	size, earlierGap := db.GetSize(), db.GetGap()
 	err = db.scanBackward(tableUpdate.buildKey(unit[:]), tableUpdate.buildKey(unit[:], beforeRound), limit, func(key, data []byte) error {
 		position, err := decodeStored[entryPosition](data)
 		if err == nil && position.Height < size {
@@ -95,5 +108,8 @@ func (db *DB) ListUnitUpdates(unit protocol.PublicKey, beforeRound uint64, limit
 		}
 		return err
 	})
+	if gap := cmp.Or(db.GetGap(), earlierGap); err == nil && gap != nil && limit > 0 && (len(locations) < limit || locations[limit-1].Round < gap.EndRound) {
+		return nil, fmt.Errorf("updates of unit %s before round %d: %w", unit, gap.EndRound, ErrIncomplete)
+	}
 	return locations, err
 }

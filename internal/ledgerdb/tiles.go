@@ -2,6 +2,7 @@ package ledgerdb
 
 import (
 	"encoding/binary"
+	"fmt"
 	"math"
 	"strings"
 
@@ -53,10 +54,14 @@ func (db *DB) ReadTile(tile Tile) ([]byte, error) {
 		return tlog.ReadTileData(tile.tile, db)
 	}
 	var bundle []byte
-	start := end - uint64(tile.tile.W)
+	start, missingCount := end-uint64(tile.tile.W), tile.tile.W
 	err := db.scanForward(tableHeader.buildKey(nil, start), tableHeader.buildKey(nil, end), math.MaxInt, func(_, header []byte) error {
 		bundle = append(binary.BigEndian.AppendUint16(bundle, uint16(len(header))), header...)
+		missingCount--
 		return nil
 	})
+	if err == nil && missingCount > 0 {
+		return nil, fmt.Errorf("headers at heights %d to %d: %w", start, end-1, ErrIncomplete)
+	}
 	return bundle, err
 }

@@ -260,13 +260,15 @@ func (s *Store) renewAllowances(ctx context.Context) error {
 // roster lacks the store's key.
 func (s *Store) GetStatus() httpapi.Status {
 	snapshot, ledger, content := s.mirror.GetSnapshot(), s.mirror.GetStatus(), s.repairer.GetStatus()
+	database := s.mirror.GetDB().GetHealth()
 	self, _ := s.peers.GetSelf()
 	usage, _ := s.config.FS.GetDiskUsage(s.config.Directory) // Zero if the filesystem cannot report it.
 	return httpapi.Status{
 		NetworkID: snapshot.NetworkID, Version: s.config.Version, DepotIndex: self.DepotIndex, StoreName: s.config.Name,
 		Time: protocol.NewTimestamp(s.config.Now()), Height: snapshot.Header.Height, BlockTime: snapshot.Header.Time,
 		CheckpointSize: ledger.CheckpointSize, Round: snapshot.State.Round, UpdateCount: snapshot.Header.UpdateCount,
-		IsCatchingUp: ledger.IsCatchingUp || content.IsCatchingUp, IsValidatorReachable: ledger.IsValidatorReachable,
+		MissingBlockCount: database.MissingBlockCount, DamagedDatabaseCount: database.CountDamagedDatabases(),
+		IsCatchingUp: database.MissingBlockCount > 0 || ledger.IsCatchingUp || content.IsCatchingUp, IsValidatorReachable: ledger.IsValidatorReachable,
 		MissingBlobCount: content.MissingBlobCount, DiskDaysLeft: content.DiskDaysLeft, Handover: s.repairer.GetHandover(),
 		DiskFreeBytes: usage.AvailBytes, DiskTotalBytes: usage.TotalBytes,
 		IsDiskFull:       s.blobs.CheckSpace(snapshot.Config.Schema.GetBlobSize()) != nil,

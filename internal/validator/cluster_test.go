@@ -108,7 +108,7 @@ func newTestCluster(t testing.TB, unitCount int) *testCluster {
 	fixture := testchain.NewFixture(testchain.Options{UnitCount: unitCount, Config: config, Endpoints: func(int) protocol.Endpoints {
 		port := newSharedPort(t)
 		ports = append(ports, port)
-		return protocol.Endpoints{ValidatorAddress: port.getAddress(), Stores: []protocol.Store{{Name: "unused", Address: port.getAddress()}}}
+		return protocol.Endpoints{ValidatorAddress: port.getAddress(), Stores: []protocol.Store{{Name: "unused", Address: newSharedPort(t).getAddress()}}}
 	}})
 	cluster := &testCluster{
 		t: t, ledger: testchain.NewLedger(fixture), history: checkpoint.NewValidatorHistory(fixture.Network),

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/ciderlane/fedledger/internal/chain"
+	"github.com/ciderlane/fedledger/internal/ledgersync"
 	"github.com/ciderlane/fedledger/internal/validator/engine"
 	"github.com/ciderlane/fedledger/internal/validator/votelog"
 	"github.com/ciderlane/fedledger/protocol"
@@ -63,6 +64,10 @@ func (v *Validator) runEngine(ctx context.Context, startReceiver func(*link)) er
 		case <-ctx.Done():
 			return nil
 		case <-timer.C:
+		case write := <-v.syncer.GetWrites():
+			if err := v.executeWrite(write); err != nil {
+				return err
+			}
 		case first := <-v.inputs:
 			v.applyInput(first)
 		}
@@ -70,6 +75,13 @@ func (v *Validator) runEngine(ctx context.Context, startReceiver func(*link)) er
 			v.applyInput(<-v.inputs)
 		}
 	}
+}
+
+func (v *Validator) executeWrite(write ledgersync.Write) error {
+	if hasAdvanced, err := write(); err != nil || !hasAdvanced {
+		return err
+	}
+	return v.startEngine()
 }
 
 func (v *Validator) applyInput(queued input) {

@@ -28,6 +28,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/consensus"
 	"github.com/ciderlane/fedledger/internal/ledgerdb"
+	"github.com/ciderlane/fedledger/internal/ledgersync"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/internal/validator/engine"
 	"github.com/ciderlane/fedledger/internal/validator/votelog"
@@ -85,6 +86,7 @@ type Validator struct {
 	lock      io.Closer
 	db        *ledgerdb.DB
 	votes     *votelog.Log
+	syncer    *ledgersync.Syncer
 	engine    *engine.Engine
 	verifier  *entryVerifier
 	metrics   *metrics
@@ -126,12 +128,22 @@ func (v *Validator) openEngine() (err error) {
 	}
 	v.metrics = newMetrics(config.Registerer)
 	v.verifier = newEntryVerifier(v.metrics.verifiedEntries)
+	v.syncer = ledgersync.New(ledgersync.Options{
+		Network: config.Network, DB: v.db, Key: config.Key, Stack: config.Stack, Now: config.Now, Logger: config.Logger, Registerer: config.Registerer,
+	})
+	if err := v.openVoteLog(); err != nil {
+		return err
+	}
+	return v.startEngine()
+}
+
+// startEngine creates the engine from the disk. A skip to a snapshot is therefore a restart, with a
+// new nonce, and the restart rule needs no case for it.
+func (v *Validator) startEngine() (err error) {
+	config := &v.config
 	engineConfig := engine.Config{
 		Key: config.Key, Scheme: consensus.Ed25519{}, Storage: v.db, VerifyEntry: v.verifier.verifyEntry, BootstrapPeers: config.BootstrapPeers,
 		GetLocalTimeOffset: config.GetLocalTimeOffset,
-	}
-	if err := v.openVoteLog(); err != nil {
-		return err
 	}
 	engineConfig.SigningRecord, engineConfig.Records = v.votes.GetContent().SigningRecord, v.votes.GetContent().Records
 	_, _ = rand.Read(engineConfig.Nonce[:]) // crypto/rand.Read never returns an error.
@@ -160,6 +172,10 @@ func (v *Validator) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	client := v.config.Stack.NewClient(transport.ClientOptions{Key: v.config.Key, StallTimeout: streamStallTimeout})
 	defer client.Close()
+	group.Go(func() error {
+		v.syncer.Run(ctx)
+		return nil
+	})
 	group.Go(func() error {
 		return v.runEngine(ctx, func(peerLink *link) {
 			group.Go(func() error {

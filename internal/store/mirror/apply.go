@@ -3,6 +3,7 @@ package mirror
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -13,6 +14,8 @@ import (
 	"github.com/ciderlane/fedledger/internal/chain"
 	"github.com/ciderlane/fedledger/internal/checkpoint"
 	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/internal/ledgerdb"
+	"github.com/ciderlane/fedledger/internal/notify"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -30,8 +33,11 @@ type source struct {
 	isAhead bool
 }
 
-func newSource(ctx context.Context, target transport.Target) (context.Context, *source) {
+// newSource returns a source that also ends when the database skips the blocks that it would deliver.
+func (m *Mirror) newSource(ctx context.Context, target transport.Target) (context.Context, *source) {
 	ctx, disconnect := context.WithCancelCause(ctx)
+	skipped := m.skips.Watch()
+	go func() { disconnect(notify.WaitForChannel(ctx, skipped)) }()
 	return ctx, &source{target: target, disconnect: disconnect, queuedSize: semaphore.NewWeighted(maxQueuedSize)}
 }
 
@@ -74,6 +80,10 @@ func (m *Mirror) applyDeliveries(ctx context.Context) error {
 		select {
 		case <-ctx.Done():
 			return nil
+		case write := <-m.syncer.GetWrites():
+			if err := m.executeWrite(write); err != nil {
+				return err
+			}
 		case first := <-m.deliveries:
 			if err := m.applyGroup(ctx, m.collectGroup(first)); err != nil || ctx.Err() != nil {
 				return err
@@ -162,7 +172,7 @@ func (m *Mirror) advanceChain(group []delivery, onCommit func(*chain.Result, *pr
 			continue
 		}
 		m.chain.Commit(result)
-		if err := m.retention.addBlock(result); err != nil {
+		if err := m.retention.addBlock(result); err != nil && !errors.Is(err, ledgerdb.ErrIncomplete) {
 			m.options.Logger.Warn("expiry of content is deferred", "error", err)
 		}
 		onCommit(result, item.Block)
@@ -204,7 +214,9 @@ func (m *Mirror) applyCheckpoints(group []delivery) error {
 		if item.source.isRejected || !isNeeded && m.isPrefix(item.Checkpoint.Checkpoint) {
 			continue
 		}
-		if err := m.verifyCheckpoint(item.Checkpoint); err != nil {
+		if err := m.verifyCheckpoint(item.Checkpoint); errors.Is(err, ledgerdb.ErrIncomplete) {
+			continue
+		} else if err != nil {
 			m.rejectSource(item.source, err)
 			continue
 		}

@@ -83,7 +83,7 @@ func (m *Mirror) followFeeds(ctx context.Context, client *transport.Client, feed
 
 // followFeed delivers the items of one connection, and returns why it ended.
 func (m *Mirror) followFeed(ctx context.Context, client *transport.Client, feedIndex int, target transport.Target) error {
-	connectionContext, origin := newSource(ctx, target)
+	connectionContext, origin := m.newSource(ctx, target)
 	defer origin.disconnect(nil)
 	connection := &feedConnection{
 		source: origin, state: &m.feeds[feedIndex], nextHeight: m.getNextHeight(),

@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"context"
+	"errors"
 
 	"github.com/ciderlane/fedledger/internal/checkpoint"
 	"github.com/ciderlane/fedledger/internal/ledgerdb"
@@ -48,11 +49,13 @@ func (m *Mirror) GetHead() *Head { return m.head.Load() }
 func (m *Mirror) publishHead() error {
 	db, previous := m.options.DB, m.GetHead()
 	signed := db.GetCheckpoint()
-	if signed == nil || signed.Checkpoint.Size == previous.GetSize() {
+	if signed == nil || signed.Checkpoint.Size <= previous.GetSize() {
 		return nil
 	}
 	value, err := db.BuildHead(signed)
-	if err != nil {
+	if errors.Is(err, ledgerdb.ErrIncomplete) { // The first checkpoint after the rebuild replaces this one.
+		return nil
+	} else if err != nil {
 		return err
 	}
 	signers := db.GetValidatorHistory().GetSigners(value.Last.Header.Height)

@@ -26,6 +26,8 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/chain"
 	"github.com/ciderlane/fedledger/internal/ledgerdb"
+	"github.com/ciderlane/fedledger/internal/ledgersync"
+	"github.com/ciderlane/fedledger/internal/notify"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -57,7 +59,10 @@ type Mirror struct {
 	mirrorTargets []transport.Target
 	metrics       *metrics
 	deliveries    chan delivery
-	feeds         [feedCount]feedState
+	syncer        *ledgersync.Syncer
+	// skips announces that the database has skipped to a snapshot.
+	skips notify.Signal
+	feeds [feedCount]feedState
 	// These fields belong to the goroutine that applies deliveries. conflict is the first
 	// validly signed checkpoint of another history.
 	chain           *chain.Chain
@@ -113,6 +118,10 @@ func New(options Options) (*Mirror, error) {
 		return nil, err
 	}
 	m.metrics = newMetrics(m)
+	m.syncer = ledgersync.New(ledgersync.Options{
+		Network: options.Network, DB: options.DB, Key: options.Key, Stack: options.Stack, Mirrors: m.mirrorTargets,
+		Now: options.Now, Logger: options.Logger, Registerer: options.Registerer,
+	})
 	return m, nil
 }
 
@@ -128,6 +137,7 @@ func (m *Mirror) Run(ctx context.Context) error {
 		sources.Go(func() { m.followFeeds(ctx, client, feedIndex) })
 	}
 	sources.Go(func() { m.pollStores(ctx, client) })
+	sources.Go(func() { m.syncer.Run(ctx) })
 	return group.Wait()
 }
 

@@ -57,7 +57,7 @@ func (m *Mirror) selectPollTarget(pollCount int) transport.Target {
 func (m *Mirror) pollStore(ctx context.Context, client *transport.Client, target transport.Target, hasWorkingFeed bool) error {
 	pollContext, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	pollContext, origin := newSource(pollContext, target)
+	pollContext, origin := m.newSource(pollContext, target)
 	defer origin.disconnect(nil)
 	defer func() { _ = origin.waitUntilApplied(ctx) }() // Fails only at shutdown.
 	head, err := transport.FetchValue[protocol.Head](pollContext, client, target, transport.Request{Path: httpapi.PathHead}, httpapi.MaxProofSize)

@@ -42,26 +42,35 @@ type retentionTracker struct {
 	// aggregatedRounds lists the aggregated rounds of the summaries from firstIndex, ascending.
 	aggregatedRounds []uint64
 	firstIndex       uint64
+	// isStateExact is true for a network that has never run protocol version 1.
+	isStateExact bool
 }
 
 // loadRetentionTracker continues from the last block of db, which has state. A database without
-// the metadata belongs to a store that lacks what state has expired.
-func loadRetentionTracker(db *ledgerdb.DB, state *protocol.State) (*retentionTracker, error) {
+// the metadata belongs to a store that lacks what state has expired, unless it began at a snapshot.
+func loadRetentionTracker(db *ledgerdb.DB, state *protocol.State, isStateExact bool) (*retentionTracker, error) {
 	retained := &RetainedRounds{BlobsFrom: state.BlobsRetainedFrom, ModelsFrom: state.ModelsRetainedFrom}
+	if db.GetGap() != nil && !isStateExact {
+		retained = &RetainedRounds{}
+	}
 	data, err := db.GetMetadata(retainedRoundsName)
-	if data != nil {
+	if data != nil && !isStateExact {
 		retained, err = protocol.Decode[RetainedRounds](data)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return &retentionTracker{RetainedRounds: *retained, db: db, firstIndex: state.SummaryCount}, nil
+	return &retentionTracker{RetainedRounds: *retained, db: db, firstIndex: state.SummaryCount, isStateExact: isStateExact}, nil
 }
 
 // addBlock advances past result. After an error, more stays retained until a later call succeeds.
 func (t *retentionTracker) addBlock(result *chain.Result) error {
-	t.aggregatedRounds = appendAggregatedRounds(t.aggregatedRounds, result.Summaries)
 	state := &result.Snapshot.State
+	if t.isStateExact {
+		t.BlobsFrom, t.ModelsFrom = state.BlobsRetainedFrom, state.ModelsRetainedFrom
+		return nil
+	}
+	t.aggregatedRounds = appendAggregatedRounds(t.aggregatedRounds, result.Summaries)
 	if err := t.advanceFirstRound(&t.BlobsFrom, state.BlobsRetainedFrom, state.Retention.BlobRounds); err != nil {
 		return err
 	}
@@ -102,7 +111,7 @@ func (m *Mirror) loadChain() (err error) {
 	if m.chain, err = m.options.DB.LoadChain(); err != nil {
 		return err
 	}
-	if m.retention, err = loadRetentionTracker(m.options.DB, &m.chain.GetSnapshot().State); err != nil {
+	if m.retention, err = loadRetentionTracker(m.options.DB, &m.chain.GetSnapshot().State, m.options.Network.Genesis.Version > protocol.Version1); err != nil {
 		return err
 	}
 	m.retainedRounds.Store(new(m.retention.RetainedRounds))

@@ -40,6 +40,7 @@ func (m *Mirror) Watch() (*View, <-chan struct{}) {
 
 // Subscribe calls onBlock, in order, for every block after the returned view. The view that
 // includes the block is published first. onBlock must not block or call Subscribe.
+// The results that stand for a skip to a snapshot have no Block, Manifest or Summaries.
 func (m *Mirror) Subscribe(onBlock func(*chain.Result)) *View {
 	m.publishMutex.Lock()
 	defer m.publishMutex.Unlock()

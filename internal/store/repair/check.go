@@ -29,6 +29,9 @@ func (r *Repairer) checkRounds(ctx context.Context) {
 				rounds, retryDelay = state.selectRounds(r.getFirstRetainedRound(), view.Snapshot.State.Round.Number, layout.computeHash(), r.config.Now())
 			})
 		}
+		if gap := r.config.Mirror.GetDB().GetGap(); gap != nil {
+			rounds, retryDelay = r.deferRoundsBelow(gap.SummariesFrom, rounds), min(retryDelay, expiryRetryInterval)
+		}
 		for _, round := range rounds {
 			r.checkRound(ctx, round)
 		}
@@ -41,6 +44,18 @@ func (r *Repairer) checkRounds(ctx context.Context) {
 			}
 		}
 	}
+}
+
+// deferRoundsBelow removes the rounds below end from rounds. They stay unchecked or incomplete.
+func (r *Repairer) deferRoundsBelow(end uint64, rounds []uint64) []uint64 {
+	return slices.DeleteFunc(rounds, func(round uint64) bool {
+		r.accessProgress(func(state *progress) {
+			if index := state.findIncomplete(round); index >= 0 && round < end {
+				state.recordCheck(round, state.Incomplete[index].Shortfall, false, r.config.Now())
+			}
+		})
+		return round < end
+	})
 }
 
 // getFirstRetainedRound returns the first round that has retained blobs or a retained model.

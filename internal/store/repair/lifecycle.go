@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/ciderlane/fedledger/internal/chain"
+	"github.com/ciderlane/fedledger/internal/ledgerdb"
 	"github.com/ciderlane/fedledger/internal/notify"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -58,12 +59,15 @@ func (r *Repairer) advanceCursor(ctx context.Context, cursor *uint64, end uint64
 // pruneRounds deletes uncommitted blobs. Only a durable manifest, which lists all committed
 // updates of its round, decides what is uncommitted.
 func (r *Repairer) pruneRounds(ctx context.Context) {
+	pruneRound := func(content *roundContent) error { return r.config.Blobs.PruneRound(content.manifest) }
 	r.runOnLifecycleChange(ctx, func(snapshot *chain.Snapshot) bool {
-		err := r.advanceCursor(ctx, &r.progress.PrunedBelow, snapshot.State.Round.Number, func(content *roundContent) error {
-			return r.config.Blobs.PruneRound(content.manifest)
-		})
+		err := r.advanceCursor(ctx, &r.progress.PrunedBelow, snapshot.State.Round.Number, pruneRound)
+		isAtGap := errors.Is(err, ledgerdb.ErrIncomplete)
+		if isAtGap { // The cursor waits for the older blocks, but new rounds need not.
+			err = r.advanceCursor(ctx, new(max(snapshot.State.Round.Number, 1)-1), snapshot.State.Round.Number, pruneRound)
+		}
 		if err == nil && snapshot.Manifest != nil {
-			if err = r.config.Blobs.PruneRound(snapshot.Manifest); err == nil {
+			if err = r.config.Blobs.PruneRound(snapshot.Manifest); err == nil && !isAtGap {
 				r.accessProgress(func(state *progress) { state.PrunedBelow = max(state.PrunedBelow, snapshot.Manifest.Round+1) })
 			}
 		}
@@ -84,6 +88,10 @@ func (r *Repairer) expireContent(ctx context.Context) {
 				r.metrics.expiredRounds.Inc()
 				return r.config.Blobs.DeleteRound(content.summary.Round)
 			})
+		}
+		if errors.Is(blobErr, ledgerdb.ErrIncomplete) { // Models wait, because a missing block may refer to them.
+			r.logFailure(ctx, "expired blobs were not deleted", r.deleteExpiredRounds(ctx, retained.BlobsFrom))
+			return false
 		}
 		blobsDeletedBelow := r.getBlobsDeletedBelow()
 		modelErr := r.advanceCursor(ctx, &r.progress.ModelsDeletedBelow, min(retained.ModelsFrom, blobsDeletedBelow), r.deleteExpiredModelFiles)
@@ -162,6 +170,8 @@ func (r *Repairer) GetModelStatus(hash protocol.Hash) (ModelStatus, error) {
 	lastRound, isFound, err := db.GetModelRound(hash)
 	retainedFrom := retained.ModelsFrom
 	switch {
+	case errors.Is(err, ledgerdb.ErrIncomplete):
+		return ModelRetained, nil
 	case err != nil || !isFound:
 		return ModelUnknown, err
 	case retainedFrom == 0 || lastRound > retainedFrom || lastRound >= min(r.getBlobsDeletedBelow(), retained.BlobsFrom):

@@ -18,6 +18,7 @@ package repair
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -158,9 +159,9 @@ func (r *Repairer) getProbeInterval() time.Duration {
 	return min(max(repairDelay/probesPerRepairDelay, minProbeInterval), maxProbeInterval)
 }
 
-// logFailure logs err, unless it is nil or ctx has ended.
+// logFailure logs err, unless it is nil, ctx has ended or the work awaits older blocks.
 func (r *Repairer) logFailure(ctx context.Context, message string, err error, attributes ...any) {
-	if err != nil && ctx.Err() == nil {
+	if err != nil && ctx.Err() == nil && !errors.Is(err, ledgerdb.ErrIncomplete) {
 		r.config.Logger.Warn(message, append(attributes, "error", err)...)
 	}
 }

@@ -2,11 +2,13 @@ package server
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/checkpoint"
 	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/internal/ledgerdb"
 	"github.com/ciderlane/fedledger/internal/store/mirror"
 	"github.com/ciderlane/fedledger/internal/transport"
 )
@@ -47,11 +49,11 @@ func (h *LedgerHandlers) serveHead(writer http.ResponseWriter, request *http.Req
 		return err
 	}
 	if knownSize > 0 && knownSize < head.GetSize() {
-		extension, err := h.formatHeadExtension(head, knownSize)
-		if err != nil {
+		if extension, err := h.formatHeadExtension(head, knownSize); err == nil {
+			writer.Header().Set(httpapi.HeaderHeadExtension, extension)
+		} else if !errors.Is(err, ledgerdb.ErrIncomplete) { // The reader then asks another depot for the proof.
 			return err
 		}
-		writer.Header().Set(httpapi.HeaderHeadExtension, extension)
 	}
 	transport.WriteBody(writer, httpapi.ContentTypeCBOR, cacheControl, head.Encoded)
 	return nil

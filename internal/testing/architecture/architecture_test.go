@@ -34,6 +34,7 @@ var layers = [][]string{
 	{"durable", "vfs", "keyfile", "transport", "csvtable", "notify"},
 	{"ledgerdb", "blobfiles"},
 	{"client", "audit"},
+	{"ledgersync"},
 	{"validator"},
 	{"store/pacing", "store/peers", "store/modelfiles", "store/mirror", "store/replication", "store/upload", "store/publication", "store/repair", "store/query"},
 	{"explorer"},

@@ -44,6 +44,8 @@ type Options struct {
 	// StoresPerDepot is 1, and UnitCount 64.
 	StoresPerDepot, UnitCount int
 	Retention                 protocol.Retention
+	// Version is the latest protocol version.
+	Version uint64
 	// ChangeConfig may modify testchain.NewConfig.
 	ChangeConfig func(*protocol.Config)
 }
@@ -111,7 +113,7 @@ func NewCluster(t testing.TB, options Options) *Cluster {
 		storeIndexes[index] = index
 	}
 	c := &Cluster{test: t, startTime: time.Now(), Model: model, Network: testfeed.NewNetwork(t, testchain.Options{
-		UnitCount: unitCount, Config: config, Model: model.Hashes, Retention: options.Retention,
+		UnitCount: unitCount, Config: config, Model: model.Hashes, Retention: options.Retention, Version: options.Version,
 		Endpoints: func(depotIndex int) protocol.Endpoints { return NewEndpoints(depotIndex, storeIndexes...) },
 	})}
 	c.client = c.Stack.NewClient(transport.ClientOptions{})

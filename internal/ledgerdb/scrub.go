@@ -1,0 +1,68 @@
+package ledgerdb
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"slices"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+)
+
+// Scrub verifies the checksums of every table once, bypassing the block cache, and reports damage
+// through WatchDamage. It calls waitForQuota before it reads a table of size bytes. The order is
+// random, so that frequent restarts leave no table out.
+func (db *DB) Scrub(ctx context.Context, waitForQuota func(size int) error) error {
+	signal := db.damage.Load()
+	tables, err := db.listTables()
+	if err != nil {
+		return err
+	}
+	for _, index := range rand.Perm(len(tables)) {
+		number := tables[index].BackingSSTNum
+		if err := waitForQuota(int(tables[index].Size)); err != nil {
+			return err
+		}
+		path := db.fs.PathJoin(db.directory, number.String()+".sst")
+		err := db.verifyTable(ctx, path)
+		if _, isSystemError := errors.AsType[syscall.Errno](err); err == nil || isSystemError && !isDamage(err) && !errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		// A compaction may have deleted the table. If the list fails, the next pass decides.
+		if current, _ := db.listTables(); slices.ContainsFunc(current, func(table pebble.SSTableInfo) bool { return table.BackingSSTNum == number }) {
+			db.reportDamage(signal, fmt.Errorf("table %s: %w", path, err))
+		}
+	}
+	return nil
+}
+
+func (db *DB) listTables() (tables []pebble.SSTableInfo, _ error) {
+	err := db.useStore(func(store *pebble.DB) error {
+		levels, err := store.SSTables()
+		tables = slices.Concat(levels...)
+		return err
+	})
+	return tables, err
+}
+
+func (db *DB) verifyTable(ctx context.Context, path string) error {
+	file, err := db.fs.Open(path)
+	if err != nil {
+		return err
+	}
+	readable, err := sstable.NewSimpleReadable(file)
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	options := newPebbleOptions(db.fs, nil)
+	options.EnsureDefaults()
+	reader, err := sstable.NewReader(ctx, readable, options.MakeReaderOptions())
+	if err != nil {
+		return errors.Join(err, readable.Close())
+	}
+	return errors.Join(reader.ValidateBlockChecksums(), reader.Close())
+}

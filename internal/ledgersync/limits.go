@@ -1,0 +1,43 @@
+package ledgersync
+
+import "time"
+
+// Limits on snapshots.
+const (
+	// MinSkippedBlockCount is the number of blocks, a few seconds of replay, from which a snapshot is used.
+	MinSkippedBlockCount = 8192
+	// maxCurrentBlockAge is the distance between the clock and the last block above which a daemon
+	// looks for a snapshot. An idle network commits a block every 5 s.
+	maxCurrentBlockAge = 30 * time.Second
+	// maxConcurrentObjects limits the objects that are fetched at once.
+	maxConcurrentObjects = 8
+	// summariesPerRequest is the length of the ranges in which the replay window is fetched.
+	summariesPerRequest = 64
+	// maxSmallObjectSize covers every manifest.
+	maxSmallObjectSize = 16 << 20
+)
+
+// Limits on requests.
+const (
+	// requestTimeout limits what one slow source costs before the others get as much time.
+	requestTimeout = 5 * time.Second
+	// maxChunkSize is the size of the blocks after which a write takes no further one.
+	maxChunkSize = 1 << 20
+	// historyBytesPerSecond limits the download of old blocks to a third of 200 Mbit/s.
+	historyBytesPerSecond = 8 << 20
+	// minRetryDelay doubles up to maxRetryDelay between attempts that change nothing.
+	minRetryDelay = 250 * time.Millisecond
+	maxRetryDelay = 15 * time.Second
+	// fillDuration is the time after which the replay of old blocks yields to the search for a snapshot.
+	fillDuration = time.Minute
+	// backlogDelay is the pause while the database has a backlog of compactions.
+	backlogDelay = 20 * time.Millisecond
+)
+
+// Limits on scrubbing.
+const (
+	// scrubBytesPerSecond verifies the 200 GB of a year at full size in seven hours.
+	scrubBytesPerSecond = 8 << 20
+	// scrubInterval is the pause between two passes.
+	scrubInterval = 3 * time.Second
+)
