@@ -4,6 +4,7 @@ package mutation
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -116,7 +117,8 @@ func (m mutation) requireNoViolation(t *testing.T) {
 func (m mutation) requireSimulationFailure(t *testing.T) {
 	waitForRunSlot(t)
 	executable := m.buildExecutable(t, "./internal/testing/simulation", "test", "-c")
-	command := exec.CommandContext(t.Context(), executable, "-test.run", "^TestSeeds$", "-seed-count", simulationSeedCount)
+	command := exec.CommandContext(t.Context(), executable, "-test.run", "^TestSeeds$",
+		"-seed-count", cmp.Or(m.seedCount, simulationSeedCount), "-stop-pattern", m.simulationFailure)
 	command.Env = append(os.Environ(), "GOMAXPROCS=2") // The scenarios beside it run in real time.
 	output, err := command.CombinedOutput()
 	if err == nil || !regexp.MustCompile(m.simulationFailure).Match(output) {

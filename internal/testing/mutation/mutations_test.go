@@ -23,6 +23,23 @@ type mutation struct {
 	rules    []history.Rule
 	// The seeds of the simulation must fail with a message that matches simulationFailure.
 	simulationFailure string
+	// seedCount, unless empty, replaces simulationSeedCount. CI runs 3000 seeds on the unchanged product.
+	seedCount string
+}
+
+const doubleVoteFailure = "signs vote .* after one for block|a commit vote and a timeout vote"
+
+// buildFixedAbstention makes a recovering validator fix the end of its abstention as soon as five
+// responses state at most height. With "height + 2", this is the rule of release 0.1.
+func buildFixedAbstention(abstainThrough string) []replacement {
+	const signature = "func (e *Engine) advanceStart() {\n"
+	return []replacement{{"internal/validator/engine/restart.go", signature, signature + `
+		for height := uint64(0); !e.restart.record.IsComplete && e.depotIndex >= 0 && height <= e.getHeight(); height++ {
+			if _, intactCount := e.countResponses(height); intactCount >= protocol.Quorum {
+				e.storeSigningRecord(SigningRecord{IsComplete: true, IncompleteThrough: height + 2, AbstainThrough: ` + abstainThrough + `})
+			}
+		}
+	`}}
 }
 
 var mutations = []mutation{
@@ -89,11 +106,20 @@ var mutations = []mutation{
 		simulationFailure: "which is not on its disk",
 	},
 	{
-		name: "no_abstention_after_lost_disk",
-		replacements: []replacement{
-			{"internal/validator/engine/restart.go", "\t\t}\n\t\treturn ModeAbstaining", "}\nreturn ModeVoting"},
-		},
-		simulationFailure: "signs vote .* after one for block|a commit vote and a timeout vote",
+		name:              "no_abstention_after_lost_disk",
+		replacements:      buildFixedAbstention("0"),
+		simulationFailure: doubleVoteFailure,
+	},
+	{
+		name:              "restart_rule_trusts_outgoing_set",
+		replacements:      buildFixedAbstention("height + 2"),
+		seedCount:         "3000",
+		simulationFailure: "fork at height",
+	},
+	{
+		name:              "rebuilt_ledger_votes_at_old_heights",
+		replacements:      []replacement{{"internal/validator/engine/restart.go", "case e.getHeight() < e.restart.record.AbstainThrough:", "case false:"}},
+		simulationFailure: doubleVoteFailure,
 	},
 	{
 		name:         "client_accepts_older_head",

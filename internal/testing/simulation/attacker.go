@@ -36,6 +36,9 @@ const (
 	attackCorrupt
 	// attackReplay repeats old messages and sends votes for future heights and views.
 	attackReplay
+	// attackNeverCommit drops commit votes and certificates. It restricts a leaked key, with which
+	// a third hostile signer could complete the certificate of an abandoned view.
+	attackNeverCommit
 )
 
 // attacker rewrites the traffic of a node that runs the real engine.
@@ -52,6 +55,9 @@ func (a *attacker) hasAttack(attack attackSet) bool { return a.attacks&attack !=
 func (a *attacker) observeMessage(message *engine.Message) bool {
 	if message.Consensus != nil && message.Consensus.Proposal != nil {
 		a.signAllVotes(message.Consensus.Proposal.Signed.Vote)
+	}
+	if a.hasAttack(attackNeverCommit) && getVoteType(message) == protocol.VoteCommit {
+		return false
 	}
 	return len(message.Entries) == 0 || !a.hasAttack(attackCensor)
 }
@@ -83,6 +89,9 @@ func (a *attacker) signAllVotes(vote protocol.Vote) {
 }
 
 func (a *attacker) rewriteSend(send engine.Send) {
+	if a.hasAttack(attackNeverCommit) && getVoteType(send.Message) == protocol.VoteCommit {
+		return
+	}
 	w, variants, delay := a.node.world, []*engine.Message{send.Message}, time.Duration(0)
 	if getVoteType(send.Message) == protocol.VoteProposal {
 		variants = a.buildProposals(send.Message.Consensus.Proposal)

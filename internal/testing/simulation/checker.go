@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"time"
 
@@ -22,10 +23,16 @@ type voteSlot struct {
 // checker observes what honest nodes write and send, across their restarts.
 type checker struct {
 	world *world
-	// results and log hold the first block that an honest node stored at each height.
-	results []*chain.Result
-	log     checkpoint.MemoryLog
-	votes   map[voteSlot]protocol.Hash
+	// The fields of this group hold the first block that an honest node stored at each height.
+	chain        *chain.Chain
+	certificates []*protocol.VoteCertificate
+	results      []*chain.Result
+	log          checkpoint.MemoryLog
+
+	// doubleVote is the first pair of conflicting votes of an honest key. The run continues, to show
+	// whether it leads to a fork, and waitForProgress then fails.
+	doubleVote error
+	votes      map[voteSlot]protocol.Hash
 	// commitVoters holds the honest signers of each commit vote. decisions holds, by
 	// height, the block for which they and the Byzantine depots could form a certificate.
 	commitVoters map[protocol.Vote]protocol.DepotSet
@@ -36,9 +43,10 @@ type checker struct {
 }
 
 func newChecker(w *world) checker {
-	_, genesis := chain.New(w.fixture.Network)
+	genesisChain, genesis := chain.New(w.fixture.Network)
 	c := checker{
-		world: w, results: []*chain.Result{genesis}, votes: map[voteSlot]protocol.Hash{},
+		world: w, chain: genesisChain, certificates: []*protocol.VoteCertificate{{}},
+		results: []*chain.Result{genesis}, votes: map[voteSlot]protocol.Hash{},
 		commitVoters: map[protocol.Vote]protocol.DepotSet{}, decisions: map[uint64]protocol.Hash{},
 	}
 	c.log.Append(genesis.Snapshot.BlockHash)
@@ -54,9 +62,10 @@ func (c *checker) checkWrites(n *node, ready *engine.Ready) {
 	for _, commit := range ready.Commits {
 		snapshot := commit.Result.Snapshot
 		c.checkDecision(snapshot.Header.Height, snapshot.BlockHash)
-		if snapshot.Header.Height == uint64(len(c.results)) {
+		if c.world.err == nil && snapshot.Header.Height == uint64(len(c.results)) {
 			c.checkNewBlock(commit)
-			c.results = append(c.results, commit.Result)
+			c.results, c.certificates = append(c.results, commit.Result), append(c.certificates, commit.Certificate)
+			c.chain.Commit(commit.Result)
 			c.log.Append(snapshot.BlockHash)
 		}
 	}
@@ -80,7 +89,8 @@ func (c *checker) checkNewBlock(commit engine.Commit) {
 		w.reportViolation("block %d has a certificate of vote %+v, expected %+v", header.Height, certificate.Vote, expectedVote)
 	}
 	c.checkSignatures(&parent.Validators.Keys, expectedVote.BuildMessage(parent.NetworkID), certificate.Signatures, protocol.Quorum)
-	maxTime := max(parent.Header.Time+1, testchain.StartTime.Add(protocol.NewMilliseconds(w.now+c.maxClockOffset+maxClockSkew)))
+	maxOffset := c.maxClockOffset + max(parent.State.TimeOffset.ToDuration(), w.localTimeOffset)
+	maxTime := max(parent.Header.Time+1, testchain.StartTime.Add(protocol.NewMilliseconds(w.now+maxOffset+maxClockSkew)))
 	if header.Time > maxTime {
 		w.reportViolation("block %d has time %d, expected at most %d", header.Height, header.Time, maxTime)
 	}
@@ -119,8 +129,8 @@ func (c *checker) checkSends(n *node, ready *engine.Ready) {
 	}
 	for _, equivocation := range ready.Equivocations {
 		c.equivocationCount++
-		if !c.world.listByzantineDepots().Contains(equivocation.DepotIndex) {
-			c.world.reportViolation("node %d accuses honest depot %d", n.index, equivocation.DepotIndex)
+		if !slices.ContainsFunc(c.world.nodes, func(other *node) bool { return other.depotIndex == equivocation.DepotIndex && other.role.isByzantine() }) {
+			c.reportDoubleVote("node %d accuses honest depot %d", n.index, equivocation.DepotIndex)
 		}
 	}
 	for _, send := range ready.Sends {
@@ -139,6 +149,12 @@ func (c *checker) checkSends(n *node, ready *engine.Ready) {
 	}
 }
 
+func (c *checker) reportDoubleVote(format string, arguments ...any) {
+	if c.doubleVote == nil {
+		c.doubleVote = fmt.Errorf("at %v: %s", c.world.now, fmt.Sprintf(format, arguments...))
+	}
+}
+
 func (c *checker) checkVote(n *node, signed *consensus.SignedVote) {
 	w, vote := c.world, signed.Vote
 	slot := voteSlot{key: n.key.GetPublicKey(), height: vote.Height, view: vote.View, voteType: vote.Type}
@@ -148,14 +164,14 @@ func (c *checker) checkVote(n *node, signed *consensus.SignedVote) {
 		w.reportViolation("node %d sends vote %+v, which is not on its disk", n.index, vote)
 	}
 	if isSigned && previous != vote.Block {
-		w.reportViolation("node %d signs vote %+v after one for block %s", n.index, vote, previous)
+		c.reportDoubleVote("node %d signs vote %+v after one for block %s", n.index, vote, previous)
 	}
 	c.votes[slot] = vote.Block
 	commitSlot, timeoutSlot := slot, slot
 	commitSlot.voteType, timeoutSlot.voteType = protocol.VoteCommit, protocol.VoteTimeout
 	_, hasCommitVote := c.votes[commitSlot]
 	if _, hasTimeoutVote := c.votes[timeoutSlot]; hasCommitVote && hasTimeoutVote {
-		w.reportViolation("node %d signs a commit vote and a timeout vote at height %d in view %d", n.index, vote.Height, vote.View)
+		c.reportDoubleVote("node %d signs a commit vote and a timeout vote at height %d in view %d", n.index, vote.Height, vote.View)
 	}
 	if vote.Type == protocol.VoteCommit {
 		c.commitVoters[vote] = c.commitVoters[vote].Add(n.depotIndex)

@@ -61,7 +61,7 @@ func (d *disk) writeLedger(ready *engine.Ready) {
 		if d.latest == nil || size > d.latest.Checkpoint.Size {
 			d.latest = signed
 		}
-		if d.commits[size-1].Result.HasChangedValidators {
+		if slices.Contains(d.ListMissingTransitionSizes(), size) {
 			d.transitions[size] = signed
 		}
 	}
@@ -110,7 +110,7 @@ func (d *disk) GetTransitionCheckpoint(size uint64) *protocol.SignedCheckpoint {
 
 func (d *disk) ListMissingTransitionSizes() (sizes []uint64) {
 	for _, validators := range d.history[1:] {
-		if size := validators.ChangeHeight + 1; d.transitions[size] == nil {
+		if size := validators.ChangeHeight + 1; d.transitions[size] == nil && d.commits[size-1].Result.Block.Header.Version == protocol.Version1 {
 			sizes = append(sizes, size)
 		}
 	}

@@ -35,7 +35,12 @@ func (w *world) sendMessage(sender *node, recipientKey protocol.PublicKey, messa
 			conditions.isBlocked != nil && conditions.isBlocked(sender, recipient, message) {
 			continue
 		}
-		deliverMessage := func() { recipient.receiveMessage(sender.key.GetPublicKey(), message) }
+		wasSeparated := recipient.isSeparated
+		deliverMessage := func() {
+			if recipient.isSeparated == wasSeparated {
+				recipient.receiveMessage(sender.key.GetPublicKey(), message)
+			}
+		}
 		w.scheduleEvent(extraDelay+conditions.minDelay+w.drawDuration(conditions.maxDelay-conditions.minDelay), deliverMessage)
 		if w.drawChance(conditions.duplicationRate) {
 			w.scheduleEvent(extraDelay+conditions.maxDelay+w.drawDuration(viewTimeout), deliverMessage)

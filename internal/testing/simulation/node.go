@@ -22,6 +22,10 @@ type node struct {
 	clockOffset    time.Duration
 	bootstrapPeers []engine.Peer
 	disk           *disk
+	// lostDisk is the last lost disk that had a complete signing record, or nil.
+	lostDisk *disk
+	// isSeparated is the node's side in a split.
+	isSeparated bool
 
 	// engine is nil while the process is down. The fields below are lost with it.
 	engine *engine.Engine
@@ -40,19 +44,27 @@ func (w *world) addNode(depotIndex int, key *protocol.PrivateKey) *node {
 	return n
 }
 
+// addTwin adds a second process with the key of n, on the separated side of a split.
+func (w *world) addTwin(n *node) {
+	twin := w.addNode(n.depotIndex, n.key)
+	twin.role, twin.isSeparated = roleTwin, true
+	w.scheduleEvent(w.drawDuration(viewTimeout), twin.startProcess)
+}
+
 func (n *node) readClocks() consensus.Instant {
 	now := n.world.now
 	return consensus.Instant{Monotonic: now, Wall: testchain.StartTime.Add(protocol.NewMilliseconds(now + n.clockOffset))}
 }
 
-// startProcess does nothing if the process is running.
+// startProcess does nothing if the process is running or decommissioned.
 func (n *node) startProcess() {
-	if n.engine != nil {
+	if n.engine != nil || n.role == roleDecommissioned {
 		return
 	}
 	config := engine.Config{
 		Key: n.key, Scheme: hashScheme{}, Storage: n.disk, VerifyEntry: verifyEntry,
 		SigningRecord: n.disk.signingRecord, Records: n.disk.records, BootstrapPeers: n.bootstrapPeers,
+		GetLocalTimeOffset: func() time.Duration { return n.world.localTimeOffset },
 	}
 	binary.BigEndian.PutUint64(config.Nonce[:], n.world.random.Uint64())
 	started, err := engine.New(config, n.readClocks())
@@ -149,6 +161,9 @@ func (n *node) finishStep(ready *engine.Ready) {
 		}
 		for _, recipient := range send.To {
 			n.world.sendMessage(n, recipient, send.Message, 0)
+		}
+		if n.world.observeSend != nil {
+			n.world.observeSend(n, send.Message)
 		}
 	}
 	if len(n.inputs) > 0 {

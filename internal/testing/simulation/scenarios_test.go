@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/validator/engine"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -12,8 +13,13 @@ import (
 // min_block_interval 0, and then requires progress.
 func runScenario(t *testing.T, scenario func(*world)) {
 	t.Helper()
+	runScenarioOnFixture(t, getFixtures()[0], scenario)
+}
+
+func runScenarioOnFixture(t *testing.T, fixture *testchain.Fixture, scenario func(*world)) {
+	t.Helper()
 	for seed := range uint64(7) {
-		w := newWorld(seed, getFixtures()[0])
+		w := newWorld(seed, fixture)
 		for _, n := range w.nodes {
 			w.scheduleEvent(w.drawDuration(viewTimeout), n.startProcess)
 		}
@@ -26,8 +32,6 @@ func runScenario(t *testing.T, scenario func(*world)) {
 		}
 	}
 }
-
-func (w *world) getHeight() uint64 { return w.checker.getSnapshot().Header.Height }
 
 func (w *world) buildUncommittedEntry() protocol.Entry {
 	snapshot := w.checker.getSnapshot()
@@ -157,7 +161,7 @@ func TestPartitionStallsAndResumesAfterHealing(t *testing.T) {
 func TestLongDelaysAndClockSkewDoNotHaltTheChain(t *testing.T) {
 	runScenario(t, func(w *world) {
 		w.conditions.minDelay, w.conditions.maxDelay = viewTimeout, viewTimeout*5/4
-		w.checker.maxClockOffset = 10 * maxClockSkew
+		w.checker.maxClockOffset, w.finalClockOffset = 10*maxClockSkew, 10*maxClockSkew
 		for _, n := range w.nodes {
 			n.clockOffset = w.drawDuration(2*w.checker.maxClockOffset) - w.checker.maxClockOffset
 		}
@@ -239,7 +243,7 @@ func TestThreeWipedValidatorsStallUntilOneIsOverridden(t *testing.T) {
 }
 
 func TestRetiredKeySignsItsTransitionCheckpoint(t *testing.T) {
-	runScenario(t, func(w *world) {
+	runScenarioOnFixture(t, getFixtures()[2], func(w *world) {
 		crashNodes(w.nodes[5:]...)
 		successor := w.rotateValidatorKey(0, 0)
 		w.startWorkload(viewTimeout, 1)

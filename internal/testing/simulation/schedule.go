@@ -2,21 +2,24 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
-	"github.com/ciderlane/fedledger/internal/validator/engine"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
 const (
 	// maxFaultDuration limits the first phase of a run, in which the network is hostile.
 	maxFaultDuration = 20 * viewTimeout
+	// splitRate is the share of the runs with a split, whose first phase is longer by half of that limit.
+	splitRate = 0.25
 	// progressTimeout limits the second phase. It allows for timeouts that have doubled.
 	progressTimeout = 120 * viewTimeout
 )
 
 // role is the way in which a node uses one of the two tolerated faults. Every node, with
-// or without a role, may also crash, restart and have a wrong clock.
+// or without a role, may also crash, restart and have a wrong clock. Any number of honest nodes
+// may also lose their disks or their ledgers.
 type role string
 
 const (
@@ -32,13 +35,24 @@ const (
 	roleTwin role = "twin"
 	// roleScripted has an attacker.
 	roleScripted role = "scripted"
+	// roleDecommissioned and roleLeaked use no fault: they belong to an honest depot's retired key.
+	roleDecommissioned role = "decommissioned"
+	roleLeaked         role = "leaked"
 )
 
-func (r role) isByzantine() bool { return r == roleRolledBack || r == roleTwin || r == roleScripted }
+func (r role) isByzantine() bool {
+	return r == roleRolledBack || r == roleTwin || r == roleScripted || r == roleLeaked
+}
+
+func (r role) isFault() bool { return r != roleHonest && r != roleDecommissioned && r != roleLeaked }
+
+func (w *world) listNodes(selected role) []*node {
+	return slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n.role != selected })
+}
 
 func (w *world) listByzantineDepots() (depots protocol.DepotSet) {
 	for _, n := range w.nodes {
-		if n.role.isByzantine() {
+		if n.role.isByzantine() && n.role.isFault() {
 			depots = depots.Add(n.depotIndex)
 		}
 	}
@@ -50,10 +64,12 @@ type Report struct {
 	// Checkpoint identifies the committed chain.
 	Checkpoint protocol.Checkpoint
 	// MaxView is the highest view of a vote by an honest validator.
-	MaxView           uint64
-	RoundCount        uint64
-	EpochCount        uint64
-	EquivocationCount int
+	MaxView                       uint64
+	RoundCount                    uint64
+	EpochCount                    uint64
+	EquivocationCount             int
+	ProposalCount, UpgradeCount   uint64
+	LostDiskCount, LeakedKeyCount int
 	// RecoveryTime is the time from the end of the faults to full progress.
 	RecoveryTime time.Duration
 }
@@ -78,6 +94,8 @@ func RunSeed(seed uint64) (report Report, err error) {
 	report = Report{
 		Checkpoint: w.checker.log.GetCheckpoint(), RoundCount: snapshot.State.SummaryCount, EpochCount: snapshot.Validators.Epoch,
 		EquivocationCount: w.checker.equivocationCount, RecoveryTime: w.now - faultEndTime,
+		ProposalCount: snapshot.Governance.Sequence, UpgradeCount: snapshot.State.Version - w.fixture.Network.Genesis.Version,
+		LostDiskCount: w.lostDiskCount, LeakedKeyCount: len(w.listNodes(roleLeaked)),
 	}
 	for slot := range w.checker.votes {
 		report.MaxView = max(report.MaxView, slot.view)
@@ -87,34 +105,38 @@ func RunSeed(seed uint64) (report Report, err error) {
 
 func (w *world) runFaultPhase() {
 	duration := maxFaultDuration/4 + w.drawDuration(maxFaultDuration*3/4)
-	depotOrder := w.random.Perm(protocol.DepotCount)
-	for _, depotIndex := range depotOrder[:protocol.MaxFaultyDepots] {
-		w.assignRole(w.nodes[depotIndex], duration)
+	depotOrder, rotationRate := w.random.Perm(protocol.DepotCount), 0.3
+	if w.drawChance(splitRate) {
+		duration, rotationRate = duration+maxFaultDuration/2, 0.9
+		w.scheduleSplitFaults(depotOrder, duration)
+	} else {
+		w.scheduleMixedFaults(depotOrder, duration)
 	}
-	if w.drawChance(0.15) {
-		w.rotateValidatorKey(depotOrder[protocol.MaxFaultyDepots], 0)
-	}
-	w.maxWriteLatency = drawElement(w, time.Millisecond, time.Millisecond, 20*time.Millisecond)
-	maxClockOffset := drawElement(w, 0, maxClockSkew/2, 5*maxClockSkew)
-	w.checker.maxClockOffset = maxClockOffset
+	w.scheduleClockFaults(duration)
 	for _, n := range w.nodes {
-		n.clockOffset = w.drawDuration(2*maxClockOffset) - maxClockOffset
 		w.scheduleEvent(w.drawDuration(viewTimeout), n.startProcess)
 	}
-	w.startWorkload(drawElement(w, viewTimeout/2, 2*viewTimeout), drawElement(w, 0.3, 1))
-	w.repeatEvent(drawElement(w, viewTimeout, 5*viewTimeout), func() bool {
-		if w.now < duration {
-			w.conditions = w.drawConditions()
-		}
-		return w.now < duration
-	})
-	w.repeatEvent(drawElement(w, viewTimeout/2, 5*viewTimeout, 50*viewTimeout), func() bool {
-		if w.now < duration {
-			w.crashRandomNodes()
-		}
-		return w.now < duration
-	})
+	if w.drawChance(rotationRate) {
+		w.rotateRandomKey()
+		w.repeatEventUntil(duration, drawElement(w, duration/4, 4*duration), w.rotateRandomKey)
+		w.repeatEventUntil(duration, viewTimeout, w.decommissionRetiredNodes)
+	}
+	w.repeatEventUntil(duration, drawElement(w, duration/2, 4*duration), func() { w.proposeAction(w.drawAction) })
 	w.runFor(duration)
+}
+
+// scheduleMixedFaults draws two roles, and short network faults, crashes and disk faults.
+func (w *world) scheduleMixedFaults(depotOrder []int, endTime time.Duration) {
+	for _, depotIndex := range depotOrder[:protocol.MaxFaultyDepots] {
+		w.assignRole(w.nodes[depotIndex], endTime)
+	}
+	w.maxWriteLatency = drawElement(w, time.Millisecond, time.Millisecond, 20*time.Millisecond)
+	w.startWorkload(drawElement(w, viewTimeout/2, 2*viewTimeout), drawElement(w, 0.3, 1))
+	w.repeatEventUntil(endTime, drawElement(w, viewTimeout, 5*viewTimeout), func() { w.conditions = w.drawConditions() })
+	w.repeatEventUntil(endTime, drawElement(w, viewTimeout/2, 5*viewTimeout, 50*viewTimeout), w.crashRandomNodes)
+	w.repeatEventUntil(endTime, drawElement(w, 8*viewTimeout, 50*viewTimeout, 500*viewTimeout), func() {
+		w.damageDisk(drawElement(w, w.listNodes(roleHonest)...))
+	})
 }
 
 // assignRole schedules the faults of a random role within duration.
@@ -130,16 +152,16 @@ func (w *world) assignRole(n *node, duration time.Duration) {
 			w.scheduleEvent(w.drawDuration(faultTime), func() { backup = n.disk.makeBackup() })
 		}
 		w.scheduleEvent(faultTime, func() {
-			n.crashProcess()
-			if n.disk = backup; n.role == roleWiped {
-				n.disk.signingRecord, n.disk.records = engine.SigningRecord{}, nil
+			if n.crashProcess(); n.role == roleWiped {
+				w.loseDisk(n, backup)
 			}
+			n.disk = backup
 			n.startProcess()
 		})
 	case roleTwin:
-		w.addNode(n.depotIndex, n.key).role = roleTwin
+		w.addTwin(n)
 	case roleScripted:
-		n.attacker = &attacker{node: n, attacks: attackSet(w.random.Uint32() & w.random.Uint32())}
+		n.attacker = &attacker{node: n, attacks: attackSet(w.random.Uint32()&w.random.Uint32()) &^ attackNeverCommit}
 	}
 }
 
@@ -157,11 +179,12 @@ func (w *world) crashRandomNodes() {
 	}
 }
 
-// endFaults repairs the network, the processes and the clocks. The roles remain.
+// endFaults repairs the network, the disks, the processes and the clocks. The roles remain.
 func (w *world) endFaults() {
-	w.conditions, w.maxWriteLatency = newReliableConditions(), time.Millisecond
+	w.conditions, w.maxWriteLatency, w.observeSend = newReliableConditions(), time.Millisecond, nil
+	w.repairDisks()
+	w.repairClocks()
 	for _, n := range w.nodes {
-		n.clockOffset = w.checker.maxClockOffset - w.drawDuration(maxClockSkew/2)
 		if n.role == roleStopped {
 			n.crashProcess()
 		} else {

@@ -2,9 +2,11 @@ package simulation
 
 import (
 	"flag"
+	"regexp"
 	"runtime"
 	"runtime/debug"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,8 +14,9 @@ import (
 )
 
 var (
-	firstSeed = flag.Uint64("first-seed", 0, "first seed of TestSeeds")
-	seedCount = flag.Uint64("seed-count", 250, "number of seeds of TestSeeds")
+	firstSeed   = flag.Uint64("first-seed", 0, "first seed of TestSeeds")
+	seedCount   = flag.Uint64("seed-count", 250, "number of seeds of TestSeeds")
+	stopPattern = flag.String("stop-pattern", "", "regular expression of the failure at which TestSeeds ends early")
 )
 
 func TestMain(m *testing.M) {
@@ -25,24 +28,34 @@ func TestMain(m *testing.M) {
 func TestSeeds(t *testing.T) {
 	const maxFailureCount = 10
 	var (
-		mutex        sync.Mutex
-		total        Report
-		failureCount int
-		group        errgroup.Group
+		mutex                  sync.Mutex
+		total                  Report
+		failureCount, runCount int
+		isStopped              atomic.Bool
+		group                  errgroup.Group
 	)
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount && !isStopped.Load(); seed++ {
+		runCount++
 		group.Go(func() error {
 			report, err := RunSeed(seed)
 			mutex.Lock()
 			defer mutex.Unlock()
 			if err != nil {
-				if failureCount++; failureCount <= maxFailureCount {
+				isStopFailure := *stopPattern != "" && regexp.MustCompile(*stopPattern).MatchString(err.Error())
+				if isStopFailure {
+					isStopped.Store(true)
+				}
+				if failureCount++; failureCount <= maxFailureCount || isStopFailure {
 					t.Error(err)
 				}
 			}
 			total.Checkpoint.Size += report.Checkpoint.Size
 			total.RoundCount += report.RoundCount
+			total.ProposalCount += report.ProposalCount
+			total.UpgradeCount += report.UpgradeCount
+			total.LostDiskCount += report.LostDiskCount
+			total.LeakedKeyCount += report.LeakedKeyCount
 			total.EpochCount += report.EpochCount
 			total.EquivocationCount += report.EquivocationCount
 			total.MaxView, total.RecoveryTime = max(total.MaxView, report.MaxView), max(total.RecoveryTime, report.RecoveryTime)
@@ -50,9 +63,10 @@ func TestSeeds(t *testing.T) {
 		})
 	}
 	_ = group.Wait() // No function returns an error.
-	t.Logf("%d seeds, %d failed: %d blocks, %d rounds, %d validator changes, %d detected equivocations, highest view %d, longest recovery %v",
-		*seedCount, failureCount, total.Checkpoint.Size, total.RoundCount, total.EpochCount, total.EquivocationCount,
-		total.MaxView, total.RecoveryTime.Round(time.Millisecond))
+	t.Logf("%d seeds, %d failed: %d blocks, %d rounds, %d proposals, %d upgrades, %d validator changes, %d leaked keys, "+
+		"%d lost disks, %d detected equivocations, highest view %d, longest recovery %v",
+		runCount, failureCount, total.Checkpoint.Size, total.RoundCount, total.ProposalCount, total.UpgradeCount, total.EpochCount,
+		total.LeakedKeyCount, total.LostDiskCount, total.EquivocationCount, total.MaxView, total.RecoveryTime.Round(time.Millisecond))
 }
 
 func TestSeedDeterminesRun(t *testing.T) {

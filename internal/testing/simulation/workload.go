@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"math"
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/chain"
@@ -52,29 +51,10 @@ func (w *world) startWorkload(maxInterval time.Duration, deliveryRate float64) {
 	})
 }
 
-// rotateValidatorKey adds a stopped node with a new key for depotIndex, and submits the
-// proposal until it is committed. keyIndex selects the key.
-func (w *world) rotateValidatorKey(depotIndex, keyIndex int) *node {
-	key, snapshot := testchain.DeriveKey("rotated validator", keyIndex), w.checker.getSnapshot()
-	depot := snapshot.Roster[depotIndex]
-	depot.ValidatorKey, depot.VRFKey = key.GetPublicKey(), key.GetVRFKey()
-	signed := &protocol.SignedProposal{Proposal: protocol.Proposal{
-		Version: snapshot.State.Version, Sequence: snapshot.Governance.Sequence + 1, ExpiryRound: math.MaxUint32,
-		Action: protocol.Action{ReplaceDepot: &protocol.ReplaceDepot{DepotIndex: uint8(depotIndex), Depot: depot}},
-	}}
-	for _, operatorKey := range w.fixture.OperatorKeys[:protocol.Quorum] {
-		signed.AddSignature(snapshot.NetworkID, operatorKey)
-	}
-	w.repeatEvent(viewTimeout, func() bool {
-		drawElement(w, w.nodes...).submitEntry(protocol.Entry{Proposal: signed})
-		return w.checker.getSnapshot().Governance.Sequence < signed.Proposal.Sequence
-	})
-	return w.addNode(depotIndex, key)
-}
-
 // waitForProgress requires, within timeout, that an update known to just one honest
 // validator commits, that all running honest validators vote and hold its checkpoint,
-// and that they hold the checkpoints of all validator changes.
+// and that they hold the checkpoints of all validator changes of version 1 whose outgoing
+// validators still run.
 func (w *world) waitForProgress(timeout time.Duration) {
 	submittedBlobs, nextHeight, commitHeight := map[protocol.Hash]bool{}, len(w.checker.results), uint64(0)
 	w.repeatEvent(viewTimeout, func() bool {
@@ -85,7 +65,7 @@ func (w *world) waitForProgress(timeout time.Duration) {
 		drawElement(w, w.listHonestValidators()...).submitEntry(entry)
 		return commitHeight == 0
 	})
-	deadline := w.now + timeout
+	deadline, hasOutgoingValidators := w.now+timeout, len(w.listNodes(roleDecommissioned))+len(w.listNodes(roleLeaked)) == 0
 	w.runUntil("an update commits", timeout, func() bool {
 		for ; nextHeight < len(w.checker.results); nextHeight++ {
 			for _, update := range w.checker.results[nextHeight].Updates {
@@ -98,12 +78,16 @@ func (w *world) waitForProgress(timeout time.Duration) {
 	})
 	w.runUntil("all honest validators are ready and hold the checkpoints", deadline-w.now, func() bool {
 		for _, n := range w.listHonestValidators() {
-			if status := n.engine.GetStatus(); !status.IsReady || status.CheckpointSize <= commitHeight || len(n.disk.ListMissingTransitionSizes()) > 0 {
+			if status := n.engine.GetStatus(); !status.IsReady || status.CheckpointSize <= commitHeight ||
+				hasOutgoingValidators && len(n.disk.ListMissingTransitionSizes()) > 0 {
 				return false
 			}
 		}
 		return true
 	})
+	if w.checker.doubleVote != nil {
+		w.reportViolation("the run has ended after a double vote")
+	}
 }
 
 // listHonestValidators returns the running honest nodes of the latest validator set.

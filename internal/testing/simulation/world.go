@@ -10,12 +10,14 @@ package simulation
 
 import (
 	"container/heap"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/validator/engine"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -27,15 +29,18 @@ const (
 	unitCount    = 16
 )
 
-// getFixtures returns one network that batches updates and one that does not.
+// getFixtures returns a network that does not batch updates, one that does, and one of version 1.
 var getFixtures = sync.OnceValue(func() (fixtures []*testchain.Fixture) {
-	for _, minBlockInterval := range []protocol.Milliseconds{0, 60} {
+	for _, variant := range []struct {
+		minBlockInterval protocol.Milliseconds
+		version          uint64
+	}{{0, protocol.LatestVersion}, {60, protocol.LatestVersion}, {0, protocol.Version1}} {
 		config := testchain.NewConfig(unitCount)
 		parameters := &config.Parameters
 		parameters.RoundPeriod, parameters.MinRoundDuration = protocol.NewMilliseconds(roundPeriod), protocol.NewMilliseconds(roundPeriod/2)
 		parameters.ViewTimeout, parameters.MaxClockSkew = protocol.NewMilliseconds(viewTimeout), protocol.NewMilliseconds(maxClockSkew)
-		parameters.MinBlockInterval = minBlockInterval
-		fixtures = append(fixtures, testchain.NewFixture(testchain.Options{UnitCount: unitCount, Config: config}))
+		parameters.MinBlockInterval = variant.minBlockInterval
+		fixtures = append(fixtures, testchain.NewFixture(testchain.Options{Version: variant.version, UnitCount: unitCount, Config: config}))
 	}
 	return fixtures
 })
@@ -78,7 +83,13 @@ type world struct {
 	conditions networkConditions
 	// maxWriteLatency limits the duration of an fsync, during which a node takes no input.
 	maxWriteLatency time.Duration
-	checker         checker
+	// observeSend, unless nil, sees each message of an unmodified engine after it is sent.
+	observeSend func(sender *node, message *engine.Message)
+	// finalClockOffset is the offset of a correct clock. localTimeOffset is the validators' setting.
+	finalClockOffset, localTimeOffset time.Duration
+	lostDiskCount                     int
+	operators                         operators
+	checker                           checker
 	// err is the first violation. It ends the run.
 	err error
 }
@@ -110,6 +121,18 @@ func (w *world) repeatEvent(maxInterval time.Duration, run func() bool) {
 	})
 }
 
+// repeatEventUntil calls run at random intervals of at most maxInterval, before endTime.
+func (w *world) repeatEventUntil(endTime, maxInterval time.Duration, run func()) {
+	w.repeatEvent(maxInterval, func() bool {
+		if w.now < endTime {
+			run()
+		}
+		return w.now < endTime
+	})
+}
+
+func (w *world) getHeight() uint64 { return w.checker.getSnapshot().Header.Height }
+
 // runFor processes the events of the next duration.
 func (w *world) runFor(duration time.Duration) {
 	endTime := w.now + duration
@@ -133,7 +156,7 @@ func (w *world) runUntil(description string, timeout time.Duration, condition fu
 
 func (w *world) reportViolation(format string, arguments ...any) {
 	if w.err == nil {
-		w.err = fmt.Errorf("at %v: %s", w.now, fmt.Sprintf(format, arguments...))
+		w.err = errors.Join(w.checker.doubleVote, fmt.Errorf("at %v: %s", w.now, fmt.Sprintf(format, arguments...)))
 	}
 }
 
