@@ -69,13 +69,13 @@ func (c *Client) DownloadModel(ctx context.Context, file ModelFile, destination 
 	if file.IsUrgent {
 		transfer.urgentRound = file.Round
 	}
-	if view := c.GetView(); view != nil && file.Hash == view.GetRound().BaseModel.Quantized {
-		transfer.maxSize = int64(quantizedSize) // Each hostile source can waste maxSize bytes of cellular data.
+	if view := c.GetView(); view != nil {
+		if model := findModelInUse(view.GetState(), file.Hash); model != nil && file.Hash == model.Quantized {
+			transfer.maxSize = int64(quantizedSize) // Each hostile source can waste maxSize bytes of cellular data.
+		}
 	}
 	err = transfer.run(ctx, c.sources.listForRead(), func(state *protocol.State) bool {
-		current := state.Round.BaseModel
-		isCurrent := file.Hash == current.Model || file.Hash == current.Quantized || file.Hash == current.Optimizer
-		return file.Round < state.ModelsRetainedFrom && !isCurrent
+		return file.Round < state.ModelsRetainedFrom && findModelInUse(state, file.Hash) == nil
 	})
 	if err != nil {
 		return 0, err

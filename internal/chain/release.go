@@ -62,11 +62,12 @@ func (b *blockBuilder) openRelease(isReplaced bool) {
 		return
 	}
 	if b.chain.snapshot.State.Version == protocol.Version1 {
-		// Stops of a version 1 network already serve this model.
-		state.Release.Released = protocol.RoundModel{Round: b.chain.snapshot.State.Round.Number, Model: b.chain.snapshot.State.Round.BaseModel, Config: state.Config}
+		// Stops of a version 1 network would serve this model.
+		model := protocol.RoundModel{Round: b.chain.snapshot.State.Round.Number, Model: b.chain.snapshot.State.Round.BaseModel, Config: state.Config}
 		if b.model != nil {
-			state.Release.Released.Model = *b.model
+			model.Model = *b.model
 		}
+		release.Force(&state.Release, b.chain.snapshot.GetReleaseInterval(), model)
 	}
 	if isReplaced {
 		release.Replace(&state.Release, state.Round.Number)

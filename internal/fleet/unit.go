@@ -11,6 +11,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/notify"
 	"github.com/ciderlane/fedledger/internal/trainer"
 	"github.com/ciderlane/fedledger/internal/trainer/crowding"
+	"github.com/ciderlane/fedledger/internal/unit"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -20,6 +21,9 @@ type simulatedUnit struct {
 	key       *protocol.PrivateKey
 	client    *client.Client
 	trainer   trainer.Trainer
+	scorer    unit.Scorer
+	// candidateRound is the round of the last downloaded candidate.
+	candidateRound uint64
 	// reportedTraffic is the traffic that earlier events have covered.
 	reportedTraffic client.Traffic
 
@@ -53,6 +57,9 @@ func newSimulatedUnit(s *simulator, unitIndex int) (*simulatedUnit, error) {
 		SignatureCache:  &s.signatures,
 		Predecessor:     s.watcher,
 	})
+	if config.Workload == "" || config.Workload == WorkloadTrain {
+		u.scorer = unit.Scorer{Client: u.client, Trainer: u.trainer, LoadCopy: s.getModelCopy}
+	}
 	return u, err
 }
 
@@ -166,6 +173,7 @@ func (u *simulatedUnit) runRound(ctx context.Context, view *client.View) {
 	}
 	u.recordTraffic(event)
 	u.reportEvent(event)
+	u.scoreCandidate(ctx, view)
 }
 
 func classifyError(err error) Outcome {
@@ -253,6 +261,10 @@ func (u *simulatedUnit) prepareUpdate(ctx context.Context, view *client.View, ev
 	}
 	envelope := protocol.Envelope{
 		Round: event.Round, Unit: event.Unit, BaseModel: view.GetRound().BaseModel.Model, Blob: blob.computeHash(), Loss: protocol.NewFloat32(loss),
+	}
+	if view.GetState().Release.IsScoring() {
+		u.scoreCandidate(ctx, view) // A unit without a long poll may have missed the download phase.
+		envelope.Score = u.scorer.GetScore(view)
 	}
 	return &client.Update{Envelope: protocol.SignEnvelope(config.Network.ID, u.key, envelope), Blob: blob, Size: blob.getSize()}, nil
 }

@@ -18,8 +18,8 @@ type inputCache struct {
 	mutex      sync.Mutex
 	poolConfig protocol.Hash
 	pool       *blobPool
-	modelHash  protocol.Hash
-	model      *tensor.Model
+	// models holds the 8-bit copies of the base model, the released model and the candidate.
+	models map[protocol.Hash]*tensor.Model
 }
 
 func (s *simulator) getBlobPool(configHash protocol.Hash, schema *protocol.Schema) *blobPool {
@@ -31,12 +31,12 @@ func (s *simulator) getBlobPool(configHash protocol.Hash, schema *protocol.Schem
 	return s.inputs.pool
 }
 
-// getBaseModel returns the decoded 8-bit model, which the watcher downloads once.
-func (s *simulator) getBaseModel(ctx context.Context, file client.ModelFile, schema *protocol.Schema) (*tensor.Model, error) {
+// getModelCopy returns a decoded 8-bit copy, which the watcher downloads once.
+func (s *simulator) getModelCopy(ctx context.Context, file client.ModelFile, schema *protocol.Schema) (*tensor.Model, error) {
 	s.inputs.mutex.Lock()
 	defer s.inputs.mutex.Unlock()
-	if s.inputs.modelHash == file.Hash {
-		return s.inputs.model, nil
+	if model := s.inputs.models[file.Hash]; model != nil {
+		return model, nil
 	}
 	data, err := s.watcher.GetModel(ctx, file)
 	if err != nil {
@@ -44,7 +44,12 @@ func (s *simulator) getBaseModel(ctx context.Context, file client.ModelFile, sch
 	}
 	model, err := aggregate.DecodeQuantized(schema, data)
 	if err == nil {
-		s.inputs.modelHash, s.inputs.model = file.Hash, model
+		state, previous := s.watcher.GetView().GetState(), s.inputs.models
+		s.inputs.models = map[protocol.Hash]*tensor.Model{}
+		for _, used := range append(state.Release.ListModels(), protocol.RoundModel{Model: state.Round.BaseModel}) {
+			s.inputs.models[used.Model.Quantized] = previous[used.Model.Quantized]
+		}
+		s.inputs.models[file.Hash] = model
 	}
 	return model, err
 }
@@ -59,7 +64,7 @@ func (u *simulatedUnit) produceBlob(ctx context.Context, view *client.View, rand
 	if s.config.Workload == WorkloadRandom || s.config.Workload == WorkloadCompressible {
 		return s.getBlobPool(view.GetState().Config, &config.Schema).drawBlob(random), random.Float32(), nil
 	}
-	base, err := s.getBaseModel(ctx, view.GetTrainingFile(), &config.Schema)
+	base, err := s.getModelCopy(ctx, view.GetTrainingFile(), &config.Schema)
 	if err != nil {
 		return nil, 0, err
 	}

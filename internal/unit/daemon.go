@@ -1,5 +1,5 @@
 // Package unit is the daemon that runs on a device. It follows the ledger, trains and submits an
-// update when it is sampled, and keeps the latest verified model at a stable path.
+// update when it is sampled, and keeps the released model at a stable path.
 //
 // The daemon needs no wall clock: deadlines, days and months come from block time. Every
 // file is replaced atomically and fsynced, so power may fail at any moment. The directory holds:
@@ -9,6 +9,7 @@
 //	unit.json           the traffic of the month, and which model is installed
 //	pending.bin         the update in flight: a frame with [version, envelope], then the blob
 //	receipts/ROUND.json the latest receipts
+//	copies/HASH         the 8-bit copies of the released model and of the candidate
 //	model.safetensors   the model, unless Config.ModelPath names another path
 //
 // A name with ".backup" is a copy. Every damaged file but the key is restored from its copy or
@@ -57,8 +58,8 @@ type Config struct {
 	PreferredDepots []int
 	DialContext     func(ctx context.Context, network, address string) (net.Conn, error)
 
-	// ModelPath is the safetensors file that holds the latest verified model. By default its
-	// weights are those of the 8-bit copy, which costs no download after training.
+	// ModelPath is the safetensors file that holds the released model. By default its
+	// weights are those of the 8-bit copy, which units have scored.
 	ModelPath string
 	// IsModelExact installs the float32 model whose hash is on the ledger, which is four
 	// times the download.
@@ -66,7 +67,7 @@ type Config struct {
 	// PinnedRound keeps the exact model after that round at ModelPath. Round 0 is the genesis.
 	PinnedRound *uint64
 	// ModelRefreshInterval is the longest block time between two updates of ModelPath. The
-	// default is 24 hours.
+	// default is 24 hours. It and SkipModelAfterTraining apply only in protocol version 1.
 	ModelRefreshInterval time.Duration
 	// SkipModelAfterTraining leaves ModelPath to the periodic refresh.
 	SkipModelAfterTraining bool
@@ -86,6 +87,7 @@ type Daemon struct {
 	client  *client.Client
 	metrics *metrics
 	quota   quota
+	scorer  Scorer
 	state   state
 
 	// downloadDuration and uploadDuration are the latest measurements.
@@ -142,6 +144,7 @@ func (d *Daemon) loadState() (err error) {
 		Storage: d.files, Mirrors: d.config.Mirrors, PreferredDepots: d.config.PreferredDepots,
 		DialContext: d.config.DialContext, Observer: d.observeEvent, UnitKey: d.config.Key, ResetDamagedState: true,
 	})
+	d.scorer = Scorer{Client: d.client, Trainer: d.config.Trainer, LoadCopy: d.loadCopy}
 	d.quota.initialize(d.client, d.config.MonthlyByteLimit, d.state.Usage)
 	return err
 }
@@ -185,6 +188,7 @@ func (d *Daemon) Run(ctx context.Context) error {
 			_ = notify.WaitForDuration(ctx, retryPause)
 			retryPause = min(2*retryPause, maxRetryPause)
 		default:
+			d.logger.Debug("round ended", "round", round)
 			afterRound, retryPause = round, minRetryPause
 		}
 	}
@@ -210,6 +214,9 @@ func (d *Daemon) runNextRound(ctx context.Context, afterRound uint64) (uint64, e
 	}
 	if err := d.refreshModel(ctx); err != nil && ctx.Err() == nil {
 		d.logger.Warn("model refresh failed", "error", err)
+	}
+	if err := d.scoreCandidate(ctx); err != nil && ctx.Err() == nil {
+		d.logger.Warn("candidate scoring failed", "error", err)
 	}
 	if err := d.scrubNextReceipt(ctx); err != nil && ctx.Err() == nil {
 		d.logger.Warn("receipt repair failed", "error", err)

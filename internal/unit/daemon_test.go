@@ -64,7 +64,7 @@ func newTestUnit(t *testing.T, options mockstore.Options) *testUnit {
 	u := &testUnit{T: t, network: mockstore.Start(t, options), fs: vfs.NewCrashableMem()}
 	u.config = Config{
 		Network: u.network.Network, Directory: "/unit", Key: u.network.UnitKeys[0], Trainer: &u.trainer,
-		Logger: slog.New(slog.NewTextHandler(u, nil)),
+		Logger: slog.New(slog.NewTextHandler(u, &slog.HandlerOptions{Level: slog.LevelDebug})),
 	}
 	return u
 }
@@ -143,7 +143,7 @@ func (u *testUnit) setFaults(fault mockstore.Fault) {
 }
 
 func TestRoundsSaveReceiptsAndInstallTheModel(t *testing.T) {
-	u := newTestUnit(t, mockstore.Options{})
+	u := newTestUnit(t, mockstore.Options{Version: protocol.Version1})
 	u.startDaemon()
 	u.waitForLog(`"update saved" round=1`)
 	u.network.FinishRounds(1)
@@ -287,7 +287,7 @@ func TestHostileDepotsCannotExceedTheMonthlyLimitByMoreThanOneFile(t *testing.T)
 }
 
 func TestModelFollowsRefreshIntervalOrPin(t *testing.T) {
-	u := newTestUnit(t, mockstore.Options{})
+	u := newTestUnit(t, mockstore.Options{Version: protocol.Version1})
 	u.config.SkipModelAfterTraining, u.config.IsModelExact, u.config.ModelRefreshInterval = true, true, 2*mockstore.RoundPeriod
 	getBaseModel := func() []byte { return u.network.GetContent(u.network.GetHead().Last.State.Round.BaseModel.Model) }
 	var baseModels [][]byte

@@ -38,7 +38,8 @@ func (d *Daemon) refreshModel(ctx context.Context) error {
 		isIntact = isIntact && d.hashFile(d.files.GetPath(pinnedModelFileName)) == fileHash
 	}
 	isSelected := isIntact && installed.IsPinned == (pinnedRound != nil) && (pinnedRound == nil || installed.Round == *pinnedRound)
-	if isSelected && (installed.IsPinned || view.Head.Last.Header.Time < installed.RefreshTime) {
+	hasReleases := view.GetState().Version != protocol.Version1
+	if isSelected && (installed.IsPinned || !hasReleases && view.Head.Last.Header.Time < installed.RefreshTime) {
 		return nil
 	}
 	file, err := d.selectModelFile(ctx, view)
@@ -49,6 +50,9 @@ func (d *Daemon) refreshModel(ctx context.Context) error {
 		d.recordModel(view, file, fileHash)
 		return nil
 	}
+	if isSelected && hasReleases && !d.waitForInstallSlot(ctx, view) {
+		return nil
+	}
 	content, err := d.downloadModel(ctx, file)
 	if err != nil {
 		return err
@@ -57,10 +61,10 @@ func (d *Daemon) refreshModel(ctx context.Context) error {
 }
 
 func (d *Daemon) selectModelFile(ctx context.Context, view *client.View) (client.ModelFile, error) {
-	file, genesis := view.GetQuantizedFile(), &d.config.Network.Genesis
+	file, genesis := client.GetCopyFile(view.GetReleasedModel()), &d.config.Network.Genesis
 	switch pinnedRound := d.config.PinnedRound; {
 	case pinnedRound == nil && d.config.IsModelExact:
-		file.Hash = view.GetRound().BaseModel.Model
+		file = client.GetExactFile(view.GetReleasedModel())
 	case pinnedRound != nil && *pinnedRound == 0:
 		file = client.ModelFile{Hash: genesis.Model.Model, Config: protocol.HashValue(&genesis.Config)}
 	case pinnedRound != nil:
@@ -79,27 +83,23 @@ func (d *Daemon) downloadModel(ctx context.Context, file client.ModelFile) ([]by
 	if err != nil {
 		return nil, err
 	}
-	size, quantizedSize, _ := aggregate.GetFileSizes(&config.Schema)
 	for _, path := range []string{d.config.ModelPath, d.files.GetPath(pinnedModelFileName)} {
 		if d.hashFile(path) == file.Hash {
 			return vfs.ReadFile(d.config.FS, path)
 		}
 	}
 	if !d.isModelExact() {
-		size = quantizedSize
+		model, err := d.loadCopy(ctx, file, &config.Schema)
+		if err != nil {
+			return nil, err
+		}
+		return model.Encode(), nil
 	}
+	size, _, _ := aggregate.GetFileSizes(&config.Schema)
 	if err := d.reserveBytes(size); err != nil {
 		return nil, err
 	}
-	data, err := d.client.GetModel(ctx, file)
-	if err != nil || d.isModelExact() {
-		return data, err
-	}
-	model, err := aggregate.DecodeQuantized(&config.Schema, data)
-	if err != nil {
-		return nil, err
-	}
-	return model.Encode(), nil
+	return d.client.GetModel(ctx, file)
 }
 
 func (d *Daemon) installModel(view *client.View, file client.ModelFile, content []byte) error {
@@ -123,7 +123,7 @@ func (d *Daemon) installModel(view *client.View, file client.ModelFile, content 
 }
 
 func (d *Daemon) recordModel(view *client.View, file client.ModelFile, fileHash protocol.Hash) {
-	round := view.GetBaseModelRound()
+	round := view.GetReleasedModel().Round
 	if d.config.PinnedRound != nil {
 		round = *d.config.PinnedRound
 	}

@@ -66,7 +66,7 @@ func (d *Daemon) contributeUpdate(ctx context.Context, view *client.View) error 
 	if err != nil {
 		return err
 	}
-	if !d.config.SkipModelAfterTraining && !d.isModelExact() {
+	if view.GetState().Version == protocol.Version1 && !d.config.SkipModelAfterTraining && !d.isModelExact() {
 		if err := d.installModel(view, view.GetTrainingFile(), base.Encode()); err != nil {
 			d.logger.Warn("model installation failed", "error", err)
 		}
@@ -75,6 +75,7 @@ func (d *Daemon) contributeUpdate(ctx context.Context, view *client.View) error 
 	if err != nil {
 		return err
 	}
+	signed.SetScore(d.config.Network.ID, d.config.Key, d.scorer.GetScore(view))
 	if !d.config.SkipModelAfterTraining && d.isModelExact() {
 		d.state.Model.RefreshTime = 0
 	}

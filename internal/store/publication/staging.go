@@ -88,7 +88,7 @@ func (p *Publisher) storeInitialModel(safetensors []byte) error {
 		return err
 	}
 	state := &p.config.Mirror.GetSnapshot().State
-	if p.hasModel(genesis.Model) || p.config.Mirror.GetRetainedRounds().ModelsFrom > 0 && state.Round.BaseModel != genesis.Model {
+	if p.hasModel(genesis.Model) || p.config.Mirror.GetRetainedRounds().ModelsFrom > 0 && state.Round.BaseModel != genesis.Model && state.Release.Released.Model != genesis.Model {
 		return nil
 	}
 	return p.putModel(files)

@@ -140,8 +140,9 @@ func (c *checker) checkDownloads() {
 	for _, event := range c.events[KindDownload] {
 		if history := c.rounds[event.Round]; history != nil {
 			c.Coverage.DownloadCount++
-			if !slices.Contains(history.BaseModel.listFiles(), event.Hash) {
-				c.reportf(RuleDownload, "%s accepted a file with hash %x as the base model of round %d", event.Client, event.Hash, event.Round)
+			isResult := history.certifiedModel != nil && slices.Contains(history.certifiedModel.listFiles(), event.Hash)
+			if !isResult && !slices.Contains(history.BaseModel.listFiles(), event.Hash) {
+				c.reportf(RuleDownload, "%s accepted a file with hash %x as the result or base model of round %d", event.Client, event.Hash, event.Round)
 			}
 		}
 	}

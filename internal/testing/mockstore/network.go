@@ -35,6 +35,9 @@ type Options struct {
 	// SampleSize is all units by default.
 	SampleSize int
 	Retention  protocol.Retention
+	// Version is protocol.LatestVersion by default.
+	Version         uint64
+	ReleaseInterval uint32
 }
 
 // Network is seven stores that serve History.
@@ -56,10 +59,11 @@ func Start(scope Scope, options Options) *Network {
 	config := testchain.NewConfig(cmp.Or(options.SampleSize, len(options.Units), 8))
 	config.Schema = *testutil.RequireValue(tensor.InferSchema(model, tensor.SchemaOptions{}))
 	config.Parameters.RoundPeriod, config.Parameters.MinUpdates = protocol.NewMilliseconds(RoundPeriod), 1
+	config.Parameters.ReleaseInterval = options.ReleaseInterval
 	files := testutil.RequireValue(aggregate.NewInitialFiles(&config.Schema, model.Encode()))
 	var listeners [protocol.DepotCount]*socket
 	fixture := testchain.NewFixture(testchain.Options{
-		Config: config, Model: files.Hashes, Retention: options.Retention,
+		Version: options.Version, Config: config, Model: files.Hashes, Retention: options.Retention,
 		Endpoints: func(depotIndex int) protocol.Endpoints {
 			listeners[depotIndex] = openSocket(scope)
 			return newEndpoints(listeners[depotIndex].Addr().String())

@@ -220,9 +220,9 @@ class Chain:
         return summary
 
     def _open_release(
-        self, result: records.RoundModel, finished: Summary | None, *, is_replaced: bool
+        self, initial: records.Release, finished: Summary | None, *, is_replaced: bool
     ) -> None:
-        release, opened = self.state.release or start_release(result), self.state.round
+        release, opened = self.state.release or initial, self.state.round
         if is_replaced:
             release = replace(
                 release, candidate=records.NO_CANDIDATE, age=0, replaced_round=opened.number
@@ -289,7 +289,9 @@ class Chain:
         self.state = scale_retention(self.state, previous.config.parameters.round_period_ms, period)
         if version > 1:
             result = records.RoundModel(old.number, model, self.state.config)
-            self._open_release(result, finished, is_replaced=previous.release_actions.is_replaced)
+            interval = compute_interval(0, len(previous.units.active), old.sampled_count)
+            initial = start_release(result, max(1, interval // 4))
+            self._open_release(initial, finished, is_replaced=previous.release_actions.is_replaced)
         self.update_set = UpdateSet(self.state.round, self.governor, self.update_set.replays)
         self.manifest = None
         keys = tuple(depot.validator_key for depot in self.governor.roster)

@@ -33,8 +33,8 @@ class ReleaseActions:
     is_replaced: bool = False
 
 
-def start_release(model: RoundModel) -> Release:
-    return Release(model, 0, NO_CANDIDATE, 0, "", held=False, replaced_round=0)
+def start_release(model: RoundModel, download_rounds: int = 0) -> Release:
+    return Release(model, download_rounds, NO_CANDIDATE, 0, "", held=False, replaced_round=0)
 
 
 def compute_interval(configured: int, active_count: int, sampled_count: int) -> int:

@@ -1,0 +1,46 @@
+package client
+
+import "github.com/ciderlane/fedledger/protocol"
+
+// GetReleasedModel returns the model that stops serve. In protocol version 1, that is the base
+// model of the current round.
+func (v *View) GetReleasedModel() protocol.RoundModel {
+	if state := v.GetState(); state.Version != protocol.Version1 {
+		return state.Release.Released
+	}
+	return v.GetTrainingModel()
+}
+
+// GetTrainingModel returns the base model of the current round.
+func (v *View) GetTrainingModel() protocol.RoundModel {
+	return protocol.RoundModel{Round: v.GetBaseModelRound(), Model: v.GetRound().BaseModel, Config: v.GetState().Config}
+}
+
+// GetExactFile returns the safetensors file of model.
+func GetExactFile(model protocol.RoundModel) ModelFile {
+	return ModelFile{Hash: model.Model.Model, Round: model.Round, Config: model.Config}
+}
+
+// GetCopyFile returns the 8-bit copy of model.
+func GetCopyFile(model protocol.RoundModel) ModelFile {
+	return ModelFile{Hash: model.Model.Quantized, Round: model.Round, Config: model.Config}
+}
+
+// findModelInUse returns the base model, released model or candidate of state that has a file
+// with hash, or nil. These models do not expire.
+func findModelInUse(state *protocol.State, hash protocol.Hash) *protocol.ModelHashes {
+	for _, model := range []*protocol.ModelHashes{&state.Round.BaseModel, &state.Release.Released.Model, &state.Release.Candidate.Model.Model} {
+		if hash == model.Model || hash == model.Quantized || hash == model.Optimizer {
+			return model
+		}
+	}
+	return nil
+}
+
+// SetScore adds a held-out score to u, and signs it again. It is for rounds whose state has
+// Release.IsScoring, and must precede the first Submit of u.
+func (u *Update) SetScore(networkID protocol.Hash, key *protocol.PrivateKey, score protocol.Score) {
+	envelope := u.Envelope.Envelope
+	envelope.Score = score
+	u.Envelope = protocol.SignEnvelope(networkID, key, envelope)
+}

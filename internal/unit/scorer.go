@@ -1,0 +1,84 @@
+package unit
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/tensor"
+	"github.com/ciderlane/fedledger/internal/trainer"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// Scorer holds a unit's score of the current candidate. It is not safe for concurrent use.
+type Scorer struct {
+	Client  *client.Client
+	Trainer trainer.Trainer
+	// LoadCopy returns the decoded 8-bit copy that file names.
+	LoadCopy func(ctx context.Context, file client.ModelFile, schema *protocol.Schema) (*tensor.Model, error)
+
+	// candidate is the model to which score refers.
+	candidate protocol.RoundModel
+	score     protocol.Score
+}
+
+func (s *Scorer) getEvaluator() (trainer.Evaluator, bool) {
+	evaluator, isEvaluator := s.Trainer.(trainer.Evaluator)
+	return evaluator, isEvaluator && evaluator.CanEvaluate()
+}
+
+// NeedsScore reports whether the trainer can evaluate a candidate of view that has no score yet.
+func (s *Scorer) NeedsScore(view *client.View) bool {
+	state := &view.GetState().Release
+	_, canEvaluate := s.getEvaluator()
+	return canEvaluate && state.HasCandidate() && state.Candidate.Model != s.candidate
+}
+
+// GetScore returns the score for an envelope in the round of view.
+func (s *Scorer) GetScore(view *client.View) protocol.Score {
+	if _, canEvaluate := s.getEvaluator(); !canEvaluate || !view.GetState().Release.IsScoring() {
+		return protocol.ScoreAbsent
+	} else if s.NeedsScore(view) {
+		return protocol.ScoreAbstained
+	}
+	return s.score
+}
+
+// ComputeScore evaluates the candidate and the released model of view, for which NeedsScore holds.
+func (s *Scorer) ComputeScore(ctx context.Context, view *client.View) error {
+	current, err := s.Client.GetConfig(ctx, view.GetState().Config)
+	if err != nil {
+		return err
+	}
+	state := &view.GetState().Release
+	candidateLoss, err := s.evaluateModel(ctx, view, current, state.Candidate.Model)
+	if err != nil {
+		return fmt.Errorf("evaluate the candidate of round %d: %w", state.Candidate.Model.Round, err)
+	}
+	releasedLoss, err := s.evaluateModel(ctx, view, current, state.Released)
+	if err != nil {
+		return fmt.Errorf("evaluate the released model of round %d: %w", state.Released.Round, err)
+	}
+	s.candidate, s.score = state.Candidate.Model, protocol.NewScore(candidateLoss, releasedLoss)
+	return nil
+}
+
+func (s *Scorer) evaluateModel(ctx context.Context, view *client.View, current *protocol.Config, model protocol.RoundModel) (float64, error) {
+	config, err := s.Client.GetConfig(ctx, model.Config)
+	if err != nil {
+		return 0, err
+	}
+	// Losses are comparable only under one trainer_config, but a replaced architecture needs its own.
+	if protocol.HashValue(&config.Schema) == protocol.HashValue(&current.Schema) {
+		config = current
+	}
+	decoded, err := s.LoadCopy(ctx, client.GetCopyFile(model), &config.Schema)
+	if err != nil {
+		return 0, err
+	}
+	evaluator, _ := s.getEvaluator()
+	return evaluator.Evaluate(ctx, &trainer.Request{
+		Model: decoded, Round: view.GetRound().Number, TimeLeft: current.Parameters.RoundPeriod.ToDuration(),
+		Config: config.Parameters.TrainerConfig, Clock: NewClock(view, current),
+	})
+}
