@@ -112,10 +112,14 @@ func decodeUnits(decoder *json.Decoder, units *[]Unit) error {
 		if len(*units) == MaxUnitCount {
 			return fmt.Errorf("more than %d units", MaxUnitCount)
 		}
-		*units = append(*units, Unit{})
-		if err := decoder.Decode(&(*units)[len(*units)-1]); err != nil {
+		var unit Unit
+		if err := decoder.Decode(&unit); err != nil {
 			return err
 		}
+		if len(unit.Name) > MaxNameSize {
+			return fmt.Errorf("name of unit %s has %d bytes, limit is %d", unit.Key, len(unit.Name), MaxNameSize)
+		}
+		*units = append(*units, unit)
 	}
 	_, err = decoder.Token()
 	return err

@@ -31,7 +31,7 @@ func DecodeJSON(data []byte, value any) error {
 // structure of a kilobyte, so the size of a file does not bound its memory.
 func checkValueCounts(data []byte) error {
 	var commaCounts [MaxNestingDepth + 1]int
-	depth, valueCount, isInString := 0, 0, false
+	depth, valueCount, valueStart, isInString := 0, 0, 0, false
 	for index := 0; index < len(data); index++ {
 		switch character := data[index]; {
 		case character == '\\':
@@ -44,14 +44,17 @@ func checkValueCounts(data []byte) error {
 				return Errorf(CodeTooLarge, "JSON has more than %d levels of nesting", MaxNestingDepth)
 			}
 			commaCounts[depth] = 0
-			valueCount++
+			valueCount, valueStart = valueCount+1, index
 		case character == ']' || character == '}':
 			depth = max(depth, 1) - 1
 		case character == ',':
 			if commaCounts[depth]++; commaCounts[depth] >= MaxArrayLength {
 				return Errorf(CodeTooLarge, "JSON array or object has more than %d elements", MaxArrayLength)
 			}
-			valueCount++
+			valueCount, valueStart = valueCount+1, index
+		}
+		if index-valueStart > maxJSONScalarSize {
+			return Errorf(CodeTooLarge, "JSON has a string or number of more than %d bytes", maxJSONScalarSize)
 		}
 		if valueCount > MaxJSONValueCount {
 			return Errorf(CodeTooLarge, "JSON has more than %d values", MaxJSONValueCount)

@@ -20,7 +20,8 @@ func TestJSONFilesAreRefusedPastTheirLimits(t *testing.T) {
 		"more than 32768 elements": formatArray("{}", protocol.MaxArrayLength+1),
 		"more than 1048576 values": formatArray(`{"shape":`+formatArray("0", 1000)+"}", 1100),
 		"levels of nesting":        strings.Repeat("[", 20) + strings.Repeat("]", 20),
-		"unknown field":            `[{"` + strings.Repeat("a", 1<<20) + `":0}]`,
+		"unknown field":            `[{"` + strings.Repeat("a", 1<<16) + `":0}]`,
+		"string or number of more": strings.Repeat("1", 1<<20),
 	} {
 		config := `{"schema":{"tensors":` + tensors + "}}"
 		_, genesisErr := protocol.ParseNetwork([]byte(`{"genesis":{"config":` + config + "}}"))

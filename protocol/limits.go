@@ -52,6 +52,8 @@ const (
 	MaxGenesisValueSize = 8 << 20
 	// MaxJSONValueCount limits the values of any other JSON file.
 	MaxJSONValueCount = 1 << 20
+	// maxJSONScalarSize limits a string or number with its name: an escaped trainer_config fits.
+	maxJSONScalarSize = 8 * MaxTrainerConfigSize
 	// maxQuotedErrorLength limits a message of the JSON decoder, which may quote its input.
 	maxQuotedErrorLength = 300
 	// MaxLogSize limits the size of a checkpoint, below the range in which the Merkle

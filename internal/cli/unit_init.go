@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ciderlane/fedledger/internal/config"
+	"github.com/ciderlane/fedledger/internal/durable"
 	"github.com/ciderlane/fedledger/internal/keyfile"
 	"github.com/ciderlane/fedledger/internal/unit"
 	"github.com/ciderlane/fedledger/internal/vfs"
@@ -27,7 +28,7 @@ func newUnitInitCommand() *cobra.Command {
 	dataFile := command.Flags().String("data-file", "", "sensor CSV `FILE` of a new configuration (default: DIR/sensor.csv)")
 	name := command.Flags().String("name", "", "`NAME` of the stop; prints an enrollment CSV file instead of only the key")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		if err := vfs.MakeDirectory(vfs.Default, directory); err != nil {
+		if err := makeUnitDirectory(directory); err != nil {
 			return err
 		}
 		configPath := filepath.Join(directory, unitConfigFileName)
@@ -65,4 +66,15 @@ func newUnitInitCommand() *cobra.Command {
 		return writeUnitList(command.OutOrStdout(), key.GetPublicKey(), *name)
 	}
 	return command
+}
+
+// makeUnitDirectory creates a missing directory that other users can traverse to the model file.
+func makeUnitDirectory(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	if err := durable.MakeDirectory(durable.OS, path); err != nil {
+		return err
+	}
+	return durable.AddPermissions(durable.OS, path, 0o111)
 }
