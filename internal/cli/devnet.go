@@ -51,6 +51,7 @@ func newDevnetSettingsFlags(settings *devnet.Settings) *pflag.FlagSet {
 	flags.StringArrayVar(&settings.FrozenPatterns, "freeze", nil, "do not train the tensors of --model whose names match the glob `PATTERN` (repeatable)")
 	flags.StringVar(&settings.TrainerCommand, "trainer", "", "shell `COMMAND` that the unit processes train with (default: the built-in trainer)")
 	flags.StringVar(&settings.TrainerConfig, "trainer-config", "", "`TEXT` that the ledger passes to every trainer")
+	flags.Var((*timeZoneValue)(&settings.TimeZone), "time-zone", "IANA time zone of the stops, such as America/Chicago")
 	flags.IntVar(&settings.UnitProcessCount, "unit-processes", settings.UnitProcessCount, "`N` units that are real 'fedledger unit' processes")
 	flags.IntVar(&settings.SimulatedUnitCount, "simulated-units", settings.SimulatedUnitCount, "`N` units that share simulator processes; 0 with --trainer")
 	flags.IntVar(&settings.CompromisedUnitCount, "compromised-units", settings.CompromisedUnitCount, "`N` simulated units that submit out-of-bound updates")

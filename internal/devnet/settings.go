@@ -150,6 +150,7 @@ func (s *Settings) buildConfig() (*protocol.Config, []byte, error) {
 	}
 	ledgerConfig := &protocol.Config{Schema: *schema, Parameters: NewShortRoundParameters(s.RoundPeriod, bounds)}
 	ledgerConfig.Parameters.SampleSize, ledgerConfig.Parameters.MinUpdates = s.SampleSize, s.MinUpdates
+	ledgerConfig.Parameters.TimeZone = s.TimeZone
 	ledgerConfig.Parameters.TrainerConfig = s.TrainerConfig
 	return ledgerConfig, model.Encode(), ledgerConfig.Validate()
 }

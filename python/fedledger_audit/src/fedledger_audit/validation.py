@@ -115,6 +115,7 @@ def check_config(config: Config) -> None:
     check_range(float(decode_float(parameters.momentum)), 0, 1 - 2**-10, "momentum")
     trainer_config = parameters.trainer_config.encode(errors="replace")
     check_range(len(trainer_config), 0, 16_384, "the size of trainer_config")
+    check_range(len(parameters.time_zone.encode(errors="replace")), 0, 128, "the size of time_zone")
 
 
 def parse_genesis_file(data: bytes) -> GenesisFile:
