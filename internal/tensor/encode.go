@@ -9,9 +9,6 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// headerSizeLength is the length of the uint64 that precedes the JSON header.
-const headerSizeLength = 8
-
 // nameEscaper escapes a JSON string without control characters. encoding/json is not
 // used because it also escapes U+2028 and U+2029, which other encoders do not.
 var nameEscaper = strings.NewReplacer(`"`, `\"`, `\`, `\\`)
