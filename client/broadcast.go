@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"io"
 	"net/http"
 	"slices"
 	"sync"
@@ -34,10 +33,16 @@ func (c *Client) GetStatuses(ctx context.Context) []StoreStatus {
 
 // SubmitProposal sends proposal to all stores. It succeeds if three depots accept it, so that an
 // honest one forwards it to the validators; with fewer mirrors, all must accept it. The
-// Governance object of a later view shows whether it has committed.
-func (c *Client) SubmitProposal(ctx context.Context, proposal *protocol.SignedProposal) error {
+// Governance object of a later view shows whether it has committed. A replacement or rollback of the
+// model is sent only after five depots have attested that they hold its files.
+func (c *Client) SubmitProposal(ctx context.Context, proposal *protocol.SignedProposal) (err error) {
+	if proposal.Proposal.Action.GetInstalledModel() != nil {
+		if proposal, err = c.attestProposal(ctx, proposal); err != nil {
+			return err
+		}
+	}
 	body := protocol.Encode(proposal)
-	_, err := c.submitToAll(ctx, maxFailoverTimeout, func() transport.Request {
+	_, err = c.submitToAll(ctx, maxFailoverTimeout, func() transport.Request {
 		return transport.Request{
 			Method: http.MethodPost, Path: httpapi.PathProposals, Header: http.Header{"Content-Type": {httpapi.ContentTypeCBOR}},
 			Body: bytes.NewReader(body),
@@ -56,13 +61,7 @@ func (c *Client) StageModel(ctx context.Context, proposal *protocol.SignedPropos
 	if err := checkHash("model file", protocol.HashBytes(modelFile), action.Model.Model); err != nil {
 		return 0, err
 	}
-	frame := protocol.AppendFrame(nil, protocol.Encode(proposal))
-	return c.submitToAll(ctx, defaultTransferBudget, func() transport.Request {
-		return transport.Request{
-			Method: http.MethodPut, Path: httpapi.FormatModelPath(action.Model.Model),
-			Body: io.MultiReader(bytes.NewReader(frame), bytes.NewReader(modelFile)), ContentLength: int64(len(frame) + len(modelFile)),
-		}
-	})
+	return c.submitToAll(ctx, defaultTransferBudget, func() transport.Request { return newStagingRequest(proposal, modelFile) })
 }
 
 // submitToAll broadcasts a request, and believes an acceptance or a refusal of three depots.

@@ -126,12 +126,13 @@ paths:
     put:
       operationId: stageModel
       summary: Stage the model of a proposal
-      description: The body is one frame with a SignedProposal that replaces the model, then the model file.
+      description: The body is one frame with a SignedProposal that installs the model and has three signatures, then the model file unless the store has it.
       parameters:
         - $ref: "#/components/parameters/hash"
       requestBody: {required: true, content: {application/octet-stream: {}}}
       responses:
-        "204": {description: Stored}
+        "200": {description: The signature that attests the model, content: {application/cbor: {}}}
+        "204": {description: Stored for a model that is already committed}
         default: {$ref: "#/components/responses/Error"}
   /v1/receipts/{round}/{unit}:
     get:

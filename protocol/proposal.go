@@ -143,6 +143,8 @@ type SignedProposal struct {
 	Proposal Proposal `json:"proposal"`
 	// Signatures is sorted by key, without repetition.
 	Signatures []KeySignature `json:"signatures"`
+
+	SignedProposalExtension `cbor:"extension" version:"2"`
 }
 
 // AddSignature signs the proposal with key, unless key has signed it.

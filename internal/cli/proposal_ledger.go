@@ -83,7 +83,7 @@ func (l *governedLedger) findRollbackTarget(ctx context.Context, round uint64) (
 // commitProposal submits signed and returns the height of the block that holds it.
 func (l *governedLedger) commitProposal(ctx context.Context, file *proposalFile, modelPath string) (uint64, error) {
 	signed := &file.SignedProposal
-	if _, err := l.state.ApplyProposal(l.getContext(), signed); err != nil {
+	if err := l.state.CheckSignatures(l.getContext(), signed, protocol.Quorum); err != nil {
 		return 0, err
 	}
 	if err := l.checkProposal(ctx, file); err != nil {

@@ -29,9 +29,9 @@ func GetAuthority(roster *protocol.Roster, action *protocol.Action) (keys []prot
 	}
 }
 
-// authorizeProposal checks that enough keys of the action's authority, and no others,
-// signed the proposal.
-func (s *State) authorizeProposal(context Context, signed *protocol.SignedProposal) error {
+// CheckSignatures checks that enough keys of the action's authority, and no others, signed the
+// proposal. It requires at most maxThreshold signatures.
+func (s *State) CheckSignatures(context Context, signed *protocol.SignedProposal, maxThreshold int) error {
 	keys, threshold, err := GetAuthority(s.Current.Roster, &signed.Proposal.Action)
 	if err != nil {
 		return err
@@ -44,7 +44,7 @@ func (s *State) authorizeProposal(context Context, signed *protocol.SignedPropos
 			return protocol.Errorf(protocol.CodeMalformed, "signature of key %s is repeated or not sorted by key", signature.Key)
 		}
 	}
-	if len(signed.Signatures) < threshold {
+	if threshold = min(threshold, maxThreshold); len(signed.Signatures) < threshold {
 		return protocol.Errorf(protocol.CodeNoQuorum, "proposal has %d signatures, expected at least %d", len(signed.Signatures), threshold)
 	}
 	message := signed.Proposal.BuildMessage(context.NetworkID)

@@ -81,7 +81,10 @@ func NewContext(networkID protocol.Hash, state *protocol.State, time protocol.Ti
 // ApplyProposal verifies signed and returns the state after it. For AbandonRound it only
 // checks the round number; the chain closes the round.
 func (s *State) ApplyProposal(context Context, signed *protocol.SignedProposal) (*State, error) {
-	if err := s.authorizeProposal(context, signed); err != nil {
+	if err := s.CheckSignatures(context, signed, protocol.Quorum); err != nil {
+		return nil, err
+	}
+	if err := s.checkAttestations(context, signed); err != nil {
 		return nil, err
 	}
 	return s.PreviewProposal(context, &signed.Proposal)

@@ -93,8 +93,8 @@ func FormatObjectPath(hash protocol.Hash) string { return "/v1/objects/" + hash.
 func FormatBlocksPath(start, end uint64) string { return fmt.Sprintf("/v1/blocks/%d/%d", start, end) }
 
 // FormatModelPath returns the path of the model, 8-bit copy or optimizer state with hash.
-// GET supports Range. PUT stages the model of a ReplaceModel proposal; its body is one
-// frame with the protocol.SignedProposal followed by the model file.
+// GET supports Range. PUT stages the model that a proposal installs; its body is one frame with
+// the protocol.SignedProposal, then the model file if needed. It returns a protocol.Signature.
 func FormatModelPath(hash protocol.Hash) string { return "/v1/models/" + hash.String() }
 
 // FormatBlobPath returns the path of the committed blob of unit in a closed round. GET

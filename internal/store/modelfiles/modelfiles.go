@@ -44,6 +44,9 @@ type Store struct {
 
 	mutex         sync.Mutex
 	verifications map[protocol.Hash]verification
+
+	pinMutex sync.Mutex
+	pins     []Pin
 }
 
 type verification struct{ checkTime, modificationTime time.Time }
@@ -54,7 +57,8 @@ func Open(filesystem vfs.FS, directory string, reserveBytes uint64, logger *slog
 	if err := vfs.MakeDirectory(filesystem, directory); err != nil {
 		return nil, err
 	}
-	return &Store{fs: filesystem, directory: directory, reserveBytes: reserveBytes, logger: logger, verifications: map[protocol.Hash]verification{}}, nil
+	s := &Store{fs: filesystem, directory: directory, reserveBytes: reserveBytes, logger: logger, verifications: map[protocol.Hash]verification{}}
+	return s, s.loadPins()
 }
 
 func (s *Store) getPath(hash protocol.Hash) string { return s.fs.PathJoin(s.directory, hash.String()) }

@@ -78,9 +78,6 @@ func (p *Publisher) downloadModelFile(ctx context.Context, file ModelFile, prefe
 func (p *Publisher) keepBaseModel(ctx context.Context, snapshot *chain.Snapshot) {
 	round := &snapshot.State.Round
 	files := ListModelFiles(round.BaseModel, &snapshot.Config.Schema)
-	if staged := p.stagedModel.Load(); staged != nil && *staged == round.BaseModel {
-		p.stagedModel.CompareAndSwap(staged, nil)
-	}
 	if previous := p.currentAggregation.Load(); previous != nil && previous.manifest.Round < round.Number {
 		// It needs at most the total, which has a fifth of the size of the files.
 		_ = notify.WaitForChannel(ctx, previous.computationEnded) // Fails only with ctx.

@@ -66,7 +66,6 @@ type Publisher struct {
 	lastTotal          atomic.Pointer[retainedTotal]
 	// storedRound is the result of GetStoredRound.
 	storedRound  atomic.Uint64
-	stagedModel  atomic.Pointer[protocol.ModelHashes]
 	stagingCount atomic.Int32
 	downloads    downloadMeter
 }

@@ -4,24 +4,59 @@ import (
 	"io"
 
 	"github.com/ciderlane/fedledger/internal/aggregate"
+	"github.com/ciderlane/fedledger/internal/store/modelfiles"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// StageModel stores the files of the ReplaceModel action in signed, whose model has hash, from
-// the safetensors file in content. The proposal must be valid, or its model must already be
-// pending or current, so only operators can make a store keep a file.
-func (p *Publisher) StageModel(signed *protocol.SignedProposal, hash protocol.Hash, content io.Reader) error {
-	replacement := signed.Proposal.Action.ReplaceModel
-	if replacement == nil || replacement.Model.Model != hash {
-		return protocol.Errorf(protocol.CodeInvalidValue, "proposal does not replace the model with %s", hash)
+// StageModel returns the attestation that this store keeps the model with hash that signed installs.
+// It derives the missing files of a replacement from the safetensors file in content. Three operators
+// must have signed, or the model must be pending or current, so nobody else can make it keep a file.
+func (p *Publisher) StageModel(signed *protocol.SignedProposal, hash protocol.Hash, content io.Reader) (*protocol.Signature, error) {
+	model := signed.Proposal.Action.GetInstalledModel()
+	if model == nil || model.Model != hash {
+		return nil, protocol.Errorf(protocol.CodeInvalidValue, "proposal does not install the model %s", hash)
 	}
-	schema, err := p.authorizeStaging(signed)
-	if err != nil {
-		return err
+	snapshot := p.config.Mirror.GetSnapshot()
+	// A committed proposal gets no attestation, but its request can restore files that were lost.
+	refusal := snapshot.CheckStaging(signed)
+	var schema *protocol.Schema
+	var err error
+	switch replacement := signed.Proposal.Action.ReplaceModel; {
+	case refusal == nil:
+		if err = p.config.Models.AddPin(modelfiles.Pin{Model: *model, Sequence: signed.Proposal.Sequence, ExpiryRound: signed.Proposal.ExpiryRound}); replacement != nil {
+			schema = &replacement.Config.Schema
+		}
+	case *model == snapshot.State.Round.BaseModel:
+		schema = &snapshot.Config.Schema
+	case snapshot.PendingModel != nil && *model == *snapshot.PendingModel:
+		schema, err = p.loadNextSchema(snapshot)
+	default:
+		err = refusal
 	}
-	if p.hasModel(replacement.Model) { // A replayed request then occupies no staging slot.
-		return nil
+	if err == nil && !p.hasIntactModel(*model) {
+		err = p.receiveModel(schema, *model, content)
+	}
+	if err != nil || refusal != nil {
+		return nil, err
+	}
+	return new(p.config.Key.Sign(signed.Proposal.BuildStagingMessage(snapshot.NetworkID))), nil
+}
+
+func (p *Publisher) hasIntactModel(model protocol.ModelHashes) bool {
+	for _, hash := range []protocol.Hash{model.Model, model.Quantized, model.Optimizer} {
+		if file, _, err := p.config.Models.OpenFile(hash); err != nil || file.Close() != nil {
+			return false
+		}
+	}
+	return true
+}
+
+// receiveModel stores the files of model. schema is nil if they cannot be derived from a model file.
+func (p *Publisher) receiveModel(schema *protocol.Schema, model protocol.ModelHashes, content io.Reader) (err error) {
+	errMissing := protocol.Errorf(protocol.CodeNotYetAvailable, "store lacks a file of model %s", model.Model)
+	if schema == nil {
+		return errMissing
 	}
 	if p.stagingCount.Add(1) > maxConcurrentStagings {
 		err = protocol.Errorf(protocol.CodeOverloaded, "store is already receiving %d models", maxConcurrentStagings)
@@ -35,33 +70,15 @@ func (p *Publisher) StageModel(signed *protocol.SignedProposal, hash protocol.Ha
 	if err != nil {
 		return err
 	}
-	files, err := deriveModelFiles(schema, safetensors, replacement.Model)
+	if len(safetensors) == 0 {
+		return errMissing
+	}
+	files, err := deriveModelFiles(schema, safetensors, model)
 	if err != nil {
 		return err
 	}
 	return p.putModel(files)
 }
-
-// authorizeStaging returns the schema of a replacement that operators have approved, and
-// protects its files from expiry.
-func (p *Publisher) authorizeStaging(signed *protocol.SignedProposal) (*protocol.Schema, error) {
-	snapshot, replacement := p.config.Mirror.GetSnapshot(), signed.Proposal.Action.ReplaceModel
-	switch {
-	case replacement.Model == snapshot.State.Round.BaseModel:
-		return &snapshot.Config.Schema, nil
-	case snapshot.PendingModel != nil && replacement.Model == *snapshot.PendingModel:
-		return p.loadNextSchema(snapshot)
-	}
-	if err := p.config.Mirror.CheckProposal(signed); err != nil {
-		return nil, err
-	}
-	p.stagedModel.Store(&replacement.Model)
-	return &replacement.Config.Schema, nil
-}
-
-// GetStagedModel returns the last staged model whose round has not opened, or nil. Its files
-// may equal those of an expiring model, as zero momentum does, and must then be kept.
-func (p *Publisher) GetStagedModel() *protocol.ModelHashes { return p.stagedModel.Load() }
 
 func deriveModelFiles(schema *protocol.Schema, safetensors []byte, expected protocol.ModelHashes) (*aggregate.Files, error) {
 	files, err := aggregate.NewInitialFiles(schema, safetensors)

@@ -8,6 +8,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/chain"
 	"github.com/ciderlane/fedledger/internal/ledgerdb"
 	"github.com/ciderlane/fedledger/internal/notify"
+	"github.com/ciderlane/fedledger/internal/store/modelfiles"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -163,7 +164,7 @@ func (r *Repairer) GetModelStatus(hash protocol.Hash) (ModelStatus, error) {
 	// and the index then has it.
 	snapshot, db := r.config.Mirror.GetSnapshot(), r.config.Mirror.GetDB()
 	if containsFile(&snapshot.State.Round.BaseModel, hash) || containsFile(snapshot.PendingModel, hash) ||
-		containsFile(r.config.Publisher.GetStagedModel(), hash) {
+		r.isPinned(snapshot, hash) {
 		return ModelRetained, nil
 	}
 	// lastRound has the file as its base model or its result.
@@ -184,6 +185,12 @@ func (r *Repairer) GetModelStatus(hash protocol.Hash) (ModelStatus, error) {
 		return ModelRetained, err
 	}
 	return ModelExpired, nil
+}
+
+// isPinned reports whether the file belongs to the model of a proposal that can commit after snapshot.
+func (r *Repairer) isPinned(snapshot *chain.Snapshot, hash protocol.Hash) bool {
+	return slices.ContainsFunc(r.config.Models.ListPins(snapshot.Governance.Sequence, snapshot.State.Round.Number),
+		func(pin modelfiles.Pin) bool { return containsFile(&pin.Model, hash) })
 }
 
 func containsFile(model *protocol.ModelHashes, hash protocol.Hash) bool {

@@ -137,9 +137,11 @@ func (h *ModelHandlers) stageModel(writer http.ResponseWriter, request *http.Req
 	if err != nil {
 		return err
 	}
-	if err := h.Publisher.StageModel(proposal, hash, request.Body); err != nil {
-		return err
+	attestation, err := h.Publisher.StageModel(proposal, hash, request.Body)
+	if attestation != nil {
+		transport.WriteValue(writer, transport.CacheNever, attestation)
+	} else if err == nil {
+		writer.WriteHeader(http.StatusNoContent)
 	}
-	writer.WriteHeader(http.StatusNoContent)
-	return nil
+	return err
 }

@@ -194,6 +194,17 @@ type signedProposal struct {
 	_          struct{} `cbor:",toarray"`
 	Proposal   proposal
 	Signatures cbor.RawMessage
+	Extension  extension
+}
+
+type plainSignedProposal signedProposal
+
+func (v signedProposal) MarshalCBOR() ([]byte, error) {
+	return encodeExtensible(plainSignedProposal(v), v.Extension)
+}
+
+func (v *signedProposal) UnmarshalCBOR(data []byte) error {
+	return decodeExtensible(data, (*plainSignedProposal)(v), 2)
 }
 
 type round struct {

@@ -152,6 +152,9 @@ func (l *Ledger) SignProposal(action protocol.Action) protocol.Entry {
 	for _, signer := range signers {
 		signed.AddSignature(l.Network.ID, l.privateKeys[signer])
 	}
+	if action.GetInstalledModel() != nil && snapshot.State.Version > protocol.Version1 {
+		signed.Attestations = new(l.signMessage(snapshot.StoreKeys, FirstQuorum, signed.Proposal.BuildStagingMessage(l.Network.ID)))
+	}
 	return protocol.Entry{Proposal: signed}
 }
 

@@ -20,7 +20,7 @@ from fedledger_audit.records import (
 )
 from fedledger_audit.release import ReleaseRule, compute_interval, start_release
 from fedledger_audit.rounds import UpdateSet, compute_median_loss, draw_sample, list_included
-from fedledger_audit.signatures import build_message, verify_multi_signature
+from fedledger_audit.signatures import QUORUM, build_message, verify_multi_signature
 from fedledger_audit.validation import check_range
 from fedledger_audit.versions import check_version_rules, merge_action
 from fedledger_audit.windows import VoidRanges, scale_retention
@@ -125,6 +125,7 @@ class Chain:
             case records.SignedProposal():
                 self.governor.authorize_proposal(entry, self.network_id, current.number)
                 check_version_rules(entry.proposal, self.state.version)
+                self._verify_staging(entry)
                 action = merge_action(entry.proposal, self.governor.next_config)
                 if isinstance(action, records.AbandonRound):
                     require(
@@ -147,6 +148,18 @@ class Chain:
                         self.state = replace(self.state, retention_period_ms=period)
                 else:
                     self.governor.apply_action(action, self.state, header.time_ms)
+
+    def _verify_staging(self, signed: records.SignedProposal) -> None:
+        installs_model = isinstance(signed.proposal.action, records.RollBack | records.ReplaceModel)
+        require_equal(
+            signed.attestations is not None,
+            installs_model and self.state.version > 1,
+            "the presence of the proposal's attestations",
+        )
+        if signed.attestations is not None:
+            keys = [depot.store_key for depot in self.governor.roster]
+            message = build_message("staging", self.network_id, hash_value(signed.proposal))
+            verify_multi_signature(keys, message, signed.attestations, QUORUM, "the staged model")
 
     def _verify_model_certificate(self, certificate: records.ModelCertificate) -> None:
         statement = certificate.statement

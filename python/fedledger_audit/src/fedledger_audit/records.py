@@ -319,6 +319,7 @@ class KeySignature:
 class SignedProposal:
     proposal: Proposal
     signatures: tuple[KeySignature, ...]
+    attestations: Annotated[MultiSignature | None, Extension(1)] = None
 
 
 @dataclass(frozen=True)

@@ -1,0 +1,56 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+
+	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/internal/transport"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// newStagingRequest returns the request that stages the installed model of proposal, from modelFile
+// unless the store has it. It holds too few signatures for a store to commit the proposal.
+func newStagingRequest(proposal *protocol.SignedProposal, modelFile []byte) transport.Request {
+	frame := protocol.AppendFrame(nil, protocol.Encode(&protocol.SignedProposal{
+		Proposal: proposal.Proposal, Signatures: proposal.Signatures[:min(len(proposal.Signatures), protocol.WeakQuorum)],
+	}))
+	return transport.Request{
+		Method: http.MethodPut, Path: httpapi.FormatModelPath(proposal.Proposal.Action.GetInstalledModel().Model),
+		Body: io.MultiReader(bytes.NewReader(frame), bytes.NewReader(modelFile)), ContentLength: int64(len(frame) + len(modelFile)),
+	}
+}
+
+// attestProposal fails unless five depots attest the model that proposal installs. From protocol
+// version 2, it returns a copy of proposal with their attestations.
+func (c *Client) attestProposal(ctx context.Context, proposal *protocol.SignedProposal) (*protocol.SignedProposal, error) {
+	result, err := c.Sync(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var attestations protocol.MultiSignature
+	var failures []error
+	message := proposal.Proposal.BuildStagingMessage(c.network.ID)
+	for _, response := range c.broadcastRequest(ctx, maxFailoverTimeout, func() transport.Request { return newStagingRequest(proposal, nil) }) {
+		if response.Err != nil {
+			failures = append(failures, &SourceError{URL: response.URL, DepotIndex: response.DepotIndex, Err: response.Err})
+		} else if signature, err := protocol.Decode[protocol.Signature](response.Body); err == nil {
+			for depotIndex, key := range result.View.Roster.GetStoreKeys() { // The depot behind a mirror is unknown.
+				if key.Verify(message, *signature) {
+					attestations = attestations.Add(depotIndex, *signature)
+				}
+			}
+		}
+	}
+	if count := attestations.Signers.Len(); count < protocol.Quorum {
+		return nil, summarizeFailures(fmt.Sprintf("%d of the required %d depots hold the model, so the proposal was not submitted", count, protocol.Quorum), failures)
+	}
+	attested := *proposal
+	if result.View.GetState().Version > protocol.Version1 {
+		attested.Attestations = &attestations
+	}
+	return &attested, nil
+}
