@@ -16,9 +16,9 @@ func TestCheckpointOfRetiredValidatorsIsNotStored(t *testing.T) {
 	retiredKeys := ledger.ValidatorKeys
 	ledger.AppendNext(ledger.SignDepotReplacement(0, "successor"))
 	change := ledger.AppendCutoff().Snapshot
-	transition := ledger.GetTransition(change.Header.Height)
+	transition, head := ledger.GetTransition(change.Header.Height), ledger.GetHead(change.Header.Height+1)
 	c := testutil.RequireValue(Open(ledger.Network, Options{}))
-	c.publishView(&View{Head: transition.Head, Checkpoint: transition.Head.Checkpoint, Transitions: []protocol.Transition{*transition}, Roster: *change.Roster})
+	c.publishView(&View{Head: *head, Checkpoint: head.Checkpoint, Transitions: []protocol.Transition{*transition}, Roster: *change.Roster})
 
 	storedSize := change.Header.Height + 1
 	ledger.AppendNext()

@@ -54,7 +54,7 @@ func (b *Batch) AppendBlock(result *chain.Result, certificate *protocol.VoteCert
 	b.putBlock(result, certificate)
 	b.indexFormerStores(b.index.roster, result.Snapshot)
 	b.index.roster = result.Snapshot.Roster
-	b.indexValidators(result.Snapshot.Validators)
+	b.indexValidators(result.Snapshot.Validators, &result.Block.Header)
 	b.deleteRecords(height)
 }
 
@@ -76,10 +76,15 @@ func (b *Batch) putBlock(result *chain.Result, certificate *protocol.VoteCertifi
 	b.indexRounds(result)
 }
 
-func (b *Batch) indexValidators(validators protocol.ValidatorSet) {
+// indexValidators stores validators if they are new, in which case header installs them.
+func (b *Batch) indexValidators(validators protocol.ValidatorSet, header *protocol.Header) {
 	if validators.Epoch == uint64(len(b.index.validators)) {
 		b.setValue(tableValidators.buildKey(nil, validators.Epoch), &validators)
 		b.index.validators = append(slices.Clip(b.index.validators), validators)
+		if b.index.firstCommitEpoch == 0 && header.Version > protocol.Version1 {
+			b.index.firstCommitEpoch = validators.Epoch
+			b.setValue(tableCommitEpoch.buildKey(nil), validators.Epoch)
+		}
 	}
 }
 

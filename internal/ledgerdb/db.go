@@ -22,8 +22,9 @@
 //	u unit round         height and entry index of the committed update
 //	v epoch              protocol.ValidatorSet
 //	c                    latest protocol.SignedCheckpoint
-//	t size               protocol.SignedCheckpoint that ends with a validator change
+//	t size               protocol.SignedCheckpoint that ends with a validator change of version 1
 //	w height sequence    consensus record of release 0.1, deleted when the height commits
+//	q                    first epoch that a block after version 1 installed
 //	e epoch              protocol.Transition that came with a snapshot
 //	g                    Gap
 //	x                    former stores
@@ -83,6 +84,9 @@ type index struct {
 	checkpoint *protocol.SignedCheckpoint
 	// transitions holds the checkpoints that end with a validator change, by size.
 	transitions map[uint64]*protocol.SignedCheckpoint
+	// firstCommitEpoch, unless 0, is the first epoch that a block after version 1 installed. From
+	// there on, the commit certificate proves a change, and no checkpoint is kept for it.
+	firstCommitEpoch uint64
 	// gap is nil if no block is missing.
 	gap *Gap
 	// roster is the roster after the last block.
@@ -225,6 +229,7 @@ func (db *DB) loadIndex() error {
 		scanValues(db, tableCheckpoint, func(signed *protocol.SignedCheckpoint) { loaded.checkpoint = signed }),
 		scanValues(db, tableTransition, func(signed *protocol.SignedCheckpoint) { loaded.transitions[signed.Checkpoint.Size] = signed }),
 		scanValues(db, tableFormerStores, func(stores *[]FormerStore) { loaded.formerStores = *stores }),
+		scanValues(db, tableCommitEpoch, func(epoch *uint64) { loaded.firstCommitEpoch = *epoch }),
 		scanValues(db, tableGap, func(gap *Gap) { loaded.gap = gap }),
 		db.scanTable(tableRecord, func(key, _ []byte) error {
 			loaded.records = append(loaded.records, recordID{height: parseLastNumber(key[:len(key)-8]), sequence: parseLastNumber(key)})

@@ -28,6 +28,7 @@ const (
 	tableRecord     table = 'w'
 
 	tableTransitionProof table = 'e'
+	tableCommitEpoch     table = 'q'
 	tableGap             table = 'g'
 	tableFormerStores    table = 'x'
 )

@@ -22,8 +22,10 @@ import (
 const changeHeight = 8
 
 // buildLedger returns rounds 1 and 2, skipped rounds, and an open round with two updates.
-func buildLedger() *testchain.Ledger {
-	ledger := testchain.NewLedger(testchain.NewFixture(testchain.Options{Model: testchain.DeriveModel(0)}))
+func buildLedger() *testchain.Ledger { return buildLedgerOfVersion(protocol.LatestVersion) }
+
+func buildLedgerOfVersion(version uint64) *testchain.Ledger {
+	ledger := testchain.NewLedger(testchain.NewFixture(testchain.Options{Version: version, Model: testchain.DeriveModel(0)}))
 	ledger.AppendNext()
 	ledger.AppendRound(5)
 	ledger.AppendNext(ledger.SignDepotReplacement(3, "replacement"))
@@ -154,8 +156,17 @@ func TestRecordsSurviveCrashesUntilTheirHeightCommits(t *testing.T) {
 	requireEncoding(t, value, err, []byte{2})
 }
 
-func TestTransitionCheckpointMayArriveAfterALargerOne(t *testing.T) {
+func TestTransitionOfVersion2NeedsNoCheckpoint(t *testing.T) {
 	ledger, fs := buildLedger(), vfs.NewCrashableMem()
+	for _, db := range []*DB{openFilledDB(t, fs, ledger), openDB(t, vfs.Crash(fs), ledger)} {
+		requireEncoding(t, db.ListMissingTransitionSizes(), nil, []uint64{})
+		transition, err := db.BuildTransition(1)
+		requireEncoding(t, transition, err, ledger.GetTransition(changeHeight))
+	}
+}
+
+func TestTransitionCheckpointMayArriveAfterALargerOne(t *testing.T) {
+	ledger, fs := buildLedgerOfVersion(protocol.Version1), vfs.NewCrashableMem()
 	db := openFilledDB(t, fs, ledger)
 	requireEncoding(t, db.ListMissingTransitionSizes(), nil, []uint64{changeHeight + 1})
 	_, err := db.BuildTransition(2)

@@ -76,7 +76,7 @@ func (b *Batch) AppendSnapshot(snapshot *Snapshot, restored *chain.Snapshot, sum
 	}
 	for index := range snapshot.Transitions {
 		transition := &snapshot.Transitions[index]
-		b.indexValidators(transition.Validators)
+		b.indexValidators(transition.Validators, &transition.Head.Last.Header)
 		b.setValue(tableTransitionProof.buildKey(nil, transition.Validators.Epoch), transition)
 		b.putTransitionCheckpoint(&transition.Head.Checkpoint)
 	}

@@ -102,10 +102,14 @@ type testCluster struct {
 
 // newTestCluster returns seven initialized, stopped nodes on in-memory filesystems.
 func newTestCluster(t testing.TB, unitCount int) *testCluster {
+	return newTestClusterOfVersion(t, unitCount, protocol.LatestVersion)
+}
+
+func newTestClusterOfVersion(t testing.TB, unitCount int, version uint64) *testCluster {
 	config := testchain.NewConfig(unitCount)
 	config.Parameters.RoundPeriod, config.Parameters.MinBlockInterval = protocol.NewMilliseconds(time.Hour), 0
 	var ports []*sharedPort
-	fixture := testchain.NewFixture(testchain.Options{UnitCount: unitCount, Config: config, Endpoints: func(int) protocol.Endpoints {
+	fixture := testchain.NewFixture(testchain.Options{Version: version, UnitCount: unitCount, Config: config, Endpoints: func(int) protocol.Endpoints {
 		port := newSharedPort(t)
 		ports = append(ports, port)
 		return protocol.Endpoints{ValidatorAddress: port.getAddress(), Stores: []protocol.Store{{Name: "unused", Address: newSharedPort(t).getAddress()}}}

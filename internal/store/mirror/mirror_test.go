@@ -219,7 +219,10 @@ func TestRetiredValidatorKeyDoesNotCountTowardACertificate(t *testing.T) {
 }
 
 func TestWithheldTransitionCheckpointIsFetchedAgain(t *testing.T) {
-	network := startNetwork(t, 1)
+	t.Parallel()
+	network := testfeed.NewNetwork(t, testchain.Options{Version: protocol.Version1})
+	network.StartValidators(1)
+	network.AppendNext()
 	network.AppendNext(network.SignDepotReplacement(6, "replacement"))
 	network.AppendRound(2)
 	transitionSize := uint64(len(network.Blocks))

@@ -222,7 +222,8 @@ func TestNewMirrorBootstrapsFromLedgerHandlersWithoutValidators(t *testing.T) {
 	follower := isolated.NewMirror(vfs.NewCrashableMem(), "http://corrupt.invalid")
 	testutil.RunUntilCleanup(t, follower.Run)
 	testutil.WaitUntil(t, "the new mirror has the head and the transition", func() bool {
-		return follower.GetHead().GetSize() == size && follower.GetDB().GetTransitionCheckpoint(ledgerChangeHeight+1) != nil
+		_, err := follower.GetDB().BuildTransition(1)
+		return follower.GetHead().GetSize() == size && err == nil
 	})
 }
 

@@ -16,7 +16,9 @@ type disk struct {
 	checkpoint.MemoryLog
 	network *protocol.Network
 	// commits is indexed by height.
-	commits       []engine.Commit
+	commits []engine.Commit
+	// gapEnd is the height of a snapshot. The blocks below it cannot be read.
+	gapEnd        uint64
 	records       [][]byte
 	history       checkpoint.ValidatorHistory
 	latest        *protocol.SignedCheckpoint
@@ -82,8 +84,8 @@ func (d *disk) LoadChain() (*chain.Chain, error) {
 }
 
 func (d *disk) GetEncodedBlock(height uint64) ([]byte, error) {
-	if height > d.getHeight() {
-		return nil, protocol.Errorf(protocol.CodeNotFound, "height %d is above the disk's height %d", height, d.getHeight())
+	if height > d.getHeight() || height < d.gapEnd {
+		return nil, protocol.Errorf(protocol.CodeNotFound, "height %d is outside the disk's heights %d to %d", height, d.gapEnd, d.getHeight())
 	}
 	commit := d.commits[height]
 	return protocol.Encode(&protocol.CommittedBlock{Block: *commit.Result.Block, Certificate: *commit.Certificate}), nil

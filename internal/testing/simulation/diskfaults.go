@@ -47,6 +47,7 @@ func (w *world) damageDisk(n *node) {
 	} else {
 		w.replaceLedger(n, height)
 	}
+	n.disk.gapEnd = drawElement(w, 0, n.disk.getHeight())
 	n.startProcess()
 }
 
@@ -59,10 +60,12 @@ func (w *world) rewindNode(n *node, height uint64) {
 }
 
 // repairDisks brings back lost disks until at most two depots are faulty, because more may stall
-// the chain. It also brings back a rebuilt ledger that had the only honest copy of a block.
+// the chain. It also brings back a rebuilt ledger that had the only honest copy of a block, and
+// fills in the blocks below snapshots.
 func (w *world) repairDisks() {
 	var faultyDepots protocol.DepotSet
 	for _, n := range w.nodes {
+		n.disk.gapEnd = 0
 		if n.role.isFault() {
 			faultyDepots = faultyDepots.Add(n.depotIndex)
 		}

@@ -178,6 +178,9 @@ func (l *Ledger) GetHead(size uint64) *protocol.Head {
 
 // GetTransition returns the proof of the validator change at height.
 func (l *Ledger) GetTransition(height uint64) *protocol.Transition {
+	if change := l.Results[height].Snapshot; change.Header.Version > protocol.Version1 {
+		return protocol.NewCommitTransition(&change.Header, &change.State, change.Validators, l.Blocks[height].Certificate)
+	}
 	return &protocol.Transition{Head: *l.GetHead(height + 1), Validators: l.Results[height].Snapshot.Validators}
 }
 

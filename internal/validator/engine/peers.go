@@ -138,7 +138,7 @@ func (e *Engine) listRetiredHeights() (heights []uint64) {
 	history := e.config.Storage.GetValidatorHistory()
 	for epoch := len(history) - 1; epoch >= max(1, len(history)-maxRetiredEpochs); epoch-- {
 		changeHeight := history[epoch].ChangeHeight
-		if e.durableHeight < changeHeight+retiredPeerHeights || e.config.Storage.GetTransitionCheckpoint(changeHeight+1) == nil {
+		if e.durableHeight < changeHeight+retiredPeerHeights || slices.Contains(e.config.Storage.ListMissingTransitionSizes(), changeHeight+1) {
 			heights = append(heights, changeHeight-1)
 		}
 	}

@@ -24,8 +24,8 @@ type Storage interface {
 	// GetTransitionCheckpoint returns the checkpoint of size if it ends with a change of
 	// validator set, or nil.
 	GetTransitionCheckpoint(size uint64) *protocol.SignedCheckpoint
-	// ListMissingTransitionSizes returns the sizes of the validator changes that have no
-	// checkpoint yet, in ascending order.
+	// ListMissingTransitionSizes returns the sizes of the validator changes of version 1 that have
+	// no checkpoint yet, in ascending order. Readers of release 0.1 accept no other proof.
 	ListMissingTransitionSizes() []uint64
 }
 
