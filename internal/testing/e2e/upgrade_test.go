@@ -1,0 +1,209 @@
+//go:build external
+
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/daemon"
+	"github.com/ciderlane/fedledger/internal/devnet"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/internal/trainer/sensor"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// firstReleaseCommit is release 0.1.0, which supports only protocol version 1.
+const firstReleaseCommit = "a0b99a2"
+
+// The early unit and simulator get the new release before the depots do, and the late ones keep
+// the old release until after the activation. Each simulator alone supplies min_updates.
+const (
+	earlyUnit, lateUnit           = "unit-0/unit", "unit-1/unit"
+	earlySimulator, lateSimulator = "simulators/early", "simulators/late"
+	firstReleaseDevnetFlags       = "--simulated-units 40 --unit-processes 2 --compromised-units 0 --dropout 0 --min-updates 10 --period 4s"
+)
+
+type upgradeTest struct {
+	*operatedNetwork
+	oldExecutable string
+	// firstRound is the first round that the new depots run from its opening.
+	firstRound uint64
+}
+
+func buildFirstRelease(t *testing.T) string {
+	directory := t.TempDir()
+	archivePath, binaryPath := filepath.Join(directory, "source.tar"), filepath.Join(directory, "fedledger")
+	runProgram(t, "git", "-C", repositoryRoot, "archive", "--output", archivePath, firstReleaseCommit)
+	runProgram(t, "tar", "-xf", archivePath, "-C", directory)
+	runProgram(t, "go", "-C", directory, "build", "-trimpath", "-o", binaryPath, "./cmd/fedledger")
+	return binaryPath
+}
+
+// createFirstReleaseNetwork lets the old release write every file and train one round.
+func createFirstReleaseNetwork(t *testing.T) *upgradeTest {
+	oldExecutable, directory := buildFirstRelease(t), t.TempDir()
+	t.Chdir(directory)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*testTimeout)
+	t.Cleanup(cancel)
+	u := &upgradeTest{oldExecutable: oldExecutable, operatedNetwork: &operatedNetwork{testNetwork: &testNetwork{t: t, ctx: ctx}}}
+	u.runOldCommand("devnet --directory . --rounds 1 " + firstReleaseDevnetFlags)
+	u.plan = &devnet.Plan{Layout: devnet.NewLoopbackLayout(testutil.RequireValue(devnet.ReadSettings(directory)).FirstPort, 1)}
+	u.genesis = testutil.RequireValue(daemon.ReadNetwork(devnet.GenesisFileName))
+	u.client = testutil.RequireValue(client.Open(u.genesis, client.Options{}))
+	u.cluster = devnet.NewCluster(directory, u.plan.Layout, oldExecutable)
+	u.cluster.OnExit = func(process *devnet.Process) { t.Error(process.DescribeExit()) }
+	t.Cleanup(func() {
+		u.cluster.StopAll()
+		u.client.CloseIdleConnections()
+		if t.Failed() {
+			t.Log(strings.Join(u.searchLogs(`level=(WARN|ERROR)`), "\n"))
+		}
+	})
+	for depotIndex := range protocol.Quorum {
+		u.operatorKeys = append(u.operatorKeys, getOperatorKeyPath(depotIndex))
+	}
+	return u
+}
+
+func TestExternalUpgradeFromFirstRelease(t *testing.T) {
+	usePythonAuditor(t)
+	u := createFirstReleaseNetwork(t)
+	for _, step := range []struct {
+		name string
+		run  func()
+	}{
+		{"old depots and units", u.runOldRelease},
+		{"new units on old depots", u.upgradeEarlyUnits},
+		{"new depots with old units", u.upgradeDepots},
+		{"activation", u.activateVersion2},
+		{"late unit", u.upgradeLateUnit},
+		{"old files", u.checkOldFiles},
+		{"audits", func() { u.requireBothAudits(1, u.finishRound()) }},
+	} {
+		t.Log(time.Now().Format(time.TimeOnly), step.name)
+		step.run()
+	}
+	if lines := u.searchLogs(`level=ERROR.*role=(store|validator)|misbehaved|panic|damage`); len(lines) > 0 {
+		t.Errorf("honest daemons with intact disks logged %q", lines)
+	}
+}
+
+func (u *upgradeTest) runOldCommand(commandLine string) {
+	u.t.Helper()
+	runProgram(u.t, u.oldExecutable, strings.Fields(commandLine)...)
+}
+
+// replaceProcess stops the process with name, if there is one, and starts another.
+func (u *upgradeTest) replaceProcess(name string, arguments ...string) {
+	if process := u.cluster.FindProcess(name); process != nil {
+		process.Stop()
+	}
+	_, err := u.cluster.Start(devnet.ProcessSpec{Name: name, Arguments: arguments})
+	testutil.RequireNoError(u.t, err)
+}
+
+func (u *upgradeTest) restartUnit(name, binaryPath string) {
+	u.replaceProcess(name, binaryPath, "unit", "--config", name+".toml")
+}
+
+func (u *upgradeTest) restartSimulator(name, binaryPath, shard string) {
+	u.replaceProcess(name, binaryPath, "devnet", devnet.SimulatorCommandName, ".", "--shard", shard)
+}
+
+func (u *upgradeTest) runOldRelease() {
+	u.startDepots(allDepots...)
+	u.restartSimulator(earlySimulator, u.oldExecutable, "0/2")
+	u.restartSimulator(lateSimulator, u.oldExecutable, "1/2")
+	u.restartUnit(earlyUnit, u.oldExecutable)
+	u.restartUnit(lateUnit, u.oldExecutable)
+	u.waitForLog(earlyUnit, "update saved")
+	u.finishRound()
+	u.runOldCommand("archive --output old-archive")
+	u.runOldCommand("sync --state old-reader")
+	u.runOldCommand("audit --state old-auditor")
+	u.cluster.FindProcess(earlyUnit).Stop()
+	testutil.RequireNoError(u.t, os.CopyFS("old-receipts", os.DirFS("unit-0/unit-data/receipts")))
+}
+
+func (u *upgradeTest) upgradeUnit(name string) {
+	series := sensor.GenerateRecentSeries(fleetSeed, 0, time.Now()) // The old devnet wrote a fixed period.
+	u.cluster.FindProcess(name).Stop()
+	testutil.RequireNoError(u.t, os.WriteFile(filepath.Join(filepath.Dir(name), "sensor.csv"), series.FormatCSV(), 0o600))
+	u.restartUnit(name, executable)
+	u.waitForLog(name, "update saved")
+	u.waitForLog(name, "update saved") // The first may be a pending update of the old release.
+}
+
+func (u *upgradeTest) upgradeEarlyUnits() {
+	u.restartSimulator(earlySimulator, executable, "0/2")
+	u.upgradeUnit(earlyUnit)
+	u.waitForLog(earlySimulator, "receipt_time")
+	u.runCommand("status")
+	u.runCommand("audit")
+}
+
+func (u *upgradeTest) upgradeDepots() {
+	var processes []*devnet.Process
+	for _, node := range u.listNodes(allDepots) {
+		processes = append(processes, u.cluster.FindProcess(node.String()))
+	}
+	devnet.StopProcesses(processes)
+	u.cluster.BuildArguments = devnet.NewCluster(u.cluster.Directory, u.plan.Layout, executable).BuildArguments
+	u.startDepots(allDepots...)
+	u.runCommand("status --wait 2m")
+	u.firstRound = u.finishRound() + 1
+	u.waitForLog(lateUnit, "update saved")
+	u.waitForLog(earlyUnit, "update saved")
+}
+
+func (u *upgradeTest) activateVersion2() {
+	u.runCommand("proposal submit %s", u.signProposal("upgrade 2", u.operatorKeys...))
+	for u.syncView().GetState().Version == protocol.Version1 {
+		u.finishRound()
+	}
+	u.finishRound()
+	u.waitForLog(earlyUnit, "update saved")
+	lateReceipts := string(testutil.RequireValue(os.ReadFile(lateSimulator + ".log")))
+	for round, lastRound := u.firstRound, u.finishRound(); round <= lastRound; round++ {
+		summary := testutil.RequireValue(u.client.GetSummary(u.ctx, round))
+		if summary.Outcome != protocol.OutcomeAggregated || summary.IncludedCount != summary.CommittedCount {
+			u.t.Fatalf("round %d is %s %s with %d of %d updates included", round, summary.Outcome, summary.Reason, summary.IncludedCount, summary.CommittedCount)
+		}
+		manifest := testutil.RequireValue(u.client.GetManifest(u.ctx, round))
+		requireEqual(u.t, fmt.Sprintf("old units have receipts of round %d in version %d", round, manifest.Version),
+			manifest.Version == protocol.Version1, strings.Contains(lateReceipts, fmt.Sprintf(`{"round":%d,`, round)))
+	}
+}
+
+func (u *upgradeTest) upgradeLateUnit() { u.upgradeUnit(lateUnit) }
+
+func (u *upgradeTest) checkOldFiles() {
+	receiptPaths := testutil.RequireValue(filepath.Glob("old-receipts/*.json"))
+	requireEqual(u.t, "the old unit wrote receipts", true, len(receiptPaths) > 0)
+	for _, path := range receiptPaths {
+		u.runCommand("receipt verify %s", path)
+	}
+	u.runCommand("audit --archive old-archive")
+	runProgram(u.t, "python3", "-m", "fedledger_audit", "--genesis", devnet.GenesisFileName, "--archive", "old-archive")
+	u.requireFailure(0, "extends the stored checkpoint", "sync --state old-reader")
+	u.runCommand("audit --state old-auditor")
+}
+
+func TestExternalSequencedParameterProposalsKeepBothChanges(t *testing.T) {
+	n := startOperatedNetwork(t, smallNetwork)
+	n.waitForNewRound()
+	first := n.signProposal("parameters --sequence 1 --replay-window 100", n.operatorKeys...)
+	second := n.signProposal("parameters --sequence 2 --min-updates 7", n.operatorKeys...)
+	n.runCommand("proposal submit %s", first)
+	n.runCommand("proposal submit --wait %s", second)
+	parameters := testutil.RequireValue(n.client.GetConfig(n.ctx, n.syncView().GetState().Config)).Parameters
+	requireEqual(t, "replay_window", 100, parameters.ReplayWindow)
+	requireEqual(t, "min_updates", 7, parameters.MinUpdates)
+}
