@@ -3,6 +3,7 @@ package config
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/ciderlane/fedledger/internal/trainer/sensor"
 	"github.com/ciderlane/fedledger/protocol"
@@ -17,6 +18,7 @@ type Unit struct {
 	TrainerCommand         []string `toml:"trainer_command" comment:"Program and arguments of an external trainer, for example ['python3', 'train.py']. It runs\nwithout a shell. Empty selects the built-in trainer."`
 	TrainerDirectory       string   `toml:"trainer_directory" comment:"Working directory of trainer_command."`
 	ModelFile              string   `toml:"model_file" comment:"Path at which the latest verified model is replaced atomically.\nEmpty means model.safetensors in data_directory."`
+	ForecastFile           string   `toml:"forecast_file" comment:"Path at which the forecast for the next 24 hours is replaced atomically.\nEmpty means forecast.json in data_directory."`
 	IsModelExact           bool     `toml:"exact_model" comment:"Installs the float32 model whose hash is on the ledger, at four times the download. Otherwise\nmodel_file holds the weights of the verified 8-bit copy, which training has already fetched."`
 	ModelRefreshHours      uint32   `toml:"model_refresh_hours" comment:"Longest time between two updates of model_file."`
 	SkipModelAfterTraining bool     `toml:"skip_model_after_training" comment:"Updates model_file only every model_refresh_hours, not after each training. With exact_model,\nthis saves one download per sampled round."`
@@ -52,6 +54,9 @@ func (u *Unit) Validate() error {
 	if u.ModelFile != "" && (u.ModelFile == u.DataFile || u.ModelFile == u.GenesisFile) {
 		errs = append(errs, errors.New("model_file would overwrite data_file or genesis_file"))
 	}
+	if u.ForecastFile != "" && slices.Contains([]string{u.DataFile, u.GenesisFile, u.ModelFile}, u.ForecastFile) {
+		errs = append(errs, errors.New("forecast_file would overwrite data_file, genesis_file or model_file"))
+	}
 	if u.ModelRefreshHours < 1 || u.ModelRefreshHours > maxModelRefreshHours {
 		errs = append(errs, fmt.Errorf("model_refresh_hours is %d, expected 1 to %d", u.ModelRefreshHours, maxModelRefreshHours))
 	}
@@ -67,5 +72,5 @@ func (u *Unit) Validate() error {
 }
 
 func (u *Unit) resolvePaths(directory string) {
-	ResolvePaths(directory, &u.GenesisFile, &u.DataDirectory, &u.DataFile, &u.TrainerDirectory, &u.ModelFile)
+	ResolvePaths(directory, &u.GenesisFile, &u.DataDirectory, &u.DataFile, &u.TrainerDirectory, &u.ModelFile, &u.ForecastFile)
 }

@@ -31,7 +31,9 @@ func RunUnit(ctx context.Context, settings *config.Unit, environment Environment
 		// A unit proves its membership without the unit list, which would fill its heap.
 		network.Genesis.Units = nil
 		unitConfig, source := buildUnitConfig(network, settings, environment), NewSensorSource(settings, environment.FS, logger)
-		unitConfig.Logger = logger
+		if unitConfig.Logger = logger; source != nil {
+			unitConfig.Source = source
+		}
 		if unitConfig.Trainer, err = NewTrainer(settings, source, environment.LogOutput); err != nil {
 			return nil, err
 		}
@@ -56,6 +58,7 @@ func buildUnitConfig(network *protocol.Network, settings *config.Unit, environme
 		Directory:              settings.DataDirectory,
 		Mirrors:                settings.MirrorURLs,
 		PreferredDepots:        settings.PreferredDepots,
+		ForecastPath:           settings.ForecastFile,
 		ModelPath:              settings.ModelFile,
 		IsModelExact:           settings.IsModelExact,
 		ModelRefreshInterval:   time.Duration(settings.ModelRefreshHours) * time.Hour,

@@ -11,11 +11,12 @@
 //	receipts/ROUND.json the latest receipts
 //	copies/HASH         the 8-bit copies of the released model and of the candidate
 //	model.safetensors   the model, unless Config.ModelPath names another path
+//	forecast.json       the next 24 hours, unless Config.ForecastPath names another path
 //
 // A name with ".backup" is a copy. Every damaged file but the key is restored from its copy or
 // fetched again.
 //
-// One goroutine runs everything, one round at a time.
+// One goroutine runs the rounds, one at a time, and another writes the forecast.
 package unit
 
 import (
@@ -26,6 +27,8 @@ import (
 	"log/slog"
 	"net"
 	"runtime/debug"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -35,6 +38,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/keyfile"
 	"github.com/ciderlane/fedledger/internal/notify"
 	"github.com/ciderlane/fedledger/internal/trainer"
+	"github.com/ciderlane/fedledger/internal/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -52,6 +56,10 @@ type Config struct {
 	// Key is by default read from KeyFileName, which is generated on first boot.
 	Key     *protocol.PrivateKey
 	Trainer trainer.Trainer
+	// Source is that of Trainer, or nil if its data is no sensor file. With a source, the unit
+	// masks its loss, and keeps a forecast at ForecastPath if Trainer is a sensor.Forecaster.
+	Source       sensor.Source
+	ForecastPath string
 
 	// Mirrors, PreferredDepots and DialContext are passed to the light client.
 	Mirrors         []string
@@ -90,6 +98,9 @@ type Daemon struct {
 	scorer  Scorer
 	state   state
 
+	ledgerClock      atomic.Pointer[ledgerClock]
+	forecastRequests chan struct{}
+
 	// downloadDuration and uploadDuration are the latest measurements.
 	downloadDuration, uploadDuration time.Duration
 	// refusingRegistry is the hash of the unit registry in which this unit is not active.
@@ -107,6 +118,7 @@ func New(config Config) (*Daemon, error) {
 	config.ModelRefreshInterval = cmp.Or(config.ModelRefreshInterval, defaultModelRefreshInterval)
 	files := &directory{fs: config.FS, path: config.Directory}
 	config.ModelPath = cmp.Or(config.ModelPath, files.GetPath(modelFileName))
+	config.ForecastPath = cmp.Or(config.ForecastPath, files.GetPath(forecastFileName))
 	// The role is that of a light client, so that readers accept the directory of a stopped unit.
 	lock, err := vfs.OpenDataDirectory(config.FS, config.Directory, durable.RoleClient, config.Network.ID)
 	if err != nil {
@@ -173,11 +185,16 @@ func (d *Daemon) observeEvent(event client.Event) {
 // network, the trainer or the disk costs one round at most, and is logged.
 func (d *Daemon) Run(ctx context.Context) error {
 	d.logger.Info("unit started", "key", d.GetPublicKey())
+	d.forecastRequests = make(chan struct{}, 1)
+	d.ledgerClock.Store(&ledgerClock{settings: d.state.Trainer})
+	var forecasts sync.WaitGroup
+	forecasts.Go(func() { d.writeForecasts(ctx) })
 	afterRound, retryPause := uint64(0), minRetryPause
 	for ctx.Err() == nil {
 		stepContext, endStep := d.quota.startStep(ctx)
 		round, err := d.runNextRound(stepContext, afterRound)
 		endStep()
+		d.requestForecast()
 		d.saveState()
 		switch {
 		case ctx.Err() != nil:
@@ -192,6 +209,7 @@ func (d *Daemon) Run(ctx context.Context) error {
 			afterRound, retryPause = round, minRetryPause
 		}
 	}
+	forecasts.Wait()
 	return errors.Join(d.client.Close(), d.lock.Close())
 }
 
@@ -207,6 +225,7 @@ func (d *Daemon) runNextRound(ctx context.Context, afterRound uint64) (uint64, e
 	if !d.quota.hasRoomFor(0) {
 		return 0, errMonthlyLimit
 	}
+	d.updateLedgerClock(ctx, view)
 	hasPendingUpdate := d.resendPendingUpdate(ctx, view.GetRound().Number)
 	if round := view.GetRound(); round.IsSampled(d.GetPublicKey()) && !hasPendingUpdate && !d.files.hasReceipt(round.Number) {
 		d.recordOutcome(round.Number, d.contributeUpdate(ctx, view))

@@ -13,6 +13,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/aggregate"
 	"github.com/ciderlane/fedledger/internal/tensor"
 	"github.com/ciderlane/fedledger/internal/trainer"
+	"github.com/ciderlane/fedledger/internal/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/update"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -143,6 +144,9 @@ func (d *Daemon) trainUpdate(ctx context.Context, round *protocol.Round, config 
 	result, err := d.config.Trainer.Train(ctx, &trainer.Request{Model: base, Round: round.Number, TimeLeft: timeLeft, Config: config.Parameters.TrainerConfig, Clock: NewClock(d.client.GetView(), config)})
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errTrainer, err)
+	}
+	if d.config.Source != nil {
+		result.Loss = sensor.DeriveNoiseKey(d.config.Key).MaskLoss(result.Loss)
 	}
 	runtime.GC()
 	blob, err := update.EncodeModel(config, base, result.Model, round, d.GetPublicKey())

@@ -12,9 +12,10 @@ var stateFileNames = [...]string{"unit.json", "unit.backup.json"}
 
 // state is the content of stateFileNames.
 type state struct {
-	Version uint64         `json:"version"`
-	Usage   Usage          `json:"usage"`
-	Model   InstalledModel `json:"model"`
+	Version uint64          `json:"version"`
+	Usage   Usage           `json:"usage"`
+	Model   InstalledModel  `json:"model"`
+	Trainer trainerSettings `json:"trainer,omitzero"`
 }
 
 // readState returns the content of the first intact state file, or else the state of a first boot.

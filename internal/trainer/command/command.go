@@ -4,7 +4,7 @@
 // FEDLEDGER_REQUEST. It performs the request's task on the model at base_model_path, writes
 // result_path, and exits with status 0. docs/training.md specifies the contract.
 //
-// Calls are sequential, and each trainer needs its own work directory.
+// One program runs at a time, and each trainer needs its own work directory.
 package command
 
 import (
@@ -17,7 +17,10 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/ciderlane/fedledger/internal/tensor"
 	"github.com/ciderlane/fedledger/internal/trainer"
@@ -67,6 +70,9 @@ type requestFile struct {
 	BaseModelPath    string  `json:"base_model_path"`
 	TrainedModelPath string  `json:"trained_model_path"`
 	ResultPath       string  `json:"result_path"`
+
+	// series, unless nil, replaces that of Config.Source.
+	series *sensor.Series
 }
 
 // Trainer runs a program once for each call. It implements trainer.Trainer and trainer.Evaluator.
@@ -75,8 +81,10 @@ type Trainer struct {
 	requestPath string
 	// template holds the fields of the request that are the same in every round.
 	template requestFile
-	// declaredTasks holds the tasks of the program's latest result.
-	declaredTasks []string
+	// canEvaluate and canPredict hold the tasks of the program's latest result.
+	canEvaluate, canPredict atomic.Bool
+	// workLock guards the work directory.
+	workLock *semaphore.Weighted
 }
 
 // New fails if the program does not exist.
@@ -104,7 +112,7 @@ func New(config Config) (*Trainer, error) {
 			return nil, err
 		}
 	}
-	return &Trainer{config: config, requestPath: filepath.Join(config.WorkDirectory, "trainer-request.json"), template: template}, nil
+	return &Trainer{config: config, requestPath: filepath.Join(config.WorkDirectory, "trainer-request.json"), template: template, workLock: semaphore.NewWeighted(1)}, nil
 }
 
 // Train implements trainer.Trainer.
@@ -121,7 +129,7 @@ func (t *Trainer) Train(ctx context.Context, request *trainer.Request) (trained 
 }
 
 // CanEvaluate implements trainer.Evaluator.
-func (t *Trainer) CanEvaluate() bool { return slices.Contains(t.declaredTasks, taskEvaluate) }
+func (t *Trainer) CanEvaluate() bool { return t.canEvaluate.Load() }
 
 // Evaluate implements trainer.Evaluator.
 func (t *Trainer) Evaluate(ctx context.Context, request *trainer.Request) (loss float64, err error) {
@@ -135,7 +143,7 @@ func (t *Trainer) Evaluate(ctx context.Context, request *trainer.Request) (loss 
 }
 
 // CanPredict reports whether the program's latest result declared the task of Predict.
-func (t *Trainer) CanPredict() bool { return slices.Contains(t.declaredTasks, taskPredict) }
+func (t *Trainer) CanPredict() bool { return t.canPredict.Load() }
 
 // Predict returns a count, or NaN, for each hour of the data and for horizonHours after it.
 func (t *Trainer) Predict(ctx context.Context, request *trainer.Request, horizonHours int) (predictions []float64, err error) {
@@ -152,12 +160,16 @@ func (t *Trainer) Predict(ctx context.Context, request *trainer.Request, horizon
 func (t *Trainer) runTask(ctx context.Context, request *trainer.Request, content requestFile, readOutput func(result *resultFile, baseSize int) error) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, request.TimeLeft)
 	defer cancel()
+	if err := t.workLock.Acquire(ctx, 1); err != nil {
+		return fmt.Errorf("wait for the previous run of the trainer command: %w", err)
+	}
+	defer t.workLock.Release(1)
 	// Files that survived a power loss must not pass for the output of this round.
 	if err := t.removeFiles(); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, t.removeFiles()) }()
-	if err := t.writeSeries(request.Clock, content.Task); err != nil {
+	if err := t.writeSeries(request.Clock, &content); err != nil {
 		return err
 	}
 	baseFile := request.Model.Encode()
@@ -203,7 +215,9 @@ func (t *Trainer) readResult(task string) (*resultFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	if t.declaredTasks = result.Tasks; result.HasNoData {
+	t.canEvaluate.Store(slices.Contains(result.Tasks, taskEvaluate))
+	t.canPredict.Store(slices.Contains(result.Tasks, taskPredict))
+	if result.HasNoData {
 		return nil, trainer.ErrNoData
 	}
 	return result, nil

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -12,17 +13,43 @@ import (
 
 const countsFileName, logCountsFileName = "trainer-counts.csv", "trainer-log-counts.csv"
 
-// writeSeries writes the series of Config.Source for task. Only predictions, which stay at the
-// stop, see exact counts.
-func (t *Trainer) writeSeries(clock trainer.Clock, task string) error {
+// Forecast implements sensor.Forecaster, for a trainer with a Config.Source.
+func (t *Trainer) Forecast(ctx context.Context, request *trainer.Request, series *sensor.Series, hourCount int) (counts []float32, err error) {
+	if request.Model == nil {
+		return nil, errors.New("the unit has no model yet")
+	}
+	content := t.template
+	content.Version, content.Task, content.HorizonHours, content.series = contractVersion, taskPredict, hourCount, series
+	err = t.runTask(ctx, request, content, func(result *resultFile, _ int) error {
+		predictions := result.listPredictions()
+		if len(predictions) != len(series.Counts)+hourCount {
+			return fmt.Errorf("trainer command returned %d predictions, expected %d rows and %d horizon_hours", len(predictions), len(series.Counts), hourCount)
+		}
+		for _, prediction := range predictions[len(series.Counts):] {
+			counts = append(counts, float32(prediction))
+		}
+		return nil
+	})
+	return counts, err
+}
+
+// loadSeries returns exact counts only for predictions, which stay at the stop.
+func (t *Trainer) loadSeries(clock trainer.Clock, content *requestFile) (*sensor.Series, error) {
+	switch {
+	case content.series != nil:
+		return content.series, nil
+	case content.Task == taskPredict:
+		return t.config.Source.LoadExactSeries(clock)
+	default:
+		return t.config.Source.LoadTrainingSeries(clock)
+	}
+}
+
+func (t *Trainer) writeSeries(clock trainer.Clock, content *requestFile) error {
 	if t.config.Source == nil {
 		return nil
 	}
-	loadSeries := t.config.Source.LoadTrainingSeries
-	if task == taskPredict {
-		loadSeries = t.config.Source.LoadExactSeries
-	}
-	series, err := loadSeries(clock)
+	series, err := t.loadSeries(clock, content)
 	if errors.Is(err, sensor.ErrNotSensorFile) {
 		return fmt.Errorf("%w; for other data, set raw_data = true", err)
 	} else if err != nil {

@@ -62,7 +62,7 @@ func (r *rowReader) buildSeries(hours []int64, aggregation string) *Series {
 		if series.Counts[hour-startHour] = float32(total.total); aggregation == AggregationMean {
 			series.Counts[hour-startHour] = float32(total.total / float64(total.rowCount))
 		}
-		if r.resolver.location == nil {
+		if r.resolver.location == nil && r.instantCount > r.localTimeCount {
 			series.Zone = series.Zone.appendOffset(hour, total.offsetSeconds)
 		}
 	}

@@ -14,6 +14,9 @@ import (
 // factor of two in 1 + count of one hour. See journal/privacy.md.
 const NoiseScale = math.Ln2 / 4
 
+// lossNoiseScale is the scale of the Laplace noise on the logarithm of a published loss.
+const lossNoiseScale = 2
+
 // NoiseKey is the secret from which the noise of a unit derives.
 type NoiseKey [sha256.Size]byte
 
@@ -29,12 +32,26 @@ func DeriveNoiseKey(key *protocol.PrivateKey) NoiseKey {
 //
 // The noise also depends on count. If it did not, two values of one hour would reveal the exact
 // ratio of their counts.
-func (k *NoiseKey) addNoise(hour int64, count float32) float32 {
+func (k NoiseKey) addNoise(hour int64, count float32) float32 {
+	noise := k.drawLaplace(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, uint64(hour)), math.Float32bits(count)))
+	return float32(math.Expm1(math.Log1p(float64(count)) + float64(NoiseScale*noise)))
+}
+
+// drawLaplace returns the variate of the standard Laplace distribution that label selects.
+func (k NoiseKey) drawLaplace(label []byte) float64 {
 	function := hmac.New(sha256.New, k[:])
-	function.Write(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, uint64(hour)), math.Float32bits(count)))
+	function.Write(label)
 	bits := binary.BigEndian.Uint64(function.Sum(nil))
 	uniform, sign := float64(bits>>11+1)/(1<<53), float64(bits&1)*2-1
-	return float32(math.Expm1(math.Log1p(float64(count)) + float64(sign*NoiseScale*math.Log(uniform))))
+	return sign * math.Log(uniform)
+}
+
+// MaskLoss multiplies loss by a secret factor, because the size of a loss tells the volume of a
+// stop. The factor is permanent, so rounds do not average it out, and trends remain. Its median
+// over the units is 1.
+func (k NoiseKey) MaskLoss(loss float32) float32 {
+	masked := float64(loss) * math.Exp(lossNoiseScale*k.drawLaplace([]byte("loss")))
+	return float32(min(max(masked, -math.MaxFloat32), math.MaxFloat32))
 }
 
 // AddNoise returns a copy of s with the noise of key in each hour. Equal arguments give equal
