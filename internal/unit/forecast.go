@@ -161,7 +161,7 @@ func (w *forecastWriter) computeForecast(ctx context.Context, request *trainer.R
 	}
 	for offset, count := range counts[elapsedHours:] {
 		hour := forecastHour{Start: series.GetTime(firstIndex + offset).Format(layout)}
-		if !sensor.IsGap(count) && !math.IsInf(float64(count), 0) {
+		if !sensor.IsGap(count) && !math.IsInf(float64(count), 0) && !series.IsOutsideService(firstIndex+offset) {
 			hour.Count = new(math.Round(100*float64(max(count, 0))) / 100)
 		}
 		forecast.Hours = append(forecast.Hours, hour)

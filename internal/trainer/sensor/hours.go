@@ -38,7 +38,7 @@ func (r *rowReader) buildHourlyData(maxHour int64) (*hourlyData, error) {
 	case data.report.Aggregation == "":
 		filter.removeHours(causeUnknownAggregation, func(_ int64, total *hourTotal) bool { return total.rowCount > 1 })
 	case data.report.Aggregation == AggregationSum:
-		filter.removeIncompleteHours()
+		filter.removeIncompleteHours(r.table.ColumnNames[tripColumn] != "")
 	case r.options.Aggregation == "" && r.options.Stop != allStops:
 		filter.removeConflictingHours()
 	}
@@ -149,12 +149,12 @@ func (f *hourFilter) removeConflictingHours() {
 
 // removeIncompleteHours removes the hours whose sum would be too low: those with an invalid count,
 // and, in a file with a fixed interval, those that lack an interval.
-func (f *hourFilter) removeIncompleteHours() {
+func (f *hourFilter) removeIncompleteHours(hasTrips bool) {
 	var regularMinutes uint64
 	hourCounts := map[uint64]int{}
 	for _, hour := range f.hours {
 		minutes := f.totals[hour].minutes
-		if hourCounts[minutes]++; float64(hourCounts[minutes]) >= minRegularFraction*float64(len(f.hours)) {
+		if hourCounts[minutes]++; float64(hourCounts[minutes]) >= minRegularFraction*float64(len(f.hours)) && isFixedInterval(minutes) && !hasTrips {
 			regularMinutes = minutes
 		}
 	}
@@ -162,6 +162,12 @@ func (f *hourFilter) removeIncompleteHours() {
 		return total.hasInvalidCount || bits.OnesCount64(total.minutes) < bits.OnesCount64(regularMinutes)
 	})
 	f.removeHours(causeCountOutOfRange, func(_ int64, total *hourTotal) bool { return total.total > maxCount })
+}
+
+// isFixedInterval reports whether the set of minutes divides an hour evenly, from minute 0.
+func isFixedInterval(minutes uint64) bool {
+	interval := 60 / bits.OnesCount64(minutes)
+	return minutes<<interval|1 == minutes|1<<60
 }
 
 // hourCluster is a run of hours without a long gap.

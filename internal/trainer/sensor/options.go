@@ -57,6 +57,8 @@ const (
 	dateColumn
 	timeColumn
 	stopColumn
+	// tripColumn tells that rows follow a timetable, not a fixed interval.
+	tripColumn
 )
 
 var (
@@ -79,6 +81,7 @@ func (o *Options) buildFormat() csvtable.Format {
 			"hour", "hour_of_day", "departure_time", "service_departure_time", "arrival_time", "service_arrival_time", "start_time",
 		}},
 		stopColumn: {FallbackNames: []string{"stop_id", "stop_code", "station_id", "station_complex_id", "stop", "station", "stop_name", "station_name"}},
+		tripColumn: {FallbackNames: []string{"trip_id", "trip", "departure_time", "arrival_time"}},
 	}
 	if o.TimestampColumn == "" && o.DateColumn+o.TimeColumn != "" {
 		columns[timestampColumn] = csvtable.Column{}

@@ -45,8 +45,8 @@ func TestTimestampSpellings(t *testing.T) {
 }
 
 func TestDateAndTimeColumns(t *testing.T) {
-	for _, date := range []string{"2026-03-14", "20260314", "03/14/2026 12:00:00 AM", "2026-03-14T00:00:00.000Z", "46095"} {
-		for _, hour := range []string{"7", "07", "7.0", "7h", "7 AM", "0730", "7:10:00", "07:00-07:59", "07:00 - 08:00", "7-8", "0.291667"} {
+	for _, date := range []string{"2026-03-14", "20260314", "20260314.0", "03/14/2026 12:00:00 AM", "2026-03-14T00:00:00.000Z", "46095"} {
+		for _, hour := range []string{"7", "07", "7.0", "7E+00", "７", "7h", "7 AM", "0730", "7:10:00", "07:00-07:59", "07:00 - 08:00", "7-8", "0.291667"} {
 			checkFile(t, "Service Date,Hour,Ridership\n"+date+","+hour+",4\n", "2026-03-14 07:00,4")
 		}
 	}
@@ -169,6 +169,9 @@ func TestHourThatLacksAnIntervalHasNoSum(t *testing.T) {
 	series, _, err := Read(strings.NewReader(strings.Replace(file, "2026-01-12 1:15,3", "2026-0", 1)), Options{})
 	testutil.RequireNoError(t, err)
 	testutil.RequireEqual(t, "rows", formatRows(series.Slice(0, 3)), "2026-01-12 00:00,12 | 2026-01-12 01:00, | 2026-01-12 02:00,12")
+	series, _, err = Read(strings.NewReader("departure_"+strings.Replace(file, "2026-01-12 1:15,3", "", 1)), Options{})
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "hour with a canceled trip", series.Counts[1], 9)
 }
 
 func TestCountSpellings(t *testing.T) {
@@ -248,6 +251,14 @@ func TestSyntheticSeriesIsSeededSkewedAndReadable(t *testing.T) {
 	}
 	if maxTotal < 30*minTotal {
 		t.Errorf("totals range from %v to %v, expected a factor of at least 30", minTotal, maxTotal)
+	}
+}
+
+func TestHourWithoutAnyReadingIsOutsideService(t *testing.T) {
+	series := &Series{Counts: make([]float32, 2*HoursPerWeek)}
+	series.Counts[3], series.Counts[HoursPerWeek+3], series.Counts[HoursPerWeek+4] = gap, gap, gap
+	for offset := range HoursPerDay {
+		testutil.RequireEqual(t, fmt.Sprint("hour ", offset), series.IsOutsideService(2*HoursPerWeek+offset), offset == 3)
 	}
 }
 

@@ -18,7 +18,7 @@ const noiseRecordVersion = 1
 
 // noiseRecordFileNames hold equal copies of the record, as SHA-256 of the rest, the version as a
 // big-endian uint64, and CBOR.
-var noiseRecordFileNames = [2]string{"noisy-hours.bin", "noisy-hours.copy.bin"}
+var noiseRecordFileNames = [2]string{"noisy-hours.bin", "noisy-hours.backup.bin"}
 
 // noiseRecord holds each noisy count that a trainer has seen, so that no later count of the same
 // hour gets noise of its own. See journal/privacy.md.

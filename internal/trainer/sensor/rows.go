@@ -10,6 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/text/width"
+
 	"github.com/ciderlane/fedledger/internal/csvtable"
 )
 
@@ -110,10 +112,10 @@ func (r *rowReader) isLabel(row *csvtable.Row) bool {
 		(r.rowCount == 0 && !strings.ContainsAny(row.Fields[countColumn], digits) || strings.Contains(strings.ToLower(text), "total"))
 }
 
-// normalizeField returns text in lower case, with all white space replaced by single spaces.
+// normalizeField returns text in lower case and in narrow characters, with single spaces.
 func normalizeField(text string) string {
 	if strings.Contains(text, "  ") || strings.ContainsFunc(text, func(character rune) bool { return character < ' ' || character > '~' }) {
-		text = strings.Join(strings.Fields(text), " ")
+		text = strings.Join(strings.Fields(width.Fold.String(text)), " ")
 	}
 	return strings.ToLower(text)
 }

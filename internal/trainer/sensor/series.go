@@ -51,6 +51,20 @@ func (s *Series) GetLagIndex(index, lag int) int {
 	return min(index-lag+clockChange, index-1)
 }
 
+// IsOutsideService reports whether s covers the hour of the week of index at least twice, and has
+// no reading in it.
+func (s *Series) IsOutsideService(index int) bool {
+	weekCount := 0
+	for ; index >= 0; index = s.GetLagIndex(index, HoursPerWeek) {
+		if index < len(s.Counts) {
+			if weekCount++; !IsGap(s.Counts[index]) {
+				return false
+			}
+		}
+	}
+	return weekCount >= 2
+}
+
 // Slice returns the hours from startIndex to before endIndex. It shares the counts of s.
 func (s *Series) Slice(startIndex, endIndex int) *Series {
 	return &Series{StartHour: s.StartHour + int64(startIndex), Counts: s.Counts[startIndex:endIndex:endIndex], Zone: s.Zone}

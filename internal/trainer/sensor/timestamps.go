@@ -30,7 +30,7 @@ var (
 	timePatterns = []*regexp.Regexp{
 		regexp.MustCompile(`^` + clockPattern),
 		regexp.MustCompile(`^` + hourPattern),
-		regexp.MustCompile(`^(\d{1,2})(?:[.,]0+| ?h(\d\d)?)?()()()()()()$`),
+		regexp.MustCompile(`^(\d{1,2})(?: ?h(\d\d)?)?()()()()()()$`),
 		regexp.MustCompile(`^(\d\d)(\d\d)()()()()()()$`),
 	}
 	// timeRangePattern captures the two ends of a range such as 07:00-07:59.
@@ -38,7 +38,7 @@ var (
 	dateSeparators   = strings.NewReplacer("/", " ", "-", " ", ".", " ", ",", " ")
 
 	// Layouts of dates whose separators are replaced by single spaces.
-	unambiguousLayouts = []string{"2006 1 2", "20060102", "2 Jan 2006", "2 Jan 06", "2 January 2006", "Jan 2 2006", "January 2 2006"}
+	unambiguousLayouts = []string{"2006 1 2", "2 Jan 2006", "2 Jan 06", "2 January 2006", "Jan 2 2006", "January 2 2006"}
 	dayFirstLayouts    = []string{"2 1 2006", "2 1 06"}
 	monthFirstLayouts  = []string{"1 2 2006", "1 2 06"}
 )
@@ -134,11 +134,23 @@ func (p *timestampParser) parseTimeField(text string) candidate[timestamp] {
 			}
 		}
 	}
-	if strings.HasPrefix(text, "0.") || strings.HasPrefix(text, "0,") {
-		fraction, err := strconv.ParseFloat("0."+text[2:], 64)
-		return candidate[timestamp]{timestamp{zonedTime: zonedTime{localSeconds: convertDays(fraction)}, hasTimeOfDay: true}, err == nil && fraction < 1}
+	if timeOfDay := p.parseTime(text); timeOfDay.isValid || text == "" {
+		return timeOfDay
 	}
-	return p.parseTime(text)
+	value := parseNumber(text)
+	if value > 0 && value < 1 {
+		return candidate[timestamp]{timestamp{zonedTime: zonedTime{localSeconds: convertDays(value)}, hasTimeOfDay: true}, true}
+	}
+	return p.parseTime(strconv.FormatFloat(value, 'f', -1, 64))
+}
+
+// parseNumber returns NaN unless text is a number with a decimal point or comma.
+func parseNumber(text string) float64 {
+	value, err := strconv.ParseFloat(strings.Replace(text, ",", ".", 1), 64)
+	if err != nil {
+		return math.NaN()
+	}
+	return value
 }
 
 // parseTime returns a time of day as a timestamp on 1970-01-01.
@@ -208,14 +220,18 @@ func parseDate(text string, numericLayouts []string) candidate[timestamp] {
 // convertDays returns seconds, rounded to the minute because spreadsheets save few decimals.
 func convertDays(days float64) int64 { return 60 * int64(math.Round(days*HoursPerDay*60)) }
 
-// parseNumericTimestamp accepts spreadsheet serial days, and Unix time in seconds to nanoseconds.
-// Their ranges do not overlap, and exclude the digits of YYYYMMDDhh.
+// parseNumericTimestamp accepts YYYYMMDD, spreadsheet serial days, and Unix time in seconds to
+// nanoseconds. Their ranges do not overlap, and exclude the digits of YYYYMMDDhh.
 func parseNumericTimestamp(text string) candidate[timestamp] {
 	const serialDayOfUnixEpoch = 25569
 	if strings.ContainsAny(text, ":-/") {
 		return candidate[timestamp]{}
 	}
-	value, _ := strconv.ParseFloat(strings.Replace(text, ",", ".", 1), 64) // An error gives a value outside all ranges.
+	value := parseNumber(text)
+	if value >= 2e7 && value < 2.1e7 {
+		date, err := time.Parse("20060102", strconv.FormatFloat(value, 'f', -1, 64))
+		return candidate[timestamp]{timestamp{zonedTime: zonedTime{localSeconds: date.Unix()}}, err == nil}
+	}
 	if value >= 36526 && value < 73051 {
 		seconds := convertDays(value - serialDayOfUnixEpoch)
 		return candidate[timestamp]{timestamp{zonedTime: zonedTime{localSeconds: seconds}, hasTimeOfDay: seconds%secondsPerDay != 0}, true}
