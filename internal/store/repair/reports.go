@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/ciderlane/fedledger/internal/blobfiles"
 	"github.com/ciderlane/fedledger/internal/ledgerdb"
@@ -39,11 +42,18 @@ func (r *Repairer) requestCheck(round uint64) {
 	r.checkRequests.Broadcast()
 }
 
+// repairReportedBlobs leaves a blob that it has recently failed to fetch to the checks. Each request
+// for a missing blob makes the other holders report it too, so they would otherwise ask each other forever.
 func (r *Repairer) repairReportedBlobs(ctx context.Context) {
+	failureTimes, _ := lru.New[blobfiles.Key, time.Time](protocol.MaxSampleSize) // Fails only for a size below 1.
 	for {
 		select {
 		case key := <-r.damagedBlobs:
-			if err := r.restoreBlob(ctx, key, false); protocol.GetErrorCode(err) != protocol.CodeNotFound {
+			if failureTime, _ := failureTimes.Get(key); time.Since(failureTime) < maxRetryInterval {
+				continue
+			}
+			if err := r.restoreBlob(ctx, key, false); err != nil && protocol.GetErrorCode(err) != protocol.CodeNotFound {
+				failureTimes.Add(key, time.Now())
 				r.logFailure(ctx, "damaged blob was not repaired yet", err, "round", key.Round, "unit", key.Unit)
 			}
 		case <-ctx.Done():
