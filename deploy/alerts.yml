@@ -77,6 +77,20 @@ groups:
         annotations:
           summary: The disk has less than 7 days or 5% left
 
+      # It stays active after the automatic rebuild, until the damaged copy is deleted.
+      - alert: LedgerDamaged
+        expr: fedledger_ledger_damaged_databases > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.job }} found damage in its ledger database"
+
+      - alert: LedgerIncomplete
+        expr: fedledger_ledger_missing_blocks > 0 and delta(fedledger_ledger_missing_blocks[10m]) >= 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.job }} lacks older blocks and is not receiving any"
+
       # These stay active until the daemon restarts, so that no evidence is overlooked.
       - alert: ValidatorMisbehavior
         expr: fedledger_validator_equivocations_total > 0 or fedledger_mirror_conflicting_checkpoints_total > 0

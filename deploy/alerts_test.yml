@@ -165,3 +165,22 @@ tests:
             exp_annotations: {summary: "Depot 3 sent an invalid attestation or download"}
           - exp_labels: {severity: warning, depot: "4"}
             exp_annotations: {summary: "Depot 4 sent an invalid attestation or download"}
+
+  - name: a database is damaged at minute 2, and its rebuild stops at minute 32
+    interval: 1m
+    input_series:
+      - {series: 'fedledger_ledger_damaged_databases{job="fedledger-store"}', values: 0 0 1+0x70}
+      - {series: 'fedledger_ledger_missing_blocks{job="fedledger-store"}', values: 0 0 900-10x30 600+0x40}
+    alert_rule_test:
+      - {alertname: LedgerDamaged, eval_time: 1m, exp_alerts: []}
+      - alertname: LedgerDamaged
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: fedledger-store}
+            exp_annotations: {summary: "fedledger-store found damage in its ledger database"}
+      - {alertname: LedgerIncomplete, eval_time: 35m, exp_alerts: []}
+      - alertname: LedgerIncomplete
+        eval_time: 60m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: fedledger-store}
+            exp_annotations: {summary: "fedledger-store lacks older blocks and is not receiving any"}
