@@ -11,8 +11,6 @@ type controller struct {
 	delay time.Duration
 	// spareCount is the number of limited intervals since the link last had a queue.
 	spareCount int
-	// excessCount is the number of limited intervals for which a long queue has not shrunk.
-	excessCount int
 	// yieldDuration is the limited time with a long queue, less that with a short one.
 	yieldDuration time.Duration
 	// remainingCompetition is positive while the delay is ignored.
@@ -52,9 +50,7 @@ func (c *controller) recordInterval(traffic interval, delay time.Duration) {
 		delay = 0
 	}
 	queueGrowth := min(max((delay-c.delay).Seconds()/traffic.duration.Seconds(), -maxQueueGrowth), maxQueueGrowth)
-	if c.delay, c.excessCount = delay, c.excessCount+1; !isLimited || delay <= longQueueDelay || queueGrowth < -drainingQueueGrowth {
-		c.excessCount = 0
-	}
+	c.delay = delay
 	switch {
 	case traffic.duration > idleInterval:
 	case delay > minQueueDelay:
@@ -63,8 +59,6 @@ func (c *controller) recordInterval(traffic interval, delay time.Duration) {
 			// The link carried what was written, less what stayed in its queue.
 			c.addSample(rate - queueGrowth*min(rate, c.capacity))
 		}
-		// A full queue drops the excess and socket buffers absorb it, so the samples do not show it.
-		c.capacity = max(minCapacity, c.capacity/min(1+reductionStep*float64(c.excessCount), maxGrowth))
 	case isLimited && c.sampleCount == 0:
 		c.capacity *= maxGrowth
 	case isLimited:
@@ -89,6 +83,7 @@ func (c *controller) updateCompetition(duration, delay time.Duration, isLimited 
 	case isLimited:
 		if c.yieldDuration += duration; c.yieldDuration > drainTimeout {
 			c.yieldDuration, c.sampleCount, c.remainingCompetition = 0, 0, competitionDuration
+			c.capacity = max(c.capacity, initialCapacity)
 		}
 	}
 	return c.remainingCompetition > 0

@@ -63,14 +63,3 @@ func TestIgnoredDelayDoesNotInflateTheUsableCapacity(t *testing.T) {
 		t.Errorf("usable capacity is %.2f times that of the link, expected 0.9 to 1.1", ratio)
 	}
 }
-
-func TestRateFallsToAThinLinkThatDropsTheExcess(t *testing.T) {
-	const capacity, queueDuration = 4e6, 50 * time.Millisecond
-	c := controller{capacity: initialCapacity}
-	for elapsed := time.Duration(0); c.getRate() > capacity; elapsed += controlInterval {
-		if elapsed >= drainTimeout {
-			t.Fatalf("rate is %.0f bytes/s after %s, expected at most %.0f", c.getRate(), elapsed, capacity)
-		}
-		c.recordInterval(interval{duration: controlInterval, size: int(c.getRate() * controlInterval.Seconds()), hasWaited: true}, queueDuration)
-	}
-}

@@ -22,8 +22,8 @@ const (
 	drainDuration = 300 * time.Millisecond
 	minGain       = 0.7
 	// initialCapacity and minCapacity are in bytes per second. Only TCP paces a slower link.
-	initialCapacity = 50e6
-	minCapacity     = 2.5e6
+	initialCapacity = 25e6
+	minCapacity     = 3.5e6
 	// The capacity is a moving average of at least minSampleCount and at most maxSampleCount intervals.
 	minSampleCount = 5
 	maxSampleCount = 20
@@ -34,17 +34,13 @@ const (
 	minGrowth  = 1.006
 	growthStep = 0.0015
 	maxGrowth  = 1.15
-	// While a long queue shrinks by less than drainingQueueGrowth, the capacity falls by
-	// reductionStep for each such interval in a row.
-	drainingQueueGrowth = 0.2
-	reductionStep       = 0.006
 	// After flushInterval with a queue, the link pauses for flushDuration. The probes would otherwise
 	// take a permanent queue for a longer route.
 	flushInterval = 5 * time.Second
 	flushDuration = 3 * targetDelay / 2
 	// drainTimeout is the time for which limited writers yield to a queue that does not shrink.
 	// Other traffic or jitter then causes it, and the delay is ignored for competitionDuration.
-	drainTimeout        = 3 * time.Second
+	drainTimeout        = 4 * time.Second
 	competitionDuration = 30 * time.Second
 	// throughputDuration is long enough to average out the filling of socket buffers.
 	throughputDuration = 2 * time.Second
@@ -57,6 +53,10 @@ const (
 	publicWeight       = 3
 	publicationWeight  = 1
 	depotControlWeight = 0.3
+	// While the round has transfers and the link a queue, the fraction of the link for all other
+	// shares halves in each interval, down to minSpareFraction. Otherwise it grows by spareStep.
+	minSpareFraction = 0.1
+	spareStep        = 0.02
 )
 
 // Allowances of a Link, per round.
@@ -76,8 +76,10 @@ const (
 	burstDuration = 10 * time.Millisecond
 	// admissionGain is the multiple of the link's rate at which the open round may start transfers.
 	admissionGain = 2
+	// downloadFraction is the part of the link for new downloads while uploads wait.
+	downloadFraction = 1.0 / 3
 	// maxSparseWriteSize limits a write of ClassControl that does not wait for the link.
 	maxSparseWriteSize = 4 << 10
 	// MaxWriteSize limits a write, and so the time for which it delays another share.
-	MaxWriteSize = 64 << 10
+	MaxWriteSize = 32 << 10
 )

@@ -29,11 +29,20 @@ type Link struct {
 	// admissionTime is when the next transfer of the open round may start. A new connection takes
 	// only its socket buffer, so a short pause would otherwise start seconds of work.
 	admissionTime time.Time
+	// downloadTime is when the next download may start while hasWaitingUploads.
+	downloadTime      time.Time
+	hasWaitingUploads bool
+	// spareTime is when the next write outside the open round may go, at spareFraction of the link.
+	// While the capacity is overestimated, the transfers of the round wait for TCP and not here, so
+	// weights alone would leave the link to whoever has the most connections.
+	spareTime          time.Time
+	spareFraction      float64
+	roundTransferCount int
 }
 
 // NewLink returns an idle link whose outgoing queue getQueueingDelay measures.
 func NewLink(getQueueingDelay func() time.Duration) *Link {
-	l := &Link{getQueueingDelay: getQueueingDelay, controller: controller{capacity: initialCapacity}, publications: map[*Transfer]bool{}}
+	l := &Link{getQueueingDelay: getQueueingDelay, controller: controller{capacity: initialCapacity}, spareFraction: minSpareFraction, publications: map[*Transfer]bool{}}
 	for index := range l.shares {
 		l.shares[index] = share{weight: getShareWeight(index), addressCounts: map[netip.Prefix]int{}}
 	}
@@ -62,12 +71,18 @@ func (l *Link) StartRound(modelSize int) {
 	}
 }
 
+// SetWaitingUploads tells whether uploads wait for an incoming link. Downloads then do not run ahead,
+// because replication alone cannot fill both directions.
+func (l *Link) SetWaitingUploads(hasWaitingUploads bool) { l.hasWaitingUploads = hasWaitingUploads }
+
 // OpenTransfer adds a transfer, which the caller ends with CloseTransfer.
 func (l *Link) OpenTransfer(spec TransferSpec) *Transfer {
 	l.transferCount++
 	opened, shareIndex := &Transfer{spec: spec, sequence: l.transferCount}, getShareIndex(spec.Class, spec.DepotIndex)
 	if l.shares[shareIndex].addTransfer(opened); shareIndex == publicationShare {
 		l.publications[opened] = true
+	} else if shareIndex == roundShare {
+		l.roundTransferCount++
 	}
 	return opened
 }
@@ -75,16 +90,21 @@ func (l *Link) OpenTransfer(spec TransferSpec) *Transfer {
 // CloseTransfer ends closed, and returns what it has not sent to the admission of other transfers.
 func (l *Link) CloseTransfer(closed *Transfer) {
 	closed.share.removeTransfer(closed)
-	delete(l.publications, closed)
-	l.admissionTime = l.admissionTime.Add(-l.computeLinkTime(max(0, closed.reservedSize)) / admissionGain)
+	if delete(l.publications, closed); closed.spec.Class.isOpenRound() {
+		l.roundTransferCount--
+	}
+	l.admissionTime = l.admissionTime.Add(-computeDuration(max(0, closed.reservedSize), admissionGain*l.GetCapacity()))
 }
 
 // RequestWrite reports whether requested is granted at once. Otherwise it waits for Advance.
 func (l *Link) RequestWrite(now time.Time, requested *Write) (isGranted bool) {
 	transfer := requested.Transfer
+	if len(transfer.share.writes) == 0 {
+		transfer.share.finishTag = max(transfer.share.finishTag, l.virtualTime)
+	}
 	// A probe must not measure the queue of the process.
 	isSparse := transfer.spec.Class == ClassControl && requested.Size <= maxSparseWriteSize && transfer.share.finishTag <= l.virtualTime
-	if isSparse || !l.idleTime.After(now) && l.isAdmitted(now, transfer) && l.selectShare(now) == nil {
+	if isSparse || !l.idleTime.After(now) && !l.getReadyTime(transfer).After(now) && l.selectShare(now) == nil {
 		l.grantWrite(now, requested)
 		return true
 	}
@@ -115,14 +135,26 @@ func (l *Link) Advance(now time.Time) (wakeTime time.Time) {
 		}
 		granted.OnGrant()
 	}
-	if len(l.shares[roundShare].writes) > 0 {
-		return l.admissionTime
+	for index := range l.shares {
+		if writes := l.shares[index].writes; len(writes) > 0 && (wakeTime.IsZero() || l.getReadyTime(writes[0].Transfer).Before(wakeTime)) {
+			wakeTime = l.getReadyTime(writes[0].Transfer)
+		}
 	}
-	return time.Time{}
+	return wakeTime
 }
 
-func (l *Link) isAdmitted(now time.Time, transfer *Transfer) bool {
-	return !transfer.needsAdmission() || !l.admissionTime.After(now)
+// getReadyTime returns when the next write of transfer may use an idle link.
+func (l *Link) getReadyTime(transfer *Transfer) time.Time {
+	switch {
+	case transfer.needsAdmission() && transfer.spec.Class == ClassDownload && l.hasWaitingUploads && l.downloadTime.After(l.admissionTime):
+		return l.downloadTime
+	case transfer.needsAdmission():
+		return l.admissionTime
+	case transfer.spec.Class.isOpenRound() || transfer.share.allowance > 0 || l.roundTransferCount == 0:
+		return time.Time{}
+	default:
+		return l.spareTime
+	}
 }
 
 // selectShare returns the share whose first write goes next, or nil.
@@ -130,7 +162,7 @@ func (l *Link) selectShare(now time.Time) (selected *share) {
 	for index := range l.shares {
 		candidate := &l.shares[index]
 		switch {
-		case len(candidate.writes) == 0 || !l.isAdmitted(now, candidate.writes[0].Transfer):
+		case len(candidate.writes) == 0 || l.getReadyTime(candidate.writes[0].Transfer).After(now):
 		case candidate.allowance > 0:
 			return candidate
 		case selected == nil || candidate.finishTag < selected.finishTag:
@@ -145,29 +177,44 @@ func (l *Link) grantWrite(now time.Time, granted *Write) {
 	transfer, share := granted.Transfer, granted.Transfer.share
 	if transfer.needsAdmission() {
 		l.transferCount++
-		transfer.tier, transfer.sequence, transfer.reservedSize = startedTier, l.transferCount, transfer.spec.Size
-		l.admissionTime = addLinkTime(l.admissionTime, now, l.computeLinkTime(transfer.spec.Size)/admissionGain)
+		transfer.tier, transfer.rank, transfer.sequence, transfer.reservedSize = startedTier, 0, l.transferCount, transfer.spec.Size
+		l.admissionTime = addLinkTime(l.admissionTime, now, computeDuration(transfer.spec.Size, admissionGain*l.GetCapacity()))
+		if transfer.spec.Class == ClassDownload && l.hasWaitingUploads {
+			l.downloadTime = addLinkTime(l.downloadTime, now, computeDuration(transfer.spec.Size, downloadFraction*l.GetCapacity()))
+		}
+	} else if !transfer.spec.Class.isOpenRound() && l.roundTransferCount > 0 {
+		l.spareTime = addLinkTime(l.spareTime, now, computeDuration(granted.Size, l.spareFraction*l.GetCapacity()))
 	}
 	transfer.reservedSize -= granted.Size
 	l.virtualTime = max(l.virtualTime, share.finishTag)
-	share.finishTag = l.virtualTime + float64(granted.Size)/share.weight
+	share.finishTag += float64(granted.Size) / share.weight
 	l.chargeBytes(now, granted)
 }
 
 func (l *Link) chargeBytes(now time.Time, granted *Write) {
 	if l.traffic.duration = now.Sub(l.intervalStart); l.traffic.duration >= controlInterval {
-		l.controller.recordInterval(l.traffic, l.getQueueingDelay())
-		l.traffic, l.intervalStart = interval{}, now
-		if l.controller.delay < minQueueDelay/4 {
-			l.emptyTime = now
-		} else if now.Sub(l.emptyTime) > flushInterval {
-			l.emptyTime, l.idleTime = now, now.Add(flushDuration)
-		}
+		l.endInterval(now)
 	}
 	share := granted.Transfer.share
 	share.addressSize += float64(granted.Size) / float64(max(1, len(share.addressCounts)))
 	l.traffic.size += granted.Size
-	l.idleTime = addLinkTime(l.idleTime, now, l.computeLinkTime(granted.Size))
+	l.idleTime = addLinkTime(l.idleTime, now, computeDuration(granted.Size, l.controller.getRate()))
+}
+
+func (l *Link) endInterval(now time.Time) {
+	delay := l.getQueueingDelay()
+	l.controller.recordInterval(l.traffic, delay)
+	l.traffic, l.intervalStart = interval{}, now
+	if delay > minQueueDelay {
+		l.spareFraction = max(minSpareFraction, l.spareFraction/2)
+	} else {
+		l.spareFraction = min(1, l.spareFraction+spareStep)
+	}
+	if delay < minQueueDelay/4 {
+		l.emptyTime = now
+	} else if now.Sub(l.emptyTime) > flushInterval {
+		l.emptyTime, l.idleTime = now, now.Add(flushDuration)
+	}
 }
 
 // addLinkTime extends endTime by duration. Idle time before now counts for at most burstDuration.
@@ -175,6 +222,6 @@ func addLinkTime(endTime, now time.Time, duration time.Duration) time.Time {
 	return now.Add(max(endTime.Sub(now), -burstDuration) + duration)
 }
 
-func (l *Link) computeLinkTime(size int) time.Duration {
-	return time.Duration(float64(size) / l.controller.getRate() * float64(time.Second))
+func computeDuration(size int, bytesPerSecond float64) time.Duration {
+	return time.Duration(float64(size) / bytesPerSecond * float64(time.Second))
 }

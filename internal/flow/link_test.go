@@ -173,3 +173,19 @@ func TestCancelledWritesAndTransfersUseNoLinkTime(t *testing.T) {
 		t.Errorf("replica took %s, expected at most 100ms", duration)
 	}
 }
+
+func TestReadersYieldToARoundThatWaitsForTCP(t *testing.T) {
+	for delay, expected := range map[time.Duration]float64{targetDelay: minSpareFraction, 0: 1} {
+		link := newLinkDriver()
+		link.getQueueingDelay = func() time.Duration {
+			link.controller.capacity = testCapacity
+			return delay
+		}
+		link.OpenTransfer(TransferSpec{Class: ClassReplica, Size: 2e6})
+		size := link.repeatTransfers(500, newPublicSpec(ClassBackground, 2e6))
+		link.runFor(time.Minute)
+		if actual := float64(*size) / 60 / testCapacity; actual < 0.9*expected || actual > 1.2*expected {
+			t.Errorf("readers have %.2f of a link with a queue of %s, expected %.2f", actual, delay, expected)
+		}
+	}
+}

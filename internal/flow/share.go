@@ -65,7 +65,9 @@ type share struct {
 // overtakes large ones, and a flood from few addresses delays mostly itself.
 func (s *share) addTransfer(added *Transfer) {
 	added.share, added.tier = s, int(added.spec.Class)
-	if !added.spec.Class.isOpenRound() {
+	if added.spec.Class.isOpenRound() {
+		added.rank = float64(added.spec.Size) // A resumed transfer starts first.
+	} else {
 		s.addressCounts[added.spec.Address]++
 		added.rank = s.addressSize + float64(added.spec.Size)*float64(s.addressCounts[added.spec.Address])
 	}

@@ -48,8 +48,8 @@ const (
 	// defaultStallTimeout limits the time without progress of a transfer.
 	defaultStallTimeout = 30 * time.Second
 	// maxUnsentSize limits the bytes that the kernel has accepted but not yet sent, and the
-	// bytes of one write. The slowest link, 0.1 Mbit/s, sends them in 10 s.
-	maxUnsentSize = 128 << 10
+	// bytes of one write. With more, hundreds of connections hide seconds of queue from the pacer.
+	maxUnsentSize = 32 << 10
 )
 
 // maxRedirectCount limits the redirects of one request to a mirror.
