@@ -155,6 +155,22 @@ func parseNumber(text string) float64 {
 
 // parseTime returns a time of day as a timestamp on 1970-01-01.
 func (p *timestampParser) parseTime(text string) candidate[timestamp] {
+	// Without their seconds, the times of a file fit into the cache.
+	if len(text) < len("15:04:05") || text[2] != ':' || text[5] != ':' || text[6] < '0' || text[6] > '5' || text[7] < '0' || text[7] > '9' {
+		return p.parseCachedTime(text)
+	}
+	suffix := text[8:]
+	if strings.HasPrefix(suffix, ".") || strings.HasPrefix(suffix, ",") {
+		suffix = strings.TrimLeft(suffix[1:], "0123456789")
+	}
+	timeOfDay := p.parseCachedTime(text[:6] + "00" + suffix)
+	if timeOfDay.isValid {
+		timeOfDay.value.localSeconds += int64(10*(text[6]-'0') + text[7] - '0')
+	}
+	return timeOfDay
+}
+
+func (p *timestampParser) parseCachedTime(text string) candidate[timestamp] {
 	const maxCacheSize = 2 * HoursPerDay * 60
 	timeOfDay, isCached := p.times[text]
 	if isCached {

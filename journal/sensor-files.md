@@ -1,0 +1,18 @@
+# Reading real sensor files
+
+**Problem.** The first reader ignored offsets, averaged every column, and refused a file for one bad line. Real exports gave wrong numbers without a message, and a power loss ended a unit's training for good. It read the whole file twice in each round: 6 s for a year of per-minute rows, with a limit of 32 MiB.
+
+| Question | Rejected | Chosen |
+| --- | --- | --- |
+| The index of an hour | Local hours merge the repeated hour. UTC hours split an hourly file of India or Adelaide in the middle. | Local hours, numbered by the UTC hour in which they start. Lags of a day and a week follow the local clock. |
+| A growing file | Reading only the tail fails for files sorted by route or newest first. A saved offset is one more file that can be damaged. | The offset and the hourly totals stay in memory. Checksums of 32 KiB at both ends detect a rewrite. An edit in the middle that keeps the length and comes with an append is seen only at the next start. |
+| Day or month first | "The first failing line decides" lets a torn line decide. Two passes double the time. | Rows vote in one pass, and the file is read again only if the winner changes some row. |
+| Torn quotes | `encoding/csv` on the whole stream swallows the rows below an open quote. `LazyQuotes` reads the torn `"2` of `"21"` as 2. | Up to 16 lines are joined only if they then parse. |
+| Duplicates under a sum | Comparing time and count drops a fare class with an equal count. Remembering all rows grows with the file. | A hash of all fields, for the last 100,000 to 200,000 rows. |
+| A missing quarter hour | Any set of minutes that 90% of the hours share also matches a timetable, whose last hour has fewer trips. | Only an even division of the hour from minute 0, in a file without trips, makes the hour a gap. |
+| Stray dates | Keeping the largest cluster drops the days after an outage. | Small clusters outside the main ones go if their lines are out of order, or if they are 180 days away. |
+| Data that is no sensor file | Passing on whatever the reader refuses would give a trainer exact readings because of a misspelled column. | `raw_data = true`, at the cost of an upgrade step. |
+
+`evaluate` replaced a missing lag with the daily mean, which made `previous_week` look far worse than it is. Scoring each predictor on its own hours would compare different hours, so all are scored on their intersection.
+
+Not handled: cumulative counters, timestamps that mark the end of an interval, files with a column per hour, and files with a row per passenger and no count.
