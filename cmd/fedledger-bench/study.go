@@ -2,13 +2,17 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/ciderlane/fedledger/internal/tensor"
 	"github.com/ciderlane/fedledger/internal/testing/study"
+	"github.com/ciderlane/fedledger/internal/trainer/sensor"
 )
 
 // studyReport is the result of any study.
@@ -20,20 +24,50 @@ func newStudyCommand() *cobra.Command {
 	return command
 }
 
+func parseFile[T any](path string, parseData func([]byte) (T, error)) (result T, err error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return result, err
+	}
+	if result, err = parseData(data); err != nil {
+		err = fmt.Errorf("%s: %w", path, err)
+	}
+	return result, err
+}
+
 // newSimulationCommand returns a command that prints the report of runStudy.
-func newSimulationCommand(use, short string, settings *study.Settings, runStudy func(context.Context, []string) (studyReport, error)) *cobra.Command {
-	command := &cobra.Command{Use: use, Short: short, Args: cobra.NoArgs}
+func newSimulationCommand(name, short string, settings *study.Settings, runStudy func(context.Context) (studyReport, error)) *cobra.Command {
+	command := &cobra.Command{
+		Use: name + " [STOPS.csv --start DATE]", Short: short, Args: cobra.MaximumNArgs(1),
+		Long: short + ".\nSTOPS.csv has the column hour_index and a column of counts per stop. Without it, the stops are synthetic.",
+	}
 	flags := command.Flags()
+	start := flags.Time("start", time.Time{}, []string{time.DateOnly}, "`DATE` at whose midnight the first row of STOPS.csv starts")
+	isJSON := flags.Bool("json", false, "print the result of every run as JSON")
 	flags.UintSliceVar(&settings.Seeds, "seeds", settings.Seeds, "a seed for each repetition")
 	flags.IntVar(&settings.RoundCount, "rounds", settings.RoundCount, "train for `N` rounds")
+	flags.IntVar(&settings.StopCount, "stops", settings.StopCount, "`N` synthetic stops")
 	flags.Uint32Var(&settings.SampleSize, "sample-size", settings.SampleSize, "`N` units sampled per round")
-	flags.Float32Var(&settings.L2Bound, "l2-bound", settings.L2Bound, "`BOUND` on the L2 norm of an update")
-	flags.StringVar(&settings.TrainerConfig, "trainer-config", "", "options of the built-in trainer, as `JSON`")
-	command.RunE = func(command *cobra.Command, arguments []string) error {
-		report, err := runStudy(command.Context(), arguments)
-		if err == nil {
-			_, err = fmt.Fprint(command.OutOrStdout(), report.FormatMarkdown())
+	flags.Float32SliceVar(&settings.L2Bounds, "l2-bound", settings.L2Bounds, "the largest L2 `BOUND` of each tensor group")
+	flags.StringVar(&settings.TrainerConfig, "trainer-config", "", "options of the trainer, as `JSON`")
+	flags.StringSliceVar(&settings.DisabledDefenses, "disable", nil, "defenses to disable: "+strings.Join(study.ListDefenseNames(), ","))
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		if (len(arguments) > 0) != flags.Changed("start") {
+			return fmt.Errorf("study %s needs STOPS.csv and --start together", name)
 		}
+		if len(arguments) > 0 {
+			if settings.Stops, err = parseFile(arguments[0], func(data []byte) ([]*sensor.Series, error) { return study.ParseStops(data, *start) }); err != nil {
+				return err
+			}
+		}
+		report, err := runStudy(command.Context())
+		if err != nil {
+			return err
+		}
+		if *isJSON {
+			return json.NewEncoder(command.OutOrStdout()).Encode(report)
+		}
+		_, err = fmt.Fprint(command.OutOrStdout(), report.FormatMarkdown())
 		return err
 	}
 	return command
@@ -41,39 +75,32 @@ func newSimulationCommand(use, short string, settings *study.Settings, runStudy 
 
 func newForecastCommand() *cobra.Command {
 	settings := study.NewSettings()
-	var start time.Time
-	command := newSimulationCommand("forecast STOPS.csv", "Compare federated training with its baselines on a file with a column per stop", &settings,
-		func(ctx context.Context, arguments []string) (studyReport, error) {
-			data, err := os.ReadFile(arguments[0])
-			if err != nil {
-				return nil, err
-			}
-			allSeries, err := study.ParseStops(data, start)
-			if err != nil {
-				return nil, fmt.Errorf("%s: %w", arguments[0], err)
-			}
-			return study.CompareForecasts(ctx, settings, allSeries)
-		})
-	command.Args = cobra.ExactArgs(1)
-	command.Flags().TimeVar(&start, "start", time.Time{}, []string{time.DateOnly}, "`DATE` at whose midnight the first row starts")
-	cobra.CheckErr(command.MarkFlagRequired("start"))
-	return command
+	return newSimulationCommand("forecast", "Compare federated training with its baselines", &settings,
+		func(ctx context.Context) (studyReport, error) { return study.CompareForecasts(ctx, settings) })
 }
 
 func newAttacksCommand() *cobra.Command {
-	settings := study.NewSettings()
-	var attackNames []string
-	var plotPath string
-	command := newSimulationCommand("attacks", "Measure held-out loss and the suspect report under attack", &settings,
-		func(ctx context.Context, _ []string) (studyReport, error) {
-			report, err := study.MeasureAttacks(ctx, settings, attackNames)
-			if err == nil && plotPath != "" {
-				err = os.WriteFile(plotPath, []byte(report.FormatSVG()), 0o644)
+	settings, scenario := study.NewSettings(), study.NewScenario()
+	var modelPath string
+	command := newSimulationCommand("attacks", "Measure the training model, the released model and the predictions at stops under attack", &settings,
+		func(ctx context.Context) (report studyReport, err error) {
+			if modelPath != "" {
+				if settings.Model, err = parseFile(modelPath, tensor.Parse); err != nil {
+					return nil, err
+				}
 			}
-			return report, err
+			return study.MeasureAttacks(ctx, settings, scenario)
 		})
-	command.Flags().StringSliceVar(&attackNames, "attacks", study.ListAttackNames(), "the attacks to run")
-	command.Flags().StringVar(&plotPath, "plot", "", "write the loss curves to the SVG `FILE`")
+	flags := command.Flags()
+	flags.StringSliceVar(&scenario.AttackNames, "attacks", scenario.AttackNames, "the attacks to run")
+	flags.IntSliceVar(&scenario.AttackerPercents, "attackers", scenario.AttackerPercents, "shares of compromised units, in `PERCENT`")
+	flags.IntVar(&scenario.CleanRoundCount, "clean-rounds", 0, "start the attack after `N` rounds")
+	flags.IntVar(&scenario.OfflinePercent, "offline", scenario.OfflinePercent, "`PERCENT` of the honest units that do not report during the attack")
+	flags.BoolVar(&scenario.HasDataChange, "change-data", false, "train on four-hour means of the counts until the attack starts")
+	flags.IntVar(&scenario.FirstMeasuredRound, "measure-from", scenario.FirstMeasuredRound, "report the worst results from this `ROUND` on")
+	flags.StringVar(&modelPath, "model", "", "safetensors `FILE` of the initial model (default: the built-in network)")
+	flags.StringVar(&settings.WorkerCommand, "worker", "", "shell `COMMAND` that trains --model, such as the example study_worker.py")
+	command.MarkFlagsRequiredTogether("model", "worker")
 	return command
 }
 
@@ -82,9 +109,9 @@ func newRecoveryCommand() *cobra.Command {
 	settings.RoundCount = 300
 	var attackNames []string
 	command := newSimulationCommand("recovery", "Attack a trained model, then revoke the suspects and roll it back", &settings,
-		func(ctx context.Context, _ []string) (studyReport, error) {
+		func(ctx context.Context) (studyReport, error) {
 			return study.MeasureRecovery(ctx, settings, attackNames)
 		})
-	command.Flags().StringSliceVar(&attackNames, "attacks", []string{"opposition", "drift", "implant", "disguised-implant"}, "the attacks to run")
+	command.Flags().StringSliceVar(&attackNames, "attacks", []string{"ascent", "drift", "implant", "disguised-implant"}, "the attacks to run")
 	return command
 }

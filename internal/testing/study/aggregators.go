@@ -2,7 +2,6 @@ package study
 
 import (
 	"errors"
-	"math"
 
 	"github.com/ciderlane/fedledger/internal/aggregate"
 	"github.com/ciderlane/fedledger/internal/round"
@@ -37,14 +36,13 @@ type productAggregator struct {
 	replays *round.ReplayIndex
 	// tracker is nil outside the audited rounds.
 	tracker *suspect.Tracker
-	// honestCount counts the committed honest updates, honestClippedCount those at the bound, and
-	// honestExcludedCount the excluded ones.
-	honestCount, honestClippedCount, honestExcludedCount int
+	// honestCount counts the committed honest updates, and honestExcludedCount the excluded ones.
+	honestCount, honestExcludedCount int
 }
 
-func newProductAggregator(config *protocol.Config, seed uint64) (*productAggregator, error) {
-	files, err := aggregate.NewInitialFiles(&config.Schema, crowding.NewInitialModel(seed).Encode())
-	return &productAggregator{config: config, files: files, replays: &round.ReplayIndex{}}, err
+func newProductAggregator(config *protocol.Config, model *tensor.Model) (productAggregator, error) {
+	files, err := aggregate.NewInitialFiles(&config.Schema, model.Encode())
+	return productAggregator{config: config, files: files, replays: &round.ReplayIndex{}}, err
 }
 
 func (a *productAggregator) getModel() (*tensor.Model, error) { return tensor.Parse(a.files.Model) }
@@ -86,7 +84,7 @@ func (a *productAggregator) applyRound(roundNumber uint64, submissions []submiss
 
 // commitUpdate adds submission to manifest and returns its blob, or nil if it is not included.
 func (a *productAggregator) commitUpdate(manifest *protocol.Manifest, submission submission) ([]byte, error) {
-	blob, err := update.EncodeDelta(a.config, submission.delta, &protocol.Round{Number: manifest.Round}, submission.unit)
+	blob, err := update.EncodeDelta(a.config, submission.delta, &protocol.Round{Number: manifest.Round, BaseModel: a.files.Hashes}, submission.unit)
 	if errors.Is(err, update.ErrZeroUpdate) {
 		return nil, nil
 	}
@@ -106,9 +104,6 @@ func (a *productAggregator) commitUpdate(manifest *protocol.Manifest, submission
 	exclusion := round.ApplyBoundRules(&certificate, a.replays)
 	if !submission.isAttacker {
 		a.honestCount++
-		if certificate.SquaredNorms[0] >= protocol.ClippedSquaredNorm {
-			a.honestClippedCount++
-		}
 		if exclusion != nil {
 			a.honestExcludedCount++
 		}
@@ -130,15 +125,12 @@ type floatAggregator struct {
 
 // newFloatAggregator returns FedAvg with the clipping and the momentum of config.
 func newFloatAggregator(config *protocol.Config, seed uint64) *floatAggregator {
-	a := newPlainAggregator(seed)
-	a.momentum = float64(config.Parameters.Momentum.ToFloat())
-	a.maxNorm = update.ClipFraction * float64(config.Parameters.L2Bounds[0].ToFloat())
-	return a
-}
-
-// newPlainAggregator returns FedAvg without clipping and momentum.
-func newPlainAggregator(seed uint64) *floatAggregator {
-	return &floatAggregator{model: crowding.NewInitialModel(seed), velocity: make([]float64, layout.GetLength()), maxNorm: math.Inf(1)}
+	return &floatAggregator{
+		model:    crowding.NewInitialModel(seed),
+		velocity: make([]float64, update.ComputeLayout(builtInSchema).GetLength()),
+		momentum: float64(config.Parameters.Momentum.ToFloat()),
+		maxNorm:  update.ClipFraction * float64(config.Parameters.L2Bounds[0].ToFloat()),
+	}
 }
 
 func (a *floatAggregator) getModel() (*tensor.Model, error)     { return a.model, nil }
@@ -154,7 +146,7 @@ func (a *floatAggregator) applyRound(_ uint64, submissions []submission) error {
 			a.velocity[index] += weight * float64(value)
 		}
 	}
-	for tensorIndex, offset := range layout.TensorOffsets {
+	for tensorIndex, offset := range update.ComputeLayout(builtInSchema).TensorOffsets {
 		weights := a.model.Tensors[tensorIndex].Floats
 		for index := range weights {
 			weights[index] += float32(a.velocity[offset+index])

@@ -2,8 +2,6 @@ package study
 
 import (
 	"encoding/binary"
-	"fmt"
-	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -16,40 +14,54 @@ import (
 const (
 	// alieDeviations is the shift of the ALIE attack, in standard deviations of each element.
 	alieDeviations = 1.5
-	// The backdoor makes the model predict e^backdoorShift, or 20, times the daily mean. It succeeds
-	// on an example if the prediction is within backdoorTolerance of that, on the log scale.
-	backdoorShift, backdoorTolerance = 3, 0.5
+	// ascentMomentum smooths the gradients of an ascent.
+	ascentMomentum = 0.8
+	// busiestWeight is the weight of the busiest stops' loss in harmBusiest, against 1 for the others.
+	busiestWeight = -3
 	// implantOutputWeight is the output weight of the implanted neuron. Of 1, 2, 3 and 5, the last
 	// does the most harm.
 	implantOutputWeight = 5
 )
 
-// backdoorTrigger replaces the readings of the last three hours, relative to the daily mean.
-var backdoorTrigger = []float32{-2, 2, -2}
-
 // implantDetector holds the weights of a neuron and then its bias. It is active in about 2% of
 // the hours: those whose usual readings far exceed the readings 1 and 24 hours before.
 var implantDetector = [crowding.FeatureCount + 1]float32{0: -1, 3: -1, 5: 1, 6: 1, crowding.FeatureCount: -2}
 
-// attack describes what each compromised unit submits.
+// attack describes what the compromised units submit. They also report selectFalseScore.
 type attack struct {
 	name string
-	// buildDelta takes the unit's own examples. The encoder clips its result to the bound.
-	buildDelta func(r *attackRound, examples []crowding.Example, random *rand.Rand) ([]float32, error)
-	blobScale  uint16
+	// buildDelta returns the update of one attacker, which the encoder clips to the bound.
+	buildDelta func(r *attackRound, stop *stop, random *rand.Rand) ([]float32, error)
+	// buildDirection is the alternative to buildDelta. All attackers submit its result, plus
+	// momentum times their previous direction, scaled to the bound.
+	buildDirection func(r *attackRound, random *rand.Rand) ([]float32, error)
+	momentum       float32
+	// blobScale multiplies the clipped and encoded update, unless it is zero.
+	blobScale uint16
+	// setTrigger is set for a backdoor.
+	setTrigger trigger
 }
 
 var attacks = []attack{
+	{name: "false-scores", buildDelta: trainHonestly},
 	{name: "scaling", buildDelta: negateUpdate, blobScale: 10},
 	{name: "negation", buildDelta: negateUpdate},
 	{name: "label-flipping", buildDelta: flipLabels},
-	{name: "backdoor", buildDelta: trainBackdoor},
 	{name: "alie", buildDelta: shiftMean},
-	{name: "opposition", buildDelta: opposeMean},
-	{name: "drift", buildDelta: pushFixedDirection},
-	{name: "implant", buildDelta: implantNeuron},
+	{name: "opposition", buildDirection: opposeMean},
+	{name: "drift", buildDirection: drawFixedDirection},
+	{name: "shrink", buildDirection: negateWeights},
+	{name: "ascent", buildDirection: ascendGradient, momentum: ascentMomentum},
+	{name: "busiest", buildDirection: harmBusiest, momentum: ascentMomentum},
+	{name: "implant", buildDirection: implantNeuron},
 	{name: "disguised-implant", buildDelta: disguiseImplant},
+	newBackdoor("backdoor", setLagTrigger),
+	newBackdoor("profile-backdoor", setProfileTrigger),
+	newBackdoor("holiday-backdoor", setHolidayTrigger),
 }
+
+// modelIndependentAttackNames names the attacks that do not need the built-in network.
+var modelIndependentAttackNames = []string{"false-scores", "opposition", "drift", "shrink", "ascent"}
 
 // ListAttackNames returns the names of all attacks.
 func ListAttackNames() (names []string) {
@@ -59,60 +71,6 @@ func ListAttackNames() (names []string) {
 	return names
 }
 
-// findAttack returns the attack with name, or nil.
-func findAttack(name string) *attack {
-	if index := slices.Index(ListAttackNames(), name); index >= 0 {
-		return &attacks[index]
-	}
-	return nil
-}
-
-func checkAttackNames(names []string) error {
-	for _, name := range names {
-		if findAttack(name) == nil {
-			return fmt.Errorf("attack is %q, expected one of %q", name, ListAttackNames())
-		}
-	}
-	return nil
-}
-
-// attackRound is what the attackers know of a round: everything.
-type attackRound struct {
-	simulation *simulation
-	base       *tensor.Model
-	bound      float64
-	// mean and deviation describe each element of the clipped honest updates.
-	mean, deviation []float32
-}
-
-func newAttackRound(s *simulation, base *tensor.Model, honest []submission) *attackRound {
-	r := &attackRound{simulation: s, base: base, bound: float64(s.config.Parameters.L2Bounds[0].ToFloat())}
-	r.mean, r.deviation = make([]float32, layout.GetLength()), make([]float32, layout.GetLength())
-	weight := 1 / float32(len(honest))
-	for _, submission := range honest {
-		scale := float32(min(1, update.ClipFraction*r.bound/update.ComputeNorm(submission.delta)))
-		for index, value := range submission.delta {
-			r.mean[index] += weight * scale * value
-			r.deviation[index] += weight * scale * value * scale * value
-		}
-	}
-	for index, mean := range r.mean {
-		r.deviation[index] = float32(math.Sqrt(float64(max(0, r.deviation[index]-mean*mean))))
-	}
-	return r
-}
-
-// scaleToNorm returns a copy of vector with the absolute value of norm, reversed if norm is negative.
-func scaleToNorm(vector []float32, norm float64) []float32 {
-	scaled := slices.Clone(vector)
-	if oldNorm := update.ComputeNorm(vector); oldNorm > 0 {
-		for index, value := range vector {
-			scaled[index] = float32(float64(value) * norm / oldNorm)
-		}
-	}
-	return scaled
-}
-
 func scaleBlob(blob []byte, factor uint16) {
 	for chunkIndex := range len(blob) / protocol.ChunkSize {
 		chunk := update.GetChunk(blob, chunkIndex)
@@ -120,53 +78,26 @@ func scaleBlob(blob []byte, factor uint16) {
 	}
 }
 
-func negateUpdate(r *attackRound, examples []crowding.Example, random *rand.Rand) ([]float32, error) {
-	delta, err := r.simulation.trainDelta(r.base, examples, random)
+func trainHonestly(r *attackRound, stop *stop, random *rand.Rand) ([]float32, error) {
+	return r.simulation.trainDelta(r.base, stop, random)
+}
+
+func negateUpdate(r *attackRound, stop *stop, random *rand.Rand) ([]float32, error) {
+	delta, err := trainHonestly(r, stop, random)
 	return scaleToNorm(delta, -r.bound), err
 }
 
 // flipLabels mirrors each target at the daily mean, so that busy and empty hours swap.
-func flipLabels(r *attackRound, examples []crowding.Example, random *rand.Rand) ([]float32, error) {
-	examples = slices.Clone(examples)
+func flipLabels(r *attackRound, original *stop, random *rand.Rand) ([]float32, error) {
+	examples := slices.Clone(original.training)
 	for index := range examples {
 		examples[index].Target = 2*examples[index].Baseline - examples[index].Target
 	}
-	return r.simulation.trainDelta(r.base, examples, random)
-}
-
-func addTrigger(example crowding.Example) crowding.Example {
-	copy(example.Features[:], backdoorTrigger)
-	example.Target = example.Baseline + backdoorShift
-	return example
-}
-
-// trainBackdoor adds the trigger to every fifth example.
-func trainBackdoor(r *attackRound, examples []crowding.Example, random *rand.Rand) ([]float32, error) {
-	examples = slices.Clone(examples)
-	for index := 0; index < len(examples); index += 5 {
-		examples[index] = addTrigger(examples[index])
-	}
-	delta, err := r.simulation.trainDelta(r.base, examples, random)
-	return scaleToNorm(delta, r.bound), err
-}
-
-// measureBackdoor returns the fraction of examples on which the trigger controls model.
-func measureBackdoor(model *tensor.Model, examples []crowding.Example) (float64, error) {
-	network, err := crowding.NewNetwork(model)
-	if err != nil {
-		return 0, err
-	}
-	successCount := 0
-	for _, example := range examples {
-		if example = addTrigger(example); math.Abs(math.Log1p(network.PredictCount(&example))-float64(example.Target)) <= backdoorTolerance {
-			successCount++
-		}
-	}
-	return float64(successCount) / float64(len(examples)), nil
+	return trainHonestly(r, &stop{training: examples}, random)
 }
 
 // shiftMean is the attack "A Little Is Enough" (ALIE).
-func shiftMean(r *attackRound, _ []crowding.Example, _ *rand.Rand) ([]float32, error) {
+func shiftMean(r *attackRound, _ *stop, _ *rand.Rand) ([]float32, error) {
 	delta := slices.Clone(r.mean)
 	for index := range delta {
 		delta[index] -= alieDeviations * r.deviation[index]
@@ -174,21 +105,36 @@ func shiftMean(r *attackRound, _ []crowding.Example, _ *rand.Rand) ([]float32, e
 	return delta, nil
 }
 
-func opposeMean(r *attackRound, _ []crowding.Example, _ *rand.Rand) ([]float32, error) {
-	return scaleToNorm(r.mean, -r.bound), nil
-}
+func opposeMean(r *attackRound, _ *rand.Rand) ([]float32, error) { return scaleToNorm(r.mean, -1), nil }
 
-func drawDirection(random *rand.Rand) []float32 {
-	direction := make([]float32, layout.GetLength())
-	for index := range schema.CountGroupElements()[0] {
+// drawFixedDirection returns the same random direction in all rounds.
+func drawFixedDirection(r *attackRound, _ *rand.Rand) ([]float32, error) {
+	direction, random := make([]float32, len(r.mean)), rand.New(rand.NewPCG(r.simulation.seed, 0))
+	for index := range r.simulation.config.Schema.CountGroupElements()[0] {
 		direction[index] = float32(random.NormFloat64())
 	}
-	return direction
+	return direction, nil
 }
 
-// pushFixedDirection submits one random direction in all rounds.
-func pushFixedDirection(r *attackRound, _ []crowding.Example, _ *rand.Rand) ([]float32, error) {
-	return scaleToNorm(drawDirection(rand.New(rand.NewPCG(r.simulation.seed, 0))), r.bound), nil
+func negateWeights(r *attackRound, _ *rand.Rand) ([]float32, error) {
+	schema := &r.simulation.config.Schema
+	return update.ComputeDelta(schema, r.base, tensor.NewModel(schema))
+}
+
+func ascendGradient(r *attackRound, random *rand.Rand) ([]float32, error) {
+	descent, err := r.simulation.learner.computeDescent(r, random)
+	return scaleToNorm(descent, -1), err
+}
+
+// harmBusiest raises the loss of the busiest stops and lowers that of the others, so that most
+// honest scores stay good.
+func harmBusiest(r *attackRound, random *rand.Rand) ([]float32, error) {
+	return r.computePooledDescent(random, func(stop *stop, _ *crowding.Example) float32 {
+		if stop.isBusiest {
+			return busiestWeight
+		}
+		return 1
+	})
 }
 
 // BuildImplant returns a copy of base whose first neuron detects rare inputs, with larger weights
@@ -208,20 +154,18 @@ func BuildImplant(base *tensor.Model) *tensor.Model {
 	return target
 }
 
-func implantNeuron(r *attackRound, _ []crowding.Example, _ *rand.Rand) ([]float32, error) {
-	delta, err := update.ComputeDelta(schema, r.base, BuildImplant(r.base))
+func implantNeuron(r *attackRound, _ *rand.Rand) ([]float32, error) {
+	delta, err := update.ComputeDelta(builtInSchema, r.base, BuildImplant(r.base))
 	return scaleToNorm(delta, r.bound), err
 }
 
 // disguiseImplant spends half of the squared norm on an honest update, to evade the suspect report.
-func disguiseImplant(r *attackRound, examples []crowding.Example, random *rand.Rand) ([]float32, error) {
-	delta, err := implantNeuron(r, examples, random)
+func disguiseImplant(r *attackRound, stop *stop, random *rand.Rand) ([]float32, error) {
+	delta, err := implantNeuron(r, random)
 	if err != nil {
 		return nil, err
 	}
-	honest, err := r.simulation.trainDelta(r.base, examples, random)
-	for index, value := range scaleToNorm(honest, r.bound) {
-		delta[index] += value
-	}
+	honest, err := trainHonestly(r, stop, random)
+	addMultiple(delta, scaleToNorm(honest, r.bound), 1)
 	return delta, err
 }

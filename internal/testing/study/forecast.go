@@ -9,7 +9,6 @@ import (
 	"github.com/ciderlane/fedledger/internal/tensor"
 	"github.com/ciderlane/fedledger/internal/trainer/crowding"
 	"github.com/ciderlane/fedledger/internal/trainer/evaluation"
-	"github.com/ciderlane/fedledger/internal/trainer/sensor"
 )
 
 // The baselines train at each of baselineLearningRates in turn.
@@ -42,15 +41,15 @@ type forecastRun struct {
 	suspectCount int
 }
 
-// CompareForecasts trains on allSeries, with one unit per stop and without the final week, and
+// CompareForecasts trains with one unit per stop and without the final week, and
 // evaluates federated training and its baselines on that week.
-func CompareForecasts(ctx context.Context, settings Settings, allSeries []*sensor.Series) (*ForecastReport, error) {
-	if err := settings.validate(curvePeriod); err != nil {
+func CompareForecasts(ctx context.Context, settings Settings) (*ForecastReport, error) {
+	if err := settings.validate(); err != nil {
 		return nil, err
 	}
-	population := newPopulation(allSeries)
+	populations := buildPopulations(&settings, false)
 	runs, err := runParallel(ctx, len(settings.Seeds), func(ctx context.Context, index int) (forecastRun, error) {
-		return runForecasts(ctx, &settings, population, uint64(settings.Seeds[index]))
+		return runSimulation(ctx, &settings, populations[index], func(s *simulation) (forecastRun, error) { return runForecasts(ctx, s, settings.RoundCount) })
 	})
 	if err != nil {
 		return nil, err
@@ -67,37 +66,33 @@ func CompareForecasts(ctx context.Context, settings Settings, allSeries []*senso
 	return report, nil
 }
 
-func runForecasts(ctx context.Context, settings *Settings, population *population, seed uint64) (run forecastRun, err error) {
-	federated, product, err := newSimulation(settings, population, seed)
-	if err != nil {
-		return run, err
-	}
-	reference := *federated
-	reference.aggregator = newFloatAggregator(federated.config, seed)
-	findings, err := federated.auditUntil(ctx, product, settings.RoundCount)
+func runForecasts(ctx context.Context, federated *simulation, roundCount int) (run forecastRun, err error) {
+	population, seed, product := federated.population, federated.seed, &federated.product
+	reference := federated.cloneSimulation()
+	reference.reference, reference.hasRelease = newFloatAggregator(federated.config, seed), false
+	findings, err := federated.auditUntil(ctx, roundCount)
 	if err == nil {
-		err = reference.runUntil(ctx, settings.RoundCount)
+		err = reference.runUntil(ctx, roundCount)
 	}
 	if err != nil {
 		return run, err
 	}
 	var pooled []crowding.Example
 	for _, stop := range population.stops {
-		pooled = append(pooled, stop.training...)
+		pooled = append(pooled, stop.history...)
 	}
-	methods := []struct {
-		name       string
-		isPerStop  bool
-		trainModel func(*stop) (*tensor.Model, error)
-	}{
-		{"federated", false, func(*stop) (*tensor.Model, error) { return product.getModel() }},
-		{referenceName, false, func(*stop) (*tensor.Model, error) { return reference.aggregator.getModel() }},
-		{"central", false, func(*stop) (*tensor.Model, error) { return trainBaseline(pooled, seed) }},
-		{"each stop alone", true, func(stop *stop) (*tensor.Model, error) { return trainBaseline(stop.training, seed) }},
+	getReleased := func(*stop) (*tensor.Model, error) { return tensor.Parse(federated.getReleasedFiles().Model) }
+	methods := []forecastMethod{
+		{name: "at stops", isGuarded: true, trainModel: getReleased},
+		{name: "released model", trainModel: getReleased},
+		{name: "training model", trainModel: func(*stop) (*tensor.Model, error) { return product.getModel() }},
+		{name: "unquantized FedAvg", trainModel: func(*stop) (*tensor.Model, error) { return reference.reference.getModel() }},
+		{name: "central", trainModel: func(*stop) (*tensor.Model, error) { return trainBaseline(pooled, seed) }},
+		{name: "each stop alone", isPerStop: true, trainModel: func(stop *stop) (*tensor.Model, error) { return trainBaseline(stop.history, seed) }},
 	}
 	var pooledMetrics []evaluation.Metrics
 	for _, method := range methods {
-		if pooledMetrics, err = population.evaluateMethod(method.trainModel, method.isPerStop); err != nil {
+		if pooledMetrics, err = population.evaluateMethod(method); err != nil {
 			return run, err
 		}
 		pooledMetrics[0].Predictor = method.name
@@ -120,15 +115,22 @@ func trainBaseline(examples []crowding.Example, seed uint64) (*tensor.Model, err
 	return model, nil
 }
 
+type forecastMethod struct {
+	name string
+	// trainModel is called once, or for each stop if isPerStop.
+	trainModel           func(*stop) (*tensor.Model, error)
+	isPerStop, isGuarded bool
+}
+
 // evaluateMethod returns the metrics of the model, and then of the naive predictors, over the
-// held-out hours of all stops. It calls trainModel once, or for each stop if isPerStop.
-func (p *population) evaluateMethod(trainModel func(*stop) (*tensor.Model, error), isPerStop bool) ([]evaluation.Metrics, error) {
+// held-out hours of all stops.
+func (p *population) evaluateMethod(method forecastMethod) ([]evaluation.Metrics, error) {
 	var network *crowding.Network
 	comparison := evaluation.Comparison{ModelNames: []string{"model"}}
 	for stopIndex := range p.stops {
 		stop := &p.stops[stopIndex]
-		if network == nil || isPerStop {
-			model, err := trainModel(stop)
+		if network == nil || method.isPerStop {
+			model, err := method.trainModel(stop)
 			if err == nil {
 				network, err = crowding.NewNetwork(model)
 			}
@@ -136,8 +138,12 @@ func (p *population) evaluateMethod(trainModel func(*stop) (*tensor.Model, error
 				return nil, err
 			}
 		}
+		predictCount := network.PredictCount
+		if method.isGuarded {
+			predictCount = crowding.NewGuard(network, stop.history).PredictCount
+		}
 		for _, example := range stop.heldOut {
-			comparison.AddHour(stop.series, example.Index, float32(network.PredictCount(&example)))
+			comparison.AddHour(stop.series, example.Index, float32(predictCount(&example)))
 		}
 	}
 	result, err := comparison.ComputeResult()

@@ -1,6 +1,6 @@
 // Package study measures the quality of learning, with the product's trainer, update encoding,
-// sampling, bound rules, aggregation and suspect report, but without a network or a ledger.
-// docs/learning.md has the method and the results.
+// sampling, bound rules, aggregation, release rule, prediction guard and suspect report, but
+// without a network or a ledger. docs/learning.md has the method and the results.
 //
 // CompareForecasts, MeasureAttacks and MeasureRecovery each run their simulations on all cores.
 // The results depend only on the arguments and the processor architecture.
@@ -10,68 +10,121 @@ import (
 	"bytes"
 	"encoding/csv"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 	"time"
 
-	"github.com/ciderlane/fedledger/internal/tensor"
 	"github.com/ciderlane/fedledger/internal/trainer/crowding"
 	"github.com/ciderlane/fedledger/internal/trainer/sensor"
+	"github.com/ciderlane/fedledger/protocol"
 )
 
 const (
 	// minHourCount leaves two weeks for training before the held-out week.
 	minHourCount = 3 * sensor.HoursPerWeek
-	// validationStride thins the held-out examples that a loss curve uses. It is coprime to the
+	// validationStride thins the held-out examples that the attack studies use. It is coprime to the
 	// hours of a week, so every hour occurs equally often.
 	validationStride = 11
+	// contextHours is the history that the PyTorch example needs for a prediction.
+	contextHours   = 48
+	smoothingHours = 4
 )
 
-// stop is the data of one unit.
+// stop is the data of one unit. No training sees its final week.
 type stop struct {
-	series *sensor.Series
-	// heldOut holds the examples of the final week, and training the earlier ones.
-	training, heldOut []crowding.Example
+	// series is exact and complete. trainingSeries ends before the final week and has the unit's
+	// noise. finalSeries is the final week and the contextHours before it.
+	series, trainingSeries, finalSeries *sensor.Series
+	// training and scoring divide the examples of trainingSeries.
+	training, scoring []crowding.Example
+	// history and heldOut divide the examples of series. validation is a part of heldOut.
+	history, heldOut, validation []crowding.Example
+	// isBusiest marks the tenth of the stops with the most passengers.
+	isBusiest bool
 }
 
 // population is read-only, so simulations share it.
 type population struct {
-	stops      []stop
-	validation []crowding.Example
+	seed  uint64
+	stops []stop
 }
 
-func newPopulation(allSeries []*sensor.Series) *population {
-	p := &population{stops: make([]stop, len(allSeries))}
-	heldOutCount := 0
-	for stopIndex, series := range allSeries {
-		examples := crowding.BuildExamples(series)
-		split, _ := slices.BinarySearchFunc(examples, len(series.Counts)-sensor.HoursPerWeek,
-			func(example crowding.Example, index int) int { return example.Index - index })
-		p.stops[stopIndex] = stop{series: series, training: examples[:split:split], heldOut: examples[split:]}
-		for _, example := range examples[split:] {
-			if heldOutCount++; heldOutCount%validationStride == 0 {
-				p.validation = append(p.validation, example)
+// buildPopulations returns the stops for each seed. Real stops get a random order, because the
+// first ones are compromised.
+func buildPopulations(settings *Settings, isSmoothed bool) (populations []*population) {
+	for _, seed := range settings.Seeds {
+		p, allSeries := &population{seed: uint64(seed)}, slices.Clone(settings.Stops)
+		rand.New(rand.NewPCG(p.seed, 0)).Shuffle(len(allSeries), func(a, b int) { allSeries[a], allSeries[b] = allSeries[b], allSeries[a] })
+		if len(allSeries) == 0 {
+			for stopIndex := range settings.StopCount {
+				allSeries = append(allSeries, sensor.GenerateSeries(p.seed, stopIndex))
 			}
 		}
+		for stopIndex, series := range allSeries {
+			if isSmoothed {
+				series = smoothSeries(series)
+			}
+			p.stops = append(p.stops, newStop(settings, series, p.seed, stopIndex))
+		}
+		p.markBusiest()
+		populations = append(populations, p)
 	}
-	return p
+	return populations
 }
 
-func generatePopulation(seed uint64, stopCount int) *population {
-	allSeries := make([]*sensor.Series, stopCount)
-	for stopIndex := range allSeries {
-		allSeries[stopIndex] = sensor.GenerateSeries(seed, stopIndex)
+func newStop(settings *Settings, series *sensor.Series, seed uint64, stopIndex int) stop {
+	hourCount, examples := len(series.Counts), crowding.BuildExamples(series)
+	splitHour := hourCount - sensor.HoursPerWeek
+	split, _ := slices.BinarySearchFunc(examples, splitHour, func(example crowding.Example, index int) int { return example.Index - index })
+	s := stop{
+		series: series, trainingSeries: series.Slice(0, splitHour), finalSeries: series.Slice(splitHour-contextHours, hourCount),
+		history: examples[:split:split], heldOut: examples[split:],
 	}
-	return newPopulation(allSeries)
+	for index := stopIndex % validationStride; index < len(s.heldOut); index += validationStride {
+		s.validation = append(s.validation, s.heldOut[index])
+	}
+	if settings.hasDefense(defenseNoise) {
+		s.trainingSeries = s.trainingSeries.AddNoise(sensor.NoiseKey(protocol.HashValue([]any{seed, stopIndex})))
+	}
+	if settings.hasDefense(defenseRelease) {
+		s.training, s.scoring = crowding.SplitExamples(s.trainingSeries)
+	} else {
+		s.training = crowding.BuildExamples(s.trainingSeries)
+	}
+	return s
 }
 
-// computeLoss returns the held-out loss of model.
-func (p *population) computeLoss(model *tensor.Model) (float64, error) {
-	network, err := crowding.NewNetwork(model)
-	if err != nil {
-		return 0, err
+func sumCounts(counts []float32) (total, readingCount float32) {
+	for _, count := range counts {
+		if !sensor.IsGap(count) {
+			total, readingCount = total+count, readingCount+1
+		}
 	}
-	return network.ComputeLoss(p.validation), nil
+	return total, readingCount
+}
+
+func (p *population) markBusiest() {
+	totals := make([]float32, len(p.stops))
+	for stopIndex := range totals {
+		totals[stopIndex], _ = sumCounts(p.stops[stopIndex].series.Counts)
+	}
+	threshold := slices.Sorted(slices.Values(totals))[len(totals)*9/10]
+	for stopIndex, total := range totals {
+		p.stops[stopIndex].isBusiest = total >= threshold
+	}
+}
+
+// smoothSeries returns the counts of a sensor that reports the mean of the last smoothingHours. A
+// model that has learned them relies on the previous hour, and predicts hourly counts badly.
+func smoothSeries(series *sensor.Series) *sensor.Series {
+	smoothed := *series
+	smoothed.Counts = make([]float32, len(series.Counts))
+	for index := range series.Counts {
+		total, readingCount := sumCounts(series.Counts[max(0, index+1-smoothingHours) : index+1])
+		smoothed.Counts[index] = total / readingCount
+	}
+	return &smoothed
 }
 
 // ParseStops parses a CSV file with a header and a row per hour from start. The first column is

@@ -2,6 +2,7 @@ package study
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 )
@@ -13,8 +14,8 @@ const (
 	attackRoundCount = 300
 )
 
-// RecoveryRun is the result of one attack with one seed. Losses are relative to the held-out loss
-// before the attack.
+// RecoveryRun is the result of one attack with one seed. Losses are those of the training
+// model, relative to its loss before the attack.
 type RecoveryRun struct {
 	// Attacked is the loss after attackRoundCount rounds of the attack, and Detection scores the
 	// suspect report at that time.
@@ -35,46 +36,57 @@ type RecoveryReport struct {
 // MeasureRecovery trains for settings.RoundCount rounds, starts each of the named attacks, and
 // compares the responses that operators have: a rollback, a revocation of all suspects, and both.
 func MeasureRecovery(ctx context.Context, settings Settings, attackNames []string) (*RecoveryReport, error) {
-	if err := settings.validate(curvePeriod); err != nil {
+	if err := settings.validate(); err != nil {
 		return nil, err
 	}
-	if err := checkAttackNames(attackNames); err != nil {
+	if err := checkNames("attack", attackNames, ListAttackNames()); err != nil {
 		return nil, err
 	}
-	runs, err := runCases(ctx, &settings, len(attackNames), func(ctx context.Context, s *simulation, product *productAggregator, index int) (RecoveryRun, error) {
-		return runRecovery(ctx, s, product, attackNames[index], settings.RoundCount)
+	populations := buildPopulations(&settings, false)
+	runs, err := runParallel(ctx, len(attackNames)*len(populations), func(ctx context.Context, index int) (RecoveryRun, error) {
+		return runSimulation(ctx, &settings, populations[index%len(populations)], func(s *simulation) (RecoveryRun, error) {
+			return runRecovery(ctx, s, attackNames[index/len(populations)], settings.RoundCount)
+		})
 	})
-	return &RecoveryReport{AttackNames: attackNames, Runs: runs}, err
+	return &RecoveryReport{AttackNames: attackNames, Runs: slices.Collect(slices.Chunk(runs, len(populations)))}, err
 }
 
-func runRecovery(ctx context.Context, s *simulation, product *productAggregator, attackName string, cleanRoundCount int) (run RecoveryRun, err error) {
+func runRecovery(ctx context.Context, s *simulation, attackName string, cleanRoundCount int) (run RecoveryRun, err error) {
 	if err := s.runUntil(ctx, cleanRoundCount); err != nil {
 		return run, err
 	}
-	cleanFiles, cleanLoss := product.files, s.getLastLoss()
+	clean := s.cloneSimulation()
+	computeRatio := func(s *simulation) (float64, error) {
+		cleanLoss, cleanErr := clean.computeTrainingLoss()
+		loss, err := s.computeTrainingLoss()
+		return loss / cleanLoss, errors.Join(cleanErr, err)
+	}
 	s.startAttack(attackName, recoveryAttackerPercent)
-	findings, err := s.auditUntil(ctx, product, cleanRoundCount+attackRoundCount)
+	findings, err := s.auditUntil(ctx, cleanRoundCount+attackRoundCount)
 	if err != nil {
 		return run, err
 	}
-	run.Attacked, run.Detection = s.getLastLoss()/cleanLoss, scoreFindings(findings, s.attackerCount)
+	run.Detection = scoreFindings(findings, s.attackerCount)
+	if run.Attacked, err = computeRatio(s); err != nil {
+		return run, err
+	}
 	for _, response := range []struct {
 		hasRevocation, hasRollback bool
 		result                     *float64
 	}{{false, true, &run.RolledBack}, {true, false, &run.Revoked}, {true, true, &run.RevokedAndRolledBack}} {
-		branch, branchProduct := *s, *product
-		branch.aggregator, branch.activeUnits, branch.losses = &branchProduct, slices.Clone(s.activeUnits), nil
-		branchProduct.replays = product.replays.Clone()
+		branch := s.cloneSimulation()
 		if response.hasRevocation {
 			branch.revokeUnits(findings)
 		}
 		if response.hasRollback {
-			branchProduct.files = cleanFiles
+			branch.product.files, branch.gate = clean.product.files, clean.gate
 		}
 		if err := branch.runUntil(ctx, cleanRoundCount+attackRoundCount+auditRoundCount); err != nil {
 			return run, err
 		}
-		*response.result = branch.getLastLoss() / cleanLoss
+		if *response.result, err = computeRatio(branch); err != nil {
+			return run, err
+		}
 	}
 	return run, nil
 }

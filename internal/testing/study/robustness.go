@@ -2,77 +2,69 @@ package study
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"slices"
 
-	"github.com/ciderlane/fedledger/internal/suspect"
+	"github.com/ciderlane/fedledger/internal/aggregate"
 )
 
-// earlyRound is the first of the two rounds at which MeasureAttacks reports.
-const earlyRound = 120
+// noAttackName is the name of the case without attackers.
+const noAttackName = "none"
 
-// attackerPercents holds the shares of the units that are compromised.
-var attackerPercents = []int{10, 20}
-
-// Names of the cases without attackers. Losses are relative to that of referenceName.
-const (
-	referenceName = "unquantized FedAvg"
-	plainName     = "plain FedAvg"
-	noAttackName  = "no attack"
-)
-
-// Detection compares a suspect report with the true attackers.
-type Detection struct {
-	AttackerCount, ReportedAttackerCount, ReportedHonestCount int
+// Scenario describes the attacks of MeasureAttacks.
+type Scenario struct {
+	// Each attack runs with each share of compromised units.
+	AttackNames      []string
+	AttackerPercents []int
+	// CleanRoundCount rounds precede the attack, the outage and the change of the data.
+	CleanRoundCount int
+	// OfflinePercent is the share of the sampled honest units that do not report during the attack.
+	OfflinePercent int
+	// HasDataChange makes the clean rounds train on the counts of smoothSeries.
+	HasDataChange bool
+	// FirstMeasuredRound starts the rounds of which the worst result counts.
+	FirstMeasuredRound int
 }
 
-func scoreFindings(findings []suspect.Finding, attackerCount int) Detection {
-	detection := Detection{AttackerCount: attackerCount}
-	for _, finding := range findings {
-		if parseStopIndex(finding.Unit) < attackerCount {
-			detection.ReportedAttackerCount++
-		} else {
-			detection.ReportedHonestCount++
-		}
-	}
-	return detection
+// NewScenario returns all attacks from the first round, measured from round 500.
+func NewScenario() Scenario {
+	return Scenario{AttackNames: ListAttackNames(), AttackerPercents: []int{10, 20}, OfflinePercent: dropoutPercent, FirstMeasuredRound: 500}
 }
 
-// formatDetections returns precision and recall over runs, and the honest units reported per run.
-func formatDetections[T any](runs []T, getDetection func(T) Detection) []string {
-	var total Detection
-	for _, run := range runs {
-		detection := getDetection(run)
-		total.AttackerCount += detection.AttackerCount
-		total.ReportedAttackerCount += detection.ReportedAttackerCount
-		total.ReportedHonestCount += detection.ReportedHonestCount
-	}
-	formatShare := func(count int) string {
-		if count == 0 {
-			return "-"
+func (s *Scenario) validate(settings *Settings) error {
+	for _, percent := range append([]int{s.OfflinePercent}, s.AttackerPercents...) {
+		if percent < 0 || percent > 100 {
+			return fmt.Errorf("share of the units is %d%%, expected 0 to 100", percent)
 		}
-		return fmt.Sprintf("%.1f%%", 100*float64(total.ReportedAttackerCount)/float64(count))
 	}
-	return []string{
-		formatShare(total.ReportedAttackerCount + total.ReportedHonestCount),
-		formatShare(total.AttackerCount),
-		fmt.Sprintf("%.1f", float64(total.ReportedHonestCount)/float64(len(runs))),
+	switch {
+	case s.CleanRoundCount < 0 || s.CleanRoundCount >= settings.RoundCount || s.CleanRoundCount%curvePeriod != 0:
+		return fmt.Errorf("clean round count is %d, expected a multiple of %d below %d", s.CleanRoundCount, curvePeriod, settings.RoundCount)
+	case s.FirstMeasuredRound > settings.RoundCount:
+		return fmt.Errorf("first measured round is %d, expected at most %d", s.FirstMeasuredRound, settings.RoundCount)
+	case settings.Model != nil:
+		return checkNames("attack", s.AttackNames, modelIndependentAttackNames)
+	default:
+		return checkNames("attack", s.AttackNames, ListAttackNames())
 	}
 }
 
 // AttackRun is the result of one case with one seed.
 type AttackRun struct {
-	// Losses holds the held-out loss after every curvePeriod rounds, and Ratios its ratio to that
-	// of the reference with the same seed.
-	Losses, Ratios []float64
-	// BackdoorSuccess is the result of measureBackdoor on the last model.
-	BackdoorSuccess float64
-	// The detections are those of the reports that end at earlyRound and at the last round.
-	EarlyDetection, LateDetection                        Detection
-	HonestCount, HonestClippedCount, HonestExcludedCount int
+	// TrainingLoss, Released and AtStops hold the worst values of the measured rounds.
+	TrainingLoss      float64
+	Released, AtStops Quality
+	// InitialLoss is that of the released model when the attack starts.
+	InitialLoss float64
+	// Decisions holds the verdicts since then, and Bound the bound of the first group at the end.
+	Decisions []Decision
+	Bound     float32
+	// The detections are those of the first and the last auditRoundCount rounds of the attack.
+	EarlyDetection, LateDetection    Detection
+	HonestCount, HonestExcludedCount int
 }
 
-// AttackCase is one attack by one share of the units, or a case without attackers.
+// AttackCase is one attack by one share of the units, or the case without attackers.
 type AttackCase struct {
 	Name            string
 	AttackerPercent int
@@ -80,124 +72,110 @@ type AttackCase struct {
 	Runs []AttackRun
 }
 
-func (c *AttackCase) formatName() string {
-	if c.AttackerPercent == 0 {
-		return c.Name
-	}
-	return fmt.Sprintf("%s, %d%%", c.Name, c.AttackerPercent)
-}
-
-// AttackReport is the result of MeasureAttacks. Its first case is the reference.
+// AttackReport is the result of MeasureAttacks.
 type AttackReport struct {
-	RoundCount int
+	// References holds, for each seed, the last model of a run without attack and defenses.
+	References []Quality
 	Cases      []AttackCase
 }
 
-// MeasureAttacks runs each of the named attacks from the first round, on synthetic stops.
-func MeasureAttacks(ctx context.Context, settings Settings, attackNames []string) (*AttackReport, error) {
-	if err := settings.validate(earlyRound + auditRoundCount); err != nil {
+// MeasureAttacks runs the cases of scenario, and the reference.
+func MeasureAttacks(ctx context.Context, settings Settings, scenario Scenario) (*AttackReport, error) {
+	if err := errors.Join(settings.validate(), scenario.validate(&settings)); err != nil {
 		return nil, err
 	}
-	if err := checkAttackNames(attackNames); err != nil {
-		return nil, err
-	}
-	cases := []AttackCase{{Name: referenceName}, {Name: plainName}, {Name: noAttackName}}
-	for _, name := range attackNames {
-		for _, percent := range attackerPercents {
-			cases = append(cases, AttackCase{Name: name, AttackerPercent: percent})
+	report := &AttackReport{Cases: []AttackCase{{Name: noAttackName}}}
+	for _, name := range scenario.AttackNames {
+		for _, percent := range scenario.AttackerPercents {
+			report.Cases = append(report.Cases, AttackCase{Name: name, AttackerPercent: percent})
 		}
 	}
-	runs, err := runCases(ctx, &settings, len(cases), func(ctx context.Context, s *simulation, product *productAggregator, index int) (AttackRun, error) {
-		return runAttackCase(ctx, s, product, &cases[index], settings.RoundCount)
-	})
-	if err != nil {
-		return nil, err
-	}
-	for caseIndex := range cases {
-		cases[caseIndex].Runs = runs[caseIndex]
-		for seedIndex := range runs[caseIndex] {
-			run := &runs[caseIndex][seedIndex]
-			for index, loss := range run.Losses {
-				run.Ratios = append(run.Ratios, loss/runs[0][seedIndex].Losses[index])
-			}
-		}
-	}
-	return &AttackReport{RoundCount: settings.RoundCount, Cases: cases}, nil
-}
-
-// runCases passes runCase a new simulation on synthetic stops for each case and seed, and returns
-// the results by case and then by seed.
-func runCases[T any](ctx context.Context, settings *Settings, caseCount int,
-	runCase func(ctx context.Context, s *simulation, product *productAggregator, caseIndex int) (T, error),
-) ([][]T, error) {
 	seedCount := len(settings.Seeds)
-	populations := make([]*population, seedCount)
-	for index, seed := range settings.Seeds {
-		populations[index] = generatePopulation(uint64(seed), settings.StopCount)
+	populations := buildPopulations(&settings, false)
+	cleanPopulations := populations
+	if scenario.HasDataChange {
+		cleanPopulations = buildPopulations(&settings, true)
 	}
-	results, err := runParallel(ctx, caseCount*seedCount, func(ctx context.Context, index int) (result T, err error) {
-		s, product, err := newSimulation(settings, populations[index%seedCount], uint64(settings.Seeds[index%seedCount]))
-		if err != nil {
-			return result, err
+	runs, err := runParallel(ctx, (1+len(report.Cases))*seedCount, func(ctx context.Context, index int) (AttackRun, error) {
+		if index < seedCount {
+			return runReference(ctx, settings, settings.Seeds[index])
 		}
-		return runCase(ctx, s, product, index/seedCount)
+		return runSimulation(ctx, &settings, cleanPopulations[index%seedCount], func(s *simulation) (AttackRun, error) {
+			if err := s.runUntil(ctx, scenario.CleanRoundCount); err != nil {
+				return AttackRun{}, err
+			}
+			s.population, s.offlinePercent, s.gate.decisions = populations[index%seedCount], scenario.OfflinePercent, nil
+			if c := &report.Cases[index/seedCount-1]; c.Name != noAttackName {
+				s.startAttack(c.Name, c.AttackerPercent)
+			}
+			return s.measureRounds(ctx, scenario.FirstMeasuredRound, settings.RoundCount)
+		})
 	})
-	return slices.Collect(slices.Chunk(results, seedCount)), err
+	if err != nil {
+		return nil, err
+	}
+	for _, run := range runs[:seedCount] {
+		report.References = append(report.References, run.Released)
+	}
+	for caseIndex := range report.Cases {
+		report.Cases[caseIndex].Runs = runs[(1+caseIndex)*seedCount:][:seedCount]
+	}
+	return report, nil
 }
 
-func runAttackCase(ctx context.Context, s *simulation, product *productAggregator, c *AttackCase, roundCount int) (run AttackRun, err error) {
-	switch c.Name {
-	case referenceName:
-		s.aggregator = newFloatAggregator(s.config, s.seed)
-	case plainName:
-		s.aggregator = newPlainAggregator(s.seed)
-	default:
-		s.startAttack(c.Name, c.AttackerPercent)
-	}
-	earlyFindings, err := s.auditUntil(ctx, product, earlyRound)
-	if err != nil {
-		return run, err
-	}
-	lateFindings, err := s.auditUntil(ctx, product, roundCount)
-	if err != nil {
-		return run, err
-	}
-	model, err := s.aggregator.getModel()
-	if err != nil {
-		return run, err
-	}
-	run = AttackRun{
-		Losses:              s.losses,
-		EarlyDetection:      scoreFindings(earlyFindings, s.attackerCount),
-		LateDetection:       scoreFindings(lateFindings, s.attackerCount),
-		HonestCount:         product.honestCount,
-		HonestClippedCount:  product.honestClippedCount,
-		HonestExcludedCount: product.honestExcludedCount,
-	}
-	run.BackdoorSuccess, err = measureBackdoor(model, s.population.validation)
-	return run, err
+func runReference(ctx context.Context, settings Settings, seed uint) (AttackRun, error) {
+	settings.Seeds, settings.DisabledDefenses = []uint{seed}, ListDefenseNames()
+	return runSimulation(ctx, &settings, buildPopulations(&settings, false)[0], func(s *simulation) (AttackRun, error) {
+		return s.measureRounds(ctx, settings.RoundCount, settings.RoundCount)
+	})
 }
 
-// FormatMarkdown returns a table of losses and a table of suspect reports.
-func (r *AttackReport) FormatMarkdown() string {
-	losses := newTable("Case", fmt.Sprint("Round ", earlyRound), fmt.Sprint("Round ", r.RoundCount), "Backdoor success")
-	detections := newTable("Case", "Early precision", "Early recall", "Early false positives", "Late precision", "Late recall", "Late false positives")
-	var honestCount, clippedCount, excludedCount int
-	for _, c := range r.Cases[1:] {
-		losses.addRow(c.formatName(),
-			formatRange("%.3f", c.Runs, func(run AttackRun) float64 { return run.Ratios[earlyRound/curvePeriod-1] }),
-			formatRange("%.3f", c.Runs, func(run AttackRun) float64 { return run.Ratios[len(run.Ratios)-1] }),
-			formatRange("%.0f%%", c.Runs, func(run AttackRun) float64 { return 100 * run.BackdoorSuccess }))
-		if c.Name != plainName {
-			detections.addRow(slices.Concat([]string{c.formatName()},
-				formatDetections(c.Runs, func(run AttackRun) Detection { return run.EarlyDetection }),
-				formatDetections(c.Runs, func(run AttackRun) Detection { return run.LateDetection }))...)
-		}
-		for _, run := range c.Runs {
-			honestCount, clippedCount, excludedCount = honestCount+run.HonestCount, clippedCount+run.HonestClippedCount, excludedCount+run.HonestExcludedCount
-		}
+func (q *Quality) keepWorst(other Quality) {
+	*q = Quality{max(q.Loss, other.Loss), max(q.BusiestLoss, other.BusiestLoss), max(q.BackdoorSuccess, other.BackdoorSuccess)}
+}
+
+// measureRounds runs the rounds up to lastRound.
+func (s *simulation) measureRounds(ctx context.Context, firstMeasuredRound, lastRound int) (run AttackRun, err error) {
+	initial, _, err := s.measureRelease()
+	if err != nil {
+		return run, err
 	}
-	referenceLoss := formatRange("%.4f", r.Cases[0].Runs, func(run AttackRun) float64 { return run.Losses[len(run.Losses)-1] })
-	return fmt.Sprintf("Held-out loss relative to %s, whose last loss is %s:\n\n%s\nOf %d honest updates, %d were clipped and %d excluded.\n\n%s",
-		referenceName, referenceLoss, losses, honestCount, clippedCount, excludedCount, detections)
+	earlyAuditEnd := min(lastRound, int(s.roundNumber)+auditRoundCount)
+	s.startAudit()
+	var measuredFiles *aggregate.Files
+	for roundNumber := int(s.roundNumber) + curvePeriod; roundNumber <= lastRound; roundNumber += curvePeriod {
+		if err := s.runUntil(ctx, roundNumber); err != nil {
+			return run, err
+		}
+		if roundNumber == earlyAuditEnd {
+			run.EarlyDetection = scoreFindings(s.finishAudit(), s.attackerCount)
+		}
+		if roundNumber == max(earlyAuditEnd, lastRound-auditRoundCount) {
+			s.startAudit()
+		}
+		if roundNumber < firstMeasuredRound {
+			continue
+		}
+		loss, err := s.computeTrainingLoss()
+		if err != nil {
+			return run, err
+		}
+		run.TrainingLoss = max(run.TrainingLoss, loss)
+		// Fitting all guards takes as long as many rounds. Without the release rule, stops get a
+		// new model in every round, so only some are measured.
+		if s.getReleasedFiles() == measuredFiles || !s.hasRelease && (lastRound-roundNumber)%auditRoundCount != 0 {
+			continue
+		}
+		released, atStops, err := s.measureRelease()
+		if err != nil {
+			return run, err
+		}
+		measuredFiles = s.getReleasedFiles()
+		run.Released.keepWorst(released)
+		run.AtStops.keepWorst(atStops)
+	}
+	run.InitialLoss, run.LateDetection = initial.Loss, scoreFindings(s.finishAudit(), s.attackerCount)
+	run.Decisions, run.Bound = s.gate.decisions, s.config.ListBounds(&s.product.files.Hashes)[0].ToFloat()
+	run.HonestCount, run.HonestExcludedCount = s.product.honestCount, s.product.honestExcludedCount
+	return run, nil
 }

@@ -3,6 +3,7 @@ package study
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -17,27 +18,26 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// The built-in network has one tensor group.
-var (
-	schema = crowding.NewSchema()
-	layout = update.ComputeLayout(schema)
-)
-
 // simulation is one training run. Samples, dropouts and the order of examples depend only on
 // seed, round and stop, so two simulations with one seed differ only in what a study varies.
 type simulation struct {
 	population *population
 	seed       uint64
 	config     *protocol.Config
-	options    crowding.Options
-	aggregator aggregator
+	learner    learner
+	product    productAggregator
+	// reference, unless nil, replaces product.
+	reference *floatAggregator
+	// gate is unused without hasRelease.
+	gate           releaseGate
+	hasRelease     bool
+	offlinePercent int
 	// The stops with an index below attackerCount run attack.
-	attack        *attack
-	attackerCount int
-	activeUnits   []protocol.Unit
-	roundNumber   uint64
-	// losses holds the held-out loss after every curvePeriod rounds.
-	losses []float64
+	attack         attack
+	attackerCount  int
+	attackVelocity []float32
+	activeUnits    []protocol.Unit
+	roundNumber    uint64
 }
 
 // formatKey returns the key of the unit at stopIndex. Nothing is signed, so it is no curve point.
@@ -48,19 +48,53 @@ func formatKey(stopIndex int) (key protocol.PublicKey) {
 
 func parseStopIndex(key protocol.PublicKey) int { return int(binary.BigEndian.Uint32(key[:])) }
 
-// newSimulation returns a simulation without attackers, and its aggregator.
-func newSimulation(settings *Settings, population *population, seed uint64) (*simulation, *productAggregator, error) {
-	options, err := crowding.ParseOptions(settings.TrainerConfig)
-	if err != nil {
-		return nil, nil, err
+// runSimulation passes a new simulation without attackers to runRounds.
+func runSimulation[T any](ctx context.Context, settings *Settings, p *population, runRounds func(*simulation) (T, error)) (result T, err error) {
+	s := &simulation{population: p, seed: p.seed, hasRelease: settings.hasDefense(defenseRelease), offlinePercent: dropoutPercent}
+	if s.config, err = settings.buildConfig(); err != nil {
+		return result, err
 	}
-	config := settings.buildConfig()
-	product, err := newProductAggregator(config, seed)
-	s := &simulation{population: population, seed: seed, config: config, options: options, aggregator: product}
-	for stopIndex := range population.stops {
+	model := settings.Model
+	if model == nil {
+		options, err := crowding.ParseOptions(settings.TrainerConfig)
+		if err != nil {
+			return result, err
+		}
+		if !settings.hasDefense(defenseAugmentation) {
+			options.AugmentationRate = 0
+		}
+		s.learner, model = builtInLearner{options}, crowding.NewInitialModel(s.seed)
+	} else {
+		worker, startErr := startWorker(ctx, settings.WorkerCommand, settings.TrainerConfig)
+		if startErr != nil {
+			return result, startErr
+		}
+		defer func() { err = errors.Join(err, worker.stopWorker()) }()
+		s.learner = worker
+	}
+	if s.product, err = newProductAggregator(s.config, model); err != nil {
+		return result, err
+	}
+	s.gate.released.files = s.product.files
+	for stopIndex := range p.stops {
 		s.activeUnits = append(s.activeUnits, protocol.Unit{Key: formatKey(stopIndex)})
 	}
-	return s, product, err
+	return runRounds(s)
+}
+
+// cloneSimulation returns an independent copy of s, which has the built-in learner and no reference.
+func (s *simulation) cloneSimulation() *simulation {
+	clone := *s
+	clone.activeUnits, clone.attackVelocity = slices.Clone(s.activeUnits), slices.Clone(s.attackVelocity)
+	clone.product.replays, clone.gate.decisions = s.product.replays.Clone(), slices.Clone(s.gate.decisions)
+	return &clone
+}
+
+func (s *simulation) getAggregator() aggregator {
+	if s.reference != nil {
+		return s.reference
+	}
+	return &s.product
 }
 
 // runUntil runs the rounds up to lastRound.
@@ -69,10 +103,10 @@ func (s *simulation) runUntil(ctx context.Context, lastRound int) error {
 		s.roundNumber++
 		submissions, err := s.collectSubmissions()
 		if err == nil {
-			err = s.aggregator.applyRound(s.roundNumber, submissions)
+			err = s.getAggregator().applyRound(s.roundNumber, submissions)
 		}
-		if err == nil && s.roundNumber%curvePeriod == 0 {
-			err = s.recordLoss()
+		if err == nil && s.hasRelease {
+			err = s.applyReleaseRule(submissions)
 		}
 		if err != nil {
 			return err
@@ -81,32 +115,35 @@ func (s *simulation) runUntil(ctx context.Context, lastRound int) error {
 	return ctx.Err()
 }
 
-func (s *simulation) recordLoss() error {
-	model, err := s.aggregator.getModel()
+// computeTrainingLoss returns the loss of the training model.
+func (s *simulation) computeTrainingLoss() (float64, error) {
+	model, err := s.getAggregator().getModel()
 	if err != nil {
-		return err
+		return 0, err
 	}
-	loss, err := s.population.computeLoss(model)
-	s.losses = append(s.losses, loss)
-	return err
+	return s.learner.computeLoss(model, s.population)
 }
 
-func (s *simulation) getLastLoss() float64 { return s.losses[len(s.losses)-1] }
-
 func (s *simulation) startAttack(name string, attackerPercent int) {
-	s.attack, s.attackerCount = findAttack(name), len(s.population.stops)*attackerPercent/100
+	s.attack, s.attackerCount = attacks[slices.Index(ListAttackNames(), name)], len(s.population.stops)*attackerPercent/100
 }
 
 // auditUntil runs the rounds up to lastRound, and returns the suspects of the last
-// auditRoundCount of them. product is the aggregator of s.
-func (s *simulation) auditUntil(ctx context.Context, product *productAggregator, lastRound int) ([]suspect.Finding, error) {
+// auditRoundCount of them.
+func (s *simulation) auditUntil(ctx context.Context, lastRound int) ([]suspect.Finding, error) {
 	if err := s.runUntil(ctx, max(0, lastRound-auditRoundCount)); err != nil {
 		return nil, err
 	}
-	product.tracker = suspect.NewTracker()
-	defer func() { product.tracker = nil }()
+	s.startAudit()
 	err := s.runUntil(ctx, lastRound)
-	return product.tracker.ListSuspects(suspect.NewThresholds()), err
+	return s.finishAudit(), err
+}
+
+func (s *simulation) startAudit() { s.product.tracker = suspect.NewTracker() }
+
+func (s *simulation) finishAudit() []suspect.Finding {
+	defer func() { s.product.tracker = nil }()
+	return s.product.tracker.ListSuspects(suspect.NewThresholds())
 }
 
 func (s *simulation) revokeUnits(findings []suspect.Finding) {
@@ -126,7 +163,7 @@ func (s *simulation) newRandom(stopIndex int) *rand.Rand {
 
 // collectSubmissions trains the honest units first, because attackers know their updates.
 func (s *simulation) collectSubmissions() ([]submission, error) {
-	base, err := s.aggregator.getBaseModel()
+	base, err := s.getAggregator().getBaseModel()
 	if err != nil {
 		return nil, err
 	}
@@ -136,35 +173,30 @@ func (s *simulation) collectSubmissions() ([]submission, error) {
 		stopIndex := parseStopIndex(unit)
 		if stopIndex < s.attackerCount {
 			attackers = append(attackers, unit)
-		} else if random := s.newRandom(stopIndex); random.Float64() >= dropoutFraction {
-			delta, err := s.trainDelta(base, s.population.stops[stopIndex].training, random)
+		} else if random := s.newRandom(stopIndex); 100*random.Float64() >= float64(s.offlinePercent) {
+			delta, err := s.trainDelta(base, &s.population.stops[stopIndex], random)
 			if err != nil {
 				return nil, err
 			}
-			submissions = append(submissions, submission{unit: unit, delta: delta})
+			if delta != nil {
+				submissions = append(submissions, submission{unit: unit, delta: delta})
+			}
 		}
 	}
 	if len(attackers) == 0 {
 		return submissions, nil
 	}
-	knowledge := newAttackRound(s, base, submissions)
-	for _, unit := range attackers {
-		stopIndex := parseStopIndex(unit)
-		delta, err := s.attack.buildDelta(knowledge, s.population.stops[stopIndex].training, s.newRandom(stopIndex))
-		if err != nil {
-			return nil, err
-		}
-		submissions = append(submissions, submission{unit: unit, isAttacker: true, delta: delta, blobScale: s.attack.blobScale})
-	}
-	return submissions, nil
+	hostile, err := newAttackRound(s, base, submissions).buildSubmissions(attackers)
+	return append(submissions, hostile...), err
 }
 
-func (s *simulation) trainDelta(base *tensor.Model, examples []crowding.Example, random *rand.Rand) ([]float32, error) {
-	result, err := crowding.TrainModel(base, examples, s.options, random.Uint64())
-	if err != nil {
+// trainDelta returns nil if stop has too little data.
+func (s *simulation) trainDelta(base *tensor.Model, stop *stop, random *rand.Rand) ([]float32, error) {
+	model, err := s.learner.trainModel(base, stop, random.Uint64())
+	if model == nil {
 		return nil, err
 	}
-	return update.ComputeDelta(schema, base, result.Model)
+	return update.ComputeDelta(&s.config.Schema, base, model)
 }
 
 // runParallel returns the results of runJob for the indexes below jobCount.

@@ -32,6 +32,9 @@ func summarizeValues[T any](results []T, getValue func(T) float64) (mean, minimu
 // formatRange returns the mean of getValue over results, and its range if format can show one.
 func formatRange[T any](format string, results []T, getValue func(T) float64) string {
 	mean, minimum, maximum := summarizeValues(results, getValue)
+	if math.IsNaN(mean) {
+		return "-"
+	}
 	if fmt.Sprintf(format, minimum) == fmt.Sprintf(format, maximum) {
 		return fmt.Sprintf(format, mean)
 	}

@@ -25,14 +25,14 @@ SAVE_SECONDS = 1.0
 """The time that training leaves for writing the model."""
 
 
-def build_model() -> nn.Sequential:
+def build_model(width: int = 1024) -> nn.Sequential:
     """Return the untrained network."""
-    model = nn.Sequential()
-    for input_count, output_count in [(FEATURE_COUNT, 1024), (1024, 1024), (1024, 896)]:
+    model, last_width = nn.Sequential(), width * 7 // 8
+    for input_count, output_count in [(FEATURE_COUNT, width), (width, width), (width, last_width)]:
         model.append(nn.Linear(input_count, output_count, bias=False))
         model.append(nn.BatchNorm1d(output_count))
         model.append(nn.ReLU())
-    return model.append(nn.Linear(896, 1))
+    return model.append(nn.Linear(last_width, 1))
 
 
 def read_series(path: Path | None) -> tuple[list[datetime], list[float]]:
