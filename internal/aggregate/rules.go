@@ -13,8 +13,9 @@ import (
 // of a smaller tensor. Spreading it over the whole group would freeze the biases of a large model.
 const minSpreadLength = 1024
 
-// computeBoundReduction moves the bound of base toward the median norm of included, which is not
-// empty: down by a tenth if no update is clipped, and up by a tenth if all are.
+// computeBoundReduction moves the bound of base toward the one that clips four fifths of
+// included, which is not empty: down by 16% if no update is clipped, and up by 4% if all are.
+// Attackers are always at the bound, so they could keep a bound that follows the median high.
 func computeBoundReduction(config *protocol.Config, base *protocol.ModelHashes, included []protocol.CommittedUpdate) uint16 {
 	var clippedCount int64
 	for index := range included {
@@ -23,7 +24,7 @@ func computeBoundReduction(config *protocol.Config, base *protocol.ModelHashes, 
 		}
 	}
 	includedCount := int64(len(included))
-	scale := config.Parameters.GetBoundScale(base) * (9*includedCount + 2*clippedCount) / (10 * includedCount)
+	scale := config.Parameters.GetBoundScale(base) * (21*includedCount + 5*clippedCount) / (25 * includedCount)
 	return uint16(protocol.FullBoundScale - min(max(scale, config.Parameters.GetMinBoundScale()), protocol.FullBoundScale))
 }
 

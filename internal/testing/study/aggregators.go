@@ -100,7 +100,7 @@ func (a *productAggregator) commitUpdate(manifest *protocol.Manifest, submission
 	}
 	envelope := &certificate.Envelope.Envelope
 	envelope.Unit, envelope.Blob = submission.unit, protocol.HashBytes(blob)
-	manifest.Updates = append(manifest.Updates, protocol.CommittedUpdate{Unit: envelope.Unit, Blob: envelope.Blob})
+	manifest.Updates = append(manifest.Updates, protocol.CommittedUpdate{Unit: envelope.Unit, Blob: envelope.Blob, SquaredNorms: certificate.SquaredNorms})
 	exclusion := round.ApplyBoundRules(&certificate, a.replays)
 	if !submission.isAttacker {
 		a.honestCount++

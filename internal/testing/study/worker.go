@@ -65,7 +65,7 @@ func (w *workerLearner) runTask(task string, model *tensor.Model, seed uint64, a
 	for _, series := range allSeries {
 		if w.dataPaths[series] == "" {
 			w.dataPaths[series] = filepath.Join(w.directory, fmt.Sprint(len(w.dataPaths), ".csv"))
-			if err := os.WriteFile(w.dataPaths[series], series.FormatCSV(), 0o600); err != nil {
+			if err := os.WriteFile(w.dataPaths[series], series.FormatLogCSV(), 0o600); err != nil {
 				return nil, err
 			}
 		}
