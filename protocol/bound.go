@@ -62,8 +62,8 @@ func (c *Config) checkAggregationRules() (errs []error) {
 	return errs
 }
 
-// EnableAggregationRules sets the defaults of the aggregation rules of version 2. They are
+// enableAggregationRules sets the defaults of the aggregation rules of version 2. They are
 // relative to l2_bound and the schema, so they suit every model.
-func (p *Parameters) EnableAggregationRules() {
+func (p *Parameters) enableAggregationRules() {
 	p.MinBoundRatio, p.CoordinateLimit = NewFloat32(0.25), NewFloat32(0.5)
 }

@@ -61,7 +61,7 @@ type ParametersExtension struct {
 // NewParameters returns the default parameters for roundPeriod and l2Bounds.
 func NewParameters(roundPeriod time.Duration, l2Bounds []Float32) Parameters {
 	period := NewMilliseconds(roundPeriod)
-	return Parameters{
+	parameters := Parameters{
 		RoundPeriod:      period,
 		MinRoundDuration: period * 8 / 10,
 		SampleSize:       2000,
@@ -75,6 +75,8 @@ func NewParameters(roundPeriod time.Duration, l2Bounds []Float32) Parameters {
 		MaxClockSkew:     min(2000, period/20),
 		RepairDelay:      NewMilliseconds(time.Hour),
 	}
+	parameters.enableAggregationRules()
+	return parameters
 }
 
 // The range of an L2 bound. The lower limit keeps the optimizer's scale a normal

@@ -173,7 +173,7 @@ func (c *unitChecker) checkTrainer(ctx context.Context) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	blob, err := update.Encode(roundConfig, base, result.Model, view.GetRound().Number, c.key)
+	blob, err := update.EncodeModel(roundConfig, base, result.Model, view.GetRound(), c.key)
 	return fmt.Sprintf("loss %.4g and an update of %s in %v", result.Loss, formatBytes(uint64(len(blob))), time.Since(startTime).Round(time.Millisecond)), err
 }
 

@@ -130,8 +130,3 @@ func (c *Chunk) quantize(values *[protocol.ChunkLength]float32, scale float64, r
 		randomBits >>= 16
 	}
 }
-
-// Encode is EncodeModel with the largest bounds.
-func Encode(config *protocol.Config, base, trained *tensor.Model, round uint64, unit protocol.PublicKey) ([]byte, error) {
-	return EncodeModel(config, base, trained, &protocol.Round{Number: round}, unit)
-}

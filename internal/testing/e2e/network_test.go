@@ -91,6 +91,9 @@ func newNetwork(t *testing.T, options networkOptions) *testNetwork {
 	t.Cleanup(ports.Release)
 	parameters := devnet.NewShortRoundParameters(options.period, []protocol.Float32{protocol.NewFloat32(cmp.Or(options.l2Bound, crowding.DefaultL2Bound))})
 	parameters.SampleSize, parameters.MinUpdates = uint32(options.sampleSize), uint32(options.minUpdates)
+	if options.version == protocol.Version1 {
+		parameters.ParametersExtension = protocol.ParametersExtension{}
+	}
 	n := &testNetwork{t: t, ctx: newTestContext(t), plan: &devnet.Plan{
 		Name:    "test",
 		Version: options.version,

@@ -10,6 +10,7 @@ const (
 	minBoundRatioKey, coordinateLimitKey = 10, 11
 	boundReductionKey                    = 1
 	fullBoundScale                       = 65536
+	clippedSquaredNorm                   = 15 << 28
 	minSpreadLength                      = 1024
 )
 

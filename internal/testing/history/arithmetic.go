@@ -105,7 +105,7 @@ func (l schemaLayout) computeSquaredNorms(vector []int64) []uint64 {
 type modelFiles struct{ model, quantized, optimizer []byte }
 
 // computeNextModel applies the optimizer. The schema is unchanged, so the model keeps its header.
-func computeNextModel(config *config, model, optimizer []byte, sum []int64, includedCount int) (modelFiles, error) {
+func computeNextModel(config *config, boundScale int64, model, optimizer []byte, sum []int64, includedCount int) (modelFiles, error) {
 	layout := computeLayout(config.Schema)
 	dataStart := len(model) - layout.modelSize
 	if dataStart < modelHeaderStart || littleEndian.Uint64(model) != uint64(dataStart-modelHeaderStart) || len(optimizer) != len(optimizerPrefix)+layout.optimizerSize {
@@ -117,8 +117,8 @@ func computeNextModel(config *config, model, optimizer []byte, sum []int64, incl
 	for _, tensor := range layout.tensors {
 		weights := next.model[dataStart+tensor.modelOffset:][:tensor.elementCount*tensor.elementSize]
 		if tensor.Group >= 0 {
-			scale := float64(math.Float32frombits(parameters.L2Bounds[tensor.Group])) / (stepsPerBound * divisor)
-			steps := sum[tensor.vectorIndex:][:tensor.elementCount]
+			scale := float64(config.getBound(tensor.Group, boundScale)) / (stepsPerBound * divisor)
+			steps := layout.limitCoordinates(&parameters, tensor, sum[tensor.vectorIndex:][:tensor.elementCount], divisor)
 			if tensor.Dtype == "I64" {
 				tensor.updateIntegers(weights, steps, scale)
 			} else {

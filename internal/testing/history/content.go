@@ -121,15 +121,17 @@ func (c *checker) recomputeModel(history *roundHistory, sum []int64) {
 		if model == nil || optimizer == nil {
 			return
 		}
-		files, err := computeNextModel(history.config, model, optimizer, sum, includedCount)
+		files, err := computeNextModel(history.config, history.getBoundScale(), model, optimizer, sum, includedCount)
 		if err != nil {
 			c.reportf(RuleModel, "base model of round %d: %v", history.Number, err)
 			return
 		}
 		expected = modelHashes{Model: sha256.Sum256(files.model), Quantized: sha256.Sum256(files.quantized), Optimizer: sha256.Sum256(files.optimizer)}
+		expected.Extension = history.computeModelExtension()
 	}
 	c.Coverage.RecomputedModelCount++
 	if expected != *history.certifiedModel {
-		c.reportf(RuleModel, "round %d commits the model files %x, but its blobs give %x", history.Number, history.certifiedModel.listFiles(), expected.listFiles())
+		c.reportf(RuleModel, "round %d commits the model files %x and bound_reduction %d, but its blobs give %x and %d", history.Number,
+			history.certifiedModel.listFiles(), history.certifiedModel.getBoundReduction(), expected.listFiles(), expected.getBoundReduction())
 	}
 }

@@ -104,6 +104,7 @@ type config struct {
 type modelHashes struct {
 	_                           struct{} `cbor:",toarray"`
 	Model, Quantized, Optimizer digest
+	Extension                   extension
 }
 
 type header struct {

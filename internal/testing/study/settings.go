@@ -77,7 +77,6 @@ func (s *Settings) buildConfig() (config *protocol.Config, err error) {
 		parameters.L2Bounds = append(parameters.L2Bounds, protocol.NewFloat32(bound))
 	}
 	parameters.SampleSize, parameters.MinUpdates, parameters.TrainerConfig = s.SampleSize, max(1, s.SampleSize/4), s.TrainerConfig
-	parameters.EnableAggregationRules()
 	if !s.hasDefense(defenseAdaptiveBound) {
 		parameters.MinBoundRatio = 0
 	}

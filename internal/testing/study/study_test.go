@@ -2,7 +2,6 @@ package study
 
 import (
 	"context"
-	"encoding/xml"
 	"errors"
 	"fmt"
 	"math"
@@ -12,13 +11,14 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/internal/trainer/sensor"
+	"github.com/ciderlane/fedledger/protocol"
 )
 
 // newSmallSettings returns settings whose rounds take a few milliseconds.
 func newSmallSettings(roundCount int) Settings {
 	settings := NewSettings()
 	settings.Seeds, settings.StopCount, settings.SampleSize, settings.RoundCount = []uint{1}, 60, 30, roundCount
-	settings.TrainerConfig = `{"step_count": 48, "learning_rate": 0.003, "augmentation_rate": 0}`
+	settings.TrainerConfig = `{"step_count": 48, "learning_rate": 0.003}`
 	return settings
 }
 
@@ -36,8 +36,8 @@ func TestFinalWeekOfFileIsHeldOut(t *testing.T) {
 	if len(allSeries) != 2 || allSeries[0].Counts[29] != 5 || sensor.FormatHour(allSeries[1].StartHour) != "2020-10-01 00:00" {
 		t.Fatalf("series are %+v, expected two from 2020-10-01", allSeries)
 	}
-	stop := newPopulation(allSeries).stops[0]
-	if last, first := stop.training[len(stop.training)-1].Index, stop.heldOut[0].Index; last != 431 || first != 432 || len(stop.heldOut) != sensor.HoursPerWeek {
+	stop := newStop(&Settings{}, allSeries[0], 1, 0)
+	if last, first := max(stop.training[len(stop.training)-1].Index, stop.scoring[len(stop.scoring)-1].Index), stop.heldOut[0].Index; last != 431 || first != 432 || len(stop.heldOut) != sensor.HoursPerWeek {
 		t.Errorf("training ends at hour %d and %d held-out hours start at %d, expected 431, 168 and 432", last, len(stop.heldOut), first)
 	}
 }
@@ -62,62 +62,63 @@ func FuzzParseStops(f *testing.F) {
 
 func TestFederatedForecastMatchesUnquantizedAndBeatsPreviousWeek(t *testing.T) {
 	t.Parallel()
-	var allSeries []*sensor.Series
-	for stopIndex := range 30 {
-		allSeries = append(allSeries, sensor.GenerateSeries(1, stopIndex))
-	}
-	report, err := CompareForecasts(t.Context(), newSmallSettings(100), allSeries)
+	report, err := CompareForecasts(t.Context(), newSmallSettings(100))
 	testutil.RequireNoError(t, err)
 	losses := map[string]float64{}
 	for _, forecast := range report.Forecasts {
 		losses[forecast.Method] = forecast.Metrics[0].Loss
 	}
-	if math.Abs(losses["federated"]/losses[referenceName]-1) > 0.02 || losses["federated"] >= losses["previous_week"] ||
-		losses["central"] >= losses["federated"] || report.ExcludedCount != 0 || report.HonestCount == 0 {
+	if math.Abs(losses["training model"]/losses["unquantized FedAvg"]-1) > 0.02 || losses["training model"] >= losses["previous_week"] ||
+		losses["central"] >= losses["training model"] || report.ExcludedCount != 0 || report.HonestCount == 0 {
 		t.Errorf("expected a federated loss within 2%% of the reference, between central and previous week, and no exclusion:\n%s", report.FormatMarkdown())
 	}
 }
 
 func TestEachAttackIsDeterministicAndChangesTheModel(t *testing.T) {
 	t.Parallel()
-	settings := newSmallSettings(curvePeriod)
-	population := generatePopulation(1, settings.StopCount)
-	runAttack := func(name string, attackerPercent int) float64 {
-		s, _, err := newSimulation(&settings, population, 1)
-		testutil.RequireNoError(t, err)
-		s.startAttack(name, attackerPercent)
-		testutil.RequireNoError(t, s.runUntil(t.Context(), curvePeriod))
-		return s.getLastLoss()
+	scenario := Scenario{AttackNames: ListAttackNames(), AttackerPercents: []int{20, 20}, OfflinePercent: dropoutPercent}
+	report := testutil.RequireValue(MeasureAttacks(t.Context(), newSmallSettings(curvePeriod), scenario))
+	namesByLoss := map[float64]string{}
+	for _, c := range report.Cases {
+		namesByLoss[c.Runs[0].TrainingLoss] = c.Name
 	}
-	namesByLoss := map[float64]string{runAttack(noAttackName, 0): noAttackName}
-	for _, name := range ListAttackNames() {
-		loss := runAttack(name, 20)
-		if repeatedLoss := runAttack(name, 20); repeatedLoss != loss || namesByLoss[loss] != "" {
-			t.Errorf("%s gives the losses %v and %v, expected one that is not in %v", name, loss, repeatedLoss, namesByLoss)
-		}
-		namesByLoss[loss] = name
+	if len(namesByLoss) != 1+len(attacks) {
+		t.Errorf("losses are %v, expected one for each attack and one without", namesByLoss)
 	}
 }
 
 func TestScalingIsExcludedAndReported(t *testing.T) {
 	t.Parallel()
-	report, err := MeasureAttacks(t.Context(), newSmallSettings(earlyRound+auditRoundCount), []string{"scaling"})
-	testutil.RequireNoError(t, err)
-	for _, c := range report.Cases[2:] {
-		run := c.Runs[0]
-		if ratio := run.Ratios[len(run.Ratios)-1]; ratio > 1.05 || run.HonestExcludedCount != 0 ||
-			run.LateDetection.ReportedAttackerCount != 60*c.AttackerPercent/100 || run.LateDetection.ReportedHonestCount != 0 {
-			t.Errorf("%s: expected the reference's loss, no honest exclusion and exactly the attackers as suspects:\n%s", c.formatName(), report.FormatMarkdown())
-		}
+	scenario := Scenario{AttackNames: []string{"scaling"}, AttackerPercents: []int{20}, FirstMeasuredRound: auditRoundCount}
+	report := testutil.RequireValue(MeasureAttacks(t.Context(), newSmallSettings(auditRoundCount), scenario))
+	if run := report.Cases[1].Runs[0]; run.TrainingLoss > 1.05*report.Cases[0].Runs[0].TrainingLoss || run.HonestExcludedCount != 0 ||
+		run.EarlyDetection != (Detection{AttackerCount: 12, ReportedAttackerCount: 12}) {
+		t.Errorf("expected the loss without attack, no honest exclusion and exactly the attackers as suspects:\n%s", report.FormatMarkdown())
 	}
-	if svg := report.FormatSVG(); xml.Unmarshal([]byte(svg), &struct{}{}) != nil || strings.Count(svg, "<polyline") != len(attackerPercents) {
-		t.Errorf("plot is not an XML file with a curve per share of attackers:\n%s", svg)
+}
+
+func TestReleaseRuleAndGuardEachContainLateAscent(t *testing.T) {
+	t.Parallel()
+	settings := newSmallSettings(150)
+	settings.L2Bounds[0] = 0.2
+	scenario := Scenario{AttackNames: []string{"ascent"}, AttackerPercents: []int{20}, OfflinePercent: 60, CleanRoundCount: 100, FirstMeasuredRound: 150}
+	runAscent := func(disabledDefenses ...string) AttackRun {
+		settings.DisabledDefenses = append(disabledDefenses, defenseAdaptiveBound, defenseCoordinateLimit)
+		return testutil.RequireValue(MeasureAttacks(t.Context(), settings, scenario)).Cases[1].Runs[0]
+	}
+	if run := runAscent(defenseRelease); run.Released.Loss < 2*run.InitialLoss || run.AtStops.Loss > 1.15*run.InitialLoss {
+		t.Errorf("run without the release rule is %+v, expected twice the initial loss in the model and at most 1.15 times at stops", run)
+	}
+	if run := runAscent(); run.Released.Loss > 1.05*run.InitialLoss || run.countEffects(protocol.EffectReturned) == 0 {
+		t.Errorf("run is %+v, expected at most 1.05 times the initial loss in the released model, and a return", run)
 	}
 }
 
 func TestRevocationAndRollbackRestoreLoss(t *testing.T) {
 	t.Parallel()
-	report, err := MeasureRecovery(t.Context(), newSmallSettings(100), []string{"implant"})
+	settings := newSmallSettings(100)
+	settings.DisabledDefenses = ListDefenseNames()
+	report, err := MeasureRecovery(t.Context(), settings, []string{"implant"})
 	testutil.RequireNoError(t, err)
 	if run := report.Runs[0][0]; run.Attacked < 1.5 || run.RevokedAndRolledBack > 1.02 || run.RolledBack <= run.RevokedAndRolledBack {
 		t.Errorf("expected harm that a rollback repairs only together with a revocation:\n%s", report.FormatMarkdown())
@@ -128,12 +129,13 @@ func TestInvalidSettingsAreRefused(t *testing.T) {
 	for expectedText, editSettings := range map[string]func(*Settings){
 		"seeds":          func(s *Settings) { s.Seeds = nil },
 		"round count":    func(s *Settings) { s.RoundCount = 225 },
-		"l2_bound":       func(s *Settings) { s.L2Bound = 0 },
+		"l2_bound":       func(s *Settings) { s.L2Bounds[0] = 0 },
+		"defense":        func(s *Settings) { s.DisabledDefenses = []string{"unknown"} },
 		"trainer_config": func(s *Settings) { s.TrainerConfig = "{" },
 	} {
 		settings := newSmallSettings(220)
 		editSettings(&settings)
-		if _, err := MeasureAttacks(t.Context(), settings, nil); err == nil || !strings.Contains(err.Error(), expectedText) {
+		if _, err := MeasureAttacks(t.Context(), settings, Scenario{}); err == nil || !strings.Contains(err.Error(), expectedText) {
 			t.Errorf("error is %v, expected one about %s", err, expectedText)
 		}
 	}
@@ -142,7 +144,7 @@ func TestInvalidSettingsAreRefused(t *testing.T) {
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	if _, err := MeasureAttacks(ctx, newSmallSettings(220), nil); !errors.Is(err, context.Canceled) {
+	if _, err := MeasureAttacks(ctx, newSmallSettings(220), Scenario{}); !errors.Is(err, context.Canceled) {
 		t.Errorf("error is %v, expected %v", err, context.Canceled)
 	}
 }

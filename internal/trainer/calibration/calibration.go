@@ -150,7 +150,8 @@ func recommendBounds(schema *protocol.Schema, norms [][]float64) []Recommendatio
 
 func aggregateDeltas(schema *protocol.Schema, base *aggregate.Files, deltas [][]float32, recommendations []Recommendation, round int) (*aggregate.Files, error) {
 	config := &protocol.Config{Schema: *schema, Parameters: protocol.NewParameters(time.Minute, nil)}
-	config.Parameters.MinUpdates = 1
+	// Each round has its own bounds, and without the coordinate limit few rounds suffice.
+	config.Parameters.MinUpdates, config.Parameters.MinBoundRatio, config.Parameters.CoordinateLimit = 1, 0, 0
 	for _, recommendation := range recommendations {
 		config.Parameters.L2Bounds = append(config.Parameters.L2Bounds, recommendation.L2Bound)
 	}

@@ -22,17 +22,18 @@ func newConfig() *protocol.Config {
 func runRound(t testing.TB, config *protocol.Config, base *aggregate.Files, round, stopCount int) (*aggregate.Files, float32) {
 	model, err := aggregate.DecodeQuantized(&config.Schema, base.Quantized)
 	testutil.RequireNoError(t, err)
-	sum := aggregate.NewSum(&config.Schema)
+	sum, updates := aggregate.NewSum(&config.Schema), make([]protocol.CommittedUpdate, stopCount)
 	var totalLoss float32
 	for index := range stopCount {
 		result, err := crowding.NewSyntheticTrainer(1, round*stopCount+index).Train(t.Context(), &trainer.Request{Model: model, Round: uint64(round)})
 		testutil.RequireNoError(t, err)
-		blob, err := update.EncodeModel(config, model, result.Model, &protocol.Round{Number: uint64(round)}, protocol.PublicKey{byte(index)})
+		blob, err := update.EncodeModel(config, model, result.Model, &protocol.Round{Number: uint64(round), BaseModel: base.Hashes}, protocol.PublicKey{byte(index)})
 		testutil.RequireNoError(t, err)
 		testutil.RequireNoError(t, sum.AddBlobs(blob))
+		updates[index].SquaredNorms = testutil.RequireValue(update.ComputeSquaredNorms(&config.Schema, blob))
 		totalLoss += result.Loss
 	}
-	next, err := aggregate.ComputeNextModel(config, base, sum, make([]protocol.CommittedUpdate, stopCount))
+	next, err := aggregate.ComputeNextModel(config, base, sum, updates)
 	testutil.RequireNoError(t, err)
 	return next, totalLoss / float32(stopCount)
 }
@@ -41,17 +42,17 @@ func TestLossFallsWithDefaultBound(t *testing.T) {
 	config := newConfig()
 	files, err := aggregate.NewInitialFiles(&config.Schema, crowding.NewInitialModel(1).Encode())
 	testutil.RequireNoError(t, err)
-	losses := make([]float32, 20)
+	losses := make([]float32, 25)
 	for round := range losses {
 		files, losses[round] = runRound(t, config, files, round, 200)
 	}
-	for round := 1; round < 5; round++ {
-		if losses[round] >= losses[round-1] {
+	for round := 2; round < 16; round++ {
+		if losses[round] >= losses[round-2] {
 			t.Errorf("loss does not fall in round %d: %v", round, losses)
 		}
 	}
-	if losses[4] > losses[0]/2 || losses[19] > losses[0]/4 {
-		t.Errorf("losses are %v, expected a half after 4 rounds and a quarter after 19", losses)
+	if losses[10] > losses[0]/2 || losses[24] > losses[0]/4 {
+		t.Errorf("losses are %v, expected a half after 10 rounds and a quarter after 24", losses)
 	}
 }
 

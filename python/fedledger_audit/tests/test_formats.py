@@ -46,7 +46,8 @@ def test_example_of_the_model_formats() -> None:
     layout, tensor = build_layout(2)
     base = Model({tensor: np.array([1, -2], np.float32)}, {tensor: np.zeros(2, np.float32)})
     steps = layout.decode_blob(bytes([100, 0, 5, 256 - 7]) + bytes(254))
-    parameters = records.Parameters(0, 0, 0, 3, (get_bits(0.5),), get_bits(0.8), *[0] * 6, "")
+    bounds, momentum = (get_bits(0.5),), get_bits(0.8)
+    parameters = records.Parameters(0, 0, 0, 3, bounds, momentum, 0, 0, 0, 0, 0, 0, "")
     files = layout.encode_model(layout.compute_next_model(base, steps, 1, parameters))
     assert layout.compute_squared_norms(steps) == (740_000,)
     assert files[0][8:64] == b'{"w":{"dtype":"F32","shape":[2],"data_offsets":[0,8]}}  '

@@ -1,9 +1,8 @@
 """The audit of a round's blobs and model files."""
 
-from dataclasses import astuple
-
 import numpy as np
 
+from fedledger_audit.aggregation_rules import compute_bound_reduction
 from fedledger_audit.chain import RoundResult
 from fedledger_audit.errors import require, require_equal
 from fedledger_audit.merkle import hash_bytes
@@ -19,7 +18,7 @@ def fetch_model_files(reader: Reader, layout: Layout, hashes: ModelHashes) -> li
     """Returns the three files. The model file is the largest of them."""
     return [
         reader.fetch_content(f"/v1/models/{digest.hex()}", digest, layout.model_size)
-        for digest in astuple(hashes)
+        for digest in hashes.list_files()
     ]
 
 
@@ -44,8 +43,13 @@ def verify_content(reader: Reader, result: RoundResult, manifest: Manifest) -> N
             np.add(total, steps, out=total)
     if result.summary.outcome != "aggregated":
         return
-    model = layout.compute_next_model(base, total, len(included_units), result.config.parameters)
-    files = zip(FILE_NAMES, astuple(result.summary.model), layout.encode_model(model), strict=True)
+    certified, reduction = result.summary.model, manifest.base_model.bound_reduction
+    included = [u.squared_norms for u in manifest.updates if u.unit in included_units]
+    next_reduction = compute_bound_reduction(result.config, reduction, included)
+    require_equal(certified.bound_reduction, next_reduction, "the certified bound_reduction")
+    parameters = result.config.parameters
+    model = layout.compute_next_model(base, total, len(included), parameters, reduction)
+    files = zip(FILE_NAMES, certified.list_files(), layout.encode_model(model), strict=True)
     for name, certified_hash, data in files:
         require_equal(certified_hash, hash_bytes(data), f"the certified hash of the {name}")
     fetch_model_files(reader, layout, result.summary.model)

@@ -8,15 +8,15 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from fedledger_audit.aggregation_rules import STEPS_PER_BOUND, compute_coordinate_limit, list_bounds
 from fedledger_audit.codec import decode_float
 from fedledger_audit.errors import require, require_equal
-from fedledger_audit.records import Parameters, Schema, TensorSpec
+from fedledger_audit.records import Config, Parameters, Schema, TensorSpec
 from fedledger_audit.validation import FROZEN_GROUP
 
 CHUNK_LENGTH = 256
 CHUNK = np.dtype([("multiplier", "<u2"), ("values", "i1", CHUNK_LENGTH)])
 DTYPES: dict[str, np.dtype[Any]] = {"I64": np.dtype("<i8"), "F32": np.dtype("<f4")}
-STEPS_PER_BOUND = 65536
 MAX_EXACT_ELEMENT_COUNT = 1024
 MAX_SCALE = decode_float(0x7C010203)
 OPTIMIZER_PREFIX = b"FLOP" + (1).to_bytes(4, "little")
@@ -51,6 +51,7 @@ class Layout:
         self.header = self._build_header()
         self.vector_offsets: dict[TensorSpec, int] = {}
         self.group_chunks: list[slice] = []
+        self.group_lengths: list[int] = []
         self.chunk_count = 0
         for group in range(len(schema.groups)):
             offset = self.chunk_count * CHUNK_LENGTH
@@ -58,6 +59,7 @@ class Layout:
                 if tensor.group == group:
                     self.vector_offsets[tensor] = offset
                     offset += count_elements(tensor)
+            self.group_lengths.append(offset - self.chunk_count * CHUNK_LENGTH)
             self.group_chunks.append(slice(self.chunk_count, math.ceil(offset / CHUNK_LENGTH)))
             self.chunk_count = self.group_chunks[-1].stop
         self.blob_size = self.chunk_count * CHUNK.itemsize
@@ -94,15 +96,25 @@ class Layout:
         )
 
     def compute_next_model(
-        self, base: Model, total: NDArray[np.int32], included_count: int, parameters: Parameters
+        self,
+        base: Model,
+        total: NDArray[np.int32],
+        included_count: int,
+        parameters: Parameters,
+        bound_reduction: int = 0,
     ) -> Model:
         if included_count == 0:
             return base
         model = Model(dict(base.weights), dict(base.velocities))
-        divisor = STEPS_PER_BOUND * max(included_count, parameters.min_updates)
+        divisor = max(included_count, parameters.min_updates)
+        bounds = list_bounds(Config(parameters, self.schema), bound_reduction)
         for tensor, offset in self.vector_offsets.items():
             steps = total.reshape(-1)[offset : offset + count_elements(tensor)]
-            scale = float(decode_float(parameters.l2_bounds[tensor.group])) / divisor
+            scale = bounds[tensor.group] / (STEPS_PER_BOUND * divisor)
+            if tensor in base.velocities:
+                group_length = self.group_lengths[tensor.group]
+                limit = compute_coordinate_limit(parameters, len(steps), group_length, divisor)
+                steps = steps.clip(-limit, limit)
             delta: NDArray[Any]
             if tensor.dtype == "I64":
                 delta = np.rint(steps.astype(np.float64) * scale).astype(np.int64)

@@ -91,6 +91,8 @@ class Parameters:
     release_interval: Annotated[U32, Extension(1)] = 0
     time_zone: Annotated[str, Extension(5)] = ""
     private_stop_names: Annotated[bool, Extension(6)] = False
+    min_bound_ratio: Annotated[F32, Extension(10)] = 0
+    coordinate_limit: Annotated[F32, Extension(11)] = 0
 
 
 @dataclass(frozen=True)
@@ -126,6 +128,10 @@ class ModelHashes:
     model: Hash
     quantized: Hash
     optimizer: Hash
+    bound_reduction: Annotated[int, range(1 << 16), Extension(1)] = 0
+
+    def list_files(self) -> tuple[Hash, Hash, Hash]:
+        return self.model, self.quantized, self.optimizer
 
 
 @dataclass(frozen=True)

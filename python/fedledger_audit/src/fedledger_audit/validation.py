@@ -113,6 +113,9 @@ def check_config(config: Config) -> None:
     for bound in parameters.l2_bounds:
         check_range(float(decode_float(bound)), 2**-40, 2**40, "l2_bound")
     check_range(float(decode_float(parameters.momentum)), 0, 1 - 2**-10, "momentum")
+    for name, limit in (("min_bound_ratio", 1), ("coordinate_limit", 2**13)):
+        if bits := getattr(parameters, name):
+            check_range(float(decode_float(bits)), 2**-8, limit, name)
     trainer_config = parameters.trainer_config.encode(errors="replace")
     check_range(len(trainer_config), 0, 16_384, "the size of trainer_config")
     check_range(len(parameters.time_zone.encode(errors="replace")), 0, 128, "the size of time_zone")
