@@ -102,7 +102,7 @@ func (w *world) rotateRandomKey() {
 	}
 	w.operators.rotationCount++
 	successor := w.rotateValidatorKey(w.random.IntN(protocol.DepotCount), w.operators.rotationCount)
-	if w.nodes[successor.depotIndex].role.isByzantine() {
+	if w.listByzantineDepots().Contains(successor.depotIndex) {
 		successor.role = roleTwin
 		w.addTwin(successor)
 	} else if w.drawChance(0.2) {

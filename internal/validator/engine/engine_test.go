@@ -73,7 +73,7 @@ func (e *testEngine) deliverResponses(response RestartResponse, depotIndexes ...
 }
 
 func (e *testEngine) buildResponse() RestartResponse {
-	return RestartResponse{Nonce: Nonce{1}, Commit: e.ledger.Blocks[3].Certificate, HasIntactRecord: true}
+	return RestartResponse{Nonce: e.config.Nonce, Commit: e.ledger.Blocks[len(e.ledger.Blocks)-1].Certificate, HasIntactRecord: true}
 }
 
 func (e *testEngine) signTimeoutVote(depotIndex int, height uint64) consensus.SignedVote {
@@ -110,15 +110,47 @@ func TestLostRecordNeedsFiveIntactPeersAndAbstainsForTwoHeights(t *testing.T) {
 	e.deliverResponses(e.buildResponse(), 0, 1, 2, 3)
 	e.deliverBlocks()
 	e.requireMode(ModeRecovering)
-	ready := e.deliverMessage(4, &Message{RestartResponse: new(e.buildResponse())})
+	firstResponse := e.buildResponse()
+	e.deliverResponses(firstResponse, 4)
 	for range 2 {
 		e.requireMode(ModeAbstaining)
 		e.ledger.AppendNext()
-		ready = e.deliverBlocks()
+		e.deliverBlocks()
 	}
+	e.deliverResponses(firstResponse, 4, 5)
+	e.deliverResponses(e.buildResponse(), 0, 1, 2, 3)
+	e.requireMode(ModeAbstaining)
+	ready := e.deliverMessage(4, &Message{RestartResponse: new(e.buildResponse())})
 	e.requireMode(ModeVoting)
 	if expected := (SigningRecord{IsComplete: true, IncompleteThrough: 5, AbstainThrough: 5}); *ready.SigningRecord != expected {
 		t.Fatalf("signing record is %+v, expected %+v", *ready.SigningRecord, expected)
+	}
+}
+
+// Depots 1 and 2 are Byzantine. Depots 3 and 4 respond while they lag, and after they have caught
+// up, the retired key of depot 0 leaks.
+func TestKeyThatLeaksDuringARecoveryDoesNotEndIt(t *testing.T) {
+	e := newTestEngine(t, SigningRecord{})
+	e.deliverResponses(e.buildResponse(), 3, 4, 1, 2, 0)
+	e.ledger.AppendNext()
+	e.ledger.AppendNext(e.ledger.SignDepotReplacement(0, "successor"))
+	e.deliverBlocks()
+	e.deliverResponses(e.buildResponse(), 0, 1, 2)
+	e.ledger.AppendCutoff()
+	e.deliverResponses(e.buildResponse(), 3, 4)
+	e.requireMode(ModeAbstaining)
+	e.deliverBlocks()
+	e.requireMode(ModeRecovering)
+	e.deliverResponses(e.buildResponse(), 5)
+	e.requireMode(ModeAbstaining)
+}
+
+func TestRebuiltLedgerIsNotIntactBelowItsVotes(t *testing.T) {
+	e := newTestEngine(t, SigningRecord{IsComplete: true, AbstainThrough: 3})
+	for _, expected := range []bool{false, true} {
+		sends := e.deliverMessage(0, &Message{RestartRequest: &Nonce{}}).Sends
+		testutil.RequireEqual(t, "HasIntactRecord", sends[0].Message.RestartResponse.HasIntactRecord, expected)
+		e.deliverBlocks()
 	}
 }
 

@@ -9,6 +9,9 @@ import (
 
 type restartState struct {
 	record SigningRecord
+	// freshHeight, unless 0, is a committed height that had no commit certificate when the
+	// recovery began.
+	freshHeight uint64
 	// storedRecords holds the decoded Config.Records.
 	storedRecords []*consensus.Message
 	// hasUnwrittenVote is true if Ready.Records holds a proposal or a vote.
@@ -21,7 +24,7 @@ func (e *Engine) getMode() Mode {
 	case e.depotIndex < 0:
 		return ModeObserving
 	case !e.restart.record.IsComplete:
-		if _, intactCount := e.countResponses(e.getHeight()); intactCount < protocol.Quorum {
+		if _, intactCount := e.countResponses(e.getHeight()); intactCount < protocol.Quorum && !e.hasFreshHeight() {
 			return ModeRecovering
 		}
 		return ModeAbstaining
@@ -41,7 +44,7 @@ func (e *Engine) sendRestartRequests() {
 	for depotIndex := range e.listOtherValidators().All() {
 		source := e.findValidator(depotIndex)
 		if source != nil && (source.restartResponse == nil || !e.restart.record.IsComplete && !source.restartResponse.HasIntactRecord) {
-			e.sendMessage(source.Key, &Message{RestartRequest: &e.config.Nonce})
+			e.sendMessage(source.Key, &Message{RestartRequest: new(e.config.Nonce)})
 		}
 	}
 }
@@ -103,28 +106,47 @@ func (e *Engine) countResponses(maxHeight uint64) (responseCount, intactCount in
 	return responseCount, intactCount
 }
 
-// advanceStart ends the start of a validator with a complete record once it has caught up
-// with four peers.
-func (e *Engine) advanceStart() {
-	if !e.restart.isFinished && e.restart.record.IsComplete && e.depotIndex >= 0 {
-		responseCount, _ := e.countResponses(e.getHeight())
-		e.restart.isFinished = responseCount >= protocol.Quorum-1
-	}
+// hasFreshHeight reports whether the recovery has found its height in the current epoch.
+func (e *Engine) hasFreshHeight() bool {
+	return e.restart.freshHeight > e.snapshot.Validators.ChangeHeight
 }
 
-// advanceRecovery runs before the block of the next height is applied. It completes a lost
-// record if that height had no commit certificate when this process started, because the key
-// then cannot have voted above it.
+// advanceStart ends the start once the validator has caught up with enough peers: four, or after
+// a recovery five with intact records.
+func (e *Engine) advanceStart() {
+	state := &e.restart
+	if state.isFinished || e.depotIndex < 0 {
+		return
+	}
+	responseCount, intactCount := e.countResponses(e.getHeight())
+	if e.hasFreshHeight() && intactCount >= protocol.Quorum {
+		e.storeSigningRecord(SigningRecord{IsComplete: true, IncompleteThrough: state.freshHeight, AbstainThrough: state.freshHeight})
+		state.freshHeight = 0
+	}
+	state.isFinished = state.record.IsComplete && responseCount >= protocol.Quorum-1
+}
+
+// advanceRecovery runs before the block of the next height is applied. It looks for a height that
+// had no commit certificate when the recovery began, because the key cannot have voted above it.
 //
 // The signers of a certificate had stored the parent block, and they share an honest validator
 // with any five responders of the same set. So five responses below the parent's height prove
 // that no certificate existed. Responses of any other set prove nothing about this height.
+//
+// A retired key that leaks between two of those responses would be a third false one. A second
+// round of requests therefore confirms that the set was still in force after the last of them.
 func (e *Engine) advanceRecovery() {
 	parentHeight := e.getHeight()
-	if e.restart.record.IsComplete || parentHeight == 0 {
+	if e.restart.record.IsComplete || e.hasFreshHeight() || parentHeight == 0 {
 		return
 	}
-	if _, intactCount := e.countResponses(parentHeight - 1); intactCount >= protocol.Quorum {
-		e.storeSigningRecord(SigningRecord{IsComplete: true, IncompleteThrough: parentHeight + 1, AbstainThrough: parentHeight + 1})
+	if _, intactCount := e.countResponses(parentHeight - 1); intactCount < protocol.Quorum {
+		return
 	}
+	nextNonce := protocol.HashBytes(e.config.Nonce[:])
+	e.restart.freshHeight, e.config.Nonce = parentHeight+1, Nonce(nextNonce[:])
+	for _, source := range e.peers.list {
+		source.restartResponse = nil
+	}
+	e.sendRestartRequests()
 }
