@@ -1,6 +1,10 @@
 package client
 
-import "github.com/ciderlane/fedledger/protocol"
+import (
+	"context"
+
+	"github.com/ciderlane/fedledger/protocol"
+)
 
 // GetReleasedModel returns the model that stops serve. In protocol version 1, that is the base
 // model of the current round.
@@ -14,6 +18,18 @@ func (v *View) GetReleasedModel() protocol.RoundModel {
 // GetTrainingModel returns the base model of the current round.
 func (v *View) GetTrainingModel() protocol.RoundModel {
 	return protocol.RoundModel{Round: v.GetBaseModelRound(), Model: v.GetRound().BaseModel, Config: v.GetState().Config}
+}
+
+// GetRoundModel returns the model after a finished round. Round 0 is the genesis.
+func (c *Client) GetRoundModel(ctx context.Context, round uint64) (protocol.RoundModel, error) {
+	if genesis := &c.network.Genesis; round == 0 {
+		return protocol.RoundModel{Model: genesis.Model, Config: protocol.HashValue(&genesis.Config)}, nil
+	}
+	summary, err := c.GetSummary(ctx, round)
+	if err != nil {
+		return protocol.RoundModel{}, err
+	}
+	return protocol.RoundModel{Round: round, Model: summary.Model, Config: summary.Config}, nil
 }
 
 // GetExactFile returns the safetensors file of model.

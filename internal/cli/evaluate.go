@@ -15,6 +15,7 @@ type evaluateFlags struct {
 	inferenceFlags
 	// firstDate and lastDate are zero if unset.
 	firstDate, lastDate time.Time
+	isRawData           bool
 }
 
 func newEvaluateCommand() *cobra.Command {
@@ -33,6 +34,9 @@ squared error of log(1 + count); the other errors are in passengers. The files a
 	flags.register(command)
 	command.Flags().TimeVar(&flags.firstDate, "from", time.Time{}, []string{time.DateOnly}, "first local `DATE` to score, as YYYY-MM-DD; earlier readings still serve as inputs")
 	command.Flags().TimeVar(&flags.lastDate, "to", time.Time{}, []string{time.DateOnly}, "last local `DATE` to score")
+	command.Flags().BoolVar(&flags.isRawData, "raw-data", false, "pass the files to the command of --trainer unread, and print its held-out loss")
+	command.MarkFlagsMutuallyExclusive("raw-data", "from")
+	command.MarkFlagsMutuallyExclusive("raw-data", "to")
 	return command
 }
 
@@ -40,9 +44,14 @@ func (f *evaluateFlags) runEvaluation(command *cobra.Command, paths []string) er
 	if !f.lastDate.IsZero() && f.lastDate.Before(f.firstDate) {
 		return newUsageError("--to is %s, which is before --from %s", f.lastDate.Format(time.DateOnly), f.firstDate.Format(time.DateOnly))
 	}
+	if f.isRawData && f.trainerCommand == "" {
+		return newUsageError("--raw-data requires --trainer")
+	}
 	models, err := f.loadModels(command, 2)
 	if err != nil {
 		return err
+	} else if f.isRawData {
+		return f.printHeldOutLosses(command, models, paths)
 	}
 	comparison := &evaluation.Comparison{ModelNames: []string{"model"}}
 	if len(models) == 2 {
@@ -83,7 +92,7 @@ func (f *evaluateFlags) addFile(command *cobra.Command, comparison *evaluation.C
 	}
 	firstIndex, predictions := findDateIndex(series, f.firstDate), make([][]float32, len(models))
 	for modelIndex, named := range models {
-		if predictions[modelIndex], err = f.predictSeries(named.model, series, firstIndex); err != nil {
+		if predictions[modelIndex], err = f.predictSeries(command, named, series, firstIndex); err != nil {
 			return err
 		}
 	}

@@ -13,10 +13,11 @@ import (
 // inferenceFlags selects the models that predict and evaluate run, and how they read files.
 type inferenceFlags struct {
 	readerFlags
-	sensor      sensorFlags
-	modelPaths  []string
-	rounds      []uint
-	isUnguarded bool
+	sensor                        sensorFlags
+	modelPaths                    []string
+	rounds                        []uint
+	isUnguarded                   bool
+	trainerCommand, trainerConfig string
 	// networkTimeZone is set by loadModels.
 	networkTimeZone string
 }
@@ -24,6 +25,8 @@ type inferenceFlags struct {
 type namedModel struct {
 	name  string
 	model *tensor.Model
+	// trainerConfig is that of the model's round, or empty for a file.
+	trainerConfig string
 }
 
 func (f *inferenceFlags) register(command *cobra.Command) {
@@ -34,7 +37,10 @@ func (f *inferenceFlags) register(command *cobra.Command) {
 	flags.Lookup("round").DefValue = ""
 	flags.StringArrayVar(&f.modelPaths, "model", nil, "run the safetensors `FILE` instead of a model on the ledger")
 	flags.BoolVar(&f.isUnguarded, "no-guard", false, "run the built-in network alone, without the prediction guard of a stop")
-	for _, name := range []string{"genesis", "store", "round"} {
+	flags.StringVar(&f.trainerCommand, "trainer", "", "shell `COMMAND` that runs the model (default: the built-in network)")
+	flags.StringVar(&f.trainerConfig, "trainer-config", "", "`TEXT` to pass to that command (default: the trainer_config of the model's round)")
+	registerTrainingFlag(command)
+	for _, name := range []string{"genesis", "store", "round", "training"} {
 		command.MarkFlagsMutuallyExclusive("model", name)
 	}
 }
@@ -55,7 +61,7 @@ func (f *inferenceFlags) loadModels(command *cobra.Command, maxModelCount int) (
 		if err != nil {
 			return nil, err
 		}
-		models = append(models, namedModel{path, model})
+		models = append(models, namedModel{name: path, model: model})
 	}
 	return models, nil
 }
@@ -72,12 +78,16 @@ func (f *inferenceFlags) downloadModels(command *cobra.Command) ([]namedModel, e
 		if len(f.rounds) > 0 {
 			round = new(uint64(f.rounds[index]))
 		}
-		file, data, err := downloadModel(command.Context(), lightClient, round)
+		file, data, err := downloadModel(command, lightClient, round)
 		if err != nil {
 			return nil, err
 		}
 		printLine(command.ErrOrStderr(), "model after round %d, SHA-256 %s", file.Round, file.Hash)
-		models[index].name = fmt.Sprintf("round_%d", file.Round)
+		modelConfig, err := lightClient.GetConfig(command.Context(), file.Config)
+		if err != nil {
+			return nil, err
+		}
+		models[index].name, models[index].trainerConfig = fmt.Sprintf("round_%d", file.Round), modelConfig.Parameters.TrainerConfig
 		if models[index].model, err = tensor.Parse(data); err != nil {
 			return nil, err
 		}
@@ -92,10 +102,13 @@ func (f *inferenceFlags) downloadModels(command *cobra.Command) ([]namedModel, e
 
 // predictSeries returns a count, or NaN, for each hour of series and for the hour after it. The
 // caller needs none before firstIndex.
-func (f *inferenceFlags) predictSeries(model *tensor.Model, series *sensor.Series, firstIndex int) ([]float32, error) {
-	network, err := crowding.NewNetwork(model)
+func (f *inferenceFlags) predictSeries(command *cobra.Command, named namedModel, series *sensor.Series, firstIndex int) ([]float32, error) {
+	if f.trainerCommand != "" {
+		return f.predictWithTrainer(command, named, series)
+	}
+	network, err := crowding.NewNetwork(named.model)
 	if err != nil {
-		return nil, newUsageError(`%w; download it with "fedledger model get" and run it with its own code`, err)
+		return nil, newUsageError(`%w; name its command with --trainer, or download it with "fedledger model get"`, err)
 	}
 	return network.PredictSeries(series, firstIndex, !f.isUnguarded), nil
 }

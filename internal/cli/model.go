@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"context"
 	"os"
 	"path/filepath"
 
@@ -50,7 +49,7 @@ replaced atomically, and only by a verified model. Use "fedledger audit" to reco
 				return err
 			}
 			defer lightClient.Close()
-			file, data, err := downloadModel(command.Context(), lightClient, getModelRound(command))
+			file, data, err := downloadModel(command, lightClient, getModelRound(command))
 			if err != nil {
 				return err
 			}
@@ -73,7 +72,8 @@ replaced atomically, and only by a verified model. Use "fedledger audit" to reco
 
 // registerModelRound adds the flag that getModelRound reads.
 func registerModelRound(command *cobra.Command) {
-	command.Flags().Uint64("round", 0, "use the model after round `R`; 0 is the initial model (default: the current model)")
+	command.Flags().Uint64("round", 0, "use the model after round `R`; 0 is the initial model (default: the model that stops use)")
+	registerTrainingFlag(command)
 }
 
 // getModelRound returns the value of --round, or nil if the flag is absent.
@@ -84,26 +84,34 @@ func getModelRound(command *cobra.Command) *uint64 {
 	return nil
 }
 
-// downloadModel returns the verified model after round, or the current model if round is nil.
-func downloadModel(ctx context.Context, lightClient *client.Client, round *uint64) (client.ModelFile, []byte, error) {
+// registerTrainingFlag adds the alternative to --round that downloadModel reads.
+func registerTrainingFlag(command *cobra.Command) {
+	command.Flags().Bool("training", false, "use the model that units currently train, which no scores have checked")
+	command.MarkFlagsMutuallyExclusive("round", "training")
+}
+
+// downloadModel returns the verified model after round. If round is nil, it returns the released
+// model, or the training model with --training.
+func downloadModel(command *cobra.Command, lightClient *client.Client, round *uint64) (client.ModelFile, []byte, error) {
+	ctx := command.Context()
 	result, err := lightClient.Sync(ctx)
 	if err != nil {
 		return client.ModelFile{}, nil, err
 	}
-	state, genesis := result.View.GetState(), &lightClient.GetNetwork().Genesis
-	var file client.ModelFile
-	switch {
-	case round == nil:
-		file = client.ModelFile{Hash: state.Round.BaseModel.Model, Round: result.View.GetBaseModelRound(), Config: state.Config}
-	case *round == 0:
-		file = client.ModelFile{Hash: genesis.Model.Model, Config: protocol.HashValue(&genesis.Config)}
-	default:
-		summary, err := lightClient.GetSummary(ctx, *round)
-		if err != nil {
-			return file, nil, err
-		}
-		file = client.ModelFile{Hash: summary.Model.Model, Round: *round, Config: summary.Config}
+	model := result.View.GetReleasedModel()
+	isTraining, err := command.Flags().GetBool("training")
+	switch training := result.View.GetTrainingModel(); {
+	case round != nil:
+		model, err = lightClient.GetRoundModel(ctx, *round)
+	case isTraining:
+		model = training
+	case model.Round == 0 && training.Round > 0:
+		printLine(command.ErrOrStderr(), "the released model is still the initial one; --training selects the model after round %d", training.Round)
 	}
+	if err != nil {
+		return client.ModelFile{}, nil, err
+	}
+	file := client.GetExactFile(model)
 	data, err := lightClient.GetModel(ctx, file)
 	return file, data, err
 }

@@ -22,7 +22,7 @@ func newPredictCommand() *cobra.Command {
 	var flags inferenceFlags
 	command := &cobra.Command{
 		Use:   "predict CSV_FILE",
-		Short: "Predict a stop's hourly counts with the built-in network",
+		Short: "Predict a stop's hourly counts",
 		Long: `Predict each hour of a sensor CSV file from the readings before it, and write the result as CSV.
 The last row is the forecast for the hour after the last reading. The file is not sent anywhere.`,
 		Args: cobra.ExactArgs(1),
@@ -35,7 +35,7 @@ The last row is the forecast for the hour after the last reading. The file is no
 			if err != nil {
 				return err
 			}
-			counts, err := flags.predictSeries(models[0].model, series, 0)
+			counts, err := flags.predictSeries(command, models[0], series, 0)
 			if err != nil {
 				return err
 			}

@@ -39,6 +39,9 @@ func (l *governedLedger) checkProposal(ctx context.Context, file *proposalFile) 
 	if action.IsChangingConfig() {
 		return checkTrainable(next.Next.Config, l.state.Next.Config, len(next.Next.Units.Active))
 	}
+	if action.ForceRelease != nil {
+		return l.checkForcedRelease(ctx, *action.ForceRelease)
+	}
 	if actual := action.RollBackModel; actual != nil {
 		expected, err := l.findRollbackTarget(ctx, actual.Round)
 		if err != nil {

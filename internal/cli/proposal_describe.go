@@ -37,6 +37,12 @@ func printProposal(writer io.Writer, file *proposalFile) {
 	case action.ReplaceModel != nil:
 		printLine(writer, "at the next round: replace the model")
 		printConfig(writer, &action.ReplaceModel.Config, action.ReplaceModel.Model)
+	case action.HoldRelease != nil && action.HoldRelease.IsHeld:
+		printLine(writer, "at the next round: suspend automatic releases and returns")
+	case action.HoldRelease != nil:
+		printLine(writer, "at the next round: resume automatic releases and returns")
+	case action.ForceRelease != nil:
+		printLine(writer, "at the next round: release model %s of round %d to all stops", action.ForceRelease.Model.Model, action.ForceRelease.Round)
 	case action.SetDelegate != nil:
 		printLine(writer, "at the next round: key %s may swap %d units per day", action.SetDelegate.Key, action.SetDelegate.SwapsPerDay)
 	case action.SwapUnit != nil:
@@ -73,6 +79,7 @@ func (l *governedLedger) printProposal(writer io.Writer, file *proposalFile, isJ
 		printChanges(writer, &l.state.Next.Config.Parameters, action.ChangeParameters)
 	}
 	l.printUnitEffects(writer, &file.Proposal)
+	printReleaseEffects(writer, l.view.GetState(), action)
 	printRetentionEffect(writer, l.view.GetState(), l.state.Next.Config.Parameters.RoundPeriod, action)
 	printTimeOffsetEffect(writer, l.view, action)
 	for _, signature := range file.Signatures {

@@ -157,7 +157,7 @@ func TestModelGetCommand(t *testing.T) {
 			t.Fatalf("file has hash %s with error %v, expected %s", protocol.HashBytes(actual), err, expected.Model)
 		}
 	}
-	f.runReader(t, exitSuccess, "after round 4", "model", "get", "--output", path)
+	f.runReader(t, exitSuccess, "after round 4", "model", "get", "--training", "--output", path)
 	requireModel(f.Summaries[3].Model)
 	f.runReader(t, exitSuccess, `"round":0`, "model", "get", "--output", path, "--round", "0", "--json")
 	requireModel(f.Network.Genesis.Model)

@@ -21,8 +21,10 @@ type statusOutput struct {
 	NetworkID protocol.Hash `json:"network_id"`
 	// headOutput is nil if no head could be verified.
 	*headOutput
-	Bounds []round.BoundReport `json:"bounds"`
-	Stores []storeOutput       `json:"stores"`
+	// Release is absent in protocol version 1.
+	Release protocol.Release    `json:"release,omitzero"`
+	Bounds  []round.BoundReport `json:"bounds"`
+	Stores  []storeOutput       `json:"stores"`
 	// ClockWarning derives from Stores.
 	ClockWarning string `json:"clock_warning,omitempty"`
 	// Handovers is derived from Stores.
@@ -124,7 +126,7 @@ func collectStatus(ctx context.Context, lightClient *client.Client) (*statusOutp
 	if err != nil {
 		return output, err
 	}
-	output.headOutput = newHeadOutput(result.View)
+	output.headOutput, output.Release = newHeadOutput(result.View), result.View.GetState().Release
 	config, err := lightClient.GetConfig(ctx, result.View.GetState().Config)
 	if err != nil {
 		return output, err
@@ -173,6 +175,7 @@ func assessBounds(ctx context.Context, lightClient *client.Client, roundNumber u
 func printStatus(writer io.Writer, output *statusOutput) error {
 	if output.headOutput != nil {
 		output.printHead(writer)
+		printRelease(writer, &output.Release)
 	}
 	if output.ClockWarning != "" {
 		printLine(writer, "warning: %s", output.ClockWarning)

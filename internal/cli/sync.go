@@ -3,11 +3,13 @@ package cli
 import (
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ciderlane/fedledger/audit"
 	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/release"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -49,6 +51,10 @@ func (h *headOutput) printHead(writer io.Writer) {
 
 // describeSummary returns the outcome of a round in one line.
 func describeSummary(summary *protocol.Summary) string {
+	return strings.Join(append([]string{describeOutcome(summary)}, release.DescribeEvents(summary)...), "; ")
+}
+
+func describeOutcome(summary *protocol.Summary) string {
 	switch {
 	case summary.FirstRound != summary.Round:
 		return fmt.Sprintf("rounds %d to %d: void (%s)", summary.FirstRound, summary.Round, summary.Reason)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/ciderlane/fedledger/audit"
 	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/release"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -101,6 +102,9 @@ func (l *launcher) printRound(round *FinishedRound, isResumed bool) {
 		fields = append(fields, "(opened in the previous run)")
 	}
 	l.PrintLine("round %d  %s", summary.Round, strings.Join(fields, "  "))
+	if events := release.DescribeEvents(summary); len(events) > 0 {
+		l.PrintLine("  %s", strings.Join(events, "; "))
+	}
 }
 
 // formatExclusions names the first exclusions with their stop and rule. units is sorted.

@@ -1,0 +1,39 @@
+package release
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// ComputeMedianRatio returns the median of the reported ratios of the candidate's loss to the
+// released model's loss, or NaN if there are none.
+func ComputeMedianRatio(tally *protocol.Tally) float64 {
+	for _, level := range protocol.ListScoreLevels() {
+		if countScoresUpTo(tally, level) > CountScores(tally)/2 {
+			return math.Exp(float64(level) / 1000)
+		}
+	}
+	return math.NaN()
+}
+
+// DescribeEvents returns one phrase for each decision, release and return in summary.
+func DescribeEvents(summary *protocol.Summary) (phrases []string) {
+	if decision := &summary.Decision; decision.Verdict == protocol.VerdictUngated {
+		phrases = append(phrases, fmt.Sprintf("candidate %d is ungated (trainers cannot evaluate)", decision.CandidateRound))
+	} else if decision.Verdict != "" {
+		scores := fmt.Sprintf("%d of %d scores", CountScores(&decision.Tally), decision.Tally.SampledCount)
+		if ratio := ComputeMedianRatio(&decision.Tally); !math.IsNaN(ratio) {
+			scores += fmt.Sprintf(", median %.3fx", ratio)
+		}
+		phrases = append(phrases, fmt.Sprintf("candidate %d is %s (%s)", decision.CandidateRound, decision.Verdict, scores))
+	}
+	if summary.Decision.Effect == protocol.EffectReturned {
+		phrases = append(phrases, fmt.Sprintf("training returns to round %d", summary.Decision.BaselineRound))
+	}
+	if summary.Released != (protocol.RoundModel{}) {
+		phrases = append(phrases, fmt.Sprintf("releases round %d", summary.Released.Round))
+	}
+	return phrases
+}
