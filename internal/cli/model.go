@@ -111,6 +111,9 @@ func downloadModel(command *cobra.Command, lightClient *client.Client, round *ui
 	if err != nil {
 		return client.ModelFile{}, nil, err
 	}
+	if last := result.View.LastSummary; last != nil && last.Round == model.Round && last.Model != model.Model {
+		printLine(command.ErrOrStderr(), "a rollback, return or replacement put this model in place of the result of round %d, which --round selects", last.Round)
+	}
 	file := client.GetExactFile(model)
 	data, err := lightClient.GetModel(ctx, file)
 	return file, data, err

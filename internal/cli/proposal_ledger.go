@@ -66,18 +66,15 @@ func (l *governedLedger) getContext() governance.Context {
 }
 
 func (l *governedLedger) findRollbackTarget(ctx context.Context, round uint64) (*protocol.RollBack, error) {
-	config, model := &l.network.Genesis.Config, l.network.Genesis.Model
-	if round > 0 {
-		summary, err := l.client.GetSummary(ctx, round)
-		if err != nil {
-			return nil, err
-		}
-		if config, err = l.client.GetConfig(ctx, summary.Config); err != nil {
-			return nil, err
-		}
-		model = summary.Model
+	target, err := l.client.GetRoundModel(ctx, round)
+	if err != nil {
+		return nil, err
 	}
-	return &protocol.RollBack{Round: round, Model: model, Schema: protocol.HashValue(&config.Schema)}, nil
+	config, err := l.client.GetConfig(ctx, target.Config)
+	if err != nil {
+		return nil, err
+	}
+	return &protocol.RollBack{Round: round, Model: target.Model, Schema: protocol.HashValue(&config.Schema)}, nil
 }
 
 // commitProposal submits signed and returns the height of the block that holds it.

@@ -163,9 +163,12 @@ func TestModelGetCommand(t *testing.T) {
 	requireModel(f.Network.Genesis.Model)
 
 	f.runReader(t, exitFailure, "has hash", "model", "get", "--output", path, "--store", f.StartServer(t, testhistory.FlipByte("/v1/models/", 90)))
-	f.runReader(t, exitExpired, "expired", "model", "get", "--output", path, "--round", "0", "--store", f.StartServer(t, testhistory.OmitPaths("/v1/models/")))
 	f.runReader(t, exitUnavailable, "round 5", "model", "get", "--output", path, "--round", "5")
 	f.runReader(t, exitUsage, "not a regular file", "model", "get", "--output", t.TempDir())
+	f.AppendRounds(1)
+	emptyStore := f.StartServer(t, testhistory.OmitPaths("/v1/models/"))
+	f.runReader(t, exitExpired, "expired", "model", "get", "--output", path, "--round", "1", "--store", emptyStore)
+	f.runReader(t, exitUnavailable, "unavailable", "model", "get", "--output", path, "--store", emptyStore) // The released model never expires.
 	requireModel(f.Network.Genesis.Model)
 }
 

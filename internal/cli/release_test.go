@@ -13,7 +13,7 @@ import (
 
 func TestReadersFollowReleasedModel(t *testing.T) {
 	t.Chdir(t.TempDir())
-	history := testhistory.New(testchain.Options{UnitCount: 4})
+	history := testhistory.New(testchain.Options{UnitCount: 4, Config: testchain.NewConfig(4)})
 	history.AppendRounds(13)
 	fixture := serveHistory(t, history)
 	for arguments, expected := range map[string]string{

@@ -167,6 +167,11 @@ func (r *Repairer) GetModelStatus(hash protocol.Hash) (ModelStatus, error) {
 		r.isPinned(snapshot, hash) {
 		return ModelRetained, nil
 	}
+	for _, model := range snapshot.ListReleaseModels() {
+		if containsFile(&model.Model, hash) {
+			return ModelRetained, nil
+		}
+	}
 	// lastRound has the file as its base model or its result.
 	lastRound, isFound, err := db.GetModelRound(hash)
 	retainedFrom := retained.ModelsFrom

@@ -56,12 +56,12 @@ func TestRetentionAfterFiveRounds(t *testing.T) {
 			blobs, models := runRounds(cluster, 5)
 			models = slices.Insert(models, 0, initialModel) // The index is now the round.
 			for _, node := range cluster.Nodes[:2] {
-				waitForModelFiles(t, node, 0, models[:test.firstModelRound]...)
+				waitForModelFiles(t, node, 0, models[1:max(1, test.firstModelRound)]...)
 				waitForScrubbing(t, node)
 				waitForBlobsFrom(t, node, blobs, uint64(test.firstBlobRound))
 				for round, model := range models {
 					expected := protocol.CodeExpired
-					if round >= test.firstModelRound {
+					if round >= test.firstModelRound || round == 0 { // The initial model is still the released one.
 						expected = ""
 					}
 					_, err := node.Send(transport.Request{Path: httpapi.FormatModelPath(model.Optimizer)})
@@ -79,12 +79,12 @@ func TestBlobsOutliveRetentionUntilFiveDepotsHaveTheModel(t *testing.T) {
 	blobs, models := runRounds(cluster, 3)
 	waitForScrubbing(t, node)
 	waitForBlobsFrom(t, node, blobs, 1)
-	if node.CountModelFiles(initialModel) != 3 {
+	if node.CountModelFiles(initialModel) != 3 || node.CountModelFiles(models[0]) != 3 {
 		t.Fatal("store deleted the base model of a round whose blobs it must keep")
 	}
 	cluster.StartDepots(0b0010000)
 	waitForBlobsFrom(t, node, blobs, 3)
-	waitForModelFiles(t, node, 0, initialModel, models[0])
+	waitForModelFiles(t, node, 0, models[0])
 }
 
 func TestCurrentModelAndRollbackTargetNeverExpire(t *testing.T) {

@@ -1,12 +1,14 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
 
 	"github.com/ciderlane/fedledger/internal/blobfiles"
 	"github.com/ciderlane/fedledger/internal/notify"
+	"github.com/ciderlane/fedledger/internal/store/publication"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -31,13 +33,7 @@ func (r *Repairer) scrubContent(ctx context.Context) {
 // scrubRound replaces corrupt files, and leaves missing ones to a check. It returns the last error.
 func (r *Repairer) scrubRound(ctx context.Context, content *roundContent) (lastErr error) {
 	for _, file := range content.listModelFiles() {
-		if err := r.waitForQuota(ctx, r.scrubLimiter, file.Size); err != nil {
-			return err
-		}
-		// A read error may be transient, and this copy may be the last, so it is never deleted.
-		if _, err := r.config.Models.VerifyFile(file.Hash); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			lastErr = errors.Join(err, r.config.Publisher.ReplaceModelFile(ctx, file))
-		}
+		lastErr = cmp.Or(r.scrubModelFile(ctx, file), lastErr)
 	}
 	var buffer []byte
 	for index := range content.manifest.Updates {
@@ -62,6 +58,17 @@ func (r *Repairer) scrubRound(ctx context.Context, content *roundContent) (lastE
 		}
 	}
 	return lastErr
+}
+
+func (r *Repairer) scrubModelFile(ctx context.Context, file publication.ModelFile) error {
+	if err := r.waitForQuota(ctx, r.scrubLimiter, file.Size); err != nil {
+		return err
+	}
+	// A read error may be transient, and this copy may be the last, so it is never deleted.
+	if _, err := r.config.Models.VerifyFile(file.Hash); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return errors.Join(err, r.config.Publisher.ReplaceModelFile(ctx, file))
+	}
+	return nil
 }
 
 // deleteLeftoverFiles deletes what the cursors cannot know about: model files that the ledger
