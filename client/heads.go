@@ -47,7 +47,9 @@ func (c *Client) fetchHead(ctx context.Context, source source, limits *timeouts,
 		return nil, err
 	}
 	head, err := protocol.Decode[protocol.Head](body)
-	if err != nil {
+	if protocol.GetNewerVersion(err) > 0 {
+		return nil, fmt.Errorf("unverified claim: %w", err)
+	} else if err != nil {
 		return nil, markInvalid(err)
 	}
 	return c.verifyHead(ctx, source, limits, head, httpapi.ParseHeadExtension(header.Get(httpapi.HeaderHeadExtension)))

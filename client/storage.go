@@ -94,6 +94,9 @@ func (c *Client) loadView(shouldResetDamagedState bool) error {
 }
 
 func parseStateFile(network *protocol.Network, data []byte) (*View, error) {
+	if err := protocol.CheckEncodedVersion("state file", data, stateFileVersion); err != nil {
+		return nil, err
+	}
 	file, err := protocol.Decode[stateFile](data)
 	if err != nil {
 		return nil, err

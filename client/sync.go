@@ -95,6 +95,10 @@ func (c *Client) compareSources(ctx context.Context, m *comparison, targetCount 
 		if err := m.collectHeads(ctx, sources, targetCount); err != nil {
 			return err
 		}
+		// This precedes the heads, which depots that missed the upgrade may have served.
+		if err := checkVersionClaims(m.failures, quorum); err != nil {
+			return err
+		}
 		switch {
 		case ctx.Err() != nil:
 			return newCancellationError(ctx, "sync")

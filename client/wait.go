@@ -93,6 +93,7 @@ func (c *Client) pollSources(ctx context.Context, afterRound uint64) *candidate 
 	idleSources := c.sources.listForRead()
 	results := make(chan *longPoll)
 	var polls []*longPoll
+	var failures []error
 	interval := c.getFailoverTimeout()
 	hedgeTimer := time.NewTimer(c.estimateTimeUntilRound(afterRound) + interval)
 	defer hedgeTimer.Stop()
@@ -107,7 +108,10 @@ func (c *Client) pollSources(ctx context.Context, afterRound uint64) *candidate 
 				c.penalizeOvertakenPolls(polls, poll)
 				return poll.head
 			}
-			_ = c.recordFailure(poll.source, poll.err)
+			// A depot that has missed an upgrade holds its poll forever.
+			if failures = append(failures, c.recordFailure(poll.source, poll.err)); checkVersionClaims(failures, protocol.WeakQuorum) != nil {
+				return nil
+			}
 			polls = slices.DeleteFunc(polls, func(other *longPoll) bool { return other == poll })
 		case <-hedgeTimer.C:
 			if len(polls) >= protocol.WeakQuorum && len(idleSources) > 0 {

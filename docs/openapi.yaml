@@ -183,6 +183,21 @@ paths:
       responses:
         "202": {description: "Forwarded, but not yet committed"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/unit-reports:
+    post:
+      operationId: submitUnitReport
+      summary: Keep the SignedUnitReport of an active unit, at most one per round
+      requestBody: {required: true, content: {application/cbor: {}}}
+      responses:
+        "202": {description: Accepted}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/fleet:
+    get:
+      operationId: countFleet
+      summary: The recently seen units, and those that support the next protocol version; unsigned and not cacheable
+      responses:
+        "200": {$ref: "#/components/responses/JSON"}
+        default: {$ref: "#/components/responses/Error"}
   /checkpoint:
     get:
       operationId: getCheckpoint
@@ -353,6 +368,8 @@ components:
         version: {type: string}
         depot_index: {type: integer, description: "-1 while the roster lacks the store's key"}
         store_name: {type: string}
+        latest_protocol_version: {type: integer, description: The newest that the store supports}
+        validator: {type: object, description: "`release` and `latest_protocol_version` of the depot's validator, while it is reachable"}
         time_ms: {type: integer}
         height: {type: integer}
         block_time_ms: {type: integer}

@@ -69,16 +69,13 @@ func Decode[T any](data []byte) (*T, error) {
 		mode = registryDecodingMode
 	}
 	if format, isVersioned := any(value).(versioned); isVersioned {
-		// A versioned format is an array of fewer than 24 fields that starts with its
-		// version, so the check does not depend on the layout of the other fields.
-		var version uint64
-		if len(data) > 1 {
-			if _, err := mode.UnmarshalFirst(data[1:], &version); err == nil && version > format.getLatestVersion() {
-				return nil, CheckVersion(fmt.Sprintf("%T", *value), version, format.getLatestVersion())
-			}
+		if err := CheckEncodedVersion(fmt.Sprintf("%T", *value), data, format.getLatestVersion()); err != nil {
+			return nil, err
 		}
 	}
-	if err := mode.Unmarshal(data, value); err != nil {
+	if err := mode.Unmarshal(data, value); GetNewerVersion(err) > 0 {
+		return nil, err
+	} else if err != nil {
 		return nil, Errorf(CodeMalformed, "decode %T: %v", *value, err)
 	}
 	if !bytes.Equal(Encode(value), data) {

@@ -210,6 +210,10 @@ func (h *Header) MarshalCBOR() ([]byte, error) {
 
 // UnmarshalCBOR implements cbor.Unmarshaler.
 func (h *Header) UnmarshalCBOR(data []byte) error {
+	// Every head, block and receipt holds a header, and thereby names the release that it needs.
+	if err := CheckEncodedVersion("header", data, LatestVersion); err != nil {
+		return err
+	}
 	return decodeExtensible(data, (*plainHeader)(h), 12)
 }
 

@@ -23,6 +23,15 @@ type PendingUpgrade struct {
 	Supporters DepotSet `json:"supporters"`
 }
 
+// CheckSupport returns an error that names the required release if this one cannot follow p.
+func (p PendingUpgrade) CheckSupport() error {
+	if p.Version <= LatestVersion {
+		return nil
+	}
+	return Errorf(CodeUnsupportedVersion, "the operators have committed an upgrade to protocol version %d, and this release stops at its activation; install fedledger %s or later",
+		p.Version, FormatRelease(p.Version))
+}
+
 // UpgradeConfig returns the configuration with which a version 1 network enters version 2.
 func UpgradeConfig(config Config) Config {
 	return config

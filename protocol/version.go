@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"errors"
 	"fmt"
 	"reflect"
 	"strconv"
@@ -28,17 +29,39 @@ func CheckVersion(formatName string, version, latestVersion uint64) error {
 	case version == 0:
 		return Errorf(CodeUnsupportedVersion, "%s has format version 0, but this release supports version %d", formatName, latestVersion)
 	case version > latestVersion:
-		return Errorf(CodeUnsupportedVersion, "%s has format version %d, but this release supports version %d; install fedledger %s or later",
-			formatName, version, latestVersion, FormatRelease(version))
+		return newerVersionError{Errorf(CodeUnsupportedVersion, "%s has format version %d, but this release supports version %d; install fedledger %s or later",
+			formatName, version, latestVersion, FormatRelease(version)), version}
 	default:
 		return nil
 	}
 }
 
+// CheckEncodedVersion refuses data, an array of fewer than 24 fields that starts with its version,
+// if that is above latestVersion. The layout of the other fields does not matter.
+func CheckEncodedVersion(formatName string, data []byte, latestVersion uint64) error {
+	var version uint64
+	if _, err := decodingMode.UnmarshalFirst(data[min(1, len(data)):], &version); err == nil && version > latestVersion {
+		return CheckVersion(formatName, version, latestVersion)
+	}
+	return nil
+}
+
+type newerVersionError struct {
+	error
+	version uint64
+}
+
+func (e newerVersionError) Unwrap() error { return e.error }
+
+// GetNewerVersion returns the version of a later release that caused err, or 0.
+func GetNewerVersion(err error) uint64 {
+	newer, _ := errors.AsType[newerVersionError](err)
+	return newer.version
+}
+
 // versioned is a format whose first field is its version.
 type versioned interface{ getLatestVersion() uint64 }
 
-func (Header) getLatestVersion() uint64   { return LatestVersion }
 func (State) getLatestVersion() uint64    { return LatestVersion }
 func (Manifest) getLatestVersion() uint64 { return LatestVersion }
 func (Summary) getLatestVersion() uint64  { return LatestVersion }

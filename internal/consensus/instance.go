@@ -40,7 +40,7 @@ func (i Instant) ToMonotonic(timestamp protocol.Timestamp) time.Duration {
 
 // Application builds and validates the blocks of one height.
 type Application interface {
-	// BuildBlock returns a valid new block.
+	// BuildBlock returns a valid new block, or nil if it would activate an unsupported protocol version.
 	BuildBlock(blockTime protocol.Timestamp, proposer int) *protocol.Block
 	// ValidateBlock checks block against the chain, without a clock. If isCertified is
 	// true, a quorum has prepared its header, so entry signatures need no check.

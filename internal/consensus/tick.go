@@ -118,7 +118,8 @@ func (in *Instance) proposeBlock(conditions *Conditions) {
 		}
 	} else if in.hasElapsed(now.Monotonic, conditions.ProposeTime) {
 		block = in.config.Application.BuildBlock(max(in.config.Parent.Time+1, now.Wall), in.self)
-	} else {
+	}
+	if block == nil {
 		return
 	}
 	blockHash := block.Header.ComputeHash()

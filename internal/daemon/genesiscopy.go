@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"bytes"
 	"io"
 	"os"
 	"path/filepath"
@@ -22,7 +23,8 @@ func restoreGenesisFile(settings *config.Unit) (damageErr, err error) {
 	if _, damageErr = ReadNetwork(settings.GenesisFile); damageErr == nil {
 		return nil, nil
 	}
-	if _, err := ReadNetwork(copyPath); err != nil {
+	// A newer version is a flipped bit only in a file that still names the network of the copy.
+	if network, err := ReadNetwork(copyPath); err != nil || protocol.GetNewerVersion(damageErr) > 0 && !hasNetworkID(settings.GenesisFile, network.ID) {
 		return nil, damageErr
 	}
 	_ = copyGenesisFile(copyPath+".replaced", settings.GenesisFile) // The file may be unreadable.
@@ -40,4 +42,9 @@ func copyGenesisFile(destinationPath, sourcePath string) error {
 		_, err := io.Copy(writer, io.LimitReader(source, protocol.MaxGenesisSize))
 		return err
 	})
+}
+
+func hasNetworkID(path string, networkID protocol.Hash) bool {
+	data, _ := durable.ReadFile(durable.OS, path, protocol.MaxGenesisSize) // An unreadable file has none.
+	return bytes.Contains(data, []byte(networkID.String()))
 }

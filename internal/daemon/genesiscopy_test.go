@@ -5,11 +5,13 @@ import (
 	"context"
 	"io"
 	"os"
+	"regexp"
 	"testing"
 
 	"github.com/ciderlane/fedledger/internal/config"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/protocol"
 )
 
 func TestUnitRestoresItsGenesisFile(t *testing.T) {
@@ -29,4 +31,9 @@ func TestUnitRestoresItsGenesisFile(t *testing.T) {
 	testutil.RequireNoError(t, startUnit(intact))
 	testutil.RequireNoError(t, startUnit(intact[:100]))
 	testutil.RequireEqual(t, "repair", bytes.Equal(testutil.RequireValue(os.ReadFile(settings.GenesisFile)), intact), true)
+
+	testutil.RequireNoError(t, startUnit(regexp.MustCompile(`"version": ?2`).ReplaceAll(intact, []byte(`"version":3`))))
+	newer := []byte(`{"genesis":{"version":3}}`)
+	testutil.RequireEqual(t, "required version", protocol.GetNewerVersion(startUnit(newer)), 3)
+	testutil.RequireEqual(t, "newer file", testutil.RequireValue(os.ReadFile(settings.GenesisFile)), newer)
 }

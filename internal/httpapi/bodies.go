@@ -97,6 +97,10 @@ type Status struct {
 	Version    string        `json:"version"`
 	DepotIndex int           `json:"depot_index"`
 	StoreName  string        `json:"store_name"`
+	// LatestVersion is the newest protocol version that the release Version supports. Release 0.1 omits it.
+	LatestVersion uint64 `json:"latest_protocol_version"`
+	// Validator describes the depot's validator while it is reachable.
+	Validator *protocol.Software `json:"validator,omitempty"`
 	// Time is the store's clock, and BlockTime the time of the block at Height.
 	Time           protocol.Timestamp `json:"time_ms"`
 	Height         uint64             `json:"height"`

@@ -9,6 +9,9 @@ import (
 // HeaderSampledUnit holds a protocol.DownloadAuthorization.
 const HeaderSampledUnit = "Fedledger-Sampled-Unit"
 
+// HeaderSoftware holds the protocol.Software of a validator in a response of PathFeed.
+const HeaderSoftware = "Fedledger-Software"
+
 // FormatHeaderValue returns the canonical encoding of value in unpadded base64url.
 func FormatHeaderValue(value any) string {
 	return base64.RawURLEncoding.EncodeToString(protocol.Encode(value))

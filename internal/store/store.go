@@ -6,6 +6,7 @@
 //	ledger/   the ledger database
 //	blobs/    update blobs, by round
 //	models/   model files, by hash
+//	unit-reports.json
 //
 // All disk and network access passes through Config.FS and Config.Stack, so a test can
 // crash a store or make it misbehave. GetStatus is safe for concurrent use during Run.
@@ -38,6 +39,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/store/repair"
 	"github.com/ciderlane/fedledger/internal/store/replication"
 	"github.com/ciderlane/fedledger/internal/store/server"
+	"github.com/ciderlane/fedledger/internal/store/unitreports"
 	"github.com/ciderlane/fedledger/internal/store/upload"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/internal/vfs"
@@ -49,6 +51,7 @@ const (
 	LedgerDirectoryName = "ledger"
 	BlobDirectoryName   = "blobs"
 	ModelDirectoryName  = "models"
+	UnitReportFileName  = "unit-reports.json"
 )
 
 // Store is one store process of a depot.
@@ -68,6 +71,7 @@ type Store struct {
 	uploads    *upload.Service
 	publisher  *publication.Publisher
 	repairer   *repair.Repairer
+	reports    *unitreports.Registry
 }
 
 // New opens the data directory. After a success, Run releases it and closes the listeners.
@@ -76,7 +80,7 @@ func New(config Config) (*Store, error) {
 		return nil, err
 	}
 	s := &Store{config: config}
-	for _, step := range []func() error{s.openLedger, s.openWritePath, s.openPublication} {
+	for _, step := range []func() error{s.openLedger, s.openWritePath, s.openUnitReports, s.openPublication} {
 		if err := step(); err != nil {
 			return nil, errors.Join(err, s.closeStorage())
 		}
@@ -149,6 +153,13 @@ func (s *Store) listFormerStores() (stores []peers.Peer) {
 	return stores
 }
 
+func (s *Store) openUnitReports() (err error) {
+	s.reports, err = unitreports.Open(unitreports.Options{
+		Mirror: s.mirror, Peers: s.peers, FS: s.config.FS, Path: s.getPath(UnitReportFileName), Logger: s.config.Logger,
+	})
+	return err
+}
+
 func (s *Store) openPublication() (err error) {
 	c := &s.config
 	// Rounds continue while two stores are full. Their models must not displace the ledger, which
@@ -204,7 +215,7 @@ func (s *Store) closeStorage() error {
 func (s *Store) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, run := range []func(context.Context) error{
-		s.mirror.Run, s.submitter.Run, s.peers.Run, s.holder.Run, s.replicator.Run, s.uploads.Run, s.publisher.Run, s.repairer.Run,
+		s.mirror.Run, s.submitter.Run, s.peers.Run, s.holder.Run, s.replicator.Run, s.uploads.Run, s.publisher.Run, s.repairer.Run, s.reports.Run,
 		s.renewAllowances,
 	} {
 		group.Go(func() error { return run(ctx) })
@@ -231,6 +242,7 @@ func (s *Store) buildRouteGroups() []server.RouteGroup {
 	return []server.RouteGroup{
 		server.NewLedgerHandlers(s.mirror, s.submitter),
 		server.StatusHandlers{GetStatus: s.GetStatus},
+		server.UnitReportHandlers{Mirror: s.mirror, Registry: s.reports},
 		explorer.Handlers{},
 		server.QueryHandlers{Service: query.NewService(s.mirror), Health: query.NewHealthCollector(s.mirror.GetSnapshot, s.peers)},
 		server.UploadHandlers{Service: s.uploads},
@@ -265,6 +277,7 @@ func (s *Store) GetStatus() httpapi.Status {
 	usage, _ := s.config.FS.GetDiskUsage(s.config.Directory) // Zero if the filesystem cannot report it.
 	return httpapi.Status{
 		NetworkID: snapshot.NetworkID, Version: s.config.Version, DepotIndex: self.DepotIndex, StoreName: s.config.Name,
+		LatestVersion: protocol.LatestVersion, Validator: ledger.Validator,
 		Time: protocol.NewTimestamp(s.config.Now()), Height: snapshot.Header.Height, BlockTime: snapshot.Header.Time,
 		CheckpointSize: ledger.CheckpointSize, Round: snapshot.State.Round, UpdateCount: snapshot.Header.UpdateCount,
 		MissingBlockCount: database.MissingBlockCount, DamagedDatabaseCount: database.CountDamagedDatabases(),

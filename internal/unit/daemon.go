@@ -107,6 +107,9 @@ type Daemon struct {
 	refusingRegistry protocol.Hash
 	// scrubbedRound is the round of the receipt that was verified last.
 	scrubbedRound uint64
+	reporter      reporter
+	// checkedGovernance is the hash of the governance object that checkPendingUpgrade read last.
+	checkedGovernance protocol.Hash
 }
 
 // New opens the directory, and generates the key on first boot. It sends no request.
@@ -231,6 +234,8 @@ func (d *Daemon) runNextRound(ctx context.Context, afterRound uint64) (uint64, e
 		d.recordOutcome(round.Number, d.contributeUpdate(ctx, view))
 		debug.FreeOSMemory()
 	}
+	d.sendDueReport(ctx)
+	d.checkPendingUpgrade(ctx)
 	if err := d.refreshModel(ctx); err != nil && ctx.Err() == nil {
 		d.logger.Warn("model refresh failed", "error", err)
 	}

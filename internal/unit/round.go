@@ -26,6 +26,7 @@ var (
 
 // recordOutcome logs and counts how a sampled round ended.
 func (d *Daemon) recordOutcome(round uint64, err error) {
+	d.reporter.recordOutcome(round, err)
 	outcome, level := "failed", slog.LevelWarn
 	switch {
 	case err == nil:

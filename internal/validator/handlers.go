@@ -15,6 +15,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/httpapi"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/internal/validator/engine"
+	"github.com/ciderlane/fedledger/internal/version"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -163,6 +164,7 @@ func (v *Validator) serveFeed(writer http.ResponseWriter, request *http.Request)
 		return protocol.Errorf(protocol.CodeRateLimited, "depot has %d open feeds, which is the limit", maxFeedsPerDepot)
 	}
 	defer limits.feeds.Release(1)
+	writer.Header().Set(httpapi.HeaderSoftware, httpapi.FormatHeaderValue(protocol.Software{Release: version.Get(), LatestVersion: protocol.LatestVersion}))
 	position := feed{validator: v, stream: newFrameStream(writer), nextHeight: fromHeight}
 	heartbeat := time.NewTicker(httpapi.FeedHeartbeatInterval)
 	defer heartbeat.Stop()

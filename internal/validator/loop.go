@@ -193,6 +193,9 @@ func (v *Validator) publishState() {
 		if previous != nil {
 			close(previous.replaced)
 		}
+		if err := snapshot.Governance.Upgrade.CheckSupport(); err != nil && (previous == nil || previous.snapshot.Governance.Upgrade != snapshot.Governance.Upgrade) {
+			v.config.Logger.Error("this validator needs a newer release", "error", err)
+		}
 	}
 	status := v.engine.GetStatus()
 	v.metrics.setStatus(&status)

@@ -25,6 +25,7 @@ var errNoCheckpoint = errors.New("feed delivered no current checkpoint within th
 type feedState struct {
 	isConnected   atomic.Bool
 	lastHeartbeat atomic.Pointer[heartbeat]
+	software      atomic.Pointer[protocol.Software]
 }
 
 // heartbeat records when a feed had nothing to send, and the height of the mirror then.
@@ -96,6 +97,9 @@ func (m *Mirror) followFeed(ctx context.Context, client *transport.Client, feedI
 		return err
 	}
 	defer response.Body.Close()
+	software, _ := httpapi.ParseHeaderValue[protocol.Software](httpapi.HeaderSoftware, response.Header.Get(httpapi.HeaderSoftware)) // Nil if it is malformed.
+	connection.state.software.Store(software)
+	defer connection.state.software.Store(nil)
 	err = m.readFeed(connectionContext, connection, response.Body)
 	if connectionContext.Err() != nil {
 		err = context.Cause(connectionContext)

@@ -159,6 +159,8 @@ type Status struct {
 	// IsValidatorReachable tells whether the feed of the depot's own validator is connected.
 	IsValidatorReachable bool
 	CheckpointSize       uint64
+	// Validator is what that validator runs, or nil.
+	Validator *protocol.Software
 }
 
 // GetStatus returns the current status.
@@ -174,5 +176,6 @@ func (m *Mirror) GetStatus() Status {
 		IsCatchingUp:         !areFeedsIdle && m.GetLedgerTime().Sub(header.Time.ToTime()) > maxBlockAge,
 		IsValidatorReachable: isMember && m.feeds[ownFeedIndex].isConnected.Load(),
 		CheckpointSize:       m.GetHead().GetSize(),
+		Validator:            m.feeds[ownFeedIndex].software.Load(),
 	}
 }

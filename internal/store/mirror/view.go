@@ -68,7 +68,14 @@ func (m *Mirror) FindUpdate(round uint64, unit protocol.PublicKey) *chain.Update
 	return m.updates[updateID{round: round, unit: unit}]
 }
 
+func (m *Mirror) logUnsupportedUpgrade(snapshot *chain.Snapshot) {
+	if err := snapshot.Governance.Upgrade.CheckSupport(); err != nil {
+		m.options.Logger.Error("this store needs a newer release", "error", err)
+	}
+}
+
 func (m *Mirror) restoreView() {
+	m.logUnsupportedUpgrade(m.chain.GetSnapshot())
 	updates := slices.Clone(m.chain.ListUpdates())
 	for index := range updates {
 		m.updates[getUpdateID(updates[index].Certificate)] = &updates[index]
@@ -100,6 +107,9 @@ func (m *Mirror) publishView(results []*chain.Result) {
 	m.view.Store(view)
 	m.updatesMutex.Unlock()
 	close(previous.replaced)
+	if view.Snapshot.Governance.Upgrade != previous.Snapshot.Governance.Upgrade {
+		m.logUnsupportedUpgrade(view.Snapshot)
+	}
 	for _, result := range results {
 		for _, onBlock := range m.subscribers {
 			onBlock(result)

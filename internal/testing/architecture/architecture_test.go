@@ -36,7 +36,7 @@ var layers = [][]string{
 	{"client", "audit"},
 	{"ledgersync"},
 	{"validator"},
-	{"store/pacing", "store/peers", "store/modelfiles", "store/mirror", "store/replication", "store/upload", "store/publication", "store/repair", "store/query"},
+	{"store/pacing", "store/peers", "store/modelfiles", "store/mirror", "store/replication", "store/upload", "store/publication", "store/repair", "store/unitreports", "store/query"},
 	{"explorer"},
 	{"store"},
 	{"trainer", "unit"},

@@ -315,6 +315,9 @@ type application struct {
 func (a *application) BuildBlock(blockTime protocol.Timestamp, proposer int) *protocol.Block {
 	e := a.engine
 	result := e.chain.Build(e.pool.listEntries(protocol.MaxBlockEntries, consensus.Never), blockTime, proposer, e.config.Key)
+	if result.Block.Header.Version > protocol.LatestVersion {
+		return nil
+	}
 	a.results[result.Snapshot.BlockHash] = result
 	return result.Block
 }

@@ -1,0 +1,81 @@
+package client_test
+
+import (
+	"errors"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/internal/testing/mockstore"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/internal/transport"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// serveNewerHead serves a head whose header and state have an unknown layout.
+func serveNewerHead(version uint64) mockstore.Fault {
+	return mockstore.RewriteBody(func([]byte) []byte {
+		return protocol.Encode([]any{protocol.SignedCheckpoint{}, []any{[]any{version, "header"}, []any{}, []any{version, "state"}}})
+	}).RestrictTo(httpapi.PathHead)
+}
+
+func TestNewerVersionIsBelievedFromThreeDepots(t *testing.T) {
+	t.Parallel()
+	network, events := mockstore.Start(t, mockstore.Options{}), &eventLog{}
+	setFaults(network.Stores[:2], serveNewerHead(99))
+	c := openSyncedClient(t, network, client.Options{Observer: events.recordEvent})
+	setFaults(network.Stores[2:], mockstore.RefuseWith(protocol.CodeForbidden))
+	_, err := c.Sync(newContext(t))
+	requireClass(t, err, client.ErrUnavailable)
+
+	// Depots 5 and 6 have missed the upgrade.
+	setFaults(network.Stores[2:5], serveNewerHead(3))
+	setFaults(network.Stores[5:], nil)
+	view := c.GetView()
+	network.FinishRounds(1)
+	if _, err = c.Sync(newContext(t)); !errors.Is(err, client.ErrUnsupportedVersion) || !strings.Contains(err.Error(), "install fedledger 0.3 or later") {
+		t.Fatalf("error is %v, expected a request for release 0.3", err)
+	}
+	testutil.RequireEqual(t, "view", c.GetView(), view)
+	if _, err = c.WaitForRound(newContext(t), network.GetHead().Last.State.Round.Number); !errors.Is(err, client.ErrUnsupportedVersion) {
+		t.Fatalf("error of WaitForRound is %v, expected %v", err, client.ErrUnsupportedVersion)
+	}
+	testutil.RequireEqual(t, "accused depots", events.listAccusedDepots(), 0)
+}
+
+func TestStateFilesOfANewerReleaseAreNotReset(t *testing.T) {
+	t.Parallel()
+	network := mockstore.Start(t, mockstore.Options{})
+	view := *openSyncedClient(t, network, client.Options{}).GetView()
+	view.Head.Last.Header.Version = 3
+	for _, content := range [][]any{{3, "another", "layout"}, {1, &view}} {
+		directory := t.TempDir()
+		testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, "checkpoint.cbor"), protocol.Encode(content), 0o600))
+		_, err := client.Open(network.Network, client.Options{StateDirectory: directory, ResetDamagedState: true})
+		testutil.RequireEqual(t, "required version", protocol.GetNewerVersion(err), 3)
+	}
+}
+
+func TestTwoDepotsCannotMoveTheFleetReadiness(t *testing.T) {
+	t.Parallel()
+	network := mockstore.Start(t, mockstore.Options{})
+	serveFleet := func(readyCount, seenCount uint32) mockstore.Fault {
+		return func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
+			_ = transport.WriteJSON(writer, transport.CacheNever, httpapi.Fleet{ReadyCount: readyCount, SeenCount: seenCount, NextVersion: 3})
+		}
+	}
+	c := openClient(t, network, client.Options{})
+	setFaults(network.Stores[2:5], serveFleet(60, 100))
+	for _, fault := range []mockstore.Fault{serveFleet(0, 1<<31), serveFleet(1<<31, 1<<31), serveFleet(0, 0)} {
+		setFaults(network.Stores[:2], fault)
+		readiness := testutil.RequireValue(c.GetFleetReadiness(newContext(t), 3))
+		testutil.RequireEqual(t, "readiness", *readiness, client.FleetReadiness{ReadyCount: 60, NotReadyCount: 40, SourceCount: 5})
+	}
+	network.Stores[4].SetFault(nil)
+	_, err := c.GetFleetReadiness(newContext(t), 3)
+	requireClass(t, err, client.ErrUnavailable)
+}

@@ -1,0 +1,86 @@
+package protocol
+
+import (
+	"slices"
+	"strings"
+)
+
+// DomainUnitReport is the domain of a SignedUnitReport.
+const DomainUnitReport Domain = "unit-report"
+
+const (
+	// UnitReportInterval is the most round numbers between two reports of a running unit: one day
+	// at the default period.
+	UnitReportInterval = 288
+	// MaxReleaseLength limits Software.Release in a report.
+	MaxReleaseLength = 64
+	// MaxUnitReportSize limits an encoded SignedUnitReport.
+	MaxUnitReportSize = 224
+)
+
+// Software describes a running binary.
+type Software struct {
+	_       struct{} `cbor:",toarray"`
+	Release string   `json:"release"`
+	// LatestVersion is the newest protocol version that it supports, along with all earlier ones.
+	LatestVersion uint64 `json:"latest_protocol_version"`
+}
+
+// FailureCause is the reason why a sampled unit saved no update.
+type FailureCause string
+
+// Causes of a failure.
+const (
+	CauseTrainer FailureCause = "trainer"
+	CauseData    FailureCause = "data"
+	CauseQuota   FailureCause = "quota"
+	CauseLink    FailureCause = "link"
+	CauseDisk    FailureCause = "disk"
+)
+
+// UnitFailure is a sampled round without a saved update. The zero value is no failure.
+type UnitFailure struct {
+	_     struct{}     `cbor:",toarray"`
+	Round uint64       `json:"round"`
+	Cause FailureCause `json:"cause"`
+}
+
+// UnitReport is what a unit says about itself. It is not a part of the ledger, and no rule depends on it.
+type UnitReport struct {
+	_    struct{}  `cbor:",toarray"`
+	Unit PublicKey `json:"unit"`
+	// Round is the current round. It orders the reports of a unit, so a replay changes nothing.
+	Round    uint64   `json:"round"`
+	Software Software `json:"software"`
+	// LastFailure is the last failure since the unit started.
+	LastFailure UnitFailure `json:"last_failure"`
+}
+
+// SignedUnitReport is a report with the signature of its unit.
+type SignedUnitReport struct {
+	_         struct{} `cbor:",toarray"`
+	Report    UnitReport
+	Signature Signature
+}
+
+// SignUnitReport sets the unit of report to key, and signs it.
+func SignUnitReport(networkID Hash, key *PrivateKey, report UnitReport) *SignedUnitReport {
+	report.Unit = key.GetPublicKey()
+	return &SignedUnitReport{Report: report, Signature: key.Sign(BuildSignedMessage(DomainUnitReport, networkID, &report))}
+}
+
+// Verify checks the values and the signature of s.
+func (s *SignedUnitReport) Verify(networkID Hash) error {
+	release, failure := s.Report.Software.Release, s.Report.LastFailure
+	isKnownCause := slices.Contains([]FailureCause{CauseTrainer, CauseData, CauseQuota, CauseLink, CauseDisk}, failure.Cause)
+	switch {
+	case len(release) > MaxReleaseLength || strings.ContainsFunc(release, func(character rune) bool { return character <= ' ' || character > '~' }):
+		return Errorf(CodeInvalidValue, "release is %q, expected at most %d visible ASCII characters", release, MaxReleaseLength)
+	case failure != (UnitFailure{}) && (!isKnownCause || failure.Round > s.Report.Round):
+		return Errorf(CodeInvalidValue, "failure has cause %q and round %d, expected a known cause and at most round %d", failure.Cause, failure.Round, s.Report.Round)
+	case !s.Report.Unit.Verify(BuildSignedMessage(DomainUnitReport, networkID, &s.Report), s.Signature):
+		return Errorf(CodeInvalidSignature, "report signature of unit %s is invalid", s.Report.Unit)
+	default:
+		return nil
+	}
+}
