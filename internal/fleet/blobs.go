@@ -3,7 +3,6 @@ package fleet
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"errors"
 	"io"
 	"math"
 	"math/rand/v2"
@@ -67,13 +66,9 @@ func (p *blobPool) drawBlob(random *rand.Rand) *splitBlob {
 	return blob
 }
 
-var errDroppedOut = errors.New("unit dropped out")
-
 // splitBlob is a blob of which the unit owns head, with at least one chunk, and may share tail.
 type splitBlob struct {
 	head, tail []byte
-	// dropOffset, if positive, is the offset at which reading fails with errDroppedOut.
-	dropOffset int64
 }
 
 func (b *splitBlob) getSize() int64 { return int64(len(b.head) + len(b.tail)) }
@@ -93,9 +88,6 @@ func (b *splitBlob) exceedBound() {
 
 // ReadAt implements io.ReaderAt.
 func (b *splitBlob) ReadAt(buffer []byte, offset int64) (size int, err error) {
-	if b.dropOffset > 0 && offset+int64(len(buffer)) > b.dropOffset {
-		buffer, err = buffer[:max(0, b.dropOffset-offset)], errDroppedOut
-	}
 	headSize := int64(len(b.head))
 	size = copy(buffer, b.head[min(offset, headSize):])
 	size += copy(buffer[size:], b.tail[min(max(0, offset-headSize), int64(len(b.tail))):])

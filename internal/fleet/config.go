@@ -55,6 +55,9 @@ type Config struct {
 	ArrivalSeconds, TrainingSeconds Distribution
 	// LinkMbits is the rate of a unit's link in each direction. Zero is unlimited.
 	LinkMbits Distribution
+	// LinkClasses, unless empty, replaces LinkMbits.
+	LinkClasses   []LinkClass
+	Interruptions Interruptions
 	// FinishBeforeDeadlineFraction of the sampled units start their upload
 	// FinishBeforeDeadlineSeconds before the deadline.
 	FinishBeforeDeadlineFraction float64
@@ -95,6 +98,13 @@ func (c *Config) Validate() error {
 		checkFractions("finish_before_deadline_fraction", c.FinishBeforeDeadlineFraction),
 		checkFractions("check_in_fraction", c.CheckInFraction),
 		checkFractions("dropout", dropout.BeforeDownload, dropout.AfterDownload, dropout.MidUpload, dropout.BeforeReceipt),
+		checkFractions("interruptions", c.Interruptions.Reset, c.Interruptions.HalfOpen),
+	}
+	for _, class := range c.LinkClasses {
+		errs = append(errs, class.validate())
+	}
+	if len(c.LinkClasses) > 0 && c.LinkMbits != (Distribution{}) {
+		errs = append(errs, errors.New("link_mbits and links are mutually exclusive"))
 	}
 	if c.FirstUnit < 0 || c.UnitCount < 0 || c.UnitCount > protocol.MaxUnitCount {
 		errs = append(errs, fmt.Errorf("first unit is %d and unit count is %d, expected 0 to %d", c.FirstUnit, c.UnitCount, protocol.MaxUnitCount))

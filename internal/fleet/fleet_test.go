@@ -190,7 +190,7 @@ func TestSplitBlobReadsAcrossItsParts(t *testing.T) {
 func TestLinkLimitsTheRate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		local, remote := net.Pipe()
-		connection, _ := newDialer(&Config{DialContext: func(context.Context, string, string) (net.Conn, error) { return local, nil }}, 0, 8)(t.Context(), "", "")
+		connection, _ := newUnitLink(&Config{DialContext: func(context.Context, string, string) (net.Conn, error) { return local, nil }}, 0, Link{UplinkRate: 1e6, DownlinkRate: 1e6}).openConnection(t.Context(), "", "")
 		go func() { _, _ = io.Copy(io.Discard, remote) }()
 		startTime := time.Now()
 		_, err := connection.Write(bytes.Repeat([]byte{1}, 2_000_000))

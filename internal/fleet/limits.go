@@ -9,6 +9,14 @@ const (
 	maxDrawnValue = 1_000_000
 	// linkBurstSize is the largest read or write on a rate-limited link.
 	linkBurstSize = 8 << 10
+	// maxDelayedWrites limits the writes in flight on one connection, as a TCP window does.
+	maxDelayedWrites = 128
+	// drainTimeout is how long delayed writes may outlast a write deadline or Close.
+	drainTimeout = time.Second
+	// linkReceiveBufferSize keeps the kernel from accepting a whole download ahead of a limited link.
+	linkReceiveBufferSize = 64 << 10
+	// halfOpenLifetime exceeds the stall timeout of a store.
+	halfOpenLifetime = time.Minute
 	// poolSpareChunks is the number of positions at which a random blob can start in the pool.
 	poolSpareChunks = 4096
 	// retryPause is the pause after a verification failure of all sources.

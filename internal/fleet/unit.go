@@ -3,7 +3,6 @@ package fleet
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -20,6 +19,7 @@ type simulatedUnit struct {
 	index     int
 	key       *protocol.PrivateKey
 	client    *client.Client
+	link      *unitLink
 	trainer   trainer.Trainer
 	scorer    unit.Scorer
 	// candidateRound is the round of the last downloaded candidate.
@@ -43,16 +43,13 @@ func newSimulatedUnit(s *simulator, unitIndex int) (*simulatedUnit, error) {
 	} else {
 		u.trainer = crowding.NewSyntheticTrainer(config.Seed, unitIndex)
 	}
-	random := newRandom("unit", config.Seed, unitIndex, 0)
-	preferredDepot := unitIndex % protocol.DepotCount
-	if weights := config.DepotWeights; len(weights) > 0 {
-		preferredDepot = min(drawIndex(random, weights, computeSum(weights)), protocol.DepotCount-1)
-	}
+	preferredDepot, link := config.drawUnit(unitIndex)
+	u.link = newUnitLink(config, unitIndex, link)
 	var err error
 	u.client, err = client.Open(config.Network, client.Options{
 		UnitKey:         u.key,
 		PreferredDepots: []int{preferredDepot},
-		DialContext:     newDialer(config, unitIndex, config.LinkMbits.drawValue(random)),
+		DialContext:     u.link.openConnection,
 		Observer:        u.observeEvent,
 		SignatureCache:  &s.signatures,
 		Predecessor:     s.watcher,
@@ -193,28 +190,24 @@ func classifyError(err error) Outcome {
 	}
 }
 
-func drawDropStage(random *rand.Rand, dropout Dropout) string {
-	stages := []string{StageBeforeDownload, StageAfterDownload, StageMidUpload, StageBeforeReceipt, ""}
-	return stages[drawIndex(random, []float64{dropout.BeforeDownload, dropout.AfterDownload, dropout.MidUpload, dropout.BeforeReceipt}, 1)]
-}
-
 // contributeUpdate performs the round of a sampled unit, and records its stages in event.
 func (u *simulatedUnit) contributeUpdate(ctx context.Context, view *client.View, event *Event) error {
-	config := &u.simulator.config
-	random := newRandom("round", config.Seed, u.index, event.Round)
-	event.DropStage = drawDropStage(random, config.Dropout)
-	update, err := u.prepareUpdate(ctx, view, event, random)
+	plan := u.simulator.config.DrawPlan(u.index, event.Round)
+	event.DropStage = plan.DropStage
+	update, err := u.prepareUpdate(ctx, view, event, plan)
 	if err != nil {
 		return err
 	}
-	if random.Float64() < config.FinishBeforeDeadlineFraction {
+	if plan.isLate {
 		// An abandoned round ends before its deadline.
-		delayContext, cancel := context.WithTimeout(ctx, u.client.GetTimeLeft()-config.FinishBeforeDeadlineSeconds.drawDuration(random))
+		delayContext, cancel := context.WithTimeout(ctx, u.client.GetTimeLeft()-plan.lateDuration)
 		u.waitOffline(delayContext, event.Round)
 		cancel()
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	u.link.scheduleUploadFault(plan, update.Size, cancel)
+	defer u.link.fault.Store(nil)
 	if event.DropStage == StageBeforeReceipt {
 		u.mutex.Lock()
 		u.onLastByte = func() { cancel(errDroppedOut) }
@@ -226,14 +219,14 @@ func (u *simulatedUnit) contributeUpdate(ctx context.Context, view *client.View,
 }
 
 // prepareUpdate downloads the model and returns the signed update, unless the deadline passes.
-func (u *simulatedUnit) prepareUpdate(ctx context.Context, view *client.View, event *Event, random *rand.Rand) (*client.Update, error) {
+func (u *simulatedUnit) prepareUpdate(ctx context.Context, view *client.View, event *Event, plan *Plan) (*client.Update, error) {
 	config := &u.simulator.config
 	if event.DropStage == StageBeforeDownload {
 		return nil, errDroppedOut
 	}
 	ctx, cancel := context.WithTimeout(ctx, u.client.GetTimeLeft())
 	defer cancel()
-	if notify.WaitForDuration(ctx, config.ArrivalSeconds.drawDuration(random)) != nil {
+	if notify.WaitForDuration(ctx, plan.arrivalDelay) != nil {
 		return nil, ctx.Err()
 	}
 	err := client.RetryWhileUnavailable(ctx, func() error {
@@ -246,18 +239,15 @@ func (u *simulatedUnit) prepareUpdate(ctx context.Context, view *client.View, ev
 	if event.ModelTime = time.Now(); event.DropStage == StageAfterDownload {
 		return nil, errDroppedOut
 	}
-	if notify.WaitForDuration(ctx, config.TrainingSeconds.drawDuration(random)) != nil {
+	if notify.WaitForDuration(ctx, plan.trainingDuration) != nil {
 		return nil, ctx.Err()
 	}
-	blob, loss, err := u.produceBlob(ctx, view, random)
+	blob, loss, err := u.produceBlob(ctx, view, newRandom("blob", config.Seed, u.index, event.Round))
 	if err != nil {
 		return nil, err
 	}
 	if event.IsOutOfBound {
 		blob.exceedBound()
-	}
-	if event.DropStage == StageMidUpload {
-		blob.dropOffset = 1 + random.Int64N(blob.getSize()-1)
 	}
 	envelope := protocol.Envelope{
 		Round: event.Round, Unit: event.Unit, BaseModel: view.GetRound().BaseModel.Model, Blob: blob.computeHash(), Loss: protocol.NewFloat32(loss),

@@ -119,6 +119,8 @@ func (s *Scenario) buildFleetConfig() fleet.Config {
 		ArrivalSeconds:               s.Fleet.ArrivalSeconds,
 		TrainingSeconds:              s.Fleet.TrainingSeconds,
 		LinkMbits:                    s.Fleet.LinkMbits,
+		LinkClasses:                  s.Fleet.Links,
+		Interruptions:                s.Fleet.Interruptions,
 		FinishBeforeDeadlineFraction: s.Fleet.FinishBeforeDeadlineFraction,
 		FinishBeforeDeadlineSeconds:  s.Fleet.FinishBeforeDeadlineSeconds,
 		DepotWeights:                 s.Fleet.DepotWeights,

@@ -66,9 +66,12 @@ type RoundReport struct {
 	DownloadSeconds   Seconds `json:"download_seconds"`
 	ReceiptSecondsP50 Seconds `json:"receipt_seconds_p50"`
 	ReceiptSecondsP99 Seconds `json:"receipt_seconds_p99"`
-	AuditSeconds      Seconds `json:"audit_seconds"`
-	SampledBytesMax   uint64  `json:"sampled_bytes_max"`
-	UnsampledBytesMax uint64  `json:"unsampled_bytes_max"`
+	// UploadDelaySecondsP99 is from the end of training to the receipt, less one upload on the unit's link.
+	UploadDelaySecondsP99 Seconds `json:"upload_delay_seconds_p99"`
+	SavedBytesMean        uint64  `json:"saved_bytes_mean"`
+	AuditSeconds          Seconds `json:"audit_seconds"`
+	SampledBytesMax       uint64  `json:"sampled_bytes_max"`
+	UnsampledBytesMax     uint64  `json:"unsampled_bytes_max"`
 }
 
 // ProcessReport holds the resource usage of a process, summed over its restarts.
@@ -104,6 +107,10 @@ func (r *Report) WriteText(output io.Writer) error {
 			round.ReceiptSecondsP99, round.AuditSeconds)
 	}
 	fmt.Fprintln(table)
+	for _, round := range r.Rounds {
+		fmt.Fprintf(table, "units of round %d: upload delay p99 %.2f s; %.3f MB per saved update, at most %.3f MB\n", round.Round,
+			round.UploadDelaySecondsP99, float64(round.SavedBytesMean)/megabyte, float64(round.SampledBytesMax)/megabyte)
+	}
 	if catchup := r.CatchupReport; catchup != nil {
 		fmt.Fprintf(table, "catch-up: %d units %d rounds behind verified in %.2f s with at most %d bytes and %d requests, and held the model in %.2f s\n",
 			catchup.UnitCount, catchup.RoundsBehindMin, catchup.SecondsMax, catchup.BytesMax, catchup.RequestCountMax, catchup.ModelSecondsMax)

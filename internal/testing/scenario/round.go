@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/ciderlane/fedledger/internal/aggregate"
 	"github.com/ciderlane/fedledger/internal/checkpoint"
 	"github.com/ciderlane/fedledger/internal/fleet"
 	"github.com/ciderlane/fedledger/protocol"
@@ -12,9 +13,11 @@ import (
 // roundRecord accumulates the events of one round.
 type roundRecord struct {
 	*RoundEvent
-	audit          *AuditEvent
-	report         RoundReport
-	receiptSeconds []Seconds
+	audit  *AuditEvent
+	report RoundReport
+	// These fields cover the saved updates.
+	receiptSeconds, delaySeconds []Seconds
+	savedBytes                   uint64
 }
 
 // newRoundRecord expects an update from every sampled unit until an event exempts it, so
@@ -35,6 +38,8 @@ func (r *roundRecord) finishReport() *RoundReport {
 	r.report.RoundSeconds = r.report.TransferSeconds + r.report.PublicationSeconds
 	r.report.ReceiptSecondsP50 = computePercentile(r.receiptSeconds, 50)
 	r.report.ReceiptSecondsP99 = computePercentile(r.receiptSeconds, 99)
+	r.report.UploadDelaySecondsP99 = computePercentile(r.delaySeconds, 99)
+	r.report.SavedBytesMean = r.savedBytes / uint64(max(1, len(r.delaySeconds)))
 	if r.audit != nil {
 		r.report.AuditSeconds = r.audit.Duration
 	}
@@ -61,14 +66,21 @@ func (m *merger) addUnitEvent(record *roundRecord, event *fleet.Event) {
 	if event.Outcome == fleet.OutcomeClosed {
 		report.ClosedCount++
 	}
+	fleetConfig, schema := m.scenario.buildFleetConfig(), &m.scenario.buildConfig().Schema
+	plan := fleetConfig.DrawPlan(event.UnitIndex, event.Round)
+	uploadDuration := plan.Link.ComputeUploadDuration(schema.GetBlobSize())
 	isSaved := event.Outcome == fleet.OutcomeSaved && err == nil
 	if isSaved {
 		report.TransferSeconds = max(report.TransferSeconds, measureSeconds(round.OpenTime.ToTime(), event.EndTime))
 		record.receiptSeconds = append(record.receiptSeconds, measureSeconds(event.LastByteTime, event.EndTime))
+		record.delaySeconds = append(record.delaySeconds, measureSeconds(event.SubmitTime.Add(uploadDuration), event.EndTime))
+		record.savedBytes += byteCount
 	}
-	margin := m.scenario.Checks.TimelyMargin
-	isLate := margin > 0 && !event.SubmitTime.IsZero() && measureSeconds(event.SubmitTime, round.Deadline.ToTime()) < margin
-	if event.Outcome == fleet.OutcomeDropped || event.IsOutOfBound || isLate {
+	_, downloadSize, _ := aggregate.GetFileSizes(schema)
+	checks, roundDuration := &m.scenario.Checks, round.Deadline.ToTime().Sub(round.OpenTime.ToTime())
+	timeLeft := roundDuration - plan.ComputeSubmitTime(downloadSize, roundDuration)
+	isLate := timeLeft < checks.TimelyMargin.ToDuration() || timeLeft-uploadDuration < checks.SpareTime.ToDuration()
+	if plan.DropStage != "" || event.IsOutOfBound || isLate {
 		report.ExpectedCount--
 	} else if isSaved {
 		report.SavedCount++

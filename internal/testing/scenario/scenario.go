@@ -101,16 +101,18 @@ type DepotSettings struct {
 type FleetSettings struct {
 	UnitCount int `toml:"units"`
 	// ProcessCount is the number of load processes of a local run.
-	ProcessCount                 int                `toml:"processes"`
-	OutOfBoundCount              int                `toml:"out_of_bound_units"`
-	CheckInFraction              float64            `toml:"check_in_fraction"`
-	DepotWeights                 []float64          `toml:"depot_weights"`
-	ArrivalSeconds               fleet.Distribution `toml:"arrival_seconds"`
-	TrainingSeconds              fleet.Distribution `toml:"training_seconds"`
-	LinkMbits                    fleet.Distribution `toml:"link_mbits"`
-	FinishBeforeDeadlineFraction float64            `toml:"finish_before_deadline_fraction"`
-	FinishBeforeDeadlineSeconds  fleet.Distribution `toml:"finish_before_deadline_seconds"`
-	Dropout                      fleet.Dropout      `toml:"dropout"`
+	ProcessCount                 int                 `toml:"processes"`
+	OutOfBoundCount              int                 `toml:"out_of_bound_units"`
+	CheckInFraction              float64             `toml:"check_in_fraction"`
+	DepotWeights                 []float64           `toml:"depot_weights"`
+	ArrivalSeconds               fleet.Distribution  `toml:"arrival_seconds"`
+	TrainingSeconds              fleet.Distribution  `toml:"training_seconds"`
+	LinkMbits                    fleet.Distribution  `toml:"link_mbits"`
+	Links                        []fleet.LinkClass   `toml:"links"`
+	Interruptions                fleet.Interruptions `toml:"interruptions"`
+	FinishBeforeDeadlineFraction float64             `toml:"finish_before_deadline_fraction"`
+	FinishBeforeDeadlineSeconds  fleet.Distribution  `toml:"finish_before_deadline_seconds"`
+	Dropout                      fleet.Dropout       `toml:"dropout"`
 }
 
 // CatchupSettings describes units that return after a long time offline.
@@ -128,8 +130,9 @@ type CatchupSettings struct {
 // CheckSettings states what the run must achieve, beyond the promises.
 type CheckSettings struct {
 	MinSavedFraction float64 `toml:"min_saved_fraction"`
-	// TimelyMargin, if positive, exempts from MinSavedFraction the updates that are
-	// submitted less than this long before the deadline.
+	// MinSavedFraction counts the units that, with ideal depots, would start their upload TimelyMargin
+	// and finish it SpareTime before the deadline.
+	SpareTime       Seconds `toml:"spare_seconds"`
 	TimelyMargin    Seconds `toml:"timely_margin_seconds"`
 	AllowVoidRounds bool    `toml:"allow_void_rounds"`
 	// ExpectedOutcomes, unless empty, holds the outcome of each measured round, or "any".
@@ -211,6 +214,7 @@ func (s *Scenario) validate() error {
 		checkRange("catchup.missed_rounds", s.Catchup.MissedCount, 0, maxRoundCount),
 		checkRange("checks.min_saved_fraction", s.Checks.MinSavedFraction, 0, 1),
 		checkRange("checks.timely_margin_seconds", s.Checks.TimelyMargin, 0, s.Rounds.Period),
+		checkRange("checks.spare_seconds", s.Checks.SpareTime, 0, s.Rounds.Period),
 		s.Readers.validate(),
 		s.validateFaults(),
 	}

@@ -1,7 +1,5 @@
 package shaping
 
-import "time"
-
 const (
 	// PayloadBytesPerMegabit is the TCP payload per second of a 1 Mbit/s line. A real
 	// 1,000 Mbit/s link was measured at 112 MB/s.
@@ -13,8 +11,4 @@ const (
 	burstSize = 256 << 10
 	// receiveBufferSize keeps the kernel from accepting a whole upload ahead of the link.
 	receiveBufferSize = 64 << 10
-	// maxDelayedWrites limits the writes in flight on one connection, as a TCP window does.
-	maxDelayedWrites = 128
-	// drainTimeout is how long delayed writes may outlast a write deadline or Close.
-	drainTimeout = time.Second
 )

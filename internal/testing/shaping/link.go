@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/ciderlane/fedledger/internal/fleet"
 	"github.com/ciderlane/fedledger/internal/transport"
 )
 
@@ -87,7 +88,7 @@ func (l *Link) wrapConnection(inner net.Conn) net.Conn {
 		_ = socket.SetReadBuffer(receiveBufferSize) // It fails only on a closed socket.
 	}
 	if l.delay > 0 {
-		inner = newDelayedConnection(inner, l.delay)
+		inner = fleet.NewDelayedConnection(inner, l.delay)
 	}
 	return &limitedConnection{Conn: inner, link: l}
 }

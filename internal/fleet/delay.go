@@ -1,4 +1,4 @@
-package shaping
+package fleet
 
 import (
 	"bytes"
@@ -25,7 +25,8 @@ type delayedConnection struct {
 	startClose  context.CancelFunc
 }
 
-func newDelayedConnection(inner net.Conn, delay time.Duration) *delayedConnection {
+// NewDelayedConnection returns inner with delay added to everything that it sends.
+func NewDelayedConnection(inner net.Conn, delay time.Duration) net.Conn {
 	connection := &delayedConnection{Conn: inner, delay: delay, writes: make(chan delayedWrite, maxDelayedWrites)}
 	connection.closing, connection.startClose = context.WithCancel(context.Background())
 	connection.lifetime, connection.endLifetime = context.WithCancelCause(context.Background())
