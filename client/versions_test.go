@@ -11,6 +11,7 @@ import (
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/httpapi"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/protocol"
@@ -26,8 +27,9 @@ func serveNewerHead(version uint64) mockstore.Fault {
 func TestNewerVersionIsBelievedFromThreeDepots(t *testing.T) {
 	t.Parallel()
 	network, events := mockstore.Start(t, mockstore.Options{}), &eventLog{}
+	network.Modify(func(ledger *testchain.Ledger) { ledger.Append(ledger.Chain.GetSnapshot().State.Round.Deadline - 1) })
 	setFaults(network.Stores[:2], serveNewerHead(99))
-	c := openSyncedClient(t, network, client.Options{Observer: events.recordEvent})
+	c := openSyncedClient(t, network, client.Options{Observer: events.recordEvent, FailoverTimeout: shortFailoverTimeout})
 	setFaults(network.Stores[2:], mockstore.RefuseWith(protocol.CodeForbidden))
 	_, err := c.Sync(newContext(t))
 	requireClass(t, err, client.ErrUnavailable)
@@ -36,7 +38,7 @@ func TestNewerVersionIsBelievedFromThreeDepots(t *testing.T) {
 	setFaults(network.Stores[2:5], serveNewerHead(3))
 	setFaults(network.Stores[5:], nil)
 	view := c.GetView()
-	network.FinishRounds(1)
+	network.AppendEntries()
 	if _, err = c.Sync(newContext(t)); !errors.Is(err, client.ErrUnsupportedVersion) || !strings.Contains(err.Error(), "install fedledger 0.3 or later") {
 		t.Fatalf("error is %v, expected a request for release 0.3", err)
 	}
