@@ -26,7 +26,10 @@ type timers struct {
 	viewStart time.Duration
 	// expiry is the end of the view timer, or Never if it does not run.
 	expiry time.Duration
-	resend time.Duration
+	// slowViewCount counts the views that used at least half of their timer. Only those lengthen
+	// the timeout, because validators whose clocks disagree pass many views without waiting.
+	slowViewCount uint64
+	resend        time.Duration
 	// blockRequest is the earliest time of the next request, and blockRequestCount
 	// rotates the requests among the signers.
 	blockRequest      time.Duration
@@ -44,6 +47,9 @@ func (in *Instance) Tick(conditions Conditions) time.Duration {
 		view = in.view
 		in.timers.wakeup = Never
 		if in.timers.view != view {
+			if in.timers.view > 0 && now >= in.timers.expiry-in.computeTimeout(in.timers.slowViewCount)/2 {
+				in.timers.slowViewCount++
+			}
 			in.timers.view, in.timers.viewStart, in.timers.expiry = view, now, Never
 			in.timers.resend = now + in.config.RetryInterval
 		}
@@ -169,8 +175,7 @@ func (in *Instance) prepareProposal(now Instant) {
 // bound. isTimely is false if that is more than a view timeout away, or if blockTime is
 // below the lower bound, which widens with the view.
 func (in *Instance) checkBlockTime(blockTime protocol.Timestamp, now Instant) (validFrom time.Duration, isTimely bool) {
-	timeout := in.computeTimeout()
-	maxAge := in.config.MaxClockSkew + protocol.NewMilliseconds(timeout)*protocol.Milliseconds(in.view)
+	maxAge := in.config.MaxClockSkew + protocol.NewMilliseconds(in.computeTimeout(in.view-1))*protocol.Milliseconds(in.view)
 	if blockTime < now.Wall.Add(-maxAge) {
 		return Never, false
 	}
@@ -178,18 +183,19 @@ func (in *Instance) checkBlockTime(blockTime protocol.Timestamp, now Instant) (v
 		return now.Monotonic, true
 	}
 	validFrom = now.ToMonotonic(blockTime.Add(-in.config.MaxClockSkew))
-	return validFrom, validFrom-now.Monotonic <= timeout
+	return validFrom, validFrom-now.Monotonic <= in.computeTimeout(in.timers.slowViewCount)
 }
 
-func (in *Instance) computeTimeout() time.Duration {
-	return in.config.ViewTimeout << min((in.view-1)/viewsPerDoubling, maxDoublings)
+// computeTimeout returns the timeout that follows viewCount failed views.
+func (in *Instance) computeTimeout(viewCount uint64) time.Duration {
+	return in.config.ViewTimeout << min(viewCount/viewsPerDoubling, maxDoublings)
 }
 
 func (in *Instance) castTimeoutVotes(conditions *Conditions) {
 	now, view := conditions.Now.Monotonic, in.view
 	state := in.getViewState(view)
 	if in.timers.expiry == Never && (state.proposal != nil || in.prepared != nil || in.hasElapsed(now, conditions.DueTime)) {
-		in.timers.expiry = now + in.computeTimeout()
+		in.timers.expiry = now + in.computeTimeout(in.timers.slowViewCount)
 	}
 	timeoutVoters := state.listVoters(protocol.Vote{Type: protocol.VoteTimeout, Height: in.height, View: view})
 	if state.isProposalInvalid || (timeoutVoters&in.peers).Len() >= protocol.WeakQuorum || in.hasElapsed(now, in.timers.expiry) {

@@ -170,6 +170,25 @@ func TestLongDelaysAndClockSkewDoNotHaltTheChain(t *testing.T) {
 	})
 }
 
+// Validators refuse each other's block times at once, so dozens of views pass in milliseconds.
+func TestViewsThatWrongClocksEndDoNotLengthenTheTimeout(t *testing.T) {
+	runScenario(t, func(w *world) {
+		const viewCount = 35
+		w.checker.maxClockOffset = time.Hour
+		for _, n := range w.nodes[:3] {
+			n.crashProcess()
+			n.clockOffset = time.Hour
+			n.startProcess()
+		}
+		w.submitToAllNodes()
+		getView := func() uint64 { return w.nodes[6].engine.GetStatus().View }
+		w.runUntil("the views have passed", progressTimeout, func() bool { return getView() >= viewCount })
+		w.conditions.isBlocked = blockVoteType(protocol.VoteProposal)
+		w.runUntil("five silent leaders have timed out", 6*viewTimeout, func() bool { return getView() >= viewCount+5 })
+		w.endFaults()
+	})
+}
+
 func TestPeersThatClaimFalseHeightsDoNotStallSync(t *testing.T) {
 	runScenario(t, func(w *world) {
 		crashNodes(w.nodes[6])
