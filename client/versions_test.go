@@ -27,7 +27,7 @@ func serveNewerHead(version uint64) mockstore.Fault {
 func TestNewerVersionIsBelievedFromThreeDepots(t *testing.T) {
 	t.Parallel()
 	network, events := mockstore.Start(t, mockstore.Options{}), &eventLog{}
-	network.Modify(func(ledger *testchain.Ledger) { ledger.Append(ledger.Chain.GetSnapshot().State.Round.Deadline - 1) })
+	network.Modify(func(ledger *testchain.Ledger) { ledger.Append(ledger.Chain.GetSnapshot().State.Round.Deadline - 100) })
 	setFaults(network.Stores[:2], serveNewerHead(99))
 	c := openSyncedClient(t, network, client.Options{Observer: events.recordEvent, FailoverTimeout: shortFailoverTimeout})
 	setFaults(network.Stores[2:], mockstore.RefuseWith(protocol.CodeForbidden))
