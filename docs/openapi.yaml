@@ -386,6 +386,7 @@ components:
         disk_days_left: {type: number, description: Absent if retention keeps the disk from filling}
         missing_block_count: {type: integer, description: Older blocks that are still to be fetched after a snapshot}
         damaged_database_count: {type: integer, description: "Damaged ledger databases on the disk, in use or set aside"}
+        validator_damaged_database_count: {type: integer, description: The same for the validator of the depot}
         handover:
           type: object
           description: Absent unless the depot has removed or replaced a store

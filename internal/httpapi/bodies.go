@@ -125,6 +125,8 @@ type Status struct {
 	MissingBlockCount uint64 `json:"missing_block_count"`
 	// DamagedDatabaseCount counts the damaged ledger databases on the disk, in use or set aside.
 	DamagedDatabaseCount int `json:"damaged_database_count"`
+	// ValidatorDamagedDatabaseCount is the same for the depot's validator.
+	ValidatorDamagedDatabaseCount int `json:"validator_damaged_database_count"`
 	// Handover is absent unless the depot has removed or replaced a store.
 	Handover *Handover `json:"handover,omitempty"`
 }

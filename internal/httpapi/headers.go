@@ -12,6 +12,10 @@ const HeaderSampledUnit = "Fedledger-Sampled-Unit"
 // HeaderSoftware holds the protocol.Software of a validator in a response of PathFeed.
 const HeaderSoftware = "Fedledger-Software"
 
+// HeaderDamagedDatabases holds the number of damaged ledger databases of a validator in a response
+// of PathFeed. The response ends when that number changes.
+const HeaderDamagedDatabases = "Fedledger-Damaged-Databases"
+
 // FormatHeaderValue returns the canonical encoding of value in unpadded base64url.
 func FormatHeaderValue(value any) string {
 	return base64.RawURLEncoding.EncodeToString(protocol.Encode(value))

@@ -53,8 +53,11 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// formatVersion is the format version of the database.
-const formatVersion = 1
+// Format versions. A database gets snapshotFormatVersion when it first skips to a snapshot.
+const (
+	formatVersion         = 1
+	snapshotFormatVersion = 2
+)
 
 // DB is an open ledger database.
 type DB struct {
@@ -206,7 +209,7 @@ func (db *DB) initialize(network *protocol.Network) error {
 	if err != nil {
 		return err
 	}
-	if err := protocol.CheckVersion("ledger database", stored.Version, formatVersion); err != nil {
+	if err := protocol.CheckVersion("ledger database", stored.Version, snapshotFormatVersion); err != nil {
 		return err
 	}
 	if stored.NetworkID != network.ID {

@@ -68,6 +68,7 @@ func (b *Batch) AppendSnapshot(snapshot *Snapshot, restored *chain.Snapshot, sum
 		gap.SummariesFrom = summaries[0].FirstRound
 	}
 	b.setGap(&gap)
+	b.setValue(tableIdentity.buildKey(nil), identity{Version: snapshotFormatVersion, NetworkID: restored.NetworkID})
 	remainingSize := height
 	for _, hash := range snapshot.Frontier {
 		level := bits.TrailingZeros64(remainingSize)

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -165,6 +166,8 @@ func (v *Validator) serveFeed(writer http.ResponseWriter, request *http.Request)
 	}
 	defer limits.feeds.Release(1)
 	writer.Header().Set(httpapi.HeaderSoftware, httpapi.FormatHeaderValue(protocol.Software{Release: version.Get(), LatestVersion: protocol.LatestVersion}))
+	damagedCount := v.db.GetHealth().CountDamagedDatabases()
+	writer.Header().Set(httpapi.HeaderDamagedDatabases, strconv.Itoa(damagedCount))
 	position := feed{validator: v, stream: newFrameStream(writer), nextHeight: fromHeight}
 	heartbeat := time.NewTicker(httpapi.FeedHeartbeatInterval)
 	defer heartbeat.Stop()
@@ -177,6 +180,9 @@ func (v *Validator) serveFeed(writer http.ResponseWriter, request *http.Request)
 		case <-ctx.Done():
 		case <-view.replaced:
 		case <-heartbeat.C:
+			if v.db.GetHealth().CountDamagedDatabases() != damagedCount {
+				return nil
+			}
 			position.writeItem(&httpapi.FeedItem{})
 		}
 	}
@@ -194,7 +200,7 @@ func (f *feed) writeItems(ctx context.Context, view *ledgerView) error {
 		}
 		block, err := db.GetEncodedBlock(f.nextHeight)
 		if err != nil {
-			f.validator.config.Logger.Error("feed cannot read a block", "height", f.nextHeight, "error", err)
+			f.validator.config.Logger.Debug("feed cannot read a block", "height", f.nextHeight, "error", err)
 			return err
 		}
 		f.writeItem([]any{cbor.RawMessage(block), nil}) // A FeedItem, without decoding the block.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -25,6 +26,7 @@ var errNoCheckpoint = errors.New("feed delivered no current checkpoint within th
 type feedState struct {
 	isConnected   atomic.Bool
 	lastHeartbeat atomic.Pointer[heartbeat]
+	damagedCount  atomic.Int32
 	software      atomic.Pointer[protocol.Software]
 }
 
@@ -100,6 +102,8 @@ func (m *Mirror) followFeed(ctx context.Context, client *transport.Client, feedI
 	software, _ := httpapi.ParseHeaderValue[protocol.Software](httpapi.HeaderSoftware, response.Header.Get(httpapi.HeaderSoftware)) // Nil if it is malformed.
 	connection.state.software.Store(software)
 	defer connection.state.software.Store(nil)
+	damagedCount, _ := strconv.ParseUint(response.Header.Get(httpapi.HeaderDamagedDatabases), 10, 16) // Zero if it is malformed.
+	connection.state.damagedCount.Store(int32(damagedCount))
 	err = m.readFeed(connectionContext, connection, response.Body)
 	if connectionContext.Err() != nil {
 		err = context.Cause(connectionContext)

@@ -159,6 +159,8 @@ type Status struct {
 	// IsValidatorReachable tells whether the feed of the depot's own validator is connected.
 	IsValidatorReachable bool
 	CheckpointSize       uint64
+	// ValidatorDamagedDatabaseCount is what that validator last reported.
+	ValidatorDamagedDatabaseCount int
 	// Validator is what that validator runs, or nil.
 	Validator *protocol.Software
 }
@@ -172,7 +174,13 @@ func (m *Mirror) GetStatus() Status {
 		areFeedsIdle = areFeedsIdle && idle != nil && idle.height == header.Height && now.Sub(idle.time) <= maxBlockAge
 	}
 	_, isMember := m.GetSnapshot().StoreKeys.FindDepot(m.options.Key.GetPublicKey())
+	var damagedCount int
+	if isMember {
+		damagedCount = int(m.feeds[ownFeedIndex].damagedCount.Load())
+	}
 	return Status{
+		ValidatorDamagedDatabaseCount: damagedCount,
+
 		IsCatchingUp:         !areFeedsIdle && m.GetLedgerTime().Sub(header.Time.ToTime()) > maxBlockAge,
 		IsValidatorReachable: isMember && m.feeds[ownFeedIndex].isConnected.Load(),
 		CheckpointSize:       m.GetHead().GetSize(),

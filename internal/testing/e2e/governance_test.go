@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"regexp"
+	"slices"
 	"testing"
 	"time"
 
@@ -88,7 +90,8 @@ func TestExternalGovernanceUnderLoad(t *testing.T) {
 		t.Logf("round %d: %s", g.syncView().GetRound().Number, step.name)
 		step.run()
 	}
-	if lines := g.searchLogs(`level=ERROR|misbehaved|panic`); len(lines) > 0 {
+	isExpected := regexp.MustCompile(`ledger database is damaged.*depot-0`).MatchString
+	if lines := slices.DeleteFunc(g.searchLogs(`level=ERROR|misbehaved|panic`), isExpected); len(lines) > 0 {
 		t.Errorf("honest daemons logged %q", lines)
 	}
 }
@@ -230,18 +233,19 @@ func (g *governanceTest) rotateServerKeys() {
 	g.runCommand("status --wait 1m")
 }
 
-// recoverCorruptLedgers follows the runbook for both daemons of depot 0.
+// recoverCorruptLedgers damages the databases of depot 0 so that they cannot be opened.
 func (g *governanceTest) recoverCorruptLedgers() {
 	g.stopDepot(0)
 	for _, node := range g.listNodes([]int{0}) {
 		ledgerPath := devnet.GetDataDirectory("", node) + "/ledger"
 		runProgram(g.t, "find", ledgerPath, "-name", "MANIFEST-*", "-exec", "shred", "--exact", "{}", "+")
-		g.requireFailure(1, "open ledger database", "%s --config %s.toml", node.Role, node)
-		runProgram(g.t, "mv", ledgerPath, ledgerPath+".corrupt")
 	}
 	g.startDepots(0)
 	g.waitForDepot(0)
 	g.runCommand("status --wait 1m")
+	for _, node := range g.listNodes([]int{0}) {
+		g.waitForGauge(node, "fedledger_ledger_damaged_databases", func(count uint64) bool { return count == 1 })
+	}
 }
 
 func (g *governanceTest) changeParameters() {

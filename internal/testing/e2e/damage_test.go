@@ -1,0 +1,45 @@
+//go:build external
+
+package e2e
+
+import (
+	"os"
+	"testing"
+
+	"github.com/ciderlane/fedledger/internal/devnet"
+	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/internal/vfs"
+)
+
+func TestExternalFlippedBitsAtAllDaemonsLoseNothing(t *testing.T) {
+	n := startNetwork(t, smallNetwork)
+	for range 3 {
+		n.checkOutcome(n.saveUpdates(n.unitKeys))
+	}
+	n.killDepots(allDepots...)
+	n.startDepots(allDepots...) // The start writes a table.
+	nodes := n.listNodes(allDepots)
+	for index, node := range nodes {
+		testchain.FlipTableBit(t, vfs.Default, devnet.GetDataDirectory(n.cluster.Directory, node)+"/ledger", int64(1+7*index))
+	}
+	n.checkOutcome(n.saveUpdates(n.unitKeys))
+	for _, node := range nodes {
+		testutil.WaitUntil(t, node.String()+" has set its database aside", func() bool {
+			_, err := os.Stat(devnet.GetDataDirectory(n.cluster.Directory, node) + "/ledger.damaged-1")
+			return err == nil
+		})
+	}
+	n.checkOutcome(n.saveUpdates(n.unitKeys))
+	for _, node := range nodes {
+		n.waitForGauge(node, "fedledger_ledger_missing_blocks", func(count uint64) bool { return count == 0 })
+	}
+	for depotIndex := range allDepots {
+		testutil.WaitUntil(t, "the status reports both damaged databases", func() bool {
+			_, status := httpapi.AssessStatus(n.client.GetStatuses(n.ctx)[depotIndex].Body, n.genesis.ID, 0)
+			return status != nil && status.DamagedDatabaseCount == 1 && status.ValidatorDamagedDatabaseCount == 1
+		})
+	}
+	n.requireAudit()
+}
