@@ -20,7 +20,7 @@ type studyReport interface{ FormatMarkdown() string }
 
 func newStudyCommand() *cobra.Command {
 	command := &cobra.Command{Use: "study", Short: "Measure the quality of learning in simulations; see docs/learning.md"}
-	command.AddCommand(newForecastCommand(), newAttacksCommand(), newRecoveryCommand())
+	command.AddCommand(newForecastCommand(), newDisclosureCommand(), newAttacksCommand(), newRecoveryCommand())
 	return command
 }
 
