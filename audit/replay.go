@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/ciderlane/fedledger/internal/chain"
+	"github.com/ciderlane/fedledger/internal/governance"
 	"github.com/ciderlane/fedledger/internal/httpapi"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -30,6 +31,7 @@ type replayedStep struct {
 	manifest *protocol.Manifest
 	// commitHeights holds the height that committed the update of each unit.
 	commitHeights  map[protocol.PublicKey]uint64
+	proposals      []governance.ProposalRecord
 	signatureCount uint64
 	replayErr      error
 
@@ -113,6 +115,7 @@ func (r *replayer) applyBlock(ctx context.Context, replayed *replayedStep, commi
 	r.frontier = r.frontier.appendLeaf(parent.BlockHash, parent.Header.Height)
 	r.lastSummaries = result.Summaries
 
+	replayed.proposals = append(replayed.proposals, governance.ListProposalRecords(&committed.Block, &parent.State, &result.Snapshot.State, parent.Roster)...)
 	replayed.signatureCount += countSignatures(committed)
 	for _, update := range result.Updates {
 		replayed.commitHeights[update.Certificate.Envelope.Envelope.Unit] = at.height

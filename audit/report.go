@@ -39,6 +39,8 @@ type RoundReport struct {
 	Content    ContentStatus        `json:"content"`
 	Exclusions []protocol.Exclusion `json:"exclusions"`
 	BlobBytes  uint64               `json:"blob_bytes"`
+	// Proposals holds those that committed during the round.
+	Proposals []client.ProposalRecord `json:"proposals"`
 }
 
 // Counts measures completed work.

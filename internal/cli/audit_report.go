@@ -58,6 +58,9 @@ func reportAudit(command *cobra.Command, flags *readerFlags, options audit.Optio
 			output.Rounds = append(output.Rounds, round)
 		} else {
 			printLine(stdout, "%s%s", describeSummary(&round.Summary), contentDescriptions[round.Content])
+			for _, record := range round.Proposals {
+				printLine(stdout, "  %s", describeProposalRecord(&record))
+			}
 		}
 	}
 	output.Report, err = runAudit(command.Context(), lightClient, options)

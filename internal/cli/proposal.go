@@ -25,8 +25,8 @@ type proposalFile struct {
 }
 
 func newProposalCommand() *cobra.Command {
-	return newGroupCommand("proposal", "Create, inspect, sign and submit governance proposals",
-		newProposalCreateCommand(), newProposalShowCommand(), newProposalSignCommand(), newProposalSubmitCommand())
+	return newGroupCommand("proposal", "Create, inspect, sign, submit and list governance proposals",
+		newProposalCreateCommand(), newProposalShowCommand(), newProposalSignCommand(), newProposalSubmitCommand(), newProposalListCommand())
 }
 
 // readProposalFile parses the proposal at path and checks the signatures that it has.

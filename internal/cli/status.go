@@ -25,8 +25,8 @@ type statusOutput struct {
 	Release protocol.Release    `json:"release,omitzero"`
 	Bounds  []round.BoundReport `json:"bounds"`
 	Stores  []storeOutput       `json:"stores"`
-	// ClockWarning derives from Stores.
-	ClockWarning string `json:"clock_warning,omitempty"`
+	// NetworkHealth is derived from the head and Stores.
+	NetworkHealth httpapi.NetworkHealth `json:"network_health"`
 	// Handovers is derived from Stores.
 	Handovers []handoverOutput `json:"handovers"`
 }
@@ -45,9 +45,10 @@ func newStatusCommand() *cobra.Command {
 	var waitTimeout time.Duration
 	command := &cobra.Command{
 		Use:   "status",
-		Short: "Show the current round and the health of every depot",
-		Long: `Show the verified head, the current round, how well the L2 bounds fit, and what each store
-reports about itself. The command succeeds if it verifies a head, also if depots are down.`,
+		Short: "Show whether the network trains, the current round and every depot",
+		Long: `Show the network's health with its cause and remedy, the verified head, the current round, how
+well the L2 bounds fit, and what each store reports about itself.
+The command succeeds if it verifies a head, also if depots are down.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			lightClient, err := flags.openClient(command, "")
@@ -107,8 +108,10 @@ func (s *statusOutput) checkHealth() error {
 	switch {
 	case s.LastSummary == nil:
 		return fmt.Errorf("%w: no round has ended yet", client.ErrUnavailable)
-	case s.ClockWarning != "" && s.LastSummary.Version != protocol.Version1: // Version 1 may run with time_offset_seconds.
-		return fmt.Errorf("%w: %s", client.ErrUnavailable, s.ClockWarning)
+	case s.NetworkHealth.Cause == httpapi.CauseFutureBlockTime && s.LastSummary.Version != protocol.Version1: // Version 1 may run with time_offset_seconds.
+		return fmt.Errorf("%w: %s", client.ErrUnavailable, s.NetworkHealth.Summary)
+	case s.NetworkHealth.State == httpapi.NetworkStalled:
+		return fmt.Errorf("%w: %s", client.ErrUnavailable, s.NetworkHealth.Summary)
 	case s.LastSummary.Outcome != protocol.OutcomeAggregated:
 		return fmt.Errorf("%w: %s", client.ErrUnavailable, describeSummary(s.LastSummary))
 	default:
@@ -120,9 +123,9 @@ func (s *statusOutput) checkHealth() error {
 func collectStatus(ctx context.Context, lightClient *client.Client) (*statusOutput, error) {
 	output := &statusOutput{NetworkID: lightClient.GetNetwork().ID, Bounds: []round.BoundReport{}}
 	result, err := lightClient.Sync(ctx)
-	for _, response := range lightClient.GetStatuses(ctx) {
-		output.Stores = append(output.Stores, assessStore(response, output.NetworkID, lightClient.GetView()))
-	}
+	syncTime := time.Now()
+	output.Stores = fetchStoreOutputs(ctx, lightClient)
+	output.NetworkHealth = httpapi.DescribeUnreachableNetwork(listStoreReports(output.Stores))
 	if err != nil {
 		return output, err
 	}
@@ -131,7 +134,9 @@ func collectStatus(ctx context.Context, lightClient *client.Client) (*statusOutp
 	if err != nil {
 		return output, err
 	}
-	output.ClockWarning = describeLedgerLead(result.View, &config.Parameters, output.Stores)
+	if output.NetworkHealth, err = assessNetwork(ctx, lightClient, syncTime, &config.Parameters, output.Stores); err != nil {
+		return output, err
+	}
 	output.Handovers = listHandovers(output.Stores, result.View.GetState().Roster)
 	if summary := result.View.LastSummary; summary != nil {
 		roundNumber := summary.Round
@@ -173,12 +178,10 @@ func assessBounds(ctx context.Context, lightClient *client.Client, roundNumber u
 }
 
 func printStatus(writer io.Writer, output *statusOutput) error {
+	printHealth(writer, &output.NetworkHealth)
 	if output.headOutput != nil {
 		output.printHead(writer)
 		printRelease(writer, &output.Release)
-	}
-	if output.ClockWarning != "" {
-		printLine(writer, "warning: %s", output.ClockWarning)
 	}
 	for _, bound := range output.Bounds {
 		printLine(writer, "l2_bound %s of group %s is %s: in round %d, the median norm was %.0f%% of it and %d of %d updates were clipped",

@@ -23,6 +23,13 @@ const (
 // maxBlockTimeLag is the block time by which a healthy store may trail the reader.
 const maxBlockTimeLag protocol.Milliseconds = 10_000
 
+// An idle network starts a block after idleBlockInterval. It commits within maxViewsPerBlock view
+// timeouts: those of two faulty leaders and an honest one, and one more for busy machines.
+const (
+	idleBlockInterval protocol.Milliseconds = 5000
+	maxViewsPerBlock                        = protocol.MaxFaultyDepots + 2
+)
+
 // AssessStatus interprets the body of PathStatus. blockTime is the time of the last block
 // that the reader knows, or zero. The status is nil for HealthInvalid.
 func AssessStatus(body []byte, networkID protocol.Hash, blockTime protocol.Timestamp) (Health, *Status) {
@@ -32,12 +39,12 @@ func AssessStatus(body []byte, networkID protocol.Hash, blockTime protocol.Times
 		return HealthInvalid, nil
 	case status.IsDiskFull:
 		return HealthDiskFull, status
+	case !status.IsValidatorReachable:
+		return HealthNoValidator, status
 	case status.IsCatchingUp:
 		return HealthCatchingUp, status
 	case status.BlockTime < blockTime.Add(-maxBlockTimeLag):
 		return HealthBehind, status
-	case !status.IsValidatorReachable:
-		return HealthNoValidator, status
 	default:
 		return HealthOK, status
 	}

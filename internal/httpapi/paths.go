@@ -28,6 +28,8 @@ const (
 	// PathExplorerPrefix is the prefix of the JSON that the ledger explorer shows. It is
 	// unverified and cacheable for one second.
 	PathExplorerPrefix = "/v1/explorer/"
+	// PathProposalHeights serves, as a JSON array, the heights at which proposals may have committed.
+	PathProposalHeights = PathExplorerPrefix + "proposal-heights"
 	// PathProposals accepts a protocol.SignedProposal by POST. The store checks it against
 	// its chain, forwards it to the validators and answers 202.
 	PathProposals = "/v1/proposals"

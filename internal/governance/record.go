@@ -1,0 +1,123 @@
+package governance
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// ProposalRecord describes a committed proposal for audits, lists and the explorer.
+type ProposalRecord struct {
+	Hash   protocol.Hash `json:"hash"`
+	Height uint64        `json:"height"`
+	// Round is the round during which the proposal committed.
+	Round    uint64             `json:"round"`
+	WallTime protocol.Timestamp `json:"wall_time_ms"`
+	Sequence uint64             `json:"sequence"`
+	// Action is the JSON name of the member of protocol.Action.
+	Action      string `json:"action"`
+	Description string `json:"description"`
+	// TargetRound is set for a rollback and a forced release.
+	TargetRound *uint64  `json:"target_round,omitempty"`
+	Signers     []Signer `json:"signers"`
+}
+
+// Signer is a key that signed a proposal.
+type Signer struct {
+	Key protocol.PublicKey `json:"key"`
+	// Role is "operator", "validator" or "delegate".
+	Role string `json:"role"`
+	// Name is that of the depot at the time, or the start of a delegate's key.
+	Name string `json:"name"`
+}
+
+// ListProposalRecords describes the proposals of a verified block. parent and roster belong to the
+// block before it, and state to the block itself.
+func ListProposalRecords(block *protocol.Block, parent, state *protocol.State, roster *protocol.Roster) (records []ProposalRecord) {
+	for _, entry := range block.Entries {
+		if entry.Proposal == nil {
+			continue
+		}
+		proposal := &entry.Proposal.Proposal
+		record := ProposalRecord{
+			Hash: protocol.HashValue(proposal), Height: block.Header.Height, Round: parent.Round.Number, WallTime: state.ToWallTime(block.Header.Time),
+			Sequence: proposal.Sequence, Signers: listSigners(entry.Proposal, roster),
+		}
+		record.Action, record.Description = describeAction(&proposal.Action, roster, record.Round)
+		if action := &proposal.Action; action.RollBackModel != nil {
+			record.TargetRound = new(action.RollBackModel.Round)
+		} else if action.ForceRelease != nil {
+			record.TargetRound = new(action.ForceRelease.Round)
+		}
+		records = append(records, record)
+	}
+	return records
+}
+
+// listSigners returns the signers in the order of roster.
+func listSigners(signed *protocol.SignedProposal, roster *protocol.Roster) (signers []Signer) {
+	switch action := &signed.Proposal.Action; {
+	case action.SwapUnit != nil:
+		return []Signer{{Key: action.SwapUnit.Delegate, Role: "delegate", Name: fmt.Sprintf("delegate %.12s", action.SwapUnit.Delegate)}}
+	case action.SupportUpgrade != nil:
+		depot := &roster[action.SupportUpgrade.DepotIndex]
+		return []Signer{{Key: depot.ValidatorKey, Role: "validator", Name: depot.Name}}
+	}
+	for _, depot := range roster {
+		if slices.ContainsFunc(signed.Signatures, func(signature protocol.KeySignature) bool { return signature.Key == depot.OperatorKey }) {
+			signers = append(signers, Signer{Key: depot.OperatorKey, Role: "operator", Name: depot.Name})
+		}
+	}
+	return signers
+}
+
+func formatUnitCount(count int) string {
+	if count == 1 {
+		return "1 unit"
+	}
+	return fmt.Sprint(count, " units")
+}
+
+func describeAction(action *protocol.Action, roster *protocol.Roster, round uint64) (name, description string) {
+	switch {
+	case action.EnrollUnits != nil:
+		return "enroll_units", "enroll " + formatUnitCount(len(action.EnrollUnits.Units))
+	case action.RevokeUnits != nil:
+		return "revoke_units", "revoke " + formatUnitCount(len(action.RevokeUnits.Keys))
+	case action.ChangeParameters != nil:
+		return "change_parameters", "change the parameters"
+	case action.ReplaceDepot != nil:
+		return "replace_depot", fmt.Sprintf("replace depot %s with %s", roster[action.ReplaceDepot.DepotIndex].Name, action.ReplaceDepot.Depot.Name)
+	case action.RollBackModel != nil:
+		discarded := fmt.Sprint("round ", round)
+		if first := action.RollBackModel.Round + 1; first < round {
+			discarded = fmt.Sprintf("rounds %d to %d", first, round)
+		}
+		return "roll_back_model", fmt.Sprintf("roll back to the model of round %d, which discards the training of %s", action.RollBackModel.Round, discarded)
+	case action.ReplaceModel != nil:
+		return "replace_model", fmt.Sprintf("replace the model with %.16s", action.ReplaceModel.Model.Model)
+	case action.SetDelegate != nil:
+		return "set_delegate", fmt.Sprintf("let key %.12s swap %s per day", action.SetDelegate.Key, formatUnitCount(int(action.SetDelegate.SwapsPerDay)))
+	case action.SwapUnit != nil:
+		return "swap_unit", fmt.Sprintf("replace unit %.12s with unit %.12s", action.SwapUnit.OldKey, action.SwapUnit.NewKey)
+	case action.SetRetention != nil:
+		return "set_retention", "change the retention of updates and models"
+	case action.SetEndpoints != nil:
+		return "set_endpoints", "change the addresses of " + roster[action.SetEndpoints.DepotIndex].Name
+	case action.Upgrade != nil:
+		return "upgrade", fmt.Sprint("run protocol version ", action.Upgrade.Version)
+	case action.SupportUpgrade != nil:
+		return "support_upgrade", "support the upgrade"
+	case action.SetTimeOffset != nil:
+		return "set_time_offset", fmt.Sprint("set the time offset to ", action.SetTimeOffset.Offset.ToDuration())
+	case action.HoldRelease != nil && action.HoldRelease.IsHeld:
+		return "hold_release", "suspend automatic releases and returns"
+	case action.HoldRelease != nil:
+		return "hold_release", "resume automatic releases and returns"
+	case action.ForceRelease != nil:
+		return "force_release", fmt.Sprint("release the model of round ", action.ForceRelease.Round)
+	default:
+		return "abandon_round", fmt.Sprint("abandon round ", round)
+	}
+}

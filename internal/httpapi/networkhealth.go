@@ -1,0 +1,298 @@
+package httpapi
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// NetworkState tells whether a network trains.
+type NetworkState string
+
+// States of a network. It trains while it is healthy or degraded.
+const (
+	NetworkHealthy  NetworkState = "healthy"
+	NetworkDegraded NetworkState = "degraded"
+	NetworkStalled  NetworkState = "stalled"
+	// NetworkUnknown means that the observer cannot tell its own fault from one of the network.
+	NetworkUnknown NetworkState = "unknown"
+)
+
+// HealthCause explains a NetworkState.
+type HealthCause string
+
+// Causes, which docs/operations.md explains.
+const (
+	CauseNone              HealthCause = "none"
+	CauseDepotsUnreachable HealthCause = "depots_unreachable"
+	CauseObserverBehind    HealthCause = "observer_behind"
+	CauseTooFewValidators  HealthCause = "too_few_validators"
+	CauseNoBlocks          HealthCause = "no_blocks"
+	CauseFutureBlockTime   HealthCause = "future_block_time"
+	CauseTooFewStores      HealthCause = "too_few_stores"
+	CauseModelOverdue      HealthCause = "model_overdue"
+	CauseTooFewUpdates     HealthCause = "too_few_updates"
+	CauseDistantDeadline   HealthCause = "distant_deadline"
+	CauseDamagedDatabase   HealthCause = "damaged_database"
+	CauseDepotFaults       HealthCause = "depot_faults"
+)
+
+// NetworkHealth is the one verdict that status, the metrics and the explorer show.
+type NetworkHealth struct {
+	State NetworkState `json:"state"`
+	Cause HealthCause  `json:"cause"`
+	// Summary is a sentence that starts with the state. It may contain depot names.
+	Summary string `json:"summary"`
+	// Remedy is empty for NetworkHealthy.
+	Remedy string `json:"remedy"`
+	// ValidatorCount and StoreCount count the depots that report a running validator, and a
+	// store that takes uploads.
+	ValidatorCount int `json:"validator_count"`
+	StoreCount     int `json:"store_count"`
+}
+
+// StoreReport is the unsigned answer of a store. DepotIndex comes from the roster and not from the
+// answer, and is negative for a mirror. Status is nil without a valid answer.
+type StoreReport struct {
+	DepotIndex int
+	Health     Health
+	Status     *Status
+}
+
+// Observation is what a reader or store knows about a network. Only Reports is unverified.
+type Observation struct {
+	Header *protocol.Header
+	// ParentTime is the time of the block before Header, or zero if that is not available.
+	ParentTime protocol.Timestamp
+	State      *protocol.State
+	Parameters *protocol.Parameters
+	Roster     *protocol.Roster
+	// LastSummary is that of the last round that was not skipped, or nil.
+	LastSummary *protocol.Summary
+	Reports     []StoreReport
+	// ReportAge is the time since Reports was requested, if Header is more recent than that.
+	ReportAge protocol.Milliseconds
+	// IdleDuration is the time for which the observer has waited for the block after Header, or zero.
+	IdleDuration protocol.Milliseconds
+	// LocalTime is the observer's clock. It counts only if fewer than five depots report theirs.
+	LocalTime protocol.Timestamp
+}
+
+// ComputeMedianTime returns the median of the depots' clocks. Any two depots cannot move the median
+// of five outside the honest values, so isKnown is false with fewer.
+func ComputeMedianTime(reports []StoreReport) (median protocol.Timestamp, isKnown bool) {
+	times := listDepotTimes(reports, func(status *Status) protocol.Timestamp { return status.Time })
+	if len(times) < protocol.Quorum {
+		return 0, false
+	}
+	return times[len(times)/2], true
+}
+
+// listDepotTimes returns, in descending order, one value for each depot that answered.
+func listDepotTimes(reports []StoreReport, getTime func(*Status) protocol.Timestamp) []protocol.Timestamp {
+	var times []protocol.Timestamp
+	var depots protocol.DepotSet
+	for _, report := range reports {
+		if report.Status != nil && report.DepotIndex >= 0 && !depots.Contains(report.DepotIndex) {
+			depots, times = depots.Add(report.DepotIndex), append(times, getTime(report.Status))
+		}
+	}
+	slices.Sort(times)
+	slices.Reverse(times)
+	return times
+}
+
+// AssessNetwork returns the first verdict that applies. Signed blocks decide whether the ledger and
+// the rounds advance. Reports name the cause, and declare a stall only where three depots, and so
+// an honest one, are at fault. Two hostile depots can therefore only make themselves look faulty.
+func AssessNetwork(observation *Observation) NetworkHealth {
+	a := newAssessment(observation)
+	health := a.describeHealthy()
+	for _, check := range []func() *NetworkHealth{a.checkBlocks, a.checkBlockTime, a.checkStores, a.checkRounds, a.checkDepots} {
+		if finding := check(); finding != nil && (finding.State != NetworkDegraded || health.State == NetworkHealthy) {
+			if health = finding; finding.State != NetworkDegraded {
+				break
+			}
+		}
+	}
+	health.ValidatorCount, health.StoreCount = a.validators.Len(), a.stores.Len()
+	return *health
+}
+
+// DescribeUnreachableNetwork returns the verdict of an observer that reaches too few depots.
+func DescribeUnreachableNetwork(reports []StoreReport) NetworkHealth {
+	sets := collectDepotSets(reports)
+	health := newHealth(NetworkUnknown, CauseDepotsUnreachable, "Check the link of this machine. If it works, training has stopped: start the other depots.",
+		"no recent block is known, and %d of %d depots answer", sets.answering.Len(), protocol.DepotCount)
+	health.ValidatorCount, health.StoreCount = sets.validators.Len(), sets.stores.Len()
+	return *health
+}
+
+// depotSets classifies depots by the reports of their stores.
+type depotSets struct{ answering, validators, stores, damaged, faulty protocol.DepotSet }
+
+func collectDepotSets(reports []StoreReport) (sets depotSets) {
+	for _, report := range reports {
+		addIf := func(set *protocol.DepotSet, condition bool) {
+			if condition && report.DepotIndex >= 0 {
+				*set = set.Add(report.DepotIndex)
+			}
+		}
+		addIf(&sets.faulty, report.Health != HealthOK)
+		if status := report.Status; status != nil {
+			addIf(&sets.answering, true)
+			addIf(&sets.validators, status.IsValidatorReachable)
+			addIf(&sets.stores, !status.IsDiskFull)
+			addIf(&sets.damaged, status.DamagedDatabaseCount > 0)
+		}
+	}
+	return sets
+}
+
+type assessment struct {
+	*Observation
+	depotSets
+	// now is the ledger time.
+	now protocol.Timestamp
+}
+
+func newAssessment(observation *Observation) *assessment {
+	wallTime := observation.LocalTime
+	if median, isKnown := ComputeMedianTime(observation.Reports); isKnown {
+		wallTime = median.Add(observation.ReportAge)
+	}
+	return &assessment{Observation: observation, depotSets: collectDepotSets(observation.Reports), now: wallTime.Add(observation.State.TimeOffset)}
+}
+
+func newHealth(state NetworkState, cause HealthCause, remedy, format string, arguments ...any) *NetworkHealth {
+	title := strings.ToUpper(string(state[:1])) + string(state[1:])
+	return &NetworkHealth{State: state, Cause: cause, Summary: title + ": " + fmt.Sprintf(format, arguments...), Remedy: remedy}
+}
+
+func formatDuration(duration protocol.Milliseconds) string {
+	if days := duration.ToDuration() / (24 * time.Hour); days >= 2 {
+		return fmt.Sprintf("%d days", days)
+	}
+	return duration.ToDuration().Round(time.Second).String()
+}
+
+func (a *assessment) formatNames(depots protocol.DepotSet) string {
+	var names []string
+	for depotIndex := range protocol.DepotCount {
+		if depots.Contains(depotIndex) {
+			names = append(names, a.Roster[depotIndex].Name)
+		}
+	}
+	return strings.Join(names, ", ")
+}
+
+func (a *assessment) describeHealthy() *NetworkHealth {
+	if a.answering == 0 {
+		return newHealth(NetworkHealthy, CauseNone, "", "the ledger is current; no depot was asked for its condition")
+	}
+	return newHealth(NetworkHealthy, CauseNone, "", "the ledger is current, and all %d depots are up", protocol.DepotCount)
+}
+
+// hasFutureBlockTime allows for clocks that differ by max_clock_skew, and a leader that adds as much again.
+func (a *assessment) hasFutureBlockTime() bool {
+	return a.Header.Time > a.now.Add(2*a.Parameters.MaxClockSkew)
+}
+
+func (a *assessment) checkBlocks() *NetworkHealth {
+	blockTime, idleDuration := a.Header.Time, a.IdleDuration
+	claims := listDepotTimes(a.Reports, func(status *Status) protocol.Timestamp { return status.BlockTime })
+	if len(claims) >= protocol.WeakQuorum && claims[protocol.WeakQuorum-1] > blockTime {
+		blockTime, idleDuration = claims[protocol.WeakQuorum-1], 0 // An honest depot has a block that is at least as late.
+	}
+	age, viewTimeout := protocol.Milliseconds(a.now-blockTime), a.Parameters.ViewTimeout
+	maxIdleDuration := idleBlockInterval + maxViewsPerBlock*viewTimeout
+	// A leader may backdate its block by max_clock_skew and its view's timeout, by a clock that is behind.
+	isOverdue := idleDuration > maxIdleDuration || age > maxIdleDuration+viewTimeout+2*a.Parameters.MaxClockSkew
+	isDue := isOverdue || age > idleBlockInterval+viewTimeout || a.hasFutureBlockTime()
+	switch {
+	case isDue && a.answering.Len() >= protocol.WeakQuorum && a.validators.Len() < protocol.Quorum:
+		return newHealth(NetworkStalled, CauseTooFewValidators,
+			fmt.Sprintf("Start the daemons or restore the links of %s. Rounds then resume by themselves.", a.formatNames(^a.validators)),
+			"%d of %d validators are up, and %d are needed", a.validators.Len(), protocol.DepotCount, protocol.Quorum)
+	case isOverdue && a.answering.Len() < protocol.WeakQuorum:
+		return new(DescribeUnreachableNetwork(a.Reports))
+	case isOverdue:
+		description := "no block for " + formatDuration(max(age, idleDuration))
+		if blockTime == 0 {
+			description = "the first block is not committed yet"
+		}
+		return newHealth(NetworkStalled, CauseNoBlocks, "Check /readyz, the clock and the disk of each validator, and the links between them.",
+			"%s, although %d depots report a running validator", description, a.validators.Len())
+	case a.Header.Time < blockTime.Add(-maxBlockTimeLag):
+		return newHealth(NetworkUnknown, CauseObserverBehind, "Use another depot until this one has caught up.",
+			"other depots commit blocks, but this copy of the ledger is behind")
+	default:
+		return nil
+	}
+}
+
+func (a *assessment) checkBlockTime() *NetworkHealth {
+	if !a.hasFutureBlockTime() {
+		return nil
+	}
+	state, effect := NetworkDegraded, "rounds may stall when validators restart"
+	// Validators whose clocks are behind the ledger add the least possible time to each block.
+	if a.Header.Time == a.ParentTime+1 {
+		state, effect = NetworkStalled, fmt.Sprintf("round %d cannot reach its deadline", a.State.Round.Number)
+	}
+	return newHealth(state, CauseFutureBlockTime, "Correct the clocks or, if they are correct, run `fedledger proposal create time-offset`.",
+		"the last block is %s ahead of the depots' clocks, so %s", formatDuration(protocol.Milliseconds(a.Header.Time-a.now)), effect)
+}
+
+func (a *assessment) checkStores() *NetworkHealth {
+	unusable := a.faulty &^ a.stores
+	if protocol.DepotCount-unusable.Len() >= int(a.Parameters.WriteQuorum) {
+		return nil
+	}
+	return newHealth(NetworkStalled, CauseTooFewStores,
+		fmt.Sprintf("Start the stores of %s, restore their links or free their disks. Until then no update can be saved.", a.formatNames(unusable)),
+		"the stores of %d of %d depots take uploads, and %d are needed", a.stores.Len(), protocol.DepotCount, a.Parameters.WriteQuorum)
+}
+
+func (a *assessment) checkRounds() *NetworkHealth {
+	current, last, period := &a.State.Round, a.LastSummary, a.Parameters.RoundPeriod
+	switch remaining := protocol.Milliseconds(current.Deadline - max(a.now, a.Header.Time)); {
+	case current.Phase == protocol.PhaseAggregating && -remaining > max(period, idleBlockInterval):
+		return newHealth(NetworkStalled, CauseModelOverdue, "Start stopped stores and free full disks. If an update is lost, run `fedledger proposal create abandon ROUND`.",
+			"round %d has no model %s after its deadline", current.Number, formatDuration(-remaining))
+	case last != nil && last.Reason == protocol.ReasonTooFewUpdates && a.Header.UpdateCount < a.Parameters.MinUpdates:
+		return newHealth(NetworkStalled, CauseTooFewUpdates, "Look for silent and failing stops in the explorer, and for refused uploads in the stores' metrics.",
+			"round %d was void with %d saved updates, and %d are needed", last.Round, last.CommittedCount, a.Parameters.MinUpdates)
+	case remaining > 2*period:
+		return newHealth(NetworkDegraded, CauseDistantDeadline, "Abandoned rounds have moved it. Wait, or change round_period and then abandon this round.",
+			"the deadline of round %d is %s away, with a round period of %s", current.Number, formatDuration(remaining), period.ToDuration())
+	default:
+		return nil
+	}
+}
+
+func (a *assessment) checkDepots() *NetworkHealth {
+	var faults []string
+	for _, report := range a.Reports {
+		if report.DepotIndex >= 0 && report.Health != HealthOK {
+			faults = append(faults, a.Roster[report.DepotIndex].Name+": "+strings.ReplaceAll(string(report.Health), "_", " "))
+		}
+	}
+	description := fmt.Sprintf("%d of %d depots are healthy (%s)", protocol.DepotCount-a.faulty.Len(), protocol.DepotCount, strings.Join(slices.Compact(faults), "; "))
+	switch {
+	case a.damaged != 0:
+		health := newHealth(NetworkDegraded, CauseDamagedDatabase, "It is rebuilt automatically. Check that disk, and afterwards delete ledger.damaged-* there.",
+			"a ledger database is damaged at %s", a.formatNames(a.damaged))
+		if a.faulty != 0 {
+			health.Summary += ", and " + description
+		}
+		return health
+	case a.faulty != 0:
+		return newHealth(NetworkDegraded, CauseDepotFaults, "Training continues. Call the administrator of each, and postpone maintenance.", "%s", description)
+	default:
+		return nil
+	}
+}
