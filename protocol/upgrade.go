@@ -34,5 +34,6 @@ func (p PendingUpgrade) CheckSupport() error {
 
 // UpgradeConfig returns the configuration with which a version 1 network enters version 2.
 func UpgradeConfig(config Config) Config {
+	config.Parameters.enableAggregationRules()
 	return config
 }

@@ -23,6 +23,8 @@ func bindParameterFlags(p *protocol.Parameters) *pflag.FlagSet {
 	flags.Uint32Var(&p.SampleSize, "sample-size", p.SampleSize, "units sampled per round")
 	flags.Uint32Var(&p.MinUpdates, "min-updates", p.MinUpdates, "committed updates below which a round is void")
 	flags.Var((*boundsValue)(&p.L2Bounds), "l2-bound", "L2 bound of each tensor group, separated by commas (see calibrate)")
+	flags.Var((*float32Value)(&p.MinBoundRatio), "min-bound-ratio", "fraction of --l2-bound to which the bound of weights follows smaller updates; 0 fixes it (new networks: 0.25)")
+	flags.Var((*float32Value)(&p.CoordinateLimit), "coordinate-limit", "limit of a weight's mean update, in bounds spread evenly over its tensor; 0 sets none (new networks: 0.5)")
 	flags.Var((*float32Value)(&p.Momentum), "momentum", "momentum of the server optimizer")
 	flags.Uint32Var(&p.ReplayWindow, "replay-window", p.ReplayWindow, "earlier rounds whose blobs are excluded as replayed")
 	flags.Uint32Var(&p.ReleaseInterval, "release-interval", p.ReleaseInterval, "aggregated rounds between release candidates; 0 is 7.2 times the units per sampled unit")

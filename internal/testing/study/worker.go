@@ -111,7 +111,10 @@ func (w *workerLearner) scoreModel(model *tensor.Model, p *population) ([]float6
 
 func (w *workerLearner) computeLoss(model *tensor.Model, p *population) (float64, error) {
 	losses, err := w.evaluateStops(model, p, func(stop *stop) *sensor.Series { return stop.finalSeries })
-	mean, _, _ := summarizeValues(slices.DeleteFunc(losses, math.IsNaN), func(loss float64) float64 { return loss })
+	if losses = slices.DeleteFunc(losses, math.IsNaN); err == nil && len(losses) == 0 {
+		err = errors.New("worker evaluated no stop")
+	}
+	mean, _, _ := summarizeValues(losses, func(loss float64) float64 { return loss })
 	return mean, err
 }
 

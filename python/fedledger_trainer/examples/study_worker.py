@@ -9,6 +9,7 @@ import json
 import math
 import os
 import sys
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
@@ -28,10 +29,10 @@ def run_task(model: nn.Module, fields: dict[str, Any]) -> list[float | None]:
     model_path = Path(fields["model_path"])
     model.load_state_dict(load(model_path.read_bytes()))
     torch.manual_seed(fields["seed"])
-    requests = [
-        Request(0, fields["config"], Path(path), math.inf, model_path, model_path, Path(os.devnull))
-        for path in fields["data_paths"]
-    ]
+    template = Request(
+        0, fields["config"], None, math.inf, model_path, model_path, Path(os.devnull)
+    )
+    requests = [replace(template, log_counts_path=Path(path)) for path in fields["data_paths"]]
     if fields["task"] == "train":
         losses = [crowding_mlp.train_model(model, request) for request in requests]
         save_model(model, model_path)

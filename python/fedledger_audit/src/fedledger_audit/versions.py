@@ -16,7 +16,9 @@ VERSION_1_ACTIONS = get_args(get_args(records.Action)[0])[:13]
 
 def upgrade_config(config: Config) -> Config:
     """Returns the configuration with which a version 1 network enters version 2."""
-    return config
+    quarter, half = 0x3E800000, 0x3F000000
+    parameters = replace(config.parameters, min_bound_ratio=quarter, coordinate_limit=half)
+    return replace(config, parameters=parameters)
 
 
 def check_version_rules(proposal: Proposal, version: int) -> None:
