@@ -1,0 +1,98 @@
+package modelcheck
+
+import (
+	"flag"
+	"fmt"
+	"strings"
+	"testing"
+)
+
+var isLarge = flag.Bool("large", false, "also search the larger bounds, which takes minutes and several GB")
+
+func requireViolation(t *testing.T, result Result) {
+	t.Helper()
+	if result.Trace == nil {
+		t.Fatalf("none of %d states is a violation, expected one", result.StateCount)
+	}
+	t.Logf("violation among %d states: %s", result.StateCount, strings.Join(result.Trace, ", "))
+}
+
+func TestViewsCannotFork(t *testing.T) {
+	result := ViewModel{}.FindFork()
+	if result.Trace != nil {
+		t.Fatalf("fork after: %s", strings.Join(result.Trace, ", "))
+	}
+	t.Logf("%d states", result.StateCount)
+	requireViolation(t, ViewModel{CanCommitAfterTimeout: true}.FindFork())
+	requireViolation(t, ViewModel{CanIgnorePrepared: true}.FindFork())
+}
+
+func TestRestartRuleOfFirstReleaseForksOnlyAcrossAKeyChange(t *testing.T) {
+	t.Parallel()
+	model := RestartModel{Rule: RuleFixedAbstention, ByzantineCount: 2, LastHeight: 3, LostDiskCount: 1}
+	if result := model.FindDoubleVote(); result.Trace != nil {
+		t.Fatalf("double vote without a key change after: %s", strings.Join(result.Trace, ", "))
+	}
+	model.Changes = []KeyChange{{Height: 1}}
+	requireViolation(t, model.FindFork())
+}
+
+func TestEachPartOfTheRestartRuleIsNeeded(t *testing.T) {
+	for name, model := range map[string]RestartModel{
+		"set of the block":   {Rule: RuleSnapshotQuorum, LastHeight: 4, Changes: []KeyChange{{Height: 2}}, LedgerReplacementCount: 1},
+		"two heights":        {Rule: RuleShortAbstention, LastHeight: 2},
+		"second round":       {Rule: RuleNoConfirmation, LastHeight: 3, Changes: []KeyChange{{Height: 2}}, CanLeakKey: true},
+		"ledger below votes": {Rule: RuleRebuiltResponds, LastHeight: 3, LedgerReplacementCount: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			model.ByzantineCount, model.LostDiskCount = 1, 1
+			requireViolation(t, model.FindDoubleVote())
+		})
+	}
+}
+
+// listSchedules returns, up to symmetry, every sequence of at most maxLength changes below lastHeight.
+func listSchedules(lastHeight uint8, maxLength int) [][]KeyChange {
+	schedules := [][]KeyChange{nil}
+	for first := uint8(1); first < lastHeight; first++ {
+		schedules = append(schedules, []KeyChange{{Height: first}})
+		for second := first; second < lastHeight && maxLength > 1; second++ {
+			schedules = append(schedules, []KeyChange{{Height: first}, {Height: second, DepotIndex: 1}})
+			if second > first {
+				schedules = append(schedules, []KeyChange{{Height: first}, {Height: second}})
+			}
+		}
+	}
+	return schedules
+}
+
+func TestNoHonestKeyVotesTwice(t *testing.T) {
+	type bounds struct {
+		validatorCount, changeCount                   int
+		height, lostDiskCount, ledgerReplacementCount uint8
+	}
+	allBounds := []bounds{{7, 1, 3, 1, 0}, {4, 1, 4, 1, 1}, {4, 2, 3, 1, 0}, {4, 1, 3, 2, 0}}
+	if *isLarge {
+		allBounds = append(allBounds, bounds{7, 1, 4, 1, 0}, bounds{4, 2, 4, 1, 0}, bounds{4, 1, 4, 2, 0}, bounds{4, 1, 3, 3, 0})
+	}
+	for _, limit := range allBounds {
+		t.Run(fmt.Sprintf("%+v", limit), func(t *testing.T) {
+			t.Parallel()
+			stateCount := 0
+			for height := uint8(1); height <= limit.height; height++ {
+				for _, changes := range listSchedules(height, limit.changeCount) {
+					model := RestartModel{
+						ByzantineCount: limit.validatorCount / 3, LastHeight: height, Changes: changes, CanLeakKey: len(changes) > 0,
+						LostDiskCount: limit.lostDiskCount, LedgerReplacementCount: limit.ledgerReplacementCount,
+					}
+					result := model.FindDoubleVote()
+					if stateCount += result.StateCount; result.Trace != nil {
+						t.Fatalf("%+v has a double vote after: %s", model, strings.Join(result.Trace, ", "))
+					}
+				}
+			}
+			t.Logf("%d states", stateCount)
+		})
+	}
+}
