@@ -28,6 +28,8 @@ const (
 	maxConcurrentFileProbes = 8
 	// probeInterval is the pause between two probes of one store.
 	probeInterval = 250 * time.Millisecond
+	// rangeBytes is the part of a model file that one request reads.
+	rangeBytes = 1 << 20
 	// responseTimeout ends a probe of a paused or partitioned store.
 	responseTimeout = 10 * time.Second
 )

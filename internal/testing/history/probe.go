@@ -1,12 +1,16 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"time"
 )
@@ -113,23 +117,55 @@ func (e refusalError) Error() string { return fmt.Sprintf("status %s with code %
 func (p *Prober) fetchPath(ctx context.Context, store Store, path string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, responseTimeout)
 	defer cancel()
+	if strings.HasPrefix(path, "/v1/models/") {
+		return p.fetchRanges(ctx, store, path)
+	}
+	body, _, err := p.sendRequest(ctx, store, path, http.Header{})
+	return body, err
+}
+
+// fetchRanges reads a file over one connection per rangeBytes. With 0.1% loss and a round trip of
+// 80 ms, one connection carries 0.7 MB/s, however idle the store is.
+func (p *Prober) fetchRanges(ctx context.Context, store Store, path string) ([]byte, error) {
+	fetchRange := func(index int) ([]byte, http.Header, error) {
+		return p.sendRequest(ctx, store, path, http.Header{"Range": {fmt.Sprintf("bytes=%d-%d", index*rangeBytes, (index+1)*rangeBytes-1)}})
+	}
+	first, header, err := fetchRange(0)
+	_, sizeText, isRange := strings.Cut(header.Get("Content-Range"), "/")
+	if err != nil || !isRange {
+		return first, err
+	}
+	size, _ := strconv.Atoi(sizeText) // A wrong size gives a file with a wrong hash.
+	ranges := make([][]byte, 1+(min(max(size, 1), maxResponseBytes)-1)/rangeBytes)
+	errs := make([]error, len(ranges))
+	var requests sync.WaitGroup
+	for index := 1; index < len(ranges); index++ {
+		requests.Go(func() { ranges[index], _, errs[index] = fetchRange(index) })
+	}
+	requests.Wait()
+	ranges[0] = first
+	return slices.Concat(ranges...), cmp.Or(errs...)
+}
+
+func (p *Prober) sendRequest(ctx context.Context, store Store, path string, header http.Header) ([]byte, http.Header, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, store.URL+path, nil)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
+	request.Header = header
 	response, err := p.client.Do(request)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer response.Body.Close()
 	body, err := io.ReadAll(io.LimitReader(response.Body, maxResponseBytes))
-	if response.StatusCode != http.StatusOK {
+	if response.StatusCode != http.StatusOK && response.StatusCode != http.StatusPartialContent {
 		err = refusalError{response.Status, response.Header.Get("Fedledger-Error")}
 	}
 	if err != nil {
-		return nil, fmt.Errorf("GET %s: %w", path, err)
+		return nil, nil, fmt.Errorf("GET %s: %w", path, err)
 	}
-	return body, nil
+	return body, response.Header, nil
 }
 
 // probePath fetches path and records the response as event, unless the end of ctx interrupted it.
