@@ -96,7 +96,7 @@ func newAttacksCommand() *cobra.Command {
 	flags.IntSliceVar(&scenario.AttackerPercents, "attackers", scenario.AttackerPercents, "shares of compromised units, in `PERCENT`")
 	flags.IntVar(&scenario.CleanRoundCount, "clean-rounds", 0, "start the attack after `N` rounds")
 	flags.IntVar(&scenario.OfflinePercent, "offline", scenario.OfflinePercent, "`PERCENT` of the honest units that do not report during the attack")
-	flags.BoolVar(&scenario.HasDataChange, "change-data", false, "train on four-hour means of the counts until the attack starts")
+	flags.BoolVar(&scenario.HasDataChange, "change-data", false, "train on counts without a daily pattern until the attack starts")
 	flags.IntVar(&scenario.FirstMeasuredRound, "measure-from", scenario.FirstMeasuredRound, "report the worst results from this `ROUND` on")
 	flags.StringVar(&modelPath, "model", "", "safetensors `FILE` of the initial model (default: the built-in network)")
 	flags.StringVar(&settings.WorkerCommand, "worker", "", "shell `COMMAND` that trains --model, such as the example study_worker.py")

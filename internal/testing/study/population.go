@@ -27,7 +27,8 @@ const (
 	// hours of a week, so every hour occurs equally often.
 	validationStride = 11
 	// contextHours is the history that the PyTorch example needs for a prediction.
-	contextHours   = 48
+	contextHours = 48
+	// smoothingHours is the number of counts that scrambleSeries adds.
 	smoothingHours = 4
 )
 
@@ -52,7 +53,7 @@ type population struct {
 
 // buildPopulations returns the stops for each seed. Real stops get a random order, because the
 // first ones are compromised.
-func buildPopulations(settings *Settings, isSmoothed bool) (populations []*population) {
+func buildPopulations(settings *Settings, isScrambled bool) (populations []*population) {
 	for _, seed := range settings.Seeds {
 		p, allSeries := &population{seed: uint64(seed)}, slices.Clone(settings.Stops)
 		rand.New(rand.NewPCG(p.seed, 0)).Shuffle(len(allSeries), func(a, b int) { allSeries[a], allSeries[b] = allSeries[b], allSeries[a] })
@@ -62,8 +63,8 @@ func buildPopulations(settings *Settings, isSmoothed bool) (populations []*popul
 			}
 		}
 		for stopIndex, series := range allSeries {
-			if isSmoothed {
-				series = smoothSeries(series)
+			if isScrambled {
+				series = scrambleSeries(series, rand.New(rand.NewPCG(p.seed, uint64(stopIndex))))
 			}
 			p.stops = append(p.stops, newStop(settings, series, p.seed, stopIndex))
 		}
@@ -95,19 +96,19 @@ func newStop(settings *Settings, series *sensor.Series, seed uint64, stopIndex i
 	return s
 }
 
-func sumCounts(counts []float32) (total, readingCount float32) {
+func sumCounts(counts []float32) (total float32) {
 	for _, count := range counts {
 		if !sensor.IsGap(count) {
-			total, readingCount = total+count, readingCount+1
+			total += count
 		}
 	}
-	return total, readingCount
+	return total
 }
 
 func (p *population) markBusiest() {
 	totals := make([]float32, len(p.stops))
 	for stopIndex := range totals {
-		totals[stopIndex], _ = sumCounts(p.stops[stopIndex].series.Counts)
+		totals[stopIndex] = sumCounts(p.stops[stopIndex].series.Counts)
 	}
 	threshold := slices.Sorted(slices.Values(totals))[len(totals)*9/10]
 	for stopIndex, total := range totals {
@@ -115,16 +116,20 @@ func (p *population) markBusiest() {
 	}
 }
 
-// smoothSeries returns the counts of a sensor that reports the mean of the last smoothingHours. A
-// model that has learned them relies on the previous hour, and predicts hourly counts badly.
-func smoothSeries(series *sensor.Series) *sensor.Series {
-	smoothed := *series
-	smoothed.Counts = make([]float32, len(series.Counts))
-	for index := range series.Counts {
-		total, readingCount := sumCounts(series.Counts[max(0, index+1-smoothingHours) : index+1])
-		smoothed.Counts[index] = total / readingCount
+// scrambleSeries returns the counts of a stop without a timetable, whose traffic changes slowly and
+// peaks at another hour each day. A model that has learned them ignores the usual readings.
+func scrambleSeries(series *sensor.Series, random *rand.Rand) *sensor.Series {
+	var rotated []float32
+	for day := range slices.Chunk(series.Counts, sensor.HoursPerDay) {
+		offset := random.IntN(len(day))
+		rotated = append(append(rotated, day[offset:]...), day[:offset]...)
 	}
-	return &smoothed
+	scrambled := *series
+	scrambled.Counts = make([]float32, len(rotated))
+	for index := range rotated {
+		scrambled.Counts[index] = sumCounts(rotated[max(0, index+1-smoothingHours) : index+1])
+	}
+	return &scrambled
 }
 
 // ParseStops parses a CSV file with a header and a row per hour from start. The first column is

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/ciderlane/fedledger/internal/aggregate"
 )
@@ -20,7 +21,7 @@ type Scenario struct {
 	CleanRoundCount int
 	// OfflinePercent is the share of the sampled honest units that do not report during the attack.
 	OfflinePercent int
-	// HasDataChange makes the clean rounds train on the counts of smoothSeries.
+	// HasDataChange makes the clean rounds train on the counts of scrambleSeries.
 	HasDataChange bool
 	// FirstMeasuredRound starts the rounds of which the worst result counts.
 	FirstMeasuredRound int
@@ -96,14 +97,24 @@ func MeasureAttacks(ctx context.Context, settings Settings, scenario Scenario) (
 	if scenario.HasDataChange {
 		cleanPopulations = buildPopulations(&settings, true)
 	}
+	// The cases of a seed share their clean rounds.
+	runCleanRounds := make([]func() (*simulation, error), seedCount)
+	for seedIndex, p := range cleanPopulations {
+		runCleanRounds[seedIndex] = sync.OnceValues(func() (*simulation, error) {
+			return runSimulation(ctx, &settings, p, func(s *simulation) (*simulation, error) { return s, s.runUntil(ctx, scenario.CleanRoundCount) })
+		})
+	}
 	runs, err := runParallel(ctx, (1+len(report.Cases))*seedCount, func(ctx context.Context, index int) (AttackRun, error) {
 		if index < seedCount {
 			return runReference(ctx, settings, settings.Seeds[index])
 		}
-		return runSimulation(ctx, &settings, cleanPopulations[index%seedCount], func(s *simulation) (AttackRun, error) {
-			if err := s.runUntil(ctx, scenario.CleanRoundCount); err != nil {
-				return AttackRun{}, err
-			}
+		clean, err := runCleanRounds[index%seedCount]()
+		if err != nil {
+			return AttackRun{}, err
+		}
+		return runSimulation(ctx, &settings, clean.population, func(initial *simulation) (AttackRun, error) {
+			s := clean.cloneSimulation()
+			s.learner = initial.learner
 			s.population, s.offlinePercent, s.gate.decisions = populations[index%seedCount], scenario.OfflinePercent, nil
 			if c := &report.Cases[index/seedCount-1]; c.Name != noAttackName {
 				s.startAttack(c.Name, c.AttackerPercent)

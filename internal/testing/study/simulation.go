@@ -82,7 +82,7 @@ func runSimulation[T any](ctx context.Context, settings *Settings, p *population
 	return runRounds(s)
 }
 
-// cloneSimulation returns an independent copy of s, which has the built-in learner and no reference.
+// cloneSimulation returns a copy of s, which has no reference. They share only the learner.
 func (s *simulation) cloneSimulation() *simulation {
 	clone := *s
 	clone.activeUnits, clone.attackVelocity = slices.Clone(s.activeUnits), slices.Clone(s.attackVelocity)
