@@ -32,6 +32,9 @@ func (f *sensorFlags) readSeries(command *cobra.Command, path, networkTimeZone s
 		return nil, newUsageError("%w", err)
 	}
 	printLine(command.ErrOrStderr(), "%s: %s, %s", path, formatCount(series.CountReadings(), "hour"), report)
+	if stuckHours := series.CountStuckHours(); stuckHours > 0 {
+		printLine(command.ErrOrStderr(), "warning: %s: the last %d hourly counts are equal, so a unit would report a stuck sensor and no data", path, stuckHours)
+	}
 	return series, nil
 }
 

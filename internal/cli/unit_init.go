@@ -27,6 +27,8 @@ func newUnitInitCommand() *cobra.Command {
 	addRequiredFlag(command, &directory, "directory", "`DIR` for the key, configuration and state")
 	dataFile := command.Flags().String("data-file", "", "sensor CSV `FILE` of a new configuration (default: DIR/sensor.csv)")
 	name := command.Flags().String("name", "", "`NAME` of the stop; prints an enrollment CSV file instead of only the key")
+	var sensorSettings sensorFlags
+	sensorSettings.register(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if err := makeUnitDirectory(directory); err != nil {
 			return err
@@ -34,7 +36,7 @@ func newUnitInitCommand() *cobra.Command {
 		configPath := filepath.Join(directory, unitConfigFileName)
 		if _, err := os.Stat(configPath); errors.Is(err, os.ErrNotExist) {
 			settings := config.NewUnit()
-			settings.DataFile = "sensor.csv"
+			settings.DataFile, settings.Options = "sensor.csv", sensorSettings.options
 			if *dataFile != "" {
 				// The configuration resolves a relative path against DIR, not the working directory.
 				if settings.DataFile, err = filepath.Abs(*dataFile); err != nil {

@@ -51,7 +51,10 @@ func (l *launcher) renewSensorFiles() {
 	for processIndex := range l.Settings.UnitProcessCount {
 		path := filepath.Join(l.Directory, filepath.Dir(formatUnitName(processIndex)), sensorFileName)
 		file, err := os.ReadFile(path)
-		if rows, _, _ := bytes.Cut(file, []byte("#")); err != nil || !bytes.Equal(file, appendGeneratorComment(rows)) {
+		rows, _, _ := bytes.Cut(file, []byte("#"))
+		// Release 0.1.0 generated fixed dates, and no comment.
+		fixedFile := sensor.GenerateSeries(fleetSeed, l.Settings.SimulatedUnitCount+processIndex).FormatCSV()
+		if err != nil || !bytes.Equal(file, appendGeneratorComment(rows)) && !bytes.Equal(file, fixedFile) {
 			continue
 		}
 		if err := vfs.WriteFileAtomic(vfs.Default, path, l.generateSensorFile(processIndex)); err != nil {

@@ -58,6 +58,8 @@ type Disclosure struct {
 	// UpdateCorrelation, LossCorrelation and MaskedLossCorrelation are rank correlations with the
 	// volume of the stops: of the recovered counts, and of the mean loss before and after masking.
 	UpdateCorrelation, LossCorrelation, MaskedLossCorrelation float64
+	// ScoreCorrelation is the stronger such correlation of a score and of its magnitude.
+	ScoreCorrelation float64
 }
 
 // DisclosureReport is the result of MeasureDisclosure.
@@ -71,8 +73,9 @@ type DisclosureReport struct {
 type disclosureStudy struct {
 	DisclosureSettings
 	population *population
-	base       *tensor.Model
-	options    crowding.Options
+	// base is the trained model, and released that of half as many rounds.
+	base, released *tensor.Model
+	options        crowding.Options
 }
 
 // MeasureDisclosure trains a model, and then inverts the updates of new units. The observer sees
@@ -88,11 +91,13 @@ func MeasureDisclosure(ctx context.Context, settings Settings, disclosure Disclo
 			return nil, fmt.Errorf("target count is %d, expected 2 to %d", disclosure.TargetCount, len(population.stops)-1)
 		}
 		study := disclosureStudy{DisclosureSettings: disclosure, population: population, options: options}
-		study.base, err = runSimulation(ctx, &settings, population, func(s *simulation) (*tensor.Model, error) {
-			if err := s.runUntil(ctx, settings.RoundCount); err != nil {
-				return nil, err
+		study.base, err = runSimulation(ctx, &settings, population, func(s *simulation) (model *tensor.Model, err error) {
+			for _, round := range []int{settings.RoundCount / 2, settings.RoundCount} {
+				if study.released, err = model, cmp.Or(err, s.runUntil(ctx, round)); err == nil {
+					model, err = s.product.getBaseModel()
+				}
 			}
-			return s.product.getBaseModel()
+			return model, err
 		})
 		if err != nil {
 			return nil, err
@@ -114,6 +119,7 @@ func MeasureDisclosure(ctx context.Context, settings Settings, disclosure Disclo
 type exposedStop struct {
 	observation
 	exact            *sensor.Series
+	heldOut          []crowding.Example
 	loss, maskedLoss float32
 }
 
@@ -132,7 +138,7 @@ func (s *disclosureStudy) exposeStop(exposure Exposure, stopIndex, weekIndex int
 	if exposure.HasNoise {
 		series = series.AddNoise(key)
 	}
-	examples, _ := crowding.SplitExamples(series)
+	examples, heldOut := crowding.SplitExamples(series)
 	parameters := flattenModel(s.base)
 	stop.logCounts, stop.delta = listLogCounts(series), make([]float64, len(parameters))
 	for updateIndex := range exposure.UpdateCount {
@@ -143,7 +149,7 @@ func (s *disclosureStudy) exposeStop(exposure Exposure, stopIndex, weekIndex int
 		addScaledVector(stop.delta, 1/float64(exposure.UpdateCount), subtractVectors(flattenModel(result.Model), parameters))
 		stop.loss += result.Loss / float32(exposure.UpdateCount)
 	}
-	stop.maskedLoss = key.MaskLoss(stop.loss)
+	stop.heldOut, stop.maskedLoss = heldOut, key.MaskLoss(stop.loss)
 	return stop, nil
 }
 
@@ -171,11 +177,13 @@ func (s *disclosureStudy) trainInverter(ctx context.Context, exposure Exposure) 
 
 func (s *disclosureStudy) attackStops(ctx context.Context, exposure Exposure) (Disclosure, error) {
 	attacker, err := s.trainInverter(ctx, exposure)
-	if err != nil {
+	candidate, candidateErr := crowding.NewNetwork(s.base)
+	released, releasedErr := crowding.NewNetwork(s.released)
+	if err := cmp.Or(err, candidateErr, releasedErr); err != nil {
 		return Disclosure{}, err
 	}
 	var guessed, fromProfile, recovered, fromSeries estimateFolds
-	var volumes, recoveredVolumes, losses, maskedLosses []float64
+	var volumes, recoveredVolumes, losses, maskedLosses, scores, scoreMagnitudes []float64
 	ones := slices.Repeat([]float64{1}, exposure.HourCount)
 	for stopIndex := range s.TargetCount {
 		stop, err := s.exposeStop(exposure, stopIndex, 0)
@@ -189,11 +197,14 @@ func (s *disclosureStudy) attackStops(ctx context.Context, exposure Exposure) (D
 		fromSeries.addStop(stopIndex, stop.exact, stop.logCounts)
 		volumes, recoveredVolumes = append(volumes, computeInnerProduct(ones, exactLogCounts)), append(recoveredVolumes, computeInnerProduct(ones, estimates))
 		losses, maskedLosses = append(losses, float64(stop.loss)), append(maskedLosses, float64(stop.maskedLoss))
+		score := float64(protocol.NewScore(candidate.ComputeLoss(stop.heldOut), released.ComputeLoss(stop.heldOut))) - float64(protocol.NewScore(1, 1))
+		scores, scoreMagnitudes = append(scores, score), append(scoreMagnitudes, math.Abs(score))
 	}
 	return Disclosure{
 		Guessed: guessed.computeAccuracy(), FromProfile: fromProfile.computeAccuracy(), Recovered: recovered.computeAccuracy(), FromSeries: fromSeries.computeAccuracy(),
 		UpdateCorrelation: correlateRanks(volumes, recoveredVolumes), LossCorrelation: correlateRanks(volumes, losses),
 		MaskedLossCorrelation: correlateRanks(volumes, maskedLosses),
+		ScoreCorrelation:      max(math.Abs(correlateRanks(volumes, scores)), math.Abs(correlateRanks(volumes, scoreMagnitudes))),
 	}, nil
 }
 
@@ -276,7 +287,7 @@ func correlateRanks(a, b []float64) float64 {
 // FormatMarkdown returns the report as a table.
 func (r *DisclosureReport) FormatMarkdown() string {
 	table := newTable("Hours", "Noise", "Updates", "Guessed, %", "Recovered, %", "Gain, points", "From the profile, %", "From the series, %",
-		"Volume from updates", "From the loss", "From the masked loss")
+		"Volume from updates", "From the loss", "From the masked loss", "From a score")
 	for index, exposure := range r.Exposures {
 		results := r.Results[index]
 		table.addRow(strconv.Itoa(exposure.HourCount), strconv.FormatBool(exposure.HasNoise), strconv.Itoa(exposure.UpdateCount),
@@ -287,7 +298,8 @@ func (r *DisclosureReport) FormatMarkdown() string {
 			formatRange("%.0f", results, func(d Disclosure) float64 { return d.FromSeries }),
 			formatRange("%.2f", results, func(d Disclosure) float64 { return d.UpdateCorrelation }),
 			formatRange("%.2f", results, func(d Disclosure) float64 { return d.LossCorrelation }),
-			formatRange("%.2f", results, func(d Disclosure) float64 { return d.MaskedLossCorrelation }))
+			formatRange("%.2f", results, func(d Disclosure) float64 { return d.MaskedLossCorrelation }),
+			formatRange("%.2f", results, func(d Disclosure) float64 { return d.ScoreCorrelation }))
 	}
 	return table.String()
 }

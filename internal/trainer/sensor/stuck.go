@@ -1,5 +1,13 @@
 package sensor
 
+import "slices"
+
+// CountStuckHours returns the number of equal readings at the end of s if the sensor is stuck, and
+// otherwise zero.
+func (s *Series) CountStuckHours() int {
+	return (&Series{Counts: slices.Clone(s.Counts)}).removeStuckRuns()
+}
+
 // removeStuckRuns turns each long run of equal readings into a gap, and returns the number of
 // readings in such a run at the end of s. Gaps do not interrupt a run. Earlier runs of up to
 // maxQuietCount stay, because the stop may have been closed.
