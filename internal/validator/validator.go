@@ -2,7 +2,7 @@
 // engine, exchanges messages with its peers, and serves entries and feeds to stores.
 //
 // One goroutine owns the engine. It takes all queued input, runs one step, makes the
-// writes durable with one fsync, and only then sends and publishes. A failed write ends
+// writes durable, and only then sends and publishes. A failed write ends
 // Run, so it never yields a vote. Connections decode messages and verify entry signatures
 // on their own goroutines.
 //

@@ -1,0 +1,26 @@
+# Votes outside the ledger database
+
+## Problem
+
+Votes were rows of the ledger database. Rebuilding a damaged database therefore meant a recovery, which
+needs five other validators, so it could not end with two depots down.
+
+## Options
+
+| Option | Assessment |
+| --- | --- |
+| Replace one file atomically per step | Two fsyncs per vote, and a proposal of up to 2 MB is written again with each. Not built. |
+| A second Pebble database, or any log that drops an invalid tail | A flipped bit in the last record looks like an interrupted write, so a sent vote is silently forgotten. Not built. |
+| Abstain after any invalid tail | A power loss at three depots would stall the chain forever. Not built. |
+| Append, fsync, then store the synced size in the header without an fsync | One fsync, and damage differs from an interrupted append. Chosen. |
+
+One case remains undetected: a power loss before the header is written back, together with damage to
+exactly the last append.
+
+## What the separation needed
+
+- A vote that completed a certificate was sent but never stored, because the block replaced it. The log
+  must now cover that height. Such a step, and a leader's commit with its next proposal, take two fsyncs.
+- The ledger is written first. In the other order, a power loss leaves validators abstaining at a height
+  that nobody has stored.
+- A rebuilt validator must not respond as intact below its votes, and must not vote in a closed epoch.
