@@ -32,3 +32,4 @@ The history is replayed forward, because objects and summaries exist only as res
 - A test that flips bits in every file of the database found that Pebble takes a damaged `MANIFEST` for an interrupted write. It opened a database of one block and reported nothing. `Open` now checks the records first, and after an invalid one reads all header keys in read-only mode. Damage to the very last record of the `MANIFEST` or the log can still pass as an interrupted write; the lost last blocks then come from peers.
 - The snapshot's block lacks the objects that `chain.Restore` does not load. It is now replayed last, which also proves that the history joins the snapshot.
 - In version 1 the state counts void rounds toward the retention, and stores correct that from old summaries. A store with a gap would have used the state's value and deleted retained blobs. It now expires nothing until it has those summaries.
+- The generated history has no blobs. The stores then requested each missing blob from each other without pause, because a failed request also reports the blob as damaged at the asked holder. A store now ignores reports of a blob for a minute after a failed fetch.
