@@ -19,8 +19,8 @@ import (
 
 // serveNewerHead serves a head whose header and state have an unknown layout.
 func serveNewerHead(version uint64) mockstore.Fault {
-	return mockstore.RewriteBody(func([]byte) []byte {
-		return protocol.Encode([]any{protocol.SignedCheckpoint{}, []any{[]any{version, "header"}, []any{}, []any{version, "state"}}})
+	return mockstore.Fault(func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
+		transport.WriteValue(writer, transport.CacheNever, []any{protocol.SignedCheckpoint{}, []any{[]any{version, "header"}, []any{}, []any{version, "state"}}})
 	}).RestrictTo(httpapi.PathHead)
 }
 
@@ -38,12 +38,11 @@ func TestNewerVersionIsBelievedFromThreeDepots(t *testing.T) {
 	setFaults(network.Stores[2:5], serveNewerHead(3))
 	setFaults(network.Stores[5:], nil)
 	view := c.GetView()
-	network.AppendEntries()
 	if _, err = c.Sync(newContext(t)); !errors.Is(err, client.ErrUnsupportedVersion) || !strings.Contains(err.Error(), "install fedledger 0.3 or later") {
 		t.Fatalf("error is %v, expected a request for release 0.3", err)
 	}
 	testutil.RequireEqual(t, "view", c.GetView(), view)
-	if _, err = c.WaitForRound(newContext(t), network.GetHead().Last.State.Round.Number); !errors.Is(err, client.ErrUnsupportedVersion) {
+	if _, err = c.WaitForRound(newContext(t), view.GetRound().Number); !errors.Is(err, client.ErrUnsupportedVersion) {
 		t.Fatalf("error of WaitForRound is %v, expected %v", err, client.ErrUnsupportedVersion)
 	}
 	testutil.RequireEqual(t, "accused depots", events.listAccusedDepots(), 0)

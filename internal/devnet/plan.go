@@ -21,8 +21,8 @@ const (
 	initialModelFileName = "initial-model.safetensors"
 )
 
-// roleOperator selects the operator key in DeriveKey.
-const roleOperator Role = "operator"
+// RoleOperator selects the operator key in DeriveKey.
+const RoleOperator Role = "operator"
 
 // Plan determines a test network, including all its private keys. Equal plans give equal
 // genesis files on every machine.
@@ -50,7 +50,7 @@ func (p *Plan) DeriveKey(role Role, depotIndex int) *protocol.PrivateKey {
 func (p *Plan) SignProposal(networkID protocol.Hash, proposal protocol.Proposal) *protocol.SignedProposal {
 	signed := &protocol.SignedProposal{Proposal: proposal}
 	for depotIndex := range protocol.Quorum {
-		signed.AddSignature(networkID, p.DeriveKey(roleOperator, depotIndex))
+		signed.AddSignature(networkID, p.DeriveKey(RoleOperator, depotIndex))
 	}
 	return signed
 }
@@ -67,19 +67,20 @@ func (p *Plan) BuildNetwork() (*protocol.Network, error) {
 	network, err := protocol.NewNetwork(protocol.Genesis{
 		Version:   cmp.Or(p.Version, protocol.LatestVersion),
 		Name:      p.Name,
-		Depots:    p.buildRoster(),
+		Depots:    p.BuildRoster(),
 		Config:    p.Config,
 		Model:     modelFiles.Hashes,
 		Retention: p.Retention,
 		Units:     p.Units,
 	})
 	for depotIndex := 0; err == nil && depotIndex < protocol.DepotCount; depotIndex++ {
-		err = network.AddSignature(p.DeriveKey(roleOperator, depotIndex))
+		err = network.AddSignature(p.DeriveKey(RoleOperator, depotIndex))
 	}
 	return network, err
 }
 
-func (p *Plan) buildRoster() (roster protocol.Roster) {
+// BuildRoster returns the depots with their keys and addresses.
+func (p *Plan) BuildRoster() (roster protocol.Roster) {
 	for _, node := range p.Layout.ListNodes() {
 		depot, key := &roster[node.DepotIndex], p.DeriveKey(node.Role, node.DepotIndex)
 		if node.Role == RoleStore {
@@ -88,7 +89,7 @@ func (p *Plan) buildRoster() (roster protocol.Roster) {
 			continue
 		}
 		depot.Name = FormatDepotName(node.DepotIndex)
-		depot.OperatorKey = p.DeriveKey(roleOperator, node.DepotIndex).GetPublicKey()
+		depot.OperatorKey = p.DeriveKey(RoleOperator, node.DepotIndex).GetPublicKey()
 		depot.ValidatorKey, depot.VRFKey = key.GetPublicKey(), key.GetVRFKey()
 		depot.Endpoints.ValidatorAddress = p.Layout.GetAddress(node)
 	}
@@ -99,7 +100,7 @@ func (p *Plan) buildRoster() (roster protocol.Roster) {
 // genesis file, to directory. It keeps existing keys and data, so it may be repeated.
 func (p *Plan) WriteFiles(directory string, network *protocol.Network, nodes []Node) error {
 	for _, node := range nodes {
-		if err := p.writeNodeFiles(directory, node); err != nil {
+		if err := p.WriteNodeFiles(directory, node); err != nil {
 			return fmt.Errorf("%s: %w", node, err)
 		}
 	}
@@ -123,7 +124,8 @@ func GetDataDirectory(directory string, node Node) string {
 	return filepath.Join(directory, node.String()+"-data")
 }
 
-func (p *Plan) writeNodeFiles(directory string, node Node) error {
+// WriteNodeFiles writes the configuration file and the missing keys of node.
+func (p *Plan) WriteNodeFiles(directory string, node Node) error {
 	depotDirectory := filepath.Join(directory, FormatDepotName(node.DepotIndex))
 	if err := vfs.MakeDirectory(vfs.Default, depotDirectory); err != nil {
 		return err
@@ -137,7 +139,7 @@ func (p *Plan) writeNodeFiles(directory string, node Node) error {
 	}
 	return errors.Join(
 		writeMissingKey(keyPath, key),
-		writeMissingKey(filepath.Join(depotDirectory, string(roleOperator)+".key"), p.DeriveKey(roleOperator, node.DepotIndex)),
+		writeMissingKey(filepath.Join(depotDirectory, string(RoleOperator)+".key"), p.DeriveKey(RoleOperator, node.DepotIndex)),
 		config.Write(GetConfigPath(directory, node), p.buildNodeSettings(node)),
 	)
 }

@@ -12,28 +12,24 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/devnet"
-	"github.com/ciderlane/fedledger/internal/notify"
 	"github.com/ciderlane/fedledger/internal/store"
 	"github.com/ciderlane/fedledger/internal/testing/byzantine"
-	"github.com/ciderlane/fedledger/protocol"
 )
 
 // setupProposalCount counts the proposals with which the observer ends the last setup round.
 const setupProposalCount = 2
 
 // startFault applies fault to all its nodes at once.
-func (t *timeline) startFault(ctx context.Context, fault *activeFault, roundNumber uint64) error {
-	switch fault.Action {
-	case ActionSetRetention:
-		return t.setRetention(ctx, fault, roundNumber)
-	case ActionFullDisk:
+func (t *timeline) startFault(ctx context.Context, fault *activeFault) error {
+	switch {
+	case fault.isProposal():
+		return t.executeProposal(ctx, fault)
+	case fault.Action == ActionFullDisk:
 		fault.diskCapacities = map[devnet.Node]uint64{}
 		for _, node := range fault.nodes {
 			fault.diskCapacities[node] = byzantine.MeasureDirectory(devnet.GetDataDirectory(t.Directory, node)) + uint64(fault.FreeMiB*(1<<20))
 		}
-	default:
 	}
 	var group errgroup.Group
 	for _, node := range fault.nodes {
@@ -150,27 +146,4 @@ func invertLastByte(path string) error {
 	}
 	_, err = file.WriteAt([]byte{^data[len(data)-1]}, int64(len(data)-1))
 	return errors.Join(err, file.Close())
-}
-
-// setRetention submits the operators' proposal. Every machine submits the same one.
-func (t *timeline) setRetention(ctx context.Context, fault *activeFault, roundNumber uint64) error {
-	sequence := t.Catchup.MissedCount + setupProposalCount + 1
-	for _, earlier := range t.Faults[:fault.index] {
-		if earlier.Action == ActionSetRetention {
-			sequence++
-		}
-	}
-	proposal := t.buildKeyPlan().SignProposal(t.network.ID, protocol.Proposal{
-		Version: protocol.LatestVersion, Sequence: sequence, ExpiryRound: roundNumber + 1,
-		Action: protocol.Action{SetRetention: &protocol.Retention{BlobRounds: fault.Retention, ModelRounds: fault.Retention + 1}},
-	})
-	for {
-		err := t.reader.SubmitProposal(ctx, proposal)
-		if protocol.GetErrorCode(err) == protocol.CodeProposalReplayed {
-			return nil
-		}
-		if !errors.Is(err, client.ErrUnavailable) || notify.WaitForDuration(ctx, proposalRetryDelay) != nil {
-			return err
-		}
-	}
 }

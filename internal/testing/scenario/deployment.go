@@ -43,7 +43,7 @@ func (s *Scenario) buildKeyPlan() *devnet.Plan {
 func (d *Deployment) buildNetwork() (*devnet.Plan, *protocol.Network, error) {
 	plan := d.buildKeyPlan()
 	plan.Name, plan.Layout, plan.Config = "benchmark", d.Layout, *d.buildConfig()
-	plan.Config.Parameters = d.buildSetupParameters()
+	plan.Version, plan.Config.Parameters = d.ProtocolVersion, d.buildSetupParameters()
 	plan.Model = d.buildInitialModel().Encode()
 	plan.Units = fleet.ListUnits(d.Seed, d.Fleet.UnitCount+d.Compromised.UnitCount)
 	if d.Rounds.Retention != protocol.RetainForever {
@@ -76,6 +76,9 @@ func (s *Scenario) buildParameters(period Seconds) protocol.Parameters {
 	}
 	if delay := s.Rounds.RepairDelay; delay != nil {
 		parameters.RepairDelay = protocol.NewMilliseconds(delay.ToDuration())
+	}
+	if s.ProtocolVersion == protocol.Version1 {
+		parameters.ParametersExtension = protocol.ParametersExtension{}
 	}
 	return parameters
 }

@@ -65,7 +65,7 @@ func (m *merger) checkFaults() {
 	}
 	slices.Sort(effects)
 	for _, effect := range slices.Compact(effects) {
-		if report.Activations[effect] == 0 {
+		if report.Activations[effect] == 0 && !m.scenario.Checks.AllowIdleFaults {
 			report.addViolation("%s never took effect", effect)
 		}
 	}

@@ -29,7 +29,6 @@ const (
 	ActionSlowLink     Action = "slow_link"
 	ActionFullDisk     Action = "full_disk"
 	ActionByzantine    Action = "byzantine"
-	ActionSetRetention Action = "set_retention"
 )
 
 // anyOutcome in CheckSettings.ExpectedOutcomes matches both outcomes.
@@ -46,26 +45,26 @@ type Fault struct {
 	Action Action `toml:"action"`
 	// The fault starts Offset after the opening of the measured Round, or after its deadline.
 	Round        int     `toml:"round"`
-	IsAtDeadline bool    `toml:"at_deadline"`
-	Offset       Seconds `toml:"offset_seconds"`
+	IsAtDeadline bool    `toml:"at_deadline,omitempty"`
+	Offset       Seconds `toml:"offset_seconds,omitempty"`
 	// Duration is nil for a fault that lasts for the rest of the run.
-	Duration *Seconds `toml:"duration_seconds"`
+	Duration *Seconds `toml:"duration_seconds,omitempty"`
 	// The fault hits Depots, or the depot that leads when it starts. Process selects
 	// "validator", "store" or one store, such as "store-1". Empty selects all.
-	Depots   []int  `toml:"depots"`
-	IsLeader bool   `toml:"leader"`
-	Process  string `toml:"process"`
+	Depots   []int  `toml:"depots,omitempty"`
+	IsLeader bool   `toml:"leader,omitempty"`
+	Process  string `toml:"process,omitempty"`
 	// MaxRecovery, if positive, limits the time from the end of the fault to its recovery.
-	MaxRecovery Seconds `toml:"max_recovery_seconds"`
+	MaxRecovery Seconds `toml:"max_recovery_seconds,omitempty"`
 
 	// Each of these fields belongs to one action.
-	IsOneWay    bool                 `toml:"one_way"`
-	ClockOffset Seconds              `toml:"clock_offset_seconds"`
-	LinkMbits   float64              `toml:"link_mbits"`
-	FreeMiB     float64              `toml:"free_mib"`
-	CopyRound   int                  `toml:"copy_round"`
-	Retention   uint64               `toml:"retention"`
-	Behaviors   []byzantine.Behavior `toml:"behaviors"`
+	IsOneWay    bool                 `toml:"one_way,omitempty"`
+	ClockOffset Seconds              `toml:"clock_offset_seconds,omitempty"`
+	LinkMbits   float64              `toml:"link_mbits,omitempty"`
+	FreeMiB     float64              `toml:"free_mib,omitempty"`
+	CopyRound   int                  `toml:"copy_round,omitempty"`
+	Retention   uint64               `toml:"retention,omitempty"`
+	Behaviors   []byzantine.Behavior `toml:"behaviors,omitempty"`
 
 	// isRandom marks a fault of RandomFaultSettings.
 	isRandom bool
@@ -170,7 +169,7 @@ func (s *Scenario) validateFaults() error {
 		errs = append(errs, errors.New("checks.all_stopped_pairs requires rounds.retention = 0"))
 	}
 	for index := range s.Faults {
-		if err := s.validateFault(&s.Faults[index], allDepots); err != nil {
+		if err := errors.Join(s.validateFault(&s.Faults[index], allDepots), s.validateProposal(index)); err != nil {
 			errs = append(errs, fmt.Errorf("faults[%d]: %w", index, err))
 		}
 	}
@@ -183,7 +182,7 @@ func (s *Scenario) validateFault(fault *Fault, allDepots []int) error {
 		processNames = append(processNames, fmt.Sprintf("%s-%d", devnet.RoleStore, storeIndex))
 	}
 	errs := []error{
-		checkMembers("action", []Action{fault.Action}, append(slices.Clip(randomActions), ActionSetRetention)),
+		checkMembers("action", []Action{fault.Action}, slices.Concat(randomActions, proposalActions)),
 		checkRange("round", fault.Round, 1-s.Rounds.WarmupCount, s.Rounds.Count),
 		checkRange("offset_seconds", fault.Offset, -s.Rounds.Period, maxSeconds),
 		checkRange("max_recovery_seconds", fault.MaxRecovery, 0, maxSeconds),
@@ -198,7 +197,7 @@ func (s *Scenario) validateFault(fault *Fault, allDepots []int) error {
 	} else if fault.MaxRecovery > 0 {
 		errs = append(errs, errors.New("max_recovery_seconds requires duration_seconds"))
 	}
-	if fault.Action != ActionSetRetention && fault.IsLeader == (len(fault.Depots) > 0) {
+	if !fault.isProposal() && fault.IsLeader == (len(fault.Depots) > 0) {
 		errs = append(errs, errors.New("exactly one of depots and leader must be set"))
 	}
 	if fault.IsLeader && fault.Process != string(devnet.RoleValidator) && fault.isBeyondRecovery() {

@@ -16,6 +16,8 @@ const (
 	maxDrainDuration = 3 * time.Second
 	// proposalRetryDelay separates two submissions of a proposal.
 	proposalRetryDelay = 20 * time.Millisecond
+	// proposalPollInterval separates two checks whether the proposal of a fault has committed.
+	proposalPollInterval = 200 * time.Millisecond
 	// usageInterval separates two usage records of a process.
 	usageInterval = 2 * time.Second
 	// faultEffectDelay is the time that a process may take to obey a signal or its conditions.

@@ -98,7 +98,7 @@ func (o *observer) endSetup(ctx context.Context, view *client.View) error {
 // submitProposal submits action, and waits while the stores lack the previous proposal.
 func (o *observer) submitProposal(ctx context.Context, roundNumber uint64, action protocol.Action) error {
 	o.proposalCount++
-	unsigned := protocol.Proposal{Version: protocol.LatestVersion, Sequence: o.proposalCount, ExpiryRound: roundNumber, Action: action}
+	unsigned := protocol.Proposal{Version: o.ProtocolVersion, Sequence: o.proposalCount, ExpiryRound: roundNumber, Action: action}
 	unsigned.SetBase(&o.network.Genesis.Config)
 	proposal := o.buildKeyPlan().SignProposal(o.network.ID, unsigned)
 	for {

@@ -3,6 +3,7 @@ package scenario
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/ciderlane/fedledger/internal/aggregate"
 	"github.com/ciderlane/fedledger/internal/checkpoint"
@@ -49,7 +50,8 @@ func (r *roundRecord) finishReport() *RoundReport {
 func (m *merger) addUnitEvent(record *roundRecord, event *fleet.Event) {
 	report, round := &record.report, &record.Opening.Round
 	byteCount := event.SentBytes + event.ReceivedBytes
-	if !round.IsSampled(event.Unit) {
+	// A revoked unit may have the score of a sampled one.
+	if _, isSampled := slices.BinarySearchFunc(record.Manifest.Sample, event.Unit, protocol.PublicKey.Compare); !isSampled {
 		if event.Outcome == fleet.OutcomeUnsampled {
 			report.CheckInCount++
 			report.UnsampledBytesMax = max(report.UnsampledBytesMax, byteCount)

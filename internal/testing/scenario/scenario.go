@@ -30,7 +30,7 @@ import (
 )
 
 // scenarioVersion is the format version of a scenario file.
-const scenarioVersion = 1
+const scenarioVersion = 2
 
 // Seconds is a duration in a scenario or report.
 type Seconds float64
@@ -41,6 +41,8 @@ func (s Seconds) ToDuration() time.Duration { return time.Duration(float64(s) * 
 // Scenario is the content of a scenario file.
 type Scenario struct {
 	Version uint64 `toml:"version"`
+	// ProtocolVersion is the version of the genesis.
+	ProtocolVersion uint64 `toml:"protocol_version"`
 	// Seed determines all keys, the initial model and every random choice of the fleet.
 	Seed    uint64          `toml:"seed"`
 	Rounds  RoundSettings   `toml:"rounds"`
@@ -135,6 +137,8 @@ type CheckSettings struct {
 	SpareTime       Seconds `toml:"spare_seconds"`
 	TimelyMargin    Seconds `toml:"timely_margin_seconds"`
 	AllowVoidRounds bool    `toml:"allow_void_rounds"`
+	// AllowIdleFaults accepts a condition or behavior that ended before it had an effect.
+	AllowIdleFaults bool `toml:"allow_idle_faults"`
 	// ExpectedOutcomes, unless empty, holds the outcome of each measured round, or "any".
 	ExpectedOutcomes []protocol.Outcome `toml:"expected_outcomes"`
 	// AllStoppedPairs reads every blob after a local run, once for each pair of stopped depots.
@@ -146,7 +150,7 @@ type CheckSettings struct {
 func newScenario() *Scenario {
 	defaults := protocol.NewParameters(5*time.Minute, nil)
 	return &Scenario{
-		Version: scenarioVersion,
+		Version: scenarioVersion, ProtocolVersion: protocol.LatestVersion,
 		Rounds: RoundSettings{
 			Count:              3,
 			Period:             Seconds(defaults.RoundPeriod.ToDuration().Seconds()),
@@ -198,6 +202,7 @@ func (s *Scenario) validate() error {
 	const maxRoundCount, maxMegabits = 1_000_000, 1e6
 	errs := []error{
 		protocol.CheckVersion("scenario", s.Version, scenarioVersion),
+		checkRange("protocol_version", s.ProtocolVersion, protocol.Version1, protocol.LatestVersion),
 		checkRange("rounds.count", s.Rounds.Count, 1, maxRoundCount),
 		checkRange("rounds.warmup_count", s.Rounds.WarmupCount, 0, maxRoundCount),
 		checkRange("rounds.period_seconds", s.Rounds.Period, 0.1, maxSeconds),

@@ -45,6 +45,10 @@ type timeline struct {
 	// randomMutex lets a random fault start only after the previous one has recovered, which
 	// keeps a soak within the fault model.
 	randomMutex sync.Mutex
+	// depotMutexes separates the restart of a depot with new keys or disks from its outages.
+	depotMutexes [protocol.DepotCount]sync.RWMutex
+	// completions holds, for each fault, a channel that is closed at its end.
+	completions []chan struct{}
 
 	mutex        sync.Mutex
 	activeFaults []*activeFault
@@ -104,7 +108,7 @@ func (t *timeline) executeFaults(ctx context.Context) error {
 	// copies holds, for each fault, a channel that is closed once its copy exists.
 	copies := make([]chan struct{}, len(t.Faults))
 	for index := range copies {
-		copies[index] = make(chan struct{})
+		copies[index], t.completions = make(chan struct{}), append(t.completions, make(chan struct{}))
 	}
 	previousOrdinal := -t.Rounds.WarmupCount
 	err := t.followSchedule(ctx, t.reader, scheduleHandlers{
@@ -120,10 +124,11 @@ func (t *timeline) executeFaults(ctx context.Context) error {
 				}
 				if isDue(fault.Round) {
 					faults.Go(func() {
+						defer close(t.completions[index])
 						if fault.Action == ActionRestore {
 							<-copies[index]
 						}
-						t.reportError(ctx, subject, t.executeFault(ctx, index, view.GetRound()))
+						t.reportError(ctx, subject, t.executeFault(ctx, index, view.GetState()))
 					})
 				}
 			}
@@ -144,12 +149,13 @@ func (t *timeline) executeFaults(ctx context.Context) error {
 	return t.checkAgreement(ctx)
 }
 
-func (t *timeline) executeFault(ctx context.Context, index int, round *protocol.Round) error {
+func (t *timeline) executeFault(ctx context.Context, index int, state *protocol.State) error {
+	round := &state.Round
 	fault, anchor := &activeFault{Fault: &t.Faults[index], index: index}, round.OpenTime
 	if fault.IsAtDeadline {
 		anchor = round.Deadline
 	}
-	if err := notify.WaitForDuration(ctx, time.Until(anchor.ToTime())+fault.Offset.ToDuration()); err != nil {
+	if err := notify.WaitForDuration(ctx, time.Until(state.ToWallTime(anchor).ToTime())+fault.Offset.ToDuration()); err != nil {
 		return err
 	}
 	if fault.isRandom {
@@ -157,12 +163,14 @@ func (t *timeline) executeFault(ctx context.Context, index int, round *protocol.
 		defer t.randomMutex.Unlock()
 	}
 	t.resolveTargets(ctx, fault)
+	allowRestarts := sync.OnceFunc(t.deferRestarts(fault))
+	defer allowRestarts()
 	event := &FaultEvent{Index: index, Action: fault.Action, Round: round.Number, Depots: fault.depots, StartTime: time.Now()}
-	if err := t.startFault(ctx, fault, round.Number); err != nil {
+	if err := t.startFault(ctx, fault); err != nil {
 		return err
 	}
 	event.AppliedTime = time.Now()
-	if len(fault.nodes) > 0 || fault.Action == ActionSetRetention {
+	if len(fault.nodes) > 0 || fault.isProposal() {
 		defer t.log.record(Event{Fault: event})
 	}
 	if fault.Duration == nil {
@@ -175,6 +183,7 @@ func (t *timeline) executeFault(ctx context.Context, index int, round *protocol.
 	if err := t.endFault(ctx, fault); err != nil || fault.MaxRecovery == 0 {
 		return err
 	}
+	allowRestarts()
 	err := t.waitForRecovery(ctx, fault, event.EndTime)
 	event.Recovery = measureSeconds(event.EndTime, time.Now())
 	return err

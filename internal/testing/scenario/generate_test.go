@@ -1,0 +1,39 @@
+package scenario
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+)
+
+func TestGeneratedScenariosAreValidAndPairEveryProposalWithEveryFault(t *testing.T) {
+	pairs := map[[2]Action]bool{}
+	for seed := range uint32(300) {
+		var running Action
+		for _, fault := range testutil.RequireValue(Parse("generated", testutil.RequireValue(Generate(seed)))).Faults {
+			if fault.isProposal() {
+				pairs[[2]Action{running, fault.Action}] = true
+			} else {
+				running = fault.Action
+			}
+		}
+	}
+	testutil.RequireEqual(t, "number of pairs", len(pairs), len(randomActions)*len(proposalActions))
+	testutil.RequireEqual(t, "repetition", slices.Equal(testutil.RequireValue(Generate(1)), testutil.RequireValue(Generate(1))), true)
+}
+
+func TestProposalsThatCannotCommitAreRefused(t *testing.T) {
+	for text, expected := range map[string]string{
+		`faults = [{action = "upgrade", round = 1}]`:                                 "upgrade requires protocol_version = 1",
+		`faults = [{action = "swap_unit", round = 1}]`:                               "requires an earlier set_delegate",
+		`faults = [{action = "rotate_keys", round = 1}]`:                             "number of depots is 0",
+		`faults = [{action = "replace_store", round = 1, depots = [1]}]`:             "depots.stores is 1",
+		"protocol_version = 1\n" + `faults = [{action = "hold_release", round = 1}]`: "requires protocol version 2",
+	} {
+		if _, err := Parse("test", []byte("fleet = {units = 3000}\n"+text)); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error for %s is %v, expected %q", text, err, expected)
+		}
+	}
+}
