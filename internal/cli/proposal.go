@@ -22,6 +22,8 @@ type proposalFile struct {
 	protocol.SignedProposal
 	// Overwrites is the result of hashOverwrittenValue when the proposal was created.
 	Overwrites protocol.Hash `json:"overwrites,omitzero"`
+	// Readiness is set only in the output of a command.
+	Readiness *readinessOutput `json:"fleet_readiness,omitzero"`
 }
 
 func newProposalCommand() *cobra.Command {
@@ -121,7 +123,7 @@ func newProposalShowCommand() *cobra.Command {
 	}
 	reader.register(command)
 	command.RunE = runOnProposalCopies(&reader, func(command *cobra.Command, ledger *governedLedger, file *proposalFile) error {
-		if err := ledger.printProposal(command.OutOrStdout(), file, reader.isJSON); err != nil {
+		if err := ledger.printProposal(command.Context(), command.OutOrStdout(), file, reader.isJSON); err != nil {
 			return err
 		}
 		return ledger.checkProposal(command.Context(), file)

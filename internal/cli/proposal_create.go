@@ -73,7 +73,7 @@ func newActionCommand(use, short string, argumentCount int, buildAction actionBu
 		if err := createFile(outputPath, formatJSONFile(file)); err != nil {
 			return err
 		}
-		return ledger.printProposal(command.OutOrStdout(), file, reader.isJSON)
+		return ledger.printProposal(command.Context(), command.OutOrStdout(), file, reader.isJSON)
 	}
 	return command
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"io"
 
 	"github.com/ciderlane/fedledger/internal/governance"
@@ -65,7 +66,8 @@ func printProposal(writer io.Writer, file *proposalFile) {
 }
 
 // printProposal writes file with the names of its signers and the parameters that change.
-func (l *governedLedger) printProposal(writer io.Writer, file *proposalFile, isJSON bool) error {
+func (l *governedLedger) printProposal(ctx context.Context, writer io.Writer, file *proposalFile, isJSON bool) error {
+	file.Readiness = l.fetchReadiness(ctx, &file.Proposal.Action)
 	if isJSON {
 		return writeJSON(writer, file)
 	}
@@ -82,6 +84,9 @@ func (l *governedLedger) printProposal(writer io.Writer, file *proposalFile, isJ
 	printReleaseEffects(writer, l.view.GetState(), action)
 	printRetentionEffect(writer, l.view.GetState(), l.state.Next.Config.Parameters.RoundPeriod, action)
 	printTimeOffsetEffect(writer, l.view, action)
+	if file.Readiness != nil {
+		l.printReadiness(writer, file.Readiness)
+	}
 	for _, signature := range file.Signatures {
 		signer := "delegate " + signature.Key.String()
 		if depotIndex, isOperator := roster.GetOperatorKeys().FindDepot(signature.Key); isOperator {

@@ -21,6 +21,7 @@ type statusOutput struct {
 	NetworkID protocol.Hash `json:"network_id"`
 	// headOutput is nil if no head could be verified.
 	*headOutput
+	Protocol *protocolOutput `json:"protocol,omitempty"`
 	// Release is absent in protocol version 1.
 	Release protocol.Release    `json:"release,omitzero"`
 	Bounds  []round.BoundReport `json:"bounds"`
@@ -191,11 +192,7 @@ func printStatus(writer io.Writer, output *statusOutput) error {
 	printLine(writer, "")
 	rows := newTable(writer, "DEPOT", "STORE", "HEALTH", "HEIGHT", "ROUND", "MISSING BLOBS", "DISK FREE", "DAYS LEFT")
 	for _, store := range output.Stores {
-		depot := "-"
-		if store.DepotIndex >= 0 {
-			depot = fmt.Sprint(store.DepotIndex, " ", store.DepotName)
-		}
-		status := store.Status
+		depot, status := store.formatDepot(), store.Status
 		if status == nil {
 			rows.addRow(depot, store.URL, store.Health, "-", "-", "-", "-", "-")
 			continue
@@ -207,5 +204,12 @@ func printStatus(writer io.Writer, output *statusOutput) error {
 		rows.addRow(depot, store.URL, store.Health, status.Height, status.Round.Number, status.MissingBlobCount,
 			formatBytes(status.DiskFreeBytes), daysLeft)
 	}
-	return rows.flush()
+	return errors.Join(rows.flush(), printReleases(writer, output.Stores))
+}
+
+func (s *storeOutput) formatDepot() string {
+	if s.DepotIndex < 0 {
+		return "-"
+	}
+	return fmt.Sprint(s.DepotIndex, " ", s.DepotName)
 }

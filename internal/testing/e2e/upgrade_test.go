@@ -5,6 +5,7 @@ package e2e
 import (
 	"context"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"strings"
@@ -83,7 +84,7 @@ func TestExternalUpgradeFromFirstRelease(t *testing.T) {
 		{"new units on old depots", u.upgradeEarlyUnits},
 		{"new depots with old units", u.upgradeDepots},
 		{"activation", u.activateVersion2},
-		{"late unit", u.upgradeLateUnit},
+		{"late unit", func() { u.upgradeUnit(lateUnit) }},
 		{"old files", u.checkOldFiles},
 		{"audits", func() { u.requireBothAudits(1, u.finishRound()) }},
 	} {
@@ -145,7 +146,8 @@ func (u *upgradeTest) upgradeEarlyUnits() {
 	u.restartSimulator(earlySimulator, executable, "0/2")
 	u.upgradeUnit(earlyUnit)
 	u.waitForLog(earlySimulator, "receipt_time")
-	u.runCommand("status")
+	u.requireFailure(0, "versions 1 to 1", "status")
+	u.requireFailure(0, "readiness of the fleet is unknown", "proposal create upgrade 2 --output early.json")
 	u.runCommand("audit")
 }
 
@@ -164,7 +166,15 @@ func (u *upgradeTest) upgradeDepots() {
 }
 
 func (u *upgradeTest) activateVersion2() {
-	u.runCommand("proposal submit %s", u.signProposal("upgrade 2", u.operatorKeys...))
+	status := u.runCommand("status")
+	requireText(u.t, status, "protocol version 1 is in force")
+	requireEqual(u.t, "daemons that support version 2", 2*protocol.DepotCount, strings.Count(status, "versions 1 to 2"))
+	// Simulated units send no reports.
+	copyPaths := u.signProposal("upgrade 2", u.operatorKeys...)
+	for !strings.Contains(u.runCommand("proposal show %s", copyPaths), "\n1 of 42 recently seen units are ready") {
+		u.finishRound()
+	}
+	u.runCommand("proposal submit %s", copyPaths)
 	for u.syncView().GetState().Version == protocol.Version1 {
 		u.finishRound()
 	}
@@ -181,8 +191,6 @@ func (u *upgradeTest) activateVersion2() {
 			manifest.Version == protocol.Version1, strings.Contains(lateReceipts, fmt.Sprintf(`{"round":%d,`, round)))
 	}
 }
-
-func (u *upgradeTest) upgradeLateUnit() { u.upgradeUnit(lateUnit) }
 
 func (u *upgradeTest) checkOldFiles() {
 	receiptPaths := testutil.RequireValue(filepath.Glob("old-receipts/*.json"))
@@ -206,4 +214,49 @@ func TestExternalSequencedParameterProposalsKeepBothChanges(t *testing.T) {
 	parameters := testutil.RequireValue(n.client.GetConfig(n.ctx, n.syncView().GetState().Config)).Parameters
 	requireEqual(t, "replay_window", 100, parameters.ReplayWindow)
 	requireEqual(t, "min_updates", 7, parameters.MinUpdates)
+}
+
+// The test signs the support that validators of a later release would submit.
+func TestExternalDaemonsStopBeforeAnUnsupportedVersion(t *testing.T) {
+	n := startOperatedNetwork(t, smallNetwork)
+	n.waitForNewRound()
+	submitProposal := func(signed *protocol.SignedProposal, expectedStatus string) {
+		testutil.WaitUntil(t, expectedStatus, func() bool {
+			_ = n.client.SubmitProposal(n.ctx, signed) // The status shows the commit.
+			return strings.Contains(n.runCommand("status"), expectedStatus)
+		})
+	}
+	proposal := protocol.Proposal{Version: protocol.Version2, Sequence: 1, ExpiryRound: math.MaxUint64, Action: protocol.Action{Upgrade: &protocol.Upgrade{Version: 3}}}
+	submitProposal(n.plan.SignProposal(n.genesis.ID, proposal), "install fedledger 0.3 or later")
+	n.finishRound()
+	for depotIndex := range protocol.Quorum {
+		proposal.Action = protocol.Action{SupportUpgrade: &protocol.SupportUpgrade{DepotIndex: uint8(depotIndex)}}
+		signed := &protocol.SignedProposal{Proposal: proposal}
+		signed.AddSignature(n.genesis.ID, n.plan.DeriveKey(devnet.RoleValidator, depotIndex))
+		submitProposal(signed, fmt.Sprintf("version 3 is pending, with %d of the required 5 validators: [depot-0", depotIndex+1))
+	}
+	lastRound := n.syncView().GetRound()
+	ctx, cancel := context.WithDeadline(n.ctx, lastRound.Deadline.ToTime().Add(smallNetwork.period))
+	defer cancel()
+	if _, err := n.client.WaitForRound(ctx, lastRound.Number); ctx.Err() == nil {
+		t.Fatalf("the wait for the first round of version 3 ended with %v, expected no such round", err)
+	}
+	n.killDepots(allDepots...)
+	n.startDepots(allDepots...)
+	n.runCommand("audit --ledger-only")
+	for _, node := range n.listNodes(allDepots) {
+		requireText(t, runProgram(t, "cat", node.String()+".log"), "install fedledger 0.3 or later")
+	}
+	if lines := n.searchLogs(`damage|invalid|conflicting|panic`); len(lines) > 0 {
+		t.Errorf("honest daemons logged %q", lines)
+	}
+
+	n.killDepots(0)
+	for _, node := range n.listNodes([]int{0}) {
+		directory := devnet.GetDataDirectory("", node)
+		testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, "fedledger.json"), []byte(`{"version":3,"role":[]}`), 0o600))
+		runProgram(t, "cp", "-a", directory, directory+".copy")
+		n.requireFailure(1, "install fedledger 0.3 or later", "%s --config %s.toml", node.Role, node)
+		runProgram(t, "diff", "-r", directory, directory+".copy")
+	}
 }
