@@ -138,6 +138,9 @@ func collectStatus(ctx context.Context, lightClient *client.Client) (*statusOutp
 	if output.NetworkHealth, err = assessNetwork(ctx, lightClient, syncTime, &config.Parameters, output.Stores); err != nil {
 		return output, err
 	}
+	if output.Protocol, err = fetchProtocolOutput(ctx, lightClient, result.View); err != nil {
+		return output, err
+	}
 	output.Handovers = listHandovers(output.Stores, result.View.GetState().Roster)
 	if summary := result.View.LastSummary; summary != nil {
 		roundNumber := summary.Round
@@ -183,6 +186,9 @@ func printStatus(writer io.Writer, output *statusOutput) error {
 	if output.headOutput != nil {
 		output.printHead(writer)
 		printRelease(writer, &output.Release)
+	}
+	if output.Protocol != nil {
+		output.Protocol.printVersions(writer)
 	}
 	for _, bound := range output.Bounds {
 		printLine(writer, "l2_bound %s of group %s is %s: in round %d, the median norm was %.0f%% of it and %d of %d updates were clipped",
