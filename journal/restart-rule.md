@@ -44,6 +44,10 @@ The new seeds found one more bug, in 2 of about 11,000. Validators whose clocks 
 once, so 60 views passed in a second and the timeout doubled nine times. One hostile leader then stalled
 the chain after the clocks were right again. Waiting for the timer after a refusal would stall the chain
 for as long as three clocks are wrong, so the timeout now grows only with views that used their timer.
+One of the two seeds then still crawled at 64 views per block. Two validators held over a slow clock after
+its correction, their time prevailed because only the lower bound widens, and that confirmed their
+holdover for an hour. A block that took more than seven views now ends a holdover of a stable forward step.
+
 Five reported forks were the simulation's own fault: the successor of a leaked key became a third
 Byzantine depot.
 

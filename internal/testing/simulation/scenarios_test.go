@@ -189,6 +189,20 @@ func TestViewsThatWrongClocksEndDoNotLengthenTheTimeout(t *testing.T) {
 	})
 }
 
+// All clocks were an hour slow. Only the three validators that restart apply the correction at once.
+func TestHoldoverEndsWhenValidatorsDisagreeOnTheTime(t *testing.T) {
+	runScenario(t, func(w *world) {
+		w.checker.maxClockOffset = time.Hour
+		for _, n := range w.nodes {
+			n.clockOffset = time.Hour
+		}
+		crashNodes(w.nodes[:3]...)
+		startNodes(w.nodes[:3]...)
+		correctTime := w.nodes[0].readClocks().Wall
+		w.runUntil("a block has the correct time", progressTimeout, func() bool { return w.checker.getSnapshot().Header.Time > correctTime })
+	})
+}
+
 func TestPeersThatClaimFalseHeightsDoNotStallSync(t *testing.T) {
 	runScenario(t, func(w *world) {
 		crashNodes(w.nodes[6])

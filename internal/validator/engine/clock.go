@@ -35,6 +35,9 @@ type ledgerClock struct {
 	offset                        protocol.Milliseconds
 	// isConfirmed is true once the time from appliedOrigin has matched the last block.
 	isConfirmed bool
+	// isDisputed is true if every leader failed before the last block, as when the validators'
+	// times differ. The earliest time then prevails, so a match does not justify a holdover.
+	isDisputed bool
 }
 
 // readTime returns the ledger time at now. blockTime is the time of the last block.
@@ -48,6 +51,7 @@ func (c *ledgerClock) readTime(now consensus.Instant, offset protocol.Millisecon
 	heldDistance, steppedDistance := computeDistance(heldTime, blockTime), computeDistance(steppedTime, blockTime)
 	maxBlockGap := protocol.NewMilliseconds(2*IdleBlockInterval) + parameters.MaxClockSkew + viewsPerBlockGap*parameters.ViewTimeout
 	stepAge := now.Monotonic - c.stepTime
+	isStable := stepAge >= min(max(parameters.RoundPeriod.ToDuration(), minStableStepAge), maxStableStepAge)
 
 	var isApplied bool
 	switch isHeldMatch, isSteppedMatch := heldDistance <= maxBlockGap, steppedDistance <= maxBlockGap; {
@@ -57,10 +61,10 @@ func (c *ledgerClock) readTime(now consensus.Instant, offset protocol.Millisecon
 		// The new offset may already account for the step.
 		isApplied = steppedDistance < heldDistance
 	case isHeldMatch == isSteppedMatch:
-		isApplied = stepAge >= min(max(parameters.RoundPeriod.ToDuration(), minStableStepAge), maxStableStepAge)
+		isApplied = isStable
 	case isHeldMatch:
 		// A step to before the last block would only stall the rounds.
-		isApplied = steppedTime > heldTime && stepAge >= maxHoldover
+		isApplied = steppedTime > heldTime && (stepAge >= maxHoldover || isStable && c.isDisputed)
 	default:
 		isApplied = true
 	}
@@ -82,7 +86,7 @@ func (e *Engine) setTime(reading consensus.Instant) {
 	if e.config.GetLocalTimeOffset != nil {
 		offset = cmp.Or(offset, protocol.NewMilliseconds(e.config.GetLocalTimeOffset()))
 	}
-	e.clockReading = reading
+	e.clockReading, e.clock.isDisputed = reading, e.lastCommit.Vote.View > protocol.DepotCount
 	e.now = consensus.Instant{
 		Monotonic: reading.Monotonic,
 		Wall:      e.clock.readTime(reading, offset, e.snapshot.Header.Time, &e.snapshot.Config.Parameters),
