@@ -80,3 +80,20 @@ func TestTwoDepotsCannotMoveTheFleetReadiness(t *testing.T) {
 	_, err := c.GetFleetReadiness(newContext(t), 3)
 	requireClass(t, err, client.ErrUnavailable)
 }
+
+func TestUnitReportCostAndFailover(t *testing.T) {
+	t.Parallel()
+	network := mockstore.Start(t, mockstore.Options{})
+	setFaults(network.Stores[:], func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
+		writer.WriteHeader(http.StatusAccepted)
+	})
+	report := protocol.SignUnitReport(network.Network.ID, network.UnitKeys[0], protocol.UnitReport{Round: 1, Software: protocol.Software{Release: "v0.2.0", LatestVersion: 2}})
+	c := openClient(t, network, client.Options{})
+	testutil.RequireNoError(t, c.SubmitUnitReport(newContext(t), report))
+	t.Logf("report of %d bytes: %+v", len(protocol.Encode(report)), c.GetTraffic())
+	testutil.RequireEqual(t, "requests", c.GetTraffic().RequestCount, 3)
+	setFaults(network.Stores[:4], mockstore.RefuseWith(protocol.CodeNotFound))
+	testutil.RequireNoError(t, c.SubmitUnitReport(newContext(t), report))
+	network.Stores[6].SetFault(mockstore.RefuseWith(protocol.CodeNotFound))
+	requireClass(t, c.SubmitUnitReport(newContext(t), report), client.ErrUnavailable)
+}
