@@ -23,4 +23,7 @@ exactly the last append.
   must now cover that height. Such a step, and a leader's commit with its next proposal, take two fsyncs.
 - The ledger is written first. In the other order, a power loss leaves validators abstaining at a height
   that nobody has stored.
+- A crash between the two writes leaves such a vote only in the block's certificate. Peers later showed it
+  as proof of an old disk, and an intact validator went into recovery. A seed found this; the log now
+  covers the ledger at every start, and the simulation reports any needless recovery.
 - A rebuilt validator must not respond as intact below its votes, and must not vote in a closed epoch.

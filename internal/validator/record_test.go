@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"log/slog"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/ciderlane/fedledger/internal/consensus"
+	"github.com/ciderlane/fedledger/internal/ledgerdb"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/internal/validator/engine"
 	"github.com/ciderlane/fedledger/internal/validator/votelog"
@@ -81,6 +83,18 @@ func TestLegacyVotesMoveToTheVoteLog(t *testing.T) {
 	deleteVoteLog()
 	node.writeLegacyVotes(t, engine.SigningRecord{IsComplete: true, IncompleteThrough: 2, AbstainThrough: 2}, record)
 	node.requireVoteLog(t, votelog.Content{})
+}
+
+// A crash between the two writes of a step leaves the ledger ahead of the vote log.
+func TestVoteLogCoversTheLedgerBeforeItIsServed(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t, 8)
+	node, result := cluster.nodes[0], cluster.ledger.AppendNext()
+	db := testutil.RequireValue(ledgerdb.Open(node.config.FS, "/data/ledger", node.config.Network, slog.New(slog.DiscardHandler)))
+	batch := db.NewBatch()
+	batch.AppendBlock(result, &cluster.ledger.Blocks[1].Certificate)
+	testutil.RequireNoError(t, errors.Join(batch.Commit(), db.Close()))
+	node.requireVoteLog(t, votelog.Content{SigningRecord: engine.SigningRecord{IsComplete: true, AbstainThrough: 1}})
 }
 
 // With two validators stopped, an abstention could never end.

@@ -140,6 +140,11 @@ func (v *Validator) openEngine() (err error) {
 // startEngine creates the engine from the disk. A skip to a snapshot is therefore a restart, with a
 // new nonce, and the restart rule needs no case for it.
 func (v *Validator) startEngine() (err error) {
+	if record := v.votes.GetContent().SigningRecord.CoverLedger(v.db.GetSize() - 1); record != nil {
+		if err := v.votes.AppendChange(&votelog.Content{SigningRecord: *record}); err != nil {
+			return err
+		}
+	}
 	config := &v.config
 	engineConfig := engine.Config{
 		Key: config.Key, Scheme: consensus.Ed25519{}, Storage: v.db, VerifyEntry: v.verifier.verifyEntry, BootstrapPeers: config.BootstrapPeers,

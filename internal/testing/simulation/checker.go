@@ -59,6 +59,9 @@ func (c *checker) checkWrites(n *node, ready *engine.Ready) {
 	if n.role.isByzantine() {
 		return
 	}
+	if record := ready.SigningRecord; record != nil && !record.IsComplete && !n.disk.isBackup {
+		c.world.reportViolation("node %d discards a signing record that holds all its votes", n.index)
+	}
 	for _, commit := range ready.Commits {
 		snapshot := commit.Result.Snapshot
 		c.checkDecision(snapshot.Header.Height, snapshot.BlockHash)

@@ -24,6 +24,7 @@ type disk struct {
 	latest        *protocol.SignedCheckpoint
 	transitions   map[uint64]*protocol.SignedCheckpoint
 	signingRecord engine.SigningRecord
+	isBackup      bool
 }
 
 func newEmptyDisk(network *protocol.Network) *disk {
@@ -35,6 +36,7 @@ func newEmptyDisk(network *protocol.Network) *disk {
 
 func (d *disk) makeBackup() *disk {
 	backup := newEmptyDisk(d.network)
+	backup.isBackup = true
 	for _, commit := range d.commits[1:] {
 		backup.appendCommit(commit)
 	}

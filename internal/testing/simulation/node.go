@@ -61,6 +61,9 @@ func (n *node) startProcess() {
 	if n.engine != nil || n.role == roleDecommissioned {
 		return
 	}
+	if record := n.disk.signingRecord.CoverLedger(n.disk.getHeight()); record != nil {
+		n.disk.writeVotes(&engine.Ready{SigningRecord: record})
+	}
 	config := engine.Config{
 		Key: n.key, Scheme: hashScheme{}, Storage: n.disk, VerifyEntry: verifyEntry,
 		SigningRecord: n.disk.signingRecord, Records: n.disk.records, BootstrapPeers: n.bootstrapPeers,

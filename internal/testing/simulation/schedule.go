@@ -85,8 +85,10 @@ func RunSeed(seed uint64) (report Report, err error) {
 	w := newWorld(seed, fixtures[seed%uint64(len(fixtures))])
 	w.runFaultPhase()
 	faultEndTime := w.now
-	w.endFaults()
-	w.waitForProgress(progressTimeout)
+	if w.err == nil {
+		w.endFaults()
+		w.waitForProgress(progressTimeout)
+	}
 	if w.err != nil {
 		return Report{}, fmt.Errorf("seed %d: %w", seed, w.err)
 	}

@@ -27,7 +27,7 @@ type Config struct {
 	Storage Storage
 	// VerifyEntry checks the signatures of submitted and proposed entries.
 	VerifyEntry chain.EntryVerifier
-	// SigningRecord is the stored record of Key, or the zero value if there is none.
+	// SigningRecord is the stored record of Key after CoverLedger, or the zero value if there is none.
 	SigningRecord SigningRecord
 	// Records holds the consensus records that are stored with SigningRecord, in write order.
 	Records [][]byte

@@ -21,6 +21,17 @@ type SigningRecord struct {
 	AbstainThrough uint64
 }
 
+// CoverLedger returns the record that must replace r, and its consensus records, before a ledger
+// of height is served or passed to New. It returns nil if r suffices. After a crash between the two
+// writes of a Ready, the last commit certificate may hold a vote that r does not cover.
+func (r SigningRecord) CoverLedger(height uint64) *SigningRecord {
+	if !r.IsComplete || r.AbstainThrough >= height {
+		return nil
+	}
+	r.AbstainThrough = height
+	return &r
+}
+
 func (e *Engine) storeSigningRecord(record SigningRecord) {
 	e.restart.record, e.ready.SigningRecord = record, &record
 }
