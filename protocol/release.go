@@ -132,6 +132,8 @@ type Release struct {
 	// ReplacedRound is the first round after the latest ReplaceModel action, or zero. Training
 	// never returns to the model of an earlier round.
 	ReplacedRound uint64 `json:"replaced_round"`
+	// ReturnedRound is the round that ended with the latest return to Released, or zero.
+	ReturnedRound uint64 `json:"returned_round"`
 }
 
 // HasCandidate reports whether a candidate awaits its decision.

@@ -16,4 +16,7 @@ const (
 	phaseDivisor = 4
 	// maxScoringRounds limits the scoring phase.
 	maxScoringRounds = 8
+	// recoveryRounds of training separate a return from a candidate that can cause another. Momentum
+	// overshoots for some rounds, so a short interval would otherwise repeat those rounds forever.
+	recoveryRounds = 40
 )

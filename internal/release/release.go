@@ -42,7 +42,7 @@ func FinishRound(state *protocol.Release, interval uint32, round *Round) (decisi
 	if candidate := &state.Candidate; state.IsScoring() {
 		AddScores(&candidate.Tally, round.SampledCount, round.Scores)
 		if candidate.ScoringRounds--; candidate.ScoringRounds == 0 {
-			decision = decideCandidate(state, interval)
+			decision = decideCandidate(state, interval, round.Model.Round)
 		}
 	} else if state.HasCandidate() {
 		// The minimum lets a shorter interval take effect at once.
@@ -56,7 +56,7 @@ func FinishRound(state *protocol.Release, interval uint32, round *Round) (decisi
 	return decision
 }
 
-func decideCandidate(state *protocol.Release, interval uint32) protocol.Decision {
+func decideCandidate(state *protocol.Release, interval uint32, roundNumber uint64) protocol.Decision {
 	candidate := state.Candidate
 	decision := protocol.Decision{
 		CandidateRound: candidate.Model.Round,
@@ -71,15 +71,21 @@ func decideCandidate(state *protocol.Release, interval uint32) protocol.Decision
 	case verdict == protocol.VerdictNoWorse || verdict == protocol.VerdictClearlyBetter || verdict == protocol.VerdictUngated:
 		Force(state, interval, candidate.Model)
 		decision.Effect = protocol.EffectReleased
-	case verdict == protocol.VerdictClearlyWorse && state.Released.Round >= state.ReplacedRound:
-		decision.Effect = protocol.EffectReturned
+	case verdict == protocol.VerdictClearlyWorse && canReturn(state, candidate.Model.Round):
+		decision.Effect, state.ReturnedRound = protocol.EffectReturned, roundNumber
 	}
 	return decision
+}
+
+func canReturn(state *protocol.Release, candidateRound uint64) bool {
+	isRecovering := state.ReturnedRound > 0 && candidateRound < state.ReturnedRound+recoveryRounds
+	return state.Released.Round >= state.ReplacedRound && !isRecovering
 }
 
 // Force releases model. It drops any candidate, whose scores refer to the previous release.
 func Force(state *protocol.Release, interval uint32, model protocol.RoundModel) {
 	state.Released, state.DownloadRounds, state.Candidate = model, countPhaseRounds(interval), protocol.Candidate{}
+	state.ReturnedRound = 0
 }
 
 // RollBack records that training continues from target. If the released model is from one of

@@ -77,3 +77,33 @@ func TestRollBackWithdrawsOnlyDiscardedRelease(t *testing.T) {
 		}
 	}
 }
+
+func TestShortIntervalDoesNotRepeatTransientLoss(t *testing.T) {
+	var state protocol.Release
+	var returnRounds []uint64
+	for number := uint64(1); number <= 100; number++ {
+		round := Round{Model: protocol.RoundModel{Round: number}, IsAggregated: true, SampledCount: 10, Scores: repeatRatio(10, 2)}
+		if FinishRound(&state, 4, &round).Effect == protocol.EffectReturned {
+			returnRounds = append(returnRounds, number)
+		}
+	}
+	if expected := []uint64{6, 50, 94}; !slices.Equal(returnRounds, expected) {
+		t.Errorf("training returned after the rounds %v, expected %v", returnRounds, expected)
+	}
+	checkDecisions(t, runRounds(new(protocol.Release), 1, 170, 2), "round 98: 72 against 0, 80 sampled, returned", "round 170: 144 against 0, 80 sampled, returned")
+}
+
+func TestDownloadsSpreadEvenlyOverPhase(t *testing.T) {
+	const unitCount, phaseRounds = 18_000, 18
+	var counts [phaseRounds]int
+	for unitIndex := range unitCount {
+		remainingRounds := uint32(phaseRounds)
+		for !IsDownloadDue(protocol.PublicKey(protocol.HashValue(unitIndex)), &protocol.RoundModel{}, remainingRounds) {
+			remainingRounds--
+		}
+		counts[remainingRounds-1]++
+	}
+	if slices.Min(counts[:]) < 880 || slices.Max(counts[:]) > 1120 {
+		t.Errorf("downloads per round are %v, expected about 1,000 each", counts)
+	}
+}

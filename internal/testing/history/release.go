@@ -49,6 +49,7 @@ type release struct {
 	LastVerdict    string
 	IsHeld         bool
 	ReplacedRound  uint64
+	ReturnedRound  uint64
 }
 
 type decision struct {
@@ -153,10 +154,10 @@ func (c *checker) checkRelease(history *roundHistory, before, after *state) (ret
 func (r *release) applyProposals(history *roundHistory, after *state) {
 	r.Candidate = releaseCandidate{}
 	if target := decodeAction[roundModel](history, actionRollBack); target != nil && target.Round < r.Released.Round && history.version > 1 {
-		r.Released = roundModel{Round: target.Round, Model: target.Model, Config: after.Config}
+		r.Released, r.ReturnedRound = roundModel{Round: target.Round, Model: target.Model, Config: after.Config}, 0
 	}
 	if forced := decodeAction[roundModel](history, actionForceRelease); forced != nil {
-		r.Released = *forced
+		r.Released, r.ReturnedRound = *forced, 0
 	}
 	if history.actions[actionReplaceModel] {
 		r.ReplacedRound = after.Round.Number
@@ -174,9 +175,10 @@ func (r *release) applyScores(history *roundHistory) decision {
 	}
 	r.Candidate, r.LastVerdict = releaseCandidate{}, result.Verdict
 	if !r.IsHeld && slices.Contains([]string{"no_worse", "clearly_better", "ungated"}, result.Verdict) {
-		r.Released, result.Effect = candidate.Model, "released"
-	} else if !r.IsHeld && result.Verdict == "clearly_worse" && r.Released.Round >= r.ReplacedRound {
-		result.Effect = "returned"
+		r.Released, r.ReturnedRound, result.Effect = candidate.Model, 0, "released"
+	} else if !r.IsHeld && result.Verdict == "clearly_worse" && r.Released.Round >= r.ReplacedRound &&
+		(r.ReturnedRound == 0 || candidate.Model.Round >= r.ReturnedRound+40) {
+		result.Effect, r.ReturnedRound = "returned", history.Number
 	}
 	return result
 }

@@ -6,11 +6,17 @@ import "github.com/ciderlane/fedledger/protocol"
 func (l *Ledger) CertifyScores(score protocol.Score) []protocol.Entry {
 	entries := l.CertifyUpdates(len(l.Chain.GetSnapshot().Sample))
 	for index, entry := range entries {
-		envelope := entry.Update.Envelope.Envelope
-		envelope.Score = score
-		entries[index] = l.CertifyEnvelope(protocol.SignEnvelope(l.Network.ID, l.privateKeys[envelope.Unit], envelope), entry.Update.SquaredNorms, FirstQuorum)
+		entries[index] = l.AddScore(entry, score)
 	}
 	return entries
+}
+
+// AddScore returns the update of entry with score, signed again by its unit and holders.
+func (l *Ledger) AddScore(entry protocol.Entry, score protocol.Score) protocol.Entry {
+	envelope := entry.Update.Envelope.Envelope
+	envelope.Score = score
+	signed := protocol.SignEnvelope(l.Network.ID, l.privateKeys[envelope.Unit], envelope)
+	return l.CertifyEnvelope(signed, entry.Update.SquaredNorms, entry.Update.Attestations.Signers)
 }
 
 // AppendScoredRound is AppendRound with the updates of CertifyScores.

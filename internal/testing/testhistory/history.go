@@ -65,6 +65,8 @@ type Round struct {
 	UpdateCount int
 	// UpdatesPerBlock is 3 by default.
 	UpdatesPerBlock int
+	// Score is the score of every update.
+	Score protocol.Score
 	// Proposals commit before the updates.
 	Proposals []protocol.Action
 	// EditBlob changes the blob of a unit before it is signed. position counts the updates.
@@ -132,6 +134,9 @@ func (h *History) appendUpdates(round *Round) (sum *aggregate.Sum) {
 		}
 		h.content[httpapi.FormatBlobPath(roundNumber, key.GetPublicKey())] = blob
 		entries[position] = h.CertifyUpdate(key, protocol.HashBytes(blob), squaredNorms, testchain.FirstQuorum<<(position%3))
+		if round.Score != protocol.ScoreAbsent {
+			entries[position] = h.AddScore(entries[position], round.Score)
+		}
 	}
 	sum = aggregate.NewSum(schema)
 	if round.UpdatesPerBlock == 0 {

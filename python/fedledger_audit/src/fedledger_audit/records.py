@@ -268,6 +268,7 @@ class Release:
     last_verdict: str
     held: bool
     replaced_round: U64
+    returned_round: U64
 
 
 @dataclass(frozen=True)

@@ -21,6 +21,7 @@ SCORE_ABSENT, SCORE_ABSTAINED, FIRST_LEVEL_SCORE = range(3)
 MAX_SCORE = FIRST_LEVEL_SCORE + len(LEVELS) - 1
 CLEAR_LEVEL = 50
 MAX_SCORING_ROUNDS = 8
+RECOVERY_ROUNDS = 40
 
 
 @dataclass
@@ -34,7 +35,9 @@ class ReleaseActions:
 
 
 def start_release(model: RoundModel, download_rounds: int = 0) -> Release:
-    return Release(model, download_rounds, NO_CANDIDATE, 0, "", held=False, replaced_round=0)
+    return Release(
+        model, download_rounds, NO_CANDIDATE, 0, "", held=False, replaced_round=0, returned_round=0
+    )
 
 
 def compute_interval(configured: int, active_count: int, sampled_count: int) -> int:
@@ -90,7 +93,11 @@ class ReleaseRule:
 
     def _release_model(self, model: RoundModel) -> None:
         self.state = replace(
-            self.state, released=model, download_rounds=self.phase_rounds, candidate=NO_CANDIDATE
+            self.state,
+            released=model,
+            download_rounds=self.phase_rounds,
+            candidate=NO_CANDIDATE,
+            returned_round=0,
         )
 
     def _advance_candidate(self, manifest: Manifest) -> Decision | None:
@@ -110,16 +117,20 @@ class ReleaseRule:
             )
             candidate = replace(candidate, scoring_rounds=candidate.scoring_rounds - 1, tally=tally)
         self.state = replace(self.state, candidate=candidate)
-        return None if candidate.scoring_rounds else self._decide_candidate(candidate)
+        return (
+            None if candidate.scoring_rounds else self._decide_candidate(candidate, manifest.round)
+        )
 
-    def _decide_candidate(self, candidate: Candidate) -> Decision:
+    def _decide_candidate(self, candidate: Candidate, round_number: int) -> Decision:
         old, verdict, effect = self.state, compute_verdict(candidate.tally), "none"
         self.state = replace(old, candidate=NO_CANDIDATE, last_verdict=verdict)
+        is_recovering = 0 < old.returned_round > candidate.model.round - RECOVERY_ROUNDS
+        can_return = old.released.round >= old.replaced_round and not is_recovering
         if not old.held and verdict in ("no_worse", "clearly_better", "ungated"):
             self._release_model(candidate.model)
             effect = "released"
-        elif not old.held and verdict == "clearly_worse":
-            effect = "returned" if old.released.round >= old.replaced_round else "none"
+        elif not old.held and verdict == "clearly_worse" and can_return:
+            self.state, effect = replace(self.state, returned_round=round_number), "returned"
         return Decision(candidate.model.round, old.released.round, candidate.tally, verdict, effect)
 
     def _nominate_candidate(self, summary: Summary) -> None:
