@@ -59,8 +59,8 @@ func TestVerdictMatchesProduct(t *testing.T) {
 	verdicts := map[string]bool{}
 	for range 50_000 {
 		scores := make([]protocol.Score, random.IntN(31))
-		for index, lowest := 0, random.N(protocol.LastLevelScore); index < len(scores); index++ {
-			scores[index] = []protocol.Score{lowest, lowest, random.N(protocol.LastLevelScore + 1)}[random.IntN(3)]
+		for index, lowest := 0, protocol.Score(random.IntN(int(protocol.LastLevelScore))); index < len(scores); index++ {
+			scores[index] = []protocol.Score{lowest, lowest, protocol.Score(random.IntN(int(protocol.LastLevelScore) + 1))}[random.IntN(3)]
 		}
 		var product protocol.Tally
 		var independent tally
