@@ -100,7 +100,7 @@ func (n *operatedNetwork) measureLoss(paths []string, flags string) float64 {
 	return result.Metrics[0].Loss
 }
 
-// The network starts in version 1 with a loose bound, so no aggregation rule stops the attack.
+// The network upgrades from version 1. Its bound is loose and fixed, so only the release rule stops the attack.
 func TestExternalPoisonedModelNeverReachesStops(t *testing.T) {
 	usePythonAuditor(t)
 	const attackerCount, stopIndex = 4, 19
@@ -127,7 +127,7 @@ func TestExternalPoisonedModelNeverReachesStops(t *testing.T) {
 	for n.syncView().GetState().Version == protocol.Version1 {
 		n.finishRound()
 	}
-	n.waitForEffect(n.applyProposal("parameters --release-interval 4").GetRound().Number, protocol.EffectReleased)
+	n.waitForEffect(n.applyProposal("parameters --release-interval 4 --min-bound-ratio 0 --coordinate-limit 0").GetRound().Number, protocol.EffectReleased)
 
 	isAttacking.Store(true)
 	attackRound := n.finishRound() + 1
