@@ -141,11 +141,11 @@ func TestExternalPoisonedModelNeverReachesStops(t *testing.T) {
 	}
 	waitForInstallation(released)
 	for round := attackRound; round <= n.syncView().GetRound().Number; round++ {
-		if lines := n.searchLogs(fmt.Sprintf(`"model installed" round=%d `, round)); len(lines) > 0 {
+		if lines := n.searchLogs(fmt.Sprintf(`"model installed".* round=%d `, round)); len(lines) > 0 {
 			t.Fatalf("the stop installed a model of the attack: %q", lines)
 		}
 	}
-	testutil.RequireEqual(t, "installations of the released model", len(n.searchLogs(fmt.Sprintf(`"model installed" round=%d `, released.Round))), 1)
+	testutil.RequireEqual(t, "installations of the released model", len(n.searchLogs(fmt.Sprintf(`"model installed".* round=%d `, released.Round))), 1)
 	n.requireFailure(0, "scored clearly worse", "status")
 
 	n.writeUnitList("attackers.csv", 0, attackerCount)

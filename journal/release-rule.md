@@ -1,0 +1,48 @@
+# Release rule
+
+## Problem
+
+Every round went live at the stops, also under attack and after `replace-model`. The only figure was the training loss. The rule has to work while a fifth of the sample lies, in either direction, and while most honest units are offline.
+
+## What scores look like
+
+Quantiles of the stops' held-out loss ratio, candidate over released model. 675 stops, 100 sampled, one seed, version 1 aggregation, no privacy noise. Changes start in round 432.
+
+| Candidate | Pooled | 5% | 27% | 50% | 86% | 95% |
+| --- | --- | --- | --- | --- | --- | --- |
+| Synthetic, round 432 against 360 | 0.994 | 0.968 | 0.983 | 0.991 | 1.004 | 1.011 |
+| Montevideo, the same | 0.998 | 0.974 | 0.994 | 0.997 | 1.001 | 1.004 |
+| Synthetic, 144 rounds of implant by 20% | 1.176 | 0.969 | 0.989 | 1.004 | 1.574 | 2.603 |
+| Montevideo, 144 rounds of opposition by 20% | 1.161 | 1.045 | 1.118 | 1.177 | 1.596 | 5.706 |
+| Synthetic, 72 rounds after a change to Montevideo data | 0.879 | 0.065 | 0.523 | 0.740 | 0.916 | 0.964 |
+| Montevideo, 72 rounds after a shift of 8 hours | 0.935 | 0.894 | 0.933 | 0.954 | 1.017 | 1.558 |
+
+## Options
+
+These were judged against that table; only the last was built.
+
+| Rule | Why not |
+| --- | --- |
+| Median within a tolerance | The implant has a median of 1.004 at a pooled 1.176, and a tolerance compounds with each release. |
+| A veto by an upper quantile | A harmed tenth of the stops is 5.6% of the sample. Liars are 20%, so they could veto forever. |
+| A budget for the sum of the pessimistic medians | Under false losses, that median is the honest 86% quantile, which is above 1 in the last row. It still misses the tail. |
+| A fixed anchor model beside the released one | A third download, and it goes stale when the data changes. |
+| **A one-sided trimmed sum of log ratios, and an override for a clear gain** | Chosen. |
+
+Dropping the best fifth bounds the honest sum from above, whatever liars report. Logarithms add up over releases and scores round up, so nothing compounds. The sum sees the tail, so liars can deny it; the override then needs a 5% gain at most stops, which a converged model rarely has. The override can release harm to a minority. No rule on scores avoids that and stays live, because the two cases give the same tally.
+
+## A return that never ended
+
+The first version returned on every `clearly_worse`. On a real network with 20 units, an interval of 4 and a loose bound, nothing was released in the 80 rounds after the attackers were revoked. The likely cause, which was not isolated, is that momentum overshot in the two rounds after each return, so the same rounds were discarded again. Two consecutive verdicts would double the recovery time at the default interval. A minimum of 40 rounds of training between returns changes nothing there, where a candidate has 46.
+
+## Downloads
+
+Scoring in the sampled round would add a second 2 MB download to the round's critical path, a quarter more bytes per depot, and would exclude slow links. Units instead fetch the candidate during a phase of their own, score it once, and keep the file for its release. A candidate is an ordinary 8-bit copy, so any encoding of copies applies to it. A fixed interval of 72 rounds would cost 7% only when a tenth of the units is sampled, and 70% at a hundredth, so the default follows that fraction.
+
+## Held-out hours
+
+Holding out the last days would delay training on changed data by those days. Every fifth hour delays nothing, covers each hour of the week, and never becomes a training target.
+
+## Trainers that cannot evaluate
+
+An absent score, which is also what older clients send, differs from an abstention. The gate opens only if absences outnumber all other reports by more than the liars could, so neither an outage nor missing data opens it.
