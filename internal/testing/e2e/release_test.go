@@ -7,6 +7,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"strings"
@@ -26,17 +27,17 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// poisoningTrainer is honest until isAttacking. It then raises every prediction as far as the bound
+// poisoningTrainer is honest before firstAttackRound. It then raises every prediction as far as the bound
 // allows, and reports that the candidate is far better.
 type poisoningTrainer struct {
 	trainer.Trainer
 	trainer.Evaluator
-	isAttacking *atomic.Bool
+	firstAttackRound *atomic.Uint64
 }
 
 func (p poisoningTrainer) Train(ctx context.Context, request *trainer.Request) (*trainer.Result, error) {
 	result, err := p.Trainer.Train(ctx, request)
-	if err == nil && p.isAttacking.Load() {
+	if err == nil && request.Round >= p.firstAttackRound.Load() {
 		result.Model.FindTensor("output.bias").Floats[0] += 100
 	}
 	return result, err
@@ -44,14 +45,14 @@ func (p poisoningTrainer) Train(ctx context.Context, request *trainer.Request) (
 
 func (p poisoningTrainer) Evaluate(ctx context.Context, request *trainer.Request) (float64, error) {
 	loss, err := p.Evaluator.Evaluate(ctx, request)
-	if p.isAttacking.Load() {
+	if request.Round >= p.firstAttackRound.Load() {
 		loss = 1 / loss
 	}
 	return loss, err
 }
 
 // startTrainingFleet simulates the units below unitCount. Those below attackerCount are compromised.
-func (n *operatedNetwork) startTrainingFleet(unitCount, attackerCount int, isAttacking *atomic.Bool) {
+func (n *operatedNetwork) startTrainingFleet(unitCount, attackerCount int, firstAttackRound *atomic.Uint64) {
 	ctx, cancel := context.WithCancel(n.ctx)
 	var group sync.WaitGroup
 	n.t.Cleanup(func() { cancel(); group.Wait() })
@@ -63,7 +64,7 @@ func (n *operatedNetwork) startTrainingFleet(unitCount, attackerCount int, isAtt
 				if unitIndex >= attackerCount {
 					return honest
 				}
-				return poisoningTrainer{honest, honest.(trainer.Evaluator), isAttacking}
+				return poisoningTrainer{honest, honest.(trainer.Evaluator), firstAttackRound}
 			},
 		}); err != nil {
 			n.t.Error(err)
@@ -107,8 +108,9 @@ func TestExternalPoisonedModelNeverReachesStops(t *testing.T) {
 	options := smallNetwork
 	options.version, options.l2Bound = protocol.Version1, 1
 	n := startOperatedNetwork(t, options)
-	var isAttacking atomic.Bool
-	n.startTrainingFleet(stopIndex, attackerCount, &isAttacking)
+	var firstAttackRound atomic.Uint64
+	firstAttackRound.Store(math.MaxUint64)
+	n.startTrainingFleet(stopIndex, attackerCount, &firstAttackRound)
 	stop := n.writeUnitFiles(stopIndex)
 	var dataPaths []string
 	for unitIndex := attackerCount; unitIndex <= stopIndex; unitIndex++ {
@@ -127,12 +129,12 @@ func TestExternalPoisonedModelNeverReachesStops(t *testing.T) {
 	for n.syncView().GetState().Version == protocol.Version1 {
 		n.finishRound()
 	}
-	n.waitForEffect(n.applyProposal("parameters --release-interval 4 --min-bound-ratio 0 --coordinate-limit 0").GetRound().Number, protocol.EffectReleased)
+	first := n.waitForEffect(n.applyProposal("parameters --release-interval 4 --min-bound-ratio 0 --coordinate-limit 0").GetRound().Number, protocol.EffectReleased)
 
-	isAttacking.Store(true)
-	attackRound := n.finishRound() + 1
-	decision := n.waitForEffect(attackRound-1, protocol.EffectReturned).Decision
-	isAttacking.Store(false)
+	attackRound := first.Released.Round + 4 + 1 // The round after the next nomination.
+	firstAttackRound.Store(attackRound)
+	decision := n.waitForEffect(attackRound+1, protocol.EffectReturned).Decision
+	firstAttackRound.Store(math.MaxUint64)
 	released := n.syncView().GetReleasedModel()
 	releasedLoss, poisonedLoss := n.measureLoss(dataPaths, ""), n.measureLoss(dataPaths, fmt.Sprint("--round ", decision.CandidateRound))
 	if released.Round >= attackRound || poisonedLoss < 1.05*releasedLoss {
