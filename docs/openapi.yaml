@@ -298,12 +298,85 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/JSON"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/explorer/health:
+    get:
+      operationId: getNetworkHealth
+      summary: The verdict on the network, with cause and remedy
+      responses:
+        "200": {$ref: "#/components/responses/JSON"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/explorer/events:
+    get:
+      operationId: listExplorerEvents
+      summary: Proposals, releases, returns and rollbacks, newest first
+      parameters:
+        - $ref: "#/components/parameters/offset"
+        - $ref: "#/components/parameters/page_end"
+      responses:
+        "200": {$ref: "#/components/responses/JSON"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/explorer/rounds/{round}/events:
+    get:
+      operationId: listExplorerRoundEvents
+      summary: The events of a round, and the one that discarded it
+      parameters:
+        - $ref: "#/components/parameters/round"
+      responses:
+        "200": {$ref: "#/components/responses/JSON"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/explorer/proposal-heights:
+    get:
+      operationId: listProposalHeights
+      summary: Heights at which proposals may have committed
+      responses:
+        "200": {$ref: "#/components/responses/JSON"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/explorer/units/{unit}/rounds:
+    get:
+      operationId: listExplorerUnitRounds
+      summary: The condition of a unit, and its part in every round
+      parameters:
+        - $ref: "#/components/parameters/unit"
+        - $ref: "#/components/parameters/offset"
+        - $ref: "#/components/parameters/page_end"
+      responses:
+        "200": {$ref: "#/components/responses/JSON"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/explorer/faults:
+    get:
+      operationId: listFaultyUnits
+      summary: Silent and failing units, by name
+      parameters:
+        - $ref: "#/components/parameters/min_missed"
+        - $ref: "#/components/parameters/offset"
+      responses:
+        "200": {$ref: "#/components/responses/JSON"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/explorer/faults.csv:
+    get:
+      operationId: exportFaultyUnits
+      summary: All silent and failing units
+      parameters:
+        - $ref: "#/components/parameters/min_missed"
+      responses:
+        "200": {$ref: "#/components/responses/CSV"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/explorer/rounds.csv:
+    get:
+      operationId: exportRounds
+      summary: Loss, participation, held-out score and release of each round
+      parameters:
+        - $ref: "#/components/parameters/length"
+      responses:
+        "200": {$ref: "#/components/responses/CSV"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/explorer/search:
     get:
       operationId: searchExplorer
       summary: Rounds, blocks and units that match a text
       parameters:
         - $ref: "#/components/parameters/text"
+        - $ref: "#/components/parameters/last_round"
         - $ref: "#/components/parameters/offset"
       responses:
         "200": {$ref: "#/components/responses/JSON"}
@@ -334,6 +407,9 @@ components:
     length: {name: length, in: query, schema: {type: integer, minimum: 0}, description: "Number of latest round outcomes to cover"}
     filter: {name: filter, in: query, schema: {enum: [all, included, excluded, missing]}, description: "Units to list"}
     before_round: {name: before_round, in: query, schema: {type: integer, minimum: 0}, description: "List earlier rounds only"}
+    page_end: {name: end, in: query, schema: {type: integer, minimum: 0}, description: "List only so many of the oldest rows"}
+    last_round: {name: last_round, in: query, schema: {type: integer, minimum: 0}, description: "Search the updates backward from this round"}
+    min_missed: {name: min_missed, in: query, schema: {type: integer, minimum: 1, default: 5}, description: "Missed sampled rounds that make a unit silent"}
     text: {name: text, in: query, schema: {type: string}, description: "Number, hash, key or stop name"}
     Range: {name: Range, in: header, schema: {type: string}, description: "One byte range"}
     Tus-Resumable: {name: Tus-Resumable, in: header, required: true, schema: {const: 1.0.0}, description: "tus version"}
@@ -342,6 +418,7 @@ components:
     CBOR: {description: The canonical encoding of the named type, content: {application/cbor: {}}}
     Bytes: {description: The content or the requested range, content: {application/octet-stream: {}}}
     Text: {description: Plain text, content: {text/plain: {}}}
+    CSV: {description: A table with a header row, content: {text/csv: {}}}
     JSON: {description: A JSON document, content: {application/json: {}}}
     Status:
       description: The status

@@ -51,6 +51,9 @@ func (Handlers) RegisterRoutes(mux transport.Mux) {
 // serveAsset makes the browser revalidate each file, so an upgrade never mixes two versions.
 func serveAsset(writer http.ResponseWriter, request *http.Request, name string) error {
 	data, err := fs.ReadFile(assets, "assets/"+name)
+	if (err != nil || request.URL.Path == "/assets/index.html") && RedirectBrowser(writer, request) {
+		return nil
+	}
 	if err != nil {
 		return protocol.Errorf(protocol.CodeNotFound, "explorer has no file %.128q", name)
 	}

@@ -21,7 +21,7 @@ func requestPath(requestedPath, entityTag string) *httptest.ResponseRecorder {
 }
 
 func TestEveryAssetIsReachableFromTheStartPage(t *testing.T) {
-	referencePattern := regexp.MustCompile(`(?:from |src=|href=)"([^"#]+)"`)
+	referencePattern := regexp.MustCompile(`(?:from |src=|href=)"([^"# ]+)"`)
 	isVisited := map[string]bool{}
 	for pending := []string{"/"}; len(pending) > 0; pending = pending[1:] {
 		assetPath := pending[0]

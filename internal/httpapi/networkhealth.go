@@ -146,7 +146,7 @@ func collectDepotSets(reports []StoreReport) (sets depotSets) {
 			addIf(&sets.answering, true)
 			addIf(&sets.validators, status.IsValidatorReachable)
 			addIf(&sets.stores, !status.IsDiskFull)
-			addIf(&sets.damaged, status.DamagedDatabaseCount > 0)
+			addIf(&sets.damaged, status.DamagedDatabaseCount > 0 || status.ValidatorDamagedDatabaseCount > 0)
 		}
 	}
 	return sets

@@ -72,6 +72,7 @@ type Store struct {
 	publisher  *publication.Publisher
 	repairer   *repair.Repairer
 	reports    *unitreports.Registry
+	queries    server.QueryHandlers
 }
 
 // New opens the data directory. After a success, Run releases it and closes the listeners.
@@ -80,7 +81,7 @@ func New(config Config) (*Store, error) {
 		return nil, err
 	}
 	s := &Store{config: config}
-	for _, step := range []func() error{s.openLedger, s.openWritePath, s.openUnitReports, s.openPublication} {
+	for _, step := range []func() error{s.openLedger, s.openWritePath, s.openUnitReports, s.openPublication, s.openQueries} {
 		if err := step(); err != nil {
 			return nil, errors.Join(err, s.closeStorage())
 		}
@@ -193,6 +194,16 @@ func (s *Store) openPublication() (err error) {
 	return err
 }
 
+func (s *Store) openQueries() error {
+	s.queries = server.QueryHandlers{
+		Service: query.NewService(s.mirror, s.reports), Health: query.NewHealthCollector(s.mirror, query.NewStatusFetcher(s.peers), s.config.Now),
+	}
+	if s.config.Registerer == nil {
+		return nil
+	}
+	return s.config.Registerer.Register(query.Metrics(s.queries))
+}
+
 // warnIfUnlisted reports a likely mistake in the configuration. It is no error: a proposal
 // that adds this store may follow, or may be in blocks that the mirror has yet to fetch.
 func (s *Store) warnIfUnlisted() {
@@ -244,7 +255,7 @@ func (s *Store) buildRouteGroups() []server.RouteGroup {
 		server.StatusHandlers{GetStatus: s.GetStatus},
 		server.UnitReportHandlers{Mirror: s.mirror, Registry: s.reports},
 		explorer.Handlers{},
-		server.QueryHandlers{Service: query.NewService(s.mirror), Health: query.NewHealthCollector(s.mirror.GetSnapshot, s.peers)},
+		s.queries,
 		server.UploadHandlers{Service: s.uploads},
 		server.ReplicaHandlers{Holder: s.holder, Blobs: s.blobs, OnDamagedBlob: s.repairer.ReportDamagedBlob},
 		server.NewBlobHandlers(server.BlobOptions{

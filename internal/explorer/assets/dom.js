@@ -1,11 +1,13 @@
-// Builds elements. A string child always becomes a text node; no module parses markup.
+// Builds and updates elements. A string child always becomes a text node; no module parses markup.
 
-const FOCUSABLE_SELECTOR = "a[href], button, summary, [tabindex]";
+// An update keeps the old element and gives it the new handlers, so they must use event.currentTarget.
+const handlerNames = new Set();
 
 function fillElement(element, properties, children) {
   for (const [name, value] of Object.entries(properties)) {
     if (name.startsWith("on")) {
-      element.addEventListener(name.slice(2), value);
+      handlerNames.add(name);
+      element[name] = value;
     } else if (name === "style") {
       Object.assign(element.style, value); // The content security policy refuses the attribute.
     } else if (value !== undefined) {
@@ -25,15 +27,41 @@ export function createSvgElement(tagName, properties, ...children) {
   return fillElement(document.createElementNS("http://www.w3.org/2000/svg", tagName), properties, children);
 }
 
-/** Replaces the content of container, and keeps the keyboard focus at the same index. */
-export function replaceContent(container, ...children) {
-  const focusIndex = [...container.querySelectorAll(FOCUSABLE_SELECTOR)].indexOf(document.activeElement);
-  container.replaceChildren(fillElement(new DocumentFragment(), {}, children));
-  container.querySelectorAll(FOCUSABLE_SELECTOR)[focusIndex]?.focus({ preventScroll: true });
+const getIdentity = (node) => `${node.nodeName} ${node.dataset?.key}`;
+
+function updateNode(node, replacement) {
+  if (node.nodeType === Node.TEXT_NODE) {
+    if (node.data !== replacement.data) node.data = replacement.data;
+    return;
+  }
+  if ("preserve" in node.dataset) return;
+  for (const name of new Set([...node.getAttributeNames(), ...replacement.getAttributeNames()])) {
+    const value = replacement.getAttribute(name);
+    if (value === node.getAttribute(name) || name === "open") continue;
+    if (value === null) node.removeAttribute(name);
+    else if (name === "style") node.style.cssText = replacement.style.cssText;
+    else node.setAttribute(name, value);
+  }
+  for (const name of handlerNames) node[name] = replacement[name];
+  updateChildren(node, [...replacement.childNodes]);
 }
 
-/** Calls replaceContent only if the content differs, so that a refresh keeps a text selection. */
+function updateChildren(parent, replacements) {
+  const candidates = Map.groupBy(parent.childNodes, getIdentity);
+  const matches = replacements.map((replacement) => candidates.get(getIdentity(replacement))?.shift());
+  for (const unmatched of [...candidates.values()].flat()) unmatched.remove();
+  replacements.forEach((replacement, index) => {
+    const node = matches[index] ?? replacement;
+    if (parent.childNodes[index] !== node) parent.insertBefore(node, parent.childNodes[index] ?? null);
+    if (node !== replacement) updateNode(node, replacement);
+  });
+}
+
+/**
+ * Makes children the content of container. It modifies the existing nodes, so focus, text selection
+ * and an open details element survive. Siblings match by tag name and data-key. An element with
+ * data-preserve stays as it is.
+ */
 export function updateContent(container, ...children) {
-  const replacement = fillElement(container.cloneNode(false), {}, children);
-  if (!replacement.isEqualNode(container)) replaceContent(container, ...replacement.childNodes);
+  updateChildren(container, [...fillElement(new DocumentFragment(), {}, children).childNodes]);
 }

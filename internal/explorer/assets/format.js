@@ -5,10 +5,12 @@ const countFormat = new Intl.NumberFormat(LOCALE);
 const decimalFormat = new Intl.NumberFormat(LOCALE, { maximumSignificantDigits: 4 });
 const scientificFormat = new Intl.NumberFormat(LOCALE, { maximumSignificantDigits: 3, notation: "scientific" });
 const percentFormat = new Intl.NumberFormat(LOCALE, { style: "percent", maximumFractionDigits: 1 });
+const changeFormat = new Intl.NumberFormat(LOCALE, { style: "percent", maximumFractionDigits: 1, signDisplay: "exceptZero" });
 const timeFormat = new Intl.DateTimeFormat(LOCALE, { dateStyle: "medium", timeStyle: "long" });
 
 export const formatCount = countFormat.format;
 export const formatPercent = percentFormat.format;
+export const formatChange = changeFormat.format;
 
 /** Formats milliseconds since the Unix epoch in the reader's time zone. */
 export const formatTime = timeFormat.format;

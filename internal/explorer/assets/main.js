@@ -1,88 +1,119 @@
-// Routes the URL fragment to a page and refreshes it.
+// Routes the URL fragment to a page and keeps it current.
 //
-// A page module exports loadPage({ id, query, overview }), which resolves to
-// { title, content, refresh }. The optional refresh(overview) updates the content in place.
+// A page module exports loadPage({ id, query, overview }), which resolves to { title, content }. It
+// is called again for each refresh.
 
 import { ApiError, fetchJson, formatQuery } from "./api.js";
 import { createPageHeader } from "./components/elements.js";
-import { html, replaceContent, updateContent } from "./dom.js";
+import { html, updateContent } from "./dom.js";
 import * as blockPage from "./pages/block.js";
 import * as depotsPage from "./pages/depots.js";
+import * as eventsPage from "./pages/events.js";
+import * as faultsPage from "./pages/faults.js";
 import * as overviewPage from "./pages/overview.js";
 import * as roundPage from "./pages/round.js";
 import * as roundsPage from "./pages/rounds.js";
 import * as searchPage from "./pages/search.js";
 import * as unitPage from "./pages/unit.js";
+import { enterHistoryEntry, leaveHistoryEntry } from "./scroll.js";
+import { refreshVerdict, showPausedVerdict } from "./verdict.js";
 
 const REFRESH_INTERVAL_MS = 1000;
 
 // The patterns admit only identifiers that are safe in a request path and in a shell command.
 const ROUTES = [
-  [/^\/?$/, overviewPage],
+  [/^\/$/, overviewPage],
   [/^\/rounds$/, roundsPage],
-  [/^\/rounds\/(\d{1,15})$/, roundPage],
-  [/^\/blocks\/(\d{1,15})$/, blockPage],
+  [/^\/rounds\/0*(\d{1,15})$/, roundPage],
+  [/^\/blocks\/0*(\d{1,15})$/, blockPage],
   [/^\/units\/([0-9a-f]{64})$/, unitPage],
+  [/^\/faults$/, faultsPage],
+  [/^\/governance$/, eventsPage],
   [/^\/depots$/, depotsPage],
   [/^\/search$/, searchPage],
 ];
+const NUMBER_PARAMETERS = ["offset", "end", "length", "before_round", "last_round", "min_missed"];
 
 const main = document.querySelector("main");
 const connectionNotice = document.getElementById("connection-notice");
 const liveSwitch = document.getElementById("live-switch");
 
-// The page in main, with its path. It is undefined during a navigation.
-let currentPage;
+// The route of the URL, and the one that main shows. They differ during a navigation.
+let currentRoute, shownRoute;
+let isPointerDown = false;
 
-async function loadRoute(path, query) {
-  const overview = await fetchJson("overview");
-  updateContent(document.getElementById("network-name"), overview.network_name);
-  for (const [pattern, module] of ROUTES) {
-    const match = pattern.exec(path);
-    if (match) return module.loadPage({ id: match[1], query, overview });
-  }
-  throw new ApiError({ code: "not_found", message: "The explorer has no page at this address." });
+/** Returns the path and query of the fragment. It drops each number that is not a positive integer. */
+function parseRoute() {
+  const [, path, queryText] = /^#?\/*([^?]*?)\/*(\?.*)?$/s.exec(location.hash);
+  const parameters = [...new URLSearchParams(queryText)].filter(([name, value]) => !NUMBER_PARAMETERS.includes(name) || /^[1-9]\d{0,14}$/.test(value));
+  return { path: `/${path.toLowerCase()}`, query: Object.fromEntries(parameters) };
 }
 
-function buildErrorPage(error) {
-  const title = { not_found: "Not found", not_yet_available: "Not on the ledger yet" }[error.code] ?? "The page could not be loaded";
+async function loadRoute({ path, query }) {
+  const overview = await fetchJson("overview");
+  updateContent(document.getElementById("network-name"), overview.network_name);
+  try {
+    const [pattern, module] = ROUTES.find(([candidate]) => candidate.test(path)) ?? [];
+    if (!module) throw new ApiError({ code: "not_found", message: "The explorer has no page at this address." });
+    return await module.loadPage({ id: pattern.exec(path)[1], query, overview });
+  } catch (error) {
+    const missingTitle = overview.incomplete ? "Not at this depot yet" : "Not on this depot's ledger yet";
+    const title = { not_found: "Not found", invalid_value: "Invalid address", not_yet_available: missingTitle }[error.code];
+    if (!title) throw error;
+    return buildErrorPage(error, title);
+  }
+}
+
+function buildErrorPage(error, title = "The page could not be loaded") {
   const retryButton = html.button({ type: "button", onclick: navigate }, "Try again");
   return { title, content: [createPageHeader("Error", title), html.p({ role: "alert" }, error.message), html.p({}, retryButton)] };
 }
 
-async function navigate() {
-  const [fragment, previousPage] = [location.hash, currentPage];
-  const [, path, queryText] = /^#?([^?]*)(.*)$/s.exec(fragment);
-  currentPage = undefined;
-  main.ariaBusy = "true";
-  const page = await loadRoute(path, Object.fromEntries(new URLSearchParams(queryText))).catch(buildErrorPage);
-  if (fragment !== location.hash) return; // A later navigation owns the page.
-  currentPage = { ...page, path };
+function showPage(route, page) {
   document.title = `${page.title} · Ledger explorer`;
-  // A filter or an offset changes only the query, and keeps the focus and the scroll position.
-  replaceContent(main, page.content);
-  if (previousPage && previousPage.path !== path) {
+  if (shownRoute?.path !== route.path) main.replaceChildren();
+  updateContent(main, page.content);
+  updateContent(connectionNotice);
+  shownRoute = route;
+}
+
+async function navigate() {
+  leaveHistoryEntry();
+  const route = (currentRoute = parseRoute());
+  main.ariaBusy = "true";
+  const page = await loadRoute(route).catch(buildErrorPage);
+  if (route !== currentRoute) return; // A later navigation owns the page.
+  // A filter or an offset changes only the query. The control that did so stays where it is on the screen.
+  const [isNewPath, control] = [shownRoute && shownRoute.path !== route.path, document.activeElement];
+  const controlTop = control.getBoundingClientRect().top;
+  showPage(route, page);
+  if (isNewPath) {
     main.focus({ preventScroll: true });
     scrollTo(0, 0);
+  } else if (main.contains(control)) {
+    scrollBy(0, control.getBoundingClientRect().top - controlTop);
   }
+  enterHistoryEntry();
   for (const link of document.querySelectorAll(".site-header nav a")) {
-    link.ariaCurrent = link.hash === `#${path || "/"}` ? "page" : null;
+    link.ariaCurrent = link.hash === `#${route.path}` ? "page" : null;
   }
-  updateContent(connectionNotice);
   main.ariaBusy = "false";
 }
 
 async function refreshPage() {
-  const page = currentPage;
-  if (page?.refresh && liveSwitch.checked && !document.hidden) {
-    try {
-      await page.refresh(await fetchJson("overview"));
-      updateContent(connectionNotice);
-    } catch (error) {
-      updateContent(connectionNotice, `The store does not answer (${error.message}). This page may be out of date.`);
-    }
+  const route = shownRoute;
+  try {
+    const page = route === currentRoute && await loadRoute(route);
+    // Content that moves between the press and the release of a button would lose the click.
+    if (route === currentRoute && !isPointerDown) showPage(route, page);
+  } catch (error) {
+    updateContent(connectionNotice, `The store does not answer (${error.message}). This page may be out of date.`);
   }
-  setTimeout(refreshPage, REFRESH_INTERVAL_MS);
+}
+
+async function repeatWhileLive(refresh) {
+  if (liveSwitch.checked && !document.hidden) await refresh();
+  setTimeout(repeatWhileLive, REFRESH_INTERVAL_MS, refresh);
 }
 
 document.getElementById("skip-link").addEventListener("click", () => main.focus());
@@ -90,6 +121,11 @@ document.getElementById("search-form").addEventListener("submit", (event) => {
   event.preventDefault();
   location.hash = `/search${formatQuery({ text: event.target.elements.text.value.trim() })}`;
 });
+for (const type of ["pointerdown", "pointermove", "pointerup", "pointercancel", "blur"]) {
+  addEventListener(type, ({ buttons }) => (isPointerDown = buttons === 1));
+}
+liveSwitch.addEventListener("change", () => showPausedVerdict(!liveSwitch.checked));
 addEventListener("hashchange", navigate);
+repeatWhileLive(refreshVerdict);
 await navigate();
-setTimeout(refreshPage, REFRESH_INTERVAL_MS);
+setTimeout(repeatWhileLive, REFRESH_INTERVAL_MS, refreshPage);

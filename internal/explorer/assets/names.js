@@ -7,21 +7,42 @@ const KEY_PATTERN = /^[0-9a-f]{64}$/;
 let entries = [];
 let namesByKeyOrPseudonym = new Map();
 
+// The loaded units in natural name order.
+let searchIndex = [];
+
+const LETTER_REPLACEMENTS = { ß: "ss", æ: "ae", œ: "oe", ø: "o", ł: "l", đ: "d", ı: "i", ς: "σ" };
+const collator = new Intl.Collator("en", { numeric: true });
+
+/** Does for private names what the store's normalizeName does for public ones. */
+function normalizeText(text) {
+  return text.normalize("NFKD").replace(/[\p{M}'’‘`ʼ]/gu, "").toLowerCase().replace(/[^\p{L}\p{N}]+/gu, " ").trim()
+    .replace(/[^ -~]/gu, (letter) => LETTER_REPLACEMENTS[letter] ?? letter);
+}
+
 function setEntries(newEntries) {
   entries = newEntries;
   namesByKeyOrPseudonym = new Map(entries.flatMap(([key, ledgerName, name]) => [[key, name], [ledgerName, name]]));
+  searchIndex = entries.map(([key, name, privateName]) => ({ key, name, texts: [privateName, name].map(normalizeText) }))
+    .sort((a, b) => collator.compare(a.texts[0], b.texts[0]));
 }
-
-const normalizeText = (text) => text.normalize("NFD").replace(/\p{M}/gu, "").toLowerCase();
 
 export const countStopNames = () => entries.length;
 
 export const getStopName = ({ key, name }) => namesByKeyOrPseudonym.get(key) ?? namesByKeyOrPseudonym.get(name) ?? name;
 
-/** Returns the loaded units whose private name or pseudonym contains text. */
+/** Returns the loaded units whose private name or pseudonym contains each word of text. */
 export function findStops(text) {
-  const pattern = normalizeText(text);
-  return entries.filter(([, ...names]) => names.some((name) => normalizeText(name).includes(pattern))).map(([key, name]) => ({ key, name }));
+  const words = (normalizeText(text) || text).split(" ");
+  return searchIndex.filter(({ texts }) => texts.some((name) => words.every((word) => name.includes(word))));
+}
+
+/** Returns name as a CSV cell that a spreadsheet keeps as text, like the store's protectCell. */
+const formatCell = (name) => `"${name.replace(/;([\s"]*[=+\-@])/g, ";'$1").replace(/^\P{L}/u, "'$&").replaceAll('"', '""')}"`;
+
+/** Replaces the second cell of each row of csvText with the private name of the key in the first. */
+export function insertStopNames(csvText) {
+  return csvText.replace(/(?<=\n)([0-9a-f]{64}),("(?:[^"]|"")*"|[^,]*)/g,
+    (cells, key) => (namesByKeyOrPseudonym.has(key) ? `${key},${formatCell(namesByKeyOrPseudonym.get(key))}` : cells));
 }
 
 /** Throws if file is not a list of units. */

@@ -3,6 +3,7 @@ package query
 import (
 	"encoding/json"
 	"fmt"
+	"io"
 	"math"
 	"slices"
 	"testing"
@@ -36,7 +37,7 @@ func buildLongLedger(voidRoundCount int) (source *testchain.Ledger, unitKey prot
 	unitKey = source.ListSampledKeys()[0].GetPublicKey()
 	for reportCount := 0; reportCount <= historyPageLength; {
 		if source.Chain.GetSnapshot().State.Round.IsSampled(unitKey) {
-			source.AppendRound(sampleSize)
+			source.AppendRound(sampleSize * 7 / 10) // 30% of the sampled units do not report.
 			reportCount++
 		} else {
 			source.AppendCutoff()
@@ -60,12 +61,21 @@ func BenchmarkQueries(b *testing.B) {
 			}{
 				{"overview", func() (any, error) { return service.GetOverview(), nil }},
 				{"series", func() (any, error) { return ledger.SampleSeries(math.MaxUint64) }},
-				{"rounds", func() (any, error) { return ledger.ListSummaries(uint64(roundCount / 2)) }},
+				{"rounds", func() (any, error) { return ledger.ListSummaries(Position{End: uint64(roundCount / 2)}) }},
 				{"finished_round", func() (any, error) { return ledger.DescribeRound(current-1, FilterIncluded, 0) }},
 				{"open_round", func() (any, error) { return ledger.DescribeRound(current, FilterIncluded, 0) }},
 				{"block", func() (any, error) { return ledger.DescribeBlock(height, 0) }},
 				{"unit", func() (any, error) { return ledger.DescribeUnit(unitKey, math.MaxUint64) }},
-				{"search", func() (any, error) { return ledger.Search("Street 123", 0) }},
+				{"search", func() (any, error) { return ledger.Search("Street 123", 0, current) }},
+				{"search_cold", func() (any, error) { service.names = nameIndex{}; return ledger.Search("Street 123", 0, current) }},
+				{"search_unknown_hash", func() (any, error) { return ledger.Search("0123456789abcdef", 0, current) }},
+				{"unit_rounds", func() (any, error) { return ledger.ListUnitRounds(unitKey, newestPosition) }},
+				{"events", func() (any, error) { return ledger.ListEvents(newestPosition) }},
+				{"events_cold", func() (any, error) { service.history.current = history{}; return ledger.ListEvents(newestPosition) }},
+				{"faults", func() (any, error) { service.faultLists.Purge(); return ledger.ListFaultyUnits(1, 0) }},
+				{"faults_cold", func() (any, error) { service.activity = activityIndex{}; return nil, ledger.advanceActivity() }},
+				{"faults_csv", func() (any, error) { return nil, service.WriteFaultyUnits(b.Context(), io.Discard, 1) }},
+				{"rounds_csv", func() (any, error) { return nil, service.WriteRounds(b.Context(), io.Discard, math.MaxUint64) }},
 				// The alternative to sampling the series; see journal/explorer.md.
 				{"all_summaries", func() (any, error) { return ledger.db.ListSummaries(0, ledger.snapshot.State.SummaryCount) }},
 			} {

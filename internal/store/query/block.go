@@ -1,7 +1,7 @@
 package query
 
 import (
-	"github.com/ciderlane/fedledger/internal/ledgerdb"
+	"github.com/ciderlane/fedledger/internal/governance"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -26,6 +26,8 @@ type EntryDetails struct {
 	Update   *UpdateEntry             `json:"update,omitempty"`
 	Model    *protocol.ModelStatement `json:"model,omitempty"`
 	Proposal *protocol.Proposal       `json:"proposal,omitempty"`
+	// Record describes Proposal and names its signers.
+	Record *governance.ProposalRecord `json:"record,omitempty"`
 	// Attesters holds the depots that attested an update or a model.
 	Attesters protocol.DepotSet `json:"attesters"`
 }
@@ -54,24 +56,21 @@ func (l *Ledger) DescribeBlock(height, offset uint64) (*BlockDetails, error) {
 		Hash: header.ComputeHash(), Header: *header, Signers: committed.Certificate.Signatures.Signers, Round: state.Round,
 		TimeOffset: state.TimeOffset, Entries: buildPage(committed.Block.Entries, offset, l.describeEntry),
 	}
-	details.DepotNames, err = l.loadDepotNames(max(height, 1) - 1)
-	return details, err
-}
-
-// loadDepotNames returns the names in the roster after the block at height.
-func (l *Ledger) loadDepotNames(height uint64) (names [protocol.DepotCount]string, err error) {
-	_, state, err := l.db.GetHeaderAndState(height)
+	_, roster, err := loadParentRoster(l.db, height)
 	if err != nil {
-		return names, err
-	}
-	roster, err := ledgerdb.LoadObject[protocol.Roster](l.db, state.Roster)
-	if err != nil {
-		return names, err
+		return nil, err
 	}
 	for depotIndex := range roster {
-		names[depotIndex] = roster[depotIndex].Name
+		details.DepotNames[depotIndex] = roster[depotIndex].Name
 	}
-	return names, nil
+	page := protocol.Block{Header: *header, Entries: committed.Block.Entries[details.Entries.Offset:][:len(details.Entries.Items)]}
+	records, err := loadProposalRecords(l.db, &page)
+	for index := 0; len(records) > 0; index++ {
+		if entry := &details.Entries.Items[index]; entry.Proposal != nil {
+			entry.Record, records = &records[0], records[1:]
+		}
+	}
+	return details, err
 }
 
 func (l *Ledger) describeEntry(entry protocol.Entry) EntryDetails {

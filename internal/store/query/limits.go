@@ -8,10 +8,19 @@ const (
 	pageLength = 25
 	// historyPageLength limits a page of a unit's updates, each of which may decode a manifest.
 	historyPageLength = 10
+	// summaryBatchLength limits the summaries that an export or the history reads at once.
+	summaryBatchLength = 1024
 	// maxSeriesLength limits the summaries that a series reads and returns.
 	maxSeriesLength = 240
-	// minKeyPrefixLength is the number of hexadecimal digits from which a search matches keys.
-	minKeyPrefixLength = 6
+	// maxScannedUpdates limits a search for an update hash to one day at full size. A round counts
+	// as at least minScanCost updates.
+	maxScannedUpdates = 288 * 2000
+	minScanCost       = 200
+	// activityWindow is the number of rounds that a store reads to find silent units after a start.
+	activityWindow = 288
+	// DefaultMinMissedCount is the number of consecutive sampled rounds without an update that make
+	// a unit silent. If 30% of the updates are lost at random, it lists 1 in 400 working units.
+	DefaultMinMissedCount = 5
 )
 
 // Limits on all queries together.
@@ -21,8 +30,10 @@ const (
 	// maxCachedManifests is the number of decoded manifests in memory: about 0.4 MB each for
 	// a sample of 2,000 units.
 	maxCachedManifests = 16
+	// maxCachedFaultLists is the number of thresholds that the explorer offers for silent units.
+	maxCachedFaultLists = 3
 	// healthLifetime is how long all readers share one status request to each store, and
 	// healthTimeout limits that request.
-	healthLifetime = 2 * time.Second
+	healthLifetime = time.Second
 	healthTimeout  = 2 * time.Second
 )

@@ -2,11 +2,13 @@
 // results carry no proofs; a reader verifies them with the commands that the explorer shows.
 //
 // A query reads a number of summaries, manifests and blocks that limits.go bounds, and sees
-// the ledger at one height. A Service is safe for concurrent use.
+// the ledger at one height. Only the first reader of the history after a start reads every
+// summary. A Service is safe for concurrent use.
 package query
 
 import (
 	"context"
+	"slices"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
@@ -19,42 +21,51 @@ import (
 
 // Service executes queries.
 type Service struct {
-	mirror *mirror.Mirror
-	// core admits one query at a time, so readers cannot starve the rounds of CPU.
-	core      *semaphore.Weighted
-	manifests *lru.Cache[protocol.Hash, *protocol.Manifest]
+	mirror  *mirror.Mirror
+	reports UnitReports
+	history historyIndex
+	// core admits one query at a time, so readers cannot starve the rounds of CPU. It guards the
+	// fields below.
+	core       *semaphore.Weighted
+	manifests  *lru.Cache[protocol.Hash, *protocol.Manifest]
+	faultLists *lru.Cache[faultListID, []UnitHealth]
+	names      nameIndex
+	activity   activityIndex
 }
 
 // NewService returns the service of the ledger in source.
-func NewService(source *mirror.Mirror) *Service {
-	manifests, _ := lru.New[protocol.Hash, *protocol.Manifest](maxCachedManifests) // Fails only for a length below 1.
-	return &Service{mirror: source, core: semaphore.NewWeighted(1), manifests: manifests}
+func NewService(source *mirror.Mirror, reports UnitReports) *Service {
+	s := &Service{mirror: source, reports: reports, core: semaphore.NewWeighted(1)}
+	s.manifests, _ = lru.New[protocol.Hash, *protocol.Manifest](maxCachedManifests) // Fails only for a length below 1.
+	s.faultLists, _ = lru.New[faultListID, []UnitHealth](maxCachedFaultLists)
+	s.history.current.installedModels = []installedModel{{model: source.GetNetwork().Genesis.Model}}
+	return s
 }
 
 // Ledger is the ledger at one height. Its methods are the queries.
 type Ledger struct {
-	db        *ledgerdb.DB
-	snapshot  *chain.Snapshot
-	updates   []chain.Update
-	retained  mirror.RetainedRounds
-	manifests *lru.Cache[protocol.Hash, *protocol.Manifest]
+	*Service
+	db       *ledgerdb.DB
+	snapshot *chain.Snapshot
+	updates  []chain.Update
+	retained mirror.RetainedRounds
 }
 
-// Execute calls query with the current ledger, after all earlier queries have returned. It
-// fails with protocol.CodeOverloaded if that takes longer than queueTimeout.
-func (s *Service) Execute(ctx context.Context, query func(*Ledger) (any, error)) (any, error) {
+// Execute calls query with the current ledger, after all earlier queries of service have returned.
+// It fails with protocol.CodeOverloaded if that takes longer than queueTimeout.
+func Execute[T any](ctx context.Context, service *Service, query func(*Ledger) (T, error)) (result T, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, queueTimeout)
 	defer cancel()
-	if s.core.Acquire(ctx, 1) != nil {
-		return nil, protocol.Errorf(protocol.CodeOverloaded, "query did not start within %v", queueTimeout)
+	if service.core.Acquire(ctx, 1) != nil {
+		return result, protocol.Errorf(protocol.CodeOverloaded, "query did not start within %v", queueTimeout)
 	}
-	defer s.core.Release(1)
-	return query(s.getLedger())
+	defer service.core.Release(1)
+	return query(service.getLedger())
 }
 
 func (s *Service) getLedger() *Ledger {
 	view, _ := s.mirror.Watch()
-	return &Ledger{db: s.mirror.GetDB(), snapshot: view.Snapshot, updates: view.Updates, retained: s.mirror.GetRetainedRounds(), manifests: s.manifests}
+	return &Ledger{Service: s, db: s.mirror.GetDB(), snapshot: view.Snapshot, updates: view.Updates, retained: s.mirror.GetRetainedRounds()}
 }
 
 // Overview describes the network and its current round.
@@ -69,6 +80,12 @@ type Overview struct {
 	MinUpdates      uint32                `json:"min_updates"`
 	SummaryCount    uint64                `json:"summary_count"`
 	ActiveUnitCount int                   `json:"active_unit_count"`
+	// Governance changes with every proposal.
+	Governance protocol.Hash `json:"governance"`
+	// Released is the model that stops serve. It is absent in protocol version 1.
+	Released protocol.RoundModel `json:"released,omitzero"`
+	// IsIncomplete is true while the store fetches older blocks.
+	IsIncomplete bool `json:"incomplete"`
 }
 
 // GetOverview reads only memory, and does not wait for other queries.
@@ -84,6 +101,9 @@ func (s *Service) GetOverview() *Overview {
 		MinUpdates:      snapshot.Config.Parameters.MinUpdates,
 		SummaryCount:    snapshot.State.SummaryCount,
 		ActiveUnitCount: len(snapshot.Units.Active),
+		Governance:      snapshot.State.Governance,
+		Released:        snapshot.State.Release.Released,
+		IsIncomplete:    s.mirror.GetDB().GetGap() != nil,
 	}
 }
 
@@ -103,4 +123,17 @@ func buildPage[Element, Item any](list []Element, offset uint64, convert func(El
 		page.Items = append(page.Items, convert(element))
 	}
 	return page
+}
+
+// Position selects a page of a growing list that is shown newest first. The page omits the Offset
+// newest items, and all but the End oldest. With End, new items do not move it.
+type Position struct{ Offset, End uint64 }
+
+// buildReversePage returns the page at position of count items. listItems returns a new slice of the
+// items with indexes start to end-1, oldest first.
+func buildReversePage[Item any](count uint64, position Position, listItems func(start, end uint64) ([]Item, error)) (*Page[Item], error) {
+	end := min(count-min(count, position.Offset), position.End)
+	items, err := listItems(end-min(end, pageLength), end)
+	slices.Reverse(items)
+	return &Page[Item]{Offset: int(count - end), Limit: pageLength, Total: int(count), Items: append([]Item{}, items...)}, err
 }

@@ -40,7 +40,7 @@ func openService(t testing.TB, source *testchain.Ledger, fs vfs.FS, directory st
 	}
 	follower, err := mirror.New(mirror.Options{Network: source.Network, DB: db, Key: source.StoreKeys[0], Now: time.Now})
 	testutil.RequireNoError(t, err)
-	return NewService(follower)
+	return NewService(follower, reportMap{})
 }
 
 func openLedger(t testing.TB, source *testchain.Ledger) *Ledger {
@@ -120,7 +120,7 @@ func TestHistoriesAreCompleteAcrossPages(t *testing.T) {
 
 	expectedRound = roundCount
 	for _, offset := range []uint64{0, pageLength, math.MaxUint64} {
-		page, err := ledger.ListSummaries(offset)
+		page, err := ledger.ListSummaries(Position{Offset: offset, End: math.MaxUint64})
 		testutil.RequireNoError(t, err)
 		for _, summary := range page.Items {
 			testutil.RequireEqual(t, "round", summary.Round, expectedRound)
@@ -168,12 +168,12 @@ func TestSearchAndBlocksFollowGovernance(t *testing.T) {
 		pending.Key.String()[:7]: {pending, EnrollmentPending},
 		"stop-1":                 {revoked, EnrollmentRevoked}, // It precedes stop-10 to stop-19.
 	} {
-		result, err := ledger.Search(text, 0)
+		result, err := ledger.Search(text, 0, math.MaxUint64)
 		testutil.RequireNoError(t, err)
 		testutil.RequireEqual(t, "first match of "+text, result.Units.Items[0], expected)
 	}
 	for text, expected := range map[string][2]bool{"0": {false, true}, "2": {true, true}, "7": {false, true}, "8": {false, false}} {
-		result, err := ledger.Search(text, 0)
+		result, err := ledger.Search(text, 0, math.MaxUint64)
 		testutil.RequireNoError(t, err)
 		testutil.RequireEqual(t, "presence of round and block "+text, [2]bool{result.Round != nil, result.Height != nil}, expected)
 	}
@@ -199,15 +199,15 @@ func TestInvalidQueriesHaveTypedErrors(t *testing.T) {
 	requireCode(protocol.CodeInvalidValue)(ledger.DescribeRound(1, "other", 0))
 	requireCode(protocol.CodeNotYetAvailable)(ledger.DescribeBlock(math.MaxUint64, 0))
 	requireCode(protocol.CodeNotFound)(ledger.DescribeUnit(protocol.PublicKey{}, 1))
-	requireCode(protocol.CodeInvalidValue)(ledger.Search(strings.Repeat("a", protocol.MaxNameSize+1), 0))
+	requireCode(protocol.CodeInvalidValue)(ledger.Search(strings.Repeat("a", protocol.MaxNameSize+1), 0, 0))
 }
 
 func TestQueryDoesNotStartWhileAnotherRuns(t *testing.T) {
 	service := openService(t, newOpenRound(), vfs.NewCrashableMem(), "ledger")
-	_, err := service.Execute(t.Context(), func(*Ledger) (any, error) {
+	_, err := Execute(t.Context(), service, func(*Ledger) (any, error) {
 		ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 		defer cancel()
-		return service.Execute(ctx, func(*Ledger) (any, error) { return service.GetOverview(), nil })
+		return Execute(ctx, service, func(*Ledger) (any, error) { return service.GetOverview(), nil })
 	})
 	testchain.RequireCode(t, err, protocol.CodeOverloaded)
 }
@@ -215,7 +215,7 @@ func TestQueryDoesNotStartWhileAnotherRuns(t *testing.T) {
 func TestReadersShareOneHealthRequestPerStore(t *testing.T) {
 	source := newOpenRound()
 	var requestCount atomic.Int32
-	collector := &HealthCollector{GetSnapshot: source.Chain.GetSnapshot, FetchStatus: func(_ context.Context, store peers.Peer) ([]byte, error) {
+	collector := NewHealthCollector(openLedger(t, source).mirror, func(_ context.Context, store peers.Peer) ([]byte, error) {
 		requestCount.Add(1)
 		switch store.DepotIndex {
 		case 1:
@@ -225,10 +225,10 @@ func TestReadersShareOneHealthRequestPerStore(t *testing.T) {
 		default:
 			return fmt.Appendf(nil, `{"network_id":%q,"block_time_ms":%d,"validator_reachable":true}`, source.Network.ID, testchain.StartTime), nil
 		}
-	}}
-	collector.ListDepots()
+	}, testchain.StartTime.ToTime)
+	collector.GetReport()
 	collector.expiryTime = collector.expiryTime.Add(time.Hour)
-	depots := collector.ListDepots()
+	depots := collector.GetReport().Depots
 	for depotIndex, expected := range []httpapi.Health{httpapi.HealthOK, httpapi.HealthUnreachable, httpapi.HealthInvalid} {
 		testutil.RequireEqual(t, "health", depots[depotIndex].Stores[0].Health, expected)
 	}

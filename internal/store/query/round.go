@@ -91,7 +91,7 @@ func (l *Ledger) describeManifest(manifest *protocol.Manifest, filter Filter, of
 		CommittedCount: len(manifest.Updates),
 		ExcludedCount:  len(manifest.Exclusions),
 		Bounds:         round.ReportBounds(manifest, config),
-		Units: buildPage(keys, offset, func(key protocol.PublicKey) Participation {
+		Units: buildPage(l.sortByName(keys), offset, func(key protocol.PublicKey) Participation {
 			return Participation{Unit: l.getUnit(key), Update: manifest.FindUpdate(key), Exclusion: manifest.FindExclusion(key)}
 		}),
 	}, nil

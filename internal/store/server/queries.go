@@ -23,17 +23,26 @@ type ledgerQuery func(ledger *query.Ledger, request *http.Request, offset uint64
 // RegisterRoutes adds the paths under httpapi.PathExplorerPrefix to mux.
 func (h QueryHandlers) RegisterRoutes(mux transport.Mux) {
 	for path, handler := range map[string]transport.HandlerFunc{
-		"overview":        h.serveOverview,
-		"depots":          h.serveDepots,
-		"series":          h.buildHandler(querySeries),
-		"rounds":          h.buildHandler(querySummaries),
-		"rounds/{round}":  h.buildHandler(queryRound),
-		"blocks/{height}": h.buildHandler(queryBlock),
-		"units/{unit}":    h.buildHandler(queryUnit),
-		"search":          h.buildHandler(querySearch),
+		"overview":              h.serveOverview,
+		"rounds.csv":            h.serveRoundsCSV,
+		"faults.csv":            h.serveFaultsCSV,
+		"faults":                h.buildHandler(queryFaults),
+		"events":                h.buildHandler(queryEvents),
+		"proposal-heights":      h.buildHandler(queryProposalHeights),
+		"rounds/{round}/events": h.buildHandler(queryRoundEvents),
+		"depots":                h.serveDepots,
+		"series":                h.buildHandler(querySeries),
+		"rounds":                h.buildHandler(querySummaries),
+		"rounds/{round}":        h.buildHandler(queryRound),
+		"blocks/{height}":       h.buildHandler(queryBlock),
+		"units/{unit}":          h.buildHandler(queryUnit),
+		"units/{unit}/rounds":   h.buildHandler(queryUnitRounds),
+		"search":                h.buildHandler(querySearch),
 	} {
 		mux.Handle("GET "+httpapi.PathExplorerPrefix+path, flow.ClassBackground, handler)
 	}
+	// The verdict is as small as a status, and must not wait behind transfers.
+	mux.Handle("GET "+httpapi.PathExplorerPrefix+"health", flow.ClassControl, h.serveHealth)
 }
 
 func (h QueryHandlers) serveOverview(writer http.ResponseWriter, _ *http.Request) error {
@@ -41,7 +50,11 @@ func (h QueryHandlers) serveOverview(writer http.ResponseWriter, _ *http.Request
 }
 
 func (h QueryHandlers) serveDepots(writer http.ResponseWriter, _ *http.Request) error {
-	return transport.WriteJSON(writer, transport.CacheOneSecond, h.Health.ListDepots())
+	return transport.WriteJSON(writer, transport.CacheOneSecond, h.Health.GetReport().Depots)
+}
+
+func (h QueryHandlers) serveHealth(writer http.ResponseWriter, _ *http.Request) error {
+	return transport.WriteJSON(writer, transport.CacheOneSecond, h.Health.GetReport().NetworkHealth)
 }
 
 // buildHandler writes the response after Execute returns, so a slow reader delays no other.
@@ -51,7 +64,7 @@ func (h QueryHandlers) buildHandler(answer ledgerQuery) transport.HandlerFunc {
 		if err != nil {
 			return err
 		}
-		result, err := h.Service.Execute(request.Context(), func(ledger *query.Ledger) (any, error) {
+		result, err := query.Execute(request.Context(), h.Service, func(ledger *query.Ledger) (any, error) {
 			return answer(ledger, request, offset)
 		})
 		if err != nil {
@@ -69,8 +82,45 @@ func querySeries(ledger *query.Ledger, request *http.Request, _ uint64) (any, er
 	return ledger.SampleSeries(length)
 }
 
-func querySummaries(ledger *query.Ledger, _ *http.Request, offset uint64) (any, error) {
-	return ledger.ListSummaries(offset)
+func parsePosition(request *http.Request, offset uint64) (query.Position, error) {
+	end, err := transport.ParseQueryUint(request, "end", math.MaxUint64)
+	return query.Position{Offset: offset, End: end}, err
+}
+
+func querySummaries(ledger *query.Ledger, request *http.Request, offset uint64) (any, error) {
+	position, err := parsePosition(request, offset)
+	if err != nil {
+		return nil, err
+	}
+	return ledger.ListSummaries(position)
+}
+
+func queryEvents(ledger *query.Ledger, request *http.Request, offset uint64) (any, error) {
+	position, err := parsePosition(request, offset)
+	if err != nil {
+		return nil, err
+	}
+	return ledger.ListEvents(position)
+}
+
+func queryProposalHeights(ledger *query.Ledger, _ *http.Request, _ uint64) (any, error) {
+	return ledger.ListProposalHeights()
+}
+
+func queryRoundEvents(ledger *query.Ledger, request *http.Request, _ uint64) (any, error) {
+	round, err := transport.ParsePathUint(request, "round")
+	if err != nil {
+		return nil, err
+	}
+	return ledger.ListRoundEvents(round)
+}
+
+func queryFaults(ledger *query.Ledger, request *http.Request, offset uint64) (any, error) {
+	minMissedCount, err := transport.ParseQueryUint(request, "min_missed", query.DefaultMinMissedCount)
+	if err != nil {
+		return nil, err
+	}
+	return ledger.ListFaultyUnits(minMissedCount, offset)
 }
 
 func queryRound(ledger *query.Ledger, request *http.Request, offset uint64) (any, error) {
@@ -101,6 +151,22 @@ func queryUnit(ledger *query.Ledger, request *http.Request, _ uint64) (any, erro
 	return ledger.DescribeUnit(key, beforeRound)
 }
 
+func queryUnitRounds(ledger *query.Ledger, request *http.Request, offset uint64) (any, error) {
+	key, err := transport.ParsePathKey(request, "unit")
+	if err != nil {
+		return nil, err
+	}
+	position, err := parsePosition(request, offset)
+	if err != nil {
+		return nil, err
+	}
+	return ledger.ListUnitRounds(key, position)
+}
+
 func querySearch(ledger *query.Ledger, request *http.Request, offset uint64) (any, error) {
-	return ledger.Search(request.URL.Query().Get("text"), offset)
+	lastRound, err := transport.ParseQueryUint(request, "last_round", math.MaxUint64)
+	if err != nil {
+		return nil, err
+	}
+	return ledger.Search(request.URL.Query().Get("text"), offset, lastRound)
 }

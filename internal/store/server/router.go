@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"strings"
 
+	"github.com/ciderlane/fedledger/internal/explorer"
 	"github.com/ciderlane/fedledger/internal/flow"
 	"github.com/ciderlane/fedledger/internal/httpapi"
 	"github.com/ciderlane/fedledger/internal/store/pacing"
@@ -49,7 +50,10 @@ func NewRouter(pool *peers.Pool, pacer *pacing.Pacer, groups ...RouteGroup) http
 	})
 }
 
-func refuseUnknownPath(_ http.ResponseWriter, request *http.Request) error {
+func refuseUnknownPath(writer http.ResponseWriter, request *http.Request) error {
+	if explorer.RedirectBrowser(writer, request) {
+		return nil
+	}
 	return protocol.Errorf(protocol.CodeNotFound, "store has no route for %.16s %.128q", request.Method, request.URL.Path)
 }
 

@@ -88,6 +88,8 @@ func (f *explorerFixture) listPages() map[string]string {
 	return map[string]string{
 		"/":                                   "depot-6",
 		"/depots":                             "depot-6",
+		"/governance":                         f.genesis.ID.String(),
+		"/faults":                             f.genesis.ID.String(),
 		"/rounds":                             f.genesis.ID.String(),
 		"/search":                             f.genesis.ID.String(),
 		fmt.Sprint("/rounds/", f.round):       f.model.String()[:16],
@@ -143,7 +145,7 @@ func (f *explorerFixture) checkPhoneLayout(b *browser) {
 
 func (f *explorerFixture) checkRoundNavigation(b *browser) {
 	b.openPage(f.url)
-	b.runActions(chromedp.KeyEvent(strings.Repeat(kb.Tab, 7)), chromedp.KeyEvent(fmt.Sprint(f.round, kb.Enter)))
+	b.runActions(chromedp.KeyEvent(strings.Repeat(kb.Tab, 8)), chromedp.KeyEvent(fmt.Sprint(f.round, kb.Enter)))
 	b.waitForText("main", "Search results")
 	b.followLink(fmt.Sprint("Round ", f.round))
 	b.waitForText("main", "Model published", "Within bounds (28)", "1–25 of 30", "Too loose")
@@ -170,26 +172,35 @@ func (f *explorerFixture) checkHostileNames(b *browser) {
 func (f *explorerFixture) checkErrorPages(b *browser) {
 	for path, expected := range map[string]string{
 		"/rounds/999999":                    "round 999999 has not opened",
-		"/rounds/1?offset=-1":               "expected an unsigned decimal integer",
+		"/rounds/1?filter=other":            "expected all, included, excluded or missing",
 		"/units/" + strings.Repeat("0", 64): "is not enrolled",
 		"/units/../../status":               "no page at this address",
 	} {
 		b.openPage(f.url + path)
 		b.waitForText("[role=alert]", expected)
 	}
+	for path, expected := range map[string]string{
+		"rounds/1?filter=all": "Round 1", "index.html#/depots": "Depots", "assets/index.html": "Bus stops", "assets/": "Not found", "v1/no/such%2Fpath/": "Not found",
+	} {
+		b.openPage(strings.TrimSuffix(f.url, "#") + path)
+		b.waitForText("h1", expected)
+	}
 }
 
 func (f *explorerFixture) checkLiveOverview(b *browser) {
 	b.openPage(f.url)
 	b.waitForText("main", "7 of 7 healthy")
-	// One expression presses the key and reads the result, because each round replaces the chart.
-	b.waitUntil(`((plot) => !plot.dispatchEvent(new KeyboardEvent("keydown", { key: "Home", cancelable: true })) &&
-		plot.ariaValueText.endsWith(" in round 1"))(document.querySelector("figure:last-child .plot"))`)
+	b.runActions(chromedp.Focus(chromedp.CSS("[aria-label=Participation]")), chromedp.KeyEvent(kb.Home))
+	b.waitUntil(`document.activeElement.ariaValueText.endsWith(" in round 1")`)
 
 	f.killDepots(6)
 	b.waitForText("main", "6 of 7 healthy", "Unreachable")
 	f.killDepots(0)
 	b.waitForText("#connection-notice", "does not answer")
+	b.waitForText("#network-health", "the store of this page does not answer")
+	b.waitUntil(`!document.body.innerText.toLowerCase().includes("healthy")`)
 	f.startDepots(0)
 	b.waitUntil(`document.getElementById("connection-notice").textContent === ""`)
+	f.killDepots(4, 5)
+	b.waitForText("#network-health", "Stalled: 4 of 7 validators are up, and 5 are needed", "depot-4, depot-5, depot-6")
 }

@@ -1,29 +1,38 @@
-// A line chart over rounds, which the pointer and the arrow keys inspect.
+// A line chart over rounds. The pointer inspects a point, and a click or the arrow keys select one.
 //
 // The SVG stretches to its container and the labels are HTML, so no code handles a resize.
 
-import { createSvgElement, html, replaceContent } from "../dom.js";
+import { createSvgElement, html, updateContent } from "../dom.js";
 import { formatCount, formatTime } from "../format.js";
 import { createNote } from "./elements.js";
+import { createEventSymbol, describeEventGroup } from "./events.js";
 import { createRoundLink } from "./ledger.js";
 
 const TICK_INTERVAL_COUNT = 4;
 
+// The selected point and the one under the pointer, by chart. Without either, a chart shows its last point.
+const selections = new Map();
+
 /** Returns ascending round values that enclose low and high. */
-function computeTicks(low, high) {
-  const minStep = (high - low || Math.abs(high) || 1) / TICK_INTERVAL_COUNT;
-  const magnitude = 10 ** Math.floor(Math.log10(minStep));
-  const step = [1, 2, 2.5, 5, 10].find((factor) => factor * magnitude >= minStep) * magnitude;
+function computeTicks(low, high, minStep) {
+  const exactStep = Math.max(minStep, (high - low || Math.abs(high) || 1) / TICK_INTERVAL_COUNT);
+  const magnitude = 10 ** Math.floor(Math.log10(exactStep));
+  const factors = magnitude === minStep ? [1, 2, 5, 10] : [1, 2, 2.5, 5, 10];
+  const step = factors.find((factor) => factor * magnitude >= exactStep) * magnitude;
   const first = Math.floor(low / step);
   return Array.from({ length: Math.max(1, Math.ceil(high / step) - first) + 1 }, (_, index) => (first + index) * step);
 }
 
-function createGraphic(positions, tickPositions) {
-  const line = positions.map(({ x, y }) => `${x},${y}`).join(" ");
+function createGraphic(positions, tickPositions, isStepped) {
+  const segments = [];
+  positions.forEach(({ x, y, isAfterGap }, index) => {
+    if (index === 0 || isAfterGap) segments.push([[x, y]]); // Repeating it draws a single point as a dot.
+    else if (isStepped) segments.at(-1).push([x, positions[index - 1].y]);
+    segments.at(-1).push([x, y]);
+  });
   return createSvgElement("svg", { viewBox: "0 0 100 100", preserveAspectRatio: "none", "aria-hidden": "true" },
     tickPositions.map((y) => createSvgElement("line", { x1: 0, x2: 100, y1: y, y2: y })),
-    createSvgElement("polygon", { points: `${positions[0].x},100 ${line} ${positions.at(-1).x},100` }),
-    createSvgElement("polyline", { points: line }));
+    segments.map((segment) => createSvgElement("polyline", { points: segment.join(" ") })));
 }
 
 /** Returns the index that key selects, or undefined if it is no key of a slider. */
@@ -32,50 +41,65 @@ function getKeyTarget(key, index, lastIndex) {
   return key in targets ? Math.min(lastIndex, Math.max(0, targets[key])) : undefined;
 }
 
-function findNearestIndex(positions, x) {
-  const distances = positions.map((position) => Math.abs(position.x - x));
+function findNearestIndex(points, round) {
+  const distances = points.map((point) => Math.abs(point.round - round));
   return distances.indexOf(Math.min(...distances));
 }
 
-/** Returns a chart of getValue(point) over point.round. Its axis includes the values in range. */
-export function createChart({ label, points, getValue, formatValue, range = [] }) {
-  if (points.length === 0) return createNote("No round has a value yet.");
-  const values = points.map(getValue);
-  const ticks = computeTicks(Math.min(...values, ...range), Math.max(...values, ...range));
-  const [firstRound, lastRound] = [points[0].round, points.at(-1).round];
+/**
+ * Returns a chart of points, each { round, time, value, note, isAfterGap }, from firstRound to lastRound.
+ * Its value axis includes the values in range. eventGroups are marked below the plot.
+ */
+export function createChart(options) {
+  const { id, label, points, firstRound, lastRound, formatValue, eventGroups, range = [], minStep = 0, isStepped, emptyText } = options;
+  if (points.length === 0) return createNote(emptyText);
+  const selection = selections.get(id) ?? selections.set(id, {}).get(id);
+  // A selected point stays selected when a later sample of the rounds omits it.
+  const shown = [selection.hovered, selection.selected].find((point) => point?.round >= firstRound) ?? points.at(-1);
+  const shownIndex = findNearestIndex(points, shown.round);
+  const values = [...points.map(({ value }) => value), shown.value, ...range];
+  const ticks = computeTicks(Math.min(...values), Math.max(...values), minStep);
   const scaleValue = (value) => (100 * (ticks.at(-1) - value)) / (ticks.at(-1) - ticks[0]);
-  const scaleRound = (round) => (firstRound === lastRound ? 0 : (100 * (round - firstRound)) / (lastRound - firstRound));
-  const positions = points.map((point, index) => ({ x: scaleRound(point.round), y: scaleValue(values[index]) }));
+  const scaleRound = (round) => (100 * (round - firstRound)) / Math.max(1, lastRound - firstRound);
 
-  const readout = html.p({ class: "readout" });
-  const marker = html.span({ class: "marker" });
-  const plot = html.div({
-    class: "plot", role: "slider", tabindex: 0, "aria-label": label, "aria-valuemin": 0, "aria-valuemax": points.length - 1,
-    onpointermove: selectAtPointer, onpointerdown: selectAtPointer, onkeydown: selectByKey,
-  }, createGraphic(positions, ticks.map(scaleValue)), marker);
-
-  function selectPoint(index) {
-    const { round, time_ms: time } = points[index];
-    replaceContent(readout, html.strong({}, formatValue(values[index])), " in ", createRoundLink(round, `round ${formatCount(round)}`),
-      html.small({}, formatTime(time)));
-    Object.assign(marker.style, { left: `${positions[index].x}%`, top: `${positions[index].y}%` });
-    Object.assign(plot, { ariaValueNow: index, ariaValueText: `${formatValue(values[index])} in round ${round}` });
+  function changeSelection({ currentTarget }, change) {
+    Object.assign(selection, change);
+    updateContent(currentTarget.parentNode, [...createChart(options).childNodes]);
   }
 
-  function selectAtPointer({ clientX }) {
-    const { left, width } = plot.getBoundingClientRect();
-    selectPoint(findNearestIndex(positions, (100 * (clientX - left)) / width));
+  // Selecting the last point follows new rounds again.
+  const selectPoint = (event, point) => changeSelection(event, { hovered: undefined, selected: point === points.at(-1) ? undefined : point });
+
+  function findPointAtPointer({ clientX, currentTarget }) {
+    const { left, width } = currentTarget.getBoundingClientRect();
+    return points[findNearestIndex(points, firstRound + ((clientX - left) / width) * (lastRound - firstRound))];
   }
 
   function selectByKey(event) {
-    const index = getKeyTarget(event.key, Number(plot.ariaValueNow), points.length - 1);
+    const index = getKeyTarget(event.key, shownIndex, points.length - 1);
     if (index === undefined) return;
     event.preventDefault();
-    selectPoint(index);
+    selectPoint(event, points[index]);
   }
 
-  selectPoint(points.length - 1);
   const createAxis = (className, labels) => html.div({ class: className, "aria-hidden": "true" }, labels.map((text) => html.span({}, text)));
-  return html.div({ class: "chart" }, readout, createAxis("value-axis", ticks.map((tick) => formatValue(tick))), plot,
+  return html.div({ class: "chart" },
+    html.p({ class: "readout" }, html.strong({}, formatValue(shown.value)), " in ", createRoundLink(shown.round, `round ${formatCount(shown.round)}`),
+      html.small({}, formatTime(shown.time)), html.small({ class: "point-note" }, shown.note)),
+    createAxis("value-axis", ticks.map((tick) => formatValue(tick))),
+    html.div({
+      class: "plot", role: "slider", tabindex: 0, "aria-label": label, "aria-valuemin": 0, "aria-valuemax": points.length - 1,
+      "aria-valuenow": shownIndex, "aria-valuetext": `${formatValue(shown.value)} in round ${shown.round}`,
+      onpointermove: (event) => changeSelection(event, { hovered: findPointAtPointer(event) }),
+      onpointerleave: (event) => changeSelection(event, { hovered: undefined }),
+      onpointerup: (event) => selectPoint(event, findPointAtPointer(event)),
+      onkeydown: selectByKey,
+    },
+    createGraphic(points.map((point) => ({ ...point, x: scaleRound(point.round), y: scaleValue(point.value) })), ticks.map(scaleValue), isStepped),
+    html.span({ class: "marker", style: { left: `${scaleRound(shown.round)}%`, top: `${scaleValue(shown.value)}%` } })),
+    // The governance page has the same events for the keyboard.
+    html.div({ class: "event-axis" }, eventGroups.map((group) => html.a({
+      href: `#/rounds/${group.round}`, tabindex: -1, title: describeEventGroup(group), style: { left: `${scaleRound(group.round)}%` },
+    }, createEventSymbol(group.kind)))),
     createAxis("round-axis", [...new Set([firstRound, lastRound])].map((round) => `Round ${formatCount(round)}`)));
 }

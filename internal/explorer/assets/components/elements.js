@@ -2,7 +2,7 @@
 
 import { formatQuery } from "../api.js";
 import { html } from "../dom.js";
-import { formatCount } from "../format.js";
+import { formatCount, formatQuantity } from "../format.js";
 
 /** Returns untrusted text, isolated so that it cannot reorder or cover its surroundings. */
 export const createName = (name) => html.bdi({}, name);
@@ -29,15 +29,15 @@ export function createDefinitions(className, rows) {
     html.div({}, html.dt({}, term), html.dd({}, description))));
 }
 
-/** Returns a table. Each column is { title, getCell(item), isNumeric }. */
-export function createTable(columns, items, emptyText) {
+/** Returns a table. Each column is { title, getCell(item), isNumeric }. getKey(item) identifies a row across refreshes. */
+export function createTable(columns, items, emptyText, getKey) {
   if (items.length === 0) return createNote(emptyText);
   const getClass = (column) => (column.isNumeric ? "numeric" : "");
   const createCell = (column, content) =>
     html.td({ "data-title": column.title, class: `${getClass(column)} ${content === undefined ? "absent" : ""}` }, content ?? "–");
   return html.table({},
     html.thead({}, html.tr({}, columns.map((column) => html.th({ scope: "col", class: getClass(column) }, column.title)))),
-    html.tbody({}, items.map((item) => html.tr({}, columns.map((column) => createCell(column, column.getCell(item)))))));
+    html.tbody({}, items.map((item) => html.tr({ "data-key": getKey?.(item) }, columns.map((column) => createCell(column, column.getCell(item)))))));
 }
 
 /** Returns links to the [label, href] options, of which the one at currentIndex is marked. */
@@ -48,15 +48,26 @@ export function createTabs(label, options, currentIndex) {
 
 /** Returns a link with the look of a button. It is disabled if href is false. */
 export function createButtonLink(text, href) {
-  return html.a(href ? { class: "button", href } : { class: "button", role: "link", "aria-disabled": "true", tabindex: -1 }, text);
+  return html.a(href ? { class: "button", href, tabindex: 0 } : { class: "button", role: "link", "aria-disabled": "true", tabindex: -1 }, text);
 }
 
-/** Returns the links to the neighbors of page, at path with the other parameters of query. */
-export function createPagination({ offset, limit, total, items }, path, query) {
-  if (offset === 0 && total <= limit) return undefined;
-  const formatHref = (newOffset) => `#${path}${formatQuery({ ...query, offset: newOffset })}`;
-  return html.nav({ class: "pagination", "aria-label": "Pages" },
-    createButtonLink("Previous", offset > 0 && formatHref(Math.max(0, offset - limit))),
-    items.length > 0 && html.span({}, `${formatCount(offset + 1)}–${formatCount(offset + items.length)} of ${formatCount(total)}`),
-    createButtonLink("Next", offset + limit < total && formatHref(offset + limit)));
+function createPagedContent({ offset, limit, total, items }, content, [previousLabel, nextLabel], formatHref) {
+  if (items.length === 0 && total > 0) {
+    return createNote(`This address is past the end of the list, which has ${formatQuantity(total, "row")}. `,
+      html.a({ href: formatHref(Math.floor((total - 1) / limit) * limit) }, "Show the last page"));
+  }
+  return [content, (offset > 0 || total > limit) && html.nav({ class: "pagination", "aria-label": "Pages" },
+    createButtonLink(previousLabel, offset > 0 && formatHref(Math.max(0, offset - limit))),
+    html.span({}, `${formatCount(offset + 1)}–${formatCount(offset + items.length)} of ${formatCount(total)}`),
+    createButtonLink(nextLabel, offset + limit < total && formatHref(offset + limit)))];
+}
+
+/** Returns content, which shows page, and links to its neighbors at path with the other parameters of query. */
+export function createPages(page, path, query, content) {
+  return createPagedContent(page, content, ["Previous", "Next"], (offset) => `#${path}${formatQuery({ ...query, offset })}`);
+}
+
+/** Is createPages for a list that grows at its start. Its links count from the oldest row, so new rows do not move a page. */
+export function createNewestFirstPages(page, path, content) {
+  return createPagedContent(page, content, ["Newer", "Older"], (offset) => `#${path}${formatQuery({ end: offset && page.total - offset })}`);
 }

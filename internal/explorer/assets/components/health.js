@@ -25,6 +25,9 @@ export function describeHealthyCount(depots) {
   return `${depots.filter((depot) => assessDepot(depot)[0] === "good").length} of ${depots.length} healthy`;
 }
 
+/** Returns a section that the style sheet hides while the store does not answer, because it would be out of date. */
+export const createHealthSection = (...content) => html.div({ class: "stack depot-health" }, content);
+
 /** Returns the depots as the stations of a line diagram. */
 export function createDepotDiagram(depots) {
   return html.ul({ class: "depot-diagram" }, depots.map((depot) => {

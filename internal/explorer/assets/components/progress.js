@@ -5,16 +5,12 @@ import { formatCount, formatDuration, formatQuantity } from "../format.js";
 import { createBadge, createNote } from "./elements.js";
 import { createRoundLink } from "./ledger.js";
 
-// Validators commit a block at least every 5 s.
-const STALL_THRESHOLD_MS = 30_000;
-
 const formatWidth = (fraction) => `${100 * Math.min(1, Math.max(0, fraction))}%`;
 
-function createPhaseBadge({ time_ms: time, header, round }) {
-  const silence = time - header.time_ms;
-  if (silence > STALL_THRESHOLD_MS) return createBadge("bad", `No block for ${formatDuration(silence)}`);
-  return createBadge("good", round.phase === "open" ? "Collecting updates" : "Computing the model");
-}
+// The style sheet hides it unless the verdict says that the network trains.
+const createPhaseBadge = ({ round }) => createBadge("good", round.phase === "open" ? "Collecting updates" : "Computing the model");
+
+const describeCutoff = (remaining) => (remaining > -1000 ? `Cutoff in ${formatDuration(remaining)}` : `Cutoff ${formatDuration(-remaining)} overdue`);
 
 function createTimeline({ time_ms: time, round }) {
   const isOpen = round.phase === "open";
@@ -23,7 +19,7 @@ function createTimeline({ time_ms: time, round }) {
     fraction !== undefined && html.span({ class: "track" }, html.span({ style: { width: formatWidth(fraction) } })), label);
   return html.ol({ class: "timeline" },
     createStage("Opened", true, elapsedFraction),
-    createStage(isOpen ? `Cutoff in ${formatDuration(round.deadline_ms - time)}` : "Cutoff", !isOpen, 0),
+    createStage(isOpen ? describeCutoff(round.deadline_ms - time) : "Cutoff", !isOpen, 0),
     createStage("New model", false));
 }
 

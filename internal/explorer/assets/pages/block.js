@@ -1,23 +1,23 @@
 // One block: its header and entries.
 
-import { fetchJson } from "../api.js";
+import { fetchVersioned } from "../api.js";
 import {
-  createButtonLink, createCard, createDefinitions, createHash, createName, createPageHeader, createPagination, createTable,
+  createButtonLink, createCard, createDefinitions, createHash, createName, createPageHeader, createPages, createTable,
 } from "../components/elements.js";
+import { createSignerList } from "../components/events.js";
 import { createRoundLink, createShortHash, createUnitLink } from "../components/ledger.js";
 import { createVerificationCard } from "../components/verification.js";
 import { html } from "../dom.js";
 import { formatCount, formatLedgerTime } from "../format.js";
 
-function describeProposal(proposal) {
-  const [actionName] = Object.keys(proposal.action);
-  return html.details({}, html.summary({}, html.code({}, actionName)), html.pre({ tabindex: 0 }, JSON.stringify(proposal, undefined, 2)));
+function describeProposal(proposal, { action, description }) {
+  return html.details({}, html.summary({}, html.code({}, action), ": ", createName(description)), html.pre({ tabindex: 0 }, JSON.stringify(proposal, undefined, 2)));
 }
 
-function describeEntry({ update, model, proposal }) {
+function describeEntry({ update, model, proposal, record }) {
   if (update) return { kind: "Update", subject: createUnitLink({ key: update.unit, name: update.name }), hash: update.blob };
   if (model) return { kind: "Model", subject: createRoundLink(model.round, `Round ${formatCount(model.round)}`), hash: model.model.model };
-  return { kind: "Proposal", subject: describeProposal(proposal) };
+  return { kind: "Proposal", subject: describeProposal(proposal, record), hash: record.hash, signers: record.signers };
 }
 
 function createHeaderCard({ hash, header, round, signers, time_offset_ms: timeOffset }, listDepots) {
@@ -36,7 +36,7 @@ function createHeaderCard({ hash, header, round, signers, time_offset_ms: timeOf
 }
 
 export async function loadPage({ id, query, overview }) {
-  const block = await fetchJson(`blocks/${id}`, { offset: query.offset });
+  const block = await fetchVersioned(overview.governance, `blocks/${id}`, { offset: query.offset });
   const { height } = block.header;
   const listDepots = (indexes) => indexes.map((depotIndex, index) => [index > 0 && ", ", createName(block.depot_names[depotIndex])]);
   const entries = block.entries.items.map((entry) => ({ ...describeEntry(entry), attesters: entry.attesters }));
@@ -48,12 +48,12 @@ export async function loadPage({ id, query, overview }) {
           createButtonLink("Previous", height > 0 && `#/blocks/${height - 1}`),
           createButtonLink("Next", height < overview.header.height && `#/blocks/${height + 1}`))),
       createHeaderCard(block, listDepots),
-      createCard(`Entries (${formatCount(block.entries.total)})`, undefined, createTable([
+      createCard(`Entries (${formatCount(block.entries.total)})`, undefined, createPages(block.entries, `/blocks/${height}`, query, createTable([
         { title: "Subject", getCell: ({ subject }) => subject },
         { title: "Kind", getCell: ({ kind }) => kind },
         { title: "Content hash", getCell: ({ hash }) => hash && createShortHash(hash) },
-        { title: "Attested by", getCell: ({ attesters }) => (attesters.length > 0 ? listDepots(attesters) : undefined) },
-      ], entries, "No entries."), createPagination(block.entries, `/blocks/${height}`, query)),
+        { title: "Signed by", getCell: ({ attesters, signers }) => (signers ? createSignerList(signers) : listDepots(attesters)) },
+      ], entries, "No entries."))),
       createVerificationCard(overview, `block ${height}`, "This checks that the signed log includes the block, and prints its hash and entries."),
     ],
   };

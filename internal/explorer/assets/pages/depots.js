@@ -2,9 +2,9 @@
 
 import { fetchJson } from "../api.js";
 import { createCard, createName, createNote, createPageHeader, createTable } from "../components/elements.js";
-import { createDepotDiagram, createHealthBadge, describeHealthyCount } from "../components/health.js";
+import { createDepotDiagram, createHealthBadge, createHealthSection, describeHealthyCount } from "../components/health.js";
 import { createVerificationCard } from "../components/verification.js";
-import { html, updateContent } from "../dom.js";
+import { html } from "../dom.js";
 import { formatCount, formatPercent } from "../format.js";
 
 function createStoreTable(depots) {
@@ -21,23 +21,15 @@ function createStoreTable(depots) {
 }
 
 export async function loadPage({ overview }) {
-  const body = html.div({ class: "stack" });
-
-  async function refresh() {
-    const depots = await fetchJson("depots");
-    updateContent(body,
-      createCard(describeHealthyCount(depots), undefined, createDepotDiagram(depots)),
-      createCard("Stores", undefined, createNote("Each store reports its own condition, without a signature."), createStoreTable(depots)));
-  }
-
-  await refresh();
+  const depots = await fetchJson("depots");
   return {
     title: "Depots",
     content: [
       createPageHeader("Network", "Depots", html.p({}, "Five of the seven depots sign every block, so training continues if any two fail.")),
-      body,
+      createHealthSection(
+        createCard(describeHealthyCount(depots), undefined, createDepotDiagram(depots)),
+        createCard("Stores", undefined, createNote("Each store reports its own condition, without a signature."), createStoreTable(depots))),
       createVerificationCard(overview, "status", "This asks every store directly, and compares its answer with the latest signed block."),
     ],
-    refresh,
   };
 }

@@ -1,14 +1,15 @@
 // One round: its outcome, sampled units, bounds and manifest.
 
-import { fetchJson, formatQuery } from "../api.js";
+import { allowIncomplete, fetchVersioned, formatQuery, getHistoryVersion } from "../api.js";
 import {
   createBadge, createButtonLink, createCard, createDefinitions, createHash, createName, createNote, createPageHeader,
-  createPagination, createTable, createTabs,
+  createPages, createTable, createTabs,
 } from "../components/elements.js";
-import { UPDATE_COLUMNS, createBlockLink, createOutcomeBadge, createUnitLink, describeResult } from "../components/ledger.js";
+import { createEventTable } from "../components/events.js";
+import { UPDATE_COLUMNS, createBlockLink, createIncompleteNote, createOutcomeBadge, createUnitLink, describeResult } from "../components/ledger.js";
 import { createRoundProgress } from "../components/progress.js";
 import { createVerificationCard } from "../components/verification.js";
-import { html, updateContent } from "../dom.js";
+import { html } from "../dom.js";
 import { formatCount, formatDecimal, formatPercent, formatQuantity, formatLedgerTime } from "../format.js";
 
 const ASSESSMENT_BADGES = {
@@ -56,11 +57,11 @@ function createUnitsCard(round, { summary, manifest }, query) {
   const tabs = createTabs("Filter of the units",
     filters.map(([filter, label, count]) => [`${label} (${formatCount(count)})`, `#${path}${formatQuery({ filter })}`]),
     filters.findIndex(([filter]) => filter === (query.filter || "all")));
-  return createCard("Sampled units", tabs, createTable([
+  return createCard("Sampled units", tabs, createPages(manifest.units, path, query, createTable([
     { title: "Stop", getCell: ({ unit }) => createUnitLink(unit) },
     { title: "Result", getCell: (participation) => describeResult(participation, summary) },
     ...UPDATE_COLUMNS,
-  ], manifest.units.items, "No unit matches this filter."), createPagination(manifest.units, path, query));
+  ], manifest.units.items, "No unit matches this filter.", ({ unit }) => unit.key)));
 }
 
 function createBoundsCard({ bounds }) {
@@ -100,29 +101,31 @@ function selectCommand(round, details) {
   return [`audit --round ${round}`, "This downloads the round's updates, checks every signature and exclusion, and recomputes the model bit for bit."];
 }
 
-function createDetails(round, details, query, overview) {
+function createEventCards(history) {
+  const createSection = (title, content) => html.div({ "data-key": title }, createCard(title, undefined, content));
+  if (!history) return createSection("Proposals and releases", createIncompleteNote());
   return [
-    details.manifest && [createStatistics(details), createUnitsCard(round, details, query), createBoundsCard(details.manifest)],
-    createRecordCard(details),
-    createVerificationCard(overview, ...selectCommand(round, details)),
+    history.discarded_by && createSection("The training of this round was discarded", createEventTable([history.discarded_by])),
+    history.events.length > 0 && createSection("Proposals and releases", createEventTable(history.events)),
   ];
 }
 
-export async function loadPage({ id, query, overview: initialOverview }) {
-  const round = Number(id);
-  const [header, progress, body] = [html.div({}), html.section({ class: "card progress" }), html.div({ class: "stack" })];
-  let shownHeight, isFinished;
-
-  async function refresh(overview) {
-    if (!isFinished && overview.header.height !== shownHeight) {
-      const details = await fetchJson(`rounds/${round}`, { filter: query.filter, offset: query.offset });
-      updateContent(header, createHeader(round, details));
-      updateContent(body, createDetails(round, details, query, overview));
-      [shownHeight, isFinished] = [overview.header.height, Boolean(details.summary)];
-    }
-    updateContent(progress, overview.round.number === round && createRoundProgress(overview));
-  }
-
-  await refresh(initialOverview);
-  return { title: `Round ${round}`, content: [header, progress, body], refresh: isFinished ? undefined : refresh };
+export async function loadPage({ id, query, overview }) {
+  const [round, version] = [Number(id), getHistoryVersion(overview)];
+  const isCurrent = round === overview.round.number;
+  const [details, history] = await Promise.all([
+    fetchVersioned(isCurrent ? overview.header.height : version, `rounds/${round}`, { filter: query.filter, offset: query.offset }),
+    allowIncomplete(overview, fetchVersioned(version, `rounds/${round}/events`)),
+  ]);
+  return {
+    title: `Round ${round}`,
+    content: [
+      createHeader(round, details),
+      isCurrent && html.section({ class: "card progress", "data-key": "progress" }, createRoundProgress(overview)),
+      createEventCards(history),
+      details.manifest && [createStatistics(details), createUnitsCard(round, details, query), createBoundsCard(details.manifest)],
+      createRecordCard(details),
+      createVerificationCard(overview, ...selectCommand(round, details)),
+    ],
+  };
 }

@@ -1,0 +1,40 @@
+// Proposals, and the results of the release rule.
+
+import { html } from "../dom.js";
+import { formatChange, formatCount, formatTime } from "../format.js";
+import { createBadge, createName, createTable } from "./elements.js";
+import { EVENT_STYLES, createBlockLink, createRoundLink } from "./ledger.js";
+
+export const VERDICT_LABELS = {
+  no_worse: "no worse", clearly_better: "clearly better", not_better: "not better", clearly_worse: "clearly worse",
+  too_few_scores: "too few scores", ungated: "not checked, because most trainers cannot evaluate",
+};
+
+const capitalize = (text) => text[0].toUpperCase() + text.slice(1);
+
+export const createEventSymbol = (kind) => html.span({ class: `symbol ${EVENT_STYLES[kind].tone} ${EVENT_STYLES[kind].shape}` });
+
+export function describeEventGroup({ count, round, description, signer_names: names }) {
+  const signers = names ? `, signed by ${names.join(", ")}` : "";
+  return `Round ${formatCount(round)}: ${description}${signers}${count > 1 ? ` (and ${formatCount(count - 1)} more)` : ""}`;
+}
+
+export function createSignerList(signers) {
+  const role = { operator: "Operator", validator: "Validator", delegate: "Delegate" }[signers[0].role];
+  return [signers.map(({ name }, index) => [index > 0 && ", ", createName(name)]), html.small({}, role, signers.length > 1 && "s")];
+}
+
+function describeScore({ candidate_round: round, verdict, score_count: count, sampled_count: sampledCount, median_loss_ratio: ratio }) {
+  const scores = ratio ? ` Held-out loss ${formatChange(ratio - 1)}, from ${formatCount(count)} of ${formatCount(sampledCount)} possible scores.` : "";
+  return `Candidate of round ${formatCount(round)}: ${VERDICT_LABELS[verdict]}.${scores}`;
+}
+
+export function createEventTable(events, emptyText) {
+  return createTable([
+    { title: "Round", getCell: ({ round }) => (round > 0 ? createRoundLink(round) : undefined) },
+    { title: "Kind", getCell: ({ kind }) => createBadge(EVENT_STYLES[kind].tone, EVENT_STYLES[kind].label) },
+    { title: "Decision", getCell: ({ description, score }) => [createName(capitalize(description)), score && html.small({}, describeScore(score))] },
+    { title: "Signed by", getCell: ({ signers }) => createSignerList(signers) },
+    { title: "Block", getCell: ({ height, time_ms: time }) => [createBlockLink(height), html.small({}, formatTime(time))] },
+  ], events, emptyText, ({ height }) => height);
+}

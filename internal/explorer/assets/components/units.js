@@ -1,0 +1,32 @@
+// The condition of a unit, in plain words.
+
+import { html } from "../dom.js";
+import { formatCount, formatQuantity, formatTime } from "../format.js";
+import { createBadge, createTabs } from "./elements.js";
+import { createRoundLink } from "./ledger.js";
+
+// The label and explanation of each cause. The unit reports the first five, and the ledger records the others.
+export const CAUSES = {
+  trainer: ["Trainer", "It reports that its trainer failed."],
+  data: ["Data", "It reports that it has no usable sensor data."],
+  quota: ["Quota", "It reports that it has reached its monthly traffic limit."],
+  link: ["Link", "It reports that a download or upload failed."],
+  disk: ["Disk", "It reports that it cannot write to its disk."],
+  l2_bound: ["Out of bounds", "Its last update was excluded for exceeding the bound."],
+  replayed_content: ["Repeated update", "Its last update was excluded for repeating an earlier one."],
+};
+
+export function describeCondition({ condition, cause, missed_count: missedCount }) {
+  const missed = missedCount > 0 && `No update in its last ${missedCount === 1 ? "sampled round" : formatQuantity(missedCount, "sampled round")}.`;
+  const [tone, label] = {
+    failing: ["bad", `Failing: ${CAUSES[cause]?.[0].toLowerCase() ?? cause}`], silent: ["bad", "Silent"], new: ["neutral", "No update yet"],
+    reporting: missed ? ["warning", "Missing rounds"] : ["good", "Reporting"],
+  }[condition];
+  return [createBadge(tone, label), html.small({}, CAUSES[cause]?.[1], " ", missed)];
+}
+
+export function describeLastUpdate({ last_update_round: round, last_update_time_ms: time }) {
+  return round ? [createRoundLink(round, `Round ${formatCount(round)}`), html.small({}, formatTime(time))] : "None in a finished round";
+}
+
+export const createStopTabs = (currentIndex) => createTabs("Lists of stops", [["All stops", "#/search"], ["Silent and failing", "#/faults"]], currentIndex);

@@ -1,0 +1,60 @@
+package query
+
+import (
+	"math"
+	"strings"
+	"testing"
+
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+type reportMap map[protocol.PublicKey]*protocol.UnitReport
+
+func (m reportMap) FindReport(unit protocol.PublicKey) *protocol.UnitReport { return m[unit] }
+
+func TestSilentAndFailingUnitsHaveTheirCause(t *testing.T) {
+	source := newOpenRound()
+	units := source.Network.Genesis.Units
+	source.AppendRound(testUnitCount - 1)
+	for range DefaultMinMissedCount - 1 {
+		source.AppendRound(26)
+	}
+	source.AppendCutoff() // A round without any update counts against no unit.
+	testutil.RequireEqual(t, "counts below the threshold", testutil.RequireValue(openLedger(t, source).ListFaultyUnits(DefaultMinMissedCount, 0)).Counts, map[string]int{"silent": 1})
+
+	source.AppendNext(source.CertifyUpdate(source.UnitKeys[27], protocol.Hash{1}, []uint64{math.MaxUint64}, testchain.FirstQuorum))
+	source.AppendRound(26)
+	source.Append(source.Chain.GetSnapshot().State.Round.Deadline.Add(35_000))
+	ledger := openLedger(t, source)
+	ledger.reports = reportMap{
+		units[0].Key:  {Round: 3, LastFailure: protocol.UnitFailure{Round: 3, Cause: protocol.CauseLink}}, // It has recovered.
+		units[26].Key: {Round: 7, LastFailure: protocol.UnitFailure{Round: 7, Cause: protocol.CauseData}, Software: protocol.Software{Release: "=1+1"}},
+	}
+	var output strings.Builder
+	testutil.RequireNoError(t, ledger.WriteFaultyUnits(t.Context(), &output, DefaultMinMissedCount))
+	testutil.RequireEqual(t, "rows", strings.Split(output.String(), "\n")[1:], []string{
+		units[26].Key.String() + ",stop-26,failing,data,5,'=1+1,1,2027-01-15T08:00:10Z,7",
+		units[27].Key.String() + ",stop-27,failing,l2_bound,0,,7,2027-01-15T08:01:10Z,",
+		units[28].Key.String() + ",stop-28,silent,,5,,1,2027-01-15T08:00:10Z,",
+		units[29].Key.String() + ",stop-29,silent,,6,,,,",
+		"",
+	})
+
+	details := testutil.RequireValue(ledger.ListUnitRounds(units[27].Key, newestPosition))
+	testutil.RequireEqual(t, "number of rounds", len(details.Rounds.Items), 9)
+	for _, item := range details.Rounds.Items {
+		round := item.Summary.Round
+		testutil.RequireEqual(t, "sampling, update and exclusion in round "+formatNumber(round),
+			[3]bool{item.IsSampled, item.Update != nil, item.Exclusion != nil}, [3]bool{round <= 8, round == 1 || round == 7, round == 7})
+	}
+}
+
+func TestCellsStayText(t *testing.T) {
+	for text, expected := range map[string]string{
+		"": "", "Östra": "Östra", "=1": "'=1", "\t@a": "'\t@a", "007": "'007", "＝1": "'＝1", "a; b": "a; b", `a;=1; "-2`: `a;'=1;' "-2`,
+	} {
+		testutil.RequireEqual(t, "cell of "+text, protectCell(text), expected)
+	}
+}

@@ -1,0 +1,78 @@
+package query
+
+import (
+	"slices"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// Metrics exports the network's health and the model's quality, which it reads from the ledger at
+// each scrape. A value that does not exist yet is absent.
+type Metrics struct {
+	Service *Service
+	Health  *HealthCollector
+}
+
+// Describe implements prometheus.Collector. It describes nothing, because the set of metrics varies.
+func (Metrics) Describe(chan<- *prometheus.Desc) {}
+
+type gaugeSink chan<- prometheus.Metric
+
+func (s gaugeSink) addGauge(name, help string, value float64, labels prometheus.Labels) {
+	s <- prometheus.MustNewConstMetric(prometheus.NewDesc("fedledger_"+name, help, nil, labels), prometheus.GaugeValue, value)
+}
+
+// Collect implements prometheus.Collector.
+func (m Metrics) Collect(metrics chan<- prometheus.Metric) {
+	sink, health := gaugeSink(metrics), m.Health.GetReport().NetworkHealth
+	sink.addGauge("network_health", "1, with the verdict on the network as labels.", 1, prometheus.Labels{"state": string(health.State), "cause": string(health.Cause)})
+	sink.addGauge("network_validators", "Depots that report a running validator.", float64(health.ValidatorCount), nil)
+	sink.addGauge("network_stores", "Depots with a store that takes uploads.", float64(health.StoreCount), nil)
+	ledger := m.Service.getLedger()
+	ledger.collectRoundMetrics(sink)
+	ledger.collectReleaseMetrics(sink)
+}
+
+func (l *Ledger) collectRoundMetrics(sink gaugeSink) {
+	summary, err := findLastSampledSummary(l.db, &l.snapshot.State)
+	if err != nil || summary == nil {
+		return
+	}
+	sink.addGauge("round_sampled_units", "Units sampled in the last finished round.", float64(summary.SampledCount), nil)
+	sink.addGauge("round_saved_updates", "Updates saved in the last finished round.", float64(summary.CommittedCount), nil)
+	sink.addGauge("round_participation_ratio", "Share of the sampled units whose update counted in the last finished round.", computeParticipation(summary), nil)
+	if summary.IncludedCount > 0 {
+		sink.addGauge("round_median_loss", "Median training loss of the last finished round.", float64(summary.MedianLoss.ToFloat()), nil)
+	}
+}
+
+func (l *Ledger) collectReleaseMetrics(sink gaugeSink) {
+	if l.snapshot.State.Version == protocol.Version1 {
+		return
+	}
+	sink.addGauge("release_round", "Round of the model that stops serve.", float64(l.snapshot.State.Release.Released.Round), nil)
+	indexed, err := l.getHistory()
+	if err != nil {
+		return // The metrics of the ledger database report why.
+	}
+	var score *CandidateScore
+	times := map[EventKind]protocol.Timestamp{}
+	for _, event := range slices.Backward(indexed.events) {
+		if times[event.Kind] = max(times[event.Kind], event.WallTime); score == nil {
+			score = event.Score
+		}
+	}
+	for _, kind := range []EventKind{EventRelease, EventReturn, EventRollback} {
+		sink.addGauge("release_event_timestamp_seconds", "Time of the last event of each kind, or 0.", float64(times[kind])/1000, prometheus.Labels{"kind": string(kind)})
+	}
+	if score == nil {
+		return
+	}
+	sink.addGauge("release_verdict", "1, with the verdict on the last candidate as a label.", 1, prometheus.Labels{"verdict": string(score.Verdict)})
+	sink.addGauge("release_scores", "Held-out scores of the last candidate.", float64(score.ScoreCount), nil)
+	if score.ScoreCount > 0 {
+		sink.addGauge("release_held_out_loss_ratio", "Median held-out loss of the last candidate over that of the model released before it.", score.MedianLossRatio, nil)
+	}
+}
