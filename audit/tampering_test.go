@@ -12,6 +12,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/httpapi"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testhistory"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -208,6 +209,7 @@ func TestFalseAttestationsAreDetected(t *testing.T) {
 		"model has hash":           {testhistory.Round{EditModel: func(hashes *protocol.ModelHashes) { hashes.Model[0] ^= 1 }}, 11},
 		"8-bit copy has hash":      {testhistory.Round{EditModel: func(hashes *protocol.ModelHashes) { hashes.Quantized[0] ^= 1 }}, 11},
 		"optimizer state has hash": {testhistory.Round{EditModel: func(hashes *protocol.ModelHashes) { hashes.Optimizer[0] ^= 1 }}, 11},
+		"bound_reduction is":       {testhistory.Round{EditModel: func(hashes *protocol.ModelHashes) { hashes.BoundReduction++ }}, 11},
 		"has squared norms": {testhistory.Round{EditBlob: exceedBound, EditNorms: func(position int, squaredNorms []uint64) {
 			if position == 0 {
 				squaredNorms[0] = 1
@@ -242,6 +244,9 @@ func TestRollbackToAnotherModelIsDetected(t *testing.T) {
 				result.requireFailure(t, location{6, last.OpenHeight + 1}, "rollback to round")
 			} else {
 				result.requireRounds(t, 6)
+				// No update is clipped, so each aggregated round lowers the bound by 16%.
+				restored := history.Chain.GetSnapshot().State.Round.BaseModel.BoundReduction
+				testutil.RequireEqual(t, "bound_reduction", restored, []uint16{0, 10486, 19294, 19294, 19294, 26693}[targetRound])
 			}
 		}
 	}

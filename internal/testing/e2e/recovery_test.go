@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -47,10 +48,10 @@ func (n *testNetwork) runCommand(arguments ...string) {
 }
 
 // applyProposal creates a proposal, signs it with a quorum and waits until it is in force.
-func (n *testNetwork) applyProposal(action, argument string) {
+func (n *testNetwork) applyProposal(arguments ...string) {
 	n.t.Helper()
 	path := filepath.Join(n.t.TempDir(), "proposal.json")
-	n.runCommand("proposal", "create", action, argument, "--output", path)
+	n.runCommand(slices.Concat([]string{"proposal", "create"}, arguments, []string{"--output", path})...)
 	for depotIndex := range protocol.Quorum {
 		n.runCommand("proposal", "sign", path, "--key", filepath.Join(n.cluster.Directory, devnet.FormatDepotName(depotIndex), "operator.key"))
 	}
@@ -89,6 +90,8 @@ func TestExternalRevocationAndRollbackRestoreLoss(t *testing.T) {
 	const unitCount, attackerCount = 50, 10
 	// A loose bound lets the attack do in 25 rounds what takes hundreds with the default.
 	n := startNetwork(t, networkOptions{unitCount: unitCount, sampleSize: unitCount, minUpdates: 35, period: 2 * time.Second, l2Bound: 0.5})
+	// The default defenses neutralize this attack, which would leave operators nothing to repair.
+	n.applyProposal("parameters", "--min-bound-ratio=0", "--coordinate-limit=0", "--release-interval=1000", `--trainer-config={"augmentation_rate": 0}`)
 	var isAttacking atomic.Bool
 	var group errgroup.Group
 	fleetContext, stopFleet := context.WithCancel(n.ctx)

@@ -207,8 +207,9 @@ func TestSignedLiesAreDetected(t *testing.T) {
 		rule  Rule
 		round testhistory.Round
 	}{
-		"its blob has":   {RuleNorm, testhistory.Round{EditNorms: func(_ int, squaredNorms []uint64) { squaredNorms[0]++ }}},
-		"its blobs give": {RuleModel, testhistory.Round{EditModel: func(hashes *protocol.ModelHashes) { hashes.Quantized = hashes.Model }}},
+		"its blob has":       {RuleNorm, testhistory.Round{EditNorms: func(_ int, squaredNorms []uint64) { squaredNorms[0]++ }}},
+		"bound_reduction 1,": {RuleModel, testhistory.Round{EditModel: func(hashes *protocol.ModelHashes) { hashes.BoundReduction = 1 }}},
+		"its blobs give":     {RuleModel, testhistory.Round{EditModel: func(hashes *protocol.ModelHashes) { hashes.Quantized = hashes.Model }}},
 	} {
 		ledger := testhistory.New(testchain.Options{})
 		ledger.AppendRound(lie.round)
