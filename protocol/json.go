@@ -3,9 +3,12 @@ package protocol
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"io"
+	"regexp"
+	"strconv"
 )
 
 const byteOrderMark = "\uFEFF"
@@ -19,10 +22,24 @@ func DecodeJSON(data []byte, value any) error {
 	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(data, []byte(byteOrderMark))))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(value); err != nil {
-		return Errorf(CodeMalformed, "%.*v", maxQuotedErrorLength, err)
+		return cmp.Or(checkJSONVersions(data), Errorf(CodeMalformed, "%.*v", maxQuotedErrorLength, err))
 	}
 	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
 		return Errorf(CodeMalformed, "data follows the JSON value")
+	}
+	return nil
+}
+
+var jsonVersionPattern = regexp.MustCompile(`"version"\s*:\s*(\d{1,9})`)
+
+// checkJSONVersions looks for a later release as the cause of a failure to decode data. No format of
+// this release has a version above LatestVersion.
+func checkJSONVersions(data []byte) error {
+	const maxMatchCount = 16
+	for _, match := range jsonVersionPattern.FindAllSubmatch(data, maxMatchCount) {
+		if version, _ := strconv.ParseUint(string(match[1]), 10, 64); version > LatestVersion { // Nine digits always parse.
+			return CheckVersion("the content", version, LatestVersion)
+		}
 	}
 	return nil
 }

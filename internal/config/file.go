@@ -20,6 +20,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/ciderlane/fedledger/internal/durable"
+	"github.com/ciderlane/fedledger/protocol"
 )
 
 // File is the configuration of one daemon.
@@ -62,6 +63,10 @@ func Decode(fileName string, data []byte, destination any) error {
 	const byteOrderMark = "\uFEFF"
 	reader := bytes.NewReader(bytes.TrimPrefix(data, []byte(byteOrderMark)))
 	err := toml.NewDecoder(reader).DisallowUnknownFields().Decode(destination)
+	var header struct{ Version uint64 }
+	if err != nil && toml.Unmarshal(bytes.TrimPrefix(data, []byte(byteOrderMark)), &header) == nil && header.Version > protocol.LatestVersion {
+		return protocol.CheckVersion(fileName, header.Version, protocol.LatestVersion)
+	}
 	if unknownKeys, hasUnknownKeys := errors.AsType[*toml.StrictMissingError](err); hasUnknownKeys {
 		var errs []error
 		for index := range min(len(unknownKeys.Errors), maxReportedKeys) {

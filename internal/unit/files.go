@@ -82,7 +82,7 @@ func parsePendingUpdate(networkID protocol.Hash, data []byte) (*client.Update, e
 	}
 	header, err := protocol.Decode[pendingHeader](frame)
 	if err != nil {
-		return nil, err
+		return nil, cmp.Or(protocol.CheckEncodedVersion(pendingFileName, frame, fileVersion), err)
 	}
 	// An update that verifies is usable whatever its version, which may be a flipped bit.
 	versionErr := protocol.CheckVersion(pendingFileName, header.Version, fileVersion)

@@ -63,7 +63,11 @@ func (d *Daemon) verifyReceiptFile(name string) error {
 	if err == nil {
 		err = client.VerifyReceipt(d.config.Network, receipt)
 	}
-	if err != nil { // A receipt can be fetched again, so an unknown version counts as damage too.
+	if err != nil {
+		// A later version is a flipped bit, unless the layout differs too.
+		if layoutErr := protocol.DecodeJSON(data, new(protocol.Receipt)); protocol.GetNewerVersion(layoutErr) > 0 {
+			return layoutErr
+		}
 		return protocol.Errorf(protocol.CodeMalformed, "%s: %v", d.files.GetPath(name), err)
 	}
 	return nil

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/durable"
 	"github.com/ciderlane/fedledger/internal/httpapi"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
@@ -84,4 +85,15 @@ func TestUnitNamesTheReleaseThatAnUpgradeNeeds(t *testing.T) {
 	u.startDaemon()
 	u.waitForLog("the network runs version 3; install fedledger 0.3")
 	testutil.RequireEqual(t, "files", readFiles(), expected)
+}
+
+func TestFilesWithALaterLayoutAreNotDamage(t *testing.T) {
+	files := &directory{fs: vfs.NewCrashableMem(), path: "/"}
+	testutil.RequireNoError(t, files.WriteFile(pendingFileName, protocol.AppendFrame(nil, protocol.Encode([]any{3, "another", "layout"}))))
+	testutil.RequireNoError(t, files.WriteFile("receipt.json", []byte(`{"version": 1, "header": {"version": 3, "later_field": 1}}`)))
+	for _, err := range []error{files.checkPendingVersion(protocol.Hash{}), (&Daemon{files: files}).verifyReceiptFile("receipt.json")} {
+		if durable.IsDamage(err) || protocol.GetNewerVersion(err) != 3 {
+			t.Errorf("error is %v, expected a request for release 0.3", err)
+		}
+	}
 }

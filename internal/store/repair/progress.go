@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -97,7 +98,7 @@ func encodeProgress(state *progress) []byte {
 func decodeProgress(data []byte) (*progress, error) {
 	file, err := protocol.Decode[progressFile](data)
 	if err != nil {
-		return nil, err
+		return nil, cmp.Or(protocol.CheckEncodedVersion("repair progress", data, progressVersion), err)
 	}
 	if err := protocol.CheckVersion("repair progress", file.Version, progressVersion); err != nil {
 		return nil, err

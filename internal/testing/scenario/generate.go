@@ -89,7 +89,7 @@ func (g *generator) drawFault(round int) Fault {
 			fault.Behaviors = append(fault.Behaviors, byzantine.DepotBehaviors[index])
 		}
 	case ActionRestore:
-		fault.Depots, fault.CopyRound = []int{g.damagedDepot}, round-1
+		fault.Depots, fault.CopyRound = []int{g.damagedDepot}, 1 // No wipe is running then.
 	case ActionWipe, ActionCorruptBlobs:
 		fault.Depots = []int{g.damagedDepot}
 	case ActionPartition:
