@@ -10,6 +10,8 @@ const (
 	idleInterval    = 3 * controlInterval
 	// targetDelay is the queueing delay that keeps the link busy between two writes.
 	targetDelay = 28 * time.Millisecond
+	// UnknownDelay stands in for a measurement, and leaves the rate as it is.
+	UnknownDelay = targetDelay
 	// A delay above minQueueDelay is a queue, and one above longQueueDelay counts towards
 	// drainTimeout. Above saturationDelay the link is saturated even if no writer waits.
 	minQueueDelay   = targetDelay / 2
@@ -57,6 +59,8 @@ const (
 	// shares halves in each interval, down to minSpareFraction. Otherwise it grows by spareStep.
 	minSpareFraction = 0.1
 	spareStep        = 0.02
+	// idleSpareFraction drains a long queue between rounds, which would delay the votes.
+	idleSpareFraction = 0.6
 )
 
 // Allowances of a Link, per round.

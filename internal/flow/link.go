@@ -38,11 +38,13 @@ type Link struct {
 	spareTime          time.Time
 	spareFraction      float64
 	roundTransferCount int
+	// isPublishing is set from a cutoff to the next round.
+	isPublishing bool
 }
 
 // NewLink returns an idle link whose outgoing queue getQueueingDelay measures.
 func NewLink(getQueueingDelay func() time.Duration) *Link {
-	l := &Link{getQueueingDelay: getQueueingDelay, controller: controller{capacity: initialCapacity}, spareFraction: minSpareFraction, publications: map[*Transfer]bool{}}
+	l := &Link{getQueueingDelay: getQueueingDelay, controller: controller{capacity: initialCapacity}, spareFraction: 1, publications: map[*Transfer]bool{}}
 	for index := range l.shares {
 		l.shares[index] = share{weight: getShareWeight(index), addressCounts: map[netip.Prefix]int{}}
 	}
@@ -55,6 +57,7 @@ func (l *Link) GetCapacity() float64 { return l.controller.getUsableCapacity() }
 // StartRound lets the heads and the model of a new round go before its transfers, and turns the
 // reads of the previous model into ClassBackground. A model has modelSize bytes.
 func (l *Link) StartRound(modelSize int) {
+	l.isPublishing = false
 	publication, background := &l.shares[publicationShare], &l.shares[backgroundShare]
 	for outdated := range l.publications {
 		publication.removeTransfer(outdated)
@@ -70,6 +73,9 @@ func (l *Link) StartRound(modelSize int) {
 		l.shares[index].allowance = depotModelAllowance * modelSize
 	}
 }
+
+// CloseRound makes the public yield to the exchange of sums, until StartRound.
+func (l *Link) CloseRound() { l.isPublishing = true }
 
 // SetWaitingUploads tells whether uploads wait for an incoming link. Downloads then do not run ahead,
 // because replication alone cannot fill both directions.
@@ -150,11 +156,15 @@ func (l *Link) getReadyTime(transfer *Transfer) time.Time {
 		return l.downloadTime
 	case transfer.needsAdmission():
 		return l.admissionTime
-	case transfer.spec.Class.isOpenRound() || transfer.share.allowance > 0 || l.roundTransferCount == 0:
-		return time.Time{}
-	default:
+	case l.usesSpareCapacity(transfer) && transfer.share.allowance <= 0:
 		return l.spareTime
+	default:
+		return time.Time{}
 	}
+}
+
+func (l *Link) usesSpareCapacity(transfer *Transfer) bool {
+	return !transfer.spec.Class.isOpenRound() && (transfer.spec.DepotIndex == Public || l.roundTransferCount > 0)
 }
 
 // selectShare returns the share whose first write goes next, or nil.
@@ -182,7 +192,7 @@ func (l *Link) grantWrite(now time.Time, granted *Write) {
 		if transfer.spec.Class == ClassDownload && l.hasWaitingUploads {
 			l.downloadTime = addLinkTime(l.downloadTime, now, computeDuration(transfer.spec.Size, downloadFraction*l.GetCapacity()))
 		}
-	} else if !transfer.spec.Class.isOpenRound() && l.roundTransferCount > 0 {
+	} else if l.usesSpareCapacity(transfer) && l.spareFraction < 1 {
 		l.spareTime = addLinkTime(l.spareTime, now, computeDuration(granted.Size, l.spareFraction*l.GetCapacity()))
 	}
 	transfer.reservedSize -= granted.Size
@@ -205,9 +215,12 @@ func (l *Link) endInterval(now time.Time) {
 	delay := l.getQueueingDelay()
 	l.controller.recordInterval(l.traffic, delay)
 	l.traffic, l.intervalStart = interval{}, now
-	if delay > minQueueDelay {
+	switch {
+	case delay > minQueueDelay && (l.roundTransferCount > 0 || l.isPublishing):
 		l.spareFraction = max(minSpareFraction, l.spareFraction/2)
-	} else {
+	case delay > longQueueDelay:
+		l.spareFraction = idleSpareFraction
+	default:
 		l.spareFraction = min(1, l.spareFraction+spareStep)
 	}
 	if delay < minQueueDelay/4 {

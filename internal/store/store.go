@@ -134,7 +134,10 @@ func (s *Store) openWritePath() (err error) {
 		Key: c.Key, Name: c.Name, GetRoster: func() *protocol.Roster { return s.mirror.GetSnapshot().Roster },
 		ListFormerStores: s.listFormerStores, Stack: c.Stack, Logger: c.Logger, Registerer: c.Registerer,
 	})
-	s.pacer = pacing.NewPacer(func() time.Duration { return s.peers.GetQueueingDelay().Outgoing }, c.Registerer)
+	s.pacer = pacing.NewPacer(func() time.Duration {
+		delay, _ := s.peers.GetQueueingDelay()
+		return delay.Outgoing
+	}, c.Registerer)
 	s.holder = replication.NewHolder(replication.HolderOptions{Key: c.Key, Ledger: s.mirror, Blobs: s.blobs, Logger: c.Logger})
 	s.replicator = replication.NewReplicator(replication.ReplicatorOptions{
 		Ledger: s.mirror, Submitter: s.submitter, Blobs: s.blobs, Peers: s.peers, Logger: c.Logger, Registerer: c.Registerer,
@@ -142,7 +145,10 @@ func (s *Store) openWritePath() (err error) {
 	})
 	s.uploads = upload.NewService(upload.Options{
 		NetworkID: c.Network.ID, StoreKey: c.Key.GetPublicKey(), Holder: s.holder, Replicator: s.replicator, Registerer: c.Registerer,
-		GetIncomingDelay: func() time.Duration { return s.peers.GetQueueingDelay().Incoming },
+		GetIncomingDelay: func() time.Duration {
+			delay, _ := s.peers.GetQueueingDelay()
+			return delay.Incoming
+		},
 	})
 	return nil
 }
@@ -267,14 +273,17 @@ func (s *Store) buildRouteGroups() []server.RouteGroup {
 	}
 }
 
-// renewAllowances calls pacing.Pacer.StartRound for each round, until ctx is done.
+// renewAllowances tells the pacer when rounds open and close, until ctx is done.
 func (s *Store) renewAllowances(ctx context.Context) error {
 	for ctx.Err() == nil {
 		snapshot := s.mirror.GetSnapshot()
 		modelSize, _, _ := aggregate.GetFileSizes(&snapshot.Config.Schema)
 		s.pacer.StartRound(modelSize)
 		round := snapshot.State.Round.Number
-		_, _ = s.mirror.WaitForSnapshot(ctx, func(next *chain.Snapshot) bool { return next.State.Round.Number != round }) // Fails only with ctx.
+		// The waits fail only with ctx.
+		_, _ = s.mirror.WaitForSnapshot(ctx, func(next *chain.Snapshot) bool { return next.State.Round.IsClosed(round) })
+		s.pacer.CloseRound()
+		_, _ = s.mirror.WaitForSnapshot(ctx, func(next *chain.Snapshot) bool { return next.State.Round.Number != round })
 	}
 	return nil
 }

@@ -64,6 +64,14 @@ func (p *Pacer) StartRound(modelSize int) {
 	p.updateLink(func(time.Time) { p.link.StartRound(modelSize) })
 }
 
+// CloseRound is flow.Link.CloseRound.
+func (p *Pacer) CloseRound() { p.updateLink(func(time.Time) { p.link.CloseRound() }) }
+
+// SetWaitingUploads is flow.Link.SetWaitingUploads.
+func (p *Pacer) SetWaitingUploads(hasWaitingUploads bool) {
+	p.updateLink(func(time.Time) { p.link.SetWaitingUploads(hasWaitingUploads) })
+}
+
 // Transfer is an open transfer of a Pacer.
 type Transfer struct {
 	pacer *Pacer

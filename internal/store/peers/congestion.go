@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/flow"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -33,6 +34,13 @@ type delayEstimator struct {
 	latest      QueueingDelay
 	// sampleTime is the end of the latest successful probe.
 	sampleTime time.Time
+	// pendingTime is the start of the first of the latest probes that got no answer, or zero.
+	pendingTime time.Time
+}
+
+// isProbeLost reports whether a probe is overdue. A full queue drops the probes that would show it.
+func (e *delayEstimator) isProbeLost(now time.Time) bool {
+	return !e.pendingTime.IsZero() && now.Sub(e.pendingTime) > e.baseline+lostProbeDelay
 }
 
 // recordProbe uses remoteTime only to divide the delay between the directions, so a wrong
@@ -50,21 +58,22 @@ func (e *delayEstimator) recordProbe(startTime, remoteTime, endTime time.Time) {
 	e.latest, e.sampleTime = QueueingDelay{Outgoing: outgoing, Incoming: delay - outgoing}, endTime
 }
 
-// GetQueueingDelay returns the delay of this store's own link, which all probes have in common.
-// Frequent calls make the probes frequent.
-func (p *Pool) GetQueueingDelay() QueueingDelay {
+// GetQueueingDelay returns the delay of this store's own link, which all probes have in common,
+// and that of the incoming link of each other depot. Frequent calls make the probes frequent.
+func (p *Pool) GetQueueingDelay() (own QueueingDelay, peerDelays [protocol.DepotCount]time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	var newest [protocol.DepotCount]*peerState
 	for peer, state := range p.states {
 		other := newest[peer.DepotIndex]
-		if state.downTime.IsZero() && !state.delay.sampleTime.IsZero() && peer.Key != p.options.Key.GetPublicKey() &&
+		isMeasured := state.downTime.IsZero() && !state.delay.sampleTime.IsZero() || state.delay.isProbeLost(time.Now())
+		if isMeasured && peer.Key != p.options.Key.GetPublicKey() &&
 			(other == nil || state.delay.sampleTime.After(other.delay.sampleTime)) {
 			newest[peer.DepotIndex] = state
 		}
 	}
 	var outgoing, incoming []time.Duration
-	for _, state := range newest {
+	for depotIndex, state := range newest {
 		if state == nil {
 			continue
 		}
@@ -72,9 +81,16 @@ func (p *Pool) GetQueueingDelay() QueueingDelay {
 			state.triggerTime = time.Now()
 			state.triggerProbe()
 		}
-		outgoing, incoming = append(outgoing, state.delay.latest.Outgoing), append(incoming, state.delay.latest.Incoming)
+		if peerDelays[depotIndex] = state.delay.latest.Outgoing; state.delay.isProbeLost(time.Now()) {
+			peerDelays[depotIndex] = max(peerDelays[depotIndex], 2*flow.UnknownDelay)
+		}
+		outgoing, incoming = append(outgoing, peerDelays[depotIndex]), append(incoming, state.delay.latest.Incoming)
 	}
-	return QueueingDelay{Outgoing: selectCommonDelay(outgoing), Incoming: selectCommonDelay(incoming)}
+	own = QueueingDelay{Outgoing: selectCommonDelay(outgoing), Incoming: selectCommonDelay(incoming)}
+	for depotIndex, delay := range peerDelays {
+		peerDelays[depotIndex] = max(0, delay-own.Outgoing)
+	}
+	return own, peerDelays
 }
 
 // selectCommonDelay returns the second lowest of the delays to other depots, because the lowest is
@@ -82,7 +98,7 @@ func (p *Pool) GetQueueingDelay() QueueingDelay {
 // result, so hostile depots cannot invent a queue. They can hide one, which leaves it to TCP.
 func selectCommonDelay(delays []time.Duration) time.Duration {
 	if len(delays) < protocol.WeakQuorum {
-		return 0
+		return flow.UnknownDelay
 	}
 	slices.Sort(delays)
 	return delays[min(1, len(delays)-protocol.WeakQuorum)]

@@ -71,3 +71,11 @@ func FuzzProbeResponseAddsNoDelay(f *testing.F) {
 		}
 	})
 }
+
+func TestLostProbeCountsAsAQueue(t *testing.T) {
+	now := time.Now()
+	estimator := delayEstimator{baseline: 100 * time.Millisecond, pendingTime: now}
+	if estimator.isProbeLost(now.Add(250*time.Millisecond)) || !estimator.isProbeLost(now.Add(350*time.Millisecond)) {
+		t.Errorf("probe is not lost exactly %s after its lowest round trip", lostProbeDelay)
+	}
+}

@@ -28,6 +28,8 @@ const (
 	maxClockOffsetError = 3 * time.Millisecond
 	// congestionProbeInterval separates probes while GetQueueingDelay is being called.
 	congestionProbeInterval = 40 * time.Millisecond
+	// lostProbeDelay exceeds the lowest round trip of a probe that needs a retransmission.
+	lostProbeDelay = 200 * time.Millisecond
 	// maxProbeSize limits the response to a probe.
 	maxProbeSize = 20
 	// baselineDriftRatio raises the lowest round trip by one millisecond in two seconds.

@@ -1,6 +1,7 @@
 package peers
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strconv"
@@ -154,12 +155,16 @@ func (p *Pool) probeStore(ctx context.Context, peer Peer) error {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	startTime := time.Now()
+	p.accessState(peer, func(state *peerState) { state.delay.pendingTime = cmp.Or(state.delay.pendingTime, startTime) })
 	body, err := p.probeClient.Fetch(ctx, peer.GetTarget(), transport.Request{Path: PathProbe}, maxProbeSize)
-	if remoteTime, isValid := parseProbeResponse(body); isValid {
-		p.accessState(peer, func(state *peerState) {
+	p.accessState(peer, func(state *peerState) {
+		if remoteTime, isValid := parseProbeResponse(body); isValid {
 			state.delay.recordProbe(startTime, remoteTime, time.Now())
-		})
-	}
+		}
+		if time.Since(startTime) < probeTimeout {
+			state.delay.pendingTime = time.Time{}
+		}
+	})
 	return err
 }
 
