@@ -13,6 +13,9 @@ type controller struct {
 	spareCount int
 	// yieldDuration is the limited time with a long queue, less that with a short one.
 	yieldDuration time.Duration
+	// remainingDrain is positive while isDraining, and emptyCount intervals in a row then had no queue.
+	remainingDrain time.Duration
+	emptyCount     int
 	// remainingCompetition is positive while the delay is ignored.
 	remainingCompetition time.Duration
 	// throughput is the rate of the writers, in bytes per second, averaged over throughputDuration.
@@ -29,8 +32,15 @@ type interval struct {
 
 // getRate returns bytes per second.
 func (c *controller) getRate() float64 {
+	if c.isDraining() {
+		return c.capacity * drainGain
+	}
 	return c.capacity * max(minGain, 1+(targetDelay-c.delay).Seconds()/drainDuration.Seconds())
 }
+
+// isDraining reports whether the rate is low enough to empty a queue that the own writers cause, also
+// if their socket buffers hold seconds of it. Only a queue that outlasts this is that of other traffic.
+func (c *controller) isDraining() bool { return c.remainingDrain > 0 }
 
 // getUsableCapacity returns the bytes per second for which writers should be started. While the
 // delay is ignored, only the writers limit capacity, so each would raise the other without bound.
@@ -45,14 +55,14 @@ func (c *controller) getUsableCapacity() float64 {
 func (c *controller) recordInterval(traffic interval, delay time.Duration) {
 	rate := float64(traffic.size) / traffic.duration.Seconds()
 	c.throughput += (rate - c.throughput) * min(1, traffic.duration.Seconds()/throughputDuration.Seconds())
-	isLimited := traffic.hasWaited && rate > limitedFraction*c.getRate()
+	isLimited, wasDraining := traffic.hasWaited && rate > limitedFraction*c.getRate(), c.isDraining()
 	if c.updateCompetition(traffic.duration, delay, isLimited) {
 		delay = 0
 	}
 	queueGrowth := min(max((delay-c.delay).Seconds()/traffic.duration.Seconds(), -maxQueueGrowth), maxQueueGrowth)
 	c.delay = delay
 	switch {
-	case traffic.duration > idleInterval:
+	case traffic.duration > idleInterval || wasDraining:
 	case delay > minQueueDelay:
 		c.spareCount = 0
 		if isLimited || delay > targetDelay || c.sampleCount == 0 {
@@ -78,12 +88,20 @@ func (c *controller) updateCompetition(duration, delay time.Duration, isLimited 
 	switch {
 	case c.remainingCompetition > 0:
 		c.remainingCompetition -= duration
+	case c.isDraining():
+		if c.emptyCount++; delay > minQueueDelay {
+			c.emptyCount = 0
+		}
+		if c.remainingDrain -= duration; c.emptyCount == minEmptyCount {
+			c.remainingDrain, c.capacity = 0, max(minCapacity, minGain*c.capacity)
+		} else if c.remainingDrain <= 0 {
+			c.sampleCount, c.remainingCompetition, c.capacity = 0, competitionDuration, max(c.capacity, initialCapacity)
+		}
 	case delay <= longQueueDelay:
 		c.yieldDuration = max(0, c.yieldDuration-duration)
 	case isLimited:
 		if c.yieldDuration += duration; c.yieldDuration > drainTimeout {
-			c.yieldDuration, c.sampleCount, c.remainingCompetition = 0, 0, competitionDuration
-			c.capacity = max(c.capacity, initialCapacity)
+			c.yieldDuration, c.emptyCount, c.remainingDrain = 0, 0, drainTimeout
 		}
 	}
 	return c.remainingCompetition > 0

@@ -1,6 +1,10 @@
 package flow
 
-import "time"
+import (
+	"time"
+
+	"github.com/ciderlane/fedledger/protocol"
+)
 
 // Limits of the rate controller. journal/pacer.md explains the choices.
 const (
@@ -43,7 +47,11 @@ const (
 	// drainTimeout is the time for which limited writers yield to a queue that does not shrink.
 	// Other traffic or jitter then causes it, and the delay is ignored for competitionDuration.
 	drainTimeout        = 4 * time.Second
-	competitionDuration = 30 * time.Second
+	competitionDuration = 90 * time.Second
+	// Before that, the rate is drainGain of the capacity for another drainTimeout, or until
+	// minEmptyCount intervals in a row had no queue.
+	minEmptyCount = 4
+	drainGain     = 0.3
 	// throughputDuration is long enough to average out the filling of socket buffers.
 	throughputDuration = 2 * time.Second
 )
@@ -57,7 +65,7 @@ const (
 	depotControlWeight = 0.3
 	// While the round has transfers and the link a queue, the fraction of the link for all other
 	// shares halves in each interval, down to minSpareFraction. Otherwise it grows by spareStep.
-	minSpareFraction = 0.1
+	minSpareFraction = 0.05
 	spareStep        = 0.02
 	// idleSpareFraction drains a long queue between rounds, which would delay the votes.
 	idleSpareFraction = 0.6
@@ -85,5 +93,5 @@ const (
 	// maxSparseWriteSize limits a write of ClassControl that does not wait for the link.
 	maxSparseWriteSize = 4 << 10
 	// MaxWriteSize limits a write, and so the time for which it delays another share.
-	MaxWriteSize = 32 << 10
+	MaxWriteSize = protocol.MaxSegmentFrameSize
 )

@@ -3,13 +3,15 @@ package peers
 import (
 	"testing"
 	"time"
+
+	"github.com/ciderlane/fedledger/internal/flow"
 )
 
 func TestHostileDepotsCannotInventAQueue(t *testing.T) {
 	for _, test := range []struct {
 		delays   []time.Duration
 		expected time.Duration
-	}{{[]time.Duration{50, 40, 60, 900, 900, 45}, 45}, {[]time.Duration{900, 900, 0}, 0}, {[]time.Duration{900, 900}, 0}} {
+	}{{[]time.Duration{50, 40, 60, 900, 900, 45}, 45}, {[]time.Duration{900, 900, 0}, 0}, {[]time.Duration{900, 900}, flow.UnknownDelay}} {
 		if actual := selectCommonDelay(test.delays); actual != test.expected {
 			t.Errorf("common delay of %v is %s, expected %s", test.delays, actual, test.expected)
 		}
