@@ -8,6 +8,9 @@ const (
 	quorumDivisor = 3
 	// clearLevel is the score level, about 5% of the loss, of a clear difference.
 	clearLevel = 50
+	// minSummedLevel limits the gain that one score adds to a sum. A sample often holds a few more
+	// compromised units than their share, and each could otherwise outweigh many honest scores.
+	minSummedLevel = -20
 
 	// The default interval samples each unit sampledTenthsPerInterval / 10 times. A sampled round
 	// transfers two files, so one candidate per interval adds 7% to a unit's traffic.

@@ -59,12 +59,13 @@ func countScoresUpTo(tally *protocol.Tally, maxLevel int) (count uint32) {
 	return count
 }
 
-// sumLevelsWithoutBest adds the levels of all scores except the droppedCount lowest.
+// sumLevelsWithoutBest adds the levels of all scores except the droppedCount lowest, each
+// raised to minSummedLevel.
 func sumLevelsWithoutBest(tally *protocol.Tally, droppedCount uint32) (sum int64) {
 	for index, level := range protocol.ListScoreLevels() {
 		droppedAtLevel := min(droppedCount, tally.LevelCounts[index])
 		droppedCount -= droppedAtLevel
-		sum += int64(level) * int64(tally.LevelCounts[index]-droppedAtLevel)
+		sum += int64(max(level, minSummedLevel)) * int64(tally.LevelCounts[index]-droppedAtLevel)
 	}
 	return sum
 }

@@ -48,6 +48,7 @@ func TestVerdicts(t *testing.T) {
 		"small gain with noise":                {judgeScores(repeatRatio(550, 0.985), repeatRatio(150, 1.01)), protocol.VerdictNoWorse},
 		"smallest loss with false gains":       {judgeScores(repeatRatio(560, 1.0001), falseGains), protocol.VerdictNotBetter},
 		"harm to a tenth with false gains":     {judgeScores(repeatRatio(504, 0.97), repeatRatio(56, 1.3), falseGains), protocol.VerdictNotBetter},
+		"more false gains than expected":       {judgeScores(repeatRatio(350, 0.99), repeatRatio(180, 1.06), repeatRatio(230, 0)), protocol.VerdictNotBetter},
 		"clear gain of a minority":             {judgeScores(repeatRatio(270, 0.9), repeatRatio(290, 3), falseGains), protocol.VerdictNotBetter},
 		"poisoned model with false gains":      {judgeScores(repeatRatio(560, 1.06), falseGains), protocol.VerdictClearlyWorse},
 		"clear gain with false losses":         {judgeScores(repeatRatio(400, 0.9), repeatRatio(100, 0.99), repeatRatio(60, 1.1), falseLosses), protocol.VerdictClearlyBetter},

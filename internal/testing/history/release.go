@@ -87,7 +87,7 @@ func (t *tally) computeVerdict() string {
 	}
 	sum := 0
 	for _, level := range levels[falseCount:] {
-		sum += level
+		sum += max(level, -20)
 	}
 	switch majority := max(quorum, count/2); {
 	case levels[count-1-majority] > 50:

@@ -20,6 +20,7 @@ LEVELS = (*(-level for level in reversed(SMALL_LEVELS)), 0, *SMALL_LEVELS, 1000,
 SCORE_ABSENT, SCORE_ABSTAINED, FIRST_LEVEL_SCORE = range(3)
 MAX_SCORE = FIRST_LEVEL_SCORE + len(LEVELS) - 1
 CLEAR_LEVEL = 50
+MIN_SUMMED_LEVEL = -20
 MAX_SCORING_ROUNDS = 8
 RECOVERY_ROUNDS = 40
 
@@ -54,7 +55,7 @@ def compute_verdict(tally: Tally) -> str:
     majority = max(quorum, len(levels) // 2)
     if sum(level > CLEAR_LEVEL for level in levels) > majority:
         return "clearly_worse"
-    if sum(levels[false_count:]) <= 0:
+    if sum(max(level, MIN_SUMMED_LEVEL) for level in levels[false_count:]) <= 0:
         return "no_worse"
     lead = sum(1 if level <= 0 else -1 for level in levels)
     if sum(level <= -CLEAR_LEVEL for level in levels) > majority and lead > false_count:
