@@ -1,8 +1,9 @@
 # Learning studies
 
 **Problem.** The built-in network had seen only synthetic stops, and the bound rules only the
-design-stage simulation. [learning.md](../docs/learning.md) has the current results. Everything below
-was explored on seed 101, and those results use seeds 1 to 3.
+design-stage simulation. [learning.md](../docs/learning.md) has the current results, and
+[aggregation-rules.md](aggregation-rules.md) the defenses that followed. Everything below has the rules of
+protocol version 1 and was explored on seed 101, and those results use seeds 1 to 3.
 
 ## Real stops
 
