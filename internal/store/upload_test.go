@@ -217,7 +217,18 @@ func TestBurstAtOneStoreIsSavedAndPublished(t *testing.T) {
 		}
 	}
 	c.CommitEntries(c.WaitForCertificate())
+	c.closeRound() // A void round expires nothing.
+	_, err = c.fetchBlob(node, updates[0], nil)
+	testchain.RequireCode(t, err, "")
+	for index := range testSampleSize {
+		submitted := c.newUpdate(index, 1)
+		_, err := c.sendWithRetries(node, func() transport.Request { return c.buildPatch(node, submitted, 0, len(submitted.blob)) })
+		testchain.RequireCode(t, err, "")
+		c.commitUpdate(submitted)
+	}
 	c.closeRound()
+	c.CommitEntries(c.WaitForCertificate())
+	c.publishBlocks()
 	_, err = c.fetchBlob(node, updates[0], nil)
 	testchain.RequireCode(t, err, protocol.CodeExpired)
 }
