@@ -47,10 +47,10 @@ const (
 	// drainTimeout is the time for which limited writers yield to a queue that does not shrink.
 	// Other traffic or jitter then causes it, and the delay is ignored for competitionDuration.
 	drainTimeout        = 4 * time.Second
-	competitionDuration = 90 * time.Second
+	competitionDuration = 50 * time.Second
 	// Before that, the rate is drainGain of the capacity for another drainTimeout, or until
 	// minEmptyCount intervals in a row had no queue.
-	minEmptyCount = 4
+	minEmptyCount = 8
 	drainGain     = 0.3
 	// throughputDuration is long enough to average out the filling of socket buffers.
 	throughputDuration = 2 * time.Second
