@@ -31,6 +31,10 @@ These were judged against that table; only the last was built.
 
 Dropping the best fifth bounds the honest sum from above, whatever liars report. Logarithms add up over releases and scores round up, so nothing compounds. The sum sees the tail, so liars can deny it; the override then needs a 5% gain at most stops, which a converged model rarely has. The override can release harm to a minority. No rule on scores avoids that and stays live, because the two cases give the same tally.
 
+## More liars than a fifth
+
+With 20% of the fleet compromised, the studies had tallies with 277 false scores where the rule dropped 240. Each surplus score of -500 outweighed 25 honest scores of +20, and candidates that were 6-7% worse were released. The sum now counts a gain as at most -20, which blocked those tallies and kept the attack-free releases. That surplus of 37 still buys about 0.1% of loss.
+
 ## A return that never ended
 
 The first version returned on every `clearly_worse`. On a real network with 20 units, an interval of 4 and a loose bound, nothing was released in the 80 rounds after the attackers were revoked. The likely cause, which was not isolated, is that momentum overshot in the two rounds after each return, so the same rounds were discarded again. Two consecutive verdicts would double the recovery time at the default interval. A minimum of 40 rounds of training between returns changes nothing there, where a candidate has 46.

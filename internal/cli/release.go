@@ -2,12 +2,14 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ciderlane/fedledger/internal/release"
+	"github.com/ciderlane/fedledger/internal/trainer"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -73,4 +75,17 @@ func printRelease(writer io.Writer, state *protocol.Release) {
 		printLine(writer, "candidate: round %d, with %s so far and a verdict in %s", candidate.Model.Round,
 			formatCount(int(release.CountScores(&candidate.Tally)), "score"), formatCount(int(candidate.DownloadRounds+candidate.ScoringRounds), "round"))
 	}
+}
+
+// checkEvaluation describes whether unitTrainer, which has run once, can score candidates.
+func checkEvaluation(ctx context.Context, unitTrainer trainer.Trainer, request *trainer.Request) (string, error) {
+	evaluator, isEvaluator := unitTrainer.(trainer.Evaluator)
+	if !isEvaluator || !evaluator.CanEvaluate() {
+		return "it cannot evaluate, so this unit scores no release candidates", nil
+	}
+	loss, err := evaluator.Evaluate(ctx, request)
+	if errors.Is(err, trainer.ErrNoData) {
+		return "too little held-out data to score release candidates", nil
+	}
+	return fmt.Sprintf("held-out loss %.4g", loss), err
 }

@@ -8,6 +8,8 @@ import (
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testhistory"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/internal/trainer"
+	"github.com/ciderlane/fedledger/internal/trainer/crowding"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -61,6 +63,16 @@ func TestInferenceRunsTrainerCommand(t *testing.T) {
 		actual := runCommand(t, append(strings.Fields(test.arguments), "--model", "other.safetensors", "--trainer", script)...)
 		if actual.exitCode != test.expectedExitCode || !strings.Contains(actual.stdout+actual.stderr, test.expectedOutput) {
 			t.Errorf("%s: result is %+v, expected exit code %d and output with %q", test.arguments, actual, test.expectedExitCode, test.expectedOutput)
+		}
+	}
+}
+
+func TestUnitCheckTellsWhetherTrainerEvaluates(t *testing.T) {
+	builtIn := crowding.NewSyntheticTrainer(1, 0)
+	for expected, unitTrainer := range map[string]trainer.Trainer{"held-out loss ": builtIn, "it cannot evaluate": struct{ trainer.Trainer }{builtIn}} {
+		actual, err := checkEvaluation(t.Context(), unitTrainer, &trainer.Request{Model: crowding.NewInitialModel(1)})
+		if err != nil || !strings.HasPrefix(actual, expected) {
+			t.Errorf("description is %q with error %v, expected %q", actual, err, expected)
 		}
 	}
 }

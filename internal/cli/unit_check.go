@@ -165,16 +165,22 @@ func (c *unitChecker) checkTrainer(ctx context.Context) (string, error) {
 		return "", err
 	}
 	startTime, timeLeft := time.Now(), roundConfig.Parameters.RoundPeriod.ToDuration()
-	ctx, cancel := context.WithTimeout(ctx, timeLeft)
+	ctx, cancel := context.WithTimeout(ctx, 2*timeLeft) // Training and evaluation.
 	defer cancel()
-	result, err := unitTrainer.Train(ctx, &trainer.Request{
+	request := &trainer.Request{
 		Model: base, Round: view.GetRound().Number, TimeLeft: timeLeft, Config: roundConfig.Parameters.TrainerConfig, Clock: unit.NewClock(view, roundConfig),
-	})
+	}
+	result, err := unitTrainer.Train(ctx, request)
 	if err != nil {
 		return "", err
 	}
 	blob, err := update.EncodeModel(roundConfig, base, result.Model, view.GetRound(), c.key)
-	return fmt.Sprintf("loss %.4g and an update of %s in %v", result.Loss, formatBytes(uint64(len(blob))), time.Since(startTime).Round(time.Millisecond)), err
+	if err != nil {
+		return "", err
+	}
+	description := fmt.Sprintf("loss %.4g and an update of %s in %v", result.Loss, formatBytes(uint64(len(blob))), time.Since(startTime).Round(time.Millisecond))
+	evaluation, err := checkEvaluation(ctx, unitTrainer, request)
+	return description + "; " + evaluation, err
 }
 
 func (c *unitChecker) checkLastReceipt(context.Context) (string, error) {
