@@ -58,7 +58,7 @@ func (c *contentAuditor) auditRound(ctx context.Context, round *replayedStep) er
 	if summary.Outcome == protocol.OutcomeAggregated {
 		sum, err := blobs.mergeSums()
 		if err == nil {
-			result, err = aggregate.ComputeNextModel(round.config, base, sum, round.manifest.ListIncludedUpdates())
+			result, err = aggregate.ComputeNextModel(round.config, round.manifest.Round, base, sum, round.manifest.ListIncludedUpdates())
 		}
 		if err != nil {
 			return fmt.Errorf("recompute the model of round %d: %w", summary.Round, err)

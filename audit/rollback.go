@@ -38,7 +38,7 @@ func (r *replayer) checkRollback(ctx context.Context, at location, rollBack *pro
 			return at.wrapFetchError(fmt.Sprintf("config of round %d", rollBack.Round), err)
 		}
 	}
-	if schema := protocol.HashValue(&config.Schema); rollBack.Schema != schema {
+	if schema := config.Schema.HashWithoutEncodings(); rollBack.Schema != schema {
 		return at.newFailure("rollback to round %d names the schema %s, but that round has the schema %s", rollBack.Round, rollBack.Schema, schema)
 	}
 	return nil

@@ -6,7 +6,7 @@ import "reflect"
 type ConfigBase struct {
 	_          struct{}   `cbor:",toarray"`
 	Parameters Parameters `json:"parameters"`
-	// Schema is the hash of the schema.
+	// Schema is HashWithoutEncodings of the schema.
 	Schema Hash `json:"schema"`
 }
 
@@ -16,7 +16,7 @@ func (a *Action) IsChangingConfig() bool { return a.ChangeParameters != nil || a
 // SetBase records that the action of p derives from config, if its version and action have a base.
 func (p *Proposal) SetBase(config *Config) {
 	if p.Version >= Version2 && p.Action.IsChangingConfig() {
-		p.Base = &ConfigBase{Parameters: config.Parameters, Schema: HashValue(&config.Schema)}
+		p.Base = &ConfigBase{Parameters: config.Parameters, Schema: config.Schema.HashWithoutEncodings()}
 	}
 }
 
@@ -24,6 +24,9 @@ func (p *Proposal) SetBase(config *Config) {
 // parameter that p leaves at the value of its base keeps the value of current, so proposals that
 // were prepared together do not undo each other.
 func (p *Proposal) MergeConfig(current *Config) (Config, error) {
+	if p.Action.SetEncoding != nil {
+		return p.Action.SetEncoding.applyToConfig(*current)
+	}
 	merged := *current
 	if p.Action.ReplaceModel != nil {
 		merged = p.Action.ReplaceModel.Config
@@ -46,7 +49,7 @@ func (p *Proposal) MergeConfig(current *Config) (Config, error) {
 		case isList && p.Action.ReplaceModel != nil:
 		case HashValue(proposed.Interface()) == HashValue(selectField(&p.Base.Parameters).Interface()):
 			proposed.Set(selectField(&current.Parameters))
-		case isList && p.Base.Schema != HashValue(&current.Schema):
+		case isList && p.Base.Schema != current.Schema.HashWithoutEncodings():
 			return Config{}, Errorf(CodeInvalidValue, "the proposal changes the bounds or limits of a model that has since been replaced; create it again")
 		}
 	}

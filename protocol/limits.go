@@ -15,9 +15,9 @@ const (
 
 // Update format.
 const (
-	// ChunkLength is the number of quantized values that share one multiplier.
+	// ChunkLength is the number of values that share one multiplier in EncodingInt8.
 	ChunkLength = 256
-	// ChunkSize is the encoded size of a chunk: a little-endian uint16 multiplier
+	// ChunkSize is the encoded size of such a chunk: a little-endian uint16 multiplier
 	// followed by ChunkLength int8 values.
 	ChunkSize = 2 + ChunkLength
 	// StepsPerBound is a group's l2_bound divided by its quantization step.

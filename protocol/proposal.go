@@ -28,6 +28,7 @@ type Action struct {
 	// and auditors, check it against the summary of its round.
 	HoldRelease  *HoldRelease `cbor:"15,keyasint,omitempty" json:"hold_release,omitempty" version:"2"`
 	ForceRelease *RoundModel  `cbor:"16,keyasint,omitempty" json:"force_release,omitempty" version:"2"`
+	SetEncoding  *SetEncoding `cbor:"17,keyasint,omitempty" json:"set_encoding,omitempty" version:"2"`
 }
 
 // Validate checks that exactly one field is set.
@@ -35,7 +36,7 @@ func (a *Action) Validate() error {
 	return CheckUnion("action", a.EnrollUnits != nil, a.RevokeUnits != nil, a.ChangeParameters != nil,
 		a.ReplaceDepot != nil, a.RollBackModel != nil, a.ReplaceModel != nil, a.SetDelegate != nil,
 		a.SwapUnit != nil, a.SetRetention != nil, a.AbandonRound != nil, a.SetEndpoints != nil, a.SetTimeOffset != nil,
-		a.Upgrade != nil, a.SupportUpgrade != nil, a.HoldRelease != nil, a.ForceRelease != nil)
+		a.Upgrade != nil, a.SupportUpgrade != nil, a.HoldRelease != nil, a.ForceRelease != nil, a.SetEncoding != nil)
 }
 
 // EnrollUnits activates units that are not active.
@@ -63,7 +64,7 @@ type RollBack struct {
 	_     struct{}    `cbor:",toarray"`
 	Round uint64      `json:"round"`
 	Model ModelHashes `json:"model"`
-	// Schema is the hash of the schema of Model, which must be the schema in force.
+	// Schema is HashWithoutEncodings of the schema of Model, and of the schema in force.
 	Schema Hash `json:"schema"`
 }
 

@@ -1,6 +1,9 @@
 package protocol
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // DataType is the safetensors element type of a tensor.
 type DataType string
@@ -44,7 +47,7 @@ func (t *TensorSpec) CountElements() int {
 	return count
 }
 
-// GroupSpec describes tensors that share one L2 bound and one quantization step.
+// GroupSpec describes tensors that share one L2 bound, one quantization step and one encoding.
 type GroupSpec struct {
 	_    struct{} `cbor:",toarray"`
 	Name string   `json:"name"`
@@ -55,7 +58,9 @@ type GroupSpec struct {
 }
 
 // GroupSpecExtension holds the fields that version 2 adds to GroupSpec.
-type GroupSpecExtension struct{}
+type GroupSpecExtension struct {
+	Encoding Encoding `cbor:"1,keyasint,omitempty,omitzero" json:"encoding,omitzero"`
+}
 
 // Schema fixes the tensors of the model and therefore the size of an update. An
 // update holds the groups in order; a group holds its tensors in name order, padded
@@ -82,7 +87,8 @@ func (s *Schema) CountGroupElements() []int {
 func (s *Schema) CountGroupChunks() []int {
 	counts := s.CountGroupElements()
 	for groupIndex, elementCount := range counts {
-		counts[groupIndex] = (elementCount + ChunkLength - 1) / ChunkLength
+		chunkLength := s.Groups[groupIndex].Encoding.GetChunkLength()
+		counts[groupIndex] = (elementCount + chunkLength - 1) / chunkLength
 	}
 	return counts
 }
@@ -90,8 +96,8 @@ func (s *Schema) CountGroupChunks() []int {
 // GetBlobSize returns the size in bytes of every update under s.
 func (s *Schema) GetBlobSize() int {
 	size := 0
-	for _, chunkCount := range s.CountGroupChunks() {
-		size += chunkCount * ChunkSize
+	for groupIndex, chunkCount := range s.CountGroupChunks() {
+		size += chunkCount * s.Groups[groupIndex].Encoding.GetChunkSize()
 	}
 	return size
 }
@@ -119,7 +125,7 @@ func (s *Schema) Validate() error {
 	}
 	for groupIndex, elementCount := range s.CountGroupElements() {
 		name := s.Groups[groupIndex].Name
-		if err := validateName("group name", name, MaxNameSize); err != nil {
+		if err := cmp.Or(validateName("group name", name, MaxNameSize), s.Groups[groupIndex].validateEncoding()); err != nil {
 			return err
 		}
 		if elementCount == 0 || slices.ContainsFunc(s.Groups[:groupIndex], func(g GroupSpec) bool { return g.Name == name }) {

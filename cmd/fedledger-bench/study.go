@@ -20,7 +20,7 @@ type studyReport interface{ FormatMarkdown() string }
 
 func newStudyCommand() *cobra.Command {
 	command := &cobra.Command{Use: "study", Short: "Measure the quality of learning in simulations; see docs/learning.md"}
-	command.AddCommand(newForecastCommand(), newDisclosureCommand(), newAttacksCommand(), newRecoveryCommand())
+	command.AddCommand(newForecastCommand(), newDisclosureCommand(), newAttacksCommand(), newEncodingsCommand(), newRecoveryCommand())
 	return command
 }
 
@@ -49,6 +49,7 @@ func newSimulationCommand(name, short string, settings *study.Settings, runStudy
 	flags.IntVar(&settings.StopCount, "stops", settings.StopCount, "`N` synthetic stops")
 	flags.Uint32Var(&settings.SampleSize, "sample-size", settings.SampleSize, "`N` units sampled per round")
 	flags.Float32SliceVar(&settings.L2Bounds, "l2-bound", settings.L2Bounds, "the largest L2 `BOUND` of each tensor group")
+	flags.StringVar(&settings.EncodingName, "encoding", "", "encoding of the updates of weights, `1bit|2bit|int8` (default: that of a new network)")
 	flags.StringVar(&settings.TrainerConfig, "trainer-config", "", "options of the trainer, as `JSON`")
 	flags.StringSliceVar(&settings.DisabledDefenses, "disable", nil, "defenses to disable: "+strings.Join(study.ListDefenseNames(), ","))
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
@@ -81,16 +82,8 @@ func newForecastCommand() *cobra.Command {
 
 func newAttacksCommand() *cobra.Command {
 	settings, scenario := study.NewSettings(), study.NewScenario()
-	var modelPath string
 	command := newSimulationCommand("attacks", "Measure the training model, the released model and the predictions at stops under attack", &settings,
-		func(ctx context.Context) (report studyReport, err error) {
-			if modelPath != "" {
-				if settings.Model, err = parseFile(modelPath, tensor.Parse); err != nil {
-					return nil, err
-				}
-			}
-			return study.MeasureAttacks(ctx, settings, scenario)
-		})
+		func(ctx context.Context) (studyReport, error) { return study.MeasureAttacks(ctx, settings, scenario) })
 	flags := command.Flags()
 	flags.StringSliceVar(&scenario.AttackNames, "attacks", scenario.AttackNames, "the attacks to run")
 	flags.IntSliceVar(&scenario.AttackerPercents, "attackers", scenario.AttackerPercents, "shares of compromised units, in `PERCENT`")
@@ -98,7 +91,21 @@ func newAttacksCommand() *cobra.Command {
 	flags.IntVar(&scenario.OfflinePercent, "offline", scenario.OfflinePercent, "`PERCENT` of the honest units that do not report during the attack")
 	flags.BoolVar(&scenario.HasDataChange, "change-data", false, "train on counts without a daily pattern until the attack starts")
 	flags.IntVar(&scenario.FirstMeasuredRound, "measure-from", scenario.FirstMeasuredRound, "report the worst results from this `ROUND` on")
-	flags.StringVar(&modelPath, "model", "", "safetensors `FILE` of the initial model (default: the built-in network)")
+	return addWorkerFlags(command, &settings)
+}
+
+func newEncodingsCommand() *cobra.Command {
+	settings := study.NewSettings()
+	return addWorkerFlags(newSimulationCommand("encodings", "Compare the loss with each rotated encoding, or with --encoding, against int8", &settings,
+		func(ctx context.Context) (studyReport, error) { return study.CompareEncodings(ctx, settings) }), &settings)
+}
+
+func addWorkerFlags(command *cobra.Command, settings *study.Settings) *cobra.Command {
+	flags := command.Flags()
+	flags.Func("model", "safetensors `FILE` of the initial model (default: the built-in network)", func(path string) (err error) {
+		settings.Model, err = parseFile(path, tensor.Parse)
+		return err
+	})
 	flags.StringVar(&settings.WorkerCommand, "worker", "", "shell `COMMAND` that trains --model, such as the example study_worker.py")
 	command.MarkFlagsRequiredTogether("model", "worker")
 	return command

@@ -15,9 +15,10 @@ const (
 )
 
 // newFullSizeRound returns a config and blobs of normal deltas at the bound.
-func newFullSizeRound(b *testing.B, blobCount int) (*protocol.Config, [][]byte) {
+func newFullSizeRound(b *testing.B, encoding protocol.Encoding, blobCount int) (*protocol.Config, [][]byte) {
 	random, config := rand.New(rand.NewPCG(8, 8)), newMixedConfig()
 	config.Schema = *newVectorSchema(fullSizeLength)
+	config.Schema.Groups[0].Encoding = encoding
 	delta, blobs := make([]float32, update.ComputeLayout(&config.Schema).GetLength()), make([][]byte, blobCount)
 	for blobIndex := range blobs {
 		for index := range delta {
@@ -30,21 +31,30 @@ func newFullSizeRound(b *testing.B, blobCount int) (*protocol.Config, [][]byte) 
 	return config, blobs
 }
 
-// BenchmarkAddBlobs rotates through the sums of all holder sets, so they are not in a cache.
-func BenchmarkAddBlobs(b *testing.B) {
-	config, blobs := newFullSizeRound(b, 32)
+func BenchmarkFullSizeRound(b *testing.B) {
+	for _, encoding := range []protocol.Encoding{protocol.EncodingInt8, protocol.EncodingRotated1Bit, protocol.EncodingRotated2Bit} {
+		b.Run("AddBlobs/"+encoding.String(), func(b *testing.B) { measureAdditions(b, encoding) })
+		b.Run("Publication/"+encoding.String(), func(b *testing.B) { measurePublication(b, encoding) })
+	}
+}
+
+// measureAdditions rotates through the sums of all holder sets, so they are not in a cache.
+func measureAdditions(b *testing.B, encoding protocol.Encoding) {
+	config, blobs := newFullSizeRound(b, encoding, 32)
 	sums := make([]*Sum, holderSetCount)
 	for index := range sums {
 		sums[index] = NewSum(&config.Schema)
 		testutil.RequireNoError(b, sums[index].Merge(sums[0]))
 		testutil.RequireNoError(b, sums[index].AddBlobs(blobs[0]))
 	}
-	b.Run("bytewise", func(b *testing.B) {
-		b.SetBytes(int64(len(blobs[0])))
+	// The memory roofline: one write to each cache line of the partial sums.
+	b.Run("memory", func(b *testing.B) {
 		for index := 0; b.Loop(); index++ {
-			totals := sums[index%len(sums)].totals
-			for chunkIndex := range totals {
-				update.GetChunk(blobs[index%len(blobs)], chunkIndex).AddSteps(&totals[chunkIndex])
+			partials := sums[index%len(sums)].partials
+			for chunkIndex := range partials {
+				for laneIndex := 0; laneIndex < len(partials[0].lanes); laneIndex += 4 {
+					partials[chunkIndex].lanes[laneIndex][0]++
+				}
 			}
 		}
 	})
@@ -56,8 +66,8 @@ func BenchmarkAddBlobs(b *testing.B) {
 	})
 }
 
-func BenchmarkPublication(b *testing.B) {
-	config, blobs := newFullSizeRound(b, 64)
+func measurePublication(b *testing.B, encoding protocol.Encoding) {
+	config, blobs := newFullSizeRound(b, encoding, 64)
 	schema := &config.Schema
 	sum, total := NewSum(schema), NewSum(schema)
 	testutil.RequireNoError(b, sum.AddBlobs(blobs...))
@@ -70,8 +80,9 @@ func BenchmarkPublication(b *testing.B) {
 		{"Encode", func() error { sum.Encode(); return nil }},
 		{"DecodeSum", func() error { _, err := DecodeSum(schema, encoded); return err }},
 		{"Merge", func() error { return total.Merge(sum) }},
+		{"invertRotation", func() error { sum.invertRotation(1); return nil }},
 		{"ComputeNextModel", func() error {
-			_, err := ComputeNextModel(config, base, total, make([]protocol.CommittedUpdate, len(blobs)))
+			_, err := ComputeNextModel(config, 1, base, total, make([]protocol.CommittedUpdate, len(blobs)))
 			return err
 		}},
 		{"DecodeQuantized", func() error { _, err := DecodeQuantized(schema, base.Quantized); return err }},

@@ -43,7 +43,7 @@ func NewInitialFiles(schema *protocol.Schema, safetensors []byte) (*Files, error
 // and derives its 8-bit copy again. It refuses NaN and infinity, whose conversion to an
 // integer differs between processors.
 func RestoreFiles(config *protocol.Config, stored *Files) (*Files, error) {
-	files, err := ComputeNextModel(config, stored, NewSum(&config.Schema), nil)
+	files, err := ComputeNextModel(config, 0, stored, NewSum(&config.Schema), nil)
 	if err != nil {
 		return nil, err
 	}
@@ -59,10 +59,10 @@ func RestoreFiles(config *protocol.Config, stored *Files) (*Files, error) {
 	return files, model.CheckSchema(&config.Schema)
 }
 
-// ComputeNextModel applies the optimizer to base with the sum of the included updates.
+// ComputeNextModel applies the optimizer to base with the sum of a round's included updates.
 // base.Hashes is from the ledger, and the caller has verified base.Model and base.Optimizer
 // against it. It modifies no argument. If included is empty, the result is equal to base.
-func ComputeNextModel(config *protocol.Config, base *Files, sum *Sum, included []protocol.CommittedUpdate) (*Files, error) {
+func ComputeNextModel(config *protocol.Config, roundNumber uint64, base *Files, sum *Sum, included []protocol.CommittedUpdate) (*Files, error) {
 	schema := &config.Schema
 	layout := tensor.ComputeFileLayout(schema.Tensors)
 	if len(base.Model) != layout.Size || !bytes.HasPrefix(base.Model, layout.Header) {
@@ -77,7 +77,7 @@ func ComputeNextModel(config *protocol.Config, base *Files, sum *Sum, included [
 	model, optimizer := bytes.Clone(base.Model), bytes.Clone(base.Optimizer)
 	boundReduction := base.Hashes.BoundReduction
 	if len(included) > 0 {
-		applyOptimizer(config, config.ListBounds(&base.Hashes), layout, model, optimizer, sum, len(included))
+		applyOptimizer(config, config.ListBounds(&base.Hashes), layout, model, optimizer, sum.invertRotation(roundNumber), len(included))
 		boundReduction = computeBoundReduction(config, &base.Hashes, included)
 	}
 	files := completeFiles(schema, layout, model, optimizer)

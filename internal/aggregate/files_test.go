@@ -70,7 +70,7 @@ func runRound(t *testing.T, config *protocol.Config, base *Files, blobs ...[]byt
 	for index, blob := range blobs {
 		updates[index].SquaredNorms = testutil.RequireValue(update.ComputeSquaredNorms(&config.Schema, blob))
 	}
-	next, err := ComputeNextModel(config, base, sum, updates)
+	next, err := ComputeNextModel(config, 1, base, sum, updates)
 	testutil.RequireNoError(t, err)
 	return next
 }
@@ -200,7 +200,7 @@ func TestMismatchedInputsAreRefused(t *testing.T) {
 		{base.Model, bytes.Replace(base.Optimizer, []byte{1}, []byte{2}, 1), sum, protocol.CodeUnsupportedVersion},
 		{base.Model, base.Optimizer, NewSum(newVectorSchema(1)), protocol.CodeSizeMismatch},
 	} {
-		_, err := ComputeNextModel(config, &Files{Model: testCase.model, Optimizer: testCase.optimizer}, testCase.sum, make([]protocol.CommittedUpdate, 1))
+		_, err := ComputeNextModel(config, 1, &Files{Model: testCase.model, Optimizer: testCase.optimizer}, testCase.sum, make([]protocol.CommittedUpdate, 1))
 		if protocol.GetErrorCode(err) != testCase.expected {
 			t.Errorf("case %d gives %v, expected code %s", index, err, testCase.expected)
 		}

@@ -6,7 +6,7 @@
 // formats: encoded sum, model, 8-bit copy and optimizer state.
 //
 // Functions are safe for concurrent use. A Sum is safe for concurrent reads; AddBlobs,
-// AddRange, Merge, MergeEncoded, Subtract and Reset need exclusive access to their receiver.
+// Merge, MergeEncoded, Subtract and Reset need exclusive access to their receiver.
 package aggregate
 
 import (
@@ -29,8 +29,10 @@ type partialSum struct {
 	// lanes[i][0] holds the sums of multiplier*(value+128) for the values 8i, 8i+2, 8i+4
 	// and 8i+6, and lanes[i][1] for the four values between them.
 	lanes [protocol.ChunkLength / 8][2]uint64
-	// multiplierSum is at most maxPartialMultiplier.
+	// multiplierSum is so small that no lane overflows.
 	multiplierSum int32
+	// rotatedWidth is zero for int8. Otherwise, lanes holds codes of this width; see addRotatedChunk.
+	rotatedWidth uint8
 }
 
 // addValues is unrolled by hand, because the compiler does not unroll loops.
@@ -42,7 +44,6 @@ func (p *partialSum) addValues(values *[protocol.ChunkLength]byte, multiplier ui
 		addWord(&lanes[2], binary.LittleEndian.Uint64(words[16:]), multiplier)
 		addWord(&lanes[3], binary.LittleEndian.Uint64(words[24:]), multiplier)
 	}
-	p.multiplierSum += int32(multiplier)
 }
 
 func addWord(lanes *[2]uint64, word, multiplier uint64) {
@@ -53,6 +54,10 @@ func addWord(lanes *[2]uint64, word, multiplier uint64) {
 }
 
 func (p *partialSum) addToTotals(totals *chunkTotals) {
+	if p.rotatedWidth != 0 {
+		p.addCodesToTotals(totals)
+		return
+	}
 	bias := 128 * p.multiplierSum
 	for index := range p.lanes {
 		even, odd, values := p.lanes[index][0], p.lanes[index][1], (*[8]int32)(totals[8*index:8*index+8])
@@ -68,8 +73,12 @@ func (p *partialSum) addToTotals(totals *chunkTotals) {
 }
 
 // Sum is the element-wise int32 sum of update vectors, in steps. It does not overflow
-// for up to protocol.MaxSampleSize in-bound updates, and wraps otherwise.
+// for up to protocol.MaxSampleSize in-bound updates, and wraps otherwise. Rotated groups stay
+// rotated, so that ComputeNextModel inverts the rotation once per round.
 type Sum struct {
+	layout   update.Layout
+	blobSize int
+	// A chunk of a sum has protocol.ChunkLength elements, in every encoding.
 	chunkCount int
 	// The value of chunk i is totals[i] plus partials[i]. Each is nil until its first write.
 	totals   []chunkTotals
@@ -91,10 +100,14 @@ func (s *Sum) getWritableTotals(chunkIndex int) *chunkTotals {
 	return &allocateOnce(&s.totals, s.chunkCount)[chunkIndex]
 }
 
-func countChunks(schema *protocol.Schema) int { return schema.GetBlobSize() / protocol.ChunkSize }
+func countChunks(schema *protocol.Schema) int {
+	return update.ComputeLayout(schema).GetLength() / protocol.ChunkLength
+}
 
 // NewSum returns the sum of no updates under schema.
-func NewSum(schema *protocol.Schema) *Sum { return &Sum{chunkCount: countChunks(schema)} }
+func NewSum(schema *protocol.Schema) *Sum {
+	return &Sum{layout: update.ComputeLayout(schema), blobSize: schema.GetBlobSize(), chunkCount: countChunks(schema)}
+}
 
 // Reset sets s to zero and keeps its memory.
 func (s *Sum) Reset() {
@@ -102,48 +115,45 @@ func (s *Sum) Reset() {
 	clear(s.partials)
 }
 
-func (s *Sum) getBlobSize() int { return s.chunkCount * protocol.ChunkSize }
-
 // AddBlobs adds blobs, or nothing if one has the wrong size. It makes one sequential pass
 // for each blob, which is faster than cache blocking; see journal/kernels.md.
 func (s *Sum) AddBlobs(blobs ...[]byte) error {
 	for _, blob := range blobs {
-		if err := update.CheckBlobSize(len(blob), s.getBlobSize()); err != nil {
+		if err := update.CheckBlobSize(len(blob), s.blobSize); err != nil {
 			return err
 		}
 	}
 	for _, blob := range blobs {
-		s.addChunks(0, blob)
+		for elementIndex, chunk := range s.layout.SplitBlob(blob) {
+			if chunk.IsRotated() {
+				s.addRotatedChunk(elementIndex/protocol.ChunkLength, chunk)
+			} else {
+				s.addInt8Chunk(elementIndex/protocol.ChunkLength, chunk)
+			}
+		}
 	}
 	return nil
 }
 
-// AddRange adds data, the whole chunks of a blob that start at the byte offset. It lets
-// a caller stream a blob through a small buffer.
-func (s *Sum) AddRange(offset int, data []byte) error {
-	if offset < 0 || offset%protocol.ChunkSize != 0 || len(data)%protocol.ChunkSize != 0 || len(data) > s.getBlobSize()-offset {
-		return protocol.Errorf(protocol.CodeSizeMismatch, "range of %d bytes at offset %d is not whole chunks of a blob of %d bytes",
-			len(data), offset, s.getBlobSize())
+func (s *Sum) addInt8Chunk(chunkIndex int, chunk update.Chunk) {
+	multiplier := int32(chunk.GetMultiplier())
+	if multiplier > maxPartialMultiplier {
+		chunk.AddSteps(s.getWritableTotals(chunkIndex)[:])
+		return
 	}
-	s.addChunks(offset/protocol.ChunkSize, data)
-	return nil
+	s.reservePartial(chunkIndex, multiplier, maxPartialMultiplier).addValues((*[protocol.ChunkLength]byte)(chunk.GetCodes()), uint64(multiplier))
 }
 
-func (s *Sum) addChunks(firstChunkIndex int, data []byte) {
-	partials := allocateOnce(&s.partials, s.chunkCount)
-	for index := range len(data) / protocol.ChunkSize {
-		chunk, chunkIndex := update.GetChunk(data, index), firstChunkIndex+index
-		partial, multiplier := &partials[chunkIndex], int32(chunk.GetMultiplier())
-		if multiplier > maxPartialMultiplier {
-			chunk.AddSteps(s.getWritableTotals(chunkIndex))
-			continue
-		}
-		if partial.multiplierSum+multiplier > maxPartialMultiplier {
-			partial.addToTotals(s.getWritableTotals(chunkIndex))
-			*partial = partialSum{}
-		}
-		partial.addValues(chunk.GetValues(), uint64(multiplier))
+// reservePartial adds multiplier to the multiplierSum of a partial sum, which it first empties into
+// the totals if that would exceed capacity.
+func (s *Sum) reservePartial(chunkIndex int, multiplier, capacity int32) *partialSum {
+	partial := &allocateOnce(&s.partials, s.chunkCount)[chunkIndex]
+	if partial.multiplierSum+multiplier > capacity {
+		partial.addToTotals(s.getWritableTotals(chunkIndex))
+		*partial = partialSum{}
 	}
+	partial.multiplierSum += multiplier
+	return partial
 }
 
 // loadChunk returns the value of a chunk, either in buffer or in the memory of s.

@@ -86,9 +86,7 @@ func TestSumIsIndependentOfOrderAndGrouping(t *testing.T) {
 
 		random.Shuffle(len(blobs), func(i, j int) { blobs[i], blobs[j] = blobs[j], blobs[i] })
 		for _, blob := range blobs[:100] {
-			offset := protocol.ChunkSize * random.IntN(countChunks(schema))
-			testutil.RequireNoError(t, streamed.AddRange(offset, blob[offset:]))
-			testutil.RequireNoError(t, streamed.AddRange(0, blob[:offset]))
+			testutil.RequireNoError(t, streamed.AddBlobs(blob))
 		}
 		batched.Reset()
 		testutil.RequireNoError(t, batched.AddBlobs(blobs[100:200]...))
@@ -127,8 +125,7 @@ func TestWrongSizesLeaveSumUnchanged(t *testing.T) {
 	schema := newVectorSchema(300)
 	blob, sum := newRandomBlob(rand.New(rand.NewPCG(2, 2)), schema, 9), NewSum(schema)
 	for index, err := range []error{
-		sum.AddBlobs(blob, blob[1:]), sum.AddRange(protocol.ChunkSize, blob), sum.AddRange(0, blob[1:]),
-		sum.AddRange(1, blob[:protocol.ChunkSize]), sum.AddRange(-protocol.ChunkSize, blob), sum.Merge(NewSum(newVectorSchema(1))),
+		sum.AddBlobs(blob, blob[1:]), sum.Merge(NewSum(newVectorSchema(1))),
 	} {
 		if protocol.GetErrorCode(err) != protocol.CodeSizeMismatch {
 			t.Errorf("call %d gives %v, expected a size mismatch", index, err)

@@ -23,6 +23,7 @@ type calibrateFlags struct {
 	modelPath      string
 	trainerCommand string
 	frozenPatterns []string
+	encodingName   string
 	isJSON         bool
 	sensor         sensorFlags
 	isDataRaw      bool
@@ -43,6 +44,7 @@ the second half of the rounds, and recommend an l2_bound for each tensor group. 
 	flags.StringVar(&settings.trainerCommand, "trainer", "", "shell `COMMAND` that trains (default: the built-in trainer)")
 	flags.StringVar(&settings.config.TrainerConfig, "trainer-config", "", "`TEXT` that is passed to the trainer")
 	flags.StringArrayVar(&settings.frozenPatterns, "freeze", nil, "do not train the tensors whose names match the glob `PATTERN` (repeatable)")
+	addEncodingFlag(flags, &settings.encodingName)
 	flags.IntVar(&settings.config.RoundCount, "rounds", 8, "simulate `N` rounds")
 	flags.DurationVar(&settings.config.Timeout, "timeout", 4*time.Minute, "time limit of one run of the trainer command")
 	flags.BoolVar(&settings.isJSON, "json", false, "print the result as JSON")
@@ -62,6 +64,9 @@ func (f *calibrateFlags) runCalibration(command *cobra.Command, dataPaths []stri
 	if config.Schema, err = tensor.InferSchema(config.Model, tensor.SchemaOptions{FrozenPatterns: f.frozenPatterns}); err != nil {
 		return newUsageError("%w", err)
 	}
+	if err := config.Schema.SelectEncodings(f.encodingName); err != nil {
+		return newUsageError("%w", err)
+	}
 	workDirectory, err := os.MkdirTemp("", "fedledger-calibrate-")
 	if err != nil {
 		return err
@@ -74,6 +79,8 @@ func (f *calibrateFlags) runCalibration(command *cobra.Command, dataPaths []stri
 		printLine(command.ErrOrStderr(), "round %d of %d: %d of %d stops have data, median loss %.4g",
 			round, config.RoundCount, updateCount, len(dataPaths), medianLoss)
 	}
+	printLine(command.ErrOrStderr(), "%s per update", formatBytes(uint64(config.Schema.GetBlobSize())))
+	printGroups(command.ErrOrStderr(), config.Schema)
 	recommendations, err := calibration.Run(command.Context(), config)
 	if err != nil {
 		return err

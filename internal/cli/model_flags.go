@@ -13,10 +13,12 @@ import (
 type modelFlags struct {
 	parameters     parameterFlags
 	frozenPatterns []string
+	encodingName   string
 }
 
 func (f *modelFlags) register(flags *pflag.FlagSet) {
 	flags.StringArrayVar(&f.frozenPatterns, "freeze", nil, "do not train the tensors whose names match the glob `PATTERN` (repeatable)")
+	addEncodingFlag(flags, &f.encodingName)
 	f.parameters.register(flags)
 }
 
@@ -32,6 +34,9 @@ func (f *modelFlags) buildConfig(modelPath string, base protocol.Parameters) (*p
 		base.L2Bounds = nil
 	}
 	schema, err := tensor.InferSchema(model, tensor.SchemaOptions{FrozenPatterns: f.frozenPatterns})
+	if err == nil {
+		err = schema.SelectEncodings(f.encodingName)
+	}
 	if err != nil {
 		return nil, nil, newUsageError("%w", err)
 	}

@@ -30,6 +30,8 @@ func printProposal(writer io.Writer, file *proposalFile) {
 	case action.ChangeParameters != nil:
 		printLine(writer, "at the next round: use these parameters")
 		printParameters(writer, action.ChangeParameters)
+	case action.SetEncoding != nil:
+		printLine(writer, "at the next round: encode the updates of group %s as %s", action.SetEncoding.Group, action.SetEncoding.Encoding)
 	case action.ReplaceDepot != nil:
 		printLine(writer, "at the next round: replace depot %d", action.ReplaceDepot.DepotIndex)
 		printDepot(writer, &action.ReplaceDepot.Depot)
@@ -83,6 +85,7 @@ func (l *governedLedger) printProposal(ctx context.Context, writer io.Writer, fi
 	l.printUnitEffects(writer, &file.Proposal)
 	printReleaseEffects(writer, l.view.GetState(), action)
 	printRetentionEffect(writer, l.view.GetState(), l.state.Next.Config.Parameters.RoundPeriod, action)
+	printUpdateSizeEffect(writer, l.state.Next.Config, &file.Proposal)
 	printTimeOffsetEffect(writer, l.view, action)
 	if file.Readiness != nil {
 		l.printReadiness(writer, file.Readiness)
@@ -149,9 +152,7 @@ func printEndpoints(writer io.Writer, endpoints *protocol.Endpoints) {
 func printConfig(writer io.Writer, config *protocol.Config, model protocol.ModelHashes) {
 	schema := &config.Schema
 	printLine(writer, "  model %s: %d tensors, %s per update", model.Model, len(schema.Tensors), formatBytes(uint64(schema.GetBlobSize())))
-	for groupIndex, elementCount := range schema.CountGroupElements() {
-		printLine(writer, "  group %s: %d parameters", schema.Groups[groupIndex].Name, elementCount)
-	}
+	printGroups(writer, schema)
 	printParameters(writer, &config.Parameters)
 }
 

@@ -74,7 +74,7 @@ func (l *governedLedger) findRollbackTarget(ctx context.Context, round uint64) (
 	if err != nil {
 		return nil, err
 	}
-	return &protocol.RollBack{Round: round, Model: target.Model, Schema: protocol.HashValue(&config.Schema)}, nil
+	return &protocol.RollBack{Round: round, Model: target.Model, Schema: config.Schema.HashWithoutEncodings()}, nil
 }
 
 // commitProposal submits signed and returns the height of the block that holds it.

@@ -51,6 +51,7 @@ type Settings struct {
 	RoundPeriod          time.Duration `json:"round_period_ns"`
 	L2Bound              float32       `json:"l2_bound"`
 	FrozenPatterns       []string      `json:"frozen_patterns,omitempty"`
+	EncodingName         string        `json:"encoding,omitempty"`
 
 	// TrainerDirectory is the working directory in which the devnet was created.
 	TrainerDirectory string `json:"trainer_directory"`
@@ -144,6 +145,9 @@ func (s *Settings) buildConfig() (*protocol.Config, []byte, error) {
 	model, schema, bounds, err := s.loadModel()
 	if err != nil {
 		return nil, nil, fmt.Errorf("--model %s: %w", s.ModelFile, err)
+	}
+	if err := schema.SelectEncodings(s.EncodingName); err != nil {
+		return nil, nil, err
 	}
 	if s.L2Bound != 0 {
 		bounds[0] = protocol.NewFloat32(s.L2Bound)

@@ -16,10 +16,13 @@ import (
 const trainedStandardDeviation = 22
 
 // blobPool holds random chunks that all units of the process share, so that a random blob needs
-// one chunk of memory.
+// one chunk of memory. All groups of the schema have one encoding.
 type blobPool struct {
 	blobSize int
-	// Values range from -amplitude to amplitude, with multiplier 1. They are normally
+	encoding protocol.Encoding
+	// A rotated chunk has uniform codes, and a multiplier from 1 to maxMultiplier.
+	maxMultiplier int
+	// int8 values range from -amplitude to amplitude, with multiplier 1. They are normally
 	// distributed if standardDeviation is positive, and uniform otherwise.
 	amplitude         int
 	standardDeviation float64
@@ -29,22 +32,32 @@ type blobPool struct {
 // newBlobPool chooses the amplitude at which the largest group uses 90% of the squared bound on
 // average. A group that is small enough to deviate by 10% is in bound with any values.
 func newBlobPool(schema *protocol.Schema, seed uint64, workload Workload) *blobPool {
-	valueCount := slices.Max(schema.CountGroupChunks()) * protocol.ChunkLength
+	encoding := schema.Groups[0].Encoding
+	valueCount := slices.Max(schema.CountGroupChunks()) * encoding.GetChunkLength()
 	amplitude := math.Sqrt(3*0.9*float64(protocol.MaxSquaredNorm)/float64(valueCount)) - 0.5
-	pool := &blobPool{blobSize: schema.GetBlobSize(), amplitude: int(min(math.MaxInt8, amplitude))}
+	pool := &blobPool{blobSize: schema.GetBlobSize(), encoding: encoding, amplitude: int(min(math.MaxInt8, amplitude))}
 	if workload == WorkloadCompressible {
 		// The variance is at most that of the uniform values, so the blob is in bound too.
 		pool.standardDeviation = min(trainedStandardDeviation, float64(pool.amplitude)/math.Sqrt(3))
 	}
-	pool.chunks = make([]byte, pool.blobSize+poolSpareChunks*protocol.ChunkSize)
+	maxLevel := 1<<encoding.GetCodeWidth() - 1
+	pool.maxMultiplier = int(protocol.StepsPerBound/math.Sqrt(float64(valueCount))) / maxLevel
+	pool.chunks = make([]byte, pool.blobSize+poolSpareChunks*encoding.GetChunkSize())
 	random := newRandom("blob pool", seed, 0, 0)
-	for chunk := range slices.Chunk(pool.chunks, protocol.ChunkSize) {
+	for chunk := range slices.Chunk(pool.chunks, encoding.GetChunkSize()) {
 		pool.fillChunk(chunk, random)
 	}
 	return pool
 }
 
 func (p *blobPool) fillChunk(chunk []byte, random *rand.Rand) {
+	if p.encoding.IsRotated() {
+		binary.LittleEndian.PutUint16(chunk, uint16(1+random.IntN(p.maxMultiplier)))
+		for word := range slices.Chunk(chunk[2:], 8) {
+			binary.LittleEndian.PutUint64(word, random.Uint64())
+		}
+		return
+	}
 	binary.LittleEndian.PutUint16(chunk, 1)
 	for index := 2; index < len(chunk); index++ {
 		chunk[index] = byte(p.drawValue(random))
@@ -60,8 +73,9 @@ func (p *blobPool) drawValue(random *rand.Rand) int {
 
 // drawBlob returns a unique first chunk followed by a random window of the pool.
 func (p *blobPool) drawBlob(random *rand.Rand) *splitBlob {
-	start := random.IntN(poolSpareChunks) * protocol.ChunkSize
-	blob := &splitBlob{head: make([]byte, protocol.ChunkSize), tail: p.chunks[start : start+p.blobSize-protocol.ChunkSize]}
+	chunkSize := p.encoding.GetChunkSize()
+	start := random.IntN(poolSpareChunks) * chunkSize
+	blob := &splitBlob{head: make([]byte, chunkSize), tail: p.chunks[start : start+p.blobSize-chunkSize]}
 	p.fillChunk(blob.head, random)
 	return blob
 }
@@ -80,7 +94,7 @@ func (b *splitBlob) computeHash() protocol.Hash {
 	return protocol.Hash(hasher.Sum(nil))
 }
 
-// exceedBound makes the first value larger than the bound of its group.
+// exceedBound makes the first chunk larger than the bound of its group.
 func (b *splitBlob) exceedBound() {
 	binary.LittleEndian.PutUint16(b.head, math.MaxUint16)
 	b.head[2] = math.MaxInt8

@@ -23,7 +23,7 @@ func (s *State) applyAction(context Context, proposal *protocol.Proposal) error 
 		return s.enrollUnits(context, action.EnrollUnits.Units)
 	case action.RevokeUnits != nil:
 		return s.revokeUnits(context, action.RevokeUnits.Keys)
-	case action.ChangeParameters != nil:
+	case action.ChangeParameters != nil, action.SetEncoding != nil:
 		return s.changeConfig(proposal)
 	case action.ReplaceDepot != nil:
 		return s.replaceDepot(action.ReplaceDepot)
@@ -73,7 +73,7 @@ func (s *State) rollBackModel(context Context, action *protocol.RollBack) error 
 	if err := checkRetainedModel(context, "rollback", action.Round); err != nil {
 		return err
 	}
-	if schemaHash := protocol.HashValue(&s.Next.Config.Schema); action.Schema != schemaHash {
+	if schemaHash := s.Next.Config.Schema.HashWithoutEncodings(); action.Schema != schemaHash {
 		return protocol.Errorf(protocol.CodeInvalidValue, "model of round %d has schema %s, but the next round has schema %s; replace the model instead",
 			action.Round, action.Schema, schemaHash)
 	}

@@ -87,6 +87,8 @@ func describeAction(action *protocol.Action, roster *protocol.Roster, round uint
 		return "revoke_units", "revoke " + formatUnitCount(len(action.RevokeUnits.Keys))
 	case action.ChangeParameters != nil:
 		return "change_parameters", "change the parameters"
+	case action.SetEncoding != nil:
+		return "set_encoding", fmt.Sprintf("encode the updates of group %s as %s", action.SetEncoding.Group, action.SetEncoding.Encoding)
 	case action.ReplaceDepot != nil:
 		return "replace_depot", fmt.Sprintf("replace depot %s with %s", roster[action.ReplaceDepot.DepotIndex].Name, action.ReplaceDepot.Depot.Name)
 	case action.RollBackModel != nil:

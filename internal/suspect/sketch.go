@@ -21,13 +21,15 @@ type Sketch struct {
 
 // chunkProjection adds one chunk of a blob to a sketch.
 type chunkProjection struct {
-	chunkIndex, offset int
+	encoding           protocol.Encoding
+	blobOffset, offset int
 	isNegated          bool
 }
 
 // Sketcher projects the updates of one round. It adds each chunk with a random sign at a
 // random offset, which preserves inner products in expectation. An update that fits a sketch
-// is copied exactly. A Sketcher is safe for concurrent use.
+// is copied exactly. All updates of a round share their rotation, so it needs no inversion.
+// A Sketcher is safe for concurrent use.
 type Sketcher struct {
 	seed        protocol.Hash
 	projections []chunkProjection
@@ -39,21 +41,22 @@ type Sketcher struct {
 // seed. Groups without momentum hold statistics and counters, and are ignored.
 func NewSketcher(schema *protocol.Schema, seed protocol.Hash) *Sketcher {
 	s := &Sketcher{seed: seed}
-	firstChunkIndex := 0
+	blobOffset := 0
 	for groupIndex, chunkCount := range schema.CountGroupChunks() {
-		if schema.Groups[groupIndex].HasMomentum {
-			for index := range chunkCount {
-				s.projections = append(s.projections, chunkProjection{chunkIndex: firstChunkIndex + index, offset: s.length})
-				s.length += protocol.ChunkLength
+		group := &schema.Groups[groupIndex]
+		for range chunkCount {
+			if group.HasMomentum {
+				s.projections = append(s.projections, chunkProjection{encoding: group.Encoding, blobOffset: blobOffset, offset: s.length})
+				s.length += group.Encoding.GetChunkLength()
 			}
+			blobOffset += group.Encoding.GetChunkSize()
 		}
-		firstChunkIndex += chunkCount
 	}
 	if s.length > sketchLength {
 		s.length = sketchLength
 		random := rand.New(rand.NewChaCha8(seed))
 		for index := range s.projections {
-			s.projections[index].offset = random.IntN(sketchLength - protocol.ChunkLength + 1)
+			s.projections[index].offset = random.IntN(sketchLength - s.projections[index].encoding.GetChunkLength() + 1)
 			s.projections[index].isNegated = random.IntN(2) == 1
 		}
 	}
@@ -69,7 +72,7 @@ func (s *Sketcher) ComputeSketch(unit protocol.PublicKey, blob []byte) *Sketch {
 		if projection.isNegated {
 			totals = subtracted
 		}
-		update.GetChunk(blob, projection.chunkIndex).AddSteps((*[protocol.ChunkLength]int32)(totals[projection.offset:]))
+		update.NewChunk(projection.encoding, blob[projection.blobOffset:]).AddSteps(totals[projection.offset:])
 	}
 	direction := make([]float32, s.length)
 	for index := range direction {

@@ -22,10 +22,10 @@ func newSchema(chunkCount int) *protocol.Schema {
 func generateBlob(schema *protocol.Schema, weight float64, noise *rand.Rand) []byte {
 	blob, shared := make([]byte, schema.GetBlobSize()), rand.New(rand.NewPCG(0, 0))
 	for chunkIndex := range len(blob) / protocol.ChunkSize {
-		chunk := update.GetChunk(blob, chunkIndex)
-		chunk[0] = 1
-		for index := range chunk.GetValues() {
-			chunk.GetValues()[index] = byte(int8(10 * (weight*shared.NormFloat64() + noise.NormFloat64())))
+		chunk := update.NewChunk(protocol.EncodingInt8, blob[chunkIndex*protocol.ChunkSize:])
+		chunk.SetMultiplier(1)
+		for index := range chunk.GetCodes() {
+			chunk.GetCodes()[index] = byte(int8(10 * (weight*shared.NormFloat64() + noise.NormFloat64())))
 		}
 	}
 	clear(blob[:protocol.ChunkSize])

@@ -69,7 +69,7 @@ func (s *Scorer) evaluateModel(ctx context.Context, view *client.View, current *
 		return 0, err
 	}
 	// Losses are comparable only under one trainer_config, but a replaced architecture needs its own.
-	if protocol.HashValue(&config.Schema) == protocol.HashValue(&current.Schema) {
+	if config.Schema.HashWithoutEncodings() == current.Schema.HashWithoutEncodings() {
 		config = current
 	}
 	decoded, err := s.LoadCopy(ctx, client.GetCopyFile(model), &config.Schema)

@@ -73,7 +73,7 @@ func EncodeDelta(config *protocol.Config, delta []float32, round *protocol.Round
 	seed := protocol.HashValue([]any{round.Number, unit})
 	random := rand.NewPCG(binary.LittleEndian.Uint64(seed[:]), binary.LittleEndian.Uint64(seed[8:]))
 	blob := make([]byte, config.Schema.GetBlobSize())
-	bounds, isZero := config.ListBounds(&round.BaseModel), true
+	bounds, isZero, remaining := config.ListBounds(&round.BaseModel), true, blob
 	for groupIndex, group := range config.Schema.Groups {
 		start, end := layout.GroupOffsets[groupIndex], layout.GroupOffsets[groupIndex+1]
 		norm := ComputeNorm(delta[start:end])
@@ -82,10 +82,11 @@ func EncodeDelta(config *protocol.Config, delta []float32, round *protocol.Round
 		}
 		bound := float64(bounds[groupIndex].ToFloat())
 		scale := protocol.StepsPerBound / max(bound, norm/ClipFraction)
-		chunks := blob[start/protocol.ChunkLength*protocol.ChunkSize:]
-		if quantizeGroup(chunks, delta[start:end], scale, random) != 0 {
+		quantizer := groupQuantizer{encoding: group.Encoding, roundNumber: round.Number, groupOffset: start, random: random}
+		if quantizer.quantizeGroup(remaining, delta[start:end], scale) != 0 {
 			isZero = false
 		}
+		remaining = remaining[(end-start)/group.Encoding.GetChunkLength()*group.Encoding.GetChunkSize():]
 	}
 	if isZero {
 		return nil, ErrZeroUpdate
@@ -93,14 +94,27 @@ func EncodeDelta(config *protocol.Config, delta []float32, round *protocol.Round
 	return blob, nil
 }
 
+type groupQuantizer struct {
+	encoding    protocol.Encoding
+	roundNumber uint64
+	// groupOffset is the index of the group's first element in the vector.
+	groupOffset int
+	random      *rand.PCG
+}
+
 // quantizeGroup writes values*scale to chunks and returns the squared norm. If
 // rounding exceeds the bound, it repeats with a smaller scale.
-func quantizeGroup(chunks []byte, values []float32, scale float64, random *rand.PCG) uint64 {
+func (q groupQuantizer) quantizeGroup(chunks []byte, values []float32, scale float64) uint64 {
+	chunkLength := q.encoding.GetChunkLength()
 	for ; ; scale *= ClipFraction {
 		var squaredNorm uint64
-		for chunkIndex := range len(values) / protocol.ChunkLength {
-			chunk := GetChunk(chunks, chunkIndex)
-			chunk.quantize((*[protocol.ChunkLength]float32)(values[chunkIndex*protocol.ChunkLength:]), scale, random)
+		for chunkIndex := range len(values) / chunkLength {
+			chunk, start := NewChunk(q.encoding, chunks[chunkIndex*q.encoding.GetChunkSize():]), chunkIndex*chunkLength
+			if chunk.IsRotated() {
+				chunk.quantizeRotated(values[start:start+chunkLength], scale, deriveRotation(q.roundNumber, q.groupOffset+start), q.random)
+			} else {
+				chunk.quantizeInt8((*[protocol.ChunkLength]float32)(values[start:]), scale, q.random)
+			}
 			squaredNorm += chunk.computeSquaredNorm()
 		}
 		if squaredNorm <= protocol.MaxSquaredNorm {
@@ -109,18 +123,18 @@ func quantizeGroup(chunks []byte, values []float32, scale float64, random *rand.
 	}
 }
 
-// quantize stores values*scale, whose magnitudes are at most StepsPerBound.
-func (c *Chunk) quantize(values *[protocol.ChunkLength]float32, scale float64, random *rand.PCG) {
+// quantizeInt8 stores values*scale, whose magnitudes are at most StepsPerBound.
+func (c Chunk) quantizeInt8(values *[protocol.ChunkLength]float32, scale float64, random *rand.PCG) {
 	var maxMagnitudeBits uint32
 	for _, value := range values {
 		maxMagnitudeBits = max(maxMagnitudeBits, math.Float32bits(value)&math.MaxInt32)
 	}
 	multiplier := max(1, math.Ceil(float64(math.Float32frombits(maxMagnitudeBits))*scale/math.MaxInt8))
-	binary.LittleEndian.PutUint16(c[:], uint16(multiplier))
+	c.SetMultiplier(uint16(multiplier))
 	// Values become fixed-point numbers with 16 fraction bits. Adding 16 random bits before
 	// the shift rounds up with a probability equal to the fraction.
 	fixedPointScale := scale / multiplier * (1 << 16)
-	quantized := c.GetValues()
+	quantized := (*[protocol.ChunkLength]byte)(c.GetCodes())
 	var randomBits uint64
 	for index, value := range values {
 		if index%4 == 0 {

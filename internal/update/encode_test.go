@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/ciderlane/fedledger/internal/tensor"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -54,7 +55,7 @@ func TestEncodedDeltaIsInBoundAndCloseToClippedDelta(t *testing.T) {
 		}
 		for index, step := range steps {
 			expected := float64(delta[index]) / bound * min(1, 0.99*bound/norm) * protocol.StepsPerBound
-			tolerance := float64(GetChunk(blob, index/protocol.ChunkLength).GetMultiplier()) + 0.011*math.Abs(expected)
+			tolerance := float64(NewChunk(protocol.EncodingInt8, blob[index/protocol.ChunkLength*protocol.ChunkSize:]).GetMultiplier()) + 0.011*math.Abs(expected)
 			if math.Abs(float64(step)-expected) > tolerance {
 				t.Fatalf("round %d: element %d is %d steps, expected %v", round, index, step, expected)
 			}
@@ -64,7 +65,7 @@ func TestEncodedDeltaIsInBoundAndCloseToClippedDelta(t *testing.T) {
 
 func TestQuantizeGroupShrinksUntilInBound(t *testing.T) {
 	values := slices.Repeat([]float32{1.0 / 16}, protocol.ChunkLength)
-	squaredNorm := quantizeGroup(make([]byte, protocol.ChunkSize), values, 1.05*protocol.StepsPerBound, rand.NewPCG(1, 1))
+	squaredNorm := groupQuantizer{random: rand.NewPCG(1, 1)}.quantizeGroup(make([]byte, protocol.ChunkSize), values, 1.05*protocol.StepsPerBound)
 	if squaredNorm > protocol.MaxSquaredNorm || squaredNorm < protocol.ClippedSquaredNorm {
 		t.Errorf("squared norm is %d, expected slightly below %d", squaredNorm, protocol.MaxSquaredNorm)
 	}
@@ -129,24 +130,23 @@ func TestEncodeRefusesUnusableModels(t *testing.T) {
 	}
 }
 
-func BenchmarkEncodeDelta(b *testing.B) {
-	config := newConfig(fullSizeLength)
-	delta := newDelta(rand.New(rand.NewPCG(4, 4)), config, 1, 0.5)
-	for b.Loop() {
-		if _, err := EncodeDelta(config, delta, &protocol.Round{Number: 1}, protocol.PublicKey{}); err != nil {
-			b.Fatal(err)
-		}
-	}
-}
-
-func BenchmarkComputeSquaredNorms(b *testing.B) {
-	config := newConfig(fullSizeLength)
-	blob, _ := encodeDelta(b, config, newDelta(rand.New(rand.NewPCG(4, 4)), config, 1, 0.5), 1)
-	b.SetBytes(int64(len(blob)))
-	for b.Loop() {
-		if _, err := ComputeSquaredNorms(&config.Schema, blob); err != nil {
-			b.Fatal(err)
-		}
+func BenchmarkFullSizeUpdate(b *testing.B) {
+	for _, encoding := range append(rotatedEncodings, protocol.EncodingInt8) {
+		config := newEncodedConfig(encoding, fullSizeLength)
+		delta := newDelta(rand.New(rand.NewPCG(4, 4)), config, 1, 0.5)
+		blob, _ := encodeDelta(b, config, delta, 1)
+		b.Run("EncodeDelta/"+encoding.String(), func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				testutil.RequireValue(EncodeDelta(config, delta, &protocol.Round{Number: 1}, protocol.PublicKey{}))
+			}
+		})
+		b.Run("ComputeSquaredNorms/"+encoding.String(), func(b *testing.B) {
+			b.SetBytes(int64(len(blob)))
+			for b.Loop() {
+				testutil.RequireValue(ComputeSquaredNorms(&config.Schema, blob))
+			}
+		})
 	}
 }
 
@@ -155,10 +155,10 @@ func decodeSteps(schema *protocol.Schema, blob []byte) ([]int32, error) {
 	if err := CheckBlobSize(len(blob), schema.GetBlobSize()); err != nil {
 		return nil, err
 	}
-	chunkCount := len(blob) / protocol.ChunkSize
-	steps := make([]int32, chunkCount*protocol.ChunkLength)
-	for chunkIndex := range chunkCount {
-		GetChunk(blob, chunkIndex).AddSteps((*[protocol.ChunkLength]int32)(steps[chunkIndex*protocol.ChunkLength:]))
+	layout := ComputeLayout(schema)
+	steps := make([]int32, layout.GetLength())
+	for elementIndex, chunk := range layout.SplitBlob(blob) {
+		chunk.AddSteps(steps[elementIndex:])
 	}
 	return steps, nil
 }

@@ -4,41 +4,17 @@
 // A blob holds the tensor groups in schema order. A group holds the elements of its
 // tensors in name order, padded to whole chunks:
 //
-//	chunk = multiplier (uint16, little-endian) || 256 values (int8)
+//	chunk = multiplier (uint16, little-endian) || codes
 //
-// An element is multiplier*value steps, and a step is the group's l2_bound / 65536.
+// A chunk has 256 int8 levels, or 1,024 codes of 1 or 2 bits for the levels -1, 1 or -3, -1, 1, 3.
+// An element is multiplier*level steps. In int8, a step is the group's l2_bound / 65536. The other
+// encodings hold rotated elements, so their sum needs InvertRotation.
 // Every byte string of the schema's blob size is a well-formed blob.
 //
 // Functions are safe for concurrent use; a NormWriter is not.
 package update
 
-import (
-	"encoding/binary"
-
-	"github.com/ciderlane/fedledger/protocol"
-)
-
-// Chunk is one encoded chunk.
-type Chunk [protocol.ChunkSize]byte
-
-// GetChunk returns the chunk of blob at chunkIndex, without copying it.
-func GetChunk(blob []byte, chunkIndex int) *Chunk {
-	return (*Chunk)(blob[chunkIndex*protocol.ChunkSize:])
-}
-
-// GetMultiplier returns the number of steps that a value of 1 represents.
-func (c *Chunk) GetMultiplier() uint16 { return binary.LittleEndian.Uint16(c[:]) }
-
-// GetValues returns the int8 values, without copying them.
-func (c *Chunk) GetValues() *[protocol.ChunkLength]byte { return (*[protocol.ChunkLength]byte)(c[2:]) }
-
-// AddSteps adds the elements of c, in steps, to totals.
-func (c *Chunk) AddSteps(totals *[protocol.ChunkLength]int32) {
-	multiplier := int32(c.GetMultiplier())
-	for index, value := range c.GetValues() {
-		totals[index] += multiplier * int32(int8(value))
-	}
-}
+import "github.com/ciderlane/fedledger/protocol"
 
 // Layout locates groups and tensors in the vector of an update, which has one element
 // for each value of the blob, including the padding.
@@ -48,13 +24,17 @@ type Layout struct {
 	GroupOffsets []int
 	// TensorOffsets holds the index of the first element of each tensor that is not frozen.
 	TensorOffsets []int
+	// Encodings holds the encoding of each group.
+	Encodings []protocol.Encoding
 }
 
 // ComputeLayout returns the layout of the updates under schema.
 func ComputeLayout(schema *protocol.Schema) Layout {
 	layout := Layout{GroupOffsets: []int{0}, TensorOffsets: make([]int, len(schema.Tensors))}
 	for groupIndex, chunkCount := range schema.CountGroupChunks() {
-		layout.GroupOffsets = append(layout.GroupOffsets, layout.GroupOffsets[groupIndex]+chunkCount*protocol.ChunkLength)
+		encoding := schema.Groups[groupIndex].Encoding
+		layout.Encodings = append(layout.Encodings, encoding)
+		layout.GroupOffsets = append(layout.GroupOffsets, layout.GroupOffsets[groupIndex]+chunkCount*encoding.GetChunkLength())
 	}
 	groupLengths := make([]int, len(schema.Groups))
 	for index := range schema.Tensors {

@@ -16,8 +16,9 @@ type NormWriter struct {
 	groupIndex      int
 	blobSize        int
 	writtenSize     int
-	// buffer holds the writtenSize % ChunkSize bytes of an incomplete chunk.
-	buffer Chunk
+	groups          []protocol.GroupSpec
+	// buffer holds the bytes of an incomplete chunk.
+	buffer []byte
 }
 
 // NewNormWriter returns a NormWriter for one blob under schema.
@@ -25,33 +26,42 @@ func NewNormWriter(schema *protocol.Schema) *NormWriter {
 	return &NormWriter{
 		remainingChunks: schema.CountGroupChunks(),
 		squaredNorms:    make([]uint64, len(schema.Groups)),
+		groups:          schema.Groups,
 		blobSize:        schema.GetBlobSize(),
 	}
 }
 
 // Write implements io.Writer. It refuses all of data if data exceeds the blob size.
 func (w *NormWriter) Write(data []byte) (int, error) {
-	dataSize, bufferedSize := len(data), w.writtenSize%protocol.ChunkSize
+	dataSize := len(data)
 	if dataSize > w.blobSize-w.writtenSize {
 		return 0, protocol.Errorf(protocol.CodeSizeMismatch, "blob has more than the expected %d bytes", w.blobSize)
 	}
 	w.writtenSize += dataSize
-	if bufferedSize > 0 {
-		copiedSize := copy(w.buffer[bufferedSize:], data)
-		if bufferedSize+copiedSize < protocol.ChunkSize {
-			return dataSize, nil
-		}
-		w.addChunk(&w.buffer)
-		data = data[copiedSize:]
+	for len(data) > 0 {
+		data = w.consumeGroup(data)
 	}
-	for ; len(data) >= protocol.ChunkSize; data = data[protocol.ChunkSize:] {
-		w.addChunk((*Chunk)(data))
-	}
-	copy(w.buffer[:], data)
 	return dataSize, nil
 }
 
-func (w *NormWriter) addChunk(chunk *Chunk) {
+// consumeGroup returns the part of data after the current group.
+func (w *NormWriter) consumeGroup(data []byte) []byte {
+	groupIndex, encoding := w.groupIndex, w.groups[w.groupIndex].Encoding
+	chunkSize, codeWidth := encoding.GetChunkSize(), encoding.GetCodeWidth()
+	for len(data) > 0 && w.groupIndex == groupIndex {
+		size := min(len(data), chunkSize-len(w.buffer))
+		if size == chunkSize {
+			w.addChunk(Chunk{data: data[:size], codeWidth: codeWidth})
+		} else if w.buffer = append(w.buffer, data[:size]...); len(w.buffer) == chunkSize {
+			w.addChunk(Chunk{data: w.buffer, codeWidth: codeWidth})
+			w.buffer = w.buffer[:0]
+		}
+		data = data[size:]
+	}
+	return data
+}
+
+func (w *NormWriter) addChunk(chunk Chunk) {
 	total, carry := bits.Add64(w.squaredNorms[w.groupIndex], chunk.computeSquaredNorm(), 0)
 	if carry != 0 {
 		total = math.MaxUint64
@@ -81,9 +91,20 @@ func ComputeSquaredNorms(schema *protocol.Schema, blob []byte) ([]uint64, error)
 }
 
 // computeSquaredNorm returns at most 2^32 * 2^22.
-func (c *Chunk) computeSquaredNorm() uint64 {
+func (c Chunk) computeSquaredNorm() uint64 {
 	multiplier := uint64(c.GetMultiplier())
-	return multiplier * multiplier * sumSquares(c.GetValues())
+	return multiplier * multiplier * c.sumSquaredLevels()
+}
+
+func (c Chunk) sumSquaredLevels() uint64 {
+	switch c.codeWidth {
+	case 1:
+		return protocol.RotatedChunkLength
+	case 2:
+		return protocol.RotatedChunkLength + (3*3-1)*countOuterLevels((*[protocol.RotatedChunkLength / 4]byte)(c.GetCodes()))
+	default:
+		return sumSquares((*[protocol.ChunkLength]byte)(c.GetCodes()))
+	}
 }
 
 // squares holds the square of each byte as an int8. Unrolled lookups are faster than

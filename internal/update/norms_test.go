@@ -27,14 +27,14 @@ func newConfig(groupLengths ...int) *protocol.Config {
 
 func computeReferenceNorms(schema *protocol.Schema, blob []byte) []uint64 {
 	var norms []uint64
-	for _, chunkCount := range schema.CountGroupChunks() {
-		total := new(big.Int)
+	for groupIndex, chunkCount := range schema.CountGroupChunks() {
+		total, encoding := new(big.Int), schema.Groups[groupIndex].Encoding
 		for range chunkCount {
-			for _, value := range blob[2:protocol.ChunkSize] {
-				steps := (int64(blob[0]) + 256*int64(blob[1])) * int64(int8(value))
+			for _, level := range listReferenceLevels(encoding, blob[2:encoding.GetChunkSize()]) {
+				steps := (int64(blob[0]) + 256*int64(blob[1])) * level
 				total.Add(total, big.NewInt(steps*steps))
 			}
-			blob = blob[protocol.ChunkSize:]
+			blob = blob[encoding.GetChunkSize():]
 		}
 		if !total.IsUint64() {
 			total.SetUint64(math.MaxUint64)
@@ -100,7 +100,7 @@ func TestWrongBlobSizeIsRefused(t *testing.T) {
 func FuzzNormWriter(f *testing.F) {
 	f.Add([]byte{0x7f, 0x81, 3}, uint16(100))
 	f.Add([]byte{0x80}, uint16(257))
-	schema := &newConfig(300, 1).Schema
+	schema := newMixedSchema()
 	f.Fuzz(func(t *testing.T, pattern []byte, writeSize uint16) {
 		blob := make([]byte, schema.GetBlobSize())
 		copy(blob, bytes.Repeat(pattern, len(blob)/max(1, len(pattern))))

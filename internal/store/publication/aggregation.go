@@ -155,7 +155,7 @@ func (a *aggregation) computeResult(base *aggregate.Files, total *aggregate.Sum)
 		result.total = newCompleteSum(total)
 		a.attestSum(TotalHolders, result.total)
 	})
-	result.files, err = aggregate.ComputeNextModel(a.snapshot.Config, base, total, a.manifest.ListIncludedUpdates())
+	result.files, err = aggregate.ComputeNextModel(a.snapshot.Config, a.manifest.Round, base, total, a.manifest.ListIncludedUpdates())
 	background.Wait()
 	if err == nil {
 		a.result.Store(&result)

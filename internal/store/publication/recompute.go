@@ -42,7 +42,7 @@ func (p *Publisher) recomputeModel(ctx context.Context, summaryCount uint64, mod
 	if err := p.addBlobs(ctx, sum, &config.Schema, manifest.Round, updates); err != nil {
 		return err
 	}
-	files, err := aggregate.ComputeNextModel(config, base, sum, updates)
+	files, err := aggregate.ComputeNextModel(config, manifest.Round, base, sum, updates)
 	if err != nil {
 		return err
 	}

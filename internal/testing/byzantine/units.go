@@ -15,6 +15,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/devnet"
 	"github.com/ciderlane/fedledger/internal/httpapi"
 	"github.com/ciderlane/fedledger/internal/transport"
+	"github.com/ciderlane/fedledger/internal/update"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -121,11 +122,12 @@ func (a *attacker) submitUpdate(ctx context.Context, key *protocol.PrivateKey, r
 	blobs := [][]byte{a.buildBlob(key, round.Number, 0)}
 	switch result.behavior {
 	case CraftedValues: // The largest magnitude in every element, which overflows a naive sum.
-		for chunk := range slices.Chunk(blobs[0][protocol.ChunkSize:], protocol.ChunkSize) {
-			copy(chunk[2:], bytes.Repeat([]byte{1 << 7}, protocol.ChunkLength))
-			binary.LittleEndian.PutUint16(chunk, math.MaxUint16)
+		for elementIndex, chunk := range update.ComputeLayout(&a.Config.Schema).SplitBlob(blobs[0]) {
+			// The first chunk makes the blob unique. Zero is the lowest code of a rotated chunk.
+			if chunk.SetMultiplier(math.MaxUint16); elementIndex > 0 && !chunk.IsRotated() {
+				copy(chunk.GetCodes(), bytes.Repeat([]byte{1 << 7}, protocol.ChunkLength))
+			}
 		}
-		binary.LittleEndian.PutUint16(blobs[0], math.MaxUint16)
 		result.expectedRule = protocol.RuleL2Bound
 	case OldEnvelope:
 		round.Number, result.isInvalid = round.Number-1, true

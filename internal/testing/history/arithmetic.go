@@ -34,6 +34,7 @@ type tensorLayout struct {
 type schemaLayout struct {
 	tensors                  []tensorLayout
 	groupEnds                []int // In elements of the update vector, with padding.
+	encodings                []groupEncoding
 	vectorLength             int
 	modelSize, optimizerSize int
 }
@@ -60,8 +61,9 @@ func computeLayout(schema schema) schemaLayout {
 				layout.vectorLength += tensor.elementCount
 			}
 		}
-		layout.vectorLength = (layout.vectorLength + chunkLength - 1) / chunkLength * chunkLength
-		layout.groupEnds = append(layout.groupEnds, layout.vectorLength)
+		encoding := groupEncodings[getField[string](schema.Groups[group].Extension, encodingKey)]
+		layout.vectorLength += -layout.vectorLength & (encoding.chunkLength - 1)
+		layout.groupEnds, layout.encodings = append(layout.groupEnds, layout.vectorLength), append(layout.encodings, encoding)
 	}
 	for _, elementSize := range []int{8, 4} {
 		for index := range layout.tensors {
@@ -74,18 +76,12 @@ func computeLayout(schema schema) schemaLayout {
 	return layout
 }
 
-func (l schemaLayout) getBlobSize() int { return l.vectorLength / chunkLength * chunkSize }
-
-// decodeBlob returns the update vector in steps.
-func decodeBlob(blob []byte) []int64 {
-	vector := make([]int64, 0, len(blob))
-	for chunk := range slices.Chunk(blob, chunkSize) {
-		multiplier := int64(littleEndian.Uint16(chunk))
-		for _, value := range chunk[2:] {
-			vector = append(vector, multiplier*int64(int8(value)))
-		}
+func (l schemaLayout) getBlobSize() (size int) {
+	start := 0
+	for group, end := range l.groupEnds {
+		size, start = size+(end-start)/l.encodings[group].chunkLength*l.encodings[group].chunkSize, end
 	}
-	return vector
+	return size
 }
 
 func (l schemaLayout) computeSquaredNorms(vector []int64) []uint64 {

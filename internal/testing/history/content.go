@@ -97,7 +97,7 @@ func (c *checker) sumIncludedBlobs(history *roundHistory) (sum []int64, isComple
 			c.reportf(RuleNorm, "the blob of round %d and unit %x has %d bytes, expected %d", history.Number, key, len(blob), layout.getBlobSize())
 			return nil, false
 		}
-		vector := decodeBlob(blob)
+		vector := layout.decodeBlob(blob)
 		if norms := layout.computeSquaredNorms(vector); !slices.Equal(norms, update.SquaredNorms) {
 			c.reportf(RuleNorm, "round %d commits the squared norms %v for unit %x, but its blob has %v", history.Number, update.SquaredNorms, key, norms)
 		}
@@ -121,6 +121,7 @@ func (c *checker) recomputeModel(history *roundHistory, sum []int64) {
 		if model == nil || optimizer == nil {
 			return
 		}
+		computeLayout(history.config.Schema).invertRotation(sum, history.Number)
 		files, err := computeNextModel(history.config, history.getBoundScale(), model, optimizer, sum, includedCount)
 		if err != nil {
 			c.reportf(RuleModel, "base model of round %d: %v", history.Number, err)

@@ -294,7 +294,7 @@ func (c *checker) checkContinuity(previous, next *roundHistory, returned *modelH
 	if previous.actions[actionReplaceModel] {
 		return
 	}
-	if next.configHash != previous.configHash && !previous.actions[actionChangeParameters] && next.version == previous.version {
+	if next.configHash != previous.configHash && !previous.actions[actionChangeParameters] && !previous.actions[actionSetEncoding] && next.version == previous.version {
 		c.reportf(RuleExclusion, "the config of round %d differs from that of round %d without a proposal", next.Number, previous.Number)
 	}
 	expected := previous.BaseModel

@@ -98,7 +98,7 @@ func (h *History) FinishRounds(count int) {
 			for _, included := range updates {
 				requireSuccess(sum.AddBlobs(h.content[included.Blob]))
 			}
-			h.installFiles(testutil.RequireValue(aggregate.ComputeNextModel(snapshot.Config, h.files, sum, updates)))
+			h.installFiles(testutil.RequireValue(aggregate.ComputeNextModel(snapshot.Config, snapshot.Manifest.Round, h.files, sum, updates)))
 			ledger.AppendNext(ledger.CertifyModel(h.files.Hashes))
 		}
 	})

@@ -84,13 +84,12 @@ func (s *Scenario) buildParameters(period Seconds) protocol.Parameters {
 }
 
 func (s *Scenario) buildSchema() *protocol.Schema {
-	if s.Model.ParameterCount == 0 {
-		return crowding.NewSchema()
+	schema := crowding.NewSchema()
+	if s.Model.ParameterCount > 0 {
+		schema.Tensors = []protocol.TensorSpec{{Name: "weights", DataType: protocol.DataTypeF32, Shape: []uint32{s.Model.ParameterCount}}}
 	}
-	return &protocol.Schema{
-		Tensors: []protocol.TensorSpec{{Name: "weights", DataType: protocol.DataTypeF32, Shape: []uint32{s.Model.ParameterCount}}},
-		Groups:  []protocol.GroupSpec{{Name: "weights", HasMomentum: true}},
-	}
+	schema.Groups[0].Encoding, _ = protocol.ParseEncoding(s.Model.EncodingName) // Parse has checked the name.
+	return schema
 }
 
 // buildInitialModel draws uniform weights, whose 8-bit copy is incompressible.

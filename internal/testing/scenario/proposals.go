@@ -225,7 +225,7 @@ func (p *proposer) buildAction(view *client.View, nextConfig *protocol.Config) p
 		parameters.Momentum, parameters.ReplayWindow = protocol.NewFloat32(float32(index%8)/10), uint32(1+index%8)
 		return protocol.Action{ChangeParameters: &parameters}
 	case ActionRollBack:
-		return protocol.Action{RollBackModel: &protocol.RollBack{Round: last.Round, Model: last.Model, Schema: protocol.HashValue(&nextConfig.Schema)}}
+		return protocol.Action{RollBackModel: &protocol.RollBack{Round: last.Round, Model: last.Model, Schema: nextConfig.Schema.HashWithoutEncodings()}}
 	case ActionReplaceModel:
 		return protocol.Action{ReplaceModel: &protocol.ReplaceModel{Config: *nextConfig, Model: p.buildReplacementModel().Hashes}}
 	case ActionSetRetention:

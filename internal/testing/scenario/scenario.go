@@ -85,6 +85,8 @@ type ModelSettings struct {
 	// ParameterCount selects a model of that size with random updates. Zero selects
 	// the built-in network, which the units really train.
 	ParameterCount uint32 `toml:"parameters"`
+	// EncodingName is the encoding of the updates.
+	EncodingName string `toml:"encoding"`
 	// HasCompressibleUpdates gives the random updates the byte entropy of trained ones.
 	HasCompressibleUpdates bool `toml:"compressible_updates"`
 }
@@ -161,6 +163,7 @@ func newScenario() *Scenario {
 			Retention:          2,
 			AuditDelayFraction: 0.5,
 		},
+		Model:   ModelSettings{EncodingName: protocol.EncodingInt8.String()},
 		Depots:  DepotSettings{StoreCount: 1, LinkMbits: []float64{0}},
 		Fleet:   FleetSettings{CheckInFraction: 1},
 		Catchup: CatchupSettings{Round: 1, DownloadModel: true},
@@ -222,6 +225,11 @@ func (s *Scenario) validate() error {
 		checkRange("checks.spare_seconds", s.Checks.SpareTime, 0, s.Rounds.Period),
 		s.Readers.validate(),
 		s.validateFaults(),
+	}
+	if encoding, err := protocol.ParseEncoding(s.Model.EncodingName); err != nil {
+		errs = append(errs, fmt.Errorf("model: %w", err))
+	} else if encoding.IsRotated() && s.ProtocolVersion == protocol.Version1 {
+		errs = append(errs, fmt.Errorf("model.encoding %s requires protocol version 2", encoding))
 	}
 	if count := len(s.Depots.LinkMbits); count != 1 && count != protocol.DepotCount {
 		errs = append(errs, fmt.Errorf("depots.link_mbits has %d values, expected 1 or %d", count, protocol.DepotCount))

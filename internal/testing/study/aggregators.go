@@ -77,7 +77,7 @@ func (a *productAggregator) applyRound(roundNumber uint64, submissions []submiss
 		a.tracker.AddSketches(sketches)
 	}
 	if len(manifest.Updates) >= int(a.config.Parameters.MinUpdates) {
-		a.files, err = aggregate.ComputeNextModel(a.config, a.files, sum, manifest.ListIncludedUpdates())
+		a.files, err = aggregate.ComputeNextModel(a.config, roundNumber, a.files, sum, manifest.ListIncludedUpdates())
 	}
 	return err
 }
@@ -92,7 +92,7 @@ func (a *productAggregator) commitUpdate(manifest *protocol.Manifest, submission
 		return nil, err
 	}
 	if submission.blobScale != 0 {
-		scaleBlob(blob, submission.blobScale)
+		scaleBlob(&a.config.Schema, blob, submission.blobScale)
 	}
 	var certificate protocol.AvailabilityCertificate
 	if certificate.SquaredNorms, err = update.ComputeSquaredNorms(&a.config.Schema, blob); err != nil {

@@ -1,7 +1,6 @@
 package study
 
 import (
-	"encoding/binary"
 	"math/rand/v2"
 	"slices"
 
@@ -71,10 +70,9 @@ func ListAttackNames() (names []string) {
 	return names
 }
 
-func scaleBlob(blob []byte, factor uint16) {
-	for chunkIndex := range len(blob) / protocol.ChunkSize {
-		chunk := update.GetChunk(blob, chunkIndex)
-		binary.LittleEndian.PutUint16(chunk[:], factor*chunk.GetMultiplier())
+func scaleBlob(schema *protocol.Schema, blob []byte, factor uint16) {
+	for _, chunk := range update.ComputeLayout(schema).SplitBlob(blob) {
+		chunk.SetMultiplier(factor * chunk.GetMultiplier())
 	}
 }
 

@@ -135,7 +135,7 @@ func MeasureAttacks(ctx context.Context, settings Settings, scenario Scenario) (
 }
 
 func runReference(ctx context.Context, settings Settings, seed uint) (AttackRun, error) {
-	settings.Seeds, settings.DisabledDefenses = []uint{seed}, ListDefenseNames()
+	settings.Seeds, settings.DisabledDefenses, settings.EncodingName = []uint{seed}, ListDefenseNames(), referenceEncodingName
 	return runSimulation(ctx, &settings, buildPopulations(&settings, false)[0], func(s *simulation) (AttackRun, error) {
 		return s.measureRounds(ctx, settings.RoundCount, settings.RoundCount)
 	})

@@ -48,7 +48,9 @@ type Settings struct {
 	// RoundCount is a multiple of curvePeriod.
 	RoundCount int
 	// L2Bounds has an element per tensor group.
-	L2Bounds         []float32
+	L2Bounds []float32
+	// EncodingName is the argument of Schema.SelectEncodings.
+	EncodingName     string
 	TrainerConfig    string
 	DisabledDefenses []string
 	// Model and WorkerCommand, if set, replace the built-in network and trainer. See workerLearner.
@@ -72,6 +74,9 @@ func (s *Settings) buildConfig() (config *protocol.Config, err error) {
 		}
 	}
 	config = &protocol.Config{Parameters: protocol.NewParameters(5*time.Minute, nil), Schema: *schema}
+	if err := config.Schema.SelectEncodings(s.EncodingName); err != nil {
+		return nil, err
+	}
 	parameters := &config.Parameters
 	for _, bound := range s.L2Bounds {
 		parameters.L2Bounds = append(parameters.L2Bounds, protocol.NewFloat32(bound))

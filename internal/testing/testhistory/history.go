@@ -104,7 +104,7 @@ func (h *History) AppendRound(round Round) protocol.Summary {
 	} else if !h.AppendCutoff().HasOpenedRound {
 		base := *h.versions[current.BaseModel.Model]
 		base.Hashes = current.BaseModel
-		files := testutil.RequireValue(aggregate.ComputeNextModel(snapshot.Config, &base, sum, h.Chain.GetSnapshot().Manifest.ListIncludedUpdates()))
+		files := testutil.RequireValue(aggregate.ComputeNextModel(snapshot.Config, snapshot.State.Round.Number, &base, sum, h.Chain.GetSnapshot().Manifest.ListIncludedUpdates()))
 		hashes := h.addVersion(files)
 		if round.EditModel != nil {
 			round.EditModel(&hashes)
@@ -159,11 +159,11 @@ func (h *History) appendUpdates(round *Round) (sum *aggregate.Sum) {
 func generateBlob(schema *protocol.Schema, seed protocol.Hash) []byte {
 	blob := make([]byte, schema.GetBlobSize())
 	_, _ = rand.NewChaCha8(seed).Read(blob) // It never fails.
-	for chunk := range slices.Chunk(blob, protocol.ChunkSize) {
-		for index := range chunk {
-			chunk[index] &= 63
+	for _, chunk := range update.ComputeLayout(schema).SplitBlob(blob) {
+		for index := range chunk.GetCodes() {
+			chunk.GetCodes()[index] &= 63
 		}
-		chunk[0], chunk[1] = 1, 0
+		chunk.SetMultiplier(1)
 	}
 	return blob
 }

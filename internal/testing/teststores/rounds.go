@@ -103,7 +103,7 @@ func (c *Cluster) CloseRound() {
 	if snapshot := c.Chain.GetSnapshot(); snapshot.Manifest != nil {
 		sum := aggregate.NewSum(&snapshot.Config.Schema)
 		testutil.RequireNoError(c.test, sum.AddBlobs(c.includedBlobs...))
-		model, err := aggregate.ComputeNextModel(snapshot.Config, c.Model, sum, snapshot.Manifest.ListIncludedUpdates())
+		model, err := aggregate.ComputeNextModel(snapshot.Config, snapshot.Manifest.Round, c.Model, sum, snapshot.Manifest.ListIncludedUpdates())
 		testutil.RequireNoError(c.test, err)
 		c.Model = model
 	}

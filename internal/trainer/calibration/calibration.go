@@ -174,5 +174,5 @@ func aggregateDeltas(schema *protocol.Schema, base *aggregate.Files, deltas [][]
 	if includedCount == 0 {
 		return nil, update.ErrZeroUpdate
 	}
-	return aggregate.ComputeNextModel(config, base, sum, make([]protocol.CommittedUpdate, includedCount))
+	return aggregate.ComputeNextModel(config, uint64(round), base, sum, make([]protocol.CommittedUpdate, includedCount))
 }

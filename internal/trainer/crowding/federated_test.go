@@ -33,7 +33,7 @@ func runRound(t testing.TB, config *protocol.Config, base *aggregate.Files, roun
 		updates[index].SquaredNorms = testutil.RequireValue(update.ComputeSquaredNorms(&config.Schema, blob))
 		totalLoss += result.Loss
 	}
-	next, err := aggregate.ComputeNextModel(config, base, sum, updates)
+	next, err := aggregate.ComputeNextModel(config, 1, base, sum, updates)
 	testutil.RequireNoError(t, err)
 	return next, totalLoss / float32(stopCount)
 }

@@ -4,7 +4,7 @@ import numpy as np
 
 from fedledger_audit.aggregation_rules import compute_bound_reduction
 from fedledger_audit.merkle import hash_bytes
-from fedledger_audit.model import CHUNK, Layout, Model, count_elements
+from fedledger_audit.model import Layout, Model, count_elements
 from fedledger_audit.records import Config, GroupSpec, Parameters, Schema, TensorSpec
 from fedledger_audit.versions import upgrade_config
 
@@ -26,7 +26,7 @@ def test_rounds_match_the_values_that_the_go_test_pins() -> None:
         vectors = []
         for unit in range(1 + round_number % 5):
             blob = (np.arange(layout.blob_size) * (2 * round_number + 1) + 29 * unit).astype("u1")
-            blob.view(CHUNK)["multiplier"] = min(13, 4 + 3 * ((round_number + unit) % 12))
+            blob.view("<u2")[::129] = min(13, 4 + 3 * ((round_number + unit) % 12))
             vectors.append(layout.decode_blob(blob.tobytes()))
         total = np.sum(vectors, axis=0, dtype=np.int32)
         model = layout.compute_next_model(model, total, len(vectors), config.parameters, reduction)

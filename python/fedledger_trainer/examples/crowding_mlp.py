@@ -1,7 +1,7 @@
 """Predicts a stop's next hourly count with a BatchNorm network of 2.0 million parameters.
 
 The unit reads the sensor file, and passes a cleaned series with one row per hour.
-trainer_config may set learning_rate and step_count.
+trainer_config may set optimizer ("sgd" or "adam"), learning_rate and step_count.
 """
 
 import csv
@@ -21,6 +21,8 @@ MIN_HELD_OUT_COUNT = 20
 MAX_HELD_OUT_COUNT = 134
 """The held-out hours of four weeks."""
 MAX_LOG_COUNT = 14.0
+OPTIMIZERS = {"sgd": (torch.optim.SGD, 1e-3), "adam": (torch.optim.Adam, 2e-5)}
+"""The class and the default learning_rate of each optimizer."""
 SAVE_SECONDS = 1.0
 """The time that training leaves for writing the model."""
 
@@ -108,7 +110,9 @@ def train_model(model: nn.Module, request: Request) -> float | None:
         base_loss = nn.functional.mse_loss(model.eval()(features), targets).item()
 
     options = request.parse_config()
-    optimizer = torch.optim.SGD(model.train().parameters(), lr=options.get("learning_rate", 0.001))
+    optimizer_class, default_rate = OPTIMIZERS[options.get("optimizer", "sgd")]
+    learning_rate = options.get("learning_rate", default_rate)
+    optimizer = optimizer_class(model.train().parameters(), lr=learning_rate)
     for _ in range(options.get("step_count", 10)):
         batch = torch.randint(len(targets), (BATCH_SIZE,))
         optimizer.zero_grad()

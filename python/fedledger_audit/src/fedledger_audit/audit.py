@@ -22,6 +22,7 @@ from fedledger_audit.reader import Reader
 from fedledger_audit.records import ZERO, Summary
 from fedledger_audit.rounds import UpdateSet
 from fedledger_audit.sources import Sources
+from fedledger_audit.versions import hash_schema
 
 
 @dataclass(frozen=True)
@@ -146,7 +147,7 @@ class Auditor:
         target, config = self._find_round_model(round_number), self.genesis.config
         if round_number > 0:
             config = self.reader.fetch_object(records.Config, target.config)
-        return records.RollBack(round_number, target.model, hash_value(config.schema))
+        return records.RollBack(round_number, target.model, hash_schema(config.schema))
 
     def _find_round_model(self, round_number: int) -> records.RoundModel:
         """Returns the model after a round. The initial model counts as round 0."""

@@ -48,6 +48,7 @@ def verify_content(reader: Reader, result: RoundResult, manifest: Manifest) -> N
     next_reduction = compute_bound_reduction(result.config, reduction, included)
     require_equal(certified.bound_reduction, next_reduction, "the certified bound_reduction")
     parameters = result.config.parameters
+    layout.invert_rotations(total, manifest.round)
     model = layout.compute_next_model(base, total, len(included), parameters, reduction)
     files = zip(FILE_NAMES, certified.list_files(), layout.encode_model(model), strict=True)
     for name, certified_hash, data in files:

@@ -29,7 +29,7 @@ from fedledger_audit.validation import (
     check_roster,
     check_unit,
 )
-from fedledger_audit.versions import upgrade_config
+from fedledger_audit.versions import hash_schema, set_encoding, upgrade_config
 
 MAX_MESSAGE_SIZE = 1_047_552
 MAX_UNITS_PER_PROPOSAL = 5000
@@ -150,11 +150,14 @@ class Governor:
             case records.Parameters():
                 self.next_config = Config(action, self.next_config.schema)
                 check_config(self.next_config)
+            case records.SetEncoding():
+                self.next_config = set_encoding(self.next_config, action)
+                check_config(self.next_config)
             case records.ReplaceDepot(index, depot):
                 self._replace_depot(index, depot)
             case records.RollBack(number, model, schema):
                 _check_retained_model(number, state, "the rollback round")
-                require_equal(schema, hash_value(self.next_config.schema), "the rollback schema")
+                require_equal(schema, hash_schema(self.next_config.schema), "the rollback schema")
                 self.pending_model, self.release_actions.rollback = model, action
             case records.ReplaceModel(config, model):
                 check_config(config)

@@ -10,12 +10,12 @@ from numpy.typing import NDArray
 
 from fedledger_audit.aggregation_rules import STEPS_PER_BOUND, compute_coordinate_limit, list_bounds
 from fedledger_audit.codec import decode_float
+from fedledger_audit.encodings import ENCODINGS, invert_rotation
 from fedledger_audit.errors import require, require_equal
 from fedledger_audit.records import Config, Parameters, Schema, TensorSpec
 from fedledger_audit.validation import FROZEN_GROUP
 
 CHUNK_LENGTH = 256
-CHUNK = np.dtype([("multiplier", "<u2"), ("values", "i1", CHUNK_LENGTH)])
 DTYPES: dict[str, np.dtype[Any]] = {"I64": np.dtype("<i8"), "F32": np.dtype("<f4")}
 MAX_EXACT_ELEMENT_COUNT = 1024
 MAX_SCALE = decode_float(0x7C010203)
@@ -50,31 +50,42 @@ class Layout:
         self.momentum_tensors = [tensor for tensor in schema.tensors if self._has_momentum(tensor)]
         self.header = self._build_header()
         self.vector_offsets: dict[TensorSpec, int] = {}
-        self.group_chunks: list[slice] = []
+        self.group_elements: list[slice] = []
+        self.group_bytes: list[slice] = []
         self.group_lengths: list[int] = []
-        self.chunk_count = 0
-        for group in range(len(schema.groups)):
-            offset = self.chunk_count * CHUNK_LENGTH
+        self.encodings = [ENCODINGS[group.encoding] for group in schema.groups]
+        self.blob_size = offset = 0
+        for group, encoding in enumerate(self.encodings):
+            group_offset, blob_offset = offset, self.blob_size
             for tensor in schema.tensors:
                 if tensor.group == group:
                     self.vector_offsets[tensor] = offset
                     offset += count_elements(tensor)
-            self.group_lengths.append(offset - self.chunk_count * CHUNK_LENGTH)
-            self.group_chunks.append(slice(self.chunk_count, math.ceil(offset / CHUNK_LENGTH)))
-            self.chunk_count = self.group_chunks[-1].stop
-        self.blob_size = self.chunk_count * CHUNK.itemsize
+            self.group_lengths.append(offset - group_offset)
+            chunk_count = math.ceil(self.group_lengths[-1] / encoding.chunk_length)
+            offset = group_offset + chunk_count * encoding.chunk_length
+            self.blob_size += chunk_count * encoding.get_chunk_size()
+            self.group_elements.append(slice(group_offset, offset))
+            self.group_bytes.append(slice(blob_offset, self.blob_size))
         self.model_size = len(self.header) + count_bytes(self.file_order)
 
     def decode_blob(self, blob: bytes) -> NDArray[np.int32]:
-        """Returns the update vector in steps, with one row per chunk."""
+        """Returns the update vector in steps."""
         require_equal(len(blob), self.blob_size, "the size of the blob")
-        chunks = np.frombuffer(blob, CHUNK)
-        return chunks["values"].astype(np.int32) * chunks["multiplier"].astype(np.int32)[:, None]
+        groups = zip(self.encodings, self.group_bytes, strict=True)
+        return np.concatenate([encoding.decode_chunks(blob[part]) for encoding, part in groups])
 
     def compute_squared_norms(self, steps: NDArray[np.int32]) -> tuple[int, ...]:
-        # A chunk's sum is below 2^54; the sum of a group needs Python's unbounded integers.
-        chunk_norms = np.einsum("ij,ij->i", steps, steps, dtype=np.int64).tolist()
-        return tuple(min(sum(chunk_norms[chunks]), 2**64 - 1) for chunks in self.group_chunks)
+        # A row's sum is below 2^54; the sum of a group needs Python's unbounded integers.
+        groups = (steps[elements].reshape(-1, CHUNK_LENGTH) for elements in self.group_elements)
+        row_norms = (np.einsum("ij,ij->i", rows, rows, dtype=np.int64).tolist() for rows in groups)
+        return tuple(min(sum(norms), 2**64 - 1) for norms in row_norms)
+
+    def invert_rotations(self, total: NDArray[np.int32], round_number: int) -> None:
+        """Brings the rotated groups of a round's sum to the coordinates of the model."""
+        for encoding, elements in zip(self.encodings, self.group_elements, strict=True):
+            if encoding.gain is not None:
+                invert_rotation(total, elements, encoding.gain, round_number)
 
     def decode_model(self, model_file: bytes, optimizer_file: bytes) -> Model:
         weights = _decode_tensors(model_file, self.header, self.file_order, "model file")
@@ -109,7 +120,7 @@ class Layout:
         divisor = max(included_count, parameters.min_updates)
         bounds = list_bounds(Config(parameters, self.schema), bound_reduction)
         for tensor, offset in self.vector_offsets.items():
-            steps = total.reshape(-1)[offset : offset + count_elements(tensor)]
+            steps = total[offset : offset + count_elements(tensor)]
             scale = bounds[tensor.group] / (STEPS_PER_BOUND * divisor)
             if tensor in base.velocities:
                 group_length = self.group_lengths[tensor.group]

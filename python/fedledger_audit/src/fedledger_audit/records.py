@@ -109,6 +109,7 @@ class TensorSpec:
 class GroupSpec:
     name: str
     momentum: bool
+    encoding: Annotated[str, Extension(1)] = ""
 
 
 @dataclass(frozen=True)
@@ -280,6 +281,12 @@ class Decision:
     effect: str
 
 
+@dataclass(frozen=True)
+class SetEncoding:
+    group: str
+    encoding: str
+
+
 Action = Annotated[
     EnrollUnits
     | RevokeUnits
@@ -296,7 +303,8 @@ Action = Annotated[
     | SupportUpgrade
     | SetTimeOffset
     | HoldRelease
-    | RoundModel,
+    | RoundModel
+    | SetEncoding,
     Kind.UNION,
 ]
 

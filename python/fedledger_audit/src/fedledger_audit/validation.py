@@ -89,6 +89,8 @@ def check_schema(schema: Schema) -> None:
     check_distinct((group.name for group in schema.groups), "the group names")
     for index, group in enumerate(schema.groups):
         check_name(group.name)
+        encodings = ("", "1bit", "2bit") if group.momentum else ("",)
+        require(group.encoding in encodings, f"group {index} has the encoding {group.encoding!r}")
         require(any(t.group == index for t in schema.tensors), f"group {index} has no tensor")
 
 

@@ -7,7 +7,7 @@ from fedledger_audit import records
 from fedledger_audit.codec import has_extension
 from fedledger_audit.errors import require, require_equal
 from fedledger_audit.merkle import hash_value
-from fedledger_audit.records import Config, Parameters, Proposal, ReplaceModel
+from fedledger_audit.records import Config, Parameters, Proposal, ReplaceModel, Schema
 from fedledger_audit.vrf import check_key_strength
 
 # The actions with the keys 1 to 13.
@@ -19,6 +19,19 @@ def upgrade_config(config: Config) -> Config:
     quarter, half = 0x3E800000, 0x3F000000
     parameters = replace(config.parameters, min_bound_ratio=quarter, coordinate_limit=half)
     return replace(config, parameters=parameters)
+
+
+def hash_schema(schema: Schema) -> bytes:
+    """Returns the hash by which a proposal names schema, which omits the encodings."""
+    groups = tuple(replace(group, encoding="") for group in schema.groups)
+    return hash_value(replace(schema, groups=groups))
+
+
+def set_encoding(config: Config, action: records.SetEncoding) -> Config:
+    groups = {group.name: group for group in config.schema.groups}
+    require(action.group in groups, f"the schema has no group {action.group!r}")
+    groups[action.group] = replace(groups[action.group], encoding=action.encoding)
+    return replace(config, schema=replace(config.schema, groups=tuple(groups.values())))
 
 
 def check_version_rules(proposal: Proposal, version: int) -> None:
@@ -62,7 +75,7 @@ def merge_action(proposal: Proposal, current: Config) -> records.Action:
         if getattr(proposed, name) == getattr(base.parameters, name):
             kept[name] = getattr(current.parameters, name)
         elif is_list:
-            require_equal(base.schema, hash_value(current.schema), f"the base schema of {name}")
+            require_equal(base.schema, hash_schema(current.schema), f"the base schema of {name}")
     merged = replace(proposed, **kept)
     if isinstance(action, ReplaceModel):
         return replace(action, config=replace(action.config, parameters=merged))

@@ -1,0 +1,79 @@
+package study
+
+import (
+	"context"
+	"fmt"
+	"slices"
+)
+
+const referenceEncodingName = "int8"
+
+// EncodingResult holds the runs with one encoding.
+type EncodingResult struct {
+	EncodingName string
+	BlobSize     int
+	// Losses holds, for each seed, the mean loss of the training model in the last third of the rounds.
+	Losses []float64
+}
+
+// EncodingReport is the result of CompareEncodings. Its first element is that of int8.
+type EncodingReport []EncodingResult
+
+// CompareEncodings trains with equal samples, data and trainer seeds under each encoding.
+func CompareEncodings(ctx context.Context, settings Settings) (EncodingReport, error) {
+	if err := settings.validate(); err != nil {
+		return nil, err
+	}
+	report := EncodingReport{{EncodingName: referenceEncodingName}, {EncodingName: "2bit"}, {EncodingName: "1bit"}}
+	if settings.EncodingName != "" {
+		report = append(report[:1], EncodingResult{EncodingName: settings.EncodingName})
+	}
+	// An automatic return would hide an encoding's harm to the training model.
+	settings.DisabledDefenses = append(slices.Clone(settings.DisabledDefenses), defenseRelease)
+	populations := buildPopulations(&settings, false)
+	losses, err := runParallel(ctx, len(report)*len(populations), func(ctx context.Context, index int) (float64, error) {
+		result, seedIndex, runSettings := &report[index/len(populations)], index%len(populations), settings
+		runSettings.EncodingName = result.EncodingName
+		return runSimulation(ctx, &runSettings, populations[seedIndex], func(s *simulation) (float64, error) {
+			if seedIndex == 0 {
+				result.BlobSize = s.config.Schema.GetBlobSize()
+			}
+			return s.computeLateLoss(ctx, settings.RoundCount)
+		})
+	})
+	for index := range report {
+		report[index].Losses = losses[index*len(populations):][:len(populations)]
+	}
+	return report, err
+}
+
+// computeLateLoss runs the rounds up to lastRound, and returns the mean loss in their last third.
+func (s *simulation) computeLateLoss(ctx context.Context, lastRound int) (meanLoss float64, err error) {
+	pointCount := 1 + lastRound/3/curvePeriod
+	for remainingCount := pointCount - 1; remainingCount >= 0; remainingCount-- {
+		if err := s.runUntil(ctx, lastRound-remainingCount*curvePeriod); err != nil {
+			return 0, err
+		}
+		loss, err := s.computeTrainingLoss()
+		if err != nil {
+			return 0, err
+		}
+		meanLoss += loss / float64(pointCount)
+	}
+	return meanLoss, nil
+}
+
+// FormatMarkdown returns a table of sizes and losses.
+func (r EncodingReport) FormatMarkdown() string {
+	table := newTable("Encoding", "Bytes per update", "Loss", "Against int8")
+	for _, result := range r {
+		changes := make([]float64, len(result.Losses))
+		for seedIndex, loss := range result.Losses {
+			changes[seedIndex] = loss/r[0].Losses[seedIndex] - 1
+		}
+		table.addRow(result.EncodingName, fmt.Sprint(result.BlobSize),
+			formatRange("%.4f", result.Losses, func(loss float64) float64 { return loss }),
+			formatRange("%+.2f%%", changes, func(change float64) float64 { return 100 * change }))
+	}
+	return table.String()
+}
