@@ -34,12 +34,13 @@ const (
 	ActionHoldRelease      Action = "hold_release"
 	ActionResumeRelease    Action = "resume_release"
 	ActionForceRelease     Action = "force_release"
+	ActionSetEncoding      Action = "set_encoding"
 )
 
 var (
 	// depotActions have one target depot.
 	depotActions    = []Action{ActionRotateKeys, ActionReplaceDepot, ActionReplaceStore}
-	version2Actions = []Action{ActionSetTimeOffset, ActionHoldRelease, ActionResumeRelease, ActionForceRelease}
+	version2Actions = []Action{ActionSetTimeOffset, ActionHoldRelease, ActionResumeRelease, ActionForceRelease, ActionSetEncoding}
 	proposalActions = slices.Concat(depotActions, version2Actions, []Action{
 		ActionEnrollUnit, ActionRevokeUnit, ActionSetDelegate, ActionSwapUnit, ActionChangeParameters,
 		ActionRollBack, ActionReplaceModel, ActionSetRetention, ActionAbandonRound, ActionUpgrade,
@@ -236,6 +237,9 @@ func (p *proposer) buildAction(view *client.View, nextConfig *protocol.Config) p
 		return protocol.Action{SetTimeOffset: &protocol.SetTimeOffset{Offset: view.GetState().TimeOffset + nextConfig.Parameters.RoundPeriod/2}}
 	case ActionHoldRelease, ActionResumeRelease:
 		return protocol.Action{HoldRelease: &protocol.HoldRelease{IsHeld: p.fault.Action == ActionHoldRelease}}
+	case ActionSetEncoding:
+		group, encodings := nextConfig.Schema.Groups[0], []protocol.Encoding{protocol.EncodingInt8, protocol.EncodingRotated1Bit, protocol.EncodingRotated2Bit}
+		return protocol.Action{SetEncoding: &protocol.SetEncoding{Group: group.Name, Encoding: encodings[(slices.Index(encodings, group.Encoding)+1)%len(encodings)]}}
 	case ActionForceRelease:
 		return protocol.Action{ForceRelease: &protocol.RoundModel{Round: last.Round, Model: last.Model, Config: last.Config}}
 	default:

@@ -83,7 +83,11 @@ func (t *timeline) waitForNode(ctx context.Context, reader *client.Client, node 
 			if err != nil {
 				return err
 			}
-			return t.checkReplicas(node, manifest)
+			config, err := reader.GetConfig(ctx, manifest.Config)
+			if err != nil {
+				return err
+			}
+			return t.checkReplicas(node, manifest, config.Schema.GetBlobSize())
 		})
 	}
 	if err != nil {
@@ -94,13 +98,13 @@ func (t *timeline) waitForNode(ctx context.Context, reader *client.Client, node 
 
 // checkReplicas reads the blobs of manifest that node must hold from its disk. A request would
 // make the store notice the damage.
-func (t *timeline) checkReplicas(node devnet.Node, manifest *protocol.Manifest) error {
+func (t *timeline) checkReplicas(node devnet.Node, manifest *protocol.Manifest, blobSize int) error {
 	directory := filepath.Join(devnet.GetDataDirectory(t.Directory, node), store.BlobDirectoryName)
 	blobs, err := blobfiles.Open(blobfiles.Options{FS: vfs.Default, Directory: directory})
 	if err != nil {
 		return err
 	}
-	roster, buffer := &t.network.Genesis.Depots, make([]byte, t.buildSchema().GetBlobSize())
+	roster, buffer := &t.network.Genesis.Depots, make([]byte, blobSize)
 	for index := range manifest.Updates {
 		update := &manifest.Updates[index]
 		if update.Holders.Contains(node.DepotIndex) &&
@@ -180,8 +184,12 @@ func (t *timeline) readAllBlobs(ctx context.Context, manifests []*protocol.Manif
 	defer reader.Close()
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentBlobReads)
-	blobSize := t.buildSchema().GetBlobSize()
 	for _, manifest := range manifests {
+		config, err := reader.GetConfig(ctx, manifest.Config)
+		if err != nil {
+			return 0, errors.Join(group.Wait(), err)
+		}
+		blobSize := config.Schema.GetBlobSize()
 		for index := range manifest.Updates {
 			blobCount++
 			group.Go(func() error {
