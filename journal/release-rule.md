@@ -35,6 +35,10 @@ Dropping the best fifth bounds the honest sum from above, whatever liars report.
 
 With 20% of the fleet compromised, the studies had tallies with 277 false scores where the rule dropped 240. Each surplus score of -500 outweighed 25 honest scores of +20, and candidates that were 6-7% worse were released. The sum now counts a gain as at most -20, which blocked those tallies and kept the attack-free releases. That surplus of 37 still buys about 0.1% of loss.
 
+## Harm to a minority
+
+Ascent by 20% harms few stops greatly. With `study attacks --change-data` on Montevideo stops (one seed, 68 sampled, change in round 500), a candidate was at least 5% better in 219 of 293 honest scores and over 5% worse in 33. It was released as `clearly_better`, and raised the released loss from 1.545 to 1.757 times the attack-free one. Later candidates reached 2.3 times the released loss without a return. Compromised units can give a good candidate the same tally, so a stricter threshold would let them block every release. A unit therefore compares each release with its own installed model, and declines one that is over 1.2 times worse. The studies do not simulate that comparison.
+
 ## A return that never ended
 
 The first version returned on every `clearly_worse`. On a real network with 20 units, an interval of 4 and a loose bound, nothing was released in the 80 rounds after the attackers were revoked. The likely cause, which was not isolated, is that momentum overshot in the two rounds after each return, so the same rounds were discarded again. Two consecutive verdicts would double the recovery time at the default interval. A minimum of 40 rounds of training between returns changes nothing there, where a candidate has 46.

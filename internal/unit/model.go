@@ -22,6 +22,8 @@ type InstalledModel struct {
 	IsPinned bool   `json:"pinned"`
 	// RefreshTime is the block time at which the daemon next compares it with the ledger.
 	RefreshTime protocol.Timestamp `json:"refresh_time_ms"`
+	// DeclinedRound is a later released round whose model is far worse at this stop, or zero.
+	DeclinedRound uint64 `json:"declined_round,omitzero"`
 }
 
 func (d *Daemon) isModelExact() bool { return d.config.IsModelExact || d.config.PinnedRound != nil }
@@ -50,11 +52,21 @@ func (d *Daemon) refreshModel(ctx context.Context) error {
 		d.recordModel(view, file, fileHash)
 		return nil
 	}
-	if isSelected && hasReleases && !d.waitForInstallSlot(ctx, view) {
+	// Operators override a unit's own comparison with a hold, or by releasing an earlier round.
+	release := &view.GetState().Release
+	canDecline := isSelected && release.Released.Round > installed.Round && !release.IsHeld
+	if canDecline && installed.DeclinedRound == release.Released.Round || isSelected && hasReleases && !d.waitForInstallSlot(ctx, view) {
 		return nil
 	}
 	content, err := d.downloadModel(ctx, file)
 	if err != nil {
+		return err
+	}
+	if canDecline && d.isHarmfulRelease(ctx, view, content) {
+		d.state.Model.DeclinedRound = release.Released.Round
+		d.logger.Warn("release declined, because it is far worse on this stop's held-out data", "round", release.Released.Round, "installed_round", installed.Round)
+		return nil
+	} else if err := ctx.Err(); err != nil {
 		return err
 	}
 	return d.installModel(view, file, content)

@@ -131,3 +131,23 @@ func TestDamagedCopyIsFetchedAgain(t *testing.T) {
 		t.Errorf("the damage was not reported; log:\n%s", u.getLog())
 	}
 }
+
+func TestUnitDeclinesReleaseThatHarmsItsStopUnlessHeld(t *testing.T) {
+	u, scoring := newScoringUnit(t, -10)
+	u.startDaemon()
+	u.runUntil(5)
+	initial := testutil.RequireValue(vfs.ReadFile(u.fs, "/unit/"+modelFileName))
+	scoring.slope.Store(1000)
+	if state, model := u.runUntil(6), u.readStatus().Model; state.Released.Round != 4 || model.DeclinedRound != 4 {
+		t.Fatalf("round %d is released and the unit records %+v, expected that it declines round 4", state.Released.Round, model)
+	}
+	u.cutPower()
+	scoring.slope.Store(0)
+	u.startDaemon()
+	u.runUntil(7)
+	u.requireModel(initial)
+	u.network.Modify(func(ledger *testchain.Ledger) {
+		ledger.AppendNext(ledger.SignProposal(protocol.Action{HoldRelease: &protocol.HoldRelease{IsHeld: true}}))
+	})
+	u.requireRelease(u.runUntil(8), 4, protocol.VerdictNoWorse)
+}

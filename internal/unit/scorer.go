@@ -76,9 +76,13 @@ func (s *Scorer) evaluateModel(ctx context.Context, view *client.View, current *
 	if err != nil {
 		return 0, err
 	}
+	return s.computeLoss(ctx, view, current, decoded, config.Parameters.TrainerConfig)
+}
+
+func (s *Scorer) computeLoss(ctx context.Context, view *client.View, current *protocol.Config, model *tensor.Model, trainerConfig string) (float64, error) {
 	evaluator, _ := s.getEvaluator()
 	return evaluator.Evaluate(ctx, &trainer.Request{
-		Model: decoded, Round: view.GetRound().Number, TimeLeft: current.Parameters.RoundPeriod.ToDuration(),
-		Config: config.Parameters.TrainerConfig, Clock: NewClock(view, current),
+		Model: model, Round: view.GetRound().Number, TimeLeft: current.Parameters.RoundPeriod.ToDuration(),
+		Config: trainerConfig, Clock: NewClock(view, current),
 	})
 }
