@@ -90,7 +90,7 @@ func (a *auditor) finishStep(ctx context.Context, replayed *replayedStep) error 
 		return nil
 	}
 	round := RoundReport{Summary: *replayed.summary, Content: a.getPlannedStatus(replayed.summary), Exclusions: []protocol.Exclusion{}}
-	round.Proposals = append([]client.ProposalRecord{}, replayed.proposals...)
+	round.Proposals, round.SignerNames = append([]client.ProposalRecord{}, replayed.proposals...), replayed.signerNames
 	if round.Content == ContentVerified {
 		switch err := a.content.auditRound(ctx, replayed); {
 		case err == nil:

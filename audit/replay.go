@@ -32,6 +32,7 @@ type replayedStep struct {
 	// commitHeights holds the height that committed the update of each unit.
 	commitHeights  map[protocol.PublicKey]uint64
 	proposals      []governance.ProposalRecord
+	signerNames    []string
 	signatureCount uint64
 	replayErr      error
 
@@ -116,6 +117,11 @@ func (r *replayer) applyBlock(ctx context.Context, replayed *replayedStep, commi
 	r.lastSummaries = result.Summaries
 
 	replayed.proposals = append(replayed.proposals, governance.ListProposalRecords(&committed.Block, &parent.State, &result.Snapshot.State, parent.Roster)...)
+	if result.HasOpenedRound {
+		for depotIndex := range committed.Certificate.Signatures.Signers.All() {
+			replayed.signerNames = append(replayed.signerNames, parent.Roster[depotIndex].Name)
+		}
+	}
 	replayed.signatureCount += countSignatures(committed)
 	for _, update := range result.Updates {
 		replayed.commitHeights[update.Certificate.Envelope.Envelope.Unit] = at.height

@@ -41,6 +41,9 @@ type RoundReport struct {
 	BlobBytes  uint64               `json:"blob_bytes"`
 	// Proposals holds those that committed during the round.
 	Proposals []client.ProposalRecord `json:"proposals"`
+	// SignerNames holds the depots that signed the served certificate of the block that finished the
+	// round, and with it any release or return. It is empty for skipped rounds.
+	SignerNames []string `json:"signer_names,omitempty"`
 }
 
 // Counts measures completed work.

@@ -33,6 +33,9 @@ type ProposalRecord = governance.ProposalRecord
 // number of blocks.
 func (c *Client) ListProposals(ctx context.Context, start, end uint64) ([]ProposalRecord, error) {
 	search := &proposalSearch{client: c}
+	if markers, err := mapHeights(ctx, []uint64{start, end}, search.fetchMarker); err != nil || markers[0] == markers[1] {
+		return []ProposalRecord{}, err
+	}
 	heights, err := search.findHeights(ctx, start, end, c.fetchProposalHints(ctx, start, end))
 	if err != nil {
 		return nil, err

@@ -9,6 +9,26 @@ groups:
         annotations:
           summary: "{{ $labels.job }} does not answer"
 
+      # The verdict of "fedledger status". It needs no delay, because signed blocks decide it.
+      - alert: NetworkStalled
+        expr: fedledger_network_health{state="stalled"}
+        labels: {severity: critical}
+        annotations:
+          summary: "Training has stopped: {{ $labels.cause }}"
+
+      # It also fires during maintenance, so it should page nobody.
+      - alert: NetworkDegraded
+        expr: fedledger_network_health{state=~"degraded|unknown"}
+        labels: {severity: info}
+        annotations:
+          summary: "The network's health is {{ $labels.state }}: {{ $labels.cause }}"
+
+      - alert: ModelWorse
+        expr: fedledger_release_verdict{verdict="clearly_worse"} == 1
+        labels: {severity: warning}
+        annotations:
+          summary: The last candidate scored clearly worse than the released model
+
       # An idle network commits an empty block every 5 s.
       - alert: LedgerStalled
         expr: time() - fedledger_mirror_block_timestamp_seconds > 60

@@ -184,3 +184,37 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, job: fedledger-store}
             exp_annotations: {summary: "fedledger-store lacks older blocks and is not receiving any"}
+
+  - name: one depot fails, then three, and then all return
+    interval: 1m
+    input_series:
+      - {series: 'fedledger_network_health{state="healthy",cause="none"}', values: 1 stale _ 1}
+      - {series: 'fedledger_network_health{state="degraded",cause="depot_faults"}', values: _ 1 stale}
+      - {series: 'fedledger_network_health{state="stalled",cause="too_few_validators"}', values: _ _ 1 stale}
+    alert_rule_test:
+      - {alertname: NetworkDegraded, eval_time: 0m, exp_alerts: []}
+      - alertname: NetworkDegraded
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: info, state: degraded, cause: depot_faults}
+            exp_annotations: {summary: "The network's health is degraded: depot_faults"}
+      - {alertname: NetworkStalled, eval_time: 1m, exp_alerts: []}
+      - alertname: NetworkStalled
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: critical, state: stalled, cause: too_few_validators}
+            exp_annotations: {summary: "Training has stopped: too_few_validators"}
+      - {alertname: NetworkStalled, eval_time: 3m, exp_alerts: []}
+
+  - name: the second candidate is poisoned
+    interval: 1m
+    input_series:
+      - {series: 'fedledger_release_verdict{verdict="no_worse"}', values: 1 0}
+      - {series: 'fedledger_release_verdict{verdict="clearly_worse"}', values: 0 1}
+    alert_rule_test:
+      - {alertname: ModelWorse, eval_time: 0m, exp_alerts: []}
+      - alertname: ModelWorse
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: warning, verdict: clearly_worse}
+            exp_annotations: {summary: The last candidate scored clearly worse than the released model}

@@ -1,7 +1,7 @@
 # Prometheus configuration for one depot. The alert rules select the jobs by these names.
 global:
-  scrape_interval: 15s
-  evaluation_interval: 15s
+  scrape_interval: 5s
+  evaluation_interval: 1s
 rule_files:
   - alerts.yml
 scrape_configs:

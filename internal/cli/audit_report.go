@@ -30,6 +30,8 @@ type auditOutput struct {
 	*audit.Report
 	Rounds []audit.RoundReport `json:"rounds"`
 	Faults []audit.Fault       `json:"faults"`
+	// LaterProposals is the result of listLaterProposals.
+	LaterProposals []client.ProposalRecord `json:"later_proposals,omitempty"`
 }
 
 // auditError has a round and a height if it is a failed verification of a round.
@@ -53,19 +55,25 @@ func reportAudit(command *cobra.Command, flags *readerFlags, options audit.Optio
 	output := &auditOutput{NetworkID: lightClient.GetNetwork().ID, Rounds: []audit.RoundReport{}}
 	progress := &progressPrinter{writer: command.ErrOrStderr(), startTime: time.Now()}
 	options.OnPlan, options.OnProgress = progress.printPlan, progress.printProgress
+	var lastSummary protocol.Summary
 	options.OnRound = func(round audit.RoundReport) {
+		lastSummary = round.Summary
 		if flags.isJSON {
 			output.Rounds = append(output.Rounds, round)
 		} else {
 			printLine(stdout, "%s%s", describeSummary(&round.Summary), contentDescriptions[round.Content])
-			for _, record := range round.Proposals {
-				printLine(stdout, "  %s", describeProposalRecord(&record))
-			}
+			printRoundGovernance(stdout, &round)
 		}
 	}
 	output.Report, err = runAudit(command.Context(), lightClient, options)
 	output.IsVerified, output.Faults = err == nil, flags.faults.listFaults()
+	if err == nil && !options.IsArchive && lastSummary.Round > 0 && command.Context().Err() == nil {
+		output.LaterProposals = listLaterProposals(command, lightClient, &lastSummary)
+	}
 	if !flags.isJSON {
+		for _, record := range output.LaterProposals {
+			printLine(stdout, "later %s", describeProposalRecord(&record))
+		}
 		return cmp.Or(err, printAuditResult(stdout, output, options.IsLedgerOnly, time.Since(progress.startTime)))
 	}
 	if err != nil {

@@ -75,6 +75,9 @@ func TestProposalListIsCompleteAcrossVersionsWithAnyHints(t *testing.T) {
 	const signers, rollback = "replacement, depot-1, depot-2, depot-3, depot-4", "roll back to the model of round 2, which discards the training of rounds 3 to 7"
 	fixture.runReader(t, exitSuccess, signers+"  "+rollback, "proposal", "list")
 	fixture.runReader(t, exitSuccess, "in round 7: "+rollback+"; signed by "+signers, "audit", "--ledger-only")
+	fixture.runReader(t, exitSuccess, "signed by the validators of "+signers, "audit", "--ledger-only", "--round", "7")
+	fixture.runReader(t, exitSuccess, fmt.Sprintf("later proposal at height %d in round 7: %s", expected[len(expected)-1], rollback), "audit", "--round", "3")
+	fixture.runReader(t, exitSuccess, `"faults":[]}`, "audit", "--round", "2", "--json")
 	fixture.runReader(t, exitSuccess, "5 proposals", "proposal", "list", "--first-round", "5", "--last-round", "5")
 	fixture.runReader(t, exitSuccess, `"proposals":[]`, "proposal", "list", "--first-round", "99", "--json")
 	fixture.runReader(t, exitUsage, "expected at most", "proposal", "list", "--first-round", "2", "--last-round", "1")

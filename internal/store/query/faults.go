@@ -37,6 +37,8 @@ type UnitHealth struct {
 	// MissedCount counts the rounds since the last update that sampled the unit and saved updates of
 	// others. It covers at least the last activityWindow rounds.
 	MissedCount uint64 `json:"missed_count"`
+	// OutageCount counts those that saved no update at all, which shows a fault of the network.
+	OutageCount uint64 `json:"outage_count"`
 	// Release is empty if the unit has not reported it.
 	Release         string             `json:"release,omitempty"`
 	LastUpdateRound uint64             `json:"last_update_round,omitzero"`
@@ -51,7 +53,7 @@ type activityIndex struct {
 }
 
 type unitActivity struct {
-	missedCount uint64
+	missedCount, outageCount uint64
 	// exclusion is the rule that excluded the last update, if any.
 	exclusion protocol.ExclusionRule
 }
@@ -63,8 +65,7 @@ func (l *Ledger) advanceActivity() error {
 	}
 	summaries, err := l.db.ListSummaries(index.summaryCount, count)
 	for _, summary := range summaries {
-		// A round without any update shows a fault of the depots, not of each unit.
-		if summary.CommittedCount > 0 {
+		if summary.SampledCount > 0 {
 			manifest, err := ledgerdb.LoadObject[protocol.Manifest](l.db, summary.Manifest)
 			if err != nil {
 				return err
@@ -79,7 +80,11 @@ func (l *Ledger) advanceActivity() error {
 func (i *activityIndex) addManifest(manifest *protocol.Manifest) {
 	for _, key := range manifest.Sample {
 		activity := i.units[key]
-		activity.missedCount++
+		if len(manifest.Updates) > 0 {
+			activity.missedCount++
+		} else {
+			activity.outageCount++
+		}
 		i.units[key] = activity
 	}
 	for _, update := range manifest.Updates {
@@ -93,7 +98,7 @@ func (i *activityIndex) addManifest(manifest *protocol.Manifest) {
 // assessUnit follows advanceActivity, and considers only finished rounds.
 func (l *Ledger) assessUnit(key protocol.PublicKey, minMissedCount uint64) (UnitHealth, error) {
 	status, activity := unitreports.UnitStatus{Report: l.reports.FindReport(key)}, l.activity.units[key]
-	health := UnitHealth{Unit: l.getUnit(key), Condition: ConditionNew, MissedCount: activity.missedCount}
+	health := UnitHealth{Unit: l.getUnit(key), Condition: ConditionNew, MissedCount: activity.missedCount, OutageCount: activity.outageCount}
 	locations, err := l.db.ListUnitUpdates(key, l.snapshot.State.Round.Number, 1)
 	if len(locations) > 0 {
 		status.LastUpdateRound, health.LastUpdateRound, health.Condition = locations[0].Round, locations[0].Round, ConditionReporting

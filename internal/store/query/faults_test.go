@@ -43,6 +43,7 @@ func TestSilentAndFailingUnitsHaveTheirCause(t *testing.T) {
 	})
 
 	details := testutil.RequireValue(ledger.ListUnitRounds(units[27].Key, newestPosition))
+	testutil.RequireEqual(t, "rounds without any update", details.Health.OutageCount, uint64(1))
 	testutil.RequireEqual(t, "number of rounds", len(details.Rounds.Items), 9)
 	for _, item := range details.Rounds.Items {
 		round := item.Summary.Round

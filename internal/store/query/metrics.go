@@ -53,6 +53,15 @@ func (l *Ledger) collectReleaseMetrics(sink gaugeSink) {
 		return
 	}
 	sink.addGauge("release_round", "Round of the model that stops serve.", float64(l.snapshot.State.Release.Released.Round), nil)
+	for _, verdict := range []protocol.Verdict{
+		protocol.VerdictNoWorse, protocol.VerdictClearlyBetter, protocol.VerdictUngated, protocol.VerdictNotBetter, protocol.VerdictClearlyWorse, protocol.VerdictTooFewScores,
+	} {
+		var value float64
+		if verdict == l.snapshot.State.Release.LastVerdict {
+			value = 1
+		}
+		sink.addGauge("release_verdict", "1 for the verdict on the last candidate, else 0.", value, prometheus.Labels{"verdict": string(verdict)})
+	}
 	indexed, err := l.getHistory()
 	if err != nil {
 		return // The metrics of the ledger database report why.
@@ -70,7 +79,6 @@ func (l *Ledger) collectReleaseMetrics(sink gaugeSink) {
 	if score == nil {
 		return
 	}
-	sink.addGauge("release_verdict", "1, with the verdict on the last candidate as a label.", 1, prometheus.Labels{"verdict": string(score.Verdict)})
 	sink.addGauge("release_scores", "Held-out scores of the last candidate.", float64(score.ScoreCount), nil)
 	if score.ScoreCount > 0 {
 		sink.addGauge("release_held_out_loss_ratio", "Median held-out loss of the last candidate over that of the model released before it.", score.MedianLossRatio, nil)

@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"os/exec"
 	"strings"
@@ -19,11 +20,46 @@ import (
 // pageTimeout only ends a wait for a state that a page never reaches.
 const pageTimeout = time.Minute
 
-// browser is one tab of a headless Chromium.
+// browser is one tab of a headless browser.
 type browser struct {
 	t   *testing.T
 	ctx context.Context
+	browserDriver
 }
+
+// browserDriver holds the operations that both Chromium and Firefox have.
+type browserDriver interface {
+	loadDocument(url string)
+	// evaluateExpression returns the JSON of a primitive value.
+	evaluateExpression(expression string) []byte
+	setViewport(width, height int64)
+	pressMouse(x, y float64) (release func())
+}
+
+type chromiumDriver struct{ *browser }
+
+func (d chromiumDriver) loadDocument(url string) { d.runActions(chromedp.Navigate(url)) }
+
+func (d chromiumDriver) setViewport(width, height int64) {
+	d.runActions(chromedp.EmulateViewport(width, height))
+}
+
+func (d chromiumDriver) evaluateExpression(expression string) []byte {
+	d.t.Helper()
+	result, err := chromedp.Run(d.ctx, chromedp.Evaluate[[]byte](expression))
+	testutil.RequireNoError(d.t, err)
+	return result
+}
+
+func (d chromiumDriver) pressMouse(x, y float64) (release func()) {
+	d.runActions(chromedp.MouseEvent(chromedp.MouseMoved, x, y), chromedp.MouseEvent(chromedp.MousePressed, x, y, chromedp.ButtonLeft, chromedp.ClickCount(1)))
+	return func() {
+		d.runActions(chromedp.MouseEvent(chromedp.MouseReleased, x, y, chromedp.ButtonLeft, chromedp.ClickCount(1)))
+	}
+}
+
+// explorerHost is a name that the browsers map to loopback, and still treat as an insecure origin.
+const explorerHost = "explorer.test"
 
 // startBrowser starts Chromium from PATH. The test fails on an uncaught exception and on a
 // violation of the content security policy. chromedp disables the sandbox only for root.
@@ -31,7 +67,8 @@ func startBrowser(t *testing.T) *browser {
 	executablePath, err := exec.LookPath("chromium")
 	testutil.RequireNoError(t, err)
 	allocator, stopBrowser := chromedp.NewExecAllocator(newTestContext(t), append(chromedp.DefaultExecAllocatorOptions[:],
-		chromedp.ExecPath(executablePath), chromedp.DisableGPU, chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true))...)
+		chromedp.ExecPath(executablePath), chromedp.DisableGPU, chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true),
+		chromedp.Flag("no-proxy-server", true), chromedp.Flag("host-resolver-rules", "MAP "+explorerHost+" 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"))...)
 	ctx, closeTab := chromedp.NewContext(allocator)
 	var consoleReader sync.WaitGroup
 	t.Cleanup(func() {
@@ -39,7 +76,8 @@ func startBrowser(t *testing.T) *browser {
 		stopBrowser()
 		consoleReader.Wait()
 	})
-	b := &browser{t, ctx}
+	b := &browser{t: t, ctx: ctx}
+	b.browserDriver = chromiumDriver{b}
 	b.runActions()
 	messages := chromedp.Console(ctx)
 	consoleReader.Go(func() {
@@ -52,6 +90,7 @@ func startBrowser(t *testing.T) *browser {
 	return b
 }
 
+// runActions needs Chromium.
 func (b *browser) runActions(actions ...chromedp.Action[chromedp.Void]) {
 	b.t.Helper()
 	testutil.RequireNoError(b.t, chromedp.Do(b.ctx, actions...))
@@ -59,8 +98,8 @@ func (b *browser) runActions(actions ...chromedp.Action[chromedp.Void]) {
 
 func evaluateScript[T any](b *browser, format string, arguments ...any) T {
 	b.t.Helper()
-	result, err := chromedp.Run(b.ctx, chromedp.Evaluate[T](fmt.Sprintf(format, arguments...)))
-	testutil.RequireNoError(b.t, err)
+	var result T
+	testutil.RequireNoError(b.t, json.Unmarshal(b.evaluateExpression(fmt.Sprintf(format, arguments...)), &result))
 	return result
 }
 
@@ -85,7 +124,8 @@ func (b *browser) waitForText(selector string, texts ...string) {
 // openPage loads url as a new document and waits for its content.
 func (b *browser) openPage(url string) {
 	b.t.Helper()
-	b.runActions(chromedp.Navigate("about:blank"), chromedp.Navigate(url))
+	b.loadDocument("about:blank")
+	b.loadDocument(url)
 	b.waitUntil(`document.querySelector("main").ariaBusy === "false"`)
 }
 

@@ -47,7 +47,10 @@ func TestAlertsAndRunbooksUseExportedMetrics(t *testing.T) {
 	n.saveUpdates(n.unitKeys)
 	metrics, rules, runbooks := n.fetchMetrics(), readRepositoryFile(t, "deploy/alerts.yml"), readRepositoryFile(t, "docs/operations.md")
 	for _, name := range regexp.MustCompile(`\bfedledger_[a-z_]+`).FindAllString(rules+runbooks, -1) {
-		if !strings.Contains(metrics, "# TYPE "+name+" ") {
+		if !strings.HasSuffix(name, "_") { // Otherwise it is the prefix of a family.
+			name += " "
+		}
+		if !strings.Contains(metrics, "# TYPE "+name) {
 			t.Errorf("no daemon exports %s", name)
 		}
 	}

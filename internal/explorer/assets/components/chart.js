@@ -30,9 +30,10 @@ function createGraphic(positions, tickPositions, isStepped) {
     else if (isStepped) segments.at(-1).push([x, positions[index - 1].y]);
     segments.at(-1).push([x, y]);
   });
+  if (isStepped) segments.at(-1).push([100, positions.at(-1).y]);
   return createSvgElement("svg", { viewBox: "0 0 100 100", preserveAspectRatio: "none", "aria-hidden": "true" },
     tickPositions.map((y) => createSvgElement("line", { x1: 0, x2: 100, y1: y, y2: y })),
-    segments.map((segment) => createSvgElement("polyline", { points: segment.join(" ") })));
+    segments.map((segment) => createSvgElement("polyline", { points: segment.join(" "), class: segment.length === 2 ? "dot" : undefined })));
 }
 
 /** Returns the index that key selects, or undefined if it is no key of a slider. */
@@ -84,7 +85,7 @@ export function createChart(options) {
 
   const createAxis = (className, labels) => html.div({ class: className, "aria-hidden": "true" }, labels.map((text) => html.span({}, text)));
   return html.div({ class: "chart" },
-    html.p({ class: "readout" }, html.strong({}, formatValue(shown.value)), " in ", createRoundLink(shown.round, `round ${formatCount(shown.round)}`),
+    html.p({ class: "readout" }, html.strong({}, formatValue(shown.value)), isStepped ? " since " : " in ", createRoundLink(shown.round, `round ${formatCount(shown.round)}`),
       html.small({}, formatTime(shown.time)), html.small({ class: "point-note" }, shown.note)),
     createAxis("value-axis", ticks.map((tick) => formatValue(tick))),
     html.div({

@@ -9,16 +9,22 @@ const HEALTH_BADGES = {
   catching_up: ["warning", "Catching up"],
   behind: ["warning", "Behind"],
   validator_unreachable: ["warning", "Validator down"],
+  damaged_database: ["warning", "Database damaged"],
   disk_full: ["bad", "Disk full"],
   invalid_status: ["bad", "Invalid status"],
   unreachable: ["bad", "Unreachable"],
 };
 
-export const createHealthBadge = (health) => createBadge(...HEALTH_BADGES[health]);
+function assessStore({ health, status }) {
+  const isDamaged = status?.damaged_database_count > 0 || status?.validator_damaged_database_count > 0;
+  return HEALTH_BADGES[isDamaged && health === "ok" ? "damaged_database" : health];
+}
+
+export const createHealthBadge = (store) => createBadge(...assessStore(store));
 
 /** Returns the badge arguments of a depot: those of its stores if they agree. */
 function assessDepot({ stores }) {
-  return stores.every(({ health }) => health === stores[0].health) ? HEALTH_BADGES[stores[0].health] : ["warning", "Degraded"];
+  return new Set(stores.map(assessStore)).size === 1 ? assessStore(stores[0]) : ["warning", "Degraded"];
 }
 
 export function describeHealthyCount(depots) {

@@ -53,7 +53,7 @@ export function describeResult({ update, exclusion }, summary) {
     return [createBadge("bad", "Excluded"), html.small({}, "Because ", describeExclusion(exclusion), " (", html.code({}, exclusion.rule), ")")];
   }
   if (!summary) return createBadge("good", "Saved");
-  if (summary.discarded) return [createBadge("good", "Counted"), html.small({}, "Later discarded with its round")];
+  if (summary.discarded) return createBadge("neutral", "Counted; later discarded");
   return summary.outcome === "aggregated" ? createBadge("good", "Counted") : createBadge("warning", "Saved; round void");
 }
 

@@ -41,7 +41,8 @@ function createFigures(series, length) {
     }),
     createFigure("Held-out score", "A candidate's error against the released model's. Below 0% is better.", {
       points: series.scores.map(({ round, time_ms: time, score }) => ({
-        round, time, value: score.median_loss_ratio - 1, note: `Candidate of round ${formatCount(score.candidate_round)}: ${VERDICT_LABELS[score.verdict]}`,
+        round, time, value: score.median_loss_ratio - 1, isAfterGap: true, // Each has another baseline.
+        note: `Candidate of round ${formatCount(score.candidate_round)}: ${VERDICT_LABELS[score.verdict]}`,
       })),
       formatValue: formatChange, range: [0], minStep: 0.001, emptyText: "No candidate has finished scoring in these rounds.",
     }),

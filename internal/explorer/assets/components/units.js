@@ -16,8 +16,10 @@ export const CAUSES = {
   replayed_content: ["Repeated update", "Its last update was excluded for repeating an earlier one."],
 };
 
-export function describeCondition({ condition, cause, missed_count: missedCount }) {
-  const missed = missedCount > 0 && `No update in its last ${missedCount === 1 ? "sampled round" : formatQuantity(missedCount, "sampled round")}.`;
+export function describeCondition({ condition, cause, missed_count: missedCount, outage_count: outageCount }) {
+  const count = missedCount + outageCount;
+  const missed = count > 0 && `No update in its last ${count === 1 ? "sampled round" : formatQuantity(count, "sampled round")}.`
+    + (outageCount > 0 ? ` The network saved no update at all in ${formatCount(outageCount)} of them.` : "");
   const [tone, label] = {
     failing: ["bad", `Failing: ${CAUSES[cause]?.[0].toLowerCase() ?? cause}`], silent: ["bad", "Silent"], new: ["neutral", "No update yet"],
     reporting: missed ? ["warning", "Missing rounds"] : ["good", "Reporting"],

@@ -12,10 +12,12 @@ function createStoreTable(depots) {
   return createTable([
     { title: "Depot", getCell: ({ depotName }) => createName(depotName) },
     { title: "Store", getCell: ({ name }) => createName(name) },
-    { title: "Health", getCell: ({ health }) => createHealthBadge(health) },
+    { title: "Health", getCell: createHealthBadge },
+    { title: "Release", getCell: ({ status }) => (status?.version ? createName(status.version.slice(0, 64)) : undefined) },
     createStatusColumn("Height", (status) => formatCount(status.height)),
     createStatusColumn("Round", (status) => formatCount(status.round.number)),
     createStatusColumn("Missing updates", (status) => formatCount(status.missing_blob_count)),
+    createStatusColumn("Missing blocks", (status) => formatCount(status.missing_block_count)),
     createStatusColumn("Disk free", (status) => formatPercent(status.disk_free_bytes / Math.max(1, status.disk_total_bytes))),
   ], depots.flatMap((depot) => depot.stores.map((store) => ({ ...store, depotName: depot.name }))));
 }

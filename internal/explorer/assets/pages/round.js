@@ -101,11 +101,11 @@ function selectCommand(round, details) {
   return [`audit --round ${round}`, "This downloads the round's updates, checks every signature and exclusion, and recomputes the model bit for bit."];
 }
 
-function createEventCards(history) {
+function createEventCards(history, summary) {
   const createSection = (title, content) => html.div({ "data-key": title }, createCard(title, undefined, content));
   if (!history) return createSection("Proposals and releases", createIncompleteNote());
   return [
-    history.discarded_by && createSection("The training of this round was discarded", createEventTable([history.discarded_by])),
+    summary?.discarded && createSection("The training of this round was discarded", createEventTable([history.discarded_by])),
     history.events.length > 0 && createSection("Proposals and releases", createEventTable(history.events)),
   ];
 }
@@ -113,16 +113,18 @@ function createEventCards(history) {
 export async function loadPage({ id, query, overview }) {
   const [round, version] = [Number(id), getHistoryVersion(overview)];
   const isCurrent = round === overview.round.number;
-  const [details, history] = await Promise.all([
+  const [record, history] = await Promise.all([
     fetchVersioned(isCurrent ? overview.header.height : version, `rounds/${round}`, { filter: query.filter, offset: query.offset }),
     allowIncomplete(overview, fetchVersioned(version, `rounds/${round}/events`)),
   ]);
+  const isDiscarded = Boolean(history?.discarded_by) && record.summary?.outcome === "aggregated";
+  const details = { ...record, summary: record.summary && { ...record.summary, discarded: isDiscarded } };
   return {
     title: `Round ${round}`,
     content: [
       createHeader(round, details),
       isCurrent && html.section({ class: "card progress", "data-key": "progress" }, createRoundProgress(overview)),
-      createEventCards(history),
+      createEventCards(history, details.summary),
       details.manifest && [createStatistics(details), createUnitsCard(round, details, query), createBoundsCard(details.manifest)],
       createRecordCard(details),
       createVerificationCard(overview, ...selectCommand(round, details)),
