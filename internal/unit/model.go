@@ -66,7 +66,7 @@ func (d *Daemon) refreshModel(ctx context.Context) error {
 		d.state.Model.DeclinedRound = release.Released.Round
 		d.logger.Warn("release declined, because it is far worse on this stop's held-out data", "round", release.Released.Round, "installed_round", installed.Round)
 		return nil
-	} else if err := ctx.Err(); err != nil {
+	} else if err := ctx.Err(); canDecline && err != nil { // An interrupted comparison is repeated.
 		return err
 	}
 	return d.installModel(view, file, content)
