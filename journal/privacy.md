@@ -1,0 +1,46 @@
+# Noise, the loss and stop names
+
+**Problem.** Updates are public. With 36 hours of history and no noise, a day of updates gave away 66% of the nonzero readings of real stops, against 43% by guessing. Losses ranked those stops by volume with a correlation of 0.97, and the ledger named each stop. [docs/privacy.md](../docs/privacy.md) has the final figures.
+
+## Each measure's own gain
+
+Points above guessing with 29 updates, synthetic / Montevideo, three seeds:
+
+| Measures | Points |
+| --- | --- |
+| None, 36 hours | 21.6 / 22.8 |
+| Noise alone | 12.0 / 12.3 |
+| A week of history alone | 6.9 / 2.1 |
+| Both | 4.1 (3.9 to 4.2) / 0.1 (-0.5 to 0.6) |
+| Both, with 200 updates and five times the attack's steps (one seed, 40 stops) | 4.7 / -0.1 |
+
+The week helps more than the noise against this attack, probably because days are nearly interchangeable in a mean gradient, so that matching ends in a local minimum. Only the noise is a guarantee, and it leaves about 20 points to an attack that recovers the noisy series. The attack models neither the augmentation nor the drift within a round; it learns their covariance from shadow stops.
+
+## One value per hour
+
+| Option | Result |
+| --- | --- |
+| Noise from key and hour, without state | A changed count gets the same noise, so two values reveal the exact ratio of two small integers. A new time zone does the same for neighboring hours. |
+| Noise from key, hour and count, without state | No exact ratio, but every rewrite or change of settings spends epsilon again. |
+| Random noise and a record | Each loss of the record spends epsilon again. |
+| After a change or a lost record, use only later hours | A proposal that sets the time zone would stop the whole fleet for a week. A unit also cannot tell a lost record from its first start, so it could never use existing history. |
+| **Noise from key, hour and count, and a record in two copies** | Either half covers the failure of the other. Only a lost record together with changed data gives a second value. |
+
+Local hours are the unit of aggregation, because splitting the hourly rows of India at UTC hours would be wrong. When the zone changes, rows with local times move, and the record moves with them. Instants stay, but a change by half an hour moves rows into a neighboring hour, which is marked as withheld. The record forgets by count, not by time, so a wrong clock cannot empty it.
+
+Noisy counts are not clamped at zero for the built-in trainer. That would add 0.087 to the mean log count of each empty hour, which is 80% of the hours in Montevideo. Trainer commands get both forms, because an existing one may take a square root of `count`.
+
+## The loss
+
+| Option | Result |
+| --- | --- |
+| A constant | Hides everything, but a version 1 network, or one whose trainers cannot evaluate, has no other figure. |
+| New noise in each round | 29 rounds a day average it out. |
+| A ratio to a local model | Exists only for the built-in network. |
+| **A permanent factor** | Works for any trainer and keeps trends. The correlation with the volume falls from 0.95 to 0.19. The median of a few units has an arbitrary scale. |
+
+The update itself still gives the volume, with a correlation of 0.9, so more effort here gains nothing yet. What many scores reveal together was not measured.
+
+## Stop names
+
+A hash of the name falls to a list of the city's stops. Encrypted names need a key that all staff share and nobody can rotate on a ledger. Names in a store's configuration put them on a public server. A pseudonym from the unit's key needs no secret and no ledger rule, and staff already have the enrollment file. The commands refuse a proposal with a name; validators do not, because by then the stores have seen it.
