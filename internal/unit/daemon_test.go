@@ -294,8 +294,7 @@ func TestModelFollowsRefreshIntervalOrPin(t *testing.T) {
 	u.startDaemon()
 	for _, expectedIndex := range []int{0, 0, 2} {
 		baseModels = append(baseModels, getBaseModel())
-		openTime := u.network.GetHead().Last.State.Round.OpenTime
-		u.waitUntil("the end of the round", func() bool { return u.readStatus().Usage.BlockTime >= openTime })
+		u.runUntil(uint64(len(baseModels) - 1))
 		u.requireModel(baseModels[expectedIndex])
 		u.network.FinishRounds(1)
 	}
