@@ -51,10 +51,15 @@ holdover for an hour. A block that took more than seven views now ends a holdove
 Five reported forks were the simulation's own fault: the successor of a leaked key became a third
 Byzantine depot.
 
+After these fixes, seeds 1,000,000 to 1,999,999 passed on 200 cores in 11 minutes: 12,078,547 blocks,
+2,756,195 proposals, 108,248 upgrades, 696,302 validator changes, 124,964 leaked keys and 1,733,051 lost
+disks. Full progress came at most 13.4 s after the faults ended.
+
 ## The exhaustive models
 
 All interleavings of three views have 3.7 million states with four validators. Ordering each run by view
 leaves 1,396 states for seven validators and any number of views. In the restart model, responding at
 the lowest possible height instead of at any time cut 622,399 states to 215,706. The old rule forks after
 26 steps, among 717,136 states with seven validators. Dropping any one part of the new rule gives a
-double vote, including taking the set from a snapshot.
+double vote, including taking the set from a snapshot. The new rule has none in the 4.3 million states of the
+default bounds, nor in the 32 million more of `-large`.

@@ -27,3 +27,14 @@ exactly the last append.
   as proof of an old disk, and an intact validator went into recovery. A seed found this; the log now
   covers the ledger at every start, and the simulation reports any needless recovery.
 - A rebuilt validator must not respond as intact below its votes, and must not vote in a closed epoch.
+
+## Cost
+
+`BenchmarkSubmitToCommit` at 100 entries/s, three alternating runs on a shared 32-core machine with a load
+average above 250. The medians suggest a cost of several ms with five live validators, where more votes
+complete a certificate, but the noise is as large.
+
+| Live | p50 before, ms | p50 after, ms | p99 before, ms | p99 after, ms |
+| --- | --- | --- | --- | --- |
+| 7 | 10.2, 10.5, 10.8 | 12.9, 20.2, 10.3 | 49, 36, 38 | 48, 2,203, 35 |
+| 5 | 22.7, 11.8, 11.3 | 19.7, 20.7, 17.0 | 54, 441, 32 | 50, 57, 41 |
