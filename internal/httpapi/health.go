@@ -41,11 +41,17 @@ func AssessStatus(body []byte, networkID protocol.Hash, blockTime protocol.Times
 		return HealthDiskFull, status
 	case !status.IsValidatorReachable:
 		return HealthNoValidator, status
-	case status.IsCatchingUp:
+	case status.IsCatchingUp && !status.isAtEndOfStalledLedger(blockTime):
 		return HealthCatchingUp, status
 	case status.BlockTime < blockTime.Add(-maxBlockTimeLag):
 		return HealthBehind, status
 	default:
 		return HealthOK, status
 	}
+}
+
+// isAtEndOfStalledLedger reports whether s is catching up only because its last block is old,
+// although the reader, whose last block has blockTime, knows no later one.
+func (s *Status) isAtEndOfStalledLedger(blockTime protocol.Timestamp) bool {
+	return blockTime > 0 && s.BlockTime == blockTime && s.Time > blockTime.Add(maxBlockTimeLag) && s.MissingBlobCount == 0 && s.MissingBlockCount == 0
 }

@@ -291,7 +291,7 @@ func (a *assessment) checkDepots() *NetworkHealth {
 		}
 		return health
 	case a.faulty != 0:
-		return newHealth(NetworkDegraded, CauseDepotFaults, "Training continues. Call the administrator of each, and postpone maintenance.", "%s", description)
+		return newHealth(NetworkDegraded, CauseDepotFaults, "Call their administrators, and postpone maintenance: training needs five depots.", "%s", description)
 	default:
 		return nil
 	}

@@ -113,3 +113,11 @@ func TestTwoHostileDepotsNeitherHideNorFakeAStall(t *testing.T) {
 		}
 	})
 }
+
+func TestStoreOfStalledLedgerIsNotCatchingUp(t *testing.T) {
+	body := []byte(`{"time_ms": 30000, "block_time_ms": 1000, "catching_up": true, "validator_reachable": true}`)
+	for blockTime, expected := range map[protocol.Timestamp]Health{1000: HealthOK, 1001: HealthCatchingUp} {
+		actual, _ := AssessStatus(body, protocol.Hash{}, blockTime)
+		testutil.RequireEqual(t, "health", actual, expected)
+	}
+}

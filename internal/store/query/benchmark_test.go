@@ -80,6 +80,7 @@ func BenchmarkQueries(b *testing.B) {
 				{"all_summaries", func() (any, error) { return ledger.db.ListSummaries(0, ledger.snapshot.State.SummaryCount) }},
 			} {
 				b.Run(query.name, func(b *testing.B) {
+					testutil.RequireValue(query.execute()) // The indexes are measured by the cold queries.
 					for b.Loop() {
 						ledger.manifests.Purge()
 						result, err := query.execute()
