@@ -158,9 +158,14 @@ func (f *hourFilter) removeIncompleteHours(hasTrips bool) {
 			regularMinutes = minutes
 		}
 	}
-	f.removeHours(causeIncompleteHour, func(_ int64, total *hourTotal) bool {
+	isIncomplete := func(_ int64, total *hourTotal) bool {
 		return total.hasInvalidCount || bits.OnesCount64(total.minutes) < bits.OnesCount64(regularMinutes)
-	})
+	}
+	// A file that ends inside an hour is not damaged.
+	if last := len(f.hours) - 1; last >= 0 && isIncomplete(f.hours[last], f.totals[f.hours[last]]) {
+		f.hours = f.hours[:last]
+	}
+	f.removeHours(causeIncompleteHour, isIncomplete)
 	f.removeHours(causeCountOutOfRange, func(_ int64, total *hourTotal) bool { return total.total > maxCount })
 }
 

@@ -172,6 +172,9 @@ func TestHourThatLacksAnIntervalHasNoSum(t *testing.T) {
 	series, _, err = Read(strings.NewReader("departure_"+strings.Replace(file, "2026-01-12 1:15,3", "", 1)), Options{})
 	testutil.RequireNoError(t, err)
 	testutil.RequireEqual(t, "hour with a canceled trip", series.Counts[1], 9)
+	series, report, err := Read(strings.NewReader(file+"2026-01-13 0:00,3\n"), Options{})
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "hours and skipped lines with an open last hour", [2]int{len(series.Counts), report.CountSkippedLines()}, [2]int{HoursPerDay, 0})
 }
 
 func TestCountSpellings(t *testing.T) {
