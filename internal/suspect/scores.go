@@ -42,10 +42,10 @@ func computeScores(sketches []*Sketch) []Scores {
 			}
 		}
 		slices.Sort(cosines)
-		agreement, weight := cosines[len(cosines)/2], min(1, sketch.norm/upperQuartileNorm)
+		agreement, weight := sketch.estimateCosine(cosines[len(cosines)/2]), min(1, sketch.norm/upperQuartileNorm)
 		scores[index] = Scores{
 			Agreement:  float64(agreement),
-			Similarity: float64(weight * (cosines[len(cosines)-similarityRank] - max(0, agreement))),
+			Similarity: float64(weight * (sketch.estimateCosine(cosines[len(cosines)-similarityRank]) - max(0, agreement))),
 			Dominance:  float64(weight * (sumCosines[index] - max(0, medianSumCosine))),
 		}
 	}
@@ -67,7 +67,8 @@ func computeSumCosines(sketches []*Sketch) []float32 {
 			others[index] = sum[index] - sketch.norm*value
 		}
 		if norm := computeNorm(others); norm > 0 {
-			cosines[sketchIndex] = computeInnerProduct(sketch.direction, others) / norm
+			// The errors of the others largely cancel, so only the levels of sketch shrink this cosine.
+			cosines[sketchIndex] = min(max(float32(sketch.gain)*computeInnerProduct(sketch.direction, others)/norm, -1), 1)
 		}
 	}
 	return cosines

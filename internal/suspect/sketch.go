@@ -17,6 +17,8 @@ type Sketch struct {
 	direction []float32
 	// norm is the length of the projection, in steps.
 	norm float32
+	// gain is the Sketcher's.
+	gain float64
 }
 
 // chunkProjection adds one chunk of a blob to a sketch.
@@ -34,6 +36,8 @@ type Sketcher struct {
 	seed        protocol.Hash
 	projections []chunkProjection
 	length      int
+	// gain is the mean update.GetGain of the projected elements.
+	gain float64
 }
 
 // NewSketcher returns the projection that seed determines. Units must not know seed before
@@ -48,6 +52,7 @@ func NewSketcher(schema *protocol.Schema, seed protocol.Hash) *Sketcher {
 			if group.HasMomentum {
 				s.projections = append(s.projections, chunkProjection{encoding: group.Encoding, blobOffset: blobOffset, offset: s.length})
 				s.length += group.Encoding.GetChunkLength()
+				s.gain += (update.GetGain(group.Encoding) - s.gain) * float64(group.Encoding.GetChunkLength()) / float64(s.length)
 			}
 			blobOffset += group.Encoding.GetChunkSize()
 		}
@@ -85,7 +90,15 @@ func (s *Sketcher) ComputeSketch(unit protocol.PublicKey, blob []byte) *Sketch {
 	for index := range direction {
 		direction[index] /= norm
 	}
-	return &Sketch{unit: unit, rank: protocol.ComputeSampleScore(s.seed, unit), direction: direction, norm: norm}
+	return &Sketch{unit: unit, rank: protocol.ComputeSampleScore(s.seed, unit), direction: direction, norm: norm, gain: s.gain}
+}
+
+// estimateCosine returns the cosine of two updates from the cosine of their sketches, which coarse levels
+// shrink. The signs of normal vectors have 2/pi times the arcsine of their cosine. The weight of that
+// correction gives the slope gain^2 at zero: 0.99 for 1 bit, 0.23 for 2 bits and none for int8.
+func (s *Sketch) estimateCosine(cosine float32) float32 {
+	weight := float32((s.gain*s.gain - 1) / (math.Pi/2 - 1))
+	return cosine + weight*(float32(math.Sin(math.Pi/2*float64(cosine)))-cosine)
 }
 
 func computeNorm(vector []float32) float32 {

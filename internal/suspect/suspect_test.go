@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/internal/update"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -128,6 +129,30 @@ func TestTrackerFindsSharedDirection(t *testing.T) {
 			if finding.Unit[0] >= attackerCount || finding.IsOpposing ||
 				finding.IsCoordinated != test.isCoordinatedExpected || finding.IsDominant != test.isDominantExpected {
 				t.Errorf("%s: finding is %+v, expected an attacker as in %+v", name, finding, test)
+			}
+		}
+	}
+}
+
+func TestCosineEstimateIsIndependentOfEncoding(t *testing.T) {
+	const chunkCount = 200
+	config := &protocol.Config{Schema: *newSchema(chunkCount)}
+	config.Parameters.L2Bounds = []protocol.Float32{protocol.NewFloat32(1), protocol.NewFloat32(1)}
+	for _, encodingName := range []string{"int8", "2bit", "1bit"} {
+		testutil.RequireNoError(t, config.Schema.SelectEncodings(encodingName))
+		computeSketch := func(cosine float64) *Sketch {
+			delta, random := make([]float32, (1+chunkCount)*protocol.ChunkLength), rand.New(rand.NewPCG(1, 1))
+			for index := range delta {
+				delta[index] = float32(cosine*random.NormFloat64() + math.Sqrt(1-cosine*cosine)*random.NormFloat64())
+			}
+			blob := testutil.RequireValue(update.EncodeDelta(config, delta, &protocol.Round{Number: 1}, protocol.PublicKey{}))
+			return NewSketcher(&config.Schema, protocol.Hash{1}).ComputeSketch(protocol.PublicKey{}, blob)
+		}
+		reference := computeSketch(1)
+		for _, expected := range []float64{-0.4, 0, 0.5, 0.9, 1} {
+			actual := reference.estimateCosine(computeInnerProduct(reference.direction, computeSketch(expected).direction))
+			if math.Abs(float64(actual)-expected) > 0.07 {
+				t.Errorf("%s: estimated cosine is %.3f, expected %v", encodingName, actual, expected)
 			}
 		}
 	}

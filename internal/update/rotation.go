@@ -12,7 +12,7 @@ const (
 	rotationLabel = "fedledger rotation"
 	// rotationShift is the base-2 logarithm of the factor by which two transforms scale a norm.
 	rotationShift = 10
-	// gainShift is the number of fraction bits of getGain.
+	// gainShift is the number of fraction bits of GetGain.
 	gainShift = 4
 	signsSize = protocol.RotatedChunkLength / 8
 )
@@ -46,7 +46,7 @@ func InvertRotation(steps *[protocol.RotatedChunkLength]int32, encoding protocol
 	for index, step := range steps {
 		vector[index] = int64(step)
 	}
-	signs, gain := deriveRotation(roundNumber, elementIndex), getGain(encoding)
+	signs, gain := deriveRotation(roundNumber, elementIndex), int64(GetGain(encoding)*(1<<gainShift))
 	transformVector(&intermediate, &vector)
 	negateElements(&intermediate, &signs[1])
 	transformVector(&vector, &intermediate)
@@ -57,13 +57,17 @@ func InvertRotation(steps *[protocol.RotatedChunkLength]int32, encoding protocol
 	}
 }
 
-// getGain returns 5/4 or 17/16. The codes of a normal vector have a cosine of 1/1.2533 or 1/1.0653
-// with it, so after this factor an update keeps its length in its own direction, and no more.
-func getGain(encoding protocol.Encoding) int64 {
-	if encoding == protocol.EncodingRotated1Bit {
-		return 20
+// GetGain returns the factor by which decoding lengthens an update. The levels of a normal vector have
+// a cosine of 1/1.2533 or 1/1.0653 with it, so an update keeps its length in its own direction, and no more.
+func GetGain(encoding protocol.Encoding) float64 {
+	switch encoding {
+	case protocol.EncodingRotated1Bit:
+		return 1.25
+	case protocol.EncodingRotated2Bit:
+		return 1.0625
+	default:
+		return 1
 	}
-	return 17
 }
 
 // negateElements is unrolled by hand, because the compiler does not unroll loops.
