@@ -67,8 +67,7 @@ func computeSumCosines(sketches []*Sketch) []float32 {
 			others[index] = sum[index] - sketch.norm*value
 		}
 		if norm := computeNorm(others); norm > 0 {
-			// The errors of the others largely cancel, so only the levels of sketch shrink this cosine.
-			cosines[sketchIndex] = min(max(float32(sketch.gain)*computeInnerProduct(sketch.direction, others)/norm, -1), 1)
+			cosines[sketchIndex] = sketch.estimateCosine(computeInnerProduct(sketch.direction, others) / norm)
 		}
 	}
 	return cosines
