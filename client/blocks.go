@@ -8,6 +8,8 @@ import (
 	"net/http"
 
 	"github.com/ciderlane/fedledger/internal/checkpoint"
+	"github.com/ciderlane/fedledger/internal/flow"
+	"github.com/ciderlane/fedledger/internal/hedge"
 	"github.com/ciderlane/fedledger/internal/httpapi"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/protocol"
@@ -26,9 +28,13 @@ func (c *Client) GetBlocks(ctx context.Context, start, end uint64) ([]*protocol.
 	}
 	var blocks []*protocol.CommittedBlock
 	path := httpapi.FormatBlocksPath(start, end)
-	err = c.trySources(ctx, c.sources.listForRead(), "GET "+path, func(source source, limits *timeouts) error {
+	race := flow.NewRace(c.getCautiousRaceConfig())
+	err = c.trySources(ctx, c.sources.listForRead(), "GET "+path, race, func(ctx context.Context, source source, limits *timeouts, turn *hedge.Turn) error {
 		return c.streamResponse(ctx, source, limits, transport.Request{Path: path}, func(_ *http.Response, body io.Reader) (err error) {
-			reader := &errorRecorder{reader: body}
+			if err := turn.Take(protocol.MaxBlockSize); err != nil {
+				return err
+			}
+			reader := &errorRecorder{reader: io.TeeReader(body, turn)}
 			if blocks, err = c.readBlocks(reader, start, end, last.Header.ComputeHash()); reader.err != nil {
 				return markInterrupted(reader.err)
 			}

@@ -61,7 +61,7 @@ func (c *Client) StageModel(ctx context.Context, proposal *protocol.SignedPropos
 	if err := checkHash("model file", protocol.HashBytes(modelFile), action.Model.Model); err != nil {
 		return 0, err
 	}
-	return c.submitToAll(ctx, defaultTransferBudget, func() transport.Request { return newStagingRequest(proposal, modelFile) })
+	return c.submitToAll(ctx, stagingTimeout, func() transport.Request { return newStagingRequest(proposal, modelFile) })
 }
 
 // submitToAll broadcasts a request, and believes an acceptance or a refusal of three depots.

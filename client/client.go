@@ -63,8 +63,8 @@ type Options struct {
 	// replace the first Sync, unless this client has a stored view.
 	Predecessor *Client
 	// FailoverTimeout is how long a depot may make no progress, or withhold a receipt or the
-	// next round. The default is a fifth of the round period, from 250 ms to 5 s; an upload
-	// extends it to a third of the time left, up to 5 s.
+	// next round. A transfer asks a further depot after a tenth of it. The default is a fifth of
+	// the round period, from 250 ms to 5 s, and at most 1.5 s for a receipt.
 	FailoverTimeout time.Duration
 	// RetryDuration is how long a read repeats requests that fail with a retryable error.
 	// The default is 10 s.
@@ -83,11 +83,12 @@ type Client struct {
 	// failoverTimeout is zero if it follows the round period.
 	failoverTimeout time.Duration
 
-	transport        *transport.Client
-	sources          *sourceSet
-	traffic          trafficCounter
-	clock            networkClock
-	downlink, uplink linkMeter
+	transport *transport.Client
+	sources   *sourceSet
+	traffic   trafficCounter
+	clock     networkClock
+	// The rates are results of flow.Race.GetRate.
+	downlinkRate, uplinkRate atomic.Int64
 
 	// viewLock is held from reading view as the base of a change until the new view is stored.
 	viewLock *semaphore.Weighted

@@ -1,10 +1,10 @@
 package client
 
 import (
-	"math/rand/v2"
 	"sync"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/flow"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -76,6 +76,5 @@ func (c *Client) GetTimeLeft() time.Duration {
 
 // computeBackoff returns a random pause that grows with attemptCount, up to limit.
 func computeBackoff(attemptCount int, limit time.Duration) time.Duration {
-	pause := min(limit, minBackoff<<min(attemptCount, 16))
-	return pause/2 + rand.N(pause/2)
+	return flow.Backoff{Min: minBackoff, Max: limit}.DrawDelay(attemptCount)
 }

@@ -70,6 +70,9 @@ func (c *Client) DownloadModel(ctx context.Context, file ModelFile, destination 
 		transfer.urgentRound = file.Round
 	}
 	if view := c.GetView(); view != nil {
+		transfer.hasPriority = file.IsUrgent || file.Hash == view.GetRound().BaseModel.Model
+		// Mirrors, and stores of protocol version 1, may serve only plain files.
+		transfer.hasSegments = view.GetState().Version > protocol.Version1 && len(c.sources.mirrors) == 0
 		if model := findModelInUse(view.GetState(), file.Hash); model != nil && file.Hash == model.Quantized {
 			transfer.maxSize = int64(quantizedSize) // Each hostile source can waste maxSize bytes of cellular data.
 		}

@@ -101,7 +101,7 @@ func TestDownloadResumesAtAnotherDepot(t *testing.T) {
 	before := c.GetTraffic()
 	size, err := c.DownloadModel(newContext(t), c.GetView().GetTrainingFile(), nil)
 	testutil.RequireNoError(t, err)
-	if receivedBytes := c.GetTraffic().Subtract(before).ReceivedBytes; receivedBytes > uint64(size)*11/10 {
+	if receivedBytes := c.GetTraffic().Subtract(before).ReceivedBytes; receivedBytes > uint64(size)*11/10+3*protocol.SegmentSize {
 		t.Fatalf("received %d bytes for a file of %d", receivedBytes, size)
 	}
 }

@@ -9,14 +9,16 @@ import (
 	"io"
 	"net/http"
 	"slices"
-	"sync"
+	"strconv"
+	"sync/atomic"
+	"time"
 
+	"github.com/ciderlane/fedledger/internal/flow"
+	"github.com/ciderlane/fedledger/internal/hedge"
 	"github.com/ciderlane/fedledger/internal/httpapi"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
-
-var copyBuffers = sync.Pool{New: func() any { return new([copyBufferSize]byte) }}
 
 // download is the resumable transfer of one content-addressed file.
 type download struct {
@@ -28,38 +30,54 @@ type download struct {
 	destination io.WriterAt
 	// urgentRound, unless zero, is the round in which the unit trains from the file.
 	urgentRound uint64
+	// hasPriority is set for a file that stores serve promptly during a round.
+	hasPriority bool
+	// hasSegments selects frames, which are verified one by one. Otherwise only the whole file is.
+	hasSegments bool
 
-	// hasher holds the first size bytes, which contributors sent.
+	// position counts the segments or bytes received. The other fields belong to the active attempt.
+	position atomic.Int64
+	chain    protocol.SegmentChain
+	// hasher holds the bytes that contributors sent.
 	hasher       hash.Hash
-	size         int64
 	contributors []source
-	// isSingleSource is set after content from several sources was corrupt. From then on, a
-	// source resumes only its own bytes, so that corruption is attributable.
-	isSingleSource bool
-	// lastSource completed the download.
+	// isSingleSource is set after content from several sources was corrupt. From then on, each
+	// attempt starts at the first byte, so that corruption is attributable.
+	isSingleSource atomic.Bool
+	// lastSource completed the download, which has size bytes.
 	lastSource source
+	size       int64
 }
 
 // run downloads from sources. isExpired tells whether a state shows the content as expired; the
 // claim of a source is not enough.
 func (d *download) run(ctx context.Context, sources []source, isExpired func(*protocol.State) bool) error {
-	d.hasher = sha256.New()
-	isExpiryClaimed := false
-	err := d.client.trySources(ctx, sources, "GET "+d.path, func(source source, limits *timeouts) error {
-		err := d.resumeFrom(ctx, source, limits)
-		isExpiryClaimed = isExpiryClaimed || getResponseCode(err) == protocol.CodeExpired
+	c, race := d.client, flow.NewRace(d.client.getCautiousRaceConfig())
+	if d.hasher = sha256.New(); d.hasPriority {
+		race = flow.NewRace(c.getRaceConfig(c.downlinkRate.Load()))
+	}
+	var isExpiryClaimed atomic.Bool
+	err := c.trySources(ctx, sources, "GET "+d.path, race, func(ctx context.Context, source source, limits *timeouts, turn *hedge.Turn) error {
+		err := d.resumeFrom(ctx, source, limits, turn)
+		if errors.Is(err, errMixedContent) {
+			err = d.resumeFrom(ctx, source, limits, turn)
+		}
+		isExpiryClaimed.CompareAndSwap(false, getResponseCode(err) == protocol.CodeExpired)
 		return err
 	})
+	if err == nil && d.hasPriority && d.size >= minMeasuredSize {
+		c.downlinkRate.Store(int64(race.GetRate()))
+	}
 	if err == nil || isFatal(err) || ctx.Err() != nil {
 		return err
 	}
-	view := d.client.GetView()
-	if isExpiryClaimed && (view == nil || !isExpired(view.GetState())) {
+	view := c.GetView()
+	if isExpiryClaimed.Load() && (view == nil || !isExpired(view.GetState())) {
 		// The content may have expired after the view. If this Sync fails, err stands.
-		if _, syncErr := d.client.Sync(ctx); isFatal(syncErr) {
+		if _, syncErr := c.Sync(ctx); isFatal(syncErr) {
 			return syncErr
 		}
-		view = d.client.GetView()
+		view = c.GetView()
 	}
 	if view != nil && isExpired(view.GetState()) {
 		return fmt.Errorf("GET %s: %w", d.path, ErrExpired)
@@ -67,90 +85,152 @@ func (d *download) run(ctx context.Context, sources []source, isExpired func(*pr
 	return err
 }
 
-// resumeFrom completes the file from the current source.
-func (d *download) resumeFrom(ctx context.Context, current source, limits *timeouts) error {
-	if d.isSingleSource && !slices.Contains(d.contributors, current) {
+// resumeFrom completes the file from the current source, once that has its turn.
+func (d *download) resumeFrom(ctx context.Context, current source, limits *timeouts, turn *hedge.Turn) error {
+	position, askTime := d.position.Load(), time.Now()
+	if d.isSingleSource.Load() {
+		position = 0
+	}
+	request := d.client.newDownloadRequest(d.path, d.urgentRound, current)
+	positionSize, receive := int64(1), d.receiveBytes
+	if d.hasSegments {
+		positionSize, receive = protocol.MaxSegmentFrameSize, d.receiveSegments
+		request.Path += fmt.Sprintf("?%s=%d", httpapi.QuerySegment, position)
+	} else if position > 0 {
+		request.Header.Set("Range", fmt.Sprintf("bytes=%d-", position))
+	}
+	err := d.client.streamResponse(ctx, current, limits, request, func(response *http.Response, body io.Reader) error {
+		// What other sources have delivered since the request arrives a second time.
+		isPrompt := time.Since(askTime) < d.client.getRaceConfig(0).HedgeDelay
+		if !isPrompt && !d.isSingleSource.Load() && (d.position.Load()-position)*positionSize > flow.MaxRepeatedSegments*protocol.MaxSegmentFrameSize {
+			return hedge.ErrNotNeeded
+		}
+		if err := turn.Take(getExpectedSize(response, d.maxSize-position*positionSize, d.hasSegments)); err != nil {
+			return err
+		}
+		d.lastSource = current
+		return receive(response, io.TeeReader(body, turn), position)
+	})
+	if refusal, isRefusal := errors.AsType[*transport.ResponseError](err); isRefusal && position > 0 &&
+		refusal.Status == http.StatusRequestedRangeNotSatisfiable && !d.hasSegments {
+		d.isSingleSource.Store(true) // Another source may have sent too many bytes.
+		return errMixedContent
+	}
+	return err
+}
+
+// newDownloadRequest returns a GET of path from store. With urgentRound, it claims the priority of
+// a unit that is sampled in that round, and so waits for its turn instead of being refused.
+func (c *Client) newDownloadRequest(path string, urgentRound uint64, store source) transport.Request {
+	request := transport.Request{Path: path, Header: http.Header{}}
+	if urgentRound > 0 {
+		request.Header.Set(httpapi.HeaderPriority, httpapi.PriorityUrgent)
+	}
+	if urgentRound > 0 && c.unitKey != nil && store.depotIndex >= 0 {
+		authorization := protocol.AuthorizeDownload(c.network.ID, c.unitKey, urgentRound, store.target.Key)
+		request.Header.Set(httpapi.HeaderSampledUnit, httpapi.FormatHeaderValue(authorization))
+		request.ResponseTimeout, request.StallTimeout = httpapi.MaxLongPollDuration, slowBodyFactor*c.getFailoverTimeout()
+	}
+	return request
+}
+
+// receiveSegments verifies and stores the frames in body, which start at firstIndex.
+func (d *download) receiveSegments(response *http.Response, body io.Reader, firstIndex int64) error {
+	size, err := strconv.ParseInt(response.Header.Get(httpapi.HeaderContentSize), 10, 64)
+	if isKnown := d.position.Load() > 0; err != nil || size < 1 || size > d.maxSize || isKnown && size != d.size ||
+		response.ContentLength != int64(protocol.SumFrameSizes(int(size), int(firstIndex))) {
+		return markInvalid(protocol.Errorf(protocol.CodeSizeMismatch, "header %s is %.32q, which does not match the file or the body",
+			httpapi.HeaderContentSize, response.Header.Get(httpapi.HeaderContentSize)))
+	} else if !isKnown {
+		d.size, d.chain = size, protocol.NewSegmentChain(d.expectedHash, int(size))
+	}
+	buffer := make([]byte, min(size, protocol.SegmentSize)+sha256.Size)
+	for segmentIndex := int(firstIndex); !d.chain.IsComplete(); segmentIndex++ {
+		frame := buffer[:protocol.GetFrameSize(int(size), segmentIndex)]
+		if _, err := io.ReadFull(body, frame); err != nil {
+			return markInterrupted(err)
+		} else if segmentIndex < d.chain.CountVerified() {
+			continue
+		}
+		segment, offset, err := d.chain.AddFrame(frame)
+		if err != nil {
+			return markInvalid(err)
+		}
+		if err := d.storeData(segment, int64(offset)); err != nil {
+			return err
+		}
+		if !d.chain.IsComplete() {
+			d.position.Add(1)
+		}
+	}
+	return nil
+}
+
+func (d *download) storeData(data []byte, offset int64) error {
+	if d.destination == nil {
+		return nil
+	}
+	if _, err := d.destination.WriteAt(data, offset); err != nil {
+		return fmt.Errorf("%w: %w", errStorage, err)
+	}
+	return nil
+}
+
+var errMixedContent = markInterrupted(errors.New("content from several sources is corrupt"))
+
+// receiveBytes stores body, which starts at offset, and verifies the whole file.
+func (d *download) receiveBytes(response *http.Response, body io.Reader, offset int64) error {
+	if response.StatusCode != http.StatusPartialContent {
+		offset = 0
 		d.restart()
 	}
-	isMixed := slices.ContainsFunc(d.contributors, func(contributor source) bool { return contributor != current })
-	err := d.requestRemainder(ctx, current, limits)
-	if err == nil {
+	if offset > d.position.Load() {
+		return hedge.ErrNotNeeded
+	}
+	if _, err := io.CopyN(io.Discard, body, d.position.Load()-offset); err != nil {
+		return markInterrupted(err)
+	}
+	if !slices.Contains(d.contributors, d.lastSource) {
+		d.contributors = append(d.contributors, d.lastSource)
+	}
+	_, err := io.Copy(d, body)
+	if d.size = d.position.Load(); err == nil {
 		err = markInvalid(checkHash("content", protocol.Hash(d.hasher.Sum(nil)), d.expectedHash))
+	} else if !errors.Is(err, ErrVerification) {
+		return markInterrupted(err)
 	}
-	response, isRefusal := errors.AsType[*transport.ResponseError](err)
-	isPrefixTooLong := isRefusal && response.Status == http.StatusRequestedRangeNotSatisfiable
-	if !errors.Is(err, ErrVerification) && !isPrefixTooLong {
-		d.lastSource = current
-		return err
+	if err != nil && len(d.contributors) > 1 {
+		d.isSingleSource.Store(true)
+		err = errMixedContent
 	}
-	d.restart()
-	if !isMixed {
-		return err
+	if err != nil {
+		d.restart()
 	}
-	d.isSingleSource = true
-	return d.resumeFrom(ctx, current, limits)
+	return err
 }
 
 func (d *download) restart() {
 	d.hasher.Reset()
-	d.size, d.contributors = 0, nil
+	d.position.Store(0)
+	d.contributors = nil
 }
 
-func (d *download) requestRemainder(ctx context.Context, source source, limits *timeouts) error {
-	request := transport.Request{Path: d.path, Header: http.Header{}}
-	if d.size > 0 {
-		request.Header.Set("Range", fmt.Sprintf("bytes=%d-", d.size))
+// Write appends unverified data.
+func (d *download) Write(data []byte) (int, error) {
+	if d.position.Load()+int64(len(data)) > d.maxSize {
+		return 0, newOversizeError(d.maxSize)
 	}
-	if c := d.client; d.urgentRound > 0 {
-		request.Header.Set(httpapi.HeaderPriority, httpapi.PriorityUrgent)
-		if c.unitKey != nil && source.depotIndex >= 0 {
-			authorization := protocol.AuthorizeDownload(c.network.ID, c.unitKey, d.urgentRound, source.target.Key)
-			request.Header.Set(httpapi.HeaderSampledUnit, httpapi.FormatHeaderValue(authorization))
-		}
-	}
-	return d.client.streamResponse(ctx, source, limits, request, func(response *http.Response, body io.Reader) error {
-		if response.StatusCode != http.StatusPartialContent {
-			d.restart()
-		}
-		if response.ContentLength > d.maxSize-d.size {
-			return newOversizeError(d.maxSize)
-		}
-		if !slices.Contains(d.contributors, source) {
-			d.contributors = append(d.contributors, source)
-		}
-		return d.appendBody(body)
-	})
-}
-
-func (d *download) appendBody(body io.Reader) error {
-	buffer := copyBuffers.Get().(*[copyBufferSize]byte)
-	defer copyBuffers.Put(buffer)
-	for {
-		size, readErr := body.Read(buffer[:])
-		if d.size+int64(size) > d.maxSize {
-			return newOversizeError(d.maxSize)
-		}
-		if d.destination != nil {
-			if _, err := d.destination.WriteAt(buffer[:size], d.size); err != nil {
-				return fmt.Errorf("%w: %w", errStorage, err)
-			}
-		}
-		d.hasher.Write(buffer[:size])
-		d.size += int64(size)
-		if errors.Is(readErr, io.EOF) {
-			return nil
-		} else if readErr != nil {
-			return markInterrupted(readErr)
-		}
-	}
+	d.hasher.Write(data)
+	return len(data), d.storeData(data, d.position.Add(int64(len(data)))-int64(len(data)))
 }
 
 // memoryFile is an io.WriterAt that grows beyond its capacity only if needed.
 type memoryFile []byte
 
 func (f *memoryFile) WriteAt(data []byte, offset int64) (int, error) {
-	*f = append((*f)[:offset], data...)
-	return len(data), nil
+	size := max(len(*f), int(offset)+len(data))
+	*f = slices.Grow(*f, size-len(*f))[:size]
+	return copy((*f)[offset:], data), nil
 }
 
 // prefixFile keeps the first maxUnverifiedObjectSize bytes, and discards the rest.

@@ -7,11 +7,13 @@ import (
 	"io"
 	"maps"
 	"math"
-	"math/rand/v2"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/flow"
+	"github.com/ciderlane/fedledger/internal/hedge"
 	"github.com/ciderlane/fedledger/internal/httpapi"
 	"github.com/ciderlane/fedledger/internal/notify"
 	"github.com/ciderlane/fedledger/internal/transport"
@@ -25,17 +27,42 @@ func (c *Client) Fetch(ctx context.Context, path string, maxSize int64, verify f
 }
 
 func (c *Client) fetchFrom(ctx context.Context, sources []source, path string, maxSize int64, verify func([]byte) error) ([]byte, error) {
-	var body []byte
-	err := c.trySources(ctx, sources, "GET "+path, func(source source, limits *timeouts) (err error) {
-		if body, err = c.requestBody(ctx, source, limits, transport.Request{Path: path}, maxSize); err != nil {
-			return err
-		}
-		return markInvalid(verify(body))
+	var verified []byte
+	race, isSmall := flow.NewRace(c.getCautiousRaceConfig()), maxSize <= httpapi.MaxProofSize
+	if isSmall {
+		race = flow.NewRace(c.getRaceConfig(0))
+	}
+	err := c.trySources(ctx, sources, "GET "+path, race, func(ctx context.Context, source source, limits *timeouts, turn *hedge.Turn) error {
+		return c.streamResponse(ctx, source, limits, transport.Request{Path: path}, func(response *http.Response, reader io.Reader) error {
+			if !isSmall { // Several sources may send a small body at once.
+				if err := turn.Take(getExpectedSize(response, maxSize, false)); err != nil {
+					return err
+				}
+			}
+			body, err := readBody(response, io.TeeReader(reader, turn), maxSize)
+			if err != nil {
+				return err
+			}
+			if err := turn.Take(0); err != nil {
+				return err
+			}
+			verified = body
+			return markInvalid(verify(body))
+		})
 	})
 	if err != nil {
 		return nil, err
 	}
-	return body, nil
+	return verified, nil
+}
+
+// getExpectedSize returns the size by which a response is judged. The source chooses Content-Length,
+// but a transfer that it understates ends early. One with isSizeKnown would not.
+func getExpectedSize(response *http.Response, maxSize int64, isSizeKnown bool) int {
+	if response.ContentLength >= 0 && !isSizeKnown {
+		maxSize = min(maxSize, response.ContentLength)
+	}
+	return int(min(max(0, maxSize), math.MaxInt32))
 }
 
 // fetchValue is fetchFrom for a body that is one encoded T.
@@ -53,45 +80,53 @@ func fetchValue[T any](ctx context.Context, c *Client, sources []source, path st
 	return value, nil
 }
 
-// trySources calls try for each source until one succeeds. It repeats the sources whose
-// failure may pass for RetryDuration, and for longer while a slow transfer makes progress
-// or an honest depot says that it is overloaded.
-func (c *Client) trySources(ctx context.Context, sources []source, description string, try func(source, *timeouts) error) error {
-	startTime, limits := time.Now(), c.newTimeouts(ctx)
-	if len(sources) >= protocol.WeakQuorum {
-		limits.minRate = c.getMinDownloadRate()
+// trySources calls try for sources, as hedge.Run does, until one succeeds. It repeats the sources whose
+// failure may pass for RetryDuration, and for longer while an honest depot says that it is overloaded.
+func (c *Client) trySources(ctx context.Context, sources []source, description string, race *flow.Race,
+	try func(context.Context, source, *timeouts, *hedge.Turn) error,
+) error {
+	raceContext, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	var limits atomic.Pointer[timeouts]
+	limits.Store(c.newTimeouts())
+	startTime, failures := time.Now(), map[source]error{}
+	err := hedge.Run(raceContext, hedge.Plan[source]{
+		Race: race, Sources: sources,
+		GetGroup: func(grouped source) int {
+			return slices.IndexFunc(sources, func(other source) bool { return other.getGroup() == grouped.getGroup() })
+		},
+		Try: func(ctx context.Context, source source, turn *hedge.Turn) error {
+			defer c.demoteIfOvertaken(ctx, source)
+			err := try(ctx, source, limits.Load(), turn)
+			if isFatal(err) {
+				stop(err)
+			}
+			return err
+		},
+		OnFailure: func(failed source, failureIndex int, err error) (time.Duration, bool) {
+			relaxed := *limits.Load()
+			relaxed.recordFailure(err)
+			limits.Store(&relaxed)
+			failures[failed] = c.recordFailure(failed, err)
+			overloaded := slices.DeleteFunc(slices.Clone(sources), func(other source) bool { return getResponseCode(failures[other]) != protocol.CodeOverloaded })
+			hasTime := time.Since(startTime) < c.retryDuration || countGroups(overloaded) >= protocol.WeakQuorum
+			return computeRetryDelay(failureIndex, time.Since(startTime)), hasTime && isRetryable(err)
+		},
+	})
+	switch {
+	case err == nil || isFatal(err):
+		return err
+	case ctx.Err() != nil:
+		return newCancellationError(ctx, description)
+	default:
+		return summarizeFailures(description, slices.Collect(maps.Values(failures)))
 	}
-	failures := map[source]error{}
-	for passCount := 0; ; passCount++ {
-		var retrySources, overloadedSources []source
-		hasProgress := false
-		for _, source := range sources {
-			err := try(source, limits)
-			if err == nil || isFatal(err) {
-				return err
-			}
-			if ctx.Err() != nil {
-				return newCancellationError(ctx, description)
-			}
-			failures[source] = c.recordFailure(source, err)
-			limits.recordFailure(err)
-			if isRetryable(err) {
-				retrySources = append(retrySources, source)
-			}
-			if getResponseCode(err) == protocol.CodeOverloaded {
-				overloadedSources = append(overloadedSources, source)
-				if passCount > 0 {
-					pauseUnderOverload(ctx, time.Since(startTime))
-				}
-			}
-			hasProgress = hasProgress || countGroups(overloadedSources) >= protocol.WeakQuorum || isTooSlow(err) && limits.canGrow()
-		}
-		if len(retrySources) == 0 || !hasProgress && time.Since(startTime) >= c.retryDuration {
-			return summarizeFailures(description, slices.Collect(maps.Values(failures)))
-		}
-		if sources = retrySources; notify.WaitForDuration(ctx, computeBackoff(passCount, maxBackoff)) != nil {
-			return newCancellationError(ctx, description)
-		}
+}
+
+// demoteIfOvertaken lets the next operations start at the source that replaced the attempt of ctx.
+func (c *Client) demoteIfOvertaken(ctx context.Context, overtaken source) {
+	if errors.Is(context.Cause(ctx), hedge.ErrNotNeeded) {
+		c.sources.demoteSource(overtaken, c.getRoundPeriod())
 	}
 }
 
@@ -115,12 +150,10 @@ func RetryWhileUnavailable(ctx context.Context, operation func() error) error {
 	}
 }
 
-// pauseUnderOverload separates the requests of an operation that every source has refused and
-// that has waited for waitDuration. Thousands of units that asked each depot in turn, without a
-// pause, would fill a thin link with handshakes.
-func pauseUnderOverload(ctx context.Context, waitDuration time.Duration) {
-	limit := min(waitDuration/overloadPauseRatio, maxOverloadPause)
-	_ = notify.WaitForDuration(ctx, time.Duration(rand.Float64()*float64(limit))) // The next request reports the cancellation.
+// computeRetryDelay separates two requests to one source in an operation that has lasted duration.
+// Thousands of units that kept asking each depot every second would fill a thin link with handshakes.
+func computeRetryDelay(failureIndex int, duration time.Duration) time.Duration {
+	return computeBackoff(failureIndex, max(maxBackoff, duration/retryDelayDivisor))
 }
 
 // errInterrupted marks a response that began and then failed.
@@ -151,21 +184,18 @@ func (c *Client) recordFailure(source source, err error) error {
 func (c *Client) streamResponse(ctx context.Context, source source, limits *timeouts, request transport.Request,
 	consume func(response *http.Response, body io.Reader) error,
 ) error {
-	monitor := newProgressMonitor(ctx, limits)
-	request.StallTimeout = limits.stall
-	response, err := c.transport.Send(monitor.ctx, source.target, request)
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	request.StallTimeout = max(request.StallTimeout, limits.stall)
+	response, err := c.transport.Send(ctx, source.target, request)
 	if err != nil {
-		return monitor.endTransfer(err)
+		return err
 	}
-	monitor.startTransfer(response.ContentLength)
-	if err = consume(response, io.TeeReader(response.Body, monitor)); err == nil {
-		monitor.recordSuccess(&c.downlink)
-		if monitor.isSlowForItsSize(c.getMinDownloadRate()) {
-			c.sources.penalizeSource(source, false, c.getRoundPeriod())
-		}
-	}
-	_ = response.Body.Close() // The content is verified independently of the connection.
-	return monitor.endTransfer(err)
+	defer response.Body.Close()
+	body := &minRateReader{Reader: response.Body, timeout: slowBodyFactor * limits.stall}
+	body.timer = time.AfterFunc(body.timeout, func() { cancel(transport.ErrStalled) })
+	defer body.timer.Stop()
+	return consume(response, body)
 }
 
 // requestBody returns the body of a response. A body above maxSize is a verification failure.
@@ -177,23 +207,30 @@ func (c *Client) requestBody(ctx context.Context, source source, limits *timeout
 // requestResponse is requestBody that also returns the response header.
 func (c *Client) requestResponse(ctx context.Context, source source, limits *timeouts, request transport.Request, maxSize int64,
 ) (data []byte, header http.Header, err error) {
-	if maxSize <= httpapi.MaxProofSize {
-		limits = &timeouts{stall: limits.stall, budget: limits.stall}
-	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	err = c.streamResponse(ctx, source, limits, request, func(response *http.Response, body io.Reader) (err error) {
+		if maxSize <= httpapi.MaxProofSize {
+			defer time.AfterFunc(limits.stall, func() { cancel(transport.ErrStalled) }).Stop()
+		}
 		header = response.Header
-		if response.ContentLength > maxSize {
-			return newOversizeError(maxSize)
-		}
-		data, err = transport.ReadLimited(body, int(min(maxSize, math.MaxInt-1)))
-		if protocol.GetErrorCode(err) == protocol.CodeTooLarge {
-			return markInvalid(err)
-		} else if err != nil {
-			return markInterrupted(err)
-		}
-		return nil
+		data, err = readBody(response, body, maxSize)
+		return err
 	})
 	return data, header, err
+}
+
+func readBody(response *http.Response, body io.Reader, maxSize int64) ([]byte, error) {
+	if response.ContentLength > maxSize {
+		return nil, newOversizeError(maxSize)
+	}
+	data, err := transport.ReadLimited(body, int(min(maxSize, math.MaxInt-1)))
+	if protocol.GetErrorCode(err) == protocol.CodeTooLarge {
+		return nil, markInvalid(err)
+	} else if err != nil {
+		return nil, markInterrupted(err)
+	}
+	return data, nil
 }
 
 // requestProof returns the decoded and unverified body of a small response from one source.

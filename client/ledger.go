@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/ciderlane/fedledger/internal/flow"
+	"github.com/ciderlane/fedledger/internal/hedge"
 	"github.com/ciderlane/fedledger/internal/httpapi"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/protocol"
@@ -94,22 +96,27 @@ func (c *Client) GetSummary(ctx context.Context, round uint64) (*protocol.Summar
 	case round >= view.LastSummary.FirstRound:
 		return view.LastSummary, nil
 	}
-	var summary *protocol.Summary
+	var verified *protocol.Summary
 	path := httpapi.FormatRoundPath(round)
-	err = c.trySources(ctx, c.sources.listForRead(), "GET "+path, func(source source, limits *timeouts) (err error) {
-		if summary, err = requestProof[protocol.Summary](ctx, c, source, limits, transport.Request{Path: path}); err != nil {
+	err = c.trySources(ctx, c.sources.listForRead(), "GET "+path, flow.NewRace(c.getRaceConfig(0)),
+		func(ctx context.Context, source source, limits *timeouts, turn *hedge.Turn) error {
+			summary, err := requestProof[protocol.Summary](ctx, c, source, limits, transport.Request{Path: path})
+			if err != nil {
+				return err
+			}
+			if round < summary.FirstRound || round > summary.Round || summary.Height > view.GetHeight() {
+				return markInvalid(fmt.Errorf("summary of rounds %d to %d at height %d does not cover round %d up to height %d",
+					summary.FirstRound, summary.Round, summary.Height, round, view.GetHeight()))
+			}
+			if err := c.verifySummary(ctx, source, limits, summary); err != nil {
+				return err
+			}
+			if err = turn.Take(0); err == nil {
+				verified = summary
+			}
 			return err
-		}
-		if round < summary.FirstRound || round > summary.Round || summary.Height > view.GetHeight() {
-			return markInvalid(fmt.Errorf("summary of rounds %d to %d at height %d does not cover round %d up to height %d",
-				summary.FirstRound, summary.Round, summary.Height, round, view.GetHeight()))
-		}
-		return c.verifySummary(ctx, source, limits, summary)
-	})
-	if err != nil {
-		return nil, err
-	}
-	return summary, nil
+		})
+	return verified, err
 }
 
 // verifySummary checks summary against the state at its height. That state names it directly, or

@@ -13,32 +13,25 @@ const (
 	maxFailoverTimeout        = 5 * time.Second
 	minFailoverTimeout        = 250 * time.Millisecond
 	failoverTimeoutsPerPeriod = 5
-	// defaultTransferBudget is the projected duration above which a transfer without a
-	// deadline moves to another source.
-	defaultTransferBudget = 30 * time.Second
-	// maxSlowdownFactor is how much slower than the link's measured rate a depot may be, in a
-	// transfer that outlasts the failover timeout.
-	maxSlowdownFactor = 4
-	// maxLinkAsymmetry is the assumed ratio of downlink to uplink rate before the first upload.
+	// hedgesPerFailoverTimeout divides Options.FailoverTimeout to give the hedge delay.
+	hedgesPerFailoverTimeout = 10
+	// slowBodyFactor times the failover timeout limits each segment's worth of a response.
+	slowBodyFactor = 6
+	// In protocol version 1, a depot may be maxTusSlowdown times slower than the uplink. That is assumed
+	// to be the downlink over maxLinkAsymmetry before the first upload, or else minLinkRate in bytes per second.
+	maxTusSlowdown   = 3
 	maxLinkAsymmetry = 8
-	// maxTimeoutDoublings limits the growth of both timeouts on a slow link.
-	maxTimeoutDoublings = 7
-	// maxProjectedDuration limits the budget that slow sources can obtain.
-	maxProjectedDuration = time.Hour
-	// overloadedTimeoutFactor multiplies the wait for a receipt in an overloaded network.
-	overloadedTimeoutFactor = 4
-	// replicationDelayFactor multiplies the replication delay of another depot, to end that wait.
-	replicationDelayFactor = 3
+	minLinkRate      = 12_500
+	// stagingTimeout is the time in which a store checks a staged model.
+	stagingTimeout = 30 * time.Second
 	// defaultRetryDuration is the default of Options.RetryDuration.
 	defaultRetryDuration = 10 * time.Second
 	// minBackoff and maxBackoff bound the pause after all sources have failed. A longer
 	// pause leaves the links of overloaded depots idle.
 	minBackoff = 20 * time.Millisecond
 	maxBackoff = time.Second
-	// overloadPauseRatio and maxOverloadPause bound the random pause between the requests of a
-	// refused operation, as a fraction of the time for which it has waited and absolutely.
-	overloadPauseRatio = 16
-	maxOverloadPause   = 8 * time.Second
+	// retryDelayDivisor raises maxBackoff to a fraction of the time that an operation has lasted.
+	retryDelayDivisor = 4
 	// maxWaitBackoff bounds the pauses of WaitForRound during an outage.
 	maxWaitBackoff = time.Minute
 	// penaltyPeriods is the number of round periods for which a source comes last after a
@@ -76,15 +69,11 @@ const (
 	// costs less than the round trip.
 	minExpectSize = 64 << 10
 	// minMeasuredSize is the smallest transfer whose rate is not dominated by latency.
-	minMeasuredSize = 32 << 10
-	// socketBufferSize is the assumed number of written bytes that have not left the host.
-	socketBufferSize = 256 << 10
+	minMeasuredSize = 64 << 10
 	// maxUploadCopiesPerDepot limits the bytes that one depot can make a unit send, in blobs.
 	maxUploadCopiesPerDepot = 2
 	// maxUploadResumes limits consecutive resumptions of an upload at one store.
 	maxUploadResumes = 4
 	// minBroadcastRate is the lowest rate, in bytes per second, at which a store may read a staged model.
 	minBroadcastRate = 64 << 10
-	// copyBufferSize is the size of a pooled download buffer.
-	copyBufferSize = 32 << 10
 )

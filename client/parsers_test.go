@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"strconv"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
@@ -85,70 +84,6 @@ func TestDelayedHeadDoesNotLowerTheClock(t *testing.T) {
 	if estimate, _ := clock.estimateTime(start.Add(time.Minute)); estimate != 1_002_000 {
 		t.Fatalf("estimate after a comparison is %d, expected 1002000", estimate)
 	}
-}
-
-func TestBudgetFollowsOnlyTwoSlowDepots(t *testing.T) {
-	slowMinute, slowHour := &slowTransferError{projectedDuration: time.Minute}, &slowTransferError{projectedDuration: time.Hour}
-	for name, test := range map[string]struct {
-		failures []error
-		expected time.Duration
-	}{
-		"no failure":              {nil, 30 * time.Second},
-		"refusal":                 {[]error{ErrRefused}, 30 * time.Second},
-		"one slow depot":          {[]error{slowHour}, 10 * time.Second},
-		"one slow and one silent": {[]error{slowHour, errNoReceipt}, 10 * time.Second},
-		"two slow depots":         {[]error{slowHour, slowMinute}, 90 * time.Second},
-		"three silent depots":     {[]error{errNoReceipt, errNoReceipt, errNoReceipt}, 20 * time.Second},
-	} {
-		limits := timeouts{stall: time.Second, budget: 10 * time.Second}
-		limits.extendForSlowLink(time.Hour)
-		for _, failure := range test.failures {
-			limits.recordFailure(failure)
-		}
-		if actual := limits.budget + limits.firstExtension; actual != test.expected {
-			t.Errorf("budget after %s is %v, expected %v", name, actual, test.expected)
-		}
-	}
-}
-
-func TestOnlyAComparisonOfThreeDepotsLowersTheMinimumRate(t *testing.T) {
-	const size = 4_000_000
-	var meter linkMeter
-	requireMinRate := func(situation string, actual, expected float64) {
-		t.Helper()
-		if actual != expected {
-			t.Errorf("minimum rate after %s is %v, expected %v", situation, actual, expected)
-		}
-	}
-	meter.recordTransfer(size, time.Second, &timeouts{})
-	meter.recordTransfer(size, 3*time.Second, &timeouts{})
-	limits := &timeouts{minRate: meter.getMinRate(0)}
-	limits.recordFailure(&slowTransferError{bytesPerSecond: 400_000})
-	requireMinRate("a slower transfer and one slow depot", limits.minRate, 1_000_000)
-	limits.recordFailure(&slowTransferError{bytesPerSecond: 100})
-	requireMinRate("two slow depots", limits.minRate, 100_000)
-	meter.recordTransfer(size, 20*time.Second, limits)
-	requireMinRate("the transfer at the third depot", meter.getMinRate(0), 100_000)
-	limits.recordFailure(&slowTransferError{})
-	requireMinRate("three slow depots", limits.minRate, 0)
-}
-
-func TestQueueOfAStoreDoesNotLowerTheMeasuredLinkRate(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const chunkSize, chunkCount = 100_000, 20
-		var meter linkMeter
-		monitor := newProgressMonitor(t.Context(), &timeouts{stall: time.Minute})
-		monitor.startTransfer(chunkCount * chunkSize)
-		time.Sleep(3 * time.Second)
-		for range chunkCount {
-			time.Sleep(100 * time.Millisecond)
-			_, _ = monitor.Write(make([]byte, chunkSize))
-		}
-		monitor.recordSuccess(&meter)
-		if actual := meter.estimateDuration(chunkCount * chunkSize); monitor.endTransfer(nil) != nil || actual != 2*time.Second {
-			t.Errorf("estimated duration is %s, expected 2s", actual)
-		}
-	})
 }
 
 func TestDepotWithManyStoresIsAskedOnceBeforeTheOthers(t *testing.T) {

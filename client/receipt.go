@@ -6,6 +6,8 @@ import (
 	"fmt"
 
 	"github.com/ciderlane/fedledger/internal/checkpoint"
+	"github.com/ciderlane/fedledger/internal/flow"
+	"github.com/ciderlane/fedledger/internal/hedge"
 	"github.com/ciderlane/fedledger/internal/httpapi"
 	"github.com/ciderlane/fedledger/internal/notify"
 	"github.com/ciderlane/fedledger/internal/transport"
@@ -27,21 +29,29 @@ func (c *Client) GetReceipt(ctx context.Context, round uint64, unit protocol.Pub
 	if _, err := c.requireView(ctx); err != nil {
 		return nil, err
 	}
-	var response *httpapi.ReceiptResponse
+	var receipt *protocol.Receipt
 	path := httpapi.FormatReceiptPath(round, unit)
-	err := c.trySources(ctx, c.sources.listForUpload(round, unit), "GET "+path, func(store source, limits *timeouts) (err error) {
-		if response, err = requestProof[httpapi.ReceiptResponse](ctx, c, store, limits, transport.Request{Path: path}); err != nil {
+	err := c.trySources(ctx, c.sources.listForUpload(round, unit), "GET "+path, flow.NewRace(c.getRaceConfig(0)),
+		func(ctx context.Context, store source, limits *timeouts, turn *hedge.Turn) error {
+			response, err := requestProof[httpapi.ReceiptResponse](ctx, c, store, limits, transport.Request{Path: path})
+			if err != nil {
+				return err
+			}
+			if response.Receipt == nil {
+				return fmt.Errorf("store has no update of unit %s in round %d", unit, round)
+			}
+			if err := c.adoptReceipt(ctx, store, limits, response, round, unit); err != nil {
+				return err
+			}
+			if err = turn.Take(0); err == nil {
+				receipt = response.Receipt
+			}
 			return err
-		}
-		if response.Receipt == nil {
-			return fmt.Errorf("store has no update of unit %s in round %d", unit, round)
-		}
-		return c.adoptReceipt(ctx, store, limits, response, round, unit)
-	})
+		})
 	if err != nil {
 		return nil, err
 	}
-	return response.Receipt, nil
+	return receipt, nil
 }
 
 // adoptReceipt verifies that response has a receipt of unit in round, in the log of the view.
@@ -61,6 +71,8 @@ func (c *Client) adoptReceipt(ctx context.Context, store source, limits *timeout
 // startReceiptPoll ensures that a long poll is open at store, and returns a channel that is
 // closed when it has ended.
 func (s *submission) startReceiptPoll(ctx context.Context, store source) <-chan struct{} {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if ended, isStarted := s.polls[store]; isStarted {
 		select {
 		case <-ended:
@@ -68,19 +80,19 @@ func (s *submission) startReceiptPoll(ctx context.Context, store source) <-chan 
 			return ended
 		}
 	}
-	ended, limits := make(chan struct{}), *s.limits
+	ended := make(chan struct{})
 	s.polls[store] = ended
 	s.pollGroup.Go(func() {
 		defer close(ended)
-		s.runReceiptPoll(ctx, store, &limits)
-		s.startContinuousPoll(ctx, limits)
+		s.runReceiptPoll(ctx, store)
+		s.startContinuousPoll(ctx)
 	})
 	return ended
 }
 
 // startContinuousPoll keeps one long poll open until ctx ends, at each depot in turn. The update
 // may commit at any time, while the uploading goroutine pauses or waits for a slow depot.
-func (s *submission) startContinuousPoll(ctx context.Context, limits timeouts) {
+func (s *submission) startContinuousPoll(ctx context.Context) {
 	s.continuousPollOnce.Do(func() {
 		s.pollGroup.Go(func() {
 			for attemptCount := 0; ; {
@@ -88,7 +100,7 @@ func (s *submission) startContinuousPoll(ctx context.Context, limits timeouts) {
 					if attemptCount++; notify.WaitForDuration(ctx, computeBackoff(attemptCount, maxBackoff)) != nil {
 						return
 					}
-					s.runReceiptPoll(ctx, store, &limits)
+					s.runReceiptPoll(ctx, store)
 				}
 			}
 		})
@@ -96,8 +108,8 @@ func (s *submission) startContinuousPoll(ctx context.Context, limits timeouts) {
 }
 
 // runReceiptPoll sends one long poll to store. It returns with ctx alive only after a failure.
-func (s *submission) runReceiptPoll(ctx context.Context, store source, limits *timeouts) {
-	if err := s.pollReceipt(ctx, store, limits); isFatal(err) {
+func (s *submission) runReceiptPoll(ctx context.Context, store source) {
+	if err := s.pollReceipt(ctx, store, s.client.newTimeouts()); isFatal(err) {
 		s.finish(nil, err)
 	} else if err != nil && ctx.Err() == nil {
 		_ = s.client.recordFailure(store, err)

@@ -162,12 +162,23 @@ func (s *sourceSet) sortByPenalty(sources []source, getKey func(source) source) 
 			if penalty.hasServedInvalidData {
 				return math.MaxInt/2 + penalty.failureCount
 			}
-			return penalty.failureCount
+			return 1 + penalty.failureCount
 		}
 		return 0
 	}
 	slices.SortStableFunc(sources, func(a, b source) int { return getRank(a) - getRank(b) })
 	return sources
+}
+
+// demoteSource moves a depot or mirror behind those without a penalty for duration. It may only
+// have been busy, so that counts as no failure.
+func (s *sourceSet) demoteSource(demoted source, duration time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if time.Now().After(s.penalties[demoted.getGroup()].endTime) {
+		endTime := time.Now().Add(duration)
+		s.penalties[demoted.getGroup()] = penalty{endTime: endTime, resetTime: endTime}
+	}
 }
 
 // penalizeSource moves a source and its depot to the end of the order. A success does not

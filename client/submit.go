@@ -4,22 +4,22 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/flow"
+	"github.com/ciderlane/fedledger/internal/hedge"
 	"github.com/ciderlane/fedledger/internal/httpapi"
 	"github.com/ciderlane/fedledger/internal/notify"
-	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
-
-var errNoReceipt = errors.New("no receipt within the failover timeout")
 
 // Update is a signed envelope with its blob. A unit stores both durably before it submits them,
 // because a depot attests only one envelope per round and unit.
@@ -61,42 +61,50 @@ func (c *Client) Submit(ctx context.Context, key *protocol.PrivateKey, update *U
 		return nil, err
 	}
 	c.emitEvent(source{depotIndex: -1}, Event{Kind: EventSubmit, Round: envelope.Round, Envelope: envelope})
-	s := &submission{client: c, key: key, update: update, envelope: envelope, limits: c.newTimeouts(ctx), polls: map[source]chan struct{}{}}
-	if timeLeft := c.GetTimeLeft(); timeLeft > 0 && view.GetRound().Number == envelope.Round {
-		// Each of two hostile depots may use a third of the time left. An earlier failover in a
-		// short round would only add work to a network that is slow because it is saturated.
-		s.limits.budget = max(s.limits.stall, timeLeft/protocol.WeakQuorum)
-		s.limits.stall = cmp.Or(c.failoverTimeout, min(maxFailoverTimeout, s.limits.budget))
+	s := &submission{client: c, key: key, update: update, envelope: envelope, roster: &view.Roster, proofTime: time.Now(), polls: map[source]chan struct{}{}}
+	race, send := flow.NewRace(c.getTusRaceConfig()), s.sendWithTus
+	if view.GetState().Version > protocol.Version1 {
+		// An uplink is rarely faster than its downlink, so reaching that rate needs no comparison.
+		race, send = flow.NewRace(c.getRaceConfig(cmp.Or(c.uplinkRate.Load(), c.downlinkRate.Load()))), s.sendSegments
+		if s.chain, err = protocol.ComputeSegmentChain(update.Blob, int(update.Size)); err != nil {
+			return nil, fmt.Errorf("%w: read the blob: %w", errStorage, err)
+		}
 	}
-	s.limits.minRate = c.getMinUploadRate()
-	s.limits.extendForSlowLink(max(c.downlink.estimateDuration(update.Size), c.uplink.estimateDuration(update.Size)))
 	var offerContext context.Context
 	offerContext, s.cancel = context.WithCancel(ctx)
-	s.offerToDepots(offerContext)
+	s.offerToDepots(offerContext, race, send)
+	if s.hasSentLastByte.Load() && update.Size >= minMeasuredSize {
+		c.uplinkRate.Store(int64(race.GetRate()))
+	}
 	s.pollGroup.Wait()
 	s.finish(nil, newCancellationError(ctx, fmt.Sprintf("submit the update of round %d", envelope.Round)))
 	return s.receipt, s.err
 }
 
-// submission is one call of Submit. One goroutine uploads to one depot at a time, while the
-// long polls for a receipt at earlier depots continue and can end it.
+// submission is one call of Submit. One depot at a time gets the blob, while the long polls for a
+// receipt at earlier depots continue and can end it.
 type submission struct {
 	client   *Client
 	key      *protocol.PrivateKey
 	update   *Update
 	envelope *protocol.Envelope
+	roster   *protocol.Roster
+	chain    protocol.SegmentChain
 
-	// These fields belong to the uploading goroutine.
-	limits       *timeouts
-	attemptCount int
-	sentBytes    [protocol.DepotCount]int64
-	refusals     [protocol.DepotCount]protocol.ErrorCode
-	// overloadedDepots have refused the upload for lack of capacity.
-	overloadedDepots protocol.DepotSet
-	// timedOutDepots were too slow, or served no receipt in time.
-	timedOutDepots protocol.DepotSet
-	// uploadEndTime is when a store last completed the upload, until waitDuringOverload clears it.
-	uploadEndTime time.Time
+	sentBytes                    [protocol.DepotCount]atomic.Int64
+	hasSentLastByte, hasTriedTus atomic.Bool
+	// witnessDepots is witnesses.ListDepots, for use without the mutex.
+	witnessDepots atomic.Uint32
+
+	// mutex guards the fields up to polls.
+	mutex     sync.Mutex
+	witnesses flow.Witnesses
+	refusals  [protocol.DepotCount]protocol.ErrorCode
+	// Of the sentCount segments that have left the unit, an honest depot has held safeCount since proofTime.
+	sentCount, safeCount int
+	proofTime            time.Time
+	// unprovenDepots got segments in their last turn and proved none.
+	unprovenDepots protocol.DepotSet
 	// polls holds, for each store, a channel that is closed when its long poll has ended.
 	polls     map[source]chan struct{}
 	pollGroup sync.WaitGroup
@@ -115,112 +123,85 @@ func (s *submission) finish(receipt *protocol.Receipt, err error) {
 	s.cancel()
 }
 
-func (s *submission) offerToDepots(ctx context.Context) {
+// failOnReadError ends the submission, because no other depot can repair its blob.
+func (s *submission) failOnReadError(err error) error {
+	s.finish(nil, fmt.Errorf("%w: read the blob: %w", errStorage, err))
+	return errStorage
+}
+
+func (s *submission) recordSentBytes(store source, size int, isLast bool) {
+	if s.sentBytes[store.depotIndex].Add(int64(size)); isLast {
+		s.hasSentLastByte.Store(true)
+		s.client.emitEvent(store, Event{Kind: EventLastByte, Round: s.envelope.Round})
+	}
+}
+
+// sendFunc is one request that tries to complete the upload at a store.
+type sendFunc func(context.Context, source, http.Header, *hedge.Turn) (hasProgress bool, err error)
+
+// offerToDepots runs until ctx ends, because no attempt succeeds and every failure is retried.
+func (s *submission) offerToDepots(ctx context.Context, race *flow.Race, send sendFunc) {
+	listStores := func() []source { return s.client.sources.listForUpload(s.envelope.Round, s.envelope.Unit) }
+	// A failure moves the upload to a sibling of the store.
+	getStore := func(first source) source {
+		stores := listStores()
+		return stores[slices.IndexFunc(stores, func(store source) bool { return store.depotIndex == first.depotIndex })]
+	}
 	startTime := time.Now()
-	for passCount := 0; ; passCount++ {
-		for _, store := range s.client.sources.listForUpload(s.envelope.Round, s.envelope.Unit) {
-			if s.offerToStore(ctx, store); ctx.Err() != nil {
-				return
-			}
-			if passCount > 0 && !s.isTooLate() {
-				pauseUnderOverload(ctx, min(time.Since(startTime), s.client.GetTimeLeft()))
-			}
-		}
-		if notify.WaitForDuration(ctx, computeBackoff(passCount+2, maxBackoff)) != nil {
-			return
-		}
-	}
-}
-
-// offerToStore uploads to store, unless it is too late, and waits one failover timeout for its
-// receipt or proof of closing.
-func (s *submission) offerToStore(ctx context.Context, store source) {
-	waitStart := time.Now()
-	if !s.isTooLate() {
-		if s.refusals[store.depotIndex] != "" || s.hasBetterDepots(store) || s.waitDuringOverload(ctx) != nil {
-			return
-		}
-		var err error
-		if waitStart, err = s.uploadTo(ctx, store); ctx.Err() != nil {
-			return
-		}
-		if err != nil && !s.handleUploadError(store, err) {
-			if s.sentBytes[store.depotIndex] >= s.update.Size { // Only the acknowledgement may be lost.
-				s.startContinuousPoll(ctx, *s.limits)
-			}
-			return
-		}
-		if err == nil {
-			s.uploadEndTime = waitStart
-		}
-	}
-	select {
-	case <-s.startReceiptPoll(ctx, store):
-	case <-time.After(time.Until(waitStart.Add(s.limits.stall))):
-		s.recordFailure(store, errNoReceipt)
-	case <-ctx.Done():
-	}
-}
-
-func (s *submission) recordFailure(store source, err error) {
-	_ = s.client.recordFailure(store, err)
-	s.limits.recordFailure(err)
-	switch {
-	case getResponseCode(err) == protocol.CodeOverloaded:
-		s.overloadedDepots = s.overloadedDepots.Add(store.depotIndex)
-	case isTimeout(err):
-		s.timedOutDepots = s.timedOutDepots.Add(store.depotIndex)
-	default:
-		s.overloadedDepots = s.overloadedDepots.Remove(store.depotIndex)
-	}
-}
-
-// hasBetterDepots reports whether store has timed out, while three depots, and so an honest one,
-// are only busy. A hostile depot is never busy, so it would otherwise get every retry.
-func (s *submission) hasBetterDepots(store source) bool {
-	return s.timedOutDepots.Contains(store.depotIndex) && (s.overloadedDepots&^s.timedOutDepots).Len() >= protocol.WeakQuorum
-}
-
-// waitDuringOverload gives a completed upload more time in a busy network, where a late receipt may
-// be normal and a second copy delays every unit. It asks the depots that reported overload, if an
-// honest one is among them, and otherwise all. The wait ends when it is long compared with the
-// replication delay of any of those, so a depot that drops uploads cannot prolong it. It also ends
-// when fewer than three are reachable, because stores that restart forget their replications.
-func (s *submission) waitDuringOverload(ctx context.Context) error {
-	uploadEndTime := s.uploadEndTime
-	if s.uploadEndTime = (time.Time{}); uploadEndTime.IsZero() {
-		return nil
-	}
-	var requests sync.WaitGroup
-	defer requests.Wait()
-	waitContext, endWait := context.WithDeadline(ctx, uploadEndTime.Add(min(overloadedTimeoutFactor*s.limits.stall, s.limits.budget)))
-	defer endWait()
-	stores := slices.DeleteFunc(s.client.sources.listForUpload(s.envelope.Round, s.envelope.Unit), func(store source) bool {
-		return s.overloadedDepots.Len() >= protocol.WeakQuorum && !s.overloadedDepots.Contains(store.depotIndex)
+	_ = hedge.Run(ctx, hedge.Plan[source]{
+		Race: race, Sources: listStores(), GetGroup: func(store source) int { return store.depotIndex },
+		IsPreferred: func(store source) bool { return protocol.DepotSet(s.witnessDepots.Load()).Contains(store.depotIndex) },
+		Try: func(attemptContext context.Context, first source, turn *hedge.Turn) error {
+			store := getStore(first)
+			defer s.client.demoteIfOvertaken(attemptContext, store)
+			return s.offerToStore(attemptContext, ctx, store, turn, send)
+		},
+		OnFailure: func(_ source, failureIndex int, _ error) (time.Duration, bool) {
+			return computeRetryDelay(failureIndex+2, min(time.Since(startTime), s.client.GetTimeLeft())), true
+		},
 	})
-	var unreachableCount atomic.Int64
-	for _, store := range stores {
-		requests.Go(func() {
-			if delay, err := s.requestReplicationDelay(waitContext, store); err == nil {
-				_ = notify.WaitForDuration(waitContext, time.Until(uploadEndTime.Add(replicationDelayFactor*delay)))
-				endWait()
-			} else if isUnreachable := !isTimeout(err) && getResponseCode(err) == ""; isUnreachable &&
-				len(stores)-int(unreachableCount.Add(1)) < protocol.WeakQuorum {
-				endWait()
-			}
-		})
-	}
-	<-waitContext.Done()
-	return ctx.Err()
 }
 
-func (s *submission) requestReplicationDelay(ctx context.Context, store source) (time.Duration, error) {
-	body, err := s.client.requestBody(ctx, store, s.limits, transport.Request{Path: httpapi.PathStatus}, httpapi.MaxProofSize)
-	var status httpapi.Status
-	if err == nil {
-		err = json.Unmarshal(body, &status)
+var errNoReceipt = errors.New("store served no receipt")
+
+// offerToStore uploads to store, unless it is too late, and waits for its receipt or proof of closing.
+// The long poll lasts for pollContext.
+func (s *submission) offerToStore(ctx, pollContext context.Context, store source, turn *hedge.Turn, send sendFunc) error {
+	if !s.isTooLate() {
+		if err := s.uploadTo(ctx, store, turn, send); err != nil && !s.handleUploadError(ctx, store, err) {
+			if s.hasSentLastByte.Load() && ctx.Err() == nil && !errors.Is(err, hedge.ErrNotNeeded) { // Only the acknowledgement may be lost.
+				s.startContinuousPoll(pollContext)
+			}
+			return err
+		}
 	}
-	return min(status.ReplicationDelay.ToDuration(), maxProjectedDuration), err
+	pollEnded := s.startReceiptPoll(pollContext, store)
+	if err := turn.Take(0); err != nil {
+		return err
+	}
+	turn.RecordCompletion()
+	return cmp.Or(notify.WaitForChannel(ctx, pollEnded), errNoReceipt)
+}
+
+var errUploadQuota = errors.New("depot has refused the blob, or has lost it too often")
+
+// uploadTo completes the upload at store. After an interruption it resumes there.
+func (s *submission) uploadTo(ctx context.Context, store source, turn *hedge.Turn, send sendFunc) error {
+	authorization := protocol.AuthorizeUpload(s.client.network.ID, s.key, s.update.Envelope, store.target.Key)
+	for resumeCount := 0; ; resumeCount++ {
+		if s.sentBytes[store.depotIndex].Load() >= maxUploadCopiesPerDepot*s.update.Size {
+			return errUploadQuota
+		}
+		hasProgress, err := send(ctx, store, http.Header{
+			httpapi.HeaderAuthorization: {httpapi.FormatAuthorization(&authorization)},
+			httpapi.HeaderUploadLength:  {strconv.FormatInt(s.update.Size, 10)},
+		}, turn)
+		code := getResponseCode(err)
+		isResumable := code == protocol.CodeOffsetMismatch || code == protocol.CodeTruncated || code == "" && !isTimeout(err)
+		if err == nil || !hasProgress || !isResumable || ctx.Err() != nil || resumeCount == maxUploadResumes {
+			return err
+		}
+	}
 }
 
 // isTooLate reports whether the round is closed, or its deadline has passed by more than the
@@ -234,17 +215,22 @@ func (s *submission) isTooLate() bool {
 
 // handleUploadError records err, and reports whether store claims to have a receipt or a proof
 // of closing.
-func (s *submission) handleUploadError(store source, err error) (hasOutcome bool) {
+func (s *submission) handleUploadError(ctx context.Context, store source, err error) (hasOutcome bool) {
 	code := getResponseCode(err)
 	if code == protocol.CodeRoundClosed || code == protocol.CodeDuplicateUpdate {
 		return true
 	}
-	if isFatal(err) {
-		s.finish(nil, err)
+	if ctx.Err() != nil || errors.Is(err, hedge.ErrNotNeeded) {
 		return false
 	}
-	s.recordFailure(store, err)
-	if code != "" && !code.IsRetryable() {
+	if !errors.Is(err, errUploadQuota) {
+		_ = s.client.recordFailure(store, err)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.setWitness(store.depotIndex, 0)
+	if code != "" && !code.IsRetryable() && code != protocol.CodeTruncated {
+		s.sentBytes[store.depotIndex].Store(maxUploadCopiesPerDepot * s.update.Size)
 		s.refusals[store.depotIndex] = code
 		if isFinalRefusal(code) && s.countRefusals(code) >= protocol.WeakQuorum {
 			s.finish(nil, fmt.Errorf("%w by %d depots: %w", ErrRefused, protocol.WeakQuorum,

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -16,6 +15,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -59,6 +59,16 @@ func TestSubmitUploadsOnce(t *testing.T) {
 	testutil.RequireEqual(t, "number of receipt events", len(events.listEvents(client.EventReceipt)), 3)
 }
 
+// runInBothVersions runs test with tus and with segments.
+func runInBothVersions(t *testing.T, name string, test func(*testing.T, *mockstore.Network)) {
+	for _, version := range []uint64{protocol.Version1, protocol.Version2} {
+		t.Run(fmt.Sprint(name, " in version ", version), func(t *testing.T) {
+			t.Parallel()
+			test(t, mockstore.Start(t, mockstore.Options{Model: mockstore.NewModel(largeElementCount), Version: version}))
+		})
+	}
+}
+
 func TestSubmitPassesTwoHostileDepots(t *testing.T) {
 	rewriteReceipt := func(change func(*httpapi.ReceiptResponse)) mockstore.Fault {
 		return mockstore.RewriteValue(change).RestrictTo("/v1/receipts/")
@@ -76,9 +86,7 @@ func TestSubmitPassesTwoHostileDepots(t *testing.T) {
 		"forged signature": rewriteReceipt(func(response *httpapi.ReceiptResponse) { response.Receipt.Checkpoint.Signatures.Signatures[0][0] ^= 1 }),
 		"forged entry":     rewriteReceipt(func(response *httpapi.ReceiptResponse) { response.Receipt.Certificate.Envelope.Envelope.Blob[0] ^= 1 }),
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			network := startLargeNetwork(t)
+		runInBothVersions(t, name, func(t *testing.T, network *mockstore.Network) {
 			var events eventLog
 			c := openSyncedClient(t, network, client.Options{FailoverTimeout: shortFailoverTimeout, Observer: events.recordEvent})
 			setFaults(network.Stores[:2], fault)
@@ -100,9 +108,7 @@ func TestFailoverSendsNoBytesToAHolderAndIsRemembered(t *testing.T) {
 
 	var requestCount atomic.Int64
 	network.Stores[0].SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
-		if request.URL.Path != httpapi.PathStatus { // The cancelled request of the first Submit can arrive at any time.
-			requestCount.Add(1)
-		}
+		requestCount.Add(1)
 		honest.ServeHTTP(writer, request)
 	})
 	update, _ = newUpdate(network, network.UnitKeys[1], 2)
@@ -111,20 +117,21 @@ func TestFailoverSendsNoBytesToAHolderAndIsRemembered(t *testing.T) {
 }
 
 func TestInterruptedUploadResumesAtTheSameStore(t *testing.T) {
-	network := startLargeNetwork(t)
-	c := openSyncedClient(t, network, client.Options{FailoverTimeout: time.Minute})
-	update, _ := newUpdate(network, network.UnitKeys[0], 1)
-	network.Stores[0].SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
-		isInterrupted := request.ContentLength > update.Size/2
-		if isInterrupted {
-			request.Body = io.NopCloser(io.LimitReader(request.Body, update.Size/3))
-		}
-		if honest.ServeHTTP(writer, request); isInterrupted {
-			panic(http.ErrAbortHandler)
-		}
+	runInBothVersions(t, "upload", func(t *testing.T, network *mockstore.Network) {
+		c := openSyncedClient(t, network, client.Options{FailoverTimeout: time.Minute})
+		update, _ := newUpdate(network, network.UnitKeys[0], 1)
+		network.Stores[0].SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+			isInterrupted := request.Method != http.MethodHead && network.Stores[0].UploadedBytes.Load() < update.Size/2
+			if isInterrupted {
+				request.Body = io.NopCloser(io.LimitReader(request.Body, update.Size/3))
+			}
+			if honest.ServeHTTP(writer, request); isInterrupted {
+				panic(http.ErrAbortHandler)
+			}
+		})
+		requireSaved(t, c, network.UnitKeys[0], update)
+		testutil.RequireEqual(t, "bytes at the entry store", network.Stores[0].UploadedBytes.Load(), update.Size)
 	})
-	requireSaved(t, c, network.UnitKeys[0], update)
-	testutil.RequireEqual(t, "bytes at the entry store", network.Stores[0].UploadedBytes.Load(), update.Size)
 }
 
 func TestSubmitOutlastsOverloadOfAllDepots(t *testing.T) {
@@ -146,54 +153,23 @@ func TestSubmitOutlastsOverloadOfAllDepots(t *testing.T) {
 	}
 }
 
-func TestWaitDuringOverloadFollowsTheFastestDepot(t *testing.T) {
-	for replicationDelay, expectedLongWait := range map[time.Duration]bool{0: false, time.Hour: true} {
-		network := startLargeNetwork(t)
-		const failoverTimeout = 1500 * time.Millisecond
-		var lastByteTime atomic.Pointer[time.Time]
-		var isWaitLong atomic.Bool
-		c := openSyncedClient(t, network, client.Options{FailoverTimeout: failoverTimeout, Observer: func(event client.Event) {
-			if event.Kind == client.EventLastByte && !lastByteTime.CompareAndSwap(nil, &event.Time) {
-				isWaitLong.Store(event.Time.Sub(*lastByteTime.Load()) >= 4*failoverTimeout)
-			}
-		}})
-		setFaults(network.Stores[:3], func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
-			if request.URL.Path == httpapi.PathStatus {
-				fmt.Fprintf(writer, `{"replication_delay_ms": %d}`, replicationDelay.Milliseconds())
-			} else {
-				mockstore.RefuseWith(protocol.CodeOverloaded)(writer, request, honest)
-			}
-		})
-		network.Stores[3].SetFault(mockstore.DiscardUploads())
-		update, _ := newUpdate(network, network.UnitKeys[0], 1)
-		requireSaved(t, c, network.UnitKeys[0], update)
-		testutil.RequireEqual(t, "use of all four timeouts", isWaitLong.Load(), expectedLongWait)
-	}
-}
-
 func TestUploadIsOfferedAgainSoonAfterAnOutageOfAllHonestDepots(t *testing.T) {
 	network := startLargeNetwork(t)
 	const failoverTimeout = 5 * time.Second
 	c := openSyncedClient(t, network, client.Options{FailoverTimeout: failoverTimeout})
-	// The outage starts after the first upload, which it loses, and ends after five status requests.
-	var hasLostUpload atomic.Bool
-	var statusRequestCount atomic.Int64
+	// The outage starts after the first upload, which it loses, and ends after five more requests.
+	var requestCount atomic.Int64
 	setFaults(network.Stores[:5], func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
-		switch {
-		case request.URL.Path == httpapi.PathStatus:
-			statusRequestCount.Add(1)
-			panic(http.ErrAbortHandler)
-		case statusRequestCount.Load() >= 5:
-			honest.ServeHTTP(writer, request)
-		case !hasLostUpload.Swap(true):
+		switch count := requestCount.Add(1); {
+		case count == 1:
 			mockstore.DiscardUploads()(writer, request, honest)
+		case count > 6:
+			honest.ServeHTTP(writer, request)
 		default:
-			panic(http.ErrAbortHandler)
+			closeConnection(writer)
 		}
 	})
-	setFaults(network.Stores[5:], func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
-		fmt.Fprintf(writer, `{"replication_delay_ms": %d}`, time.Hour.Milliseconds())
-	})
+	setFaults(network.Stores[5:], mockstore.NeverRespond())
 	update, _ := newUpdate(network, network.UnitKeys[0], 1)
 	startTime := time.Now()
 	requireSaved(t, c, network.UnitKeys[0], update)
@@ -202,31 +178,67 @@ func TestUploadIsOfferedAgainSoonAfterAnOutageOfAllHonestDepots(t *testing.T) {
 	}
 }
 
-func TestDepotThatDroppedAnUploadGetsNoRetryDuringOverload(t *testing.T) {
-	network := startLargeNetwork(t)
-	c := openSyncedClient(t, network, client.Options{FailoverTimeout: time.Second})
-	var refusalCount, copyCount atomic.Int64
-	setFaults(network.Stores[1:], func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+// requireSentBytes submits an update, and limits what the client sends beyond its blob.
+func requireSentBytes(t *testing.T, c *client.Client, network *mockstore.Network, maxExtraSize uint64) {
+	t.Helper()
+	update, _ := newUpdate(network, network.UnitKeys[0], 1)
+	before := c.GetTraffic()
+	requireSaved(t, c, network.UnitKeys[0], update)
+	if sentBytes := c.GetTraffic().Subtract(before).SentBytes; sentBytes > uint64(update.Size)+maxExtraSize {
+		t.Fatalf("sent %d bytes for a blob of %d, expected at most %d more", sentBytes, update.Size, maxExtraSize)
+	}
+}
+
+func TestDepotThatDropsUploadsGetsFewBytesDuringOverload(t *testing.T) {
+	network := mockstore.Start(t, mockstore.Options{Model: mockstore.NewModel(5 * largeElementCount)})
+	c := openSyncedClient(t, network, client.Options{FailoverTimeout: shortFailoverTimeout})
+	var refusalCount atomic.Int64
+	setFaults(network.Stores[2:], func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
 		if strings.HasPrefix(request.URL.Path, "/v1/uploads/") && refusalCount.Add(1) <= 3*protocol.DepotCount {
 			mockstore.RefuseWith(protocol.CodeOverloaded)(writer, request, honest)
 		} else {
 			honest.ServeHTTP(writer, request)
 		}
 	})
-	network.Stores[0].SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
-		if request.Method != http.MethodPatch {
-			honest.ServeHTTP(writer, request)
-			return
-		}
-		copyCount.Add(1)
-		mockstore.DiscardUploads()(writer, request, honest)
-	})
-	update, _ := newUpdate(network, network.UnitKeys[0], 1)
-	requireSaved(t, c, network.UnitKeys[0], update)
-	if copyCount.Load() != 1 {
-		t.Fatalf("hostile depot received %d copies, expected 1", copyCount.Load())
+	setFaults(network.Stores[:2], mockstore.DiscardUploads())
+	requireSentBytes(t, c, network, 10*protocol.SegmentSize)
+}
+
+func TestDepotCannotMakeAUnitRepeatWhatWitnessesHold(t *testing.T) {
+	network := mockstore.Start(t, mockstore.Options{Model: mockstore.NewModel(5 * largeElementCount)})
+	c := openSyncedClient(t, network, client.Options{FailoverTimeout: 2 * time.Second})
+	network.Stores[0].SetFault(mockstore.Fault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+		body := request.Body
+		request.Body = io.NopCloser(io.LimitReader(body, 20*protocol.SegmentSize))
+		honest.ServeHTTP(interimWriter{writer}, request)
+		_, _ = io.Copy(io.Discard, body)
+	}).RestrictTo("/v1/uploads/"))
+	var discardedSize atomic.Int64
+	network.Stores[1].SetFault(mockstore.Fault(func(writer http.ResponseWriter, request *http.Request, _ http.Handler) {
+		transport.WriteProgress(writer, &httpapi.UploadProgress{})
+		size, _ := io.Copy(io.Discard, request.Body)
+		discardedSize.Add(size)
+	}).RestrictTo("/v1/uploads/"))
+	requireSentBytes(t, c, network, 9*protocol.SegmentSize)
+	testutil.RequireEqual(t, "bytes sent to the depot that claims to have none", discardedSize.Load(), 0)
+}
+
+// closeConnection differs from http.ErrAbortHandler in that it does not wait for the request body.
+func closeConnection(writer http.ResponseWriter) {
+	connection, _, _ := http.NewResponseController(writer).Hijack()
+	_ = connection.Close()
+}
+
+// interimWriter passes on only the interim responses.
+type interimWriter struct{ http.ResponseWriter }
+
+func (w interimWriter) WriteHeader(status int) {
+	if status < http.StatusOK {
+		w.ResponseWriter.WriteHeader(status)
 	}
 }
+
+func (interimWriter) Write(data []byte) (int, error) { return len(data), nil }
 
 func TestReceiptArrivesWhileALaterUploadStalls(t *testing.T) {
 	for name, interruptedPrefix := range map[string]string{"interrupted poll": "/v1/receipts/", "lost acknowledgement": "/v1/uploads/"} {
@@ -239,13 +251,13 @@ func TestReceiptArrivesWhileALaterUploadStalls(t *testing.T) {
 				switch {
 				case isDown.Load():
 				case strings.HasPrefix(request.URL.Path, interruptedPrefix):
-					honest.ServeHTTP(httptest.NewRecorder(), request)
+					honest.ServeHTTP(interimWriter{writer}, request)
 					isDown.Store(true)
 				default:
 					honest.ServeHTTP(writer, request)
 					return
 				}
-				panic(http.ErrAbortHandler)
+				closeConnection(writer)
 			})
 			update, _ := newUpdate(network, network.UnitKeys[0], 1)
 			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)

@@ -55,7 +55,7 @@ func (c *Client) synchronize(ctx context.Context, knownHead *candidate, targetCo
 		return nil, newCancellationError(ctx, "sync")
 	}
 	defer c.viewLock.Release(1)
-	m := &comparison{client: c, limits: c.newTimeouts(ctx), base: c.GetView()}
+	m := &comparison{client: c, limits: c.newTimeouts(), base: c.GetView()}
 	if knownHead != nil {
 		if err := m.addHead(ctx, knownHead); err != nil {
 			return nil, err

@@ -28,7 +28,7 @@ func (c *Client) SubmitUnitReport(ctx context.Context, report *protocol.SignedUn
 		for index, source := range sources[:missingCount] {
 			group.Go(func() {
 				request := transport.Request{Method: http.MethodPost, Path: httpapi.PathUnitReports, Body: bytes.NewReader(body), ContentLength: int64(len(body))}
-				_, failures[index] = c.requestBody(ctx, source, c.newTimeouts(ctx), request, httpapi.MaxProofSize)
+				_, failures[index] = c.requestBody(ctx, source, c.newTimeouts(), request, httpapi.MaxProofSize)
 			})
 		}
 		group.Wait()

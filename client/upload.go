@@ -6,137 +6,138 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
-	"sync/atomic"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/flow"
+	"github.com/ciderlane/fedledger/internal/hedge"
 	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/internal/notify"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-var errUploadQuota = errors.New("depot has lost the blob too often")
-
-// uploadTo completes the tus upload at store, and returns the time from which the store owes a
-// receipt. After an interruption it resumes at the same store, which has the earlier bytes.
-func (s *submission) uploadTo(ctx context.Context, store source) (time.Time, error) {
-	authorization := protocol.AuthorizeUpload(s.client.network.ID, s.key, s.update.Envelope, store.target.Key)
-	header := http.Header{}
-	header.Set(httpapi.HeaderAuthorization, httpapi.FormatAuthorization(&authorization))
-	header.Set(httpapi.HeaderTusResumable, httpapi.TusVersion)
-	previousOffset := int64(-1)
-	for resumeCount := 0; ; resumeCount++ {
-		// The first attempt saves a round trip, because the offset is almost always zero.
-		offset := int64(0)
-		if s.attemptCount++; s.attemptCount > 1 {
-			var err error
-			if offset, err = s.requestOffset(ctx, store, header); err != nil || offset == s.update.Size {
-				return time.Now(), err
-			}
-		}
-		if s.sentBytes[store.depotIndex] >= maxUploadCopiesPerDepot*s.update.Size {
-			return time.Now(), errUploadQuota
-		}
-		sentTime, err := s.sendRemainder(ctx, store, header, offset)
-		if err == nil || !isResumable(err) || offset <= previousOffset || resumeCount == maxUploadResumes {
-			return sentTime, err
-		}
-		previousOffset = offset
-	}
+// segmentUpload is one request that uploads the blob in segments. It sends only a little beyond what
+// two other depots have signed for, so a hostile store can waste no more than that. It implements
+// transport.SegmentSource, and the mutex of the submission guards it.
+type segmentUpload struct {
+	*submission
+	store   source
+	turn    *hedge.Turn
+	changed notify.Signal
+	// The store granted the turn when it had firstIndex segments, and has since proved provenCount.
+	isGranted               bool
+	firstIndex, provenCount int
+	nextIndex               int
 }
 
-// isResumable reports whether err is a lost connection or a wrong offset.
-func isResumable(err error) bool {
-	code := getResponseCode(err)
-	return code == protocol.CodeOffsetMismatch || code == protocol.CodeTruncated || code == "" && !isTimeout(err) && !isFatal(err)
-}
-
-func (s *submission) requestOffset(ctx context.Context, store source, header http.Header) (offset int64, err error) {
-	request := transport.Request{Method: http.MethodHead, Path: httpapi.FormatUploadPath(s.envelope), Header: header}
-	err = s.client.streamResponse(ctx, store, s.limits, request, func(response *http.Response, _ io.Reader) error {
-		offset, err = parseOffset(response.Header.Get(httpapi.HeaderUploadOffset), s.update.Size)
-		return err
-	})
-	return offset, err
-}
-
-func parseOffset(text string, size int64) (int64, error) {
-	offset, err := strconv.ParseInt(text, 10, 64)
-	if err != nil || offset < 0 || offset > size {
-		return 0, fmt.Errorf("header %s is %.32q, expected 0 to %d", httpapi.HeaderUploadOffset, text, size)
-	}
-	return offset, nil
-}
-
-// sendRemainder sends the blob from offset, and returns the time at which its last byte left.
-func (s *submission) sendRemainder(ctx context.Context, store source, header http.Header, offset int64) (time.Time, error) {
-	size := s.update.Size - offset
-	header = header.Clone()
-	header.Set("Content-Type", httpapi.ContentTypeUpload)
-	header.Set(httpapi.HeaderUploadOffset, strconv.FormatInt(offset, 10))
-	header.Set(httpapi.HeaderUploadLength, strconv.FormatInt(s.update.Size, 10))
-	if size >= minExpectSize {
-		header.Set("Expect", "100-continue")
-	}
-	body := &uploadBody{
-		reader:     io.NewSectionReader(s.update.Blob, offset, size),
-		monitor:    newProgressMonitor(ctx, s.limits),
-		onLastByte: func() { s.client.emitEvent(store, Event{Kind: EventLastByte, Round: s.envelope.Round}) },
-	}
-	response, err := s.client.transport.Send(body.monitor.ctx, store.target, transport.Request{
-		Method: http.MethodPatch, Path: httpapi.FormatUploadPath(s.envelope), Header: header, Body: body, ContentLength: size,
-		StallTimeout: s.limits.stall, ResponseTimeout: s.limits.stall + s.limits.budget,
-	})
+// sendSegments completes the upload at store. hasProgress tells whether it proved any.
+func (s *submission) sendSegments(ctx context.Context, store source, header http.Header, turn *hedge.Turn) (hasProgress bool, err error) {
+	upload := &segmentUpload{submission: s, store: store, turn: turn}
+	s.mutex.Lock()
+	header.Set(httpapi.HeaderWitnesses, strconv.Itoa(int(s.witnesses.ListDepots())))
+	s.mutex.Unlock()
+	response, err := s.client.transport.Send(ctx, store.target, transport.NewSegmentRequest(ctx, httpapi.FormatUploadPath(s.envelope), header, upload))
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if err == nil {
 		_ = response.Body.Close() // Only the receipt is trusted.
-		if response.Header.Get(httpapi.HeaderUploadOffset) != strconv.FormatInt(s.update.Size, 10) {
-			err = errors.New("store acknowledged an incomplete upload")
-		} else if body.sentTime.Load() != nil {
-			body.monitor.recordSuccess(&s.client.uplink)
+		if upload.nextIndex < s.chain.CountVerified() {
+			err = errIncompleteUpload
 		}
 	}
-	s.sentBytes[store.depotIndex] += body.monitor.transferredSize.Load()
-	if cause := context.Cause(body.monitor.ctx); isFatal(cause) {
-		err = cause
-	}
-	err = body.monitor.endTransfer(err)
-	if sentTime := body.sentTime.Load(); sentTime != nil && time.Since(*sentTime) > 0 {
-		return *sentTime, err
-	}
-	return time.Now(), err
+	return upload.provenCount > upload.firstIndex, err
 }
 
-// uploadBody is the body of a PATCH request. The HTTP transport reads it on its own goroutine.
-type uploadBody struct {
-	reader     *io.SectionReader
-	monitor    *progressMonitor
-	onLastByte func()
-	// sentTime is the estimated time at which the last byte leaves the socket buffer.
-	sentTime atomic.Pointer[time.Time]
+// setWitness requires the mutex.
+func (s *submission) setWitness(depotIndex, segmentCount int) {
+	s.witnesses[depotIndex] = segmentCount
+	s.witnessDepots.Store(uint32(s.witnesses.ListDepots()))
 }
 
-func (b *uploadBody) Read(buffer []byte) (int, error) {
-	if b.monitor.startTime.IsZero() {
-		b.monitor.startTransfer(b.reader.Size())
+var errIncompleteUpload = errors.New("store acknowledged an incomplete upload")
+
+func (u *segmentUpload) RecordProgress(progress *httpapi.UploadProgress) error {
+	defer u.changed.Broadcast()
+	if len(progress.Proofs) > protocol.DepotCount {
+		return markInvalid(fmt.Errorf("store sent %d proofs, expected at most %d", len(progress.Proofs), protocol.DepotCount))
 	}
-	size, err := b.reader.Read(buffer)
-	isComplete := b.monitor.transferredSize.Add(int64(size)) == b.reader.Size()
-	if err != nil && !isComplete {
-		b.monitor.cancel(fmt.Errorf("%w: read the blob: %w", errStorage, err))
+	heldCount := int(min(progress.SegmentCount, uint32(u.chain.CountVerified())))
+	if !u.isGranted {
+		if u.wouldWasteSegments(heldCount) {
+			return hedge.ErrNotNeeded
+		}
+		if err := u.turn.Take(max(0, int(u.update.Size)-heldCount*protocol.SegmentSize)); err != nil {
+			return err
+		}
 	}
-	if isComplete && size > 0 {
-		b.startResponseTimer()
-		b.onLastByte()
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if !u.isGranted {
+		u.isGranted, u.firstIndex, u.provenCount, u.nextIndex = true, heldCount, heldCount, heldCount
 	}
-	return size, err
+	u.setWitness(u.store.depotIndex, min(heldCount, u.sentCount))
+	for _, proof := range progress.Proofs {
+		u.addProof(&proof)
+	}
+	return nil
 }
 
-// startResponseTimer gives the store one failover timeout after the socket buffer has drained
-// at the rate measured so far.
-func (b *uploadBody) startResponseTimer() {
-	bufferedFraction := min(1, socketBufferSize/float64(b.reader.Size()))
-	drainTime := time.Duration(bufferedFraction * float64(time.Since(b.monitor.startTime)))
-	b.sentTime.Store(new(time.Now().Add(drainTime)))
-	timer := time.AfterFunc(drainTime+b.monitor.limits.stall, func() { b.monitor.cancel(transport.ErrStalled) })
-	context.AfterFunc(b.monitor.ctx, func() { timer.Stop() })
+// wouldWasteSegments reports whether the store, which holds heldCount segments, needs some again that
+// another depot probably still has, or is one of at most two that proved nothing in their turn. That
+// ends after half of the time left, because the other depots may never answer.
+func (u *segmentUpload) wouldWasteSegments(heldCount int) bool {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.setWitness(u.store.depotIndex, min(heldCount, u.sentCount))
+	isBehind := heldCount+flow.MaxRepeatedSegments < min(u.safeCount, slices.Max(u.witnesses[:]))
+	isSuspect := u.unprovenDepots.Contains(u.store.depotIndex) && u.unprovenDepots.Len() <= protocol.MaxFaultyDepots && heldCount < u.chain.CountVerified()-1
+	return (isBehind || isSuspect) && time.Since(u.proofTime) < u.client.GetTimeLeft()/2
+}
+
+// addProof ignores an invalid proof, which an honest store may have got from a hostile one.
+func (u *segmentUpload) addProof(proof *protocol.ProgressProof) {
+	segmentCount := int(min(proof.SegmentCount, uint32(u.sentCount)))
+	isNews := segmentCount > u.provenCount || !u.witnesses.ListDepots().Contains(int(proof.DepotIndex%protocol.DepotCount))
+	if !isNews || !proof.IsValid(u.client.network.ID, u.roster, u.envelope) {
+		return
+	}
+	u.setWitness(int(proof.DepotIndex), max(u.witnesses[proof.DepotIndex], segmentCount))
+	u.advanceProvenCount()
+}
+
+func (u *segmentUpload) advanceProvenCount() {
+	if provenCount := min(u.witnesses.CountProven(u.store.depotIndex), u.nextIndex); provenCount > u.provenCount {
+		u.unprovenDepots = u.unprovenDepots.Remove(u.store.depotIndex)
+		u.turn.RecordProgress((provenCount - u.provenCount) * protocol.SegmentSize)
+		u.provenCount, u.safeCount, u.proofTime = provenCount, max(u.safeCount, provenCount), time.Now()
+	}
+}
+
+func (u *segmentUpload) WaitForFrame(ctx context.Context, buffer *[protocol.MaxSegmentFrameSize]byte) (segmentIndex int, frame []byte, err error) {
+	totalCount := u.chain.CountVerified()
+	err = u.changed.WaitUntil(ctx, func() bool {
+		u.mutex.Lock()
+		defer u.mutex.Unlock()
+		if segmentIndex = u.nextIndex; !u.isGranted || segmentIndex >= min(totalCount, flow.GetSendLimit(u.firstIndex, u.provenCount)) {
+			return u.isGranted && segmentIndex == totalCount
+		}
+		u.nextIndex, u.sentCount = segmentIndex+1, max(u.sentCount, segmentIndex+1)
+		if u.provenCount == u.firstIndex {
+			u.unprovenDepots = u.unprovenDepots.Add(u.store.depotIndex)
+		}
+		u.advanceProvenCount() // Other depots may already hold what this store has lost.
+		return true
+	})
+	if err != nil {
+		return 0, nil, err
+	} else if segmentIndex == totalCount {
+		return 0, nil, io.EOF
+	}
+	if frame, err = u.chain.BuildFrame(buffer, u.update.Blob, segmentIndex); err != nil {
+		return 0, nil, u.failOnReadError(err)
+	}
+	u.recordSentBytes(u.store, len(frame), segmentIndex == totalCount-1)
+	return segmentIndex, frame, nil
 }

@@ -152,7 +152,7 @@ func (c *Client) startLongPoll(ctx context.Context, group *sync.WaitGroup, sourc
 
 // pollSource repeats a long poll for as long as source holds it open for a plausible time.
 func (c *Client) pollSource(ctx context.Context, source source, afterRound uint64) (*candidate, error) {
-	limits := c.newTimeouts(ctx)
+	limits := c.newTimeouts()
 	for {
 		startTime := time.Now()
 		head, err := c.fetchHead(ctx, source, limits, transport.Request{

@@ -117,6 +117,7 @@ paths:
       operationId: getModelFile
       summary: A model, its 8-bit copy or an optimizer state
       parameters:
+        - {name: segment, in: query, description: Serves the frames from this index instead of the plain file, schema: {type: integer}}
         - $ref: "#/components/parameters/hash"
         - $ref: "#/components/parameters/Range"
       responses:
@@ -148,6 +149,19 @@ paths:
         "200": {$ref: "#/components/responses/CBOR"}
         default: {$ref: "#/components/responses/Error"}
   /v1/uploads/{round}/{unit}/{blob}:
+    put:
+      operationId: uploadSegments
+      summary: Upload an update in verified segments, as described in protocol.md
+      description: Interim responses with status 102 give the turn and the proofs of progress. Only a receipt proves that the update is saved.
+      security: [{upload: []}]
+      parameters:
+        - $ref: "#/components/parameters/round"
+        - $ref: "#/components/parameters/unit"
+        - $ref: "#/components/parameters/blob"
+      requestBody: {required: true, content: {application/octet-stream: {}}}
+      responses:
+        "204": {$ref: "#/components/responses/Offset"}
+        default: {$ref: "#/components/responses/Error"}
     head:
       operationId: getUploadOffset
       summary: The number of bytes received, as in tus 1.0.0

@@ -95,6 +95,12 @@ func GetFrameSize(size, segmentIndex int) int {
 	return min(offset, sha256.Size) + segmentSize
 }
 
+// SumFrameSizes returns the size of all frames from firstIndex of content with size bytes.
+func SumFrameSizes(size, firstIndex int) int {
+	offset, segmentSize := LocateSegment(size, firstIndex)
+	return offset/SegmentSize*MaxSegmentFrameSize + segmentSize
+}
+
 // BuildFrame returns, in buffer, the frame of a segment that the chain covers.
 func (c *SegmentChain) BuildFrame(buffer *[MaxSegmentFrameSize]byte, content io.ReaderAt, segmentIndex int) ([]byte, error) {
 	offset, segmentSize := LocateSegment(c.size, segmentIndex)

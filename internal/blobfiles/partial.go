@@ -20,9 +20,9 @@ func isPartialName(name string) bool { return strings.HasSuffix(name, partialSuf
 
 var errDiscarded = errors.New("partial blob was committed or discarded")
 
-// Partial is a blob that is being received. Each transfer has its own file, so a slow or
-// corrupt transfer of a blob does not affect another one. After any error the partial is
-// discarded, and its methods return that error.
+// Partial is a blob that is being received. It has its own file, and is filled either with Write
+// or with WriteFrame. After any error but an invalid frame, the partial is discarded, and its
+// methods return that error.
 type Partial struct {
 	store *Store
 	round *openRound
@@ -31,11 +31,16 @@ type Partial struct {
 	size  int
 
 	// file is nil before the first write and while the partial is suspended.
-	file vfs.File
+	file     vfs.File
+	fileSize int
 	// data replaces the file for a blob that goes into a pack.
 	data   []byte
 	hasher hash.Hash
-	// checksum is the CRC-32 of the bytes that hasher has seen.
+	// chain verifies the frames, and isCopied is set by CopySegments.
+	chain            protocol.SegmentChain
+	segmentChecksums []uint32
+	isCopied         bool
+	// checksum is the CRC-32 of the bytes that hasher or CopySegments has seen.
 	checksum uint32
 	offset   int
 	err      error
@@ -58,7 +63,7 @@ func (s *Store) createPartial(key Key, size int, round *openRound) (*Partial, er
 	s.pendingBytes.Add(int64(size))
 	name := strconv.FormatUint(rand.Uint64(), 10) + partialSuffix
 	return &Partial{
-		store: s, round: round, key: key, size: size, hasher: sha256.New(),
+		store: s, round: round, key: key, size: size, hasher: sha256.New(), chain: protocol.NewSegmentChain(key.Blob, size),
 		path: s.fs.PathJoin(s.getRoundPath(key.Round), name),
 	}, nil
 }
@@ -68,7 +73,7 @@ func (p *Partial) Write(data []byte) (int, error) {
 	if len(data) > p.size-p.offset {
 		return 0, p.fail(protocol.Errorf(protocol.CodeTooLarge, "blob has more than %d bytes", p.size))
 	}
-	if err := p.storeData(data); err != nil {
+	if err := p.storeData(data, p.offset); err != nil {
 		return 0, p.fail(err)
 	}
 	p.hasher.Write(data)
@@ -79,18 +84,22 @@ func (p *Partial) Write(data []byte) (int, error) {
 
 func (p *Partial) isPacked() bool { return p.size <= MaxPackedSize }
 
-func (p *Partial) storeData(data []byte) error {
+func (p *Partial) storeData(data []byte, offset int) error {
 	if p.err != nil {
 		return p.err
 	}
 	if p.isPacked() {
-		p.data = append(p.data, data...)
+		if p.data == nil {
+			p.data = make([]byte, p.size)
+		}
+		copy(p.data[offset:], data)
 		return nil
 	}
 	if err := p.openFile(); err != nil {
 		return err
 	}
-	_, err := p.file.WriteAt(data, int64(p.offset))
+	p.fileSize = max(p.fileSize, offset+len(data))
+	_, err := p.file.WriteAt(data, int64(offset))
 	return err
 }
 
@@ -106,15 +115,11 @@ func (p *Partial) openFile() error {
 	// OpenReadWrite creates a file that was deleted during a suspension again, without the
 	// bytes that the hasher has seen.
 	info, err := file.Stat()
-	if err == nil && info.Size() != int64(p.offset) {
-		return protocol.Errorf(protocol.CodeTruncated, "partial file has %d bytes, expected %d", info.Size(), p.offset)
+	if err == nil && info.Size() != int64(p.fileSize) {
+		return protocol.Errorf(protocol.CodeTruncated, "partial file has %d bytes, expected %d", info.Size(), p.fileSize)
 	}
 	return err
 }
-
-// OpenReader opens the unverified bytes of a blob that is larger than MaxPackedSize, including
-// those of later writes. It may be called concurrently, after the first write.
-func (p *Partial) OpenReader() (vfs.File, error) { return p.store.fs.Open(p.path) }
 
 // Suspend releases the file descriptor until the next write. It fsyncs first, because a
 // write-back error is not reliably reported to a descriptor that is opened later.
@@ -147,7 +152,7 @@ func (p *Partial) commitWith(guardWrite writeGuard, syncDirectory func() error) 
 	if p.offset != p.size {
 		return p.fail(protocol.Errorf(protocol.CodeTruncated, "blob has %d bytes, expected %d", p.offset, p.size))
 	}
-	if err := p.key.CheckHash(protocol.Hash(p.hasher.Sum(nil))); err != nil {
+	if err := p.key.CheckHash(protocol.Hash(p.hasher.Sum(nil))); err != nil && !p.isCopied {
 		return p.fail(err)
 	}
 	if err := p.Suspend(); err != nil {

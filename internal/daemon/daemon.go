@@ -36,8 +36,6 @@ type Environment struct {
 	FS vfs.FS
 	// Stack carries the traffic of a validator or store, except monitoring.
 	Stack transport.Stack
-	// ForcesCompression is as in store.Config, for a Stack that emulates a slow link.
-	ForcesCompression bool
 	// Interceptor sees a validator's outgoing messages. It may be nil.
 	Interceptor validator.Interceptor
 	// GetTimeShift, unless nil, is added to a validator's time_offset_seconds.

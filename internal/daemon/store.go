@@ -27,7 +27,6 @@ func RunStore(ctx context.Context, settings *config.Store, environment Environme
 			Version:              version.Get(),
 			FS:                   environment.FS,
 			Stack:                environment.Stack,
-			ForcesCompression:    environment.ForcesCompression,
 			Now:                  environment.Now,
 			Logger:               logger,
 			Registerer:           environment.Registry,

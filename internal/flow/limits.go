@@ -95,3 +95,64 @@ const (
 	// MaxWriteSize limits a write, and so the time for which it delays another share.
 	MaxWriteSize = protocol.MaxSegmentFrameSize
 )
+
+// Limits of a Race. journal/transfers.md explains these and the following choices.
+const (
+	// The hedge delay is the round period divided by racesPerPeriod, within these bounds.
+	racesPerPeriod    = 100
+	minRaceHedgeDelay = 250 * time.Millisecond
+	maxRaceHedgeDelay = 500 * time.Millisecond
+	// minRateFraction is the part of the reference rate that the active source must achieve.
+	minRateFraction = 2.0 / 3
+	// A source has resultDelayFactor hedge delays for its result, doubled at most
+	// maxResultDelayDoublings times.
+	resultDelayFactor       = 3
+	maxResultDelayDoublings = 4
+	// maxAskDelayDoublings limits the delay between two further sources.
+	maxAskDelayDoublings = 6
+	// maxLeadFactor target durations limit the time for which the active source may be silent.
+	maxLeadFactor = 6
+	// maxBackoffDoublings keeps a delay from overflowing.
+	maxBackoffDoublings = 20
+	// minUploadWindow and maxUploadWindow bound the unproven segments of an upload.
+	minUploadWindow = 2
+	maxUploadWindow = 8
+	// MaxRepeatedSegments limits what a source may make a client move again, while another has it.
+	MaxRepeatedSegments = 2
+)
+
+// Limits of a Replication.
+const (
+	// AdvanceInterval is the resolution of the durations below.
+	AdvanceInterval = 25 * time.Millisecond
+	// maxAdmittedSize limits the blobs that wait for the link instead of the admission.
+	maxAdmittedSize = 1 << 20
+	// The incoming links are congested above maxIncomingDelay in the own queue, or if a needed
+	// holder takes maxAckDelay to acknowledge.
+	maxIncomingDelay = 35 * time.Millisecond
+	maxAckDelay      = 250 * time.Millisecond
+	// The rate of uploads then falls by throttleGrowth per second, to at least 1-maxThrottle, because
+	// other traffic may be the cause. Otherwise it rises by throttleDecay per second.
+	throttleGrowth = 0.6
+	throttleDecay  = 1
+	maxThrottle    = 0.9
+	// minStreamHedgeDelay is the lag that every stream may have.
+	minStreamHedgeDelay = 400 * time.Millisecond
+	// streamStallTimeout ends a stream whose connection may be dead, also without a spare depot.
+	streamStallTimeout = 10 * time.Second
+	// lagSampleCount is the length of the moving average of a depot's lag.
+	lagSampleCount = 8
+	// lagDecayDuration is the time constant with which that average is forgotten.
+	lagDecayDuration = 20 * time.Second
+	// The cost of a depot rises by diversionCost if a job does not prefer it, and by wastedBlobCost
+	// for each blob of its debt. A smaller blob counts as minDebtUnit bytes.
+	diversionCost  = 150 * time.Millisecond
+	wastedBlobCost = 400 * time.Millisecond
+	minDebtUnit    = 256 << 10
+	// Debt expires at wasteFraction of the link, and within maxDebtDuration.
+	wasteFraction   = 0.005
+	maxDebtDuration = 10 * time.Minute
+)
+
+// streamBackoff separates the streams of one job to one depot.
+var streamBackoff = Backoff{Min: 25 * time.Millisecond, Max: 2 * time.Second}

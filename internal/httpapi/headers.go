@@ -29,3 +29,23 @@ func ParseHeaderValue[T any](name, text string) (*T, error) {
 	}
 	return protocol.Decode[T](data)
 }
+
+// Transfers in segments; see protocol.SegmentChain.
+const (
+	// QuerySegment makes a model path serve the frames from that index, with HeaderContentSize.
+	QuerySegment      = "segment"
+	HeaderContentSize = "Fedledger-Content-Size"
+	// HeaderProgress holds an UploadProgress, in an interim response with StatusProgress.
+	HeaderProgress = "Fedledger-Progress"
+	StatusProgress = 102
+	// HeaderWitnesses holds the protocol.DepotSet that has a part of an upload.
+	HeaderWitnesses = "Fedledger-Witnesses"
+)
+
+// UploadProgress tells a sender what the receiver holds. The first one is its turn to send.
+type UploadProgress struct {
+	_            struct{} `cbor:",toarray"`
+	SegmentCount uint32
+	// Proofs holds those that are new since the previous UploadProgress.
+	Proofs []protocol.ProgressProof
+}

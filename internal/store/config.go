@@ -46,10 +46,6 @@ type Config struct {
 	DiskReserveBytes uint64
 	// RepairBytesPerSecond limits repair downloads. Zero is no limit.
 	RepairBytesPerSecond uint64
-	// ForcesCompression compresses replicas also on loopback and on fast links. It saves about
-	// a fifth of their bytes, but is off because CPU time is scarcer there; turn it on for
-	// emulated links. See journal/compression.md.
-	ForcesCompression bool
 	// Version is reported in the status.
 	Version string
 

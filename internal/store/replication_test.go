@@ -2,12 +2,15 @@ package store_test
 
 import (
 	"bytes"
+	"encoding/binary"
 	"io"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"testing"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/httpapi"
 	"github.com/ciderlane/fedledger/internal/notify"
 	"github.com/ciderlane/fedledger/internal/store/peers"
 	"github.com/ciderlane/fedledger/internal/store/replication"
@@ -31,14 +34,19 @@ func (h offerHandler) wrapHandler(next http.Handler) http.Handler {
 	})
 }
 
-func neverAttest(_ http.ResponseWriter, request *http.Request, _ http.Handler) {
+func neverAttest(writer http.ResponseWriter, request *http.Request, _ http.Handler) {
+	transport.WriteProgress(writer, &httpapi.UploadProgress{})
 	_, _ = io.Copy(io.Discard, request.Body)
 	<-request.Context().Done()
 }
 
 var hostileOfferHandlers = map[string]offerHandler{
 	"accept and never attest": neverAttest,
-	"read very slowly": func(_ http.ResponseWriter, request *http.Request, _ http.Handler) {
+	"never answer": func(_ http.ResponseWriter, request *http.Request, _ http.Handler) {
+		_, _ = io.Copy(io.Discard, request.Body)
+	},
+	"read very slowly": func(writer http.ResponseWriter, request *http.Request, _ http.Handler) {
+		transport.WriteProgress(writer, &httpapi.UploadProgress{})
 		for notify.WaitForDuration(request.Context(), 50*time.Millisecond) == nil {
 			if _, err := request.Body.Read(make([]byte, 1)); err != nil {
 				return
@@ -46,6 +54,7 @@ var hostileOfferHandlers = map[string]offerHandler{
 		}
 	},
 	"corrupt signature": func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+		transport.WriteProgress(writer, &httpapi.UploadProgress{})
 		recorder := httptest.NewRecorder()
 		next.ServeHTTP(recorder, request)
 		body := recorder.Body.Bytes()
@@ -53,9 +62,11 @@ var hostileOfferHandlers = map[string]offerHandler{
 		_, _ = writer.Write(body)
 	},
 	"false duplicate": func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
+		transport.WriteProgress(writer, &httpapi.UploadProgress{})
 		transport.WriteError(writer, protocol.Errorf(protocol.CodeDuplicateUpdate, "duplicate"))
 	},
 	"endless response": func(writer http.ResponseWriter, request *http.Request, _ http.Handler) {
+		transport.WriteProgress(writer, &httpapi.UploadProgress{})
 		_, _ = io.Copy(io.Discard, request.Body)
 		for err := error(nil); err == nil; {
 			_, err = writer.Write(make([]byte, 1024))
@@ -96,7 +107,8 @@ func TestSignedWrongNormsAreIgnored(t *testing.T) {
 	c := newTestCluster(t, teststores.Options{})
 	for _, depotIndex := range []int{1, 2} {
 		c.getNode(depotIndex).WrapHandler = offerHandler(func(writer http.ResponseWriter, request *http.Request, _ http.Handler) {
-			envelope, _ := replication.ParseEnvelope(request.Header.Get(replication.HeaderEnvelope))
+			envelope, _ := httpapi.ParseHeaderValue[protocol.SignedEnvelope](replication.HeaderEnvelope, request.Header.Get(replication.HeaderEnvelope))
+			transport.WriteProgress(writer, &httpapi.UploadProgress{SegmentCount: math.MaxUint32})
 			message := protocol.BuildAttestationMessage(c.Ledger.Network.ID, &envelope.Envelope, []uint64{1})
 			transport.WriteValue(writer, transport.CacheNever,
 				replication.Attestation{SquaredNorms: []uint64{1}, Signature: c.StoreKeys[depotIndex].Sign(message)})
@@ -112,11 +124,18 @@ func TestWriteQuorumOfThreeHedgesWhenBothReceiversStall(t *testing.T) {
 	requireHonestHolders(c.startDepots(protocol.AllDepots))
 }
 
+// buildOffer returns a request that sends all segments of blob, without waiting for a report.
 func buildOffer(envelope *protocol.SignedEnvelope, blob []byte) transport.Request {
+	chain := testutil.RequireValue(protocol.ComputeSegmentChain(bytes.NewReader(blob), len(blob)))
+	var body []byte
+	for segmentIndex := range chain.CountVerified() {
+		frame := testutil.RequireValue(chain.BuildFrame(new([protocol.MaxSegmentFrameSize]byte), bytes.NewReader(blob), segmentIndex))
+		body = append(binary.BigEndian.AppendUint32(body, uint32(segmentIndex)), frame...)
+	}
 	return transport.Request{
 		Method: http.MethodPut, Path: replication.PathReplicas,
-		Header: http.Header{replication.HeaderEnvelope: {replication.FormatEnvelope(envelope)}, "Expect": {"100-continue"}},
-		Body:   &observedReader{Reader: bytes.NewReader(blob)}, ContentLength: int64(len(blob)),
+		Header: http.Header{replication.HeaderEnvelope: {httpapi.FormatHeaderValue(envelope)}, "Expect": {"100-continue"}},
+		Body:   &observedReader{Reader: bytes.NewReader(body)}, ContentLength: int64(len(body)),
 	}
 }
 
@@ -139,8 +158,8 @@ func TestHostileOffersDoNotBlockTheUnit(t *testing.T) {
 	forged.Envelope.Loss++
 	testchain.RequireCode(t, sendOffer(buildOffer(&forged, submitted.blob)), protocol.CodeInvalidSignature)
 	testchain.RequireCode(t, sendOffer(buildOffer(&submitted.envelope, c.newUpdate(0, 1).blob)), protocol.CodeHashMismatch)
-	testchain.RequireCode(t, sendOffer(buildOffer(&submitted.envelope, submitted.blob[1:])), protocol.CodeSizeMismatch)
-	const maxOffersPerDepot = 128
+	testchain.RequireCode(t, sendOffer(buildOffer(&submitted.envelope, submitted.blob[1:])), protocol.CodeHashMismatch)
+	maxOffersPerDepot := 128 + c.Ledger.Network.Genesis.Config.Parameters.SampleSize
 	for range maxOffersPerDepot {
 		startStalledUpload(c, sendOffer, buildOffer(&submitted.envelope, submitted.blob), 10)
 	}
@@ -162,7 +181,7 @@ func TestHolderBecomesEntryStoreWithoutBytes(t *testing.T) {
 	if offset, err := c.sendUpload(node, patch); err != nil || offset != len(submitted.blob) {
 		t.Fatalf("offset is %d with error %v, expected %d", offset, err, len(submitted.blob))
 	}
-	if wasBodyRead(offer) || wasBodyRead(patch) {
+	if wasBodyRead(patch) {
 		t.Fatal("store asked for a blob that it holds")
 	}
 	c.requireReplicas(submitted, c.commitUpdate(submitted))

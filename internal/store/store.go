@@ -140,15 +140,10 @@ func (s *Store) openWritePath() (err error) {
 	}, c.Registerer)
 	s.holder = replication.NewHolder(replication.HolderOptions{Key: c.Key, Ledger: s.mirror, Blobs: s.blobs, Logger: c.Logger})
 	s.replicator = replication.NewReplicator(replication.ReplicatorOptions{
-		Ledger: s.mirror, Submitter: s.submitter, Blobs: s.blobs, Peers: s.peers, Logger: c.Logger, Registerer: c.Registerer,
-		Pacer: s.pacer, ForcesCompression: c.ForcesCompression,
+		Ledger: s.mirror, Submitter: s.submitter, Pacer: s.pacer, Peers: s.peers, Logger: c.Logger, Registerer: c.Registerer,
 	})
 	s.uploads = upload.NewService(upload.Options{
-		NetworkID: c.Network.ID, StoreKey: c.Key.GetPublicKey(), Holder: s.holder, Replicator: s.replicator, Registerer: c.Registerer,
-		GetIncomingDelay: func() time.Duration {
-			delay, _ := s.peers.GetQueueingDelay()
-			return delay.Incoming
-		},
+		NetworkID: c.Network.ID, StoreKey: c.Key.GetPublicKey(), Holder: s.holder, Replicator: s.replicator, Blobs: s.blobs, Registerer: c.Registerer,
 	})
 	return nil
 }
@@ -232,7 +227,7 @@ func (s *Store) closeStorage() error {
 func (s *Store) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, run := range []func(context.Context) error{
-		s.mirror.Run, s.submitter.Run, s.peers.Run, s.holder.Run, s.replicator.Run, s.uploads.Run, s.publisher.Run, s.repairer.Run, s.reports.Run,
+		s.mirror.Run, s.submitter.Run, s.peers.Run, s.holder.Run, s.replicator.Run, s.publisher.Run, s.repairer.Run, s.reports.Run,
 		s.renewAllowances,
 	} {
 		group.Go(func() error { return run(ctx) })

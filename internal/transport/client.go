@@ -49,6 +49,9 @@ type Request struct {
 	// ResponseTimeout limits the time from the end of the request to the response header.
 	// The default is StallTimeout; a long poll needs more.
 	ResponseTimeout time.Duration
+	// OnInterimResponse, unless nil, receives the header of each 1xx response, and an error ends the
+	// request. Body may wait for those, so it is closed as soon as the connection is.
+	OnInterimResponse func(http.Header) error
 }
 
 // Client sends requests over one pool of persistent connections per target. Traffic that
@@ -123,6 +126,9 @@ func (c *Client) newTransport(serverKey protocol.PublicKey) *http.Transport {
 		ctx, cancel := context.WithTimeoutCause(ctx, c.options.StallTimeout, ErrStalled)
 		defer cancel()
 		connection, err := c.stack.OpenConnection(ctx, network, address)
+		if err == nil {
+			connection = newObservedConnection(connection)
+		}
 		if err == nil && isTLS {
 			connection, err = startTLS(ctx, connection, selectConfig(address))
 		}
@@ -168,6 +174,9 @@ func wrapRequestError(target Target, request *Request, err error) error {
 func (c *Client) roundTrip(ctx context.Context, target Target, request *Request) (*http.Response, error) {
 	stallTimeout := cmp.Or(request.StallTimeout, c.options.StallTimeout)
 	ctx, monitor := startStallMonitor(ctx, stallTimeout)
+	if request.OnInterimResponse != nil {
+		ctx = httptrace.WithClientTrace(ctx, newInterimTrace(ctx, request))
+	}
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		GotConn: func(httptrace.GotConnInfo) { monitor.restart(phaseRequest, stallTimeout) },
 		WroteRequest: func(httptrace.WroteRequestInfo) {

@@ -35,6 +35,10 @@ func (f HandlerFunc) ServeHTTP(writer http.ResponseWriter, request *http.Request
 	if logger := getRequestState(request).logger; logger != nil && protocol.GetErrorCode(err) == "" && !isInterrupted(err) {
 		logger.Error("request failed", "method", request.Method, "path", SanitizeText(request.URL.Path), "error", err)
 	}
+	if request.ContentLength < 0 {
+		// net/http would otherwise read the body first, which its client sends only in its turn.
+		writer.Header().Set("Connection", "close")
+	}
 	WriteError(writer, err)
 }
 

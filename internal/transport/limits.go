@@ -11,6 +11,8 @@ const (
 	clientIdleTimeout = 90 * time.Second
 	// keepAliveIdleTime keeps a carrier NAT mapping alive during a long poll.
 	keepAliveIdleTime = 100 * time.Second
+	// keepAliveInterval is the longest silence of an upload that waits. It is below defaultStallTimeout.
+	keepAliveInterval = 15 * time.Second
 	// maxErrorMessageSize limits the message of a remote error, and maxErrorCodeSize its code.
 	maxErrorMessageSize = 512
 	maxErrorCodeSize    = 64

@@ -277,7 +277,7 @@ func TestMonthlyLimitSurvivesPowerLossAndResetsByBlockTime(t *testing.T) {
 
 func TestHostileDepotsCannotExceedTheMonthlyLimitByMoreThanOneFile(t *testing.T) {
 	u := newTestUnit(t, mockstore.Options{Model: mockstore.NewModel(100_000)})
-	u.config.MonthlyByteLimit = 400_000
+	u.config.MonthlyByteLimit = 200_000
 	u.setFaults(mockstore.CorruptBody().RestrictTo("/v1/models/"))
 	u.startDaemon()
 	u.waitForLog("monthly byte limit reached")

@@ -9,7 +9,6 @@ package pacing
 
 import (
 	"context"
-	"io"
 	"sync"
 	"time"
 
@@ -17,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/ciderlane/fedledger/internal/flow"
+	"github.com/ciderlane/fedledger/internal/notify"
 )
 
 // Pacer owns the outgoing link of a store.
@@ -90,51 +90,21 @@ func (t *Transfer) Close() {
 	t.pacer.updateLink(func(time.Time) { t.pacer.link.CloseTransfer(t.state) })
 }
 
-// RequestWrite returns a channel that is closed when size bytes, at most flow.MaxWriteSize, may be
-// sent. A caller that stops waiting calls cancel.
-func (t *Transfer) RequestWrite(size int) (granted <-chan struct{}, cancel func()) {
-	link, channel := t.pacer.link, make(chan struct{})
-	write := &flow.Write{Transfer: t.state, Size: size, OnGrant: func() { close(channel) }}
-	t.pacer.updateLink(func(now time.Time) {
-		if link.RequestWrite(now, write) {
-			close(channel)
-		}
-	})
-	return channel, func() { t.pacer.updateLink(func(time.Time) { link.CancelWrite(write) }) }
-}
-
-// WaitForWrite returns when size bytes may be sent, or with the cause of ctx.
+// WaitForWrite returns when size bytes, at most flow.MaxWriteSize, may be sent, or with the cause of ctx.
 func (t *Transfer) WaitForWrite(ctx context.Context, size int) error {
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
-	granted, cancel := t.RequestWrite(size)
-	select {
-	case <-granted:
-		return nil
-	case <-ctx.Done():
-		cancel()
-		return context.Cause(ctx)
-	}
-}
-
-// PaceReader returns a reader of source whose bytes belong to the transfer.
-func (t *Transfer) PaceReader(ctx context.Context, source io.Reader) io.Reader {
-	return &reader{transfer: t, ctx: ctx, source: source}
-}
-
-type reader struct {
-	transfer *Transfer
-	ctx      context.Context
-	source   io.Reader
-}
-
-func (r *reader) Read(buffer []byte) (int, error) {
-	size, err := r.source.Read(buffer[:min(len(buffer), flow.MaxWriteSize)])
-	if size > 0 {
-		if waitErr := r.transfer.WaitForWrite(r.ctx, size); waitErr != nil {
-			return 0, waitErr
+	link, granted := t.pacer.link, make(chan struct{})
+	write := &flow.Write{Transfer: t.state, Size: size, OnGrant: func() { close(granted) }}
+	t.pacer.updateLink(func(now time.Time) {
+		if link.RequestWrite(now, write) {
+			close(granted)
 		}
+	})
+	if notify.WaitForChannel(ctx, granted) == nil {
+		return nil
 	}
-	return size, err
+	t.pacer.updateLink(func(time.Time) { link.CancelWrite(write) })
+	return context.Cause(ctx)
 }

@@ -8,10 +8,11 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/blobfiles"
+	"github.com/ciderlane/fedledger/internal/flow"
+	"github.com/ciderlane/fedledger/internal/hedge"
 	"github.com/ciderlane/fedledger/internal/httpapi"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/protocol"
@@ -26,91 +27,50 @@ func FormatBlobPath(key blobfiles.Key) string {
 	return fmt.Sprintf("%s%d/%s", PathBlobPrefix, key.Round, key.FormatName())
 }
 
-type fetchAttempt struct {
-	Peer
-	isRetry bool
-}
-
-type fetchResult struct {
-	attempt fetchAttempt
-	buffer  []byte
-	err     error
-}
-
 // FetchBlob fills buffer, whose length is the blob size, with the verified blob of key
 // from another store. It asks the responsible stores of holders first and then all others,
 // moving on when one fails or is late. If none has the blob, the error has code
 // protocol.CodeNotYetAvailable.
 func (p *Pool) FetchBlob(ctx context.Context, key blobfiles.Key, holders protocol.DepotSet, buffer []byte) error {
-	data, err := p.fetchWithHedging(ctx, key, p.rankSources(key, holders, len(buffer)), buffer)
-	if err == nil && &data[0] != &buffer[0] {
-		copy(buffer, data)
-	}
-	return err
-}
-
-// fetchWithHedging returns the buffer of the first successful request, after all other
-// requests have ended. It allocates a further buffer only for a concurrent request. A depot
-// has one request at a time, so that two hostile depots cannot occupy all with their stores.
-// While it waits for slow stores it retries those that failed, until each has failed once.
-func (p *Pool) fetchWithHedging(ctx context.Context, key blobfiles.Key, sources []Peer, buffer []byte) ([]byte, error) {
-	var requests sync.WaitGroup
-	defer requests.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var queue, retries []fetchAttempt
-	for _, source := range sources {
-		queue = append(queue, fetchAttempt{Peer: source})
-	}
-	results := make(chan fetchResult, maxConcurrentFetches)
-	size, activeDepots, lastErr := len(buffer), protocol.DepotSet(0), errors.New("the roster has no other store")
-	for remainingCount := len(sources); remainingCount > 0; {
-		var hedgeTimeout, retryTimeout <-chan time.Time
-		index := slices.IndexFunc(queue, func(attempt fetchAttempt) bool { return !activeDepots.Contains(attempt.DepotIndex) })
-		if index < 0 {
-			retryTimeout = time.After(fetchRetryDelay)
-		} else if activeDepots.Len() < maxConcurrentFetches {
-			attempt, target := queue[index], buffer
-			if target == nil {
-				target = make([]byte, size)
-			}
-			queue, buffer, activeDepots = slices.Delete(queue, index, index+1), nil, activeDepots.Add(attempt.DepotIndex)
-			hedgeTimeout = time.After(max(minFetchHedgeDelay, fetchHedgeFactor*p.EstimateDuration(attempt.Peer, size)))
-			requests.Go(func() { results <- fetchResult{attempt, target, p.fetchFromStore(ctx, attempt.Peer, key, target)} })
-		}
-		select {
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		case <-hedgeTimeout:
-		case <-retryTimeout:
-			queue, retries = append(queue, retries...), nil
-		case result := <-results:
-			if result.err == nil {
-				return result.buffer, nil
-			}
-			if !result.attempt.isRetry {
+	sources, lastErr := p.rankSources(key, holders, len(buffer)), errors.New("the roster has no other store")
+	// A store that fails is asked again while others may still answer, until each has failed once.
+	raceContext, stop := context.WithCancel(ctx)
+	defer stop()
+	remainingCount := len(sources)
+	err := hedge.Run(raceContext, hedge.Plan[Peer]{
+		Race:    flow.NewRace(flow.RaceConfig{HedgeDelay: fetchHedgeDelay, TargetDuration: fetchTargetDuration}),
+		Sources: sources, GetGroup: func(peer Peer) int { return peer.DepotIndex },
+		Try: func(ctx context.Context, peer Peer, turn *hedge.Turn) error {
+			return p.fetchFromStore(ctx, peer, key, buffer, turn)
+		},
+		OnFailure: func(_ Peer, failureIndex int, err error) (time.Duration, bool) {
+			if lastErr = err; failureIndex == 0 {
 				remainingCount--
 			}
-			retries = append(retries, fetchAttempt{Peer: result.attempt.Peer, isRetry: true})
-			buffer, activeDepots, lastErr = result.buffer, activeDepots.Remove(result.attempt.DepotIndex), result.err
-		}
+			if remainingCount == 0 {
+				stop()
+			}
+			return fetchRetryDelay, true
+		},
+	})
+	if err == nil || ctx.Err() != nil {
+		return err
 	}
-	return nil, protocol.Errorf(protocol.CodeNotYetAvailable, "no store returned the blob of unit %s in round %d; last error: %v",
-		key.Unit, key.Round, lastErr)
+	return protocol.Errorf(protocol.CodeNotYetAvailable, "no store returned the blob of unit %s in round %d; last error: %v", key.Unit, key.Round, lastErr)
 }
 
 // fetchFromStore downloads and verifies one copy, and updates the speed of peer.
-func (p *Pool) fetchFromStore(ctx context.Context, peer Peer, key blobfiles.Key, buffer []byte) error {
+func (p *Pool) fetchFromStore(ctx context.Context, peer Peer, key blobfiles.Key, buffer []byte, turn *hedge.Turn) error {
 	startTime := time.Now()
 	p.accessState(peer, func(state *peerState) { state.fetchCount++ })
-	err := p.downloadBlob(ctx, peer, key, buffer)
+	err := p.downloadBlob(ctx, peer, key, buffer, turn)
 	p.accessState(peer, func(state *peerState) {
 		state.fetchCount = max(state.fetchCount-1, 0) // A roster change resets the state.
 		switch now := time.Now(); {
 		case err == nil:
 			state.speed.RecordTransfer(now, len(buffer), now.Sub(startTime))
 		case protocol.GetErrorCode(err) == protocol.CodeHashMismatch:
-			state.speed.RecordLowerBound(now, len(buffer), max(now.Sub(startTime), minFetchHedgeDelay))
+			state.speed.RecordLowerBound(now, len(buffer), max(now.Sub(startTime), fetchHedgeDelay))
 		default:
 			state.speed.RecordLowerBound(now, len(buffer), now.Sub(startTime))
 		}
@@ -118,7 +78,7 @@ func (p *Pool) fetchFromStore(ctx context.Context, peer Peer, key blobfiles.Key,
 	return err
 }
 
-func (p *Pool) downloadBlob(ctx context.Context, peer Peer, key blobfiles.Key, buffer []byte) error {
+func (p *Pool) downloadBlob(ctx context.Context, peer Peer, key blobfiles.Key, buffer []byte, turn *hedge.Turn) error {
 	ctx, cancel := context.WithTimeout(ctx, stallTimeout+time.Duration(len(buffer)/minFetchBytesPerSecond)*time.Second)
 	defer cancel()
 	response, err := p.Send(ctx, peer, Bulk, transport.Request{Path: FormatBlobPath(key)})
@@ -126,7 +86,10 @@ func (p *Pool) downloadBlob(ctx context.Context, peer Peer, key blobfiles.Key, b
 		return err
 	}
 	defer response.Body.Close()
-	if _, err := io.ReadFull(response.Body, buffer); err != nil {
+	if err := turn.Take(len(buffer)); err != nil {
+		return err
+	}
+	if _, err := io.ReadFull(io.TeeReader(response.Body, turn), buffer); err != nil {
 		return fmt.Errorf("read blob from depot %d: %w", peer.DepotIndex, err)
 	}
 	return key.CheckHash(protocol.HashBytes(buffer))

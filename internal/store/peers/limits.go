@@ -6,6 +6,8 @@ import "time"
 const (
 	// maxBulkConnections bounds the concurrent bulk requests to one store.
 	maxBulkConnections = 64
+	// maxStreamConnections bounds the concurrent replicas to one store.
+	maxStreamConnections = 2048
 	// maxControlConnections bounds the concurrent control requests to one store.
 	maxControlConnections = 16
 	// stallTimeout limits the time without progress of a request.
@@ -50,14 +52,11 @@ const (
 
 // Limits on FetchBlob.
 const (
-	// minFetchHedgeDelay and fetchHedgeFactor, a multiple of the estimated duration, give
-	// the time after which a further store is asked.
-	minFetchHedgeDelay = 250 * time.Millisecond
-	fetchHedgeFactor   = 3
+	// fetchHedgeDelay and fetchTargetDuration are those of the flow.Race.
+	fetchHedgeDelay     = 250 * time.Millisecond
+	fetchTargetDuration = time.Second
 	// fetchRetryDelay is the wait for slow stores after which the failed ones are asked again.
 	fetchRetryDelay = time.Second
-	// maxConcurrentFetches reaches an honest store while two faulty ones stall.
-	maxConcurrentFetches = 3
 	// minFetchBytesPerSecond ends a response that trickles too fast for the stall timeout.
 	minFetchBytesPerSecond = 32 << 10
 )

@@ -46,6 +46,8 @@ const (
 	Control Class = iota
 	// Bulk is for blobs, sums and models.
 	Bulk
+	// Stream is for replicas, each of which lasts as long as its upload.
+	Stream
 )
 
 // Options configures a Pool.
@@ -66,7 +68,7 @@ type Options struct {
 // Pool holds the connections to the other stores and what is known about them.
 type Pool struct {
 	options Options
-	clients [Bulk + 1]*transport.Client
+	clients [Stream + 1]*transport.Client
 	// probeClient is separate, so that exhausted pools do not make a store appear down.
 	probeClient     *transport.Client
 	isLiveGauge     *prometheus.GaugeVec
@@ -87,6 +89,7 @@ func NewPool(options Options) *Pool {
 		options: options,
 		clients: [...]*transport.Client{
 			Control: newClient(maxControlConnections, stallTimeout),
+			Stream:  newClient(maxStreamConnections, stallTimeout),
 			Bulk:    newClient(maxBulkConnections, stallTimeout),
 		},
 		probeClient: newClient(1, probeTimeout),

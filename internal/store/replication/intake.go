@@ -1,110 +1,253 @@
 package replication
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
+	"io/fs"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/ciderlane/fedledger/internal/blobfiles"
+	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/internal/notify"
+	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/internal/update"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// Body is the body of a request.
-type Body interface {
+// Sender is the request of a unit or store that uploads a blob. Reading it reads its body.
+type Sender interface {
 	io.Reader
 	// Interrupt makes a blocked Read fail. It is called from another goroutine.
 	Interrupt()
+	// ReportProgress is transport.WriteProgress.
+	ReportProgress(*httpapi.UploadProgress)
 }
 
-var copyBuffers = sync.Pool{New: func() any { return new([copyBufferSize]byte) }}
-
-// Intake is one blob on its way to the disk. It computes the hash and the norms while the
-// bytes arrive, over any number of requests. Only GetOffset may be called concurrently.
+// Intake is one blob of the open round at this store. Every segment is verified, so all senders
+// share it: each continues where another stopped, and none can damage it.
 type Intake struct {
 	holder   *Holder
 	round    *Round
 	envelope protocol.Envelope
-	partial  *blobfiles.Partial
-	norms    *update.NormWriter
-	offset   atomic.Int64
+	// userCount is guarded by the mutex of round.
+	userCount int
+	changed   notify.Signal
+	// state is replaced with the mutex held.
+	state atomic.Pointer[intakeState]
+
+	mutex sync.Mutex
+	// partial is nil unless some, but not all, segments have arrived.
+	partial *blobfiles.Partial
 }
 
-// StartIntake starts receiving the blob of envelope, which has passed CheckEnvelope. The
-// caller ends the intake with Attest or Discard.
-func (h *Holder) StartIntake(round *Round, envelope *protocol.Envelope) (*Intake, error) {
-	partial, err := h.options.Blobs.CreatePartial(blobfiles.NewEnvelopeKey(envelope), round.BlobSize)
-	if err != nil {
+type intakeState struct {
+	segmentCount int
+	// chain covers fewer segments if the blob was found on the disk.
+	chain protocol.SegmentChain
+	// attestation is nil until the blob is durable, at attestationTime.
+	attestation     *Attestation
+	attestationTime time.Time
+}
+
+// OpenIntake returns the intake of envelope, which has passed CheckEnvelope, and the caller closes
+// it. It fails with protocol.CodeDuplicateUpdate if the store attested another envelope of the unit.
+func (h *Holder) OpenIntake(round *Round, envelope *protocol.Envelope) (*Intake, error) {
+	opened := &Intake{holder: h, round: round, envelope: *envelope}
+	opened.discardSegments()
+	opened, unused := round.registerIntake(opened)
+	for _, other := range unused {
+		other.releasePartial(true)
+	}
+	if err := opened.LoadStoredBlob(); err != nil {
+		opened.Close()
 		return nil, err
 	}
-	norms := update.NewNormWriter(&round.snapshot.Config.Schema)
-	return &Intake{holder: h, round: round, envelope: *envelope, partial: partial, norms: norms}, nil
+	return opened, nil
 }
 
-// GetEnvelope returns the envelope of the blob.
-func (i *Intake) GetEnvelope() protocol.Envelope { return i.envelope }
-
-// GetOffset returns the number of bytes received.
-func (i *Intake) GetOffset() int { return int(i.offset.Load()) }
-
-// Receive appends body until it ends or ctx is done. If the connection fails, the bytes
-// received so far are kept and the error has code protocol.CodeTruncated.
-func (i *Intake) Receive(ctx context.Context, body Body) error {
-	defer context.AfterFunc(ctx, body.Interrupt)()
-	buffer := copyBuffers.Get().(*[copyBufferSize]byte)
-	defer copyBuffers.Put(buffer)
-	for {
-		size, readErr := fillBuffer(body, buffer[:])
-		if err := i.appendData(buffer[:size]); err != nil {
-			return err
+// registerIntake returns the intake with the envelope of created. It also removes the unused partial
+// intakes of other envelopes, with which a unit could fill the disk.
+func (r *Round) registerIntake(created *Intake) (registered *Intake, unused []*Intake) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	registered = created
+	others := slices.DeleteFunc(r.intakes[created.envelope.Unit], func(other *Intake) bool {
+		if other.envelope == created.envelope {
+			registered = other
+		} else if other.userCount == 0 && other.GetAttestation() == nil {
+			unused = append(unused, other)
 		}
-		switch {
-		case errors.Is(readErr, io.EOF):
-			return nil
-		case readErr != nil && protocol.GetErrorCode(context.Cause(ctx)) != "":
-			return context.Cause(ctx)
-		case readErr != nil:
-			return protocol.Errorf(protocol.CodeTruncated, "body ended at offset %d of %d: %v", i.GetOffset(), i.round.BlobSize, readErr)
-		}
+		return other == registered || slices.Contains(unused, other)
+	})
+	r.intakes[created.envelope.Unit] = append(others, registered)
+	registered.userCount++
+	return registered, unused
+}
+
+// Close ends one use. The segments stay until the round ends.
+func (i *Intake) Close() {
+	i.round.mutex.Lock()
+	i.userCount--
+	isUnused := i.userCount == 0
+	i.round.mutex.Unlock()
+	if isUnused {
+		i.releasePartial(false)
 	}
 }
 
-// fillBuffer differs from io.ReadFull in that it does not replace io.EOF, which tells a
-// complete request from a broken one.
-func fillBuffer(reader io.Reader, buffer []byte) (size int, err error) {
-	for size < len(buffer) && err == nil {
-		var readSize int
-		readSize, err = reader.Read(buffer[size:])
-		size += readSize
+// releasePartial closes the file, or deletes it if it isObsolete.
+func (i *Intake) releasePartial(isObsolete bool) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if i.partial != nil && (isObsolete || i.round.ctx.Err() != nil || i.partial.Suspend() != nil) {
+		i.discardSegments()
 	}
-	return size, err
 }
 
-func (i *Intake) appendData(data []byte) error {
-	if len(data) == 0 {
-		return nil
+func (i *Intake) discardSegments() {
+	if i.partial != nil {
+		i.partial.Discard()
+		i.partial = nil
 	}
-	if _, err := i.partial.Write(data); err != nil {
+	i.state.Store(&intakeState{chain: protocol.NewSegmentChain(i.envelope.Blob, i.round.BlobSize)})
+}
+
+// CountSegments returns the number of verified segments.
+func (i *Intake) CountSegments() int { return i.state.Load().segmentCount }
+
+// GetAttestation returns the own attestation, or nil until the blob is durable.
+func (i *Intake) GetAttestation() *Attestation { return i.state.Load().attestation }
+
+func (i *Intake) getKey() blobfiles.Key { return blobfiles.NewEnvelopeKey(&i.envelope) }
+
+// LoadStoredBlob attests a blob that reached the disk before a restart, or not in segments. A file
+// that is missing or corrupt is left for the next transfer to replace.
+func (i *Intake) LoadStoredBlob() error {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	options := &i.holder.options
+	if isClaimed, err := options.Blobs.CheckClaim(i.getKey()); err != nil || !isClaimed || i.GetAttestation() != nil {
 		return err
 	}
-	i.offset.Add(int64(len(data)))
-	_, err := i.norms.Write(data)
+	norms := update.NewNormWriter(&i.round.snapshot.Config.Schema)
+	if err := options.Blobs.CopyBlob(i.getKey(), i.round.BlobSize, norms); err != nil {
+		if !errors.Is(err, fs.ErrNotExist) {
+			options.Logger.Warn("stored blob is unusable", "round", i.round.Number, "unit", i.envelope.Unit, "error", err)
+		}
+		return nil
+	}
+	if err := options.Blobs.SyncBlob(i.getKey(), i.round.BlobSize); err != nil {
+		return err
+	}
+	i.discardSegments()
+	return i.signAttestation(norms)
+}
+
+// signAttestation is called only after the blob is verified and durable.
+func (i *Intake) signAttestation(norms *update.NormWriter) error {
+	squaredNorms, err := norms.GetSquaredNorms()
+	if err != nil {
+		return err
+	}
+	message := protocol.BuildAttestationMessage(i.round.snapshot.NetworkID, &i.envelope, squaredNorms)
+	i.state.Store(&intakeState{
+		segmentCount: protocol.CountSegments(i.round.BlobSize), chain: i.state.Load().chain, attestationTime: time.Now(),
+		attestation: &Attestation{SquaredNorms: squaredNorms, Signature: i.holder.options.Key.Sign(message)},
+	})
+	i.changed.Broadcast()
+	return nil
+}
+
+// ReceiveSegments stores what sender sends, until its body or ctx ends. It calls waitForTurn before each
+// segment, and meanwhile runs reportProgress.
+func (i *Intake) ReceiveSegments(ctx context.Context, sender Sender, waitForTurn func() error, reportProgress func(context.Context)) error {
+	var reporter sync.WaitGroup
+	defer reporter.Wait()
+	reportContext, stopReports := context.WithCancel(ctx)
+	defer stopReports()
+	reporter.Go(func() { reportProgress(reportContext) })
+	defer context.AfterFunc(ctx, sender.Interrupt)()
+	err := transport.ReadSegments(sender, i.round.BlobSize, func(segmentIndex int, frame []byte) error {
+		if err := waitForTurn(); err != nil {
+			return err
+		}
+		return i.addFrame(segmentIndex, frame)
+	})
+	if err != nil && protocol.GetErrorCode(context.Cause(ctx)) != "" {
+		return context.Cause(ctx)
+	}
 	return err
 }
 
-// Suspend releases the file until the next Receive. After an error, which is also that of
-// an earlier failed write, the intake is discarded.
-func (i *Intake) Suspend() error { return i.partial.Suspend() }
-
-// Attest verifies the blob, makes it durable and only then signs.
-func (i *Intake) Attest() (*Attestation, error) {
-	if err := i.partial.Commit(); err != nil {
-		return nil, err
+func (i *Intake) addFrame(segmentIndex int, frame []byte) (err error) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if segmentCount := i.CountSegments(); segmentIndex < segmentCount {
+		return nil
+	} else if segmentIndex > segmentCount {
+		return protocol.Errorf(protocol.CodeOffsetMismatch, "segment index is %d, expected at most %d", segmentIndex, segmentCount)
 	}
-	return i.holder.signAttestation(i.round, &i.envelope, i.norms)
+	if i.partial == nil {
+		if i.partial, err = i.holder.options.Blobs.CreatePartial(i.getKey(), i.round.BlobSize); err != nil {
+			return err
+		}
+	}
+	chain, err := i.partial.WriteFrame(frame)
+	if protocol.GetErrorCode(err) == protocol.CodeHashMismatch {
+		return err
+	}
+	if err == nil {
+		i.state.Store(&intakeState{segmentCount: chain.CountVerified(), chain: chain})
+		if i.changed.Broadcast(); chain.IsComplete() {
+			err = i.commitPartial()
+		}
+	}
+	if err != nil {
+		i.discardSegments()
+	}
+	return err
 }
 
-// Discard deletes the received bytes. It does nothing after Attest.
-func (i *Intake) Discard() { i.partial.Discard() }
+func (i *Intake) commitPartial() error {
+	norms := update.NewNormWriter(&i.round.snapshot.Config.Schema)
+	if err := cmp.Or(i.partial.CopySegments(norms), i.partial.Commit()); err != nil {
+		return err
+	}
+	i.partial = nil
+	return i.signAttestation(norms)
+}
+
+// buildFrame returns the frame of a segment that has arrived.
+func (i *Intake) buildFrame(buffer *[protocol.MaxSegmentFrameSize]byte, content io.ReaderAt, segmentIndex int) ([]byte, error) {
+	state := i.state.Load()
+	if segmentIndex >= state.chain.CountVerified() {
+		return nil, errSegmentsLost
+	}
+	return state.chain.BuildFrame(buffer, content, segmentIndex)
+}
+
+var errSegmentsLost = errors.New("segments were discarded during their replication")
+
+// openContent opens the segments that have arrived and all later ones.
+func (i *Intake) openContent() (*blobfiles.Blob, error) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if i.partial != nil {
+		return i.partial.OpenReader()
+	}
+	state := *i.state.Load()
+	content, err := i.holder.options.Blobs.OpenBlob(i.getKey())
+	if err != nil || state.chain.IsComplete() || state.attestation == nil {
+		return content, err
+	}
+	if state.chain, err = protocol.ComputeSegmentChain(content, i.round.BlobSize); err != nil {
+		return nil, errors.Join(err, content.Close())
+	}
+	i.state.Store(&state)
+	return content, nil
+}

@@ -1,120 +1,108 @@
 package replication
 
 import (
-	"sync/atomic"
+	"context"
+	"sync"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/flow"
+	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/internal/notify"
+	"github.com/ciderlane/fedledger/internal/store/pacing"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// job is the replication of one blob from this entry store.
-type job struct {
-	// These fields are immutable, so a running transfer reads them without the mutex.
-	round        *Round
-	envelope     protocol.SignedEnvelope
-	squaredNorms []uint64
-	startTime    time.Time
+// Job is the replication of one blob from this entry store. It runs while the unit uploads, and
+// from a complete upload until the update is committed or the round ends.
+type Job struct {
+	replicator *Replicator
+	envelope   *protocol.SignedEnvelope
+	intake     *Intake
+	openTime   time.Time
+	// ctx ends with the job, and streamContext drainTimeout later.
+	ctx, streamContext context.Context
+	cancel             context.CancelFunc
+	// granted is closed when the unit may send, and accepted when it does.
+	granted, accepted chan struct{}
+	acceptOnce        sync.Once
+	transfer          *pacing.Transfer
+	streamGroup       sync.WaitGroup
+	proofAdded        notify.Signal
 
-	// compressed has its own mutex.
-	compressed compressedBlob
-
-	// attestations includes that of the own depot.
+	// The mutex of the replicator guards the remaining fields.
+	state   flow.Job
+	streams [protocol.DepotCount]*stream
+	// newProofs holds the latest unverified proof of each holder, until the unit gets it.
+	newProofs    []protocol.ProgressProof
 	attestations protocol.MultiSignature
-	// refused holds the depots whose responsible store will never attest the envelope.
-	refused protocol.DepotSet
-	// refusingLinks holds the link of the last refusal of each depot, or nil.
-	refusingLinks [protocol.DepotCount]*link
-	// refusalCheckTime is when scheduler.expireRefusals next examines refused.
-	refusalCheckTime time.Time
-	// transfers holds the running transfer to each depot, or nil.
-	transfers [protocol.DepotCount]*transfer
-	// slowestDuration is the longest transfer that ended with a valid attestation.
-	slowestDuration time.Duration
-	// hedgedDurations holds the age at which the last transfer to each depot was replaced as overdue.
-	hedgedDurations [protocol.DepotCount]time.Duration
 }
 
-func (j *job) getActiveDepots() (depots protocol.DepotSet) {
-	for depotIndex, transfer := range j.transfers {
-		if transfer != nil {
-			depots = depots.Add(depotIndex)
+// run waits for the turn of the job, and then announces each segment to the scheduler.
+func (j *Job) run(admitted <-chan struct{}, cancelStreams context.CancelFunc) {
+	r, round := j.replicator, j.intake.round
+	remainingSize := max(0, round.BlobSize-j.intake.CountSegments()*protocol.SegmentSize)
+	j.transfer = r.options.Pacer.OpenTransfer(flow.TransferSpec{Class: flow.ClassReplica, Size: j.state.HolderCount * remainingSize})
+	defer func() {
+		r.updateScheduler(func(now time.Time) { r.scheduler.RemoveJob(now, &j.state) })
+		defer time.AfterFunc(drainTimeout, cancelStreams).Stop()
+		j.streamGroup.Wait()
+		cancelStreams()
+		j.transfer.Close()
+	}()
+	if state := j.intake.state.Load(); state.attestation != nil {
+		// Another entry store is probably about to commit the update. A unit cannot know the normal
+		// delay, and a second certificate for every update would prolong it.
+		delay := min(2*r.EstimateDelay(), maxTakeoverDelay, round.snapshot.Config.Parameters.RoundPeriod.ToDuration()/8)
+		_ = notify.WaitForDuration(j.ctx, delay-time.Since(state.attestationTime)) // The next wait also ends with ctx.
+	}
+	r.updateScheduler(func(now time.Time) { r.addJob(now, j) })
+	if notify.WaitForChannel(j.ctx, admitted) == nil && j.transfer.WaitForWrite(j.ctx, 0) == nil {
+		r.updateScheduler(func(now time.Time) { r.scheduler.StartJob(now, &j.state) })
+	}
+	close(j.granted) // After a commit, this tells the unit that no segment is needed.
+	for changed := (<-chan struct{})(j.accepted); notify.WaitForChannel(j.ctx, changed) == nil; {
+		changed = j.intake.changed.Watch()
+		r.updateScheduler(func(now time.Time) { r.scheduler.RecordUpload(now, &j.state, j.intake.CountSegments()) })
+	}
+}
+
+// AcceptTurn waits until the unit may send, and then lets the streams start.
+func (j *Job) AcceptTurn(ctx context.Context) error {
+	if notify.WaitForChannel(ctx, j.granted) != nil {
+		return context.Cause(ctx)
+	}
+	j.AcceptInAdvance()
+	return nil
+}
+
+// AcceptInAdvance lets the streams start as soon as it is the turn of the job.
+func (j *Job) AcceptInAdvance() { j.acceptOnce.Do(func() { close(j.accepted) }) }
+
+// getCompletionTime returns since when the job has had the whole blob.
+func (j *Job) getCompletionTime() time.Time {
+	return j.openTime.Add(max(0, j.intake.state.Load().attestationTime.Sub(j.openTime)))
+}
+
+// RelayProofs tells unit when and where to begin, and then passes on the proofs of the holders.
+func (j *Job) RelayProofs(ctx context.Context, unit Sender) {
+	for changed := (<-chan struct{})(j.granted); notify.WaitForChannel(ctx, changed) == nil; {
+		changed = j.proofAdded.Watch()
+		progress := &httpapi.UploadProgress{SegmentCount: uint32(j.intake.CountSegments())}
+		j.replicator.updateScheduler(func(time.Time) { progress.Proofs, j.newProofs = j.newProofs, nil })
+		if unit.ReportProgress(progress); notify.WaitForDuration(ctx, proofInterval) != nil {
+			return
 		}
 	}
-	return depots
 }
 
-// wasRefused reports whether any store has refused the envelope, so that the job may never end.
-func (j *job) wasRefused() bool { return j.refusingLinks != [protocol.DepotCount]*link{} }
-
-// countMissingTransfers returns how many more transfers must start to reach the quorum.
-func (j *job) countMissingTransfers() int {
-	return j.round.Quorum - (j.attestations.Signers | j.getActiveDepots()).Len()
-}
-
-// getSpareDepots returns the depots of liveDepots to which a transfer could start.
-func (j *job) getSpareDepots(liveDepots protocol.DepotSet) protocol.DepotSet {
-	return liveDepots &^ (j.attestations.Signers | j.refused | j.getActiveDepots())
-}
-
-// isPreferredDepot reports whether depotIndex is among the successors of the own depot that
-// complete a quorum. If every entry store uses its successors, ingress is balanced and a
-// round has 7 holder sets instead of 21, so each depot fetches 2 sums instead of 6.
-func (j *job) isPreferredDepot(depotIndex int) bool {
-	return (depotIndex-j.round.depotIndex+protocol.DepotCount)%protocol.DepotCount < j.round.Quorum
-}
-
-// isOverdue reports whether transfer is late by the fault of its receiver. While the own
-// link is congested all transfers are late, and replacing one would only waste its bytes;
-// so it is compared with the attested transfers of the same blob. One of those arrives
-// unless all receivers can be faulty.
-func (j *job) isOverdue(now time.Time, transfer *transfer) bool {
-	hasReference := j.attestations.Signers.Len() > 1 || j.round.Quorum-1 <= protocol.MaxFaultyDepots
-	delay := max(minHedgeDelay, hedgeFactor*transfer.attestedDuration, slowestHedgeFactor*j.slowestDuration)
-	if max(transfer.attestedDuration, j.slowestDuration) > busyTransferDuration && 2*transfer.sentSize.Load() > int64(j.round.BlobSize) {
-		delay *= busyHedgeFactor // Finishing costs fewer bytes than starting again.
+// Release records that the request of the unit has ended. That ends the job unless it has the blob.
+func (j *Job) Release() {
+	select {
+	case <-j.accepted:
+		if j.intake.GetAttestation() != nil {
+			return
+		}
+	default:
 	}
-	delay = max(delay, repeatedHedgeFactor*j.hedgedDurations[transfer.link.peer.DepotIndex])
-	return hasReference && now.Sub(transfer.startTime) > delay
+	j.replicator.updateScheduler(func(time.Time) { j.replicator.forgetJob(j) })
 }
-
-func (j *job) buildCertificate() *protocol.AvailabilityCertificate {
-	return &protocol.AvailabilityCertificate{Envelope: j.envelope, SquaredNorms: j.squaredNorms, Attestations: j.attestations}
-}
-
-// transfer is one offer of a blob to one store.
-type transfer struct {
-	job       *job
-	link      *link
-	startTime time.Time
-	// expectedDuration and attestedDuration are the estimates of link.speed and link.attestedSpeed at startTime.
-	expectedDuration, attestedDuration time.Duration
-	// startShare is scheduler.linkShare at startTime.
-	startShare time.Duration
-	// sentSize counts the bytes that the connection has taken.
-	sentSize atomic.Int64
-	// cancel aborts the request.
-	cancel func()
-}
-
-func (t *transfer) getTimeout() time.Duration {
-	return min(max(minTransferTimeout, transferTimeoutFactor*t.expectedDuration), maxTransferTimeout)
-}
-
-// outcome is how a transfer ended.
-type outcome string
-
-const (
-	// outcomeAttested is a valid attestation.
-	outcomeAttested outcome = "attested"
-	// outcomeRefused is a final refusal that cost no bandwidth: the peer has another
-	// envelope of the unit, or has seen the commit or the cutoff.
-	outcomeRefused outcome = "refused"
-	// outcomeFailed is any other error, and outcomeInvalid a wrong attestation.
-	outcomeFailed  outcome = "failed"
-	outcomeInvalid outcome = "invalid"
-	// outcomeHedged is a transfer that was replaced, and outcomeCancelled one whose job ended.
-	outcomeHedged    outcome = "hedged"
-	outcomeCancelled outcome = "cancelled"
-	// outcomeAbandoned is a stream that no transfer adopted.
-	outcomeAbandoned outcome = "abandoned"
-)

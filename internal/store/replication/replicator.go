@@ -10,7 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/ciderlane/fedledger/internal/blobfiles"
+	"github.com/ciderlane/fedledger/internal/flow"
 	"github.com/ciderlane/fedledger/internal/notify"
 	"github.com/ciderlane/fedledger/internal/store/pacing"
 	"github.com/ciderlane/fedledger/internal/store/peers"
@@ -27,39 +27,31 @@ type Submitter interface {
 type ReplicatorOptions struct {
 	Ledger    Ledger
 	Submitter Submitter
-	Blobs     *blobfiles.Store
 	Peers     *peers.Pool
 	Pacer     *pacing.Pacer
 	Logger    *slog.Logger
-	// ForcesCompression is as in store.Config.
-	ForcesCompression bool
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
 }
 
-// Replicator obtains and submits the availability certificates of an entry store.
+// Replicator obtains and submits the availability certificates of an entry store. It executes the
+// decisions of a flow.Replication.
 type Replicator struct {
 	options             ReplicatorOptions
 	transferCount       *prometheus.CounterVec
 	replicationDuration prometheus.Histogram
-	requests            sync.WaitGroup
-	// jobAdded wakes Run, and backlogReduced the admission of uploads.
-	jobAdded, backlogReduced chan struct{}
-	// streams maps a streamKey to a *stream that no transfer has adopted.
-	streams sync.Map
+	jobGroup            sync.WaitGroup
+	jobAdded            notify.Signal
 
 	mutex     sync.Mutex
-	scheduler *scheduler
-	// startedUnits holds the units of round that have or had a job.
-	round        *Round
-	startedUnits map[protocol.PublicKey]bool
-	isStopped    bool
-	// averageDelay is the moving average of the duration of the certified jobs.
-	averageDelay time.Duration
-	// streamCount is the number of running streams.
-	streamCount int
-	// busyTime is the last time at which the load was too high for streams.
-	busyTime time.Time
+	scheduler flow.Replication
+	// jobs holds each job until its update is committed. advanceTime is when they were last examined.
+	jobs        map[protocol.Envelope]*Job
+	advanceTime time.Time
+	isStopped   bool
+	// averageDelay is a moving average of the time from a complete upload to its commit, and
+	// oldestDelay the longest such time of the certified updates that are not committed yet.
+	averageDelay, oldestDelay time.Duration
 }
 
 // NewReplicator returns a Replicator. It needs Run for its timeouts.
@@ -67,57 +59,30 @@ func NewReplicator(options ReplicatorOptions) *Replicator {
 	factory := promauto.With(options.Registerer)
 	r := &Replicator{
 		options: options,
+		jobs:    map[protocol.Envelope]*Job{},
 		transferCount: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "fedledger_store_replica_transfers_total", Help: "Offers to other depots, by outcome.",
 		}, []string{"depot", "outcome"}),
 		replicationDuration: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "fedledger_store_replication_seconds", Help: "Time from a complete upload to its availability certificate.",
 		}),
-		jobAdded:       make(chan struct{}, 1),
-		backlogReduced: make(chan struct{}, 1),
 	}
-	r.scheduler = newScheduler(options.Peers, r)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "fedledger_store_replication_backlog", Help: "Blobs that wait for a transfer slot.",
-	}, func() float64 { return float64(r.GetLoad().Backlog) })
-	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "fedledger_store_replication_transfer_limit", Help: "Limit on concurrent offers, which follows the capacity of the link.",
-	}, func() float64 { return float64(r.GetLoad().TransferLimit) })
+		Name: "fedledger_store_replication_backlog", Help: "Uploads that wait for their turn.",
+	}, func() float64 {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		return float64(r.scheduler.CountWaitingJobs())
+	})
 	return r
 }
 
-// Load describes how busy a Replicator is.
-type Load struct {
-	// Backlog is the number of blobs that wait for a transfer slot.
-	Backlog int
-	// TransferLimit is the number of slots, which follows the estimated capacity of the link.
-	TransferLimit int
-	// BlobInterval is the time in which the store replicates one blob, or zero before the
-	// first attestation. It is too long while the link has spare capacity.
-	BlobInterval time.Duration
-}
-
-// GetLoad returns the current load.
-func (r *Replicator) GetLoad() Load {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return Load{Backlog: r.scheduler.backlog, TransferLimit: r.scheduler.transferLimit, BlobInterval: r.scheduler.blobInterval}
-}
-
-// EstimateDelay returns the current time from a complete upload to its availability certificate.
+// EstimateDelay returns the current time from a complete upload to its commit.
 func (r *Replicator) EstimateDelay() time.Duration {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for _, oldest := range r.scheduler.jobs {
-		if !oldest.wasRefused() {
-			return max(r.averageDelay, time.Since(oldest.startTime))
-		}
-	}
-	return r.averageDelay
+	return max(r.averageDelay, r.oldestDelay)
 }
-
-// WatchBacklog returns a channel, for one receiver, that signals a shorter backlog.
-func (r *Replicator) WatchBacklog() <-chan struct{} { return r.backlogReduced }
 
 // CheckQuorum fails with protocol.CodeOverloaded while too few depots are reachable for a
 // certificate, so that units try a depot with better connectivity.
@@ -128,104 +93,150 @@ func (r *Replicator) CheckQuorum(round *Round) error {
 	return nil
 }
 
-// Replicate starts the replication of a blob with the own attestation, once per unit. It
-// does not block. The job continues until the update is certified or committed, or the
-// round ends.
-func (r *Replicator) Replicate(round *Round, envelope *protocol.SignedEnvelope, attestation *Attestation) {
-	r.updateScheduler(func(now time.Time) {
-		if r.isStopped || round.ctx.Err() != nil {
-			return
-		}
-		if r.round != round {
-			r.round, r.startedUnits = round, map[protocol.PublicKey]bool{}
-			r.scheduler.removeRetiredLinks()
-		}
-		if r.startedUnits[envelope.Envelope.Unit] {
-			return
-		}
-		r.startedUnits[envelope.Envelope.Unit] = true
-		r.scheduler.addJob(&job{
-			round: round, envelope: *envelope, squaredNorms: attestation.SquaredNorms, startTime: now,
-			attestations: protocol.MultiSignature{}.Add(round.depotIndex, attestation.Signature),
-		})
-		signalChannel(r.jobAdded)
-	})
-}
-
-// updateScheduler applies change, runs a scheduling pass, and returns the number of jobs.
-func (r *Replicator) updateScheduler(change func(now time.Time)) int {
+// OpenJob returns the job of envelope, whose blob arrives in intake, and the caller releases it.
+// witnesses already hold a part of the blob.
+func (r *Replicator) OpenJob(envelope *protocol.SignedEnvelope, intake *Intake, witnesses protocol.DepotSet) (*Job, error) {
+	round := intake.round
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	now, previousBacklog := time.Now(), r.scheduler.backlog
-	change(now)
-	if r.round != nil {
-		r.scheduler.setLinkRate(r.options.Pacer.GetCapacity(), r.round.BlobSize)
+	if r.isStopped {
+		return nil, errStopping
+	} else if running := r.jobs[envelope.Envelope]; running != nil {
+		return running, nil
 	}
-	r.scheduler.removeJobs(func(job *job) bool { return r.isStopped || job.round.ctx.Err() != nil })
-	r.scheduler.schedule(now)
-	if r.scheduler.backlog < previousBacklog {
-		signalChannel(r.backlogReduced)
+	admitted := make(chan struct{})
+	job := &Job{replicator: r, envelope: envelope, intake: intake, openTime: time.Now(), granted: make(chan struct{}), accepted: make(chan struct{})}
+	job.state = flow.Job{
+		BlobSize: round.BlobSize, HolderCount: round.Quorum - 1, IsResumed: intake.CountSegments() > 0 && intake.GetAttestation() == nil,
+		PreferredDepots: flow.SelectPreferredDepots(round.depotIndex, round.Quorum-1, witnesses),
+		OnAdmit:         func() { close(admitted) },
+		OnStream:        func(depotIndex int) { r.startStream(job, depotIndex) },
 	}
-	if s := r.scheduler; s.backlog > 0 || s.transferCount > maxIdleTransfers {
-		r.busyTime = now
-	}
-	return len(r.scheduler.jobs)
+	var cancelStreams context.CancelFunc
+	job.streamContext, cancelStreams = context.WithCancel(round.ctx)
+	job.ctx, job.cancel = context.WithCancel(round.ctx)
+	r.jobs[envelope.Envelope] = job
+	r.jobGroup.Go(func() { job.run(admitted, cancelStreams) })
+	r.jobAdded.Broadcast()
+	return job, nil
 }
 
-func signalChannel(channel chan<- struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
+// updateScheduler calls change with the mutex held.
+func (r *Replicator) updateScheduler(change func(now time.Time)) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	change(time.Now())
 }
 
-// Run drives hedging and retries until ctx is done, then cancels all transfers. It has no
-// timer while there are no jobs.
+// Run advances the scheduler until ctx is done, and then ends all jobs. It has no timer while there
+// are no jobs.
 func (r *Replicator) Run(ctx context.Context) error {
-	defer r.requests.Wait()
-	defer r.updateScheduler(func(time.Time) { r.isStopped = true })
-	for notify.WaitForChannel(ctx, r.jobAdded) == nil {
-		for hasJobs := true; hasJobs && notify.WaitForDuration(ctx, scheduleInterval) == nil; {
-			hasJobs = r.updateScheduler(r.removeCommittedJobs) > 0
+	for ctx.Err() == nil {
+		var tick <-chan time.Time
+		jobAdded := r.jobAdded.Watch()
+		r.updateScheduler(func(now time.Time) {
+			if r.advanceScheduler(now); len(r.jobs) > 0 {
+				tick, jobAdded = time.After(flow.AdvanceInterval), nil
+			}
+		})
+		select {
+		case <-tick:
+		case <-jobAdded:
+		case <-ctx.Done():
 		}
 	}
+	r.updateScheduler(func(time.Time) {
+		r.isStopped = true
+		for _, job := range r.jobs {
+			r.forgetJob(job)
+		}
+	})
+	r.jobGroup.Wait()
 	return nil
 }
 
-// removeCommittedJobs ends the jobs whose unit was committed through another entry store.
-func (r *Replicator) removeCommittedJobs(time.Time) {
-	r.scheduler.removeJobs(func(job *job) bool {
-		return r.options.Ledger.FindUpdate(job.round.Number, job.envelope.Envelope.Unit) != nil
+// The remaining methods require the mutex.
+
+func (r *Replicator) addJob(now time.Time, added *Job) {
+	if now.Sub(r.advanceTime) > 2*flow.AdvanceInterval {
+		r.advanceScheduler(now)
+	}
+	r.scheduler.AddJob(now, &added.state)
+}
+
+func (r *Replicator) advanceScheduler(now time.Time) {
+	r.advanceTime, r.oldestDelay = now, 0
+	for _, job := range r.jobs {
+		r.examineJob(now, job)
+	}
+	self, _ := r.options.Peers.GetSelf()
+	ownDelay, peerDelays := r.options.Peers.GetQueueingDelay()
+	r.scheduler.Advance(now, flow.Conditions{
+		LiveDepots: r.options.Peers.GetLiveDepots().Remove(max(0, self.DepotIndex)), Capacity: r.options.Pacer.GetCapacity(),
+		IncomingDelay: ownDelay.Incoming, PeerDelays: peerDelays,
+	})
+	r.options.Pacer.SetWaitingUploads(len(r.jobs) > 0 && r.scheduler.CountWaitingJobs() > 0)
+}
+
+// examineJob ends job if its update is committed or its round closed, and aborts its dead streams.
+func (r *Replicator) examineJob(now time.Time, job *Job) {
+	state := job.intake.state.Load()
+	switch {
+	case job.intake.round.ctx.Err() != nil:
+		r.forgetJob(job)
+	case state.attestation != nil && r.options.Ledger.FindUpdate(job.intake.round.Number, job.envelope.Envelope.Unit) != nil:
+		if job.attestations.Signers != 0 {
+			r.averageDelay += (now.Sub(job.getCompletionTime()) - r.averageDelay) / delaySampleCount
+		}
+		r.forgetJob(job)
+	case job.ctx.Err() != nil:
+		r.oldestDelay = max(r.oldestDelay, now.Sub(job.getCompletionTime()))
+	}
+	for depotIndex, running := range job.streams {
+		if running != nil && (job.state.IsStalled(now, depotIndex) || !r.options.Peers.IsLive(running.peer)) {
+			running.abort()
+		}
+	}
+}
+
+func (r *Replicator) forgetJob(job *Job) {
+	if job.cancel(); r.jobs[job.envelope.Envelope] == job {
+		delete(r.jobs, job.envelope.Envelope)
+	}
+}
+
+func (r *Replicator) startStream(job *Job, depotIndex int) {
+	ctx, abort := context.WithCancel(job.streamContext)
+	peer := r.options.Peers.RankStores(depotIndex, job.intake.round.Number, job.envelope.Envelope.Unit)[0]
+	started := &stream{Job: job, peer: peer, abort: abort, answered: make(chan struct{})}
+	job.streams[depotIndex] = started
+	job.streamGroup.Go(func() {
+		defer abort()
+		signature, outcome := started.sendOffer(ctx)
+		r.updateScheduler(func(now time.Time) { r.endStream(now, job, depotIndex, outcome, signature) })
 	})
 }
 
-func (r *Replicator) startTransfer(started *transfer) func() {
-	ctx, cancel := context.WithTimeout(started.job.round.ctx, started.getTimeout())
-	r.requests.Go(func() {
-		signature, result := r.performTransfer(ctx, started)
-		r.updateScheduler(func(now time.Time) {
-			if started.job.round.ctx.Err() == nil { // The cutoff is no fault of the peer.
-				r.scheduler.finishTransfer(now, started, result, signature)
-			}
-		})
-	})
-	return cancel
-}
-
-func (r *Replicator) observeTransfer(ended *transfer, result outcome) {
-	r.countOutcome(ended.link.peer, result)
-}
-
-func (r *Replicator) countOutcome(peer peers.Peer, result outcome) {
-	r.transferCount.WithLabelValues(strconv.Itoa(peer.DepotIndex), string(result)).Inc()
-}
-
-func (r *Replicator) submitCertificate(certified *job) {
-	duration := time.Since(certified.startTime)
-	r.replicationDuration.Observe(duration.Seconds())
-	r.averageDelay += (duration - r.averageDelay) / delaySampleCount
-	if err := r.options.Submitter.Submit(protocol.Entry{Update: certified.buildCertificate()}); err != nil {
-		r.options.Logger.Error("availability certificate was not submitted", "unit", certified.envelope.Envelope.Unit, "error", err)
-		delete(r.startedUnits, certified.envelope.Envelope.Unit) // The unit's next request starts again.
+func (r *Replicator) endStream(now time.Time, job *Job, depotIndex int, outcome flow.Outcome, signature protocol.Signature) {
+	if job.streams[depotIndex] = nil; job.ctx.Err() != nil && outcome != flow.OutcomeInvalid {
+		r.transferCount.WithLabelValues(strconv.Itoa(depotIndex), "cancelled").Inc()
+		return
+	}
+	r.transferCount.WithLabelValues(strconv.Itoa(depotIndex), string(outcome)).Inc()
+	if outcome == flow.OutcomeAttested {
+		job.attestations = job.attestations.Add(depotIndex, signature)
+	}
+	if !r.scheduler.EndStream(now, &job.state, depotIndex, outcome) {
+		return
+	}
+	job.cancel()
+	r.replicationDuration.Observe(now.Sub(job.getCompletionTime()).Seconds())
+	own := job.intake.GetAttestation()
+	certificate := &protocol.AvailabilityCertificate{
+		Envelope: *job.envelope, SquaredNorms: own.SquaredNorms, Attestations: job.attestations.Add(job.intake.round.depotIndex, own.Signature),
+	}
+	if err := r.options.Submitter.Submit(protocol.Entry{Update: certificate}); err != nil {
+		r.options.Logger.Error("availability certificate was not submitted", "unit", job.envelope.Envelope.Unit, "error", err)
+		r.forgetJob(job) // The unit's next request starts again.
 	}
 }

@@ -4,22 +4,22 @@
 // another store. A Replicator offers the blobs of which this store is the entry store to
 // other depots, collects their attestations, and submits the certificate.
 //
-// An offer is one request over mutual TLS:
+// An offer is one request over mutual TLS, which runs while the upload still arrives:
 //
 //	PUT /v1/peer/replicas
 //	Fedledger-Envelope: <unpadded base64url of the protocol.SignedEnvelope>
-//	Expect: 100-continue
 //
-// The request body is the blob, possibly in EncodingHuffman, and the response body an
-// Attestation. A store that holds the blob, or refuses it, responds without reading the body.
-// On an idle link, an offer starts as a stream, shortly before its upload ends.
+// Like the upload of a unit, it is a transport.NewSegmentRequest. The holder signs for the segments
+// as they arrive, and the entry store passes that on to the unit. The response is an Attestation.
 //
 // All state belongs to the open round and is dropped at its cutoff. Exported types are safe
-// for concurrent use, except Intake.
+// for concurrent use.
 package replication
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync"
 
 	"github.com/ciderlane/fedledger/internal/chain"
@@ -48,8 +48,10 @@ type Round struct {
 	// ctx ends when the store applies the cutoff, or stops.
 	ctx    context.Context
 	cancel context.CancelCauseFunc
-	// attestations maps a protocol.Envelope to the own *Attestation.
-	attestations sync.Map
+
+	mutex sync.Mutex
+	// intakes holds those of each unit, which has several only if it signed several envelopes.
+	intakes map[protocol.PublicKey][]*Intake
 }
 
 func newRound(snapshot *chain.Snapshot, depotIndex int) *Round {
@@ -58,7 +60,17 @@ func newRound(snapshot *chain.Snapshot, depotIndex int) *Round {
 		Number:   snapshot.State.Round.Number,
 		BlobSize: snapshot.Config.Schema.GetBlobSize(),
 		Quorum:   int(snapshot.Config.Parameters.WriteQuorum),
-		snapshot: snapshot, depotIndex: depotIndex, ctx: ctx, cancel: cancel,
+		snapshot: snapshot, depotIndex: depotIndex, ctx: ctx, cancel: cancel, intakes: map[protocol.PublicKey][]*Intake{},
+	}
+}
+
+// discardPartials deletes the incomplete blobs after the round has ended.
+func (r *Round) discardPartials() {
+	r.mutex.Lock()
+	intakes := slices.Concat(slices.Collect(maps.Values(r.intakes))...)
+	r.mutex.Unlock()
+	for _, intake := range intakes {
+		intake.releasePartial(true)
 	}
 }
 
@@ -79,6 +91,7 @@ var errStopping = protocol.Errorf(protocol.CodeOverloaded, "store is shutting do
 
 // Run ends each round at its cutoff, until ctx is done.
 func (h *Holder) Run(ctx context.Context) error {
+	defer h.cleanups.Wait()
 	for ctx.Err() == nil {
 		snapshot, _ := h.getCurrentRound()
 		observed := snapshot.State.Round
@@ -112,6 +125,7 @@ func (h *Holder) getCurrentRound() (*chain.Snapshot, *Round) {
 func (h *Holder) endRound(cause error) {
 	if h.round != nil {
 		h.round.cancel(cause)
+		h.cleanups.Go(h.round.discardPartials)
 		h.round = nil
 	}
 }

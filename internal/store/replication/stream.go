@@ -2,137 +2,135 @@ package replication
 
 import (
 	"context"
+	"io"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/blobfiles"
+	"github.com/ciderlane/fedledger/internal/flow"
+	"github.com/ciderlane/fedledger/internal/httpapi"
 	"github.com/ciderlane/fedledger/internal/notify"
 	"github.com/ciderlane/fedledger/internal/store/peers"
-	"github.com/ciderlane/fedledger/internal/vfs"
+	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// streamKey identifies a stream in Replicator.streams.
-type streamKey struct {
-	envelope protocol.Envelope
-	peer     peers.Peer
-}
-
-// stream is an offer that starts while its upload is still arriving. It withholds the last
-// byte until a transfer adopts it, so a peer never completes a blob that failed its hash here.
-// It runs on an idle link, and is neither paced nor compressed.
+// stream is one offer of a job to one store. It implements transport.SegmentSource.
 type stream struct {
-	ctx    context.Context
-	cancel context.CancelFunc
-	// adopted is closed by the transfer, and ended after response and err are set.
-	adopted, ended chan struct{}
-	response       []byte
-	err            error
+	*Job
+	peer  peers.Peer
+	abort context.CancelFunc
+	// answered is closed at the first report of the peer, and heldCount is its latest.
+	answered   chan struct{}
+	answerOnce sync.Once
+	heldCount  atomic.Int64
+	// nextIndex belongs to WaitForFrame.
+	nextIndex int
+
+	// content is nil after the request, which the HTTP client may still read.
+	contentMutex sync.Mutex
+	content      *blobfiles.Blob
 }
 
-// streamBody reads the file of a running intake.
-type streamBody struct {
-	vfs.File
-	stream *stream
-	intake *Intake
-	offset int
+func (s *stream) RecordProgress(progress *httpapi.UploadProgress) error {
+	depotIndex := s.peer.DepotIndex
+	heldCount := int(min(progress.SegmentCount, uint32(protocol.CountSegments(s.state.BlobSize))))
+	s.replicator.updateScheduler(func(now time.Time) {
+		if s.streams[depotIndex] != s {
+			return
+		}
+		s.state.RecordAck(now, depotIndex, heldCount)
+		if len(progress.Proofs) == 1 && int(progress.Proofs[0].DepotIndex) == depotIndex {
+			s.newProofs = slices.DeleteFunc(s.newProofs, func(older protocol.ProgressProof) bool { return int(older.DepotIndex) == depotIndex })
+			s.newProofs = append(s.newProofs, progress.Proofs[0])
+			s.proofAdded.Broadcast()
+		}
+	})
+	s.heldCount.Store(int64(heldCount))
+	s.answerOnce.Do(func() { close(s.answered) })
+	return nil
 }
 
-func (b *streamBody) Read(buffer []byte) (int, error) {
+func (s *stream) WaitForFrame(ctx context.Context, buffer *[protocol.MaxSegmentFrameSize]byte) (int, []byte, error) {
+	if err := s.waitForSegment(ctx); err != nil {
+		return 0, nil, err
+	}
+	if err := s.transfer.WaitForWrite(ctx, protocol.GetFrameSize(s.state.BlobSize, s.nextIndex)); err != nil {
+		return 0, nil, err
+	}
+	s.contentMutex.Lock()
+	defer s.contentMutex.Unlock()
+	if s.content == nil {
+		return 0, nil, io.ErrClosedPipe
+	}
+	s.replicator.updateScheduler(func(now time.Time) { s.state.RecordSend(now, s.peer.DepotIndex) })
+	s.nextIndex++
+	frame, err := s.intake.buildFrame(buffer, s.content, s.nextIndex-1)
+	return s.nextIndex - 1, frame, err
+}
+
+// waitForSegment waits until this store has the first segment that the peer lacks.
+func (s *stream) waitForSegment(ctx context.Context) error {
+	totalCount := protocol.CountSegments(s.state.BlobSize)
+	if totalCount > 1 { // One segment costs less than the round trip.
+		if err := notify.WaitForChannel(ctx, s.answered); err != nil {
+			return err
+		}
+	}
 	for {
-		endOffset := min(b.intake.GetOffset(), b.intake.round.BlobSize-1)
-		if b.offset >= endOffset {
-			select {
-			case <-b.stream.adopted:
-				endOffset = b.offset + len(buffer)
-			case <-time.After(streamPollInterval):
-				continue
-			case <-b.stream.ctx.Done():
-				return 0, b.stream.ctx.Err()
-			}
+		changed := s.intake.changed.Watch()
+		s.nextIndex = max(s.nextIndex, int(s.heldCount.Load()))
+		if s.nextIndex == totalCount || s.ctx.Err() != nil && s.intake.GetAttestation() != nil {
+			return io.EOF
+		} else if s.nextIndex < s.intake.CountSegments() {
+			return nil
 		}
-		size, err := b.ReadAt(buffer[:min(len(buffer), endOffset-b.offset)], int64(b.offset))
-		b.offset += size
-		return size, err
-	}
-}
-
-// StreamUpload starts the streams of intake shortly before its last byte is expected. It does
-// not block. intake is empty, and ctx ends with the request that fills it.
-func (r *Replicator) StreamUpload(ctx context.Context, envelope *protocol.SignedEnvelope, intake *Intake) {
-	if intake.round.BlobSize <= copyBufferSize {
-		return // The intake writes such a blob at once.
-	}
-	go func() {
-		startTime, offset, expectedDuration := time.Now(), 0, time.Duration(0)
-		for notify.WaitForDuration(ctx, streamCheckInterval) == nil {
-			if latestOffset := intake.GetOffset(); latestOffset > offset {
-				offset = latestOffset
-				expectedDuration = time.Duration(float64(time.Since(startTime)) * float64(intake.round.BlobSize) / float64(offset))
-			}
-			if offset > 0 && time.Since(startTime) >= max(minStreamedDuration, expectedDuration-streamLeadTime) {
-				r.startStreams(&job{round: intake.round, envelope: *envelope}, intake)
-				return
-			}
+		select {
+		case <-changed:
+		case <-s.ctx.Done():
+			return io.EOF
+		case <-ctx.Done():
+			return ctx.Err()
 		}
-	}()
-}
-
-// startStreams streams to the stores that the scheduler would choose for expected. A busy link
-// gets no stream, because it would only delay the transfers of verified blobs.
-func (r *Replicator) startStreams(expected *job, intake *Intake) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	isBusy := time.Since(r.busyTime) < streamIdleDelay || r.streamCount >= maxStreams
-	if isBusy || r.isStopped || r.round == expected.round && r.startedUnits[expected.envelope.Envelope.Unit] {
-		return
-	}
-	candidates := r.scheduler.rankCandidates(time.Now(), expected, r.options.Peers.GetLiveDepots())
-	for _, candidate := range candidates[:min(expected.round.Quorum-1, len(candidates))] {
-		r.startStream(candidate.link.peer, &expected.envelope, intake)
 	}
 }
 
-// startStream requires the mutex.
-func (r *Replicator) startStream(peer peers.Peer, envelope *protocol.SignedEnvelope, intake *Intake) {
-	key, started := streamKey{envelope: envelope.Envelope, peer: peer}, &stream{adopted: make(chan struct{}), ended: make(chan struct{})}
-	started.ctx, started.cancel = context.WithCancel(intake.round.ctx)
-	r.streams.Store(key, started)
-	r.streamCount++
-	time.AfterFunc(streamTimeout, func() {
-		if r.streams.CompareAndDelete(key, started) {
-			started.cancel()
-			r.countOutcome(peer, outcomeAbandoned)
-		}
-	})
-	r.requests.Go(func() {
-		started.response, started.err = r.sendStream(started, peer, envelope, intake)
-		started.cancel()
-		close(started.ended)
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		r.streamCount--
-	})
-}
-
-func (r *Replicator) sendStream(sent *stream, peer peers.Peer, envelope *protocol.SignedEnvelope, intake *Intake) ([]byte, error) {
-	file, err := intake.partial.OpenReader()
+// sendOffer performs the request. The signature is valid for flow.OutcomeAttested only.
+func (s *stream) sendOffer(ctx context.Context) (protocol.Signature, flow.Outcome) {
+	options, envelope := &s.replicator.options, &s.envelope.Envelope
+	response, err := s.requestAttestation(ctx)
+	if code := protocol.GetErrorCode(err); code == protocol.CodeDuplicateUpdate || code == protocol.CodeRoundClosed {
+		return protocol.Signature{}, flow.OutcomeRefused
+	}
+	if err == nil { // A holder can be faster than the own disk.
+		err = s.intake.changed.WaitUntil(s.ctx, func() bool { return s.intake.GetAttestation() != nil })
+	}
 	if err != nil {
+		options.Logger.DebugContext(ctx, "offer failed", "depot", s.peer.DepotIndex, "unit", envelope.Unit, "error", err)
+		return protocol.Signature{}, flow.OutcomeFailed
+	}
+	snapshot, squaredNorms := s.intake.round.snapshot, s.intake.GetAttestation().SquaredNorms
+	attestation, err := protocol.Decode[Attestation](response)
+	if err != nil || !snapshot.StoreKeys[s.peer.DepotIndex].Verify(protocol.BuildAttestationMessage(snapshot.NetworkID, envelope, squaredNorms), attestation.Signature) {
+		options.Logger.Warn("depot sent an invalid attestation", "depot", s.peer.DepotIndex, "unit", envelope.Unit, "expected_squared_norms", squaredNorms)
+		return protocol.Signature{}, flow.OutcomeInvalid
+	}
+	return attestation.Signature, flow.OutcomeAttested
+}
+
+func (s *stream) requestAttestation(ctx context.Context) (_ []byte, err error) {
+	if s.content, err = s.intake.openContent(); err != nil {
 		return nil, err
 	}
-	request := newOfferRequest(intake.round, envelope, &streamBody{File: file, stream: sent, intake: intake})
-	return r.options.Peers.Fetch(sent.ctx, peer, peers.Bulk, request, maxAttestationSize)
-}
-
-// performTransfer completes the stream of the same blob and peer, or else sends an offer.
-func (r *Replicator) performTransfer(ctx context.Context, started *transfer) (protocol.Signature, outcome) {
-	if value, isFound := r.streams.LoadAndDelete(streamKey{envelope: started.job.envelope.Envelope, peer: started.link.peer}); isFound {
-		adopted := value.(*stream)
-		defer context.AfterFunc(ctx, adopted.cancel)()
-		close(adopted.adopted)
-		if <-adopted.ended; adopted.err == nil {
-			if signature, err := verifyAttestation(started.job, started.link.peer.DepotIndex, adopted.response); err == nil {
-				return signature, outcomeAttested
-			}
-		}
-	}
-	return r.sendOffer(ctx, started)
+	defer func() {
+		s.contentMutex.Lock()
+		defer s.contentMutex.Unlock()
+		_ = s.content.Close() // It was only read.
+		s.content = nil
+	}()
+	request := transport.NewSegmentRequest(ctx, PathReplicas, http.Header{HeaderEnvelope: {httpapi.FormatHeaderValue(s.envelope)}}, s)
+	return s.replicator.options.Peers.Fetch(ctx, s.peer, peers.Stream, request, maxAttestationSize)
 }

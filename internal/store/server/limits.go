@@ -33,3 +33,6 @@ const (
 
 // maxCachedExtensions limits the cached head extensions, of about 1 KB each.
 const maxCachedExtensions = 256
+
+// maxCachedChains limits the cached segment chains, each a thousandth of its file.
+const maxCachedChains = 32

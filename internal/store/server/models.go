@@ -10,6 +10,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/chain"
 	"github.com/ciderlane/fedledger/internal/flow"
+	"github.com/ciderlane/fedledger/internal/httpapi"
 	"github.com/ciderlane/fedledger/internal/store/mirror"
 	"github.com/ciderlane/fedledger/internal/store/modelfiles"
 	"github.com/ciderlane/fedledger/internal/store/publication"
@@ -32,6 +33,7 @@ type ModelHandlers struct {
 	SampledUnits *SampledUnits
 
 	peerTransfers peerTransferLimiter
+	chains        chainCache
 }
 
 // RegisterRoutes adds the routes to mux, whose peer paths require peers.RequireCaller.
@@ -101,6 +103,13 @@ func (h *ModelHandlers) serveFile(writer http.ResponseWriter, request *http.Requ
 	header := writer.Header()
 	header.Set("Content-Type", contentTypeBinary)
 	header.Set("Cache-Control", transport.CacheImmutable)
+	if request.URL.Query().Has(httpapi.QuerySegment) {
+		chain, err := h.chains.getChain(hash, file, int(size))
+		if err != nil {
+			return err
+		}
+		return transport.ServeSegments(writer, request, chain, file)
+	}
 	header.Set("Etag", `"`+hash.String()+`"`)
 	http.ServeContent(writer, request, "", time.Time{}, io.NewSectionReader(file, 0, size))
 	return nil

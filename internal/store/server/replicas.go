@@ -9,6 +9,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/blobfiles"
 	"github.com/ciderlane/fedledger/internal/flow"
+	"github.com/ciderlane/fedledger/internal/httpapi"
 	"github.com/ciderlane/fedledger/internal/store/peers"
 	"github.com/ciderlane/fedledger/internal/store/replication"
 	"github.com/ciderlane/fedledger/internal/transport"
@@ -29,21 +30,12 @@ func (h ReplicaHandlers) RegisterRoutes(mux transport.Mux) {
 	mux.Handle("GET "+peers.PathBlobPrefix+"{round}/{name}", flow.ClassBackground, h.serveReplica)
 }
 
-// ParseOffer returns the unverified offer in request, without its sender.
-func ParseOffer(request *http.Request) (replication.Offer, error) {
-	envelope, err := replication.ParseEnvelope(request.Header.Get(replication.HeaderEnvelope))
-	return replication.Offer{
-		Envelope: envelope, Encoding: request.Header.Get("Content-Encoding"), Size: request.ContentLength, Body: interruptibleBody{request},
-	}, err
-}
-
 func (h ReplicaHandlers) acceptOffer(writer http.ResponseWriter, request *http.Request) error {
-	offer, err := ParseOffer(request)
+	envelope, err := httpapi.ParseHeaderValue[protocol.SignedEnvelope](replication.HeaderEnvelope, request.Header.Get(replication.HeaderEnvelope))
 	if err != nil {
 		return err
 	}
-	offer.DepotIndex = peers.GetCallerDepot(request.Context())
-	attestation, err := h.Holder.AcceptOffer(request.Context(), offer)
+	attestation, err := h.Holder.AcceptOffer(request.Context(), peers.GetCallerDepot(request.Context()), envelope, sender{writer, request})
 	if err == nil {
 		transport.WriteValue(writer, transport.CacheNever, attestation)
 	}

@@ -67,9 +67,19 @@ func serveOptions(writer http.ResponseWriter, _ *http.Request) error {
 	return nil
 }
 
-// interruptibleBody implements replication.Body.
-type interruptibleBody struct{ request *http.Request }
+// sender implements replication.Sender.
+type sender struct {
+	writer  http.ResponseWriter
+	request *http.Request
+}
 
-func (b interruptibleBody) Read(buffer []byte) (int, error) { return b.request.Body.Read(buffer) }
+func (s sender) Read(buffer []byte) (int, error) { return s.request.Body.Read(buffer) }
 
-func (b interruptibleBody) Interrupt() { transport.InterruptBody(b.request) }
+func (s sender) Interrupt() { transport.InterruptBody(s.request) }
+
+func (s sender) ReportProgress(progress *httpapi.UploadProgress) {
+	if s.request.Header.Get("Expect") != "" {
+		s.writer.WriteHeader(http.StatusContinue) // A concurrent Read would otherwise write it.
+	}
+	transport.WriteProgress(s.writer, progress)
+}

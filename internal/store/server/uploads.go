@@ -13,12 +13,13 @@ import (
 
 const headerTusVersion = "Tus-Version"
 
-// UploadHandlers serves the core protocol of tus 1.0.
+// UploadHandlers serves uploads in segments, and the core protocol of tus 1.0.
 type UploadHandlers struct{ Service *upload.Service }
 
 // RegisterRoutes adds the upload path to mux.
 func (h UploadHandlers) RegisterRoutes(mux transport.Mux) {
 	const path = "/v1/uploads/{round}/{unit}/{blob}"
+	mux.Handle("PUT "+path, flow.ClassControl, h.serveUpload)
 	mux.Handle("HEAD "+path, flow.ClassControl, h.serveUpload)
 	mux.Handle("PATCH "+path, flow.ClassControl, h.serveUpload)
 }
@@ -27,12 +28,12 @@ func (h UploadHandlers) serveUpload(writer http.ResponseWriter, request *http.Re
 	header := writer.Header()
 	header.Set(httpapi.HeaderTusResumable, httpapi.TusVersion)
 	header.Set("Cache-Control", transport.CacheNever)
-	if status, err := checkTusHeaders(request); err != nil {
+	if status, err := checkTusHeaders(request); err != nil && request.Method != http.MethodPut {
 		header.Set(headerTusVersion, httpapi.TusVersion)
 		transport.WriteError(fixedStatusWriter{ResponseWriter: writer, status: status}, err)
 		return nil
 	}
-	uploadRequest, err := parseUploadRequest(request)
+	uploadRequest, err := parseUploadRequest(writer, request)
 	if err != nil {
 		return err
 	}
@@ -68,7 +69,7 @@ type fixedStatusWriter struct {
 
 func (w fixedStatusWriter) WriteHeader(int) { w.ResponseWriter.WriteHeader(w.status) }
 
-func parseUploadRequest(request *http.Request) (upload.Request, error) {
+func parseUploadRequest(writer http.ResponseWriter, request *http.Request) (upload.Request, error) {
 	authorization, err := httpapi.ParseAuthorization(request.Header.Get(httpapi.HeaderAuthorization))
 	if err != nil {
 		return upload.Request{}, err
@@ -77,16 +78,19 @@ func parseUploadRequest(request *http.Request) (upload.Request, error) {
 	if expectedPath := httpapi.FormatUploadPath(envelope); request.URL.Path != expectedPath {
 		return upload.Request{}, protocol.Errorf(protocol.CodeMalformed, "path does not match the envelope, expected %s", expectedPath)
 	}
-	parsed := upload.Request{Authorization: authorization, OnAuthenticated: func() { transport.ProtectConnection(request, envelope.Unit) }}
-	if request.Method != http.MethodPatch {
-		return parsed, nil
+	parsed := upload.Request{
+		Authorization: authorization, OnAuthenticated: func() { transport.ProtectConnection(request, envelope.Unit) },
+		BlobSize: -1, Sender: sender{writer, request}, HasSegments: request.Method == http.MethodPut,
 	}
-	parsed.Patch = &upload.Patch{Size: request.ContentLength, BlobSize: -1, Body: interruptibleBody{request}}
-	if parsed.Patch.Offset, err = parseSizeHeader(request, httpapi.HeaderUploadOffset); err != nil {
-		return upload.Request{}, err
+	if witnesses, err := strconv.ParseUint(request.Header.Get(httpapi.HeaderWitnesses), 10, protocol.DepotCount); err == nil {
+		parsed.Witnesses = protocol.DepotSet(witnesses)
 	}
-	if request.Header.Get(httpapi.HeaderUploadLength) != "" {
-		parsed.Patch.BlobSize, err = parseSizeHeader(request, httpapi.HeaderUploadLength)
+	if request.Method == http.MethodPatch {
+		parsed.Patch = &upload.Patch{Size: request.ContentLength}
+		parsed.Patch.Offset, err = parseSizeHeader(request, httpapi.HeaderUploadOffset)
+	}
+	if err == nil && request.Method != http.MethodHead && request.Header.Get(httpapi.HeaderUploadLength) != "" {
+		parsed.BlobSize, err = parseSizeHeader(request, httpapi.HeaderUploadLength)
 	}
 	return parsed, err
 }

@@ -1,9 +1,9 @@
-// Package upload admits and receives the uploads of units, with the semantics of HEAD and
-// PATCH in tus 1.0 core.
+// Package upload admits and receives the uploads of units, in verified segments or with HEAD and
+// PATCH of tus 1.0 core.
 //
 // A request is checked in this order, and refused before its body is read: signatures,
 // round and sample, request rate, ledger, stored blobs, offset and size, disk, reachable
-// depots, replication backlog. A complete blob, however it arrived, makes this store an
+// depots, turn. A complete blob, however it arrived, makes this store an
 // entry store for it.
 //
 // A Service is safe for concurrent use.
@@ -14,24 +14,14 @@ import (
 	"context"
 	"errors"
 	"sync"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/ciderlane/fedledger/internal/notify"
+	"github.com/ciderlane/fedledger/internal/blobfiles"
 	"github.com/ciderlane/fedledger/internal/store/replication"
 	"github.com/ciderlane/fedledger/protocol"
 )
-
-// Replicator is the part of *replication.Replicator that uploads use.
-type Replicator interface {
-	Replicate(*replication.Round, *protocol.SignedEnvelope, *replication.Attestation)
-	StreamUpload(context.Context, *protocol.SignedEnvelope, *replication.Intake)
-	CheckQuorum(*replication.Round) error
-	GetLoad() replication.Load
-	WatchBacklog() <-chan struct{}
-}
 
 // Options configures a Service.
 type Options struct {
@@ -39,9 +29,8 @@ type Options struct {
 	// StoreKey is the key to which an authorization must be bound.
 	StoreKey   protocol.PublicKey
 	Holder     *replication.Holder
-	Replicator Replicator
-	// GetIncomingDelay returns the queueing delay of the incoming link.
-	GetIncomingDelay func() time.Duration
+	Replicator *replication.Replicator
+	Blobs      *blobfiles.Store
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
 }
@@ -49,42 +38,35 @@ type Options struct {
 // Service receives uploads.
 type Service struct {
 	options      Options
-	admission    *admission
 	requestCount *prometheus.CounterVec
 
 	mutex sync.Mutex
 	table *slotTable
 }
 
-// NewService returns a Service. It needs Run to admit uploads promptly.
+// NewService returns a Service.
 func NewService(options Options) *Service {
 	return &Service{
-		options:   options,
-		admission: newAdmission(options.Replicator.GetLoad, func() bool { return options.GetIncomingDelay() > congestionDelay }),
+		options: options,
 		requestCount: promauto.With(options.Registerer).NewCounterVec(prometheus.CounterOpts{
 			Name: "fedledger_store_upload_requests_total", Help: "Upload requests, by result: ok, disconnected or an error code.",
 		}, []string{"result"}),
 	}
 }
 
-// Run admits waiting uploads as the backlog shrinks, until ctx is done.
-func (s *Service) Run(ctx context.Context) error {
-	for notify.WaitForChannel(ctx, s.options.Replicator.WatchBacklog()) == nil {
-		s.admission.admitWaiters()
-	}
-	return nil
-}
-
-// GetPressure returns how full the queue of waiting uploads is, from 0 to 1.
-func (s *Service) GetPressure() float64 { return s.admission.getPressure() }
-
-// Request is a HEAD or PATCH request.
+// Request is a PUT, HEAD or PATCH request.
 type Request struct {
 	// Authorization is not yet verified.
 	Authorization *protocol.UploadAuthorization
 	// OnAuthenticated is called once the request is known to come from a sampled unit.
 	OnAuthenticated func()
-	// Patch is nil for a request that only asks for the offset.
+	// BlobSize is the declared size of the whole upload, or negative.
+	BlobSize int64
+	Sender   replication.Sender
+	// HasSegments marks a PUT, of whose blob Witnesses hold a part.
+	HasSegments bool
+	Witnesses   protocol.DepotSet
+	// Patch is nil unless the request is a PATCH.
 	Patch *Patch
 }
 
@@ -92,9 +74,8 @@ type Request struct {
 type Patch struct {
 	// Offset is not negative.
 	Offset int64
-	// Size and BlobSize are the declared sizes of Body and of the whole upload, or negative.
-	Size, BlobSize int64
-	Body           replication.Body
+	// Size is the declared size of the body, or negative.
+	Size int64
 }
 
 // Progress is the state of an upload. It is complete if Offset equals Size.
@@ -134,8 +115,8 @@ func (s *Service) processRequest(ctx context.Context, request Request) (Progress
 		return Progress{}, err
 	}
 	defer slot.release()
-	operation := operation{Service: s, round: round, envelope: envelope, slot: slot}
-	offset, err := operation.execute(ctx, request.Patch)
+	operation := operation{Service: s, round: round, Request: request, slot: slot}
+	offset, err := operation.execute(ctx)
 	return Progress{Offset: offset, Size: round.BlobSize}, err
 }
 
@@ -167,5 +148,5 @@ func (s *Service) closeTable(table *slotTable) {
 		s.table = nil
 	}
 	s.mutex.Unlock()
-	table.discardIntakes()
+	table.discardPartials()
 }

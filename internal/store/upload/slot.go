@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/ciderlane/fedledger/internal/blobfiles"
 	"github.com/ciderlane/fedledger/internal/store/replication"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -21,9 +22,10 @@ type slot struct {
 	cancelLatest context.CancelCauseFunc
 
 	// The fields below belong to the owner.
-	// intake is nil unless a partial upload exists.
-	intake        *replication.Intake
-	wasAdmitted   bool
+	// partial is nil unless it holds the first offset bytes of a tus upload of envelope.
+	partial       *blobfiles.Partial
+	envelope      protocol.Envelope
+	offset        int
 	receivedBytes int64
 }
 
@@ -55,16 +57,16 @@ func (s *slot) release() { <-s.ownership }
 
 // getOffset returns the size of the partial upload of envelope.
 func (s *slot) getOffset(envelope *protocol.Envelope) int {
-	if s.intake == nil || s.intake.GetEnvelope() != *envelope {
+	if s.envelope != *envelope {
 		return 0
 	}
-	return s.intake.GetOffset()
+	return s.offset
 }
 
-func (s *slot) discardIntake() {
-	if s.intake != nil {
-		s.intake.Discard()
-		s.intake = nil
+func (s *slot) discardPartial() {
+	if s.partial != nil {
+		s.partial.Discard()
+		s.partial, s.offset = nil, 0
 	}
 }
 
@@ -74,11 +76,11 @@ type slotTable struct {
 	slots map[protocol.PublicKey]*slot
 }
 
-// discardIntakes deletes the partial uploads after the round has ended.
-func (t *slotTable) discardIntakes() {
+// discardPartials deletes the partial uploads after the round has ended.
+func (t *slotTable) discardPartials() {
 	for _, slot := range t.slots {
 		slot.ownership <- struct{}{}
-		slot.discardIntake()
+		slot.discardPartial()
 		slot.release()
 	}
 }

@@ -31,7 +31,7 @@ var layers = [][]string{
 	{"consensus"},
 	{"validator/engine"},
 	{"httpapi", "flow"},
-	{"durable", "vfs", "keyfile", "transport", "csvtable", "notify"},
+	{"durable", "vfs", "keyfile", "transport", "hedge", "csvtable", "notify"},
 	{"ledgerdb", "blobfiles"},
 	{"client", "audit"},
 	{"ledgersync"},

@@ -41,6 +41,9 @@ const (
 	SlowSend         Behavior = "slow_send"
 	SlowRead         Behavior = "slow_read"
 	Throttle         Behavior = "throttle"
+	StallLate        Behavior = "stall_late"
+	EndlessQueue     Behavior = "endless_queue"
+	NeverCertify     Behavior = "never_certify"
 	WrongNorms       Behavior = "wrong_norms"
 	WrongSums        Behavior = "wrong_sums"
 	WorstHolders     Behavior = "worst_holders"
@@ -73,7 +76,7 @@ var (
 	DepotBehaviors = []Behavior{
 		Equivocate, Censor, DelayProposals, WithholdProposals, ShiftTime, WithholdVotes, FloodPeers,
 		Discard, NeverForward, NeverAttest, WrongBytes, SlowSend, SlowRead, Throttle, WrongNorms, WrongSums, WorstHolders,
-		StaleResponses, ForgedResponses, CorruptResponses, EndlessResponses,
+		StallLate, EndlessQueue, NeverCertify, StaleResponses, ForgedResponses, CorruptResponses, EndlessResponses,
 	}
 	UnitBehaviors = []Behavior{CraftedValues, OldEnvelope, OldContent, TwoUpdates, FalseHistory, ConnectionFlood, RequestFlood}
 )

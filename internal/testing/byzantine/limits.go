@@ -11,9 +11,10 @@ const (
 	// A slow transfer moves slowChunkSize bytes per slowInterval, which no stall timeout detects.
 	slowChunkSize = 64
 	slowInterval  = 100 * time.Millisecond
-	// A throttled blob takes a round period divided by throttleDivisor, which is within the
-	// third that a client grants a transfer.
+	// A throttled blob takes a round period divided by throttleDivisor.
 	throttleDivisor = 4
+	// lateStallFraction of a transfer precedes a late stall. The simulation of transfers found it costliest.
+	lateStallFraction = 0.7
 	// endlessChunkSize is the size of one write of an endless response.
 	endlessChunkSize = 32 << 10
 )

@@ -27,6 +27,8 @@ func (s *store) selectReadBehavior(path string) Behavior {
 		return Discard
 	case strings.HasSuffix(path, "/attestations"):
 		return s.selectBehavior(s.streamCount.Add(1), append(candidates, WrongSums)...)
+	case strings.HasPrefix(path, "/v1/models/"):
+		candidates = append(candidates, StallLate, EndlessQueue)
 	case path == httpapi.PathHead || strings.HasPrefix(path, "/v1/receipts/"):
 		candidates = append(candidates, StaleResponses, ForgedResponses)
 	}
@@ -53,7 +55,9 @@ func (s *store) serveRead(inner http.Handler, writer http.ResponseWriter, reques
 			_, err = writer.Write(chunk)
 		}
 		return nil
-	case SlowSend, Throttle, CorruptResponses, WrongSums:
+	case EndlessQueue:
+		return s.holdRequest(request, behavior)
+	case SlowSend, Throttle, CorruptResponses, WrongSums, StallLate:
 		writer = &tamperingWriter{ResponseWriter: writer, store: s, ctx: request.Context(), behavior: behavior}
 	default:
 	}
@@ -100,12 +104,13 @@ func (s *store) forgeHead(last protocol.HeaderProof) (_ *protocol.Head, err erro
 	return &protocol.Head{Checkpoint: protocol.SignedCheckpoint{Checkpoint: forged, Signatures: signatures}, Last: last}, err
 }
 
-// tamperingWriter applies SlowSend, Throttle, CorruptResponses or WrongSums to the body of a response.
+// tamperingWriter applies a behavior to the body of a response.
 type tamperingWriter struct {
 	http.ResponseWriter
 	store    *store
 	ctx      context.Context
 	behavior Behavior
+	size     int
 }
 
 // Unwrap serves http.ResponseController.
@@ -119,6 +124,11 @@ func (w *tamperingWriter) Write(data []byte) (_ int, err error) {
 	switch w.behavior {
 	case SlowSend, Throttle:
 		err = w.writeSlowly(data)
+	case StallLate:
+		if w.size += len(data); w.size > w.store.getStallSize() {
+			return 0, cmp.Or(http.NewResponseController(w.ResponseWriter).Flush(), notify.WaitForChannel[any](w.ctx, nil))
+		}
+		_, err = w.ResponseWriter.Write(data)
 	case WrongSums:
 		_, err = w.ResponseWriter.Write(w.store.falsifyAttestations(data))
 	default:
@@ -168,6 +178,11 @@ func (s *store) falsifyAttestations(frames []byte) (falsified []byte) {
 	return falsified
 }
 
+// getStallSize returns the bytes after which a transfer with StallLate stops.
+func (s *store) getStallSize() int {
+	return int(lateStallFraction * float64(s.config.Config.Schema.GetBlobSize()))
+}
+
 // getChunkSize returns the bytes that a transfer with behavior moves per slowInterval.
 func (s *store) getChunkSize(behavior Behavior) int {
 	if behavior != Throttle {
@@ -186,13 +201,24 @@ type slowBody struct {
 	io.ReadCloser
 	ctx       context.Context
 	chunkSize int
+	// fastSize bytes are read at full speed first.
+	fastSize int
 }
 
 func (s *store) newSlowBody(request *http.Request, behavior Behavior) *slowBody {
-	return &slowBody{ReadCloser: request.Body, ctx: request.Context(), chunkSize: s.getChunkSize(behavior)}
+	body := &slowBody{ReadCloser: request.Body, ctx: request.Context(), chunkSize: s.getChunkSize(behavior)}
+	if behavior == StallLate {
+		body.fastSize = s.getStallSize()
+	}
+	return body
 }
 
 func (b *slowBody) Read(buffer []byte) (int, error) {
+	if b.fastSize > 0 {
+		size, err := b.ReadCloser.Read(buffer[:min(len(buffer), b.fastSize)])
+		b.fastSize -= size
+		return size, err
+	}
 	size, err := b.ReadCloser.Read(buffer[:min(len(buffer), b.chunkSize)])
 	return size, cmp.Or(err, notify.WaitForDuration(b.ctx, computeDelay(size, b.chunkSize)))
 }

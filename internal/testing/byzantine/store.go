@@ -1,25 +1,24 @@
 package byzantine
 
 import (
+	"cmp"
 	"io"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
-	"strconv"
 	"strings"
 	"sync/atomic"
 
 	"github.com/ciderlane/fedledger/internal/httpapi"
 	"github.com/ciderlane/fedledger/internal/store/peers"
 	"github.com/ciderlane/fedledger/internal/store/replication"
-	"github.com/ciderlane/fedledger/internal/store/server"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/internal/update"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
 // uploadBehaviors are the behaviors of an entry store.
-var uploadBehaviors = []Behavior{NeverForward, SlowRead, Throttle, WrongBytes, WorstHolders}
+var uploadBehaviors = []Behavior{NeverForward, SlowRead, Throttle, WrongBytes, WorstHolders, StallLate, EndlessQueue, NeverCertify}
 
 // store wraps the handlers and the requests of a real store. It always answers liveness
 // probes, so that its peers keep using it.
@@ -57,36 +56,44 @@ func (s *store) serveUpload(inner http.Handler, writer http.ResponseWriter, requ
 	if err != nil {
 		return err
 	}
-	switch behavior := s.selectUploadBehavior(&authorization.Envelope.Envelope); {
-	case behavior == NeverForward && request.Method == http.MethodPatch:
-		s.record(behavior)
-		if _, err := io.Copy(io.Discard, request.Body); err != nil {
-			return err
-		}
-		writer.Header().Set(httpapi.HeaderUploadOffset, strconv.Itoa(s.config.Config.Schema.GetBlobSize()))
-		writer.WriteHeader(http.StatusNoContent)
-		return nil
-	case (behavior == SlowRead || behavior == Throttle) && request.Method == http.MethodPatch:
+	switch behavior := s.selectUploadBehavior(&authorization.Envelope.Envelope); behavior {
+	case EndlessQueue:
+		return s.holdRequest(request, behavior)
+	case SlowRead, Throttle, StallLate:
 		s.record(behavior)
 		request.Body = s.newSlowBody(request, behavior)
+		fallthrough
+	case NeverForward:
+		if request.Method == http.MethodPut { // It is never busy.
+			transport.WriteProgress(writer, &httpapi.UploadProgress{})
+		}
+	default:
 	}
 	inner.ServeHTTP(writer, request)
 	return nil
 }
 
+// holdRequest reads request and never answers it.
+func (s *store) holdRequest(request *http.Request, behavior Behavior) error {
+	s.record(behavior)
+	_, err := io.Copy(io.Discard, request.Body)
+	<-request.Context().Done()
+	return cmp.Or(err, request.Context().Err())
+}
+
+func parseOfferedEnvelope(request *http.Request) (*protocol.SignedEnvelope, error) {
+	return httpapi.ParseHeaderValue[protocol.SignedEnvelope](replication.HeaderEnvelope, request.Header.Get(replication.HeaderEnvelope))
+}
+
 func (s *store) serveOffer(inner http.Handler, writer http.ResponseWriter, request *http.Request) error {
-	behavior := s.selectBehavior(s.offerCount.Add(1), Discard, NeverAttest, WrongNorms, SlowRead, Throttle)
-	if behavior != "" {
-		s.record(behavior)
-	}
+	behavior := s.selectBehavior(s.offerCount.Add(1), Discard, NeverAttest, WrongNorms, SlowRead, Throttle, StallLate, EndlessQueue)
 	switch behavior {
-	case Discard, WrongNorms:
-		return s.attestWithoutStoring(writer, request, behavior == WrongNorms)
-	case NeverAttest:
-		_, err := io.Copy(io.Discard, request.Body)
-		<-request.Context().Done()
-		return err
-	case SlowRead, Throttle:
+	case Discard, WrongNorms, NeverAttest:
+		return s.attestWithoutStoring(writer, request, behavior)
+	case EndlessQueue:
+		return s.holdRequest(request, behavior)
+	case SlowRead, Throttle, StallLate:
+		s.record(behavior)
 		request.Body = s.newSlowBody(request, behavior)
 	default:
 	}
@@ -94,17 +101,33 @@ func (s *store) serveOffer(inner http.Handler, writer http.ResponseWriter, reque
 	return nil
 }
 
-func (s *store) attestWithoutStoring(writer http.ResponseWriter, request *http.Request, hasWrongNorms bool) error {
-	offer, err := server.ParseOffer(request)
+// receiveBlob reads an offer into memory, and signs for each segment.
+func (s *store) receiveBlob(writer http.ResponseWriter, request *http.Request, envelope *protocol.Envelope) ([]byte, error) {
+	blob := make([]byte, s.config.Config.Schema.GetBlobSize())
+	transport.WriteProgress(writer, &httpapi.UploadProgress{})
+	return blob, transport.ReadSegments(request.Body, len(blob), func(segmentIndex int, frame []byte) error {
+		offset, size := protocol.LocateSegment(len(blob), segmentIndex)
+		copy(blob[offset:], frame[len(frame)-size:])
+		proof := protocol.SignProgress(s.config.Network.ID, s.config.StoreKey, s.config.DepotIndex, envelope, segmentIndex+1)
+		transport.WriteProgress(writer, &httpapi.UploadProgress{SegmentCount: proof.SegmentCount, Proofs: []protocol.ProgressProof{proof}})
+		return nil
+	})
+}
+
+func (s *store) attestWithoutStoring(writer http.ResponseWriter, request *http.Request, behavior Behavior) error {
+	envelope, err := parseOfferedEnvelope(request)
 	if err != nil {
 		return err
 	}
-	blob, err := offer.OpenBlob(s.config.Config.Schema.GetBlobSize())
+	blob, err := s.receiveBlob(writer, request, &envelope.Envelope)
 	if err != nil {
 		return err
+	} else if behavior == NeverAttest {
+		return s.holdRequest(request, behavior)
 	}
-	norms := update.NewNormWriter(&s.config.Config.Schema)
-	if _, err := io.Copy(norms, blob); err != nil {
+	s.record(behavior)
+	norms, hasWrongNorms := update.NewNormWriter(&s.config.Config.Schema), behavior == WrongNorms
+	if _, err := norms.Write(blob); err != nil {
 		return err
 	}
 	squaredNorms, err := norms.GetSquaredNorms()
@@ -116,7 +139,7 @@ func (s *store) attestWithoutStoring(writer http.ResponseWriter, request *http.R
 	} else if hasWrongNorms {
 		squaredNorms[0] = protocol.MaxSquaredNorm + 1
 	}
-	signature := s.config.StoreKey.Sign(protocol.BuildAttestationMessage(s.config.Network.ID, &offer.Envelope.Envelope, squaredNorms))
+	signature := s.config.StoreKey.Sign(protocol.BuildAttestationMessage(s.config.Network.ID, &envelope.Envelope, squaredNorms))
 	transport.WriteValue(writer, transport.CacheNever, &replication.Attestation{SquaredNorms: squaredNorms, Signature: signature})
 	return nil
 }
@@ -140,11 +163,22 @@ func (s *store) wrapRoundTripper(inner http.RoundTripper) http.RoundTripper {
 }
 
 func (s *store) sendOffer(inner http.RoundTripper, request *http.Request) (*http.Response, error) {
-	envelope, err := replication.ParseEnvelope(request.Header.Get(replication.HeaderEnvelope))
+	envelope, err := parseOfferedEnvelope(request)
 	if err != nil {
 		return nil, err
 	}
 	switch behavior := s.selectUploadBehavior(&envelope.Envelope); {
+	case behavior == NeverForward:
+		s.record(behavior)
+		return refuseRequest(request, protocol.CodeDuplicateUpdate), nil
+	case behavior == NeverCertify:
+		response, err := inner.RoundTrip(request)
+		if err == nil {
+			s.record(behavior)
+			_ = response.Body.Close() // It holds the attestation.
+			response = refuseRequest(request, protocol.CodeDuplicateUpdate)
+		}
+		return response, err
 	case behavior == WrongBytes:
 		s.record(behavior)
 		request = request.Clone(request.Context())

@@ -32,8 +32,8 @@ func (f Fault) RestrictTo(prefix string) Fault {
 
 // RefuseWith answers every request with code.
 func RefuseWith(code protocol.ErrorCode) Fault {
-	return func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
-		transport.WriteError(writer, protocol.Errorf(code, "mock refusal"))
+	return func(writer http.ResponseWriter, request *http.Request, _ http.Handler) {
+		transport.HandlerFunc(func(http.ResponseWriter, *http.Request) error { return protocol.Errorf(code, "mock refusal") }).ServeHTTP(writer, request)
 	}
 }
 
@@ -122,6 +122,9 @@ func SendSlowly() Fault {
 // DiscardUploads acknowledges uploads and keeps nothing.
 func DiscardUploads() Fault {
 	return Fault(func(writer http.ResponseWriter, request *http.Request, _ http.Handler) {
+		if request.Method == http.MethodPut {
+			transport.WriteProgress(writer, &httpapi.UploadProgress{})
+		}
 		size, _ := io.Copy(io.Discard, request.Body)
 		writer.Header().Set(httpapi.HeaderUploadOffset, strconv.FormatInt(size, 10))
 		writer.WriteHeader(http.StatusNoContent)

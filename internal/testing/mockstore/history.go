@@ -16,6 +16,8 @@ import (
 type History struct {
 	*testchain.Fixture
 	changed notify.Signal
+	// segmentUploads maps the hash of a blob to its *segmentUpload.
+	segmentUploads sync.Map
 
 	mutex  sync.Mutex
 	ledger *testchain.Ledger

@@ -74,6 +74,9 @@ func (s *Store) serveContent(writer http.ResponseWriter, request *http.Request, 
 	if content == nil {
 		return protocol.Errorf(protocol.CodeNotFound, "content %s is unknown", hash)
 	}
+	if request.URL.Query().Has(httpapi.QuerySegment) {
+		return transport.ServeSegments(writer, request, testutil.RequireValue(protocol.ComputeSegmentChain(bytes.NewReader(content), len(content))), bytes.NewReader(content))
+	}
 	http.ServeContent(writer, request, "", time.Time{}, bytes.NewReader(content))
 	return nil
 }
@@ -103,7 +106,7 @@ func (s *Store) serveProposal(writer http.ResponseWriter, request *http.Request)
 	return nil
 }
 
-// serveUpload implements HEAD and PATCH. Every store holds a blob once it is committed.
+// serveUpload implements PUT, HEAD and PATCH. Every store holds a blob once it is committed.
 func (s *Store) serveUpload(writer http.ResponseWriter, request *http.Request) error {
 	history := s.history.Load()
 	authorization := testutil.RequireValue(httpapi.ParseAuthorization(request.Header.Get(httpapi.HeaderAuthorization)))
@@ -120,6 +123,11 @@ func (s *Store) serveUpload(writer http.ResponseWriter, request *http.Request) e
 		blob = committed
 	}
 	var err error
+	if request.Method == http.MethodPut {
+		if blob, err = s.receiveSegments(writer, request, &authorization.Envelope.Envelope, blobSize); err != nil {
+			return err
+		}
+	}
 	if request.Method == http.MethodPatch && len(blob) < blobSize {
 		if request.Header.Get(httpapi.HeaderUploadOffset) != strconv.Itoa(len(blob)) {
 			return protocol.Errorf(protocol.CodeOffsetMismatch, "offset is %d", len(blob))

@@ -21,7 +21,6 @@ func (d *Deployment) RunNode(ctx context.Context, node devnet.Node) error {
 	link.SetRate(d.getLinkMbits(node))
 	environment := daemon.NewEnvironment(os.Stderr)
 	environment.Stack = link.WrapStack(environment.Stack)
-	environment.ForcesCompression = d.getLinkMbits(node) > 0
 	activations, err := d.injectFaults(ctx, node, &environment, link)
 	if err != nil {
 		return err

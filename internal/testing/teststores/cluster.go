@@ -75,8 +75,6 @@ type Node struct {
 	WrapHandler func(http.Handler) http.Handler
 	// ClockOffset is added to the wall clock of the store from the next Start.
 	ClockOffset time.Duration
-	// ForcesCompression is passed to store.Config at the next Start.
-	ForcesCompression bool
 	// Daemon is nil while the store is stopped.
 	Daemon *store.Store
 
@@ -168,7 +166,7 @@ func (n *Node) Start() {
 	n.registry = prometheus.NewRegistry()
 	config := store.Config{
 		Network: c.Network.Network, Key: c.StoreKeys[n.DepotIndex], Name: n.Store.Name, Directory: dataDirectory, Listener: listener,
-		FS: n.FS, Stack: c.Stack, Registerer: n.registry, ForcesCompression: n.ForcesCompression,
+		FS: n.FS, Stack: c.Stack, Registerer: n.registry,
 		Now: func() time.Time { return testchain.StartTime.ToTime().Add(time.Since(c.startTime) + clockOffset) },
 		Logger: slog.New(slog.NewTextHandler(c.test.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).
 			With("at_depot", n.DepotIndex, "at_store", n.Store.Name),

@@ -1,0 +1,88 @@
+package flow
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+func TestFurtherSourcesAreAskedMoreAndMoreRarely(t *testing.T) {
+	startTime := time.Unix(1, 0)
+	race, now := NewRace(RaceConfig{HedgeDelay: time.Second}), startTime
+	var askSeconds []float64
+	for range 5 {
+		race.RecordAsk(now)
+		askSeconds, now = append(askSeconds, now.Sub(startTime).Seconds()), race.GetAskTime()
+	}
+	if expected := []float64{0, 1, 2, 6, 22}; !slices.Equal(askSeconds, expected) {
+		t.Errorf("sources are asked after %v seconds, expected %v", askSeconds, expected)
+	}
+}
+
+// runRace moves 2 MB from sources that grant at once and have rates, and lists the active ones.
+func runRace(knownRate float64, rates ...float64) (race *Race, sourceIDs []int) {
+	config, now := NewRaceConfig(300*time.Second), time.Unix(1, 0)
+	config.KnownRate = knownRate
+	race = NewRace(config)
+	for remainingSize := 2_000_000; remainingSize > 0; {
+		sourceID := len(sourceIDs) % len(rates)
+		race.RecordAsk(now)
+		race.RecordGrant(now, sourceID, remainingSize)
+		sourceIDs = append(sourceIDs, sourceID)
+		for interval := computeDuration(protocol.SegmentSize, rates[sourceID]); remainingSize > 0; remainingSize -= protocol.SegmentSize {
+			if now = now.Add(interval); now.After(race.GetAskTime()) {
+				now = race.GetAskTime()
+				break
+			}
+			race.RecordProgress(now, protocol.SegmentSize)
+		}
+	}
+	race.RecordEnd(now)
+	return race, sourceIDs
+}
+
+func TestRaceTellsASlowSourceFromASlowLink(t *testing.T) {
+	for name, test := range map[string]struct {
+		knownRate         float64
+		rates             []float64
+		expectedTurnCount int
+	}{
+		"fast link":                   {0, []float64{1e6, 1e6, 1e6}, 1},
+		"unknown slow link":           {0, []float64{1e5, 1e5, 1e5, 1e5}, 3},
+		"known slow link":             {1e5, []float64{1e5, 1e5, 1e5}, 1},
+		"two slow sources first":      {1e5, []float64{4e4, 4e4, 1e5}, 3},
+		"slow sources after honest":   {0, []float64{2e5, 4e4, 4e4, 2e5}, 4},
+		"link that has become slower": {5e5, []float64{1e5, 1e5, 1e5, 1e5}, 3},
+	} {
+		race, sourceIDs := runRace(test.knownRate, test.rates...)
+		if ratio := race.GetRate() / slices.Max(test.rates); len(sourceIDs) != test.expectedTurnCount || ratio < 0.95 || ratio > 1.05 {
+			t.Errorf("%s: turns are %v and the rate is %.0f, expected %d turns", name, sourceIDs, race.GetRate(), test.expectedTurnCount)
+		}
+	}
+	if _, sourceIDs := runRace(0, 5e3, 5e3, 5e3, 5e3, 5e3, 5e3, 5e3); len(sourceIDs) > 7 {
+		t.Errorf("a link of 0.04 Mbit/s takes the turns %v, expected at most 7", sourceIDs)
+	}
+}
+
+func TestTimelySourceIsNotReplaced(t *testing.T) {
+	race, now := NewRace(NewRaceConfig(time.Minute)), time.Unix(1, 0)
+	for range 3 {
+		race.RecordAsk(now)
+	}
+	actual := []bool{race.RecordGrant(now, 0, 2e6), race.RecordGrant(now, 1, 2e6), race.RecordGrant(now.Add(time.Second), 2, 2e6)}
+	if expected := []bool{true, false, true}; !slices.Equal(actual, expected) {
+		t.Errorf("grants became active as %v, expected %v", actual, expected)
+	}
+}
+
+func TestOnlyTwoOtherDepotsProveProgress(t *testing.T) {
+	witnesses := Witnesses{60, 60, 5, 3}
+	if actual := [2]int{witnesses.CountProven(0), witnesses.CountProven(2)}; actual != [2]int{5, 60} {
+		t.Errorf("proven counts are %v, expected [5 60]", actual)
+	}
+	if actual := [3]int{GetSendLimit(10, 0), GetSendLimit(10, 11), GetSendLimit(10, 40)}; actual != [3]int{12, 15, 48} {
+		t.Errorf("send limits are %v, expected [12 15 48]", actual)
+	}
+}

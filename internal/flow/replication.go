@@ -1,0 +1,285 @@
+package flow
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// Conditions is what an entry store measures about its network.
+type Conditions struct {
+	// LiveDepots excludes the own depot.
+	LiveDepots protocol.DepotSet
+	// Capacity is Link.GetCapacity, and IncomingDelay the queueing delay of the incoming link.
+	Capacity      float64
+	IncomingDelay time.Duration
+	// PeerDelays holds the queueing delay of the incoming link of each other depot.
+	PeerDelays [protocol.DepotCount]time.Duration
+}
+
+// Replication decides, for an entry store, when an upload starts and which depots hold its blob.
+//
+// Each job streams to the depots with the lowest cost, which is their lag plus their debt. A stream
+// that lags too far is hedged, and its bytes become debt of its depot. Debt expires at a fixed
+// fraction of the link, which thus bounds what a depot can waste, whatever it does.
+type Replication struct {
+	conditions  Conditions
+	advanceTime time.Time
+	depots      [protocol.DepotCount]depot
+
+	// waitingJobs is in order of admission, with the resumed ones first.
+	waitingJobs []*Job
+	runningJobs []*Job
+	// admittedSize is the size of the blobs that are admitted and wait for the link.
+	admittedSize int
+	// Jobs are admitted at 1-throttle times the highest rate of the link, the next at admissionTime.
+	throttle      float64
+	admissionTime time.Time
+}
+
+// depot is what an entry store knows about a holder. It outlives rounds.
+type depot struct {
+	// lag and ackDelay are means of its streamCount running streams.
+	streamCount   int
+	lag, ackDelay time.Duration
+	// finalLag is a moving average of the lag at an attestation, and lagPerStream of that over streamCount.
+	finalLag, lagPerStream time.Duration
+	// debt is in bytes.
+	debt float64
+}
+
+// AddJob queues added, which the caller ends with RemoveJob.
+func (r *Replication) AddJob(now time.Time, added *Job) {
+	index := slices.IndexFunc(r.waitingJobs, func(other *Job) bool { return !other.IsResumed })
+	if index < 0 || !added.IsResumed {
+		index = len(r.waitingJobs)
+	}
+	r.waitingJobs = slices.Insert(r.waitingJobs, index, added)
+	r.admitJobs(now)
+}
+
+// CountWaitingJobs returns the number of jobs that are not admitted yet.
+func (r *Replication) CountWaitingJobs() int { return len(r.waitingJobs) }
+
+// admitJobs passes jobs to the outgoing link at the rate that the incoming links sustain.
+func (r *Replication) admitJobs(now time.Time) {
+	for len(r.waitingJobs) > 0 && r.admittedSize < maxAdmittedSize && !now.Before(r.admissionTime) {
+		admitted := r.waitingJobs[0]
+		r.waitingJobs, r.admittedSize, admitted.stage = r.waitingJobs[1:], r.admittedSize+admitted.BlobSize, stageAdmitted
+		duration := computeDuration(admitted.HolderCount*admitted.BlobSize, (1-r.throttle)*admissionGain*r.getCapacity())
+		r.admissionTime = now.Add(max(r.admissionTime.Sub(now), -2*AdvanceInterval) + duration)
+		admitted.OnAdmit()
+	}
+}
+
+func (r *Replication) getCapacity() float64 { return max(minCapacity, r.conditions.Capacity) }
+
+// StartJob records that an admitted job has the link.
+func (r *Replication) StartJob(now time.Time, started *Job) {
+	r.admittedSize, started.stage = r.admittedSize-started.BlobSize, stageRunning
+	r.runningJobs = append(r.runningJobs, started)
+	r.admitJobs(now)
+}
+
+// RecordUpload records that the unit has accepted its turn, and that the store holds segmentCount
+// segments. A job has no streams before its first segment.
+func (r *Replication) RecordUpload(now time.Time, job *Job, segmentCount int) {
+	if job.stage != stageRunning || segmentCount <= job.receivedCount {
+		return
+	}
+	if job.receivedCount = segmentCount; segmentCount == protocol.CountSegments(job.BlobSize) {
+		job.completionTime = now
+	}
+	r.startStreams(now, job)
+}
+
+// RemoveJob ends a job at any stage. The caller ends its streams, whose results no longer count.
+func (r *Replication) RemoveJob(now time.Time, removed *Job) {
+	isRemoved := func(other *Job) bool { return other == removed }
+	switch removed.stage {
+	case stageWaiting:
+		r.waitingJobs = slices.DeleteFunc(r.waitingJobs, isRemoved)
+	case stageAdmitted:
+		r.admittedSize -= removed.BlobSize
+	case stageRunning:
+		r.runningJobs = slices.DeleteFunc(r.runningJobs, isRemoved)
+	case stageEnded:
+	}
+	removed.stage = stageEnded
+	r.admitJobs(now)
+}
+
+// Outcome is how a stream ended.
+type Outcome string
+
+// Outcomes of a stream.
+const (
+	// OutcomeAttested is a valid attestation.
+	OutcomeAttested Outcome = "attested"
+	// OutcomeRefused is a refusal that a unit or the cutoff can cause at an honest depot.
+	OutcomeRefused Outcome = "refused"
+	// OutcomeFailed is any other error, and OutcomeInvalid a wrong attestation.
+	OutcomeFailed  Outcome = "failed"
+	OutcomeInvalid Outcome = "invalid"
+)
+
+// EndStream records the outcome of a stream, and reports whether that certifies and so ends its job.
+func (r *Replication) EndStream(now time.Time, job *Job, depotIndex int, outcome Outcome) (isCertified bool) {
+	if job.stage != stageRunning {
+		return false
+	}
+	ended, holder := &job.streams[depotIndex], &r.depots[depotIndex]
+	if outcome == OutcomeAttested {
+		job.attested, ended.ackedCount = job.attested.Add(depotIndex), protocol.CountSegments(job.BlobSize)-1
+		job.recordAckTimes(now, ended.ackedCount+1)
+		lag := job.getLag(now, ended)
+		holder.finalLag += (lag - holder.finalLag) / lagSampleCount
+		holder.lagPerStream += (lag/time.Duration(max(1, holder.streamCount)) - holder.lagPerStream) / lagSampleCount
+	} else if outcome != OutcomeRefused || ended.sentSize > 0 {
+		r.chargeWaste(job, depotIndex)
+	}
+	*ended = stream{retryTime: now.Add(streamBackoff.GetDelay(ended.failureCount)), failureCount: ended.failureCount + 1}
+	if job.attested.Len() < job.HolderCount {
+		r.startStreams(now, job)
+		return false
+	}
+	r.RemoveJob(now, job)
+	return true
+}
+
+// chargeWaste adds a stream to the debt of its depot, once. A stream without bytes has wasted time.
+func (r *Replication) chargeWaste(job *Job, depotIndex int) {
+	if wasted := &job.streams[depotIndex]; !wasted.isHedged {
+		wasted.isHedged = true
+		debt := r.depots[depotIndex].debt + float64(max(wasted.sentSize, getDebtUnit(job)/2))
+		r.depots[depotIndex].debt = min(debt, wasteFraction*r.getCapacity()*maxDebtDuration.Seconds())
+	}
+}
+
+func getDebtUnit(job *Job) int { return max(job.BlobSize, minDebtUnit) }
+
+// Advance applies the latest conditions, hedges and retries streams, and admits jobs. The caller
+// calls it at least every AdvanceInterval while there are jobs.
+func (r *Replication) Advance(now time.Time, conditions Conditions) {
+	elapsed := now.Sub(r.advanceTime)
+	r.conditions, r.advanceTime = conditions, now
+	var finalLags [protocol.DepotCount]time.Duration
+	for depotIndex := range r.depots {
+		holder := &r.depots[depotIndex]
+		r.measureStreams(now, depotIndex)
+		holder.debt, finalLags[depotIndex] = max(0, holder.debt-wasteFraction*r.getCapacity()*elapsed.Seconds()), holder.finalLag
+		holder.lagPerStream = time.Duration(float64(holder.lagPerStream) * math.Exp(-elapsed.Seconds()/lagDecayDuration.Seconds()))
+	}
+	// At least one honest depot has the third highest lag, so that much is normal on these links.
+	slices.Sort(finalLags[:])
+	hedgeDelay := minStreamHedgeDelay + 2*finalLags[protocol.DepotCount-protocol.WeakQuorum]
+	for _, job := range r.runningJobs {
+		r.hedgeStreams(now, job, hedgeDelay)
+		r.startStreams(now, job)
+	}
+	if len(r.waitingJobs) > 0 && r.isCongested(r.waitingJobs[0]) || len(r.runningJobs) > 0 && r.isCongested(r.runningJobs[0]) {
+		r.throttle = min(maxThrottle, 1-(1-r.throttle)*math.Exp(-throttleGrowth*min(elapsed, 2*AdvanceInterval).Seconds()))
+	} else {
+		r.throttle = max(0, r.throttle-throttleDecay*elapsed.Seconds())
+	}
+	r.admitJobs(now)
+}
+
+func (r *Replication) measureStreams(now time.Time, depotIndex int) {
+	var lag, ackDelay, streamCount time.Duration
+	for _, job := range r.runningJobs {
+		if running := &job.streams[depotIndex]; running.isRunning {
+			if lag, streamCount = lag+job.getLag(now, running), streamCount+1; len(running.sendTimes) > 0 {
+				ackDelay += min(now.Sub(running.sendTimes[0]), 2*maxAckDelay)
+			}
+		}
+	}
+	holder := &r.depots[depotIndex]
+	holder.streamCount, holder.lag, holder.ackDelay = int(streamCount), lag/max(1, streamCount), ackDelay/max(1, streamCount)
+}
+
+// hedgeStreams starts a further stream for each that is later than a spare depot would be.
+func (r *Replication) hedgeStreams(now time.Time, job *Job, hedgeDelay time.Duration) {
+	for depotIndex := range job.streams {
+		late := &job.streams[depotIndex]
+		if !late.isRunning || late.isHedged || job.getLag(now, late) <= hedgeDelay {
+			continue
+		}
+		spareIndex, spareCost := r.selectSpare(now, job)
+		if spareIndex >= 0 && job.getLag(now, late)+r.getDebtCost(job, depotIndex) > hedgeDelay+spareCost+2*r.depots[spareIndex].finalLag {
+			r.chargeWaste(job, depotIndex)
+			r.startStreams(now, job)
+		}
+	}
+}
+
+// startStreams starts streams until job has enough, or no depot is left.
+func (r *Replication) startStreams(now time.Time, job *Job) {
+	if job.receivedCount == 0 {
+		return
+	}
+	missingCount := job.HolderCount - job.attested.Len()
+	for depotIndex := range job.streams {
+		if running := &job.streams[depotIndex]; running.isRunning && !running.isHedged {
+			missingCount--
+		}
+	}
+	for range missingCount {
+		if depotIndex, _ := r.selectSpare(now, job); depotIndex >= 0 {
+			job.streams[depotIndex].isRunning, job.streams[depotIndex].startTime = true, now
+			r.depots[depotIndex].streamCount++
+			job.OnStream(depotIndex)
+		}
+	}
+}
+
+// selectSpare returns the cheapest depot to which job can start a stream, or -1.
+func (r *Replication) selectSpare(now time.Time, job *Job) (selectedIndex int, lowestCost time.Duration) {
+	selectedIndex = -1
+	for depotIndex := range (r.conditions.LiveDepots &^ job.attested).All() {
+		cost := r.getCost(job, depotIndex)
+		if spare := &job.streams[depotIndex]; !spare.isRunning && !now.Before(spare.retryTime) && (selectedIndex < 0 || cost < lowestCost) {
+			selectedIndex, lowestCost = depotIndex, cost
+		}
+	}
+	return selectedIndex, lowestCost
+}
+
+// getCost returns the lag to expect of a further stream to a depot, plus the penalties.
+func (r *Replication) getCost(job *Job, depotIndex int) time.Duration {
+	holder := &r.depots[depotIndex]
+	cost := max(holder.lag, holder.lagPerStream*time.Duration(holder.streamCount+1)) + r.getDebtCost(job, depotIndex)
+	if !job.PreferredDepots.Contains(depotIndex) {
+		cost += diversionCost
+	}
+	return cost
+}
+
+// isCongested reports whether a job like job would add to the queue of an incoming link: the own, or
+// that of a holder without an alternative of similar cost.
+func (r *Replication) isCongested(job *Job) bool {
+	var costs []time.Duration
+	for depotIndex := range r.conditions.LiveDepots.All() {
+		costs = append(costs, r.getCost(job, depotIndex))
+	}
+	if slices.Sort(costs); len(costs) < job.HolderCount {
+		return false
+	}
+	availableCount := 0
+	for depotIndex := range r.conditions.LiveDepots.All() {
+		if r.hasCapacity(depotIndex) && r.getCost(job, depotIndex) <= costs[job.HolderCount-1]+2*diversionCost {
+			availableCount++
+		}
+	}
+	return availableCount < job.HolderCount || r.conditions.IncomingDelay > maxIncomingDelay
+}
+
+func (r *Replication) hasCapacity(depotIndex int) bool {
+	return r.conditions.PeerDelays[depotIndex] <= maxIncomingDelay && r.depots[depotIndex].ackDelay <= maxAckDelay
+}
+
+func (r *Replication) getDebtCost(job *Job, depotIndex int) time.Duration {
+	return time.Duration(r.depots[depotIndex].debt / float64(getDebtUnit(job)) * float64(wastedBlobCost))
+}

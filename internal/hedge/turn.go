@@ -1,0 +1,84 @@
+package hedge
+
+import (
+	"context"
+	"time"
+)
+
+// Turn is the right of one attempt to move bytes. It is safe for concurrent use.
+type Turn struct {
+	*arbiter
+	group  int
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	// ended is closed when Plan.Try has returned.
+	ended chan struct{}
+	// isAnswered is set once the race no longer counts the request as waiting.
+	isAnswered bool
+	// predecessors holds the earlier turns that may not have ended.
+	predecessors []*Turn
+}
+
+// Take reports that the source is ready to move remainingSize bytes. It fails with ErrNotNeeded if
+// the active source is fast enough, and otherwise cancels that one and waits for its end. It may be
+// repeated after an interruption.
+func (t *Turn) Take(remainingSize int) error {
+	t.mutex.Lock()
+	if !t.isAnswered && t.ctx.Err() == nil {
+		if t.isAnswered = true; t.race.RecordGrant(time.Now(), t.group, remainingSize) {
+			t.replaceActive()
+		} else {
+			t.cancel(ErrNotNeeded)
+		}
+	}
+	predecessors := t.predecessors
+	t.mutex.Unlock()
+	t.changed.Broadcast()
+	for _, predecessor := range predecessors {
+		<-predecessor.ended
+	}
+	return context.Cause(t.ctx)
+}
+
+func (t *Turn) replaceActive() {
+	if t.active != nil {
+		t.active.cancel(ErrNotNeeded)
+		t.predecessors = append([]*Turn{t.active}, t.active.predecessors...)
+	}
+	t.active = t
+}
+
+// RecordProgress is flow.Race.RecordProgress.
+func (t *Turn) RecordProgress(size int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.active == t && t.ctx.Err() == nil {
+		t.race.RecordProgress(time.Now(), size)
+	}
+}
+
+// RecordCompletion is flow.Race.RecordCompletion.
+func (t *Turn) RecordCompletion() {
+	defer t.changed.Broadcast()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.active == t && t.ctx.Err() == nil {
+		t.race.RecordCompletion(time.Now())
+	}
+}
+
+// Write counts data as progress, for io.TeeReader.
+func (t *Turn) Write(data []byte) (int, error) {
+	t.RecordProgress(len(data))
+	return len(data), nil
+}
+
+// end requires the mutex.
+func (t *Turn) end() {
+	if t.cancel(ErrNotNeeded); !t.isAnswered {
+		t.race.RecordRefusal()
+	} else if t.active == t {
+		t.race.RecordEnd(time.Now())
+	}
+	close(t.ended)
+}

@@ -1,0 +1,112 @@
+package transfersim
+
+import (
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/flow"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+const (
+	holderCount = 4
+	// probeInterval is the age of the queueing delay that a store knows.
+	probeInterval = 50 * time.Millisecond
+)
+
+type store struct {
+	*simulation
+	host
+	depotIndex  int
+	link        *flow.Link
+	replication flow.Replication
+	// wakeTime is when the link is next advanced.
+	wakeTime                     time.Time
+	outgoingDelay, incomingDelay time.Duration
+}
+
+func newStore(s *simulation, depotIndex int) *store {
+	d := &store{simulation: s, host: host{bytesPerSecond: s.DepotRates[depotIndex]}, depotIndex: depotIndex}
+	d.link = flow.NewLink(func() time.Duration { return d.outgoingDelay })
+	s.scheduleEvent(0, d.advanceReplication)
+	return d
+}
+
+func (s *simulation) getLiveDepots() protocol.DepotSet {
+	if s.Strategy == nil {
+		return protocol.AllDepots &^ s.FaultyDepots
+	}
+	return protocol.AllDepots
+}
+
+func (d *store) advanceReplication() {
+	outgoingDelay, incomingDelay := d.getQueueingDelay(d.outgoingIdleTime), d.getQueueingDelay(d.incomingIdleTime)
+	d.scheduleEvent(probeInterval, func() { d.outgoingDelay, d.incomingDelay = outgoingDelay, incomingDelay })
+	var peerDelays [protocol.DepotCount]time.Duration
+	for depotIndex, peer := range d.stores {
+		peerDelays[depotIndex] = peer.incomingDelay
+	}
+	d.replication.Advance(d.now, flow.Conditions{
+		LiveDepots: d.getLiveDepots().Remove(d.depotIndex), Capacity: d.link.GetCapacity(), IncomingDelay: d.incomingDelay, PeerDelays: peerDelays,
+	})
+	d.link.SetWaitingUploads(d.replication.CountWaitingJobs() > 0)
+	d.advanceLink()
+	d.scheduleEvent(flow.AdvanceInterval, d.advanceReplication)
+}
+
+func (d *store) requestWrite(write *flow.Write, onGrant func()) {
+	write.OnGrant = func() { d.scheduleEvent(0, onGrant) }
+	if d.link.RequestWrite(d.now, write) {
+		write.OnGrant()
+	}
+	d.advanceLink()
+}
+
+func (d *store) advanceLink() {
+	if wakeTime := d.link.Advance(d.now); !wakeTime.IsZero() && (wakeTime.Before(d.wakeTime) || !d.wakeTime.After(d.now)) {
+		d.wakeTime = wakeTime
+		d.scheduleEvent(wakeTime.Sub(d.now), d.advanceLink)
+	}
+}
+
+// getTactic returns tactic if this store now uses it against victim, and otherwise nil.
+func (d *store) getTactic(victim *unit, role Role) *Tactic {
+	if !d.FaultyDepots.Contains(d.depotIndex) || d.now.Sub(d.startTime) < d.Strategy.StartTime || victim.victimRank >= d.Strategy.VictimFraction {
+		return nil
+	}
+	return d.Strategy.Tactics[role]
+}
+
+// serveDownload queues the download of a unit, which continues at segmentIndex.
+func (d *store) serveDownload(download *attempt, segmentIndex int) {
+	receiver := download.unit
+	transfer := d.link.OpenTransfer(flow.TransferSpec{Class: flow.ClassDownload, Size: d.ContentSize - segmentIndex*protocol.SegmentSize})
+	response := &connection{
+		simulation: d.simulation, sender: &d.host, receiver: &receiver.host, link: d, transfer: transfer, nextIndex: segmentIndex,
+		getLimit: d.countSegments, tactic: func() *Tactic { return d.getTactic(receiver, RoleSource) }, onArrival: download.receiveSegment,
+	}
+	sendHeader := func() { d.sendMessage(&d.host, &receiver.host, func() { download.acceptGrant(segmentIndex) }) }
+	response.onSend = func() {
+		if receiver.segmentCount++; response.link != nil && response.nextIndex == segmentIndex+1 {
+			sendHeader()
+		}
+	}
+	download.onDisconnect = func() {
+		response.closeConnection()
+		d.link.CloseTransfer(transfer)
+	}
+	if tactic := response.tactic(); tactic != nil {
+		response.link = nil
+		d.scheduleEvent(tactic.GrantDelay, sendHeader)
+		d.scheduleEvent(tactic.GrantDelay, response.sendSegments)
+	} else {
+		response.sendSegments()
+	}
+}
+
+// receiveSegment stores the next segment of the blob of owner, from any sender.
+func (d *store) receiveSegment(owner *unit, segmentIndex int) {
+	owner.heldCounts[d.depotIndex] = max(owner.heldCounts[d.depotIndex], segmentIndex+1)
+	if running := owner.jobs[d.depotIndex]; running != nil {
+		running.forwardSegments()
+	}
+}
