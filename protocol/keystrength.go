@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 )
@@ -9,16 +10,36 @@ import (
 // CheckStrength refuses a key for which nobody or anybody can sign: one that is not the canonical
 // encoding of a curve point, or whose point has small order.
 func (k PublicKey) CheckStrength() error {
-	encoded := curve.CompressedEdwardsY(k)
-	point, err := curve.NewEdwardsPoint().SetCompressedY(&encoded)
+	if _, err := curve.NewEdwardsPoint().SetCompressedY((*curve.CompressedEdwardsY)(&k)); err != nil {
+		return k.newEncodingError()
+	}
+	return k.CheckSignerStrength()
+}
+
+// CheckSignerStrength replaces CheckStrength where a signature of k is verified too, which fails
+// unless k encodes a point. It only compares bytes.
+func (k PublicKey) CheckSignerStrength() error {
 	switch {
-	case err != nil || !encoded.IsCanonicalVartime():
-		return Errorf(CodeInvalidValue, "key %s is not an Ed25519 public key", k)
-	case point.IsSmallOrder():
+	case !(*curve.CompressedEdwardsY)(&k).IsCanonicalVartime():
+		return k.newEncodingError()
+	case slices.Contains(smallOrderKeys, k):
 		return Errorf(CodeInvalidValue, "key %s has small order, so anyone can sign for it", k)
 	default:
 		return nil
 	}
+}
+
+func (k PublicKey) newEncodingError() error {
+	return Errorf(CodeInvalidValue, "key %s is not an Ed25519 public key", k)
+}
+
+var smallOrderKeys = listSmallOrderKeys()
+
+func listSmallOrderKeys() (keys []PublicKey) {
+	for _, point := range curve.EIGHT_TORSION {
+		keys = append(keys, PublicKey(*curve.NewCompressedEdwardsY().SetEdwardsPoint(point)))
+	}
+	return keys
 }
 
 // CheckKeyStrength checks the four keys of d.

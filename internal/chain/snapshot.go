@@ -54,7 +54,7 @@ func (s *Snapshot) CheckEnvelope(envelope *protocol.Envelope) error {
 	if err := round.CheckEnvelope(&s.State.Round, s.Units, envelope); err != nil || s.State.Version == protocol.Version1 {
 		return err
 	}
-	return envelope.Unit.CheckStrength() // Version 1 enrolled any key.
+	return envelope.Unit.CheckSignerStrength() // Version 1 enrolled any key.
 }
 
 // CheckProposal returns a typed error unless proposal could commit at time now.
