@@ -14,10 +14,7 @@ import (
 //
 //	`cbor:"1,keyasint,omitempty,omitzero" json:"name,omitzero"`
 
-const (
-	cborArrayType = 0x80
-	cborEmptyMap  = 0xa0
-)
+const cborEmptyMap = 0xa0
 
 // encodeExtensible encodes structure, which has fewer than 24 fields and ends with extension.
 func encodeExtensible(structure, extension any) ([]byte, error) {
@@ -58,11 +55,6 @@ func decodeExtensible(data []byte, structure any, baseFieldCount byte) error {
 }
 
 type plainEnvelope Envelope
-
-// MarshalCBOR implements cbor.Marshaler.
-func (e *Envelope) MarshalCBOR() ([]byte, error) {
-	return encodeExtensible((*plainEnvelope)(e), &e.EnvelopeExtension)
-}
 
 // UnmarshalCBOR implements cbor.Unmarshaler.
 func (e *Envelope) UnmarshalCBOR(data []byte) error {

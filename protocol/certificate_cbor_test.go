@@ -1,0 +1,48 @@
+package protocol
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"reflect"
+	"testing"
+)
+
+// fillRandomly sets every exported field of value, so it also covers fields that are added later.
+func fillRandomly(random *rand.Rand, value reflect.Value) {
+	switch value.Kind() {
+	case reflect.Struct:
+		for field, member := range value.Fields() {
+			if field.IsExported() {
+				fillRandomly(random, member)
+			}
+		}
+	case reflect.Slice:
+		length := random.IntN(30)
+		value.Set(reflect.MakeSlice(value.Type(), length, length))
+		fallthrough
+	case reflect.Array:
+		for index := range value.Len() {
+			fillRandomly(random, value.Index(index))
+		}
+	default:
+		boundaries := []uint64{0, 24, 1 << 8, 1 << 16, 1 << 32, random.Uint64()}
+		value.SetUint(boundaries[random.IntN(len(boundaries))] - random.Uint64N(2))
+	}
+}
+
+func TestCertificateEncodingEqualsThatOfTheLibrary(t *testing.T) {
+	type plainCertificate AvailabilityCertificate
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 1000 {
+		var certificate AvailabilityCertificate
+		fillRandomly(random, reflect.ValueOf(&certificate).Elem())
+		envelope := &certificate.Envelope.Envelope
+		expected, _ := encodeExtensible((*plainEnvelope)(envelope), &envelope.EnvelopeExtension)
+		if actual := Encode(envelope); !bytes.Equal(actual, expected) {
+			t.Fatalf("envelope encodes as %x, expected %x", actual, expected)
+		}
+		if actual, expected := Encode(&certificate), Encode((*plainCertificate)(&certificate)); !bytes.Equal(actual, expected) {
+			t.Fatalf("certificate encodes as %x, expected %x", actual, expected)
+		}
+	}
+}
