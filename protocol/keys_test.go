@@ -19,6 +19,9 @@ func requireStandardVerdict(t *testing.T, key protocol.PublicKey, message []byte
 	if actual := key.Verify(message, signature); actual != expected {
 		t.Fatalf("key %s, message %x, signature %x: Verify returned %t, expected %t", key, message, signature, actual, expected)
 	}
+	if actual := key.VerifyWithTable(message, signature); actual != expected {
+		t.Fatalf("key %s, message %x, signature %x: VerifyWithTable returned %t, expected %t", key, message, signature, actual, expected)
+	}
 	return expected
 }
 
@@ -57,6 +60,29 @@ func TestVerifyAgreesWithStandardLibraryOnEdgeCases(t *testing.T) {
 	}
 	if validCount == 0 {
 		t.Fatal("no edge case has a valid signature")
+	}
+}
+
+func TestVerifyAgreesWithStandardLibraryOnEachFlippedBit(t *testing.T) {
+	for bitIndex := range 8 * ed25519.SignatureSize * 4 {
+		key, message := testchain.DeriveKey("store", bitIndex/64), protocol.Encode(bitIndex)
+		signature := key.Sign(message)
+		isValid := requireStandardVerdict(t, key.GetPublicKey(), message, signature)
+		signature[bitIndex/8%len(signature)] ^= 1 << (bitIndex % 8)
+		if !isValid || requireStandardVerdict(t, key.GetPublicKey(), message, signature) {
+			t.Fatalf("bit %d: expected only the original signature to be valid", bitIndex)
+		}
+	}
+}
+
+func TestKeyStrengthOfEdgeCases(t *testing.T) {
+	for _, encoded := range listEdgeCasePoints() {
+		key := protocol.PublicKey(encoded)
+		point, err := curve.NewEdwardsPoint().SetCompressedY((*curve.CompressedEdwardsY)(&encoded))
+		isStrong := err == nil && !point.IsSmallOrder() && *curve.NewCompressedEdwardsY().SetEdwardsPoint(point) == encoded
+		if (key.CheckStrength() == nil) != isStrong || err == nil && (key.CheckSignerStrength() == nil) != isStrong {
+			t.Errorf("key %s: errors are %v and %v, expected acceptance %t", key, key.CheckStrength(), key.CheckSignerStrength(), isStrong)
+		}
 	}
 }
 
