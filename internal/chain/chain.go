@@ -56,6 +56,9 @@ func (c *Chain) GetSnapshot() *Snapshot { return c.snapshot }
 // not modify the result.
 func (c *Chain) ListUpdates() []Update { return slices.Clip(c.updates) }
 
+// HasUpdate reports whether unit has a committed update in the current round.
+func (c *Chain) HasUpdate(unit protocol.PublicKey) bool { return c.hasUpdate[unit] }
+
 // CheckEntry reports why entry could not be the first entry of a block with time now. It
 // verifies the signatures of a proposal, but not those that an EntryVerifier covers.
 func (c *Chain) CheckEntry(entry *protocol.Entry, now protocol.Timestamp) error {

@@ -36,25 +36,30 @@ type UsageEvent struct {
 // runWithEventLog calls run with the event log of processName. It records the usage of this
 // process periodically and at the end; completeUsage, unless nil, adds to each sample.
 func (d *Deployment) runWithEventLog(processName string, completeUsage func(*UsageEvent), run func(*eventLog) error) error {
+	profiles, err := startProfiler(processName)
+	if err != nil {
+		return err
+	}
 	log, err := openEventLog(d.EventDirectory, processName)
 	if err != nil {
 		return err
 	}
 	sampling, stopSampling := context.WithCancel(context.Background())
 	samplingErrors := make(chan error, 1)
-	go func() { samplingErrors <- recordUsage(sampling, log, processName, completeUsage) }()
+	go func() { samplingErrors <- recordUsage(sampling, log, profiles, processName, completeUsage) }()
 	err = run(log)
 	stopSampling()
-	return errors.Join(err, <-samplingErrors, log.close())
+	return errors.Join(err, <-samplingErrors, log.close(), profiles.writeProfiles())
 }
 
-func recordUsage(ctx context.Context, log *eventLog, processName string, completeUsage func(*UsageEvent)) error {
+func recordUsage(ctx context.Context, log *eventLog, profiles *profiler, processName string, completeUsage func(*UsageEvent)) error {
 	for isLast := false; !isLast; {
 		isLast = notify.WaitForDuration(ctx, usageInterval) != nil
 		usage, err := sampleUsage(processName)
 		if err != nil {
 			return err
 		}
+		profiles.sampleHeap(usage.LiveHeapBytes)
 		if completeUsage != nil {
 			completeUsage(usage)
 		}
