@@ -22,6 +22,16 @@ Queries run one at a time, which caps public readers at one core without a per-c
 
 Verifying in the browser was rejected: the store that is being checked would serve the verifier. Each page shows a command instead. No existing command printed a block hash to compare, so `fedledger block` was added.
 
+## History, searches and refreshes
+
+Proposals, releases and model hashes are indexed in memory, with 32 bytes per round, which avoids a stored format. Built by the first reader, the index held the one query core for 1.9 s at 100,000 rounds against 60 ms at 1,000, the worst gap of all queries. The store now builds it at its start and extends it in each round.
+
+An update hash is found by scanning encoded manifests, a day at full size per request. A table by hash would add 2,000 random keys per round to every daemon's database and need a migration, for a rare search; it was not built.
+
+A unit is silent after 5 missed samples. With 30% random dropout, 3 would list 540 of 20,000 working units and 5 lists 49.
+
+Replacing the content each second lost clicks, focus and the selected chart point. A refresh now edits the existing nodes, and waits while a button is down, because a row that moves also loses its click. Lists that grow at their start are paged from their oldest row.
+
 ## What failed
 
 - The search form overflowed at 390 px, because a flex item's minimum width is its content. The browser test now measures every page at 320 px, with a stop name of 128 wide letters.

@@ -228,6 +228,7 @@ func (s *Store) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, run := range []func(context.Context) error{
 		s.mirror.Run, s.submitter.Run, s.peers.Run, s.holder.Run, s.replicator.Run, s.publisher.Run, s.repairer.Run, s.reports.Run,
+		s.queries.Service.Run,
 		s.renewAllowances,
 	} {
 		group.Go(func() error { return run(ctx) })

@@ -90,3 +90,13 @@ func TestQualityIsExportedAsCSVAndMetrics(t *testing.T) {
 		"release_event_timestamp_seconds rollback": 1_800_000_210.002,
 	})
 }
+
+func TestHistoryIsBuiltWithoutAReader(t *testing.T) {
+	ledger := openLedger(t, buildGovernedLedger())
+	testutil.RunUntilCleanup(t, ledger.Run)
+	testutil.WaitUntil(t, "the history has 4 events", func() bool {
+		ledger.history.mutex.Lock()
+		defer ledger.history.mutex.Unlock()
+		return len(ledger.history.current.events) == 4
+	})
+}

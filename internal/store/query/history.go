@@ -2,6 +2,7 @@ package query
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"sync"
 
@@ -39,7 +40,7 @@ func listModelFiles(model *protocol.ModelHashes) [3]protocol.Hash {
 	return [3]protocol.Hash{model.Model, model.Quantized, model.Optimizer}
 }
 
-// historyIndex keeps the history in memory. The first reader after a start builds it.
+// historyIndex keeps the history in memory. Service.Run and each reader extend it.
 type historyIndex struct {
 	mutex   sync.Mutex
 	current history
@@ -145,6 +146,17 @@ func (h *history) addSummaries(db *ledgerdb.DB, count uint64) error {
 			}
 		}
 		h.summaryCount += uint64(len(summaries))
+	}
+	return nil
+}
+
+// Run extends the history in each round, so that no reader waits for it after a start or a rebuild.
+func (s *Service) Run(ctx context.Context) error {
+	for ctx.Err() == nil {
+		ledger := s.getLedger()
+		_, _ = ledger.getHistory() // A reader gets the same error.
+		round := ledger.snapshot.State.Round.Number
+		_, _ = s.mirror.WaitForSnapshot(ctx, func(next *chain.Snapshot) bool { return next.State.Round.Number != round }) // Fails only with ctx.
 	}
 	return nil
 }

@@ -2,8 +2,8 @@
 // results carry no proofs; a reader verifies them with the commands that the explorer shows.
 //
 // A query reads a number of summaries, manifests and blocks that limits.go bounds, and sees
-// the ledger at one height. Only the first reader of the history after a start reads every
-// summary. A Service is safe for concurrent use.
+// the ledger at one height. Only the index of the history reads every summary, once after a
+// start. A Service is safe for concurrent use.
 package query
 
 import (
