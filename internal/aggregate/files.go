@@ -13,7 +13,7 @@ import (
 type Files struct {
 	// Model is the canonical safetensors file.
 	Model []byte
-	// Quantized is the 8-bit copy that units download.
+	// Quantized is the 8-bit copy that units download. Its scales are an input of the next version.
 	Quantized []byte
 	// Optimizer is the momentum state.
 	Optimizer []byte
@@ -36,7 +36,8 @@ func NewInitialFiles(schema *protocol.Schema, safetensors []byte) (*Files, error
 		return nil, fmt.Errorf("initial model: %w", err)
 	}
 	optimizer := optimizerFormat.newFile(getOptimizerSize(schema))
-	return completeFiles(schema, tensor.ComputeFileLayout(schema.Tensors), model.Encode(), optimizer), nil
+	canonical := model.Encode()
+	return hashFiles(canonical, encodeQuantized(schema, tensor.ComputeFileLayout(schema.Tensors), canonical, nil), optimizer), nil
 }
 
 // RestoreFiles checks the model and optimizer state of a version that was computed elsewhere,
@@ -56,11 +57,13 @@ func RestoreFiles(config *protocol.Config, stored *Files) (*Files, error) {
 	if err != nil {
 		return nil, err
 	}
+	files.Quantized = restoreQuantized(&config.Schema, tensor.ComputeFileLayout(config.Schema.Tensors), files.Model, files.Quantized)
+	files.Hashes.Quantized = protocol.HashBytes(files.Quantized)
 	return files, model.CheckSchema(&config.Schema)
 }
 
 // ComputeNextModel applies the optimizer to base with the sum of a round's included updates.
-// base.Hashes is from the ledger, and the caller has verified base.Model and base.Optimizer
+// base.Hashes is from the ledger, and the caller has verified the three files of base
 // against it. It modifies no argument. If included is empty, the result is equal to base.
 func ComputeNextModel(config *protocol.Config, roundNumber uint64, base *Files, sum *Sum, included []protocol.CommittedUpdate) (*Files, error) {
 	schema := &config.Schema
@@ -71,22 +74,25 @@ func ComputeNextModel(config *protocol.Config, roundNumber uint64, base *Files, 
 	if err := optimizerFormat.checkFile(base.Optimizer, getOptimizerSize(schema)); err != nil {
 		return nil, err
 	}
+	if err := quantizedFormat.checkFile(base.Quantized, getQuantizedSize(schema)); err != nil {
+		return nil, err
+	}
 	if err := sum.checkChunkCount(countChunks(schema)); err != nil {
 		return nil, err
 	}
 	model, optimizer := bytes.Clone(base.Model), bytes.Clone(base.Optimizer)
-	boundReduction := base.Hashes.BoundReduction
+	quantized, boundReduction := base.Quantized, base.Hashes.BoundReduction
 	if len(included) > 0 {
 		applyOptimizer(config, config.ListBounds(&base.Hashes), layout, model, optimizer, sum.invertRotation(roundNumber), len(included))
+		quantized = encodeQuantized(schema, layout, model, base.Quantized)
 		boundReduction = computeBoundReduction(config, &base.Hashes, included)
 	}
-	files := completeFiles(schema, layout, model, optimizer)
+	files := hashFiles(model, quantized, optimizer)
 	files.Hashes.BoundReduction = boundReduction
 	return files, nil
 }
 
-func completeFiles(schema *protocol.Schema, layout tensor.FileLayout, model, optimizer []byte) *Files {
-	quantized := encodeQuantized(schema, layout, model)
+func hashFiles(model, quantized, optimizer []byte) *Files {
 	return &Files{Model: model, Quantized: quantized, Optimizer: optimizer, Hashes: protocol.ModelHashes{
 		Model:     protocol.HashBytes(model),
 		Quantized: protocol.HashBytes(quantized),

@@ -176,8 +176,8 @@ func TestRestoreFilesRefusesNonFiniteValues(t *testing.T) {
 	}
 	endWithInfinity := func(file []byte) []byte { return slices.Concat(file[:len(file)-4], []byte{0, 0, 0x80, 0x7f}) }
 	for name, stored := range map[string]*Files{
-		"weight":   {Model: endWithInfinity(files.Model), Optimizer: files.Optimizer},
-		"velocity": {Model: files.Model, Optimizer: endWithInfinity(files.Optimizer)},
+		"weight":   {Model: endWithInfinity(files.Model), Quantized: files.Quantized, Optimizer: files.Optimizer},
+		"velocity": {Model: files.Model, Quantized: files.Quantized, Optimizer: endWithInfinity(files.Optimizer)},
 	} {
 		if _, err := RestoreFiles(config, stored); protocol.GetErrorCode(err) != protocol.CodeInvalidValue {
 			t.Errorf("an infinite %s gives %v, expected code %s", name, err, protocol.CodeInvalidValue)
@@ -200,7 +200,7 @@ func TestMismatchedInputsAreRefused(t *testing.T) {
 		{base.Model, bytes.Replace(base.Optimizer, []byte{1}, []byte{2}, 1), sum, protocol.CodeUnsupportedVersion},
 		{base.Model, base.Optimizer, NewSum(newVectorSchema(1)), protocol.CodeSizeMismatch},
 	} {
-		_, err := ComputeNextModel(config, 1, &Files{Model: testCase.model, Optimizer: testCase.optimizer}, testCase.sum, make([]protocol.CommittedUpdate, 1))
+		_, err := ComputeNextModel(config, 1, &Files{Model: testCase.model, Quantized: base.Quantized, Optimizer: testCase.optimizer}, testCase.sum, make([]protocol.CommittedUpdate, 1))
 		if protocol.GetErrorCode(err) != testCase.expected {
 			t.Errorf("case %d gives %v, expected code %s", index, err, testCase.expected)
 		}

@@ -1,6 +1,7 @@
 package aggregate
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -47,36 +48,92 @@ func getQuantizedSize(schema *protocol.Schema) int {
 	return size
 }
 
-// encodeQuantized returns the 8-bit copy of model, a canonical file with layout.
-func encodeQuantized(schema *protocol.Schema, layout tensor.FileLayout, model []byte) []byte {
+// QuantizedTensor locates the blocks of a tensor in the 8-bit copy.
+type QuantizedTensor struct{ TensorIndex, Start, End int }
+
+// ListQuantizedTensors returns the tensors that are not exact, in the order of the file.
+func ListQuantizedTensors(schema *protocol.Schema) (tensors []QuantizedTensor) {
+	offset := prefixSize
+	for index := range schema.Tensors {
+		size := getQuantizedTensorSize(schema, &schema.Tensors[index])
+		if !isExact(schema, &schema.Tensors[index]) {
+			tensors = append(tensors, QuantizedTensor{TensorIndex: index, Start: offset, End: offset + size})
+		}
+		offset += size
+	}
+	return tensors
+}
+
+// encodeQuantized returns the 8-bit copy of model, a canonical file with layout. baseCopy is that
+// of its base model, or nil.
+func encodeQuantized(schema *protocol.Schema, layout tensor.FileLayout, model, baseCopy []byte) []byte {
 	file := quantizedFormat.newFile(getQuantizedSize(schema))
+	copy(file, baseCopy)
 	output := file[prefixSize:]
 	for index := range schema.Tensors {
 		spec := &schema.Tensors[index]
-		data := model[layout.Offsets[index]:][:tensor.GetDataSize(spec)]
-		if isExact(schema, spec) {
-			output = output[copy(output, data):]
-			continue
+		data, size := model[layout.Offsets[index]:][:tensor.GetDataSize(spec)], getQuantizedTensorSize(schema, spec)
+		switch {
+		case isExact(schema, spec):
+			copy(output, data)
+		case spec.Group == protocol.FrozenGroup:
+			quantizeTensor(output, data, protocol.EncodingInt8)
+		default:
+			quantizeTensor(output, data, schema.Groups[spec.Group].Encoding)
 		}
-		for floats := range slices.Chunk(data, floatSize*protocol.ChunkLength) {
-			blockSize := floatSize + len(floats)/floatSize
-			quantizeBlock(output[:blockSize], floats)
-			output = output[blockSize:]
+		output = output[size:]
+	}
+	return file
+}
+
+// restoreQuantized returns storedCopy if it derives from model, and otherwise a copy that does. A
+// group may have had another encoding when the model was computed.
+func restoreQuantized(schema *protocol.Schema, layout tensor.FileLayout, model, storedCopy []byte) []byte {
+	file := encodeQuantized(schema, layout, model, storedCopy)
+	for _, located := range ListQuantizedTensors(schema) {
+		spec := &schema.Tensors[located.TensorIndex]
+		blocks, storedBlocks := file[located.Start:located.End], storedCopy[located.Start:located.End]
+		for _, encoding := range []protocol.Encoding{protocol.EncodingRotated1Bit, protocol.EncodingRotated2Bit, protocol.EncodingInt8} {
+			if spec.Group != protocol.FrozenGroup && !bytes.Equal(blocks, storedBlocks) {
+				copy(blocks, storedBlocks)
+				quantizeTensor(blocks, model[layout.Offsets[located.TensorIndex]:][:tensor.GetDataSize(spec)], encoding)
+			}
 		}
 	}
 	return file
 }
 
-// quantizeBlock fills block, which is zero, from little-endian floats.
-func quantizeBlock(block, floats []byte) {
+// quantizeTensor overwrites the blocks of the base model, at the start of output, from little-endian floats.
+func quantizeTensor(output, data []byte, encoding protocol.Encoding) {
+	maxValue, hasStableScales := stableMaxValues[encoding]
+	for floats := range slices.Chunk(data, floatSize*protocol.ChunkLength) {
+		block := output[:floatSize+len(floats)/floatSize]
+		if hasStableScales {
+			quantizeStableBlock(block, floats, maxValue)
+		} else {
+			quantizeBlock(block, floats)
+		}
+		output = output[len(block):]
+	}
+}
+
+func findMaxMagnitude(floats []byte) float32 {
 	var maxMagnitudeBits uint32
 	for remaining := floats; len(remaining) >= floatSize; remaining = remaining[floatSize:] {
 		maxMagnitudeBits = max(maxMagnitudeBits, binary.LittleEndian.Uint32(remaining)&math.MaxInt32)
 	}
-	scale := min(math.Float32frombits(maxMagnitudeBits)/math.MaxInt8, maxBlockScale)
-	if scale < minBlockScale {
-		return
+	return math.Float32frombits(maxMagnitudeBits)
+}
+
+func quantizeBlock(block, floats []byte) {
+	if scale := min(findMaxMagnitude(floats)/math.MaxInt8, maxBlockScale); scale < minBlockScale {
+		clear(block)
+	} else {
+		storeBlock(block, floats, scale)
 	}
+}
+
+func storeBlock(block, floats []byte, scale float32) {
 	tensor.StoreFloat(block, scale)
 	values := block[floatSize:]
 	for index := range values {

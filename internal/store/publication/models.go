@@ -189,6 +189,7 @@ func (p *Publisher) loadBaseModel(ctx context.Context, model protocol.ModelHashe
 	}
 	var reads errgroup.Group
 	reads.Go(func() error { return loadFile(model.Model, &base.Model) })
+	reads.Go(func() error { return loadFile(model.Quantized, &base.Quantized) })
 	reads.Go(func() error { return loadFile(model.Optimizer, &base.Optimizer) })
 	return base, reads.Wait()
 }

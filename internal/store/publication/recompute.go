@@ -35,6 +35,9 @@ func (p *Publisher) recomputeModel(ctx context.Context, summaryCount uint64, mod
 	if base.Model, err = p.config.Models.ReadFile(manifest.BaseModel.Model); err != nil {
 		return err
 	}
+	if base.Quantized, err = p.config.Models.ReadFile(manifest.BaseModel.Quantized); err != nil {
+		return err
+	}
 	if base.Optimizer, err = p.config.Models.ReadFile(manifest.BaseModel.Optimizer); err != nil {
 		return err
 	}

@@ -22,7 +22,8 @@ func (p *Publisher) StageModel(signed *protocol.SignedProposal, hash protocol.Ha
 	refusal := snapshot.CheckStaging(signed)
 	var schema *protocol.Schema
 	var err error
-	switch replacement := signed.Proposal.Action.ReplaceModel; {
+	replacement := signed.Proposal.Action.ReplaceModel
+	switch {
 	case refusal == nil:
 		if err = p.config.Models.AddPin(modelfiles.Pin{Model: *model, Sequence: signed.Proposal.Sequence, ExpiryRound: signed.Proposal.ExpiryRound}); replacement != nil {
 			schema = &replacement.Config.Schema
@@ -33,6 +34,9 @@ func (p *Publisher) StageModel(signed *protocol.SignedProposal, hash protocol.Ha
 		schema, err = p.loadNextSchema(snapshot)
 	default:
 		err = refusal
+	}
+	if schema != nil && replacement != nil && schema.HashWithoutEncodings() == replacement.Config.Schema.HashWithoutEncodings() {
+		schema = &replacement.Config.Schema // Its encodings, which may have changed since, determine the 8-bit copy.
 	}
 	if err == nil && !p.hasIntactModel(*model) {
 		err = p.receiveModel(schema, *model, content)

@@ -101,8 +101,8 @@ func (l schemaLayout) computeSquaredNorms(vector []int64) []uint64 {
 type modelFiles struct{ model, quantized, optimizer []byte }
 
 // computeNextModel applies the optimizer. The schema is unchanged, so the model keeps its header.
-func computeNextModel(config *config, boundScale int64, model, optimizer []byte, sum []int64, includedCount int) (modelFiles, error) {
-	layout := computeLayout(config.Schema)
+func computeNextModel(config *config, boundScale int64, base modelFiles, sum []int64, includedCount int) (modelFiles, error) {
+	layout, model, optimizer := computeLayout(config.Schema), base.model, base.optimizer
 	dataStart := len(model) - layout.modelSize
 	if dataStart < modelHeaderStart || littleEndian.Uint64(model) != uint64(dataStart-modelHeaderStart) || len(optimizer) != len(optimizerPrefix)+layout.optimizerSize {
 		return modelFiles{}, fmt.Errorf("a model of %d bytes and an optimizer state of %d bytes do not match the schema", len(model), len(optimizer))
@@ -122,7 +122,14 @@ func computeNextModel(config *config, boundScale int64, model, optimizer []byte,
 				tensor.updateFloats(weights, velocities, steps, float32(scale), math.Float32frombits(parameters.Momentum))
 			}
 		}
-		next.quantized = tensor.appendQuantized(next.quantized, weights)
+		switch {
+		case tensor.isExact():
+			next.quantized = append(next.quantized, weights...)
+		case tensor.Group >= 0 && layout.encodings[tensor.Group].maxCopyValue > 0:
+			next.quantized = appendStableBlocks(next.quantized, weights, base.quantized, layout.encodings[tensor.Group].maxCopyValue)
+		default:
+			next.quantized = appendBlocks(next.quantized, weights)
+		}
 	}
 	return next, nil
 }
@@ -153,18 +160,40 @@ func (t tensorLayout) updateFloats(weights, velocities []byte, steps []int64, sc
 	}
 }
 
-func (t tensorLayout) appendQuantized(file, weights []byte) []byte {
+func (t tensorLayout) isExact() bool {
 	isVerbatim := getField[bool](t.Extension, 1)
-	if t.Dtype == "I64" || t.IsNonNegative || isVerbatim || t.Group >= 0 && !t.hasMomentum || t.elementCount <= maxExactElementCount {
-		return append(file, weights...)
+	return t.Dtype == "I64" || t.IsNonNegative || isVerbatim || t.Group >= 0 && !t.hasMomentum || t.elementCount <= maxExactElementCount
+}
+
+func findMaxMagnitude(weights []byte) (maxMagnitude float32) {
+	for index := range len(weights) / 4 {
+		weight := readFloat(weights, index)
+		maxMagnitude = max(maxMagnitude, weight, -weight)
 	}
+	return maxMagnitude
+}
+
+func appendStableBlocks(file, weights, baseFile []byte, maxValue float64) []byte {
 	for chunk := range slices.Chunk(weights, 4*chunkLength) {
-		var maxMagnitude float32
-		for index := range len(chunk) / 4 {
-			weight := readFloat(chunk, index)
-			maxMagnitude = max(maxMagnitude, weight, -weight)
+		maxMagnitude, scale := float64(findMaxMagnitude(chunk)), minScale
+		for maxValue*scale < maxMagnitude {
+			scale *= 2
 		}
-		scale := min(maxMagnitude/127, math.Float32frombits(maxScaleBits))
+		if len(baseFile) >= len(file)+4 && float64(readFloat(baseFile[len(file):], 0)) == 2*scale && 10*maxMagnitude >= 7*maxValue*scale {
+			scale *= 2
+		}
+		scale = min(scale, 0x1p128/(maxValue+1))
+		file = littleEndian.AppendUint32(file, math.Float32bits(float32(scale)))
+		for index := range len(chunk) / 4 {
+			file = append(file, byte(int8(min(max(math.RoundToEven(float64(readFloat(chunk, index))/scale), -maxValue), maxValue))))
+		}
+	}
+	return file
+}
+
+func appendBlocks(file, weights []byte) []byte {
+	for chunk := range slices.Chunk(weights, 4*chunkLength) {
+		scale := min(findMaxMagnitude(chunk)/127, math.Float32frombits(maxScaleBits))
 		if scale < minScale {
 			file = append(file, make([]byte, 4+len(chunk)/4)...)
 			continue

@@ -117,12 +117,12 @@ func (c *checker) sumIncludedBlobs(history *roundHistory) (sum []int64, isComple
 func (c *checker) recomputeModel(history *roundHistory, sum []int64) {
 	expected := history.BaseModel
 	if includedCount := len(history.updates) - len(history.exclusions); includedCount > 0 {
-		model, optimizer := c.record.Bodies[expected.Model], c.record.Bodies[expected.Optimizer]
-		if model == nil || optimizer == nil {
+		base := modelFiles{c.record.Bodies[expected.Model], c.record.Bodies[expected.Quantized], c.record.Bodies[expected.Optimizer]}
+		if base.model == nil || base.quantized == nil || base.optimizer == nil {
 			return
 		}
 		computeLayout(history.config.Schema).invertRotation(sum, history.Number)
-		files, err := computeNextModel(history.config, history.getBoundScale(), model, optimizer, sum, includedCount)
+		files, err := computeNextModel(history.config, history.getBoundScale(), base, sum, includedCount)
 		if err != nil {
 			c.reportf(RuleModel, "base model of round %d: %v", history.Number, err)
 			return

@@ -15,13 +15,14 @@ const (
 // groupEncoding is a row of the table of encodings in docs/model-formats.md.
 type groupEncoding struct {
 	codeWidth, chunkLength, chunkSize int
-	gain                              int64 // In sixteenths, or zero without a rotation.
+	gain                              int64   // In sixteenths, or zero without a rotation.
+	maxCopyValue                      float64 // Zero without stable scales.
 }
 
 var groupEncodings = map[string]groupEncoding{
 	"":     {codeWidth: 8, chunkLength: chunkLength, chunkSize: chunkSize},
-	"1bit": {codeWidth: 1, chunkLength: rotatedChunkLength, chunkSize: 130, gain: 20},
-	"2bit": {codeWidth: 2, chunkLength: rotatedChunkLength, chunkSize: 258, gain: 17},
+	"1bit": {codeWidth: 1, chunkLength: rotatedChunkLength, chunkSize: 130, gain: 20, maxCopyValue: 31},
+	"2bit": {codeWidth: 2, chunkLength: rotatedChunkLength, chunkSize: 258, gain: 17, maxCopyValue: 127},
 }
 
 // decodeBlob returns the update vector in steps.

@@ -28,7 +28,7 @@ def verify_content(reader: Reader, result: RoundResult, manifest: Manifest) -> N
         reader, layout, manifest.base_model
     )
     base = layout.decode_model(model_file, optimizer_file)
-    is_derived = layout.encode_model(base)[1] == quantized_file
+    is_derived = layout.is_copy_derived(base, quantized_file)
     require(is_derived, "the 8-bit copy of the base model does not derive from that model")
     included_units = {
         update.unit for update in list_included(manifest.updates, manifest.exclusions)
@@ -50,7 +50,9 @@ def verify_content(reader: Reader, result: RoundResult, manifest: Manifest) -> N
     parameters = result.config.parameters
     layout.invert_rotations(total, manifest.round)
     model = layout.compute_next_model(base, total, len(included), parameters, reduction)
-    files = zip(FILE_NAMES, certified.list_files(), layout.encode_model(model), strict=True)
-    for name, certified_hash, data in files:
+    files = (model_file, quantized_file, optimizer_file)
+    if included:
+        files = layout.encode_model(model, quantized_file)
+    for name, certified_hash, data in zip(FILE_NAMES, certified.list_files(), files, strict=True):
         require_equal(certified_hash, hash_bytes(data), f"the certified hash of the {name}")
     fetch_model_files(reader, layout, result.summary.model)

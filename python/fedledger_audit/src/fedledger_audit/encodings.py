@@ -20,6 +20,8 @@ class Encoding:
     chunk_length: int
     gain: int | None
     """In sixteenths, or None without a rotation."""
+    max_copy_value: int | None
+    """The largest value in the 8-bit copy, or None without stable scales."""
 
     def get_chunk_size(self) -> int:
         return 2 + self.chunk_length * self.code_width // 8
@@ -40,9 +42,9 @@ class Encoding:
 
 
 ENCODINGS = {
-    "": Encoding(8, 256, None),
-    "1bit": Encoding(1, ROTATED_CHUNK_LENGTH, 20),
-    "2bit": Encoding(2, ROTATED_CHUNK_LENGTH, 17),
+    "": Encoding(8, 256, None, None),
+    "1bit": Encoding(1, ROTATED_CHUNK_LENGTH, 20, 31),
+    "2bit": Encoding(2, ROTATED_CHUNK_LENGTH, 17, 127),
 }
 
 

@@ -10,15 +10,14 @@ from numpy.typing import NDArray
 
 from fedledger_audit.aggregation_rules import STEPS_PER_BOUND, compute_coordinate_limit, list_bounds
 from fedledger_audit.codec import decode_float
-from fedledger_audit.encodings import ENCODINGS, invert_rotation
+from fedledger_audit.encodings import ENCODINGS, Encoding, invert_rotation
 from fedledger_audit.errors import require, require_equal
+from fedledger_audit.quantization import CHUNK_LENGTH, quantize_tensor
 from fedledger_audit.records import Config, Parameters, Schema, TensorSpec
 from fedledger_audit.validation import FROZEN_GROUP
 
-CHUNK_LENGTH = 256
 DTYPES: dict[str, np.dtype[Any]] = {"I64": np.dtype("<i8"), "F32": np.dtype("<f4")}
 MAX_EXACT_ELEMENT_COUNT = 1024
-MAX_SCALE = decode_float(0x7C010203)
 OPTIMIZER_PREFIX = b"FLOP" + (1).to_bytes(4, "little")
 QUANTIZED_PREFIX = b"FLQ8" + (1).to_bytes(4, "little")
 
@@ -94,10 +93,12 @@ class Layout:
         )
         return Model({tensor: weights[tensor] for tensor in self.schema.tensors}, velocities)
 
-    def encode_model(self, model: Model) -> tuple[bytes, bytes, bytes]:
+    def encode_model(self, model: Model, base_copy: bytes = b"") -> tuple[bytes, bytes, bytes]:
         """Returns the model file, the 8-bit copy and the optimizer state."""
+        base_parts = self._split_copy(base_copy)
+        encodings = {FROZEN_GROUP: ENCODINGS[""], **dict(enumerate(self.encodings))}
         quantized = (
-            weights.tobytes() if self._is_exact(tensor) else _quantize_tensor(weights)
+            self._encode_copy_part(tensor, weights, encodings[tensor.group], base_parts[tensor])
             for tensor, weights in model.weights.items()
         )
         return (
@@ -105,6 +106,35 @@ class Layout:
             QUANTIZED_PREFIX + b"".join(quantized),
             OPTIMIZER_PREFIX + b"".join(array.tobytes() for array in model.velocities.values()),
         )
+
+    def is_copy_derived(self, model: Model, copy_file: bytes) -> bool:
+        """Accepts any encoding for a group, which may have changed since the model was computed."""
+        parts = self._split_copy(copy_file)
+        return copy_file == QUANTIZED_PREFIX + b"".join(parts.values()) and all(
+            any(
+                part == self._encode_copy_part(tensor, model.weights[tensor], encoding, part)
+                for name, encoding in ENCODINGS.items()
+                if tensor.group != FROZEN_GROUP or not name
+            )
+            for tensor, part in parts.items()
+        )
+
+    def _split_copy(self, copy_file: bytes) -> dict[TensorSpec, bytes]:
+        parts, offset = {}, len(QUANTIZED_PREFIX)
+        for tensor in self.schema.tensors:
+            size, element_count = count_bytes([tensor]), count_elements(tensor)
+            if not self._is_exact(tensor):
+                size = element_count + 4 * math.ceil(element_count / CHUNK_LENGTH)
+            parts[tensor] = copy_file[offset : offset + size]
+            offset += size
+        return parts
+
+    def _encode_copy_part(
+        self, tensor: TensorSpec, weights: NDArray[Any], encoding: Encoding, base_part: bytes
+    ) -> bytes:
+        if self._is_exact(tensor):
+            return weights.tobytes()
+        return quantize_tensor(weights, encoding.max_copy_value, base_part)
 
     def compute_next_model(
         self,
@@ -177,14 +207,3 @@ def _decode_tensors(data: bytes, prefix: bytes, tensors: list[TensorSpec], name:
         require(is_valid.all(), f"{tensor.name!r} in the {name} is not finite")
         offset += arrays[tensor].nbytes
     return arrays
-
-
-def _quantize_tensor(weights: NDArray[np.float32]) -> bytes:
-    padding = -len(weights) % CHUNK_LENGTH
-    rows = np.pad(weights, (0, padding)).reshape(-1, CHUNK_LENGTH)
-    scales = np.minimum(np.abs(rows).max(axis=1) / np.float32(127), MAX_SCALE)
-    is_normal = scales >= np.float32(2**-126)
-    blocks = np.zeros(len(rows), [("scale", "<f4"), ("values", "i1", CHUNK_LENGTH)])
-    blocks["scale"][is_normal] = scales[is_normal]
-    blocks["values"][is_normal] = np.rint(rows[is_normal] / scales[is_normal, None])
-    return blocks.tobytes()[: blocks.nbytes - padding]
