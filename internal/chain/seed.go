@@ -19,6 +19,16 @@ func (b *blockBuilder) isSeedProofDue(proposer uint8) bool {
 	return computeSeedPriority(state.Round.Number, proposer) > state.NextSeedPriority
 }
 
+// ListDueSeedProposers returns the depots whose next block would replace the seed of the next round.
+func (s *Snapshot) ListDueSeedProposers() (proposers protocol.DepotSet) {
+	for depotIndex := range protocol.DepotCount {
+		if s.State.Version > protocol.Version1 && computeSeedPriority(s.State.Round.Number, uint8(depotIndex)) > s.State.NextSeedPriority {
+			proposers = proposers.Add(depotIndex)
+		}
+	}
+	return proposers
+}
+
 // applySeedProof verifies seedProof and returns the seed of the next round, as far as it is
 // determined. It calls getVRFKey, for the proposer's key, only if a proof is due.
 func (b *blockBuilder) applySeedProof(proposer uint8, seedProof []byte, getVRFKey func() protocol.PublicKey) (seed protocol.Hash, err error) {

@@ -17,6 +17,23 @@ type Conditions struct {
 	DueTime time.Duration
 	// StaleLeaders holds the validators whose views time out at once.
 	StaleLeaders protocol.DepotSet
+	ShortTimer   ShortTimer
+}
+
+// ShortTimer ends views before their view timer while clients wait for a block. It only adds
+// timeout votes, which are always safe. The zero value disables it.
+type ShortTimer struct {
+	// StartTime is the monotonic time from which it runs.
+	StartTime time.Duration
+	// Timeout doubles after every protocol.MaxFaultyDepots views, so one that is too short
+	// reaches the view timeout within a few views.
+	Timeout time.Duration
+	// ExemptLeaders get the whole view timeout.
+	ExemptLeaders protocol.DepotSet
+}
+
+func (t *ShortTimer) computeTimeout(view uint64) time.Duration {
+	return t.Timeout << min((view-1)/protocol.MaxFaultyDepots, maxDoublings)
 }
 
 // timers holds monotonic times. None is persisted.
@@ -30,6 +47,9 @@ type timers struct {
 	// the timeout, because validators whose clocks disagree pass many views without waiting.
 	slowViewCount uint64
 	resend        time.Duration
+	// proposalTime is when the proposal of proposalView, the latest view with one, was first seen.
+	proposalView uint64
+	proposalTime time.Duration
 	// blockRequest is the earliest time of the next request, and blockRequestCount
 	// rotates the requests among the signers.
 	blockRequest      time.Duration
@@ -87,6 +107,9 @@ func (in *Instance) applyVotingRules(conditions *Conditions) {
 		return
 	}
 	in.proposeBlock(conditions)
+	if in.timers.proposalView != view && in.getViewState(view).proposal != nil {
+		in.timers.proposalView, in.timers.proposalTime = view, conditions.Now.Monotonic
+	}
 	in.prepareProposal(conditions.Now)
 	if in.view == view {
 		in.castTimeoutVotes(conditions)
@@ -106,14 +129,32 @@ func (in *Instance) castVote(voteType protocol.VoteType, view uint64, blockHash 
 
 // isAwaitingCommit reports whether the previous view has just prepared a block, whose
 // commit certificate normally makes the current view unnecessary.
-func (in *Instance) isAwaitingCommit(now time.Duration) bool {
-	return in.prepared != nil && in.prepared.Vote.View+1 == in.view &&
-		!in.hasElapsed(now, in.timers.viewStart+in.config.RetryInterval)
+func (in *Instance) isAwaitingCommit(conditions *Conditions) bool {
+	delay := in.config.RetryInterval
+	if timer := &conditions.ShortTimer; timer.Timeout > 0 {
+		delay = min(delay, timer.Timeout/2)
+	}
+	return in.prepared != nil && in.prepared.Vote.View+1 == in.view && !in.hasElapsed(conditions.Now.Monotonic, in.timers.viewStart+delay)
+}
+
+// GetProposalTime returns the monotonic time at which this validator saw the proposal of the view
+// that committed. isKnown is false if it did not vote on that proposal.
+func (in *Instance) GetProposalTime() (proposalTime time.Duration, isKnown bool) {
+	return in.timers.proposalTime, in.commit != nil && in.commit.Vote.View == in.timers.proposalView
+}
+
+// computeShortExpiry returns the end of timer in the current view, or Never.
+func (in *Instance) computeShortExpiry(timer *ShortTimer) time.Duration {
+	timeout := timer.computeTimeout(in.view)
+	if timeout == 0 || timeout >= in.config.ViewTimeout || timer.ExemptLeaders.Contains(in.GetLeader()) {
+		return Never
+	}
+	return max(in.timers.viewStart, timer.StartTime) + timeout
 }
 
 func (in *Instance) proposeBlock(conditions *Conditions) {
 	now := conditions.Now
-	if in.GetLeader() != in.self || in.signer.getVote(in.view, protocol.VoteProposal) != nil || in.isAwaitingCommit(now.Monotonic) {
+	if in.GetLeader() != in.self || in.signer.getVote(in.view, protocol.VoteProposal) != nil || in.isAwaitingCommit(conditions) {
 		return
 	}
 	var block *protocol.Block
@@ -198,12 +239,13 @@ func (in *Instance) castTimeoutVotes(conditions *Conditions) {
 		in.timers.expiry = now + in.computeTimeout(in.timers.slowViewCount)
 	}
 	timeoutVoters := state.listVoters(protocol.Vote{Type: protocol.VoteTimeout, Height: in.height, View: view})
-	if state.isProposalInvalid || (timeoutVoters&in.peers).Len() >= protocol.WeakQuorum || in.hasElapsed(now, in.timers.expiry) {
+	if state.isProposalInvalid || (timeoutVoters&in.peers).Len() >= protocol.WeakQuorum ||
+		in.hasElapsed(now, min(in.timers.expiry, in.computeShortExpiry(&conditions.ShortTimer))) {
 		in.castVote(protocol.VoteTimeout, view, protocol.Hash{})
 	}
 	// Consecutive stale leaders are skipped together, in one message delay.
 	for skipped := view; skipped < view+protocol.MaxFaultyDepots && in.view == view &&
-		conditions.StaleLeaders.Contains(in.computeLeader(skipped)) && !in.isAwaitingCommit(now); skipped++ {
+		conditions.StaleLeaders.Contains(in.computeLeader(skipped)) && !in.isAwaitingCommit(conditions); skipped++ {
 		in.castVote(protocol.VoteTimeout, skipped, protocol.Hash{})
 	}
 }
@@ -228,21 +270,19 @@ func (in *Instance) findCertifiedBlock() {
 	}
 }
 
-// requestMissingBlock asks one signer after another for the certified block.
+// requestMissingBlock asks three signers at a time for the certified block, so that one is honest.
 func (in *Instance) requestMissingBlock(now time.Duration) {
 	certificate := in.getDecisiveCertificate()
 	if in.blocks[certificate.Vote.Block] != nil || !in.hasElapsed(now, in.timers.blockRequest) {
 		return
 	}
 	signers := certificate.Signatures.Signers & in.peers
-	for {
+	var recipients protocol.DepotSet
+	for recipients.Len() < protocol.WeakQuorum {
 		in.timers.blockRequestCount++
-		if depotIndex := (in.self + in.timers.blockRequestCount) % protocol.DepotCount; signers.Contains(depotIndex) {
-			in.sendMessage(protocol.DepotSet(0).Add(depotIndex),
-				&Message{BlockRequest: &BlockRequest{Height: in.height, Block: certificate.Vote.Block}})
-			break
-		}
+		recipients = recipients.Add((in.self+in.timers.blockRequestCount)%protocol.DepotCount) & signers
 	}
+	in.sendMessage(recipients, &Message{BlockRequest: &BlockRequest{Height: in.height, Block: certificate.Vote.Block}})
 	in.timers.blockRequest = now + in.config.RetryInterval
 	in.timers.wakeup = min(in.timers.wakeup, in.timers.blockRequest)
 }

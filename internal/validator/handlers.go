@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/internal/notify"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/internal/validator/engine"
 	"github.com/ciderlane/fedledger/internal/version"
@@ -23,6 +24,7 @@ import (
 // depotLimits keeps the stores of one depot from using the resources of another.
 type depotLimits struct {
 	inputQuota, submissions, feeds *semaphore.Weighted
+	feedLimiter                    *feedLimiter
 }
 
 func newDepotLimits() depotLimits {
@@ -30,6 +32,7 @@ func newDepotLimits() depotLimits {
 		inputQuota:  semaphore.NewWeighted(maxInputQueueSize),
 		submissions: semaphore.NewWeighted(maxSubmissionsPerDepot),
 		feeds:       semaphore.NewWeighted(maxFeedsPerDepot),
+		feedLimiter: newFeedLimiter(),
 	}
 }
 
@@ -41,24 +44,24 @@ func (v *Validator) newHandler() http.Handler {
 	return mux
 }
 
-// findDepotLimits returns the limits of the depot whose store or validator sent request.
-func (v *Validator) findDepotLimits(request *http.Request) (*depotLimits, error) {
+// findCallerDepot returns the index of the depot whose store or validator sent request.
+func (v *Validator) findCallerDepot(request *http.Request) (int, error) {
 	key, _ := transport.GetPeerKey(request)
 	snapshot := v.view.Load().snapshot
 	for _, keys := range []*protocol.DepotKeys{snapshot.StoreKeys, &snapshot.Validators.Keys} {
 		if depotIndex, isFound := keys.FindDepot(key); isFound {
-			return &v.depots[depotIndex], nil
+			return depotIndex, nil
 		}
 	}
-	return nil, protocol.Errorf(protocol.CodeForbidden, "key %s is not a store or validator key of the roster", key)
+	return 0, protocol.Errorf(protocol.CodeForbidden, "key %s is not a store or validator key of the roster", key)
 }
 
 func (v *Validator) serveEntries(writer http.ResponseWriter, request *http.Request) error {
-	limits, err := v.findDepotLimits(request)
+	depotIndex, err := v.findCallerDepot(request)
 	if err != nil {
 		return err
 	}
-	ctx := request.Context()
+	ctx, limits := request.Context(), &v.depots[depotIndex]
 	errCanceled := protocol.Errorf(protocol.CodeOverloaded, "request was canceled before its entries were queued")
 	if limits.submissions.Acquire(ctx, 1) != nil {
 		return errCanceled
@@ -145,6 +148,9 @@ func (s *frameStream) flushFrames() error {
 type feed struct {
 	validator *Validator
 	stream    *frameStream
+	// limiter is nil for a store of this validator's depot.
+	limiter    *feedLimiter
+	depotIndex int
 	// nextHeight is the first height not yet sent.
 	nextHeight     uint64
 	checkpointSize uint64
@@ -153,7 +159,7 @@ type feed struct {
 }
 
 func (v *Validator) serveFeed(writer http.ResponseWriter, request *http.Request) error {
-	limits, err := v.findDepotLimits(request)
+	depotIndex, err := v.findCallerDepot(request)
 	if err != nil {
 		return err
 	}
@@ -161,6 +167,7 @@ func (v *Validator) serveFeed(writer http.ResponseWriter, request *http.Request)
 	if err != nil {
 		return err
 	}
+	limits := &v.depots[depotIndex]
 	if !limits.feeds.TryAcquire(1) {
 		return protocol.Errorf(protocol.CodeRateLimited, "depot has %d open feeds, which is the limit", maxFeedsPerDepot)
 	}
@@ -168,12 +175,15 @@ func (v *Validator) serveFeed(writer http.ResponseWriter, request *http.Request)
 	writer.Header().Set(httpapi.HeaderSoftware, httpapi.FormatHeaderValue(protocol.Software{Release: version.Get(), LatestVersion: protocol.LatestVersion}))
 	damagedCount := v.db.GetHealth().CountDamagedDatabases()
 	writer.Header().Set(httpapi.HeaderDamagedDatabases, strconv.Itoa(damagedCount))
-	position := feed{validator: v, stream: newFrameStream(writer), nextHeight: fromHeight}
+	position := feed{validator: v, stream: newFrameStream(writer), depotIndex: depotIndex, nextHeight: fromHeight}
+	if v.view.Load().snapshot.Validators.Keys[depotIndex] != v.config.Key.GetPublicKey() {
+		position.limiter = limits.feedLimiter
+	}
 	heartbeat := time.NewTicker(httpapi.FeedHeartbeatInterval)
 	defer heartbeat.Stop()
 	for ctx := request.Context(); ctx.Err() == nil; {
 		view := v.view.Load()
-		if _, err := v.findDepotLimits(request); err != nil || position.writeItems(ctx, view) != nil {
+		if _, err := v.findCallerDepot(request); err != nil || position.writeItems(ctx, view) != nil {
 			break
 		}
 		select {
@@ -192,7 +202,7 @@ func (v *Validator) serveFeed(writer http.ResponseWriter, request *http.Request)
 // writeItems sends what view adds.
 func (f *feed) writeItems(ctx context.Context, view *ledgerView) error {
 	db := f.validator.db
-	for ; f.stream.err == nil && ctx.Err() == nil; f.nextHeight++ {
+	for ; f.stream.err == nil && f.waitForBudget(ctx) == nil; f.nextHeight++ {
 		f.writeTransitionCheckpoints()
 		if f.nextHeight > view.snapshot.Header.Height {
 			f.writeCheckpoint(view.checkpoint)
@@ -204,6 +214,7 @@ func (f *feed) writeItems(ctx context.Context, view *ledgerView) error {
 			return err
 		}
 		f.writeItem([]any{cbor.RawMessage(block), nil}) // A FeedItem, without decoding the block.
+		f.limiter.recordBlock(f.nextHeight, view.snapshot.Header.Height, len(block), len(view.snapshot.Roster[f.depotIndex].Endpoints.Stores))
 	}
 	return f.stream.flushFrames()
 }
@@ -216,7 +227,7 @@ func (f *feed) writeTransitionCheckpoints() {
 		size := validators.ChangeHeight + 1
 		if signed := db.GetTransitionCheckpoint(size); signed != nil && size <= f.nextHeight && !slices.Contains(f.transitionSizes, size) {
 			f.transitionSizes, f.checkpointSize = append(f.transitionSizes, size), max(f.checkpointSize, size)
-			f.writeItem(&httpapi.FeedItem{Checkpoint: signed})
+			f.limiter.recordBytes(f.writeItem(&httpapi.FeedItem{Checkpoint: signed}))
 		}
 	}
 }
@@ -224,10 +235,21 @@ func (f *feed) writeTransitionCheckpoints() {
 func (f *feed) writeCheckpoint(signed *protocol.SignedCheckpoint) {
 	if signed != nil && signed.Checkpoint.Size > f.checkpointSize {
 		f.checkpointSize = signed.Checkpoint.Size
-		f.writeItem(&httpapi.FeedItem{Checkpoint: signed})
+		f.limiter.recordBytes(f.writeItem(&httpapi.FeedItem{Checkpoint: signed}))
 	}
 }
 
-func (f *feed) writeItem(item any) {
-	f.stream.writeFrame(protocol.AppendFrame(nil, protocol.Encode(item)))
+func (f *feed) writeItem(item any) (size int) {
+	frame := protocol.AppendFrame(nil, protocol.Encode(item))
+	f.stream.writeFrame(frame)
+	return len(frame)
+}
+
+func (f *feed) waitForBudget(ctx context.Context) error {
+	for delay := f.limiter.getDelay(); delay > 0 && ctx.Err() == nil; delay = f.limiter.getDelay() {
+		if err := errors.Join(f.stream.flushFrames(), notify.WaitForDuration(ctx, delay)); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
 }

@@ -13,6 +13,9 @@ const (
 	maxConnections = 2048
 	// maxFeedsPerDepot lets each store of a depot replace a dead feed.
 	maxFeedsPerDepot = 4 * protocol.MaxStoresPerDepot
+	// feedBytesPerSecond limits the blocks that each store of another depot gets after feedBurstSize.
+	feedBytesPerSecond = 2 << 20
+	feedBurstSize      = 2 * protocol.MaxBlockSize
 	// streamStallTimeout is the silence after which a peer stream is dialed again. It
 	// bounds the wait for TCP's retransmission timer after a partition.
 	streamStallTimeout = 2500 * time.Millisecond

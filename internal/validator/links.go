@@ -167,7 +167,11 @@ func (v *Validator) readMessages(client *transport.Client, peerLink *link, quota
 func (v *Validator) verifyMessageEntries(message *engine.Message) {
 	snapshot, now := v.view.Load().snapshot, v.readClocks().Wall
 	if len(message.Entries) > 0 {
-		message.Entries = v.verifier.filterSubmission(snapshot, message.Entries, now)
+		oldest := message.Entries[0]
+		// The engine ignores a known update unverified, but learns that the sender finds it overdue.
+		if message.Entries = v.verifier.filterSubmission(snapshot, message.Entries, now); v.verifier.isUpdateKnown(&oldest) {
+			message.Entries = append(message.Entries, oldest)
+		}
 	} else if message.Consensus != nil && message.Consensus.Proposal != nil && message.Consensus.GetHeight() > snapshot.Header.Height {
 		v.verifier.verifyBlockEntries(snapshot, &message.Consensus.Proposal.Block, now)
 	}

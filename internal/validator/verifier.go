@@ -87,6 +87,10 @@ func (v *entryVerifier) markUpdateKnown(envelope *protocol.Envelope) {
 	v.knownUpdates.Add(updateKey{envelope.Round, envelope.Unit}, struct{}{})
 }
 
+func (v *entryVerifier) isUpdateKnown(entry *protocol.Entry) bool {
+	return entry.Update != nil && v.knownUpdates.Contains(updateKey{entry.Update.Envelope.Envelope.Round, entry.Update.Envelope.Envelope.Unit})
+}
+
 // clearCaches frees the entries of a finished round, whose updates checkEntry refuses unverified.
 func (v *entryVerifier) clearCaches() {
 	v.verifications.Purge()
@@ -100,7 +104,7 @@ func (v *entryVerifier) filterSubmission(snapshot *chain.Snapshot, entries []pro
 	checkInParallel(len(entries), func(index int) error {
 		v.submissionSlots <- struct{}{}
 		defer func() { <-v.submissionSlots }()
-		if update := entries[index].Update; update != nil && v.knownUpdates.Contains(updateKey{update.Envelope.Envelope.Round, update.Envelope.Envelope.Unit}) {
+		if v.isUpdateKnown(&entries[index]) {
 			return nil
 		}
 		err := v.checkEntry(snapshot, &entries[index], now)

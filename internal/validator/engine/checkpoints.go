@@ -154,7 +154,7 @@ func (e *Engine) answerCheckpointRequest(source *peer, size uint64) {
 		signed, _ = e.signCheckpoint(size) // The peer asks the other validators too.
 	}
 	if signed != nil && signed.Signatures.Signers != 0 {
-		e.sendMessage(source.Key, &Message{Checkpoint: signed})
+		e.sendResponse(source, &Message{Checkpoint: signed})
 	}
 }
 

@@ -59,12 +59,14 @@ type Engine struct {
 	heartbeatInterval time.Duration
 	instance          *consensus.Instance
 	application       *application
+	backlog           backlog
 
 	// durableHeight is the height of the last block in Storage.
 	durableHeight uint64
 	peers         peerTable
 	pool          pool
 	forwarding    forwarding
+	latency       latencyWindow
 	sync          syncState
 	restart       restartState
 	checkpoints   checkpointState
@@ -89,6 +91,7 @@ func New(config Config, now consensus.Instant) (*Engine, error) {
 		now:           now,
 		durableHeight: snapshot.Header.Height,
 		pool:          newPool(),
+		forwarding:    forwarding{receiveTime: -consensus.Never},
 		restart:       restartState{record: config.SigningRecord},
 		checkpoints:   newCheckpointState(config.Storage.GetCheckpoint(), snapshot.Header.Height),
 	}
@@ -128,16 +131,17 @@ func (e *Engine) Receive(now consensus.Instant, sender protocol.PublicKey, messa
 	case len(message.Entries) > 0:
 		if depotIndex, isMember := e.snapshot.Validators.Keys.FindDepot(sender); isMember {
 			e.Submit(now, depotIndex, message.Entries)
+			e.forwarding.receiveTime = now.Monotonic
 		}
 	case message.SyncRequest > 0:
 		source.requestedHeight = message.SyncRequest
 	case len(message.Blocks) > 0:
 		e.receiveBlocks(source, message.Blocks)
-	case message.CheckpointRequest > 0:
+	case message.CheckpointRequest > 0 && source.responseBudget.GetDelay(now.Monotonic) == 0:
 		e.answerCheckpointRequest(source, message.CheckpointRequest)
 	case message.Checkpoint != nil:
 		e.receiveCheckpoint(source, message.Checkpoint)
-	case message.RestartRequest != nil:
+	case message.RestartRequest != nil && source.responseBudget.GetDelay(now.Monotonic) == 0:
 		e.answerRestartRequest(source, *message.RestartRequest)
 	case message.RestartResponse != nil:
 		e.receiveRestartResponse(source, message.RestartResponse)
@@ -200,12 +204,16 @@ func (e *Engine) runConsensus() {
 			ProposeTime:  proposeTime,
 			DueTime:      dueTime,
 			StaleLeaders: e.listStaleLeaders(),
+			ShortTimer:   e.computeShortTimer(),
 		})
 		e.collectOutput()
 		committed := e.instance.GetCommitted()
 		if committed == nil {
 			e.scheduleWakeup(wakeup)
 			return
+		}
+		if proposalTime, isKnown := e.instance.GetProposalTime(); isKnown {
+			e.latency.addSample(e.now.Monotonic - proposalTime)
 		}
 		e.commitBlock(e.application.results[committed.Certificate.Vote.Block], &committed.Certificate)
 	}
@@ -234,6 +242,7 @@ func (e *Engine) commitBlock(result *chain.Result, certificate *protocol.VoteCer
 	e.chain.Commit(result)
 	e.ready.Commits = append(e.ready.Commits, Commit{Result: result, Certificate: certificate})
 	e.startHeight(certificate)
+	e.backlog = backlog{entryCount: len(result.Block.Entries)}
 	e.discardRecords(result)
 	e.pool.removeEntries(func(entry *protocol.Entry) bool { return e.chain.CheckEntry(entry, e.getNextBlockTime()) != nil })
 	for _, source := range e.peers.list {
@@ -299,6 +308,12 @@ func (e *Engine) sendMessage(recipient protocol.PublicKey, message *Message) {
 	e.ready.Sends = append(e.ready.Sends, Send{To: []protocol.PublicKey{recipient}, Message: message})
 }
 
+// sendResponse answers a request of source other than one for blocks.
+func (e *Engine) sendResponse(source *peer, message *Message) {
+	source.responseBudget.RecordBytes(len(protocol.Encode(message)))
+	e.sendMessage(source.Key, message)
+}
+
 func (e *Engine) broadcastMessage(message *Message) {
 	e.ready.Sends = append(e.ready.Sends, Send{To: e.peers.keys, Message: message})
 }
@@ -314,7 +329,7 @@ type application struct {
 
 func (a *application) BuildBlock(blockTime protocol.Timestamp, proposer int) *protocol.Block {
 	e := a.engine
-	result := e.chain.Build(e.pool.listEntries(protocol.MaxBlockEntries, consensus.Never), blockTime, proposer, e.config.Key)
+	result := e.chain.Build(e.pool.listEntries(protocol.MaxBlockEntries, consensus.Never, consensus.Never), blockTime, proposer, e.config.Key)
 	if result.Block.Header.Version > protocol.LatestVersion {
 		return nil
 	}

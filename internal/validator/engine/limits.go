@@ -32,13 +32,33 @@ const (
 	// maxFutureCheckpoints limits the buffered signatures of sizes beyond the local log.
 	maxFutureCheckpoints = 8
 	// syncBytesPerHeartbeat limits the blocks served per heartbeat interval. Each block
-	// counts as at least minSyncBlockCost bytes. At the default view timeout, a hostile peer
-	// takes 2 MB/s of the link, and an honest one syncs at 12 MB/s from its six peers.
+	// counts as at least minSyncBlockCost bytes. At the default view timeout, a validator
+	// syncs at up to 12 MB/s from its six peers.
 	syncBytesPerHeartbeat = 256 << 10
 	minSyncBlockCost      = 1 << 10
 	// maxPendingProposals limits the governance proposals pending from one depot. The
 	// chain bounds the other entries: one update per sampled unit, and one model.
 	maxPendingProposals = 8
+)
+
+// Limits of a Budget.
+const (
+	// budgetBytesPerSecond is 0.2% of 30 Mbit/s. A depot has three budgets at each validator.
+	budgetBytesPerSecond = 8 << 10
+	budgetBurstSize      = 4 << 20
+	// RecentBlockCount exceeds the lag from which a daemon skips to a snapshot.
+	RecentBlockCount = 16384
+	// checkpointAllowance covers the checkpoint that follows a block in a feed.
+	checkpointAllowance = 512
+)
+
+// Limits of the short timer. journal/short-timer.md explains them.
+const (
+	// The short timeout is latencyFactor commit latencies, and at least half a heartbeat interval.
+	latencyFactor = 3
+	// entriesPerViewTimeout pending entries add one view timeout to it. At the default, that is
+	// the time to send them to six peers at 30 Mbit/s.
+	entriesPerViewTimeout = 1024
 )
 
 // Limits in heights.

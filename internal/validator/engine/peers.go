@@ -31,6 +31,8 @@ type peer struct {
 	requestedHeight uint64
 	// servedSize counts the block bytes sent. Each heartbeat subtracts syncBytesPerHeartbeat.
 	servedSize int
+	// The budgets are separate, so that a long sync does not delay the restart rule.
+	blockBudget, responseBudget Budget
 	// syncDuration is the time spent waiting for blocks from this peer.
 	syncDuration time.Duration
 }

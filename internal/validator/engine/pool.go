@@ -82,14 +82,16 @@ func (p *pool) removeEntries(isObsolete func(*protocol.Entry) bool) {
 	p.updates = slices.DeleteFunc(p.updates, removeEntry)
 }
 
-// listEntries returns the first maxCount entries that arrived no later than arrivalLimit.
-func (p *pool) listEntries(maxCount int, arrivalLimit time.Duration) []protocol.Entry {
-	var entries []protocol.Entry
-	for _, queue := range [][]pendingEntry{p.urgent, p.updates} {
+// listEntries returns the first maxCount of the urgent entries that arrived no later than
+// urgentLimit and the updates that arrived no later than updateLimit.
+func (p *pool) listEntries(maxCount int, urgentLimit, updateLimit time.Duration) (entries []protocol.Entry) {
+	appendEntries := func(queue []pendingEntry, arrivalLimit time.Duration) {
 		for index := 0; index < len(queue) && len(entries) < maxCount && queue[index].arrivalTime <= arrivalLimit; index++ {
 			entries = append(entries, queue[index].entry)
 		}
 	}
+	appendEntries(p.urgent, urgentLimit)
+	appendEntries(p.updates, updateLimit)
 	return entries
 }
 

@@ -60,7 +60,7 @@ func (e *Engine) answerRestartRequest(source *peer, nonce Nonce) {
 		votes := e.instance.ListVotes(depotIndex)
 		response.Votes = append(response.Votes, votes[max(len(votes)-maxEvidenceVotes/2, 0):]...)
 	}
-	e.sendMessage(source.Key, &Message{RestartResponse: response})
+	e.sendResponse(source, &Message{RestartResponse: response})
 }
 
 func (e *Engine) receiveRestartResponse(source *peer, response *RestartResponse) {

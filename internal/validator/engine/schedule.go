@@ -11,6 +11,9 @@ import (
 type forwarding struct {
 	height, view uint64
 	retryTime    time.Duration
+	// receiveTime is when a peer last forwarded entries. Its short timer runs from then, so the
+	// updates that were pending by then wait for no batch.
+	receiveTime time.Duration
 }
 
 func (e *Engine) getNextBlockTime() protocol.Timestamp {
@@ -34,7 +37,7 @@ func (e *Engine) computeSchedule() (proposeTime, dueTime time.Duration) {
 		latestBatchEnd = deadline - batchInterval
 	}
 	proposeTime = dueTime
-	if len(e.pool.urgent) > 0 {
+	if len(e.pool.urgent) > 0 || len(e.pool.updates) > 0 && e.pool.updates[0].arrivalTime <= e.forwarding.receiveTime {
 		proposeTime = e.heightStart
 	} else if len(e.pool.updates) > 0 {
 		// Counting from the last commit would need twice the interval for the same number of blocks.
@@ -49,10 +52,10 @@ func (e *Engine) computeSchedule() (proposeTime, dueTime time.Duration) {
 func (e *Engine) computeForwardTime() time.Duration {
 	forwardTime := consensus.Never
 	if len(e.pool.updates) > 0 {
-		forwardTime = e.pool.updates[0].arrivalTime + e.snapshot.Config.Parameters.MinBlockInterval.ToDuration() + e.heartbeatInterval
+		forwardTime = e.pool.updates[0].arrivalTime + e.snapshot.Config.Parameters.MinBlockInterval.ToDuration() + e.getForwardDelay()
 	}
 	if len(e.pool.urgent) > 0 {
-		forwardTime = min(forwardTime, e.pool.urgent[0].arrivalTime+e.heartbeatInterval)
+		forwardTime = min(forwardTime, e.pool.urgent[0].arrivalTime+e.getForwardDelay())
 	}
 	return forwardTime
 }
@@ -70,7 +73,8 @@ func (e *Engine) forwardEntries() {
 		return
 	}
 	e.forwarding = forwarding{height: e.getHeight(), view: e.instance.GetView(), retryTime: e.now.Monotonic + e.getRetryInterval()}
-	entries := e.pool.listEntries(maxForwardedEntries, e.now.Monotonic-e.heartbeatInterval)
+	arrivalLimit := e.now.Monotonic - e.getForwardDelay()
+	entries := e.pool.listEntries(maxForwardedEntries, arrivalLimit, arrivalLimit-e.snapshot.Config.Parameters.MinBlockInterval.ToDuration())
 	size := 0
 	for index := range entries {
 		if size += len(protocol.Encode(&entries[index])); size > protocol.MaxBlockEntriesSize {

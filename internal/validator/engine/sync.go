@@ -79,11 +79,11 @@ func (e *Engine) receiveBlocks(source *peer, encodedBlocks [][]byte) {
 	}
 }
 
-// serveBlocks answers the latest request of each peer that is within its byte limit.
+// serveBlocks answers the latest request of each peer that is within its byte limits.
 func (e *Engine) serveBlocks() {
 	for _, source := range e.peers.list {
 		height := source.requestedHeight
-		if height == 0 || height > e.durableHeight || source.servedSize >= syncBytesPerHeartbeat {
+		if height == 0 || height > e.durableHeight || source.servedSize >= syncBytesPerHeartbeat || source.blockBudget.GetDelay(e.now.Monotonic) > 0 {
 			continue
 		}
 		source.requestedHeight = 0
@@ -95,6 +95,7 @@ func (e *Engine) serveBlocks() {
 			}
 			blocks, size = append(blocks, data), size+len(data)
 			source.servedSize += max(len(data), minSyncBlockCost)
+			source.blockBudget.RecordBlock(height, e.durableHeight, len(data), 1)
 		}
 		if len(blocks) > 0 {
 			e.sendMessage(source.Key, &Message{Blocks: blocks})

@@ -1,0 +1,105 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/validator/engine"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// delayMessages delays each message by the result of getDelay, or drops it if that is negative.
+func (w *world) delayMessages(getDelay func(sender *node, message *engine.Message) time.Duration) {
+	w.conditions.isBlocked = func(sender, recipient *node, message *engine.Message) bool {
+		delay := getDelay(sender, message)
+		if delay > 0 {
+			w.scheduleEvent(delay, func() { recipient.receiveMessage(sender.key.GetPublicKey(), message) })
+		}
+		return delay != 0
+	}
+}
+
+// The two next leaders have behaved until the block is due. Delays around the short timeout split
+// the honest validators between commit and timeout votes.
+func TestTwoHostileLeadersCostLessThanOneViewTimeout(t *testing.T) {
+	var worstDuration time.Duration
+	for delay := time.Millisecond; delay < 2*viewTimeout; delay += delay/3 + time.Millisecond {
+		runScenario(t, func(w *world) {
+			attackBlock := func(description string, isCommitted func() bool) {
+				proposer, startTime := int(w.checker.getSnapshot().Header.Proposer), w.now
+				w.delayMessages(func(sender *node, message *engine.Message) time.Duration {
+					if distance := (sender.depotIndex - proposer + protocol.DepotCount) % protocol.DepotCount; distance != 1 && distance != 2 {
+						return 0
+					} else if getVoteType(message) == protocol.VoteProposal {
+						return delay + w.drawDuration(delay/3)
+					} else if getVoteType(message) == protocol.VotePrepare || message.Heartbeat != nil {
+						return 0
+					}
+					return -1
+				})
+				w.runUntil(description, viewTimeout, isCommitted)
+				w.conditions.isBlocked, worstDuration = nil, max(worstDuration, w.now-startTime)
+			}
+			getRound := func() *protocol.Round { return &w.checker.getSnapshot().State.Round }
+			for range protocol.DepotCount {
+				w.commitOneBlock(viewTimeout)
+			}
+			height, round := w.getHeight(), getRound()
+			w.submitToAllNodes()
+			attackBlock("an update commits", func() bool { return w.getHeight() > height })
+			w.runFor(protocol.Milliseconds(round.Deadline - w.nodes[0].readClocks().Wall).ToDuration())
+			attackBlock("the cutoff commits", func() bool { return getRound().Phase == protocol.PhaseAggregating })
+			w.runUntil("all nodes have the cutoff", viewTimeout, func() bool { return w.getMinHeight() == w.getHeight() })
+			w.submitToAllNodes()
+			attackBlock("the model commits", func() bool { return getRound().Number > round.Number })
+		})
+	}
+	t.Logf("the slowest block took %v", worstDuration)
+}
+
+// The short timer skips a validator whose messages take half a view timeout.
+func TestDistantValidatorRevealsItsSeedUnderLoad(t *testing.T) {
+	const period, unitCount = 4 * time.Second, 512
+	config := testchain.NewConfig(unitCount)
+	config.Parameters = getFixtures()[0].Network.Genesis.Config.Parameters
+	config.Parameters.RoundPeriod, config.Parameters.SampleSize = protocol.NewMilliseconds(period), unitCount
+	w := newWorld(1, testchain.NewFixture(testchain.Options{UnitCount: unitCount, Config: config}))
+	startNodes(w.nodes...)
+	w.startWorkload(viewTimeout/2, 1)
+	w.delayMessages(func(sender *node, _ *engine.Message) time.Duration {
+		return viewTimeout / 2 * time.Duration(sender.depotIndex/6)
+	})
+	if w.runFor((protocol.DepotCount + 2) * period); w.err != nil {
+		t.Fatal(w.err)
+	}
+	var cutoffRounds []uint64
+	for _, result := range w.checker.results {
+		if round := &result.Snapshot.State.Round; round.Phase == protocol.PhaseAggregating {
+			if cutoffRounds = append(cutoffRounds, round.Number); result.Snapshot.ListDueSeedProposers() != 0 {
+				t.Errorf("round %d closed before depots %07b revealed their seeds", round.Number, result.Snapshot.ListDueSeedProposers())
+			}
+		}
+	}
+	if actual := len(slices.Compact(cutoffRounds)); actual < protocol.DepotCount {
+		t.Fatalf("%d rounds closed, expected at least %d", actual, protocol.DepotCount)
+	}
+}
+
+// A hostile store gives an update to every validator except the leader.
+func TestLeaderThatLacksAnUpdateKeepsItsTurn(t *testing.T) {
+	runScenarioOnFixture(t, getFixtures()[1], func(w *world) {
+		for range protocol.DepotCount {
+			w.commitOneBlock(viewTimeout)
+		}
+		entry, height, leader := w.buildUncommittedEntry(), w.getHeight(), w.nodes[0].engine.GetStatus().Leader
+		for _, n := range slices.Delete(slices.Clone(w.nodes), leader, leader+1) {
+			n.submitEntry(entry)
+		}
+		w.runUntil("the update commits", viewTimeout, func() bool { return w.getHeight() > height })
+		if actual := int(w.checker.getSnapshot().Header.Proposer); actual != leader {
+			w.reportViolation("proposer is %d, expected %d", actual, leader)
+		}
+	})
+}
