@@ -16,3 +16,11 @@
 `evaluate` replaced a missing lag with the daily mean, which made `previous_week` look far worse than it is. Scoring each predictor on its own hours would compare different hours, so all are scored on their intersection.
 
 Not handled: cumulative counters, timestamps that mark the end of an interval, files with a column per hour, and files with a row per passenger and no count.
+
+## Findings of an independent trial
+
+Eleven new files found two wrong results. Rows per trip with only a date and an hour (10, 10, 5, 15)
+gave 30, because equal rows counted once. Adding all rows would double an export that overlaps the
+previous one, so the file decides: if rows that differ only in the count are frequent, no column
+identifies a row, and equal rows add up too. A turnstile's running total was summed as a flow, and is
+now refused. A total that resets every day looks like a daily profile, and is not detected.

@@ -2,6 +2,7 @@ package sensor
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -25,6 +26,7 @@ func newTestSource(t testing.TB, file []byte) *FileSource {
 	directory := t.TempDir()
 	source := &FileSource{
 		Path: filepath.Join(directory, "stop.csv"), FS: vfs.Default, Directory: directory, Logger: slog.New(slog.DiscardHandler),
+		Options: Options{Aggregation: AggregationSum}, // The ramps of the tests are no running totals.
 		LoadKey: func() (*protocol.PrivateKey, error) { return protocol.NewPrivateKey([32]byte{1}), nil },
 	}
 	writeFile(t, source.Path, file)
@@ -33,6 +35,7 @@ func newTestSource(t testing.TB, file []byte) *FileSource {
 
 // restartSource returns a source that has only the files of source.
 func restartSource(source *FileSource, options Options) *FileSource {
+	options.Aggregation = cmp.Or(options.Aggregation, source.Options.Aggregation)
 	return &FileSource{Path: source.Path, Options: options, FS: source.FS, Directory: source.Directory, Logger: source.Logger, LoadKey: source.LoadKey}
 }
 

@@ -34,6 +34,7 @@ func (r *rowReader) buildHourlyData(maxHour int64) (*hourlyData, error) {
 	filter.removeHours(causeFutureTime, func(hour int64, _ *hourTotal) bool { return hour > maxHour })
 	filter.removeStrayHours()
 	filter.removeHours(causeSeveralStops, func(_ int64, total *hourTotal) bool { return total.hasSeveralStops })
+	isAddingDuplicates, duplicateErr := r.classifyDuplicates(&filter, data.report.Aggregation)
 	switch {
 	case data.report.Aggregation == "":
 		filter.removeHours(causeUnknownAggregation, func(_ int64, total *hourTotal) bool { return total.rowCount > 1 })
@@ -43,7 +44,7 @@ func (r *rowReader) buildHourlyData(maxHour int64) (*hourlyData, error) {
 		filter.removeConflictingHours()
 	}
 	if len(filter.hours) > 0 {
-		data.series = r.buildSeries(filter.hours, data.report.Aggregation)
+		data.series = r.buildSeries(filter.hours, data.report.Aggregation, isAddingDuplicates)
 	}
 	if last := len(filter.hours) - 1; last > 0 {
 		data.isLastHourPartial = r.hours[filter.hours[last]].rowCount < r.hours[filter.hours[last-1]].rowCount
@@ -51,16 +52,18 @@ func (r *rowReader) buildHourlyData(maxHour int64) (*hourlyData, error) {
 			return r.hours[hour].rowCount != 1 || r.hours[hour].minutes != 1
 		})
 	}
-	return data, cmp.Or(r.checkRows(&data.report.skipped), r.checkSeries(data))
+	return data, cmp.Or(r.checkRows(&data.report.skipped), duplicateErr, r.checkSeries(data))
 }
 
-func (r *rowReader) buildSeries(hours []int64, aggregation string) *Series {
+func (r *rowReader) buildSeries(hours []int64, aggregation string, isAddingDuplicates bool) *Series {
 	startHour, endHour := hours[0], hours[len(hours)-1]+1
 	series := &Series{StartHour: startHour, Counts: slices.Repeat([]float32{gap}, int(endHour-startHour)), Zone: newZone(r.resolver.location, startHour, endHour)}
 	for _, hour := range hours {
 		total := r.hours[hour]
 		if series.Counts[hour-startHour] = float32(total.total); aggregation == AggregationMean {
 			series.Counts[hour-startHour] = float32(total.total / float64(total.rowCount))
+		} else if isAddingDuplicates {
+			series.Counts[hour-startHour] = float32(total.total + total.duplicates.total)
 		}
 		if r.resolver.location == nil && r.instantCount > r.localTimeCount {
 			series.Zone = series.Zone.appendOffset(hour, total.offsetSeconds)
@@ -92,7 +95,7 @@ func (r *rowReader) checkRows(skipped *skipCounts) error {
 	}
 }
 
-// checkSeries refuses daily totals, and instants whose local time is unknown.
+// checkSeries refuses daily totals, running totals, and instants whose local time is unknown.
 func (r *rowReader) checkSeries(data *hourlyData) error {
 	series := data.series
 	hasOffset := func(offsetSeconds int32) bool {
@@ -101,6 +104,10 @@ func (r *rowReader) checkSeries(data *hourlyData) error {
 	// The local time of London or Lisbon alternates between the offsets 0 and +01:00.
 	if r.resolver.location == nil && !data.hasLocalTimes && hasOffset(0) && !hasOffset(secondsPerHour) {
 		return fmt.Errorf("timestamps are in UTC, and the stop's time zone is not set; set %s, for example to America/Chicago or UTC", formatSetting("time_zone"))
+	}
+	if r.options.Aggregation == "" && data.report.Aggregation == AggregationSum && isRunningTotal(series.Counts) {
+		return fmt.Errorf("%s almost never decreases, as a running total does; write the increase of each interval, or confirm the column with %s",
+			data.report.CountColumn, formatSetting("aggregation"))
 	}
 	var hoursOfDay uint32
 	for index, count := range series.Counts {
@@ -112,6 +119,23 @@ func (r *rowReader) checkSeries(data *hourlyData) error {
 		return errors.New("no timestamp has a time of day; the file needs a reading for each hour, or name its column of hours with " + formatSetting("time_column"))
 	}
 	return nil
+}
+
+// isRunningTotal reports whether counts rise far more often than a daily profile can. A counter's
+// reset is a decrease.
+func isRunningTotal(counts []float32) bool {
+	increaseCount, decreaseCount, previous := 0, 0, gap
+	for _, count := range counts {
+		if count > previous {
+			increaseCount++
+		} else if count < previous {
+			decreaseCount++
+		}
+		if !IsGap(count) {
+			previous = count
+		}
+	}
+	return increaseCount >= minRunningTotalIncreases*(decreaseCount+1)
 }
 
 // hourFilter removes hours whose rows are each valid, but give no reliable count together.
@@ -133,16 +157,24 @@ func (f *hourFilter) removeHours(reason cause, isRemoved func(hour int64, total 
 	})
 }
 
+func (f *hourFilter) countHours(isCounted func(*hourTotal) bool) (hourCount int) {
+	for _, hour := range f.hours {
+		if isCounted(f.totals[hour]) {
+			hourCount++
+		}
+	}
+	return hourCount
+}
+
+// isFrequent reports whether more hours match than corrections and clock changes explain.
+func (f *hourFilter) isFrequent(isMatch func(*hourTotal) bool) bool {
+	return f.countHours(isMatch) > 1+len(f.hours)/HoursPerWeek
+}
+
 // removeConflictingHours removes levels with two values at one time, unless they are as rare as
 // corrections and clock changes, whose mean is a fair value.
 func (f *hourFilter) removeConflictingHours() {
-	conflictCount := 0
-	for _, hour := range f.hours {
-		if f.totals[hour].hasConflict {
-			conflictCount++
-		}
-	}
-	if conflictCount > 1+len(f.hours)/HoursPerWeek {
+	if f.isFrequent(func(total *hourTotal) bool { return total.hasConflict }) {
 		f.removeHours(causeRepeatedTimestamp, func(_ int64, total *hourTotal) bool { return total.hasConflict })
 	}
 }

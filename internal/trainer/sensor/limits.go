@@ -16,6 +16,8 @@ const (
 	// minRegularFraction is the share of hours that must have readings at the same minutes for a
 	// file to have a fixed interval.
 	minRegularFraction = 0.9
+	// minRunningTotalIncreases is the number of increases per decrease that marks a running total.
+	minRunningTotalIncreases = 2 * HoursPerDay
 	// maxClusterGapHours is the longest gap inside a cluster of hours.
 	maxClusterGapHours = 2 * HoursPerDay
 	// minStrayDistanceHours is the distance from all other readings at which less than a day of

@@ -30,6 +30,7 @@ type hourTotal struct {
 	firstSecond, offsetSeconds int32
 	// hasConflict tells that a row has the time of the first one, and another count.
 	hasConflict, hasSeveralStops, hasInvalidCount bool
+	duplicates                                    duplicateRows
 }
 
 // rowReader accumulates the rows of a file by hour, so its memory does not grow with their number.
@@ -42,8 +43,9 @@ type rowReader struct {
 	parser      timestampParser
 	resolver    zoneResolver
 	hashSeed    maphash.Seed
-	// recentRows holds two generations of row hashes.
-	recentRows [2]map[uint64]struct{}
+	// recentRows holds two generations of counts, by the hash of the other fields of their row.
+	recentRows      [2]map[uint64]float64
+	previousRowHash uint64
 
 	// hours holds the UTC hours from minHour.
 	hours   map[int64]*hourTotal
@@ -67,7 +69,7 @@ func newRowReader(file io.Reader, options Options, isGrowing bool) (*rowReader, 
 		return nil, err
 	}
 	r := &rowReader{options: options, table: table, hashSeed: maphash.MakeSeed(), hours: map[int64]*hourTotal{}}
-	r.recentRows[0] = map[uint64]struct{}{}
+	r.recentRows[0] = map[uint64]float64{}
 	r.isUTC = slices.Contains(splitWords(cmp.Or(table.GetHeaderField(timestampColumn), table.GetHeaderField(dateColumn)+" "+table.GetHeaderField(timeColumn))), "utc")
 	r.conventions.timeKind.fallback = firstInterpretation
 	if table.Delimiter == ',' {
@@ -143,8 +145,8 @@ func (r *rowReader) addRow(row *csvtable.Row) cause {
 		hour.hasInvalidCount = true
 		return reason
 	}
-	if r.isDuplicate(row, identity+uint64(rowTime.offsetSeconds)) {
-		return causeDuplicateRow
+	if r.recordDuplicate(row, identity+uint64(rowTime.offsetSeconds), count, &hour.duplicates) {
+		return noCause
 	}
 	if stop := row.Fields[stopColumn]; stop != "" && r.options.Stop == "" {
 		stopHash := maphash.String(r.hashSeed, stop)
@@ -208,21 +210,4 @@ func (r *rowReader) parseRowCount(line int, text string) (float64, cause) {
 
 func (r *rowReader) extendHash(hash uint64, field string) uint64 {
 	return maphash.Comparable(r.hashSeed, hash) ^ maphash.String(r.hashSeed, field)
-}
-
-// isDuplicate records row, and reports whether a recent row has the same fields and identity.
-func (r *rowReader) isDuplicate(row *csvtable.Row, identity uint64) bool {
-	for _, field := range row.Fields {
-		identity = r.extendHash(identity, field)
-	}
-	for _, generation := range r.recentRows {
-		if _, isFound := generation[identity]; isFound {
-			return true
-		}
-	}
-	if len(r.recentRows[0]) == duplicateWindowRows {
-		r.recentRows = [2]map[uint64]struct{}{make(map[uint64]struct{}, duplicateWindowRows), r.recentRows[0]}
-	}
-	r.recentRows[0][identity] = struct{}{}
-	return false
 }
