@@ -1,0 +1,37 @@
+.PHONY: build install test race external lint format vulncheck ci clean
+
+build:
+	CGO_ENABLED=0 go build -o bin/ ./cmd/...
+
+install:
+	CGO_ENABLED=0 go install ./cmd/fedledger
+
+test:
+	go test ./...
+
+race:
+	go test -race ./...
+
+# Needs the programs that .ci/run installs.
+external:
+	go test -tags external -p 1 -timeout 45m -run '^TestExternal' ./...
+
+lint: bin/golangci-lint
+	go vet ./...
+	bin/golangci-lint run --build-tags external ./...
+
+format:
+	go fmt ./...
+
+# Downloads the Go vulnerability database.
+vulncheck:
+	go run golang.org/x/vuln/cmd/govulncheck@v1.10.0 ./...
+
+ci:
+	.ci/run
+
+clean:
+	rm -rf bin dist
+
+bin/golangci-lint: tools/lint/go.mod
+	go -C tools/lint build -o $(CURDIR)/bin/ github.com/golangci/golangci-lint/v2/cmd/golangci-lint
