@@ -11,6 +11,8 @@ type controller struct {
 	delay time.Duration
 	// spareCount is the number of limited intervals since the link last had a queue.
 	spareCount int
+	// queueCount is the number of intervals in a row above targetDelay.
+	queueCount int
 	// yieldDuration is the limited time with a long queue, less that with a short one.
 	yieldDuration time.Duration
 	// remainingDrain is positive while isDraining, and emptyCount intervals in a row then had no queue.
@@ -60,12 +62,14 @@ func (c *controller) recordInterval(traffic interval, delay time.Duration) {
 		delay = 0
 	}
 	queueGrowth := min(max((delay-c.delay).Seconds()/traffic.duration.Seconds(), -maxQueueGrowth), maxQueueGrowth)
-	c.delay = delay
+	if c.delay, c.queueCount = delay, c.queueCount+1; delay <= targetDelay {
+		c.queueCount = 0
+	}
 	switch {
 	case traffic.duration > idleInterval || wasDraining:
 	case delay > minQueueDelay:
 		c.spareCount = 0
-		if isLimited || delay > targetDelay || c.sampleCount == 0 {
+		if isLimited || c.queueCount >= minQueueCount {
 			// The link carried what was written, less what stayed in its queue.
 			c.addSample(rate - queueGrowth*min(rate, c.capacity))
 		}

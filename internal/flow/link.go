@@ -212,7 +212,11 @@ func (l *Link) chargeBytes(now time.Time, granted *Write) {
 }
 
 func (l *Link) endInterval(now time.Time) {
-	delay := l.getQueueingDelay()
+	// So little traffic causes no queue. A measurement would only add probes and the noise of a busy CPU.
+	delay := time.Duration(0)
+	if l.traffic.hasWaited || float64(l.traffic.size) > minMeasuredRate*l.traffic.duration.Seconds() {
+		delay = l.getQueueingDelay()
+	}
 	l.controller.recordInterval(l.traffic, delay)
 	l.traffic, l.intervalStart = interval{}, now
 	switch {

@@ -115,7 +115,7 @@ type Status struct {
 	MissingBlobCount     uint64 `json:"missing_blob_count"`
 	DiskFreeBytes        uint64 `json:"disk_free_bytes"`
 	DiskTotalBytes       uint64 `json:"disk_total_bytes"`
-	// ReplicationDelay is the current time from a complete upload to its availability certificate.
+	// ReplicationDelay is the current time from a complete upload to its commit.
 	ReplicationDelay protocol.Milliseconds `json:"replication_delay_ms"`
 	// IsDiskFull is true while the store refuses uploads for lack of space.
 	IsDiskFull bool `json:"disk_full"`

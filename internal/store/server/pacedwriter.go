@@ -7,6 +7,7 @@ import (
 	"strconv"
 
 	"github.com/ciderlane/fedledger/internal/flow"
+	"github.com/ciderlane/fedledger/internal/httpapi"
 	"github.com/ciderlane/fedledger/internal/store/pacing"
 	"github.com/ciderlane/fedledger/internal/store/peers"
 	"github.com/ciderlane/fedledger/internal/transport"
@@ -73,7 +74,9 @@ func (w *pacedWriter) sendHeader(bodySize int) error {
 	} else if spec.Size, err = strconv.Atoi(w.Header().Get("Content-Length")); err != nil {
 		spec.Size = unknownResponseSize
 	}
-	if spec.DepotIndex == flow.Public && spec.Class != flow.ClassControl {
+	// A sampled unit that signs its request waits at several depots, and the others at only one.
+	isSampledUnit := spec.Class == flow.ClassDownload && w.request.Header.Get(httpapi.HeaderSampledUnit) != ""
+	if spec.DepotIndex == flow.Public && spec.Class != flow.ClassControl && !isSampledUnit {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeoutCause(ctx, queueTimeout, errQueueTimeout)
 		defer cancel()
