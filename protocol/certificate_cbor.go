@@ -1,9 +1,12 @@
 package protocol
 
-import "encoding/binary"
+import (
+	"bytes"
+	"encoding/binary"
+)
 
 // A validator encodes each certificate about ten times, to check, hash, send and store it, so
-// certificates and envelopes are encoded without reflection.
+// certificates and envelopes are encoded and decoded without reflection.
 
 // Major types of CBOR, in the first byte of an item.
 const (
@@ -63,4 +66,63 @@ func (c *AvailabilityCertificate) MarshalCBOR() ([]byte, error) {
 		data = appendByteString(data, c.Attestations.Signatures[index][:])
 	}
 	return data, nil
+}
+
+type plainCertificate AvailabilityCertificate
+
+// UnmarshalCBOR implements cbor.Unmarshaler. It reads the values without checking the structure, and
+// accepts them only if they encode to data. Otherwise the library names the fault.
+func (c *AvailabilityCertificate) UnmarshalCBOR(data []byte) error {
+	reader, envelope := cborReader{*bytes.NewBuffer(data)}, &c.Envelope.Envelope
+	reader.Next(2)
+	fieldCount := reader.readArgument()
+	envelope.Round = reader.readArgument()
+	for _, content := range [][]byte{envelope.Unit[:], envelope.BaseModel[:], envelope.Blob[:]} {
+		reader.readByteString(content)
+	}
+	envelope.Loss = Float32(reader.readArgument())
+	if fieldCount > 5 {
+		reader.Next(2)
+		envelope.Score = Score(reader.readArgument())
+	}
+	reader.readByteString(c.Envelope.Signature[:])
+	c.SquaredNorms = make([]uint64, reader.readLength(1))
+	for index := range c.SquaredNorms {
+		c.SquaredNorms[index] = reader.readArgument()
+	}
+	reader.Next(1)
+	c.Attestations.Signers = DepotSet(reader.readArgument())
+	c.Attestations.Signatures = make([]Signature, reader.readLength(len(Signature{})))
+	for index := range c.Attestations.Signatures {
+		reader.readByteString(c.Attestations.Signatures[index][:])
+	}
+	if encoded, _ := c.MarshalCBOR(); bytes.Equal(encoded, data) {
+		return nil
+	}
+	*c = AvailabilityCertificate{}
+	return decodingMode.Unmarshal(data, (*plainCertificate)(c))
+}
+
+// cborReader ignores major types, and reads zeros after the end.
+type cborReader struct{ bytes.Buffer }
+
+func (r *cborReader) readArgument() (argument uint64) {
+	head, _ := r.ReadByte()
+	if head &= 0x1f; head < 24 {
+		return uint64(head)
+	}
+	for _, digit := range r.Next(1 << (head - 24)) {
+		argument = argument<<8 | uint64(digit)
+	}
+	return argument
+}
+
+// readLength returns at most the number of elements that the remaining bytes can hold.
+func (r *cborReader) readLength(minElementSize int) int {
+	return int(min(r.readArgument(), uint64(r.Len()/minElementSize), MaxArrayLength))
+}
+
+func (r *cborReader) readByteString(content []byte) {
+	r.readArgument()
+	copy(content, r.Next(len(content)))
 }

@@ -31,7 +31,6 @@ func fillRandomly(random *rand.Rand, value reflect.Value) {
 }
 
 func TestCertificateEncodingEqualsThatOfTheLibrary(t *testing.T) {
-	type plainCertificate AvailabilityCertificate
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 1000 {
 		var certificate AvailabilityCertificate
@@ -45,4 +44,23 @@ func TestCertificateEncodingEqualsThatOfTheLibrary(t *testing.T) {
 			t.Fatalf("certificate encodes as %x, expected %x", actual, expected)
 		}
 	}
+}
+
+func FuzzCertificateDecodingEqualsThatOfTheLibrary(f *testing.F) {
+	random := rand.New(rand.NewPCG(3, 4))
+	for range 100 {
+		var certificate AvailabilityCertificate
+		fillRandomly(random, reflect.ValueOf(&certificate).Elem())
+		data := Encode(&certificate)
+		f.Add(bytes.Clone(data))
+		data[random.IntN(8)]++
+		f.Add(data)
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		actual, err := Decode[AvailabilityCertificate](data)
+		expected, _ := Decode[plainCertificate](data)
+		if !reflect.DeepEqual((*plainCertificate)(actual), expected) {
+			t.Fatalf("%x decodes as %v with error %v, expected %v", data, actual, err, expected)
+		}
+	})
 }
