@@ -6,17 +6,18 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/pprof"
+	"strings"
+	"time"
 )
 
 // profileDirectoryVariable names the directory in which each process of a run writes its profiles.
 const profileDirectoryVariable = "FEDLEDGER_BENCH_PROFILES"
 
-// profiler records the CPU profile of a process, and the heap profile of its largest live heap.
-// A nil profiler records nothing.
+// profiler writes a CPU and a heap profile per usage sample, because a run ends by killing its nodes.
+// A nil profiler writes nothing.
 type profiler struct {
-	pathPrefix      string
-	cpu, heap       bytes.Buffer
-	maxLiveHeapSize uint64
+	pathPrefix string
+	cpu        bytes.Buffer
 }
 
 func startProfiler(processName string) (*profiler, error) {
@@ -24,16 +25,8 @@ func startProfiler(processName string) (*profiler, error) {
 	if directory == "" {
 		return nil, nil
 	}
-	p := &profiler{pathPrefix: filepath.Join(directory, processName)}
+	p := &profiler{pathPrefix: filepath.Join(directory, strings.ReplaceAll(processName, "/", "-"))}
 	return p, errors.Join(os.MkdirAll(directory, 0o755), pprof.StartCPUProfile(&p.cpu))
-}
-
-func (p *profiler) sampleHeap(liveHeapSize uint64) {
-	if p != nil && liveHeapSize > p.maxLiveHeapSize {
-		p.maxLiveHeapSize = liveHeapSize
-		p.heap.Reset()
-		_ = pprof.WriteHeapProfile(&p.heap) // A write to a bytes.Buffer cannot fail.
-	}
 }
 
 func (p *profiler) writeProfiles() error {
@@ -41,5 +34,10 @@ func (p *profiler) writeProfiles() error {
 		return nil
 	}
 	pprof.StopCPUProfile()
-	return errors.Join(os.WriteFile(p.pathPrefix+".cpu", p.cpu.Bytes(), 0o644), os.WriteFile(p.pathPrefix+".heap", p.heap.Bytes(), 0o644))
+	cpu := p.cpu.Bytes()
+	p.cpu = bytes.Buffer{}
+	var heap bytes.Buffer
+	err := errors.Join(pprof.StartCPUProfile(&p.cpu), pprof.WriteHeapProfile(&heap))
+	path := p.pathPrefix + time.Now().Format("-150405.000")
+	return errors.Join(err, os.WriteFile(path+".cpu", cpu, 0o644), os.WriteFile(path+".heap", heap.Bytes(), 0o644))
 }

@@ -49,17 +49,16 @@ func (d *Deployment) runWithEventLog(processName string, completeUsage func(*Usa
 	go func() { samplingErrors <- recordUsage(sampling, log, profiles, processName, completeUsage) }()
 	err = run(log)
 	stopSampling()
-	return errors.Join(err, <-samplingErrors, log.close(), profiles.writeProfiles())
+	return errors.Join(err, <-samplingErrors, log.close())
 }
 
 func recordUsage(ctx context.Context, log *eventLog, profiles *profiler, processName string, completeUsage func(*UsageEvent)) error {
 	for isLast := false; !isLast; {
 		isLast = notify.WaitForDuration(ctx, usageInterval) != nil
 		usage, err := sampleUsage(processName)
-		if err != nil {
+		if err := errors.Join(err, profiles.writeProfiles()); err != nil {
 			return err
 		}
-		profiles.sampleHeap(usage.LiveHeapBytes)
 		if completeUsage != nil {
 			completeUsage(usage)
 		}
