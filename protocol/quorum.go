@@ -109,15 +109,11 @@ func (m MultiSignature) CheckSigners(threshold int) error {
 // Verify checks that at least threshold depots signed message and that every
 // signature is valid.
 func (m MultiSignature) Verify(keys *DepotKeys, message []byte, threshold int) error {
-	return m.verifyEach(PublicKey.Verify, keys, message, threshold)
-}
-
-func (m MultiSignature) verifyEach(verify func(PublicKey, []byte, Signature) bool, keys *DepotKeys, message []byte, threshold int) error {
 	if err := m.CheckSigners(threshold); err != nil {
 		return err
 	}
 	for depotIndex, signature := range m.All() {
-		if !verify(keys[depotIndex], message, signature) {
+		if !keys[depotIndex].Verify(message, signature) {
 			return Errorf(CodeInvalidSignature, "signature of depot %d (key %s) is invalid", depotIndex, keys[depotIndex])
 		}
 	}

@@ -93,7 +93,11 @@ func (c *AvailabilityCertificate) VerifySignatures(networkID Hash, storeKeys *De
 		return err
 	}
 	message := BuildAttestationMessage(networkID, &c.Envelope.Envelope, c.SquaredNorms)
-	if err := c.Attestations.verifyEach(PublicKey.VerifyWithTable, storeKeys, message, WeakQuorum); err != nil {
+	if c.Attestations.CheckSigners(WeakQuorum) == nil && c.Attestations.isValidWithTables(storeKeys, message) {
+		return nil
+	}
+	// Verify has the same verdict, and names the signer.
+	if err := c.Attestations.Verify(storeKeys, message, WeakQuorum); err != nil {
 		return fmt.Errorf("attestations for unit %s: %w", c.Envelope.Envelope.Unit, err)
 	}
 	return nil

@@ -10,7 +10,7 @@ import (
 // A program that embeds the light client or the auditor links no database, metrics or crash reporting.
 func TestPublicPackagesLinkOnlySmallModules(t *testing.T) {
 	permittedPrefixes := []string{modulePrefix, "golang.org/x/", "github.com/fxamacker/cbor/", "github.com/x448/float16",
-		"github.com/oasisprotocol/curve25519-voi/", "github.com/klauspost/compress"}
+		"github.com/oasisprotocol/curve25519-voi/", "filippo.io/edwards25519", "github.com/klauspost/compress"}
 	output, err := exec.CommandContext(t.Context(), "go", "list", "-deps", "-f", "{{if not .Standard}}{{.ImportPath}}{{end}}",
 		modulePrefix+"client", modulePrefix+"audit").Output()
 	if err != nil {
