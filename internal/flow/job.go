@@ -15,6 +15,9 @@ type Job struct {
 	PreferredDepots protocol.DepotSet
 	// IsResumed admits the job before those whose upload has not started at any depot.
 	IsResumed bool
+	// IsRepeated marks a unit that has had a turn at this store in this round. Its job costs the other
+	// units nothing, so that repeated requests cannot take their turns.
+	IsRepeated bool
 	// OnAdmit tells the caller to obtain the link and then call StartJob.
 	OnAdmit func()
 	// OnStream tells the caller to send the blob to a depot and then call EndStream.

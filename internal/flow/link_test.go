@@ -160,7 +160,7 @@ func TestNewModelGoesBeforeTheRoundAndReadersOfTheOldOne(t *testing.T) {
 	}
 	link.runFor(10 * time.Second)
 	link.StartRound(testModelSize)
-	if duration := link.measureTransfer(newPublicSpec(ClassPublication, testModelSize)); duration > 350*time.Millisecond {
+	if duration := link.measureTransfer(newPublicSpec(ClassPublication, testModelSize)); duration > 330*time.Millisecond+flushDuration {
 		t.Errorf("model took %s, expected the 320ms of an idle link", duration)
 	}
 }

@@ -69,7 +69,9 @@ func (r *Replication) admitJobs(now time.Time) {
 		admitted := r.waitingJobs[0]
 		r.waitingJobs, r.admittedSize, admitted.stage = r.waitingJobs[1:], r.admittedSize+admitted.BlobSize, stageAdmitted
 		duration := computeDuration(admitted.HolderCount*admitted.BlobSize, (1-r.throttle)*admissionGain*r.getCapacity())
-		r.admissionTime = now.Add(max(r.admissionTime.Sub(now), -2*AdvanceInterval) + duration)
+		if !admitted.IsRepeated {
+			r.admissionTime = now.Add(max(r.admissionTime.Sub(now), -2*AdvanceInterval) + duration)
+		}
 		admitted.OnAdmit()
 	}
 }

@@ -149,3 +149,15 @@ func TestAdmissionFollowsOnlyTheIncomingLinksThatAreNeeded(t *testing.T) {
 		}
 	}
 }
+
+func TestRepeatedRequestsOfAUnitTakeNoTurnFromOthers(t *testing.T) {
+	d := newReplicationDriver()
+	for range 1000 {
+		repeated := &Job{BlobSize: testBlobSize, HolderCount: 4, IsResumed: true, IsRepeated: true, OnAdmit: func() {}}
+		d.AddJob(d.now, repeated)
+		d.RemoveJob(d.now, repeated)
+	}
+	if d.addJob(4); d.CountWaitingJobs() != 0 {
+		t.Error("job of another unit waits")
+	}
+}

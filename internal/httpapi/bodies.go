@@ -30,7 +30,7 @@ const (
 
 // FormatAuthorization returns the value of HeaderAuthorization for an upload.
 func FormatAuthorization(authorization *protocol.UploadAuthorization) string {
-	return authorizationScheme + base64.RawURLEncoding.EncodeToString(protocol.Encode(authorization))
+	return authorizationScheme + FormatHeaderValue(authorization)
 }
 
 // ParseAuthorization decodes the value of HeaderAuthorization without verifying it.
@@ -55,16 +55,14 @@ type HeadExtension struct {
 
 // FormatHeadExtension returns the value of HeaderHeadExtension.
 func FormatHeadExtension(extension *HeadExtension) string {
-	return base64.RawURLEncoding.EncodeToString(protocol.Encode(extension))
+	return FormatHeaderValue(extension)
 }
 
 // ParseHeadExtension decodes the value of HeaderHeadExtension without verifying it. An absent
 // or malformed value gives the zero extension.
 func ParseHeadExtension(value string) HeadExtension {
-	if data, err := base64.RawURLEncoding.DecodeString(value); err == nil {
-		if extension, err := protocol.Decode[HeadExtension](data); err == nil {
-			return *extension
-		}
+	if extension, err := ParseHeaderValue[HeadExtension](HeaderHeadExtension, value); err == nil {
+		return *extension
 	}
 	return HeadExtension{}
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/ciderlane/fedledger/internal/flow"
 	"github.com/ciderlane/fedledger/internal/ledgerdb"
 	"github.com/ciderlane/fedledger/internal/notify"
 	"github.com/ciderlane/fedledger/internal/transport"
@@ -78,7 +79,7 @@ func (s *Syncer) Run(ctx context.Context) {
 	var scrubber sync.WaitGroup
 	defer scrubber.Wait()
 	scrubber.Go(func() { s.scrubDatabase(ctx) })
-	for delay := minRetryDelay; ctx.Err() == nil; delay = min(2*delay, maxRetryDelay) {
+	for failureIndex := 0; ctx.Err() == nil; failureIndex++ {
 		damaged := s.db.WatchDamage()
 		if s.db.GetHealth().IsDamaged {
 			damaged = nil
@@ -88,13 +89,13 @@ func (s *Syncer) Run(ctx context.Context) {
 			s.options.Logger.Warn("rebuild of the ledger database is delayed", "error", err)
 		}
 		if hasChanged {
-			delay = minRetryDelay / 2
+			failureIndex = -1
 			continue
 		}
 		select {
 		case <-ctx.Done():
 		case <-damaged:
-		case <-time.After(delay):
+		case <-time.After(flow.Backoff{Min: minRetryDelay, Max: maxRetryDelay}.GetDelay(failureIndex)):
 		}
 	}
 }

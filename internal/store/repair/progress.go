@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/blobfiles"
+	"github.com/ciderlane/fedledger/internal/flow"
 	"github.com/ciderlane/fedledger/internal/notify"
 	"github.com/ciderlane/fedledger/internal/vfs"
 	"github.com/ciderlane/fedledger/protocol"
@@ -216,7 +217,7 @@ func (p *progress) recordCheck(round uint64, remaining shortfall, isComplete boo
 		return
 	}
 	entry := p.scheduleCheck(round)
-	delay := min(minRetryInterval<<min(entry.FailureCount, 16), maxRetryInterval)
+	delay := flow.Backoff{Min: minRetryInterval, Max: maxRetryInterval}.GetDelay(int(entry.FailureCount))
 	entry.Shortfall, entry.RetryTime = remaining, protocol.NewTimestamp(now.Add(delay))
 	entry.FailureCount++
 }

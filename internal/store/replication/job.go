@@ -41,6 +41,9 @@ type Job struct {
 func (j *Job) run(admitted <-chan struct{}, cancelStreams context.CancelFunc) {
 	r, round := j.replicator, j.intake.round
 	remainingSize := max(0, round.BlobSize-j.intake.CountSegments()*protocol.SegmentSize)
+	if j.state.IsRepeated {
+		remainingSize = 0
+	}
 	j.transfer = r.options.Pacer.OpenTransfer(flow.TransferSpec{Class: flow.ClassReplica, Size: j.state.HolderCount * remainingSize})
 	defer func() {
 		r.updateScheduler(func(now time.Time) { r.scheduler.RemoveJob(now, &j.state) })
@@ -95,14 +98,21 @@ func (j *Job) RelayProofs(ctx context.Context, unit Sender) {
 	}
 }
 
-// Release records that the request of the unit has ended. That ends the job unless it has the blob.
-func (j *Job) Release() {
-	select {
-	case <-j.accepted:
-		if j.intake.GetAttestation() != nil {
-			return
-		}
-	default:
+// Release records that the request of the unit has ended, and reports whether it had its turn. That
+// ends the job unless it has the blob.
+func (j *Job) Release() (wasGranted bool) {
+	wasGranted = isClosed(j.granted)
+	if !isClosed(j.accepted) || j.intake.GetAttestation() == nil {
+		j.replicator.updateScheduler(func(time.Time) { j.replicator.forgetJob(j) })
 	}
-	j.replicator.updateScheduler(func(time.Time) { j.replicator.forgetJob(j) })
+	return wasGranted
+}
+
+func isClosed(channel <-chan struct{}) bool {
+	select {
+	case <-channel:
+		return true
+	default:
+		return false
+	}
 }

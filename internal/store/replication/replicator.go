@@ -94,8 +94,8 @@ func (r *Replicator) CheckQuorum(round *Round) error {
 }
 
 // OpenJob returns the job of envelope, whose blob arrives in intake, and the caller releases it.
-// witnesses already hold a part of the blob.
-func (r *Replicator) OpenJob(envelope *protocol.SignedEnvelope, intake *Intake, witnesses protocol.DepotSet) (*Job, error) {
+// witnesses already hold a part of the blob, and isRepeated is as in flow.Job.
+func (r *Replicator) OpenJob(envelope *protocol.SignedEnvelope, intake *Intake, witnesses protocol.DepotSet, isRepeated bool) (*Job, error) {
 	round := intake.round
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -109,6 +109,7 @@ func (r *Replicator) OpenJob(envelope *protocol.SignedEnvelope, intake *Intake, 
 	job.state = flow.Job{
 		BlobSize: round.BlobSize, HolderCount: round.Quorum - 1, IsResumed: intake.CountSegments() > 0 && intake.GetAttestation() == nil,
 		PreferredDepots: flow.SelectPreferredDepots(round.depotIndex, round.Quorum-1, witnesses),
+		IsRepeated:      isRepeated,
 		OnAdmit:         func() { close(admitted) },
 		OnStream:        func(depotIndex int) { r.startStream(job, depotIndex) },
 	}

@@ -43,13 +43,14 @@ func (s *stream) RecordProgress(progress *httpapi.UploadProgress) error {
 			return
 		}
 		s.state.RecordAck(now, depotIndex, heldCount)
-		if len(progress.Proofs) == 1 && int(progress.Proofs[0].DepotIndex) == depotIndex {
+		isNews := int64(heldCount) > s.heldCount.Load() // A hostile holder must not fill the link of the unit.
+		if isNews && len(progress.Proofs) == 1 && int(progress.Proofs[0].DepotIndex) == depotIndex {
 			s.newProofs = slices.DeleteFunc(s.newProofs, func(older protocol.ProgressProof) bool { return int(older.DepotIndex) == depotIndex })
 			s.newProofs = append(s.newProofs, progress.Proofs[0])
 			s.proofAdded.Broadcast()
 		}
 	})
-	s.heldCount.Store(int64(heldCount))
+	s.heldCount.Store(max(s.heldCount.Load(), int64(heldCount)))
 	s.answerOnce.Do(func() { close(s.answered) })
 	return nil
 }

@@ -72,11 +72,11 @@ func (o *operation) receiveSegments(ctx context.Context) (offset int, err error)
 	if err := o.checkCapacity(); err != nil && o.intake.GetAttestation() == nil {
 		return 0, err
 	}
-	job, err := o.options.Replicator.OpenJob(&o.Authorization.Envelope, o.intake, o.Witnesses)
+	job, err := o.options.Replicator.OpenJob(&o.Authorization.Envelope, o.intake, o.Witnesses, o.slot.wasGranted)
 	if err != nil {
 		return 0, err
 	}
-	defer job.Release()
+	defer o.releaseJob(job)
 	acceptTurn := func() error { return job.AcceptTurn(ctx) }
 	if err := o.intake.ReceiveSegments(ctx, o.Sender, acceptTurn, func(ctx context.Context) { job.RelayProofs(ctx, o.Sender) }); err != nil {
 		return 0, err
@@ -85,4 +85,8 @@ func (o *operation) receiveSegments(ctx context.Context) (offset int, err error)
 		return 0, err
 	}
 	return o.round.BlobSize, acceptTurn()
+}
+
+func (o *operation) releaseJob(job *replication.Job) {
+	o.slot.wasGranted = job.Release() || o.slot.wasGranted
 }

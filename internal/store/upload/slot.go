@@ -27,6 +27,8 @@ type slot struct {
 	envelope      protocol.Envelope
 	offset        int
 	receivedBytes int64
+	// wasGranted is set once the unit has had a turn.
+	wasGranted bool
 }
 
 func newSlot() *slot {

@@ -24,11 +24,11 @@ func (o *operation) executeTus(ctx context.Context) (offset int, err error) {
 	if err := o.checkCapacity(); !isStored && (err != nil || o.Patch == nil) {
 		return o.getOffset(), err
 	}
-	job, err := o.options.Replicator.OpenJob(&o.Authorization.Envelope, o.intake, 0)
+	job, err := o.options.Replicator.OpenJob(&o.Authorization.Envelope, o.intake, 0, o.slot.wasGranted)
 	if err != nil {
 		return o.getOffset(), err
 	}
-	defer job.Release()
+	defer o.releaseJob(job)
 	if job.AcceptInAdvance(); isStored {
 		o.slot.discardPartial()
 		return o.round.BlobSize, nil
