@@ -13,11 +13,11 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
-import crowding_mlp
 import torch
 from safetensors.torch import load
 from torch import nn
 
+import crowding_mlp
 from fedledger_trainer import Request, save_model
 
 MAX_LOSS = 1e30
