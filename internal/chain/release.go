@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"github.com/ciderlane/fedledger/internal/governance"
 	"github.com/ciderlane/fedledger/internal/release"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -56,23 +57,32 @@ func (b *blockBuilder) advanceRelease(summary *protocol.Summary) {
 }
 
 // openRelease completes advanceRelease once the next round has its number and version.
-func (b *blockBuilder) openRelease(isReplaced bool) {
+func (b *blockBuilder) openRelease(actions governance.ReleaseActions) {
 	state := &b.next.State
 	if state.Version == protocol.Version1 {
 		return
 	}
 	if b.chain.snapshot.State.Version == protocol.Version1 {
-		// Stops of a version 1 network would serve this model.
-		model := protocol.RoundModel{Round: b.chain.snapshot.State.Round.Number, Model: b.chain.snapshot.State.Round.BaseModel, Config: state.Config}
-		if b.model != nil {
-			model.Model = *b.model
-		}
-		release.Force(&state.Release, b.chain.snapshot.GetReleaseInterval(), model)
+		b.startRelease(actions.RollBack)
 	}
-	if isReplaced {
+	if actions.IsReplaced {
 		release.Replace(&state.Release, state.Round.Number)
 	}
 	if summaries := b.result.Summaries; len(summaries) > 0 && summaries[0].Decision.Effect == protocol.EffectReturned {
 		state.Round.BaseModel = state.Release.Released.Model
 	}
+}
+
+// startRelease releases the last model of version 1, or the target of a rollback in its last round.
+func (b *blockBuilder) startRelease(target *protocol.RollBack) {
+	parent, state := b.chain.snapshot, &b.next.State.Release
+	model := protocol.RoundModel{Round: parent.State.Round.Number, Model: parent.State.Round.BaseModel, Config: parent.State.Config}
+	if target != nil {
+		model = protocol.RoundModel{Round: target.Round, Model: target.Model, Config: b.next.Governance.NextConfig}
+	} else if b.model != nil {
+		model.Model = *b.model
+	}
+	release.Force(state, parent.GetReleaseInterval(), model)
+	// A state of version 1 does not record replacements, so any earlier model may precede one.
+	state.ReplacedRound = model.Round
 }

@@ -116,17 +116,44 @@ func TestOperatorsHoldAndForceRelease(t *testing.T) {
 func TestUpgradeReleasesModelInService(t *testing.T) {
 	ledger := newReleaseLedger(t, protocol.Version1)
 	ledger.AppendRound(4)
-	ledger.AppendNext(ledger.SignProposal(protocol.Action{Upgrade: &protocol.Upgrade{Version: protocol.Version2}}))
-	for depotIndex := range uint8(protocol.Quorum) {
-		ledger.AppendNext(ledger.SignProposal(protocol.Action{SupportUpgrade: &protocol.SupportUpgrade{DepotIndex: depotIndex}}))
-	}
 	ledger.replaceModel()
-	ledger.AppendRound(4)
+	ledger.activateUpgrade()
 	ledger.requireModels(2, 1000)
 	ledger.runUntil(14, 2)
 	ledger.requireModels(2, 14)
 	ledger.runUntil(22, 0.9)
 	ledger.requireModels(18, 22)
+}
+
+// activateUpgrade finishes the current round, after which version 2 is in force.
+func (l releaseLedger) activateUpgrade() {
+	l.AppendNext(l.SignProposal(protocol.Action{Upgrade: &protocol.Upgrade{Version: protocol.Version2}}))
+	for depotIndex := range uint8(protocol.Quorum) {
+		l.AppendNext(l.SignProposal(protocol.Action{SupportUpgrade: &protocol.SupportUpgrade{DepotIndex: depotIndex}}))
+	}
+	l.AppendRound(4)
+}
+
+func TestUpgradeDoesNotReleaseAModelThatARollbackDiscards(t *testing.T) {
+	ledger := newReleaseLedger(t, protocol.Version1)
+	ledger.AppendRound(4)
+	ledger.AppendRound(4)
+	schema := protocol.HashValue(&ledger.Chain.GetSnapshot().Config.Schema)
+	ledger.AppendNext(ledger.SignProposal(protocol.Action{RollBackModel: &protocol.RollBack{Round: 1, Model: testchain.DeriveModel(1), Schema: schema}}))
+	ledger.activateUpgrade()
+	ledger.requireModels(1, 1)
+	testutil.RequireEqual(t, "effect", ledger.runUntil(15, 2).Decision.Effect, protocol.EffectReturned)
+	ledger.requireModels(1, 1)
+}
+
+func TestReturnDoesNotCrossAReplacementOfVersion1(t *testing.T) {
+	ledger := newReleaseLedger(t, protocol.Version1)
+	ledger.replaceModel()
+	ledger.AppendRound(4)
+	ledger.activateUpgrade()
+	ledger.AppendNext(ledger.signForcedRelease(1))
+	testutil.RequireEqual(t, "verdict", ledger.runUntil(15, 2).Decision.Verdict, protocol.VerdictClearlyWorse)
+	ledger.requireModels(1, 15)
 }
 
 func TestEnvelopeScoreIsValidated(t *testing.T) {

@@ -26,9 +26,9 @@ func (b *blockBuilder) finishBlock(proposer uint8, seedProof []byte, getVRFKey f
 		if current.Phase != protocol.PhaseGenesis {
 			b.recordOutcome()
 		}
-		isReplaced := b.next.governed.ReleaseActions.IsReplaced
+		actions := b.next.governed.ReleaseActions
 		b.openRound(seed)
-		b.openRelease(isReplaced)
+		b.openRelease(actions)
 	}
 	b.advanceRetention()
 	b.next.Header.Proposer, b.next.Header.SeedProof = proposer, seedProof

@@ -143,6 +143,9 @@ var recordDefects = []struct {
 	{RuleModel, "not the result of round 1", func(r *testRun) { r.editState(5, func(v *state) { v.Round.BaseModel.Optimizer[0]++ }) }},
 	{RuleModel, "do not match the schema", func(r *testRun) { r.Bodies[r.ledger.Network.Genesis.Model.Model] = []byte{1} }},
 	{RuleDownload, "base model of round 2", func(r *testRun) { r.listEvents(KindDownload)[0].Round = 2 }},
+	{RuleDownload, "base model of round 1", func(r *testRun) {
+		r.listEvents(KindDownload)[0].Hash = r.ledger.Results[5].Summaries[0].Model.Quantized
+	}},
 
 	{RuleQuorum, "4 signatures are below", func(r *testRun) {
 		r.editBlock(3, func(v *committedBlock) { v.Certificate.Signatures.dropLastSignature() })

@@ -136,13 +136,20 @@ func (c *checker) checkClosings() {
 	}
 }
 
+// checkDownloads accepts the result of a round only if it became a candidate or was released.
 func (c *checker) checkDownloads() {
+	releaseFiles := map[uint64][]digest{}
+	for _, block := range c.chain {
+		state := getField[release](block.state.Extension, stateReleaseKey)
+		for _, model := range []roundModel{state.Candidate.Model, state.Released} {
+			releaseFiles[model.Round] = model.Model.listFiles()
+		}
+	}
 	for _, event := range c.events[KindDownload] {
 		if history := c.rounds[event.Round]; history != nil {
 			c.Coverage.DownloadCount++
-			isResult := history.certifiedModel != nil && slices.Contains(history.certifiedModel.listFiles(), event.Hash)
-			if !isResult && !slices.Contains(history.BaseModel.listFiles(), event.Hash) {
-				c.reportf(RuleDownload, "%s accepted a file with hash %x as the result or base model of round %d", event.Client, event.Hash, event.Round)
+			if !slices.Contains(history.BaseModel.listFiles(), event.Hash) && !slices.Contains(releaseFiles[event.Round], event.Hash) {
+				c.reportf(RuleDownload, "%s accepted a file with hash %x as the candidate or base model of round %d", event.Client, event.Hash, event.Round)
 			}
 		}
 	}

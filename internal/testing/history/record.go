@@ -41,7 +41,7 @@ const (
 	KindReceipt  Kind = "receipt"  // The submission returned the Receipt in Body.
 	KindClosing  Kind = "closing"  // The submission of the Envelope in Body returned "round closed".
 	KindHead     Kind = "head"     // The client accepted the Head in Body.
-	KindDownload Kind = "download" // The client accepted a file with Hash as part of the base model of Round.
+	KindDownload Kind = "download" // The client accepted a file with Hash as part of the base model or candidate of Round.
 )
 
 // Events of the prober. Client names an honest store of Depot. Without a Failure, Hash is that of

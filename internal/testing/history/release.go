@@ -121,6 +121,10 @@ func (c *checker) checkRelease(history *roundHistory, before, after *state) (ret
 	old, actual := getField[release](before.Extension, stateReleaseKey), getField[release](after.Extension, stateReleaseKey)
 	if before.Version == 1 {
 		old.Released = result
+		if target := decodeAction[roundModel](history, actionRollBack); target != nil {
+			old.Released = roundModel{Round: target.Round, Model: target.Model, Config: after.Config}
+		}
+		old.ReplacedRound = old.Released.Round
 	}
 	expected, expectedDecision := old, decision{}
 	if hold := decodeAction[[1]bool](history, actionHoldRelease); hold != nil {
@@ -153,7 +157,7 @@ func (c *checker) checkRelease(history *roundHistory, before, after *state) (ret
 
 func (r *release) applyProposals(history *roundHistory, after *state) {
 	r.Candidate = releaseCandidate{}
-	if target := decodeAction[roundModel](history, actionRollBack); target != nil && target.Round < r.Released.Round && history.version > 1 {
+	if target := decodeAction[roundModel](history, actionRollBack); target != nil && target.Round < r.Released.Round {
 		r.Released, r.ReturnedRound = roundModel{Round: target.Round, Model: target.Model, Config: after.Config}, 0
 	}
 	if forced := decodeAction[roundModel](history, actionForceRelease); forced != nil {

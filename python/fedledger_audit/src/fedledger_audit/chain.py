@@ -302,8 +302,12 @@ class Chain:
         self.state = scale_retention(self.state, previous.config.parameters.round_period_ms, period)
         if version > 1:
             result = records.RoundModel(old.number, model, self.state.config)
+            if target := previous.release_actions.rollback:
+                config_hash = hash_value(self.governor.config)
+                result = records.RoundModel(target.round, target.model, config_hash)
             interval = compute_interval(0, len(previous.units.active), old.sampled_count)
             initial = start_release(result, max(1, interval // 4))
+            initial = replace(initial, replaced_round=result.round)
             self._open_release(initial, finished, is_replaced=previous.release_actions.is_replaced)
         self.update_set = UpdateSet(self.state.round, self.governor, self.update_set.replays)
         self.manifest = None
