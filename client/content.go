@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"io"
 
 	"github.com/ciderlane/fedledger/internal/aggregate"
@@ -38,6 +39,8 @@ type ModelFile struct {
 	Config protocol.Hash
 	// IsUrgent asks stores to serve the file before those of units that are not training.
 	IsUrgent bool
+	// Base, unless nil, is another 8-bit copy, from which stores send a patch if they can.
+	Base PatchBase
 }
 
 // GetModel returns the verified content of file.
@@ -65,6 +68,7 @@ func (c *Client) DownloadModel(ctx context.Context, file ModelFile, destination 
 		expectedHash: file.Hash,
 		maxSize:      int64(max(modelSize, quantizedSize, optimizerSize)),
 		destination:  destination,
+		base:         file.Base,
 	}
 	if file.IsUrgent {
 		transfer.urgentRound = file.Round
@@ -72,7 +76,7 @@ func (c *Client) DownloadModel(ctx context.Context, file ModelFile, destination 
 	if view := c.GetView(); view != nil {
 		transfer.hasPriority = file.IsUrgent || file.Hash == view.GetRound().BaseModel.Model
 		// Mirrors, and stores of protocol version 1, may serve only plain files.
-		transfer.hasSegments = view.GetState().Version > protocol.Version1 && len(c.sources.mirrors) == 0
+		transfer.hasSegments = view.GetState().Version > protocol.Version1 && (len(c.sources.mirrors) == 0 || file.Base != nil)
 		if model := findModelInUse(view.GetState(), file.Hash); model != nil && file.Hash == model.Quantized {
 			transfer.maxSize = int64(quantizedSize) // Each hostile source can waste maxSize bytes of cellular data.
 		}
@@ -80,7 +84,11 @@ func (c *Client) DownloadModel(ctx context.Context, file ModelFile, destination 
 	err = transfer.run(ctx, c.sources.listForRead(), func(state *protocol.State) bool {
 		return file.Round < state.ModelsRetainedFrom && findModelInUse(state, file.Hash) == nil
 	})
-	if err != nil {
+	// A static mirror has no patches, and a base may have been built for another schema.
+	if file.Base != nil && errors.Is(err, ErrVerification) && !isFatal(err) {
+		file.Base = nil
+		return c.DownloadModel(ctx, file, destination)
+	} else if err != nil {
 		return 0, err
 	}
 	c.emitEvent(transfer.lastSource, Event{Kind: EventModel, Round: file.Round, Hash: file.Hash})

@@ -34,6 +34,8 @@ type download struct {
 	hasPriority bool
 	// hasSegments selects frames, which are verified one by one. Otherwise only the whole file is.
 	hasSegments bool
+	// base, unless nil, lets a source send the frames as patches.
+	base PatchBase
 
 	// position counts the segments or bytes received. The other fields belong to the active attempt.
 	position atomic.Int64
@@ -44,9 +46,9 @@ type download struct {
 	// isSingleSource is set after content from several sources was corrupt. From then on, each
 	// attempt starts at the first byte, so that corruption is attributable.
 	isSingleSource atomic.Bool
-	// lastSource completed the download, which has size bytes.
-	lastSource source
-	size       int64
+	// lastSource completed the download, which has size bytes, with a response of responseSize.
+	lastSource         source
+	size, responseSize int64
 }
 
 // run downloads from sources. isExpired tells whether a state shows the content as expired; the
@@ -65,7 +67,7 @@ func (d *download) run(ctx context.Context, sources []source, isExpired func(*pr
 		isExpiryClaimed.CompareAndSwap(false, getResponseCode(err) == protocol.CodeExpired)
 		return err
 	})
-	if err == nil && d.hasPriority && d.size >= minMeasuredSize {
+	if err == nil && d.hasPriority && d.responseSize >= minMeasuredSize {
 		c.downlinkRate.Store(int64(race.GetRate()))
 	}
 	if err == nil || isFatal(err) || ctx.Err() != nil {
@@ -96,6 +98,9 @@ func (d *download) resumeFrom(ctx context.Context, current source, limits *timeo
 	if d.hasSegments {
 		positionSize, receive = protocol.MaxSegmentFrameSize, d.receiveSegments
 		request.Path += fmt.Sprintf("?%s=%d", httpapi.QuerySegment, position)
+		if d.base != nil {
+			request.Path += fmt.Sprintf("&%s=%s", httpapi.QueryBase, d.base.GetHash())
+		}
 	} else if position > 0 {
 		request.Header.Set("Range", fmt.Sprintf("bytes=%d-", position))
 	}
@@ -105,10 +110,11 @@ func (d *download) resumeFrom(ctx context.Context, current source, limits *timeo
 		if !isPrompt && !d.isSingleSource.Load() && (d.position.Load()-position)*positionSize > flow.MaxRepeatedSegments*protocol.MaxSegmentFrameSize {
 			return hedge.ErrNotNeeded
 		}
-		if err := turn.Take(getExpectedSize(response, d.maxSize-position*positionSize, d.hasSegments)); err != nil {
+		expectedSize := getExpectedSize(response, d.maxSize-position*positionSize, d.hasSegments && !d.isPatch(response))
+		if err := turn.Take(expectedSize); err != nil {
 			return err
 		}
-		d.lastSource = current
+		d.lastSource, d.responseSize = current, int64(expectedSize)
 		return receive(response, io.TeeReader(body, turn), position)
 	})
 	if refusal, isRefusal := errors.AsType[*transport.ResponseError](err); isRefusal && position > 0 &&
@@ -134,21 +140,31 @@ func (c *Client) newDownloadRequest(path string, urgentRound uint64, store sourc
 	return request
 }
 
+func (d *download) isPatch(response *http.Response) bool {
+	return d.base != nil && response.Header.Get(httpapi.HeaderPatchBase) != ""
+}
+
 // receiveSegments verifies and stores the frames in body, which start at firstIndex.
 func (d *download) receiveSegments(response *http.Response, body io.Reader, firstIndex int64) error {
 	size, err := strconv.ParseInt(response.Header.Get(httpapi.HeaderContentSize), 10, 64)
 	if isKnown := d.position.Load() > 0; err != nil || size < 1 || size > d.maxSize || isKnown && size != d.size ||
-		response.ContentLength != int64(protocol.SumFrameSizes(int(size), int(firstIndex))) {
+		!d.isPatch(response) && response.ContentLength != int64(protocol.SumFrameSizes(int(size), int(firstIndex))) {
 		return markInvalid(protocol.Errorf(protocol.CodeSizeMismatch, "header %s is %.32q, which does not match the file or the body",
 			httpapi.HeaderContentSize, response.Header.Get(httpapi.HeaderContentSize)))
 	} else if !isKnown {
 		d.size, d.chain = size, protocol.NewSegmentChain(d.expectedHash, int(size))
 	}
 	buffer := make([]byte, min(size, protocol.SegmentSize)+sha256.Size)
+	records := &io.LimitedReader{R: body, N: response.ContentLength}
 	for segmentIndex := int(firstIndex); !d.chain.IsComplete(); segmentIndex++ {
 		frame := buffer[:protocol.GetFrameSize(int(size), segmentIndex)]
-		if _, err := io.ReadFull(body, frame); err != nil {
-			return markInterrupted(err)
+		if d.isPatch(response) {
+			err = d.readPatchedFrame(records, frame, segmentIndex)
+		} else if _, err = io.ReadFull(body, frame); err != nil {
+			err = markInterrupted(err)
+		}
+		if err != nil {
+			return err
 		} else if segmentIndex < d.chain.CountVerified() {
 			continue
 		}

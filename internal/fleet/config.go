@@ -50,6 +50,13 @@ type Config struct {
 	// NewTrainer optionally replaces the trainer of WorkloadTrain.
 	NewTrainer func(unitIndex int) trainer.Trainer
 
+	// KeepsCopies makes a unit download a patch from its last 8-bit copy, as a real unit does.
+	KeepsCopies bool
+	// PastCopies, unless empty, replaces KeepsCopies. It holds a copy for each age from one round up,
+	// and each download starts from that of a unit that was sampled with probability SampleFraction.
+	PastCopies     []client.PatchBase
+	SampleFraction float64
+
 	// ArrivalSeconds delays the download after a unit has learned of a round, and
 	// TrainingSeconds delays the upload after the download.
 	ArrivalSeconds, TrainingSeconds Distribution

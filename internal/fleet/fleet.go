@@ -2,7 +2,7 @@
 //
 // Each unit has its own key, light client, state and connections, and downloads and verifies
 // everything that a real unit does. To keep the simulator from being the bottleneck, the units
-// share their first view, signature checks, one decoded base model and a pool of random chunks.
+// share their first view, signature checks, model copies, applied patches and a pool of random chunks.
 // One additional client, the watcher, wakes the sampled units that keep no long poll open.
 package fleet
 
@@ -27,6 +27,7 @@ type simulator struct {
 	watcher    *client.Client
 	units      []*simulatedUnit
 	inputs     inputCache
+	copies     *copyPool
 	// trainingSlots bounds the memory of the trainers that run at once.
 	trainingSlots *semaphore.Weighted
 
@@ -64,7 +65,7 @@ func startSimulator(ctx context.Context, config Config) (*simulator, error) {
 		return nil, err
 	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	s := &simulator{config: config, trainingSlots: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)))}
+	s := &simulator{config: config, copies: newCopyPool(config.PastCopies), trainingSlots: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)))}
 	var err error
 	if s.watcher, err = client.Open(config.Network, client.Options{DialContext: config.DialContext, SignatureCache: &s.signatures}); err != nil {
 		return nil, err

@@ -25,7 +25,7 @@ func (u *simulatedUnit) followCandidate(ctx context.Context, view *client.View) 
 			return nil
 		}
 	}
-	if _, err := u.client.DownloadModel(ctx, client.GetCopyFile(candidate.Model), nil); err != nil {
+	if err := u.downloadCopy(ctx, client.GetCopyFile(candidate.Model)); err != nil {
 		return err
 	}
 	if u.candidateRound = candidate.Model.Round; !u.scorer.NeedsScore(view) {

@@ -43,7 +43,7 @@ func (u *simulatedUnit) catchUp(ctx context.Context, shouldDownloadModel bool) {
 	event.SubmitTime, event.SeenTime, event.Height = startTime, time.Now(), view.GetHeight()
 	u.recordTraffic(event)
 	if err == nil && shouldDownloadModel {
-		_, err = u.client.DownloadModel(ctx, view.GetQuantizedFile(), nil)
+		err = u.downloadCopy(ctx, view.GetQuantizedFile())
 		event.ModelTime, u.reportedTraffic = time.Now(), u.client.GetTraffic()
 	}
 	if err != nil {

@@ -24,6 +24,8 @@ type simulatedUnit struct {
 	scorer    unit.Scorer
 	// candidateRound is the round of the last downloaded candidate.
 	candidateRound uint64
+	// lastCopy is the last downloaded copy. Only its hash remains once the pool has it.
+	lastCopy client.ModelFile
 	// reportedTraffic is the traffic that earlier events have covered.
 	reportedTraffic client.Traffic
 
@@ -171,6 +173,7 @@ func (u *simulatedUnit) runRound(ctx context.Context, view *client.View) {
 	u.recordTraffic(event)
 	u.reportEvent(event)
 	u.scoreCandidate(ctx, view)
+	u.keepLastCopy(ctx)
 }
 
 func classifyError(err error) Outcome {
@@ -229,10 +232,7 @@ func (u *simulatedUnit) prepareUpdate(ctx context.Context, view *client.View, ev
 	if notify.WaitForDuration(ctx, plan.arrivalDelay) != nil {
 		return nil, ctx.Err()
 	}
-	err := client.RetryWhileUnavailable(ctx, func() error {
-		_, err := u.client.DownloadModel(ctx, view.GetTrainingFile(), nil)
-		return err
-	})
+	err := client.RetryWhileUnavailable(ctx, func() error { return u.downloadCopy(ctx, view.GetTrainingFile()) })
 	if err != nil {
 		return nil, err
 	}

@@ -38,11 +38,11 @@ func (s *simulator) getModelCopy(ctx context.Context, file client.ModelFile, sch
 	if model := s.inputs.models[file.Hash]; model != nil {
 		return model, nil
 	}
-	data, err := s.watcher.GetModel(ctx, file)
+	shared, err := s.getSharedCopy(ctx, file)
 	if err != nil {
 		return nil, err
 	}
-	model, err := aggregate.DecodeQuantized(schema, data)
+	model, err := aggregate.DecodeQuantized(schema, shared.content)
 	if err == nil {
 		state, previous := s.watcher.GetView().GetState(), s.inputs.models
 		s.inputs.models = map[protocol.Hash]*tensor.Model{}

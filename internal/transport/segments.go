@@ -125,19 +125,25 @@ func WriteProgress(writer http.ResponseWriter, progress *httpapi.UploadProgress)
 	maps.Copy(header, finalHeader)
 }
 
+func parseSegmentIndex(request *http.Request, segmentCount int) (int, error) {
+	index, err := ParseQueryUint(request, httpapi.QuerySegment, 0)
+	if err == nil && index >= uint64(segmentCount) {
+		err = protocol.Errorf(protocol.CodeInvalidValue, "%s is %d, expected below %d", httpapi.QuerySegment, index, segmentCount)
+	}
+	return int(index), err
+}
+
 // ServeSegments answers a request with httpapi.QuerySegment for content, whose chain is complete.
 func ServeSegments(writer http.ResponseWriter, request *http.Request, chain protocol.SegmentChain, content io.ReaderAt) error {
-	firstIndex, err := ParseQueryUint(request, httpapi.QuerySegment, 0)
+	firstIndex, err := parseSegmentIndex(request, chain.CountVerified())
 	if err != nil {
 		return err
-	} else if firstIndex >= uint64(chain.CountVerified()) {
-		return protocol.Errorf(protocol.CodeInvalidValue, "%s is %d, expected below %d", httpapi.QuerySegment, firstIndex, chain.CountVerified())
 	}
 	writer.Header().Set(httpapi.HeaderContentSize, strconv.Itoa(chain.GetSize()))
-	writer.Header().Set("Content-Length", strconv.Itoa(protocol.SumFrameSizes(chain.GetSize(), int(firstIndex))))
+	writer.Header().Set("Content-Length", strconv.Itoa(protocol.SumFrameSizes(chain.GetSize(), firstIndex)))
 	buffer := frameBuffers.Get().(*[protocol.MaxSegmentFrameSize]byte)
 	defer frameBuffers.Put(buffer)
-	for segmentIndex := int(firstIndex); segmentIndex < chain.CountVerified(); segmentIndex++ {
+	for segmentIndex := firstIndex; segmentIndex < chain.CountVerified(); segmentIndex++ {
 		frame, err := chain.BuildFrame(buffer, content, segmentIndex)
 		if err == nil {
 			_, err = writer.Write(frame)

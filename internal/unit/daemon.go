@@ -103,6 +103,8 @@ type Daemon struct {
 
 	// downloadDuration and uploadDuration are the latest measurements.
 	downloadDuration, uploadDuration time.Duration
+	// downloadSize is the number of bytes received during downloadDuration.
+	downloadSize int
 	// refusingRegistry is the hash of the unit registry in which this unit is not active.
 	refusingRegistry protocol.Hash
 	// scrubbedRound is the round of the receipt that was verified last.

@@ -43,7 +43,7 @@ func (d *Daemon) loadCopy(ctx context.Context, file client.ModelFile, schema *pr
 	if err := d.reserveBytes(size); err != nil {
 		return nil, err
 	}
-	if data, err = d.client.GetModel(ctx, file); err != nil {
+	if data, err = d.downloadCopy(ctx, file, schema); err != nil {
 		return nil, err
 	}
 	if d.client.GetView().GetState().Version != protocol.Version1 {

@@ -88,8 +88,8 @@ func TestUnitInstallsOnlyReleasedModel(t *testing.T) {
 	u.requireRelease(u.runUntil(10), 4, protocol.VerdictClearlyWorse)
 	scoring.slope.Store(0)
 	u.requireRelease(u.runUntil(14), 4, protocol.VerdictTooFewScores)
-	if count := downloadCount.Load(); count != 15+1+3 {
-		t.Errorf("unit downloaded %d models, expected 15 base models, the initial model and 3 candidates", count)
+	if count := downloadCount.Load(); count != 15 {
+		t.Errorf("unit downloaded %d models, expected 15 base models, which include the initial model and 3 candidates", count)
 	}
 	if names := testutil.RequireValue(u.fs.List("/unit/" + copyDirectoryName)); len(names) != 1 {
 		t.Errorf("unit keeps the copies %q, expected only the released one", names)

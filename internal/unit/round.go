@@ -114,9 +114,9 @@ func (d *Daemon) reserveBytes(payloadBytes int) error {
 func (d *Daemon) downloadBaseModel(ctx context.Context, view *client.View, schema *protocol.Schema) (*tensor.Model, error) {
 	var data []byte
 	err := client.RetryWhileUnavailable(ctx, func() (err error) {
-		startTime := time.Now()
-		data, err = d.client.GetModel(ctx, view.GetTrainingFile())
-		d.downloadDuration = time.Since(startTime)
+		startTime, startBytes := time.Now(), d.client.GetTraffic().ReceivedBytes
+		data, err = d.downloadCopy(ctx, view.GetTrainingFile(), schema)
+		d.downloadDuration, d.downloadSize = time.Since(startTime), int(d.client.GetTraffic().ReceivedBytes-startBytes)
 		return err
 	})
 	if err != nil {
@@ -125,11 +125,17 @@ func (d *Daemon) downloadBaseModel(ctx context.Context, view *client.View, schem
 	return aggregate.DecodeQuantized(schema, data)
 }
 
+// estimateUploadDuration assumes a symmetric link. A small download shows its latency, not its rate.
+func estimateUploadDuration(uploadSize, downloadSize int, downloadDuration time.Duration) time.Duration {
+	const minMeasuredSize = 64 << 10
+	return time.Duration(float64(downloadDuration) * float64(max(uploadSize, minMeasuredSize)) / float64(max(downloadSize, minMeasuredSize)))
+}
+
 // trainUpdate runs the trainer for the time that the upload leaves, and signs the result.
 func (d *Daemon) trainUpdate(ctx context.Context, round *protocol.Round, config *protocol.Config, base *tensor.Model) (*client.Update, error) {
 	uploadDuration := d.uploadDuration
-	if uploadDuration == 0 {
-		uploadDuration = d.downloadDuration // An update is as large as the 8-bit model.
+	if uploadDuration == 0 { // An estimate takes at most half of the time, so it never prevents a measurement.
+		uploadDuration = min(estimateUploadDuration(config.Schema.GetBlobSize(), d.downloadSize, d.downloadDuration), d.client.GetTimeLeft()/2)
 	}
 	margin := min(maxUploadMargin, config.Parameters.RoundPeriod.ToDuration()/10)
 	timeLeft := d.client.GetTimeLeft() - uploadDuration - margin

@@ -34,6 +34,7 @@ type ModelHandlers struct {
 
 	peerTransfers peerTransferLimiter
 	chains        chainCache
+	patches       patchCache
 }
 
 // RegisterRoutes adds the routes to mux, whose peer paths require peers.RequireCaller.
@@ -66,12 +67,17 @@ func (h *ModelHandlers) serveToReader(writer http.ResponseWriter, request *http.
 		}
 	}
 	snapshot := h.waitForSummary(request.Context())
-	if current := &snapshot.State.Round.BaseModel; hash == current.Model {
+	current := &snapshot.State.Round.BaseModel
+	isSampled := hash == current.Quantized && h.SampledUnits.AcceptDownload(snapshot, request.Header)
+	if hash == current.Model {
 		setTrafficClass(writer, flow.ClassPublication)
-	} else if hash == current.Quantized && h.SampledUnits.AcceptDownload(snapshot, request.Header) {
+	} else if isSampled {
 		setTrafficClass(writer, flow.ClassDownload)
 	}
-	return h.serveFile(writer, request, hash)
+	if request.URL.Query().Has(httpapi.QueryBase) {
+		return h.servePatch(writer, request, snapshot, hash, isSampled)
+	}
+	return h.serveFile(writer, request, hash, transport.CacheImmutable)
 }
 
 // waitForSummary returns the latest snapshot. A client may have seen the next round open at
@@ -88,11 +94,11 @@ func (h *ModelHandlers) serveToPeer(writer http.ResponseWriter, request *http.Re
 	if current := h.Mirror.GetSnapshot().State.Round.BaseModel; hash == current.Model || hash == current.Quantized || hash == current.Optimizer {
 		setTrafficClass(writer, flow.ClassPublication)
 	}
-	return h.serveFile(writer, request, hash)
+	return h.serveFile(writer, request, hash, transport.CacheImmutable)
 }
 
 // serveFile streams a verified file from the page cache, so a slow reader holds no copy.
-func (h *ModelHandlers) serveFile(writer http.ResponseWriter, request *http.Request, hash protocol.Hash) error {
+func (h *ModelHandlers) serveFile(writer http.ResponseWriter, request *http.Request, hash protocol.Hash, cacheControl string) error {
 	file, size, err := h.Models.OpenFile(hash)
 	if errors.Is(err, fs.ErrNotExist) {
 		return h.explainMissingFile(hash)
@@ -102,7 +108,7 @@ func (h *ModelHandlers) serveFile(writer http.ResponseWriter, request *http.Requ
 	defer file.Close()
 	header := writer.Header()
 	header.Set("Content-Type", contentTypeBinary)
-	header.Set("Cache-Control", transport.CacheImmutable)
+	header.Set("Cache-Control", cacheControl)
 	if request.URL.Query().Has(httpapi.QuerySegment) {
 		chain, err := h.chains.getChain(hash, file, int(size))
 		if err != nil {

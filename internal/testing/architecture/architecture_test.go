@@ -24,7 +24,7 @@ const (
 var layers = [][]string{
 	{"protocol", "version"},
 	{"tensor", "update"},
-	{"aggregate", "suspect"},
+	{"aggregate", "suspect", "patch"},
 	{"checkpoint"},
 	{"governance", "release", "round"},
 	{"chain"},
@@ -50,7 +50,7 @@ var layers = [][]string{
 
 // purePackages perform no I/O, read no clock and start no goroutine.
 var purePackages = []string{
-	"protocol", "tensor", "update", "aggregate", "suspect", "checkpoint", "governance", "release", "round", "chain", "consensus", "validator/engine", "httpapi", "flow",
+	"protocol", "tensor", "update", "aggregate", "suspect", "patch", "checkpoint", "governance", "release", "round", "chain", "consensus", "validator/engine", "httpapi", "flow",
 }
 
 // parsePackages returns the source files, without tests, of each package.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/internal/patch"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/protocol"
@@ -75,7 +76,15 @@ func (s *Store) serveContent(writer http.ResponseWriter, request *http.Request, 
 		return protocol.Errorf(protocol.CodeNotFound, "content %s is unknown", hash)
 	}
 	if request.URL.Query().Has(httpapi.QuerySegment) {
-		return transport.ServeSegments(writer, request, testutil.RequireValue(protocol.ComputeSegmentChain(bytes.NewReader(content), len(content))), bytes.NewReader(content))
+		history, chain := s.history.Load(), testutil.RequireValue(protocol.ComputeSegmentChain(bytes.NewReader(content), len(content)))
+		history.mutex.Lock()
+		schema := &history.ledger.Chain.GetSnapshot().Config.Schema
+		history.mutex.Unlock()
+		baseHash, _ := protocol.ParseHash(request.URL.Query().Get(httpapi.QueryBase)) // No content has the zero hash.
+		if base, err := patch.NewBase(schema, baseHash, history.GetContent(baseHash)); err == nil {
+			return transport.ServePatch(writer, request, baseHash, len(content), testutil.RequireValue(base.EncodeRecords(content, chain)))
+		}
+		return transport.ServeSegments(writer, request, chain, bytes.NewReader(content))
 	}
 	http.ServeContent(writer, request, "", time.Time{}, bytes.NewReader(content))
 	return nil

@@ -48,6 +48,9 @@ func (d *Deployment) buildNetwork() (*devnet.Plan, *protocol.Network, error) {
 	plan.Units = fleet.ListUnits(d.Seed, d.Fleet.UnitCount+d.Compromised.UnitCount)
 	if d.Rounds.Retention != protocol.RetainForever {
 		plan.Retention = protocol.Retention{BlobRounds: d.Rounds.Retention, ModelRounds: d.Rounds.Retention + 1}
+		if d.Fleet.Copies == copiesKept {
+			plan.Retention.ModelRounds += pastCopyCount
+		}
 	}
 	network, err := plan.BuildNetwork()
 	return plan, network, err
@@ -118,6 +121,8 @@ func (s *Scenario) buildFleetConfig() fleet.Config {
 		Seed:                         s.Seed,
 		UnitCount:                    s.Fleet.UnitCount,
 		Workload:                     workload,
+		KeepsCopies:                  s.Fleet.Copies == copiesKept || s.Fleet.Copies == "" && workload == fleet.WorkloadTrain,
+		SampleFraction:               float64(s.Rounds.SampleSize) / float64(s.Fleet.UnitCount),
 		ArrivalSeconds:               s.Fleet.ArrivalSeconds,
 		TrainingSeconds:              s.Fleet.TrainingSeconds,
 		LinkMbits:                    s.Fleet.LinkMbits,

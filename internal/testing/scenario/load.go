@@ -129,7 +129,7 @@ func (l *loadShard) prepareStorm(ctx context.Context, reader *client.Client) (er
 // clientPrefix names them in the history.
 func (l *loadShard) buildShardConfig(unitCount int, clientPrefix string) fleet.Config {
 	fleetConfig := l.buildFleetConfig()
-	fleetConfig.Network = l.network
+	fleetConfig.Network, fleetConfig.PastCopies = l.network, l.buildPatchBases()
 	fleetConfig.FirstUnit, fleetConfig.UnitCount = l.shard.GetUnitRange(unitCount)
 	fleetConfig.Logger = slog.New(slog.NewTextHandler(os.Stderr, nil))
 	fleetConfig.Observer = l.newUnitObserver(l.recorder, clientPrefix)

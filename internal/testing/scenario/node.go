@@ -37,6 +37,9 @@ func (d *Deployment) RunNode(ctx context.Context, node devnet.Node) error {
 		if node.Role == devnet.RoleValidator {
 			return runDaemon(ctx, configPath, config.NewValidator(), environment, daemon.RunValidator)
 		}
+		if err := d.writePastCopies(node); err != nil {
+			return err
+		}
 		return runDaemon(ctx, configPath, config.NewStore(), environment, daemon.RunStore)
 	})
 }

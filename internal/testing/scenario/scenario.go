@@ -104,6 +104,8 @@ type DepotSettings struct {
 // FleetSettings describes the units; see fleet.Config.
 type FleetSettings struct {
 	UnitCount int `toml:"units"`
+	// Copies is copiesNone, copiesKept, copiesSteady, or empty for the default of the workload.
+	Copies string `toml:"copies,omitempty"`
 	// ProcessCount is the number of load processes of a local run.
 	ProcessCount                 int                 `toml:"processes"`
 	OutOfBoundCount              int                 `toml:"out_of_bound_units"`
@@ -244,7 +246,7 @@ func (s *Scenario) validate() error {
 		return err
 	}
 	fleetConfig := s.buildFleetConfig()
-	return errors.Join(s.buildConfig().Validate(), fleetConfig.Validate())
+	return errors.Join(s.buildConfig().Validate(), fleetConfig.Validate(), s.validateCopies())
 }
 
 // checkRange requires low <= value <= high, which NaN does not satisfy.

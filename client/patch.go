@@ -1,0 +1,38 @@
+package client
+
+import (
+	"io"
+
+	"github.com/ciderlane/fedledger/internal/patch"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// PatchBase is an 8-bit copy that the caller has, so that it needs only the difference to another.
+type PatchBase interface {
+	GetHash() protocol.Hash
+	// ApplyPatch fills the segment with segmentIndex from an untrusted patch. The client verifies it.
+	ApplyPatch(segment, patch []byte, segmentIndex int) error
+}
+
+// NewPatchBase returns content as ModelFile.Base for the 8-bit copies under schema, or nil if it has
+// another size. content need not be verified: if no store knows it, the whole file is downloaded.
+func NewPatchBase(schema *protocol.Schema, content []byte) PatchBase {
+	if base, err := patch.NewBase(schema, protocol.HashBytes(content), content); err == nil {
+		return base
+	}
+	return nil
+}
+
+// readPatchedFrame fills frame from the next record of body, which ends at its Content-Length.
+func (d *download) readPatchedFrame(body *io.LimitedReader, frame []byte, segmentIndex int) error {
+	record, err := protocol.ReadFrame(body, patch.MaxRecordSize)
+	if err != nil && body.N > 0 && protocol.GetErrorCode(err) != protocol.CodeTooLarge {
+		return markInterrupted(err)
+	}
+	_, segmentSize := protocol.LocateSegment(int(d.size), segmentIndex)
+	prefixSize := len(frame) - segmentSize
+	if err != nil || copy(frame[:prefixSize], record) < prefixSize {
+		return markInvalid(protocol.Errorf(protocol.CodeMalformed, "response has no valid record for segment %d", segmentIndex))
+	}
+	return markInvalid(d.base.ApplyPatch(frame[prefixSize:], record[prefixSize:], segmentIndex))
+}

@@ -1,0 +1,112 @@
+package fleet
+
+import (
+	"context"
+	"sync"
+	"unique"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+const (
+	// maxSharedCopies covers all but 0.1% of the units when a tenth is sampled in each round.
+	maxSharedCopies = 64
+	// maxSharedSegments covers the patches of a few rounds of a model with 2 million parameters.
+	maxSharedSegments = 1 << 14
+)
+
+// copyPool holds each 8-bit copy once for all units that have it.
+type copyPool struct {
+	downloadMutex sync.Mutex
+	copies        *lru.Cache[protocol.Hash, *sharedCopy]
+	segments      *lru.Cache[segmentKey, func() (unique.Handle[string], error)]
+	// pastCopies holds Config.PastCopies.
+	pastCopies []*sharedCopy
+}
+
+type segmentKey struct {
+	base, patch  protocol.Hash
+	segmentIndex int
+}
+
+// sharedCopy applies each distinct patch once. Every unit still verifies the result.
+type sharedCopy struct {
+	client.PatchBase
+	pool    *copyPool
+	content []byte
+}
+
+func newCopyPool(pastCopies []client.PatchBase) *copyPool {
+	pool := new(copyPool)
+	// Only a size below one is an error.
+	pool.copies, _ = lru.New[protocol.Hash, *sharedCopy](maxSharedCopies)
+	pool.segments, _ = lru.New[segmentKey, func() (unique.Handle[string], error)](maxSharedSegments)
+	for _, base := range pastCopies {
+		pool.pastCopies = append(pool.pastCopies, &sharedCopy{PatchBase: base, pool: pool})
+	}
+	return pool
+}
+
+// ApplyPatch implements client.PatchBase.
+func (c *sharedCopy) ApplyPatch(segment, patch []byte, segmentIndex int) error {
+	getSegment := sync.OnceValues(func() (unique.Handle[string], error) {
+		err := c.PatchBase.ApplyPatch(segment, patch, segmentIndex)
+		return unique.Make(string(segment)), err
+	})
+	if previous, isCached, _ := c.pool.segments.PeekOrAdd(segmentKey{c.GetHash(), protocol.HashBytes(patch), segmentIndex}, getSegment); isCached {
+		getSegment = previous
+	}
+	shared, err := getSegment()
+	copy(segment, shared.Value())
+	return err
+}
+
+// getSharedCopy returns the 8-bit copy that file names, which the watcher downloads once.
+func (s *simulator) getSharedCopy(ctx context.Context, file client.ModelFile) (*sharedCopy, error) {
+	s.copies.downloadMutex.Lock()
+	defer s.copies.downloadMutex.Unlock()
+	if shared, isCached := s.copies.copies.Get(file.Hash); isCached {
+		return shared, nil
+	}
+	config, err := s.watcher.GetConfig(ctx, file.Config)
+	if err != nil {
+		return nil, err
+	}
+	content, err := s.watcher.GetModel(ctx, file)
+	if err != nil {
+		return nil, err
+	}
+	shared := &sharedCopy{PatchBase: client.NewPatchBase(&config.Schema, content), pool: s.copies, content: content}
+	s.copies.copies.Add(file.Hash, shared)
+	return shared, nil
+}
+
+// downloadCopy downloads and verifies file, with a patch if the unit has a copy.
+func (u *simulatedUnit) downloadCopy(ctx context.Context, file client.ModelFile) error {
+	config, pool := &u.simulator.config, u.simulator.copies
+	if len(pool.pastCopies) > 0 {
+		index, random := 0, newRandom("copy age", config.Seed, u.index, file.Round)
+		for index < len(pool.pastCopies)-1 && random.Float64() >= config.SampleFraction {
+			index++
+		}
+		file.Base = pool.pastCopies[index]
+	} else if shared, isKept := pool.copies.Peek(u.lastCopy.Hash); isKept && config.KeepsCopies {
+		file.Base = shared
+	}
+	_, err := u.client.DownloadModel(ctx, file, nil)
+	if err == nil && config.KeepsCopies {
+		u.lastCopy = file
+	}
+	return err
+}
+
+// keepLastCopy brings the last downloaded copy into the pool. After a failure, the unit has no copy.
+func (u *simulatedUnit) keepLastCopy(ctx context.Context) {
+	if u.lastCopy.Config != (protocol.Hash{}) {
+		_, _ = u.simulator.getSharedCopy(ctx, u.lastCopy)
+		u.lastCopy = client.ModelFile{Hash: u.lastCopy.Hash}
+	}
+}
