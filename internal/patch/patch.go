@@ -4,7 +4,7 @@
 // against the ledger like any other, so stores need not agree on a compressor's output, and a
 // transfer can continue at another store, with or without patches.
 //
-// The patch of a segment is three streams, each of differences modulo 256 from a prediction:
+// The patch of a segment consists of differences modulo 256 from a prediction:
 //
 //	exact   the bytes outside blocks, predicted by the base
 //	scales  the whole scale of each block that overlaps the segment, predicted by the base
@@ -25,8 +25,8 @@ import (
 const (
 	scaleSize = 4
 	blockSize = scaleSize + protocol.ChunkLength
-	// MaxSize limits the patch of a segment: its bytes, two more scales and the stream headers.
-	MaxSize = protocol.SegmentSize + 2*scaleSize + streamCount*streamHeaderSize
+	// MaxSize limits the patch of a segment: its bytes, their codes, two more scales and the headers.
+	MaxSize = protocol.SegmentSize + protocol.SegmentSize/codesPerByte + 2*scaleSize + streamCount*streamHeaderSize
 )
 
 // Indexes of the streams.
@@ -34,6 +34,7 @@ const (
 	exactStream = iota
 	scaleStream
 	valueStream
+	escapeStream
 	streamCount
 )
 
@@ -97,6 +98,7 @@ func (b *Base) AppendPatch(output, target []byte, segmentIndex int) []byte {
 		subtractBytes(streams[current.streamIndex][len(stream):], actual, predictions.predictSpan(current))
 		predictions.recordSpan(current, actual)
 	}
+	streams[valueStream], streams[escapeStream] = packCodes(streams[valueStream], streams[escapeStream])
 	for index, stream := range streams {
 		output, streams[index] = appendStream(output, stream, &buffers.scratch), stream[:0]
 	}
@@ -114,6 +116,9 @@ func (b *Base) ApplyPatch(segment, patch []byte, segmentIndex int) (err error) {
 		if streams[index], patch, err = readStream(patch); err != nil {
 			return err
 		}
+	}
+	if streams[valueStream], err = unpackCodes(streams[valueStream], streams[escapeStream]); err != nil {
+		return err
 	}
 	predictions := predictor{base: b.content}
 	for current := range b.listSpans(offset, offset+size) {

@@ -81,7 +81,7 @@ func TestPatchSizeFollowsTheChange(t *testing.T) {
 		base, target     []byte
 		maxBitsPerWeight float64
 	}{
-		{"no change", newCopy(compact, 0.9, 0), newCopy(compact, 0.9, 0), 0.005},
+		{"no change", newCopy(compact, 0.9, 0), newCopy(compact, 0.9, 0), 0.006},
 		// 2.6% of the values change by one, which is an entropy of 0.2 bits.
 		{"small change", newCopy(compact, 0.9, 0), newCopy(compact, 0.9, 0.001), 0.22},
 		// Half of the base's values lie midway between two new ones.
@@ -101,7 +101,7 @@ func FuzzApplyPatch(f *testing.F) {
 	base := newTestBase(schema, bytes.Clone(content))
 	f.Add(base.AppendPatch(nil, content, 0), 0)
 	f.Add(base.AppendPatch(nil, newCopy(schema, 1, 0.01), 0), 0)
-	f.Add([]byte{modeRaw, 0, 0, modeRaw, 0, 0, modeRaw, 0, 0}, 1)
+	f.Add([]byte{modeRaw, 0, 0, modeRaw, 0, 0, modeRaw, 1, 0, escapeCode, modeRaw, 0, 0}, 0)
 	f.Fuzz(func(t *testing.T, patch []byte, segmentIndex int) {
 		segment := make([]byte, len(content))
 		err := base.ApplyPatch(segment, patch, segmentIndex%4)

@@ -15,7 +15,7 @@ import (
 // and do not repeat in patterns, so an entropy coder with fractional bits suits them best.
 const (
 	modeRaw = iota
-	// modeRepeated holds the one byte of which the stream consists.
+	// modeRepeated holds a uint16 count and the one byte of which the stream consists.
 	modeRepeated
 	modeFSE
 
@@ -34,7 +34,7 @@ func appendStream(output, stream []byte, scratch *fse.Scratch) []byte {
 	if compressed, err := fse.Compress(stream, scratch); err == nil {
 		mode, stream = modeFSE, compressed
 	} else if errors.Is(err, fse.ErrUseRLE) {
-		mode, stream = modeRepeated, stream[:1]
+		mode, stream = modeRepeated, append(binary.LittleEndian.AppendUint16(nil, uint16(len(stream))), stream[0])
 	}
 	return append(binary.LittleEndian.AppendUint16(append(output, mode), uint16(len(stream))), stream...)
 }
@@ -48,10 +48,10 @@ func readStream(patch []byte) (stream, remaining []byte, err error) {
 	switch mode, data := patch[0], patch[streamHeaderSize:end]; {
 	case mode == modeRaw:
 		stream = bytes.Clone(data)
-	case mode == modeRepeated && len(data) == 1:
-		stream = bytes.Repeat(data, protocol.SegmentSize)
+	case mode == modeRepeated && len(data) == 3:
+		stream = bytes.Repeat(data[2:], int(binary.LittleEndian.Uint16(data)))
 	case mode == modeFSE:
-		if stream, err = fse.Decompress(data, &fse.Scratch{Out: make([]byte, 0, protocol.SegmentSize), DecompressLimit: protocol.SegmentSize + 1}); err != nil {
+		if stream, err = fse.Decompress(data, &fse.Scratch{Out: make([]byte, 0, protocol.SegmentSize/codesPerByte), DecompressLimit: protocol.SegmentSize + 1}); err != nil {
 			err = protocol.Errorf(protocol.CodeMalformed, "stream of a patch: %v", err)
 		}
 	default:
