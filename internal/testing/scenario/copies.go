@@ -33,7 +33,7 @@ const (
 // than in Adam training of the PyTorch example; see journal/model-patches.md.
 const (
 	pastCopyCount         = 60
-	firstCopyDeviation    = 0.07
+	firstCopyDeviation    = 0.067
 	copyDeviationExponent = 0.9
 )
 
