@@ -12,7 +12,10 @@ const referenceEncodingName = "int8"
 type EncodingResult struct {
 	EncodingName string
 	BlobSize     int
-	// Losses holds, for each seed, the mean loss of the training model in the last third of the rounds.
+	// DownloadSize is the mean size of a patch after the last round of the first seed.
+	DownloadSize int
+	// Losses holds, for each seed, the mean loss in the last third of the rounds. It is that of the
+	// 8-bit copy, which stops serve, and whose precision depends on the encoding.
 	Losses []float64
 }
 
@@ -35,10 +38,13 @@ func CompareEncodings(ctx context.Context, settings Settings) (EncodingReport, e
 		result, seedIndex, runSettings := &report[index/len(populations)], index%len(populations), settings
 		runSettings.EncodingName = result.EncodingName
 		return runSimulation(ctx, &runSettings, populations[seedIndex], func(s *simulation) (float64, error) {
-			if seedIndex == 0 {
+			var copies copyHistory
+			loss, err := s.computeLateLoss(ctx, settings.RoundCount, &copies)
+			if err == nil && seedIndex == 0 {
 				result.BlobSize = s.config.Schema.GetBlobSize()
+				result.DownloadSize, err = copies.computeMeanPatchSize(&s.config.Schema, s.product.files.Quantized)
 			}
-			return s.computeLateLoss(ctx, settings.RoundCount)
+			return loss, err
 		})
 	})
 	for index := range report {
@@ -48,13 +54,17 @@ func CompareEncodings(ctx context.Context, settings Settings) (EncodingReport, e
 }
 
 // computeLateLoss runs the rounds up to lastRound, and returns the mean loss in their last third.
-func (s *simulation) computeLateLoss(ctx context.Context, lastRound int) (meanLoss float64, err error) {
+func (s *simulation) computeLateLoss(ctx context.Context, lastRound int, copies *copyHistory) (meanLoss float64, err error) {
 	pointCount := 1 + lastRound/3/curvePeriod
 	for remainingCount := pointCount - 1; remainingCount >= 0; remainingCount-- {
-		if err := s.runUntil(ctx, lastRound-remainingCount*curvePeriod); err != nil {
+		if err := copies.runUntil(ctx, s, lastRound-remainingCount*curvePeriod); err != nil {
 			return 0, err
 		}
-		loss, err := s.computeTrainingLoss()
+		model, err := s.product.getBaseModel()
+		if err != nil {
+			return 0, err
+		}
+		loss, err := s.learner.computeLoss(model, s.population)
 		if err != nil {
 			return 0, err
 		}
@@ -65,13 +75,13 @@ func (s *simulation) computeLateLoss(ctx context.Context, lastRound int) (meanLo
 
 // FormatMarkdown returns a table of sizes and losses.
 func (r EncodingReport) FormatMarkdown() string {
-	table := newTable("Encoding", "Bytes per update", "Loss", "Against int8")
+	table := newTable("Encoding", "Bytes per update", "Bytes per download", "Loss", "Against int8")
 	for _, result := range r {
 		changes := make([]float64, len(result.Losses))
 		for seedIndex, loss := range result.Losses {
 			changes[seedIndex] = loss/r[0].Losses[seedIndex] - 1
 		}
-		table.addRow(result.EncodingName, fmt.Sprint(result.BlobSize),
+		table.addRow(result.EncodingName, fmt.Sprint(result.BlobSize), fmt.Sprint(result.DownloadSize),
 			formatRange("%.4f", result.Losses, func(loss float64) float64 { return loss }),
 			formatRange("%+.2f%%", changes, func(change float64) float64 { return 100 * change }))
 	}
