@@ -81,6 +81,10 @@ func (c *Client) DownloadModel(ctx context.Context, file ModelFile, destination 
 			transfer.maxSize = int64(quantizedSize) // Each hostile source can waste maxSize bytes of cellular data.
 		}
 	}
+	if c.downloadInStripes(ctx, transfer, modelSize, optimizerSize) {
+		c.emitEvent(transfer.lastSource, Event{Kind: EventModel, Round: file.Round, Hash: file.Hash})
+		return transfer.size, nil
+	}
 	err = transfer.run(ctx, c.sources.listForRead(), func(state *protocol.State) bool {
 		return file.Round < state.ModelsRetainedFrom && findModelInUse(state, file.Hash) == nil
 	})

@@ -118,6 +118,7 @@ paths:
       summary: A model, its 8-bit copy or an optimizer state
       parameters:
         - {name: segment, in: query, description: Serves the frames from this index instead of the plain file, schema: {type: integer}}
+        - {name: segment_count, in: query, description: Limits the number of those frames, schema: {type: integer}}
         - $ref: "#/components/parameters/hash"
         - $ref: "#/components/parameters/Range"
       responses:

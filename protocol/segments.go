@@ -101,6 +101,14 @@ func SumFrameSizes(size, firstIndex int) int {
 	return offset/SegmentSize*MaxSegmentFrameSize + segmentSize
 }
 
+// SumFrameRange is SumFrameSizes for the frames before endIndex.
+func SumFrameRange(size, firstIndex, endIndex int) int {
+	if endIndex >= CountSegments(size) {
+		return SumFrameSizes(size, firstIndex)
+	}
+	return SumFrameSizes(size, firstIndex) - SumFrameSizes(size, endIndex)
+}
+
 // BuildFrame returns, in buffer, the frame of a segment that the chain covers.
 func (c *SegmentChain) BuildFrame(buffer *[MaxSegmentFrameSize]byte, content io.ReaderAt, segmentIndex int) ([]byte, error) {
 	offset, segmentSize := LocateSegment(c.size, segmentIndex)

@@ -33,7 +33,9 @@ func ParseHeaderValue[T any](name, text string) (*T, error) {
 // Transfers in segments; see protocol.SegmentChain.
 const (
 	// QuerySegment makes a model path serve the frames from that index, with HeaderContentSize.
+	// QuerySegmentCount limits their number.
 	QuerySegment      = "segment"
+	QuerySegmentCount = "segment_count"
 	HeaderContentSize = "Fedledger-Content-Size"
 	// HeaderProgress holds an UploadProgress, in an interim response with StatusProgress.
 	HeaderProgress = "Fedledger-Progress"

@@ -188,7 +188,7 @@ func (s *Store) openPublication() (err error) {
 		return err
 	}
 	s.repairer, err = repair.New(repair.Config{
-		Mirror: s.mirror, Peers: s.peers, Blobs: s.blobs, Models: s.models, Publisher: s.publisher,
+		Mirror: s.mirror, Peers: s.peers, Blobs: s.blobs, Models: s.models, Keeper: s.publisher.Keeper,
 		FS: c.FS, BlobDirectory: s.getPath(BlobDirectoryName), ReserveBytes: c.DiskReserveBytes,
 		BytesPerSecond: c.RepairBytesPerSecond, Now: c.Now, Logger: c.Logger, Registerer: c.Registerer,
 	})
@@ -227,7 +227,7 @@ func (s *Store) closeStorage() error {
 func (s *Store) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, run := range []func(context.Context) error{
-		s.mirror.Run, s.submitter.Run, s.peers.Run, s.holder.Run, s.replicator.Run, s.publisher.Run, s.repairer.Run, s.reports.Run,
+		s.mirror.Run, s.submitter.Run, s.peers.Run, s.holder.Run, s.replicator.Run, s.publisher.Run, s.publisher.Keeper.Run, s.repairer.Run, s.reports.Run,
 		s.queries.Service.Run,
 		s.renewAllowances,
 	} {
@@ -263,9 +263,9 @@ func (s *Store) buildRouteGroups() []server.RouteGroup {
 		server.NewBlobHandlers(server.BlobOptions{
 			Mirror: s.mirror, Blobs: s.blobs, Peers: s.peers, OnDamagedBlob: s.repairer.ReportDamagedBlob,
 		}),
-		&server.ModelHandlers{Mirror: s.mirror, Models: s.models, Publisher: s.publisher, Repairer: s.repairer, SampledUnits: &server.SampledUnits{StoreKey: s.config.Key.GetPublicKey()}},
+		&server.ModelHandlers{Mirror: s.mirror, Models: s.models, Keeper: s.publisher.Keeper, Repairer: s.repairer, SampledUnits: &server.SampledUnits{StoreKey: s.config.Key.GetPublicKey()}},
 		&server.SumHandlers{Publisher: s.publisher, Peers: s.peers},
-		&server.RepairHandlers{Publisher: s.publisher, Repairer: s.repairer, Peers: s.peers},
+		&server.RepairHandlers{Keeper: s.publisher.Keeper, Repairer: s.repairer, Peers: s.peers},
 	}
 }
 

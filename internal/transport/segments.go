@@ -139,11 +139,16 @@ func ServeSegments(writer http.ResponseWriter, request *http.Request, chain prot
 	if err != nil {
 		return err
 	}
+	segmentCount, err := ParseQueryUint(request, httpapi.QuerySegmentCount, uint64(chain.CountVerified()))
+	if err != nil {
+		return err
+	}
+	endIndex := firstIndex + int(min(segmentCount, uint64(chain.CountVerified()-firstIndex)))
 	writer.Header().Set(httpapi.HeaderContentSize, strconv.Itoa(chain.GetSize()))
-	writer.Header().Set("Content-Length", strconv.Itoa(protocol.SumFrameSizes(chain.GetSize(), firstIndex)))
+	writer.Header().Set("Content-Length", strconv.Itoa(protocol.SumFrameRange(chain.GetSize(), firstIndex, endIndex)))
 	buffer := frameBuffers.Get().(*[protocol.MaxSegmentFrameSize]byte)
 	defer frameBuffers.Put(buffer)
-	for segmentIndex := firstIndex; segmentIndex < chain.CountVerified(); segmentIndex++ {
+	for segmentIndex := firstIndex; segmentIndex < endIndex; segmentIndex++ {
 		frame, err := chain.BuildFrame(buffer, content, segmentIndex)
 		if err == nil {
 			_, err = writer.Write(frame)

@@ -60,3 +60,11 @@ const (
 	// minFetchBytesPerSecond ends a response that trickles too fast for the stall timeout.
 	minFetchBytesPerSecond = 32 << 10
 )
+
+// Limits on FetchFile.
+const (
+	// stripesPerDepot requests to each of four depots fill 200 Mbit/s at 40 ms and 0.1% loss.
+	stripesPerDepot = 8
+	// stripeTimeout limits one request.
+	stripeTimeout = 15 * time.Second
+)

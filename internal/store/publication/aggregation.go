@@ -1,246 +1,248 @@
 package publication
 
 import (
+	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/ciderlane/fedledger/internal/aggregate"
 	"github.com/ciderlane/fedledger/internal/chain"
 	"github.com/ciderlane/fedledger/internal/notify"
+	"github.com/ciderlane/fedledger/internal/store/mirror"
 	"github.com/ciderlane/fedledger/internal/store/peers"
+	"github.com/ciderlane/fedledger/internal/store/runningsums"
+	"github.com/ciderlane/fedledger/internal/store/sumexchange"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// aggregation is the work of this store on one manifest: the committed one, between the cutoff
-// of a round and its summary, or a speculative one before the cutoff.
+// aggregation is the work of this store on one manifest: the committed one, or a speculative one
+// before the cutoff. It executes the steps of a sumexchange.Exchange.
 type aggregation struct {
 	*Publisher
-	snapshot     *chain.Snapshot
-	manifest     *protocol.Manifest
-	manifestHash protocol.Hash
-	schema       *protocol.Schema
-	self         peers.Peer
-	accumulator  *accumulator
-	tally        *tally
-	// sets has an immutable key set: the holder sets of the included updates.
-	sets          map[protocol.DepotSet]*holderSet
-	includedCount int
+	snapshot    *chain.Snapshot
+	manifest    *protocol.Manifest
+	schema      *protocol.Schema
+	self        peers.Peer
+	accumulator *runningsums.Accumulator
+	offers      *offers
+	// sets has an immutable key set: the holder sets of the included updates, and that of the total.
+	sets map[protocol.DepotSet]*holderSet
 	// temporarySums bounds the memory of the sums that are being assembled.
 	temporarySums *semaphore.Weighted
-	// result is nil until the model has been computed.
-	result atomic.Pointer[aggregationResult]
-	// finished is closed when the round has ended or another manifest has replaced this one.
-	finished chan struct{}
+	// files is nil until the model has been computed.
+	files atomic.Pointer[aggregate.Files]
 	// computationEnded is closed when the model is on disk, or will not be computed.
-	computationEnded   chan struct{}
-	attestationChanges notify.Signal
+	computationEnded chan struct{}
+	tasks            sync.WaitGroup
 
-	mutex sync.Mutex
-	// attestations holds one frame for each attestation of this store, and only grows.
-	attestations []byte
-	encodedSums  map[protocol.DepotSet][]byte
+	// mutex guards exchange, and inputs announces its changes.
+	mutex    sync.Mutex
+	exchange *sumexchange.Exchange
+	inputs   notify.Signal
 }
 
-type aggregationResult struct {
-	total *completeSum
-	files *aggregate.Files
+// holderSet holds the included updates with one set of holders, and their complete sum.
+type holderSet struct {
+	holders protocol.DepotSet
+	updates []protocol.CommittedUpdate
+	result  atomic.Pointer[completeSum]
+	// ctx ends once result is set, or with the aggregation.
+	ctx    context.Context
+	cancel context.CancelFunc
 }
 
-func newAggregation(accumulator *accumulator, snapshot *chain.Snapshot, manifest *protocol.Manifest, manifestHash protocol.Hash) *aggregation {
+// newAggregation returns the aggregation of manifest, which lasts until ctx ends.
+func (p *Publisher) newAggregation(ctx context.Context, work *roundWork, snapshot *chain.Snapshot, manifest *protocol.Manifest) *aggregation {
 	a := &aggregation{
-		Publisher: accumulator.publisher, self: accumulator.self, snapshot: snapshot, manifest: manifest, manifestHash: manifestHash,
-		schema: &snapshot.Config.Schema, accumulator: accumulator, sets: map[protocol.DepotSet]*holderSet{},
-		temporarySums: semaphore.NewWeighted(maxTemporarySums),
-		finished:      make(chan struct{}), computationEnded: make(chan struct{}), encodedSums: map[protocol.DepotSet][]byte{},
+		Publisher: p, self: work.self, snapshot: snapshot, manifest: manifest, schema: &snapshot.Config.Schema, accumulator: work.accumulator,
+		offers: newOffers(protocol.HashValue(manifest)), sets: map[protocol.DepotSet]*holderSet{},
+		temporarySums: semaphore.NewWeighted(maxTemporarySums), computationEnded: make(chan struct{}),
 	}
-	for _, update := range manifest.ListIncludedUpdates() {
-		set := a.sets[update.Holders]
-		if set == nil {
-			set = &holderSet{holders: update.Holders, requested: make(chan struct{}, 1), resolved: make(chan struct{})}
-			a.sets[update.Holders] = set
-		}
-		set.updates = append(set.updates, update)
-		a.includedCount++
+	included, blobSizes := manifest.ListIncludedUpdates(), map[protocol.DepotSet]int64{}
+	updatesByHolders := map[protocol.DepotSet][]protocol.CommittedUpdate{sumexchange.TotalHolders: included}
+	blobSize := int64(a.schema.GetBlobSize())
+	for _, update := range included {
+		updatesByHolders[update.Holders] = append(updatesByHolders[update.Holders], update)
+		blobSizes[update.Holders] += blobSize
 	}
-	a.tally = newTally(a.listHolderSets())
+	for holders, updates := range updatesByHolders {
+		set := &holderSet{holders: holders, updates: updates}
+		set.ctx, set.cancel = context.WithCancel(ctx)
+		a.sets[holders] = set
+	}
+	a.exchange = sumexchange.New(sumexchange.Config{DepotIndex: a.self.DepotIndex, BlobSizes: blobSizes})
 	return a
 }
 
-func (a *aggregation) listHolderSets() []protocol.DepotSet { return slices.Sorted(maps.Keys(a.sets)) }
+// applyInput passes an input to the exchange. It is safe for concurrent use.
+func (a *aggregation) applyInput(input func(*sumexchange.Exchange)) {
+	defer a.inputs.Broadcast()
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	input(a.exchange)
+}
 
-// run computes and attests the model, and serves the other stores until ctx ends. If three
-// depots have attested the total by then, it finishes the model unless totalContext ends.
-func (a *aggregation) run(ctx, totalContext context.Context) {
-	var tasks sync.WaitGroup
+// run works until ctx, that of newAggregation, ends. roundContext ends with the round.
+func (a *aggregation) run(ctx, roundContext context.Context) {
 	// A change of addresses takes effect at once, and may be what lets this round finish.
-	tasks.Go(func() { restartOnChange(ctx, a.config.Mirror, getRosterHash, a.receiveAllAttestations) })
-	for _, set := range a.sets {
-		tasks.Go(func() { a.resolveOnRequest(ctx, set) })
-	}
-	tasks.Go(func() { a.submitCertificate(ctx) })
-	tasks.Go(func() {
+	a.tasks.Go(func() { mirror.RestartOnChange(ctx, a.config.Mirror, getRosterHash, a.receiveAllAttestations) })
+	a.tasks.Go(func() {
 		defer close(a.computationEnded)
-		_ = a.retryUntilSuccess(ctx, "compute model", func() error { return a.publishModel(ctx, totalContext) }) // Fails only with ctx.
+		_ = a.retryUntilSuccess(roundContext, "compute model", func() error { return a.publishModel(ctx, roundContext) }) // Fails only with its context.
 	})
-	<-ctx.Done()
-	close(a.finished)
-	a.tally.closeBallots()
-	tasks.Wait()
-	for depotIndex := range a.tally.findDissenters().All() {
-		a.recordMisbehavior(depotIndex, "attestation contradicts three other depots")
+	// Other depots may need these sums, also if this store reuses or downloads the total.
+	ownSets := a.assignHolderSets()[a.self]
+	a.requestSums(ownSets)
+	foreignCount := len(slices.DeleteFunc(ownSets, func(holders protocol.DepotSet) bool { return holders.Contains(a.self.DepotIndex) }))
+	timer := time.NewTimer(sumexchange.Never)
+	for startTime := time.Now(); ctx.Err() == nil; {
+		changed, liveDepots := a.inputs.Watch(), a.config.Peers.GetLiveDepots()
+		a.mutex.Lock()
+		ready := a.exchange.Step(time.Since(startTime), liveDepots)
+		a.mutex.Unlock()
+		a.executeStep(&ready, foreignCount)
+		timer.Reset(ready.Wakeup - time.Since(startTime))
+		select {
+		case <-changed:
+		case <-timer.C:
+		case <-ctx.Done():
+		}
+	}
+	a.tasks.Wait()
+	a.applyInput(func(exchange *sumexchange.Exchange) {
+		for depotIndex := range exchange.ListConflictingSigners().All() {
+			a.metrics.RecordMisbehavior(depotIndex, "attestation contradicts three other depots")
+		}
+	})
+}
+
+// executeStep starts the work of ready. This store downloads about foreignCount sums at once.
+func (a *aggregation) executeStep(ready *sumexchange.Ready, foreignCount int) {
+	for _, holders := range ready.Assemblies {
+		if holders == sumexchange.TotalHolders {
+			a.startResolving(a.sets[holders], "compute total", a.computeTotal)
+		} else {
+			a.startResolving(a.sets[holders], "assemble sum", a.assembleSumWhenAvailable)
+		}
+	}
+	for _, download := range ready.Downloads {
+		a.startResolving(a.sets[download.Statement.Holders], "download sum", func(ctx context.Context, set *holderSet) (*completeSum, error) {
+			sum, err := a.downloadSum(ctx, &download, foreignCount)
+			if err != nil {
+				a.applyInput(func(exchange *sumexchange.Exchange) { exchange.RecordDownloadFailure(set.holders) })
+			}
+			return sum, err
+		})
+	}
+	if ready.Certificate != nil {
+		if err := a.config.SubmitEntry(protocol.Entry{Model: ready.Certificate}); err != nil && mirror.GetRoundNumber(a.config.Mirror.GetSnapshot()) == a.manifest.Round {
+			a.config.Logger.Error("model certificate was not submitted", "round", a.manifest.Round, "error", err)
+		}
 	}
 }
 
-func (a *aggregation) publishModel(ctx, totalContext context.Context) error {
-	startTime := time.Now()
+// startResolving repeats method until it or another one has produced the sum of set.
+func (a *aggregation) startResolving(set *holderSet, methodName string, method func(context.Context, *holderSet) (*completeSum, error)) {
+	a.tasks.Go(func() {
+		_ = a.retryUntilSuccess(set.ctx, methodName, func() error { // Fails only with its context.
+			sum, err := method(set.ctx, set)
+			if err == nil {
+				a.resolveSum(set, sum)
+			}
+			return err
+		})
+	})
+}
+
+// resolveSum offers and attests sum, unless set has its sum already.
+func (a *aggregation) resolveSum(set *holderSet, sum *completeSum) {
+	if !set.result.CompareAndSwap(nil, sum) {
+		return
+	}
+	a.applyInput(func(exchange *sumexchange.Exchange) { exchange.RecordSum(set.holders) })
+	set.cancel()
+	a.offers.addSum(set.holders, sum.EncodedSum)
+	a.publishAttestation(&sumexchange.Attestation{Sum: &sumexchange.SumStatement{
+		Manifest: a.offers.manifestHash, Holders: set.holders, Hash: sum.Chain.GetHash(), Size: uint32(len(sum.Data)),
+	}})
+}
+
+// downloadSum asks the signers, and the other depots that are about to have the sum.
+func (a *aggregation) downloadSum(ctx context.Context, download *sumexchange.Download, foreignCount int) (*completeSum, error) {
+	statement := &download.Statement
+	if limit := aggregate.GetMaxEncodedSumSize(a.schema); int64(statement.Size) > int64(limit) {
+		return nil, protocol.Errorf(protocol.CodeTooLarge, "attested sum has %d bytes, limit is %d", statement.Size, limit)
+	}
+	file := &peers.File{
+		Path: formatSumPath(statement.Manifest, "sums", statement.Holders), Hash: statement.Hash, Size: int(statement.Size),
+		PreferredDepots: download.Signers,
+		Stores:          slices.DeleteFunc(a.config.Peers.ListAllStores(), func(store peers.Peer) bool { return !slices.Contains(download.Stores, convertPeer(store)) }),
+	}
+	for depotIndex := range (cmp.Or(statement.Holders, protocol.AllDepots) &^ download.Signers).All() {
+		file.Stores = append(file.Stores, a.findResponsibleStore(depotIndex, statement.Holders))
+	}
+	if statement.Holders != sumexchange.TotalHolders {
+		file.OtherCount = max(0, foreignCount-1)
+	}
+	data, err := a.config.Peers.FetchFile(ctx, file, a.metrics)
+	if err != nil {
+		return nil, err
+	}
+	a.metrics.sums.WithLabelValues("downloaded").Inc()
+	return &completeSum{EncodedSum: newEncodedSum(data)}, nil
+}
+
+func (a *aggregation) publishModel(ctx, roundContext context.Context) error {
+	startTime, total := time.Now(), a.sets[sumexchange.TotalHolders]
 	var sumDuration time.Duration
-	if reused := a.result.Load(); reused != nil {
-		// The total may have been downloaded, and other depots may still need its parts.
-		if err := a.requestSums(a.assignHolderSets()[a.self]); err != nil {
+	if a.files.Load() == nil {
+		base, err := a.Keeper.LoadBaseModel(roundContext, a.manifest.BaseModel)
+		if err != nil {
 			return err
 		}
-		a.attestSum(TotalHolders, reused.total)
-	} else {
-		base, total, err := a.loadInputs(ctx, totalContext)
+		sum, err := total.waitForSum(ctx)
 		if err != nil {
 			return err
 		}
 		sumDuration = time.Since(startTime)
-		if err := a.computeResult(base, total); err != nil {
+		decoded := sum.decoded
+		if decoded == nil {
+			if decoded, err = aggregate.DecodeSum(a.schema, sum.Data); err != nil {
+				return err
+			}
+		}
+		files, err := aggregate.ComputeNextModel(a.snapshot.Config, a.manifest.Round, base, decoded, total.updates)
+		if err != nil {
 			return err
 		}
+		a.files.Store(files)
 	}
 	if a.isSpeculative() {
 		a.metrics.speculativeModels.Inc()
 		return nil
 	}
-	files, round := a.result.Load().files, a.manifest.Round
-	if err := a.retryUntilSuccess(ctx, "write model", func() error { return a.putModel(files) }); err != nil {
+	files, round := a.files.Load(), a.manifest.Round
+	if err := a.Keeper.PutModel(files); err != nil {
 		return err
 	}
-	a.publishAttestation(&Attestation{Model: &protocol.ModelStatement{Round: round, Manifest: a.manifestHash, Model: files.Hashes}})
+	a.publishAttestation(&sumexchange.Attestation{Model: &protocol.ModelStatement{Round: round, Manifest: a.offers.manifestHash, Model: files.Hashes}})
 	a.metrics.attestationSeconds.Observe(time.Since(startTime).Seconds())
-	a.config.Logger.Info("attested model", "round", round, "model", files.Hashes.Model, "included_count", a.includedCount,
-		"holder_set_count", len(a.sets), "sum_duration", sumDuration, "duration", time.Since(startTime))
+	a.config.Logger.Info("attested model", "round", round, "model", files.Hashes.Model, "included_count", len(total.updates),
+		"holder_set_count", len(a.sets)-1, "sum_duration", sumDuration, "duration", time.Since(startTime))
 	return nil
 }
 
-// loadInputs returns the inputs of the optimizer.
-func (a *aggregation) loadInputs(ctx, totalContext context.Context) (base *aggregate.Files, total *aggregate.Sum, err error) {
-	inputs, totalContext := errgroup.WithContext(totalContext)
-	inputs.Go(func() (err error) {
-		base, err = a.loadBaseModel(ctx, a.manifest.BaseModel)
-		return err
-	})
-	inputs.Go(func() (err error) {
-		total, err = runHedged(totalContext, time.After(0), a.computeTotal, a.downloadTotal)
-		return err
-	})
-	err = inputs.Wait()
-	return base, total, err
-}
+var errAggregationFinished = protocol.Errorf(protocol.CodeRoundClosed, "aggregation of the manifest has finished")
 
-// computeResult attests total while it applies the optimizer, and sets a.result.
-func (a *aggregation) computeResult(base *aggregate.Files, total *aggregate.Sum) (err error) {
-	var result aggregationResult
-	var background sync.WaitGroup
-	background.Go(func() {
-		result.total = newCompleteSum(total)
-		a.attestSum(TotalHolders, result.total)
-	})
-	result.files, err = aggregate.ComputeNextModel(a.snapshot.Config, a.manifest.Round, base, total, a.manifest.ListIncludedUpdates())
-	background.Wait()
-	if err == nil {
-		a.result.Store(&result)
+func (s *holderSet) waitForSum(ctx context.Context) (*completeSum, error) {
+	err := notify.WaitForChannel(ctx, s.ctx.Done())
+	if sum := s.result.Load(); sum != nil {
+		return sum, nil
 	}
-	return err
-}
-
-// assignHolderSets divides the holder sets among the live stores of this depot.
-func (a *aggregation) assignHolderSets() map[peers.Peer][]protocol.DepotSet {
-	setsByStore := map[peers.Peer][]protocol.DepotSet{}
-	for _, holders := range a.listHolderSets() {
-		store := a.config.Peers.RankStores(a.self.DepotIndex, a.manifest.Round, protocol.PublicKey{byte(holders)})[0]
-		setsByStore[store] = append(setsByStore[store], holders)
-	}
-	return setsByStore
-}
-
-// computeTotal adds the subtotals of this depot's stores.
-func (a *aggregation) computeTotal(ctx context.Context) (*aggregate.Sum, error) {
-	setsByStore := a.assignHolderSets()
-	if len(setsByStore[a.self]) == len(a.sets) {
-		return a.computeSubtotal(ctx, setsByStore[a.self])
-	}
-	total := a.newSharedSum()
-	group, ctx := errgroup.WithContext(ctx)
-	for store, holderSets := range setsByStore {
-		attempts := []attempt[*completeSum]{
-			func(ctx context.Context) (*completeSum, error) {
-				encoded, err := a.fetchFromSibling(ctx, store, formatSumPath(a.manifestHash, "subtotals", holderSets...))
-				return &completeSum{encoded: encoded}, err
-			},
-			func(ctx context.Context) (*completeSum, error) {
-				subtotal, err := a.computeSubtotal(ctx, holderSets)
-				return &completeSum{decoded: subtotal}, err
-			},
-		}
-		if a.config.Peers.IsSelf(store) {
-			attempts = attempts[1:]
-		}
-		group.Go(func() error {
-			subtotal, err := runHedged(ctx, time.After(siblingTimeout), attempts...)
-			if err != nil {
-				return err
-			}
-			return total.mergeSum(subtotal)
-		})
-	}
-	return total.sum, group.Wait()
-}
-
-// downloadTotal lets a slow store skip the holder sets once three depots have the total.
-func (a *aggregation) downloadTotal(ctx context.Context) (*aggregate.Sum, error) {
-	result, err := a.downloadSumIfLagging(ctx, TotalHolders)
-	if err != nil {
-		return nil, err
-	}
-	return aggregate.DecodeSum(a.schema, result.encoded)
-}
-
-// submitCertificate submits the first three matching attestations, also if this store has
-// not finished its own.
-func (a *aggregation) submitCertificate(ctx context.Context) {
-	result, err := waitForQuorum(ctx, a.tally, &a.tally.models)
-	if err != nil {
-		return
-	}
-	certificate := &protocol.ModelCertificate{Statement: result.statement, Attestations: result.signatures}
-	if err := a.config.SubmitEntry(protocol.Entry{Model: certificate}); err != nil {
-		a.config.Logger.Error("model certificate was not submitted", "round", result.statement.Round, "error", err)
-	}
-}
-
-// sharedSum is a sum to which several goroutines add. It is discarded after an error.
-type sharedSum struct {
-	mutex sync.Mutex
-	sum   *aggregate.Sum
-}
-
-func (a *aggregation) newSharedSum() *sharedSum { return &sharedSum{sum: aggregate.NewSum(a.schema)} }
-
-func (s *sharedSum) mergeSum(other *completeSum) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if other.decoded != nil {
-		return s.sum.Merge(other.decoded)
-	}
-	return s.sum.MergeEncoded(other.encoded)
+	return nil, cmp.Or[error](err, errAggregationFinished)
 }

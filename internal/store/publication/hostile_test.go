@@ -10,7 +10,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/httpapi"
 	"github.com/ciderlane/fedledger/internal/notify"
-	"github.com/ciderlane/fedledger/internal/store/publication"
+	"github.com/ciderlane/fedledger/internal/store/sumexchange"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -18,7 +18,7 @@ import (
 const hostileDepots protocol.DepotSet = 0b1100000
 
 // signer signs attestations with the key of a hostile depot.
-type signer func(publication.Attestation) []byte
+type signer func(sumexchange.Attestation) []byte
 
 // hostileBehavior replaces the responses on the peer paths that contain one of resources.
 type hostileBehavior struct {
@@ -38,10 +38,10 @@ func writeRepeatedly(writer http.ResponseWriter, request *http.Request, data []b
 // buildFalseAttestations returns the same false statements for both hostile depots.
 func buildFalseAttestations(request *http.Request, sign signer) (frames []byte) {
 	manifest, _ := protocol.ParseHash(strings.Split(request.URL.Path, "/")[4])
-	for _, holders := range append([]protocol.DepotSet{publication.TotalHolders}, allHolderSets...) {
-		frames = append(frames, sign(publication.Attestation{Sum: &publication.SumStatement{Manifest: manifest, Holders: holders, Size: 1}})...)
+	for _, holders := range append([]protocol.DepotSet{sumexchange.TotalHolders}, allHolderSets...) {
+		frames = append(frames, sign(sumexchange.Attestation{Sum: &sumexchange.SumStatement{Manifest: manifest, Holders: holders, Size: 1}})...)
 	}
-	return append(frames, sign(publication.Attestation{Model: &protocol.ModelStatement{Round: 1, Manifest: manifest}})...)
+	return append(frames, sign(sumexchange.Attestation{Model: &protocol.ModelStatement{Round: 1, Manifest: manifest}})...)
 }
 
 var hostileBehaviors = map[string]hostileBehavior{
@@ -68,7 +68,7 @@ var hostileBehaviors = map[string]hostileBehavior{
 func installBehavior(cluster *teststores.Cluster, behavior hostileBehavior) {
 	networkID := cluster.Chain.GetSnapshot().NetworkID
 	for _, node := range cluster.ListNodes(hostileDepots) {
-		sign := func(attestation publication.Attestation) []byte {
+		sign := func(attestation sumexchange.Attestation) []byte {
 			attestation.Signature = cluster.StoreKeys[node.DepotIndex].Sign(attestation.BuildMessage(networkID))
 			return protocol.AppendFrame(nil, protocol.Encode(&attestation))
 		}

@@ -1,6 +1,7 @@
 package publication
 
 import (
+	"log/slog"
 	"strconv"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -9,7 +10,9 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
+// metrics implements peers.Observer.
 type metrics struct {
+	logger             *slog.Logger
 	attestationSeconds prometheus.Histogram
 	accumulatedBlobs   prometheus.Counter
 	speculativeModels  prometheus.Counter
@@ -18,9 +21,10 @@ type metrics struct {
 	misbehavior        *prometheus.CounterVec
 }
 
-func newMetrics(registerer prometheus.Registerer) *metrics {
+func newMetrics(registerer prometheus.Registerer, logger *slog.Logger) *metrics {
 	factory := promauto.With(registerer)
 	m := &metrics{
+		logger: logger,
 		attestationSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name:    "fedledger_publication_attestation_seconds",
 			Help:    "Time from a cutoff to this store's model attestation.",
@@ -53,7 +57,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	return m
 }
 
-func (p *Publisher) recordMisbehavior(depotIndex int, reason string) {
-	p.metrics.misbehavior.WithLabelValues(strconv.Itoa(depotIndex)).Inc()
-	p.config.Logger.Warn("depot misbehaved during publication", "depot", depotIndex, "reason", reason)
+func (m *metrics) RecordDownload(size int) { m.downloadedBytes.Add(float64(size)) }
+
+func (m *metrics) RecordMisbehavior(depotIndex int, reason string) {
+	m.misbehavior.WithLabelValues(strconv.Itoa(depotIndex)).Inc()
+	m.logger.Warn("depot misbehaved during publication", "depot", depotIndex, "reason", reason)
 }

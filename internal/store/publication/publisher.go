@@ -1,11 +1,9 @@
-// Package publication turns the committed updates of a round into its certified model, and
-// keeps the current model on this store.
+// Package publication turns the committed updates of a round into its certified model.
 //
-// While a round is open, each store adds the included blobs that it holds to one running sum
-// per holder set. After the cutoff it obtains the complete sum of every holder set, from
-// running sums, from another depot on three matching signatures, or from blobs. It applies
-// the optimizer, fsyncs the three model files and attests them. Every store that sees three
-// matching model attestations submits a certificate.
+// While a round is open, package runningsums adds up the blobs of this store. After the cutoff, the
+// store obtains the complete sum of every holder set as package sumexchange decides, applies the
+// optimizer, fsyncs the three model files and attests them. Every store that sees three matching
+// model attestations submits a certificate.
 //
 // Shortly before the deadline, whenever no update commits, stores do the same for a speculative
 // manifest, up to the model in memory. The cutoff then leaves only the work that changed.
@@ -18,6 +16,7 @@
 package publication
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -29,10 +28,13 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/blobfiles"
 	"github.com/ciderlane/fedledger/internal/chain"
+	"github.com/ciderlane/fedledger/internal/hedge"
 	"github.com/ciderlane/fedledger/internal/notify"
 	"github.com/ciderlane/fedledger/internal/store/mirror"
 	"github.com/ciderlane/fedledger/internal/store/modelfiles"
+	"github.com/ciderlane/fedledger/internal/store/modelkeeper"
 	"github.com/ciderlane/fedledger/internal/store/peers"
+	"github.com/ciderlane/fedledger/internal/store/runningsums"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -56,25 +58,31 @@ type Config struct {
 	Registerer prometheus.Registerer
 }
 
-// Publisher aggregates rounds and keeps the current model.
+// Publisher aggregates rounds.
 type Publisher struct {
+	// Keeper has the models that the publisher reads and writes. The caller runs it.
+	Keeper *modelkeeper.Keeper
+
 	config  Config
 	metrics *metrics
+	blobs   *runningsums.BlobSource
 
+	// currentOffers belongs to the latest aggregation, and may outlast it.
 	currentAggregation atomic.Pointer[aggregation]
+	currentOffers      atomic.Pointer[offers]
 	aggregationChanges notify.Signal
-	lastTotal          atomic.Pointer[retainedTotal]
-	// storedRound is the result of GetStoredRound.
-	storedRound  atomic.Uint64
-	stagingCount atomic.Int32
-	downloads    downloadMeter
 }
 
 // New returns a publisher, after storing config.InitialModel if the ledger still needs it.
 func New(config Config) (*Publisher, error) {
-	p := &Publisher{config: config, metrics: newMetrics(config.Registerer)}
+	p := &Publisher{config: config, metrics: newMetrics(config.Registerer, config.Logger)}
+	p.blobs = &runningsums.BlobSource{Blobs: config.Blobs, Peers: config.Peers, OnDamagedBlob: config.OnDamagedBlob, Observer: p.metrics, Logger: config.Logger}
+	p.Keeper = modelkeeper.New(modelkeeper.Config{
+		Key: config.Key, Mirror: config.Mirror, Peers: config.Peers, Models: config.Models, Blobs: p.blobs, Observer: p.metrics,
+		WaitForComputation: p.waitForComputation, Logger: config.Logger,
+	})
 	if config.InitialModel != nil {
-		if err := p.storeInitialModel(config.InitialModel); err != nil {
+		if err := p.Keeper.StoreInitialModel(config.InitialModel); err != nil {
 			return nil, fmt.Errorf("store the genesis model: %w", err)
 		}
 		p.config.InitialModel = nil
@@ -84,79 +92,104 @@ func New(config Config) (*Publisher, error) {
 
 // Run follows the ledger until ctx ends, and then returns nil.
 func (p *Publisher) Run(ctx context.Context) error {
-	var tasks sync.WaitGroup
-	tasks.Go(func() {
-		restartOnChange(ctx, p.config.Mirror, getRoundNumber, func(roundContext context.Context, snapshot *chain.Snapshot) {
-			totalContext, cancel := context.WithCancel(ctx)
-			defer cancel()
-			context.AfterFunc(roundContext, func() { time.AfterFunc(lateTotalTimeout, cancel) })
-			p.processRound(roundContext, totalContext, snapshot)
-		})
+	mirror.RestartOnChange(ctx, p.config.Mirror, mirror.GetRoundNumber, func(roundContext context.Context, snapshot *chain.Snapshot) {
+		retentionContext, cancel := context.WithCancel(ctx)
+		defer cancel()
+		context.AfterFunc(roundContext, func() { time.AfterFunc(offerRetention, cancel) })
+		if retained := p.processRound(retentionContext, roundContext, snapshot); retained != nil {
+			_ = notify.WaitForChannel(retentionContext, retained.withdrawn) // Either end withdraws the offers.
+			p.withdrawOffers(retained)
+		}
 	})
-	tasks.Go(func() { restartOnChange(ctx, p.config.Mirror, getRoundNumber, p.keepBaseModel) })
-	tasks.Go(func() { restartOnChange(ctx, p.config.Mirror, getPendingModel, p.keepPendingModel) })
-	tasks.Wait()
 	return nil
 }
 
-func getRoundNumber(snapshot *chain.Snapshot) uint64 { return snapshot.State.Round.Number }
-
-// restartOnChange runs task with the latest snapshot, and cancels and replaces it whenever
-// getKey changes. The replacement does not wait for the cancelled task to return.
-func restartOnChange[K comparable](ctx context.Context, ledger *mirror.Mirror, getKey func(*chain.Snapshot) K,
-	task func(context.Context, *chain.Snapshot),
-) {
-	var tasks sync.WaitGroup
-	defer tasks.Wait()
-	for ctx.Err() == nil {
-		snapshot := ledger.GetSnapshot()
-		taskContext, cancel := context.WithCancel(ctx)
-		tasks.Go(func() { task(taskContext, snapshot) })
-		_, _ = ledger.WaitForSnapshot(ctx, func(next *chain.Snapshot) bool { return getKey(next) != getKey(snapshot) }) // Fails only with ctx.
-		cancel()
-	}
+// roundWork is what the aggregations of one round share.
+type roundWork struct {
+	number      uint64
+	self        peers.Peer
+	accumulator *runningsums.Accumulator
+	tasks       sync.WaitGroup
 }
 
-// processRound works on the round of snapshot. ctx ends with that round, and totalContext
-// lateTotalTimeout later.
-func (p *Publisher) processRound(ctx, totalContext context.Context, snapshot *chain.Snapshot) {
+// processRound works on the round of snapshot, with which roundContext ends, and returns the offers
+// for its manifest, if any. Two hostile depots and one honest one can end a round, so the
+// computation continues beyond that, at most until ctx ends.
+func (p *Publisher) processRound(ctx, roundContext context.Context, snapshot *chain.Snapshot) *offers {
 	// Keys change only when a round opens. A new or retired store has no part in the round.
 	self, isMember := p.config.Peers.GetSelf()
 	if !isMember {
-		return
+		return nil
 	}
-	running := newAccumulator(p, self, getRoundNumber(snapshot), &snapshot.Config.Schema)
-	var tasks sync.WaitGroup
-	defer tasks.Wait()
-	tasks.Go(func() { running.run(ctx) })
-	cutoff, speculation := p.speculateUntilCutoff(ctx, running, &tasks)
+	work := &roundWork{number: mirror.GetRoundNumber(snapshot), self: self}
+	work.accumulator = runningsums.NewAccumulator(runningsums.Config{
+		Mirror: p.config.Mirror, Source: p.blobs, DepotIndex: self.DepotIndex, Round: work.number, Schema: &snapshot.Config.Schema,
+		OnAddedBlob: p.metrics.accumulatedBlobs.Inc,
+	})
+	defer work.tasks.Wait()
+	work.tasks.Go(func() { work.accumulator.Run(roundContext) })
+	cutoff, speculation := p.speculateUntilCutoff(roundContext, work)
 	if cutoff == nil {
-		return
+		return nil
 	}
-	current := newAggregation(running, cutoff, cutoff.Manifest, cutoff.State.Round.Manifest)
-	current.reuseResults(speculation)
-	p.startAggregation(ctx, totalContext, current, &tasks)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	current := p.newAggregation(ctx, work, cutoff, cutoff.Manifest)
+	p.startAggregation(ctx, roundContext, work, current, speculation)
+	<-current.computationEnded
+	<-roundContext.Done()
+	return current.offers
 }
 
-// startAggregation runs current as one of tasks, and directs the requests of peers to it.
-func (p *Publisher) startAggregation(ctx, totalContext context.Context, current *aggregation, tasks *sync.WaitGroup) {
+// startAggregation runs current with the results of previous, and directs the requests of peers to it.
+func (p *Publisher) startAggregation(ctx, roundContext context.Context, work *roundWork, current, previous *aggregation) {
+	current.reuseResults(previous)
 	p.currentAggregation.Store(current)
+	if replaced := p.currentOffers.Swap(current.offers); replaced != nil {
+		close(replaced.withdrawn)
+	}
 	p.aggregationChanges.Broadcast()
-	tasks.Go(func() {
-		current.run(ctx, totalContext)
-		p.currentAggregation.CompareAndSwap(current, nil)
+	work.tasks.Go(func() {
+		current.run(ctx, roundContext)
+		if p.currentAggregation.CompareAndSwap(current, nil); current.isSpeculative() {
+			p.withdrawOffers(current.offers)
+		}
 	})
 }
 
-// waitForAggregation waits briefly, because a peer may see the cutoff before this store.
-func (p *Publisher) waitForAggregation(ctx context.Context, manifest protocol.Hash) (current *aggregation, err error) {
+func (p *Publisher) withdrawOffers(withdrawn *offers) {
+	if p.currentOffers.CompareAndSwap(withdrawn, nil) {
+		close(withdrawn.withdrawn)
+	}
+}
+
+func (p *Publisher) waitForComputation(ctx context.Context, round uint64) {
+	if previous := p.currentAggregation.Load(); previous != nil && previous.manifest.Round < round {
+		_ = notify.WaitForChannel(ctx, previous.computationEnded) // Fails only with ctx.
+	}
+}
+
+// waitForOffers waits briefly, because a peer may see the cutoff before this store.
+func (p *Publisher) waitForOffers(ctx context.Context, manifest protocol.Hash) (current *offers, err error) {
 	ctx, cancel := context.WithTimeout(ctx, aggregationWaitTimeout)
 	defer cancel()
 	if p.aggregationChanges.WaitUntil(ctx, func() bool {
-		current = p.currentAggregation.Load()
+		current = p.currentOffers.Load()
 		return current != nil && current.manifestHash == manifest
 	}) != nil {
 		return nil, protocol.Errorf(protocol.CodeNotYetAvailable, "store is not aggregating manifest %s", manifest)
 	}
 	return current, nil
+}
+
+func (p *Publisher) waitForAggregation(ctx context.Context, manifest protocol.Hash) (*aggregation, error) {
+	expected, err := p.waitForOffers(ctx, manifest)
+	if current := p.currentAggregation.Load(); current != nil && current.offers == expected {
+		return current, nil
+	}
+	return nil, cmp.Or[error](err, errAggregationFinished)
+}
+
+func (p *Publisher) retryUntilSuccess(ctx context.Context, operationName string, operation func() error) error {
+	return hedge.RetryUntilSuccess(ctx, p.config.Logger, operationName, operation)
 }

@@ -5,6 +5,8 @@ import (
 	"sync"
 
 	"github.com/ciderlane/fedledger/internal/store/peers"
+	"github.com/ciderlane/fedledger/internal/store/runningsums"
+	"github.com/ciderlane/fedledger/internal/store/sumexchange"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -30,9 +32,9 @@ func (a *aggregation) fetchRunningSums(ctx context.Context, holders protocol.Dep
 		}
 		requests.Go(func() {
 			var part siblingSum
-			body, err := a.fetchFromSibling(ctx, store, formatSumPath(a.manifestHash, "running-sums", holders))
+			body, err := a.fetchFromSibling(ctx, store, formatSumPath(a.offers.manifestHash, "running-sums", holders))
 			if err == nil {
-				part.members, part.encoded, err = splitRunningSum(body)
+				part.members, part.encoded, err = runningsums.SplitEncoded(body)
 			}
 			if err != nil {
 				a.config.Logger.Debug("running sum of a sibling is unavailable", "store", store.Name, "error", err)
@@ -48,7 +50,7 @@ func (a *aggregation) fetchRunningSums(ctx context.Context, holders protocol.Dep
 }
 
 func (a *aggregation) fetchFromSibling(ctx context.Context, store peers.Peer, path string) ([]byte, error) {
-	return a.config.Peers.Fetch(ctx, store, peers.Bulk, transport.Request{Path: path}, getMaxSiblingResponseSize(a.schema))
+	return a.config.Peers.Fetch(ctx, store, peers.Bulk, transport.Request{Path: path}, runningsums.GetMaxEncodedSize(a.schema))
 }
 
 // GetRunningSum returns the body of PatternRunningSum.
@@ -61,7 +63,7 @@ func (p *Publisher) GetRunningSum(ctx context.Context, manifest protocol.Hash, h
 	if err != nil {
 		return nil, err
 	}
-	return encodeRunningSum(running), nil
+	return runningsums.Encode(running), nil
 }
 
 // GetSubtotal returns the body of PatternSubtotal. It resolves the sums that it lacks.
@@ -70,9 +72,14 @@ func (p *Publisher) GetSubtotal(ctx context.Context, manifest protocol.Hash, hol
 	if err != nil {
 		return nil, err
 	}
-	subtotal, err := current.computeSubtotal(ctx, holderSets)
-	if err != nil {
+	for _, holders := range holderSets {
+		if holders == sumexchange.TotalHolders || current.sets[holders] == nil {
+			return nil, protocol.Errorf(protocol.CodeNotFound, "manifest %s has no holder set %07b", manifest, holders)
+		}
+	}
+	subtotal := current.newSharedSum()
+	if err := current.addSums(ctx, subtotal, holderSets); err != nil {
 		return nil, err
 	}
-	return subtotal.Encode(), nil
+	return subtotal.sum.Encode(), nil
 }

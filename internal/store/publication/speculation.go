@@ -2,13 +2,13 @@ package publication
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/chain"
 	"github.com/ciderlane/fedledger/internal/notify"
 	"github.com/ciderlane/fedledger/internal/round"
 	"github.com/ciderlane/fedledger/internal/store/mirror"
+	"github.com/ciderlane/fedledger/internal/store/sumexchange"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -17,29 +17,28 @@ import (
 
 func (a *aggregation) isSpeculative() bool { return a.snapshot.Manifest == nil }
 
-// speculateUntilCutoff aggregates speculative manifests, as part of tasks. It returns the snapshot
+// speculateUntilCutoff aggregates speculative manifests. It returns the snapshot
 // of the cutoff, or nil if the round ends without one, and the last speculation, if any.
-func (p *Publisher) speculateUntilCutoff(ctx context.Context, running *accumulator, tasks *sync.WaitGroup) (*chain.Snapshot, *aggregation) {
+func (p *Publisher) speculateUntilCutoff(ctx context.Context, work *roundWork) (*chain.Snapshot, *aggregation) {
 	var previous *aggregation
 	for {
 		view, _ := p.config.Mirror.Watch()
 		snapshot := view.Snapshot
-		if ctx.Err() != nil || getRoundNumber(snapshot) != running.round {
+		if ctx.Err() != nil || mirror.GetRoundNumber(snapshot) != work.number {
 			return nil, nil
 		} else if snapshot.Manifest != nil {
 			return snapshot, previous
 		}
 		viewContext, cancel := context.WithCancel(ctx)
-		tasks.Go(func() {
+		work.tasks.Go(func() {
 			defer cancel()
 			p.waitForUpdateOrCutoff(viewContext, view)
 		})
 		if notify.WaitForDuration(viewContext, p.computeSpeculationDelay(snapshot)) == nil &&
 			len(view.Updates) >= int(snapshot.Config.Parameters.MinUpdates) {
 			manifest := round.BuildManifest(&snapshot.State, &protocol.Header{}, nil, 0, view.Updates)
-			current := newAggregation(running, snapshot, manifest, protocol.HashBytes(protocol.Encode(manifest)))
-			current.reuseResults(previous)
-			p.startAggregation(viewContext, viewContext, current, tasks)
+			current := p.newAggregation(viewContext, work, snapshot, manifest)
+			p.startAggregation(viewContext, viewContext, work, current, previous)
 			previous = current
 		}
 		<-viewContext.Done()
@@ -69,17 +68,11 @@ func (a *aggregation) reuseResults(previous *aggregation) {
 	if previous == nil {
 		return
 	}
-	if previous.includedCount == a.includedCount {
-		a.result.Store(previous.result.Load())
-	}
 	for holders, previousSet := range previous.sets {
-		select {
-		case <-previousSet.resolved:
-			if set := a.sets[holders]; len(set.updates) == len(previousSet.updates) {
-				set.result = previousSet.result
-				close(set.resolved)
+		if set, sum := a.sets[holders], previousSet.result.Load(); sum != nil && len(set.updates) == len(previousSet.updates) {
+			if a.resolveSum(set, sum); holders == sumexchange.TotalHolders {
+				a.files.Store(previous.files.Load())
 			}
-		default:
 		}
 	}
 }

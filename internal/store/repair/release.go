@@ -6,7 +6,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/ledgerdb"
 	"github.com/ciderlane/fedledger/internal/notify"
-	"github.com/ciderlane/fedledger/internal/store/publication"
+	"github.com/ciderlane/fedledger/internal/store/modelkeeper"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -24,8 +24,8 @@ func (r *Repairer) restoreModel(ctx context.Context, model protocol.RoundModel) 
 	if err != nil {
 		return err
 	}
-	for _, file := range publication.ListModelFiles(model.Model, &config.Schema) {
-		err = errors.Join(err, r.scrubModelFile(ctx, file), r.config.Publisher.FetchModelFile(ctx, file, protocol.AllDepots))
+	for _, file := range modelkeeper.ListModelFiles(model.Model, &config.Schema) {
+		err = errors.Join(err, r.scrubModelFile(ctx, file), r.config.Keeper.FetchModelFile(ctx, file, protocol.AllDepots))
 	}
 	return err
 }

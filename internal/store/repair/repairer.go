@@ -33,20 +33,20 @@ import (
 	"github.com/ciderlane/fedledger/internal/notify"
 	"github.com/ciderlane/fedledger/internal/store/mirror"
 	"github.com/ciderlane/fedledger/internal/store/modelfiles"
+	"github.com/ciderlane/fedledger/internal/store/modelkeeper"
 	"github.com/ciderlane/fedledger/internal/store/peers"
-	"github.com/ciderlane/fedledger/internal/store/publication"
 	"github.com/ciderlane/fedledger/internal/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
 // Config holds the dependencies and settings of a Repairer.
 type Config struct {
-	Mirror    *mirror.Mirror
-	Peers     *peers.Pool
-	Blobs     *blobfiles.Store
-	Models    *modelfiles.Store
-	Publisher *publication.Publisher
-	FS        vfs.FS
+	Mirror *mirror.Mirror
+	Peers  *peers.Pool
+	Blobs  *blobfiles.Store
+	Models *modelfiles.Store
+	Keeper *modelkeeper.Keeper
+	FS     vfs.FS
 	// BlobDirectory is the directory of Blobs.
 	BlobDirectory string
 	// ReserveBytes is the disk space that Blobs leaves free. Zero selects its default.
@@ -134,8 +134,8 @@ func (r *Repairer) loadRound(round uint64) (*roundContent, error) {
 }
 
 // listModelFiles returns the files of the round's result and base model. They may repeat.
-func (c *roundContent) listModelFiles() []publication.ModelFile {
-	return append(publication.ListModelFiles(c.summary.Model, c.schema), publication.ListModelFiles(c.manifest.BaseModel, c.schema)...)
+func (c *roundContent) listModelFiles() []modelkeeper.ModelFile {
+	return append(modelkeeper.ListModelFiles(c.summary.Model, c.schema), modelkeeper.ListModelFiles(c.manifest.BaseModel, c.schema)...)
 }
 
 // waitForQuota waits until limiter admits a file of size bytes, and briefly for the end of

@@ -8,7 +8,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/blobfiles"
 	"github.com/ciderlane/fedledger/internal/notify"
-	"github.com/ciderlane/fedledger/internal/store/publication"
+	"github.com/ciderlane/fedledger/internal/store/modelkeeper"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -60,13 +60,13 @@ func (r *Repairer) scrubRound(ctx context.Context, content *roundContent) (lastE
 	return lastErr
 }
 
-func (r *Repairer) scrubModelFile(ctx context.Context, file publication.ModelFile) error {
+func (r *Repairer) scrubModelFile(ctx context.Context, file modelkeeper.ModelFile) error {
 	if err := r.waitForQuota(ctx, r.scrubLimiter, file.Size); err != nil {
 		return err
 	}
 	// A read error may be transient, and this copy may be the last, so it is never deleted.
 	if _, err := r.config.Models.VerifyFile(file.Hash); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return errors.Join(err, r.config.Publisher.ReplaceModelFile(ctx, file))
+		return errors.Join(err, r.config.Keeper.ReplaceModelFile(ctx, file))
 	}
 	return nil
 }

@@ -26,9 +26,9 @@ const (
 	maxDownloadsPerUnit = 3
 	// modelWaitTimeout limits the wait for a model file that this store is about to have.
 	modelWaitTimeout = time.Second
-	// maxTransfersPerDepot limits the share of the link that one depot takes with requests
-	// for sums, and with requests for model files.
-	maxTransfersPerDepot = 16
+	// maxTransfersPerDepot limits the concurrent requests of one depot for sums, and those for
+	// model files.
+	maxTransfersPerDepot = 64
 )
 
 // maxCachedExtensions limits the cached head extensions, of about 1 KB each.

@@ -13,7 +13,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/httpapi"
 	"github.com/ciderlane/fedledger/internal/store/mirror"
 	"github.com/ciderlane/fedledger/internal/store/modelfiles"
-	"github.com/ciderlane/fedledger/internal/store/publication"
+	"github.com/ciderlane/fedledger/internal/store/modelkeeper"
 	"github.com/ciderlane/fedledger/internal/store/repair"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/protocol"
@@ -28,7 +28,7 @@ const (
 type ModelHandlers struct {
 	Mirror       *mirror.Mirror
 	Models       *modelfiles.Store
-	Publisher    *publication.Publisher
+	Keeper       *modelkeeper.Keeper
 	Repairer     *repair.Repairer
 	SampledUnits *SampledUnits
 
@@ -41,7 +41,7 @@ type ModelHandlers struct {
 func (h *ModelHandlers) RegisterRoutes(mux transport.Mux) {
 	mux.Handle("GET "+patternModel, flow.ClassBackground, newModelHandler(h.serveToReader))
 	mux.Handle("PUT "+patternModel, flow.ClassControl, newModelHandler(h.stageModel))
-	mux.Handle("GET "+publication.PatternModelFile, flow.ClassBackground, h.peerTransfers.limitHandler(newModelHandler(h.serveToPeer)))
+	mux.Handle("GET "+modelkeeper.PatternModelFile, flow.ClassBackground, h.peerTransfers.limitHandler(newModelHandler(h.serveToPeer)))
 }
 
 func newModelHandler(handle func(http.ResponseWriter, *http.Request, protocol.Hash) error) transport.HandlerFunc {
@@ -152,7 +152,7 @@ func (h *ModelHandlers) stageModel(writer http.ResponseWriter, request *http.Req
 	if err != nil {
 		return err
 	}
-	attestation, err := h.Publisher.StageModel(proposal, hash, request.Body)
+	attestation, err := h.Keeper.StageModel(proposal, hash, request.Body)
 	if attestation != nil {
 		transport.WriteValue(writer, transport.CacheNever, attestation)
 	} else if err == nil {

@@ -4,23 +4,23 @@ import (
 	"net/http"
 
 	"github.com/ciderlane/fedledger/internal/flow"
+	"github.com/ciderlane/fedledger/internal/store/modelkeeper"
 	"github.com/ciderlane/fedledger/internal/store/peers"
-	"github.com/ciderlane/fedledger/internal/store/publication"
 	"github.com/ciderlane/fedledger/internal/store/repair"
 	"github.com/ciderlane/fedledger/internal/transport"
 )
 
 // RepairHandlers serves the peer paths of retention and repair.
 type RepairHandlers struct {
-	Publisher *publication.Publisher
-	Repairer  *repair.Repairer
-	Peers     *peers.Pool
+	Keeper   *modelkeeper.Keeper
+	Repairer *repair.Repairer
+	Peers    *peers.Pool
 }
 
 // RegisterRoutes adds the routes to mux, whose peer paths require peers.RequireCaller.
 func (h *RepairHandlers) RegisterRoutes(mux transport.Mux) {
 	mux.Handle("GET "+repair.PathStoredRound, flow.ClassControl, func(writer http.ResponseWriter, _ *http.Request) error {
-		transport.WriteValue(writer, transport.CacheNever, h.Publisher.GetStoredRound())
+		transport.WriteValue(writer, transport.CacheNever, h.Keeper.GetStoredRound())
 		return nil
 	})
 	mux.Handle("GET "+repair.PatternHandover, flow.ClassControl, requireSibling(h.Peers, h.serveHandover))

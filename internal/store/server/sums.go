@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"context"
 	"net/http"
 
@@ -22,10 +23,7 @@ type SumHandlers struct {
 // RegisterRoutes adds the routes to mux, whose peer paths require peers.RequireCaller.
 func (h *SumHandlers) RegisterRoutes(mux transport.Mux) {
 	mux.Handle("GET "+publication.PatternAttestations, flow.ClassControl, h.serveAttestations)
-	mux.Handle("GET "+publication.PatternSum, flow.ClassPublication, h.transfers.limitHandler(newSumHandler(
-		func(_ context.Context, manifest protocol.Hash, holderSets []protocol.DepotSet) ([]byte, error) {
-			return h.Publisher.GetEncodedSum(manifest, holderSets[0])
-		})))
+	mux.Handle("GET "+publication.PatternSum, flow.ClassPublication, h.transfers.limitHandler(h.serveSum))
 	mux.Handle("GET "+publication.PatternRunningSum, flow.ClassPublication, requireSibling(h.Peers, newSumHandler(
 		func(ctx context.Context, manifest protocol.Hash, holderSets []protocol.DepotSet) ([]byte, error) {
 			return h.Publisher.GetRunningSum(ctx, manifest, holderSets[0])
@@ -48,14 +46,30 @@ func (h *SumHandlers) serveAttestations(writer http.ResponseWriter, request *htt
 	})
 }
 
-// newSumHandler passes at least one holder set to getBody.
+func (h *SumHandlers) serveSum(writer http.ResponseWriter, request *http.Request) error {
+	manifest, holderSets, err := parseSumPath(request)
+	if err != nil {
+		return err
+	}
+	sum, err := h.Publisher.GetEncodedSum(manifest, holderSets[0])
+	if err != nil {
+		return err
+	}
+	writer.Header().Set("Content-Type", contentTypeBinary)
+	return transport.ServeSegments(writer, request, sum.Chain, bytes.NewReader(sum.Data))
+}
+
+// parseSumPath returns at least one holder set.
+func parseSumPath(request *http.Request) (manifest protocol.Hash, holderSets []protocol.DepotSet, err error) {
+	if manifest, err = transport.ParsePathHash(request, "manifest"); err == nil {
+		holderSets, err = publication.ParseHolderSets(request.PathValue("holders"))
+	}
+	return manifest, holderSets, err
+}
+
 func newSumHandler(getBody func(context.Context, protocol.Hash, []protocol.DepotSet) ([]byte, error)) transport.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) error {
-		manifest, err := transport.ParsePathHash(request, "manifest")
-		if err != nil {
-			return err
-		}
-		holderSets, err := publication.ParseHolderSets(request.PathValue("holders"))
+		manifest, holderSets, err := parseSumPath(request)
 		if err != nil {
 			return err
 		}

@@ -36,7 +36,8 @@ var layers = [][]string{
 	{"client", "audit"},
 	{"ledgersync"},
 	{"validator"},
-	{"store/pacing", "store/peers", "store/modelfiles", "store/mirror", "store/replication", "store/upload", "store/publication", "store/repair", "store/unitreports", "store/query"},
+	{"store/pacing", "store/peers", "store/modelfiles", "store/mirror", "store/replication", "store/upload",
+		"store/runningsums", "store/sumexchange", "store/modelkeeper", "store/publication", "store/repair", "store/unitreports", "store/query"},
 	{"explorer"},
 	{"store"},
 	{"trainer", "unit"},
@@ -50,7 +51,7 @@ var layers = [][]string{
 
 // purePackages perform no I/O, read no clock and start no goroutine.
 var purePackages = []string{
-	"protocol", "tensor", "update", "aggregate", "suspect", "patch", "checkpoint", "governance", "release", "round", "chain", "consensus", "validator/engine", "httpapi", "flow",
+	"protocol", "tensor", "update", "aggregate", "suspect", "patch", "checkpoint", "governance", "release", "round", "chain", "consensus", "validator/engine", "httpapi", "flow", "store/sumexchange",
 }
 
 // parsePackages returns the source files, without tests, of each package.

@@ -14,7 +14,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/checkpoint"
 	"github.com/ciderlane/fedledger/internal/httpapi"
 	"github.com/ciderlane/fedledger/internal/notify"
-	"github.com/ciderlane/fedledger/internal/store/publication"
+	"github.com/ciderlane/fedledger/internal/store/sumexchange"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -163,7 +163,7 @@ func (s *store) falsifyAttestations(frames []byte) (falsified []byte) {
 		if err != nil {
 			return frames
 		}
-		attestation, err := protocol.Decode[publication.Attestation](frame)
+		attestation, err := protocol.Decode[sumexchange.Attestation](frame)
 		if err != nil {
 			return frames
 		}

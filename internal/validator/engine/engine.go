@@ -239,12 +239,18 @@ func (e *Engine) collectOutput() {
 func (e *Engine) commitBlock(result *chain.Result, certificate *protocol.VoteCertificate) {
 	e.collectOutput()
 	e.advanceRecovery()
+	isSameState := result.Snapshot.State == e.snapshot.State
 	e.chain.Commit(result)
 	e.ready.Commits = append(e.ready.Commits, Commit{Result: result, Certificate: certificate})
 	e.startHeight(certificate)
 	e.backlog = backlog{entryCount: len(result.Block.Entries)}
 	e.discardRecords(result)
-	e.pool.removeEntries(func(entry *protocol.Entry) bool { return e.chain.CheckEntry(entry, e.getNextBlockTime()) != nil })
+	e.pool.removeEntries(func(entry *protocol.Entry) bool {
+		if isSameState && entry.Update != nil { // Nothing else can have made it invalid.
+			return e.chain.HasUpdate(entry.Update.Envelope.Envelope.Unit)
+		}
+		return e.chain.CheckEntry(entry, e.getNextBlockTime()) != nil
+	})
 	for _, source := range e.peers.list {
 		for _, message := range source.takeFutureMessages(e.getHeight() + 1) {
 			e.receiveConsensusMessage(source, message)

@@ -1,4 +1,4 @@
-package publication
+package modelkeeper
 
 import (
 	"context"
@@ -11,9 +11,9 @@ import (
 
 // recomputeModel derives model from blobs. model is the result of one of the first
 // summaryCount summaries. If no peer serves its base model either, that is recomputed first.
-func (p *Publisher) recomputeModel(ctx context.Context, summaryCount uint64, model protocol.ModelHashes) error {
-	db := p.config.Mirror.GetDB()
-	summary, err := p.findProducingSummary(ctx, summaryCount, model)
+func (k *Keeper) recomputeModel(ctx context.Context, summaryCount uint64, model protocol.ModelHashes) error {
+	db := k.config.Mirror.GetDB()
+	summary, err := k.findProducingSummary(ctx, summaryCount, model)
 	if err != nil {
 		return err
 	}
@@ -25,24 +25,24 @@ func (p *Publisher) recomputeModel(ctx context.Context, summaryCount uint64, mod
 	if err != nil {
 		return err
 	}
-	if p.fetchModelFiles(ctx, ListModelFiles(manifest.BaseModel, &config.Schema), protocol.AllDepots) != nil {
-		if err := p.recomputeModel(ctx, summary.Index, manifest.BaseModel); err != nil {
+	if k.fetchModelFiles(ctx, ListModelFiles(manifest.BaseModel, &config.Schema), protocol.AllDepots) != nil {
+		if err := k.recomputeModel(ctx, summary.Index, manifest.BaseModel); err != nil {
 			return err
 		}
 	}
-	p.config.Logger.Warn("recomputing a model that no peer serves", "round", summary.Round, "model", model.Model)
+	k.config.Logger.Warn("recomputing a model that no peer serves", "round", summary.Round, "model", model.Model)
 	base := &aggregate.Files{Hashes: manifest.BaseModel}
-	if base.Model, err = p.config.Models.ReadFile(manifest.BaseModel.Model); err != nil {
+	if base.Model, err = k.config.Models.ReadFile(manifest.BaseModel.Model); err != nil {
 		return err
 	}
-	if base.Quantized, err = p.config.Models.ReadFile(manifest.BaseModel.Quantized); err != nil {
+	if base.Quantized, err = k.config.Models.ReadFile(manifest.BaseModel.Quantized); err != nil {
 		return err
 	}
-	if base.Optimizer, err = p.config.Models.ReadFile(manifest.BaseModel.Optimizer); err != nil {
+	if base.Optimizer, err = k.config.Models.ReadFile(manifest.BaseModel.Optimizer); err != nil {
 		return err
 	}
 	updates, sum := manifest.ListIncludedUpdates(), aggregate.NewSum(&config.Schema)
-	if err := p.addBlobs(ctx, sum, &config.Schema, manifest.Round, updates); err != nil {
+	if err := k.config.Blobs.AddBlobs(ctx, sum, &config.Schema, manifest.Round, updates); err != nil {
 		return err
 	}
 	files, err := aggregate.ComputeNextModel(config, manifest.Round, base, sum, updates)
@@ -52,14 +52,14 @@ func (p *Publisher) recomputeModel(ctx context.Context, summaryCount uint64, mod
 	if err := checkModelHashes(files.Hashes, model); err != nil {
 		return fmt.Errorf("recompute round %d: %w", summary.Round, err)
 	}
-	return p.putModel(files)
+	return k.PutModel(files)
 }
 
 // findProducingSummary returns the aggregated round whose result the first summaryCount
 // summaries have kept since. A model that operators installed has no such round.
-func (p *Publisher) findProducingSummary(ctx context.Context, summaryCount uint64, model protocol.ModelHashes) (*protocol.Summary, error) {
+func (k *Keeper) findProducingSummary(ctx context.Context, summaryCount uint64, model protocol.ModelHashes) (*protocol.Summary, error) {
 	for end := summaryCount; end > 0 && ctx.Err() == nil; end-- {
-		summaries, err := p.config.Mirror.GetDB().ListSummaries(end-1, end)
+		summaries, err := k.config.Mirror.GetDB().ListSummaries(end-1, end)
 		if err != nil {
 			return nil, err
 		}

@@ -1,4 +1,4 @@
-package publication_test
+package modelkeeper_test
 
 import (
 	"bytes"

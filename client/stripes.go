@@ -1,0 +1,51 @@
+package client
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"slices"
+
+	"github.com/ciderlane/fedledger/internal/hedge"
+	"github.com/ciderlane/fedledger/internal/transport"
+)
+
+// stripesPerDepot requests to each of five depots fill 200 Mbit/s at 0.1% loss.
+const stripesPerDepot = 6
+
+// downloadInStripes reports whether it has completed transfer from all depots at once. It applies
+// to the float32 files of a model in use, whose sizes are known, and never to a unit: the
+// handshakes would cost cellular data, and a fleet would multiply the connections of every store.
+// After a failure, the caller's download from one source at a time finds the precise error.
+func (c *Client) downloadInStripes(ctx context.Context, transfer *download, modelSize, optimizerSize int) bool {
+	if !transfer.hasSegments || c.unitKey != nil {
+		return false
+	}
+	model, limits := findModelInUse(c.GetView().GetState(), transfer.expectedHash), c.newTimeouts()
+	if model == nil || transfer.expectedHash == model.Quantized {
+		return false
+	}
+	file := hedge.StripedFile[source]{
+		Hash: transfer.expectedHash, Size: modelSize, RequestsPerSource: stripesPerDepot,
+		ReadFrames: func(ctx context.Context, store source, query string, frames []byte) error {
+			return c.streamResponse(ctx, store, limits, transport.Request{Path: transfer.path + query}, func(_ *http.Response, body io.Reader) error {
+				_, err := io.ReadFull(body, frames)
+				return err
+			})
+		},
+		OnCorruption: func(store source, err error) { _ = c.recordFailure(store, markInvalid(err)) },
+	}
+	if transfer.expectedHash == model.Optimizer {
+		file.Size = optimizerSize
+	}
+	for _, store := range c.sources.listForRead() {
+		if !slices.ContainsFunc(file.Sources, func(other source) bool { return other.getGroup() == store.getGroup() }) {
+			file.Sources = append(file.Sources, store)
+		}
+	}
+	if file.Size <= hedge.PieceSize || file.Download(ctx, transfer.storeData) != nil {
+		return false
+	}
+	transfer.lastSource, transfer.size = file.Sources[0], int64(file.Size)
+	return true
+}
