@@ -6,9 +6,11 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/ciderlane/fedledger/internal/httpapi"
 	"github.com/ciderlane/fedledger/internal/transport"
+	"github.com/ciderlane/fedledger/protocol"
 )
 
 // comparison collects heads of distinct depots that all belong to one log.
@@ -26,64 +28,77 @@ type comparison struct {
 	retrySources []source
 }
 
-// collectHeads asks sources, in order and in parallel batches, until it has targetCount heads.
-// It returns only fatal errors. It links the heads after the last batch: the head of a later
-// batch is usually the largest, and would need every proof again.
-func (m *comparison) collectHeads(ctx context.Context, sources []source, targetCount int) error {
-	isLinked := true
-	for ctx.Err() == nil {
-		var batch []source
-		var err error
-		switch batch, sources = m.selectBatch(sources, targetCount-len(m.heads)); {
-		case len(batch) > 0:
-			isLinked, err = false, m.fetchBatch(ctx, batch)
-		case isLinked:
-			return nil
-		default:
-			isLinked, err = true, m.linkHeads(ctx)
-		}
-		if err != nil {
-			return err
+// collectHeads asks sources, in order, until it has targetCount heads. It returns only fatal errors.
+// It links the heads at the end: a later head is usually the largest, and would need every proof again.
+func (m *comparison) collectHeads(ctx context.Context, sources []source, targetCount int) (err error) {
+	for headCount := len(m.heads) + 1; err == nil && len(m.heads) < headCount && ctx.Err() == nil; {
+		if sources, err = m.fetchHeads(ctx, slices.Clone(sources), targetCount); err == nil {
+			headCount = len(m.heads)
+			err = m.linkHeads(ctx)
 		}
 	}
-	return nil
+	return err
 }
 
-// fetchBatch adds the heads of batch, which it requests in parallel.
-func (m *comparison) fetchBatch(ctx context.Context, batch []source) error {
-	heads, errs := make([]*candidate, len(batch)), make([]error, len(batch))
-	var group sync.WaitGroup
-	for index, source := range batch {
-		group.Go(func() {
-			heads[index], errs[index] = m.client.fetchHead(ctx, source, m.limits, transport.Request{Path: httpapi.PathHead})
+type headResult struct {
+	source source
+	head   *candidate
+	err    error
+}
+
+// fetchHeads requests as many heads as are missing, and returns the sources that have not answered.
+// If a head is late, it asks two depots more, so two hostile ones cost one hedge delay.
+func (m *comparison) fetchHeads(ctx context.Context, idle []source, targetCount int) ([]source, error) {
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	c, results := m.client, make(chan headResult, len(idle))
+	var asked []source
+	// Among equal heads, that of the preferred source comes first and serves the further requests.
+	preference := append(m.listHeadSources(), idle...)
+	hedgeTimer, spareCount := time.After(c.getCautiousRaceConfig().HedgeDelay), 0
+	for len(m.heads) < targetCount {
+		index := slices.IndexFunc(idle, func(next source) bool {
+			return !slices.ContainsFunc(append(m.listHeadSources(), asked...), func(used source) bool { return used.getGroup() == next.getGroup() })
 		})
-	}
-	group.Wait()
-	for index, source := range batch {
-		if errs[index] != nil {
-			m.recordFailure(ctx, source, errs[index])
-		} else if err := m.addHead(ctx, heads[index]); err != nil {
-			return err
+		if index >= 0 && len(m.heads)+len(asked)-spareCount < targetCount {
+			next, limits := idle[index], *m.limits
+			asked, idle = append(asked, next), slices.Delete(idle, index, index+1)
+			requests.Go(func() {
+				head, err := c.fetchHead(ctx, next, &limits, transport.Request{Path: httpapi.PathHead})
+				results <- headResult{next, head, err}
+			})
+			continue
+		} else if len(asked) == 0 {
+			break
+		}
+		select {
+		case <-hedgeTimer:
+			spareCount = protocol.MaxFaultyDepots
+		case result := <-results:
+			asked = slices.DeleteFunc(asked, func(other source) bool { return other == result.source })
+			if result.err != nil {
+				m.recordFailure(ctx, result.source, result.err)
+			} else if err := m.addHead(ctx, result.head); err != nil {
+				return nil, err
+			}
 		}
 	}
-	return nil
+	slices.SortFunc(m.heads, func(a, b *candidate) int {
+		return slices.Index(preference, a.source) - slices.Index(preference, b.source)
+	})
+	for _, overtaken := range asked {
+		c.sources.demoteSource(overtaken, c.getRoundPeriod())
+	}
+	return append(idle, asked...), nil
 }
 
-// selectBatch splits off at most count sources of distinct depots that have no head yet.
-func (m *comparison) selectBatch(sources []source, count int) (batch, remainder []source) {
-	isUsed := map[source]bool{}
+func (m *comparison) listHeadSources() (sources []source) {
 	for _, head := range m.heads {
-		isUsed[head.source.getGroup()] = true
+		sources = append(sources, head.source)
 	}
-	for _, source := range sources {
-		if len(batch) < count && !isUsed[source.getGroup()] {
-			isUsed[source.getGroup()] = true
-			batch = append(batch, source)
-		} else {
-			remainder = append(remainder, source)
-		}
-	}
-	return batch, remainder
+	return sources
 }
 
 // addHead inserts head, which breaks the invariant of heads until linkHeads is called.
@@ -125,7 +140,7 @@ func (m *comparison) linkLargestHead(ctx context.Context) error {
 		statements = append(statements, head.getStatement())
 	}
 	for _, statement := range statements {
-		if err := m.client.provePrefix(ctx, m.limits, statement, m.heads[0]); err != nil {
+		if err := m.client.provePrefix(ctx, m.listHeadSources(), m.limits, statement, m.heads[0]); err != nil {
 			return err
 		}
 	}

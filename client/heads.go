@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/checkpoint"
+	"github.com/ciderlane/fedledger/internal/flow"
+	"github.com/ciderlane/fedledger/internal/hedge"
 	"github.com/ciderlane/fedledger/internal/httpapi"
 	"github.com/ciderlane/fedledger/internal/transport"
 	"github.com/ciderlane/fedledger/protocol"
@@ -96,36 +98,62 @@ func (c *Client) checkFreshness(head *candidate, base *View) error {
 	return fmt.Errorf("%w: size is %d, but the stored checkpoint has size %d", ErrStale, head.getSize(), base.Checkpoint.Checkpoint.Size)
 }
 
-// proveExtension makes prover show that the log of newer extends the log of older, which is
-// not larger. An invalid proof fails only the prover: a conflict needs a valid proof of it.
+// proveExtension makes provers show that the log of newer extends the log of older, which is
+// not larger. An invalid proof fails only the first prover: a conflict needs a valid proof of it.
 // It sends no request if knownProof, which may be nil, verifies.
-func (c *Client) proveExtension(ctx context.Context, prover source, limits *timeouts, older, newer *Statement, knownProof []protocol.Hash) error {
+func (c *Client) proveExtension(ctx context.Context, provers []source, limits *timeouts, older, newer *Statement, knownProof []protocol.Hash) error {
 	olderLog, newerLog := older.Checkpoint.Checkpoint, newer.Checkpoint.Checkpoint
 	if err := c.checkConflict(older, newer); err != nil || olderLog == newerLog || checkpoint.VerifyConsistency(knownProof, olderLog, newerLog) == nil {
 		return err
 	}
-	proof, err := requestProof[[]protocol.Hash](ctx, c, prover, limits,
-		transport.Request{Path: httpapi.FormatConsistencyPath(olderLog.Size, newerLog.Size)})
-	if err == nil {
-		err = markInvalid(checkpoint.VerifyConsistency(*proof, olderLog, newerLog))
-	}
+	_, err := requestProofFromAny(ctx, c, provers, limits, httpapi.FormatConsistencyPath(olderLog.Size, newerLog.Size),
+		func(proof *[]protocol.Hash) error { return checkpoint.VerifyConsistency(*proof, olderLog, newerLog) })
 	if err == nil || isRetryable(err) {
 		return err
 	}
-	header, headerErr := requestProof[protocol.HeaderProof](ctx, c, prover, limits,
-		transport.Request{Path: httpapi.FormatHeaderProofPath(olderLog.Size-1, newerLog.Size)})
-	if headerErr != nil || verifyHeaderAt(header, olderLog.Size-1, newerLog) != nil {
+	header, headerErr := requestProofFromAny(ctx, c, provers, limits, httpapi.FormatHeaderProofPath(olderLog.Size-1, newerLog.Size),
+		func(header *protocol.HeaderProof) error { return verifyHeaderAt(header, olderLog.Size-1, newerLog) })
+	if headerErr != nil {
 		return fmt.Errorf("consistency of sizes %d and %d: %w", olderLog.Size, newerLog.Size, err)
 	}
 	return c.checkConflict(older, &Statement{Checkpoint: newer.Checkpoint, Transitions: newer.Transitions, Header: header})
 }
 
-// provePrefix makes the source of head show that head extends older, unless it already has.
-func (c *Client) provePrefix(ctx context.Context, limits *timeouts, older *Statement, head *candidate) error {
+// requestProofFromAny returns the response to path that verify accepts, or the error of the first of
+// provers. The others are asked only while that one is late, and need not have the proof.
+func requestProofFromAny[T any](ctx context.Context, c *Client, provers []source, limits *timeouts, path string, verify func(*T) error) (verified *T, err error) {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	err = hedge.Run(ctx, hedge.Plan[source]{
+		Race: flow.NewRace(c.getRaceConfig(0)), Sources: provers, GetGroup: func(prover source) int { return slices.Index(provers, prover) },
+		Try: func(ctx context.Context, prover source, turn *hedge.Turn) error {
+			proof, err := requestProof[T](ctx, c, prover, limits, transport.Request{Path: path})
+			if err == nil {
+				err = markInvalid(verify(proof))
+			}
+			if err != nil {
+				return err
+			} else if err = turn.Take(0); err == nil {
+				verified = proof
+			}
+			return err
+		},
+		OnFailure: func(prover source, failureIndex int, err error) (time.Duration, bool) {
+			if prover == provers[0] {
+				stop(err)
+			}
+			return computeBackoff(failureIndex, maxBackoff), isRetryable(err)
+		},
+	})
+	return verified, err
+}
+
+// provePrefix makes provers, first the source of head, show that head extends older, unless it already has.
+func (c *Client) provePrefix(ctx context.Context, provers []source, limits *timeouts, older *Statement, head *candidate) error {
 	if slices.Contains(head.prefixes, older.Checkpoint.Checkpoint) {
 		return nil
 	}
-	if err := c.proveExtension(ctx, head.source, limits, older, head.getStatement(), head.extension.Consistency); err != nil {
+	if err := c.proveExtension(ctx, provers, limits, older, head.getStatement(), head.extension.Consistency); err != nil {
 		return err
 	}
 	head.prefixes = append(head.prefixes, older.Checkpoint.Checkpoint)

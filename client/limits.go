@@ -15,6 +15,8 @@ const (
 	failoverTimeoutsPerPeriod = 5
 	// hedgesPerFailoverTimeout divides Options.FailoverTimeout to give the hedge delay.
 	hedgesPerFailoverTimeout = 10
+	// idleTimeoutFactor times the failover timeout, 25 s, is below the idle timeouts of carriers.
+	idleTimeoutFactor = 5
 	// slowBodyFactor times the failover timeout limits each segment's worth of a response.
 	slowBodyFactor = 6
 	// In protocol version 1, a depot may be maxTusSlowdown times slower than the uplink. That is assumed

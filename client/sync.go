@@ -217,7 +217,9 @@ func (c *Client) verifyNewSummaries(ctx context.Context, sources []source, known
 			return verifySummaryChain(*summaries, int(count), expectedHash)
 		}
 		summaries, err := &knownSummaries, verify(&knownSummaries)
-		if err != nil {
+		if err != nil && state.Version > protocol.Version1 && len(c.sources.mirrors) == 0 {
+			summaries, err = c.streamSummaries(ctx, sources, end-count, end, expectedHash)
+		} else if err != nil {
 			summaries, err = fetchValue(ctx, c, sources, httpapi.FormatSummariesPath(end-count, end), int64(count+1)*httpapi.MaxSummarySize, verify)
 		}
 		if err != nil {

@@ -1,9 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -77,9 +80,11 @@ func (c *Client) syncNextRound(ctx context.Context, afterRound uint64, isClockSe
 type longPoll struct {
 	source    source
 	startTime time.Time
-	cancel    context.CancelFunc
-	head      *candidate
-	err       error
+	// isReplacement is set if three polls had been open without a result.
+	isReplacement bool
+	cancel        context.CancelFunc
+	head          *candidate
+	err           error
 }
 
 // pollSources returns a head with a round number above afterRound, or nil if every source has
@@ -100,7 +105,7 @@ func (c *Client) pollSources(ctx context.Context, afterRound uint64) *candidate 
 	for len(polls) > 0 || len(idleSources) > 0 {
 		if len(idleSources) > 0 {
 			polls = append(polls, c.startLongPoll(ctx, &group, idleSources[0], afterRound, results))
-			idleSources = idleSources[1:]
+			idleSources, polls[len(polls)-1].isReplacement = idleSources[1:], interval > c.getFailoverTimeout()
 		}
 		select {
 		case poll := <-results:
@@ -151,31 +156,54 @@ func (c *Client) startLongPoll(ctx context.Context, group *sync.WaitGroup, sourc
 }
 
 // pollSource repeats a long poll for as long as source holds it open for a plausible time.
+//
+// A carrier may drop an idle connection without notice. So a long wait gets a new connection shortly
+// before the round is due, and the loss of the old one is no failure of source.
 func (c *Client) pollSource(ctx context.Context, source source, afterRound uint64) (*candidate, error) {
 	limits := c.newTimeouts()
 	for {
+		renewalDelay := c.computeRenewalDelay(afterRound)
 		startTime := time.Now()
-		head, err := c.fetchHead(ctx, source, limits, transport.Request{
+		pollContext, cancel := context.WithTimeout(ctx, cmp.Or(renewalDelay, math.MaxInt64))
+		head, err := c.fetchHead(pollContext, source, limits, transport.Request{
 			Path: fmt.Sprintf("%s?%s=%d&%s=%d", httpapi.PathHead, httpapi.QueryAfterRound, afterRound,
 				httpapi.QueryKnownSize, c.GetView().Checkpoint.Checkpoint.Size),
 			ResponseTimeout: httpapi.MaxLongPollDuration + limits.stall,
 		})
+		cancel()
 		if err == nil && head.head.Last.State.Round.Number > afterRound {
 			return head, nil
 		}
 		if err == nil {
 			err = fmt.Errorf("%w: long poll ended before a round after %d", ErrStale, afterRound)
 		}
-		if !isRetryable(err) || time.Since(startTime) < httpapi.MaxLongPollDuration/2 {
+		switch duration := time.Since(startTime); {
+		case ctx.Err() != nil || errors.Is(err, ErrVerification) || protocol.GetNewerVersion(err) > 0:
+			return nil, err
+		case renewalDelay > 0 && duration >= min(renewalDelay, idleTimeoutFactor*limits.stall):
+			// A further connection would be dropped as well, at the price of a handshake each time.
+			_ = notify.WaitForDuration(ctx, renewalDelay-duration) // The next request fails with ctx.
+		case !isRetryable(err) || duration < httpapi.MaxLongPollDuration/2:
 			return nil, err
 		}
 	}
 }
 
+// computeRenewalDelay returns the time after which a long poll is replaced, or zero if the round is
+// due before a carrier would drop it. The random part spreads the handshakes of a fleet.
+func (c *Client) computeRenewalDelay(afterRound uint64) time.Duration {
+	duration, timeout := c.estimateTimeUntilRound(afterRound), c.getFailoverTimeout()
+	if duration <= idleTimeoutFactor*timeout {
+		return 0
+	}
+	return duration - timeout - rand.N(2*timeout)
+}
+
 // penalizeOvertakenPolls penalizes the sources that were asked before winner, if winner answered
-// at once. After a longer wait, the round was late at all depots.
+// at once. After a longer wait, the round was late at all depots. If it was very late, a carrier
+// may have dropped the other polls, and three overtaken ones include an honest depot.
 func (c *Client) penalizeOvertakenPolls(polls []*longPoll, winner *longPoll) {
-	if time.Since(winner.startTime) > c.getFailoverTimeout()/4 {
+	if time.Since(winner.startTime) > c.getFailoverTimeout()/4 || winner.isReplacement {
 		return
 	}
 	for _, poll := range polls[:max(0, slices.Index(polls, winner))] {

@@ -77,6 +77,7 @@ paths:
       operationId: listSummaries
       summary: An array of at most 1,024 Summary values, by summary index
       parameters:
+        - {name: newest_first, in: query, description: Reverses the array if present, schema: {type: string}}
         - $ref: "#/components/parameters/start"
         - $ref: "#/components/parameters/end"
       responses:

@@ -76,6 +76,10 @@ func FormatConsistencyPath(oldSize, newSize uint64) string {
 // FormatTransitionPath returns the path of the protocol.Transition that starts epoch.
 func FormatTransitionPath(epoch uint64) string { return fmt.Sprintf("/v1/transitions/%d", epoch) }
 
+// QueryNewestFirst reverses the summaries of FormatSummariesPath, so that each is authenticated by
+// the one before. Mirrors, and stores of protocol version 1, may ignore it.
+const QueryNewestFirst = "newest_first"
+
 // FormatSummariesPath returns the path of the []protocol.Summary with indexes start to
 // end-1, at most MaxSummariesPerRequest.
 func FormatSummariesPath(start, end uint64) string {

@@ -2,6 +2,7 @@ package server
 
 import (
 	"net/http"
+	"slices"
 	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -175,6 +176,9 @@ func (h *LedgerHandlers) serveSummaries(writer http.ResponseWriter, request *htt
 		return protocol.Errorf(protocol.CodeNotYetAvailable, "end is %d, but this store has %d summaries", end, summaryCount)
 	}
 	summaries, err := h.db.ListSummaries(start, end)
+	if request.URL.Query().Has(httpapi.QueryNewestFirst) {
+		slices.Reverse(summaries)
+	}
 	if err == nil {
 		writeTrackedBody(writer, request, httpapi.ContentTypeCBOR, protocol.Encode(summaries))
 	}

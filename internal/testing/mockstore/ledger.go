@@ -129,7 +129,10 @@ func (q query) listSummaries() (summaries []protocol.Summary) {
 
 func (q query) getSummaries() []byte {
 	if summaries := q.listSummaries(); q.parseNumber("end") <= uint64(len(summaries)) {
-		return protocol.Encode(summaries[q.parseNumber("start"):q.parseNumber("end")])
+		if summaries = summaries[q.parseNumber("start"):q.parseNumber("end")]; q.request.URL.Query().Has(httpapi.QueryNewestFirst) {
+			slices.Reverse(summaries)
+		}
+		return protocol.Encode(summaries)
 	}
 	return nil
 }

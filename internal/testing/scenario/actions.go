@@ -17,7 +17,8 @@ import (
 	"github.com/ciderlane/fedledger/internal/testing/byzantine"
 )
 
-// setupProposalCount counts the proposals with which the observer ends the last setup round.
+// setupProposalCount counts the proposals with which the observer ends the setup round. One more
+// ends the missed rounds.
 const setupProposalCount = 2
 
 // startFault applies fault to all its nodes at once.

@@ -27,14 +27,20 @@ type observer struct {
 	reader, auditor *client.Client
 	// proposalCount is the sequence number of the last proposal.
 	proposalCount uint64
+	// missedCount counts the missed rounds whose update was saved.
+	missedCount uint64
+	// units is in the order of the fleet.
+	units []protocol.Unit
 }
 
 // RunObserver records and audits every round of the run, and prints its progress to output.
 func (d *Deployment) RunObserver(ctx context.Context, output io.Writer) (err error) {
 	observer := &observer{Deployment: d, output: output}
-	if _, observer.network, err = d.buildNetwork(); err != nil {
+	var plan *devnet.Plan
+	if plan, observer.network, err = d.buildNetwork(); err != nil {
 		return err
 	}
+	observer.units = plan.Units
 	for _, reader := range []**client.Client{&observer.reader, &observer.auditor} {
 		if *reader, err = client.Open(observer.network, client.Options{}); err != nil {
 			return err
@@ -83,23 +89,25 @@ func (o *observer) run(ctx context.Context) error {
 	return group.Wait()
 }
 
-// endSetup abandons the setup round of view. Before the last one, it commits the scenario's
-// parameters, which then apply to the next round.
+// endSetup replaces the parameters of the setup round of view, and abandons it.
 func (o *observer) endSetup(ctx context.Context, view *client.View) error {
-	roundNumber := view.GetRound().Number
-	if o.proposalCount == o.Catchup.MissedCount {
-		if err := o.submitProposal(ctx, roundNumber, protocol.Action{ChangeParameters: &o.buildConfig().Parameters}); err != nil {
-			return err
-		}
+	roundNumber, genesis, next := view.GetRound().Number, &o.network.Genesis.Config, o.buildConfig()
+	if view.GetState().Config != protocol.HashValue(genesis) {
+		return o.runMissedRound(ctx, view)
+	} else if o.Catchup.MissedCount > 0 {
+		next = o.buildMissedRoundConfig()
 	}
-	return o.submitProposal(ctx, roundNumber, protocol.Action{AbandonRound: &protocol.AbandonRound{Round: roundNumber}})
+	if err := o.submitProposal(ctx, genesis, roundNumber, protocol.Action{ChangeParameters: &next.Parameters}); err != nil {
+		return err
+	}
+	return o.submitProposal(ctx, genesis, roundNumber, protocol.Action{AbandonRound: &protocol.AbandonRound{Round: roundNumber}})
 }
 
 // submitProposal submits action, and waits while the stores lack the previous proposal.
-func (o *observer) submitProposal(ctx context.Context, roundNumber uint64, action protocol.Action) error {
+func (o *observer) submitProposal(ctx context.Context, base *protocol.Config, expiryRound uint64, action protocol.Action) error {
 	o.proposalCount++
-	unsigned := protocol.Proposal{Version: o.ProtocolVersion, Sequence: o.proposalCount, ExpiryRound: roundNumber, Action: action}
-	unsigned.SetBase(&o.network.Genesis.Config)
+	unsigned := protocol.Proposal{Version: o.ProtocolVersion, Sequence: o.proposalCount, ExpiryRound: expiryRound, Action: action}
+	unsigned.SetBase(base)
 	proposal := o.buildKeyPlan().SignProposal(o.network.ID, unsigned)
 	for {
 		err := o.reader.SubmitProposal(ctx, proposal)

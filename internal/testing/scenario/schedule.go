@@ -13,7 +13,7 @@ import (
 // following ones. A round's ordinal counts the measured rounds from 1, so warm-up rounds
 // have ordinals up to 0. It differs from the round number, which may be skipped.
 type scheduleHandlers struct {
-	// onSetup gets a view of each setup round.
+	// onSetup gets a view of the setup round and of each missed round.
 	onSetup func(view *client.View) error
 	// onOpen gets the first view in which a round is the current one.
 	onOpen func(ordinal int, view *client.View) error
@@ -24,12 +24,12 @@ type scheduleHandlers struct {
 // followSchedule follows the ledger until the last measured round has finished. All
 // processes of a run get the same ordinals, without communicating.
 func (s *Scenario) followSchedule(ctx context.Context, reader *client.Client, handlers scheduleHandlers) error {
-	setupConfig := protocol.HashValue(&reader.GetNetwork().Genesis.Config)
+	setupConfigs := []protocol.Hash{protocol.HashValue(&reader.GetNetwork().Genesis.Config), protocol.HashValue(s.buildMissedRoundConfig())}
 	isInSetup := true
 	ordinal, roundNumber := 1-s.Rounds.WarmupCount, uint64(0)
 	return devnet.FollowRounds(ctx, reader, func(result *client.SyncResult) (isDone bool, err error) {
 		currentNumber := result.View.GetRound().Number
-		if isInSetup && result.View.GetState().Config == setupConfig {
+		if isInSetup && slices.Contains(setupConfigs, result.View.GetState().Config) {
 			if handlers.onSetup != nil {
 				err = handlers.onSetup(result.View)
 			}

@@ -1,0 +1,117 @@
+package client_test
+
+import (
+	"bytes"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/internal/notify"
+	"github.com/ciderlane/fedledger/internal/testing/mockstore"
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// A timeout would accuse its depot, so a slow depot without an accusation was overtaken before it.
+func TestCatchUpBesideTwoHostileDepots(t *testing.T) {
+	const missedCount, summariesPrefix = 150, "/v1/summaries/"
+	tests := map[string]struct {
+		fault           mockstore.Fault
+		expectedAccused protocol.DepotSet
+	}{
+		"silence":           {mockstore.NeverRespond(), 0},
+		"withheld proofs":   {mockstore.NeverRespond().RestrictTo("/v1/consistency/"), 0},
+		"slow summaries":    {mockstore.SendSlowly().RestrictTo(summariesPrefix), 0},
+		"corrupt summaries": {mockstore.CorruptBody().RestrictTo(summariesPrefix), 0b11},
+		"forged chain": {mockstore.RewriteValue(func(summaries *[]protocol.Summary) {
+			(*summaries)[0].Round++
+		}).RestrictTo(summariesPrefix), 0b11},
+		"endless summaries": {mockstore.SendEndlessBody(http.StatusOK, 8<<10, 0).RestrictTo(summariesPrefix), 0b11},
+	}
+	network := mockstore.Start(t, mockstore.Options{})
+	clients, logs := map[string]*client.Client{}, map[string]*eventLog{}
+	for name := range tests {
+		logs[name] = &eventLog{}
+		clients[name] = openSyncedClient(t, network, client.Options{Observer: logs[name].recordEvent})
+		clients[name].CloseIdleConnections()
+	}
+	for range missedCount {
+		commitUpdate(t, network, network.UnitKeys[0], 1)
+		network.FinishRounds(1)
+	}
+	for name, test := range tests {
+		c, before := clients[name], clients[name].GetTraffic()
+		setFaults(network.Stores[:2], test.fault)
+		testutil.RequireEqual(t, name+": summary count", requireLatestHead(t, c, network).SummaryCount, missedCount)
+		accused, traffic := logs[name].listAccusedDepots(), c.GetTraffic().Subtract(before)
+		t.Logf("%s: %+v", name, traffic)
+		if accused&^test.expectedAccused != 0 || traffic.SentBytes+traffic.ReceivedBytes > 80_000 {
+			t.Errorf("%s: accused depots are %07b and traffic is %+v, expected at most %07b and 80 KB", name, accused, traffic, test.expectedAccused)
+		}
+	}
+}
+
+func TestDroppedIdleConnectionCostsNoFailoverAndNoPenalty(t *testing.T) {
+	const failoverTimeout, timeLeft = 200 * time.Millisecond, 3 * time.Second
+	for name, resetDelay := range map[string]time.Duration{"silent": time.Hour, "reset": 6 * failoverTimeout} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			network := mockstore.Start(t, mockstore.Options{})
+			network.Modify(func(ledger *testchain.Ledger) {
+				ledger.Append(ledger.Chain.GetSnapshot().State.Round.Deadline.Add(-protocol.NewMilliseconds(timeLeft)))
+			})
+			var events eventLog
+			c := openSyncedClient(t, network, client.Options{FailoverTimeout: failoverTimeout, Observer: events.recordEvent})
+			failureCount := len(events.listEvents(client.EventFailure))
+			var pollCount atomic.Int32
+			hosts := make(chan string, 64)
+			setFaults(network.Stores[:], func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+				if request.URL.Query().Has(httpapi.QueryAfterRound) {
+					switch hosts <- request.Host; pollCount.Add(1) {
+					case 1:
+						_ = notify.WaitForDuration(request.Context(), resetDelay)
+						panic(http.ErrAbortHandler)
+					case 2:
+						network.FinishRounds(1)
+					}
+				}
+				honest.ServeHTTP(writer, request)
+			})
+			testutil.RequireValue(c.WaitForRound(newContext(t), 1))
+			testutil.RequireEqual(t, "store of the second poll", <-hosts, <-hosts)
+			testutil.RequireEqual(t, "failure count", len(events.listEvents(client.EventFailure)), failureCount)
+		})
+	}
+}
+
+func TestOnlyReadersDownloadTheModelFromAllDepots(t *testing.T) {
+	network := mockstore.Start(t, mockstore.Options{Model: mockstore.NewModel(largeElementCount)})
+	var events eventLog
+	reader := openSyncedClient(t, network, client.Options{Observer: events.recordEvent})
+	unit := openSyncedClient(t, network, client.Options{UnitKey: network.UnitKeys[0]})
+	var pieceCount, wholeCount atomic.Int32
+	setFaults(network.Stores[:], func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+		if request.URL.Query().Has(httpapi.QuerySegmentCount) {
+			pieceCount.Add(1)
+		} else if strings.HasPrefix(request.URL.Path, "/v1/models/") {
+			wholeCount.Add(1)
+		}
+		honest.ServeHTTP(writer, request)
+	})
+	state := reader.GetView().GetState()
+	file := client.ModelFile{Hash: state.Round.BaseModel.Model, Config: state.Config}
+	expected := testutil.RequireValue(unit.GetModel(newContext(t), file))
+	testutil.RequireEqual(t, "pieces requested by the unit", pieceCount.Load(), 0)
+
+	wholeCount.Store(0)
+	network.Stores[0].SetFault(mockstore.CorruptBody())
+	network.Stores[1].SetFault(mockstore.NeverRespond())
+	testutil.RequireEqual(t, "equality of the content", bytes.Equal(testutil.RequireValue(reader.GetModel(newContext(t), file)), expected), true)
+	testutil.RequireEqual(t, "whole files requested by the reader", wholeCount.Load(), 0)
+	testutil.RequireEqual(t, "accused depots other than the corrupt one", events.listAccusedDepots()&^1, 0)
+}

@@ -1,0 +1,80 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"sync/atomic"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/ciderlane/fedledger/internal/flow"
+	"github.com/ciderlane/fedledger/internal/hedge"
+	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/internal/transport"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// summaryStream receives a range of summaries from its end. Each is verified as it arrives, so a
+// hostile source is left at its first wrong one, and the next source continues there.
+type summaryStream struct {
+	// The first missingCount summaries are not verified yet, and expectedHash is that of the last of them.
+	summaries    []protocol.Summary
+	missingCount atomic.Int64
+	expectedHash protocol.Hash
+}
+
+// streamSummaries returns the summaries with the indexes start to end-1, of which the last has lastHash.
+func (c *Client) streamSummaries(ctx context.Context, sources []source, start, end uint64, lastHash protocol.Hash) (*[]protocol.Summary, error) {
+	stream := &summaryStream{summaries: make([]protocol.Summary, end-start), expectedHash: lastHash}
+	stream.missingCount.Store(int64(end - start))
+	hedgeDelay := c.getCautiousRaceConfig().HedgeDelay
+	race := flow.NewRace(flow.RaceConfig{HedgeDelay: hedgeDelay, TargetDuration: hedgeDelay})
+	return &stream.summaries, c.trySources(ctx, sources, "GET "+httpapi.FormatSummariesPath(start, end), race,
+		func(ctx context.Context, source source, limits *timeouts, turn *hedge.Turn) error {
+			count := int(max(1, stream.missingCount.Load()))
+			request := transport.Request{Path: httpapi.FormatSummariesPath(start, start+uint64(count)) + "?" + httpapi.QueryNewestFirst}
+			return c.streamResponse(ctx, source, limits, request, func(_ *http.Response, body io.Reader) error {
+				if err := turn.Take(count * httpapi.MaxSummarySize); err != nil {
+					return err
+				}
+				return stream.readArray(io.TeeReader(body, turn), count)
+			})
+		})
+}
+
+// readArray verifies the array of count summaries in body, and skips those that it has already.
+func (s *summaryStream) readArray(body io.Reader, count int) error {
+	nulls := protocol.Encode(make([]any, count)) // Each takes one byte.
+	expectedHeader, header := nulls[:len(nulls)-count], make([]byte, len(nulls)-count)
+	if _, err := io.ReadFull(body, header); err != nil {
+		return markInterrupted(err)
+	} else if !bytes.Equal(header, expectedHeader) {
+		return markInvalid(protocol.Errorf(protocol.CodeInvalidProof, "response is not an array of %d summaries", count))
+	}
+	limited := &io.LimitedReader{R: body}
+	decoder := cbor.NewDecoder(limited)
+	for index := count - 1; index >= 0; index-- {
+		var encoded cbor.RawMessage
+		limited.N = httpapi.MaxSummarySize
+		if err := decoder.Decode(&encoded); err != nil && limited.N == 0 {
+			return markInvalid(fmt.Errorf("summary is malformed or exceeds %d bytes: %w", httpapi.MaxSummarySize, err))
+		} else if err != nil {
+			return markInterrupted(err)
+		} else if int64(index) >= s.missingCount.Load() {
+			continue
+		}
+		summary, err := protocol.Decode[protocol.Summary](encoded)
+		if err == nil {
+			err = verifySummaryChain([]protocol.Summary{*summary}, 1, s.expectedHash)
+		}
+		if err != nil {
+			return markInvalid(err)
+		}
+		s.summaries[index], s.expectedHash = *summary, summary.Previous
+		s.missingCount.Store(int64(index))
+	}
+	return nil
+}

@@ -1,0 +1,59 @@
+package scenario
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/fleet"
+	"github.com/ciderlane/fedledger/internal/update"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// The rounds that the units of a catch-up miss run between the setup round and those of the fleet.
+// Each has one update, a manifest and a new model.
+const (
+	missedRoundPeriod Seconds = 0.75
+	// missedRoundExpiry is the number of rounds within which the proposal that ends them must commit.
+	missedRoundExpiry = 100
+)
+
+func (s *Scenario) buildMissedRoundConfig() *protocol.Config {
+	config := s.buildConfig()
+	config.Parameters = s.buildParameters(missedRoundPeriod)
+	config.Parameters.SampleSize, config.Parameters.MinUpdates, config.Parameters.MinBlockInterval = 1, 1, 0
+	config.Parameters.MinRoundDuration = config.Parameters.RoundPeriod / 2
+	return config
+}
+
+// runMissedRound submits the update of the unit that view samples. Once enough such updates are
+// saved, it commits the scenario's parameters, which apply from the next round.
+func (o *observer) runMissedRound(ctx context.Context, view *client.View) error {
+	config, round := o.buildMissedRoundConfig(), view.GetRound()
+	if o.missedCount == o.Catchup.MissedCount {
+		return nil
+	}
+	var key *protocol.PrivateKey
+	for unitIndex, unit := range o.units {
+		if round.IsSampled(unit.Key) {
+			key = fleet.DeriveKey(o.Seed, unitIndex)
+		}
+	}
+	delta := make([]float32, update.ComputeLayout(&config.Schema).GetLength())
+	for index := range min(len(delta), protocol.ChunkLength) {
+		delta[index] = rand.Float32()
+	}
+	blob, err := update.EncodeDelta(config, delta, round, key.GetPublicKey())
+	if err != nil {
+		return err
+	}
+	if _, err := o.reader.Submit(ctx, key, client.NewUpdate(o.network.ID, key, round, blob, 1)); err != nil {
+		fmt.Fprintf(o.output, "missed round %d does not count: %v\n", round.Number, err)
+		return ctx.Err()
+	}
+	if o.missedCount++; o.missedCount < o.Catchup.MissedCount {
+		return nil
+	}
+	return o.submitProposal(ctx, config, round.Number+missedRoundExpiry, protocol.Action{ChangeParameters: &o.buildConfig().Parameters})
+}
