@@ -6,10 +6,12 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/ciderlane/fedledger/internal/checkpoint"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/internal/vfs"
 )
@@ -84,4 +86,27 @@ func TestCrashAtEachStepOfAReplacementKeepsAllBlocks(t *testing.T) {
 		block, err := reopened.GetBlock(2)
 		requireEncoding(t, block, err, ledger.Blocks[2])
 	}
+}
+
+func TestCommitThatNeedsADamagedLogHashWritesNothingAndARestartRebuilds(t *testing.T) {
+	ledger, fs := buildLedger(), vfs.NewCrashableMem()
+	var isUnreadable atomic.Bool
+	failingFS := errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isUnreadable.Load() && strings.HasSuffix(operation.Path, ".sst") && operation.Kind == errorfs.OpFileReadAt {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	const size = 7
+	db := openDB(t, failingFS, ledger)
+	testutil.RequireNoError(t, errors.Join(appendBlocks(db, ledger, size), db.store.Flush()))
+	db.logHashes.Purge()
+	isUnreadable.Store(true)
+	if err := appendBlocks(db, ledger, size+1); !errors.Is(err, errDamaged) || db.GetSize() != size {
+		t.Fatalf("commit returned %v and left %d blocks, expected damage and %d blocks", err, db.GetSize(), size)
+	}
+	testutil.RequireNoError(t, db.Close())
+	rebuilt := openFilledDB(t, failingFS, ledger)
+	testutil.RequireEqual(t, "health", rebuilt.GetHealth(), Health{DamagedCopyCount: 1})
+	testutil.RequireEqual(t, "root", testutil.RequireValue(checkpoint.ComputeRoot(rebuilt.GetSize(), rebuilt)), ledger.Log.GetCheckpoint().Root)
 }

@@ -29,6 +29,12 @@ type Gap struct {
 // GetGap returns nil if the database has all blocks below its size.
 func (db *DB) GetGap() *Gap { return db.index.Load().gap }
 
+// HasUsedSnapshot reports whether the database has ever had a gap.
+func (db *DB) HasUsedSnapshot() (bool, error) {
+	stored, err := loadValue[identity](db, tableIdentity.buildKey(nil))
+	return err == nil && stored.Version >= snapshotFormatVersion, err
+}
+
 func (b *Batch) setGap(gap *Gap) {
 	if b.index.gap = gap; gap.Start <= gap.End {
 		b.setValue(tableGap.buildKey(nil), gap)

@@ -44,13 +44,17 @@ type retentionTracker struct {
 	firstIndex       uint64
 	// isStateExact is true for a network that has never run protocol version 1.
 	isStateExact bool
+	// hasAppliedHistory is true once applyHistory has succeeded.
+	hasAppliedHistory bool
 }
 
 // loadRetentionTracker continues from the last block of db, which has state. A database without
 // the metadata belongs to a store that lacks what state has expired, unless it began at a snapshot.
 func loadRetentionTracker(db *ledgerdb.DB, state *protocol.State, isStateExact bool) (*retentionTracker, error) {
 	retained := &RetainedRounds{BlobsFrom: state.BlobsRetainedFrom, ModelsFrom: state.ModelsRetainedFrom}
-	if db.GetGap() != nil && !isStateExact {
+	if hasUsedSnapshot, err := db.HasUsedSnapshot(); err != nil {
+		return nil, err
+	} else if hasUsedSnapshot && !isStateExact {
 		retained = &RetainedRounds{}
 	}
 	data, err := db.GetMetadata(retainedRoundsName)
@@ -71,6 +75,51 @@ func (t *retentionTracker) addBlock(result *chain.Result) error {
 		return nil
 	}
 	t.aggregatedRounds = appendAggregatedRounds(t.aggregatedRounds, result.Summaries)
+	if !t.hasAppliedHistory && t.db.GetGap() == nil {
+		if err := t.applyHistory(); err != nil {
+			return err
+		}
+		t.hasAppliedHistory = true
+	}
+	return t.applyState(state)
+}
+
+// applyHistory repeats the last expiry of the stored blocks, which a snapshot may have skipped. If
+// the retention has grown since, the store would otherwise request content that its peers have deleted.
+func (t *retentionTracker) applyHistory() error {
+	lastHeight := t.db.GetSize() - 1
+	_, lastState, err := t.db.GetHeaderAndState(lastHeight)
+	if err != nil {
+		return err
+	}
+	for _, hasExpired := range []func(*protocol.State) bool{
+		func(state *protocol.State) bool { return state.BlobsRetainedFrom == lastState.BlobsRetainedFrom },
+		func(state *protocol.State) bool { return state.ModelsRetainedFrom == lastState.ModelsRetainedFrom },
+	} {
+		expiryState := lastState
+		for low, high := uint64(0), lastHeight; low < high; {
+			height := (low + high) / 2
+			_, state, err := t.db.GetHeaderAndState(height)
+			if err != nil {
+				return err
+			}
+			if hasExpired(state) {
+				high, expiryState = height, state
+			} else {
+				low = height + 1
+			}
+		}
+		past := retentionTracker{RetainedRounds: t.RetainedRounds, db: t.db, firstIndex: expiryState.SummaryCount}
+		if err := past.applyState(expiryState); err != nil {
+			return err
+		}
+		t.RetainedRounds = past.RetainedRounds
+	}
+	return nil
+}
+
+// applyState applies the retention of state, whose last summary is also the tracker's.
+func (t *retentionTracker) applyState(state *protocol.State) error {
 	if err := t.advanceFirstRound(&t.BlobsFrom, state.BlobsRetainedFrom, state.Retention.BlobRounds); err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"testing"
 
+	"github.com/ciderlane/fedledger/internal/checkpoint"
 	"github.com/ciderlane/fedledger/internal/httpapi"
 	"github.com/ciderlane/fedledger/internal/ledgerdb"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
@@ -37,4 +38,39 @@ func TestVersion1StoreCountsOnlyAggregatedRoundsAcrossRestarts(t *testing.T) {
 	requireRetained(4, 3)
 	ledger.AppendNext(ledger.SignProposal(protocol.Action{SetRetention: &protocol.Retention{BlobRounds: 1, ModelRounds: 100}}))
 	requireRetained(106, 3)
+}
+
+// The database has its older blocks again before any new block commits, as in a stalled network.
+func TestRebuiltVersion1StoreRetainsTheSameRoundsAsItsPeers(t *testing.T) {
+	t.Run("unchanged retention", func(t *testing.T) { checkRebuiltStore(t, protocol.Retention{BlobRounds: 2, ModelRounds: 3}) })
+	t.Run("longer retention", func(t *testing.T) {
+		checkRebuiltStore(t, protocol.Retention{BlobRounds: 500, ModelRounds: protocol.RetainForever})
+	})
+}
+
+func checkRebuiltStore(t *testing.T, lastRetention protocol.Retention) {
+	ledger := testchain.NewLedger(testchain.NewFixture(testchain.Options{Version: protocol.Version1, Retention: protocol.Retention{BlobRounds: 2, ModelRounds: 3}}))
+	ledger.AppendNext()
+	for range 4 {
+		ledger.AppendRound(3)
+	}
+	ledger.AppendNext(ledger.SignProposal(protocol.Action{SetRetention: &lastRetention}))
+	opening := ledger.Append(ledger.Chain.GetSnapshot().State.Round.Deadline + 1_000_000)
+	db := testutil.RequireValue(ledgerdb.Open(vfs.NewCrashableMem(), "/ledger", ledger.Network, nil))
+	defer db.Close()
+	height := opening.Snapshot.Header.Height
+	frontier := testutil.RequireValue(checkpoint.ProveInclusion(height, height+1, &ledger.Log))
+	batch := db.NewBatch()
+	batch.AppendSnapshot(&ledgerdb.Snapshot{Block: ledger.Blocks[height], Frontier: frontier}, opening.Snapshot, opening.Summaries)
+	for index, result := range ledger.Results[1:] {
+		batch.FillGap(ledger.Results[index].Snapshot, result, &ledger.Blocks[index+1].Certificate)
+	}
+	testutil.RequireNoError(t, batch.Commit())
+	testutil.RequireEqual(t, "gap", db.GetGap(), nil)
+
+	restarted := testutil.RequireValue(New(Options{Network: ledger.Network, DB: db, Key: ledger.StoreKeys[0]}))
+	testutil.RequireEqual(t, "retained rounds after the start", restarted.GetRetainedRounds(), RetainedRounds{})
+	ledger.AppendNext()
+	testutil.RequireNoError(t, restarted.applyBlocks([]delivery{{FeedItem: httpapi.FeedItem{Block: ledger.Blocks[height+1]}, source: &source{}}}))
+	testutil.RequireEqual(t, "retained rounds", restarted.GetRetainedRounds(), RetainedRounds{BlobsFrom: 3, ModelsFrom: 2})
 }
