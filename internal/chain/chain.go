@@ -62,6 +62,9 @@ func (c *Chain) HasUpdate(unit protocol.PublicKey) bool { return c.hasUpdate[uni
 // CheckEntry reports why entry could not be the first entry of a block with time now. It
 // verifies the signatures of a proposal, but not those that an EntryVerifier covers.
 func (c *Chain) CheckEntry(entry *protocol.Entry, now protocol.Timestamp) error {
+	if entry.Update != nil && entry.Validate() == nil { // A validator checks each pending update after every block.
+		return checkUpdate(c.snapshot, entry.Update, c.isCutoff(now), c.HasUpdate(entry.Update.Envelope.Envelope.Unit))
+	}
 	return c.startBlock(now).addEntry(entry)
 }
 

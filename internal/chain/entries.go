@@ -47,13 +47,17 @@ type blockBuilder struct {
 	model *protocol.ModelHashes
 }
 
+func (c *Chain) isCutoff(time protocol.Timestamp) bool {
+	return c.snapshot.State.Round.Phase == protocol.PhaseOpen && time >= c.snapshot.State.Round.Deadline
+}
+
 func (c *Chain) startBlock(time protocol.Timestamp) *blockBuilder {
 	parent := c.snapshot
 	builder := &blockBuilder{
 		chain:     c,
 		next:      *parent,
 		hasUpdate: map[protocol.PublicKey]bool{},
-		isCutoff:  parent.State.Round.Phase == protocol.PhaseOpen && time >= parent.State.Round.Deadline,
+		isCutoff:  c.isCutoff(time),
 	}
 	header := &builder.next.Header
 	header.Height, header.Time, header.Parent = parent.Header.Height+1, time, parent.BlockHash
@@ -93,9 +97,11 @@ func (b *blockBuilder) addEntry(entry *protocol.Entry) error {
 	return nil
 }
 
-func (b *blockBuilder) addUpdate(certificate *protocol.AvailabilityCertificate) error {
-	envelope, config := &certificate.Envelope.Envelope, b.next.Config
-	if err := b.next.CheckEnvelope(envelope); err != nil {
+// checkUpdate checks certificate in a block that has led to next so far. The numbers of holders and
+// norms keep a valid certificate far below the size limit of a block.
+func checkUpdate(next *Snapshot, certificate *protocol.AvailabilityCertificate, isClosing, isDuplicate bool) error {
+	envelope, config := &certificate.Envelope.Envelope, next.Config
+	if err := next.CheckEnvelope(envelope); err != nil {
 		return err
 	}
 	writeQuorum := int(config.Parameters.WriteQuorum)
@@ -103,16 +109,25 @@ func (b *blockBuilder) addUpdate(certificate *protocol.AvailabilityCertificate) 
 		return err
 	}
 	switch holderCount := certificate.Attestations.Signers.Len(); {
-	case b.isCutoff || b.isAbandoned:
+	case isClosing:
 		return protocol.Errorf(protocol.CodeRoundClosed, "round %d closes in this block", envelope.Round)
-	case b.chain.hasUpdate[envelope.Unit] || b.hasUpdate[envelope.Unit]:
+	case isDuplicate:
 		return protocol.Errorf(protocol.CodeDuplicateUpdate, "unit %s already has a committed update in round %d", envelope.Unit, envelope.Round)
 	case holderCount != writeQuorum:
 		return protocol.Errorf(protocol.CodeInvalidValue, "certificate has %d holders, expected write_quorum %d", holderCount, writeQuorum)
 	case len(certificate.SquaredNorms) != len(config.Schema.Groups):
 		return protocol.Errorf(protocol.CodeInvalidValue, "certificate has %d norms, expected %d", len(certificate.SquaredNorms), len(config.Schema.Groups))
+	default:
+		return nil
 	}
-	b.hasUpdate[envelope.Unit] = true
+}
+
+func (b *blockBuilder) addUpdate(certificate *protocol.AvailabilityCertificate) error {
+	unit := certificate.Envelope.Envelope.Unit
+	if err := checkUpdate(&b.next, certificate, b.isCutoff || b.isAbandoned, b.chain.hasUpdate[unit] || b.hasUpdate[unit]); err != nil {
+		return err
+	}
+	b.hasUpdate[unit] = true
 	b.next.Header.UpdateCount++
 	b.result.Updates = append(b.result.Updates, Update{
 		EntryIndex:  len(b.entries),
