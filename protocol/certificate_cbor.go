@@ -54,7 +54,19 @@ func (e *Envelope) appendCBOR(data []byte) []byte {
 
 // MarshalCBOR implements cbor.Marshaler.
 func (c *AvailabilityCertificate) MarshalCBOR() ([]byte, error) {
-	data := c.Envelope.Envelope.appendCBOR(append(make([]byte, 0, 576), cborArrayType|3, cborArrayType|2))
+	return c.appendCBOR(make([]byte, 0, typicalCertificateSize)), nil
+}
+
+// typicalCertificateSize suffices for five holders and a few groups.
+const typicalCertificateSize = 576
+
+// ComputeHash returns HashValue(c) without allocating.
+func (c *AvailabilityCertificate) ComputeHash() Hash {
+	return HashBytes(c.appendCBOR(make([]byte, 0, typicalCertificateSize)))
+}
+
+func (c *AvailabilityCertificate) appendCBOR(data []byte) []byte {
+	data = c.Envelope.Envelope.appendCBOR(append(data, cborArrayType|3, cborArrayType|2))
 	data = appendByteString(data, c.Envelope.Signature[:])
 	data = appendHead(data, cborArrayType, uint64(len(c.SquaredNorms)))
 	for _, squaredNorm := range c.SquaredNorms {
@@ -65,7 +77,7 @@ func (c *AvailabilityCertificate) MarshalCBOR() ([]byte, error) {
 	for index := range c.Attestations.Signatures {
 		data = appendByteString(data, c.Attestations.Signatures[index][:])
 	}
-	return data, nil
+	return data
 }
 
 type plainCertificate AvailabilityCertificate
@@ -96,7 +108,7 @@ func (c *AvailabilityCertificate) UnmarshalCBOR(data []byte) error {
 	for index := range c.Attestations.Signatures {
 		reader.readByteString(c.Attestations.Signatures[index][:])
 	}
-	if encoded, _ := c.MarshalCBOR(); bytes.Equal(encoded, data) {
+	if bytes.Equal(c.appendCBOR(make([]byte, 0, typicalCertificateSize)), data) {
 		return nil
 	}
 	*c = AvailabilityCertificate{}

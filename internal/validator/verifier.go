@@ -15,13 +15,18 @@ import (
 // entryVerifier verifies the signatures of each entry once, although it arrives from a
 // store, in a block and perhaps forwarded. It is safe for concurrent use.
 type entryVerifier struct {
-	// verifications is keyed by the hash of the entry and the store keys, or, for the check of a
-	// proposal, of the entry and the block hash of the snapshot.
-	verifications *lru.Cache[protocol.Hash, *verification]
+	verifications *lru.Cache[verificationKey, *verification]
 	knownUpdates  *lru.Cache[updateKey, struct{}]
 	// submissionSlots limits concurrent verifications, so that the engine keeps a core.
 	submissionSlots chan struct{}
 	verifiedCount   prometheus.Counter
+}
+
+// verificationKey holds the hash of an entry and the immutable store keys. For the check of a proposal,
+// it holds only the hash of the entry and the block hash of the snapshot.
+type verificationKey struct {
+	hash      protocol.Hash
+	storeKeys *protocol.DepotKeys
 }
 
 type updateKey struct {
@@ -38,21 +43,27 @@ type verification struct {
 func newEntryVerifier(verifiedCount prometheus.Counter) *entryVerifier {
 	v := &entryVerifier{submissionSlots: make(chan struct{}, max(runtime.GOMAXPROCS(0)-1, 1)), verifiedCount: verifiedCount}
 	// lru.New fails only for a length below 1.
-	v.verifications, _ = lru.New[protocol.Hash, *verification](verificationCacheLength)
+	v.verifications, _ = lru.New[verificationKey, *verification](verificationCacheLength)
 	v.knownUpdates, _ = lru.New[updateKey, struct{}](verificationCacheLength)
 	return v
 }
 
 // verifyEntry is a chain.EntryVerifier for one network.
 func (v *entryVerifier) verifyEntry(networkID protocol.Hash, storeKeys *protocol.DepotKeys, entry *protocol.Entry) error {
-	return v.verifyOnce(protocol.HashValue([]any{storeKeys, entry}), func() error {
+	key := verificationKey{storeKeys: storeKeys}
+	if entry.Update != nil && entry.Validate() == nil {
+		key.hash = entry.Update.ComputeHash()
+	} else {
+		key.hash = protocol.HashValue(entry)
+	}
+	return v.verifyOnce(key, func() error {
 		v.verifiedCount.Inc()
 		return chain.VerifyEntrySignatures(networkID, storeKeys, entry)
 	})
 }
 
 // verifyOnce calls verify, unless a call with the same key is running or has succeeded.
-func (v *entryVerifier) verifyOnce(key protocol.Hash, verify func() error) error {
+func (v *entryVerifier) verifyOnce(key verificationKey, verify func() error) error {
 	result := &verification{}
 	if cached, isCached, _ := v.verifications.PeekOrAdd(key, result); isCached {
 		result = cached
@@ -70,7 +81,7 @@ func (v *entryVerifier) checkEntry(snapshot *chain.Snapshot, entry *protocol.Ent
 	if entry.Proposal != nil {
 		// CheckProposal may copy the unit list, and each peer forwards a pending proposal several
 		// times a second, ahead of its votes. The key omits now, which the engine checks again.
-		return v.verifyOnce(protocol.HashValue([]any{snapshot.BlockHash, entry}), func() error {
+		return v.verifyOnce(verificationKey{hash: protocol.HashValue([]any{snapshot.BlockHash, entry})}, func() error {
 			return snapshot.CheckProposal(entry.Proposal, now)
 		})
 	}
