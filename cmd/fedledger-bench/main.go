@@ -32,7 +32,7 @@ func newRootCommand() *cobra.Command {
 		Version:      version.Get(),
 		SilenceUsage: true,
 	}
-	root.AddCommand(newRunCommand(), newEmulateCommand(), newGenerateCommand(), newReportCommand(), newDepotCommand(), newNodeCommand(), newLoadCommand(), newObserveCommand(), newStudyCommand())
+	root.AddCommand(newRunCommand(), newEmulateCommand(), newGenerateCommand(), newReportCommand(), newDepotCommand(), newNodeCommand(), newLoadCommand(), newObserveCommand(), newStudyCommand(), newCentralCommand())
 	return root
 }
 

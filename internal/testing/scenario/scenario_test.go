@@ -12,7 +12,8 @@ func TestShippedScenariosAreValid(t *testing.T) {
 	if err != nil || len(paths) == 0 {
 		t.Fatalf("found no scenario (%v)", err)
 	}
-	for _, path := range paths {
+	nestedPaths, _ := filepath.Glob("../../../scenarios/*/*.toml")
+	for _, path := range append(paths, nestedPaths...) {
 		if _, err := Load(path); err != nil {
 			t.Error(err)
 		}
