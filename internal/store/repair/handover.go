@@ -30,7 +30,8 @@ func (r *Repairer) GetHandover() *httpapi.Handover {
 	r.accessProgress(func(state *progress) {
 		handover.IsComplete = state.Placement == layout.computeHash() && state.isCompleteThrough(lastRound)
 	})
-	handover.IsComplete = handover.IsComplete && r.config.Keeper.GetStoredRound() >= lastRound && r.config.Mirror.GetDB().GetGap() == nil
+	handover.IsComplete = handover.IsComplete && r.config.Keeper.GetStoredRound() >= lastRound && r.config.Mirror.GetDB().GetGap() == nil &&
+		r.hasReleaseModels(lastRound)
 	if handover.IsComplete && r.config.Mirror.GetSnapshot().Header.Time > stores[index].Time.Add(handoverReportDuration) {
 		return nil
 	}
@@ -43,4 +44,14 @@ func (p *progress) isCompleteThrough(lastRound uint64) bool {
 		!slices.ContainsFunc(p.Unchecked, func(rounds roundRange) bool { return rounds.Start <= lastRound }) &&
 		!slices.ContainsFunc(p.Incomplete, func(entry incompleteRound) bool { return entry.Round <= lastRound }) &&
 		len(p.Incomplete) < maxIncompleteRounds
+}
+
+// hasReleaseModels reports whether the store has the released model and the candidate, unless they
+// are from after lastRound. No check of a round covers them once that round has expired.
+func (r *Repairer) hasReleaseModels(lastRound uint64) bool {
+	files := r.config.Models
+	return !slices.ContainsFunc(r.config.Mirror.GetSnapshot().ListReleaseModels(), func(kept protocol.RoundModel) bool {
+		isStored := files.HasFile(kept.Model.Model) && files.HasFile(kept.Model.Quantized) && files.HasFile(kept.Model.Optimizer)
+		return kept.Round <= lastRound && !isStored
+	})
 }

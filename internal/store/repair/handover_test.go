@@ -76,3 +76,19 @@ func TestReplacedDepotHandsOverItsLastCopies(t *testing.T) {
 	successor.Start()
 	waitForHandover(t, successor, blobs, model)
 }
+
+func TestHandoverIncludesTheReleasedModelOfAnExpiredRound(t *testing.T) {
+	cluster := startCluster(t, teststores.Options{Retention: protocol.Retention{BlobRounds: 1, ModelRounds: 1}, ChangeConfig: func(config *protocol.Config) {
+		config.Parameters.RepairDelay = 16_000 // The released model is fetched 2 s after the start.
+	}})
+	runRounds(cluster, 1)
+	released := protocol.RoundModel{Round: 1, Model: cluster.Model.Hashes, Config: cluster.Chain.GetSnapshot().State.Config}
+	cluster.CommitEntries(cluster.SignProposal(protocol.Action{ForceRelease: &released}))
+	runRounds(cluster, 3)
+	endpoints := teststores.NewEndpoints(0, 1)
+	cluster.CommitEntries(cluster.SignProposal(protocol.Action{SetEndpoints: &protocol.SetEndpoints{Endpoints: endpoints}}))
+	cluster.CloseRound()
+	successor := cluster.AddNode(0, endpoints.Stores[0])
+	successor.Start()
+	waitForHandover(t, successor, nil, released.Model)
+}
