@@ -29,6 +29,16 @@ groups:
         annotations:
           summary: The last candidate scored clearly worse than the released model
 
+      - alert: ReleaseWithheld
+        expr: |
+          fedledger_release_verdict{verdict="not_better"} == 1
+            and ignoring (verdict) (fedledger_release_round == 0 or fedledger_release_held_out_loss_ratio < 0.99)
+          or fedledger_release_verdict{verdict="too_few_scores"} == 1
+        for: 1d
+        labels: {severity: warning}
+        annotations:
+          summary: Stops have received no release for a day, although training may be ahead
+
       # An idle network commits an empty block every 5 s.
       - alert: LedgerStalled
         expr: time() - fedledger_mirror_block_timestamp_seconds > 60

@@ -59,7 +59,27 @@ var verdictExplanations = map[protocol.Verdict]string{
 	protocol.VerdictTooFewScores:  "warning: at most a third of the sampled units scored the last candidate, so it was not released; their logs name the cause",
 }
 
-func printRelease(writer io.Writer, state *protocol.Release) {
+// staleReleaseRounds is two days, or eight candidates, with the default parameters.
+const staleReleaseRounds = 576
+
+// describeStaleRelease returns a warning if scores keep an initial or old model at the stops, or "".
+func describeStaleRelease(state *protocol.Release, roundNumber uint64) string {
+	const remedy = `; run "evaluate" with and without --training on some stops' files, and propose force-release if training is ahead`
+	switch age := roundNumber - state.Released.Round; {
+	case state.IsHeld || state.LastVerdict != protocol.VerdictNotBetter:
+		return ""
+	case state.Released.Round == 0:
+		return "warning: nothing has been released yet, so stops serve the initial model" + remedy
+	case state.Released.Round < state.ReplacedRound:
+		return "warning: stops still serve the model from before replace-model" + remedy
+	case age >= staleReleaseRounds:
+		return fmt.Sprintf("the released model is %d rounds old: either training has converged, or scores withhold its gains%s", age, remedy)
+	default:
+		return ""
+	}
+}
+
+func printRelease(writer io.Writer, state *protocol.Release, roundNumber uint64) {
 	if len(state.ListModels()) == 0 {
 		printLine(writer, "warning: stops install the model of every round, because protocol version 1 has no release gate")
 		return
@@ -70,6 +90,9 @@ func printRelease(writer io.Writer, state *protocol.Release) {
 	}
 	if state.LastVerdict != "" {
 		printLine(writer, "%s", verdictExplanations[state.LastVerdict])
+	}
+	if warning := describeStaleRelease(state, roundNumber); warning != "" {
+		printLine(writer, "%s", warning)
 	}
 	if candidate := &state.Candidate; state.HasCandidate() {
 		printLine(writer, "candidate: round %d, with %s so far and a verdict in %s", candidate.Model.Round,

@@ -38,6 +38,29 @@ func TestReadersFollowReleasedModel(t *testing.T) {
 	fixture.runReader(t, exitFailure, "but the ledger has", "proposal", "show", "force.json")
 }
 
+func TestStatusNamesStaleRelease(t *testing.T) {
+	for _, test := range []struct {
+		releasedRound, replacedRound, roundNumber uint64
+		verdict                                   protocol.Verdict
+		isHeld                                    bool
+		expected                                  string
+	}{
+		{0, 0, 99, protocol.VerdictNotBetter, false, "stops serve the initial model"},
+		{72, 80, 200, protocol.VerdictNotBetter, false, "from before replace-model"},
+		{72, 0, 648, protocol.VerdictNotBetter, false, "is 576 rounds old"},
+		{72, 0, 647, protocol.VerdictNotBetter, false, ""},
+		{72, 0, 648, protocol.VerdictNotBetter, true, ""},
+		{0, 0, 648, "", false, ""},
+	} {
+		var output strings.Builder
+		released := protocol.RoundModel{Round: test.releasedRound, Config: protocol.Hash{1}}
+		printRelease(&output, &protocol.Release{Released: released, ReplacedRound: test.replacedRound, LastVerdict: test.verdict, IsHeld: test.isHeld}, test.roundNumber)
+		if !strings.Contains(output.String(), test.expected) || strings.Contains(output.String(), "force-release") != (test.expected != "") {
+			t.Errorf("output for %+v is %q", test, output.String())
+		}
+	}
+}
+
 func TestVersion1HasNoReleaseGate(t *testing.T) {
 	fixture := serveVersion(t, protocol.Version1)
 	fixture.runReader(t, exitSuccess, "protocol version 1 has no release gate", "status")

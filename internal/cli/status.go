@@ -185,7 +185,7 @@ func printStatus(writer io.Writer, output *statusOutput) error {
 	printHealth(writer, &output.NetworkHealth)
 	if output.headOutput != nil {
 		output.printHead(writer)
-		printRelease(writer, &output.Release)
+		printRelease(writer, &output.Release, output.Round.Number)
 	}
 	if output.Protocol != nil {
 		output.Protocol.printVersions(writer)
