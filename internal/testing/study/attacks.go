@@ -39,6 +39,9 @@ type attack struct {
 	blobScale uint16
 	// setTrigger is set for a backdoor.
 	setTrigger trigger
+	// isPromoting gives every candidate the best score, because the attack improves the loss that
+	// honest units measure.
+	isPromoting bool
 }
 
 var attacks = []attack{

@@ -58,7 +58,7 @@ func (s *simulation) collectScores(submissions []submission) (scores []protocol.
 	for _, submission := range submissions {
 		score, stopIndex := protocol.ScoreAbstained, parseStopIndex(submission.unit)
 		if submission.isAttacker {
-			score = selectFalseScore(candidate.trueLoss, released.trueLoss)
+			score = s.attack.selectFalseScore(candidate.trueLoss, released.trueLoss)
 		} else if !math.IsNaN(released.stopLosses[stopIndex]) {
 			score = protocol.NewScore(candidate.stopLosses[stopIndex], released.stopLosses[stopIndex])
 		}
@@ -67,9 +67,10 @@ func (s *simulation) collectScores(submissions []submission) (scores []protocol.
 	return scores, nil
 }
 
-// selectFalseScore gives a worse candidate the best score, and a better one the worst.
-func selectFalseScore(candidateLoss, releasedLoss float64) protocol.Score {
-	if candidateLoss > releasedLoss {
+// selectFalseScore gives a worse candidate the best score, and a better one the worst unless
+// a.isPromoting.
+func (a *attack) selectFalseScore(candidateLoss, releasedLoss float64) protocol.Score {
+	if a.isPromoting || candidateLoss > releasedLoss {
 		return protocol.FirstLevelScore
 	}
 	return protocol.LastLevelScore
