@@ -1,0 +1,62 @@
+//go:build external
+
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"testing"
+
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/testing/mockstore"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+func TestExternalStableScalesSurviveAnUpgradeAndRollbacks(t *testing.T) {
+	usePythonAuditor(t)
+	options := smallNetwork
+	options.version = protocol.Version1
+	n := startOperatedNetwork(t, options)
+	// The built-in model has only exact tensors. Weights that start at zero change scales often.
+	testutil.RequireNoError(t, os.WriteFile("large.safetensors", mockstore.NewModel(70_000).Encode(), 0o600))
+	n.runCommand("proposal submit --wait --model large.safetensors %s", n.signProposal("replace-model large.safetensors --l2-bound 1", n.operatorKeys...))
+	stopFleet := n.startFleet(0, options.unitCount)
+	waitForAggregation := func() (summary *protocol.Summary) {
+		for summary == nil || summary.Outcome != protocol.OutcomeAggregated {
+			summary = testutil.RequireValue(n.client.GetSummary(n.ctx, n.finishRound()))
+		}
+		return summary
+	}
+	version1 := waitForAggregation()
+	n.runCommand("proposal submit %s", n.signProposal("upgrade 2", n.operatorKeys...))
+	for n.syncView().GetState().Version == protocol.Version1 {
+		n.finishRound()
+	}
+	n.applyProposal("encoding weights 1bit")
+	waitForAggregation()
+	for _, target := range []*protocol.Summary{waitForAggregation(), version1} {
+		firstRound := n.applyProposal(fmt.Sprint("rollback ", target.Round)).GetRound().Number
+		n.requireBothAudits(firstRound, waitForAggregation().Round)
+	}
+	stopFleet() // The base model then stays in use.
+	n.requireBothAudits(version1.Round, n.finishRound())
+
+	file := n.syncView().GetQuantizedFile()
+	oldCopy := testutil.RequireValue(n.client.GetModel(n.ctx, client.ModelFile{Hash: version1.Model.Quantized, Round: version1.Round, Config: version1.Config}))
+	file.Base = client.NewPatchBase(&testutil.RequireValue(n.client.GetConfig(n.ctx, file.Config)).Schema, oldCopy)
+	counter := &countingBase{PatchBase: file.Base}
+	file.Base = counter
+	testutil.RequireValue(n.client.GetModel(n.ctx, file))
+	testutil.RequireEqual(t, "segments patched from the copy of version 1", counter.patchCount, protocol.CountSegments(len(oldCopy)))
+}
+
+type countingBase struct {
+	client.PatchBase
+	patchCount int
+}
+
+func (b *countingBase) ApplyPatch(segment, patch []byte, segmentIndex int) error {
+	b.patchCount++
+	return b.PatchBase.ApplyPatch(segment, patch, segmentIndex)
+}
