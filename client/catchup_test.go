@@ -115,3 +115,26 @@ func TestOnlyReadersDownloadTheModelFromAllDepots(t *testing.T) {
 	testutil.RequireEqual(t, "whole files requested by the reader", wholeCount.Load(), 0)
 	testutil.RequireEqual(t, "accused depots other than the corrupt one", events.listAccusedDepots()&^1, 0)
 }
+
+func TestTwoDepotsCannotWithholdARound(t *testing.T) {
+	for name, test := range map[string]struct {
+		options         client.Options
+		expectedAccused protocol.DepotSet
+	}{
+		"reader, which needs no failover": {client.Options{FailoverTimeout: time.Hour}, 0},
+		"unit":                            {client.Options{FailoverTimeout: 2 * time.Second, UnitKey: testchain.DeriveKey("unit", 0)}, 0b11},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			network := mockstore.Start(t, mockstore.Options{})
+			network.Modify(func(ledger *testchain.Ledger) { ledger.Append(ledger.Chain.GetSnapshot().State.Round.Deadline - 1) })
+			var events eventLog
+			test.options.Observer = events.recordEvent
+			c := openSyncedClient(t, network, test.options)
+			setFaults(network.Stores[:2], mockstore.NeverRespond())
+			network.FinishRounds(1)
+			testutil.RequireEqual(t, "round", testutil.RequireValue(c.WaitForRound(newContext(t), 1)).View.GetRound().Number, 2)
+			testutil.RequireEqual(t, "wrongly accused depots", events.listAccusedDepots()&^test.expectedAccused, 0)
+		})
+	}
+}

@@ -80,16 +80,17 @@ func (c *Client) syncNextRound(ctx context.Context, afterRound uint64, isClockSe
 type longPoll struct {
 	source    source
 	startTime time.Time
-	// isReplacement is set if three polls had been open without a result.
-	isReplacement bool
-	cancel        context.CancelFunc
-	head          *candidate
-	err           error
+	// isFailover is set if the poll started because one or two earlier ones were overdue.
+	isFailover bool
+	cancel     context.CancelFunc
+	head       *candidate
+	err        error
 }
 
 // pollSources returns a head with a round number above afterRound, or nil if every source has
 // failed or ctx has ended. While that round is overdue, it adds a long poll after each failover
-// timeout and keeps the latest three, of which at least one goes to an honest depot.
+// timeout and keeps the latest three, of which at least one goes to an honest depot. A client that
+// is no unit opens those three before the round is due. A fleet would triple the load of the stores.
 func (c *Client) pollSources(ctx context.Context, afterRound uint64) *candidate {
 	var group sync.WaitGroup
 	defer group.Wait()
@@ -102,10 +103,14 @@ func (c *Client) pollSources(ctx context.Context, afterRound uint64) *candidate 
 	interval := c.getFailoverTimeout()
 	hedgeTimer := time.NewTimer(c.estimateTimeUntilRound(afterRound) + interval)
 	defer hedgeTimer.Stop()
-	for len(polls) > 0 || len(idleSources) > 0 {
-		if len(idleSources) > 0 {
-			polls = append(polls, c.startLongPoll(ctx, &group, idleSources[0], afterRound, results))
-			idleSources, polls[len(polls)-1].isReplacement = idleSources[1:], interval > c.getFailoverTimeout()
+	var earlyPollTimer <-chan time.Time
+	if c.unitKey == nil {
+		earlyPollTimer = time.After(c.estimateTimeUntilRound(afterRound) - interval/2)
+	}
+	for minPollCount, isFailover := 1, false; len(polls) > 0 || len(idleSources) > 0; {
+		for pollCount := max(minPollCount, len(polls)+1); len(polls) < pollCount && len(idleSources) > 0; idleSources = idleSources[1:] {
+			poll := c.startLongPoll(ctx, &group, idleSources[0], afterRound, results)
+			poll.isFailover, polls = isFailover, append(polls, poll)
 		}
 		select {
 		case poll := <-results:
@@ -118,7 +123,10 @@ func (c *Client) pollSources(ctx context.Context, afterRound uint64) *candidate 
 				return nil
 			}
 			polls = slices.DeleteFunc(polls, func(other *longPoll) bool { return other == poll })
+		case <-earlyPollTimer:
+			minPollCount, isFailover = protocol.WeakQuorum, false
 		case <-hedgeTimer.C:
+			isFailover = len(polls) < protocol.WeakQuorum
 			if len(polls) >= protocol.WeakQuorum && len(idleSources) > 0 {
 				polls[0].cancel()
 				polls, idleSources = polls[1:], append(idleSources, polls[0].source)
@@ -203,7 +211,7 @@ func (c *Client) computeRenewalDelay(afterRound uint64) time.Duration {
 // at once. After a longer wait, the round was late at all depots. If it was very late, a carrier
 // may have dropped the other polls, and three overtaken ones include an honest depot.
 func (c *Client) penalizeOvertakenPolls(polls []*longPoll, winner *longPoll) {
-	if time.Since(winner.startTime) > c.getFailoverTimeout()/4 || winner.isReplacement {
+	if time.Since(winner.startTime) > c.getFailoverTimeout()/4 || !winner.isFailover {
 		return
 	}
 	for _, poll := range polls[:max(0, slices.Index(polls, winner))] {

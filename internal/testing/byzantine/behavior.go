@@ -47,6 +47,7 @@ const (
 	WrongNorms       Behavior = "wrong_norms"
 	WrongSums        Behavior = "wrong_sums"
 	WorstHolders     Behavior = "worst_holders"
+	StallPublication Behavior = "stall_publication"
 	StaleResponses   Behavior = "stale_responses"
 	ForgedResponses  Behavior = "forged_responses"
 	CorruptResponses Behavior = "corrupt_responses"
@@ -76,7 +77,7 @@ var (
 	DepotBehaviors = []Behavior{
 		Equivocate, Censor, DelayProposals, WithholdProposals, ShiftTime, WithholdVotes, FloodPeers,
 		Discard, NeverForward, NeverAttest, WrongBytes, SlowSend, SlowRead, Throttle, WrongNorms, WrongSums, WorstHolders,
-		StallLate, EndlessQueue, NeverCertify, StaleResponses, ForgedResponses, CorruptResponses, EndlessResponses,
+		StallLate, EndlessQueue, NeverCertify, StallPublication, StaleResponses, ForgedResponses, CorruptResponses, EndlessResponses,
 	}
 	UnitBehaviors = []Behavior{CraftedValues, OldEnvelope, OldContent, TwoUpdates, FalseHistory, ConnectionFlood, RequestFlood}
 )

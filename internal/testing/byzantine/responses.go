@@ -41,6 +41,9 @@ func (s *store) selectReadBehavior(path string) Behavior {
 }
 
 func (s *store) serveRead(inner http.Handler, writer http.ResponseWriter, request *http.Request) error {
+	if request.URL.Query().Has(httpapi.QuerySegmentCount) && s.isEnabled(StallPublication) {
+		return s.holdRequest(request, StallPublication)
+	}
 	behavior := s.selectReadBehavior(request.URL.Path)
 	switch behavior {
 	case Discard:
