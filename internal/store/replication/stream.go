@@ -115,7 +115,7 @@ func (s *stream) sendOffer(ctx context.Context) (protocol.Signature, flow.Outcom
 	}
 	snapshot, squaredNorms := s.intake.round.snapshot, s.intake.GetAttestation().SquaredNorms
 	attestation, err := protocol.Decode[Attestation](response)
-	if err != nil || !snapshot.StoreKeys[s.peer.DepotIndex].Verify(protocol.BuildAttestationMessage(snapshot.NetworkID, envelope, squaredNorms), attestation.Signature) {
+	if err != nil || !snapshot.StoreKeys[s.peer.DepotIndex].VerifyWithTable(protocol.BuildAttestationMessage(snapshot.NetworkID, envelope, squaredNorms), attestation.Signature) {
 		options.Logger.Warn("depot sent an invalid attestation", "depot", s.peer.DepotIndex, "unit", envelope.Unit, "expected_squared_norms", squaredNorms)
 		return protocol.Signature{}, flow.OutcomeInvalid
 	}

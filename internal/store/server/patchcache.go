@@ -43,6 +43,10 @@ type patchCache struct {
 	// publicMutex admits one anonymous reader's encoder. publicBudget counts its microseconds.
 	publicMutex  sync.Mutex
 	publicBudget *rate.Limiter
+	// targetMutex guards the verified content of the latest target.
+	targetMutex sync.Mutex
+	targetHash  protocol.Hash
+	target      []byte
 
 	mutex       sync.Mutex
 	patches     *simplelru.LRU[patchKey, *encodedPatch]

@@ -53,7 +53,7 @@ func (h *ModelHandlers) encodePatch(baseHash protocol.Hash, model protocol.Round
 	if err != nil {
 		return nil, err
 	}
-	target, err := h.Models.ReadFile(model.Model.Quantized)
+	target, err := h.readPatchTarget(model.Model.Quantized)
 	if err != nil {
 		return nil, err
 	}
@@ -63,4 +63,18 @@ func (h *ModelHandlers) encodePatch(baseHash protocol.Hash, model protocol.Round
 	}
 	records, err := base.EncodeRecords(target, segmentChain)
 	return &encodedPatch{contentSize: len(target), records: records}, err
+}
+
+// readPatchTarget shares one copy of the target among the encoders of a round.
+func (h *ModelHandlers) readPatchTarget(hash protocol.Hash) ([]byte, error) {
+	h.patches.targetMutex.Lock()
+	defer h.patches.targetMutex.Unlock()
+	if h.patches.targetHash != hash {
+		content, err := h.Models.ReadFile(hash)
+		if err != nil {
+			return nil, err
+		}
+		h.patches.targetHash, h.patches.target = hash, content
+	}
+	return h.patches.target, nil
 }
