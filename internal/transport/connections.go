@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -30,6 +32,7 @@ type connectionTable struct {
 	maxConnections int
 	addressSeed    maphash.Seed
 	buffers        bufferTable
+	resumeSlots    [addressBucketCount]*semaphore.Weighted
 
 	mutex sync.Mutex
 	count int
@@ -42,11 +45,15 @@ type connectionTable struct {
 }
 
 func newConnectionTable(maxConnections int) *connectionTable {
-	return &connectionTable{
+	table := &connectionTable{
 		maxConnections: maxConnections,
 		addressSeed:    maphash.MakeSeed(),
 		byOwner:        map[connectionOwner][]*serverConnection{},
 	}
+	for index := range table.resumeSlots {
+		table.resumeSlots[index] = semaphore.NewWeighted(resumeSlotsPerBucket)
+	}
+	return table
 }
 
 // add registers connection, and returns the connection to close in exchange, or nil.
@@ -78,7 +85,15 @@ func (t *connectionTable) selectVictim() *serverConnection {
 }
 
 func (t *connectionTable) getAnonymousQueue(connection *serverConnection) *list.List {
-	return &t.anonymous[maphash.Comparable(t.addressSeed, ParseAddressPrefix(connection.RemoteAddr().String()))%addressBucketCount]
+	return &t.anonymous[t.getAddressBucket(connection)]
+}
+
+func (t *connectionTable) getResumeSlots(connection *serverConnection) *semaphore.Weighted {
+	return t.resumeSlots[t.getAddressBucket(connection)]
+}
+
+func (t *connectionTable) getAddressBucket(connection *serverConnection) uint64 {
+	return maphash.Comparable(t.addressSeed, ParseAddressPrefix(connection.RemoteAddr().String())) % addressBucketCount
 }
 
 // ParseAddressPrefix returns the addresses that the client at the host:port remoteAddress controls.
@@ -144,6 +159,7 @@ type serverConnection struct {
 	table *connectionTable
 	// hasWriteDeadline is true while a deadline set by the caller replaces the stall timeout.
 	hasWriteDeadline atomic.Bool
+	hasReadBody      atomic.Bool
 
 	// The table's mutex guards these fields. queue is nil after eviction or Close.
 	queue   *list.List

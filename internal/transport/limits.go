@@ -30,6 +30,8 @@ const (
 	connectionSharesPerPeerKey = 16
 	// addressBucketCount is the number of queues into which source addresses are hashed.
 	addressBucketCount = 256
+	// resumeSlotsPerBucket limits the parked requests of those addresses that prepare a response at once.
+	resumeSlotsPerBucket = 4
 	// maxTrackedBytes limits the request and response buffers that wait for their clients. A
 	// buffer below minTrackedBufferSize costs less than its connection, and is not counted.
 	maxTrackedBytes      = 128 << 20

@@ -60,6 +60,7 @@ type (
 // requestState is what Serve knows about a request.
 type requestState struct {
 	connection *serverConnection
+	parking    *parkingListener
 	// body is nil if the request has no body, and peerKey is zero if the client is no peer.
 	body    *stallReader
 	peerKey protocol.PublicKey
@@ -107,8 +108,13 @@ func (s Stack) Serve(ctx context.Context, listener net.Listener, options ServerO
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var connections sync.WaitGroup
-	server := newHTTPServer(ctx, &options, &connections)
+	parking := &parkingListener{ctx: ctx, address: listener.Addr(), connections: &connections, returned: make(chan net.Conn)}
+	parking.handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		options.serveRequest(writer, request, parking)
+	})
+	server := newHTTPServer(ctx, parking.handler, options.Logger, &connections)
 	var shutdown sync.WaitGroup
+	shutdown.Go(func() { _ = server.Serve(parking) }) // It fails only when ctx ends.
 	shutdown.Go(func() {
 		<-ctx.Done()
 		shutdownContext, cancelShutdown := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
@@ -139,23 +145,18 @@ func wrapListener(listener net.Listener, options *ServerOptions) (net.Listener, 
 	return tls.NewListener(listener, config), nil
 }
 
-func newHTTPServer(ctx context.Context, options *ServerOptions, connections *sync.WaitGroup) *http.Server {
+func newHTTPServer(ctx context.Context, handler http.Handler, logger *slog.Logger, connections *sync.WaitGroup) *http.Server {
 	// Shutdown waits for a connection that has not sent a request, so those are closed with ctx.
 	// unusedConnections maps each to the function that cancels this.
 	var unusedConnections sync.Map
 	return &http.Server{
-		Handler:           http.HandlerFunc(options.serveRequest),
+		Handler:           handler,
 		ReadHeaderTimeout: requestHeaderTimeout,
 		IdleTimeout:       serverIdleTimeout,
 		MaxHeaderBytes:    httpapi.MaxHeaderSize,
-		ErrorLog:          slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
+		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
-		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
-			if encrypted, isTLS := connection.(*tls.Conn); isTLS {
-				connection = encrypted.NetConn()
-			}
-			return context.WithValue(ctx, connectionContextKey{}, connection)
-		},
+		ConnContext:       addConnection,
 		ConnState: func(connection net.Conn, state http.ConnState) {
 			if cancelClose, isUnused := unusedConnections.LoadAndDelete(connection); isUnused {
 				cancelClose.(func() bool)()
@@ -171,10 +172,28 @@ func newHTTPServer(ctx context.Context, options *ServerOptions, connections *syn
 	}
 }
 
-func (o *ServerOptions) serveRequest(writer http.ResponseWriter, request *http.Request) {
+func addConnection(ctx context.Context, connection net.Conn) context.Context {
+	return context.WithValue(ctx, connectionContextKey{}, connection)
+}
+
+// findSocket returns the connection of request below TLS, and its TLS state, which may be nil.
+func findSocket(request *http.Request) (*serverConnection, *tls.ConnectionState) {
+	switch connection := request.Context().Value(connectionContextKey{}).(type) {
+	case *parkedConnection:
+		return connection.socket, connection.tlsState
+	case *tls.Conn:
+		return connection.NetConn().(*serverConnection), request.TLS
+	default:
+		return connection.(*serverConnection), nil
+	}
+}
+
+func (o *ServerOptions) serveRequest(writer http.ResponseWriter, request *http.Request, parking *parkingListener) {
 	defer o.logPanic(request)
-	state := requestState{connection: request.Context().Value(connectionContextKey{}).(*serverConnection), logger: o.Logger}
+	state := requestState{parking: parking, logger: o.Logger}
+	state.connection, request.TLS = findSocket(request)
 	if request.Body != http.NoBody {
+		state.connection.hasReadBody.Store(true)
 		state.body = &stallReader{ReadCloser: request.Body, controller: http.NewResponseController(writer), timeout: defaultStallTimeout}
 		state.body.renewDeadline() // Also limits net/http's read of a body that the handler ignores.
 	}

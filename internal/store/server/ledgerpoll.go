@@ -41,6 +41,9 @@ func (h *LedgerHandlers) serveHead(writer http.ResponseWriter, request *http.Req
 			return err
 		}
 		defer cancel()
+		if deadline, _ := ctx.Deadline(); head.GetState().Round.Number <= afterRound && h.parkLongPoll(writer, request, afterRound, deadline) {
+			return nil
+		}
 		if head = h.mirror.WaitForRound(ctx, afterRound); head.GetState().Round.Number <= afterRound {
 			cacheControl = transport.CacheNever // A cached timeout would end the next poll at once.
 		}
@@ -57,6 +60,17 @@ func (h *LedgerHandlers) serveHead(writer http.ResponseWriter, request *http.Req
 	}
 	transport.WriteBody(writer, httpapi.ContentTypeCBOR, cacheControl, head.Encoded)
 	return nil
+}
+
+// parkLongPoll reports whether the server repeats request, without a wait, once the poll has ended.
+func (h *LedgerHandlers) parkLongPoll(writer http.ResponseWriter, request *http.Request, afterRound uint64, deadline time.Time) bool {
+	query := request.URL.Query()
+	query.Set(httpapi.QueryWaitSeconds, "0")
+	return time.Until(deadline) > 0 && transport.ParkRequest(writer, request, query.Encode(), func(ctx context.Context) {
+		ctx, cancel := context.WithDeadline(ctx, deadline)
+		defer cancel()
+		h.mirror.WaitForRound(ctx, afterRound)
+	})
 }
 
 type extensionKey struct{ knownSize, headSize uint64 }

@@ -1,7 +1,9 @@
 package server
 
 import (
+	"bufio"
 	"context"
+	"net"
 	"net/http"
 	"slices"
 	"strconv"
@@ -26,7 +28,9 @@ func (m pacedMux) Handle(pattern string, class flow.Class, handler transport.Han
 		paced := &pacedWriter{ResponseWriter: writer, request: request, pacer: m.pacer, class: class, status: http.StatusOK}
 		defer paced.closeTransfer()
 		handler.ServeHTTP(paced, request)
-		_ = paced.sendHeader(0) // The client has disconnected, or has received the error.
+		if !paced.isHijacked {
+			_ = paced.sendHeader(0) // The client has disconnected, or has received the error.
+		}
 	})
 }
 
@@ -46,8 +50,9 @@ type pacedWriter struct {
 	class   flow.Class
 	status  int
 	// transfer is nil until sendHeader, whose result is headerErr.
-	transfer  *pacing.Transfer
-	headerErr error
+	transfer   *pacing.Transfer
+	headerErr  error
+	isHijacked bool
 }
 
 func (w *pacedWriter) WriteHeader(status int) {
@@ -120,6 +125,13 @@ func (w *pacedWriter) FlushError() error {
 		return nil
 	}
 	return http.NewResponseController(w.ResponseWriter).Flush()
+}
+
+// Hijack serves transport.ParkRequest, whose later response gets a pacedWriter of its own.
+func (w *pacedWriter) Hijack() (net.Conn, *bufio.ReadWriter, error) {
+	connection, buffers, err := http.NewResponseController(w.ResponseWriter).Hijack()
+	w.isHijacked = err == nil
+	return connection, buffers, err
 }
 
 func (w *pacedWriter) closeTransfer() {
