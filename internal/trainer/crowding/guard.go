@@ -14,6 +14,8 @@ const (
 	// priorExampleCount is the number of imaginary examples on which the shared model is right.
 	// They decide for a stop with little history.
 	priorExampleCount = 4
+	// usualLeverageFactor times the mean leverage is the customary threshold for an outlying input.
+	usualLeverageFactor = 2
 )
 
 // Guard limits the harm of a poisoned shared model at one stop. It predicts with a local model,
@@ -23,14 +25,15 @@ const (
 //
 // sharedWeight is the share, from 0 to 1, with the least squared error on the stop's history, so
 // a model that is wrong there is ignored. maxDifference is the local model's root mean squared
-// error, at most maxGuardDifference. It covers inputs that the history lacks, such as the trigger
-// of a backdoor. journal/prediction-guard.md compares the alternatives.
+// error, at most maxGuardDifference. The history says nothing about the shared model on inputs
+// that it lacks, such as the trigger of a backdoor, so the share also falls with the square of an
+// input's leverage above usualLeverage. journal/prediction-guard.md compares the alternatives.
 //
 // A Guard is safe for concurrent use.
 type Guard struct {
-	shared                      *Network
-	local                       *localModel
-	sharedWeight, maxDifference float64
+	shared                                     *Network
+	local                                      *localModel
+	sharedWeight, maxDifference, usualLeverage float64
 }
 
 // NewGuard returns the guard of shared at the stop whose examples, oldest first, are history.
@@ -43,13 +46,17 @@ func NewGuard(shared *Network, history []Example) *Guard {
 		return g
 	}
 	differences, residuals := make([]float64, len(history)), make([]float64, len(history))
-	squaredResiduals := maxGuardDifference * maxGuardDifference
+	// One imaginary example starts both sums, and decides for a stop without history.
+	squaredResiduals, leverages := maxGuardDifference*maxGuardDifference, 1.0
 	for index := range history {
 		example := &history[index]
 		local := clampLogCount(g.local.predictLeftOut(example))
 		differences[index], residuals[index] = g.computeDifference(example, local), float64(example.Target)-local
+		_, leverage := g.local.computeGain(example)
+		leverages += leverage
 		squaredResiduals += residuals[index] * residuals[index]
 	}
+	g.usualLeverage = usualLeverageFactor * leverages / float64(len(history)+1)
 	g.maxDifference = min(maxGuardDifference, math.Sqrt(squaredResiduals/float64(len(history)+1)))
 	variance := priorExampleCount * g.maxDifference * g.maxDifference
 	covariance := variance
@@ -70,7 +77,9 @@ func (g *Guard) GetSharedWeight() float64 { return g.sharedWeight }
 func (g *Guard) PredictCount(example *Example) float64 {
 	logCount := clampLogCount(g.local.predictLogCount(example))
 	if g.sharedWeight > 0 {
-		logCount += g.sharedWeight * g.clampDifference(g.computeDifference(example, logCount))
+		_, leverage := g.local.computeGain(example)
+		attenuation := min(1, g.usualLeverage/leverage)
+		logCount += attenuation * attenuation * g.sharedWeight * g.clampDifference(g.computeDifference(example, logCount))
 	}
 	return math.Expm1(logCount)
 }

@@ -68,12 +68,12 @@ func TestGuardLimitsBackdoorThatHistoryDoesNotShow(t *testing.T) {
 	examples := BuildExamples(sensor.GenerateSeries(2, 0))
 	triggered := examples[len(examples)-1]
 	triggered.Features[1] = 7
-	for _, history := range [][]Example{nil, examples} {
+	for maxShift, history := range map[float64][]Example{0.5001: nil, 0.01: examples} {
 		guard, local := NewGuard(shared, history), math.Log1p(NewGuard(nil, history).PredictCount(&triggered))
 		unguardedShift, shift := math.Log1p(shared.PredictCount(&triggered))-local, math.Log1p(guard.PredictCount(&triggered))-local
-		if unguardedShift < 5 || shift <= 0 || shift > 0.5001 {
-			t.Errorf("with %d examples the trigger shifts the shared prediction by %v and the guarded one by %v, expected over 5 and 0 to 0.5",
-				len(history), unguardedShift, shift)
+		if unguardedShift < 5 || shift <= 0 || shift > maxShift {
+			t.Errorf("with %d examples the trigger shifts the shared prediction by %v and the guarded one by %v, expected over 5 and 0 to %v",
+				len(history), unguardedShift, shift, maxShift)
 		}
 	}
 }
