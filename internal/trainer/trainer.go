@@ -31,6 +31,8 @@ type Request struct {
 	// Config is the trainer_config of the round.
 	Config string
 	Clock  Clock
+	// IsLocal marks an evaluation whose result stays on the unit, and so uses data without noise.
+	IsLocal bool
 }
 
 // Result is the output of one round of local training.

@@ -4,19 +4,19 @@ import (
 	"context"
 
 	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/release"
 	"github.com/ciderlane/fedledger/internal/tensor"
+	"github.com/ciderlane/fedledger/internal/trainer"
 	"github.com/ciderlane/fedledger/internal/vfs"
 )
 
-// maxInstalledLossRatio limits a release's held-out loss at this stop, over that of the installed
-// model. The ledger cannot tell a harmed minority from false scores, but a stop trusts its own.
-const maxInstalledLossRatio = 1.2
-
-// isHarmfulRelease reports whether the released model, in content, is far worse at this stop than
-// the installed one. If that cannot be measured, the verdict on the ledger stands.
-func (d *Daemon) isHarmfulRelease(ctx context.Context, view *client.View, content []byte) bool {
-	if _, canEvaluate := d.scorer.getEvaluator(); !canEvaluate {
-		return false
+// compareRelease applies release.CompareLocally to the released model, in content. If the losses
+// cannot be measured, the verdict on the ledger stands.
+func (d *Daemon) compareRelease(ctx context.Context, view *client.View, content []byte) (lossRatio float64, isAccepted bool) {
+	// After a restart, LossRatio shows that a trainer command has declared the task before.
+	lossRatio = d.state.Model.LossRatio
+	if evaluator, canEvaluate := d.scorer.getEvaluator(); evaluator == nil || !canEvaluate && lossRatio == 0 {
+		return 0, true
 	}
 	var releasedLoss, installedLoss float64
 	installed, err := vfs.ReadFile(d.config.FS, d.config.ModelPath)
@@ -28,10 +28,13 @@ func (d *Daemon) isHarmfulRelease(ctx context.Context, view *client.View, conten
 	}
 	if err != nil {
 		d.logger.Info("release not compared with the installed model", "cause", err)
+		return lossRatio, true
 	}
-	return err == nil && releasedLoss > maxInstalledLossRatio*installedLoss
+	return release.CompareLocally(lossRatio, installedLoss, releasedLoss)
 }
 
+// evaluateFile uses exact readings, as a forecast does. A model can tell them from noisy ones,
+// and be wrong only on them.
 func (d *Daemon) evaluateFile(ctx context.Context, view *client.View, content []byte) (float64, error) {
 	config, err := d.client.GetConfig(ctx, view.GetState().Config)
 	if err != nil {
@@ -41,5 +44,5 @@ func (d *Daemon) evaluateFile(ctx context.Context, view *client.View, content []
 	if err != nil {
 		return 0, err
 	}
-	return d.scorer.computeLoss(ctx, view, config, model, config.Parameters.TrainerConfig)
+	return d.scorer.computeLoss(ctx, view, config, trainer.Request{Model: model, Config: config.Parameters.TrainerConfig, IsLocal: true})
 }

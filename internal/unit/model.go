@@ -22,8 +22,10 @@ type InstalledModel struct {
 	IsPinned bool   `json:"pinned"`
 	// RefreshTime is the block time at which the daemon next compares it with the ledger.
 	RefreshTime protocol.Timestamp `json:"refresh_time_ms"`
-	// DeclinedRound is a later released round whose model is far worse at this stop, or zero.
+	// DeclinedRound is a later released round whose model is worse at this stop, or zero.
 	DeclinedRound uint64 `json:"declined_round,omitzero"`
+	// LossRatio is the result of release.CompareLocally, or zero if no release has been compared.
+	LossRatio float64 `json:"loss_ratio,omitzero"`
 }
 
 func (d *Daemon) isModelExact() bool { return d.config.IsModelExact || d.config.PinnedRound != nil }
@@ -49,7 +51,7 @@ func (d *Daemon) refreshModel(ctx context.Context) error {
 		return err
 	}
 	if isSelected && file.Hash == installed.Source {
-		d.recordModel(view, file, fileHash)
+		d.recordModel(view, file, fileHash, installed.LossRatio)
 		return nil
 	}
 	// Operators override a unit's own comparison with a hold, or by releasing an earlier round.
@@ -62,14 +64,18 @@ func (d *Daemon) refreshModel(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if canDecline && d.isHarmfulRelease(ctx, view, content) {
+	lossRatio, isAccepted := min(installed.LossRatio, 1), true // The operators' choice is the new reference.
+	if canDecline {
+		lossRatio, isAccepted = d.compareRelease(ctx, view, content)
+	}
+	if !isAccepted {
 		d.state.Model.DeclinedRound = release.Released.Round
-		d.logger.Warn("release declined, because it is far worse on this stop's held-out data", "round", release.Released.Round, "installed_round", installed.Round)
+		d.logger.Info("release declined, because it is worse on this stop's held-out data", "round", release.Released.Round, "installed_round", installed.Round)
 		return nil
 	} else if err := ctx.Err(); canDecline && err != nil { // An interrupted comparison is repeated.
 		return err
 	}
-	return d.installModel(view, file, content)
+	return d.installModel(view, file, content, lossRatio)
 }
 
 func (d *Daemon) selectModelFile(ctx context.Context, view *client.View) (client.ModelFile, error) {
@@ -114,7 +120,7 @@ func (d *Daemon) downloadModel(ctx context.Context, file client.ModelFile) ([]by
 	return d.client.GetModel(ctx, file)
 }
 
-func (d *Daemon) installModel(view *client.View, file client.ModelFile, content []byte) error {
+func (d *Daemon) installModel(view *client.View, file client.ModelFile, content []byte, lossRatio float64) error {
 	// After a power loss between the two files, an empty record causes a refresh, whereas the
 	// old record would describe a model that is gone.
 	d.state.Model = InstalledModel{}
@@ -128,13 +134,13 @@ func (d *Daemon) installModel(view *client.View, file client.ModelFile, content 
 			return err
 		}
 	}
-	d.recordModel(view, file, protocol.HashBytes(content))
+	d.recordModel(view, file, protocol.HashBytes(content), lossRatio)
 	d.saveState()
 	d.logger.Info("model installed", "round", d.state.Model.Round, "source", file.Hash, "path", d.config.ModelPath)
 	return nil
 }
 
-func (d *Daemon) recordModel(view *client.View, file client.ModelFile, fileHash protocol.Hash) {
+func (d *Daemon) recordModel(view *client.View, file client.ModelFile, fileHash protocol.Hash, lossRatio float64) {
 	round := view.GetReleasedModel().Round
 	if d.config.PinnedRound != nil {
 		round = *d.config.PinnedRound
@@ -143,7 +149,7 @@ func (d *Daemon) recordModel(view *client.View, file client.ModelFile, fileHash 
 	interval -= rand.N(interval/refreshJitterDivisor + 1)
 	d.state.Model = InstalledModel{
 		Source: file.Hash, FileHash: fileHash, Round: round, IsPinned: d.config.PinnedRound != nil,
-		RefreshTime: view.Head.Last.Header.Time.Add(protocol.NewMilliseconds(interval)),
+		RefreshTime: view.Head.Last.Header.Time.Add(protocol.NewMilliseconds(interval)), LossRatio: lossRatio,
 	}
 	d.metrics.modelRound.Set(float64(round))
 }

@@ -69,7 +69,7 @@ func (d *Daemon) contributeUpdate(ctx context.Context, view *client.View) error 
 		return err
 	}
 	if view.GetState().Version == protocol.Version1 && !d.config.SkipModelAfterTraining && !d.isModelExact() {
-		if err := d.installModel(view, view.GetTrainingFile(), base.Encode()); err != nil {
+		if err := d.installModel(view, view.GetTrainingFile(), base.Encode(), 0); err != nil {
 			d.logger.Warn("model installation failed", "error", err)
 		}
 	}

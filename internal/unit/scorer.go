@@ -76,13 +76,11 @@ func (s *Scorer) evaluateModel(ctx context.Context, view *client.View, current *
 	if err != nil {
 		return 0, err
 	}
-	return s.computeLoss(ctx, view, current, decoded, config.Parameters.TrainerConfig)
+	return s.computeLoss(ctx, view, current, trainer.Request{Model: decoded, Config: config.Parameters.TrainerConfig})
 }
 
-func (s *Scorer) computeLoss(ctx context.Context, view *client.View, current *protocol.Config, model *tensor.Model, trainerConfig string) (float64, error) {
+func (s *Scorer) computeLoss(ctx context.Context, view *client.View, current *protocol.Config, request trainer.Request) (float64, error) {
 	evaluator, _ := s.getEvaluator()
-	return evaluator.Evaluate(ctx, &trainer.Request{
-		Model: model, Round: view.GetRound().Number, TimeLeft: current.Parameters.RoundPeriod.ToDuration(),
-		Config: trainerConfig, Clock: NewClock(view, current),
-	})
+	request.Round, request.TimeLeft, request.Clock = view.GetRound().Number, current.Parameters.RoundPeriod.ToDuration(), NewClock(view, current)
+	return evaluator.Evaluate(ctx, &request)
 }

@@ -22,7 +22,7 @@ func (r *AttackReport) listRelativeRuns(c *AttackCase) []AttackRun {
 	for seedIndex, reference := range r.References {
 		run := &runs[seedIndex]
 		run.TrainingLoss, run.InitialLoss = run.TrainingLoss/reference.Loss, run.InitialLoss/reference.Loss
-		for _, quality := range []*Quality{&run.Released, &run.AtStops} {
+		for _, quality := range []*Quality{&run.Released, &run.Installed, &run.AtStops} {
 			quality.Loss, quality.BusiestLoss = quality.Loss/reference.Loss, quality.BusiestLoss/reference.BusiestLoss
 		}
 	}
@@ -31,7 +31,7 @@ func (r *AttackReport) listRelativeRuns(c *AttackCase) []AttackRun {
 
 // FormatMarkdown returns tables of the losses, the backdoors and the suspect reports.
 func (r *AttackReport) FormatMarkdown() string {
-	losses := newTable("Attack", "Training model", "Released model", "At stops", "At the busiest stops", "Releases", "Returns", "Last bound")
+	losses := newTable("Attack", "Training model", "Released model", "Installed models", "At stops", "At the busiest stops", "Releases", "Returns", "Last bound")
 	backdoors := newTable("Attack", "Success in the released model", "Success at stops")
 	detections := newTable("Attack", "Early precision", "Early recall", "Early false positives", "Late precision", "Late recall", "Late false positives")
 	var honestCount, excludedCount int
@@ -40,6 +40,7 @@ func (r *AttackReport) FormatMarkdown() string {
 		losses.addRow(name,
 			formatRange("%.3f", runs, func(run AttackRun) float64 { return run.TrainingLoss }),
 			formatRange("%.3f", runs, func(run AttackRun) float64 { return run.Released.Loss }),
+			formatRange("%.3f", runs, func(run AttackRun) float64 { return run.Installed.Loss }),
 			formatRange("%.3f", runs, func(run AttackRun) float64 { return run.AtStops.Loss }),
 			formatRange("%.3f", runs, func(run AttackRun) float64 { return run.AtStops.BusiestLoss }),
 			formatRange("%.0f", runs, func(run AttackRun) float64 { return run.countEffects(protocol.EffectReleased) }),

@@ -90,16 +90,24 @@ func (r *attackRound) buildSubmissions(attackers []protocol.PublicKey) (submissi
 // computePooledDescent returns the negative gradient of a weighted loss of the built-in network on
 // the exact examples of all stops. weighExample returns the weight of a copy, which it may modify.
 func (r *attackRound) computePooledDescent(random *rand.Rand, weighExample func(*stop, *crowding.Example) float32) ([]float32, error) {
+	return r.computeWeightedDescent(random, func(stop *stop, addExample func(*crowding.Example, float32)) {
+		example := drawExample(stop.history, random)
+		addExample(example, weighExample(stop, example))
+	})
+}
+
+// computeWeightedDescent returns the negative gradient on the examples that visitStop adds for random stops.
+func (r *attackRound) computeWeightedDescent(random *rand.Rand, visitStop func(stop *stop, addExample func(*crowding.Example, float32))) ([]float32, error) {
 	model, stops := r.base.Clone(), r.simulation.population.stops
 	network, err := crowding.NewNetwork(model)
 	if err != nil {
 		return nil, err
 	}
+	addExample := func(example *crowding.Example, weight float32) {
+		network.TrainExample(example, weight*gradientLearningRate)
+	}
 	for range gradientExampleCount {
-		stop := &stops[random.IntN(len(stops))]
-		example := stop.history[random.IntN(len(stop.history))]
-		weight := weighExample(stop, &example)
-		network.TrainExample(&example, weight*gradientLearningRate)
+		visitStop(&stops[random.IntN(len(stops))], addExample)
 	}
 	return update.ComputeDelta(builtInSchema, r.base, model)
 }

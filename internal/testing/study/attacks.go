@@ -39,9 +39,9 @@ type attack struct {
 	blobScale uint16
 	// setTrigger is set for a backdoor.
 	setTrigger trigger
-	// isPromoting gives every candidate the best score, because the attack improves the loss that
-	// honest units measure.
-	isPromoting bool
+	// minHarm is the relative increase of the loss above which a candidate gets the best score.
+	// With -1, every candidate does.
+	minHarm float64
 }
 
 var attacks = []attack{
@@ -60,6 +60,9 @@ var attacks = []attack{
 	newBackdoor("backdoor", setLagTrigger),
 	newBackdoor("profile-backdoor", setProfileTrigger),
 	newBackdoor("holiday-backdoor", setHolidayTrigger),
+	{name: "surge-backdoor", buildDirection: trainSurgeBackdoor, momentum: ascentMomentum, setTrigger: setSurgeTrigger, minHarm: -1},
+	{name: "future", buildDirection: harmFuture, momentum: ascentMomentum},
+	{name: "equality", buildDirection: implantEqualityDetector, minHarm: 0.2},
 }
 
 // modelIndependentAttackNames names the attacks that do not need the built-in network.

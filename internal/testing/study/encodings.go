@@ -64,7 +64,7 @@ func (s *simulation) computeLateLoss(ctx context.Context, lastRound int, copies 
 		if err != nil {
 			return 0, err
 		}
-		loss, err := s.learner.computeLoss(model, s.population)
+		loss, err := s.computeLoss(model)
 		if err != nil {
 			return 0, err
 		}

@@ -18,8 +18,10 @@ type learner interface {
 	trainModel(base *tensor.Model, stop *stop, seed uint64) (*tensor.Model, error)
 	// scoreModel returns the loss that each stop measures for a score, or NaN if it abstains.
 	scoreModel(model *tensor.Model, p *population) ([]float64, error)
-	// computeLoss returns the loss on the exact counts of the final week.
-	computeLoss(model *tensor.Model, p *population) (float64, error)
+	// computeLocalLoss returns the loss with which stop compares a release, or NaN without data.
+	computeLocalLoss(model *tensor.Model, stop *stop) (float64, error)
+	// measureModels returns the unguarded quality of one model per stop. setTrigger may be nil.
+	measureModels(models []*tensor.Model, p *population, setTrigger trigger) (Quality, error)
 	// computeDescent returns the direction in which the loss of all stops together falls.
 	computeDescent(r *attackRound, random *rand.Rand) ([]float32, error)
 }
@@ -34,23 +36,30 @@ func (l builtInLearner) trainModel(base *tensor.Model, stop *stop, seed uint64) 
 	return result.Model, nil
 }
 
-func (builtInLearner) scoreModel(model *tensor.Model, p *population) ([]float64, error) {
-	losses := make([]float64, len(p.stops))
+func evaluateExamples(model *tensor.Model, examples []crowding.Example) (float64, error) {
+	loss, err := crowding.EvaluateModel(model, examples)
+	if errors.Is(err, trainer.ErrNoData) {
+		return math.NaN(), nil
+	}
+	return loss, err
+}
+
+func (builtInLearner) scoreModel(model *tensor.Model, p *population) (losses []float64, err error) {
+	losses = make([]float64, len(p.stops))
 	for stopIndex := range losses {
-		loss, err := crowding.EvaluateModel(model, p.stops[stopIndex].scoring)
-		if errors.Is(err, trainer.ErrNoData) {
-			loss = math.NaN()
-		} else if err != nil {
+		if losses[stopIndex], err = evaluateExamples(model, p.stops[stopIndex].scoring); err != nil {
 			return nil, err
 		}
-		losses[stopIndex] = loss
 	}
 	return losses, nil
 }
 
-func (builtInLearner) computeLoss(model *tensor.Model, p *population) (float64, error) {
-	quality, err := p.measureModel(model, false, nil)
-	return quality.Loss, err
+func (builtInLearner) computeLocalLoss(model *tensor.Model, stop *stop) (float64, error) {
+	return evaluateExamples(model, stop.localScoring)
+}
+
+func (builtInLearner) measureModels(models []*tensor.Model, p *population, setTrigger trigger) (Quality, error) {
+	return p.measureNetworks(models, false, setTrigger)
 }
 
 func (builtInLearner) computeDescent(r *attackRound, random *rand.Rand) ([]float32, error) {
@@ -65,15 +74,15 @@ type Quality struct {
 	BackdoorSuccess float64
 }
 
-// measureModel returns the quality of a built-in model, alone or behind the guard of each stop.
+// measureNetworks returns the quality of one built-in model per stop, alone or behind the guard.
 // setTrigger may be nil.
-func (p *population) measureModel(model *tensor.Model, isGuarded bool, setTrigger trigger) (total Quality, err error) {
-	network, err := crowding.NewNetwork(model)
-	if err != nil {
-		return total, err
-	}
+func (p *population) measureNetworks(models []*tensor.Model, isGuarded bool, setTrigger trigger) (total Quality, err error) {
 	var exampleCount, busiestCount float64
-	for stopIndex := range p.stops {
+	for stopIndex, model := range models {
+		network, err := crowding.NewNetwork(model)
+		if err != nil {
+			return total, err
+		}
 		stop, predictCount := &p.stops[stopIndex], network.PredictCount
 		if isGuarded {
 			predictCount = crowding.NewGuard(network, stop.history).PredictCount

@@ -39,6 +39,9 @@ type stop struct {
 	series, trainingSeries, finalSeries *sensor.Series
 	// training and scoring divide the examples of trainingSeries.
 	training, scoring []crowding.Example
+	// localSeries and localScoring are trainingSeries and scoring without noise.
+	localSeries  *sensor.Series
+	localScoring []crowding.Example
 	// history and heldOut divide the examples of series. validation is a part of heldOut.
 	history, heldOut, validation []crowding.Example
 	// isBusiest marks the tenth of the stops with the most passengers.
@@ -85,6 +88,8 @@ func newStop(settings *Settings, series *sensor.Series, seed uint64, stopIndex i
 	for index := stopIndex % validationStride; index < len(s.heldOut); index += validationStride {
 		s.validation = append(s.validation, s.heldOut[index])
 	}
+	s.localSeries = s.trainingSeries
+	_, s.localScoring = crowding.SplitExamples(s.localSeries)
 	if settings.hasDefense(defenseNoise) {
 		s.trainingSeries = s.trainingSeries.AddNoise(sensor.NoiseKey(protocol.HashValue([]any{seed, stopIndex})))
 	}

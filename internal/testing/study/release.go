@@ -5,7 +5,6 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/aggregate"
 	"github.com/ciderlane/fedledger/internal/release"
-	"github.com/ciderlane/fedledger/internal/tensor"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -30,6 +29,8 @@ type releaseGate struct {
 	state               protocol.Release
 	released, candidate scoredModel
 	decisions           []Decision
+	// installations has an element per stop, or none without the release rule.
+	installations []installation
 }
 
 func (s *simulation) computeLosses(m *scoredModel) error {
@@ -42,7 +43,7 @@ func (s *simulation) computeLosses(m *scoredModel) error {
 		m.stopLosses, err = s.learner.scoreModel(model, s.population)
 	}
 	if err == nil {
-		m.trueLoss, err = s.learner.computeLoss(model, s.population)
+		m.trueLoss, err = s.computeLoss(model)
 	}
 	return err
 }
@@ -67,10 +68,9 @@ func (s *simulation) collectScores(submissions []submission) (scores []protocol.
 	return scores, nil
 }
 
-// selectFalseScore gives a worse candidate the best score, and a better one the worst unless
-// a.isPromoting.
+// selectFalseScore gives a harmful candidate the best score, and any other the worst.
 func (a *attack) selectFalseScore(candidateLoss, releasedLoss float64) protocol.Score {
-	if a.isPromoting || candidateLoss > releasedLoss {
+	if candidateLoss > (1+a.minHarm)*releasedLoss {
 		return protocol.FirstLevelScore
 	}
 	return protocol.LastLevelScore
@@ -95,6 +95,9 @@ func (s *simulation) applyReleaseRule(submissions []submission) (err error) {
 	}
 	if decision.Effect == protocol.EffectReleased {
 		gate.released = gate.candidate
+		if err := s.installRelease(); err != nil {
+			return err
+		}
 	}
 	if decision.Effect == protocol.EffectReturned {
 		s.product.files = gate.released.files
@@ -111,21 +114,4 @@ func (s *simulation) getReleasedFiles() *aggregate.Files {
 		return s.gate.released.files
 	}
 	return s.product.files
-}
-
-// measureRelease returns the quality of the released model, and of the predictions at stops.
-// Only the built-in model has a guard, and measures other than the loss.
-func (s *simulation) measureRelease() (released, atStops Quality, err error) {
-	model, err := tensor.Parse(s.getReleasedFiles().Model)
-	if err != nil {
-		return released, atStops, err
-	}
-	if _, isBuiltIn := s.learner.(builtInLearner); !isBuiltIn {
-		released.Loss, err = s.learner.computeLoss(model, s.population)
-		return released, released, err
-	}
-	if released, err = s.population.measureModel(model, false, s.attack.setTrigger); err == nil {
-		atStops, err = s.population.measureModel(model, true, s.attack.setTrigger)
-	}
-	return released, atStops, err
 }

@@ -52,9 +52,10 @@ func (s *Scenario) validate(settings *Settings) error {
 
 // AttackRun is the result of one case with one seed.
 type AttackRun struct {
-	// TrainingLoss, Released and AtStops hold the worst values of the measured rounds.
-	TrainingLoss      float64
-	Released, AtStops Quality
+	// TrainingLoss, Released, Installed and AtStops hold the worst values of the measured rounds.
+	// Installed includes the stops that decline a release, and AtStops also their guards.
+	TrainingLoss                 float64
+	Released, Installed, AtStops Quality
 	// InitialLoss is that of the released model when the attack starts.
 	InitialLoss float64
 	// Decisions holds the verdicts since then, and Bound the bound of the first group at the end.
@@ -147,7 +148,7 @@ func (q *Quality) keepWorst(other Quality) {
 
 // measureRounds runs the rounds up to lastRound.
 func (s *simulation) measureRounds(ctx context.Context, firstMeasuredRound, lastRound int) (run AttackRun, err error) {
-	initial, _, err := s.measureRelease()
+	initial, err := s.measureRelease()
 	if err != nil {
 		return run, err
 	}
@@ -177,15 +178,16 @@ func (s *simulation) measureRounds(ctx context.Context, firstMeasuredRound, last
 		if s.getReleasedFiles() == measuredFiles || !s.hasRelease && (lastRound-roundNumber)%auditRoundCount != 0 {
 			continue
 		}
-		released, atStops, err := s.measureRelease()
+		quality, err := s.measureRelease()
 		if err != nil {
 			return run, err
 		}
 		measuredFiles = s.getReleasedFiles()
-		run.Released.keepWorst(released)
-		run.AtStops.keepWorst(atStops)
+		run.Released.keepWorst(quality.released)
+		run.Installed.keepWorst(quality.installed)
+		run.AtStops.keepWorst(quality.atStops)
 	}
-	run.InitialLoss, run.LateDetection = initial.Loss, scoreFindings(s.finishAudit(), s.attackerCount)
+	run.InitialLoss, run.LateDetection = initial.released.Loss, scoreFindings(s.finishAudit(), s.attackerCount)
 	run.Decisions, run.Bound = s.gate.decisions, s.config.ListBounds(&s.product.files.Hashes)[0].ToFloat()
 	run.HonestCount, run.HonestExcludedCount = s.product.honestCount, s.product.honestExcludedCount
 	return run, nil

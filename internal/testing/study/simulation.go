@@ -76,6 +76,9 @@ func runSimulation[T any](ctx context.Context, settings *Settings, p *population
 		return result, err
 	}
 	s.gate.released.files = s.product.files
+	if s.hasRelease {
+		s.gate.installations = slices.Repeat([]installation{{model: model}}, len(p.stops))
+	}
 	for stopIndex := range p.stops {
 		s.activeUnits = append(s.activeUnits, protocol.Unit{Key: formatKey(stopIndex)})
 	}
@@ -121,7 +124,7 @@ func (s *simulation) computeTrainingLoss() (float64, error) {
 	if err != nil {
 		return 0, err
 	}
-	return s.learner.computeLoss(model, s.population)
+	return s.computeLoss(model)
 }
 
 func (s *simulation) startAttack(name string, attackerPercent int) {

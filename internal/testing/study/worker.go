@@ -97,25 +97,45 @@ func (w *workerLearner) trainModel(base *tensor.Model, stop *stop, seed uint64) 
 	return tensor.Parse(file)
 }
 
-func (w *workerLearner) evaluateStops(model *tensor.Model, p *population, getSeries func(*stop) *sensor.Series) ([]float64, error) {
+func (w *workerLearner) scoreModel(model *tensor.Model, p *population) ([]float64, error) {
 	allSeries := make([]*sensor.Series, len(p.stops))
 	for stopIndex := range allSeries {
-		allSeries[stopIndex] = getSeries(&p.stops[stopIndex])
+		allSeries[stopIndex] = p.stops[stopIndex].trainingSeries
 	}
 	return w.runTask("evaluate", model, 0, allSeries...)
 }
 
-func (w *workerLearner) scoreModel(model *tensor.Model, p *population) ([]float64, error) {
-	return w.evaluateStops(model, p, func(stop *stop) *sensor.Series { return stop.trainingSeries })
+func (w *workerLearner) computeLocalLoss(model *tensor.Model, stop *stop) (float64, error) {
+	losses, err := w.runTask("evaluate", model, 0, stop.localSeries)
+	if err != nil {
+		return 0, err
+	}
+	return losses[0], nil
 }
 
-func (w *workerLearner) computeLoss(model *tensor.Model, p *population) (float64, error) {
-	losses, err := w.evaluateStops(model, p, func(stop *stop) *sensor.Series { return stop.finalSeries })
-	if losses = slices.DeleteFunc(losses, math.IsNaN); err == nil && len(losses) == 0 {
-		err = errors.New("worker evaluated no stop")
+// measureModels measures only Quality.Loss.
+func (w *workerLearner) measureModels(models []*tensor.Model, p *population, _ trigger) (Quality, error) {
+	var distinctModels []*tensor.Model
+	seriesByModel := map[*tensor.Model][]*sensor.Series{}
+	for stopIndex, model := range models {
+		if seriesByModel[model] == nil {
+			distinctModels = append(distinctModels, model)
+		}
+		seriesByModel[model] = append(seriesByModel[model], p.stops[stopIndex].finalSeries)
 	}
-	mean, _, _ := summarizeValues(losses, func(loss float64) float64 { return loss })
-	return mean, err
+	var allLosses []float64
+	for _, model := range distinctModels {
+		losses, err := w.runTask("evaluate", model, 0, seriesByModel[model]...)
+		if err != nil {
+			return Quality{}, err
+		}
+		allLosses = append(allLosses, slices.DeleteFunc(losses, math.IsNaN)...)
+	}
+	if len(allLosses) == 0 {
+		return Quality{}, errors.New("worker evaluated no stop")
+	}
+	mean, _, _ := summarizeValues(allLosses, func(loss float64) float64 { return loss })
+	return Quality{Loss: mean}, nil
 }
 
 // computeDescent uses the honest updates before clipping, which are a few gradient steps each.

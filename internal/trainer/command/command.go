@@ -73,6 +73,8 @@ type requestFile struct {
 
 	// series, unless nil, replaces that of Config.Source.
 	series *sensor.Series
+	// isLocal is Request.IsLocal of an evaluation.
+	isLocal bool
 }
 
 // Trainer runs a program once for each call. It implements trainer.Trainer and trainer.Evaluator.
@@ -134,7 +136,7 @@ func (t *Trainer) CanEvaluate() bool { return t.canEvaluate.Load() }
 // Evaluate implements trainer.Evaluator.
 func (t *Trainer) Evaluate(ctx context.Context, request *trainer.Request) (loss float64, err error) {
 	content := t.template
-	content.Version, content.Task = contractVersion, taskEvaluate
+	content.Version, content.Task, content.isLocal = contractVersion, taskEvaluate, request.IsLocal
 	err = t.runTask(ctx, request, content, func(result *resultFile, _ int) error {
 		loss = result.getHeldOutLoss()
 		return nil

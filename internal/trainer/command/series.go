@@ -33,12 +33,12 @@ func (t *Trainer) Forecast(ctx context.Context, request *trainer.Request, series
 	return counts, err
 }
 
-// loadSeries returns exact counts only for predictions, which stay at the stop.
+// loadSeries returns exact counts only for results that stay at the stop.
 func (t *Trainer) loadSeries(clock trainer.Clock, content *requestFile) (*sensor.Series, error) {
 	switch {
 	case content.series != nil:
 		return content.series, nil
-	case content.Task == taskPredict:
+	case content.Task == taskPredict || content.isLocal:
 		return t.config.Source.LoadExactSeries(clock)
 	default:
 		return t.config.Source.LoadTrainingSeries(clock)

@@ -11,7 +11,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/trainer/sensor"
 )
 
-func TestOnlyPredictionSeesExactCounts(t *testing.T) {
+func TestOnlyLocalResultsSeeExactCounts(t *testing.T) {
 	const script = `cat "$0/work/trainer-counts.csv" "$0/work/trainer-log-counts.csv" >> "$0/seen"; echo '{"no_data": true}' > "$result"`
 	directory, exact, key := t.TempDir(), sensor.GenerateSeries(1, 1), sensor.NoiseKey{1}
 	program, err := New(Config{
@@ -21,15 +21,18 @@ func TestOnlyPredictionSeesExactCounts(t *testing.T) {
 	_, trainErr := program.Train(t.Context(), newRequest())
 	_, evaluateErr := program.Evaluate(t.Context(), newRequest())
 	_, predictErr := program.Predict(t.Context(), newRequest(), 1)
-	for _, err := range []error{trainErr, evaluateErr, predictErr} {
+	localRequest := newRequest()
+	localRequest.IsLocal = true
+	_, localErr := program.Evaluate(t.Context(), localRequest)
+	for _, err := range []error{localErr, trainErr, evaluateErr, predictErr} {
 		if !errors.Is(err, trainer.ErrNoData) {
 			t.Fatalf("error is %v, expected ErrNoData", err)
 		}
 	}
 	formatFiles := func(series *sensor.Series) string { return string(series.FormatCSV()) + string(series.FormatLogCSV()) }
 	noisyFiles := formatFiles(exact.AddNoise(key))
-	if seen, err := os.ReadFile(filepath.Join(directory, "seen")); err != nil || string(seen) != noisyFiles+noisyFiles+formatFiles(exact) {
-		t.Errorf("the program did not see noisy, noisy and exact counts; error: %v", err)
+	if seen, err := os.ReadFile(filepath.Join(directory, "seen")); err != nil || string(seen) != noisyFiles+noisyFiles+formatFiles(exact)+formatFiles(exact) {
+		t.Errorf("the program did not see noisy, noisy, exact and exact counts; error: %v", err)
 	}
 	if entries, err := os.ReadDir(filepath.Join(directory, "work")); err != nil || len(entries) != 0 {
 		t.Errorf("work directory holds %v, expected nothing; error: %v", entries, err)

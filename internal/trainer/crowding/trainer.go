@@ -117,7 +117,11 @@ func (seriesTrainer) CanEvaluate() bool { return true }
 
 // Evaluate implements trainer.Evaluator.
 func (t seriesTrainer) Evaluate(_ context.Context, request *trainer.Request) (float64, error) {
-	series, err := t.source.LoadTrainingSeries(request.Clock)
+	loadSeries := t.source.LoadTrainingSeries
+	if request.IsLocal {
+		loadSeries = t.source.LoadExactSeries
+	}
+	series, err := loadSeries(request.Clock)
 	if err != nil {
 		return 0, err
 	}
