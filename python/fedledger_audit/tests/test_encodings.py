@@ -61,7 +61,9 @@ def test_encoding_is_no_part_of_the_schema_hash() -> None:
     assert hash_schema(config.schema) == hash_value(int8_schema) != hash_value(config.schema)
 
 
-@pytest.mark.parametrize("group,encoding", [("statistics", "1bit"), ("weights", "3bit"), ("x", "")])
+@pytest.mark.parametrize(
+    ("group", "encoding"), [("statistics", "1bit"), ("weights", "3bit"), ("x", "")]
+)
 def test_invalid_encoding_is_refused(group: str, encoding: str) -> None:
     with pytest.raises(VerificationError, match="group"):
         check_config(set_encoding(build_config(), SetEncoding(group, encoding)))

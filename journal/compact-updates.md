@@ -1,0 +1,74 @@
+# Compact updates
+
+## Problem
+
+Rounds ran near the link roofline with 2 MB per update, so only fewer bytes could lower the cellular
+cost, the depot links and the disks. An earlier simulation had compared stochastic rounding, entropy
+coding and subsampling with a randomized Hadamard rotation (DRIVE, EDEN). At 1 bit, the rotation
+inflated the norm least, by 1.25, and only it was built.
+
+## Format
+
+| Question | Chosen | Rejected, by reasoning only |
+| --- | --- | --- |
+| Inflation of the norm | The encoder keeps each chunk's norm, and the decoder multiplies by 5/4 or 17/16. The attested norm is that of the delta, so exclusion, the adaptive bound and calibration are unchanged. | A larger bound per encoding: every reader of a norm would need the schema. |
+| Step | 1/65,536 of the bound, as for int8. A full-size multiplier is about 46, and rounding it at random adds under 0.02% to the squared norm. | 1/2^21 adds 5 bits to each element of every exchanged sum, and fills a 16-bit lane after 44 blobs instead of 1,400. |
+| Levels for 2 bits | ±1 and ±3, which are linear in the code. The squared error is 0.1188. | The optimal levels have 0.1175. |
+| Seed of the signs | Round number and chunk | The base model's hash repeats after a void round, so an honest blob could be excluded as a replay. Equal signs for all chunks give the rows of a low-rank update one error. |
+| Location | `GroupSpec`, with its own action. The schema still fixes the blob size. | A list in `Parameters` would change every caller that sizes a blob. |
+
+The best crafted chunk moves the model in a chosen direction by 0.99 to 1 bound on average, and by
+under 1.04 in each of 200 rounds (`TestCraftedUpdateGainsNoInfluence`). The rest of its 1.25 bounds
+has a new random direction in every round.
+
+## Quality
+
+docs/learning.md has the tables. All units share a rotation, so alike updates have alike errors, which do not cancel.
+That is the likely reason why 1 bit learns more slowly at first: after 10 Adam rounds of 10 updates, the loss was 4.0%
+(38,097 weights) and 4.9% (2.0 million) above int8's. The small model's gap was 0.08% in rounds 100 to 150 of
+another run. These had one seed and the 8-bit copy.
+
+1 bit is the default because every mean is within 1%. Three of 14 full-size runs were not, at 1.01% to 1.24%.
+They had 14 updates per round and 100 rounds; 1,400 updates were not simulated.
+
+## Suspect report
+
+Signs shrink a cosine of 0.9 to 0.71. The table has the recall of a disguised implant by 10% of the
+Montevideo stops in rounds 200 to 300, with one seed.
+
+| Variant | Recall | Honest stops reported in rounds 1 to 100 without attack |
+| --- | --- | --- |
+| int8 | 90% | 39 |
+| 1 bit, uncorrected | 0% | 0 |
+| Arcsine law for pairs, factor 1.25 for the cosine with the sum | 51% | 40 |
+| **Arcsine law for both** | 100% | 40 |
+
+The weaker correction for 2 bits is too weak for borderline cases: at 20%, it reported none of 135
+label flippers, of whom int8 reported 15 and 26, and also far fewer honest stops.
+
+## Kernels
+
+Milliseconds per update of 2,000,000 parameters on one core. The first table is one run on an
+oversubscribed AMD EPYC: `go test -run '^$' -bench FullSize -cpu 1 ./internal/update ./internal/aggregate`.
+
+| Step | int8 | 2 bits | 1 bit |
+| --- | --- | --- | --- |
+| Encode, on a unit | 8 | 26 | 21 |
+| Squared norms | 1.01 | 0.056 | 0.013 |
+| Add to one of 21 sums | 0.51 | 0.44 | 0.56 |
+| Inverse rotation, once per round | | 29 | 22 |
+
+A 1-bit norm reads only the multipliers. A sum does not shrink with the blob: it still updates 4 MB of
+16-bit lanes, with about 2.5 million instructions. Three runs on each of four virtual machines:
+
+| 1-bit sum | Median | Range |
+| --- | --- | --- |
+| Memory roofline: one write per cache line | 0.23 | 0.18 to 0.42 |
+| Instruction roofline: the kernel with its lanes in the L1 cache | 0.37 | 0.27 to 0.43 |
+| **One blob at a time** | 0.52 | 0.36 to 0.66 |
+| Batches of 8, transposed to one table lookup per element | 0.37 | 0.25 to 0.55 |
+
+Batches would save 0.15 core-seconds per store and round, for 30 MB more memory, and were slower on
+one machine. Their prototype was only timed; it is in the commit "Time a batched sum of 1-bit updates".
+
+zstd at level 19 shrinks the example's real 1-bit blobs by 0.1%, so wire compression cannot pay.
