@@ -42,6 +42,8 @@ sets with fewer than three reachable holders. There publication takes as long as
 
 ## Hostile sources
 
+[Striped downloads](publication.md) replaced the hedge of this section, and the single download per signer of the next.
+
 A download starts at one signer, and at two more after 150 ms plus its size at 25 MiB/s. Adding one at a
 time would let two hostile depots cost two delays. Hashed pieces from all signers at once were not
 built: the duplicate requests at the end would be a large share of a 3 MB sum.

@@ -35,7 +35,8 @@ half of the rounds it must have none.
 | A fixed leader for the opening block | Changes the leader rule, and a hostile leader of every height after the cutoff could delay the model |
 | A fixed order of depots per round; each proposer reveals its output if it precedes the recorded one | Chosen |
 
-The leader rotates, so the first depot of the order proposes within seven blocks, at most 35 s. Five
+The leader rotates, so the first depot of the order proposes within seven blocks, at most 35 s; the
+[short timer](short-timer.md) keeps that. Five
 rounds in seven then have an honest seed that nobody can replace. In the test, two depots that know all
 outputs in advance and withhold at will leave their target 126 of the expected 175 samples (72%). It
 costs about two 80-byte proofs per round. The seed is known during the preceding round, so a key that
