@@ -161,7 +161,7 @@ func (d *Daemon) loadState() (err error) {
 		Storage: d.files, Mirrors: d.config.Mirrors, PreferredDepots: d.config.PreferredDepots,
 		DialContext: d.config.DialContext, Observer: d.observeEvent, UnitKey: d.config.Key, ResetDamagedState: true,
 	})
-	d.scorer = Scorer{Client: d.client, Trainer: d.config.Trainer, LoadCopy: d.loadCopy}
+	d.scorer = Scorer{Client: d.client, Trainer: d.config.Trainer, LoadCopy: d.loadCopy, releasesMemory: true}
 	d.quota.initialize(d.client, d.config.MonthlyByteLimit, d.state.Usage)
 	return err
 }

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"runtime"
+	"runtime/debug"
 	"time"
 
 	"github.com/ciderlane/fedledger/client"
@@ -145,9 +145,9 @@ func (d *Daemon) trainUpdate(ctx context.Context, round *protocol.Round, config 
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeLeft)
 	defer cancel()
-	// Each stage leaves garbage of the size of the model. Collecting between the stages keeps
-	// the peak at the live data of one stage.
-	runtime.GC()
+	// Each stage leaves garbage of the size of the model. Releasing its pages between the stages
+	// keeps the peak at the live data of one stage, even if the next one cannot reuse them.
+	debug.FreeOSMemory()
 	result, err := d.config.Trainer.Train(ctx, &trainer.Request{Model: base, Round: round.Number, TimeLeft: timeLeft, Config: config.Parameters.TrainerConfig, Clock: NewClock(d.client.GetView(), config)})
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errTrainer, err)
@@ -155,7 +155,7 @@ func (d *Daemon) trainUpdate(ctx context.Context, round *protocol.Round, config 
 	if d.config.Source != nil {
 		result.Loss = sensor.DeriveNoiseKey(d.config.Key).MaskLoss(result.Loss)
 	}
-	runtime.GC()
+	debug.FreeOSMemory()
 	blob, err := update.EncodeModel(config, base, result.Model, round, d.GetPublicKey())
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errTrainer, err)

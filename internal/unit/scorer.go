@@ -3,6 +3,7 @@ package unit
 import (
 	"context"
 	"fmt"
+	"runtime/debug"
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/tensor"
@@ -17,6 +18,8 @@ type Scorer struct {
 	// LoadCopy returns the decoded 8-bit copy that file names.
 	LoadCopy func(ctx context.Context, file client.ModelFile, schema *protocol.Schema) (*tensor.Model, error)
 
+	// releasesMemory frees the garbage around an evaluation, which has several times the size of the model.
+	releasesMemory bool
 	// candidate is the model to which score refers.
 	candidate protocol.RoundModel
 	score     protocol.Score
@@ -81,6 +84,10 @@ func (s *Scorer) evaluateModel(ctx context.Context, view *client.View, current *
 
 func (s *Scorer) computeLoss(ctx context.Context, view *client.View, current *protocol.Config, request trainer.Request) (float64, error) {
 	evaluator, _ := s.getEvaluator()
+	if s.releasesMemory {
+		debug.FreeOSMemory()
+		defer debug.FreeOSMemory()
+	}
 	request.Round, request.TimeLeft, request.Clock = view.GetRound().Number, current.Parameters.RoundPeriod.ToDuration(), NewClock(view, current)
 	return evaluator.Evaluate(ctx, &request)
 }
