@@ -141,3 +141,17 @@ func TestKeyThatAnyoneCanSignForHasNoAuthorityInVersion2(t *testing.T) {
 	}
 	requireEntryCode(t, ledger, ledger.SignProposal(protocol.Action{RevokeUnits: &protocol.RevokeUnits{Keys: []protocol.PublicKey{identity}}}), "")
 }
+
+func TestOnlyVersion1RefusesARepeatedEnrollmentOrRevocation(t *testing.T) {
+	ledger := openVersion1Ledger()
+	enroll := protocol.Action{EnrollUnits: &protocol.EnrollUnits{Units: []protocol.Unit{{Key: ledger.UnitKeys[0].GetPublicKey(), Name: "again"}}}}
+	revoke := protocol.Action{RevokeUnits: &protocol.RevokeUnits{Keys: []protocol.PublicKey{ledger.UnitKeys[1].GetPublicKey()}}}
+	ledger.AppendNext(ledger.SignProposal(revoke))
+	requireEntryCode(t, ledger, ledger.SignProposal(enroll), protocol.CodeInvalidValue)
+	requireEntryCode(t, ledger, ledger.SignProposal(revoke), protocol.CodeRevokedUnit)
+	ledger.AppendNext(signUpgrade(ledger, 2))
+	appendSupport(ledger, 0, 1, 2, 3, 4)
+	ledger.AppendCutoff()
+	requireEntryCode(t, ledger, ledger.SignProposal(enroll), "")
+	requireEntryCode(t, ledger, ledger.SignProposal(revoke), "")
+}

@@ -226,7 +226,7 @@ func TestBriefOutageOfAllDepotsDoesNotCostTheRound(t *testing.T) {
 		honest.ServeHTTP(writer, request)
 	}).RestrictTo("/v1/models/"))
 	u.startDaemon()
-	u.waitForLog("update saved")
+	u.waitForLog(`msg="update saved"`)
 	if log := u.getLog(); !strings.Contains(log, `"update saved" round=1`) {
 		t.Errorf("the update of round 1 was not saved; log:\n%s", log)
 	}
@@ -272,7 +272,7 @@ func TestMonthlyLimitSurvivesPowerLossAndResetsByBlockTime(t *testing.T) {
 	u.network.Modify(func(ledger *testchain.Ledger) {
 		ledger.Append(testchain.StartTime.Add(protocol.NewMilliseconds(32*24*time.Hour + time.Minute)))
 	})
-	u.waitUntil("an update in the next month", func() bool { return strings.Count(u.getLog(), "update saved") == 2 })
+	u.waitUntil("an update in the next month", func() bool { return strings.Count(u.getLog(), `msg="update saved"`) == 2 })
 }
 
 func TestHostileDepotsCannotExceedTheMonthlyLimitByMoreThanOneFile(t *testing.T) {

@@ -57,7 +57,7 @@ func TestExternalGovernanceUnderLoad(t *testing.T) {
 	g.startFleet(firstSimulatedUnit, firstEnrolledUnit-firstSimulatedUnit)
 	offlineName := g.writeUnitFiles(offlineUnit)
 	offlineProcess := g.startDaemon("unit", offlineName)
-	g.waitForLog(offlineName, "update saved")
+	g.waitForLog(offlineName, `msg="update saved"`)
 	offlineProcess.Stop()
 	g.runCommand("status --wait 1m")
 	g.runCommand("sync --state offline-reader")
@@ -161,7 +161,7 @@ func (g *governanceTest) swapUnit() {
 	oldKey, newKey := fleet.DeriveKey(fleetSeed, swappedUnit).GetPublicKey(), fleet.DeriveKey(fleetSeed, 5000).GetPublicKey()
 	process := g.startDaemon("unit", name)
 	g.applyProposal(fmt.Sprint("swap ", delegate, " ", oldKey, " ", newKey), "delegate.key")
-	g.waitForLog(name, "update saved")
+	g.waitForLog(name, `msg="update saved"`)
 	process.Stop()
 	g.requireFailure(0, `enrolled as "stop-1"`, "unit check --config %s.toml", name)
 }
@@ -304,7 +304,7 @@ func (g *governanceTest) replaceArchitecture(offlineName string) {
 	g.requireBaseModel(currentRound, protocol.HashBytes(model))
 	g.requireFailure(1, "replace the model instead", "proposal create rollback %d --output refused.json", currentRound-1)
 	replaceModel("crowding.safetensors")
-	g.waitForLog(offlineName, "update saved")
+	g.waitForLog(offlineName, `msg="update saved"`)
 }
 
 // checkOutcomes requires a model from every round, every receipt in its manifest without an

@@ -58,3 +58,25 @@ func TestExternalForcedVotingEndsTheStallOfThreeLostDisks(t *testing.T) {
 	n.finishRound()
 	n.runCommand("audit --first-round %d --last-round %d", first, n.aggregateRound())
 }
+
+// A version 1 ledger cannot state its offset, so a unit takes its readings for stale until the proposal.
+func TestExternalUnitTrainsAgainAfterALocalTimeOffsetMovesToTheLedger(t *testing.T) {
+	const clockError = 40 * 365 * 24 * time.Hour
+	options := smallNetwork
+	options.version = protocol.Version1
+	n := startOperatedNetwork(t, options)
+	unitName := n.writeUnitFiles(0)
+	testutil.RequireValue(n.cluster.Start(devnet.ProcessSpec{Name: unitName, Arguments: []string{executable, "unit", "--config", unitName + ".toml"}}))
+	n.waitForLog(unitName, `msg="update saved"`)
+	n.restartWithTimeOffset(clockError)
+	n.waitForLog(unitName, "stale")
+	n.applyProposal("upgrade 2")
+	for n.syncView().GetState().Version == protocol.Version1 {
+		n.finishRound()
+	}
+	n.applyProposal("time-offset")
+	n.waitForLog(unitName, `msg="update saved"`)
+	n.restartWithTimeOffset(0)
+	n.finishRound()
+	n.waitForLog(unitName, `msg="update saved"`)
+}

@@ -124,7 +124,7 @@ func (u *upgradeTest) runOldRelease() {
 	u.restartSimulator(lateSimulator, u.oldExecutable, "1/2")
 	u.restartUnit(earlyUnit, u.oldExecutable)
 	u.restartUnit(lateUnit, u.oldExecutable)
-	u.waitForLog(earlyUnit, "update saved")
+	u.waitForLog(earlyUnit, `msg="update saved"`)
 	u.finishRound()
 	u.runOldCommand("archive --output old-archive")
 	u.runOldCommand("sync --state old-reader")
@@ -138,8 +138,8 @@ func (u *upgradeTest) upgradeUnit(name string) {
 	u.cluster.FindProcess(name).Stop()
 	testutil.RequireNoError(u.t, os.WriteFile(filepath.Join(filepath.Dir(name), "sensor.csv"), series.FormatCSV(), 0o600))
 	u.restartUnit(name, executable)
-	u.waitForLog(name, "update saved")
-	u.waitForLog(name, "update saved") // The first may be a pending update of the old release.
+	u.waitForLog(name, `msg="update saved"`)
+	u.waitForLog(name, `msg="update saved"`) // The first may be a pending update of the old release.
 }
 
 func (u *upgradeTest) upgradeEarlyUnits() {
@@ -161,8 +161,8 @@ func (u *upgradeTest) upgradeDepots() {
 	u.startDepots(allDepots...)
 	u.runCommand("status --wait 2m")
 	u.firstRound = u.finishRound() + 1
-	u.waitForLog(lateUnit, "update saved")
-	u.waitForLog(earlyUnit, "update saved")
+	u.waitForLog(lateUnit, `msg="update saved"`)
+	u.waitForLog(earlyUnit, `msg="update saved"`)
 }
 
 func (u *upgradeTest) activateVersion2() {
@@ -179,7 +179,7 @@ func (u *upgradeTest) activateVersion2() {
 		u.finishRound()
 	}
 	u.finishRound()
-	u.waitForLog(earlyUnit, "update saved")
+	u.waitForLog(earlyUnit, `msg="update saved"`)
 	lateReceipts := string(testutil.RequireValue(os.ReadFile(lateSimulator + ".log")))
 	for round, lastRound := u.firstRound, u.finishRound(); round <= lastRound; round++ {
 		summary := testutil.RequireValue(u.client.GetSummary(u.ctx, round))
