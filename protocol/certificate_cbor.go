@@ -60,6 +60,10 @@ func (c *AvailabilityCertificate) MarshalCBOR() ([]byte, error) {
 // typicalCertificateSize suffices for five holders and a few groups.
 const typicalCertificateSize = 576
 
+func (c *AvailabilityCertificate) encodeAsEntry() []byte {
+	return c.appendCBOR(append(make([]byte, 0, typicalCertificateSize), cborEmptyMap|1, 1))
+}
+
 // ComputeHash returns HashValue(c) without allocating.
 func (c *AvailabilityCertificate) ComputeHash() Hash {
 	return HashBytes(c.appendCBOR(make([]byte, 0, typicalCertificateSize)))

@@ -40,6 +40,10 @@ func TestCertificateEncodingEqualsThatOfTheLibrary(t *testing.T) {
 		if actual := Encode(envelope); !bytes.Equal(actual, expected) {
 			t.Fatalf("envelope encodes as %x, expected %x", actual, expected)
 		}
+		entry := Entry{Update: &certificate}
+		if actual, expected := Encode(&entry), Encode(entry); !bytes.Equal(actual, expected) || certificate.ComputeHash() != HashBytes(expected[2:]) {
+			t.Fatalf("entry encodes as %x with certificate hash %s, expected %x", actual, certificate.ComputeHash(), expected)
+		}
 		if actual, expected := Encode(&certificate), Encode((*plainCertificate)(&certificate)); !bytes.Equal(actual, expected) {
 			t.Fatalf("certificate encodes as %x, expected %x", actual, expected)
 		}

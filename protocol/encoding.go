@@ -53,6 +53,9 @@ func newDecodingMode(maxArrayLength int) cbor.DecMode {
 // Encode returns the canonical encoding of value. It panics if the type of value
 // has no CBOR representation, which is a programming error.
 func Encode(value any) []byte {
+	if entry, _ := value.(*Entry); entry != nil && entry.Update != nil && entry.Validate() == nil {
+		return entry.Update.encodeAsEntry()
+	}
 	data, err := encodingMode.Marshal(value)
 	if err != nil {
 		panic(fmt.Sprintf("encode %T: %v", value, err))
