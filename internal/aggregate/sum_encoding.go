@@ -29,9 +29,7 @@ func (s *Sum) Hash() protocol.Hash { return protocol.HashBytes(s.Encode()) }
 
 // Encode returns the canonical encoding of s.
 func (s *Sum) Encode() []byte {
-	// The sum of a holder set at full size needs about 12 bits per element.
-	const expectedBitWidth = 14
-	encoded := slices.Grow(sumFormat.newFile(prefixSize), s.chunkCount*expectedBitWidth*bytesPerBit)
+	encoded := slices.Grow(sumFormat.newFile(prefixSize), s.estimateEncodedSize())
 	var buffer chunkTotals
 	var packed [maxChunkSize + packingSlack]byte
 	for chunkIndex := range s.chunkCount {
@@ -41,6 +39,17 @@ func (s *Sum) Encode() []byte {
 		encoded = append(append(encoded, byte(bitWidth)), packed[:bitWidth*bytesPerBit]...)
 	}
 	return encoded
+}
+
+// estimateEncodedSize samples the chunks and adds 3%. A store keeps up to 36 encodings, with their
+// unused capacity.
+func (s *Sum) estimateEncodedSize() (size int) {
+	const stride = 31
+	var buffer chunkTotals
+	for chunkIndex := 0; chunkIndex < s.chunkCount; chunkIndex += stride {
+		size += min(stride, s.chunkCount-chunkIndex) * (1 + int(computeBitWidth(s.loadChunk(chunkIndex, &buffer)))*bytesPerBit)
+	}
+	return size + size/32
 }
 
 // DecodeSum parses the canonical encoding of a sum under schema.
