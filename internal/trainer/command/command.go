@@ -16,6 +16,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -174,10 +175,14 @@ func (t *Trainer) runTask(ctx context.Context, request *trainer.Request, content
 	if err := t.writeSeries(request.Clock, &content); err != nil {
 		return err
 	}
+	// The caller and baseFile each leave garbage of the size of the model, which would add to the peak.
+	debug.FreeOSMemory()
 	baseFile := request.Model.Encode()
+	baseSize := len(baseFile)
 	if err := t.writeInput(request, content, baseFile); err != nil {
 		return fmt.Errorf("write the input of the trainer command: %w", err)
 	}
+	debug.FreeOSMemory()
 	err = runProcessGroup(ctx, t.config.Arguments, requestVariable+"="+t.requestPath, t.config.Stderr)
 	if errors.Is(err, context.DeadlineExceeded) {
 		return fmt.Errorf("trainer command exceeded its timeout of %v and was killed: %w", request.TimeLeft.Round(time.Millisecond), err)
@@ -188,7 +193,7 @@ func (t *Trainer) runTask(ctx context.Context, request *trainer.Request, content
 	if err != nil {
 		return err
 	}
-	return readOutput(result, len(baseFile))
+	return readOutput(result, baseSize)
 }
 
 func (t *Trainer) removeFiles() error {
