@@ -1,6 +1,8 @@
 package query
 
 import (
+	"cmp"
+	"math"
 	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -76,11 +78,11 @@ func (l *Ledger) collectReleaseMetrics(sink gaugeSink) {
 	for _, kind := range []EventKind{EventRelease, EventReturn, EventRollback} {
 		sink.addGauge("release_event_timestamp_seconds", "Time of the last event of each kind, or 0.", float64(times[kind])/1000, prometheus.Labels{"kind": string(kind)})
 	}
-	if score == nil {
-		return
-	}
+	score = cmp.Or(score, &CandidateScore{})
 	sink.addGauge("release_scores", "Held-out scores of the last candidate.", float64(score.ScoreCount), nil)
+	lossRatio := math.NaN()
 	if score.ScoreCount > 0 {
-		sink.addGauge("release_held_out_loss_ratio", "Median held-out loss of the last candidate over that of the model released before it.", score.MedianLossRatio, nil)
+		lossRatio = score.MedianLossRatio
 	}
+	sink.addGauge("release_held_out_loss_ratio", "Median held-out loss of the last candidate over that of the model released before it; NaN without scores.", lossRatio, nil)
 }
