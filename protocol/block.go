@@ -25,12 +25,7 @@ type Header struct {
 	// Epoch and Validators are the epoch and hash of the ValidatorSet after the block.
 	Epoch      uint64 `json:"epoch"`
 	Validators Hash   `json:"validators"`
-
-	HeaderExtension `cbor:"extension" version:"2"`
 }
-
-// HeaderExtension holds the fields that version 2 adds to Header.
-type HeaderExtension struct{}
 
 // ComputeHash returns the block hash, which is the header's leaf hash in the log.
 func (h *Header) ComputeHash() Hash { return HashLeaf(Encode(h)) }

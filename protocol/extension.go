@@ -61,18 +61,6 @@ func (e *Envelope) UnmarshalCBOR(data []byte) error {
 	return decodeExtensible(data, (*plainEnvelope)(e), 5)
 }
 
-type plainModelStatement ModelStatement
-
-// MarshalCBOR implements cbor.Marshaler.
-func (s *ModelStatement) MarshalCBOR() ([]byte, error) {
-	return encodeExtensible((*plainModelStatement)(s), &s.ModelStatementExtension)
-}
-
-// UnmarshalCBOR implements cbor.Unmarshaler.
-func (s *ModelStatement) UnmarshalCBOR(data []byte) error {
-	return decodeExtensible(data, (*plainModelStatement)(s), 3)
-}
-
 type plainCommittedUpdate CommittedUpdate
 
 // MarshalCBOR implements cbor.Marshaler.
@@ -83,30 +71,6 @@ func (u *CommittedUpdate) MarshalCBOR() ([]byte, error) {
 // UnmarshalCBOR implements cbor.Unmarshaler.
 func (u *CommittedUpdate) UnmarshalCBOR(data []byte) error {
 	return decodeExtensible(data, (*plainCommittedUpdate)(u), 5)
-}
-
-type plainManifest Manifest
-
-// MarshalCBOR implements cbor.Marshaler.
-func (m *Manifest) MarshalCBOR() ([]byte, error) {
-	return encodeExtensible((*plainManifest)(m), &m.ManifestExtension)
-}
-
-// UnmarshalCBOR implements cbor.Unmarshaler.
-func (m *Manifest) UnmarshalCBOR(data []byte) error {
-	return decodeExtensible(data, (*plainManifest)(m), 10)
-}
-
-type plainRound Round
-
-// MarshalCBOR implements cbor.Marshaler.
-func (r *Round) MarshalCBOR() ([]byte, error) {
-	return encodeExtensible((*plainRound)(r), &r.RoundExtension)
-}
-
-// UnmarshalCBOR implements cbor.Unmarshaler.
-func (r *Round) UnmarshalCBOR(data []byte) error {
-	return decodeExtensible(data, (*plainRound)(r), 11)
 }
 
 type plainState State
@@ -191,22 +155,6 @@ func (g *Governance) MarshalCBOR() ([]byte, error) {
 // UnmarshalCBOR implements cbor.Unmarshaler.
 func (g *Governance) UnmarshalCBOR(data []byte) error {
 	return decodeExtensible(data, (*plainGovernance)(g), 4)
-}
-
-type plainHeader Header
-
-// MarshalCBOR implements cbor.Marshaler.
-func (h *Header) MarshalCBOR() ([]byte, error) {
-	return encodeExtensible((*plainHeader)(h), &h.HeaderExtension)
-}
-
-// UnmarshalCBOR implements cbor.Unmarshaler.
-func (h *Header) UnmarshalCBOR(data []byte) error {
-	// Every head, block and receipt holds a header, and thereby names the release that it needs.
-	if err := CheckEncodedVersion("header", data, LatestVersion); err != nil {
-		return err
-	}
-	return decodeExtensible(data, (*plainHeader)(h), 12)
 }
 
 type plainTransition Transition

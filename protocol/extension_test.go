@@ -38,10 +38,7 @@ func checkExtensible[T any](t *testing.T) {
 
 func TestExtensionHasOneEncoding(t *testing.T) {
 	checkExtensible[protocol.Envelope](t)
-	checkExtensible[protocol.ModelStatement](t)
 	checkExtensible[protocol.CommittedUpdate](t)
-	checkExtensible[protocol.Manifest](t)
-	checkExtensible[protocol.Round](t)
 	checkExtensible[protocol.State](t)
 	checkExtensible[protocol.Summary](t)
 	checkExtensible[protocol.Parameters](t)
@@ -49,5 +46,4 @@ func TestExtensionHasOneEncoding(t *testing.T) {
 	checkExtensible[protocol.GroupSpec](t)
 	checkExtensible[protocol.Proposal](t)
 	checkExtensible[protocol.Governance](t)
-	checkExtensible[protocol.Header](t)
 }

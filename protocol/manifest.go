@@ -56,12 +56,7 @@ type Manifest struct {
 	Exclusions []Exclusion       `json:"exclusions"`
 	// BoundUsage has one element per group and describes the included updates.
 	BoundUsage []BoundUsage `json:"bound_usage"`
-
-	ManifestExtension `cbor:"extension" version:"2"`
 }
-
-// ManifestExtension holds the fields that version 2 adds to Manifest.
-type ManifestExtension struct{}
 
 // FindUpdate returns the committed update of unit, or nil.
 func (m *Manifest) FindUpdate(unit PublicKey) *CommittedUpdate {

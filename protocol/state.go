@@ -28,12 +28,7 @@ type Round struct {
 	ReplayStart uint64 `json:"replay_start"`
 	// Manifest is the hash of the manifest in PhaseAggregating, else zero.
 	Manifest Hash `json:"manifest"`
-
-	RoundExtension `cbor:"extension" version:"2"`
 }
-
-// RoundExtension holds the fields that version 2 adds to Round.
-type RoundExtension struct{}
 
 // ComputeSampleScore returns the score of unit under seed. The sample consists of the
 // active units with the lowest scores.

@@ -109,12 +109,7 @@ type ModelStatement struct {
 	Round    uint64      `json:"round"`
 	Manifest Hash        `json:"manifest"`
 	Model    ModelHashes `json:"model"`
-
-	ModelStatementExtension `cbor:"extension" version:"2"`
 }
-
-// ModelStatementExtension holds the fields that version 2 adds to ModelStatement.
-type ModelStatementExtension struct{}
 
 // BuildMessage returns the message that a depot signs with its store key after it
 // has fsynced the three model files.

@@ -57,16 +57,6 @@ func (v *envelope) UnmarshalCBOR(data []byte) error {
 	return decodeExtensible(data, (*plainEnvelope)(v), 5)
 }
 
-type plainModelStatement modelStatement
-
-func (v modelStatement) MarshalCBOR() ([]byte, error) {
-	return encodeExtensible(plainModelStatement(v), v.Extension)
-}
-
-func (v *modelStatement) UnmarshalCBOR(data []byte) error {
-	return decodeExtensible(data, (*plainModelStatement)(v), 3)
-}
-
 type plainCommittedUpdate committedUpdate
 
 func (v committedUpdate) MarshalCBOR() ([]byte, error) {
@@ -76,22 +66,6 @@ func (v committedUpdate) MarshalCBOR() ([]byte, error) {
 func (v *committedUpdate) UnmarshalCBOR(data []byte) error {
 	return decodeExtensible(data, (*plainCommittedUpdate)(v), 5)
 }
-
-type plainManifest manifest
-
-func (v manifest) MarshalCBOR() ([]byte, error) {
-	return encodeExtensible(plainManifest(v), v.Extension)
-}
-
-func (v *manifest) UnmarshalCBOR(data []byte) error {
-	return decodeExtensible(data, (*plainManifest)(v), 10)
-}
-
-type plainRound round
-
-func (v round) MarshalCBOR() ([]byte, error) { return encodeExtensible(plainRound(v), v.Extension) }
-
-func (v *round) UnmarshalCBOR(data []byte) error { return decodeExtensible(data, (*plainRound)(v), 11) }
 
 type plainState state
 
@@ -145,12 +119,4 @@ func (v proposal) MarshalCBOR() ([]byte, error) {
 
 func (v *proposal) UnmarshalCBOR(data []byte) error {
 	return decodeExtensible(data, (*plainProposal)(v), 4)
-}
-
-type plainHeader header
-
-func (v header) MarshalCBOR() ([]byte, error) { return encodeExtensible(plainHeader(v), v.Extension) }
-
-func (v *header) UnmarshalCBOR(data []byte) error {
-	return decodeExtensible(data, (*plainHeader)(v), 12)
 }

@@ -120,7 +120,6 @@ type header struct {
 	UpdateCount     uint32
 	Epoch           uint64
 	Validators      digest
-	Extension       extension
 }
 
 type block struct {
@@ -171,11 +170,10 @@ type availabilityCertificate struct {
 }
 
 type modelStatement struct {
-	_         struct{} `cbor:",toarray"`
-	Round     uint64
-	Manifest  digest
-	Model     modelHashes
-	Extension extension
+	_        struct{} `cbor:",toarray"`
+	Round    uint64
+	Manifest digest
+	Model    modelHashes
 }
 
 type modelCertificate struct {
@@ -219,7 +217,6 @@ type round struct {
 	BaseModel              modelHashes
 	ReplayStart            uint64
 	Manifest               digest
-	Extension              extension
 }
 
 type retention struct {
@@ -267,7 +264,6 @@ type manifest struct {
 	Updates                      []committedUpdate
 	Exclusions                   []exclusion
 	BoundUsage                   cbor.RawMessage
-	Extension                    extension
 }
 
 type summary struct {

@@ -78,7 +78,7 @@ var mutations = []mutation{
 		name: "cutoff_by_local_clock",
 		replacements: []replacement{
 			{"internal/chain/chain.go", "type Chain struct {\n", "type Chain struct {\nLocalTime protocol.Timestamp\n"},
-			{"internal/chain/entries.go", "time >= parent.State.Round.Deadline", "c.LocalTime >= parent.State.Round.Deadline"},
+			{"internal/chain/entries.go", "time >= c.snapshot.State.Round.Deadline", "c.LocalTime >= c.snapshot.State.Round.Deadline"},
 			{"internal/validator/engine/engine.go", "e.ready.Wakeup = consensus.Never\n", "e.ready.Wakeup = consensus.Never\ne.chain.LocalTime = now.Wall\n"},
 		},
 		simulationFailure: "timeout of .* expired|fork at height",
@@ -86,7 +86,7 @@ var mutations = []mutation{
 	{
 		name: "cutoff_by_parent_time",
 		replacements: []replacement{
-			{"internal/chain/entries.go", "time >= parent.State.Round.Deadline", "parent.Header.Time >= parent.State.Round.Deadline"},
+			{"internal/chain/entries.go", "time >= c.snapshot.State.Round.Deadline", "c.snapshot.Header.Time >= c.snapshot.State.Round.Deadline"},
 		},
 		scenario: "hostile.toml",
 		rules:    []history.Rule{history.RuleCutoff},
