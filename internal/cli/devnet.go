@@ -10,10 +10,14 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/ciderlane/fedledger/internal/devnet"
+	"github.com/ciderlane/fedledger/protocol"
 )
 
 const devnetDescription = `Starts 7 validators, 7 stores and a fleet of units as local processes, and prints one line
 per round. With --rounds N it trains N more rounds, audits them and exits.
+
+Each CSV_FILE is the sensor data of one unit process, which replays it as if it were current.
+Without files, the data is synthetic.
 
 Without --directory the network is deleted on exit. With it, the same directory resumes
 the network, and holds its genesis file, operator keys, configuration files and logs.`
@@ -21,12 +25,25 @@ the network, and holds its genesis file, operator keys, configuration files and 
 func newDevnetCommand() *cobra.Command {
 	options := devnet.Options{Settings: devnet.NewSettings()}
 	settingsFlags := newDevnetSettingsFlags(&options.Settings)
+	var sensor sensorFlags
 	command := &cobra.Command{
-		Use:   "devnet",
+		Use:   "devnet [CSV_FILE...]",
 		Short: "Run a complete network on this machine",
 		Long:  devnetDescription,
-		Args:  cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) (err error) {
+		Args:  cobra.ArbitraryArgs,
+		RunE: func(command *cobra.Command, paths []string) (err error) {
+			if len(paths) > 0 && settingsFlags.Changed("unit-processes") {
+				return newUsageError("--unit-processes conflicts with CSV files, each of which gets one unit process")
+			}
+			for _, path := range paths {
+				series, err := sensor.readSeries(command, path, options.Settings.TimeZone)
+				if err != nil {
+					return err
+				}
+				if err := options.Settings.AddRecording(series); err != nil {
+					return newUsageError("%s: %w", path, err)
+				}
+			}
 			if err := resolveDevnetSettings(options.Directory, &options.Settings, settingsFlags); err != nil {
 				return newUsageError("%w", err)
 			}
@@ -40,6 +57,7 @@ func newDevnetCommand() *cobra.Command {
 	command.Flags().StringVar(&options.Directory, "directory", "", "keep the network in `DIR`, or resume the one that it holds")
 	command.Flags().UintVar(&options.RoundCount, "rounds", 0, "train and audit `N` more rounds, then exit; 0 runs until interrupted")
 	command.Flags().AddFlagSet(settingsFlags)
+	sensor.registerColumns(command)
 	command.AddCommand(newSimulatorCommand())
 	return command
 }
@@ -53,7 +71,7 @@ func newDevnetSettingsFlags(settings *devnet.Settings) *pflag.FlagSet {
 	flags.StringVar(&settings.TrainerConfig, "trainer-config", "", "`TEXT` that the ledger passes to every trainer")
 	flags.Var((*timeZoneValue)(&settings.TimeZone), "time-zone", "IANA time zone of the stops, such as America/Chicago")
 	flags.IntVar(&settings.UnitProcessCount, "unit-processes", settings.UnitProcessCount, "`N` units that are real 'fedledger unit' processes")
-	flags.IntVar(&settings.SimulatedUnitCount, "simulated-units", settings.SimulatedUnitCount, "`N` units that share simulator processes; 0 with --trainer")
+	flags.IntVar(&settings.SimulatedUnitCount, "simulated-units", settings.SimulatedUnitCount, "`N` units that share simulator processes; 0 with --trainer or CSV files")
 	flags.IntVar(&settings.CompromisedUnitCount, "compromised-units", settings.CompromisedUnitCount, "`N` simulated units that submit out-of-bound updates")
 	flags.Float64Var(&settings.DropoutFraction, "dropout", settings.DropoutFraction, "`FRACTION` of the sampled simulated units that do not report")
 	flags.Uint32Var(&settings.SampleSize, "sample-size", 0, "`N` units sampled per round (default: 85% of the units; all of at most 200)")
@@ -72,15 +90,19 @@ func resolveDevnetSettings(directory string, settings *devnet.Settings, flags *p
 			return err
 		}
 	}
+	hasRecordings := settings.RecordingsHash != protocol.Hash{}
 	stored, err := devnet.ReadSettings(directory)
 	if directory == "" || errors.Is(err, os.ErrNotExist) {
-		if settings.TrainerCommand != "" && !flags.Changed("simulated-units") {
+		if (settings.TrainerCommand != "" || hasRecordings) && !flags.Changed("simulated-units") {
 			settings.SimulatedUnitCount = 0
 		}
 		return settings.Complete()
 	}
 	if err != nil {
 		return err
+	}
+	if hasRecordings && settings.RecordingsHash != stored.RecordingsHash {
+		return fmt.Errorf("the devnet in %s was created with other data; omit the CSV files or use a new directory", directory)
 	}
 	requestedValues := map[string]string{}
 	flags.VisitAll(func(flag *pflag.Flag) { requestedValues[flag.Name] = flag.Value.String() })

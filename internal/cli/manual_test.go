@@ -84,7 +84,7 @@ func TestManualCommandsAndFlagsExist(t *testing.T) {
 			commandCount++
 			words := strings.Fields(strings.NewReplacer("[", "", "]", "").Replace(match[1]))
 			command, rest, _ := root.Find(words)
-			if command.HasSubCommands() && len(rest) > 0 && !strings.HasPrefix(rest[0], "-") {
+			if hasArguments := strings.Contains(command.Use, " "); command.HasSubCommands() && !hasArguments && len(rest) > 0 && !strings.HasPrefix(rest[0], "-") {
 				t.Errorf("%s: %q has no subcommand %q", path, command.CommandPath(), rest[0])
 			}
 			command.InitDefaultHelpFlag()

@@ -12,8 +12,13 @@ import (
 type sensorFlags struct{ options sensor.Options }
 
 func (f *sensorFlags) register(command *cobra.Command) {
+	command.Flags().Var((*timeZoneValue)(&f.options.TimeZone), "time-zone", "IANA time zone of the stops, such as America/Chicago (default: that of the network, if one is read)")
+	f.registerColumns(command)
+}
+
+// registerColumns adds all flags but --time-zone.
+func (f *sensorFlags) registerColumns(command *cobra.Command) {
 	flags, options := command.Flags(), &f.options
-	flags.Var((*timeZoneValue)(&options.TimeZone), "time-zone", "IANA time zone of the stops, such as America/Chicago (default: that of the network, if one is read)")
 	flags.StringVar(&options.Aggregation, "aggregation", "", "combine the rows of an hour by `sum|mean` (default: sum for flows such as boardings, mean for levels such as count)")
 	flags.StringVar(&options.CountColumn, "count-column", "", "`NAME` of the column with the counts")
 	flags.StringVar(&options.TimestampColumn, "timestamp-column", "", "`NAME` of the column with the date and the time of day")

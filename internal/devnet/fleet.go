@@ -83,10 +83,15 @@ func (l *launcher) writeUnitFiles(processIndex int) error {
 	if err := vfs.MakeDirectory(vfs.Default, dataDirectory); err != nil {
 		return err
 	}
+	if l.Settings.recordings != nil {
+		if err := vfs.WriteFileAtomic(vfs.Default, l.getUnitFilePath(processIndex, recordingFileName), l.Settings.recordings[processIndex]); err != nil {
+			return err
+		}
+	}
 	unitIndex := l.Settings.SimulatedUnitCount + processIndex
 	return errors.Join(
 		writeMissingKey(filepath.Join(dataDirectory, unit.KeyFileName), fleet.DeriveKey(fleetSeed, unitIndex)),
-		os.WriteFile(filepath.Join(filepath.Dir(configPath), settings.DataFile), l.generateSensorFile(processIndex), 0o644),
+		l.writeSensorFile(processIndex),
 		config.Write(configPath, settings),
 	)
 }

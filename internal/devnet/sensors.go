@@ -22,13 +22,25 @@ func appendGeneratorComment(rows []byte) []byte {
 	return fmt.Appendf(nil, "%s# devnet renews this file every hour unless it is edited: %s\n", rows, protocol.HashBytes(rows))
 }
 
-// generateSensorFile returns the last three weeks of the stop of a unit process.
-func (l *launcher) generateSensorFile(processIndex int) []byte {
+func (l *launcher) getUnitFilePath(processIndex int, fileName string) string {
+	return filepath.Join(l.Directory, filepath.Dir(formatUnitName(processIndex)), fileName)
+}
+
+// writeSensorFile gives a unit process current data: its recording, or three synthetic weeks.
+func (l *launcher) writeSensorFile(processIndex int) (err error) {
 	now := time.Now().UTC()
 	if location, _ := sensor.LoadLocation(l.Settings.TimeZone); location != nil { // The flag has validated the name.
 		now = now.In(location)
 	}
-	return appendGeneratorComment(sensor.GenerateRecentSeries(fleetSeed, l.Settings.SimulatedUnitCount+processIndex, now).FormatCSV())
+	series := sensor.GenerateRecentSeries(fleetSeed, l.Settings.SimulatedUnitCount+processIndex, now)
+	if l.Settings.RecordingsHash != (protocol.Hash{}) {
+		currentHour := series.GetLocalHour(len(series.Counts))
+		if series, _, err = sensor.ReadFile(l.getUnitFilePath(processIndex, recordingFileName), sensor.Options{}); err != nil {
+			return err
+		}
+		shiftRecording(series, currentHour)
+	}
+	return vfs.WriteFileAtomic(vfs.Default, l.getUnitFilePath(processIndex, sensorFileName), appendGeneratorComment(series.FormatCSV()))
 }
 
 // startSensors keeps the generated sensor files from becoming stale, until stopSensors is called.
@@ -49,15 +61,14 @@ func (l *launcher) startSensors(ctx context.Context) (stopSensors func()) {
 
 func (l *launcher) renewSensorFiles() {
 	for processIndex := range l.Settings.UnitProcessCount {
-		path := filepath.Join(l.Directory, filepath.Dir(formatUnitName(processIndex)), sensorFileName)
-		file, err := os.ReadFile(path)
+		file, err := os.ReadFile(l.getUnitFilePath(processIndex, sensorFileName))
 		rows, _, _ := bytes.Cut(file, []byte("#"))
 		// Release 0.1.0 generated fixed dates, and no comment.
 		fixedFile := sensor.GenerateSeries(fleetSeed, l.Settings.SimulatedUnitCount+processIndex).FormatCSV()
 		if err != nil || !bytes.Equal(file, appendGeneratorComment(rows)) && !bytes.Equal(file, fixedFile) {
 			continue
 		}
-		if err := vfs.WriteFileAtomic(vfs.Default, path, l.generateSensorFile(processIndex)); err != nil {
+		if err := l.writeSensorFile(processIndex); err != nil {
 			l.PrintLine("warning: %v", err)
 		}
 	}

@@ -59,6 +59,11 @@ type Settings struct {
 	KeySeed protocol.Hash `json:"key_seed"`
 	// FirstPort is the start of the devnet's port range, or 0 before its first run.
 	FirstPort int `json:"first_port"`
+	// RecordingsHash identifies the series of AddRecording, and is zero for synthetic data.
+	RecordingsHash protocol.Hash `json:"recordings_hash,omitzero"`
+
+	// recordings holds the CSV file of each unit process of a new devnet, or none.
+	recordings [][]byte
 }
 
 // NewSettings returns a fleet of 1,000 units. About 595 report in a round, which is 7

@@ -1,0 +1,45 @@
+package e2e
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+)
+
+var (
+	// tutorialStepPattern matches a script and its output, in which "..." stands for any text.
+	tutorialStepPattern = regexp.MustCompile("```sh\n([^`]*)```\n\n```text\n([^`]*)\n```")
+	lossRowPattern      = regexp.MustCompile(`(?m)^(model|previous_\w+) +\d+ +([\d.]+)`)
+)
+
+func TestTutorial(t *testing.T) {
+	t.Parallel()
+	page, directory := string(testutil.RequireValue(os.ReadFile(filepath.Join(repositoryRoot, "docs/tutorial.md")))), t.TempDir()
+	testutil.RequireNoError(t, os.CopyFS(directory, os.DirFS(filepath.Join(repositoryRoot, "examples"))))
+	steps, losses := tutorialStepPattern.FindAllStringSubmatch(page, -1), map[string]float64{}
+	testutil.RequireEqual(t, "scripts with an output", len(steps), strings.Count(page, "```sh"))
+	for _, step := range steps {
+		command := exec.CommandContext(newTestContext(t), "sh", "-ec", step[1])
+		command.Dir, command.Env = directory, []string{"PATH=" + filepath.Dir(executable) + ":" + os.Getenv("PATH")}
+		command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+		command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
+		output, err := command.CombinedOutput()
+		pattern := strings.NewReplacer(`\.\.\.`, ".*", "\n", "(?s:.*)").Replace(regexp.QuoteMeta(step[2]))
+		if t.Logf("%s%s", step[1], output); err != nil || !regexp.MustCompile(pattern).Match(output) {
+			t.Fatalf("script returned %v, expected the output\n%s", err, step[2])
+		}
+		for _, row := range lossRowPattern.FindAllStringSubmatch(string(output), -1) {
+			losses[row[1]] = testutil.RequireValue(strconv.ParseFloat(row[2], 64))
+		}
+	}
+	if losses["model"] >= min(losses["previous_hour"], losses["previous_week"]) {
+		t.Errorf("losses are %v, expected the model's to be the lowest", losses)
+	}
+}
