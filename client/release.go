@@ -15,9 +15,10 @@ func (v *View) GetReleasedModel() protocol.RoundModel {
 	return v.GetTrainingModel()
 }
 
-// GetTrainingModel returns the base model of the current round.
+// GetTrainingModel returns the base model of the current round, with the number of the round
+// before it. FindModelRound returns the number to show to users.
 func (v *View) GetTrainingModel() protocol.RoundModel {
-	return protocol.RoundModel{Round: v.GetBaseModelRound(), Model: v.GetRound().BaseModel, Config: v.GetState().Config}
+	return protocol.RoundModel{Round: max(v.GetRound().Number, 1) - 1, Model: v.GetRound().BaseModel, Config: v.GetState().Config}
 }
 
 // GetRoundModel returns the model after a finished round. Round 0 is the genesis.

@@ -78,17 +78,17 @@ func (f *inferenceFlags) downloadModels(command *cobra.Command) ([]namedModel, e
 		if len(f.rounds) > 0 {
 			round = new(uint64(f.rounds[index]))
 		}
-		file, data, err := downloadModel(command, lightClient, round)
+		downloaded, err := downloadModel(command, lightClient, round)
 		if err != nil {
 			return nil, err
 		}
-		printLine(command.ErrOrStderr(), "model after round %d, SHA-256 %s", file.Round, file.Hash)
-		modelConfig, err := lightClient.GetConfig(command.Context(), file.Config)
+		printLine(command.ErrOrStderr(), "%s, SHA-256 %s", formatModelName(downloaded.round), downloaded.file.Hash)
+		modelConfig, err := lightClient.GetConfig(command.Context(), downloaded.file.Config)
 		if err != nil {
 			return nil, err
 		}
-		models[index].name, models[index].trainerConfig = fmt.Sprintf("round_%d", file.Round), modelConfig.Parameters.TrainerConfig
-		if models[index].model, err = tensor.Parse(data); err != nil {
+		models[index].name, models[index].trainerConfig = fmt.Sprintf("round_%d", downloaded.file.Round), modelConfig.Parameters.TrainerConfig
+		if models[index].model, err = tensor.Parse(downloaded.data); err != nil {
 			return nil, err
 		}
 	}

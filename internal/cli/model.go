@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 
@@ -11,8 +12,8 @@ import (
 )
 
 type modelOutput struct {
-	// Round is the last finished round if no round was chosen.
-	Round uint64        `json:"round"`
+	// Round selects the model with --round. It is nil for a replacement in its first round.
+	Round *uint64       `json:"round"`
 	Model protocol.Hash `json:"model"`
 	Size  int           `json:"size"`
 	Path  string        `json:"path"`
@@ -49,18 +50,18 @@ replaced atomically, and only by a verified model. Use "fedledger audit" to reco
 				return err
 			}
 			defer lightClient.Close()
-			file, data, err := downloadModel(command, lightClient, getModelRound(command))
+			model, err := downloadModel(command, lightClient, getModelRound(command))
 			if err != nil {
 				return err
 			}
-			if err := replaceFile(outputPath, data); err != nil {
+			if err := replaceFile(outputPath, model.data); err != nil {
 				return err
 			}
 			if flags.isJSON {
-				return writeJSON(command.OutOrStdout(), modelOutput{Round: file.Round, Model: file.Hash, Size: len(data), Path: outputPath})
+				return writeJSON(command.OutOrStdout(), modelOutput{Round: model.round, Model: model.file.Hash, Size: len(model.data), Path: outputPath})
 			}
-			printLine(command.OutOrStdout(), "wrote the model after round %d to %s (%s, SHA-256 %s)",
-				file.Round, outputPath, formatBytes(uint64(len(data))), file.Hash)
+			printLine(command.OutOrStdout(), "wrote the %s to %s (%s, SHA-256 %s)",
+				formatModelName(model.round), outputPath, formatBytes(uint64(len(model.data))), model.file.Hash)
 			return nil
 		},
 	}
@@ -90,13 +91,34 @@ func registerTrainingFlag(command *cobra.Command) {
 	command.MarkFlagsMutuallyExclusive("round", "training")
 }
 
+type downloadedModel struct {
+	file client.ModelFile
+	data []byte
+	// round is that of modelOutput.
+	round *uint64
+}
+
+func formatModelName(round *uint64) string {
+	if round == nil {
+		return "model of the last replace-model proposal"
+	}
+	return fmt.Sprintf("model after round %d", *round)
+}
+
 // downloadModel returns the verified model after round. If round is nil, it returns the released
 // model, or the training model with --training.
-func downloadModel(command *cobra.Command, lightClient *client.Client, round *uint64) (client.ModelFile, []byte, error) {
+func downloadModel(command *cobra.Command, lightClient *client.Client, round *uint64) (*downloadedModel, error) {
 	ctx := command.Context()
 	result, err := lightClient.Sync(ctx)
 	if err != nil {
-		return client.ModelFile{}, nil, err
+		return nil, err
+	}
+	findRound := func(model protocol.RoundModel) (*uint64, error) {
+		foundRound, hasRound, err := lightClient.FindModelRound(ctx, result.View, model)
+		if !hasRound {
+			return nil, err
+		}
+		return &foundRound, nil
 	}
 	model := result.View.GetReleasedModel()
 	isTraining, err := command.Flags().GetBool("training")
@@ -106,15 +128,18 @@ func downloadModel(command *cobra.Command, lightClient *client.Client, round *ui
 	case isTraining:
 		model = training
 	case model.Round == 0 && training.Round > 0:
-		printLine(command.ErrOrStderr(), "the released model is still the initial one; --training selects the model after round %d", training.Round)
+		var trainingRound *uint64
+		if trainingRound, err = findRound(training); err == nil {
+			printLine(command.ErrOrStderr(), "the released model is still the initial one; --training selects the %s", formatModelName(trainingRound))
+		}
+	}
+	if err == nil && round == nil {
+		round, err = findRound(model)
 	}
 	if err != nil {
-		return client.ModelFile{}, nil, err
+		return nil, err
 	}
-	if last := result.View.LastSummary; last != nil && last.Round == model.Round && last.Model != model.Model {
-		printLine(command.ErrOrStderr(), "a rollback, return or replacement put this model in place of the result of round %d, which --round selects", last.Round)
-	}
-	file := client.GetExactFile(model)
-	data, err := lightClient.GetModel(ctx, file)
-	return file, data, err
+	downloaded := &downloadedModel{file: client.GetExactFile(model), round: round}
+	downloaded.data, err = lightClient.GetModel(ctx, downloaded.file)
+	return downloaded, err
 }

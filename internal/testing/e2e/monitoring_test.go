@@ -13,8 +13,6 @@ import (
 	"github.com/ciderlane/fedledger/internal/transport"
 )
 
-const repositoryRoot = "../../.."
-
 func readRepositoryFile(t *testing.T, path string) string {
 	t.Helper()
 	data, err := os.ReadFile(filepath.Join(repositoryRoot, path))

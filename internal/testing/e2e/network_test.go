@@ -32,6 +32,8 @@ const (
 	maxConcurrentUploads = 96
 )
 
+const repositoryRoot = "../../.."
+
 // executable is the fedledger binary that TestMain builds.
 var executable string
 

@@ -16,7 +16,7 @@ import (
 var (
 	// tutorialStepPattern matches a script and its output, in which "..." stands for any text.
 	tutorialStepPattern = regexp.MustCompile("```sh\n([^`]*)```\n\n```text\n([^`]*)\n```")
-	lossRowPattern      = regexp.MustCompile(`(?m)^(model|previous_\w+) +\d+ +([\d.]+)`)
+	lossRowPattern      = regexp.MustCompile(`(?m)^(\S+)\.safetensors +\d+ +([\d.]+)`)
 )
 
 func TestTutorial(t *testing.T) {
@@ -39,7 +39,7 @@ func TestTutorial(t *testing.T) {
 			losses[row[1]] = testutil.RequireValue(strconv.ParseFloat(row[2], 64))
 		}
 	}
-	if losses["model"] >= min(losses["previous_hour"], losses["previous_week"]) {
-		t.Errorf("losses are %v, expected the model's to be the lowest", losses)
+	if losses["released"] >= 0.75*losses["net/initial-model"] {
+		t.Errorf("losses are %v, expected that training lowers the loss by over a quarter", losses)
 	}
 }
