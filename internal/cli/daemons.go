@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -21,6 +22,8 @@ func newStoreCommand() *cobra.Command {
 
 func newUnitCommand() *cobra.Command {
 	command := newDaemonCommand("unit", "Run a unit, which trains and uploads when it is sampled", config.NewUnit(), daemon.RunUnit)
+	// Other users may traverse the data directory, but read only the model and the forecast.
+	command.PreRun = func(*cobra.Command, []string) { syscall.Umask(0o077) }
 	command.AddCommand(newUnitInitCommand(), newUnitCheckCommand(), newUnitExplainCommand(), newUnitFindCommand())
 	return command
 }

@@ -39,6 +39,10 @@ func TestTutorial(t *testing.T) {
 			losses[row[1]] = testutil.RequireValue(strconv.ParseFloat(row[2], 64))
 		}
 	}
+	for name, expected := range map[string]os.FileMode{"model.safetensors": 0o644, "forecast.json": 0o644, "noisy-hours.bin": 0o600} {
+		info := testutil.RequireValue(os.Stat(filepath.Join(directory, "net/unit-0/unit-data", name)))
+		testutil.RequireEqual(t, "mode of "+name, info.Mode(), expected)
+	}
 	if losses["released"] >= 0.75*losses["net/initial-model"] {
 		t.Errorf("losses are %v, expected that training lowers the loss by over a quarter", losses)
 	}
