@@ -11,15 +11,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ciderlane/fedledger/client"
-	"github.com/ciderlane/fedledger/internal/aggregate"
 	"github.com/ciderlane/fedledger/internal/config"
 	"github.com/ciderlane/fedledger/internal/daemon"
-	"github.com/ciderlane/fedledger/internal/trainer"
 	"github.com/ciderlane/fedledger/internal/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/unit"
-	"github.com/ciderlane/fedledger/internal/update"
 	"github.com/ciderlane/fedledger/internal/vfs"
 	"github.com/ciderlane/fedledger/protocol"
+	"github.com/ciderlane/fedledger/training"
 )
 
 type checkResult struct {
@@ -129,7 +127,7 @@ func (c *unitChecker) checkSensor(ctx context.Context) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	series, err := c.source.LoadExactSeries(unit.NewClock(view, roundConfig))
+	series, err := c.source.LoadExactSeries(training.NewClock(view, roundConfig))
 	if errors.Is(err, sensor.ErrNotSensorFile) && len(c.settings.TrainerCommand) > 0 {
 		return "", fmt.Errorf("%w; for other data, set raw_data = true", err)
 	} else if err != nil {
@@ -150,7 +148,7 @@ func (c *unitChecker) checkTrainer(ctx context.Context) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	base, err := aggregate.DecodeQuantized(&roundConfig.Schema, data)
+	base, err := training.DecodeModel(&roundConfig.Schema, data)
 	if err != nil {
 		return "", err
 	}
@@ -167,14 +165,12 @@ func (c *unitChecker) checkTrainer(ctx context.Context) (string, error) {
 	startTime, timeLeft := time.Now(), roundConfig.Parameters.RoundPeriod.ToDuration()
 	ctx, cancel := context.WithTimeout(ctx, 2*timeLeft) // Training and evaluation.
 	defer cancel()
-	request := &trainer.Request{
-		Model: base, Round: view.GetRound().Number, TimeLeft: timeLeft, Config: roundConfig.Parameters.TrainerConfig, Clock: unit.NewClock(view, roundConfig),
-	}
+	request := training.NewRequest(view, roundConfig, base, timeLeft)
 	result, err := unitTrainer.Train(ctx, request)
 	if err != nil {
 		return "", err
 	}
-	blob, err := update.EncodeModel(roundConfig, base, result.Model, view.GetRound(), c.key)
+	blob, err := training.EncodeUpdate(roundConfig, base, result.Model, view.GetRound(), c.key)
 	if err != nil {
 		return "", err
 	}

@@ -10,8 +10,8 @@ import (
 	"github.com/ciderlane/fedledger/internal/notify"
 	"github.com/ciderlane/fedledger/internal/trainer"
 	"github.com/ciderlane/fedledger/internal/trainer/crowding"
-	"github.com/ciderlane/fedledger/internal/unit"
 	"github.com/ciderlane/fedledger/protocol"
+	"github.com/ciderlane/fedledger/training"
 )
 
 type simulatedUnit struct {
@@ -21,7 +21,7 @@ type simulatedUnit struct {
 	client    *client.Client
 	link      *unitLink
 	trainer   trainer.Trainer
-	scorer    unit.Scorer
+	scorer    training.Scorer
 	// candidateRound is the round of the last downloaded candidate.
 	candidateRound uint64
 	// lastCopy is the last downloaded copy. Only its hash remains once the pool has it.
@@ -57,7 +57,7 @@ func newSimulatedUnit(s *simulator, unitIndex int) (*simulatedUnit, error) {
 		Predecessor:     s.watcher,
 	})
 	if config.Workload == "" || config.Workload == WorkloadTrain {
-		u.scorer = unit.Scorer{Client: u.client, Trainer: u.trainer, LoadCopy: s.getModelCopy}
+		u.scorer = training.Scorer{Client: u.client, Trainer: u.trainer, LoadCopy: s.getModelCopy}
 	}
 	return u, err
 }

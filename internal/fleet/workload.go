@@ -6,11 +6,10 @@ import (
 	"sync"
 
 	"github.com/ciderlane/fedledger/client"
-	"github.com/ciderlane/fedledger/internal/aggregate"
 	"github.com/ciderlane/fedledger/internal/tensor"
 	"github.com/ciderlane/fedledger/internal/trainer"
-	"github.com/ciderlane/fedledger/internal/update"
 	"github.com/ciderlane/fedledger/protocol"
+	"github.com/ciderlane/fedledger/training"
 )
 
 // inputCache holds the read-only inputs of the latest round.
@@ -42,7 +41,7 @@ func (s *simulator) getModelCopy(ctx context.Context, file client.ModelFile, sch
 	if err != nil {
 		return nil, err
 	}
-	model, err := aggregate.DecodeQuantized(schema, shared.content)
+	model, err := training.DecodeModel(schema, shared.content)
 	if err == nil {
 		state, previous := s.watcher.GetView().GetState(), s.inputs.models
 		s.inputs.models = map[protocol.Hash]*tensor.Model{}
@@ -78,6 +77,6 @@ func (u *simulatedUnit) produceBlob(ctx context.Context, view *client.View, rand
 	if err != nil {
 		return nil, 0, err
 	}
-	blob, err := update.EncodeModel(config, base, result.Model, view.GetRound(), u.key.GetPublicKey())
+	blob, err := training.EncodeUpdate(config, base, result.Model, view.GetRound(), u.key.GetPublicKey())
 	return &splitBlob{head: blob}, result.Loss, err
 }

@@ -41,6 +41,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/vfs"
 	"github.com/ciderlane/fedledger/protocol"
+	"github.com/ciderlane/fedledger/training"
 )
 
 // KeyFileName is the name of the private key in Config.Directory.
@@ -95,7 +96,7 @@ type Daemon struct {
 	client  *client.Client
 	metrics *metrics
 	quota   quota
-	scorer  Scorer
+	scorer  training.Scorer
 	state   state
 
 	ledgerClock      atomic.Pointer[ledgerClock]
@@ -161,7 +162,7 @@ func (d *Daemon) loadState() (err error) {
 		Storage: d.files, Mirrors: d.config.Mirrors, PreferredDepots: d.config.PreferredDepots,
 		DialContext: d.config.DialContext, Observer: d.observeEvent, UnitKey: d.config.Key, ResetDamagedState: true,
 	})
-	d.scorer = Scorer{Client: d.client, Trainer: d.config.Trainer, LoadCopy: d.loadCopy, releasesMemory: true}
+	d.scorer = training.Scorer{Client: d.client, Trainer: d.config.Trainer, LoadCopy: d.loadCopy, ReleasesMemory: true}
 	d.quota.initialize(d.client, d.config.MonthlyByteLimit, d.state.Usage)
 	return err
 }

@@ -15,7 +15,7 @@ import (
 func (d *Daemon) compareRelease(ctx context.Context, view *client.View, content []byte) (lossRatio float64, isAccepted bool) {
 	// After a restart, LossRatio shows that a trainer command has declared the task before.
 	lossRatio = d.state.Model.LossRatio
-	if evaluator, canEvaluate := d.scorer.getEvaluator(); evaluator == nil || !canEvaluate && lossRatio == 0 {
+	if evaluator, canEvaluate := d.scorer.GetEvaluator(); evaluator == nil || !canEvaluate && lossRatio == 0 {
 		return 0, true
 	}
 	var releasedLoss, installedLoss float64
@@ -44,5 +44,5 @@ func (d *Daemon) evaluateFile(ctx context.Context, view *client.View, content []
 	if err != nil {
 		return 0, err
 	}
-	return d.scorer.computeLoss(ctx, view, config, trainer.Request{Model: model, Config: config.Parameters.TrainerConfig, IsLocal: true})
+	return d.scorer.ComputeLoss(ctx, view, config, trainer.Request{Model: model, Config: config.Parameters.TrainerConfig, IsLocal: true})
 }

@@ -51,7 +51,7 @@ func (d *Daemon) refreshModel(ctx context.Context) error {
 		return err
 	}
 	if isSelected && file.Hash == installed.Source {
-		d.recordModel(view, file, fileHash, installed.LossRatio)
+		d.recordModel(ctx, view, file, fileHash, installed.LossRatio)
 		return nil
 	}
 	// Operators override a unit's own comparison with a hold, or by releasing an earlier round.
@@ -75,7 +75,7 @@ func (d *Daemon) refreshModel(ctx context.Context) error {
 	} else if err := ctx.Err(); canDecline && err != nil { // An interrupted comparison is repeated.
 		return err
 	}
-	return d.installModel(view, file, content, lossRatio)
+	return d.installModel(ctx, view, file, content, lossRatio)
 }
 
 func (d *Daemon) selectModelFile(ctx context.Context, view *client.View) (client.ModelFile, error) {
@@ -120,7 +120,7 @@ func (d *Daemon) downloadModel(ctx context.Context, file client.ModelFile) ([]by
 	return d.client.GetModel(ctx, file)
 }
 
-func (d *Daemon) installModel(view *client.View, file client.ModelFile, content []byte, lossRatio float64) error {
+func (d *Daemon) installModel(ctx context.Context, view *client.View, file client.ModelFile, content []byte, lossRatio float64) error {
 	// After a power loss between the two files, an empty record causes a refresh, whereas the
 	// old record would describe a model that is gone.
 	d.state.Model = InstalledModel{}
@@ -134,16 +134,20 @@ func (d *Daemon) installModel(view *client.View, file client.ModelFile, content 
 			return err
 		}
 	}
-	d.recordModel(view, file, protocol.HashBytes(content), lossRatio)
+	d.recordModel(ctx, view, file, protocol.HashBytes(content), lossRatio)
 	d.saveState()
 	d.logger.Info("model installed", "round", d.state.Model.Round, "source", file.Hash, "path", d.config.ModelPath)
 	return nil
 }
 
-func (d *Daemon) recordModel(view *client.View, file client.ModelFile, fileHash protocol.Hash, lossRatio float64) {
+func (d *Daemon) recordModel(ctx context.Context, view *client.View, file client.ModelFile, fileHash protocol.Hash, lossRatio float64) {
 	round := view.GetReleasedModel().Round
 	if d.config.PinnedRound != nil {
 		round = *d.config.PinnedRound
+	} else if foundRound, hasRound, err := d.client.FindModelRound(ctx, view, view.GetReleasedModel()); hasRound {
+		round = foundRound
+	} else { // Only protocol version 1 installs a replacement before its first round ends.
+		d.logger.Warn("pinned_round does not select the installed model by this number", "round", round, "error", err)
 	}
 	interval := d.config.ModelRefreshInterval
 	interval -= rand.N(interval/refreshJitterDivisor + 1)

@@ -16,6 +16,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/trainer"
 	"github.com/ciderlane/fedledger/internal/vfs"
 	"github.com/ciderlane/fedledger/protocol"
+	"github.com/ciderlane/fedledger/training"
 )
 
 const (
@@ -36,7 +37,7 @@ func (d *Daemon) loadCopy(ctx context.Context, file client.ModelFile, schema *pr
 	name := d.getCopyName(file.Hash)
 	data, err := d.files.readLimitedFile(name, int64(size))
 	if protocol.HashBytes(data) == file.Hash {
-		return aggregate.DecodeQuantized(schema, data)
+		return training.DecodeModel(schema, data)
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		d.reportDamage(errors.Join(fmt.Errorf("%s does not have the hash in its name", d.files.GetPath(name)), err))
 	}
@@ -51,7 +52,7 @@ func (d *Daemon) loadCopy(ctx context.Context, file client.ModelFile, schema *pr
 			d.logger.Warn("saving a model copy failed", "error", err)
 		}
 	}
-	return aggregate.DecodeQuantized(schema, data)
+	return training.DecodeModel(schema, data)
 }
 
 // deleteUnusedCopies keeps only the copies that state names.

@@ -14,8 +14,8 @@ import (
 	"github.com/ciderlane/fedledger/internal/tensor"
 	"github.com/ciderlane/fedledger/internal/trainer"
 	"github.com/ciderlane/fedledger/internal/trainer/sensor"
-	"github.com/ciderlane/fedledger/internal/update"
 	"github.com/ciderlane/fedledger/protocol"
+	"github.com/ciderlane/fedledger/training"
 )
 
 var (
@@ -35,7 +35,7 @@ func (d *Daemon) recordOutcome(round uint64, err error) {
 		return
 	case errors.Is(err, context.Canceled):
 		return
-	case errors.Is(err, trainer.ErrNoData), errors.Is(err, update.ErrZeroUpdate), errors.Is(err, errTooLittleTime), errors.Is(err, errMonthlyLimit):
+	case errors.Is(err, trainer.ErrNoData), errors.Is(err, training.ErrZeroUpdate), errors.Is(err, errTooLittleTime), errors.Is(err, errMonthlyLimit):
 		outcome, level = "skipped", slog.LevelInfo
 	case errors.Is(err, errTrainer):
 		outcome = "trainer_failed"
@@ -69,11 +69,11 @@ func (d *Daemon) contributeUpdate(ctx context.Context, view *client.View) error 
 		return err
 	}
 	if view.GetState().Version == protocol.Version1 && !d.config.SkipModelAfterTraining && !d.isModelExact() {
-		if err := d.installModel(view, view.GetTrainingFile(), base.Encode(), 0); err != nil {
+		if err := d.installModel(ctx, view, view.GetTrainingFile(), base.Encode(), 0); err != nil {
 			d.logger.Warn("model installation failed", "error", err)
 		}
 	}
-	signed, err := d.trainUpdate(ctx, view.GetRound(), config, base)
+	signed, err := d.trainUpdate(ctx, view, config, base)
 	if err != nil {
 		return err
 	}
@@ -122,7 +122,7 @@ func (d *Daemon) downloadBaseModel(ctx context.Context, view *client.View, schem
 	if err != nil {
 		return nil, err
 	}
-	return aggregate.DecodeQuantized(schema, data)
+	return training.DecodeModel(schema, data)
 }
 
 // estimateUploadDuration assumes a symmetric link. A small download shows its latency, not its rate.
@@ -132,8 +132,8 @@ func estimateUploadDuration(uploadSize, downloadSize int, downloadDuration time.
 }
 
 // trainUpdate runs the trainer for the time that the upload leaves, and signs the result.
-func (d *Daemon) trainUpdate(ctx context.Context, round *protocol.Round, config *protocol.Config, base *tensor.Model) (*client.Update, error) {
-	uploadDuration := d.uploadDuration
+func (d *Daemon) trainUpdate(ctx context.Context, view *client.View, config *protocol.Config, base *tensor.Model) (*client.Update, error) {
+	round, uploadDuration := view.GetRound(), d.uploadDuration
 	if uploadDuration == 0 { // An estimate takes at most half of the time, so it never prevents a measurement.
 		uploadDuration = min(estimateUploadDuration(config.Schema.GetBlobSize(), d.downloadSize, d.downloadDuration), d.client.GetTimeLeft()/2)
 	}
@@ -148,7 +148,7 @@ func (d *Daemon) trainUpdate(ctx context.Context, round *protocol.Round, config 
 	// Each stage leaves garbage of the size of the model. Releasing its pages between the stages
 	// keeps the peak at the live data of one stage, even if the next one cannot reuse them.
 	debug.FreeOSMemory()
-	result, err := d.config.Trainer.Train(ctx, &trainer.Request{Model: base, Round: round.Number, TimeLeft: timeLeft, Config: config.Parameters.TrainerConfig, Clock: NewClock(d.client.GetView(), config)})
+	result, err := d.config.Trainer.Train(ctx, training.NewRequest(view, config, base, timeLeft))
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errTrainer, err)
 	}
@@ -156,7 +156,7 @@ func (d *Daemon) trainUpdate(ctx context.Context, round *protocol.Round, config 
 		result.Loss = sensor.DeriveNoiseKey(d.config.Key).MaskLoss(result.Loss)
 	}
 	debug.FreeOSMemory()
-	blob, err := update.EncodeModel(config, base, result.Model, round, d.GetPublicKey())
+	blob, err := training.EncodeUpdate(config, base, result.Model, round, d.GetPublicKey())
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errTrainer, err)
 	}

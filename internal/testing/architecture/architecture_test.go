@@ -40,7 +40,9 @@ var layers = [][]string{
 		"store/runningsums", "store/sumexchange", "store/modelkeeper", "store/publication", "store/repair", "store/unitreports", "store/query"},
 	{"explorer"},
 	{"store"},
-	{"trainer", "unit"},
+	{"trainer"},
+	{"training"},
+	{"unit"},
 	{"config", "daemon"},
 	{"fleet", "devnet"},
 	{"cli"},
@@ -58,7 +60,7 @@ var purePackages = []string{
 func parsePackages(t *testing.T) map[string][]*ast.File {
 	t.Helper()
 	packages := map[string][]*ast.File{}
-	for _, directory := range []string{"protocol", "client", "audit", "cmd", "internal"} {
+	for _, directory := range []string{"protocol", "client", "audit", "training", "cmd", "internal"} {
 		err := filepath.WalkDir(filepath.Join(repositoryRoot, directory), func(path string, _ fs.DirEntry, err error) error {
 			if filepath.Ext(path) == ".s" {
 				t.Errorf("%s is an assembly file", path)

@@ -1,4 +1,4 @@
-package unit
+package training
 
 import (
 	"context"
@@ -6,40 +6,39 @@ import (
 	"runtime/debug"
 
 	"github.com/ciderlane/fedledger/client"
-	"github.com/ciderlane/fedledger/internal/tensor"
-	"github.com/ciderlane/fedledger/internal/trainer"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
 // Scorer holds a unit's score of the current candidate. It is not safe for concurrent use.
 type Scorer struct {
 	Client  *client.Client
-	Trainer trainer.Trainer
+	Trainer Trainer
 	// LoadCopy returns the decoded 8-bit copy that file names.
-	LoadCopy func(ctx context.Context, file client.ModelFile, schema *protocol.Schema) (*tensor.Model, error)
+	LoadCopy func(ctx context.Context, file client.ModelFile, schema *protocol.Schema) (*Model, error)
 
-	// releasesMemory frees the garbage around an evaluation, which has several times the size of the model.
-	releasesMemory bool
+	// ReleasesMemory frees the garbage around an evaluation, which has several times the size of the model.
+	ReleasesMemory bool
 	// candidate is the model to which score refers.
 	candidate protocol.RoundModel
 	score     protocol.Score
 }
 
-func (s *Scorer) getEvaluator() (trainer.Evaluator, bool) {
-	evaluator, isEvaluator := s.Trainer.(trainer.Evaluator)
+// GetEvaluator returns the Trainer as an Evaluator, or nil, and whether it can evaluate.
+func (s *Scorer) GetEvaluator() (Evaluator, bool) {
+	evaluator, isEvaluator := s.Trainer.(Evaluator)
 	return evaluator, isEvaluator && evaluator.CanEvaluate()
 }
 
 // NeedsScore reports whether the trainer can evaluate a candidate of view that has no score yet.
 func (s *Scorer) NeedsScore(view *client.View) bool {
 	state := &view.GetState().Release
-	_, canEvaluate := s.getEvaluator()
+	_, canEvaluate := s.GetEvaluator()
 	return canEvaluate && state.HasCandidate() && state.Candidate.Model != s.candidate
 }
 
 // GetScore returns the score for an envelope in the round of view.
 func (s *Scorer) GetScore(view *client.View) protocol.Score {
-	if _, canEvaluate := s.getEvaluator(); !canEvaluate || !view.GetState().Release.IsScoring() {
+	if _, canEvaluate := s.GetEvaluator(); !canEvaluate || !view.GetState().Release.IsScoring() {
 		return protocol.ScoreAbsent
 	} else if s.NeedsScore(view) {
 		return protocol.ScoreAbstained
@@ -79,12 +78,14 @@ func (s *Scorer) evaluateModel(ctx context.Context, view *client.View, current *
 	if err != nil {
 		return 0, err
 	}
-	return s.computeLoss(ctx, view, current, trainer.Request{Model: decoded, Config: config.Parameters.TrainerConfig})
+	return s.ComputeLoss(ctx, view, current, Request{Model: decoded, Config: config.Parameters.TrainerConfig})
 }
 
-func (s *Scorer) computeLoss(ctx context.Context, view *client.View, current *protocol.Config, request trainer.Request) (float64, error) {
-	evaluator, _ := s.getEvaluator()
-	if s.releasesMemory {
+// ComputeLoss evaluates the Model and Config of request in the round of view, which has the
+// configuration current. The Trainer must be an Evaluator.
+func (s *Scorer) ComputeLoss(ctx context.Context, view *client.View, current *protocol.Config, request Request) (float64, error) {
+	evaluator, _ := s.GetEvaluator()
+	if s.ReleasesMemory {
 		debug.FreeOSMemory()
 		defer debug.FreeOSMemory()
 	}

@@ -1,0 +1,73 @@
+// Package training connects a trainer to package client: it decodes models, encodes updates and
+// scores candidates. The daemon "fedledger unit" is built on it, and examples/unit is a complete
+// unit that needs no other part of this module than client and protocol.
+//
+// In a round in which it is sampled, a unit calls DecodeModel, Trainer.Train with NewRequest,
+// EncodeUpdate and Client.Submit. In every round it calls Scorer.ComputeScore if Scorer.NeedsScore.
+//
+// Updates and losses are public, and this package adds no noise. See docs/privacy.md.
+package training
+
+import (
+	"time"
+
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/aggregate"
+	"github.com/ciderlane/fedledger/internal/keyfile"
+	"github.com/ciderlane/fedledger/internal/tensor"
+	"github.com/ciderlane/fedledger/internal/trainer"
+	"github.com/ciderlane/fedledger/internal/update"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// Model holds Tensors, sorted by name. FindTensor(name) returns one or nil, Clone a deep copy, and
+// Encode a safetensors file.
+type Model = tensor.Model
+
+// Tensor has a Name, a DataType, a Shape, and its elements in row-major order in Floats or Integers.
+type Tensor = tensor.Tensor
+
+// Request holds the Model, which a trainer must not modify, the Round, the TimeLeft, the ledger's
+// trainer_config as Config, and the Clock.
+type Request = trainer.Request
+
+// Clock holds the verified time Now, and the network's TimeZone.
+type Clock = trainer.Clock
+
+// Result holds the trained Model, and the finite Loss that the ledger publishes.
+type Result = trainer.Result
+
+// Trainer has the method Train(context.Context, *Request) (*Result, error).
+type Trainer = trainer.Trainer
+
+// Evaluator is implemented by a Trainer that can score candidates. It has the methods
+// CanEvaluate() bool and Evaluate(context.Context, *Request) (float64, error), which returns a
+// deterministic, non-negative loss on data that Train never uses.
+type Evaluator = trainer.Evaluator
+
+// ErrZeroUpdate reports a change too small to encode. The unit skips the round.
+var ErrZeroUpdate = update.ErrZeroUpdate
+
+// ReadKey reads a private key file of "fedledger unit init" or "fedledger key generate".
+func ReadKey(path string) (*protocol.PrivateKey, error) { return keyfile.Read(path) }
+
+// DecodeModel decodes an 8-bit copy, which View.GetTrainingFile or client.GetCopyFile selects.
+func DecodeModel(schema *protocol.Schema, data []byte) (*Model, error) {
+	return aggregate.DecodeQuantized(schema, data)
+}
+
+// NewClock returns the time of view in the time zone of config.
+func NewClock(view *client.View, config *protocol.Config) Clock {
+	return Clock{Now: view.GetWallTime().ToTime(), TimeZone: config.Parameters.TimeZone}
+}
+
+// NewRequest returns the request to train or evaluate model in the round of view, which has config.
+func NewRequest(view *client.View, config *protocol.Config, model *Model, timeLeft time.Duration) *Request {
+	return &Request{Model: model, Round: view.GetRound().Number, TimeLeft: timeLeft, Config: config.Parameters.TrainerConfig, Clock: NewClock(view, config)}
+}
+
+// EncodeUpdate returns the blob for client.NewUpdate: the change from base to trained, clipped to
+// the bound of round and quantized in its encoding. It refuses other shapes and non-finite elements.
+func EncodeUpdate(config *protocol.Config, base, trained *Model, round *protocol.Round, unit protocol.PublicKey) ([]byte, error) {
+	return update.EncodeModel(config, base, trained, round, unit)
+}
