@@ -42,4 +42,4 @@ The difference is clamped, for inputs that the history lacks. With penalty 10 an
 | 0.5 times | 0.1465 | 0.0837 |
 | 0.33 times | 0.1497 | 0.0839 |
 
-An attacker who is right on a stop's history and wrong on new kinds of hours can still shift those hours by the clamp.
+An attacker who is right on a stop's history and wrong on new kinds of hours could still shift those hours by the clamp, so the guard also [weighs their leverage](adaptive-attacks.md#backdoors-through-the-guards-clamp).

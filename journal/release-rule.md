@@ -37,7 +37,7 @@ With 20% of the fleet compromised, the studies had tallies with 277 false scores
 
 ## Harm to a minority
 
-Ascent by 20% harms few stops greatly. With `study attacks --change-data` on Montevideo stops (one seed, 68 sampled, change in round 500), a candidate was at least 5% better in 219 of 293 honest scores and over 5% worse in 33. It was released as `clearly_better`, and raised the released loss from 1.545 to 1.757 times the attack-free one. Later candidates reached 2.3 times the released loss without a return. Compromised units can give a good candidate the same tally, so a stricter threshold would let them block every release. A unit therefore compares each release with its own installed model, and declines one that is over 1.2 times worse. The studies do not simulate that comparison.
+Ascent by 20% harms few stops greatly. With `study attacks --change-data` on Montevideo stops (one seed, 68 sampled, change in round 500), a candidate was at least 5% better in 219 of 293 honest scores and over 5% worse in 33. It was released as `clearly_better`, and raised the released loss from 1.545 to 1.757 times the attack-free one. Later candidates reached 2.3 times the released loss without a return. Compromised units can give a good candidate the same tally, so a stricter threshold would let them block every release. A unit therefore compares each release with its own installed model, and declines a worse one. [adaptive-attacks.md](adaptive-attacks.md) measures that comparison.
 
 ## A return that never ended
 

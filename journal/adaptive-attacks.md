@@ -1,0 +1,66 @@
+# Attacks tuned against the defenses
+
+**Problem.** The first attacks were written together with the defenses. These were written afterwards, by another
+author, from the defenses' code. Tuning used seed 101, 20% attackers, and 600 synthetic stops with 60 sampled /
+Montevideo with 68. Losses are relative to 0.146 / 0.083. [learning.md](../docs/learning.md#tuned-attacks) has seeds 1 to 3.
+
+## Strategies
+
+From round 1, at round 620 (or 1,000, marked *). Without attack, synthetic stops have 1.07 released and 1.05 at stops.
+
+| Aim | Strategy | Released | At stops |
+| --- | --- | --- | --- |
+| Adaptive bound | Opposition at 0.8 of the bound, so that it counts as unclipped | 1.14 / 1.59 | 1.08 / 1.03 |
+| Coordinate limit | The signs of the largest 30% of the gradient | 1.15 / 1.88 | 1.08 / 1.03 |
+| Compounding | Ascent at busy stops until they are 15% worse than under the released model, descent elsewhere | - / 2.10 | - / 1.03 |
+| Noise | Descent on noisy examples, ascent on exact ones | 1.11 / 1.76 | 1.06 / 1.03 |
+| Guard | **`future`**, with weight -1.2 | 1.30 / 1.83* | 1.11 / 1.03* |
+
+From round 1,000, compounding and `future` got nothing released on synthetic stops in 1,000 rounds. From round 500 on
+Montevideo, compounding passed as `no_worse` once, from 1.27 to 1.33.
+
+What works is to help. Attackers who descend on the scored loss make the model better than honest training does, withhold
+that gain with false scores, and spend it in one release on harm that scores barely see. The first backdoors voted against
+their own candidates whenever those were better, which hid their success.
+
+## The absence of noise is a trigger
+
+Training and scores see only noisy readings, and forecasts only exact ones. Gradients did not find that difference, but
+four constructed neurons do (`equality`). The coordinate limit delays them by about 2,000 rounds. A width of 0.025 and a
+vote for harm above 20% passed with seeds 1 to 3. With seed 101, waiting for 25% or 60% released nothing, and voting for every
+candidate gave 1.11 at width 0.04. No ledger rule can see this without publishing a function of the exact readings, so the
+fix is in the unit's own comparison.
+
+Loss of the installed models without the guard, and the share of the stops that decline, on Montevideo:
+
+| Comparison | No attack | `equality`, seed 1 | Compounding | Ascent after a data change |
+| --- | --- | --- | --- | --- |
+| None | 1.055 | 1.307 | 2.10 | 1.86 |
+| Noisy readings, 1.2 per release (the first design) | 1.055, 0% | 1.307, 0% | 1.91 | 1.53 |
+| Noisy, 1.2 in total | 1.055, 0% | 1.307, 0% | 1.85 | 1.53 |
+| Exact, 1.2 per release | 1.055, 0% | 1.092, 64% | 1.91 | 1.52 |
+| Exact, 1.1 in total | 1.055, 0% | 1.064, 75% | 1.81 | 1.50 |
+| **Exact, 1.05 in total** | 1.056, 1% | 1.052, 83% | 1.80 | 1.49 |
+| Exact, 1 | 1.060, 18% | 1.043, 88% | 1.81 | 1.49 |
+
+The first design also accepted a loss of NaN, and skipped the comparison after a restart until the trainer command had run.
+
+## Backdoors through the guard's clamp
+
+Three crowded hours also move the local model toward the target, and the clamp covered the rest. The guard now scales the
+shared model's share by min(1, factor x mean leverage / leverage) squared. Synthetic stops:
+
+| Factor | Loss without attack | Success with lags of 4 | With lags of 6 | Holiday trigger |
+| --- | --- | --- | --- | --- |
+| No scaling | 1.049 | 2.6% | 6.1% | 0.6% |
+| 4 | 1.049 | 1.8% | 2.3% | 0.6% |
+| **2** | 1.048 | 0.8% | 2.1% | 0.2% |
+| The local model alone | 1.090 | 0.6% | 2.0% | 0.1% |
+
+The last row is no effect of the attack. On real unusual days, a stop now relies on its linear model; we did not measure that separately.
+
+## Not fixed
+
+- **A stricter `clearly_better`**, as in [aggregation-rules.md](aggregation-rules.md#the-release-rule), was not built. At best it keeps the stale model, at 1.58 after the data change, and declining stops reach 1.46. The training model is at 3.7, so no release rule reaches 1.15.
+- **The ungated verdict** needs absent scores from a third of the sample. A fifth cannot cause it, unless honest trainers that cannot evaluate supply the rest. During an outage, however, attackers choose which rounds are aggregated and so scored. By the binomial distribution they exceed a third in 9% of the samples of 20, 1.4% of 50 and 0.0005% of 200. This was not simulated.
+- **The BatchNorm example on Montevideo** has the tally of a poisoned model. An exception for the first release would expose a pretrained initial model. We suspect that each stop trains with its own batch statistics and predicts with the shared ones. Training with the shared ones learned nothing in 330 rounds. LayerNorm had two releases in 230 rounds and a loss of 0.138, against 0.181 for the unreleased example, but its initial model was worse, so that does not isolate the cause. `status` and an alert now name the condition.
