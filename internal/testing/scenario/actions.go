@@ -34,6 +34,9 @@ func (t *timeline) startFault(ctx context.Context, fault *activeFault) error {
 	}
 	var group errgroup.Group
 	for _, node := range fault.nodes {
+		if fault.isStoppingProcesses() {
+			t.lastStoppingFaults.Store(node, fault)
+		}
 		group.Go(func() error { return t.damageNode(fault, node) })
 	}
 	return errors.Join(t.updateFaults(func() { t.activeFaults = append(t.activeFaults, fault) }), group.Wait())
@@ -90,7 +93,22 @@ func (t *timeline) endFault(ctx context.Context, fault *activeFault) error {
 			}
 		}
 	})
-	return errors.Join(err, t.cluster.StartNodes(ctx, exitedNodes...))
+	var group errgroup.Group
+	for _, node := range exitedNodes {
+		group.Go(func() error { return t.restartNode(ctx, node) })
+	}
+	return errors.Join(err, group.Wait())
+}
+
+// restartNode accepts an exit during the start only if a later fault has stopped node, whose end
+// then starts it. A crash at that moment still reaches OnExit.
+func (t *timeline) restartNode(ctx context.Context, node devnet.Node) error {
+	previous, _ := t.lastStoppingFaults.Load(node)
+	err := t.cluster.StartNodes(ctx, node)
+	if last, _ := t.lastStoppingFaults.Load(node); last != previous {
+		return nil
+	}
+	return err
 }
 
 // isRestartDue reports whether ended is the last fault that keeps node stopped, so that overlapping

@@ -49,6 +49,8 @@ type timeline struct {
 	depotMutexes [protocol.DepotCount]sync.RWMutex
 	// completions holds, for each fault, a channel that is closed at its end.
 	completions []chan struct{}
+	// lastStoppingFaults maps a devnet.Node to the latest *activeFault that stopped its process.
+	lastStoppingFaults sync.Map
 
 	mutex        sync.Mutex
 	activeFaults []*activeFault
