@@ -30,6 +30,9 @@ type interval struct {
 	size     int
 	// hasWaited tells whether the rate delayed a writer.
 	hasWaited bool
+	// isSpare is set while the round has no transfers. The capacity then grows slowly, because the
+	// socket buffers of hundreds of readers would turn an overshoot into seconds of loss.
+	isSpare bool
 }
 
 // getRate returns bytes per second.
@@ -73,10 +76,12 @@ func (c *controller) recordInterval(traffic interval, delay time.Duration) {
 			// The link carried what was written, less what stayed in its queue.
 			c.addSample(rate - queueGrowth*min(rate, c.capacity))
 		}
-	case isLimited && c.sampleCount == 0:
+	case isLimited && c.sampleCount == 0 && !traffic.isSpare:
 		c.capacity *= maxGrowth
 	case isLimited:
-		c.spareCount++
+		if c.spareCount++; traffic.isSpare {
+			c.spareCount = min(c.spareCount, maxSampleCount)
+		}
 		c.capacity *= min(minGrowth+growthStep*float64(c.spareCount), maxGrowth)
 	}
 }

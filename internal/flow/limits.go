@@ -69,7 +69,7 @@ const (
 	depotControlWeight = 0.3
 	// While the round has transfers and the link a queue, the fraction of the link for all other
 	// shares halves in each interval, down to minSpareFraction. Otherwise it grows by spareStep.
-	minSpareFraction = 0.05
+	minSpareFraction = 0.04
 	spareStep        = 0.02
 	// idleSpareFraction drains a long queue between rounds, which would delay the votes.
 	idleSpareFraction = 0.6
@@ -91,9 +91,9 @@ const (
 	// burstDuration is the unused link time that writers can take at once.
 	burstDuration = 10 * time.Millisecond
 	// admissionGain is the multiple of the link's rate at which the open round may start transfers.
-	admissionGain = 2
+	admissionGain = 1.5
 	// downloadFraction is the part of the link for new downloads while uploads wait.
-	downloadFraction = 1.0 / 3
+	downloadFraction = 0.27
 	// maxSparseWriteSize limits a write of ClassControl that does not wait for the link.
 	maxSparseWriteSize = 4 << 10
 	// MaxWriteSize limits a write, and so the time for which it delays another share.
@@ -106,6 +106,10 @@ const (
 	racesPerPeriod    = 100
 	minRaceHedgeDelay = 250 * time.Millisecond
 	maxRaceHedgeDelay = 500 * time.Millisecond
+	// A transfer within targetDurationFactor hedge delays is fast enough.
+	targetDurationFactor = 6
+	// minComparedSegments give a usable rate of a slow link.
+	minComparedSegments = 3
 	// minRateFraction is the part of the reference rate that the active source must achieve.
 	minRateFraction = 2.0 / 3
 	// A source has resultDelayFactor hedge delays for its result, doubled at most
@@ -119,7 +123,7 @@ const (
 	// maxBackoffDoublings keeps a delay from overflowing.
 	maxBackoffDoublings = 20
 	// minUploadWindow and maxUploadWindow bound the unproven segments of an upload.
-	minUploadWindow = 2
+	minUploadWindow = 3
 	maxUploadWindow = 8
 	// MaxRepeatedSegments limits what a source may make a client move again, while another has it.
 	MaxRepeatedSegments = 2
@@ -133,7 +137,7 @@ const (
 	maxAdmittedSize = 1 << 20
 	// The incoming links are congested above maxIncomingDelay in the own queue, or if a needed
 	// holder takes maxAckDelay to acknowledge.
-	maxIncomingDelay = 35 * time.Millisecond
+	maxIncomingDelay = 45 * time.Millisecond
 	maxAckDelay      = 250 * time.Millisecond
 	// The rate of uploads then falls by throttleGrowth per second, to at least 1-maxThrottle, because
 	// other traffic may be the cause. Otherwise it rises by throttleDecay per second.
@@ -141,7 +145,7 @@ const (
 	throttleDecay  = 1
 	maxThrottle    = 0.9
 	// minStreamHedgeDelay is the lag that every stream may have.
-	minStreamHedgeDelay = 400 * time.Millisecond
+	minStreamHedgeDelay = 700 * time.Millisecond
 	// streamStallTimeout ends a stream whose connection may be dead, also without a spare depot.
 	streamStallTimeout = 10 * time.Second
 	// lagSampleCount is the length of the moving average of a depot's lag.
@@ -150,8 +154,8 @@ const (
 	lagDecayDuration = 20 * time.Second
 	// The cost of a depot rises by diversionCost if a job does not prefer it, and by wastedBlobCost
 	// for each blob of its debt. A smaller blob counts as minDebtUnit bytes.
-	diversionCost  = 150 * time.Millisecond
-	wastedBlobCost = 400 * time.Millisecond
+	diversionCost  = 300 * time.Millisecond
+	wastedBlobCost = time.Second
 	minDebtUnit    = 256 << 10
 	// Debt expires at wasteFraction of the link, and within maxDebtDuration.
 	wasteFraction   = 0.005

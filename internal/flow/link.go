@@ -105,9 +105,6 @@ func (l *Link) CloseTransfer(closed *Transfer) {
 // RequestWrite reports whether requested is granted at once. Otherwise it waits for Advance.
 func (l *Link) RequestWrite(now time.Time, requested *Write) (isGranted bool) {
 	transfer := requested.Transfer
-	if len(transfer.share.writes) == 0 {
-		transfer.share.finishTag = max(transfer.share.finishTag, l.virtualTime)
-	}
 	// A probe must not measure the queue of the process.
 	isSparse := transfer.spec.Class == ClassControl && requested.Size <= maxSparseWriteSize && transfer.share.finishTag <= l.virtualTime
 	if isSparse || !l.idleTime.After(now) && !l.getReadyTime(transfer).After(now) && l.selectShare(now) == nil {
@@ -164,7 +161,8 @@ func (l *Link) getReadyTime(transfer *Transfer) time.Time {
 }
 
 func (l *Link) usesSpareCapacity(transfer *Transfer) bool {
-	return !transfer.spec.Class.isOpenRound() && (transfer.spec.DepotIndex == Public || l.roundTransferCount > 0)
+	isBulk := transfer.spec.Class == ClassPublication || transfer.spec.Class == ClassBackground
+	return isBulk && (transfer.spec.DepotIndex == Public || l.roundTransferCount > 0)
 }
 
 // selectShare returns the share whose first write goes next, or nil.
@@ -197,7 +195,7 @@ func (l *Link) grantWrite(now time.Time, granted *Write) {
 	}
 	transfer.reservedSize -= granted.Size
 	l.virtualTime = max(l.virtualTime, share.finishTag)
-	share.finishTag += float64(granted.Size) / share.weight
+	share.finishTag = l.virtualTime + float64(granted.Size)/share.weight
 	l.chargeBytes(now, granted)
 }
 
@@ -213,19 +211,20 @@ func (l *Link) chargeBytes(now time.Time, granted *Write) {
 
 func (l *Link) endInterval(now time.Time) {
 	// So little traffic causes no queue. A measurement would only add probes and the noise of a busy CPU.
-	delay := time.Duration(0)
+	delay, duration := time.Duration(0), l.traffic.duration
 	if l.traffic.hasWaited || float64(l.traffic.size) > minMeasuredRate*l.traffic.duration.Seconds() {
 		delay = l.getQueueingDelay()
 	}
+	l.traffic.isSpare = l.roundTransferCount == 0
 	l.controller.recordInterval(l.traffic, delay)
 	l.traffic, l.intervalStart = interval{}, now
 	switch {
-	case delay > minQueueDelay && (l.roundTransferCount > 0 || l.isPublishing):
+	case l.hasWaitingUploads || len(l.shares[roundShare].writes) > 0, delay > minQueueDelay && (l.roundTransferCount > 0 || l.isPublishing):
 		l.spareFraction = max(minSpareFraction, l.spareFraction/2)
 	case delay > longQueueDelay:
 		l.spareFraction = idleSpareFraction
 	default:
-		l.spareFraction = min(1, l.spareFraction+spareStep)
+		l.spareFraction = min(1, l.spareFraction+spareStep*duration.Seconds()/controlInterval.Seconds())
 	}
 	if delay < minQueueDelay/4 {
 		l.emptyTime = now

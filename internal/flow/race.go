@@ -24,7 +24,7 @@ type RaceConfig struct {
 // NewRaceConfig returns the timing of a client in a network with roundPeriod.
 func NewRaceConfig(roundPeriod time.Duration) RaceConfig {
 	hedgeDelay := min(max(roundPeriod/racesPerPeriod, minRaceHedgeDelay), maxRaceHedgeDelay)
-	return RaceConfig{HedgeDelay: hedgeDelay, ResultDelay: resultDelayFactor * hedgeDelay, TargetDuration: max(2*hedgeDelay, roundPeriod/racesPerPeriod)}
+	return RaceConfig{HedgeDelay: hedgeDelay, ResultDelay: resultDelayFactor * hedgeDelay, TargetDuration: max(targetDurationFactor*hedgeDelay, roundPeriod/racesPerPeriod)}
 }
 
 // Race decides which source performs a resumable transfer, although a hostile source can look busy
@@ -60,6 +60,8 @@ type turn struct {
 	dueTime time.Time
 	minRate float64
 	maxLead time.Duration
+	// isComparison is set if no rate is known, so that the turn should last long enough to give one.
+	isComparison bool
 	// isMeasured is set when the rate of the turn has been recorded.
 	isMeasured bool
 }
@@ -100,6 +102,7 @@ func (r *Race) RecordGrant(now time.Time, sourceID, remainingSize int) (isActive
 	maxLead := (r.config.HedgeDelay + computeDuration(min(remainingSize, protocol.SegmentSize), minRate)) * time.Duration(max(1, r.turnCount-protocol.MaxFaultyDepots))
 	maxLead = min(maxLead, maxLeadFactor*r.config.TargetDuration)
 	r.active = &turn{sourceID: sourceID, startTime: now, dueTime: now.Add(maxLead), minRate: minRate, maxLead: maxLead}
+	r.active.isComparison = math.IsInf(r.getReferenceRate(sourceID), 1)
 	return true
 }
 
@@ -118,11 +121,16 @@ func (r *Race) getReferenceRate(sourceID int) (rate float64) {
 	return rate
 }
 
-// RecordProgress records that the active source has moved size more bytes.
-func (r *Race) RecordProgress(now time.Time, size int) {
+// RecordProgress records that the active source has moved size more bytes, and reports whether it is so
+// far ahead that the waiting requests should end. Their turns would be wasted, and stores serve a
+// resumed transfer first anyway.
+func (r *Race) RecordProgress(now time.Time, size int) (isSettled bool) {
 	active := r.active
-	active.size += size
+	if active.size += size; active.isComparison && active.size <= minComparedSegments*protocol.SegmentSize {
+		active.dueTime = active.startTime.Add(min(max(active.maxLead, now.Sub(active.startTime)+active.maxLead*3/4), minComparedSegments*active.maxLead))
+	}
 	active.dueTime = now.Add(min(active.dueTime.Sub(now)+computeDuration(size, active.minRate), active.maxLead))
+	return (!active.isComparison || active.size > 2*minComparedSegments*protocol.SegmentSize) && active.dueTime.Sub(now) > active.maxLead/2
 }
 
 // RecordCompletion records that the active source has all bytes and owes a result. Asking another
@@ -145,8 +153,9 @@ func (r *Race) recordRate(now time.Time) {
 		return
 	}
 	active.isMeasured = true
-	// A part of a segment may be under way. Counting it gives the next sources more time.
-	rate := float64(max(active.size, protocol.SegmentSize/4)) / max(now.Sub(active.startTime), r.config.HedgeDelay).Seconds()
+	// Up to a segment is under way. A rate that is too high costs another change of the source, but
+	// one that is too low lets a hostile source keep the whole transfer.
+	rate := float64(active.size+protocol.SegmentSize) / max(now.Sub(active.startTime), r.config.HedgeDelay).Seconds()
 	r.measurements = slices.DeleteFunc(r.measurements, func(other measurement) bool { return other.sourceID == active.sourceID })
 	r.measurements = append(r.measurements, measurement{sourceID: active.sourceID, rate: rate})
 }

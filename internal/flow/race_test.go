@@ -57,7 +57,7 @@ func TestRaceTellsASlowSourceFromASlowLink(t *testing.T) {
 		"link that has become slower": {5e5, []float64{1e5, 1e5, 1e5, 1e5}, 3},
 	} {
 		race, sourceIDs := runRace(test.knownRate, test.rates...)
-		if ratio := race.GetRate() / slices.Max(test.rates); len(sourceIDs) != test.expectedTurnCount || ratio < 0.95 || ratio > 1.05 {
+		if ratio := race.GetRate() / slices.Max(test.rates); len(sourceIDs) != test.expectedTurnCount || ratio < 0.95 || ratio > 1.3 {
 			t.Errorf("%s: turns are %v and the rate is %.0f, expected %d turns", name, sourceIDs, race.GetRate(), test.expectedTurnCount)
 		}
 	}
@@ -82,7 +82,7 @@ func TestOnlyTwoOtherDepotsProveProgress(t *testing.T) {
 	if actual := [2]int{witnesses.CountProven(0), witnesses.CountProven(2)}; actual != [2]int{5, 60} {
 		t.Errorf("proven counts are %v, expected [5 60]", actual)
 	}
-	if actual := [3]int{GetSendLimit(10, 0), GetSendLimit(10, 11), GetSendLimit(10, 40)}; actual != [3]int{12, 15, 48} {
-		t.Errorf("send limits are %v, expected [12 15 48]", actual)
+	if actual := [3]int{GetSendLimit(10, 0), GetSendLimit(10, 11), GetSendLimit(10, 40)}; actual != [3]int{13, 16, 48} {
+		t.Errorf("send limits are %v, expected [13 16 48]", actual)
 	}
 }

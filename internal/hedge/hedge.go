@@ -54,6 +54,8 @@ type arbiter struct {
 	race    *flow.Race
 	// active is the last turn that was taken, and may have ended.
 	active *Turn
+	// turns holds the running attempt of each group.
+	turns map[int]*Turn
 }
 
 type runner[Source any] struct {
@@ -61,7 +63,6 @@ type runner[Source any] struct {
 	plan           Plan[Source]
 	attempts       sync.WaitGroup
 	idleSources    []candidate[Source]
-	askedGroups    map[int]bool
 	hasSucceeded   bool
 	cancelAttempts context.CancelCauseFunc
 }
@@ -69,7 +70,7 @@ type runner[Source any] struct {
 // Run returns nil after a successful Try, and otherwise ErrNoSource or the cause of ctx. It waits
 // for all calls of Try.
 func Run[Source any](ctx context.Context, plan Plan[Source]) error {
-	r := &runner[Source]{arbiter: arbiter{race: plan.Race}, plan: plan, askedGroups: map[int]bool{}}
+	r := &runner[Source]{arbiter: arbiter{race: plan.Race, turns: map[int]*Turn{}}, plan: plan}
 	for _, source := range plan.Sources {
 		r.idleSources = append(r.idleSources, candidate[Source]{source: source})
 	}
@@ -107,7 +108,7 @@ func (r *runner[Source]) askSources(ctx context.Context) (delay time.Duration, h
 			r.startAttempt(ctx, r.removeSource(index))
 		}
 	}
-	return delay, r.hasSucceeded, len(r.idleSources)+len(r.askedGroups) > 0
+	return delay, r.hasSucceeded, len(r.idleSources)+len(r.turns) > 0
 }
 
 // removeSource also moves the other sources of its group behind those of all other groups.
@@ -130,7 +131,7 @@ func (r *runner[Source]) selectSource(now time.Time) (selectedIndex int, delay t
 	delay = time.Hour
 	for index, idle := range r.idleSources {
 		switch {
-		case r.askedGroups[r.plan.GetGroup(idle.source)]:
+		case r.turns[r.plan.GetGroup(idle.source)] != nil:
 		case idle.retryTime.After(now):
 			delay = min(delay, idle.retryTime.Sub(now))
 		case idle.retryTime.IsZero() && r.plan.IsPreferred != nil && r.plan.IsPreferred(idle.source):
@@ -145,7 +146,7 @@ func (r *runner[Source]) selectSource(now time.Time) (selectedIndex int, delay t
 func (r *runner[Source]) startAttempt(ctx context.Context, asked candidate[Source]) {
 	turn := &Turn{arbiter: &r.arbiter, group: r.plan.GetGroup(asked.source), ended: make(chan struct{})}
 	turn.ctx, turn.cancel = context.WithCancelCause(ctx)
-	r.askedGroups[turn.group] = true
+	r.turns[turn.group] = turn
 	r.race.RecordAsk(time.Now())
 	r.attempts.Go(func() {
 		defer r.changed.Broadcast()
@@ -158,7 +159,7 @@ func (r *runner[Source]) startAttempt(ctx context.Context, asked candidate[Sourc
 			r.cancelAttempts(ErrNotNeeded) // A successor must not change the result.
 		}
 		turn.end()
-		delete(r.askedGroups, turn.group)
+		delete(r.turns, turn.group)
 		delay, isRetryable := time.Duration(0), true
 		if isFailure {
 			delay, isRetryable = r.plan.OnFailure(asked.source, asked.failureCount, err)

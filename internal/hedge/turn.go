@@ -52,8 +52,13 @@ func (t *Turn) replaceActive() {
 func (t *Turn) RecordProgress(size int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.active == t && t.ctx.Err() == nil {
-		t.race.RecordProgress(time.Now(), size)
+	if t.active != t || t.ctx.Err() != nil || !t.race.RecordProgress(time.Now(), size) {
+		return
+	}
+	for _, other := range t.turns {
+		if other != t {
+			other.cancel(ErrNotNeeded)
+		}
 	}
 }
 

@@ -99,6 +99,9 @@ func (d *Deployment) runEmulated(ctx context.Context, emulation *Emulation, prog
 	}()
 	background.Go(func() error { return d.recordLinkTraffic(ctx) })
 	for hostIndex := range d.countStores() {
+		if d.isDepotStopped(hostIndex / d.Depots.StoreCount) {
+			continue
+		}
 		machine := *d
 		machine.Directory = d.getMachineDirectory(hostIndex)
 		arguments := d.emulator.WrapCommand(hostIndex, machine.buildArguments("depot", "--index", strconv.Itoa(hostIndex))...)

@@ -81,9 +81,20 @@ func (a *attempt) acceptGrant(segmentIndex int) bool {
 	return true
 }
 
+func (a *attempt) recordProgress(size int) {
+	if u := a.unit; u.race.RecordProgress(u.now, size) {
+		for _, other := range slices.Clone(u.attempts) {
+			if other != a {
+				u.race.RecordRefusal()
+				other.disconnect()
+			}
+		}
+	}
+}
+
 func (a *attempt) receiveSegment(segmentIndex int) {
 	if u := a.unit; u.active == a {
-		u.race.RecordProgress(u.now, protocol.SegmentSize)
+		a.recordProgress(protocol.SegmentSize)
 		if u.downloadedCount = max(u.downloadedCount, segmentIndex+1); u.downloadedCount == u.countSegments() {
 			u.finishDownload(a.store.depotIndex)
 		}
@@ -127,7 +138,7 @@ func (a *attempt) receiveProof(depotIndex, segmentCount int) {
 	}
 	u.witnesses[depotIndex] = max(u.witnesses[depotIndex], segmentCount)
 	if provenCount := u.witnesses.CountProven(a.store.depotIndex); provenCount > a.provenCount {
-		u.race.RecordProgress(u.now, (provenCount-a.provenCount)*protocol.SegmentSize)
+		a.recordProgress((provenCount - a.provenCount) * protocol.SegmentSize)
 		a.provenCount = provenCount
 		a.body.sendSegments()
 	}
