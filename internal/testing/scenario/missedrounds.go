@@ -2,8 +2,10 @@ package scenario
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/fleet"
@@ -34,12 +36,10 @@ func (o *observer) runMissedRound(ctx context.Context, view *client.View) error 
 	if o.missedCount == o.Catchup.MissedCount {
 		return nil
 	}
-	var key *protocol.PrivateKey
-	for unitIndex, unit := range o.units {
-		if round.IsSampled(unit.Key) {
-			key = fleet.DeriveKey(o.Seed, unitIndex)
-		}
+	for unitIndex := len(o.unitKeys); unitIndex < o.Fleet.UnitCount+o.Compromised.UnitCount; unitIndex++ {
+		o.unitKeys = append(o.unitKeys, fleet.DeriveKey(o.Seed, unitIndex))
 	}
+	key := o.unitKeys[slices.IndexFunc(o.unitKeys, func(key *protocol.PrivateKey) bool { return round.IsSampled(key.GetPublicKey()) })]
 	delta := make([]float32, update.ComputeLayout(&config.Schema).GetLength())
 	for index := range min(len(delta), protocol.ChunkLength) {
 		delta[index] = rand.Float32()
@@ -48,9 +48,11 @@ func (o *observer) runMissedRound(ctx context.Context, view *client.View) error 
 	if err != nil {
 		return err
 	}
-	if _, err := o.reader.Submit(ctx, key, client.NewUpdate(o.network.ID, key, round, blob, 1)); err != nil {
+	if _, err := o.reader.Submit(ctx, key, client.NewUpdate(o.network.ID, key, round, blob, 1)); errors.Is(err, client.ErrRoundClosed) {
 		fmt.Fprintf(o.output, "missed round %d does not count: %v\n", round.Number, err)
-		return ctx.Err()
+		return nil
+	} else if err != nil {
+		return err
 	}
 	if o.missedCount++; o.missedCount < o.Catchup.MissedCount {
 		return nil

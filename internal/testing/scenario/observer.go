@@ -29,18 +29,16 @@ type observer struct {
 	proposalCount uint64
 	// missedCount counts the missed rounds whose update was saved.
 	missedCount uint64
-	// units is in the order of the fleet.
-	units []protocol.Unit
+	// unitKeys is empty until the first missed round.
+	unitKeys []*protocol.PrivateKey
 }
 
 // RunObserver records and audits every round of the run, and prints its progress to output.
 func (d *Deployment) RunObserver(ctx context.Context, output io.Writer) (err error) {
 	observer := &observer{Deployment: d, output: output}
-	var plan *devnet.Plan
-	if plan, observer.network, err = d.buildNetwork(); err != nil {
+	if _, observer.network, err = d.buildNetwork(); err != nil {
 		return err
 	}
-	observer.units = plan.Units
 	for _, reader := range []**client.Client{&observer.reader, &observer.auditor} {
 		if *reader, err = client.Open(observer.network, client.Options{}); err != nil {
 			return err
