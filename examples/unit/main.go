@@ -28,13 +28,24 @@ var (
 	localValue     = flag.Float64("value", 0.5, "the value that this stop measures")
 )
 
-// meanTrainer moves the first weight toward value.
+// meanTrainer moves its estimate, the sum of the first tensor, toward value.
 type meanTrainer struct{ value float32 }
+
+func (t meanTrainer) computeError(model *training.Model) float32 {
+	var estimate float32
+	for _, weight := range model.Tensors[0].Floats {
+		estimate += weight
+	}
+	return estimate - t.value
+}
 
 func (t meanTrainer) Train(ctx context.Context, request *training.Request) (*training.Result, error) {
 	trained := request.Model.Clone()
 	weights := trained.Tensors[0].Floats
-	weights[0] += (t.value - weights[0]) / 10
+	step := t.computeError(request.Model) / float32(10*len(weights))
+	for index := range weights {
+		weights[index] -= step
+	}
 	loss, err := t.Evaluate(ctx, request)
 	return &training.Result{Model: trained, Loss: float32(loss)}, err
 }
@@ -43,7 +54,7 @@ func (meanTrainer) CanEvaluate() bool { return true }
 
 // Evaluate would use held-out data in a real trainer.
 func (t meanTrainer) Evaluate(_ context.Context, request *training.Request) (float64, error) {
-	return math.Abs(float64(t.value - request.Model.Tensors[0].Floats[0])), nil
+	return math.Abs(float64(t.computeError(request.Model))), nil
 }
 
 type unit struct {
