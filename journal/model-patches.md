@@ -44,6 +44,24 @@ a machine with a load of about 180 on 32 cores.
 Packing also cut the time to apply a patch from 26 to 11 ms (`go test ./internal/patch -bench .`). At
 round 25, the ages 1, 5, 10 and 20 took 63, 116, 158 and 226 KB.
 
+## Loss
+
+`fedledger-bench study encodings --encoding 1bit --seeds 1` on the Montevideo stops. The loss is that of the
+copy, which stops serve, against int8 updates with the old copy. One seed, so tenths of a percent are noise.
+
+| Model | Rounds, sampled units | Loss | Mean patch | With the old scales |
+| --- | --- | --- | --- | --- |
+| 2M, Adam | 70, 20 | +0.11% | 144 KB | 435 KB |
+| 2M, SGD | 70, 20 | -0.12% | 59 KB | 151 KB |
+| 38,097 weights, Adam | 100, 24 | -0.04% | 7.1 KB | 11.3 KB |
+| 38,097 weights, SGD | 100, 24 | -0.49% | 5.8 KB | 8.0 KB |
+
+## Unit memory
+
+Three units with the 2M example peaked at 61 to 65 MB. Neither a lower heap limit nor releasing pages between
+the round's stages helped. The trainer's input file was still uncollected when its output was read and
+parsed. Freeing it while the trainer runs gave 60 to 62 MB.
+
 ## Stores
 
 Encoding 60 patches in advance would delay the round's opening or waste work in a small fleet. A store

@@ -3,7 +3,6 @@ package training
 import (
 	"context"
 	"fmt"
-	"runtime/debug"
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/protocol"
@@ -16,8 +15,6 @@ type Scorer struct {
 	// LoadCopy returns the decoded 8-bit copy that file names.
 	LoadCopy func(ctx context.Context, file client.ModelFile, schema *protocol.Schema) (*Model, error)
 
-	// ReleasesMemory frees the garbage around an evaluation, which has several times the size of the model.
-	ReleasesMemory bool
 	// candidate is the model to which score refers.
 	candidate protocol.RoundModel
 	score     protocol.Score
@@ -85,10 +82,6 @@ func (s *Scorer) evaluateModel(ctx context.Context, view *client.View, current *
 // configuration current. The Trainer must be an Evaluator.
 func (s *Scorer) ComputeLoss(ctx context.Context, view *client.View, current *protocol.Config, request Request) (float64, error) {
 	evaluator, _ := s.GetEvaluator()
-	if s.ReleasesMemory {
-		debug.FreeOSMemory()
-		defer debug.FreeOSMemory()
-	}
 	request.Round, request.TimeLeft, request.Clock = view.GetRound().Number, current.Parameters.RoundPeriod.ToDuration(), NewClock(view, current)
 	return evaluator.Evaluate(ctx, &request)
 }

@@ -162,7 +162,7 @@ func (d *Daemon) loadState() (err error) {
 		Storage: d.files, Mirrors: d.config.Mirrors, PreferredDepots: d.config.PreferredDepots,
 		DialContext: d.config.DialContext, Observer: d.observeEvent, UnitKey: d.config.Key, ResetDamagedState: true,
 	})
-	d.scorer = training.Scorer{Client: d.client, Trainer: d.config.Trainer, LoadCopy: d.loadCopy, ReleasesMemory: true}
+	d.scorer = training.Scorer{Client: d.client, Trainer: d.config.Trainer, LoadCopy: d.loadCopy}
 	d.quota.initialize(d.client, d.config.MonthlyByteLimit, d.state.Usage)
 	return err
 }
