@@ -171,9 +171,9 @@ func (p *proposer) commitAction(ctx context.Context, sequence uint64, buildActio
 }
 
 func (p *proposer) submitProposal(ctx context.Context, signed *protocol.SignedProposal) error {
-	if signed.Proposal.Action.ReplaceModel != nil {
+	if action := signed.Proposal.Action.ReplaceModel; action != nil {
 		// As in `proposal submit`, which alone checks this in version 1.
-		if depotCount, err := p.client.StageModel(ctx, signed, p.buildReplacementModel().Model); depotCount < protocol.Quorum {
+		if depotCount, err := p.client.StageModel(ctx, signed, p.buildReplacementModel(&action.Config.Schema).Model); depotCount < protocol.Quorum {
 			return errors.Join(fmt.Errorf("%d depots stored the model", depotCount), err)
 		}
 	}
@@ -202,9 +202,9 @@ func (s *Scenario) deriveDelegateKey() *protocol.PrivateKey {
 // selectRetiredUnit returns the index of the unit that the fault with index revokes or swaps.
 func (s *Scenario) selectRetiredUnit(faultIndex int) int { return s.Fleet.UnitCount - 1 - faultIndex }
 
-func (p *proposer) buildReplacementModel() *aggregate.Files {
+func (p *proposer) buildReplacementModel(schema *protocol.Schema) *aggregate.Files {
 	reseeded := Scenario{Seed: p.Seed + 1 + uint64(p.fault.index), Model: p.Model}
-	files, _ := aggregate.NewInitialFiles(p.buildSchema(), reseeded.buildInitialModel().Encode()) // The genesis has a model of the same schema.
+	files, _ := aggregate.NewInitialFiles(schema, reseeded.buildInitialModel().Encode()) // The genesis has a model of the same tensors.
 	return files
 }
 
@@ -228,7 +228,7 @@ func (p *proposer) buildAction(view *client.View, nextConfig *protocol.Config) p
 	case ActionRollBack:
 		return protocol.Action{RollBackModel: &protocol.RollBack{Round: last.Round, Model: last.Model, Schema: nextConfig.Schema.HashWithoutEncodings()}}
 	case ActionReplaceModel:
-		return protocol.Action{ReplaceModel: &protocol.ReplaceModel{Config: *nextConfig, Model: p.buildReplacementModel().Hashes}}
+		return protocol.Action{ReplaceModel: &protocol.ReplaceModel{Config: *nextConfig, Model: p.buildReplacementModel(&nextConfig.Schema).Hashes}}
 	case ActionSetRetention:
 		return protocol.Action{SetRetention: &protocol.Retention{BlobRounds: p.fault.Retention, ModelRounds: p.fault.Retention + 1}}
 	case ActionUpgrade:
