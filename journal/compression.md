@@ -2,7 +2,7 @@
 
 **Problem.** Depot links set the round time, so every byte saved by lossless compression is time saved.
 
-**Choice.** Stores Huffman-code replicas when the content and the link make it pay. Uploads and model copies stay uncompressed. [protocol.md](../docs/protocol.md#compressed-offers) has the format.
+**Choice.** Stores Huffman-code replicas when the content and the link make it pay. Uploads and model copies stay uncompressed. It was removed after release 0.1.0: see [transfers.md](transfers.md#design).
 
 ## What updates contain
 

@@ -27,6 +27,17 @@ The second step still voided a full-size round with 500 readers (391 of 1,393 sa
 - After 4 s of a queue that does not shrink, the controller ignores the delay for 30 s. Its rate is then unbounded, no writer waits, and weights mean nothing. Everything outside the round now has a second limit, which halves while there is any queue and the round has transfers.
 - Hundreds of socket buffers of 128 KiB hid two seconds of queue. The faster decrease then undershot to a quarter of the link. It was removed, and `TCP_NOTSENT_LOWAT` is 32 KiB. Accepted connections had not had that option at all, because Go's listeners default to Multipath TCP.
 
+At full size on separate machines, one round each:
+
+| Link | Readers per store | Transfer time | Cause and change |
+| --- | --- | --- | --- |
+| 200 Mbit/s | None | 96.9 s | |
+| | 20 of the genesis | 110.9 s | All 1,408 updates saved |
+| | 500 of everything | No round started | Every probe was lost, and a lost probe was no signal. It now counts as a full queue. |
+| | The same | 87% saved | The controller took its own queue for foreign traffic. It now stops sending first, to test whether the queue drains. |
+| 1,000 Mbit/s | 500 of everything | 38 s | Throttled readers kept old start tags, and so went before the probes. |
+| | The same, corrected | 22.3-22.5 s | 20.4-21.8 s without readers |
+
 ## Model reads on lossy links
 
 The promise check's reads of 8 MB timed out after 10 s. I expected starvation by the round. But release 0.1.0 fails in the same way with five sampled units on otherwise idle links: at 0.1% loss and 80 ms, one CUBIC connection carries about 0.7 MB/s. The check keeps its 10 s, and reads a model in ranges of 1 MiB over separate connections.

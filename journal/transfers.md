@@ -12,7 +12,7 @@ Two merely slow depots took a round from 27.5 s to 43 s. Honest stores refused w
 
 **Segments without a new hash.** A Merkle root in the envelope would have changed envelopes, manifests, file names and three verifiers, and would not have covered model files. A list of prefix hashes signed by the unit costs each holder a signature. But SHA-256 is already a hash chain: sent from the end, each segment with its chaining value is verified against the plain hash. Only the early detection relies on the compression function alone; a complete transfer has computed the ordinary SHA-256. The cost is one more read of each blob, for the norms.
 
-**Proofs of progress.** An entry store forwards from the first segment, and relays the holders' signatures. A unit sends at most eight segments beyond what two other depots have signed, and two before the first proof. Entry stores do not verify these signatures, because only the unit needs them.
+**Proofs of progress.** An entry store forwards from the first segment, and relays the holders' signatures. A unit sends at most eight segments beyond what two other depots have signed, and three before the first proof. Entry stores do not verify these signatures, because only the unit needs them.
 
 **One rule for a slow source.** A source must reach two thirds of the better rate of the two before it. If it is hostile, one of those was honest. The same code serves downloads, uploads, small reads and the repair of stores.
 
@@ -38,3 +38,18 @@ Wire compression was deleted. It needs the whole blob before the first byte leav
 A unit without a measurement first compared three depots in each direction, which cost 0.44 MB. Taking the downlink's rate as the reference of the upload halved that.
 
 Of 36 strategies, the worst served 60 to 70% of each transfer at full speed and then stalled, from the first second: 28.4 s. It became the behavior `stall_late`. Starting late or harming few units cost less. Cellular units lost 2.2 s at p99.
+
+## What real links found
+
+Transfer time of single rounds, on machines with six cores per depot, 1,000 Mbit/s and 20 ms. [performance.md](../docs/performance.md#limited-links) has the final figures.
+
+| Change, added to the one above | Healthy | Two dead | Two throttle |
+| --- | --- | --- | --- |
+| As simulated | 24.3 s | 28.9 s | 31.7 s |
+| Longer hedge delays and target duration | 21.9 s | | |
+| Admission gain 1.2 or 4; both rejected | 24.6 or 24.9 s | | |
+| Gain 1.5; a unit cancels its waiting requests once a source is timely | 20.4-21.8 s | 27.4 s | 27.8 s |
+
+Before the last step, two thirds of a store's grants went to units that were already served elsewhere. I first blamed the admission gain.
+
+Cellular units at first lost 48 s at p99 beside hostile depots: they underestimated their own link, and so accepted a throttled source.

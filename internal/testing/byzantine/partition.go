@@ -72,5 +72,5 @@ func (c *partitionedConnection) Close() error {
 	return c.Conn.Close()
 }
 
-// NetConn exposes the socket to transport.WaitForDelivery.
+// NetConn returns the wrapped connection, whose lifetime package transport looks up.
 func (c *partitionedConnection) NetConn() net.Conn { return c.Conn }
