@@ -127,3 +127,13 @@ func listVersionedFields(valueType reflect.Type) (fields []versionedField) {
 	}
 	return fields
 }
+
+// UnmarshalCBOR implements cbor.Unmarshaler. Every head, block and receipt holds a header, and
+// thereby names the release that it needs.
+func (h *Header) UnmarshalCBOR(data []byte) error {
+	type plainHeader Header
+	if err := CheckEncodedVersion("header", data, LatestVersion); err != nil {
+		return err
+	}
+	return decodingMode.Unmarshal(data, (*plainHeader)(h))
+}
