@@ -16,14 +16,16 @@ import (
 // The rounds that the units of a catch-up miss run between the setup round and those of the fleet.
 // Each has one update, a manifest and a new model.
 const (
-	missedRoundPeriod Seconds = 0.75
+	// Their period covers a publication and an upload on new connections with a round trip of 20 ms.
+	minMissedRoundPeriod          Seconds = 0.75
+	missedRoundPeriodPerParameter Seconds = 0.375e-6
 	// missedRoundExpiry is the number of rounds within which the proposal that ends them must commit.
 	missedRoundExpiry = 100
 )
 
 func (s *Scenario) buildMissedRoundConfig() *protocol.Config {
 	config := s.buildConfig()
-	config.Parameters = s.buildParameters(missedRoundPeriod)
+	config.Parameters = s.buildParameters(minMissedRoundPeriod + missedRoundPeriodPerParameter*Seconds(s.Model.ParameterCount))
 	config.Parameters.SampleSize, config.Parameters.MinUpdates, config.Parameters.MinBlockInterval = 1, 1, 0
 	config.Parameters.MinRoundDuration = config.Parameters.RoundPeriod / 2
 	return config
