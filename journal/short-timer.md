@@ -42,6 +42,10 @@ permits at any time.
 In the simulation, with a view timeout of 160 ms and delays of 1 to 5 ms, two leaders delay their proposals by 1 to 320 ms and withhold
 commit votes. The slowest block took 363 ms before and 93 ms after. Seeds 1,000 to 10,999 pass.
 
+False timeouts could have hurt bursts. In three alternating runs of `BenchmarkSubmitToCommit` on eight cores, 1,400 entries took
+443 to 511 ms before and 444 to 451 ms after, and 14,000 took 3.9 to 4.6 s and 3.6 to 4.4 s. These networks are new, so
+the timer was active only from their fifth block.
+
 ## Traffic
 
 A peer that asked for block 1 again and again got 2 MB/s, and a feed had no limit at all. A lower rate would slow
