@@ -95,7 +95,8 @@ func (f *explorerFixture) listPages() map[string]string {
 		fmt.Sprint("/rounds/", f.round):       f.model.String()[:16],
 		"/blocks/0":                           f.genesis.ID.String(),
 		fmt.Sprint("/blocks/", header.Height): header.ComputeHash().String(),
-		"/units/" + f.formatKey(0):            "l2_bound",
+		"/units/" + f.formatKey(0):            f.genesis.ID.String(),
+		"/units/" + f.formatKey(0) + "?filter=saved": "l2_bound",
 	}
 }
 

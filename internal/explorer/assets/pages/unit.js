@@ -57,7 +57,7 @@ export async function loadPage({ id, query, overview }) {
     hasSavedFilter && allowIncomplete(overview, fetchVersioned(overview.header.height, `units/${id}`, { before_round: query.before_round })),
   ]);
   const { rounds, unit } = details;
-  const sampledRound = rounds?.items.find(({ sampled: isSampled }) => isSampled)?.summary.round;
+  const sampledRound = saved?.updates?.[0]?.round ?? rounds?.items.find(({ sampled: isSampled }) => isSampled)?.summary.round;
   const list = hasSavedFilter
     ? saved && createUpdatePages(saved, query.before_round)
     : rounds && createNewestFirstPages(rounds, path, createRoundTable(rounds.items, "No round has finished yet."));
