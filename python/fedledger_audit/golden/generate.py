@@ -1,4 +1,4 @@
-"""Regenerates testdata/golden by running a devnet, in about two minutes.
+"""Writes golden data to the new directory that its argument names, by running a devnet.
 
 The data directories and the receipt are those after the first rounds. The network then resumes,
 commits every kind of proposal, and is exported as the archive.
@@ -184,6 +184,7 @@ def record_network(network: Network, output_directory: Path) -> None:
 
 
 def main() -> None:
+    (golden_directory,) = sys.argv[1:]
     with tempfile.TemporaryDirectory() as name:
         network = Network(Path(name, "fedledger"), Path(name, "devnet"))
         output_directory = Path(name, "golden")
@@ -192,8 +193,6 @@ def main() -> None:
         build_command = ["go", "build", "-o", str(network.binary), "./cmd/fedledger"]
         subprocess.run(build_command, cwd=REPOSITORY, check=True)
         record_network(network, output_directory)
-        golden_directory = REPOSITORY / "testdata" / "golden"
-        shutil.rmtree(golden_directory, ignore_errors=True)
         shutil.copytree(output_directory, golden_directory)
 
 
