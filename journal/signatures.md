@@ -1,0 +1,34 @@
+# Signatures and encoding in a burst
+
+**Problem.** Seven validators on 32 cores should commit 14,000 entries in 1.0 s. Release 0.1.0 needed 1.9 to 2.2 s, and the first code of protocol version 2 needed 3.0 to 3.8 s. Its profile had 63 core-seconds: 31 for signatures, 7 for encoding and 5 for decoding unit keys. The serial engines spent 5 of their 10 on rechecking the pool after each block.
+
+## Kept
+
+Each row disables one change in the final code. Times are the p99 of `BenchmarkSubmitToCommit`, three runs on an idle machine.
+
+| Without | p99, s |
+| --- | --- |
+| Nothing | 1.07-1.14 |
+| Tables for the store keys | 1.45-1.62 |
+| Skipping the recheck while the state is unchanged, and checking an update without a block builder | 1.44-1.55 |
+| Comparing a unit key with the eight keys of small order, instead of decoding it | 1.37-1.47 |
+| Encoding and decoding certificates without reflection | 1.10-1.22 |
+
+The last gain is within the noise. That variant still hashed certificates for the verification cache without reflection, and encoded envelopes without it; those were not timed alone.
+
+## Tables
+
+Five of an entry's six signatures come from seven keys. With 480 KiB of multiples per key, the verification equation takes 64 additions and no doubling. The equation and the comparison of bytes are those of `crypto/ed25519`, so no rule changes. Tests compare the verdicts on every point of small or mixed order in the edge cases, non-canonical encodings and flipped bits.
+
+| Implementation | Time relative to curve25519-voi |
+| --- | --- |
+| The library's `Add`, 6-bit digits | 0.6, on a loaded machine |
+| The same with 8-bit digits | 0.65: 25-33 us against 38-50 us |
+| Affine terms on the field arithmetic of filippo.io/edwards25519 | 0.4, on a loaded machine |
+
+I had expected a third from the first two. But the library's own verification uses AVX2 and its `Add` does not, and the final inversion costs as much as 30 additions. An affine term saves two of nine multiplications, and the five attestations share one inversion, which the last row does not include.
+
+## Not built
+
+- **Batch verification under ZIP-215.** By operation counts, an entry would take about 90 us instead of 180. It needs a second rule in three verifiers forever, and gains nothing while entries arrive one by one, as they do at the real period.
+- **Removing the vote log's fsync.** With all files on tmpfs, the p99 was 0.96 to 1.01 s against 1.07 to 1.09 s, so all writes together cost 0.1 s.
