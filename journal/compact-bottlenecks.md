@@ -36,3 +36,13 @@ The default stays 600: the lower limit costs a fifth more CPU in the median run,
 **Parked long polls.** A waiting `net/http` handler holds 10 KB of buffers and a stack that the handshake has enlarged. A parked poll leaves `net/http`, waits on two new goroutines, passes through the handlers again, and returns its connection at the next request. Four polls per address bucket resume at once, because otherwise the peak would return when a round opens. `crypto/tls` never shrinks its input buffer, so a connection that has carried an upload ends with its next parked poll. That costs a sampled unit one handshake.
 
 Two smaller changes were not timed alone: the encoders of patches share one copy of their target, and entry stores verify attestations [with tables](signatures.md).
+
+## The reference workload is slower on one machine
+
+Against release 0.1.0, a run of `scenarios/full.toml` takes 648 to 749 s of store CPU instead of 414 to 585, and 237 to 246 s in the load processes instead of 118 to 127. The commits were not bisected. A profile of 209 uploads on a loaded machine, with 59 core-seconds in the stores, points to the transfer in segments:
+
+| Work | Core-seconds | Untested remedy |
+| --- | --- | --- |
+| Sending replicas | 10.0 | A record has 36 bytes more than the 32 KiB that `net/http` copies at once, so it becomes two chunks, each flushed. Send whole records, several at a time. |
+| Reading each finished blob back, because its segments arrive end first | 4.7 | Compute norms and checksum per segment. |
+| Signing and sending proofs of progress | 1.9 | Send one per window instead of one per 10 ms. |
