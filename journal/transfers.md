@@ -53,3 +53,10 @@ Transfer time of single rounds, on machines with six cores per depot, 1,000 Mbit
 Before the last step, two thirds of a store's grants went to units that were already served elsewhere. I first blamed the admission gain.
 
 Cellular units at first lost 48 s at p99 beside hostile depots: they underestimated their own link, and so accepted a throttled source.
+
+## Open
+
+- The first round of a run is up to 3.5 s slower than the next ones. Units have no measured rate then, but the cause is not isolated.
+- Six stalling behaviors together take 33.4 s, while the simulation's worst strategy takes 28.4 s. Its search is therefore no upper bound.
+- Cellular units wait 16 s at p99 even beside dead depots; the simulation predicts 0.9 s. The emulator shared eight cores with the whole network, so repeat this on separate machines.
+- Not measured with this design: several stores per depot, a depot that rebuilds, and a burst on unequal links, where the simulation's 44 s is above the 35 s measured for release 0.1.0.
