@@ -16,6 +16,21 @@ proofs, and a range of summaries could be verified only after its last byte.
 Against mock stores, 150 rounds cost 50 KB without an attack, and 49 to 58 KB with each of six. Those are bytes that the unit
 read; a hostile source can also fill its receive window.
 
+## The storm misses its target
+
+The target for 5,000 units at once is 8 s and 80 KB. Each row is one run of `catchup-hostile.toml`.
+
+| Run | Units that finished | Worst unit |
+| --- | --- | --- |
+| Release 0.1.0, separate machines, abandoned rounds | 5,000 | 21.6 s, 269 KB |
+| This design, separate machines, aggregated rounds | 4,988 | 20.2 s, 140 KB |
+| This design, emulated on a busy machine, 100 sampled units | 4,998 | 22.5 s, 138 KB; median 8.4 s, 55 KB |
+
+The two failures of the last row had two of three heads when the 10 s of one `Sync` ended; one error shows that an honest store
+had not answered within 5 s. The cause is not isolated. The likely one is the link scheduler: heads and summaries share the class
+that gets 3% of a busy link after its allowance, and hedged requests add responses that nobody reads. To try next: a larger share
+for that class, heads before summaries, and no hedge for summaries while every source is late.
+
 ## Idle connections
 
 A long poll is silent for five minutes. If a carrier forgets the connection, the unit saw the round one failover timeout
