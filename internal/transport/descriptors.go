@@ -19,6 +19,9 @@ type descriptorBudget struct {
 	mutex          sync.Mutex
 	maxConnections int
 	tables         map[*connectionTable]bool
+	// countUpperBound is the number of connections at the last scan of tables plus the admissions since.
+	// Below maxConnections, an admission needs no scan and so waits for no other table's mutex.
+	countUpperBound int
 }
 
 // readConnectionLimit returns how many descriptors the process may use for accepted connections.
@@ -56,6 +59,10 @@ func (b *descriptorBudget) addTable(table *connectionTable, maxConnections int) 
 func (b *descriptorBudget) admitConnection(connection *serverConnection) (victim *serverConnection) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	if b.countUpperBound < b.maxConnections {
+		b.countUpperBound++
+		return connection.table.add(connection)
+	}
 	var selected *connectionTable
 	totalCount, selectedCount, selectedAnonymousCount := 0, 0, 0
 	for table := range b.tables {
@@ -64,6 +71,7 @@ func (b *descriptorBudget) admitConnection(connection *serverConnection) (victim
 			selected, selectedCount, selectedAnonymousCount = table, count, anonymousCount
 		}
 	}
+	b.countUpperBound = totalCount + 1
 	if ownCount, _ := connection.table.countConnections(); totalCount < b.maxConnections || ownCount >= connection.table.maxConnections {
 		return connection.table.add(connection)
 	}

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"sync/atomic"
 	"testing"
 
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -43,4 +44,27 @@ func TestFloodsOfTwoListenersShareOneBudget(t *testing.T) {
 	if encrypted.count < maxConnections/2 {
 		t.Fatalf("TLS listener keeps %d connections, expected at least %d", encrypted.count, maxConnections/2)
 	}
+}
+
+func TestAdmissionBelowTheBudgetLocksNoOtherTable(t *testing.T) {
+	const maxConnections = 8
+	var budget descriptorBudget
+	table, otherTable := newConnectionTable(maxConnections), newConnectionTable(maxConnections)
+	defer budget.addTable(table, maxConnections)()
+	defer budget.addTable(otherTable, maxConnections)()
+	var admittedCount atomic.Int64
+	openAndCloseConnection := func() {
+		connection := &serverConnection{Conn: addressedConnection{}, table: table}
+		if budget.admitConnection(connection) == nil {
+			admittedCount.Add(1)
+		}
+		table.remove(connection)
+	}
+	for range maxConnections + 1 { // The last one causes a scan, which finds the others closed.
+		openAndCloseConnection()
+	}
+	otherTable.mutex.Lock()
+	defer otherTable.mutex.Unlock()
+	go openAndCloseConnection()
+	testutil.WaitUntil(t, "every connection is admitted without an eviction", func() bool { return admittedCount.Load() == maxConnections+2 })
 }
