@@ -19,6 +19,7 @@ import (
 
 // A timeout would accuse its depot, so a slow depot without an accusation was overtaken before it.
 func TestCatchUpBesideTwoHostileDepots(t *testing.T) {
+	t.Parallel()
 	const missedCount, summariesPrefix = 150, "/v1/summaries/"
 	tests := map[string]struct {
 		fault           mockstore.Fault

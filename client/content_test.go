@@ -74,6 +74,7 @@ func TestDownloadLeavesADepotThatStaysWithinTheBudget(t *testing.T) {
 }
 
 func TestSlowSmallResponseMovesItsDepotToTheEnd(t *testing.T) {
+	t.Parallel()
 	const failoverTimeout = 8 * time.Second
 	network := mockstore.Start(t, mockstore.Options{})
 	c := openSyncedClient(t, network, client.Options{FailoverTimeout: failoverTimeout})

@@ -154,6 +154,7 @@ func TestSubmitOutlastsOverloadOfAllDepots(t *testing.T) {
 }
 
 func TestUploadIsOfferedAgainSoonAfterAnOutageOfAllHonestDepots(t *testing.T) {
+	t.Parallel()
 	network := startLargeNetwork(t)
 	const failoverTimeout = 5 * time.Second
 	c := openSyncedClient(t, network, client.Options{FailoverTimeout: failoverTimeout})
