@@ -27,8 +27,8 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/client"
-	"github.com/ciderlane/fedledger/internal/notify"
-	"github.com/ciderlane/fedledger/internal/suspect"
+	"github.com/ciderlane/fedledger/internal/learning/suspect"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/protocol"
 )
 

@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/ciderlane/fedledger/internal/aggregate"
+	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/protocol"
 )
 

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/ciderlane/fedledger/internal/chain"
-	"github.com/ciderlane/fedledger/internal/governance"
-	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/internal/ledger/chain"
+	"github.com/ciderlane/fedledger/internal/ledger/governance"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/protocol"
 )
 

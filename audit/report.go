@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"github.com/ciderlane/fedledger/client"
-	"github.com/ciderlane/fedledger/internal/suspect"
+	"github.com/ciderlane/fedledger/internal/learning/suspect"
 	"github.com/ciderlane/fedledger/protocol"
 )
 

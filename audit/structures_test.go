@@ -7,7 +7,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/ciderlane/fedledger/internal/checkpoint"
+	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
 	"github.com/ciderlane/fedledger/protocol"
 )
 

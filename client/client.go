@@ -27,7 +27,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/ciderlane/fedledger/internal/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
 

@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ciderlane/fedledger/internal/flow"
+	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/protocol"
 )
 

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"io"
 
-	"github.com/ciderlane/fedledger/internal/aggregate"
-	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/internal/learning/aggregate"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/protocol"
 )
 

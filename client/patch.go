@@ -3,7 +3,7 @@ package client
 import (
 	"io"
 
-	"github.com/ciderlane/fedledger/internal/patch"
+	"github.com/ciderlane/fedledger/internal/learning/patch"
 	"github.com/ciderlane/fedledger/protocol"
 )
 

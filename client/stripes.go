@@ -6,8 +6,8 @@ import (
 	"net/http"
 	"slices"
 
-	"github.com/ciderlane/fedledger/internal/hedge"
-	"github.com/ciderlane/fedledger/internal/transport"
+	"github.com/ciderlane/fedledger/internal/platform/hedge"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
 )
 
 // stripesPerDepot requests to each of five depots fill 200 Mbit/s at 0.1% loss.

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ciderlane/fedledger/internal/httpapi"
-	"github.com/ciderlane/fedledger/internal/notify"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/protocol"
 )
 

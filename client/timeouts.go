@@ -6,8 +6,8 @@ import (
 	"io"
 	"time"
 
-	"github.com/ciderlane/fedledger/internal/flow"
-	"github.com/ciderlane/fedledger/internal/transport"
+	"github.com/ciderlane/fedledger/internal/platform/flow"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
 

@@ -6,7 +6,7 @@ import (
 	"net/http"
 	"sync/atomic"
 
-	"github.com/ciderlane/fedledger/internal/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
 )
 
 // Traffic counts what a client has used since Open. Bytes include TLS and HTTP overhead.

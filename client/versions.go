@@ -6,7 +6,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/ciderlane/fedledger/internal/transport"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
 

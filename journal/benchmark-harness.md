@@ -18,7 +18,7 @@ A full round holds 14 GB, so `retention = 1` keeps two rounds on disk, and each 
 
 ## Link emulation
 
-`internal/testing/shaping` runs in the process and needs no privileges. It has one token bucket per direction, served in 17 KB segments, and delays writes in a queue. It caps the receive buffer at 64 KB, so that the kernel does not accept a whole upload ahead of the emulated link. It does not model loss or congestion control, so figures for real links come from separate machines.
+`internal/bench/shaping` runs in the process and needs no privileges. It has one token bucket per direction, served in 17 KB segments, and delays writes in a queue. It caps the receive buffer at 64 KB, so that the kernel does not accept a whole upload ahead of the emulated link. It does not model loss or congestion control, so figures for real links come from separate machines.
 
 ## Devnet period
 

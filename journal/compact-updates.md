@@ -49,7 +49,7 @@ label flippers, of whom int8 reported 15 and 26, and also far fewer honest stops
 ## Kernels
 
 Milliseconds per update of 2,000,000 parameters on one core. The first table is one run on an
-oversubscribed AMD EPYC: `go test -run '^$' -bench FullSize -cpu 1 ./internal/update ./internal/aggregate`.
+oversubscribed AMD EPYC: `go test -run '^$' -bench FullSize -cpu 1 ./internal/learning/update ./internal/learning/aggregate`.
 
 | Step | int8 | 2 bits | 1 bit |
 | --- | --- | --- | --- |

@@ -12,7 +12,7 @@ All figures are for one core of a shared 32-core AMD EPYC, at a load average bel
 oversubscribed, norms ran at 2.8 to 3.0 GB/s and sums at 1.5 to 1.9 GB/s (plain loop: 0.8 to 1.6).
 
 ```sh
-go test -run '^$' -bench . -cpu 1 ./internal/update ./internal/aggregate
+go test -run '^$' -bench . -cpu 1 ./internal/learning/update ./internal/learning/aggregate
 ```
 
 ## Squared norms

@@ -78,7 +78,7 @@ rejected codec and parser, and not again without them.
 
 ## Tenfold rounds
 
-`BenchmarkTenfold` in `internal/chain` has 200,000 units, 20,000 sampled and 14,000 updates. Times are
+`BenchmarkTenfold` in `internal/ledger/chain` has 200,000 units, 20,000 sampled and 14,000 updates. Times are
 milliseconds. The last three columns are three runs on an idle machine; the second is single runs of
 the intermediate commits on a loaded one. The codec and the direct unit list were rejected, so the last
 column is the current code. It comes from a later set of runs, alternating with the codec.

@@ -41,7 +41,7 @@ a machine with a load of about 180 on 32 cores.
 | Rescaled prediction, three streams, FSE | 141 KB | 17 ms |
 | **The same, with four differences per symbol and escapes** | 143 KB | 10 ms |
 
-Packing also cut the time to apply a patch from 26 to 11 ms (`go test ./internal/patch -bench .`). At
+Packing also cut the time to apply a patch from 26 to 11 ms (`go test ./internal/learning/patch -bench .`). At
 round 25, the ages 1, 5, 10 and 20 took 63, 116, 158 and 226 KB.
 
 ## Loss

@@ -12,11 +12,11 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/client"
-	"github.com/ciderlane/fedledger/internal/aggregate"
-	"github.com/ciderlane/fedledger/internal/keyfile"
-	"github.com/ciderlane/fedledger/internal/tensor"
-	"github.com/ciderlane/fedledger/internal/trainer"
-	"github.com/ciderlane/fedledger/internal/update"
+	"github.com/ciderlane/fedledger/internal/learning/aggregate"
+	"github.com/ciderlane/fedledger/internal/learning/tensor"
+	"github.com/ciderlane/fedledger/internal/learning/trainer"
+	"github.com/ciderlane/fedledger/internal/learning/update"
+	"github.com/ciderlane/fedledger/internal/platform/keyfile"
 	"github.com/ciderlane/fedledger/protocol"
 )
 

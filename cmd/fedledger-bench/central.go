@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ciderlane/fedledger/internal/testing/central"
+	"github.com/ciderlane/fedledger/internal/bench/central"
 )
 
 func newCentralCommand() *cobra.Command {

@@ -12,8 +12,8 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"github.com/ciderlane/fedledger/internal/testing/byzantine"
-	"github.com/ciderlane/fedledger/internal/testing/scenario"
+	"github.com/ciderlane/fedledger/internal/bench/byzantine"
+	"github.com/ciderlane/fedledger/internal/bench/scenario"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
 

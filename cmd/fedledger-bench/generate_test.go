@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/ciderlane/fedledger/internal/testing/scenario"
+	"github.com/ciderlane/fedledger/internal/bench/scenario"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
 

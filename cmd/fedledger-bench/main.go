@@ -12,9 +12,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ciderlane/fedledger/internal/testing/emulator"
-	"github.com/ciderlane/fedledger/internal/testing/scenario"
-	"github.com/ciderlane/fedledger/internal/version"
+	"github.com/ciderlane/fedledger/internal/bench/emulator"
+	"github.com/ciderlane/fedledger/internal/bench/scenario"
+	"github.com/ciderlane/fedledger/internal/platform/version"
 )
 
 func main() {

@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ciderlane/fedledger/internal/devnet"
-	"github.com/ciderlane/fedledger/internal/testing/scenario"
+	"github.com/ciderlane/fedledger/internal/bench/scenario"
+	"github.com/ciderlane/fedledger/internal/commands/devnet"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )

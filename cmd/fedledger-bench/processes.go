@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ciderlane/fedledger/internal/devnet"
-	"github.com/ciderlane/fedledger/internal/testing/scenario"
+	"github.com/ciderlane/fedledger/internal/bench/scenario"
+	"github.com/ciderlane/fedledger/internal/commands/devnet"
 )
 
 // newProcessCommand returns the command of one process of a run.

@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ciderlane/fedledger/internal/tensor"
-	"github.com/ciderlane/fedledger/internal/testing/study"
-	"github.com/ciderlane/fedledger/internal/trainer/sensor"
+	"github.com/ciderlane/fedledger/internal/bench/study"
+	"github.com/ciderlane/fedledger/internal/learning/tensor"
+	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 )
 
 // studyReport is the result of any study.

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ciderlane/fedledger/internal/testing/study"
+	"github.com/ciderlane/fedledger/internal/bench/study"
 )
 
 func newDisclosureCommand() *cobra.Command {

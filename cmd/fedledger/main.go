@@ -4,7 +4,7 @@ package main
 import (
 	"os"
 
-	"github.com/ciderlane/fedledger/internal/cli"
+	"github.com/ciderlane/fedledger/internal/commands/cli"
 )
 
 func main() { os.Exit(cli.Main()) }

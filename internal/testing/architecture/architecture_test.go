@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"maps"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,7 +20,9 @@ const (
 	repositoryRoot = "../../.."
 )
 
-// layers lists the packages from the bottom up, without the prefix "internal/". A package
+var groupPattern = regexp.MustCompile(`^internal/((ledger|learning|daemons|platform|commands)/)?`)
+
+// layers lists the packages from the bottom up, without the prefix that groupPattern matches. A package
 // imports only its own and lower layers. An unlisted package has the layer of its parent.
 var layers = [][]string{
 	{"protocol", "version"},
@@ -47,7 +50,7 @@ var layers = [][]string{
 	{"fleet", "devnet"},
 	{"cli"},
 	{"cmd/fedledger"},
-	{"testing"},
+	{"bench", "testing"},
 	{"cmd/fedledger-bench"},
 }
 
@@ -69,7 +72,7 @@ func parsePackages(t *testing.T) map[string][]*ast.File {
 				return err
 			}
 			file, err := parser.ParseFile(token.NewFileSet(), path, nil, parser.SkipObjectResolution)
-			name := strings.TrimPrefix(strings.TrimPrefix(filepath.Dir(path), repositoryRoot+"/"), "internal/")
+			name := groupPattern.ReplaceAllString(strings.TrimPrefix(filepath.Dir(path), repositoryRoot+"/"), "")
 			packages[name] = append(packages[name], file)
 			return err
 		})
@@ -91,7 +94,7 @@ func listImports(files []*ast.File) (project, external []string) {
 	}
 	for _, path := range slices.Sorted(maps.Keys(paths)) {
 		if name, isProject := strings.CutPrefix(path, modulePrefix); isProject {
-			project = append(project, strings.TrimPrefix(name, "internal/"))
+			project = append(project, groupPattern.ReplaceAllString(name, ""))
 		} else {
 			external = append(external, path)
 		}

@@ -6,11 +6,11 @@ import (
 	"os"
 	"testing"
 
-	"github.com/ciderlane/fedledger/internal/devnet"
-	"github.com/ciderlane/fedledger/internal/httpapi"
+	"github.com/ciderlane/fedledger/internal/commands/devnet"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
-	"github.com/ciderlane/fedledger/internal/vfs"
 )
 
 func TestExternalFlippedBitsAtAllDaemonsLoseNothing(t *testing.T) {

@@ -15,16 +15,16 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/ciderlane/fedledger/internal/explorer"
-	"github.com/ciderlane/fedledger/internal/httpapi"
-	"github.com/ciderlane/fedledger/internal/store/mirror"
-	"github.com/ciderlane/fedledger/internal/store/peers"
-	"github.com/ciderlane/fedledger/internal/store/query"
-	"github.com/ciderlane/fedledger/internal/store/server"
+	"github.com/ciderlane/fedledger/internal/daemons/explorer"
+	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
+	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
+	"github.com/ciderlane/fedledger/internal/daemons/store/query"
+	"github.com/ciderlane/fedledger/internal/daemons/store/server"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testfeed"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
-	"github.com/ciderlane/fedledger/internal/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 )
 

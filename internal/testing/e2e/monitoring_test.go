@@ -8,9 +8,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/ciderlane/fedledger/internal/daemon"
+	"github.com/ciderlane/fedledger/internal/daemons/daemon"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
-	"github.com/ciderlane/fedledger/internal/transport"
 )
 
 func readRepositoryFile(t *testing.T, path string) string {

@@ -16,14 +16,14 @@ import (
 	"testing"
 
 	"github.com/ciderlane/fedledger/client"
-	"github.com/ciderlane/fedledger/internal/aggregate"
-	"github.com/ciderlane/fedledger/internal/config"
-	"github.com/ciderlane/fedledger/internal/fleet"
-	"github.com/ciderlane/fedledger/internal/release"
+	"github.com/ciderlane/fedledger/internal/commands/fleet"
+	"github.com/ciderlane/fedledger/internal/daemons/config"
+	"github.com/ciderlane/fedledger/internal/learning/aggregate"
+	"github.com/ciderlane/fedledger/internal/learning/trainer"
+	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
+	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
+	"github.com/ciderlane/fedledger/internal/ledger/release"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
-	"github.com/ciderlane/fedledger/internal/trainer"
-	"github.com/ciderlane/fedledger/internal/trainer/crowding"
-	"github.com/ciderlane/fedledger/internal/trainer/sensor"
 	"github.com/ciderlane/fedledger/protocol"
 )
 

@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ciderlane/fedledger/internal/config"
-	"github.com/ciderlane/fedledger/internal/devnet"
+	"github.com/ciderlane/fedledger/internal/commands/devnet"
+	"github.com/ciderlane/fedledger/internal/daemons/config"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )

@@ -9,14 +9,14 @@ import (
 	"testing"
 
 	"github.com/ciderlane/fedledger/client"
-	"github.com/ciderlane/fedledger/internal/daemon"
-	"github.com/ciderlane/fedledger/internal/keyfile"
-	"github.com/ciderlane/fedledger/internal/store"
+	"github.com/ciderlane/fedledger/internal/daemons/daemon"
+	"github.com/ciderlane/fedledger/internal/daemons/store"
+	"github.com/ciderlane/fedledger/internal/daemons/unit"
+	"github.com/ciderlane/fedledger/internal/daemons/validator"
+	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
+	"github.com/ciderlane/fedledger/internal/platform/keyfile"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
-	"github.com/ciderlane/fedledger/internal/trainer/crowding"
-	"github.com/ciderlane/fedledger/internal/transport"
-	"github.com/ciderlane/fedledger/internal/unit"
-	"github.com/ciderlane/fedledger/internal/validator"
 	"github.com/ciderlane/fedledger/protocol"
 )
 

@@ -66,7 +66,7 @@ func TestExternalModelHashesAgreeAcrossPlatforms(t *testing.T) {
 				t.Errorf("rounds are %+v, expected those of the Python auditor: %+v", actual, expected)
 			}
 			const pinnedTest = "TestRoundsMatchReferenceAndPinnedHashes"
-			output := runProgram(t, environment, "go", "test", "-exec", target.launcher, "-v", "-run", pinnedTest, "./internal/aggregate")
+			output := runProgram(t, environment, "go", "test", "-exec", target.launcher, "-v", "-run", pinnedTest, "./internal/learning/aggregate")
 			if !strings.Contains(string(output), "--- PASS: "+pinnedTest) {
 				t.Errorf("%s did not run:\n%s", pinnedTest, output)
 			}

@@ -13,7 +13,7 @@ import (
 	"regexp"
 	"testing"
 
-	"github.com/ciderlane/fedledger/internal/testing/scenario"
+	"github.com/ciderlane/fedledger/internal/bench/scenario"
 )
 
 // simulationSeedCount is the number of seeds within which the simulation must find each bug.

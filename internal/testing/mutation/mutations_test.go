@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/ciderlane/fedledger/internal/testing/history"
+	"github.com/ciderlane/fedledger/internal/bench/history"
 )
 
 const repositoryRoot = "../../.."
@@ -33,7 +33,7 @@ const doubleVoteFailure = "signs vote .* after one for block|a commit vote and a
 // responses state at most height. With "height + 2", this is the rule of release 0.1.
 func buildFixedAbstention(abstainThrough string) []replacement {
 	const signature = "func (e *Engine) advanceStart() {\n"
-	return []replacement{{"internal/validator/engine/restart.go", signature, signature + `
+	return []replacement{{"internal/daemons/validator/engine/restart.go", signature, signature + `
 		for height := uint64(0); !e.restart.record.IsComplete && e.depotIndex >= 0 && height <= e.getHeight(); height++ {
 			if _, intactCount := e.countResponses(height); intactCount >= protocol.Quorum {
 				e.storeSigningRecord(SigningRecord{IsComplete: true, IncompleteThrough: height + 2, AbstainThrough: ` + abstainThrough + `})
@@ -53,7 +53,7 @@ var mutations = []mutation{
 	{
 		name: "attestation_without_fsync",
 		replacements: []replacement{
-			{"internal/blobfiles/partial.go", "errors.Join(p.file.SyncData(), p.file.Close())", "errors.Join(p.file.Close())"},
+			{"internal/daemons/blobfiles/partial.go", "errors.Join(p.file.SyncData(), p.file.Close())", "errors.Join(p.file.Close())"},
 		},
 		scenario: "power-loss.toml",
 		rules:    []history.Rule{history.RuleContent},
@@ -61,7 +61,7 @@ var mutations = []mutation{
 	{
 		name: "attestation_without_directory_fsync",
 		replacements: []replacement{
-			{"internal/blobfiles/round.go", "return state.directorySyncs.waitForSync(directory.Sync)", "return nil"},
+			{"internal/daemons/blobfiles/round.go", "return state.directorySyncs.waitForSync(directory.Sync)", "return nil"},
 		},
 		scenario: "power-loss.toml",
 		rules:    []history.Rule{history.RuleContent},
@@ -69,7 +69,7 @@ var mutations = []mutation{
 	{
 		name: "retained_blobs_deleted",
 		replacements: []replacement{
-			{"internal/blobfiles/store.go", "s.closeRounds(manifest.Round)\n", "s.closeRounds(manifest.Round)\n_ = s.DeleteRound(max(manifest.Round, 2) - 2)\n"},
+			{"internal/daemons/blobfiles/store.go", "s.closeRounds(manifest.Round)\n", "s.closeRounds(manifest.Round)\n_ = s.DeleteRound(max(manifest.Round, 2) - 2)\n"},
 		},
 		scenario: "hostile.toml",
 		rules:    []history.Rule{history.RuleContent},
@@ -77,16 +77,16 @@ var mutations = []mutation{
 	{
 		name: "cutoff_by_local_clock",
 		replacements: []replacement{
-			{"internal/chain/chain.go", "type Chain struct {\n", "type Chain struct {\nLocalTime protocol.Timestamp\n"},
-			{"internal/chain/entries.go", "time >= c.snapshot.State.Round.Deadline", "c.LocalTime >= c.snapshot.State.Round.Deadline"},
-			{"internal/validator/engine/engine.go", "e.ready.Wakeup = consensus.Never\n", "e.ready.Wakeup = consensus.Never\ne.chain.LocalTime = now.Wall\n"},
+			{"internal/ledger/chain/chain.go", "type Chain struct {\n", "type Chain struct {\nLocalTime protocol.Timestamp\n"},
+			{"internal/ledger/chain/entries.go", "time >= c.snapshot.State.Round.Deadline", "c.LocalTime >= c.snapshot.State.Round.Deadline"},
+			{"internal/daemons/validator/engine/engine.go", "e.ready.Wakeup = consensus.Never\n", "e.ready.Wakeup = consensus.Never\ne.chain.LocalTime = now.Wall\n"},
 		},
 		simulationFailure: "timeout of .* expired|fork at height",
 	},
 	{
 		name: "cutoff_by_parent_time",
 		replacements: []replacement{
-			{"internal/chain/entries.go", "time >= c.snapshot.State.Round.Deadline", "c.snapshot.Header.Time >= c.snapshot.State.Round.Deadline"},
+			{"internal/ledger/chain/entries.go", "time >= c.snapshot.State.Round.Deadline", "c.snapshot.Header.Time >= c.snapshot.State.Round.Deadline"},
 		},
 		scenario: "hostile.toml",
 		rules:    []history.Rule{history.RuleCutoff},
@@ -94,14 +94,14 @@ var mutations = []mutation{
 	{
 		name: "commit_vote_after_timeout_vote",
 		replacements: []replacement{
-			{"internal/consensus/signer.go", "return b[protocol.VoteTimeout]", "return nil"},
+			{"internal/ledger/consensus/signer.go", "return b[protocol.VoteTimeout]", "return nil"},
 		},
 		simulationFailure: "a commit vote and a timeout vote",
 	},
 	{
 		name: "vote_without_record",
 		replacements: []replacement{
-			{"internal/validator/engine/engine.go", "e.ready.Records = append(e.ready.Records, protocol.Encode(record))", "_ = record"},
+			{"internal/daemons/validator/engine/engine.go", "e.ready.Records = append(e.ready.Records, protocol.Encode(record))", "_ = record"},
 		},
 		simulationFailure: "which is not on its disk",
 	},
@@ -118,7 +118,7 @@ var mutations = []mutation{
 	},
 	{
 		name:              "rebuilt_ledger_votes_at_old_heights",
-		replacements:      []replacement{{"internal/validator/engine/restart.go", "case e.getHeight() < e.restart.record.AbstainThrough:", "case false:"}},
+		replacements:      []replacement{{"internal/daemons/validator/engine/restart.go", "case e.getHeight() < e.restart.record.AbstainThrough:", "case false:"}},
 		simulationFailure: doubleVoteFailure,
 	},
 	{
@@ -135,19 +135,19 @@ var mutations = []mutation{
 	},
 	{
 		name:         "replay_rule_dropped",
-		replacements: []replacement{{"internal/round/exclusion.go", "replays.findRound(envelope.Blob); isReplayed {", "replays.findRound(envelope.Blob); isReplayed && false {"}},
+		replacements: []replacement{{"internal/ledger/round/exclusion.go", "replays.findRound(envelope.Blob); isReplayed {", "replays.findRound(envelope.Blob); isReplayed && false {"}},
 		scenario:     "hostile.toml",
 		rules:        []history.Rule{history.RuleExclusion},
 	},
 	{
 		name:         "wrong_divisor",
-		replacements: []replacement{{"internal/aggregate/optimizer.go", "int(parameters.MinUpdates)", "int(parameters.SampleSize)"}},
+		replacements: []replacement{{"internal/learning/aggregate/optimizer.go", "int(parameters.MinUpdates)", "int(parameters.SampleSize)"}},
 		scenario:     "hostile.toml",
 		rules:        []history.Rule{history.RuleModel},
 	},
 	{
 		name:         "min_updates_ignored",
-		replacements: []replacement{{"internal/chain/rounds.go", "UpdateCount < b.next.Config.Parameters.MinUpdates", "UpdateCount == 0"}},
+		replacements: []replacement{{"internal/ledger/chain/rounds.go", "UpdateCount < b.next.Config.Parameters.MinUpdates", "UpdateCount == 0"}},
 		scenario:     "too-few-updates.toml",
 		rules:        []history.Rule{history.RuleOutcome},
 	},

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ciderlane/fedledger/internal/consensus"
-	"github.com/ciderlane/fedledger/internal/validator/engine"
+	"github.com/ciderlane/fedledger/internal/daemons/validator/engine"
+	"github.com/ciderlane/fedledger/internal/ledger/consensus"
 	"github.com/ciderlane/fedledger/protocol"
 )
 

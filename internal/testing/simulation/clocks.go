@@ -3,7 +3,7 @@ package simulation
 import (
 	"time"
 
-	"github.com/ciderlane/fedledger/internal/chain"
+	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/protocol"
 )

@@ -4,10 +4,10 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/ciderlane/fedledger/internal/chain"
-	"github.com/ciderlane/fedledger/internal/checkpoint"
-	"github.com/ciderlane/fedledger/internal/validator/engine"
-	"github.com/ciderlane/fedledger/internal/validator/votelog"
+	"github.com/ciderlane/fedledger/internal/daemons/validator/engine"
+	"github.com/ciderlane/fedledger/internal/daemons/validator/votelog"
+	"github.com/ciderlane/fedledger/internal/ledger/chain"
+	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
 	"github.com/ciderlane/fedledger/protocol"
 )
 

@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/ciderlane/fedledger/internal/validator/engine"
+	"github.com/ciderlane/fedledger/internal/daemons/validator/engine"
 	"github.com/ciderlane/fedledger/protocol"
 )
 

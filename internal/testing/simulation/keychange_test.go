@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/ciderlane/fedledger/internal/validator/engine"
+	"github.com/ciderlane/fedledger/internal/daemons/validator/engine"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -17,7 +17,7 @@ func isKeyChangeProposal(message *engine.Message) bool {
 // Those are five responses of the outgoing set, which know nothing of the later votes.
 func TestResponsesOfOutgoingSetDoNotEndRecovery(t *testing.T) {
 	runScenario(t, func(w *world) {
-		wiped, liars, lagging := w.nodes[0], w.nodes[1:3], w.nodes[3:6]
+		wiped, byzantineNodes, lagging := w.nodes[0], w.nodes[1:3], w.nodes[3:6]
 		var changeHeight uint64
 		w.conditions.isBlocked = func(_, recipient *node, message *engine.Message) bool {
 			if changeHeight == 0 && isKeyChangeProposal(message) {
@@ -31,8 +31,8 @@ func TestResponsesOfOutgoingSetDoNotEndRecovery(t *testing.T) {
 		w.runUntil("epoch 1 has five blocks", progressTimeout, func() bool { return changeHeight > 0 && wiped.disk.getHeight() >= changeHeight+5 })
 
 		history := wiped.disk
-		restartLiars := func(height uint64) {
-			for _, n := range liars {
+		restartByzantineNodes := func(height uint64) {
+			for _, n := range byzantineNodes {
 				n.crashProcess()
 				n.role, n.disk = roleRolledBack, newEmptyDisk(w.fixture.Network)
 				n.disk.signingRecord = engine.SigningRecord{IsComplete: true, IncompleteThrough: w.getHeight() + 2}
@@ -45,10 +45,10 @@ func TestResponsesOfOutgoingSetDoNotEndRecovery(t *testing.T) {
 		w.conditions.isBlocked = func(*node, *node, *engine.Message) bool { return true }
 		w.runFor(viewTimeout / 4)
 		w.conditions.isBlocked = func(sender, recipient *node, _ *engine.Message) bool { return sender.index > 5 || recipient.index > 5 }
-		restartLiars(changeHeight - 1)
+		restartByzantineNodes(changeHeight - 1)
 		wipeNodes(wiped)
 		w.runUntil("the outgoing set has responded", progressTimeout, func() bool { return wiped.engine.GetStatus().Mode == engine.ModeAbstaining })
-		restartLiars(changeHeight + 1)
+		restartByzantineNodes(changeHeight + 1)
 		w.runFor(20 * viewTimeout)
 		if status := wiped.engine.GetStatus(); status.Mode != engine.ModeRecovering || status.Height != changeHeight+1 {
 			w.reportViolation("wiped validator has status %+v, expected mode %q at height %d", status, engine.ModeRecovering, changeHeight+1)

@@ -3,7 +3,7 @@ package simulation
 import (
 	"time"
 
-	"github.com/ciderlane/fedledger/internal/validator/engine"
+	"github.com/ciderlane/fedledger/internal/daemons/validator/engine"
 	"github.com/ciderlane/fedledger/protocol"
 )
 

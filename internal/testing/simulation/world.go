@@ -16,8 +16,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/daemons/validator/engine"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
-	"github.com/ciderlane/fedledger/internal/validator/engine"
 	"github.com/ciderlane/fedledger/protocol"
 )
 

@@ -3,8 +3,8 @@ package testfeed
 import (
 	"net/http"
 
-	"github.com/ciderlane/fedledger/internal/flow"
-	"github.com/ciderlane/fedledger/internal/transport"
+	"github.com/ciderlane/fedledger/internal/platform/flow"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
 )
 
 // UnpacedMux implements transport.Mux without a pacer.

@@ -9,13 +9,13 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/ciderlane/fedledger/internal/aggregate"
-	"github.com/ciderlane/fedledger/internal/checkpoint"
-	"github.com/ciderlane/fedledger/internal/httpapi"
-	"github.com/ciderlane/fedledger/internal/tensor"
+	"github.com/ciderlane/fedledger/internal/learning/aggregate"
+	"github.com/ciderlane/fedledger/internal/learning/tensor"
+	"github.com/ciderlane/fedledger/internal/learning/update"
+	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
-	"github.com/ciderlane/fedledger/internal/update"
 	"github.com/ciderlane/fedledger/protocol"
 )
 

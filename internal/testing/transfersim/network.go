@@ -3,7 +3,7 @@ package transfersim
 import (
 	"time"
 
-	"github.com/ciderlane/fedledger/internal/flow"
+	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/protocol"
 )
 

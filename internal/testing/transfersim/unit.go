@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ciderlane/fedledger/internal/flow"
+	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/protocol"
 )
 

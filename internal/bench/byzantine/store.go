@@ -1,0 +1,211 @@
+package byzantine
+
+import (
+	"cmp"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+
+	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
+	"github.com/ciderlane/fedledger/internal/daemons/store/replication"
+	"github.com/ciderlane/fedledger/internal/learning/update"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// uploadBehaviors are the behaviors of an entry store.
+var uploadBehaviors = []Behavior{NeverForward, SlowRead, Throttle, WrongBytes, WorstHolders, StallLate, EndlessQueue, NeverCertify}
+
+// store wraps the handlers and the requests of a real store. It always answers liveness
+// probes, so that its peers keep using it.
+type store struct {
+	*Node
+	// offerCount, readCount and streamCount rotate the behaviors.
+	offerCount, readCount, streamCount atomic.Uint64
+	// oldHead is the first head that was requested as a stale one.
+	oldHead atomic.Pointer[protocol.Head]
+}
+
+func (s *store) wrapHandler(inner http.Handler) http.Handler {
+	return transport.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) error {
+		switch path := request.URL.Path; {
+		case len(s.conditions.Load().Behaviors) == 0 || path == peers.PathProbe:
+			inner.ServeHTTP(writer, request)
+			return nil
+		case path == replication.PathReplicas:
+			return s.serveOffer(inner, writer, request)
+		case strings.HasPrefix(path, "/v1/uploads/"):
+			return s.serveUpload(inner, writer, request)
+		default:
+			return s.serveRead(inner, writer, request)
+		}
+	})
+}
+
+// selectUploadBehavior is the same for all requests about one unit, in all colluding stores.
+func (s *store) selectUploadBehavior(envelope *protocol.Envelope) Behavior {
+	return s.selectBehavior(uint64(envelope.Unit[1]), uploadBehaviors...)
+}
+
+func (s *store) serveUpload(inner http.Handler, writer http.ResponseWriter, request *http.Request) error {
+	authorization, err := httpapi.ParseAuthorization(request.Header.Get(httpapi.HeaderAuthorization))
+	if err != nil {
+		return err
+	}
+	switch behavior := s.selectUploadBehavior(&authorization.Envelope.Envelope); behavior {
+	case EndlessQueue:
+		return s.holdRequest(request, behavior)
+	case SlowRead, Throttle, StallLate:
+		s.record(behavior)
+		request.Body = s.newSlowBody(request, behavior)
+		fallthrough
+	case NeverForward:
+		if request.Method == http.MethodPut { // It is never busy.
+			transport.WriteProgress(writer, &httpapi.UploadProgress{})
+		}
+	default:
+	}
+	inner.ServeHTTP(writer, request)
+	return nil
+}
+
+// holdRequest reads request and never answers it.
+func (s *store) holdRequest(request *http.Request, behavior Behavior) error {
+	s.record(behavior)
+	_, err := io.Copy(io.Discard, request.Body)
+	<-request.Context().Done()
+	return cmp.Or(err, request.Context().Err())
+}
+
+func parseOfferedEnvelope(request *http.Request) (*protocol.SignedEnvelope, error) {
+	return httpapi.ParseHeaderValue[protocol.SignedEnvelope](replication.HeaderEnvelope, request.Header.Get(replication.HeaderEnvelope))
+}
+
+func (s *store) serveOffer(inner http.Handler, writer http.ResponseWriter, request *http.Request) error {
+	behavior := s.selectBehavior(s.offerCount.Add(1), Discard, NeverAttest, WrongNorms, SlowRead, Throttle, StallLate, EndlessQueue)
+	switch behavior {
+	case Discard, WrongNorms, NeverAttest:
+		return s.attestWithoutStoring(writer, request, behavior)
+	case EndlessQueue:
+		return s.holdRequest(request, behavior)
+	case SlowRead, Throttle, StallLate:
+		s.record(behavior)
+		request.Body = s.newSlowBody(request, behavior)
+	default:
+	}
+	inner.ServeHTTP(writer, request)
+	return nil
+}
+
+// receiveBlob reads an offer into memory, and signs for each segment.
+func (s *store) receiveBlob(writer http.ResponseWriter, request *http.Request, envelope *protocol.Envelope) ([]byte, error) {
+	blob := make([]byte, s.config.Config.Schema.GetBlobSize())
+	transport.WriteProgress(writer, &httpapi.UploadProgress{})
+	return blob, transport.ReadSegments(request.Body, len(blob), func(segmentIndex int, frame []byte) error {
+		offset, size := protocol.LocateSegment(len(blob), segmentIndex)
+		copy(blob[offset:], frame[len(frame)-size:])
+		proof := protocol.SignProgress(s.config.Network.ID, s.config.StoreKey, s.config.DepotIndex, envelope, segmentIndex+1)
+		transport.WriteProgress(writer, &httpapi.UploadProgress{SegmentCount: proof.SegmentCount, Proofs: []protocol.ProgressProof{proof}})
+		return nil
+	})
+}
+
+func (s *store) attestWithoutStoring(writer http.ResponseWriter, request *http.Request, behavior Behavior) error {
+	envelope, err := parseOfferedEnvelope(request)
+	if err != nil {
+		return err
+	}
+	blob, err := s.receiveBlob(writer, request, &envelope.Envelope)
+	if err != nil {
+		return err
+	} else if behavior == NeverAttest {
+		return s.holdRequest(request, behavior)
+	}
+	s.record(behavior)
+	norms, hasWrongNorms := update.NewNormWriter(&s.config.Config.Schema), behavior == WrongNorms
+	if _, err := norms.Write(blob); err != nil {
+		return err
+	}
+	squaredNorms, err := norms.GetSquaredNorms()
+	if err != nil {
+		return err
+	}
+	if hasWrongNorms && squaredNorms[0] > protocol.MaxSquaredNorm {
+		squaredNorms[0] = protocol.MaxSquaredNorm
+	} else if hasWrongNorms {
+		squaredNorms[0] = protocol.MaxSquaredNorm + 1
+	}
+	signature := s.config.StoreKey.Sign(protocol.BuildAttestationMessage(s.config.Network.ID, &envelope.Envelope, squaredNorms))
+	transport.WriteValue(writer, transport.CacheNever, &replication.Attestation{SquaredNorms: squaredNorms, Signature: signature})
+	return nil
+}
+
+type roundTripperFunc func(*http.Request) (*http.Response, error)
+
+func (f roundTripperFunc) RoundTrip(request *http.Request) (*http.Response, error) { return f(request) }
+
+func (s *store) wrapRoundTripper(inner http.RoundTripper) http.RoundTripper {
+	return roundTripperFunc(func(request *http.Request) (*http.Response, error) {
+		switch path := request.URL.Path; {
+		case path == replication.PathReplicas:
+			return s.sendOffer(inner, request)
+		case strings.HasPrefix(path, peers.PathBlobPrefix) && s.isEnabled(Discard):
+			// The real store would otherwise repair what it has discarded.
+			return refuseRequest(request, protocol.CodeNotFound), nil
+		default:
+			return inner.RoundTrip(request)
+		}
+	})
+}
+
+func (s *store) sendOffer(inner http.RoundTripper, request *http.Request) (*http.Response, error) {
+	envelope, err := parseOfferedEnvelope(request)
+	if err != nil {
+		return nil, err
+	}
+	switch behavior := s.selectUploadBehavior(&envelope.Envelope); {
+	case behavior == NeverForward:
+		s.record(behavior)
+		return refuseRequest(request, protocol.CodeDuplicateUpdate), nil
+	case behavior == NeverCertify:
+		response, err := inner.RoundTrip(request)
+		if err == nil {
+			s.record(behavior)
+			_ = response.Body.Close() // It holds the attestation.
+			response = refuseRequest(request, protocol.CodeDuplicateUpdate)
+		}
+		return response, err
+	case behavior == WrongBytes:
+		s.record(behavior)
+		request = request.Clone(request.Context())
+		request.Body = &corruptBody{ReadCloser: request.Body}
+	case behavior == WorstHolders && !s.chooseHolders(&envelope.Envelope).Contains(s.depotsByAddress[request.URL.Host]):
+		s.record(behavior)
+		return refuseRequest(request, protocol.CodeDuplicateUpdate), nil
+	}
+	return inner.RoundTrip(request)
+}
+
+// chooseHolders spreads the updates over all holder sets that contain the colluders. Each set
+// then has the fewest honest holders, and other depots fetch the most sums.
+func (s *store) chooseHolders(envelope *protocol.Envelope) protocol.DepotSet {
+	holders := s.conditions.Load().Colluders
+	for random := rand.New(rand.NewChaCha8(envelope.Blob)); holders.Len() < int(s.config.Config.Parameters.WriteQuorum); {
+		holders = holders.Add(random.IntN(protocol.DepotCount))
+	}
+	return holders
+}
+
+// refuseRequest answers an outgoing request without sending it.
+func refuseRequest(request *http.Request, code protocol.ErrorCode) *http.Response {
+	if request.Body != nil {
+		_ = request.Body.Close() // A RoundTripper closes the body, whose content is unused.
+	}
+	recorder := httptest.NewRecorder()
+	transport.WriteError(recorder, protocol.Errorf(code, "request was withheld"))
+	return recorder.Result()
+}

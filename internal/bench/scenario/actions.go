@@ -1,0 +1,168 @@
+package scenario
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"syscall"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ciderlane/fedledger/internal/bench/byzantine"
+	"github.com/ciderlane/fedledger/internal/commands/devnet"
+	"github.com/ciderlane/fedledger/internal/daemons/store"
+)
+
+// setupProposalCount counts the proposals with which the observer ends the setup round. One more
+// ends the missed rounds.
+const setupProposalCount = 2
+
+// startFault applies fault to all its nodes at once.
+func (t *timeline) startFault(ctx context.Context, fault *activeFault) error {
+	switch {
+	case fault.isProposal():
+		return t.executeProposal(ctx, fault)
+	case fault.Action == ActionFullDisk:
+		fault.diskCapacities = map[devnet.Node]uint64{}
+		for _, node := range fault.nodes {
+			fault.diskCapacities[node] = byzantine.MeasureDirectory(devnet.GetDataDirectory(t.Directory, node)) + uint64(fault.FreeMiB*(1<<20))
+		}
+	}
+	var group errgroup.Group
+	for _, node := range fault.nodes {
+		if fault.isStoppingProcesses() {
+			t.lastStoppingFaults.Store(node, fault)
+		}
+		group.Go(func() error { return t.damageNode(fault, node) })
+	}
+	return errors.Join(t.updateFaults(func() { t.activeFaults = append(t.activeFaults, fault) }), group.Wait())
+}
+
+// damageNode performs the part of an action that happens outside the process.
+func (t *timeline) damageNode(fault *activeFault, node devnet.Node) error {
+	process, dataDirectory := t.cluster.FindProcess(node.String()), devnet.GetDataDirectory(t.Directory, node)
+	switch fault.Action {
+	case ActionKill:
+		process.Kill()
+	case ActionPowerLoss: // The process exits once it has read its conditions.
+		if process.HasExited() {
+			return nil
+		}
+		ctx, cancel := context.WithTimeout(context.Background(), powerLossTimeout)
+		defer cancel()
+		return process.Wait(ctx)
+	case ActionRestart:
+		process.Stop()
+	case ActionPause:
+		process.Signal(syscall.SIGSTOP)
+	case ActionWipe:
+		process.Kill()
+		return os.RemoveAll(dataDirectory)
+	case ActionRestore:
+		process.Kill()
+		return errors.Join(os.RemoveAll(dataDirectory), os.Rename(t.getCopyDirectory(fault.index, node), dataDirectory))
+	case ActionCorruptBlobs:
+		if node.Role == devnet.RoleStore {
+			return t.corruptBlobs(dataDirectory)
+		}
+	default:
+	}
+	return nil
+}
+
+// endFault lifts the conditions of fault, and resumes or starts its nodes.
+func (t *timeline) endFault(ctx context.Context, fault *activeFault) error {
+	var exitedNodes []devnet.Node
+	for _, node := range fault.nodes {
+		process := t.cluster.FindProcess(node.String())
+		if fault.Action == ActionPause {
+			process.Signal(syscall.SIGCONT)
+		} else if fault.Action == ActionFullDisk && fault.FreeMiB == 0 {
+			process.Kill() // A daemon that has not exited yet may be about to.
+		}
+	}
+	err := t.updateFaults(func() {
+		t.activeFaults = slices.DeleteFunc(t.activeFaults, func(other *activeFault) bool { return other == fault })
+		for _, node := range fault.nodes {
+			if t.isRestartDue(fault, node) && t.cluster.FindProcess(node.String()).HasExited() {
+				exitedNodes = append(exitedNodes, node)
+			}
+		}
+	})
+	var group errgroup.Group
+	for _, node := range exitedNodes {
+		group.Go(func() error { return t.restartNode(ctx, node) })
+	}
+	return errors.Join(err, group.Wait())
+}
+
+// restartNode accepts an exit during the start only if a later fault has stopped node, whose end
+// then starts it. A crash at that moment still reaches OnExit.
+func (t *timeline) restartNode(ctx context.Context, node devnet.Node) error {
+	previous, _ := t.lastStoppingFaults.Load(node)
+	err := t.cluster.StartNodes(ctx, node)
+	if last, _ := t.lastStoppingFaults.Load(node); last != previous {
+		return nil
+	}
+	return err
+}
+
+// isRestartDue reports whether ended is the last fault that keeps node stopped, so that overlapping
+// faults start it once. The caller holds the mutex.
+func (t *timeline) isRestartDue(ended *activeFault, node devnet.Node) bool {
+	return (ended.isStoppingProcesses() || ended.Action == ActionFullDisk) && !slices.ContainsFunc(t.activeFaults, func(other *activeFault) bool {
+		return other.isStoppingProcesses() && slices.Contains(other.nodes, node)
+	})
+}
+
+func (t *timeline) getCopyDirectory(faultIndex int, node devnet.Node) string {
+	return filepath.Join(t.Directory, fmt.Sprintf("%s-copy-%d", node, faultIndex))
+}
+
+// copyDataDirectories takes the snapshots that a fault restores later. Each process is paused
+// meanwhile, so its copy is what a crash would have left.
+func (t *timeline) copyDataDirectories(faultIndex int) (err error) {
+	fault := &t.Faults[faultIndex]
+	if fault.isRandom {
+		t.randomMutex.Lock()
+		defer t.randomMutex.Unlock()
+	}
+	for _, node := range t.selectNodes(fault, fault.Depots) {
+		process := t.cluster.FindProcess(node.String())
+		process.Signal(syscall.SIGSTOP)
+		err = errors.Join(err, os.CopyFS(t.getCopyDirectory(faultIndex, node), os.DirFS(devnet.GetDataDirectory(t.Directory, node))))
+		process.Signal(syscall.SIGCONT)
+	}
+	return err
+}
+
+// corruptBlobs inverts the last byte of some files of the latest finished round that has any.
+func (t *timeline) corruptBlobs(dataDirectory string) error {
+	for _, summary := range slices.Backward(t.listSummaries()) {
+		paths, err := filepath.Glob(filepath.Join(dataDirectory, store.BlobDirectoryName, strconv.FormatUint(summary.Round, 10), "*-*"))
+		for _, path := range paths[:min(len(paths), corruptFileCount)] {
+			err = errors.Join(err, invertLastByte(path))
+		}
+		if len(paths) > 0 {
+			return err
+		}
+	}
+	return fmt.Errorf("%s holds no blob of a finished round", dataDirectory)
+}
+
+func invertLastByte(path string) error {
+	data, err := os.ReadFile(path)
+	if err != nil || len(data) == 0 {
+		return err
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt([]byte{^data[len(data)-1]}, int64(len(data)-1))
+	return errors.Join(err, file.Close())
+}

@@ -1,0 +1,40 @@
+package scenario
+
+import (
+	"context"
+	"net"
+	"net/netip"
+
+	"github.com/ciderlane/fedledger/internal/bench/byzantine"
+	"github.com/ciderlane/fedledger/internal/commands/fleet"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// listCompromisedKeys returns the keys of the units that follow the fleet.
+func (s *Scenario) listCompromisedKeys() []*protocol.PrivateKey {
+	keys := make([]*protocol.PrivateKey, s.Compromised.UnitCount)
+	for index := range keys {
+		keys[index] = fleet.DeriveKey(s.Seed, s.Fleet.UnitCount+index)
+	}
+	return keys
+}
+
+// runCompromisedUnits runs all compromised units in the first shard, until ctx ends. They share
+// an address with honest units: the first of sourceAddresses, or that of the machine.
+func (l *loadShard) runCompromisedUnits(ctx context.Context, sourceAddresses []netip.Addr) error {
+	if l.shard.Index > 0 || l.Compromised.UnitCount == 0 {
+		return nil
+	}
+	dialer := transport.NewDialer()
+	if len(sourceAddresses) > 0 {
+		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(sourceAddresses[0], 0))
+	}
+	var activations byzantine.Activations
+	defer func() { l.log.record(Event{Activations: activations.GetCounts()}) }()
+	return byzantine.RunUnits(ctx, byzantine.UnitConfig{
+		Network: l.network, Config: l.buildConfig(), Keys: l.listCompromisedKeys(), Behaviors: l.Compromised.Behaviors,
+		Stack: transport.Stack{Dial: dialer.DialContext}, Activations: &activations,
+		OnViolation: func(err error) { l.log.recordViolation("%v", err) },
+	})
+}

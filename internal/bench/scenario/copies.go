@@ -1,0 +1,96 @@
+package scenario
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"math"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/commands/devnet"
+	"github.com/ciderlane/fedledger/internal/daemons/store"
+	"github.com/ciderlane/fedledger/internal/learning/aggregate"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// Values of fleet.copies, which says what a unit has before a download.
+const (
+	// copiesNone downloads whole files. It is the default with random updates.
+	copiesNone = "none"
+	// copiesKept starts without a copy, and keeps the last one as a real unit does. It is the default with training.
+	copiesKept = "kept"
+	// copiesSteady is the steady state, which a fleet reaches after 60 rounds, from the first round on.
+	// Stores and units get synthetic past copies, and each download starts from one of a random age.
+	copiesSteady = "steady"
+)
+
+// A past copy with an age of n rounds differs from the initial one by normal noise of
+// firstCopyDeviation * n^copyDeviationExponent quantization steps. Its patch is then no smaller
+// than in Adam training of the PyTorch example; see journal/model-patches.md.
+const (
+	pastCopyCount         = 60
+	firstCopyDeviation    = 0.067
+	copyDeviationExponent = 0.9
+)
+
+func (s *Scenario) validateCopies() error {
+	if !slices.Contains([]string{"", copiesNone, copiesKept, copiesSteady}, s.Fleet.Copies) {
+		return fmt.Errorf("fleet.copies is %q, expected %q, %q or %q", s.Fleet.Copies, copiesNone, copiesKept, copiesSteady)
+	}
+	return nil
+}
+
+// listPastCopies yields the past copies by increasing age.
+func (s *Scenario) listPastCopies() iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		if s.Fleet.Copies != copiesSteady {
+			return
+		}
+		const scaleSize = 4
+		schema, random := s.buildSchema(), rand.New(rand.NewPCG(s.Seed, 0))
+		files, _ := aggregate.NewInitialFiles(schema, s.buildInitialModel().Encode()) // The model is built for the schema.
+		// Adding 256 keeps the sum positive, so that its conversion rounds down.
+		noise, offsets := make([]float32, len(files.Quantized)), make([]float32, len(files.Quantized))
+		for index := range noise {
+			noise[index], offsets[index] = float32(random.NormFloat64()), 256+random.Float32()
+		}
+		for age := 1; age <= pastCopyCount; age++ {
+			content, deviation := slices.Clone(files.Quantized), float32(firstCopyDeviation*math.Pow(float64(age), copyDeviationExponent))
+			for _, located := range aggregate.ListQuantizedTensors(schema) {
+				for start := located.Start + scaleSize; start < located.End; start += scaleSize + protocol.ChunkLength {
+					for index := start; index < min(start+protocol.ChunkLength, located.End); index++ {
+						content[index] += byte(int32(float32(deviation*noise[index]) + offsets[index]))
+					}
+				}
+			}
+			if !yield(content) {
+				return
+			}
+		}
+	}
+}
+
+func (s *Scenario) buildPatchBases() (bases []client.PatchBase) {
+	for content := range s.listPastCopies() {
+		bases = append(bases, client.NewPatchBase(s.buildSchema(), content))
+	}
+	return bases
+}
+
+// writePastCopies gives the store of node the past copies before its first start.
+func (d *Deployment) writePastCopies(node devnet.Node) error {
+	directory := filepath.Join(devnet.GetDataDirectory(d.Directory, node), store.ModelDirectoryName)
+	if _, err := os.Stat(directory); err == nil {
+		return nil
+	}
+	for content := range d.listPastCopies() {
+		if err := errors.Join(os.MkdirAll(directory, 0o700), os.WriteFile(filepath.Join(directory, protocol.HashBytes(content).String()), content, 0o600)); err != nil {
+			return err
+		}
+	}
+	return nil
+}

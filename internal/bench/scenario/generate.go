@@ -1,0 +1,119 @@
+package scenario
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/ciderlane/fedledger/internal/bench/byzantine"
+	"github.com/ciderlane/fedledger/internal/commands/devnet"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// Every second round of a generated scenario starts a fault, and proposals around it.
+const (
+	generatedFaultCount         = 6
+	generatedRoundCount         = 2*generatedFaultCount + 4
+	proposalsPerFault           = 3
+	generatedPeriod     Seconds = 3
+	// minGeneratedRetention leaves the observer time to audit a round.
+	minGeneratedRetention = 6
+)
+
+const generatedHeader = `# Written by "fedledger-bench generate %[1]d". Outages exceed what progress tolerates, so rounds may be void.
+version = %[2]d
+seed = %[1]d
+protocol_version = %[3]d
+rounds = { count = %[4]d, period_seconds = %[5]v, sample_size = 30, min_updates = 5, retention = 0, repair_delay_seconds = 20 }
+model = { parameters = 1_000 }
+depots = { stores = 2 }
+fleet = { units = 40, out_of_bound_units = 1, arrival_seconds = { kind = "uniform", min = 0, max = %[5]v } }
+checks = { allow_void_rounds = true, allow_idle_faults = true, min_saved_fraction = 0.1 }
+
+`
+
+// generator draws the faults of one scenario.
+type generator struct {
+	*rand.Rand
+	protocolVersion uint64
+	// Only these four depots ever lose data, so every blob keeps one of its five holders.
+	byzantineDepots             []int
+	damagedDepot, replacedDepot int
+	honestDepots                []int
+	faults                      []Fault
+}
+
+// Generate returns the scenario file of seed, in which random proposals coincide with random faults.
+func Generate(seed uint32) ([]byte, error) {
+	g := &generator{Rand: rand.New(rand.NewChaCha8(protocol.HashValue([]any{"generated scenario", seed})))}
+	depots := g.Perm(protocol.DepotCount)
+	g.byzantineDepots, g.honestDepots, g.damagedDepot, g.replacedDepot = depots[:2], depots[2:], depots[2], depots[3]
+	g.protocolVersion = 1 + g.Uint64N(protocol.LatestVersion)
+	upgradeRound := 2 * (1 + g.IntN(generatedFaultCount))
+	for round := 2; round <= 2*generatedFaultCount; round += 2 {
+		fault := g.drawFault(round)
+		g.faults = append(g.faults, fault)
+		if round == upgradeRound && g.protocolVersion == protocol.Version1 {
+			g.addProposal(ActionUpgrade, &fault)
+		}
+		for range proposalsPerFault {
+			// Changes of membership have twice the weight.
+			actions := slices.DeleteFunc(slices.Concat(proposalActions, depotActions), func(action Action) bool {
+				return action == ActionUpgrade || checkProposalOrder(g.protocolVersion, g.faults, action) != nil
+			})
+			g.addProposal(actions[g.IntN(len(actions))], &fault)
+		}
+	}
+	faults, err := toml.Marshal(map[string][]Fault{"faults": g.faults})
+	return append(fmt.Appendf(nil, generatedHeader, seed, scenarioVersion, g.protocolVersion, generatedRoundCount, generatedPeriod), faults...), err
+}
+
+func (g *generator) drawSeconds(low, high Seconds) Seconds {
+	return Seconds(math.Round(100*(float64(low)+float64(high-low)*g.Float64())) / 100)
+}
+
+func (g *generator) drawFault(round int) Fault {
+	fault := Fault{
+		Action: randomActions[g.IntN(len(randomActions))], Round: round,
+		Offset: g.drawSeconds(0, generatedPeriod), Duration: new(g.drawSeconds(0, generatedPeriod)),
+		Depots:  g.Perm(protocol.DepotCount)[:1+g.IntN(1+g.IntN(protocol.DepotCount))],
+		Process: []string{"", string(devnet.RoleValidator), string(devnet.RoleStore)}[g.IntN(3)],
+	}
+	switch fault.Action {
+	case ActionByzantine: // It overlaps the next fault.
+		fault.Depots, fault.Process, fault.Duration = g.byzantineDepots, "", new(4*generatedPeriod)
+		for _, index := range g.Perm(len(byzantine.DepotBehaviors))[:len(byzantine.DepotBehaviors)/2] {
+			fault.Behaviors = append(fault.Behaviors, byzantine.DepotBehaviors[index])
+		}
+	case ActionRestore:
+		fault.Depots, fault.CopyRound = []int{g.damagedDepot}, 1 // No wipe is running then.
+	case ActionWipe, ActionCorruptBlobs:
+		fault.Depots = []int{g.damagedDepot}
+	case ActionPartition:
+		fault.Process, fault.IsOneWay = "", g.IntN(2) == 0
+	case ActionClockOffset:
+		fault.ClockOffset = g.drawSeconds(-randomClockDeviation, randomClockDeviation)
+	case ActionSlowLink:
+		fault.LinkMbits = randomLinkMbits
+	default:
+	}
+	return fault
+}
+
+// addProposal submits action during fault, or up to a second before it.
+func (g *generator) addProposal(action Action, fault *Fault) {
+	proposal := Fault{Action: action, Round: fault.Round, Offset: g.drawSeconds(fault.Offset-1, fault.Offset+min(*fault.Duration, generatedPeriod))}
+	switch action {
+	case ActionRotateKeys, ActionReplaceStore: // A restored disk must belong to the current keys.
+		proposal.Depots = []int{g.honestDepots[1+g.IntN(len(g.honestDepots)-1)]}
+	case ActionReplaceDepot:
+		proposal.Depots = []int{g.replacedDepot}
+	case ActionSetRetention:
+		proposal.Retention = minGeneratedRetention + g.Uint64N(minGeneratedRetention)
+	default:
+	}
+	g.faults = append(g.faults, proposal)
+}

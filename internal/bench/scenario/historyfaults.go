@@ -1,0 +1,84 @@
+package scenario
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/ciderlane/fedledger/internal/bench/history"
+	"github.com/ciderlane/fedledger/internal/commands/devnet"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// endOfRun stands for the end of a fault that is never lifted.
+var endOfRun = protocol.MaxTime.ToTime()
+
+// listStores returns the stores of the started depots that no fault hits for which isExcluded holds.
+func (d *Deployment) listStores(isExcluded func(*Fault) bool) (stores []history.Store) {
+	excludedDepots := newDepotSet(d.Depots.Stopped)
+	for index := range d.Faults {
+		if fault := &d.Faults[index]; fault.Process != string(devnet.RoleValidator) && isExcluded(fault) {
+			excludedDepots |= fault.selectAffectedDepots(newDepotSet(fault.Depots))
+		}
+	}
+	for _, node := range devnet.FilterNodes(d.Layout.ListNodes(), devnet.RoleStore) {
+		if !excludedDepots.Contains(node.DepotIndex) {
+			stores = append(stores, history.Store{Depot: node.DepotIndex, Name: node.String(), URL: "https://" + d.Layout.GetAddress(node)})
+		}
+	}
+	return stores
+}
+
+func newDepotSet(depotIndexes []int) (depots protocol.DepotSet) {
+	for _, depotIndex := range depotIndexes {
+		depots = depots.Add(depotIndex)
+	}
+	return depots
+}
+
+func (f *Fault) isByzantine() bool { return f.Action == ActionByzantine }
+
+func (f *Fault) isStoppingProcesses() bool {
+	return slices.Contains([]Action{ActionKill, ActionPowerLoss, ActionRestart, ActionWipe, ActionRestore}, f.Action)
+}
+
+// isOutage reports whether f disconnects its processes completely while it lasts.
+func (f *Fault) isOutage() bool {
+	return f.isStoppingProcesses() || f.Action == ActionPause || f.Action == ActionPartition
+}
+
+// isBeyondRecovery reports whether the stores that f hits may lack data at the end of the run.
+func (f *Fault) isBeyondRecovery() bool {
+	return f.isByzantine() || f.Duration == nil && (f.isOutage() || f.Action == ActionFullDisk && f.FreeMiB == 0)
+}
+
+// selectAffectedDepots returns targets, or the smaller side of a partition.
+func (f *Fault) selectAffectedDepots(targets protocol.DepotSet) protocol.DepotSet {
+	if others := protocol.AllDepots &^ targets; f.Action == ActionPartition && others.Len() < targets.Len() {
+		return others
+	}
+	return targets
+}
+
+// convertFaults returns what the history checker needs to know about the executed faults.
+func (s *Scenario) convertFaults(executed []*FaultEvent) (events []*history.Event) {
+	for _, depotIndex := range s.Depots.Stopped {
+		events = append(events, &history.Event{Kind: history.KindOutage, Depot: depotIndex, ReturnedAt: endOfRun})
+	}
+	for _, event := range executed {
+		if event.Index >= len(s.Faults) {
+			continue // The events belong to another scenario file, which fails the other checks.
+		}
+		fault, endTime := &s.Faults[event.Index], cmp.Or(event.EndTime, endOfRun)
+		for depotIndex := range fault.selectAffectedDepots(event.Depots).All() {
+			events = append(events, &history.Event{
+				Kind: history.KindFault, Depot: depotIndex, InvokedAt: event.StartTime, ReturnedAt: endTime, ClockOffset: fault.ClockOffset.ToDuration(),
+			})
+			if fault.isOutage() && fault.matchesProcess(devnet.Node{Role: devnet.RoleValidator, DepotIndex: depotIndex}) {
+				events = append(events, &history.Event{
+					Kind: history.KindOutage, Depot: depotIndex, InvokedAt: event.AppliedTime.Add(faultEffectDelay), ReturnedAt: endTime,
+				})
+			}
+		}
+	}
+	return events
+}

@@ -1,0 +1,143 @@
+package scenario
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/netip"
+	"os"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/bench/history"
+	"github.com/ciderlane/fedledger/internal/commands/devnet"
+	"github.com/ciderlane/fedledger/internal/commands/fleet"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// loadShard is the state of one load process.
+type loadShard struct {
+	*Deployment
+	shard    devnet.Shard
+	network  *protocol.Network
+	log      *eventLog
+	recorder *history.Recorder
+	// storm holds the offline units of a catch-up scenario, and knownSummaryCount the number
+	// of summaries that existed once they were offline.
+	storm             *fleet.Storm
+	knownSummaryCount uint64
+}
+
+func formatLoadName(shard devnet.Shard) string { return fmt.Sprintf("load-%d", shard.Index) }
+
+// RunLoad simulates shard of the units until the last measured round has finished. It prints
+// a line to output when its units hold a checkpoint.
+func (d *Deployment) RunLoad(ctx context.Context, shard devnet.Shard, output io.Writer) error {
+	_, network, err := d.buildNetwork()
+	if err != nil {
+		return err
+	}
+	reader, err := client.Open(network, client.Options{})
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	return d.runWithEventLog(formatLoadName(shard), nil, func(log *eventLog) error {
+		return d.runWithRecorder(formatLoadName(shard), func(recorder *history.Recorder) error {
+			load := &loadShard{Deployment: d, shard: shard, network: network, log: log, recorder: recorder}
+			return load.run(ctx, reader, sync.OnceFunc(func() { fmt.Fprintln(output, "ready") }))
+		})
+	})
+}
+
+func (l *loadShard) run(ctx context.Context, reader *client.Client, onReady func()) error {
+	group, ctx := errgroup.WithContext(ctx)
+	fleetContext, stopFleet := context.WithCancel(ctx)
+	defer stopFleet()
+	fleetConfig := l.buildShardConfig(l.Fleet.UnitCount, "unit")
+	fleetConfig.OnReady = onReady
+	var uploads uploadTracker
+	observeClient := fleetConfig.Observer
+	fleetConfig.Observer = func(unitIndex int, event client.Event) {
+		observeClient(unitIndex, event)
+		if event.Kind == client.EventSubmit {
+			uploads.startUpload(unitIndex, event.Round)
+		}
+	}
+	fleetConfig.OnEvent = func(event fleet.Event) {
+		l.log.record(Event{Unit: &event})
+		uploads.endUpload(event.UnitIndex)
+	}
+	group.Go(func() error { return l.runCompromisedUnits(fleetContext, fleetConfig.SourceAddresses) })
+	group.Go(func() error { return l.runReaders(fleetContext) })
+	startFleet := sync.OnceFunc(func() { group.Go(func() error { return fleet.Run(fleetContext, fleetConfig) }) })
+	if l.Catchup.UnitCount == 0 {
+		startFleet()
+	} else {
+		// The fleet starts after the setup rounds, which follow each other too quickly.
+		if err := l.prepareStorm(ctx, reader); err != nil {
+			return err
+		}
+		onReady()
+	}
+	group.Go(func() error {
+		defer stopFleet()
+		var lastRound uint64
+		err := l.followSchedule(ctx, reader, scheduleHandlers{
+			onFinish: func(_ int, summary *protocol.Summary) error {
+				lastRound = summary.Round
+				return nil
+			},
+			onOpen: func(ordinal int, view *client.View) error {
+				startFleet()
+				if l.storm != nil && ordinal == l.Catchup.Round {
+					l.log.record(Event{Storm: &StormEvent{MissedSummaryCount: view.GetState().SummaryCount - l.knownSummaryCount}})
+					group.Go(func() error { return l.storm.Run(ctx, l.Catchup.DownloadModel) })
+				}
+				return nil
+			},
+		})
+		if err == nil {
+			err = notify.WaitForDuration(ctx, l.getDrainDuration())
+		}
+		if err == nil {
+			err = uploads.waitForRound(ctx, lastRound)
+		}
+		return err
+	})
+	return group.Wait()
+}
+
+// prepareStorm syncs the units of the catch-up storm.
+func (l *loadShard) prepareStorm(ctx context.Context, reader *client.Client) (err error) {
+	if l.storm, err = fleet.PrepareStorm(ctx, l.buildShardConfig(l.Catchup.UnitCount, "returning-unit")); err != nil {
+		return err
+	}
+	result, err := reader.Sync(ctx)
+	if err == nil {
+		l.knownSummaryCount = result.View.GetState().SummaryCount
+	}
+	return err
+}
+
+// buildShardConfig returns the configuration of this shard's part of the first unitCount units.
+// clientPrefix names them in the history.
+func (l *loadShard) buildShardConfig(unitCount int, clientPrefix string) fleet.Config {
+	fleetConfig := l.buildFleetConfig()
+	fleetConfig.Network, fleetConfig.PastCopies = l.network, l.buildPatchBases()
+	fleetConfig.FirstUnit, fleetConfig.UnitCount = l.shard.GetUnitRange(unitCount)
+	fleetConfig.Logger = slog.New(slog.NewTextHandler(os.Stderr, nil))
+	fleetConfig.Observer = l.newUnitObserver(l.recorder, clientPrefix)
+	fleetConfig.OnEvent = func(event fleet.Event) { l.log.record(Event{Unit: &event}) }
+	if strings.HasPrefix(l.Layout.String(), "127.") {
+		for index := range byte(sourceAddressesPerShard) {
+			fleetConfig.SourceAddresses = append(fleetConfig.SourceAddresses, netip.AddrFrom4([4]byte{127, 1, byte(l.shard.Index), 1 + index}))
+		}
+	}
+	return fleetConfig
+}

@@ -1,0 +1,156 @@
+package scenario
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ciderlane/fedledger/audit"
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/bench/history"
+	"github.com/ciderlane/fedledger/internal/commands/devnet"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// observer is the client that measures publication, and the auditor.
+type observer struct {
+	*Deployment
+	network *protocol.Network
+	log     *eventLog
+	output  io.Writer
+	// reader and auditor have separate connections, so an audit does not delay a download.
+	reader, auditor *client.Client
+	// proposalCount is the sequence number of the last proposal.
+	proposalCount uint64
+	// missedCount counts the missed rounds whose update was saved.
+	missedCount uint64
+	// unitKeys is empty until the first missed round.
+	unitKeys []*protocol.PrivateKey
+}
+
+// RunObserver records and audits every round of the run, and prints its progress to output.
+func (d *Deployment) RunObserver(ctx context.Context, output io.Writer) (err error) {
+	observer := &observer{Deployment: d, output: output}
+	if _, observer.network, err = d.buildNetwork(); err != nil {
+		return err
+	}
+	for _, reader := range []**client.Client{&observer.reader, &observer.auditor} {
+		if *reader, err = client.Open(observer.network, client.Options{}); err != nil {
+			return err
+		}
+		defer (*reader).Close()
+	}
+	return d.runWithEventLog(observerName, nil, func(log *eventLog) error {
+		observer.log = log
+		return d.runWithRecorder(observerName, func(recorder *history.Recorder) error {
+			return observer.recordHistory(ctx, recorder, observer.run)
+		})
+	})
+}
+
+func (o *observer) run(ctx context.Context) error {
+	o.log.record(Event{Network: o.network})
+	fmt.Fprintf(o.output, "observing network %s\n", o.network.ID)
+	finishedRounds := make(chan *RoundEvent, o.countRounds())
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		defer close(finishedRounds)
+		return o.followSchedule(ctx, o.reader, scheduleHandlers{
+			onSetup: func(view *client.View) error { return o.endSetup(ctx, view) },
+			onFinish: func(ordinal int, summary *protocol.Summary) error {
+				round, err := devnet.FetchFinishedRound(ctx, o.reader, summary)
+				if err != nil {
+					return err
+				}
+				event := &RoundEvent{Ordinal: ordinal, FinishedRound: *round}
+				o.log.record(Event{Round: event})
+				fmt.Fprintf(o.output, "round %d is %s with %d updates\n", summary.Round, summary.Outcome, summary.CommittedCount)
+				finishedRounds <- event
+				return nil
+			},
+		})
+	})
+	group.Go(func() error {
+		for round := range finishedRounds {
+			o.auditRound(ctx, round)
+		}
+		if _, err := o.runAudit(ctx, audit.Options{IsLedgerOnly: true}); err != nil {
+			o.log.recordViolation("audit of the whole ledger: %v", err)
+		}
+		return ctx.Err()
+	})
+	return group.Wait()
+}
+
+// endSetup replaces the parameters of the setup round of view, and abandons it.
+func (o *observer) endSetup(ctx context.Context, view *client.View) error {
+	roundNumber, genesis, next := view.GetRound().Number, &o.network.Genesis.Config, o.buildConfig()
+	if view.GetState().Config != protocol.HashValue(genesis) {
+		return o.runMissedRound(ctx, view)
+	} else if o.Catchup.MissedCount > 0 {
+		next = o.buildMissedRoundConfig()
+	}
+	if err := o.submitProposal(ctx, genesis, roundNumber, protocol.Action{ChangeParameters: &next.Parameters}); err != nil {
+		return err
+	}
+	return o.submitProposal(ctx, genesis, roundNumber, protocol.Action{AbandonRound: &protocol.AbandonRound{Round: roundNumber}})
+}
+
+// submitProposal submits action, and waits while the stores lack the previous proposal.
+func (o *observer) submitProposal(ctx context.Context, base *protocol.Config, expiryRound uint64, action protocol.Action) error {
+	o.proposalCount++
+	unsigned := protocol.Proposal{Version: o.ProtocolVersion, Sequence: o.proposalCount, ExpiryRound: expiryRound, Action: action}
+	unsigned.SetBase(base)
+	proposal := o.buildKeyPlan().SignProposal(o.network.ID, unsigned)
+	for {
+		err := o.reader.SubmitProposal(ctx, proposal)
+		switch code := protocol.GetErrorCode(err); {
+		case code == protocol.CodeProposalReplayed:
+			return nil // It committed before enough depots had accepted it.
+		case code != protocol.CodeProposalOutOfOrder && !errors.Is(err, client.ErrUnavailable):
+			return err
+		}
+		if err := notify.WaitForDuration(ctx, proposalRetryDelay); err != nil {
+			return err
+		}
+	}
+}
+
+// auditRound audits round after the audit delay, and records the result.
+func (o *observer) auditRound(ctx context.Context, round *RoundEvent) {
+	delay := (o.Rounds.Period * Seconds(o.Rounds.AuditDelayFraction)).ToDuration()
+	if round.Ordinal == o.Rounds.Count {
+		delay = o.getDrainDuration()
+	}
+	if notify.WaitForDuration(ctx, min(delay, time.Until(round.Summary.GetWallTime().ToTime().Add(delay)))) != nil {
+		return
+	}
+	roundNumber, startTime := round.Summary.Round, time.Now()
+	var content audit.ContentStatus
+	onRound := func(report audit.RoundReport) { content = report.Content }
+	report, err := o.runAudit(ctx, audit.Options{FirstRound: roundNumber, LastRound: roundNumber, OnRound: onRound})
+	switch {
+	case err != nil:
+		o.log.recordViolation("audit of round %d: %v", roundNumber, err)
+	case round.Summary.Outcome == protocol.OutcomeAggregated && content != audit.ContentVerified:
+		o.log.recordViolation("audit of round %d did not recompute its model", roundNumber)
+	default:
+		o.log.record(Event{Audit: &AuditEvent{Round: roundNumber, Duration: measureSeconds(startTime, time.Now()), BlobBytes: report.BlobBytes}})
+	}
+}
+
+func (o *observer) runAudit(ctx context.Context, options audit.Options) (report *audit.Report, err error) {
+	// Lost content stays unavailable, and must end as a violation in the report.
+	retrying, cancel := context.WithTimeout(ctx, auditRetryTimeout+3*o.Rounds.Period.ToDuration())
+	defer cancel()
+	err = client.RetryWhileUnavailable(retrying, func() (err error) {
+		report, err = audit.Run(ctx, o.auditor, options)
+		return err
+	})
+	return report, err
+}

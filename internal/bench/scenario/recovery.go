@@ -1,0 +1,201 @@
+package scenario
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/commands/devnet"
+	"github.com/ciderlane/fedledger/internal/daemons/blobfiles"
+	"github.com/ciderlane/fedledger/internal/daemons/daemon"
+	"github.com/ciderlane/fedledger/internal/daemons/store"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
+	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// retryUntilSuccess repeats check until it returns nil. When ctx ends first, it returns the
+// last error that ctx did not cause.
+func retryUntilSuccess(ctx context.Context, check func() error) error {
+	for lastErr := ctx.Err(); ; {
+		err := check()
+		if err == nil {
+			return nil
+		}
+		if lastErr == nil || ctx.Err() == nil {
+			lastErr = err
+		}
+		if notify.WaitForDuration(ctx, recoveryPollInterval) != nil {
+			return lastErr
+		}
+	}
+}
+
+// waitForRecovery waits until a client has verified a block that was built after endTime. After
+// a loss of data, it also waits until each node is ready and holds its blobs again.
+func (t *timeline) waitForRecovery(ctx context.Context, fault *activeFault, endTime time.Time) error {
+	ctx, cancel := context.WithDeadline(ctx, endTime.Add(fault.MaxRecovery.ToDuration()))
+	defer cancel()
+	// The reader of the schedule must be the only one to advance its view.
+	reader, err := client.Open(t.network, client.Options{})
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	err = retryUntilSuccess(ctx, func() error {
+		result, err := reader.Sync(ctx)
+		if err == nil && result.View.GetWallTime() < protocol.NewTimestamp(endTime) {
+			return fmt.Errorf("no block followed height %d", result.View.GetHeight())
+		}
+		return err
+	})
+	for _, node := range fault.nodes {
+		if err == nil && slices.Contains([]Action{ActionWipe, ActionRestore, ActionCorruptBlobs}, fault.Action) {
+			err = t.waitForNode(ctx, reader, node)
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("no recovery from %s within %v s: %w", fault.Action, fault.MaxRecovery, err)
+	}
+	return nil
+}
+
+func (t *timeline) waitForNode(ctx context.Context, reader *client.Client, node devnet.Node) error {
+	err := retryUntilSuccess(ctx, func() error {
+		_, err := t.fetchMonitoring(ctx, node, daemon.PathReadiness)
+		return err
+	})
+	for _, summary := range slices.Backward(t.listSummaries()) {
+		if err != nil || node.Role != devnet.RoleStore || summary.Round < reader.GetView().GetState().BlobsRetainedFrom {
+			break
+		}
+		err = retryUntilSuccess(ctx, func() error {
+			if result, err := reader.Sync(ctx); err != nil || summary.Round < result.View.GetState().BlobsRetainedFrom {
+				return err
+			}
+			manifest, err := reader.GetManifest(ctx, summary.Round)
+			if err != nil {
+				return err
+			}
+			config, err := reader.GetConfig(ctx, manifest.Config)
+			if err != nil {
+				return err
+			}
+			return t.checkReplicas(node, manifest, config.Schema.GetBlobSize())
+		})
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", node, err)
+	}
+	return nil
+}
+
+// checkReplicas reads the blobs of manifest that node must hold from its disk. A request would
+// make the store notice the damage.
+func (t *timeline) checkReplicas(node devnet.Node, manifest *protocol.Manifest, blobSize int) error {
+	directory := filepath.Join(devnet.GetDataDirectory(t.Directory, node), store.BlobDirectoryName)
+	blobs, err := blobfiles.Open(blobfiles.Options{FS: vfs.Default, Directory: directory})
+	if err != nil {
+		return err
+	}
+	roster, buffer := &t.network.Genesis.Depots, make([]byte, blobSize)
+	for index := range manifest.Updates {
+		update := &manifest.Updates[index]
+		if update.Holders.Contains(node.DepotIndex) &&
+			roster.RankStores(node.DepotIndex, manifest.Round, update.Unit)[0] == roster[node.DepotIndex].Endpoints.Stores[node.StoreIndex] {
+			if err := blobs.ReadBlob(blobfiles.NewUpdateKey(manifest.Round, update), buffer); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// checkAgreement requires that each healthy store of this machine, asked alone, proves the
+// summary of the last round. Summaries form a hash chain over all manifests.
+func (t *timeline) checkAgreement(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, agreementTimeout)
+	defer cancel()
+	summaries := t.listSummaries()
+	expected := &summaries[len(summaries)-1]
+	var errs []error
+	for _, node := range devnet.FilterNodes(t.nodes, devnet.RoleStore) {
+		if slices.ContainsFunc(t.listActiveActions(node.String()), func(action Action) bool { return action != ActionCorruptBlobs }) {
+			continue
+		}
+		reader, err := client.Open(t.network, client.Options{Mirrors: []string{t.Layout.GetPlainURL(node)}})
+		if err != nil {
+			return err
+		}
+		errs = append(errs, retryUntilSuccess(ctx, func() error {
+			if _, err := reader.Sync(ctx); err != nil {
+				return err
+			}
+			actual, err := reader.GetSummary(ctx, expected.Round)
+			if err == nil && *actual != *expected {
+				return fmt.Errorf("%s proves summary %+v, expected %+v", node, actual, expected)
+			}
+			return err
+		}), reader.Close())
+	}
+	return errors.Join(errs...)
+}
+
+// checkStoppedPairs kills each pair of depots in turn, and reads every blob of the run.
+func (t *timeline) checkStoppedPairs(ctx context.Context) error {
+	var manifests []*protocol.Manifest
+	for _, summary := range t.listSummaries() {
+		manifest, err := t.reader.GetManifest(ctx, summary.Round)
+		if err != nil {
+			return err
+		}
+		manifests = append(manifests, manifest)
+	}
+	for pair := range protocol.AllDepots {
+		if pair.Len() != protocol.MaxFaultyDepots {
+			continue
+		}
+		nodes := t.selectNodes(&Fault{}, slices.Collect(pair.All()))
+		for _, node := range nodes {
+			t.cluster.FindProcess(node.String()).Kill()
+		}
+		blobCount, err := t.readAllBlobs(ctx, manifests)
+		if err = errors.Join(err, t.cluster.StartNodes(ctx, nodes...)); err != nil {
+			return fmt.Errorf("depots %v: %w", slices.Collect(pair.All()), err)
+		}
+		t.log.record(Event{PairBlobCount: blobCount})
+	}
+	return nil
+}
+
+// readAllBlobs reads and verifies the blobs of manifests with a new client, without retries
+// beyond those of the client.
+func (t *timeline) readAllBlobs(ctx context.Context, manifests []*protocol.Manifest) (blobCount int, _ error) {
+	reader, err := client.Open(t.network, client.Options{})
+	if err != nil {
+		return 0, err
+	}
+	defer reader.Close()
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentBlobReads)
+	for _, manifest := range manifests {
+		config, err := reader.GetConfig(ctx, manifest.Config)
+		if err != nil {
+			return 0, errors.Join(group.Wait(), err)
+		}
+		blobSize := config.Schema.GetBlobSize()
+		for index := range manifest.Updates {
+			blobCount++
+			group.Go(func() error {
+				return reader.GetBlob(ctx, manifest.Round, &manifest.Updates[index], make([]byte, blobSize))
+			})
+		}
+	}
+	return blobCount, group.Wait()
+}

@@ -1,0 +1,128 @@
+package scenario
+
+import (
+	"fmt"
+	"io"
+	"text/tabwriter"
+
+	"github.com/ciderlane/fedledger/internal/bench/history"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// Report holds the figures of a run. docs/scenarios.md defines each key.
+type Report struct {
+	RoundSecondsMax       Seconds `json:"round_seconds_max"`
+	TransferSecondsMax    Seconds `json:"transfer_seconds_max"`
+	PublicationSecondsMax Seconds `json:"publication_seconds_max"`
+	ReceiptSecondsP99     Seconds `json:"receipt_seconds_p99"`
+	SavedFraction         float64 `json:"saved_fraction"`
+	AuditedRoundCount     int     `json:"audited_round_count"`
+	ViolationCount        int     `json:"violation_count"`
+	// ValidatorClientRequestCount counts requests to validators from outside the roster.
+	ValidatorClientRequestCount uint64 `json:"validator_client_request_count"`
+	// ReaderBytes is what all public readers received.
+	ReaderBytes int64 `json:"reader_bytes,omitzero"`
+	// CatchupReport is nil unless the scenario has a catch-up storm.
+	*CatchupReport
+	FaultReport
+	PromiseCheck PromiseCheckReport `json:"promise_check"`
+	Rounds       []*RoundReport     `json:"rounds"`
+	Processes    []*ProcessReport   `json:"processes"`
+	Violations   []string           `json:"violations"`
+}
+
+// PromiseCheckReport holds what the history checker verified, and its violations by rule.
+type PromiseCheckReport struct {
+	history.Coverage
+	ViolationCounts map[history.Rule]int `json:"violation_counts"`
+}
+
+// CatchupReport holds the worst figures among the units of a catch-up storm.
+type CatchupReport struct {
+	UnitCount       int     `json:"catchup_unit_count"`
+	RoundsBehindMin uint64  `json:"catchup_rounds_behind_min"`
+	SecondsMax      Seconds `json:"catchup_seconds_max"`
+	ModelSecondsMax Seconds `json:"catchup_model_seconds_max"`
+	BytesMax        uint64  `json:"catchup_bytes_max"`
+	RequestCountMax uint64  `json:"catchup_request_count_max"`
+}
+
+// RoundReport holds the figures of one measured round.
+type RoundReport struct {
+	Round              uint64           `json:"round"`
+	Outcome            protocol.Outcome `json:"outcome"`
+	CommittedCount     uint32           `json:"committed_count"`
+	ExcludedCount      int              `json:"excluded_count"`
+	ExpectedCount      int              `json:"expected_count"`
+	SavedCount         int              `json:"saved_count"`
+	ClosedCount        int              `json:"closed_count"`
+	FailedRequestCount int              `json:"failed_request_count"`
+	CheckInCount       int              `json:"check_in_count"`
+	MedianLoss         protocol.Float32 `json:"median_loss"`
+	RoundSeconds       Seconds          `json:"round_seconds"`
+	TransferSeconds    Seconds          `json:"transfer_seconds"`
+	PublicationSeconds Seconds          `json:"publication_seconds"`
+	// DownloadSeconds ends when the last sampled unit holds the base model.
+	DownloadSeconds   Seconds `json:"download_seconds"`
+	ReceiptSecondsP50 Seconds `json:"receipt_seconds_p50"`
+	ReceiptSecondsP99 Seconds `json:"receipt_seconds_p99"`
+	// UploadDelaySecondsP99 is from the end of training to the receipt, less one upload on the unit's link.
+	UploadDelaySecondsP99 Seconds `json:"upload_delay_seconds_p99"`
+	SavedBytesMean        uint64  `json:"saved_bytes_mean"`
+	AuditSeconds          Seconds `json:"audit_seconds"`
+	SampledBytesMax       uint64  `json:"sampled_bytes_max"`
+	UnsampledBytesMax     uint64  `json:"unsampled_bytes_max"`
+}
+
+// ProcessReport holds the resource usage of a process, summed over its restarts.
+type ProcessReport struct {
+	Name               string  `json:"name"`
+	CPUSeconds         float64 `json:"cpu_seconds"`
+	PeakMemoryBytes    uint64  `json:"peak_memory_bytes"`
+	SentBytes          uint64  `json:"sent_bytes"`
+	ReceivedBytes      uint64  `json:"received_bytes"`
+	GoroutineCountMax  int     `json:"goroutine_count_max"`
+	DescriptorCountMax int     `json:"descriptor_count_max"`
+}
+
+func (r *Report) addViolation(format string, arguments ...any) {
+	if r.ViolationCount++; len(r.Violations) < maxListedViolations {
+		r.Violations = append(r.Violations, fmt.Sprintf(format, arguments...))
+	}
+}
+
+// WriteText writes the report as tables.
+func (r *Report) WriteText(output io.Writer) error {
+	const columnPadding, megabyte = 2, 1e6
+	table := tabwriter.NewWriter(output, 0, 0, columnPadding, ' ', 0)
+	fmt.Fprintln(table, "process\tCPU s\tpeak MB\tsent MB\treceived MB\tgoroutines\tdescriptors")
+	for _, process := range r.Processes {
+		fmt.Fprintf(table, "%s\t%.1f\t%.0f\t%.1f\t%.1f\t%d\t%d\n", process.Name, process.CPUSeconds, float64(process.PeakMemoryBytes)/megabyte,
+			float64(process.SentBytes)/megabyte, float64(process.ReceivedBytes)/megabyte, process.GoroutineCountMax, process.DescriptorCountMax)
+	}
+	fmt.Fprintln(table, "\nround\toutcome\tsaved\texcluded\tfailed requests\tcheck-ins\tdownload s\ttransfer s\tpublication s\treceipt p99 s\taudit s")
+	for _, round := range r.Rounds {
+		fmt.Fprintf(table, "%d\t%s\t%d/%d\t%d\t%d\t%d\t%.2f\t%.2f\t%.2f\t%.2f\t%.2f\n", round.Round, round.Outcome, round.SavedCount, round.ExpectedCount,
+			round.ExcludedCount, round.FailedRequestCount, round.CheckInCount, round.DownloadSeconds, round.TransferSeconds, round.PublicationSeconds,
+			round.ReceiptSecondsP99, round.AuditSeconds)
+	}
+	fmt.Fprintln(table)
+	for _, round := range r.Rounds {
+		fmt.Fprintf(table, "units of round %d: upload delay p99 %.2f s; %.3f MB per saved update, at most %.3f MB\n", round.Round,
+			round.UploadDelaySecondsP99, float64(round.SavedBytesMean)/megabyte, float64(round.SampledBytesMax)/megabyte)
+	}
+	if catchup := r.CatchupReport; catchup != nil {
+		fmt.Fprintf(table, "catch-up: %d units %d rounds behind verified in %.2f s with at most %d bytes and %d requests, and held the model in %.2f s\n",
+			catchup.UnitCount, catchup.RoundsBehindMin, catchup.SecondsMax, catchup.BytesMax, catchup.RequestCountMax, catchup.ModelSecondsMax)
+	}
+	r.writeText(table)
+	check := r.PromiseCheck
+	fmt.Fprintf(table, "promise check: %d blocks, %d heads, %d receipts, %d closings, %d replicas, %d recomputed models\n",
+		check.BlockCount, check.HeadCount, check.ReceiptCount, check.ClosingCount, check.ReplicaCount, check.RecomputedModelCount)
+	for _, violation := range r.Violations {
+		fmt.Fprintf(table, "violation: %s\n", violation)
+	}
+	fmt.Fprintf(table, "worst round %.2f s, %.2f%% saved, %d rounds audited, %d violations\n",
+		r.RoundSecondsMax, 100*r.SavedFraction, r.AuditedRoundCount, r.ViolationCount)
+	return table.Flush()
+}

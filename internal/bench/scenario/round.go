@@ -1,0 +1,119 @@
+package scenario
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/ciderlane/fedledger/internal/commands/fleet"
+	"github.com/ciderlane/fedledger/internal/learning/aggregate"
+	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// roundRecord accumulates the events of one round.
+type roundRecord struct {
+	*RoundEvent
+	audit  *AuditEvent
+	report RoundReport
+	// These fields cover the saved updates.
+	receiptSeconds, delaySeconds []Seconds
+	savedBytes                   uint64
+}
+
+// newRoundRecord expects an update from every sampled unit until an event exempts it, so
+// that a unit which never learned of the round counts as not saved.
+func newRoundRecord(event *RoundEvent) *roundRecord {
+	return &roundRecord{RoundEvent: event, report: RoundReport{
+		Round:              event.Summary.Round,
+		Outcome:            event.Summary.Outcome,
+		CommittedCount:     event.Summary.CommittedCount,
+		ExcludedCount:      len(event.Manifest.Exclusions),
+		ExpectedCount:      len(event.Manifest.Sample),
+		MedianLoss:         event.Summary.MedianLoss,
+		PublicationSeconds: measureSeconds(event.Opening.Round.Deadline.ToTime(), event.ModelTime),
+	}}
+}
+
+func (r *roundRecord) finishReport() *RoundReport {
+	r.report.RoundSeconds = r.report.TransferSeconds + r.report.PublicationSeconds
+	r.report.ReceiptSecondsP50 = computePercentile(r.receiptSeconds, 50)
+	r.report.ReceiptSecondsP99 = computePercentile(r.receiptSeconds, 99)
+	r.report.UploadDelaySecondsP99 = computePercentile(r.delaySeconds, 99)
+	r.report.SavedBytesMean = r.savedBytes / uint64(max(1, len(r.delaySeconds)))
+	if r.audit != nil {
+		r.report.AuditSeconds = r.audit.Duration
+	}
+	return &r.report
+}
+
+func (m *merger) addUnitEvent(record *roundRecord, event *fleet.Event) {
+	report, round := &record.report, &record.Opening.Round
+	byteCount := event.SentBytes + event.ReceivedBytes
+	// A revoked unit may have the score of a sampled one.
+	if _, isSampled := slices.BinarySearchFunc(record.Manifest.Sample, event.Unit, protocol.PublicKey.Compare); !isSampled {
+		if event.Outcome == fleet.OutcomeUnsampled {
+			report.CheckInCount++
+			report.UnsampledBytesMax = max(report.UnsampledBytesMax, byteCount)
+		}
+		return
+	}
+	err := checkUnitEvent(m.network, record.Manifest, event)
+	if err != nil {
+		m.report.addViolation("round %d, unit %d: %v", event.Round, event.UnitIndex, err)
+	}
+	report.SampledBytesMax = max(report.SampledBytesMax, byteCount)
+	report.FailedRequestCount += event.FailoverCount
+	report.DownloadSeconds = max(report.DownloadSeconds, measureSeconds(round.OpenTime.ToTime(), event.ModelTime))
+	if event.Outcome == fleet.OutcomeClosed {
+		report.ClosedCount++
+	}
+	fleetConfig, schema := m.scenario.buildFleetConfig(), &m.scenario.buildConfig().Schema
+	plan := fleetConfig.DrawPlan(event.UnitIndex, event.Round)
+	uploadDuration := plan.Link.ComputeUploadDuration(schema.GetBlobSize())
+	isSaved := event.Outcome == fleet.OutcomeSaved && err == nil
+	if isSaved {
+		report.TransferSeconds = max(report.TransferSeconds, measureSeconds(round.OpenTime.ToTime(), event.EndTime))
+		record.receiptSeconds = append(record.receiptSeconds, measureSeconds(event.LastByteTime, event.EndTime))
+		record.delaySeconds = append(record.delaySeconds, measureSeconds(event.SubmitTime.Add(uploadDuration), event.EndTime))
+		record.savedBytes += byteCount
+	}
+	_, downloadSize, _ := aggregate.GetFileSizes(schema)
+	checks, roundDuration := &m.scenario.Checks, round.Deadline.ToTime().Sub(round.OpenTime.ToTime())
+	timeLeft := roundDuration - plan.ComputeSubmitTime(downloadSize, roundDuration)
+	isLate := timeLeft < checks.TimelyMargin.ToDuration() || timeLeft-uploadDuration < checks.SpareTime.ToDuration()
+	if plan.DropStage != "" || event.IsOutOfBound || isLate {
+		report.ExpectedCount--
+	} else if isSaved {
+		report.SavedCount++
+	}
+}
+
+// checkUnitEvent compares what a sampled unit was told with the manifest of the round.
+func checkUnitEvent(network *protocol.Network, manifest *protocol.Manifest, event *fleet.Event) error {
+	update, exclusion := manifest.FindUpdate(event.Unit), manifest.FindExclusion(event.Unit)
+	switch {
+	case exclusion != nil && !event.IsOutOfBound:
+		return fmt.Errorf("an honest update was excluded by rule %s", exclusion.Rule)
+	case update != nil && exclusion == nil && event.IsOutOfBound:
+		return errors.New("an out-of-bound update was included")
+	case update != nil && event.Outcome == fleet.OutcomeClosed:
+		return errors.New("the unit was told that it missed the round, but the manifest holds its update")
+	case event.Outcome == fleet.OutcomeRefused:
+		return fmt.Errorf("a valid update was refused: %s", event.Error)
+	case event.Outcome == fleet.OutcomeFailed && !event.SubmitTime.IsZero():
+		return fmt.Errorf("an upload ended with neither a receipt nor a proof of closing: %s", event.Error)
+	case event.Outcome != fleet.OutcomeSaved:
+		return nil
+	case event.Receipt == nil:
+		return errors.New("the unit reports a saved update without a receipt")
+	}
+	envelope := &event.Receipt.Certificate.Envelope.Envelope
+	if envelope.Round != manifest.Round || envelope.Unit != event.Unit || envelope.Blob != event.Blob {
+		return errors.New("the receipt is for another update")
+	}
+	if update == nil || update.Blob != event.Blob {
+		return fmt.Errorf("the unit has a receipt for blob %s, which is not in the manifest", event.Blob)
+	}
+	return checkpoint.VerifyReceiptOffline(network, event.Receipt)
+}

@@ -1,0 +1,280 @@
+// Package scenario runs benchmarks and fault tests that a TOML file describes.
+// docs/scenarios.md is the reference of the format and of the reported figures.
+//
+// A run consists of independent processes that share no state. Each derives the same keys
+// and genesis from the scenario and the address list, follows the ledger to know the
+// current round, and appends what it sees to its own event file:
+//
+//	RunDepot     starts the nodes of one machine, each of which calls RunNode
+//	RunLoad      simulates a shard of the units
+//	RunObserver  measures publication, records manifests and audits each round
+//
+// A network begins with a long setup round, in which the units get their first checkpoint.
+// The observer starts last, proposes the scenario's parameters and abandons that round.
+// BuildReport merges the event files and checks them. RunLocally does all of this on one
+// machine.
+package scenario
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/commands/fleet"
+	"github.com/ciderlane/fedledger/internal/daemons/config"
+	"github.com/ciderlane/fedledger/internal/platform/durable"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// scenarioVersion is the format version of a scenario file.
+const scenarioVersion = 2
+
+// Seconds is a duration in a scenario or report.
+type Seconds float64
+
+// ToDuration converts s to a time.Duration.
+func (s Seconds) ToDuration() time.Duration { return time.Duration(float64(s) * float64(time.Second)) }
+
+// Scenario is the content of a scenario file.
+type Scenario struct {
+	Version uint64 `toml:"version"`
+	// ProtocolVersion is the version of the genesis.
+	ProtocolVersion uint64 `toml:"protocol_version"`
+	// Seed determines all keys, the initial model and every random choice of the fleet.
+	Seed    uint64          `toml:"seed"`
+	Rounds  RoundSettings   `toml:"rounds"`
+	Model   ModelSettings   `toml:"model"`
+	Depots  DepotSettings   `toml:"depots"`
+	Fleet   FleetSettings   `toml:"fleet"`
+	Catchup CatchupSettings `toml:"catchup"`
+	Readers ReaderSettings  `toml:"readers"`
+	Checks  CheckSettings   `toml:"checks"`
+	// Faults holds the faults of the file, followed by those of RandomFaults.
+	Faults       []Fault             `toml:"faults"`
+	RandomFaults RandomFaultSettings `toml:"random_faults"`
+	Compromised  CompromisedSettings `toml:"compromised"`
+}
+
+// RoundSettings holds the length of the run and the ledger parameters.
+type RoundSettings struct {
+	// Count rounds are measured, after WarmupCount rounds that are only checked.
+	Count       int     `toml:"count"`
+	WarmupCount int     `toml:"warmup_count"`
+	Period      Seconds `toml:"period_seconds"`
+	SampleSize  uint32  `toml:"sample_size"`
+	MinUpdates  uint32  `toml:"min_updates"`
+	WriteQuorum uint8   `toml:"write_quorum"`
+	// CPUTime, divided by the number of cores, extends Period. It is for runs on one machine.
+	CPUTime Seconds `toml:"cpu_seconds"`
+	// MinBlockInterval and RepairDelay keep the protocol's defaults if they are absent.
+	MinBlockInterval *Seconds `toml:"min_block_interval_seconds"`
+	RepairDelay      *Seconds `toml:"repair_delay_seconds"`
+	ViewTimeout      Seconds  `toml:"view_timeout_seconds"`
+	// Retention is the number of finished rounds whose blobs are kept, or 0 for all.
+	Retention uint64 `toml:"retention"`
+	// AuditDelayFraction is the part of a period that passes between the end of a round and
+	// its audit, which would otherwise compete with the transfers of the next round.
+	AuditDelayFraction float64 `toml:"audit_delay_fraction"`
+}
+
+// ModelSettings selects the model and the updates.
+type ModelSettings struct {
+	// ParameterCount selects a model of that size with random updates. Zero selects
+	// the built-in network, which the units really train.
+	ParameterCount uint32 `toml:"parameters"`
+	// EncodingName is the encoding of the updates.
+	EncodingName string `toml:"encoding"`
+	// HasCompressibleUpdates gives the random updates the byte entropy of trained ones.
+	HasCompressibleUpdates bool `toml:"compressible_updates"`
+}
+
+// DepotSettings describes the depots.
+type DepotSettings struct {
+	StoreCount int `toml:"stores"`
+	// LinkMbits is the emulated rate of each process: one value, or one per depot.
+	LinkMbits []float64 `toml:"link_mbits"`
+	RoundTrip Seconds   `toml:"round_trip_seconds"`
+	// Stopped lists the depots that never start.
+	Stopped []int `toml:"stopped"`
+}
+
+// FleetSettings describes the units; see fleet.Config.
+type FleetSettings struct {
+	UnitCount int `toml:"units"`
+	// Copies is copiesNone, copiesKept, copiesSteady, or empty for the default of the workload.
+	Copies string `toml:"copies,omitempty"`
+	// ProcessCount is the number of load processes of a local run.
+	ProcessCount                 int                 `toml:"processes"`
+	OutOfBoundCount              int                 `toml:"out_of_bound_units"`
+	CheckInFraction              float64             `toml:"check_in_fraction"`
+	DepotWeights                 []float64           `toml:"depot_weights"`
+	ArrivalSeconds               fleet.Distribution  `toml:"arrival_seconds"`
+	TrainingSeconds              fleet.Distribution  `toml:"training_seconds"`
+	LinkMbits                    fleet.Distribution  `toml:"link_mbits"`
+	Links                        []fleet.LinkClass   `toml:"links"`
+	Interruptions                fleet.Interruptions `toml:"interruptions"`
+	FinishBeforeDeadlineFraction float64             `toml:"finish_before_deadline_fraction"`
+	FinishBeforeDeadlineSeconds  fleet.Distribution  `toml:"finish_before_deadline_seconds"`
+	Dropout                      fleet.Dropout       `toml:"dropout"`
+}
+
+// CatchupSettings describes units that return after a long time offline.
+type CatchupSettings struct {
+	// UnitCount units sync at the start of the run, and again when Round opens. Zero
+	// disables the section.
+	UnitCount int `toml:"units"`
+	// Round counts the measured rounds from 1.
+	Round int `toml:"round"`
+	// MissedCount additional setup rounds are abandoned before the other rounds of the run.
+	MissedCount   uint64 `toml:"missed_rounds"`
+	DownloadModel bool   `toml:"download_model"`
+}
+
+// CheckSettings states what the run must achieve, beyond the promises.
+type CheckSettings struct {
+	MinSavedFraction float64 `toml:"min_saved_fraction"`
+	// MinSavedFraction counts the units that, with ideal depots, would start their upload TimelyMargin
+	// and finish it SpareTime before the deadline.
+	SpareTime       Seconds `toml:"spare_seconds"`
+	TimelyMargin    Seconds `toml:"timely_margin_seconds"`
+	AllowVoidRounds bool    `toml:"allow_void_rounds"`
+	// AllowIdleFaults accepts a condition or behavior that ended before it had an effect.
+	AllowIdleFaults bool `toml:"allow_idle_faults"`
+	// ExpectedOutcomes, unless empty, holds the outcome of each measured round, or "any".
+	ExpectedOutcomes []protocol.Outcome `toml:"expected_outcomes"`
+	// AllStoppedPairs reads every blob after a local run, once for each pair of stopped depots.
+	AllStoppedPairs bool `toml:"all_stopped_pairs"`
+	// MaxGrowthFactor, if positive, limits the growth of memory, goroutines and descriptors.
+	MaxGrowthFactor float64 `toml:"max_growth_factor"`
+}
+
+func newScenario() *Scenario {
+	defaults := protocol.NewParameters(5*time.Minute, nil)
+	return &Scenario{
+		Version: scenarioVersion, ProtocolVersion: protocol.LatestVersion,
+		Rounds: RoundSettings{
+			Count:              3,
+			Period:             Seconds(defaults.RoundPeriod.ToDuration().Seconds()),
+			SampleSize:         defaults.SampleSize,
+			MinUpdates:         defaults.MinUpdates,
+			WriteQuorum:        defaults.WriteQuorum,
+			ViewTimeout:        Seconds(defaults.ViewTimeout.ToDuration().Seconds()),
+			Retention:          2,
+			AuditDelayFraction: 0.5,
+		},
+		Model:   ModelSettings{EncodingName: protocol.EncodingInt8.String()},
+		Depots:  DepotSettings{StoreCount: 1, LinkMbits: []float64{0}},
+		Fleet:   FleetSettings{CheckInFraction: 1},
+		Catchup: CatchupSettings{Round: 1, DownloadModel: true},
+		Checks:  CheckSettings{MinSavedFraction: 0.99},
+		RandomFaults: RandomFaultSettings{
+			Actions: slices.Clone(randomActions), Depots: slices.Collect(protocol.AllDepots.All()), MaxDuration: 3, MaxRecovery: 60,
+		},
+	}
+}
+
+// Load reads and validates the scenario file at path.
+func Load(path string) (*Scenario, error) {
+	data, err := durable.ReadFile(durable.OS, path, config.MaxFileSize)
+	if err != nil {
+		return nil, err
+	}
+	return Parse(path, data)
+}
+
+// Parse parses and validates a scenario. fileName appears in errors.
+func Parse(fileName string, data []byte) (*Scenario, error) {
+	scenario := newScenario()
+	if err := config.Decode(fileName, data, scenario); err != nil {
+		return nil, err
+	}
+	scenario.adaptToCores(runtime.GOMAXPROCS(0))
+	if scenario.Fleet.ProcessCount == 0 {
+		unitCount := scenario.Fleet.UnitCount + scenario.Catchup.UnitCount
+		scenario.Fleet.ProcessCount = min(1+(unitCount-1)/maxUnitsPerLoadProcess, maxLoadProcessCount)
+	}
+	if err := scenario.validate(); err != nil {
+		return nil, fmt.Errorf("%s: %w", fileName, err)
+	}
+	scenario.addRandomFaults()
+	return scenario, nil
+}
+
+func (s *Scenario) validate() error {
+	const maxRoundCount, maxMegabits = 1_000_000, 1e6
+	errs := []error{
+		protocol.CheckVersion("scenario", s.Version, scenarioVersion),
+		checkRange("protocol_version", s.ProtocolVersion, protocol.Version1, protocol.LatestVersion),
+		checkRange("rounds.count", s.Rounds.Count, 1, maxRoundCount),
+		checkRange("rounds.warmup_count", s.Rounds.WarmupCount, 0, maxRoundCount),
+		checkRange("rounds.period_seconds", s.Rounds.Period, 0.1, maxSeconds),
+		checkRange("rounds.audit_delay_fraction", s.Rounds.AuditDelayFraction, 0, 0.9),
+		checkRange("model.parameters", s.Model.ParameterCount, 0, protocol.MaxParameterCount),
+		checkRange("depots.stores", s.Depots.StoreCount, 1, protocol.MaxStoresPerDepot),
+		checkRange("depots.round_trip_seconds", s.Depots.RoundTrip, 0, 10),
+		checkRange("number of depots.stopped", len(s.Depots.Stopped), 0, protocol.MaxFaultyDepots),
+		checkRange("rounds.cpu_seconds", s.Rounds.CPUTime, 0, s.Rounds.Period*Seconds(runtime.GOMAXPROCS(0))),
+		checkRange("fleet.units", s.Fleet.UnitCount, 1, protocol.MaxUnitCount),
+		checkRange("fleet.processes", s.Fleet.ProcessCount, 1, min(s.Fleet.UnitCount, maxLoadProcessCount)),
+		checkRange("catchup.units", s.Catchup.UnitCount, 0, s.Fleet.UnitCount),
+		checkRange("catchup.round", s.Catchup.Round, 1, s.Rounds.Count),
+		checkRange("catchup.missed_rounds", s.Catchup.MissedCount, 0, maxRoundCount),
+		checkRange("checks.min_saved_fraction", s.Checks.MinSavedFraction, 0, 1),
+		checkRange("checks.timely_margin_seconds", s.Checks.TimelyMargin, 0, s.Rounds.Period),
+		checkRange("checks.spare_seconds", s.Checks.SpareTime, 0, s.Rounds.Period),
+		s.Readers.validate(),
+		s.validateFaults(),
+	}
+	if encoding, err := protocol.ParseEncoding(s.Model.EncodingName); err != nil {
+		errs = append(errs, fmt.Errorf("model: %w", err))
+	} else if encoding.IsRotated() && s.ProtocolVersion == protocol.Version1 {
+		errs = append(errs, fmt.Errorf("model.encoding %s requires protocol version 2", encoding))
+	}
+	if count := len(s.Depots.LinkMbits); count != 1 && count != protocol.DepotCount {
+		errs = append(errs, fmt.Errorf("depots.link_mbits has %d values, expected 1 or %d", count, protocol.DepotCount))
+	}
+	for _, megabits := range s.Depots.LinkMbits {
+		errs = append(errs, checkRange("depots.link_mbits", megabits, 0, maxMegabits))
+	}
+	for _, depotIndex := range s.Depots.Stopped {
+		errs = append(errs, checkRange("depots.stopped", depotIndex, 0, protocol.DepotCount-1))
+	}
+	if err := errors.Join(errs...); err != nil {
+		return err
+	}
+	fleetConfig := s.buildFleetConfig()
+	return errors.Join(s.buildConfig().Validate(), fleetConfig.Validate(), s.validateCopies())
+}
+
+// checkRange requires low <= value <= high, which NaN does not satisfy.
+func checkRange[T int | uint32 | uint64 | ~float64](key string, value, low, high T) error {
+	if value >= low && value <= high {
+		return nil
+	}
+	return fmt.Errorf("%s is %v, expected %v to %v", key, value, low, high)
+}
+
+func (s *Scenario) isDepotStopped(depotIndex int) bool {
+	return slices.Contains(s.Depots.Stopped, depotIndex)
+}
+
+// countRounds returns the number of rounds in which the fleet takes part.
+func (s *Scenario) countRounds() int { return s.Rounds.WarmupCount + s.Rounds.Count }
+
+// getDrainDuration returns how long the load continues after the last measured round.
+func (s *Scenario) getDrainDuration() time.Duration {
+	return min(s.Rounds.Period.ToDuration()/4, maxDrainDuration)
+}
+
+// adaptToCores applies Rounds.CPUTime. It also spreads the arrivals: on saturated cores, units
+// that arrive at once time out, and their retries multiply the work.
+func (s *Scenario) adaptToCores(coreCount int) {
+	extension := math.Floor(float64(s.Rounds.CPUTime) / float64(coreCount))
+	s.Rounds.Period += Seconds(extension)
+	if extension > 0 && s.Fleet.ArrivalSeconds == (fleet.Distribution{}) {
+		s.Fleet.ArrivalSeconds = fleet.Distribution{Kind: "uniform", Max: extension * 2 / 3}
+	}
+}

@@ -1,0 +1,73 @@
+package scenario
+
+import (
+	"context"
+	"slices"
+
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/commands/devnet"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// scheduleHandlers receives the progress of a run. Each handler may be nil, and blocks the
+// following ones. A round's ordinal counts the measured rounds from 1, so warm-up rounds
+// have ordinals up to 0. It differs from the round number, which may be skipped.
+type scheduleHandlers struct {
+	// onSetup gets a view of the setup round and of each missed round.
+	onSetup func(view *client.View) error
+	// onOpen gets the first view in which a round is the current one.
+	onOpen func(ordinal int, view *client.View) error
+	// onFinish gets the summary of each round.
+	onFinish func(ordinal int, summary *protocol.Summary) error
+}
+
+// followSchedule follows the ledger until the last measured round has finished. All
+// processes of a run get the same ordinals, without communicating.
+func (s *Scenario) followSchedule(ctx context.Context, reader *client.Client, handlers scheduleHandlers) error {
+	setupConfigs := []protocol.Hash{protocol.HashValue(&reader.GetNetwork().Genesis.Config), protocol.HashValue(s.buildMissedRoundConfig())}
+	isInSetup := true
+	ordinal, roundNumber := 1-s.Rounds.WarmupCount, uint64(0)
+	return devnet.FollowRounds(ctx, reader, func(result *client.SyncResult) (isDone bool, err error) {
+		currentNumber := result.View.GetRound().Number
+		if isInSetup && slices.Contains(setupConfigs, result.View.GetState().Config) {
+			if handlers.onSetup != nil {
+				err = handlers.onSetup(result.View)
+			}
+			return false, err
+		}
+		if isInSetup {
+			isInSetup, roundNumber = false, currentNumber
+		}
+		for roundNumber < currentNumber {
+			summary, err := findSummary(ctx, reader, result.Summaries, roundNumber)
+			if err != nil {
+				return false, err
+			}
+			if roundNumber = summary.Round + 1; summary.Reason == protocol.ReasonSkipped {
+				continue
+			}
+			if handlers.onFinish != nil {
+				err = handlers.onFinish(ordinal, summary)
+			}
+			if ordinal++; err != nil || ordinal > s.Rounds.Count {
+				return true, err
+			}
+		}
+		if handlers.onOpen != nil {
+			err = handlers.onOpen(ordinal, result.View)
+		}
+		return false, err
+	})
+}
+
+// findSummary returns the summary of roundNumber, and fetches it unless known holds it.
+func findSummary(ctx context.Context, reader *client.Client, known []protocol.Summary, roundNumber uint64) (summary *protocol.Summary, err error) {
+	if index := slices.IndexFunc(known, func(summary protocol.Summary) bool { return summary.FirstRound == roundNumber }); index >= 0 {
+		return &known[index], nil
+	}
+	err = client.RetryWhileUnavailable(ctx, func() (err error) {
+		summary, err = reader.GetSummary(ctx, roundNumber)
+		return err
+	})
+	return summary, err
+}

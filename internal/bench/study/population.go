@@ -1,0 +1,167 @@
+// Package study measures the quality of learning, with the product's trainer, update encoding,
+// sampling, bound rules, aggregation, release rule, prediction guard and suspect report, but
+// without a network or a ledger. docs/learning.md has the method and the results.
+//
+// CompareForecasts, MeasureAttacks and MeasureRecovery each run their simulations on all cores.
+// The results depend only on the arguments and the processor architecture.
+package study
+
+import (
+	"bytes"
+	"encoding/csv"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
+	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+const (
+	// minHourCount leaves two weeks for training before the held-out week.
+	minHourCount = 3 * sensor.HoursPerWeek
+	// validationStride thins the held-out examples that the attack studies use. It is coprime to the
+	// hours of a week, so every hour occurs equally often.
+	validationStride = 11
+	// contextHours is the history that the PyTorch example needs for a prediction.
+	contextHours = 48
+	// smoothingHours is the number of counts that scrambleSeries adds.
+	smoothingHours = 4
+)
+
+// stop is the data of one unit. No training sees its final week.
+type stop struct {
+	// series is exact and complete. trainingSeries ends before the final week and has the unit's
+	// noise. finalSeries is the final week and the contextHours before it.
+	series, trainingSeries, finalSeries *sensor.Series
+	// training and scoring divide the examples of trainingSeries.
+	training, scoring []crowding.Example
+	// localSeries and localScoring are trainingSeries and scoring without noise.
+	localSeries  *sensor.Series
+	localScoring []crowding.Example
+	// history and heldOut divide the examples of series. validation is a part of heldOut.
+	history, heldOut, validation []crowding.Example
+	// isBusiest marks the tenth of the stops with the most passengers.
+	isBusiest bool
+}
+
+// population is read-only, so simulations share it.
+type population struct {
+	seed  uint64
+	stops []stop
+}
+
+// buildPopulations returns the stops for each seed. Real stops get a random order, because the
+// first ones are compromised.
+func buildPopulations(settings *Settings, isScrambled bool) (populations []*population) {
+	for _, seed := range settings.Seeds {
+		p, allSeries := &population{seed: uint64(seed)}, slices.Clone(settings.Stops)
+		rand.New(rand.NewPCG(p.seed, 0)).Shuffle(len(allSeries), func(a, b int) { allSeries[a], allSeries[b] = allSeries[b], allSeries[a] })
+		if len(allSeries) == 0 {
+			for stopIndex := range settings.StopCount {
+				allSeries = append(allSeries, sensor.GenerateSeries(p.seed, stopIndex))
+			}
+		}
+		for stopIndex, series := range allSeries {
+			if isScrambled {
+				series = scrambleSeries(series, rand.New(rand.NewPCG(p.seed, uint64(stopIndex))))
+			}
+			p.stops = append(p.stops, newStop(settings, series, p.seed, stopIndex))
+		}
+		p.markBusiest()
+		populations = append(populations, p)
+	}
+	return populations
+}
+
+func newStop(settings *Settings, series *sensor.Series, seed uint64, stopIndex int) stop {
+	hourCount, examples := len(series.Counts), crowding.BuildExamples(series)
+	splitHour := hourCount - sensor.HoursPerWeek
+	split, _ := slices.BinarySearchFunc(examples, splitHour, func(example crowding.Example, index int) int { return example.Index - index })
+	s := stop{
+		series: series, trainingSeries: series.Slice(0, splitHour), finalSeries: series.Slice(splitHour-contextHours, hourCount),
+		history: examples[:split:split], heldOut: examples[split:],
+	}
+	for index := stopIndex % validationStride; index < len(s.heldOut); index += validationStride {
+		s.validation = append(s.validation, s.heldOut[index])
+	}
+	s.localSeries = s.trainingSeries
+	_, s.localScoring = crowding.SplitExamples(s.localSeries)
+	if settings.hasDefense(defenseNoise) {
+		s.trainingSeries = s.trainingSeries.AddNoise(sensor.NoiseKey(protocol.HashValue([]any{seed, stopIndex})))
+	}
+	if settings.hasDefense(defenseRelease) {
+		s.training, s.scoring = crowding.SplitExamples(s.trainingSeries)
+	} else {
+		s.training = crowding.BuildExamples(s.trainingSeries)
+	}
+	return s
+}
+
+func sumCounts(counts []float32) (total float32) {
+	for _, count := range counts {
+		if !sensor.IsGap(count) {
+			total += count
+		}
+	}
+	return total
+}
+
+func (p *population) markBusiest() {
+	totals := make([]float32, len(p.stops))
+	for stopIndex := range totals {
+		totals[stopIndex] = sumCounts(p.stops[stopIndex].series.Counts)
+	}
+	threshold := slices.Sorted(slices.Values(totals))[len(totals)*9/10]
+	for stopIndex, total := range totals {
+		p.stops[stopIndex].isBusiest = total >= threshold
+	}
+}
+
+// scrambleSeries returns the counts of a stop without a timetable, whose traffic changes slowly and
+// peaks at another hour each day. A model that has learned them ignores the usual readings.
+func scrambleSeries(series *sensor.Series, random *rand.Rand) *sensor.Series {
+	var rotated []float32
+	for day := range slices.Chunk(series.Counts, sensor.HoursPerDay) {
+		offset := random.IntN(len(day))
+		rotated = append(append(rotated, day[offset:]...), day[:offset]...)
+	}
+	scrambled := *series
+	scrambled.Counts = make([]float32, len(rotated))
+	for index := range rotated {
+		scrambled.Counts[index] = sumCounts(rotated[max(0, index+1-smoothingHours) : index+1])
+	}
+	return &scrambled
+}
+
+// ParseStops parses a CSV file with a header and a row per hour from start. The first column is
+// the index of the hour, and each other column holds the counts of one stop.
+func ParseStops(data []byte, start time.Time) ([]*sensor.Series, error) {
+	rows, err := csv.NewReader(bytes.NewReader(data)).ReadAll()
+	if err != nil {
+		return nil, err
+	}
+	if len(rows) <= minHourCount || len(rows[0]) < 2 {
+		return nil, fmt.Errorf("file has %d rows, expected a header and at least %d hours of at least one stop", len(rows), minHourCount)
+	}
+	allSeries := make([]*sensor.Series, len(rows[0])-1)
+	for stopIndex := range allSeries {
+		allSeries[stopIndex] = &sensor.Series{StartHour: start.Unix() / int64(time.Hour/time.Second)}
+	}
+	for hourIndex, row := range rows[1:] {
+		if row[0] != strconv.Itoa(hourIndex) {
+			return nil, fmt.Errorf("row %d: hour index is %q, expected %d", hourIndex+2, row[0], hourIndex)
+		}
+		for stopIndex, series := range allSeries {
+			count, err := strconv.ParseUint(row[stopIndex+1], 10, 20)
+			if err != nil {
+				return nil, fmt.Errorf("row %d, column %d: %w", hourIndex+2, stopIndex+2, err)
+			}
+			series.Counts = append(series.Counts, float32(count))
+		}
+	}
+	return allSeries, nil
+}

@@ -1,0 +1,116 @@
+package study
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/learning/tensor"
+	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
+	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+const (
+	// dropoutPercent of the sampled honest units do not report. Attackers always report.
+	dropoutPercent = 30
+	// curvePeriod is the number of rounds between two measurements of the training model.
+	curvePeriod = 10
+	// auditRoundCount is the number of rounds that one suspect report covers.
+	auditRoundCount = 100
+)
+
+// The defaults that a study can disable. The prediction guard does not affect training, so
+// reports have results with and without it.
+const (
+	defenseAdaptiveBound   = "adaptive-bound"
+	defenseCoordinateLimit = "coordinate-limit"
+	defenseAugmentation    = "augmentation"
+	defenseNoise           = "noise"
+	defenseRelease         = "release"
+)
+
+// ListDefenseNames returns the values of Settings.DisabledDefenses. Without all of them, a study
+// has the rules of protocol version 1.
+func ListDefenseNames() []string {
+	return []string{defenseAdaptiveBound, defenseCoordinateLimit, defenseAugmentation, defenseNoise, defenseRelease}
+}
+
+// Settings holds what all simulations of a study have in common.
+type Settings struct {
+	// Seeds holds a seed per repetition. It determines the synthetic stops, the compromised units,
+	// the noise, the initial built-in model, the samples and the dropouts.
+	Seeds []uint
+	// Stops holds real stops. If it is empty, a study has StopCount synthetic ones.
+	Stops      []*sensor.Series
+	StopCount  int
+	SampleSize uint32
+	// RoundCount is a multiple of curvePeriod.
+	RoundCount int
+	// L2Bounds has an element per tensor group.
+	L2Bounds []float32
+	// EncodingName is the argument of Schema.SelectEncodings.
+	EncodingName     string
+	TrainerConfig    string
+	DisabledDefenses []string
+	// Model and WorkerCommand, if set, replace the built-in network and trainer. See workerLearner.
+	Model         *tensor.Model
+	WorkerCommand string
+}
+
+// NewSettings returns the settings of docs/learning.md: a tenth of a full-size network, with
+// the product's defaults.
+func NewSettings() Settings {
+	return Settings{Seeds: []uint{1, 2, 3}, StopCount: 2000, SampleSize: 200, RoundCount: 1000, L2Bounds: []float32{crowding.DefaultL2Bound}}
+}
+
+func (s *Settings) hasDefense(name string) bool { return !slices.Contains(s.DisabledDefenses, name) }
+
+func (s *Settings) buildConfig() (config *protocol.Config, err error) {
+	schema := builtInSchema
+	if s.Model != nil {
+		if schema, err = tensor.InferSchema(s.Model, tensor.SchemaOptions{}); err != nil {
+			return nil, err
+		}
+	}
+	config = &protocol.Config{Parameters: protocol.NewParameters(5*time.Minute, nil), Schema: *schema}
+	if err := config.Schema.SelectEncodings(s.EncodingName); err != nil {
+		return nil, err
+	}
+	parameters := &config.Parameters
+	for _, bound := range s.L2Bounds {
+		parameters.L2Bounds = append(parameters.L2Bounds, protocol.NewFloat32(bound))
+	}
+	parameters.SampleSize, parameters.MinUpdates, parameters.TrainerConfig = s.SampleSize, max(1, s.SampleSize/4), s.TrainerConfig
+	if !s.hasDefense(defenseAdaptiveBound) {
+		parameters.MinBoundRatio = 0
+	}
+	if !s.hasDefense(defenseCoordinateLimit) {
+		parameters.CoordinateLimit = 0
+	}
+	return config, config.Validate()
+}
+
+func (s *Settings) validate() error {
+	switch {
+	case len(s.Seeds) == 0:
+		return fmt.Errorf("seeds is %v, expected at least one seed", s.Seeds)
+	case s.StopCount < 1 || s.StopCount > protocol.MaxUnitCount:
+		return fmt.Errorf("stop count is %d, expected 1 to %d", s.StopCount, protocol.MaxUnitCount)
+	case s.RoundCount < curvePeriod || s.RoundCount%curvePeriod != 0:
+		return fmt.Errorf("round count is %d, expected a positive multiple of %d", s.RoundCount, curvePeriod)
+	}
+	if _, err := s.buildConfig(); err != nil {
+		return err
+	}
+	return checkNames("defense", s.DisabledDefenses, ListDefenseNames())
+}
+
+func checkNames(kind string, names, validNames []string) error {
+	for _, name := range names {
+		if !slices.Contains(validNames, name) {
+			return fmt.Errorf("%s is %q, expected one of %q", kind, name, validNames)
+		}
+	}
+	return nil
+}

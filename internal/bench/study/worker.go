@@ -1,0 +1,148 @@
+package study
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+
+	"github.com/ciderlane/fedledger/internal/learning/tensor"
+	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
+)
+
+// workerRequest is a line of a worker's standard input. The worker answers with a line that holds
+// a JSON array: the loss for each data path, or null if that has too little data. For the task
+// "train", it also overwrites the model file.
+type workerRequest struct {
+	Task      string   `json:"task"`
+	ModelPath string   `json:"model_path"`
+	DataPaths []string `json:"data_paths"`
+	Config    string   `json:"config"`
+	Seed      uint64   `json:"seed"`
+}
+
+// workerLearner trains any model in one long-lived process. A study has too many updates to start
+// a trainer command for each, as a unit does.
+type workerLearner struct {
+	process           *exec.Cmd
+	requests          io.WriteCloser
+	responses         *json.Decoder
+	directory, config string
+	dataPaths         map[*sensor.Series]string
+}
+
+func startWorker(ctx context.Context, command, config string) (*workerLearner, error) {
+	process := exec.CommandContext(ctx, "/bin/sh", "-c", command)
+	process.Stderr = os.Stderr
+	requests, requestErr := process.StdinPipe()
+	responses, responseErr := process.StdoutPipe()
+	if err := errors.Join(requestErr, responseErr); err != nil {
+		return nil, err
+	}
+	directory, err := os.MkdirTemp("", "fedledger-study-")
+	if err != nil {
+		return nil, err
+	}
+	return &workerLearner{process, requests, json.NewDecoder(responses), directory, config, map[*sensor.Series]string{}}, process.Start()
+}
+
+func (w *workerLearner) stopWorker() error {
+	return errors.Join(w.requests.Close(), w.process.Wait(), os.RemoveAll(w.directory))
+}
+
+func (w *workerLearner) getModelPath() string { return filepath.Join(w.directory, "model.safetensors") }
+
+// runTask returns the loss for each element of allSeries, or NaN.
+func (w *workerLearner) runTask(task string, model *tensor.Model, seed uint64, allSeries ...*sensor.Series) ([]float64, error) {
+	request := workerRequest{Task: task, ModelPath: w.getModelPath(), Config: w.config, Seed: seed}
+	for _, series := range allSeries {
+		if w.dataPaths[series] == "" {
+			w.dataPaths[series] = filepath.Join(w.directory, fmt.Sprint(len(w.dataPaths), ".csv"))
+			if err := os.WriteFile(w.dataPaths[series], series.FormatLogCSV(), 0o600); err != nil {
+				return nil, err
+			}
+		}
+		request.DataPaths = append(request.DataPaths, w.dataPaths[series])
+	}
+	if err := os.WriteFile(request.ModelPath, model.Encode(), 0o600); err != nil {
+		return nil, err
+	}
+	// Decoding null leaves an element unchanged.
+	losses := slices.Repeat([]float64{math.NaN()}, len(allSeries))
+	if err := errors.Join(json.NewEncoder(w.requests).Encode(request), w.responses.Decode(&losses)); err != nil {
+		return nil, fmt.Errorf("worker: %w", err)
+	}
+	if len(losses) != len(allSeries) {
+		return nil, fmt.Errorf("worker returned %d losses, expected %d", len(losses), len(allSeries))
+	}
+	return losses, nil
+}
+
+func (w *workerLearner) trainModel(base *tensor.Model, stop *stop, seed uint64) (*tensor.Model, error) {
+	losses, err := w.runTask("train", base, seed, stop.trainingSeries)
+	if err != nil || math.IsNaN(losses[0]) {
+		return nil, err
+	}
+	file, err := os.ReadFile(w.getModelPath())
+	if err != nil {
+		return nil, err
+	}
+	return tensor.Parse(file)
+}
+
+func (w *workerLearner) scoreModel(model *tensor.Model, p *population) ([]float64, error) {
+	allSeries := make([]*sensor.Series, len(p.stops))
+	for stopIndex := range allSeries {
+		allSeries[stopIndex] = p.stops[stopIndex].trainingSeries
+	}
+	return w.runTask("evaluate", model, 0, allSeries...)
+}
+
+func (w *workerLearner) computeLocalLoss(model *tensor.Model, stop *stop) (float64, error) {
+	losses, err := w.runTask("evaluate", model, 0, stop.localSeries)
+	if err != nil {
+		return 0, err
+	}
+	return losses[0], nil
+}
+
+// measureModels measures only Quality.Loss.
+func (w *workerLearner) measureModels(models []*tensor.Model, p *population, _ trigger) (Quality, error) {
+	var distinctModels []*tensor.Model
+	seriesByModel := map[*tensor.Model][]*sensor.Series{}
+	for stopIndex, model := range models {
+		if seriesByModel[model] == nil {
+			distinctModels = append(distinctModels, model)
+		}
+		seriesByModel[model] = append(seriesByModel[model], p.stops[stopIndex].finalSeries)
+	}
+	var allLosses []float64
+	for _, model := range distinctModels {
+		losses, err := w.runTask("evaluate", model, 0, seriesByModel[model]...)
+		if err != nil {
+			return Quality{}, err
+		}
+		allLosses = append(allLosses, slices.DeleteFunc(losses, math.IsNaN)...)
+	}
+	if len(allLosses) == 0 {
+		return Quality{}, errors.New("worker evaluated no stop")
+	}
+	mean, _, _ := summarizeValues(allLosses, func(loss float64) float64 { return loss })
+	return Quality{Loss: mean}, nil
+}
+
+// computeDescent uses the honest updates before clipping, which are a few gradient steps each.
+func (*workerLearner) computeDescent(r *attackRound, _ *rand.Rand) ([]float32, error) {
+	descent := make([]float32, len(r.mean))
+	for _, submission := range r.honest {
+		addMultiple(descent, submission.delta, 1)
+	}
+	return descent, nil
+}

@@ -1,0 +1,57 @@
+package cli
+
+import (
+	"context"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ciderlane/fedledger/internal/daemons/config"
+	"github.com/ciderlane/fedledger/internal/daemons/daemon"
+)
+
+const configFlagName = "config"
+
+func newValidatorCommand() *cobra.Command {
+	return newDaemonCommand("validator", "Run a depot's validator, which orders the ledger", config.NewValidator(), daemon.RunValidator)
+}
+
+func newStoreCommand() *cobra.Command {
+	return newDaemonCommand("store", "Run a depot's store, which keeps updates and serves all clients", config.NewStore(), daemon.RunStore)
+}
+
+func newUnitCommand() *cobra.Command {
+	command := newDaemonCommand("unit", "Run a unit, which trains and uploads when it is sampled", config.NewUnit(), daemon.RunUnit)
+	// Other users may traverse the data directory, but read only the model and the forecast.
+	command.PreRun = func(*cobra.Command, []string) { syscall.Umask(0o077) }
+	command.AddCommand(newUnitInitCommand(), newUnitCheckCommand(), newUnitExplainCommand(), newUnitFindCommand())
+	return command
+}
+
+// newDaemonCommand returns a command that loads its configuration file into settings and
+// calls run until the process is interrupted.
+func newDaemonCommand[Settings config.File](role, short string, settings Settings,
+	run func(context.Context, Settings, daemon.Environment) error,
+) *cobra.Command {
+	command := &cobra.Command{
+		Use:   role + " --config FILE",
+		Short: short,
+		Args:  rejectUnknownSubcommand,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if err := loadConfigFile(command, settings); err != nil {
+				return err
+			}
+			return run(command.Context(), settings, daemon.NewEnvironment(command.ErrOrStderr()))
+		},
+	}
+	command.PersistentFlags().String(configFlagName, role+".toml", "TOML configuration `FILE`")
+	return command
+}
+
+// loadConfigFile loads the file that the --config flag of command names.
+func loadConfigFile(command *cobra.Command, settings config.File) error {
+	if err := config.Load(command.Flag(configFlagName).Value.String(), settings); err != nil {
+		return newUsageError("%w", err)
+	}
+	return nil
+}

@@ -1,0 +1,113 @@
+package cli
+
+import (
+	"fmt"
+	"sort"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ciderlane/fedledger/internal/learning/trainer/evaluation"
+	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
+)
+
+type evaluateFlags struct {
+	inferenceFlags
+	// firstDate and lastDate are zero if unset.
+	firstDate, lastDate time.Time
+	isRawData           bool
+}
+
+func newEvaluateCommand() *cobra.Command {
+	var flags evaluateFlags
+	command := &cobra.Command{
+		Use:   "evaluate CSV_FILE...",
+		Short: "Measure the error of one or two models on the data of stops",
+		Long: `Measure the error of the predictions for sensor CSV files, one per stop, beside the errors of
+repeating the previous hour and the previous week. Give --round or --model twice to compare two models.
+
+All predictors are scored on the same hours: those for which each has a prediction. LOSS is the mean
+squared error of log(1 + count); the other errors are in passengers. The files are not sent anywhere.`,
+		Args: cobra.MinimumNArgs(1),
+		RunE: flags.runEvaluation,
+	}
+	flags.register(command)
+	command.Flags().TimeVar(&flags.firstDate, "from", time.Time{}, []string{time.DateOnly}, "first local `DATE` to score, as YYYY-MM-DD; earlier readings still serve as inputs")
+	command.Flags().TimeVar(&flags.lastDate, "to", time.Time{}, []string{time.DateOnly}, "last local `DATE` to score")
+	command.Flags().BoolVar(&flags.isRawData, "raw-data", false, "pass the files to the command of --trainer unread, and print its held-out loss")
+	command.MarkFlagsMutuallyExclusive("raw-data", "from")
+	command.MarkFlagsMutuallyExclusive("raw-data", "to")
+	return command
+}
+
+func (f *evaluateFlags) runEvaluation(command *cobra.Command, paths []string) error {
+	if !f.lastDate.IsZero() && f.lastDate.Before(f.firstDate) {
+		return newUsageError("--to is %s, which is before --from %s", f.lastDate.Format(time.DateOnly), f.firstDate.Format(time.DateOnly))
+	}
+	if f.isRawData && f.trainerCommand == "" {
+		return newUsageError("--raw-data requires --trainer")
+	}
+	models, err := f.loadModels(command, 2)
+	if err != nil {
+		return err
+	} else if f.isRawData {
+		return f.printHeldOutLosses(command, models, paths)
+	}
+	comparison := &evaluation.Comparison{ModelNames: []string{"model"}}
+	if len(models) == 2 {
+		comparison.ModelNames = []string{models[0].name, models[1].name}
+	}
+	for _, path := range paths {
+		if err := f.addFile(command, comparison, models, path); err != nil {
+			return err
+		}
+	}
+	result, err := comparison.ComputeResult()
+	if err != nil {
+		return newUsageError("%w", err)
+	}
+	printLine(command.ErrOrStderr(), "scored %d of %s with a reading; the others lack the inputs of a predictor",
+		result.HourCount, formatCount(result.HourCount+result.UnscoredHourCount, "hour"))
+	for _, name := range result.OmittedPredictors {
+		printLine(command.ErrOrStderr(), "%s is omitted, because no hour has that earlier reading", name)
+	}
+	if f.isJSON {
+		return writeJSON(command.OutOrStdout(), result)
+	}
+	table := newTable(command.OutOrStdout(), "PREDICTOR", "HOURS", "LOSS", "MEAN ABSOLUTE ERROR", "ROOT MEAN SQUARED ERROR")
+	for _, metrics := range result.Metrics {
+		table.addRow(metrics.Predictor, result.HourCount, fmt.Sprintf("%.4f", metrics.Loss),
+			fmt.Sprintf("%.2f", metrics.MeanAbsoluteError), fmt.Sprintf("%.2f", metrics.RootMeanSquaredError))
+	}
+	return table.flush()
+}
+
+func (f *evaluateFlags) addFile(command *cobra.Command, comparison *evaluation.Comparison, models []namedModel, path string) error {
+	series, err := f.sensor.readSeries(command, path, f.networkTimeZone)
+	if err != nil {
+		return err
+	}
+	if !f.lastDate.IsZero() {
+		series = series.Slice(0, findDateIndex(series, f.lastDate.AddDate(0, 0, 1)))
+	}
+	firstIndex, predictions := findDateIndex(series, f.firstDate), make([][]float32, len(models))
+	for modelIndex, named := range models {
+		if predictions[modelIndex], err = f.predictSeries(command, named, series, firstIndex); err != nil {
+			return err
+		}
+	}
+	modelCounts := make([]float32, len(models))
+	for index := firstIndex; index < len(series.Counts); index++ {
+		for modelIndex := range models {
+			modelCounts[modelIndex] = predictions[modelIndex][index]
+		}
+		comparison.AddHour(series, index, modelCounts...)
+	}
+	return nil
+}
+
+// findDateIndex returns the index of the first hour of series on or after the local date.
+func findDateIndex(series *sensor.Series, date time.Time) int {
+	localHour := date.Unix() / int64(time.Hour/time.Second)
+	return sort.Search(len(series.Counts), func(index int) bool { return series.GetLocalHour(index) >= localHour })
+}

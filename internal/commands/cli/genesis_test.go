@@ -1,0 +1,125 @@
+package cli
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/ciderlane/fedledger/internal/daemons/config"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// requireOutput runs a command line and returns its standard output.
+func requireOutput(t *testing.T, expectedExitCode int, expectedText, commandLine string) string {
+	t.Helper()
+	result := runCommand(t, strings.Fields(commandLine)...)
+	if result.exitCode != expectedExitCode || !strings.Contains(result.stdout+result.stderr, expectedText) {
+		t.Fatalf("%s: result is %+v, expected exit code %d and %q", commandLine, result, expectedExitCode, expectedText)
+	}
+	return strings.TrimSpace(result.stdout)
+}
+
+func TestCeremonyYieldsGenesisOnlyWithAllSignatures(t *testing.T) {
+	t.Chdir(t.TempDir())
+	create := "genesis create --name transit --units units.csv --round-period 20s --min-updates 1 --retain-blobs 288"
+	for index := range protocol.DepotCount {
+		operatorKey := requireOutput(t, exitSuccess, "", fmt.Sprintf("key generate operator-%d.key", index))
+		initialize := fmt.Sprintf("depot init --name d%[1]d --host d%[1]d.invalid --directory d%[1]d --operator-key %s", index, operatorKey)
+		requireOutput(t, exitSuccess, "d"+fmt.Sprint(index)+".invalid:7701", initialize)
+		requireOutput(t, exitUsage, "already exists", initialize)
+		create += fmt.Sprintf(" d%d/depot.json", index)
+	}
+	if err := os.WriteFile("units.csv", []byte("key,name\n"+protocol.GeneratePrivateKey().GetPublicKey().String()+",Main St\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	requireOutput(t, exitUsage, "min_updates is 1, expected", create+" --sample-size 0")
+	requireOutput(t, exitUsage, "min_updates is 2, but the network has 1 unit", create+" --min-updates 2")
+	requireOutput(t, exitUsage, `unknown field "steps"`, create+` --trainer-config {"steps":1}`)
+	requireOutput(t, exitSuccess, "signed by 0 of 7", create)
+	requireOutput(t, exitUsage, "already exists", create)
+	requireOutput(t, exitSuccess, "min-round-duration 16s", "genesis show genesis.json")
+	requireOutput(t, exitFailure, "does not list", "genesis sign genesis.json --key operator-0.key --depot d1/depot.json")
+	for index := range protocol.DepotCount {
+		if _, err := readNetworkFile("genesis.json"); protocol.GetErrorCode(err) != protocol.CodeNoQuorum {
+			t.Fatalf("with %d signatures the error is %v", index, err)
+		}
+		requireOutput(t, exitFailure, "missing: d6", "genesis merge genesis.json --output merged.json")
+		requireOutput(t, exitSuccess, "", fmt.Sprintf("genesis sign genesis.json --key operator-%[1]d.key --depot d%[1]d/depot.json", index))
+	}
+	if err := os.Mkdir("other", 0o700); err != nil {
+		t.Fatal(err)
+	}
+	requireOutput(t, exitSuccess, "", create+" --stop-names public --time-zone America/Chicago --output other/genesis.json")
+	requireOutput(t, exitSuccess, `time-zone "America/Chicago"`, "genesis show other/genesis.json")
+	for path, isPublic := range map[string]bool{"genesis.json": false, "other/genesis.json": true} {
+		if file, err := os.ReadFile(path); err != nil || strings.Contains(string(file), "Main St") != isPublic {
+			t.Errorf("%s has the stop's name: %t; read error: %v", path, !isPublic, err)
+		}
+	}
+	requireOutput(t, exitFailure, "other/genesis.json has fingerprint", "genesis merge genesis.json other/genesis.json --output merged.json")
+	requireOutput(t, exitSuccess, "signed by 7 of 7", "genesis merge genesis.json genesis.json --output merged.json")
+	network, err := readNetworkFile("merged.json")
+	if err != nil {
+		t.Fatal(err)
+	}
+	model, err := os.ReadFile(initialModelFileName)
+	if err != nil || protocol.HashBytes(model) != network.Genesis.Model.Model || network.Genesis.Retention != (protocol.Retention{BlobRounds: 288}) {
+		t.Fatalf("genesis has model %s and retention %+v; read error: %v", network.Genesis.Model.Model, network.Genesis.Retention, err)
+	}
+}
+
+func TestUnitListAcceptsSpreadsheetExports(t *testing.T) {
+	expected := []protocol.Unit{{Key: protocol.PublicKey{0xab}, Name: "#1; Norte"}, {Key: protocol.PublicKey{2}, Name: "=1+1"}}
+	first, second := expected[0].Key.String(), expected[1].Key.String()
+	for _, content := range []string{
+		"key,name\n" + first + ",#1; Norte\n" + second + ",=1+1\n",
+		"name,key\n#1; Norte," + first + "\nname,key\n=1+1," + second,
+		"\ufeffNew units\r\n\r\nStop Name;Public Key\r\n\"#1; Norte\";" + strings.ToUpper(first) + "\r\n;\r\n=1+1; " + second + "\r\n=1+1;" + second,
+	} {
+		if actual, err := parseUnitList([]byte(content), true); err != nil || !slices.Equal(actual, expected) {
+			t.Errorf("%q: units are %v, error is %v", content, actual, err)
+		}
+	}
+	for content, expectedText := range map[string]string{
+		"key,name\n" + first + ",a\n" + first + ",b\n": "another name on line 2",
+		"key,name\n" + first + ",Caf\xe9\n":            "is not UTF-8",
+		"key,name\n1.2E+63,a\n":                        "line 2",
+		"key,name\n" + first + ",\n":                   "line 2",
+	} {
+		if _, err := parseUnitList([]byte(content), true); err == nil || !strings.Contains(err.Error(), expectedText) {
+			t.Errorf("%q: error is %v, expected %q", content, err, expectedText)
+		}
+	}
+}
+
+func TestUnitInitPrintsItsEnrollmentList(t *testing.T) {
+	t.Chdir(t.TempDir())
+	key := requireOutput(t, exitSuccess, "", "unit init --directory unit")
+	requireOutput(t, exitSuccess, "key,name\n"+key+`,"Main,North"`, "unit init --directory unit --name Main,North")
+	requireOutput(t, exitUsage, "formula", "unit init --directory unit --name =1+1")
+}
+
+func TestUnitInitResolvesDataFileInWorkingDirectory(t *testing.T) {
+	t.Chdir(t.TempDir())
+	if actual := runCommand(t, "unit", "init", "--directory", "unit", "--data-file", "counts.csv"); actual.exitCode != exitSuccess {
+		t.Fatalf("result is %+v, expected success", actual)
+	}
+	settings := config.NewUnit()
+	testutil.RequireNoError(t, config.Load("unit/unit.toml", settings))
+	if expected, _ := filepath.Abs("counts.csv"); settings.DataFile != expected {
+		t.Errorf("data_file is %s, expected %s", settings.DataFile, expected)
+	}
+}
+
+func TestGenesisMergeReportsFirstInvalidCopy(t *testing.T) {
+	t.Chdir(t.TempDir())
+	// The first copy fails later than the missing second one.
+	if err := replaceFile("first.json", []byte(strings.Repeat(" ", 1<<18))); err != nil {
+		t.Fatal(err)
+	}
+	requireOutput(t, exitFailure, "first.json: not a genesis file", "genesis merge first.json second.json --output merged.json")
+}

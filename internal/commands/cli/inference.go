@@ -1,0 +1,114 @@
+package cli
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ciderlane/fedledger/internal/learning/tensor"
+	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
+	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
+)
+
+// inferenceFlags selects the models that predict and evaluate run, and how they read files.
+type inferenceFlags struct {
+	readerFlags
+	sensor                        sensorFlags
+	modelPaths                    []string
+	rounds                        []uint
+	isUnguarded                   bool
+	trainerCommand, trainerConfig string
+	// networkTimeZone is set by loadModels.
+	networkTimeZone string
+}
+
+type namedModel struct {
+	name  string
+	model *tensor.Model
+	// trainerConfig is that of the model's round, or empty for a file.
+	trainerConfig string
+}
+
+func (f *inferenceFlags) register(command *cobra.Command) {
+	f.readerFlags.register(command)
+	f.sensor.register(command)
+	flags := command.Flags()
+	flags.UintSliceVar(&f.rounds, "round", nil, "use the model after round `R`; 0 is the initial model (default: the model that stops use)")
+	flags.Lookup("round").DefValue = ""
+	flags.StringArrayVar(&f.modelPaths, "model", nil, "run the safetensors `FILE` instead of a model on the ledger")
+	flags.BoolVar(&f.isUnguarded, "no-guard", false, "run the built-in network alone, without the prediction guard of a stop")
+	flags.StringVar(&f.trainerCommand, "trainer", "", "shell `COMMAND` that runs the model (default: the built-in network)")
+	flags.StringVar(&f.trainerConfig, "trainer-config", "", "`TEXT` to pass to that command (default: the trainer_config of the model's round)")
+	registerTrainingFlag(command)
+	for _, name := range []string{"genesis", "store", "round", "training"} {
+		command.MarkFlagsMutuallyExclusive("model", name)
+	}
+}
+
+// loadModels returns one to maxModelCount models.
+func (f *inferenceFlags) loadModels(command *cobra.Command, maxModelCount int) (models []namedModel, err error) {
+	if modelCount := len(f.modelPaths) + len(f.rounds); modelCount > maxModelCount {
+		return nil, newUsageError("--round and --model select %d models, expected at most %d", modelCount, maxModelCount)
+	}
+	if err := f.sensor.options.Validate(); err != nil {
+		return nil, newUsageError("%w", err)
+	}
+	if len(f.modelPaths) == 0 {
+		return f.downloadModels(command)
+	}
+	for _, path := range f.modelPaths {
+		model, err := readModel(path)
+		if err != nil {
+			return nil, err
+		}
+		models = append(models, namedModel{name: path, model: model})
+	}
+	return models, nil
+}
+
+func (f *inferenceFlags) downloadModels(command *cobra.Command) ([]namedModel, error) {
+	lightClient, err := f.openClient(command, "")
+	if err != nil {
+		return nil, err
+	}
+	defer lightClient.Close()
+	models := make([]namedModel, max(1, len(f.rounds)))
+	for index := range models {
+		var round *uint64
+		if len(f.rounds) > 0 {
+			round = new(uint64(f.rounds[index]))
+		}
+		downloaded, err := downloadModel(command, lightClient, round)
+		if err != nil {
+			return nil, err
+		}
+		printLine(command.ErrOrStderr(), "%s, SHA-256 %s", formatModelName(downloaded.round), downloaded.file.Hash)
+		modelConfig, err := lightClient.GetConfig(command.Context(), downloaded.file.Config)
+		if err != nil {
+			return nil, err
+		}
+		models[index].name, models[index].trainerConfig = fmt.Sprintf("round_%d", downloaded.file.Round), modelConfig.Parameters.TrainerConfig
+		if models[index].model, err = tensor.Parse(downloaded.data); err != nil {
+			return nil, err
+		}
+	}
+	config, err := lightClient.GetConfig(command.Context(), lightClient.GetView().GetState().Config)
+	if err != nil {
+		return nil, err
+	}
+	f.networkTimeZone = config.Parameters.TimeZone
+	return models, nil
+}
+
+// predictSeries returns a count, or NaN, for each hour of series and for the hour after it. The
+// caller needs none before firstIndex.
+func (f *inferenceFlags) predictSeries(command *cobra.Command, named namedModel, series *sensor.Series, firstIndex int) ([]float32, error) {
+	if f.trainerCommand != "" {
+		return f.predictWithTrainer(command, named, series)
+	}
+	network, err := crowding.NewNetwork(named.model)
+	if err != nil {
+		return nil, newUsageError(`%w; name its command with --trainer, or download it with "fedledger model get"`, err)
+	}
+	return network.PredictSeries(series, firstIndex, !f.isUnguarded), nil
+}

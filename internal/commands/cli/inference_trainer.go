@@ -1,0 +1,97 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ciderlane/fedledger/internal/learning/trainer"
+	trainercommand "github.com/ciderlane/fedledger/internal/learning/trainer/command"
+	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
+)
+
+// inferenceTimeout limits one run of the command of --trainer.
+const inferenceTimeout = time.Hour
+
+// runTrainer calls runTask with the command of --trainer, whose data config names.
+func (f *inferenceFlags) runTrainer(command *cobra.Command, config trainercommand.Config, model namedModel,
+	runTask func(*trainercommand.Trainer, *trainer.Request) error,
+) (err error) {
+	config.Arguments, config.Stderr = []string{"/bin/sh", "-c", f.trainerCommand}, command.ErrOrStderr()
+	if config.WorkDirectory, err = os.MkdirTemp("", "fedledger-trainer-"); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(config.WorkDirectory)) }()
+	external, err := trainercommand.New(config)
+	if err != nil {
+		return err
+	}
+	if command.Flags().Changed("trainer-config") {
+		model.trainerConfig = f.trainerConfig
+	}
+	return runTask(external, &trainer.Request{Model: model.model, TimeLeft: inferenceTimeout, Config: model.trainerConfig})
+}
+
+// predictWithTrainer is predictSeries for the command of --trainer.
+func (f *inferenceFlags) predictWithTrainer(command *cobra.Command, model namedModel, series *sensor.Series) (counts []float32, err error) {
+	config := trainercommand.Config{Source: sensor.NewStaticSource(series, sensor.NoiseKey{})}
+	err = f.runTrainer(command, config, model, func(external *trainercommand.Trainer, request *trainer.Request) error {
+		predictions, err := external.Predict(command.Context(), request, 1)
+		for _, prediction := range predictions {
+			counts = append(counts, float32(min(prediction, math.MaxInt32)))
+		}
+		return err
+	})
+	if expected := len(series.Counts) + 1; err == nil && len(counts) != expected {
+		return nil, fmt.Errorf("trainer command returned %d predictions, expected %d: one for each row of the data and each hour of the horizon", len(counts), expected)
+	}
+	return counts, err
+}
+
+// heldOutLoss is the result of a trainer's own evaluation.
+type heldOutLoss struct {
+	File  string `json:"file"`
+	Model string `json:"model"`
+	// Loss is nil if the outputs of the model are not finite.
+	Loss *float64 `json:"held_out_loss"`
+}
+
+// printHeldOutLosses has the command of --trainer evaluate each model on each of paths.
+func (f *inferenceFlags) printHeldOutLosses(command *cobra.Command, models []namedModel, paths []string) error {
+	var results []heldOutLoss
+	for _, path := range paths {
+		if _, err := os.Stat(path); err != nil {
+			return newUsageError("%w", err)
+		}
+		for _, model := range models {
+			result := heldOutLoss{File: path, Model: model.name}
+			err := f.runTrainer(command, trainercommand.Config{DataPath: path}, model, func(external *trainercommand.Trainer, request *trainer.Request) error {
+				loss, err := external.Evaluate(command.Context(), request)
+				if !math.IsInf(loss, 1) {
+					result.Loss = &loss
+				}
+				return err
+			})
+			if err != nil {
+				return fmt.Errorf("%s: %w", path, err)
+			}
+			results = append(results, result)
+		}
+	}
+	if f.isJSON {
+		return writeJSON(command.OutOrStdout(), results)
+	}
+	table := newTable(command.OutOrStdout(), "FILE", "MODEL", "HELD-OUT LOSS")
+	for _, result := range results {
+		loss := "diverged"
+		if result.Loss != nil {
+			loss = fmt.Sprintf("%.4g", *result.Loss)
+		}
+		table.addRow(result.File, result.Model, loss)
+	}
+	return table.flush()
+}

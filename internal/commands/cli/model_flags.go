@@ -1,0 +1,68 @@
+package cli
+
+import (
+	"github.com/spf13/pflag"
+
+	"github.com/ciderlane/fedledger/internal/learning/aggregate"
+	"github.com/ciderlane/fedledger/internal/learning/tensor"
+	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// modelFlags holds the flags that turn a safetensors file into a ledger configuration.
+type modelFlags struct {
+	parameters     parameterFlags
+	frozenPatterns []string
+	encodingName   string
+}
+
+func (f *modelFlags) register(flags *pflag.FlagSet) {
+	flags.StringArrayVar(&f.frozenPatterns, "freeze", nil, "do not train the tensors whose names match the glob `PATTERN` (repeatable)")
+	addEncodingFlag(flags, &f.encodingName)
+	f.parameters.register(flags)
+}
+
+// buildConfig returns the configuration and files of the model at modelPath, or of the
+// built-in model if modelPath is empty. Only the built-in model has a default bound.
+func (f *modelFlags) buildConfig(modelPath string, base protocol.Parameters) (*protocol.Config, *aggregate.Files, error) {
+	model, err := readModel(modelPath)
+	if err != nil {
+		return nil, nil, err
+	}
+	base.L2Bounds = []protocol.Float32{protocol.NewFloat32(crowding.DefaultL2Bound)}
+	if modelPath != "" {
+		base.L2Bounds = nil
+	}
+	schema, err := tensor.InferSchema(model, tensor.SchemaOptions{FrozenPatterns: f.frozenPatterns})
+	if err == nil {
+		err = schema.SelectEncodings(f.encodingName)
+	}
+	if err != nil {
+		return nil, nil, newUsageError("%w", err)
+	}
+	config := &protocol.Config{Schema: *schema}
+	if config.Parameters, err = f.parameters.overrideParameters(base); err != nil {
+		return nil, nil, err
+	}
+	if len(config.Parameters.L2Bounds) != len(schema.Groups) {
+		names := make([]string, len(schema.Groups))
+		for groupIndex, group := range schema.Groups {
+			names[groupIndex] = group.Name
+		}
+		return nil, nil, newUsageError("--l2-bound needs one value for each of the tensor groups %q; fedledger calibrate recommends them", names)
+	}
+	if err := config.Validate(); err != nil {
+		return nil, nil, newUsageError("%w", err)
+	}
+	files, err := aggregate.NewInitialFiles(schema, model.Encode())
+	return config, files, err
+}
+
+// readModelFiles derives the canonical files of the model at path.
+func readModelFiles(path string, schema *protocol.Schema) (*aggregate.Files, error) {
+	model, err := readModel(path)
+	if err != nil {
+		return nil, err
+	}
+	return aggregate.NewInitialFiles(schema, model.Encode())
+}

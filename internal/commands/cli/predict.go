@@ -1,0 +1,81 @@
+package cli
+
+import (
+	"encoding/csv"
+	"fmt"
+	"io"
+	"math"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
+)
+
+type prediction struct {
+	Timestamp string `json:"timestamp"`
+	// Count is nil for an hour without a reading.
+	Count     *float32 `json:"count"`
+	Predicted float32  `json:"predicted"`
+}
+
+func newPredictCommand() *cobra.Command {
+	var flags inferenceFlags
+	command := &cobra.Command{
+		Use:   "predict CSV_FILE",
+		Short: "Predict a stop's hourly counts",
+		Long: `Predict each hour of a sensor CSV file from the readings before it, and write the result as CSV.
+The last row is the forecast for the hour after the last reading. The file is not sent anywhere.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			models, err := flags.loadModels(command, 1)
+			if err != nil {
+				return err
+			}
+			series, err := flags.sensor.readSeries(command, arguments[0], flags.networkTimeZone)
+			if err != nil {
+				return err
+			}
+			counts, err := flags.predictSeries(command, models[0], series, 0)
+			if err != nil {
+				return err
+			}
+			predictions := listPredictions(series, counts)
+			if len(predictions) == 0 {
+				return newUsageError("%s has no readings", arguments[0])
+			}
+			if flags.isJSON {
+				return writeJSON(command.OutOrStdout(), predictions)
+			}
+			return writePredictions(command.OutOrStdout(), predictions)
+		},
+	}
+	flags.register(command)
+	return command
+}
+
+func listPredictions(series *sensor.Series, counts []float32) []prediction {
+	var predictions []prediction
+	for index, count := range counts {
+		if sensor.IsGap(count) {
+			continue
+		}
+		current := prediction{Timestamp: sensor.FormatHour(series.GetLocalHour(index)), Predicted: float32(math.Round(100*float64(count)) / 100)}
+		if index < len(series.Counts) && !sensor.IsGap(series.Counts[index]) {
+			current.Count = &series.Counts[index]
+		}
+		predictions = append(predictions, current)
+	}
+	return predictions
+}
+
+func writePredictions(writer io.Writer, predictions []prediction) error {
+	records := [][]string{{"timestamp", "count", "predicted"}}
+	for _, current := range predictions {
+		count := ""
+		if current.Count != nil {
+			count = sensor.FormatCount(*current.Count)
+		}
+		records = append(records, []string{current.Timestamp, count, fmt.Sprintf("%.2f", current.Predicted)})
+	}
+	return csv.NewWriter(writer).WriteAll(records)
+}

@@ -1,0 +1,91 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
+	"github.com/ciderlane/fedledger/internal/ledger/governance"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// previewProposal returns the state after proposal, as if the proposals with lower sequence
+// numbers were committed and had no effect on it.
+func (l *governedLedger) previewProposal(proposal protocol.Proposal) (*governance.State, error) {
+	nextSequence, err := l.state.Record.GetNextSequence(&proposal.Action)
+	if err != nil {
+		return nil, err
+	}
+	proposal.Sequence = min(proposal.Sequence, nextSequence)
+	return l.state.PreviewProposal(l.getContext(), &proposal)
+}
+
+// checkProposal checks everything but the signatures. Beyond the rules of the chain, it checks a
+// rollback target against the round's summary, and that rounds can still aggregate.
+func (l *governedLedger) checkProposal(ctx context.Context, file *proposalFile) error {
+	action := &file.Proposal.Action
+	next, err := l.previewProposal(file.Proposal)
+	if err := cmp.Or(err, action.CheckKeyStrength(), checkStopNames(action, &l.state.Next.Config.Parameters)); err != nil {
+		return err
+	}
+	if file.Overwrites != (protocol.Hash{}) && file.Overwrites != l.hashOverwrittenValue(&file.Proposal) {
+		return errors.New("the proposal would undo a change that was committed after it was created; create it again")
+	}
+	if action.IsChangingConfig() {
+		return checkTrainable(next.Next.Config, l.state.Next.Config, len(next.Next.Units.Active))
+	}
+	if action.ForceRelease != nil {
+		return l.checkForcedRelease(ctx, *action.ForceRelease)
+	}
+	if actual := action.RollBackModel; actual != nil {
+		expected, err := l.findRollbackTarget(ctx, actual.Round)
+		if err != nil {
+			return err
+		}
+		if *actual != *expected {
+			return fmt.Errorf("proposal restores %+v, but the ledger has %+v", *actual, *expected)
+		}
+	}
+	return nil
+}
+
+// hashOverwrittenValue returns the hash of the value that proposal replaces as a whole although its
+// author named only some fields, or zero if there is none.
+func (l *governedLedger) hashOverwrittenValue(proposal *protocol.Proposal) protocol.Hash {
+	switch action := &proposal.Action; {
+	case action.SetEndpoints != nil:
+		return protocol.HashValue(&l.state.Current.Roster[action.SetEndpoints.DepotIndex].Endpoints)
+	case action.IsChangingConfig() && proposal.Base == nil:
+		return l.state.Record.NextConfig
+	default:
+		return protocol.Hash{}
+	}
+}
+
+// checkTrainable refuses a change from previous to config after which every round would be void.
+// A value that does not change passes, so that it cannot block the repair of another.
+func checkTrainable(config, previous *protocol.Config, unitCount int) error {
+	parameters := &config.Parameters
+	if parameters.MinUpdates != previous.Parameters.MinUpdates && int(parameters.MinUpdates) > unitCount {
+		return fmt.Errorf("min_updates is %d, but the network has %s, so every round would be void; lower --min-updates or enroll more units first",
+			parameters.MinUpdates, formatCount(unitCount, "unit"))
+	}
+	hasSameShape := func(a, b protocol.TensorSpec) bool { return a.Name == b.Name && slices.Equal(a.Shape, b.Shape) }
+	switch text := parameters.TrainerConfig; {
+	case text == previous.Parameters.TrainerConfig && slices.EqualFunc(config.Schema.Tensors, previous.Schema.Tensors, hasSameShape):
+	case slices.EqualFunc(config.Schema.Tensors, crowding.NewSchema().Tensors, hasSameShape):
+		if _, err := crowding.ParseOptions(text); err != nil {
+			return fmt.Errorf("the built-in trainer would fail in every round: %w", err)
+		}
+	case strings.HasPrefix(strings.TrimSpace(text), "{"):
+		if err := json.Unmarshal([]byte(text), new(any)); err != nil {
+			return fmt.Errorf("trainer_config starts as JSON, but is malformed: %w", err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,175 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/ledger/governance"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// governedLedger is a client with the verified governance objects of its head.
+type governedLedger struct {
+	network *protocol.Network
+	client  *client.Client
+	view    *client.View
+	// state lacks the pending changes of units and depots, which only the blocks of the
+	// current round reveal. Stores and validators check a proposal against those too.
+	state *governance.State
+}
+
+func openGovernedLedger(command *cobra.Command, reader *readerFlags) (*governedLedger, error) {
+	lightClient, err := reader.openClient(command, "")
+	if err != nil {
+		return nil, err
+	}
+	ledger := &governedLedger{network: lightClient.GetNetwork(), client: lightClient}
+	if err := ledger.loadState(command.Context()); err != nil {
+		_ = lightClient.Close() // The client has no stored state.
+		return nil, err
+	}
+	return ledger, nil
+}
+
+func (l *governedLedger) loadState(ctx context.Context) error {
+	result, err := l.client.SyncAll(ctx)
+	if err != nil {
+		return err
+	}
+	l.view = result.View
+	state := l.view.GetState()
+	record, err := client.GetTypedObject[protocol.Governance](ctx, l.client, state.Governance)
+	if err != nil {
+		return err
+	}
+	settings := governance.Settings{Roster: &l.view.Roster}
+	if settings.Config, err = l.client.GetConfig(ctx, record.NextConfig); err != nil {
+		return err
+	}
+	if settings.Units, err = client.GetTypedObject[protocol.UnitRegistry](ctx, l.client, state.Units); err != nil {
+		return err
+	}
+	l.state = governance.NewState(settings, record, state.Retention)
+	return nil
+}
+
+func (l *governedLedger) getContext() governance.Context {
+	return governance.NewContext(l.network.ID, l.view.GetState(), l.view.Head.Last.Header.Time)
+}
+
+func (l *governedLedger) findRollbackTarget(ctx context.Context, round uint64) (*protocol.RollBack, error) {
+	target, err := l.client.GetRoundModel(ctx, round)
+	if err != nil {
+		return nil, err
+	}
+	config, err := l.client.GetConfig(ctx, target.Config)
+	if err != nil {
+		return nil, err
+	}
+	return &protocol.RollBack{Round: round, Model: target.Model, Schema: config.Schema.HashWithoutEncodings()}, nil
+}
+
+// commitProposal submits signed and returns the height of the block that holds it.
+func (l *governedLedger) commitProposal(ctx context.Context, file *proposalFile, modelPath string) (uint64, error) {
+	signed := &file.SignedProposal
+	if err := l.state.CheckSignatures(l.getContext(), signed, protocol.Quorum); err != nil {
+		return 0, err
+	}
+	if err := l.checkProposal(ctx, file); err != nil {
+		return 0, err
+	}
+	if modelPath != "" {
+		if err := l.stageModel(ctx, signed, modelPath); err != nil {
+			return 0, err
+		}
+	}
+	if err := l.client.SubmitProposal(ctx, signed); protocol.GetErrorCode(err) == protocol.CodeProposalReplayed {
+		return l.findEarlyCommit(ctx, &signed.Proposal, err)
+	} else if err != nil {
+		return 0, err
+	}
+	height, err := l.waitForProposal(ctx, &signed.Proposal)
+	if err != nil {
+		return 0, fmt.Errorf("the proposal was accepted and may still commit, but its commit was not observed: %w", err)
+	}
+	return height, nil
+}
+
+// findEarlyCommit returns refusal unless the ledger holds proposal. A proposal that commits
+// through the first depot is a replay by the time that it reaches the others.
+func (l *governedLedger) findEarlyCommit(ctx context.Context, proposal *protocol.Proposal, refusal error) (uint64, error) {
+	const checkpointTimeout = 10 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, checkpointTimeout)
+	defer cancel()
+	if height, err := l.waitForProposal(ctx, proposal); err == nil {
+		return height, nil
+	}
+	return 0, refusal
+}
+
+// stageModel uploads the model to a quorum, so that it survives as a saved update does.
+func (l *governedLedger) stageModel(ctx context.Context, signed *protocol.SignedProposal, modelPath string) error {
+	action := signed.Proposal.Action.ReplaceModel
+	files, err := readModelFiles(modelPath, &action.Config.Schema)
+	if err != nil {
+		return err
+	}
+	if files.Hashes != action.Model {
+		return fmt.Errorf("%s has model hash %s, but the proposal installs %s", modelPath, files.Hashes.Model, action.Model.Model)
+	}
+	depotCount, err := l.client.StageModel(ctx, signed, files.Model)
+	if err == nil && depotCount < protocol.Quorum {
+		return protocol.Errorf(protocol.CodeNotYetAvailable, "%d depots stored the model, expected at least %d", depotCount, protocol.Quorum)
+	}
+	return err
+}
+
+func (l *governedLedger) waitForProposal(ctx context.Context, proposal *protocol.Proposal) (uint64, error) {
+	const pollInterval = 200 * time.Millisecond
+	encoded := protocol.Encode(proposal)
+	isProposal := func(entry protocol.Entry) bool {
+		return entry.Proposal != nil && bytes.Equal(protocol.Encode(&entry.Proposal.Proposal), encoded)
+	}
+	for height := l.view.GetHeight() + 1; ; {
+		if size := l.client.GetView().GetHeight() + 1; height < size {
+			blocks, err := l.client.GetBlocks(ctx, height, min(size, height+httpapi.MaxBlocksPerRequest))
+			if err != nil {
+				return 0, err
+			}
+			for _, committed := range blocks {
+				if slices.ContainsFunc(committed.Block.Entries, isProposal) {
+					return height, nil
+				}
+				height++
+			}
+			continue
+		}
+		select {
+		case <-ctx.Done():
+			return 0, ctx.Err()
+		case <-time.After(pollInterval):
+		}
+		if _, err := l.client.Sync(ctx); err != nil {
+			return 0, err
+		}
+	}
+}
+
+// waitForOpening returns once a round has opened at or after height.
+func (l *governedLedger) waitForOpening(ctx context.Context, progress io.Writer, height uint64) error {
+	round := l.client.GetView().GetRound()
+	if round.OpenHeight >= height {
+		return nil
+	}
+	printLine(progress, "waiting for the end of round %d, whose deadline is %s", round.Number, formatTime(l.client.GetView().GetState().ToWallTime(round.Deadline)))
+	_, err := l.client.WaitForRound(ctx, round.Number)
+	return err
+}

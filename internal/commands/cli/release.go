@@ -1,0 +1,114 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ciderlane/fedledger/internal/learning/trainer"
+	"github.com/ciderlane/fedledger/internal/ledger/release"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+func newHoldBuilder(isHeld bool) actionBuilder {
+	return func(*cobra.Command, []string, *governedLedger) (protocol.Action, error) {
+		return protocol.Action{HoldRelease: &protocol.HoldRelease{IsHeld: isHeld}}, nil
+	}
+}
+
+func buildForcedRelease(command *cobra.Command, arguments []string, ledger *governedLedger) (protocol.Action, error) {
+	round, err := parseUnsigned("ROUND", arguments[0], 64)
+	if err != nil {
+		return protocol.Action{}, err
+	}
+	model, err := ledger.client.GetRoundModel(command.Context(), round)
+	return protocol.Action{ForceRelease: &model}, err
+}
+
+// checkForcedRelease compares actual with the summary of its round, which the chain cannot do.
+func (l *governedLedger) checkForcedRelease(ctx context.Context, actual protocol.RoundModel) error {
+	expected, err := l.client.GetRoundModel(ctx, actual.Round)
+	if err == nil && actual != expected {
+		return fmt.Errorf("proposal releases %+v, but the ledger has %+v", actual, expected)
+	}
+	return err
+}
+
+// printReleaseEffects names the effects on the released model that the author of action may not expect.
+func printReleaseEffects(writer io.Writer, state *protocol.State, action *protocol.Action) {
+	switch released := state.Release.Released.Round; {
+	case state.Version == protocol.Version1:
+	case action.RollBackModel != nil && action.RollBackModel.Round < released:
+		printLine(writer, "stops also return to this model, because it discards the released round %d", released)
+	case action.RollBackModel != nil || action.ReplaceModel != nil:
+		printLine(writer, "stops keep the model of round %d until the next release", released)
+	case action.ForceRelease != nil && !state.Release.IsHeld:
+		printLine(writer, "the next candidate that scores no worse replaces it; hold-release prevents that")
+	}
+}
+
+var verdictExplanations = map[protocol.Verdict]string{
+	protocol.VerdictNoWorse:       "the last candidate scored no worse than the released model",
+	protocol.VerdictClearlyBetter: "the last candidate scored clearly better at most stops, but some units reported a large loss",
+	protocol.VerdictUngated:       "warning: releases are not gated, because most trainers cannot evaluate; a poisoned model would reach the stops",
+	protocol.VerdictNotBetter:     "the last candidate scored no better, and was not released",
+	protocol.VerdictClearlyWorse:  `warning: the last candidate scored clearly worse, and was not released; "audit --suspects" looks for compromised units`,
+	protocol.VerdictTooFewScores:  "warning: at most a third of the sampled units scored the last candidate, so it was not released; their logs name the cause",
+}
+
+// staleReleaseRounds is two days, or eight candidates, with the default parameters.
+const staleReleaseRounds = 576
+
+// describeStaleRelease returns a warning if scores keep an initial or old model at the stops, or "".
+func describeStaleRelease(state *protocol.Release, roundNumber uint64) string {
+	const remedy = `; run "evaluate" with and without --training on some stops' files, and propose force-release if training is ahead`
+	switch age := roundNumber - state.Released.Round; {
+	case state.IsHeld || state.LastVerdict != protocol.VerdictNotBetter:
+		return ""
+	case state.Released.Round == 0:
+		return "warning: nothing has been released yet, so stops serve the initial model" + remedy
+	case state.Released.Round < state.ReplacedRound:
+		return "warning: stops still serve the model from before replace-model" + remedy
+	case age >= staleReleaseRounds:
+		return fmt.Sprintf("the released model is %d rounds old: either training has converged, or scores withhold its gains%s", age, remedy)
+	default:
+		return ""
+	}
+}
+
+func printRelease(writer io.Writer, state *protocol.Release, roundNumber uint64) {
+	if len(state.ListModels()) == 0 {
+		printLine(writer, "warning: stops install the model of every round, because protocol version 1 has no release gate")
+		return
+	}
+	printLine(writer, "released: model %s of round %d", formatShortHash(state.Released.Model.Model), state.Released.Round)
+	if state.IsHeld {
+		printLine(writer, "operators hold this release until they commit resume-release")
+	}
+	if state.LastVerdict != "" {
+		printLine(writer, "%s", verdictExplanations[state.LastVerdict])
+	}
+	if warning := describeStaleRelease(state, roundNumber); warning != "" {
+		printLine(writer, "%s", warning)
+	}
+	if candidate := &state.Candidate; state.HasCandidate() {
+		printLine(writer, "candidate: round %d, with %s so far and a verdict in %s", candidate.Model.Round,
+			formatCount(int(release.CountScores(&candidate.Tally)), "score"), formatCount(int(candidate.DownloadRounds+candidate.ScoringRounds), "round"))
+	}
+}
+
+// checkEvaluation describes whether unitTrainer, which has run once, can score candidates.
+func checkEvaluation(ctx context.Context, unitTrainer trainer.Trainer, request *trainer.Request) (string, error) {
+	evaluator, isEvaluator := unitTrainer.(trainer.Evaluator)
+	if !isEvaluator || !evaluator.CanEvaluate() {
+		return "it cannot evaluate, so this unit scores no release candidates", nil
+	}
+	loss, err := evaluator.Evaluate(ctx, request)
+	if errors.Is(err, trainer.ErrNoData) {
+		return "too little held-out data to score release candidates", nil
+	}
+	return fmt.Sprintf("held-out loss %.4g", loss), err
+}

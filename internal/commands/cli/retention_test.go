@@ -1,0 +1,68 @@
+package cli
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+func TestRetentionAcceptsRoundsAndUnambiguousDurations(t *testing.T) {
+	for text, expected := range map[string]uint64{"forever": 0, "2016": 2016, "7d": 2016, "1.5d": 432, "36h": 432, "11min": 3, "1s": 1} {
+		var value retentionValue
+		testutil.RequireNoError(t, value.Set(text))
+		testutil.RequireEqual(t, "rounds of "+text, value.countRounds(300_000), expected)
+	}
+	for _, text := range []string{"", "0", "0d", "-7d", "6m", "d", "1.5", "NaNd", "1e300d", "4294967296"} {
+		if new(retentionValue).Set(text) == nil {
+			t.Errorf("retention %q is accepted, expected an error", text)
+		}
+	}
+}
+
+func FuzzRetentionValue(f *testing.F) {
+	f.Add("7d")
+	f.Add("0.0001s")
+	f.Fuzz(func(t *testing.T, text string) {
+		var value retentionValue
+		if value.Set(text) == nil && (value.countRounds(300_000) == protocol.RetainForever) != (text == "forever") {
+			t.Fatalf("retention %q has %d rounds", text, value.countRounds(300_000))
+		}
+	})
+}
+
+func TestShorterPeriodNamesItsEffectOnTheRetention(t *testing.T) {
+	for version, expected := range map[uint64]string{
+		protocol.Version1: "to (retain blobs: 1.4d, retain models: forever); to prevent that, first commit: retain blobs: 10080 rounds",
+		protocol.Version2: "needs more disk space: retain blobs: 10080 rounds",
+	} {
+		var output strings.Builder
+		printRetentionEffect(&output, &protocol.State{Version: version, Retention: protocol.Retention{BlobRounds: 2016}}, 300_000,
+			&protocol.Action{ChangeParameters: &protocol.Parameters{RoundPeriod: 60_000}})
+		if !strings.Contains(output.String(), expected) {
+			t.Errorf("output in version %d is %q, expected it to contain %q", version, output.String(), expected)
+		}
+	}
+}
+
+func TestTwoDepotsCannotChooseTheTimeOffset(t *testing.T) {
+	view := &client.View{}
+	view.Head.Last.Header.Time = 5000
+	for _, falseTime := range []protocol.Timestamp{0, protocol.MaxTime} {
+		var stores []storeOutput
+		for _, depotIndex := range []int{0, 0, 0, 1, 1, 1, 2, 3, 4} {
+			_, isKnown := measureLedgerLead(view, stores)
+			testutil.RequireEqual(t, "result with fewer than five depots", isKnown, false)
+			status := &httpapi.Status{Time: 1000}
+			if depotIndex < protocol.MaxFaultyDepots {
+				status.Time = falseTime
+			}
+			stores = append(stores, storeOutput{DepotIndex: depotIndex, Status: status})
+		}
+		lead, _ := measureLedgerLead(view, stores)
+		testutil.RequireEqual(t, "lead", lead, protocol.Milliseconds(4000))
+	}
+}

@@ -1,0 +1,221 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/ledger/round"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// statusOutput is the result of the status command. Everything except Stores is verified.
+type statusOutput struct {
+	NetworkID protocol.Hash `json:"network_id"`
+	// headOutput is nil if no head could be verified.
+	*headOutput
+	Protocol *protocolOutput `json:"protocol,omitempty"`
+	// Release is absent in protocol version 1.
+	Release protocol.Release    `json:"release,omitzero"`
+	Bounds  []round.BoundReport `json:"bounds"`
+	Stores  []storeOutput       `json:"stores"`
+	// NetworkHealth is derived from the head and Stores.
+	NetworkHealth httpapi.NetworkHealth `json:"network_health"`
+	// Handovers is derived from Stores.
+	Handovers []handoverOutput `json:"handovers"`
+}
+
+type storeOutput struct {
+	DepotIndex int             `json:"depot_index"`
+	DepotName  string          `json:"depot_name"`
+	URL        string          `json:"url"`
+	Health     httpapi.Health  `json:"health"`
+	Error      string          `json:"error,omitempty"`
+	Status     *httpapi.Status `json:"status,omitempty"`
+}
+
+func newStatusCommand() *cobra.Command {
+	var flags readerFlags
+	var waitTimeout time.Duration
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Show whether the network trains, the current round and every depot",
+		Long: `Show the network's health with its cause and remedy, the verified head, the current round, how
+well the L2 bounds fit, and what each store reports about itself.
+The command succeeds if it verifies a head, also if depots are down.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			lightClient, err := flags.openClient(command, "")
+			if err != nil {
+				return err
+			}
+			defer lightClient.Close()
+			output, statusErr := waitUntilHealthy(command, lightClient, waitTimeout)
+			if flags.isJSON {
+				err = writeJSON(command.OutOrStdout(), output)
+			} else {
+				err = printStatus(command.OutOrStdout(), output)
+			}
+			if statusErr != nil {
+				return statusErr
+			}
+			return err
+		},
+	}
+	flags.register(command)
+	command.Flags().DurationVar(&waitTimeout, "wait", 0, "wait this long until every store is healthy and the last round is aggregated, else exit with code 3")
+	return command
+}
+
+// waitUntilHealthy repeats collectStatus until checkHealth passes. Without a timeout, it returns
+// the first status.
+func waitUntilHealthy(command *cobra.Command, lightClient *client.Client, timeout time.Duration) (*statusOutput, error) {
+	const pollInterval = time.Second
+	ctx, lastReason := command.Context(), ""
+	for deadline := time.Now().Add(timeout); ; {
+		output, err := collectStatus(ctx, lightClient)
+		if err == nil && timeout > 0 {
+			err = output.checkHealth()
+		}
+		if !errors.Is(err, client.ErrUnavailable) || !time.Now().Before(deadline) {
+			return output, err
+		}
+		if reason := err.Error(); reason != lastReason {
+			lastReason = reason
+			printLine(command.ErrOrStderr(), "waiting: %s", reason)
+		}
+		if notify.WaitForDuration(ctx, pollInterval) != nil {
+			return output, err
+		}
+	}
+}
+
+func (s *statusOutput) checkHealth() error {
+	for _, store := range s.Stores {
+		if store.Health != httpapi.HealthOK {
+			return fmt.Errorf("%w: store at %s is %s", client.ErrUnavailable, store.URL, store.Health)
+		}
+	}
+	if err := checkHandovers(s.Handovers); err != nil {
+		return err
+	}
+	switch {
+	case s.LastSummary == nil:
+		return fmt.Errorf("%w: no round has ended yet", client.ErrUnavailable)
+	case s.NetworkHealth.Cause == httpapi.CauseFutureBlockTime && s.LastSummary.Version != protocol.Version1: // Version 1 may run with time_offset_seconds.
+		return fmt.Errorf("%w: %s", client.ErrUnavailable, s.NetworkHealth.Summary)
+	case s.NetworkHealth.State == httpapi.NetworkStalled:
+		return fmt.Errorf("%w: %s", client.ErrUnavailable, s.NetworkHealth.Summary)
+	case s.LastSummary.Outcome != protocol.OutcomeAggregated:
+		return fmt.Errorf("%w: %s", client.ErrUnavailable, describeSummary(s.LastSummary))
+	default:
+		return nil
+	}
+}
+
+// collectStatus returns the stores even with an error, because they explain an outage.
+func collectStatus(ctx context.Context, lightClient *client.Client) (*statusOutput, error) {
+	output := &statusOutput{NetworkID: lightClient.GetNetwork().ID, Bounds: []round.BoundReport{}}
+	result, err := lightClient.Sync(ctx)
+	syncTime := time.Now()
+	output.Stores = fetchStoreOutputs(ctx, lightClient)
+	output.NetworkHealth = httpapi.DescribeUnreachableNetwork(listStoreReports(output.Stores))
+	if err != nil {
+		return output, err
+	}
+	output.headOutput, output.Release = newHeadOutput(result.View), result.View.GetState().Release
+	config, err := lightClient.GetConfig(ctx, result.View.GetState().Config)
+	if err != nil {
+		return output, err
+	}
+	if output.NetworkHealth, err = assessNetwork(ctx, lightClient, syncTime, &config.Parameters, output.Stores); err != nil {
+		return output, err
+	}
+	if output.Protocol, err = fetchProtocolOutput(ctx, lightClient, result.View); err != nil {
+		return output, err
+	}
+	output.Handovers = listHandovers(output.Stores, result.View.GetState().Roster)
+	if summary := result.View.LastSummary; summary != nil {
+		roundNumber := summary.Round
+		if summary.Reason == protocol.ReasonSkipped {
+			roundNumber = summary.FirstRound - 1
+		}
+		output.Bounds, err = assessBounds(ctx, lightClient, roundNumber)
+	}
+	return output, err
+}
+
+// assessStore interprets the response of a store. view is nil if no head is verified.
+func assessStore(response client.StoreStatus, networkID protocol.Hash, view *client.View) storeOutput {
+	output := storeOutput{DepotIndex: response.DepotIndex, DepotName: response.Name, URL: response.URL}
+	if response.Err != nil {
+		output.Health, output.Error = httpapi.HealthUnreachable, response.Err.Error()
+		return output
+	}
+	var blockTime protocol.Timestamp
+	if view != nil {
+		blockTime = view.Head.Last.Header.Time
+	}
+	if output.Health, output.Status = httpapi.AssessStatus(response.Body, networkID, blockTime); output.Status == nil {
+		output.Error = "the response is not a status of this network"
+	}
+	return output
+}
+
+func assessBounds(ctx context.Context, lightClient *client.Client, roundNumber uint64) ([]round.BoundReport, error) {
+	manifest, err := lightClient.GetManifest(ctx, roundNumber)
+	if err != nil || manifest == nil {
+		return []round.BoundReport{}, err
+	}
+	config, err := lightClient.GetConfig(ctx, manifest.Config)
+	if err != nil {
+		return []round.BoundReport{}, err
+	}
+	return round.ReportBounds(manifest, config), nil
+}
+
+func printStatus(writer io.Writer, output *statusOutput) error {
+	printHealth(writer, &output.NetworkHealth)
+	if output.headOutput != nil {
+		output.printHead(writer)
+		printRelease(writer, &output.Release, output.Round.Number)
+	}
+	if output.Protocol != nil {
+		output.Protocol.printVersions(writer)
+	}
+	for _, bound := range output.Bounds {
+		printLine(writer, "l2_bound %s of group %s is %s: in round %d, the median norm was %.0f%% of it and %d of %d updates were clipped",
+			bound.L2Bound, bound.Group, bound.Assessment, bound.Round, 100*bound.MedianNormRatio, bound.ClippedCount, bound.IncludedCount)
+	}
+	printHandovers(writer, output.Handovers)
+	printLine(writer, "")
+	rows := newTable(writer, "DEPOT", "STORE", "HEALTH", "HEIGHT", "ROUND", "MISSING BLOBS", "DISK FREE", "DAYS LEFT")
+	for _, store := range output.Stores {
+		depot, status := store.formatDepot(), store.Status
+		if status == nil {
+			rows.addRow(depot, store.URL, store.Health, "-", "-", "-", "-", "-")
+			continue
+		}
+		daysLeft := "no limit"
+		if status.DiskDaysLeft != nil {
+			daysLeft = fmt.Sprintf("%.1f", *status.DiskDaysLeft)
+		}
+		rows.addRow(depot, store.URL, store.Health, status.Height, status.Round.Number, status.MissingBlobCount,
+			formatBytes(status.DiskFreeBytes), daysLeft)
+	}
+	return errors.Join(rows.flush(), printReleases(writer, output.Stores))
+}
+
+func (s *storeOutput) formatDepot() string {
+	if s.DepotIndex < 0 {
+		return "-"
+	}
+	return fmt.Sprint(s.DepotIndex, " ", s.DepotName)
+}

@@ -1,0 +1,43 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// measureLedgerLead returns how far the last block is ahead of the depots' clocks.
+func measureLedgerLead(view *client.View, stores []storeOutput) (lead protocol.Milliseconds, isKnown bool) {
+	median, isKnown := httpapi.ComputeMedianTime(listStoreReports(stores))
+	return protocol.Milliseconds(view.GetWallTime() - median), isKnown
+}
+
+func buildTimeOffset(command *cobra.Command, _ []string, ledger *governedLedger) (protocol.Action, error) {
+	lead, isKnown := measureLedgerLead(ledger.view, fetchStoreOutputs(command.Context(), ledger.client))
+	state := ledger.view.GetState()
+	switch {
+	case !isKnown:
+		return protocol.Action{}, fmt.Errorf("%w: fewer than %d depots reported their time", client.ErrUnavailable, protocol.Quorum)
+	case lead <= 0:
+		return protocol.Action{}, newUsageError("the last block is not ahead of the depots' clocks, so the ledger needs no time offset")
+	case state.Version == protocol.Version1:
+		return protocol.Action{}, newUsageError("protocol version 1 has no such proposal; set time_offset_seconds = %d in the configuration "+
+			"of every validator, and restart them", (lead+999)/1000)
+	}
+	return protocol.Action{SetTimeOffset: &protocol.SetTimeOffset{Offset: state.TimeOffset + lead}}, nil
+}
+
+// printTimeOffsetEffect lets a signer compare action with the signer's own clock.
+func printTimeOffsetEffect(writer io.Writer, view *client.View, action *protocol.Action) {
+	if action.SetTimeOffset != nil {
+		printLine(writer, "raises the time offset by %s; the last block is %s ahead of this computer's clock",
+			(action.SetTimeOffset.Offset - view.GetState().TimeOffset).ToDuration().Round(time.Second),
+			time.Until(view.GetWallTime().ToTime()).Round(time.Second))
+	}
+}

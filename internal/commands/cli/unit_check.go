@@ -1,0 +1,192 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/daemons/config"
+	"github.com/ciderlane/fedledger/internal/daemons/daemon"
+	"github.com/ciderlane/fedledger/internal/daemons/unit"
+	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
+	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/protocol"
+	"github.com/ciderlane/fedledger/training"
+)
+
+type checkResult struct {
+	Name     string `json:"name"`
+	IsPassed bool   `json:"passed"`
+	Detail   string `json:"detail"`
+}
+
+// unitChecker examines a unit without changing its directory, so the daemon may be running.
+type unitChecker struct {
+	settings    *config.Unit
+	environment daemon.Environment
+	client      *client.Client
+	key         protocol.PublicKey
+	// source is nil if the unit reads no sensor file.
+	source *sensor.FileSource
+}
+
+func newUnitCheckCommand() *cobra.Command {
+	var flags readerFlags
+	command := &cobra.Command{
+		Use:   "check --config FILE",
+		Short: "Check a unit's key, connectivity, enrollment, sensor, trainer and last receipt",
+		Long:  "Check a unit's key, connectivity, enrollment, sensor, trainer and last receipt. It downloads the unit list and the\n8-bit model, and trains once without uploading. The daemon may be running.",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			checker := &unitChecker{settings: config.NewUnit(), environment: daemon.NewEnvironment(command.ErrOrStderr())}
+			if err := loadConfigFile(command, checker.settings); err != nil {
+				return err
+			}
+			flags.genesisPath, flags.storeURLs = checker.settings.GenesisFile, checker.settings.MirrorURLs
+			if checker.client, err = flags.openClient(command, ""); err != nil {
+				return err
+			}
+			defer checker.client.Close()
+			results, checkErr := checker.runChecks(command.Context())
+			if flags.isJSON {
+				return errors.Join(checkErr, writeJSON(command.OutOrStdout(), results))
+			}
+			table := newTable(command.OutOrStdout(), "CHECK", "RESULT", "DETAIL")
+			for _, result := range results {
+				table.addRow(result.Name, map[bool]string{true: "ok", false: "FAILED"}[result.IsPassed], result.Detail)
+			}
+			return errors.Join(checkErr, table.flush())
+		},
+	}
+	command.Flags().BoolVar(&flags.isJSON, "json", false, "print the result as JSON")
+	return command
+}
+
+// runChecks runs every check whose inputs are available, and returns the first failure.
+func (c *unitChecker) runChecks(ctx context.Context) (results []checkResult, firstErr error) {
+	runCheck := func(name string, check func(context.Context) (string, error)) bool {
+		detail, err := check(ctx)
+		if err != nil {
+			if detail = err.Error(); firstErr == nil {
+				firstErr = fmt.Errorf("check %q failed: %w", name, err)
+			}
+		}
+		results = append(results, checkResult{Name: name, IsPassed: err == nil, Detail: detail})
+		return err == nil
+	}
+	hasKey := runCheck("key", c.checkKey)
+	if runCheck("connectivity", c.checkConnectivity) {
+		if hasKey {
+			runCheck("enrollment", c.checkEnrollment)
+		}
+		if runCheck("sensor", c.checkSensor) && hasKey {
+			runCheck("trainer", c.checkTrainer)
+		}
+	}
+	runCheck("last receipt", c.checkLastReceipt)
+	return results, firstErr
+}
+
+func (c *unitChecker) checkKey(context.Context) (detail string, err error) {
+	c.key, err = readUnitKey(c.settings)
+	return c.key.String(), err
+}
+
+func (c *unitChecker) checkConnectivity(ctx context.Context) (string, error) {
+	result, err := c.client.SyncAll(ctx)
+	if err != nil {
+		return "", err
+	}
+	return fmt.Sprintf("%s verified, %d failed; round %d at height %d",
+		formatCount(result.ComparedCount, "source"), len(result.Failures), result.View.GetRound().Number, result.View.GetHeight()), nil
+}
+
+func (c *unitChecker) checkEnrollment(ctx context.Context) (string, error) {
+	view := c.client.GetView()
+	registry, err := client.GetTypedObject[protocol.UnitRegistry](ctx, c.client, view.GetState().Units)
+	if err != nil {
+		return "", err
+	}
+	enrolled, err := registry.FindUnit(c.key)
+	return fmt.Sprintf("enrolled as %q; sampled in round %d: %t", enrolled.Name, view.GetRound().Number, view.GetRound().IsSampled(c.key)), err
+}
+
+func (c *unitChecker) checkSensor(ctx context.Context) (string, error) {
+	if c.source = daemon.NewSensorSource(c.settings, vfs.Default, slog.New(slog.DiscardHandler)); c.source == nil {
+		return "none; trainer_command reads its own data, to which the unit adds no noise", nil
+	}
+	c.source.IsReadOnly = true
+	view := c.client.GetView()
+	roundConfig, err := c.client.GetConfig(ctx, view.GetState().Config)
+	if err != nil {
+		return "", err
+	}
+	series, err := c.source.LoadExactSeries(training.NewClock(view, roundConfig))
+	if errors.Is(err, sensor.ErrNotSensorFile) && len(c.settings.TrainerCommand) > 0 {
+		return "", fmt.Errorf("%w; for other data, set raw_data = true", err)
+	} else if err != nil {
+		return "", err
+	}
+	return fmt.Sprintf("%s up to %s, %s", formatCount(series.CountReadings(), "hour"),
+		sensor.FormatHour(series.GetLocalHour(len(series.Counts)-1)), c.source.GetReport()), nil
+}
+
+// checkTrainer trains on the current model and encodes the update, within one round period.
+func (c *unitChecker) checkTrainer(ctx context.Context) (string, error) {
+	view := c.client.GetView()
+	roundConfig, err := c.client.GetConfig(ctx, view.GetState().Config)
+	if err != nil {
+		return "", err
+	}
+	data, err := c.client.GetModel(ctx, view.GetQuantizedFile())
+	if err != nil {
+		return "", err
+	}
+	base, err := training.DecodeModel(&roundConfig.Schema, data)
+	if err != nil {
+		return "", err
+	}
+	// The daemon's trainer may be using the work directory in the data directory.
+	settings := *c.settings
+	if settings.DataDirectory, err = os.MkdirTemp("", "fedledger-unit-check-"); err != nil {
+		return "", err
+	}
+	defer os.RemoveAll(settings.DataDirectory)
+	unitTrainer, err := daemon.NewTrainer(&settings, c.source, c.environment.LogOutput)
+	if err != nil {
+		return "", err
+	}
+	startTime, timeLeft := time.Now(), roundConfig.Parameters.RoundPeriod.ToDuration()
+	ctx, cancel := context.WithTimeout(ctx, 2*timeLeft) // Training and evaluation.
+	defer cancel()
+	request := training.NewRequest(view, roundConfig, base, timeLeft)
+	result, err := unitTrainer.Train(ctx, request)
+	if err != nil {
+		return "", err
+	}
+	blob, err := training.EncodeUpdate(roundConfig, base, result.Model, view.GetRound(), c.key)
+	if err != nil {
+		return "", err
+	}
+	description := fmt.Sprintf("loss %.4g and an update of %s in %v", result.Loss, formatBytes(uint64(len(blob))), time.Since(startTime).Round(time.Millisecond))
+	evaluation, err := checkEvaluation(ctx, unitTrainer, request)
+	return description + "; " + evaluation, err
+}
+
+func (c *unitChecker) checkLastReceipt(context.Context) (string, error) {
+	status, err := unit.ReadStatus(vfs.Default, c.settings.DataDirectory)
+	if err != nil || status.LastReceiptPath == "" {
+		return "none yet", err
+	}
+	receipt, err := verifyReceiptFile(c.client.GetNetwork(), status.LastReceiptPath)
+	if err != nil {
+		return "", fmt.Errorf("%s: %w", status.LastReceiptPath, err)
+	}
+	return fmt.Sprintf("round %d, saved at %s; %s used this month", receipt.Envelope.Round, formatTime(receipt.Time), formatBytes(status.Usage.Bytes)), nil
+}

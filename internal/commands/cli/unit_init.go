@@ -1,0 +1,82 @@
+package cli
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ciderlane/fedledger/internal/daemons/config"
+	"github.com/ciderlane/fedledger/internal/daemons/unit"
+	"github.com/ciderlane/fedledger/internal/platform/durable"
+	"github.com/ciderlane/fedledger/internal/platform/keyfile"
+	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+const unitConfigFileName = "unit.toml"
+
+func newUnitInitCommand() *cobra.Command {
+	var directory string
+	command := &cobra.Command{
+		Use:   "init --directory DIR [--name NAME]",
+		Short: "Generate a unit's key and configuration if they are missing, and print its public key",
+		Args:  cobra.NoArgs,
+	}
+	addRequiredFlag(command, &directory, "directory", "`DIR` for the key, configuration and state")
+	dataFile := command.Flags().String("data-file", "", "sensor CSV `FILE` of a new configuration (default: DIR/sensor.csv)")
+	name := command.Flags().String("name", "", "`NAME` of the stop; prints an enrollment CSV file instead of only the key")
+	var sensorSettings sensorFlags
+	sensorSettings.register(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if err := makeUnitDirectory(directory); err != nil {
+			return err
+		}
+		configPath := filepath.Join(directory, unitConfigFileName)
+		if _, err := os.Stat(configPath); errors.Is(err, os.ErrNotExist) {
+			settings := config.NewUnit()
+			settings.DataFile, settings.Options = "sensor.csv", sensorSettings.options
+			if *dataFile != "" {
+				// The configuration resolves a relative path against DIR, not the working directory.
+				if settings.DataFile, err = filepath.Abs(*dataFile); err != nil {
+					return err
+				}
+			}
+			if err := config.Write(configPath, settings); err != nil {
+				return err
+			}
+		}
+		settings := config.NewUnit()
+		if err := config.Load(configPath, settings); err != nil {
+			return newUsageError("%w", err)
+		}
+		if err := vfs.MakeDirectory(vfs.Default, settings.DataDirectory); err != nil {
+			return err
+		}
+		key, err := keyfile.ReadOrGenerate(filepath.Join(settings.DataDirectory, unit.KeyFileName))
+		if err != nil {
+			return err
+		}
+		if !command.Flags().Changed("name") {
+			printLine(command.OutOrStdout(), "%s", key.GetPublicKey())
+			return nil
+		}
+		if err := (protocol.Unit{Key: key.GetPublicKey(), Name: *name}).Validate(); err != nil {
+			return newUsageError("--name: %w", err)
+		}
+		return writeUnitList(command.OutOrStdout(), key.GetPublicKey(), *name)
+	}
+	return command
+}
+
+// makeUnitDirectory creates a missing directory that other users can traverse to the model file.
+func makeUnitDirectory(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	if err := durable.MakeDirectory(durable.OS, path); err != nil {
+		return err
+	}
+	return durable.AddPermissions(durable.OS, path, 0o111)
+}

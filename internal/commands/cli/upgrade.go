@@ -1,0 +1,96 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// protocolOutput holds the verified protocol versions of a network.
+type protocolOutput struct {
+	Version uint64 `json:"version"`
+	// PendingVersion is zero unless an upgrade is pending. Supporters holds names of depots.
+	PendingVersion uint64   `json:"pending_version,omitzero"`
+	Supporters     []string `json:"supporters,omitzero"`
+}
+
+func fetchProtocolOutput(ctx context.Context, lightClient *client.Client, view *client.View) (*protocolOutput, error) {
+	record, err := client.GetTypedObject[protocol.Governance](ctx, lightClient, view.GetState().Governance)
+	if err != nil {
+		return nil, err
+	}
+	output := &protocolOutput{Version: view.GetState().Version, PendingVersion: record.Upgrade.Version}
+	for depotIndex := range record.Upgrade.Supporters.All() {
+		output.Supporters = append(output.Supporters, view.Roster[depotIndex].Name)
+	}
+	return output, nil
+}
+
+func (p *protocolOutput) printVersions(writer io.Writer) {
+	printLine(writer, "protocol version %d is in force", p.Version)
+	if p.PendingVersion == 0 {
+		return
+	}
+	printLine(writer, "upgrade to version %d is pending, with %d of the required %d validators: [%s]",
+		p.PendingVersion, len(p.Supporters), protocol.Quorum, strings.Join(p.Supporters, ", "))
+	if err := (protocol.PendingUpgrade{Version: p.PendingVersion}).CheckSupport(); err != nil {
+		printLine(writer, "warning: %v", err)
+	}
+}
+
+func formatSoftware(software *protocol.Software) string {
+	if software == nil {
+		return "-"
+	}
+	return fmt.Sprintf("%.*s, versions 1 to %d", protocol.MaxReleaseLength, software.Release, max(software.LatestVersion, protocol.Version1))
+}
+
+// printReleases lists what the reachable stores say that they and their validators run.
+func printReleases(writer io.Writer, stores []storeOutput) error {
+	printLine(writer, "")
+	rows := newTable(writer, "DEPOT", "STORE", "STORE RELEASE", "VALIDATOR RELEASE")
+	for _, store := range stores {
+		if status := store.Status; status != nil {
+			rows.addRow(store.formatDepot(), store.URL,
+				formatSoftware(&protocol.Software{Release: status.Version, LatestVersion: status.LatestVersion}), formatSoftware(status.Validator))
+		}
+	}
+	return rows.flush()
+}
+
+// readinessOutput accompanies an upgrade proposal. Without enough depots, it has only Error.
+type readinessOutput struct {
+	*client.FleetReadiness
+	Error string `json:"error,omitempty"`
+}
+
+// fetchReadiness returns nil unless action asks for the next protocol version.
+func (l *governedLedger) fetchReadiness(ctx context.Context, action *protocol.Action) *readinessOutput {
+	if action.Upgrade == nil || action.Upgrade.Version != l.view.GetState().Version+1 {
+		return nil
+	}
+	readiness, err := l.client.GetFleetReadiness(ctx, action.Upgrade.Version)
+	if err != nil {
+		return &readinessOutput{Error: err.Error()}
+	}
+	return &readinessOutput{FleetReadiness: readiness}
+}
+
+func (l *governedLedger) printReadiness(writer io.Writer, readiness *readinessOutput) {
+	if readiness.Error != "" {
+		printLine(writer, "warning: the readiness of the fleet is unknown: %s", readiness.Error)
+		return
+	}
+	readyCount, parameters := uint64(readiness.ReadyCount), &l.state.Next.Config.Parameters
+	seenCount, activeCount := readyCount+uint64(readiness.NotReadyCount), uint64(len(l.state.Next.Units.Active))
+	printLine(writer, "%d of %d recently seen units are ready (%d%%); %d would stop training, and %d were not seen in the last %d rounds",
+		readyCount, seenCount, 100*readyCount/max(seenCount, 1), readiness.NotReadyCount, activeCount-min(seenCount, activeCount), httpapi.RecentRoundCount)
+	if sampledCount := readyCount * min(uint64(parameters.SampleSize), activeCount) / max(activeCount, 1); sampledCount < uint64(parameters.MinUpdates) {
+		printLine(writer, "warning: a sample would hold about %s, but min_updates is %d, so rounds would be void", formatCount(sampledCount, "ready unit"), parameters.MinUpdates)
+	}
+}

@@ -1,0 +1,148 @@
+package devnet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/ciderlane/fedledger/audit"
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/ledger/release"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// FinishedRound is a round that was opened and has an outcome.
+type FinishedRound struct {
+	Summary protocol.Summary
+	// Opening is the ledger state in the block that opened the round.
+	Opening  protocol.State
+	Manifest *protocol.Manifest
+	// ModelTime is when the reader held the verified new model. It is zero for a void round.
+	ModelTime time.Time
+}
+
+// FetchFinishedRound downloads the new model, the opening state and the manifest of the
+// round of summary, which was not skipped. It waits while the network is unreachable.
+func FetchFinishedRound(ctx context.Context, reader *client.Client, summary *protocol.Summary) (*FinishedRound, error) {
+	round := &FinishedRound{Summary: *summary}
+	return round, client.RetryWhileUnavailable(ctx, func() error {
+		if summary.Outcome == protocol.OutcomeAggregated && round.ModelTime.IsZero() {
+			modelFile := client.ModelFile{Hash: summary.Model.Model, Round: summary.Round, Config: summary.Config}
+			if _, err := reader.DownloadModel(ctx, modelFile, nil); err != nil {
+				return fmt.Errorf("model of round %d: %w", summary.Round, err)
+			}
+			round.ModelTime = time.Now()
+		}
+		opening, err := reader.GetHeader(ctx, summary.OpenHeight)
+		if err != nil {
+			return err
+		}
+		round.Opening = opening.State
+		round.Manifest, err = reader.GetManifest(ctx, summary.Round)
+		return err
+	})
+}
+
+// watchRounds prints every outcome. It returns the summaries of the first RoundCount
+// rounds that opened after startTime.
+func (l *launcher) watchRounds(ctx context.Context, reader *client.Client, startTime time.Time) (trained []protocol.Summary, err error) {
+	startTimestamp := protocol.NewTimestamp(startTime)
+	err = FollowRounds(ctx, reader, func(result *client.SyncResult) (bool, error) {
+		for _, summary := range result.Summaries {
+			if summary.Time < startTimestamp {
+				continue
+			}
+			if summary.Reason == protocol.ReasonSkipped {
+				l.PrintLine("round %s  skipped: the network was stopped, or the previous round finished late", formatRoundRange(summary.FirstRound, summary.Round))
+				continue
+			}
+			round, err := FetchFinishedRound(ctx, reader, &summary)
+			if err != nil {
+				return false, err
+			}
+			isResumed := round.Opening.Round.OpenTime < startTimestamp
+			l.printRound(round, isResumed)
+			if l.RoundCount > 0 && !isResumed {
+				if trained = append(trained, summary); uint(len(trained)) == l.RoundCount {
+					return true, nil
+				}
+			}
+		}
+		return false, nil
+	})
+	return trained, err
+}
+
+func formatRoundRange(firstRound, lastRound uint64) string {
+	if firstRound == lastRound {
+		return fmt.Sprint(firstRound)
+	}
+	return fmt.Sprintf("%d-%d", firstRound, lastRound)
+}
+
+func (l *launcher) printRound(round *FinishedRound, isResumed bool) {
+	summary, opening := &round.Summary, &round.Opening.Round
+	receiptTime, hasReceipt := l.receipts.removeLatest(summary.Round)
+	fields := []string{fmt.Sprintf("saved %d/%d", summary.CommittedCount, summary.SampledCount)}
+	if summary.Outcome == protocol.OutcomeVoid {
+		fields = append(fields, "void: "+string(summary.Reason))
+	} else {
+		fields = append(fields, fmt.Sprintf("loss %.4f  model %.8s", summary.MedianLoss.ToFloat(), summary.Model.Model))
+		if hasReceipt {
+			fields = append(fields, fmt.Sprintf("last receipt %.2fs", receiptTime.Sub(opening.OpenTime.ToTime()).Seconds()))
+		}
+		fields = append(fields, fmt.Sprintf("publication %.2fs", round.ModelTime.Sub(opening.Deadline.ToTime()).Seconds()))
+		fields = append(fields, formatExclusions(round.Manifest.Exclusions, l.network.Genesis.Units))
+	}
+	if isResumed {
+		fields = append(fields, "(opened in the previous run)")
+	}
+	l.PrintLine("round %d  %s", summary.Round, strings.Join(fields, "  "))
+	if events := release.DescribeEvents(summary); len(events) > 0 {
+		l.PrintLine("  %s", strings.Join(events, "; "))
+	}
+}
+
+// formatExclusions names the first exclusions with their stop and rule. units is sorted.
+func formatExclusions(exclusions []protocol.Exclusion, units []protocol.Unit) string {
+	var descriptions []string
+	for _, exclusion := range exclusions[:min(len(exclusions), maxNamedExclusions)] {
+		name := fmt.Sprintf("%.8s", exclusion.Unit)
+		if index, isFound := slices.BinarySearchFunc(units, protocol.Unit{Key: exclusion.Unit}, protocol.CompareUnits); isFound {
+			name = units[index].Name
+		}
+		rule := string(exclusion.Rule)
+		if exclusion.Rule == protocol.RuleL2Bound {
+			rule = fmt.Sprintf("%.1fx %s", math.Sqrt(float64(exclusion.Value))/protocol.StepsPerBound, rule)
+		}
+		descriptions = append(descriptions, fmt.Sprintf("%s (%s)", name, rule))
+	}
+	if len(exclusions) > maxNamedExclusions {
+		descriptions = append(descriptions, "...")
+	}
+	return strings.TrimSuffix(fmt.Sprintf("excluded %d: %s", len(exclusions), strings.Join(descriptions, ", ")), ": ")
+}
+
+// auditRounds audits the rounds of summaries, and fails if all of them are void.
+func (l *launcher) auditRounds(ctx context.Context, reader *client.Client, summaries []protocol.Summary) error {
+	firstRound, lastRound := summaries[0].Round, summaries[len(summaries)-1].Round
+	modelCount := 0
+	report, err := audit.Run(ctx, reader, audit.Options{FirstRound: firstRound, LastRound: lastRound, OnRound: func(round audit.RoundReport) {
+		if round.Outcome == protocol.OutcomeAggregated && round.Content == audit.ContentVerified {
+			modelCount++
+		}
+	}})
+	if err != nil {
+		return fmt.Errorf("audit: %w", err)
+	}
+	l.PrintLine("audit passed for rounds %s: %d blocks, %d signatures and %d updates verified, %d of %d models recomputed bit for bit",
+		formatRoundRange(firstRound, lastRound), report.BlockCount, report.SignatureCount, report.BlobCount, modelCount, len(summaries))
+	if modelCount == 0 {
+		return errors.New("no round produced a model; the logs of the units in " + l.Directory + " name the cause")
+	}
+	return nil
+}

@@ -1,0 +1,75 @@
+package devnet
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
+	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+const sensorFileName = "sensor.csv"
+
+// appendGeneratorComment marks rows as generated, in a way that no edit preserves.
+func appendGeneratorComment(rows []byte) []byte {
+	return fmt.Appendf(nil, "%s# devnet renews this file every hour unless it is edited: %s\n", rows, protocol.HashBytes(rows))
+}
+
+func (l *launcher) getUnitFilePath(processIndex int, fileName string) string {
+	return filepath.Join(l.Directory, filepath.Dir(formatUnitName(processIndex)), fileName)
+}
+
+// writeSensorFile gives a unit process current data: its recording, or three synthetic weeks.
+func (l *launcher) writeSensorFile(processIndex int) (err error) {
+	now := time.Now().UTC()
+	if location, _ := sensor.LoadLocation(l.Settings.TimeZone); location != nil { // The flag has validated the name.
+		now = now.In(location)
+	}
+	series := sensor.GenerateRecentSeries(fleetSeed, l.Settings.SimulatedUnitCount+processIndex, now)
+	if l.Settings.RecordingsHash != (protocol.Hash{}) {
+		currentHour := series.GetLocalHour(len(series.Counts))
+		if series, _, err = sensor.ReadFile(l.getUnitFilePath(processIndex, recordingFileName), sensor.Options{}); err != nil {
+			return err
+		}
+		shiftRecording(series, currentHour)
+	}
+	return vfs.WriteFileAtomic(vfs.Default, l.getUnitFilePath(processIndex, sensorFileName), appendGeneratorComment(series.FormatCSV()))
+}
+
+// startSensors keeps the generated sensor files from becoming stale, until stopSensors is called.
+func (l *launcher) startSensors(ctx context.Context) (stopSensors func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	l.renewSensorFiles()
+	var group sync.WaitGroup
+	group.Go(func() {
+		for notify.WaitForDuration(ctx, time.Hour) == nil {
+			l.renewSensorFiles()
+		}
+	})
+	return func() {
+		cancel()
+		group.Wait()
+	}
+}
+
+func (l *launcher) renewSensorFiles() {
+	for processIndex := range l.Settings.UnitProcessCount {
+		file, err := os.ReadFile(l.getUnitFilePath(processIndex, sensorFileName))
+		rows, _, _ := bytes.Cut(file, []byte("#"))
+		// Release 0.1.0 generated fixed dates, and no comment.
+		fixedFile := sensor.GenerateSeries(fleetSeed, l.Settings.SimulatedUnitCount+processIndex).FormatCSV()
+		if err != nil || !bytes.Equal(file, appendGeneratorComment(rows)) && !bytes.Equal(file, fixedFile) {
+			continue
+		}
+		if err := l.writeSensorFile(processIndex); err != nil {
+			l.PrintLine("warning: %v", err)
+		}
+	}
+}

@@ -1,0 +1,46 @@
+package fleet
+
+import (
+	"context"
+
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/ledger/release"
+)
+
+// followCandidate downloads the candidate of view once, on the schedule of a real unit, and scores
+// it. A unit whose trainer cannot evaluate would download the same file after its release.
+func (u *simulatedUnit) followCandidate(ctx context.Context, view *client.View) error {
+	state, key := &view.GetState().Release, u.key.GetPublicKey()
+	candidate := &state.Candidate
+	if !state.HasCandidate() || candidate.Model.Round == u.candidateRound || !release.IsDownloadDue(key, &candidate.Model, candidate.DownloadRounds) {
+		return nil
+	}
+	timeLeft := u.client.GetTimeLeft()
+	ctx, cancel := context.WithTimeout(ctx, timeLeft)
+	defer cancel()
+	if round := view.GetRound(); !round.IsSampled(key) {
+		delayContext, cancel := context.WithTimeout(ctx, timeLeft/4)
+		defer cancel()
+		if u.waitOffline(delayContext, round.Number) != nil {
+			return nil
+		}
+	}
+	if err := u.downloadCopy(ctx, client.GetCopyFile(candidate.Model)); err != nil {
+		return err
+	}
+	if u.candidateRound = candidate.Model.Round; !u.scorer.NeedsScore(view) {
+		return nil
+	}
+	if err := u.simulator.trainingSlots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer u.simulator.trainingSlots.Release(1)
+	return u.scorer.ComputeScore(ctx, view)
+}
+
+// scoreCandidate logs a failure of followCandidate, after which the unit abstains.
+func (u *simulatedUnit) scoreCandidate(ctx context.Context, view *client.View) {
+	if err := u.followCandidate(ctx, view); err != nil {
+		u.simulator.config.Logger.Debug("candidate not scored", "unit", u.index, "error", err)
+	}
+}

@@ -1,0 +1,260 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/learning/trainer"
+	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
+	"github.com/ciderlane/fedledger/protocol"
+	"github.com/ciderlane/fedledger/training"
+)
+
+type simulatedUnit struct {
+	simulator *simulator
+	index     int
+	key       *protocol.PrivateKey
+	client    *client.Client
+	link      *unitLink
+	trainer   trainer.Trainer
+	scorer    training.Scorer
+	// candidateRound is the round of the last downloaded candidate.
+	candidateRound uint64
+	// lastCopy is the last downloaded copy. Only its hash remains once the pool has it.
+	lastCopy client.ModelFile
+	// reportedTraffic is the traffic that earlier events have covered.
+	reportedTraffic client.Traffic
+
+	// mutex guards the fields that the client's observer uses.
+	mutex         sync.Mutex
+	lastByteTime  time.Time
+	depotIndex    int
+	failoverCount int
+	onLastByte    func()
+}
+
+func newSimulatedUnit(s *simulator, unitIndex int) (*simulatedUnit, error) {
+	config := &s.config
+	u := &simulatedUnit{simulator: s, index: unitIndex, key: DeriveKey(config.Seed, unitIndex), depotIndex: -1}
+	if config.NewTrainer != nil {
+		u.trainer = config.NewTrainer(unitIndex)
+	} else {
+		u.trainer = crowding.NewSyntheticTrainer(config.Seed, unitIndex)
+	}
+	preferredDepot, link := config.drawUnit(unitIndex)
+	u.link = newUnitLink(config, unitIndex, link)
+	var err error
+	u.client, err = client.Open(config.Network, client.Options{
+		UnitKey:         u.key,
+		PreferredDepots: []int{preferredDepot},
+		DialContext:     u.link.openConnection,
+		Observer:        u.observeEvent,
+		SignatureCache:  &s.signatures,
+		Predecessor:     s.watcher,
+	})
+	if config.Workload == "" || config.Workload == WorkloadTrain {
+		u.scorer = training.Scorer{Client: u.client, Trainer: u.trainer, LoadCopy: s.getModelCopy}
+	}
+	return u, err
+}
+
+func (u *simulatedUnit) observeEvent(event client.Event) {
+	if observer := u.simulator.config.Observer; observer != nil {
+		observer(u.index, event)
+	}
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	switch event.Kind {
+	case client.EventLastByte:
+		if u.lastByteTime.IsZero() {
+			u.lastByteTime = event.Time
+		}
+		if u.onLastByte != nil {
+			time.AfterFunc(disconnectDelay, u.onLastByte)
+		}
+	case client.EventReceipt, client.EventClosed:
+		u.depotIndex = event.DepotIndex
+	case client.EventFailure:
+		u.failoverCount++
+	}
+}
+
+// runRounds takes part in each round until the last one.
+func (u *simulatedUnit) runRounds(ctx context.Context) {
+	config := &u.simulator.config
+	isAfterLastRound := func(round uint64) bool { return config.LastRound > 0 && round > config.LastRound }
+	afterRound := u.client.GetView().GetRound().Number - 1
+	for !isAfterLastRound(afterRound + 1) {
+		isCheckingIn := newRandom("check-in", config.Seed, u.index, afterRound).Float64() < config.CheckInFraction
+		if !isCheckingIn {
+			next := u.waitOffline(ctx, afterRound)
+			if next == nil || isAfterLastRound(next.Number) {
+				return
+			}
+			if !next.IsSampled(u.key.GetPublicKey()) {
+				afterRound = next.Number
+				u.client.CloseIdleConnections()
+				continue
+			}
+		}
+		view := u.simulator.waitForView(ctx, u.client, afterRound)
+		if view == nil {
+			return
+		}
+		missedRounds := u.simulator.listRounds(afterRound)
+		afterRound = view.GetRound().Number
+		for index := range missedRounds {
+			if round := &missedRounds[index]; round.Number < afterRound && !isAfterLastRound(round.Number) && round.IsSampled(u.key.GetPublicKey()) {
+				u.reportEvent(u.newEvent(round, OutcomeSkipped))
+			}
+		}
+		if !isAfterLastRound(afterRound) {
+			u.runRound(ctx, view)
+		}
+	}
+}
+
+// waitOffline returns the first round after afterRound that the watcher has seen, or nil.
+func (u *simulatedUnit) waitOffline(ctx context.Context, afterRound uint64) *protocol.Round {
+	var rounds []protocol.Round
+	if u.simulator.roundOpened.WaitUntil(ctx, func() bool {
+		rounds = u.simulator.listRounds(afterRound)
+		return len(rounds) > 0
+	}) != nil {
+		return nil
+	}
+	return &rounds[0]
+}
+
+func (u *simulatedUnit) newEvent(round *protocol.Round, outcome Outcome) *Event {
+	return &Event{
+		UnitIndex: u.index, Unit: u.key.GetPublicKey(), Round: round.Number, Outcome: outcome,
+		IsOutOfBound: u.index < u.simulator.config.OutOfBoundCount, OpenTime: round.OpenTime.ToTime(), Deadline: round.Deadline.ToTime(),
+	}
+}
+
+// recordTraffic moves the traffic since the previous call into event.
+func (u *simulatedUnit) recordTraffic(event *Event) {
+	total := u.client.GetTraffic()
+	traffic := total.Subtract(u.reportedTraffic)
+	u.reportedTraffic = total
+	event.SentBytes, event.ReceivedBytes, event.RequestCount = traffic.SentBytes, traffic.ReceivedBytes, traffic.RequestCount
+}
+
+func (u *simulatedUnit) reportEvent(event *Event) {
+	u.mutex.Lock()
+	event.EndTime, event.LastByteTime, event.DepotIndex, event.FailoverCount = time.Now(), u.lastByteTime, u.depotIndex, u.failoverCount
+	u.lastByteTime, u.depotIndex, u.failoverCount, u.onLastByte = time.Time{}, -1, 0, nil
+	u.mutex.Unlock()
+	if onEvent := u.simulator.config.OnEvent; onEvent != nil {
+		onEvent(*event)
+	}
+}
+
+func (u *simulatedUnit) runRound(ctx context.Context, view *client.View) {
+	event := u.newEvent(view.GetRound(), OutcomeUnsampled)
+	event.SeenTime, event.Height = time.Now(), view.GetHeight()
+	if view.GetRound().IsSampled(event.Unit) {
+		err := u.contributeUpdate(ctx, view, event)
+		if err != nil && ctx.Err() != nil {
+			return
+		}
+		if event.Outcome = classifyError(err); event.Outcome != OutcomeDropped {
+			event.DropStage = ""
+			if err != nil {
+				event.Error = err.Error()
+			}
+		}
+	}
+	u.recordTraffic(event)
+	u.reportEvent(event)
+	u.scoreCandidate(ctx, view)
+	u.keepLastCopy(ctx)
+}
+
+func classifyError(err error) Outcome {
+	switch {
+	case err == nil:
+		return OutcomeSaved
+	case errors.Is(err, errDroppedOut):
+		return OutcomeDropped
+	case errors.Is(err, client.ErrRoundClosed):
+		return OutcomeClosed
+	case errors.Is(err, client.ErrRefused):
+		return OutcomeRefused
+	case errors.Is(err, context.DeadlineExceeded):
+		return OutcomeSkipped
+	default:
+		return OutcomeFailed
+	}
+}
+
+// contributeUpdate performs the round of a sampled unit, and records its stages in event.
+func (u *simulatedUnit) contributeUpdate(ctx context.Context, view *client.View, event *Event) error {
+	plan := u.simulator.config.DrawPlan(u.index, event.Round)
+	event.DropStage = plan.DropStage
+	update, err := u.prepareUpdate(ctx, view, event, plan)
+	if err != nil {
+		return err
+	}
+	if plan.isLate {
+		// An abandoned round ends before its deadline.
+		delayContext, cancel := context.WithTimeout(ctx, u.client.GetTimeLeft()-plan.lateDuration)
+		u.waitOffline(delayContext, event.Round)
+		cancel()
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	u.link.scheduleUploadFault(plan, update.Size, cancel)
+	defer u.link.fault.Store(nil)
+	if event.DropStage == StageBeforeReceipt {
+		u.mutex.Lock()
+		u.onLastByte = func() { cancel(errDroppedOut) }
+		u.mutex.Unlock()
+	}
+	event.SubmitTime, event.Blob = time.Now(), update.Envelope.Envelope.Blob
+	event.Receipt, err = u.client.Submit(ctx, u.key, update)
+	return err
+}
+
+// prepareUpdate downloads the model and returns the signed update, unless the deadline passes.
+func (u *simulatedUnit) prepareUpdate(ctx context.Context, view *client.View, event *Event, plan *Plan) (*client.Update, error) {
+	config := &u.simulator.config
+	if event.DropStage == StageBeforeDownload {
+		return nil, errDroppedOut
+	}
+	ctx, cancel := context.WithTimeout(ctx, u.client.GetTimeLeft())
+	defer cancel()
+	if notify.WaitForDuration(ctx, plan.arrivalDelay) != nil {
+		return nil, ctx.Err()
+	}
+	err := client.RetryWhileUnavailable(ctx, func() error { return u.downloadCopy(ctx, view.GetTrainingFile()) })
+	if err != nil {
+		return nil, err
+	}
+	if event.ModelTime = time.Now(); event.DropStage == StageAfterDownload {
+		return nil, errDroppedOut
+	}
+	if notify.WaitForDuration(ctx, plan.trainingDuration) != nil {
+		return nil, ctx.Err()
+	}
+	blob, loss, err := u.produceBlob(ctx, view, newRandom("blob", config.Seed, u.index, event.Round))
+	if err != nil {
+		return nil, err
+	}
+	if event.IsOutOfBound {
+		blob.exceedBound()
+	}
+	envelope := protocol.Envelope{
+		Round: event.Round, Unit: event.Unit, BaseModel: view.GetRound().BaseModel.Model, Blob: blob.computeHash(), Loss: protocol.NewFloat32(loss),
+	}
+	if view.GetState().Release.IsScoring() {
+		u.scoreCandidate(ctx, view) // A unit without a long poll may have missed the download phase.
+		envelope.Score = u.scorer.GetScore(view)
+	}
+	return &client.Update{Envelope: protocol.SignEnvelope(config.Network.ID, u.key, envelope), Blob: blob, Size: blob.getSize()}, nil
+}

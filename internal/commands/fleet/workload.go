@@ -1,0 +1,82 @@
+package fleet
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/learning/tensor"
+	"github.com/ciderlane/fedledger/internal/learning/trainer"
+	"github.com/ciderlane/fedledger/protocol"
+	"github.com/ciderlane/fedledger/training"
+)
+
+// inputCache holds the read-only inputs of the latest round.
+type inputCache struct {
+	mutex      sync.Mutex
+	poolConfig protocol.Hash
+	pool       *blobPool
+	// models holds the 8-bit copies of the base model, the released model and the candidate.
+	models map[protocol.Hash]*tensor.Model
+}
+
+func (s *simulator) getBlobPool(configHash protocol.Hash, schema *protocol.Schema) *blobPool {
+	s.inputs.mutex.Lock()
+	defer s.inputs.mutex.Unlock()
+	if s.inputs.poolConfig != configHash {
+		s.inputs.poolConfig, s.inputs.pool = configHash, newBlobPool(schema, s.config.Seed, s.config.Workload)
+	}
+	return s.inputs.pool
+}
+
+// getModelCopy returns a decoded 8-bit copy, which the watcher downloads once.
+func (s *simulator) getModelCopy(ctx context.Context, file client.ModelFile, schema *protocol.Schema) (*tensor.Model, error) {
+	s.inputs.mutex.Lock()
+	defer s.inputs.mutex.Unlock()
+	if model := s.inputs.models[file.Hash]; model != nil {
+		return model, nil
+	}
+	shared, err := s.getSharedCopy(ctx, file)
+	if err != nil {
+		return nil, err
+	}
+	model, err := training.DecodeModel(schema, shared.content)
+	if err == nil {
+		state, previous := s.watcher.GetView().GetState(), s.inputs.models
+		s.inputs.models = map[protocol.Hash]*tensor.Model{}
+		for _, used := range append(state.Release.ListModels(), protocol.RoundModel{Model: state.Round.BaseModel}) {
+			s.inputs.models[used.Model.Quantized] = previous[used.Model.Quantized]
+		}
+		s.inputs.models[file.Hash] = model
+	}
+	return model, err
+}
+
+// produceBlob returns the update of the unit for the round of view, and its loss.
+func (u *simulatedUnit) produceBlob(ctx context.Context, view *client.View, random *rand.Rand) (*splitBlob, float32, error) {
+	s, round := u.simulator, view.GetRound().Number
+	config, err := u.client.GetConfig(ctx, view.GetState().Config)
+	if err != nil {
+		return nil, 0, err
+	}
+	if s.config.Workload == WorkloadRandom || s.config.Workload == WorkloadCompressible {
+		return s.getBlobPool(view.GetState().Config, &config.Schema).drawBlob(random), random.Float32(), nil
+	}
+	base, err := s.getModelCopy(ctx, view.GetTrainingFile(), &config.Schema)
+	if err != nil {
+		return nil, 0, err
+	}
+	if err := s.trainingSlots.Acquire(ctx, 1); err != nil {
+		return nil, 0, err
+	}
+	defer s.trainingSlots.Release(1)
+	result, err := u.trainer.Train(ctx, &trainer.Request{
+		Model: base, Round: round, TimeLeft: u.client.GetTimeLeft(), Config: config.Parameters.TrainerConfig,
+	})
+	if err != nil {
+		return nil, 0, err
+	}
+	blob, err := training.EncodeUpdate(config, base, result.Model, view.GetRound(), u.key.GetPublicKey())
+	return &splitBlob{head: blob}, result.Loss, err
+}

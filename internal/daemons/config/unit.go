@@ -1,0 +1,76 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// Unit is the file of `fedledger unit`.
+type Unit struct {
+	Common
+	DataFile string `toml:"data_file" comment:"Sensor CSV file of the stop, or any path with raw_data."`
+	sensor.Options
+	IsDataRaw              bool     `toml:"raw_data" comment:"Passes data_file to trainer_command as it is, for data that is no sensor CSV file. The unit then\nadds no noise, so updates may reveal that data (journal/privacy.md)."`
+	TrainerCommand         []string `toml:"trainer_command" comment:"Program and arguments of an external trainer, for example ['python3', 'train.py']. It runs\nwithout a shell. Empty selects the built-in trainer."`
+	TrainerDirectory       string   `toml:"trainer_directory" comment:"Working directory of trainer_command."`
+	ModelFile              string   `toml:"model_file" comment:"Path at which the released model is replaced atomically.\nEmpty means model.safetensors in data_directory."`
+	ForecastFile           string   `toml:"forecast_file" comment:"Path at which the forecast for the next 24 hours is replaced atomically.\nEmpty means forecast.json in data_directory."`
+	IsModelExact           bool     `toml:"exact_model" comment:"Installs the float32 model whose hash is on the ledger, at four times the download. Otherwise\nmodel_file holds the weights of the verified 8-bit copy."`
+	ModelRefreshHours      uint32   `toml:"model_refresh_hours" comment:"Protocol version 1 only: longest time between two updates of model_file."`
+	SkipModelAfterTraining bool     `toml:"skip_model_after_training" comment:"Version 1 only: updates model_file only every model_refresh_hours, not after each training. With exact_model,\nthis saves one download per sampled round."`
+	PinnedRound            int64    `toml:"pinned_round" comment:"Keeps model_file at the model of this round; 0 is the genesis model. -1 follows releases."`
+	MonthlyLimitMB         uint32   `toml:"monthly_limit_mb" comment:"Megabytes that the unit may send and receive per calendar month. 0 means no limit."`
+	PreferredDepots        []int    `toml:"preferred_depots" comment:"Indexes, from 0 to 6, of the depots to try first. Empty chooses at random."`
+	MirrorURLs             []string `toml:"mirror_urls" comment:"Stores or caches to read from instead of the stores on the ledger. Uploads never go there."`
+}
+
+// UnpinnedRound is the value of pinned_round that follows the released model.
+const UnpinnedRound = -1
+
+// NewUnit returns the default configuration of a unit. It is valid once DataFile or
+// TrainerCommand is set.
+func NewUnit() *Unit {
+	return &Unit{
+		Common:            newCommon("unit-data", "", defaultUnitMemoryLimitMiB),
+		TrainerDirectory:  ".",
+		ModelRefreshHours: 24,
+		PinnedRound:       UnpinnedRound,
+	}
+}
+
+// Validate implements File.
+func (u *Unit) Validate() error {
+	errs := []error{u.validate(), u.validateListeners(), u.Options.Validate()}
+	if u.IsDataRaw && len(u.TrainerCommand) == 0 {
+		errs = append(errs, errors.New("raw_data is true, but trainer_command is empty"))
+	}
+	if u.DataFile == "" && len(u.TrainerCommand) == 0 {
+		errs = append(errs, errors.New("data_file and trainer_command are both empty, but one is required"))
+	}
+	if u.ModelFile != "" && (u.ModelFile == u.DataFile || u.ModelFile == u.GenesisFile) {
+		errs = append(errs, errors.New("model_file would overwrite data_file or genesis_file"))
+	}
+	if u.ForecastFile != "" && slices.Contains([]string{u.DataFile, u.GenesisFile, u.ModelFile}, u.ForecastFile) {
+		errs = append(errs, errors.New("forecast_file would overwrite data_file, genesis_file or model_file"))
+	}
+	if u.ModelRefreshHours < 1 || u.ModelRefreshHours > maxModelRefreshHours {
+		errs = append(errs, fmt.Errorf("model_refresh_hours is %d, expected 1 to %d", u.ModelRefreshHours, maxModelRefreshHours))
+	}
+	if u.PinnedRound < UnpinnedRound {
+		errs = append(errs, fmt.Errorf("pinned_round is %d, expected a round number or %d", u.PinnedRound, UnpinnedRound))
+	}
+	for _, depotIndex := range u.PreferredDepots {
+		if depotIndex < 0 || depotIndex >= protocol.DepotCount {
+			errs = append(errs, fmt.Errorf("preferred_depots holds %d, expected 0 to %d", depotIndex, protocol.DepotCount-1))
+		}
+	}
+	return errors.Join(errs...)
+}
+
+func (u *Unit) resolvePaths(directory string) {
+	ResolvePaths(directory, &u.GenesisFile, &u.DataDirectory, &u.DataFile, &u.TrainerDirectory, &u.ModelFile, &u.ForecastFile)
+}

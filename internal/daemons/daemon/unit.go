@@ -1,0 +1,103 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/daemons/config"
+	"github.com/ciderlane/fedledger/internal/daemons/unit"
+	"github.com/ciderlane/fedledger/internal/learning/trainer"
+	"github.com/ciderlane/fedledger/internal/learning/trainer/command"
+	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
+	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
+	"github.com/ciderlane/fedledger/internal/platform/keyfile"
+	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// RunUnit runs a unit.
+func RunUnit(ctx context.Context, settings *config.Unit, environment Environment) error {
+	damageErr, err := restoreGenesisFile(settings)
+	if err != nil {
+		return errors.Join(damageErr, err)
+	}
+	return runService(ctx, "unit", &settings.Common, environment, func(network *protocol.Network, logger *slog.Logger) (*service, error) {
+		// A unit proves its membership without the unit list, which would fill its heap.
+		network.Genesis.Units = nil
+		unitConfig, source := buildUnitConfig(network, settings, environment), NewSensorSource(settings, environment.FS, logger)
+		if unitConfig.Logger = logger; source != nil {
+			unitConfig.Source = source
+		}
+		if unitConfig.Trainer, err = NewTrainer(settings, source, environment.LogOutput); err != nil {
+			return nil, err
+		}
+		instance, err := unit.New(unitConfig)
+		if err != nil {
+			return nil, err
+		}
+		if damageErr != nil {
+			logger.Warn("restored the genesis file from its copy", "error", damageErr)
+		}
+		if err := copyGenesisFile(getGenesisCopyPath(settings), settings.GenesisFile); err != nil {
+			logger.Warn("copying the genesis file failed", "error", err)
+		}
+		return &service{hasFixedMemoryLimit: true, run: instance.Run, checkReadiness: func() error { return nil }}, nil
+	})
+}
+
+func buildUnitConfig(network *protocol.Network, settings *config.Unit, environment Environment) unit.Config {
+	unitConfig := unit.Config{
+		Network:                network,
+		FS:                     environment.FS,
+		Directory:              settings.DataDirectory,
+		Mirrors:                settings.MirrorURLs,
+		PreferredDepots:        settings.PreferredDepots,
+		ForecastPath:           settings.ForecastFile,
+		ModelPath:              settings.ModelFile,
+		IsModelExact:           settings.IsModelExact,
+		ModelRefreshInterval:   time.Duration(settings.ModelRefreshHours) * time.Hour,
+		SkipModelAfterTraining: settings.SkipModelAfterTraining,
+		MonthlyByteLimit:       uint64(settings.MonthlyLimitMB) * 1e6,
+		Registerer:             environment.Registry,
+	}
+	if settings.PinnedRound != config.UnpinnedRound {
+		unitConfig.PinnedRound = new(uint64(settings.PinnedRound))
+	}
+	return unitConfig
+}
+
+// NewSensorSource returns the source that reads data_file, or nil if that is no sensor file.
+func NewSensorSource(settings *config.Unit, fileSystem vfs.FS, logger *slog.Logger) *sensor.FileSource {
+	if settings.IsDataRaw || settings.DataFile == "" {
+		return nil
+	}
+	keyPath := filepath.Join(settings.DataDirectory, unit.KeyFileName)
+	return &sensor.FileSource{
+		Path: settings.DataFile, Options: settings.Options, FS: fileSystem, Directory: settings.DataDirectory, Logger: logger,
+		LoadKey: func() (*protocol.PrivateKey, error) { return keyfile.Read(keyPath) },
+	}
+}
+
+// NewTrainer returns the trainer that settings select, for the source of NewSensorSource. For
+// trainer_command it changes the working directory of the process.
+func NewTrainer(settings *config.Unit, source *sensor.FileSource, output io.Writer) (trainer.Trainer, error) {
+	if len(settings.TrainerCommand) == 0 {
+		return crowding.NewTrainer(source), nil
+	}
+	if err := os.Chdir(settings.TrainerDirectory); err != nil {
+		return nil, fmt.Errorf("trainer_directory: %w", err)
+	}
+	commandConfig := command.Config{Arguments: settings.TrainerCommand, WorkDirectory: filepath.Join(settings.DataDirectory, "trainer"), Stderr: output}
+	if source != nil {
+		commandConfig.Source = source
+	} else {
+		commandConfig.DataPath = settings.DataFile
+	}
+	return command.New(commandConfig)
+}

@@ -1,0 +1,6 @@
+package store
+
+import "github.com/ciderlane/fedledger/internal/daemons/store/server"
+
+// BuildRouteGroups gives the external tests the handlers of s.
+func (s *Store) BuildRouteGroups() []server.RouteGroup { return s.buildRouteGroups() }

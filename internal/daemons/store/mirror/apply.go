@@ -1,0 +1,265 @@
+package mirror
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/ciderlane/fedledger/internal/ledger/chain"
+	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
+	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// source is one connection to an untrusted origin of blocks and checkpoints.
+type source struct {
+	target transport.Target
+	// disconnect ends the connection.
+	disconnect context.CancelCauseFunc
+	// queuedSize bounds the memory of the source's unapplied items.
+	queuedSize *semaphore.Weighted
+	// isRejected is set by the applying goroutine, which then ignores the source.
+	isRejected bool
+	// isAhead is set by the same goroutine if the source has delivered an item that was not stored.
+	isAhead bool
+}
+
+// newSource returns a source that also ends when the database skips the blocks that it would deliver.
+func (m *Mirror) newSource(ctx context.Context, target transport.Target) (context.Context, *source) {
+	ctx, disconnect := context.WithCancelCause(ctx)
+	skipped := m.skips.Watch()
+	go func() { disconnect(notify.WaitForChannel(ctx, skipped)) }()
+	return ctx, &source{target: target, disconnect: disconnect, queuedSize: semaphore.NewWeighted(maxQueuedSize)}
+}
+
+// delivery is an unverified item.
+type delivery struct {
+	httpapi.FeedItem
+	source *source
+	size   int64
+	// certifiedBy is the validator set for which the certificate of Block is known to be valid.
+	certifiedBy *protocol.ValidatorSet
+}
+
+// deliver queues item, whose encoding has size bytes.
+func (m *Mirror) deliver(ctx context.Context, origin *source, item httpapi.FeedItem, size int) error {
+	if err := origin.queuedSize.Acquire(ctx, int64(size)); err != nil {
+		return err
+	}
+	select {
+	case m.deliveries <- delivery{FeedItem: item, source: origin, size: int64(size)}:
+		return nil
+	case <-ctx.Done():
+		origin.queuedSize.Release(int64(size))
+		return ctx.Err()
+	}
+}
+
+// waitUntilApplied waits until every delivered item has been applied or rejected.
+func (s *source) waitUntilApplied(ctx context.Context) error {
+	if err := s.queuedSize.Acquire(ctx, maxQueuedSize); err != nil {
+		return context.Cause(ctx)
+	}
+	s.queuedSize.Release(maxQueuedSize)
+	return nil
+}
+
+// applyDeliveries applies all queued items as one group, so that a mirror that is catching
+// up shares each fsync among many blocks, and one that is current adds no delay.
+func (m *Mirror) applyDeliveries(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case write := <-m.syncer.GetWrites():
+			if err := m.executeWrite(write); err != nil {
+				return err
+			}
+		case first := <-m.deliveries:
+			if err := m.applyGroup(ctx, m.collectGroup(first)); err != nil || ctx.Err() != nil {
+				return err
+			}
+		}
+	}
+}
+
+// collectGroup returns first and the queued items.
+func (m *Mirror) collectGroup(first delivery) []delivery {
+	group := []delivery{first}
+	for range len(m.deliveries) {
+		group = append(group, <-m.deliveries)
+	}
+	return group
+}
+
+func (m *Mirror) applyGroup(ctx context.Context, group []delivery) error {
+	if m.options.IsDiskFull() {
+		return m.followWithoutStoring(ctx, group)
+	}
+	defer releaseGroup(group)
+	for _, item := range group {
+		if item.source.isAhead {
+			item.source.restart()
+		}
+	}
+	if err := m.applyBlocks(group); err != nil {
+		return err
+	}
+	return m.applyCheckpoints(group)
+}
+
+func releaseGroup(group []delivery) {
+	for _, item := range group {
+		item.source.queuedSize.Release(item.size)
+	}
+}
+
+func (m *Mirror) rejectSource(origin *source, err error) {
+	origin.isRejected = true
+	origin.disconnect(err)
+	m.metrics.rejectedItems.Inc()
+	m.options.Logger.Warn("ledger source sent an invalid item", "source", origin.target.URL, "error", err)
+}
+
+// verifyCertificates verifies the first copy of each expected block on all cores, because
+// signatures dominate the time to catch up. verifyBlock repeats a check that failed, or
+// that used the keys from before a validator change.
+func (m *Mirror) verifyCertificates(group []delivery) {
+	snapshot := m.chain.GetSnapshot()
+	nextHeight := snapshot.Header.Height + 1
+	var verifications sync.WaitGroup
+	defer verifications.Wait()
+	for index := range group {
+		if item := &group[index]; item.Block != nil && item.Block.Block.Header.Height == nextHeight {
+			nextHeight++
+			verifications.Go(func() {
+				if item.Block.VerifyCertificate(snapshot.NetworkID, &snapshot.Validators.Keys) == nil {
+					item.certifiedBy = &snapshot.Validators
+				}
+			})
+		}
+	}
+}
+
+// verifyBlock trusts the signatures of the entries: the commit certificate includes honest
+// validators, who verified them.
+func (m *Mirror) verifyBlock(item *delivery) (*chain.Result, error) {
+	if item.certifiedBy != nil && *item.certifiedBy == m.chain.GetSnapshot().Validators {
+		return m.chain.Verify(&item.Block.Block, chain.TrustEntrySignatures)
+	}
+	return m.chain.VerifyCommitted(item.Block, chain.TrustEntrySignatures)
+}
+
+// advanceChain commits the valid new blocks of group in memory, and passes each to onCommit.
+func (m *Mirror) advanceChain(group []delivery, onCommit func(*chain.Result, *protocol.CommittedBlock)) {
+	m.verifyCertificates(group)
+	for _, item := range group {
+		if item.Block == nil || item.source.isRejected || item.Block.Block.Header.Height <= m.chain.GetSnapshot().Header.Height {
+			continue
+		}
+		result, err := m.verifyBlock(&item)
+		if err != nil {
+			m.rejectSource(item.source, err)
+			continue
+		}
+		m.chain.Commit(result)
+		if err := m.retention.addBlock(result); err != nil && !errors.Is(err, ledgerdb.ErrIncomplete) {
+			m.options.Logger.Warn("expiry of content is deferred", "error", err)
+		}
+		onCommit(result, item.Block)
+	}
+}
+
+func (m *Mirror) applyBlocks(group []delivery) error {
+	batch := m.options.DB.NewBatch()
+	var results []*chain.Result
+	m.advanceChain(group, func(result *chain.Result, block *protocol.CommittedBlock) {
+		batch.AppendBlock(result, &block.Certificate)
+		results = append(results, result)
+	})
+	retained := m.retention.RetainedRounds
+	if len(results) > 0 {
+		batch.PutMetadata(retainedRoundsName, protocol.Encode(&retained))
+	}
+	timer := prometheus.NewTimer(m.metrics.commitSeconds)
+	if err := batch.Commit(); err != nil || len(results) == 0 {
+		return err
+	}
+	timer.ObserveDuration()
+	m.retainedRounds.Store(&retained)
+	m.publishView(results)
+	return nil
+}
+
+// applyCheckpoints verifies only the checkpoints that the database would keep, and those of
+// another history. It needs no fsync: their blocks are durable, and any feed repeats a lost one.
+func (m *Mirror) applyCheckpoints(group []delivery) error {
+	db, latestSize := m.options.DB, m.GetHead().GetSize()
+	candidates := slices.DeleteFunc(slices.Clone(group), func(item delivery) bool { return item.Checkpoint == nil })
+	slices.SortStableFunc(candidates, func(a, b delivery) int {
+		return cmp.Compare(b.Checkpoint.Checkpoint.Size, a.Checkpoint.Checkpoint.Size)
+	})
+	for _, item := range candidates {
+		size := item.Checkpoint.Checkpoint.Size
+		isNeeded := size > latestSize || slices.Contains(db.ListMissingTransitionSizes(), size)
+		if item.source.isRejected || !isNeeded && m.isPrefix(item.Checkpoint.Checkpoint) {
+			continue
+		}
+		if err := m.verifyCheckpoint(item.Checkpoint); errors.Is(err, ledgerdb.ErrIncomplete) {
+			continue
+		} else if err != nil {
+			m.rejectSource(item.source, err)
+			continue
+		}
+		batch := db.NewBatch()
+		batch.PutCheckpoint(item.Checkpoint)
+		if err := batch.CommitWithoutSync(); err != nil {
+			return err
+		}
+		latestSize = max(latestSize, size)
+	}
+	// A reader of the new head needs the transitions that arrived with it.
+	err := m.publishHead()
+	m.saveEvidence()
+	return err
+}
+
+// isPrefix reports whether log is a part of the committed blocks.
+func (m *Mirror) isPrefix(log protocol.Checkpoint) bool {
+	if head := m.GetHead().Value; head != nil && head.Checkpoint.Checkpoint == log {
+		return true
+	}
+	root, err := checkpoint.ComputeRoot(log.Size, m.options.DB)
+	return err == nil && root == log.Root
+}
+
+func (m *Mirror) verifyCheckpoint(signed *protocol.SignedCheckpoint) error {
+	db, size := m.options.DB, signed.Checkpoint.Size
+	if size > db.GetSize() {
+		return fmt.Errorf("checkpoint of size %d arrived before the block at height %d", size, db.GetSize())
+	}
+	if err := db.GetValidatorHistory().VerifyCheckpoint(m.options.Network.ID, signed); err != nil {
+		return err
+	}
+	root, err := checkpoint.ComputeRoot(size, db)
+	if err != nil {
+		return err
+	}
+	if root != signed.Checkpoint.Root {
+		m.metrics.conflictingCheckpoints.Inc()
+		m.conflict = cmp.Or(m.conflict, signed)
+		m.options.Logger.Error("validators signed a checkpoint that conflicts with the committed blocks",
+			"size", size, "signed_checkpoint", fmt.Sprintf("%x", protocol.Encode(signed)))
+		return fmt.Errorf("checkpoint of size %d has root %s, expected %s", size, signed.Checkpoint.Root, root)
+	}
+	return nil
+}

@@ -1,0 +1,188 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// ownFeedIndex is the feed that always follows the depot's own validator.
+const ownFeedIndex = 0
+
+var errNoCheckpoint = errors.New("feed delivered no current checkpoint within the checkpoint timeout")
+
+// feedState is what other goroutines read about a feed.
+type feedState struct {
+	isConnected   atomic.Bool
+	lastHeartbeat atomic.Pointer[heartbeat]
+	damagedCount  atomic.Int32
+	software      atomic.Pointer[protocol.Software]
+}
+
+// heartbeat records when a feed had nothing to send, and the height of the mirror then.
+type heartbeat struct {
+	time   time.Time
+	height uint64
+}
+
+func (m *Mirror) countConnectedFeeds() (count int) {
+	for feedIndex := range m.feeds {
+		if m.feeds[feedIndex].isConnected.Load() {
+			count++
+		}
+	}
+	return count
+}
+
+// selectFeedDepot returns the depot that a feed follows in its connection number attempt.
+// The other depots are divided among the other feeds, so no two feeds follow the same one,
+// and every validator initially feeds the same number of depots.
+func selectFeedDepot(ownDepotIndex, feedIndex, attempt int) int {
+	const depotsPerFeed = (protocol.DepotCount - 1) / (feedCount - 1)
+	if feedIndex == ownFeedIndex {
+		return ownDepotIndex
+	}
+	return (ownDepotIndex + feedIndex + attempt%depotsPerFeed*(feedCount-1)) % protocol.DepotCount
+}
+
+func getValidatorTarget(depot *protocol.Depot) transport.Target {
+	return transport.NewPinnedTarget(depot.Endpoints.ValidatorAddress, depot.ValidatorKey)
+}
+
+// followFeeds keeps one feed connected until ctx is done.
+func (m *Mirror) followFeeds(ctx context.Context, client *transport.Client, feedIndex int) {
+	for attempt := 0; ; attempt++ {
+		// A new store key is absent from the early rosters; any depot then serves as the first.
+		snapshot := m.GetSnapshot()
+		ownDepotIndex, _ := snapshot.StoreKeys.FindDepot(m.options.Key.GetPublicKey())
+		target := getValidatorTarget(&snapshot.Roster[selectFeedDepot(max(ownDepotIndex, 0), feedIndex, attempt)])
+		err := m.followFeed(ctx, client, feedIndex, target)
+		wasConnected := m.feeds[feedIndex].isConnected.Swap(false)
+		if ctx.Err() != nil {
+			return
+		}
+		if wasConnected && feedIndex == ownFeedIndex && !errors.Is(err, errNoCheckpoint) {
+			m.options.Logger.Warn("feed of the depot's validator ended", "source", target.URL, "error", err)
+		} else {
+			m.options.Logger.Debug("feed ended", "source", target.URL, "error", err)
+		}
+		// A feed that timed out is reachable, and reconnects without the delay.
+		if !errors.Is(err, errNoCheckpoint) && notify.WaitForDuration(ctx, reconnectDelay) != nil {
+			return
+		}
+	}
+}
+
+// followFeed delivers the items of one connection, and returns why it ended.
+func (m *Mirror) followFeed(ctx context.Context, client *transport.Client, feedIndex int, target transport.Target) error {
+	connectionContext, origin := m.newSource(ctx, target)
+	defer origin.disconnect(nil)
+	connection := &feedConnection{
+		source: origin, state: &m.feeds[feedIndex], nextHeight: m.getNextHeight(),
+		checkpointTimer: time.AfterFunc(checkpointTimeout, func() { origin.disconnect(errNoCheckpoint) }),
+	}
+	defer connection.checkpointTimer.Stop()
+	path := fmt.Sprintf("%s?%s=%d", httpapi.PathFeed, httpapi.QueryFromHeight, connection.nextHeight)
+	response, err := client.Send(connectionContext, target, transport.Request{Path: path})
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	software, _ := httpapi.ParseHeaderValue[protocol.Software](httpapi.HeaderSoftware, response.Header.Get(httpapi.HeaderSoftware)) // Nil if it is malformed.
+	connection.state.software.Store(software)
+	defer connection.state.software.Store(nil)
+	damagedCount, _ := strconv.ParseUint(response.Header.Get(httpapi.HeaderDamagedDatabases), 10, 16) // Zero if it is malformed.
+	connection.state.damagedCount.Store(int32(damagedCount))
+	err = m.readFeed(connectionContext, connection, response.Body)
+	if connectionContext.Err() != nil {
+		err = context.Cause(connectionContext)
+	}
+	// Waiting keeps the memory bound across connections, and lets the next one start later.
+	_ = origin.waitUntilApplied(ctx)
+	return err
+}
+
+// feedConnection is the state of one response of httpapi.PathFeed.
+type feedConnection struct {
+	source *source
+	state  *feedState
+	// checkpointTimer ends the connection. Only a checkpoint that is new on the connection
+	// and not behind the head resets it. That takes real commits: a false one is rejected.
+	checkpointTimer *time.Timer
+	checkpointSize  uint64
+	nextHeight      uint64
+}
+
+// readFeed limits the rate of the items that bring no progress, so that a hostile validator
+// cannot occupy the link or a core with them.
+func (m *Mirror) readFeed(ctx context.Context, connection *feedConnection, body io.Reader) error {
+	limiter := rate.NewLimiter(maxRedundantBytesPerSecond, maxRedundantBytesPerSecond)
+	for {
+		frame, err := protocol.ReadFrame(body, maxFeedItemSize)
+		if err != nil {
+			return err
+		}
+		item, err := protocol.Decode[httpapi.FeedItem](frame)
+		if err != nil {
+			return err
+		}
+		connection.state.isConnected.Store(true)
+		isProgress, err := connection.advancePosition(item, m.GetHead().GetSize())
+		if err == nil && !isProgress {
+			err = limiter.WaitN(ctx, len(frame))
+		}
+		if err != nil {
+			return err
+		}
+		if item.Block == nil && item.Checkpoint == nil {
+			connection.state.lastHeartbeat.Store(&heartbeat{time: m.options.Now(), height: m.GetSnapshot().Header.Height})
+		} else if item.Block == nil && m.hasTransitionCheckpoint(item.Checkpoint.Checkpoint) {
+			continue
+		} else if err := m.deliver(ctx, connection.source, *item, len(frame)); err != nil {
+			return err
+		}
+	}
+}
+
+// hasTransitionCheckpoint reports whether log is the stored checkpoint of a validator change. Every
+// connection begins with those.
+func (m *Mirror) hasTransitionCheckpoint(log protocol.Checkpoint) bool {
+	stored := m.options.DB.GetTransitionCheckpoint(log.Size)
+	return stored != nil && stored.Checkpoint == log
+}
+
+// advancePosition reports whether item has the next block or a current checkpoint.
+func (c *feedConnection) advancePosition(item *httpapi.FeedItem, headSize uint64) (isProgress bool, _ error) {
+	if item.Block != nil {
+		if err := checkHeight(item.Block, c.nextHeight); err != nil {
+			return false, err
+		}
+		c.nextHeight++
+		isProgress = true
+	}
+	if signed := item.Checkpoint; signed != nil && signed.Checkpoint.Size > c.checkpointSize {
+		if c.checkpointSize = signed.Checkpoint.Size; c.checkpointSize >= headSize {
+			c.checkpointTimer.Reset(checkpointTimeout)
+			isProgress = true
+		}
+	}
+	return isProgress, nil
+}
+
+func checkHeight(block *protocol.CommittedBlock, expected uint64) error {
+	if actual := block.Block.Header.Height; actual != expected {
+		return fmt.Errorf("block has height %d, expected %d", actual, expected)
+	}
+	return nil
+}

@@ -1,0 +1,71 @@
+package mirror
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/ciderlane/fedledger/internal/ledger/chain"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+type metrics struct {
+	rejectedItems          prometheus.Counter
+	conflictingCheckpoints prometheus.Counter
+	commitSeconds          prometheus.Histogram
+}
+
+func newMetrics(m *Mirror) *metrics {
+	factory := promauto.With(m.options.Registerer)
+	addGauge := func(name, help string, getValue func() float64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "fedledger_mirror_" + name, Help: help}, getValue)
+	}
+	addGauge("height", "Height of the last durable block.",
+		func() float64 { return float64(m.GetSnapshot().Header.Height) })
+	addGauge("block_timestamp_seconds", "Time of the last durable block.",
+		func() float64 { return m.toUnixSeconds(m.GetSnapshot().Header.Time) })
+	addGauge("checkpoint_size", "Size of the served checkpoint.",
+		func() float64 { return float64(m.GetHead().GetSize()) })
+	addGauge("connected_feeds", "Number of connected validator feeds, normally 3.",
+		func() float64 { return float64(m.countConnectedFeeds()) })
+	addGauge("round", "Number of the current round.",
+		func() float64 { return float64(m.GetSnapshot().State.Round.Number) })
+	addGauge("round_deadline_timestamp_seconds", "Deadline of the current round, or 0 before the first block.",
+		func() float64 { return m.toUnixSeconds(m.GetSnapshot().State.Round.Deadline) })
+	addGauge("round_period_seconds", "The round_period in force.",
+		func() float64 { return m.GetSnapshot().Config.Parameters.RoundPeriod.ToDuration().Seconds() })
+	observeVoidRounds(m, factory)
+	return &metrics{
+		rejectedItems: factory.NewCounter(prometheus.CounterOpts{
+			Name: "fedledger_mirror_rejected_items_total", Help: "Blocks and checkpoints that failed verification.",
+		}),
+		conflictingCheckpoints: factory.NewCounter(prometheus.CounterOpts{
+			Name: "fedledger_mirror_conflicting_checkpoints_total", Help: "Checkpoints with five valid signatures on another history.",
+		}),
+		commitSeconds: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "fedledger_mirror_commit_seconds", Help: "Time to write and sync one group of blocks.",
+		}),
+	}
+}
+
+// toUnixSeconds converts to wall time, which alert rules compare with their clock.
+func (m *Mirror) toUnixSeconds(ledgerTime protocol.Timestamp) float64 {
+	return float64(m.GetSnapshot().State.ToWallTime(ledgerTime)) / 1000
+}
+
+// observeVoidRounds exports block times and no counter, so that a store that replays old blocks
+// raises no alert.
+func observeVoidRounds(m *Mirror, factory promauto.Factory) {
+	times := factory.NewGaugeVec(prometheus.GaugeOpts{
+		Name: "fedledger_mirror_void_round_timestamp_seconds", Help: "Time of the last void round seen since the start, by reason, or 0.",
+	}, []string{"reason"})
+	for _, reason := range []protocol.VoidReason{protocol.ReasonTooFewUpdates, protocol.ReasonSkipped, protocol.ReasonAbandoned} {
+		times.WithLabelValues(string(reason))
+	}
+	m.Subscribe(func(result *chain.Result) {
+		for index := range result.Summaries {
+			if summary := &result.Summaries[index]; summary.Outcome == protocol.OutcomeVoid {
+				times.WithLabelValues(string(summary.Reason)).Set(float64(summary.GetWallTime()) / 1000)
+			}
+		}
+	})
+}

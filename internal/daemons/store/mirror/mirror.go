@@ -1,0 +1,189 @@
+// Package mirror keeps a store's verified copy of the ledger, and submits entries to the
+// validators.
+//
+// A Mirror follows three validator feeds at once, its own depot's and two others, and
+// applies whichever copy of a block arrives first. One of three depots is honest, so a
+// dead, stale or withholding validator delays nothing and need not be detected in time.
+// When no feed makes progress, it polls other stores and the configured mirror URLs.
+//
+// Two positions are published. A View is the last durable block with a commit
+// certificate, and drives the store's own work. A Head is the last checkpoint with five
+// signatures, and bounds what readers are served.
+//
+// All methods are safe for concurrent use, and published values are immutable.
+package mirror
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ciderlane/fedledger/internal/ledger/chain"
+	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
+	"github.com/ciderlane/fedledger/internal/ledger/ledgersync"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// Options configures a Mirror.
+type Options struct {
+	Network *protocol.Network
+	// DB is written only by the mirror. The caller closes it after Run has returned.
+	DB *ledgerdb.DB
+	// Key is the store key of the depot.
+	Key   *protocol.PrivateKey
+	Stack transport.Stack
+	// MirrorURLs are further sources of blocks. A new store needs one if no address of the
+	// genesis file is still in use.
+	MirrorURLs []string
+	// WriteEvidence durably stores an evidence file under name. It may be nil.
+	WriteEvidence func(name string, data []byte) error
+	// IsDiskFull reports whether DB must not grow. It may be nil.
+	IsDiskFull func() bool
+	// Now, Logger and Registerer may be nil.
+	Now        func() time.Time
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Mirror follows the ledger.
+type Mirror struct {
+	options       Options
+	mirrorTargets []transport.Target
+	metrics       *metrics
+	deliveries    chan delivery
+	syncer        *ledgersync.Syncer
+	// skips announces that the database has skipped to a snapshot.
+	skips notify.Signal
+	feeds [feedCount]feedState
+	// These fields belong to the goroutine that applies deliveries. conflict is the first
+	// validly signed checkpoint of another history.
+	chain           *chain.Chain
+	retention       *retentionTracker
+	conflict        *protocol.SignedCheckpoint
+	isEvidenceSaved bool
+
+	view atomic.Pointer[View]
+	head atomic.Pointer[Head]
+	// unstoredSnapshot is nil unless the disk is full.
+	unstoredSnapshot atomic.Pointer[chain.Snapshot]
+	// These belong to the view and to unstoredSnapshot.
+	retainedRounds, unstoredRetainedRounds atomic.Pointer[RetainedRounds]
+
+	// publishMutex makes a subscription atomic with respect to a new view.
+	publishMutex sync.Mutex
+	subscribers  []func(*chain.Result)
+
+	updatesMutex sync.RWMutex
+	// updates indexes the updates of the view.
+	updates       map[updateID]*chain.Update
+	updateWaiters map[updateID]*updateWaiter
+}
+
+// New loads the stored ledger. The mirror serves it at once, and advances during Run.
+func New(options Options) (*Mirror, error) {
+	if options.Now == nil {
+		options.Now = time.Now
+	}
+	if options.IsDiskFull == nil {
+		options.IsDiskFull = func() bool { return false }
+	}
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	m := &Mirror{
+		options:       options,
+		deliveries:    make(chan delivery, maxGroupLength),
+		updates:       map[updateID]*chain.Update{},
+		updateWaiters: map[updateID]*updateWaiter{},
+	}
+	for _, url := range options.MirrorURLs {
+		target, err := transport.ParseMirrorTarget(url)
+		if err != nil {
+			return nil, err
+		}
+		m.mirrorTargets = append(m.mirrorTargets, target)
+	}
+	if err := m.loadChain(); err != nil {
+		return nil, err
+	}
+	m.restoreView()
+	m.head.Store(newEmptyHead())
+	if err := m.publishHead(); err != nil {
+		return nil, err
+	}
+	m.metrics = newMetrics(m)
+	m.syncer = ledgersync.New(ledgersync.Options{
+		Network: options.Network, DB: options.DB, Key: options.Key, Stack: options.Stack, Mirrors: m.mirrorTargets,
+		Now: options.Now, Logger: options.Logger, Registerer: options.Registerer,
+	})
+	return m, nil
+}
+
+// Run follows the ledger until ctx is done. It fails only if the database does.
+func (m *Mirror) Run(ctx context.Context) error {
+	client := m.newClient()
+	defer client.Close()
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return m.applyDeliveries(ctx) })
+	var sources sync.WaitGroup
+	defer sources.Wait()
+	for feedIndex := range feedCount {
+		sources.Go(func() { m.followFeeds(ctx, client, feedIndex) })
+	}
+	sources.Go(func() { m.pollStores(ctx, client) })
+	sources.Go(func() { m.syncer.Run(ctx) })
+	return group.Wait()
+}
+
+func (m *Mirror) newClient() *transport.Client {
+	return m.options.Stack.NewClient(transport.ClientOptions{Key: m.options.Key, MaxConnectionsPerHost: feedCount, StallTimeout: stallTimeout})
+}
+
+// GetNetwork returns the genesis file.
+func (m *Mirror) GetNetwork() *protocol.Network { return m.options.Network }
+
+// GetDB returns the database, for reading.
+func (m *Mirror) GetDB() *ledgerdb.DB { return m.options.DB }
+
+// Status describes the progress of a mirror.
+type Status struct {
+	// IsCatchingUp is true unless the last block is recent, or all feeds have recently
+	// reported that they have no later one.
+	IsCatchingUp bool
+	// IsValidatorReachable tells whether the feed of the depot's own validator is connected.
+	IsValidatorReachable bool
+	CheckpointSize       uint64
+	// ValidatorDamagedDatabaseCount is what that validator last reported.
+	ValidatorDamagedDatabaseCount int
+	// Validator is what that validator runs, or nil.
+	Validator *protocol.Software
+}
+
+// GetStatus returns the current status.
+func (m *Mirror) GetStatus() Status {
+	header, now := &m.GetSnapshot().Header, m.options.Now()
+	areFeedsIdle := m.GetUnstoredSnapshot() == nil
+	for feedIndex := range m.feeds {
+		idle := m.feeds[feedIndex].lastHeartbeat.Load()
+		areFeedsIdle = areFeedsIdle && idle != nil && idle.height == header.Height && now.Sub(idle.time) <= maxBlockAge
+	}
+	_, isMember := m.GetSnapshot().StoreKeys.FindDepot(m.options.Key.GetPublicKey())
+	var damagedCount int
+	if isMember {
+		damagedCount = int(m.feeds[ownFeedIndex].damagedCount.Load())
+	}
+	return Status{
+		ValidatorDamagedDatabaseCount: damagedCount,
+
+		IsCatchingUp:         !areFeedsIdle && m.GetLedgerTime().Sub(header.Time.ToTime()) > maxBlockAge,
+		IsValidatorReachable: isMember && m.feeds[ownFeedIndex].isConnected.Load(),
+		CheckpointSize:       m.GetHead().GetSize(),
+		Validator:            m.feeds[ownFeedIndex].software.Load(),
+	}
+}

@@ -1,0 +1,131 @@
+package mirror
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// pollStores reads the public interface of one source after another. It polls often while the feeds
+// are insufficient: none is connected, or the head has stopped. Otherwise it still compares heads,
+// because feeds can make progress and yet be far behind.
+func (m *Mirror) pollStores(ctx context.Context, client *transport.Client) {
+	var (
+		pollCount                  int
+		headSize                   uint64
+		headDuration, idleDuration time.Duration
+	)
+	for notify.WaitForDuration(ctx, pollInterval) == nil {
+		if headDuration += pollInterval; m.GetHead().GetSize() != headSize {
+			headSize, headDuration = m.GetHead().GetSize(), 0
+		}
+		hasWorkingFeed := m.countConnectedFeeds() > 0 && headDuration < checkpointTimeout
+		if idleDuration += pollInterval; hasWorkingFeed && idleDuration < headComparisonInterval {
+			continue
+		}
+		target := m.selectPollTarget(pollCount)
+		pollCount, idleDuration = pollCount+1, 0 // Also after a success: a hostile store could release one block per poll.
+		if err := m.pollStore(ctx, client, target, hasWorkingFeed); err != nil {
+			m.options.Logger.Debug("poll of a store failed", "source", target.URL, "error", err)
+		}
+		if !hasWorkingFeed { // Progress by polling does not show that the feeds have recovered.
+			headSize = m.GetHead().GetSize()
+		}
+	}
+}
+
+// selectPollTarget gives each mirror and each depot one turn, however many stores it has. It pins
+// no key: the content is verified, and a mirror that is behind knows only retired keys.
+func (m *Mirror) selectPollTarget(pollCount int) transport.Target {
+	turnCount := len(m.mirrorTargets) + protocol.DepotCount
+	turn := pollCount % turnCount
+	if turn < len(m.mirrorTargets) {
+		return m.mirrorTargets[turn]
+	}
+	stores := m.GetSnapshot().Roster[turn-len(m.mirrorTargets)].Endpoints.Stores
+	return transport.Target{URL: "https://" + stores[pollCount/turnCount%len(stores)].Address}
+}
+
+// pollStore copies the blocks, the transitions and the checkpoint that target has in addition.
+// With hasWorkingFeed, it copies only what the feeds do not deliver within pollInterval.
+func (m *Mirror) pollStore(ctx context.Context, client *transport.Client, target transport.Target, hasWorkingFeed bool) error {
+	pollContext, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	pollContext, origin := m.newSource(pollContext, target)
+	defer origin.disconnect(nil)
+	defer func() { _ = origin.waitUntilApplied(ctx) }() // Fails only at shutdown.
+	head, err := transport.FetchValue[protocol.Head](pollContext, client, target, transport.Request{Path: httpapi.PathHead}, httpapi.MaxProofSize)
+	if err != nil {
+		return err
+	}
+	size := head.Checkpoint.Checkpoint.Size
+	if hasWorkingFeed && (notify.WaitForDuration(pollContext, pollInterval) != nil || size <= m.getNextHeight()) {
+		return nil
+	}
+	for start := m.getNextHeight(); start < size; start += httpapi.MaxBlocksPerRequest {
+		if err := m.fetchBlocks(pollContext, client, origin, start, min(start+httpapi.MaxBlocksPerRequest, size)); err != nil {
+			return err
+		}
+	}
+	if err := m.deliver(pollContext, origin, httpapi.FeedItem{Checkpoint: &head.Checkpoint}, httpapi.MaxProofSize); err != nil {
+		return err
+	}
+	if err := origin.waitUntilApplied(pollContext); err != nil {
+		return err
+	}
+	return m.fetchMissingTransitions(pollContext, client, origin)
+}
+
+func (m *Mirror) fetchBlocks(ctx context.Context, client *transport.Client, origin *source, start, end uint64) error {
+	response, err := client.Send(ctx, origin.target, transport.Request{Path: httpapi.FormatBlocksPath(start, end)})
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	for height := start; height < end; height++ {
+		frame, err := protocol.ReadFrame(response.Body, protocol.MaxBlockSize)
+		if err != nil {
+			return fmt.Errorf("read block at height %d: %w", height, err)
+		}
+		block, err := protocol.Decode[protocol.CommittedBlock](frame)
+		if err != nil {
+			return err
+		}
+		if err := checkHeight(block, height); err != nil {
+			return err
+		}
+		if err := m.deliver(ctx, origin, httpapi.FeedItem{Block: block}, len(frame)); err != nil {
+			return err
+		}
+	}
+	// Reading the end of the body lets the next request reuse the connection.
+	_, err = transport.ReadLimited(response.Body, 0)
+	return err
+}
+
+func (m *Mirror) fetchMissingTransitions(ctx context.Context, client *transport.Client, origin *source) error {
+	db := m.options.DB
+	for _, validators := range db.GetValidatorHistory()[1:] {
+		if !slices.Contains(db.ListMissingTransitionSizes(), validators.ChangeHeight+1) {
+			continue
+		}
+		request := transport.Request{Path: httpapi.FormatTransitionPath(validators.Epoch)}
+		transition, err := transport.FetchValue[protocol.Transition](ctx, client, origin.target, request, httpapi.MaxProofSize)
+		if err != nil {
+			return err
+		}
+		if transition.Commit != nil {
+			continue // That store lacks the checkpoint too.
+		}
+		if err := m.deliver(ctx, origin, httpapi.FeedItem{Checkpoint: &transition.Head.Checkpoint}, httpapi.MaxProofSize); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,168 @@
+package mirror
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/ledger/chain"
+	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+const (
+	// retainedRoundsName is the metadata key of the RetainedRounds of the last stored block.
+	retainedRoundsName = "retained-rounds"
+	summariesPerLoad   = 1024
+)
+
+// RetainedRounds holds the first rounds whose blobs and models a store keeps and serves. Only
+// aggregated rounds count toward them. They equal the fields of the state, except that those
+// also count the void rounds of protocol version 1 and can therefore be greater.
+type RetainedRounds struct {
+	_                     struct{} `cbor:",toarray"`
+	BlobsFrom, ModelsFrom uint64
+}
+
+// GetRetainedRounds returns the retained rounds of the stored ledger. They never decrease.
+func (m *Mirror) GetRetainedRounds() RetainedRounds { return *m.retainedRounds.Load() }
+
+// GetUnstoredRetainedRounds returns the retained rounds of GetUnstoredSnapshot, or nil.
+func (m *Mirror) GetUnstoredRetainedRounds() *RetainedRounds { return m.unstoredRetainedRounds.Load() }
+
+// GetLedgerTime estimates the ledger time from the store's clock. No result may depend on it.
+func (m *Mirror) GetLedgerTime() time.Time {
+	snapshot := m.GetSnapshot()
+	return max(protocol.NewTimestamp(m.options.Now()).Add(snapshot.State.TimeOffset), snapshot.Header.Time).ToTime()
+}
+
+// retentionTracker derives RetainedRounds from consecutive blocks.
+type retentionTracker struct {
+	RetainedRounds
+	db *ledgerdb.DB
+	// aggregatedRounds lists the aggregated rounds of the summaries from firstIndex, ascending.
+	aggregatedRounds []uint64
+	firstIndex       uint64
+	// isStateExact is true for a network that has never run protocol version 1.
+	isStateExact bool
+	// hasAppliedHistory is true once applyHistory has succeeded.
+	hasAppliedHistory bool
+}
+
+// loadRetentionTracker continues from the last block of db, which has state. A database without
+// the metadata belongs to a store that lacks what state has expired, unless it began at a snapshot.
+func loadRetentionTracker(db *ledgerdb.DB, state *protocol.State, isStateExact bool) (*retentionTracker, error) {
+	retained := &RetainedRounds{BlobsFrom: state.BlobsRetainedFrom, ModelsFrom: state.ModelsRetainedFrom}
+	if hasUsedSnapshot, err := db.HasUsedSnapshot(); err != nil {
+		return nil, err
+	} else if hasUsedSnapshot && !isStateExact {
+		retained = &RetainedRounds{}
+	}
+	data, err := db.GetMetadata(retainedRoundsName)
+	if data != nil && !isStateExact {
+		retained, err = protocol.Decode[RetainedRounds](data)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &retentionTracker{RetainedRounds: *retained, db: db, firstIndex: state.SummaryCount, isStateExact: isStateExact}, nil
+}
+
+// addBlock advances past result. After an error, more stays retained until a later call succeeds.
+func (t *retentionTracker) addBlock(result *chain.Result) error {
+	state := &result.Snapshot.State
+	if t.isStateExact {
+		t.BlobsFrom, t.ModelsFrom = state.BlobsRetainedFrom, state.ModelsRetainedFrom
+		return nil
+	}
+	t.aggregatedRounds = appendAggregatedRounds(t.aggregatedRounds, result.Summaries)
+	if !t.hasAppliedHistory && t.db.GetGap() == nil {
+		if err := t.applyHistory(); err != nil {
+			return err
+		}
+		t.hasAppliedHistory = true
+	}
+	return t.applyState(state)
+}
+
+// applyHistory repeats the last expiry of the stored blocks, which a snapshot may have skipped. If
+// the retention has grown since, the store would otherwise request content that its peers have deleted.
+func (t *retentionTracker) applyHistory() error {
+	lastHeight := t.db.GetSize() - 1
+	_, lastState, err := t.db.GetHeaderAndState(lastHeight)
+	if err != nil {
+		return err
+	}
+	for _, hasExpired := range []func(*protocol.State) bool{
+		func(state *protocol.State) bool { return state.BlobsRetainedFrom == lastState.BlobsRetainedFrom },
+		func(state *protocol.State) bool { return state.ModelsRetainedFrom == lastState.ModelsRetainedFrom },
+	} {
+		expiryState := lastState
+		for low, high := uint64(0), lastHeight; low < high; {
+			height := (low + high) / 2
+			_, state, err := t.db.GetHeaderAndState(height)
+			if err != nil {
+				return err
+			}
+			if hasExpired(state) {
+				high, expiryState = height, state
+			} else {
+				low = height + 1
+			}
+		}
+		past := retentionTracker{RetainedRounds: t.RetainedRounds, db: t.db, firstIndex: expiryState.SummaryCount}
+		if err := past.applyState(expiryState); err != nil {
+			return err
+		}
+		t.RetainedRounds = past.RetainedRounds
+	}
+	return nil
+}
+
+// applyState applies the retention of state, whose last summary is also the tracker's.
+func (t *retentionTracker) applyState(state *protocol.State) error {
+	if err := t.advanceFirstRound(&t.BlobsFrom, state.BlobsRetainedFrom, state.Retention.BlobRounds); err != nil {
+		return err
+	}
+	return t.advanceFirstRound(&t.ModelsFrom, state.ModelsRetainedFrom, state.Retention.ModelRounds)
+}
+
+// advanceFirstRound raises *firstRound to the length-th latest aggregated round, up to limit.
+func (t *retentionTracker) advanceFirstRound(firstRound *uint64, limit, length uint64) error {
+	if *firstRound >= limit || length == protocol.RetainForever {
+		return nil
+	}
+	for uint64(len(t.aggregatedRounds)) < length {
+		if t.firstIndex == 0 {
+			return nil
+		}
+		start := t.firstIndex - min(t.firstIndex, summariesPerLoad)
+		summaries, err := t.db.ListSummaries(start, t.firstIndex)
+		if err != nil {
+			return err
+		}
+		t.aggregatedRounds, t.firstIndex = slices.Concat(appendAggregatedRounds(nil, summaries), t.aggregatedRounds), start
+	}
+	*firstRound = max(*firstRound, min(limit, t.aggregatedRounds[uint64(len(t.aggregatedRounds))-length]))
+	return nil
+}
+
+func appendAggregatedRounds(rounds []uint64, summaries []protocol.Summary) []uint64 {
+	for index := range summaries {
+		if summaries[index].Outcome == protocol.OutcomeAggregated {
+			rounds = append(rounds, summaries[index].Round)
+		}
+	}
+	return rounds
+}
+
+// loadChain returns to the last stored block.
+func (m *Mirror) loadChain() (err error) {
+	if m.chain, err = m.options.DB.LoadChain(); err != nil {
+		return err
+	}
+	if m.retention, err = loadRetentionTracker(m.options.DB, &m.chain.GetSnapshot().State, m.options.Network.Genesis.Version > protocol.Version1); err != nil {
+		return err
+	}
+	m.retainedRounds.Store(new(m.retention.RetainedRounds))
+	return nil
+}

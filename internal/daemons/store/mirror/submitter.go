@@ -1,0 +1,226 @@
+package mirror
+
+import (
+	"bytes"
+	"context"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// Submitter sends entries to all validators until the mirror shows them committed or
+// obsolete. Each validator has its own queue and connection, so a slow one delays no other.
+// Entries that arrive during a request form the next batch.
+type Submitter struct {
+	mirror *Mirror
+	// wakeups signals the sender of each depot that its queue may have entries.
+	wakeups [protocol.DepotCount]chan struct{}
+
+	mutex   sync.Mutex
+	pending map[protocol.Hash]*pendingEntry
+	queues  [protocol.DepotCount][]*pendingEntry
+}
+
+type pendingEntry struct {
+	id      protocol.Hash
+	entry   protocol.Entry
+	encoded []byte
+
+	// The submitter's mutex guards the remaining fields.
+	queuedFor   protocol.DepotSet
+	resendTime  time.Time
+	resendDelay time.Duration
+}
+
+// NewSubmitter returns a submitter that sends with the key and the stack of mirror.
+func NewSubmitter(mirror *Mirror) *Submitter {
+	s := &Submitter{mirror: mirror, pending: map[protocol.Hash]*pendingEntry{}}
+	for depotIndex := range s.wakeups {
+		s.wakeups[depotIndex] = make(chan struct{}, 1)
+	}
+	promauto.With(mirror.options.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "fedledger_mirror_pending_entries", Help: "Submitted entries that are not yet committed.",
+	}, func() float64 { return float64(s.CountPending()) })
+	return s
+}
+
+// CountPending returns the number of entries that are still being repeated.
+func (s *Submitter) CountPending() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.pending)
+}
+
+// computeEntryID is equal for entries that differ only in who attested or signed them.
+func computeEntryID(entry *protocol.Entry) protocol.Hash {
+	switch {
+	case entry.Update != nil:
+		return protocol.HashValue(&entry.Update.Envelope.Envelope)
+	case entry.Model != nil:
+		return protocol.HashValue(&entry.Model.Statement)
+	default:
+		return protocol.HashValue(&entry.Proposal.Proposal)
+	}
+}
+
+// Submit queues an entry that the caller has verified, unless an equivalent one is pending.
+// It does not block. It fails with protocol.CodeOverloaded if the signers of a proposal
+// have too many pending.
+func (s *Submitter) Submit(entry protocol.Entry) error {
+	if err := entry.Validate(); err != nil {
+		return err
+	}
+	added := &pendingEntry{id: computeEntryID(&entry), entry: entry, encoded: protocol.Encode(&entry), resendDelay: minResendDelay}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.pending[added.id] != nil {
+		return nil
+	}
+	if entry.Proposal != nil && s.countCompetingProposals(entry.Proposal) >= maxProposalsPerAuthority {
+		return protocol.Errorf(protocol.CodeOverloaded, "%d proposals of the same signers are already pending", maxProposalsPerAuthority)
+	}
+	s.pending[added.id] = added
+	s.enqueue(added)
+	return nil
+}
+
+// getAuthority returns the key that signed proposal alone, or the zero key for a quorum.
+func getAuthority(proposal *protocol.SignedProposal) protocol.PublicKey {
+	if len(proposal.Signatures) == 1 {
+		return proposal.Signatures[0].Key
+	}
+	return protocol.PublicKey{}
+}
+
+// countCompetingProposals ignores lower sequence numbers than that of the verified proposal
+// added. Those have committed, and stay pending only until their next resend time.
+func (s *Submitter) countCompetingProposals(added *protocol.SignedProposal) (count int) {
+	for _, pending := range s.pending {
+		proposal := pending.entry.Proposal
+		if proposal != nil && getAuthority(proposal) == getAuthority(added) && proposal.Proposal.Sequence >= added.Proposal.Sequence {
+			count++
+		}
+	}
+	return count
+}
+
+// enqueue requires the mutex. Delays use the monotonic clock, not the clock of the daemon.
+func (s *Submitter) enqueue(pending *pendingEntry) {
+	pending.resendTime = time.Now().Add(pending.resendDelay)
+	pending.resendDelay = min(2*pending.resendDelay, maxResendDelay)
+	for depotIndex := range (protocol.AllDepots &^ pending.queuedFor).All() {
+		s.queues[depotIndex] = append(s.queues[depotIndex], pending)
+		select {
+		case s.wakeups[depotIndex] <- struct{}{}:
+		default:
+		}
+	}
+	pending.queuedFor = protocol.AllDepots
+}
+
+// Run sends entries until ctx is done.
+func (s *Submitter) Run(ctx context.Context) error {
+	client := s.mirror.newClient()
+	defer client.Close()
+	var senders sync.WaitGroup
+	defer senders.Wait()
+	for depotIndex := range protocol.DepotCount {
+		senders.Go(func() { s.sendQueue(ctx, client, depotIndex) })
+	}
+	for notify.WaitForDuration(ctx, resendCheckInterval) == nil {
+		s.resendEntries()
+	}
+	return nil
+}
+
+// resendEntries checks entries outside the mutex, because a proposal has signatures to verify.
+func (s *Submitter) resendEntries() {
+	for _, pending := range s.listDueEntries() {
+		isObsolete := s.isObsolete(&pending.entry)
+		s.mutex.Lock()
+		if isObsolete {
+			delete(s.pending, pending.id)
+		} else {
+			s.enqueue(pending)
+		}
+		s.mutex.Unlock()
+	}
+}
+
+func (s *Submitter) listDueEntries() (due []*pendingEntry) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := time.Now()
+	for _, pending := range s.pending {
+		if !now.Before(pending.resendTime) {
+			due = append(due, pending)
+		}
+	}
+	return due
+}
+
+// isObsolete reports whether entry is committed or can no longer commit.
+func (s *Submitter) isObsolete(entry *protocol.Entry) bool {
+	snapshot := s.mirror.GetSnapshot()
+	switch {
+	case entry.Update != nil:
+		id := getUpdateID(entry.Update)
+		return snapshot.State.Round.IsClosed(id.round) || s.mirror.FindUpdate(id.round, id.unit) != nil
+	case entry.Model != nil:
+		return entry.Model.Statement.Round < snapshot.State.Round.Number
+	default:
+		return s.mirror.CheckProposal(entry.Proposal) != nil
+	}
+}
+
+// CheckProposal checks that proposal could commit in the next block.
+func (m *Mirror) CheckProposal(proposal *protocol.SignedProposal) error {
+	snapshot := m.GetSnapshot()
+	return snapshot.CheckProposal(proposal, protocol.NewTimestamp(m.GetLedgerTime()))
+}
+
+// sendQueue drops the batch of a failed request; resendEntries queues its entries again.
+func (s *Submitter) sendQueue(ctx context.Context, client *transport.Client, depotIndex int) {
+	for ctx.Err() == nil {
+		batch := s.takeBatch(depotIndex)
+		if len(batch) == 0 {
+			_ = notify.WaitForChannel(ctx, s.wakeups[depotIndex]) // The loop checks ctx.
+			continue
+		}
+		target := getValidatorTarget(&s.mirror.GetSnapshot().Roster[depotIndex])
+		request := transport.Request{Method: http.MethodPost, Path: httpapi.PathEntries, Body: bytes.NewReader(batch)}
+		// The total timeout keeps a validator that reads slowly from pinning a growing queue.
+		requestContext, cancel := context.WithTimeout(ctx, submitTimeout)
+		_, err := client.Fetch(requestContext, target, request, httpapi.MaxProofSize)
+		cancel()
+		if err != nil {
+			s.mirror.options.Logger.Debug("submission failed", "depot", depotIndex, "error", err)
+			_ = notify.WaitForDuration(ctx, reconnectDelay) // The loop checks ctx.
+		}
+	}
+}
+
+// takeBatch removes entries from a queue, and returns the frames of those still pending.
+func (s *Submitter) takeBatch(depotIndex int) (batch []byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	queue := s.queues[depotIndex]
+	for len(queue) > 0 && len(batch) < maxBatchSize {
+		pending := queue[0]
+		queue[0], queue = nil, queue[1:]
+		pending.queuedFor = pending.queuedFor.Remove(depotIndex)
+		if s.pending[pending.id] == pending {
+			batch = protocol.AppendFrame(batch, pending.encoded)
+		}
+	}
+	s.queues[depotIndex] = queue
+	return batch
+}

@@ -1,0 +1,191 @@
+// Package modelfiles stores models, their 8-bit copies and optimizer states.
+//
+// A file is <directory>/<SHA-256 in hexadecimal> and holds the raw content. It appears
+// atomically, and is durable when PutFile returns. A read that finds a hash mismatch
+// deletes the file, so a corrupt file and a missing one are repaired in the same way.
+//
+// A Store is safe for concurrent use.
+package modelfiles
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/ciderlane/fedledger/internal/platform/notify"
+	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// verificationLifetime is the time for which OpenFile relies on an earlier hash check of
+// an unmodified file. Thousands of downloads of one file then cost one check.
+const verificationLifetime = time.Minute
+
+// Store is a directory of model files.
+type Store struct {
+	fs        vfs.FS
+	directory string
+	// reserveBytes is the disk space that PutFile leaves free.
+	reserveBytes uint64
+	logger       *slog.Logger
+	changes      notify.Signal
+	// writes and checks merge the concurrent operations on one hash.
+	writes, checks singleflight.Group
+
+	mutex         sync.Mutex
+	verifications map[protocol.Hash]verification
+
+	pinMutex sync.Mutex
+	pins     []Pin
+}
+
+type verification struct{ checkTime, modificationTime time.Time }
+
+// Open creates directory if necessary. It does not list the files. Model files leave
+// reserveBytes of the disk free.
+func Open(filesystem vfs.FS, directory string, reserveBytes uint64, logger *slog.Logger) (*Store, error) {
+	if err := vfs.MakeDirectory(filesystem, directory); err != nil {
+		return nil, err
+	}
+	s := &Store{fs: filesystem, directory: directory, reserveBytes: reserveBytes, logger: logger, verifications: map[protocol.Hash]verification{}}
+	return s, s.loadPins()
+}
+
+func (s *Store) getPath(hash protocol.Hash) string { return s.fs.PathJoin(s.directory, hash.String()) }
+
+// HasFile reports whether the file with hash exists. It does not check the content.
+func (s *Store) HasFile(hash protocol.Hash) bool {
+	_, err := s.fs.Stat(s.getPath(hash))
+	return err == nil
+}
+
+// WaitForPresence waits until HasFile(hash) equals isPresent.
+func (s *Store) WaitForPresence(ctx context.Context, hash protocol.Hash, isPresent bool) error {
+	return s.changes.WaitUntil(ctx, func() bool { return s.HasFile(hash) == isPresent })
+}
+
+// PutFile durably stores data, whose SHA-256 the caller has verified to be hash. It fails with
+// protocol.CodeDiskFull if data would reach into the reserve.
+func (s *Store) PutFile(hash protocol.Hash, data []byte) error {
+	if usage, err := s.fs.GetDiskUsage(s.directory); err == nil && usage.AvailBytes < s.reserveBytes+uint64(len(data)) {
+		return protocol.Errorf(protocol.CodeDiskFull, "disk has %d free bytes, but the model file needs %d and the ledger's reserve is %d",
+			usage.AvailBytes, len(data), s.reserveBytes)
+	}
+	_, err, _ := s.writes.Do(hash.String(), func() (any, error) {
+		defer s.changes.Broadcast()
+		return nil, vfs.WriteFileAtomic(s.fs, s.getPath(hash), data)
+	})
+	return err
+}
+
+// ReadFile returns the verified content of a file. The error for a missing or corrupt
+// file matches fs.ErrNotExist.
+func (s *Store) ReadFile(hash protocol.Hash) ([]byte, error) {
+	data, err := vfs.ReadFile(s.fs, s.getPath(hash))
+	if err != nil {
+		return nil, err
+	}
+	return data, s.checkHash(hash, protocol.HashBytes(data))
+}
+
+// OpenFile returns a verified file, which the caller closes, and its size. The error for a
+// missing or corrupt file matches fs.ErrNotExist.
+func (s *Store) OpenFile(hash protocol.Hash) (vfs.File, int64, error) {
+	file, err := s.fs.Open(s.getPath(hash))
+	if err != nil {
+		return nil, 0, err
+	}
+	info, err := file.Stat()
+	if err == nil && !s.isVerified(hash, info.ModTime()) {
+		if _, err = s.VerifyFile(hash); err == nil {
+			s.recordVerification(hash, info.ModTime())
+		}
+	}
+	if err != nil {
+		return nil, 0, errors.Join(err, file.Close())
+	}
+	return file, info.Size(), nil
+}
+
+// VerifyFile hashes a file without holding it in memory, and returns its size. The error
+// for a missing or corrupt file matches fs.ErrNotExist.
+func (s *Store) VerifyFile(hash protocol.Hash) (int64, error) {
+	size, err, _ := s.checks.Do(hash.String(), func() (any, error) {
+		file, err := s.fs.Open(s.getPath(hash))
+		if err != nil {
+			return int64(0), err
+		}
+		defer file.Close()
+		hasher := sha256.New()
+		size, err := io.Copy(hasher, file)
+		if err != nil {
+			return size, err
+		}
+		return size, s.checkHash(hash, protocol.Hash(hasher.Sum(nil)))
+	})
+	return size.(int64), err
+}
+
+func (s *Store) checkHash(expected, actual protocol.Hash) error {
+	if actual == expected {
+		return nil
+	}
+	s.logger.Warn("deleting a corrupt model file", "hash", expected, "actual_hash", actual)
+	return errors.Join(fmt.Errorf("model file %s had hash %s: %w", expected, actual, fs.ErrNotExist), s.DeleteFile(expected))
+}
+
+func (s *Store) isVerified(hash protocol.Hash, modificationTime time.Time) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	previous := s.verifications[hash]
+	return previous.modificationTime.Equal(modificationTime) && time.Since(previous.checkTime) < verificationLifetime
+}
+
+func (s *Store) recordVerification(hash protocol.Hash, modificationTime time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	maps.DeleteFunc(s.verifications, func(_ protocol.Hash, previous verification) bool {
+		return time.Since(previous.checkTime) >= verificationLifetime
+	})
+	s.verifications[hash] = verification{checkTime: time.Now(), modificationTime: modificationTime}
+}
+
+// DeleteFile removes a file if it exists.
+func (s *Store) DeleteFile(hash protocol.Hash) error {
+	defer s.changes.Broadcast()
+	if err := s.fs.Remove(s.getPath(hash)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// DeleteUnreferencedFiles removes the files, including the remains of interrupted writes,
+// that are at least minAge old and for which isReferenced returns false. Its cost
+// grows with the number of files.
+func (s *Store) DeleteUnreferencedFiles(minAge time.Duration, isReferenced func(protocol.Hash) bool) error {
+	defer s.changes.Broadcast()
+	names, err := s.fs.List(s.directory)
+	errs := []error{err}
+	for _, name := range names {
+		hashText, isTemporary := strings.CutSuffix(name, vfs.TemporarySuffix)
+		hash, err := protocol.ParseHash(hashText)
+		if err != nil || !isTemporary && isReferenced(hash) {
+			continue
+		}
+		path := s.fs.PathJoin(s.directory, name)
+		if info, err := s.fs.Stat(path); err == nil && time.Since(info.ModTime()) >= minAge {
+			errs = append(errs, s.fs.Remove(path))
+		}
+	}
+	return errors.Join(errs...)
+}

@@ -1,0 +1,63 @@
+package modelfiles
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+func openStore(t *testing.T, filesystem vfs.FS, contents ...string) (store *Store, hashes []protocol.Hash) {
+	store, err := Open(filesystem, "models", 0, slog.New(slog.DiscardHandler))
+	testutil.RequireNoError(t, err)
+	for index, content := range contents {
+		hashes = append(hashes, protocol.HashBytes([]byte(content)))
+		testutil.RequireNoError(t, store.PutFile(hashes[index], []byte(content)))
+	}
+	return store, hashes
+}
+
+func TestFileSurvivesPowerLoss(t *testing.T) {
+	filesystem := vfs.NewCrashableMem()
+	_, hashes := openStore(t, filesystem, "model")
+	restarted, _ := openStore(t, vfs.Crash(filesystem))
+	if actual, err := restarted.ReadFile(hashes[0]); err != nil || !bytes.Equal(actual, []byte("model")) {
+		t.Fatalf("content is %q with error %v", actual, err)
+	}
+}
+
+func TestEveryReadDeletesACorruptFile(t *testing.T) {
+	for name, read := range map[string]func(*Store, protocol.Hash) error{
+		"ReadFile":   func(store *Store, hash protocol.Hash) error { _, err := store.ReadFile(hash); return err },
+		"VerifyFile": func(store *Store, hash protocol.Hash) error { _, err := store.VerifyFile(hash); return err },
+		"OpenFile":   func(store *Store, hash protocol.Hash) error { _, _, err := store.OpenFile(hash); return err },
+	} {
+		store, hashes := openStore(t, vfs.NewCrashableMem(), "model")
+		testutil.RequireNoError(t, read(store, hashes[0]))
+		testutil.RequireNoError(t, vfs.WriteFileAtomic(store.fs, store.getPath(hashes[0]), []byte("modal")))
+		if err := read(store, hashes[0]); !errors.Is(err, fs.ErrNotExist) || store.HasFile(hashes[0]) {
+			t.Errorf("%s returned %v, and presence of the corrupt file is %t", name, err, store.HasFile(hashes[0]))
+		}
+	}
+}
+
+func TestOnlyOldUnreferencedFilesAreDeleted(t *testing.T) {
+	store, hashes := openStore(t, vfs.NewCrashableMem(), "referenced", "unreferenced")
+	testutil.RequireNoError(t, vfs.WriteFileAtomic(store.fs, store.getPath(hashes[0])+vfs.TemporarySuffix, []byte("ref")))
+	for _, test := range []struct {
+		minAge        time.Duration
+		expectedCount int
+	}{{time.Hour, 3}, {0, 1}} {
+		testutil.RequireNoError(t, store.DeleteUnreferencedFiles(test.minAge, func(hash protocol.Hash) bool { return hash == hashes[0] }))
+		if names, err := store.fs.List("models"); err != nil || len(names) != test.expectedCount || !slices.Contains(names, hashes[0].String()) {
+			t.Fatalf("files are %v with error %v, expected %d including the referenced one", names, err, test.expectedCount)
+		}
+	}
+}

@@ -1,0 +1,74 @@
+package modelkeeper
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/ciderlane/fedledger/internal/learning/aggregate"
+	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// recomputeModel derives model from blobs. model is the result of one of the first
+// summaryCount summaries. If no peer serves its base model either, that is recomputed first.
+func (k *Keeper) recomputeModel(ctx context.Context, summaryCount uint64, model protocol.ModelHashes) error {
+	db := k.config.Mirror.GetDB()
+	summary, err := k.findProducingSummary(ctx, summaryCount, model)
+	if err != nil {
+		return err
+	}
+	manifest, err := ledgerdb.LoadObject[protocol.Manifest](db, summary.Manifest)
+	if err != nil {
+		return err
+	}
+	config, err := ledgerdb.LoadObject[protocol.Config](db, manifest.Config)
+	if err != nil {
+		return err
+	}
+	if k.fetchModelFiles(ctx, ListModelFiles(manifest.BaseModel, &config.Schema), protocol.AllDepots) != nil {
+		if err := k.recomputeModel(ctx, summary.Index, manifest.BaseModel); err != nil {
+			return err
+		}
+	}
+	k.config.Logger.Warn("recomputing a model that no peer serves", "round", summary.Round, "model", model.Model)
+	base := &aggregate.Files{Hashes: manifest.BaseModel}
+	if base.Model, err = k.config.Models.ReadFile(manifest.BaseModel.Model); err != nil {
+		return err
+	}
+	if base.Quantized, err = k.config.Models.ReadFile(manifest.BaseModel.Quantized); err != nil {
+		return err
+	}
+	if base.Optimizer, err = k.config.Models.ReadFile(manifest.BaseModel.Optimizer); err != nil {
+		return err
+	}
+	updates, sum := manifest.ListIncludedUpdates(), aggregate.NewSum(&config.Schema)
+	if err := k.config.Blobs.AddBlobs(ctx, sum, &config.Schema, manifest.Round, updates); err != nil {
+		return err
+	}
+	files, err := aggregate.ComputeNextModel(config, manifest.Round, base, sum, updates)
+	if err != nil {
+		return err
+	}
+	if err := checkModelHashes(files.Hashes, model); err != nil {
+		return fmt.Errorf("recompute round %d: %w", summary.Round, err)
+	}
+	return k.PutModel(files)
+}
+
+// findProducingSummary returns the aggregated round whose result the first summaryCount
+// summaries have kept since. A model that operators installed has no such round.
+func (k *Keeper) findProducingSummary(ctx context.Context, summaryCount uint64, model protocol.ModelHashes) (*protocol.Summary, error) {
+	for end := summaryCount; end > 0 && ctx.Err() == nil; end-- {
+		summaries, err := k.config.Mirror.GetDB().ListSummaries(end-1, end)
+		if err != nil {
+			return nil, err
+		}
+		if summaries[0].Model != model {
+			break
+		}
+		if summaries[0].Outcome == protocol.OutcomeAggregated {
+			return &summaries[0], nil
+		}
+	}
+	return nil, protocol.Errorf(protocol.CodeNotFound, "model %s is not the result of the last aggregated round", model.Model)
+}

@@ -1,0 +1,40 @@
+package peers
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+type callerContextKey struct{}
+
+// IsStoreKey reports whether key is the store key of a depot in the current roster.
+func (p *Pool) IsStoreKey(key protocol.PublicKey) bool {
+	_, isFound := p.options.GetRoster().GetStoreKeys().FindDepot(key)
+	return isFound
+}
+
+// RequireCaller wraps handler so that it receives only requests from stores of the roster.
+func (p *Pool) RequireCaller(handler http.Handler) http.Handler {
+	return transport.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) error {
+		key, _ := transport.GetPeerKey(request)
+		depotIndex, isFound := p.options.GetRoster().GetStoreKeys().FindDepot(key)
+		if !isFound {
+			return protocol.Errorf(protocol.CodeForbidden, "path requires a client certificate with the store key of a depot")
+		}
+		handler.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), callerContextKey{}, depotIndex)))
+		return nil
+	})
+}
+
+// GetCallerDepot returns the depot that sent a request. It panics unless ctx belongs to a
+// request that passed RequireCaller.
+func GetCallerDepot(ctx context.Context) int { return ctx.Value(callerContextKey{}).(int) }
+
+// FindCallerDepot is GetCallerDepot for any request.
+func FindCallerDepot(ctx context.Context) (depotIndex int, isDepot bool) {
+	depotIndex, isDepot = ctx.Value(callerContextKey{}).(int)
+	return depotIndex, isDepot
+}

@@ -1,0 +1,139 @@
+package peers
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/daemons/blobfiles"
+	"github.com/ciderlane/fedledger/internal/platform/flow"
+	"github.com/ciderlane/fedledger/internal/platform/hedge"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// PathBlobPrefix is followed by a round and a blob name. GET returns the store's own copy
+// of that blob, also in the open round, or protocol.CodeNotFound.
+const PathBlobPrefix = httpapi.PathPeerPrefix + "blobs/"
+
+// FormatBlobPath returns the peer path of the blob of key.
+func FormatBlobPath(key blobfiles.Key) string {
+	return fmt.Sprintf("%s%d/%s", PathBlobPrefix, key.Round, key.FormatName())
+}
+
+// FetchBlob fills buffer, whose length is the blob size, with the verified blob of key
+// from another store. It asks the responsible stores of holders first and then all others,
+// moving on when one fails or is late. If none has the blob, the error has code
+// protocol.CodeNotYetAvailable.
+func (p *Pool) FetchBlob(ctx context.Context, key blobfiles.Key, holders protocol.DepotSet, buffer []byte) error {
+	sources, lastErr := p.rankSources(key, holders, len(buffer)), errors.New("the roster has no other store")
+	// A store that fails is asked again while others may still answer, until each has failed once.
+	raceContext, stop := context.WithCancel(ctx)
+	defer stop()
+	remainingCount := len(sources)
+	err := hedge.Run(raceContext, hedge.Plan[Peer]{
+		Race:    flow.NewRace(flow.RaceConfig{HedgeDelay: fetchHedgeDelay, TargetDuration: fetchTargetDuration}),
+		Sources: sources, GetGroup: func(peer Peer) int { return peer.DepotIndex },
+		Try: func(ctx context.Context, peer Peer, turn *hedge.Turn) error {
+			return p.fetchFromStore(ctx, peer, key, buffer, turn)
+		},
+		OnFailure: func(_ Peer, failureIndex int, err error) (time.Duration, bool) {
+			if lastErr = err; failureIndex == 0 {
+				remainingCount--
+			}
+			if remainingCount == 0 {
+				stop()
+			}
+			return fetchRetryDelay, true
+		},
+	})
+	if err == nil || ctx.Err() != nil {
+		return err
+	}
+	return protocol.Errorf(protocol.CodeNotYetAvailable, "no store returned the blob of unit %s in round %d; last error: %v", key.Unit, key.Round, lastErr)
+}
+
+// fetchFromStore downloads and verifies one copy, and updates the speed of peer.
+func (p *Pool) fetchFromStore(ctx context.Context, peer Peer, key blobfiles.Key, buffer []byte, turn *hedge.Turn) error {
+	startTime := time.Now()
+	p.accessState(peer, func(state *peerState) { state.fetchCount++ })
+	err := p.downloadBlob(ctx, peer, key, buffer, turn)
+	p.accessState(peer, func(state *peerState) {
+		state.fetchCount = max(state.fetchCount-1, 0) // A roster change resets the state.
+		switch now := time.Now(); {
+		case err == nil:
+			state.speed.RecordTransfer(now, len(buffer), now.Sub(startTime))
+		case protocol.GetErrorCode(err) == protocol.CodeHashMismatch:
+			state.speed.RecordLowerBound(now, len(buffer), max(now.Sub(startTime), fetchHedgeDelay))
+		default:
+			state.speed.RecordLowerBound(now, len(buffer), now.Sub(startTime))
+		}
+	})
+	return err
+}
+
+func (p *Pool) downloadBlob(ctx context.Context, peer Peer, key blobfiles.Key, buffer []byte, turn *hedge.Turn) error {
+	ctx, cancel := context.WithTimeout(ctx, stallTimeout+time.Duration(len(buffer)/minFetchBytesPerSecond)*time.Second)
+	defer cancel()
+	response, err := p.Send(ctx, peer, Bulk, transport.Request{Path: FormatBlobPath(key)})
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if err := turn.Take(len(buffer)); err != nil {
+		return err
+	}
+	if _, err := io.ReadFull(io.TeeReader(response.Body, turn), buffer); err != nil {
+		return fmt.Errorf("read blob from depot %d: %w", peer.DepotIndex, err)
+	}
+	return key.CheckHash(protocol.HashBytes(buffer))
+}
+
+// Tiers of the sources of a blob, from the most to the least likely to return it.
+const (
+	tierResponsibleHolder = iota
+	tierSiblingHolder
+	tierOtherDepot
+	tierFormer
+	tierDown
+)
+
+// rankSources orders all other stores by tier, then by expected duration under their
+// current load. Ties are broken at random, which spreads the first requests.
+func (p *Pool) rankSources(key blobfiles.Key, holders protocol.DepotSet, size int) []Peer {
+	var sources []Peer
+	tiers, costs := map[Peer]int{}, map[Peer]time.Duration{}
+	for _, depotIndex := range rand.Perm(protocol.DepotCount) {
+		for rank, peer := range p.RankStores(depotIndex, key.Round, key.Unit) {
+			switch {
+			case p.IsSelf(peer):
+				continue
+			case !p.IsLive(peer):
+				tiers[peer] = tierDown
+			case !holders.Contains(depotIndex):
+				tiers[peer] = tierOtherDepot
+			case rank > 0:
+				tiers[peer] = tierSiblingHolder
+			default:
+				tiers[peer] = tierResponsibleHolder
+			}
+			p.accessState(peer, func(state *peerState) {
+				costs[peer] = state.speed.EstimateDuration(time.Now(), size) * time.Duration(1+state.fetchCount)
+			})
+			sources = append(sources, peer)
+		}
+	}
+	for _, peer := range p.ListFormerStores() {
+		tiers[peer], sources = tierFormer, append(sources, peer)
+	}
+	slices.SortStableFunc(sources, func(a, b Peer) int {
+		return cmp.Or(cmp.Compare(tiers[a], tiers[b]), cmp.Compare(costs[a], costs[b]))
+	})
+	return sources
+}

@@ -1,0 +1,200 @@
+package peers
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// PathProbe is the path of ServeProbe.
+const PathProbe = httpapi.PathPeerPrefix + "probe"
+
+// peerState is what the pool knows about one store. The mutex of the pool guards it.
+type peerState struct {
+	// downTime is zero while the store is live.
+	downTime time.Time
+	// wasProbed is false while the store is only assumed to be live.
+	wasProbed bool
+	// probeTrigger wakes the probe loop. It is nil until Run has started one.
+	probeTrigger chan struct{}
+	// triggerTime is when GetQueueingDelay last asked for a probe.
+	triggerTime time.Time
+	speed       SpeedEstimator
+	delay       delayEstimator
+	fetchCount  int
+}
+
+func (s *peerState) triggerProbe() {
+	select {
+	case s.probeTrigger <- struct{}{}:
+	default:
+	}
+}
+
+// accessState calls access with the mutex held.
+func (p *Pool) accessState(peer Peer, access func(*peerState)) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	state := p.states[peer]
+	if state == nil {
+		state = &peerState{}
+		p.states[peer] = state
+	}
+	access(state)
+}
+
+// IsLive is true unless the last probe of peer failed. This store is always live.
+func (p *Pool) IsLive(peer Peer) (isLive bool) {
+	p.accessState(peer, func(state *peerState) { isLive = state.downTime.IsZero() })
+	return isLive
+}
+
+// ConfirmLiveness is IsLive, except that it probes a store that has not been probed yet.
+func (p *Pool) ConfirmLiveness(ctx context.Context, peer Peer) bool {
+	var isLive, wasProbed bool
+	p.accessState(peer, func(state *peerState) { isLive, wasProbed = state.downTime.IsZero(), state.wasProbed })
+	if wasProbed {
+		return isLive
+	}
+	return p.probeStore(ctx, peer) == nil
+}
+
+// GetDowntime returns for how long all probes of peer have failed, or zero if it is live.
+func (p *Pool) GetDowntime(peer Peer) (downtime time.Duration) {
+	p.accessState(peer, func(state *peerState) {
+		if !state.downTime.IsZero() {
+			downtime = time.Since(state.downTime)
+		}
+	})
+	return downtime
+}
+
+// WatchLiveness returns a channel that is closed when a store next goes down or comes up.
+func (p *Pool) WatchLiveness() <-chan struct{} { return p.livenessChanges.Watch() }
+
+func (p *Pool) triggerProbe(peer Peer) {
+	p.accessState(peer, func(state *peerState) {
+		if state.downTime.IsZero() {
+			state.triggerProbe()
+		}
+	})
+}
+
+// Run probes the other stores of the roster until ctx is done.
+func (p *Pool) Run(ctx context.Context) error {
+	var probeLoops sync.WaitGroup
+	defer probeLoops.Wait()
+	ticker := time.NewTicker(liveProbeInterval)
+	defer ticker.Stop()
+	for {
+		for peer, trigger := range p.registerNewPeers() {
+			probeLoops.Go(func() { p.runProbeLoop(ctx, peer, trigger) })
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker.C:
+		}
+	}
+}
+
+// Close closes the idle connections. Call it after the last request.
+func (p *Pool) Close() {
+	p.probeClient.Close()
+	for _, client := range p.clients {
+		client.Close()
+	}
+}
+
+// registerNewPeers returns the probe trigger of each store that has no probe loop.
+func (p *Pool) registerNewPeers() map[Peer]chan struct{} {
+	triggers := map[Peer]chan struct{}{}
+	for depotIndex := range protocol.DepotCount {
+		for _, peer := range p.ListStores(depotIndex) {
+			p.accessState(peer, func(state *peerState) {
+				if state.probeTrigger == nil && !p.IsSelf(peer) {
+					state.probeTrigger = make(chan struct{}, 1)
+					triggers[peer] = state.probeTrigger
+				}
+			})
+		}
+	}
+	return triggers
+}
+
+// runProbeLoop probes peer until ctx is done or the roster no longer lists it.
+func (p *Pool) runProbeLoop(ctx context.Context, peer Peer, trigger <-chan struct{}) {
+	defer p.forgetPeer(peer)
+	for slices.Contains(p.ListStores(peer.DepotIndex), peer) {
+		err := p.probeStore(ctx, peer)
+		if ctx.Err() != nil {
+			return
+		}
+		p.recordProbe(peer, err)
+		interval := liveProbeInterval
+		if err != nil {
+			interval = downProbeInterval
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-trigger:
+		case <-time.After(interval):
+		}
+	}
+}
+
+func (p *Pool) probeStore(ctx context.Context, peer Peer) error {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	startTime := time.Now()
+	p.accessState(peer, func(state *peerState) { state.delay.pendingTime = cmp.Or(state.delay.pendingTime, startTime) })
+	body, err := p.probeClient.Fetch(ctx, peer.GetTarget(), transport.Request{Path: PathProbe}, maxProbeSize)
+	p.accessState(peer, func(state *peerState) {
+		if remoteTime, isValid := parseProbeResponse(body); isValid {
+			state.delay.recordProbe(startTime, remoteTime, time.Now())
+		}
+		if time.Since(startTime) < probeTimeout {
+			state.delay.pendingTime = time.Time{}
+		}
+	})
+	return err
+}
+
+func (p *Pool) recordProbe(peer Peer, err error) {
+	isLive, hasChanged := err == nil, false
+	p.accessState(peer, func(state *peerState) {
+		state.wasProbed = true
+		if hasChanged = isLive != state.downTime.IsZero(); !hasChanged {
+			return
+		}
+		if state.downTime = (time.Time{}); !isLive {
+			state.downTime = time.Now()
+		}
+		p.livenessChanges.Broadcast()
+	})
+	gaugeValue := 0.0
+	if isLive {
+		gaugeValue = 1
+	}
+	p.isLiveGauge.WithLabelValues(strconv.Itoa(peer.DepotIndex), peer.Name).Set(gaugeValue)
+	if hasChanged && isLive {
+		p.options.Logger.Info("store is reachable", "depot", peer.DepotIndex, "store", peer.Name)
+	} else if hasChanged {
+		p.options.Logger.Warn("store is unreachable", "depot", peer.DepotIndex, "store", peer.Name, "error", err)
+	}
+}
+
+func (p *Pool) forgetPeer(peer Peer) {
+	p.isLiveGauge.DeleteLabelValues(strconv.Itoa(peer.DepotIndex), peer.Name)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	delete(p.states, peer)
+}

@@ -1,0 +1,248 @@
+package publication
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
+	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
+	"github.com/ciderlane/fedledger/internal/daemons/store/runningsums"
+	"github.com/ciderlane/fedledger/internal/daemons/store/sumexchange"
+	"github.com/ciderlane/fedledger/internal/learning/aggregate"
+	"github.com/ciderlane/fedledger/internal/ledger/chain"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// aggregation is the work of this store on one manifest: the committed one, or a speculative one
+// before the cutoff. It executes the steps of a sumexchange.Exchange.
+type aggregation struct {
+	*Publisher
+	snapshot    *chain.Snapshot
+	manifest    *protocol.Manifest
+	schema      *protocol.Schema
+	self        peers.Peer
+	accumulator *runningsums.Accumulator
+	offers      *offers
+	// sets has an immutable key set: the holder sets of the included updates, and that of the total.
+	sets map[protocol.DepotSet]*holderSet
+	// temporarySums bounds the memory of the sums that are being assembled.
+	temporarySums *semaphore.Weighted
+	// files is nil until the model has been computed.
+	files atomic.Pointer[aggregate.Files]
+	// computationEnded is closed when the model is on disk, or will not be computed.
+	computationEnded chan struct{}
+	tasks            sync.WaitGroup
+
+	// mutex guards exchange, and inputs announces its changes.
+	mutex    sync.Mutex
+	exchange *sumexchange.Exchange
+	inputs   notify.Signal
+}
+
+// holderSet holds the included updates with one set of holders, and their complete sum.
+type holderSet struct {
+	holders protocol.DepotSet
+	updates []protocol.CommittedUpdate
+	result  atomic.Pointer[completeSum]
+	// ctx ends once result is set, or with the aggregation.
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+// newAggregation returns the aggregation of manifest, which lasts until ctx ends.
+func (p *Publisher) newAggregation(ctx context.Context, work *roundWork, snapshot *chain.Snapshot, manifest *protocol.Manifest) *aggregation {
+	a := &aggregation{
+		Publisher: p, self: work.self, snapshot: snapshot, manifest: manifest, schema: &snapshot.Config.Schema, accumulator: work.accumulator,
+		offers: newOffers(protocol.HashValue(manifest)), sets: map[protocol.DepotSet]*holderSet{},
+		temporarySums: semaphore.NewWeighted(maxTemporarySums), computationEnded: make(chan struct{}),
+	}
+	included, blobSizes := manifest.ListIncludedUpdates(), map[protocol.DepotSet]int64{}
+	updatesByHolders := map[protocol.DepotSet][]protocol.CommittedUpdate{sumexchange.TotalHolders: included}
+	blobSize := int64(a.schema.GetBlobSize())
+	for _, update := range included {
+		updatesByHolders[update.Holders] = append(updatesByHolders[update.Holders], update)
+		blobSizes[update.Holders] += blobSize
+	}
+	for holders, updates := range updatesByHolders {
+		set := &holderSet{holders: holders, updates: updates}
+		set.ctx, set.cancel = context.WithCancel(ctx)
+		a.sets[holders] = set
+	}
+	a.exchange = sumexchange.New(sumexchange.Config{DepotIndex: a.self.DepotIndex, BlobSizes: blobSizes})
+	return a
+}
+
+// applyInput passes an input to the exchange. It is safe for concurrent use.
+func (a *aggregation) applyInput(input func(*sumexchange.Exchange)) {
+	defer a.inputs.Broadcast()
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	input(a.exchange)
+}
+
+// run works until ctx, that of newAggregation, ends. roundContext ends with the round.
+func (a *aggregation) run(ctx, roundContext context.Context) {
+	// A change of addresses takes effect at once, and may be what lets this round finish.
+	a.tasks.Go(func() { mirror.RestartOnChange(ctx, a.config.Mirror, getRosterHash, a.receiveAllAttestations) })
+	a.tasks.Go(func() {
+		defer close(a.computationEnded)
+		_ = a.retryUntilSuccess(roundContext, "compute model", func() error { return a.publishModel(ctx, roundContext) }) // Fails only with its context.
+	})
+	// Other depots may need these sums, also if this store reuses or downloads the total.
+	ownSets := a.assignHolderSets()[a.self]
+	a.requestSums(ownSets)
+	foreignCount := len(slices.DeleteFunc(ownSets, func(holders protocol.DepotSet) bool { return holders.Contains(a.self.DepotIndex) }))
+	timer := time.NewTimer(sumexchange.Never)
+	for startTime := time.Now(); ctx.Err() == nil; {
+		changed, liveDepots := a.inputs.Watch(), a.config.Peers.GetLiveDepots()
+		a.mutex.Lock()
+		ready := a.exchange.Step(time.Since(startTime), liveDepots)
+		a.mutex.Unlock()
+		a.executeStep(&ready, foreignCount)
+		timer.Reset(ready.Wakeup - time.Since(startTime))
+		select {
+		case <-changed:
+		case <-timer.C:
+		case <-ctx.Done():
+		}
+	}
+	a.tasks.Wait()
+	a.applyInput(func(exchange *sumexchange.Exchange) {
+		for depotIndex := range exchange.ListConflictingSigners().All() {
+			a.metrics.RecordMisbehavior(depotIndex, "attestation contradicts three other depots")
+		}
+	})
+}
+
+// executeStep starts the work of ready. This store downloads about foreignCount sums at once.
+func (a *aggregation) executeStep(ready *sumexchange.Ready, foreignCount int) {
+	for _, holders := range ready.Assemblies {
+		if holders == sumexchange.TotalHolders {
+			a.startResolving(a.sets[holders], "compute total", a.computeTotal)
+		} else {
+			a.startResolving(a.sets[holders], "assemble sum", a.assembleSumWhenAvailable)
+		}
+	}
+	for _, download := range ready.Downloads {
+		a.startResolving(a.sets[download.Statement.Holders], "download sum", func(ctx context.Context, set *holderSet) (*completeSum, error) {
+			sum, err := a.downloadSum(ctx, &download, foreignCount)
+			if err != nil {
+				a.applyInput(func(exchange *sumexchange.Exchange) { exchange.RecordDownloadFailure(set.holders) })
+			}
+			return sum, err
+		})
+	}
+	if ready.Certificate != nil {
+		if err := a.config.SubmitEntry(protocol.Entry{Model: ready.Certificate}); err != nil && mirror.GetRoundNumber(a.config.Mirror.GetSnapshot()) == a.manifest.Round {
+			a.config.Logger.Error("model certificate was not submitted", "round", a.manifest.Round, "error", err)
+		}
+	}
+}
+
+// startResolving repeats method until it or another one has produced the sum of set.
+func (a *aggregation) startResolving(set *holderSet, methodName string, method func(context.Context, *holderSet) (*completeSum, error)) {
+	a.tasks.Go(func() {
+		_ = a.retryUntilSuccess(set.ctx, methodName, func() error { // Fails only with its context.
+			sum, err := method(set.ctx, set)
+			if err == nil {
+				a.resolveSum(set, sum)
+			}
+			return err
+		})
+	})
+}
+
+// resolveSum offers and attests sum, unless set has its sum already.
+func (a *aggregation) resolveSum(set *holderSet, sum *completeSum) {
+	if !set.result.CompareAndSwap(nil, sum) {
+		return
+	}
+	a.applyInput(func(exchange *sumexchange.Exchange) { exchange.RecordSum(set.holders) })
+	set.cancel()
+	a.offers.addSum(set.holders, sum.EncodedSum)
+	a.publishAttestation(&sumexchange.Attestation{Sum: &sumexchange.SumStatement{
+		Manifest: a.offers.manifestHash, Holders: set.holders, Hash: sum.Chain.GetHash(), Size: uint32(len(sum.Data)),
+	}})
+}
+
+// downloadSum asks the signers, and the other depots that are about to have the sum.
+func (a *aggregation) downloadSum(ctx context.Context, download *sumexchange.Download, foreignCount int) (*completeSum, error) {
+	statement := &download.Statement
+	if limit := aggregate.GetMaxEncodedSumSize(a.schema); int64(statement.Size) > int64(limit) {
+		return nil, protocol.Errorf(protocol.CodeTooLarge, "attested sum has %d bytes, limit is %d", statement.Size, limit)
+	}
+	file := &peers.File{
+		Path: formatSumPath(statement.Manifest, "sums", statement.Holders), Hash: statement.Hash, Size: int(statement.Size),
+		PreferredDepots: download.Signers,
+		Stores:          slices.DeleteFunc(a.config.Peers.ListAllStores(), func(store peers.Peer) bool { return !slices.Contains(download.Stores, convertPeer(store)) }),
+	}
+	for depotIndex := range (cmp.Or(statement.Holders, protocol.AllDepots) &^ download.Signers).All() {
+		file.Stores = append(file.Stores, a.findResponsibleStore(depotIndex, statement.Holders))
+	}
+	if statement.Holders != sumexchange.TotalHolders {
+		file.OtherCount = max(0, foreignCount-1)
+	}
+	data, err := a.config.Peers.FetchFile(ctx, file, a.metrics)
+	if err != nil {
+		return nil, err
+	}
+	a.metrics.sums.WithLabelValues("downloaded").Inc()
+	return &completeSum{EncodedSum: newEncodedSum(data)}, nil
+}
+
+func (a *aggregation) publishModel(ctx, roundContext context.Context) error {
+	startTime, total := time.Now(), a.sets[sumexchange.TotalHolders]
+	var sumDuration time.Duration
+	if a.files.Load() == nil {
+		base, err := a.Keeper.LoadBaseModel(roundContext, a.manifest.BaseModel)
+		if err != nil {
+			return err
+		}
+		sum, err := total.waitForSum(ctx)
+		if err != nil {
+			return err
+		}
+		sumDuration = time.Since(startTime)
+		decoded := sum.decoded
+		if decoded == nil {
+			if decoded, err = aggregate.DecodeSum(a.schema, sum.Data); err != nil {
+				return err
+			}
+		}
+		files, err := aggregate.ComputeNextModel(a.snapshot.Config, a.manifest.Round, base, decoded, total.updates)
+		if err != nil {
+			return err
+		}
+		a.files.Store(files)
+	}
+	if a.isSpeculative() {
+		a.metrics.speculativeModels.Inc()
+		return nil
+	}
+	files, round := a.files.Load(), a.manifest.Round
+	if err := a.Keeper.PutModel(files); err != nil {
+		return err
+	}
+	a.publishAttestation(&sumexchange.Attestation{Model: &protocol.ModelStatement{Round: round, Manifest: a.offers.manifestHash, Model: files.Hashes}})
+	a.metrics.attestationSeconds.Observe(time.Since(startTime).Seconds())
+	a.config.Logger.Info("attested model", "round", round, "model", files.Hashes.Model, "included_count", len(total.updates),
+		"holder_set_count", len(a.sets)-1, "sum_duration", sumDuration, "duration", time.Since(startTime))
+	return nil
+}
+
+var errAggregationFinished = protocol.Errorf(protocol.CodeRoundClosed, "aggregation of the manifest has finished")
+
+func (s *holderSet) waitForSum(ctx context.Context) (*completeSum, error) {
+	err := notify.WaitForChannel(ctx, s.ctx.Done())
+	if sum := s.result.Load(); sum != nil {
+		return sum, nil
+	}
+	return nil, cmp.Or[error](err, errAggregationFinished)
+}

@@ -1,0 +1,111 @@
+package publication
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/ciderlane/fedledger/internal/daemons/store/runningsums"
+	"github.com/ciderlane/fedledger/internal/learning/aggregate"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// completeSum is the read-only sum of all updates of one or more holder sets, in at least one
+// of two forms. The result of a holderSet always has the encoded form with its chain.
+type completeSum struct {
+	EncodedSum
+	decoded *aggregate.Sum
+}
+
+func newCompleteSum(sum *aggregate.Sum) *completeSum {
+	return &completeSum{EncodedSum: newEncodedSum(sum.Encode())}
+}
+
+var errTooManyMissingBlobs = errors.New("running sums lack more blobs than a speculation fetches")
+
+// assembleSumWhenAvailable repeats assembleSum while a speculation lacks the running sum of a
+// sibling. If three holders stopped asking, no store could download the sum either.
+func (a *aggregation) assembleSumWhenAvailable(ctx context.Context, set *holderSet) (*completeSum, error) {
+	for {
+		if result, err := a.assembleSum(ctx, set); !errors.Is(err, errTooManyMissingBlobs) {
+			return result, err
+		}
+		if err := notify.WaitForDuration(ctx, speculationRetryDelay); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// assembleSum combines the running sums of this depot's stores, and corrects the result with
+// blobs until it holds each update of set exactly once.
+func (a *aggregation) assembleSum(ctx context.Context, set *holderSet) (*completeSum, error) {
+	var local *runningsums.Sum
+	isHolder := set.holders.Contains(a.self.DepotIndex)
+	if isHolder {
+		var err error
+		if local, err = a.waitForRunningSum(ctx, set.holders); err != nil {
+			return nil, err
+		}
+	}
+	counts, members := runningsums.NewUpdateCounts(set.updates), local.ListMembers()
+	if !counts.AddMembers(members) {
+		return nil, runningsums.ErrAhead
+	}
+	if len(counts.ListMissing()) == 0 {
+		var result *completeSum
+		err := local.ReadSum(len(members), func(sum *aggregate.Sum) error {
+			if result = newCompleteSum(sum); !a.isSpeculative() {
+				result.decoded = sum // It is immutable after the cutoff.
+			}
+			a.metrics.sums.WithLabelValues("running").Inc()
+			return nil
+		})
+		return result, err
+	}
+
+	var parts []siblingSum
+	if isHolder {
+		parts = slices.DeleteFunc(a.fetchRunningSums(ctx, set.holders), func(part siblingSum) bool { return !counts.AddMembers(part.members) })
+	}
+	if a.isSpeculative() && len(counts.ListMissing()) > maxSpeculativeBlobs {
+		return nil, errTooManyMissingBlobs
+	}
+	if err := a.temporarySums.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer a.temporarySums.Release(1)
+	combined := aggregate.NewSum(a.schema)
+	var errs []error
+	if local != nil {
+		errs = append(errs, local.ReadSum(len(members), combined.Merge))
+	}
+	for _, part := range parts {
+		errs = append(errs, combined.MergeEncoded(part.encoded))
+	}
+	if err := errors.Join(append(errs, a.correctSum(ctx, combined, counts))...); err != nil {
+		return nil, err
+	}
+	a.metrics.sums.WithLabelValues("assembled").Inc()
+	return newCompleteSum(combined), nil
+}
+
+func (a *aggregation) waitForRunningSum(ctx context.Context, holders protocol.DepotSet) (*runningsums.Sum, error) {
+	return a.accumulator.WaitForSum(ctx, holders, len(a.manifest.Updates))
+}
+
+// correctSum adds the missing updates, and subtracts those that a failover left on several
+// stores of this depot.
+func (a *aggregation) correctSum(ctx context.Context, sum *aggregate.Sum, counts *runningsums.UpdateCounts) error {
+	round := a.manifest.Round
+	if repeated := counts.ListRepeated(); len(repeated) > 0 {
+		surplus := aggregate.NewSum(a.schema)
+		if err := a.blobs.AddBlobs(ctx, surplus, a.schema, round, repeated); err != nil {
+			return err
+		}
+		if err := sum.Subtract(surplus); err != nil {
+			return err
+		}
+	}
+	return a.blobs.AddBlobs(ctx, sum, a.schema, round, counts.ListMissing())
+}

@@ -1,0 +1,80 @@
+package publication
+
+import (
+	"bufio"
+	"context"
+	"net/http"
+	"sync"
+
+	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
+	"github.com/ciderlane/fedledger/internal/daemons/store/sumexchange"
+	"github.com/ciderlane/fedledger/internal/ledger/chain"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// Stores pull attestations from each other. A store that restarts or lags therefore gets
+// all of them again, and no store buffers messages about a round that it has not reached.
+
+func convertPeer(store peers.Peer) sumexchange.Store {
+	return sumexchange.Store{DepotIndex: store.DepotIndex, Name: store.Name}
+}
+
+func (a *aggregation) addAttestation(store peers.Peer, attestation *sumexchange.Attestation) {
+	a.applyInput(func(exchange *sumexchange.Exchange) { exchange.AddAttestation(convertPeer(store), attestation) })
+}
+
+func (a *aggregation) publishAttestation(attestation *sumexchange.Attestation) {
+	attestation.Signature = a.config.Key.Sign(attestation.BuildMessage(a.snapshot.NetworkID))
+	a.offers.addAttestation(attestation)
+	a.addAttestation(a.self, attestation)
+}
+
+func getRosterHash(snapshot *chain.Snapshot) protocol.Hash { return snapshot.State.Roster }
+
+func (a *aggregation) receiveAllAttestations(ctx context.Context, _ *chain.Snapshot) {
+	var streams sync.WaitGroup
+	defer streams.Wait()
+	for _, store := range a.config.Peers.ListAllStores() {
+		// The next round may have opened with new keys, which this round does not know.
+		if !a.config.Peers.IsSelf(store) && store.Key == a.snapshot.StoreKeys[store.DepotIndex] {
+			streams.Go(func() { a.receiveAttestations(ctx, store) })
+		}
+	}
+}
+
+// receiveAttestations counts the attestations of store until ctx ends.
+func (a *aggregation) receiveAttestations(ctx context.Context, store peers.Peer) {
+	for failureIndex := 0; ; failureIndex++ {
+		err := a.readAttestationStream(ctx, store)
+		if code := protocol.GetErrorCode(err); code == protocol.CodeInvalidSignature || code == protocol.CodeMalformed {
+			a.metrics.RecordMisbehavior(store.DepotIndex, err.Error())
+			return
+		}
+		if notify.WaitForDuration(ctx, streamBackoff.GetDelay(failureIndex)) != nil {
+			return
+		}
+	}
+}
+
+func (a *aggregation) readAttestationStream(ctx context.Context, store peers.Peer) error {
+	response, err := a.config.Peers.Do(ctx, store, peers.Control, http.MethodGet, formatAttestationsPath(a.offers.manifestHash), nil)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	reader := bufio.NewReader(response.Body)
+	// The last read finds the end of an honest stream, which keeps the connection reusable.
+	for range maxAttestationCount + 1 {
+		frame, err := protocol.ReadFrame(reader, maxAttestationSize)
+		if err != nil {
+			return err
+		}
+		attestation, err := sumexchange.ParseAttestation(frame, a.snapshot.NetworkID, a.offers.manifestHash, store.Key)
+		if err != nil {
+			return err
+		}
+		a.addAttestation(store, attestation)
+	}
+	return protocol.Errorf(protocol.CodeMalformed, "stream has more than %d attestations", maxAttestationCount)
+}

@@ -1,0 +1,52 @@
+package publication
+
+import (
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/platform/flow"
+)
+
+// Timeouts. Each only decides when a second source or method starts beside the first, so
+// a timeout that is too short costs bandwidth and never the result.
+const (
+	// siblingTimeout is the wait for another store of this depot that seems live, before its
+	// work is repeated. Meanwhile the sums of other depots can replace that work.
+	siblingTimeout = 3 * time.Second
+	// aggregationWaitTimeout limits the wait of a peer's request for this store's cutoff.
+	aggregationWaitTimeout = time.Second
+	// offerRetention is the time after a round for which a store still serves its sums, so that
+	// a lagging store can finish with them.
+	offerRetention = 5 * time.Second
+)
+
+// Limits on speculative aggregation.
+const (
+	// maxSpeculationWindow is the time before the deadline from which stores speculate. It covers
+	// an exchange of sums at 50 Mbit/s. The window is at most the last third of a round.
+	maxSpeculationWindow     = 10 * time.Second
+	speculationWindowDivisor = 3
+	// speculationIdleDelay is the time without a committed update after which a speculation
+	// starts, so that it does not compete with a backlog of uploads.
+	speculationIdleDelay = 500 * time.Millisecond
+	// maxSpeculativeBlobs limits the missing blobs that a speculation fetches for one sum.
+	maxSpeculativeBlobs = 2
+	// speculationRetryDelay separates the attempts to assemble a sum that lacks more blobs.
+	speculationRetryDelay = time.Second
+)
+
+// Limits on memory and concurrency. A sum takes 6 bytes per parameter and a blob 1.
+const (
+	// maxTemporarySums limits the sums that are assembled from parts at once.
+	maxTemporarySums = 4
+	// maxAttestationSize limits one frame of an attestation stream.
+	maxAttestationSize = 512
+	// maxAttestationCount limits a stream: one attestation for each holder set, the total
+	// and the model.
+	maxAttestationCount = MaxHolderSetCount + 2
+)
+
+// MaxHolderSetCount is the number of holder sets of one round with write_quorum 3 or 4.
+const MaxHolderSetCount = 35
+
+// streamBackoff separates the attestation streams from one store.
+var streamBackoff = flow.Backoff{Min: 25 * time.Millisecond, Max: time.Second}

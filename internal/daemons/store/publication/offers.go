@@ -1,0 +1,90 @@
+package publication
+
+import (
+	"bytes"
+	"context"
+	"sync"
+
+	"github.com/ciderlane/fedledger/internal/daemons/store/sumexchange"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// offers is what this store serves to other depots for one manifest. It is safe for concurrent use.
+type offers struct {
+	manifestHash protocol.Hash
+	// withdrawn is closed when the store no longer serves them.
+	withdrawn          chan struct{}
+	attestationChanges notify.Signal
+
+	mutex sync.Mutex
+	// attestations holds one frame for each attestation of this store, and only grows.
+	attestations []byte
+	sums         map[protocol.DepotSet]EncodedSum
+}
+
+// EncodedSum is the canonical encoding of a sum.
+type EncodedSum struct {
+	Data  []byte
+	Chain protocol.SegmentChain
+}
+
+func newEncodedSum(data []byte) EncodedSum {
+	chain, _ := protocol.ComputeSegmentChain(bytes.NewReader(data), len(data)) // It fails only with its reader.
+	return EncodedSum{Data: data, Chain: chain}
+}
+
+func newOffers(manifestHash protocol.Hash) *offers {
+	return &offers{manifestHash: manifestHash, withdrawn: make(chan struct{}), sums: map[protocol.DepotSet]EncodedSum{}}
+}
+
+func (o *offers) addSum(holders protocol.DepotSet, sum EncodedSum) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.sums[holders] = sum
+}
+
+func (o *offers) addAttestation(attestation *sumexchange.Attestation) {
+	defer o.attestationChanges.Broadcast()
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.attestations = protocol.AppendFrame(o.attestations, protocol.Encode(attestation))
+}
+
+// StreamAttestations passes the body of PatternAttestations to send, piece by piece, until
+// the offers are withdrawn. The first piece may be empty. It returns an error only before that piece.
+func (p *Publisher) StreamAttestations(ctx context.Context, manifest protocol.Hash, send func([]byte) error) error {
+	current, err := p.waitForOffers(ctx, manifest)
+	if err != nil {
+		return err
+	}
+	for sentSize := 0; ; {
+		changed := current.attestationChanges.Watch()
+		current.mutex.Lock()
+		frames := current.attestations[sentSize:]
+		current.mutex.Unlock()
+		if send(frames) != nil {
+			return nil
+		}
+		sentSize += len(frames)
+		select {
+		case <-changed:
+		case <-current.withdrawn:
+			return nil
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// GetEncodedSum returns the content of PatternSum.
+func (p *Publisher) GetEncodedSum(manifest protocol.Hash, holders protocol.DepotSet) (*EncodedSum, error) {
+	if current := p.currentOffers.Load(); current != nil && current.manifestHash == manifest {
+		current.mutex.Lock()
+		defer current.mutex.Unlock()
+		if sum, isOffered := current.sums[holders]; isOffered {
+			return &sum, nil
+		}
+	}
+	return nil, protocol.Errorf(protocol.CodeNotFound, "store has no sum of holder set %07b of manifest %s", holders, manifest)
+}

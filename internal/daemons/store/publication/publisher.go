@@ -1,0 +1,195 @@
+// Package publication turns the committed updates of a round into its certified model.
+//
+// While a round is open, package runningsums adds up the blobs of this store. After the cutoff, the
+// store obtains the complete sum of every holder set as package sumexchange decides, applies the
+// optimizer, fsyncs the three model files and attests them. Every store that sees three matching
+// model attestations submits a certificate.
+//
+// Shortly before the deadline, whenever no update commits, stores do the same for a speculative
+// manifest, up to the model in memory. The cutoff then leaves only the work that changed.
+//
+// Only model files are written to disk. Every sum is checked against the manifest or against
+// three signatures, so a crash at any point leads to the same model.
+//
+// Call New, then Run once. The other methods serve peers and readers, and are safe for
+// concurrent use. messages.go defines the peer paths and their bodies.
+package publication
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/ciderlane/fedledger/internal/daemons/blobfiles"
+	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
+	"github.com/ciderlane/fedledger/internal/daemons/store/modelfiles"
+	"github.com/ciderlane/fedledger/internal/daemons/store/modelkeeper"
+	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
+	"github.com/ciderlane/fedledger/internal/daemons/store/runningsums"
+	"github.com/ciderlane/fedledger/internal/ledger/chain"
+	"github.com/ciderlane/fedledger/internal/platform/hedge"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// Config holds the dependencies of a Publisher.
+type Config struct {
+	// Key is the depot's store key.
+	Key    *protocol.PrivateKey
+	Mirror *mirror.Mirror
+	Peers  *peers.Pool
+	Blobs  *blobfiles.Store
+	Models *modelfiles.Store
+	// SubmitEntry sends an entry to the validators until it commits. It does not block.
+	SubmitEntry func(protocol.Entry) error
+	// OnDamagedBlob reports a committed blob whose local replica is unreadable. It does not block.
+	OnDamagedBlob func(blobfiles.Key)
+	// InitialModel is the safetensors file of the genesis model. If it is nil, the model is
+	// fetched from peers, so at least one store of a new network needs it.
+	InitialModel []byte
+	Logger       *slog.Logger
+	// Registerer may be nil.
+	Registerer prometheus.Registerer
+}
+
+// Publisher aggregates rounds.
+type Publisher struct {
+	// Keeper has the models that the publisher reads and writes. The caller runs it.
+	Keeper *modelkeeper.Keeper
+
+	config  Config
+	metrics *metrics
+	blobs   *runningsums.BlobSource
+
+	// currentOffers belongs to the latest aggregation, and may outlast it.
+	currentAggregation atomic.Pointer[aggregation]
+	currentOffers      atomic.Pointer[offers]
+	aggregationChanges notify.Signal
+}
+
+// New returns a publisher, after storing config.InitialModel if the ledger still needs it.
+func New(config Config) (*Publisher, error) {
+	p := &Publisher{config: config, metrics: newMetrics(config.Registerer, config.Logger)}
+	p.blobs = &runningsums.BlobSource{Blobs: config.Blobs, Peers: config.Peers, OnDamagedBlob: config.OnDamagedBlob, Observer: p.metrics, Logger: config.Logger}
+	p.Keeper = modelkeeper.New(modelkeeper.Config{
+		Key: config.Key, Mirror: config.Mirror, Peers: config.Peers, Models: config.Models, Blobs: p.blobs, Observer: p.metrics,
+		WaitForComputation: p.waitForComputation, Logger: config.Logger,
+	})
+	if config.InitialModel != nil {
+		if err := p.Keeper.StoreInitialModel(config.InitialModel); err != nil {
+			return nil, fmt.Errorf("store the genesis model: %w", err)
+		}
+		p.config.InitialModel = nil
+	}
+	return p, nil
+}
+
+// Run follows the ledger until ctx ends, and then returns nil.
+func (p *Publisher) Run(ctx context.Context) error {
+	mirror.RestartOnChange(ctx, p.config.Mirror, mirror.GetRoundNumber, func(roundContext context.Context, snapshot *chain.Snapshot) {
+		retentionContext, cancel := context.WithCancel(ctx)
+		defer cancel()
+		context.AfterFunc(roundContext, func() { time.AfterFunc(offerRetention, cancel) })
+		if retained := p.processRound(retentionContext, roundContext, snapshot); retained != nil {
+			_ = notify.WaitForChannel(retentionContext, retained.withdrawn) // Either end withdraws the offers.
+			p.withdrawOffers(retained)
+		}
+	})
+	return nil
+}
+
+// roundWork is what the aggregations of one round share.
+type roundWork struct {
+	number      uint64
+	self        peers.Peer
+	accumulator *runningsums.Accumulator
+	tasks       sync.WaitGroup
+}
+
+// processRound works on the round of snapshot, with which roundContext ends, and returns the offers
+// for its manifest, if any. Two hostile depots and one honest one can end a round, so the
+// computation continues beyond that, at most until ctx ends.
+func (p *Publisher) processRound(ctx, roundContext context.Context, snapshot *chain.Snapshot) *offers {
+	// Keys change only when a round opens. A new or retired store has no part in the round.
+	self, isMember := p.config.Peers.GetSelf()
+	if !isMember {
+		return nil
+	}
+	work := &roundWork{number: mirror.GetRoundNumber(snapshot), self: self}
+	work.accumulator = runningsums.NewAccumulator(runningsums.Config{
+		Mirror: p.config.Mirror, Source: p.blobs, DepotIndex: self.DepotIndex, Round: work.number, Schema: &snapshot.Config.Schema,
+		OnAddedBlob: p.metrics.accumulatedBlobs.Inc,
+	})
+	defer work.tasks.Wait()
+	work.tasks.Go(func() { work.accumulator.Run(roundContext) })
+	cutoff, speculation := p.speculateUntilCutoff(roundContext, work)
+	if cutoff == nil {
+		return nil
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	current := p.newAggregation(ctx, work, cutoff, cutoff.Manifest)
+	p.startAggregation(ctx, roundContext, work, current, speculation)
+	<-current.computationEnded
+	<-roundContext.Done()
+	return current.offers
+}
+
+// startAggregation runs current with the results of previous, and directs the requests of peers to it.
+func (p *Publisher) startAggregation(ctx, roundContext context.Context, work *roundWork, current, previous *aggregation) {
+	current.reuseResults(previous)
+	p.currentAggregation.Store(current)
+	if replaced := p.currentOffers.Swap(current.offers); replaced != nil {
+		close(replaced.withdrawn)
+	}
+	p.aggregationChanges.Broadcast()
+	work.tasks.Go(func() {
+		current.run(ctx, roundContext)
+		if p.currentAggregation.CompareAndSwap(current, nil); current.isSpeculative() {
+			p.withdrawOffers(current.offers)
+		}
+	})
+}
+
+func (p *Publisher) withdrawOffers(withdrawn *offers) {
+	if p.currentOffers.CompareAndSwap(withdrawn, nil) {
+		close(withdrawn.withdrawn)
+	}
+}
+
+func (p *Publisher) waitForComputation(ctx context.Context, round uint64) {
+	if previous := p.currentAggregation.Load(); previous != nil && previous.manifest.Round < round {
+		_ = notify.WaitForChannel(ctx, previous.computationEnded) // Fails only with ctx.
+	}
+}
+
+// waitForOffers waits briefly, because a peer may see the cutoff before this store.
+func (p *Publisher) waitForOffers(ctx context.Context, manifest protocol.Hash) (current *offers, err error) {
+	ctx, cancel := context.WithTimeout(ctx, aggregationWaitTimeout)
+	defer cancel()
+	if p.aggregationChanges.WaitUntil(ctx, func() bool {
+		current = p.currentOffers.Load()
+		return current != nil && current.manifestHash == manifest
+	}) != nil {
+		return nil, protocol.Errorf(protocol.CodeNotYetAvailable, "store is not aggregating manifest %s", manifest)
+	}
+	return current, nil
+}
+
+func (p *Publisher) waitForAggregation(ctx context.Context, manifest protocol.Hash) (*aggregation, error) {
+	expected, err := p.waitForOffers(ctx, manifest)
+	if current := p.currentAggregation.Load(); current != nil && current.offers == expected {
+		return current, nil
+	}
+	return nil, cmp.Or[error](err, errAggregationFinished)
+}
+
+func (p *Publisher) retryUntilSuccess(ctx context.Context, operationName string, operation func() error) error {
+	return hedge.RetryUntilSuccess(ctx, p.config.Logger, operationName, operation)
+}

@@ -1,0 +1,78 @@
+package publication
+
+import (
+	"context"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
+	"github.com/ciderlane/fedledger/internal/daemons/store/sumexchange"
+	"github.com/ciderlane/fedledger/internal/ledger/chain"
+	"github.com/ciderlane/fedledger/internal/ledger/round"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// A speculative manifest lists the updates that an open round has so far. It has no cutoff and
+// no sample, so stores with the same updates derive the same hash, which no block ever commits.
+
+func (a *aggregation) isSpeculative() bool { return a.snapshot.Manifest == nil }
+
+// speculateUntilCutoff aggregates speculative manifests. It returns the snapshot
+// of the cutoff, or nil if the round ends without one, and the last speculation, if any.
+func (p *Publisher) speculateUntilCutoff(ctx context.Context, work *roundWork) (*chain.Snapshot, *aggregation) {
+	var previous *aggregation
+	for {
+		view, _ := p.config.Mirror.Watch()
+		snapshot := view.Snapshot
+		if ctx.Err() != nil || mirror.GetRoundNumber(snapshot) != work.number {
+			return nil, nil
+		} else if snapshot.Manifest != nil {
+			return snapshot, previous
+		}
+		viewContext, cancel := context.WithCancel(ctx)
+		work.tasks.Go(func() {
+			defer cancel()
+			p.waitForUpdateOrCutoff(viewContext, view)
+		})
+		if notify.WaitForDuration(viewContext, p.computeSpeculationDelay(snapshot)) == nil &&
+			len(view.Updates) >= int(snapshot.Config.Parameters.MinUpdates) {
+			manifest := round.BuildManifest(&snapshot.State, &protocol.Header{}, nil, 0, view.Updates)
+			current := p.newAggregation(viewContext, work, snapshot, manifest)
+			p.startAggregation(viewContext, viewContext, work, current, previous)
+			previous = current
+		}
+		<-viewContext.Done()
+	}
+}
+
+// waitForUpdateOrCutoff also returns when the round of view or ctx ends.
+func (p *Publisher) waitForUpdateOrCutoff(ctx context.Context, view *mirror.View) {
+	for {
+		next, changed := p.config.Mirror.Watch()
+		if len(next.Updates) != len(view.Updates) || next.Snapshot.Manifest != nil || notify.WaitForChannel(ctx, changed) != nil {
+			return
+		}
+	}
+}
+
+func (p *Publisher) computeSpeculationDelay(snapshot *chain.Snapshot) time.Duration {
+	openTime, deadline := snapshot.State.Round.OpenTime.ToTime(), snapshot.State.Round.Deadline.ToTime()
+	window := min(maxSpeculationWindow, deadline.Sub(openTime)/speculationWindowDivisor)
+	return max(speculationIdleDelay, deadline.Add(-window).Sub(p.config.Mirror.GetLedgerTime()))
+}
+
+// reuseResults takes over what previous, an earlier aggregation of the round or nil, has resolved
+// for the same updates. A round only appends updates, and exclusions are final at commit, so
+// equal counts imply equal updates. Call it before run.
+func (a *aggregation) reuseResults(previous *aggregation) {
+	if previous == nil {
+		return
+	}
+	for holders, previousSet := range previous.sets {
+		if set, sum := a.sets[holders], previousSet.result.Load(); sum != nil && len(set.updates) == len(previousSet.updates) {
+			if a.resolveSum(set, sum); holders == sumexchange.TotalHolders {
+				a.files.Store(previous.files.Load())
+			}
+		}
+	}
+}

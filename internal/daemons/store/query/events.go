@@ -1,0 +1,172 @@
+package query
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"sort"
+
+	"github.com/ciderlane/fedledger/internal/ledger/governance"
+	"github.com/ciderlane/fedledger/internal/ledger/release"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// EventKind classifies an Event.
+type EventKind string
+
+// Kinds of events. Operators sign the first three, and the release rule decides the others.
+const (
+	EventProposal    EventKind = "proposal"
+	EventRollback    EventKind = "rollback"
+	EventReplacement EventKind = "replacement"
+	EventRelease     EventKind = "release"
+	EventReturn      EventKind = "return"
+	// EventVerdict is a verdict on a candidate that changed nothing.
+	EventVerdict EventKind = "verdict"
+)
+
+// Event is a committed proposal, or a result of the release rule.
+type Event struct {
+	Kind        EventKind          `json:"kind"`
+	Round       uint64             `json:"round"`
+	Height      uint64             `json:"height"`
+	WallTime    protocol.Timestamp `json:"time_ms"`
+	Description string             `json:"description"`
+	// TargetRound is the round of the model that a rollback, release or return selects.
+	TargetRound *uint64 `json:"target_round,omitempty"`
+	// Signers holds those of the proposal, or else the validators that committed the block.
+	Signers []governance.Signer `json:"signers,omitempty"`
+	// Score is set if the event ended the scoring of a candidate.
+	Score *CandidateScore `json:"score,omitempty"`
+}
+
+// CandidateScore summarizes the held-out scores of a candidate.
+type CandidateScore struct {
+	CandidateRound uint64           `json:"candidate_round"`
+	Verdict        protocol.Verdict `json:"verdict"`
+	ScoreCount     uint32           `json:"score_count"`
+	SampledCount   uint32           `json:"sampled_count"`
+	// MedianLossRatio is the candidate's loss over the released model's, or zero without scores.
+	MedianLossRatio float64 `json:"median_loss_ratio,omitzero"`
+}
+
+func newProposalEvent(record *governance.ProposalRecord) Event {
+	event := Event{
+		Kind: EventProposal, Round: record.Round, Height: record.Height, WallTime: record.WallTime,
+		Description: record.Description, TargetRound: record.TargetRound, Signers: record.Signers,
+	}
+	switch record.Action {
+	case "roll_back_model":
+		event.Kind = EventRollback
+	case "replace_model":
+		event.Kind = EventReplacement
+	}
+	return event
+}
+
+// summarizeDecision returns nil for the zero decision.
+func summarizeDecision(decision *protocol.Decision) *CandidateScore {
+	if decision.Verdict == "" {
+		return nil
+	}
+	score := &CandidateScore{
+		CandidateRound: decision.CandidateRound, Verdict: decision.Verdict,
+		ScoreCount: release.CountScores(&decision.Tally), SampledCount: decision.Tally.SampledCount,
+	}
+	if score.ScoreCount > 0 {
+		score.MedianLossRatio = release.ComputeMedianRatio(&decision.Tally)
+	}
+	return score
+}
+
+func newReleaseEvent(summary *protocol.Summary) Event {
+	event := Event{Round: summary.Round, Height: summary.Height, WallTime: summary.GetWallTime(), Score: summarizeDecision(&summary.Decision)}
+	switch decision := &summary.Decision; {
+	case summary.Released != protocol.RoundModel{}:
+		event.Kind, event.TargetRound = EventRelease, new(summary.Released.Round)
+		event.Description = fmt.Sprintf("release the model of round %d to the stops", summary.Released.Round)
+	case decision.Effect == protocol.EffectReturned:
+		event.Kind, event.TargetRound = EventReturn, new(decision.BaselineRound)
+		event.Description = fmt.Sprintf("return to the released model of round %d, which discards the training of rounds %d to %d",
+			decision.BaselineRound, decision.BaselineRound+1, summary.Round)
+	default:
+		event.Kind, event.Description = EventVerdict, fmt.Sprintf("keep the model of round %d at the stops", decision.BaselineRound)
+	}
+	return event
+}
+
+// selectEvents returns the events of firstRound to lastRound, which the caller must not modify.
+func (h *history) selectEvents(firstRound, lastRound uint64) []Event {
+	events := h.events[sort.Search(len(h.events), func(index int) bool { return h.events[index].Round >= firstRound }):]
+	return events[:sort.Search(len(events), func(index int) bool { return events[index].Round > lastRound })]
+}
+
+// findDiscardingEvent returns the rollback or return because of which the current model does not
+// descend from round, or nil. It follows the model's ancestry, as a rollback can undo another.
+func (h *history) findDiscardingEvent(round uint64) *Event {
+	var ancestorRound uint64 = math.MaxUint64
+	for _, event := range slices.Backward(h.events) {
+		switch {
+		case event.Round < round:
+			return nil
+		case event.Round >= ancestorRound:
+		case event.Kind == EventReplacement:
+			ancestorRound = event.Round
+		case event.Kind == EventRollback || event.Kind == EventReturn:
+			if ancestorRound = *event.TargetRound; ancestorRound < round {
+				return new(event)
+			}
+		}
+	}
+	return nil
+}
+
+// ListEvents returns a page of the events, newest first.
+func (l *Ledger) ListEvents(position Position) (*Page[Event], error) {
+	indexed, err := l.getHistory()
+	if err != nil {
+		return nil, err
+	}
+	return buildReversePage(uint64(len(indexed.events)), position, func(start, end uint64) ([]Event, error) {
+		events := slices.Clone(indexed.events[start:end])
+		return events, l.addBlockSigners(events)
+	})
+}
+
+// addBlockSigners sets the signers of those events that are no proposal.
+func (l *Ledger) addBlockSigners(events []Event) error {
+	for index := range events {
+		event := &events[index]
+		if event.Signers != nil {
+			continue
+		}
+		committed, err := l.db.GetBlock(event.Height)
+		if err != nil {
+			return err
+		}
+		_, roster, err := loadParentRoster(l.db, event.Height)
+		if err != nil {
+			return err
+		}
+		for depotIndex := range committed.Certificate.Signatures.Signers.All() {
+			event.Signers = append(event.Signers, governance.Signer{Key: roster[depotIndex].ValidatorKey, Role: "validator", Name: roster[depotIndex].Name})
+		}
+	}
+	return nil
+}
+
+// RoundEvents holds what happened to the model during and after a round.
+type RoundEvents struct {
+	Events      []Event `json:"events"`
+	DiscardedBy *Event  `json:"discarded_by,omitempty"`
+}
+
+// ListRoundEvents returns the events of round.
+func (l *Ledger) ListRoundEvents(round uint64) (*RoundEvents, error) {
+	indexed, err := l.getHistory()
+	if err != nil {
+		return nil, err
+	}
+	result := &RoundEvents{Events: append([]Event{}, indexed.selectEvents(round, round)...), DiscardedBy: indexed.findDiscardingEvent(round)}
+	return result, l.addBlockSigners(result.Events)
+}

@@ -1,0 +1,102 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"math"
+	"strings"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+var newestPosition = Position{End: math.MaxUint64}
+
+// buildGovernedLedger returns a ledger with a release in round 12, a return to round 8 in round 20,
+// a rollback to round 15 in round 22, and a pending proposal in round 24.
+func buildGovernedLedger() *testchain.Ledger {
+	source := newOpenRound()
+	for round := 1; round <= 23; round++ {
+		if round == 22 {
+			source.AppendNext(source.SignProposal(protocol.Action{RollBackModel: &protocol.RollBack{
+				Round: 15, Model: testchain.DeriveModel(15), Schema: protocol.HashValue(&source.Network.Genesis.Config.Schema),
+			}}))
+		}
+		source.AppendScoredRound(protocol.NewScore(float64(1+round/13), 1.11))
+	}
+	source.AppendNext(source.SignProposal(protocol.Action{HoldRelease: &protocol.HoldRelease{IsHeld: true}}))
+	return source
+}
+
+func TestEventsNameSignersAndDiscardedRounds(t *testing.T) {
+	source := buildGovernedLedger()
+	ledger := openLedger(t, source)
+	page := testutil.RequireValue(ledger.ListEvents(newestPosition))
+	var actual []string
+	for _, event := range page.Items {
+		actual = append(actual, string(event.Kind)+" "+formatNumber(event.Round)+" "+event.Signers[4].Role+" "+event.Signers[4].Name)
+	}
+	testutil.RequireEqual(t, "events", actual,
+		[]string{"proposal 24 operator depot-4", "rollback 22 operator depot-4", "return 20 validator depot-4", "release 12 validator depot-4"})
+
+	// The rollback restores rounds 9 to 15, which the return had discarded.
+	for _, summary := range testutil.RequireValue(ledger.ListSummaries(newestPosition)).Items {
+		testutil.RequireEqual(t, "discarding of round "+formatNumber(summary.Round), summary.IsDiscarded, summary.Round >= 16 && summary.Round <= 22)
+	}
+	testutil.RequireEqual(t, "discarding event", testutil.RequireValue(ledger.ListRoundEvents(16)).DiscardedBy, &page.Items[1])
+	testutil.RequireEqual(t, "events of round 20", testutil.RequireValue(ledger.ListRoundEvents(20)).Events, page.Items[2:3])
+
+	series := testutil.RequireValue(ledger.SampleSeries(10))
+	testutil.RequireEqual(t, "signers in the chart", len(series.Points[8].Events[0].SignerNames), protocol.Quorum)
+	testutil.RequireEqual(t, "scores and releases of the last rounds", [2]int{len(series.Scores), len(series.Releases)}, [2]int{1, 0})
+
+	var incremental historyIndex
+	for _, result := range source.Results {
+		testutil.RequireValue(incremental.advanceTo(ledger.db, result.Snapshot))
+	}
+	testutil.RequireEqual(t, "events indexed block by block", incremental.current.events, ledger.history.current.events)
+}
+
+func TestQualityIsExportedAsCSVAndMetrics(t *testing.T) {
+	ledger := openLedger(t, buildGovernedLedger())
+	var output strings.Builder
+	testutil.RequireNoError(t, ledger.WriteRounds(t.Context(), &output, math.MaxUint64))
+	testutil.RequireEqual(t, "row of round 12", strings.Split(output.String(), "\n")[12],
+		"12,12,2027-01-15T08:02:00Z,aggregated,,30,30,30,1.0000,1,"+testchain.DeriveModel(12).Model.String()+",8,no_worse,released,60,0.9048,8")
+
+	registry, actual := prometheus.NewPedanticRegistry(), map[string]float64{}
+	registry.MustRegister(Metrics{Service: ledger.Service, Health: NewHealthCollector(ledger.mirror,
+		func(context.Context, peers.Peer) ([]byte, error) { return nil, errors.New("connection refused") }, ledger.snapshot.Header.Time.ToTime)})
+	for _, family := range testutil.RequireValue(registry.Gather()) {
+		for _, metric := range family.GetMetric() {
+			name := strings.TrimPrefix(family.GetName(), "fedledger_")
+			for _, label := range metric.GetLabel() {
+				name += " " + label.GetValue()
+			}
+			actual[name] = metric.GetGauge().GetValue()
+		}
+	}
+	testutil.RequireEqual(t, "metrics", actual, map[string]float64{
+		"network_health too_few_stores stalled": 1, "network_validators": 0, "network_stores": 0,
+		"round_sampled_units": 30, "round_saved_updates": 30, "round_participation_ratio": 1, "round_median_loss": 1,
+		"release_verdict no_worse": 0, "release_verdict clearly_better": 0, "release_verdict ungated": 0, "release_verdict not_better": 0, "release_verdict too_few_scores": 0,
+		"release_round": 8, "release_verdict clearly_worse": 1, "release_scores": 60, "release_held_out_loss_ratio": math.Exp(1),
+		"release_event_timestamp_seconds release": 1_800_000_120.001, "release_event_timestamp_seconds return": 1_800_000_200.001,
+		"release_event_timestamp_seconds rollback": 1_800_000_210.002,
+	})
+}
+
+func TestHistoryIsBuiltWithoutAReader(t *testing.T) {
+	ledger := openLedger(t, buildGovernedLedger())
+	testutil.RunUntilCleanup(t, ledger.Run)
+	testutil.WaitUntil(t, "the history has 4 events", func() bool {
+		ledger.history.mutex.Lock()
+		defer ledger.history.mutex.Unlock()
+		return len(ledger.history.current.events) == 4
+	})
+}

@@ -1,0 +1,210 @@
+package query
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/ciderlane/fedledger/internal/daemons/store/unitreports"
+	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// UnitReports is the part of unitreports.Registry that queries read.
+type UnitReports interface {
+	FindReport(unit protocol.PublicKey) *protocol.UnitReport
+}
+
+// UnitCondition tells whether a unit contributes.
+type UnitCondition string
+
+// Conditions of a unit.
+const (
+	// ConditionFailing means that no update has followed a reported failure, or that the last update was excluded.
+	ConditionFailing UnitCondition = "failing"
+	// ConditionSilent means that the unit has missed several rounds without reporting a cause.
+	ConditionSilent UnitCondition = "silent"
+	// ConditionNew means that the unit has no update, and has not been sampled often enough to be silent.
+	ConditionNew       UnitCondition = "new"
+	ConditionReporting UnitCondition = "reporting"
+)
+
+// UnitHealth combines the ledger's record of a unit with what the unit reports about itself.
+type UnitHealth struct {
+	Unit      protocol.Unit `json:"unit"`
+	Condition UnitCondition `json:"condition"`
+	// Cause is a protocol.FailureCause or a protocol.ExclusionRule for ConditionFailing.
+	Cause string `json:"cause,omitempty"`
+	// MissedCount counts the rounds since the last update that sampled the unit and saved updates of
+	// others. It covers at least the last activityWindow rounds.
+	MissedCount uint64 `json:"missed_count"`
+	// OutageCount counts those that saved no update at all, which shows a fault of the network.
+	OutageCount uint64 `json:"outage_count"`
+	// Release is empty if the unit has not reported it.
+	Release         string             `json:"release,omitempty"`
+	LastUpdateRound uint64             `json:"last_update_round,omitzero"`
+	LastUpdateTime  protocol.Timestamp `json:"last_update_time_ms,omitzero"`
+	LastReportRound uint64             `json:"last_report_round,omitzero"`
+}
+
+// activityIndex holds the units whose last sampled round did not count, up to summaryCount.
+type activityIndex struct {
+	summaryCount uint64
+	units        map[protocol.PublicKey]unitActivity
+}
+
+type unitActivity struct {
+	missedCount, outageCount uint64
+	// exclusion is the rule that excluded the last update, if any.
+	exclusion protocol.ExclusionRule
+}
+
+func (l *Ledger) advanceActivity() error {
+	index, count := &l.activity, l.snapshot.State.SummaryCount
+	if start := count - min(count, activityWindow); index.units == nil || index.summaryCount < start {
+		*index = activityIndex{summaryCount: start, units: map[protocol.PublicKey]unitActivity{}}
+	}
+	summaries, err := l.db.ListSummaries(index.summaryCount, count)
+	for _, summary := range summaries {
+		if summary.SampledCount > 0 {
+			manifest, err := ledgerdb.LoadObject[protocol.Manifest](l.db, summary.Manifest)
+			if err != nil {
+				return err
+			}
+			index.addManifest(manifest)
+		}
+		index.summaryCount++
+	}
+	return err
+}
+
+func (i *activityIndex) addManifest(manifest *protocol.Manifest) {
+	for _, key := range manifest.Sample {
+		activity := i.units[key]
+		if len(manifest.Updates) > 0 {
+			activity.missedCount++
+		} else {
+			activity.outageCount++
+		}
+		i.units[key] = activity
+	}
+	for _, update := range manifest.Updates {
+		delete(i.units, update.Unit)
+	}
+	for _, exclusion := range manifest.Exclusions {
+		i.units[exclusion.Unit] = unitActivity{exclusion: exclusion.Rule}
+	}
+}
+
+// assessUnit follows advanceActivity, and considers only finished rounds.
+func (l *Ledger) assessUnit(key protocol.PublicKey, minMissedCount uint64) (UnitHealth, error) {
+	status, activity := unitreports.UnitStatus{Report: l.reports.FindReport(key)}, l.activity.units[key]
+	health := UnitHealth{Unit: l.getUnit(key), Condition: ConditionNew, MissedCount: activity.missedCount, OutageCount: activity.outageCount}
+	locations, err := l.db.ListUnitUpdates(key, l.snapshot.State.Round.Number, 1)
+	if len(locations) > 0 {
+		status.LastUpdateRound, health.LastUpdateRound, health.Condition = locations[0].Round, locations[0].Round, ConditionReporting
+	}
+	if health.Release = status.GetSoftware().Release; status.Report != nil {
+		health.LastReportRound = status.Report.Round
+	}
+	switch {
+	case status.GetFailureCause() != "":
+		health.Condition, health.Cause = ConditionFailing, string(status.GetFailureCause())
+	case activity.missedCount >= minMissedCount:
+		health.Condition = ConditionSilent
+	case activity.exclusion != "":
+		health.Condition, health.Cause = ConditionFailing, string(activity.exclusion)
+	}
+	return health, err
+}
+
+// addUpdateTimes sets LastUpdateTime to the end of the round, and reads each summary once.
+func (l *Ledger) addUpdateTimes(units []UnitHealth) error {
+	times := map[uint64]protocol.Timestamp{0: 0}
+	for index := range units {
+		round := units[index].LastUpdateRound
+		if _, isKnown := times[round]; !isKnown {
+			summary, err := l.db.FindSummary(round)
+			if err != nil {
+				return err
+			}
+			times[round] = summary.GetWallTime()
+		}
+		units[index].LastUpdateTime = times[round]
+	}
+	return nil
+}
+
+func (l *Ledger) describeUnitHealth(key protocol.PublicKey) (*UnitHealth, error) {
+	if err := l.advanceActivity(); err != nil {
+		return nil, err
+	}
+	health, err := l.assessUnit(key, DefaultMinMissedCount)
+	if err != nil {
+		return nil, err
+	}
+	units := []UnitHealth{health}
+	return &units[0], l.addUpdateTimes(units)
+}
+
+// faultListID identifies a cached result of listFaultyUnits.
+type faultListID struct{ round, minMissedCount uint64 }
+
+// listFaultyUnits returns the active units that are failing or silent, by name. The list changes
+// once per round, and the caller must not modify it.
+func (l *Ledger) listFaultyUnits(minMissedCount uint64) ([]UnitHealth, error) {
+	if minMissedCount == 0 {
+		return nil, protocol.Errorf(protocol.CodeInvalidValue, "min_missed is 0, expected at least 1")
+	}
+	id := faultListID{l.snapshot.State.Round.Number, minMissedCount}
+	if units, isCached := l.faultLists.Get(id); isCached {
+		return units, nil
+	}
+	if err := l.advanceActivity(); err != nil {
+		return nil, err
+	}
+	faults := map[protocol.PublicKey]UnitHealth{}
+	for _, unit := range l.snapshot.Units.Active {
+		activity, report := l.activity.units[unit.Key], l.reports.FindReport(unit.Key)
+		if activity.missedCount < minMissedCount && activity.exclusion == "" && (report == nil || report.LastFailure.Cause == "") {
+			continue
+		}
+		health, err := l.assessUnit(unit.Key, minMissedCount)
+		if err != nil {
+			return nil, err
+		}
+		if health.Condition == ConditionFailing || health.Condition == ConditionSilent {
+			faults[unit.Key] = health
+		}
+	}
+	units := make([]UnitHealth, 0, len(faults))
+	for _, key := range l.sortByName(slices.Collect(maps.Keys(faults))) {
+		units = append(units, faults[key])
+	}
+	if err := l.addUpdateTimes(units); err != nil {
+		return nil, err
+	}
+	l.faultLists.Add(id, units)
+	return units, nil
+}
+
+// FaultyUnits is a page of the silent and failing units.
+type FaultyUnits struct {
+	// Counts holds the number of units for each cause, and for "silent".
+	Counts map[string]int   `json:"counts"`
+	Units  Page[UnitHealth] `json:"units"`
+}
+
+// ListFaultyUnits returns the page at offset of the units that are failing, or have missed at least
+// minMissedCount sampled rounds.
+func (l *Ledger) ListFaultyUnits(minMissedCount, offset uint64) (*FaultyUnits, error) {
+	units, err := l.listFaultyUnits(minMissedCount)
+	result := &FaultyUnits{Counts: map[string]int{}, Units: buildPage(units, offset, func(unit UnitHealth) UnitHealth { return unit })}
+	for index := range units {
+		if cause := units[index].Cause; cause != "" {
+			result.Counts[cause]++
+		} else {
+			result.Counts[string(ConditionSilent)]++
+		}
+	}
+	return result, err
+}

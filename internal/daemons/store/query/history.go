@@ -1,0 +1,173 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/ciderlane/fedledger/internal/ledger/chain"
+	"github.com/ciderlane/fedledger/internal/ledger/governance"
+	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// history indexes the ledger up to height. Its lists are oldest first and only grow, so a copy
+// stays valid.
+type history struct {
+	height, summaryCount uint64
+	events               []Event
+	// markerChanges holds the heights at which the governance.Marker changed.
+	markerChanges []uint64
+	// roundModels holds the result of each aggregated round, in 32 bytes.
+	roundModels []roundModel
+	// installedModels holds the model of the genesis and of each replacement.
+	installedModels []installedModel
+}
+
+type roundModel struct {
+	round uint64
+	// prefixes has the order of listModelFiles.
+	prefixes [3][8]byte
+}
+
+type installedModel struct {
+	height uint64
+	model  protocol.ModelHashes
+}
+
+func listModelFiles(model *protocol.ModelHashes) [3]protocol.Hash {
+	return [3]protocol.Hash{model.Model, model.Quantized, model.Optimizer}
+}
+
+// historyIndex keeps the history in memory. Service.Run and each reader extend it.
+type historyIndex struct {
+	mutex   sync.Mutex
+	current history
+}
+
+// advanceTo returns a history that includes snapshot. It fails with ledgerdb.ErrIncomplete
+// while db lacks blocks.
+func (i *historyIndex) advanceTo(db *ledgerdb.DB, snapshot *chain.Snapshot) (*history, error) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	next := i.current
+	if next.height >= snapshot.Header.Height {
+		return &next, nil
+	}
+	if db.GetGap() != nil {
+		return nil, ledgerdb.ErrIncomplete
+	}
+	if err := next.addProposals(db, snapshot.Header.Height); err != nil {
+		return nil, err
+	}
+	if err := next.addSummaries(db, snapshot.State.SummaryCount); err != nil {
+		return nil, err
+	}
+	slices.SortStableFunc(next.events[len(i.current.events):], func(a, b Event) int { return cmp.Compare(a.Height, b.Height) })
+	i.current = next
+	return &next, nil
+}
+
+func (h *history) addProposals(db *ledgerdb.DB, lastHeight uint64) error {
+	changes, err := governance.FindMarkerChanges(h.height, lastHeight, nil, func(heights []uint64) (markers []governance.Marker, _ error) {
+		for _, height := range heights {
+			header, state, err := db.GetHeaderAndState(height)
+			if err != nil {
+				return nil, err
+			}
+			markers = append(markers, governance.NewMarker(header, state))
+		}
+		return markers, nil
+	})
+	for index := 0; err == nil && index < len(changes); index++ {
+		err = h.addBlock(db, changes[index])
+	}
+	h.height, h.markerChanges = lastHeight, append(h.markerChanges, changes...)
+	return err
+}
+
+func (h *history) addBlock(db *ledgerdb.DB, height uint64) error {
+	committed, err := db.GetBlock(height)
+	if err != nil {
+		return err
+	}
+	for _, entry := range committed.Block.Entries {
+		if entry.Proposal != nil && entry.Proposal.Proposal.Action.ReplaceModel != nil {
+			h.installedModels = append(h.installedModels, installedModel{height, entry.Proposal.Proposal.Action.ReplaceModel.Model})
+		}
+	}
+	records, err := loadProposalRecords(db, &committed.Block)
+	for index := range records {
+		h.events = append(h.events, newProposalEvent(&records[index]))
+	}
+	return err
+}
+
+func loadProposalRecords(db *ledgerdb.DB, block *protocol.Block) ([]governance.ProposalRecord, error) {
+	parent, roster, err := loadParentRoster(db, block.Header.Height)
+	if err != nil {
+		return nil, err
+	}
+	state, err := ledgerdb.LoadObject[protocol.State](db, block.Header.State)
+	if err != nil {
+		return nil, err
+	}
+	return governance.ListProposalRecords(block, parent, state, roster), nil
+}
+
+// loadParentRoster returns the state before the block at height, and the roster that committed that block.
+func loadParentRoster(db *ledgerdb.DB, height uint64) (*protocol.State, *protocol.Roster, error) {
+	_, parent, err := db.GetHeaderAndState(max(1, height) - 1)
+	if err != nil {
+		return nil, nil, err
+	}
+	roster, err := ledgerdb.LoadObject[protocol.Roster](db, parent.Roster)
+	return parent, roster, err
+}
+
+func (h *history) addSummaries(db *ledgerdb.DB, count uint64) error {
+	for h.summaryCount < count {
+		summaries, err := db.ListSummaries(h.summaryCount, min(count, h.summaryCount+summaryBatchLength))
+		if err != nil {
+			return err
+		}
+		for index := range summaries {
+			summary := &summaries[index]
+			if summary.Decision.Verdict != "" || summary.Released != (protocol.RoundModel{}) {
+				h.events = append(h.events, newReleaseEvent(summary))
+			}
+			if summary.Outcome == protocol.OutcomeAggregated {
+				model := roundModel{round: summary.Round}
+				for fileIndex, hash := range listModelFiles(&summary.Model) {
+					copy(model.prefixes[fileIndex][:], hash[:])
+				}
+				h.roundModels = append(h.roundModels, model)
+			}
+		}
+		h.summaryCount += uint64(len(summaries))
+	}
+	return nil
+}
+
+// Run extends the history in each round, so that no reader waits for it after a start or a rebuild.
+func (s *Service) Run(ctx context.Context) error {
+	for ctx.Err() == nil {
+		ledger := s.getLedger()
+		_, _ = ledger.getHistory() // A reader gets the same error.
+		round := ledger.snapshot.State.Round.Number
+		_, _ = s.mirror.WaitForSnapshot(ctx, func(next *chain.Snapshot) bool { return next.State.Round.Number != round }) // Fails only with ctx.
+	}
+	return nil
+}
+
+func (l *Ledger) getHistory() (*history, error) { return l.history.advanceTo(l.db, l.snapshot) }
+
+// ListProposalHeights returns the hints of client.ListProposals.
+func (l *Ledger) ListProposalHeights() ([]uint64, error) {
+	indexed, err := l.getHistory()
+	if err != nil {
+		return nil, err
+	}
+	return append([]uint64{}, indexed.markerChanges...), nil
+}

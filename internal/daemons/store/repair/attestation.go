@@ -1,0 +1,63 @@
+package repair
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// PathStoredRound serves an encoded uint64: the store attests that it has fsynced the model
+// of that round or a later one. A model certificate needs only three attestations, so the
+// ledger does not show when five depots have the model. The pinned store key of the
+// connection authenticates the answer, which is never relayed.
+const PathStoredRound = httpapi.PathPeerPrefix + "stored-round"
+
+// maxEncodedUintSize is the size of the largest CBOR unsigned integer.
+const maxEncodedUintSize = 9
+
+// queryAttestedRound returns the greatest round that five depots attest. It returns as soon
+// as that reaches sufficientRound, so that a silent depot delays nothing.
+func (r *Repairer) queryAttestedRound(ctx context.Context, sufficientRound uint64) uint64 {
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	ctx, cancel := context.WithTimeout(ctx, peerQueryTimeout)
+	defer cancel()
+	type answer struct {
+		depotIndex int
+		round      uint64
+	}
+	stores := r.config.Peers.ListAllStores()
+	answers := make(chan answer, len(stores))
+	for _, store := range stores {
+		requests.Go(func() { answers <- answer{store.DepotIndex, r.queryStoredRound(ctx, store)} })
+	}
+	var rounds [protocol.DepotCount]uint64
+	var attestedRound uint64
+	for remainingCount := len(stores); remainingCount > 0 && attestedRound < sufficientRound; remainingCount-- {
+		next := <-answers
+		rounds[next.depotIndex] = max(rounds[next.depotIndex], next.round)
+		attestedRound = slices.Sorted(slices.Values(rounds[:]))[protocol.DepotCount-protocol.Quorum]
+	}
+	return attestedRound
+}
+
+// queryStoredRound returns zero if store gives no valid answer.
+func (r *Repairer) queryStoredRound(ctx context.Context, store peers.Peer) uint64 {
+	if r.config.Peers.IsSelf(store) {
+		return r.config.Keeper.GetStoredRound()
+	}
+	body, err := r.config.Peers.Fetch(ctx, store, peers.Control, transport.Request{Path: PathStoredRound}, maxEncodedUintSize)
+	if err != nil {
+		return 0
+	}
+	round, err := protocol.Decode[uint64](body)
+	if err != nil {
+		return 0
+	}
+	return *round
+}

@@ -1,0 +1,178 @@
+package repair
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/daemons/blobfiles"
+	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// probeStores downloads one random blob from every other store per interval. An inventory
+// would be cheaper, but a store that discarded a blob can lie about it. A failed blob is
+// requested again until the store returns it, which an honest store does after repairing it.
+// Each store judges alone, so no depot can accuse another.
+func (r *Repairer) probeStores(ctx context.Context) {
+	for notify.WaitForDuration(ctx, r.getProbeInterval()) == nil {
+		layout := r.getPlacement()
+		if layout == nil {
+			continue
+		}
+		samples, err := r.sampleBlobs(layout)
+		r.logFailure(ctx, "no blobs were selected for probing", err)
+		r.accessProgress(func(state *progress) { state.Suspects = layout.transferSuspects(state.Suspects) })
+		var probes sync.WaitGroup
+		for _, store := range layout.listOtherStores() {
+			probes.Go(func() { r.probeStore(ctx, store, samples[storeID{store.DepotIndex, store.Name}]) })
+		}
+		probes.Wait()
+	}
+}
+
+func (s suspect) isAbout(store peers.Peer) bool {
+	return s.DepotIndex == store.DepotIndex && s.StoreName == store.Name
+}
+
+func findSuspect(suspects []suspect, store peers.Peer) int {
+	return slices.IndexFunc(suspects, func(entry suspect) bool { return entry.isAbout(store) })
+}
+
+// transferSuspects returns a copy of suspects in which the record of a store that the roster no
+// longer lists has passed to its successors in the depot, so that a new name does not reset the
+// downtime. The successor is the store that now owes the withheld blob, or else every store,
+// until its next probe succeeds.
+func (p *placement) transferSuspects(suspects []suspect) []suspect {
+	if len(suspects) == 0 {
+		return nil
+	}
+	stores := p.listOtherStores()
+	isRemoved := func(entry suspect) bool { return !slices.ContainsFunc(stores, entry.isAbout) }
+	current := slices.DeleteFunc(slices.Clone(suspects), isRemoved)
+	for _, entry := range suspects {
+		if !isRemoved(entry) {
+			continue
+		}
+		for _, store := range stores {
+			if store.DepotIndex != entry.DepotIndex ||
+				entry.Evidence != nil && p.getResponsibleStore(store.DepotIndex, *entry.Evidence).name != store.Name {
+				continue
+			}
+			entry.StoreName = store.Name
+			if index := findSuspect(current, store); index < 0 {
+				current = append(current, entry)
+			} else if entry.Since < current[index].Since {
+				current[index] = entry
+			}
+		}
+	}
+	return current
+}
+
+// sampleBlobs selects a finished round, and from it one random blob for each store that must
+// hold one. Half of the time it takes a round near the newest, to find a new fault early.
+func (r *Repairer) sampleBlobs(layout *placement) (map[storeID]*blobfiles.Key, error) {
+	state := &r.config.Mirror.GetSnapshot().State
+	firstRound := max(r.config.Mirror.GetRetainedRounds().BlobsFrom, 1)
+	if firstRound >= state.Round.Number {
+		return nil, nil
+	}
+	// It draws a summary, because most round numbers may be skipped ones.
+	db := r.config.Mirror.GetDB()
+	first, err := db.FindSummary(firstRound)
+	if err != nil {
+		return nil, err
+	}
+	summaryCount := state.SummaryCount - first.Index
+	if rand.IntN(2) == 0 {
+		summaryCount = min(summaryCount, recentRoundCount)
+	}
+	end := state.SummaryCount - rand.Uint64N(summaryCount)
+	summaries, err := db.ListSummaries(end-1, end)
+	if err != nil {
+		return nil, err
+	}
+	content, err := r.loadRound(summaries[0].Round)
+	if err != nil {
+		return nil, err
+	}
+	samples := map[storeID]*blobfiles.Key{}
+	for _, index := range rand.Perm(len(content.manifest.Updates))[:min(len(content.manifest.Updates), maxProbeCandidates)] {
+		update := &content.manifest.Updates[index]
+		key := blobfiles.NewUpdateKey(content.manifest.Round, update)
+		for depotIndex := range update.Holders.All() {
+			samples[layout.getResponsibleStore(depotIndex, key)] = &key
+		}
+	}
+	return samples, nil
+}
+
+// probeStore requests the blob that store failed to return before, else sample, which may be nil.
+func (r *Repairer) probeStore(ctx context.Context, store peers.Peer, sample *blobfiles.Key) {
+	var evidence *blobfiles.Key
+	r.accessProgress(func(state *progress) {
+		if index := findSuspect(state.Suspects, store); index >= 0 {
+			evidence = state.Suspects[index].Evidence
+		}
+	})
+	if evidence != nil && evidence.Round >= r.config.Mirror.GetRetainedRounds().BlobsFrom {
+		sample = evidence
+	}
+	switch isLive := r.config.Peers.ConfirmLiveness(ctx, store); {
+	case ctx.Err() != nil:
+	case !isLive:
+		r.recordFailedProbe(store, evidence)
+	case sample != nil && r.isWithheld(ctx, store, *sample):
+		r.recordFailedProbe(store, sample)
+	case ctx.Err() == nil && (sample != nil || evidence == nil):
+		r.accessProgress(func(state *progress) {
+			state.Suspects = slices.DeleteFunc(state.Suspects, func(entry suspect) bool { return entry.isAbout(store) })
+		})
+	}
+}
+
+// isWithheld reports whether store fails to return a blob that exists elsewhere. A blob that
+// is lost everywhere says nothing about one holder.
+func (r *Repairer) isWithheld(ctx context.Context, store peers.Peer, key blobfiles.Key) bool {
+	holders, size, err := r.findCommittedBlob(key)
+	if err != nil || r.waitForQuota(ctx, r.scrubLimiter, size) != nil {
+		return false
+	}
+	probeContext, cancel := context.WithTimeout(ctx, probeTimeout+time.Duration(size/minProbeBytesPerSecond)*time.Second)
+	defer cancel()
+	blob, err := r.config.Peers.Fetch(probeContext, store, peers.Bulk, transport.Request{Path: peers.FormatBlobPath(key)}, size)
+	if err == nil && protocol.HashBytes(blob) == key.Blob || ctx.Err() != nil {
+		return false
+	}
+	return r.config.Blobs.Has(key) || r.config.Peers.FetchBlob(ctx, key, holders.Remove(store.DepotIndex), make([]byte, size)) == nil
+}
+
+func (r *Repairer) recordFailedProbe(store peers.Peer, evidence *blobfiles.Key) {
+	now := protocol.NewTimestamp(r.config.Now())
+	repairDelay := r.config.Mirror.GetSnapshot().Config.Parameters.RepairDelay
+	isNewlyLost := false
+	r.accessProgress(func(state *progress) {
+		index := findSuspect(state.Suspects, store)
+		if index < 0 {
+			index = len(state.Suspects)
+			state.Suspects = append(state.Suspects, suspect{DepotIndex: store.DepotIndex, StoreName: store.Name, Since: now})
+		}
+		entry := &state.Suspects[index]
+		// Since is in the future if it was read from a wrong clock.
+		entry.Evidence, entry.Since = evidence, min(entry.Since, now)
+		if isNewlyLost = !entry.IsLost && now >= entry.Since.Add(repairDelay); isNewlyLost {
+			entry.IsLost = true
+			state.requeueAllRounds()
+		}
+	})
+	if isNewlyLost {
+		r.config.Logger.Warn("store is lost; substitute depots rebuild its replicas",
+			"depot", store.DepotIndex, "store", store.Name, "is_reachable", r.config.Peers.IsLive(store))
+		r.checkRequests.Broadcast()
+	}
+}

@@ -1,0 +1,52 @@
+package repair
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
+	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
+	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testfeed"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// newIdleRepairer returns the repairer of depot 0. Neither it nor its peer pool runs.
+func newIdleRepairer(t *testing.T, suspects ...suspect) (*Repairer, *testfeed.Network) {
+	network, logger := testfeed.NewNetwork(t, testchain.Options{}), slog.New(slog.DiscardHandler)
+	db, err := ledgerdb.Open(vfs.NewCrashableMem(), "ledger", network.Network, logger)
+	testutil.RequireNoError(t, err)
+	t.Cleanup(func() { testutil.RequireNoError(t, db.Close()) })
+	ledger, err := mirror.New(mirror.Options{Network: network.Network, DB: db, Key: network.StoreKeys[0], Stack: network.Stack, Now: time.Now, Logger: logger})
+	testutil.RequireNoError(t, err)
+	pool := peers.NewPool(peers.Options{
+		Key: network.StoreKeys[0], Name: "store-0", Stack: network.Stack, Logger: logger,
+		GetRoster: func() *protocol.Roster { return ledger.GetSnapshot().Roster },
+	})
+	t.Cleanup(pool.Close)
+	return &Repairer{config: Config{Mirror: ledger, Peers: pool, Now: time.Now, Logger: logger}, progress: progress{Suspects: suspects}}, network
+}
+
+func TestUnprobedStoreRemainsSuspectUntilItResponds(t *testing.T) {
+	lost := suspect{DepotIndex: 1, StoreName: "store-0", Since: 1, IsLost: true}
+	r, network := newIdleRepairer(t, lost)
+	store := r.config.Peers.ListStores(1)[0]
+	r.probeStore(t.Context(), store, nil)
+	testutil.RequireEqual(t, "suspects", r.progress.Suspects, []suspect{lost})
+
+	network.StartServer(store.Address, transport.ServerOptions{Handler: transport.HandlerFunc(peers.ServeProbe), Key: network.StoreKeys[1]})
+	testutil.WaitUntil(t, "the store is no longer a suspect", func() bool {
+		r.probeStore(t.Context(), store, nil)
+		return len(r.progress.Suspects) == 0
+	})
+}
+
+func TestRenamedStoreIsLostBeforeTheNextProbe(t *testing.T) {
+	r, _ := newIdleRepairer(t, suspect{DepotIndex: 1, StoreName: "previous-name", IsLost: true})
+	testutil.RequireEqual(t, "lost stores", r.getPlacement().lostStores, map[storeID]bool{{1, "store-0"}: true})
+}

@@ -1,0 +1,34 @@
+package repair_test
+
+import (
+	"testing"
+
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/internal/testing/teststores"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+func TestReleasedModelOutlivesRetentionAndIsRepaired(t *testing.T) {
+	cluster := startCluster(t, teststores.Options{Retention: protocol.Retention{BlobRounds: 1, ModelRounds: 2}, ChangeConfig: shortenRepairDelay})
+	initialModel, node := cluster.Model.Hashes, cluster.Nodes[0]
+	runRounds(cluster, 1)
+	released := protocol.RoundModel{Round: 1, Model: cluster.Model.Hashes, Config: cluster.Chain.GetSnapshot().State.Config}
+	cluster.CommitEntries(cluster.SignProposal(protocol.Action{ForceRelease: &released}))
+	_, models := runRounds(cluster, 4)
+	waitForModelFiles(t, node, 0, initialModel, models[0], models[1])
+
+	corruptPath := teststores.GetModelPath(released.Model.Optimizer)
+	corruptFile(t, node, corruptPath)
+	testutil.RequireNoError(t, node.FS.Remove(teststores.GetModelPath(released.Model.Model)))
+	testutil.WaitUntil(t, "the corrupt file is replaced", func() bool {
+		data, _ := vfs.ReadFile(node.FS, corruptPath) // The file is missing during its repair.
+		return protocol.HashBytes(data) == released.Model.Optimizer
+	})
+	waitForModelFiles(t, node, 3, released.Model)
+	testutil.RequireNoError(t, node.FS.Remove(teststores.GetModelPath(released.Model.Quantized)))
+	waitForModelFiles(t, node, 3, released.Model)
+	testutil.RequireValue(node.Send(transport.Request{Path: httpapi.FormatModelPath(released.Model.Quantized)}))
+}

@@ -1,0 +1,167 @@
+// Package repair keeps the blobs and model files of a store equal to what the ledger says it
+// should hold. Its tasks run beside each other, so that a long repair delays no deletion:
+//
+//   - lifecycle.go deletes uncommitted and expired content;
+//   - check.go compares each round with the disk once, and again while it is incomplete,
+//     fetches what is missing and hands blobs over to the sibling that they belong to;
+//   - scrub.go verifies the hashes of all retained content, endlessly and slowly;
+//   - probe.go samples the blobs of other stores, and declares a store lost after
+//     repair_delay, which makes substitute depots copy its blobs.
+//
+// Each task has a cursor in <blob directory>/repair-progress, a CBOR array of format version,
+// checksum and content. The file shares the disk of the blobs, so that losing them also
+// restarts the check of all rounds.
+//
+// Call New, then Run once. The other methods are safe for concurrent use.
+package repair
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+
+	"github.com/ciderlane/fedledger/internal/daemons/blobfiles"
+	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
+	"github.com/ciderlane/fedledger/internal/daemons/store/modelfiles"
+	"github.com/ciderlane/fedledger/internal/daemons/store/modelkeeper"
+	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
+	"github.com/ciderlane/fedledger/internal/ledger/chain"
+	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
+	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// Config holds the dependencies and settings of a Repairer.
+type Config struct {
+	Mirror *mirror.Mirror
+	Peers  *peers.Pool
+	Blobs  *blobfiles.Store
+	Models *modelfiles.Store
+	Keeper *modelkeeper.Keeper
+	FS     vfs.FS
+	// BlobDirectory is the directory of Blobs.
+	BlobDirectory string
+	// ReserveBytes is the disk space that Blobs leaves free. Zero selects its default.
+	ReserveBytes uint64
+	// BytesPerSecond limits repair downloads. Zero leaves that to the pacers of the sources.
+	BytesPerSecond uint64
+	Now            func() time.Time
+	Logger         *slog.Logger
+	// Registerer may be nil.
+	Registerer prometheus.Registerer
+}
+
+// Repairer deletes, checks and restores the content of a store.
+type Repairer struct {
+	config                        Config
+	metrics                       *metrics
+	downloadLimiter, scrubLimiter *rate.Limiter
+	damagedBlobs                  chan blobfiles.Key
+	// checkRequests announces that progress has a new round to check.
+	checkRequests notify.Signal
+	// handoverMutex orders the deletion of a misplaced blob and the confirmation of a held one.
+	handoverMutex sync.Mutex
+	// blobBytesPerRound is the size of this store's blobs of a recent round.
+	blobBytesPerRound atomic.Uint64
+
+	mutex    sync.Mutex
+	progress progress
+}
+
+// New loads the saved progress. Its cost does not depend on the length of the ledger.
+func New(config Config) (*Repairer, error) {
+	config.ReserveBytes = cmp.Or(config.ReserveBytes, blobfiles.DefaultReserveBytes)
+	r := &Repairer{
+		config:          config,
+		downloadLimiter: rate.NewLimiter(cmp.Or(rate.Limit(config.BytesPerSecond), rate.Inf), burstSize),
+		scrubLimiter:    rate.NewLimiter(scrubBytesPerSecond, burstSize),
+		damagedBlobs:    make(chan blobfiles.Key, maxQueuedReports),
+	}
+	if err := r.loadProgress(); err != nil {
+		return nil, err
+	}
+	r.metrics = newMetrics(r)
+	return r, nil
+}
+
+// Run works until ctx ends, and then returns nil. Failed work is logged and repeated.
+func (r *Repairer) Run(ctx context.Context) error {
+	var tasks sync.WaitGroup
+	for _, task := range []func(context.Context){
+		r.pruneRounds, r.expireContent, r.expireAheadOfLedger, r.checkRounds, r.repairReportedBlobs, r.scrubContent,
+		r.scrubReleaseModels, r.probeStores, r.saveProgressPeriodically,
+	} {
+		tasks.Go(func() { task(ctx) })
+	}
+	tasks.Wait()
+	return nil
+}
+
+// roundContent is what the ledger records about a finished round.
+type roundContent struct {
+	summary *protocol.Summary
+	// manifest has no updates for skipped round numbers.
+	manifest *protocol.Manifest
+	schema   *protocol.Schema
+}
+
+// loadRound returns the content of the summary that covers round.
+func (r *Repairer) loadRound(round uint64) (*roundContent, error) {
+	db := r.config.Mirror.GetDB()
+	summary, err := db.FindSummary(round)
+	if err != nil {
+		return nil, err
+	}
+	config, err := ledgerdb.LoadObject[protocol.Config](db, summary.Config)
+	if err != nil {
+		return nil, err
+	}
+	content := &roundContent{summary: summary, schema: &config.Schema}
+	if summary.Reason == protocol.ReasonSkipped {
+		content.manifest = &protocol.Manifest{Round: summary.Round, BaseModel: summary.Model}
+		return content, nil
+	}
+	content.manifest, err = ledgerdb.LoadObject[protocol.Manifest](db, summary.Manifest)
+	return content, err
+}
+
+// listModelFiles returns the files of the round's result and base model. They may repeat.
+func (c *roundContent) listModelFiles() []modelkeeper.ModelFile {
+	return append(modelkeeper.ListModelFiles(c.summary.Model, c.schema), modelkeeper.ListModelFiles(c.manifest.BaseModel, c.schema)...)
+}
+
+// waitForQuota waits until limiter admits a file of size bytes, and briefly for the end of
+// an aggregation, which has priority on the link and the disk.
+func (r *Repairer) waitForQuota(ctx context.Context, limiter *rate.Limiter, size int) error {
+	for cost := max(size, minFileCost); cost > 0; cost -= burstSize {
+		if err := limiter.WaitN(ctx, min(cost, burstSize)); err != nil {
+			return err
+		}
+	}
+	if r.config.Mirror.GetSnapshot().Manifest != nil {
+		pauseContext, cancel := context.WithTimeout(ctx, publicationPause)
+		defer cancel()
+		_, _ = r.config.Mirror.WaitForSnapshot(pauseContext, func(next *chain.Snapshot) bool { return next.Manifest == nil }) // Work continues after the timeout.
+	}
+	return ctx.Err()
+}
+
+func (r *Repairer) getProbeInterval() time.Duration {
+	repairDelay := r.config.Mirror.GetSnapshot().Config.Parameters.RepairDelay.ToDuration()
+	return min(max(repairDelay/probesPerRepairDelay, minProbeInterval), maxProbeInterval)
+}
+
+// logFailure logs err, unless it is nil, ctx has ended or the work awaits older blocks.
+func (r *Repairer) logFailure(ctx context.Context, message string, err error, attributes ...any) {
+	if err != nil && ctx.Err() == nil && !errors.Is(err, ledgerdb.ErrIncomplete) {
+		r.config.Logger.Warn(message, append(attributes, "error", err)...)
+	}
+}

@@ -1,0 +1,127 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/ciderlane/fedledger/internal/daemons/blobfiles"
+	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// ReportDamagedBlob asks for the repair of a blob that was missing or corrupt when it was
+// read. It does not block. key need not be trusted: the report is ignored unless the ledger
+// assigns that blob to this store and the replica is indeed damaged.
+func (r *Repairer) ReportDamagedBlob(key blobfiles.Key) {
+	select {
+	case r.damagedBlobs <- key:
+	default:
+	}
+}
+
+// ReportMissingModelFile asks for the repair of a retained model file. It does not block.
+func (r *Repairer) ReportMissingModelFile(hash protocol.Hash) {
+	round, isFound, err := r.config.Mirror.GetDB().GetModelRound(hash)
+	if currentRound := r.config.Mirror.GetSnapshot().State.Round.Number; err == nil && isFound && round < currentRound {
+		r.requestCheck(max(round, 1))
+	}
+}
+
+// requestCheck does not shorten the retry delay of a round that is known to be incomplete,
+// so that requests cannot drive the rate of checks.
+func (r *Repairer) requestCheck(round uint64) {
+	r.accessProgress(func(state *progress) {
+		if state.findIncomplete(round) < 0 {
+			state.scheduleCheck(round)
+		}
+	})
+	r.checkRequests.Broadcast()
+}
+
+// repairReportedBlobs leaves a blob that it has recently failed to fetch to the checks. Each request
+// for a missing blob makes the other holders report it too, so they would otherwise ask each other forever.
+func (r *Repairer) repairReportedBlobs(ctx context.Context) {
+	failureTimes, _ := lru.New[blobfiles.Key, time.Time](protocol.MaxSampleSize) // Fails only for a size below 1.
+	for {
+		select {
+		case key := <-r.damagedBlobs:
+			if failureTime, _ := failureTimes.Get(key); time.Since(failureTime) < maxRetryInterval {
+				continue
+			}
+			if err := r.restoreBlob(ctx, key, false); err != nil && protocol.GetErrorCode(err) != protocol.CodeNotFound {
+				failureTimes.Add(key, time.Now())
+				r.logFailure(ctx, "damaged blob was not repaired yet", err, "round", key.Round, "unit", key.Unit)
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// restoreBlob verifies the local replica of a committed blob, and replaces it if it is
+// corrupt. It fetches a missing one if this store is responsible for it and either this
+// depot attested it or isHandover is set.
+func (r *Repairer) restoreBlob(ctx context.Context, key blobfiles.Key, isHandover bool) error {
+	holders, size, err := r.findCommittedBlob(key)
+	if err != nil {
+		return err
+	}
+	isAssigned := false
+	if layout := r.getPlacement(); layout != nil {
+		isAssigned = layout.isResponsible(key) && (isHandover || holders.Contains(layout.self.depotIndex))
+	}
+	if !isAssigned && !r.config.Blobs.Has(key) {
+		return nil
+	}
+	return r.verifyOrFetchBlob(ctx, key, holders, make([]byte, size))
+}
+
+// verifyOrFetchBlob keeps a corrupt replica until its replacement is durable: the read error
+// may be transient, and the replica may be the last. buffer has the size of the blob.
+func (r *Repairer) verifyOrFetchBlob(ctx context.Context, key blobfiles.Key, holders protocol.DepotSet, buffer []byte) error {
+	readErr := r.config.Blobs.ReadBlob(key, buffer)
+	if readErr == nil {
+		return nil
+	}
+	isMissing := errors.Is(readErr, fs.ErrNotExist)
+	if !isMissing {
+		r.metrics.corruptBlobs.Inc()
+		r.config.Logger.Warn("replacing a corrupt blob", "round", key.Round, "unit", key.Unit, "error", readErr)
+	}
+	err := r.fetchBlob(ctx, key, holders, len(buffer))
+	if isMissing {
+		r.requestCheck(key.Round) // A blob is seldom lost alone.
+	}
+	return err
+}
+
+// findCommittedBlob fails with protocol.CodeNotFound unless key is on the ledger.
+func (r *Repairer) findCommittedBlob(key blobfiles.Key) (holders protocol.DepotSet, size int, err error) {
+	snapshot, db := r.config.Mirror.GetSnapshot(), r.config.Mirror.GetDB()
+	location, err := db.FindUpdate(key.Round, key.Unit)
+	if err != nil {
+		return 0, 0, err
+	}
+	certificate, err := db.GetUpdateCertificate(location)
+	if err != nil {
+		return 0, 0, err
+	}
+	if blobfiles.NewEnvelopeKey(&certificate.Envelope.Envelope) != key {
+		return 0, 0, protocol.Errorf(protocol.CodeNotFound, "unit %s committed another blob in round %d", key.Unit, key.Round)
+	}
+	config := snapshot.Config
+	if key.Round != snapshot.State.Round.Number {
+		summary, err := db.FindSummary(key.Round)
+		if err != nil {
+			return 0, 0, err
+		}
+		if config, err = ledgerdb.LoadObject[protocol.Config](db, summary.Config); err != nil {
+			return 0, 0, err
+		}
+	}
+	return certificate.Attestations.Signers, config.Schema.GetBlobSize(), nil
+}

@@ -1,0 +1,99 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+
+	"github.com/ciderlane/fedledger/internal/daemons/blobfiles"
+	"github.com/ciderlane/fedledger/internal/daemons/store/modelkeeper"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// scrubContent verifies all retained content, pass after pass. A restart resumes the pass.
+func (r *Repairer) scrubContent(ctx context.Context) {
+	for notify.WaitForDuration(ctx, r.getProbeInterval()) == nil {
+		state := &r.config.Mirror.GetSnapshot().State
+		r.accessProgress(func(saved *progress) { saved.ScrubRound = max(saved.ScrubRound, r.getFirstRetainedRound()) })
+		err := r.advanceCursor(ctx, &r.progress.ScrubRound, state.Round.Number, func(content *roundContent) error {
+			r.logFailure(ctx, "scrubbing left a damaged file", r.scrubRound(ctx, content), "round", content.summary.Round)
+			return ctx.Err()
+		})
+		if err == nil {
+			r.accessProgress(func(saved *progress) { saved.ScrubRound = 1 })
+			r.metrics.scrubbingPasses.Inc()
+			err = r.deleteLeftoverFiles()
+		}
+		r.logFailure(ctx, "scrubbing pass failed", err)
+	}
+}
+
+// scrubRound replaces corrupt files, and leaves missing ones to a check. It returns the last error.
+func (r *Repairer) scrubRound(ctx context.Context, content *roundContent) (lastErr error) {
+	for _, file := range content.listModelFiles() {
+		lastErr = cmp.Or(r.scrubModelFile(ctx, file), lastErr)
+	}
+	var buffer []byte
+	for index := range content.manifest.Updates {
+		update := &content.manifest.Updates[index]
+		key := blobfiles.NewUpdateKey(content.manifest.Round, update)
+		if !r.config.Blobs.Has(key) {
+			continue
+		}
+		if buffer == nil {
+			buffer = make([]byte, content.schema.GetBlobSize())
+		}
+		if err := r.waitForQuota(ctx, r.scrubLimiter, len(buffer)); err != nil {
+			return err
+		}
+		if err := r.verifyOrFetchBlob(ctx, key, update.Holders, buffer); err != nil {
+			lastErr = err
+		}
+	}
+	if layout := r.getPlacement(); layout != nil {
+		if plan, err := r.planRepair(layout, content); err != nil || plan.getShortfall() != (shortfall{}) {
+			r.requestCheck(content.summary.Round)
+		}
+	}
+	return lastErr
+}
+
+func (r *Repairer) scrubModelFile(ctx context.Context, file modelkeeper.ModelFile) error {
+	if err := r.waitForQuota(ctx, r.scrubLimiter, file.Size); err != nil {
+		return err
+	}
+	// A read error may be transient, and this copy may be the last, so it is never deleted.
+	if _, err := r.config.Models.VerifyFile(file.Hash); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return errors.Join(err, r.config.Keeper.ReplaceModelFile(ctx, file))
+	}
+	return nil
+}
+
+// deleteLeftoverFiles deletes what the cursors cannot know about: model files that the ledger
+// never referred to, and expired content whose deletion a power loss has undone.
+func (r *Repairer) deleteLeftoverFiles() error {
+	rounds, err := r.config.Blobs.ListRounds()
+	errs := []error{err}
+	end := min(r.getBlobsDeletedBelow(), r.config.Mirror.GetRetainedRounds().BlobsFrom)
+	for _, round := range rounds {
+		if round < end {
+			errs = append(errs, r.config.Blobs.DeleteRound(round))
+		}
+	}
+	// The lifetime ends in block time, because a block that this store lacks may refer to a newer file.
+	blockAge := max(r.config.Mirror.GetLedgerTime().Sub(r.config.Mirror.GetSnapshot().Header.Time.ToTime()), 0)
+	errs = append(errs, r.config.Models.DeleteUnreferencedFiles(unreferencedModelLifetime+blockAge, r.isModelFileNeeded))
+	return errors.Join(errs...)
+}
+
+// isModelFileNeeded holds for every file during an aggregation, so that not even a jump of the
+// clock deletes a model between its attestation and its summary.
+func (r *Repairer) isModelFileNeeded(hash protocol.Hash) bool {
+	if r.config.Mirror.GetSnapshot().Manifest != nil {
+		return true
+	}
+	status, err := r.GetModelStatus(hash)
+	return err != nil || status == ModelRetained
+}

@@ -1,0 +1,118 @@
+package replication
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/daemons/store/pacing"
+	"github.com/ciderlane/fedledger/internal/platform/flow"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// Job is the replication of one blob from this entry store. It runs while the unit uploads, and
+// from a complete upload until the update is committed or the round ends.
+type Job struct {
+	replicator *Replicator
+	envelope   *protocol.SignedEnvelope
+	incoming   *IncomingBlob
+	openTime   time.Time
+	// ctx ends with the job, and streamContext drainTimeout later.
+	ctx, streamContext context.Context
+	cancel             context.CancelFunc
+	// granted is closed when the unit may send, and accepted when it does.
+	granted, accepted chan struct{}
+	acceptOnce        sync.Once
+	transfer          *pacing.Transfer
+	streamGroup       sync.WaitGroup
+	proofAdded        notify.Signal
+
+	// The mutex of the replicator guards the remaining fields.
+	state   flow.Job
+	streams [protocol.DepotCount]*stream
+	// newProofs holds the latest unverified proof of each holder, until the unit gets it.
+	newProofs    []protocol.ProgressProof
+	attestations protocol.MultiSignature
+}
+
+// run waits for the turn of the job, and then announces each segment to the scheduler.
+func (j *Job) run(admitted <-chan struct{}, cancelStreams context.CancelFunc) {
+	r, round := j.replicator, j.incoming.round
+	remainingSize := max(0, round.BlobSize-j.incoming.CountSegments()*protocol.SegmentSize)
+	if j.state.IsRepeated {
+		remainingSize = 0
+	}
+	j.transfer = r.options.Pacer.OpenTransfer(flow.TransferSpec{Class: flow.ClassReplica, Size: j.state.HolderCount * remainingSize})
+	defer func() {
+		r.updateScheduler(func(now time.Time) { r.scheduler.RemoveJob(now, &j.state) })
+		defer time.AfterFunc(drainTimeout, cancelStreams).Stop()
+		j.streamGroup.Wait()
+		cancelStreams()
+		j.transfer.Close()
+	}()
+	if state := j.incoming.state.Load(); state.attestation != nil {
+		// Another entry store is probably about to commit the update. A unit cannot know the normal
+		// delay, and a second certificate for every update would prolong it.
+		delay := min(2*r.EstimateDelay(), maxTakeoverDelay, round.snapshot.Config.Parameters.RoundPeriod.ToDuration()/8)
+		_ = notify.WaitForDuration(j.ctx, delay-time.Since(state.attestationTime)) // The next wait also ends with ctx.
+	}
+	r.updateScheduler(func(now time.Time) { r.addJob(now, j) })
+	if notify.WaitForChannel(j.ctx, admitted) == nil && j.transfer.WaitForWrite(j.ctx, 0) == nil {
+		r.updateScheduler(func(now time.Time) { r.scheduler.StartJob(now, &j.state) })
+	}
+	close(j.granted) // After a commit, this tells the unit that no segment is needed.
+	for changed := (<-chan struct{})(j.accepted); notify.WaitForChannel(j.ctx, changed) == nil; {
+		changed = j.incoming.changed.Watch()
+		r.updateScheduler(func(now time.Time) { r.scheduler.RecordUpload(now, &j.state, j.incoming.CountSegments()) })
+	}
+}
+
+// AcceptTurn waits until the unit may send, and then lets the streams start.
+func (j *Job) AcceptTurn(ctx context.Context) error {
+	if notify.WaitForChannel(ctx, j.granted) != nil {
+		return context.Cause(ctx)
+	}
+	j.AcceptInAdvance()
+	return nil
+}
+
+// AcceptInAdvance lets the streams start as soon as it is the turn of the job.
+func (j *Job) AcceptInAdvance() { j.acceptOnce.Do(func() { close(j.accepted) }) }
+
+// getCompletionTime returns since when the job has had the whole blob.
+func (j *Job) getCompletionTime() time.Time {
+	return j.openTime.Add(max(0, j.incoming.state.Load().attestationTime.Sub(j.openTime)))
+}
+
+// RelayProofs tells unit when and where to begin, and then passes on the proofs of the holders.
+func (j *Job) RelayProofs(ctx context.Context, unit Sender) {
+	for changed := (<-chan struct{})(j.granted); notify.WaitForChannel(ctx, changed) == nil; {
+		changed = j.proofAdded.Watch()
+		progress := &httpapi.UploadProgress{SegmentCount: uint32(j.incoming.CountSegments())}
+		j.replicator.updateScheduler(func(time.Time) { progress.Proofs, j.newProofs = j.newProofs, nil })
+		if unit.ReportProgress(progress); notify.WaitForDuration(ctx, proofInterval) != nil {
+			return
+		}
+	}
+}
+
+// Release records that the request of the unit has ended, and reports whether it had its turn. That
+// ends the job unless it has the blob.
+func (j *Job) Release() (wasGranted bool) {
+	wasGranted = isClosed(j.granted)
+	if !isClosed(j.accepted) || j.incoming.GetAttestation() == nil {
+		j.replicator.updateScheduler(func(time.Time) { j.replicator.forgetJob(j) })
+	}
+	return wasGranted
+}
+
+func isClosed(channel <-chan struct{}) bool {
+	select {
+	case <-channel:
+		return true
+	default:
+		return false
+	}
+}

@@ -1,0 +1,154 @@
+// Package replication turns a received blob into an availability certificate.
+//
+// A Holder verifies, stores and attests blobs, whether they come from a unit or from
+// another store. A Replicator offers the blobs of which this store is the entry store to
+// other depots, collects their attestations, and submits the certificate.
+//
+// An offer is one request over mutual TLS, which runs while the upload still arrives:
+//
+//	PUT /v1/peer/replicas
+//	Fedledger-Envelope: <unpadded base64url of the protocol.SignedEnvelope>
+//
+// Like the upload of a unit, it is a transport.NewSegmentRequest. The holder signs for the segments
+// as they arrive, and the entry store passes that on to the unit. The response is an Attestation.
+//
+// All state belongs to the open round and is dropped at its cutoff. Exported types are safe
+// for concurrent use.
+package replication
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/ciderlane/fedledger/internal/ledger/chain"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// Ledger is the store's view of the committed chain.
+type Ledger interface {
+	// GetSnapshot returns the latest state. Successive results never go backward.
+	GetSnapshot() *chain.Snapshot
+	// WaitForSnapshot returns the first current or later snapshot that satisfies isExpected.
+	WaitForSnapshot(ctx context.Context, isExpected func(*chain.Snapshot) bool) (*chain.Snapshot, error)
+	// FindUpdate returns the committed update of unit in the current round, or nil.
+	FindUpdate(round uint64, unit protocol.PublicKey) *chain.Update
+}
+
+// Round holds what is fixed while one round is open.
+type Round struct {
+	Number   uint64
+	BlobSize int
+	// Quorum is the number of attestations in an availability certificate.
+	Quorum int
+
+	snapshot   *chain.Snapshot
+	depotIndex int
+	// ctx ends when the store applies the cutoff, or stops.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+
+	mutex sync.Mutex
+	// incoming blobs holds those of each unit, which has several only if it signed several envelopes.
+	incomingBlobs map[protocol.PublicKey][]*IncomingBlob
+}
+
+func newRound(snapshot *chain.Snapshot, depotIndex int) *Round {
+	ctx, cancel := context.WithCancelCause(context.Background())
+	return &Round{
+		Number:   snapshot.State.Round.Number,
+		BlobSize: snapshot.Config.Schema.GetBlobSize(),
+		Quorum:   int(snapshot.Config.Parameters.WriteQuorum),
+		snapshot: snapshot, depotIndex: depotIndex, ctx: ctx, cancel: cancel, incomingBlobs: map[protocol.PublicKey][]*IncomingBlob{},
+	}
+}
+
+// discardPartials deletes the incomplete blobs after the round has ended.
+func (r *Round) discardPartials() {
+	r.mutex.Lock()
+	incomingBlobs := slices.Concat(slices.Collect(maps.Values(r.incomingBlobs))...)
+	r.mutex.Unlock()
+	for _, incoming := range incomingBlobs {
+		incoming.releasePartial(true)
+	}
+}
+
+// GetContext returns a context that ends with the round. Its cause is a *protocol.Error.
+func (r *Round) GetContext() context.Context { return r.ctx }
+
+// BindContext returns a child of ctx that also ends with the round.
+func (r *Round) BindContext(ctx context.Context) (context.Context, context.CancelCauseFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	stop := context.AfterFunc(r.ctx, func() { cancel(context.Cause(r.ctx)) })
+	return ctx, func(cause error) {
+		stop()
+		cancel(cause)
+	}
+}
+
+var errStopping = protocol.Errorf(protocol.CodeOverloaded, "store is shutting down")
+
+// Run ends each round at its cutoff, until ctx is done.
+func (h *Holder) Run(ctx context.Context) error {
+	defer h.cleanups.Wait()
+	for ctx.Err() == nil {
+		snapshot, _ := h.getCurrentRound()
+		observed := snapshot.State.Round
+		// The only error is that of ctx.
+		_, _ = h.options.Ledger.WaitForSnapshot(ctx, func(snapshot *chain.Snapshot) bool { return snapshot.State.Round != observed })
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.isStopped = true
+	h.endRound(errStopping)
+	return nil
+}
+
+// getCurrentRound returns the latest snapshot and its open round. The round is nil if none
+// is open, or if this store cannot attest in it.
+func (h *Holder) getCurrentRound() (*chain.Snapshot, *Round) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	snapshot := h.options.Ledger.GetSnapshot()
+	if h.round != nil && snapshot.State.Round.IsClosed(h.round.Number) {
+		h.endRound(protocol.Errorf(protocol.CodeRoundClosed, "round %d is closed", h.round.Number))
+	}
+	if h.round == nil && !h.isStopped && snapshot.State.Round.Phase == protocol.PhaseOpen {
+		if depotIndex, isMember := snapshot.StoreKeys.FindDepot(h.options.Key.GetPublicKey()); isMember {
+			h.round = newRound(snapshot, depotIndex)
+		}
+	}
+	return snapshot, h.round
+}
+
+func (h *Holder) endRound(cause error) {
+	if h.round != nil {
+		h.round.cancel(cause)
+		h.cleanups.Go(h.round.discardPartials)
+		h.round = nil
+	}
+}
+
+// CheckEnvelope returns the open round if envelope belongs to one of its sampled units, and
+// a typed error otherwise. The caller has verified the signature.
+func (h *Holder) CheckEnvelope(ctx context.Context, envelope *protocol.Envelope) (*Round, error) {
+	snapshot, round := h.getCurrentRound()
+	if envelope.Round > snapshot.State.Round.Number {
+		ctx, cancel := context.WithTimeout(ctx, roundWaitTimeout)
+		defer cancel()
+		// After a timeout, the check below reports that the round is not open.
+		_, _ = h.options.Ledger.WaitForSnapshot(ctx, func(snapshot *chain.Snapshot) bool {
+			return envelope.Round <= snapshot.State.Round.Number
+		})
+		snapshot, round = h.getCurrentRound()
+	}
+	if err := snapshot.CheckEnvelope(envelope); err != nil {
+		return nil, err
+	}
+	if round == nil {
+		return nil, protocol.Errorf(protocol.CodeNotYetAvailable,
+			"store is shutting down, or its key is not in the roster of round %d", envelope.Round)
+	}
+	return round, nil
+}

@@ -1,0 +1,75 @@
+package runningsums
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ciderlane/fedledger/internal/daemons/blobfiles"
+	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
+	"github.com/ciderlane/fedledger/internal/learning/aggregate"
+	"github.com/ciderlane/fedledger/internal/platform/hedge"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// BlobSource reads committed blobs from the disk, or else from their holders.
+type BlobSource struct {
+	Blobs *blobfiles.Store
+	Peers *peers.Pool
+	// OnDamagedBlob reports a blob whose local replica is unreadable. It does not block.
+	OnDamagedBlob func(blobfiles.Key)
+	Observer      peers.Observer
+	Logger        *slog.Logger
+}
+
+// readLocalBlob reports whether it filled blob with the verified content of key.
+func (s *BlobSource) readLocalBlob(key blobfiles.Key, blob []byte) bool {
+	err := s.Blobs.ReadBlob(key, blob)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		s.Logger.Warn("committed blob is unreadable", "round", key.Round, "unit", key.Unit, "error", err)
+		s.OnDamagedBlob(key)
+	}
+	return err == nil
+}
+
+// AddBlobs adds the blobs of updates to sum. It fetches the blobs that are not local, and
+// repeats a failed fetch until ctx ends.
+func (s *BlobSource) AddBlobs(ctx context.Context, sum *aggregate.Sum, schema *protocol.Schema, round uint64, updates []protocol.CommittedUpdate) error {
+	queue := make(chan *protocol.CommittedUpdate, len(updates))
+	for index := range updates {
+		queue <- &updates[index]
+	}
+	close(queue)
+	var sumMutex sync.Mutex
+	addBlob := func(update *protocol.CommittedUpdate, blob []byte) error {
+		key := blobfiles.NewUpdateKey(round, update)
+		if !s.readLocalBlob(key, blob) {
+			if err := hedge.RetryUntilSuccess(ctx, s.Logger, "fetch blob", func() error {
+				return s.Peers.FetchBlob(ctx, key, update.Holders, blob)
+			}); err != nil {
+				return err
+			}
+			s.Observer.RecordDownload(len(blob))
+		}
+		sumMutex.Lock()
+		defer sumMutex.Unlock()
+		return errors.Join(ctx.Err(), sum.AddBlobs(blob))
+	}
+	var workers errgroup.Group
+	for range min(len(updates), maxBlobReadsPerSum) {
+		workers.Go(func() error {
+			blob := make([]byte, schema.GetBlobSize())
+			for update := range queue {
+				if err := addBlob(update, blob); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return workers.Wait()
+}

@@ -1,0 +1,111 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net/http"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/ciderlane/fedledger/internal/daemons/blobfiles"
+	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
+	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
+	"github.com/ciderlane/fedledger/internal/platform/flow"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// BlobOptions configures BlobHandlers.
+type BlobOptions struct {
+	Mirror *mirror.Mirror
+	Blobs  *blobfiles.Store
+	Peers  *peers.Pool
+	// OnDamagedBlob reports a replica that is missing or unreadable, whether or not this
+	// store should hold it. It does not block.
+	OnDamagedBlob func(blobfiles.Key)
+}
+
+// BlobHandlers serves the committed blobs of closed rounds to anyone. A store without a
+// replica relays a verified copy, so an auditor needs access to only one store.
+type BlobHandlers struct {
+	options     BlobOptions
+	rounds      roundCache
+	relayMemory *semaphore.Weighted
+}
+
+// NewBlobHandlers returns the handlers for options.
+func NewBlobHandlers(options BlobOptions) *BlobHandlers {
+	return &BlobHandlers{
+		options:     options,
+		rounds:      roundCache{mirror: options.Mirror},
+		relayMemory: semaphore.NewWeighted(maxRelayBytes),
+	}
+}
+
+// RegisterRoutes adds the public blob path to mux.
+func (h *BlobHandlers) RegisterRoutes(mux transport.Mux) {
+	mux.Handle("GET /v1/blobs/{round}/{unit}", flow.ClassBackground, h.serveBlob)
+}
+
+func (h *BlobHandlers) serveBlob(writer http.ResponseWriter, request *http.Request) error {
+	round, update, err := h.findRequestedUpdate(request)
+	if err != nil {
+		return err
+	}
+	key := blobfiles.NewUpdateKey(round.manifest.Round, update)
+	writeContent := func(content io.ReadSeeker) { writeBlob(writer, request, transport.CacheImmutable, key, content) }
+	if file, err := h.options.Blobs.OpenSizedBlob(key, round.blobSize); err == nil {
+		defer file.Close()
+		writeContent(newVerifyingReader(file, int64(round.blobSize), key, h.options.OnDamagedBlob))
+		return nil
+	}
+	h.options.OnDamagedBlob(key)
+	return h.relayBlob(request.Context(), key, update.Holders, round.blobSize, writeContent)
+}
+
+// findRequestedUpdate fails with protocol.CodeNotFound only if the ledger proves that the
+// unit has no update in the round.
+func (h *BlobHandlers) findRequestedUpdate(request *http.Request) (*closedRound, *protocol.CommittedUpdate, error) {
+	roundNumber, err := transport.ParsePathUint(request, "round")
+	if err != nil {
+		return nil, nil, err
+	}
+	unit, err := transport.ParsePathKey(request, "unit")
+	if err != nil {
+		return nil, nil, err
+	}
+	state := &h.options.Mirror.GetSnapshot().State
+	if !state.Round.IsClosed(roundNumber) {
+		return nil, nil, protocol.Errorf(protocol.CodeNotYetAvailable, "blobs of round %d become public at its cutoff", roundNumber)
+	}
+	if firstRound := h.options.Mirror.GetRetainedRounds().BlobsFrom; roundNumber < firstRound {
+		return nil, nil, protocol.Errorf(protocol.CodeExpired, "blobs of round %d have expired; the first retained round is %d",
+			roundNumber, firstRound)
+	}
+	round, err := h.rounds.getRound(roundNumber)
+	if err != nil {
+		return nil, nil, err
+	}
+	update := round.manifest.FindUpdate(unit)
+	if update == nil {
+		return nil, nil, protocol.Errorf(protocol.CodeNotFound, "unit %s has no committed update in round %d", unit, roundNumber)
+	}
+	return round, update, nil
+}
+
+func (h *BlobHandlers) relayBlob(ctx context.Context, key blobfiles.Key, holders protocol.DepotSet, size int, writeContent func(io.ReadSeeker)) error {
+	waitContext, cancel := context.WithTimeout(ctx, relayWaitTimeout)
+	defer cancel()
+	weight := min(int64(size), maxRelayBytes)
+	if h.relayMemory.Acquire(waitContext, weight) != nil {
+		return protocol.Errorf(protocol.CodeOverloaded, "store has no replica of the blob and is relaying others; ask one of its holders")
+	}
+	defer h.relayMemory.Release(weight)
+	buffer := make([]byte, size)
+	if err := h.options.Peers.FetchBlob(ctx, key, holders, buffer); err != nil {
+		return err
+	}
+	writeContent(bytes.NewReader(buffer))
+	return nil
+}

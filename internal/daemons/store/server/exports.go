@@ -1,0 +1,53 @@
+package server
+
+import (
+	"io"
+	"math"
+	"net/http"
+
+	"github.com/ciderlane/fedledger/internal/daemons/store/query"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
+)
+
+func (h QueryHandlers) serveRoundsCSV(writer http.ResponseWriter, request *http.Request) error {
+	length, err := transport.ParseQueryUint(request, "length", math.MaxUint64)
+	if err != nil {
+		return err
+	}
+	return serveCSV(writer, func(body io.Writer) error { return h.Service.WriteRounds(request.Context(), body, length) })
+}
+
+func (h QueryHandlers) serveFaultsCSV(writer http.ResponseWriter, request *http.Request) error {
+	minMissedCount, err := transport.ParseQueryUint(request, "min_missed", query.DefaultMinMissedCount)
+	if err != nil {
+		return err
+	}
+	return serveCSV(writer, func(body io.Writer) error { return h.Service.WriteFaultyUnits(request.Context(), body, minMissedCount) })
+}
+
+// serveCSV aborts the connection if writeRows fails after its first byte, so that a truncated file
+// never looks complete.
+func serveCSV(writer http.ResponseWriter, writeRows func(io.Writer) error) error {
+	body := &csvBody{writer: writer}
+	err := writeRows(body)
+	if err != nil && body.hasStarted {
+		panic(http.ErrAbortHandler)
+	}
+	return err
+}
+
+// csvBody sets the headers of a download at its first write.
+type csvBody struct {
+	writer     http.ResponseWriter
+	hasStarted bool
+}
+
+func (b *csvBody) Write(data []byte) (int, error) {
+	if header := b.writer.Header(); !b.hasStarted {
+		b.hasStarted = true
+		header.Set("Content-Type", "text/csv; charset=utf-8")
+		header.Set("Content-Disposition", "attachment")
+		header.Set("Cache-Control", transport.CacheOneSecond)
+	}
+	return b.writer.Write(data)
+}

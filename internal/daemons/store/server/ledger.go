@@ -1,0 +1,276 @@
+package server
+
+import (
+	"net/http"
+	"slices"
+	"sync"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
+	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
+	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
+	"github.com/ciderlane/fedledger/internal/platform/flow"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// LedgerHandlers serves the ledger to readers, up to the mirror's signed checkpoint. A
+// request beyond it fails with the retryable protocol.CodeNotYetAvailable.
+type LedgerHandlers struct {
+	mirror            *mirror.Mirror
+	db                *ledgerdb.DB
+	submitter         *mirror.Submitter
+	formatGenesisFile func() ([]byte, error)
+	extensions        *lru.Cache[extensionKey, string]
+}
+
+// NewLedgerHandlers returns the handlers of the ledger in source.
+func NewLedgerHandlers(source *mirror.Mirror, submitter *mirror.Submitter) *LedgerHandlers {
+	extensions, _ := lru.New[extensionKey, string](maxCachedExtensions) // Fails only for a size below 1.
+	return &LedgerHandlers{
+		mirror:            source,
+		db:                source.GetDB(),
+		submitter:         submitter,
+		formatGenesisFile: sync.OnceValues(source.GetNetwork().FormatFile),
+		extensions:        extensions,
+	}
+}
+
+// RegisterRoutes adds the public ledger paths to mux.
+func (h *LedgerHandlers) RegisterRoutes(mux transport.Mux) {
+	for pattern, handler := range map[string]transport.HandlerFunc{
+		"GET " + httpapi.PathCheckpoint:             h.serveCheckpoint,
+		"GET " + httpapi.PathHead:                   h.serveHead,
+		"GET /v1/headers/{height}/{size}":           h.serveHeaderProof,
+		"GET /v1/consistency/{old_size}/{new_size}": h.serveConsistencyProof,
+		"GET /v1/transitions/{epoch}":               h.serveTransition,
+		"GET /v1/summaries/{start}/{end}":           h.serveSummaries,
+		"GET /v1/rounds/{round}":                    h.serveRound,
+		"GET /v1/receipts/{round}/{unit}":           h.serveReceipt,
+		"POST " + httpapi.PathProposals:             h.acceptProposal,
+	} {
+		mux.Handle(pattern, flow.ClassControl, handler)
+	}
+	mux.Handle("GET "+httpapi.PathTilePrefix, flow.ClassBackground, h.serveTile)
+	mux.Handle("GET "+httpapi.PathGenesis, flow.ClassBackground, h.serveGenesis)
+	mux.Handle("GET /v1/objects/{hash}", flow.ClassBackground, h.serveObject)
+	mux.Handle("GET /v1/blocks/{start}/{end}", flow.ClassBackground, h.serveBlocks)
+}
+
+// checkCovered checks that the signed checkpoint has at least size blocks.
+func checkCovered(head *mirror.Head, size uint64) error {
+	if size > head.GetSize() {
+		return protocol.Errorf(protocol.CodeNotYetAvailable,
+			"request requires a checkpoint of size %d, but this store has size %d", size, head.GetSize())
+	}
+	return nil
+}
+
+// convertNotFound makes a missing item retryable: a store cannot know that it is current.
+func convertNotFound(err error) error {
+	if protocol.GetErrorCode(err) == protocol.CodeNotFound {
+		return protocol.Errorf(protocol.CodeNotYetAvailable, "%v", err)
+	}
+	return err
+}
+
+// parseLedgerRange parses the path wildcards startName and endName, whose difference must
+// be minLength to maxLength.
+func parseLedgerRange(request *http.Request, startName, endName string, minLength, maxLength uint64) (start, end uint64, err error) {
+	if start, err = transport.ParsePathUint(request, startName); err != nil {
+		return 0, 0, err
+	}
+	if end, err = transport.ParsePathUint(request, endName); err != nil {
+		return 0, 0, err
+	}
+	if end < start || end-start < minLength || end-start > maxLength {
+		return 0, 0, protocol.Errorf(protocol.CodeInvalidValue, "%s is %d and %s is %d, expected a difference of %d to %d",
+			startName, start, endName, end, minLength, maxLength)
+	}
+	return start, end, nil
+}
+
+func (h *LedgerHandlers) serveCheckpoint(writer http.ResponseWriter, _ *http.Request) error {
+	head := h.mirror.GetHead()
+	if err := checkCovered(head, 1); err != nil {
+		return err
+	}
+	transport.WriteBody(writer, "text/plain; charset=utf-8", transport.CacheOneSecond, head.Note)
+	return nil
+}
+
+func (h *LedgerHandlers) serveTile(writer http.ResponseWriter, request *http.Request) error {
+	tile, err := ledgerdb.ParseTilePath(request.URL.Path)
+	if err != nil {
+		return err
+	}
+	if err := checkCovered(h.mirror.GetHead(), tile.GetRequiredSize()); err != nil {
+		return err
+	}
+	data, err := h.db.ReadTile(tile)
+	if err != nil {
+		return err
+	}
+	writeTrackedBody(writer, request, contentTypeBinary, data)
+	return nil
+}
+
+func (h *LedgerHandlers) serveGenesis(writer http.ResponseWriter, _ *http.Request) error {
+	data, err := h.formatGenesisFile()
+	if err != nil {
+		return err
+	}
+	transport.WriteBody(writer, "application/json", transport.CacheImmutable, data)
+	return nil
+}
+
+func (h *LedgerHandlers) serveHeaderProof(writer http.ResponseWriter, request *http.Request) error {
+	height, size, err := parseLedgerRange(request, "height", "size", 1, protocol.MaxLogSize)
+	if err != nil {
+		return err
+	}
+	if err := checkCovered(h.mirror.GetHead(), size); err != nil {
+		return err
+	}
+	proof, err := h.db.BuildHeaderProof(height, size)
+	return writeImmutableValue(writer, proof, err)
+}
+
+func (h *LedgerHandlers) serveConsistencyProof(writer http.ResponseWriter, request *http.Request) error {
+	oldSize, newSize, err := parseLedgerRange(request, "old_size", "new_size", 0, protocol.MaxLogSize)
+	if err != nil {
+		return err
+	}
+	if err := checkCovered(h.mirror.GetHead(), newSize); err != nil {
+		return err
+	}
+	proof, err := checkpoint.ProveConsistency(oldSize, newSize, h.db)
+	return writeImmutableValue(writer, proof, err)
+}
+
+func (h *LedgerHandlers) serveTransition(writer http.ResponseWriter, request *http.Request) error {
+	epoch, err := transport.ParsePathUint(request, "epoch")
+	if err != nil {
+		return err
+	}
+	if epoch == 0 {
+		return protocol.Errorf(protocol.CodeNotFound, "epoch 0 has no transition; its validators are in the genesis file")
+	}
+	transition, err := h.db.BuildTransition(epoch)
+	if err == nil && transition.Commit != nil && transition.Head.Last.Header.Version == protocol.Version1 {
+		// The checkpoint, which readers of release 0.1 need, may still arrive.
+		transport.WriteValue(writer, transport.CacheNever, transition)
+		return nil
+	}
+	return writeImmutableValue(writer, transition, convertNotFound(err))
+}
+
+func (h *LedgerHandlers) serveSummaries(writer http.ResponseWriter, request *http.Request) error {
+	start, end, err := parseLedgerRange(request, "start", "end", 0, httpapi.MaxSummariesPerRequest)
+	if err != nil {
+		return err
+	}
+	if summaryCount := h.mirror.GetHead().GetState().SummaryCount; end > summaryCount {
+		return protocol.Errorf(protocol.CodeNotYetAvailable, "end is %d, but this store has %d summaries", end, summaryCount)
+	}
+	summaries, err := h.db.ListSummaries(start, end)
+	if request.URL.Query().Has(httpapi.QueryNewestFirst) {
+		slices.Reverse(summaries)
+	}
+	if err == nil {
+		writeTrackedBody(writer, request, httpapi.ContentTypeCBOR, protocol.Encode(summaries))
+	}
+	return err
+}
+
+func (h *LedgerHandlers) serveRound(writer http.ResponseWriter, request *http.Request) error {
+	round, err := transport.ParsePathUint(request, "round")
+	if err != nil {
+		return err
+	}
+	if current := h.mirror.GetHead().GetState().Round.Number; round >= current {
+		return protocol.Errorf(protocol.CodeNotYetAvailable, "round %d has no summary; the current round of this store is %d", round, current)
+	}
+	summary, err := h.db.FindSummary(round)
+	return writeImmutableValue(writer, summary, err)
+}
+
+// serveObject may answer before the checkpoint does. The reader already holds the hash, so
+// the object tells it nothing about the ledger.
+func (h *LedgerHandlers) serveObject(writer http.ResponseWriter, request *http.Request) error {
+	hash, err := transport.ParsePathHash(request, "hash")
+	if err != nil {
+		return err
+	}
+	data, err := h.db.GetObject(hash)
+	if err != nil {
+		return convertNotFound(err)
+	}
+	writeTrackedBody(writer, request, httpapi.ContentTypeCBOR, data)
+	return nil
+}
+
+// serveBlocks holds one block in memory at a time.
+func (h *LedgerHandlers) serveBlocks(writer http.ResponseWriter, request *http.Request) error {
+	start, end, err := parseLedgerRange(request, "start", "end", 0, httpapi.MaxBlocksPerRequest)
+	if err != nil {
+		return err
+	}
+	if err := checkCovered(h.mirror.GetHead(), end); err != nil {
+		return err
+	}
+	writer.Header().Set("Content-Type", "application/octet-stream")
+	writer.Header().Set("Cache-Control", transport.CacheImmutable)
+	for height := start; height < end; height++ {
+		block, err := h.db.GetEncodedBlock(height)
+		if err != nil && height == start {
+			return err
+		}
+		if err == nil {
+			frame := protocol.AppendFrame(nil, block)
+			release := transport.TrackResponseBuffer(request, frame)
+			_, err = writer.Write(frame)
+			release()
+		}
+		if err != nil {
+			panic(http.ErrAbortHandler) // A cache must not keep the truncated body.
+		}
+	}
+	return nil
+}
+
+// writeTrackedBody writes an immutable body that may be large, within the server's memory limit.
+func writeTrackedBody(writer http.ResponseWriter, request *http.Request, contentType string, body []byte) {
+	defer transport.TrackResponseBuffer(request, body)()
+	transport.WriteBody(writer, contentType, transport.CacheImmutable, body)
+}
+
+// writeImmutableValue writes value, unless computing it failed with err.
+func writeImmutableValue(writer http.ResponseWriter, value any, err error) error {
+	if err == nil {
+		transport.WriteValue(writer, transport.CacheImmutable, value)
+	}
+	return err
+}
+
+func (h *LedgerHandlers) acceptProposal(writer http.ResponseWriter, request *http.Request) error {
+	defer transport.TrackRequestBuffer(request, protocol.MaxProposalSize)()
+	body, err := transport.ReadLimited(request.Body, protocol.MaxProposalSize)
+	if err != nil {
+		return err
+	}
+	proposal, err := protocol.Decode[protocol.SignedProposal](body)
+	if err != nil {
+		return err
+	}
+	if err := h.mirror.CheckProposal(proposal); err != nil {
+		return err
+	}
+	if err := h.submitter.Submit(protocol.Entry{Proposal: proposal}); err != nil {
+		return err
+	}
+	writer.WriteHeader(http.StatusAccepted)
+	return nil
+}

@@ -1,0 +1,65 @@
+package server
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"testing"
+
+	"github.com/transparency-dev/tessera/api"
+	"github.com/transparency-dev/tessera/client"
+	"github.com/transparency-dev/tessera/fsck"
+	"golang.org/x/mod/sumdb/note"
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+func hashEntryBundle(data []byte) (hashes [][]byte, err error) {
+	var bundle api.EntryBundle
+	err = bundle.UnmarshalText(data)
+	for _, entry := range bundle.Entries {
+		hash := tlog.RecordHash(entry)
+		hashes = append(hashes, hash[:])
+	}
+	return hashes, err
+}
+
+// runFsck checks the served log with Tessera, after flipping a bit of the resource at corruptPath.
+func (f *ledgerFixture) runFsck(t *testing.T, corruptPath string) error {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path != corruptPath {
+			f.mux.ServeHTTP(writer, request)
+			return
+		}
+		body := f.sendRequest(http.MethodGet, corruptPath, nil).Body.Bytes()
+		body[len(body)-1] ^= 1
+		transport.WriteBody(writer, "application/octet-stream", transport.CacheNever, body)
+	}))
+	defer server.Close()
+	rootURL, err := url.Parse(server.URL)
+	testutil.RequireNoError(t, err)
+	fetcher, err := client.NewHTTPFetcher(rootURL, server.Client())
+	testutil.RequireNoError(t, err)
+	networkID := f.Ledger.Network.ID
+	verifier, err := note.NewVerifier(checkpoint.FormatVerifierKey(networkID, f.ValidatorKeys[2].GetPublicKey()))
+	testutil.RequireNoError(t, err)
+	return fsck.New(protocol.FormatLogOrigin(networkID), verifier, fetcher, hashEntryBundle, fsck.Opts{N: 8}).Check(t.Context())
+}
+
+func TestTesseraVerifiesTheServedLog(t *testing.T) {
+	f := newLedgerFixture(t)
+	for len(f.Blocks) < 2*256+5 {
+		f.AppendNext()
+	}
+	f.PublishTo(f.mirror)
+	testutil.RequireNoError(t, f.runFsck(t, ""))
+	for _, path := range []string{"/checkpoint", "/tile/entries/001", "/tile/0/000", "/tile/0/002.p/5", "/tile/1/000.p/2"} {
+		if f.runFsck(t, path) == nil {
+			t.Errorf("corrupt %s passed the check", path)
+		}
+	}
+}

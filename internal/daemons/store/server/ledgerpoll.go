@@ -1,0 +1,133 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
+	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
+	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
+)
+
+// startLongPoll returns a context that ends when request may wait no longer.
+func startLongPoll(request *http.Request) (context.Context, context.CancelFunc, error) {
+	const maxSeconds = uint64(httpapi.MaxLongPollDuration / time.Second)
+	seconds, err := transport.ParseQueryUint(request, httpapi.QueryWaitSeconds, maxSeconds)
+	if err != nil {
+		return nil, nil, err
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), time.Duration(min(seconds, maxSeconds))*time.Second)
+	return ctx, cancel, nil
+}
+
+// serveHead answers a long poll that times out with the current head.
+func (h *LedgerHandlers) serveHead(writer http.ResponseWriter, request *http.Request) error {
+	knownSize, err := transport.ParseQueryUint(request, httpapi.QueryKnownSize, 0)
+	if err != nil {
+		return err
+	}
+	head, cacheControl := h.mirror.GetHead(), transport.CacheOneSecond
+	if request.URL.Query().Has(httpapi.QueryAfterRound) {
+		afterRound, err := transport.ParseQueryUint(request, httpapi.QueryAfterRound, 0)
+		if err != nil {
+			return err
+		}
+		ctx, cancel, err := startLongPoll(request)
+		if err != nil {
+			return err
+		}
+		defer cancel()
+		if deadline, _ := ctx.Deadline(); head.GetState().Round.Number <= afterRound && h.parkLongPoll(writer, request, afterRound, deadline) {
+			return nil
+		}
+		if head = h.mirror.WaitForRound(ctx, afterRound); head.GetState().Round.Number <= afterRound {
+			cacheControl = transport.CacheNever // A cached timeout would end the next poll at once.
+		}
+	}
+	if err := checkCovered(head, 1); err != nil {
+		return err
+	}
+	if knownSize > 0 && knownSize < head.GetSize() {
+		if extension, err := h.formatHeadExtension(head, knownSize); err == nil {
+			writer.Header().Set(httpapi.HeaderHeadExtension, extension)
+		} else if !errors.Is(err, ledgerdb.ErrIncomplete) { // The reader then asks another depot for the proof.
+			return err
+		}
+	}
+	transport.WriteBody(writer, httpapi.ContentTypeCBOR, cacheControl, head.Encoded)
+	return nil
+}
+
+// parkLongPoll reports whether the server repeats request, without a wait, once the poll has ended.
+func (h *LedgerHandlers) parkLongPoll(writer http.ResponseWriter, request *http.Request, afterRound uint64, deadline time.Time) bool {
+	query := request.URL.Query()
+	query.Set(httpapi.QueryWaitSeconds, "0")
+	return time.Until(deadline) > 0 && transport.ParkRequest(writer, request, query.Encode(), func(ctx context.Context) {
+		ctx, cancel := context.WithDeadline(ctx, deadline)
+		defer cancel()
+		h.mirror.WaitForRound(ctx, afterRound)
+	})
+}
+
+type extensionKey struct{ knownSize, headSize uint64 }
+
+// formatHeadExtension caches its result, because most units have the same knownSize.
+func (h *LedgerHandlers) formatHeadExtension(head *mirror.Head, knownSize uint64) (string, error) {
+	key := extensionKey{knownSize, head.GetSize()}
+	if formatted, isFound := h.extensions.Get(key); isFound {
+		return formatted, nil
+	}
+	proof, err := checkpoint.ProveConsistency(knownSize, head.GetSize(), h.db)
+	if err != nil {
+		return "", err
+	}
+	summaryCount := head.GetState().SummaryCount
+	summaries, err := h.db.ListSummaries(max(summaryCount, 1)-1, summaryCount)
+	if err != nil {
+		return "", err
+	}
+	formatted := httpapi.FormatHeadExtension(&httpapi.HeadExtension{Consistency: proof, Summaries: summaries})
+	h.extensions.Add(key, formatted)
+	return formatted, nil
+}
+
+func (h *LedgerHandlers) serveReceipt(writer http.ResponseWriter, request *http.Request) error {
+	round, err := transport.ParsePathUint(request, "round")
+	if err != nil {
+		return err
+	}
+	unit, err := transport.ParsePathKey(request, "unit")
+	if err != nil {
+		return err
+	}
+	knownSize, err := transport.ParseQueryUint(request, httpapi.QueryKnownSize, 0)
+	if err != nil {
+		return err
+	}
+	ctx, cancel, err := startLongPoll(request)
+	if err != nil {
+		return err
+	}
+	defer cancel()
+	head, location, err := h.mirror.WaitForUpdate(ctx, round, unit)
+	if err != nil {
+		return err
+	}
+	var response httpapi.ReceiptResponse
+	if location == nil {
+		response.Closed = head.Value
+	} else if response.Receipt, err = h.db.BuildReceipt(*location, &head.Value.Checkpoint); err != nil {
+		return err
+	}
+	if knownSize > 0 && knownSize < head.GetSize() {
+		if response.Consistency, err = checkpoint.ProveConsistency(knownSize, head.GetSize(), h.db); err != nil {
+			return err
+		}
+	}
+	transport.WriteValue(writer, transport.CacheNever, &response)
+	return nil
+}

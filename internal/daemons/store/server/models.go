@@ -1,0 +1,162 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"net/http"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
+	"github.com/ciderlane/fedledger/internal/daemons/store/modelfiles"
+	"github.com/ciderlane/fedledger/internal/daemons/store/modelkeeper"
+	"github.com/ciderlane/fedledger/internal/daemons/store/repair"
+	"github.com/ciderlane/fedledger/internal/ledger/chain"
+	"github.com/ciderlane/fedledger/internal/platform/flow"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+const (
+	patternModel      = "/v1/models/{hash}"
+	contentTypeBinary = "application/octet-stream"
+)
+
+// ModelHandlers serves model files to readers and peers, and stages replacement models.
+type ModelHandlers struct {
+	Mirror       *mirror.Mirror
+	Models       *modelfiles.Store
+	Keeper       *modelkeeper.Keeper
+	Repairer     *repair.Repairer
+	SampledUnits *SampledUnits
+
+	peerTransfers peerTransferLimiter
+	chains        chainCache
+	patches       patchCache
+}
+
+// RegisterRoutes adds the routes to mux, whose peer paths require peers.RequireCaller.
+func (h *ModelHandlers) RegisterRoutes(mux transport.Mux) {
+	mux.Handle("GET "+patternModel, flow.ClassBackground, newModelHandler(h.serveToReader))
+	mux.Handle("PUT "+patternModel, flow.ClassControl, newModelHandler(h.stageModel))
+	mux.Handle("GET "+modelkeeper.PatternModelFile, flow.ClassBackground, h.peerTransfers.limitHandler(newModelHandler(h.serveToPeer)))
+}
+
+func newModelHandler(handle func(http.ResponseWriter, *http.Request, protocol.Hash) error) transport.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) error {
+		hash, err := transport.ParsePathHash(request, "hash")
+		if err != nil {
+			return err
+		}
+		return handle(writer, request, hash)
+	}
+}
+
+func (h *ModelHandlers) serveToReader(writer http.ResponseWriter, request *http.Request, hash protocol.Hash) error {
+	if !h.Models.HasFile(hash) {
+		// The reader may have seen the summary before this store, or before it has the file.
+		if err := h.explainMissingFile(hash); protocol.GetErrorCode(err) == protocol.CodeExpired {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(request.Context(), modelWaitTimeout)
+		defer cancel()
+		if h.Models.WaitForPresence(ctx, hash, true) != nil {
+			return h.explainMissingFile(hash)
+		}
+	}
+	snapshot := h.waitForSummary(request.Context())
+	current := &snapshot.State.Round.BaseModel
+	isSampled := hash == current.Quantized && h.SampledUnits.AcceptDownload(snapshot, request.Header)
+	if hash == current.Model {
+		setTrafficClass(writer, flow.ClassPublication)
+	} else if isSampled {
+		setTrafficClass(writer, flow.ClassDownload)
+	}
+	if request.URL.Query().Has(httpapi.QueryBase) {
+		return h.servePatch(writer, request, snapshot, hash, isSampled)
+	}
+	return h.serveFile(writer, request, hash, transport.CacheImmutable)
+}
+
+// waitForSummary returns the latest snapshot. A client may have seen the next round open at
+// another depot, so its request waits briefly while this store still aggregates.
+func (h *ModelHandlers) waitForSummary(ctx context.Context) *chain.Snapshot {
+	ctx, cancel := context.WithTimeout(ctx, modelWaitTimeout)
+	defer cancel()
+	// After a timeout, the request gets the class that the latest snapshot gives it.
+	_, _ = h.Mirror.WaitForSnapshot(ctx, func(snapshot *chain.Snapshot) bool { return snapshot.Manifest == nil })
+	return h.Mirror.GetSnapshot()
+}
+
+func (h *ModelHandlers) serveToPeer(writer http.ResponseWriter, request *http.Request, hash protocol.Hash) error {
+	if current := h.Mirror.GetSnapshot().State.Round.BaseModel; hash == current.Model || hash == current.Quantized || hash == current.Optimizer {
+		setTrafficClass(writer, flow.ClassPublication)
+	}
+	return h.serveFile(writer, request, hash, transport.CacheImmutable)
+}
+
+// serveFile streams a verified file from the page cache, so a slow reader holds no copy.
+func (h *ModelHandlers) serveFile(writer http.ResponseWriter, request *http.Request, hash protocol.Hash, cacheControl string) error {
+	file, size, err := h.Models.OpenFile(hash)
+	if errors.Is(err, fs.ErrNotExist) {
+		return h.explainMissingFile(hash)
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	header := writer.Header()
+	header.Set("Content-Type", contentTypeBinary)
+	header.Set("Cache-Control", cacheControl)
+	if request.URL.Query().Has(httpapi.QuerySegment) {
+		chain, err := h.chains.getChain(hash, file, int(size))
+		if err != nil {
+			return err
+		}
+		return transport.ServeSegments(writer, request, chain, file)
+	}
+	header.Set("Etag", `"`+hash.String()+`"`)
+	http.ServeContent(writer, request, "", time.Time{}, io.NewSectionReader(file, 0, size))
+	return nil
+}
+
+// explainMissingFile returns the error for a file that is not local, and starts its repair.
+func (h *ModelHandlers) explainMissingFile(hash protocol.Hash) error {
+	status, err := h.Repairer.GetModelStatus(hash)
+	switch {
+	case err != nil:
+		return err
+	case status == repair.ModelExpired:
+		return protocol.Errorf(protocol.CodeExpired, "model file %s has expired", hash)
+	case status == repair.ModelRetained:
+		h.Repairer.ReportMissingModelFile(hash)
+		return protocol.Errorf(protocol.CodeNotYetAvailable, "store is still fetching model file %s", hash)
+	case h.Mirror.GetStatus().IsCatchingUp || h.Mirror.GetSnapshot().Manifest != nil:
+		return protocol.Errorf(protocol.CodeNotYetAvailable, "store has not seen a block that refers to model file %s", hash)
+	default:
+		return protocol.Errorf(protocol.CodeNotFound, "ledger does not refer to model file %s", hash)
+	}
+}
+
+func (h *ModelHandlers) stageModel(writer http.ResponseWriter, request *http.Request, hash protocol.Hash) error {
+	release := transport.TrackRequestBuffer(request, protocol.MaxProposalSize)
+	frame, err := protocol.ReadFrame(request.Body, protocol.MaxProposalSize)
+	release()
+	if err != nil && protocol.GetErrorCode(err) == "" {
+		return protocol.Errorf(protocol.CodeTruncated, "body does not start with a complete proposal frame: %v", err)
+	} else if err != nil {
+		return err
+	}
+	proposal, err := protocol.Decode[protocol.SignedProposal](frame)
+	if err != nil {
+		return err
+	}
+	attestation, err := h.Keeper.StageModel(proposal, hash, request.Body)
+	if attestation != nil {
+		transport.WriteValue(writer, transport.CacheNever, attestation)
+	} else if err == nil {
+		writer.WriteHeader(http.StatusNoContent)
+	}
+	return err
+}

@@ -1,0 +1,83 @@
+package server
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/daemons/store/pacing"
+	"github.com/ciderlane/fedledger/internal/platform/flow"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// countingWriter discards a body.
+type countingWriter struct {
+	*httptest.ResponseRecorder
+	size int
+}
+
+func (w *countingWriter) Write(data []byte) (int, error) {
+	w.size += len(data)
+	return len(data), nil
+}
+
+func TestResponsesArePacedOrRefusedBeforeTheirFirstByte(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		body := make([]byte, 10e6)
+		mux := pacedMux{routes: http.NewServeMux(), pacer: pacing.NewPacer(func() time.Duration { return 28 * time.Millisecond }, nil)}
+		mux.Handle("GET /", flow.ClassBackground, func(writer http.ResponseWriter, _ *http.Request) error {
+			transport.WriteBody(writer, contentTypeBinary, transport.CacheImmutable, body)
+			return nil
+		})
+		var requests sync.WaitGroup
+		responses := make([]countingWriter, 40)
+		for index := range responses {
+			responses[index].ResponseRecorder = httptest.NewRecorder()
+			requests.Go(func() { mux.routes.ServeHTTP(&responses[index], httptest.NewRequest(http.MethodGet, "/", nil)) })
+		}
+		requests.Wait()
+		servedSize := 0
+		for _, response := range responses {
+			if response.Code == http.StatusOK && response.size == len(body) {
+				servedSize += response.size
+			} else if response.Code != http.StatusServiceUnavailable || response.Header().Get("Cache-Control") != transport.CacheNever {
+				t.Errorf("response has status %d, header %v and %d bytes", response.Code, response.Header(), response.size)
+			}
+		}
+		if ratio := float64(servedSize) / queueTimeout.Seconds() / mux.pacer.GetCapacity(); ratio < 0.9 || ratio > 1.2 {
+			t.Errorf("store served %.2f times what its link carries in the queue timeout", ratio)
+		}
+	})
+}
+
+func TestOnlySampledUnitsDownloadAsPartOfTheRound(t *testing.T) {
+	ledger := testchain.NewLedger(testchain.NewFixture(testchain.Options{}))
+	ledger.AppendNext()
+	snapshot, storeKey := ledger.Chain.GetSnapshot(), ledger.StoreKeys[0].GetPublicKey()
+	units, round, sampledKey := SampledUnits{StoreKey: storeKey}, snapshot.State.Round.Number, ledger.ListSampledKeys()[0]
+	isAccepted := func(key *protocol.PrivateKey, round uint64, storeKey protocol.PublicKey) bool {
+		value := httpapi.FormatHeaderValue(protocol.AuthorizeDownload(snapshot.NetworkID, key, round, storeKey))
+		return units.AcceptDownload(snapshot, http.Header{httpapi.HeaderSampledUnit: {value}})
+	}
+	for name, actual := range map[string]bool{
+		"unsigned":      units.AcceptDownload(snapshot, http.Header{httpapi.HeaderPriority: {httpapi.PriorityUrgent}}),
+		"unknown unit":  isAccepted(ledger.StoreKeys[1], round, storeKey),
+		"another round": isAccepted(sampledKey, round+1, storeKey),
+		"another depot": isAccepted(sampledKey, round, ledger.StoreKeys[1].GetPublicKey()),
+	} {
+		if actual {
+			t.Errorf("%s: download was accepted", name)
+		}
+	}
+	for index := range maxDownloadsPerUnit + 1 {
+		if actual, expected := isAccepted(sampledKey, round, storeKey), index < maxDownloadsPerUnit; actual != expected {
+			t.Errorf("download %d of a sampled unit: accepted is %t, expected %t", index, actual, expected)
+		}
+	}
+}

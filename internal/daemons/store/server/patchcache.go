@@ -1,0 +1,114 @@
+package server
+
+import (
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
+
+	"github.com/ciderlane/fedledger/internal/learning/patch"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+const (
+	// The cached patches take at most the size of cachedCopyCount copies, and maxCachedPatchBytes.
+	// The 60 patches of a round of Adam training take that of 16.
+	cachedCopyCount     = 20
+	maxCachedPatchBytes = 256 << 20
+	maxCachedPatches    = 512
+	maxPatchWorkers     = 8
+	// publicPatchCoreShare and publicPatchBurst limit the time spent on patches for anonymous readers.
+	publicPatchCoreShare = 0.1
+	publicPatchBurst     = 2 * time.Second
+	// cacheMissingPatch lets a proxy absorb the whole files sent for a patch, and later get the patch.
+	cacheMissingPatch = "public, max-age=60"
+)
+
+type patchKey struct{ base, target protocol.Hash }
+
+type encodedPatch struct {
+	contentSize int
+	records     [][]byte
+}
+
+// patchCache encodes each patch once, when it is first requested. The zero value is ready.
+type patchCache struct {
+	initialization sync.Once
+	encodings      singleflight.Group
+	// workerSlots bounds the memory of the running encoders, which hold two copies each.
+	workerSlots chan struct{}
+	// publicMutex admits one anonymous reader's encoder. publicBudget counts its microseconds.
+	publicMutex  sync.Mutex
+	publicBudget *rate.Limiter
+	// targetMutex guards the verified content of the latest target.
+	targetMutex sync.Mutex
+	targetHash  protocol.Hash
+	target      []byte
+
+	mutex       sync.Mutex
+	patches     *simplelru.LRU[patchKey, *encodedPatch]
+	cachedBytes int
+}
+
+func (c *patchCache) initialize() {
+	c.workerSlots = make(chan struct{}, min(runtime.GOMAXPROCS(0), maxPatchWorkers))
+	c.publicBudget = rate.NewLimiter(publicPatchCoreShare*rate.Limit(time.Second.Microseconds()), int(publicPatchBurst.Microseconds()))
+	c.patches, _ = simplelru.NewLRU(maxCachedPatches, func(_ patchKey, evicted *encodedPatch) { // The size is positive.
+		c.cachedBytes -= patch.SumRecordSizes(evicted.records)
+	})
+}
+
+// getPatch returns the cached result of encode. It is nil if encode fails, or if the request is not
+// exempt from the budget of anonymous readers and they have spent it.
+func (c *patchCache) getPatch(key patchKey, isExempt bool, encode func() (*encodedPatch, error)) *encodedPatch {
+	c.initialization.Do(c.initialize)
+	if cached := c.findPatch(key); cached != nil {
+		return cached
+	}
+	if !isExempt {
+		c.publicMutex.Lock()
+		defer c.publicMutex.Unlock()
+		if c.publicBudget.Tokens() <= 0 {
+			return c.findPatch(key)
+		}
+		defer func(startTime time.Time) {
+			c.publicBudget.ReserveN(time.Now(), int(min(time.Since(startTime), publicPatchBurst).Microseconds()))
+		}(time.Now())
+	}
+	result, err, _ := c.encodings.Do(string(key.base[:])+string(key.target[:]), func() (any, error) {
+		if cached := c.findPatch(key); cached != nil {
+			return cached, nil
+		}
+		c.workerSlots <- struct{}{}
+		defer func() { <-c.workerSlots }()
+		encoded, err := encode()
+		if err == nil {
+			c.addPatch(key, encoded)
+		}
+		return encoded, err
+	})
+	if err != nil {
+		return nil
+	}
+	return result.(*encodedPatch)
+}
+
+func (c *patchCache) findPatch(key patchKey) *encodedPatch {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	cached, _ := c.patches.Get(key)
+	return cached
+}
+
+func (c *patchCache) addPatch(key patchKey, encoded *encodedPatch) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.patches.Add(key, encoded)
+	c.cachedBytes += patch.SumRecordSizes(encoded.records)
+	for c.cachedBytes > cachedCopyCount*min(encoded.contentSize, maxCachedPatchBytes/cachedCopyCount) {
+		c.patches.RemoveOldest()
+	}
+}

@@ -1,0 +1,80 @@
+package server
+
+import (
+	"bytes"
+	"net/http"
+	"slices"
+
+	"github.com/ciderlane/fedledger/internal/learning/patch"
+	"github.com/ciderlane/fedledger/internal/ledger/chain"
+	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// servePatch answers a request with httpapi.QueryBase. It sends the whole file unless that is a copy
+// that units use now, this store has the base, and the patch is within the budget of h.patches.
+func (h *ModelHandlers) servePatch(writer http.ResponseWriter, request *http.Request, snapshot *chain.Snapshot, target protocol.Hash, isSampled bool) error {
+	base, err := protocol.ParseHash(request.URL.Query().Get(httpapi.QueryBase))
+	if err != nil {
+		return protocol.Errorf(protocol.CodeMalformed, "query parameter %s: %v", httpapi.QueryBase, err)
+	}
+	models := append(snapshot.State.Release.ListModels(), protocol.RoundModel{Model: snapshot.State.Round.BaseModel, Config: snapshot.State.Config})
+	findModel := func(hash protocol.Hash) int {
+		return slices.IndexFunc(models, func(model protocol.RoundModel) bool { return model.Model.Quantized == hash })
+	}
+	var encoded *encodedPatch
+	if index := findModel(target); index >= 0 && h.Models.HasFile(base) {
+		// Anyone can claim to be sampled in protocol version 1, whose units ask for no patches.
+		isExempt := isSampled && snapshot.State.Version > protocol.Version1 || findModel(base) >= 0
+		encoded = h.patches.getPatch(patchKey{base: base, target: target}, isExempt, func() (*encodedPatch, error) {
+			return h.encodePatch(base, models[index])
+		})
+	}
+	if encoded == nil {
+		return h.serveFile(writer, request, target, cacheMissingPatch)
+	}
+	writer.Header().Set("Content-Type", contentTypeBinary)
+	writer.Header().Set("Cache-Control", transport.CacheImmutable)
+	return transport.ServePatch(writer, request, base, encoded.contentSize, encoded.records)
+}
+
+func (h *ModelHandlers) encodePatch(baseHash protocol.Hash, model protocol.RoundModel) (*encodedPatch, error) {
+	config, err := ledgerdb.LoadObject[protocol.Config](h.Mirror.GetDB(), model.Config)
+	if err != nil {
+		return nil, err
+	}
+	baseContent, err := h.Models.ReadFile(baseHash)
+	if err != nil {
+		return nil, err
+	}
+	base, err := patch.NewBase(&config.Schema, baseHash, baseContent)
+	if err != nil {
+		return nil, err
+	}
+	target, err := h.readPatchTarget(model.Model.Quantized)
+	if err != nil {
+		return nil, err
+	}
+	segmentChain, err := h.chains.getChain(model.Model.Quantized, bytes.NewReader(target), len(target))
+	if err != nil {
+		return nil, err
+	}
+	records, err := base.EncodeRecords(target, segmentChain)
+	return &encodedPatch{contentSize: len(target), records: records}, err
+}
+
+// readPatchTarget shares one copy of the target among the encoders of a round.
+func (h *ModelHandlers) readPatchTarget(hash protocol.Hash) ([]byte, error) {
+	h.patches.targetMutex.Lock()
+	defer h.patches.targetMutex.Unlock()
+	if h.patches.targetHash != hash {
+		content, err := h.Models.ReadFile(hash)
+		if err != nil {
+			return nil, err
+		}
+		h.patches.targetHash, h.patches.target = hash, content
+	}
+	return h.patches.target, nil
+}

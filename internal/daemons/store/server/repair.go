@@ -1,0 +1,39 @@
+package server
+
+import (
+	"net/http"
+
+	"github.com/ciderlane/fedledger/internal/daemons/store/modelkeeper"
+	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
+	"github.com/ciderlane/fedledger/internal/daemons/store/repair"
+	"github.com/ciderlane/fedledger/internal/platform/flow"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
+)
+
+// RepairHandlers serves the peer paths of retention and repair.
+type RepairHandlers struct {
+	Keeper   *modelkeeper.Keeper
+	Repairer *repair.Repairer
+	Peers    *peers.Pool
+}
+
+// RegisterRoutes adds the routes to mux, whose peer paths require peers.RequireCaller.
+func (h *RepairHandlers) RegisterRoutes(mux transport.Mux) {
+	mux.Handle("GET "+repair.PathStoredRound, flow.ClassControl, func(writer http.ResponseWriter, _ *http.Request) error {
+		transport.WriteValue(writer, transport.CacheNever, h.Keeper.GetStoredRound())
+		return nil
+	})
+	mux.Handle("GET "+repair.PatternHandover, flow.ClassControl, requireSibling(h.Peers, h.serveHandover))
+}
+
+func (h *RepairHandlers) serveHandover(_ http.ResponseWriter, request *http.Request) error {
+	rosterHash, err := transport.ParsePathHash(request, "roster")
+	if err != nil {
+		return err
+	}
+	key, err := parseBlobKey(request)
+	if err != nil {
+		return err
+	}
+	return h.Repairer.ConfirmHandover(request.Context(), rosterHash, key)
+}

@@ -1,0 +1,43 @@
+package server
+
+import (
+	"net/http"
+
+	"github.com/ciderlane/fedledger/internal/platform/flow"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// Paths for a load balancer. PathHealth succeeds while the store runs, and PathReadiness
+// while it is not catching up.
+const (
+	PathHealth    = "/healthz"
+	PathReadiness = "/readyz"
+)
+
+// StatusHandlers serves the store's unverified description of itself.
+type StatusHandlers struct{ GetStatus func() httpapi.Status }
+
+// RegisterRoutes adds the status, health and readiness paths to mux.
+func (h StatusHandlers) RegisterRoutes(mux transport.Mux) {
+	mux.Handle("GET "+httpapi.PathStatus, flow.ClassControl, h.serveStatus)
+	mux.Handle("GET "+PathHealth, flow.ClassControl, serveHealth)
+	mux.Handle("GET "+PathReadiness, flow.ClassControl, h.serveReadiness)
+}
+
+func (h StatusHandlers) serveStatus(writer http.ResponseWriter, _ *http.Request) error {
+	return transport.WriteJSON(writer, transport.CacheNever, h.GetStatus())
+}
+
+func serveHealth(writer http.ResponseWriter, _ *http.Request) error {
+	transport.WriteBody(writer, "text/plain; charset=utf-8", transport.CacheNever, []byte("ok\n"))
+	return nil
+}
+
+func (h StatusHandlers) serveReadiness(writer http.ResponseWriter, request *http.Request) error {
+	if status := h.GetStatus(); status.IsCatchingUp {
+		return protocol.Errorf(protocol.CodeNotYetAvailable, "store is catching up: height %d, %d missing blobs", status.Height, status.MissingBlobCount)
+	}
+	return serveHealth(writer, request)
+}

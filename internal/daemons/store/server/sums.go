@@ -1,0 +1,92 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"net/http"
+
+	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
+	"github.com/ciderlane/fedledger/internal/daemons/store/publication"
+	"github.com/ciderlane/fedledger/internal/platform/flow"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// SumHandlers serves the peer paths of aggregation.
+type SumHandlers struct {
+	Publisher *publication.Publisher
+	Peers     *peers.Pool
+
+	transfers peerTransferLimiter
+}
+
+// RegisterRoutes adds the routes to mux, whose peer paths require peers.RequireCaller.
+func (h *SumHandlers) RegisterRoutes(mux transport.Mux) {
+	mux.Handle("GET "+publication.PatternAttestations, flow.ClassControl, h.serveAttestations)
+	mux.Handle("GET "+publication.PatternSum, flow.ClassPublication, h.transfers.limitHandler(h.serveSum))
+	mux.Handle("GET "+publication.PatternRunningSum, flow.ClassPublication, requireSibling(h.Peers, newSumHandler(
+		func(ctx context.Context, manifest protocol.Hash, holderSets []protocol.DepotSet) ([]byte, error) {
+			return h.Publisher.GetRunningSum(ctx, manifest, holderSets[0])
+		})))
+	mux.Handle("GET "+publication.PatternSubtotal, flow.ClassPublication, requireSibling(h.Peers, newSumHandler(h.Publisher.GetSubtotal)))
+}
+
+func (h *SumHandlers) serveAttestations(writer http.ResponseWriter, request *http.Request) error {
+	manifest, err := transport.ParsePathHash(request, "manifest")
+	if err != nil {
+		return err
+	}
+	writer.Header().Set("Cache-Control", transport.CacheNever)
+	writer.Header().Set("Content-Type", contentTypeBinary)
+	return h.Publisher.StreamAttestations(request.Context(), manifest, func(frames []byte) error {
+		if _, err := writer.Write(frames); err != nil {
+			return err
+		}
+		return http.NewResponseController(writer).Flush()
+	})
+}
+
+func (h *SumHandlers) serveSum(writer http.ResponseWriter, request *http.Request) error {
+	manifest, holderSets, err := parseSumPath(request)
+	if err != nil {
+		return err
+	}
+	sum, err := h.Publisher.GetEncodedSum(manifest, holderSets[0])
+	if err != nil {
+		return err
+	}
+	writer.Header().Set("Content-Type", contentTypeBinary)
+	return transport.ServeSegments(writer, request, sum.Chain, bytes.NewReader(sum.Data))
+}
+
+// parseSumPath returns at least one holder set.
+func parseSumPath(request *http.Request) (manifest protocol.Hash, holderSets []protocol.DepotSet, err error) {
+	if manifest, err = transport.ParsePathHash(request, "manifest"); err == nil {
+		holderSets, err = publication.ParseHolderSets(request.PathValue("holders"))
+	}
+	return manifest, holderSets, err
+}
+
+func newSumHandler(getBody func(context.Context, protocol.Hash, []protocol.DepotSet) ([]byte, error)) transport.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) error {
+		manifest, holderSets, err := parseSumPath(request)
+		if err != nil {
+			return err
+		}
+		body, err := getBody(request.Context(), manifest, holderSets)
+		if err == nil {
+			transport.WriteBody(writer, contentTypeBinary, transport.CacheNever, body)
+		}
+		return err
+	}
+}
+
+// requireSibling admits only the stores of this depot to handler.
+func requireSibling(pool *peers.Pool, handler transport.HandlerFunc) transport.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) error {
+		if self, isMember := pool.GetSelf(); !isMember || peers.GetCallerDepot(request.Context()) != self.DepotIndex {
+			return protocol.Errorf(protocol.CodeForbidden, "path requires the store key of this depot")
+		}
+		return handler(writer, request)
+	}
+}

@@ -1,0 +1,57 @@
+package server
+
+import (
+	"net/http"
+
+	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
+	"github.com/ciderlane/fedledger/internal/daemons/store/unitreports"
+	"github.com/ciderlane/fedledger/internal/platform/flow"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// UnitReportHandlers receives, exchanges and counts the reports of units.
+type UnitReportHandlers struct {
+	Mirror   *mirror.Mirror
+	Registry *unitreports.Registry
+}
+
+// RegisterRoutes adds the paths of unit reports to mux.
+func (h UnitReportHandlers) RegisterRoutes(mux transport.Mux) {
+	mux.Handle("POST "+httpapi.PathUnitReports, flow.ClassControl, h.acceptReport)
+	mux.Handle("GET "+httpapi.PathFleet, flow.ClassControl, h.serveFleet)
+	mux.Handle("GET "+unitreports.PathChanges+"{cursor}", flow.ClassBackground, h.serveChanges)
+}
+
+func (h UnitReportHandlers) acceptReport(writer http.ResponseWriter, request *http.Request) error {
+	body, err := transport.ReadLimited(request.Body, protocol.MaxUnitReportSize)
+	if err != nil {
+		return err
+	}
+	signed, err := protocol.Decode[protocol.SignedUnitReport](body)
+	if err != nil {
+		return err
+	}
+	if err := h.Registry.AddReport(signed); err != nil {
+		return err
+	}
+	writer.WriteHeader(http.StatusAccepted)
+	return nil
+}
+
+func (h UnitReportHandlers) serveFleet(writer http.ResponseWriter, _ *http.Request) error {
+	statuses, err := h.Registry.ListUnits()
+	if err != nil {
+		return err
+	}
+	return transport.WriteJSON(writer, transport.CacheNever, unitreports.CountFleet(statuses, &h.Mirror.GetSnapshot().State))
+}
+
+func (h UnitReportHandlers) serveChanges(writer http.ResponseWriter, request *http.Request) error {
+	cursor, err := transport.ParsePathUint(request, "cursor")
+	if err == nil {
+		transport.WriteValue(writer, transport.CacheNever, h.Registry.GetPage(cursor))
+	}
+	return err
+}

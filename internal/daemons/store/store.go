@@ -1,0 +1,307 @@
+// Package store assembles the store daemon: the ledger mirror, the write path for updates,
+// publication, repair and the HTTP handlers.
+//
+// Call New, then Run once. The data directory holds:
+//
+//	ledger/   the ledger database
+//	blobs/    update blobs, by round
+//	models/   model files, by hash
+//	unit-reports.json
+//
+// All disk and network access passes through Config.FS and Config.Stack, so a test can
+// crash a store or make it misbehave. GetStatus is safe for concurrent use during Run.
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ciderlane/fedledger/internal/daemons/blobfiles"
+	"github.com/ciderlane/fedledger/internal/daemons/explorer"
+	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
+	"github.com/ciderlane/fedledger/internal/daemons/store/modelfiles"
+	"github.com/ciderlane/fedledger/internal/daemons/store/pacing"
+	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
+	"github.com/ciderlane/fedledger/internal/daemons/store/publication"
+	"github.com/ciderlane/fedledger/internal/daemons/store/query"
+	"github.com/ciderlane/fedledger/internal/daemons/store/repair"
+	"github.com/ciderlane/fedledger/internal/daemons/store/replication"
+	"github.com/ciderlane/fedledger/internal/daemons/store/server"
+	"github.com/ciderlane/fedledger/internal/daemons/store/unitreports"
+	"github.com/ciderlane/fedledger/internal/daemons/store/upload"
+	"github.com/ciderlane/fedledger/internal/learning/aggregate"
+	"github.com/ciderlane/fedledger/internal/ledger/chain"
+	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// Names within the data directory.
+const (
+	LedgerDirectoryName = "ledger"
+	BlobDirectoryName   = "blobs"
+	ModelDirectoryName  = "models"
+	UnitReportFileName  = "unit-reports.json"
+)
+
+// Store is one store process of a depot.
+type Store struct {
+	config Config
+	// closers holds what New opened, in that order.
+	closers []io.Closer
+
+	blobs      *blobfiles.Store
+	models     *modelfiles.Store
+	mirror     *mirror.Mirror
+	submitter  *mirror.Submitter
+	peers      *peers.Pool
+	pacer      *pacing.Pacer
+	holder     *replication.Holder
+	replicator *replication.Replicator
+	uploads    *upload.Service
+	publisher  *publication.Publisher
+	repairer   *repair.Repairer
+	reports    *unitreports.Registry
+	queries    server.QueryHandlers
+}
+
+// New opens the data directory. After a success, Run releases it and closes the listeners.
+func New(config Config) (*Store, error) {
+	if err := config.applyDefaults(); err != nil {
+		return nil, err
+	}
+	s := &Store{config: config}
+	for _, step := range []func() error{s.openLedger, s.openWritePath, s.openUnitReports, s.openPublication, s.openQueries} {
+		if err := step(); err != nil {
+			return nil, errors.Join(err, s.closeStorage())
+		}
+	}
+	s.warnIfUnlisted()
+	return s, nil
+}
+
+func (s *Store) getPath(name string) string { return s.config.FS.PathJoin(s.config.Directory, name) }
+
+func (s *Store) openLedger() error {
+	c := &s.config
+	lock, err := vfs.OpenDataDirectory(c.FS, c.Directory, "store", c.Network.ID)
+	if err != nil {
+		return err
+	}
+	s.closers = append(s.closers, lock)
+	db, err := ledgerdb.Open(c.FS, s.getPath(LedgerDirectoryName), c.Network, c.Logger)
+	if err != nil {
+		return err
+	}
+	s.closers = append(s.closers, db)
+	s.mirror, err = mirror.New(mirror.Options{
+		Network: c.Network, DB: db, Key: c.Key, Stack: c.Stack, MirrorURLs: c.MirrorURLs, IsDiskFull: s.isLedgerDiskFull,
+		WriteEvidence: func(name string, data []byte) error { return vfs.WriteFileAtomic(c.FS, s.getPath(name), data) },
+		Now:           c.Now, Logger: c.Logger, Registerer: c.Registerer,
+	})
+	if err == nil {
+		s.submitter = mirror.NewSubmitter(s.mirror)
+	}
+	return err
+}
+
+// isLedgerDiskFull leaves the database enough space to flush and to reopen. A filesystem that
+// cannot report its usage is not full.
+func (s *Store) isLedgerDiskFull() bool {
+	usage, err := s.config.FS.GetDiskUsage(s.config.Directory)
+	return err == nil && usage.AvailBytes < cmp.Or(s.config.DiskReserveBytes, blobfiles.DefaultReserveBytes)/ledgerFloorRatio
+}
+
+func (s *Store) openWritePath() (err error) {
+	c := &s.config
+	s.blobs, err = blobfiles.Open(blobfiles.Options{
+		FS: c.FS, Directory: s.getPath(BlobDirectoryName), ReserveBytes: c.DiskReserveBytes, Registerer: c.Registerer,
+	})
+	if err != nil {
+		return err
+	}
+	s.peers = peers.NewPool(peers.Options{
+		Key: c.Key, Name: c.Name, GetRoster: func() *protocol.Roster { return s.mirror.GetSnapshot().Roster },
+		ListFormerStores: s.listFormerStores, Stack: c.Stack, Logger: c.Logger, Registerer: c.Registerer,
+	})
+	s.pacer = pacing.NewPacer(func() time.Duration {
+		delay, _ := s.peers.GetQueueingDelay()
+		return delay.Outgoing
+	}, c.Registerer)
+	s.holder = replication.NewHolder(replication.HolderOptions{Key: c.Key, Ledger: s.mirror, Blobs: s.blobs, Logger: c.Logger})
+	s.replicator = replication.NewReplicator(replication.ReplicatorOptions{
+		Ledger: s.mirror, Submitter: s.submitter, Pacer: s.pacer, Peers: s.peers, Logger: c.Logger, Registerer: c.Registerer,
+	})
+	s.uploads = upload.NewService(upload.Options{
+		NetworkID: c.Network.ID, StoreKey: c.Key.GetPublicKey(), Holder: s.holder, Replicator: s.replicator, Blobs: s.blobs, Registerer: c.Registerer,
+	})
+	return nil
+}
+
+func (s *Store) listFormerStores() (stores []peers.Peer) {
+	for _, former := range s.mirror.GetDB().ListFormerStores() {
+		stores = append(stores, peers.Peer{DepotIndex: former.DepotIndex, Address: former.Address, Key: former.Key})
+	}
+	return stores
+}
+
+func (s *Store) openUnitReports() (err error) {
+	s.reports, err = unitreports.Open(unitreports.Options{
+		Mirror: s.mirror, Peers: s.peers, FS: s.config.FS, Path: s.getPath(UnitReportFileName), Logger: s.config.Logger,
+	})
+	return err
+}
+
+func (s *Store) openPublication() (err error) {
+	c := &s.config
+	// Rounds continue while two stores are full. Their models must not displace the ledger, which
+	// has yet to receive the retention proposal that frees the disk.
+	ledgerReserveBytes := cmp.Or(c.DiskReserveBytes, blobfiles.DefaultReserveBytes) / 2
+	if s.models, err = modelfiles.Open(c.FS, s.getPath(ModelDirectoryName), ledgerReserveBytes, c.Logger); err != nil {
+		return err
+	}
+	var initialModel []byte
+	if c.InitialModelPath != "" {
+		if initialModel, err = vfs.ReadFile(c.FS, c.InitialModelPath); errors.Is(err, fs.ErrNotExist) {
+			// A depot that joins later has no such file, and the model may have expired.
+			c.Logger.Warn("initial model file does not exist; other stores supply the model", "path", c.InitialModelPath)
+		} else if err != nil {
+			return fmt.Errorf("read the initial model: %w", err)
+		}
+	}
+	s.publisher, err = publication.New(publication.Config{
+		Key: c.Key, Mirror: s.mirror, Peers: s.peers, Blobs: s.blobs, Models: s.models, SubmitEntry: s.submitter.Submit,
+		OnDamagedBlob: func(key blobfiles.Key) { s.repairer.ReportDamagedBlob(key) },
+		InitialModel:  initialModel, Logger: c.Logger, Registerer: c.Registerer,
+	})
+	if err != nil {
+		return err
+	}
+	s.repairer, err = repair.New(repair.Config{
+		Mirror: s.mirror, Peers: s.peers, Blobs: s.blobs, Models: s.models, Keeper: s.publisher.Keeper,
+		FS: c.FS, BlobDirectory: s.getPath(BlobDirectoryName), ReserveBytes: c.DiskReserveBytes,
+		BytesPerSecond: c.RepairBytesPerSecond, Now: c.Now, Logger: c.Logger, Registerer: c.Registerer,
+	})
+	return err
+}
+
+func (s *Store) openQueries() error {
+	s.queries = server.QueryHandlers{
+		Service: query.NewService(s.mirror, s.reports), Health: query.NewHealthCollector(s.mirror, query.NewStatusFetcher(s.peers), s.config.Now),
+	}
+	if s.config.Registerer == nil {
+		return nil
+	}
+	return s.config.Registerer.Register(query.Metrics(s.queries))
+}
+
+// warnIfUnlisted reports a likely mistake in the configuration. It is no error: a proposal
+// that adds this store may follow, or may be in blocks that the mirror has yet to fetch.
+func (s *Store) warnIfUnlisted() {
+	if self, _ := s.peers.GetSelf(); self.Address == "" {
+		s.config.Logger.Warn("stored roster has no store with this key and name; the store gets no uploads until it does",
+			"key", self.Key, "name", self.Name, "height", s.mirror.GetSnapshot().Header.Height)
+	}
+}
+
+func (s *Store) closeStorage() error {
+	var errs []error
+	for _, closer := range slices.Backward(s.closers) {
+		errs = append(errs, closer.Close())
+	}
+	return errors.Join(errs...)
+}
+
+// Run serves until ctx is done, and then returns nil. It returns an error if a listener or
+// the ledger database fails.
+func (s *Store) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, run := range []func(context.Context) error{
+		s.mirror.Run, s.submitter.Run, s.peers.Run, s.holder.Run, s.replicator.Run, s.publisher.Run, s.publisher.Keeper.Run, s.repairer.Run, s.reports.Run,
+		s.queries.Service.Run,
+		s.renewAllowances,
+	} {
+		group.Go(func() error { return run(ctx) })
+	}
+	c, handler := &s.config, server.NewRouter(s.peers, s.pacer, s.buildRouteGroups()...)
+	group.Go(func() error {
+		return c.Stack.Serve(ctx, c.Listener, transport.ServerOptions{
+			Handler: handler, Key: c.Key, WebCertificate: c.WebCertificate, IsPeerKey: s.peers.IsStoreKey, Logger: c.Logger,
+		})
+	})
+	if c.PlainListener != nil {
+		group.Go(func() error {
+			return c.Stack.Serve(ctx, c.PlainListener, transport.ServerOptions{
+				Handler: handler, MaxConnections: maxPlainConnections, Logger: c.Logger,
+			})
+		})
+	}
+	err := group.Wait()
+	s.peers.Close()
+	return errors.Join(err, s.closeStorage())
+}
+
+func (s *Store) buildRouteGroups() []server.RouteGroup {
+	return []server.RouteGroup{
+		server.NewLedgerHandlers(s.mirror, s.submitter),
+		server.StatusHandlers{GetStatus: s.GetStatus},
+		server.UnitReportHandlers{Mirror: s.mirror, Registry: s.reports},
+		explorer.Handlers{},
+		s.queries,
+		server.UploadHandlers{Service: s.uploads},
+		server.ReplicaHandlers{Holder: s.holder, Blobs: s.blobs, OnDamagedBlob: s.repairer.ReportDamagedBlob},
+		server.NewBlobHandlers(server.BlobOptions{
+			Mirror: s.mirror, Blobs: s.blobs, Peers: s.peers, OnDamagedBlob: s.repairer.ReportDamagedBlob,
+		}),
+		&server.ModelHandlers{Mirror: s.mirror, Models: s.models, Keeper: s.publisher.Keeper, Repairer: s.repairer, SampledUnits: &server.SampledUnits{StoreKey: s.config.Key.GetPublicKey()}},
+		&server.SumHandlers{Publisher: s.publisher, Peers: s.peers},
+		&server.RepairHandlers{Keeper: s.publisher.Keeper, Repairer: s.repairer, Peers: s.peers},
+	}
+}
+
+// renewAllowances tells the pacer when rounds open and close, until ctx is done.
+func (s *Store) renewAllowances(ctx context.Context) error {
+	for ctx.Err() == nil {
+		snapshot := s.mirror.GetSnapshot()
+		modelSize, _, _ := aggregate.GetFileSizes(&snapshot.Config.Schema)
+		s.pacer.StartRound(modelSize)
+		round := snapshot.State.Round.Number
+		// The waits fail only with ctx.
+		_, _ = s.mirror.WaitForSnapshot(ctx, func(next *chain.Snapshot) bool { return next.State.Round.IsClosed(round) })
+		s.pacer.CloseRound()
+		_, _ = s.mirror.WaitForSnapshot(ctx, func(next *chain.Snapshot) bool { return next.State.Round.Number != round })
+	}
+	return nil
+}
+
+// GetStatus returns what the store serves at httpapi.PathStatus. DepotIndex is -1 while the
+// roster lacks the store's key.
+func (s *Store) GetStatus() httpapi.Status {
+	snapshot, ledger, content := s.mirror.GetSnapshot(), s.mirror.GetStatus(), s.repairer.GetStatus()
+	database := s.mirror.GetDB().GetHealth()
+	self, _ := s.peers.GetSelf()
+	usage, _ := s.config.FS.GetDiskUsage(s.config.Directory) // Zero if the filesystem cannot report it.
+	return httpapi.Status{
+		NetworkID: snapshot.NetworkID, Version: s.config.Version, DepotIndex: self.DepotIndex, StoreName: s.config.Name,
+		LatestVersion: protocol.LatestVersion, Validator: ledger.Validator,
+		Time: protocol.NewTimestamp(s.config.Now()), Height: snapshot.Header.Height, BlockTime: snapshot.Header.Time,
+		CheckpointSize: ledger.CheckpointSize, Round: snapshot.State.Round, UpdateCount: snapshot.Header.UpdateCount,
+		MissingBlockCount: database.MissingBlockCount, DamagedDatabaseCount: database.CountDamagedDatabases(),
+		ValidatorDamagedDatabaseCount: ledger.ValidatorDamagedDatabaseCount,
+		IsCatchingUp:                  database.MissingBlockCount > 0 || ledger.IsCatchingUp || content.IsCatchingUp, IsValidatorReachable: ledger.IsValidatorReachable,
+		MissingBlobCount: content.MissingBlobCount, DiskDaysLeft: content.DiskDaysLeft, Handover: s.repairer.GetHandover(),
+		DiskFreeBytes: usage.AvailBytes, DiskTotalBytes: usage.TotalBytes,
+		IsDiskFull:       s.blobs.CheckSpace(snapshot.Config.Schema.GetBlobSize()) != nil,
+		ReplicationDelay: protocol.NewMilliseconds(s.replicator.EstimateDelay()),
+	}
+}

@@ -1,0 +1,115 @@
+package unitreports_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"math"
+	"net/http"
+	"path"
+	"strings"
+	"testing"
+
+	"github.com/ciderlane/fedledger/internal/daemons/store"
+	"github.com/ciderlane/fedledger/internal/daemons/store/unitreports"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/teststores"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+const nextVersion = protocol.LatestVersion + 1
+
+func submitReport(node *teststores.Node, signed *protocol.SignedUnitReport) error {
+	_, err := node.Send(transport.Request{Method: http.MethodPost, Path: httpapi.PathUnitReports, Body: bytes.NewReader(protocol.Encode(signed))})
+	return err
+}
+
+func waitForFleet(t *testing.T, node *teststores.Node, readyCount, seenCount uint32) {
+	t.Helper()
+	expected := httpapi.Fleet{ReadyCount: readyCount, SeenCount: seenCount, NextVersion: nextVersion}
+	testutil.WaitUntil(t, fmt.Sprintf("depot %d counts %+v", node.DepotIndex, expected), func() bool {
+		var actual httpapi.Fleet
+		body, err := node.Send(transport.Request{Path: httpapi.PathFleet})
+		return err == nil && json.Unmarshal(body, &actual) == nil && actual == expected
+	})
+}
+
+func TestReportsAreVerifiedExchangedAndKept(t *testing.T) {
+	c := teststores.NewCluster(t, teststores.Options{})
+	c.StartDepots(protocol.AllDepots)
+	c.RunRound(c.NewBlobs(3, 0b11111))
+	signReport := func(key *protocol.PrivateKey, round uint64, release string, version uint64) *protocol.SignedUnitReport {
+		return protocol.SignUnitReport(c.Fixture.Network.ID, key, protocol.UnitReport{Round: round, Software: protocol.Software{Release: release, LatestVersion: version}})
+	}
+	first, last := c.Nodes[0], c.Nodes[6]
+	waitForFleet(t, first, 0, 3)
+	forged := signReport(c.UnitKeys[1], 2, "new", 1)
+	forged.Report.Software.LatestVersion = nextVersion
+	for _, test := range []struct {
+		signed   *protocol.SignedUnitReport
+		expected protocol.ErrorCode
+	}{
+		{signReport(c.UnitKeys[0], 2, "new", nextVersion), ""},
+		{signReport(c.UnitKeys[0], 2, "new", nextVersion), ""},
+		{signReport(c.UnitKeys[3], 2, "current", protocol.LatestVersion), ""},
+		{signReport(c.UnitKeys[0], 1, "replayed", 1), protocol.CodeRateLimited},
+		{signReport(c.UnitKeys[1], 3, "new", nextVersion), protocol.CodeRoundNotOpen},
+		{signReport(c.UnitKeys[1], 2, "new\n", nextVersion), protocol.CodeInvalidValue},
+		{signReport(testchain.DeriveKey("unknown", 0), 2, "new", nextVersion), protocol.CodeUnknownUnit},
+		{forged, protocol.CodeInvalidSignature},
+	} {
+		testutil.RequireEqual(t, fmt.Sprintf("code of %+v", test.signed.Report), protocol.GetErrorCode(submitReport(first, test.signed)), test.expected)
+	}
+	c.CloseRound()
+	waitForFleet(t, last, 1, 4)
+
+	filePath := path.Join(path.Dir(teststores.BlobDirectory), store.UnitReportFileName)
+	c.StopDepots(protocol.AllDepots)
+	last.Crash()
+	last.Start()
+	waitForFleet(t, last, 1, 4)
+	testutil.RequireNoError(t, vfs.WriteFileAtomic(first.FS, filePath, []byte("damaged")))
+	first.Start()
+	waitForFleet(t, first, 1, 4)
+}
+
+func TestFileOfANewerReleaseIsRefused(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	testutil.RequireNoError(t, vfs.WriteFileAtomic(fs, "/reports", []byte(`{"version":3}`)))
+	_, err := unitreports.Open(unitreports.Options{FS: fs, Path: "/reports"})
+	testutil.RequireEqual(t, "required version", protocol.GetNewerVersion(err), 3)
+}
+
+func TestDowngradedAndSilentUnits(t *testing.T) {
+	newReport := func(round uint64) *protocol.UnitReport {
+		return &protocol.UnitReport{Round: round, Software: protocol.Software{LatestVersion: 2}, LastFailure: protocol.UnitFailure{Round: round, Cause: protocol.CauseLink}}
+	}
+	failing, recovered := unitreports.UnitStatus{Report: newReport(4990)}, unitreports.UnitStatus{LastUpdateRound: 4999, Report: newReport(4990)}
+	downgraded, silent := unitreports.UnitStatus{LastUpdateRound: 4999, Report: newReport(4000)}, unitreports.UnitStatus{LastUpdateRound: 2983, Report: newReport(2900)}
+	fleet := unitreports.CountFleet([]unitreports.UnitStatus{failing, recovered, downgraded, silent, {}}, &protocol.State{Version: 1, Round: protocol.Round{Number: 5000}})
+	testutil.RequireEqual(t, "fleet", fleet, httpapi.Fleet{SeenCount: 3, ReadyCount: 2, NextVersion: 2})
+	testutil.RequireEqual(t, "causes", []protocol.FailureCause{failing.GetFailureCause(), recovered.GetFailureCause()}, []protocol.FailureCause{protocol.CauseLink, ""})
+}
+
+func FuzzPage(f *testing.F) {
+	largest := protocol.SignUnitReport(protocol.Hash{}, testchain.DeriveKey("unit", 0), protocol.UnitReport{
+		Round: math.MaxUint64, Software: protocol.Software{Release: strings.Repeat("v", protocol.MaxReleaseLength), LatestVersion: math.MaxUint64},
+		LastFailure: protocol.UnitFailure{Round: math.MaxUint64, Cause: protocol.CauseTrainer},
+	})
+	f.Add(protocol.Encode(&unitreports.Page{Reports: []protocol.SignedUnitReport{*largest}}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		page, err := protocol.Decode[unitreports.Page](data)
+		if err != nil {
+			return
+		}
+		for _, signed := range page.Reports {
+			if size := len(protocol.Encode(&signed)); signed.Verify(protocol.Hash{}) == nil && size > protocol.MaxUnitReportSize {
+				t.Fatalf("valid report has %d bytes, expected at most %d", size, protocol.MaxUnitReportSize)
+			}
+		}
+	})
+}

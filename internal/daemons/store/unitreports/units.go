@@ -1,0 +1,92 @@
+package unitreports
+
+import (
+	"sync"
+
+	"github.com/ciderlane/fedledger/internal/ledger/chain"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// UnitStatus is what a store knows about an active unit.
+type UnitStatus struct {
+	Unit protocol.Unit
+	// LastUpdateRound is the last finished round with an update of the unit, or 0.
+	LastUpdateRound uint64
+	// Report is nil if the unit has never reported. Release 0.1 does not.
+	Report *protocol.UnitReport
+}
+
+// GetLastSeenRound returns the round of the last update or report, or 0.
+func (s *UnitStatus) GetLastSeenRound() uint64 {
+	if s.Report == nil {
+		return s.LastUpdateRound
+	}
+	return max(s.LastUpdateRound, s.Report.Round)
+}
+
+// GetFailureCause returns the cause of a reported failure that no update has followed, or "".
+func (s *UnitStatus) GetFailureCause() protocol.FailureCause {
+	if s.Report == nil || s.Report.LastFailure.Round <= s.LastUpdateRound {
+		return ""
+	}
+	return s.Report.LastFailure.Cause
+}
+
+// GetSoftware returns what the unit runs. Without a report, or with updates long after the last
+// one, the release is empty and the version is 1.
+func (s *UnitStatus) GetSoftware() protocol.Software {
+	if s.Report == nil || s.LastUpdateRound > s.Report.Round+maxReportAge {
+		return protocol.Software{LatestVersion: protocol.Version1}
+	}
+	return s.Report.Software
+}
+
+// activityCache limits the reads of the database to one per unit and round, whoever asks.
+type activityCache struct {
+	mutex    sync.Mutex
+	snapshot *chain.Snapshot
+	// lastUpdateRounds belongs to a prefix of the active units of snapshot.
+	lastUpdateRounds []uint64
+}
+
+// ListUnits returns the active units in key order. It fails with ledgerdb.ErrIncomplete while the
+// store lacks blocks that the result depends on.
+func (r *Registry) ListUnits() ([]UnitStatus, error) {
+	cache := &r.activity
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if latest := r.options.Mirror.GetSnapshot(); cache.snapshot == nil || cache.snapshot.State.Round.Number != latest.State.Round.Number {
+		cache.snapshot, cache.lastUpdateRounds = latest, nil
+	}
+	units := cache.snapshot.Units.Active
+	for _, unit := range units[len(cache.lastUpdateRounds):] {
+		locations, err := r.options.Mirror.GetDB().ListUnitUpdates(unit.Key, cache.snapshot.State.Round.Number, 1)
+		if err != nil {
+			return nil, err
+		}
+		var round uint64
+		if len(locations) > 0 {
+			round = locations[0].Round
+		}
+		cache.lastUpdateRounds = append(cache.lastUpdateRounds, round)
+	}
+	statuses := make([]UnitStatus, len(units))
+	for index, unit := range units {
+		statuses[index] = UnitStatus{Unit: unit, LastUpdateRound: cache.lastUpdateRounds[index], Report: r.FindReport(unit.Key)}
+	}
+	return statuses, nil
+}
+
+// CountFleet counts those of statuses that were seen recently before state.
+func CountFleet(statuses []UnitStatus, state *protocol.State) httpapi.Fleet {
+	fleet := httpapi.Fleet{NextVersion: state.Version + 1}
+	for _, status := range statuses {
+		if round := status.GetLastSeenRound(); round > 0 && round+httpapi.RecentRoundCount >= state.Round.Number {
+			if fleet.SeenCount++; status.GetSoftware().LatestVersion >= fleet.NextVersion {
+				fleet.ReadyCount++
+			}
+		}
+	}
+	return fleet
+}

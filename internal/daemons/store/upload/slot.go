@@ -1,0 +1,88 @@
+package upload
+
+import (
+	"context"
+	"sync"
+
+	"golang.org/x/time/rate"
+
+	"github.com/ciderlane/fedledger/internal/daemons/blobfiles"
+	"github.com/ciderlane/fedledger/internal/daemons/store/replication"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// slot is the upload state of one unit in one round. One request owns it at a time.
+type slot struct {
+	limiter *rate.Limiter
+	// ownership holds an element while a request owns the slot.
+	ownership chan struct{}
+
+	mutex sync.Mutex
+	// cancelLatest ends the latest request that owns the slot or waits for it.
+	cancelLatest context.CancelCauseFunc
+
+	// The fields below belong to the owner.
+	// partial is nil unless it holds the first offset bytes of a tus upload of envelope.
+	partial       *blobfiles.Partial
+	envelope      protocol.Envelope
+	offset        int
+	receivedBytes int64
+	// wasGranted is set once the unit has had a turn.
+	wasGranted bool
+}
+
+func newSlot() *slot {
+	return &slot{limiter: rate.NewLimiter(requestsPerSecond, requestBurst), ownership: make(chan struct{}, 1)}
+}
+
+var errDisplaced = protocol.Errorf(protocol.CodeTruncated, "request was displaced by a later one of the same unit")
+
+// acquire displaces the earlier request of the unit and waits until it has returned. A unit
+// retries only after it has given up on a connection, which the store may not notice for a
+// long time. cancel cancels ctx.
+func (s *slot) acquire(ctx context.Context, cancel context.CancelCauseFunc) error {
+	s.mutex.Lock()
+	if s.cancelLatest != nil {
+		s.cancelLatest(errDisplaced)
+	}
+	s.cancelLatest = cancel
+	s.mutex.Unlock()
+	select {
+	case s.ownership <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+func (s *slot) release() { <-s.ownership }
+
+// getOffset returns the size of the partial upload of envelope.
+func (s *slot) getOffset(envelope *protocol.Envelope) int {
+	if s.envelope != *envelope {
+		return 0
+	}
+	return s.offset
+}
+
+func (s *slot) discardPartial() {
+	if s.partial != nil {
+		s.partial.Discard()
+		s.partial, s.offset = nil, 0
+	}
+}
+
+// slotTable holds the slots of one round. Only sampled units get one.
+type slotTable struct {
+	round *replication.Round
+	slots map[protocol.PublicKey]*slot
+}
+
+// discardPartials deletes the partial uploads after the round has ended.
+func (t *slotTable) discardPartials() {
+	for _, slot := range t.slots {
+		slot.ownership <- struct{}{}
+		slot.discardPartial()
+		slot.release()
+	}
+}

@@ -1,0 +1,267 @@
+// Package unit is the daemon that runs on a device. It follows the ledger, trains and submits an
+// update when it is sampled, and keeps the released model at a stable path.
+//
+// The daemon needs no wall clock: deadlines, days and months come from block time. Every
+// file is replaced atomically and fsynced, so power may fail at any moment. The directory holds:
+//
+//	unit.key            the private key
+//	checkpoint.cbor     the state of the light client
+//	unit.json           the traffic of the month, and which model is installed
+//	pending.bin         the update in flight: a frame with [version, envelope], then the blob
+//	receipts/ROUND.json the latest receipts
+//	copies/HASH         the 8-bit copies of the released model and of the candidate
+//	model.safetensors   the model, unless Config.ModelPath names another path
+//	forecast.json       the next 24 hours, unless Config.ForecastPath names another path
+//
+// A name with ".backup" is a copy. Every damaged file but the key is restored from its copy or
+// fetched again.
+//
+// One goroutine runs the rounds, one at a time, and another writes the forecast.
+package unit
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/learning/trainer"
+	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
+	"github.com/ciderlane/fedledger/internal/platform/durable"
+	"github.com/ciderlane/fedledger/internal/platform/keyfile"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
+	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/protocol"
+	"github.com/ciderlane/fedledger/training"
+)
+
+// KeyFileName is the name of the private key in Config.Directory.
+const KeyFileName = "unit.key"
+
+// Config configures a Daemon.
+type Config struct {
+	Network *protocol.Network
+	// FS is the filesystem of the operating system by default.
+	FS vfs.FS
+	// Directory holds all state. It is created if missing, and locked until Run returns.
+	Directory string
+	// Key is by default read from KeyFileName, which is generated on first boot.
+	Key     *protocol.PrivateKey
+	Trainer trainer.Trainer
+	// Source is that of Trainer, or nil if its data is no sensor file. With a source, the unit
+	// masks its loss, and keeps a forecast at ForecastPath if Trainer is a sensor.Forecaster.
+	Source       sensor.Source
+	ForecastPath string
+
+	// Mirrors, PreferredDepots and DialContext are passed to the light client.
+	Mirrors         []string
+	PreferredDepots []int
+	DialContext     func(ctx context.Context, network, address string) (net.Conn, error)
+
+	// ModelPath is the safetensors file that holds the released model. By default its
+	// weights are those of the 8-bit copy, which units have scored.
+	ModelPath string
+	// IsModelExact installs the float32 model whose hash is on the ledger, which is four
+	// times the download.
+	IsModelExact bool
+	// PinnedRound keeps the exact model after that round at ModelPath. Round 0 is the genesis.
+	PinnedRound *uint64
+	// ModelRefreshInterval is the longest block time between two updates of ModelPath. The
+	// default is 24 hours. It and SkipModelAfterTraining apply only in protocol version 1.
+	ModelRefreshInterval time.Duration
+	// SkipModelAfterTraining leaves ModelPath to the periodic refresh.
+	SkipModelAfterTraining bool
+	// MonthlyByteLimit limits the bytes sent and received per UTC month. Zero is no limit.
+	MonthlyByteLimit uint64
+
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Daemon is a unit.
+type Daemon struct {
+	config  Config
+	logger  *slog.Logger
+	files   *directory
+	lock    io.Closer
+	client  *client.Client
+	metrics *metrics
+	quota   quota
+	scorer  training.Scorer
+	state   state
+
+	ledgerClock      atomic.Pointer[ledgerClock]
+	forecastRequests chan struct{}
+
+	// downloadDuration and uploadDuration are the latest measurements.
+	downloadDuration, uploadDuration time.Duration
+	// downloadSize is the number of bytes received during downloadDuration.
+	downloadSize int
+	// refusingRegistry is the hash of the unit registry in which this unit is not active.
+	refusingRegistry protocol.Hash
+	// scrubbedRound is the round of the receipt that was verified last.
+	scrubbedRound uint64
+	reporter      reporter
+	// checkedGovernance is the hash of the governance object that checkPendingUpgrade read last.
+	checkedGovernance protocol.Hash
+}
+
+// New opens the directory, and generates the key on first boot. It sends no request.
+func New(config Config) (*Daemon, error) {
+	if config.Trainer == nil || config.Directory == "" {
+		return nil, errors.New("unit configuration requires Trainer and Directory")
+	}
+	config.FS = cmp.Or(config.FS, vfs.Default)
+	config.ModelRefreshInterval = cmp.Or(config.ModelRefreshInterval, defaultModelRefreshInterval)
+	files := &directory{fs: config.FS, path: config.Directory}
+	config.ModelPath = cmp.Or(config.ModelPath, files.GetPath(modelFileName))
+	config.ForecastPath = cmp.Or(config.ForecastPath, files.GetPath(forecastFileName))
+	// The role is that of a light client, so that readers accept the directory of a stopped unit.
+	lock, err := vfs.OpenDataDirectory(config.FS, config.Directory, durable.RoleClient, config.Network.ID)
+	if err != nil {
+		return nil, err
+	}
+	d := &Daemon{config: config, files: files, lock: lock, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler))}
+	d.metrics = newMetrics(config.Registerer)
+	if err := d.loadState(); err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return d, nil
+}
+
+func (d *Daemon) loadState() (err error) {
+	if d.config.Key == nil {
+		if d.config.Key, err = keyfile.ReadOrGenerate(d.files.GetPath(KeyFileName)); err != nil {
+			return err
+		}
+	}
+	err = errors.Join(d.makeModelDirectory(d.config.FS.PathDir(d.config.ModelPath)), vfs.MakeDirectory(d.config.FS, d.files.GetPath(receiptDirectoryName)))
+	if err != nil {
+		return err
+	}
+	d.addPermissions(d.config.ModelPath, modelPermissions)
+	var damageErr error
+	if d.state, damageErr, err = d.files.readState(); err != nil {
+		return err
+	} else if damageErr != nil {
+		d.reportDamage(damageErr)
+	}
+	if err := d.files.checkPendingVersion(d.config.Network.ID); err != nil {
+		return err
+	}
+	d.client, err = client.Open(d.config.Network, client.Options{
+		Storage: d.files, Mirrors: d.config.Mirrors, PreferredDepots: d.config.PreferredDepots,
+		DialContext: d.config.DialContext, Observer: d.observeEvent, UnitKey: d.config.Key, ResetDamagedState: true,
+	})
+	d.scorer = training.Scorer{Client: d.client, Trainer: d.config.Trainer, LoadCopy: d.loadCopy}
+	d.quota.initialize(d.client, d.config.MonthlyByteLimit, d.state.Usage)
+	return err
+}
+
+// GetPublicKey returns the key under which the unit is enrolled.
+func (d *Daemon) GetPublicKey() protocol.PublicKey { return d.config.Key.GetPublicKey() }
+
+func (d *Daemon) observeEvent(event client.Event) {
+	if event.Kind == client.EventRepair {
+		d.reportDamage(event.Err)
+		return
+	}
+	d.quota.enforceLimit()
+	if event.Kind != client.EventFailure {
+		return
+	}
+	d.metrics.failovers.Inc()
+	level := slog.LevelDebug
+	if errors.Is(event.Err, client.ErrVerification) {
+		level = slog.LevelWarn
+	}
+	d.logger.Log(context.Background(), level, "source failed", "depot", event.DepotIndex, "url", event.Source, "error", event.Err)
+}
+
+// Run takes part in rounds until ctx ends, and then releases the directory. A failure of the
+// network, the trainer or the disk costs one round at most, and is logged.
+func (d *Daemon) Run(ctx context.Context) error {
+	d.logger.Info("unit started", "key", d.GetPublicKey())
+	d.forecastRequests = make(chan struct{}, 1)
+	d.ledgerClock.Store(&ledgerClock{settings: d.state.Trainer})
+	var forecasts sync.WaitGroup
+	forecasts.Go(func() { d.writeForecasts(ctx) })
+	afterRound, retryPause := uint64(0), minRetryPause
+	for ctx.Err() == nil {
+		stepContext, endStep := d.quota.startStep(ctx)
+		round, err := d.runNextRound(stepContext, afterRound)
+		endStep()
+		d.requestForecast()
+		d.saveState()
+		switch {
+		case ctx.Err() != nil:
+		case !d.quota.hasRoomFor(0):
+			d.waitForNextMonth(ctx)
+		case err != nil:
+			d.logger.Error("sync failed", "error", err)
+			_ = notify.WaitForDuration(ctx, retryPause)
+			retryPause = min(2*retryPause, maxRetryPause)
+		default:
+			d.logger.Debug("round ended", "round", round)
+			afterRound, retryPause = round, minRetryPause
+		}
+	}
+	forecasts.Wait()
+	return errors.Join(d.client.Close(), d.lock.Close())
+}
+
+// runNextRound waits for a round after afterRound, performs it and returns its number.
+func (d *Daemon) runNextRound(ctx context.Context, afterRound uint64) (uint64, error) {
+	result, err := d.client.WaitForRound(ctx, afterRound)
+	if err != nil {
+		return 0, err
+	}
+	view := result.View
+	d.quota.observeBlockTime(view.GetWallTime())
+	d.metrics.round.Set(float64(view.GetRound().Number))
+	if !d.quota.hasRoomFor(0) {
+		return 0, errMonthlyLimit
+	}
+	d.updateLedgerClock(ctx, view)
+	hasPendingUpdate := d.resendPendingUpdate(ctx, view.GetRound().Number)
+	if round := view.GetRound(); round.IsSampled(d.GetPublicKey()) && !hasPendingUpdate && !d.files.hasReceipt(round.Number) {
+		d.recordOutcome(round.Number, d.contributeUpdate(ctx, view))
+		debug.FreeOSMemory()
+	}
+	d.sendDueReport(ctx)
+	d.checkPendingUpgrade(ctx)
+	if err := d.refreshModel(ctx); err != nil && ctx.Err() == nil {
+		d.logger.Warn("model refresh failed", "error", err)
+	}
+	if err := d.scoreCandidate(ctx); err != nil && ctx.Err() == nil {
+		d.logger.Warn("candidate scoring failed", "error", err)
+	}
+	if err := d.scrubNextReceipt(ctx); err != nil && ctx.Err() == nil {
+		d.logger.Warn("receipt repair failed", "error", err)
+	}
+	return view.GetRound().Number, nil
+}
+
+func (d *Daemon) waitForNextMonth(ctx context.Context) {
+	pause := d.quota.getTimeUntilNextMonth()
+	d.logger.Warn("monthly byte limit reached; pausing", "limit_bytes", d.config.MonthlyByteLimit, "pause", pause)
+	d.client.CloseIdleConnections()
+	_ = notify.WaitForDuration(ctx, pause)
+}
+
+func (d *Daemon) saveState() {
+	d.state.Usage = d.quota.getUsage()
+	d.metrics.monthBytes.Set(float64(d.state.Usage.Bytes))
+	if err := d.files.writeState(&d.state); err != nil {
+		d.logger.Error("saving the state failed", "error", err)
+	}
+}

@@ -1,0 +1,48 @@
+package unit
+
+import (
+	"context"
+
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/learning/tensor"
+	"github.com/ciderlane/fedledger/internal/learning/trainer"
+	"github.com/ciderlane/fedledger/internal/ledger/release"
+	"github.com/ciderlane/fedledger/internal/platform/vfs"
+)
+
+// compareRelease applies release.CompareLocally to the released model, in content. If the losses
+// cannot be measured, the verdict on the ledger stands.
+func (d *Daemon) compareRelease(ctx context.Context, view *client.View, content []byte) (lossRatio float64, isAccepted bool) {
+	// After a restart, LossRatio shows that a trainer command has declared the task before.
+	lossRatio = d.state.Model.LossRatio
+	if evaluator, canEvaluate := d.scorer.GetEvaluator(); evaluator == nil || !canEvaluate && lossRatio == 0 {
+		return 0, true
+	}
+	var releasedLoss, installedLoss float64
+	installed, err := vfs.ReadFile(d.config.FS, d.config.ModelPath)
+	if err == nil {
+		installedLoss, err = d.evaluateFile(ctx, view, installed)
+	}
+	if err == nil {
+		releasedLoss, err = d.evaluateFile(ctx, view, content)
+	}
+	if err != nil {
+		d.logger.Info("release not compared with the installed model", "cause", err)
+		return lossRatio, true
+	}
+	return release.CompareLocally(lossRatio, installedLoss, releasedLoss)
+}
+
+// evaluateFile uses exact readings, as a forecast does. A model can tell them from noisy ones,
+// and be wrong only on them.
+func (d *Daemon) evaluateFile(ctx context.Context, view *client.View, content []byte) (float64, error) {
+	config, err := d.client.GetConfig(ctx, view.GetState().Config)
+	if err != nil {
+		return 0, err
+	}
+	model, err := tensor.Parse(content)
+	if err != nil {
+		return 0, err
+	}
+	return d.scorer.ComputeLoss(ctx, view, config, trainer.Request{Model: model, Config: config.Parameters.TrainerConfig, IsLocal: true})
+}

@@ -1,0 +1,99 @@
+package unit
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"math"
+	"net"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/learning/trainer"
+	"github.com/ciderlane/fedledger/internal/learning/trainer/command"
+	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
+	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
+	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/internal/testing/mockstore"
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// laggingSource has three weeks of readings in UTC that end three hours before the clock.
+type laggingSource struct{ isStale atomic.Bool }
+
+func (s *laggingSource) LoadExactSeries(clock trainer.Clock) (*sensor.Series, error) {
+	if s.isStale.Load() {
+		return nil, fmt.Errorf("%w: sensor is stale", trainer.ErrNoData)
+	}
+	file := sensor.GenerateRecentSeries(1, 0, clock.Now.UTC().Add(-3*time.Hour)).FormatCSV()
+	series, _, err := sensor.Read(strings.NewReader(string(file)), sensor.Options{TimeZone: "UTC"})
+	return series, err
+}
+
+func (s *laggingSource) LoadTrainingSeries(clock trainer.Clock) (*sensor.Series, error) {
+	return s.LoadExactSeries(clock)
+}
+
+func (u *testUnit) waitForForecast(status string) (forecast forecastFile) {
+	u.Helper()
+	u.waitUntil("a forecast with status "+status, func() bool {
+		data, err := vfs.ReadFile(u.fs, "/unit/"+forecastFileName)
+		return err == nil && json.Unmarshal(data, &forecast) == nil && forecast.Status == status
+	})
+	return forecast
+}
+
+func TestForecastNeedsNoLink(t *testing.T) {
+	u, source, startTime := newTestUnit(t, mockstore.Options{}), &laggingSource{}, time.Now()
+	u.config.Source, u.config.Trainer = source, crowding.NewTrainer(source)
+	u.config.DialContext = func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed }
+	u.startDaemon()
+	hours := u.waitForForecast("ok").Hours
+	testutil.RequireEqual(t, "hour count", len(hours), forecastHours)
+	firstTime, err := time.Parse(time.RFC3339, hours[0].Start)
+	if err != nil || firstTime.Before(startTime.Truncate(time.Hour)) || firstTime.After(time.Now()) || hours[forecastHours-1].Count == nil {
+		t.Errorf("forecast is %+v with error %v, expected counts from the hour of %v", hours, err, startTime)
+	}
+}
+
+func TestTrainerCommandForecastsUntilTheSensorIsStale(t *testing.T) {
+	// The program predicts the index of each hour, counted from the end of the data.
+	const script = `cd "$0"; row_count=$(($(wc -l < trainer-counts.csv) - 1))
+if grep -q predict trainer-request.json; then result="\"predictions\": [$(yes null, | head -n $row_count) $(seq -s, 0 26)]"; else result='"no_data": true'; fi
+echo "{$result, \"tasks\": [\"predict\"]}" > trainer-result.json`
+	u, source, directory := newTestUnit(t, mockstore.Options{}), &laggingSource{}, t.TempDir()
+	program, err := command.New(command.Config{Arguments: []string{"sh", "-c", script, directory}, Source: source, WorkDirectory: directory})
+	testutil.RequireNoError(t, err)
+	u.config.Source, u.config.Trainer = source, program
+	u.startDaemon()
+	first := u.waitForForecast("ok").Hours[0]
+	testutil.RequireEqual(t, "first hour", first.Start, testchain.StartTime.ToTime().UTC().Truncate(time.Hour).Format(time.RFC3339))
+	testutil.RequireEqual(t, "first count", *first.Count, 3)
+	source.isStale.Store(true)
+	u.network.FinishRounds(1)
+	if forecast := u.waitForForecast("no_data"); len(forecast.Hours) != 0 || !strings.Contains(forecast.Reason, "stale") {
+		t.Errorf("forecast is %+v, expected no hours and the cause", forecast)
+	}
+}
+
+func TestPublishedLossHasAPermanentSecretFactor(t *testing.T) {
+	u := newTestUnit(t, mockstore.Options{})
+	u.config.Source = &laggingSource{}
+	u.startDaemon()
+	expected := sensor.DeriveNoiseKey(u.config.Key).MaskLoss(1)
+	for round := uint64(1); round <= 2; round++ {
+		u.waitForLog(fmt.Sprintf(`"update saved" round=%d`, round))
+		var receipt protocol.Receipt
+		data, err := vfs.ReadFile(u.fs, u.readStatus().LastReceiptPath)
+		testutil.RequireNoError(t, err)
+		testutil.RequireNoError(t, json.Unmarshal(data, &receipt))
+		if actual := receipt.Certificate.Envelope.Envelope.Loss.ToFloat(); actual != expected || math.Abs(float64(actual-1)) < 0.01 {
+			t.Errorf("round %d publishes the loss 1 as %v, expected %v", round, actual, expected)
+		}
+		u.network.FinishRounds(1)
+	}
+}

@@ -1,0 +1,33 @@
+package unit
+
+import (
+	"context"
+
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/learning/aggregate"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// lastCopyFileName holds the last downloaded 8-bit copy, from which the next one is a patch.
+const lastCopyFileName = "last-copy.bin"
+
+// downloadCopy returns the verified 8-bit copy that file names.
+func (d *Daemon) downloadCopy(ctx context.Context, file client.ModelFile, schema *protocol.Schema) ([]byte, error) {
+	if d.client.GetView().GetState().Version == protocol.Version1 {
+		return d.client.GetModel(ctx, file)
+	}
+	// No store knows the hash of a damaged copy, so like a missing one it causes a full download.
+	_, size, _ := aggregate.GetFileSizes(schema)
+	lastCopy, _ := d.files.readLimitedFile(lastCopyFileName, int64(size))
+	if file.Base = client.NewPatchBase(schema, lastCopy); file.Base != nil && file.Base.GetHash() == file.Hash {
+		return lastCopy, nil
+	}
+	data, err := d.client.GetModel(ctx, file)
+	if err != nil {
+		return nil, err
+	}
+	if err := d.files.WriteFile(lastCopyFileName, data); err != nil {
+		d.logger.Warn("saving the base of the next patch failed", "error", err)
+	}
+	return data, nil
+}

@@ -1,0 +1,159 @@
+package unit
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/learning/aggregate"
+	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// InstalledModel describes the file at Config.ModelPath.
+type InstalledModel struct {
+	// Source is the hash, on the ledger, of the model or of the 8-bit copy that was decoded.
+	Source protocol.Hash `json:"source"`
+	// FileHash is the SHA-256 of the file. It is zero in a record of release 0.1.0.
+	FileHash protocol.Hash `json:"file_hash"`
+	// Round is the round after which this was the model, as in "model get" and Config.PinnedRound.
+	Round    uint64 `json:"round"`
+	IsPinned bool   `json:"pinned"`
+	// RefreshTime is the block time at which the daemon next compares it with the ledger.
+	RefreshTime protocol.Timestamp `json:"refresh_time_ms"`
+	// DeclinedRound is a later released round whose model is worse at this stop, or zero.
+	DeclinedRound uint64 `json:"declined_round,omitzero"`
+	// LossRatio is the result of release.CompareLocally, or zero if no release has been compared.
+	LossRatio float64 `json:"loss_ratio,omitzero"`
+}
+
+func (d *Daemon) isModelExact() bool { return d.config.IsModelExact || d.config.PinnedRound != nil }
+
+// refreshModel installs the selected model if the installed one is due, damaged or another pin.
+func (d *Daemon) refreshModel(ctx context.Context) error {
+	view, installed, pinnedRound := d.client.GetView(), d.state.Model, d.config.PinnedRound
+	fileHash := d.hashFile(d.config.ModelPath)
+	isIntact := fileHash != protocol.Hash{} && fileHash == installed.FileHash
+	if !isIntact && installed.FileHash != (protocol.Hash{}) {
+		d.reportDamage(fmt.Errorf("%s has hash %s, expected %s", d.config.ModelPath, fileHash, installed.FileHash))
+	}
+	if pinnedRound != nil {
+		isIntact = isIntact && d.hashFile(d.files.GetPath(pinnedModelFileName)) == fileHash
+	}
+	isSelected := isIntact && installed.IsPinned == (pinnedRound != nil) && (pinnedRound == nil || installed.Round == *pinnedRound)
+	hasReleases := view.GetState().Version != protocol.Version1
+	if isSelected && (installed.IsPinned || !hasReleases && view.Head.Last.Header.Time < installed.RefreshTime) {
+		return nil
+	}
+	file, err := d.selectModelFile(ctx, view)
+	if err != nil {
+		return err
+	}
+	if isSelected && file.Hash == installed.Source {
+		d.recordModel(ctx, view, file, fileHash, installed.LossRatio)
+		return nil
+	}
+	// Operators override a unit's own comparison with a hold, or by releasing an earlier round.
+	release := &view.GetState().Release
+	canDecline := isSelected && release.Released.Round > installed.Round && !release.IsHeld
+	if canDecline && installed.DeclinedRound == release.Released.Round || isSelected && hasReleases && !d.waitForInstallSlot(ctx, view) {
+		return nil
+	}
+	content, err := d.downloadModel(ctx, file)
+	if err != nil {
+		return err
+	}
+	lossRatio, isAccepted := min(installed.LossRatio, 1), true // The operators' choice is the new reference.
+	if canDecline {
+		lossRatio, isAccepted = d.compareRelease(ctx, view, content)
+	}
+	if !isAccepted {
+		d.state.Model.DeclinedRound = release.Released.Round
+		d.logger.Info("release declined, because it is worse on this stop's held-out data", "round", release.Released.Round, "installed_round", installed.Round)
+		return nil
+	} else if err := ctx.Err(); canDecline && err != nil { // An interrupted comparison is repeated.
+		return err
+	}
+	return d.installModel(ctx, view, file, content, lossRatio)
+}
+
+func (d *Daemon) selectModelFile(ctx context.Context, view *client.View) (client.ModelFile, error) {
+	file, genesis := client.GetCopyFile(view.GetReleasedModel()), &d.config.Network.Genesis
+	switch pinnedRound := d.config.PinnedRound; {
+	case pinnedRound == nil && d.config.IsModelExact:
+		file = client.GetExactFile(view.GetReleasedModel())
+	case pinnedRound != nil && *pinnedRound == 0:
+		file = client.ModelFile{Hash: genesis.Model.Model, Config: protocol.HashValue(&genesis.Config)}
+	case pinnedRound != nil:
+		summary, err := d.client.GetSummary(ctx, *pinnedRound)
+		if err != nil {
+			return file, err
+		}
+		file = client.ModelFile{Hash: summary.Model.Model, Round: *pinnedRound, Config: summary.Config}
+	}
+	return file, nil
+}
+
+// downloadModel returns file as safetensors with the tensors of the schema.
+func (d *Daemon) downloadModel(ctx context.Context, file client.ModelFile) ([]byte, error) {
+	config, err := d.client.GetConfig(ctx, file.Config)
+	if err != nil {
+		return nil, err
+	}
+	for _, path := range []string{d.config.ModelPath, d.files.GetPath(pinnedModelFileName)} {
+		if d.hashFile(path) == file.Hash {
+			return vfs.ReadFile(d.config.FS, path)
+		}
+	}
+	if !d.isModelExact() {
+		model, err := d.loadCopy(ctx, file, &config.Schema)
+		if err != nil {
+			return nil, err
+		}
+		return model.Encode(), nil
+	}
+	size, _, _ := aggregate.GetFileSizes(&config.Schema)
+	if err := d.reserveBytes(size); err != nil {
+		return nil, err
+	}
+	return d.client.GetModel(ctx, file)
+}
+
+func (d *Daemon) installModel(ctx context.Context, view *client.View, file client.ModelFile, content []byte, lossRatio float64) error {
+	// After a power loss between the two files, an empty record causes a refresh, whereas the
+	// old record would describe a model that is gone.
+	d.state.Model = InstalledModel{}
+	d.saveState()
+	if err := vfs.WriteFileAtomic(d.config.FS, d.config.ModelPath, content); err != nil {
+		return err
+	}
+	d.addPermissions(d.config.ModelPath, modelPermissions)
+	if d.config.PinnedRound != nil { // A pin can outlast the retention of its model at the stores.
+		if err := d.files.WriteFile(pinnedModelFileName, content); err != nil {
+			return err
+		}
+	}
+	d.recordModel(ctx, view, file, protocol.HashBytes(content), lossRatio)
+	d.saveState()
+	d.logger.Info("model installed", "round", d.state.Model.Round, "source", file.Hash, "path", d.config.ModelPath)
+	return nil
+}
+
+func (d *Daemon) recordModel(ctx context.Context, view *client.View, file client.ModelFile, fileHash protocol.Hash, lossRatio float64) {
+	round := view.GetReleasedModel().Round
+	if d.config.PinnedRound != nil {
+		round = *d.config.PinnedRound
+	} else if foundRound, hasRound, err := d.client.FindModelRound(ctx, view, view.GetReleasedModel()); hasRound {
+		round = foundRound
+	} else { // Only protocol version 1 installs a replacement before its first round ends.
+		d.logger.Warn("pinned_round does not select the installed model by this number", "round", round, "error", err)
+	}
+	interval := d.config.ModelRefreshInterval
+	interval -= rand.N(interval/refreshJitterDivisor + 1)
+	d.state.Model = InstalledModel{
+		Source: file.Hash, FileHash: fileHash, Round: round, IsPinned: d.config.PinnedRound != nil,
+		RefreshTime: view.Head.Last.Header.Time.Add(protocol.NewMilliseconds(interval)), LossRatio: lossRatio,
+	}
+	d.metrics.modelRound.Set(float64(round))
+}

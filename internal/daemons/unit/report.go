@@ -1,0 +1,94 @@
+package unit
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"math/rand/v2"
+
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/learning/trainer"
+	"github.com/ciderlane/fedledger/internal/learning/update"
+	"github.com/ciderlane/fedledger/internal/platform/version"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// reporter decides when the unit tells the stores its release and last failure: after a start, when
+// it begins to fail or fails for another cause, and periodically. See journal/unit-reports.md.
+type reporter struct {
+	lastFailure protocol.UnitFailure
+	// isFailing is true if the last sampled round failed.
+	isFailing bool
+	dueRound  uint64
+	// retryRounds is zero unless the last report was undeliverable, as to stores of release 0.1.
+	retryRounds uint64
+}
+
+// classifyFailure returns the cause of err, with which a sampled round ended.
+func classifyFailure(err error) protocol.FailureCause {
+	_, isFileError := errors.AsType[*fs.PathError](err)
+	switch {
+	case errors.Is(err, errMonthlyLimit):
+		return protocol.CauseQuota
+	case errors.Is(err, trainer.ErrNoData):
+		return protocol.CauseData
+	case errors.Is(err, errTrainer), errors.Is(err, update.ErrZeroUpdate):
+		return protocol.CauseTrainer
+	case isFileError:
+		return protocol.CauseDisk
+	default:
+		return protocol.CauseLink
+	}
+}
+
+func (r *reporter) recordOutcome(round uint64, err error) {
+	if errors.Is(err, context.Canceled) || errors.Is(err, errNotActive) || errors.Is(err, client.ErrRefused) {
+		return // The unit has no fault.
+	}
+	if err != nil {
+		cause := classifyFailure(err)
+		if isNew := !r.isFailing || cause != r.lastFailure.Cause; isNew && r.retryRounds == 0 {
+			r.dueRound = 0
+		}
+		r.lastFailure = protocol.UnitFailure{Round: round, Cause: cause}
+	}
+	r.isFailing = err != nil
+}
+
+// scheduleNextReport draws the interval, so that units that started together do not report together.
+func (r *reporter) scheduleNextReport(round uint64, isDelivered bool) {
+	if isDelivered {
+		r.dueRound, r.retryRounds = round+protocol.UnitReportInterval-rand.Uint64N(protocol.UnitReportInterval/4), 0
+		return
+	}
+	r.retryRounds = min(max(1, 2*r.retryRounds), protocol.UnitReportInterval)
+	r.dueRound = round + r.retryRounds
+}
+
+func (d *Daemon) sendDueReport(ctx context.Context) {
+	round := d.client.GetView().GetRound().Number
+	if round < d.reporter.dueRound {
+		return
+	}
+	err := d.client.SubmitUnitReport(ctx, protocol.SignUnitReport(d.config.Network.ID, d.config.Key, protocol.UnitReport{
+		Round: round, Software: protocol.Software{Release: version.Get(), LatestVersion: protocol.LatestVersion}, LastFailure: d.reporter.lastFailure,
+	}))
+	d.reporter.scheduleNextReport(round, err == nil)
+	d.logger.Debug("unit report ended", "round", round, "next_round", d.reporter.dueRound, "error", err)
+}
+
+// checkPendingUpgrade warns, once per change of the governance object, of an upgrade that will stop this release.
+func (d *Daemon) checkPendingUpgrade(ctx context.Context) {
+	hash := d.client.GetView().GetState().Governance
+	if hash == d.checkedGovernance {
+		return
+	}
+	record, err := client.GetTypedObject[protocol.Governance](ctx, d.client, hash)
+	if err != nil {
+		return // The next round repeats the request.
+	}
+	d.checkedGovernance = hash
+	if err := record.Upgrade.CheckSupport(); err != nil {
+		d.logger.Warn("this unit needs a newer release", "error", err)
+	}
+}

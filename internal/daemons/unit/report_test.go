@@ -1,0 +1,99 @@
+package unit
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"testing"
+
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/learning/trainer"
+	"github.com/ciderlane/fedledger/internal/platform/durable"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/internal/testing/mockstore"
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+func TestUnitReportsItsStartAndEachNewFailureToThreeDepots(t *testing.T) {
+	u, bodies := newTestUnit(t, mockstore.Options{}), make(chan []byte, 100)
+	u.trainer.change = func(round uint64, _ *trainer.Result) error {
+		return map[uint64]error{2: trainer.ErrNoData, 3: trainer.ErrNoData, 4: errors.New("exit status 1")}[round]
+	}
+	u.setFaults(mockstore.Fault(func(_ http.ResponseWriter, request *http.Request, _ http.Handler) {
+		bodies <- testutil.RequireValue(io.ReadAll(request.Body))
+	}).RestrictTo(httpapi.PathUnitReports))
+	u.startDaemon()
+	for _, text := range []string{`report ended" round=1`, `report ended" round=2`, `no update saved" round=3`, `report ended" round=4`} {
+		u.waitForLog(text)
+		u.network.FinishRounds(1)
+	}
+	u.stop()
+	counts := map[protocol.UnitFailure]int{}
+	for range len(bodies) {
+		signed := testutil.RequireValue(protocol.Decode[protocol.SignedUnitReport](<-bodies))
+		testutil.RequireNoError(t, signed.Verify(u.network.Network.ID))
+		counts[signed.Report.LastFailure]++
+	}
+	testutil.RequireEqual(t, "reports", counts, map[protocol.UnitFailure]int{{}: 3, {Round: 2, Cause: protocol.CauseData}: 3, {Round: 4, Cause: protocol.CauseTrainer}: 3})
+}
+
+func TestFailureCauses(t *testing.T) {
+	for expected, err := range map[protocol.FailureCause]error{
+		protocol.CauseQuota:   fmt.Errorf("%w: %w", client.ErrUnavailable, errMonthlyLimit),
+		protocol.CauseTrainer: fmt.Errorf("%w: %w", errTrainer, &fs.PathError{Err: fs.ErrNotExist}),
+		protocol.CauseDisk:    &fs.PathError{Err: fs.ErrPermission},
+		protocol.CauseLink:    client.ErrRoundClosed,
+	} {
+		testutil.RequireEqual(t, err.Error(), classifyFailure(err), expected)
+	}
+}
+
+func TestUndeliverableReportsBackOff(t *testing.T) {
+	var r reporter
+	var rounds []uint64
+	for round := uint64(1); round < 1200; round++ {
+		if r.recordOutcome(round, []error{nil, errTrainer}[round%2]); round >= r.dueRound {
+			rounds = append(rounds, round)
+			r.scheduleNextReport(round, false)
+		}
+	}
+	testutil.RequireEqual(t, "rounds with an attempt", rounds, []uint64{1, 2, 4, 8, 16, 32, 64, 128, 256, 512, 800, 1088})
+}
+
+func TestUnitNamesTheReleaseThatAnUpgradeNeeds(t *testing.T) {
+	u := newTestUnit(t, mockstore.Options{})
+	u.network.Modify(func(ledger *testchain.Ledger) {
+		ledger.AppendNext(ledger.SignProposal(protocol.Action{Upgrade: &protocol.Upgrade{Version: 3}}))
+	})
+	u.startDaemon()
+	u.waitForLog("stops at its activation; install fedledger 0.3")
+	u.stop()
+	readFiles := func() (contents [][]byte) {
+		for _, name := range []string{"checkpoint.cbor", "checkpoint.backup.cbor", "receipts/1.json"} {
+			contents = append(contents, testutil.RequireValue(vfs.ReadFile(u.fs, "/unit/"+name)))
+		}
+		return contents
+	}
+	expected := readFiles()
+	u.setFaults(mockstore.RewriteValue(func(head *protocol.Head) { head.Last.Header.Version = 3 }).RestrictTo(httpapi.PathHead))
+	u.network.FinishRounds(1)
+	u.startDaemon()
+	u.waitForLog("the network runs version 3; install fedledger 0.3")
+	testutil.RequireEqual(t, "files", readFiles(), expected)
+}
+
+func TestFilesWithALaterLayoutAreNotDamage(t *testing.T) {
+	files := &directory{fs: vfs.NewCrashableMem(), path: "/"}
+	testutil.RequireNoError(t, files.WriteFile(pendingFileName, protocol.AppendFrame(nil, protocol.Encode([]any{3, "another", "layout"}))))
+	testutil.RequireNoError(t, files.WriteFile("receipt.json", []byte(`{"version": 1, "header": {"version": 3, "later_field": 1}}`)))
+	for _, err := range []error{files.checkPendingVersion(protocol.Hash{}), (&Daemon{files: files}).verifyReceiptFile("receipt.json")} {
+		if durable.IsDamage(err) || protocol.GetNewerVersion(err) != 3 {
+			t.Errorf("error is %v, expected a request for release 0.3", err)
+		}
+	}
+}

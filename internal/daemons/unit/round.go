@@ -1,0 +1,226 @@
+package unit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"runtime/debug"
+	"time"
+
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/learning/aggregate"
+	"github.com/ciderlane/fedledger/internal/learning/tensor"
+	"github.com/ciderlane/fedledger/internal/learning/trainer"
+	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
+	"github.com/ciderlane/fedledger/protocol"
+	"github.com/ciderlane/fedledger/training"
+)
+
+var (
+	errTooLittleTime = errors.New("too little time is left")
+	errNotActive     = errors.New("unit is not enrolled or is revoked")
+	errTrainer       = errors.New("trainer failed")
+)
+
+// recordOutcome logs and counts how a sampled round ended.
+func (d *Daemon) recordOutcome(round uint64, err error) {
+	d.reporter.recordOutcome(round, err)
+	outcome, level := "failed", slog.LevelWarn
+	switch {
+	case err == nil:
+		d.metrics.outcomes.WithLabelValues("saved").Inc()
+		d.logger.Info("update saved", "round", round)
+		return
+	case errors.Is(err, context.Canceled):
+		return
+	case errors.Is(err, trainer.ErrNoData), errors.Is(err, training.ErrZeroUpdate), errors.Is(err, errTooLittleTime), errors.Is(err, errMonthlyLimit):
+		outcome, level = "skipped", slog.LevelInfo
+	case errors.Is(err, errTrainer):
+		outcome = "trainer_failed"
+	case errors.Is(err, client.ErrRoundClosed):
+		outcome = "closed"
+	case errors.Is(err, client.ErrRefused), errors.Is(err, errNotActive):
+		outcome = "refused"
+	}
+	d.metrics.outcomes.WithLabelValues(outcome).Inc()
+	d.logger.Log(context.Background(), level, "no update saved", "round", round, "outcome", outcome, "cause", err)
+}
+
+// contributeUpdate downloads, trains and submits in the round of view.
+func (d *Daemon) contributeUpdate(ctx context.Context, view *client.View) error {
+	// The link may be down for a moment, so reads are repeated until the deadline.
+	untilDeadline, cancel := context.WithTimeout(ctx, d.client.GetTimeLeft())
+	defer cancel()
+	var config *protocol.Config
+	err := client.RetryWhileUnavailable(untilDeadline, func() (err error) {
+		config, err = d.client.GetConfig(ctx, view.GetState().Config)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if err := d.checkFeasibility(view, config); err != nil {
+		return err
+	}
+	base, err := d.downloadBaseModel(untilDeadline, view, &config.Schema)
+	if err != nil {
+		return err
+	}
+	if view.GetState().Version == protocol.Version1 && !d.config.SkipModelAfterTraining && !d.isModelExact() {
+		if err := d.installModel(ctx, view, view.GetTrainingFile(), base.Encode(), 0); err != nil {
+			d.logger.Warn("model installation failed", "error", err)
+		}
+	}
+	signed, err := d.trainUpdate(ctx, view, config, base)
+	if err != nil {
+		return err
+	}
+	signed.SetScore(d.config.Network.ID, d.config.Key, d.scorer.GetScore(view))
+	if !d.config.SkipModelAfterTraining && d.isModelExact() {
+		d.state.Model.RefreshTime = 0
+	}
+	if err := d.files.writePendingUpdate(signed); err != nil {
+		return fmt.Errorf("save the update before sending it: %w", err)
+	}
+	return d.submitPendingUpdate(ctx, signed)
+}
+
+// checkFeasibility reserves the bytes of the round, unless the unit cannot finish it.
+func (d *Daemon) checkFeasibility(view *client.View, config *protocol.Config) error {
+	if view.GetState().Units == d.refusingRegistry {
+		return errNotActive
+	}
+	timeLeft, transferDuration := d.client.GetTimeLeft(), d.downloadDuration+d.uploadDuration
+	if d.client.GetView().GetRound().Number != view.GetRound().Number || timeLeft <= transferDuration {
+		// The estimates decay, so that one slow round does not exclude the unit forever.
+		d.downloadDuration, d.uploadDuration = d.downloadDuration*3/4, d.uploadDuration*3/4
+		return fmt.Errorf("%w: %v, but the transfers need %v", errTooLittleTime, timeLeft, transferDuration)
+	}
+	_, quantizedSize, _ := aggregate.GetFileSizes(&config.Schema)
+	return d.reserveBytes(quantizedSize + config.Schema.GetBlobSize())
+}
+
+// reserveBytes durably charges the monthly limit before a transfer.
+func (d *Daemon) reserveBytes(payloadBytes int) error {
+	if err := d.quota.reserveBytes(payloadBytes); err != nil || d.config.MonthlyByteLimit == 0 {
+		return err
+	}
+	d.saveState()
+	return nil
+}
+
+func (d *Daemon) downloadBaseModel(ctx context.Context, view *client.View, schema *protocol.Schema) (*tensor.Model, error) {
+	var data []byte
+	err := client.RetryWhileUnavailable(ctx, func() (err error) {
+		startTime, startBytes := time.Now(), d.client.GetTraffic().ReceivedBytes
+		data, err = d.downloadCopy(ctx, view.GetTrainingFile(), schema)
+		d.downloadDuration, d.downloadSize = time.Since(startTime), int(d.client.GetTraffic().ReceivedBytes-startBytes)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return training.DecodeModel(schema, data)
+}
+
+// estimateUploadDuration assumes a symmetric link. A small download shows its latency, not its rate.
+func estimateUploadDuration(uploadSize, downloadSize int, downloadDuration time.Duration) time.Duration {
+	const minMeasuredSize = 64 << 10
+	return time.Duration(float64(downloadDuration) * float64(max(uploadSize, minMeasuredSize)) / float64(max(downloadSize, minMeasuredSize)))
+}
+
+// trainUpdate runs the trainer for the time that the upload leaves, and signs the result.
+func (d *Daemon) trainUpdate(ctx context.Context, view *client.View, config *protocol.Config, base *tensor.Model) (*client.Update, error) {
+	round, uploadDuration := view.GetRound(), d.uploadDuration
+	if uploadDuration == 0 { // An estimate takes at most half of the time, so it never prevents a measurement.
+		uploadDuration = min(estimateUploadDuration(config.Schema.GetBlobSize(), d.downloadSize, d.downloadDuration), d.client.GetTimeLeft()/2)
+	}
+	margin := min(maxUploadMargin, config.Parameters.RoundPeriod.ToDuration()/10)
+	timeLeft := d.client.GetTimeLeft() - uploadDuration - margin
+	if timeLeft <= 0 {
+		d.uploadDuration = d.uploadDuration * 3 / 4
+		return nil, fmt.Errorf("%w: the upload needs %v", errTooLittleTime, uploadDuration+margin)
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeLeft)
+	defer cancel()
+	// Each stage leaves garbage of the size of the model. Releasing its pages between the stages
+	// keeps the peak at the live data of one stage, even if the next one cannot reuse them.
+	debug.FreeOSMemory()
+	result, err := d.config.Trainer.Train(ctx, training.NewRequest(view, config, base, timeLeft))
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errTrainer, err)
+	}
+	if d.config.Source != nil {
+		result.Loss = sensor.DeriveNoiseKey(d.config.Key).MaskLoss(result.Loss)
+	}
+	debug.FreeOSMemory()
+	blob, err := training.EncodeUpdate(config, base, result.Model, round, d.GetPublicKey())
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errTrainer, err)
+	}
+	return client.NewUpdate(d.config.Network.ID, d.config.Key, round, blob, result.Loss), nil
+}
+
+// submitPendingUpdate submits the saved update, and deletes it once its outcome is known.
+func (d *Daemon) submitPendingUpdate(ctx context.Context, signed *client.Update) error {
+	view, startTime := d.client.GetView(), time.Now()
+	var timeLeft time.Duration
+	if signed.Envelope.Envelope.Round == view.GetRound().Number {
+		timeLeft = d.client.GetTimeLeft()
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*timeLeft+minOutcomeTimeout)
+	defer cancel()
+	receipt, err := d.client.Submit(ctx, d.config.Key, signed)
+	switch code := protocol.GetErrorCode(err); {
+	case err == nil:
+		d.uploadDuration = time.Since(startTime)
+		if err := d.files.writeReceipt(receipt); err != nil {
+			return fmt.Errorf("update is saved, but its receipt could not be stored: %w", err)
+		}
+	case errors.Is(err, client.ErrRoundClosed):
+		// The upload needs more than it had, so the next one starts earlier or not at all.
+		d.uploadDuration = max(d.uploadDuration, min(time.Since(startTime), timeLeft)*5/4)
+	case !errors.Is(err, client.ErrRefused):
+		return err
+	case code == protocol.CodeUnknownUnit || code == protocol.CodeRevokedUnit:
+		d.refusingRegistry = view.GetState().Units
+	}
+	if removeErr := d.files.removePendingUpdate(); removeErr != nil {
+		d.logger.Warn("deleting the pending update failed", "error", removeErr)
+	}
+	return err
+}
+
+// resendPendingUpdate finishes the update that a restart or an outage interrupted, and reports
+// whether it belongs to currentRound.
+func (d *Daemon) resendPendingUpdate(ctx context.Context, currentRound uint64) bool {
+	data, err := d.files.ReadFile(pendingFileName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false
+	}
+	var signed *client.Update
+	if err == nil {
+		signed, err = parsePendingUpdate(d.config.Network.ID, data)
+	}
+	if err == nil && signed.Envelope.Envelope.Unit != d.GetPublicKey() {
+		err = errors.New("update belongs to another key")
+	}
+	if err != nil {
+		d.logger.Warn("discarding an unusable pending update", "error", errors.Join(err, d.files.removePendingUpdate()))
+		return false
+	}
+	round := signed.Envelope.Envelope.Round
+	if d.files.hasReceipt(round) {
+		return round == currentRound
+	}
+	if round == currentRound {
+		err = d.reserveBytes(int(signed.Size))
+	}
+	if err == nil {
+		err = d.submitPendingUpdate(ctx, signed)
+	}
+	d.recordOutcome(round, err)
+	return round == currentRound
+}

@@ -1,0 +1,356 @@
+// Package engine is the logic of a validator: it runs one consensus instance per height,
+// and adds pending entries, heartbeats, block sync, the restart rule and checkpoints.
+//
+// An Engine has no goroutines, clock or I/O except reads from Storage, and is not safe
+// for concurrent use. Its caller runs this loop:
+//
+//	engine.Receive(now, peerKey, message) // any number of inputs
+//	engine.Submit(now, depotIndex, entries)
+//	ready, err := engine.Step(now)
+//	// fsync the writes of ready, transmit ready.Sends, wait for input or ready.Wakeup
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/ledger/chain"
+	"github.com/ciderlane/fedledger/internal/ledger/consensus"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// Config holds the dependencies of an Engine.
+type Config struct {
+	Key     *protocol.PrivateKey
+	Scheme  consensus.SignatureScheme
+	Storage Storage
+	// VerifyEntry checks the signatures of submitted and proposed entries.
+	VerifyEntry chain.EntryVerifier
+	// SigningRecord is the stored record of Key after CoverLedger, or the zero value if there is none.
+	SigningRecord SigningRecord
+	// Records holds the consensus records that are stored with SigningRecord, in write order.
+	Records [][]byte
+	// Nonce must differ from that of every earlier start.
+	Nonce Nonce
+	// BootstrapPeers are sources of blocks in addition to the roster, until the validator
+	// has caught up.
+	BootstrapPeers []Peer
+	// GetLocalTimeOffset, which may be nil, returns the time offset for as long as the state has none.
+	GetLocalTimeOffset func() time.Duration
+}
+
+// Engine is the state machine of one validator.
+type Engine struct {
+	config   Config
+	verifier consensus.Verifier
+	chain    *chain.Chain
+	clock    ledgerClock
+	// clockReading is the last reading of the local clocks, and now the same with the ledger time.
+	clockReading, now consensus.Instant
+
+	// The fields of this group are replaced at each commit.
+	snapshot *chain.Snapshot
+	// lastCommit is the certificate of the block of snapshot.
+	lastCommit protocol.VoteCertificate
+	// depotIndex is the index of config.Key in the validator set, or -1.
+	depotIndex        int
+	heightStart       time.Duration
+	heartbeatInterval time.Duration
+	instance          *consensus.Instance
+	application       *application
+	backlog           backlog
+
+	// durableHeight is the height of the last block in Storage.
+	durableHeight uint64
+	peers         peerTable
+	pool          pool
+	forwarding    forwarding
+	latency       latencyWindow
+	sync          syncState
+	restart       restartState
+	checkpoints   checkpointState
+
+	ready Ready
+	// err is the first failure of Storage or of an invariant. It ends the engine.
+	err error
+}
+
+// New restores an engine from config.Storage.
+func New(config Config, now consensus.Instant) (*Engine, error) {
+	loadedChain, err := config.Storage.LoadChain()
+	if err != nil {
+		return nil, fmt.Errorf("load chain: %w", err)
+	}
+	snapshot := loadedChain.GetSnapshot()
+	e := &Engine{
+		config:        config,
+		verifier:      consensus.Verifier{NetworkID: snapshot.NetworkID, Scheme: config.Scheme},
+		chain:         loadedChain,
+		clockReading:  now,
+		now:           now,
+		durableHeight: snapshot.Header.Height,
+		pool:          newPool(),
+		forwarding:    forwarding{receiveTime: -consensus.Never},
+		restart:       restartState{record: config.SigningRecord},
+		checkpoints:   newCheckpointState(config.Storage.GetCheckpoint(), snapshot.Header.Height),
+	}
+	lastBlock, err := e.readBlock(e.durableHeight)
+	if err != nil {
+		return nil, err
+	}
+	if err := e.decodeStoredRecords(); err != nil {
+		return nil, fmt.Errorf("decode consensus records: %w", err)
+	}
+	e.startHeight(&lastBlock.Certificate)
+	e.refreshPeers()
+	return e, e.err
+}
+
+func (e *Engine) readBlock(height uint64) (*protocol.CommittedBlock, error) {
+	data, err := e.config.Storage.GetEncodedBlock(height)
+	if err != nil {
+		return nil, fmt.Errorf("read block %d: %w", height, err)
+	}
+	return protocol.Decode[protocol.CommittedBlock](data)
+}
+
+// Receive handles a message that passed DecodeMessage, from the authenticated sender.
+func (e *Engine) Receive(now consensus.Instant, sender protocol.PublicKey, message *Message) {
+	e.setTime(now)
+	source := e.peers.byKey[sender]
+	if source == nil {
+		return
+	}
+	source.lastMessageTime = now.Monotonic
+	switch {
+	case message.Consensus != nil:
+		e.receiveConsensusMessage(source, message.Consensus)
+	case message.Heartbeat != nil:
+		source.heartbeat, source.height = *message.Heartbeat, message.Heartbeat.Height
+	case len(message.Entries) > 0:
+		if depotIndex, isMember := e.snapshot.Validators.Keys.FindDepot(sender); isMember {
+			e.Submit(now, depotIndex, message.Entries)
+			e.forwarding.receiveTime = now.Monotonic
+		}
+	case message.SyncRequest > 0:
+		source.requestedHeight = message.SyncRequest
+	case len(message.Blocks) > 0:
+		e.receiveBlocks(source, message.Blocks)
+	case message.CheckpointRequest > 0 && source.responseBudget.GetDelay(now.Monotonic) == 0:
+		e.answerCheckpointRequest(source, message.CheckpointRequest)
+	case message.Checkpoint != nil:
+		e.receiveCheckpoint(source, message.Checkpoint)
+	case message.RestartRequest != nil && source.responseBudget.GetDelay(now.Monotonic) == 0:
+		e.answerRestartRequest(source, *message.RestartRequest)
+	case message.RestartResponse != nil:
+		e.receiveRestartResponse(source, message.RestartResponse)
+	}
+}
+
+func (e *Engine) receiveConsensusMessage(source *peer, message *consensus.Message) {
+	height := message.GetHeight()
+	if signed := message.GetSignedVote(); signed != nil && height > 0 {
+		source.height = max(source.height, height-1)
+		source.rememberVote(signed)
+	}
+	switch nextHeight := e.getHeight() + 1; {
+	case height > nextHeight:
+		source.bufferFutureMessage(message)
+	case height == nextHeight:
+		if depotIndex, isMember := e.snapshot.Validators.Keys.FindDepot(source.Key); isMember {
+			e.instance.Receive(depotIndex, message)
+		}
+	case message.BlockRequest != nil:
+		source.requestedHeight = height
+	}
+}
+
+// Step applies all rules and returns the effects of the calls since the previous Step.
+func (e *Engine) Step(now consensus.Instant) (*Ready, error) {
+	e.setTime(now)
+	e.ready.Wakeup = consensus.Never
+	e.refreshPeers()
+	e.signCheckpoints()
+	e.supportUpgrade(now)
+	e.runConsensus()
+	e.forwardEntries()
+	e.sendHeartbeats()
+	e.serveBlocks()
+	e.requestBlocks()
+	e.requestCheckpoints()
+	e.queueCheckpointWrite()
+	e.queueRecordWrite()
+	if len(e.ready.Commits) > 0 {
+		// The next Step signs the checkpoints of the blocks that this one makes durable.
+		e.ready.Wakeup = now.Monotonic
+	}
+	if e.err != nil {
+		return nil, e.err
+	}
+	ready := e.ready
+	e.ready, e.durableHeight = Ready{}, e.getHeight()
+	return &ready, nil
+}
+
+// runConsensus ticks the instance, and those of the next heights while they commit.
+func (e *Engine) runConsensus() {
+	for e.err == nil {
+		e.advanceStart()
+		proposeTime, dueTime := e.computeSchedule()
+		wakeup := e.instance.Tick(consensus.Conditions{
+			Now:          e.now,
+			CanSign:      e.getMode() == ModeVoting,
+			ProposeTime:  proposeTime,
+			DueTime:      dueTime,
+			StaleLeaders: e.listStaleLeaders(),
+			ShortTimer:   e.computeShortTimer(),
+		})
+		e.collectOutput()
+		committed := e.instance.GetCommitted()
+		if committed == nil {
+			e.scheduleWakeup(wakeup)
+			return
+		}
+		if proposalTime, isKnown := e.instance.GetProposalTime(); isKnown {
+			e.latency.addSample(e.now.Monotonic - proposalTime)
+		}
+		e.commitBlock(e.application.results[committed.Certificate.Vote.Block], &committed.Certificate)
+	}
+}
+
+func (e *Engine) collectOutput() {
+	output := e.instance.TakeOutput()
+	for _, record := range output.Records {
+		e.ready.Records = append(e.ready.Records, protocol.Encode(record))
+		e.restart.hasUnwrittenVote = e.restart.hasUnwrittenVote || record.GetSignedVote() != nil
+	}
+	for _, send := range output.Sends {
+		recipients := make([]protocol.PublicKey, 0, send.To.Len())
+		for depotIndex := range send.To.All() {
+			recipients = append(recipients, e.snapshot.Validators.Keys[depotIndex])
+		}
+		e.ready.Sends = append(e.ready.Sends, Send{To: recipients, Message: &Message{Consensus: send.Message}})
+	}
+	e.ready.Equivocations = append(e.ready.Equivocations, output.Equivocations...)
+}
+
+// commitBlock applies the block of the next height, whether consensus or sync decided it.
+func (e *Engine) commitBlock(result *chain.Result, certificate *protocol.VoteCertificate) {
+	e.collectOutput()
+	e.advanceRecovery()
+	isSameState := result.Snapshot.State == e.snapshot.State
+	e.chain.Commit(result)
+	e.ready.Commits = append(e.ready.Commits, Commit{Result: result, Certificate: certificate})
+	e.startHeight(certificate)
+	e.backlog = backlog{entryCount: len(result.Block.Entries)}
+	e.discardRecords(result)
+	e.pool.removeEntries(func(entry *protocol.Entry) bool {
+		if isSameState && entry.Update != nil { // Nothing else can have made it invalid.
+			return e.chain.HasUpdate(entry.Update.Envelope.Envelope.Unit)
+		}
+		return e.chain.CheckEntry(entry, e.getNextBlockTime()) != nil
+	})
+	for _, source := range e.peers.list {
+		for _, message := range source.takeFutureMessages(e.getHeight() + 1) {
+			e.receiveConsensusMessage(source, message)
+		}
+	}
+}
+
+func (e *Engine) startHeight(lastCommit *protocol.VoteCertificate) {
+	e.snapshot, e.lastCommit, e.heightStart = e.chain.GetSnapshot(), *lastCommit, e.now.Monotonic
+	e.depotIndex, _ = e.snapshot.Validators.Keys.FindDepot(e.config.Key.GetPublicKey())
+	e.setTime(e.clockReading) // The block may have changed the time offset.
+	parameters := &e.snapshot.Config.Parameters
+	e.heartbeatInterval = min(parameters.ViewTimeout.ToDuration()/heartbeatsPerTimeout, maxHeartbeatInterval)
+	e.application = &application{engine: e, results: map[protocol.Hash]*chain.Result{}}
+	e.instance = consensus.NewInstance(consensus.Config{
+		Verifier:      e.verifier,
+		Application:   e.application,
+		Key:           e.config.Key,
+		Validators:    &e.snapshot.Validators.Keys,
+		Parent:        &e.snapshot.Header,
+		ViewTimeout:   parameters.ViewTimeout.ToDuration(),
+		RetryInterval: e.getRetryInterval(),
+		MaxClockSkew:  parameters.MaxClockSkew,
+	})
+	e.restoreRecords()
+}
+
+// GetSnapshot returns the state after the last committed block.
+func (e *Engine) GetSnapshot() *chain.Snapshot { return e.snapshot }
+
+// GetStatus describes the engine.
+func (e *Engine) GetStatus() Status {
+	status := Status{
+		Mode:              e.getMode(),
+		Height:            e.getHeight(),
+		View:              e.instance.GetView(),
+		Leader:            e.instance.GetLeader(),
+		LivePeerCount:     (e.listOtherValidators() &^ e.listStalePeers()).Len(),
+		PendingEntryCount: e.pool.getEntryCount(),
+		CheckpointSize:    e.checkpoints.getLatestSize(),
+	}
+	status.IsReady = status.Mode == ModeVoting && status.LivePeerCount+1 >= protocol.Quorum
+	return status
+}
+
+func (e *Engine) getHeight() uint64 { return e.snapshot.Header.Height }
+
+func (e *Engine) getRetryInterval() time.Duration { return heartbeatsPerRetry * e.heartbeatInterval }
+
+func (e *Engine) scheduleWakeup(wakeup time.Duration) { e.ready.Wakeup = min(e.ready.Wakeup, wakeup) }
+
+// hasElapsed reports whether deadline is reached, and otherwise schedules a wakeup.
+func (e *Engine) hasElapsed(deadline time.Duration) bool {
+	if e.now.Monotonic < deadline {
+		e.scheduleWakeup(deadline)
+	}
+	return e.now.Monotonic >= deadline
+}
+
+func (e *Engine) sendMessage(recipient protocol.PublicKey, message *Message) {
+	e.ready.Sends = append(e.ready.Sends, Send{To: []protocol.PublicKey{recipient}, Message: message})
+}
+
+// sendResponse answers a request of source other than one for blocks.
+func (e *Engine) sendResponse(source *peer, message *Message) {
+	source.responseBudget.RecordBytes(len(protocol.Encode(message)))
+	e.sendMessage(source.Key, message)
+}
+
+func (e *Engine) broadcastMessage(message *Message) {
+	e.ready.Sends = append(e.ready.Sends, Send{To: e.peers.keys, Message: message})
+}
+
+func (e *Engine) recordFailure(err error) { e.err = errors.Join(e.err, err) }
+
+// application connects one consensus instance to the chain.
+type application struct {
+	engine *Engine
+	// results holds the result of each valid block, by block hash.
+	results map[protocol.Hash]*chain.Result
+}
+
+func (a *application) BuildBlock(blockTime protocol.Timestamp, proposer int) *protocol.Block {
+	e := a.engine
+	result := e.chain.Build(e.pool.listEntries(protocol.MaxBlockEntries, consensus.Never, consensus.Never), blockTime, proposer, e.config.Key)
+	if result.Block.Header.Version > protocol.LatestVersion {
+		return nil
+	}
+	a.results[result.Snapshot.BlockHash] = result
+	return result.Block
+}
+
+func (a *application) ValidateBlock(block *protocol.Block, isCertified bool) error {
+	verifyEntry := a.engine.config.VerifyEntry
+	if isCertified {
+		verifyEntry = chain.TrustEntrySignatures
+	}
+	result, err := a.engine.chain.Verify(block, verifyEntry)
+	if err == nil {
+		a.results[result.Snapshot.BlockHash] = result
+	}
+	return err
+}

@@ -1,0 +1,233 @@
+package engine
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/ledger/consensus"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// Peer is a validator with which messages are exchanged.
+type Peer struct {
+	Key     protocol.PublicKey
+	Address string
+}
+
+// peer is the state kept for one Peer. Every field is bounded, and none is verified.
+type peer struct {
+	Peer
+	lastMessageTime time.Duration
+	heartbeat       Heartbeat
+	// height is the committed height that the peer claims.
+	height uint64
+	// votes holds the latest votes that the peer sent, as evidence for its restart.
+	votes             []consensus.SignedVote
+	futureMessages    []*consensus.Message
+	futureCheckpoints []*protocol.SignedCheckpoint
+	restartResponse   *RestartResponse
+
+	// requestedHeight is the first height of an unanswered sync request, or 0.
+	requestedHeight uint64
+	// servedSize counts the block bytes sent. Each heartbeat subtracts syncBytesPerHeartbeat.
+	servedSize int
+	// The budgets are separate, so that a long sync does not delay the restart rule.
+	blockBudget, responseBudget Budget
+	// syncDuration is the time spent waiting for blocks from this peer.
+	syncDuration time.Duration
+}
+
+// appendBounded appends element and drops the oldest elements beyond maxLength.
+func appendBounded[T any](queue []T, element T, maxLength int) []T {
+	queue = append(queue, element)
+	return slices.Delete(queue, 0, max(len(queue)-maxLength, 0))
+}
+
+func (p *peer) rememberVote(signed *consensus.SignedVote) {
+	if !slices.Contains(p.votes, *signed) {
+		p.votes = appendBounded(p.votes, *signed, maxEvidenceVotes/2)
+	}
+}
+
+func (p *peer) bufferFutureMessage(message *consensus.Message) {
+	if message.Block != nil || message.BlockRequest != nil {
+		return
+	}
+	p.futureMessages = appendBounded(p.futureMessages, message, maxFutureMessages)
+	proposalCount := 0
+	for index, buffered := range slices.Backward(p.futureMessages) {
+		if buffered.Proposal == nil {
+			continue
+		}
+		if proposalCount++; proposalCount > maxFutureProposals {
+			p.futureMessages = slices.Delete(p.futureMessages, index, index+1)
+			return
+		}
+	}
+}
+
+// takeFutureMessages removes the buffered messages up to height, and returns those of height.
+func (p *peer) takeFutureMessages(height uint64) (messages []*consensus.Message) {
+	p.futureMessages = slices.DeleteFunc(p.futureMessages, func(message *consensus.Message) bool {
+		if message.GetHeight() == height {
+			messages = append(messages, message)
+		}
+		return message.GetHeight() <= height
+	})
+	return messages
+}
+
+// peerTable holds the other validators of the roster, recently retired validators and
+// the bootstrap peers.
+type peerTable struct {
+	list  []*peer
+	keys  []protocol.PublicKey
+	byKey map[protocol.PublicKey]*peer
+	// The fields of this group are the inputs from which the table was built.
+	rosterHash        protocol.Hash
+	retiredHeights    []uint64
+	hasBootstrapPeers bool
+
+	heartbeatTime time.Duration
+	lastHeartbeat Heartbeat
+}
+
+// refreshPeers rebuilds the table if its inputs changed. A key keeps its state.
+func (e *Engine) refreshPeers() {
+	table, retiredHeights := &e.peers, e.listRetiredHeights()
+	hasBootstrapPeers := !e.restart.isFinished && len(e.config.BootstrapPeers) > 0
+	if table.rosterHash == e.snapshot.State.Roster && slices.Equal(table.retiredHeights, retiredHeights) && table.hasBootstrapPeers == hasBootstrapPeers {
+		return
+	}
+	// The first address of a key is used, and the local roster may be years old.
+	var candidates []Peer
+	if hasBootstrapPeers {
+		candidates = slices.Clone(e.config.BootstrapPeers)
+	}
+	candidates = appendRoster(candidates, e.snapshot.Roster)
+	for _, height := range retiredHeights {
+		if roster, err := e.readRoster(height); err == nil {
+			candidates = appendRoster(candidates, roster)
+		}
+	}
+	previous := table.byKey
+	table.rosterHash, table.retiredHeights, table.hasBootstrapPeers = e.snapshot.State.Roster, retiredHeights, hasBootstrapPeers
+	table.list, table.keys, table.byKey, e.ready.Peers = nil, nil, map[protocol.PublicKey]*peer{}, nil
+	for _, candidate := range candidates {
+		if candidate.Key == e.config.Key.GetPublicKey() || table.byKey[candidate.Key] != nil {
+			continue
+		}
+		state := previous[candidate.Key]
+		if state == nil {
+			state = &peer{}
+		}
+		state.Peer = candidate
+		table.list, table.keys, table.byKey[candidate.Key] = append(table.list, state), append(table.keys, candidate.Key), state
+		e.ready.Peers = append(e.ready.Peers, candidate)
+	}
+}
+
+func appendRoster(peers []Peer, roster *protocol.Roster) []Peer {
+	for depotIndex := range roster {
+		peers = append(peers, Peer{Key: roster[depotIndex].ValidatorKey, Address: roster[depotIndex].Endpoints.ValidatorAddress})
+	}
+	return peers
+}
+
+// listRetiredHeights returns the last height of each earlier validator set that is
+// still a peer.
+func (e *Engine) listRetiredHeights() (heights []uint64) {
+	history := e.config.Storage.GetValidatorHistory()
+	for epoch := len(history) - 1; epoch >= max(1, len(history)-maxRetiredEpochs); epoch-- {
+		changeHeight := history[epoch].ChangeHeight
+		if e.durableHeight < changeHeight+retiredPeerHeights || slices.Contains(e.config.Storage.ListMissingTransitionSizes(), changeHeight+1) {
+			heights = append(heights, changeHeight-1)
+		}
+	}
+	return heights
+}
+
+func (e *Engine) readRoster(height uint64) (*protocol.Roster, error) {
+	block, err := e.readBlock(height)
+	if err != nil {
+		return nil, err
+	}
+	state, err := readObject[protocol.State](e.config.Storage, block.Block.Header.State)
+	if err != nil {
+		return nil, err
+	}
+	return readObject[protocol.Roster](e.config.Storage, state.Roster)
+}
+
+func readObject[T any](storage Storage, hash protocol.Hash) (*T, error) {
+	data, err := storage.GetObject(hash)
+	if err != nil {
+		return nil, err
+	}
+	return protocol.Decode[T](data)
+}
+
+// findValidator returns the state of the current validator with depotIndex, or nil.
+func (e *Engine) findValidator(depotIndex int) *peer {
+	return e.peers.byKey[e.snapshot.Validators.Keys[depotIndex]]
+}
+
+func (e *Engine) listOtherValidators() protocol.DepotSet {
+	if e.depotIndex < 0 {
+		return protocol.AllDepots
+	}
+	return protocol.AllDepots.Remove(e.depotIndex)
+}
+
+func (e *Engine) isSilent(source *peer) bool {
+	return e.now.Monotonic-source.lastMessageTime > heartbeatsUntilStale*e.heartbeatInterval
+}
+
+// listStalePeers returns the validators that are silent, far behind or not voting.
+func (e *Engine) listStalePeers() (stale protocol.DepotSet) {
+	for depotIndex := range e.listOtherValidators().All() {
+		source := e.findValidator(depotIndex)
+		if source == nil || e.isSilent(source) || !source.heartbeat.IsVoting || max(e.getHeight(), maxLeaderLag)-maxLeaderLag > source.height {
+			stale = stale.Add(depotIndex)
+		}
+	}
+	return stale
+}
+
+// listStaleLeaders returns the validators that this validator and three live peers find
+// stale. With more than two stale peers it returns none: no quorum is in reach, and
+// skipping every leader would pass through views without any timer.
+func (e *Engine) listStaleLeaders() (leaders protocol.DepotSet) {
+	stale := e.listStalePeers()
+	if stale.Len() > protocol.MaxFaultyDepots {
+		return 0
+	}
+	for leader := range stale.All() {
+		reportCount := 0
+		for depotIndex := range (e.listOtherValidators() &^ stale).All() {
+			if e.findValidator(depotIndex).heartbeat.Stale.Contains(leader) {
+				reportCount++
+			}
+		}
+		if reportCount >= protocol.WeakQuorum {
+			leaders = leaders.Add(leader)
+		}
+	}
+	return leaders
+}
+
+// sendHeartbeats sends a heartbeat once per interval, and when voting starts or stops.
+func (e *Engine) sendHeartbeats() {
+	table, isVoting := &e.peers, e.getMode() == ModeVoting
+	if !e.hasElapsed(table.heartbeatTime) && isVoting == table.lastHeartbeat.IsVoting {
+		return
+	}
+	heartbeat := Heartbeat{Height: e.getHeight(), IsVoting: isVoting, Stale: e.listStalePeers()}
+	table.lastHeartbeat, table.heartbeatTime = heartbeat, e.now.Monotonic+e.heartbeatInterval
+	e.scheduleWakeup(table.heartbeatTime)
+	e.broadcastMessage(&Message{Heartbeat: &heartbeat})
+	e.sendRestartRequests()
+	for _, source := range table.list {
+		source.servedSize = max(source.servedSize-syncBytesPerHeartbeat, 0)
+	}
+}

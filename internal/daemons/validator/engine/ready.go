@@ -1,0 +1,98 @@
+package engine
+
+import (
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/ledger/chain"
+	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
+	"github.com/ciderlane/fedledger/internal/ledger/consensus"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// Storage reads what the writes of earlier Ready values have made durable. Old blocks may be
+// absent or damaged, so a failed read on behalf of a peer only leaves that peer without an answer.
+type Storage interface {
+	checkpoint.HashReader
+	// LoadChain returns the chain after the last block.
+	LoadChain() (*chain.Chain, error)
+	// GetEncodedBlock returns the encoded protocol.CommittedBlock of height.
+	GetEncodedBlock(height uint64) ([]byte, error)
+	GetObject(hash protocol.Hash) ([]byte, error)
+	GetValidatorHistory() checkpoint.ValidatorHistory
+	// GetCheckpoint returns the largest checkpoint, or nil.
+	GetCheckpoint() *protocol.SignedCheckpoint
+	// GetTransitionCheckpoint returns the checkpoint of size if it ends with a change of
+	// validator set, or nil.
+	GetTransitionCheckpoint(size uint64) *protocol.SignedCheckpoint
+	// ListMissingTransitionSizes returns the sizes of the validator changes of version 1 that have
+	// no checkpoint yet, in ascending order. Readers of release 0.1 accept no other proof.
+	ListMissingTransitionSizes() []uint64
+}
+
+// Commit is a decided block with its certificate.
+type Commit struct {
+	Result      *chain.Result
+	Certificate *protocol.VoteCertificate
+}
+
+// Send is a message with its recipients. Delivery is best effort.
+type Send struct {
+	To      []protocol.PublicKey
+	Message *Message
+}
+
+// Ready holds the effects of one Step. The caller must make its writes durable before it
+// transmits Sends, publishes a commit or calls the engine again. If a write fails, it must
+// discard the engine.
+type Ready struct {
+	// Commits and Checkpoints are one atomic write to Storage.
+	Commits     []Commit
+	Checkpoints []*protocol.SignedCheckpoint
+	// SigningRecord, unless nil, and Records are a second atomic write. It comes after the first,
+	// or a power loss could leave a quorum abstaining at a height that none of them has stored.
+	// Records follow the stored ones, or replace them if AbstainThrough or IsComplete changes.
+	SigningRecord *SigningRecord
+	Records       [][]byte
+
+	Sends []Send
+	// Peers replaces the list of peers unless it is nil.
+	Peers         []Peer
+	Equivocations []consensus.Equivocation
+	// Wakeup is the monotonic time at which Step must run even without input.
+	Wakeup time.Duration
+}
+
+// HasLedgerWrites reports whether Commits or Checkpoints is not empty.
+func (r *Ready) HasLedgerWrites() bool { return len(r.Commits)+len(r.Checkpoints) > 0 }
+
+// Mode tells whether a validator votes, or why it does not.
+type Mode string
+
+// Modes.
+const (
+	// ModeStarting waits for four peers and catches up with them.
+	ModeStarting Mode = "starting"
+	// ModeRecovering has an old or empty disk, and waits for five peers with intact records.
+	ModeRecovering Mode = "recovering"
+	// ModeAbstaining passes the heights at which it may have voted before it lost its disk
+	// or its ledger.
+	ModeAbstaining Mode = "abstaining"
+	// ModeObserving has a key that is retired or not yet in the validator set.
+	ModeObserving Mode = "observing"
+	ModeVoting    Mode = "voting"
+)
+
+// Status describes an engine after a Step.
+type Status struct {
+	Mode Mode
+	// Height is the height of the last committed block; View and Leader belong to the next.
+	Height uint64
+	View   uint64
+	Leader int
+	// LivePeerCount is the number of other validators that vote and are not stale.
+	LivePeerCount     int
+	PendingEntryCount int
+	CheckpointSize    uint64
+	// IsReady is true if this validator votes and, with it, a quorum is live.
+	IsReady bool
+}

@@ -1,0 +1,152 @@
+package engine
+
+import (
+	"slices"
+
+	"github.com/ciderlane/fedledger/internal/ledger/consensus"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+type restartState struct {
+	record SigningRecord
+	// freshHeight, unless 0, is a committed height that had no commit certificate when the
+	// recovery began.
+	freshHeight uint64
+	// storedRecords holds the decoded Config.Records.
+	storedRecords []*consensus.Message
+	// hasUnwrittenVote is true if Ready.Records holds a proposal or a vote.
+	hasUnwrittenVote bool
+	isFinished       bool
+}
+
+func (e *Engine) getMode() Mode {
+	switch {
+	case e.depotIndex < 0:
+		return ModeObserving
+	case !e.restart.record.IsComplete:
+		if _, intactCount := e.countResponses(e.getHeight()); intactCount < protocol.Quorum && !e.hasFreshHeight() {
+			return ModeRecovering
+		}
+		return ModeAbstaining
+	case !e.restart.isFinished:
+		return ModeStarting
+	case e.getHeight() < e.restart.record.AbstainThrough:
+		return ModeAbstaining
+	default:
+		return ModeVoting
+	}
+}
+
+// sendRestartRequests asks each validator until its response counts. A repeated request
+// lets a peer correct a response that does not count. Validators that were silent or not
+// yet known when voting began are still asked, because they may prove that the disk is old.
+func (e *Engine) sendRestartRequests() {
+	for depotIndex := range e.listOtherValidators().All() {
+		source := e.findValidator(depotIndex)
+		if source != nil && (source.restartResponse == nil || !e.restart.record.IsComplete && !source.restartResponse.HasIntactRecord) {
+			e.sendMessage(source.Key, &Message{RestartRequest: new(e.config.Nonce)})
+		}
+	}
+}
+
+func (e *Engine) answerRestartRequest(source *peer, nonce Nonce) {
+	response := &RestartResponse{
+		Nonce:           nonce,
+		Commit:          e.lastCommit,
+		HasIntactRecord: e.hasIntactRecord(),
+		Votes:           slices.Clone(source.votes),
+	}
+	if depotIndex, isMember := e.snapshot.Validators.Keys.FindDepot(source.Key); isMember {
+		votes := e.instance.ListVotes(depotIndex)
+		response.Votes = append(response.Votes, votes[max(len(votes)-maxEvidenceVotes/2, 0):]...)
+	}
+	e.sendResponse(source, &Message{RestartResponse: response})
+}
+
+func (e *Engine) receiveRestartResponse(source *peer, response *RestartResponse) {
+	if response.Nonce != e.config.Nonce || e.restart.isFinished && source.restartResponse != nil {
+		return
+	}
+	source.restartResponse = response
+	source.height = max(source.height, response.Commit.Vote.Height)
+	votes := slices.Clone(response.Votes)
+	for _, signed := range consensus.ExtractVotes(&response.Commit) {
+		votes = append(votes, signed)
+	}
+	if e.restart.record.IsComplete && slices.ContainsFunc(votes, e.isUnrecordedVote) {
+		e.restart.isFinished = false
+		e.storeSigningRecord(SigningRecord{})
+	}
+}
+
+// isUnrecordedVote reports whether signed proves that the disk is old. After voting has
+// begun, a late response proves that only for heights that are not committed.
+func (e *Engine) isUnrecordedVote(signed consensus.SignedVote) bool {
+	coveredHeight := max(e.config.SigningRecord.AbstainThrough, e.restart.record.IncompleteThrough)
+	if e.restart.isFinished {
+		coveredHeight = max(coveredHeight, e.getHeight())
+	}
+	return signed.Vote.Height > coveredHeight && !e.isStoredVote(&signed.Vote) && !e.instance.HasSigned(&signed.Vote) &&
+		e.verifier.IsVoteValid(e.config.Key.GetPublicKey(), &signed)
+}
+
+// countResponses counts the validators of the next height whose responses state at most
+// maxHeight. A false height can therefore only delay that one response.
+func (e *Engine) countResponses(maxHeight uint64) (responseCount, intactCount int) {
+	for depotIndex := range e.listOtherValidators().All() {
+		source := e.findValidator(depotIndex)
+		if source == nil || source.restartResponse == nil || source.restartResponse.Commit.Vote.Height > maxHeight {
+			continue
+		}
+		responseCount++
+		if source.restartResponse.HasIntactRecord {
+			intactCount++
+		}
+	}
+	return responseCount, intactCount
+}
+
+// hasFreshHeight reports whether the recovery has found its height in the current epoch.
+func (e *Engine) hasFreshHeight() bool {
+	return e.restart.freshHeight > e.snapshot.Validators.ChangeHeight
+}
+
+// advanceStart ends the start once the validator has caught up with enough peers: four, or after
+// a recovery five with intact records.
+func (e *Engine) advanceStart() {
+	state := &e.restart
+	if state.isFinished || e.depotIndex < 0 {
+		return
+	}
+	responseCount, intactCount := e.countResponses(e.getHeight())
+	if e.hasFreshHeight() && intactCount >= protocol.Quorum {
+		e.storeSigningRecord(SigningRecord{IsComplete: true, IncompleteThrough: state.freshHeight, AbstainThrough: state.freshHeight})
+		state.freshHeight = 0
+	}
+	state.isFinished = state.record.IsComplete && responseCount >= protocol.Quorum-1
+}
+
+// advanceRecovery runs before the block of the next height is applied. It looks for a height that
+// had no commit certificate when the recovery began, because the key cannot have voted above it.
+//
+// The signers of a certificate had stored the parent block, and they share an honest validator
+// with any five responders of the same set. So five responses below the parent's height prove
+// that no certificate existed. Responses of any other set prove nothing about this height.
+//
+// A retired key that leaks between two of those responses would be a third false one. A second
+// round of requests therefore confirms that the set was still in force after the last of them.
+func (e *Engine) advanceRecovery() {
+	parentHeight := e.getHeight()
+	if e.restart.record.IsComplete || e.hasFreshHeight() || parentHeight == 0 {
+		return
+	}
+	if _, intactCount := e.countResponses(parentHeight - 1); intactCount < protocol.Quorum {
+		return
+	}
+	nextNonce := protocol.HashBytes(e.config.Nonce[:])
+	e.restart.freshHeight, e.config.Nonce = parentHeight+1, Nonce(nextNonce[:])
+	for _, source := range e.peers.list {
+		source.restartResponse = nil
+	}
+	e.sendRestartRequests()
+}

@@ -1,0 +1,89 @@
+package engine
+
+import (
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/ledger/consensus"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// forwarding remembers the last time that entries were forwarded to a leader.
+type forwarding struct {
+	height, view uint64
+	retryTime    time.Duration
+	// receiveTime is when a peer last forwarded entries. Its short timer runs from then, so the
+	// updates that were pending by then wait for no batch.
+	receiveTime time.Duration
+}
+
+func (e *Engine) getNextBlockTime() protocol.Timestamp {
+	return max(e.snapshot.Header.Time+1, e.now.Wall)
+}
+
+// computeSchedule returns the monotonic times from which the leader proposes a new
+// block, and from which the view timer runs.
+func (e *Engine) computeSchedule() (proposeTime, dueTime time.Duration) {
+	round := &e.snapshot.State.Round
+	dueTime = e.heightStart + IdleBlockInterval
+	batchInterval := e.snapshot.Config.Parameters.MinBlockInterval.ToDuration()
+	latestBatchEnd := consensus.Never
+	switch {
+	case round.Phase == protocol.PhaseGenesis, round.Phase == protocol.PhaseOpen && e.getNextBlockTime() >= round.Deadline:
+		dueTime = e.heightStart
+	case round.Phase == protocol.PhaseOpen:
+		deadline := e.now.ToMonotonic(round.Deadline)
+		dueTime = min(dueTime, deadline)
+		// The closing block holds no updates, so batching must not delay one past the deadline.
+		latestBatchEnd = deadline - batchInterval
+	}
+	proposeTime = dueTime
+	if len(e.pool.urgent) > 0 || len(e.pool.updates) > 0 && e.pool.updates[0].arrivalTime <= e.forwarding.receiveTime {
+		proposeTime = e.heightStart
+	} else if len(e.pool.updates) > 0 {
+		// Counting from the last commit would need twice the interval for the same number of blocks.
+		proposeTime = min(proposeTime, latestBatchEnd, e.pool.updates[0].arrivalTime+batchInterval)
+	}
+	return proposeTime, min(dueTime, max(proposeTime, e.computeForwardTime()))
+}
+
+// computeForwardTime returns the time at which the oldest pending entry is overdue.
+// Stores submit to all validators, so the leader normally has an entry already, and
+// only overdue entries are forwarded.
+func (e *Engine) computeForwardTime() time.Duration {
+	forwardTime := consensus.Never
+	if len(e.pool.updates) > 0 {
+		forwardTime = e.pool.updates[0].arrivalTime + e.snapshot.Config.Parameters.MinBlockInterval.ToDuration() + e.getForwardDelay()
+	}
+	if len(e.pool.urgent) > 0 {
+		forwardTime = min(forwardTime, e.pool.urgent[0].arrivalTime+e.getForwardDelay())
+	}
+	return forwardTime
+}
+
+// forwardEntries sends the oldest overdue entries to each new leader, so that an entry
+// known to one honest validator reaches the next honest leader. If the leader does not
+// react, the other validators get the oldest entry, which starts their view timers.
+func (e *Engine) forwardEntries() {
+	leader := e.instance.GetLeader()
+	if e.depotIndex < 0 || leader == e.depotIndex || !e.hasElapsed(e.computeForwardTime()) {
+		return
+	}
+	isRetry := e.forwarding.height == e.getHeight() && e.forwarding.view == e.instance.GetView()
+	if isRetry && !e.hasElapsed(e.forwarding.retryTime) {
+		return
+	}
+	e.forwarding = forwarding{height: e.getHeight(), view: e.instance.GetView(), retryTime: e.now.Monotonic + e.getRetryInterval()}
+	arrivalLimit := e.now.Monotonic - e.getForwardDelay()
+	entries := e.pool.listEntries(maxForwardedEntries, arrivalLimit, arrivalLimit-e.snapshot.Config.Parameters.MinBlockInterval.ToDuration())
+	size := 0
+	for index := range entries {
+		if size += len(protocol.Encode(&entries[index])); size > protocol.MaxBlockEntriesSize {
+			entries = entries[:index]
+			break
+		}
+	}
+	e.sendMessage(e.snapshot.Validators.Keys[leader], &Message{Entries: entries})
+	if isRetry {
+		e.broadcastMessage(&Message{Entries: entries[:1]})
+	}
+}

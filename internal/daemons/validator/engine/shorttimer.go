@@ -1,0 +1,73 @@
+package engine
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/ledger/consensus"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// The view timeout must cover the worst network, so a hostile leader could hold each of its blocks
+// for that long. While clients wait for a block, a leader gets only what recent blocks needed.
+
+// latencyWindow holds the times from proposal to commit of the latest blocks, oldest first.
+type latencyWindow struct{ samples []time.Duration }
+
+func (w *latencyWindow) addSample(latency time.Duration) {
+	w.samples = appendBounded(w.samples, latency, protocol.DepotCount)
+}
+
+// getMedian returns a latency within the range of honest leaders, who propose most of any seven
+// blocks. isKnown is false while half of the window is empty.
+func (w *latencyWindow) getMedian() (latency time.Duration, isKnown bool) {
+	if len(w.samples) <= protocol.DepotCount/2 {
+		return 0, false
+	}
+	var buffer [protocol.DepotCount]time.Duration
+	sorted := append(buffer[:0], w.samples...)
+	slices.Sort(sorted)
+	return sorted[protocol.DepotCount/2], true
+}
+
+// backlog is the number of entries for which the leader of view gets more time: those of the
+// previous block, which it may still be storing, or those pending when the short timer started.
+type backlog struct {
+	view       uint64
+	entryCount int
+}
+
+// getBaseTimeout returns the short timeout of an empty block.
+func (e *Engine) getBaseTimeout() time.Duration {
+	if latency, isKnown := e.latency.getMedian(); isKnown {
+		return max(latencyFactor*latency, e.heartbeatInterval/2)
+	}
+	return e.snapshot.Config.Parameters.ViewTimeout.ToDuration()
+}
+
+// getForwardDelay returns the time after which an entry that was due counts as overdue.
+func (e *Engine) getForwardDelay() time.Duration {
+	return min(e.heartbeatInterval, e.getBaseTimeout()/2)
+}
+
+// computeShortTimer returns a timer that runs from the deadline of the open round, or from the
+// time at which the leader has been sent an overdue entry. Idle blocks have none.
+func (e *Engine) computeShortTimer() (timer consensus.ShortTimer) {
+	timer.StartTime = e.computeForwardTime()
+	if round := &e.snapshot.State.Round; round.Phase == protocol.PhaseOpen {
+		timer.StartTime = min(timer.StartTime, e.now.ToMonotonic(round.Deadline))
+		// A distant validator must be able to reveal its seed, even if entries are always pending.
+		if quarter := (round.Deadline - round.OpenTime) / 4; e.now.Wall >= round.Deadline-2*quarter && e.now.Wall < round.Deadline-quarter {
+			timer.ExemptLeaders = e.snapshot.ListDueSeedProposers()
+		}
+	}
+	if !e.hasElapsed(timer.StartTime) {
+		return consensus.ShortTimer{}
+	}
+	if view := e.instance.GetView(); view != e.backlog.view {
+		e.backlog = backlog{view: view, entryCount: max(e.backlog.entryCount, e.pool.getEntryCount())}
+	}
+	viewTimeout := e.snapshot.Config.Parameters.ViewTimeout.ToDuration()
+	timer.Timeout = min(viewTimeout, e.getBaseTimeout()+viewTimeout*time.Duration(e.backlog.entryCount)/entriesPerViewTimeout)
+	return timer
+}

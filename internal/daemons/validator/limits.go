@@ -1,0 +1,54 @@
+package validator
+
+import (
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/daemons/validator/engine"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// Limits on connections.
+const (
+	// maxConnections admits the feeds and submissions of 16 stores per depot.
+	maxConnections = 2048
+	// maxFeedsPerDepot lets each store of a depot replace a dead feed.
+	maxFeedsPerDepot = 4 * protocol.MaxStoresPerDepot
+	// feedBytesPerSecond limits the blocks that each store of another depot gets after feedBurstSize.
+	feedBytesPerSecond = 2 << 20
+	feedBurstSize      = 2 * protocol.MaxBlockSize
+	// streamStallTimeout is the silence after which a peer stream is dialed again. It
+	// bounds the wait for TCP's retransmission timer after a partition.
+	streamStallTimeout = 2500 * time.Millisecond
+	// streamKeepAliveInterval is the longest silence of a live peer stream.
+	streamKeepAliveInterval = 500 * time.Millisecond
+	// minRedialDelay doubles after each failure, up to maxRedialDelay.
+	minRedialDelay = 20 * time.Millisecond
+	maxRedialDelay = time.Second
+)
+
+// Limits on queues. A full send queue drops messages, which the engine repeats; a full
+// input queue blocks only the connections of its own source.
+const (
+	maxSendQueueLength = 1024
+	maxSendQueueSize   = 3 * engine.MaxMessageSize
+	// maxInputQueueSize limits the decoded input of one source that awaits the engine. A
+	// message counts as at least minInputSize, which limits the work per source and step.
+	maxInputQueueSize = 2 * engine.MaxMessageSize
+	minInputSize      = maxInputQueueSize / 64
+	// inputQueueLength holds the full share of each peer and of each depot's stores.
+	inputQueueLength = 64 * 4 * protocol.DepotCount
+)
+
+// Limits on entries.
+const (
+	// maxEntrySize limits one frame of httpapi.PathEntries.
+	maxEntrySize = protocol.MaxProposalSize + 1<<10
+	// A request is verified and passed to the engine in batches of at most
+	// maxEntryBatchLength entries. A batch also ends once it has maxEntrySize bytes.
+	maxEntryBatchLength = 256
+	// maxSubmissionsPerDepot limits the concurrent requests to httpapi.PathEntries; further
+	// ones wait.
+	maxSubmissionsPerDepot = 8
+	// verificationCacheLength covers the updates of the largest sample.
+	verificationCacheLength = protocol.MaxSampleSize + 1
+)

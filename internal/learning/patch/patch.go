@@ -1,0 +1,136 @@
+// Package patch encodes a segment of a model's 8-bit copy as its difference from an earlier copy.
+//
+// A patch is never hashed or signed. The receiver applies it and verifies the resulting segment
+// against the ledger like any other, so stores need not agree on a compressor's output, and a
+// transfer can continue at another store, with or without patches.
+//
+// The patch of a segment consists of differences modulo 256 from a prediction:
+//
+//	exact   the bytes outside blocks, predicted by the base
+//	scales  the whole scale of each block that overlaps the segment, predicted by the base
+//	values  the values in the segment, predicted by the base's weights at the new scale
+//
+// docs/model-formats.md specifies the bytes.
+package patch
+
+import (
+	"iter"
+	"slices"
+	"sort"
+
+	"github.com/ciderlane/fedledger/internal/learning/aggregate"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+const (
+	scaleSize = 4
+	blockSize = scaleSize + protocol.ChunkLength
+	// MaxSize limits the patch of a segment: its bytes, their codes, two more scales and the headers.
+	MaxSize = protocol.SegmentSize + protocol.SegmentSize/codesPerByte + 2*scaleSize + streamCount*streamHeaderSize
+)
+
+// Indexes of the streams.
+const (
+	exactStream = iota
+	scaleStream
+	valueStream
+	escapeStream
+	streamCount
+)
+
+// Base is the copy from which patches start. It is immutable and safe for concurrent use.
+type Base struct {
+	hash    protocol.Hash
+	content []byte
+	tensors []aggregate.QuantizedTensor
+}
+
+// NewBase returns the base for patches to copies under schema. The caller has verified content
+// against hash. Any content of their size gives right results; a similar copy gives small patches.
+func NewBase(schema *protocol.Schema, hash protocol.Hash, content []byte) (*Base, error) {
+	if _, size, _ := aggregate.GetFileSizes(schema); len(content) != size {
+		return nil, protocol.Errorf(protocol.CodeSizeMismatch, "base of a patch has %d bytes, expected %d", len(content), size)
+	}
+	return &Base{hash: hash, content: content, tensors: aggregate.ListQuantizedTensors(schema)}, nil
+}
+
+// GetHash returns the SHA-256 of the copy.
+func (b *Base) GetHash() protocol.Hash { return b.hash }
+
+// span is a range of a copy whose bytes belong to one stream.
+type span struct{ streamIndex, start, end int }
+
+// listSpans covers the range from start to end. Values follow the span of their scale, which may
+// lie outside the range.
+func (b *Base) listSpans(start, end int) iter.Seq[span] {
+	return func(yield func(span) bool) {
+		tensors := b.tensors[sort.Search(len(b.tensors), func(index int) bool { return b.tensors[index].End > start }):]
+		for offset := start; offset < end; {
+			next := span{exactStream, offset, end}
+			if len(tensors) > 0 && offset < tensors[0].Start {
+				next.end = min(end, tensors[0].Start)
+			} else if len(tensors) > 0 {
+				blockStart := offset - (offset-tensors[0].Start)%blockSize
+				if !yield(span{scaleStream, blockStart, blockStart + scaleSize}) {
+					return
+				}
+				next = span{valueStream, min(end, max(offset, blockStart+scaleSize)), min(end, blockStart+blockSize, tensors[0].End)}
+				if next.end == tensors[0].End {
+					tensors = tensors[1:]
+				}
+			}
+			if offset = next.end; !yield(next) {
+				return
+			}
+		}
+	}
+}
+
+// AppendPatch appends to output the patch of a segment of target, which has the size of the base.
+func (b *Base) AppendPatch(output, target []byte, segmentIndex int) []byte {
+	offset, size := protocol.LocateSegment(len(b.content), segmentIndex)
+	buffers := encoderBuffers.Get().(*encoderBuffer)
+	defer encoderBuffers.Put(buffers)
+	streams, predictions := &buffers.streams, predictor{base: b.content}
+	for current := range b.listSpans(offset, offset+size) {
+		actual, stream := target[current.start:current.end], streams[current.streamIndex]
+		streams[current.streamIndex] = slices.Grow(stream, len(actual))[:len(stream)+len(actual)]
+		subtractBytes(streams[current.streamIndex][len(stream):], actual, predictions.predictSpan(current))
+		predictions.recordSpan(current, actual)
+	}
+	streams[valueStream], streams[escapeStream] = packCodes(streams[valueStream], streams[escapeStream])
+	for index, stream := range streams {
+		output, streams[index] = appendStream(output, stream, &buffers.scratch), stream[:0]
+	}
+	return output
+}
+
+// ApplyPatch fills segment from patch, which may be hostile. The caller verifies the result.
+func (b *Base) ApplyPatch(segment, patch []byte, segmentIndex int) (err error) {
+	offset, size := protocol.LocateSegment(len(b.content), segmentIndex)
+	if offset < 0 || size != len(segment) {
+		return protocol.Errorf(protocol.CodeSizeMismatch, "copy of %d bytes has no segment %d of %d bytes", len(b.content), segmentIndex, len(segment))
+	}
+	var streams [streamCount][]byte
+	for index := range streams {
+		if streams[index], patch, err = readStream(patch); err != nil {
+			return err
+		}
+	}
+	if streams[valueStream], err = unpackCodes(streams[valueStream], streams[escapeStream]); err != nil {
+		return err
+	}
+	predictions := predictor{base: b.content}
+	for current := range b.listSpans(offset, offset+size) {
+		stream, spanSize := streams[current.streamIndex], current.end-current.start
+		if len(stream) < spanSize {
+			return protocol.Errorf(protocol.CodeMalformed, "stream %d of the patch of segment %d is too short", current.streamIndex, segmentIndex)
+		}
+		actual := stream[:spanSize]
+		streams[current.streamIndex] = stream[spanSize:]
+		addBytes(actual, predictions.predictSpan(current))
+		predictions.recordSpan(current, actual)
+		copy(segment[max(0, current.start-offset):], actual[min(spanSize, max(0, offset-current.start)):])
+	}
+	return nil
+}

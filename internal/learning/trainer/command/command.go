@@ -1,0 +1,250 @@
+// Package command runs an external program, in any language, as a trainer.
+//
+// The program finds the path of a JSON request in the environment variable
+// FEDLEDGER_REQUEST. It performs the request's task on the model at base_model_path, writes
+// result_path, and exits with status 0. docs/training.md specifies the contract.
+//
+// One program runs at a time, and each trainer needs its own work directory.
+package command
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/ciderlane/fedledger/internal/learning/tensor"
+	"github.com/ciderlane/fedledger/internal/learning/trainer"
+	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
+)
+
+// A request to train has format version 1, which every trainer supports. The other tasks need version 2.
+const (
+	trainingVersion = 1
+	contractVersion = 2
+)
+
+// Tasks. A request to train names none.
+const (
+	taskTrain    = ""
+	taskEvaluate = "evaluate"
+	taskPredict  = "predict"
+)
+
+const requestVariable = "FEDLEDGER_REQUEST"
+
+// Config describes a trainer command.
+type Config struct {
+	// Arguments holds the program and its arguments. No shell interprets them.
+	Arguments []string
+	// Source provides the series that the program receives: with noise, except for Predict.
+	Source sensor.Source
+	// DataPath replaces a nil Source, for data that is no sensor file. It is passed to the program
+	// as an absolute path, and may be empty.
+	DataPath string
+	// WorkDirectory holds the files of a round while the program runs. It is created if needed.
+	WorkDirectory string
+	// Stderr receives the standard output and standard error of the program. Nil discards them.
+	Stderr io.Writer
+}
+
+// requestFile is the JSON request.
+type requestFile struct {
+	Version          int     `json:"version"`
+	Task             string  `json:"task,omitempty"`
+	HorizonHours     int     `json:"horizon_hours,omitempty"`
+	Round            uint64  `json:"round"`
+	SecondsLeft      float64 `json:"seconds_left"`
+	Config           string  `json:"config"`
+	DataPath         string  `json:"data_path,omitempty"`
+	LogCountsPath    string  `json:"log_counts_path,omitempty"`
+	BaseModelPath    string  `json:"base_model_path"`
+	TrainedModelPath string  `json:"trained_model_path"`
+	ResultPath       string  `json:"result_path"`
+
+	// series, unless nil, replaces that of Config.Source.
+	series *sensor.Series
+	// isLocal is Request.IsLocal of an evaluation.
+	isLocal bool
+}
+
+// Trainer runs a program once for each call. It implements trainer.Trainer and trainer.Evaluator.
+type Trainer struct {
+	config      Config
+	requestPath string
+	// template holds the fields of the request that are the same in every round.
+	template requestFile
+	// canEvaluate and canPredict hold the tasks of the program's latest result.
+	canEvaluate, canPredict atomic.Bool
+	// workLock guards the work directory.
+	workLock *semaphore.Weighted
+}
+
+// New fails if the program does not exist.
+func New(config Config) (*Trainer, error) {
+	if len(config.Arguments) == 0 || config.WorkDirectory == "" {
+		return nil, errors.New("trainer command needs a program and a work directory")
+	}
+	if _, err := exec.LookPath(config.Arguments[0]); err != nil {
+		return nil, fmt.Errorf("trainer command: %w", err)
+	}
+	var err error
+	if config.WorkDirectory, err = filepath.Abs(config.WorkDirectory); err != nil {
+		return nil, err
+	}
+	template := requestFile{
+		Version:          trainingVersion,
+		BaseModelPath:    filepath.Join(config.WorkDirectory, "trainer-base.safetensors"),
+		TrainedModelPath: filepath.Join(config.WorkDirectory, "trainer-trained.safetensors"),
+		ResultPath:       filepath.Join(config.WorkDirectory, "trainer-result.json"),
+	}
+	if config.Source != nil {
+		template.DataPath, template.LogCountsPath = filepath.Join(config.WorkDirectory, countsFileName), filepath.Join(config.WorkDirectory, logCountsFileName)
+	} else if config.DataPath != "" {
+		if template.DataPath, err = filepath.Abs(config.DataPath); err != nil {
+			return nil, err
+		}
+	}
+	return &Trainer{config: config, requestPath: filepath.Join(config.WorkDirectory, "trainer-request.json"), template: template, workLock: semaphore.NewWeighted(1)}, nil
+}
+
+// Train implements trainer.Trainer.
+func (t *Trainer) Train(ctx context.Context, request *trainer.Request) (trained *trainer.Result, err error) {
+	err = t.runTask(ctx, request, t.template, func(result *resultFile, baseSize int) error {
+		model, err := readTrainedModel(t.template.TrainedModelPath, request.Model, getMaxTrainedModelSize(baseSize))
+		if err != nil {
+			return fmt.Errorf("trainer command returned an invalid model: %w", err)
+		}
+		trained = &trainer.Result{Model: model, Loss: *result.Loss}
+		return nil
+	})
+	return trained, err
+}
+
+// CanEvaluate implements trainer.Evaluator.
+func (t *Trainer) CanEvaluate() bool { return t.canEvaluate.Load() }
+
+// Evaluate implements trainer.Evaluator.
+func (t *Trainer) Evaluate(ctx context.Context, request *trainer.Request) (loss float64, err error) {
+	content := t.template
+	content.Version, content.Task, content.isLocal = contractVersion, taskEvaluate, request.IsLocal
+	err = t.runTask(ctx, request, content, func(result *resultFile, _ int) error {
+		loss = result.getHeldOutLoss()
+		return nil
+	})
+	return loss, err
+}
+
+// CanPredict reports whether the program's latest result declared the task of Predict.
+func (t *Trainer) CanPredict() bool { return t.canPredict.Load() }
+
+// Predict returns a count, or NaN, for each hour of the data and for horizonHours after it.
+func (t *Trainer) Predict(ctx context.Context, request *trainer.Request, horizonHours int) (predictions []float64, err error) {
+	content := t.template
+	content.Version, content.Task, content.HorizonHours = contractVersion, taskPredict, horizonHours
+	err = t.runTask(ctx, request, content, func(result *resultFile, _ int) error {
+		predictions = result.listPredictions()
+		return nil
+	})
+	return predictions, err
+}
+
+// runTask runs the program, and calls readOutput with a valid result while its files exist.
+func (t *Trainer) runTask(ctx context.Context, request *trainer.Request, content requestFile, readOutput func(result *resultFile, baseSize int) error) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, request.TimeLeft)
+	defer cancel()
+	if err := t.workLock.Acquire(ctx, 1); err != nil {
+		return fmt.Errorf("wait for the previous run of the trainer command: %w", err)
+	}
+	defer t.workLock.Release(1)
+	// Files that survived a power loss must not pass for the output of this round.
+	if err := t.removeFiles(); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, t.removeFiles()) }()
+	if err := t.writeSeries(request.Clock, &content); err != nil {
+		return err
+	}
+	// The caller and baseFile each leave garbage of the size of the model, which would add to the peak.
+	debug.FreeOSMemory()
+	baseFile := request.Model.Encode()
+	baseSize := len(baseFile)
+	if err := t.writeInput(request, content, baseFile); err != nil {
+		return fmt.Errorf("write the input of the trainer command: %w", err)
+	}
+	debug.FreeOSMemory()
+	err = runProcessGroup(ctx, t.config.Arguments, requestVariable+"="+t.requestPath, t.config.Stderr)
+	if errors.Is(err, context.DeadlineExceeded) {
+		return fmt.Errorf("trainer command exceeded its timeout of %v and was killed: %w", request.TimeLeft.Round(time.Millisecond), err)
+	} else if err != nil {
+		return err
+	}
+	result, err := t.readResult(content.Task)
+	if err != nil {
+		return err
+	}
+	return readOutput(result, baseSize)
+}
+
+func (t *Trainer) removeFiles() error {
+	return errors.Join(os.RemoveAll(t.requestPath), os.RemoveAll(t.template.BaseModelPath),
+		os.RemoveAll(t.template.TrainedModelPath), os.RemoveAll(t.template.ResultPath), t.removeSeries())
+}
+
+func (t *Trainer) writeInput(request *trainer.Request, content requestFile, baseFile []byte) error {
+	content.Round, content.SecondsLeft, content.Config = request.Round, request.TimeLeft.Seconds(), request.Config
+	encoded, err := json.Marshal(content)
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(t.config.WorkDirectory, 0o700); err != nil {
+		return err
+	}
+	return errors.Join(os.WriteFile(content.BaseModelPath, baseFile, 0o600), os.WriteFile(t.requestPath, encoded, 0o600))
+}
+
+func (t *Trainer) readResult(task string) (*resultFile, error) {
+	data, err := readOutputFile(t.template.ResultPath, getMaxResultSize(task))
+	if err != nil {
+		return nil, fmt.Errorf("trainer command exited without a valid result: %w", err)
+	}
+	result, err := parseResult(task, data)
+	if err != nil {
+		return nil, err
+	}
+	t.canEvaluate.Store(slices.Contains(result.Tasks, taskEvaluate))
+	t.canPredict.Store(slices.Contains(result.Tasks, taskPredict))
+	if result.HasNoData {
+		return nil, trainer.ErrNoData
+	}
+	return result, nil
+}
+
+func readTrainedModel(path string, base *tensor.Model, maxSize int64) (*tensor.Model, error) {
+	data, err := readOutputFile(path, maxSize)
+	if err != nil {
+		return nil, err
+	}
+	return tensor.ParseTrained(data, base)
+}
+
+func readOutputFile(path string, maxSize int64) ([]byte, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, err
+	}
+	if !info.Mode().IsRegular() || info.Size() > maxSize {
+		return nil, fmt.Errorf("%s is not a regular file of at most %d bytes", path, maxSize)
+	}
+	return os.ReadFile(path)
+}

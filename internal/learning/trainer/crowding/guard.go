@@ -1,0 +1,102 @@
+package crowding
+
+import (
+	"math"
+
+	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
+)
+
+const (
+	// guardHistoryHours is the number of most recent examples that a guard uses.
+	guardHistoryHours = 8 * sensor.HoursPerWeek
+	// maxGuardDifference limits the effect of the shared model to a factor of 1.65 in 1 + count.
+	maxGuardDifference = 0.5
+	// priorExampleCount is the number of imaginary examples on which the shared model is right.
+	// They decide for a stop with little history.
+	priorExampleCount = 4
+	// usualLeverageFactor times the mean leverage is the customary threshold for an outlying input.
+	usualLeverageFactor = 2
+)
+
+// Guard limits the harm of a poisoned shared model at one stop. It predicts with a local model,
+// plus a share of the difference to the shared model's prediction:
+//
+//	log(1 + count) = local + sharedWeight * clamp(shared - local, -maxDifference, maxDifference)
+//
+// sharedWeight is the share, from 0 to 1, with the least squared error on the stop's history, so
+// a model that is wrong there is ignored. maxDifference is the local model's root mean squared
+// error, at most maxGuardDifference. The history says nothing about the shared model on inputs
+// that it lacks, such as the trigger of a backdoor, so the share also falls with the square of an
+// input's leverage above usualLeverage. journal/prediction-guard.md compares the alternatives.
+//
+// A Guard is safe for concurrent use.
+type Guard struct {
+	shared                                     *Network
+	local                                      *localModel
+	sharedWeight, maxDifference, usualLeverage float64
+}
+
+// NewGuard returns the guard of shared at the stop whose examples, oldest first, are history.
+// Each has a target; history may be empty. If shared is nil, the guard predicts with its local
+// model alone. Nothing of a guard leaves the unit, so history needs no privacy noise.
+func NewGuard(shared *Network, history []Example) *Guard {
+	history = history[max(0, len(history)-guardHistoryHours):]
+	g := &Guard{shared: shared, local: fitLocalModel(history)}
+	if shared == nil {
+		return g
+	}
+	differences, residuals := make([]float64, len(history)), make([]float64, len(history))
+	// One imaginary example starts both sums, and decides for a stop without history.
+	squaredResiduals, leverages := maxGuardDifference*maxGuardDifference, 1.0
+	for index := range history {
+		example := &history[index]
+		local := clampLogCount(g.local.predictLeftOut(example))
+		differences[index], residuals[index] = g.computeDifference(example, local), float64(example.Target)-local
+		_, leverage := g.local.computeGain(example)
+		leverages += leverage
+		squaredResiduals += residuals[index] * residuals[index]
+	}
+	g.usualLeverage = usualLeverageFactor * leverages / float64(len(history)+1)
+	g.maxDifference = min(maxGuardDifference, math.Sqrt(squaredResiduals/float64(len(history)+1)))
+	variance := priorExampleCount * g.maxDifference * g.maxDifference
+	covariance := variance
+	for index, difference := range differences {
+		difference = g.clampDifference(difference)
+		covariance += difference * residuals[index]
+		variance += difference * difference
+	}
+	g.sharedWeight = min(max(covariance/variance, 0), 1)
+	return g
+}
+
+// GetSharedWeight returns the weight of the shared model, from 0 if the guard ignores it to 1.
+func (g *Guard) GetSharedWeight() float64 { return g.sharedWeight }
+
+// PredictCount returns the predicted passenger count in the hour of example. It is finite for
+// every shared model.
+func (g *Guard) PredictCount(example *Example) float64 {
+	logCount := clampLogCount(g.local.predictLogCount(example))
+	if g.sharedWeight > 0 {
+		_, leverage := g.local.computeGain(example)
+		attenuation := min(1, g.usualLeverage/leverage)
+		logCount += attenuation * attenuation * g.sharedWeight * g.clampDifference(g.computeDifference(example, logCount))
+	}
+	return math.Expm1(logCount)
+}
+
+// computeDifference returns the shared model's prediction less localLogCount, or zero if finite
+// weights overflow to NaN.
+func (g *Guard) computeDifference(example *Example, localLogCount float64) float64 {
+	var activations [hiddenCount]float32
+	logCount := float64(g.shared.runForward(example, &activations))
+	if math.IsNaN(logCount) {
+		return 0
+	}
+	return clampLogCount(logCount) - localLogCount
+}
+
+func (g *Guard) clampDifference(difference float64) float64 {
+	return min(max(difference, -g.maxDifference), g.maxDifference)
+}
+
+func clampLogCount(logCount float64) float64 { return min(max(logCount, 0), maxLogCount) }

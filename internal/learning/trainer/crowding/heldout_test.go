@@ -1,0 +1,21 @@
+package crowding
+
+import (
+	"testing"
+
+	"github.com/ciderlane/fedledger/internal/learning/trainer"
+	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+)
+
+func TestOnlyLocalEvaluationUsesExactCounts(t *testing.T) {
+	exact, key, model := sensor.GenerateSeries(1, 0), sensor.NoiseKey{1}, NewInitialModel(1)
+	evaluator := seriesTrainer{sensor.NewStaticSource(exact, key)}
+	for isLocal, series := range map[bool]*sensor.Series{true: exact, false: exact.AddNoise(key)} {
+		_, heldOut := SplitExamples(series)
+		actual := testutil.RequireValue(evaluator.Evaluate(t.Context(), &trainer.Request{Model: model, IsLocal: isLocal}))
+		if expected := testutil.RequireValue(EvaluateModel(model, heldOut)); actual != expected {
+			t.Errorf("loss with IsLocal %t is %v, expected %v", isLocal, actual, expected)
+		}
+	}
+}

@@ -1,0 +1,163 @@
+package sensor
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/learning/trainer"
+	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// maxOffset is the largest distance of a local time from UTC.
+const maxOffset = 14 * time.Hour
+
+// FileSource is the Source of a unit. It follows a sensor CSV file that another program writes.
+// Its methods are safe for concurrent use.
+type FileSource struct {
+	Path    string
+	Options Options
+	// LoadKey returns the private key of the unit.
+	LoadKey func() (*protocol.PrivateKey, error)
+	// Directory, in FS, holds the record of noisy counts.
+	FS        vfs.FS
+	Directory string
+	// IsReadOnly leaves the record unchanged. The caller must then publish nothing.
+	IsReadOnly bool
+	// Logger receives each new Report.
+	Logger *slog.Logger
+
+	mutex    sync.Mutex
+	follower follower
+	report   Report
+}
+
+// GetReport tells how the file was last read.
+func (s *FileSource) GetReport() *Report {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return new(s.report)
+}
+
+// LoadExactSeries implements Source.
+func (s *FileSource) LoadExactSeries(clock trainer.Clock) (*Series, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	data, err := s.loadCompleteHours(clock)
+	if err != nil {
+		return nil, err
+	}
+	return data.series, nil
+}
+
+// LoadTrainingSeries implements Source. Each noisy count is durable before it is returned.
+func (s *FileSource) LoadTrainingSeries(clock trainer.Clock) (*Series, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	data, err := s.loadCompleteHours(clock)
+	if err != nil {
+		return nil, err
+	}
+	// Until the first training, a correction of the file or of the options still takes effect.
+	if err := checkHistory(data.series); err != nil {
+		return nil, err
+	}
+	if err := s.applyNoise(data); err != nil {
+		return nil, err
+	}
+	return data.series.trimGaps(), checkHistory(data.series)
+}
+
+func (s *FileSource) applyNoise(data *hourlyData) error {
+	key, err := s.LoadKey()
+	if err != nil {
+		return err
+	}
+	record, intactCount, err := readNoiseRecord(s.FS, s.Directory)
+	if err != nil {
+		return err
+	}
+	isSaved := intactCount == len(noiseRecordFileNames) && record.TimeZone == data.report.TimeZone && record.HasLocalTimes == data.hasLocalTimes
+	if record.TimeZone != data.report.TimeZone {
+		if err := record.changeTimeZone(data.report.TimeZone); err != nil {
+			return err
+		}
+	}
+	record.HasLocalTimes = data.hasLocalTimes
+	if hasNewCounts := record.applyNoise(data.series, new(DeriveNoiseKey(key))); s.IsReadOnly || isSaved && !hasNewCounts {
+		return nil
+	}
+	return record.writeCopies(s.FS, s.Directory)
+}
+
+func (s *FileSource) loadCompleteHours(clock trainer.Clock) (*hourlyData, error) {
+	file, err := openRegularFile(s.Path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w: %w", trainer.ErrNoData, err)
+	} else if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	options, hour := s.Options, clock.Now.Unix()/secondsPerHour
+	options.TimeZone = cmp.Or(options.TimeZone, clock.TimeZone)
+	var uncertainty time.Duration
+	if options.TimeZone == "" {
+		uncertainty = maxOffset
+	}
+	data, err := s.follower.readFile(file, options, hour-maxHistoryHours, hour+1+int64(uncertainty/time.Hour))
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", s.Path, err)
+	}
+	s.logReport(&data.report)
+	data.removeOpenHours(clock.Now, uncertainty)
+	if cause := findSensorFault(data.series, clock.Now); cause != "" {
+		return nil, fmt.Errorf("%w: %s (%s: %s)", trainer.ErrNoData, cause, s.Path, &data.report)
+	}
+	return data, nil
+}
+
+func (s *FileSource) logReport(report *Report) {
+	level := slog.LevelInfo
+	if report.CountSkippedLines() > 0 {
+		level = slog.LevelWarn
+	}
+	if *report != s.report {
+		s.report = *report
+		s.Logger.Log(context.Background(), level, "sensor file read", "path", s.Path, "skipped_lines", report.CountSkippedLines(), "detail", report.String())
+	}
+}
+
+// removeOpenHours removes the hours at the end to which the sensor may still add rows. The times
+// of the series differ from UTC by up to uncertainty.
+func (d *hourlyData) removeOpenHours(now time.Time, uncertainty time.Duration) {
+	endIndex := len(d.series.Counts)
+	if endIndex > 0 && !d.hasOneRowPerHour && (d.isLastHourPartial || d.series.GetTime(endIndex).After(now.Add(-uncertainty))) {
+		endIndex--
+	}
+	for endIndex > 0 && d.series.GetTime(endIndex).After(now.Add(uncertainty)) {
+		endIndex--
+	}
+	d.series = d.series.Slice(0, endIndex).trimGaps()
+}
+
+// findSensorFault describes why series has no usable recent readings, or returns "". It also
+// removes the earlier periods in which the sensor was stuck.
+func findSensorFault(series *Series, now time.Time) string {
+	silentHours, stuckHours := int(now.Sub(series.GetTime(len(series.Counts))).Hours()), series.removeStuckRuns()
+	switch {
+	case len(series.Counts) == 0:
+		return fmt.Sprintf("sensor is stale or new: no complete hour of the last %d weeks has a reading", maxHistoryHours/HoursPerWeek)
+	case silentHours >= maxSilentHours:
+		return fmt.Sprintf("sensor is stale: its latest reading is %d hours old, and the limit is %d", silentHours, maxSilentHours)
+	case stuckHours > 0:
+		return fmt.Sprintf("sensor is stuck: its last %d hourly counts are equal", stuckHours)
+	default:
+		return ""
+	}
+}

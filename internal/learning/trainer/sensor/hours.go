@@ -1,0 +1,252 @@
+package sensor
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"math/bits"
+	"slices"
+
+	"github.com/ciderlane/fedledger/internal/platform/csvtable"
+)
+
+// hourlyData is the content of a file.
+type hourlyData struct {
+	series *Series
+	report Report
+	// hasLocalTimes tells that the UTC hours of the readings depend on the time zone.
+	hasLocalTimes bool
+	// isLastHourPartial tells that the last hour has fewer rows than the hour before it.
+	isLastHourPartial bool
+	// hasOneRowPerHour tells that each hour of the last day of readings has one row, on the hour.
+	hasOneRowPerHour bool
+}
+
+// buildHourlyData returns the hours up to maxHour that the rows so far give.
+func (r *rowReader) buildHourlyData(maxHour int64) (*hourlyData, error) {
+	columnName := r.table.ColumnNames[countColumn]
+	data := &hourlyData{series: &Series{}, hasLocalTimes: r.localTimeCount >= r.instantCount, report: Report{
+		Aggregation: cmp.Or(r.options.Aggregation, chooseAggregation(columnName)), CountColumn: columnName, TimeZone: r.options.TimeZone, skipped: r.skipped,
+	}}
+	filter := hourFilter{totals: r.hours, skipped: &data.report.skipped}
+	filter.hours = slices.DeleteFunc(slices.Sorted(maps.Keys(r.hours)), func(hour int64) bool { return r.hours[hour].rowCount == 0 })
+	filter.removeHours(causeFutureTime, func(hour int64, _ *hourTotal) bool { return hour > maxHour })
+	filter.removeStrayHours()
+	filter.removeHours(causeSeveralStops, func(_ int64, total *hourTotal) bool { return total.hasSeveralStops })
+	isAddingDuplicates, duplicateErr := r.classifyDuplicates(&filter, data.report.Aggregation)
+	switch {
+	case data.report.Aggregation == "":
+		filter.removeHours(causeUnknownAggregation, func(_ int64, total *hourTotal) bool { return total.rowCount > 1 })
+	case data.report.Aggregation == AggregationSum:
+		filter.removeIncompleteHours(r.table.ColumnNames[tripColumn] != "")
+	case r.options.Aggregation == "" && r.options.Stop != allStops:
+		filter.removeConflictingHours()
+	}
+	if len(filter.hours) > 0 {
+		data.series = r.buildSeries(filter.hours, data.report.Aggregation, isAddingDuplicates)
+	}
+	if last := len(filter.hours) - 1; last > 0 {
+		data.isLastHourPartial = r.hours[filter.hours[last]].rowCount < r.hours[filter.hours[last-1]].rowCount
+		data.hasOneRowPerHour = !slices.ContainsFunc(filter.hours[max(0, last-HoursPerDay):], func(hour int64) bool {
+			return r.hours[hour].rowCount != 1 || r.hours[hour].minutes != 1
+		})
+	}
+	return data, cmp.Or(r.checkRows(&data.report.skipped), duplicateErr, r.checkSeries(data))
+}
+
+func (r *rowReader) buildSeries(hours []int64, aggregation string, isAddingDuplicates bool) *Series {
+	startHour, endHour := hours[0], hours[len(hours)-1]+1
+	series := &Series{StartHour: startHour, Counts: slices.Repeat([]float32{gap}, int(endHour-startHour)), Zone: newZone(r.resolver.location, startHour, endHour)}
+	for _, hour := range hours {
+		total := r.hours[hour]
+		if series.Counts[hour-startHour] = float32(total.total); aggregation == AggregationMean {
+			series.Counts[hour-startHour] = float32(total.total / float64(total.rowCount))
+		} else if isAddingDuplicates {
+			series.Counts[hour-startHour] = float32(total.total + total.duplicates.total)
+		}
+		if r.resolver.location == nil && r.instantCount > r.localTimeCount {
+			series.Zone = series.Zone.appendOffset(hour, total.offsetSeconds)
+		}
+	}
+	return series
+}
+
+// checkRows refuses a file that is ambiguous or mostly unreadable.
+func (r *rowReader) checkRows(skipped *skipCounts) error {
+	unreadableCount, mainCause := 0, noCause
+	for reason := range causeUnsetClock {
+		if unreadableCount += skipped[reason].count; skipped[reason].count > skipped[mainCause].count {
+			mainCause = reason
+		}
+	}
+	switch dates, counts := &r.conventions.dateOrder, &r.conventions.decimalSeparator; {
+	case dates.isAmbiguous(r.rowCount):
+		return csvtable.NewLineError(dates.ambiguousLine, "date may be day/month or month/day, and no line decides it; write dates as YYYY-MM-DD")
+	case counts.isAmbiguous(r.rowCount):
+		return csvtable.NewLineError(counts.ambiguousLine,
+			"count has a separator that may mark decimals or thousands; write counts without thousands separators, and not with exactly three decimals")
+	case r.otherStopCount > 0 && r.rowCount == skipped[causeMalformedLine].count:
+		return fmt.Errorf("no row has the stop %q; check %s and %s", r.options.Stop, formatSetting("stop"), formatSetting("stop_column"))
+	case 2*unreadableCount > r.rowCount:
+		return csvtable.NewLineError(skipped[mainCause].firstLine, "%s (%d of %d rows are unusable)", causeMessages[mainCause], unreadableCount, r.rowCount)
+	default:
+		return nil
+	}
+}
+
+// checkSeries refuses daily totals, running totals, and instants whose local time is unknown.
+func (r *rowReader) checkSeries(data *hourlyData) error {
+	series := data.series
+	hasOffset := func(offsetSeconds int32) bool {
+		return slices.ContainsFunc(series.Zone, func(period zonePeriod) bool { return period.offsetSeconds == offsetSeconds })
+	}
+	// The local time of London or Lisbon alternates between the offsets 0 and +01:00.
+	if r.resolver.location == nil && !data.hasLocalTimes && hasOffset(0) && !hasOffset(secondsPerHour) {
+		return fmt.Errorf("timestamps are in UTC, and the stop's time zone is not set; set %s, for example to America/Chicago or UTC", formatSetting("time_zone"))
+	}
+	if r.options.Aggregation == "" && data.report.Aggregation == AggregationSum && isRunningTotal(series.Counts) {
+		return fmt.Errorf("%s almost never decreases, as a running total does; write the increase of each interval, or confirm the column with %s",
+			data.report.CountColumn, formatSetting("aggregation"))
+	}
+	var hoursOfDay uint32
+	for index, count := range series.Counts {
+		if !IsGap(count) {
+			hoursOfDay |= 1 << (series.GetLocalHour(index) % HoursPerDay)
+		}
+	}
+	if hoursOfDay == 1 && len(series.Counts) > 2 {
+		return errors.New("no timestamp has a time of day; the file needs a reading for each hour, or name its column of hours with " + formatSetting("time_column"))
+	}
+	return nil
+}
+
+// isRunningTotal reports whether counts rise far more often than a daily profile can. A counter's
+// reset is a decrease.
+func isRunningTotal(counts []float32) bool {
+	increaseCount, decreaseCount, previous := 0, 0, gap
+	for _, count := range counts {
+		if count > previous {
+			increaseCount++
+		} else if count < previous {
+			decreaseCount++
+		}
+		if !IsGap(count) {
+			previous = count
+		}
+	}
+	return increaseCount >= minRunningTotalIncreases*(decreaseCount+1)
+}
+
+// hourFilter removes hours whose rows are each valid, but give no reliable count together.
+type hourFilter struct {
+	// hours holds keys of totals in ascending order.
+	hours   []int64
+	totals  map[int64]*hourTotal
+	skipped *skipCounts
+}
+
+func (f *hourFilter) removeHours(reason cause, isRemoved func(hour int64, total *hourTotal) bool) {
+	f.hours = slices.DeleteFunc(f.hours, func(hour int64) bool {
+		total := f.totals[hour]
+		if !isRemoved(hour, total) {
+			return false
+		}
+		f.skipped.addLines(reason, total.firstLine, total.rowCount)
+		return true
+	})
+}
+
+func (f *hourFilter) countHours(isCounted func(*hourTotal) bool) (hourCount int) {
+	for _, hour := range f.hours {
+		if isCounted(f.totals[hour]) {
+			hourCount++
+		}
+	}
+	return hourCount
+}
+
+// isFrequent reports whether more hours match than corrections and clock changes explain.
+func (f *hourFilter) isFrequent(isMatch func(*hourTotal) bool) bool {
+	return f.countHours(isMatch) > 1+len(f.hours)/HoursPerWeek
+}
+
+// removeConflictingHours removes levels with two values at one time, unless they are as rare as
+// corrections and clock changes, whose mean is a fair value.
+func (f *hourFilter) removeConflictingHours() {
+	if f.isFrequent(func(total *hourTotal) bool { return total.hasConflict }) {
+		f.removeHours(causeRepeatedTimestamp, func(_ int64, total *hourTotal) bool { return total.hasConflict })
+	}
+}
+
+// removeIncompleteHours removes the hours whose sum would be too low: those with an invalid count,
+// and, in a file with a fixed interval, those that lack an interval.
+func (f *hourFilter) removeIncompleteHours(hasTrips bool) {
+	var regularMinutes uint64
+	hourCounts := map[uint64]int{}
+	for _, hour := range f.hours {
+		minutes := f.totals[hour].minutes
+		if hourCounts[minutes]++; float64(hourCounts[minutes]) >= minRegularFraction*float64(len(f.hours)) && isFixedInterval(minutes) && !hasTrips {
+			regularMinutes = minutes
+		}
+	}
+	isIncomplete := func(_ int64, total *hourTotal) bool {
+		return total.hasInvalidCount || bits.OnesCount64(total.minutes) < bits.OnesCount64(regularMinutes)
+	}
+	// A file that ends inside an hour is not damaged.
+	if last := len(f.hours) - 1; last >= 0 && isIncomplete(f.hours[last], f.totals[f.hours[last]]) {
+		f.hours = f.hours[:last]
+	}
+	f.removeHours(causeIncompleteHour, isIncomplete)
+	f.removeHours(causeCountOutOfRange, func(_ int64, total *hourTotal) bool { return total.total > maxCount })
+}
+
+// isFixedInterval reports whether the set of minutes divides an hour evenly, from minute 0.
+func isFixedInterval(minutes uint64) bool {
+	interval := 60 / bits.OnesCount64(minutes)
+	return minutes<<interval|1 == minutes|1<<60
+}
+
+// hourCluster is a run of hours without a long gap.
+type hourCluster struct {
+	firstHour, lastHour            int64
+	hourCount, firstLine, lastLine int
+}
+
+func (c *hourCluster) addCluster(other hourCluster) {
+	if c.hourCount > 0 {
+		other = hourCluster{min(c.firstHour, other.firstHour), max(c.lastHour, other.lastHour),
+			c.hourCount + other.hourCount, min(c.firstLine, other.firstLine), max(c.lastLine, other.lastLine)}
+	}
+	*c = other
+}
+
+// removeStrayHours removes small clusters before or after the main ones, if their lines stand
+// between lines of the main ones, or if they are very far away. Rows that follow an outage are
+// in order, and stay.
+func (f *hourFilter) removeStrayHours() {
+	var clusters []hourCluster
+	maxHourCount := 0
+	for index, hour := range f.hours {
+		if index == 0 || hour-f.hours[index-1] > maxClusterGapHours {
+			clusters = append(clusters, hourCluster{})
+		}
+		cluster := &clusters[len(clusters)-1]
+		cluster.addCluster(hourCluster{hour, hour, 1, f.totals[hour].firstLine, f.totals[hour].lastLine})
+		maxHourCount = max(maxHourCount, cluster.hourCount)
+	}
+	var main, kept hourCluster
+	for _, cluster := range clusters {
+		if cluster.hourCount >= HoursPerWeek || 2*cluster.hourCount >= maxHourCount {
+			main.addCluster(cluster)
+		}
+	}
+	for _, cluster := range clusters {
+		distance := max(cluster.firstHour-main.lastHour, main.firstHour-cluster.lastHour)
+		isOutOfOrder := cluster.firstLine > main.firstLine && cluster.lastLine < main.lastLine
+		if isFar := distance >= minStrayDistanceHours && cluster.hourCount < HoursPerDay; distance <= 0 || !isOutOfOrder && !isFar {
+			kept.addCluster(cluster)
+		}
+	}
+	f.removeHours(causeStrayDate, func(hour int64, _ *hourTotal) bool { return hour < kept.firstHour || hour > kept.lastHour })
+}

@@ -1,0 +1,213 @@
+package sensor
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/text/width"
+
+	"github.com/ciderlane/fedledger/internal/platform/csvtable"
+)
+
+// unsetClockYear is the year that a board without a clock battery reports after booting.
+const unsetClockYear = 1970
+
+// hourTotal accumulates the rows of one hour.
+type hourTotal struct {
+	total, firstCount float64
+	// minutes has a bit for each minute with a reading.
+	minutes uint64
+	// stopHash identifies the stop of the first row that names one.
+	stopHash                   uint64
+	rowCount                   int
+	firstLine, lastLine        int
+	firstSecond, offsetSeconds int32
+	// hasConflict tells that a row has the time of the first one, and another count.
+	hasConflict, hasSeveralStops, hasInvalidCount bool
+	duplicates                                    duplicateRows
+}
+
+// rowReader accumulates the rows of a file by hour, so its memory does not grow with their number.
+type rowReader struct {
+	options Options
+	table   *csvtable.Table
+	// isUTC tells that the header declares the timestamps as UTC.
+	isUTC       bool
+	conventions conventions
+	parser      timestampParser
+	resolver    zoneResolver
+	hashSeed    maphash.Seed
+	// recentRows holds two generations of counts, by the hash of the other fields of their row.
+	recentRows      [2]map[uint64]float64
+	previousRowHash uint64
+
+	// hours holds the UTC hours from minHour.
+	hours   map[int64]*hourTotal
+	minHour int64
+	// rowCount omits the otherStopCount rows that Options.Stop does not select.
+	rowCount, otherStopCount     int
+	instantCount, localTimeCount int
+	skipped                      skipCounts
+}
+
+func newRowReader(file io.Reader, options Options, isGrowing bool) (*rowReader, error) {
+	if err := options.Validate(); err != nil {
+		return nil, err
+	}
+	format := options.buildFormat()
+	format.IsGrowing = isGrowing
+	table, err := csvtable.Open(file, format)
+	if errors.Is(err, csvtable.ErrNoHeader) {
+		return nil, fmt.Errorf("%w: %w; name other columns with %s and %s", ErrNotSensorFile, err, formatSetting("count_column"), formatSetting("timestamp_column"))
+	} else if err != nil {
+		return nil, err
+	}
+	r := &rowReader{options: options, table: table, hashSeed: maphash.MakeSeed(), hours: map[int64]*hourTotal{}}
+	r.recentRows[0] = map[uint64]float64{}
+	r.isUTC = slices.Contains(splitWords(cmp.Or(table.GetHeaderField(timestampColumn), table.GetHeaderField(dateColumn)+" "+table.GetHeaderField(timeColumn))), "utc")
+	r.conventions.timeKind.fallback = firstInterpretation
+	if table.Delimiter == ',' {
+		// A decimal comma would need quotes.
+		r.conventions.decimalSeparator.fallback = firstInterpretation
+	}
+	r.resolver.location, err = LoadLocation(options.TimeZone)
+	return r, err
+}
+
+// readRows reads to the current end of the file.
+func (r *rowReader) readRows() error {
+	for {
+		row, err := r.table.ReadRow()
+		reason := causeMalformedLine
+		switch lineError, isLineError := errors.AsType[*csvtable.LineError](err); {
+		case isLineError:
+			row.Line = lineError.Line
+		case errors.Is(err, io.EOF):
+			return nil
+		case err != nil:
+			return err
+		case r.options.Stop != "" && r.options.Stop != allStops && r.options.Stop != row.Fields[stopColumn]:
+			r.otherStopCount++
+			continue
+		case r.isLabel(&row):
+			continue
+		case row.HasField(countColumn):
+			reason = r.addRow(&row)
+		}
+		if r.rowCount++; reason != noCause {
+			r.skipped.addLines(reason, row.Line, 1)
+		}
+	}
+}
+
+// isLabel reports whether row holds the units below a spreadsheet's header, or a total.
+func (r *rowReader) isLabel(row *csvtable.Row) bool {
+	const digits = "0123456789"
+	text := cmp.Or(row.Fields[timestampColumn], row.Fields[dateColumn], row.Fields[timeColumn])
+	return !strings.ContainsAny(text, digits) &&
+		(r.rowCount == 0 && !strings.ContainsAny(row.Fields[countColumn], digits) || strings.Contains(strings.ToLower(text), "total"))
+}
+
+// normalizeField returns text in lower case and in narrow characters, with single spaces.
+func normalizeField(text string) string {
+	if strings.Contains(text, "  ") || strings.ContainsFunc(text, func(character rune) bool { return character < ' ' || character > '~' }) {
+		text = strings.Join(strings.Fields(width.Fold.String(text)), " ")
+	}
+	return strings.ToLower(text)
+}
+
+func (r *rowReader) addRow(row *csvtable.Row) cause {
+	identity := maphash.String(r.hashSeed, row.Fields[stopColumn])
+	for index, field := range row.ListOtherFields() {
+		identity = r.extendHash(identity+uint64(index), field)
+	}
+	rowTime, reason := r.parseRowTime(row, identity)
+	countText := normalizeField(row.Fields[countColumn])
+	if reason != noCause || isGapMarker(countText) {
+		return reason
+	}
+	count, reason := r.parseRowCount(row.Line, countText)
+	if rowTime.getHour() < r.minHour {
+		return reason
+	}
+	hour := r.hours[rowTime.getHour()]
+	if hour == nil {
+		hour = &hourTotal{firstLine: row.Line, offsetSeconds: rowTime.offsetSeconds}
+		r.hours[rowTime.getHour()] = hour
+	}
+	if reason != noCause {
+		hour.hasInvalidCount = true
+		return reason
+	}
+	if r.recordDuplicate(row, identity+uint64(rowTime.offsetSeconds), count, &hour.duplicates) {
+		return noCause
+	}
+	if stop := row.Fields[stopColumn]; stop != "" && r.options.Stop == "" {
+		stopHash := maphash.String(r.hashSeed, stop)
+		hour.stopHash = cmp.Or(hour.stopHash, stopHash)
+		hour.hasSeveralStops = hour.hasSeveralStops || stopHash != hour.stopHash
+	}
+	hour.addReading(row.Line, int32(rowTime.localSeconds%secondsPerHour), count)
+	return noCause
+}
+
+func (h *hourTotal) addReading(line int, second int32, count float64) {
+	if h.rowCount == 0 {
+		h.firstSecond, h.firstCount = second, count
+	}
+	h.hasConflict = h.hasConflict || second == h.firstSecond && count != h.firstCount
+	h.total, h.rowCount, h.minutes, h.lastLine = h.total+count, h.rowCount+1, h.minutes|1<<(second/60), line
+}
+
+func (r *rowReader) parseRowTime(row *csvtable.Row, identity uint64) (zonedTime, cause) {
+	written := selectCandidate(&r.conventions.dateOrder, row.Line, r.parser.parseFields(normalizeField(row.Fields[timestampColumn]),
+		normalizeField(row.Fields[dateColumn]), normalizeField(row.Fields[timeColumn]), r.table.ColumnNames[timeColumn] != ""))
+	written.value.isInstant = written.value.isInstant || r.isUTC
+	switch year := time.Unix(written.value.localSeconds, 0).UTC().Year(); {
+	case !written.isValid:
+		return zonedTime{}, causeInvalidTimestamp
+	case year == unsetClockYear || year == unsetClockYear-1:
+		return zonedTime{}, causeUnsetClock
+	case year < minYear || year > maxYear:
+		return zonedTime{}, causeYearOutOfRange
+	case written.value.isInstant:
+		r.instantCount++
+	default:
+		r.localTimeCount++
+	}
+	if r.resolver.location != nil {
+		if resolved, isValid := r.resolver.resolveTimestamp(written.value, identity); isValid {
+			return resolved, noCause
+		}
+		return zonedTime{}, causeSkippedTime
+	}
+	kinds := [2]candidate[struct{}]{{isValid: !written.value.isInstant}, {isValid: written.value.isInstant}}
+	if !selectCandidate(&r.conventions.timeKind, row.Line, kinds).isValid {
+		return zonedTime{}, causeMixedTimeKinds
+	}
+	return written.value.zonedTime, noCause
+}
+
+func (r *rowReader) parseRowCount(line int, text string) (float64, cause) {
+	if strings.Contains(text, ",") {
+		r.conventions.decimalSeparator.fallback = undecided
+	}
+	switch count := selectCandidate(&r.conventions.decimalSeparator, line, parseCount(text)); {
+	case !count.isValid:
+		return 0, causeInvalidCount
+	case count.value < 0 || count.value > maxCount:
+		return 0, causeCountOutOfRange
+	default:
+		return count.value, noCause
+	}
+}
+
+func (r *rowReader) extendHash(hash uint64, field string) uint64 {
+	return maphash.Comparable(r.hashSeed, hash) ^ maphash.String(r.hashSeed, field)
+}

@@ -1,0 +1,51 @@
+// Package trainer defines the interface between the unit daemon and local training.
+// Package crowding implements it with the built-in network, and package command with an
+// external program.
+package trainer
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/learning/tensor"
+)
+
+// ErrNoData reports that the unit has too little data to train in this round.
+var ErrNoData = errors.New("no training data")
+
+// Clock is the time of the network, by which a unit tells complete, stale and future hours.
+type Clock struct {
+	Now time.Time
+	// TimeZone is the time_zone on the ledger, which may be empty.
+	TimeZone string
+}
+
+// Request is the input of one round of local training.
+type Request struct {
+	// Model is the base model. A trainer does not modify it, so callers may share it.
+	Model *tensor.Model
+	Round uint64
+	// TimeLeft is the time within which the trainer must return.
+	TimeLeft time.Duration
+	// Config is the trainer_config of the round.
+	Config string
+	Clock  Clock
+	// IsLocal marks an evaluation whose result stays on the unit, and so uses data without noise.
+	IsLocal bool
+}
+
+// Result is the output of one round of local training.
+type Result struct {
+	// Model has the tensors of the base model, and finite elements.
+	Model *tensor.Model
+	// Loss is finite. It is published on the ledger.
+	Loss float32
+}
+
+// Trainer trains a model on the data of one unit. Calls are sequential.
+type Trainer interface {
+	// Train returns an error that wraps ErrNoData if there is nothing to train on. An
+	// error affects only this round, and its message contains no data value.
+	Train(ctx context.Context, request *Request) (*Result, error)
+}

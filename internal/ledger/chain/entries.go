@@ -1,0 +1,171 @@
+package chain
+
+import (
+	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
+	"github.com/ciderlane/fedledger/internal/ledger/governance"
+	"github.com/ciderlane/fedledger/internal/ledger/round"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// EntryVerifier verifies the signatures of an update or model entry. They are separate
+// from the other rules so that callers can cache them or run them in parallel.
+type EntryVerifier func(networkID protocol.Hash, storeKeys *protocol.DepotKeys, entry *protocol.Entry) error
+
+// VerifyEntrySignatures is the EntryVerifier that checks every signature. It is safe for
+// concurrent use. The signatures of a proposal depend on the chain, which verifies them.
+func VerifyEntrySignatures(networkID protocol.Hash, storeKeys *protocol.DepotKeys, entry *protocol.Entry) error {
+	switch err := entry.Validate(); {
+	case err != nil:
+		return err
+	case entry.Update != nil:
+		return entry.Update.VerifySignatures(networkID, storeKeys)
+	case entry.Model != nil:
+		return entry.Model.VerifySignatures(networkID, storeKeys)
+	default:
+		return nil
+	}
+}
+
+// TrustEntrySignatures is the EntryVerifier for a block with a verified commit
+// certificate: at least three honest validators have verified its entries.
+func TrustEntrySignatures(protocol.Hash, *protocol.DepotKeys, *protocol.Entry) error { return nil }
+
+// blockBuilder executes the entries of one block on a copy of the parent's snapshot.
+type blockBuilder struct {
+	chain  *Chain
+	next   Snapshot
+	result Result
+
+	entries     []protocol.Entry
+	entryTree   checkpoint.MemoryLog
+	entriesSize int
+	hasUpdate   map[protocol.PublicKey]bool
+	// isCutoff is true if the block's time closes the open round.
+	isCutoff    bool
+	isAbandoned bool
+	// model is the certified model, if the block finishes the round with one.
+	model *protocol.ModelHashes
+}
+
+func (c *Chain) isCutoff(time protocol.Timestamp) bool {
+	return c.snapshot.State.Round.Phase == protocol.PhaseOpen && time >= c.snapshot.State.Round.Deadline
+}
+
+func (c *Chain) startBlock(time protocol.Timestamp) *blockBuilder {
+	parent := c.snapshot
+	builder := &blockBuilder{
+		chain:     c,
+		next:      *parent,
+		hasUpdate: map[protocol.PublicKey]bool{},
+		isCutoff:  c.isCutoff(time),
+	}
+	header := &builder.next.Header
+	header.Height, header.Time, header.Parent = parent.Header.Height+1, time, parent.BlockHash
+	return builder
+}
+
+// addEntry appends entry, or returns an error and leaves the builder unchanged.
+func (b *blockBuilder) addEntry(entry *protocol.Entry) error {
+	if err := entry.Validate(); err != nil {
+		return err
+	}
+	if err := protocol.CheckFieldVersions("entry", entry, b.next.State.Version); err != nil {
+		return err
+	}
+	if len(b.entries) >= protocol.MaxBlockEntries {
+		return protocol.Errorf(protocol.CodeTooLarge, "block has more than %d entries", protocol.MaxBlockEntries)
+	}
+	encoded := protocol.Encode(entry)
+	if b.entriesSize+len(encoded) > protocol.MaxBlockEntriesSize {
+		return protocol.Errorf(protocol.CodeTooLarge, "entries of the block exceed %d bytes", protocol.MaxBlockEntriesSize)
+	}
+	var err error
+	switch {
+	case entry.Update != nil:
+		err = b.addUpdate(entry.Update)
+	case entry.Model != nil:
+		err = b.addModel(entry.Model)
+	default:
+		err = b.addProposal(entry.Proposal)
+	}
+	if err != nil {
+		return err
+	}
+	b.entries = append(b.entries, *entry)
+	b.entryTree.Append(protocol.HashLeaf(encoded))
+	b.entriesSize += len(encoded)
+	return nil
+}
+
+// checkUpdate checks certificate in a block that has led to next so far. The numbers of holders and
+// norms keep a valid certificate far below the size limit of a block.
+func checkUpdate(next *Snapshot, certificate *protocol.AvailabilityCertificate, isClosing, isDuplicate bool) error {
+	envelope, config := &certificate.Envelope.Envelope, next.Config
+	if err := next.CheckEnvelope(envelope); err != nil {
+		return err
+	}
+	writeQuorum := int(config.Parameters.WriteQuorum)
+	if err := certificate.Attestations.CheckSigners(writeQuorum); err != nil {
+		return err
+	}
+	switch holderCount := certificate.Attestations.Signers.Len(); {
+	case isClosing:
+		return protocol.Errorf(protocol.CodeRoundClosed, "round %d closes in this block", envelope.Round)
+	case isDuplicate:
+		return protocol.Errorf(protocol.CodeDuplicateUpdate, "unit %s already has a committed update in round %d", envelope.Unit, envelope.Round)
+	case holderCount != writeQuorum:
+		return protocol.Errorf(protocol.CodeInvalidValue, "certificate has %d holders, expected write_quorum %d", holderCount, writeQuorum)
+	case len(certificate.SquaredNorms) != len(config.Schema.Groups):
+		return protocol.Errorf(protocol.CodeInvalidValue, "certificate has %d norms, expected %d", len(certificate.SquaredNorms), len(config.Schema.Groups))
+	default:
+		return nil
+	}
+}
+
+func (b *blockBuilder) addUpdate(certificate *protocol.AvailabilityCertificate) error {
+	unit := certificate.Envelope.Envelope.Unit
+	if err := checkUpdate(&b.next, certificate, b.isCutoff || b.isAbandoned, b.chain.hasUpdate[unit] || b.hasUpdate[unit]); err != nil {
+		return err
+	}
+	b.hasUpdate[unit] = true
+	b.next.Header.UpdateCount++
+	b.result.Updates = append(b.result.Updates, Update{
+		EntryIndex:  len(b.entries),
+		Certificate: certificate,
+		Exclusion:   round.ApplyBoundRules(certificate, b.chain.replays),
+	})
+	return nil
+}
+
+func (b *blockBuilder) addModel(certificate *protocol.ModelCertificate) error {
+	statement, current := &certificate.Statement, &b.next.State.Round
+	switch {
+	case !current.IsClosed(statement.Round):
+		return protocol.Errorf(protocol.CodeRoundNotOpen, "round %d has not reached its cutoff", statement.Round)
+	case statement.Round != current.Number || current.Phase != protocol.PhaseAggregating || b.model != nil || b.isAbandoned:
+		return protocol.Errorf(protocol.CodeRoundClosed, "round %d already has an outcome", statement.Round)
+	case statement.Manifest != current.Manifest:
+		return protocol.Errorf(protocol.CodeHashMismatch, "model certificate names manifest %s, expected %s", statement.Manifest, current.Manifest)
+	}
+	if err := certificate.Attestations.CheckSigners(protocol.WeakQuorum); err != nil {
+		return err
+	}
+	b.model = &statement.Model
+	return nil
+}
+
+func (b *blockBuilder) addProposal(proposal *protocol.SignedProposal) error {
+	governed, err := b.next.governed.ApplyProposal(governance.NewContext(b.next.NetworkID, &b.next.State, b.next.Header.Time), proposal)
+	if err != nil {
+		return err
+	}
+	if proposal.Proposal.Action.AbandonRound != nil {
+		if b.isAbandoned || b.model != nil || len(b.result.Updates) > 0 {
+			return protocol.Errorf(protocol.CodeInvalidBlock, "abandonment follows an update, a model certificate or an abandonment in the same block")
+		}
+		b.isAbandoned = true
+	}
+	b.next.setGovernance(governed)
+	b.applyStateAction(&proposal.Proposal.Action)
+	return nil
+}

@@ -1,0 +1,158 @@
+package chain
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/ciderlane/fedledger/internal/ledger/governance"
+	"github.com/ciderlane/fedledger/internal/ledger/round"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// Object is an encoded ledger object with its SHA-256.
+type Object struct {
+	Hash protocol.Hash
+	Data []byte
+}
+
+// ObjectSource returns the ledger object with a hash. It need not be trusted.
+type ObjectSource func(hash protocol.Hash) ([]byte, error)
+
+// LoadObject fetches, verifies and decodes the object with hash.
+func LoadObject[T any](source ObjectSource, hash protocol.Hash) (*T, error) {
+	data, err := source(hash)
+	if err != nil {
+		return nil, fmt.Errorf("load %T %s: %w", (*T)(nil), hash, err)
+	}
+	if actual := protocol.HashBytes(data); actual != hash {
+		return nil, protocol.Errorf(protocol.CodeHashMismatch, "%T has hash %s, expected %s", (*T)(nil), actual, hash)
+	}
+	return protocol.Decode[T](data)
+}
+
+func (b *blockBuilder) addObject(value any) protocol.Hash {
+	data := protocol.Encode(value)
+	object := Object{Hash: protocol.HashBytes(data), Data: data}
+	b.result.Objects = append(b.result.Objects, object)
+	return object.Hash
+}
+
+// sealBlock hashes the objects that differ from those of parent, then the state, and then
+// the header.
+func (b *blockBuilder) sealBlock(parent *Snapshot) *Result {
+	next := b.next
+	state, header := &next.State, &next.Header
+	if next.Config != parent.Config {
+		state.Config = b.addObject(next.Config)
+	}
+	if next.Roster != parent.Roster {
+		state.Roster = b.addObject(next.Roster)
+	}
+	if next.Units != parent.Units {
+		state.Units = b.addObject(next.Units)
+	}
+	if next.Governance != parent.Governance {
+		state.Governance = b.addObject(next.Governance)
+		if parent.Governance != nil && next.Governance.NextConfig != parent.Governance.NextConfig {
+			b.addObject(next.governed.Next.Config)
+		}
+	}
+	if next.Validators != parent.Validators {
+		header.Epoch, header.Validators = next.Validators.Epoch, b.addObject(&next.Validators)
+	}
+	if *state != parent.State {
+		header.State = b.addObject(state)
+	}
+	header.EntryCount, header.EntriesRoot = uint32(len(b.entries)), b.entryTree.GetCheckpoint().Root
+	next.BlockHash = header.ComputeHash()
+	result := b.result
+	result.Block, result.Snapshot = &protocol.Block{Header: *header, Entries: b.entries}, &next
+	return &result
+}
+
+// New returns the chain at height 0 and the result of that block, which has no entries
+// and needs no certificate.
+func New(network *protocol.Network) (*Chain, *Result) {
+	genesis := &network.Genesis
+	builder := &blockBuilder{next: Snapshot{
+		NetworkID:  network.ID,
+		Header:     protocol.Header{Version: genesis.Version, Parent: network.ID},
+		Validators: network.GetInitialValidators(),
+		State: protocol.State{
+			Version: genesis.Version,
+			Round:   protocol.Round{Phase: protocol.PhaseGenesis, Seed: network.ID, BaseModel: genesis.Model},
+		},
+	}}
+	settings := governance.Settings{Config: &genesis.Config, Roster: &genesis.Depots, Units: &protocol.UnitRegistry{Active: genesis.Units}}
+	record := &protocol.Governance{NextConfig: protocol.HashValue(&genesis.Config)}
+	if genesis.Version > protocol.Version1 {
+		builder.next.State.Release.Released = protocol.RoundModel{Model: genesis.Model, Config: record.NextConfig}
+	}
+	builder.next.setGovernance(governance.NewState(settings, record, genesis.Retention))
+	result := builder.sealBlock(&Snapshot{})
+	return newChain(result.Snapshot), result
+}
+
+// Restore returns the chain after a trusted header that opens a round or has height 0.
+// It loads a number of objects that depends on replay_window and the retained void ranges,
+// not on the height.
+func Restore(networkID protocol.Hash, header *protocol.Header, source ObjectSource) (*Chain, error) {
+	state, err := LoadObject[protocol.State](source, header.State)
+	if err != nil {
+		return nil, err
+	}
+	if state.Round.OpenHeight != header.Height {
+		return nil, protocol.Errorf(protocol.CodeInvalidBlock, "block at height %d opens no round; round %d opened at height %d",
+			header.Height, state.Round.Number, state.Round.OpenHeight)
+	}
+	if header.Height > 0 && state.Round.Phase != protocol.PhaseOpen {
+		return nil, protocol.Errorf(protocol.CodeInvalidBlock, "round %d has phase %q at its opening block, expected %q",
+			state.Round.Number, state.Round.Phase, protocol.PhaseOpen)
+	}
+	config, configErr := LoadObject[protocol.Config](source, state.Config)
+	roster, rosterErr := LoadObject[protocol.Roster](source, state.Roster)
+	units, unitsErr := LoadObject[protocol.UnitRegistry](source, state.Units)
+	record, recordErr := LoadObject[protocol.Governance](source, state.Governance)
+	validators, validatorsErr := LoadObject[protocol.ValidatorSet](source, header.Validators)
+	if err := errors.Join(configErr, rosterErr, unitsErr, recordErr, validatorsErr); err != nil {
+		return nil, err
+	}
+	// Colluding validators can sign any object, and an auditor must fail without panicking.
+	if err := errors.Join(config.Validate(), roster.Validate()); err != nil {
+		return nil, err
+	}
+	snapshot := &Snapshot{NetworkID: networkID, BlockHash: header.ComputeHash(), Header: *header, State: *state, Validators: *validators}
+	snapshot.setGovernance(governance.NewState(governance.Settings{Config: config, Roster: roster, Units: units}, record, state.Retention))
+	snapshot.Sample = round.ListSample(&state.Round, units.Active)
+	if err := compareField("sampled count", state.Round.SampledCount, uint32(len(snapshot.Sample))); err != nil {
+		return nil, err
+	}
+	if err := snapshot.restoreVoidPages(source); err != nil {
+		return nil, err
+	}
+	chain := newChain(snapshot)
+	if err := chain.restoreReplayIndex(source); err != nil {
+		return nil, err
+	}
+	return chain, nil
+}
+
+// restoreReplayIndex follows the summary chain back through the replay window.
+func (c *Chain) restoreReplayIndex(source ObjectSource) error {
+	state := &c.snapshot.State
+	for hash := state.LastSummary; hash != (protocol.Hash{}); {
+		summary, err := LoadObject[protocol.Summary](source, hash)
+		if err != nil || summary.Round < state.Round.ReplayStart {
+			return err
+		}
+		if summary.CommittedCount > 0 {
+			manifest, err := LoadObject[protocol.Manifest](source, summary.Manifest)
+			if err != nil {
+				return fmt.Errorf("round %d: %w", summary.Round, err)
+			}
+			c.replays.AddManifest(manifest)
+		}
+		hash = summary.Previous
+	}
+	return nil
+}

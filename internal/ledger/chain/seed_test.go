@@ -1,0 +1,52 @@
+package chain_test
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/ciderlane/fedledger/internal/ledger/chain"
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// Depots 0 and 1 order the proposers, know every VRF output in advance, and propose only if their
+// seed omits the target. One of them opens the round whenever it can.
+func TestUnitTargetedByTwoDepotsKeepsHalfItsSamplingRate(t *testing.T) {
+	const roundCount, unitCount, sampleSize = 700, 8, 2
+	fixture := testchain.NewFixture(testchain.Options{UnitCount: unitCount, Config: testchain.NewConfig(sampleSize)})
+	ledger, _ := chain.New(fixture.Network)
+	buildBlock := func(proposer int, time protocol.Timestamp) *chain.Result {
+		return ledger.Build(nil, time, proposer, fixture.ValidatorKeys[proposer])
+	}
+	ledger.Commit(buildBlock(0, testchain.StartTime))
+	target, random, sampledCount := fixture.UnitKeys[0].GetPublicKey(), rand.New(rand.NewPCG(1, 1)), 0
+	for range roundCount {
+		current, opener := ledger.GetSnapshot().State.Round, 2
+		for _, proposer := range random.Perm(protocol.DepotCount) {
+			if proposer < protocol.MaxFaultyDepots {
+				if buildBlock(proposer, current.Deadline).Snapshot.State.Round.IsSampled(target) {
+					continue
+				}
+				opener = proposer
+			}
+			ledger.Commit(buildBlock(proposer, 0))
+		}
+		ledger.Commit(testutil.RequireValue(ledger.Verify(buildBlock(opener, current.Deadline).Block, chain.VerifyEntrySignatures)))
+		opened := ledger.GetSnapshot().State.Round
+		if opened.IsSampled(target) {
+			sampledCount++
+		}
+		if first := current.Number % protocol.DepotCount; first >= protocol.MaxFaultyDepots {
+			key, networkID := fixture.ValidatorKeys[first], fixture.Network.ID
+			if expected := testutil.RequireValue(protocol.VerifySeed(key.GetVRFKey(), networkID, current.Seed, key.ProveSeed(networkID, current.Seed))); opened.Seed != expected {
+				t.Fatalf("round %d has seed %s, expected %s of depot %d", opened.Number, opened.Seed, expected, first)
+			}
+		}
+	}
+	const unbiasedCount = roundCount * sampleSize / unitCount
+	t.Logf("sampled in %d of %d rounds; %d without bias", sampledCount, roundCount, unbiasedCount)
+	if sampledCount < unbiasedCount/2 {
+		t.Errorf("target is sampled in %d rounds, expected at least %d", sampledCount, unbiasedCount/2)
+	}
+}

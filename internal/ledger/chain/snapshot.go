@@ -1,0 +1,64 @@
+package chain
+
+import (
+	"github.com/ciderlane/fedledger/internal/ledger/governance"
+	"github.com/ciderlane/fedledger/internal/ledger/round"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// Snapshot is the immutable state after one block.
+type Snapshot struct {
+	NetworkID protocol.Hash
+	BlockHash protocol.Hash
+	Header    protocol.Header
+	State     protocol.State
+	// Config, Roster, Units and Governance are the objects that State names.
+	Config     *protocol.Config
+	Roster     *protocol.Roster
+	Units      *protocol.UnitRegistry
+	Governance *protocol.Governance
+	StoreKeys  *protocol.DepotKeys
+	// Validators signs the block at Header.Height+1.
+	Validators protocol.ValidatorSet
+	// PendingModel is a rollback target or replacement that awaits the next round.
+	PendingModel *protocol.ModelHashes
+	// Sample holds the sampled units of the current round in key order.
+	Sample []protocol.PublicKey
+	// Manifest is the manifest of the current round in PhaseAggregating, else nil.
+	Manifest *protocol.Manifest
+
+	governed  *governance.State
+	voidPages *voidPage
+}
+
+// setGovernance sets the fields that derive from governed.
+func (s *Snapshot) setGovernance(governed *governance.State) {
+	if governed.Current.Roster != s.Roster {
+		s.StoreKeys = governed.Current.Roster.GetStoreKeys()
+	}
+	s.governed = governed
+	s.Config, s.Roster, s.Units = governed.Current.Config, governed.Current.Roster, governed.Current.Units
+	s.Governance, s.PendingModel = governed.Record, governed.PendingModel
+	s.State.Retention = governed.Retention
+}
+
+// GetNextSettings returns the objects that the next round will use.
+func (s *Snapshot) GetNextSettings() governance.Settings { return s.governed.Next }
+
+// CheckEnvelope returns a typed error unless envelope belongs to a sampled unit of the
+// open round. It does not verify the signature.
+func (s *Snapshot) CheckEnvelope(envelope *protocol.Envelope) error {
+	if err := protocol.CheckFieldVersions("envelope", envelope, s.State.Version); err != nil {
+		return err
+	}
+	if err := round.CheckEnvelope(&s.State.Round, s.Units, envelope); err != nil || s.State.Version == protocol.Version1 {
+		return err
+	}
+	return envelope.Unit.CheckSignerStrength() // Version 1 enrolled any key.
+}
+
+// CheckProposal returns a typed error unless proposal could commit at time now.
+func (s *Snapshot) CheckProposal(proposal *protocol.SignedProposal, now protocol.Timestamp) error {
+	_, err := s.governed.ApplyProposal(governance.NewContext(s.NetworkID, &s.State, now), proposal)
+	return err
+}

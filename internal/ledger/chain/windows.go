@@ -1,0 +1,118 @@
+package chain
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/ciderlane/fedledger/internal/ledger/round"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// voidPage is an element of an immutable list of pages, newest first. The list is empty in
+// version 1, whose windows therefore count all round numbers. It may end before the first page,
+// but not within a window.
+type voidPage struct {
+	protocol.VoidRangePage
+	previous *voidPage
+}
+
+// recordVoidRange adds the round numbers of a void summary to the pages.
+func (b *blockBuilder) recordVoidRange(summary *protocol.Summary) {
+	next := &b.next
+	if summary.Outcome != protocol.OutcomeVoid || b.chain.snapshot.State.Version == protocol.Version1 {
+		return
+	}
+	added := protocol.VoidRange{FirstRound: summary.FirstRound, LastRound: summary.Round, IsSkipped: summary.Reason == protocol.ReasonSkipped}
+	page := *cmp.Or(next.voidPages, &voidPage{})
+	switch count := len(page.Ranges); {
+	case count > 0 && page.Ranges[count-1].LastRound+1 == added.FirstRound && page.Ranges[count-1].IsSkipped == added.IsSkipped:
+		added.FirstRound, page.Ranges = page.Ranges[count-1].FirstRound, page.Ranges[:count-1]
+	case count >= protocol.MaxVoidRangesPerPage:
+		page = voidPage{protocol.VoidRangePage{Previous: next.State.VoidRanges}, next.voidPages}
+	}
+	page.Ranges = append(slices.Clip(page.Ranges), added)
+	next.voidPages, next.State.VoidRanges = &page, b.addObject(&page.VoidRangePage)
+}
+
+// restoreVoidPages loads the pages that reach into a window.
+func (s *Snapshot) restoreVoidPages(source ObjectSource) error {
+	firstRound := min(s.State.BlobsRetainedFrom, s.State.ModelsRetainedFrom, s.State.Round.ReplayStart)
+	for hash, link := s.State.VoidRanges, &s.voidPages; hash != (protocol.Hash{}); {
+		page, err := LoadObject[protocol.VoidRangePage](source, hash)
+		if err != nil {
+			return err
+		}
+		*link = &voidPage{VoidRangePage: *page}
+		if len(page.Ranges) == 0 || page.Ranges[0].FirstRound <= firstRound {
+			break
+		}
+		hash, link = page.Previous, &(*link).previous
+	}
+	return nil
+}
+
+// advanceWindow returns the start of a window that covers length rounds before roundNumber and
+// never moves back from previousStart. Skipped numbers never count, and other void rounds only
+// if countsVoidRounds.
+func (s *Snapshot) advanceWindow(previousStart, roundNumber, length uint64, countsVoidRounds bool) uint64 {
+	start := roundNumber - min(roundNumber, length)
+	for page := s.voidPages; page != nil && start > previousStart; page = page.previous {
+		for _, void := range slices.Backward(page.Ranges) {
+			if void.LastRound < start {
+				return max(previousStart, start)
+			}
+			if void.IsSkipped || !countsVoidRounds {
+				start -= min(start, void.LastRound-void.FirstRound+1)
+			}
+		}
+	}
+	return max(previousStart, start)
+}
+
+// advanceRetention expires the rounds that the retention in force no longer covers.
+func (b *blockBuilder) advanceRetention() {
+	state := &b.next.State
+	if length := state.Retention.BlobRounds; length != protocol.RetainForever {
+		state.BlobsRetainedFrom = b.next.advanceWindow(state.BlobsRetainedFrom, state.Round.Number, length, false)
+	}
+	if length := state.Retention.ModelRounds; length != protocol.RetainForever {
+		state.ModelsRetainedFrom = b.next.advanceWindow(state.ModelsRetainedFrom, state.Round.Number, length, false)
+	}
+}
+
+// scaleRetention keeps the duration of the retention when a round opens with another period.
+// b.next.governed must be the builder's own copy.
+func (b *blockBuilder) scaleRetention(previousPeriod protocol.Milliseconds) {
+	state, period := &b.next.State, b.next.Config.Parameters.RoundPeriod
+	referencePeriod := cmp.Or(state.RetentionPeriod, previousPeriod)
+	if period == referencePeriod || state.Version == protocol.Version1 {
+		return
+	}
+	state.Retention = round.ScaleRetention(state.Retention, referencePeriod, period)
+	state.RetentionPeriod, b.next.governed.Retention = min(referencePeriod, period), state.Retention
+}
+
+// applyStateAction applies the effect that a valid action has on fields of the State that
+// package governance does not hold.
+func (b *blockBuilder) applyStateAction(action *protocol.Action) {
+	if state := &b.next.State; action.SetRetention != nil && state.Version != protocol.Version1 {
+		state.RetentionPeriod = b.next.governed.Next.Config.Parameters.RoundPeriod
+	} else if action.SetTimeOffset != nil {
+		state.TimeOffset = action.SetTimeOffset.Offset
+	}
+}
+
+// CountAggregatedRounds returns how many finished rounds from firstRound, which is retained,
+// count toward the retention.
+func (s *Snapshot) CountAggregatedRounds(firstRound uint64) uint64 {
+	count := s.State.Round.Number - firstRound
+	for page := s.voidPages; page != nil; page = page.previous {
+		for _, void := range slices.Backward(page.Ranges) {
+			if void.LastRound < firstRound {
+				return count
+			}
+			count -= void.LastRound + 1 - max(void.FirstRound, firstRound)
+		}
+	}
+	return count
+}

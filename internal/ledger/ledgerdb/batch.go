@@ -1,0 +1,221 @@
+package ledgerdb
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/ciderlane/fedledger/internal/ledger/chain"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// Batch is a set of writes that a crash keeps or drops together. Commit reports the first
+// error of any method. A database has at most one open batch.
+type Batch struct {
+	db     *DB
+	writes *pebble.Batch
+	// index is the index of the database after the batch.
+	index index
+	// logHashes holds the log hashes that the batch adds.
+	logHashes map[int64]tlog.Hash
+	err       error
+}
+
+// NewBatch returns an empty batch.
+func (db *DB) NewBatch() *Batch {
+	batch := &Batch{db: db, writes: db.store.NewBatch(), index: *db.index.Load(), logHashes: map[int64]tlog.Hash{}}
+	batch.index.records = slices.Clone(batch.index.records)
+	return batch
+}
+
+func (b *Batch) recordError(err error) {
+	if b.err == nil {
+		b.err = err
+	}
+}
+
+func (b *Batch) setBytes(key, value []byte) { b.recordError(b.writes.Set(key, value, nil)) }
+
+func (b *Batch) setValue(key []byte, value any) { b.setBytes(key, protocol.Encode(value)) }
+
+// AppendBlock adds the next block with everything derived from it, and deletes the
+// consensus records up to its height.
+func (b *Batch) AppendBlock(result *chain.Result, certificate *protocol.VoteCertificate) {
+	height := result.Block.Header.Height
+	if height != b.index.size {
+		b.recordError(fmt.Errorf("appended block has height %d, expected %d", height, b.index.size))
+		return
+	}
+	b.index.size++
+	b.putBlock(result, certificate)
+	b.indexFormerStores(b.index.roster, result.Snapshot)
+	b.index.roster = result.Snapshot.Roster
+	b.indexValidators(result.Snapshot.Validators, &result.Block.Header)
+	b.deleteRecords(height)
+}
+
+// putBlock writes a block and the keys derived from it. Later blocks may already be stored.
+func (b *Batch) putBlock(result *chain.Result, certificate *protocol.VoteCertificate) {
+	height := result.Block.Header.Height
+	header := protocol.Encode(&result.Block.Header)
+	committed := protocol.Encode(&protocol.CommittedBlock{Block: *result.Block, Certificate: *certificate})
+	b.setBytes(tableHeader.buildKey(nil, height), header)
+	b.setBytes(tableBody.buildKey(nil, height), committed[len(committedBlockPrefix)+len(header):])
+	b.appendLogHashes(height, result.Snapshot.BlockHash)
+	for _, object := range result.Objects {
+		b.setBytes(tableObject.buildKey(object.Hash[:]), object.Data)
+	}
+	for _, update := range result.Updates {
+		envelope := &update.Certificate.Envelope.Envelope
+		b.setValue(tableUpdate.buildKey(envelope.Unit[:], envelope.Round), entryPosition{Height: height, EntryIndex: uint32(update.EntryIndex)})
+	}
+	b.indexRounds(result)
+}
+
+// indexValidators stores validators if they are new, in which case header installs them.
+func (b *Batch) indexValidators(validators protocol.ValidatorSet, header *protocol.Header) {
+	if validators.Epoch == uint64(len(b.index.validators)) {
+		b.setValue(tableValidators.buildKey(nil, validators.Epoch), &validators)
+		b.index.validators = append(slices.Clip(b.index.validators), validators)
+		if b.index.firstCommitEpoch == 0 && header.Version > protocol.Version1 {
+			b.index.firstCommitEpoch = validators.Epoch
+			b.setValue(tableCommitEpoch.buildKey(nil), validators.Epoch)
+		}
+	}
+}
+
+func (b *Batch) appendLogHashes(height uint64, blockHash protocol.Hash) {
+	hashes, err := tlog.StoredHashesForRecordHash(int64(height), tlog.Hash(blockHash), tlog.HashReaderFunc(b.readLogHashes))
+	b.recordError(err)
+	firstIndex := tlog.StoredHashIndex(0, int64(height))
+	for offset, hash := range hashes {
+		// The subtrees directly before a snapshot keep the roots that its checkpoint has proved.
+		if gap := b.index.gap; gap == nil || height >= gap.End || height>>offset != gap.End>>offset^1 {
+			b.putLogHash(firstIndex+int64(offset), hash)
+		}
+	}
+}
+
+func (b *Batch) putLogHash(hashIndex int64, hash tlog.Hash) {
+	b.logHashes[hashIndex] = hash
+	b.setBytes(buildLogHashKey(hashIndex), hash[:])
+}
+
+func (b *Batch) readLogHashes(indexes []int64) ([]tlog.Hash, error) {
+	hashes := make([]tlog.Hash, len(indexes))
+	for position, hashIndex := range indexes {
+		hash, isInBatch := b.logHashes[hashIndex]
+		if !isInBatch {
+			stored, err := b.db.ReadHashes([]int64{hashIndex})
+			if err != nil {
+				return nil, err
+			}
+			hash = stored[0]
+		}
+		hashes[position] = hash
+	}
+	return hashes, nil
+}
+
+func (b *Batch) indexRounds(result *chain.Result) {
+	for index := range result.Summaries {
+		summary := &result.Summaries[index]
+		b.setValue(tableSummary.buildKey(nil, summary.Index), summary)
+		b.setValue(tableRound.buildKey(nil, summary.Round), summary.Index)
+		b.indexModel(summary.Model, summary.Round)
+	}
+	if round := &result.Snapshot.State.Round; round.OpenHeight == result.Block.Header.Height {
+		b.indexModel(round.BaseModel, round.Number)
+	}
+}
+
+func (b *Batch) indexModel(model protocol.ModelHashes, round uint64) {
+	for _, hash := range []protocol.Hash{model.Model, model.Quantized, model.Optimizer} {
+		if gap := b.index.gap; gap != nil && round <= gap.EndRound {
+			laterRound, _, err := b.db.loadModelRound(hash)
+			if b.recordError(err); laterRound > round {
+				continue
+			}
+		}
+		b.setValue(tableModel.buildKey(hash[:]), round)
+	}
+}
+
+// PutCheckpoint keeps a checkpoint that the caller has verified, if it is the largest or
+// ends with a validator change.
+func (b *Batch) PutCheckpoint(signed *protocol.SignedCheckpoint) {
+	size := signed.Checkpoint.Size
+	if size > b.index.size {
+		b.recordError(fmt.Errorf("checkpoint has size %d, but the ledger has %d blocks", size, b.index.size))
+		return
+	}
+	if b.index.checkpoint == nil || size > b.index.checkpoint.Checkpoint.Size {
+		b.setValue(tableCheckpoint.buildKey(nil), signed)
+		b.index.checkpoint = signed
+	}
+	b.putTransitionCheckpoint(signed)
+}
+
+func (b *Batch) putTransitionCheckpoint(signed *protocol.SignedCheckpoint) {
+	if size := signed.Checkpoint.Size; slices.Contains(b.index.listMissingTransitionSizes(), size) {
+		b.setValue(tableTransition.buildKey(nil, size), signed)
+		transitions := map[uint64]*protocol.SignedCheckpoint{size: signed}
+		maps.Copy(transitions, b.index.transitions)
+		b.index.transitions = transitions
+	}
+}
+
+// deleteRecords uses point deletions, because every read pays for range deletions.
+func (b *Batch) deleteRecords(committedHeight uint64) {
+	b.index.records = slices.DeleteFunc(b.index.records, func(id recordID) bool {
+		if id.height <= committedHeight {
+			b.recordError(b.writes.Delete(id.buildKey(), nil))
+		}
+		return id.height <= committedHeight
+	})
+}
+
+// PutMetadata sets an opaque value that commits do not delete.
+func (b *Batch) PutMetadata(name string, value []byte) {
+	b.setBytes(tableMetadata.buildKey([]byte(name)), value)
+}
+
+// Commit makes the batch and all earlier ones durable, then visible, and releases it. After
+// a failed write, every later commit fails until the database is reopened.
+func (b *Batch) Commit() error {
+	return b.apply(func() error {
+		// Unlike Apply, this pair returns the error of a failed sync instead of exiting.
+		if err := b.db.store.ApplyNoSyncWait(b.writes, pebble.Sync); err != nil {
+			return err
+		}
+		return b.writes.SyncWait()
+	})
+}
+
+// CommitWithoutSync is Commit for writes that a crash may drop because they can be
+// fetched again, such as a checkpoint. It refuses a batch with a new last block.
+func (b *Batch) CommitWithoutSync() error {
+	if b.index.size != b.db.GetSize() {
+		b.recordError(errors.New("a batch with a block must be synced"))
+	}
+	return b.apply(func() error { return b.db.store.Apply(b.writes, pebble.NoSync) })
+}
+
+func (b *Batch) apply(write func() error) error {
+	b.recordError(b.db.writeErr)
+	if b.err == nil && !b.writes.Empty() {
+		b.db.writeErr = write()
+		b.recordError(b.db.writeErr)
+	}
+	b.recordError(b.writes.Close())
+	if b.err != nil {
+		return fmt.Errorf("write ledger database: %w", b.err)
+	}
+	committed := b.index
+	b.db.index.Store(&committed)
+	return nil
+}

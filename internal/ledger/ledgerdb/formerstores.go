@@ -1,0 +1,77 @@
+package ledgerdb
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/ciderlane/fedledger/internal/ledger/chain"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// FormerStore is an address and store key that the roster has stopped listing. The server may
+// still hold content that no other does.
+type FormerStore struct {
+	_          struct{} `cbor:",toarray"`
+	DepotIndex int
+	Address    string
+	Key        protocol.PublicKey
+	// LastRound is the last round in which the store was listed.
+	LastRound uint64
+	// Height and Time belong to the block that removed the store.
+	Height uint64
+	Time   protocol.Timestamp
+}
+
+func (f *FormerStore) isListed(roster *protocol.Roster) bool {
+	depot := &roster[f.DepotIndex]
+	return depot.StoreKey == f.Key && slices.ContainsFunc(depot.Endpoints.Stores, func(store protocol.Store) bool { return store.Address == f.Address })
+}
+
+// ListFormerStores returns the last maxFormerStoresPerDepot former stores of each depot, newest first.
+func (db *DB) ListFormerStores() []FormerStore {
+	current := db.index.Load()
+	return slices.DeleteFunc(slices.Clone(current.formerStores), func(former FormerStore) bool { return former.isListed(current.roster) })
+}
+
+// indexFormerStores records the stores that previous, which may be nil, lists and snapshot does not.
+func (b *Batch) indexFormerStores(previous *protocol.Roster, snapshot *chain.Snapshot) {
+	if previous == nil || previous == snapshot.Roster {
+		return
+	}
+	var stores []FormerStore
+	lastRound := snapshot.State.Round.Number
+	if snapshot.State.Round.OpenHeight == snapshot.Header.Height {
+		lastRound--
+	}
+	for depotIndex, depot := range previous {
+		for _, store := range depot.Endpoints.Stores {
+			former := FormerStore{
+				DepotIndex: depotIndex, Address: store.Address, Key: depot.StoreKey,
+				Height: snapshot.Header.Height, LastRound: lastRound, Time: snapshot.Header.Time,
+			}
+			if !former.isListed(snapshot.Roster) {
+				stores = append(stores, former)
+			}
+		}
+	}
+	b.addFormerStores(stores)
+}
+
+func (b *Batch) addFormerStores(added []FormerStore) {
+	if len(added) == 0 {
+		return
+	}
+	stores := slices.Concat(b.index.formerStores, added)
+	slices.SortStableFunc(stores, func(a, b FormerStore) int { return cmp.Compare(b.Height, a.Height) })
+	var counts [protocol.DepotCount]int
+	isKept := map[FormerStore]bool{}
+	b.index.formerStores = nil
+	for _, former := range stores {
+		id := FormerStore{DepotIndex: former.DepotIndex, Address: former.Address, Key: former.Key}
+		if !isKept[id] && counts[former.DepotIndex] < maxFormerStoresPerDepot {
+			isKept[id], b.index.formerStores = true, append(b.index.formerStores, former)
+			counts[former.DepotIndex]++
+		}
+	}
+	b.setValue(tableFormerStores.buildKey(nil), b.index.formerStores)
+}

@@ -1,0 +1,130 @@
+package ledgerdb
+
+import (
+	"fmt"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// BuildHeaderProof proves that the header at height is in the log of size.
+func (db *DB) BuildHeaderProof(height, size uint64) (*protocol.HeaderProof, error) {
+	header, state, err := db.GetHeaderAndState(height)
+	if err != nil {
+		return nil, err
+	}
+	proof, err := checkpoint.ProveInclusion(height, size, db)
+	if err != nil {
+		return nil, err
+	}
+	return &protocol.HeaderProof{Header: *header, Proof: proof, State: *state}, nil
+}
+
+// BuildHead returns signed with the proof of its last header.
+func (db *DB) BuildHead(signed *protocol.SignedCheckpoint) (*protocol.Head, error) {
+	last, err := db.BuildHeaderProof(signed.Checkpoint.Size-1, signed.Checkpoint.Size)
+	if err != nil {
+		return nil, err
+	}
+	return &protocol.Head{Checkpoint: *signed, Last: *last}, nil
+}
+
+// BuildTransition proves the validator change that starts epoch. It uses the commit certificate
+// unless the change has a stored checkpoint, which readers of release 0.1 need.
+func (db *DB) BuildTransition(epoch uint64) (*protocol.Transition, error) {
+	current := db.index.Load()
+	if epoch == 0 || epoch >= uint64(len(current.validators)) {
+		return nil, describeNotFound(pebble.ErrNotFound, "transition to epoch %d", epoch)
+	}
+	validators := current.validators[epoch]
+	if current.gap != nil && validators.ChangeHeight >= current.gap.Start && validators.ChangeHeight < current.gap.End {
+		return loadValue[protocol.Transition](db, tableTransitionProof.buildKey(nil, epoch))
+	}
+	if signed := current.transitions[validators.ChangeHeight+1]; signed != nil {
+		head, err := db.BuildHead(signed)
+		if err != nil {
+			return nil, err
+		}
+		return &protocol.Transition{Head: *head, Validators: validators}, nil
+	}
+	header, state, err := db.GetHeaderAndState(validators.ChangeHeight)
+	if err != nil {
+		return nil, err
+	}
+	committed, err := db.GetBlock(validators.ChangeHeight)
+	if err != nil {
+		return nil, err
+	}
+	return protocol.NewCommitTransition(header, state, validators, committed.Certificate), nil
+}
+
+// entryTree is a block with the Merkle tree of its entries.
+type entryTree struct {
+	block *protocol.Block
+	log   *checkpoint.MemoryLog
+}
+
+// getEntryTree builds the tree of a block once, however many receipts wait for it.
+func (db *DB) getEntryTree(height uint64) (*entryTree, error) {
+	load, isCached := db.entryTrees.Get(height)
+	if !isCached {
+		load = sync.OnceValues(func() (*entryTree, error) {
+			committed, err := db.GetBlock(height)
+			if err != nil {
+				db.entryTrees.Remove(height)
+				return nil, err
+			}
+			return &entryTree{block: &committed.Block, log: checkpoint.NewEntryTree(committed.Block.Entries)}, nil
+		})
+		if concurrent, isPresent, _ := db.entryTrees.PeekOrAdd(height, load); isPresent {
+			load = concurrent
+		}
+	}
+	return load()
+}
+
+func (db *DB) loadUpdate(location UpdateLocation) (*entryTree, *protocol.AvailabilityCertificate, error) {
+	tree, err := db.getEntryTree(location.Height)
+	if err != nil {
+		return nil, nil, err
+	}
+	entries := tree.block.Entries
+	if location.EntryIndex >= uint32(len(entries)) || entries[location.EntryIndex].Update == nil {
+		return nil, nil, fmt.Errorf("entry %d at height %d is not an update", location.EntryIndex, location.Height)
+	}
+	return tree, entries[location.EntryIndex].Update, nil
+}
+
+// GetUpdateCertificate returns the committed update at location.
+func (db *DB) GetUpdateCertificate(location UpdateLocation) (*protocol.AvailabilityCertificate, error) {
+	_, certificate, err := db.loadUpdate(location)
+	return certificate, err
+}
+
+// BuildReceipt proves that signed covers the update at location.
+func (db *DB) BuildReceipt(location UpdateLocation, signed *protocol.SignedCheckpoint) (*protocol.Receipt, error) {
+	tree, certificate, err := db.loadUpdate(location)
+	if err != nil {
+		return nil, err
+	}
+	entryProof, err := checkpoint.ProveInclusion(uint64(location.EntryIndex), uint64(len(tree.block.Entries)), tree.log)
+	if err != nil {
+		return nil, err
+	}
+	headerProof, err := checkpoint.ProveInclusion(location.Height, signed.Checkpoint.Size, db)
+	if err != nil {
+		return nil, err
+	}
+	return &protocol.Receipt{
+		Version:     protocol.ReceiptVersion,
+		Certificate: *certificate,
+		EntryIndex:  location.EntryIndex,
+		EntryProof:  entryProof,
+		Header:      tree.block.Header,
+		HeaderProof: headerProof,
+		Checkpoint:  *signed,
+	}, nil
+}

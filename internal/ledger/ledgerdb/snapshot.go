@@ -1,0 +1,86 @@
+package ledgerdb
+
+import (
+	"fmt"
+	"math/bits"
+
+	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/ciderlane/fedledger/internal/ledger/chain"
+	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// Snapshot is a verified block that opens a round. With the objects that chain.Restore loads for
+// it, which include the replay window, a database can continue from it without the earlier blocks.
+type Snapshot struct {
+	Block *protocol.CommittedBlock
+	// Frontier is the result of checkpoint.ExtractFrontier for the height of Block.
+	Frontier []protocol.Hash
+	// Transitions holds the validator changes from epoch 1 to the epoch of Block.
+	Transitions []protocol.Transition
+}
+
+// BuildSnapshot returns the snapshot of the current round.
+func (db *DB) BuildSnapshot() (*Snapshot, error) {
+	_, state, err := db.GetHeaderAndState(db.GetSize() - 1)
+	if err != nil {
+		return nil, err
+	}
+	snapshot, height := &Snapshot{}, state.Round.OpenHeight
+	if snapshot.Block, err = db.GetBlock(height); err != nil {
+		return nil, err
+	}
+	for epoch := range snapshot.Block.Block.Header.Epoch {
+		transition, err := db.BuildTransition(epoch + 1)
+		if err != nil {
+			return nil, err
+		}
+		snapshot.Transitions = append(snapshot.Transitions, *transition)
+	}
+	snapshot.Frontier, err = checkpoint.ProveInclusion(height, height+1, db) // The last leaf has only left siblings.
+	return snapshot, err
+}
+
+// PutObject stores an object of a snapshot, which becomes durable with the next Batch.Commit. Unlike
+// a batch, it may be used by any goroutine.
+func (db *DB) PutObject(object chain.Object) error {
+	return db.useStore(func(store *pebble.DB) error {
+		return store.Set(tableObject.buildKey(object.Hash[:]), object.Data, pebble.NoSync)
+	})
+}
+
+// AppendSnapshot skips to the block of snapshot, after which the chain is restored. The database
+// must have its objects. summaries holds its last summaries in ascending order, with their objects
+// also stored. The skipped blocks join the gap.
+func (b *Batch) AppendSnapshot(snapshot *Snapshot, restored *chain.Snapshot, summaries []protocol.Summary) {
+	height := restored.Header.Height
+	if height < b.index.size || len(snapshot.Frontier) != bits.OnesCount64(height) {
+		b.recordError(fmt.Errorf("snapshot has height %d and %d log hashes, but the ledger has %d blocks", height, len(snapshot.Frontier), b.index.size))
+		return
+	}
+	gap := Gap{Start: b.index.size, End: height, EndRound: restored.State.Round.Number, SummariesFrom: restored.State.Round.Number}
+	if b.index.gap != nil {
+		gap.Start = b.index.gap.Start
+	}
+	if len(summaries) > 0 {
+		gap.SummariesFrom = summaries[0].FirstRound
+	}
+	b.setGap(&gap)
+	b.setValue(tableIdentity.buildKey(nil), identity{Version: snapshotFormatVersion, NetworkID: restored.NetworkID})
+	remainingSize := height
+	for _, hash := range snapshot.Frontier {
+		level := bits.TrailingZeros64(remainingSize)
+		remainingSize -= 1 << level
+		b.putLogHash(tlog.StoredHashIndex(level, int64(remainingSize>>level)), tlog.Hash(hash))
+	}
+	for index := range snapshot.Transitions {
+		transition := &snapshot.Transitions[index]
+		b.indexValidators(transition.Validators, &transition.Head.Last.Header)
+		b.setValue(tableTransitionProof.buildKey(nil, transition.Validators.Epoch), transition)
+		b.putTransitionCheckpoint(&transition.Head.Checkpoint)
+	}
+	b.index.size = height
+	b.AppendBlock(&chain.Result{Block: &snapshot.Block.Block, Snapshot: restored, Summaries: summaries}, &snapshot.Block.Certificate)
+}

@@ -1,0 +1,108 @@
+package ledgersync
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ciderlane/fedledger/internal/ledger/chain"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// verifiedBlock is a block that a chain has applied after parent.
+type verifiedBlock struct {
+	parent      *chain.Snapshot
+	result      *chain.Result
+	certificate *protocol.VoteCertificate
+}
+
+// replayBlocks applies the longest valid prefix of blocks to replayed, and fails if that is empty.
+// The blocks are below the size of the database, which therefore knows their validators.
+func (s *Syncer) replayBlocks(replayed *chain.Chain, blocks []*protocol.CommittedBlock) (verified []verifiedBlock, err error) {
+	history, certificateErrors := s.db.GetValidatorHistory(), make([]error, len(blocks))
+	var verifications errgroup.Group
+	verifications.SetLimit(max(runtime.GOMAXPROCS(0)/2, 1))
+	for index, block := range blocks {
+		verifications.Go(func() error {
+			certificateErrors[index] = block.VerifyCertificate(s.options.Network.ID, &history.GetSigners(block.Block.Header.Height).Keys)
+			return nil
+		})
+	}
+	_ = verifications.Wait() // The errors are in certificateErrors.
+	for index, block := range blocks {
+		var result *chain.Result
+		if err = certificateErrors[index]; err == nil {
+			result, err = replayed.Verify(&block.Block, chain.TrustEntrySignatures)
+		}
+		if err == nil {
+			err = s.checkSnapshotBlock(result.Snapshot)
+		}
+		if err != nil && index == 0 {
+			return nil, err
+		} else if err != nil {
+			break
+		}
+		verified = append(verified, verifiedBlock{replayed.GetSnapshot(), result, &block.Certificate})
+		replayed.Commit(result)
+	}
+	return verified, nil
+}
+
+// checkSnapshotBlock checks that the replay of the gap ends with the block of the snapshot.
+func (s *Syncer) checkSnapshotBlock(replayed *chain.Snapshot) error {
+	gap := s.db.GetGap()
+	if gap == nil || replayed.Header.Height != gap.End {
+		return nil
+	}
+	header, err := s.db.GetHeader(gap.End)
+	if err == nil && header.ComputeHash() != replayed.BlockHash {
+		err = fmt.Errorf("certified block at height %d has hash %s, but the snapshot has hash %s", gap.End, replayed.BlockHash, header.ComputeHash())
+		s.options.Logger.Error("validators signed conflicting histories", "error", err)
+	}
+	return err
+}
+
+// fillGap replays missing blocks until none is left, the database is damaged or fillDuration has passed.
+func (s *Syncer) fillGap(ctx context.Context) (hasFilled bool, _ error) {
+	gap := s.db.GetGap()
+	if gap == nil {
+		return false, nil
+	}
+	replayed, err := s.db.LoadChainAt(gap.Start - 1)
+	if err != nil {
+		return false, err
+	}
+	for startTime := time.Now(); gap != nil; gap = s.db.GetGap() {
+		if time.Since(startTime) > fillDuration || s.db.GetHealth().IsDamaged {
+			return hasFilled, nil
+		}
+		if err := waitForBulkWrite(ctx, s.db); err != nil {
+			return hasFilled, err
+		}
+		var verified []verifiedBlock
+		if err := s.sources.readBlocks(ctx, gap.Start, gap.End+1, func(blocks []*protocol.CommittedBlock) (err error) {
+			verified, err = s.replayBlocks(replayed, blocks)
+			return err
+		}); err != nil {
+			return hasFilled, err
+		}
+		if err := s.executeWrite(ctx, func() error {
+			batch := s.db.NewBatch()
+			for _, block := range verified {
+				batch.FillGap(block.parent, block.result, block.certificate)
+			}
+			if err := batch.CommitWithoutSync(); err != nil && !s.db.GetHealth().IsDamaged {
+				return err
+			}
+			return nil // A batch that has read a damaged table writes nothing, and the loop ends.
+		}); err != nil {
+			return hasFilled, err
+		}
+		hasFilled = true
+	}
+	s.options.Logger.Info("ledger database has all blocks again")
+	return true, nil
+}

@@ -1,0 +1,175 @@
+// Package hedge performs one transfer with sources of which some are slow, busy or hostile. It runs
+// a flow.Race in real time.
+//
+// Run calls Plan.Try on its own goroutine for each source that it asks. Try sends a request, and calls
+// Turn.Take once the source is ready. From then until it returns, no other Try holds a turn, so they
+// can share the state of the transfer. It reports progress, and is cancelled when a faster source
+// replaces it.
+package hedge
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/platform/flow"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
+)
+
+var (
+	// ErrNotNeeded ends an attempt without a failure of its source, which may be asked again.
+	ErrNotNeeded = errors.New("another source performs the transfer")
+	// ErrNoSource means that Plan.OnFailure has dropped every source.
+	ErrNoSource = errors.New("no source is left")
+)
+
+// Plan describes a transfer. Only Try is called concurrently.
+type Plan[Source any] struct {
+	Race *flow.Race
+	// Sources is in order of preference.
+	Sources []Source
+	// GetGroup returns the depot of a source, or another number that only its operator's sources have.
+	// A group has one request at a time, so many stores gain a hostile depot nothing.
+	GetGroup func(Source) int
+	// IsPreferred, unless nil, selects sources to ask before all others.
+	IsPreferred func(Source) bool
+	// Try returns nil when the transfer is complete.
+	Try func(context.Context, Source, *Turn) error
+	// OnFailure returns when to ask a source again after its failure with failureIndex, if at all.
+	OnFailure func(source Source, failureIndex int, err error) (delay time.Duration, isRetryable bool)
+}
+
+type candidate[Source any] struct {
+	source       Source
+	failureCount int
+	retryTime    time.Time
+}
+
+// arbiter is the state that the turns of one transfer share.
+type arbiter struct {
+	mutex   sync.Mutex
+	changed notify.Signal
+	race    *flow.Race
+	// active is the last turn that was taken, and may have ended.
+	active *Turn
+	// turns holds the running attempt of each group.
+	turns map[int]*Turn
+}
+
+type runner[Source any] struct {
+	arbiter
+	plan           Plan[Source]
+	attempts       sync.WaitGroup
+	idleSources    []candidate[Source]
+	hasSucceeded   bool
+	cancelAttempts context.CancelCauseFunc
+}
+
+// Run returns nil after a successful Try, and otherwise ErrNoSource or the cause of ctx. It waits
+// for all calls of Try.
+func Run[Source any](ctx context.Context, plan Plan[Source]) error {
+	r := &runner[Source]{arbiter: arbiter{race: plan.Race, turns: map[int]*Turn{}}, plan: plan}
+	for _, source := range plan.Sources {
+		r.idleSources = append(r.idleSources, candidate[Source]{source: source})
+	}
+	defer r.attempts.Wait()
+	var attemptContext context.Context
+	attemptContext, r.cancelAttempts = context.WithCancelCause(ctx)
+	defer r.cancelAttempts(ErrNotNeeded)
+	for {
+		changed := r.changed.Watch()
+		delay, hasSucceeded, hasSources := r.askSources(attemptContext)
+		switch {
+		case hasSucceeded:
+			return nil
+		case ctx.Err() != nil:
+			return context.Cause(ctx)
+		case !hasSources:
+			return ErrNoSource
+		}
+		select {
+		case <-changed:
+		case <-time.After(delay):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// askSources starts the attempts that are due, and returns the time until the next.
+func (r *runner[Source]) askSources(ctx context.Context) (delay time.Duration, hasSucceeded, hasSources bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for delay <= 0 && !r.hasSucceeded && ctx.Err() == nil {
+		now := time.Now()
+		index, retryDelay := r.selectSource(now)
+		if delay = max(retryDelay, r.race.GetAskTime().Sub(now)); delay <= 0 {
+			r.startAttempt(ctx, r.removeSource(index))
+		}
+	}
+	return delay, r.hasSucceeded, len(r.idleSources)+len(r.turns) > 0
+}
+
+// removeSource also moves the other sources of its group behind those of all other groups.
+func (r *runner[Source]) removeSource(index int) candidate[Source] {
+	removed := r.idleSources[index]
+	var others, siblings []candidate[Source]
+	for _, idle := range slices.Delete(r.idleSources, index, index+1) {
+		if r.plan.GetGroup(idle.source) == r.plan.GetGroup(removed.source) {
+			siblings = append(siblings, idle)
+		} else {
+			others = append(others, idle)
+		}
+	}
+	r.idleSources = append(others, siblings...)
+	return removed
+}
+
+// selectSource returns the index of the next source, or else the time until one may be asked.
+func (r *runner[Source]) selectSource(now time.Time) (selectedIndex int, delay time.Duration) {
+	delay = time.Hour
+	for index, idle := range r.idleSources {
+		switch {
+		case r.turns[r.plan.GetGroup(idle.source)] != nil:
+		case idle.retryTime.After(now):
+			delay = min(delay, idle.retryTime.Sub(now))
+		case idle.retryTime.IsZero() && r.plan.IsPreferred != nil && r.plan.IsPreferred(idle.source):
+			return index, 0
+		case delay > 0:
+			selectedIndex, delay = index, 0
+		}
+	}
+	return selectedIndex, delay
+}
+
+func (r *runner[Source]) startAttempt(ctx context.Context, asked candidate[Source]) {
+	turn := &Turn{arbiter: &r.arbiter, group: r.plan.GetGroup(asked.source), ended: make(chan struct{})}
+	turn.ctx, turn.cancel = context.WithCancelCause(ctx)
+	r.turns[turn.group] = turn
+	r.race.RecordAsk(time.Now())
+	r.attempts.Go(func() {
+		defer r.changed.Broadcast()
+		err := r.plan.Try(turn.ctx, asked.source, turn)
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		isFailure := err != nil && turn.ctx.Err() == nil && !errors.Is(err, ErrNotNeeded)
+		if err == nil {
+			r.hasSucceeded = true
+			r.cancelAttempts(ErrNotNeeded) // A successor must not change the result.
+		}
+		turn.end()
+		delete(r.turns, turn.group)
+		delay, isRetryable := time.Duration(0), true
+		if isFailure {
+			delay, isRetryable = r.plan.OnFailure(asked.source, asked.failureCount, err)
+			asked.failureCount++
+		}
+		if asked.retryTime = time.Now().Add(max(delay, minRetryDelay)); isRetryable {
+			r.idleSources = append(r.idleSources, asked)
+		}
+	})
+}
+
+// minRetryDelay separates two requests to one source.
+const minRetryDelay = 10 * time.Millisecond

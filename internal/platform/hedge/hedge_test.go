@@ -1,0 +1,88 @@
+package hedge
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/platform/flow"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// testSource grants after grantDelay, and then takes segmentDuration for each segment.
+type testSource struct {
+	group                       int
+	grantDelay, segmentDuration time.Duration
+	err                         error
+}
+
+// runTransfer moves 50 segments in virtual time, and returns the groups that failed.
+func runTransfer(t *testing.T, sources ...testSource) (duration time.Duration, failedGroups []int, err error) {
+	synctest.Test(t, func(t *testing.T) {
+		var activeCount atomic.Int32
+		startTime, remainingCount := time.Now(), 50
+		err = Run(t.Context(), Plan[testSource]{
+			Race: flow.NewRace(flow.NewRaceConfig(time.Minute)), Sources: sources, GetGroup: func(source testSource) int { return source.group },
+			Try: func(ctx context.Context, source testSource, turn *Turn) error {
+				if err := errors.Join(notify.WaitForDuration(ctx, source.grantDelay), source.err); err != nil {
+					return err
+				}
+				if err := turn.Take(50 * protocol.SegmentSize); err != nil {
+					return err
+				}
+				defer activeCount.Add(-1)
+				if activeCount.Add(1) > 1 {
+					t.Error("two attempts hold a turn")
+				}
+				for ; remainingCount > 0; remainingCount-- {
+					if err := notify.WaitForDuration(ctx, source.segmentDuration); err != nil {
+						time.Sleep(time.Millisecond)
+						return err
+					}
+					turn.RecordProgress(protocol.SegmentSize)
+				}
+				return nil
+			},
+			OnFailure: func(source testSource, failureIndex int, _ error) (time.Duration, bool) {
+				failedGroups = append(failedGroups, source.group)
+				return time.Second, failureIndex == 0
+			},
+		})
+		duration = time.Since(startTime)
+	})
+	return duration, failedGroups, err
+}
+
+func TestTwoHostileGroupsCostOneTurnEach(t *testing.T) {
+	honest := testSource{group: 2, segmentDuration: 10 * time.Millisecond}
+	for name, hostile := range map[string]testSource{
+		"silent": {grantDelay: time.Hour}, "stalled": {segmentDuration: time.Hour}, "slow": {segmentDuration: 200 * time.Millisecond},
+	} {
+		other := hostile
+		other.group = 1
+		duration, failedGroups, err := runTransfer(t, hostile, hostile, hostile, other, other, other, honest)
+		if err != nil || len(failedGroups) > 0 || duration < 1500*time.Millisecond || duration > 3000*time.Millisecond {
+			t.Errorf("%s: transfer took %s with the failures %v and error %v, expected 1.5 to 3 s", name, duration, failedGroups, err)
+		}
+	}
+}
+
+func TestBusySourcesAreNotCancelled(t *testing.T) {
+	duration, _, err := runTransfer(t, testSource{grantDelay: time.Minute}, testSource{group: 1, grantDelay: time.Hour})
+	if err != nil || duration != time.Minute {
+		t.Errorf("transfer took %s with error %v, expected 1m", duration, err)
+	}
+}
+
+func TestFailedSourcesAreRetriedUntilDropped(t *testing.T) {
+	refusal := errors.New("refused")
+	duration, failedGroups, err := runTransfer(t, testSource{err: refusal}, testSource{group: 1, err: refusal})
+	if !errors.Is(err, ErrNoSource) || duration != time.Second || !slices.Equal(failedGroups, []int{0, 1, 0, 1}) {
+		t.Errorf("transfer ended after %s with the failures %v and error %v", duration, failedGroups, err)
+	}
+}

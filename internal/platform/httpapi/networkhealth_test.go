@@ -1,0 +1,123 @@
+package httpapi
+
+import (
+	"encoding/json"
+	"strings"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/ciderlane/fedledger/internal/daemons/validator/engine"
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// healthFixture is a network with a round period of 10 s. A nil status is an unreachable store.
+type healthFixture struct {
+	Observation
+	statuses [protocol.DepotCount]*Status
+}
+
+var openedSnapshot = testchain.NewLedger(testchain.NewFixture(testchain.Options{})).AppendNext().Snapshot
+
+func newHealthFixture(blockAge protocol.Milliseconds) *healthFixture {
+	f := &healthFixture{Observation: Observation{
+		Header: new(openedSnapshot.Header), State: new(openedSnapshot.State), Parameters: &openedSnapshot.Config.Parameters,
+		Roster: openedSnapshot.Roster, LocalTime: testchain.StartTime.Add(blockAge),
+	}}
+	for index := range f.statuses {
+		f.statuses[index] = &Status{Time: f.LocalTime, BlockTime: f.Header.Time, IsValidatorReachable: true}
+	}
+	return f
+}
+
+func (f *healthFixture) editStatuses(firstDepotIndex int, edit func(*Status)) {
+	for _, status := range f.statuses[firstDepotIndex:] {
+		edit(status)
+	}
+}
+
+func (f *healthFixture) assessNetwork() NetworkHealth {
+	for depotIndex, status := range f.statuses {
+		report := StoreReport{DepotIndex: depotIndex, Health: HealthUnreachable}
+		if status != nil {
+			report.Health, report.Status = AssessStatus(testutil.RequireValue(json.Marshal(status)), protocol.Hash{}, f.Header.Time)
+		}
+		f.Reports = append(f.Reports, report)
+	}
+	return AssessNetwork(&f.Observation)
+}
+
+var voidSummary = &protocol.Summary{Round: 7, Reason: protocol.ReasonTooFewUpdates}
+
+func TestVerdictNamesStateAndCause(t *testing.T) {
+	testutil.RequireEqual(t, "idle block interval", idleBlockInterval.ToDuration(), engine.IdleBlockInterval)
+	for _, test := range []struct {
+		blockAge protocol.Milliseconds
+		cause    HealthCause
+		summary  string
+		edit     func(*healthFixture)
+	}{
+		{11_000, CauseNone, "Healthy: the ledger is current, and all 7", func(*healthFixture) {}},
+		{0, CauseNone, "Healthy", func(f *healthFixture) { f.LocalTime = 0 }},
+		{0, CauseNone, "Healthy", func(f *healthFixture) { f.LastSummary, f.Header.UpdateCount = voidSummary, 2 }},
+		{-60_000, CauseNone, "Healthy", func(f *healthFixture) { f.State.TimeOffset = 60_000 }},
+		{6001, CauseTooFewValidators, "Stalled: 4 of 7 validators are up, and 5 are needed", func(f *healthFixture) { clear(f.statuses[4:]) }},
+		{0, CauseTooFewStores, "Stalled: the stores of 4 of 7 depots take uploads, and 5 are needed", func(f *healthFixture) { clear(f.statuses[4:]) }},
+		{0, CauseTooFewStores, "Stalled: the stores of 3 of 7", func(f *healthFixture) { f.editStatuses(3, func(s *Status) { s.IsDiskFull = true }) }},
+		{20_000, CauseNoBlocks, "Stalled: no block for 20s, although 7 depots", func(*healthFixture) {}},
+		{9001, CauseNoBlocks, "Stalled: no block for 9s", func(f *healthFixture) { f.IdleDuration = 9001 }},
+		{20_000, CauseDepotsUnreachable, "Unknown: no recent block is known, and 1 of 7", func(f *healthFixture) { clear(f.statuses[1:]) }},
+		{20_000, CauseObserverBehind, "Unknown", func(f *healthFixture) { f.editStatuses(4, func(s *Status) { s.BlockTime = s.Time }) }},
+		{-300_000_000, CauseFutureBlockTime, "Stalled: the last block is 3 days ahead", func(f *healthFixture) { f.ParentTime = f.Header.Time - 1 }},
+		{-60_000, CauseFutureBlockTime, "Degraded: the last block is 1m0s ahead", func(*healthFixture) {}},
+		{-60_000, CauseTooFewUpdates, "Stalled: round 7 was void with 0 saved updates, and 2 are needed", func(f *healthFixture) { f.LastSummary = voidSummary }},
+		{0, CauseModelOverdue, "Stalled: round 1 has no model 11s after", func(f *healthFixture) {
+			f.State.Round.Phase, f.State.Round.Deadline = protocol.PhaseAggregating, f.Header.Time-11_000
+		}},
+		{0, CauseDistantDeadline, "Degraded: the deadline of round 1 is 30s away", func(f *healthFixture) { f.State.Round.Deadline += 20_000 }},
+		{0, CauseDamagedDatabase, "Degraded: a ledger database is damaged at depot-2", func(f *healthFixture) { f.statuses[2].DamagedDatabaseCount = 1 }},
+		{0, CauseDepotFaults, "Degraded: 5 of 7 depots are healthy (depot-1: validator unreachable; depot-6: unreachable)", func(f *healthFixture) {
+			f.statuses[1].IsValidatorReachable, f.statuses[1].IsCatchingUp, f.statuses[6] = false, true, nil
+		}},
+	} {
+		fixture := newHealthFixture(test.blockAge)
+		test.edit(fixture)
+		if actual := fixture.assessNetwork(); actual.Cause != test.cause || !strings.HasPrefix(actual.Summary, test.summary) || (actual.Remedy == "") != (test.cause == CauseNone) {
+			t.Errorf("verdict is %+v, expected cause %s and summary %q", actual, test.cause, test.summary)
+		}
+	}
+}
+
+func TestTwoHostileDepotsNeitherHideNorFakeAStall(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		hasOldBlock, hasVoidRound := rapid.Bool().Draw(t, "old block"), rapid.Bool().Draw(t, "void round")
+		blockAge := protocol.Milliseconds(rapid.Int64Range(0, 11_000).Draw(t, "block age"))
+		if hasOldBlock {
+			blockAge += 11_001
+		}
+		fixture := newHealthFixture(blockAge)
+		if hasVoidRound {
+			fixture.LastSummary = voidSummary
+		}
+		times := rapid.SampledFrom([]protocol.Timestamp{-1 << 63, 0, fixture.Header.Time, fixture.LocalTime, 1<<63 - 1})
+		for range protocol.MaxFaultyDepots {
+			fixture.statuses[rapid.IntRange(0, protocol.DepotCount-1).Draw(t, "depot")] = rapid.SampledFrom([]*Status{nil, {
+				Time: times.Draw(t, "time"), BlockTime: times.Draw(t, "block time"), DepotIndex: rapid.Int().Draw(t, "claimed depot"),
+				IsValidatorReachable: rapid.Bool().Draw(t, "validator"), IsDiskFull: rapid.Bool().Draw(t, "full disk"),
+			}}).Draw(t, "status")
+		}
+		if actual := fixture.assessNetwork(); (actual.State == NetworkStalled) != (hasOldBlock || hasVoidRound) || actual.State == NetworkUnknown {
+			t.Fatalf("verdict is %+v, expected a stall exactly with an old block or a void round", actual)
+		}
+	})
+}
+
+func TestStoreOfStalledLedgerIsNotCatchingUp(t *testing.T) {
+	body := []byte(`{"time_ms": 30000, "block_time_ms": 1000, "catching_up": true, "validator_reachable": true}`)
+	for blockTime, expected := range map[protocol.Timestamp]Health{1000: HealthOK, 1001: HealthCatchingUp} {
+		actual, _ := AssessStatus(body, protocol.Hash{}, blockTime)
+		testutil.RequireEqual(t, "health", actual, expected)
+	}
+}

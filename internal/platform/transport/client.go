@@ -1,0 +1,269 @@
+package transport
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"maps"
+	"net"
+	"net/http"
+	"net/http/httptrace"
+	"net/url"
+	"sync"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// ClientOptions configures a Client. The zero value is an anonymous client.
+type ClientOptions struct {
+	// Key authenticates the client to pinned targets. It is never shown to a mirror.
+	Key *protocol.PrivateKey
+	// MaxConnectionsPerHost bounds the pool of each target; further requests wait.
+	MaxConnectionsPerHost int
+	// StallTimeout limits a dial with its handshake, and is the default of Request.StallTimeout.
+	StallTimeout time.Duration
+	// IdleTimeout closes a connection without a request. The default is 90 s.
+	IdleTimeout time.Duration
+	// Proxy is http.Transport.Proxy. Pinned keys are checked through the proxy's tunnel.
+	Proxy func(*http.Request) (*url.URL, error)
+}
+
+// Request describes an HTTP request.
+type Request struct {
+	// Method is GET if empty.
+	Method string
+	// Path starts with a slash and may include a query.
+	Path   string
+	Header http.Header
+	Body   io.Reader
+	// ContentLength is the size of Body. If it is zero, the size of an in-memory reader is
+	// detected, and any other body is chunked.
+	ContentLength int64
+	// StallTimeout limits the time without progress while connecting, sending and receiving.
+	// Time spent inside Body, or between reads of the response, does not count.
+	StallTimeout time.Duration
+	// ResponseTimeout limits the time from the end of the request to the response header.
+	// The default is StallTimeout; a long poll needs more.
+	ResponseTimeout time.Duration
+	// OnInterimResponse, unless nil, receives the header of each 1xx response, and an error ends the
+	// request. Body may wait for those, so it is closed as soon as the connection is.
+	OnInterimResponse func(http.Header) error
+}
+
+// Client sends requests over one pool of persistent connections per target. Traffic that
+// must not wait behind bulk transfers uses its own Client.
+type Client struct {
+	stack   Stack
+	options ClientOptions
+
+	mutex sync.Mutex
+	pools map[protocol.PublicKey]connectionPool
+}
+
+type connectionPool struct {
+	transport *http.Transport
+	wrapped   http.RoundTripper
+}
+
+// NewClient returns a client without connections.
+func (s Stack) NewClient(options ClientOptions) *Client {
+	options.MaxConnectionsPerHost = cmp.Or(options.MaxConnectionsPerHost, defaultMaxConnectionsPerHost)
+	options.StallTimeout = cmp.Or(options.StallTimeout, defaultStallTimeout)
+	return &Client{stack: s, options: options, pools: map[protocol.PublicKey]connectionPool{}}
+}
+
+// Close closes the idle connections. Running requests continue, and the client stays usable.
+func (c *Client) Close() {
+	c.mutex.Lock()
+	pools := maps.Clone(c.pools)
+	c.mutex.Unlock()
+	for _, pool := range pools {
+		pool.transport.CloseIdleConnections()
+	}
+}
+
+func (c *Client) getRoundTripper(serverKey protocol.PublicKey) http.RoundTripper {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	pool, isFound := c.pools[serverKey]
+	if !isFound {
+		pool.transport = c.newTransport(serverKey)
+		pool.wrapped = pool.transport
+		if c.stack.WrapRoundTripper != nil {
+			pool.wrapped = c.stack.WrapRoundTripper(pool.transport)
+		}
+		c.pools[serverKey] = pool
+	}
+	return pool.wrapped
+}
+
+// newTransport returns an HTTP/1.1 transport: net/http disables HTTP/2 when dialing is
+// customized.
+func (c *Client) newTransport(serverKey protocol.PublicKey) *http.Transport {
+	// net/http also passes the address of an https proxy to DialTLSContext.
+	var proxyConfigs sync.Map
+	selectProxy := func(request *http.Request) (proxy *url.URL, err error) {
+		if c.options.Proxy != nil {
+			proxy, err = c.options.Proxy(request)
+		}
+		if proxy != nil && proxy.Scheme == "https" {
+			proxyConfigs.Store(net.JoinHostPort(proxy.Hostname(), cmp.Or(proxy.Port(), "443")), &tls.Config{ServerName: proxy.Hostname()})
+		}
+		return proxy, err
+	}
+	selectConfig := func(address string) *tls.Config {
+		if config, isProxy := proxyConfigs.Load(address); isProxy {
+			return config.(*tls.Config)
+		}
+		return newClientConfig(address, serverKey, c.options.Key)
+	}
+	dial := func(ctx context.Context, network, address string, isTLS bool) (net.Conn, error) {
+		// A dial outlives the request that started it, so it needs its own timeout.
+		ctx, cancel := context.WithTimeoutCause(ctx, c.options.StallTimeout, ErrStalled)
+		defer cancel()
+		connection, err := c.stack.OpenConnection(ctx, network, address)
+		if err == nil {
+			connection = newObservedConnection(connection)
+		}
+		if err == nil && isTLS {
+			connection, err = startTLS(ctx, connection, selectConfig(address))
+		}
+		if err != nil && ctx.Err() != nil {
+			return nil, context.Cause(ctx)
+		}
+		return connection, err
+	}
+	return &http.Transport{
+		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			return dial(ctx, network, address, false)
+		},
+		DialTLSContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			return dial(ctx, network, address, true)
+		},
+		Proxy: selectProxy,
+		// Inside a proxy's tunnel, net/http performs the handshake itself.
+		TLSClientConfig:        newClientConfig("", serverKey, c.options.Key),
+		TLSHandshakeTimeout:    c.options.StallTimeout,
+		ExpectContinueTimeout:  c.options.StallTimeout,
+		MaxConnsPerHost:        c.options.MaxConnectionsPerHost,
+		MaxIdleConnsPerHost:    c.options.MaxConnectionsPerHost,
+		IdleConnTimeout:        cmp.Or(c.options.IdleTimeout, clientIdleTimeout),
+		MaxResponseHeaderBytes: httpapi.MaxHeaderSize,
+		DisableCompression:     true,
+	}
+}
+
+// Send returns a response with a 2xx status, whose body the caller closes. For another
+// status it returns a *ResponseError.
+func (c *Client) Send(ctx context.Context, target Target, request Request) (*http.Response, error) {
+	response, err := c.roundTrip(ctx, target, &request)
+	if err != nil {
+		return nil, wrapRequestError(target, &request, err)
+	}
+	return response, nil
+}
+
+func wrapRequestError(target Target, request *Request, err error) error {
+	return fmt.Errorf("%s %s%s: %w", cmp.Or(request.Method, http.MethodGet), target.URL, request.Path, err)
+}
+
+func (c *Client) roundTrip(ctx context.Context, target Target, request *Request) (*http.Response, error) {
+	stallTimeout := cmp.Or(request.StallTimeout, c.options.StallTimeout)
+	ctx, monitor := startStallMonitor(ctx, stallTimeout)
+	if request.OnInterimResponse != nil {
+		ctx = httptrace.WithClientTrace(ctx, newInterimTrace(ctx, request))
+	}
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		GotConn: func(httptrace.GotConnInfo) { monitor.restart(phaseRequest, stallTimeout) },
+		WroteRequest: func(httptrace.WroteRequestInfo) {
+			monitor.restart(phaseRequest, cmp.Or(request.ResponseTimeout, stallTimeout))
+		},
+	})
+	httpRequest, err := buildHTTPRequest(ctx, target, request, monitor)
+	if err != nil {
+		monitor.stop()
+		return nil, err
+	}
+	sendRequest := http.RoundTripper.RoundTrip
+	if target.FollowsRedirects && httpRequest.Method == http.MethodGet {
+		sendRequest = followRedirects
+	}
+	response, err := sendRequest(c.getRoundTripper(target.Key), httpRequest)
+	if err != nil {
+		monitor.stop()
+		return nil, err
+	}
+	monitor.pause(phaseResponse)
+	response.Body = &responseBody{ReadCloser: response.Body, monitor: monitor}
+	if response.StatusCode/100 != 2 {
+		defer response.Body.Close()
+		// An error body that arrives byte by byte must not hold the caller.
+		defer time.AfterFunc(stallTimeout, monitor.stop).Stop()
+		return nil, parseResponseError(response)
+	}
+	return response, nil
+}
+
+func buildHTTPRequest(ctx context.Context, target Target, request *Request, monitor *stallMonitor) (*http.Request, error) {
+	httpRequest, err := http.NewRequestWithContext(ctx, request.Method, target.URL+request.Path, request.Body)
+	if err != nil {
+		return nil, err
+	}
+	maps.Copy(httpRequest.Header, request.Header)
+	httpRequest.Header.Set("User-Agent", "fedledger")
+	httpRequest.ContentLength = cmp.Or(request.ContentLength, httpRequest.ContentLength)
+	if httpRequest.Body != nil && httpRequest.Body != http.NoBody {
+		httpRequest.Body = &requestBody{ReadCloser: httpRequest.Body, monitor: monitor}
+	}
+	if getBody := httpRequest.GetBody; getBody != nil {
+		httpRequest.GetBody = func() (io.ReadCloser, error) {
+			body, err := getBody()
+			return &requestBody{ReadCloser: body, monitor: monitor}, err
+		}
+	}
+	return httpRequest, nil
+}
+
+// Fetch sends request and returns the response body, of at most maxSize bytes.
+func (c *Client) Fetch(ctx context.Context, target Target, request Request, maxSize int) ([]byte, error) {
+	response, err := c.Send(ctx, target, request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	body, err := ReadLimited(response.Body, maxSize)
+	if err != nil {
+		return nil, wrapRequestError(target, &request, err)
+	}
+	return body, nil
+}
+
+// FetchValue is Client.Fetch followed by protocol.Decode.
+func FetchValue[T any](ctx context.Context, client *Client, target Target, request Request, maxSize int) (*T, error) {
+	body, err := client.Fetch(ctx, target, request, maxSize)
+	if err != nil {
+		return nil, err
+	}
+	value, err := protocol.Decode[T](body)
+	if err != nil {
+		return nil, wrapRequestError(target, &request, err)
+	}
+	return value, nil
+}
+
+// ReadLimited reads to the end of reader. It fails with protocol.CodeTooLarge as soon as it
+// has read more than maxSize bytes.
+func ReadLimited(reader io.Reader, maxSize int) ([]byte, error) {
+	data, err := io.ReadAll(io.LimitReader(reader, int64(maxSize)+1))
+	if err != nil {
+		return nil, err
+	}
+	if len(data) > maxSize {
+		return nil, protocol.Errorf(protocol.CodeTooLarge, "body exceeds the limit of %d bytes", maxSize)
+	}
+	return data, nil
+}

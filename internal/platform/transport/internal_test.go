@@ -1,0 +1,114 @@
+package transport
+
+import (
+	"bytes"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"unicode"
+
+	"golang.org/x/sys/unix"
+	"pgregory.net/rapid"
+
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+type addressedConnection struct {
+	net.Conn
+	host byte
+}
+
+func (c addressedConnection) RemoteAddr() net.Addr {
+	return &net.TCPAddr{IP: net.IPv4(192, 0, 2, c.host), Port: 1}
+}
+
+func TestConnectionTableKeepsItsLimitsAndNeverEvictsAPeer(t *testing.T) {
+	const maxConnections = 16
+	rapid.Check(t, func(t *rapid.T) {
+		table := newConnectionTable(maxConnections)
+		var connections []*serverConnection
+		for range 100 {
+			connection := &serverConnection{Conn: addressedConnection{host: rapid.ByteMax(3).Draw(t, "host")}}
+			connections = append(connections, connection)
+			peerCount := table.peers.Len()
+			table.add(connection)
+			if table.count > maxConnections || table.peers.Len() != peerCount {
+				t.Fatalf("table has %d connections and %d of %d peers", table.count, table.peers.Len(), peerCount)
+			}
+			selected := connections[len(connections)-1-rapid.IntRange(0, len(connections)-1).Draw(t, "age")]
+			switch owner := rapid.ByteMax(20).Draw(t, "owner"); {
+			case owner == 0:
+				table.remove(selected)
+			case owner < 18:
+				table.protect(selected, connectionOwner{key: protocol.PublicKey{owner}, isPeer: owner <= protocol.DepotCount})
+			}
+		}
+		for _, connection := range connections {
+			table.remove(connection)
+		}
+		if table.count != 0 || len(table.byOwner) != 0 {
+			t.Fatalf("empty table has %d connections and %d owners", table.count, len(table.byOwner))
+		}
+	})
+}
+
+func TestFloodFromAnotherAddressEvictsOnlyItself(t *testing.T) {
+	table := newConnectionTable(8)
+	reader := &serverConnection{Conn: addressedConnection{host: 0}}
+	table.add(reader)
+	flood := addressedConnection{host: 1}
+	for table.getAnonymousQueue(&serverConnection{Conn: flood}) == reader.queue {
+		flood.host++
+	}
+	for range 100 {
+		if table.add(&serverConnection{Conn: flood}) == reader {
+			t.Fatal("the reader was evicted")
+		}
+	}
+}
+
+func FuzzParseResponseError(f *testing.F) {
+	f.Add(409, "round_closed", "closed", []byte(`{"code":"round_closed","message":"\u001b[2J"}`))
+	f.Add(502, "a\x1bb", "\xff\n", []byte("<html>"))
+	f.Fuzz(func(t *testing.T, status int, code, message string, body []byte) {
+		header := http.Header{httpapi.HeaderErrorCode: {code}, httpapi.HeaderErrorMessage: {message}}
+		err := parseResponseError(&http.Response{StatusCode: status, Header: header, Body: io.NopCloser(bytes.NewReader(body))})
+		text := err.Error()
+		if protocol.GetErrorCode(err) == "" || len(text) > maxErrorCodeSize+maxErrorMessageSize+2 || strings.ContainsFunc(text, unicode.IsControl) {
+			t.Fatalf("error %q has no code, is too long or has a control character", text)
+		}
+	})
+}
+
+func FuzzParseMirrorTarget(f *testing.F) {
+	for _, seed := range []string{"http://mirror.invalid/ledger/", "https://[2001:db8::1]:7443", "depot:7443", "ftp://a", "http://a/?b", "http://u:p@a"} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		target, err := ParseMirrorTarget(text)
+		if err != nil {
+			return
+		}
+		request, err := http.NewRequest(http.MethodGet, target.URL+httpapi.PathHead, nil)
+		if err != nil || !strings.HasSuffix(request.URL.Path, httpapi.PathHead) || !strings.HasPrefix(request.URL.Scheme, "http") {
+			t.Fatalf("URL %q gives request %v with error %v", text, request, err)
+		}
+	})
+}
+
+func TestAcceptedConnectionInheritsTheReceiveBuffer(t *testing.T) {
+	listener := testutil.RequireValue(Stack{}.OpenListener(t.Context(), "127.0.0.1:0"))
+	defer listener.Close()
+	defer testutil.RequireValue(Stack{}.OpenConnection(t.Context(), "tcp", listener.Addr().String())).Close()
+	accepted := testutil.RequireValue(listener.Accept())
+	defer accepted.Close()
+	var size int
+	testutil.RequireNoError(t, testutil.RequireValue(accepted.(*net.TCPConn).SyscallConn()).Control(func(descriptor uintptr) {
+		size = testutil.RequireValue(unix.GetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVBUF))
+	}))
+	testutil.RequireEqual(t, "SO_RCVBUF", size, 2*receiveBufferSize)
+}

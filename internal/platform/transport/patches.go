@@ -1,0 +1,28 @@
+package transport
+
+import (
+	"bufio"
+	"net/http"
+	"strconv"
+
+	"github.com/ciderlane/fedledger/internal/learning/patch"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// ServePatch answers a request with httpapi.QueryBase. records lead from base to contentSize bytes.
+func ServePatch(writer http.ResponseWriter, request *http.Request, base protocol.Hash, contentSize int, records [][]byte) error {
+	firstIndex, err := parseSegmentIndex(request, len(records))
+	if err != nil {
+		return err
+	}
+	writer.Header().Set(httpapi.HeaderPatchBase, base.String())
+	writer.Header().Set(httpapi.HeaderContentSize, strconv.Itoa(contentSize))
+	writer.Header().Set("Content-Length", strconv.Itoa(patch.SumRecordSizes(records[firstIndex:])))
+	buffered := bufio.NewWriterSize(writer, protocol.SegmentSize)
+	for _, record := range records[firstIndex:] {
+		_, _ = buffered.Write(record) // After an error, it writes nothing.
+	}
+	_ = buffered.Flush() // The client sees a body below Content-Length, or has received the error.
+	return nil
+}

@@ -1,0 +1,45 @@
+package transport_test
+
+import (
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"strings"
+	"testing"
+
+	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+)
+
+// startProxy returns the URL of a proxy that tunnels every CONNECT request to address.
+func startProxy(t *testing.T, address string) *url.URL {
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		upstream := testutil.RequireValue(new(net.Dialer).DialContext(t.Context(), "tcp", address))
+		downstream, _, err := http.NewResponseController(writer).Hijack()
+		testutil.RequireNoError(t, err)
+		forwardBytes := func(destination net.Conn, source io.Reader) {
+			defer destination.Close()
+			_, _ = io.Copy(destination, source) // The client reports a broken tunnel.
+		}
+		go forwardBytes(upstream, downstream)
+		forwardBytes(downstream, io.MultiReader(strings.NewReader("HTTP/1.1 200 OK\r\n\r\n"), upstream))
+	}))
+	t.Cleanup(proxy.Close)
+	return testutil.RequireValue(url.Parse(proxy.URL))
+}
+
+func TestKeyIsPinnedThroughProxy(t *testing.T) {
+	server, _ := startServer(t, transport.ServerOptions{}, describeClient)
+	client := transport.Stack{}.NewClient(transport.ClientOptions{Proxy: http.ProxyURL(startProxy(t, getAddress(server)))})
+	defer client.Close()
+	target := transport.NewPinnedTarget("store.invalid:7701", serverKey.GetPublicKey())
+	requireText(t, client, target, transport.Request{}, "HTTP/1.1 peer=false")
+	requireText(t, client, transport.Target{URL: target.URL}, transport.Request{}, "HTTP/1.1 peer=false")
+	target.Key = peerKey.GetPublicKey()
+	if _, err := fetchText(t, client, target, transport.Request{}); !errors.Is(err, transport.ErrKeyMismatch) {
+		t.Fatalf("error is %v, expected ErrKeyMismatch", err)
+	}
+}

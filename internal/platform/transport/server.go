@@ -1,0 +1,225 @@
+package transport
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"runtime/debug"
+	"sync"
+
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// ServerOptions configures Stack.Serve.
+type ServerOptions struct {
+	Handler http.Handler
+	// Key is the key that clients pin. If it is nil, the server speaks plain HTTP.
+	Key *protocol.PrivateKey
+	// WebCertificate is presented to clients that do not pin. If it is nil, a self-signed
+	// P-256 certificate is generated.
+	WebCertificate *tls.Certificate
+	// IsPeerKey reports whether a client key belongs to a depot. It is called for every
+	// request, so a retired key loses access on its open connections. Nil accepts no key.
+	IsPeerKey func(protocol.PublicKey) bool
+	// IsPeerOnly refuses every client that is not a peer.
+	IsPeerOnly bool
+	// OnForeignClient is called for each handshake or request that is not from a peer. It
+	// may be nil.
+	OnForeignClient func()
+	// MaxConnections limits the open connections. Zero selects the default. All servers of a
+	// process together also stay within a share of its descriptor limit.
+	MaxConnections int
+	// Logger receives internal errors, and failed handshakes at debug level. It may be nil.
+	Logger *slog.Logger
+}
+
+func (o *ServerOptions) authenticatePeer(state *tls.ConnectionState) (protocol.PublicKey, error) {
+	key, hasKey := getCertificateKey(state)
+	if !hasKey || o.IsPeerKey == nil || !o.IsPeerKey(key) {
+		if o.OnForeignClient != nil {
+			o.OnForeignClient()
+		}
+		return protocol.PublicKey{}, errNotPeer
+	}
+	return key, nil
+}
+
+var errNotPeer = protocol.Errorf(protocol.CodeForbidden, "client certificate does not hold the key of a depot")
+
+type (
+	connectionContextKey struct{}
+	requestContextKey    struct{}
+)
+
+// requestState is what Serve knows about a request.
+type requestState struct {
+	connection *serverConnection
+	parking    *parkingListener
+	// body is nil if the request has no body, and peerKey is zero if the client is no peer.
+	body    *stallReader
+	peerKey protocol.PublicKey
+	logger  *slog.Logger
+}
+
+// getRequestState returns the zero state for a request that did not arrive through Serve.
+func getRequestState(request *http.Request) requestState {
+	state, _ := request.Context().Value(requestContextKey{}).(requestState)
+	return state
+}
+
+// GetPeerKey returns the key of the client, if ServerOptions.IsPeerKey accepts it.
+func GetPeerKey(request *http.Request) (protocol.PublicKey, bool) {
+	key := getRequestState(request).peerKey
+	return key, key != protocol.PublicKey{}
+}
+
+// ProtectConnection records that the connection of request belongs to unit, whose signature
+// the caller has verified. A flood of anonymous connections then cannot evict it.
+func ProtectConnection(request *http.Request, unit protocol.PublicKey) {
+	if connection := getRequestState(request).connection; connection != nil {
+		connection.table.protect(connection, connectionOwner{key: unit})
+	}
+}
+
+// Serve serves listener until ctx is done, which also cancels the context of every request.
+// It closes listener, and returns after all handlers have returned.
+func (s Stack) Serve(ctx context.Context, listener net.Listener, options ServerOptions) error {
+	defer listener.Close()
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	if s.WrapHandler != nil {
+		options.Handler = s.WrapHandler(options.Handler)
+	}
+	connectionLimit, err := readConnectionLimit()
+	if err != nil {
+		return err
+	}
+	table := newConnectionTable(min(cmp.Or(options.MaxConnections, defaultMaxConnections), connectionLimit))
+	defer processBudget.addTable(table, connectionLimit)()
+	wrappedListener, err := wrapListener(&limitedListener{Listener: listener, table: table}, &options)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var connections sync.WaitGroup
+	parking := &parkingListener{ctx: ctx, address: listener.Addr(), connections: &connections, returned: make(chan net.Conn)}
+	parking.handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		options.serveRequest(writer, request, parking)
+	})
+	server := newHTTPServer(ctx, parking.handler, options.Logger, &connections)
+	var shutdown sync.WaitGroup
+	shutdown.Go(func() { _ = server.Serve(parking) }) // It fails only when ctx ends.
+	shutdown.Go(func() {
+		<-ctx.Done()
+		shutdownContext, cancelShutdown := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
+		defer cancelShutdown()
+		if server.Shutdown(shutdownContext) != nil {
+			_ = server.Close() // Close reports only errors of the listener, which is closed.
+		}
+	})
+	err = server.Serve(wrappedListener)
+	isStopRequested := ctx.Err() != nil
+	cancel()
+	shutdown.Wait()
+	connections.Wait()
+	if isStopRequested {
+		return nil
+	}
+	return fmt.Errorf("serve %s: %w", listener.Addr(), err)
+}
+
+func wrapListener(listener net.Listener, options *ServerOptions) (net.Listener, error) {
+	if options.Key == nil {
+		return listener, nil
+	}
+	config, err := newServerConfig(options)
+	if err != nil {
+		return nil, err
+	}
+	return tls.NewListener(listener, config), nil
+}
+
+func newHTTPServer(ctx context.Context, handler http.Handler, logger *slog.Logger, connections *sync.WaitGroup) *http.Server {
+	// Shutdown waits for a connection that has not sent a request, so those are closed with ctx.
+	// unusedConnections maps each to the function that cancels this.
+	var unusedConnections sync.Map
+	return &http.Server{
+		Handler:           handler,
+		ReadHeaderTimeout: requestHeaderTimeout,
+		IdleTimeout:       serverIdleTimeout,
+		MaxHeaderBytes:    httpapi.MaxHeaderSize,
+		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ConnContext:       addConnection,
+		ConnState: func(connection net.Conn, state http.ConnState) {
+			if cancelClose, isUnused := unusedConnections.LoadAndDelete(connection); isUnused {
+				cancelClose.(func() bool)()
+			}
+			switch state {
+			case http.StateNew:
+				connections.Add(1)
+				unusedConnections.Store(connection, context.AfterFunc(ctx, func() { _ = connection.Close() }))
+			case http.StateClosed, http.StateHijacked:
+				connections.Done()
+			}
+		},
+	}
+}
+
+func addConnection(ctx context.Context, connection net.Conn) context.Context {
+	return context.WithValue(ctx, connectionContextKey{}, connection)
+}
+
+// findSocket returns the connection of request below TLS, and its TLS state, which may be nil.
+func findSocket(request *http.Request) (*serverConnection, *tls.ConnectionState) {
+	switch connection := request.Context().Value(connectionContextKey{}).(type) {
+	case *parkedConnection:
+		return connection.socket, connection.tlsState
+	case *tls.Conn:
+		return connection.NetConn().(*serverConnection), request.TLS
+	default:
+		return connection.(*serverConnection), nil
+	}
+}
+
+func (o *ServerOptions) serveRequest(writer http.ResponseWriter, request *http.Request, parking *parkingListener) {
+	defer o.logPanic(request)
+	state := requestState{parking: parking, logger: o.Logger}
+	state.connection, request.TLS = findSocket(request)
+	if request.Body != http.NoBody {
+		state.connection.hasReadBody.Store(true)
+		state.body = &stallReader{ReadCloser: request.Body, controller: http.NewResponseController(writer), timeout: defaultStallTimeout}
+		state.body.renewDeadline() // Also limits net/http's read of a body that the handler ignores.
+	}
+	var err error
+	if state.peerKey, err = o.authenticatePeer(request.TLS); err == nil {
+		state.connection.table.protect(state.connection, connectionOwner{key: state.peerKey, isPeer: true})
+	} else if o.IsPeerOnly {
+		WriteError(writer, err)
+		return
+	}
+	// The copy keeps the original body visible to net/http, which inspects its type.
+	request = request.WithContext(context.WithValue(request.Context(), requestContextKey{}, state))
+	if state.body != nil {
+		request.Body = state.body
+	}
+	o.Handler.ServeHTTP(writer, request)
+}
+
+// logPanic reports a panic as an error, because net/http's own log is at debug level.
+func (o *ServerOptions) logPanic(request *http.Request) {
+	value := recover()
+	if value == nil {
+		return
+	}
+	if err, _ := value.(error); !errors.Is(err, http.ErrAbortHandler) {
+		o.Logger.Error("handler panicked", "path", SanitizeText(request.URL.Path), "value", value, "stack", string(debug.Stack()))
+	}
+	panic(http.ErrAbortHandler)
+}

@@ -1,6 +1,0 @@
-package store
-
-import "github.com/ciderlane/fedledger/internal/store/server"
-
-// BuildRouteGroups gives the external tests the handlers of s.
-func (s *Store) BuildRouteGroups() []server.RouteGroup { return s.buildRouteGroups() }
