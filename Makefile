@@ -9,8 +9,13 @@ install:
 test:
 	go test ./...
 
+# GOFLAGS also instruments the daemons that the end-to-end tests build, whose reports go to files.
 race:
-	go test -race ./...
+	GOMAXPROCS=4 go test -race -p 4 -parallel 2 ./audit ./client ./internal/daemons/... ./internal/platform/... \
+		./internal/ledger/ledgersync ./internal/learning/suspect
+	reports=$$(mktemp -d) && \
+		GOMAXPROCS=4 GOFLAGS=-race GORACE="log_path=$$reports/e2e atexit_sleep_ms=0" go test -parallel 2 ./internal/testing/e2e && \
+		! grep -r '' "$$reports"
 
 # Needs the programs that .ci/run installs.
 external:
