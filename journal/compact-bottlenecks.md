@@ -46,3 +46,12 @@ Against release 0.1.0, a run of `scenarios/full.toml` takes 648 to 749 s of stor
 | Sending replicas | 10.0 | A record has 36 bytes more than the 32 KiB that `net/http` copies at once, so it becomes two chunks, each flushed. Send whole records, several at a time. |
 | Reading each finished blob back, because its segments arrive end first | 4.7 | Compute norms and checksum per segment. |
 | Signing and sending proofs of progress | 1.9 | Send one per window instead of one per 10 ms. |
+
+## On separate machines
+
+At 1,000 Mbit/s, healthy compact rounds take 4.8 to 6.4 s against a link roofline of 2.4 s for seven
+depots, which is no better than the ideal central server's 5.9 s. With two throttling depots they take
+11.9 to 15.0 s, of which publication is 0.5 to 0.7 s, and the downloads alone 6.3 to 8.1 s. The same
+attack costs the reference workload at most 1.4 s over two dead depots. A likely cause, not tested: a
+blob of eight segments is shorter than the evidence that a unit or store needs to leave a slow depot.
+The next step is to run the strategy search of `transfersim` at these sizes.
