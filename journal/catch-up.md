@@ -31,6 +31,8 @@ had not answered within 5 s. The cause is not isolated. The likely one is the li
 that gets 3% of a busy link after its allowance, and hedged requests add responses that nobody reads. To try next: a larger share
 for that class, heads before summaries, and no hedge for summaries while every source is late.
 
+A second run on machines left 6 units behind. The errors that were read agree: two of three heads, and a stall timeout.
+
 ## Idle connections
 
 A long poll is silent for five minutes. If a carrier forgets the connection, the unit saw the round one failover timeout
