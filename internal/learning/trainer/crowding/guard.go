@@ -69,9 +69,6 @@ func NewGuard(shared *Network, history []Example) *Guard {
 	return g
 }
 
-// GetSharedWeight returns the weight of the shared model, from 0 if the guard ignores it to 1.
-func (g *Guard) GetSharedWeight() float64 { return g.sharedWeight }
-
 // PredictCount returns the predicted passenger count in the hour of example. It is finite for
 // every shared model.
 func (g *Guard) PredictCount(example *Example) float64 {
