@@ -38,14 +38,32 @@ func runRound(t testing.TB, config *protocol.Config, base *aggregate.Files, roun
 	return next, totalLoss / float32(stopCount)
 }
 
-func TestLossFallsWithDefaultBound(t *testing.T) {
-	config := newConfig()
+func measureLosses(t *testing.T, config *protocol.Config, roundCount int) []float32 {
 	files, err := aggregate.NewInitialFiles(&config.Schema, crowding.NewInitialModel(1).Encode())
 	testutil.RequireNoError(t, err)
-	losses := make([]float32, 25)
+	losses := make([]float32, roundCount)
 	for round := range losses {
 		files, losses[round] = runRound(t, config, files, round, 200)
 	}
+	return losses
+}
+
+func TestLossFallsWithoutAggregationLimits(t *testing.T) {
+	config := newConfig()
+	config.Parameters.ParametersExtension = protocol.ParametersExtension{}
+	losses := measureLosses(t, config, 20)
+	for round := 1; round < 5; round++ {
+		if losses[round] >= losses[round-1] {
+			t.Errorf("loss does not fall in round %d: %v", round, losses)
+		}
+	}
+	if losses[4] > losses[0]/2 || losses[19] > losses[0]/4 {
+		t.Errorf("losses are %v, expected a half after 4 rounds and a quarter after 19", losses)
+	}
+}
+
+func TestLossFallsWithDefaultBound(t *testing.T) {
+	losses := measureLosses(t, newConfig(), 25)
 	for round := 2; round < 16; round++ {
 		if losses[round] >= losses[round-2] {
 			t.Errorf("loss does not fall in round %d: %v", round, losses)
