@@ -72,7 +72,7 @@ func NewRace(config RaceConfig) *Race { return &Race{config: config} }
 // GetAskTime returns when to ask a further source. The delay grows once an honest one must be
 // among those asked, and from then on only spreads the load.
 func (r *Race) GetAskTime() (askTime time.Time) {
-	if r.waitingCount > 0 || r.active != nil {
+	if r.waitingCount > 0 {
 		askTime = r.askTime.Add(r.config.HedgeDelay << min(2*max(0, r.waitingCount-protocol.MaxFaultyDepots), maxAskDelayDoublings))
 	}
 	if r.active != nil && r.active.dueTime.After(askTime) {

@@ -165,7 +165,10 @@ func (r *runner[Source]) startAttempt(ctx context.Context, asked candidate[Sourc
 			delay, isRetryable = r.plan.OnFailure(asked.source, asked.failureCount, err)
 			asked.failureCount++
 		}
-		if asked.retryTime = time.Now().Add(max(delay, minRetryDelay)); isRetryable {
+		if asked.retryTime = time.Now().Add(max(delay, minRetryDelay)); turn.isDeclined {
+			// Otherwise a source that is timely for one instant would send its rival behind all others.
+			r.idleSources = slices.Insert(r.idleSources, 0, asked)
+		} else if isRetryable {
 			r.idleSources = append(r.idleSources, asked)
 		}
 	})

@@ -72,6 +72,19 @@ func TestTwoHostileGroupsCostOneTurnEach(t *testing.T) {
 	}
 }
 
+// The grant of the next source can arrive just after a segment has made the slow source timely again.
+func TestDeclinedSourceKeepsItsRank(t *testing.T) {
+	for segmentDuration := 150 * time.Millisecond; segmentDuration < 250*time.Millisecond; segmentDuration += 3 * time.Millisecond {
+		slow := testSource{grantDelay: 40 * time.Millisecond, segmentDuration: segmentDuration}
+		other := slow
+		other.group = 1
+		duration, _, err := runTransfer(t, slow, slow, other, other, testSource{group: 2, grantDelay: slow.grantDelay, segmentDuration: time.Millisecond})
+		if err != nil || duration > 3*time.Second {
+			t.Errorf("segment duration %s: transfer took %s with error %v, expected at most 3 s", segmentDuration, duration, err)
+		}
+	}
+}
+
 func TestBusySourcesAreNotCancelled(t *testing.T) {
 	duration, _, err := runTransfer(t, testSource{grantDelay: time.Minute}, testSource{group: 1, grantDelay: time.Hour})
 	if err != nil || duration != time.Minute {

@@ -15,6 +15,8 @@ type Turn struct {
 	ended chan struct{}
 	// isAnswered is set once the race no longer counts the request as waiting.
 	isAnswered bool
+	// isDeclined is set if the source was ready while the active one was timely.
+	isDeclined bool
 	// predecessors holds the earlier turns that may not have ended.
 	predecessors []*Turn
 }
@@ -28,6 +30,7 @@ func (t *Turn) Take(remainingSize int) error {
 		if t.isAnswered = true; t.race.RecordGrant(time.Now(), t.group, remainingSize) {
 			t.replaceActive()
 		} else {
+			t.isDeclined = true
 			t.cancel(ErrNotNeeded)
 		}
 	}
