@@ -91,7 +91,7 @@ func TestVerdictNamesStateAndCause(t *testing.T) {
 }
 
 func TestTwoHostileDepotsNeitherHideNorFakeAStall(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	testutil.CheckProperty(t, func(t *rapid.T) {
 		hasOldBlock, hasVoidRound := rapid.Bool().Draw(t, "old block"), rapid.Bool().Draw(t, "void round")
 		blockAge := protocol.Milliseconds(rapid.Int64Range(0, 11_000).Draw(t, "block age"))
 		if hasOldBlock {

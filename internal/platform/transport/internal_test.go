@@ -28,7 +28,7 @@ func (c addressedConnection) RemoteAddr() net.Addr {
 
 func TestConnectionTableKeepsItsLimitsAndNeverEvictsAPeer(t *testing.T) {
 	const maxConnections = 16
-	rapid.Check(t, func(t *rapid.T) {
+	testutil.CheckProperty(t, func(t *rapid.T) {
 		table := newConnectionTable(maxConnections)
 		var connections []*serverConnection
 		for range 100 {

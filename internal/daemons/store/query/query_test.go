@@ -135,7 +135,7 @@ func TestHistoriesAreCompleteAcrossPages(t *testing.T) {
 }
 
 func TestSeriesIsBoundedAndCoversItsRange(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	testutil.CheckProperty(t, func(t *rapid.T) {
 		start := rapid.Uint64Range(0, protocol.MaxLogSize).Draw(t, "start")
 		length := rapid.Uint64Range(1, protocol.MaxLogSize).Draw(t, "length")
 		stride, indexes := selectSeriesIndexes(start, start+length)
