@@ -95,15 +95,18 @@ func TestSlowSmallResponseMovesItsDepotToTheEnd(t *testing.T) {
 	}
 }
 
+// A tenth of this model covers the partial segment that each of the three interruptions may lose.
 func TestDownloadResumesAtAnotherDepot(t *testing.T) {
-	network := mockstore.Start(t, mockstore.Options{Model: mockstore.NewModel(largeElementCount)})
-	c := openSyncedClient(t, network, client.Options{FailoverTimeout: time.Minute})
-	setFaults(network.Stores[:3], mockstore.InterruptBody(0))
-	before := c.GetTraffic()
-	size, err := c.DownloadModel(newContext(t), c.GetView().GetTrainingFile(), nil)
-	testutil.RequireNoError(t, err)
-	if receivedBytes := c.GetTraffic().Subtract(before).ReceivedBytes; receivedBytes > uint64(size)*11/10+3*protocol.SegmentSize {
-		t.Fatalf("received %d bytes for a file of %d", receivedBytes, size)
+	for _, version := range []uint64{protocol.Version1, protocol.Version2} {
+		network := mockstore.Start(t, mockstore.Options{Model: mockstore.NewModel(5 * largeElementCount), Version: version})
+		c := openSyncedClient(t, network, client.Options{FailoverTimeout: time.Minute})
+		setFaults(network.Stores[:3], mockstore.InterruptBody(0))
+		before := c.GetTraffic()
+		size, err := c.DownloadModel(newContext(t), c.GetView().GetTrainingFile(), nil)
+		testutil.RequireNoError(t, err)
+		if receivedBytes := c.GetTraffic().Subtract(before).ReceivedBytes; receivedBytes > uint64(size)*11/10 {
+			t.Errorf("received %d bytes for a file of %d in version %d", receivedBytes, size, version)
+		}
 	}
 }
 

@@ -276,13 +276,22 @@ func TestMonthlyLimitSurvivesPowerLossAndResetsByBlockTime(t *testing.T) {
 }
 
 func TestHostileDepotsCannotExceedTheMonthlyLimitByMoreThanOneFile(t *testing.T) {
-	u := newTestUnit(t, mockstore.Options{Model: mockstore.NewModel(100_000)})
-	u.config.MonthlyByteLimit = 200_000
+	requireLimitedUsage(t, mockstore.Options{Model: mockstore.NewModel(100_000), Version: protocol.Version1}, 400_000, 120_000)
+}
+
+// The last segment of the model is almost full, and each depot corrupts it.
+func TestHostileDepotsCannotExceedTheMonthlyLimitByMoreThanOneSegment(t *testing.T) {
+	requireLimitedUsage(t, mockstore.Options{Model: mockstore.NewModel(96_000)}, 200_000, protocol.SegmentSize+20_000)
+}
+
+func requireLimitedUsage(t *testing.T, options mockstore.Options, byteLimit, maxExcessBytes uint64) {
+	u := newTestUnit(t, options)
+	u.config.MonthlyByteLimit = byteLimit
 	u.setFaults(mockstore.CorruptBody().RestrictTo("/v1/models/"))
 	u.startDaemon()
 	u.waitForLog("monthly byte limit reached")
-	if usedBytes := u.readStatus().Usage.Bytes; usedBytes > u.config.MonthlyByteLimit+120_000 {
-		t.Fatalf("usage is %d bytes, limit is %d", usedBytes, u.config.MonthlyByteLimit)
+	if usedBytes := u.readStatus().Usage.Bytes; usedBytes > byteLimit+maxExcessBytes {
+		t.Fatalf("usage is %d bytes, expected at most %d more than the limit of %d", usedBytes, maxExcessBytes, byteLimit)
 	}
 }
 

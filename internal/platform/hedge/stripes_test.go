@@ -100,8 +100,10 @@ func TestTwoHostileSourcesCostFewPieceDurations(t *testing.T) {
 func TestEquallySlowSourcesRepeatNoPiece(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		slow := func(int, int) (time.Duration, bool, error) { return time.Minute, false, nil }
+		startTime := time.Now()
 		requestCounts, _, err := downloadSimulatedFile(t, slow, slow, slow, slow, slow)
 		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "duration with two concurrent requests per source", time.Since(startTime), 3*time.Minute)
 		requestCount := 0
 		for index := range requestCounts {
 			requestCount += int(requestCounts[index].Load())
