@@ -1,7 +1,7 @@
 // Package client is the light client of a fedledger network. It needs only the genesis
 // file, and verifies everything that it returns.
 //
-// Open a Client, call Sync or WaitForRound to obtain a View, and then read summaries,
+// Open a Client, call Sync, WaitForRound or WaitForCheckIn to obtain a View, and then read summaries,
 // manifests, blocks, blobs and models, or Submit an update. Every operation fails over
 // between sources, so two hostile depots cost time but never change a result. The error
 // of a failed read matches exactly one of ErrVerification, ErrUnavailable and ErrExpired,
@@ -87,6 +87,10 @@ type Client struct {
 	sources   *sourceSet
 	traffic   trafficCounter
 	clock     networkClock
+	// checkInClock is set by the opening of a round, because any other head may be as old as a short
+	// period. Unlike clock, it is not set back by the old head of a stalled network.
+	checkInClock   networkClock
+	stopSparePolls atomic.Pointer[func()]
 	// The rates are results of flow.Race.GetRate.
 	downlinkRate, uplinkRate atomic.Int64
 
@@ -139,19 +143,19 @@ func Open(network *protocol.Network, options Options) (*Client, error) {
 }
 
 func (c *Client) inheritView(predecessor *Client) error {
-	view, now := predecessor.GetView(), time.Now()
+	view := predecessor.GetView()
 	if err := checkHash("network of option Predecessor", predecessor.network.ID, c.network.ID); err != nil || view == nil {
 		return err
 	}
-	if blockTime, isSet := predecessor.clock.estimateTime(now); isSet {
-		c.clock.observeBlock(blockTime, now, true)
-	}
+	c.clock.copyEstimate(&predecessor.clock)
+	c.checkInClock.copyEstimate(&predecessor.checkInClock)
+	c.config.Store(predecessor.config.Load())
 	return c.storeView(view)
 }
 
 // Close closes idle connections and unlocks the state directory.
 func (c *Client) Close() error {
-	c.transport.Close()
+	c.CloseIdleConnections()
 	if c.storageLock == nil {
 		return nil
 	}

@@ -55,6 +55,14 @@ func (k *networkClock) observeBlock(blockTime protocol.Timestamp, arrivalTime ti
 	}
 }
 
+// copyEstimate sets the clock to other, if that is set.
+func (k *networkClock) copyEstimate(other *networkClock) {
+	now := time.Now()
+	if estimate, isSet := other.estimateTime(now); isSet {
+		k.observeBlock(estimate, now, true)
+	}
+}
+
 // getTimeUntil returns the estimated time until deadline, or zero if the clock is unset.
 func (k *networkClock) getTimeUntil(deadline protocol.Timestamp) time.Duration {
 	estimate, isSet := k.estimateTime(time.Now())

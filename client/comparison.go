@@ -19,6 +19,8 @@ type comparison struct {
 	limits *timeouts
 	// base is the stored view, or nil.
 	base *View
+	// headQuery is appended to the path of each request for a head.
+	headQuery string
 	// heads is sorted by descending size, and the first one provably extends base and all others.
 	heads []*candidate
 	// staleHeads are older than base. They do not count, but may prove a conflict.
@@ -66,7 +68,7 @@ func (m *comparison) fetchHeads(ctx context.Context, idle []source, targetCount 
 			next, limits := idle[index], *m.limits
 			asked, idle = append(asked, next), slices.Delete(idle, index, index+1)
 			requests.Go(func() {
-				head, err := c.fetchHead(ctx, next, &limits, transport.Request{Path: httpapi.PathHead})
+				head, err := c.fetchHead(ctx, next, &limits, transport.Request{Path: httpapi.PathHead + m.headQuery})
 				results <- headResult{next, head, err}
 			})
 			continue

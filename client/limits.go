@@ -36,6 +36,12 @@ const (
 	retryDelayDivisor = 4
 	// maxWaitBackoff bounds the pauses of WaitForRound during an outage.
 	maxWaitBackoff = time.Minute
+	// An unsampled unit checks in between these fractions of a period: after the transfers of a
+	// short round, and early enough to prepare for the next one.
+	firstCheckInFraction = 0.5
+	lastCheckInFraction  = 0.8
+	// maxCheckInInterval limits the absence of a unit after operators have ended a very long round.
+	maxCheckInInterval = 10 * time.Minute
 	// penaltyPeriods is the number of round periods for which a source comes last after a
 	// failure. It doubles with each further failure, at most maxPenaltyDoublings times.
 	penaltyPeriods      = 8

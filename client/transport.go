@@ -27,7 +27,10 @@ func (c *Client) GetTraffic() Traffic {
 }
 
 // CloseIdleConnections closes the connections that no request is using.
-func (c *Client) CloseIdleConnections() { c.transport.Close() }
+func (c *Client) CloseIdleConnections() {
+	c.replaceSparePolls(nil)
+	c.transport.Close()
+}
 
 type trafficCounter struct{ sentBytes, receivedBytes, requestCount atomic.Uint64 }
 

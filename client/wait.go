@@ -20,19 +20,24 @@ import (
 // maxPolledHeadAge is several times the interval of the blocks of an idle network.
 const maxPolledHeadAge protocol.Milliseconds = 30_000
 
-var errRoundWithheld = errors.New("long poll withheld a round that another depot served")
+var errRoundWithheld = errors.New("depot withheld a round that another depot served")
 
 // WaitForRound returns once the view has a round number above afterRound, and verifies like
-// Sync. It keeps one long poll open, and asks further depots when the next round is overdue.
+// Sync. It keeps one long poll open, and asks further depots when the next round is due.
 // It waits through outages, so it fails with ErrUnavailable only when ctx ends.
 func (c *Client) WaitForRound(ctx context.Context, afterRound uint64) (*SyncResult, error) {
+	return c.syncUntilRound(ctx, afterRound, c.syncNextRound)
+}
+
+// syncUntilRound repeats advanceView until the view has a round number above afterRound.
+func (c *Client) syncUntilRound(ctx context.Context, afterRound uint64, advanceView func(context.Context, uint64) (*SyncResult, error)) (*SyncResult, error) {
 	total := &SyncResult{View: c.GetView(), Previous: c.GetView()}
 	for failureCount := 0; ; {
 		_, isClockSet := c.clock.estimateTime(time.Now())
 		if total.View = c.GetView(); isClockSet && total.View.GetRound().Number > afterRound {
 			return total, nil
 		}
-		result, err := c.syncNextRound(ctx, afterRound, isClockSet)
+		result, err := advanceView(ctx, afterRound)
 		switch {
 		case err == nil:
 			total.addResult(result)
@@ -55,8 +60,8 @@ func (r *SyncResult) addResult(later *SyncResult) {
 
 // syncNextRound advances the view once. A client that cannot tell a stale head from a fresh one,
 // because its clock is unset or no long poll works, compares depots instead.
-func (c *Client) syncNextRound(ctx context.Context, afterRound uint64, isClockSet bool) (*SyncResult, error) {
-	if !isClockSet {
+func (c *Client) syncNextRound(ctx context.Context, afterRound uint64) (*SyncResult, error) {
+	if _, isClockSet := c.clock.estimateTime(time.Now()); !isClockSet {
 		return c.Sync(ctx)
 	}
 	head := c.pollSources(ctx, afterRound)
@@ -67,6 +72,15 @@ func (c *Client) syncNextRound(ctx context.Context, afterRound uint64, isClockSe
 		}
 		return result, err
 	}
+	result, err := c.adoptNewRound(ctx, head)
+	if err == nil {
+		c.checkInClock.copyEstimate(&c.clock)
+	}
+	return result, err
+}
+
+// adoptNewRound advances the view to head, or further if head may be stale.
+func (c *Client) adoptNewRound(ctx context.Context, head *candidate) (*SyncResult, error) {
 	// A round that opened much earlier than it arrived may not be the latest one. If it is, the
 	// ledger time has stood still, as before a new time offset, and the comparison corrects the clock.
 	if last := &head.head.Last; c.clock.getTimeUntil(min(last.State.Round.Deadline, last.Header.Time.Add(maxPolledHeadAge))) < 0 ||
@@ -89,13 +103,21 @@ type longPoll struct {
 
 // pollSources returns a head with a round number above afterRound, or nil if every source has
 // failed or ctx has ended. While that round is overdue, it adds a long poll after each failover
-// timeout and keeps the latest three, of which at least one goes to an honest depot. A client that
-// is no unit opens those three before the round is due. A fleet would triple the load of the stores.
-func (c *Client) pollSources(ctx context.Context, afterRound uint64) *candidate {
+// timeout and keeps the latest three, of which at least one goes to an honest depot. A unit of the
+// next sample, and a client that is no unit, opens those three before the round is due.
+func (c *Client) pollSources(ctx context.Context, afterRound uint64) (head *candidate) {
 	var group sync.WaitGroup
-	defer group.Wait()
 	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	stopPolls, isSampledNext := func() { cancel(); group.Wait() }, c.isSampledNext()
+	defer func() {
+		if head == nil || !isSampledNext {
+			stopPolls()
+			return
+		}
+		// Cancelling a poll closes its connection, which the transfers need if they leave their depot.
+		time.AfterFunc(c.getCautiousRaceConfig().HedgeDelay, cancel)
+		c.replaceSparePolls(&stopPolls)
+	}()
 	idleSources := c.sources.listForRead()
 	results := make(chan *longPoll)
 	var polls []*longPoll
@@ -104,8 +126,8 @@ func (c *Client) pollSources(ctx context.Context, afterRound uint64) *candidate 
 	hedgeTimer := time.NewTimer(c.estimateTimeUntilRound(afterRound) + interval)
 	defer hedgeTimer.Stop()
 	var earlyPollTimer <-chan time.Time
-	if c.unitKey == nil {
-		earlyPollTimer = time.After(c.estimateTimeUntilRound(afterRound) - interval/2)
+	if c.unitKey == nil || isSampledNext {
+		earlyPollTimer = time.After(c.estimateTimeUntilRound(afterRound) - interval/2 - rand.N(interval/2+1))
 	}
 	for minPollCount, isFailover := 1, false; len(polls) > 0 || len(idleSources) > 0; {
 		for pollCount := max(minPollCount, len(polls)+1); len(polls) < pollCount && len(idleSources) > 0; idleSources = idleSources[1:] {
@@ -138,6 +160,13 @@ func (c *Client) pollSources(ctx context.Context, afterRound uint64) *candidate 
 		}
 	}
 	return nil
+}
+
+// replaceSparePolls stops the polls that outlive the last pollSources. stopPolls may be nil.
+func (c *Client) replaceSparePolls(stopPolls *func()) {
+	if stopPrevious := c.stopSparePolls.Swap(stopPolls); stopPrevious != nil {
+		(*stopPrevious)()
+	}
 }
 
 // estimateTimeUntilRound returns the time until the deadline of round number afterRound.

@@ -1,5 +1,10 @@
 package protocol
 
+import (
+	"cmp"
+	"time"
+)
+
 // Phase is the stage of the current round.
 type Phase string
 
@@ -39,10 +44,14 @@ func ComputeSampleScore(seed Hash, unit PublicKey) Hash {
 	return HashBytes(input[:])
 }
 
-// IsSampled reports whether unit is in the sample, provided that it is active.
+// IsSampled reports whether unit is in the sample, provided that it is active and, from version 2,
+// was active in the previous round.
 func (r *Round) IsSampled(unit PublicKey) bool {
 	return r.SampledCount > 0 && ComputeSampleScore(r.Seed, unit).Compare(r.SampleThreshold) <= 0
 }
+
+// GetDuration returns the time from the opening to the deadline.
+func (r *Round) GetDuration() time.Duration { return r.Deadline.ToTime().Sub(r.OpenTime.ToTime()) }
 
 // IsClosed reports whether roundNumber can no longer commit updates.
 func (r *Round) IsClosed(roundNumber uint64) bool {
@@ -75,10 +84,10 @@ type State struct {
 
 // StateExtension holds the fields that version 2 adds to State.
 type StateExtension struct {
-	// NextSeed is the VRF output with the highest priority, 1 to 7, that a proposer has
-	// revealed in this round. It seeds the next round.
-	NextSeed         Hash  `cbor:"1,keyasint,omitempty,omitzero" json:"next_seed,omitzero"`
-	NextSeedPriority uint8 `cbor:"2,keyasint,omitempty,omitzero" json:"next_seed_priority,omitzero"`
+	// RevealedSeed is the VRF output with the highest priority, 1 to 7, that a proposer has
+	// revealed in this round. It becomes NextSeed when the next round opens.
+	RevealedSeed         Hash  `cbor:"1,keyasint,omitempty,omitzero" json:"revealed_seed,omitzero"`
+	RevealedSeedPriority uint8 `cbor:"2,keyasint,omitempty,omitzero" json:"revealed_seed_priority,omitzero"`
 	// TimeOffset is what validators add to their clocks to get the ledger time, in which all
 	// timestamps of the ledger are given.
 	TimeOffset Milliseconds `cbor:"3,keyasint,omitempty,omitzero" json:"time_offset_ms,omitzero"`
@@ -89,7 +98,25 @@ type StateExtension struct {
 	RetentionPeriod Milliseconds `cbor:"5,keyasint,omitempty,omitzero" json:"retention_period_ms,omitzero"`
 	// Release names the model that stops serve.
 	Release Release `cbor:"6,keyasint,omitempty,omitzero" json:"release,omitzero"`
+	// NextSeed and NextSampleThreshold announce the sample of the round that opens next.
+	NextSeed            Hash `cbor:"7,keyasint,omitempty,omitzero" json:"next_seed,omitzero"`
+	NextSampleThreshold Hash `cbor:"8,keyasint,omitempty,omitzero" json:"next_sample_threshold,omitzero"`
+	// SampleUnits is the hash of the UnitRegistry from which the current sample was drawn, or
+	// zero if that is Units.
+	SampleUnits Hash `cbor:"9,keyasint,omitempty,omitzero" json:"sample_units,omitzero"`
 }
+
+// HasNextSample reports whether s announces a sample, which it does from round 1 of version 2.
+func (s *State) HasNextSample() bool { return s.NextSeed != Hash{} }
+
+// IsSampledNext reports whether unit, provided that it is active, is in the announced sample. Only
+// a revocation or a new sample_size makes the sample of the next round differ from it.
+func (s *State) IsSampledNext(unit PublicKey) bool {
+	return s.HasNextSample() && ComputeSampleScore(s.NextSeed, unit).Compare(s.NextSampleThreshold) <= 0
+}
+
+// GetLatestSeed returns the last seed that is final. It is the input of the seed proofs of the round.
+func (s *State) GetLatestSeed() Hash { return cmp.Or(s.NextSeed, s.Round.Seed) }
 
 // Outcome is the result of a round number.
 type Outcome string

@@ -94,7 +94,7 @@ func runUnit() error {
 	u.scorer = training.Scorer{Client: u.client, Trainer: u.trainer, LoadCopy: u.downloadModel}
 
 	for round := uint64(0); ; {
-		result, err := u.client.WaitForRound(ctx, round)
+		result, err := u.client.WaitForCheckIn(ctx, round)
 		if err != nil {
 			return err
 		}

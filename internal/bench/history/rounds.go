@@ -2,7 +2,6 @@ package history
 
 import (
 	"crypto/ed25519"
-	"crypto/sha256"
 	"maps"
 	"slices"
 	"sort"
@@ -247,7 +246,7 @@ func (c *checker) openRound(before *state, current *chainBlock, skipped []*summa
 	}
 	history := &roundHistory{
 		round: after.Round, version: after.Version, configHash: after.Config, config: config,
-		sample:  drawSample(units.Active, after.Round.Seed, int(config.Parameters.SampleSize)),
+		sample:  c.deriveSample(before, after, units, int(config.Parameters.SampleSize)),
 		updates: map[publicKey]*availabilityCertificate{}, exclusions: map[publicKey]exclusion{}, actions: map[int]bool{},
 		actionBodies: map[int][]byte{},
 	}
@@ -306,20 +305,4 @@ func (c *checker) checkContinuity(previous, next *roundHistory, returned *modelH
 	if next.BaseModel != expected && !previous.actions[actionRollBack] {
 		c.reportf(RuleModel, "the base model of round %d is not the result of round %d", next.Number, previous.Number)
 	}
-}
-
-// drawSample returns the keys of the sampleSize units with the lowest scores, ascending by key.
-func drawSample(units []unit, seed digest, sampleSize int) []publicKey {
-	type candidate struct{ score, key [32]byte }
-	candidates := make([]candidate, len(units))
-	for index, unit := range units {
-		candidates[index] = candidate{sha256.Sum256(append(seed[:], unit.Key[:]...)), unit.Key}
-	}
-	slices.SortFunc(candidates, func(a, b candidate) int { return compareKeys(a.score, b.score) })
-	var sample []publicKey
-	for _, candidate := range candidates[:min(sampleSize, len(candidates))] {
-		sample = append(sample, candidate.key)
-	}
-	slices.SortFunc(sample, compareKeys)
-	return sample
 }

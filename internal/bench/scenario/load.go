@@ -76,19 +76,27 @@ func (l *loadShard) run(ctx context.Context, reader *client.Client, onReady func
 	group.Go(func() error { return l.runCompromisedUnits(fleetContext, fleetConfig.SourceAddresses) })
 	group.Go(func() error { return l.runReaders(fleetContext) })
 	startFleet := sync.OnceFunc(func() { group.Go(func() error { return fleet.Run(fleetContext, fleetConfig) }) })
-	if l.Catchup.UnitCount == 0 {
-		startFleet()
-	} else {
-		// The fleet starts after the setup rounds, which follow each other too quickly.
+	if l.Catchup.UnitCount > 0 {
 		if err := l.prepareStorm(ctx, reader); err != nil {
 			return err
 		}
-		onReady()
+	}
+	if l.Catchup.UnitCount == 0 && l.Rounds.WarmupCount == 0 {
+		startFleet()
+	} else {
+		// The fleet starts after the setup rounds, so its units do not all wait for one opening.
+		fleetConfig.Predecessor = reader
 	}
 	group.Go(func() error {
 		defer stopFleet()
 		var lastRound uint64
 		err := l.followSchedule(ctx, reader, scheduleHandlers{
+			onSetup: func(*client.View) error {
+				if fleetConfig.Predecessor != nil {
+					onReady()
+				}
+				return nil
+			},
 			onFinish: func(_ int, summary *protocol.Summary) error {
 				lastRound = summary.Round
 				return nil

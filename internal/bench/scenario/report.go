@@ -72,6 +72,9 @@ type RoundReport struct {
 	AuditSeconds          Seconds `json:"audit_seconds"`
 	SampledBytesMax       uint64  `json:"sampled_bytes_max"`
 	UnsampledBytesMax     uint64  `json:"unsampled_bytes_max"`
+	// UnitBytes is the traffic of all units, in and outside the transfer time. UnsampledBytes is a part of it.
+	UnitBytes      uint64 `json:"unit_bytes"`
+	UnsampledBytes uint64 `json:"unsampled_bytes"`
 }
 
 // ProcessReport holds the resource usage of a process, summed over its restarts.
@@ -108,8 +111,9 @@ func (r *Report) WriteText(output io.Writer) error {
 	}
 	fmt.Fprintln(table)
 	for _, round := range r.Rounds {
-		fmt.Fprintf(table, "units of round %d: upload delay p99 %.2f s; %.3f MB per saved update, at most %.3f MB\n", round.Round,
-			round.UploadDelaySecondsP99, float64(round.SavedBytesMean)/megabyte, float64(round.SampledBytesMax)/megabyte)
+		fmt.Fprintf(table, "units of round %d: upload delay p99 %.2f s; %.3f MB per saved update, at most %.3f MB; %.0f MB in all, %.0f MB unsampled\n", round.Round,
+			round.UploadDelaySecondsP99, float64(round.SavedBytesMean)/megabyte, float64(round.SampledBytesMax)/megabyte,
+			float64(round.UnitBytes)/megabyte, float64(round.UnsampledBytes)/megabyte)
 	}
 	if catchup := r.CatchupReport; catchup != nil {
 		fmt.Fprintf(table, "catch-up: %d units %d rounds behind verified in %.2f s with at most %d bytes and %d requests, and held the model in %.2f s\n",

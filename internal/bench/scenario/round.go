@@ -50,10 +50,12 @@ func (r *roundRecord) finishReport() *RoundReport {
 func (m *merger) addUnitEvent(record *roundRecord, event *fleet.Event) {
 	report, round := &record.report, &record.Opening.Round
 	byteCount := event.SentBytes + event.ReceivedBytes
+	report.UnitBytes += byteCount
 	// A revoked unit may have the score of a sampled one.
 	if _, isSampled := slices.BinarySearchFunc(record.Manifest.Sample, event.Unit, protocol.PublicKey.Compare); !isSampled {
 		if event.Outcome == fleet.OutcomeUnsampled {
 			report.CheckInCount++
+			report.UnsampledBytes += byteCount
 			report.UnsampledBytesMax = max(report.UnsampledBytesMax, byteCount)
 		}
 		return

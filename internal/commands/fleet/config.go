@@ -75,7 +75,7 @@ type Config struct {
 	Dropout      Dropout
 	// The units with an index below OutOfBoundCount submit updates that exceed the L2 bound.
 	OutOfBoundCount int
-	// CheckInFraction of the units keep a long poll open for the next round. The others connect
+	// CheckInFraction of the units check in once per round, as a real unit does. The others connect
 	// only in the rounds in which they are sampled.
 	CheckInFraction float64
 
@@ -83,6 +83,8 @@ type Config struct {
 	SourceAddresses []netip.Addr
 	// DialContext optionally replaces the dialer, and then SourceAddresses has no effect.
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
+	// Predecessor optionally supplies the first view, as if the fleet had been running beside it.
+	Predecessor *client.Client
 	// LastRound is the last round in which the units take part. Zero is no limit.
 	LastRound uint64
 

@@ -3,7 +3,7 @@
 // Each unit has its own key, light client, state and connections, and downloads and verifies
 // everything that a real unit does. To keep the simulator from being the bottleneck, the units
 // share their first view, signature checks, model copies, applied patches and a pool of random chunks.
-// One additional client, the watcher, wakes the sampled units that keep no long poll open.
+// One additional client, the watcher, wakes the sampled units that skip their check-in.
 package fleet
 
 import (
@@ -67,7 +67,7 @@ func startSimulator(ctx context.Context, config Config) (*simulator, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	s := &simulator{config: config, copies: newCopyPool(config.PastCopies), trainingSlots: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)))}
 	var err error
-	if s.watcher, err = client.Open(config.Network, client.Options{DialContext: config.DialContext, SignatureCache: &s.signatures}); err != nil {
+	if s.watcher, err = client.Open(config.Network, client.Options{DialContext: config.DialContext, SignatureCache: &s.signatures, Predecessor: config.Predecessor}); err != nil {
 		return nil, err
 	}
 	if _, err = s.watcher.WaitForRound(ctx, 0); err == nil {
@@ -104,9 +104,9 @@ func (s *simulator) closeClients() {
 }
 
 // waitForView returns a view of a round after afterRound, or nil once ctx has ended.
-func (s *simulator) waitForView(ctx context.Context, lightClient *client.Client, afterRound uint64) *client.View {
+func (s *simulator) waitForView(ctx context.Context, wait func(context.Context, uint64) (*client.SyncResult, error), afterRound uint64) *client.View {
 	for {
-		result, err := lightClient.WaitForRound(ctx, afterRound)
+		result, err := wait(ctx, afterRound)
 		if err == nil {
 			return result.View
 		} else if ctx.Err() == nil {
@@ -119,7 +119,7 @@ func (s *simulator) waitForView(ctx context.Context, lightClient *client.Client,
 }
 
 func (s *simulator) watchRounds(ctx context.Context) {
-	for view := s.watcher.GetView(); view != nil; view = s.waitForView(ctx, s.watcher, view.GetRound().Number) {
+	for view := s.watcher.GetView(); view != nil; view = s.waitForView(ctx, s.watcher.WaitForRound, view.GetRound().Number) {
 		s.mutex.Lock()
 		s.rounds = append(s.rounds[max(0, len(s.rounds)-maxRememberedRounds):], *view.GetRound())
 		s.mutex.Unlock()

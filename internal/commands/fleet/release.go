@@ -15,11 +15,11 @@ func (u *simulatedUnit) followCandidate(ctx context.Context, view *client.View) 
 	if !state.HasCandidate() || candidate.Model.Round == u.candidateRound || !release.IsDownloadDue(key, &candidate.Model, candidate.DownloadRounds) {
 		return nil
 	}
-	timeLeft := u.client.GetTimeLeft()
-	ctx, cancel := context.WithTimeout(ctx, timeLeft)
+	round := view.GetRound()
+	ctx, cancel := context.WithTimeout(ctx, round.GetDuration())
 	defer cancel()
-	if round := view.GetRound(); !round.IsSampled(key) {
-		delayContext, cancel := context.WithTimeout(ctx, timeLeft/4)
+	if !round.IsSampled(key) {
+		delayContext, cancel := context.WithTimeout(ctx, u.client.GetTimeLeft()-round.GetDuration()*3/4)
 		defer cancel()
 		if u.waitOffline(delayContext, round.Number) != nil {
 			return nil

@@ -101,7 +101,7 @@ func (u *simulatedUnit) runRounds(ctx context.Context) {
 				continue
 			}
 		}
-		view := u.simulator.waitForView(ctx, u.client, afterRound)
+		view := u.simulator.waitForView(ctx, u.client.WaitForCheckIn, afterRound)
 		if view == nil {
 			return
 		}
@@ -253,7 +253,7 @@ func (u *simulatedUnit) prepareUpdate(ctx context.Context, view *client.View, ev
 		Round: event.Round, Unit: event.Unit, BaseModel: view.GetRound().BaseModel.Model, Blob: blob.computeHash(), Loss: protocol.NewFloat32(loss),
 	}
 	if view.GetState().Release.IsScoring() {
-		u.scoreCandidate(ctx, view) // A unit without a long poll may have missed the download phase.
+		u.scoreCandidate(ctx, view) // A unit that skips check-ins may have missed the download phase.
 		envelope.Score = u.scorer.GetScore(view)
 	}
 	return &client.Update{Envelope: protocol.SignEnvelope(config.Network.ID, u.key, envelope), Blob: blob, Size: blob.getSize()}, nil

@@ -221,7 +221,7 @@ func (d *Daemon) Run(ctx context.Context) error {
 
 // runNextRound waits for a round after afterRound, performs it and returns its number.
 func (d *Daemon) runNextRound(ctx context.Context, afterRound uint64) (uint64, error) {
-	result, err := d.client.WaitForRound(ctx, afterRound)
+	result, err := d.client.WaitForCheckIn(ctx, afterRound)
 	if err != nil {
 		return 0, err
 	}

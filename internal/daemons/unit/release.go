@@ -78,8 +78,12 @@ func (d *Daemon) waitForDownloadSlot(ctx context.Context, view *client.View, mod
 	} else if view.GetRound().IsSampled(d.GetPublicKey()) {
 		return true // The unit's upload has ended.
 	}
-	minDelay := max(d.client.GetTimeLeft(), 0) / 4
-	ctx, cancel := context.WithTimeout(ctx, minDelay+rand.N(minDelay+1))
+	quarter := view.GetRound().GetDuration() / 4
+	delay := d.client.GetTimeLeft() - 3*quarter
+	if delay <= 0 { // The check-ins are already spread.
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, delay+rand.N(quarter+1))
 	defer cancel()
 	_, err := d.client.WaitForRound(ctx, view.GetRound().Number)
 	return err != nil

@@ -1,6 +1,7 @@
 package unit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,7 +21,7 @@ import (
 
 var (
 	errTooLittleTime = errors.New("too little time is left")
-	errNotActive     = errors.New("unit is not enrolled or is revoked")
+	errNotActive     = errors.New("unit is revoked, or was not enrolled when the sample was drawn")
 	errTrainer       = errors.New("trainer failed")
 )
 
@@ -89,7 +90,7 @@ func (d *Daemon) contributeUpdate(ctx context.Context, view *client.View) error 
 
 // checkFeasibility reserves the bytes of the round, unless the unit cannot finish it.
 func (d *Daemon) checkFeasibility(view *client.View, config *protocol.Config) error {
-	if view.GetState().Units == d.refusingRegistry {
+	if state := view.GetState(); state.Units == d.refusingRegistry || cmp.Or(state.SampleUnits, state.Units) == d.refusingRegistry {
 		return errNotActive
 	}
 	timeLeft, transferDuration := d.client.GetTimeLeft(), d.downloadDuration+d.uploadDuration

@@ -84,7 +84,7 @@ func (c *Chain) Build(candidates []protocol.Entry, time protocol.Timestamp, prop
 	}
 	var seedProof []byte
 	if builder.isSeedProofDue(uint8(proposer)) {
-		seedProof = key.ProveSeed(c.snapshot.NetworkID, c.snapshot.State.Round.Seed)
+		seedProof = key.ProveSeed(c.snapshot.NetworkID, c.snapshot.State.GetLatestSeed())
 	}
 	result, err := builder.finishBlock(uint8(proposer), seedProof, key.GetVRFKey)
 	if err != nil {

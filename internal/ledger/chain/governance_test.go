@@ -51,8 +51,10 @@ func TestMembershipChangesAtNextRound(t *testing.T) {
 	requireEntryCode(t, ledger, certify(newKey), protocol.CodeUnknownUnit)
 	requireEntryCode(t, ledger, certify(revokedKey), "")
 	ledger.AppendCutoff()
-	requireEntryCode(t, ledger, certify(newKey), "")
+	requireEntryCode(t, ledger, certify(newKey), protocol.CodeNotSampled)
 	requireEntryCode(t, ledger, certify(revokedKey), protocol.CodeRevokedUnit)
+	ledger.AppendCutoff()
+	requireEntryCode(t, ledger, certify(newKey), "")
 }
 
 func TestDelegateSwapsWithinItsDailyLimit(t *testing.T) {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"github.com/ciderlane/fedledger/internal/ledger/governance"
-	"github.com/ciderlane/fedledger/internal/ledger/round"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -123,8 +122,7 @@ func Restore(networkID protocol.Hash, header *protocol.Header, source ObjectSour
 	}
 	snapshot := &Snapshot{NetworkID: networkID, BlockHash: header.ComputeHash(), Header: *header, State: *state, Validators: *validators}
 	snapshot.setGovernance(governance.NewState(governance.Settings{Config: config, Roster: roster, Units: units}, record, state.Retention))
-	snapshot.Sample = round.ListSample(&state.Round, units.Active)
-	if err := compareField("sampled count", state.Round.SampledCount, uint32(len(snapshot.Sample))); err != nil {
+	if err := snapshot.restoreSample(source); err != nil {
 		return nil, err
 	}
 	if err := snapshot.restoreVoidPages(source); err != nil {

@@ -102,10 +102,9 @@ func (b *blockBuilder) openRound(seed protocol.Hash) {
 		// Abandoning a round thereby also ends a period that was set too long.
 		anchorTime = min(anchorTime, header.Time)
 	}
-	opened := protocol.Round{Phase: protocol.PhaseOpen, OpenHeight: header.Height, OpenTime: header.Time, Seed: seed, BaseModel: previous.BaseModel}
+	opened := protocol.Round{Phase: protocol.PhaseOpen, OpenHeight: header.Height, OpenTime: header.Time, BaseModel: previous.BaseModel}
 	opened.Number, opened.Deadline = round.ScheduleRound(previous.Number, anchorTime, header.Time, parameters)
-	next.Sample, opened.SampleThreshold = round.SelectSample(seed, next.Units.Active, parameters.SampleSize)
-	opened.SampledCount = uint32(len(next.Sample))
+	b.drawSamples(&opened, seed)
 	if b.model != nil {
 		opened.BaseModel = *b.model
 	}

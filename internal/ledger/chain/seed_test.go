@@ -22,10 +22,10 @@ func TestUnitTargetedByTwoDepotsKeepsHalfItsSamplingRate(t *testing.T) {
 	ledger.Commit(buildBlock(0, testchain.StartTime))
 	target, random, sampledCount := fixture.UnitKeys[0].GetPublicKey(), rand.New(rand.NewPCG(1, 1)), 0
 	for range roundCount {
-		current, opener := ledger.GetSnapshot().State.Round, 2
+		current, input, opener := ledger.GetSnapshot().State.Round, ledger.GetSnapshot().State.NextSeed, 2
 		for _, proposer := range random.Perm(protocol.DepotCount) {
 			if proposer < protocol.MaxFaultyDepots {
-				if buildBlock(proposer, current.Deadline).Snapshot.State.Round.IsSampled(target) {
+				if buildBlock(proposer, current.Deadline).Snapshot.State.IsSampledNext(target) {
 					continue
 				}
 				opener = proposer
@@ -33,14 +33,14 @@ func TestUnitTargetedByTwoDepotsKeepsHalfItsSamplingRate(t *testing.T) {
 			ledger.Commit(buildBlock(proposer, 0))
 		}
 		ledger.Commit(testutil.RequireValue(ledger.Verify(buildBlock(opener, current.Deadline).Block, chain.VerifyEntrySignatures)))
-		opened := ledger.GetSnapshot().State.Round
-		if opened.IsSampled(target) {
+		opened := ledger.GetSnapshot().State
+		if opened.Round.IsSampled(target) {
 			sampledCount++
 		}
 		if first := current.Number % protocol.DepotCount; first >= protocol.MaxFaultyDepots {
 			key, networkID := fixture.ValidatorKeys[first], fixture.Network.ID
-			if expected := testutil.RequireValue(protocol.VerifySeed(key.GetVRFKey(), networkID, current.Seed, key.ProveSeed(networkID, current.Seed))); opened.Seed != expected {
-				t.Fatalf("round %d has seed %s, expected %s of depot %d", opened.Number, opened.Seed, expected, first)
+			if expected := testutil.RequireValue(protocol.VerifySeed(key.GetVRFKey(), networkID, input, key.ProveSeed(networkID, input))); opened.NextSeed != expected {
+				t.Fatalf("round %d announces seed %s, expected %s of depot %d", opened.Round.Number, opened.NextSeed, expected, first)
 			}
 		}
 	}

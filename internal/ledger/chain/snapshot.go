@@ -51,7 +51,7 @@ func (s *Snapshot) CheckEnvelope(envelope *protocol.Envelope) error {
 	if err := protocol.CheckFieldVersions("envelope", envelope, s.State.Version); err != nil {
 		return err
 	}
-	if err := round.CheckEnvelope(&s.State.Round, s.Units, envelope); err != nil || s.State.Version == protocol.Version1 {
+	if err := round.CheckEnvelope(&s.State.Round, s.Units, s.IsSampled(envelope.Unit), envelope); err != nil || s.State.Version == protocol.Version1 {
 		return err
 	}
 	return envelope.Unit.CheckSignerStrength() // Version 1 enrolled any key.

@@ -60,7 +60,7 @@ func ListSample(round *protocol.Round, activeUnits []protocol.Unit) []protocol.P
 
 // CheckEnvelope checks that envelope can be committed in round. It does not verify the
 // signature.
-func CheckEnvelope(round *protocol.Round, units *protocol.UnitRegistry, envelope *protocol.Envelope) error {
+func CheckEnvelope(round *protocol.Round, units *protocol.UnitRegistry, isSampled bool, envelope *protocol.Envelope) error {
 	if round.IsClosed(envelope.Round) {
 		return protocol.Errorf(protocol.CodeRoundClosed, "round %d is closed", envelope.Round)
 	}
@@ -71,7 +71,7 @@ func CheckEnvelope(round *protocol.Round, units *protocol.UnitRegistry, envelope
 		return err
 	}
 	switch {
-	case !round.IsSampled(envelope.Unit):
+	case !isSampled:
 		return protocol.Errorf(protocol.CodeNotSampled, "unit %s is not sampled in round %d", envelope.Unit, round.Number)
 	case envelope.BaseModel != round.BaseModel.Model:
 		return protocol.Errorf(protocol.CodeUnknownBaseModel, "base model is %s, but round %d has base model %s",

@@ -56,8 +56,9 @@ func TestHostileLeadersCannotDisplaceTheSeedOfAnHonestDepot(t *testing.T) {
 			if !result.HasOpenedRound || first.role != roleHonest {
 				continue
 			}
-			expected, err := protocol.VerifySeed(first.key.GetVRFKey(), fixture.Network.ID, finished.Seed, first.key.ProveSeed(fixture.Network.ID, finished.Seed))
-			if actual := result.Snapshot.State.Round.Seed; err != nil || actual != expected {
+			input := w.checker.results[height-1].Snapshot.State.NextSeed
+			expected, err := protocol.VerifySeed(first.key.GetVRFKey(), fixture.Network.ID, input, first.key.ProveSeed(fixture.Network.ID, input))
+			if actual := result.Snapshot.State.NextSeed; err != nil || actual != expected {
 				w.reportViolation("seed after round %d is %s, expected %s of depot %d", finished.Number, actual, expected, first.depotIndex)
 			}
 		}

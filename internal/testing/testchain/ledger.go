@@ -98,11 +98,8 @@ func (l *Ledger) AppendCutoff() *chain.Result {
 
 // ListSampledKeys returns the private keys of the sampled units of the current round.
 func (l *Ledger) ListSampledKeys() (keys []*protocol.PrivateKey) {
-	snapshot := l.Chain.GetSnapshot()
-	for _, unit := range snapshot.Units.Active {
-		if snapshot.State.Round.IsSampled(unit.Key) {
-			keys = append(keys, l.privateKeys[unit.Key])
-		}
+	for _, key := range l.Chain.GetSnapshot().Sample {
+		keys = append(keys, l.privateKeys[key])
 	}
 	return keys
 }

@@ -49,7 +49,7 @@ func (l *Ledger) DescribeUnit(key protocol.PublicKey, beforeRound uint64) (*Unit
 		return nil, err
 	}
 	details := &UnitDetails{
-		Unit: unit, CurrentRound: current.Number, IsSampled: unit.Enrollment == EnrollmentActive && current.IsSampled(key),
+		Unit: unit, CurrentRound: current.Number, IsSampled: l.snapshot.IsSampled(key),
 		Updates: []UnitUpdate{}, HasOlderUpdates: len(locations) > historyPageLength,
 	}
 	for _, location := range locations[:min(len(locations), historyPageLength)] {

@@ -37,7 +37,7 @@ func (l *Ledger) ListUnitRounds(key protocol.PublicKey, position Position) (*Uni
 		return nil, protocol.Errorf(protocol.CodeNotFound, "unit %s is not enrolled", key)
 	}
 	details := &UnitRounds{
-		Unit: unit, CurrentRound: current.Number, IsSampled: unit.Enrollment == EnrollmentActive && current.IsSampled(key),
+		Unit: unit, CurrentRound: current.Number, IsSampled: l.snapshot.IsSampled(key),
 		IsSaved: l.mirror.FindUpdate(current.Number, key) != nil,
 	}
 	var healthErr, roundsErr error

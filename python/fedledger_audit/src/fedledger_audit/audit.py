@@ -20,7 +20,7 @@ from fedledger_audit.log import Log
 from fedledger_audit.merkle import extend_frontier, extract_frontier, hash_header, hash_value
 from fedledger_audit.reader import Reader
 from fedledger_audit.records import ZERO, Summary
-from fedledger_audit.rounds import UpdateSet
+from fedledger_audit.rounds import UpdateSet, draw_sample
 from fedledger_audit.sources import Sources
 from fedledger_audit.versions import hash_schema
 
@@ -174,7 +174,11 @@ class Auditor:
             reader.fetch_object(records.UnitRegistry, state.units),
             reader.fetch_object(records.Governance, state.governance),
         )
-        update_set = UpdateSet(state.round, governor, self._collect_replays(state))
+        sample_units = governor.units
+        if state.sample_units != records.ZERO:
+            sample_units = reader.fetch_object(records.UnitRegistry, state.sample_units)
+        sample, _ = draw_sample(state.round.seed, sample_units, governor)
+        update_set = UpdateSet(state.round, sample, governor, self._collect_replays(state))
         validators = reader.log.get_validators(height + 1)
         self.chain = Chain(reader.log.network_id, proof.header, state, validators, update_set)
         self.chain.void_ranges.restore_pages(

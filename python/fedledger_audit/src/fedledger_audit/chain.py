@@ -93,15 +93,16 @@ class Chain:
         return results
 
     def _verify_seed_proof(self, header: Header) -> bytes:
-        alpha = build_message("seed", self.network_id, self.state.round.seed)
+        seed = self.state.round.seed if self.state.next_seed == ZERO else self.state.next_seed
+        alpha = build_message("seed", self.network_id, seed)
         vrf_key = self.governor.roster[header.proposer].vrf_key
         return hash_bytes(vrf.verify_proof(vrf_key, alpha, header.seed_proof))
 
     def _reveal_seed(self, header: Header) -> None:
         priority = DEPOT_COUNT - (header.proposer - self.state.round.number) % DEPOT_COUNT
-        if priority > self.state.next_seed_priority:
+        if priority > self.state.revealed_seed_priority:
             seed = self._verify_seed_proof(header)
-            self.state = replace(self.state, next_seed=seed, next_seed_priority=priority)
+            self.state = replace(self.state, revealed_seed=seed, revealed_seed_priority=priority)
         else:
             require_equal(len(header.seed_proof), 0, "the size of header.seed_proof")
 
@@ -263,13 +264,35 @@ class Chain:
             released=None,
         )
 
+    def _announce_sample(
+        self, new_seed: bytes, old_units: records.UnitRegistry
+    ) -> tuple[bytes, records.UnitRegistry]:
+        """Returns the seed and the units of the opening round, and announces the next sample."""
+        units = self.governor.units
+        if self.state.version == 1:
+            return new_seed, units
+        seed, next_seed, sample_units = self.state.next_seed, new_seed, old_units
+        if seed == ZERO:
+            seed, next_seed, sample_units = new_seed, hash_bytes(new_seed), units
+        self.state = replace(
+            self.state,
+            next_seed=next_seed,
+            next_sample_threshold=draw_sample(next_seed, units, self.governor)[1],
+            sample_units=ZERO if sample_units == units else hash_value(sample_units),
+        )
+        return seed, sample_units
+
     def _open_round(self, header: Header, finished: Summary | None) -> None:
         model = finished.model if finished else self.state.round.base_model
         old, previous = self.state.round, self.governor
-        seed = self._verify_seed_proof(header) if self.state.version == 1 else self.state.next_seed
+        seed = (
+            self._verify_seed_proof(header) if self.state.version == 1 else self.state.revealed_seed
+        )
         self.governor = previous.build_successor()
         version = self.governor.activate_upgrade(previous.roster) or self.state.version
-        self.state = replace(self.state, version=version, next_seed=ZERO, next_seed_priority=0)
+        self.state = replace(
+            self.state, version=version, revealed_seed=ZERO, revealed_seed_priority=0
+        )
         parameters = self.governor.config.parameters
         period = parameters.round_period_ms
         anchor = old.deadline_ms
@@ -279,7 +302,8 @@ class Chain:
             anchor = min(anchor, header.time_ms)
         earliest_deadline = header.time_ms + parameters.min_round_duration_ms
         period_count = max(1, (earliest_deadline - anchor + period - 1) // period)
-        sample = draw_sample(seed, self.governor)
+        seed, sample_units = self._announce_sample(seed, previous.units)
+        sample, threshold = draw_sample(seed, sample_units, self.governor)
         if finished:
             self.void_ranges.record_outcome(finished, old.number + period_count)
         replay_start = self.void_ranges.find_window_start(
@@ -292,7 +316,7 @@ class Chain:
             open_time_ms=header.time_ms,
             deadline_ms=anchor + period_count * period,
             seed=seed,
-            sample_threshold=max(sample.values(), default=ZERO),
+            sample_threshold=threshold,
             sampled_count=len(sample),
             base_model=previous.pending_model or model,
             replay_start=max(old.replay_start, replay_start),
@@ -309,7 +333,9 @@ class Chain:
             initial = start_release(result, max(1, interval // 4))
             initial = replace(initial, replaced_round=result.round)
             self._open_release(initial, finished, is_replaced=previous.release_actions.is_replaced)
-        self.update_set = UpdateSet(self.state.round, self.governor, self.update_set.replays)
+        self.update_set = UpdateSet(
+            self.state.round, sample, self.governor, self.update_set.replays
+        )
         self.manifest = None
         keys = tuple(depot.validator_key for depot in self.governor.roster)
         if keys != self.validators.keys:
@@ -384,4 +410,4 @@ def start_chain(file: records.GenesisFile) -> Chain:
         validators=hash_value(validators),
     )
     governor = Governor(genesis.config, genesis.depots, units, governance)
-    return Chain(network_id, header, state, validators, UpdateSet(first, governor, {}))
+    return Chain(network_id, header, state, validators, UpdateSet(first, set(), governor, {}))

@@ -472,12 +472,15 @@ class State:
     retention: Retention
     blobs_retained_from: U64
     models_retained_from: U64
-    next_seed: Annotated[Hash, Extension(1)] = ZERO
-    next_seed_priority: Annotated[U8, Extension(2)] = 0
+    revealed_seed: Annotated[Hash, Extension(1)] = ZERO
+    revealed_seed_priority: Annotated[U8, Extension(2)] = 0
     time_offset_ms: Annotated[I64, Extension(3)] = 0
     void_ranges: Annotated[Hash, Extension(4)] = ZERO
     retention_period_ms: Annotated[I64, Extension(5)] = 0
     release: Annotated[Release | None, Extension(6)] = None
+    next_seed: Annotated[Hash, Extension(7)] = ZERO
+    next_sample_threshold: Annotated[Hash, Extension(8)] = ZERO
+    sample_units: Annotated[Hash, Extension(9)] = ZERO
 
 
 @dataclass(frozen=True)

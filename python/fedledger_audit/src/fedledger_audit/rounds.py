@@ -8,6 +8,7 @@ from fedledger_audit.errors import require, require_equal
 from fedledger_audit.governance import Governor
 from fedledger_audit.merkle import hash_bytes, hash_value
 from fedledger_audit.records import (
+    ZERO,
     AvailabilityCertificate,
     BoundUsage,
     CommittedUpdate,
@@ -15,6 +16,7 @@ from fedledger_audit.records import (
     Header,
     Manifest,
     Round,
+    UnitRegistry,
 )
 from fedledger_audit.release import MAX_SCORE
 from fedledger_audit.signatures import build_message, verify_multi_signature, verify_signature
@@ -23,10 +25,12 @@ MAX_SQUARED_NORM = 1 << 32
 CLIPPED_SQUARED_NORM = MAX_SQUARED_NORM // 16 * 15
 
 
-def draw_sample(seed: bytes, governor: Governor) -> dict[bytes, bytes]:
-    """Returns the score of each sampled unit by key."""
-    scores = sorted((hash_bytes(seed + unit.key), unit.key) for unit in governor.units.active)
-    return {key: score for score, key in scores[: governor.config.parameters.sample_size]}
+def draw_sample(seed: bytes, units: UnitRegistry, governor: Governor) -> tuple[set[bytes], bytes]:
+    """Returns the keys drawn from units that are active in governor, and the sample threshold."""
+    scores = sorted((hash_bytes(seed + unit.key), unit.key) for unit in units.active)
+    drawn = dict(scores[: governor.config.parameters.sample_size])
+    active_keys = {unit.key for unit in governor.units.active}
+    return active_keys.intersection(drawn.values()), max(drawn, default=ZERO)
 
 
 def get_lower_median(sorted_values: Sequence[int]) -> int:
@@ -48,11 +52,13 @@ def compute_median_loss(updates: Iterable[CommittedUpdate]) -> int:
 class UpdateSet:
     """The committed updates of one round. replays maps a blob hash to its latest closed round."""
 
-    def __init__(self, current: Round, governor: Governor, replays: dict[bytes, int]) -> None:
+    def __init__(
+        self, current: Round, sample: set[bytes], governor: Governor, replays: dict[bytes, int]
+    ) -> None:
         self.round = current
         self.governor = governor
         self.replays = {blob: n for blob, n in replays.items() if n >= current.replay_start}
-        self.sample = draw_sample(current.seed, governor)
+        self.sample = sample
         self.updates: dict[bytes, CommittedUpdate] = {}
         self.exclusions: dict[bytes, Exclusion] = {}
 

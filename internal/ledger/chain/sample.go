@@ -1,0 +1,60 @@
+package chain
+
+import (
+	"slices"
+
+	"github.com/ciderlane/fedledger/internal/ledger/round"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// drawSamples sets the sample of the round that the block opens, and announces that of the next
+// round with revealedSeed.
+//
+// A sample is drawn from the units that were active at its announcement. A key that is enrolled
+// later could otherwise be chosen for its score, and would displace a unit that has prepared.
+func (b *blockBuilder) drawSamples(opened *protocol.Round, revealedSeed protocol.Hash) {
+	next, parent := &b.next, b.chain.snapshot
+	state, sampleSize := &next.State, next.Config.Parameters.SampleSize
+	sampleUnits := next.Units
+	if state.HasNextSample() {
+		opened.Seed, state.NextSeed, sampleUnits = state.NextSeed, revealedSeed, parent.Units
+	} else if opened.Seed = revealedSeed; state.Version > protocol.Version1 {
+		state.NextSeed = protocol.HashBytes(revealedSeed[:])
+	}
+	next.Sample, opened.SampleThreshold = round.SelectSample(opened.Seed, sampleUnits.Active, sampleSize)
+	if state.SampleUnits = (protocol.Hash{}); sampleUnits != next.Units && protocol.HashValue(next.Units) != parent.State.Units {
+		state.SampleUnits = parent.State.Units
+		next.Sample = keepActiveUnits(next.Sample, next.Units)
+	}
+	opened.SampledCount = uint32(len(next.Sample))
+	if state.HasNextSample() {
+		_, state.NextSampleThreshold = round.SelectSample(state.NextSeed, next.Units.Active, sampleSize)
+	}
+}
+
+// restoreSample sets Sample from the state of a block that opens a round.
+func (s *Snapshot) restoreSample(source ObjectSource) error {
+	s.Sample = round.ListSample(&s.State.Round, s.Units.Active)
+	if s.State.SampleUnits != (protocol.Hash{}) {
+		sampleUnits, err := LoadObject[protocol.UnitRegistry](source, s.State.SampleUnits)
+		if err != nil {
+			return err
+		}
+		s.Sample = keepActiveUnits(s.Sample, sampleUnits)
+	}
+	return compareField("sampled count", s.State.Round.SampledCount, uint32(len(s.Sample)))
+}
+
+// keepActiveUnits deletes the elements of keys that are not active in units.
+func keepActiveUnits(keys []protocol.PublicKey, units *protocol.UnitRegistry) []protocol.PublicKey {
+	return slices.DeleteFunc(keys, func(key protocol.PublicKey) bool {
+		_, err := units.FindUnit(key)
+		return err != nil
+	})
+}
+
+// IsSampled reports whether unit is in the sample of the current round.
+func (s *Snapshot) IsSampled(unit protocol.PublicKey) bool {
+	_, isFound := slices.BinarySearchFunc(s.Sample, unit, protocol.PublicKey.Compare)
+	return isFound
+}
