@@ -4,7 +4,11 @@ import "time"
 
 // AdvanceClock has the effect that duration passes without a new head.
 func (c *Client) AdvanceClock(duration time.Duration) {
-	c.clock.mutex.Lock()
-	defer c.clock.mutex.Unlock()
-	c.clock.arrivalTime = c.clock.arrivalTime.Add(-duration)
+	for _, clock := range []*networkClock{&c.clock, &c.checkInClock} {
+		clock.mutex.Lock()
+		if !clock.arrivalTime.IsZero() {
+			clock.arrivalTime = clock.arrivalTime.Add(-duration)
+		}
+		clock.mutex.Unlock()
+	}
 }

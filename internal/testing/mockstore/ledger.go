@@ -69,7 +69,7 @@ func (q query) getHead() []byte {
 		return nil
 	}
 	if proof := q.proveKnownSize(); proof != nil {
-		extension := &httpapi.HeadExtension{Consistency: proof, Summaries: q.ledger.Results[q.size-1].Summaries}
+		extension := &httpapi.HeadExtension{Consistency: proof, Summaries: q.ledger.Results[q.getCurrentRound().OpenHeight].Summaries}
 		q.header.Set(httpapi.HeaderHeadExtension, httpapi.FormatHeadExtension(extension))
 	}
 	return protocol.Encode(q.ledger.GetHead(q.size))
