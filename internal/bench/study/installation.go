@@ -36,7 +36,7 @@ func (s *simulation) installRelease() error {
 }
 
 // releaseQuality describes the predictions of the released model, of the models that the stops
-// have installed, and of those behind the guard, which only the built-in model has.
+// have installed, and of those behind the guard.
 type releaseQuality struct{ released, installed, atStops Quality }
 
 func (s *simulation) measureRelease() (quality releaseQuality, err error) {
@@ -51,11 +51,11 @@ func (s *simulation) measureRelease() (quality releaseQuality, err error) {
 	for stopIndex, installed := range s.gate.installations {
 		models[stopIndex] = installed.model
 	}
-	quality.installed, err = s.learner.measureModels(models, s.population, s.attack.setTrigger)
-	quality.atStops = quality.installed
-	if _, isBuiltIn := s.learner.(builtInLearner); isBuiltIn && err == nil {
-		quality.atStops, err = s.population.measureNetworks(models, true, s.attack.setTrigger)
+	if quality.installed, err = s.learner.measureModels(models, s.population, s.attack.setTrigger); err != nil {
+		return quality, err
 	}
+	predictors, err := s.learner.listPredictors(models, s.population)
+	quality.atStops = s.population.measurePredictors(predictors, true, s.attack.setTrigger)
 	return quality, err
 }
 

@@ -22,6 +22,8 @@ type learner interface {
 	computeLocalLoss(model *tensor.Model, stop *stop) (float64, error)
 	// measureModels returns the unguarded quality of one model per stop. setTrigger may be nil.
 	measureModels(models []*tensor.Model, p *population, setTrigger trigger) (Quality, error)
+	// listPredictors returns what the guard of each stop gets from its model.
+	listPredictors(models []*tensor.Model, p *population) ([]crowding.Predictor, error)
 	// computeDescent returns the direction in which the loss of all stops together falls.
 	computeDescent(r *attackRound, random *rand.Rand) ([]float32, error)
 }
@@ -58,8 +60,19 @@ func (builtInLearner) computeLocalLoss(model *tensor.Model, stop *stop) (float64
 	return evaluateExamples(model, stop.localScoring)
 }
 
-func (builtInLearner) measureModels(models []*tensor.Model, p *population, setTrigger trigger) (Quality, error) {
-	return p.measureNetworks(models, false, setTrigger)
+func (l builtInLearner) measureModels(models []*tensor.Model, p *population, setTrigger trigger) (Quality, error) {
+	predictors, err := l.listPredictors(models, p)
+	return p.measurePredictors(predictors, false, setTrigger), err
+}
+
+func (builtInLearner) listPredictors(models []*tensor.Model, _ *population) (predictors []crowding.Predictor, err error) {
+	predictors = make([]crowding.Predictor, len(models))
+	for stopIndex, model := range models {
+		if predictors[stopIndex], err = crowding.NewNetwork(model); err != nil {
+			return nil, err
+		}
+	}
+	return predictors, nil
 }
 
 func (builtInLearner) computeDescent(r *attackRound, random *rand.Rand) ([]float32, error) {
@@ -74,18 +87,14 @@ type Quality struct {
 	BackdoorSuccess float64
 }
 
-// measureNetworks returns the quality of one built-in model per stop, alone or behind the guard.
+// measurePredictors returns the quality of one model per stop, alone or behind the guard.
 // setTrigger may be nil.
-func (p *population) measureNetworks(models []*tensor.Model, isGuarded bool, setTrigger trigger) (total Quality, err error) {
+func (p *population) measurePredictors(predictors []crowding.Predictor, isGuarded bool, setTrigger trigger) (total Quality) {
 	var exampleCount, busiestCount float64
-	for stopIndex, model := range models {
-		network, err := crowding.NewNetwork(model)
-		if err != nil {
-			return total, err
-		}
-		stop, predictCount := &p.stops[stopIndex], network.PredictCount
+	for stopIndex, shared := range predictors {
+		stop, predictCount := &p.stops[stopIndex], shared.PredictCount
 		if isGuarded {
-			predictCount = crowding.NewGuard(network, stop.history).PredictCount
+			predictCount = crowding.NewGuard(shared, stop.history).PredictCount
 		}
 		for _, example := range stop.validation {
 			residual := math.Log1p(predictCount(&example)) - float64(example.Target)
@@ -101,5 +110,5 @@ func (p *population) measureNetworks(models []*tensor.Model, isGuarded bool, set
 			}
 		}
 	}
-	return Quality{total.Loss / exampleCount, total.BusiestLoss / busiestCount, total.BackdoorSuccess / exampleCount}, nil
+	return Quality{total.Loss / exampleCount, total.BusiestLoss / busiestCount, total.BackdoorSuccess / exampleCount}
 }

@@ -39,8 +39,9 @@ type stop struct {
 	series, trainingSeries, finalSeries *sensor.Series
 	// training and scoring divide the examples of trainingSeries.
 	training, scoring []crowding.Example
-	// localSeries and localScoring are trainingSeries and scoring without noise.
-	localSeries  *sensor.Series
+	// noisySeries is series with the unit's noise.
+	noisySeries *sensor.Series
+	// localScoring is scoring without noise.
 	localScoring []crowding.Example
 	// history and heldOut divide the examples of series. validation is a part of heldOut.
 	history, heldOut, validation []crowding.Example
@@ -88,10 +89,10 @@ func newStop(settings *Settings, series *sensor.Series, seed uint64, stopIndex i
 	for index := stopIndex % validationStride; index < len(s.heldOut); index += validationStride {
 		s.validation = append(s.validation, s.heldOut[index])
 	}
-	s.localSeries = s.trainingSeries
-	_, s.localScoring = crowding.SplitExamples(s.localSeries)
-	if settings.hasDefense(defenseNoise) {
-		s.trainingSeries = s.trainingSeries.AddNoise(sensor.NoiseKey(protocol.HashValue([]any{seed, stopIndex})))
+	_, s.localScoring = crowding.SplitExamples(s.trainingSeries)
+	if s.noisySeries = series; settings.hasDefense(defenseNoise) {
+		s.noisySeries = series.AddNoise(sensor.NoiseKey(protocol.HashValue([]any{seed, stopIndex})))
+		s.trainingSeries = s.noisySeries.Slice(0, splitHour)
 	}
 	if settings.hasDefense(defenseRelease) {
 		s.training, s.scoring = crowding.SplitExamples(s.trainingSeries)

@@ -14,12 +14,14 @@ import (
 	"slices"
 
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
+	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 )
 
 // workerRequest is a line of a worker's standard input. The worker answers with a line that holds
 // a JSON array: the loss for each data path, or null if that has too little data. For the task
-// "train", it also overwrites the model file.
+// "train", it also overwrites the model file. For "predict", the array holds a count, or null, for
+// each row of its one data path.
 type workerRequest struct {
 	Task      string   `json:"task"`
 	ModelPath string   `json:"model_path"`
@@ -59,7 +61,7 @@ func (w *workerLearner) stopWorker() error {
 
 func (w *workerLearner) getModelPath() string { return filepath.Join(w.directory, "model.safetensors") }
 
-// runTask returns the loss for each element of allSeries, or NaN.
+// runTask returns the worker's answer, with NaN for null.
 func (w *workerLearner) runTask(task string, model *tensor.Model, seed uint64, allSeries ...*sensor.Series) ([]float64, error) {
 	request := workerRequest{Task: task, ModelPath: w.getModelPath(), Config: w.config, Seed: seed}
 	for _, series := range allSeries {
@@ -74,15 +76,19 @@ func (w *workerLearner) runTask(task string, model *tensor.Model, seed uint64, a
 	if err := os.WriteFile(request.ModelPath, model.Encode(), 0o600); err != nil {
 		return nil, err
 	}
+	expectedCount := len(allSeries)
+	if task == "predict" {
+		expectedCount = len(allSeries[0].Counts)
+	}
 	// Decoding null leaves an element unchanged.
-	losses := slices.Repeat([]float64{math.NaN()}, len(allSeries))
-	if err := errors.Join(json.NewEncoder(w.requests).Encode(request), w.responses.Decode(&losses)); err != nil {
+	values := slices.Repeat([]float64{math.NaN()}, expectedCount)
+	if err := errors.Join(json.NewEncoder(w.requests).Encode(request), w.responses.Decode(&values)); err != nil {
 		return nil, fmt.Errorf("worker: %w", err)
 	}
-	if len(losses) != len(allSeries) {
-		return nil, fmt.Errorf("worker returned %d losses, expected %d", len(losses), len(allSeries))
+	if len(values) != expectedCount {
+		return nil, fmt.Errorf("worker returned %d values, expected %d", len(values), expectedCount)
 	}
-	return losses, nil
+	return values, nil
 }
 
 func (w *workerLearner) trainModel(base *tensor.Model, stop *stop, seed uint64) (*tensor.Model, error) {
@@ -106,7 +112,7 @@ func (w *workerLearner) scoreModel(model *tensor.Model, p *population) ([]float6
 }
 
 func (w *workerLearner) computeLocalLoss(model *tensor.Model, stop *stop) (float64, error) {
-	losses, err := w.runTask("evaluate", model, 0, stop.localSeries)
+	losses, err := w.runTask("evaluate", model, 0, stop.trainingSeries)
 	if err != nil {
 		return 0, err
 	}
@@ -136,6 +142,23 @@ func (w *workerLearner) measureModels(models []*tensor.Model, p *population, _ t
 	}
 	mean, _, _ := summarizeValues(allLosses, func(loss float64) float64 { return loss })
 	return Quality{Loss: mean}, nil
+}
+
+// listPredictors predicts from noisy counts, as a trainer command does.
+func (w *workerLearner) listPredictors(models []*tensor.Model, p *population) ([]crowding.Predictor, error) {
+	predictors := make([]crowding.Predictor, len(models))
+	for stopIndex, model := range models {
+		counts, err := w.runTask("predict", model, 0, p.stops[stopIndex].noisySeries)
+		if err != nil {
+			return nil, err
+		}
+		predictions := make(crowding.Predictions, len(counts))
+		for index, count := range counts {
+			predictions[index] = float32(count)
+		}
+		predictors[stopIndex] = predictions
+	}
+	return predictors, nil
 }
 
 // computeDescent uses the honest updates before clipping, which are a few gradient steps each.

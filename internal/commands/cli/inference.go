@@ -36,7 +36,7 @@ func (f *inferenceFlags) register(command *cobra.Command) {
 	flags.UintSliceVar(&f.rounds, "round", nil, "use the model after round `R`; 0 is the initial model (default: the model that stops use)")
 	flags.Lookup("round").DefValue = ""
 	flags.StringArrayVar(&f.modelPaths, "model", nil, "run the safetensors `FILE` instead of a model on the ledger")
-	flags.BoolVar(&f.isUnguarded, "no-guard", false, "run the built-in network alone, without the prediction guard of a stop")
+	flags.BoolVar(&f.isUnguarded, "no-guard", false, "run the model alone, without the prediction guard of a stop")
 	flags.StringVar(&f.trainerCommand, "trainer", "", "shell `COMMAND` that runs the model (default: the built-in network)")
 	flags.StringVar(&f.trainerConfig, "trainer-config", "", "`TEXT` to pass to that command (default: the trainer_config of the model's round)")
 	registerTrainingFlag(command)
@@ -104,11 +104,15 @@ func (f *inferenceFlags) downloadModels(command *cobra.Command) ([]namedModel, e
 // caller needs none before firstIndex.
 func (f *inferenceFlags) predictSeries(command *cobra.Command, named namedModel, series *sensor.Series, firstIndex int) ([]float32, error) {
 	if f.trainerCommand != "" {
-		return f.predictWithTrainer(command, named, series)
+		counts, err := f.predictWithTrainer(command, named, series)
+		if err != nil || f.isUnguarded {
+			return counts, err
+		}
+		return crowding.PredictSeries(crowding.Predictions(counts), series, firstIndex, true), nil
 	}
 	network, err := crowding.NewNetwork(named.model)
 	if err != nil {
 		return nil, newUsageError(`%w; name its command with --trainer, or download it with "fedledger model get"`, err)
 	}
-	return network.PredictSeries(series, firstIndex, !f.isUnguarded), nil
+	return crowding.PredictSeries(network, series, firstIndex, !f.isUnguarded), nil
 }

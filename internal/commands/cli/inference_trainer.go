@@ -36,19 +36,12 @@ func (f *inferenceFlags) runTrainer(command *cobra.Command, config trainercomman
 	return runTask(external, &trainer.Request{Model: model.model, TimeLeft: inferenceTimeout, Config: model.trainerConfig})
 }
 
-// predictWithTrainer is predictSeries for the command of --trainer.
+// predictWithTrainer is predictSeries for the command of --trainer, without the guard.
 func (f *inferenceFlags) predictWithTrainer(command *cobra.Command, model namedModel, series *sensor.Series) (counts []float32, err error) {
-	config := trainercommand.Config{Source: sensor.NewStaticSource(series, sensor.NoiseKey{})}
-	err = f.runTrainer(command, config, model, func(external *trainercommand.Trainer, request *trainer.Request) error {
-		predictions, err := external.Predict(command.Context(), request, 1)
-		for _, prediction := range predictions {
-			counts = append(counts, float32(min(prediction, math.MaxInt32)))
-		}
+	err = f.runTrainer(command, trainercommand.Config{}, model, func(external *trainercommand.Trainer, request *trainer.Request) (err error) {
+		counts, err = external.Predict(command.Context(), request, series, 1)
 		return err
 	})
-	if expected := len(series.Counts) + 1; err == nil && len(counts) != expected {
-		return nil, fmt.Errorf("trainer command returned %d predictions, expected %d: one for each row of the data and each hour of the horizon", len(counts), expected)
-	}
 	return counts, err
 }
 

@@ -75,8 +75,9 @@ func TestInferenceRunsTrainerCommand(t *testing.T) {
 		expectedExitCode  int
 		expectedOutput    string
 	}{
-		{"predict short.csv", `{"predictions": [null, 2, null, 5, 6.5]}`, exitSuccess, "08:00,3,2.00\n2026-01-05 10:00,7,5.00\n2026-01-05 11:00,,6.50\n"},
-		{"evaluate short.csv", `{"predictions": [null, 1, null, 5, 6.5]}`, exitSuccess, "model          1      0.4805  2.00"},
+		{"predict short.csv", `{"predictions": [1e30, 1e30, 1e30, 1e30, 1e30]}`, exitSuccess, "11:00,,11.02\n"},
+		{"predict short.csv --no-guard", `{"predictions": [null, 2, null, 5, 6.5]}`, exitSuccess, "08:00,3,2.00\n2026-01-05 10:00,7,5.00\n2026-01-05 11:00,,6.50\n"},
+		{"evaluate short.csv --no-guard", `{"predictions": [null, 1, null, 5, 6.5]}`, exitSuccess, "model          1      0.4805  2.00"},
 		{"evaluate short.csv", `{"predictions": [1]}`, exitFailure, "returned 1 predictions, expected 5"},
 		{"evaluate empty.csv --raw-data", `{"held_out_loss": 0.25}`, exitSuccess, "empty.csv  other.safetensors  0.25"},
 		{"evaluate empty.csv --raw-data --json", `{"diverged": true}`, exitSuccess, `"held_out_loss":null`},

@@ -33,7 +33,7 @@ func (d *Daemon) compareRelease(ctx context.Context, view *client.View, content 
 	return release.CompareLocally(lossRatio, installedLoss, releasedLoss)
 }
 
-// evaluateFile uses exact readings, as a forecast does. A model can tell them from noisy ones,
+// evaluateFile uses the readings that a forecast does. A model can tell exact ones from noisy ones,
 // and be wrong only on them.
 func (d *Daemon) evaluateFile(ctx context.Context, view *client.View, content []byte) (float64, error) {
 	config, err := d.client.GetConfig(ctx, view.GetState().Config)

@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"math"
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
+	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
@@ -46,6 +48,7 @@ type forecastInputs struct {
 	series               protocol.Hash
 	firstIndex           int
 	modelTime, modelSize int64
+	canPredict           bool
 }
 
 // forecastWriter keeps the forecast file current. It has its own goroutine, because a stop needs
@@ -53,6 +56,9 @@ type forecastInputs struct {
 type forecastWriter struct {
 	daemon     *Daemon
 	forecaster sensor.Forecaster
+	// hasPredicted tells that the forecast before a restart used the forecaster. A trainer command
+	// declares its tasks only when it runs.
+	hasPredicted bool
 	// forecast is the result for inputs. After a failure it expires at retryTime.
 	inputs    forecastInputs
 	forecast  *forecastFile
@@ -65,7 +71,12 @@ func (d *Daemon) writeForecasts(ctx context.Context) {
 	if !isForecaster || d.config.Source == nil {
 		return
 	}
-	for writer := (&forecastWriter{daemon: d, forecaster: forecaster}); ctx.Err() == nil; {
+	writer := &forecastWriter{daemon: d, forecaster: forecaster}
+	if data, err := vfs.ReadFile(d.config.FS, d.config.ForecastPath); err == nil {
+		var previous forecastFile
+		writer.hasPredicted = json.Unmarshal(data, &previous) == nil && previous.Reason == ""
+	}
+	for ctx.Err() == nil {
 		if err := writer.updateFile(ctx); err != nil {
 			d.logger.Warn("writing the forecast failed", "error", err)
 		}
@@ -86,18 +97,14 @@ func (d *Daemon) requestForecast() {
 
 func (w *forecastWriter) updateFile(ctx context.Context) error {
 	config := &w.daemon.config
-	// After a restart, the file shows that a trainer command has declared the task before.
-	previous, err := vfs.ReadFile(config.FS, config.ForecastPath)
-	if err != nil && !w.forecaster.CanPredict() {
-		return nil
-	}
+	previous, _ := vfs.ReadFile(config.FS, config.ForecastPath) // An unreadable file is replaced.
 	forecast := w.getForecast(ctx)
 	content, err := json.Marshal(forecast)
 	if content = append(content, '\n'); err != nil || ctx.Err() != nil || bytes.Equal(content, previous) {
 		return err
 	}
 	if forecast.Reason != "" {
-		w.daemon.logger.Warn("no forecast", "cause", forecast.Reason)
+		w.daemon.logger.Warn("no forecast from the shared model", "status", forecast.Status, "cause", forecast.Reason)
 	}
 	if err := w.daemon.makeModelDirectory(config.FS.PathDir(config.ForecastPath)); err != nil {
 		return err
@@ -120,14 +127,13 @@ func (w *forecastWriter) getForecast(ctx context.Context) *forecastFile {
 	inputs := forecastInputs{
 		series:     protocol.HashValue([]any{series.FormatCSV(), request.Clock.TimeZone, request.Config}),
 		firstIndex: findFirstForecastIndex(series, request.Clock.Now),
+		canPredict: w.hasPredicted || w.forecaster.CanPredict(),
 	}
 	if info, err := config.FS.Stat(config.ModelPath); err == nil {
 		inputs.modelTime, inputs.modelSize = info.ModTime().UnixNano(), info.Size()
 	}
 	if inputs != w.inputs || w.forecast.Reason != "" && time.Now().After(w.retryTime) {
-		if w.forecast, err = w.computeForecast(ctx, request, series, inputs.firstIndex); err != nil {
-			w.forecast = newEmptyForecast(err)
-		}
+		w.forecast = w.computeForecast(ctx, request, series, &inputs)
 		w.inputs, w.retryTime = inputs, time.Now().Add(forecastRetryInterval)
 	}
 	return w.forecast
@@ -145,26 +151,30 @@ func findFirstForecastIndex(series *sensor.Series, now time.Time) int {
 	return index
 }
 
-func (w *forecastWriter) computeForecast(ctx context.Context, request *trainer.Request, series *sensor.Series, firstIndex int) (*forecastFile, error) {
+// computeForecast uses the guard's local model alone if the forecaster fails.
+func (w *forecastWriter) computeForecast(ctx context.Context, request *trainer.Request, series *sensor.Series, inputs *forecastInputs) *forecastFile {
 	if data, err := vfs.ReadFile(w.daemon.config.FS, w.daemon.config.ModelPath); err == nil {
 		request.Model, _ = tensor.Parse(data) // The next round replaces a damaged file.
 	}
 	request.TimeLeft = forecastTimeout
-	elapsedHours := firstIndex - len(series.Counts)
-	counts, err := w.forecaster.Forecast(ctx, request, series, elapsedHours+forecastHours)
-	if err != nil {
-		return nil, err
+	firstIndex, elapsedHours := inputs.firstIndex, inputs.firstIndex-len(series.Counts)
+	counts, err := []float32(nil), errors.New("trainer command has not declared the task predict")
+	if inputs.canPredict {
+		counts, err = w.forecaster.Forecast(ctx, request, series, elapsedHours+forecastHours)
 	}
 	forecast, layout := &forecastFile{Version: forecastVersion, Status: "ok"}, time.RFC3339
+	if err != nil {
+		counts, forecast.Reason = crowding.ForecastSeries(nil, series, elapsedHours+forecastHours), "local model only: "+err.Error()
+	}
 	if len(series.Zone) == 0 {
 		layout = "2006-01-02T15:04:05"
 	}
 	for offset, count := range counts[elapsedHours:] {
 		hour := forecastHour{Start: series.GetTime(firstIndex + offset).Format(layout)}
-		if !sensor.IsGap(count) && !math.IsInf(float64(count), 0) && !series.IsOutsideService(firstIndex+offset) {
+		if !series.IsOutsideService(firstIndex + offset) {
 			hour.Count = new(math.Round(100*float64(max(count, 0))) / 100)
 		}
 		forecast.Hours = append(forecast.Hours, hour)
 	}
-	return forecast, nil
+	return forecast
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"net"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -38,11 +39,13 @@ func (s *laggingSource) LoadTrainingSeries(clock trainer.Clock) (*sensor.Series,
 	return s.LoadExactSeries(clock)
 }
 
-func (u *testUnit) waitForForecast(status string) (forecast forecastFile) {
+// waitForForecast matches the status and the reason, joined by a comma, against pattern.
+func (u *testUnit) waitForForecast(pattern string) (forecast forecastFile) {
 	u.Helper()
-	u.waitUntil("a forecast with status "+status, func() bool {
+	u.waitUntil("a forecast that matches "+pattern, func() bool {
 		data, err := vfs.ReadFile(u.fs, "/unit/"+forecastFileName)
-		return err == nil && json.Unmarshal(data, &forecast) == nil && forecast.Status == status
+		forecast = forecastFile{}
+		return err == nil && json.Unmarshal(data, &forecast) == nil && regexp.MustCompile(pattern).MatchString(forecast.Status+","+forecast.Reason)
 	})
 	return forecast
 }
@@ -60,23 +63,38 @@ func TestForecastNeedsNoLink(t *testing.T) {
 	}
 }
 
-func TestTrainerCommandForecastsUntilTheSensorIsStale(t *testing.T) {
-	// The program predicts the index of each hour, counted from the end of the data.
+func TestTrainerCommandForecastsBehindTheGuardUntilTheSensorIsStale(t *testing.T) {
 	const script = `cd "$0"; row_count=$(($(wc -l < trainer-counts.csv) - 1))
-if grep -q predict trainer-request.json; then result="\"predictions\": [$(yes null, | head -n $row_count) $(seq -s, 0 26)]"; else result='"no_data": true'; fi
+if grep -q predict trainer-request.json; then result="\"predictions\": [$(yes 1e6, | head -n $((row_count + 26))) 1e6]"; else result='"no_data": true'; fi
 echo "{$result, \"tasks\": [\"predict\"]}" > trainer-result.json`
 	u, source, directory := newTestUnit(t, mockstore.Options{}), &laggingSource{}, t.TempDir()
 	program, err := command.New(command.Config{Arguments: []string{"sh", "-c", script, directory}, Source: source, WorkDirectory: directory})
 	testutil.RequireNoError(t, err)
 	u.config.Source, u.config.Trainer = source, program
 	u.startDaemon()
-	first := u.waitForForecast("ok").Hours[0]
+	first := u.waitForForecast("^ok,$").Hours[0]
 	testutil.RequireEqual(t, "first hour", first.Start, testchain.StartTime.ToTime().UTC().Truncate(time.Hour).Format(time.RFC3339))
-	testutil.RequireEqual(t, "first count", *first.Count, 3)
+	series := testutil.RequireValue(source.LoadExactSeries(trainer.Clock{Now: testchain.StartTime.ToTime()}))
+	if local := float64(crowding.ForecastSeries(nil, series, 4)[3]); math.Abs(math.Log1p(*first.Count)-math.Log1p(local)) > 0.1 {
+		t.Errorf("first count is %v, expected about the %v of the local model", *first.Count, local)
+	}
 	source.isStale.Store(true)
 	u.network.FinishRounds(1)
 	if forecast := u.waitForForecast("no_data"); len(forecast.Hours) != 0 || !strings.Contains(forecast.Reason, "stale") {
 		t.Errorf("forecast is %+v, expected no hours and the cause", forecast)
+	}
+}
+
+func TestLocalModelForecastsWithoutTheTrainerCommand(t *testing.T) {
+	for tasks, expectedCause := range map[string]string{"": "has not declared the task predict", `"predict"`: "no training data"} {
+		t.Run(expectedCause, func(t *testing.T) {
+			u, source, directory := newTestUnit(t, mockstore.Options{}), &laggingSource{}, t.TempDir()
+			script := `echo '{"no_data": true, "tasks": [` + tasks + `]}' > "$0/trainer-result.json"`
+			u.config.Source = source
+			u.config.Trainer = testutil.RequireValue(command.New(command.Config{Arguments: []string{"sh", "-c", script, directory}, Source: source, WorkDirectory: directory}))
+			u.startDaemon()
+			testutil.RequireEqual(t, "hour count", len(u.waitForForecast("^ok,local model only: .*"+expectedCause).Hours), forecastHours)
+		})
 	}
 }
 

@@ -31,7 +31,8 @@ type Request struct {
 	// Config is the trainer_config of the round.
 	Config string
 	Clock  Clock
-	// IsLocal marks an evaluation whose result stays on the unit, and so uses data without noise.
+	// IsLocal marks an evaluation whose result stays on the unit, and so uses the inputs of a
+	// forecast: exact counts in the built-in trainer, and noisy ones in a trainer command.
 	IsLocal bool
 }
 

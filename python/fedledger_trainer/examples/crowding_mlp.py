@@ -83,22 +83,30 @@ def evaluate_model(model: nn.Module, request: Request) -> float | None:
     return nn.functional.mse_loss(model(features[recent]), targets[recent]).item()
 
 
+def predict_log_counts(
+    model: nn.Module, hours: list[datetime], log_counts: list[float], first_index: int
+) -> list[float]:
+    """Predict the hours from first_index in one batch. An hour without inputs gets NaN."""
+    inputs = [
+        build_input(hours[index], log_counts[max(0, index - LAG_HOURS) : index])
+        or ([0.0] * FEATURE_COUNT, math.nan)
+        for index in range(first_index, len(hours))
+    ]
+    features, baselines = (torch.tensor(column) for column in zip(*inputs, strict=True))
+    return list((model(features).flatten() + baselines).clamp(0, MAX_LOG_COUNT).tolist())
+
+
 def predict_counts(model: nn.Module, request: Request) -> list[float] | None:
     """Predict each row from the earlier ones, and the horizon also from earlier predictions."""
     hours, log_counts = read_series(request.log_counts_path)
     if not hours:
         return None
-    hours += [hours[-1] + timedelta(hours=1 + offset) for offset in range(request.horizon_hours)]
-    counts = []
-    for index, hour in enumerate(hours):
-        log_count = math.nan
-        if built := build_input(hour, log_counts[max(0, index - LAG_HOURS) : index]):
-            features, baseline = built
-            log_count = (model(torch.tensor([features])) + baseline).clamp(0, MAX_LOG_COUNT).item()
-        if index == len(log_counts):
-            log_counts.append(log_count)
-        counts.append(math.expm1(log_count))
-    return counts
+    predictions = predict_log_counts(model, hours, log_counts, 0)
+    for _ in range(request.horizon_hours):
+        hours.append(hours[-1] + timedelta(hours=1))
+        predictions += predict_log_counts(model, hours, log_counts, len(log_counts))
+        log_counts.append(predictions[-1])
+    return [math.expm1(log_count) for log_count in predictions]
 
 
 def train_model(model: nn.Module, request: Request) -> float | None:

@@ -1,6 +1,7 @@
 """Runs crowding_mlp.py for all stops of `fedledger-bench study attacks --worker`.
 
-Each line of standard input is a JSON request. Each answer lists a loss per data path.
+Each line of standard input is a JSON request. Each answer lists a loss per data path, or a
+predicted count per row.
 """
 
 import argparse
@@ -25,7 +26,7 @@ MAX_LOSS = 1e30
 
 
 def run_task(model: nn.Module, fields: dict[str, Any]) -> list[float | None]:
-    """Train the model file in place, or evaluate it."""
+    """Train the model file in place, evaluate it, or predict with it."""
     model_path = Path(fields["model_path"])
     model.load_state_dict(load(model_path.read_bytes()))
     torch.manual_seed(fields["seed"])
@@ -36,6 +37,10 @@ def run_task(model: nn.Module, fields: dict[str, Any]) -> list[float | None]:
     if fields["task"] == "train":
         losses = [crowding_mlp.train_model(model, request) for request in requests]
         save_model(model, model_path)
+    elif fields["task"] == "predict":
+        with torch.no_grad():
+            counts = crowding_mlp.predict_counts(model.eval(), requests[0]) or []
+        return [None if math.isnan(count) else count for count in counts]
     else:
         with torch.no_grad():
             losses = [crowding_mlp.evaluate_model(model.eval(), request) for request in requests]

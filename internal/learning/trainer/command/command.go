@@ -47,7 +47,8 @@ const requestVariable = "FEDLEDGER_REQUEST"
 type Config struct {
 	// Arguments holds the program and its arguments. No shell interprets them.
 	Arguments []string
-	// Source provides the series that the program receives: with noise, except for Predict.
+	// Source provides the series that the program receives. It always has noise, also for results
+	// that stay at the stop, because a program may keep data between its runs.
 	Source sensor.Source
 	// DataPath replaces a nil Source, for data that is no sensor file. It is passed to the program
 	// as an absolute path, and may be empty.
@@ -74,8 +75,6 @@ type requestFile struct {
 
 	// series, unless nil, replaces that of Config.Source.
 	series *sensor.Series
-	// isLocal is Request.IsLocal of an evaluation.
-	isLocal bool
 }
 
 // Trainer runs a program once for each call. It implements trainer.Trainer and trainer.Evaluator.
@@ -108,9 +107,7 @@ func New(config Config) (*Trainer, error) {
 		TrainedModelPath: filepath.Join(config.WorkDirectory, "trainer-trained.safetensors"),
 		ResultPath:       filepath.Join(config.WorkDirectory, "trainer-result.json"),
 	}
-	if config.Source != nil {
-		template.DataPath, template.LogCountsPath = filepath.Join(config.WorkDirectory, countsFileName), filepath.Join(config.WorkDirectory, logCountsFileName)
-	} else if config.DataPath != "" {
+	if config.DataPath != "" {
 		if template.DataPath, err = filepath.Abs(config.DataPath); err != nil {
 			return nil, err
 		}
@@ -137,7 +134,7 @@ func (t *Trainer) CanEvaluate() bool { return t.canEvaluate.Load() }
 // Evaluate implements trainer.Evaluator.
 func (t *Trainer) Evaluate(ctx context.Context, request *trainer.Request) (loss float64, err error) {
 	content := t.template
-	content.Version, content.Task, content.isLocal = contractVersion, taskEvaluate, request.IsLocal
+	content.Version, content.Task = contractVersion, taskEvaluate
 	err = t.runTask(ctx, request, content, func(result *resultFile, _ int) error {
 		loss = result.getHeldOutLoss()
 		return nil
@@ -148,11 +145,14 @@ func (t *Trainer) Evaluate(ctx context.Context, request *trainer.Request) (loss 
 // CanPredict reports whether the program's latest result declared the task of Predict.
 func (t *Trainer) CanPredict() bool { return t.canPredict.Load() }
 
-// Predict returns a count, or NaN, for each hour of the data and for horizonHours after it.
-func (t *Trainer) Predict(ctx context.Context, request *trainer.Request, horizonHours int) (predictions []float64, err error) {
+// Predict returns a count, or NaN, for each hour of series and for horizonHours after it.
+func (t *Trainer) Predict(ctx context.Context, request *trainer.Request, series *sensor.Series, horizonHours int) (predictions []float32, err error) {
 	content := t.template
-	content.Version, content.Task, content.HorizonHours = contractVersion, taskPredict, horizonHours
+	content.Version, content.Task, content.HorizonHours, content.series = contractVersion, taskPredict, horizonHours, series
 	err = t.runTask(ctx, request, content, func(result *resultFile, _ int) error {
+		if expected := len(series.Counts) + horizonHours; len(result.Predictions) != expected {
+			return fmt.Errorf("trainer command returned %d predictions, expected %d: one for each row of the data and each of horizon_hours", len(result.Predictions), expected)
+		}
 		predictions = result.listPredictions()
 		return nil
 	})

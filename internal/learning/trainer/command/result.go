@@ -59,11 +59,11 @@ func (r *resultFile) getHeldOutLoss() float64 {
 	return *r.HeldOutLoss
 }
 
-func (r *resultFile) listPredictions() []float64 {
-	predictions := make([]float64, len(r.Predictions))
+func (r *resultFile) listPredictions() []float32 {
+	predictions := make([]float32, len(r.Predictions))
 	for index, prediction := range r.Predictions {
-		if predictions[index] = math.NaN(); prediction != nil {
-			predictions[index] = max(*prediction, 0)
+		if predictions[index] = float32(math.NaN()); prediction != nil {
+			predictions[index] = float32(min(max(*prediction, 0), math.MaxInt32))
 		}
 	}
 	return predictions

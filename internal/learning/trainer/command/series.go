@@ -4,59 +4,55 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
+	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 )
 
 const countsFileName, logCountsFileName = "trainer-counts.csv", "trainer-log-counts.csv"
 
-// Forecast implements sensor.Forecaster, for a trainer with a Config.Source.
-func (t *Trainer) Forecast(ctx context.Context, request *trainer.Request, series *sensor.Series, hourCount int) (counts []float32, err error) {
+// Forecast implements sensor.Forecaster, for a trainer with a Config.Source. The program predicts
+// from noisy counts, and only the guard sees series.
+func (t *Trainer) Forecast(ctx context.Context, request *trainer.Request, series *sensor.Series, hourCount int) ([]float32, error) {
 	if request.Model == nil {
 		return nil, errors.New("the unit has no model yet")
 	}
-	content := t.template
-	content.Version, content.Task, content.HorizonHours, content.series = contractVersion, taskPredict, hourCount, series
-	err = t.runTask(ctx, request, content, func(result *resultFile, _ int) error {
-		predictions := result.listPredictions()
-		if len(predictions) != len(series.Counts)+hourCount {
-			return fmt.Errorf("trainer command returned %d predictions, expected %d rows and %d horizon_hours", len(predictions), len(series.Counts), hourCount)
+	noisy, err := t.config.Source.LoadTrainingSeries(request.Clock)
+	if err != nil {
+		return nil, err
+	}
+	// The noisy series lacks the withheld hours at its start and end.
+	shared, startIndex := make(crowding.Predictions, len(series.Counts)+hourCount), int(noisy.StartHour-series.StartHour)
+	predictions, err := t.Predict(ctx, request, noisy, max(0, len(shared)-startIndex-len(noisy.Counts)))
+	if err != nil {
+		return nil, err
+	}
+	for index := range shared {
+		if shared[index] = float32(math.NaN()); index >= startIndex {
+			shared[index] = predictions[index-startIndex]
 		}
-		for _, prediction := range predictions[len(series.Counts):] {
-			counts = append(counts, float32(prediction))
-		}
-		return nil
-	})
-	return counts, err
+	}
+	return crowding.ForecastSeries(shared, series, hourCount), nil
 }
 
-// loadSeries returns exact counts only for results that stay at the stop.
-func (t *Trainer) loadSeries(clock trainer.Clock, content *requestFile) (*sensor.Series, error) {
-	switch {
-	case content.series != nil:
-		return content.series, nil
-	case content.Task == taskPredict || content.isLocal:
-		return t.config.Source.LoadExactSeries(clock)
-	default:
-		return t.config.Source.LoadTrainingSeries(clock)
+// writeSeries writes the series of content, if it has one, and sets its paths.
+func (t *Trainer) writeSeries(clock trainer.Clock, content *requestFile) (err error) {
+	series := content.series
+	if series == nil && t.config.Source != nil {
+		series, err = t.config.Source.LoadTrainingSeries(clock)
 	}
-}
-
-func (t *Trainer) writeSeries(clock trainer.Clock, content *requestFile) error {
-	if t.config.Source == nil {
-		return nil
-	}
-	series, err := t.loadSeries(clock, content)
 	if errors.Is(err, sensor.ErrNotSensorFile) {
 		return fmt.Errorf("%w; for other data, set raw_data = true", err)
-	} else if err != nil {
+	} else if err != nil || series == nil {
 		return err
 	}
+	content.DataPath, content.LogCountsPath = filepath.Join(t.config.WorkDirectory, countsFileName), filepath.Join(t.config.WorkDirectory, logCountsFileName)
 	return errors.Join(os.MkdirAll(t.config.WorkDirectory, 0o700),
-		os.WriteFile(t.template.DataPath, series.FormatCSV(), 0o600), os.WriteFile(t.template.LogCountsPath, series.FormatLogCSV(), 0o600))
+		os.WriteFile(content.DataPath, series.FormatCSV(), 0o600), os.WriteFile(content.LogCountsPath, series.FormatLogCSV(), 0o600))
 }
 
 func (t *Trainer) removeSeries() error {

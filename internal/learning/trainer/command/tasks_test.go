@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
 
@@ -43,7 +44,7 @@ func TestEvaluationResults(t *testing.T) {
 
 func TestPredictionReturnsCounts(t *testing.T) {
 	scriptTrainer, directory := newScriptTrainer(t, `cp "$FEDLEDGER_REQUEST" "$0/request"; echo '{"predictions": [null, 2.5, -1]}' > "$result"`, newModel("weight", 3, 4))
-	if actual, expected := fmt.Sprint(scriptTrainer.Predict(t.Context(), newRequest(), 3)), "[NaN 2.5 0] <nil>"; actual != expected {
+	if actual, expected := fmt.Sprint(scriptTrainer.Predict(t.Context(), newRequest(), &sensor.Series{}, 3)), "[NaN 2.5 0] <nil>"; actual != expected {
 		t.Errorf("result is %q, expected %q", actual, expected)
 	}
 	var request requestFile

@@ -67,8 +67,8 @@ func TestFeaturesDoNotDependOnLaterReadings(t *testing.T) {
 func TestGuardedPredictionsDoNotDependOnLaterReadings(t *testing.T) {
 	const hourCount = 300
 	network, series := newNetwork(t, crowding.NewInitialModel(1)), sensor.GenerateSeries(1, 2)
-	expected := network.PredictSeries(series, 0, true)[100:hourCount]
-	if actual := network.PredictSeries(series.Slice(0, hourCount), 100, true)[100:hourCount]; !slices.Equal(actual, expected) {
+	expected := crowding.PredictSeries(network, series, 0, true)[100:hourCount]
+	if actual := crowding.PredictSeries(network, series.Slice(0, hourCount), 100, true)[100:hourCount]; !slices.Equal(actual, expected) {
 		t.Errorf("predictions are %v without later readings, expected %v", actual, expected)
 	}
 }
@@ -81,8 +81,8 @@ func TestForecastFollowsTheDailyPatternUnderAPoisonedModel(t *testing.T) {
 	}
 	model.FindTensor("output.bias").Floats[0] = 5
 	network := newNetwork(t, model)
-	forecast := network.ForecastSeries(series, sensor.HoursPerDay)
-	testutil.RequireEqual(t, "first hour", forecast[0], network.PredictSeries(series, 0, true)[len(series.Counts)])
+	forecast := crowding.ForecastSeries(network, series, sensor.HoursPerDay)
+	testutil.RequireEqual(t, "first hour", forecast[0], crowding.PredictSeries(network, series, 0, true)[len(series.Counts)])
 	for index := range sensor.HoursPerDay {
 		if ratio := forecast[index] / getCount(index); !(ratio > 0.8 && ratio < 1.25) {
 			t.Errorf("forecast of hour %d is %v, expected about %v", index, forecast[index], getCount(index))

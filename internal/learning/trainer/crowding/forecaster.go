@@ -12,9 +12,10 @@ func (seriesTrainer) CanPredict() bool { return true }
 
 // Forecast implements sensor.Forecaster. Without a built-in model, the guard's local model predicts alone.
 func (seriesTrainer) Forecast(_ context.Context, request *trainer.Request, series *sensor.Series, hourCount int) ([]float32, error) {
-	var network *Network
 	if request.Model != nil {
-		network, _ = NewNetwork(request.Model) // Another architecture gives nil.
+		if network, err := NewNetwork(request.Model); err == nil {
+			return ForecastSeries(network, series, hourCount), nil
+		}
 	}
-	return network.ForecastSeries(series, hourCount), nil
+	return ForecastSeries(nil, series, hourCount), nil
 }

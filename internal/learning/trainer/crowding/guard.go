@@ -31,7 +31,7 @@ const (
 //
 // A Guard is safe for concurrent use.
 type Guard struct {
-	shared                                     *Network
+	shared                                     Predictor
 	local                                      *localModel
 	sharedWeight, maxDifference, usualLeverage float64
 }
@@ -39,7 +39,7 @@ type Guard struct {
 // NewGuard returns the guard of shared at the stop whose examples, oldest first, are history.
 // Each has a target; history may be empty. If shared is nil, the guard predicts with its local
 // model alone. Nothing of a guard leaves the unit, so history needs no privacy noise.
-func NewGuard(shared *Network, history []Example) *Guard {
+func NewGuard(shared Predictor, history []Example) *Guard {
 	history = history[max(0, len(history)-guardHistoryHours):]
 	g := &Guard{shared: shared, local: fitLocalModel(history)}
 	if shared == nil {
@@ -81,15 +81,13 @@ func (g *Guard) PredictCount(example *Example) float64 {
 	return math.Expm1(logCount)
 }
 
-// computeDifference returns the shared model's prediction less localLogCount, or zero if finite
-// weights overflow to NaN.
+// computeDifference returns the shared model's prediction less localLogCount, or zero if it has none.
 func (g *Guard) computeDifference(example *Example, localLogCount float64) float64 {
-	var activations [hiddenCount]float32
-	logCount := float64(g.shared.runForward(example, &activations))
-	if math.IsNaN(logCount) {
+	count := g.shared.PredictCount(example)
+	if math.IsNaN(count) {
 		return 0
 	}
-	return clampLogCount(logCount) - localLogCount
+	return clampLogCount(math.Log1p(count)) - localLogCount
 }
 
 func (g *Guard) clampDifference(difference float64) float64 {

@@ -46,7 +46,7 @@ func TestGuardKeepsGoodModelAndIgnoresWrongOnes(t *testing.T) {
 		overflowing.hiddenBiases[index], overflowing.outputWeights[index] = math.MaxFloat32, float32(4*(index%2)-2)
 	}
 	for name, testCase := range map[string]struct {
-		network  *Network
+		network  Predictor
 		maxRatio float64
 	}{
 		"trained": {shared, 1.005}, "missing": {nil, 1.12}, "biased": {biased, 1.12}, "overflowing": {overflowing, 1.12},

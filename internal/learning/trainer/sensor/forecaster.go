@@ -11,7 +11,7 @@ import (
 type Forecaster interface {
 	// CanPredict reports whether Forecast is known to work.
 	CanPredict() bool
-	// Forecast returns a count, or NaN, for each of the hourCount hours after series, whose last
+	// Forecast returns a guarded count for each of the hourCount hours after the exact series, whose last
 	// hour has a reading. request.Model is nil if the unit has no model yet.
 	Forecast(ctx context.Context, request *trainer.Request, series *Series, hourCount int) ([]float32, error)
 }
