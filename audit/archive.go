@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -12,7 +13,6 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/ciderlane/fedledger/client"
-	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
 	"github.com/ciderlane/fedledger/internal/platform/durable"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
@@ -31,6 +31,18 @@ const (
 type archiveIndex struct {
 	fileHeader
 	Summaries indexSet `json:"summaries"`
+	// HasTail is true if the archive also holds the blocks of the unfinished round.
+	HasTail bool `json:"has_unfinished_round,omitzero"`
+	// Checksum exposes damage that would shorten the audit. Release 0.1 wrote none.
+	Checksum protocol.Hash `json:"checksum,omitzero"`
+}
+
+func (i *archiveIndex) computeChecksum() protocol.Hash {
+	values := []any{i.HasTail}
+	for _, summaries := range i.Summaries {
+		values = append(values, summaries.Start, summaries.End)
+	}
+	return protocol.HashValue(values)
 }
 
 // Export audits like Run, and writes everything that it verifies to directory, at the paths
@@ -48,61 +60,85 @@ func Export(ctx context.Context, lightClient *client.Client, directory string, o
 		if a.source.archive, err = openArchiveWriter(directory, lightClient.GetNetwork()); err != nil {
 			return err
 		}
-		selected, err := a.auditSelection(ctx, &a.options, !options.hasSelection() && !options.IsArchive)
+		selected, err := a.auditSelection(ctx, &a.options)
 		if err != nil {
 			return err
 		}
-		return finishArchive(ctx, a.source, selected)
+		return finishArchive(ctx, a.source, selected, a.hasTail(&a.options))
 	})
 }
 
-// finishArchive writes the files that a new client needs for its first sync, and the index.
-func finishArchive(ctx context.Context, source *source, selected []*protocol.Summary) error {
-	archive, view := source.archive, source.view
+// recordHeadFiles records the files that a new client needs for its first sync.
+func (s *source) recordHeadFiles(ctx context.Context) error {
+	view := s.view
 	state := view.GetState()
-	errs := []error{archive.writeValue(httpapi.PathHead, &view.Head)}
+	errs := []error{s.recordValue(ctx, httpapi.PathHead, &view.Head)}
 	for index := range view.Transitions {
-		errs = append(errs, archive.writeValue(httpapi.FormatTransitionPath(uint64(index+1)), &view.Transitions[index]))
+		errs = append(errs, s.recordValue(ctx, httpapi.FormatTransitionPath(uint64(index+1)), &view.Transitions[index]))
 	}
 	if count := state.SummaryCount; count > 0 {
-		errs = append(errs, archive.writeValue(httpapi.FormatSummariesPath(count-1, count), []*protocol.Summary{view.LastSummary}))
+		errs = append(errs, s.recordValue(ctx, httpapi.FormatSummariesPath(count-1, count), []*protocol.Summary{view.LastSummary}))
 	}
 	// The current config sizes the download of the current model.
 	for _, hash := range []protocol.Hash{state.Roster, state.Config} {
-		_, err := source.fetchObject(ctx, hash)
+		_, err := s.fetchObject(ctx, hash)
 		errs = append(errs, err)
 	}
-	if err := errors.Join(errs...); err != nil {
+	return cmp.Or(errs...)
+}
+
+// checkArchiveHead checks the files of an archive that belong to no round.
+func (s *source) checkArchiveHead(ctx context.Context) error {
+	_, err := s.client.Fetch(ctx, httpapi.PathGenesis, protocol.MaxGenesisSize, func(body []byte) error {
+		network, err := protocol.ParseNetwork(body)
+		if expected := s.client.GetNetwork().ID; err == nil && network.ID != expected {
+			return fmt.Errorf("the file belongs to network %s, expected %s", network.ID, expected)
+		}
+		return err
+	})
+	if err != nil {
 		return err
 	}
-	index := archiveIndex{fileHeader: newFileHeader(source.client.GetNetwork().ID)}
+	return s.recordHeadFiles(ctx)
+}
+
+// finishArchive writes the files of the head, and then the index.
+func finishArchive(ctx context.Context, source *source, selected []*protocol.Summary, hasTail bool) error {
+	if err := source.recordHeadFiles(ctx); err != nil {
+		return err
+	}
+	index := archiveIndex{fileHeader: newFileHeader(source.client.GetNetwork().ID), HasTail: hasTail}
 	for _, summary := range selected {
 		index.Summaries = index.Summaries.addIndex(summary.Index)
 	}
+	index.Checksum = index.computeChecksum()
 	data, err := json.Marshal(&index)
 	if err != nil {
 		return err
 	}
-	return archive.writeFile(archiveIndexPath, append(data, '\n'))
+	return source.archive.writeFile(archiveIndexPath, append(data, '\n'))
 }
 
-func decodeArchiveIndex(data []byte, networkID protocol.Hash, summaryCount uint64) (indexSet, error) {
+func decodeArchiveIndex(data []byte, networkID protocol.Hash, summaryCount uint64) (*archiveIndex, error) {
 	var index archiveIndex
 	if err := decodeFile(data, networkID, &index); err != nil {
 		return nil, err
 	}
-	return index.Summaries, index.Summaries.validate(summaryCount)
+	if actual := index.computeChecksum(); index.Checksum != (protocol.Hash{}) && actual != index.Checksum {
+		return nil, fmt.Errorf("the file has checksum %s, expected %s", actual, index.Checksum)
+	}
+	return &index, index.Summaries.validate(summaryCount)
 }
 
-func fetchArchiveIndex(ctx context.Context, source *source, summaryCount uint64) (indexes indexSet, err error) {
+func fetchArchiveIndex(ctx context.Context, source *source, summaryCount uint64) (index *archiveIndex, err error) {
 	_, err = source.client.Fetch(ctx, archiveIndexPath, maxArchiveIndexSize, func(body []byte) (err error) {
-		indexes, err = decodeArchiveIndex(body, source.client.GetNetwork().ID, summaryCount)
+		index, err = decodeArchiveIndex(body, source.client.GetNetwork().ID, summaryCount)
 		return err
 	})
 	if err != nil {
 		return nil, fmt.Errorf("index of the archive: %w", err)
 	}
-	return indexes, nil
+	return index, nil
 }
 
 // archiveWriter writes the files of an archive. It is safe for concurrent use, and the
@@ -164,28 +200,12 @@ func makeArchiveDirectory(path string) error {
 	return durable.SyncDirectory(durable.OS, filepath.Dir(path))
 }
 
-func (w *archiveWriter) writeValue(urlPath string, value any) error {
-	if w == nil {
-		return nil
-	}
-	return w.writeFile(urlPath, protocol.Encode(value))
-}
-
-func (w *archiveWriter) writeObjects(objects []chain.Object) error {
-	for _, object := range objects {
-		if err := w.writeFile(httpapi.FormatObjectPath(object.Hash), object.Data); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // writeHeaderProof writes proof, which must be valid for the head of the archive.
 func (w *archiveWriter) writeHeaderProof(proof *protocol.HeaderProof, head protocol.Checkpoint) error {
 	if err := checkpoint.VerifyHeaderProof(proof, head); err != nil {
 		return fmt.Errorf("%w: the client's head advanced during the export; repeat the export", client.ErrUnavailable)
 	}
-	return w.writeValue(httpapi.FormatHeaderProofPath(proof.Header.Height, head.Size), proof)
+	return w.writeFile(httpapi.FormatHeaderProofPath(proof.Header.Height, head.Size), protocol.Encode(proof))
 }
 
 // readExisting fills buffer from the file of an interrupted export, and reports whether the

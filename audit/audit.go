@@ -37,7 +37,9 @@ import (
 //
 // The report is never nil, and after an error it covers the work that was completed. If
 // the content of a selected round has expired, Run audits the other rounds and then fails
-// with client.ErrExpired; without a selection, it only reports the round as expired.
+// with client.ErrExpired. So does, once, an audit with Options.StateDirectory for the rounds
+// that have expired unchecked since the directory's first checkpoint. Other expired rounds are
+// only reported.
 func Run(ctx context.Context, lightClient *client.Client, options Options) (*Report, error) {
 	a := newAuditor(lightClient, options)
 	return a.execute(ctx, a.auditToHead)
@@ -68,6 +70,8 @@ type auditor struct {
 	nextRound uint64
 	// firstKeptRound is the first round whose content the audit requests.
 	firstKeptRound uint64
+	// isTailAbsent is true for an archive without the blocks of the unfinished round.
+	isTailAbsent bool
 
 	// mutex guards report and serializes the callbacks.
 	mutex  sync.Mutex
@@ -75,7 +79,7 @@ type auditor struct {
 }
 
 func newAuditor(lightClient *client.Client, options Options) *auditor {
-	a := &auditor{options: options, source: &source{client: lightClient}}
+	a := &auditor{options: options, source: &source{client: lightClient, isArchive: options.IsArchive}}
 	a.replayer = &replayer{source: a.source}
 	a.content = &contentAuditor{source: a.source, onBlob: a.countBlob}
 	if options.FindsSuspects {
@@ -100,20 +104,33 @@ func (a *auditor) execute(ctx context.Context, auditRounds func(context.Context)
 		return &a.report, fmt.Errorf("verify the head: %w", err)
 	}
 	a.report.ComparedCount = result.ComparedCount
+	a.progress.setFirstState(result.View.GetState())
 	a.setView(result.View)
 
-	err = auditRounds(ctx)
+	if err = auditRounds(ctx); err == nil {
+		err = a.checkExpiry()
+	}
 	if saveErr := a.progress.save(); err == nil {
 		err = saveErr
 	}
 	if a.tracker != nil && a.replayer.chain != nil {
 		a.report.Suspects = listSuspects(a.tracker, a.replayer.chain.GetSnapshot().Units)
 	}
-	if err == nil && a.report.ExpiredCount > 0 && a.options.hasSelection() {
-		err = fmt.Errorf("%w: the ledger is verified, but the blobs of %d selected rounds are past their retention",
-			client.ErrExpired, a.report.ExpiredCount)
-	}
 	return &a.report, err
+}
+
+// checkExpiry fails if content that the caller relies on this audit to verify has expired.
+func (a *auditor) checkExpiry() error {
+	if a.options.hasSelection() {
+		if a.report.ExpiredCount > 0 {
+			return fmt.Errorf("%w: the ledger is verified, but the blobs of %d selected rounds are past their retention",
+				client.ErrExpired, a.report.ExpiredCount)
+		}
+	} else if missedCount := a.progress.takeMissedCount(); missedCount > 0 {
+		return fmt.Errorf("%w: the ledger is verified, but the blobs of %d rounds expired before an audit with this state directory checked them; audit more often",
+			client.ErrExpired, missedCount)
+	}
+	return nil
 }
 
 func (a *auditor) setView(view *client.View) {
@@ -123,7 +140,7 @@ func (a *auditor) setView(view *client.View) {
 }
 
 func (a *auditor) auditToHead(ctx context.Context) error {
-	_, err := a.auditSelection(ctx, &a.options, !a.options.hasSelection() && !a.options.IsArchive)
+	_, err := a.auditSelection(ctx, &a.options)
 	if err == nil && a.options.SampleSize > 0 {
 		a.progress.finishSample()
 	}
@@ -154,7 +171,7 @@ func (a *auditor) auditThroughOutage(ctx context.Context, lastRound uint64) erro
 	var outageStartTime time.Time
 	for {
 		selection.FirstRound, selection.LastRound = a.nextRound, lastRound
-		_, err := a.auditSelection(ctx, &selection, false)
+		_, err := a.auditSelection(ctx, &selection)
 		if err == nil {
 			a.nextRound = max(a.nextRound, lastRound+1)
 			return nil
@@ -174,14 +191,14 @@ func (a *auditor) auditThroughOutage(ctx context.Context, lastRound uint64) erro
 }
 
 // auditSelection audits the rounds that selection names in the current view, and returns
-// their summaries. If hasTail is true, it continues to the last block of the view.
-func (a *auditor) auditSelection(ctx context.Context, selection *Options, hasTail bool) ([]*protocol.Summary, error) {
+// their summaries.
+func (a *auditor) auditSelection(ctx context.Context, selection *Options) ([]*protocol.Summary, error) {
 	summaries := a.source.summaries
 	selected, err := a.selectRounds(ctx, summaries, selection)
 	if err != nil {
 		return nil, err
 	}
-	steps, err := planSteps(ctx, summaries, selected, a.replayer.getHeight(), hasTail)
+	steps, err := planSteps(ctx, summaries, selected, a.replayer.getHeight(), a.hasTail(selection))
 	if err != nil {
 		return nil, err
 	}

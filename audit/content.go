@@ -15,6 +15,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/learning/suspect"
 	"github.com/ciderlane/fedledger/internal/learning/update"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -67,9 +68,11 @@ func (c *contentAuditor) auditRound(ctx context.Context, round *replayedStep) er
 	if err := compareModels(location{summary.Round, summary.Height}, summary.Model, result.Hashes); err != nil {
 		return err
 	}
-	// A result that a rollback or replacement superseded may expire before the blobs. The head
-	// of an archive proves that expiry as well.
-	if servedErr != nil && !errors.Is(servedErr, client.ErrExpired) {
+	// A result that a rollback or replacement superseded may expire before the blobs.
+	if errors.Is(servedErr, client.ErrExpired) {
+		servedErr = c.source.recordModel(ctx, location{summary.Round, summary.Height}, result)
+	}
+	if servedErr != nil {
 		return servedErr
 	}
 	c.latest = result
@@ -119,6 +122,16 @@ func (c *contentAuditor) fetchModel(ctx context.Context, at location, hashes pro
 	}
 	err := group.Wait()
 	return &aggregate.Files{Model: files[0], Quantized: files[1], Optimizer: files[2], Hashes: hashes}, err
+}
+
+func (s *source) recordModel(ctx context.Context, at location, files *aggregate.Files) error {
+	hashes := listModelHashes(files.Hashes)
+	for index, data := range [...][]byte{files.Model, files.Quantized, files.Optimizer} {
+		if err := s.recordFile(ctx, httpapi.FormatModelPath(hashes[index]), data); err != nil {
+			return at.wrapFetchError(modelFileNames[index], err)
+		}
+	}
+	return nil
 }
 
 func compareModels(at location, committed, recomputed protocol.ModelHashes) error {

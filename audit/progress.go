@@ -57,6 +57,10 @@ type progressRecord struct {
 	Ledger  indexSet `json:"ledger"`
 	Content indexSet `json:"content"`
 	Expired indexSet `json:"expired"`
+	// FirstRetainedRound is the first round whose blobs were retained at the directory's first checkpoint.
+	FirstRetainedRound uint64 `json:"first_retained_round,omitzero"`
+	// MissedCount counts the rounds from there that joined Expired, until an audit fails for them.
+	MissedCount uint64 `json:"missed_count,omitzero"`
 	// SampleSeed is the seed of an unfinished sample, or zero.
 	SampleSeed uint64 `json:"sample_seed,string"`
 }
@@ -77,6 +81,8 @@ type progressFile struct {
 	isLedgerOnly bool
 	record       progressRecord
 	saveTime     time.Time
+	// isAwaitingState is true until the state directory has its first checkpoint.
+	isAwaitingState bool
 }
 
 func loadProgressFile(options *Options, lightClient *client.Client) (*progressFile, error) {
@@ -87,11 +93,12 @@ func loadProgressFile(options *Options, lightClient *client.Client) (*progressFi
 	}
 	p.path = filepath.Join(options.StateDirectory, progressFileName)
 	if view == nil { // Without its checkpoint, an existing record could describe another log.
+		p.isAwaitingState = true
 		return p, p.save()
 	}
 	data, err := durable.ReadFile(durable.OS, p.path, client.MaxStateSize)
 	if errors.Is(err, os.ErrNotExist) {
-		p.record.FirstIndex = view.GetState().SummaryCount
+		p.record.FirstIndex, p.record.FirstRetainedRound = view.GetState().SummaryCount, view.GetState().BlobsRetainedFrom
 		return p, p.save()
 	}
 	if err == nil {
@@ -101,6 +108,21 @@ func loadProgressFile(options *Options, lightClient *client.Client) (*progressFi
 		return nil, fmt.Errorf("read %s: %w", p.path, err)
 	}
 	return p, nil
+}
+
+// setFirstState records state if it belongs to the first checkpoint of the state directory.
+func (p *progressFile) setFirstState(state *protocol.State) {
+	if p.isAwaitingState {
+		p.record.FirstRetainedRound, p.isAwaitingState = state.BlobsRetainedFrom, false
+	}
+}
+
+// takeMissedCount returns and resets MissedCount in a full audit with a state directory.
+func (p *progressFile) takeMissedCount() (missedCount uint64) {
+	if p.path != "" && !p.isLedgerOnly {
+		missedCount, p.record.MissedCount = p.record.MissedCount, 0
+	}
+	return missedCount
 }
 
 // isVerified reports whether the summary with index is verified at the level of this audit.
@@ -138,6 +160,9 @@ func (p *progressFile) recordRound(round *RoundReport) error {
 	case ContentVerified, ContentNone:
 		record.Content = record.Content.addIndex(round.Index)
 	case ContentExpired:
+		if round.Round >= record.FirstRetainedRound && !p.isCovered(round.Index) {
+			record.MissedCount++
+		}
 		record.Expired = record.Expired.addIndex(round.Index)
 	case ContentNotChecked:
 	}

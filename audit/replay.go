@@ -136,7 +136,10 @@ func (r *replayer) applyBlock(ctx context.Context, replayed *replayedStep, commi
 		return err
 	}
 	// With these objects, an audit of the archive can start at any of its rounds.
-	return r.source.archive.writeObjects(result.Objects)
+	if objects := result.Objects; len(objects) > 0 {
+		replayed.checks.Go(func() { replayed.recordCheck(r.source.recordObjects(ctx, at, objects)) })
+	}
+	return nil
 }
 
 // checkValidators compares the chain's validator set with the one in the served transitions,
@@ -181,8 +184,8 @@ func (r *replayer) startFinalChecks(ctx context.Context, replayed *replayedStep)
 		replayed.checks.Go(func() {
 			_, err := r.source.client.GetObject(ctx, summary.Manifest)
 			replayed.recordCheck(manifestAt.wrapFetchError("manifest", err))
+			replayed.recordCheck(at.wrapFetchError("summary", r.source.recordValue(ctx, httpapi.FormatRoundPath(summary.Round), summary)))
 		})
-		return r.source.archive.writeValue(httpapi.FormatRoundPath(summary.Round), summary)
 	}
 	return nil
 }

@@ -20,7 +20,7 @@ func (r *replayer) restoreChain(ctx context.Context, target location) error {
 	if target.height == 0 {
 		var result *chain.Result
 		r.chain, result = chain.New(network)
-		return r.source.archive.writeObjects(result.Objects)
+		return r.source.recordObjects(ctx, target, result.Objects)
 	}
 	proof, err := r.source.fetchHeader(ctx, target.height)
 	if err != nil {

@@ -62,10 +62,20 @@ func (a *auditor) selectRounds(ctx context.Context, summaries *summaryLog, selec
 
 // listCandidates returns the indexes of the summaries that the source can provide.
 func (a *auditor) listCandidates(ctx context.Context, summaryCount uint64) (indexSet, error) {
-	if a.options.IsArchive {
-		return fetchArchiveIndex(ctx, a.source, summaryCount)
+	if !a.options.IsArchive {
+		return indexSet{{End: summaryCount}}, nil
 	}
-	return indexSet{{End: summaryCount}}, nil
+	index, err := fetchArchiveIndex(ctx, a.source, summaryCount)
+	if err != nil {
+		return nil, err
+	}
+	a.isTailAbsent = !index.HasTail
+	return index.Summaries, a.source.checkArchiveHead(ctx)
+}
+
+// hasTail reports, after selectRounds, whether selection includes the blocks of the unfinished round.
+func (a *auditor) hasTail(selection *Options) bool {
+	return !selection.hasSelection() && !a.isTailAbsent
 }
 
 // findRange returns the candidates in the round and time range of selection, by binary search.

@@ -1,9 +1,12 @@
 package audit
 
 import (
+	"bytes"
 	"context"
+	"errors"
 
 	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -18,10 +21,45 @@ type source struct {
 	summaries *summaryLog
 	// archive is nil except in an export.
 	archive *archiveWriter
+	// isArchive is true if client reads an archive.
+	isArchive bool
+}
+
+// recordFile handles a file of an archive that the audit has derived instead of reading it. An
+// export writes data, and the audit of an archive compares it, because other readers need the file.
+func (s *source) recordFile(ctx context.Context, path string, data []byte) error {
+	if s.isArchive {
+		_, err := s.client.Fetch(ctx, path, int64(len(data)), func(body []byte) error {
+			if !bytes.Equal(body, data) {
+				return errors.New("the file differs from the verified ledger")
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return s.archive.writeFile(path, data)
+}
+
+func (s *source) recordValue(ctx context.Context, path string, value any) error {
+	return s.recordFile(ctx, path, protocol.Encode(value))
+}
+
+func (s *source) recordObjects(ctx context.Context, at location, objects []chain.Object) error {
+	for _, object := range objects {
+		if err := s.recordFile(ctx, httpapi.FormatObjectPath(object.Hash), object.Data); err != nil {
+			return at.wrapFetchError("ledger object", err)
+		}
+	}
+	return nil
 }
 
 func (s *source) fetchHeader(ctx context.Context, height uint64) (*protocol.HeaderProof, error) {
 	proof, err := s.client.GetHeader(ctx, height)
+	if err == nil && s.isArchive && height == s.view.GetHeight() { // The client takes this proof from its head.
+		return proof, s.recordValue(ctx, httpapi.FormatHeaderProofPath(height, height+1), proof)
+	}
 	if err != nil || s.archive == nil {
 		return proof, err
 	}

@@ -51,7 +51,7 @@ func TestIndexSetMatchesMap(t *testing.T) {
 func FuzzDecodeFiles(f *testing.F) {
 	const summaryCount = 100
 	header, ranges := newFileHeader(protocol.Hash{1}), indexSet{{Start: 1, End: 3}, {Start: 7, End: 9}}
-	for _, value := range []any{archiveIndex{header, ranges}, progressRecord{fileHeader: header, Ledger: ranges, Content: ranges}} {
+	for _, value := range []any{archiveIndex{fileHeader: header, Summaries: ranges}, progressRecord{fileHeader: header, Ledger: ranges, Content: ranges}} {
 		data, err := json.Marshal(value)
 		if err != nil {
 			f.Fatal(err)
@@ -60,7 +60,7 @@ func FuzzDecodeFiles(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if set, err := decodeArchiveIndex(data, header.NetworkID, summaryCount); err == nil {
-			if indexes := set.listIndexes(0, set.countIndexes()); len(indexes) > summaryCount || !slices.IsSorted(indexes) {
+			if indexes := set.Summaries.listIndexes(0, set.Summaries.countIndexes()); len(indexes) > summaryCount || !slices.IsSorted(indexes) {
 				t.Errorf("accepted index lists %v, expected at most %d ascending indexes", indexes, summaryCount)
 			}
 		}

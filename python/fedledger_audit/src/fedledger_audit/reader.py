@@ -46,6 +46,9 @@ class Reader:
         parse = partial(decode_json, records.ArchiveIndex)
         index = self.sources.fetch_value("/v1/archive", MAX_RECORD_SIZE, parse)
         require_equal(index.network_id, self.log.network_id, "the network ID of the archive")
+        bounds = [bound for span in index.summaries for bound in (span.start, span.end)]
+        checksum = hash_value((index.has_unfinished_round, *bounds))
+        require(index.checksum in (records.ZERO, checksum), "the index of the archive is damaged")
         indexes: list[int] = []
         for span in index.summaries:
             is_ascending = not indexes or indexes[-1] < span.start
