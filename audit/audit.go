@@ -68,8 +68,9 @@ type auditor struct {
 	tracker *suspect.Tracker
 	// nextRound follows the last reported round.
 	nextRound uint64
-	// firstKeptRound is the first round whose content the audit requests.
-	firstKeptRound uint64
+	// firstKeptRound is the first round whose content the audit requests, and firstKeptVoidRound a
+	// further limit for void rounds.
+	firstKeptRound, firstKeptVoidRound uint64
 	// isTailAbsent is true for an archive without the blocks of the unfinished round.
 	isTailAbsent bool
 

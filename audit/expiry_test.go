@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
@@ -30,4 +31,31 @@ func TestPeriodicAuditFailsOnceForRoundsThatExpiredUnchecked(t *testing.T) {
 
 	history.AppendRounds(1)
 	runAudit(t, history, options, url).requireRounds(t, 10)
+}
+
+func TestOnlyTheLatestVoidRoundsAreAudited(t *testing.T) {
+	for _, version := range []uint64{protocol.Version1, protocol.Version2} {
+		history := testhistory.New(testchain.Options{Version: version, Retention: protocol.Retention{BlobRounds: 2}})
+		history.AppendRounds(1)
+		for range 4 {
+			history.AppendRound(testhistory.Round{UpdateCount: 1})
+		}
+		url := history.StartServer(t, testhistory.OmitPaths("/v1/blobs/3/"))
+		result := runAudit(t, history, Options{}, url)
+		result.requireRounds(t, 1, 2, 3, 4, 5)
+		for index, expected := range []ContentStatus{ContentExpired, ContentExpired, ContentVerified, ContentVerified} {
+			if actual := result.rounds[index+1].Content; actual != expected {
+				t.Errorf("version %d: content of round %d is %s, expected %s", version, index+2, actual, expected)
+			}
+		}
+		if actual := result.rounds[0].Content; version > protocol.Version1 && actual != ContentVerified {
+			t.Errorf("content of the aggregated round is %s, expected %s", actual, ContentVerified)
+		}
+		lightClient := openClient(t, history, client.Options{Mirrors: []string{url}})
+		manifest, err := lightClient.GetManifest(t.Context(), 3)
+		if err == nil {
+			err = lightClient.GetBlob(t.Context(), 3, &manifest.Updates[0], make([]byte, history.Network.Genesis.Config.Schema.GetBlobSize()))
+		}
+		auditResult{err: errors.Join(err, lightClient.Close())}.requireClass(t, client.ErrExpired)
+	}
 }

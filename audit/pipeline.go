@@ -95,7 +95,7 @@ func (a *auditor) finishStep(ctx context.Context, replayed *replayedStep) error 
 		switch err := a.content.auditRound(ctx, replayed); {
 		case err == nil:
 			round.BlobBytes = uint64(round.CommittedCount) * uint64(replayed.config.Schema.GetBlobSize())
-		case a.hasExpiredSince(ctx, round.Round, err):
+		case a.hasExpiredSince(ctx, replayed.summary, err):
 			round.Content = ContentExpired
 		default:
 			return err
@@ -114,9 +114,9 @@ func (a *auditor) finishStep(ctx context.Context, replayed *replayedStep) error 
 
 // hasExpiredSince reports whether the download of round failed with err because its blobs
 // expired during the audit. Only a verified head proves that; a store's answer does not.
-func (a *auditor) hasExpiredSince(ctx context.Context, round uint64, err error) bool {
+func (a *auditor) hasExpiredSince(ctx context.Context, round *protocol.Summary, err error) bool {
 	isMissing := errors.Is(err, client.ErrExpired) || errors.Is(err, client.ErrUnavailable)
-	if isMissing && round < a.source.view.GetState().BlobsRetainedFrom {
+	if isMissing && a.source.view.GetState().HasExpiredBlobs(round) {
 		return ctx.Err() == nil
 	}
 	// The head in an archive would contradict the missing blobs.
@@ -124,7 +124,7 @@ func (a *auditor) hasExpiredSince(ctx context.Context, round uint64, err error) 
 		return false
 	}
 	result, err := a.source.client.Sync(ctx)
-	return err == nil && round < result.View.GetState().BlobsRetainedFrom
+	return err == nil && result.View.GetState().HasExpiredBlobs(round)
 }
 
 func (a *auditor) reportRound(round RoundReport) {

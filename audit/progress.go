@@ -59,7 +59,9 @@ type progressRecord struct {
 	Expired indexSet `json:"expired"`
 	// FirstRetainedRound is the first round whose blobs were retained at the directory's first checkpoint.
 	FirstRetainedRound uint64 `json:"first_retained_round,omitzero"`
-	// MissedCount counts the rounds from there that joined Expired, until an audit fails for them.
+	// FirstRetainedVoidRound is the further limit for void rounds at that checkpoint.
+	FirstRetainedVoidRound uint64 `json:"first_retained_void_round,omitzero"`
+	// MissedCount counts the rounds retained there that joined Expired, until an audit fails for them.
 	MissedCount uint64 `json:"missed_count,omitzero"`
 	// SampleSeed is the seed of an unfinished sample, or zero.
 	SampleSeed uint64 `json:"sample_seed,string"`
@@ -98,7 +100,7 @@ func loadProgressFile(options *Options, lightClient *client.Client) (*progressFi
 	}
 	data, err := durable.ReadFile(durable.OS, p.path, client.MaxStateSize)
 	if errors.Is(err, os.ErrNotExist) {
-		p.record.FirstIndex, p.record.FirstRetainedRound = view.GetState().SummaryCount, view.GetState().BlobsRetainedFrom
+		p.record.FirstIndex = view.GetState().SummaryCount
 		return p, p.save()
 	}
 	if err == nil {
@@ -113,7 +115,8 @@ func loadProgressFile(options *Options, lightClient *client.Client) (*progressFi
 // setFirstState records state if it belongs to the first checkpoint of the state directory.
 func (p *progressFile) setFirstState(state *protocol.State) {
 	if p.isAwaitingState {
-		p.record.FirstRetainedRound, p.isAwaitingState = state.BlobsRetainedFrom, false
+		p.record.FirstRetainedRound, p.record.FirstRetainedVoidRound = state.BlobsRetainedFrom, state.VoidBlobsRetainedFrom
+		p.isAwaitingState = false
 	}
 }
 
@@ -160,7 +163,8 @@ func (p *progressFile) recordRound(round *RoundReport) error {
 	case ContentVerified, ContentNone:
 		record.Content = record.Content.addIndex(round.Index)
 	case ContentExpired:
-		if round.Round >= record.FirstRetainedRound && !p.isCovered(round.Index) {
+		wasRetained := round.Round >= record.FirstRetainedRound && (round.Outcome != protocol.OutcomeVoid || round.Round >= record.FirstRetainedVoidRound)
+		if wasRetained && !p.isCovered(round.Index) {
 			record.MissedCount++
 		}
 		record.Expired = record.Expired.addIndex(round.Index)

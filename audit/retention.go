@@ -13,14 +13,14 @@ import (
 // of protocol version 1 toward the retention, but stores do not, so they may keep more.
 func (a *auditor) findKeptRounds(ctx context.Context, summaries *summaryLog, selected []*protocol.Summary) error {
 	state := a.source.view.GetState()
-	a.firstKeptRound = state.BlobsRetainedFrom
+	a.firstKeptRound, a.firstKeptVoidRound = state.BlobsRetainedFrom, state.VoidBlobsRetainedFrom
 	position := slices.IndexFunc(selected, func(summary *protocol.Summary) bool {
 		return summary.Version == protocol.Version1 && summary.Round < state.BlobsRetainedFrom
 	})
 	if position < 0 {
 		return nil
 	}
-	var firstRound, aggregatedCount uint64
+	var firstRound, aggregatedCount, voidCount uint64
 	for index := summaries.count - 1; index > selected[position].Index && firstRound == 0; index-- {
 		summary, err := summaries.getSummary(ctx, index)
 		if a.options.IsArchive && errors.Is(err, client.ErrUnavailable) {
@@ -31,6 +31,10 @@ func (a *auditor) findKeptRounds(ctx context.Context, summaries *summaryLog, sel
 		if summary.Outcome == protocol.OutcomeAggregated {
 			if aggregatedCount++; aggregatedCount == state.Retention.BlobRounds {
 				firstRound = summary.Round
+			}
+		} else if summary.Reason != protocol.ReasonSkipped {
+			if voidCount++; voidCount == state.Retention.BlobRounds {
+				a.firstKeptVoidRound = max(a.firstKeptVoidRound, min(summary.Round, state.BlobsRetainedFrom))
 			}
 		}
 	}

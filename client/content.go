@@ -21,7 +21,11 @@ func (c *Client) GetBlob(ctx context.Context, round uint64, update *protocol.Com
 		destination:  new(memoryFile(buffer[:0])),
 	}
 	err := transfer.run(ctx, c.sources.listForBlob(round, update.Unit, update.Holders), func(state *protocol.State) bool {
-		return round < state.BlobsRetainedFrom
+		if round < state.BlobsRetainedFrom || round >= state.VoidBlobsRetainedFrom {
+			return round < state.BlobsRetainedFrom
+		}
+		summary, err := c.GetSummary(ctx, round)
+		return err == nil && state.HasExpiredBlobs(summary)
 	})
 	if err == nil && transfer.size != transfer.maxSize {
 		return markInvalid(protocol.Errorf(protocol.CodeSizeMismatch, "blob %s has %d bytes, expected %d", update.Blob, transfer.size, len(buffer)))

@@ -43,7 +43,16 @@ recent rounds at once. Scaling the count at every shorter period compounds: a pe
 mistake and reverted would multiply it by 2,016. The state therefore remembers the shortest period
 since the retention was set, and scales only below it.
 
-## Cost
+## Void rounds
 
-Void rounds keep their updates, fewer than `min_updates` each, until N later rounds are aggregated.
-A network that is void for weeks keeps growing, and no retention frees those rounds.
+With only that rule, a network that was void for weeks kept growing by up to `min_updates` blobs a
+round, and no retention freed them. Once its disks were full, no round could be aggregated again.
+
+| Option | Why not |
+| --- | --- |
+| Count every opened round | A long run of void rounds deletes the round that produced the current model. |
+| Expire a void round after N later opened rounds | Each single void round moves a second boundary, for a few rounds' gain. |
+| **Expire it after N later opened void rounds** | Chosen. A store holds at most N rounds of each kind, and the field stays absent in a healthy network. |
+
+An outage adds one opened void round. The boundary moves only above `blobs_retained_from`, so it needs
+no page that a restore does not load already.

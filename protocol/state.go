@@ -104,6 +104,14 @@ type StateExtension struct {
 	// SampleUnits is the hash of the UnitRegistry from which the current sample was drawn, or
 	// zero if that is Units.
 	SampleUnits Hash `cbor:"9,keyasint,omitempty,omitzero" json:"sample_units,omitzero"`
+	// VoidBlobsRetainedFrom also expires the blobs of the void rounds below it, so that a network
+	// whose rounds stay void does not fill its disks.
+	VoidBlobsRetainedFrom uint64 `cbor:"12,keyasint,omitempty,omitzero" json:"void_blobs_retained_from,omitzero"`
+}
+
+// HasExpiredBlobs reports whether the blobs of the round of summary have expired.
+func (s *State) HasExpiredBlobs(summary *Summary) bool {
+	return summary.Round < s.BlobsRetainedFrom || summary.Outcome == OutcomeVoid && summary.Round < s.VoidBlobsRetainedFrom
 }
 
 // HasNextSample reports whether s announces a sample, which it does from round 1 of version 2.

@@ -18,6 +18,8 @@ type chainBlock struct {
 	createdAfter time.Time
 	// blobsOwedFrom and modelsOwedFrom are the first rounds that stores must serve after the block.
 	blobsOwedFrom, modelsOwedFrom uint64
+	// voidBlobsOwedFrom is a further limit for the blobs of void rounds.
+	voidBlobsOwedFrom uint64
 }
 
 // assembleChain merges the blocks of all stores, and reports whether they form a chain to check.

@@ -33,7 +33,7 @@ func (c *checker) checkReplicas() {
 			if event.Hash != history.updates[event.Key].Signed.Envelope.Blob {
 				c.reportf(RuleContent, "%s served other bytes than the blob of round %d and unit %x", event.Client, event.Round, event.Key)
 			}
-		} else if event.Round < c.getBlockAfter(event).blobsOwedFrom || !event.IsRefusal && !event.IsFinal {
+		} else if !c.getBlockAfter(event).owesBlobs(history) || !event.IsRefusal && !event.IsFinal {
 			continue
 		}
 		id := blobID{event.Round, event.Key}

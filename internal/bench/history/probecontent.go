@@ -17,6 +17,7 @@ const allDepots = 1<<depotCount - 1
 type contentFile struct {
 	event   Event // The kind, round and key of its probes.
 	holders uint8
+	isVoid  bool // For a blob, the outcome of its round.
 	// pending is the set of holders that have yet to serve it. Before the final probe, one suffices.
 	pending uint8
 }
@@ -42,7 +43,8 @@ func (f *follower) readContentList(ctx context.Context, finished *summary) ([]*c
 	blobCount := min(len(closed.Updates), max(1, maxBlobBytesPerRound/computeLayout(settings.Schema).getBlobSize()))
 	for _, index := range rand.Perm(len(closed.Updates))[:blobCount] {
 		update := closed.Updates[index]
-		files = append(files, &contentFile{event: Event{Kind: KindStoreBlob, Round: finished.Round, Key: update.Unit}, holders: update.Holders, pending: update.Holders})
+		files = append(files, &contentFile{event: Event{Kind: KindStoreBlob, Round: finished.Round, Key: update.Unit}, holders: update.Holders, pending: update.Holders,
+			isVoid: finished.Outcome != outcomeAggregated})
 	}
 	return files, nil
 }
@@ -88,7 +90,7 @@ func (p *Prober) probeContents(ctx context.Context) (isDone bool) {
 
 func (f *contentFile) isExpired(latest *state) bool {
 	if f.event.Kind == KindStoreBlob {
-		return f.event.Round < latest.BlobsRetainedFrom
+		return f.event.Round < latest.BlobsRetainedFrom || f.isVoid && f.event.Round < getField[uint64](latest.Extension, voidBlobsRetainedFromKey)
 	}
 	return f.event.Round < latest.ModelsRetainedFrom
 }

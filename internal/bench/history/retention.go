@@ -2,6 +2,9 @@ package history
 
 import "slices"
 
+// voidBlobsRetainedFromKey belongs to the extension of a state.
+const voidBlobsRetainedFromKey = 12
+
 // findWindowStart returns the number of the length-th latest finished round that isCounted
 // selects, or 0 if there are fewer.
 func (c *checker) findWindowStart(length uint64, isCounted func(*summary) bool) uint64 {
@@ -44,4 +47,24 @@ func (c *checker) checkRetention(parent, current *chainBlock) {
 	before, after := parent.state, current.state
 	current.blobsOwedFrom = check("blobs", after.Retention.BlobRounds, before.BlobsRetainedFrom, after.BlobsRetainedFrom, parent.blobsOwedFrom)
 	current.modelsOwedFrom = check("models", after.Retention.ModelRounds, before.ModelsRetainedFrom, after.ModelsRetainedFrom, parent.modelsOwedFrom)
+
+	expected, voidOwedFrom := getField[uint64](before.Extension, voidBlobsRetainedFromKey), parent.voidBlobsOwedFrom
+	if length := after.Retention.BlobRounds; length > 0 {
+		isVoid := func(finished *summary) bool {
+			return finished.Outcome != outcomeAggregated && finished.Reason != "skipped"
+		}
+		if start := c.findWindowStart(length, func(finished *summary) bool { return finished.Version > 1 && isVoid(finished) }); start > after.BlobsRetainedFrom {
+			expected = max(expected, start)
+		}
+		voidOwedFrom = max(voidOwedFrom, min(after.BlobsRetainedFrom, c.findWindowStart(length, isVoid)))
+	}
+	if actual := getField[uint64](after.Extension, voidBlobsRetainedFromKey); actual != expected {
+		c.reportf(RuleRetention, "block %d retains the blobs of void rounds from round %d, expected %d", current.Header.Height, actual, expected)
+	}
+	current.voidBlobsOwedFrom = max(voidOwedFrom, expected)
+}
+
+// owesBlobs reports whether stores must serve the blobs of history after b.
+func (b *chainBlock) owesBlobs(history *roundHistory) bool {
+	return history.Number >= b.blobsOwedFrom && (history.certifiedModel != nil || history.Number >= b.voidBlobsOwedFrom)
 }

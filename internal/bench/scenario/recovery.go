@@ -76,7 +76,7 @@ func (t *timeline) waitForNode(ctx context.Context, reader *client.Client, node 
 			break
 		}
 		err = retryUntilSuccess(ctx, func() error {
-			if result, err := reader.Sync(ctx); err != nil || summary.Round < result.View.GetState().BlobsRetainedFrom {
+			if result, err := reader.Sync(ctx); err != nil || result.View.GetState().HasExpiredBlobs(&summary) {
 				return err
 			}
 			manifest, err := reader.GetManifest(ctx, summary.Round)

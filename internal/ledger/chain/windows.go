@@ -69,11 +69,32 @@ func (s *Snapshot) advanceWindow(previousStart, roundNumber, length uint64, coun
 	return max(previousStart, start)
 }
 
+// findVoidStart returns the length-th latest void round that opened, or 0 unless that is greater
+// than State.BlobsRetainedFrom. Skipped numbers do not count, so an outage adds at most one round.
+func (s *Snapshot) findVoidStart(length uint64) uint64 {
+	for page := s.voidPages; page != nil; page = page.previous {
+		for _, void := range slices.Backward(page.Ranges) {
+			if void.LastRound <= s.State.BlobsRetainedFrom {
+				return 0
+			} else if void.IsSkipped {
+				continue
+			}
+			count := void.LastRound - max(void.FirstRound-1, s.State.BlobsRetainedFrom)
+			if length <= count {
+				return void.LastRound + 1 - length
+			}
+			length -= count
+		}
+	}
+	return 0
+}
+
 // advanceRetention expires the rounds that the retention in force no longer covers.
 func (b *blockBuilder) advanceRetention() {
 	state := &b.next.State
 	if length := state.Retention.BlobRounds; length != protocol.RetainForever {
 		state.BlobsRetainedFrom = b.next.advanceWindow(state.BlobsRetainedFrom, state.Round.Number, length, false)
+		state.VoidBlobsRetainedFrom = max(state.VoidBlobsRetainedFrom, b.next.findVoidStart(length))
 	}
 	if length := state.Retention.ModelRounds; length != protocol.RetainForever {
 		state.ModelsRetainedFrom = b.next.advanceWindow(state.ModelsRetainedFrom, state.Round.Number, length, false)

@@ -28,19 +28,26 @@ func TestWindowsMatchTheOutcomesAcrossPagesAndRestores(t *testing.T) {
 	const replayWindow = 4
 	random := rand.New(rand.NewPCG(1, 2))
 	ledger := openLedger(4, func(p *protocol.Parameters) { p.ReplayWindow, p.MinUpdates = replayWindow, 1 })
-	var aggregatedRounds, openedRounds []uint64
-	var retention, expectedStart uint64
+	var aggregatedRounds, openedRounds, voidRounds []uint64
+	var retention, expectedStart, expectedVoidStart uint64
 	findStart := func(rounds []uint64, length uint64) uint64 {
 		if length == protocol.RetainForever || uint64(len(rounds)) < length {
 			return 0
 		}
 		return rounds[uint64(len(rounds))-length]
 	}
+	advanceStarts := func() {
+		expectedStart = max(expectedStart, findStart(aggregatedRounds, retention))
+		if start := findStart(voidRounds, retention); start > expectedStart {
+			expectedVoidStart = max(expectedVoidStart, start)
+		}
+	}
 	pageCounts := map[int]int{}
 	for index := range 700 {
 		if length, isChanged := map[int]uint64{560: 150, 600: 3, 620: 20}[index]; isChanged {
 			ledger.AppendNext(ledger.SignProposal(protocol.Action{SetRetention: &protocol.Retention{BlobRounds: length, ModelRounds: length}}))
-			retention, expectedStart = length, max(expectedStart, findStart(aggregatedRounds, length))
+			retention = length
+			advanceStarts()
 		}
 		current := getRound(ledger)
 		openedRounds = append(openedRounds, current.Number)
@@ -56,7 +63,11 @@ func TestWindowsMatchTheOutcomesAcrossPagesAndRestores(t *testing.T) {
 			aggregatedRounds = append(aggregatedRounds, current.Number)
 		}
 		snapshot := ledger.Chain.GetSnapshot()
-		expectedStart = max(expectedStart, findStart(aggregatedRounds, retention))
+		if findStart(aggregatedRounds, 1) != current.Number {
+			voidRounds = append(voidRounds, current.Number)
+		}
+		advanceStarts()
+		testutil.RequireEqual(t, "first retained void round", snapshot.State.VoidBlobsRetainedFrom, expectedVoidStart)
 		testutil.RequireEqual(t, "starts of the windows",
 			[]uint64{snapshot.State.BlobsRetainedFrom, snapshot.State.ModelsRetainedFrom, snapshot.State.Round.ReplayStart},
 			[]uint64{expectedStart, expectedStart, findStart(openedRounds, replayWindow)})

@@ -19,3 +19,6 @@ def test_window_starts_match_the_outcomes_across_pages() -> None:
         numbers = [number for number, outcome in outcomes.items() if outcome in counted]
         for length, expected in enumerate(reversed(numbers), start=1):
             assert ranges.find_window_start(1000, length, counts_void=counts_void) == expected
+    numbers = [number for number, outcome in outcomes.items() if outcome == "void"]
+    for length, number in enumerate(reversed(numbers), start=1):
+        assert ranges.find_void_start(length, 100) == (number if number > 100 else 0)

@@ -21,6 +21,23 @@ const (
 type RetainedRounds struct {
 	_                     struct{} `cbor:",toarray"`
 	BlobsFrom, ModelsFrom uint64
+	// VoidBlobsFrom also expires the blobs of the void rounds below it. Only opened void rounds count toward it.
+	VoidBlobsFrom uint64
+}
+
+// HasExpiredBlobs reports whether the store no longer keeps the blobs of the round of summary.
+func (r RetainedRounds) HasExpiredBlobs(summary *protocol.Summary) bool {
+	return summary.Round < r.BlobsFrom || summary.Outcome == protocol.OutcomeVoid && summary.Round < r.VoidBlobsFrom
+}
+
+// HasExpiredBlobs reports whether the stored ledger shows that the blobs of round have expired.
+func (m *Mirror) HasExpiredBlobs(round uint64) bool {
+	retained := m.GetRetainedRounds()
+	if round < retained.BlobsFrom || round >= retained.VoidBlobsFrom {
+		return round < retained.BlobsFrom
+	}
+	summary, err := m.options.DB.FindSummary(round)
+	return err == nil && retained.HasExpiredBlobs(summary)
 }
 
 // GetRetainedRounds returns the retained rounds of the stored ledger. They never decrease.
@@ -39,9 +56,9 @@ func (m *Mirror) GetLedgerTime() time.Time {
 type retentionTracker struct {
 	RetainedRounds
 	db *ledgerdb.DB
-	// aggregatedRounds lists the aggregated rounds of the summaries from firstIndex, ascending.
-	aggregatedRounds []uint64
-	firstIndex       uint64
+	// aggregatedRounds and voidRounds list the opened rounds of the summaries from firstIndex, ascending.
+	aggregatedRounds, voidRounds []uint64
+	firstIndex                   uint64
 	// isStateExact is true for a network that has never run protocol version 1.
 	isStateExact bool
 	// hasAppliedHistory is true once applyHistory has succeeded.
@@ -51,7 +68,7 @@ type retentionTracker struct {
 // loadRetentionTracker continues from the last block of db, which has state. A database without
 // the metadata belongs to a store that lacks what state has expired, unless it began at a snapshot.
 func loadRetentionTracker(db *ledgerdb.DB, state *protocol.State, isStateExact bool) (*retentionTracker, error) {
-	retained := &RetainedRounds{BlobsFrom: state.BlobsRetainedFrom, ModelsFrom: state.ModelsRetainedFrom}
+	retained := &RetainedRounds{BlobsFrom: state.BlobsRetainedFrom, ModelsFrom: state.ModelsRetainedFrom, VoidBlobsFrom: state.VoidBlobsRetainedFrom}
 	if hasUsedSnapshot, err := db.HasUsedSnapshot(); err != nil {
 		return nil, err
 	} else if hasUsedSnapshot && !isStateExact {
@@ -71,10 +88,10 @@ func loadRetentionTracker(db *ledgerdb.DB, state *protocol.State, isStateExact b
 func (t *retentionTracker) addBlock(result *chain.Result) error {
 	state := &result.Snapshot.State
 	if t.isStateExact {
-		t.BlobsFrom, t.ModelsFrom = state.BlobsRetainedFrom, state.ModelsRetainedFrom
+		t.BlobsFrom, t.ModelsFrom, t.VoidBlobsFrom = state.BlobsRetainedFrom, state.ModelsRetainedFrom, state.VoidBlobsRetainedFrom
 		return nil
 	}
-	t.aggregatedRounds = appendAggregatedRounds(t.aggregatedRounds, result.Summaries)
+	t.aggregatedRounds, t.voidRounds = appendOpenedRounds(t.aggregatedRounds, t.voidRounds, result.Summaries)
 	if !t.hasAppliedHistory && t.db.GetGap() == nil {
 		if err := t.applyHistory(); err != nil {
 			return err
@@ -95,6 +112,9 @@ func (t *retentionTracker) applyHistory() error {
 	for _, hasExpired := range []func(*protocol.State) bool{
 		func(state *protocol.State) bool { return state.BlobsRetainedFrom == lastState.BlobsRetainedFrom },
 		func(state *protocol.State) bool { return state.ModelsRetainedFrom == lastState.ModelsRetainedFrom },
+		func(state *protocol.State) bool {
+			return state.VoidBlobsRetainedFrom == lastState.VoidBlobsRetainedFrom
+		},
 	} {
 		expiryState := lastState
 		for low, high := uint64(0), lastHeight; low < high; {
@@ -123,6 +143,12 @@ func (t *retentionTracker) applyState(state *protocol.State) error {
 	if err := t.advanceFirstRound(&t.BlobsFrom, state.BlobsRetainedFrom, state.Retention.BlobRounds); err != nil {
 		return err
 	}
+	// While BlobsFrom is below that of the state, the lists cover all rounds that count toward it.
+	t.VoidBlobsFrom = max(t.VoidBlobsFrom, state.VoidBlobsRetainedFrom)
+	length, voidCount := state.Retention.BlobRounds, uint64(len(t.voidRounds))
+	if t.BlobsFrom < state.BlobsRetainedFrom && length != protocol.RetainForever && length <= voidCount {
+		t.VoidBlobsFrom = max(t.VoidBlobsFrom, min(state.BlobsRetainedFrom, t.voidRounds[voidCount-length]))
+	}
 	return t.advanceFirstRound(&t.ModelsFrom, state.ModelsRetainedFrom, state.Retention.ModelRounds)
 }
 
@@ -140,19 +166,22 @@ func (t *retentionTracker) advanceFirstRound(firstRound *uint64, limit, length u
 		if err != nil {
 			return err
 		}
-		t.aggregatedRounds, t.firstIndex = slices.Concat(appendAggregatedRounds(nil, summaries), t.aggregatedRounds), start
+		aggregatedRounds, voidRounds := appendOpenedRounds(nil, nil, summaries)
+		t.aggregatedRounds, t.voidRounds, t.firstIndex = slices.Concat(aggregatedRounds, t.aggregatedRounds), slices.Concat(voidRounds, t.voidRounds), start
 	}
 	*firstRound = max(*firstRound, min(limit, t.aggregatedRounds[uint64(len(t.aggregatedRounds))-length]))
 	return nil
 }
 
-func appendAggregatedRounds(rounds []uint64, summaries []protocol.Summary) []uint64 {
+func appendOpenedRounds(aggregatedRounds, voidRounds []uint64, summaries []protocol.Summary) (_, _ []uint64) {
 	for index := range summaries {
-		if summaries[index].Outcome == protocol.OutcomeAggregated {
-			rounds = append(rounds, summaries[index].Round)
+		if summary := &summaries[index]; summary.Outcome == protocol.OutcomeAggregated {
+			aggregatedRounds = append(aggregatedRounds, summary.Round)
+		} else if summary.Reason != protocol.ReasonSkipped {
+			voidRounds = append(voidRounds, summary.Round)
 		}
 	}
-	return rounds
+	return aggregatedRounds, voidRounds
 }
 
 // loadChain returns to the last stored block.

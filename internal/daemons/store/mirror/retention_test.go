@@ -17,13 +17,14 @@ func TestVersion1StoreCountsOnlyAggregatedRoundsAcrossRestarts(t *testing.T) {
 	ledger := testchain.NewLedger(testchain.NewFixture(testchain.Options{Version: protocol.Version1, Retention: protocol.Retention{BlobRounds: 2, ModelRounds: 3}}))
 	db := testutil.RequireValue(ledgerdb.Open(vfs.NewCrashableMem(), "/ledger", ledger.Network, slog.New(slog.DiscardHandler)))
 	defer db.Close()
+	var voidBlobsFrom uint64
 	requireRetained := func(blobsFrom, modelsFrom uint64) {
 		t.Helper()
 		restarted := testutil.RequireValue(New(Options{Network: ledger.Network, DB: db, Key: ledger.StoreKeys[0]}))
 		for _, block := range ledger.Blocks[db.GetSize():] {
 			testutil.RequireNoError(t, restarted.applyBlocks([]delivery{{FeedItem: httpapi.FeedItem{Block: block}, source: &source{}}}))
 		}
-		testutil.RequireEqual(t, "retained rounds", restarted.GetRetainedRounds(), RetainedRounds{BlobsFrom: blobsFrom, ModelsFrom: modelsFrom})
+		testutil.RequireEqual(t, "retained rounds", restarted.GetRetainedRounds(), RetainedRounds{BlobsFrom: blobsFrom, ModelsFrom: modelsFrom, VoidBlobsFrom: voidBlobsFrom})
 	}
 	ledger.AppendNext()
 	for range 4 {
@@ -38,6 +39,10 @@ func TestVersion1StoreCountsOnlyAggregatedRoundsAcrossRestarts(t *testing.T) {
 	requireRetained(4, 3)
 	ledger.AppendNext(ledger.SignProposal(protocol.Action{SetRetention: &protocol.Retention{BlobRounds: 1, ModelRounds: 100}}))
 	requireRetained(106, 3)
+	for voidBlobsFrom = 107; voidBlobsFrom < 110; voidBlobsFrom++ {
+		ledger.AppendCutoff()
+		requireRetained(106, 3)
+	}
 }
 
 // The database has its older blocks again before any new block commits, as in a stalled network.

@@ -62,7 +62,7 @@ func (l *Ledger) DescribeRound(roundNumber uint64, filter Filter, offset uint64)
 	if err != nil {
 		return nil, err
 	}
-	details := &RoundDetails{Summary: summary, IsExpired: roundNumber < l.retained.BlobsFrom}
+	details := &RoundDetails{Summary: summary, IsExpired: summary != nil && l.retained.HasExpiredBlobs(summary)}
 	if summary == nil {
 		details.Current, details.TimeOffset = &l.snapshot.State.Round, l.snapshot.State.TimeOffset
 	} else {

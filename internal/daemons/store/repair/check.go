@@ -163,7 +163,7 @@ func (r *Repairer) planRepair(layout *placement, content *roundContent) (*repair
 		}
 	}
 	round := content.manifest.Round
-	if round < r.config.Mirror.GetRetainedRounds().BlobsFrom {
+	if r.config.Mirror.GetRetainedRounds().HasExpiredBlobs(content.summary) {
 		return plan, nil
 	}
 	localKeys, err := r.config.Blobs.ListBlobs(round)
@@ -236,7 +236,7 @@ func (r *Repairer) fetchModelFile(ctx context.Context, file modelkeeper.ModelFil
 
 // fetchBlob stores the blob of a committed update from another store, unless it has expired.
 func (r *Repairer) fetchBlob(ctx context.Context, key blobfiles.Key, holders protocol.DepotSet, size int) error {
-	if key.Round < r.config.Mirror.GetRetainedRounds().BlobsFrom {
+	if r.config.Mirror.HasExpiredBlobs(key.Round) {
 		return nil
 	}
 	if err := r.config.Blobs.CheckSpace(size); err != nil {

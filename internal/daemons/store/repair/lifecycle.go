@@ -1,10 +1,12 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 
+	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
 	"github.com/ciderlane/fedledger/internal/daemons/store/modelfiles"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
@@ -14,13 +16,13 @@ import (
 
 // lifecycleKey holds the parts of a snapshot on which deletions depend.
 type lifecycleKey struct {
-	round, blobsRetainedFrom, modelsRetainedFrom uint64
-	phase                                        protocol.Phase
+	round, blobsRetainedFrom, voidBlobsRetainedFrom, modelsRetainedFrom uint64
+	phase                                                               protocol.Phase
 }
 
 func getLifecycleKey(snapshot *chain.Snapshot) lifecycleKey {
 	state := &snapshot.State
-	return lifecycleKey{state.Round.Number, state.BlobsRetainedFrom, state.ModelsRetainedFrom, state.Round.Phase}
+	return lifecycleKey{state.Round.Number, state.BlobsRetainedFrom, state.VoidBlobsRetainedFrom, state.ModelsRetainedFrom, state.Round.Phase}
 }
 
 // runOnLifecycleChange runs step whenever the lifecycleKey changes, and repeats it until it
@@ -102,11 +104,40 @@ func (r *Repairer) expireContent(ctx context.Context) {
 	})
 }
 
+// expireVoidRounds deletes the void rounds that expire before the aggregated ones around them.
+func (r *Repairer) expireVoidRounds(ctx context.Context) {
+	r.runOnLifecycleChange(ctx, func(*chain.Snapshot) bool {
+		return r.deleteExpiredVoidRounds(ctx, r.config.Mirror.GetRetainedRounds())
+	})
+}
+
+// deleteExpiredVoidRounds waits for no attestation, because no model derives from these blobs.
+func (r *Repairer) deleteExpiredVoidRounds(ctx context.Context, retained mirror.RetainedRounds) (isDone bool) {
+	if retained.VoidBlobsFrom <= retained.BlobsFrom {
+		return true
+	}
+	rounds, err := r.config.Blobs.ListRounds()
+	end := min(retained.VoidBlobsFrom, r.config.Mirror.GetSnapshot().State.Round.Number)
+	for _, round := range rounds {
+		if round < retained.BlobsFrom || round >= end {
+			continue
+		}
+		summary, roundErr := r.config.Mirror.GetDB().FindSummary(round)
+		if roundErr == nil && retained.HasExpiredBlobs(summary) {
+			roundErr = r.config.Blobs.DeleteRound(round)
+		}
+		err = cmp.Or(err, roundErr)
+	}
+	r.logFailure(ctx, "expired blobs of void rounds were not deleted", err)
+	return err == nil
+}
+
 // expireAheadOfLedger deletes the blobs that have expired in blocks for which the disk has no
 // space. Otherwise a full store could never store the retention proposal that frees it.
 func (r *Repairer) expireAheadOfLedger(ctx context.Context) {
 	for notify.WaitForDuration(ctx, expiryRetryInterval) == nil {
 		if retained := r.config.Mirror.GetUnstoredRetainedRounds(); retained != nil {
+			r.deleteExpiredVoidRounds(ctx, *retained)
 			r.logFailure(ctx, "expired blobs were not deleted", r.deleteExpiredRounds(ctx, retained.BlobsFrom))
 		}
 	}

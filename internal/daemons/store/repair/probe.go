@@ -98,7 +98,7 @@ func (r *Repairer) sampleBlobs(layout *placement) (map[storeID]*blobfiles.Key, e
 		return nil, err
 	}
 	content, err := r.loadRound(summaries[0].Round)
-	if err != nil {
+	if err != nil || r.config.Mirror.GetRetainedRounds().HasExpiredBlobs(content.summary) {
 		return nil, err
 	}
 	samples := map[storeID]*blobfiles.Key{}
@@ -120,7 +120,7 @@ func (r *Repairer) probeStore(ctx context.Context, store peers.Peer, sample *blo
 			evidence = state.Suspects[index].Evidence
 		}
 	})
-	if evidence != nil && evidence.Round >= r.config.Mirror.GetRetainedRounds().BlobsFrom {
+	if evidence != nil && !r.config.Mirror.HasExpiredBlobs(evidence.Round) {
 		sample = evidence
 	}
 	switch isLive := r.config.Peers.ConfirmLiveness(ctx, store); {

@@ -97,7 +97,7 @@ func (r *Repairer) Run(ctx context.Context) error {
 	var tasks sync.WaitGroup
 	for _, task := range []func(context.Context){
 		r.pruneRounds, r.expireContent, r.expireAheadOfLedger, r.checkRounds, r.repairReportedBlobs, r.scrubContent,
-		r.scrubReleaseModels, r.probeStores, r.saveProgressPeriodically,
+		r.expireVoidRounds, r.scrubReleaseModels, r.probeStores, r.saveProgressPeriodically,
 	} {
 		tasks.Go(func() { task(ctx) })
 	}

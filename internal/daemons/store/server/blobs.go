@@ -82,6 +82,8 @@ func (h *BlobHandlers) findRequestedUpdate(request *http.Request) (*closedRound,
 	if firstRound := h.options.Mirror.GetRetainedRounds().BlobsFrom; roundNumber < firstRound {
 		return nil, nil, protocol.Errorf(protocol.CodeExpired, "blobs of round %d have expired; the first retained round is %d",
 			roundNumber, firstRound)
+	} else if h.options.Mirror.HasExpiredBlobs(roundNumber) {
+		return nil, nil, protocol.Errorf(protocol.CodeExpired, "blobs of the void round %d have expired", roundNumber)
 	}
 	round, err := h.rounds.getRound(roundNumber)
 	if err != nil {

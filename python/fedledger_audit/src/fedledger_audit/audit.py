@@ -206,6 +206,9 @@ class Auditor:
         self.reader.fetch_encoded_object(hash_value(result.manifest))
         if self.options.is_ledger_only:
             return "not_checked"
+        void_from = self.reader.state.void_blobs_retained_from
+        if result.summary.outcome == "void" and result.summary.round < void_from:
+            return "expired"
         is_expired = result.summary.round < self.reader.state.blobs_retained_from
         try:
             if is_expired and (result.summary.version > 1 or result.summary.round < self.kept_from):

@@ -350,6 +350,8 @@ class Chain:
             find_start = self.void_ranges.find_window_start
             return max(first_round, find_start(state.round.number, round_count, counts_void=False))
 
+        blobs_from = advance_retention(state.blobs_retained_from, state.retention.blob_rounds)
+        void_start = self.void_ranges.find_void_start(state.retention.blob_rounds, blobs_from)
         self.state = replace(
             state,
             config=hash_value(governor.config),
@@ -357,9 +359,8 @@ class Chain:
             units=governor.units_hash,
             governance=hash_value(governor.build_governance()),
             void_ranges=self.void_ranges.compute_hash(),
-            blobs_retained_from=advance_retention(
-                state.blobs_retained_from, state.retention.blob_rounds
-            ),
+            blobs_retained_from=blobs_from,
+            void_blobs_retained_from=max(state.void_blobs_retained_from, void_start),
             models_retained_from=advance_retention(
                 state.models_retained_from, state.retention.model_rounds
             ),

@@ -481,6 +481,7 @@ class State:
     next_seed: Annotated[Hash, Extension(7)] = ZERO
     next_sample_threshold: Annotated[Hash, Extension(8)] = ZERO
     sample_units: Annotated[Hash, Extension(9)] = ZERO
+    void_blobs_retained_from: Annotated[U64, Extension(12)] = 0
 
 
 @dataclass(frozen=True)
@@ -603,3 +604,5 @@ class ArchiveIndex:
     version: U64
     network_id: Hash
     summaries: tuple[SummaryRange, ...]
+    has_unfinished_round: Annotated[bool, Extension(1)] = False
+    checksum: Annotated[Hash, Extension(2)] = ZERO

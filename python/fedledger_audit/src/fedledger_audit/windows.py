@@ -55,6 +55,17 @@ class VoidRanges:
                 start -= void.last_round - void.first_round + 1
         return start
 
+    def find_void_start(self, length: int, blobs_retained_from: int) -> int:
+        """Returns void_start: the length-th latest opened void round if it is greater, else 0."""
+        for void in (void for page in reversed(self.pages) for void in reversed(page.ranges)):
+            if length == 0 or void.last_round <= blobs_retained_from:
+                break
+            if not void.skipped:
+                if (start := void.last_round + 1 - length) >= void.first_round:
+                    return start if start > blobs_retained_from else 0
+                length -= void.last_round - void.first_round + 1
+        return 0
+
 
 def scale_retention(state: State, previous_period_ms: int, period_ms: int) -> State:
     """Returns the state with the retention of a round that opens with period_ms."""
