@@ -53,9 +53,13 @@ func TestEncodedDeltaIsInBoundAndCloseToClippedDelta(t *testing.T) {
 		if squaredNorm := computeReferenceNorms(&config.Schema, blob)[0]; squaredNorm > protocol.MaxSquaredNorm {
 			t.Fatalf("round %d: squared norm %d exceeds the bound", round, squaredNorm)
 		}
+		ditheredOffset := findFinestChunk(ComputeLayout(&config.Schema), blob)
 		for index, step := range steps {
 			expected := float64(delta[index]) / bound * min(1, 0.99*bound/norm) * protocol.StepsPerBound
 			tolerance := float64(NewChunk(protocol.EncodingInt8, blob[index/protocol.ChunkLength*protocol.ChunkSize:]).GetMultiplier()) + 0.011*math.Abs(expected)
+			if distance := ditheredOffset + protocol.ChunkLength - index; distance > 0 && distance <= minBlobEntropy {
+				tolerance *= 2
+			}
 			if math.Abs(float64(step)-expected) > tolerance {
 				t.Fatalf("round %d: element %d is %d steps, expected %v", round, index, step, expected)
 			}
@@ -65,7 +69,7 @@ func TestEncodedDeltaIsInBoundAndCloseToClippedDelta(t *testing.T) {
 
 func TestQuantizeGroupShrinksUntilInBound(t *testing.T) {
 	values := slices.Repeat([]float32{1.0 / 16}, protocol.ChunkLength)
-	squaredNorm := groupQuantizer{random: rand.NewPCG(1, 1)}.quantizeGroup(make([]byte, protocol.ChunkSize), values, 1.05*protocol.StepsPerBound)
+	squaredNorm := (&groupQuantizer{random: rand.NewPCG(1, 1)}).quantizeGroup(make([]byte, protocol.ChunkSize), values, 1.05*protocol.StepsPerBound)
 	if squaredNorm > protocol.MaxSquaredNorm || squaredNorm < protocol.ClippedSquaredNorm {
 		t.Errorf("squared norm is %d, expected slightly below %d", squaredNorm, protocol.MaxSquaredNorm)
 	}
