@@ -58,7 +58,11 @@ func DecodeModel(schema *protocol.Schema, data []byte) (*Model, error) {
 
 // NewClock returns the time of view in the time zone of config.
 func NewClock(view *client.View, config *protocol.Config) Clock {
-	return Clock{Now: view.GetWallTime().ToTime(), TimeZone: config.Parameters.TimeZone}
+	const maxNewNetworkAge = 28 * 24 * time.Hour
+	return Clock{
+		Now: view.GetWallTime().ToTime(), TimeZone: config.Parameters.TimeZone,
+		IsNetworkNew: view.GetRound().Number <= uint64(maxNewNetworkAge/config.Parameters.RoundPeriod.ToDuration()),
+	}
 }
 
 // NewRequest returns the request to train or evaluate model in the round of view, which has config.

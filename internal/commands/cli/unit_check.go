@@ -118,7 +118,7 @@ func (c *unitChecker) checkEnrollment(ctx context.Context) (string, error) {
 }
 
 func (c *unitChecker) checkSensor(ctx context.Context) (string, error) {
-	if c.source = daemon.NewSensorSource(c.settings, vfs.Default, slog.New(slog.DiscardHandler)); c.source == nil {
+	if c.source = daemon.NewSensorSource(c.settings, &c.client.GetNetwork().Genesis, vfs.Default, slog.New(slog.DiscardHandler)); c.source == nil {
 		return "none; trainer_command reads its own data, to which the unit adds no noise", nil
 	}
 	c.source.IsReadOnly = true
@@ -167,7 +167,9 @@ func (c *unitChecker) checkTrainer(ctx context.Context) (string, error) {
 	defer cancel()
 	request := training.NewRequest(view, roundConfig, base, timeLeft)
 	result, err := unitTrainer.Train(ctx, request)
-	if err != nil {
+	if errors.Is(err, sensor.ErrWithheldHistory) {
+		return "not run yet: " + err.Error(), nil
+	} else if err != nil {
 		return "", err
 	}
 	blob, err := training.EncodeUpdate(roundConfig, base, result.Model, view.GetRound(), c.key)

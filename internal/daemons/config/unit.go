@@ -15,6 +15,7 @@ type Unit struct {
 	DataFile string `toml:"data_file" comment:"Sensor CSV file of the stop, or any path with raw_data."`
 	sensor.Options
 	IsDataRaw              bool     `toml:"raw_data" comment:"Passes data_file to trainer_command as it is, for data that is no sensor CSV file. The unit then\nadds no noise, so updates may reveal that data (journal/privacy.md)."`
+	TrainOnEarlierReadings bool     `toml:"train_on_earlier_readings" comment:"Lets a unit that is enrolled after the genesis train on the history in data_file, instead of waiting\nfor a week of new readings. Set it only if no unit has trained on that history, which would\notherwise get a second noisy value (journal/privacy.md)."`
 	TrainerCommand         []string `toml:"trainer_command" comment:"Program and arguments of an external trainer, for example ['python3', 'train.py']. It runs\nwithout a shell. Empty selects the built-in trainer."`
 	TrainerDirectory       string   `toml:"trainer_directory" comment:"Working directory of trainer_command."`
 	ModelFile              string   `toml:"model_file" comment:"Path at which the released model is replaced atomically.\nEmpty means model.safetensors in data_directory."`

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/daemons/config"
@@ -28,9 +29,9 @@ func RunUnit(ctx context.Context, settings *config.Unit, environment Environment
 		return errors.Join(damageErr, err)
 	}
 	return runService(ctx, "unit", &settings.Common, environment, func(network *protocol.Network, logger *slog.Logger) (*service, error) {
+		unitConfig, source := buildUnitConfig(network, settings, environment), NewSensorSource(settings, &network.Genesis, environment.FS, logger)
 		// A unit proves its membership without the unit list, which would fill its heap.
 		network.Genesis.Units = nil
-		unitConfig, source := buildUnitConfig(network, settings, environment), NewSensorSource(settings, environment.FS, logger)
 		if unitConfig.Logger = logger; source != nil {
 			unitConfig.Source = source
 		}
@@ -73,12 +74,21 @@ func buildUnitConfig(network *protocol.Network, settings *config.Unit, environme
 }
 
 // NewSensorSource returns the source that reads data_file, or nil if that is no sensor file.
-func NewSensorSource(settings *config.Unit, fileSystem vfs.FS, logger *slog.Logger) *sensor.FileSource {
+func NewSensorSource(settings *config.Unit, genesis *protocol.Genesis, fileSystem vfs.FS, logger *slog.Logger) *sensor.FileSource {
 	if settings.IsDataRaw || settings.DataFile == "" {
 		return nil
 	}
 	keyPath := filepath.Join(settings.DataDirectory, unit.KeyFileName)
+	key, err := keyfile.Read(keyPath)
+	isInGenesis := err == nil && slices.ContainsFunc(genesis.Units, func(enrolled protocol.Unit) bool { return enrolled.Key == key.GetPublicKey() })
+	// Release 0.1.0 trained without noise, so its units have receipts but no record of noisy counts.
+	status, err := unit.ReadStatus(fileSystem, settings.DataDirectory)
+	isUpgraded := err == nil && status.LastReceiptPath != "" && genesis.Version == protocol.Version1
 	return &sensor.FileSource{
+		// Only the first units of a new network can presume that a missing record never existed.
+		MayUseEarlierHours: func(clock trainer.Clock) bool {
+			return settings.TrainOnEarlierReadings || isUpgraded || isInGenesis && clock.IsNetworkNew
+		},
 		Path: settings.DataFile, Options: settings.Options, FS: fileSystem, Directory: settings.DataDirectory, Logger: logger,
 		LoadKey: func() (*protocol.PrivateKey, error) { return keyfile.Read(keyPath) },
 	}

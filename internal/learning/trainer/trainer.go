@@ -19,6 +19,8 @@ type Clock struct {
 	Now time.Time
 	// TimeZone is the time_zone on the ledger, which may be empty.
 	TimeZone string
+	// IsNetworkNew is true in the first four weeks of rounds.
+	IsNetworkNew bool
 }
 
 // Request is the input of one round of local training.

@@ -177,6 +177,7 @@ func (n *operatedNetwork) writeUnitList(path string, firstUnit, unitCount int) {
 func (n *operatedNetwork) writeUnitFiles(unitIndex int) string {
 	directory, settings := fmt.Sprint("unit-", unitIndex), config.NewUnit()
 	settings.GenesisFile, settings.DataFile = filepath.Join("..", devnet.GenesisFileName), "sensor.csv"
+	settings.TrainOnEarlierReadings = true // Each unit gets a history of its own.
 	testutil.RequireNoError(n.t, keyfile.Write(filepath.Join(directory, settings.DataDirectory, unit.KeyFileName), fleet.DeriveKey(fleetSeed, unitIndex)))
 	testutil.RequireNoError(n.t, os.WriteFile(filepath.Join(directory, settings.DataFile), sensor.GenerateRecentSeries(fleetSeed, unitIndex, time.Now()).FormatCSV(), 0o600))
 	testutil.RequireNoError(n.t, config.Write(filepath.Join(directory, "unit.toml"), settings))

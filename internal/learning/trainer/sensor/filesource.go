@@ -18,6 +18,10 @@ import (
 // maxOffset is the largest distance of a local time from UTC.
 const maxOffset = 14 * time.Hour
 
+// ErrWithheldHistory reports a unit that has enough readings only with those from before its record
+// of noisy counts.
+var ErrWithheldHistory = errors.New("an earlier unit may have trained on the older readings; copy its noisy-hours.bin, or set train_on_earlier_readings = true if there was none")
+
 // FileSource is the Source of a unit. It follows a sensor CSV file that another program writes.
 // Its methods are safe for concurrent use.
 type FileSource struct {
@@ -28,6 +32,9 @@ type FileSource struct {
 	// Directory, in FS, holds the record of noisy counts.
 	FS        vfs.FS
 	Directory string
+	// MayUseEarlierHours is asked if Directory has no noisy count yet. If it returns false, the
+	// hours that are complete by then never get one, because they may have had another.
+	MayUseEarlierHours func(trainer.Clock) bool
 	// IsReadOnly leaves the record unchanged. The caller must then publish nothing.
 	IsReadOnly bool
 	// Logger receives each new Report.
@@ -64,36 +71,48 @@ func (s *FileSource) LoadTrainingSeries(clock trainer.Clock) (*Series, error) {
 	if err != nil {
 		return nil, err
 	}
-	// Until the first training, a correction of the file or of the options still takes effect.
-	if err := checkHistory(data.series); err != nil {
+	record, intactCount, err := readNoiseRecord(s.FS, s.Directory)
+	if err != nil {
 		return nil, err
 	}
-	if err := s.applyNoise(data); err != nil {
-		return nil, err
+	storedHash := protocol.HashValue(record)
+	noiseErr := s.applyNoise(record, data, clock)
+	if isSaved := intactCount == len(noiseRecordFileNames) && protocol.HashValue(record) == storedHash; !isSaved && !s.IsReadOnly {
+		if err := record.writeCopies(s.FS, s.Directory); err != nil {
+			return nil, err
+		}
+	}
+	if noiseErr != nil {
+		return nil, noiseErr
 	}
 	return data.series.trimGaps(), checkHistory(data.series)
 }
 
-func (s *FileSource) applyNoise(data *hourlyData) error {
+// applyNoise replaces the counts of data, and adds the new ones to record.
+func (s *FileSource) applyNoise(record *noiseRecord, data *hourlyData, clock trainer.Clock) error {
 	key, err := s.LoadKey()
+	if err == nil && record.TimeZone != data.report.TimeZone {
+		err = record.changeTimeZone(data.report.TimeZone)
+	}
 	if err != nil {
 		return err
 	}
-	record, intactCount, err := readNoiseRecord(s.FS, s.Directory)
-	if err != nil {
-		return err
-	}
-	isSaved := intactCount == len(noiseRecordFileNames) && record.TimeZone == data.report.TimeZone && record.HasLocalTimes == data.hasLocalTimes
-	if record.TimeZone != data.report.TimeZone {
-		if err := record.changeTimeZone(data.report.TimeZone); err != nil {
-			return err
+	series, hourCount := data.series, int64(len(data.series.Counts))
+	record.HasLocalTimes = data.hasLocalTimes
+	if len(record.Counts) == 0 {
+		if record.FloorHour = cmp.Or(record.FloorHour, series.StartHour+hourCount); s.MayUseEarlierHours(clock) {
+			record.FloorHour = 0
 		}
 	}
-	record.HasLocalTimes = data.hasLocalTimes
-	if hasNewCounts := record.applyNoise(data.series, new(DeriveNoiseKey(key))); s.IsReadOnly || isSaved && !hasNewCounts {
-		return nil
+	// Until the first training, a correction of the file or of the options still takes effect.
+	if err := checkHistory(series); err != nil {
+		return err
 	}
-	return record.writeCopies(s.FS, s.Directory)
+	if err := checkHistory(series.Slice(int(min(max(record.FloorHour-series.StartHour, 0), hourCount)), len(series.Counts))); err != nil {
+		return fmt.Errorf("%w: %w", err, ErrWithheldHistory)
+	}
+	record.applyNoise(series, new(DeriveNoiseKey(key)))
+	return nil
 }
 
 func (s *FileSource) loadCompleteHours(clock trainer.Clock) (*hourlyData, error) {

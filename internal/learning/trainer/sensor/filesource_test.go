@@ -26,8 +26,9 @@ func newTestSource(t testing.TB, file []byte) *FileSource {
 	directory := t.TempDir()
 	source := &FileSource{
 		Path: filepath.Join(directory, "stop.csv"), FS: vfs.Default, Directory: directory, Logger: slog.New(slog.DiscardHandler),
-		Options: Options{Aggregation: AggregationSum}, // The ramps of the tests are no running totals.
-		LoadKey: func() (*protocol.PrivateKey, error) { return protocol.NewPrivateKey([32]byte{1}), nil },
+		Options:            Options{Aggregation: AggregationSum}, // The ramps of the tests are no running totals.
+		MayUseEarlierHours: func(trainer.Clock) bool { return true },
+		LoadKey:            func() (*protocol.PrivateKey, error) { return protocol.NewPrivateKey([32]byte{1}), nil },
 	}
 	writeFile(t, source.Path, file)
 	return source
@@ -36,7 +37,7 @@ func newTestSource(t testing.TB, file []byte) *FileSource {
 // restartSource returns a source that has only the files of source.
 func restartSource(source *FileSource, options Options) *FileSource {
 	options.Aggregation = cmp.Or(options.Aggregation, source.Options.Aggregation)
-	return &FileSource{Path: source.Path, Options: options, FS: source.FS, Directory: source.Directory, Logger: source.Logger, LoadKey: source.LoadKey}
+	return &FileSource{Path: source.Path, Options: options, FS: source.FS, Directory: source.Directory, Logger: source.Logger, LoadKey: source.LoadKey, MayUseEarlierHours: source.MayUseEarlierHours}
 }
 
 func writeFile(t testing.TB, path string, content []byte) {
@@ -184,6 +185,30 @@ func TestHalfHourZoneDrawsNoNoiseForOldRows(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestReplacedUnitDrawsNoNoiseForEarlierHours(t *testing.T) {
+	const oldHourCount = 200
+	old := newTestSource(t, buildFile(time.DateTime, oldHourCount, getRampCount))
+	oldCounts := loadNoisyCounts(t, old, newClock(oldHourCount, "UTC"))
+	startReplacement := func() *FileSource {
+		source := restartSource(old, Options{})
+		source.Directory, source.MayUseEarlierHours = t.TempDir(), func(trainer.Clock) bool { return false }
+		source.LoadKey = func() (*protocol.PrivateKey, error) { return protocol.NewPrivateKey([32]byte{2}), nil }
+		if _, err := source.LoadTrainingSeries(newClock(oldHourCount, "UTC")); !errors.Is(err, ErrWithheldHistory) || !errors.Is(err, trainer.ErrNoData) {
+			t.Fatalf("error is %v, expected ErrWithheldHistory and ErrNoData", err)
+		}
+		return source
+	}
+	withRecord := startReplacement()
+	record := testutil.RequireValue(os.ReadFile(filepath.Join(old.Directory, noiseRecordFileNames[0])))
+	writeFile(t, filepath.Join(withRecord.Directory, noiseRecordFileNames[0]), record)
+	testutil.RequireEqual(t, "a copied record gives its counts", slices.Equal(loadNoisyCounts(t, withRecord, newClock(oldHourCount, "UTC")), oldCounts), true)
+
+	sameZone, otherZone := startReplacement(), startReplacement()
+	writeFile(t, old.Path, buildFile(time.DateTime, 400, getRampCount))
+	testutil.RequireEqual(t, "noisy hours", len(loadNoisyCounts(t, sameZone, newClock(410, "UTC"))), 200)
+	testutil.RequireEqual(t, "noisy hours in another zone", len(loadNoisyCounts(t, otherZone, newClock(410, "America/Chicago"))), 200+6-28)
 }
 
 func TestForgottenHoursAreNotUsedAgain(t *testing.T) {

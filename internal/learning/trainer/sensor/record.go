@@ -27,7 +27,8 @@ type noiseRecord struct {
 	// TimeZone and HasLocalTimes tell how the timestamps of the file became UTC hours.
 	TimeZone      string
 	HasLocalTimes bool
-	// FloorHour is the first hour that the record has not forgotten. No earlier hour is used again.
+	// FloorHour is the first hour that the record covers. An earlier one may have had a noisy count
+	// in a lost record or a forgotten part of this one, and is not used again.
 	FloorHour int64
 	// StartHour is the UTC hour of Counts[0].
 	StartHour int64
@@ -61,7 +62,7 @@ func (r *noiseRecord) setCount(hour int64, count float32) {
 }
 
 // applyNoise replaces each count of series with its noisy count, and records those that are new.
-func (r *noiseRecord) applyNoise(series *Series, key *NoiseKey) (isChanged bool) {
+func (r *noiseRecord) applyNoise(series *Series, key *NoiseKey) {
 	for index, count := range series.Counts {
 		hour := series.StartHour + int64(index)
 		if IsGap(count) {
@@ -69,14 +70,12 @@ func (r *noiseRecord) applyNoise(series *Series, key *NoiseKey) (isChanged bool)
 		}
 		if IsGap(r.getCount(hour)) && hour >= r.FloorHour {
 			r.setCount(hour, key.addNoise(hour, count))
-			isChanged = true
 		}
 		if series.Counts[index] = r.getCount(hour); series.Counts[index] == withheld {
 			series.Counts[index] = gap
 		}
 	}
 	r.forgetOldHours()
-	return isChanged
 }
 
 // forgetOldHours counts readings instead of time, so a wrong clock cannot raise FloorHour.
@@ -96,6 +95,9 @@ func (r *noiseRecord) forgetOldHours() {
 func (r *noiseRecord) changeTimeZone(timeZone string) error {
 	oldLocation, oldErr := LoadLocation(r.TimeZone)
 	newLocation, newErr := LoadLocation(timeZone)
+	if err := errors.Join(oldErr, newErr); err != nil {
+		return err
+	}
 	old := *r
 	r.TimeZone, r.Counts = timeZone, nil
 	oldZone, zone := newZone(oldLocation, old.StartHour, old.getEndHour()), newZone(newLocation, old.StartHour, old.getEndHour())
@@ -116,17 +118,21 @@ func (r *noiseRecord) changeTimeZone(timeZone string) error {
 		}
 	}
 	if r.FloorHour != 0 {
-		r.FloorHour = r.StartHour
+		r.FloorHour += int64(2 * maxOffset / time.Hour)
+		if len(r.Counts) > 0 {
+			r.FloorHour = r.StartHour
+		}
 	}
-	return errors.Join(oldErr, newErr)
+	return nil
 }
 
-// readNoiseRecord returns an empty record if no copy is intact. The noise of an unchanged file is
-// then derived again, with the same result.
+// readNoiseRecord returns an empty record if no copy is intact. Of two different copies it returns
+// the first, which is written first, and which a technician copies from an earlier unit.
 func readNoiseRecord(fileSystem vfs.FS, directory string) (record *noiseRecord, intactCount int, err error) {
 	const hashSize, versionSize = len(protocol.Hash{}), 8
 	record = &noiseRecord{}
 	var readErr error
+	var firstHash protocol.Hash
 	for _, name := range noiseRecordFileNames {
 		path := fileSystem.PathJoin(directory, name)
 		data, err := vfs.ReadFile(fileSystem, path)
@@ -139,10 +145,15 @@ func readNoiseRecord(fileSystem vfs.FS, directory string) (record *noiseRecord, 
 		if err := protocol.CheckVersion(path, binary.BigEndian.Uint64(data[hashSize:]), noiseRecordVersion); err != nil {
 			return nil, 0, err
 		}
-		if record, err = protocol.Decode[noiseRecord](data[hashSize+versionSize:]); err != nil {
-			return nil, 0, fmt.Errorf("%s: %w", path, err)
+		if intactCount == 0 {
+			if record, err = protocol.Decode[noiseRecord](data[hashSize+versionSize:]); err != nil {
+				return nil, 0, fmt.Errorf("%s: %w", path, err)
+			}
+			firstHash = protocol.Hash(data)
 		}
-		intactCount++
+		if protocol.Hash(data) == firstHash {
+			intactCount++
+		}
 	}
 	if intactCount == 0 {
 		// An unreadable copy may be intact.
