@@ -27,19 +27,25 @@ type hourlyData struct {
 func (r *rowReader) buildHourlyData(maxHour int64) (*hourlyData, error) {
 	columnName := r.table.ColumnNames[countColumn]
 	data := &hourlyData{series: &Series{}, hasLocalTimes: r.localTimeCount >= r.instantCount, report: Report{
-		Aggregation: cmp.Or(r.options.Aggregation, chooseAggregation(columnName)), CountColumn: columnName, TimeZone: r.options.TimeZone, skipped: r.skipped,
+		Aggregation: r.aggregation, CountColumn: columnName, TimeZone: r.options.TimeZone, HasEndLabels: r.label.name == labelEnd, skipped: r.skipped,
 	}}
 	filter := hourFilter{totals: r.hours, skipped: &data.report.skipped}
 	filter.hours = slices.DeleteFunc(slices.Sorted(maps.Keys(r.hours)), func(hour int64) bool { return r.hours[hour].rowCount == 0 })
 	filter.removeHours(causeFutureTime, func(hour int64, _ *hourTotal) bool { return hour > maxHour })
 	filter.removeStrayHours()
 	filter.removeHours(causeSeveralStops, func(_ int64, total *hourTotal) bool { return total.hasSeveralStops })
+	labelErr := r.label.checkAmbiguity(&filter, r.aggregation)
 	isAddingDuplicates, duplicateErr := r.classifyDuplicates(&filter, data.report.Aggregation)
 	switch {
 	case data.report.Aggregation == "":
 		filter.removeHours(causeUnknownAggregation, func(_ int64, total *hourTotal) bool { return total.rowCount > 1 })
 	case data.report.Aggregation == AggregationSum:
 		filter.removeIncompleteHours(r.table.ColumnNames[tripColumn] != "")
+		filter.removeHours(causeCountOutOfRange, func(_ int64, total *hourTotal) bool { return total.total > maxCount })
+	case data.report.Aggregation == AggregationIncrease:
+		filter.removeConflictingHours()
+		filter.removeIncompleteHours(false)
+		filter.computeIncreases(data.report.HasEndLabels)
 	case r.options.Aggregation == "" && r.options.Stop != allStops:
 		filter.removeConflictingHours()
 	}
@@ -52,7 +58,7 @@ func (r *rowReader) buildHourlyData(maxHour int64) (*hourlyData, error) {
 			return r.hours[hour].rowCount != 1 || r.hours[hour].minutes != 1
 		})
 	}
-	return data, cmp.Or(r.checkRows(&data.report.skipped), duplicateErr, r.checkSeries(data))
+	return data, cmp.Or(r.checkRows(&data.report.skipped), duplicateErr, r.checkSeries(data), labelErr)
 }
 
 func (r *rowReader) buildSeries(hours []int64, aggregation string, isAddingDuplicates bool) *Series {
@@ -62,6 +68,8 @@ func (r *rowReader) buildSeries(hours []int64, aggregation string, isAddingDupli
 		total := r.hours[hour]
 		if series.Counts[hour-startHour] = float32(total.total); aggregation == AggregationMean {
 			series.Counts[hour-startHour] = float32(total.total / float64(total.rowCount))
+		} else if aggregation == AggregationIncrease {
+			series.Counts[hour-startHour] = float32(total.counter.increase)
 		} else if isAddingDuplicates {
 			series.Counts[hour-startHour] = float32(total.total + total.duplicates.total)
 		}
@@ -105,8 +113,8 @@ func (r *rowReader) checkSeries(data *hourlyData) error {
 	if r.resolver.location == nil && !data.hasLocalTimes && hasOffset(0) && !hasOffset(secondsPerHour) {
 		return fmt.Errorf("timestamps are in UTC, and the stop's time zone is not set; set %s, for example to America/Chicago or UTC", formatSetting("time_zone"))
 	}
-	if r.options.Aggregation == "" && data.report.Aggregation == AggregationSum && isRunningTotal(series.Counts) {
-		return fmt.Errorf("%s almost never decreases, as a running total does; write the increase of each interval, or confirm the column with %s",
+	if r.options.Aggregation == "" && r.aggregation != AggregationIncrease && isRunningTotal(series, r.aggregation) {
+		return fmt.Errorf("%s decreases rarely or only once a day, as a running total does; set %s to increase, or else to sum or mean",
 			data.report.CountColumn, formatSetting("aggregation"))
 	}
 	var hoursOfDay uint32
@@ -119,23 +127,6 @@ func (r *rowReader) checkSeries(data *hourlyData) error {
 		return errors.New("no timestamp has a time of day; the file needs a reading for each hour, or name its column of hours with " + formatSetting("time_column"))
 	}
 	return nil
-}
-
-// isRunningTotal reports whether counts rise far more often than a daily profile can. A counter's
-// reset is a decrease.
-func isRunningTotal(counts []float32) bool {
-	increaseCount, decreaseCount, previous := 0, 0, gap
-	for _, count := range counts {
-		if count > previous {
-			increaseCount++
-		} else if count < previous {
-			decreaseCount++
-		}
-		if !IsGap(count) {
-			previous = count
-		}
-	}
-	return increaseCount >= minRunningTotalIncreases*(decreaseCount+1)
 }
 
 // hourFilter removes hours whose rows are each valid, but give no reliable count together.
@@ -198,7 +189,6 @@ func (f *hourFilter) removeIncompleteHours(hasTrips bool) {
 		f.hours = f.hours[:last]
 	}
 	f.removeHours(causeIncompleteHour, isIncomplete)
-	f.removeHours(causeCountOutOfRange, func(_ int64, total *hourTotal) bool { return total.total > maxCount })
 }
 
 // isFixedInterval reports whether the set of minutes divides an hour evenly, from minute 0.

@@ -18,6 +18,11 @@ const (
 	minRegularFraction = 0.9
 	// minRunningTotalIncreases is the number of increases per decrease that marks a running total.
 	minRunningTotalIncreases = 2 * HoursPerDay
+	// A counter with a daily reset has minDailyResetFraction of its decreases at one time of day.
+	minDailyResetFraction = 0.8
+	// Unless the options declare it, it also needs minCounterIncreases in all, and
+	// minCounterHours above zero for each decrease.
+	minCounterIncreases, minCounterHours = 20, 6
 	// maxClusterGapHours is the longest gap inside a cluster of hours.
 	maxClusterGapHours = 2 * HoursPerDay
 	// minStrayDistanceHours is the distance from all other readings at which less than a day of

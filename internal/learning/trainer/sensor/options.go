@@ -16,7 +16,12 @@ const (
 	AggregationSum = "sum"
 	// AggregationMean suits levels, which sample a state.
 	AggregationMean = "mean"
+	// AggregationIncrease suits running totals.
+	AggregationIncrease = "increase"
 )
+
+// The values of Options.IntervalLabel.
+const labelStart, labelEnd = "start", "end"
 
 // allStops is the Options.Stop that combines the rows of all stops.
 const allStops = "*"
@@ -24,7 +29,8 @@ const allStops = "*"
 // Options tells how to read a file. The zero value finds everything from the header.
 type Options struct {
 	TimeZone        string `toml:"time_zone" comment:"IANA time zone of the stop, such as America/Chicago. Empty means the time zone of the network."`
-	Aggregation     string `toml:"aggregation" comment:"How the rows of an hour combine: sum or mean. Empty sums flows (boardings, ridership, entries)\nand averages levels (count, passengers, occupancy)."`
+	Aggregation     string `toml:"aggregation" comment:"How the rows of an hour combine: sum, mean, or increase for a running total. Empty sums flows\n(boardings, ridership, entries) and averages levels (count, passengers, occupancy)."`
+	IntervalLabel   string `toml:"interval_label" comment:"Whether a timestamp is the start or the end of the interval that its row counts. Empty means\nstart, unless the column has a name such as hour_ending."`
 	CountColumn     string `toml:"count_column" comment:"Column of data_file with the counts. Empty finds the usual names, as for the next four keys."`
 	TimestampColumn string `toml:"timestamp_column" comment:"Column with the date and the time of day."`
 	DateColumn      string `toml:"date_column" comment:"Column with the date, if the time of day has its own."`
@@ -33,11 +39,14 @@ type Options struct {
 	Stop            string `toml:"stop" comment:"Reads only the rows with this value in stop_column; * combines all. Empty expects one stop."`
 }
 
-// Validate checks the time zone, the aggregation and the combination of columns.
+// Validate checks the time zone, the aggregation, the interval label and the combination of columns.
 func (o *Options) Validate() error {
 	_, err := LoadLocation(o.TimeZone)
-	if !slices.Contains([]string{"", AggregationSum, AggregationMean}, o.Aggregation) {
-		err = errors.Join(err, fmt.Errorf("aggregation is %q, expected sum or mean", o.Aggregation))
+	if !slices.Contains([]string{"", AggregationSum, AggregationMean, AggregationIncrease}, o.Aggregation) {
+		err = errors.Join(err, fmt.Errorf("aggregation is %q, expected sum, mean or increase", o.Aggregation))
+	}
+	if !slices.Contains([]string{"", labelStart, labelEnd}, o.IntervalLabel) {
+		err = errors.Join(err, fmt.Errorf("interval label is %q, expected start or end", o.IntervalLabel))
 	}
 	if o.TimestampColumn != "" && o.DateColumn != "" {
 		err = errors.Join(err, errors.New("the timestamp column and the date column are both named, expected one of them"))
@@ -79,6 +88,7 @@ func (o *Options) buildFormat() csvtable.Format {
 		dateColumn:      {Names: []string{"date"}, FallbackNames: []string{"service_date", "service_day", "operating_date"}},
 		timeColumn: {Names: []string{"time"}, FallbackNames: []string{
 			"hour", "hour_of_day", "departure_time", "service_departure_time", "arrival_time", "service_arrival_time", "start_time",
+			"interval_start", "period_start", "hour_beginning", "interval_end", "period_end", "hour_ending", "end_time",
 		}},
 		stopColumn: {FallbackNames: []string{"stop_id", "stop_code", "station_id", "station_complex_id", "stop", "station", "stop_name", "station_name"}},
 		tripColumn: {FallbackNames: []string{"trip_id", "trip", "departure_time", "arrival_time"}},
@@ -105,6 +115,8 @@ func chooseAggregation(columnName string) string {
 		return slices.ContainsFunc(words, func(word string) bool { return slices.Contains(list, word) })
 	}
 	switch {
+	case hasWordOf([]string{"cumulative", "accumulated", "running"}):
+		return AggregationIncrease
 	case hasWordOf(levelWords) || slices.Contains(levelNames, strings.Join(words, "_")):
 		return AggregationMean
 	case hasWordOf(flowWords):

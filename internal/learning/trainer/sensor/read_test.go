@@ -133,7 +133,8 @@ func TestNamedColumnsAndStops(t *testing.T) {
 		`no row has the stop "C"`:               {Stop: "C"},
 		"add up or average; set --aggregation":  {Stop: "B", CountColumn: "pax"},
 		"name other columns with":               {CountColumn: "people"},
-		"expected sum or mean":                  {Aggregation: "max"},
+		"expected start or end":                 {IntervalLabel: "middle"},
+		"expected sum, mean or increase":        {Aggregation: "max"},
 		"expected an IANA name":                 {TimeZone: "Local"},
 	} {
 		if _, _, err := Read(strings.NewReader(file), options); err == nil || !strings.Contains(err.Error(), expected) {
@@ -281,7 +282,9 @@ func FuzzRead(f *testing.F) {
 		f.Add("timestamp;count\n"+rows, false)
 	}
 	f.Fuzz(func(t *testing.T, file string, hasTimeZone bool) {
-		series, _, err := Read(strings.NewReader(file), Options{TimeZone: map[bool]string{true: "Europe/Berlin"}[hasTimeZone]})
+		options := []Options{{}, {IntervalLabel: labelEnd}, {Aggregation: AggregationIncrease, IntervalLabel: labelEnd}}[len(file)%3]
+		options.TimeZone = map[bool]string{true: "Europe/Berlin"}[hasTimeZone]
+		series, _, err := Read(strings.NewReader(file), options)
 		if err != nil {
 			return
 		}

@@ -26,6 +26,7 @@ const (
 	causeStrayDate
 	causeFutureTime
 	causeIncompleteHour
+	causeUnknownIncrease
 	causeDuplicateRow
 	causeCount
 )
@@ -45,6 +46,7 @@ var causeMessages = [causeCount]string{
 	causeStrayDate:          "date is far from those of the other lines",
 	causeFutureTime:         "timestamp is in the future; check the sensor's clock and the time zone",
 	causeIncompleteHour:     "another reading of the hour is missing, so its sum is unknown",
+	causeUnknownIncrease:    "running total was reset or has no reading an hour earlier, so its increase is unknown",
 	causeDuplicateRow:       "row is a duplicate",
 }
 
@@ -64,7 +66,9 @@ type Report struct {
 	CountColumn string
 	// TimeZone is empty if times are used as written.
 	TimeZone string
-	skipped  skipCounts
+	// HasEndLabels tells that each timestamp is the end of its interval.
+	HasEndLabels bool
+	skipped      skipCounts
 }
 
 // CountSkippedLines returns the number of lines that gave no reading, without explicit gaps.
@@ -83,6 +87,9 @@ func (r *Report) String() string {
 		text.WriteString(", times as written")
 	} else {
 		text.WriteString(", time zone " + r.TimeZone)
+	}
+	if r.HasEndLabels {
+		text.WriteString(", timestamps end their intervals")
 	}
 	for reason, lines := range r.skipped {
 		if lines.count == 1 {

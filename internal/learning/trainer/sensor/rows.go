@@ -31,6 +31,7 @@ type hourTotal struct {
 	// hasConflict tells that a row has the time of the first one, and another count.
 	hasConflict, hasSeveralStops, hasInvalidCount bool
 	duplicates                                    duplicateRows
+	counter                                       counterReadings
 }
 
 // rowReader accumulates the rows of a file by hour, so its memory does not grow with their number.
@@ -38,7 +39,10 @@ type rowReader struct {
 	options Options
 	table   *csvtable.Table
 	// isUTC tells that the header declares the timestamps as UTC.
-	isUTC       bool
+	isUTC bool
+	label intervalLabel
+	// aggregation is that of options, or the one that the count column implies, or empty.
+	aggregation string
 	conventions conventions
 	parser      timestampParser
 	resolver    zoneResolver
@@ -71,6 +75,8 @@ func newRowReader(file io.Reader, options Options, isGrowing bool) (*rowReader, 
 	r := &rowReader{options: options, table: table, hashSeed: maphash.MakeSeed(), hours: map[int64]*hourTotal{}}
 	r.recentRows[0] = map[uint64]float64{}
 	r.isUTC = slices.Contains(splitWords(cmp.Or(table.GetHeaderField(timestampColumn), table.GetHeaderField(dateColumn)+" "+table.GetHeaderField(timeColumn))), "utc")
+	r.label.name = cmp.Or(options.IntervalLabel, chooseIntervalLabel(table))
+	r.aggregation = cmp.Or(options.Aggregation, chooseAggregation(table.ColumnNames[countColumn]))
 	r.conventions.timeKind.fallback = firstInterpretation
 	if table.Delimiter == ',' {
 		// A decimal comma would need quotes.
@@ -153,7 +159,12 @@ func (r *rowReader) addRow(row *csvtable.Row) cause {
 		hour.stopHash = cmp.Or(hour.stopHash, stopHash)
 		hour.hasSeveralStops = hour.hasSeveralStops || stopHash != hour.stopHash
 	}
-	hour.addReading(row.Line, int32(rowTime.localSeconds%secondsPerHour), count)
+	second := int32(rowTime.localSeconds % secondsPerHour)
+	hour.counter.addReading(second, count)
+	if r.label.name == labelEnd {
+		second = (second + 1) % secondsPerHour // A fixed interval is recognized by the written minutes.
+	}
+	hour.addReading(row.Line, second, count)
 	return noCause
 }
 
@@ -181,7 +192,13 @@ func (r *rowReader) parseRowTime(row *csvtable.Row, identity uint64) (zonedTime,
 	default:
 		r.localTimeCount++
 	}
+	r.label.addTimestamp(written.value)
 	if r.resolver.location != nil {
+		if resolved, isValid := r.resolver.resolveTimestamp(written.value, identity); isValid {
+			return r.label.getCountedTime(resolved), noCause
+		}
+		// An interval may end at the time from which the clock skips.
+		written.value.zonedTime = r.label.getCountedTime(written.value.zonedTime)
 		if resolved, isValid := r.resolver.resolveTimestamp(written.value, identity); isValid {
 			return resolved, noCause
 		}
@@ -191,7 +208,7 @@ func (r *rowReader) parseRowTime(row *csvtable.Row, identity uint64) (zonedTime,
 	if !selectCandidate(&r.conventions.timeKind, row.Line, kinds).isValid {
 		return zonedTime{}, causeMixedTimeKinds
 	}
-	return written.value.zonedTime, noCause
+	return r.label.getCountedTime(written.value.zonedTime), noCause
 }
 
 func (r *rowReader) parseRowCount(line int, text string) (float64, cause) {
@@ -201,7 +218,7 @@ func (r *rowReader) parseRowCount(line int, text string) (float64, cause) {
 	switch count := selectCandidate(&r.conventions.decimalSeparator, line, parseCount(text)); {
 	case !count.isValid:
 		return 0, causeInvalidCount
-	case count.value < 0 || count.value > maxCount:
+	case count.value < 0 || count.value > maxCount && r.aggregation != AggregationIncrease:
 		return 0, causeCountOutOfRange
 	default:
 		return count.value, noCause

@@ -48,6 +48,8 @@ type timestamp struct {
 	zonedTime
 	isInstant    bool
 	hasTimeOfDay bool
+	// isAfterMidnight tells that the time of day is 24:00 or later.
+	isAfterMidnight bool
 }
 
 // timestampParser parses fields in lower case, with single spaces. It remembers dates and times of
@@ -214,7 +216,7 @@ func parseClockGroups(groups []string) candidate[timestamp] {
 	}
 	// Other abbreviations are ambiguous, and mark local times.
 	isInstant := sign != "" || abbreviation == "z" || abbreviation == "utc" || abbreviation == "gmt"
-	return candidate[timestamp]{timestamp{zonedTime: value, isInstant: isInstant, hasTimeOfDay: true}, true}
+	return candidate[timestamp]{timestamp{zonedTime: value, isInstant: isInstant, hasTimeOfDay: true, isAfterMidnight: hour >= HoursPerDay}, true}
 }
 
 func parseDate(text string, numericLayouts []string) candidate[timestamp] {

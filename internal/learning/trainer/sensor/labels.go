@@ -1,0 +1,86 @@
+package sensor
+
+import (
+	"cmp"
+	"fmt"
+	"math/bits"
+	"regexp"
+
+	"github.com/ciderlane/fedledger/internal/platform/csvtable"
+)
+
+var (
+	startLabelPattern = regexp.MustCompile(`(?i)start|begin`)
+	// endLabelPattern matches "hour_ending" and "PeriodEnd", but not "calendar_date".
+	endLabelPattern = regexp.MustCompile(`(?i:(?:^|[^a-z])end|ending|until)|[a-z]End`)
+)
+
+// intervalLabel tells whether the timestamps of a file start or end the intervals of their rows.
+type intervalLabel struct {
+	// name is labelStart or labelEnd. If it is empty, the file is read as with labelStart unless it
+	// shows signs of labelEnd.
+	name string
+	// The times of day that occur: 00:00, 24:00, and any after 00:00 up to 01:00, or after 24:00.
+	hasDayStart, hasDayEnd, hasFirstHour, hasServiceDayTime bool
+	// hasEndedDuringDay tells that a growing file does not consist of whole days.
+	hasEndedDuringDay bool
+}
+
+// chooseIntervalLabel returns the label that the header names, or "".
+func chooseIntervalLabel(table *csvtable.Table) string {
+	switch name := cmp.Or(table.GetHeaderField(timestampColumn), table.GetHeaderField(timeColumn), table.GetHeaderField(dateColumn)); {
+	case startLabelPattern.MatchString(name):
+		return labelStart
+	case endLabelPattern.MatchString(name):
+		return labelEnd
+	default:
+		return ""
+	}
+}
+
+// getCountedTime returns a time inside the interval that written labels.
+func (l *intervalLabel) getCountedTime(written zonedTime) zonedTime {
+	if l.name == labelEnd {
+		written.localSeconds--
+	}
+	return written
+}
+
+func (l *intervalLabel) addTimestamp(written timestamp) {
+	switch second := written.localSeconds % secondsPerDay; {
+	case written.isAfterMidnight && second == 0:
+		l.hasDayEnd = true
+	case written.isAfterMidnight:
+		l.hasServiceDayTime = true
+	case second == 0:
+		l.hasDayStart = true
+	case second <= secondsPerHour:
+		l.hasFirstHour = true
+	}
+}
+
+// checkAmbiguity refuses a file without a label, if labelStart would be a guess.
+func (l *intervalLabel) checkAmbiguity(filter *hourFilter, aggregation string) error {
+	if l.name != "" || len(filter.hours) == 0 {
+		return nil
+	}
+	firstHour, lastHour := filter.hours[0], filter.hours[len(filter.hours)-1]
+	l.hasEndedDuringDay = l.hasEndedDuringDay || filter.getHourOfDay(lastHour) != 0 || filter.totals[lastHour].minutes != 1
+	var cause string
+	switch {
+	case aggregation == AggregationIncrease:
+		cause = "a running total may include the interval after its timestamp"
+	case l.hasDayEnd && l.hasFirstHour && !l.hasDayStart && !l.hasServiceDayTime:
+		cause = "days have a row for 24:00 but none for 00:00"
+	case !l.hasEndedDuringDay && len(filter.hours) >= HoursPerDay &&
+		60*filter.getHourOfDay(firstHour)+bits.TrailingZeros64(filter.totals[firstHour].minutes) == 60/bits.OnesCount64(filter.totals[filter.hours[1]].minutes):
+		cause = "the rows run from one interval after midnight to midnight"
+	default:
+		return nil
+	}
+	return fmt.Errorf("timestamps may mark the start or the end of each interval, because %s; set %s to start or end", cause, formatSetting("interval_label"))
+}
+
+func (f *hourFilter) getHourOfDay(hour int64) int {
+	return int(Zone{{offsetSeconds: f.totals[hour].offsetSeconds}}.getLocalHour(hour) % HoursPerDay)
+}
