@@ -178,7 +178,12 @@ func (c *Client) roundTrip(ctx context.Context, target Target, request *Request)
 		ctx = httptrace.WithClientTrace(ctx, newInterimTrace(ctx, request))
 	}
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-		GotConn: func(httptrace.GotConnInfo) { monitor.restart(phaseRequest, stallTimeout) },
+		GotConn: func(information httptrace.GotConnInfo) {
+			monitor.restart(phaseRequest, stallTimeout)
+			if segments, hasSegments := request.Body.(*segmentBody); hasSegments {
+				segments.socket = findClientSocket(information.Conn)
+			}
+		},
 		WroteRequest: func(httptrace.WroteRequestInfo) {
 			monitor.restart(phaseRequest, cmp.Or(request.ResponseTimeout, stallTimeout))
 		},

@@ -156,7 +156,8 @@ func (t *connectionTable) unlink(connection *serverConnection) {
 // serverConnection is an accepted connection whose writes fail when they stall.
 type serverConnection struct {
 	net.Conn
-	table *connectionTable
+	table   *connectionTable
+	batcher writeBatcher
 	// hasWriteDeadline is true while a deadline set by the caller replaces the stall timeout.
 	hasWriteDeadline atomic.Bool
 	hasReadBody      atomic.Bool
@@ -167,10 +168,14 @@ type serverConnection struct {
 	owner   connectionOwner
 }
 
-// Write renews the deadline for each part of data, so that it limits a stall and not the
+func (c *serverConnection) Write(data []byte) (int, error) {
+	return c.batcher.writeData(writerFunc(c.writeToSocket), data)
+}
+
+// writeToSocket renews the deadline for each part of data, so that it limits a stall and not the
 // duration of a large response.
-func (c *serverConnection) Write(data []byte) (writtenSize int, _ error) {
-	for part := range slices.Chunk(data, maxUnsentSize) {
+func (c *serverConnection) writeToSocket(data []byte) (writtenSize int, _ error) {
+	for part := range slices.Chunk(data, maxBatchSize) {
 		if !c.hasWriteDeadline.Load() {
 			if err := c.Conn.SetWriteDeadline(time.Now().Add(defaultStallTimeout)); err != nil {
 				return writtenSize, err

@@ -14,12 +14,17 @@ type observedConnection struct {
 	net.Conn
 	lifetime    context.Context
 	endLifetime context.CancelFunc
+	batcher     writeBatcher
 }
 
 func newObservedConnection(inner net.Conn) net.Conn {
 	connection := &observedConnection{Conn: inner}
 	connection.lifetime, connection.endLifetime = context.WithCancel(context.Background())
 	return connection
+}
+
+func (c *observedConnection) Write(data []byte) (int, error) {
+	return c.batcher.writeData(c.Conn, data)
 }
 
 func (c *observedConnection) Close() error {
@@ -34,7 +39,7 @@ func newInterimTrace(ctx context.Context, request *Request) *httptrace.ClientTra
 		Got1xxResponse: func(_ int, header textproto.MIMEHeader) error { return request.OnInterimResponse(http.Header(header)) },
 		GotConn: func(information httptrace.GotConnInfo) {
 			closeBody := func() { _ = request.Body.(io.Closer).Close() } // It only ends a wait.
-			stop := context.AfterFunc(findLifetime(information.Conn), closeBody)
+			stop := context.AfterFunc(findClientSocket(information.Conn).lifetime, closeBody)
 			context.AfterFunc(ctx, func() {
 				stop()
 				closeBody()
@@ -43,10 +48,10 @@ func newInterimTrace(ctx context.Context, request *Request) *httptrace.ClientTra
 	}
 }
 
-// findLifetime returns the lifetime of the observedConnection below any layers of TLS.
-func findLifetime(connection net.Conn) context.Context {
+// findClientSocket returns the connection below any layers of TLS.
+func findClientSocket(connection net.Conn) *observedConnection {
 	if encrypted, isTLS := connection.(interface{ NetConn() net.Conn }); isTLS {
-		return findLifetime(encrypted.NetConn())
+		return findClientSocket(encrypted.NetConn())
 	}
-	return connection.(*observedConnection).lifetime
+	return connection.(*observedConnection)
 }

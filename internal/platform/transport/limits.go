@@ -51,9 +51,11 @@ const (
 const (
 	// defaultStallTimeout limits the time without progress of a transfer.
 	defaultStallTimeout = 30 * time.Second
-	// maxUnsentSize limits the bytes that the kernel has accepted but not yet sent, and the
-	// bytes of one write. With more, hundreds of connections hide seconds of queue from the pacer.
+	// maxUnsentSize limits the bytes that the kernel has accepted but not yet sent. With more,
+	// hundreds of connections hide seconds of queue from the pacer.
 	maxUnsentSize = 32 << 10
+	// maxBatchSize limits one write to a socket. It covers a segment, a header and their framing.
+	maxBatchSize = 40 << 10
 )
 
 // maxRedirectCount limits the redirects of one request to a mirror.

@@ -1,8 +1,9 @@
 package transport
 
 import (
-	"bufio"
+	"net"
 	"net/http"
+	"slices"
 	"strconv"
 
 	"github.com/ciderlane/fedledger/internal/learning/patch"
@@ -19,10 +20,13 @@ func ServePatch(writer http.ResponseWriter, request *http.Request, base protocol
 	writer.Header().Set(httpapi.HeaderPatchBase, base.String())
 	writer.Header().Set(httpapi.HeaderContentSize, strconv.Itoa(contentSize))
 	writer.Header().Set("Content-Length", strconv.Itoa(patch.SumRecordSizes(records[firstIndex:])))
-	buffered := bufio.NewWriterSize(writer, protocol.SegmentSize)
-	for _, record := range records[firstIndex:] {
-		_, _ = buffered.Write(record) // After an error, it writes nothing.
+	buffer := recordBuffers.Get().(*recordBuffer)
+	defer recordBuffers.Put(buffer)
+	for unsent := net.Buffers(slices.Clone(records[firstIndex:])); len(unsent) > 0; {
+		size, _ := unsent.Read(buffer[:protocol.SegmentSize]) // Its only error is io.EOF.
+		if writeBodyPart(writer, request, buffer[:size]) != nil {
+			break // The client sees a body below Content-Length, or has received the error.
+		}
 	}
-	_ = buffered.Flush() // The client sees a body below Content-Length, or has received the error.
 	return nil
 }

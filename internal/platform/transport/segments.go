@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -22,7 +23,9 @@ const (
 	keepAliveIndex   = math.MaxUint32
 )
 
-var frameBuffers = sync.Pool{New: func() any { return new([protocol.MaxSegmentFrameSize]byte) }}
+type recordBuffer = [segmentIndexSize + protocol.MaxSegmentFrameSize]byte
+
+var recordBuffers = sync.Pool{New: func() any { return new(recordBuffer) }}
 
 // SegmentSource is the sender's side of an upload in segments, from a unit or from a store. Its two
 // methods run on different goroutines.
@@ -47,30 +50,45 @@ func NewSegmentRequest(ctx context.Context, path string, header http.Header, sou
 	}}
 }
 
+// segmentBody is the body of a request. All its fields but ctx belong to the goroutine that reads it.
 type segmentBody struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	source SegmentSource
-	// unread is the part of record that Read has not returned.
-	record [segmentIndexSize + protocol.MaxSegmentFrameSize]byte
-	unread []byte
+	// socket is set before the first read.
+	socket *observedConnection
+	// unread is the end of the current record, which did not fit into the buffer of Read.
+	unread bytes.Buffer
+}
+
+// flushRecord sends the last record, once Read has returned all of it.
+func (b *segmentBody) flushRecord() error {
+	if b.socket == nil || b.unread.Len() > 0 {
+		return nil
+	}
+	return b.socket.batcher.flushBatch(b.socket.Conn)
 }
 
 func (b *segmentBody) Read(buffer []byte) (int, error) {
-	if len(b.unread) == 0 {
-		ctx, cancel := context.WithTimeout(b.ctx, keepAliveInterval)
-		defer cancel()
-		segmentIndex, frame, err := b.source.WaitForFrame(ctx, (*[protocol.MaxSegmentFrameSize]byte)(b.record[segmentIndexSize:]))
-		binary.BigEndian.PutUint32(b.record[:], uint32(segmentIndex))
-		if errors.Is(err, context.DeadlineExceeded) && b.ctx.Err() == nil {
-			binary.BigEndian.PutUint32(b.record[:], keepAliveIndex)
-		} else if err != nil {
-			return 0, err
-		}
-		b.unread = b.record[:segmentIndexSize+len(frame)]
+	if b.unread.Len() > 0 {
+		return b.unread.Read(buffer)
 	}
-	size := copy(buffer, b.unread)
-	b.unread = b.unread[size:]
+	ctx, cancel := context.WithTimeout(b.ctx, keepAliveInterval)
+	defer cancel()
+	record := recordBuffers.Get().(*recordBuffer)
+	defer recordBuffers.Put(record)
+	segmentIndex, frame, err := b.source.WaitForFrame(ctx, (*[protocol.MaxSegmentFrameSize]byte)(record[segmentIndexSize:]))
+	binary.BigEndian.PutUint32(record[:], uint32(segmentIndex))
+	if errors.Is(err, context.DeadlineExceeded) && b.ctx.Err() == nil {
+		binary.BigEndian.PutUint32(record[:], keepAliveIndex)
+	} else if err != nil {
+		return 0, err
+	}
+	if b.socket != nil {
+		b.socket.batcher.startBatch()
+	}
+	size := copy(buffer, record[:segmentIndexSize+len(frame)])
+	b.unread.Write(record[size : segmentIndexSize+len(frame)])
 	return size, nil
 }
 
@@ -104,8 +122,8 @@ func ReadSegments(body io.Reader, size int, receive func(segmentIndex int, frame
 }
 
 func readFrame(body io.Reader, size, segmentIndex int, receive func(segmentIndex int, frame []byte) error) error {
-	buffer := frameBuffers.Get().(*[protocol.MaxSegmentFrameSize]byte)
-	defer frameBuffers.Put(buffer)
+	buffer := recordBuffers.Get().(*recordBuffer)
+	defer recordBuffers.Put(buffer)
 	frame := buffer[:protocol.GetFrameSize(size, segmentIndex)]
 	if _, err := io.ReadFull(body, frame); err != nil {
 		return protocol.Errorf(protocol.CodeTruncated, "body ended in segment %d: %v", segmentIndex, err)
@@ -146,12 +164,12 @@ func ServeSegments(writer http.ResponseWriter, request *http.Request, chain prot
 	endIndex := firstIndex + int(min(segmentCount, uint64(chain.CountVerified()-firstIndex)))
 	writer.Header().Set(httpapi.HeaderContentSize, strconv.Itoa(chain.GetSize()))
 	writer.Header().Set("Content-Length", strconv.Itoa(protocol.SumFrameRange(chain.GetSize(), firstIndex, endIndex)))
-	buffer := frameBuffers.Get().(*[protocol.MaxSegmentFrameSize]byte)
-	defer frameBuffers.Put(buffer)
+	buffer := recordBuffers.Get().(*recordBuffer)
+	defer recordBuffers.Put(buffer)
 	for segmentIndex := firstIndex; segmentIndex < endIndex; segmentIndex++ {
-		frame, err := chain.BuildFrame(buffer, content, segmentIndex)
+		frame, err := chain.BuildFrame((*[protocol.MaxSegmentFrameSize]byte)(buffer[:]), content, segmentIndex)
 		if err == nil {
-			_, err = writer.Write(frame)
+			err = writeBodyPart(writer, request, frame)
 		}
 		if err != nil {
 			break // The client sees a body below Content-Length, or has received the error.

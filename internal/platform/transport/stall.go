@@ -69,6 +69,11 @@ type requestBody struct {
 }
 
 func (b *requestBody) Read(buffer []byte) (int, error) {
+	if segments, hasSegments := b.ReadCloser.(*segmentBody); hasSegments {
+		if err := segments.flushRecord(); err != nil {
+			return 0, err
+		}
+	}
 	b.monitor.pause(phaseRequest)
 	defer b.monitor.restart(phaseRequest, b.monitor.stallTimeout)
 	return b.ReadCloser.Read(buffer)
