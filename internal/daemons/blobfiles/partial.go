@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"hash"
-	"hash/crc32"
 	"math/rand/v2"
 	"strconv"
 	"strings"
@@ -34,14 +33,11 @@ type Partial struct {
 	file     vfs.File
 	fileSize int
 	// data replaces the file for a blob that goes into a pack.
-	data   []byte
-	hasher hash.Hash
-	// chain verifies the frames, and isCopied is set by CopySegments.
-	chain            protocol.SegmentChain
-	segmentChecksums []uint32
-	isCopied         bool
-	// checksum is the CRC-32 of the bytes that hasher or CopySegments has seen.
-	checksum uint32
+	data []byte
+	// hasher verifies the data of Write, and chain that of WriteFrame.
+	hasher   hash.Hash
+	chain    protocol.SegmentChain
+	checksum checksum
 	offset   int
 	err      error
 }
@@ -77,7 +73,7 @@ func (p *Partial) Write(data []byte) (int, error) {
 		return 0, p.fail(err)
 	}
 	p.hasher.Write(data)
-	p.checksum = crc32.Update(p.checksum, crc32.IEEETable, data)
+	p.checksum.addData(data, p.offset)
 	p.offset += len(data)
 	return len(data), nil
 }
@@ -141,7 +137,7 @@ func (p *Partial) Suspend() error {
 func (p *Partial) Commit() error {
 	err := p.commitWith(p.round.newClaimGuard(p.key), func() error { return p.store.syncRoundDirectory(p.round, p.key.Round) })
 	if err == nil {
-		p.round.checksums.Store(p.key, p.checksum)
+		p.round.checksums.Store(p.key, p.checksum.total)
 	}
 	return err
 }
@@ -152,7 +148,7 @@ func (p *Partial) commitWith(guardWrite writeGuard, syncDirectory func() error) 
 	if p.offset != p.size {
 		return p.fail(protocol.Errorf(protocol.CodeTruncated, "blob has %d bytes, expected %d", p.offset, p.size))
 	}
-	if err := p.key.CheckHash(protocol.Hash(p.hasher.Sum(nil))); err != nil && !p.isCopied {
+	if err := p.key.CheckHash(protocol.Hash(p.hasher.Sum(nil))); err != nil && !p.chain.IsComplete() {
 		return p.fail(err)
 	}
 	if err := p.Suspend(); err != nil {

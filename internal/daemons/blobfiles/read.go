@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"io/fs"
 
@@ -80,7 +79,7 @@ func (s *Store) ReadBlob(key Key, buffer []byte) error {
 	return key.CheckHash(protocol.HashBytes(buffer))
 }
 
-// matchesChecksum reports whether data has the CRC-32 that was computed together with the hash
+// matchesChecksum reports whether data has the checksum that was computed together with the hash
 // when the blob arrived. Only the disk can have changed it since, so the running sums need not
 // hash each replica a second time. See journal/single-machine.md.
 func (s *Store) matchesChecksum(key Key, data []byte) bool {
@@ -90,8 +89,12 @@ func (s *Store) matchesChecksum(key Key, data []byte) bool {
 	if round == nil {
 		return false
 	}
-	checksum, isFound := round.checksums.Load(key)
-	return isFound && checksum == crc32.ChecksumIEEE(data)
+	var actual checksum
+	expected, isFound := round.checksums.Load(key)
+	if isFound {
+		actual.addData(data, 0)
+	}
+	return isFound && expected == actual.total
 }
 
 // CopyBlob is ReadBlob without holding the blob in memory. What it wrote is verified only

@@ -12,7 +12,7 @@ import (
 type openRound struct {
 	// claims maps a protocol.PublicKey to the only Key that may commit for that unit.
 	claims sync.Map
-	// checksums maps a Key to the CRC-32 of the content whose hash this process verified.
+	// checksums maps a Key to the checksum of the content whose hash this process verified.
 	checksums sync.Map
 
 	directorySyncs groupSync

@@ -7,75 +7,89 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// NormWriter computes the squared L2 norm of each group, in steps, from the bytes of
-// one blob. Writes may have any size.
+// NormWriter computes the squared L2 norm of each group, in steps, from the bytes of one blob.
+// Writes may have any size and order, and must not overlap.
 type NormWriter struct {
-	// remainingChunks holds the number of chunks that each group still lacks.
-	remainingChunks []int
-	squaredNorms    []uint64
-	groupIndex      int
-	blobSize        int
-	writtenSize     int
-	groups          []protocol.GroupSpec
-	// buffer holds the bytes of an incomplete chunk.
-	buffer []byte
+	groups []protocol.GroupSpec
+	// groupOffsets holds the offset of each group in the blob, followed by the blob size.
+	groupOffsets []int
+	squaredNorms []uint64
+	writtenSize  int
+	// incompleteChunks holds the chunks that lack some bytes, by offset.
+	incompleteChunks map[int]*incompleteChunk
+}
+
+type incompleteChunk struct {
+	data        []byte
+	writtenSize int
 }
 
 // NewNormWriter returns a NormWriter for one blob under schema.
 func NewNormWriter(schema *protocol.Schema) *NormWriter {
+	offsets := make([]int, len(schema.Groups)+1)
+	for groupIndex, chunkCount := range schema.CountGroupChunks() {
+		offsets[groupIndex+1] = offsets[groupIndex] + chunkCount*schema.Groups[groupIndex].Encoding.GetChunkSize()
+	}
 	return &NormWriter{
-		remainingChunks: schema.CountGroupChunks(),
-		squaredNorms:    make([]uint64, len(schema.Groups)),
-		groups:          schema.Groups,
-		blobSize:        schema.GetBlobSize(),
+		groups: schema.Groups, groupOffsets: offsets, squaredNorms: make([]uint64, len(schema.Groups)), incompleteChunks: map[int]*incompleteChunk{},
 	}
 }
 
-// Write implements io.Writer. It refuses all of data if data exceeds the blob size.
-func (w *NormWriter) Write(data []byte) (int, error) {
-	dataSize := len(data)
-	if dataSize > w.blobSize-w.writtenSize {
-		return 0, protocol.Errorf(protocol.CodeSizeMismatch, "blob has more than the expected %d bytes", w.blobSize)
-	}
-	w.writtenSize += dataSize
-	for len(data) > 0 {
-		data = w.consumeGroup(data)
-	}
-	return dataSize, nil
-}
+func (w *NormWriter) getBlobSize() int { return w.groupOffsets[len(w.groups)] }
 
-// consumeGroup returns the part of data after the current group.
-func (w *NormWriter) consumeGroup(data []byte) []byte {
-	groupIndex, encoding := w.groupIndex, w.groups[w.groupIndex].Encoding
-	chunkSize, codeWidth := encoding.GetChunkSize(), encoding.GetCodeWidth()
-	for len(data) > 0 && w.groupIndex == groupIndex {
-		size := min(len(data), chunkSize-len(w.buffer))
-		if size == chunkSize {
-			w.addChunk(Chunk{data: data[:size], codeWidth: codeWidth})
-		} else if w.buffer = append(w.buffer, data[:size]...); len(w.buffer) == chunkSize {
-			w.addChunk(Chunk{data: w.buffer, codeWidth: codeWidth})
-			w.buffer = w.buffer[:0]
+// Write implements io.Writer, for a blob that is written from its start.
+func (w *NormWriter) Write(data []byte) (int, error) { return w.WriteAt(data, int64(w.writtenSize)) }
+
+// WriteAt implements io.WriterAt. It refuses all of data if a part lies outside the blob.
+func (w *NormWriter) WriteAt(data []byte, offset int64) (int, error) {
+	if offset < 0 || int64(len(data)) > int64(w.getBlobSize())-offset {
+		return 0, protocol.Errorf(protocol.CodeSizeMismatch, "blob has more than the expected %d bytes", w.getBlobSize())
+	}
+	w.writtenSize += len(data)
+	for groupIndex := range w.groups {
+		start, end := max(int(offset), w.groupOffsets[groupIndex]), min(int(offset)+len(data), w.groupOffsets[groupIndex+1])
+		if start < end {
+			w.addGroupData(groupIndex, data[start-int(offset):end-int(offset)], start)
 		}
-		data = data[size:]
 	}
-	return data
+	return len(data), nil
 }
 
-func (w *NormWriter) addChunk(chunk Chunk) {
-	total, carry := bits.Add64(w.squaredNorms[w.groupIndex], chunk.computeSquaredNorm(), 0)
-	if carry != 0 {
-		total = math.MaxUint64
+// addGroupData adds data, which starts at offset of the blob and lies within one group.
+func (w *NormWriter) addGroupData(groupIndex int, data []byte, offset int) {
+	encoding := w.groups[groupIndex].Encoding
+	chunkSize, codeWidth := encoding.GetChunkSize(), encoding.GetCodeWidth()
+	skippedSize := (offset - w.groupOffsets[groupIndex]) % chunkSize
+	for chunkOffset := offset - skippedSize; len(data) > 0; chunkOffset, skippedSize = chunkOffset+chunkSize, 0 {
+		chunk := data[:min(len(data), chunkSize-skippedSize)]
+		if data = data[len(chunk):]; len(chunk) < chunkSize {
+			chunk = w.completeChunk(chunkOffset, chunkSize, chunk, skippedSize)
+		}
+		if chunk != nil {
+			total, carry := bits.Add64(w.squaredNorms[groupIndex], Chunk{data: chunk, codeWidth: codeWidth}.computeSquaredNorm(), 0)
+			w.squaredNorms[groupIndex] = total | -carry // An overflow saturates.
+		}
 	}
-	w.squaredNorms[w.groupIndex] = total
-	if w.remainingChunks[w.groupIndex]--; w.remainingChunks[w.groupIndex] == 0 {
-		w.groupIndex++
+}
+
+// completeChunk stores part at partOffset of a chunk, and returns that chunk if it is now complete.
+func (w *NormWriter) completeChunk(chunkOffset, chunkSize int, part []byte, partOffset int) []byte {
+	chunk := w.incompleteChunks[chunkOffset]
+	if chunk == nil {
+		chunk = &incompleteChunk{data: make([]byte, chunkSize)}
+		w.incompleteChunks[chunkOffset] = chunk
 	}
+	if chunk.writtenSize += copy(chunk.data[partOffset:], part); chunk.writtenSize < chunkSize {
+		return nil
+	}
+	delete(w.incompleteChunks, chunkOffset)
+	return chunk.data
 }
 
 // GetSquaredNorms returns the squared norms, which saturate at 2^64-1. It fails unless
 // the whole blob was written.
 func (w *NormWriter) GetSquaredNorms() ([]uint64, error) {
-	if err := CheckBlobSize(w.writtenSize, w.blobSize); err != nil {
+	if err := CheckBlobSize(w.writtenSize, w.getBlobSize()); err != nil {
 		return nil, err
 	}
 	return w.squaredNorms, nil

@@ -46,15 +46,20 @@ func computeReferenceNorms(schema *protocol.Schema, blob []byte) []uint64 {
 
 func checkNorms(t *testing.T, schema *protocol.Schema, blob []byte, writeSize int) {
 	t.Helper()
-	writer := NewNormWriter(schema)
-	for data := range slices.Chunk(blob, writeSize) {
-		if writtenSize, err := writer.Write(data); err != nil || writtenSize != len(data) {
-			t.Fatalf("wrote %d of %d bytes: %v", writtenSize, len(data), err)
+	sequential, shuffled, parts := NewNormWriter(schema), NewNormWriter(schema), slices.Collect(slices.Chunk(blob, writeSize))
+	for index, shuffledIndex := range rand.New(rand.NewPCG(uint64(writeSize), 0)).Perm(len(parts)) {
+		if writtenSize, err := sequential.Write(parts[index]); err != nil || writtenSize != len(parts[index]) {
+			t.Fatalf("wrote %d of %d bytes: %v", writtenSize, len(parts[index]), err)
+		}
+		if _, err := shuffled.WriteAt(parts[shuffledIndex], int64(shuffledIndex*writeSize)); err != nil {
+			t.Fatal(err)
 		}
 	}
-	actual, err := writer.GetSquaredNorms()
-	if expected := computeReferenceNorms(schema, blob); err != nil || !slices.Equal(actual, expected) {
-		t.Fatalf("norms are %v with error %v, expected %v", actual, err, expected)
+	expected := computeReferenceNorms(schema, blob)
+	for order, writer := range map[string]*NormWriter{"sequential": sequential, "shuffled": shuffled} {
+		if actual, err := writer.GetSquaredNorms(); err != nil || !slices.Equal(actual, expected) {
+			t.Fatalf("norms of %s writes are %v with error %v, expected %v", order, actual, err, expected)
+		}
 	}
 }
 

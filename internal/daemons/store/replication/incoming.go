@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -41,8 +40,9 @@ type IncomingBlob struct {
 	state atomic.Pointer[incomingState]
 
 	mutex sync.Mutex
-	// partial is nil unless some, but not all, segments have arrived.
+	// partial and norms are nil unless some, but not all, segments have arrived.
 	partial *blobfiles.Partial
+	norms   *update.NormWriter
 }
 
 type incomingState struct {
@@ -112,7 +112,7 @@ func (i *IncomingBlob) releasePartial(isObsolete bool) {
 func (i *IncomingBlob) discardSegments() {
 	if i.partial != nil {
 		i.partial.Discard()
-		i.partial = nil
+		i.partial, i.norms = nil, nil
 	}
 	i.state.Store(&incomingState{chain: protocol.NewSegmentChain(i.envelope.Blob, i.round.BlobSize)})
 }
@@ -196,8 +196,9 @@ func (i *IncomingBlob) addFrame(segmentIndex int, frame []byte) (err error) {
 		if i.partial, err = i.holder.options.Blobs.CreatePartial(i.getKey(), i.round.BlobSize); err != nil {
 			return err
 		}
+		i.norms = update.NewNormWriter(&i.round.snapshot.Config.Schema)
 	}
-	chain, err := i.partial.WriteFrame(frame)
+	chain, err := i.partial.WriteFrame(frame, i.norms)
 	if protocol.GetErrorCode(err) == protocol.CodeHashMismatch {
 		return err
 	}
@@ -214,11 +215,11 @@ func (i *IncomingBlob) addFrame(segmentIndex int, frame []byte) (err error) {
 }
 
 func (i *IncomingBlob) commitPartial() error {
-	norms := update.NewNormWriter(&i.round.snapshot.Config.Schema)
-	if err := cmp.Or(i.partial.CopySegments(norms), i.partial.Commit()); err != nil {
+	if err := i.partial.Commit(); err != nil {
 		return err
 	}
-	i.partial = nil
+	norms := i.norms
+	i.partial, i.norms = nil, nil
 	return i.signAttestation(norms)
 }
 
