@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/ciderlane/fedledger/internal/daemons/blobfiles"
+	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/protocol"
@@ -116,16 +117,32 @@ func (i *IncomingBlob) CheckCompletion() error {
 
 // sendProofs tells an entry store where to begin, and then signs for the segments that arrive.
 func (i *IncomingBlob) sendProofs(ctx context.Context, sender Sender) {
-	totalCount := protocol.CountSegments(i.round.BlobSize)
-	for segmentCount := -1; totalCount > 1 && i.changed.WaitUntil(ctx, func() bool { return i.CountSegments() > segmentCount }) == nil; {
-		segmentCount = i.CountSegments()
+	totalCount, firstIndex := protocol.CountSegments(i.round.BlobSize), i.CountSegments()
+	for segmentCount := firstIndex; totalCount > 1; segmentCount = i.CountSegments() {
 		progress := &httpapi.UploadProgress{SegmentCount: uint32(segmentCount)}
 		if segmentCount > 0 && segmentCount < totalCount {
 			progress.Proofs = append(progress.Proofs,
 				protocol.SignProgress(i.round.snapshot.NetworkID, i.holder.options.Key, i.round.depotIndex, &i.envelope, segmentCount))
 		}
-		if sender.ReportProgress(progress); notify.WaitForDuration(ctx, proofInterval) != nil {
+		if sender.ReportProgress(progress); i.waitForProofTime(ctx, firstIndex, segmentCount) != nil {
 			return
 		}
 	}
+}
+
+// waitForProofTime waits, like a delayed acknowledgement of TCP, until half of the unit's window is
+// unproven or a segment has waited for maxProofDelay. A unit that may send all its segments needs no
+// prompt proof.
+func (i *IncomingBlob) waitForProofTime(ctx context.Context, firstIndex, provenCount int) error {
+	if err := i.changed.WaitUntil(ctx, func() bool { return i.CountSegments() > provenCount }); err != nil {
+		return err
+	}
+	sendLimit := flow.GetSendLimit(firstIndex, provenCount)
+	if sendLimit >= protocol.CountSegments(i.round.BlobSize) {
+		return notify.WaitForDuration(ctx, maxProofDelay)
+	}
+	delayContext, cancel := context.WithTimeout(ctx, maxProofDelay)
+	defer cancel()
+	_ = i.changed.WaitUntil(delayContext, func() bool { return 2*i.CountSegments() >= provenCount+sendLimit }) // A timeout also ends the wait.
+	return ctx.Err()
 }

@@ -11,7 +11,9 @@ const (
 	spareOfferCount = 128
 	// maxAttestationSize limits the response to an offer.
 	maxAttestationSize = 1 << 10
-	// proofInterval separates two reports to a sender, so that one signature covers a burst.
+	// maxProofDelay limits the time for which a holder waits to sign for several segments at once.
+	maxProofDelay = 40 * time.Millisecond
+	// proofInterval separates two reports to a unit, so that one carries the proofs of several holders.
 	proofInterval = 10 * time.Millisecond
 	// drainTimeout lets the streams of an ended job deliver what has arrived, and keep their connections.
 	drainTimeout = time.Second
