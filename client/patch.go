@@ -2,6 +2,7 @@ package client
 
 import (
 	"io"
+	"sync"
 
 	"github.com/ciderlane/fedledger/internal/learning/patch"
 	"github.com/ciderlane/fedledger/protocol"
@@ -23,9 +24,13 @@ func NewPatchBase(schema *protocol.Schema, content []byte) PatchBase {
 	return nil
 }
 
+var recordBuffers = sync.Pool{New: func() any { return new([patch.MaxRecordSize]byte) }}
+
 // readPatchedFrame fills frame from the next record of body, which ends at its Content-Length.
 func (d *download) readPatchedFrame(body *io.LimitedReader, frame []byte, segmentIndex int) error {
-	record, err := protocol.ReadFrame(body, patch.MaxRecordSize)
+	buffer := recordBuffers.Get().(*[patch.MaxRecordSize]byte)
+	defer recordBuffers.Put(buffer)
+	record, err := protocol.ReadFrameInto(buffer[:], body, patch.MaxRecordSize)
 	if err != nil && body.N > 0 && protocol.GetErrorCode(err) != protocol.CodeTooLarge {
 		return markInterrupted(err)
 	}

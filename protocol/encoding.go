@@ -118,6 +118,11 @@ func AppendFrame(buffer, payload []byte) []byte {
 // ReadFrame returns the payload of the next frame of at most maxSize bytes. It
 // returns io.EOF only at a frame boundary.
 func ReadFrame(reader io.Reader, maxSize int) ([]byte, error) {
+	return ReadFrameInto(nil, reader, maxSize)
+}
+
+// ReadFrameInto is ReadFrame, and uses the capacity of buffer for a payload that fits.
+func ReadFrameInto(buffer []byte, reader io.Reader, maxSize int) ([]byte, error) {
 	var prefix [4]byte
 	if _, err := io.ReadFull(reader, prefix[:]); err != nil {
 		return nil, err
@@ -126,7 +131,10 @@ func ReadFrame(reader io.Reader, maxSize int) ([]byte, error) {
 	if int64(size) > int64(maxSize) {
 		return nil, Errorf(CodeTooLarge, "frame has %d bytes, limit is %d", size, maxSize)
 	}
-	payload := make([]byte, size)
+	if buffer == nil || cap(buffer) < int(size) {
+		buffer = make([]byte, size)
+	}
+	payload := buffer[:size]
 	if _, err := io.ReadFull(reader, payload); errors.Is(err, io.EOF) {
 		return nil, io.ErrUnexpectedEOF
 	} else if err != nil {

@@ -1,6 +1,8 @@
 package patch
 
 import (
+	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/ciderlane/fedledger/protocol"
@@ -14,44 +16,64 @@ const (
 	escapeCode   = 3
 )
 
+// codeGroup describes the four differences of one byte of codes, as a little-endian word. With it,
+// neither direction has a branch that depends on the data.
+type codeGroup struct {
+	// differences has zero for each escape.
+	differences uint32
+	// escapeMasks[n] selects the escapes that follow n differences without an escape.
+	escapeMasks [codesPerByte]uint32
+	escapeCount int
+}
+
+var codeGroups = buildCodeGroups()
+
+func buildCodeGroups() (groups [math.MaxUint8 + 1]codeGroup) {
+	for packed := range groups {
+		group := &groups[packed]
+		for position := range codesPerByte {
+			if code := byte(packed >> (2 * position) & escapeCode); code == escapeCode {
+				group.escapeMasks[position-group.escapeCount] |= math.MaxUint8 << (8 * position)
+				group.escapeCount++
+			} else {
+				group.differences |= uint32(code-1) << (8 * position)
+			}
+		}
+	}
+	return groups
+}
+
 // packCodes overwrites differences with their codes, and the empty buffer with their escapes.
 func packCodes(differences, buffer []byte) (codes, escapes []byte) {
+	const lowBits, highBits = 0x01010101, 0x80808080
 	differences = append(differences, make([]byte, -len(differences)&(codesPerByte-1))...)
 	codes, escapes = differences[:len(differences)/codesPerByte], slices.Grow(buffer, len(differences))[:len(differences)]
 	escapeCount := 0
 	for index := range codes {
-		group := [codesPerByte]byte(differences[codesPerByte*index:])
-		word := uint32(group[0]+1) | uint32(group[1]+1)<<8 | uint32(group[2]+1)<<16 | uint32(group[3]+1)<<24
-		if word&0xfcfcfcfc|word&(word>>1) != 0 {
-			word = 0
-			for position, difference := range group {
-				// Arithmetic in place of a branch, which would be unpredictable.
-				isEscape := uint32(escapeCode-1-int32(difference+1)) >> 31
-				word |= (uint32(difference+1) | -isEscape) & escapeCode << (8 * position)
-				escapes[escapeCount] = difference
-				escapeCount += int(isEscape)
-			}
-		}
-		codes[index] = byte(word | word>>6 | word>>12 | word>>18)
+		word := binary.LittleEndian.Uint32(differences[codesPerByte*index : codesPerByte*index+codesPerByte])
+		incremented := (word&^highBits + lowBits) ^ word&highBits
+		isEscape := (incremented&^highBits + (highBits - escapeCode*lowBits) | incremented) >> 7 & lowBits
+		// The multiplication moves the two low bits of each byte into the highest byte.
+		packed := byte((incremented&(escapeCode*lowBits) | escapeCode*isEscape) * (1<<24 | 1<<18 | 1<<12 | 1<<6) >> 24)
+		group := &codeGroups[packed]
+		masks := &group.escapeMasks
+		binary.LittleEndian.PutUint32(escapes[escapeCount:escapeCount+codesPerByte], word&masks[0]|word&masks[1]>>8|word&masks[2]>>16|word&masks[3]>>24)
+		codes[index], escapeCount = packed, escapeCount+group.escapeCount
 	}
 	return codes, escapes[:escapeCount]
 }
 
-// unpackCodes returns the differences, followed by those of any padding.
-func unpackCodes(codes, escapes []byte) ([]byte, error) {
-	differences := make([]byte, 0, codesPerByte*len(codes))
-	for _, packed := range codes {
-		differences = append(differences, packed&3-1, packed>>2&3-1, packed>>4&3-1, packed>>6-1)
-		if packed&(packed>>1)&0x55 == 0 {
-			continue
-		}
-		for index := len(differences) - codesPerByte; index < len(differences); index++ {
-			if differences[index] != escapeCode-1 {
-				continue
-			} else if len(escapes) == 0 {
-				return nil, protocol.Errorf(protocol.CodeMalformed, "patch has no escape for value %d", index)
-			}
-			differences[index], escapes = escapes[0], escapes[1:]
+// unpackCodes overwrites the empty buffer with the differences, followed by those of any padding.
+func unpackCodes(codes, escapes, buffer []byte) ([]byte, error) {
+	differences := slices.Grow(buffer, codesPerByte*len(codes))[:codesPerByte*len(codes)]
+	paddedEscapes, escapeCount := slices.Grow(escapes, codesPerByte)[:len(escapes)+codesPerByte], 0
+	for index, packed := range codes {
+		group, word := &codeGroups[packed], binary.LittleEndian.Uint32(paddedEscapes[escapeCount:escapeCount+codesPerByte])
+		masks := &group.escapeMasks
+		binary.LittleEndian.PutUint32(differences[codesPerByte*index:codesPerByte*index+codesPerByte],
+			group.differences|word&masks[0]|word<<8&masks[1]|word<<16&masks[2]|word<<24&masks[3])
+		if escapeCount += group.escapeCount; escapeCount > len(escapes) {
+			return nil, protocol.Errorf(protocol.CodeMalformed, "patch has %d escapes, expected at least %d", len(escapes), escapeCount)
 		}
 	}
 	return differences, nil

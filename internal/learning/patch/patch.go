@@ -89,8 +89,8 @@ func (b *Base) listSpans(start, end int) iter.Seq[span] {
 // AppendPatch appends to output the patch of a segment of target, which has the size of the base.
 func (b *Base) AppendPatch(output, target []byte, segmentIndex int) []byte {
 	offset, size := protocol.LocateSegment(len(b.content), segmentIndex)
-	buffers := encoderBuffers.Get().(*encoderBuffer)
-	defer encoderBuffers.Put(buffers)
+	buffers := workspaces.Get().(*workspace)
+	defer workspaces.Put(buffers)
 	streams, predictions := &buffers.streams, predictor{base: b.content}
 	for current := range b.listSpans(offset, offset+size) {
 		actual, stream := target[current.start:current.end], streams[current.streamIndex]
@@ -100,24 +100,21 @@ func (b *Base) AppendPatch(output, target []byte, segmentIndex int) []byte {
 	}
 	streams[valueStream], streams[escapeStream] = packCodes(streams[valueStream], streams[escapeStream])
 	for index, stream := range streams {
-		output, streams[index] = appendStream(output, stream, &buffers.scratch), stream[:0]
+		output, streams[index] = appendStream(output, stream, &buffers.encoder), stream[:0]
 	}
 	return output
 }
 
 // ApplyPatch fills segment from patch, which may be hostile. The caller verifies the result.
-func (b *Base) ApplyPatch(segment, patch []byte, segmentIndex int) (err error) {
+func (b *Base) ApplyPatch(segment, patch []byte, segmentIndex int) error {
 	offset, size := protocol.LocateSegment(len(b.content), segmentIndex)
 	if offset < 0 || size != len(segment) {
 		return protocol.Errorf(protocol.CodeSizeMismatch, "copy of %d bytes has no segment %d of %d bytes", len(b.content), segmentIndex, len(segment))
 	}
-	var streams [streamCount][]byte
-	for index := range streams {
-		if streams[index], patch, err = readStream(patch); err != nil {
-			return err
-		}
-	}
-	if streams[valueStream], err = unpackCodes(streams[valueStream], streams[escapeStream]); err != nil {
+	buffers := workspaces.Get().(*workspace)
+	defer workspaces.Put(buffers)
+	streams, err := buffers.readStreams(patch)
+	if err != nil {
 		return err
 	}
 	predictions := predictor{base: b.content}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/fse"
@@ -22,12 +23,14 @@ const (
 	streamHeaderSize = 3
 )
 
-type encoderBuffer struct {
-	streams [streamCount][]byte
-	scratch fse.Scratch
+// workspace holds the buffers for encoding or applying the patch of one segment.
+type workspace struct {
+	streams          [streamCount][]byte
+	differences      []byte
+	encoder, decoder fse.Scratch
 }
 
-var encoderBuffers = sync.Pool{New: func() any { return new(encoderBuffer) }}
+var workspaces = sync.Pool{New: func() any { return new(workspace) }}
 
 func appendStream(output, stream []byte, scratch *fse.Scratch) []byte {
 	var mode byte = modeRaw
@@ -39,23 +42,37 @@ func appendStream(output, stream []byte, scratch *fse.Scratch) []byte {
 	return append(binary.LittleEndian.AppendUint16(append(output, mode), uint16(len(stream))), stream...)
 }
 
-// readStream decodes the first stream of patch into a new slice, which may be longer than needed.
-func readStream(patch []byte) (stream, remaining []byte, err error) {
+// readStream decodes the first stream of patch into the empty buffer. The result may be longer than needed.
+func readStream(patch, buffer []byte, scratch *fse.Scratch) (stream, remaining []byte, err error) {
 	if len(patch) < streamHeaderSize || len(patch) < streamHeaderSize+int(binary.LittleEndian.Uint16(patch[1:])) {
 		return nil, nil, protocol.Errorf(protocol.CodeMalformed, "patch ends within a stream")
 	}
 	end := streamHeaderSize + int(binary.LittleEndian.Uint16(patch[1:]))
 	switch mode, data := patch[0], patch[streamHeaderSize:end]; {
 	case mode == modeRaw:
-		stream = bytes.Clone(data)
+		stream = append(buffer, data...)
 	case mode == modeRepeated && len(data) == 3:
-		stream = bytes.Repeat(data[2:], int(binary.LittleEndian.Uint16(data)))
+		stream = append(buffer, bytes.Repeat(data[2:], int(binary.LittleEndian.Uint16(data)))...)
 	case mode == modeFSE:
-		if stream, err = fse.Decompress(data, &fse.Scratch{Out: make([]byte, 0, protocol.SegmentSize/codesPerByte), DecompressLimit: protocol.SegmentSize + 1}); err != nil {
+		scratch.Out, scratch.DecompressLimit = slices.Grow(buffer, protocol.SegmentSize), protocol.SegmentSize+1
+		if stream, err = fse.Decompress(data, scratch); err != nil {
 			err = protocol.Errorf(protocol.CodeMalformed, "stream of a patch: %v", err)
 		}
 	default:
 		err = protocol.Errorf(protocol.CodeMalformed, "stream of a patch has mode %d and %d bytes", mode, len(data))
 	}
 	return stream, patch[end:], err
+}
+
+// readStreams returns the streams of patch, with differences in place of codes, in the buffers of w.
+func (w *workspace) readStreams(patch []byte) (streams [streamCount][]byte, err error) {
+	for index := range streams {
+		if streams[index], patch, err = readStream(patch, w.streams[index], &w.decoder); err != nil {
+			return streams, err
+		}
+		w.streams[index] = streams[index][:0]
+	}
+	w.differences, err = unpackCodes(streams[valueStream], streams[escapeStream], w.differences[:0])
+	streams[valueStream] = w.differences
+	return streams, err
 }

@@ -98,6 +98,20 @@ func (s *Store) ReadFile(hash protocol.Hash) ([]byte, error) {
 	return data, s.checkHash(hash, protocol.HashBytes(data))
 }
 
+// ReadFileInto is ReadFile for a file whose size is that of buffer.
+func (s *Store) ReadFileInto(hash protocol.Hash, buffer []byte) error {
+	file, size, err := s.OpenFile(hash)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if size != int64(len(buffer)) {
+		return protocol.Errorf(protocol.CodeSizeMismatch, "model file %s has %d bytes, expected %d", hash, size, len(buffer))
+	}
+	_, err = io.ReadFull(file, buffer)
+	return err
+}
+
 // OpenFile returns a verified file, which the caller closes, and its size. The error for a
 // missing or corrupt file matches fs.ErrNotExist.
 func (s *Store) OpenFile(hash protocol.Hash) (vfs.File, int64, error) {

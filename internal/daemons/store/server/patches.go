@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"net/http"
 	"slices"
+	"sync"
 
 	"github.com/ciderlane/fedledger/internal/learning/patch"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
@@ -40,20 +41,24 @@ func (h *ModelHandlers) servePatch(writer http.ResponseWriter, request *http.Req
 	return transport.ServePatch(writer, request, base, encoded.contentSize, encoded.records)
 }
 
+var baseBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
 func (h *ModelHandlers) encodePatch(baseHash protocol.Hash, model protocol.RoundModel) (*encodedPatch, error) {
 	config, err := ledgerdb.LoadObject[protocol.Config](h.Mirror.GetDB(), model.Config)
 	if err != nil {
 		return nil, err
 	}
-	baseContent, err := h.Models.ReadFile(baseHash)
-	if err != nil {
-		return nil, err
-	}
-	base, err := patch.NewBase(&config.Schema, baseHash, baseContent)
-	if err != nil {
-		return nil, err
-	}
 	target, err := h.readPatchTarget(model.Model.Quantized)
+	if err != nil {
+		return nil, err
+	}
+	baseContent := baseBuffers.Get().(*[]byte)
+	defer baseBuffers.Put(baseContent)
+	*baseContent = slices.Grow((*baseContent)[:0], len(target))[:len(target)]
+	if err := h.Models.ReadFileInto(baseHash, *baseContent); err != nil {
+		return nil, err
+	}
+	base, err := patch.NewBase(&config.Schema, baseHash, *baseContent)
 	if err != nil {
 		return nil, err
 	}
