@@ -71,7 +71,7 @@ func startSimulator(ctx context.Context, config Config) (*simulator, error) {
 		return nil, err
 	}
 	if _, err = s.watcher.WaitForRound(ctx, 0); err == nil {
-		err = s.openUnits()
+		err = s.openUnits(ctx)
 	}
 	if err = cmp.Or(err, ctx.Err()); err != nil {
 		s.closeClients()
@@ -83,9 +83,15 @@ func startSimulator(ctx context.Context, config Config) (*simulator, error) {
 	return s, nil
 }
 
-// openUnits gives each unit the view of the watcher. A real fleet is enrolled over weeks, so
-// its first syncs, of three handshakes each, do not compete with one round.
-func (s *simulator) openUnits() error {
+// openUnits gives each unit the view and configuration of the watcher. A real fleet is enrolled over
+// weeks, so its first syncs, of three handshakes each, do not compete with one round.
+func (s *simulator) openUnits(ctx context.Context) error {
+	if err := client.RetryWhileUnavailable(ctx, func() error {
+		_, err := s.watcher.GetConfig(ctx, s.watcher.GetView().GetState().Config)
+		return err
+	}); err != nil {
+		return err
+	}
 	for position := range s.config.UnitCount {
 		unit, err := newSimulatedUnit(s, s.config.FirstUnit+position)
 		if err != nil {
