@@ -16,12 +16,12 @@ func (c *counterReadings) addReading(second int32, total float64) {
 	}
 }
 
-// decreaseCounts holds the number of decreases at each hour of the day.
-type decreaseCounts [HoursPerDay]int
+// dailyHistogram holds a number of events for each hour of the day.
+type dailyHistogram [HoursPerDay]int
 
-// findDailyReset returns the hours of the day at which a counter is reset, or none. They are two if
-// its clock ignores daylight saving time.
-func (d *decreaseCounts) findDailyReset() (hoursOfDay []int) {
+// findUsualHours returns the hour of the day that has most events, or none. The hours are two for
+// a clock that ignores daylight saving time.
+func (d *dailyHistogram) findUsualHours() (hoursOfDay []int) {
 	totalCount, bestCount := 0, 0
 	for hour, count := range d {
 		nextHour := (hour + 1) % HoursPerDay
@@ -37,41 +37,46 @@ func (d *decreaseCounts) findDailyReset() (hoursOfDay []int) {
 
 // isRunningTotal reports whether series, read with aggregation, rises as no daily profile does.
 func isRunningTotal(series *Series, aggregation string) bool {
-	var decreases decreaseCounts
-	var increaseCount, decreaseCount, positiveCount int
-	previous, slopes := gap, map[float32]bool{}
+	var increases, decreases dailyHistogram
+	var increaseCount, decreaseCount, positiveCount, equalSlopeCount int
+	previous, previousSlope := gap, gap
 	for index, count := range series.Counts {
 		if IsGap(count) {
 			continue
 		}
-		if count < previous {
+		slope, hourOfDay := count-previous, series.GetLocalHour(index)%HoursPerDay
+		if slope < 0 {
 			decreaseCount++
-			decreases[series.GetLocalHour(index)%HoursPerDay]++
-		} else if count > previous {
+			decreases[hourOfDay]++
+		} else if slope > 0 {
 			increaseCount++
+			increases[hourOfDay]++
 		}
-		if count >= previous && len(slopes) < 2 {
-			slopes[count-previous] = true
+		if slope > 0 && slope == previousSlope {
+			equalSlopeCount++
 		}
-		if previous = count; count > 0 {
+		if previous, previousSlope = count, slope; count > 0 {
 			positiveCount++
 		}
 	}
-	// Passengers give no counter a constant slope, whereas a sensor's test pattern has one.
-	isIrregular := len(slopes) > 1
-	return increaseCount >= minRunningTotalIncreases*(decreaseCount+1) && (isIrregular || aggregation == AggregationSum) ||
-		isIrregular && increaseCount >= minCounterIncreases && positiveCount >= minCounterHours*decreaseCount && len(decreases.findDailyReset()) > 0
+	// Passengers give no counter a constant slope, whereas a test pattern has one.
+	isRamp := 4*equalSlopeCount > 3*increaseCount
+	if increaseCount >= minRunningTotalIncreases*(decreaseCount+1) {
+		return !isRamp || aggregation == AggregationSum
+	}
+	return !isRamp && (increaseCount >= minCounterIncreases || decreaseCount >= minCounterResets) &&
+		positiveCount >= minCounterHours*decreaseCount && len(decreases.findUsualHours()) > 0 && len(increases.findUsualHours()) == 0
 }
 
 // computeIncreases sets the increase of each hour, and removes the hours for which it is unknown.
 func (f *hourFilter) computeIncreases(hasEndLabels bool) {
-	var decreases decreaseCounts
+	var decreases dailyHistogram
 	for index := 1; index < len(f.hours); index++ {
 		if hour := f.hours[index]; f.totals[hour].counter.lastTotal < f.totals[f.hours[index-1]].counter.lastTotal {
 			decreases[f.getHourOfDay(hour)]++
 		}
 	}
-	resetHours := decreases.findDailyReset()
+	resetHours := decreases.findUsualHours()
 	// A few restarts at one time of day are no daily reset.
 	if slices.Max(decreases[:]) < len(f.hours)/(4*HoursPerDay) {
 		resetHours = nil

@@ -133,3 +133,21 @@ func TestStopsAreNoRunningTotals(t *testing.T) {
 		}
 	}
 }
+
+func TestRunningTotalsOfRegularPatterns(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		getCount func(day, hour int) int
+		expected bool
+	}{
+		"sawtooth":                {func(_, hour int) int { return 10 + hour }, false},
+		"square wave":             {func(_, hour int) int { return 5 * (hour / 12) }, false},
+		"counter at a quiet stop": {func(day, hour int) int { return min(1, hour/(8+2*day)) }, true},
+	} {
+		series := &Series{}
+		for index := range 5 * HoursPerDay {
+			series.Counts = append(series.Counts, float32(testCase.getCount(index/HoursPerDay, index%HoursPerDay)))
+		}
+		series.Counts[30] = gap
+		testutil.RequireEqual(t, name, isRunningTotal(series, AggregationMean), testCase.expected)
+	}
+}

@@ -20,9 +20,9 @@ const (
 	minRunningTotalIncreases = 2 * HoursPerDay
 	// A counter with a daily reset has minDailyResetFraction of its decreases at one time of day.
 	minDailyResetFraction = 0.8
-	// Unless the options declare it, it also needs minCounterIncreases in all, and
+	// Unless the options declare it, it also needs minCounterIncreases or minCounterResets, and
 	// minCounterHours above zero for each decrease.
-	minCounterIncreases, minCounterHours = 20, 6
+	minCounterIncreases, minCounterResets, minCounterHours = 20, 3, 6
 	// maxClusterGapHours is the longest gap inside a cluster of hours.
 	maxClusterGapHours = 2 * HoursPerDay
 	// minStrayDistanceHours is the distance from all other readings at which less than a day of
