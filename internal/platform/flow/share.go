@@ -14,6 +14,8 @@ type TransferSpec struct {
 	Address netip.Prefix
 	// Size is the expected number of bytes.
 	Size int
+	// IsResumed starts a transfer of the open round before those that have not begun at any depot.
+	IsResumed bool
 }
 
 // Transfer is an open transfer of a Link.
@@ -65,11 +67,13 @@ type share struct {
 // overtakes large ones, and a flood from few addresses delays mostly itself.
 func (s *share) addTransfer(added *Transfer) {
 	added.share, added.tier = s, int(added.spec.Class)
-	if added.spec.Class.isOpenRound() {
-		added.rank = float64(added.spec.Size) // A resumed transfer starts first.
-	} else {
+	if !added.spec.Class.isOpenRound() {
 		s.addressCounts[added.spec.Address]++
 		added.rank = s.addressSize + float64(added.spec.Size)*float64(s.addressCounts[added.spec.Address])
+	} else if added.spec.IsResumed {
+		// The others start in order of arrival. In an order that all depots share, such as by size, a
+		// unit that waits at several would get all its turns at once.
+		added.rank = -1
 	}
 }
 

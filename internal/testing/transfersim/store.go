@@ -79,7 +79,7 @@ func (d *store) getTactic(victim *unit, role Role) *Tactic {
 // serveDownload queues the download of a unit, which continues at segmentIndex.
 func (d *store) serveDownload(download *attempt, segmentIndex int) {
 	receiver := download.unit
-	transfer := d.link.OpenTransfer(flow.TransferSpec{Class: flow.ClassDownload, Size: d.ContentSize - segmentIndex*protocol.SegmentSize})
+	transfer := d.link.OpenTransfer(flow.TransferSpec{Class: flow.ClassDownload, Size: d.ContentSize - segmentIndex*protocol.SegmentSize, IsResumed: segmentIndex > 0})
 	response := &connection{
 		simulation: d.simulation, sender: &d.host, receiver: &receiver.host, link: d, transfer: transfer, nextIndex: segmentIndex,
 		getLimit: d.countSegments, tactic: func() *Tactic { return d.getTactic(receiver, RoleSource) }, onArrival: download.receiveSegment,

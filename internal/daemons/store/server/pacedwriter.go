@@ -81,6 +81,10 @@ func (w *pacedWriter) sendHeader(bodySize int) error {
 	}
 	// A sampled unit that signs its request waits at several depots, and the others at only one.
 	isSampledUnit := spec.Class == flow.ClassDownload && w.request.Header.Get(httpapi.HeaderSampledUnit) != ""
+	if isSampledUnit {
+		firstIndex, _ := transport.ParseQueryUint(w.request, httpapi.QuerySegment, 0) // The handler has checked it.
+		spec.IsResumed = firstIndex > 0
+	}
 	if spec.DepotIndex == flow.Public && spec.Class != flow.ClassControl && !isSampledUnit {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeoutCause(ctx, queueTimeout, errQueueTimeout)
