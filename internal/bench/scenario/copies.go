@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"iter"
@@ -14,6 +15,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/commands/devnet"
 	"github.com/ciderlane/fedledger/internal/daemons/store"
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
+	"github.com/ciderlane/fedledger/internal/learning/patch"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -79,6 +81,22 @@ func (s *Scenario) buildPatchBases() (bases []client.PatchBase) {
 		bases = append(bases, client.NewPatchBase(s.buildSchema(), content))
 	}
 	return bases
+}
+
+// listDownloadSizes returns the size of the patch from each past copy, or else that of a whole copy.
+func (s *Scenario) listDownloadSizes() (sizes []int) {
+	// No call fails, because all content is in memory and built for the schema.
+	files, _ := aggregate.NewInitialFiles(s.buildSchema(), s.buildInitialModel().Encode())
+	chain, _ := protocol.ComputeSegmentChain(bytes.NewReader(files.Quantized), len(files.Quantized))
+	for content := range s.listPastCopies() {
+		base, _ := patch.NewBase(s.buildSchema(), protocol.Hash{}, content)
+		records, _ := base.EncodeRecords(files.Quantized, chain)
+		sizes = append(sizes, patch.SumRecordSizes(records))
+	}
+	if sizes == nil {
+		return []int{len(files.Quantized)}
+	}
+	return sizes
 }
 
 // writePastCopies gives the store of node the past copies before its first start.

@@ -8,6 +8,7 @@ import (
 	"math"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/commands/fleet"
@@ -25,6 +26,8 @@ type merger struct {
 	processes map[string]*ProcessReport
 	// nodeSamples holds all samples of each start of each node.
 	nodeSamples map[processKey][]*UsageEvent
+	// listDownloadSizes caches Scenario.listDownloadSizes.
+	listDownloadSizes func() []int
 }
 
 type processKey struct {
@@ -40,6 +43,8 @@ func newMerger(scenario *Scenario) *merger {
 		usages:      map[processKey]*UsageEvent{},
 		processes:   map[string]*ProcessReport{},
 		nodeSamples: map[processKey][]*UsageEvent{},
+
+		listDownloadSizes: sync.OnceValue(scenario.listDownloadSizes),
 	}
 	if scenario.Catchup.UnitCount > 0 {
 		merger.report.CatchupReport = &CatchupReport{}

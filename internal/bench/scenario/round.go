@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/ciderlane/fedledger/internal/commands/fleet"
-	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -80,7 +79,7 @@ func (m *merger) addUnitEvent(record *roundRecord, event *fleet.Event) {
 		record.delaySeconds = append(record.delaySeconds, measureSeconds(event.SubmitTime.Add(uploadDuration), event.EndTime))
 		record.savedBytes += byteCount
 	}
-	_, downloadSize, _ := aggregate.GetFileSizes(schema)
+	downloadSize := m.listDownloadSizes()[fleetConfig.DrawPastCopyIndex(event.UnitIndex, event.Round, len(m.listDownloadSizes()))]
 	checks, roundDuration := &m.scenario.Checks, round.Deadline.ToTime().Sub(round.OpenTime.ToTime())
 	timeLeft := roundDuration - plan.ComputeSubmitTime(downloadSize, roundDuration)
 	isLate := timeLeft < checks.TimelyMargin.ToDuration() || timeLeft-uploadDuration < checks.SpareTime.ToDuration()

@@ -88,11 +88,7 @@ func (s *simulator) getSharedCopy(ctx context.Context, file client.ModelFile) (*
 func (u *simulatedUnit) downloadCopy(ctx context.Context, file client.ModelFile) error {
 	config, pool := &u.simulator.config, u.simulator.copies
 	if len(pool.pastCopies) > 0 {
-		index, random := 0, newRandom("copy age", config.Seed, u.index, file.Round)
-		for index < len(pool.pastCopies)-1 && random.Float64() >= config.SampleFraction {
-			index++
-		}
-		file.Base = pool.pastCopies[index]
+		file.Base = pool.pastCopies[config.DrawPastCopyIndex(u.index, file.Round, len(pool.pastCopies))]
 	} else if shared, isKept := pool.copies.Peek(u.lastCopy.Hash); isKept && config.KeepsCopies {
 		file.Base = shared
 	}
@@ -101,6 +97,14 @@ func (u *simulatedUnit) downloadCopy(ctx context.Context, file client.ModelFile)
 		u.lastCopy = file
 	}
 	return err
+}
+
+// DrawPastCopyIndex returns which of copyCount past copies a unit holds in round.
+func (c *Config) DrawPastCopyIndex(unitIndex int, round uint64, copyCount int) (index int) {
+	for random := newRandom("copy age", c.Seed, unitIndex, round); index < copyCount-1 && random.Float64() >= c.SampleFraction; {
+		index++
+	}
+	return index
 }
 
 // keepLastCopy brings the last downloaded copy into the pool. After a failure, the unit has no copy.
