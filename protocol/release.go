@@ -134,6 +134,9 @@ type Release struct {
 	ReplacedRound uint64 `json:"replaced_round"`
 	// ReturnedRound is the round that ended with the latest return to Released, or zero.
 	ReturnedRound uint64 `json:"returned_round"`
+	// OverrideRound is the latest round in which operators held a model or released an earlier one. A
+	// unit that missed it must not compare a later release with the model that they withdrew.
+	OverrideRound uint64 `json:"override_round"`
 }
 
 // HasCandidate reports whether a candidate awaits its decision.

@@ -67,15 +67,20 @@ func (s *Scorer) evaluateModel(ctx context.Context, view *client.View, current *
 	if err != nil {
 		return 0, err
 	}
-	// Losses are comparable only under one trainer_config, but a replaced architecture needs its own.
-	if config.Schema.HashWithoutEncodings() == current.Schema.HashWithoutEncodings() {
-		config = current
-	}
 	decoded, err := s.LoadCopy(ctx, client.GetCopyFile(model), &config.Schema)
 	if err != nil {
 		return 0, err
 	}
-	return s.ComputeLoss(ctx, view, current, Request{Model: decoded, Config: config.Parameters.TrainerConfig})
+	return s.ComputeLoss(ctx, view, current, Request{Model: decoded, Config: SelectTrainerConfig(config, current)})
+}
+
+// SelectTrainerConfig returns the trainer_config with which to evaluate or predict with a model of
+// modelConfig. Losses are comparable only under the current one, but a replaced architecture needs its own.
+func SelectTrainerConfig(modelConfig, current *protocol.Config) string {
+	if modelConfig.Schema.HashWithoutEncodings() == current.Schema.HashWithoutEncodings() {
+		return current.Parameters.TrainerConfig
+	}
+	return modelConfig.Parameters.TrainerConfig
 }
 
 // ComputeLoss evaluates the Model and Config of request in the round of view, which has the

@@ -50,6 +50,12 @@ type release struct {
 	IsHeld         bool
 	ReplacedRound  uint64
 	ReturnedRound  uint64
+	OverrideRound  uint64
+}
+
+type releaseAction struct {
+	key    int
+	target *roundModel
 }
 
 type decision struct {
@@ -135,6 +141,9 @@ func (c *checker) checkRelease(history *roundHistory, before, after *state) (ret
 	} else if finished.Outcome == outcomeAggregated && old.Candidate.ScoringRounds > 0 && old.Candidate.DownloadRounds == 0 {
 		expectedDecision = expected.applyScores(history)
 	}
+	if expected.Released.Round < old.Released.Round || expected.IsHeld && (!old.IsHeld || expected.Released != old.Released) {
+		expected.OverrideRound = history.Number
+	}
 	// The schedule of candidates is no promise, so it is taken from the ledger.
 	if expected.Candidate.ScoringRounds == 0 && actual.Candidate.Model == result {
 		expected.Candidate = releaseCandidate{Model: result, ScoringRounds: actual.Candidate.ScoringRounds}
@@ -157,11 +166,18 @@ func (c *checker) checkRelease(history *roundHistory, before, after *state) (ret
 
 func (r *release) applyProposals(history *roundHistory, after *state) {
 	r.Candidate = releaseCandidate{}
-	if target := decodeAction[roundModel](history, actionRollBack); target != nil && target.Round < r.Released.Round {
-		r.Released, r.ReturnedRound = roundModel{Round: target.Round, Model: target.Model, Config: after.Config}, 0
+	rollBackConfig := after.Config
+	if after.Config != history.configHash { // The checker does not track the config between proposals.
+		rollBackConfig = getField[release](after.Extension, stateReleaseKey).Released.Config
 	}
-	if forced := decodeAction[roundModel](history, actionForceRelease); forced != nil {
-		r.Released, r.ReturnedRound = *forced, 0
+	for _, action := range history.releaseActions {
+		switch target := action.target; {
+		case target == nil || history.version == 1:
+		case action.key == actionForceRelease:
+			r.Released, r.ReturnedRound = *target, 0
+		case target.Round < r.Released.Round:
+			r.Released, r.ReturnedRound = roundModel{Round: target.Round, Model: target.Model, Config: rollBackConfig}, 0
+		}
 	}
 	if history.actions[actionReplaceModel] {
 		r.ReplacedRound = after.Round.Number

@@ -20,6 +20,8 @@ type roundHistory struct {
 	actions    map[int]bool // Of the proposals committed during the round.
 	// actionBodies holds the last action of each kind. A replacement removes an earlier rollback.
 	actionBodies map[int][]byte
+	// releaseActions holds the rollbacks and forced releases in order.
+	releaseActions []releaseAction
 
 	certifiedModel *modelHashes
 	cutoffHeight   uint64    // 0 while the round is open.
@@ -127,6 +129,8 @@ func (c *checker) replayEntries(history *roundHistory, current *chainBlock, isCu
 			for action, body := range entry.Proposal.Proposal.Action {
 				if history.actions[action], history.actionBodies[action] = true, body; action == actionReplaceModel {
 					delete(history.actionBodies, actionRollBack)
+				} else if action == actionRollBack || action == actionForceRelease {
+					history.releaseActions = append(history.releaseActions, releaseAction{action, decodeAction[roundModel](history, action)})
 				}
 			}
 		}

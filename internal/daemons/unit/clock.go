@@ -6,6 +6,8 @@ import (
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
+	"github.com/ciderlane/fedledger/protocol"
+	"github.com/ciderlane/fedledger/training"
 )
 
 // trainerSettings holds the parameters that a forecast needs. The state file keeps them for a
@@ -36,9 +38,45 @@ func (d *Daemon) updateLedgerClock(ctx context.Context, view *client.View) {
 	if d.config.Source == nil {
 		return
 	}
-	// A failure leaves the earlier settings in force until the next round.
-	if config, err := d.client.GetConfig(ctx, view.GetState().Config); err == nil {
-		d.state.Trainer = trainerSettings{TimeZone: config.Parameters.TimeZone, Config: config.Parameters.TrainerConfig}
-	}
+	d.updateTrainerSettings(ctx, view)
 	d.ledgerClock.Store(&ledgerClock{settings: d.state.Trainer, blockTime: view.GetWallTime().ToTime(), arrivalTime: time.Now()})
+}
+
+// updateTrainerSettings selects the settings for the installed model. A failure leaves the earlier
+// ones in force until the next round.
+func (d *Daemon) updateTrainerSettings(ctx context.Context, view *client.View) {
+	if current, trainerConfig, err := d.loadTrainerConfig(ctx, view, d.state.Model.Config); err == nil {
+		d.state.Trainer = trainerSettings{TimeZone: current.Parameters.TimeZone, Config: trainerConfig}
+	}
+}
+
+// announceModel passes the settings of a newly installed model to the forecast.
+func (d *Daemon) announceModel(ctx context.Context, view *client.View) {
+	if d.config.Source == nil {
+		return
+	}
+	d.updateTrainerSettings(ctx, view)
+	clock := *d.ledgerClock.Load()
+	clock.settings = d.state.Trainer
+	d.ledgerClock.Store(&clock)
+}
+
+// loadTrainerConfig returns the configuration of view, and the trainer_config for a model whose
+// configuration has modelConfigHash. Zero stands for that of view.
+func (d *Daemon) loadTrainerConfig(ctx context.Context, view *client.View, modelConfigHash protocol.Hash) (*protocol.Config, string, error) {
+	isCurrent := modelConfigHash == view.GetState().Config || modelConfigHash == protocol.Hash{}
+	if !isCurrent && (d.modelConfig == nil || protocol.HashValue(d.modelConfig) != modelConfigHash) {
+		modelConfig, err := d.client.GetConfig(ctx, modelConfigHash)
+		if err != nil {
+			return nil, "", err
+		}
+		d.modelConfig = modelConfig
+	}
+	current, err := d.client.GetConfig(ctx, view.GetState().Config)
+	if err != nil {
+		return nil, "", err
+	} else if isCurrent {
+		return current, current.Parameters.TrainerConfig, nil
+	}
+	return current, training.SelectTrainerConfig(d.modelConfig, current), nil
 }

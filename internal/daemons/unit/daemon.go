@@ -106,6 +106,8 @@ type Daemon struct {
 	downloadDuration, uploadDuration time.Duration
 	// downloadSize is the number of bytes received during downloadDuration.
 	downloadSize int
+	// modelConfig caches the configuration of a model, because the client caches only one.
+	modelConfig *protocol.Config
 	// refusingRegistry is the hash of the unit registry in which this unit is not active.
 	refusingRegistry protocol.Hash
 	// scrubbedRound is the round of the receipt that was verified last.

@@ -8,6 +8,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/internal/ledger/release"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/protocol"
 )
 
 // compareRelease applies release.CompareLocally to the released model, in content. If the losses
@@ -21,10 +22,10 @@ func (d *Daemon) compareRelease(ctx context.Context, view *client.View, content 
 	var releasedLoss, installedLoss float64
 	installed, err := vfs.ReadFile(d.config.FS, d.config.ModelPath)
 	if err == nil {
-		installedLoss, err = d.evaluateFile(ctx, view, installed)
+		installedLoss, err = d.evaluateFile(ctx, view, installed, d.state.Model.Config)
 	}
 	if err == nil {
-		releasedLoss, err = d.evaluateFile(ctx, view, content)
+		releasedLoss, err = d.evaluateFile(ctx, view, content, view.GetReleasedModel().Config)
 	}
 	if err != nil {
 		d.logger.Info("release not compared with the installed model", "cause", err)
@@ -35,8 +36,8 @@ func (d *Daemon) compareRelease(ctx context.Context, view *client.View, content 
 
 // evaluateFile uses the readings that a forecast does. A model can tell exact ones from noisy ones,
 // and be wrong only on them.
-func (d *Daemon) evaluateFile(ctx context.Context, view *client.View, content []byte) (float64, error) {
-	config, err := d.client.GetConfig(ctx, view.GetState().Config)
+func (d *Daemon) evaluateFile(ctx context.Context, view *client.View, content []byte, modelConfigHash protocol.Hash) (float64, error) {
+	config, trainerConfig, err := d.loadTrainerConfig(ctx, view, modelConfigHash)
 	if err != nil {
 		return 0, err
 	}
@@ -44,5 +45,5 @@ func (d *Daemon) evaluateFile(ctx context.Context, view *client.View, content []
 	if err != nil {
 		return 0, err
 	}
-	return d.scorer.ComputeLoss(ctx, view, config, trainer.Request{Model: model, Config: config.Parameters.TrainerConfig, IsLocal: true})
+	return d.scorer.ComputeLoss(ctx, view, config, trainer.Request{Model: model, Config: trainerConfig, IsLocal: true})
 }

@@ -17,6 +17,8 @@ type InstalledModel struct {
 	Source protocol.Hash `json:"source"`
 	// FileHash is the SHA-256 of the file. It is zero in a record of release 0.1.0.
 	FileHash protocol.Hash `json:"file_hash"`
+	// Config is the hash of the model's configuration. It is zero in a record of release 0.1.0.
+	Config protocol.Hash `json:"config,omitzero"`
 	// Round is the round after which this was the model, as in "model get" and Config.PinnedRound.
 	Round    uint64 `json:"round"`
 	IsPinned bool   `json:"pinned"`
@@ -24,6 +26,8 @@ type InstalledModel struct {
 	RefreshTime protocol.Timestamp `json:"refresh_time_ms"`
 	// DeclinedRound is a later released round whose model is worse at this stop, or zero.
 	DeclinedRound uint64 `json:"declined_round,omitzero"`
+	// OverrideRound is that of the last state in which this was the released model.
+	OverrideRound uint64 `json:"override_round,omitzero"`
 	// LossRatio is the result of release.CompareLocally, or zero if no release has been compared.
 	LossRatio float64 `json:"loss_ratio,omitzero"`
 }
@@ -56,7 +60,7 @@ func (d *Daemon) refreshModel(ctx context.Context) error {
 	}
 	// Operators override a unit's own comparison with a hold, or by releasing an earlier round.
 	release := &view.GetState().Release
-	canDecline := isSelected && release.Released.Round > installed.Round && !release.IsHeld
+	canDecline := isSelected && release.Released.Round > installed.Round && release.OverrideRound == installed.OverrideRound
 	if canDecline && installed.DeclinedRound == release.Released.Round || isSelected && hasReleases && !d.waitForInstallSlot(ctx, view) {
 		return nil
 	}
@@ -135,6 +139,7 @@ func (d *Daemon) installModel(ctx context.Context, view *client.View, file clien
 		}
 	}
 	d.recordModel(ctx, view, file, protocol.HashBytes(content), lossRatio)
+	d.announceModel(ctx, view)
 	d.saveState()
 	d.logger.Info("model installed", "round", d.state.Model.Round, "source", file.Hash, "path", d.config.ModelPath)
 	return nil
@@ -152,8 +157,9 @@ func (d *Daemon) recordModel(ctx context.Context, view *client.View, file client
 	interval := d.config.ModelRefreshInterval
 	interval -= rand.N(interval/refreshJitterDivisor + 1)
 	d.state.Model = InstalledModel{
-		Source: file.Hash, FileHash: fileHash, Round: round, IsPinned: d.config.PinnedRound != nil,
+		Source: file.Hash, FileHash: fileHash, Config: file.Config, Round: round, IsPinned: d.config.PinnedRound != nil,
 		RefreshTime: view.Head.Last.Header.Time.Add(protocol.NewMilliseconds(interval)), LossRatio: lossRatio,
+		OverrideRound: view.GetState().Release.OverrideRound,
 	}
 	d.metrics.modelRound.Set(float64(round))
 }

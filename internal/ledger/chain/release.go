@@ -28,7 +28,7 @@ func (b *blockBuilder) advanceRelease(summary *protocol.Summary) {
 		return
 	}
 	state, actions, interval := &next.State.Release, &next.governed.ReleaseActions, next.GetReleaseInterval()
-	previous := state.Released
+	previous, wasHeld := state.Released, state.IsHeld
 	if actions.Hold != nil {
 		state.IsHeld = actions.Hold.IsHeld
 	}
@@ -45,14 +45,17 @@ func (b *blockBuilder) advanceRelease(summary *protocol.Summary) {
 		}
 		summary.Decision = release.FinishRound(state, interval, &finished)
 	}
-	if target := actions.RollBack; target != nil {
-		release.RollBack(state, interval, protocol.RoundModel{Round: target.Round, Model: target.Model, Config: next.Governance.NextConfig})
+	if actions.RollBack != nil {
+		release.RollBack(state)
 	}
 	if actions.Forced != nil {
 		release.Force(state, interval, *actions.Forced)
 	}
 	if state.Released != previous {
 		summary.Released = state.Released
+	}
+	if state.Released.Round < previous.Round || state.IsHeld && (!wasHeld || state.Released != previous) {
+		state.OverrideRound = summary.Round
 	}
 }
 

@@ -78,6 +78,13 @@ func (s *State) rollBackModel(context Context, action *protocol.RollBack) error 
 			action.Round, action.Schema, schemaHash)
 	}
 	s.PendingModel, s.ReleaseActions.RollBack = &action.Model, action
+	releasedRound := context.ReleasedRound
+	if forced := s.ReleaseActions.Forced; forced != nil {
+		releasedRound = forced.Round
+	}
+	if action.Round < releasedRound {
+		s.ReleaseActions.Forced = &protocol.RoundModel{Round: action.Round, Model: action.Model, Config: s.Record.NextConfig}
+	}
 	return nil
 }
 

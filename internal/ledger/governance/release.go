@@ -5,7 +5,8 @@ import "github.com/ciderlane/fedledger/protocol"
 // ReleaseActions holds the proposals of the current round that affect the release rule. Of two
 // proposals of one kind, the later counts.
 type ReleaseActions struct {
-	Hold   *protocol.HoldRelease
+	Hold *protocol.HoldRelease
+	// Forced is also the target of a rollback that discards the released round.
 	Forced *protocol.RoundModel
 	// RollBack is nil if a replacement has followed it.
 	RollBack   *protocol.RollBack

@@ -101,6 +101,10 @@ func (l *snapshotLoader) copyObjects(ctx context.Context, snapshot *ledgerdb.Sna
 	if err != nil {
 		return nil, err
 	}
+	for _, model := range state.Release.ListModels() {
+		// A store needs the config to fetch the model. After a failure, it arrives with the older blocks.
+		_, _ = copyObject(model.Config)
+	}
 	restored, err := chain.Restore(l.sources.options.Network.ID, header, copyObject)
 	return func() error {
 		batch := l.destination.NewBatch()

@@ -88,13 +88,10 @@ func Force(state *protocol.Release, interval uint32, model protocol.RoundModel) 
 	state.ReturnedRound = 0
 }
 
-// RollBack records that training continues from target. If the released model is from one of
-// the discarded rounds, target replaces it.
-func RollBack(state *protocol.Release, interval uint32, target protocol.RoundModel) {
+// RollBack records that training continues from an earlier model. If that discards the released
+// round, the caller also applies Force.
+func RollBack(state *protocol.Release) {
 	state.Candidate, state.Age = protocol.Candidate{}, 0
-	if target.Round < state.Released.Round {
-		Force(state, interval, target)
-	}
 }
 
 // Replace records that training continues from a new model in firstRound.

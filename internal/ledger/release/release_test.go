@@ -68,13 +68,11 @@ func TestReturnNeverCrossesReplacement(t *testing.T) {
 	checkDecisions(t, runRounds(&state, 401, 470, 2), "round 464: 438 against 150, 80 sampled, none")
 }
 
-func TestRollBackWithdrawsOnlyDiscardedRelease(t *testing.T) {
-	for target, expected := range map[uint64]uint64{100: 72, 50: 50} {
-		var state protocol.Release
-		runRounds(&state, 1, 150, 0.9)
-		if RollBack(&state, 72, protocol.RoundModel{Round: target}); state.Released.Round != expected || state.HasCandidate() {
-			t.Errorf("state after a rollback to round %d is %+v, expected released round %d and no candidate", target, state, expected)
-		}
+func TestRollBackDropsTheCandidate(t *testing.T) {
+	var state protocol.Release
+	runRounds(&state, 1, 150, 0.9)
+	if RollBack(&state); state.Released.Round != 72 || state.HasCandidate() {
+		t.Errorf("state after a rollback is %+v, expected released round 72 and no candidate", state)
 	}
 }
 

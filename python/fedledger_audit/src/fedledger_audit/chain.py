@@ -226,10 +226,8 @@ class Chain:
         governor = self.governor
         configured = governor.config.parameters.release_interval
         interval = compute_interval(configured, len(governor.units.active), summary.sampled_count)
-        rule, next_config = ReleaseRule(self.state.release, interval), governor.next_config
-        summary = rule.finish_round(
-            summary, manifest, governor.release_actions, hash_value(next_config)
-        )
+        rule = ReleaseRule(self.state.release, interval)
+        summary = rule.finish_round(summary, manifest, governor.release_actions)
         self.state = replace(self.state, release=rule.state)
         return summary
 

@@ -159,6 +159,10 @@ class Governor:
                 _check_retained_model(number, state, "the rollback round")
                 require_equal(schema, hash_schema(self.next_config.schema), "the rollback schema")
                 self.pending_model, self.release_actions.rollback = model, action
+                release = state.release
+                if release and number < (self.release_actions.forced or release.released).round:
+                    config_hash = hash_value(self.next_config)
+                    self.release_actions.forced = records.RoundModel(number, model, config_hash)
             case records.ReplaceModel(config, model):
                 check_config(config)
                 self.next_config, self.pending_model = config, model

@@ -270,6 +270,7 @@ class Release:
     held: bool
     replaced_round: U64
     returned_round: U64
+    override_round: U64 = 0
 
 
 @dataclass(frozen=True)

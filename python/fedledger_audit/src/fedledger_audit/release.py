@@ -72,10 +72,10 @@ class ReleaseRule:
         self.phase_rounds = max(1, interval // 4)
 
     def finish_round(
-        self, summary: Summary, manifest: Manifest, actions: ReleaseActions, next_config: bytes
+        self, summary: Summary, manifest: Manifest, actions: ReleaseActions
     ) -> Summary:
         """Returns summary with the decision and the newly released model, if any."""
-        previous = self.state.released
+        previous, was_held = self.state.released, self.state.held
         if actions.held is not None:
             self.state = replace(self.state, held=actions.held)
         if not (actions.rollback or actions.forced or actions.is_replaced):
@@ -83,13 +83,14 @@ class ReleaseRule:
             if summary.outcome == "aggregated":
                 summary = replace(summary, decision=self._advance_candidate(manifest))
                 self._nominate_candidate(summary)
-        if target := actions.rollback:
+        if actions.rollback:
             self.state = replace(self.state, candidate=NO_CANDIDATE, age=0)
-            if target.round < previous.round:
-                self._release_model(RoundModel(target.round, target.model, next_config))
         if actions.forced:
             self._release_model(actions.forced)
         released = self.state.released
+        is_newly_held = self.state.held and (not was_held or released != previous)
+        if is_newly_held or released.round < previous.round:
+            self.state = replace(self.state, override_round=summary.round)
         return summary if released == previous else replace(summary, released=released)
 
     def _release_model(self, model: RoundModel) -> None:

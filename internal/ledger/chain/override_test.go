@@ -1,0 +1,60 @@
+package chain_test
+
+import (
+	"testing"
+
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+func (l releaseLedger) rollBackModel(round uint64) {
+	schema := l.Chain.GetSnapshot().Config.Schema.HashWithoutEncodings()
+	l.AppendNext(l.SignProposal(protocol.Action{RollBackModel: &protocol.RollBack{Round: round, Model: testchain.DeriveModel(round), Schema: schema}}))
+}
+
+func TestProposalsReleaseTheSameModelInOneRoundAsInTwo(t *testing.T) {
+	proposals := map[string]func(releaseLedger){
+		"rollback 3":      func(l releaseLedger) { l.rollBackModel(3) },
+		"rollback 5":      func(l releaseLedger) { l.rollBackModel(5) },
+		"force-release 3": func(l releaseLedger) { l.AppendNext(l.signForcedRelease(3)) },
+		"force-release 6": func(l releaseLedger) { l.AppendNext(l.signForcedRelease(6)) },
+		"replace-model":   releaseLedger.replaceModel,
+	}
+	for firstName, commitFirst := range proposals {
+		for secondName, commitSecond := range proposals {
+			var released [2]protocol.RoundModel
+			for index := range released {
+				ledger := newReleaseLedger(t, protocol.Version2)
+				ledger.runUntil(6, 0.9)
+				ledger.requireModels(4, 6)
+				commitFirst(ledger)
+				if index > 0 {
+					ledger.AppendCutoff()
+				}
+				commitSecond(ledger)
+				released[index] = ledger.AppendCutoff().Snapshot.State.Release.Released
+			}
+			if released[0] != released[1] {
+				t.Errorf("%s and %s release round %d in one round, expected round %d", firstName, secondName, released[0].Round, released[1].Round)
+			}
+		}
+	}
+}
+
+func TestOnlyHeldAndEarlierReleasesOverrideTheStops(t *testing.T) {
+	ledger := newReleaseLedger(t, protocol.Version2)
+	requireOverrideRound := func(expected uint64, entries ...protocol.Entry) {
+		t.Helper()
+		ledger.AppendNext(entries...)
+		testutil.RequireEqual(t, "override round", ledger.AppendCutoff().Snapshot.State.Release.OverrideRound, expected)
+	}
+	ledger.runUntil(6, 0.9)
+	requireOverrideRound(0, ledger.signForcedRelease(6))
+	ledger.rollBackModel(3)
+	requireOverrideRound(8)
+	requireOverrideRound(9, ledger.SignProposal(protocol.Action{HoldRelease: &protocol.HoldRelease{IsHeld: true}}))
+	requireOverrideRound(9)
+	requireOverrideRound(11, ledger.signForcedRelease(5))
+	requireOverrideRound(11, ledger.SignProposal(protocol.Action{HoldRelease: &protocol.HoldRelease{}}))
+}
