@@ -26,10 +26,10 @@ var (
 	registryDecodingMode = newDecodingMode(MaxUnitCount)
 )
 
-func newEncodingMode() cbor.EncMode {
+func newEncodingMode() cbor.UserBufferEncMode {
 	options := cbor.CoreDetEncOptions()
 	options.NilContainers = cbor.NilContainerAsEmpty
-	mode, err := options.EncMode()
+	mode, err := options.UserBufferEncMode()
 	if err != nil {
 		panic(err)
 	}

@@ -1,10 +1,13 @@
 package protocol
 
 import (
+	"bytes"
+	"cmp"
 	"reflect"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 )
 
 // A structure gains fields after version 1 through its last field, an embedded extension. The
@@ -16,32 +19,53 @@ import (
 
 const cborEmptyMap = 0xa0
 
-// encodeExtensible encodes structure, which has fewer than 24 fields and ends with extension.
+// encodeExtensible encodes structure, which has a blank field, fewer than 23 others, and extension.
+// It encodes each field once: extensible structures nest, so a second pass would cost 2^depth. The
+// CBOR library's omitzero would keep a zero structure that is encoded as an array.
 func encodeExtensible(structure, extension any) ([]byte, error) {
-	data := Encode(structure)
-	data = data[:len(data)-len(Encode(extension))]
-	if fields := listNonzeroFields(reflect.ValueOf(extension).Elem()); fields != nil {
-		return append(data, Encode(fields)...), nil
+	baseFields, extensionFields := reflect.ValueOf(structure).Elem(), reflect.ValueOf(extension).Elem()
+	buffer := bytes.NewBuffer(make([]byte, 0, baseFields.Type().Size()))
+	buffer.WriteByte(cborArrayType + byte(baseFields.NumField()-2))
+	var err error
+	appendValue := func(value any) { err = cmp.Or(err, encodingMode.MarshalToBuffer(value, buffer)) }
+	for index := 1; index < baseFields.NumField()-1; index++ {
+		appendValue(baseFields.Field(index).Addr().Interface())
 	}
-	data[0]--
-	return data, nil
-}
-
-// listNonzeroFields returns the fields of extension by key. The CBOR library's omitzero would keep a
-// zero structure that is encoded as an array.
-func listNonzeroFields(extension reflect.Value) (fields map[int]any) {
-	for index := range extension.NumField() {
-		value := extension.Field(index)
+	mapOffset := buffer.Len()
+	for _, field := range listExtensionFields(extensionFields.Type()) {
+		value := extensionFields.Field(field.index)
 		if value.IsZero() || value.Kind() == reflect.Slice && value.Len() == 0 {
 			continue
 		}
-		keyText, _, _ := strings.Cut(extension.Type().Field(index).Tag.Get("cbor"), ",")
-		key, _ := strconv.Atoi(keyText) // A test checks the tags.
-		if fields == nil {
-			fields = map[int]any{}
+		if buffer.Len() == mapOffset {
+			buffer.WriteByte(cborEmptyMap)
+			buffer.Bytes()[0]++
 		}
-		fields[key] = value.Addr().Interface()
+		buffer.Bytes()[mapOffset]++
+		appendValue(field.key)
+		appendValue(value.Addr().Interface())
 	}
+	return buffer.Bytes(), err
+}
+
+type extensionField struct{ index, key int }
+
+// extensionLayouts maps a reflect.Type to the result of listExtensionFields.
+var extensionLayouts sync.Map
+
+// listExtensionFields returns the fields of extension, of which there are fewer than 24, by ascending key.
+func listExtensionFields(extension reflect.Type) []extensionField {
+	if cached, isCached := extensionLayouts.Load(extension); isCached {
+		return cached.([]extensionField)
+	}
+	fields := make([]extensionField, extension.NumField())
+	for index := range fields {
+		keyText, _, _ := strings.Cut(extension.Field(index).Tag.Get("cbor"), ",")
+		key, _ := strconv.Atoi(keyText) // A test checks the tags.
+		fields[index] = extensionField{index: index, key: key}
+	}
+	slices.SortFunc(fields, func(a, b extensionField) int { return a.key - b.key })
+	extensionLayouts.Store(extension, fields)
 	return fields
 }
 

@@ -27,6 +27,9 @@ func checkExtensible[T any](t *testing.T) {
 			_, err := protocol.Decode[T](slices.Concat([]byte{data[0] + 1}, data[1:], extension))
 			testchain.RequireCode(t, err, protocol.CodeMalformed)
 		}
+		if count := structure.Field(structure.NumField() - 1).Type.NumField(); count > 23 {
+			t.Errorf("extension has %d fields, but a map head of one byte holds at most 23", count)
+		}
 		tagPattern := regexp.MustCompile(`^cbor:"\d+,keyasint,omitempty,omitzero" json:"\w+,omitzero"`)
 		for field := range structure.Field(structure.NumField() - 1).Type.Fields() {
 			if !tagPattern.MatchString(string(field.Tag)) {
