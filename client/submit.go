@@ -28,18 +28,33 @@ type Update struct {
 	// Blob holds Size bytes, and supports concurrent reads.
 	Blob io.ReaderAt
 	Size int64
+
+	// chain is nil unless SignUpdate has hashed the blob.
+	chain *protocol.SegmentChain
 }
 
 // NewUpdate signs blob as the update of the unit with key in round.
 func NewUpdate(networkID protocol.Hash, key *protocol.PrivateKey, round *protocol.Round, blob []byte, loss float32) *Update {
-	envelope := protocol.Envelope{
-		Round:     round.Number,
-		Unit:      key.GetPublicKey(),
-		BaseModel: round.BaseModel.Model,
-		Blob:      protocol.HashBytes(blob),
-		Loss:      protocol.NewFloat32(loss),
+	envelope := protocol.Envelope{Round: round.Number, Unit: key.GetPublicKey(), BaseModel: round.BaseModel.Model, Loss: protocol.NewFloat32(loss)}
+	update, _ := SignUpdate(networkID, key, envelope, bytes.NewReader(blob), int64(len(blob))) // It fails only with its reader.
+	return update
+}
+
+// SignUpdate signs envelope with the hash of the size bytes of blob. Submit does not hash them again.
+func SignUpdate(networkID protocol.Hash, key *protocol.PrivateKey, envelope protocol.Envelope, blob io.ReaderAt, size int64) (*Update, error) {
+	chain, err := protocol.ComputeSegmentChain(blob, int(size))
+	if err != nil {
+		return nil, fmt.Errorf("read the blob: %w", err)
 	}
-	return &Update{Envelope: protocol.SignEnvelope(networkID, key, envelope), Blob: bytes.NewReader(blob), Size: int64(len(blob))}
+	envelope.Blob = chain.GetHash()
+	return &Update{Envelope: protocol.SignEnvelope(networkID, key, envelope), Blob: blob, Size: size, chain: &chain}, nil
+}
+
+func (u *Update) getSegmentChain() (protocol.SegmentChain, error) {
+	if u.chain != nil && u.chain.GetHash() == u.Envelope.Envelope.Blob && int64(u.chain.GetSize()) == u.Size {
+		return *u.chain, nil
+	}
+	return protocol.ComputeSegmentChain(u.Blob, int(u.Size))
 }
 
 // Submit uploads update, fails over between depots, and returns a verified receipt that extends
@@ -66,7 +81,7 @@ func (c *Client) Submit(ctx context.Context, key *protocol.PrivateKey, update *U
 	if view.GetState().Version > protocol.Version1 {
 		// An uplink is rarely faster than its downlink, so reaching that rate needs no comparison.
 		race, send = flow.NewRace(c.getRaceConfig(cmp.Or(c.uplinkRate.Load(), c.downlinkRate.Load()))), s.sendSegments
-		if s.chain, err = protocol.ComputeSegmentChain(update.Blob, int(update.Size)); err != nil {
+		if s.chain, err = update.getSegmentChain(); err != nil {
 			return nil, fmt.Errorf("%w: read the blob: %w", errStorage, err)
 		}
 	}

@@ -1,7 +1,6 @@
 package fleet
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"io"
 	"math"
@@ -86,13 +85,6 @@ type splitBlob struct {
 }
 
 func (b *splitBlob) getSize() int64 { return int64(len(b.head) + len(b.tail)) }
-
-func (b *splitBlob) computeHash() protocol.Hash {
-	hasher := sha256.New()
-	hasher.Write(b.head)
-	hasher.Write(b.tail)
-	return protocol.Hash(hasher.Sum(nil))
-}
 
 // exceedBound makes the first chunk larger than the bound of its group.
 func (b *splitBlob) exceedBound() {

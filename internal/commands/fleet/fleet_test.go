@@ -162,10 +162,10 @@ func requireDistinctBlobsInBound(t *testing.T, workload Workload) {
 			}
 			data, _ := io.ReadAll(io.NewSectionReader(blob, 0, blob.getSize()))
 			norms, err := update.ComputeSquaredNorms(schema, data)
-			if err != nil || (norms[0] > protocol.MaxSquaredNorm) != (unitIndex == 0) || hashes[blob.computeHash()] || protocol.HashBytes(data) != blob.computeHash() {
+			if err != nil || (norms[0] > protocol.MaxSquaredNorm) != (unitIndex == 0) || hashes[protocol.HashBytes(data)] {
 				t.Fatalf("blob of unit %d with %d elements has squared norms %v and error %v", unitIndex, elementCount, norms, err)
 			}
-			hashes[blob.computeHash()] = true
+			hashes[protocol.HashBytes(data)] = true
 		}
 	}
 }

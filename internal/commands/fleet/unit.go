@@ -250,11 +250,11 @@ func (u *simulatedUnit) prepareUpdate(ctx context.Context, view *client.View, ev
 		blob.exceedBound()
 	}
 	envelope := protocol.Envelope{
-		Round: event.Round, Unit: event.Unit, BaseModel: view.GetRound().BaseModel.Model, Blob: blob.computeHash(), Loss: protocol.NewFloat32(loss),
+		Round: event.Round, Unit: event.Unit, BaseModel: view.GetRound().BaseModel.Model, Loss: protocol.NewFloat32(loss),
 	}
 	if view.GetState().Release.IsScoring() {
 		u.scoreCandidate(ctx, view) // A unit that skips check-ins may have missed the download phase.
 		envelope.Score = u.scorer.GetScore(view)
 	}
-	return &client.Update{Envelope: protocol.SignEnvelope(config.Network.ID, u.key, envelope), Blob: blob, Size: blob.getSize()}, nil
+	return client.SignUpdate(config.Network.ID, u.key, envelope, blob, blob.getSize())
 }
