@@ -34,27 +34,28 @@ func TestCatchUpBesideTwoHostileDepots(t *testing.T) {
 		}).RestrictTo(summariesPrefix), 0b11},
 		"endless summaries": {mockstore.SendEndlessBody(http.StatusOK, 8<<10, 0).RestrictTo(summariesPrefix), 0b11},
 	}
-	network := mockstore.Start(t, mockstore.Options{})
-	clients, logs := map[string]*client.Client{}, map[string]*eventLog{}
-	for name := range tests {
-		logs[name] = &eventLog{}
-		clients[name] = openSyncedClient(t, network, client.Options{Observer: logs[name].recordEvent})
-		clients[name].CloseIdleConnections()
-	}
-	for range missedCount {
-		commitUpdate(t, network, network.UnitKeys[0], 1)
-		network.FinishRounds(1)
-	}
-	for name, test := range tests {
-		c, before := clients[name], clients[name].GetTraffic()
-		setFaults(network.Stores[:2], test.fault)
-		testutil.RequireEqual(t, name+": summary count", requireLatestHead(t, c, network).SummaryCount, missedCount)
-		accused, traffic := logs[name].listAccusedDepots(), c.GetTraffic().Subtract(before)
-		t.Logf("%s: %+v", name, traffic)
-		if accused&^test.expectedAccused != 0 || traffic.SentBytes+traffic.ReceivedBytes > 80_000 {
-			t.Errorf("%s: accused depots are %07b and traffic is %+v, expected at most %07b and 80 KB", name, accused, traffic, test.expectedAccused)
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		clients, logs := map[string]*client.Client{}, map[string]*eventLog{}
+		for name := range tests {
+			logs[name] = &eventLog{}
+			clients[name] = openSyncedClient(t, network, client.Options{Observer: logs[name].recordEvent})
+			clients[name].CloseIdleConnections()
 		}
-	}
+		for range missedCount {
+			commitUpdate(t, network, network.UnitKeys[0], 1)
+			network.FinishRounds(1)
+		}
+		for name, test := range tests {
+			c, before := clients[name], clients[name].GetTraffic()
+			setFaults(network.Stores[:2], test.fault)
+			testutil.RequireEqual(t, name+": summary count", requireLatestHead(t, c, network).SummaryCount, missedCount)
+			accused, traffic := logs[name].listAccusedDepots(), c.GetTraffic().Subtract(before)
+			t.Logf("%s: %+v", name, traffic)
+			if accused&^test.expectedAccused != 0 || traffic.SentBytes+traffic.ReceivedBytes > 80_000 {
+				t.Errorf("%s: accused depots are %07b and traffic is %+v, expected at most %07b and 80 KB", name, accused, traffic, test.expectedAccused)
+			}
+		}
+	})
 }
 
 func TestDroppedIdleConnectionCostsNoFailoverAndNoPenalty(t *testing.T) {
@@ -62,30 +63,31 @@ func TestDroppedIdleConnectionCostsNoFailoverAndNoPenalty(t *testing.T) {
 	for name, resetDelay := range map[string]time.Duration{"silent": time.Hour, "reset": 6 * failoverTimeout} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			network := mockstore.Start(t, mockstore.Options{})
-			network.Modify(func(ledger *testchain.Ledger) {
-				ledger.Append(ledger.Chain.GetSnapshot().State.Round.Deadline.Add(-protocol.NewMilliseconds(timeLeft)))
-			})
-			var events eventLog
-			c := openSyncedClient(t, network, client.Options{FailoverTimeout: failoverTimeout, Observer: events.recordEvent})
-			failureCount := len(events.listEvents(client.EventFailure))
-			var pollCount atomic.Int32
-			hosts := make(chan string, 64)
-			setFaults(network.Stores[:], func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
-				if request.URL.Query().Has(httpapi.QueryAfterRound) {
-					switch hosts <- request.Host; pollCount.Add(1) {
-					case 1:
-						_ = notify.WaitForDuration(request.Context(), resetDelay)
-						panic(http.ErrAbortHandler)
-					case 2:
-						network.FinishRounds(1)
+			mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+				network.Modify(func(ledger *testchain.Ledger) {
+					ledger.Append(ledger.Chain.GetSnapshot().State.Round.Deadline.Add(-protocol.NewMilliseconds(timeLeft)))
+				})
+				var events eventLog
+				c := openSyncedClient(t, network, client.Options{FailoverTimeout: failoverTimeout, Observer: events.recordEvent})
+				failureCount := len(events.listEvents(client.EventFailure))
+				var pollCount atomic.Int32
+				hosts := make(chan string, 64)
+				setFaults(network.Stores[:], func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+					if request.URL.Query().Has(httpapi.QueryAfterRound) {
+						switch hosts <- request.Host; pollCount.Add(1) {
+						case 1:
+							_ = notify.WaitForDuration(request.Context(), resetDelay)
+							panic(http.ErrAbortHandler)
+						case 2:
+							network.FinishRounds(1)
+						}
 					}
-				}
-				honest.ServeHTTP(writer, request)
+					honest.ServeHTTP(writer, request)
+				})
+				testutil.RequireValue(c.WaitForRound(newContext(t), 1))
+				testutil.RequireEqual(t, "store of the second poll", <-hosts, <-hosts)
+				testutil.RequireEqual(t, "failure count", len(events.listEvents(client.EventFailure)), failureCount)
 			})
-			testutil.RequireValue(c.WaitForRound(newContext(t), 1))
-			testutil.RequireEqual(t, "store of the second poll", <-hosts, <-hosts)
-			testutil.RequireEqual(t, "failure count", len(events.listEvents(client.EventFailure)), failureCount)
 		})
 	}
 }
@@ -127,15 +129,16 @@ func TestTwoDepotsCannotWithholdARound(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			network := mockstore.Start(t, mockstore.Options{})
-			network.Modify(func(ledger *testchain.Ledger) { ledger.Append(ledger.Chain.GetSnapshot().State.Round.Deadline - 1) })
-			var events eventLog
-			test.options.Observer = events.recordEvent
-			c := openSyncedClient(t, network, test.options)
-			setFaults(network.Stores[:2], mockstore.NeverRespond())
-			network.FinishRounds(1)
-			testutil.RequireEqual(t, "round", testutil.RequireValue(c.WaitForRound(newContext(t), 1)).View.GetRound().Number, 2)
-			testutil.RequireEqual(t, "wrongly accused depots", events.listAccusedDepots()&^test.expectedAccused, 0)
+			mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+				network.Modify(func(ledger *testchain.Ledger) { ledger.Append(ledger.Chain.GetSnapshot().State.Round.Deadline - 1) })
+				var events eventLog
+				test.options.Observer = events.recordEvent
+				c := openSyncedClient(t, network, test.options)
+				setFaults(network.Stores[:2], mockstore.NeverRespond())
+				network.FinishRounds(1)
+				testutil.RequireEqual(t, "round", testutil.RequireValue(c.WaitForRound(newContext(t), 1)).View.GetRound().Number, 2)
+				testutil.RequireEqual(t, "wrongly accused depots", events.listAccusedDepots()&^test.expectedAccused, 0)
+			})
 		})
 	}
 }

@@ -34,15 +34,16 @@ func TestModelDownloadPassesTwoHostileDepots(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			network := mockstore.Start(t, mockstore.Options{Model: mockstore.NewModel(largeElementCount)})
-			var events eventLog
-			c := openSyncedClient(t, network, client.Options{FailoverTimeout: shortFailoverTimeout, Observer: events.recordEvent})
-			setFaults(network.Stores[:2], fault)
-			file := c.GetView().GetTrainingFile()
-			content, err := c.GetModel(newContext(t), file)
-			testutil.RequireNoError(t, err)
-			testutil.RequireEqual(t, "hash", protocol.HashBytes(content), file.Hash)
-			testutil.RequireEqual(t, "accused honest depots", events.listAccusedDepots()&^0b11, 0)
+			mockstore.RunInVirtualTime(t, mockstore.Options{Model: mockstore.NewModel(largeElementCount)}, func(t *testing.T, network *mockstore.Network) {
+				var events eventLog
+				c := openSyncedClient(t, network, client.Options{FailoverTimeout: shortFailoverTimeout, Observer: events.recordEvent})
+				setFaults(network.Stores[:2], fault)
+				file := c.GetView().GetTrainingFile()
+				content, err := c.GetModel(newContext(t), file)
+				testutil.RequireNoError(t, err)
+				testutil.RequireEqual(t, "hash", protocol.HashBytes(content), file.Hash)
+				testutil.RequireEqual(t, "accused honest depots", events.listAccusedDepots()&^0b11, 0)
+			})
 		})
 	}
 }
@@ -59,40 +60,42 @@ func TestEndlessResponseEndsAtTheSizeOfTheQuantizedModel(t *testing.T) {
 
 func TestDownloadLeavesADepotThatStaysWithinTheBudget(t *testing.T) {
 	// SendSlowly needs about 10 s for this model, and the budget is 30 s.
-	network := mockstore.Start(t, mockstore.Options{Model: mockstore.NewModel(1000)})
-	var events eventLog
-	c := openSyncedClient(t, network, client.Options{FailoverTimeout: shortFailoverTimeout, Observer: func(event client.Event) {
-		if event.Kind == client.EventModel && event.DepotIndex < 2 {
-			t.Errorf("slow depot %d completed the download", event.DepotIndex)
-		}
-		events.recordEvent(event)
-	}})
-	setFaults(network.Stores[:2], mockstore.SendSlowly().RestrictTo("/v1/models/"))
-	_, err := c.GetModel(t.Context(), c.GetView().GetTrainingFile())
-	testutil.RequireNoError(t, err)
-	testutil.RequireEqual(t, "accused depots", events.listAccusedDepots(), 0)
+	mockstore.RunInVirtualTime(t, mockstore.Options{Model: mockstore.NewModel(1000)}, func(t *testing.T, network *mockstore.Network) {
+		var events eventLog
+		c := openSyncedClient(t, network, client.Options{FailoverTimeout: shortFailoverTimeout, Observer: func(event client.Event) {
+			if event.Kind == client.EventModel && event.DepotIndex < 2 {
+				t.Errorf("slow depot %d completed the download", event.DepotIndex)
+			}
+			events.recordEvent(event)
+		}})
+		setFaults(network.Stores[:2], mockstore.SendSlowly().RestrictTo("/v1/models/"))
+		_, err := c.GetModel(t.Context(), c.GetView().GetTrainingFile())
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "accused depots", events.listAccusedDepots(), 0)
+	})
 }
 
 func TestSlowSmallResponseMovesItsDepotToTheEnd(t *testing.T) {
 	t.Parallel()
 	const failoverTimeout = 8 * time.Second
-	network := mockstore.Start(t, mockstore.Options{})
-	c := openSyncedClient(t, network, client.Options{FailoverTimeout: failoverTimeout})
-	var requestCount atomic.Int64
-	network.Stores[0].SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
-		requestCount.Add(1)
-		_ = http.NewResponseController(writer).Flush()
-		time.Sleep(failoverTimeout / 3)
-		honest.ServeHTTP(writer, request)
-	})
-	for range 2 {
-		if _, err := c.GetObject(t.Context(), c.GetView().GetState().Units); err != nil {
-			t.Fatal(err)
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		c := openSyncedClient(t, network, client.Options{FailoverTimeout: failoverTimeout})
+		var requestCount atomic.Int64
+		network.Stores[0].SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+			requestCount.Add(1)
+			_ = http.NewResponseController(writer).Flush()
+			time.Sleep(failoverTimeout / 3)
+			honest.ServeHTTP(writer, request)
+		})
+		for range 2 {
+			if _, err := c.GetObject(t.Context(), c.GetView().GetState().Units); err != nil {
+				t.Fatal(err)
+			}
 		}
-	}
-	if requestCount.Load() != 1 {
-		t.Fatalf("slow depot received %d requests, expected 1", requestCount.Load())
-	}
+		if requestCount.Load() != 1 {
+			t.Fatalf("slow depot received %d requests, expected 1", requestCount.Load())
+		}
+	})
 }
 
 // A tenth of this model covers the partial segment that each of the three interruptions may lose.

@@ -34,6 +34,9 @@ func openClient(t *testing.T, network *mockstore.Network, options client.Options
 	if options.PreferredDepots == nil {
 		options.PreferredDepots = []int{0, 1, 2, 3, 4, 5, 6}
 	}
+	if options.DialContext == nil {
+		options.DialContext = network.DialContext
+	}
 	c, err := client.Open(network.Network, options)
 	testutil.RequireNoError(t, err)
 	t.Cleanup(c.CloseIdleConnections)

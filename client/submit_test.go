@@ -99,21 +99,22 @@ func TestSubmitPassesTwoHostileDepots(t *testing.T) {
 
 func TestFailoverSendsNoBytesToAHolderAndIsRemembered(t *testing.T) {
 	t.Parallel()
-	network := startLargeNetwork(t)
-	c := openSyncedClient(t, network, client.Options{FailoverTimeout: 2 * time.Second})
-	network.Stores[0].SetFault(mockstore.NeverRespond().RestrictTo("/v1/receipts/"))
-	update, _ := newUpdate(network, network.UnitKeys[0], 1)
-	requireSaved(t, c, network.UnitKeys[0], update)
-	testutil.RequireEqual(t, "uploaded bytes", countUploadedBytes(network), update.Size)
+	mockstore.RunInVirtualTime(t, mockstore.Options{Model: mockstore.NewModel(largeElementCount)}, func(t *testing.T, network *mockstore.Network) {
+		c := openSyncedClient(t, network, client.Options{FailoverTimeout: 2 * time.Second})
+		network.Stores[0].SetFault(mockstore.NeverRespond().RestrictTo("/v1/receipts/"))
+		update, _ := newUpdate(network, network.UnitKeys[0], 1)
+		requireSaved(t, c, network.UnitKeys[0], update)
+		testutil.RequireEqual(t, "uploaded bytes", countUploadedBytes(network), update.Size)
 
-	var requestCount atomic.Int64
-	network.Stores[0].SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
-		requestCount.Add(1)
-		honest.ServeHTTP(writer, request)
+		var requestCount atomic.Int64
+		network.Stores[0].SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+			requestCount.Add(1)
+			honest.ServeHTTP(writer, request)
+		})
+		update, _ = newUpdate(network, network.UnitKeys[1], 2)
+		requireSaved(t, c, network.UnitKeys[1], update)
+		testutil.RequireEqual(t, "request count of the slow depot", requestCount.Load(), 0)
 	})
-	update, _ = newUpdate(network, network.UnitKeys[1], 2)
-	requireSaved(t, c, network.UnitKeys[1], update)
-	testutil.RequireEqual(t, "request count of the slow depot", requestCount.Load(), 0)
 }
 
 func TestInterruptedUploadResumesAtTheSameStore(t *testing.T) {
@@ -155,28 +156,29 @@ func TestSubmitOutlastsOverloadOfAllDepots(t *testing.T) {
 
 func TestUploadIsOfferedAgainSoonAfterAnOutageOfAllHonestDepots(t *testing.T) {
 	t.Parallel()
-	network := startLargeNetwork(t)
-	const failoverTimeout = 5 * time.Second
-	c := openSyncedClient(t, network, client.Options{FailoverTimeout: failoverTimeout})
-	// The outage starts after the first upload, which it loses, and ends after five more requests.
-	var requestCount atomic.Int64
-	setFaults(network.Stores[:5], func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
-		switch count := requestCount.Add(1); {
-		case count == 1:
-			mockstore.DiscardUploads()(writer, request, honest)
-		case count > 6:
-			honest.ServeHTTP(writer, request)
-		default:
-			closeConnection(writer)
+	mockstore.RunInVirtualTime(t, mockstore.Options{Model: mockstore.NewModel(largeElementCount)}, func(t *testing.T, network *mockstore.Network) {
+		const failoverTimeout = 5 * time.Second
+		c := openSyncedClient(t, network, client.Options{FailoverTimeout: failoverTimeout})
+		// The outage starts after the first upload, which it loses, and ends after five more requests.
+		var requestCount atomic.Int64
+		setFaults(network.Stores[:5], func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+			switch count := requestCount.Add(1); {
+			case count == 1:
+				mockstore.DiscardUploads()(writer, request, honest)
+			case count > 6:
+				honest.ServeHTTP(writer, request)
+			default:
+				closeConnection(writer)
+			}
+		})
+		setFaults(network.Stores[5:], mockstore.NeverRespond())
+		update, _ := newUpdate(network, network.UnitKeys[0], 1)
+		startTime := time.Now()
+		requireSaved(t, c, network.UnitKeys[0], update)
+		if duration := time.Since(startTime); duration > 2*failoverTimeout {
+			t.Fatalf("Submit took %s, expected at most %s", duration, 2*failoverTimeout)
 		}
 	})
-	setFaults(network.Stores[5:], mockstore.NeverRespond())
-	update, _ := newUpdate(network, network.UnitKeys[0], 1)
-	startTime := time.Now()
-	requireSaved(t, c, network.UnitKeys[0], update)
-	if duration := time.Since(startTime); duration > 2*failoverTimeout {
-		t.Fatalf("Submit took %s, expected at most %s", duration, 2*failoverTimeout)
-	}
 }
 
 // requireSentBytes submits an update, and limits what the client sends beyond its blob.
@@ -191,37 +193,39 @@ func requireSentBytes(t *testing.T, c *client.Client, network *mockstore.Network
 }
 
 func TestDepotThatDropsUploadsGetsFewBytesDuringOverload(t *testing.T) {
-	network := mockstore.Start(t, mockstore.Options{Model: mockstore.NewModel(5 * largeElementCount)})
-	c := openSyncedClient(t, network, client.Options{FailoverTimeout: shortFailoverTimeout})
-	var refusalCount atomic.Int64
-	setFaults(network.Stores[2:], func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
-		if strings.HasPrefix(request.URL.Path, "/v1/uploads/") && refusalCount.Add(1) <= 3*protocol.DepotCount {
-			mockstore.RefuseWith(protocol.CodeOverloaded)(writer, request, honest)
-		} else {
-			honest.ServeHTTP(writer, request)
-		}
+	mockstore.RunInVirtualTime(t, mockstore.Options{Model: mockstore.NewModel(5 * largeElementCount)}, func(t *testing.T, network *mockstore.Network) {
+		c := openSyncedClient(t, network, client.Options{FailoverTimeout: shortFailoverTimeout})
+		var refusalCount atomic.Int64
+		setFaults(network.Stores[2:], func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+			if strings.HasPrefix(request.URL.Path, "/v1/uploads/") && refusalCount.Add(1) <= 3*protocol.DepotCount {
+				mockstore.RefuseWith(protocol.CodeOverloaded)(writer, request, honest)
+			} else {
+				honest.ServeHTTP(writer, request)
+			}
+		})
+		setFaults(network.Stores[:2], mockstore.DiscardUploads())
+		requireSentBytes(t, c, network, 10*protocol.SegmentSize)
 	})
-	setFaults(network.Stores[:2], mockstore.DiscardUploads())
-	requireSentBytes(t, c, network, 10*protocol.SegmentSize)
 }
 
 func TestDepotCannotMakeAUnitRepeatWhatWitnessesHold(t *testing.T) {
-	network := mockstore.Start(t, mockstore.Options{Model: mockstore.NewModel(5 * largeElementCount)})
-	c := openSyncedClient(t, network, client.Options{FailoverTimeout: 2 * time.Second})
-	network.Stores[0].SetFault(mockstore.Fault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
-		body := request.Body
-		request.Body = io.NopCloser(io.LimitReader(body, 20*protocol.SegmentSize))
-		honest.ServeHTTP(interimWriter{writer}, request)
-		_, _ = io.Copy(io.Discard, body)
-	}).RestrictTo("/v1/uploads/"))
-	var discardedSize atomic.Int64
-	network.Stores[1].SetFault(mockstore.Fault(func(writer http.ResponseWriter, request *http.Request, _ http.Handler) {
-		transport.WriteProgress(writer, &httpapi.UploadProgress{})
-		size, _ := io.Copy(io.Discard, request.Body)
-		discardedSize.Add(size)
-	}).RestrictTo("/v1/uploads/"))
-	requireSentBytes(t, c, network, 9*protocol.SegmentSize)
-	testutil.RequireEqual(t, "bytes sent to the depot that claims to have none", discardedSize.Load(), 0)
+	mockstore.RunInVirtualTime(t, mockstore.Options{Model: mockstore.NewModel(5 * largeElementCount)}, func(t *testing.T, network *mockstore.Network) {
+		c := openSyncedClient(t, network, client.Options{FailoverTimeout: 2 * time.Second})
+		network.Stores[0].SetFault(mockstore.Fault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+			body := request.Body
+			request.Body = io.NopCloser(io.LimitReader(body, 20*protocol.SegmentSize))
+			honest.ServeHTTP(interimWriter{writer}, request)
+			_, _ = io.Copy(io.Discard, body)
+		}).RestrictTo("/v1/uploads/"))
+		var discardedSize atomic.Int64
+		network.Stores[1].SetFault(mockstore.Fault(func(writer http.ResponseWriter, request *http.Request, _ http.Handler) {
+			transport.WriteProgress(writer, &httpapi.UploadProgress{})
+			size, _ := io.Copy(io.Discard, request.Body)
+			discardedSize.Add(size)
+		}).RestrictTo("/v1/uploads/"))
+		requireSentBytes(t, c, network, 9*protocol.SegmentSize)
+		testutil.RequireEqual(t, "bytes sent to the depot that claims to have none", discardedSize.Load(), 0)
+	})
 }
 
 // closeConnection differs from http.ErrAbortHandler in that it does not wait for the request body.

@@ -80,15 +80,16 @@ func TestSyncPassesTwoUnhelpfulDepots(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			network := mockstore.Start(t, mockstore.Options{})
-			c := openSyncedClient(t, network, client.Options{FailoverTimeout: shortFailoverTimeout})
-			for _, store := range network.Stores[:2] {
-				if store.SetFault(fault); fault == nil {
-					store.FreezeAt(c.GetView().GetHeight() + 1)
+			mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+				c := openSyncedClient(t, network, client.Options{FailoverTimeout: shortFailoverTimeout})
+				for _, store := range network.Stores[:2] {
+					if store.SetFault(fault); fault == nil {
+						store.FreezeAt(c.GetView().GetHeight() + 1)
+					}
 				}
-			}
-			network.FinishRounds(5)
-			testutil.RequireEqual(t, "compared count", requireLatestHead(t, c, network).ComparedCount, 3)
+				network.FinishRounds(5)
+				testutil.RequireEqual(t, "compared count", requireLatestHead(t, c, network).ComparedCount, 3)
+			})
 		})
 	}
 }
@@ -279,17 +280,18 @@ func TestTwoDepotsCannotHoldWaitForRound(t *testing.T) {
 	for name, fault := range faults {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			network := mockstore.Start(t, mockstore.Options{})
-			network.Modify(func(ledger *testchain.Ledger) { ledger.Append(ledger.Chain.GetSnapshot().State.Round.Deadline - 1) })
-			c := openSyncedClient(t, network, client.Options{FailoverTimeout: shortFailoverTimeout})
-			if oldHead := protocol.Encode(network.GetHead()); fault == nil {
-				fault = mockstore.RewriteBody(func([]byte) []byte { return oldHead })
-			}
-			setFaults(network.Stores[:2], fault)
-			network.FinishRounds(2)
-			result, err := c.WaitForRound(newContext(t), 1)
-			testutil.RequireNoError(t, err)
-			testutil.RequireEqual(t, "round", result.View.GetRound().Number, 3)
+			mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+				network.Modify(func(ledger *testchain.Ledger) { ledger.Append(ledger.Chain.GetSnapshot().State.Round.Deadline - 1) })
+				c := openSyncedClient(t, network, client.Options{FailoverTimeout: shortFailoverTimeout})
+				if oldHead := protocol.Encode(network.GetHead()); fault == nil {
+					fault = mockstore.RewriteBody(func([]byte) []byte { return oldHead })
+				}
+				setFaults(network.Stores[:2], fault)
+				network.FinishRounds(2)
+				result, err := c.WaitForRound(newContext(t), 1)
+				testutil.RequireNoError(t, err)
+				testutil.RequireEqual(t, "round", result.View.GetRound().Number, 3)
+			})
 		})
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"net"
 	"sync"
 	"time"
 
@@ -44,6 +45,10 @@ type Options struct {
 type Network struct {
 	*History
 	Stores [protocol.DepotCount]*Store
+	// DialContext connects to the stores of RunInVirtualTime. It is nil after Start.
+	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
+
+	openListener func() net.Listener
 }
 
 // NewModel returns a model with one tensor of elementCount zeros.
@@ -55,6 +60,10 @@ func NewModel(elementCount int) *tensor.Model {
 
 // Start returns a network in which round 1 is open. It stops when the test ends.
 func Start(scope Scope, options Options) *Network {
+	return startNetwork(scope, options, openLoopbackListener)
+}
+
+func startNetwork(scope Scope, options Options, openListener func() net.Listener) *Network {
 	model := cmp.Or(options.Model, NewModel(300))
 	config := testchain.NewConfig(cmp.Or(options.SampleSize, len(options.Units), 8))
 	config.Schema = *testutil.RequireValue(tensor.InferSchema(model, tensor.SchemaOptions{}))
@@ -65,7 +74,7 @@ func Start(scope Scope, options Options) *Network {
 	fixture := testchain.NewFixture(testchain.Options{
 		Version: options.Version, Config: config, Model: files.Hashes, Retention: options.Retention,
 		Endpoints: func(depotIndex int) protocol.Endpoints {
-			listeners[depotIndex] = openSocket(scope)
+			listeners[depotIndex] = openSocket(scope, openListener())
 			return newEndpoints(listeners[depotIndex].Addr().String())
 		},
 	})
@@ -76,7 +85,7 @@ func Start(scope Scope, options Options) *Network {
 			requireSuccess(fixture.Network.AddSignature(key))
 		}
 	}
-	network := &Network{History: newHistory(fixture, files)}
+	network := &Network{History: newHistory(fixture, files), openListener: openListener}
 	network.AppendEntries()
 	for depotIndex, listener := range listeners {
 		network.Stores[depotIndex] = startStore(scope, network.History, listener, fixture.StoreKeys[depotIndex])
@@ -91,7 +100,7 @@ func (n *Network) ReplaceDepot(scope Scope, depotIndex int, name string, shouldK
 	operatorKey, validatorKey, storeKey := testchain.DeriveKey(name, 0), testchain.DeriveKey(name, 1), testchain.DeriveKey(name, 2)
 	listener := n.Stores[depotIndex].socket
 	if !shouldKeepAddress {
-		listener = openSocket(scope)
+		listener = openSocket(scope, n.openListener())
 	}
 	n.Stores[depotIndex] = startStore(scope, n.History, listener, storeKey)
 	depot := testchain.NewDepot(name, operatorKey, validatorKey, storeKey)

@@ -13,33 +13,54 @@ import (
 type socket struct {
 	net.Listener
 	mutex    sync.Mutex
-	attached *attachment
+	attached *memoryListener
 }
 
-// attachment is the net.Listener of one store on a socket.
-type attachment struct {
-	net.Listener
+// memoryListener accepts the connections that deliverConnection receives.
+type memoryListener struct {
+	address     net.Addr
 	connections chan net.Conn
 	ctx         context.Context
 	cancel      context.CancelFunc
 }
 
-func (a *attachment) Accept() (net.Conn, error) {
+func newMemoryListener(address net.Addr) *memoryListener {
+	l := &memoryListener{address: address, connections: make(chan net.Conn)}
+	l.ctx, l.cancel = context.WithCancel(context.Background())
+	return l
+}
+
+func (l *memoryListener) Addr() net.Addr { return l.address }
+
+func (l *memoryListener) Accept() (net.Conn, error) {
 	select {
-	case connection := <-a.connections:
+	case connection := <-l.connections:
 		return connection, nil
-	case <-a.ctx.Done():
+	case <-l.ctx.Done():
 		return nil, net.ErrClosed
 	}
 }
 
-func (a *attachment) Close() error {
-	a.cancel()
+func (l *memoryListener) Close() error {
+	l.cancel()
 	return nil
 }
 
-func openSocket(scope Scope) *socket {
-	s := &socket{Listener: testutil.RequireValue(new(net.ListenConfig).Listen(context.Background(), "tcp", "127.0.0.1:0"))}
+// deliverConnection waits for Accept. It closes connection if the listener is closed first.
+func (l *memoryListener) deliverConnection(connection net.Conn) {
+	select {
+	case l.connections <- connection:
+	case <-l.ctx.Done():
+		_ = connection.Close()
+	}
+}
+
+func openLoopbackListener() net.Listener {
+	return testutil.RequireValue(new(net.ListenConfig).Listen(context.Background(), "tcp", "127.0.0.1:0"))
+}
+
+func openSocket(scope Scope, listener net.Listener) *socket {
+	s := &socket{Listener: listener}
 	s.attachStore()
 	var group sync.WaitGroup
 	group.Go(s.forwardConnections)
@@ -52,14 +73,13 @@ func openSocket(scope Scope) *socket {
 }
 
 // attachStore replaces the listener that receives the connections.
-func (s *socket) attachStore() *attachment {
+func (s *socket) attachStore() *memoryListener {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.attached != nil {
 		s.attached.cancel()
 	}
-	s.attached = &attachment{Listener: s.Listener, connections: make(chan net.Conn)}
-	s.attached.ctx, s.attached.cancel = context.WithCancel(context.Background())
+	s.attached = newMemoryListener(s.Addr())
 	return s.attached
 }
 
@@ -68,10 +88,6 @@ func (s *socket) forwardConnections() {
 		s.mutex.Lock()
 		attached := s.attached
 		s.mutex.Unlock()
-		select {
-		case attached.connections <- connection:
-		case <-attached.ctx.Done():
-			_ = connection.Close()
-		}
+		attached.deliverConnection(connection)
 	}
 }
