@@ -109,8 +109,8 @@ func TestPublishedLossHasAPermanentSecretFactor(t *testing.T) {
 		data, err := vfs.ReadFile(u.fs, u.readStatus().LastReceiptPath)
 		testutil.RequireNoError(t, err)
 		testutil.RequireNoError(t, json.Unmarshal(data, &receipt))
-		if actual := receipt.Certificate.Envelope.Envelope.Loss.ToFloat(); actual != expected || math.Abs(float64(actual-1)) < 0.01 {
-			t.Errorf("round %d publishes the loss 1 as %v, expected %v", round, actual, expected)
+		if actual := receipt.Certificate.Envelope.Envelope.Loss.ToFloat(); actual == expected || math.Abs(float64(actual/expected-1)) > 0.2 || math.Abs(float64(actual-1)) < 0.01 {
+			t.Errorf("round %d publishes the loss 1 as %v, expected a small perturbation of %v", round, actual, expected)
 		}
 		u.network.FinishRounds(1)
 	}

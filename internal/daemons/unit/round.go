@@ -154,7 +154,8 @@ func (d *Daemon) trainUpdate(ctx context.Context, view *client.View, config *pro
 		return nil, fmt.Errorf("%w: %w", errTrainer, err)
 	}
 	if d.config.Source != nil {
-		result.Loss = sensor.DeriveNoiseKey(d.config.Key).MaskLoss(result.Loss)
+		key := sensor.DeriveNoiseKey(d.config.Key)
+		result.Loss = key.PerturbLoss(key.MaskLoss(result.Loss), round)
 	}
 	debug.FreeOSMemory()
 	blob, err := training.EncodeUpdate(config, base, result.Model, round, d.GetPublicKey())

@@ -17,6 +17,9 @@ const NoiseScale = math.Ln2 / 4
 // lossNoiseScale is the scale of the Laplace noise on the logarithm of a published loss.
 const lossNoiseScale = 2
 
+// fullLossNoiseSampleSize is the sample size from which each round adds noise of that scale too.
+const fullLossNoiseSampleSize = 2000
+
 // NoiseKey is the secret from which the noise of a unit derives.
 type NoiseKey [sha256.Size]byte
 
@@ -50,8 +53,18 @@ func (k NoiseKey) drawLaplace(label []byte) float64 {
 // stop. The factor is permanent, so rounds do not average it out, and trends remain. Its median
 // over the units is 1.
 func (k NoiseKey) MaskLoss(loss float32) float32 {
-	masked := float64(loss) * math.Exp(lossNoiseScale*k.drawLaplace([]byte("loss")))
-	return float32(min(max(masked, -math.MaxFloat32), math.MaxFloat32))
+	return scaleLoss(loss, lossNoiseScale*k.drawLaplace([]byte("loss")))
+}
+
+// PerturbLoss multiplies a masked loss by a new secret factor in each round, because the ratio of
+// two losses also tells the volume. The factor varies the more, the more units share the median.
+func (k NoiseKey) PerturbLoss(loss float32, round *protocol.Round) float32 {
+	scale := lossNoiseScale * min(1, float64(round.SampledCount)/fullLossNoiseSampleSize)
+	return scaleLoss(loss, scale*k.drawLaplace(binary.BigEndian.AppendUint64([]byte("round loss"), round.Number)))
+}
+
+func scaleLoss(loss float32, logFactor float64) float32 {
+	return float32(min(max(float64(loss)*math.Exp(logFactor), -math.MaxFloat32), math.MaxFloat32))
 }
 
 // AddNoise returns a copy of s with the noise of key in each hour. Equal arguments give equal
