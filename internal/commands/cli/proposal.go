@@ -22,6 +22,8 @@ type proposalFile struct {
 	protocol.SignedProposal
 	// Overwrites is the result of hashOverwrittenValue when the proposal was created.
 	Overwrites protocol.Hash `json:"overwrites,omitzero"`
+	// RoundPeriod is the period with which a duration was converted to rounds, or zero.
+	RoundPeriod protocol.Milliseconds `json:"round_period_ms,omitzero"`
 	// Readiness is set only in the output of a command.
 	Readiness *readinessOutput `json:"fleet_readiness,omitzero"`
 }
@@ -64,7 +66,7 @@ func mergeProposalFiles(paths []string, network *protocol.Network) (*proposalFil
 			return nil, err
 		}
 		if merged == nil {
-			merged = &proposalFile{NetworkID: network.ID, Overwrites: file.Overwrites, SignedProposal: protocol.SignedProposal{Proposal: file.Proposal}}
+			merged = &proposalFile{NetworkID: network.ID, Overwrites: file.Overwrites, RoundPeriod: file.RoundPeriod, SignedProposal: protocol.SignedProposal{Proposal: file.Proposal}}
 		} else if protocol.HashValue(&file.Proposal) != protocol.HashValue(&merged.Proposal) {
 			return nil, fmt.Errorf("%s and %s hold different proposals", paths[0], path)
 		}

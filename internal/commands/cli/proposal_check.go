@@ -36,6 +36,9 @@ func (l *governedLedger) checkProposal(ctx context.Context, file *proposalFile) 
 	if file.Overwrites != (protocol.Hash{}) && file.Overwrites != l.hashOverwrittenValue(&file.Proposal) {
 		return errors.New("the proposal would undo a change that was committed after it was created; create it again")
 	}
+	if period := l.state.Next.Config.Parameters.RoundPeriod; file.RoundPeriod != 0 && file.RoundPeriod != period {
+		return fmt.Errorf("the proposal counts rounds of %s, but the round period is now %s; create it again", file.RoundPeriod.ToDuration(), period.ToDuration())
+	}
 	if action.IsChangingConfig() {
 		return checkTrainable(next.Next.Config, l.state.Next.Config, len(next.Next.Units.Active))
 	}

@@ -59,3 +59,17 @@ func TestProposalThatWouldUndoAnEarlierOneIsRefused(t *testing.T) {
 		fixture.runReader(t, exitFailure, "would undo a change", "proposal", "show", "second.json")
 	}
 }
+
+func TestRetentionDurationIsRefusedAfterThePeriodChanges(t *testing.T) {
+	fixture := serveVersion(t, protocol.Version2)
+	for _, arguments := range []string{
+		"parameters --round-period 1s --output period.json",
+		"retention --retain-blobs 7d --retain-models forever --sequence 2 --output duration.json",
+		"retention --retain-blobs 100 --retain-models forever --sequence 2 --output count.json",
+	} {
+		fixture.runReader(t, exitSuccess, "", strings.Fields("proposal create "+arguments)...)
+	}
+	fixture.AppendNext(fixture.SignProposal(testutil.RequireValue(readProposalFile("period.json", fixture.Network)).Proposal.Action))
+	fixture.runReader(t, exitFailure, "the round period is now 1s", "proposal", "show", "duration.json")
+	fixture.runReader(t, exitSuccess, "100 rounds", "proposal", "show", "count.json")
+}

@@ -62,7 +62,7 @@ func newActionCommand(use, short string, argumentCount int, buildAction actionBu
 			return err
 		}
 		proposal.SetBase(ledger.state.Next.Config)
-		file.Overwrites = ledger.hashOverwrittenValue(proposal)
+		file.Overwrites, file.RoundPeriod = ledger.hashOverwrittenValue(proposal), ledger.assumedPeriod
 		if sequence == 0 {
 			if proposal.Sequence, err = ledger.state.Record.GetNextSequence(&proposal.Action); err != nil {
 				return err

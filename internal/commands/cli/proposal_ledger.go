@@ -24,6 +24,8 @@ type governedLedger struct {
 	// state lacks the pending changes of units and depots, which only the blocks of the
 	// current round reveal. Stores and validators check a proposal against those too.
 	state *governance.State
+	// assumedPeriod is set by an actionBuilder whose action is right only with that round period.
+	assumedPeriod protocol.Milliseconds
 }
 
 func openGovernedLedger(command *cobra.Command, reader *readerFlags) (*governedLedger, error) {

@@ -78,7 +78,11 @@ func newRetentionActionCommand() *cobra.Command {
 	var flags retentionFlags
 	command := newActionCommand("retention", "Set how long updates and models are kept", 0,
 		func(_ *cobra.Command, _ []string, ledger *governedLedger) (protocol.Action, error) {
-			return protocol.Action{SetRetention: new(flags.buildRetention(ledger.state.Next.Config.Parameters.RoundPeriod))}, nil
+			period := ledger.state.Next.Config.Parameters.RoundPeriod
+			if flags.blobs.duration > 0 || flags.models.duration > 0 {
+				ledger.assumedPeriod = period
+			}
+			return protocol.Action{SetRetention: new(flags.buildRetention(period))}, nil
 		})
 	flags.register(command.Flags())
 	markRequired(command, "retain-blobs", "retain-models")
