@@ -22,12 +22,12 @@ import (
 const childVariable = "FEDLEDGER_BENCH_TEST_CHILD"
 
 // testScenario requires no speed: a slow machine may save few updates.
-const testScenario = `
-rounds = { count = 2, period_seconds = 2.5, sample_size = 20, min_updates = 2, retention = 0 }
+var testScenario = fmt.Sprintf(`
+rounds = { count = 2, period_seconds = %v, sample_size = 20, min_updates = 2, retention = 0 }
 model = { parameters = 5000 }
 fleet = { units = 30, processes = 2, out_of_bound_units = 3, dropout = { mid_upload = 0.2 } }
 checks = { min_saved_fraction = 0.01, allow_void_rounds = true }
-`
+`, testutil.ScalePeriod(2500*time.Millisecond).Seconds())
 
 func TestMain(m *testing.M) {
 	if os.Getenv(childVariable) != "" {

@@ -5,6 +5,7 @@ package testutil
 import (
 	"context"
 	"reflect"
+	"runtime"
 	"sync"
 	"testing"
 	"time"
@@ -57,4 +58,13 @@ func WaitUntil(t testing.TB, description string, isSatisfied func() bool) {
 			t.Fatalf("timed out waiting until %s", description)
 		}
 	}
+}
+
+// ScalePeriod doubles period on a machine with at most four cores. It is for a test that needs
+// an update within a fixed number of rounds, because the 14 daemons of a network share those cores.
+func ScalePeriod(period time.Duration) time.Duration {
+	if runtime.GOMAXPROCS(0) <= 4 {
+		return 2 * period
+	}
+	return period
 }
