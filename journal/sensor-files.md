@@ -15,7 +15,7 @@
 
 `evaluate` replaced a missing lag with the daily mean, which made `previous_week` look far worse than it is. Scoring each predictor on its own hours would compare different hours, so all are scored on their intersection.
 
-Not handled: cumulative counters, timestamps that mark the end of an interval, files with a column per hour, and files with a row per passenger and no count.
+Not handled: files with a column per hour, and files with a row per passenger and no count.
 
 ## Findings of an independent trial
 
@@ -23,4 +23,17 @@ Eleven new files found two wrong results. Rows per trip with only a date and an 
 gave 30, because equal rows counted once. Adding all rows would double an export that overlaps the
 previous one, so the file decides: if rows that differ only in the count are frequent, no column
 identifies a row, and equal rows add up too. A turnstile's running total was summed as a flow, and is
-now refused. A total that resets every day looks like a daily profile, and is not detected.
+now refused.
+
+## Running totals and end labels
+
+A counter with a daily reset has nearly all its decreases at one time of day, and a real profile does not. That test
+flagged no prefix of any of the 675 Montevideo stops. Written as daily counters, it detected 647 of them after a month (the others had at
+most 4 passengers), and 559 after a week. Its first version refused test files that count 10, 11, 12 and have a gap.
+
+Converting a detected counter silently was rejected: its row for 07:00 may or may not include that hour, and nothing in
+the file tells which. The same holds for end labels, so only a column's name decides them, and signs in the rows cause a message.
+A live file ends at midnight once a day, so that sign lapses once the unit has seen it end at another time.
+
+Seventeen further files found four kinds of wrong results, all fixed: subtotal rows doubled each hour, sums of two hours passed for one,
+an end label two seconds late moved to the next hour, and a day's last row, labelled 00:00 of the same date, moved a day back.

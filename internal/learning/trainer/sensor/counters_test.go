@@ -64,7 +64,7 @@ func TestEndLabelsAndRunningTotalsGiveTheHourlyCounts(t *testing.T) {
 		{export{header: "Hour Ending,boardings", hasEndLabels: true, hasHour24: true}, "", Options{}, 0},
 		{export{header: "Timestamp (end of interval),boardings", hasEndLabels: true}, "", Options{}, 0},
 		{export{header: header, hasEndLabels: true}, "after midnight to midnight; set --interval-label", Options{IntervalLabel: labelEnd}, 0},
-		{export{header: header, hasEndLabels: true, hasHour24: true}, "none for 00:00; set --interval-label", Options{IntervalLabel: labelEnd}, 0},
+		{export{header: header, hasEndLabels: true, hasHour24: true}, "none starts with one; set --interval-label", Options{IntervalLabel: labelEnd}, 0},
 		{export{header: "timestamp,count", hasEndLabels: true, isTotal: true}, "running total", increaseToEnd, 1},
 		{export{header: "timestamp,count", isTotal: true, isResetEachDay: true}, "running total", Options{Aggregation: AggregationIncrease, IntervalLabel: labelStart}, 0},
 		{export{header: header, hasEndLabels: true, isTotal: true, isResetEachDay: true}, "running total", increaseToEnd, 0},
@@ -149,5 +149,23 @@ func TestRunningTotalsOfRegularPatterns(t *testing.T) {
 		}
 		series.Counts[30] = gap
 		testutil.RequireEqual(t, name, isRunningTotal(series, AggregationMean), testCase.expected)
+	}
+}
+
+func TestLateEndLabelsAndMidnightOfTheSameDate(t *testing.T) {
+	checkFile(t, "date,end_time,ons\n2026-01-05,23:00:02,1\n2026-01-05,00:00,2\n2026-01-06,00:59:59,3\n", "2026-01-05 22:00,1 | 2026-01-05 23:00,2 | 2026-01-06 00:00,3")
+}
+
+func TestSubtotalCountsOnlyWithoutItsRows(t *testing.T) {
+	checkFile(t, "time,fare,ons\n2026-01-05 07:00,Adult,4\n2026-01-05 07:00,Child,1\n2026-01-05 07:00,Total,5\n2026-01-05 08:00,Total,7\n", "2026-01-05 07:00,5 | 2026-01-05 08:00,7")
+}
+
+func TestSumsOfSeveralHoursAreRefused(t *testing.T) {
+	file := "timestamp,entries\n"
+	for hour := 3; hour < exportHourCount; hour += 4 {
+		file += fmt.Sprintf("%s,%d\n", newClock(hour, "").Now.Format(time.DateTime), getQuarterCount(hour))
+	}
+	if _, _, err := Read(strings.NewReader(file), Options{}); !strings.Contains(fmt.Sprint(err), "rows are 4 hours apart") {
+		t.Errorf("error is %v, expected the distance of the rows", err)
 	}
 }

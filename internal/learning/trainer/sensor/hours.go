@@ -66,13 +66,19 @@ func (r *rowReader) buildSeries(hours []int64, aggregation string, isAddingDupli
 	series := &Series{StartHour: startHour, Counts: slices.Repeat([]float32{gap}, int(endHour-startHour)), Zone: newZone(r.resolver.location, startHour, endHour)}
 	for _, hour := range hours {
 		total := r.hours[hour]
-		if series.Counts[hour-startHour] = float32(total.total); aggregation == AggregationMean {
-			series.Counts[hour-startHour] = float32(total.total / float64(total.rowCount))
-		} else if aggregation == AggregationIncrease {
-			series.Counts[hour-startHour] = float32(total.counter.increase)
-		} else if isAddingDuplicates {
-			series.Counts[hour-startHour] = float32(total.total + total.duplicates.total)
+		count := total.total
+		if total.hasDetailRows {
+			count = max(0, count-total.subtotal)
 		}
+		switch {
+		case aggregation == AggregationMean:
+			count = total.total / float64(total.rowCount)
+		case aggregation == AggregationIncrease:
+			count = total.counter.increase
+		case isAddingDuplicates:
+			count += total.duplicates.total
+		}
+		series.Counts[hour-startHour] = float32(count)
 		if r.resolver.location == nil && r.instantCount > r.localTimeCount {
 			series.Zone = series.Zone.appendOffset(hour, total.offsetSeconds)
 		}
@@ -103,7 +109,7 @@ func (r *rowReader) checkRows(skipped *skipCounts) error {
 	}
 }
 
-// checkSeries refuses daily totals, running totals, and instants whose local time is unknown.
+// checkSeries refuses totals of a day or of several hours, running totals, and instants whose local time is unknown.
 func (r *rowReader) checkSeries(data *hourlyData) error {
 	series := data.series
 	hasOffset := func(offsetSeconds int32) bool {
@@ -125,6 +131,11 @@ func (r *rowReader) checkSeries(data *hourlyData) error {
 	}
 	if hoursOfDay == 1 && len(series.Counts) > 2 {
 		return errors.New("no timestamp has a time of day; the file needs a reading for each hour, or name its column of hours with " + formatSetting("time_column"))
+	}
+	// The hours of the day are evenly spaced if a rotation by their distance changes nothing.
+	if distance := HoursPerDay / max(1, bits.OnesCount32(hoursOfDay)); r.options.Aggregation == "" && r.aggregation == AggregationSum && data.hasOneRowPerHour &&
+		distance > 1 && series.CountReadings() >= HoursPerDay && (hoursOfDay<<distance|hoursOfDay>>(HoursPerDay-distance))%(1<<HoursPerDay) == hoursOfDay {
+		return fmt.Errorf("rows are %d hours apart, so each may count several hours; write a row for each hour, or set %s to sum if each counts one", distance, formatSetting("aggregation"))
 	}
 	return nil
 }

@@ -24,6 +24,8 @@ type intervalLabel struct {
 	hasDayStart, hasDayEnd, hasFirstHour, hasServiceDayTime bool
 	// hasEndedDuringDay tells that a growing file does not consist of whole days.
 	hasEndedDuringDay bool
+	// previousSeconds is the local time of the latest row that is not at midnight.
+	previousSeconds int64
 }
 
 // chooseIntervalLabel returns the label that the header names, or "".
@@ -41,13 +43,23 @@ func chooseIntervalLabel(table *csvtable.Table) string {
 // getCountedTime returns a time inside the interval that written labels.
 func (l *intervalLabel) getCountedTime(written zonedTime) zonedTime {
 	if l.name == labelEnd {
-		written.localSeconds--
+		written.localSeconds -= maxEndDelaySeconds
 	}
 	return written
 }
 
-func (l *intervalLabel) addTimestamp(written timestamp) {
-	switch second := written.localSeconds % secondsPerDay; {
+// addTimestamp records the time of day of written. With labelEnd, it moves a 00:00 that follows the
+// last hour of its own date to the next date.
+func (l *intervalLabel) addTimestamp(written *timestamp) {
+	second := written.localSeconds % secondsPerDay
+	if second != 0 {
+		l.previousSeconds = written.localSeconds
+	}
+	switch {
+	case second == 0 && !l.hasDayStart && (l.previousSeconds-written.localSeconds)/secondsPerHour == HoursPerDay-1:
+		if l.hasDayEnd = true; l.name == labelEnd {
+			written.localSeconds += secondsPerDay
+		}
 	case written.isAfterMidnight && second == 0:
 		l.hasDayEnd = true
 	case written.isAfterMidnight:
@@ -71,7 +83,7 @@ func (l *intervalLabel) checkAmbiguity(filter *hourFilter, aggregation string) e
 	case aggregation == AggregationIncrease:
 		cause = "a running total may include the interval after its timestamp"
 	case l.hasDayEnd && l.hasFirstHour && !l.hasDayStart && !l.hasServiceDayTime:
-		cause = "days have a row for 24:00 but none for 00:00"
+		cause = "days end with a row for midnight, and none starts with one"
 	case !l.hasEndedDuringDay && len(filter.hours) >= HoursPerDay &&
 		60*filter.getHourOfDay(firstHour)+bits.TrailingZeros64(filter.totals[firstHour].minutes) == 60/bits.OnesCount64(filter.totals[filter.hours[1]].minutes):
 		cause = "the rows run from one interval after midnight to midnight"

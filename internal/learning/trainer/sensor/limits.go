@@ -23,6 +23,8 @@ const (
 	// Unless the options declare it, it also needs minCounterIncreases or minCounterResets, and
 	// minCounterHours above zero for each decrease.
 	minCounterIncreases, minCounterResets, minCounterHours = 20, 3, 6
+	// maxEndDelaySeconds is the time after the end of an interval by which a logger writes its timestamp.
+	maxEndDelaySeconds = 30
 	// maxClusterGapHours is the longest gap inside a cluster of hours.
 	maxClusterGapHours = 2 * HoursPerDay
 	// minStrayDistanceHours is the distance from all other readings at which less than a day of

@@ -21,6 +21,10 @@ const unsetClockYear = 1970
 // hourTotal accumulates the rows of one hour.
 type hourTotal struct {
 	total, firstCount float64
+	// subtotal is the part of total from rows with a category such as "Total". It repeats the other
+	// rows if hasDetailRows.
+	subtotal      float64
+	hasDetailRows bool
 	// minutes has a bit for each minute with a reading.
 	minutes uint64
 	// stopHash identifies the stop of the first row that names one.
@@ -120,6 +124,11 @@ func (r *rowReader) isLabel(row *csvtable.Row) bool {
 		(r.rowCount == 0 && !strings.ContainsAny(row.Fields[countColumn], digits) || strings.Contains(strings.ToLower(text), "total"))
 }
 
+func isSubtotalLabel(field string) bool {
+	field = strings.TrimSpace(field)
+	return strings.EqualFold(field, "total") || strings.EqualFold(field, "subtotal") || strings.EqualFold(field, "grand total")
+}
+
 // normalizeField returns text in lower case and in narrow characters, with single spaces.
 func normalizeField(text string) string {
 	if strings.Contains(text, "  ") || strings.ContainsFunc(text, func(character rune) bool { return character < ' ' || character > '~' }) {
@@ -129,9 +138,9 @@ func normalizeField(text string) string {
 }
 
 func (r *rowReader) addRow(row *csvtable.Row) cause {
-	identity := maphash.String(r.hashSeed, row.Fields[stopColumn])
+	identity, isSubtotal := maphash.String(r.hashSeed, row.Fields[stopColumn]), isSubtotalLabel(row.Fields[stopColumn])
 	for index, field := range row.ListOtherFields() {
-		identity = r.extendHash(identity+uint64(index), field)
+		identity, isSubtotal = r.extendHash(identity+uint64(index), field), isSubtotal || isSubtotalLabel(field)
 	}
 	rowTime, reason := r.parseRowTime(row, identity)
 	countText := normalizeField(row.Fields[countColumn])
@@ -162,9 +171,14 @@ func (r *rowReader) addRow(row *csvtable.Row) cause {
 	second := int32(rowTime.localSeconds % secondsPerHour)
 	hour.counter.addReading(second, count)
 	if r.label.name == labelEnd {
-		second = (second + 1) % secondsPerHour // A fixed interval is recognized by the written minutes.
+		second = (second + maxEndDelaySeconds) % secondsPerHour // A fixed interval is recognized by the written minutes.
 	}
 	hour.addReading(row.Line, second, count)
+	if isSubtotal {
+		hour.subtotal += count
+	} else {
+		hour.hasDetailRows = true
+	}
 	return noCause
 }
 
@@ -192,7 +206,7 @@ func (r *rowReader) parseRowTime(row *csvtable.Row, identity uint64) (zonedTime,
 	default:
 		r.localTimeCount++
 	}
-	r.label.addTimestamp(written.value)
+	r.label.addTimestamp(&written.value)
 	if r.resolver.location != nil {
 		if resolved, isValid := r.resolver.resolveTimestamp(written.value, identity); isValid {
 			return r.label.getCountedTime(resolved), noCause
