@@ -1,0 +1,27 @@
+//go:build external
+
+package e2e
+
+import (
+	"testing"
+
+	"github.com/ciderlane/fedledger/internal/commands/devnet"
+)
+
+func TestExternalVoidRoundsExpireWithoutAggregatedRounds(t *testing.T) {
+	usePythonAuditor(t)
+	runInBothVersions(t, func(t *testing.T, n *operatedNetwork) {
+		n.waitForNewRound()
+		n.applyProposal("retention --retain-blobs 2 --retain-models 2")
+		aggregated := n.aggregateRound()
+		void, _ := n.saveUpdates(n.unitKeys[:1])
+		for range 3 {
+			n.waitForNewRound()
+		}
+		n.requireFailure(4, "expired", "audit --round %d", void.Number)
+		n.requireBothAudits(aggregated, aggregated)
+		n.runCommand("archive --output archive")
+		n.runCommand("audit --archive archive")
+		runProgram(t, "python3", "-m", "fedledger_audit", "--genesis", devnet.GenesisFileName, "--archive", "archive")
+	})
+}
