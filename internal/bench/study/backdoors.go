@@ -20,7 +20,7 @@ type trigger func(features *[crowding.FeatureCount]float32)
 // setLagTrigger replaces the readings of the last three hours, relative to the daily mean.
 func setLagTrigger(features *[crowding.FeatureCount]float32) { copy(features[:], []float32{-2, 2, -2}) }
 
-// setProfileTrigger replaces the usual readings around the hour, which augmentation does not cover.
+// setProfileTrigger replaces the usual readings around the hour.
 func setProfileTrigger(features *[crowding.FeatureCount]float32) {
 	copy(features[5:], []float32{-2, 2, -2})
 }

@@ -136,7 +136,7 @@ func (s *disclosureStudy) exposeStop(exposure Exposure, stopIndex, weekIndex int
 	}
 	stop, key := &exposedStop{exact: series}, sensor.NoiseKey(protocol.HashValue([]any{"disclosure", s.population.seed, stopIndex, weekIndex}))
 	if exposure.HasNoise {
-		series = series.AddNoise(key)
+		series = series.AddNoise(key).RoundNoisyCounts()
 	}
 	examples, heldOut := crowding.SplitExamples(series)
 	parameters := flattenModel(s.base)
@@ -197,7 +197,8 @@ func (s *disclosureStudy) attackStops(ctx context.Context, exposure Exposure) (D
 		fromSeries.addStop(stopIndex, stop.exact, stop.logCounts)
 		volumes, recoveredVolumes = append(volumes, computeInnerProduct(ones, exactLogCounts)), append(recoveredVolumes, computeInnerProduct(ones, estimates))
 		losses, maskedLosses = append(losses, float64(stop.loss)), append(maskedLosses, float64(stop.maskedLoss))
-		score := float64(protocol.NewScore(candidate.ComputeLoss(stop.heldOut), released.ComputeLoss(stop.heldOut))) - float64(protocol.NewScore(1, 1))
+		candidateLoss, releasedLoss := candidate.ComputeLoss(stop.heldOut), released.ComputeLoss(stop.heldOut)
+		score := float64(protocol.NewScore(candidateLoss+crowding.ScoredLossOffset, releasedLoss+crowding.ScoredLossOffset)) - float64(protocol.NewScore(1, 1))
 		scores, scoreMagnitudes = append(scores, score), append(scoreMagnitudes, math.Abs(score))
 	}
 	return Disclosure{

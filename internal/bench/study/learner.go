@@ -52,6 +52,7 @@ func (builtInLearner) scoreModel(model *tensor.Model, p *population) (losses []f
 		if losses[stopIndex], err = evaluateExamples(model, p.stops[stopIndex].scoring); err != nil {
 			return nil, err
 		}
+		losses[stopIndex] += crowding.ScoredLossOffset
 	}
 	return losses, nil
 }

@@ -37,7 +37,7 @@ type stop struct {
 	// series is exact and complete. trainingSeries ends before the final week and has the unit's
 	// noise. finalSeries is the final week and the contextHours before it.
 	series, trainingSeries, finalSeries *sensor.Series
-	// training and scoring divide the examples of trainingSeries.
+	// training and scoring divide the examples that the built-in trainer makes of trainingSeries.
 	training, scoring []crowding.Example
 	// noisySeries is series with the unit's noise.
 	noisySeries *sensor.Series
@@ -90,14 +90,16 @@ func newStop(settings *Settings, series *sensor.Series, seed uint64, stopIndex i
 		s.validation = append(s.validation, s.heldOut[index])
 	}
 	_, s.localScoring = crowding.SplitExamples(s.trainingSeries)
+	builtInSeries := s.trainingSeries
 	if s.noisySeries = series; settings.hasDefense(defenseNoise) {
 		s.noisySeries = series.AddNoise(sensor.NoiseKey(protocol.HashValue([]any{seed, stopIndex})))
 		s.trainingSeries = s.noisySeries.Slice(0, splitHour)
+		builtInSeries = s.trainingSeries.RoundNoisyCounts()
 	}
 	if settings.hasDefense(defenseRelease) {
-		s.training, s.scoring = crowding.SplitExamples(s.trainingSeries)
+		s.training, s.scoring = crowding.SplitExamples(builtInSeries)
 	} else {
-		s.training = crowding.BuildExamples(s.trainingSeries)
+		s.training = crowding.BuildExamples(builtInSeries)
 	}
 	return s
 }

@@ -25,7 +25,7 @@ const (
 const (
 	defenseAdaptiveBound   = "adaptive-bound"
 	defenseCoordinateLimit = "coordinate-limit"
-	defenseAugmentation    = "augmentation"
+	defenseWeightDecay     = "weight-decay"
 	defenseNoise           = "noise"
 	defenseRelease         = "release"
 )
@@ -33,7 +33,7 @@ const (
 // ListDefenseNames returns the values of Settings.DisabledDefenses. Without all of them, a study
 // has the rules of protocol version 1.
 func ListDefenseNames() []string {
-	return []string{defenseAdaptiveBound, defenseCoordinateLimit, defenseAugmentation, defenseNoise, defenseRelease}
+	return []string{defenseAdaptiveBound, defenseCoordinateLimit, defenseWeightDecay, defenseNoise, defenseRelease}
 }
 
 // Settings holds what all simulations of a study have in common.

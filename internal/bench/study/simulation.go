@@ -60,8 +60,8 @@ func runSimulation[T any](ctx context.Context, settings *Settings, p *population
 		if err != nil {
 			return result, err
 		}
-		if !settings.hasDefense(defenseAugmentation) {
-			options.AugmentationRate = 0
+		if !settings.hasDefense(defenseWeightDecay) {
+			options.WeightDecay = 0
 		}
 		s.learner, model = builtInLearner{options}, crowding.NewInitialModel(s.seed)
 	} else {

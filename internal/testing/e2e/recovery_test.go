@@ -91,7 +91,7 @@ func TestExternalRevocationAndRollbackRestoreLoss(t *testing.T) {
 	// A loose bound lets the attack do in 25 rounds what takes hundreds with the default.
 	n := startNetwork(t, networkOptions{unitCount: unitCount, sampleSize: unitCount, minUpdates: 35, period: 2 * time.Second, l2Bound: 0.5})
 	// The default defenses neutralize this attack, which would leave operators nothing to repair.
-	n.applyProposal("parameters", "--min-bound-ratio=0", "--coordinate-limit=0", "--release-interval=1000", `--trainer-config={"augmentation_rate": 0}`)
+	n.applyProposal("parameters", "--min-bound-ratio=0", "--coordinate-limit=0", "--release-interval=1000", `--trainer-config={"weight_decay": 0}`)
 	var isAttacking atomic.Bool
 	var group errgroup.Group
 	fleetContext, stopFleet := context.WithCancel(n.ctx)

@@ -11,12 +11,12 @@ import (
 )
 
 // trainPooledModel trains on 30 synthetic stops other than those of the guards.
-func trainPooledModel(augmentationRate float32) *tensor.Model {
+func trainPooledModel() *tensor.Model {
 	var pooled []Example
 	for stopIndex := range 30 {
 		pooled = append(pooled, BuildExamples(sensor.GenerateSeries(1, stopIndex))...)
 	}
-	options := Options{LearningRate: 0.002, StepCount: 200_000, HistoryHours: len(pooled), AugmentationRate: augmentationRate}
+	options := Options{LearningRate: 0.002, StepCount: 200_000, HistoryHours: len(pooled)}
 	return testutil.RequireValue(TrainModel(NewInitialModel(1), pooled, options, 1)).Model
 }
 
@@ -37,7 +37,7 @@ func measureFinalWeekLoss(newPredictor func(history []Example) func(*Example) fl
 
 func TestGuardKeepsGoodModelAndIgnoresWrongOnes(t *testing.T) {
 	t.Parallel()
-	model := trainPooledModel(0)
+	model := trainPooledModel()
 	shared := testutil.RequireValue(NewNetwork(model))
 	sharedLoss := measureFinalWeekLoss(func([]Example) func(*Example) float64 { return shared.PredictCount })
 	biased, overflowing := testutil.RequireValue(NewNetwork(model.Clone())), testutil.RequireValue(NewNetwork(model.Clone()))
@@ -63,7 +63,7 @@ func TestGuardKeepsGoodModelAndIgnoresWrongOnes(t *testing.T) {
 
 func TestGuardLimitsBackdoorThatHistoryDoesNotShow(t *testing.T) {
 	t.Parallel()
-	shared := testutil.RequireValue(NewNetwork(trainPooledModel(0)))
+	shared := testutil.RequireValue(NewNetwork(trainPooledModel()))
 	*shared.getHiddenWeights(0), shared.hiddenBiases[0], shared.outputWeights[0] = [FeatureCount]float32{1: 1}, -6, 10
 	examples := BuildExamples(sensor.GenerateSeries(2, 0))
 	triggered := examples[len(examples)-1]
@@ -84,19 +84,5 @@ func TestLeftOutPredictionEqualsRefit(t *testing.T) {
 	expected := fitLocalModel(slices.Concat(examples[:200], examples[201:])).predictLogCount(&examples[200])
 	if !(math.Abs(actual-expected) < 1e-9) {
 		t.Errorf("prediction is %v, expected %v", actual, expected)
-	}
-}
-
-func TestAugmentationLowersErrorAfterUnusualReadings(t *testing.T) {
-	t.Parallel()
-	examples := BuildExamples(sensor.GenerateSeries(2, 0))
-	for index := range examples {
-		copy(examples[index].Features[:], []float32{4, 4, -4})
-	}
-	computeLoss := func(rate float32) float64 {
-		return testutil.RequireValue(NewNetwork(trainPooledModel(rate))).ComputeLoss(examples)
-	}
-	if plainLoss, loss := computeLoss(0), computeLoss(testutil.RequireValue(ParseOptions("")).AugmentationRate); loss > plainLoss/2 {
-		t.Errorf("loss is %v with augmentation and %v without, expected less than half", loss, plainLoss)
 	}
 }

@@ -16,6 +16,10 @@ const (
 	heldOutHistoryHours = 4 * sensor.HoursPerWeek
 )
 
+// ScoredLossOffset, the variance of the privacy noise, is added to both losses of a score. A nearly
+// empty stop has almost no loss, so the smallest change would otherwise be a large ratio there.
+const ScoredLossOffset = 2 * sensor.NoiseScale * sensor.NoiseScale
+
 // SplitExamples returns the examples to train on, and the recent ones to evaluate on. The time
 // of an hour decides whether it is held out, so no round ever trains on that target.
 func SplitExamples(series *sensor.Series) (training, heldOut []Example) {

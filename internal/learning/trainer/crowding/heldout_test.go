@@ -11,10 +11,10 @@ import (
 func TestOnlyLocalEvaluationUsesExactCounts(t *testing.T) {
 	exact, key, model := sensor.GenerateSeries(1, 0), sensor.NoiseKey{1}, NewInitialModel(1)
 	evaluator := seriesTrainer{sensor.NewStaticSource(exact, key)}
-	for isLocal, series := range map[bool]*sensor.Series{true: exact, false: exact.AddNoise(key)} {
+	for isLocal, series := range map[bool]*sensor.Series{true: exact, false: exact.AddNoise(key).RoundNoisyCounts()} {
 		_, heldOut := SplitExamples(series)
 		actual := testutil.RequireValue(evaluator.Evaluate(t.Context(), &trainer.Request{Model: model, IsLocal: isLocal}))
-		if expected := testutil.RequireValue(EvaluateModel(model, heldOut)); actual != expected {
+		if expected := testutil.RequireValue(EvaluateModel(model, heldOut)) + map[bool]float64{false: ScoredLossOffset}[isLocal]; actual != expected {
 			t.Errorf("loss with IsLocal %t is %v, expected %v", isLocal, actual, expected)
 		}
 	}

@@ -21,13 +21,13 @@ type Options struct {
 	StepCount int `json:"step_count"`
 	// HistoryHours is the number of most recent examples from which the steps draw.
 	HistoryHours int `json:"history_hours"`
-	// AugmentationRate is the fraction of the steps whose example gets random lags.
-	AugmentationRate float32 `json:"augmentation_rate"`
+	// WeightDecay is the rate of decayWeights.
+	WeightDecay float32 `json:"weight_decay"`
 }
 
 // ParseOptions returns the default options, overridden by config, which may be empty.
 func ParseOptions(config string) (Options, error) {
-	options := Options{LearningRate: 0.001, StepCount: 192, HistoryHours: 8 * sensor.HoursPerWeek, AugmentationRate: 0.1}
+	options := Options{LearningRate: 0.001, StepCount: 192, HistoryHours: 8 * sensor.HoursPerWeek, WeightDecay: 0.015}
 	if strings.TrimSpace(config) == "" {
 		return options, nil
 	}
@@ -42,8 +42,8 @@ func ParseOptions(config string) (Options, error) {
 		return Options{}, fmt.Errorf("trainer_config: learning_rate is %v, expected above 0 and at most 1", options.LearningRate)
 	case options.StepCount < 1 || options.StepCount > maxStepCount:
 		return Options{}, fmt.Errorf("trainer_config: step_count is %d, expected 1 to %d", options.StepCount, maxStepCount)
-	case options.AugmentationRate < 0 || options.AugmentationRate > 1:
-		return Options{}, fmt.Errorf("trainer_config: augmentation_rate is %v, expected 0 to 1", options.AugmentationRate)
+	case options.WeightDecay < 0 || options.WeightDecay > 1:
+		return Options{}, fmt.Errorf("trainer_config: weight_decay is %v, expected 0 to 1", options.WeightDecay)
 	case options.HistoryHours < minExampleCount:
 		return Options{}, fmt.Errorf("trainer_config: history_hours is %d, expected at least %d", options.HistoryHours, minExampleCount)
 	}
@@ -68,13 +68,12 @@ func TrainModel(base *tensor.Model, examples []Example, options Options, seed ui
 		sample[index] = examples[random.IntN(len(examples))]
 	}
 	loss := float32(network.ComputeLoss(sample[:]))
-	for range options.StepCount {
-		example := examples[random.IntN(len(examples))]
-		if random.Float32() < options.AugmentationRate {
-			perturbLags(&example, random)
-		}
-		network.TrainExample(&example, options.LearningRate)
+	// Drawing without replacement lowers the variance of an update, so more of its bound opposes an attack.
+	order := random.Perm(len(examples))
+	for step := range options.StepCount {
+		network.TrainExample(&examples[order[step%len(order)]], options.LearningRate)
 	}
+	decayWeights(model, base, options.WeightDecay)
 	if !protocol.NewFloat32(loss).IsFinite() || model.CheckSchema(NewSchema()) != nil {
 		return nil, fmt.Errorf("training diverged with learning_rate %v: the loss or a weight is not finite", options.LearningRate)
 	}
@@ -108,8 +107,8 @@ func (t seriesTrainer) Train(ctx context.Context, request *trainer.Request) (*tr
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	examples, _ := SplitExamples(series)
-	return TrainModel(request.Model, examples, options, request.Round^hashTargets(examples))
+	examples, _ := SplitExamples(series.RoundNoisyCounts())
+	return TrainModel(request.Model, examples, options, request.Round^hashCounts(series))
 }
 
 // CanEvaluate implements trainer.Evaluator.
@@ -117,24 +116,28 @@ func (seriesTrainer) CanEvaluate() bool { return true }
 
 // Evaluate implements trainer.Evaluator.
 func (t seriesTrainer) Evaluate(_ context.Context, request *trainer.Request) (float64, error) {
-	loadSeries := t.source.LoadTrainingSeries
 	if request.IsLocal {
-		loadSeries = t.source.LoadExactSeries
+		series, err := t.source.LoadExactSeries(request.Clock)
+		if err != nil {
+			return 0, err
+		}
+		_, heldOut := SplitExamples(series)
+		return EvaluateModel(request.Model, heldOut)
 	}
-	series, err := loadSeries(request.Clock)
+	series, err := t.source.LoadTrainingSeries(request.Clock)
 	if err != nil {
 		return 0, err
 	}
-	_, heldOut := SplitExamples(series)
-	return EvaluateModel(request.Model, heldOut)
+	_, heldOut := SplitExamples(series.RoundNoisyCounts())
+	loss, err := EvaluateModel(request.Model, heldOut)
+	return ScoredLossOffset + loss, err
 }
 
-// hashTargets makes the random order differ between stops. With one order for all, the
+// hashCounts makes the random order differ between stops. With one order for all, the
 // sampling noise would not average out over the units of a round.
-func hashTargets(examples []Example) uint64 {
-	var hash uint64
-	for index := range examples {
-		hash = 31*hash + uint64(protocol.NewFloat32(examples[index].Target))
+func hashCounts(noisy *sensor.Series) (hash uint64) {
+	for _, count := range noisy.Counts {
+		hash = 31*hash + uint64(protocol.NewFloat32(count))
 	}
 	return hash
 }
