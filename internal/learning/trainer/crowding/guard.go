@@ -26,8 +26,8 @@ const (
 // sharedWeight is the share, from 0 to 1, with the least squared error on the stop's history, so
 // a model that is wrong there is ignored. maxDifference is the local model's root mean squared
 // error, at most maxGuardDifference. The history says nothing about the shared model on inputs
-// that it lacks, such as the trigger of a backdoor, so the share also falls with the square of an
-// input's leverage above usualLeverage. journal/prediction-guard.md compares the alternatives.
+// that it lacks, such as the trigger of a backdoor, so the share also falls to zero as an input's
+// leverage goes from usualLeverage to twice that. journal/prediction-guard.md compares the alternatives.
 //
 // A Guard is safe for concurrent use.
 type Guard struct {
@@ -75,8 +75,8 @@ func (g *Guard) PredictCount(example *Example) float64 {
 	logCount := clampLogCount(g.local.predictLogCount(example))
 	if g.sharedWeight > 0 {
 		_, leverage := g.local.computeGain(example)
-		attenuation := min(1, g.usualLeverage/leverage)
-		logCount += attenuation * attenuation * g.sharedWeight * g.clampDifference(g.computeDifference(example, logCount))
+		attenuation := min(max(2-leverage/g.usualLeverage, 0), 1)
+		logCount += attenuation * g.sharedWeight * g.clampDifference(g.computeDifference(example, logCount))
 	}
 	return math.Expm1(logCount)
 }

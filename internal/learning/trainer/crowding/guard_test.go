@@ -68,13 +68,26 @@ func TestGuardLimitsBackdoorThatHistoryDoesNotShow(t *testing.T) {
 	examples := BuildExamples(sensor.GenerateSeries(2, 0))
 	triggered := examples[len(examples)-1]
 	triggered.Features[1] = 7
-	for maxShift, history := range map[float64][]Example{0.5001: nil, 0.01: examples} {
-		guard, local := NewGuard(shared, history), math.Log1p(NewGuard(nil, history).PredictCount(&triggered))
-		unguardedShift, shift := math.Log1p(shared.PredictCount(&triggered))-local, math.Log1p(guard.PredictCount(&triggered))-local
-		if unguardedShift < 5 || shift <= 0 || shift > maxShift {
-			t.Errorf("with %d examples the trigger shifts the shared prediction by %v and the guarded one by %v, expected over 5 and 0 to %v",
-				len(history), unguardedShift, shift, maxShift)
-		}
+	local := NewGuard(nil, examples).PredictCount(&triggered)
+	if unguarded, guarded := shared.PredictCount(&triggered), NewGuard(shared, examples).PredictCount(&triggered); unguarded < 150*(1+local) || guarded != local {
+		t.Errorf("the trigger gives %v without the guard and %v with it, expected over 150 times and exactly the local %v", unguarded, guarded, local)
+	}
+	// Without history, no leverage is unusual, and only the clamp remains.
+	triggered.Features, shared.hiddenBiases[0] = [FeatureCount]float32{1: 3}, -2
+	if ratio := (1 + NewGuard(shared, nil).PredictCount(&triggered)) / (1 + NewGuard(nil, nil).PredictCount(&triggered)); math.Abs(ratio-math.Exp(0.5)) > 1e-9 {
+		t.Errorf("without history the trigger moves the prediction by a factor of %v, expected 1.65", ratio)
+	}
+}
+
+func TestLocalModelDoesNotExtrapolate(t *testing.T) {
+	examples := BuildExamples(sensor.GenerateSeries(2, 0))
+	local, example := fitLocalModel(examples), examples[len(examples)-1]
+	var predictions []float64
+	for _, example.Features[previousHourFeature] = range []float32{1, 6, 12} {
+		predictions = append(predictions, local.predictLogCount(&example))
+	}
+	if predictions[0] >= predictions[1] || predictions[1] != predictions[2] {
+		t.Errorf("predictions are %v, expected a rise only within the range of the history", predictions)
 	}
 }
 

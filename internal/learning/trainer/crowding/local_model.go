@@ -46,6 +46,9 @@ type localModel struct {
 	weights localVector
 	// covariance is the inverse of the regularized Gram matrix of the inputs.
 	covariance [localInputCount]localVector
+	// minInputs and maxInputs span the fitted inputs, and at least -1 to 1. A prediction limits its
+	// inputs to them, because the examples say nothing about the slope beyond.
+	minInputs, maxInputs localVector
 }
 
 // fitLocalModel solves the regression by recursive least squares.
@@ -53,9 +56,13 @@ func fitLocalModel(examples []Example) *localModel {
 	m := &localModel{weights: priorWeights}
 	for index := range m.covariance {
 		m.covariance[index][index] = 1.0 / ridgePenalty
+		m.minInputs[index], m.maxInputs[index] = -1, 1
 	}
 	for exampleIndex := range examples {
 		example := &examples[exampleIndex]
+		for index, input := range buildLocalInputs(example) {
+			m.minInputs[index], m.maxInputs[index] = min(m.minInputs[index], input), max(m.maxInputs[index], input)
+		}
 		gain, leverage := m.computeGain(example)
 		residual := float64(example.Target) - m.predictLogCount(example)
 		for row := range gain {
@@ -80,6 +87,9 @@ func (m *localModel) computeGain(example *Example) (gain localVector, leverage f
 
 func (m *localModel) predictLogCount(example *Example) float64 {
 	inputs := buildLocalInputs(example)
+	for index, input := range inputs {
+		inputs[index] = min(max(input, m.minInputs[index]), m.maxInputs[index])
+	}
 	return float64(example.Baseline) + m.weights.computeDotProduct(&inputs)
 }
 
