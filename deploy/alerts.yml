@@ -32,7 +32,7 @@ groups:
       - alert: ReleaseWithheld
         expr: |
           fedledger_release_verdict{verdict="not_better"} == 1
-            and ignoring (verdict) (fedledger_release_round == 0 or fedledger_release_held_out_loss_ratio < 0.99)
+            and ignoring (verdict) fedledger_release_held_out_loss_ratio < 0.99
           or fedledger_release_verdict{verdict="too_few_scores"} == 1
         for: 1d
         labels: {severity: warning}

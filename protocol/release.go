@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"encoding/binary"
 	"math"
 	"slices"
 )
@@ -40,7 +41,8 @@ const (
 	LastLevelScore        = FirstLevelScore + ScoreLevelCount - 1
 )
 
-// NewScore rounds the ratio of two non-negative losses up to a level, or down to the last one.
+// NewScore rounds the ratio of two non-negative losses to one of its two neighboring levels. A hash
+// of the losses chooses without bias, so a sum of levels is neither optimistic nor pessimistic.
 // NaN counts as an infinite loss, and an infinite candidateLoss has the last level.
 func NewScore(candidateLoss, releasedLoss float64) Score {
 	var level float64
@@ -52,8 +54,12 @@ func NewScore(candidateLoss, releasedLoss float64) Score {
 	case candidateLoss != releasedLoss:
 		level = 1000 * math.Log(candidateLoss/releasedLoss)
 	}
-	if index := slices.IndexFunc(scoreLevels[:], func(limit int) bool { return level <= float64(limit) }); index >= 0 {
-		return FirstLevelScore + Score(index)
+	hash := HashValue([]uint64{math.Float64bits(candidateLoss), math.Float64bits(releasedLoss)})
+	fraction := (float64(binary.BigEndian.Uint16(hash[:])) + 0.5) / (1 << 16)
+	for index, lower := range scoreLevels[:ScoreLevelCount-1] {
+		if level < float64(lower)+fraction*float64(scoreLevels[index+1]-lower) {
+			return FirstLevelScore + Score(index)
+		}
 	}
 	return LastLevelScore
 }
@@ -108,7 +114,8 @@ type Decision struct {
 type Candidate struct {
 	_     struct{}   `cbor:",toarray"`
 	Model RoundModel `json:"model"`
-	// DownloadRounds and ScoringRounds count the aggregated rounds that remain of each phase.
+	// DownloadRounds counts the aggregated rounds that remain of the download phase, and
+	// ScoringRounds the rounds, of any outcome, that remain of the scoring phase.
 	DownloadRounds uint32 `json:"download_rounds"`
 	ScoringRounds  uint32 `json:"scoring_rounds"`
 	Tally          Tally  `json:"tally"`

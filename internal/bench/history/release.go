@@ -138,7 +138,7 @@ func (c *checker) checkRelease(history *roundHistory, before, after *state) (ret
 	}
 	if history.actions[actionRollBack] || history.actions[actionForceRelease] || history.actions[actionReplaceModel] {
 		expected.applyProposals(history, after)
-	} else if finished.Outcome == outcomeAggregated && old.Candidate.ScoringRounds > 0 && old.Candidate.DownloadRounds == 0 {
+	} else if old.Candidate.ScoringRounds > 0 && old.Candidate.DownloadRounds == 0 {
 		expectedDecision = expected.applyScores(history)
 	}
 	if expected.Released.Round < old.Released.Round || expected.IsHeld && (!old.IsHeld || expected.Released != old.Released) {
@@ -194,9 +194,10 @@ func (r *release) applyScores(history *roundHistory) decision {
 		CandidateRound: candidate.Model.Round, BaselineRound: r.Released.Round, Tally: candidate.Tally, Verdict: candidate.Tally.computeVerdict(), Effect: "none",
 	}
 	r.Candidate, r.LastVerdict = releaseCandidate{}, result.Verdict
-	if !r.IsHeld && slices.Contains([]string{"no_worse", "clearly_better", "ungated"}, result.Verdict) {
+	isFirstRelease := result.Verdict == "not_better" && r.Released.Round == 0
+	if !r.IsHeld && (isFirstRelease || slices.Contains([]string{"no_worse", "clearly_better", "ungated"}, result.Verdict)) {
 		r.Released, r.ReturnedRound, result.Effect = candidate.Model, 0, "released"
-	} else if !r.IsHeld && result.Verdict == "clearly_worse" && r.Released.Round >= r.ReplacedRound &&
+	} else if !r.IsHeld && result.Verdict == "clearly_worse" && r.Released.Round >= max(1, r.ReplacedRound) &&
 		(r.ReturnedRound == 0 || candidate.Model.Round >= r.ReturnedRound+40) {
 		result.Effect, r.ReturnedRound = "returned", history.Number
 	}

@@ -54,6 +54,17 @@ func TestReleaseRuleIsChecked(t *testing.T) {
 	requireViolation(t, run, RuleModel, "base model of round 7")
 }
 
+func TestDecisionsInVoidRoundsPass(t *testing.T) {
+	config := newTestConfig()
+	config.Parameters.ReleaseInterval = 2
+	ledger := testhistory.New(testchain.Options{UnitCount: testUnitCount, Config: config})
+	effects := ledger.DecideInVoidRounds(2, 1.01, 1.01, 2)
+	if violations := Check(recordRun(t, ledger, nil, time.Minute).Record).Violations; len(violations) > 0 ||
+		!slices.Equal(effects, []protocol.Effect{"none", "released", "none", "returned"}) {
+		t.Errorf("ledger has the effects %q and the violations %q", effects, violations)
+	}
+}
+
 func TestVerdictMatchesProduct(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	verdicts := map[string]bool{}

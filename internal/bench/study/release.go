@@ -82,6 +82,7 @@ func (s *simulation) applyReleaseRule(submissions []submission) (err error) {
 	finished := &release.Round{
 		Model:        protocol.RoundModel{Round: s.roundNumber, Model: s.product.files.Hashes},
 		IsAggregated: len(submissions) >= int(parameters.MinUpdates),
+		ActiveCount:  len(s.activeUnits),
 		SampledCount: min(parameters.SampleSize, uint32(len(s.activeUnits))),
 	}
 	if gate.state.IsScoring() {

@@ -54,7 +54,7 @@ var verdictExplanations = map[protocol.Verdict]string{
 	protocol.VerdictNoWorse:       "the last candidate scored no worse than the released model",
 	protocol.VerdictClearlyBetter: "the last candidate scored clearly better at most stops, but some units reported a large loss",
 	protocol.VerdictUngated:       "warning: releases are not gated, because most trainers cannot evaluate; a poisoned model would reach the stops",
-	protocol.VerdictNotBetter:     "the last candidate scored no better, and was not released",
+	protocol.VerdictNotBetter:     "the last candidate scored no better, which suffices only to replace the initial model",
 	protocol.VerdictClearlyWorse:  `warning: the last candidate scored clearly worse, and was not released; "audit --suspects" looks for compromised units`,
 	protocol.VerdictTooFewScores:  "warning: at most a third of the sampled units scored the last candidate, so it was not released; their logs name the cause",
 }
@@ -62,14 +62,12 @@ var verdictExplanations = map[protocol.Verdict]string{
 // staleReleaseRounds is two days, or eight candidates, with the default parameters.
 const staleReleaseRounds = 576
 
-// describeStaleRelease returns a warning if scores keep an initial or old model at the stops, or "".
+// describeStaleRelease returns a warning if scores keep a replaced or old model at the stops, or "".
 func describeStaleRelease(state *protocol.Release, roundNumber uint64) string {
 	const remedy = `; run "evaluate" with and without --training on some stops' files, and propose force-release if training is ahead`
 	switch age := roundNumber - state.Released.Round; {
 	case state.IsHeld || state.LastVerdict != protocol.VerdictNotBetter:
 		return ""
-	case state.Released.Round == 0:
-		return "warning: nothing has been released yet, so stops serve the initial model" + remedy
 	case state.Released.Round < state.ReplacedRound:
 		return "warning: stops still serve the model from before replace-model" + remedy
 	case age >= staleReleaseRounds:

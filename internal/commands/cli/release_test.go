@@ -45,7 +45,6 @@ func TestStatusNamesStaleRelease(t *testing.T) {
 		isHeld                                    bool
 		expected                                  string
 	}{
-		{0, 0, 99, protocol.VerdictNotBetter, false, "stops serve the initial model"},
 		{72, 80, 200, protocol.VerdictNotBetter, false, "from before replace-model"},
 		{72, 0, 648, protocol.VerdictNotBetter, false, "is 576 rounds old"},
 		{72, 0, 647, protocol.VerdictNotBetter, false, ""},

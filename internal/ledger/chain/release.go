@@ -37,6 +37,7 @@ func (b *blockBuilder) advanceRelease(summary *protocol.Summary) {
 		finished := release.Round{
 			Model:        protocol.RoundModel{Round: summary.Round, Model: summary.Model, Config: next.State.Config},
 			IsAggregated: summary.Outcome == protocol.OutcomeAggregated,
+			ActiveCount:  len(next.Units.Active),
 			SampledCount: summary.SampledCount,
 			Scores:       make([]protocol.Score, len(next.Manifest.Updates)),
 		}

@@ -60,7 +60,7 @@ func TestScoresReleaseAndReturnModel(t *testing.T) {
 	summary := ledger.runUntil(6, 0.9)
 	ledger.requireModels(4, 6)
 	expected := protocol.Decision{CandidateRound: 4, Tally: protocol.Tally{SampledCount: 4}, Verdict: protocol.VerdictNoWorse, Effect: protocol.EffectReleased}
-	if expected.Tally.LevelCounts[3] = 4; summary.Decision != expected || summary.Released.Round != 4 {
+	if expected.Tally.LevelCounts[protocol.NewScore(0.9, 1)-protocol.FirstLevelScore] = 4; summary.Decision != expected || summary.Released.Round != 4 {
 		t.Errorf("summary records %+v, expected the decision %+v and released round 4", summary.SummaryExtension, expected)
 	}
 	ledger.runUntil(9, 2)

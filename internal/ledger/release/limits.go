@@ -17,8 +17,11 @@ const (
 	sampledTenthsPerInterval = 72
 	// The download phase and the scoring phase each last the interval divided by phaseDivisor.
 	phaseDivisor = 4
-	// maxScoringRounds limits the scoring phase.
-	maxScoringRounds = 8
+	// usualScoringRounds limits the scoring phase, unless minTallySize needs more.
+	usualScoringRounds = 8
+	// A tally samples at least minTallySize units, times the unsampled share of the fleet. A fifth
+	// of the fleet then reaches the quorum in fewer than one of a million tallies.
+	minTallySize = 300
 	// recoveryRounds of training separate a return from a candidate that can cause another. Momentum
 	// overshoots for some rounds, so a short interval would otherwise repeat those rounds forever.
 	recoveryRounds = 40

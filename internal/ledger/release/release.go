@@ -22,11 +22,24 @@ func ComputeInterval(configured uint32, activeCount int, sampledCount uint32) ui
 
 func countPhaseRounds(interval uint32) uint32 { return max(1, interval/phaseDivisor) }
 
+// countScoringRounds returns the length of the scoring phase. A small sample needs more rounds, or
+// chance could give the compromised units a quorum.
+func countScoringRounds(interval uint32, round *Round) uint32 {
+	roundCount, activeCount, sampledCount := min(countPhaseRounds(interval), usualScoringRounds), uint64(max(1, round.ActiveCount)), uint64(max(1, round.SampledCount))
+	if activeCount/falseScoreDivisor <= sampledCount/quorumDivisor {
+		return roundCount
+	}
+	divisor := activeCount * sampledCount
+	return max(roundCount, uint32((minTallySize*(activeCount-sampledCount)+divisor-1)/divisor))
+}
+
 // Round is the input of the rule from one finished round.
 type Round struct {
 	// Model is the model after the round.
 	Model        protocol.RoundModel
 	IsAggregated bool
+	// SampledCount of ActiveCount units were sampled.
+	ActiveCount  int
 	SampledCount uint32
 	// Scores holds the valid score of each committed update. It is read only if state.IsScoring().
 	Scores []protocol.Score
@@ -36,21 +49,22 @@ type Round struct {
 // phase. For protocol.EffectReturned, the next base model is state.Released.Model.
 func FinishRound(state *protocol.Release, interval uint32, round *Round) (decision protocol.Decision) {
 	state.DownloadRounds -= min(1, state.DownloadRounds)
-	if !round.IsAggregated {
-		return decision
-	}
 	if candidate := &state.Candidate; state.IsScoring() {
+		// Every outcome counts. During an outage, compromised units decide which rounds are
+		// aggregated, and could otherwise select the samples in which they are many.
 		AddScores(&candidate.Tally, round.SampledCount, round.Scores)
 		if candidate.ScoringRounds--; candidate.ScoringRounds == 0 {
 			decision = decideCandidate(state, interval, round.Model.Round)
 		}
-	} else if state.HasCandidate() {
+	} else if state.HasCandidate() && round.IsAggregated {
 		// The minimum lets a shorter interval take effect at once.
 		candidate.DownloadRounds = min(candidate.DownloadRounds, countPhaseRounds(interval)) - 1
 	}
+	if !round.IsAggregated {
+		return decision
+	}
 	if state.Age++; state.Age >= interval && !state.HasCandidate() && decision.Effect != protocol.EffectReturned {
-		phaseRounds := countPhaseRounds(interval)
-		state.Candidate = protocol.Candidate{Model: round.Model, DownloadRounds: phaseRounds, ScoringRounds: min(phaseRounds, maxScoringRounds)}
+		state.Candidate = protocol.Candidate{Model: round.Model, DownloadRounds: countPhaseRounds(interval), ScoringRounds: countScoringRounds(interval, round)}
 		state.Age = 0
 	}
 	return decision
@@ -66,12 +80,16 @@ func decideCandidate(state *protocol.Release, interval uint32, roundNumber uint6
 		Effect:         protocol.EffectNone,
 	}
 	state.Candidate, state.LastVerdict = protocol.Candidate{}, decision.Verdict
+	// No score has chosen the initial model. An untrained one is nearly optimal at empty stops, so
+	// it could otherwise outvote every candidate.
+	isInitial := state.Released.Round == 0
 	switch verdict := decision.Verdict; {
 	case state.IsHeld:
-	case verdict == protocol.VerdictNoWorse || verdict == protocol.VerdictClearlyBetter || verdict == protocol.VerdictUngated:
+	case verdict == protocol.VerdictNoWorse || verdict == protocol.VerdictClearlyBetter || verdict == protocol.VerdictUngated,
+		verdict == protocol.VerdictNotBetter && isInitial:
 		Force(state, interval, candidate.Model)
 		decision.Effect = protocol.EffectReleased
-	case verdict == protocol.VerdictClearlyWorse && canReturn(state, candidate.Model.Round):
+	case verdict == protocol.VerdictClearlyWorse && !isInitial && canReturn(state, candidate.Model.Round):
 		decision.Effect, state.ReturnedRound = protocol.EffectReturned, roundNumber
 	}
 	return decision

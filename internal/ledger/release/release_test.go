@@ -42,13 +42,68 @@ func TestCycleReleasesAndReturns(t *testing.T) {
 	checkDecisions(t, runRounds(&state, 251, 320, 2), "round 314: 288 against 144, 80 sampled, returned")
 }
 
-func TestVoidRoundDoesNotAdvanceCandidate(t *testing.T) {
+func TestVoidRoundAdvancesOnlyScoring(t *testing.T) {
 	var state protocol.Release
-	runRounds(&state, 1, 97, 0.9)
+	runRounds(&state, 1, 89, 0.9)
 	before := state
 	if FinishRound(&state, 72, &Round{SampledCount: 10}); state != before {
 		t.Errorf("state is %+v, expected %+v", state, before)
 	}
+	runRounds(&state, 90, 90, 0.9)
+	// During an outage, compromised units submit only in the rounds in which they are half of the sample.
+	var decision protocol.Decision
+	for index := 0; decision.Verdict == ""; index++ {
+		decision = FinishRound(&state, 72, &Round{IsAggregated: index%2 == 0, SampledCount: 10, Scores: repeatRatio(5*(1-index%2), 0)})
+	}
+	if decision.Verdict != protocol.VerdictTooFewScores || decision.Tally.SampledCount != 80 {
+		t.Errorf("decision is %+v, expected too few scores of 80 sampled units", decision)
+	}
+}
+
+// computeQuorumProbability returns the probability that a fifth of the fleet is more than a third
+// of the units that roundCount rounds sample.
+func computeQuorumProbability(activeCount, sampledCount, roundCount int) (total float64) {
+	probabilities := []float64{1}
+	perRound := append([]float64{1}, make([]float64, sampledCount)...)
+	for drawnCount := range sampledCount {
+		for count := drawnCount; count >= 0; count-- {
+			moved := perRound[count] * float64(activeCount/5-count) / float64(activeCount-drawnCount)
+			perRound[count], perRound[count+1] = perRound[count]-moved, perRound[count+1]+moved
+		}
+	}
+	for range roundCount {
+		next := make([]float64, len(probabilities)+sampledCount)
+		for earlierCount, earlier := range probabilities {
+			for count, probability := range perRound {
+				next[earlierCount+count] += earlier * probability
+			}
+		}
+		probabilities = next
+	}
+	for _, probability := range probabilities[roundCount*sampledCount/3+1:] {
+		total += probability
+	}
+	return total
+}
+
+func TestCompromisedUnitsReachNoQuorumInSmallSamples(t *testing.T) {
+	for _, activeCount := range []int{1, 4, 5, 10, 12, 20, 25, 50, 200, 20_000} {
+		for sampledCount := 1; sampledCount <= min(activeCount, 100); sampledCount++ {
+			state := protocol.Release{}
+			FinishRound(&state, 1, &Round{IsAggregated: true, ActiveCount: activeCount, SampledCount: uint32(sampledCount)})
+			roundCount := int(state.Candidate.ScoringRounds)
+			if probability := computeQuorumProbability(activeCount, sampledCount, roundCount); probability > 1e-6 || sampledCount == activeCount && roundCount != 1 {
+				t.Errorf("%d of %d units score for %d rounds, with a false quorum at probability %v; expected at most 1e-6, and 1 round for a whole fleet",
+					sampledCount, activeCount, roundCount, probability)
+			}
+		}
+	}
+}
+
+func TestInitialModelYieldsUnlessCandidateIsClearlyWorse(t *testing.T) {
+	var state protocol.Release
+	checkDecisions(t, runRounds(&state, 1, 100, 2), "round 98: 72 against 0, 80 sampled, none")
+	checkDecisions(t, runRounds(&state, 101, 250, 1.01), "round 170: 144 against 0, 80 sampled, released", "round 242: 216 against 144, 80 sampled, none")
 }
 
 func TestHoldSuspendsEffects(t *testing.T) {
@@ -77,7 +132,7 @@ func TestRollBackDropsTheCandidate(t *testing.T) {
 }
 
 func TestShortIntervalDoesNotRepeatTransientLoss(t *testing.T) {
-	var state protocol.Release
+	state := protocol.Release{Released: protocol.RoundModel{Round: 1}}
 	var returnRounds []uint64
 	for number := uint64(1); number <= 100; number++ {
 		round := Round{Model: protocol.RoundModel{Round: number}, IsAggregated: true, SampledCount: 10, Scores: repeatRatio(10, 2)}
@@ -88,7 +143,7 @@ func TestShortIntervalDoesNotRepeatTransientLoss(t *testing.T) {
 	if expected := []uint64{6, 50, 94}; !slices.Equal(returnRounds, expected) {
 		t.Errorf("training returned after the rounds %v, expected %v", returnRounds, expected)
 	}
-	checkDecisions(t, runRounds(new(protocol.Release), 1, 170, 2), "round 98: 72 against 0, 80 sampled, returned", "round 170: 144 against 0, 80 sampled, returned")
+	checkDecisions(t, runRounds(&protocol.Release{Released: state.Released}, 1, 170, 2), "round 98: 72 against 1, 80 sampled, returned", "round 170: 144 against 1, 80 sampled, returned")
 }
 
 func TestDownloadsSpreadEvenlyOverPhase(t *testing.T) {

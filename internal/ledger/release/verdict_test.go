@@ -25,13 +25,13 @@ func judgeScores(groups ...[]protocol.Score) protocol.Verdict {
 	return ComputeVerdict(&tally)
 }
 
-func TestScoreRoundsUpToLevel(t *testing.T) {
+func TestScoreOfExactAndExtremeRatios(t *testing.T) {
 	infinity := math.Inf(1)
 	for _, test := range []struct {
 		candidateLoss, releasedLoss float64
 		expectedLevel               int
 	}{
-		{1, 1, 0}, {0, 0, 0}, {0.9999, 1, 0}, {1.0001, 1, 2}, {0.95, 1, -50}, {950, 1000, -50}, {0.952, 1, -35}, {2, 1, 1000},
+		{1, 1, 0}, {0, 0, 0}, {math.Exp(0.002), 1, 2}, {1000 * math.Exp(-0.05), 1000, -50}, {math.E, 1, 1000},
 		{0, 1, -500}, {1, 0, 2000}, {1e9, 1, 2000}, {1, infinity, -500}, {1, math.NaN(), -500}, {math.NaN(), 1, 2000}, {infinity, infinity, 2000},
 	} {
 		score := protocol.NewScore(test.candidateLoss, test.releasedLoss)
@@ -41,12 +41,25 @@ func TestScoreRoundsUpToLevel(t *testing.T) {
 	}
 }
 
+func TestScoresAreUnbiased(t *testing.T) {
+	const scoreCount = 10_000
+	for _, expected := range []float64{-300, -42, -0.9, 0.3, 11, 600} {
+		var mean float64
+		for loss := 1.0; loss <= scoreCount; loss++ {
+			mean += float64(protocol.ListScoreLevels()[protocol.NewScore(loss*math.Exp(expected/1000), loss)-protocol.FirstLevelScore]) / scoreCount
+		}
+		if math.Abs(mean-expected) > 0.03+0.01*math.Abs(expected) {
+			t.Errorf("mean level is %v, expected %v", mean, expected)
+		}
+	}
+}
+
 func TestVerdicts(t *testing.T) {
 	falseGains, falseLosses, falseAbsences := repeatRatio(200, 0), repeatRatio(200, 100), repeatScore(200, protocol.ScoreAbsent)
 	for name, test := range map[string]struct{ actual, expected protocol.Verdict }{
 		"equal models":                         {judgeScores(repeatRatio(700, 1)), protocol.VerdictNoWorse},
 		"small gain with noise":                {judgeScores(repeatRatio(550, 0.985), repeatRatio(150, 1.01)), protocol.VerdictNoWorse},
-		"smallest loss with false gains":       {judgeScores(repeatRatio(560, 1.0001), falseGains), protocol.VerdictNotBetter},
+		"smallest loss with false gains":       {judgeScores(repeatRatio(560, math.Exp(0.002)), falseGains), protocol.VerdictNotBetter},
 		"harm to a tenth with false gains":     {judgeScores(repeatRatio(504, 0.97), repeatRatio(56, 1.3), falseGains), protocol.VerdictNotBetter},
 		"more false gains than expected":       {judgeScores(repeatRatio(350, 0.99), repeatRatio(180, 1.06), repeatRatio(230, 0)), protocol.VerdictNotBetter},
 		"clear gain of a minority":             {judgeScores(repeatRatio(270, 0.9), repeatRatio(290, 3), falseGains), protocol.VerdictNotBetter},
@@ -85,12 +98,13 @@ func TestVerdictHoldsForHonestUnits(t *testing.T) {
 			if random.Float64() < harmedShare {
 				logRatio = random.Float64()
 			}
-			if logRatio <= 0 {
+			score := protocol.NewScore(math.Exp(logRatio), 1)
+			if level := protocol.ListScoreLevels()[score-protocol.FirstLevelScore]; level <= 0 {
 				noWorseCount++
 			} else if logRatio > 0.05 {
 				clearlyWorseCount++
 			}
-			scores, logRatioSum = append(scores, protocol.NewScore(math.Exp(logRatio), 1)), logRatioSum+logRatio
+			scores, logRatioSum = append(scores, score), logRatioSum+logRatio
 		}
 		for falseScore := range protocol.LastLevelScore + 1 {
 			verdict := judgeScores(scores, repeatScore(200-random.IntN(2)*random.IntN(201), falseScore))

@@ -3,7 +3,12 @@
 import pytest
 
 from fedledger_audit.records import Tally
-from fedledger_audit.release import LEVELS, compute_interval, compute_verdict
+from fedledger_audit.release import (
+    LEVELS,
+    compute_interval,
+    compute_verdict,
+    count_min_scoring_rounds,
+)
 
 
 @pytest.mark.parametrize(
@@ -33,3 +38,8 @@ def test_verdict_of_100_sampled_units(
 
 def test_default_interval_follows_sample_fraction() -> None:
     assert [compute_interval(0, 20_000, 2000), compute_interval(0, 12, 12)] == [72, 8]
+
+
+def test_small_sample_scores_for_more_rounds() -> None:
+    counts = [(20_000, 2000), (20_000, 20), (20, 10), (20, 12), (0, 0)]
+    assert [count_min_scoring_rounds(*pair) for pair in counts] == [1, 15, 15, 1, 1]

@@ -27,7 +27,7 @@ func buildGovernedLedger() *testchain.Ledger {
 				Round: 15, Model: testchain.DeriveModel(15), Schema: protocol.HashValue(&source.Network.Genesis.Config.Schema),
 			}}))
 		}
-		source.AppendScoredRound(protocol.NewScore(float64(1+round/13), 1.11))
+		source.AppendScoredRound(protocol.NewScore(math.Exp([]float64{-0.1, 1}[round/13]), 1))
 	}
 	source.AppendNext(source.SignProposal(protocol.Action{HoldRelease: &protocol.HoldRelease{IsHeld: true}}))
 	return source

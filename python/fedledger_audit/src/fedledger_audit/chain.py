@@ -18,7 +18,12 @@ from fedledger_audit.records import (
     Summary,
     ValidatorSet,
 )
-from fedledger_audit.release import ReleaseRule, compute_interval, start_release
+from fedledger_audit.release import (
+    ReleaseRule,
+    compute_interval,
+    count_min_scoring_rounds,
+    start_release,
+)
 from fedledger_audit.rounds import UpdateSet, compute_median_loss, draw_sample, list_included
 from fedledger_audit.signatures import QUORUM, build_message, verify_multi_signature
 from fedledger_audit.validation import check_range
@@ -225,8 +230,9 @@ class Chain:
             return summary
         governor = self.governor
         configured = governor.config.parameters.release_interval
-        interval = compute_interval(configured, len(governor.units.active), summary.sampled_count)
-        rule = ReleaseRule(self.state.release, interval)
+        counts = len(governor.units.active), summary.sampled_count
+        interval = compute_interval(configured, *counts)
+        rule = ReleaseRule(self.state.release, interval, count_min_scoring_rounds(*counts))
         summary = rule.finish_round(summary, manifest, governor.release_actions)
         self.state = replace(self.state, release=rule.state)
         return summary

@@ -21,7 +21,8 @@ SCORE_ABSENT, SCORE_ABSTAINED, FIRST_LEVEL_SCORE = range(3)
 MAX_SCORE = FIRST_LEVEL_SCORE + len(LEVELS) - 1
 CLEAR_LEVEL = 50
 MIN_SUMMED_LEVEL = -20
-MAX_SCORING_ROUNDS = 8
+USUAL_SCORING_ROUNDS = 8
+MIN_TALLY_SIZE = 300
 RECOVERY_ROUNDS = 40
 
 
@@ -45,6 +46,13 @@ def compute_interval(configured: int, active_count: int, sampled_count: int) -> 
     return configured or -(-72 * max(1, active_count) // (10 * max(1, sampled_count)))
 
 
+def count_min_scoring_rounds(active_count: int, sampled_count: int) -> int:
+    active_count, sampled_count = max(1, active_count), max(1, sampled_count)
+    if active_count // 5 <= sampled_count // 3:
+        return 1
+    return -(-MIN_TALLY_SIZE * (active_count - sampled_count) // (active_count * sampled_count))
+
+
 def compute_verdict(tally: Tally) -> str:
     counts = zip(LEVELS, tally.level_counts, strict=True)
     levels = [level for level, count in counts for _ in range(count)]
@@ -66,10 +74,11 @@ def compute_verdict(tally: Tally) -> str:
 class ReleaseRule:
     """Advances a Release by one round."""
 
-    def __init__(self, state: Release, interval: int) -> None:
+    def __init__(self, state: Release, interval: int, min_scoring_rounds: int) -> None:
         self.state = state
         self.interval = interval
         self.phase_rounds = max(1, interval // 4)
+        self.scoring_rounds = max(min(self.phase_rounds, USUAL_SCORING_ROUNDS), min_scoring_rounds)
 
     def finish_round(
         self, summary: Summary, manifest: Manifest, actions: ReleaseActions
@@ -80,8 +89,9 @@ class ReleaseRule:
             self.state = replace(self.state, held=actions.held)
         if not (actions.rollback or actions.forced or actions.is_replaced):
             self.state = replace(self.state, download_rounds=max(0, self.state.download_rounds - 1))
-            if summary.outcome == "aggregated":
+            if summary.outcome == "aggregated" or self.state.candidate.download_rounds == 0:
                 summary = replace(summary, decision=self._advance_candidate(manifest))
+            if summary.outcome == "aggregated":
                 self._nominate_candidate(summary)
         if actions.rollback:
             self.state = replace(self.state, candidate=NO_CANDIDATE, age=0)
@@ -127,8 +137,9 @@ class ReleaseRule:
         old, verdict, effect = self.state, compute_verdict(candidate.tally), "none"
         self.state = replace(old, candidate=NO_CANDIDATE, last_verdict=verdict)
         is_recovering = 0 < old.returned_round > candidate.model.round - RECOVERY_ROUNDS
-        can_return = old.released.round >= old.replaced_round and not is_recovering
-        if not old.held and verdict in ("no_worse", "clearly_better", "ungated"):
+        can_return = old.released.round >= max(1, old.replaced_round) and not is_recovering
+        is_first = verdict == "not_better" and old.released.round == 0
+        if not old.held and (is_first or verdict in ("no_worse", "clearly_better", "ungated")):
             self._release_model(candidate.model)
             effect = "released"
         elif not old.held and verdict == "clearly_worse" and can_return:
@@ -141,6 +152,5 @@ class ReleaseRule:
         if self.state.age < self.interval or self.state.candidate.scoring_rounds or is_returned:
             return
         model = RoundModel(summary.round, summary.model, summary.config)
-        scoring_rounds = min(self.phase_rounds, MAX_SCORING_ROUNDS)
-        candidate = Candidate(model, self.phase_rounds, scoring_rounds, NO_CANDIDATE.tally)
+        candidate = Candidate(model, self.phase_rounds, self.scoring_rounds, NO_CANDIDATE.tally)
         self.state = replace(self.state, candidate=candidate, age=0)
