@@ -133,11 +133,14 @@ func (c *Client) newDownloadRequest(path string, urgentRound uint64, store sourc
 		request.Header.Set(httpapi.HeaderPriority, httpapi.PriorityUrgent)
 	}
 	if urgentRound > 0 && c.unitKey != nil && store.depotIndex >= 0 {
-		authorization := protocol.AuthorizeDownload(c.network.ID, c.unitKey, urgentRound, store.target.Key)
-		request.Header.Set(httpapi.HeaderSampledUnit, httpapi.FormatHeaderValue(authorization))
+		c.signAsSampledUnit(request.Header, urgentRound, store)
 		request.ResponseTimeout, request.StallTimeout = httpapi.MaxLongPollDuration, slowBodyFactor*c.getFailoverTimeout()
 	}
 	return request
+}
+
+func (c *Client) signAsSampledUnit(header http.Header, round uint64, store source) {
+	header.Set(httpapi.HeaderSampledUnit, httpapi.FormatHeaderValue(protocol.AuthorizeDownload(c.network.ID, c.unitKey, round, store.target.Key)))
 }
 
 func (d *download) isPatch(response *http.Response) bool {

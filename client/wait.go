@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -123,7 +124,11 @@ func (c *Client) pollSources(ctx context.Context, afterRound uint64) (head *cand
 	var polls []*longPoll
 	var failures []error
 	interval := c.getFailoverTimeout()
-	hedgeTimer := time.NewTimer(c.estimateTimeUntilRound(afterRound) + interval)
+	hedgeDelay := c.estimateTimeUntilRound(afterRound) + interval
+	if isSampledNext { // Busy stores delay a large sample, whose further handshakes must not coincide.
+		hedgeDelay += rand.N(max(1, c.getRoundPeriod()/2-2*interval))
+	}
+	hedgeTimer := time.NewTimer(hedgeDelay)
 	defer hedgeTimer.Stop()
 	var earlyPollTimer <-chan time.Time
 	if c.unitKey == nil || isSampledNext {
@@ -197,7 +202,10 @@ func (c *Client) startLongPoll(ctx context.Context, group *sync.WaitGroup, sourc
 // A carrier may drop an idle connection without notice. So a long wait gets a new connection shortly
 // before the round is due, and the loss of the old one is no failure of source.
 func (c *Client) pollSource(ctx context.Context, source source, afterRound uint64) (*candidate, error) {
-	limits := c.newTimeouts()
+	limits, header := c.newTimeouts(), http.Header{}
+	if c.isSampledNext() && source.depotIndex >= 0 {
+		c.signAsSampledUnit(header, afterRound+1, source)
+	}
 	for {
 		renewalDelay := c.computeRenewalDelay(afterRound)
 		startTime := time.Now()
@@ -205,7 +213,7 @@ func (c *Client) pollSource(ctx context.Context, source source, afterRound uint6
 		head, err := c.fetchHead(pollContext, source, limits, transport.Request{
 			Path: fmt.Sprintf("%s?%s=%d&%s=%d", httpapi.PathHead, httpapi.QueryAfterRound, afterRound,
 				httpapi.QueryKnownSize, c.GetView().Checkpoint.Checkpoint.Size),
-			ResponseTimeout: httpapi.MaxLongPollDuration + limits.stall,
+			Header: header, ResponseTimeout: httpapi.MaxLongPollDuration + limits.stall,
 		})
 		cancel()
 		if err == nil && head.head.Last.State.Round.Number > afterRound {

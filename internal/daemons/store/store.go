@@ -252,8 +252,10 @@ func (s *Store) Run(ctx context.Context) error {
 }
 
 func (s *Store) buildRouteGroups() []server.RouteGroup {
+	ledger := server.NewLedgerHandlers(s.mirror, s.submitter)
+	ledger.Openings = &server.OpeningQueue{StoreKey: s.config.Key.GetPublicKey(), CountBacklog: s.pacer.CountRoundBacklog}
 	return []server.RouteGroup{
-		server.NewLedgerHandlers(s.mirror, s.submitter),
+		ledger,
 		server.StatusHandlers{GetStatus: s.GetStatus},
 		server.UnitReportHandlers{Mirror: s.mirror, Registry: s.reports},
 		explorer.Handlers{},

@@ -49,6 +49,9 @@ type Write struct {
 	index int
 }
 
+// CountRoundBacklog returns the number of writes of the open round that wait for the link.
+func (l *Link) CountRoundBacklog() int { return len(l.shares[roundShare].writes) }
+
 // share is a part of the link that no other traffic can take.
 type share struct {
 	weight float64

@@ -79,7 +79,8 @@ func (s Stack) NewClient(options ClientOptions) *Client {
 // Close closes the idle connections. Running requests continue, and the client stays usable.
 func (c *Client) Close() {
 	c.mutex.Lock()
-	pools := maps.Clone(c.pools)
+	pools := c.pools
+	c.pools = map[protocol.PublicKey]connectionPool{} // An http.Transport retains its cancelled requests.
 	c.mutex.Unlock()
 	for _, pool := range pools {
 		pool.transport.CloseIdleConnections()

@@ -59,6 +59,13 @@ func (p *Pacer) GetCapacity() float64 {
 	return p.link.GetCapacity()
 }
 
+// CountRoundBacklog is flow.Link.CountRoundBacklog.
+func (p *Pacer) CountRoundBacklog() int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.link.CountRoundBacklog()
+}
+
 // StartRound is flow.Link.StartRound.
 func (p *Pacer) StartRound(modelSize int) {
 	p.updateLink(func(time.Time) { p.link.StartRound(modelSize) })

@@ -19,6 +19,9 @@ import (
 // LedgerHandlers serves the ledger to readers, up to the mirror's signed checkpoint. A
 // request beyond it fails with the retryable protocol.CodeNotYetAvailable.
 type LedgerHandlers struct {
+	// Openings, unless nil, orders the polls of sampled units.
+	Openings *OpeningQueue
+
 	mirror            *mirror.Mirror
 	db                *ledgerdb.DB
 	submitter         *mirror.Submitter

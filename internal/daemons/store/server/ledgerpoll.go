@@ -41,7 +41,7 @@ func (h *LedgerHandlers) serveHead(writer http.ResponseWriter, request *http.Req
 			return err
 		}
 		defer cancel()
-		if deadline, _ := ctx.Deadline(); head.GetState().Round.Number <= afterRound && h.parkLongPoll(writer, request, afterRound, deadline) {
+		if deadline, _ := ctx.Deadline(); h.parkLongPoll(writer, request, afterRound, deadline) {
 			return nil
 		}
 		if head = h.mirror.WaitForRound(ctx, afterRound); head.GetState().Round.Number <= afterRound {
@@ -64,13 +64,37 @@ func (h *LedgerHandlers) serveHead(writer http.ResponseWriter, request *http.Req
 
 // parkLongPoll reports whether the server repeats request, without a wait, once the poll has ended.
 func (h *LedgerHandlers) parkLongPoll(writer http.ResponseWriter, request *http.Request, afterRound uint64, deadline time.Time) bool {
+	if time.Until(deadline) <= 0 {
+		return false
+	}
+	poll := h.queuePoll(request, afterRound)
 	query := request.URL.Query()
 	query.Set(httpapi.QueryWaitSeconds, "0")
-	return time.Until(deadline) > 0 && transport.ParkRequest(writer, request, query.Encode(), func(ctx context.Context) {
+	mustWait := poll != nil || h.mirror.GetHead().GetState().Round.Number <= afterRound
+	isParked := mustWait && transport.ParkRequest(writer, request, query.Encode(), func(ctx context.Context) {
+		defer poll.removeFromQueue()
 		ctx, cancel := context.WithDeadline(ctx, deadline)
 		defer cancel()
 		h.mirror.WaitForRound(ctx, afterRound)
+		poll.waitForRelease(ctx)
 	})
+	if !isParked {
+		poll.removeFromQueue()
+	}
+	return isParked
+}
+
+// queuePoll returns nil unless request is from a unit that is sampled in the round after afterRound.
+func (h *LedgerHandlers) queuePoll(request *http.Request, afterRound uint64) *queuedPoll {
+	if h.Openings == nil {
+		return nil
+	}
+	unit, score, isSampled := h.Openings.authenticateUnit(h.mirror.GetSnapshot(), request.Header, afterRound)
+	if !isSampled {
+		return nil
+	}
+	transport.ProtectConnection(request, unit)
+	return h.Openings.addPoll(afterRound, score)
 }
 
 type extensionKey struct{ knownSize, headSize uint64 }

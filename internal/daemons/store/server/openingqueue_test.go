@@ -1,0 +1,83 @@
+package server
+
+import (
+	"context"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+func TestOpeningQueueReleasesPollsByScoreWhileTheLinkHasRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const pollCount = openingBurst + 3*openingBatch
+		var backlog atomic.Int64
+		var isReleased [pollCount]atomic.Bool
+		var polls sync.WaitGroup
+		queue := &OpeningQueue{CountBacklog: func() int { return int(backlog.Load()) }}
+		ctx, disconnect := context.WithCancel(t.Context())
+		roundOpened := make(chan struct{})
+		for rank := pollCount - 1; rank >= 0; rank-- {
+			score := protocol.Hash{byte(rank >> 8), byte(rank)}
+			poll := queue.addPoll(1, score)
+			testutil.RequireEqual(t, "second poll of a unit", queue.addPoll(1, score), nil)
+			polls.Go(func() {
+				defer poll.removeFromQueue()
+				<-roundOpened
+				poll.waitForRelease(ctx)
+				isReleased[rank].Store(true)
+			})
+		}
+		requireReleasedCount := func(duration time.Duration, expected int) {
+			t.Helper()
+			time.Sleep(duration)
+			synctest.Wait()
+			for rank := range isReleased {
+				if isReleased[rank].Load() != (rank < expected) {
+					t.Fatalf("release of rank %d is %t, expected only the first %d", rank, isReleased[rank].Load(), expected)
+				}
+			}
+		}
+		requireReleasedCount(time.Second, 0)
+		backlog.Store(maxOpeningBacklog)
+		close(roundOpened)
+		requireReleasedCount(time.Second, openingBurst)
+		backlog.Store(0)
+		requireReleasedCount(2*openingInterval, openingBurst+2*openingBatch)
+		disconnect()
+		polls.Wait()
+		testutil.RequireEqual(t, "count of openings", len(queue.openings), 0)
+	})
+}
+
+func TestOpeningQueueAuthenticatesOnlyUnitsOfTheSample(t *testing.T) {
+	ledger := testchain.NewLedger(testchain.NewFixture(testchain.Options{UnitCount: 8, Config: testchain.NewConfig(3)}))
+	before, after := ledger.AppendNext().Snapshot, ledger.AppendCutoff().Snapshot
+	queue := &OpeningQueue{StoreKey: ledger.StoreKeys[0].GetPublicKey()}
+	signPoll := func(key *protocol.PrivateKey, round uint64, depotIndex int) http.Header {
+		authorization := protocol.AuthorizeDownload(ledger.Network.ID, key, round, ledger.StoreKeys[depotIndex].GetPublicKey())
+		return http.Header{httpapi.HeaderSampledUnit: {httpapi.FormatHeaderValue(authorization)}}
+	}
+	isAccepted := func(header http.Header) bool {
+		_, scoreBefore, isAcceptedBefore := queue.authenticateUnit(before, header, 1)
+		_, scoreAfter, isAcceptedAfter := queue.authenticateUnit(after, header, 1)
+		testutil.RequireEqual(t, "result after the opening", []any{scoreAfter, isAcceptedAfter}, []any{scoreBefore, isAcceptedBefore})
+		return isAcceptedBefore
+	}
+	for _, key := range ledger.UnitKeys {
+		testutil.RequireEqual(t, "acceptance", isAccepted(signPoll(key, 2, 0)), after.IsSampled(key.GetPublicKey()))
+		testutil.RequireEqual(t, "acceptance for another round", isAccepted(signPoll(key, 1, 0)), false)
+		testutil.RequireEqual(t, "acceptance for another store", isAccepted(signPoll(key, 2, 1)), false)
+	}
+	for index := range 20 {
+		testutil.RequireEqual(t, "acceptance of a key that is not enrolled", isAccepted(signPoll(testchain.DeriveKey("other", index), 2, 0)), false)
+	}
+	testutil.RequireEqual(t, "acceptance without a header", isAccepted(http.Header{}), false)
+}
