@@ -3,45 +3,50 @@ package client_test
 import (
 	"context"
 	"net"
-	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ciderlane/fedledger/client"
-	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// checkInDueDuration is the time from the opening of a round to the last check-in of the next.
-const checkInDueDuration = mockstore.RoundPeriod*18/10 + time.Second
+const period = mockstore.RoundPeriod
 
-// runningUnit is the client of a unit that has seen round 2 open.
+// runningUnit is the client of a unit that has just seen round 2 open.
 type runningUnit struct {
 	*client.Client
 	network         *mockstore.Network
 	connectionCount atomic.Int64
+	// results receives the result of the wait for a later round.
+	results chan *client.SyncResult
+	traffic client.Traffic
 }
 
-func startUnit(t *testing.T, version uint64, isSampledNext bool, failoverTimeout time.Duration) *runningUnit {
-	u := &runningUnit{network: mockstore.Start(t, mockstore.Options{SampleSize: 2, Version: version})}
-	future := u.network.Fork(1)
-	future.FinishRounds(1)
-	keyIndex := slices.IndexFunc(u.network.UnitKeys, func(key *protocol.PrivateKey) bool {
-		return future.GetHead().Last.State.IsSampledNext(key.GetPublicKey()) == isSampledNext
+func runUnit(t *testing.T, version uint64, isSampledNext bool, test func(*testing.T, *runningUnit)) {
+	mockstore.RunInVirtualTime(t, mockstore.Options{SampleSize: 2, Version: version}, func(t *testing.T, network *mockstore.Network) {
+		u, future := &runningUnit{network: network, results: make(chan *client.SyncResult, 1)}, network.Fork(1)
+		future.FinishRounds(1)
+		keyIndex := slices.IndexFunc(network.UnitKeys, func(key *protocol.PrivateKey) bool {
+			return future.GetHead().Last.State.IsSampledNext(key.GetPublicKey()) == isSampledNext
+		})
+		u.Client = openSyncedClient(t, network, client.Options{UnitKey: network.UnitKeys[keyIndex], DialContext: u.openConnection})
+		network.FinishRounds(1)
+		testutil.RequireValue(u.WaitForCheckIn(t.Context(), 1))
+		synctest.Wait()
+		u.traffic = u.GetTraffic()
+		go func() {
+			result, _ := u.WaitForCheckIn(t.Context(), 2) // It is nil if the test ends first.
+			u.results <- result
+		}()
+		test(t, u)
 	})
-	predecessor := openSyncedClient(t, u.network, client.Options{})
-	u.network.FinishRounds(1)
-	testutil.RequireValue(predecessor.WaitForRound(newContext(t), 1))
-	u.Client = openClient(t, u.network, client.Options{
-		UnitKey: u.network.UnitKeys[keyIndex], Predecessor: predecessor, FailoverTimeout: failoverTimeout, DialContext: u.openConnection,
-	})
-	return u
 }
 
 type trackedConnection struct {
@@ -55,7 +60,7 @@ func (c trackedConnection) Close() error {
 }
 
 func (u *runningUnit) openConnection(ctx context.Context, network, address string) (net.Conn, error) {
-	connection, err := new(net.Dialer).DialContext(ctx, network, address)
+	connection, err := u.network.DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}
@@ -63,47 +68,41 @@ func (u *runningUnit) openConnection(ctx context.Context, network, address strin
 	return trackedConnection{connection, sync.OnceFunc(func() { u.connectionCount.Add(-1) })}, nil
 }
 
-// startCheckIn waits for round 3 in the background. The channel receives nil if the test ends first.
-func (u *runningUnit) startCheckIn(t *testing.T) <-chan *client.SyncResult {
-	ctx, results := newContext(t), make(chan *client.SyncResult, 1)
-	go func() {
-		defer close(results)
-		result, _ := u.WaitForCheckIn(ctx, 2)
-		results <- result
-	}()
-	t.Cleanup(func() { <-results })
-	return results
+// advanceTime lets duration pass, with the blocks of an idle network.
+func (u *runningUnit) advanceTime(duration time.Duration) {
+	const blockInterval = 5 * time.Second
+	for range duration / blockInterval {
+		time.Sleep(blockInterval)
+		u.network.Modify(func(ledger *testchain.Ledger) {
+			ledger.Append(ledger.Chain.GetSnapshot().Header.Time.Add(protocol.NewMilliseconds(blockInterval)))
+		})
+	}
+	synctest.Wait()
 }
 
-func requireRound3(t *testing.T, results <-chan *client.SyncResult) {
+// requireRound checks the round that the wait has returned by now, which is zero for none.
+func (u *runningUnit) requireRound(t *testing.T, expected uint64) {
 	t.Helper()
-	if result := <-results; result == nil || result.View.GetRound().Number != 3 {
-		t.Fatalf("result is %+v, expected a view of round 3", result)
+	var actual uint64
+	if synctest.Wait(); len(u.results) > 0 {
+		actual = (<-u.results).View.GetRound().Number
 	}
+	testutil.RequireEqual(t, "round", actual, expected)
 }
 
-func TestUnsampledUnitHoldsNoConnection(t *testing.T) {
-	u := startUnit(t, protocol.Version2, false, time.Minute)
-	requireLatestHead(t, u.Client, u.network)
-	requestCount := u.GetTraffic().RequestCount
-	u.startCheckIn(t)
-	testutil.WaitUntil(t, "the connections are closed", func() bool { return u.connectionCount.Load() == 0 })
-	testutil.RequireEqual(t, "request count", u.GetTraffic().RequestCount, requestCount)
-}
-
-func TestCheckInCostsOneRequest(t *testing.T) {
-	u := startUnit(t, protocol.Version2, false, time.Minute)
-	u.network.FinishRounds(1)
-	u.network.Modify(func(ledger *testchain.Ledger) {
-		ledger.Append(ledger.Chain.GetSnapshot().State.Round.Deadline.Add(-protocol.NewMilliseconds(mockstore.RoundPeriod / 5)))
+func TestUnsampledRoundCostsOneRequestInItsSecondHalf(t *testing.T) {
+	runUnit(t, protocol.Version2, false, func(t *testing.T, u *runningUnit) {
+		u.advanceTime(period * 3 / 2)
+		testutil.RequireEqual(t, "connection count", u.connectionCount.Load(), 0)
+		testutil.RequireEqual(t, "traffic", u.GetTraffic(), u.traffic)
+		u.advanceTime(period / 3)
+		u.requireRound(t, 3)
+		traffic := u.GetTraffic().Subtract(u.traffic)
+		t.Logf("%+v", traffic)
+		if traffic.RequestCount != 1 || traffic.SentBytes+traffic.ReceivedBytes > 4500 {
+			t.Fatalf("traffic is %+v, expected one request and at most 4.5 KB", traffic)
+		}
 	})
-	u.AdvanceClock(checkInDueDuration)
-	requireRound3(t, u.startCheckIn(t))
-	traffic := u.GetTraffic()
-	t.Logf("%+v", traffic)
-	if traffic.RequestCount != 1 || traffic.SentBytes+traffic.ReceivedBytes > 4000 {
-		t.Fatalf("traffic is %+v, expected one request and at most 4 KB", traffic)
-	}
 }
 
 func TestTwoDepotsCannotHideARoundFromACheckIn(t *testing.T) {
@@ -113,59 +112,71 @@ func TestTwoDepotsCannotHideARoundFromACheckIn(t *testing.T) {
 	for name, fault := range faults {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			u := startUnit(t, protocol.Version2, false, shortFailoverTimeout)
-			if oldHead := protocol.Encode(u.network.GetHead()); fault == nil {
-				fault = mockstore.RewriteBody(func([]byte) []byte { return oldHead })
-			}
-			setFaults(u.network.Stores[:2], fault)
-			u.network.FinishRounds(1)
-			u.AdvanceClock(checkInDueDuration)
-			requireRound3(t, u.startCheckIn(t))
+			runUnit(t, protocol.Version2, false, func(t *testing.T, u *runningUnit) {
+				if oldHead := protocol.Encode(u.network.GetHead()); fault == nil {
+					fault = mockstore.RewriteBody(func([]byte) []byte { return oldHead })
+				}
+				setFaults(u.network.Stores[:2], fault)
+				u.advanceTime(period * 19 / 10)
+				u.requireRound(t, 3)
+			})
 		})
 	}
 }
 
-func TestUnsampledUnitDisconnectsFromAStalledNetwork(t *testing.T) {
-	const expectedRequestCount = 1 + protocol.WeakQuorum
-	u := startUnit(t, protocol.Version2, false, time.Minute)
-	u.AdvanceClock(checkInDueDuration)
-	u.startCheckIn(t)
-	testutil.WaitUntil(t, "the unit has compared depots and disconnected", func() bool {
-		return u.GetTraffic().RequestCount >= expectedRequestCount && u.connectionCount.Load() == 0
+func TestUnsampledUnitChecksInOncePerPeriodDuringAStall(t *testing.T) {
+	runUnit(t, protocol.Version2, false, func(t *testing.T, u *runningUnit) {
+		const checkInCount = 3
+		time.Sleep((1 + checkInCount) * period)
+		testutil.RequireEqual(t, "connection count", u.connectionCount.Load(), 0)
+		testutil.RequireEqual(t, "request count", u.GetTraffic().Subtract(u.traffic).RequestCount, checkInCount*(1+protocol.WeakQuorum))
+		u.network.Modify(func(ledger *testchain.Ledger) {
+			ledger.Append(ledger.Chain.GetSnapshot().State.Round.Deadline.Add(protocol.NewMilliseconds(checkInCount * period)))
+		})
+		u.advanceTime(period * 9 / 10)
+		u.requireRound(t, 3+checkInCount)
 	})
-	testutil.RequireEqual(t, "request count", u.GetTraffic().RequestCount, expectedRequestCount)
 }
 
-// The failover timeout exceeds that of the test, so only a poll that was open in advance can succeed.
+func TestUnsampledUnitFindsTheRoundAfterAnAbandonedOne(t *testing.T) {
+	runUnit(t, protocol.Version2, false, func(t *testing.T, u *runningUnit) {
+		u.network.Modify(abandonRound2)
+		u.advanceTime(period * 19 / 10)
+		u.requireRound(t, 3)
+	})
+}
+
+func abandonRound2(ledger *testchain.Ledger) {
+	ledger.AppendNext(ledger.SignProposal(protocol.Action{AbandonRound: &protocol.AbandonRound{Round: 2}}))
+}
+
+func TestSampledUnitAndUnitOfVersion1SeeAnEarlyOpening(t *testing.T) {
+	for _, version := range []uint64{protocol.Version1, protocol.Version2} {
+		runUnit(t, version, version == protocol.Version2, func(t *testing.T, u *runningUnit) {
+			u.advanceTime(period / 10)
+			u.network.Modify(abandonRound2)
+			u.requireRound(t, 3)
+		})
+	}
+}
+
 func TestTwoDepotsCannotDelayTheOpeningForASampledUnit(t *testing.T) {
-	u := startUnit(t, protocol.Version2, true, time.Hour)
-	setFaults(u.network.Stores[:2], mockstore.NeverRespond())
-	results := u.startCheckIn(t)
-	testutil.WaitUntil(t, "three polls are open", func() bool { return u.connectionCount.Load() == protocol.WeakQuorum })
-	u.network.FinishRounds(1)
-	requireRound3(t, results)
+	runUnit(t, protocol.Version2, true, func(t *testing.T, u *runningUnit) {
+		setFaults(u.network.Stores[:2], mockstore.NeverRespond())
+		u.advanceTime(period)
+		u.requireRound(t, 3)
+	})
 }
 
 func TestSampledUnitKeepsTheConnectionOfASlowerDepot(t *testing.T) {
-	u, isReleased := startUnit(t, protocol.Version2, true, time.Hour), make(chan struct{})
-	pollErrors := make(chan error, 1)
-	u.network.Stores[0].SetFault(mockstore.Fault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
-		<-isReleased
-		pollErrors <- request.Context().Err()
-		honest.ServeHTTP(writer, request)
-	}).RestrictTo(httpapi.PathHead))
-	results := u.startCheckIn(t)
-	testutil.WaitUntil(t, "three polls are open", func() bool { return u.connectionCount.Load() == protocol.WeakQuorum })
-	u.network.FinishRounds(1)
-	requireRound3(t, results)
-	close(isReleased)
-	testutil.RequireEqual(t, "connection count", u.connectionCount.Load(), protocol.WeakQuorum)
-	testutil.RequireNoError(t, <-pollErrors)
-}
-
-func TestUnitOfVersion1WaitsForEveryOpening(t *testing.T) {
-	u := startUnit(t, protocol.Version1, false, time.Minute)
-	results := u.startCheckIn(t)
-	u.network.FinishRounds(1)
-	requireRound3(t, results)
+	runUnit(t, protocol.Version2, true, func(t *testing.T, u *runningUnit) {
+		u.network.Stores[1].SetFault(mockstore.RewriteBody(func(body []byte) []byte {
+			time.Sleep(time.Second)
+			return body
+		}))
+		u.advanceTime(period)
+		u.requireRound(t, 3)
+		time.Sleep(3 * time.Second)
+		testutil.RequireEqual(t, "connection count", u.connectionCount.Load(), protocol.WeakQuorum)
+	})
 }

@@ -20,9 +20,15 @@ func ServePatch(writer http.ResponseWriter, request *http.Request, base protocol
 	writer.Header().Set(httpapi.HeaderPatchBase, base.String())
 	writer.Header().Set(httpapi.HeaderContentSize, strconv.Itoa(contentSize))
 	writer.Header().Set("Content-Length", strconv.Itoa(patch.SumRecordSizes(records[firstIndex:])))
+	// The first write waits for the turn of the client, as thousands may do, so it takes no buffer.
+	unsent := net.Buffers(slices.Clone(records[firstIndex:]))
+	first := unsent[0][:min(len(unsent[0]), protocol.SegmentSize)]
+	if unsent[0] = unsent[0][len(first):]; writeBodyPart(writer, request, first) != nil {
+		unsent = nil
+	}
 	buffer := recordBuffers.Get().(*recordBuffer)
 	defer recordBuffers.Put(buffer)
-	for unsent := net.Buffers(slices.Clone(records[firstIndex:])); len(unsent) > 0; {
+	for len(unsent) > 0 {
 		size, _ := unsent.Read(buffer[:protocol.SegmentSize]) // Its only error is io.EOF.
 		if writeBodyPart(writer, request, buffer[:size]) != nil {
 			break // The client sees a body below Content-Length, or has received the error.
