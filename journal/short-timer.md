@@ -7,7 +7,7 @@ leaders that behave until one is due held it for two view timeouts, 2 s, and the
 
 ## Options
 
-Only the last was built; the others are arguments.
+Only the last was built at first; the others are arguments.
 
 | Option | Verdict |
 | --- | --- |
@@ -45,6 +45,14 @@ commit votes. The slowest block took 363 ms before and 93 ms after. Seeds 1,000 
 False timeouts could have hurt bursts. In three alternating runs of `BenchmarkSubmitToCommit` on eight cores, 1,400 entries took
 443 to 511 ms before and 444 to 451 ms after, and 14,000 took 3.9 to 4.6 s and 3.6 to 4.4 s. These networks are new, so
 the timer was active only from their fifth block.
+
+## Leaders that missed a turn
+
+Traces of a compact round reversed the first verdict above in part. A burst takes several rotations, and the pending
+entries lengthen the timer, so two leaders that always delay stopped all receipts for 1.2 s in each rotation, and for up to 3 s.
+Hundreds of units then asked further depots for theirs. Such leaders are now skipped until the third quarter of the round, which keeps
+the seed rule. The proposers in the headers decide, so no opinions are exchanged. A leader can still behave in that quarter and
+miss one turn per round, or always propose just before the timer ends; [hostile-round.md](hostile-round.md) has the cost.
 
 ## Traffic
 

@@ -59,6 +59,26 @@ func TestTwoHostileLeadersCostLessThanOneViewTimeout(t *testing.T) {
 	t.Logf("the slowest block took %v", worstDuration)
 }
 
+func TestLeadersThatMissedATurnAreSkippedWithoutATimer(t *testing.T) {
+	config := testchain.NewConfig(64)
+	config.Parameters = getFixtures()[0].Network.Genesis.Config.Parameters
+	config.Parameters.RoundPeriod, config.Parameters.SampleSize = 60_000, 64
+	runScenarioOnFixture(t, testchain.NewFixture(testchain.Options{UnitCount: 64, Config: config}), func(w *world) {
+		w.delayMessages(func(sender *node, message *engine.Message) time.Duration {
+			if sender.depotIndex/2 == 1 && getVoteType(message) == protocol.VoteProposal {
+				return -1
+			}
+			return 0
+		})
+		for range protocol.DepotCount {
+			w.commitOneBlock(3 * viewTimeout)
+		}
+		for range 2 * protocol.DepotCount {
+			w.commitOneBlock(viewTimeout / 5)
+		}
+	})
+}
+
 // The short timer skips a validator whose messages take half a view timeout.
 func TestDistantValidatorRevealsItsSeedUnderLoad(t *testing.T) {
 	const period, unitCount = 4 * time.Second, 512

@@ -67,6 +67,7 @@ type Engine struct {
 	pool          pool
 	forwarding    forwarding
 	latency       latencyWindow
+	lateLeaders   protocol.DepotSet
 	sync          syncState
 	restart       restartState
 	checkpoints   checkpointState
@@ -203,7 +204,7 @@ func (e *Engine) runConsensus() {
 			CanSign:      e.getMode() == ModeVoting,
 			ProposeTime:  proposeTime,
 			DueTime:      dueTime,
-			StaleLeaders: e.listStaleLeaders(),
+			StaleLeaders: e.listSkippedLeaders(),
 			ShortTimer:   e.computeShortTimer(),
 		})
 		e.collectOutput()
@@ -240,6 +241,7 @@ func (e *Engine) commitBlock(result *chain.Result, certificate *protocol.VoteCer
 	e.collectOutput()
 	e.advanceRecovery()
 	isSameState := result.Snapshot.State == e.snapshot.State
+	e.recordProposer(result.Block.Header.Proposer)
 	e.chain.Commit(result)
 	e.ready.Commits = append(e.ready.Commits, Commit{Result: result, Certificate: certificate})
 	e.startHeight(certificate)
