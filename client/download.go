@@ -37,9 +37,11 @@ type download struct {
 	// base, unless nil, lets a source send the frames as patches.
 	base PatchBase
 
-	// position counts the segments or bytes received. The other fields belong to the active attempt.
-	position atomic.Int64
-	chain    protocol.SegmentChain
+	// position counts the segments or bytes received, and receivedSize the bytes of the responses. The
+	// other fields belong to the active attempt.
+	position     atomic.Int64
+	receivedSize byteCounter
+	chain        protocol.SegmentChain
 	// hasher holds the bytes that contributors sent.
 	hasher       hash.Hash
 	contributors []source
@@ -89,7 +91,7 @@ func (d *download) run(ctx context.Context, sources []source, isExpired func(*pr
 
 // resumeFrom completes the file from the current source, once that has its turn.
 func (d *download) resumeFrom(ctx context.Context, current source, limits *timeouts, turn *hedge.Turn) error {
-	position, askTime := d.position.Load(), time.Now()
+	position, receivedSize, askTime := d.position.Load(), d.receivedSize.Load(), time.Now()
 	if d.isSingleSource.Load() {
 		position = 0
 	}
@@ -107,7 +109,7 @@ func (d *download) resumeFrom(ctx context.Context, current source, limits *timeo
 	err := d.client.streamResponse(ctx, current, limits, request, func(response *http.Response, body io.Reader) error {
 		// What other sources have delivered since the request arrives a second time.
 		isPrompt := time.Since(askTime) < d.client.getRaceConfig(0).HedgeDelay
-		if !isPrompt && !d.isSingleSource.Load() && (d.position.Load()-position)*positionSize > flow.MaxRepeatedSegments*protocol.MaxSegmentFrameSize {
+		if !isPrompt && !d.isSingleSource.Load() && d.receivedSize.Load()-receivedSize > flow.MaxRepeatedDownloadSize {
 			return hedge.ErrNotNeeded
 		}
 		expectedSize := getExpectedSize(response, d.maxSize-position*positionSize, d.hasSegments && !d.isPatch(response))
@@ -115,7 +117,7 @@ func (d *download) resumeFrom(ctx context.Context, current source, limits *timeo
 			return err
 		}
 		d.lastSource, d.responseSize = current, int64(expectedSize)
-		return receive(response, io.TeeReader(body, turn), position)
+		return receive(response, io.TeeReader(body, io.MultiWriter(turn, &d.receivedSize)), position)
 	})
 	if refusal, isRefusal := errors.AsType[*transport.ResponseError](err); isRefusal && position > 0 &&
 		refusal.Status == http.StatusRequestedRangeNotSatisfiable && !d.hasSegments {
@@ -241,6 +243,14 @@ func (d *download) Write(data []byte) (int, error) {
 	}
 	d.hasher.Write(data)
 	return len(data), d.storeData(data, d.position.Add(int64(len(data)))-int64(len(data)))
+}
+
+// byteCounter is an io.Writer that only counts.
+type byteCounter struct{ atomic.Int64 }
+
+func (c *byteCounter) Write(data []byte) (int, error) {
+	c.Add(int64(len(data)))
+	return len(data), nil
 }
 
 // memoryFile is an io.WriterAt that grows beyond its capacity only if needed.

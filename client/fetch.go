@@ -125,7 +125,7 @@ func (c *Client) trySources(ctx context.Context, sources []source, description s
 
 // demoteIfOvertaken lets the next operations start at the source that replaced the attempt of ctx.
 func (c *Client) demoteIfOvertaken(ctx context.Context, overtaken source) {
-	if errors.Is(context.Cause(ctx), hedge.ErrNotNeeded) {
+	if errors.Is(context.Cause(ctx), hedge.ErrOvertaken) {
 		c.sources.demoteSource(overtaken, c.getRoundPeriod())
 	}
 }

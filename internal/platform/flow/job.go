@@ -13,8 +13,8 @@ type Job struct {
 	HolderCount int
 	// PreferredDepots get the blob unless another depot is clearly faster.
 	PreferredDepots protocol.DepotSet
-	// IsResumed admits the job before those whose upload has not started at any depot.
-	IsResumed bool
+	// HeldCount segments were at the store before. A job with any is admitted before the others.
+	HeldCount int
 	// IsRepeated marks a unit that has had a turn at this store in this round. Its job costs the other
 	// units nothing, so that repeated requests cannot take their turns.
 	IsRepeated bool
@@ -72,6 +72,15 @@ func SelectPreferredDepots(entryIndex, holderCount int, witnesses protocol.Depot
 		}
 	}
 	return preferred
+}
+
+// GetAdmissionSize returns the bytes that the job is expected to send. Other holders probably have
+// what this store had.
+func (j *Job) GetAdmissionSize() int {
+	if j.IsRepeated {
+		return 0
+	}
+	return j.HolderCount * max(0, j.BlobSize-j.HeldCount*protocol.SegmentSize)
 }
 
 // RecordSend records that the next segment has left for a depot.

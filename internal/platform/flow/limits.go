@@ -107,7 +107,13 @@ const (
 	minRaceHedgeDelay = 250 * time.Millisecond
 	maxRaceHedgeDelay = 500 * time.Millisecond
 	// A transfer within targetDurationFactor hedge delays is fast enough.
-	targetDurationFactor = 6
+	targetDurationFactor = 3
+	// sufficientRate, in bytes per second, is fast enough for a transfer of any size.
+	sufficientRate = 650e3
+	// priorRateDivisor discounts the rate of a burst, which takes at least minBurstDuration, and then
+	// the assumed rate of the link with each turn after the second.
+	priorRateDivisor = 4
+	minBurstDuration = time.Millisecond
 	// minComparedSegments give a usable rate of a slow link.
 	minComparedSegments = 3
 	// minRateFraction is the part of the reference rate that the active source must achieve.
@@ -125,8 +131,10 @@ const (
 	// minUploadWindow and maxUploadWindow bound the unproven segments of an upload.
 	minUploadWindow = 3
 	maxUploadWindow = 8
-	// MaxRepeatedSegments limits what a source may make a client move again, while another has it.
+	// MaxRepeatedSegments limits what a source may make a client send again, while another has it.
 	MaxRepeatedSegments = 2
+	// MaxRepeatedDownloadSize is larger, because a response that is declined has wasted its first window.
+	MaxRepeatedDownloadSize = 2 * MaxRepeatedSegments * protocol.SegmentSize
 )
 
 // Limits of a Replication.

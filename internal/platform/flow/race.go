@@ -15,8 +15,10 @@ type RaceConfig struct {
 	HedgeDelay time.Duration
 	// ResultDelay is how long a source that has all bytes may take for its result.
 	ResultDelay time.Duration
-	// TargetDuration is the duration of a transfer for which no faster source is sought.
+	// No faster source is sought for a transfer within TargetDuration, nor for one at SufficientRate,
+	// unless that is zero.
 	TargetDuration time.Duration
+	SufficientRate float64
 	// KnownRate is Race.GetRate of an earlier transfer, in bytes per second, or zero.
 	KnownRate float64
 }
@@ -24,7 +26,10 @@ type RaceConfig struct {
 // NewRaceConfig returns the timing of a client in a network with roundPeriod.
 func NewRaceConfig(roundPeriod time.Duration) RaceConfig {
 	hedgeDelay := min(max(roundPeriod/racesPerPeriod, minRaceHedgeDelay), maxRaceHedgeDelay)
-	return RaceConfig{HedgeDelay: hedgeDelay, ResultDelay: resultDelayFactor * hedgeDelay, TargetDuration: max(targetDurationFactor*hedgeDelay, roundPeriod/racesPerPeriod)}
+	return RaceConfig{
+		HedgeDelay: hedgeDelay, ResultDelay: resultDelayFactor * hedgeDelay,
+		TargetDuration: max(targetDurationFactor*hedgeDelay, roundPeriod/racesPerPeriod), SufficientRate: sufficientRate,
+	}
 }
 
 // Race decides which source performs a resumable transfer, although a hostile source can look busy
@@ -32,11 +37,16 @@ func NewRaceConfig(roundPeriod time.Duration) RaceConfig {
 //
 // A client waits in the queues of several sources, of which at least one is honest. The first that
 // grants its turn becomes active, and only that one moves bytes. It stays active while it keeps up
-// with the faster of the two sources before it: if it is hostile, one of those was honest.
+// with the faster of the two sources before it: if it is hostile, one of those was honest. An honest
+// source is slow too while it is overloaded, so a link that is known to be fast is trusted for longer.
 type Race struct {
 	config RaceConfig
 	// measurements holds the latest rate of each source that was active, newest last.
 	measurements []measurement
+	// priorRate is the known rate, or else follows from the fastest burst. Each late source lowers it.
+	priorRate float64
+	// totalSize is the largest remaining size so far.
+	totalSize int
 	// waitingCount sources have been asked and have not answered, the last at askTime.
 	waitingCount int
 	askTime      time.Time
@@ -60,29 +70,39 @@ type turn struct {
 	dueTime time.Time
 	minRate float64
 	maxLead time.Duration
-	// isComparison is set if no rate is known, so that the turn should last long enough to give one.
-	isComparison bool
+	// While no rate is known, no rival is asked before comparisonEndTime, so that the turn gives one.
+	comparisonEndTime time.Time
+	// burstSize bytes have moved since burstTime.
+	burstSize int
+	burstTime time.Time
+	// hasRival is set from a request to a further source until this one is far ahead again.
+	hasRival bool
 	// isMeasured is set when the rate of the turn has been recorded.
 	isMeasured bool
 }
 
 // NewRace returns a race that has asked no source.
-func NewRace(config RaceConfig) *Race { return &Race{config: config} }
+func NewRace(config RaceConfig) *Race { return &Race{config: config, priorRate: config.KnownRate} }
 
 // GetAskTime returns when to ask a further source. The delay grows once an honest one must be
-// among those asked, and from then on only spreads the load.
+// among those asked, and from then on only spreads the load. A resumed transfer skips the queues, so
+// earlier requests do not delay the first rival of a source that has made progress.
 func (r *Race) GetAskTime() (askTime time.Time) {
-	if r.waitingCount > 0 {
+	if r.waitingCount > 0 && (r.active == nil || r.active.hasRival || r.active.size == 0) {
 		askTime = r.askTime.Add(r.config.HedgeDelay << min(2*max(0, r.waitingCount-protocol.MaxFaultyDepots), maxAskDelayDoublings))
 	}
-	if r.active != nil && r.active.dueTime.After(askTime) {
-		return r.active.dueTime
+	if r.active != nil {
+		return slices.MaxFunc([]time.Time{askTime, r.active.dueTime, r.active.comparisonEndTime}, time.Time.Compare)
 	}
 	return askTime
 }
 
 // RecordAsk records a request to a source, which ends with RecordGrant or RecordRefusal.
-func (r *Race) RecordAsk(now time.Time) { r.waitingCount, r.askTime = r.waitingCount+1, now }
+func (r *Race) RecordAsk(now time.Time) {
+	if r.waitingCount, r.askTime = r.waitingCount+1, now; r.active != nil {
+		r.active.hasRival = true
+	}
+}
 
 // RecordRefusal records that a request failed before its grant.
 func (r *Race) RecordRefusal() { r.waitingCount-- }
@@ -90,33 +110,35 @@ func (r *Race) RecordRefusal() { r.waitingCount-- }
 // RecordGrant records that a source is ready to move remainingSize bytes, and reports whether it
 // replaces the active one. The stores of a depot share their sourceID.
 func (r *Race) RecordGrant(now time.Time, sourceID, remainingSize int) (isActive bool) {
-	if r.waitingCount--; r.active != nil && now.Before(r.active.dueTime) {
+	if r.waitingCount--; r.active != nil && !r.active.hasRival && now.Before(r.active.dueTime) {
 		return false
 	}
 	r.RecordEnd(now)
-	targetRate := float64(max(remainingSize, protocol.SegmentSize)) / r.config.TargetDuration.Seconds()
+	if r.turnCount++; r.turnCount > protocol.MaxFaultyDepots && remainingSize > 0 {
+		r.priorRate /= priorRateDivisor
+	}
+	r.totalSize = max(r.totalSize, remainingSize, protocol.SegmentSize)
+	targetRate := min(float64(r.totalSize)/r.config.TargetDuration.Seconds(), cmp.Or(r.config.SufficientRate, math.Inf(1)))
 	minRate := min(targetRate, minRateFraction*r.getReferenceRate(sourceID))
 	// Progress arrives in segments. Each change of the source wastes what is in flight, so changes
 	// become rarer once an honest source must have been among them.
-	r.turnCount++
 	maxLead := (r.config.HedgeDelay + computeDuration(min(remainingSize, protocol.SegmentSize), minRate)) * time.Duration(max(1, r.turnCount-protocol.MaxFaultyDepots))
 	maxLead = min(maxLead, maxLeadFactor*r.config.TargetDuration)
-	r.active = &turn{sourceID: sourceID, startTime: now, dueTime: now.Add(maxLead), minRate: minRate, maxLead: maxLead}
-	r.active.isComparison = math.IsInf(r.getReferenceRate(sourceID), 1)
+	r.active = &turn{sourceID: sourceID, startTime: now, burstTime: now, dueTime: now.Add(maxLead), minRate: minRate, maxLead: maxLead}
 	return true
 }
 
-// getReferenceRate returns the highest rate of the last two sources other than sourceID. The known
-// rate stands in for a missing one.
-func (r *Race) getReferenceRate(sourceID int) (rate float64) {
-	comparedCount := 0
+// getReferenceRate returns the highest of the prior rate and the rates of the last two sources other
+// than sourceID. It is infinite until there are two, or a known rate.
+func (r *Race) getReferenceRate(sourceID int) float64 {
+	rate, comparedCount := r.priorRate, 0
 	for _, other := range slices.Backward(r.measurements) {
 		if other.sourceID != sourceID && comparedCount < protocol.MaxFaultyDepots {
 			rate, comparedCount = max(rate, other.rate), comparedCount+1
 		}
 	}
-	if comparedCount < protocol.MaxFaultyDepots {
-		return max(rate, cmp.Or(r.config.KnownRate, math.Inf(1)))
+	if comparedCount < protocol.MaxFaultyDepots && r.config.KnownRate == 0 {
+		return math.Inf(1)
 	}
 	return rate
 }
@@ -126,11 +148,19 @@ func (r *Race) getReferenceRate(sourceID int) (rate float64) {
 // resumed transfer first anyway.
 func (r *Race) RecordProgress(now time.Time, size int) (isSettled bool) {
 	active := r.active
-	if active.size += size; active.isComparison && active.size <= minComparedSegments*protocol.SegmentSize {
-		active.dueTime = active.startTime.Add(min(max(active.maxLead, now.Sub(active.startTime)+active.maxLead*3/4), minComparedSegments*active.maxLead))
+	if active.size += size; active.size <= minComparedSegments*protocol.SegmentSize && math.IsInf(r.getReferenceRate(active.sourceID), 1) {
+		active.comparisonEndTime = active.startTime.Add(min(now.Sub(active.startTime)+active.maxLead*3/4, minComparedSegments*active.maxLead))
 	}
-	active.dueTime = now.Add(min(active.dueTime.Sub(now)+computeDuration(size, active.minRate), active.maxLead))
-	return (!active.isComparison || active.size > 2*minComparedSegments*protocol.SegmentSize) && active.dueTime.Sub(now) > active.maxLead/2
+	if active.burstSize += size; active.burstSize >= protocol.SegmentSize && r.config.KnownRate == 0 {
+		// Buffers let a burst exceed the rate of the link.
+		discount := math.Pow(priorRateDivisor, float64(max(1, r.turnCount-1)))
+		r.priorRate = max(r.priorRate, float64(active.burstSize)/max(now.Sub(active.burstTime), minBurstDuration).Seconds()/discount)
+		active.burstSize, active.burstTime = 0, now
+	}
+	active.dueTime = now.Add(min(max(0, active.dueTime.Sub(now))+computeDuration(size, active.minRate), active.maxLead))
+	isSettled = active.size > protocol.MaxSegmentFrameSize && active.dueTime.Sub(now) > active.maxLead/2
+	active.hasRival = active.hasRival && !isSettled
+	return isSettled
 }
 
 // RecordCompletion records that the active source has all bytes and owes a result. Asking another
@@ -138,7 +168,11 @@ func (r *Race) RecordProgress(now time.Time, size int) (isSettled bool) {
 func (r *Race) RecordCompletion(now time.Time) {
 	r.recordRate(now)
 	r.completionCount++
-	r.active.dueTime = now.Add(r.config.ResultDelay << min(max(0, r.completionCount-protocol.MaxFaultyDepots), maxResultDelayDoublings))
+	delay := r.config.ResultDelay << min(max(0, r.completionCount-protocol.MaxFaultyDepots), maxResultDelayDoublings)
+	if r.completionCount == protocol.MaxFaultyDepots {
+		delay = min(delay, r.config.HedgeDelay)
+	}
+	r.active.dueTime, r.active.hasRival = now.Add(delay), false
 }
 
 // RecordEnd records that the active source, if any, has ended.
@@ -161,10 +195,8 @@ func (r *Race) recordRate(now time.Time) {
 }
 
 // GetRate returns the rate of the link. One source can raise it, but only three can lower it.
-func (r *Race) GetRate() (rate float64) {
-	if len(r.measurements) < protocol.WeakQuorum {
-		rate = r.config.KnownRate
-	}
+func (r *Race) GetRate() float64 {
+	rate := r.priorRate
 	for _, recent := range r.measurements[max(0, len(r.measurements)-protocol.WeakQuorum):] {
 		rate = max(rate, recent.rate)
 	}

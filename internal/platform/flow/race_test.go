@@ -66,6 +66,40 @@ func TestRaceTellsASlowSourceFromASlowLink(t *testing.T) {
 	}
 }
 
+// An honest source was slow because of its load, and two hostile ones then imitate its rate.
+func TestBurstKeepsAnOverloadedSourceFromLoweringTheExpectedRate(t *testing.T) {
+	for _, hasBurst := range []bool{false, true} {
+		race, now := NewRace(NewRaceConfig(20*time.Second)), time.Unix(1, 0)
+		for sourceID := range 3 {
+			race.RecordAsk(now)
+			if race.RecordGrant(now, sourceID, 500_000); hasBurst && sourceID == 0 {
+				race.RecordProgress(now.Add(2*time.Millisecond), protocol.SegmentSize)
+			}
+			for range 40 {
+				now = now.Add(100 * time.Millisecond)
+				race.RecordProgress(now, 5000)
+			}
+		}
+		if isLate := race.GetAskTime().Before(now.Add(100 * time.Millisecond)); isLate != hasBurst {
+			t.Errorf("with hasBurst %t, isLate is %t for the third source", hasBurst, isLate)
+		}
+	}
+}
+
+func TestSecondLateResultCostsOnlyAHedgeDelay(t *testing.T) {
+	race, now := NewRace(RaceConfig{HedgeDelay: time.Second, ResultDelay: 3 * time.Second, TargetDuration: time.Minute}), time.Unix(1, 0)
+	var delaySeconds []float64
+	for sourceID := range 4 {
+		race.RecordAsk(now)
+		race.RecordGrant(now, sourceID, 0)
+		race.RecordCompletion(now)
+		delaySeconds, now = append(delaySeconds, race.GetAskTime().Sub(now).Seconds()), race.GetAskTime()
+	}
+	if expected := []float64{3, 1, 6, 12}; !slices.Equal(delaySeconds, expected) {
+		t.Errorf("result delays are %v seconds, expected %v", delaySeconds, expected)
+	}
+}
+
 func TestTimelySourceIsNotReplaced(t *testing.T) {
 	race, now := NewRace(NewRaceConfig(time.Minute)), time.Unix(1, 0)
 	for range 3 {

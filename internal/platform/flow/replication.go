@@ -41,7 +41,7 @@ type Replication struct {
 
 // depot is what an entry store knows about a holder. It outlives rounds.
 type depot struct {
-	// lag and ackDelay are means of its streamCount running streams.
+	// lag is the maximum, and ackDelay the mean, of its streamCount running streams.
 	streamCount   int
 	lag, ackDelay time.Duration
 	// finalLag is a moving average of the lag at an attestation, and lagPerStream of that over streamCount.
@@ -52,8 +52,8 @@ type depot struct {
 
 // AddJob queues added, which the caller ends with RemoveJob.
 func (r *Replication) AddJob(now time.Time, added *Job) {
-	index := slices.IndexFunc(r.waitingJobs, func(other *Job) bool { return !other.IsResumed })
-	if index < 0 || !added.IsResumed {
+	index := slices.IndexFunc(r.waitingJobs, func(other *Job) bool { return other.HeldCount == 0 })
+	if index < 0 || added.HeldCount == 0 {
 		index = len(r.waitingJobs)
 	}
 	r.waitingJobs = slices.Insert(r.waitingJobs, index, added)
@@ -68,10 +68,8 @@ func (r *Replication) admitJobs(now time.Time) {
 	for len(r.waitingJobs) > 0 && r.admittedSize < maxAdmittedSize && !now.Before(r.admissionTime) {
 		admitted := r.waitingJobs[0]
 		r.waitingJobs, r.admittedSize, admitted.stage = r.waitingJobs[1:], r.admittedSize+admitted.BlobSize, stageAdmitted
-		duration := computeDuration(admitted.HolderCount*admitted.BlobSize, (1-r.throttle)*admissionGain*r.getCapacity())
-		if !admitted.IsRepeated {
-			r.admissionTime = now.Add(max(r.admissionTime.Sub(now), -2*AdvanceInterval) + duration)
-		}
+		duration := computeDuration(admitted.GetAdmissionSize(), (1-r.throttle)*admissionGain*r.getCapacity())
+		r.admissionTime = now.Add(max(r.admissionTime.Sub(now), -2*AdvanceInterval) + duration)
 		admitted.OnAdmit()
 	}
 }
@@ -193,13 +191,13 @@ func (r *Replication) measureStreams(now time.Time, depotIndex int) {
 	var lag, ackDelay, streamCount time.Duration
 	for _, job := range r.runningJobs {
 		if running := &job.streams[depotIndex]; running.isRunning {
-			if lag, streamCount = lag+job.getLag(now, running), streamCount+1; len(running.sendTimes) > 0 {
+			if lag, streamCount = max(lag, job.getLag(now, running)), streamCount+1; len(running.sendTimes) > 0 {
 				ackDelay += min(now.Sub(running.sendTimes[0]), 2*maxAckDelay)
 			}
 		}
 	}
 	holder := &r.depots[depotIndex]
-	holder.streamCount, holder.lag, holder.ackDelay = int(streamCount), lag/max(1, streamCount), ackDelay/max(1, streamCount)
+	holder.streamCount, holder.lag, holder.ackDelay = int(streamCount), lag, ackDelay/max(1, streamCount)
 }
 
 // hedgeStreams starts a further stream for each that is later than a spare depot would be.

@@ -153,7 +153,7 @@ func TestAdmissionFollowsOnlyTheIncomingLinksThatAreNeeded(t *testing.T) {
 func TestRepeatedRequestsOfAUnitTakeNoTurnFromOthers(t *testing.T) {
 	d := newReplicationDriver()
 	for range 1000 {
-		repeated := &Job{BlobSize: testBlobSize, HolderCount: 4, IsResumed: true, IsRepeated: true, OnAdmit: func() {}}
+		repeated := &Job{BlobSize: testBlobSize, HolderCount: 4, HeldCount: 1, IsRepeated: true, OnAdmit: func() {}}
 		d.AddJob(d.now, repeated)
 		d.RemoveJob(d.now, repeated)
 	}

@@ -10,6 +10,7 @@ package hedge
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -21,6 +22,9 @@ import (
 var (
 	// ErrNotNeeded ends an attempt without a failure of its source, which may be asked again.
 	ErrNotNeeded = errors.New("another source performs the transfer")
+	// ErrOvertaken is the ErrNotNeeded of a source that was slower than one that was asked later, or
+	// that lost its turn.
+	ErrOvertaken = fmt.Errorf("source was overtaken: %w", ErrNotNeeded)
 	// ErrNoSource means that Plan.OnFailure has dropped every source.
 	ErrNoSource = errors.New("no source is left")
 )
@@ -60,11 +64,11 @@ type arbiter struct {
 
 type runner[Source any] struct {
 	arbiter
-	plan           Plan[Source]
-	attempts       sync.WaitGroup
-	idleSources    []candidate[Source]
-	hasSucceeded   bool
-	cancelAttempts context.CancelCauseFunc
+	plan         Plan[Source]
+	attempts     sync.WaitGroup
+	idleSources  []candidate[Source]
+	askCount     int
+	hasSucceeded bool
 }
 
 // Run returns nil after a successful Try, and otherwise ErrNoSource or the cause of ctx. It waits
@@ -75,12 +79,9 @@ func Run[Source any](ctx context.Context, plan Plan[Source]) error {
 		r.idleSources = append(r.idleSources, candidate[Source]{source: source})
 	}
 	defer r.attempts.Wait()
-	var attemptContext context.Context
-	attemptContext, r.cancelAttempts = context.WithCancelCause(ctx)
-	defer r.cancelAttempts(ErrNotNeeded)
 	for {
 		changed := r.changed.Watch()
-		delay, hasSucceeded, hasSources := r.askSources(attemptContext)
+		delay, hasSucceeded, hasSources := r.askSources(ctx)
 		switch {
 		case hasSucceeded:
 			return nil
@@ -144,7 +145,8 @@ func (r *runner[Source]) selectSource(now time.Time) (selectedIndex int, delay t
 }
 
 func (r *runner[Source]) startAttempt(ctx context.Context, asked candidate[Source]) {
-	turn := &Turn{arbiter: &r.arbiter, group: r.plan.GetGroup(asked.source), ended: make(chan struct{})}
+	turn := &Turn{arbiter: &r.arbiter, group: r.plan.GetGroup(asked.source), askIndex: r.askCount, ended: make(chan struct{})}
+	r.askCount++
 	turn.ctx, turn.cancel = context.WithCancelCause(ctx)
 	r.turns[turn.group] = turn
 	r.race.RecordAsk(time.Now())
@@ -156,7 +158,7 @@ func (r *runner[Source]) startAttempt(ctx context.Context, asked candidate[Sourc
 		isFailure := err != nil && turn.ctx.Err() == nil && !errors.Is(err, ErrNotNeeded)
 		if err == nil {
 			r.hasSucceeded = true
-			r.cancelAttempts(ErrNotNeeded) // A successor must not change the result.
+			turn.cancelRivals() // A successor must not change the result.
 		}
 		turn.end()
 		delete(r.turns, turn.group)

@@ -11,6 +11,8 @@ type Turn struct {
 	group  int
 	ctx    context.Context
 	cancel context.CancelCauseFunc
+	// askIndex counts the earlier requests of the transfer.
+	askIndex int
 	// ended is closed when Plan.Try has returned.
 	ended chan struct{}
 	// isAnswered is set once the race no longer counts the request as waiting.
@@ -45,7 +47,7 @@ func (t *Turn) Take(remainingSize int) error {
 
 func (t *Turn) replaceActive() {
 	if t.active != nil {
-		t.active.cancel(ErrNotNeeded)
+		t.active.cancel(ErrOvertaken)
 		t.predecessors = append([]*Turn{t.active}, t.active.predecessors...)
 	}
 	t.active = t
@@ -55,11 +57,17 @@ func (t *Turn) replaceActive() {
 func (t *Turn) RecordProgress(size int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.active != t || t.ctx.Err() != nil || !t.race.RecordProgress(time.Now(), size) {
-		return
+	if t.active == t && t.ctx.Err() == nil && t.race.RecordProgress(time.Now(), size) {
+		t.cancelRivals()
 	}
+}
+
+// cancelRivals requires the mutex.
+func (t *Turn) cancelRivals() {
 	for _, other := range t.turns {
-		if other != t {
+		if other.askIndex < t.askIndex {
+			other.cancel(ErrOvertaken)
+		} else if other != t {
 			other.cancel(ErrNotNeeded)
 		}
 	}

@@ -27,13 +27,13 @@ func (d *store) serveUpload(upload *attempt, witnesses protocol.DepotSet) {
 		return
 	}
 	j := &job{store: d, upload: upload}
-	j.transfer = d.link.OpenTransfer(flow.TransferSpec{Class: flow.ClassReplica, Size: holderCount * d.ContentSize})
 	j.state = flow.Job{
-		BlobSize: d.ContentSize, HolderCount: holderCount, IsResumed: j.countHeld() > 0 && j.countHeld() < d.countSegments(),
+		BlobSize: d.ContentSize, HolderCount: holderCount, HeldCount: j.countHeld(),
 		PreferredDepots: flow.SelectPreferredDepots(d.depotIndex, holderCount, witnesses),
 		OnAdmit:         func() { d.scheduleEvent(0, j.requestLink) },
 		OnStream:        func(depotIndex int) { d.scheduleEvent(0, func() { j.offerBlob(d.stores[depotIndex]) }) },
 	}
+	j.transfer = d.link.OpenTransfer(flow.TransferSpec{Class: flow.ClassReplica, Size: j.state.GetAdmissionSize()})
 	upload.unit.jobs[d.depotIndex] = j
 	upload.onDisconnect = func() {
 		if !j.hasStarted || j.countHeld() < d.countSegments() {

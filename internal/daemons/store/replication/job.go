@@ -19,6 +19,8 @@ type Job struct {
 	envelope   *protocol.SignedEnvelope
 	incoming   *IncomingBlob
 	openTime   time.Time
+	// mayBeReplicated is set if an earlier job may have sent segments to other depots.
+	mayBeReplicated bool
 	// ctx ends with the job, and streamContext drainTimeout later.
 	ctx, streamContext context.Context
 	cancel             context.CancelFunc
@@ -40,11 +42,7 @@ type Job struct {
 // run waits for the turn of the job, and then announces each segment to the scheduler.
 func (j *Job) run(admitted <-chan struct{}, cancelStreams context.CancelFunc) {
 	r, round := j.replicator, j.incoming.round
-	remainingSize := max(0, round.BlobSize-j.incoming.CountSegments()*protocol.SegmentSize)
-	if j.state.IsRepeated {
-		remainingSize = 0
-	}
-	j.transfer = r.options.Pacer.OpenTransfer(flow.TransferSpec{Class: flow.ClassReplica, Size: j.state.HolderCount * remainingSize})
+	j.transfer = r.options.Pacer.OpenTransfer(flow.TransferSpec{Class: flow.ClassReplica, Size: j.state.GetAdmissionSize()})
 	defer func() {
 		r.updateScheduler(func(now time.Time) { r.scheduler.RemoveJob(now, &j.state) })
 		defer time.AfterFunc(drainTimeout, cancelStreams).Stop()
@@ -53,10 +51,12 @@ func (j *Job) run(admitted <-chan struct{}, cancelStreams context.CancelFunc) {
 		j.transfer.Close()
 	}()
 	if state := j.incoming.state.Load(); state.attestation != nil {
-		// Another entry store is probably about to commit the update. A unit cannot know the normal
-		// delay, and a second certificate for every update would prolong it.
-		delay := min(2*r.EstimateDelay(), maxTakeoverDelay, round.snapshot.Config.Parameters.RoundPeriod.ToDuration()/8)
-		_ = notify.WaitForDuration(j.ctx, delay-time.Since(state.attestationTime)) // The next wait also ends with ctx.
+		// Another entry store is probably about to commit the update while older ones of this store are
+		// pending. A unit cannot know the normal delay, and a second certificate would prolong it.
+		maxDelay := min(maxTakeoverDelay, round.snapshot.Config.Parameters.RoundPeriod.ToDuration()/8)
+		for j.ctx.Err() == nil && time.Since(state.attestationTime) < min(r.EstimateDelay(), maxDelay) {
+			_ = notify.WaitForDuration(j.ctx, flow.AdvanceInterval) // The next wait also ends with ctx.
+		}
 	}
 	r.updateScheduler(func(now time.Time) { r.addJob(now, j) })
 	if notify.WaitForChannel(j.ctx, admitted) == nil && j.transfer.WaitForWrite(j.ctx, 0) == nil {

@@ -17,8 +17,6 @@ const (
 	proofInterval = 10 * time.Millisecond
 	// drainTimeout lets the streams of an ended job deliver what has arrived, and keep their connections.
 	drainTimeout = time.Second
-	// delaySampleCount is the length of the moving average of Replicator.EstimateDelay.
-	delaySampleCount = 4
 	// maxTakeoverDelay limits how long a holder leaves a complete blob to its first entry store.
 	maxTakeoverDelay = 10 * time.Second
 )

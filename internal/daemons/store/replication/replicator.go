@@ -49,9 +49,8 @@ type Replicator struct {
 	jobs        map[protocol.Envelope]*Job
 	advanceTime time.Time
 	isStopped   bool
-	// averageDelay is a moving average of the time from a complete upload to its commit, and
-	// oldestDelay the longest such time of the certified updates that are not committed yet.
-	averageDelay, oldestDelay time.Duration
+	// oldestDelay is the longest time for which a running job has had its blob without a commit.
+	oldestDelay time.Duration
 }
 
 // NewReplicator returns a Replicator. It needs Run for its timeouts.
@@ -77,11 +76,11 @@ func NewReplicator(options ReplicatorOptions) *Replicator {
 	return r
 }
 
-// EstimateDelay returns the current time from a complete upload to its commit.
+// EstimateDelay returns the current time from a complete upload to its commit, or zero if none is pending.
 func (r *Replicator) EstimateDelay() time.Duration {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return max(r.averageDelay, r.oldestDelay)
+	return r.oldestDelay
 }
 
 // CheckQuorum fails with protocol.CodeOverloaded while too few depots are reachable for a
@@ -106,8 +105,9 @@ func (r *Replicator) OpenJob(envelope *protocol.SignedEnvelope, incoming *Incomi
 	}
 	admitted := make(chan struct{})
 	job := &Job{replicator: r, envelope: envelope, incoming: incoming, openTime: time.Now(), granted: make(chan struct{}), accepted: make(chan struct{})}
+	job.mayBeReplicated = witnesses != 0 || incoming.CountSegments() > 0
 	job.state = flow.Job{
-		BlobSize: round.BlobSize, HolderCount: round.Quorum - 1, IsResumed: incoming.CountSegments() > 0 && incoming.GetAttestation() == nil,
+		BlobSize: round.BlobSize, HolderCount: round.Quorum - 1, HeldCount: incoming.CountSegments(),
 		PreferredDepots: flow.SelectPreferredDepots(round.depotIndex, round.Quorum-1, witnesses),
 		IsRepeated:      isRepeated,
 		OnAdmit:         func() { close(admitted) },
@@ -186,11 +186,8 @@ func (r *Replicator) examineJob(now time.Time, job *Job) {
 	case job.incoming.round.ctx.Err() != nil:
 		r.forgetJob(job)
 	case state.attestation != nil && r.options.Ledger.FindUpdate(job.incoming.round.Number, job.envelope.Envelope.Unit) != nil:
-		if job.attestations.Signers != 0 {
-			r.averageDelay += (now.Sub(job.getCompletionTime()) - r.averageDelay) / delaySampleCount
-		}
 		r.forgetJob(job)
-	case job.ctx.Err() != nil:
+	case state.attestation != nil && isClosed(job.granted):
 		r.oldestDelay = max(r.oldestDelay, now.Sub(job.getCompletionTime()))
 	}
 	for depotIndex, running := range job.streams {

@@ -76,7 +76,7 @@ func (s *stream) WaitForFrame(ctx context.Context, buffer *[protocol.MaxSegmentF
 // waitForSegment waits until this store has the first segment that the peer lacks.
 func (s *stream) waitForSegment(ctx context.Context) error {
 	totalCount := protocol.CountSegments(s.state.BlobSize)
-	if totalCount > 1 { // One segment costs less than the round trip.
+	if totalCount > 1 && s.mayBeReplicated { // One segment costs less than the round trip.
 		if err := notify.WaitForChannel(ctx, s.answered); err != nil {
 			return err
 		}
