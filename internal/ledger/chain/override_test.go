@@ -58,3 +58,10 @@ func TestOnlyHeldAndEarlierReleasesOverrideTheStops(t *testing.T) {
 	requireOverrideRound(11, ledger.signForcedRelease(5))
 	requireOverrideRound(11, ledger.SignProposal(protocol.Action{HoldRelease: &protocol.HoldRelease{}}))
 }
+
+func TestUpgradeOverridesTheModelsOfVersion1(t *testing.T) {
+	ledger := newReleaseLedger(t, protocol.Version1)
+	ledger.AppendRound(4)
+	ledger.activateUpgrade()
+	testutil.RequireEqual(t, "override round", ledger.Chain.GetSnapshot().State.Release.OverrideRound, 2)
+}

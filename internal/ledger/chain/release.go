@@ -87,6 +87,6 @@ func (b *blockBuilder) startRelease(target *protocol.RollBack) {
 		model.Model = *b.model
 	}
 	release.Force(state, parent.GetReleaseInterval(), model)
-	// A state of version 1 does not record replacements, so any earlier model may precede one.
-	state.ReplacedRound = model.Round
+	// A state of version 1 does not record replacements or rollbacks, so any earlier model may precede one.
+	state.ReplacedRound, state.OverrideRound = model.Round, parent.State.Round.Number
 }
