@@ -63,4 +63,17 @@ The last row is no effect of the attack. On real unusual days, a stop now relies
 
 - **A stricter `clearly_better`**, as in [aggregation-rules.md](aggregation-rules.md#the-release-rule), was not built. At best it keeps the stale model, at 1.58 after the data change, and declining stops reach 1.46. The training model is at 3.7, so no release rule reaches 1.15.
 - **The ungated verdict** needs absent scores from a third of the sample. A fifth cannot cause it, unless honest trainers that cannot evaluate supply the rest. During an outage, however, attackers choose which rounds are aggregated and so scored. By the binomial distribution they exceed a third in 9% of the samples of 20, 1.4% of 50 and 0.0005% of 200. This was not simulated.
-- **The BatchNorm example on Montevideo** has the tally of a poisoned model. An exception for the first release would expose a pretrained initial model. We suspect that each stop trains with its own batch statistics and predicts with the shared ones. Training with the shared ones learned nothing in 330 rounds. LayerNorm had two releases in 230 rounds and a loss of 0.138, against 0.181 for the unreleased example, but its initial model was worse, so that does not isolate the cause. `status` and an alert now name the condition.
+
+## The example that was never released
+
+We blamed BatchNorm for the PyTorch example's tally on Montevideo. A simulation outside the product (43,000 parameters, 12 updates per round, one seed) refuted that. Ratios to the untrained model at the stops, after 216 rounds:
+
+| Training | Pooled | 25% | 50% | 75% |
+| --- | --- | --- | --- | --- |
+| Batch statistics | 0.81 | 0.89 | 1.00 | 1.08 |
+| Shared statistics | 0.79 | 0.91 | 1.02 | 1.08 |
+| Batch renormalization | 0.81 | 0.91 | 1.02 | 1.08 |
+| Batch statistics, Adam | 0.82 | 0.85 | 1.00 | 1.10 |
+| Batch statistics, output layer starts at zero | 0.82 | 0.89 | 0.97 | 1.03 |
+
+Half of the stops are so quiet that an untrained network, which predicts the recent mean, is nearly optimal. After 72 rounds the median was even 1.053, enough for a return. Only a network without normalization under Adam passed. So the fix is in the [rule for the first release](release-rule.md).

@@ -21,6 +21,10 @@ The best crafted chunk moves the model in a chosen direction by 0.99 to 1 bound 
 under 1.04 in each of 200 rounds (`TestCraftedUpdateGainsNoInfluence`). The rest of its 1.25 bounds
 has a new random direction in every round.
 
+## Sparse updates
+
+The replay rule excludes a blob that an earlier round committed. An int8 update of a few weights has only a few roundings, so an honest one could repeat. A nonce field would change the blob's format for every version. The encoder instead bounds the entropy of its rounding, and below 64 bits writes a nonce into a zero chunk under the multiplier 0, which changes no element. Without such a chunk it adds ±1 level to the last 64 elements of the finest one, which are padding in a small model. The seed is public, so someone who predicts a unit's exact update can still commit it a round earlier.
+
 ## Quality
 
 docs/learning.md has the tables. All units share a rotation, so alike updates have alike errors, which do not cancel.

@@ -26,6 +26,10 @@ they were chosen on the data of the studies. The regression has no learning rate
 gives leave-one-out predictions in closed form. Those make the comparison with the shared model fair;
 a network's error on its own training data would favor it.
 
+## Other models
+
+The guard needs only the shared model's prediction for each hour, which a trainer command already returns. Ascent by 20% from round 1 left the released PyTorch example (43,000 parameters, synthetic stops, seed 1) at 3.96 times its reference loss. Behind the guard, stops have 0.725 with that attack and 0.726 without: the example sees only 48 hours, so the local model is better than it anyway.
+
 ## Combining the two
 
 A switch at a threshold, such as "the shared model's loss is 1.2 times the local one's", lets an attacker

@@ -26,9 +26,15 @@ The week helps more than the noise against this attack, probably because days ar
 | After a change or a lost record, use only later hours | A proposal that sets the time zone would stop the whole fleet for a week. A unit also cannot tell a lost record from its first start, so it could never use existing history. |
 | **Noise from key, hour and count, and a record in two copies** | Either half covers the failure of the other. Only a lost record together with changed data gives a second value. |
 
+That left a common case open: a replacement with a new key and the old sensor file doubled epsilon. Nothing links it to its predecessor if operators revoke and enroll instead of swapping, and the sensor's directory is read-only, so no record can travel with the file. A unit without a record now uses only later hours. Exempt are units of release 0.1.0 and, for four weeks, those of the genesis, because otherwise an upgrade or a launch would void a week of rounds.
+
 Local hours are the unit of aggregation, because splitting the hourly rows of India at UTC hours would be wrong. When the zone changes, rows with local times move, and the record moves with them. Instants stay, but a change by half an hour moves rows into a neighboring hour, which is marked as withheld. The record forgets by count, not by time, so a wrong clock cannot empty it.
 
 Noisy counts are not clamped at zero for the built-in trainer. That would add 0.087 to the mean log count of each empty hour, which is 80% of the hours in Montevideo. Trainer commands get both forms, because an existing one may take a square root of `count`.
+
+## Trainer commands
+
+A command used to get exact counts for forecasts and local comparisons, and could keep them for its next update. A sandbox would depend on the platform. It now gets only noisy counts, and the guard adds the exact ones. With the built-in network as a stand-in (seed 1, 800 rounds), noisy inputs raise the loss by 1.1% / 1.0%, and behind the guard by 0.4% / 0.2%. Such a model also cannot use the absence of noise as a trigger.
 
 ## The loss
 
@@ -39,7 +45,9 @@ Noisy counts are not clamped at zero for the built-in trainer. That would add 0.
 | A ratio to a local model | Exists only for the built-in network. |
 | **A permanent factor** | Works for any trainer and keeps trends. The correlation with the volume falls from 0.95 to 0.19. The median of a few units has an arbitrary scale. |
 
-The update itself still gives the volume, with a correlation of 0.9, so more effort here gains nothing yet. What many scores reveal together was not measured.
+The permanent factor cancels in the ratio of an early and a late loss, which ranked the stops by volume with 0.95 / 0.51 (seed 1), and on Montevideo the variance of 29 losses did with 0.59. A unit is sampled only about three times while the loss still falls, so new noise in each round hides that trend: 0.37 / 0.08. Its scale follows the sample size, because a devnet of three units would otherwise show no trend either.
+
+Not fixed: the ratio behind the first score has 0.91 / 0.67, and the release rule needs it undistorted. The update itself gives 0.9.
 
 ## Stop names
 

@@ -119,29 +119,37 @@ func (w *workerLearner) computeLocalLoss(model *tensor.Model, stop *stop) (float
 	return losses[0], nil
 }
 
-// measureModels measures only Quality.Loss.
+// measureModels measures no backdoor.
 func (w *workerLearner) measureModels(models []*tensor.Model, p *population, _ trigger) (Quality, error) {
-	var distinctModels []*tensor.Model
-	seriesByModel := map[*tensor.Model][]*sensor.Series{}
-	for stopIndex, model := range models {
-		if seriesByModel[model] == nil {
-			distinctModels = append(distinctModels, model)
+	var total, count Quality
+	for firstIndex, model := range models {
+		if slices.Index(models, model) < firstIndex {
+			continue
 		}
-		seriesByModel[model] = append(seriesByModel[model], p.stops[stopIndex].finalSeries)
-	}
-	var allLosses []float64
-	for _, model := range distinctModels {
-		losses, err := w.runTask("evaluate", model, 0, seriesByModel[model]...)
+		var stops []*stop
+		var allSeries []*sensor.Series
+		for stopIndex := range models {
+			if models[stopIndex] == model {
+				stops, allSeries = append(stops, &p.stops[stopIndex]), append(allSeries, p.stops[stopIndex].finalSeries)
+			}
+		}
+		losses, err := w.runTask("evaluate", model, 0, allSeries...)
 		if err != nil {
 			return Quality{}, err
 		}
-		allLosses = append(allLosses, slices.DeleteFunc(losses, math.IsNaN)...)
+		for index, loss := range losses {
+			if math.IsNaN(loss) {
+				continue
+			}
+			if total.Loss, count.Loss = total.Loss+loss, count.Loss+1; stops[index].isBusiest {
+				total.BusiestLoss, count.BusiestLoss = total.BusiestLoss+loss, count.BusiestLoss+1
+			}
+		}
 	}
-	if len(allLosses) == 0 {
+	if count.Loss == 0 {
 		return Quality{}, errors.New("worker evaluated no stop")
 	}
-	mean, _, _ := summarizeValues(allLosses, func(loss float64) float64 { return loss })
-	return Quality{Loss: mean}, nil
+	return Quality{Loss: total.Loss / count.Loss, BusiestLoss: total.BusiestLoss / max(1, count.BusiestLoss)}, nil
 }
 
 // listPredictors predicts from noisy counts, as a trainer command does.

@@ -22,7 +22,7 @@ func TestExternalWorkerTrainsThePyTorchExample(t *testing.T) {
 	settings.Model = testutil.RequireValue(tensor.Parse(testutil.RequireValue(os.ReadFile(modelPath))))
 	settings.StopCount, settings.SampleSize, settings.L2Bounds, settings.TrainerConfig = 6, 6, []float32{0.2, 3, 30}, `{"learning_rate": 0.01}`
 	report := testutil.RequireValue(MeasureAttacks(t.Context(), settings, Scenario{FirstMeasuredRound: settings.RoundCount}))
-	if run := report.Cases[0].Runs[0]; run.HonestCount != 120 || run.Released.Loss > run.InitialLoss/2 {
-		t.Errorf("run is %+v, expected 120 updates and a released model with half the initial loss", run)
+	if run := report.Cases[0].Runs[0]; run.HonestCount != 120 || run.Released.Loss > run.InitialLoss/2 || !(run.AtStops.Loss < run.Released.Loss) {
+		t.Errorf("run is %+v, expected 120 updates, a released model with half the initial loss, and less behind the guard", run)
 	}
 }
