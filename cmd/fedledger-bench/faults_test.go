@@ -48,7 +48,10 @@ func runWithoutSpeedChecks(t *testing.T, fileName string) *scenario.Report {
 	// Arrivals over 2 s give a small fleet enough blocks for every validator to lead.
 	maps.Copy(settings["fleet"].(table), table{"units": unitCount, "arrival_seconds": table{"kind": "uniform", "min": 0, "max": 2}})
 	checks, _ := settings["checks"].(table)
-	settings["checks"] = table{"allow_void_rounds": true, "min_saved_fraction": 0.01, "all_stopped_pairs": checks["all_stopped_pairs"] == true}
+	settings["checks"] = table{
+		"allow_void_rounds": true, "min_saved_fraction": 0.01, "all_stopped_pairs": checks["all_stopped_pairs"] == true,
+		"allow_late_audits": fileName == "faults/full-disks.toml", // It ends with a retention of one round.
+	}
 	for _, fault := range settings["faults"].([]any) {
 		if fault := fault.(table); fault["max_recovery_seconds"] != nil {
 			fault["max_recovery_seconds"] = maxRecoverySeconds

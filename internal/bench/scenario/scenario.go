@@ -143,6 +143,8 @@ type CheckSettings struct {
 	AllowVoidRounds bool    `toml:"allow_void_rounds"`
 	// AllowIdleFaults accepts a condition or behavior that ended before it had an effect.
 	AllowIdleFaults bool `toml:"allow_idle_faults"`
+	// AllowLateAudits accepts a round whose blobs expired before a slow machine had audited them.
+	AllowLateAudits bool `toml:"allow_late_audits"`
 	// ExpectedOutcomes, unless empty, holds the outcome of each measured round, or "any".
 	ExpectedOutcomes []protocol.Outcome `toml:"expected_outcomes"`
 	// AllStoppedPairs reads every blob after a local run, once for each pair of stopped depots.
