@@ -37,6 +37,7 @@ func runFleet(t *testing.T, network *mockstore.Network, config Config, roundCoun
 	defer cancel()
 	received := make(chan Event, config.UnitCount*roundCount)
 	config.Network, config.Seed, config.LastRound, config.OnEvent = network.Network, testSeed, uint64(roundCount), func(event Event) { received <- event }
+	config.DialContext = network.DialContext
 	result := make(chan error, 1)
 	go func() { result <- Run(ctx, config) }()
 	var events []Event
@@ -54,7 +55,7 @@ func runFleet(t *testing.T, network *mockstore.Network, config Config, roundCoun
 	if err := cmp.Or(<-result, ctx.Err()); err != nil || len(received) > 0 {
 		t.Fatalf("Run returned %v with %d surplus events", err, len(received))
 	}
-	reader, err := client.Open(network.Network, client.Options{})
+	reader, err := client.Open(network.Network, client.Options{DialContext: network.DialContext})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -65,7 +66,9 @@ func runFleet(t *testing.T, network *mockstore.Network, config Config, roundCoun
 func TestTrainingLowersTheLossAndOnlyOutOfBoundUnitsAreExcluded(t *testing.T) {
 	const unitCount, roundCount = 24, 4
 	network := mockstore.Start(t, mockstore.Options{Model: crowding.NewInitialModel(1), Units: ListUnits(testSeed, unitCount)})
-	events, reader := runFleet(t, network, Config{UnitCount: unitCount, OutOfBoundCount: 3, CheckInFraction: 1}, roundCount, unitCount)
+	events, reader := runFleet(t, network, Config{
+		UnitCount: unitCount, OutOfBoundCount: 3, CheckInFraction: 1, SourceAddresses: []netip.Addr{netip.MustParseAddr("127.0.0.1")},
+	}, roundCount, unitCount)
 	for _, event := range events {
 		explanation, err := reader.ExplainUpdate(t.Context(), event.Round, event.Unit)
 		if err != nil || event.Outcome != OutcomeSaved || (explanation.Status == client.StatusCounted) != (event.UnitIndex >= 3) {
@@ -80,33 +83,34 @@ func TestTrainingLowersTheLossAndOnlyOutOfBoundUnitsAreExcluded(t *testing.T) {
 
 func TestOnlySampledUnitsConnectAndDropOutAtEachStage(t *testing.T) {
 	const unitCount, sampleSize = 80, 40
-	network := mockstore.Start(t, mockstore.Options{Model: mockstore.NewModel(100_000), Units: ListUnits(testSeed, unitCount), SampleSize: sampleSize})
-	for _, store := range network.Stores {
-		// The delay lets a unit disconnect before its receipt.
-		store.SetFault(mockstore.Fault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
-			time.Sleep(40 * disconnectDelay)
-			honest.ServeHTTP(writer, request)
-		}).RestrictTo("/v1/receipts/"))
-	}
-	events, reader := runFleet(t, network, Config{
-		UnitCount: unitCount, Workload: WorkloadRandom, Dropout: Dropout{0.15, 0.15, 0.15, 0.15},
-		DepotWeights: []float64{0, 0, 1, 0, 0, 0, 0}, SourceAddresses: []netip.Addr{netip.MustParseAddr("127.0.0.1")},
-	}, 2, sampleSize)
-	countsByStage := map[string]int{}
-	for _, event := range events {
-		countsByStage[event.DropStage]++
-		explanation, err := reader.ExplainUpdate(t.Context(), event.Round, event.Unit)
-		isSaved := event.Outcome == OutcomeSaved
-		if err != nil || isSaved != (event.DropStage == "") || event.DropStage != StageBeforeReceipt && isSaved != (explanation.Status == client.StatusCounted) {
-			t.Fatalf("event %+v has explanation %+v and error %v", event, explanation, err)
+	mockstore.RunInVirtualTime(t, mockstore.Options{Model: mockstore.NewModel(100_000), Units: ListUnits(testSeed, unitCount), SampleSize: sampleSize}, func(t *testing.T, network *mockstore.Network) {
+		for _, store := range network.Stores {
+			// The delay lets a unit disconnect before its receipt.
+			store.SetFault(mockstore.Fault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+				time.Sleep(40 * disconnectDelay)
+				honest.ServeHTTP(writer, request)
+			}).RestrictTo("/v1/receipts/"))
 		}
-		if isSaved && event.FailoverCount == 0 && event.DepotIndex != 2 {
-			t.Fatalf("receipt came from depot %d, expected the preferred depot 2", event.DepotIndex)
+		events, reader := runFleet(t, network, Config{
+			UnitCount: unitCount, Workload: WorkloadRandom, Dropout: Dropout{0.15, 0.15, 0.15, 0.15},
+			DepotWeights: []float64{0, 0, 1, 0, 0, 0, 0},
+		}, 2, sampleSize)
+		countsByStage := map[string]int{}
+		for _, event := range events {
+			countsByStage[event.DropStage]++
+			explanation, err := reader.ExplainUpdate(t.Context(), event.Round, event.Unit)
+			isSaved := event.Outcome == OutcomeSaved
+			if err != nil || isSaved != (event.DropStage == "") || event.DropStage != StageBeforeReceipt && isSaved != (explanation.Status == client.StatusCounted) {
+				t.Fatalf("event %+v has explanation %+v and error %v", event, explanation, err)
+			}
+			if isSaved && event.FailoverCount == 0 && event.DepotIndex != 2 {
+				t.Fatalf("receipt came from depot %d, expected the preferred depot 2", event.DepotIndex)
+			}
 		}
-	}
-	if len(countsByStage) != 5 {
-		t.Fatalf("events by stage are %v, expected all four stages and no dropout", countsByStage)
-	}
+		if len(countsByStage) != 5 {
+			t.Fatalf("events by stage are %v, expected all four stages and no dropout", countsByStage)
+		}
+	})
 }
 
 func TestStormUnitsCatchUp(t *testing.T) {
