@@ -26,26 +26,28 @@ func serveNewerHead(version uint64) mockstore.Fault {
 
 func TestNewerVersionIsBelievedFromThreeDepots(t *testing.T) {
 	t.Parallel()
-	network, events := mockstore.Start(t, mockstore.Options{}), &eventLog{}
-	network.Modify(func(ledger *testchain.Ledger) { ledger.Append(ledger.Chain.GetSnapshot().State.Round.Deadline - 100) })
-	setFaults(network.Stores[:2], serveNewerHead(99))
-	c := openSyncedClient(t, network, client.Options{Observer: events.recordEvent, FailoverTimeout: shortFailoverTimeout})
-	setFaults(network.Stores[2:], mockstore.RefuseWith(protocol.CodeForbidden))
-	_, err := c.Sync(newContext(t))
-	requireClass(t, err, client.ErrUnavailable)
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		var events eventLog
+		network.Modify(func(ledger *testchain.Ledger) { ledger.Append(ledger.Chain.GetSnapshot().State.Round.Deadline - 100) })
+		setFaults(network.Stores[:2], serveNewerHead(99))
+		c := openSyncedClient(t, network, client.Options{Observer: events.recordEvent, FailoverTimeout: shortFailoverTimeout})
+		setFaults(network.Stores[2:], mockstore.RefuseWith(protocol.CodeForbidden))
+		_, err := c.Sync(newContext(t))
+		requireClass(t, err, client.ErrUnavailable)
 
-	// Depots 5 and 6 have missed the upgrade.
-	setFaults(network.Stores[2:5], serveNewerHead(3))
-	setFaults(network.Stores[5:], nil)
-	view := c.GetView()
-	if _, err = c.Sync(newContext(t)); !errors.Is(err, client.ErrUnsupportedVersion) || !strings.Contains(err.Error(), "install fedledger 0.3 or later") {
-		t.Fatalf("error is %v, expected a request for release 0.3", err)
-	}
-	testutil.RequireEqual(t, "view", c.GetView(), view)
-	if _, err = c.WaitForRound(newContext(t), view.GetRound().Number); !errors.Is(err, client.ErrUnsupportedVersion) {
-		t.Fatalf("error of WaitForRound is %v, expected %v", err, client.ErrUnsupportedVersion)
-	}
-	testutil.RequireEqual(t, "accused depots", events.listAccusedDepots(), 0)
+		// Depots 5 and 6 have missed the upgrade.
+		setFaults(network.Stores[2:5], serveNewerHead(3))
+		setFaults(network.Stores[5:], nil)
+		view := c.GetView()
+		if _, err = c.Sync(newContext(t)); !errors.Is(err, client.ErrUnsupportedVersion) || !strings.Contains(err.Error(), "install fedledger 0.3 or later") {
+			t.Fatalf("error is %v, expected a request for release 0.3", err)
+		}
+		testutil.RequireEqual(t, "view", c.GetView(), view)
+		if _, err = c.WaitForRound(newContext(t), view.GetRound().Number); !errors.Is(err, client.ErrUnsupportedVersion) {
+			t.Fatalf("error of WaitForRound is %v, expected %v", err, client.ErrUnsupportedVersion)
+		}
+		testutil.RequireEqual(t, "accused depots", events.listAccusedDepots(), 0)
+	})
 }
 
 func TestStateFilesOfANewerReleaseAreNotReset(t *testing.T) {
