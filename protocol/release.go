@@ -137,7 +137,7 @@ type Release struct {
 	// IsHeld suspends the effects of verdicts.
 	IsHeld bool `json:"held"`
 	// ReplacedRound is the first round after the latest ReplaceModel action. Until there is one,
-	// it is the first released round. Training never returns to the model of an earlier round.
+	// it is the last round of version 1, or zero. Training never returns to the model of an earlier round.
 	ReplacedRound uint64 `json:"replaced_round"`
 	// ReturnedRound is the round that ended with the latest return to Released, or zero.
 	ReturnedRound uint64 `json:"returned_round"`

@@ -130,7 +130,7 @@ func (c *checker) checkRelease(history *roundHistory, before, after *state) (ret
 		if target := decodeAction[roundModel](history, actionRollBack); target != nil {
 			old.Released = roundModel{Round: target.Round, Model: target.Model, Config: after.Config}
 		}
-		old.ReplacedRound, old.OverrideRound = old.Released.Round, history.Number
+		old.ReplacedRound, old.OverrideRound = history.Number, history.Number
 	}
 	expected, expectedDecision := old, decision{}
 	if hold := decodeAction[[1]bool](history, actionHoldRelease); hold != nil {

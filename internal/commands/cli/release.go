@@ -69,7 +69,7 @@ func describeStaleRelease(state *protocol.Release, roundNumber uint64) string {
 	case state.IsHeld || state.LastVerdict != protocol.VerdictNotBetter:
 		return ""
 	case state.Released.Round < state.ReplacedRound:
-		return "warning: stops still serve the model from before replace-model" + remedy
+		return "warning: stops still serve the model from before replace-model or the protocol upgrade" + remedy
 	case age >= staleReleaseRounds:
 		return fmt.Sprintf("the released model is %d rounds old: either training has converged, or scores withhold its gains%s", age, remedy)
 	default:

@@ -88,5 +88,5 @@ func (b *blockBuilder) startRelease(target *protocol.RollBack) {
 	}
 	release.Force(state, parent.GetReleaseInterval(), model)
 	// A state of version 1 does not record replacements or rollbacks, so any earlier model may precede one.
-	state.ReplacedRound, state.OverrideRound = model.Round, parent.State.Round.Number
+	state.ReplacedRound, state.OverrideRound = parent.State.Round.Number, parent.State.Round.Number
 }

@@ -142,8 +142,20 @@ func TestUpgradeDoesNotReleaseAModelThatARollbackDiscards(t *testing.T) {
 	ledger.AppendNext(ledger.SignProposal(protocol.Action{RollBackModel: &protocol.RollBack{Round: 1, Model: testchain.DeriveModel(1), Schema: schema}}))
 	ledger.activateUpgrade()
 	ledger.requireModels(1, 1)
-	testutil.RequireEqual(t, "effect", ledger.runUntil(15, 2).Decision.Effect, protocol.EffectReturned)
-	ledger.requireModels(1, 1)
+}
+
+func TestRollbackAtTheUpgradePermitsNoReturnAcrossAReplacement(t *testing.T) {
+	ledger := newReleaseLedger(t, protocol.Version1)
+	ledger.AppendRound(4)
+	ledger.replaceModel()
+	ledger.AppendRound(4)
+	ledger.AppendRound(4)
+	schema := protocol.HashValue(&ledger.Chain.GetSnapshot().Config.Schema)
+	ledger.AppendNext(ledger.SignProposal(protocol.Action{RollBackModel: &protocol.RollBack{Round: 2, Model: testchain.DeriveModel(2), Schema: schema}}))
+	ledger.activateUpgrade()
+	ledger.AppendNext(ledger.signForcedRelease(3))
+	testutil.RequireEqual(t, "verdict", ledger.runUntil(17, 2).Decision.Verdict, protocol.VerdictClearlyWorse)
+	ledger.requireModels(3, 17)
 }
 
 func TestReturnDoesNotCrossAReplacementOfVersion1(t *testing.T) {

@@ -335,7 +335,7 @@ class Chain:
                 result = records.RoundModel(target.round, target.model, config_hash)
             interval = compute_interval(0, len(previous.units.active), old.sampled_count)
             initial = start_release(result, max(1, interval // 4))
-            initial = replace(initial, replaced_round=result.round, override_round=old.number)
+            initial = replace(initial, replaced_round=old.number, override_round=old.number)
             self._open_release(initial, finished, is_replaced=previous.release_actions.is_replaced)
         self.update_set = UpdateSet(
             self.state.round, sample, self.governor, self.update_set.replays
