@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -244,15 +245,21 @@ func TestRoundThatCannotBeFinishedIsSkipped(t *testing.T) {
 
 func TestUnitThatIsNotEnrolledTrainsOnce(t *testing.T) {
 	u := newTestUnit(t, mockstore.Options{})
-	// A unit learns from the stores that it is not enrolled, so its score must be in the sample.
-	isSampled := func() bool { return u.network.GetHead().Last.State.Round.IsSampled(u.config.Key.GetPublicKey()) }
-	u.config.Key = u.network.OperatorKeys[0]
+	var rounds [3]protocol.Round
+	future := u.network.Fork(u.network.GetHead().Last.Header.Height)
+	for index := range rounds {
+		rounds[index] = future.GetHead().Last.State.Round
+		future.FinishRounds(1)
+	}
+	// A unit learns from the stores that it is not enrolled, so its score must be in each sample.
+	isUnsampled := func(round protocol.Round) bool { return !round.IsSampled(u.config.Key.GetPublicKey()) }
+	for keyIndex := 0; keyIndex == 0 || slices.ContainsFunc(rounds[:], isUnsampled); keyIndex++ {
+		u.config.Key = testchain.DeriveKey("not enrolled", keyIndex)
+	}
 	u.startDaemon()
-	for refusalCount := 0; refusalCount < 3; u.network.FinishRounds(1) {
-		if isSampled() {
-			refusalCount++
-			u.waitUntil("a refusal", func() bool { return strings.Count(u.getLog(), "outcome=refused") == refusalCount })
-		}
+	for index := range rounds {
+		u.waitUntil("a refusal", func() bool { return strings.Count(u.getLog(), "outcome=refused") == index+1 })
+		u.network.FinishRounds(1)
 	}
 	u.requireTrainingCount(1)
 }
