@@ -2,11 +2,9 @@ package client
 
 import (
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"time"
 
-	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -63,7 +61,6 @@ func drawCheckInOffset(period protocol.Milliseconds) protocol.Milliseconds {
 // afterRound has opened.
 func (c *Client) checkIn(ctx context.Context, afterRound uint64) (*SyncResult, error) {
 	m := &comparison{client: c, limits: c.newTimeouts(), base: c.GetView()}
-	m.headQuery = fmt.Sprintf("?%s=%d", httpapi.QueryKnownSize, m.base.Checkpoint.Checkpoint.Size)
 	if _, err := m.fetchHeads(ctx, c.sources.listForRead(), 1); err != nil {
 		return nil, err
 	} else if len(m.heads) == 0 {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -19,8 +20,6 @@ type comparison struct {
 	limits *timeouts
 	// base is the stored view, or nil.
 	base *View
-	// headQuery is appended to the path of each request for a head.
-	headQuery string
 	// heads is sorted by descending size, and the first one provably extends base and all others.
 	heads []*candidate
 	// staleHeads are older than base. They do not count, but may prove a conflict.
@@ -49,7 +48,7 @@ type headResult struct {
 }
 
 // fetchHeads requests as many heads as are missing, and returns the sources that have not answered.
-// If a head is late, it asks two depots more, so two hostile ones cost one hedge delay.
+// Whenever a head is late, it asks two depots more, so two hostile ones cost one hedge delay.
 func (m *comparison) fetchHeads(ctx context.Context, idle []source, targetCount int) ([]source, error) {
 	var requests sync.WaitGroup
 	defer requests.Wait()
@@ -59,7 +58,8 @@ func (m *comparison) fetchHeads(ctx context.Context, idle []source, targetCount 
 	var asked []source
 	// Among equal heads, that of the preferred source comes first and serves the further requests.
 	preference := append(m.listHeadSources(), idle...)
-	hedgeTimer, spareCount := time.After(c.getCautiousRaceConfig().HedgeDelay), 0
+	hedgeDelay := c.getCautiousRaceConfig().HedgeDelay
+	hedgeTimer, spareCount := time.After(hedgeDelay), 0
 	for len(m.heads) < targetCount {
 		index := slices.IndexFunc(idle, func(next source) bool {
 			return !slices.ContainsFunc(append(m.listHeadSources(), asked...), func(used source) bool { return used.getGroup() == next.getGroup() })
@@ -68,7 +68,7 @@ func (m *comparison) fetchHeads(ctx context.Context, idle []source, targetCount 
 			next, limits := idle[index], *m.limits
 			asked, idle = append(asked, next), slices.Delete(idle, index, index+1)
 			requests.Go(func() {
-				head, err := c.fetchHead(ctx, next, &limits, transport.Request{Path: httpapi.PathHead + m.headQuery})
+				head, err := c.fetchHead(ctx, next, &limits, m.newHeadRequest(next, targetCount))
 				results <- headResult{next, head, err}
 			})
 			continue
@@ -77,7 +77,8 @@ func (m *comparison) fetchHeads(ctx context.Context, idle []source, targetCount 
 		}
 		select {
 		case <-hedgeTimer:
-			spareCount = protocol.MaxFaultyDepots
+			spareCount += protocol.MaxFaultyDepots
+			hedgeTimer = time.After(hedgeDelay * time.Duration(spareCount))
 		case result := <-results:
 			asked = slices.DeleteFunc(asked, func(other source) bool { return other == result.source })
 			if result.err != nil {
@@ -94,6 +95,15 @@ func (m *comparison) fetchHeads(ctx context.Context, idle []source, targetCount 
 		c.sources.demoteSource(overtaken, c.getRoundPeriod())
 	}
 	return append(idle, asked...), nil
+}
+
+// newHeadRequest asks for the proof from base together with the head, which saves a request. For a
+// comparison of mirrors it does not, because their caches keep a separate proof for longer.
+func (m *comparison) newHeadRequest(asked source, targetCount int) transport.Request {
+	if m.base == nil || asked.depotIndex < 0 && targetCount > 1 {
+		return transport.Request{Path: httpapi.PathHead}
+	}
+	return transport.Request{Path: fmt.Sprintf("%s?%s=%d", httpapi.PathHead, httpapi.QueryKnownSize, m.base.Checkpoint.Checkpoint.Size)}
 }
 
 func (m *comparison) listHeadSources() (sources []source) {

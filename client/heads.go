@@ -120,13 +120,15 @@ func (c *Client) proveExtension(ctx context.Context, provers []source, limits *t
 }
 
 // requestProofFromAny returns the response to path that verify accepts, or the error of the first of
-// provers. The others are asked only while that one is late, and need not have the proof.
+// provers. The others are asked once that one is late or has failed, and need not have the proof.
 func requestProofFromAny[T any](ctx context.Context, c *Client, provers []source, limits *timeouts, path string, verify func(*T) error) (verified *T, err error) {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
+	failures := map[source]error{}
 	err = hedge.Run(ctx, hedge.Plan[source]{
 		Race: flow.NewRace(c.getRaceConfig(0)), Sources: provers, GetGroup: func(prover source) int { return slices.Index(provers, prover) },
 		Try: func(ctx context.Context, prover source, turn *hedge.Turn) error {
+			defer c.demoteIfOvertaken(ctx, prover)
 			proof, err := requestProof[T](ctx, c, prover, limits, transport.Request{Path: path})
 			if err == nil {
 				err = markInvalid(verify(proof))
@@ -139,12 +141,15 @@ func requestProofFromAny[T any](ctx context.Context, c *Client, provers []source
 			return err
 		},
 		OnFailure: func(prover source, failureIndex int, err error) (time.Duration, bool) {
-			if prover == provers[0] {
-				stop(err)
+			if failures[prover] = err; len(failures) == len(provers) {
+				stop(failures[provers[0]])
 			}
 			return computeBackoff(failureIndex, maxBackoff), isRetryable(err)
 		},
 	})
+	if firstErr := failures[provers[0]]; err == nil && firstErr != nil {
+		_ = c.recordFailure(provers[0], firstErr) // Another prover has made up for it.
+	}
 	return verified, err
 }
 

@@ -57,6 +57,10 @@ const (
 const (
 	// maxResultSummaries limits SyncResult.Summaries.
 	maxResultSummaries = 1024
+	// A source of summaries gets its turn after minSummaryPrefixSize bytes, unless other sources have
+	// delivered more than maxRepeatedSummaries of them.
+	minSummaryPrefixSize = 3 << 10
+	maxRepeatedSummaries = 24
 	// maxEpoch limits the transitions that one source can make a client fetch.
 	maxEpoch = 4096
 	// maxRosterSize and maxConfigSize limit those ledger objects.

@@ -115,9 +115,7 @@ func (s *sourceSet) listForRead() []source { return s.listForBlob(0, s.readKey, 
 // listForBlob returns the sources of the blob of unit in round, starting with its holders.
 func (s *sourceSet) listForBlob(round uint64, unit protocol.PublicKey, holders protocol.DepotSet) []source {
 	if len(s.mirrors) > 0 {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		return s.sortByPenalty(slices.Clone(s.mirrors), source.getGroup)
+		return s.rankSources(slices.Clone(s.mirrors))
 	}
 	depotOrder := s.depotOrder
 	if holders != protocol.AllDepots {
@@ -150,6 +148,13 @@ func (s *sourceSet) listStores(depotOrder []int, round uint64, unit protocol.Pub
 		firstStores, siblings = append(firstStores, stores[0]), append(siblings, stores[1:]...)
 	}
 	return append(s.sortByPenalty(firstStores, source.getGroup), s.sortByPenalty(siblings, source.getGroup)...)
+}
+
+// rankSources sorts sources by the penalties of their depots or mirrors.
+func (s *sourceSet) rankSources(sources []source) []source {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.sortByPenalty(sources, source.getGroup)
 }
 
 func (s *sourceSet) sortByPenalty(sources []source, getKey func(source) source) []source {

@@ -1,8 +1,10 @@
 package client
 
 import (
+	"bufio"
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -36,11 +38,17 @@ func (c *Client) streamSummaries(ctx context.Context, sources []source, start, e
 		func(ctx context.Context, source source, limits *timeouts, turn *hedge.Turn) error {
 			count := int(max(1, stream.missingCount.Load()))
 			request := transport.Request{Path: httpapi.FormatSummariesPath(start, start+uint64(count)) + "?" + httpapi.QueryNewestFirst}
-			return c.streamResponse(ctx, source, limits, request, func(_ *http.Response, body io.Reader) error {
-				if err := turn.Take(count * httpapi.MaxSummarySize); err != nil {
+			return c.streamResponse(ctx, source, limits, request, func(response *http.Response, body io.Reader) error {
+				// A source earns its turn with bytes, so one that only sends a header displaces no other.
+				buffered := bufio.NewReaderSize(body, minSummaryPrefixSize)
+				if _, err := buffered.Peek(minSummaryPrefixSize); err != nil && !errors.Is(err, io.EOF) {
+					return markInterrupted(err)
+				} else if count-int(stream.missingCount.Load()) > maxRepeatedSummaries {
+					return hedge.ErrNotNeeded
+				} else if err := turn.Take(getExpectedSize(response, int64(count)*httpapi.MaxSummarySize, false)); err != nil {
 					return err
 				}
-				return stream.readArray(io.TeeReader(body, turn), count)
+				return stream.readArray(io.TeeReader(buffered, turn), count)
 			})
 		})
 }

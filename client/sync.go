@@ -77,7 +77,7 @@ func (c *Client) synchronize(ctx context.Context, knownHead *candidate, targetCo
 			return nil, err
 		}
 	}
-	result, err := c.adoptHead(ctx, m.base, m.heads[0], len(m.heads) >= protocol.WeakQuorum)
+	result, err := c.adoptHead(ctx, m.base, m.heads)
 	if err != nil {
 		return nil, err
 	}
@@ -121,7 +121,7 @@ func (c *Client) compareSources(ctx context.Context, m *comparison, targetCount 
 // and discards the connection failures of those that it removes.
 func (c *Client) compareAddedSources(ctx context.Context, m *comparison) error {
 	previousSources, head := c.sources.listForRead(), m.heads[0]
-	roster, err := c.fetchRoster(ctx, c.listSourcesForHead(head), m.base, head.head.Last.State.Roster)
+	roster, err := c.fetchRoster(ctx, c.listSourcesForHeads(m.heads), m.base, head.head.Last.State.Roster)
 	if err != nil {
 		return err
 	}
@@ -146,10 +146,16 @@ func (c *Client) compareAddedSources(ctx context.Context, m *comparison) error {
 	return nil
 }
 
-// listSourcesForHead returns the sources for reading, starting with that of head.
-func (c *Client) listSourcesForHead(head *candidate) []source {
-	sources := slices.DeleteFunc(c.sources.listForRead(), func(s source) bool { return s == head.source })
-	return slices.Insert(sources, 0, head.source)
+// listSourcesForHeads returns the sources for reading. It starts with those of heads that have the
+// summaries of the first and no penalty, because their connections are open.
+func (c *Client) listSourcesForHeads(heads []*candidate) []source {
+	sources := c.sources.listForRead()
+	for _, head := range slices.Backward(heads) {
+		if head.head.Last.State.SummaryCount == heads[0].head.Last.State.SummaryCount {
+			sources = slices.Insert(slices.DeleteFunc(sources, func(other source) bool { return other == head.source }), 0, head.source)
+		}
+	}
+	return c.sources.rankSources(sources)
 }
 
 // listUnpinnedSources returns the stores of sources as mirrors. A client that was offline while
@@ -162,13 +168,14 @@ func listUnpinnedSources(sources []source) []source {
 	return unpinnedSources
 }
 
-// adoptHead verifies the summaries and the roster of a head that extends base, and stores the
-// new view. isCompared tells that enough depots were asked to include an honest one.
-func (c *Client) adoptHead(ctx context.Context, base *View, head *candidate, isCompared bool) (*SyncResult, error) {
+// adoptHead verifies the summaries and the roster of the first of heads, which extends base and the
+// others, and stores the new view.
+func (c *Client) adoptHead(ctx context.Context, base *View, heads []*candidate) (*SyncResult, error) {
+	head, isCompared := heads[0], len(heads) >= protocol.WeakQuorum
 	result := &SyncResult{View: base, Previous: base}
 	hasAdvanced := base == nil || head.getSize() > base.Head.Checkpoint.Checkpoint.Size
 	if hasAdvanced {
-		sources := c.listSourcesForHead(head)
+		sources := c.listSourcesForHeads(heads)
 		view := &View{Head: *head.head, Checkpoint: head.head.Checkpoint, Transitions: head.transitions}
 		result.View = view
 		if err := c.verifyNewSummaries(ctx, sources, head.extension.Summaries, result); err != nil {
