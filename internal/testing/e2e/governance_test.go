@@ -136,7 +136,9 @@ func (g *governanceTest) enrollAndRevokeUnits() {
 	g.writeUnitList("enroll.csv", firstEnrolledUnit, 1000)
 	g.writeUnitList("revoke.csv", firstRevokedUnit, 100)
 	g.startFleet(firstEnrolledUnit, onlineEnrolledCount)
-	requireEqual(g.t, "sampled units", firstEnrolledUnit+1000, g.applyProposal("enroll enroll.csv").GetRound().SampledCount)
+	g.applyProposal("enroll enroll.csv")
+	g.finishRound() // Its sample was announced before the enrollment.
+	requireEqual(g.t, "sampled units", firstEnrolledUnit+1000, g.syncView().GetRound().SampledCount)
 	g.requireFailure(0, "counted", "unit explain --round %d --key %s", g.finishRound(), fleet.DeriveKey(fleetSeed, firstRevokedUnit).GetPublicKey())
 	requireEqual(g.t, "sampled units", firstEnrolledUnit+900, g.applyProposal("revoke revoke.csv").GetRound().SampledCount)
 
