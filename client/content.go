@@ -89,7 +89,7 @@ func (c *Client) DownloadModel(ctx context.Context, file ModelFile, destination 
 		c.emitEvent(transfer.lastSource, Event{Kind: EventModel, Round: file.Round, Hash: file.Hash})
 		return transfer.size, nil
 	}
-	err = transfer.run(ctx, c.sources.listForRead(), func(state *protocol.State) bool {
+	err = transfer.run(ctx, c.listSourcesForRound(file.Round), func(state *protocol.State) bool {
 		return file.Round < state.ModelsRetainedFrom && findModelInUse(state, file.Hash) == nil
 	})
 	// A static mirror has no patches, and a base may have been built for another schema.

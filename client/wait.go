@@ -119,7 +119,7 @@ func (c *Client) pollSources(ctx context.Context, afterRound uint64) (head *cand
 		time.AfterFunc(c.getCautiousRaceConfig().HedgeDelay, cancel)
 		c.replaceSparePolls(&stopPolls)
 	}()
-	idleSources := c.sources.listForRead()
+	idleSources := c.listSourcesForRound(afterRound + 1)
 	results := make(chan *longPoll)
 	var polls []*longPoll
 	var failures []error
@@ -165,6 +165,15 @@ func (c *Client) pollSources(ctx context.Context, afterRound uint64) (head *cand
 		}
 	}
 	return nil
+}
+
+// listSourcesForRound returns the sources for reading. A unit gets the entry stores of its update in
+// round, so that its poll, download and upload share one connection.
+func (c *Client) listSourcesForRound(round uint64) []source {
+	if c.unitKey == nil {
+		return c.sources.listForRead()
+	}
+	return c.sources.listForBlob(round, c.unitKey.GetPublicKey(), protocol.AllDepots)
 }
 
 // replaceSparePolls stops the polls that outlive the last pollSources. stopPolls may be nil.
