@@ -63,7 +63,7 @@ func WaitUntil(t testing.TB, description string, isSatisfied func() bool) {
 // ScalePeriod doubles period on a machine with at most four cores. It is for a test that needs
 // an update within a fixed number of rounds, because the 14 daemons of a network share those cores.
 func ScalePeriod(period time.Duration) time.Duration {
-	if runtime.GOMAXPROCS(0) <= 4 {
+	if min(runtime.NumCPU(), runtime.GOMAXPROCS(0)) <= 4 {
 		return 2 * period
 	}
 	return period
