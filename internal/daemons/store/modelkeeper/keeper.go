@@ -81,6 +81,13 @@ func ListModelFiles(model protocol.ModelHashes, schema *protocol.Schema) []Model
 // since it started. It is zero until then.
 func (k *Keeper) GetStoredRound() uint64 { return k.storedRound.Load() }
 
+// raiseStoredRound ignores a lower round, because the task of a round may end after that of the next.
+func (k *Keeper) raiseStoredRound(round uint64) {
+	for stored := k.storedRound.Load(); stored < round; stored = k.storedRound.Load() {
+		k.storedRound.CompareAndSwap(stored, round)
+	}
+}
+
 // FetchModelFile stores file from a peer. It asks each store once, and stops early when the
 // file appears by other means.
 func (k *Keeper) FetchModelFile(ctx context.Context, file ModelFile, preferredDepots protocol.DepotSet) error {
@@ -156,7 +163,7 @@ func (k *Keeper) keepBaseModel(ctx context.Context, snapshot *chain.Snapshot) {
 		cancel()
 		recomputation.Wait()
 		if err == nil && round.Number > 0 {
-			k.storedRound.Store(round.Number - 1)
+			k.raiseStoredRound(round.Number - 1)
 		}
 		k.waitForLostFile(ctx, files)
 	}
