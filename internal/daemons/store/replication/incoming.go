@@ -89,14 +89,20 @@ func (r *Round) registerIncomingBlob(created *IncomingBlob) (registered *Incomin
 	return registered, unused
 }
 
-// Close ends one use. The segments stay until the round ends.
+// Close ends one use. The segments stay until the round ends, unless the unit has signed another
+// envelope: each unit thus leaves at most one partial blob.
 func (i *IncomingBlob) Close() {
-	i.round.mutex.Lock()
+	round, unit := i.round, i.envelope.Unit
+	round.mutex.Lock()
 	i.userCount--
 	isUnused := i.userCount == 0
-	i.round.mutex.Unlock()
+	isObsolete := isUnused && i.GetAttestation() == nil && len(round.incomingBlobs[unit]) > 1
+	if isObsolete {
+		round.incomingBlobs[unit] = slices.DeleteFunc(round.incomingBlobs[unit], func(other *IncomingBlob) bool { return other == i })
+	}
+	round.mutex.Unlock()
 	if isUnused {
-		i.releasePartial(false)
+		i.releasePartial(isObsolete)
 	}
 }
 
