@@ -35,10 +35,11 @@ func TestStorePatchesOnlyFromAnIntactCopyToOneInUse(t *testing.T) {
 	if actual, err := requestFrames(0, current.Hashes.Quantized, fmt.Sprint("&base=", old.Hashes.Quantized)); !bytes.Equal(actual, expected) {
 		t.Errorf("response has %d bytes and error %v, expected the patch of %d bytes", len(actual), err, len(expected))
 	}
-	testutil.RequireNoError(t, vfs.WriteFileAtomic(cluster.Nodes[1].FS, teststores.GetModelPath(old.Hashes.Quantized), current.Quantized))
+	corruptHash := protocol.Hash{2} // The patch from the old copy may have been prepared already.
+	testutil.RequireNoError(t, vfs.WriteFileAtomic(cluster.Nodes[1].FS, teststores.GetModelPath(corruptHash), old.Quantized))
 	for name, pair := range map[string]struct{ base, target protocol.Hash }{
 		"unknown base":           {protocol.Hash{1}, current.Hashes.Quantized},
-		"corrupt base":           {old.Hashes.Quantized, current.Hashes.Quantized},
+		"corrupt base":           {corruptHash, current.Hashes.Quantized},
 		"base that is no copy":   {old.Hashes.Model, current.Hashes.Quantized},
 		"target that is no copy": {old.Hashes.Model, current.Hashes.Model},
 	} {

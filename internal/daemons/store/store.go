@@ -73,6 +73,8 @@ type Store struct {
 	repairer   *repair.Repairer
 	reports    *unitreports.Registry
 	queries    server.QueryHandlers
+
+	modelHandlers *server.ModelHandlers
 }
 
 // New opens the data directory. After a success, Run releases it and closes the listeners.
@@ -181,8 +183,9 @@ func (s *Store) openPublication() (err error) {
 	}
 	s.publisher, err = publication.New(publication.Config{
 		Key: c.Key, Mirror: s.mirror, Peers: s.peers, Blobs: s.blobs, Models: s.models, SubmitEntry: s.submitter.Submit,
-		OnDamagedBlob: func(key blobfiles.Key) { s.repairer.ReportDamagedBlob(key) },
-		InitialModel:  initialModel, Logger: c.Logger, Registerer: c.Registerer,
+		OnDamagedBlob:   func(key blobfiles.Key) { s.repairer.ReportDamagedBlob(key) },
+		OnModelComputed: func(snapshot *chain.Snapshot, files *aggregate.Files) { s.modelHandlers.AnnounceModel(snapshot, files) },
+		InitialModel:    initialModel, Logger: c.Logger, Registerer: c.Registerer,
 	})
 	if err != nil {
 		return err
@@ -192,6 +195,9 @@ func (s *Store) openPublication() (err error) {
 		FS: c.FS, BlobDirectory: s.getPath(BlobDirectoryName), ReserveBytes: c.DiskReserveBytes,
 		BytesPerSecond: c.RepairBytesPerSecond, Now: c.Now, Logger: c.Logger, Registerer: c.Registerer,
 	})
+	s.modelHandlers = &server.ModelHandlers{
+		Mirror: s.mirror, Models: s.models, Keeper: s.publisher.Keeper, Repairer: s.repairer, SampledUnits: &server.SampledUnits{StoreKey: c.Key.GetPublicKey()},
+	}
 	return err
 }
 
@@ -228,7 +234,7 @@ func (s *Store) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, run := range []func(context.Context) error{
 		s.mirror.Run, s.submitter.Run, s.peers.Run, s.holder.Run, s.replicator.Run, s.publisher.Run, s.publisher.Keeper.Run, s.repairer.Run, s.reports.Run,
-		s.queries.Service.Run,
+		s.queries.Service.Run, s.modelHandlers.Run,
 		s.renewAllowances,
 	} {
 		group.Go(func() error { return run(ctx) })
@@ -265,7 +271,7 @@ func (s *Store) buildRouteGroups() []server.RouteGroup {
 		server.NewBlobHandlers(server.BlobOptions{
 			Mirror: s.mirror, Blobs: s.blobs, Peers: s.peers, OnDamagedBlob: s.repairer.ReportDamagedBlob,
 		}),
-		&server.ModelHandlers{Mirror: s.mirror, Models: s.models, Keeper: s.publisher.Keeper, Repairer: s.repairer, SampledUnits: &server.SampledUnits{StoreKey: s.config.Key.GetPublicKey()}},
+		s.modelHandlers,
 		&server.SumHandlers{Publisher: s.publisher, Peers: s.peers},
 		&server.RepairHandlers{Keeper: s.publisher.Keeper, Repairer: s.repairer, Peers: s.peers},
 	}

@@ -118,6 +118,9 @@ func (a *aggregation) run(ctx, roundContext context.Context) {
 		for depotIndex := range exchange.ListConflictingSigners().All() {
 			a.metrics.RecordMisbehavior(depotIndex, "attestation contradicts three other depots")
 		}
+		if exchange.IsTotalReplicated() {
+			a.offers.retainTotal()
+		}
 	})
 }
 
@@ -222,6 +225,7 @@ func (a *aggregation) publishModel(ctx, roundContext context.Context) error {
 		}
 		a.files.Store(files)
 	}
+	defer a.config.OnModelComputed(a.snapshot, a.files.Load())
 	if a.isSpeculative() {
 		a.metrics.speculativeModels.Inc()
 		return nil

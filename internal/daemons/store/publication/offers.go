@@ -3,6 +3,7 @@ package publication
 import (
 	"bytes"
 	"context"
+	"maps"
 	"sync"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/sumexchange"
@@ -42,6 +43,13 @@ func (o *offers) addSum(holders protocol.DepotSet, sum EncodedSum) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.sums[holders] = sum
+}
+
+// retainTotal withdraws the other sums, so that their memory is free when the next round opens.
+func (o *offers) retainTotal() {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	maps.DeleteFunc(o.sums, func(holders protocol.DepotSet, _ EncodedSum) bool { return holders != sumexchange.TotalHolders })
 }
 
 func (o *offers) addAttestation(attestation *sumexchange.Attestation) {

@@ -32,6 +32,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/store/modelkeeper"
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/daemons/store/runningsums"
+	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/platform/hedge"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
@@ -50,6 +51,8 @@ type Config struct {
 	SubmitEntry func(protocol.Entry) error
 	// OnDamagedBlob reports a committed blob whose local replica is unreadable. It does not block.
 	OnDamagedBlob func(blobfiles.Key)
+	// OnModelComputed reports a final or speculative result of the round of a snapshot. It does not block.
+	OnModelComputed func(*chain.Snapshot, *aggregate.Files)
 	// InitialModel is the safetensors file of the genesis model. If it is nil, the model is
 	// fetched from peers, so at least one store of a new network needs it.
 	InitialModel []byte
@@ -124,7 +127,7 @@ func (p *Publisher) processRound(ctx, roundContext context.Context, snapshot *ch
 	work := &roundWork{number: mirror.GetRoundNumber(snapshot), self: self}
 	work.accumulator = runningsums.NewAccumulator(runningsums.Config{
 		Mirror: p.config.Mirror, Source: p.blobs, DepotIndex: self.DepotIndex, Round: work.number, Schema: &snapshot.Config.Schema,
-		OnAddedBlob: p.metrics.accumulatedBlobs.Inc,
+		DueTime: getSpeculationTime(&snapshot.State.Round), OnAddedBlob: p.metrics.accumulatedBlobs.Inc,
 	})
 	defer work.tasks.Wait()
 	work.tasks.Go(func() { work.accumulator.Run(roundContext) })

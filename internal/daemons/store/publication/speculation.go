@@ -55,10 +55,14 @@ func (p *Publisher) waitForUpdateOrCutoff(ctx context.Context, view *mirror.View
 	}
 }
 
+// getSpeculationTime returns the ledger time from which stores speculate in open.
+func getSpeculationTime(open *protocol.Round) time.Time {
+	openTime, deadline := open.OpenTime.ToTime(), open.Deadline.ToTime()
+	return deadline.Add(-min(maxSpeculationWindow, deadline.Sub(openTime)/speculationWindowDivisor))
+}
+
 func (p *Publisher) computeSpeculationDelay(snapshot *chain.Snapshot) time.Duration {
-	openTime, deadline := snapshot.State.Round.OpenTime.ToTime(), snapshot.State.Round.Deadline.ToTime()
-	window := min(maxSpeculationWindow, deadline.Sub(openTime)/speculationWindowDivisor)
-	return max(speculationIdleDelay, deadline.Add(-window).Sub(p.config.Mirror.GetLedgerTime()))
+	return max(speculationIdleDelay, getSpeculationTime(&snapshot.State.Round).Sub(p.config.Mirror.GetLedgerTime()))
 }
 
 // reuseResults takes over what previous, an earlier aggregation of the round or nil, has resolved

@@ -1,4 +1,4 @@
-// Package runningsums adds the blobs that a store holds to one running sum per holder set, as their
+// Package runningsums adds the blobs that a store holds to one running sum per holder set, after their
 // updates commit. A running sum is only a cache: it lists its members, and UpdateCounts compares
 // those with the manifest.
 package runningsums
@@ -7,10 +7,12 @@ import (
 	"context"
 	"runtime"
 	"sync"
+	"time"
 
 	"github.com/ciderlane/fedledger/internal/daemons/blobfiles"
 	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
+	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -22,11 +24,13 @@ type Config struct {
 	DepotIndex int
 	Round      uint64
 	Schema     *protocol.Schema
+	// DueTime is the ledger time from which the sums may be needed at any moment.
+	DueTime time.Time
 	// OnAddedBlob is called for each blob that enters a running sum.
 	OnAddedBlob func()
 }
 
-// Accumulator adds the included updates of one round to running sums as they commit. It
+// Accumulator adds the included updates of one round to running sums, in passes. It
 // keeps nothing on disk: after a restart it reads the round's blobs again.
 type Accumulator struct {
 	config   Config
@@ -48,43 +52,65 @@ func NewAccumulator(config Config) *Accumulator {
 func (a *Accumulator) Run(ctx context.Context) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
-	certificates := make(chan *protocol.AvailabilityCertificate)
-	defer close(certificates)
-	for range min(runtime.GOMAXPROCS(0), maxAccumulationWorkers) {
+	batches := make(chan []*protocol.AvailabilityCertificate)
+	defer close(batches)
+	for range min((runtime.GOMAXPROCS(0)+1)/2, maxAccumulationWorkers) {
 		workers.Go(func() {
 			var blob []byte
-			for certificate := range certificates {
+			for batch := range batches {
 				if blob == nil {
 					blob = make([]byte, a.config.Schema.GetBlobSize())
 				}
-				a.addUpdate(certificate, blob)
-				a.recordProgress(0, -1)
+				for _, certificate := range batch {
+					a.addUpdate(certificate, blob)
+				}
+				a.recordProgress(0, -len(batch))
 			}
 		})
 	}
-	a.forwardCertificates(ctx, certificates)
-}
-
-// forwardCertificates sends the certificates of the included updates that this depot holds.
-func (a *Accumulator) forwardCertificates(ctx context.Context, certificates chan<- *protocol.AvailabilityCertificate) {
 	for processedCount := 0; ; {
 		view, changed := a.config.Mirror.Watch()
 		round := &view.Snapshot.State.Round
 		if round.Number != a.config.Round {
 			return
 		}
-		for ; processedCount < len(view.Updates) && ctx.Err() == nil; processedCount++ {
-			update := &view.Updates[processedCount]
-			if update.Exclusion == nil && update.Certificate.Attestations.Signers.Contains(a.config.DepotIndex) {
-				a.recordProgress(1, 1)
-				certificates <- update.Certificate
-			} else {
-				a.recordProgress(1, 0)
-			}
-		}
-		if round.Phase != protocol.PhaseOpen || notify.WaitForChannel(ctx, changed) != nil {
+		a.forwardCertificates(ctx, view.Updates[processedCount:], batches)
+		if processedCount = len(view.Updates); round.Phase != protocol.PhaseOpen || notify.WaitForChannel(ctx, changed) != nil {
 			return
 		}
+		a.waitForNextPass(ctx)
+	}
+}
+
+// waitForNextPass lets updates collect for half of the time until the sums are due. The additions then
+// do not compete with a burst of uploads, and those of one holder set find its sum in the cache.
+func (a *Accumulator) waitForNextPass(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, min(maxPassInterval, a.config.DueTime.Sub(a.config.Mirror.GetLedgerTime())/2))
+	defer cancel()
+	// The timeout is the usual end of the wait.
+	_, _ = a.config.Mirror.WaitForSnapshot(ctx, func(snapshot *chain.Snapshot) bool { return snapshot.State.Round.IsClosed(a.config.Round) })
+}
+
+// forwardCertificates sends the certificates of the included updates that this depot holds, in batches
+// of one holder set.
+func (a *Accumulator) forwardCertificates(ctx context.Context, updates []chain.Update, batches chan<- []*protocol.AvailabilityCertificate) {
+	incompleteBatches := map[protocol.DepotSet][]*protocol.AvailabilityCertificate{}
+	for _, update := range updates {
+		holders := update.Certificate.Attestations.Signers
+		if ctx.Err() != nil {
+			break
+		} else if update.Exclusion != nil || !holders.Contains(a.config.DepotIndex) {
+			a.recordProgress(1, 0)
+			continue
+		}
+		a.recordProgress(1, 1)
+		if incompleteBatches[holders] = append(incompleteBatches[holders], update.Certificate); len(incompleteBatches[holders]) == maxBatchLength {
+			batches <- incompleteBatches[holders]
+			delete(incompleteBatches, holders)
+		}
+	}
+	for _, batch := range incompleteBatches {
+		batches <- batch
 	}
 }
 

@@ -1,9 +1,18 @@
 package runningsums
 
+import "time"
+
+// maxPassInterval limits the time for which a committed blob waits for its addition, so that it is
+// still in the page cache.
+const maxPassInterval = 5 * time.Second
+
 // Limits on memory and concurrency.
 const (
-	// maxAccumulationWorkers limits the blobs that are added to running sums at once.
+	// maxAccumulationWorkers limits the blobs that are added to running sums at once. They
+	// also take at most half of the cores.
 	maxAccumulationWorkers = 8
+	// maxBatchLength limits the blobs that one worker adds in a row.
+	maxBatchLength = 16
 	// maxBlobReadsPerSum limits the blobs that are read or fetched at once for one sum.
 	maxBlobReadsPerSum = 8
 	// maxMemberListSize limits the encoded units of a running sum.

@@ -35,6 +35,7 @@ type ModelHandlers struct {
 	peerTransfers peerTransferLimiter
 	chains        chainCache
 	patches       patchCache
+	forecast      patchForecast
 }
 
 // RegisterRoutes adds the routes to mux, whose peer paths require peers.RequireCaller.

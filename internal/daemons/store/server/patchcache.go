@@ -27,7 +27,8 @@ const (
 	cacheMissingPatch = "public, max-age=60"
 )
 
-type patchKey struct{ base, target protocol.Hash }
+// patchKey holds the hashes of two copies, and that of the configuration with their schema.
+type patchKey struct{ base, target, config protocol.Hash }
 
 type encodedPatch struct {
 	contentSize int
@@ -78,7 +79,7 @@ func (c *patchCache) getPatch(key patchKey, isExempt bool, encode func() (*encod
 			c.publicBudget.ReserveN(time.Now(), int(min(time.Since(startTime), publicPatchBurst).Microseconds()))
 		}(time.Now())
 	}
-	result, err, _ := c.encodings.Do(string(key.base[:])+string(key.target[:]), func() (any, error) {
+	result, err, _ := c.encodings.Do(string(key.base[:])+string(key.target[:])+string(key.config[:]), func() (any, error) {
 		if cached := c.findPatch(key); cached != nil {
 			return cached, nil
 		}
@@ -108,7 +109,11 @@ func (c *patchCache) addPatch(key patchKey, encoded *encodedPatch) {
 	defer c.mutex.Unlock()
 	c.patches.Add(key, encoded)
 	c.cachedBytes += patch.SumRecordSizes(encoded.records)
-	for c.cachedBytes > cachedCopyCount*min(encoded.contentSize, maxCachedPatchBytes/cachedCopyCount) {
+	for c.cachedBytes > getPatchCacheLimit(encoded.contentSize) {
 		c.patches.RemoveOldest()
 	}
+}
+
+func getPatchCacheLimit(copySize int) int {
+	return cachedCopyCount * min(copySize, maxCachedPatchBytes/cachedCopyCount)
 }

@@ -16,7 +16,7 @@ func requestPatch(cache *patchCache, baseIndex int, isExempt bool, encodingCount
 	return nil != cache.getPatch(patchKey{base: protocol.HashValue(baseIndex)}, isExempt, func() (*encodedPatch, error) {
 		encodingCount.Add(1)
 		time.Sleep(10 * time.Millisecond)
-		return &encodedPatch{contentSize: 100, records: [][]byte{make([]byte, 50)}}, nil
+		return newHalfSizePatch(), nil
 	})
 }
 
@@ -49,4 +49,40 @@ func TestAnonymousReadersGetATenthOfACore(t *testing.T) {
 		testutil.RequireEqual(t, "a sampled unit gets its patch", requestPatch(&cache, -1, true, &encodingCount), true)
 		testutil.RequireEqual(t, "an anonymous reader gets a cached patch", requestPatch(&cache, -1, false, &encodingCount), true)
 	})
+}
+
+func TestMostRequestedPatchesArePreparedWithinTheMemoryLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var cache patchCache
+		var forecast patchForecast
+		var encodingCount atomic.Int32
+		const baseCount = 100
+		previous := protocol.HashValue(baseCount)
+		for baseIndex := range baseCount {
+			key := patchKey{base: protocol.HashValue(baseIndex), target: previous}
+			cache.getPatch(key, true, func() (*encodedPatch, error) { return newHalfSizePatch(), nil })
+			for range baseIndex {
+				forecast.recordRequest(key)
+			}
+		}
+		var keys []patchKey
+		for _, base := range forecast.listLikelyBases(previous) {
+			keys = append(keys, patchKey{base: base})
+		}
+		testutil.RequireEqual(t, "likely bases", len(keys), maxPreparedPatches)
+		cache.retainTargets([]protocol.Hash{{}})
+		testutil.RequireEqual(t, "cached bytes of the previous target", cache.cachedBytes, 0)
+		cache.preparePatches(keys, func() bool { return false }, func(patchKey) (*encodedPatch, error) {
+			time.Sleep(10 * time.Millisecond)
+			return newHalfSizePatch(), nil
+		})
+		for age := range 2 * (cachedCopyCount - maxPreparationWorkers) {
+			requestPatch(&cache, baseCount-age, true, &encodingCount)
+		}
+		testutil.RequireEqual(t, "encodings for the most requested bases", encodingCount.Load(), 0)
+	})
+}
+
+func newHalfSizePatch() *encodedPatch {
+	return &encodedPatch{contentSize: 100, records: [][]byte{make([]byte, 50)}}
 }

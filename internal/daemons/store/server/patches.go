@@ -29,9 +29,10 @@ func (h *ModelHandlers) servePatch(writer http.ResponseWriter, request *http.Req
 	if index := findModel(target); index >= 0 && h.Models.HasFile(base) {
 		// Anyone can claim to be sampled in protocol version 1, whose units ask for no patches.
 		isExempt := isSampled && snapshot.State.Version > protocol.Version1 || findModel(base) >= 0
-		encoded = h.patches.getPatch(patchKey{base: base, target: target}, isExempt, func() (*encodedPatch, error) {
-			return h.encodePatch(base, models[index])
-		})
+		key := patchKey{base: base, target: target, config: models[index].Config}
+		if encoded = h.patches.getPatch(key, isExempt, func() (*encodedPatch, error) { return h.encodePatch(key) }); encoded != nil && isSampled {
+			h.forecast.recordRequest(key)
+		}
 	}
 	if encoded == nil {
 		return h.serveFile(writer, request, target, cacheMissingPatch)
@@ -41,28 +42,33 @@ func (h *ModelHandlers) servePatch(writer http.ResponseWriter, request *http.Req
 	return transport.ServePatch(writer, request, base, encoded.contentSize, encoded.records)
 }
 
+func (h *ModelHandlers) encodePatch(key patchKey) (*encodedPatch, error) {
+	config, err := ledgerdb.LoadObject[protocol.Config](h.Mirror.GetDB(), key.config)
+	if err != nil {
+		return nil, err
+	}
+	target, err := h.readPatchTarget(key.target)
+	if err != nil {
+		return nil, err
+	}
+	return h.encodeRecords(&config.Schema, key, target)
+}
+
 var baseBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-func (h *ModelHandlers) encodePatch(baseHash protocol.Hash, model protocol.RoundModel) (*encodedPatch, error) {
-	config, err := ledgerdb.LoadObject[protocol.Config](h.Mirror.GetDB(), model.Config)
-	if err != nil {
-		return nil, err
-	}
-	target, err := h.readPatchTarget(model.Model.Quantized)
-	if err != nil {
-		return nil, err
-	}
+// encodeRecords returns the patch of key. target is the verified content of key.target.
+func (h *ModelHandlers) encodeRecords(schema *protocol.Schema, key patchKey, target []byte) (*encodedPatch, error) {
 	baseContent := baseBuffers.Get().(*[]byte)
 	defer baseBuffers.Put(baseContent)
 	*baseContent = slices.Grow((*baseContent)[:0], len(target))[:len(target)]
-	if err := h.Models.ReadFileInto(baseHash, *baseContent); err != nil {
+	if err := h.Models.ReadFileInto(key.base, *baseContent); err != nil {
 		return nil, err
 	}
-	base, err := patch.NewBase(&config.Schema, baseHash, *baseContent)
+	base, err := patch.NewBase(schema, key.base, *baseContent)
 	if err != nil {
 		return nil, err
 	}
-	segmentChain, err := h.chains.getChain(model.Model.Quantized, bytes.NewReader(target), len(target))
+	segmentChain, err := h.chains.getChain(key.target, bytes.NewReader(target), len(target))
 	if err != nil {
 		return nil, err
 	}

@@ -144,6 +144,13 @@ func (r *Ready) hasElapsed(now, deadline time.Duration) bool {
 	return now >= deadline
 }
 
+// IsTotalReplicated reports whether three honest depots have signed the total. Every store can then
+// download it, and needs no other sum.
+func (e *Exchange) IsTotalReplicated() bool {
+	signed := e.sums[TotalHolders].findQuorum()
+	return signed != nil && signed.signatures.Signers.Len() >= protocol.WeakQuorum+protocol.MaxFaultyDepots
+}
+
 // ListConflictingSigners returns the depots that signed a statement that three others contradict.
 func (e *Exchange) ListConflictingSigners() protocol.DepotSet {
 	signers := e.models.listConflictingSigners()

@@ -88,3 +88,12 @@ func TestCertificateNeedsThreeMatchingAttestationsAndIsReturnedOnce(t *testing.T
 	}
 	testutil.RequireEqual(t, "conflicting signers", e.ListConflictingSigners(), 0b11)
 }
+
+func TestTotalIsReplicatedWithFiveMatchingSigners(t *testing.T) {
+	e := newTestExchange(ownSet)
+	e.AddAttestation(Store{DepotIndex: 6}, &Attestation{Sum: &SumStatement{Holders: TotalHolders, Size: sumSize + 1}})
+	for depotIndex := range 6 {
+		e.AddAttestation(Store{DepotIndex: depotIndex}, &Attestation{Sum: &SumStatement{Holders: TotalHolders, Size: sumSize}})
+		testutil.RequireEqual(t, fmt.Sprintf("total of %d signers is replicated", depotIndex+1), e.IsTotalReplicated(), depotIndex+1 >= 5)
+	}
+}

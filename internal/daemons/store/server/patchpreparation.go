@@ -1,0 +1,140 @@
+package server
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ciderlane/fedledger/internal/learning/aggregate"
+	"github.com/ciderlane/fedledger/internal/ledger/chain"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// A store computes a model before the units learn of it, so it encodes their patches meanwhile. The
+// links would otherwise be idle for that time when the round opens. The copies from which the sampled
+// units of one round start predict those of the next.
+
+const (
+	// maxPreparedPatches covers all but 0.1% of the units when a tenth is sampled in each round.
+	maxPreparedPatches = 64
+	// maxPreparationWorkers leaves cores for the publication of the model.
+	maxPreparationWorkers = maxPatchWorkers / 2
+)
+
+// nextCopy is the 8-bit copy that the round of snapshot will probably produce.
+type nextCopy struct {
+	snapshot *chain.Snapshot
+	hash     protocol.Hash
+	content  []byte
+}
+
+// patchForecast holds what the preparation of patches needs. The zero value is ready.
+type patchForecast struct {
+	changed notify.Signal
+
+	mutex sync.Mutex
+	// requestCounts holds the number of sampled units that patched each base to target.
+	target        protocol.Hash
+	requestCounts map[protocol.Hash]int
+	// pending is nil unless a copy waits for its patches.
+	pending *nextCopy
+}
+
+func (f *patchForecast) recordRequest(key patchKey) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.target != key.target {
+		f.target, f.requestCounts = key.target, map[protocol.Hash]int{}
+	}
+	f.requestCounts[key.base]++
+}
+
+// listLikelyBases returns current, the copy of the latest round, and then the most requested bases.
+func (f *patchForecast) listLikelyBases(current protocol.Hash) []protocol.Hash {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	bases := slices.SortedFunc(maps.Keys(f.requestCounts), func(a, b protocol.Hash) int { return f.requestCounts[b] - f.requestCounts[a] })
+	return slices.Insert(bases[:min(len(bases), maxPreparedPatches-1)], 0, current)
+}
+
+func (f *patchForecast) swapPending(next *nextCopy) (previous *nextCopy) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	previous, f.pending = f.pending, next
+	return previous
+}
+
+func (f *patchForecast) hasPending() bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.pending != nil
+}
+
+// AnnounceModel reports a possible result of the round of snapshot. It does not block.
+func (h *ModelHandlers) AnnounceModel(snapshot *chain.Snapshot, files *aggregate.Files) {
+	if snapshot.State.Version > protocol.Version1 { // Earlier units ask for no patches.
+		h.forecast.swapPending(&nextCopy{snapshot: snapshot, hash: files.Hashes.Quantized, content: files.Quantized})
+		h.forecast.changed.Broadcast()
+	}
+}
+
+// Run prepares the patches to the latest announced model, until ctx is done.
+func (h *ModelHandlers) Run(ctx context.Context) error {
+	for h.forecast.changed.WaitUntil(ctx, h.forecast.hasPending) == nil {
+		next := h.forecast.swapPending(nil)
+		state := &next.snapshot.State
+		var keys []patchKey
+		for _, base := range h.forecast.listLikelyBases(state.Round.BaseModel.Quantized) {
+			keys = append(keys, patchKey{base: base, target: next.hash, config: state.Config})
+		}
+		usedTargets := []protocol.Hash{next.hash}
+		for _, model := range state.Release.ListModels() {
+			usedTargets = append(usedTargets, model.Model.Quantized)
+		}
+		h.patches.retainTargets(usedTargets)
+		h.patches.preparePatches(keys, func() bool { return ctx.Err() != nil || h.forecast.hasPending() }, func(key patchKey) (*encodedPatch, error) {
+			return h.encodeRecords(&next.snapshot.Config.Schema, key, next.content)
+		})
+	}
+	return nil
+}
+
+// retainTargets removes the patches to all other copies.
+func (c *patchCache) retainTargets(targets []protocol.Hash) {
+	c.initialization.Do(c.initialize)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, key := range c.patches.Keys() {
+		if !slices.Contains(targets, key.target) {
+			c.patches.Remove(key)
+		}
+	}
+}
+
+// preparePatches encodes keys in order, until isObsolete or until a further patch could evict an earlier one.
+func (c *patchCache) preparePatches(keys []patchKey, isObsolete func() bool, encode func(patchKey) (*encodedPatch, error)) {
+	c.initialization.Do(c.initialize)
+	var workers errgroup.Group
+	workers.SetLimit(maxPreparationWorkers)
+	for _, key := range keys {
+		workers.Go(func() error {
+			if !isObsolete() && c.hasCapacity(maxPreparationWorkers) {
+				c.getPatch(key, true, func() (*encodedPatch, error) { return encode(key) })
+			}
+			return nil
+		})
+	}
+	_ = workers.Wait() // A request encodes a patch that is missing.
+}
+
+// hasCapacity reports whether patchCount more patches of the size of a copy fit.
+func (c *patchCache) hasCapacity(patchCount int) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	_, oldest, isFound := c.patches.GetOldest()
+	return !isFound || c.cachedBytes+patchCount*oldest.contentSize <= getPatchCacheLimit(oldest.contentSize)
+}
