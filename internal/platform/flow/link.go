@@ -130,7 +130,7 @@ func (l *Link) Advance(now time.Time) (wakeTime time.Time) {
 			return l.idleTime
 		}
 		granted := heap.Pop(&next.writes).(*Write)
-		if next.allowance > 0 {
+		if granted.Transfer.hasAllowance() {
 			next.allowance -= granted.Size
 			l.chargeBytes(now, granted)
 		} else {
@@ -153,7 +153,7 @@ func (l *Link) getReadyTime(transfer *Transfer) time.Time {
 		return l.downloadTime
 	case transfer.needsAdmission():
 		return l.admissionTime
-	case l.usesSpareCapacity(transfer) && transfer.share.allowance <= 0:
+	case l.usesSpareCapacity(transfer) && !transfer.hasAllowance():
 		return l.spareTime
 	default:
 		return time.Time{}
@@ -171,7 +171,7 @@ func (l *Link) selectShare(now time.Time) (selected *share) {
 		candidate := &l.shares[index]
 		switch {
 		case len(candidate.writes) == 0 || l.getReadyTime(candidate.writes[0].Transfer).After(now):
-		case candidate.allowance > 0:
+		case candidate.writes[0].Transfer.hasAllowance():
 			return candidate
 		case selected == nil || candidate.finishTag < selected.finishTag:
 			selected = candidate

@@ -178,6 +178,18 @@ func TestNewModelGoesBeforeTheRoundAndReadersOfTheOldOne(t *testing.T) {
 	}
 }
 
+func TestRepairReadsLeaveTheAllowanceOfADepotToItsSums(t *testing.T) {
+	link := newLinkDriver()
+	link.repeatTransfers(400, TransferSpec{Class: ClassDownload, Size: 2e6})
+	repairSize := link.repeatTransfers(12, TransferSpec{Class: ClassBackground, DepotIndex: 2, Size: 2e6})
+	if link.runFor(10 * time.Second); *repairSize > 0.015*10*testCapacity {
+		t.Errorf("repair got %d bytes in 10s, expected at most 1.5%% of the link", *repairSize)
+	}
+	if duration := link.measureTransfer(TransferSpec{Class: ClassPublication, DepotIndex: 2, Size: testModelSize}); duration > 330*time.Millisecond+flushDuration {
+		t.Errorf("sum took %s, expected the 320ms of an idle link", duration)
+	}
+}
+
 func TestCancelledWritesAndTransfersUseNoLinkTime(t *testing.T) {
 	link := newLinkDriver()
 	for range 5000 {

@@ -37,6 +37,11 @@ const startedTier = 0
 
 func (t *Transfer) needsAdmission() bool { return t.spec.Class.isOpenRound() && t.tier != startedTier }
 
+// hasAllowance is false for the repair reads of a depot, which would use up that of its sums.
+func (t *Transfer) hasAllowance() bool {
+	return t.share.allowance > 0 && t.spec.Class != ClassBackground
+}
+
 // Write is a request to send Size bytes of Transfer.
 type Write struct {
 	Transfer *Transfer

@@ -61,6 +61,9 @@ func (h *BlobHandlers) serveBlob(writer http.ResponseWriter, request *http.Reque
 		return nil
 	}
 	h.options.OnDamagedBlob(key)
+	if err := waitForTurn(writer, round.blobSize); err != nil {
+		return err
+	}
 	return h.relayBlob(request.Context(), key, update.Holders, round.blobSize, writeContent)
 }
 

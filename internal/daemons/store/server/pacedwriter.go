@@ -49,10 +49,10 @@ type pacedWriter struct {
 	pacer   *pacing.Pacer
 	class   flow.Class
 	status  int
-	// transfer is nil until sendHeader, whose result is headerErr.
-	transfer   *pacing.Transfer
-	headerErr  error
-	isHijacked bool
+	// transfer is nil until the first write is granted, and headerErr is the result of sendHeader.
+	transfer                  *pacing.Transfer
+	headerErr                 error
+	hasSentHeader, isHijacked bool
 }
 
 func (w *pacedWriter) WriteHeader(status int) {
@@ -63,36 +63,58 @@ func (w *pacedWriter) WriteHeader(status int) {
 	}
 }
 
-// sendHeader waits, once, until the header and bodySize bytes may be sent.
-func (w *pacedWriter) sendHeader(bodySize int) error {
-	if w.transfer != nil {
-		return w.headerErr
+// waitForTurn waits until the link would start a body of size bytes. A handler calls it before it
+// spends other resources on a response that may get no turn.
+func waitForTurn(writer http.ResponseWriter, size int) error {
+	if paced, isPaced := writer.(*pacedWriter); isPaced {
+		return paced.waitForWrite(paced.class, size, flow.MaxWriteSize)
 	}
+	return nil
+}
+
+// waitForWrite waits until writeSize bytes may be sent. The first call opens a transfer of class and totalSize.
+func (w *pacedWriter) waitForWrite(class flow.Class, totalSize, writeSize int) error {
 	ctx := w.request.Context()
-	spec := flow.TransferSpec{Class: w.class, DepotIndex: flow.Public, Address: transport.ParseAddressPrefix(w.request.RemoteAddr)}
+	if w.transfer != nil {
+		return w.transfer.WaitForWrite(ctx, writeSize)
+	}
+	spec := flow.TransferSpec{Class: class, DepotIndex: flow.Public, Address: transport.ParseAddressPrefix(w.request.RemoteAddr), Size: totalSize}
 	if depotIndex, isDepot := peers.FindCallerDepot(ctx); isDepot {
 		spec.DepotIndex = depotIndex
 	}
-	var err error
-	if bodySize == 0 || w.status >= http.StatusMultipleChoices {
-		spec.Class, spec.Size = flow.ClassControl, responseHeaderSize
-	} else if spec.Size, err = strconv.Atoi(w.Header().Get("Content-Length")); err != nil {
-		spec.Size = unknownResponseSize
-	}
 	// A sampled unit that signs its request waits at several depots, and the others at only one.
-	isSampledUnit := spec.Class == flow.ClassDownload && w.request.Header.Get(httpapi.HeaderSampledUnit) != ""
-	if isSampledUnit {
+	if class == flow.ClassDownload && w.request.Header.Get(httpapi.HeaderSampledUnit) != "" {
 		firstIndex, _ := transport.ParseQueryUint(w.request, httpapi.QuerySegment, 0) // The handler has checked it.
 		spec.IsResumed = firstIndex > 0
-	}
-	if spec.DepotIndex == flow.Public && spec.Class != flow.ClassControl && !isSampledUnit {
+	} else if spec.DepotIndex == flow.Public && class != flow.ClassControl {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeoutCause(ctx, queueTimeout, errQueueTimeout)
 		defer cancel()
 	}
-	w.transfer = w.pacer.OpenTransfer(spec)
+	transfer := w.pacer.OpenTransfer(spec)
+	if err := transfer.WaitForWrite(ctx, writeSize); err != nil {
+		transfer.Close()
+		return err
+	}
+	w.transfer = transfer
+	return nil
+}
+
+// sendHeader waits, once, until the header and bodySize bytes may be sent.
+func (w *pacedWriter) sendHeader(bodySize int) error {
+	if w.hasSentHeader {
+		return w.headerErr
+	}
+	w.hasSentHeader = true
+	class := w.class
+	totalSize, err := strconv.Atoi(w.Header().Get("Content-Length"))
+	if bodySize == 0 || w.status >= http.StatusMultipleChoices {
+		class, totalSize = flow.ClassControl, responseHeaderSize
+	} else if err != nil {
+		totalSize = unknownResponseSize
+	}
 	// The error of the handler is as small as that of the wait, and says more.
-	if err = w.transfer.WaitForWrite(ctx, responseHeaderSize+bodySize); err == nil || w.status >= http.StatusBadRequest {
+	if err = w.waitForWrite(class, totalSize, responseHeaderSize+bodySize); err == nil || w.status >= http.StatusBadRequest {
 		w.ResponseWriter.WriteHeader(w.status)
 		return nil
 	}
@@ -107,7 +129,7 @@ var errQueueTimeout = protocol.Errorf(protocol.CodeOverloaded, "link of the stor
 
 func (w *pacedWriter) Write(data []byte) (writtenSize int, err error) {
 	for part := range slices.Chunk(data, flow.MaxWriteSize) {
-		if w.transfer == nil || w.headerErr != nil {
+		if !w.hasSentHeader || w.headerErr != nil {
 			err = w.sendHeader(len(part))
 		} else {
 			err = w.transfer.WaitForWrite(w.request.Context(), len(part))
@@ -125,7 +147,7 @@ func (w *pacedWriter) Write(data []byte) (writtenSize int, err error) {
 
 // FlushError serves http.ResponseController. It sends no header without a body.
 func (w *pacedWriter) FlushError() error {
-	if w.transfer == nil {
+	if !w.hasSentHeader {
 		return nil
 	}
 	return http.NewResponseController(w.ResponseWriter).Flush()

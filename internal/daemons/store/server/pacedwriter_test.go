@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -52,6 +53,35 @@ func TestResponsesArePacedOrRefusedBeforeTheirFirstByte(t *testing.T) {
 		}
 		if ratio := float64(servedSize) / queueTimeout.Seconds() / mux.pacer.GetCapacity(); ratio < 0.9 || ratio > 1.2 {
 			t.Errorf("store served %.2f times what its link carries in the queue timeout", ratio)
+		}
+	})
+}
+
+func TestOnlyResponsesWithATurnArePrepared(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		body := make([]byte, 10e6)
+		mux := pacedMux{routes: http.NewServeMux(), pacer: pacing.NewPacer(func() time.Duration { return 28 * time.Millisecond }, nil)}
+		var preparedCount, servedCount atomic.Int32
+		mux.Handle("GET /", flow.ClassBackground, func(writer http.ResponseWriter, _ *http.Request) error {
+			if err := waitForTurn(writer, len(body)); err != nil {
+				return err
+			}
+			preparedCount.Add(1)
+			transport.WriteBody(writer, contentTypeBinary, transport.CacheImmutable, body)
+			return nil
+		})
+		var requests sync.WaitGroup
+		for range 40 {
+			requests.Go(func() {
+				response := countingWriter{ResponseRecorder: httptest.NewRecorder()}
+				if mux.routes.ServeHTTP(&response, httptest.NewRequest(http.MethodGet, "/", nil)); response.size == len(body) {
+					servedCount.Add(1)
+				}
+			})
+		}
+		requests.Wait()
+		if prepared, served := preparedCount.Load(), servedCount.Load(); prepared != served || served < 7 || served > 15 {
+			t.Errorf("%d responses were prepared and %d served, expected the same number from 7 to 15", prepared, served)
 		}
 	})
 }
