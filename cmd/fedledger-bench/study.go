@@ -90,6 +90,7 @@ func newAttacksCommand() *cobra.Command {
 	flags.IntVar(&scenario.CleanRoundCount, "clean-rounds", 0, "start the attack after `N` rounds")
 	flags.IntVar(&scenario.OfflinePercent, "offline", scenario.OfflinePercent, "`PERCENT` of the honest units that do not report during the attack")
 	flags.BoolVar(&scenario.HasDataChange, "change-data", false, "train on counts without a daily pattern until the attack starts")
+	flags.BoolVar(&scenario.HasRevocation, "revoke-suspects", false, "revoke every suspect after 100 rounds of the attack")
 	flags.IntVar(&scenario.FirstMeasuredRound, "measure-from", scenario.FirstMeasuredRound, "report the worst results from this `ROUND` on")
 	return addWorkerFlags(command, &settings)
 }

@@ -23,6 +23,8 @@ type Scenario struct {
 	OfflinePercent int
 	// HasDataChange makes the clean rounds train on the counts of scrambleSeries.
 	HasDataChange bool
+	// HasRevocation revokes every suspect of the first auditRoundCount rounds of the attack.
+	HasRevocation bool
 	// FirstMeasuredRound starts the rounds of which the worst result counts.
 	FirstMeasuredRound int
 }
@@ -120,7 +122,7 @@ func MeasureAttacks(ctx context.Context, settings Settings, scenario Scenario) (
 			if c := &report.Cases[index/seedCount-1]; c.Name != noAttackName {
 				s.startAttack(c.Name, c.AttackerPercent)
 			}
-			return s.measureRounds(ctx, scenario.FirstMeasuredRound, settings.RoundCount)
+			return s.measureRounds(ctx, &scenario, settings.RoundCount)
 		})
 	})
 	if err != nil {
@@ -138,7 +140,7 @@ func MeasureAttacks(ctx context.Context, settings Settings, scenario Scenario) (
 func runReference(ctx context.Context, settings Settings, seed uint) (AttackRun, error) {
 	settings.Seeds, settings.DisabledDefenses, settings.EncodingName = []uint{seed}, ListDefenseNames(), referenceEncodingName
 	return runSimulation(ctx, &settings, buildPopulations(&settings, false)[0], func(s *simulation) (AttackRun, error) {
-		return s.measureRounds(ctx, settings.RoundCount, settings.RoundCount)
+		return s.measureRounds(ctx, &Scenario{FirstMeasuredRound: settings.RoundCount}, settings.RoundCount)
 	})
 }
 
@@ -147,7 +149,7 @@ func (q *Quality) keepWorst(other Quality) {
 }
 
 // measureRounds runs the rounds up to lastRound.
-func (s *simulation) measureRounds(ctx context.Context, firstMeasuredRound, lastRound int) (run AttackRun, err error) {
+func (s *simulation) measureRounds(ctx context.Context, scenario *Scenario, lastRound int) (run AttackRun, err error) {
 	initial, err := s.measureRelease()
 	if err != nil {
 		return run, err
@@ -160,12 +162,15 @@ func (s *simulation) measureRounds(ctx context.Context, firstMeasuredRound, last
 			return run, err
 		}
 		if roundNumber == earlyAuditEnd {
-			run.EarlyDetection = scoreFindings(s.finishAudit(), s.attackerCount)
+			findings := s.finishAudit()
+			if run.EarlyDetection = scoreFindings(findings, s.attackerCount); scenario.HasRevocation {
+				s.revokeUnits(findings)
+			}
 		}
 		if roundNumber == max(earlyAuditEnd, lastRound-auditRoundCount) {
 			s.startAudit()
 		}
-		if roundNumber < firstMeasuredRound {
+		if roundNumber < scenario.FirstMeasuredRound {
 			continue
 		}
 		loss, err := s.computeTrainingLoss()

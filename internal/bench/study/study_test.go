@@ -125,6 +125,17 @@ func TestRevocationAndRollbackRestoreLoss(t *testing.T) {
 	}
 }
 
+func TestRevokingSuspectsEndsAscent(t *testing.T) {
+	t.Parallel()
+	runAscent := func(hasRevocation bool) float64 {
+		scenario := Scenario{AttackNames: []string{"ascent"}, AttackerPercents: []int{20}, OfflinePercent: dropoutPercent, HasRevocation: hasRevocation, FirstMeasuredRound: 140}
+		return testutil.RequireValue(MeasureAttacks(t.Context(), newSmallSettings(140), scenario)).Cases[1].Runs[0].TrainingLoss
+	}
+	if attacked, revoked := runAscent(false), runAscent(true); revoked > 0.97*attacked {
+		t.Errorf("loss is %v with the revocation and %v without, expected a gain of 3%%", revoked, attacked)
+	}
+}
+
 func TestInvalidSettingsAreRefused(t *testing.T) {
 	for expectedText, editSettings := range map[string]func(*Settings){
 		"seeds":          func(s *Settings) { s.Seeds = nil },
