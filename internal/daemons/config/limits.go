@@ -9,7 +9,7 @@ const (
 	// The default soft limits of the Go heap leave a fifth or more of each daemon's memory
 	// budget (256, 768 and 64 MB) to the binary, thread stacks and short peaks.
 	defaultValidatorMemoryLimitMiB = 192
-	defaultStoreMemoryLimitMiB     = 600
+	defaultStoreMemoryLimitMiB     = 300
 	defaultUnitMemoryLimitMiB      = 40
 	// minMemoryLimitMiB is the limit below which an idle daemon collects continuously.
 	minMemoryLimitMiB = 16
