@@ -91,7 +91,9 @@ func (u *segmentUpload) wouldWasteSegments(heldCount int) bool {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	u.setWitness(u.store.depotIndex, min(heldCount, u.sentCount))
-	isBehind := heldCount+flow.MaxRepeatedSegments < min(u.safeCount, slices.Max(u.witnesses[:]))
+	availableCount := min(u.safeCount, slices.Max(u.witnesses[:]))
+	// A witness may have received all later segments since its proof.
+	isBehind := heldCount+flow.MaxRepeatedSegments < availableCount || heldCount == 0 && availableCount > 0
 	isSuspect := u.unprovenDepots.Contains(u.store.depotIndex) && u.unprovenDepots.Len() <= protocol.MaxFaultyDepots && heldCount < u.chain.CountVerified()-1
 	return (isBehind || isSuspect) && time.Since(u.proofTime) < u.client.GetTimeLeft()/2
 }

@@ -24,6 +24,8 @@ type Job struct {
 	OnStream func(depotIndex int)
 
 	stage jobStage
+	// admissionDuration is the time by which the job has delayed the next admission.
+	admissionDuration time.Duration
 	// The entry store holds receivedCount segments, and all of them since completionTime.
 	receivedCount  int
 	completionTime time.Time

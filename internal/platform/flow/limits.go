@@ -114,6 +114,8 @@ const (
 	// the assumed rate of the link with each turn after the second.
 	priorRateDivisor = 4
 	minBurstDuration = time.Millisecond
+	// unreportedDownloadSize is half of a TLS record, which is unreadable until it is complete.
+	unreportedDownloadSize = 8 << 10
 	// minComparedSegments give a usable rate of a slow link.
 	minComparedSegments = 3
 	// minRateFraction is the part of the reference rate that the active source must achieve.
@@ -147,13 +149,13 @@ const (
 	// holder takes maxAckDelay to acknowledge.
 	maxIncomingDelay = 45 * time.Millisecond
 	maxAckDelay      = 250 * time.Millisecond
-	// The rate of uploads then falls by throttleGrowth per second, to at least 1-maxThrottle, because
-	// other traffic may be the cause. Otherwise it rises by throttleDecay per second.
-	throttleGrowth = 0.6
-	throttleDecay  = 1
-	maxThrottle    = 0.9
+	// The logarithm of the rate of uploads then falls by gainSlope per second, but only to minLogGain,
+	// because other traffic may be the cause. It rises as fast while only that rate delays uploads.
+	gainSlope  = 0.5
+	minLogGain = -1.7
+	maxLogGain = 0.6
 	// minStreamHedgeDelay is the lag that every stream may have.
-	minStreamHedgeDelay = 700 * time.Millisecond
+	minStreamHedgeDelay = 300 * time.Millisecond
 	// streamStallTimeout ends a stream whose connection may be dead, also without a spare depot.
 	streamStallTimeout = 10 * time.Second
 	// lagSampleCount is the length of the moving average of a depot's lag.

@@ -19,6 +19,8 @@ type RaceConfig struct {
 	// unless that is zero.
 	TargetDuration time.Duration
 	SufficientRate float64
+	// HasSegmentProgress is set if progress is reported in whole segments, instead of TLS records.
+	HasSegmentProgress bool
 	// KnownRate is Race.GetRate of an earlier transfer, in bytes per second, or zero.
 	KnownRate float64
 }
@@ -58,7 +60,8 @@ type Race struct {
 
 type measurement struct {
 	sourceID int
-	rate     float64
+	// provenRate leaves out the bytes that were under way.
+	rate, provenRate float64
 }
 
 // turn is the time during which one source is active.
@@ -187,18 +190,21 @@ func (r *Race) recordRate(now time.Time) {
 		return
 	}
 	active.isMeasured = true
-	// Up to a segment is under way. A rate that is too high costs another change of the source, but
-	// one that is too low lets a hostile source keep the whole transfer.
-	rate := float64(active.size+protocol.SegmentSize) / max(now.Sub(active.startTime), r.config.HedgeDelay).Seconds()
+	// A rate that is too high costs another change of the source, but one that is too low lets a
+	// hostile source keep the whole transfer.
+	seconds, unreportedSize := max(now.Sub(active.startTime), r.config.HedgeDelay).Seconds(), unreportedDownloadSize
+	if r.config.HasSegmentProgress {
+		unreportedSize = protocol.SegmentSize
+	}
 	r.measurements = slices.DeleteFunc(r.measurements, func(other measurement) bool { return other.sourceID == active.sourceID })
-	r.measurements = append(r.measurements, measurement{sourceID: active.sourceID, rate: rate})
+	r.measurements = append(r.measurements, measurement{sourceID: active.sourceID, rate: float64(active.size+unreportedSize) / seconds, provenRate: float64(active.size) / seconds})
 }
 
 // GetRate returns the rate of the link. One source can raise it, but only three can lower it.
 func (r *Race) GetRate() float64 {
 	rate := r.priorRate
 	for _, recent := range r.measurements[max(0, len(r.measurements)-protocol.WeakQuorum):] {
-		rate = max(rate, recent.rate)
+		rate = max(rate, recent.provenRate)
 	}
 	return rate
 }

@@ -24,7 +24,7 @@ func TestFurtherSourcesAreAskedMoreAndMoreRarely(t *testing.T) {
 // runRace moves 2 MB from sources that grant at once and have rates, and lists the active ones.
 func runRace(knownRate float64, rates ...float64) (race *Race, sourceIDs []int) {
 	config, now := NewRaceConfig(300*time.Second), time.Unix(1, 0)
-	config.KnownRate = knownRate
+	config.KnownRate, config.HasSegmentProgress = knownRate, true
 	race = NewRace(config)
 	for remainingSize := 2_000_000; remainingSize > 0; {
 		sourceID := len(sourceIDs) % len(rates)

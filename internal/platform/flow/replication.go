@@ -34,8 +34,8 @@ type Replication struct {
 	runningJobs []*Job
 	// admittedSize is the size of the blobs that are admitted and wait for the link.
 	admittedSize int
-	// Jobs are admitted at 1-throttle times the highest rate of the link, the next at admissionTime.
-	throttle      float64
+	// Jobs are admitted at exp(logGain) times the rate that fills symmetric links, the next at admissionTime.
+	logGain       float64
 	admissionTime time.Time
 }
 
@@ -68,8 +68,10 @@ func (r *Replication) admitJobs(now time.Time) {
 	for len(r.waitingJobs) > 0 && r.admittedSize < maxAdmittedSize && !now.Before(r.admissionTime) {
 		admitted := r.waitingJobs[0]
 		r.waitingJobs, r.admittedSize, admitted.stage = r.waitingJobs[1:], r.admittedSize+admitted.BlobSize, stageAdmitted
-		duration := computeDuration(admitted.GetAdmissionSize(), (1-r.throttle)*admissionGain*r.getCapacity())
-		r.admissionTime = now.Add(max(r.admissionTime.Sub(now), -2*AdvanceInterval) + duration)
+		// The depots receive one copy more than they send.
+		receivedSize := admitted.GetAdmissionSize() * (admitted.HolderCount + 1) / admitted.HolderCount
+		admitted.admissionDuration = computeDuration(receivedSize, math.Exp(r.logGain)*r.getCapacity())
+		r.admissionTime = now.Add(max(r.admissionTime.Sub(now), -2*AdvanceInterval) + admitted.admissionDuration)
 		admitted.OnAdmit()
 	}
 }
@@ -107,7 +109,10 @@ func (r *Replication) RemoveJob(now time.Time, removed *Job) {
 		r.runningJobs = slices.DeleteFunc(r.runningJobs, isRemoved)
 	case stageEnded:
 	}
-	removed.stage = stageEnded
+	if removed.receivedCount == 0 { // The unit has used another depot.
+		r.admissionTime = r.admissionTime.Add(-removed.admissionDuration)
+	}
+	removed.stage, removed.admissionDuration = stageEnded, 0
 	r.admitJobs(now)
 }
 
@@ -179,10 +184,13 @@ func (r *Replication) Advance(now time.Time, conditions Conditions) {
 		r.hedgeStreams(now, job, hedgeDelay)
 		r.startStreams(now, job)
 	}
-	if len(r.waitingJobs) > 0 && r.isCongested(r.waitingJobs[0]) || len(r.runningJobs) > 0 && r.isCongested(r.runningJobs[0]) {
-		r.throttle = min(maxThrottle, 1-(1-r.throttle)*math.Exp(-throttleGrowth*min(elapsed, 2*AdvanceInterval).Seconds()))
-	} else {
-		r.throttle = max(0, r.throttle-throttleDecay*elapsed.Seconds())
+	switch step := gainSlope * min(elapsed, 2*AdvanceInterval).Seconds(); {
+	case len(r.waitingJobs) > 0 && r.isCongested(r.waitingJobs[0]) || len(r.runningJobs) > 0 && r.isCongested(r.runningJobs[0]):
+		r.logGain = max(minLogGain, r.logGain-step)
+	case len(r.waitingJobs) > 0 && now.Before(r.admissionTime):
+		r.logGain = min(maxLogGain, r.logGain+step)
+	default:
+		r.logGain *= math.Exp(-gainSlope * elapsed.Seconds())
 	}
 	r.admitJobs(now)
 }

@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -127,15 +128,16 @@ func TestRefusalIsRetriedRarelyAndCausesNoDebt(t *testing.T) {
 }
 
 func TestAdmissionFollowsOnlyTheIncomingLinksThatAreNeeded(t *testing.T) {
-	const fullCount = 10 * admissionGain * 125e6 / (4 * testBlobSize)
+	const symmetricCount = 10 * 125e6 / (5 * testBlobSize)
+	fullCount, minCount := math.Exp(maxLogGain)*symmetricCount, math.Exp(minLogGain)*symmetricCount
 	for name, test := range map[string]struct {
 		conditions    Conditions
 		expectedCount float64
 	}{
 		"idle":                 {Conditions{}, fullCount},
 		"two peers claim it":   {Conditions{PeerDelays: [7]time.Duration{0, time.Second, time.Second}}, fullCount},
-		"three peers":          {Conditions{PeerDelays: [7]time.Duration{0, time.Second, time.Second, time.Second}}, (1 - maxThrottle) * fullCount},
-		"own link has a queue": {Conditions{IncomingDelay: time.Second}, (1 - maxThrottle) * fullCount},
+		"three peers":          {Conditions{PeerDelays: [7]time.Duration{0, time.Second, time.Second, time.Second}}, minCount},
+		"own link has a queue": {Conditions{IncomingDelay: time.Second}, minCount},
 	} {
 		d := newReplicationDriver()
 		d.conditions.IncomingDelay, d.conditions.PeerDelays = test.conditions.IncomingDelay, test.conditions.PeerDelays
