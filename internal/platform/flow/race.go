@@ -161,7 +161,7 @@ func (r *Race) RecordProgress(now time.Time, size int) (isSettled bool) {
 		active.burstSize, active.burstTime = 0, now
 	}
 	active.dueTime = now.Add(min(max(0, active.dueTime.Sub(now))+computeDuration(size, active.minRate), active.maxLead))
-	isSettled = active.size > protocol.MaxSegmentFrameSize && active.dueTime.Sub(now) > active.maxLead/2
+	isSettled = active.size > protocol.MaxSegmentFrameSize && active.dueTime.Sub(now) > active.maxLead-r.config.HedgeDelay/2
 	active.hasRival = active.hasRival && !isSettled
 	return isSettled
 }
@@ -200,11 +200,15 @@ func (r *Race) recordRate(now time.Time) {
 	r.measurements = append(r.measurements, measurement{sourceID: active.sourceID, rate: float64(active.size+unreportedSize) / seconds, provenRate: float64(active.size) / seconds})
 }
 
-// GetRate returns the rate of the link. One source can raise it, but only three can lower it.
+// GetRate returns the rate of the link. One source can raise it, but only three can lower it. So an
+// unknown rate stays zero, unless a source has shown that the link is no limit.
 func (r *Race) GetRate() float64 {
 	rate := r.priorRate
 	for _, recent := range r.measurements[max(0, len(r.measurements)-protocol.WeakQuorum):] {
 		rate = max(rate, recent.provenRate)
+	}
+	if r.config.KnownRate == 0 && len(r.measurements) < protocol.WeakQuorum && minRateFraction*rate < r.config.SufficientRate {
+		return 0
 	}
 	return rate
 }

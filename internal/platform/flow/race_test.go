@@ -86,6 +86,18 @@ func TestBurstKeepsAnOverloadedSourceFromLoweringTheExpectedRate(t *testing.T) {
 	}
 }
 
+// A small patch is within its target duration at a rate that would be too slow for the upload.
+func TestOneSourceCannotEstablishASlowRate(t *testing.T) {
+	race, now := NewRace(NewRaceConfig(20*time.Second)), time.Unix(1, 0)
+	race.RecordAsk(now)
+	race.RecordGrant(now, 0, 70_000)
+	now = now.Add(700 * time.Millisecond)
+	race.RecordProgress(now, 70_000)
+	if race.RecordEnd(now); race.GetRate() != 0 {
+		t.Errorf("rate is %.0f, expected 0", race.GetRate())
+	}
+}
+
 func TestSecondLateResultCostsOnlyAHedgeDelay(t *testing.T) {
 	race, now := NewRace(RaceConfig{HedgeDelay: time.Second, ResultDelay: 3 * time.Second, TargetDuration: time.Minute}), time.Unix(1, 0)
 	var delaySeconds []float64
