@@ -29,6 +29,8 @@ func (b *blockBuilder) finishBlock(proposer uint8, seedProof []byte, getVRFKey f
 		actions := b.next.governed.ReleaseActions
 		b.openRound(seed)
 		b.openRelease(actions)
+	} else if len(seedProof) > 0 {
+		b.next.prepareSample()
 	}
 	b.advanceRetention()
 	b.next.Header.Proposer, b.next.Header.SeedProof = proposer, seedProof

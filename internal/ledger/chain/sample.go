@@ -7,6 +7,28 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
+type sampleInput struct {
+	seed  protocol.Hash
+	units *protocol.UnitRegistry
+	size  uint32
+}
+
+// drawnSample is an immutable result of round.SelectSample.
+type drawnSample struct {
+	input     sampleInput
+	keys      []protocol.PublicKey
+	threshold protocol.Hash
+}
+
+// redraw returns the sample of input, which is d if that is not nil and has the same input.
+func (d *drawnSample) redraw(input sampleInput) *drawnSample {
+	if d == nil || d.input != input {
+		d = &drawnSample{input: input}
+		d.keys, d.threshold = round.SelectSample(input.seed, input.units.Active, input.size)
+	}
+	return d
+}
+
 // drawSamples sets the sample of the round that the block opens, and announces that of the next
 // round with revealedSeed.
 //
@@ -21,15 +43,24 @@ func (b *blockBuilder) drawSamples(opened *protocol.Round, revealedSeed protocol
 	} else if opened.Seed = revealedSeed; state.Version > protocol.Version1 {
 		state.NextSeed = protocol.HashBytes(revealedSeed[:])
 	}
-	next.Sample, opened.SampleThreshold = round.SelectSample(opened.Seed, sampleUnits.Active, sampleSize)
+	current := next.announcedSample.redraw(sampleInput{opened.Seed, sampleUnits, sampleSize})
+	next.Sample, opened.SampleThreshold = current.keys, current.threshold
 	if state.SampleUnits = (protocol.Hash{}); sampleUnits != next.Units && protocol.HashValue(next.Units) != parent.State.Units {
 		state.SampleUnits = parent.State.Units
-		next.Sample = keepActiveUnits(next.Sample, next.Units)
+		next.Sample = keepActiveUnits(slices.Clone(next.Sample), next.Units)
 	}
 	opened.SampledCount = uint32(len(next.Sample))
 	if state.HasNextSample() {
-		_, state.NextSampleThreshold = round.SelectSample(state.NextSeed, next.Units.Active, sampleSize)
+		next.announcedSample = next.revealedSample.redraw(sampleInput{state.NextSeed, next.Units, sampleSize})
+		state.NextSampleThreshold = next.announcedSample.threshold
 	}
+}
+
+// prepareSample draws the sample of the revealed seed, so that the hashes of all units delay a block
+// early in the round instead of the next opening.
+func (s *Snapshot) prepareSample() {
+	settings := s.GetNextSettings()
+	s.revealedSample = s.revealedSample.redraw(sampleInput{s.State.RevealedSeed, settings.Units, settings.Config.Parameters.SampleSize})
 }
 
 // restoreSample sets Sample from the state of a block that opens a round.

@@ -29,6 +29,8 @@ type Snapshot struct {
 
 	governed  *governance.State
 	voidPages *voidPage
+	// These cache the samples of State.NextSeed and State.RevealedSeed. Each may be nil or outdated.
+	announcedSample, revealedSample *drawnSample
 }
 
 // setGovernance sets the fields that derive from governed.
