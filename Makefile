@@ -1,4 +1,4 @@
-.PHONY: build install test race external lint format vulncheck ci clean
+.PHONY: build install test race external golden lint format vulncheck ci clean
 
 build:
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -20,6 +20,13 @@ race:
 # Needs the programs that .ci/run installs.
 external:
 	go test -tags external -p 1 -timeout 45m -run '^TestExternal' ./...
+
+# Records the golden data of the newest protocol version again. Run it only before that version's release.
+golden:
+	python python/fedledger_audit/golden/generate.py bin/golden
+	rm -rf testdata/golden-v2
+	mv bin/golden testdata/golden-v2
+	go test ./internal/testing/golden
 
 lint: bin/golangci-lint
 	go vet ./...

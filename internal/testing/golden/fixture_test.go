@@ -3,6 +3,7 @@ package golden
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"os"
 	"path/filepath"
@@ -21,22 +22,36 @@ import (
 )
 
 const (
-	repositoryRoot  = "../../.."
-	goldenDirectory = repositoryRoot + "/testdata/golden"
+	repositoryRoot = "../../.."
 	// depotIndex is the depot of the validator and the store.
 	depotIndex = 0
 )
 
-// fixture is a private copy of the golden directory.
+// goldenDirectories maps each protocol version to its data, relative to repositoryRoot.
+var goldenDirectories = map[uint64]string{protocol.Version1: "testdata/golden", protocol.Version2: "testdata/golden-v2"}
+
+// runForEachVersion runs test with a fixture of each protocol version.
+func runForEachVersion(t *testing.T, test func(*testing.T, *fixture)) {
+	for version := uint64(protocol.Version1); version <= protocol.LatestVersion; version++ {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) { test(t, newFixture(t, version)) })
+	}
+}
+
+// fixture is a private copy of a golden directory.
 type fixture struct {
 	t         *testing.T
+	version   uint64
 	directory string
 	network   *protocol.Network
 }
 
-func newFixture(t *testing.T) *fixture {
-	f := &fixture{t: t, directory: t.TempDir()}
-	testutil.RequireNoError(t, os.CopyFS(f.directory, os.DirFS(goldenDirectory)))
+func newFixture(t *testing.T, version uint64) *fixture {
+	source, isRecorded := goldenDirectories[version]
+	if !isRecorded {
+		t.Fatalf("protocol version %d has no golden data", version)
+	}
+	f := &fixture{t: t, version: version, directory: t.TempDir()}
+	testutil.RequireNoError(t, os.CopyFS(f.directory, os.DirFS(filepath.Join(repositoryRoot, source))))
 	for _, name := range []string{"validator.key", "store.key", "unit/unit.key"} {
 		testutil.RequireNoError(t, os.Chmod(f.getPath(name), 0o600)) // Git does not keep this mode.
 	}

@@ -58,95 +58,99 @@ func (f *fixture) readArchivedSummary(round uint64) *protocol.Summary {
 }
 
 func TestArchiveAndReceiptVerify(t *testing.T) {
-	f := newFixture(t)
-	testutil.RequireNoError(t, errors.Join(f.auditArchive(), f.verifyReceipt()))
+	runForEachVersion(t, func(t *testing.T, f *fixture) {
+		testutil.RequireNoError(t, errors.Join(f.auditArchive(), f.verifyReceipt()))
+	})
 }
 
 func TestValidatorResumesItsLedger(t *testing.T) {
-	f := newFixture(t)
-	db, err := ledgerdb.Open(vfs.Default, f.getPath("validator/ledger"), f.network, slog.New(slog.DiscardHandler))
-	testutil.RequireNoError(t, err)
-	replayed, _ := chain.New(f.network)
-	lastHeight := db.GetSize() - 1
-	for height := uint64(1); height <= lastHeight; height++ {
-		committed, err := db.GetBlock(height)
+	runForEachVersion(t, func(t *testing.T, f *fixture) {
+		db, err := ledgerdb.Open(vfs.Default, f.getPath("validator/ledger"), f.network, slog.New(slog.DiscardHandler))
 		testutil.RequireNoError(t, err)
-		result, err := replayed.Verify(&committed.Block, chain.VerifyEntrySignatures)
-		testutil.RequireNoError(t, err)
-		replayed.Commit(result)
-	}
-	summary, err := db.FindSummary(recordedRoundCount)
-	testutil.RequireNoError(t, errors.Join(err, db.Close()))
-	if expected := f.readArchivedSummary(recordedRoundCount); *summary != *expected {
-		t.Errorf("summary is %+v, expected %+v", summary, expected)
-	}
+		replayed, _ := chain.New(f.network)
+		lastHeight := db.GetSize() - 1
+		for height := uint64(1); height <= lastHeight; height++ {
+			committed, err := db.GetBlock(height)
+			testutil.RequireNoError(t, err)
+			result, err := replayed.Verify(&committed.Block, chain.VerifyEntrySignatures)
+			testutil.RequireNoError(t, err)
+			replayed.Commit(result)
+		}
+		summary, err := db.FindSummary(recordedRoundCount)
+		testutil.RequireNoError(t, errors.Join(err, db.Close()))
+		if expected := f.readArchivedSummary(recordedRoundCount); *summary != *expected {
+			t.Errorf("summary is %+v, expected %+v", summary, expected)
+		}
 
-	instance, err := newFixture(t).openValidator()
-	testutil.RequireNoError(t, err)
-	f.startDaemon(instance.Run)
-	if status := instance.GetStatus(); status.Height != lastHeight {
-		t.Errorf("validator has height %d, expected %d", status.Height, lastHeight)
-	}
+		instance, err := newFixture(t, f.version).openValidator()
+		testutil.RequireNoError(t, err)
+		f.startDaemon(instance.Run)
+		if status := instance.GetStatus(); status.Height != lastHeight {
+			t.Errorf("validator has height %d, expected %d", status.Height, lastHeight)
+		}
+	})
 }
 
 func TestStoreServesItsLedgerBlobsAndModels(t *testing.T) {
-	f := newFixture(t)
-	listener := f.openListener()
-	instance, err := f.openStore(listener)
-	testutil.RequireNoError(t, err)
-	f.startDaemon(instance.Run)
-	reader := f.openClient("https://"+listener.Addr().String(), "")
-	_, err = audit.Run(t.Context(), reader, audit.Options{IsLedgerOnly: true})
-	testutil.RequireNoError(t, err)
-
-	// Without its peers, a store serves only the blobs that it holds.
-	blob, blobCount := make([]byte, f.network.Genesis.Config.Schema.GetBlobSize()), 0
-	for round := uint64(1); round <= recordedRoundCount; round++ {
-		manifest, err := reader.GetManifest(t.Context(), round)
+	runForEachVersion(t, func(t *testing.T, f *fixture) {
+		listener := f.openListener()
+		instance, err := f.openStore(listener)
 		testutil.RequireNoError(t, err)
-		for _, update := range manifest.Updates {
-			if update.Holders.Contains(depotIndex) {
-				testutil.RequireNoError(t, reader.GetBlob(t.Context(), round, &update, blob))
-				blobCount++
+		f.startDaemon(instance.Run)
+		reader := f.openClient("https://"+listener.Addr().String(), "")
+		_, err = audit.Run(t.Context(), reader, audit.Options{IsLedgerOnly: true})
+		testutil.RequireNoError(t, err)
+
+		// Without its peers, a store serves only the blobs that it holds.
+		blob, blobCount := make([]byte, f.network.Genesis.Config.Schema.GetBlobSize()), 0
+		for round := uint64(1); round <= recordedRoundCount; round++ {
+			manifest, err := reader.GetManifest(t.Context(), round)
+			testutil.RequireNoError(t, err)
+			for _, update := range manifest.Updates {
+				if update.Holders.Contains(depotIndex) {
+					testutil.RequireNoError(t, reader.GetBlob(t.Context(), round, &update, blob))
+					blobCount++
+				}
 			}
 		}
-	}
-	if blobCount == 0 {
-		t.Error("the store holds no blob")
-	}
-	model := f.readArchivedSummary(recordedRoundCount).Model
-	for _, hash := range []protocol.Hash{model.Model, model.Quantized, model.Optimizer} {
-		expected := f.readFile("archive" + httpapi.FormatModelPath(hash))
-		actual, err := reader.Fetch(t.Context(), httpapi.FormatModelPath(hash), int64(len(expected)), func([]byte) error { return nil })
-		if err != nil || !bytes.Equal(actual, expected) {
-			t.Errorf("model file %s differs from the archive, with error %v", hash, err)
+		if blobCount == 0 {
+			t.Error("the store holds no blob")
 		}
-	}
+		model := f.readArchivedSummary(recordedRoundCount).Model
+		for _, hash := range []protocol.Hash{model.Model, model.Quantized, model.Optimizer} {
+			expected := f.readFile("store/models/" + hash.String())
+			actual, err := reader.Fetch(t.Context(), httpapi.FormatModelPath(hash), int64(len(expected)), func([]byte) error { return nil })
+			if err != nil || !bytes.Equal(actual, expected) {
+				t.Errorf("model file %s differs from the recorded file, with error %v", hash, err)
+			}
+		}
+	})
 }
 
 func TestUnitResumesItsState(t *testing.T) {
-	f := newFixture(t)
-	status, err := unit.ReadStatus(vfs.Default, f.getPath("unit"))
-	testutil.RequireNoError(t, err)
-	if status.Usage.Bytes == 0 || status.Model.Source == (protocol.Hash{}) {
-		t.Errorf("status is %+v, expected traffic and an installed model", status)
-	}
-	receipt, err := os.ReadFile(status.LastReceiptPath)
-	testutil.RequireNoError(t, err)
-	parsed, err := client.ParseReceipt(receipt)
-	testutil.RequireNoError(t, err)
-	testutil.RequireNoError(t, client.VerifyReceipt(f.network, parsed))
-	view := f.openClient(f.getPath("archive"), f.getPath("unit")).GetView()
-	if view == nil || view.GetRound().Number < parsed.Certificate.Envelope.Envelope.Round {
-		t.Errorf("stored view is %+v, expected one of the last receipt's round or later", view)
-	}
+	runForEachVersion(t, func(t *testing.T, f *fixture) {
+		status, err := unit.ReadStatus(vfs.Default, f.getPath("unit"))
+		testutil.RequireNoError(t, err)
+		if status.Usage.Bytes == 0 || status.Model.Source == (protocol.Hash{}) {
+			t.Errorf("status is %+v, expected traffic and an installed model", status)
+		}
+		receipt, err := os.ReadFile(status.LastReceiptPath)
+		testutil.RequireNoError(t, err)
+		parsed, err := client.ParseReceipt(receipt)
+		testutil.RequireNoError(t, err)
+		testutil.RequireNoError(t, client.VerifyReceipt(f.network, parsed))
+		view := f.openClient(f.getPath("archive"), f.getPath("unit")).GetView()
+		if view == nil || view.GetRound().Number < parsed.Certificate.Envelope.Envelope.Round {
+			t.Errorf("stored view is %+v, expected one of the last receipt's round or later", view)
+		}
 
-	instance, err := newFixture(t).openUnit()
-	testutil.RequireNoError(t, err)
-	f.startDaemon(instance.Run)
-	if actual, expected := instance.GetPublicKey(), parsed.Certificate.Envelope.Envelope.Unit; actual != expected {
-		t.Errorf("unit has key %s, expected %s", actual, expected)
-	}
+		instance, err := newFixture(t, f.version).openUnit()
+		testutil.RequireNoError(t, err)
+		f.startDaemon(instance.Run)
+		if actual, expected := instance.GetPublicKey(), parsed.Certificate.Envelope.Envelope.Unit; actual != expected {
+			t.Errorf("unit has key %s, expected %s", actual, expected)
+		}
+	})
 }
 
 // raiseVersion changes the first "version" of a JSON file, or the first element of a CBOR array.
@@ -172,6 +176,7 @@ func requireVersionError(t *testing.T, err error) {
 	}
 }
 
+// The files of version 1 have no checksum, which would make a changed version count as damage.
 func TestUnknownVersionIsRefused(t *testing.T) {
 	for name, open := range map[string]func(*fixture) error{
 		"genesis.json":                    (*fixture).auditArchive,
@@ -186,7 +191,7 @@ func TestUnknownVersionIsRefused(t *testing.T) {
 		"unit/checkpoint.cbor":            openUnit,
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := newFixture(t)
+			f := newFixture(t, protocol.Version1)
 			changed := raiseVersion(f.readFile(name))
 			testutil.RequireNoError(t, os.WriteFile(f.getPath(name), changed, 0o600))
 			requireVersionError(t, open(f))
@@ -201,7 +206,7 @@ func TestUnknownLedgerVersionIsRefused(t *testing.T) {
 	identityKey := []byte("f")
 	for name, open := range map[string]func(*fixture) error{"validator/ledger": openValidator, "store/ledger": openStore} {
 		t.Run(name, func(t *testing.T) {
-			f := newFixture(t)
+			f := newFixture(t, protocol.Version1)
 			db := testutil.RequireValue(pebble.Open(f.getPath(name), &pebble.Options{}))
 			identity, closer, err := db.Get(identityKey)
 			testutil.RequireNoError(t, err)
@@ -212,15 +217,16 @@ func TestUnknownLedgerVersionIsRefused(t *testing.T) {
 	}
 }
 
-// The golden unit had no update in flight, so the test frames the envelope of the receipt.
+// A golden unit may have no update in flight, so the test frames the envelope of the receipt.
 func TestUnknownPendingUpdateVersionIsRefused(t *testing.T) {
-	const name = "unit/pending.bin"
-	f := newFixture(t)
-	receipt := testutil.RequireValue(client.ParseReceipt(f.readFile("receipt.json")))
-	pending := protocol.AppendFrame(nil, protocol.Encode([]any{protocol.LatestVersion + 1, receipt.Certificate.Envelope}))
-	testutil.RequireNoError(t, os.WriteFile(f.getPath(name), pending, 0o600))
-	requireVersionError(t, openUnit(f))
-	if !bytes.Equal(f.readFile(name), pending) {
-		t.Error("the refused file was overwritten")
-	}
+	runForEachVersion(t, func(t *testing.T, f *fixture) {
+		const name = "unit/pending.bin"
+		receipt := testutil.RequireValue(client.ParseReceipt(f.readFile("receipt.json")))
+		pending := protocol.AppendFrame(nil, protocol.Encode([]any{protocol.LatestVersion + 1, receipt.Certificate.Envelope}))
+		testutil.RequireNoError(t, os.WriteFile(f.getPath(name), pending, 0o600))
+		requireVersionError(t, openUnit(f))
+		if !bytes.Equal(f.readFile(name), pending) {
+			t.Error("the refused file was overwritten")
+		}
+	})
 }

@@ -4,6 +4,7 @@ package golden
 
 import (
 	"encoding/json"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -36,12 +37,19 @@ func runProgram(t *testing.T, environment []string, arguments ...string) []byte 
 	return output
 }
 
-func runAuditor(t *testing.T, environment []string, command ...string) []auditedRound {
+// runAuditor returns the rounds of the golden archives of all versions.
+func runAuditor(t *testing.T, environment []string, command ...string) (rounds []auditedRound) {
 	t.Helper()
-	flags := []string{"--genesis", "testdata/golden/genesis.json", "--archive", "testdata/golden/archive"}
-	var report struct{ Rounds []auditedRound }
-	testutil.RequireNoError(t, json.Unmarshal(runProgram(t, environment, slices.Concat(command, flags)...), &report))
-	return report.Rounds
+	for _, directory := range slices.Sorted(maps.Values(goldenDirectories)) {
+		flags := []string{"--genesis", directory + "/genesis.json", "--archive", directory + "/archive"}
+		var report struct{ Rounds []auditedRound }
+		testutil.RequireNoError(t, json.Unmarshal(runProgram(t, environment, slices.Concat(command, flags)...), &report))
+		if !slices.ContainsFunc(report.Rounds, func(round auditedRound) bool { return round.Outcome == "aggregated" && round.Content == "verified" }) {
+			t.Fatalf("%q recomputed no model of %s: %+v", command, directory, report.Rounds)
+		}
+		rounds = append(rounds, report.Rounds...)
+	}
+	return rounds
 }
 
 // An auditor reports the content of a round as verified only if it has recomputed the hashes.
@@ -49,9 +57,6 @@ func runAuditor(t *testing.T, environment []string, command ...string) []audited
 // prevents it, and 32-bit arm has narrower integers.
 func TestExternalModelHashesAgreeAcrossPlatforms(t *testing.T) {
 	expected := runAuditor(t, []string{"PYTHONPATH=" + filepath.Join("python", "fedledger_audit", "src")}, "python", "-m", "fedledger_audit")
-	if !slices.ContainsFunc(expected, func(round auditedRound) bool { return round.Outcome == "aggregated" && round.Content == "verified" }) {
-		t.Fatalf("the Python auditor recomputed no model: %+v", expected)
-	}
 	for name, target := range map[string]struct{ variables, launcher string }{
 		"amd64_v1": {"GOARCH=amd64 GOAMD64=v1", "env"},
 		"amd64_v3": {"GOARCH=amd64 GOAMD64=v3", "env"},

@@ -1,7 +1,8 @@
 """Writes golden data to the new directory that its argument names, by running a devnet.
 
 The data directories and the receipt are those after the first rounds. The network then resumes,
-commits every kind of proposal, and is exported as the archive.
+trains with every encoding, releases a model, returns to it, commits every kind of proposal but
+upgrade and time-offset, and is exported as the archive.
 """
 
 import json
@@ -88,8 +89,12 @@ def has_bound_exclusion(record: RoundRecord) -> bool:
     return any(exclusion["rule"] == "l2_bound" for exclusion in record.get("exclusions") or [])
 
 
-def has_replay(record: RoundRecord) -> bool:
-    return any(exclusion["rule"] != "l2_bound" for exclusion in record.get("exclusions") or [])
+def has_scored_release(record: RoundRecord) -> bool:
+    return record.get("decision", {}).get("verdict") in ("no_worse", "clearly_better")
+
+
+def has_return(record: RoundRecord) -> bool:
+    return bool(record.get("decision", {}).get("effect") == "returned")
 
 
 def write_batchnorm_model(path: Path) -> None:
@@ -99,7 +104,8 @@ def write_batchnorm_model(path: Path) -> None:
     tensors: dict[str, Any] = {
         "hidden.weight": weight,
         "hidden.bias": np.zeros(13, np.float32),
-        'máscara "frozen"': np.ones(3, np.float32),
+        'máscara "frozen"': np.array([0, 1, -np.inf], np.float32),
+        "empty": np.zeros((0, 2), np.float32),
         "norm.running_mean": np.zeros(13, np.float32),
         "norm.running_var": np.linspace(0, 1, 13, dtype=np.float32),
         "norm.num_batches_tracked": np.zeros((), np.int64),
@@ -143,21 +149,35 @@ def abandon_round(network: Network) -> None:
     network.commit_proposal(f"abandon {network.wait_for_round(has_too_few_updates) + 1}")
 
 
-def commit_proposals(network: Network) -> None:
-    last_round = network.wait_for_round(has_bound_exclusion)
-    network.commit_proposal(f"retention --retain-blobs {last_round - 1} --retain-models forever")
+def expire_first_round(network: Network) -> None:
+    retained_count = sum(map(is_aggregated, network.list_rounds())) - 1
+    network.commit_proposal(f"retention --retain-blobs {retained_count} --retain-models forever")
     network.commit_proposal("retention --retain-blobs forever --retain-models forever")
+
+
+def commit_proposals(network: Network) -> None:
+    network.wait_for_round(has_bound_exclusion)
+    expire_first_round(network)
     write_batchnorm_model(network.directory / "batchnorm.safetensors")
     network.commit_proposal(
-        "replace-model batchnorm.safetensors --freeze '*frozen*' --l2-bound 0.3,0.5,8 "
-        "--sample-size 6 --min-updates 2"
+        "replace-model batchnorm.safetensors --freeze '*frozen*' --l2-bound 1,0.5,8 "
+        "--encoding 1bit --sample-size 6 --min-updates 2 --release-interval 2"
     )
-    rollback_round = network.wait_for_round(is_aggregated)
-    network.commit_proposal("parameters --trainer-config replay --replay-window 3")
-    network.wait_for_round(has_replay)
-    network.commit_proposal("parameters --trainer-config idle --round-period 4s")
+    rollback_round = network.wait_for_round(has_scored_release)
+    network.commit_proposal("encoding weights 2bit")
+    network.commit_proposal("parameters --trainer-config poison")
+    network.wait_for_round(has_return)
+    network.commit_proposal("hold-release")
+    network.commit_proposal("encoding weights int8")
+    network.commit_proposal("parameters --trainer-config noise --replay-window 3")
+    network.commit_proposal(f"force-release {network.wait_for_round(is_aggregated)}")
+    network.commit_proposal(
+        "parameters --trainer-config idle --round-period 4s --stop-names private "
+        "--time-zone America/Montevideo"
+    )
     abandon_round(network)
     change_membership(network)
+    network.commit_proposal("resume-release")
     network.commit_proposal(f"rollback {rollback_round}")
     network.commit_proposal("parameters --trainer-config noise --momentum 0.5")
     network.wait_for_round(is_aggregated)
@@ -168,7 +188,7 @@ def record_network(network: Network, output_directory: Path) -> None:
     network.run_command(
         "devnet --directory . --rounds 2 --simulated-units 3 --compromised-units 1 --dropout 0 "
         f"--unit-processes 3 --sample-size 4 --min-updates 2 --period {PERIOD_SECONDS}s "
-        f"--trainer {shlex.quote(trainer)}"
+        f"--encoding 1bit --trainer {shlex.quote(trainer)}"
     )
     copy_data_directories(network, output_directory)
     time.sleep(3 * PERIOD_SECONDS)  # The outage makes the ledger skip round numbers.

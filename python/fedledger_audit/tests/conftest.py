@@ -9,15 +9,22 @@ import pytest
 from fedledger_audit.cli import main
 
 GOLDEN_DIRECTORY = Path(__file__).resolve().parents[3] / "testdata" / "golden"
+GOLDEN_V2_DIRECTORY = GOLDEN_DIRECTORY.with_name("golden-v2")
 
 RunAudit = Callable[..., tuple[int, dict[str, Any]]]
 
 
 @pytest.fixture
-def archive(tmp_path: Path) -> Path:
+def golden_directory() -> Path:
+    """A test selects another version by parametrizing this name."""
+    return GOLDEN_DIRECTORY
+
+
+@pytest.fixture
+def archive(golden_directory: Path, tmp_path: Path) -> Path:
     """Returns a copy of the golden archive, with the genesis file beside it."""
-    shutil.copy(GOLDEN_DIRECTORY / "genesis.json", tmp_path)
-    return shutil.copytree(GOLDEN_DIRECTORY / "archive", tmp_path / "archive")
+    shutil.copy(golden_directory / "genesis.json", tmp_path)
+    return shutil.copytree(golden_directory / "archive", tmp_path / "archive")
 
 
 @pytest.fixture

@@ -9,7 +9,9 @@ from pathlib import Path
 
 import pytest
 
-from conftest import GOLDEN_DIRECTORY, RunAudit
+from conftest import GOLDEN_DIRECTORY, GOLDEN_V2_DIRECTORY, RunAudit
+from fedledger_audit.codec import decode
+from fedledger_audit.records import Config
 
 
 def flip_bit(path: Path, offset: int) -> None:
@@ -38,6 +40,22 @@ def test_archive_has_every_outcome_and_exclusion(run_audit: RunAudit) -> None:
     assert rules == {"l2_bound", "replayed_content"}
 
 
+@pytest.mark.parametrize("golden_directory", [GOLDEN_V2_DIRECTORY])
+def test_version_2_archive_has_every_encoding_and_effect(
+    run_audit: RunAudit, archive: Path
+) -> None:
+    exit_code, report = run_audit()
+    assert exit_code == 0
+    rounds = [r for r in report["rounds"] if r["content"] == "verified" and r["included_count"]]
+    configs = [(archive / "v1" / "objects" / r["config"]).read_bytes() for r in rounds]
+    groups = [group for data in configs for group in decode(Config, data).schema.groups]
+    assert {group.encoding for group in groups if group.momentum} == {"", "1bit", "2bit"}
+    assert {r["decision"]["effect"] for r in rounds if r["decision"]} >= {"released", "returned"}
+    assert {exclusion["rule"] for r in rounds for exclusion in r["exclusions"]} == {"l2_bound"}
+    assert report["rounds"][0]["content"] == "expired"
+
+
+@pytest.mark.parametrize("golden_directory", [GOLDEN_DIRECTORY, GOLDEN_V2_DIRECTORY])
 def test_each_round_verifies_from_its_starting_point(run_audit: RunAudit) -> None:
     for expected in run_audit()[1]["rounds"]:
         exit_code, report = run_audit("--round", expected["first_round"])
