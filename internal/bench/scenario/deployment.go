@@ -72,7 +72,7 @@ func (s *Scenario) buildSetupParameters() protocol.Parameters {
 func (s *Scenario) buildParameters(period Seconds) protocol.Parameters {
 	parameters := devnet.NewShortRoundParameters(period.ToDuration(), []protocol.Float32{protocol.NewFloat32(crowding.DefaultL2Bound)})
 	parameters.SampleSize, parameters.MinUpdates = s.Rounds.SampleSize, s.Rounds.MinUpdates
-	parameters.WriteQuorum = s.Rounds.WriteQuorum
+	parameters.WriteQuorum, parameters.ReleaseInterval = s.Rounds.WriteQuorum, s.Rounds.ReleaseInterval
 	parameters.ViewTimeout = protocol.NewMilliseconds(s.Rounds.ViewTimeout.ToDuration())
 	if interval := s.Rounds.MinBlockInterval; interval != nil {
 		parameters.MinBlockInterval = protocol.NewMilliseconds(interval.ToDuration())
