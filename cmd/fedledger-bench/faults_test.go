@@ -45,8 +45,13 @@ func runWithoutSpeedChecks(t *testing.T, fileName string) *scenario.Report {
 	var settings table
 	testutil.RequireNoError(t, toml.Unmarshal(data, &settings))
 	maps.Copy(settings["rounds"].(table), table{"sample_size": 60, "min_updates": 1, "retention": 0})
-	// Arrivals over 2 s give a small fleet enough blocks for every validator to lead.
-	maps.Copy(settings["fleet"].(table), table{"units": unitCount, "arrival_seconds": table{"kind": "uniform", "min": 0, "max": 2}})
+	// Arrivals over 2 s give a small fleet enough blocks for every validator to lead. A Byzantine one
+	// leads only in the third quarter of a round, which ends at 9 s.
+	lastArrivalSeconds := 2
+	if fileName == "byzantine.toml" {
+		lastArrivalSeconds = 8
+	}
+	maps.Copy(settings["fleet"].(table), table{"units": unitCount, "arrival_seconds": table{"kind": "uniform", "min": 0, "max": lastArrivalSeconds}})
 	checks, _ := settings["checks"].(table)
 	settings["checks"] = table{
 		"allow_void_rounds": true, "min_saved_fraction": 0.01, "all_stopped_pairs": checks["all_stopped_pairs"] == true,

@@ -19,6 +19,9 @@ type validator struct {
 	// proposalCount counts the own proposals, of which lastProposal is the latest.
 	proposalCount atomic.Uint64
 	lastProposal  protocol.Vote
+	// firstFaultyCount is proposalCount at the first proposal with a behavior, and sendCount counts
+	// the copies of that proposal.
+	firstFaultyCount, sendCount uint64
 	// lastHeader is that of the latest proposal, sent or received.
 	lastHeader protocol.Header
 	// lastUpdate is a valid certificate, from which floods derive invalid ones.
@@ -123,7 +126,7 @@ func (v *validator) sendProposal(recipient protocol.PublicKey, message *engine.M
 			v.record(ShiftTime)
 		}
 	}
-	switch behavior := v.selectBehavior(v.proposalCount.Load()+uint64(v.config.DepotIndex), Equivocate, DelayProposals, WithholdProposals); {
+	switch behavior := v.selectProposalBehavior(recipient); {
 	case behavior == WithholdProposals:
 		v.record(behavior)
 	case behavior == DelayProposals:
@@ -140,6 +143,24 @@ func (v *validator) sendProposal(recipient protocol.PublicKey, message *engine.M
 	default:
 		send(recipient, message)
 	}
+}
+
+// selectProposalBehavior rotates through the enabled behaviors by proposal. The first proposal
+// divides them among its recipients instead, because a leader that was late gets few further turns.
+func (v *validator) selectProposalBehavior(recipient protocol.PublicKey) Behavior {
+	count := v.proposalCount.Load()
+	behavior := v.selectBehavior(count+uint64(v.config.DepotIndex), Equivocate, DelayProposals, WithholdProposals)
+	if behavior != "" && v.firstFaultyCount == 0 {
+		v.firstFaultyCount = count
+	}
+	switch {
+	case count != v.firstFaultyCount:
+		return behavior
+	case v.isEnabled(Equivocate) && v.isMisled(recipient):
+		return Equivocate
+	}
+	v.sendCount++
+	return v.selectBehavior(v.sendCount, DelayProposals, WithholdProposals)
 }
 
 // sendStatement sends a vote, certificate, block or checkpoint signature of height.
