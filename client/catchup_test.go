@@ -17,6 +17,38 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
+// omitHeadExtension makes a client request its proofs separately.
+func omitHeadExtension(fault mockstore.Fault) mockstore.Fault {
+	return func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+		if request.URL.Path == httpapi.PathHead {
+			request.URL.RawQuery = ""
+		}
+		fault(writer, request, honest)
+	}
+}
+
+func TestCatchUpNeedsNoFurtherHeadAfterAnInvalidProof(t *testing.T) {
+	for name, test := range map[string]struct {
+		fault                mockstore.Fault
+		expectedRequestCount uint64
+		expectedAccused      protocol.DepotSet
+	}{
+		"three heads and the summaries": {nil, 4, 0},
+		"and two proofs":                {omitHeadExtension(mockstore.CorruptBody().RestrictTo("/v1/consistency/")), 6, 1},
+	} {
+		mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+			var events eventLog
+			c := openSyncedClient(t, network, client.Options{Observer: events.recordEvent})
+			before := c.GetTraffic()
+			network.FinishRounds(3)
+			network.Stores[0].SetFault(test.fault)
+			requireLatestHead(t, c, network)
+			testutil.RequireEqual(t, name+": request count", c.GetTraffic().Subtract(before).RequestCount, test.expectedRequestCount)
+			testutil.RequireEqual(t, name+": accused depots", events.listAccusedDepots(), test.expectedAccused)
+		})
+	}
+}
+
 // A timeout would accuse its depot, so a slow depot without an accusation was overtaken before it.
 func TestCatchUpBesideTwoHostileDepots(t *testing.T) {
 	t.Parallel()
@@ -26,12 +58,14 @@ func TestCatchUpBesideTwoHostileDepots(t *testing.T) {
 		expectedAccused protocol.DepotSet
 	}{
 		"silence":           {mockstore.NeverRespond(), 0},
-		"withheld proofs":   {mockstore.NeverRespond().RestrictTo("/v1/consistency/"), 0},
+		"withheld proofs":   {omitHeadExtension(mockstore.NeverRespond().RestrictTo("/v1/consistency/")), 0},
+		"corrupt proofs":    {omitHeadExtension(mockstore.CorruptBody().RestrictTo("/v1/consistency/")), 0b11},
 		"slow summaries":    {mockstore.SendSlowly().RestrictTo(summariesPrefix), 0},
 		"corrupt summaries": {mockstore.CorruptBody().RestrictTo(summariesPrefix), 0b11},
 		"forged chain": {mockstore.RewriteValue(func(summaries *[]protocol.Summary) {
 			(*summaries)[0].Round++
 		}).RestrictTo(summariesPrefix), 0b11},
+		"endless responses": {mockstore.SendEndlessBody(http.StatusOK, 32<<10, 0), 0b11},
 		"endless summaries": {mockstore.SendEndlessBody(http.StatusOK, 8<<10, 0).RestrictTo(summariesPrefix), 0b11},
 	}
 	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
@@ -46,11 +80,13 @@ func TestCatchUpBesideTwoHostileDepots(t *testing.T) {
 			network.FinishRounds(1)
 		}
 		for name, test := range tests {
-			c, before := clients[name], clients[name].GetTraffic()
+			c, before, startTime := clients[name], clients[name].GetTraffic(), time.Now()
 			setFaults(network.Stores[:2], test.fault)
 			testutil.RequireEqual(t, name+": summary count", requireLatestHead(t, c, network).SummaryCount, missedCount)
 			accused, traffic := logs[name].listAccusedDepots(), c.GetTraffic().Subtract(before)
-			t.Logf("%s: %+v", name, traffic)
+			if duration := time.Since(startTime); duration > 3*time.Second {
+				t.Errorf("%s: sync took %s of virtual time, expected at most 3s", name, duration)
+			}
 			if accused&^test.expectedAccused != 0 || traffic.SentBytes+traffic.ReceivedBytes > 80_000 {
 				t.Errorf("%s: accused depots are %07b and traffic is %+v, expected at most %07b and 80 KB", name, accused, traffic, test.expectedAccused)
 			}

@@ -68,7 +68,11 @@ func (m *comparison) fetchHeads(ctx context.Context, idle []source, targetCount 
 			next, limits := idle[index], *m.limits
 			asked, idle = append(asked, next), slices.Delete(idle, index, index+1)
 			requests.Go(func() {
+				startTime := time.Now()
 				head, err := c.fetchHead(ctx, next, &limits, m.newHeadRequest(next, targetCount))
+				if err == nil {
+					head.requestDuration = time.Since(startTime)
+				}
 				results <- headResult{next, head, err}
 			})
 			continue

@@ -211,6 +211,10 @@ func (c *Client) requestResponse(ctx context.Context, source source, limits *tim
 	defer cancel(nil)
 	err = c.streamResponse(ctx, source, limits, request, func(response *http.Response, body io.Reader) (err error) {
 		if maxSize <= httpapi.MaxProofSize {
+			// Only a proxy drops the length. Reading up to the limit would cost two TLS records.
+			if response.ContentLength < 0 && source.depotIndex >= 0 {
+				return markInvalid(errors.New("response of a store has no Content-Length"))
+			}
 			defer time.AfterFunc(limits.stall, func() { cancel(transport.ErrStalled) }).Stop()
 		}
 		header = response.Header

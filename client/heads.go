@@ -20,6 +20,8 @@ type candidate struct {
 	head        *protocol.Head
 	transitions []protocol.Transition
 	arrivalTime time.Time
+	// requestDuration is zero for a long poll.
+	requestDuration time.Duration
 	// prefixes holds the checkpoints that head provably extends.
 	prefixes []protocol.Checkpoint
 	// extension is unverified. A part that does not verify is requested separately.

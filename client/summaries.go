@@ -76,7 +76,7 @@ func (s *summaryStream) readArray(body io.Reader, count int) error {
 		}
 		summary, err := protocol.Decode[protocol.Summary](encoded)
 		if err == nil {
-			err = verifySummaryChain([]protocol.Summary{*summary}, 1, s.expectedHash)
+			err = checkHash("summary", protocol.HashBytes(encoded), s.expectedHash)
 		}
 		if err != nil {
 			return markInvalid(err)

@@ -1,12 +1,14 @@
 package ledgerdb
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
 	"math"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/fxamacker/cbor/v2"
 
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -32,6 +34,19 @@ func (db *DB) ListSummaries(start, end uint64) ([]protocol.Summary, error) {
 		return nil, describeMissing(pebble.ErrNotFound, hadGap || db.GetGap() != nil, "summary with index %d", missingIndex)
 	}
 	return summaries, nil
+}
+
+// ListEncodedSummaries is ListSummaries without decoding, for summaries that a checkpoint covers.
+func (db *DB) ListEncodedSummaries(start, end uint64) ([]cbor.RawMessage, error) {
+	summaries, hadGap := []cbor.RawMessage{}, db.GetGap() != nil
+	err := db.scanForward(tableSummary.buildKey(nil, start), tableSummary.buildKey(nil, end), math.MaxInt, func(_, data []byte) error {
+		summaries = append(summaries, bytes.Clone(data))
+		return nil
+	})
+	if err == nil && start+uint64(len(summaries)) < end {
+		return nil, describeMissing(pebble.ErrNotFound, hadGap || db.GetGap() != nil, "complete range of summaries from %d to %d", start, end)
+	}
+	return summaries, err
 }
 
 // FindSummary returns the summary that covers round.

@@ -178,7 +178,7 @@ func (h *LedgerHandlers) serveSummaries(writer http.ResponseWriter, request *htt
 	if summaryCount := h.mirror.GetHead().GetState().SummaryCount; end > summaryCount {
 		return protocol.Errorf(protocol.CodeNotYetAvailable, "end is %d, but this store has %d summaries", end, summaryCount)
 	}
-	summaries, err := h.db.ListSummaries(start, end)
+	summaries, err := h.db.ListEncodedSummaries(start, end)
 	if request.URL.Query().Has(httpapi.QueryNewestFirst) {
 		slices.Reverse(summaries)
 	}
