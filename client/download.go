@@ -58,7 +58,9 @@ type download struct {
 func (d *download) run(ctx context.Context, sources []source, isExpired func(*protocol.State) bool) error {
 	c, race := d.client, flow.NewRace(d.client.getCautiousRaceConfig())
 	if d.hasher = sha256.New(); d.hasPriority {
-		race = flow.NewRace(c.getRaceConfig(c.downlinkRate.Load()))
+		config := c.getRaceConfig(c.downlinkRate.Load())
+		config.IsResumableDownload = true
+		race = flow.NewRace(config)
 	}
 	var isExpiryClaimed atomic.Bool
 	err := c.trySources(ctx, sources, "GET "+d.path, race, func(ctx context.Context, source source, limits *timeouts, turn *hedge.Turn) error {

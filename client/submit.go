@@ -80,9 +80,7 @@ func (c *Client) Submit(ctx context.Context, key *protocol.PrivateKey, update *U
 	race, send := flow.NewRace(c.getTusRaceConfig()), s.sendWithTus
 	if view.GetState().Version > protocol.Version1 {
 		// An uplink is rarely faster than its downlink, so reaching that rate needs no comparison.
-		config := c.getRaceConfig(cmp.Or(c.uplinkRate.Load(), c.downlinkRate.Load()))
-		config.HasSegmentProgress = true
-		race, send = flow.NewRace(config), s.sendSegments
+		race, send = flow.NewRace(c.getRaceConfig(cmp.Or(c.uplinkRate.Load(), c.downlinkRate.Load()))), s.sendSegments
 		if s.chain, err = update.getSegmentChain(); err != nil {
 			return nil, fmt.Errorf("%w: read the blob: %w", errStorage, err)
 		}

@@ -65,6 +65,9 @@ func (u *segmentUpload) RecordProgress(progress *httpapi.UploadProgress) error {
 	}
 	heldCount := int(min(progress.SegmentCount, uint32(u.chain.CountVerified())))
 	if !u.isGranted {
+		if err := u.turn.WaitForTakeover(); err != nil {
+			return err
+		}
 		if u.wouldWasteSegments(heldCount) {
 			return hedge.ErrNotNeeded
 		}
@@ -93,7 +96,7 @@ func (u *segmentUpload) wouldWasteSegments(heldCount int) bool {
 	u.setWitness(u.store.depotIndex, min(heldCount, u.sentCount))
 	availableCount := min(u.safeCount, slices.Max(u.witnesses[:]))
 	// A witness may have received all later segments since its proof.
-	isBehind := heldCount+flow.MaxRepeatedSegments < availableCount || heldCount == 0 && availableCount > 0
+	isBehind := heldCount+flow.MaxRepeatedSegments < availableCount || heldCount == 0 && availableCount > 0 && u.hasSentLastByte.Load()
 	isSuspect := u.unprovenDepots.Contains(u.store.depotIndex) && u.unprovenDepots.Len() <= protocol.MaxFaultyDepots && heldCount < u.chain.CountVerified()-1
 	return (isBehind || isSuspect) && time.Since(u.proofTime) < u.client.GetTimeLeft()/2
 }

@@ -167,6 +167,8 @@ const (
 	diversionCost  = 300 * time.Millisecond
 	wastedBlobCost = time.Second
 	minDebtUnit    = 256 << 10
+	// suspectBlobCount blobs of debt outweigh the lag of a busy honest depot.
+	suspectBlobCount = 2
 	// Debt expires at wasteFraction of the link, and within maxDebtDuration.
 	wasteFraction   = 0.005
 	maxDebtDuration = 10 * time.Minute

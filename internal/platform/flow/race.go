@@ -19,8 +19,8 @@ type RaceConfig struct {
 	// unless that is zero.
 	TargetDuration time.Duration
 	SufficientRate float64
-	// HasSegmentProgress is set if progress is reported in whole segments, instead of TLS records.
-	HasSegmentProgress bool
+	// IsResumableDownload is set for a download that another source continues at the same byte.
+	IsResumableDownload bool
 	// KnownRate is Race.GetRate of an earlier transfer, in bytes per second, or zero.
 	KnownRate float64
 }
@@ -113,7 +113,7 @@ func (r *Race) RecordRefusal() { r.waitingCount-- }
 // RecordGrant records that a source is ready to move remainingSize bytes, and reports whether it
 // replaces the active one. The stores of a depot share their sourceID.
 func (r *Race) RecordGrant(now time.Time, sourceID, remainingSize int) (isActive bool) {
-	if r.waitingCount--; r.active != nil && !r.active.hasRival && now.Before(r.active.dueTime) {
+	if r.waitingCount--; now.Before(r.GetTakeoverTime()) {
 		return false
 	}
 	r.RecordEnd(now)
@@ -129,6 +129,19 @@ func (r *Race) RecordGrant(now time.Time, sourceID, remainingSize int) (isActive
 	maxLead = min(maxLead, maxLeadFactor*r.config.TargetDuration)
 	r.active = &turn{sourceID: sourceID, startTime: now, burstTime: now, dueTime: now.Add(maxLead), minRate: minRate, maxLead: maxLead}
 	return true
+}
+
+// GetTakeoverTime returns from when the active source yields to one that is ready. A download wastes
+// the first window of either, so there it must end the other requests quickly.
+func (r *Race) GetTakeoverTime() time.Time {
+	switch {
+	case r.active == nil || r.active.hasRival:
+		return time.Time{}
+	case r.config.IsResumableDownload:
+		return r.active.startTime.Add(r.config.HedgeDelay / 2)
+	default:
+		return r.active.dueTime
+	}
 }
 
 // getReferenceRate returns the highest of the prior rate and the rates of the last two sources other
@@ -192,9 +205,9 @@ func (r *Race) recordRate(now time.Time) {
 	active.isMeasured = true
 	// A rate that is too high costs another change of the source, but one that is too low lets a
 	// hostile source keep the whole transfer.
-	seconds, unreportedSize := max(now.Sub(active.startTime), r.config.HedgeDelay).Seconds(), unreportedDownloadSize
-	if r.config.HasSegmentProgress {
-		unreportedSize = protocol.SegmentSize
+	seconds, unreportedSize := max(now.Sub(active.startTime), r.config.HedgeDelay).Seconds(), protocol.SegmentSize
+	if r.config.IsResumableDownload {
+		unreportedSize = unreportedDownloadSize
 	}
 	r.measurements = slices.DeleteFunc(r.measurements, func(other measurement) bool { return other.sourceID == active.sourceID })
 	r.measurements = append(r.measurements, measurement{sourceID: active.sourceID, rate: float64(active.size+unreportedSize) / seconds, provenRate: float64(active.size) / seconds})

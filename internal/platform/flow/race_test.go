@@ -24,7 +24,7 @@ func TestFurtherSourcesAreAskedMoreAndMoreRarely(t *testing.T) {
 // runRace moves 2 MB from sources that grant at once and have rates, and lists the active ones.
 func runRace(knownRate float64, rates ...float64) (race *Race, sourceIDs []int) {
 	config, now := NewRaceConfig(300*time.Second), time.Unix(1, 0)
-	config.KnownRate, config.HasSegmentProgress = knownRate, true
+	config.KnownRate = knownRate
 	race = NewRace(config)
 	for remainingSize := 2_000_000; remainingSize > 0; {
 		sourceID := len(sourceIDs) % len(rates)
@@ -95,6 +95,17 @@ func TestOneSourceCannotEstablishASlowRate(t *testing.T) {
 	race.RecordProgress(now, 70_000)
 	if race.RecordEnd(now); race.GetRate() != 0 {
 		t.Errorf("rate is %.0f, expected 0", race.GetRate())
+	}
+}
+
+func TestDownloadThatIsNotFarAheadYieldsToAnEarlierRequest(t *testing.T) {
+	race, now := NewRace(RaceConfig{HedgeDelay: time.Second, TargetDuration: time.Second, IsResumableDownload: true}), time.Unix(1, 0)
+	for range 3 {
+		race.RecordAsk(now)
+	}
+	actual := []bool{race.RecordGrant(now, 0, 2e6), race.RecordGrant(now.Add(400*time.Millisecond), 1, 2e6), race.RecordGrant(now.Add(600*time.Millisecond), 2, 2e6)}
+	if expected := []bool{true, false, true}; !slices.Equal(actual, expected) {
+		t.Errorf("grants became active as %v, expected %v", actual, expected)
 	}
 }
 

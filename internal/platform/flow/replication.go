@@ -48,6 +48,9 @@ type depot struct {
 	finalLag, lagPerStream time.Duration
 	// debt is in bytes.
 	debt float64
+	// isSuspect is set from a wasted stream to the next attestation. The debt then does not expire
+	// while jobs run, so the depot is tried again by the first job of a round instead of the last.
+	isSuspect bool
 }
 
 // AddJob queues added, which the caller ends with RemoveJob.
@@ -140,6 +143,7 @@ func (r *Replication) EndStream(now time.Time, job *Job, depotIndex int, outcome
 		job.attested, ended.ackedCount = job.attested.Add(depotIndex), protocol.CountSegments(job.BlobSize)-1
 		job.recordAckTimes(now, ended.ackedCount+1)
 		lag := job.getLag(now, ended)
+		holder.isSuspect = false
 		holder.finalLag += (lag - holder.finalLag) / lagSampleCount
 		holder.lagPerStream += (lag/time.Duration(max(1, holder.streamCount)) - holder.lagPerStream) / lagSampleCount
 	} else if outcome != OutcomeRefused || ended.sentSize > 0 {
@@ -157,7 +161,7 @@ func (r *Replication) EndStream(now time.Time, job *Job, depotIndex int, outcome
 // chargeWaste adds a stream to the debt of its depot, once. A stream without bytes has wasted time.
 func (r *Replication) chargeWaste(job *Job, depotIndex int) {
 	if wasted := &job.streams[depotIndex]; !wasted.isHedged {
-		wasted.isHedged = true
+		wasted.isHedged, r.depots[depotIndex].isSuspect = true, true
 		debt := r.depots[depotIndex].debt + float64(max(wasted.sentSize, getDebtUnit(job)/2))
 		r.depots[depotIndex].debt = min(debt, wasteFraction*r.getCapacity()*maxDebtDuration.Seconds())
 	}
@@ -174,7 +178,11 @@ func (r *Replication) Advance(now time.Time, conditions Conditions) {
 	for depotIndex := range r.depots {
 		holder := &r.depots[depotIndex]
 		r.measureStreams(now, depotIndex)
-		holder.debt, finalLags[depotIndex] = max(0, holder.debt-wasteFraction*r.getCapacity()*elapsed.Seconds()), holder.finalLag
+		minDebt := 0.0
+		if holder.isSuspect && len(r.runningJobs) > 0 {
+			minDebt = min(holder.debt, suspectBlobCount*float64(getDebtUnit(r.runningJobs[0])))
+		}
+		holder.debt, finalLags[depotIndex] = max(minDebt, holder.debt-wasteFraction*r.getCapacity()*elapsed.Seconds()), holder.finalLag
 		holder.lagPerStream = time.Duration(float64(holder.lagPerStream) * math.Exp(-elapsed.Seconds()/lagDecayDuration.Seconds()))
 	}
 	// At least one honest depot has the third highest lag, so that much is normal on these links.

@@ -19,6 +19,7 @@ type testSource struct {
 	group                       int
 	grantDelay, segmentDuration time.Duration
 	err                         error
+	keepsGrant                  bool
 }
 
 // runTransfer moves 50 segments in virtual time, and returns the groups that failed.
@@ -31,6 +32,9 @@ func runTransfer(t *testing.T, sources ...testSource) (duration time.Duration, f
 			Try: func(ctx context.Context, source testSource, turn *Turn) error {
 				if err := errors.Join(notify.WaitForDuration(ctx, source.grantDelay), source.err); err != nil {
 					return err
+				}
+				if source.keepsGrant && turn.WaitForTakeover() != nil {
+					return ErrNotNeeded
 				}
 				if err := turn.Take(50 * protocol.SegmentSize); err != nil {
 					return err
@@ -82,6 +86,14 @@ func TestDeclinedSourceKeepsItsRank(t *testing.T) {
 		if err != nil || duration > 3*time.Second {
 			t.Errorf("segment duration %s: transfer took %s with error %v, expected at most 3 s", segmentDuration, duration, err)
 		}
+	}
+}
+
+func TestGrantIsKeptUntilTheActiveSourceIsLate(t *testing.T) {
+	stalled := testSource{grantDelay: 10400 * time.Millisecond, segmentDuration: time.Hour}
+	duration, _, err := runTransfer(t, stalled, testSource{group: 1, grantDelay: 10 * time.Second, keepsGrant: true})
+	if err != nil || duration < 10900*time.Millisecond || duration > 11*time.Second {
+		t.Errorf("transfer took %s with error %v, expected 10.9 to 11 s", duration, err)
 	}
 }
 

@@ -45,6 +45,26 @@ func (t *Turn) Take(remainingSize int) error {
 	return context.Cause(t.ctx)
 }
 
+// WaitForTakeover waits until Take would replace the active source, or this one is not needed. It
+// suits a source that sends nothing meanwhile, and keeps its grant if the active one is hostile.
+func (t *Turn) WaitForTakeover() error {
+	for {
+		changed := t.changed.Watch()
+		t.mutex.Lock()
+		delay, isAnswered := time.Until(t.race.GetTakeoverTime()), t.isAnswered
+		t.mutex.Unlock()
+		if delay <= 0 || isAnswered {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-time.After(delay):
+		case <-t.ctx.Done():
+			return context.Cause(t.ctx)
+		}
+	}
+}
+
 func (t *Turn) replaceActive() {
 	if t.active != nil {
 		t.active.cancel(ErrOvertaken)

@@ -70,7 +70,7 @@ func TestLeadersThatMissedATurnAreSkippedWithoutATimer(t *testing.T) {
 			}
 			return 0
 		})
-		for range protocol.DepotCount {
+		for range 3 * protocol.DepotCount { // An honest leader may have missed the first block.
 			w.commitOneBlock(3 * viewTimeout)
 		}
 		for range 2 * protocol.DepotCount {

@@ -53,7 +53,7 @@ func startUnit(s *simulation, random *rand.Rand, willUpload bool) *unit {
 
 func (u *unit) startRace(knownRate float64) {
 	config := flow.NewRaceConfig(u.Period)
-	config.KnownRate, config.HasSegmentProgress = knownRate, true // The model also downloads in whole segments.
+	config.KnownRate = knownRate
 	u.race = flow.NewRace(config)
 	u.askDepots()
 }

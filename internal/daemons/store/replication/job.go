@@ -50,23 +50,33 @@ func (j *Job) run(admitted <-chan struct{}, cancelStreams context.CancelFunc) {
 		cancelStreams()
 		j.transfer.Close()
 	}()
-	if state := j.incoming.state.Load(); state.attestation != nil {
-		// Another entry store is probably about to commit the update while older ones of this store are
-		// pending. A unit cannot know the normal delay, and a second certificate would prolong it.
-		maxDelay := min(maxTakeoverDelay, round.snapshot.Config.Parameters.RoundPeriod.ToDuration()/8)
-		for j.ctx.Err() == nil && time.Since(state.attestationTime) < min(r.EstimateDelay(), maxDelay) {
-			_ = notify.WaitForDuration(j.ctx, flow.AdvanceInterval) // The next wait also ends with ctx.
-		}
+	maxDelay := min(maxTakeoverDelay, round.snapshot.Config.Parameters.RoundPeriod.ToDuration()/8)
+	for j.ctx.Err() == nil && j.isTakeoverEarly(maxDelay) {
+		_ = notify.WaitForDuration(j.ctx, flow.AdvanceInterval) // The next wait also ends with ctx.
 	}
 	r.updateScheduler(func(now time.Time) { r.addJob(now, j) })
 	if notify.WaitForChannel(j.ctx, admitted) == nil && j.transfer.WaitForWrite(j.ctx, 0) == nil {
 		r.updateScheduler(func(now time.Time) { r.scheduler.StartJob(now, &j.state) })
 	}
+	j.mayBeReplicated = j.mayBeReplicated || j.incoming.CountSegments() > 0
 	close(j.granted) // After a commit, this tells the unit that no segment is needed.
 	for changed := (<-chan struct{})(j.accepted); notify.WaitForChannel(j.ctx, changed) == nil; {
 		changed = j.incoming.changed.Watch()
 		r.updateScheduler(func(now time.Time) { r.scheduler.RecordUpload(now, &j.state, j.incoming.CountSegments()) })
 	}
+}
+
+// isTakeoverEarly reports whether another entry store has begun the blob, and is no later than the
+// own jobs are. A unit cannot know that normal delay, and a second job would prolong it by sending
+// what is under way again. For a partial blob, that matters only while other uploads wait.
+func (j *Job) isTakeoverEarly(maxDelay time.Duration) bool {
+	r, state := j.replicator, j.incoming.state.Load()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if state.attestation != nil {
+		return time.Since(state.attestationTime) < min(r.oldestDelay, maxDelay)
+	}
+	return state.segmentCount > 0 && r.scheduler.CountWaitingJobs() > 0 && time.Since(j.openTime) < min(r.oldestDelay, maxDelay)
 }
 
 // AcceptTurn waits until the unit may send, and then lets the streams start.

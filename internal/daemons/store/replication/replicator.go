@@ -105,7 +105,7 @@ func (r *Replicator) OpenJob(envelope *protocol.SignedEnvelope, incoming *Incomi
 	}
 	admitted := make(chan struct{})
 	job := &Job{replicator: r, envelope: envelope, incoming: incoming, openTime: time.Now(), granted: make(chan struct{}), accepted: make(chan struct{})}
-	job.mayBeReplicated = witnesses != 0 || incoming.CountSegments() > 0
+	job.mayBeReplicated = witnesses != 0
 	job.state = flow.Job{
 		BlobSize: round.BlobSize, HolderCount: round.Quorum - 1, HeldCount: incoming.CountSegments(),
 		PreferredDepots: flow.SelectPreferredDepots(round.depotIndex, round.Quorum-1, witnesses),

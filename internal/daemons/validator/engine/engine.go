@@ -67,10 +67,11 @@ type Engine struct {
 	pool          pool
 	forwarding    forwarding
 	latency       latencyWindow
-	lateLeaders   protocol.DepotSet
 	sync          syncState
 	restart       restartState
 	checkpoints   checkpointState
+	// missedTurnCounts holds the turns that each leader has missed since its last block.
+	missedTurnCounts [protocol.DepotCount]int
 
 	ready Ready
 	// err is the first failure of Storage or of an invariant. It ends the engine.

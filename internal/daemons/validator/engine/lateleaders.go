@@ -1,31 +1,71 @@
 package engine
 
-import "github.com/ciderlane/fedledger/protocol"
+import (
+	"math"
+	"slices"
+
+	"github.com/ciderlane/fedledger/protocol"
+)
 
 // A leader is late from a turn that it has missed until its next block. The headers show that, so
-// all validators agree. Skipping late leaders lets one delay a round once, instead of in every turn.
+// validators agree. Skipping late leaders lets one delay a round once, instead of in every turn.
 
-// recordProposer updates the late leaders with the proposer of the next block.
+// recordProposer counts the turns that were missed before the next block, which is that of proposer.
+// A late leader probably had none, so another that keeps missing its turns soon replaces it.
 func (e *Engine) recordProposer(proposer uint8) {
+	late := e.listLateLeaders()
 	for missed := (e.snapshot.Header.Proposer + 1) % protocol.DepotCount; missed != proposer; missed = (missed + 1) % protocol.DepotCount {
-		e.lateLeaders = e.lateLeaders.Add(int(missed))
+		if !late.Contains(int(missed)) {
+			e.missedTurnCounts[missed]++
+		}
 	}
-	e.lateLeaders = e.lateLeaders.Remove(int(proposer))
+	e.missedTurnCounts[proposer] = 0
 }
 
-// listSkippedLeaders returns the leaders whose views end at once. Late ones get another turn in the
-// third quarter of each round, and whenever there are so many that an honest one is among them.
+// listLateLeaders returns at most two leaders: the stale ones, and then those that have missed the most turns.
+func (e *Engine) listLateLeaders() (late protocol.DepotSet) {
+	counts := e.missedTurnCounts
+	for stale := range e.listStaleLeaders().All() {
+		counts[stale] = math.MaxInt
+	}
+	sorted := counts
+	slices.Sort(sorted[:])
+	for leader, count := range counts {
+		if count > sorted[protocol.DepotCount-protocol.WeakQuorum] {
+			late = late.Add(leader)
+		}
+	}
+	return late
+}
+
+// listSkippedLeaders returns the leaders whose views end at once. A late leader that is not stale gets
+// its turn while no client waits, in the third quarter of a round, and from the second for a seed proof.
 func (e *Engine) listSkippedLeaders() protocol.DepotSet {
-	stale := e.listStaleLeaders()
-	if e.isThirdQuarter() || (stale|e.lateLeaders).Len() > protocol.MaxFaultyDepots || e.instance.GetView() > protocol.MaxFaultyDepots {
-		return stale
+	switch quarterIndex := e.getQuarterIndex(); {
+	case quarterIndex == deadlineQuarterIndex:
+		return e.listLateLeaders()
+	case quarterIndex == seedQuarterIndex || e.pool.getEntryCount() == 0:
+		return e.listStaleLeaders()
+	case quarterIndex == 0:
+		return e.listLateLeaders()
+	default:
+		return e.listStaleLeaders() | e.listLateLeaders()&^e.snapshot.ListDueSeedProposers()
 	}
-	return stale | e.lateLeaders
 }
 
-// isThirdQuarter reports whether the open round is past its burst, and not yet near its deadline.
-func (e *Engine) isThirdQuarter() bool {
+// Results of getQuarterIndex. The third quarter is after the burst of a short round.
+const (
+	seedQuarterIndex     = 2
+	deadlineQuarterIndex = 4
+)
+
+// getQuarterIndex returns the number of quarters of the open round that have passed, or 0 if none is open.
+func (e *Engine) getQuarterIndex() int {
 	round := &e.snapshot.State.Round
-	quarter := (round.Deadline - round.OpenTime) / 4
-	return round.Phase == protocol.PhaseOpen && e.now.Wall >= round.Deadline-2*quarter && e.now.Wall < round.Deadline-quarter
+	if round.Phase != protocol.PhaseOpen || e.now.Wall <= round.OpenTime {
+		return 0
+	} else if e.now.Wall >= round.Deadline {
+		return deadlineQuarterIndex
+	}
+	return int(deadlineQuarterIndex * (e.now.Wall - round.OpenTime) / (round.Deadline - round.OpenTime))
 }

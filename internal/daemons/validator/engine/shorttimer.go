@@ -57,7 +57,7 @@ func (e *Engine) computeShortTimer() (timer consensus.ShortTimer) {
 	if round := &e.snapshot.State.Round; round.Phase == protocol.PhaseOpen {
 		timer.StartTime = min(timer.StartTime, e.now.ToMonotonic(round.Deadline))
 		// A distant validator must be able to reveal its seed, even if entries are always pending.
-		if e.isThirdQuarter() {
+		if e.getQuarterIndex() == seedQuarterIndex {
 			timer.ExemptLeaders = e.snapshot.ListDueSeedProposers()
 		}
 	}
