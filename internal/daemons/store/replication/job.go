@@ -19,8 +19,6 @@ type Job struct {
 	envelope   *protocol.SignedEnvelope
 	incoming   *IncomingBlob
 	openTime   time.Time
-	// mayBeReplicated is set if an earlier job may have sent segments to other depots.
-	mayBeReplicated bool
 	// ctx ends with the job, and streamContext drainTimeout later.
 	ctx, streamContext context.Context
 	cancel             context.CancelFunc
@@ -34,6 +32,8 @@ type Job struct {
 	// The mutex of the replicator guards the remaining fields.
 	state   flow.Job
 	streams [protocol.DepotCount]*stream
+	// emptyDepots have probably received no segment, so a stream need not wait for their offset.
+	emptyDepots protocol.DepotSet
 	// newProofs holds the latest unverified proof of each holder, until the unit gets it.
 	newProofs    []protocol.ProgressProof
 	attestations protocol.MultiSignature
@@ -56,9 +56,12 @@ func (j *Job) run(admitted <-chan struct{}, cancelStreams context.CancelFunc) {
 	}
 	r.updateScheduler(func(now time.Time) { r.addJob(now, j) })
 	if notify.WaitForChannel(j.ctx, admitted) == nil && j.transfer.WaitForWrite(j.ctx, 0) == nil {
-		r.updateScheduler(func(now time.Time) { r.scheduler.StartJob(now, &j.state) })
+		r.updateScheduler(func(now time.Time) {
+			if r.scheduler.StartJob(now, &j.state); j.incoming.CountSegments() > 0 {
+				j.emptyDepots = 0
+			}
+		})
 	}
-	j.mayBeReplicated = j.mayBeReplicated || j.incoming.CountSegments() > 0
 	close(j.granted) // After a commit, this tells the unit that no segment is needed.
 	for changed := (<-chan struct{})(j.accepted); notify.WaitForChannel(j.ctx, changed) == nil; {
 		changed = j.incoming.changed.Watch()

@@ -105,7 +105,9 @@ func (r *Replicator) OpenJob(envelope *protocol.SignedEnvelope, incoming *Incomi
 	}
 	admitted := make(chan struct{})
 	job := &Job{replicator: r, envelope: envelope, incoming: incoming, openTime: time.Now(), granted: make(chan struct{}), accepted: make(chan struct{})}
-	job.mayBeReplicated = witnesses != 0
+	if witnesses == 0 {
+		job.emptyDepots = protocol.AllDepots
+	}
 	job.state = flow.Job{
 		BlobSize: round.BlobSize, HolderCount: round.Quorum - 1, HeldCount: incoming.CountSegments(),
 		PreferredDepots: flow.SelectPreferredDepots(round.depotIndex, round.Quorum-1, witnesses),
@@ -206,8 +208,8 @@ func (r *Replicator) forgetJob(job *Job) {
 func (r *Replicator) startStream(job *Job, depotIndex int) {
 	ctx, abort := context.WithCancel(job.streamContext)
 	peer := r.options.Peers.RankStores(depotIndex, job.incoming.round.Number, job.envelope.Envelope.Unit)[0]
-	started := &stream{Job: job, peer: peer, abort: abort, answered: make(chan struct{})}
-	job.streams[depotIndex] = started
+	started := &stream{Job: job, peer: peer, abort: abort, answered: make(chan struct{}), needsOffset: !job.emptyDepots.Contains(depotIndex)}
+	job.streams[depotIndex], job.emptyDepots = started, job.emptyDepots.Remove(depotIndex)
 	job.streamGroup.Go(func() {
 		defer abort()
 		signature, outcome := started.sendOffer(ctx)

@@ -23,6 +23,8 @@ type stream struct {
 	*Job
 	peer  peers.Peer
 	abort context.CancelFunc
+	// needsOffset delays the first segment until the first report of the peer.
+	needsOffset bool
 	// answered is closed at the first report of the peer, and heldCount is its latest.
 	answered   chan struct{}
 	answerOnce sync.Once
@@ -76,7 +78,7 @@ func (s *stream) WaitForFrame(ctx context.Context, buffer *[protocol.MaxSegmentF
 // waitForSegment waits until this store has the first segment that the peer lacks.
 func (s *stream) waitForSegment(ctx context.Context) error {
 	totalCount := protocol.CountSegments(s.state.BlobSize)
-	if totalCount > 1 && s.mayBeReplicated { // One segment costs less than the round trip.
+	if totalCount > 1 && s.needsOffset { // One segment costs less than the round trip.
 		if err := notify.WaitForChannel(ctx, s.answered); err != nil {
 			return err
 		}
