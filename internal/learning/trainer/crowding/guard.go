@@ -50,9 +50,9 @@ func NewGuard(shared Predictor, history []Example) *Guard {
 	squaredResiduals, leverages := maxGuardDifference*maxGuardDifference, 1.0
 	for index := range history {
 		example := &history[index]
-		local := clampLogCount(g.local.predictLeftOut(example))
+		local, leverage := g.local.predictLeftOut(example)
+		local = clampLogCount(local)
 		differences[index], residuals[index] = g.computeDifference(example, local), float64(example.Target)-local
-		_, leverage := g.local.computeGain(example)
 		leverages += leverage
 		squaredResiduals += residuals[index] * residuals[index]
 	}
@@ -74,8 +74,7 @@ func NewGuard(shared Predictor, history []Example) *Guard {
 func (g *Guard) PredictCount(example *Example) float64 {
 	logCount := clampLogCount(g.local.predictLogCount(example))
 	if g.sharedWeight > 0 {
-		_, leverage := g.local.computeGain(example)
-		attenuation := min(max(2-leverage/g.usualLeverage, 0), 1)
+		attenuation := min(max(2-g.local.computeLeverage(example)/g.usualLeverage, 0), 1)
 		logCount += attenuation * g.sharedWeight * g.clampDifference(g.computeDifference(example, logCount))
 	}
 	return math.Expm1(logCount)

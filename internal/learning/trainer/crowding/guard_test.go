@@ -93,9 +93,22 @@ func TestLocalModelDoesNotExtrapolate(t *testing.T) {
 
 func TestLeftOutPredictionEqualsRefit(t *testing.T) {
 	examples := BuildExamples(sensor.GenerateSeries(3, 0))
-	actual := fitLocalModel(examples).predictLeftOut(&examples[200])
+	actual, _ := fitLocalModel(examples).predictLeftOut(&examples[200])
 	expected := fitLocalModel(slices.Concat(examples[:200], examples[201:])).predictLogCount(&examples[200])
 	if !(math.Abs(actual-expected) < 1e-9) {
 		t.Errorf("prediction is %v, expected %v", actual, expected)
+	}
+}
+
+func TestPredictSeriesFitsAGuardAfterEvery24Readings(t *testing.T) {
+	series := sensor.GenerateSeries(3, 0)
+	series.Counts[100] = float32(math.NaN())
+	shared, examples := Predictions(slices.Concat([]float32{0}, series.Counts)), BuildExamples(series)
+	predictions := PredictSeries(shared, series, examples[50].Index, true)
+	for index := 50; index < len(examples); index++ {
+		expected := NewGuard(shared, examples[:index-index%sensor.HoursPerDay]).PredictCount(&examples[index])
+		if actual := predictions[examples[index].Index]; actual != float32(expected) {
+			t.Fatalf("prediction of example %d is %v, expected %v", index, actual, expected)
+		}
 	}
 }

@@ -19,6 +19,8 @@ const (
 
 type localVector [localInputCount]float64
 
+type localMatrix [localInputCount]localVector
+
 func (v *localVector) computeDotProduct(other *localVector) (total float64) {
 	for index, value := range v {
 		total += value * other[index]
@@ -45,44 +47,76 @@ var priorWeights = localVector{previousHourFeature: 0.1, usualFeature - 1: 0.25,
 type localModel struct {
 	weights localVector
 	// covariance is the inverse of the regularized Gram matrix of the inputs.
-	covariance [localInputCount]localVector
+	covariance localMatrix
 	// minInputs and maxInputs span the fitted inputs, and at least -1 to 1. A prediction limits its
 	// inputs to them, because the examples say nothing about the slope beyond.
 	minInputs, maxInputs localVector
 }
 
-// fitLocalModel solves the regression by recursive least squares.
+// fitLocalModel solves the normal equations of the regression.
 func fitLocalModel(examples []Example) *localModel {
-	m := &localModel{weights: priorWeights}
-	for index := range m.covariance {
-		m.covariance[index][index] = 1.0 / ridgePenalty
+	m := &localModel{}
+	var gram localMatrix
+	var moments localVector
+	for index := range gram {
+		gram[index][index], moments[index] = ridgePenalty, ridgePenalty*priorWeights[index]
 		m.minInputs[index], m.maxInputs[index] = -1, 1
 	}
 	for exampleIndex := range examples {
 		example := &examples[exampleIndex]
-		for index, input := range buildLocalInputs(example) {
-			m.minInputs[index], m.maxInputs[index] = min(m.minInputs[index], input), max(m.maxInputs[index], input)
-		}
-		gain, leverage := m.computeGain(example)
-		residual := float64(example.Target) - m.predictLogCount(example)
-		for row := range gain {
-			factor := gain[row] / (1 + leverage)
-			m.weights[row] += factor * residual
-			for column := range gain {
-				m.covariance[row][column] -= factor * gain[column]
+		inputs, target := buildLocalInputs(example), float64(example.Target)-float64(example.Baseline)
+		for row, input := range &inputs {
+			m.minInputs[row], m.maxInputs[row] = min(m.minInputs[row], input), max(m.maxInputs[row], input)
+			moments[row] += input * target
+			for column := 0; column <= row; column++ {
+				gram[row][column] += input * inputs[column]
 			}
 		}
+	}
+	m.covariance = invertMatrix(gram)
+	for row := range m.weights {
+		m.weights[row] = m.covariance[row].computeDotProduct(&moments)
 	}
 	return m
 }
 
-// computeGain returns covariance times the inputs of example, and its dot product with them.
-func (m *localModel) computeGain(example *Example) (gain localVector, leverage float64) {
-	inputs := buildLocalInputs(example)
-	for row := range gain {
-		gain[row] = m.covariance[row].computeDotProduct(&inputs)
+// invertMatrix returns the inverse of the symmetric, positive definite matrix whose lower triangle
+// is given. Gauss-Jordan elimination needs no pivoting for such a matrix.
+func invertMatrix(matrix localMatrix) localMatrix {
+	for row := range matrix {
+		for column := range row {
+			matrix[column][row] = matrix[row][column]
+		}
 	}
-	return gain, gain.computeDotProduct(&inputs)
+	for index := range matrix {
+		pivot := matrix[index][index]
+		matrix[index][index] = 1
+		for column := range matrix {
+			matrix[index][column] /= pivot
+		}
+		for row := range matrix {
+			if factor := matrix[row][index]; row != index {
+				matrix[row][index] = 0
+				for column := range matrix {
+					matrix[row][column] -= factor * matrix[index][column]
+				}
+			}
+		}
+	}
+	return matrix
+}
+
+// computeLeverage returns the quadratic form of covariance at the inputs of example.
+func (m *localModel) computeLeverage(example *Example) (leverage float64) {
+	inputs := buildLocalInputs(example)
+	for row, input := range &inputs {
+		total := m.covariance[row][row] * input / 2
+		for column := range row {
+			total += m.covariance[row][column] * inputs[column]
+		}
+		leverage += 2 * input * total
+	}
+	return leverage
 }
 
 func (m *localModel) predictLogCount(example *Example) float64 {
@@ -93,9 +127,10 @@ func (m *localModel) predictLogCount(example *Example) float64 {
 	return float64(example.Baseline) + m.weights.computeDotProduct(&inputs)
 }
 
-// predictLeftOut returns the prediction for a fitted example by the regression on all others.
-func (m *localModel) predictLeftOut(example *Example) float64 {
-	_, leverage := m.computeGain(example)
+// predictLeftOut returns the prediction for a fitted example by the regression on all others, and
+// the example's leverage.
+func (m *localModel) predictLeftOut(example *Example) (logCount, leverage float64) {
+	leverage = m.computeLeverage(example)
 	target := float64(example.Target)
-	return target - (target-m.predictLogCount(example))/(1-leverage)
+	return target - (target-m.predictLogCount(example))/(1-leverage), leverage
 }

@@ -2,7 +2,11 @@ package crowding
 
 import (
 	"math"
+	"runtime"
 	"slices"
+	"sort"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 )
@@ -24,26 +28,52 @@ func (p Predictions) PredictCount(example *Example) float64 { return float64(p[e
 // have no reading.
 func PredictSeries(shared Predictor, series *sensor.Series, firstIndex int, isGuarded bool) []float32 {
 	predictions := slices.Repeat([]float32{float32(math.NaN())}, len(series.Counts)+1)
-	predictCount, fittedCount := shared.PredictCount, -1
-	var history []Example
-	for _, example := range BuildInputs(series) {
-		if example.Index >= firstIndex {
-			// A guard that is fitted once a day is close to a stop's, which is fitted for each forecast.
-			exampleCount := len(history) - len(history)%sensor.HoursPerDay
-			if example.Index == len(series.Counts) {
-				exampleCount = len(history)
-			}
-			if isGuarded && exampleCount != fittedCount {
-				predictCount, fittedCount = NewGuard(shared, history[:exampleCount]).PredictCount, exampleCount
-			}
-			predictions[example.Index] = float32(predictCount(&example))
-		}
-		if !sensor.IsGap(example.Target) {
-			history = append(history, example)
+	inputs := BuildInputs(series)
+	start := sort.Search(len(inputs), func(index int) bool { return inputs[index].Index >= firstIndex })
+	history := slices.DeleteFunc(slices.Clone(inputs[:start]), func(example Example) bool { return sensor.IsGap(example.Target) })
+	history, inputs = history[max(0, len(history)/sensor.HoursPerDay*sensor.HoursPerDay-guardHistoryHours):], inputs[start:]
+	cached := make(cachedPredictor, len(predictions))
+	for _, examples := range [][]Example{history, inputs} {
+		for index := range examples {
+			cached[examples[index].Index] = shared.PredictCount(&examples[index])
 		}
 	}
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	predictHours := func(hours, fitted []Example) {
+		group.Go(func() error {
+			var predictor Predictor = cached
+			if isGuarded {
+				predictor = NewGuard(cached, fitted)
+			}
+			for index := range hours {
+				predictions[hours[index].Index] = float32(predictor.PredictCount(&hours[index]))
+			}
+			return nil
+		})
+	}
+	// A guard that is fitted once a day is close to a stop's, which is fitted for each forecast.
+	dayStart, fitted := 0, history[:len(history)-len(history)%sensor.HoursPerDay]
+	for index, example := range inputs {
+		if example.Index == len(series.Counts) {
+			predictHours(inputs[index:], history)
+			inputs = inputs[:index]
+		} else if !sensor.IsGap(example.Target) {
+			if history = append(history, example); len(history)%sensor.HoursPerDay == 0 {
+				predictHours(inputs[dayStart:index+1], fitted)
+				dayStart, fitted = index+1, history
+			}
+		}
+	}
+	predictHours(inputs[dayStart:], fitted)
+	_ = group.Wait() // No function returns an error.
 	return predictions
 }
+
+// cachedPredictor holds the unrounded results of a Predictor, each of which many guards need.
+type cachedPredictor []float64
+
+func (p cachedPredictor) PredictCount(example *Example) float64 { return p[example.Index] }
 
 // ForecastSeries returns the guarded counts of the hourCount hours after series, whose last hour
 // has a reading. Each prediction is an input of the later ones. shared may be nil, as for NewGuard.

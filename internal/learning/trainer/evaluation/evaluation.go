@@ -36,73 +36,98 @@ type Result struct {
 	OmittedPredictors []string `json:"omitted_predictors,omitempty"`
 }
 
-type scoredHour struct {
-	count float32
-	// predictions holds those of the models and of naivePredictors. A missing one is NaN.
-	predictions []float32
+type errorSums struct{ squaredLog, absolute, squared float64 }
+
+// hourGroup sums the hours for which the same predictors have a prediction.
+type hourGroup struct {
+	hourCount int
+	// sums holds those of the models and of naivePredictors.
+	sums []errorSums
 }
 
-// Comparison pools the hours of any number of stops.
+// Comparison pools the hours of any number of stops, in constant memory.
 type Comparison struct {
 	ModelNames []string
-	hours      []scoredHour
+	// groups is indexed by the bit mask of the predictors that have a prediction.
+	groups []hourGroup
 }
 
 // AddHour adds the hour at index of series, unless it is a gap. modelCounts holds the prediction of
 // each model, or NaN.
 func (c *Comparison) AddHour(series *sensor.Series, index int, modelCounts ...float32) {
-	hour := scoredHour{count: series.Counts[index], predictions: slices.Clone(modelCounts)}
+	if sensor.IsGap(series.Counts[index]) {
+		return
+	}
+	count, predictions, mask := float64(series.Counts[index]), slices.Clone(modelCounts), 0
 	for _, predictor := range naivePredictors {
 		prediction := float32(math.NaN())
 		if lagIndex := series.GetLagIndex(index, predictor.lag); lagIndex >= 0 {
 			prediction = series.Counts[lagIndex]
 		}
-		hour.predictions = append(hour.predictions, prediction)
+		predictions = append(predictions, prediction)
 	}
-	if !sensor.IsGap(hour.count) {
-		c.hours = append(c.hours, hour)
+	for predictorIndex, prediction := range predictions {
+		if !sensor.IsGap(prediction) {
+			mask |= 1 << predictorIndex
+		}
 	}
+	if c.groups == nil {
+		for range 1 << len(predictions) {
+			c.groups = append(c.groups, hourGroup{sums: make([]errorSums, len(predictions))})
+		}
+	}
+	c.groups[mask].hourCount++
+	for predictorIndex, prediction := range predictions {
+		sums, predicted := &c.groups[mask].sums[predictorIndex], float64(prediction)
+		logError := math.Log1p(predicted) - math.Log1p(count)
+		sums.addSums(errorSums{logError * logError, math.Abs(predicted - count), (predicted - count) * (predicted - count)})
+	}
+}
+
+func (s *errorSums) addSums(other errorSums) {
+	s.squaredLog, s.absolute, s.squared = s.squaredLog+other.squaredLog, s.absolute+other.absolute, s.squared+other.squared
+}
+
+// sumErrors returns the errors of one predictor on the hours for which all predictors of
+// requiredMask have a prediction.
+func (c *Comparison) sumErrors(predictorIndex, requiredMask int) (sums errorSums, hourCount int) {
+	for mask, group := range c.groups {
+		if mask&requiredMask == requiredMask {
+			sums.addSums(group.sums[predictorIndex])
+			hourCount += group.hourCount
+		}
+	}
+	return sums, hourCount
 }
 
 // ComputeResult scores the hours for which every predictor has a prediction.
 func (c *Comparison) ComputeResult() (*Result, error) {
-	names, hours, result := slices.Clone(c.ModelNames), c.hours, &Result{}
+	names, result, scoredMask := slices.Clone(c.ModelNames), &Result{}, 0
 	for _, predictor := range naivePredictors {
 		names = append(names, predictor.name)
 	}
-	var scoredIndexes []int
+	_, readingCount := c.sumErrors(0, 0)
 	for index, name := range names {
-		remaining := slices.DeleteFunc(slices.Clone(hours), func(hour scoredHour) bool { return sensor.IsGap(hour.predictions[index]) })
-		switch {
-		case len(remaining) > 0:
-			hours, scoredIndexes = remaining, append(scoredIndexes, index)
+		switch _, hourCount := c.sumErrors(index, scoredMask|1<<index); {
+		case hourCount > 0:
+			scoredMask |= 1 << index
+			result.HourCount, result.UnscoredHourCount = hourCount, readingCount-hourCount
 		case index < len(c.ModelNames):
-			return nil, fmt.Errorf("no hour can be scored: %d selected hours have a reading, and %s predicts none of them", len(c.hours), name)
+			return nil, fmt.Errorf("no hour can be scored: %d selected hours have a reading, and %s predicts none of them", readingCount, name)
 		default:
 			result.OmittedPredictors = append(result.OmittedPredictors, name)
 		}
 	}
-	for _, index := range scoredIndexes {
-		result.Metrics = append(result.Metrics, computeMetrics(names[index], index, hours))
+	for index, name := range names {
+		if scoredMask&(1<<index) != 0 {
+			sums, hourCount := c.sumErrors(index, scoredMask)
+			result.Metrics = append(result.Metrics, Metrics{
+				Predictor:            name,
+				Loss:                 sums.squaredLog / float64(hourCount),
+				MeanAbsoluteError:    sums.absolute / float64(hourCount),
+				RootMeanSquaredError: math.Sqrt(sums.squared / float64(hourCount)),
+			})
+		}
 	}
-	result.HourCount, result.UnscoredHourCount = len(hours), len(c.hours)-len(hours)
 	return result, nil
-}
-
-func computeMetrics(name string, predictorIndex int, hours []scoredHour) Metrics {
-	var squaredLogErrors, absoluteErrors, squaredErrors float64
-	for _, hour := range hours {
-		predicted, count := float64(hour.predictions[predictorIndex]), float64(hour.count)
-		logError := math.Log1p(predicted) - math.Log1p(count)
-		squaredLogErrors += logError * logError
-		absoluteErrors += math.Abs(predicted - count)
-		squaredErrors += (predicted - count) * (predicted - count)
-	}
-	hourCount := float64(len(hours))
-	return Metrics{
-		Predictor:            name,
-		Loss:                 squaredLogErrors / hourCount,
-		MeanAbsoluteError:    absoluteErrors / hourCount,
-		RootMeanSquaredError: math.Sqrt(squaredErrors / hourCount),
-	}
 }
