@@ -31,14 +31,37 @@ func (s *Sum) Hash() protocol.Hash { return protocol.HashBytes(s.Encode()) }
 func (s *Sum) Encode() []byte {
 	encoded := slices.Grow(sumFormat.newFile(prefixSize), s.estimateEncodedSize())
 	var buffer chunkTotals
-	var packed [maxChunkSize + packingSlack]byte
+	var packed packedChunk
 	for chunkIndex := range s.chunkCount {
-		totals := s.loadChunk(chunkIndex, &buffer)
-		bitWidth := computeBitWidth(totals)
-		packChunk(&packed, totals, bitWidth)
-		encoded = append(append(encoded, byte(bitWidth)), packed[:bitWidth*bytesPerBit]...)
+		encoded = appendChunk(encoded, s.loadChunk(chunkIndex, &buffer), &packed)
 	}
 	return encoded
+}
+
+// AddToEncoded returns the canonical encoding of s plus the sum with the canonical encoding data.
+// It modifies neither, and allocates only the result.
+func (s *Sum) AddToEncoded(data []byte) ([]byte, error) {
+	encoded := slices.Grow(sumFormat.newFile(prefixSize), max(len(data), s.estimateEncodedSize())+s.chunkCount*bytesPerBit)
+	var totals chunkTotals
+	var packed packedChunk
+	err := s.visitEncodedChunks(data, func(chunkIndex int, other *packedChunk, bitWidth uint) uint {
+		totals = *s.loadChunk(chunkIndex, &totals)
+		minBitWidth := addPackedChunk(&totals, other, bitWidth)
+		encoded = appendChunk(encoded, &totals, &packed)
+		return minBitWidth
+	})
+	if err != nil {
+		return nil, err
+	}
+	return encoded, nil
+}
+
+type packedChunk = [maxChunkSize + packingSlack]byte
+
+func appendChunk(encoded []byte, totals *chunkTotals, scratch *packedChunk) []byte {
+	bitWidth := computeBitWidth(totals)
+	packChunk(scratch, totals, bitWidth)
+	return append(append(encoded, byte(bitWidth)), scratch[:bitWidth*bytesPerBit]...)
 }
 
 // estimateEncodedSize samples the chunks and adds 3%. A store keeps up to 36 encodings, with their
@@ -61,21 +84,28 @@ func DecodeSum(schema *protocol.Schema, data []byte) (*Sum, error) {
 	return sum, nil
 }
 
-// MergeEncoded adds the sum with the canonical encoding data to s, without allocating. After
+// MergeEncoded adds the sum with the canonical encoding data to s, without decoding it first. After
 // an error, s holds a part of it and must be discarded.
 func (s *Sum) MergeEncoded(data []byte) error {
+	return s.visitEncodedChunks(data, func(chunkIndex int, packed *packedChunk, bitWidth uint) uint {
+		return addPackedChunk(s.getWritableTotals(chunkIndex), packed, bitWidth)
+	})
+}
+
+// visitEncodedChunks parses data, a sum with the schema of s. visit returns the smallest bit width of its chunk.
+func (s *Sum) visitEncodedChunks(data []byte, visit func(chunkIndex int, packed *packedChunk, bitWidth uint) uint) error {
 	if err := sumFormat.checkPrefix(data); err != nil {
 		return err
 	}
 	data = data[prefixSize:]
-	var packed [maxChunkSize + packingSlack]byte
+	var packed packedChunk
 	for chunkIndex := range s.chunkCount {
 		if len(data) == 0 || data[0] > maxBitWidth || len(data) <= int(data[0])*bytesPerBit {
 			return protocol.Errorf(protocol.CodeMalformed, "chunk %d of the sum is truncated or wider than %d bits", chunkIndex, maxBitWidth)
 		}
 		bitWidth := uint(data[0])
 		data = data[1+copy(packed[:bitWidth*bytesPerBit], data[1:]):]
-		if expected := addPackedChunk(s.getWritableTotals(chunkIndex), &packed, bitWidth); expected != bitWidth {
+		if expected := visit(chunkIndex, &packed, bitWidth); expected != bitWidth {
 			return protocol.Errorf(protocol.CodeMalformed, "chunk %d of the sum has bit width %d, expected %d", chunkIndex, bitWidth, expected)
 		}
 	}
@@ -96,7 +126,7 @@ func computeBitWidth(totals *chunkTotals) uint {
 }
 
 // packChunk stores a whole word for each element, which avoids a branch.
-func packChunk(packed *[maxChunkSize + packingSlack]byte, totals *chunkTotals, bitWidth uint) {
+func packChunk(packed *packedChunk, totals *chunkTotals, bitWidth uint) {
 	var word uint64
 	var bitOffset uint
 	for _, value := range totals {
@@ -109,7 +139,7 @@ func packChunk(packed *[maxChunkSize + packingSlack]byte, totals *chunkTotals, b
 }
 
 // addPackedChunk returns the smallest bit width of the packed elements.
-func addPackedChunk(totals *chunkTotals, packed *[maxChunkSize + packingSlack]byte, bitWidth uint) uint {
+func addPackedChunk(totals *chunkTotals, packed *packedChunk, bitWidth uint) uint {
 	mask := uint32(uint64(1)<<bitWidth - 1)
 	var codeBits uint32
 	var bitOffset uint

@@ -70,6 +70,10 @@ func checkSum(t *testing.T, sum *Sum, blobs [][]byte) {
 	if !bytes.Equal(sum.Encode(), expected) || sum.Hash() != protocol.HashBytes(expected) {
 		t.Fatalf("sum of %d blobs differs from the reference", len(blobs))
 	}
+	extended, err := sum.AddToEncoded(encodeReferenceSum(computeReferenceSum(blobs[:1])))
+	if err != nil || !bytes.Equal(extended, encodeReferenceSum(computeReferenceSum(slices.Concat(blobs, blobs[:1])))) {
+		t.Fatalf("sum of %d blobs and an encoded one has error %v, or differs from the reference", len(blobs), err)
+	}
 }
 
 func TestSumIsIndependentOfOrderAndGrouping(t *testing.T) {

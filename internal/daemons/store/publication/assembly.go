@@ -48,20 +48,14 @@ func (a *aggregation) assembleSum(ctx context.Context, set *holderSet) (*complet
 			return nil, err
 		}
 	}
-	counts, members := runningsums.NewUpdateCounts(set.updates), local.ListMembers()
+	counts := runningsums.NewUpdateCounts(set.updates)
+	members, encoded := local.GetEncoded()
 	if !counts.AddMembers(members) {
 		return nil, runningsums.ErrAhead
 	}
 	if len(counts.ListMissing()) == 0 {
-		var result *completeSum
-		err := local.ReadSum(len(members), func(sum *aggregate.Sum) error {
-			if result = newCompleteSum(sum); !a.isSpeculative() {
-				result.decoded = sum // It is immutable after the cutoff.
-			}
-			a.metrics.sums.WithLabelValues("running").Inc()
-			return nil
-		})
-		return result, err
+		a.metrics.sums.WithLabelValues("running").Inc()
+		return &completeSum{EncodedSum: newEncodedSum(encoded)}, nil
 	}
 
 	var parts []siblingSum
@@ -77,8 +71,8 @@ func (a *aggregation) assembleSum(ctx context.Context, set *holderSet) (*complet
 	defer a.temporarySums.Release(1)
 	combined := aggregate.NewSum(a.schema)
 	var errs []error
-	if local != nil {
-		errs = append(errs, local.ReadSum(len(members), combined.Merge))
+	if len(members) > 0 {
+		errs = append(errs, combined.MergeEncoded(encoded))
 	}
 	for _, part := range parts {
 		errs = append(errs, combined.MergeEncoded(part.encoded))

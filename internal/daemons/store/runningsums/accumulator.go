@@ -9,9 +9,10 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/ciderlane/fedledger/internal/daemons/blobfiles"
 	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
-	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/protocol"
@@ -38,9 +39,8 @@ type Accumulator struct {
 
 	mutex sync.Mutex
 	sums  map[protocol.DepotSet]*Sum
-	// forwardedCount is the number of updates, in commit order, that were skipped or passed to
-	// the workers, and pendingCount the number that the workers have not finished.
-	forwardedCount, pendingCount int
+	// processedCount is the number of updates, in commit order, that the finished passes cover.
+	processedCount int
 }
 
 // NewAccumulator returns an accumulator without sums.
@@ -50,31 +50,13 @@ func NewAccumulator(config Config) *Accumulator {
 
 // Run returns after the cutoff of the round, or when ctx ends.
 func (a *Accumulator) Run(ctx context.Context) {
-	var workers sync.WaitGroup
-	defer workers.Wait()
-	batches := make(chan []*protocol.AvailabilityCertificate)
-	defer close(batches)
-	for range min((runtime.GOMAXPROCS(0)+1)/2, maxAccumulationWorkers) {
-		workers.Go(func() {
-			var blob []byte
-			for batch := range batches {
-				if blob == nil {
-					blob = make([]byte, a.config.Schema.GetBlobSize())
-				}
-				for _, certificate := range batch {
-					a.addUpdate(certificate, blob)
-				}
-				a.recordProgress(0, -len(batch))
-			}
-		})
-	}
 	for processedCount := 0; ; {
 		view, changed := a.config.Mirror.Watch()
 		round := &view.Snapshot.State.Round
 		if round.Number != a.config.Round {
 			return
 		}
-		a.forwardCertificates(ctx, view.Updates[processedCount:], batches)
+		a.runPass(ctx, view.Updates[processedCount:], round.Phase == protocol.PhaseOpen && a.getTimeUntilDue() > 0)
 		if processedCount = len(view.Updates); round.Phase != protocol.PhaseOpen || notify.WaitForChannel(ctx, changed) != nil {
 			return
 		}
@@ -85,54 +67,49 @@ func (a *Accumulator) Run(ctx context.Context) {
 // waitForNextPass lets updates collect for half of the time until the sums are due. The additions then
 // do not compete with a burst of uploads, and those of one holder set find its sum in the cache.
 func (a *Accumulator) waitForNextPass(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, min(maxPassInterval, a.config.DueTime.Sub(a.config.Mirror.GetLedgerTime())/2))
+	ctx, cancel := context.WithTimeout(ctx, min(maxPassInterval, a.getTimeUntilDue()/2))
 	defer cancel()
 	// The timeout is the usual end of the wait.
 	_, _ = a.config.Mirror.WaitForSnapshot(ctx, func(snapshot *chain.Snapshot) bool { return snapshot.State.Round.IsClosed(a.config.Round) })
 }
 
-// forwardCertificates sends the certificates of the included updates that this depot holds, in batches
-// of one holder set.
-func (a *Accumulator) forwardCertificates(ctx context.Context, updates []chain.Update, batches chan<- []*protocol.AvailabilityCertificate) {
-	incompleteBatches := map[protocol.DepotSet][]*protocol.AvailabilityCertificate{}
-	for _, update := range updates {
-		holders := update.Certificate.Attestations.Signers
-		if ctx.Err() != nil {
-			break
-		} else if update.Exclusion != nil || !holders.Contains(a.config.DepotIndex) {
-			a.recordProgress(1, 0)
-			continue
-		}
-		a.recordProgress(1, 1)
-		if incompleteBatches[holders] = append(incompleteBatches[holders], update.Certificate); len(incompleteBatches[holders]) == maxBatchLength {
-			batches <- incompleteBatches[holders]
-			delete(incompleteBatches, holders)
-		}
-	}
-	for _, batch := range incompleteBatches {
-		batches <- batch
-	}
+func (a *Accumulator) getTimeUntilDue() time.Duration {
+	return a.config.DueTime.Sub(a.config.Mirror.GetLedgerTime())
 }
 
-func (a *Accumulator) recordProgress(forwardedDelta, pendingDelta int) {
+// runPass adds the included updates that this depot holds. If shouldEncode, each sum is encoded after
+// its additions, so only those in progress take the memory of a decoded sum.
+func (a *Accumulator) runPass(ctx context.Context, updates []chain.Update, shouldEncode bool) {
+	keysByHolders := map[protocol.DepotSet][]blobfiles.Key{}
+	for _, update := range updates {
+		if holders := update.Certificate.Attestations.Signers; update.Exclusion == nil && holders.Contains(a.config.DepotIndex) {
+			keysByHolders[holders] = append(keysByHolders[holders], blobfiles.NewEnvelopeKey(&update.Certificate.Envelope.Envelope))
+		}
+	}
+	var workers errgroup.Group
+	workers.SetLimit(min(runtime.GOMAXPROCS(0), maxAccumulationWorkers))
+	for holders, keys := range keysByHolders {
+		workers.Go(func() error {
+			running := a.getOrCreateSum(holders)
+			if a.addBlobs(ctx, running, keys); shouldEncode {
+				running.GetEncoded()
+			}
+			return nil
+		})
+	}
+	_ = workers.Wait() // A sum may lack any blob.
 	defer a.progress.Broadcast()
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.forwardedCount += forwardedDelta
-	a.pendingCount += pendingDelta
+	a.processedCount += len(updates)
 }
 
-func (a *Accumulator) addUpdate(certificate *protocol.AvailabilityCertificate, blob []byte) {
-	key := blobfiles.NewEnvelopeKey(&certificate.Envelope.Envelope)
-	if !a.config.Source.readLocalBlob(key, blob) {
-		return
-	}
-	running := a.getOrCreateSum(certificate.Attestations.Signers)
-	running.mutex.Lock()
-	defer running.mutex.Unlock()
-	if running.sum.AddBlobs(blob) == nil {
-		running.members = append(running.members, key.Unit)
-		a.config.OnAddedBlob()
+func (a *Accumulator) addBlobs(ctx context.Context, running *Sum, keys []blobfiles.Key) {
+	blob := make([]byte, a.config.Schema.GetBlobSize())
+	for _, key := range keys {
+		if ctx.Err() == nil && a.config.Source.readLocalBlob(key, blob) && running.addBlob(a.config.Schema, key.Unit, blob) == nil {
+			a.config.OnAddedBlob()
+		}
 	}
 }
 
@@ -140,19 +117,19 @@ func (a *Accumulator) getOrCreateSum(holders protocol.DepotSet) *Sum {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.sums[holders] == nil {
-		a.sums[holders] = &Sum{sum: aggregate.NewSum(a.config.Schema)}
+		a.sums[holders] = &Sum{}
 	}
 	return a.sums[holders]
 }
 
 // WaitForSum returns the running sum of holders after the first updateCount updates of the
-// round have been processed, or nil if it has no member.
+// round have been processed, or nil if none of them has those holders.
 func (a *Accumulator) WaitForSum(ctx context.Context, holders protocol.DepotSet, updateCount int) (running *Sum, err error) {
 	err = a.progress.WaitUntil(ctx, func() bool {
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
 		running = a.sums[holders]
-		return a.forwardedCount >= updateCount && a.pendingCount == 0
+		return a.processedCount >= updateCount
 	})
 	return running, err
 }

@@ -8,11 +8,8 @@ const maxPassInterval = 5 * time.Second
 
 // Limits on memory and concurrency.
 const (
-	// maxAccumulationWorkers limits the blobs that are added to running sums at once. They
-	// also take at most half of the cores.
-	maxAccumulationWorkers = 8
-	// maxBatchLength limits the blobs that one worker adds in a row.
-	maxBatchLength = 16
+	// maxAccumulationWorkers limits the running sums to which blobs are added at once.
+	maxAccumulationWorkers = 4
 	// maxBlobReadsPerSum limits the blobs that are read or fetched at once for one sum.
 	maxBlobReadsPerSum = 8
 	// maxMemberListSize limits the encoded units of a running sum.

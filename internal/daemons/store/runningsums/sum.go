@@ -12,41 +12,50 @@ import (
 // Sum is the sum of the local, verified blobs of one holder set. It may lack any
 // update of the set, so it is compared with the manifest before it is used.
 type Sum struct {
-	mutex   sync.Mutex
-	sum     *aggregate.Sum
+	mutex sync.Mutex
+	// The value is encoded plus recent, and either may be nil. encoded is immutable, takes less
+	// memory than a decoded sum, and is also what the store offers to its peers.
+	encoded []byte
+	recent  *aggregate.Sum
 	members []protocol.PublicKey
+}
+
+func (r *Sum) addBlob(schema *protocol.Schema, unit protocol.PublicKey, blob []byte) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.recent == nil {
+		r.recent = aggregate.NewSum(schema)
+	}
+	err := r.recent.AddBlobs(blob)
+	if err == nil {
+		r.members = append(r.members, unit)
+	}
+	return err
+}
+
+// GetEncoded returns the units whose updates are in the sum, and its canonical encoding if there are
+// any. r may be nil.
+func (r *Sum) GetEncoded() (members []protocol.PublicKey, encoded []byte) {
+	if r == nil {
+		return nil, nil
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.recent != nil && r.encoded == nil {
+		r.encoded = r.recent.Encode()
+	} else if r.recent != nil {
+		r.encoded, _ = r.recent.AddToEncoded(r.encoded) // It fails only for an encoding that is not canonical.
+	}
+	r.recent = nil
+	return r.members, r.encoded
 }
 
 var ErrAhead = errors.New("running sum holds an update that the manifest does not include")
 
-// ListMembers returns the units whose updates are in the sum. r may be nil.
-func (r *Sum) ListMembers() []protocol.PublicKey {
-	if r == nil {
-		return nil
-	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.members
-}
-
-// ReadSum passes the sum to read, unless it has grown beyond memberCount members.
-func (r *Sum) ReadSum(memberCount int, read func(*aggregate.Sum) error) error {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if len(r.members) != memberCount {
-		return ErrAhead
-	}
-	return read(r.sum)
-}
-
 // Encode returns one frame with the members, followed by the encoded sum if there are any. running may be nil.
 func Encode(running *Sum) []byte {
-	if running == nil {
-		return protocol.AppendFrame(nil, protocol.Encode([]protocol.PublicKey{}))
-	}
-	running.mutex.Lock()
-	defer running.mutex.Unlock()
-	return append(protocol.AppendFrame(nil, protocol.Encode(running.members)), running.sum.Encode()...)
+	members, encoded := running.GetEncoded()
+	return append(protocol.AppendFrame(nil, protocol.Encode(members)), encoded...)
 }
 
 // SplitEncoded returns the members and the encoded sum of a result of Encode.
