@@ -64,7 +64,7 @@ func (c *Client) StageModel(ctx context.Context, proposal *protocol.SignedPropos
 	return c.submitToAll(ctx, stagingTimeout, func() transport.Request { return newStagingRequest(proposal, modelFile) })
 }
 
-// submitToAll broadcasts a request, and believes an acceptance or a refusal of three depots.
+// submitToAll broadcasts a request, and trusts an acceptance or a refusal of three depots.
 func (c *Client) submitToAll(ctx context.Context, stallTimeout time.Duration, newRequest func() transport.Request) (acceptedCount int, err error) {
 	var all, accepted []source
 	refused := map[protocol.ErrorCode][]source{}

@@ -31,7 +31,7 @@ func TestCatchUpNeedsNoFurtherHeadAfterAnInvalidProof(t *testing.T) {
 	for name, test := range map[string]struct {
 		fault                mockstore.Fault
 		expectedRequestCount uint64
-		expectedAccused      protocol.DepotSet
+		expectedInvalid      protocol.DepotSet
 	}{
 		"three heads and the summaries": {nil, 4, 0},
 		"and two proofs":                {omitHeadExtension(mockstore.CorruptBody().RestrictTo("/v1/consistency/")), 6, 1},
@@ -44,7 +44,7 @@ func TestCatchUpNeedsNoFurtherHeadAfterAnInvalidProof(t *testing.T) {
 			network.Stores[0].SetFault(test.fault)
 			requireLatestHead(t, c, network)
 			testutil.RequireEqual(t, name+": request count", c.GetTraffic().Subtract(before).RequestCount, test.expectedRequestCount)
-			testutil.RequireEqual(t, name+": accused depots", events.listAccusedDepots(), test.expectedAccused)
+			testutil.RequireEqual(t, name+": invalid depots", events.listInvalidDepots(), test.expectedInvalid)
 		})
 	}
 }
@@ -55,7 +55,7 @@ func TestCatchUpBesideTwoHostileDepots(t *testing.T) {
 	const missedCount, summariesPrefix = 150, "/v1/summaries/"
 	tests := map[string]struct {
 		fault           mockstore.Fault
-		expectedAccused protocol.DepotSet
+		expectedInvalid protocol.DepotSet
 	}{
 		"silence":           {mockstore.NeverRespond(), 0},
 		"withheld proofs":   {omitHeadExtension(mockstore.NeverRespond().RestrictTo("/v1/consistency/")), 0},
@@ -83,12 +83,12 @@ func TestCatchUpBesideTwoHostileDepots(t *testing.T) {
 			c, before, startTime := clients[name], clients[name].GetTraffic(), time.Now()
 			setFaults(network.Stores[:2], test.fault)
 			testutil.RequireEqual(t, name+": summary count", requireLatestHead(t, c, network).SummaryCount, missedCount)
-			accused, traffic := logs[name].listAccusedDepots(), c.GetTraffic().Subtract(before)
+			invalid, traffic := logs[name].listInvalidDepots(), c.GetTraffic().Subtract(before)
 			if duration := time.Since(startTime); duration > 3*time.Second {
 				t.Errorf("%s: sync took %s of virtual time, expected at most 3s", name, duration)
 			}
-			if accused&^test.expectedAccused != 0 || traffic.SentBytes+traffic.ReceivedBytes > 80_000 {
-				t.Errorf("%s: accused depots are %07b and traffic is %+v, expected at most %07b and 80 KB", name, accused, traffic, test.expectedAccused)
+			if invalid&^test.expectedInvalid != 0 || traffic.SentBytes+traffic.ReceivedBytes > 80_000 {
+				t.Errorf("%s: invalid depots are %07b and traffic is %+v, expected at most %07b and 80 KB", name, invalid, traffic, test.expectedInvalid)
 			}
 		}
 	})
@@ -152,13 +152,13 @@ func TestOnlyReadersDownloadTheModelFromAllDepots(t *testing.T) {
 	network.Stores[1].SetFault(mockstore.NeverRespond())
 	testutil.RequireEqual(t, "equality of the content", bytes.Equal(testutil.RequireValue(reader.GetModel(newContext(t), file)), expected), true)
 	testutil.RequireEqual(t, "whole files requested by the reader", wholeCount.Load(), 0)
-	testutil.RequireEqual(t, "accused depots other than the corrupt one", events.listAccusedDepots()&^1, 0)
+	testutil.RequireEqual(t, "invalid depots other than the corrupt one", events.listInvalidDepots()&^1, 0)
 }
 
 func TestTwoDepotsCannotWithholdARound(t *testing.T) {
 	for name, test := range map[string]struct {
 		options         client.Options
-		expectedAccused protocol.DepotSet
+		expectedInvalid protocol.DepotSet
 	}{
 		"reader, which needs no failover": {client.Options{FailoverTimeout: time.Hour}, 0},
 		"unit":                            {client.Options{FailoverTimeout: 2 * time.Second, UnitKey: testchain.DeriveKey("unit", 0)}, 0b11},
@@ -173,7 +173,7 @@ func TestTwoDepotsCannotWithholdARound(t *testing.T) {
 				setFaults(network.Stores[:2], mockstore.NeverRespond())
 				network.FinishRounds(1)
 				testutil.RequireEqual(t, "round", testutil.RequireValue(c.WaitForRound(newContext(t), 1)).View.GetRound().Number, 2)
-				testutil.RequireEqual(t, "wrongly accused depots", events.listAccusedDepots()&^test.expectedAccused, 0)
+				testutil.RequireEqual(t, "honest depots reported as invalid", events.listInvalidDepots()&^test.expectedInvalid, 0)
 			})
 		})
 	}

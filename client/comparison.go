@@ -58,7 +58,7 @@ func (m *comparison) fetchHeads(ctx context.Context, idle []source, targetCount 
 	var asked []source
 	// Among equal heads, that of the preferred source comes first and serves the further requests.
 	preference := append(m.listHeadSources(), idle...)
-	hedgeDelay := c.getCautiousRaceConfig().HedgeDelay
+	hedgeDelay := c.getDelayedRaceConfig().HedgeDelay
 	hedgeTimer, spareCount := time.After(hedgeDelay), 0
 	for len(m.heads) < targetCount {
 		index := slices.IndexFunc(idle, func(next source) bool {

@@ -42,7 +42,7 @@ func TestModelDownloadPassesTwoHostileDepots(t *testing.T) {
 				content, err := c.GetModel(newContext(t), file)
 				testutil.RequireNoError(t, err)
 				testutil.RequireEqual(t, "hash", protocol.HashBytes(content), file.Hash)
-				testutil.RequireEqual(t, "accused honest depots", events.listAccusedDepots()&^0b11, 0)
+				testutil.RequireEqual(t, "honest depots reported as invalid", events.listInvalidDepots()&^0b11, 0)
 			})
 		})
 	}
@@ -71,7 +71,7 @@ func TestDownloadLeavesADepotThatStaysWithinTheBudget(t *testing.T) {
 		setFaults(network.Stores[:2], mockstore.SendSlowly().RestrictTo("/v1/models/"))
 		_, err := c.GetModel(t.Context(), c.GetView().GetTrainingFile())
 		testutil.RequireNoError(t, err)
-		testutil.RequireEqual(t, "accused depots", events.listAccusedDepots(), 0)
+		testutil.RequireEqual(t, "invalid depots", events.listInvalidDepots(), 0)
 	})
 }
 
@@ -113,7 +113,7 @@ func TestDownloadResumesAtAnotherDepot(t *testing.T) {
 	}
 }
 
-func TestExpiryIsBelievedOnlyFromVerifiedState(t *testing.T) {
+func TestExpiryIsAcceptedOnlyFromVerifiedState(t *testing.T) {
 	network := mockstore.Start(t, mockstore.Options{Retention: protocol.Retention{BlobRounds: 2, ModelRounds: 2}})
 	update, blob := newUpdate(network, network.UnitKeys[0], 1)
 	testutil.RequireNoError(t, network.CommitUpdate(update.Envelope, blob))

@@ -56,7 +56,7 @@ type download struct {
 // run downloads from sources. isExpired tells whether a state shows the content as expired; the
 // claim of a source is not enough.
 func (d *download) run(ctx context.Context, sources []source, isExpired func(*protocol.State) bool) error {
-	c, race := d.client, flow.NewRace(d.client.getCautiousRaceConfig())
+	c, race := d.client, flow.NewRace(d.client.getDelayedRaceConfig())
 	if d.hasher = sha256.New(); d.hasPriority {
 		config := c.getRaceConfig(c.downlinkRate.Load())
 		config.IsResumableDownload = true

@@ -28,7 +28,7 @@ func (c *Client) Fetch(ctx context.Context, path string, maxSize int64, verify f
 
 func (c *Client) fetchFrom(ctx context.Context, sources []source, path string, maxSize int64, verify func([]byte) error) ([]byte, error) {
 	var verified []byte
-	race, isSmall := flow.NewRace(c.getCautiousRaceConfig()), maxSize <= httpapi.MaxProofSize
+	race, isSmall := flow.NewRace(c.getDelayedRaceConfig()), maxSize <= httpapi.MaxProofSize
 	if isSmall {
 		race = flow.NewRace(c.getRaceConfig(0))
 	}
@@ -131,7 +131,7 @@ func (c *Client) demoteIfOvertaken(ctx context.Context, overtaken source) {
 }
 
 // RetryWhileUnavailable repeats operation, with a backoff, while it fails with ErrUnavailable. A
-// single read gives up at once if no source accepts a connection; this outlasts such an outage,
+// single read fails at once if no source accepts a connection; this outlasts such an outage,
 // also if up to two depots serve invalid data during it.
 // When ctx ends first, the error matches its cause and describes the last failure.
 func RetryWhileUnavailable(ctx context.Context, operation func() error) error {
@@ -151,7 +151,7 @@ func RetryWhileUnavailable(ctx context.Context, operation func() error) error {
 }
 
 // computeRetryDelay separates two requests to one source in an operation that has lasted duration.
-// Thousands of units that kept asking each depot every second would fill a thin link with handshakes.
+// Thousands of units that kept asking each depot every second would fill a slow link with handshakes.
 func computeRetryDelay(failureIndex int, duration time.Duration) time.Duration {
 	return computeBackoff(failureIndex, max(maxBackoff, duration/retryDelayDivisor))
 }

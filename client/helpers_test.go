@@ -108,8 +108,8 @@ func (l *eventLog) listEvents(kind client.EventKind) []client.Event {
 	return slices.DeleteFunc(slices.Clone(l.events), func(event client.Event) bool { return event.Kind != kind })
 }
 
-// listAccusedDepots returns the depots that were reported with a verification failure.
-func (l *eventLog) listAccusedDepots() (depots protocol.DepotSet) {
+// listInvalidDepots returns the depots that were reported with a verification failure.
+func (l *eventLog) listInvalidDepots() (depots protocol.DepotSet) {
 	for _, event := range l.listEvents(client.EventFailure) {
 		if errors.Is(event.Err, client.ErrVerification) {
 			depots = depots.Add(event.DepotIndex)

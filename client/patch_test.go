@@ -46,7 +46,7 @@ func TestUnusableBaseCostsOneFullDownload(t *testing.T) {
 	for name, unusable := range map[string][]byte{"missing": nil, "truncated": base[1:], "damaged": append([]byte{0}, base[1:]...)} {
 		testutil.RequireEqual(t, "full downloads with a "+name+" base", downloadWithBase(t, network, c, unusable)/len(base), 1)
 	}
-	testutil.RequireEqual(t, "accused depots", events.listAccusedDepots(), 0)
+	testutil.RequireEqual(t, "invalid depots", events.listInvalidDepots(), 0)
 }
 
 func TestHostilePatchIsAttributedAndCostsNoFullDownload(t *testing.T) {
@@ -66,7 +66,7 @@ func TestHostilePatchIsAttributedAndCostsNoFullDownload(t *testing.T) {
 			if size := downloadWithBase(t, network, c, base); size > len(base)/5 {
 				t.Errorf("download took %d bytes, expected under a fifth of %d", size, len(base))
 			}
-			testutil.RequireEqual(t, "accused depots", events.listAccusedDepots(), 0b11)
+			testutil.RequireEqual(t, "invalid depots", events.listInvalidDepots(), 0b11)
 		})
 	}
 }

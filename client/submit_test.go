@@ -92,7 +92,7 @@ func TestSubmitPassesTwoHostileDepots(t *testing.T) {
 			setFaults(network.Stores[:2], fault)
 			update, _ := newUpdate(network, network.UnitKeys[0], 1)
 			requireSaved(t, c, network.UnitKeys[0], update)
-			testutil.RequireEqual(t, "accused honest depots", events.listAccusedDepots()&^0b11, 0)
+			testutil.RequireEqual(t, "honest depots reported as invalid", events.listInvalidDepots()&^0b11, 0)
 		})
 	}
 }

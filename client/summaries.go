@@ -32,7 +32,7 @@ type summaryStream struct {
 func (c *Client) streamSummaries(ctx context.Context, sources []source, start, end uint64, lastHash protocol.Hash) (*[]protocol.Summary, error) {
 	stream := &summaryStream{summaries: make([]protocol.Summary, end-start), expectedHash: lastHash}
 	stream.missingCount.Store(int64(end - start))
-	hedgeDelay := c.getCautiousRaceConfig().HedgeDelay
+	hedgeDelay := c.getDelayedRaceConfig().HedgeDelay
 	race := flow.NewRace(flow.RaceConfig{HedgeDelay: hedgeDelay, TargetDuration: hedgeDelay})
 	return &stream.summaries, c.trySources(ctx, sources, "GET "+httpapi.FormatSummariesPath(start, end), race,
 		func(ctx context.Context, source source, limits *timeouts, turn *hedge.Turn) error {

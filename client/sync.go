@@ -149,7 +149,7 @@ func (c *Client) compareAddedSources(ctx context.Context, m *comparison) error {
 // listSourcesForHeads returns the sources for reading. It starts with those of heads that have the
 // summaries of the first and no penalty, because their connections are open. Late ones follow prompt ones.
 func (c *Client) listSourcesForHeads(heads []*candidate) []source {
-	sources, ranked, hedgeDelay := c.sources.listForRead(), slices.Clone(heads), c.getCautiousRaceConfig().HedgeDelay
+	sources, ranked, hedgeDelay := c.sources.listForRead(), slices.Clone(heads), c.getDelayedRaceConfig().HedgeDelay
 	slices.SortStableFunc(ranked, func(a, b *candidate) int { return int(a.requestDuration/hedgeDelay - b.requestDuration/hedgeDelay) })
 	for _, head := range slices.Backward(ranked) {
 		if head.head.Last.State.SummaryCount == heads[0].head.Last.State.SummaryCount {

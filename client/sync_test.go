@@ -53,8 +53,8 @@ func TestSyncFailsOnlyIfAllDepotsForge(t *testing.T) {
 			network.FinishRounds(4)
 			setFaults(network.Stores[:2], fault)
 			testutil.RequireEqual(t, "summary count", requireLatestHead(t, c, network).SummaryCount, 4)
-			if accused := events.listAccusedDepots(); accused == 0 || accused&^0b11 != 0 {
-				t.Fatalf("accused depots are %07b, expected only depots 0 and 1", accused)
+			if invalid := events.listInvalidDepots(); invalid == 0 || invalid&^0b11 != 0 {
+				t.Fatalf("invalid depots are %07b, expected only depots 0 and 1", invalid)
 			}
 
 			height := c.GetView().GetHeight()
@@ -69,7 +69,7 @@ func TestSyncFailsOnlyIfAllDepotsForge(t *testing.T) {
 	}
 }
 
-func TestSyncPassesTwoUnhelpfulDepots(t *testing.T) {
+func TestSyncPassesTwoFaultyDepots(t *testing.T) {
 	for name, fault := range map[string]mockstore.Fault{
 		"no response":     mockstore.NeverRespond(),
 		"slow response":   mockstore.SendSlowly(),

@@ -52,9 +52,9 @@ func (c *Client) getRaceConfig(knownRate int64) flow.RaceConfig {
 	return config
 }
 
-// getCautiousRaceConfig is getRaceConfig for a transfer that starts again at each source, or that
+// getDelayedRaceConfig is getRaceConfig for a transfer that starts again at each source, or that
 // honest stores slow down during a round.
-func (c *Client) getCautiousRaceConfig() flow.RaceConfig {
+func (c *Client) getDelayedRaceConfig() flow.RaceConfig {
 	timeout := c.getFailoverTimeout()
 	return flow.RaceConfig{HedgeDelay: timeout / 4, TargetDuration: timeout}
 }

@@ -104,8 +104,8 @@ func (u *segmentUpload) wouldWasteSegments(heldCount int) bool {
 // addProof ignores an invalid proof, which an honest store may have got from a hostile one.
 func (u *segmentUpload) addProof(proof *protocol.ProgressProof) {
 	segmentCount := int(min(proof.SegmentCount, uint32(u.sentCount)))
-	isNews := segmentCount > u.provenCount || !u.witnesses.ListDepots().Contains(int(proof.DepotIndex%protocol.DepotCount))
-	if !isNews || !proof.IsValid(u.client.network.ID, u.roster, u.envelope) {
+	isProgress := segmentCount > u.provenCount || !u.witnesses.ListDepots().Contains(int(proof.DepotIndex%protocol.DepotCount))
+	if !isProgress || !proof.IsValid(u.client.network.ID, u.roster, u.envelope) {
 		return
 	}
 	u.setWitness(int(proof.DepotIndex), max(u.witnesses[proof.DepotIndex], segmentCount))

@@ -11,7 +11,7 @@ import (
 )
 
 // ErrUnsupportedVersion means that the network runs a protocol version that needs a later release.
-// A client cannot verify such a head, so it believes three depots, or all mirrors if there are fewer.
+// A client cannot verify such a head, so it trusts three depots, or all mirrors if there are fewer.
 var ErrUnsupportedVersion = errors.New("unsupported protocol version")
 
 // checkVersionClaims fails if quorum sources among failures served the head of a newer version.

@@ -24,7 +24,7 @@ func serveNewerHead(version uint64) mockstore.Fault {
 	}).RestrictTo(httpapi.PathHead)
 }
 
-func TestNewerVersionIsBelievedFromThreeDepots(t *testing.T) {
+func TestNewerVersionIsAcceptedFromThreeDepots(t *testing.T) {
 	t.Parallel()
 	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
 		var events eventLog
@@ -46,7 +46,7 @@ func TestNewerVersionIsBelievedFromThreeDepots(t *testing.T) {
 		if _, err = c.WaitForRound(newContext(t), view.GetRound().Number); !errors.Is(err, client.ErrUnsupportedVersion) {
 			t.Fatalf("error of WaitForRound is %v, expected %v", err, client.ErrUnsupportedVersion)
 		}
-		testutil.RequireEqual(t, "accused depots", events.listAccusedDepots(), 0)
+		testutil.RequireEqual(t, "invalid depots", events.listInvalidDepots(), 0)
 	})
 }
 

@@ -116,7 +116,7 @@ func (c *Client) pollSources(ctx context.Context, afterRound uint64) (head *cand
 			return
 		}
 		// Cancelling a poll closes its connection, which the transfers need if they leave their depot.
-		time.AfterFunc(c.getCautiousRaceConfig().HedgeDelay, cancel)
+		time.AfterFunc(c.getDelayedRaceConfig().HedgeDelay, cancel)
 		c.replaceSparePolls(&stopPolls)
 	}()
 	idleSources := c.listSourcesForRound(afterRound + 1)

@@ -9,7 +9,7 @@ import (
 	"filippo.io/edwards25519"
 )
 
-// maxKeyTableCount leaves room for the store keys of successive rosters.
+// maxKeyTableCount allows for the store keys of successive rosters.
 const maxKeyTableCount = 4 * DepotCount
 
 var getBasePointTable = sync.OnceValue(func() *pointTable { return newPointTable(edwards25519.NewGeneratorPoint()) })

@@ -24,7 +24,7 @@ type Parameters struct {
 	// ReplayWindow is the number of earlier rounds whose blob hashes are excluded.
 	ReplayWindow uint32 `json:"replay_window"`
 	// WriteQuorum is the number of depots that attest an update. Below Quorum, a saved
-	// update does not survive two lying and two stopped holders.
+	// update does not survive two Byzantine and two stopped holders.
 	WriteQuorum uint8 `json:"write_quorum"`
 	// MinBlockInterval is the time for which a leader batches updates, from the oldest one.
 	MinBlockInterval Milliseconds `json:"min_block_interval_ms"`

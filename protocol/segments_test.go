@@ -50,7 +50,7 @@ func TestEachSegmentIsVerifiedAgainstThePlainHash(t *testing.T) {
 	}
 }
 
-// The length is part of the last block, so a source cannot lie about it either.
+// The length is part of the last block, so a source cannot forge it either.
 func FuzzFirstSegmentFrame(f *testing.F) {
 	content := bytes.Repeat([]byte{7}, SegmentSize+10)
 	expected := buildFrames(f, content)[0]

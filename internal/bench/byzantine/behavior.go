@@ -9,7 +9,7 @@
 //
 // RunUnits drives compromised units. Colluding depots share their keys and choose behaviors
 // by the same rules, so they need no channel. Every behavior counts its activations, which
-// lets a scenario prove that it took place. All types are safe for concurrent use.
+// lets a scenario prove that it occurred. All types are safe for concurrent use.
 package byzantine
 
 import (

@@ -56,9 +56,9 @@ func (v *validator) getTimeShift() time.Duration {
 	return shift
 }
 
-// isMisled reports whether recipient is one of the two honest validators that get the other
+// isEquivocationTarget reports whether recipient is one of the two honest validators that get the other
 // variant of each statement. The remaining three form a quorum with two colluders.
-func (v *validator) isMisled(recipient protocol.PublicKey) bool {
+func (v *validator) isEquivocationTarget(recipient protocol.PublicKey) bool {
 	honestDepots := slices.Collect((protocol.AllDepots &^ v.conditions.Load().Colluders).All())
 	return slices.ContainsFunc(honestDepots[:min(len(honestDepots), protocol.MaxFaultyDepots)], func(depotIndex int) bool {
 		return v.config.Network.Genesis.Depots[depotIndex].ValidatorKey == recipient
@@ -133,7 +133,7 @@ func (v *validator) sendProposal(recipient protocol.PublicKey, message *engine.M
 		v.record(behavior)
 		delay := proposalDelayFraction * float64(v.config.Config.Parameters.ViewTimeout.ToDuration())
 		time.AfterFunc(time.Duration(delay), func() { send(recipient, message) })
-	case behavior == Equivocate && v.isMisled(recipient):
+	case behavior == Equivocate && v.isEquivocationTarget(recipient):
 		v.record(behavior)
 		conflicting, vote := *proposal, proposal.Signed.Vote
 		conflicting.Block.Header = buildConflictingHeader(proposal.Block.Header)
@@ -156,7 +156,7 @@ func (v *validator) selectProposalBehavior(recipient protocol.PublicKey) Behavio
 	switch {
 	case count != v.firstFaultyCount:
 		return behavior
-	case v.isEnabled(Equivocate) && v.isMisled(recipient):
+	case v.isEnabled(Equivocate) && v.isEquivocationTarget(recipient):
 		return Equivocate
 	}
 	v.sendCount++
@@ -169,7 +169,7 @@ func (v *validator) sendStatement(recipient protocol.PublicKey, message *engine.
 	case behavior == WithholdVotes:
 		v.record(behavior)
 		return
-	case behavior != Equivocate || !v.isMisled(recipient):
+	case behavior != Equivocate || !v.isEquivocationTarget(recipient):
 	case message.Checkpoint != nil:
 		conflicting := protocol.Checkpoint{Size: height + 1, Root: protocol.HashValue(height)}
 		signature := v.getKey().Sign(conflicting.BuildMessage(v.config.Network.ID))

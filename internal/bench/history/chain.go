@@ -16,10 +16,10 @@ type chainBlock struct {
 	state   *state
 	// createdAfter is a time before which this block cannot have been committed.
 	createdAfter time.Time
-	// blobsOwedFrom and modelsOwedFrom are the first rounds that stores must serve after the block.
-	blobsOwedFrom, modelsOwedFrom uint64
-	// voidBlobsOwedFrom is a further limit for the blobs of void rounds.
-	voidBlobsOwedFrom uint64
+	// blobsRequiredFrom and modelsRequiredFrom are the first rounds that stores must serve after the block.
+	blobsRequiredFrom, modelsRequiredFrom uint64
+	// voidBlobsRequiredFrom is a further limit for the blobs of void rounds.
+	voidBlobsRequiredFrom uint64
 }
 
 // assembleChain merges the blocks of all stores, and reports whether they form a chain to check.

@@ -193,7 +193,7 @@ func TestEachRuleDetectsADefectiveRecord(t *testing.T) {
 	}
 }
 
-func TestFaultsExcuseDelays(t *testing.T) {
+func TestFaultsPermitDelays(t *testing.T) {
 	run := recordRun(t, buildLedger(), nil, time.Minute)
 	run.delayFinalProbe()
 	lastTime := run.getBlockTime(len(run.ledger.Blocks) - 1)
@@ -206,7 +206,7 @@ func TestFaultsExcuseDelays(t *testing.T) {
 
 // TestSignedLiesAreDetected covers ledgers whose signatures and hashes are all valid.
 func TestSignedLiesAreDetected(t *testing.T) {
-	for fragment, lie := range map[string]struct {
+	for fragment, forgery := range map[string]struct {
 		rule  Rule
 		round testhistory.Round
 	}{
@@ -215,8 +215,8 @@ func TestSignedLiesAreDetected(t *testing.T) {
 		"its blobs give":     {RuleModel, testhistory.Round{EditModel: func(hashes *protocol.ModelHashes) { hashes.Quantized = hashes.Model }}},
 	} {
 		ledger := testhistory.New(testchain.Options{})
-		ledger.AppendRound(lie.round)
-		requireViolation(t, recordRun(t, ledger, nil, time.Minute), lie.rule, fragment)
+		ledger.AppendRound(forgery.round)
+		requireViolation(t, recordRun(t, ledger, nil, time.Minute), forgery.rule, fragment)
 	}
 }
 

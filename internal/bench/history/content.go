@@ -33,7 +33,7 @@ func (c *checker) checkReplicas() {
 			if event.Hash != history.updates[event.Key].Signed.Envelope.Blob {
 				c.reportf(RuleContent, "%s served other bytes than the blob of round %d and unit %x", event.Client, event.Round, event.Key)
 			}
-		} else if !c.getBlockAfter(event).owesBlobs(history) || !event.IsRefusal && !event.IsFinal {
+		} else if !c.getBlockAfter(event).requiresBlobs(history) || !event.IsRefusal && !event.IsFinal {
 			continue
 		}
 		id := blobID{event.Round, event.Key}
@@ -65,7 +65,7 @@ func (c *checker) checkModelFiles() {
 		if event.Failure == "" && event.Hash != event.Key {
 			c.reportf(RuleContent, "%s served other bytes than the model file %x", event.Client, event.Key)
 		}
-		if event.Failure != "" && event.IsFinal && !isDecided[id] && event.Round >= c.getBlockAfter(event).modelsOwedFrom {
+		if event.Failure != "" && event.IsFinal && !isDecided[id] && event.Round >= c.getBlockAfter(event).modelsRequiredFrom {
 			c.reportf(RuleContent, "%s did not serve the retained model file %x of round %d: %s", event.Client, event.Key, event.Round, event.Failure)
 		}
 		isDecided[id] = true

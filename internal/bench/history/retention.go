@@ -32,23 +32,23 @@ func (c *checker) findReplayStart(number uint64, length uint32) uint64 {
 // checkRetention checks the expiry that the state of a block declares. It then derives the
 // rounds that stores owe, for which only aggregated rounds count in version 1 as well.
 func (c *checker) checkRetention(parent, current *chainBlock) {
-	check := func(name string, length, before, after, owedFrom uint64) uint64 {
+	check := func(name string, length, before, after, requiredFrom uint64) uint64 {
 		expected := before
 		if length > 0 {
 			isAggregated := func(finished *summary) bool { return finished.Outcome == outcomeAggregated }
 			expected = max(before, c.findWindowStart(length, func(finished *summary) bool { return finished.Version == 1 || isAggregated(finished) }))
-			owedFrom = max(owedFrom, min(after, c.findWindowStart(length, isAggregated)))
+			requiredFrom = max(requiredFrom, min(after, c.findWindowStart(length, isAggregated)))
 		}
 		if after != expected {
 			c.reportf(RuleRetention, "block %d retains %s from round %d, expected %d", current.Header.Height, name, after, expected)
 		}
-		return owedFrom
+		return requiredFrom
 	}
 	before, after := parent.state, current.state
-	current.blobsOwedFrom = check("blobs", after.Retention.BlobRounds, before.BlobsRetainedFrom, after.BlobsRetainedFrom, parent.blobsOwedFrom)
-	current.modelsOwedFrom = check("models", after.Retention.ModelRounds, before.ModelsRetainedFrom, after.ModelsRetainedFrom, parent.modelsOwedFrom)
+	current.blobsRequiredFrom = check("blobs", after.Retention.BlobRounds, before.BlobsRetainedFrom, after.BlobsRetainedFrom, parent.blobsRequiredFrom)
+	current.modelsRequiredFrom = check("models", after.Retention.ModelRounds, before.ModelsRetainedFrom, after.ModelsRetainedFrom, parent.modelsRequiredFrom)
 
-	expected, voidOwedFrom := getField[uint64](before.Extension, voidBlobsRetainedFromKey), parent.voidBlobsOwedFrom
+	expected, voidRequiredFrom := getField[uint64](before.Extension, voidBlobsRetainedFromKey), parent.voidBlobsRequiredFrom
 	if length := after.Retention.BlobRounds; length > 0 {
 		isVoid := func(finished *summary) bool {
 			return finished.Outcome != outcomeAggregated && finished.Reason != "skipped"
@@ -56,15 +56,15 @@ func (c *checker) checkRetention(parent, current *chainBlock) {
 		if start := c.findWindowStart(length, func(finished *summary) bool { return finished.Version > 1 && isVoid(finished) }); start > after.BlobsRetainedFrom {
 			expected = max(expected, start)
 		}
-		voidOwedFrom = max(voidOwedFrom, min(after.BlobsRetainedFrom, c.findWindowStart(length, isVoid)))
+		voidRequiredFrom = max(voidRequiredFrom, min(after.BlobsRetainedFrom, c.findWindowStart(length, isVoid)))
 	}
 	if actual := getField[uint64](after.Extension, voidBlobsRetainedFromKey); actual != expected {
 		c.reportf(RuleRetention, "block %d retains the blobs of void rounds from round %d, expected %d", current.Header.Height, actual, expected)
 	}
-	current.voidBlobsOwedFrom = max(voidOwedFrom, expected)
+	current.voidBlobsRequiredFrom = max(voidRequiredFrom, expected)
 }
 
-// owesBlobs reports whether stores must serve the blobs of history after b.
-func (b *chainBlock) owesBlobs(history *roundHistory) bool {
-	return history.Number >= b.blobsOwedFrom && (history.certifiedModel != nil || history.Number >= b.voidBlobsOwedFrom)
+// requiresBlobs reports whether stores must serve the blobs of history after b.
+func (b *chainBlock) requiresBlobs(history *roundHistory) bool {
+	return history.Number >= b.blobsRequiredFrom && (history.certifiedModel != nil || history.Number >= b.voidBlobsRequiredFrom)
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// FaultReport shows that the faults of a scenario took place.
+// FaultReport shows that the faults of a scenario occurred.
 type FaultReport struct {
 	Faults      []*FaultEvent                 `json:"faults,omitempty"`
 	Activations map[byzantine.Behavior]uint64 `json:"activations,omitempty"`

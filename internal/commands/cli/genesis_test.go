@@ -23,7 +23,7 @@ func requireOutput(t *testing.T, expectedExitCode int, expectedText, commandLine
 	return strings.TrimSpace(result.stdout)
 }
 
-func TestCeremonyYieldsGenesisOnlyWithAllSignatures(t *testing.T) {
+func TestSigningYieldsGenesisOnlyWithAllSignatures(t *testing.T) {
 	t.Chdir(t.TempDir())
 	create := "genesis create --name transit --units units.csv --round-period 20s --min-updates 1 --retain-blobs 288"
 	for index := range protocol.DepotCount {

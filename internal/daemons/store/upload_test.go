@@ -52,7 +52,7 @@ func TestInvalidUploadsAreRefusedBeforeTheBody(t *testing.T) {
 	}{
 		{"forged envelope", buildRequest(&forged), protocol.CodeInvalidSignature, 403},
 		{"bound to another depot", c.buildPatch(c.getNode(1), valid, 0, len(valid.blob)), protocol.CodeInvalidSignature, 403},
-		{"unknown unit", buildRequest(c.signUpdate(testchain.DeriveKey("stranger", 0), &round, 0)), protocol.CodeUnknownUnit, 403},
+		{"unknown unit", buildRequest(c.signUpdate(testchain.DeriveKey("unenrolled", 0), &round, 0)), protocol.CodeUnknownUnit, 403},
 		{"revoked unit", buildRequest(c.signUpdate(revokedKey, &round, 0)), protocol.CodeRevokedUnit, 403},
 		{"unsampled unit", buildRequest(c.signUpdate(unsampledKey, &round, 0)), protocol.CodeNotSampled, 403},
 		{"replayed envelope", buildRequest(oldUpdate), protocol.CodeRoundClosed, 409},

@@ -123,7 +123,7 @@ func (db *DB) renameDirectory(oldPath, newPath string) error {
 	return vfs.SyncDirectory(db.fs, db.fs.PathDir(newPath))
 }
 
-// adoptReplacement moves a replacement into place if the database is absent, also after a crash
+// adoptReplacement renames a replacement to the database path if the database is absent, also after a crash
 // between the two renames of Replace.
 func (db *DB) adoptReplacement() error {
 	_, directoryErr := db.fs.Stat(db.directory)

@@ -302,7 +302,7 @@ func loadValue[T any](db *DB, key []byte) (*T, error) {
 	return decodeStored[T](data)
 }
 
-// decodeStored drops the code of a decoding error, which would blame the reader's request.
+// decodeStored drops the code of a decoding error, which would attribute it to the reader's request.
 func decodeStored[T any](data []byte) (*T, error) {
 	value, err := protocol.Decode[T](data)
 	if err != nil {

@@ -26,7 +26,7 @@ type sources struct {
 	localCopies []*ledgerdb.DB
 
 	mutex sync.Mutex
-	// costs holds the time spent on each URL. The cheapest is asked first, so a slow or lying
+	// costs holds the time spent on each URL. The cheapest is asked first, so a slow or Byzantine
 	// source gets no more than an equal share of the time.
 	costs map[string]time.Duration
 }

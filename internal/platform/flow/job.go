@@ -48,7 +48,7 @@ const (
 // stream is the state of a job at one depot.
 type stream struct {
 	isRunning bool
-	// isHedged is set once another stream has started in its place. Both continue.
+	// isHedged is set once another stream has started as its hedge. Both continue.
 	isHedged  bool
 	startTime time.Time
 	// ackedCount segments are acknowledged, and sendTimes holds the times of those sent after them.
@@ -102,14 +102,14 @@ func (j *Job) RecordAck(now time.Time, depotIndex, segmentCount int) {
 	acked.sendTimes = acked.sendTimes[min(newCount, len(acked.sendTimes)):]
 }
 
-// IsStalled reports whether the running stream to a depot has owed an answer for too long.
+// IsStalled reports whether the running stream to a depot has had an answer pending for too long.
 func (j *Job) IsStalled(now time.Time, depotIndex int) bool {
 	running := &j.streams[depotIndex]
 	if len(running.sendTimes) > 0 {
 		return now.Sub(running.sendTimes[0]) > streamStallTimeout
 	}
-	isAnswerOwed := running.answerTime.IsZero() || !j.completionTime.IsZero() && running.ackedCount == j.receivedCount-1
-	return isAnswerOwed && min(now.Sub(running.startTime), now.Sub(running.answerTime), now.Sub(j.completionTime)) > streamStallTimeout
+	isAnswerPending := running.answerTime.IsZero() || !j.completionTime.IsZero() && running.ackedCount == j.receivedCount-1
+	return isAnswerPending && min(now.Sub(running.startTime), now.Sub(running.answerTime), now.Sub(j.completionTime)) > streamStallTimeout
 }
 
 func (j *Job) recordAckTimes(now time.Time, segmentCount int) {

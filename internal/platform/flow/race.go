@@ -73,7 +73,7 @@ type turn struct {
 	dueTime time.Time
 	minRate float64
 	maxLead time.Duration
-	// While no rate is known, no rival is asked before comparisonEndTime, so that the turn gives one.
+	// While no rate is known, no alternative is asked before comparisonEndTime, so that the turn gives one.
 	comparisonEndTime time.Time
 	// burstSize bytes have moved since burstTime.
 	burstSize int
@@ -89,7 +89,7 @@ func NewRace(config RaceConfig) *Race { return &Race{config: config, priorRate: 
 
 // GetAskTime returns when to ask a further source. The delay grows once an honest one must be
 // among those asked, and from then on only spreads the load. A resumed transfer skips the queues, so
-// earlier requests do not delay the first rival of a source that has made progress.
+// earlier requests do not delay the first alternative of a source that has made progress.
 func (r *Race) GetAskTime() (askTime time.Time) {
 	if r.waitingCount > 0 && (r.active == nil || r.active.hasRival || r.active.size == 0) {
 		askTime = r.askTime.Add(r.config.HedgeDelay << min(2*max(0, r.waitingCount-protocol.MaxFaultyDepots), maxAskDelayDoublings))
@@ -179,7 +179,7 @@ func (r *Race) RecordProgress(now time.Time, size int) (isSettled bool) {
 	return isSettled
 }
 
-// RecordCompletion records that the active source has all bytes and owes a result. Asking another
+// RecordCompletion records that the active source has all bytes and its result is pending. Asking another
 // for it costs no bytes, so the wait is short until two sources have been late.
 func (r *Race) RecordCompletion(now time.Time) {
 	r.recordRate(now)

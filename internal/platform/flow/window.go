@@ -22,8 +22,8 @@ func (w *Witnesses) CountProven(entryIndex int) int {
 // it began with firstIndex. What exceeds provenCount is lost if the store is hostile, so the store
 // earns that credit with proofs.
 func GetSendLimit(firstIndex, provenCount int) int {
-	earnedCount := max(0, provenCount-firstIndex)
-	return firstIndex + earnedCount + min(minUploadWindow+2*earnedCount, maxUploadWindow)
+	newlyProvenCount := max(0, provenCount-firstIndex)
+	return firstIndex + newlyProvenCount + min(minUploadWindow+2*newlyProvenCount, maxUploadWindow)
 }
 
 // ListDepots returns the depots that hold a segment.

@@ -158,7 +158,7 @@ func (r *runner[Source]) startAttempt(ctx context.Context, asked candidate[Sourc
 		isFailure := err != nil && turn.ctx.Err() == nil && !errors.Is(err, ErrNotNeeded)
 		if err == nil {
 			r.hasSucceeded = true
-			turn.cancelRivals() // A successor must not change the result.
+			turn.cancelOtherAttempts() // A successor must not change the result.
 		}
 		turn.end()
 		delete(r.turns, turn.group)
@@ -168,7 +168,7 @@ func (r *runner[Source]) startAttempt(ctx context.Context, asked candidate[Sourc
 			asked.failureCount++
 		}
 		if asked.retryTime = time.Now().Add(max(delay, minRetryDelay)); turn.isDeclined {
-			// Otherwise a source that is timely for one instant would send its rival behind all others.
+			// Otherwise a source that is timely for one instant would send its alternative behind all others.
 			r.idleSources = slices.Insert(r.idleSources, 0, asked)
 		} else if isRetryable {
 			r.idleSources = append(r.idleSources, asked)

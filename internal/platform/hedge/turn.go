@@ -78,12 +78,12 @@ func (t *Turn) RecordProgress(size int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.active == t && t.ctx.Err() == nil && t.race.RecordProgress(time.Now(), size) {
-		t.cancelRivals()
+		t.cancelOtherAttempts()
 	}
 }
 
-// cancelRivals requires the mutex.
-func (t *Turn) cancelRivals() {
+// cancelOtherAttempts requires the mutex.
+func (t *Turn) cancelOtherAttempts() {
 	for _, other := range t.turns {
 		if other.askIndex < t.askIndex {
 			other.cancel(ErrOvertaken)

@@ -65,7 +65,7 @@ func TestInvalidUploadsGetTypedErrorsAndAffectNoOtherUnit(t *testing.T) {
 	isUnsampled := func(key *protocol.PrivateKey) bool { return !round.IsSampled(key.GetPublicKey()) }
 	unsampledKey := n.unitKeys[slices.IndexFunc(n.unitKeys, isUnsampled)]
 	sampledKeys := slices.DeleteFunc(slices.Clone(n.unitKeys), isUnsampled)
-	victim := sampledKeys[0]
+	unitKey := sampledKeys[0]
 
 	for _, testCase := range []struct {
 		name     string
@@ -75,14 +75,14 @@ func TestInvalidUploadsGetTypedErrorsAndAffectNoOtherUnit(t *testing.T) {
 		{"unsampled", func(u *rawUpload) { *u = *n.newRawUpload(round, unsampledKey) }, protocol.CodeNotSampled},
 		{"not enrolled", func(u *rawUpload) { *u = *n.newRawUpload(round, protocol.GeneratePrivateKey()) }, protocol.CodeUnknownUnit},
 		{"forged", func(u *rawUpload) { u.signer = unsampledKey }, protocol.CodeInvalidSignature},
-		{"replayed from a closed round", func(u *rawUpload) { *u = *n.newRawUpload(closedRound, victim) }, protocol.CodeRoundClosed},
+		{"replayed from a closed round", func(u *rawUpload) { *u = *n.newRawUpload(closedRound, unitKey) }, protocol.CodeRoundClosed},
 		{"replayed from another depot", func(u *rawUpload) { u.storeKey = n.genesis.Genesis.Depots[1].StoreKey }, protocol.CodeInvalidSignature},
 		{"false history", func(u *rawUpload) { u.envelope.BaseModel[0] ^= 1 }, protocol.CodeUnknownBaseModel},
 		{"oversized", func(u *rawUpload) { u.body = append(u.body, 0) }, protocol.CodeTooLarge},
 		{"truncated", func(u *rawUpload) { u.body = u.body[:protocol.ChunkSize] }, protocol.CodeSizeMismatch},
 		{"corrupt", func(u *rawUpload) { u.body[len(u.body)-1] ^= 1 }, protocol.CodeHashMismatch},
 	} {
-		upload := n.newRawUpload(round, victim)
+		upload := n.newRawUpload(round, unitKey)
 		testCase.change(upload)
 		if err := n.sendUpload(upload); protocol.GetErrorCode(err) != testCase.expected {
 			t.Errorf("%s upload returned %v with code %q, expected %q", testCase.name, err, protocol.GetErrorCode(err), testCase.expected)

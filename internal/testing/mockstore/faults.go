@@ -37,7 +37,7 @@ func RefuseWith(code protocol.ErrorCode) Fault {
 	}
 }
 
-// NeverRespond holds every request until the client gives up.
+// NeverRespond holds every request until the client cancels it.
 func NeverRespond() Fault {
 	return func(_ http.ResponseWriter, request *http.Request, _ http.Handler) {
 		_, _ = io.Copy(io.Discard, request.Body) // The server detects a disconnect only after the body.

@@ -169,11 +169,11 @@ func (w *world) assignRole(n *node, duration time.Duration) {
 
 // crashRandomNodes crashes one node or, as in a power loss, all of them, and restarts them.
 func (w *world) crashRandomNodes() {
-	victims := w.nodes
+	targets := w.nodes
 	if w.drawChance(0.9) {
-		victims = []*node{drawElement(w, w.nodes...)}
+		targets = []*node{drawElement(w, w.nodes...)}
 	}
-	for _, n := range victims {
+	for _, n := range targets {
 		if n.role != roleStopped {
 			n.crashProcess()
 			w.scheduleEvent(w.drawDuration(drawElement(w, viewTimeout/10, 2*viewTimeout)), n.startProcess)

@@ -58,7 +58,7 @@ func (m *Mirror) followWithoutStoring(ctx context.Context, group []delivery) err
 	return m.loadChain()
 }
 
-// restart ends the connection without blame, so that the next one begins at the stored height.
+// restart ends the connection without recording a failure, so that the next one begins at the stored height.
 func (s *source) restart() {
 	s.isRejected = true
 	s.disconnect(errSourceAhead)

@@ -20,7 +20,7 @@ const (
 	// of a store that is down. A failed request triggers a probe at once.
 	liveProbeInterval = time.Second
 	downProbeInterval = 200 * time.Millisecond
-	// probeTimeout leaves room for two retransmissions on a saturated link.
+	// probeTimeout allows for two retransmissions on a saturated link.
 	probeTimeout = 3 * time.Second
 )
 

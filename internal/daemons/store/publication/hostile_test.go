@@ -105,7 +105,7 @@ func TestHostileDepotsCannotChangeOrStopTheModel(t *testing.T) {
 			for _, node := range cluster.ListNodes(^hostileDepots) {
 				for depotIndex := range (protocol.AllDepots &^ hostileDepots).All() {
 					if count := node.GetMetric("fedledger_publication_misbehavior_total", strconv.Itoa(depotIndex)); count != 0 {
-						t.Errorf("depot %d accused honest depot %d %v times", node.DepotIndex, depotIndex, count)
+						t.Errorf("depot %d reported honest depot %d %v times", node.DepotIndex, depotIndex, count)
 					}
 				}
 			}

@@ -192,7 +192,7 @@ func (r *Repairer) planRepair(layout *placement, content *roundContent) (*repair
 	return plan, nil
 }
 
-// executePlan returns the first error. It gives up after maxFailuresPerCheck failures.
+// executePlan returns the first error. It stops after maxFailuresPerCheck failures.
 func (r *Repairer) executePlan(ctx context.Context, layout *placement, content *roundContent, plan *repairPlan) error {
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentFetches)

@@ -15,7 +15,7 @@ import (
 )
 
 // probeStores downloads one random blob from every other store per interval. An inventory
-// would be cheaper, but a store that discarded a blob can lie about it. A failed blob is
+// would be cheaper, but a store that discarded a blob can still report it. A failed blob is
 // requested again until the store returns it, which an honest store does after repairing it.
 // Each store judges alone, so no depot can accuse another.
 func (r *Repairer) probeStores(ctx context.Context) {
@@ -45,7 +45,7 @@ func findSuspect(suspects []suspect, store peers.Peer) int {
 
 // transferSuspects returns a copy of suspects in which the record of a store that the roster no
 // longer lists has passed to its successors in the depot, so that a new name does not reset the
-// downtime. The successor is the store that now owes the withheld blob, or else every store,
+// downtime. The successor is the store that must now hold the withheld blob, or else every store,
 // until its next probe succeeds.
 func (p *placement) transferSuspects(suspects []suspect) []suspect {
 	if len(suspects) == 0 {

@@ -234,7 +234,7 @@ func TestReplicasOfLostHoldersAreRebuilt(t *testing.T) {
 		})
 	}
 	cluster.Nodes[0].Start()
-	testutil.WaitUntil(t, "only the lying store counts as lost", func() bool {
+	testutil.WaitUntil(t, "only the Byzantine store counts as lost", func() bool {
 		return cluster.Nodes[2].GetMetric("fedledger_repair_lost_stores", "") == 1
 	})
 }

@@ -45,8 +45,8 @@ func (s *stream) RecordProgress(progress *httpapi.UploadProgress) error {
 			return
 		}
 		s.state.RecordAck(now, depotIndex, heldCount)
-		isNews := int64(heldCount) > s.heldCount.Load() // A hostile holder must not fill the link of the unit.
-		if isNews && len(progress.Proofs) == 1 && int(progress.Proofs[0].DepotIndex) == depotIndex {
+		isProgress := int64(heldCount) > s.heldCount.Load() // A hostile holder must not fill the link of the unit.
+		if isProgress && len(progress.Proofs) == 1 && int(progress.Proofs[0].DepotIndex) == depotIndex {
 			s.newProofs = slices.DeleteFunc(s.newProofs, func(older protocol.ProgressProof) bool { return int(older.DepotIndex) == depotIndex })
 			s.newProofs = append(s.newProofs, progress.Proofs[0])
 			s.proofAdded.Broadcast()

@@ -90,11 +90,11 @@ func (e *testEngine) requireMode(expected Mode) {
 
 func TestStartNeedsFourFreshResponsesAndTheirBlocks(t *testing.T) {
 	e := newTestEngine(t, SigningRecord{IsComplete: true})
-	replayed, lying := e.buildResponse(), e.buildResponse()
-	replayed.Nonce, lying.Commit.Vote.Height = Nonce{2}, math.MaxUint64
-	lying.Votes = []consensus.SignedVote{e.signTimeoutVote(5, 4)}
+	replayed, forged := e.buildResponse(), e.buildResponse()
+	replayed.Nonce, forged.Commit.Vote.Height = Nonce{2}, math.MaxUint64
+	forged.Votes = []consensus.SignedVote{e.signTimeoutVote(5, 4)}
 	e.deliverResponses(replayed, 0, 1, 2, 3)
-	e.deliverResponses(lying, 5)
+	e.deliverResponses(forged, 5)
 	e.deliverResponses(e.buildResponse(), 0, 1, 2)
 	e.deliverBlocks()
 	e.requireMode(ModeStarting)

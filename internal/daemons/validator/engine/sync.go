@@ -15,7 +15,7 @@ type syncState struct {
 }
 
 // requestBlocks asks a peer that claims a greater height. Claims are not verified, so it
-// picks the peer for which it has waited the least: lying or slow peers get no more than
+// picks the peer for which it has waited the least: Byzantine or slow peers get no more than
 // an equal share of the time.
 func (e *Engine) requestBlocks() {
 	if e.sync.source != nil && !e.hasElapsed(e.sync.requestTime+e.getRetryInterval()) {

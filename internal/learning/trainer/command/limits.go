@@ -11,7 +11,7 @@ const (
 	outputTimeout = time.Second
 )
 
-// getMaxTrainedModelSize leaves room for F64 tensors and for metadata.
+// getMaxTrainedModelSize allows for F64 tensors and for metadata.
 func getMaxTrainedModelSize(baseSize int) int64 { return 2*int64(baseSize) + 4<<20 }
 
 func getMaxResultSize(task string) int64 {
