@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"os"
 	"path/filepath"
@@ -67,7 +68,6 @@ func TestAuditCommandExitCodes(t *testing.T) {
 	f.runReader(t, exitSuccess, "found 0 suspects", "audit", "--first-round", "2", "--suspects")
 	f.runReader(t, exitSuccess, "repeat this sample with --seed 9", "audit", "--sample", "2", "--seed", "9", "--since", "2027-01-15", "--until", "2027-01-15")
 	f.runReader(t, exitSuccess, "3 rounds", "audit", "--follow", "--first-round", "2", "--last-round", "4")
-	f.runReader(t, exitSuccess, "warning: "+changedURL, "audit", "--store", changedURL, "--store", f.url)
 	f.runReader(t, exitFailure, "error: round 3, height ", "audit", "--store", changedURL)
 	f.runReader(t, exitUnavailable, "round 5 has not finished", "audit", "--round", "5")
 	f.runReader(t, exitUnavailable, "no finished round matches", "audit", "--until", "2027-01-14")
@@ -81,6 +81,26 @@ func TestAuditCommandExitCodes(t *testing.T) {
 	}
 	f.genesisPath = filepath.Join(t.TempDir(), "missing.json")
 	f.runReader(t, exitUsage, "missing.json", "audit")
+}
+
+func TestAuditCommandWarnsAboutACorruptStore(t *testing.T) {
+	f := newReaderFixture(t)
+	// The honest store waits for the corrupt response, because it could overtake it on a busy machine.
+	untilCorruption, recordCorruption := context.WithCancel(t.Context())
+	defer recordCorruption()
+	changedURL := f.StartServer(t, func(path string, body []byte) []byte {
+		if strings.HasPrefix(path, "/v1/blobs/3/") {
+			recordCorruption()
+		}
+		return testhistory.FlipByte("/v1/blobs/3/", 7)(path, body)
+	})
+	honestURL := f.StartServer(t, func(path string, body []byte) []byte {
+		if strings.HasPrefix(path, "/v1/blobs/3/") {
+			<-untilCorruption.Done()
+		}
+		return body
+	})
+	f.runReader(t, exitSuccess, "warning: "+changedURL, "audit", "--store", changedURL, "--store", honestURL)
 }
 
 func TestAuditCommandPrintsJSON(t *testing.T) {

@@ -62,9 +62,20 @@ type testUnit struct {
 
 func newTestUnit(t *testing.T, options mockstore.Options) *testUnit {
 	t.Parallel()
-	u := &testUnit{T: t, network: mockstore.Start(t, options), fs: vfs.NewCrashableMem()}
+	return attachUnit(t, mockstore.Start(t, options))
+}
+
+// runInVirtualTime is for a test that counts requests or bytes, which a failover would change.
+func runInVirtualTime(t *testing.T, options mockstore.Options, test func(*testing.T, *testUnit)) {
+	t.Parallel()
+	mockstore.RunInVirtualTime(t, options, func(t *testing.T, network *mockstore.Network) { test(t, attachUnit(t, network)) })
+}
+
+func attachUnit(t *testing.T, network *mockstore.Network) *testUnit {
+	u := &testUnit{T: t, network: network, fs: vfs.NewCrashableMem()}
 	u.config = Config{
-		Network: u.network.Network, Directory: "/unit", Key: u.network.UnitKeys[0], Trainer: &u.trainer,
+		DialContext: network.DialContext,
+		Network:     u.network.Network, Directory: "/unit", Key: testchain.DeriveKey("unit", 0), Trainer: &u.trainer,
 		Logger: slog.New(slog.NewTextHandler(u, &slog.HandlerOptions{Level: slog.LevelDebug})),
 	}
 	return u
@@ -265,21 +276,22 @@ func TestUnitThatIsNotEnrolledTrainsOnce(t *testing.T) {
 }
 
 func TestMonthlyLimitSurvivesPowerLossAndResetsByBlockTime(t *testing.T) {
-	u := newTestUnit(t, mockstore.Options{Model: mockstore.NewModel(100_000)})
-	u.config.MonthlyByteLimit = 400_000
-	u.startDaemon()
-	u.waitForLog(`"update saved" round=1`)
-	u.cutPower()
-	u.network.FinishRounds(1)
-	u.startDaemon()
-	u.waitForLog(`round=2 outcome=skipped cause="monthly byte limit`)
-	if usedBytes := u.readStatus().Usage.Bytes; usedBytes < 200_000 || usedBytes > u.config.MonthlyByteLimit {
-		t.Fatalf("usage is %d bytes, expected one round within the limit", usedBytes)
-	}
-	u.network.Modify(func(ledger *testchain.Ledger) {
-		ledger.Append(testchain.StartTime.Add(protocol.NewMilliseconds(32*24*time.Hour + time.Minute)))
+	runInVirtualTime(t, mockstore.Options{Model: mockstore.NewModel(100_000)}, func(t *testing.T, u *testUnit) {
+		u.config.MonthlyByteLimit = 400_000
+		u.startDaemon()
+		u.waitForLog(`"update saved" round=1`)
+		u.cutPower()
+		u.network.FinishRounds(1)
+		u.startDaemon()
+		u.waitForLog(`round=2 outcome=skipped cause="monthly byte limit`)
+		if usedBytes := u.readStatus().Usage.Bytes; usedBytes < 200_000 || usedBytes > u.config.MonthlyByteLimit {
+			t.Fatalf("usage is %d bytes, expected one round within the limit", usedBytes)
+		}
+		u.network.Modify(func(ledger *testchain.Ledger) {
+			ledger.Append(testchain.StartTime.Add(protocol.NewMilliseconds(32*24*time.Hour + time.Minute)))
+		})
+		u.waitUntil("an update in the next month", func() bool { return strings.Count(u.getLog(), `msg="update saved"`) == 2 })
 	})
-	u.waitUntil("an update in the next month", func() bool { return strings.Count(u.getLog(), `msg="update saved"`) == 2 })
 }
 
 func TestHostileDepotsCannotExceedTheMonthlyLimitByMoreThanOneFile(t *testing.T) {
@@ -292,14 +304,15 @@ func TestHostileDepotsCannotExceedTheMonthlyLimitByMoreThanOneSegment(t *testing
 }
 
 func requireLimitedUsage(t *testing.T, options mockstore.Options, byteLimit, maxExcessBytes uint64) {
-	u := newTestUnit(t, options)
-	u.config.MonthlyByteLimit = byteLimit
-	u.setFaults(mockstore.CorruptBody().RestrictTo("/v1/models/"))
-	u.startDaemon()
-	u.waitForLog("monthly byte limit reached")
-	if usedBytes := u.readStatus().Usage.Bytes; usedBytes > byteLimit+maxExcessBytes {
-		t.Fatalf("usage is %d bytes, expected at most %d more than the limit of %d", usedBytes, maxExcessBytes, byteLimit)
-	}
+	runInVirtualTime(t, options, func(t *testing.T, u *testUnit) {
+		u.config.MonthlyByteLimit = byteLimit
+		u.setFaults(mockstore.CorruptBody().RestrictTo("/v1/models/"))
+		u.startDaemon()
+		u.waitForLog("monthly byte limit reached")
+		if usedBytes := u.readStatus().Usage.Bytes; usedBytes > byteLimit+maxExcessBytes {
+			t.Fatalf("usage is %d bytes, expected at most %d more than the limit of %d", usedBytes, maxExcessBytes, byteLimit)
+		}
+	})
 }
 
 func TestModelFollowsRefreshIntervalOrPin(t *testing.T) {

@@ -15,25 +15,27 @@ import (
 
 func TestOnlyALostCopyCostsAFullDownload(t *testing.T) {
 	const path = "/unit/" + lastCopyFileName
-	u, _ := newScoringUnit(t, -10)
-	var fullDownloadCount atomic.Int32
-	u.setFaults(mockstore.Fault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
-		if base, _ := protocol.ParseHash(request.URL.Query().Get(httpapi.QueryBase)); u.network.GetContent(base) == nil {
-			fullDownloadCount.Add(1)
-		}
-		honest.ServeHTTP(writer, request)
-	}).RestrictTo("/v1/models/"))
-	u.startDaemon()
-	u.runUntil(3)
-	testutil.RequireEqual(t, "full downloads", fullDownloadCount.Load(), 1)
-	damaged := testutil.RequireValue(vfs.ReadFile(u.fs, path))
-	damaged[100]++
-	testutil.RequireNoError(t, vfs.WriteFileAtomic(u.fs, path, damaged))
-	u.requireRelease(u.runUntil(6), 4, protocol.VerdictNoWorse)
-	testutil.RequireEqual(t, "full downloads after damage", fullDownloadCount.Load(), 2)
-	testutil.RequireNoError(t, u.fs.Remove(path))
-	u.requireRelease(u.runUntil(10), 8, protocol.VerdictNoWorse)
-	testutil.RequireEqual(t, "full downloads after deletion", fullDownloadCount.Load(), 3)
+	runInVirtualTime(t, onlyUnitOptions, func(t *testing.T, u *testUnit) {
+		u.installScoringTrainer(-10)
+		var fullDownloadCount atomic.Int32
+		u.setFaults(mockstore.Fault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+			if base, _ := protocol.ParseHash(request.URL.Query().Get(httpapi.QueryBase)); u.network.GetContent(base) == nil {
+				fullDownloadCount.Add(1)
+			}
+			honest.ServeHTTP(writer, request)
+		}).RestrictTo("/v1/models/"))
+		u.startDaemon()
+		u.runUntil(3)
+		testutil.RequireEqual(t, "full downloads", fullDownloadCount.Load(), 1)
+		damaged := testutil.RequireValue(vfs.ReadFile(u.fs, path))
+		damaged[100]++
+		testutil.RequireNoError(t, vfs.WriteFileAtomic(u.fs, path, damaged))
+		u.requireRelease(u.runUntil(6), 4, protocol.VerdictNoWorse)
+		testutil.RequireEqual(t, "full downloads after damage", fullDownloadCount.Load(), 2)
+		testutil.RequireNoError(t, u.fs.Remove(path))
+		u.requireRelease(u.runUntil(10), 8, protocol.VerdictNoWorse)
+		testutil.RequireEqual(t, "full downloads after deletion", fullDownloadCount.Load(), 3)
+	})
 }
 
 func TestUploadEstimateFollowsTheSizes(t *testing.T) {

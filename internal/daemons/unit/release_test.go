@@ -39,18 +39,21 @@ func (s *scoringTrainer) Evaluate(_ context.Context, request *trainer.Request) (
 
 // newOnlyUnit returns the one unit of a network that nominates after rounds 4, 8, and so on, and
 // decides two rounds later.
-func newOnlyUnit(t *testing.T) *testUnit {
-	key := testchain.DeriveKey("unit", 0)
-	u := newTestUnit(t, mockstore.Options{ReleaseInterval: 4, Units: []protocol.Unit{{Key: key.GetPublicKey(), Name: "stop"}}})
-	u.config.Key = key
-	return u
-}
+// onlyUnitOptions enrolls only the unit of the test.
+var onlyUnitOptions = mockstore.Options{ReleaseInterval: 4, Units: []protocol.Unit{{Key: testchain.DeriveKey("unit", 0).GetPublicKey(), Name: "stop"}}}
+
+func newOnlyUnit(t *testing.T) *testUnit { return newTestUnit(t, onlyUnitOptions) }
 
 func newScoringUnit(t *testing.T, slope int32) (*testUnit, *scoringTrainer) {
-	u, scoring := newOnlyUnit(t), &scoringTrainer{}
+	u := newOnlyUnit(t)
+	return u, u.installScoringTrainer(slope)
+}
+
+func (u *testUnit) installScoringTrainer(slope int32) *scoringTrainer {
+	scoring := &scoringTrainer{}
 	scoring.slope.Store(slope)
 	u.config.Trainer = scoring
-	return u, scoring
+	return scoring
 }
 
 // runUntil finishes the rounds up to lastRound, and returns once the unit is done with the next.
@@ -75,25 +78,27 @@ func (u *testUnit) requireRelease(state protocol.Release, round uint64, verdict 
 }
 
 func TestUnitInstallsOnlyReleasedModel(t *testing.T) {
-	u, scoring := newScoringUnit(t, -10)
-	var downloadCount atomic.Int32
-	u.setFaults(mockstore.Fault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
-		downloadCount.Add(1)
-		honest.ServeHTTP(writer, request)
-	}).RestrictTo("/v1/models/"))
-	u.startDaemon()
-	u.requireRelease(u.runUntil(5), 0, "")
-	u.requireRelease(u.runUntil(6), 4, protocol.VerdictNoWorse)
-	scoring.slope.Store(1000)
-	u.requireRelease(u.runUntil(10), 4, protocol.VerdictClearlyWorse)
-	scoring.slope.Store(0)
-	u.requireRelease(u.runUntil(14), 4, protocol.VerdictTooFewScores)
-	if count := downloadCount.Load(); count != 15 {
-		t.Errorf("unit downloaded %d models, expected 15 base models, which include the initial model and 3 candidates", count)
-	}
-	if names := testutil.RequireValue(u.fs.List("/unit/" + copyDirectoryName)); len(names) != 1 {
-		t.Errorf("unit keeps the copies %q, expected only the released one", names)
-	}
+	runInVirtualTime(t, onlyUnitOptions, func(t *testing.T, u *testUnit) {
+		scoring := u.installScoringTrainer(-10)
+		var downloadCount atomic.Int32
+		u.setFaults(mockstore.Fault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+			downloadCount.Add(1)
+			honest.ServeHTTP(writer, request)
+		}).RestrictTo("/v1/models/"))
+		u.startDaemon()
+		u.requireRelease(u.runUntil(5), 0, "")
+		u.requireRelease(u.runUntil(6), 4, protocol.VerdictNoWorse)
+		scoring.slope.Store(1000)
+		u.requireRelease(u.runUntil(10), 4, protocol.VerdictClearlyWorse)
+		scoring.slope.Store(0)
+		u.requireRelease(u.runUntil(14), 4, protocol.VerdictTooFewScores)
+		if count := downloadCount.Load(); count != 15 {
+			t.Errorf("unit downloaded %d models, expected 15 base models, which include the initial model and 3 candidates", count)
+		}
+		if names := testutil.RequireValue(u.fs.List("/unit/" + copyDirectoryName)); len(names) != 1 {
+			t.Errorf("unit keeps the copies %q, expected only the released one", names)
+		}
+	})
 }
 
 func TestUnitWithoutEvaluationFollowsUngatedRelease(t *testing.T) {
