@@ -27,7 +27,7 @@ type Options struct {
 
 // ParseOptions returns the default options, overridden by config, which may be empty.
 func ParseOptions(config string) (Options, error) {
-	options := Options{LearningRate: 0.001, StepCount: 192, HistoryHours: 8 * sensor.HoursPerWeek, WeightDecay: 0.015}
+	options := Options{LearningRate: 0.001, StepCount: 192, HistoryHours: 8 * sensor.HoursPerWeek, WeightDecay: 0.008}
 	if strings.TrimSpace(config) == "" {
 		return options, nil
 	}
