@@ -2,7 +2,7 @@
 
 **Problem.** The first attacks were written together with the defenses. These were written afterwards, by another
 author, from the defenses' code. Tuning used seed 101, 20% attackers, and 600 synthetic stops with 60 sampled /
-Montevideo with 68. Losses are relative to 0.146 / 0.083. [learning.md](../docs/learning.md#tuned-attacks) has seeds 1 to 3.
+Montevideo with 68. Losses are relative to 0.146 / 0.083. [learning.md](../docs/learning.md#attacks) has the current figures.
 
 ## Strategies
 
@@ -29,7 +29,7 @@ Training and scores see only noisy readings, and forecasts only exact ones. Grad
 four constructed neurons do (`equality`). The coordinate limit delays them by about 2,000 rounds. A width of 0.025 and a
 vote for harm above 20% passed with seeds 1 to 3. With seed 101, waiting for 25% or 60% released nothing, and voting for every
 candidate gave 1.11 at width 0.04. No ledger rule can see this without publishing a function of the exact readings, so the
-fix is in the unit's own comparison.
+first fix was in the unit's own comparison.
 
 Loss of the installed models without the guard, and the share of the stops that decline, on Montevideo:
 
@@ -45,9 +45,32 @@ Loss of the installed models without the guard, and the share of the stops that 
 
 The first design also accepted a loss of NaN, and skipped the comparison after a restart until the trainer command had run.
 
+## Rounding the noisy counts
+
+The local comparison protected stops, but left the released model at 1.32. The cause is that noisy and exact series differ in
+kind. Any function of the noisy series is as private, so the built-in trainer now rounds it to whole counts. Training model on
+Montevideo without attack, where exact counts give 1.030:
+
+| Training series | Loss |
+| --- | --- |
+| Noisy | 1.057 |
+| Rounded to the nearest count, which turns 7% of the zeros into ones | 1.045 |
+| Zero below 0.7 | 1.042 |
+| **As many zeros as a mixture fit estimates** | 1.040 |
+
+Only the last keeps a stop's share of zeros, so a long run of them is no trigger either. After 2,500 rounds of `equality` with seed 1,
+the training model has 1.04 / 1.02, against 1.46 / 1.30 without rounding. Fractional readings gain too: with all Montevideo counts
+divided by 4, the defenses cost 2% with rounding and 10% without.
+
+Rounding removes the noise's floor from the loss of an empty stop, whose score then swings widely. With plain rounding, nothing was
+released after round 72. Both losses of a score now get the noise's variance added.
+
+A new attack after convergence helped 60% or 85% of the stops and harmed the others, split by volume or by the weight of the usual
+reading. None of its 24 variants got a release in 1,500 rounds.
+
 ## Backdoors through the guard's clamp
 
-Three crowded hours also move the local model toward the target, and the clamp covered the rest. The guard now scales the
+Three crowded hours also move the local model toward the target, and the clamp covered the rest. The guard then scaled the
 shared model's share by min(1, factor x mean leverage / leverage) squared. Synthetic stops:
 
 | Factor | Loss without attack | Success with lags of 4 | With lags of 6 | Holiday trigger |
@@ -59,10 +82,8 @@ shared model's share by min(1, factor x mean leverage / leverage) squared. Synth
 
 The last row is no effect of the attack. On real unusual days, a stop now relies on its linear model; we did not measure that separately.
 
-## Not fixed
-
-- **A stricter `clearly_better`**, as in [aggregation-rules.md](aggregation-rules.md#the-release-rule), was not built. At best it keeps the stale model, at 1.58 after the data change, and declining stops reach 1.46. The training model is at 3.7, so no release rule reaches 1.15.
-- **The ungated verdict** needs absent scores from a third of the sample. A fifth cannot cause it, unless honest trainers that cannot evaluate supply the rest. During an outage, however, attackers choose which rounds are aggregated and so scored. By the binomial distribution they exceed a third in 9% of the samples of 20, 1.4% of 50 and 0.0005% of 200. This was not simulated.
+One seed still reached 1.1%. The share now falls linearly to zero at twice that leverage, and the local model limits its inputs to
+the range of its history. Together they lowered the success with lags of 4 from 0.8% to 0.3%; they were not measured separately.
 
 ## The example that was never released
 

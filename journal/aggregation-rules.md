@@ -4,7 +4,9 @@
 worse. Stores only ever see sums, so a rule can use the sum and the attested norms, but no single update.
 [learning.md](../docs/learning.md) has the method. Cells are synthetic / Montevideo, relative to no attack and no defense.
 
-## The gain of each defense
+## The first defenses
+
+These runs predate the rounding of noisy counts, and had [augmentation](learning-under-attack.md) in place of weight decay.
 
 The released model at round 1,000, without the guard unless stated; attacks by 20% from round 1; means of seeds 1 to 3.
 `fedledger-bench study attacks --disable ... --measure-from 1000` gives a row.
@@ -52,9 +54,3 @@ The training model after 500 rounds, seed 101, 100 sampled, with noise and augme
 
 In the state, a rollback, the released model and a summary would each need a copy. In the optimizer file, units
 could not read it. It is a field of `ModelHashes`, which all of those already carry, and which stores attest and auditors recompute.
-
-## The release rule
-
-- A fifth of the units are more than a fifth of half of all samples. Each surplus false score of level -500 outweighed 25 honest ones, and a late attack got a model released that was 7% worse. A score now adds at least -20, and no late attack gained more than 1%.
-- **Not solved:** `clearly_better` released candidates up to 2.8 times worse while quiet stops still gained. One option presumes that each of the F possible liars who is not among the clearly worse scores is among the clearly better ones, and subtracts them. On the recorded tallies, it refuses 24 of 29 worse candidates, and 61 of 276 better ones. It was not run in a study.
-- After a change of the data under ascent by 20%, the released model misses our target of 1.15. The training model is at 1.53 / 4.28 after those 300 rounds.

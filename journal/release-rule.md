@@ -29,7 +29,7 @@ These were judged against that table; only the last was built.
 | A fixed anchor model beside the released one | A third download, and it goes stale when the data changes. |
 | **A one-sided trimmed sum of log ratios, and an override for a clear gain** | Chosen. |
 
-Dropping the best fifth bounds the honest sum from above, whatever liars report. Logarithms add up over releases and scores round up, so nothing compounds. The sum sees the tail, so liars can deny it; the override then needs a 5% gain at most stops, which a converged model rarely has. The override can release harm to a minority. No rule on scores avoids that and stays live, because the two cases give the same tally.
+Dropping the best fifth bounds the honest sum from above, whatever liars report. Logarithms add up over releases and there is no tolerance, so nothing compounds. The sum sees the tail, so liars can deny it; the override then needs a 5% gain at most stops, which a converged model rarely has. The override can release harm to a minority. No rule on scores avoids that and stays live, because the two cases give the same tally.
 
 ## More liars than a fifth
 
@@ -38,6 +38,50 @@ With 20% of the fleet compromised, the studies had tallies with 277 false scores
 ## Harm to a minority
 
 Ascent by 20% harms few stops greatly. With `study attacks --change-data` on Montevideo stops (one seed, 68 sampled, change in round 500), a candidate was at least 5% better in 219 of 293 honest scores and over 5% worse in 33. It was released as `clearly_better`, and raised the released loss from 1.545 to 1.757 times the attack-free one. Later candidates reached 2.3 times the released loss without a return. Compromised units can give a good candidate the same tally, so a stricter threshold would let them block every release. A unit therefore compares each release with its own installed model, and declines a worse one. [adaptive-attacks.md](adaptive-attacks.md) measures that comparison.
+
+### A stricter override does not exist
+
+Shares of the honest stops in Montevideo after a change of the data, seed 101:
+
+| Candidate | Pooled ratio | Clearly better | Worse |
+| --- | --- | --- | --- |
+| Honest training | 0.81 | about 72% | 12% |
+| Under ascent | 1.09 | 72% | 20% |
+| Under `busiest` | 1.18 | 70% | 22% |
+
+Attackers are 36% as many as the honest units that report. If 16 of those 36 points report a loss and 20 a gain, the second row
+looks like a candidate that is clearly better at 92% of the stops and worse at none, under false losses. A rule that releases
+that one releases both.
+
+| Option | Why not |
+| --- | --- |
+| Subtract from the gains each possible attacker that is not among the losses | It refused 24 of 29 worse candidates in recorded tallies, but only because those attackers all reported gains. Attackers who split their scores pass. With 30% offline, those who report a small loss block every release. |
+| Require 10% instead of 5% | The two harmful rows still have that at about 60% of the stops, and need 32%. The good row has 55% and needs 68%. |
+| No override | A few false scores would freeze the released model, also at 2.5 times the loss after a change of the data. |
+| Return when 4% of the sample report a large loss | It would limit the harm per release, but let 4% of the units stop training. |
+
+These were judged on recorded scores, not run. The override stays, and harmed stops decline its releases.
+
+## Rounding of scores
+
+Scores first rounded up, which added about a fifth of its magnitude to each. That is as much as a late candidate gains, and one run
+without attack withheld a gain of 17% for 900 rounds. A hash of the two losses now chooses between the neighboring levels without
+bias. In 1,000 rounds on Montevideo, seed 101 then had 6 releases instead of 3. The guarantee of `no_worse` holds in expectation;
+the rounding error is below the sampling error that it always had.
+
+## Small samples
+
+A fifth of the fleet exceeds a third of 9% of the samples of 20. During an outage, attackers could also void the other rounds,
+which did not count. Now every round of the scoring phase counts, and the phase lasts until it has sampled 300 units times the
+unsampled share of the fleet. A test computes the exact distribution: a false quorum is rarer than one in a million tallies.
+Attackers can still choose the round in which scoring starts, and know its sample; that is not in the figure. A larger assumed
+share of false scores would have cost releases at every size.
+
+## The first release
+
+[An untrained model is nearly optimal at empty stops](adaptive-attacks.md#the-example-that-was-never-released), so it outvoted every
+candidate of a PyTorch model, and training even returned to it. It now yields unless the candidate is clearly worse. The price is
+that a pretrained initial model has less protection than a released one.
 
 ## A return that never ended
 
