@@ -13,7 +13,7 @@ import json
 from decimal import Decimal
 from fractions import Fraction
 from types import NoneType
-from typing import Annotated, Any, TypeVar, get_args, get_origin
+from typing import Annotated, Any, TypeVar, cast, get_args, get_origin
 
 import cbor2
 import numpy as np
@@ -83,6 +83,7 @@ def decode_json(value_type: type[T], data: bytes) -> T:
     return value
 
 
+@functools.cache
 def _split_annotation(annotation: object) -> tuple[Any, tuple[object, ...]]:
     if get_origin(annotation) is Annotated:
         base, *constraints = get_args(annotation)
@@ -106,7 +107,7 @@ def _list_extension_fields(structure: type) -> dict[int, dataclasses.Field[Any]]
     return {
         constraint.key: field
         for field in dataclasses.fields(structure)
-        for constraint in _split_annotation(field.type)[1]
+        for constraint in _split_annotation(cast(object, field.type))[1]
         if isinstance(constraint, Extension)
     }
 
@@ -205,6 +206,8 @@ def _build_value(annotation: object, item: Any, path: str) -> Any:
 
 
 def _build_item(value: object, annotation: object) -> object:
+    if isinstance(value, (bytes, int, str)):  # Every member of a union is a structure.
+        return value
     base, constraints = _split_annotation(annotation)
     if Kind.UNION in constraints:
         return {get_args(base).index(type(value)) + 1: _build_item(value, None)}
