@@ -56,7 +56,7 @@ func (c *Client) fetchFrom(ctx context.Context, sources []source, path string, m
 	return verified, nil
 }
 
-// getExpectedSize returns the size by which a response is judged. The source chooses Content-Length,
+// getExpectedSize returns the size by which a response is timed. The source chooses Content-Length,
 // but a transfer that it understates ends early. One with isSizeKnown would not.
 func getExpectedSize(response *http.Response, maxSize int64, isSizeKnown bool) int {
 	if response.ContentLength >= 0 && !isSizeKnown {

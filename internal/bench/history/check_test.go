@@ -204,8 +204,8 @@ func TestFaultsPermitDelays(t *testing.T) {
 	}
 }
 
-// TestSignedLiesAreDetected covers ledgers whose signatures and hashes are all valid.
-func TestSignedLiesAreDetected(t *testing.T) {
+// TestSignedForgeriesAreDetected covers ledgers whose signatures and hashes are all valid.
+func TestSignedForgeriesAreDetected(t *testing.T) {
 	for fragment, forgery := range map[string]struct {
 		rule  Rule
 		round testhistory.Round

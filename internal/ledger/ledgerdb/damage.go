@@ -105,8 +105,8 @@ func (db *DB) OpenDamagedCopies() (copies []*DB) {
 	return copies
 }
 
-// setAside renames the closed database. It is never deleted, because it may hold the only copy of a block.
-func (db *DB) setAside() error {
+// quarantineDatabase renames the closed database. It is never deleted, because it may hold the only copy of a block.
+func (db *DB) quarantineDatabase() error {
 	existing := db.listDamagedCopies()
 	for number := 1; ; number++ {
 		if path := fmt.Sprint(db.directory, damagedSuffix, number); !slices.Contains(existing, path) {
@@ -166,7 +166,7 @@ func (db *DB) Replace(replacement *DB) error {
 	db.storeMutex.Lock()
 	defer db.storeMutex.Unlock()
 	_ = db.closeStore() // It may fail because of the damage.
-	if err := db.setAside(); err != nil {
+	if err := db.quarantineDatabase(); err != nil {
 		return err
 	}
 	if err := db.adoptReplacement(); err != nil {

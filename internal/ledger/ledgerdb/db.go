@@ -111,7 +111,7 @@ func Open(fs vfs.FS, directory string, network *protocol.Network, logger *slog.L
 	if isDamage(err) {
 		db.reportDamage(db.damage.Load(), err)
 		db = newDB(fs, directory, network, logger)
-		if err = db.setAside(); err == nil {
+		if err = db.quarantineDatabase(); err == nil {
 			err = db.openAndCheck()
 		}
 	}

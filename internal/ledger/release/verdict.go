@@ -17,7 +17,7 @@ func AddScores(tally *protocol.Tally, sampledCount uint32, scores []protocol.Sco
 	}
 }
 
-// ComputeVerdict judges a complete tally. Its thresholds count sampled units, because honest
+// ComputeVerdict evaluates a complete tally. Its thresholds count sampled units, because honest
 // units may be offline while compromised ones never are.
 func ComputeVerdict(tally *protocol.Tally) protocol.Verdict {
 	falseCount, quorum := tally.SampledCount/falseScoreDivisor, tally.SampledCount/quorumDivisor

@@ -18,8 +18,8 @@ func repeatScore(count int, score protocol.Score) []protocol.Score {
 	return slices.Repeat([]protocol.Score{score}, count)
 }
 
-// judgeScores returns the verdict on groups of scores from 1,000 sampled units.
-func judgeScores(groups ...[]protocol.Score) protocol.Verdict {
+// computeGroupVerdict returns the verdict on groups of scores from 1,000 sampled units.
+func computeGroupVerdict(groups ...[]protocol.Score) protocol.Verdict {
 	var tally protocol.Tally
 	AddScores(&tally, 1000, slices.Concat(groups...))
 	return ComputeVerdict(&tally)
@@ -57,25 +57,25 @@ func TestScoresAreUnbiased(t *testing.T) {
 func TestVerdicts(t *testing.T) {
 	falseGains, falseLosses, falseAbsences := repeatRatio(200, 0), repeatRatio(200, 100), repeatScore(200, protocol.ScoreAbsent)
 	for name, test := range map[string]struct{ actual, expected protocol.Verdict }{
-		"equal models":                         {judgeScores(repeatRatio(700, 1)), protocol.VerdictNoWorse},
-		"small gain with noise":                {judgeScores(repeatRatio(550, 0.985), repeatRatio(150, 1.01)), protocol.VerdictNoWorse},
-		"smallest loss with false gains":       {judgeScores(repeatRatio(560, math.Exp(0.002)), falseGains), protocol.VerdictNotBetter},
-		"harm to a tenth with false gains":     {judgeScores(repeatRatio(504, 0.97), repeatRatio(56, 1.3), falseGains), protocol.VerdictNotBetter},
-		"more false gains than expected":       {judgeScores(repeatRatio(350, 0.99), repeatRatio(180, 1.06), repeatRatio(230, 0)), protocol.VerdictNotBetter},
-		"clear gain of a minority":             {judgeScores(repeatRatio(270, 0.9), repeatRatio(290, 3), falseGains), protocol.VerdictNotBetter},
-		"poisoned model with false gains":      {judgeScores(repeatRatio(560, 1.06), falseGains), protocol.VerdictClearlyWorse},
-		"clear gain with false losses":         {judgeScores(repeatRatio(400, 0.9), repeatRatio(100, 0.99), repeatRatio(60, 1.1), falseLosses), protocol.VerdictClearlyBetter},
-		"equal models with false losses":       {judgeScores(repeatRatio(140, 1), falseLosses), protocol.VerdictNotBetter},
-		"outage with false gains":              {judgeScores(repeatRatio(80, 0.9), falseGains), protocol.VerdictTooFewScores},
-		"outage with false losses":             {judgeScores(repeatRatio(80, 1.1), falseLosses), protocol.VerdictTooFewScores},
-		"outage with false absences":           {judgeScores(falseAbsences), protocol.VerdictTooFewScores},
-		"scores at the quorum":                 {judgeScores(repeatRatio(333, 0.5)), protocol.VerdictTooFewScores},
-		"scores above the quorum":              {judgeScores(repeatRatio(334, 0.5)), protocol.VerdictNoWorse},
-		"no evaluation":                        {judgeScores(repeatScore(334, protocol.ScoreAbsent)), protocol.VerdictUngated},
-		"no evaluation with false losses":      {judgeScores(repeatScore(560, protocol.ScoreAbsent), falseLosses), protocol.VerdictUngated},
-		"abstentions with false absences":      {judgeScores(repeatScore(280, protocol.ScoreAbstained), repeatScore(280, protocol.ScoreAbsent), falseAbsences), protocol.VerdictTooFewScores},
-		"half evaluates, with false absences":  {judgeScores(repeatRatio(280, 2), repeatScore(280, protocol.ScoreAbsent), falseAbsences), protocol.VerdictTooFewScores},
-		"quorum evaluates, and most units not": {judgeScores(repeatRatio(340, 2), repeatScore(660, protocol.ScoreAbsent)), protocol.VerdictClearlyWorse},
+		"equal models":                         {computeGroupVerdict(repeatRatio(700, 1)), protocol.VerdictNoWorse},
+		"small gain with noise":                {computeGroupVerdict(repeatRatio(550, 0.985), repeatRatio(150, 1.01)), protocol.VerdictNoWorse},
+		"smallest loss with false gains":       {computeGroupVerdict(repeatRatio(560, math.Exp(0.002)), falseGains), protocol.VerdictNotBetter},
+		"harm to a tenth with false gains":     {computeGroupVerdict(repeatRatio(504, 0.97), repeatRatio(56, 1.3), falseGains), protocol.VerdictNotBetter},
+		"more false gains than expected":       {computeGroupVerdict(repeatRatio(350, 0.99), repeatRatio(180, 1.06), repeatRatio(230, 0)), protocol.VerdictNotBetter},
+		"clear gain of a minority":             {computeGroupVerdict(repeatRatio(270, 0.9), repeatRatio(290, 3), falseGains), protocol.VerdictNotBetter},
+		"poisoned model with false gains":      {computeGroupVerdict(repeatRatio(560, 1.06), falseGains), protocol.VerdictClearlyWorse},
+		"clear gain with false losses":         {computeGroupVerdict(repeatRatio(400, 0.9), repeatRatio(100, 0.99), repeatRatio(60, 1.1), falseLosses), protocol.VerdictClearlyBetter},
+		"equal models with false losses":       {computeGroupVerdict(repeatRatio(140, 1), falseLosses), protocol.VerdictNotBetter},
+		"outage with false gains":              {computeGroupVerdict(repeatRatio(80, 0.9), falseGains), protocol.VerdictTooFewScores},
+		"outage with false losses":             {computeGroupVerdict(repeatRatio(80, 1.1), falseLosses), protocol.VerdictTooFewScores},
+		"outage with false absences":           {computeGroupVerdict(falseAbsences), protocol.VerdictTooFewScores},
+		"scores at the quorum":                 {computeGroupVerdict(repeatRatio(333, 0.5)), protocol.VerdictTooFewScores},
+		"scores above the quorum":              {computeGroupVerdict(repeatRatio(334, 0.5)), protocol.VerdictNoWorse},
+		"no evaluation":                        {computeGroupVerdict(repeatScore(334, protocol.ScoreAbsent)), protocol.VerdictUngated},
+		"no evaluation with false losses":      {computeGroupVerdict(repeatScore(560, protocol.ScoreAbsent), falseLosses), protocol.VerdictUngated},
+		"abstentions with false absences":      {computeGroupVerdict(repeatScore(280, protocol.ScoreAbstained), repeatScore(280, protocol.ScoreAbsent), falseAbsences), protocol.VerdictTooFewScores},
+		"half evaluates, with false absences":  {computeGroupVerdict(repeatRatio(280, 2), repeatScore(280, protocol.ScoreAbsent), falseAbsences), protocol.VerdictTooFewScores},
+		"quorum evaluates, and most units not": {computeGroupVerdict(repeatRatio(340, 2), repeatScore(660, protocol.ScoreAbsent)), protocol.VerdictClearlyWorse},
 	} {
 		if test.actual != test.expected {
 			t.Errorf("%s: verdict is %q, expected %q", name, test.actual, test.expected)
@@ -107,7 +107,7 @@ func TestVerdictHoldsForHonestUnits(t *testing.T) {
 			scores, logRatioSum = append(scores, score), logRatioSum+logRatio
 		}
 		for falseScore := range protocol.LastLevelScore + 1 {
-			verdict := judgeScores(scores, repeatScore(200-random.IntN(2)*random.IntN(201), falseScore))
+			verdict := computeGroupVerdict(scores, repeatScore(200-random.IntN(2)*random.IntN(201), falseScore))
 			verdictCounts[verdict]++
 			if verdict == protocol.VerdictUngated || verdict == protocol.VerdictNoWorse && logRatioSum > 0 ||
 				verdict == protocol.VerdictClearlyBetter && 2*noWorseCount <= honestCount ||

@@ -17,7 +17,7 @@ import (
 // probeStores downloads one random blob from every other store per interval. An inventory
 // would be cheaper, but a store that discarded a blob can still report it. A failed blob is
 // requested again until the store returns it, which an honest store does after repairing it.
-// Each store judges alone, so no depot can accuse another.
+// Each store decides alone, so no depot can accuse another.
 func (r *Repairer) probeStores(ctx context.Context) {
 	for notify.WaitForDuration(ctx, r.getProbeInterval()) == nil {
 		layout := r.getPlacement()

@@ -32,7 +32,7 @@ func (r *rowReader) buildHourlyData(maxHour int64) (*hourlyData, error) {
 	filter := hourFilter{totals: r.hours, skipped: &data.report.skipped}
 	filter.hours = slices.DeleteFunc(slices.Sorted(maps.Keys(r.hours)), func(hour int64) bool { return r.hours[hour].rowCount == 0 })
 	filter.removeHours(causeFutureTime, func(hour int64, _ *hourTotal) bool { return hour > maxHour })
-	filter.removeStrayHours()
+	filter.removeOutlierHours()
 	filter.removeHours(causeSeveralStops, func(_ int64, total *hourTotal) bool { return total.hasSeveralStops })
 	labelErr := r.label.checkAmbiguity(&filter, r.aggregation)
 	isAddingDuplicates, duplicateErr := r.classifyDuplicates(&filter, data.report.Aggregation)
@@ -222,10 +222,10 @@ func (c *hourCluster) addCluster(other hourCluster) {
 	*c = other
 }
 
-// removeStrayHours removes small clusters before or after the main ones, if their lines stand
+// removeOutlierHours removes small clusters before or after the main ones, if their lines stand
 // between lines of the main ones, or if they are very far away. Rows that follow an outage are
 // in order, and stay.
-func (f *hourFilter) removeStrayHours() {
+func (f *hourFilter) removeOutlierHours() {
 	var clusters []hourCluster
 	maxHourCount := 0
 	for index, hour := range f.hours {
@@ -245,9 +245,9 @@ func (f *hourFilter) removeStrayHours() {
 	for _, cluster := range clusters {
 		distance := max(cluster.firstHour-main.lastHour, main.firstHour-cluster.lastHour)
 		isOutOfOrder := cluster.firstLine > main.firstLine && cluster.lastLine < main.lastLine
-		if isFar := distance >= minStrayDistanceHours && cluster.hourCount < HoursPerDay; distance <= 0 || !isOutOfOrder && !isFar {
+		if isFar := distance >= minOutlierDistanceHours && cluster.hourCount < HoursPerDay; distance <= 0 || !isOutOfOrder && !isFar {
 			kept.addCluster(cluster)
 		}
 	}
-	f.removeHours(causeStrayDate, func(hour int64, _ *hourTotal) bool { return hour < kept.firstHour || hour > kept.lastHour })
+	f.removeHours(causeOutlierDate, func(hour int64, _ *hourTotal) bool { return hour < kept.firstHour || hour > kept.lastHour })
 }

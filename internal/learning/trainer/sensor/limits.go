@@ -27,9 +27,9 @@ const (
 	maxEndDelaySeconds = 30
 	// maxClusterGapHours is the longest gap inside a cluster of hours.
 	maxClusterGapHours = 2 * HoursPerDay
-	// minStrayDistanceHours is the distance from all other readings at which less than a day of
+	// minOutlierDistanceHours is the distance from all other readings at which less than a day of
 	// readings has a wrong date. It is below a year, so that it catches a mistyped year.
-	minStrayDistanceHours = 180 * HoursPerDay
+	minOutlierDistanceHours = 180 * HoursPerDay
 	// fingerprintSize is the number of bytes, at each end of the part of a file that has been
 	// read, which tell an appended file from a rewritten one.
 	fingerprintSize = 32 << 10

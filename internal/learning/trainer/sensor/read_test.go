@@ -154,7 +154,7 @@ func TestDamagedLineBecomesACountedGap(t *testing.T) {
 	}
 }
 
-func TestLastRowIsStrayOnlyIfFarAway(t *testing.T) {
+func TestLastRowIsOutlierOnlyIfFarAway(t *testing.T) {
 	for date, expectedSkipCount := range map[string]int{"2026-03-01": 0, "2027-01-26": 1} {
 		_, report, err := Read(strings.NewReader(string(GenerateSeries(1, 1).FormatCSV())+date+" 07:00,5\n"), Options{})
 		testutil.RequireNoError(t, err)

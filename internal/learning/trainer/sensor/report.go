@@ -23,7 +23,7 @@ const (
 	// The causes from here on are no sign that a file is misread.
 	causeUnsetClock
 	causeSkippedTime
-	causeStrayDate
+	causeOutlierDate
 	causeFutureTime
 	causeIncompleteHour
 	causeUnknownIncrease
@@ -43,7 +43,7 @@ var causeMessages = [causeCount]string{
 	causeYearOutOfRange:     fmt.Sprintf("year is out of range, expected %d to %d", minYear, maxYear),
 	causeUnsetClock:         "year is 1970, from a clock that was not set",
 	causeSkippedTime:        "local time does not exist in the time zone",
-	causeStrayDate:          "date is far from those of the other lines",
+	causeOutlierDate:        "date is far from those of the other lines",
 	causeFutureTime:         "timestamp is in the future; check the sensor's clock and the time zone",
 	causeIncompleteHour:     "another reading of the hour is missing, so its sum is unknown",
 	causeUnknownIncrease:    "running total was reset or has no reading an hour earlier, so its increase is unknown",
