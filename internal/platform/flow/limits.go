@@ -124,7 +124,7 @@ const (
 	// maxResultDelayDoublings times.
 	resultDelayFactor       = 3
 	maxResultDelayDoublings = 4
-	// maxAskDelayDoublings limits the delay between two further sources.
+	// maxAskDelayDoublings limits the delay between two further sources, and the growth of a lead.
 	maxAskDelayDoublings = 6
 	// maxLeadFactor target durations limit the time for which the active source may be silent.
 	maxLeadFactor = 6
@@ -169,6 +169,8 @@ const (
 	minDebtUnit    = 256 << 10
 	// suspectBlobCount blobs of debt outweigh the lag of a busy honest depot.
 	suspectBlobCount = 2
+	// minJobPause separates the jobs of two rounds.
+	minJobPause = 3 * time.Second
 	// Debt expires at wasteFraction of the link, and within maxDebtDuration.
 	wasteFraction   = 0.005
 	maxDebtDuration = 10 * time.Minute

@@ -45,8 +45,8 @@ type Race struct {
 	config RaceConfig
 	// measurements holds the latest rate of each source that was active, newest last.
 	measurements []measurement
-	// priorRate is the known rate, or else follows from the fastest burst. Each late source lowers it.
-	priorRate float64
+	// priorRate is the known rate, or else burstRate. Each late source after the first lowers it.
+	priorRate, burstRate float64
 	// totalSize is the largest remaining size so far.
 	totalSize int
 	// waitingCount sources have been asked and have not answered, the last at askTime.
@@ -125,7 +125,7 @@ func (r *Race) RecordGrant(now time.Time, sourceID, remainingSize int) (isActive
 	minRate := min(targetRate, minRateFraction*r.getReferenceRate(sourceID))
 	// Progress arrives in segments. Each change of the source wastes what is in flight, so changes
 	// become rarer once an honest source must have been among them.
-	maxLead := (r.config.HedgeDelay + computeDuration(min(remainingSize, protocol.SegmentSize), minRate)) * time.Duration(max(1, r.turnCount-protocol.MaxFaultyDepots))
+	maxLead := (r.config.HedgeDelay + computeDuration(min(remainingSize, protocol.SegmentSize), minRate)) << min(max(0, r.turnCount-protocol.WeakQuorum), maxAskDelayDoublings)
 	maxLead = min(maxLead, maxLeadFactor*r.config.TargetDuration)
 	r.active = &turn{sourceID: sourceID, startTime: now, burstTime: now, dueTime: now.Add(maxLead), minRate: minRate, maxLead: maxLead}
 	return true
@@ -144,16 +144,23 @@ func (r *Race) GetTakeoverTime() time.Time {
 	}
 }
 
-// getReferenceRate returns the highest of the prior rate and the rates of the last two sources other
-// than sourceID. It is infinite until there are two, or a known rate.
+// getReferenceRate returns the highest of the prior rate and the rates of the sources other than
+// sourceID. Without a known rate, it is infinite until an honest source has surely been measured: one
+// pause of a short turn may be a lost packet, so such a turn needs a further source.
 func (r *Race) getReferenceRate(sourceID int) float64 {
-	rate, comparedCount := r.priorRate, 0
+	rate, comparedCount, requiredCount := r.priorRate, 0, protocol.MaxFaultyDepots
 	for _, other := range slices.Backward(r.measurements) {
-		if other.sourceID != sourceID && comparedCount < protocol.MaxFaultyDepots {
-			rate, comparedCount = max(rate, other.rate), comparedCount+1
+		if other.sourceID == sourceID {
+			continue
+		}
+		if rate = max(rate, other.provenRate); comparedCount < protocol.MaxFaultyDepots {
+			rate = max(rate, other.rate)
+		}
+		if comparedCount++; other.rate > 2*other.provenRate {
+			requiredCount = protocol.WeakQuorum
 		}
 	}
-	if comparedCount < protocol.MaxFaultyDepots && r.config.KnownRate == 0 {
+	if comparedCount < requiredCount && r.config.KnownRate == 0 {
 		return math.Inf(1)
 	}
 	return rate
@@ -167,10 +174,10 @@ func (r *Race) RecordProgress(now time.Time, size int) (isSettled bool) {
 	if active.size += size; active.size <= minComparedSegments*protocol.SegmentSize && math.IsInf(r.getReferenceRate(active.sourceID), 1) {
 		active.comparisonEndTime = active.startTime.Add(min(now.Sub(active.startTime)+active.maxLead*3/4, minComparedSegments*active.maxLead))
 	}
-	if active.burstSize += size; active.burstSize >= protocol.SegmentSize && r.config.KnownRate == 0 {
+	if active.burstSize += size; active.burstSize >= protocol.SegmentSize && r.config.KnownRate == 0 && r.turnCount <= protocol.WeakQuorum+protocol.MaxFaultyDepots {
 		// Buffers let a burst exceed the rate of the link.
-		discount := math.Pow(priorRateDivisor, float64(max(1, r.turnCount-1)))
-		r.priorRate = max(r.priorRate, float64(active.burstSize)/max(now.Sub(active.burstTime), minBurstDuration).Seconds()/discount)
+		rate := float64(active.burstSize) / max(now.Sub(active.burstTime), minBurstDuration).Seconds() / priorRateDivisor
+		r.priorRate, r.burstRate = max(r.priorRate, rate), max(r.burstRate, rate)
 		active.burstSize, active.burstTime = 0, now
 	}
 	active.dueTime = now.Add(min(max(0, active.dueTime.Sub(now))+computeDuration(size, active.minRate), active.maxLead))
@@ -216,7 +223,7 @@ func (r *Race) recordRate(now time.Time) {
 // GetRate returns the rate of the link. One source can raise it, but only three can lower it. So an
 // unknown rate stays zero, unless a source has shown that the link is no limit.
 func (r *Race) GetRate() float64 {
-	rate := r.priorRate
+	rate := max(r.priorRate, r.burstRate)
 	for _, recent := range r.measurements[max(0, len(r.measurements)-protocol.WeakQuorum):] {
 		rate = max(rate, recent.provenRate)
 	}

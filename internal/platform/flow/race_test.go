@@ -109,6 +109,21 @@ func TestDownloadThatIsNotFarAheadYieldsToAnEarlierRequest(t *testing.T) {
 	}
 }
 
+func TestTurnWithoutProgressDoesNotEndTheComparison(t *testing.T) {
+	for firstSize, isEndExpected := range map[int]bool{0: false, 30_000: true} {
+		race, now := NewRace(RaceConfig{HedgeDelay: time.Second, TargetDuration: time.Second, IsResumableDownload: true}), time.Unix(1, 0)
+		for sourceID, size := range []int{firstSize, 30_000} {
+			race.RecordAsk(now)
+			race.RecordGrant(now, sourceID, 2e6)
+			now = now.Add(time.Second)
+			race.RecordProgress(now, size)
+		}
+		if race.RecordEnd(now); (race.getReferenceRate(2) == 30_000+unreportedDownloadSize) != isEndExpected {
+			t.Errorf("after a first turn of %d bytes, the reference rate is %.0f", firstSize, race.getReferenceRate(2))
+		}
+	}
+}
+
 func TestSecondLateResultCostsOnlyAHedgeDelay(t *testing.T) {
 	race, now := NewRace(RaceConfig{HedgeDelay: time.Second, ResultDelay: 3 * time.Second, TargetDuration: time.Minute}), time.Unix(1, 0)
 	var delaySeconds []float64

@@ -32,6 +32,8 @@ type Replication struct {
 	// waitingJobs is in order of admission, with the resumed ones first.
 	waitingJobs []*Job
 	runningJobs []*Job
+	// busyTime is when a job last ran.
+	busyTime time.Time
 	// admittedSize is the size of the blobs that are admitted and wait for the link.
 	admittedSize int
 	// Jobs are admitted at exp(logGain) times the rate that fills symmetric links, the next at admissionTime.
@@ -48,9 +50,9 @@ type depot struct {
 	finalLag, lagPerStream time.Duration
 	// debt is in bytes.
 	debt float64
-	// isSuspect is set from a wasted stream to the next attestation. The debt then does not expire
-	// while jobs run, so the depot is tried again by the first job of a round instead of the last.
-	isSuspect bool
+	// minDebt does not expire until the next attestation or a pause of the jobs, so the depot is tried
+	// again by the first job of a round instead of the last.
+	minDebt float64
 }
 
 // AddJob queues added, which the caller ends with RemoveJob.
@@ -143,7 +145,7 @@ func (r *Replication) EndStream(now time.Time, job *Job, depotIndex int, outcome
 		job.attested, ended.ackedCount = job.attested.Add(depotIndex), protocol.CountSegments(job.BlobSize)-1
 		job.recordAckTimes(now, ended.ackedCount+1)
 		lag := job.getLag(now, ended)
-		holder.isSuspect = false
+		holder.minDebt = 0
 		holder.finalLag += (lag - holder.finalLag) / lagSampleCount
 		holder.lagPerStream += (lag/time.Duration(max(1, holder.streamCount)) - holder.lagPerStream) / lagSampleCount
 	} else if outcome != OutcomeRefused || ended.sentSize > 0 {
@@ -161,9 +163,10 @@ func (r *Replication) EndStream(now time.Time, job *Job, depotIndex int, outcome
 // chargeWaste adds a stream to the debt of its depot, once. A stream without bytes has wasted time.
 func (r *Replication) chargeWaste(job *Job, depotIndex int) {
 	if wasted := &job.streams[depotIndex]; !wasted.isHedged {
-		wasted.isHedged, r.depots[depotIndex].isSuspect = true, true
+		wasted.isHedged = true
 		debt := r.depots[depotIndex].debt + float64(max(wasted.sentSize, getDebtUnit(job)/2))
 		r.depots[depotIndex].debt = min(debt, wasteFraction*r.getCapacity()*maxDebtDuration.Seconds())
+		r.depots[depotIndex].minDebt = min(debt, float64(suspectBlobCount*getDebtUnit(job)))
 	}
 }
 
@@ -174,15 +177,18 @@ func getDebtUnit(job *Job) int { return max(job.BlobSize, minDebtUnit) }
 func (r *Replication) Advance(now time.Time, conditions Conditions) {
 	elapsed := now.Sub(r.advanceTime)
 	r.conditions, r.advanceTime = conditions, now
+	hasPaused := now.Sub(r.busyTime) > minJobPause
+	if len(r.runningJobs) > 0 {
+		r.busyTime = now
+	}
 	var finalLags [protocol.DepotCount]time.Duration
 	for depotIndex := range r.depots {
 		holder := &r.depots[depotIndex]
 		r.measureStreams(now, depotIndex)
-		minDebt := 0.0
-		if holder.isSuspect && len(r.runningJobs) > 0 {
-			minDebt = min(holder.debt, suspectBlobCount*float64(getDebtUnit(r.runningJobs[0])))
+		if hasPaused {
+			holder.minDebt = 0
 		}
-		holder.debt, finalLags[depotIndex] = max(minDebt, holder.debt-wasteFraction*r.getCapacity()*elapsed.Seconds()), holder.finalLag
+		holder.debt, finalLags[depotIndex] = max(holder.minDebt, holder.debt-wasteFraction*r.getCapacity()*elapsed.Seconds()), holder.finalLag
 		holder.lagPerStream = time.Duration(float64(holder.lagPerStream) * math.Exp(-elapsed.Seconds()/lagDecayDuration.Seconds()))
 	}
 	// At least one honest depot has the third highest lag, so that much is normal on these links.

@@ -104,6 +104,20 @@ func TestFaultyHoldersWasteABoundedPartOfTheLink(t *testing.T) {
 	}
 }
 
+func TestHolderThatWastedAStreamIsTriedAgainOnlyAfterAPause(t *testing.T) {
+	d := newReplicationDriver()
+	d.durations[1] = time.Hour
+	for range 60 {
+		d.addJob(4)
+		d.runFor(time.Second)
+	}
+	countBeforePause := d.streamCounts[1]
+	d.runFor(10 * time.Second)
+	if d.runJobs(1); countBeforePause != 1 || d.streamCounts[1] != 2 {
+		t.Errorf("holder had %d streams before the pause and %d after it, expected 1 and 2", countBeforePause, d.streamCounts[1])
+	}
+}
+
 func TestSlowHoldersThatAreNeededFinish(t *testing.T) {
 	for _, holderCount := range []int{2, 4} {
 		d := newReplicationDriver()
