@@ -55,13 +55,19 @@ type timestamp struct {
 // timestampParser parses fields in lower case, with single spaces. It remembers dates and times of
 // day, which recur in many rows.
 type timestampParser struct {
-	dateText string
-	dates    [2]candidate[timestamp]
-	times    map[string]candidate[timestamp]
+	dateText     string
+	dates        [2]candidate[timestamp]
+	earlierDates map[string][2]candidate[timestamp]
+	times        map[string]candidate[timestamp]
 }
 
 // parseTimestamp returns the value of text with the day first and with the month first.
 func (p *timestampParser) parseTimestamp(text string) [2]candidate[timestamp] {
+	if end := strings.IndexAny(text, " t"); end > 0 && text[:end] != p.dateText {
+		if dates, isCached := p.earlierDates[text[:end]]; isCached {
+			p.dateText, p.dates = text[:end], dates
+		}
+	}
 	if rest, hasSameDate := strings.CutPrefix(text, p.dateText); hasSameDate && len(rest) > 1 && (rest[0] == ' ' || rest[0] == 't') && strings.Contains(rest, ":") {
 		if timeOfDay := p.parseTime(rest[1:]); timeOfDay.isValid {
 			return addTimeOfDay(p.dates, timeOfDay)
@@ -77,10 +83,22 @@ func (p *timestampParser) parseTimestamp(text string) [2]candidate[timestamp] {
 }
 
 func (p *timestampParser) parseDates(text string) [2]candidate[timestamp] {
-	if text != p.dateText {
-		p.dateText, p.dates = text, [2]candidate[timestamp]{parseDate(text, dayFirstLayouts), parseDate(text, monthFirstLayouts)}
+	const maxCacheSize, maxCachedLength = 4096, 32
+	if text == p.dateText {
+		return p.dates
 	}
-	return p.dates
+	dates, isCached := p.earlierDates[text]
+	if !isCached {
+		dates = [2]candidate[timestamp]{parseDate(text, dayFirstLayouts), parseDate(text, monthFirstLayouts)}
+		if p.earlierDates == nil || len(p.earlierDates) >= maxCacheSize {
+			p.earlierDates = map[string][2]candidate[timestamp]{}
+		}
+		if len(text) <= maxCachedLength && (dates[0].isValid || dates[1].isValid) {
+			p.earlierDates[strings.Clone(text)] = dates
+		}
+	}
+	p.dateText, p.dates = text, dates
+	return dates
 }
 
 // parseFields returns the value of the timestamp, date and time columns of a row. hasTimeColumn
