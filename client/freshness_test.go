@@ -61,12 +61,13 @@ func TestReturningClientRefusesHeadOfRetiredKeys(t *testing.T) {
 }
 
 func TestReturningClientRefusesReceiptOfRetiredKeys(t *testing.T) {
-	network := mockstore.Start(t, mockstore.Options{})
-	c := openSyncedClient(t, network, client.Options{StateDirectory: t.TempDir()})
-	update, _ := newUpdate(network, network.UnitKeys[0], 1)
-	retireQuorum(t, network)
-	c.AdvanceClock(protocol.Quorum * mockstore.RoundPeriod)
-	_, err := c.Submit(newContext(t), network.UnitKeys[0], update)
-	requireEvidence(t, network, err)
-	testutil.RequireNoError(t, c.Close())
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		c := openSyncedClient(t, network, client.Options{StateDirectory: t.TempDir()})
+		update, _ := newUpdate(network, network.UnitKeys[0], 1)
+		retireQuorum(t, network)
+		c.AdvanceClock(protocol.Quorum * mockstore.RoundPeriod)
+		_, err := c.Submit(newContext(t), network.UnitKeys[0], update)
+		requireEvidence(t, network, err)
+		testutil.RequireNoError(t, c.Close())
+	})
 }
