@@ -76,7 +76,7 @@ func (c *controller) recordInterval(traffic interval, delay time.Duration) {
 			// The link carried what was written, less what stayed in its queue.
 			c.addSample(rate - queueGrowth*min(rate, c.capacity))
 		}
-	case isLimited && c.sampleCount == 0 && !traffic.isSpare:
+	case isLimited && (c.sampleCount == 0 || c.spareCount >= maxSpareCount) && !traffic.isSpare:
 		c.capacity *= maxGrowth
 	case isLimited:
 		if c.spareCount++; traffic.isSpare {

@@ -63,3 +63,12 @@ func TestIgnoredDelayDoesNotInflateTheUsableCapacity(t *testing.T) {
 		t.Errorf("usable capacity is %.2f times that of the link, expected 0.9 to 1.1", ratio)
 	}
 }
+
+func TestDelayOfABusyProcessorDoesNotEndTheSearchForTheCapacity(t *testing.T) {
+	link, getNoDelay := fluidLink{controller: controller{capacity: initialCapacity}}, func() time.Duration { return 0 }
+	link.runFor(500*time.Millisecond, 500e6, func() time.Duration { return 2 * targetDelay })
+	link.runFor(2*time.Second, 500e6, getNoDelay)
+	if utilization, _ := link.runFor(time.Second, 500e6, getNoDelay); utilization < 0.95 {
+		t.Errorf("utilization is %.2f two seconds after the delay, expected at least 0.95", utilization)
+	}
+}

@@ -44,6 +44,9 @@ const (
 	minGrowth  = 1.006
 	growthStep = 0.0015
 	maxGrowth  = 1.15
+	// After maxSpareCount such intervals, the rate is a quarter above the measurement, which therefore was
+	// that of a busy processor or of another link. The capacity then grows like an unmeasured one.
+	maxSpareCount = 10
 	// After flushInterval with a queue, the link pauses for flushDuration. The probes would otherwise
 	// take a permanent queue for a longer route.
 	flushInterval = 5 * time.Second

@@ -39,6 +39,7 @@ type Replication struct {
 	// Jobs are admitted at exp(logGain) times the rate that fills symmetric links, the next at admissionTime.
 	logGain       float64
 	admissionTime time.Time
+	slots         uploadSlots
 }
 
 // depot is what an entry store knows about a holder. It outlives rounds.
@@ -70,7 +71,7 @@ func (r *Replication) CountWaitingJobs() int { return len(r.waitingJobs) }
 
 // admitJobs passes jobs to the outgoing link at the rate that the incoming links sustain.
 func (r *Replication) admitJobs(now time.Time) {
-	for len(r.waitingJobs) > 0 && r.admittedSize < maxAdmittedSize && !now.Before(r.admissionTime) {
+	for len(r.waitingJobs) > 0 && r.admittedSize < maxAdmittedSize && !now.Before(r.admissionTime) && r.slots.acquireSlot(now, r.waitingJobs[0]) {
 		admitted := r.waitingJobs[0]
 		r.waitingJobs, r.admittedSize, admitted.stage = r.waitingJobs[1:], r.admittedSize+admitted.BlobSize, stageAdmitted
 		// The depots receive one copy more than they send.
@@ -105,6 +106,7 @@ func (r *Replication) RecordUpload(now time.Time, job *Job, segmentCount int) {
 // RemoveJob ends a job at any stage. The caller ends its streams, whose results no longer count.
 func (r *Replication) RemoveJob(now time.Time, removed *Job) {
 	isRemoved := func(other *Job) bool { return other == removed }
+	r.slots.releaseSlot(removed)
 	switch removed.stage {
 	case stageWaiting:
 		r.waitingJobs = slices.DeleteFunc(r.waitingJobs, isRemoved)
