@@ -7,6 +7,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -19,9 +20,14 @@ import (
 
 type table = map[string]any
 
+// scenarioSlots gives each running scenario three cores. With one, hardly an update meets its deadline.
+var scenarioSlots = make(chan struct{}, (runtime.GOMAXPROCS(0)+2)/3)
+
 // requireNoViolation runs the scenario with text.
 func requireNoViolation(t *testing.T, text []byte) *scenario.Report {
 	t.Helper()
+	scenarioSlots <- struct{}{}
+	defer func() { <-scenarioSlots }()
 	path := filepath.Join(t.TempDir(), "scenario.toml")
 	testutil.RequireNoError(t, os.WriteFile(path, text, 0o600))
 	settings, err := scenario.Load(path)
@@ -88,6 +94,9 @@ func TestExternalFaultScenarios(t *testing.T) {
 		}
 		if lastEmptyIndex < 0 || lastEmptyIndex == len(rounds)-1 {
 			t.Errorf("last round without updates has index %d, expected one before the last of %d rounds", lastEmptyIndex, len(rounds))
+		}
+		if !slices.ContainsFunc(rounds[lastEmptyIndex+1:], func(round *scenario.RoundReport) bool { return round.AuditSeconds > 0 }) {
+			t.Error("no round after the recovery was audited with its blobs")
 		}
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
@@ -26,7 +27,8 @@ func TestTutorial(t *testing.T) {
 	steps, losses := tutorialStepPattern.FindAllStringSubmatch(page, -1), map[string]float64{}
 	testutil.RequireEqual(t, "scripts with an output", len(steps), strings.Count(page, "```sh"))
 	for _, step := range steps {
-		command := exec.CommandContext(newTestContext(t), "sh", "-ec", step[1])
+		script := strings.Replace(step[1], "--period 2s", "--period "+testutil.ScalePeriod(2*time.Second).String(), 1)
+		command := exec.CommandContext(newTestContext(t), "sh", "-ec", script)
 		command.Dir, command.Env = directory, []string{"PATH=" + filepath.Dir(executable) + ":" + os.Getenv("PATH")}
 		command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 		command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
