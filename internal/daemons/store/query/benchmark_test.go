@@ -34,6 +34,7 @@ func buildLongLedger(voidRoundCount int) (source *testchain.Ledger, unitKey prot
 		source.AppendNext(source.SignProposal(protocol.Action{EnrollUnits: &protocol.EnrollUnits{Units: batch}}))
 	}
 	source.AppendCutoff()
+	source.AppendCutoff() // The first sample after the enrollment was already announced.
 	unitKey = source.ListSampledKeys()[0].GetPublicKey()
 	for reportCount := 0; reportCount <= historyPageLength; {
 		if source.Chain.GetSnapshot().State.Round.IsSampled(unitKey) {
