@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"sync/atomic"
 	"testing"
 	"testing/iotest"
 	"testing/synctest"
@@ -122,13 +123,23 @@ func TestStormUnitsCatchUp(t *testing.T) {
 		t.Fatal(err)
 	}
 	network.FinishRounds(20)
+	var headRequestCount atomic.Int32
+	for _, store := range network.Stores {
+		store.SetFault(mockstore.Fault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+			headRequestCount.Add(1)
+			honest.ServeHTTP(writer, request)
+		}).RestrictTo("/v1/head"))
+	}
 	if err := storm.Run(t.Context(), true); err != nil || len(events) != unitCount {
 		t.Fatalf("Run returned %v after %d events", err, len(events))
 	}
 	for range unitCount {
-		if event := <-events; event.Outcome != OutcomeCaughtUp || event.Round != 21 || event.ModelTime.IsZero() || event.RequestCount < 5 {
-			t.Fatalf("event is %+v, expected a comparison of three depots in round 21", event)
+		if event := <-events; event.Outcome != OutcomeCaughtUp || event.Round != 21 || event.ModelTime.IsZero() || event.RequestCount <= protocol.WeakQuorum {
+			t.Fatalf("event is %+v, expected the model of round 21", event)
 		}
+	}
+	if actual := headRequestCount.Load(); actual < protocol.WeakQuorum*unitCount {
+		t.Errorf("%d units requested %d heads, expected that each compares three depots", unitCount, actual)
 	}
 }
 
