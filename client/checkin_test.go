@@ -2,8 +2,10 @@ package client_test
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -178,5 +180,38 @@ func TestSampledUnitKeepsTheConnectionOfASlowerDepot(t *testing.T) {
 		u.requireRound(t, 3)
 		time.Sleep(3 * time.Second)
 		testutil.RequireEqual(t, "connection count", u.connectionCount.Load(), protocol.WeakQuorum)
+	})
+}
+
+func TestUnitUsesOneStoreOfItsDepotInARound(t *testing.T) {
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		key, endpoints := network.UnitKeys[0], network.Network.Genesis.Depots[0].Endpoints
+		storeAddress := endpoints.Stores[0].Address
+		endpoints.Stores = nil
+		for index := range 8 {
+			endpoints.Stores = append(endpoints.Stores, protocol.Store{Name: fmt.Sprint("store-", index), Address: fmt.Sprintf("sibling-%d.invalid:1", index)})
+		}
+		var usedSiblings sync.Map
+		c := openSyncedClient(t, network, client.Options{UnitKey: key, DialContext: func(ctx context.Context, kind, address string) (net.Conn, error) {
+			if strings.HasPrefix(address, "sibling") {
+				usedSiblings.Store(address, true)
+				address = storeAddress
+			}
+			return network.DialContext(ctx, kind, address)
+		}})
+		network.Modify(func(ledger *testchain.Ledger) {
+			ledger.AppendNext(ledger.SignProposal(protocol.Action{SetEndpoints: &protocol.SetEndpoints{Endpoints: endpoints}}))
+		})
+		requireLatestHead(t, c, network)
+		network.FinishRounds(1)
+		view := testutil.RequireValue(c.WaitForCheckIn(t.Context(), 1)).View
+		testutil.RequireValue(c.GetModel(t.Context(), view.GetTrainingFile()))
+		update, _ := newUpdate(network, key, 1)
+		testutil.RequireValue(c.Submit(t.Context(), key, update))
+		var addresses []any
+		for address := range usedSiblings.Range {
+			addresses = append(addresses, address)
+		}
+		testutil.RequireEqual(t, "addresses", addresses, []any{view.Roster.RankStores(0, 2, key.GetPublicKey())[0].Address})
 	})
 }

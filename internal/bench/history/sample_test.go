@@ -1,0 +1,39 @@
+package history
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testhistory"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+func TestSampleMustBeTheAnnouncedOne(t *testing.T) {
+	ledger := testhistory.New(testchain.Options{UnitCount: testUnitCount, Config: newTestConfig()})
+	announced := ledger.Chain.GetSnapshot().State
+	findAnnouncedKey := func(getKey func(int) *protocol.PrivateKey) protocol.PublicKey {
+		for index := 0; ; index++ {
+			if key := getKey(index).GetPublicKey(); announced.IsSampledNext(key) {
+				return key
+			}
+		}
+	}
+	newKey := findAnnouncedKey(func(index int) *protocol.PrivateKey { return testchain.DeriveKey("new", index) })
+	revokedKey := findAnnouncedKey(func(index int) *protocol.PrivateKey { return ledger.UnitKeys[index] })
+	ledger.AppendNext(ledger.SignProposal(protocol.Action{EnrollUnits: &protocol.EnrollUnits{Units: []protocol.Unit{{Key: newKey, Name: "new"}}}}))
+	ledger.AppendNext(ledger.SignProposal(protocol.Action{RevokeUnits: &protocol.RevokeUnits{Keys: []protocol.PublicKey{revokedKey}}}))
+	ledger.AppendRounds(2)
+	honest := recordRun(t, ledger, nil, time.Minute)
+	if violations := Check(honest.Record).Violations; len(violations) > 0 {
+		t.Errorf("violations: %q", violations)
+	}
+	for _, field := range []protocol.Hash{announced.NextSeed, announced.NextSampleThreshold} {
+		run := honest.clone()
+		run.editState(1, func(v *state) {
+			v.Extension = extension(strings.Replace(string(v.Extension), string(field[:]), strings.Repeat("x", len(field)), 1))
+		})
+		requireViolation(t, run, RuleManifest, "announces the sample threshold")
+	}
+}
