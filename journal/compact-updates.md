@@ -36,8 +36,8 @@ another run. These had one seed and the 8-bit copy.
 They had 14 updates per round and 100 rounds; 1,400 updates were not simulated.
 
 To tell that from seed noise, we ran new seeds on the model copy, in the three cases with the worst runs: +0.17% and +0.33%
-(SGD, Montevideo), -0.31% (Adam, Montevideo), and -0.12% and +0.05% (Adam, synthetic). With 16 of all 19 runs below 1%, a sign test
-rejects a median of 1% with p = 0.002. No single case has enough seeds for an interval of its own.
+(SGD, Montevideo), -0.31% and -0.05% (Adam, Montevideo), and -0.12% and +0.05% (Adam, synthetic). With 17 of all 20 runs below 1%, a sign test
+rejects a median of 1% with p = 0.001. No single case has enough seeds for an interval of its own.
 
 ## Suspect report
 
