@@ -156,7 +156,7 @@ const (
 	// because other traffic may be the cause. It rises as fast while only that rate delays uploads.
 	gainSlope  = 0.5
 	minLogGain = -1.7
-	maxLogGain = 0.6
+	maxLogGain = 0.3
 	// minStreamHedgeDelay is the lag that every stream may have.
 	minStreamHedgeDelay = 300 * time.Millisecond
 	// streamStallTimeout ends a stream whose connection may be dead, also without a spare depot.

@@ -79,9 +79,9 @@ func (s *share) addTransfer(added *Transfer) {
 		s.addressCounts[added.spec.Address]++
 		added.rank = s.addressSize + float64(added.spec.Size)*float64(s.addressCounts[added.spec.Address])
 	} else if added.spec.IsResumed {
-		// The others start in order of arrival. In an order that all depots share, such as by size, a
-		// unit that waits at several would get all its turns at once.
-		added.rank = -1
+		// The shortest remainder starts first, but new transfers start in order of arrival. In an order
+		// that all depots share, a unit that waits at several would get all its turns at once.
+		added.rank = -1 / float64(1+added.spec.Size)
 	}
 }
 
