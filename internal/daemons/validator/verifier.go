@@ -12,16 +12,14 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// submissionSlots limits the concurrent verifications of submitted entries, so that the engine and its
-// connections keep an eighth of the cores and commit blocks meanwhile. It is global like the cores.
-var submissionSlots = make(chan struct{}, max(runtime.GOMAXPROCS(0)*7/8, 1))
-
 // entryVerifier verifies the signatures of each entry once, although it arrives from a
 // store, in a block and perhaps forwarded. It is safe for concurrent use.
 type entryVerifier struct {
 	verifications *lru.Cache[verificationKey, *verification]
 	knownUpdates  *lru.Cache[updateKey, struct{}]
-	verifiedCount prometheus.Counter
+	// submissionSlots limits concurrent verifications, so that the engine keeps a core.
+	submissionSlots chan struct{}
+	verifiedCount   prometheus.Counter
 }
 
 // verificationKey holds the hash of an entry and the immutable store keys. For the check of a proposal,
@@ -43,7 +41,7 @@ type verification struct {
 }
 
 func newEntryVerifier(verifiedCount prometheus.Counter) *entryVerifier {
-	v := &entryVerifier{verifiedCount: verifiedCount}
+	v := &entryVerifier{submissionSlots: make(chan struct{}, max(runtime.GOMAXPROCS(0)-1, 1)), verifiedCount: verifiedCount}
 	// lru.New fails only for a length below 1.
 	v.verifications, _ = lru.New[verificationKey, *verification](verificationCacheLength)
 	v.knownUpdates, _ = lru.New[updateKey, struct{}](verificationCacheLength)
@@ -115,8 +113,8 @@ func (v *entryVerifier) clearCaches() {
 func (v *entryVerifier) filterSubmission(snapshot *chain.Snapshot, entries []protocol.Entry, now protocol.Timestamp) (accepted []protocol.Entry) {
 	isAccepted := make([]bool, len(entries))
 	checkInParallel(len(entries), func(index int) error {
-		submissionSlots <- struct{}{}
-		defer func() { <-submissionSlots }()
+		v.submissionSlots <- struct{}{}
+		defer func() { <-v.submissionSlots }()
 		if v.isUpdateKnown(&entries[index]) {
 			return nil
 		}
