@@ -86,9 +86,26 @@ func (c *AvailabilityCertificate) appendCBOR(data []byte) []byte {
 
 type plainCertificate AvailabilityCertificate
 
-// UnmarshalCBOR implements cbor.Unmarshaler. It reads the values without checking the structure, and
-// accepts them only if they encode to data. Otherwise the library names the fault.
+// decodeUpdate reports whether data is the canonical encoding of an update entry, and then sets e to it.
+func (e *Entry) decodeUpdate(data []byte) bool {
+	encoded, isUpdate := bytes.CutPrefix(data, []byte{cborEmptyMap | 1, 1})
+	if certificate := new(AvailabilityCertificate); isUpdate && certificate.decodeCanonical(encoded) {
+		e.Update = certificate
+	}
+	return e.Update != nil
+}
+
+// UnmarshalCBOR implements cbor.Unmarshaler. The library names the fault of invalid data.
 func (c *AvailabilityCertificate) UnmarshalCBOR(data []byte) error {
+	if c.decodeCanonical(data) {
+		return nil
+	}
+	*c = AvailabilityCertificate{}
+	return decodingMode.Unmarshal(data, (*plainCertificate)(c))
+}
+
+// decodeCanonical reads the values without checking the structure, and reports whether they encode to data.
+func (c *AvailabilityCertificate) decodeCanonical(data []byte) bool {
 	reader, envelope := cborReader{*bytes.NewBuffer(data)}, &c.Envelope.Envelope
 	reader.Next(2)
 	fieldCount := reader.readArgument()
@@ -112,11 +129,7 @@ func (c *AvailabilityCertificate) UnmarshalCBOR(data []byte) error {
 	for index := range c.Attestations.Signatures {
 		reader.readByteString(c.Attestations.Signatures[index][:])
 	}
-	if bytes.Equal(c.appendCBOR(make([]byte, 0, typicalCertificateSize)), data) {
-		return nil
-	}
-	*c = AvailabilityCertificate{}
-	return decodingMode.Unmarshal(data, (*plainCertificate)(c))
+	return bytes.Equal(c.appendCBOR(make([]byte, 0, typicalCertificateSize)), data)
 }
 
 // cborReader ignores major types, and reads zeros after the end.

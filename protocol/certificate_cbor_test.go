@@ -66,5 +66,9 @@ func FuzzCertificateDecodingEqualsThatOfTheLibrary(f *testing.F) {
 		if !reflect.DeepEqual((*plainCertificate)(actual), expected) {
 			t.Fatalf("%x decodes as %v with error %v, expected %v", data, actual, err, expected)
 		}
+		entry, err := Decode[Entry](append([]byte{cborEmptyMap | 1, 1}, data...))
+		if (err == nil) != (expected != nil) || err == nil && !reflect.DeepEqual((*plainCertificate)(entry.Update), expected) {
+			t.Fatalf("entry with %x decodes as %v with error %v, expected %v", data, entry, err, expected)
+		}
 	})
 }

@@ -67,6 +67,9 @@ func Encode(value any) []byte {
 // code CodeMalformed, or CodeUnsupportedVersion for a versioned format.
 func Decode[T any](data []byte) (*T, error) {
 	value := new(T)
+	if entry, isEntry := any(value).(*Entry); isEntry && entry.decodeUpdate(data) {
+		return value, nil
+	}
 	mode := decodingMode
 	if _, isRegistry := any(value).(*UnitRegistry); isRegistry {
 		mode = registryDecodingMode

@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"encoding/binary"
+
 	"filippo.io/edwards25519"
 	"filippo.io/edwards25519/field"
 )
@@ -14,9 +16,12 @@ type extendedPoint struct{ x, y, z, t field.Element }
 // affineTerm is the point (x, y) as y+x, y-x and 2*d*x*y.
 type affineTerm struct{ sum, difference, product field.Element }
 
-// pointTable holds (j+1) * 256^i * P at [i][j], so a multiplication of P needs one addition per byte
-// of the scalar, and no doubling. It has 480 KiB.
-type pointTable [32][128]affineTerm
+// digitWidth is the number of bits of a signed digit of a scalar, which is below 2^253.
+const digitWidth = 10
+
+// pointTable holds (j+1) * 2^(digitWidth*i) * P at [i][j], so a multiplication of P needs one addition per
+// digit of the scalar, and no doubling. It has 1.5 MiB.
+type pointTable [253/digitWidth + 1][1 << (digitWidth - 1)]affineTerm
 
 func newIdentityPoint() (identity extendedPoint) {
 	identity.y.One()
@@ -53,11 +58,14 @@ func (p *extendedPoint) addMultiple(table *pointTable, factor *edwards25519.Scal
 	// Copying all terms first lets their cache misses overlap.
 	var terms [len(table)]affineTerm
 	var digits [len(table)]int
-	carry := 0 // The last byte of a scalar is at most 16, so it leaves no carry.
-	for index, unsigned := range factor.Bytes() {
-		digit := int(unsigned) + carry
-		carry = (digit + 128) >> 8
-		digit -= carry << 8
+	var encoded [32 + 4]byte
+	copy(encoded[:], factor.Bytes())
+	carry := 0 // The last digit has three bits, so it leaves no carry.
+	for index := range table {
+		bitOffset := digitWidth * index
+		digit := int(binary.LittleEndian.Uint32(encoded[bitOffset/8:])>>(bitOffset%8)&(1<<digitWidth-1)) + carry
+		carry = (digit + 1<<(digitWidth-1)) >> digitWidth
+		digit -= carry << digitWidth
 		digits[index], terms[index] = digit, table[index][max(digit, -digit, 1)-1]
 	}
 	for index, digit := range digits {
