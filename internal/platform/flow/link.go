@@ -3,6 +3,7 @@ package flow
 import (
 	"container/heap"
 	"net/netip"
+	"slices"
 	"time"
 )
 
@@ -32,6 +33,7 @@ type Link struct {
 	// downloadTime is when the next download may start while hasWaitingUploads.
 	downloadTime      time.Time
 	hasWaitingUploads bool
+	downloadSlots     transferSlots
 	// spareTime is when the next write outside the open round may go, at spareFraction of the link.
 	// While the capacity is overestimated, the transfers of the round wait for TCP and not here, so
 	// weights alone would leave the link to whoever has the most connections.
@@ -98,6 +100,7 @@ func (l *Link) CloseTransfer(closed *Transfer) {
 	closed.share.removeTransfer(closed)
 	if delete(l.publications, closed); closed.spec.Class.isOpenRound() {
 		l.roundTransferCount--
+		l.downloadSlots.releaseSlot(closed)
 	}
 	l.admissionTime = l.admissionTime.Add(-computeDuration(max(0, closed.reservedSize), admissionGain*l.GetCapacity()))
 }
@@ -149,8 +152,12 @@ func (l *Link) Advance(now time.Time) (wakeTime time.Time) {
 // getReadyTime returns when the next write of transfer may use an idle link.
 func (l *Link) getReadyTime(transfer *Transfer) time.Time {
 	switch {
-	case transfer.needsAdmission() && transfer.spec.Class == ClassDownload && l.hasWaitingUploads && l.downloadTime.After(l.admissionTime):
-		return l.downloadTime
+	case transfer.needsAdmission() && transfer.spec.Class == ClassDownload:
+		readyTime := slices.MaxFunc([]time.Time{l.admissionTime, l.downloadSlots.findNextSlot().endTime}, time.Time.Compare)
+		if l.hasWaitingUploads && l.downloadTime.After(readyTime) {
+			return l.downloadTime
+		}
+		return readyTime
 	case transfer.needsAdmission():
 		return l.admissionTime
 	case l.usesSpareCapacity(transfer) && !transfer.hasAllowance():
@@ -187,8 +194,8 @@ func (l *Link) grantWrite(now time.Time, granted *Write) {
 		l.transferCount++
 		transfer.tier, transfer.rank, transfer.sequence, transfer.reservedSize = startedTier, 0, l.transferCount, transfer.spec.Size
 		l.admissionTime = addLinkTime(l.admissionTime, now, computeDuration(transfer.spec.Size, admissionGain*l.GetCapacity()))
-		if transfer.spec.Class == ClassDownload && l.hasWaitingUploads {
-			l.downloadTime = addLinkTime(l.downloadTime, now, computeDuration(transfer.spec.Size, downloadFraction*l.GetCapacity()))
+		if transfer.spec.Class == ClassDownload && l.downloadSlots.acquireSlot(now, transfer) && l.hasWaitingUploads {
+			l.downloadTime = addLinkTime(l.downloadTime, now, computeDuration(transfer.spec.Size, downloadFraction*min(l.GetCapacity(), minSlotRate)))
 		}
 	} else if l.usesSpareCapacity(transfer) && l.spareFraction < 1 {
 		l.spareTime = addLinkTime(l.spareTime, now, computeDuration(granted.Size, l.spareFraction*l.GetCapacity()))

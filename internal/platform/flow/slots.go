@@ -5,41 +5,54 @@ import (
 	"time"
 )
 
-// The rate of admission follows the links. Where processors or disks are slower, it would start every
-// upload at once, and all would finish late, with a connection and buffers for each replica. So a job also
-// needs a slot, which it holds until it ends or its lease does. See journal/data-path.md.
+// The rates of admission follow the links. Where processors or disks are slower, they would start every
+// transfer at once, and all would finish late, each with its connections and buffers. So an upload or a
+// download also needs a slot, which it holds until it ends or its lease does. See journal/data-path.md.
 const (
-	// slotCount uploads keep 32 cores busy for seven stores.
+	// slotCount transfers of each kind keep the cores of a store busy.
 	slotCount = 20
-	// The leases expire at minSlotRate replica bytes per second. Slow units and hostile holders thus cannot
+	// The leases expire at minSlotRate sent bytes per second. Slow units and hostile holders thus cannot
 	// hold the rate below that, which exceeds a link of 1,000 Mbit/s.
 	minSlotRate = 140e6
 )
 
-// uploadSlots holds the slots that are taken.
-type uploadSlots []slotLease
+// transferSlots holds the slots that are taken.
+type transferSlots []slotLease
+
+type uploadSlots = transferSlots
+
+// slotHolder is a *Job or a *Transfer.
+type slotHolder interface{ GetAdmissionSize() int }
 
 type slotLease struct {
-	job     *Job
+	holder  slotHolder
 	endTime time.Time
 }
 
-// acquireSlot reports whether job has got a slot.
-func (s *uploadSlots) acquireSlot(now time.Time, job *Job) bool {
-	startTime := now
-	if len(*s) == slotCount {
-		oldest := slices.MinFunc(*s, func(a, b slotLease) int { return a.endTime.Compare(b.endTime) })
-		if oldest.endTime.After(now) {
-			return false
-		}
-		// The caller notices an expiry up to AdvanceInterval late.
-		startTime = now.Add(-min(now.Sub(oldest.endTime), AdvanceInterval))
-		s.releaseSlot(oldest.job)
+// GetAdmissionSize returns the bytes that the transfer is expected to send.
+func (t *Transfer) GetAdmissionSize() int { return t.spec.Size }
+
+// findNextSlot returns the lease that ends first, or the zero value if a slot is not taken.
+func (s *transferSlots) findNextSlot() slotLease {
+	if len(*s) < slotCount {
+		return slotLease{}
 	}
-	*s = append(*s, slotLease{job: job, endTime: startTime.Add(computeDuration(job.GetAdmissionSize(), minSlotRate/slotCount))})
+	return slices.MinFunc(*s, func(a, b slotLease) int { return a.endTime.Compare(b.endTime) })
+}
+
+// acquireSlot reports whether holder has got a slot.
+func (s *transferSlots) acquireSlot(now time.Time, holder slotHolder) bool {
+	previous, startTime := s.findNextSlot(), now
+	if previous.endTime.After(now) {
+		return false
+	} else if previous.holder != nil {
+		startTime = now.Add(-min(now.Sub(previous.endTime), AdvanceInterval)) // The caller notices an expiry that late.
+		s.releaseSlot(previous.holder)
+	}
+	*s = append(*s, slotLease{holder: holder, endTime: startTime.Add(computeDuration(holder.GetAdmissionSize(), minSlotRate/slotCount))})
 	return true
 }
 
-func (s *uploadSlots) releaseSlot(job *Job) {
-	*s = slices.DeleteFunc(*s, func(lease slotLease) bool { return lease.job == job })
+func (s *transferSlots) releaseSlot(holder slotHolder) {
+	*s = slices.DeleteFunc(*s, func(lease slotLease) bool { return lease.holder == holder })
 }

@@ -24,3 +24,22 @@ func TestSlotsLimitUploadsOnlyAboveTheRateOfTheLeases(t *testing.T) {
 		}
 	}
 }
+
+func TestUnreadDownloadsStartAtTheRateOfTheLeases(t *testing.T) {
+	d, startedCount := newLinkDriver(), 0
+	d.controller.capacity = 100e9
+	const downloadCount = 10 * slotCount
+	for range downloadCount {
+		write := &Write{Transfer: d.OpenTransfer(TransferSpec{Class: ClassDownload, DepotIndex: Public, Size: testBlobSize}), OnGrant: func() { startedCount++ }}
+		if d.RequestWrite(d.now, write) {
+			startedCount++
+		}
+	}
+	startTime := d.now
+	for wakeTime := d.Advance(d.now); startedCount < downloadCount; wakeTime = d.Advance(d.now) {
+		d.now = wakeTime
+	}
+	if ratio := (downloadCount - slotCount) * testBlobSize / d.now.Sub(startTime).Seconds() / minSlotRate; ratio < 0.99 || ratio > 1.01 {
+		t.Errorf("downloads start at %.2f times minSlotRate, expected 1", ratio)
+	}
+}
