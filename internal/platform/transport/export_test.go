@@ -9,6 +9,6 @@ import (
 // arrives for timeout, instead of the default of Serve. It is called before reading.
 func SetStallTimeout(request *http.Request, timeout time.Duration) {
 	if body := getRequestState(request).body; body != nil {
-		body.timeout = timeout
+		body.timeout, body.renewalTime = timeout, time.Time{}
 	}
 }

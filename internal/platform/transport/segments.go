@@ -57,6 +57,9 @@ type segmentBody struct {
 	source SegmentSource
 	// socket is set before the first read.
 	socket *observedConnection
+	// interval ends when the next keepalive record is due.
+	interval    context.Context
+	endInterval context.CancelFunc
 	// unread is the end of the current record, which did not fit into the buffer of Read.
 	unread bytes.Buffer
 }
@@ -73,14 +76,17 @@ func (b *segmentBody) Read(buffer []byte) (int, error) {
 	if b.unread.Len() > 0 {
 		return b.unread.Read(buffer)
 	}
-	ctx, cancel := context.WithTimeout(b.ctx, keepAliveInterval)
-	defer cancel()
+	if b.interval == nil {
+		b.interval, b.endInterval = context.WithTimeout(b.ctx, keepAliveInterval)
+	}
 	record := recordBuffers.Get().(*recordBuffer)
 	defer recordBuffers.Put(record)
-	segmentIndex, frame, err := b.source.WaitForFrame(ctx, (*[protocol.MaxSegmentFrameSize]byte)(record[segmentIndexSize:]))
+	segmentIndex, frame, err := b.source.WaitForFrame(b.interval, (*[protocol.MaxSegmentFrameSize]byte)(record[segmentIndexSize:]))
 	binary.BigEndian.PutUint32(record[:], uint32(segmentIndex))
 	if errors.Is(err, context.DeadlineExceeded) && b.ctx.Err() == nil {
 		binary.BigEndian.PutUint32(record[:], keepAliveIndex)
+		b.endInterval()
+		b.interval = nil
 	} else if err != nil {
 		return 0, err
 	}

@@ -96,12 +96,16 @@ func (b *responseBody) Close() error {
 	return b.ReadCloser.Close()
 }
 
-// stallReader renews the read deadline of a server connection before each read of a
-// request body.
+// deadlineRenewalsPerTimeout keeps a fast transfer from resetting a timer for each read.
+const deadlineRenewalsPerTimeout = 100
+
+// stallReader renews the read deadline of a server connection while it reads a request body.
 type stallReader struct {
 	io.ReadCloser
 	controller *http.ResponseController
 	timeout    time.Duration
+	// renewalTime is when the deadline was last set.
+	renewalTime time.Time
 	// isInterrupted is set by InterruptBody, from another goroutine.
 	isInterrupted atomic.Bool
 	// err is sticky. After the end of the body, net/http reads in the background to detect
@@ -119,8 +123,12 @@ func InterruptBody(request *http.Request) {
 }
 
 func (r *stallReader) renewDeadline() {
+	if time.Since(r.renewalTime) < r.timeout/deadlineRenewalsPerTimeout && !r.isInterrupted.Load() {
+		return
+	}
+	r.renewalTime = time.Now()
 	// This fails only for a closed connection, which the next read reports.
-	_ = r.controller.SetReadDeadline(time.Now().Add(r.timeout))
+	_ = r.controller.SetReadDeadline(r.renewalTime.Add(r.timeout))
 	if r.isInterrupted.Load() {
 		_ = r.controller.SetReadDeadline(time.Now())
 	}

@@ -130,11 +130,10 @@ func (i *IncomingBlob) sendProofs(ctx context.Context, sender Sender) {
 	}
 }
 
-// waitForProofTime waits, like a delayed acknowledgement of TCP, until half of the unit's window is
-// unproven or a segment has waited for maxProofDelay. A unit that may send all its segments needs no
-// prompt proof.
+// waitForProofTime waits, like a delayed acknowledgement of TCP, until the unit has used its window or a
+// segment has waited for maxProofDelay. A unit that may send all its segments needs no prompt proof.
 func (i *IncomingBlob) waitForProofTime(ctx context.Context, firstIndex, provenCount int) error {
-	if err := i.changed.WaitUntil(ctx, func() bool { return i.CountSegments() > provenCount }); err != nil {
+	if err := i.waitForSegments(ctx, provenCount+1); err != nil {
 		return err
 	}
 	sendLimit := flow.GetSendLimit(firstIndex, provenCount)
@@ -143,6 +142,11 @@ func (i *IncomingBlob) waitForProofTime(ctx context.Context, firstIndex, provenC
 	}
 	delayContext, cancel := context.WithTimeout(ctx, maxProofDelay)
 	defer cancel()
-	_ = i.changed.WaitUntil(delayContext, func() bool { return 2*i.CountSegments() >= provenCount+sendLimit }) // A timeout also ends the wait.
+	_ = i.waitForSegments(delayContext, sendLimit) // A timeout also ends the wait.
 	return ctx.Err()
+}
+
+// waitForSegments waits until segmentCount segments have arrived, and is not woken by earlier ones.
+func (i *IncomingBlob) waitForSegments(ctx context.Context, segmentCount int) error {
+	return i.arrivals[segmentCount%len(i.arrivals)].WaitUntil(ctx, func() bool { return i.CountSegments() >= segmentCount })
 }

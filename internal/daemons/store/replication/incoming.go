@@ -36,6 +36,8 @@ type IncomingBlob struct {
 	// userCount is guarded by the mutex of round.
 	userCount int
 	changed   notify.Signal
+	// arrivals announces each segment count, modulo its length, and all of them at the attestation.
+	arrivals [8]notify.Signal
 	// state is replaced with the mutex held.
 	state atomic.Pointer[incomingState]
 
@@ -166,6 +168,9 @@ func (i *IncomingBlob) signAttestation(norms *update.NormWriter) error {
 		attestation: &Attestation{SquaredNorms: squaredNorms, Signature: i.holder.options.Key.Sign(message)},
 	})
 	i.changed.Broadcast()
+	for index := range i.arrivals {
+		i.arrivals[index].Broadcast()
+	}
 	return nil
 }
 
@@ -210,6 +215,7 @@ func (i *IncomingBlob) addFrame(segmentIndex int, frame []byte) (err error) {
 	}
 	if err == nil {
 		i.state.Store(&incomingState{segmentCount: chain.CountVerified(), chain: chain})
+		i.arrivals[chain.CountVerified()%len(i.arrivals)].Broadcast()
 		if i.changed.Broadcast(); chain.IsComplete() {
 			err = i.commitPartial()
 		}
