@@ -14,16 +14,17 @@ import (
 )
 
 const (
-	// openingBurst polls end at once. That is every poll of 2,000 sampled units at five stores.
-	openingBurst = 1280
-	// The others end at openingBatch per openingInterval, which is six times the rate at which a link of
-	// 1,000 Mbit/s serves their units, while fewer than maxOpeningBacklog writes of the round wait for the link.
-	openingBatch      = 50
+	// openingBurst polls end at once. A third of their units come to this store, and keep a link of
+	// 1,000 Mbit/s busy for 0.7 s. journal/advance-notice.md explains these limits.
+	openingBurst = 240
+	// The others end at openingBatch per openingInterval, over twice the rate of such a link, while
+	// fewer than maxOpeningBacklog writes of the round wait for the link.
+	openingBatch      = 20
 	openingInterval   = 25 * time.Millisecond
-	maxOpeningBacklog = 256
+	maxOpeningBacklog = 40
 )
 
-// OpeningQueue tells the units of a large sample of their round only as fast as the link serves them.
+// OpeningQueue tells the sampled units of their round only as fast as the link serves them.
 // A unit waits in a parked poll for a quarter of the memory of a download, and asks no further depots.
 // All stores use the order of the scores, so the three polls of a unit end at about the same time.
 //
