@@ -1,0 +1,41 @@
+# Finding and removing flaky tests
+
+## Problem
+
+One test failed once in CI after hundreds of green runs. Repeating the suite is a poor way to find
+the next such test: a run takes five minutes on two cores, and an idle machine hides timing assumptions.
+
+## Methods
+
+All ran on virtual machines with two cores, unless stated.
+
+| Method | Found |
+| --- | --- |
+| Repeat `go test ./...` | Only tests that failed every time |
+| Run two to six copies of one package's test binary, with `GOMAXPROCS` from 1 to 32 | A race in the model keeper; tests that need an update within a fixed number of short rounds |
+| Also stop each process with `SIGSTOP` for 250 to 600 ms, about twice a second | Seven tests that assert which depot answered, or count bytes or requests |
+| Repeat the fault scenarios on eight cores | An audit that raced with a retention of one round; behaviors of a Byzantine leader that had no turn |
+| Remove the checked behavior, and expect a failure | A test of the monthly limit that could no longer fail |
+
+Suspension is the cheapest: it triggers every hedge and short timeout within minutes.
+
+## Causes and remedies
+
+| Cause | Failure rate under stress | Remedy |
+| --- | --- | --- |
+| A cancelled task of the model keeper finished after its successor and lowered the stored round. | 2 of 246 runs of the handover tests; 0 of 298 afterwards | The round only rises. This was a fault of the product. |
+| A hedged request changes the depot or the bytes. | Up to 10% | `mockstore.RunInVirtualTime`; other client tests get a failover timeout of a minute. |
+| The genesis holds random ports, so each run draws other samples. | 9 of 60 | The test searches for a key that is sampled. |
+| `rapid` draws a random seed. | None in 430,000 cases | `testutil.CheckProperty` fixes the seed. |
+| No update fits in a round of 2 s. | 2 of 13 with two copies of the end-to-end tests | `testutil.ScalePeriod` doubles the period on at most four cores; three cores per fault scenario |
+| A leader that was late gets few turns. | 3 of 6 | Its first proposal shows every behavior. |
+
+## Rejected
+
+- **Longer timeouts in the client tests.** Tests with a silent depot would wait for them. Virtual time
+  keeps their limits, and cut the package from 24 to 11 s.
+- **Virtual time for the stores' tests.** Their limits are hang guards, not speeds, and they should
+  exercise real sockets.
+- **Repeating a test with a longer period when too few updates arrive.** That would also hide a
+  fault that loses a round now and then.
+- **Cheaper store tests.** Their profiles are flat: TLS handshakes take a quarter, and nothing else a tenth.
