@@ -50,10 +50,11 @@ func RunUntilCleanup(t testing.TB, run func(context.Context) error) (stop func()
 	return stop
 }
 
-// WaitUntil ends the test unless isSatisfied becomes true within a minute.
+// WaitUntil ends the test unless isSatisfied becomes true within a minute, or within five under the
+// race detector.
 func WaitUntil(t testing.TB, description string, isSatisfied func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !isSatisfied(); time.Sleep(2 * time.Millisecond) {
+	for deadline := time.Now().Add(slowdownFactor * time.Minute); !isSatisfied(); time.Sleep(2 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatalf("timed out waiting until %s", description)
 		}
