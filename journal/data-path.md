@@ -1,3 +1,71 @@
 # CPU and memory of the data path
 
-This follows [compact-bottlenecks.md](compact-bottlenecks.md).
+This follows [compact-bottlenecks.md](compact-bottlenecks.md). [docs/performance.md](../docs/performance.md#one-machine) has the final figures.
+
+**Problem.** On one machine with 32 cores, the reference workload took 8.2 to 11 s against 4.6 to 7.2 s in release 0.1.0. A compact round took 4.3 s, with stores of 763 MB.
+
+Figures are single runs on such machines, which differed between the tables. Other changes landed in between, above all the announced sample, which removed 18,000 check-ins from the opening of a round. Core-seconds are per round and for all stores, from profiles.
+
+## The cause was concurrency, not the cost of a segment
+
+I began with the three remedies that the earlier profile suggested:
+
+| Change | Effect in the profile |
+| --- | --- |
+| One write per segment. `net/http` and `crypto/tls` made up to five; they are now joined below TLS. | Not isolated |
+| Norms and a checksum that accept segments in any order | Removes the second read of each blob: 1.0 core-seconds of a compact round |
+| One proof per window, or after 40 ms, instead of one per 10 ms | At half a window, signing fell from 1.4 to 0.7 core-seconds of a compact round |
+
+The reference workload still took 7.7 s against 4.7 s. Its timeline showed why. All downloads ended within 2 s, and then all 1,400 uploads ran at once: admission follows the link, and loopback has no limit. Each store held 2,500 descriptors, opened a connection for most replicas and found its buffers cold. Units saw slow sources and moved to others. Release 0.1.0 had refused work instead.
+
+| Experiment, two rounds on a noisy host | Transfer, s | Store peak, MB |
+| --- | --- | --- |
+| No limit | 11.3, 9.0 | 417 |
+| At most 48 uploads per store | 7.0, 5.7 | 335 |
+| At most 16, profiled | 8.2, 6.9 | 332 |
+| At most 16, hedge delays eight times as long | 6.5, 4.7 | 332 |
+| At most 16, a unit's window of 32 segments | 6.5, 4.5 | 333 |
+| Compact, no limit | 2.3, 2.3 | 374 |
+| Compact, at most 32 | 1.9, 1.7 | 332 |
+
+The host withheld 100 to 160 core-seconds in the first three runs and under 45 in the others, so the hedge delay and the window gain less than it seems. Both protect units from hostile depots, and stayed.
+
+A plain limit would let 20 cellular units block a store. Two designs avoid that:
+
+- **A window of unacknowledged bytes.** Rejected. With 1 to 6 MB it left 880 to 1,740 descriptors against 1,120 to 1,200 without it, on eight cores. Starved units delay their first segment, so the backlog is not where the store can count it.
+- **Slots with leases.** Chosen. A transfer holds one of 20 slots until it ends, or for its size at a twentieth of 1,120 Mbit/s. Above that rate, admission follows completions. Below it the slots do nothing, whoever holds them, so they cannot help a machine that is slower still.
+
+With slots for uploads, the reference transfers took 6.0, 4.9 and 5.0 s against 4.5, 3.8 and 3.8 s. Downloads still ran ahead, so each unit queued twice at several depots and made 8 to 9 requests instead of 4.5. They got slots too.
+
+The delay of a busy processor also counted as the link's first measurement, after which the capacity grew by under 1% per interval. It now grows quickly again after ten intervals without a queue. That was not timed alone.
+
+## Work at the opening of a round
+
+On separate machines, the first unit held its model after 0.85 to 1.5 s, while the links were idle.
+
+| Change | Gain |
+| --- | --- |
+| Patch codes through a table instead of branches, and pooled buffers | Encoding 8.0 to 6.4 ms and applying 5.6 to 4.3 ms in the benchmark. In a round, packing fell from 2.5 to 1.0 core-seconds, and unpacking from 2.5 to 0.5. |
+| Patches are encoded once the model is computed, for the bases that the last round asked for | Encoding on request fell from 5.1 core-seconds to 1.2-2.0, on different machines |
+| Blobs are added to sums in passes, after half of the time until the speculation, at most 5 s | Moves 3 to 4 core-seconds of a compact round, and about 11 of a reference round, behind a burst |
+| Extensible structures are encoded once instead of three times per level; a unit hashes its update once | Not isolated |
+
+The second and third change move work out of the timed part of a round and do not remove it, so the manual also gives the CPU time of a whole run. With uploads until the deadline, patches have only the time from the model to its summary.
+
+## Memory
+
+The largest live heap fell from 292 to 178 MB between two compact runs, and the default soft limit from 600 to 300 MiB.
+
+| Change | Live heap |
+| --- | --- |
+| A running sum is kept in the encoding that peers download, and decoded only while blobs are added | 58 MB less |
+| Slots: fewer connections, and 13 to 15 holder sets instead of 21 | TLS and HTTP buffers 47 to 25 MB; encoded sums 37 to 21 MB |
+| Sums of holder sets are freed with the round if five depots have signed the total; old patches before new ones are encoded | Up to 55 and 17 MB less when a round opens, computed from their sizes |
+
+The lower limit alone left the peak at 463 MB. If updates of all holder sets commit in the last 10 s, both forms of each sum exist again.
+
+## Not built
+
+- **Multiplexed replica streams.** The profile put requests, connections and their goroutines at about a fifth of a store's time, and slots removed the handshakes and much of the memory. One connection also carries only 20 MB/s at 20 ms and about 1 MB/s at 0.1% loss, and one slow blob would delay the others.
+- **Small blobs in memory.** It would save about 1 core-second, for 254 KB per transfer of a cellular unit.
+- **A table of byte pairs for the norms.** It took 0.47 to 1.15 ms per blob against 0.49 to 0.68 ms on a busy machine.

@@ -6,8 +6,8 @@ const (
 	// maxReportedKeys limits the unknown keys that an error lists.
 	maxReportedKeys = 10
 
-	// The default soft limits of the Go heap leave a fifth or more of each daemon's memory
-	// budget (256, 768 and 64 MB) to the binary, thread stacks and short peaks.
+	// The default soft limits of the Go heap leave a tenth or more of each daemon's memory
+	// budget (256, 350 and 64 MB) to the binary, thread stacks and short peaks.
 	defaultValidatorMemoryLimitMiB = 192
 	defaultStoreMemoryLimitMiB     = 300
 	defaultUnitMemoryLimitMiB      = 40

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"context"
 	"maps"
 	"slices"
@@ -25,11 +26,10 @@ const (
 	maxPreparationWorkers = maxPatchWorkers / 2
 )
 
-// nextCopy is the 8-bit copy that the round of snapshot will probably produce.
-type nextCopy struct {
+// nextModel is what the round of snapshot will probably produce.
+type nextModel struct {
 	snapshot *chain.Snapshot
-	hash     protocol.Hash
-	content  []byte
+	files    *aggregate.Files
 }
 
 // patchForecast holds what the preparation of patches needs. The zero value is ready.
@@ -40,8 +40,8 @@ type patchForecast struct {
 	// requestCounts holds the number of sampled units that patched each base to target.
 	target        protocol.Hash
 	requestCounts map[protocol.Hash]int
-	// pending is nil unless a copy waits for its patches.
-	pending *nextCopy
+	// pending is nil unless a model waits for its patches.
+	pending *nextModel
 }
 
 func (f *patchForecast) recordRequest(key patchKey) {
@@ -61,7 +61,7 @@ func (f *patchForecast) listLikelyBases(current protocol.Hash) []protocol.Hash {
 	return slices.Insert(bases[:min(len(bases), maxPreparedPatches-1)], 0, current)
 }
 
-func (f *patchForecast) swapPending(next *nextCopy) (previous *nextCopy) {
+func (f *patchForecast) swapPending(next *nextModel) (previous *nextModel) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	previous, f.pending = f.pending, next
@@ -77,27 +77,28 @@ func (f *patchForecast) hasPending() bool {
 // AnnounceModel reports a possible result of the round of snapshot. It does not block.
 func (h *ModelHandlers) AnnounceModel(snapshot *chain.Snapshot, files *aggregate.Files) {
 	if snapshot.State.Version > protocol.Version1 { // Earlier units ask for no patches.
-		h.forecast.swapPending(&nextCopy{snapshot: snapshot, hash: files.Hashes.Quantized, content: files.Quantized})
+		h.forecast.swapPending(&nextModel{snapshot: snapshot, files: files})
 		h.forecast.changed.Broadcast()
 	}
 }
 
-// Run prepares the patches to the latest announced model, until ctx is done.
+// Run prepares the segment chain and the patches of the latest announced model, until ctx is done.
 func (h *ModelHandlers) Run(ctx context.Context) error {
 	for h.forecast.changed.WaitUntil(ctx, h.forecast.hasPending) == nil {
 		next := h.forecast.swapPending(nil)
 		state := &next.snapshot.State
+		_, _ = h.chains.getChain(next.files.Hashes.Model, bytes.NewReader(next.files.Model), len(next.files.Model)) // It fails only with its reader.
 		var keys []patchKey
 		for _, base := range h.forecast.listLikelyBases(state.Round.BaseModel.Quantized) {
-			keys = append(keys, patchKey{base: base, target: next.hash, config: state.Config})
+			keys = append(keys, patchKey{base: base, target: next.files.Hashes.Quantized, config: state.Config})
 		}
-		usedTargets := []protocol.Hash{next.hash}
+		usedTargets := []protocol.Hash{next.files.Hashes.Quantized}
 		for _, model := range state.Release.ListModels() {
 			usedTargets = append(usedTargets, model.Model.Quantized)
 		}
 		h.patches.retainTargets(usedTargets)
 		h.patches.preparePatches(keys, func() bool { return ctx.Err() != nil || h.forecast.hasPending() }, func(key patchKey) (*encodedPatch, error) {
-			return h.encodeRecords(&next.snapshot.Config.Schema, key, next.content)
+			return h.encodeRecords(&next.snapshot.Config.Schema, key, next.files.Quantized)
 		})
 	}
 	return nil
