@@ -54,6 +54,10 @@ Hundreds of units then asked further depots for theirs. Such leaders are now ski
 the seed rule. The proposers in the headers decide, so no opinions are exchanged. A leader can still behave in that quarter and
 miss one turn per round, or always propose just before the timer ends; [hostile-round.md](hostile-round.md) has the cost.
 
+The first version skipped them in every view. The counts are not stored, so restarted validators skip different leaders, and
+beside two that withhold their votes, one timeout vote prevents a commit. No schedule within the fault model was found that
+excludes all five honest leaders, but nothing ruled one out. The rule therefore ends after the first seven views of a height.
+
 ## Traffic
 
 A peer that asked for block 1 again and again got 2 MB/s, and a feed had no limit at all. A lower rate would slow

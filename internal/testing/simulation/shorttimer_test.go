@@ -59,23 +59,47 @@ func TestTwoHostileLeadersCostLessThanOneViewTimeout(t *testing.T) {
 	t.Logf("the slowest block took %v", worstDuration)
 }
 
-func TestLeadersThatMissedATurnAreSkippedWithoutATimer(t *testing.T) {
+const lateLeaders protocol.DepotSet = 0b1100
+
+func newLongRoundFixture(period protocol.Milliseconds) *testchain.Fixture {
 	config := testchain.NewConfig(64)
 	config.Parameters = getFixtures()[0].Network.Genesis.Config.Parameters
-	config.Parameters.RoundPeriod, config.Parameters.SampleSize = 60_000, 64
-	runScenarioOnFixture(t, testchain.NewFixture(testchain.Options{UnitCount: 64, Config: config}), func(w *world) {
-		w.delayMessages(func(sender *node, message *engine.Message) time.Duration {
-			if sender.depotIndex/2 == 1 && getVoteType(message) == protocol.VoteProposal {
-				return -1
-			}
-			return 0
-		})
-		for range 3 * protocol.DepotCount { // An honest leader may have missed the first block.
-			w.commitOneBlock(3 * viewTimeout)
-		}
+	config.Parameters.RoundPeriod, config.Parameters.SampleSize = period, 64
+	return testchain.NewFixture(testchain.Options{UnitCount: 64, Config: config})
+}
+
+func (w *world) dropProposals(leaders protocol.DepotSet) {
+	w.conditions.isBlocked = func(sender, _ *node, message *engine.Message) bool {
+		return leaders.Contains(sender.depotIndex) && getVoteType(message) == protocol.VoteProposal
+	}
+}
+
+func (w *world) makeLeadersLate(leaders protocol.DepotSet) {
+	w.dropProposals(leaders)
+	for range 3 * protocol.DepotCount { // An honest leader may have missed the first block.
+		w.commitOneBlock(3 * viewTimeout)
+	}
+}
+
+func TestLeadersThatMissedATurnAreSkippedWithoutATimer(t *testing.T) {
+	runScenarioOnFixture(t, newLongRoundFixture(60_000), func(w *world) {
+		w.makeLeadersLate(lateLeaders)
 		for range 2 * protocol.DepotCount {
 			w.commitOneBlock(viewTimeout / 5)
 		}
+	})
+}
+
+// Validators that restarted at different heights disagree about the late leaders, so the only usable
+// leader may be late for one whose commit vote is needed.
+func TestLateLeadersCommitTheCutoffIfNoOtherLeaderDoes(t *testing.T) {
+	runScenarioOnFixture(t, newLongRoundFixture(5_000), func(w *world) {
+		w.makeLeadersLate(lateLeaders)
+		round := w.checker.getSnapshot().State.Round
+		w.runFor(protocol.Milliseconds(round.Deadline-w.nodes[0].readClocks().Wall).ToDuration() - viewTimeout)
+		w.dropProposals(protocol.AllDepots &^ lateLeaders)
+		w.runUntil("the cutoff commits", 30*viewTimeout, func() bool { return w.checker.getSnapshot().State.Round.IsClosed(round.Number) })
+		w.dropProposals(0)
 	})
 }
 

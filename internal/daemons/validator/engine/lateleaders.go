@@ -8,7 +8,7 @@ import (
 )
 
 // A leader is late from a turn that it has missed until its next block. The headers show that, so
-// validators agree. Skipping late leaders lets one delay a round once, instead of in every turn.
+// validators mostly agree. Skipping late leaders lets one delay a round once, instead of in every turn.
 
 // recordProposer counts the turns that were missed before the next block, which is that of proposer.
 // A late leader probably had none, so another that keeps missing its turns soon replaces it.
@@ -42,6 +42,9 @@ func (e *Engine) listLateLeaders() (late protocol.DepotSet) {
 // its turn while no client waits, in the third quarter of a round, and from the second for a seed proof.
 func (e *Engine) listSkippedLeaders() protocol.DepotSet {
 	switch quarterIndex := e.getQuarterIndex(); {
+	case e.instance.GetView() > protocol.DepotCount:
+		// Restarts make the counts of validators differ, so progress must not depend on them.
+		return e.listStaleLeaders()
 	case quarterIndex == deadlineQuarterIndex:
 		return e.listLateLeaders()
 	case quarterIndex == seedQuarterIndex || e.pool.getEntryCount() == 0:
