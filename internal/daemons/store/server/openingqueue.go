@@ -132,6 +132,7 @@ func (q *OpeningQueue) releasePolls(current *opening, count int) {
 		close(poll.released)
 	}
 	if current.polls = current.polls[count:]; len(current.polls) == 0 {
+		current.hasStarted = false // A further poll may arrive before the opening is deleted.
 		return
 	}
 	time.AfterFunc(openingInterval, func() {

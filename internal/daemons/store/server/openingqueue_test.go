@@ -60,6 +60,20 @@ func TestOpeningQueueReleasesPollsByScoreWhileTheLinkHasRoom(t *testing.T) {
 	})
 }
 
+func TestPollThatArrivesBeforeTheReleasedOnesAreRemovedIsReleased(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue := &OpeningQueue{CountBacklog: func() int { return 0 }}
+		ctx, cancel := context.WithTimeout(t.Context(), openingInterval)
+		defer cancel()
+		for index := range byte(3) {
+			poll := queue.addPoll(1, protocol.Hash{index})
+			defer poll.removeFromQueue()
+			poll.waitForRelease(ctx)
+			testutil.RequireNoError(t, ctx.Err())
+		}
+	})
+}
+
 func TestOpeningQueueAuthenticatesOnlyUnitsOfTheSample(t *testing.T) {
 	ledger := testchain.NewLedger(testchain.NewFixture(testchain.Options{UnitCount: 8, Config: testchain.NewConfig(3)}))
 	before, after := ledger.AppendNext().Snapshot, ledger.AppendCutoff().Snapshot
