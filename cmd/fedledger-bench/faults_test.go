@@ -90,6 +90,8 @@ func TestExternalFaultScenarios(t *testing.T) {
 		for index, round := range rounds {
 			if round.CommittedCount == 0 {
 				lastEmptyIndex = index
+			} else if index < 3 && round.AuditSeconds == 0 { // The retention is set four rounds later.
+				t.Errorf("round with index %d was not audited with its blobs", index)
 			}
 		}
 		if lastEmptyIndex < 0 || lastEmptyIndex == len(rounds)-1 {

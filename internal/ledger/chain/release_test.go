@@ -142,6 +142,12 @@ func TestUpgradeDoesNotReleaseAModelThatARollbackDiscards(t *testing.T) {
 	ledger.AppendNext(ledger.SignProposal(protocol.Action{RollBackModel: &protocol.RollBack{Round: 1, Model: testchain.DeriveModel(1), Schema: schema}}))
 	ledger.activateUpgrade()
 	ledger.requireModels(1, 1)
+	// Training cannot return to a model of version 1, but to the first one that scores release.
+	testutil.RequireEqual(t, "effect", ledger.runUntil(15, 2).Decision.Effect, protocol.EffectNone)
+	ledger.requireModels(1, 15)
+	testutil.RequireEqual(t, "effect", ledger.runUntil(23, 0.9).Decision.Effect, protocol.EffectReleased)
+	testutil.RequireEqual(t, "effect", ledger.runUntil(31, 2).Decision.Effect, protocol.EffectReturned)
+	ledger.requireModels(19, 19)
 }
 
 func TestRollbackAtTheUpgradePermitsNoReturnAcrossAReplacement(t *testing.T) {
