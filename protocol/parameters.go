@@ -45,6 +45,9 @@ type ParametersExtension struct {
 	// ReleaseInterval is the number of aggregated rounds between two release candidates. Zero
 	// derives it from the fraction of sampled units.
 	ReleaseInterval uint32 `cbor:"1,keyasint,omitempty,omitzero" json:"release_interval,omitzero"`
+	// IsPretrained gives the initial model the protection of a released one. Otherwise the first
+	// candidate that is not clearly worse replaces it, and training never returns to it.
+	IsPretrained bool `cbor:"2,keyasint,omitempty,omitzero" json:"pretrained,omitzero"`
 	// TimeZone is the IANA time zone of the stops, or empty. Validators do not look it up, because
 	// their zone databases may differ.
 	TimeZone string `cbor:"5,keyasint,omitempty,omitzero" json:"time_zone,omitzero"`

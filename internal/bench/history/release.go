@@ -12,7 +12,7 @@ const (
 	actionForceRelease = 16
 
 	envelopeScoreKey   = 1
-	releaseIntervalKey = 1
+	pretrainedKey      = 2
 	stateReleaseKey    = 6
 	summaryDecisionKey = 2
 	summaryReleasedKey = 3
@@ -194,10 +194,11 @@ func (r *release) applyScores(history *roundHistory) decision {
 		CandidateRound: candidate.Model.Round, BaselineRound: r.Released.Round, Tally: candidate.Tally, Verdict: candidate.Tally.computeVerdict(), Effect: "none",
 	}
 	r.Candidate, r.LastVerdict = releaseCandidate{}, result.Verdict
-	isFirstRelease := result.Verdict == "not_better" && r.Released.Round == 0
+	isTrained := r.Released.Round > 0 || getField[bool](history.config.Parameters.Extension, pretrainedKey)
+	isFirstRelease := result.Verdict == "not_better" && !isTrained
 	if !r.IsHeld && (isFirstRelease || slices.Contains([]string{"no_worse", "clearly_better", "ungated"}, result.Verdict)) {
 		r.Released, r.ReturnedRound, result.Effect = candidate.Model, 0, "released"
-	} else if !r.IsHeld && result.Verdict == "clearly_worse" && r.Released.Round >= max(1, r.ReplacedRound) &&
+	} else if !r.IsHeld && result.Verdict == "clearly_worse" && isTrained && r.Released.Round >= r.ReplacedRound &&
 		(r.ReturnedRound == 0 || candidate.Model.Round >= r.ReturnedRound+40) {
 		result.Effect, r.ReturnedRound = "returned", history.Number
 	}

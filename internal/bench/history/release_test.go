@@ -65,6 +65,17 @@ func TestDecisionsInVoidRoundsPass(t *testing.T) {
 	}
 }
 
+func TestPretrainedInitialModelIsProtected(t *testing.T) {
+	config := newTestConfig()
+	config.Parameters.ReleaseInterval, config.Parameters.IsPretrained = 2, true
+	ledger := testhistory.New(testchain.Options{UnitCount: testUnitCount, Config: config})
+	effects := ledger.DecideInVoidRounds(1.01, 2, 0.9)
+	if violations := Check(recordRun(t, ledger, nil, time.Minute).Record).Violations; len(violations) > 0 ||
+		!slices.Equal(effects, []protocol.Effect{"none", "returned", "released"}) {
+		t.Errorf("ledger has the effects %q and the violations %q", effects, violations)
+	}
+}
+
 func TestVerdictMatchesProduct(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	verdicts := map[string]bool{}

@@ -52,6 +52,9 @@ func newGenesisCreateCommand() *cobra.Command {
 		slices.SortFunc(genesis.Units, protocol.CompareUnits)
 		parameters := protocol.NewParameters(defaultRoundPeriod, nil)
 		parameters.HasPrivateStopNames = true
+		// A file does not tell whether it is trained. This default can delay the first release, but
+		// the opposite one lets compromised units replace a trained model. See journal/adaptive-attacks.md.
+		parameters.IsPretrained = modelPath != ""
 		config, files, err := model.buildConfig(modelPath, parameters)
 		if err != nil {
 			return err

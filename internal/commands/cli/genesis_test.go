@@ -42,6 +42,12 @@ func TestSigningYieldsGenesisOnlyWithAllSignatures(t *testing.T) {
 	requireOutput(t, exitSuccess, "signed by 0 of 7", create)
 	requireOutput(t, exitUsage, "already exists", create)
 	requireOutput(t, exitSuccess, "min-round-duration 16s", "genesis show genesis.json")
+	const modelFlags = " --model " + initialModelFileName + " --l2-bound 1"
+	for flags, expectedText := range map[string]string{"": "pretrained false", modelFlags: "pretrained true", modelFlags + " --pretrained=false": "pretrained false"} {
+		path := t.TempDir() + "/genesis.json"
+		requireOutput(t, exitSuccess, "", create+flags+" --output "+path)
+		requireOutput(t, exitSuccess, expectedText, "genesis show "+path)
+	}
 	requireOutput(t, exitFailure, "does not list", "genesis sign genesis.json --key operator-0.key --depot d1/depot.json")
 	for index := range protocol.DepotCount {
 		if _, err := readNetworkFile("genesis.json"); protocol.GetErrorCode(err) != protocol.CodeNoQuorum {

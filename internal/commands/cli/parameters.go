@@ -28,6 +28,7 @@ func bindParameterFlags(p *protocol.Parameters) *pflag.FlagSet {
 	flags.Var((*float32Value)(&p.Momentum), "momentum", "momentum of the server optimizer")
 	flags.Uint32Var(&p.ReplayWindow, "replay-window", p.ReplayWindow, "earlier rounds whose blobs are excluded as replayed")
 	flags.Uint32Var(&p.ReleaseInterval, "release-interval", p.ReleaseInterval, "aggregated rounds between release candidates; 0 is 7.2 times the units per sampled unit")
+	flags.BoolVar(&p.IsPretrained, "pretrained", p.IsPretrained, "keep the initial model until a candidate scores no worse; give --pretrained=false for random weights (new networks: true with --model)")
 	flags.Uint8Var(&p.WriteQuorum, "write-quorum", p.WriteQuorum, "depots that store an update; below 5, two hostile depots can lose it")
 	flags.Var((*millisecondsValue)(&p.ViewTimeout), "view-timeout", "initial consensus timeout")
 	flags.Var((*millisecondsValue)(&p.RepairDelay), "repair-delay", "outage after which a holder's replicas are rebuilt elsewhere")

@@ -54,7 +54,7 @@ var verdictExplanations = map[protocol.Verdict]string{
 	protocol.VerdictNoWorse:       "the last candidate scored no worse than the released model",
 	protocol.VerdictClearlyBetter: "the last candidate scored clearly better at most stops, but some units reported a large loss",
 	protocol.VerdictUngated:       "warning: releases are not gated, because most trainers cannot evaluate; a poisoned model would reach the stops",
-	protocol.VerdictNotBetter:     "the last candidate scored no better, which suffices only to replace the initial model",
+	protocol.VerdictNotBetter:     "the last candidate scored no better, which suffices only to replace an untrained initial model",
 	protocol.VerdictClearlyWorse:  `warning: the last candidate scored clearly worse, and was not released; "audit --suspects" looks for compromised units`,
 	protocol.VerdictTooFewScores:  "warning: at most a third of the sampled units scored the last candidate, so it was not released; their logs name the cause",
 }

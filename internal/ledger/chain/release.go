@@ -40,6 +40,7 @@ func (b *blockBuilder) advanceRelease(summary *protocol.Summary) {
 			ActiveCount:  len(next.Units.Active),
 			SampledCount: summary.SampledCount,
 			Scores:       make([]protocol.Score, len(next.Manifest.Updates)),
+			IsPretrained: next.Config.Parameters.IsPretrained,
 		}
 		for index := range finished.Scores {
 			finished.Scores[index] = next.Manifest.Updates[index].Score

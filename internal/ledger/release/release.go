@@ -43,6 +43,8 @@ type Round struct {
 	SampledCount uint32
 	// Scores holds the valid score of each committed update. It is read only if state.IsScoring().
 	Scores []protocol.Score
+	// IsPretrained is the parameter of that name in the round's configuration.
+	IsPretrained bool
 }
 
 // FinishRound advances state by one round. The result is zero unless that round ends a scoring
@@ -54,7 +56,7 @@ func FinishRound(state *protocol.Release, interval uint32, round *Round) (decisi
 		// aggregated, and could otherwise select the samples in which they are many.
 		AddScores(&candidate.Tally, round.SampledCount, round.Scores)
 		if candidate.ScoringRounds--; candidate.ScoringRounds == 0 {
-			decision = decideCandidate(state, interval, round.Model.Round)
+			decision = decideCandidate(state, interval, round)
 		}
 	} else if state.HasCandidate() && round.IsAggregated {
 		// The minimum lets a shorter interval take effect at once.
@@ -70,7 +72,7 @@ func FinishRound(state *protocol.Release, interval uint32, round *Round) (decisi
 	return decision
 }
 
-func decideCandidate(state *protocol.Release, interval uint32, roundNumber uint64) protocol.Decision {
+func decideCandidate(state *protocol.Release, interval uint32, round *Round) protocol.Decision {
 	candidate := state.Candidate
 	decision := protocol.Decision{
 		CandidateRound: candidate.Model.Round,
@@ -80,17 +82,16 @@ func decideCandidate(state *protocol.Release, interval uint32, roundNumber uint6
 		Effect:         protocol.EffectNone,
 	}
 	state.Candidate, state.LastVerdict = protocol.Candidate{}, decision.Verdict
-	// No score has chosen the initial model. An untrained one is nearly optimal at empty stops, so
-	// it could otherwise outvote every candidate.
-	isInitial := state.Released.Round == 0
+	// An untrained model is nearly optimal at empty stops, so it could otherwise outvote every candidate.
+	isUntrained := state.Released.Round == 0 && !round.IsPretrained
 	switch verdict := decision.Verdict; {
 	case state.IsHeld:
 	case verdict == protocol.VerdictNoWorse || verdict == protocol.VerdictClearlyBetter || verdict == protocol.VerdictUngated,
-		verdict == protocol.VerdictNotBetter && isInitial:
+		verdict == protocol.VerdictNotBetter && isUntrained:
 		Force(state, interval, candidate.Model)
 		decision.Effect = protocol.EffectReleased
-	case verdict == protocol.VerdictClearlyWorse && !isInitial && canReturn(state, candidate.Model.Round):
-		decision.Effect, state.ReturnedRound = protocol.EffectReturned, roundNumber
+	case verdict == protocol.VerdictClearlyWorse && !isUntrained && canReturn(state, candidate.Model.Round):
+		decision.Effect, state.ReturnedRound = protocol.EffectReturned, round.Model.Round
 	}
 	return decision
 }

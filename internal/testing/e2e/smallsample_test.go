@@ -15,12 +15,17 @@ import (
 
 func TestExternalPythonAuditorFollowsTheDecisionsOfASmallSample(t *testing.T) {
 	usePythonAuditor(t)
-	config := testchain.NewConfig(10)
-	config.Parameters.ReleaseInterval = 2
-	ledger := testhistory.New(testchain.Options{UnitCount: 20, Config: config})
-	testutil.RequireEqual(t, "effects", ledger.DecideInVoidRounds(2, 1.01, 1.01, 2), []protocol.Effect{"none", "released", "none", "returned"})
-	testutil.RequireEqual(t, "sampled units of the first tally", ledger.Summaries[17].Decision.Tally.SampledCount, 150)
-	path := filepath.Join(t.TempDir(), "genesis.json")
-	testutil.RequireNoError(t, os.WriteFile(path, testutil.RequireValue(ledger.Network.FormatFile()), 0o600))
-	runProgram(t, "python3", "-m", "fedledger_audit", "--genesis", path, "--store", ledger.StartServer(t, nil))
+	for isPretrained, expectedEffects := range map[bool][]protocol.Effect{
+		false: {"none", "released", "none", "returned"},
+		true:  {"returned", "none", "none", "none"}, // The last candidate is under 40 rounds after the return.
+	} {
+		config := testchain.NewConfig(10)
+		config.Parameters.ReleaseInterval, config.Parameters.IsPretrained = 2, isPretrained
+		ledger := testhistory.New(testchain.Options{UnitCount: 20, Config: config})
+		testutil.RequireEqual(t, "effects", ledger.DecideInVoidRounds(2, 1.01, 1.01, 2), expectedEffects)
+		testutil.RequireEqual(t, "sampled units of the first tally", ledger.Summaries[17].Decision.Tally.SampledCount, 150)
+		path := filepath.Join(t.TempDir(), "genesis.json")
+		testutil.RequireNoError(t, os.WriteFile(path, testutil.RequireValue(ledger.Network.FormatFile()), 0o600))
+		runProgram(t, "python3", "-m", "fedledger_audit", "--genesis", path, "--store", ledger.StartServer(t, nil))
+	}
 }

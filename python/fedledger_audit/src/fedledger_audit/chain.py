@@ -229,10 +229,15 @@ class Chain:
         if self.state.release is None:
             return summary
         governor = self.governor
-        configured = governor.config.parameters.release_interval
+        parameters = governor.config.parameters
         counts = len(governor.units.active), summary.sampled_count
-        interval = compute_interval(configured, *counts)
-        rule = ReleaseRule(self.state.release, interval, count_min_scoring_rounds(*counts))
+        interval = compute_interval(parameters.release_interval, *counts)
+        rule = ReleaseRule(
+            self.state.release,
+            interval,
+            count_min_scoring_rounds(*counts),
+            is_pretrained=parameters.pretrained,
+        )
         summary = rule.finish_round(summary, manifest, governor.release_actions)
         self.state = replace(self.state, release=rule.state)
         return summary

@@ -89,6 +89,7 @@ class Parameters:
     repair_delay_ms: I64
     trainer_config: str
     release_interval: Annotated[U32, Extension(1)] = 0
+    pretrained: Annotated[bool, Extension(2)] = False
     time_zone: Annotated[str, Extension(5)] = ""
     private_stop_names: Annotated[bool, Extension(6)] = False
     min_bound_ratio: Annotated[F32, Extension(10)] = 0

@@ -74,9 +74,12 @@ def compute_verdict(tally: Tally) -> str:
 class ReleaseRule:
     """Advances a Release by one round."""
 
-    def __init__(self, state: Release, interval: int, min_scoring_rounds: int) -> None:
+    def __init__(
+        self, state: Release, interval: int, min_scoring_rounds: int, *, is_pretrained: bool
+    ) -> None:
         self.state = state
         self.interval = interval
+        self.is_pretrained = is_pretrained
         self.phase_rounds = max(1, interval // 4)
         self.scoring_rounds = max(min(self.phase_rounds, USUAL_SCORING_ROUNDS), min_scoring_rounds)
 
@@ -137,8 +140,9 @@ class ReleaseRule:
         old, verdict, effect = self.state, compute_verdict(candidate.tally), "none"
         self.state = replace(old, candidate=NO_CANDIDATE, last_verdict=verdict)
         is_recovering = 0 < old.returned_round > candidate.model.round - RECOVERY_ROUNDS
-        can_return = old.released.round >= max(1, old.replaced_round) and not is_recovering
-        is_first = verdict == "not_better" and old.released.round == 0
+        is_trained = self.is_pretrained or old.released.round > 0
+        can_return = is_trained and old.released.round >= old.replaced_round and not is_recovering
+        is_first = verdict == "not_better" and not is_trained
         if not old.held and (is_first or verdict in ("no_worse", "clearly_better", "ungated")):
             self._release_model(candidate.model)
             effect = "released"
