@@ -4,6 +4,22 @@
 worse. Stores only ever see sums, so a rule can use the sum and the attested norms, but no single update.
 [learning.md](../docs/learning.md) has the method. Cells are synthetic / Montevideo, relative to no attack and no defense.
 
+## The gain of each defense
+
+Round 1,000, attacks by 20% from round 1, the worst of seeds 1 to 3, with `--stops 600 --sample-size 60` / `--sample-size 68`.
+
+| `--disable` | No attack, released | Ascent, training | Released | At stops | Implant, training | Released |
+| --- | --- | --- | --- | --- | --- | --- |
+| Nothing | 1.026 / 1.011 | 1.29 / 10.81 | 1.19 / 2.42 | 1.06 / 1.02 | 1.05 / 1.02 | 1.06 / 1.31 |
+| adaptive-bound | 1.021 / 1.008 | 1.33 / 91.81 | 1.18 / 61.41 | 1.07 / 1.02 | 1.21 / 1.11 | 1.11 / 1.08 |
+| coordinate-limit | 1.022 / 1.032 | 1.35 / 22.54 | 1.18 / 2.55 | 1.07 / 1.02 | 3.18 / 1.38 | 2.89 / 1.17 |
+| weight-decay | 1.028 / 1.035 | 1.37 / 11.89 | 1.27 / 2.43 | 1.06 / 1.02 | 1.06 / 1.03 | 1.06 / 1.31 |
+| noise | 1.019 / 1.013 | 1.27 / 11.88 | 1.18 / 2.37 | 1.06 / 1.02 | 1.04 / 1.02 | 1.07 / 1.29 |
+| release | 1.019 / 1.011 | 1.28 / 10.52 | 1.28 / 10.52 | 1.06 / 1.01 | 1.04 / 1.03 | 1.04 / 1.03 |
+
+The targets for the cost without attack (3%), the loss at stops (1.15) and backdoors at stops (1%) are met. That for the
+[released model after a change of the data](learning-under-attack.md) is missed.
+
 ## The first defenses
 
 These runs predate the rounding of noisy counts, and had [augmentation](learning-under-attack.md) in place of weight decay.
