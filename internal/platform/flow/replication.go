@@ -47,6 +47,8 @@ type depot struct {
 	// lag is the maximum, and ackDelay the mean, of its streamCount running streams.
 	streamCount   int
 	lag, ackDelay time.Duration
+	// backlog is the result of measureBacklog.
+	backlog int
 	// finalLag is a moving average of the lag at an attestation, and lagPerStream of that over streamCount.
 	finalLag, lagPerStream time.Duration
 	// debt is in bytes.
@@ -71,7 +73,8 @@ func (r *Replication) CountWaitingJobs() int { return len(r.waitingJobs) }
 
 // admitJobs passes jobs to the outgoing link at the rate that the incoming links sustain.
 func (r *Replication) admitJobs(now time.Time) {
-	for len(r.waitingJobs) > 0 && r.admittedSize < maxAdmittedSize && !now.Before(r.admissionTime) && r.slots.acquireSlot(now, r.waitingJobs[0]) {
+	for len(r.waitingJobs) > 0 && r.admittedSize < maxAdmittedSize && !now.Before(r.admissionTime) &&
+		r.hasReadyHolders(r.waitingJobs[0]) && r.slots.acquireSlot(now, r.waitingJobs[0]) {
 		admitted := r.waitingJobs[0]
 		r.waitingJobs, r.admittedSize, admitted.stage = r.waitingJobs[1:], r.admittedSize+admitted.BlobSize, stageAdmitted
 		// The depots receive one copy more than they send.
@@ -187,6 +190,7 @@ func (r *Replication) Advance(now time.Time, conditions Conditions) {
 	for depotIndex := range r.depots {
 		holder := &r.depots[depotIndex]
 		r.measureStreams(now, depotIndex)
+		holder.backlog = r.measureBacklog(depotIndex)
 		if hasPaused {
 			holder.minDebt = 0
 		}
@@ -263,7 +267,7 @@ func (r *Replication) startStreams(now time.Time, job *Job) {
 func (r *Replication) selectSpare(now time.Time, job *Job) (selectedIndex int, lowestCost time.Duration) {
 	selectedIndex = -1
 	for depotIndex := range (r.conditions.LiveDepots &^ job.attested).All() {
-		cost := r.getCost(job, depotIndex)
+		cost := r.getCost(job, depotIndex) + r.getBacklogCost(depotIndex)
 		if spare := &job.streams[depotIndex]; !spare.isRunning && !now.Before(spare.retryTime) && (selectedIndex < 0 || cost < lowestCost) {
 			selectedIndex, lowestCost = depotIndex, cost
 		}
