@@ -8,30 +8,42 @@ proofs, and a range of summaries could be verified only after its last byte.
 
 ## Decisions
 
-- **Heads.** When one is late, two more depots are asked at once, and the first three count. Any three depots include an honest one.
-- **Proofs.** The other sources of heads are asked while the first is late. Only the first is blamed, because only it must have the log.
+- **Heads.** Whenever one is late, two more depots are asked at once, and the first three count. Any three depots include an honest one.
+- **Proofs.** A head brings the one from the stored checkpoint. For those between heads, the other sources are asked once the first is late or has failed. Only the first is blamed, because only it must have the log.
 - **Summaries arrive newest first**, so the head authenticates the first and each the next. The next source continues where
   one failed. Small ranges would bound the waste as well, but need five requests instead of one without any attack.
 
 Against mock stores, 150 rounds cost 50 KB without an attack, and 49 to 58 KB with each of six. Those are bytes that the unit
 read; a hostile source can also fill its receive window.
 
-## The storm misses its target
+## The storm
 
-The target for 5,000 units at once is 8 s and 80 KB. Each row is one run of `catchup-hostile.toml`.
+The target for 5,000 units at once is 8 s and 80 KB. At first, 6 to 12 of them gave up with two of three heads. I suspected the link
+scheduler, because heads and summaries share a class with 3% of a busy link. That was wrong: its queue was empty in every sample.
+Traces of each request showed that processors and lost packets made every step slow, with handshakes of up to 3 s, and that
+a hostile depot could hold up each of up to six steps.
 
-| Run | Units that finished | Worst unit |
-| --- | --- | --- |
-| Release 0.1.0, separate machines, abandoned rounds | 5,000 | 21.6 s, 269 KB |
-| This design, separate machines, aggregated rounds | 4,988 | 20.2 s, 140 KB |
-| This design, emulated on a busy machine, 100 sampled units | 4,998 | 22.5 s, 138 KB; median 8.4 s, 55 KB |
+| Cause | Change |
+| --- | --- |
+| A hostile store is idle, so its head is the largest and it was asked first for everything | Summaries come first from the promptest depot that has them |
+| Its invalid proof dropped its head. The next head was larger again, and needed all proofs anew. | Any source of a head may supply the proof |
+| The proof from the stored checkpoint was a step of its own | It comes with the head |
+| With two slow depots among the five that were asked, one lost handshake was enough | The last two depots are asked as well |
+| A header took the turn from an honest source of summaries, and then held it for 4 s | A source needs 3 KiB first |
+| A quarter of a store's CPU decoded and encoded summaries | It sends the stored bytes |
+| An endless head cost two TLS records | A store must declare the length of a small response |
 
-The two failures of the last row had two of three heads when the 10 s of one `Sync` ended; one error shows that an honest store
-had not answered within 5 s. The cause is not isolated. The likely one is the link scheduler: heads and summaries share the class
-that gets 3% of a busy link after its allowance, and hedged requests add responses that nobody reads. To try next: a larger share
-for that class, heads before summaries, and no hedge for summaries while every source is late.
+Each row is one run on separate machines, in which the load generators were saturated. Changes of one row were not measured apart, and
+check-ins and the data path changed between the rows.
 
-A second run on machines left 6 units behind. The errors that were read agree: two of three heads, and a stall timeout.
+| Run | Units that finished | Worst unit | Median |
+| --- | --- | --- | --- |
+| Release 0.1.0, abandoned rounds | 5,000 | 21.6 s, 269 KB | |
+| First design | 4,988 | 20.2 s, 140 KB | |
+| With announced samples; 202 rounds | 5,000 | 17.1 s, 152 KB | 7.4 s, 68 KB |
+| The first five changes; 145 rounds | 5,000 | 8.4 s, 112 KB | 5.8 s, 54 KB |
+
+The bytes are no bound for every attack. A depot that declares a head of 16 KiB still costs that much, and 16 KiB more in headers.
 
 ## Idle connections
 

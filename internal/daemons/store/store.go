@@ -20,7 +20,6 @@ import (
 	"io"
 	"io/fs"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -136,10 +135,7 @@ func (s *Store) openWritePath() (err error) {
 		Key: c.Key, Name: c.Name, GetRoster: func() *protocol.Roster { return s.mirror.GetSnapshot().Roster },
 		ListFormerStores: s.listFormerStores, Stack: c.Stack, Logger: c.Logger, Registerer: c.Registerer,
 	})
-	s.pacer = pacing.NewPacer(func() time.Duration {
-		delay, _ := s.peers.GetQueueingDelay()
-		return delay.Outgoing
-	}, c.Registerer)
+	s.pacer = pacing.NewPacer(s.peers.GetQueueingDelay, c.Registerer)
 	s.holder = replication.NewHolder(replication.HolderOptions{Key: c.Key, Ledger: s.mirror, Blobs: s.blobs, Logger: c.Logger})
 	s.replicator = replication.NewReplicator(replication.ReplicatorOptions{
 		Ledger: s.mirror, Submitter: s.submitter, Pacer: s.pacer, Peers: s.peers, Logger: c.Logger, Registerer: c.Registerer,

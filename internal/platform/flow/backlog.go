@@ -9,24 +9,33 @@ import (
 // The backlog of a holder acts as a window: it grows as soon as a thin link has too many streams,
 // while lags and queues tell that seconds later. See journal/unequal-links.md.
 const (
-	// A holder within minBacklogLag of the fastest has no backlog, because it may only be farther away.
-	minBacklogLag = 150 * time.Millisecond
+	// A holder has no backlog within normalLagFactor times the lowest usual lag of any holder, which
+	// packet loss causes, plus minBacklogLag for a longer route. That tolerance is at most maxBacklogLag.
+	normalLagFactor = 4
+	minBacklogLag   = 150 * time.Millisecond
+	maxBacklogLag   = 3 * time.Second
 	// maxBacklog is in bytes, and each multiple of it costs backlogCost.
 	maxBacklog  = 500_000
 	backlogCost = 100 * time.Millisecond
 )
 
-// measureBacklog returns the bytes that a depot lacks and another holder has acknowledged.
-func (r *Replication) measureBacklog(depotIndex int) (size int) {
-	if r.depots[depotIndex].lag <= minBacklogLag {
-		return 0
-	}
-	for _, job := range r.runningJobs {
-		if running := &job.streams[depotIndex]; running.isRunning {
-			size += max(0, len(job.ackTimes)-running.ackedCount) * protocol.SegmentSize
+// measureBacklogs sets the bytes that each depot lacks and another holder has acknowledged.
+func (r *Replication) measureBacklogs(now time.Time) {
+	toleratedLag := maxBacklogLag
+	for _, holder := range r.depots {
+		if now.Sub(holder.attestationTime) < lagDecayDuration {
+			toleratedLag = min(toleratedLag, minBacklogLag+normalLagFactor*holder.finalLag)
 		}
 	}
-	return size
+	for depotIndex := range r.depots {
+		holder := &r.depots[depotIndex]
+		holder.backlog = 0
+		for _, job := range r.runningJobs {
+			if running := &job.streams[depotIndex]; running.isRunning && holder.lag > toleratedLag {
+				holder.backlog += max(0, len(job.ackTimes)-running.ackedCount) * protocol.SegmentSize
+			}
+		}
+	}
 }
 
 func (r *Replication) getBacklogCost(depotIndex int) time.Duration {

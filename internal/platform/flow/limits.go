@@ -17,10 +17,9 @@ const (
 	// UnknownDelay stands in for a measurement, and leaves the rate as it is.
 	UnknownDelay = targetDelay
 	// A delay above minQueueDelay is a queue, and one above longQueueDelay counts towards
-	// drainTimeout. Above saturationDelay the link is saturated even if no writer waits.
-	minQueueDelay   = targetDelay / 2
-	longQueueDelay  = targetDelay * 5 / 4
-	saturationDelay = 2 * targetDelay
+	// drainTimeout.
+	minQueueDelay  = targetDelay / 2
+	longQueueDelay = targetDelay * 5 / 4
 	// maxQueueGrowth bounds the change of the delay in one sample, in seconds per second.
 	maxQueueGrowth = 2
 	// drainDuration is the time in which the rate would bring the delay to its target, and
@@ -148,15 +147,6 @@ const (
 	AdvanceInterval = 25 * time.Millisecond
 	// maxAdmittedSize limits the blobs that wait for the link instead of the admission.
 	maxAdmittedSize = 1 << 20
-	// The incoming links are congested above maxIncomingDelay in the own queue, or if a needed
-	// holder takes maxAckDelay to acknowledge.
-	maxIncomingDelay = 45 * time.Millisecond
-	maxAckDelay      = 250 * time.Millisecond
-	// The logarithm of the rate of uploads then falls by gainSlope per second, but only to minLogGain,
-	// because other traffic may be the cause. It rises as fast while only that rate delays uploads.
-	gainSlope  = 0.5
-	minLogGain = -1.7
-	maxLogGain = 0.3
 	// minStreamHedgeDelay is the lag that every stream may have.
 	minStreamHedgeDelay = 300 * time.Millisecond
 	// streamStallTimeout ends a stream whose connection may be dead, also without a spare depot.

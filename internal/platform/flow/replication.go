@@ -12,11 +12,8 @@ import (
 type Conditions struct {
 	// LiveDepots excludes the own depot.
 	LiveDepots protocol.DepotSet
-	// Capacity is Link.GetCapacity, and IncomingDelay the queueing delay of the incoming link.
-	Capacity      float64
-	IncomingDelay time.Duration
-	// PeerDelays holds the queueing delay of the incoming link of each other depot.
-	PeerDelays [protocol.DepotCount]time.Duration
+	// Capacity is Link.GetCapacity.
+	Capacity float64
 }
 
 // Replication decides, for an entry store, when an upload starts and which depots hold its blob.
@@ -36,19 +33,20 @@ type Replication struct {
 	busyTime time.Time
 	// admittedSize is the size of the blobs that are admitted and wait for the link.
 	admittedSize int
-	// Jobs are admitted at exp(logGain) times the rate that fills symmetric links, the next at admissionTime.
-	logGain       float64
+	// Jobs are admitted at the rate of the outgoing link, the next at admissionTime.
 	admissionTime time.Time
 	slots         uploadSlots
 }
 
 // depot is what an entry store knows about a holder. It outlives rounds.
 type depot struct {
-	// lag is the maximum, and ackDelay the mean, of its streamCount running streams.
-	streamCount   int
-	lag, ackDelay time.Duration
-	// backlog is the result of measureBacklog.
+	// lag is the maximum of its streamCount running streams.
+	streamCount int
+	lag         time.Duration
+	// backlog is the result of measureBacklogs.
 	backlog int
+	// attestationTime is that of the last attestation.
+	attestationTime time.Time
 	// finalLag is a moving average of the lag at an attestation, and lagPerStream of that over streamCount.
 	finalLag, lagPerStream time.Duration
 	// debt is in bytes.
@@ -71,15 +69,13 @@ func (r *Replication) AddJob(now time.Time, added *Job) {
 // CountWaitingJobs returns the number of jobs that are not admitted yet.
 func (r *Replication) CountWaitingJobs() int { return len(r.waitingJobs) }
 
-// admitJobs passes jobs to the outgoing link at the rate that the incoming links sustain.
+// admitJobs passes jobs to the outgoing link at its rate, while enough holders keep up.
 func (r *Replication) admitJobs(now time.Time) {
 	for len(r.waitingJobs) > 0 && r.admittedSize < maxAdmittedSize && !now.Before(r.admissionTime) &&
 		r.hasReadyHolders(r.waitingJobs[0]) && r.slots.acquireSlot(now, r.waitingJobs[0]) {
 		admitted := r.waitingJobs[0]
 		r.waitingJobs, r.admittedSize, admitted.stage = r.waitingJobs[1:], r.admittedSize+admitted.BlobSize, stageAdmitted
-		// The depots receive one copy more than they send.
-		receivedSize := admitted.GetAdmissionSize() * (admitted.HolderCount + 1) / admitted.HolderCount
-		admitted.admissionDuration = computeDuration(receivedSize, math.Exp(r.logGain)*r.getCapacity())
+		admitted.admissionDuration = computeDuration(admitted.GetAdmissionSize(), r.getCapacity())
 		r.admissionTime = now.Add(max(r.admissionTime.Sub(now), -2*AdvanceInterval) + admitted.admissionDuration)
 		admitted.OnAdmit()
 	}
@@ -151,6 +147,7 @@ func (r *Replication) EndStream(now time.Time, job *Job, depotIndex int, outcome
 		job.recordAckTimes(now, ended.ackedCount+1)
 		lag := job.getLag(now, ended)
 		holder.minDebt = 0
+		holder.attestationTime = now
 		holder.finalLag += (lag - holder.finalLag) / lagSampleCount
 		holder.lagPerStream += (lag/time.Duration(max(1, holder.streamCount)) - holder.lagPerStream) / lagSampleCount
 	} else if outcome != OutcomeRefused || ended.sentSize > 0 {
@@ -190,13 +187,13 @@ func (r *Replication) Advance(now time.Time, conditions Conditions) {
 	for depotIndex := range r.depots {
 		holder := &r.depots[depotIndex]
 		r.measureStreams(now, depotIndex)
-		holder.backlog = r.measureBacklog(depotIndex)
 		if hasPaused {
 			holder.minDebt = 0
 		}
 		holder.debt, finalLags[depotIndex] = max(holder.minDebt, holder.debt-wasteFraction*r.getCapacity()*elapsed.Seconds()), holder.finalLag
 		holder.lagPerStream = time.Duration(float64(holder.lagPerStream) * math.Exp(-elapsed.Seconds()/lagDecayDuration.Seconds()))
 	}
+	r.measureBacklogs(now)
 	// At least one honest depot has the third highest lag, so that much is normal on these links.
 	slices.Sort(finalLags[:])
 	hedgeDelay := minStreamHedgeDelay + 2*finalLags[protocol.DepotCount-protocol.WeakQuorum]
@@ -204,28 +201,17 @@ func (r *Replication) Advance(now time.Time, conditions Conditions) {
 		r.hedgeStreams(now, job, hedgeDelay)
 		r.startStreams(now, job)
 	}
-	switch step := gainSlope * min(elapsed, 2*AdvanceInterval).Seconds(); {
-	case len(r.waitingJobs) > 0 && r.isCongested(r.waitingJobs[0]) || len(r.runningJobs) > 0 && r.isCongested(r.runningJobs[0]):
-		r.logGain = max(minLogGain, r.logGain-step)
-	case len(r.waitingJobs) > 0 && now.Before(r.admissionTime):
-		r.logGain = min(maxLogGain, r.logGain+step)
-	default:
-		r.logGain *= math.Exp(-gainSlope * elapsed.Seconds())
-	}
 	r.admitJobs(now)
 }
 
 func (r *Replication) measureStreams(now time.Time, depotIndex int) {
-	var lag, ackDelay, streamCount time.Duration
+	holder := &r.depots[depotIndex]
+	holder.streamCount, holder.lag = 0, 0
 	for _, job := range r.runningJobs {
 		if running := &job.streams[depotIndex]; running.isRunning {
-			if lag, streamCount = max(lag, job.getLag(now, running)), streamCount+1; len(running.sendTimes) > 0 {
-				ackDelay += min(now.Sub(running.sendTimes[0]), 2*maxAckDelay)
-			}
+			holder.streamCount, holder.lag = holder.streamCount+1, max(holder.lag, job.getLag(now, running))
 		}
 	}
-	holder := &r.depots[depotIndex]
-	holder.streamCount, holder.lag, holder.ackDelay = int(streamCount), lag, ackDelay/max(1, streamCount)
 }
 
 // hedgeStreams starts a further stream for each that is later than a spare depot would be.
@@ -283,29 +269,6 @@ func (r *Replication) getCost(job *Job, depotIndex int) time.Duration {
 		cost += diversionCost
 	}
 	return cost
-}
-
-// isCongested reports whether a job like job would add to the queue of an incoming link: the own, or
-// that of a holder without an alternative of similar cost.
-func (r *Replication) isCongested(job *Job) bool {
-	var costs []time.Duration
-	for depotIndex := range r.conditions.LiveDepots.All() {
-		costs = append(costs, r.getCost(job, depotIndex))
-	}
-	if slices.Sort(costs); len(costs) < job.HolderCount {
-		return false
-	}
-	availableCount := 0
-	for depotIndex := range r.conditions.LiveDepots.All() {
-		if r.hasCapacity(depotIndex) && r.getCost(job, depotIndex) <= costs[job.HolderCount-1]+2*diversionCost {
-			availableCount++
-		}
-	}
-	return availableCount < job.HolderCount || r.conditions.IncomingDelay > maxIncomingDelay
-}
-
-func (r *Replication) hasCapacity(depotIndex int) bool {
-	return r.conditions.PeerDelays[depotIndex] <= maxIncomingDelay && r.depots[depotIndex].ackDelay <= maxAckDelay
 }
 
 func (r *Replication) getDebtCost(job *Job, depotIndex int) time.Duration {

@@ -1,7 +1,6 @@
 package flow
 
 import (
-	"math"
 	"slices"
 	"testing"
 	"time"
@@ -17,7 +16,10 @@ type replicationDriver struct {
 	now        time.Time
 	conditions Conditions
 	durations  [protocol.DepotCount]time.Duration
-	outcomes   [protocol.DepotCount]Outcome
+	// A stream also occupies the incoming link of its depot for linkDurations, after idleTimes.
+	linkDurations [protocol.DepotCount]time.Duration
+	idleTimes     [protocol.DepotCount]time.Time
+	outcomes      [protocol.DepotCount]Outcome
 	// streamCounts holds the streams that have started, and pendingEnds those that run.
 	streamCounts   [protocol.DepotCount]int
 	pendingEnds    []func() bool
@@ -48,7 +50,8 @@ func (d *replicationDriver) addJob(holderCount int) {
 		if d.outcomes[depotIndex] == OutcomeRefused {
 			job.streams[depotIndex].sentSize = 0
 		}
-		endTime := d.now.Add(d.durations[depotIndex])
+		d.idleTimes[depotIndex] = addLinkTime(d.idleTimes[depotIndex], d.now, d.linkDurations[depotIndex])
+		endTime := d.now.Add(max(d.durations[depotIndex], d.idleTimes[depotIndex].Sub(d.now)))
 		d.pendingEnds = append(d.pendingEnds, func() bool {
 			if !d.now.Before(endTime) && d.EndStream(d.now, job, depotIndex, d.outcomes[depotIndex]) {
 				d.certifiedCount++
@@ -142,26 +145,20 @@ func TestRefusalIsRetriedRarelyAndCausesNoDebt(t *testing.T) {
 }
 
 func TestAdmissionFollowsOnlyTheIncomingLinksThatAreNeeded(t *testing.T) {
-	const symmetricCount = 10 * 125e6 / (5 * testBlobSize)
-	fullCount, minCount := math.Exp(maxLogGain)*symmetricCount, math.Exp(minLogGain)*symmetricCount
-	for name, test := range map[string]struct {
-		conditions    Conditions
-		expectedCount float64
-	}{
-		"idle":                 {Conditions{}, fullCount},
-		"two peers claim it":   {Conditions{PeerDelays: [7]time.Duration{0, time.Second, time.Second}}, fullCount},
-		"three peers":          {Conditions{PeerDelays: [7]time.Duration{0, time.Second, time.Second, time.Second}}, minCount},
-		"own link has a queue": {Conditions{IncomingDelay: time.Second}, minCount},
-	} {
+	const fullCount = 10 * 125e6 / (4 * testBlobSize)
+	// Each thin link receives two blobs a second.
+	for thinCount, expectedCount := range []float64{fullCount, fullCount, fullCount, 3 * 20} {
 		d := newReplicationDriver()
-		d.conditions.IncomingDelay, d.conditions.PeerDelays = test.conditions.IncomingDelay, test.conditions.PeerDelays
+		for index := range thinCount {
+			d.linkDurations[1+index] = 500 * time.Millisecond
+		}
 		for range 1000 {
 			d.addJob(4)
 		}
 		d.runFor(10 * time.Second)
 		d.certifiedCount = 0
-		if d.runFor(10 * time.Second); float64(d.certifiedCount) < 0.9*test.expectedCount || float64(d.certifiedCount) > 1.1*test.expectedCount {
-			t.Errorf("%s: %d jobs were certified in 10 s, expected %.0f", name, d.certifiedCount, test.expectedCount)
+		if d.runFor(10 * time.Second); float64(d.certifiedCount) < 0.9*expectedCount || float64(d.certifiedCount) > 1.1*expectedCount || len(d.runningJobs) > 10 {
+			t.Errorf("%d thin links: %d jobs were certified in 10 s and %d run, expected %.0f and at most 10", thinCount, d.certifiedCount, len(d.runningJobs), expectedCount)
 		}
 	}
 }

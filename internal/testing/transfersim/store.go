@@ -20,8 +20,8 @@ type store struct {
 	link        *flow.Link
 	replication flow.Replication
 	// wakeTime is when the link is next advanced.
-	wakeTime                     time.Time
-	outgoingDelay, incomingDelay time.Duration
+	wakeTime      time.Time
+	outgoingDelay time.Duration
 }
 
 func newStore(s *simulation, depotIndex int) *store {
@@ -39,15 +39,9 @@ func (s *simulation) getLiveDepots() protocol.DepotSet {
 }
 
 func (d *store) advanceReplication() {
-	outgoingDelay, incomingDelay := d.getQueueingDelay(d.outgoingIdleTime), d.getQueueingDelay(d.incomingIdleTime)
-	d.scheduleEvent(probeInterval, func() { d.outgoingDelay, d.incomingDelay = outgoingDelay, incomingDelay })
-	var peerDelays [protocol.DepotCount]time.Duration
-	for depotIndex, peer := range d.stores {
-		peerDelays[depotIndex] = peer.incomingDelay
-	}
-	d.replication.Advance(d.now, flow.Conditions{
-		LiveDepots: d.getLiveDepots().Remove(d.depotIndex), Capacity: d.link.GetCapacity(), IncomingDelay: d.incomingDelay, PeerDelays: peerDelays,
-	})
+	outgoingDelay := d.getQueueingDelay(d.outgoingIdleTime)
+	d.scheduleEvent(probeInterval, func() { d.outgoingDelay = outgoingDelay })
+	d.replication.Advance(d.now, flow.Conditions{LiveDepots: d.getLiveDepots().Remove(d.depotIndex), Capacity: d.link.GetCapacity()})
 	d.link.SetWaitingUploads(d.replication.CountWaitingJobs() > 0)
 	d.advanceLink()
 	d.scheduleEvent(flow.AdvanceInterval, d.advanceReplication)

@@ -10,9 +10,6 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// QueueingDelay is the time that packets wait in the two directions of a link.
-type QueueingDelay struct{ Outgoing, Incoming time.Duration }
-
 // ServeProbe answers PathProbe with the local time in decimal microseconds.
 func ServeProbe(writer http.ResponseWriter, _ *http.Request) error {
 	_, _ = writer.Write(strconv.AppendInt(nil, time.Now().UnixMicro(), 10)) // The prober notices a failure.
@@ -31,7 +28,8 @@ type delayEstimator struct {
 	baseline time.Duration
 	// clockOffset is the remote minus the local time of the latest probe that met no queue.
 	clockOffset time.Duration
-	latest      QueueingDelay
+	// latest is the outgoing part of the delay of the latest probe.
+	latest time.Duration
 	// sampleTime is the end of the latest successful probe.
 	sampleTime time.Time
 	// pendingTime is the start of the first of the latest probes that got no answer, or zero.
@@ -54,13 +52,12 @@ func (e *delayEstimator) recordProbe(startTime, remoteTime, endTime time.Time) {
 	if delay <= maxClockOffsetError {
 		e.clockOffset = remoteTime.Sub(startTime)
 	}
-	outgoing := min(max(remoteTime.Sub(startTime)-e.clockOffset, 0), delay)
-	e.latest, e.sampleTime = QueueingDelay{Outgoing: outgoing, Incoming: delay - outgoing}, endTime
+	e.latest, e.sampleTime = min(max(remoteTime.Sub(startTime)-e.clockOffset, 0), delay), endTime
 }
 
-// GetQueueingDelay returns the delay of this store's own link, which all probes have in common,
-// and that of the incoming link of each other depot. Frequent calls make the probes frequent.
-func (p *Pool) GetQueueingDelay() (own QueueingDelay, peerDelays [protocol.DepotCount]time.Duration) {
+// GetQueueingDelay returns the delay of this store's outgoing link, which all probes have in common.
+// Frequent calls make the probes frequent.
+func (p *Pool) GetQueueingDelay() time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	var newest [protocol.DepotCount]*peerState
@@ -72,8 +69,8 @@ func (p *Pool) GetQueueingDelay() (own QueueingDelay, peerDelays [protocol.Depot
 			newest[peer.DepotIndex] = state
 		}
 	}
-	var outgoing, incoming []time.Duration
-	for depotIndex, state := range newest {
+	var delays []time.Duration
+	for _, state := range newest {
 		if state == nil {
 			continue
 		}
@@ -81,16 +78,13 @@ func (p *Pool) GetQueueingDelay() (own QueueingDelay, peerDelays [protocol.Depot
 			state.triggerTime = time.Now()
 			state.triggerProbe()
 		}
-		if peerDelays[depotIndex] = state.delay.latest.Outgoing; state.delay.isProbeLost(time.Now()) {
-			peerDelays[depotIndex] = max(peerDelays[depotIndex], 2*flow.UnknownDelay)
+		delay := state.delay.latest
+		if state.delay.isProbeLost(time.Now()) {
+			delay = max(delay, 2*flow.UnknownDelay)
 		}
-		outgoing, incoming = append(outgoing, peerDelays[depotIndex]), append(incoming, state.delay.latest.Incoming)
+		delays = append(delays, delay)
 	}
-	own = QueueingDelay{Outgoing: selectCommonDelay(outgoing), Incoming: selectCommonDelay(incoming)}
-	for depotIndex, delay := range peerDelays {
-		peerDelays[depotIndex] = max(0, delay-own.Outgoing)
-	}
-	return own, peerDelays
+	return selectCommonDelay(delays)
 }
 
 // selectCommonDelay returns the second lowest of the delays to other depots, because the lowest is

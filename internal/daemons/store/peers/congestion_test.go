@@ -25,33 +25,33 @@ type probedLink struct {
 	clockOffset time.Duration
 }
 
-func (l *probedLink) sendProbe(queues QueueingDelay) QueueingDelay {
+func (l *probedLink) sendProbe(outgoing, incoming time.Duration) time.Duration {
 	l.now = l.now.Add(time.Second)
-	arrivalTime := l.now.Add(10*time.Millisecond + queues.Outgoing)
-	l.estimator.recordProbe(l.now, arrivalTime.Add(l.clockOffset), arrivalTime.Add(10*time.Millisecond+queues.Incoming))
+	arrivalTime := l.now.Add(10*time.Millisecond + outgoing)
+	l.estimator.recordProbe(l.now, arrivalTime.Add(l.clockOffset), arrivalTime.Add(10*time.Millisecond+incoming))
 	return l.estimator.latest
 }
 
 func TestProbesSeparateTheDirectionsWithAnyRemoteClock(t *testing.T) {
 	link := probedLink{now: time.Now()}
-	link.sendProbe(QueueingDelay{})
+	link.sendProbe(0, 0)
 	for _, link.clockOffset = range []time.Duration{0, time.Hour, -24 * time.Hour} {
-		for _, expected := range []QueueingDelay{{}, {Outgoing: 80 * time.Millisecond}, {Outgoing: 20 * time.Millisecond, Incoming: 90 * time.Millisecond}} {
-			actual := link.sendProbe(expected)
-			if (actual.Outgoing-expected.Outgoing).Abs()+(actual.Incoming-expected.Incoming).Abs() > maxClockOffsetError {
-				t.Errorf("delay is %v with clock offset %s, expected %v", actual, link.clockOffset, expected)
+		for _, expected := range []struct{ outgoing, incoming time.Duration }{{}, {80 * time.Millisecond, 0}, {20 * time.Millisecond, 90 * time.Millisecond}} {
+			actual := link.sendProbe(expected.outgoing, expected.incoming)
+			if (actual - expected.outgoing).Abs() > maxClockOffsetError {
+				t.Errorf("delay is %v with clock offset %s, expected %v", actual, link.clockOffset, expected.outgoing)
 			}
 		}
 	}
 }
 
 func TestBaselineFollowsLongerRoute(t *testing.T) {
-	link, detour := probedLink{now: time.Now()}, QueueingDelay{Outgoing: 180 * time.Millisecond}
-	link.sendProbe(QueueingDelay{})
+	link, detour := probedLink{now: time.Now()}, 180*time.Millisecond
+	link.sendProbe(0, 0)
 	for range 600 {
-		link.sendProbe(detour)
+		link.sendProbe(detour, 0)
 	}
-	if delay := link.sendProbe(detour); delay != (QueueingDelay{}) {
+	if delay := link.sendProbe(detour, 0); delay != 0 {
 		t.Errorf("delay is %v after ten minutes on the new route, expected 0", delay)
 	}
 }
@@ -68,8 +68,8 @@ func FuzzProbeResponseAddsNoDelay(f *testing.F) {
 				estimator.recordProbe(startTime, remoteTime, startTime.Add(roundTrip+time.Duration(index)*queueingDelay))
 			}
 		}
-		if delay := estimator.latest; min(delay.Outgoing, delay.Incoming) < 0 || delay.Outgoing+delay.Incoming > queueingDelay {
-			t.Fatalf("delay is %v, expected two parts of at most %s in total", delay, queueingDelay)
+		if delay := estimator.latest; delay < 0 || delay > queueingDelay {
+			t.Fatalf("delay is %v, expected 0 to %s", delay, queueingDelay)
 		}
 	})
 }

@@ -173,10 +173,8 @@ func (r *Replicator) advanceScheduler(now time.Time) {
 		r.examineJob(now, job)
 	}
 	self, _ := r.options.Peers.GetSelf()
-	ownDelay, peerDelays := r.options.Peers.GetQueueingDelay()
 	r.scheduler.Advance(now, flow.Conditions{
 		LiveDepots: r.options.Peers.GetLiveDepots().Remove(max(0, self.DepotIndex)), Capacity: r.options.Pacer.GetCapacity(),
-		IncomingDelay: ownDelay.Incoming, PeerDelays: peerDelays,
 	})
 	r.options.Pacer.SetWaitingUploads(len(r.jobs) > 0 && r.scheduler.CountWaitingJobs() > 0)
 }
