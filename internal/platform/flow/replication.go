@@ -222,7 +222,10 @@ func (r *Replication) hedgeStreams(now time.Time, job *Job, hedgeDelay time.Dura
 			continue
 		}
 		spareIndex, spareCost := r.selectSpare(now, job)
-		if spareIndex >= 0 && job.getLag(now, late)+r.getDebtCost(job, depotIndex) > hedgeDelay+spareCost+2*r.depots[spareIndex].finalLag {
+		if spareIndex < 0 || r.depots[spareIndex].backlog > maxBacklog {
+			continue // A second stream to a full link would delay all others there.
+		}
+		if job.getLag(now, late)+r.getDebtCost(job, depotIndex) > hedgeDelay+spareCost+2*r.depots[spareIndex].finalLag {
 			r.chargeWaste(job, depotIndex)
 			r.startStreams(now, job)
 		}

@@ -61,6 +61,15 @@ func TestHostileDepotsDelayCellularUnitsByAtMostFiveSeconds(t *testing.T) {
 	requireCostLimit(t, scaleRound(newCellularRound(2e6, 2000), 10), getDelay, 2*time.Second, 5*time.Second)
 }
 
+func TestThinLinksOfUnequalDepotsStayBusy(t *testing.T) {
+	config := newBurst(2e6, time.Minute, 200, 1000, 1000, 100, 500, 1000, 1000)
+	config.FaultyDepots, config.UnitCount, config.UploadCount = 0, 1000, 700
+	// The three thin links receive the fifth replicas in 14 s.
+	if result := Run(config); result.SavedCount != config.UploadCount || result.TransferTime > 23*time.Second {
+		t.Errorf("result is %+v, expected all updates within 23s", result)
+	}
+}
+
 // BenchmarkWorstStrategy searches rounds of full size, and logs the results in virtual time.
 func BenchmarkWorstStrategy(b *testing.B) {
 	for name, test := range map[string]struct {
