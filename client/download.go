@@ -56,12 +56,13 @@ type download struct {
 // run downloads from sources. isExpired tells whether a state shows the content as expired; the
 // claim of a source is not enough.
 func (d *download) run(ctx context.Context, sources []source, isExpired func(*protocol.State) bool) error {
-	c, race := d.client, flow.NewRace(d.client.getDelayedRaceConfig())
+	c, config := d.client, d.client.getDelayedRaceConfig()
+	config.LimitTargetDuration(d.maxSize)
 	if d.hasher = sha256.New(); d.hasPriority {
-		config := c.getRaceConfig(c.downlinkRate.Load())
+		config = c.getRaceConfig(c.downlinkRate.Load())
 		config.IsResumableDownload = true
-		race = flow.NewRace(config)
 	}
+	race := flow.NewRace(config)
 	var isExpiryClaimed atomic.Bool
 	err := c.trySources(ctx, sources, "GET "+d.path, race, func(ctx context.Context, source source, limits *timeouts, turn *hedge.Turn) error {
 		err := d.resumeFrom(ctx, source, limits, turn)

@@ -124,7 +124,7 @@ const (
 	minRateFraction = 2.0 / 3
 	// A source has resultDelayFactor hedge delays for its result, doubled at most
 	// maxResultDelayDoublings times.
-	resultDelayFactor       = 3
+	resultDelayFactor       = 2
 	maxResultDelayDoublings = 4
 	// maxAskDelayDoublings limits the delay between two further sources, and the growth of a lead.
 	maxAskDelayDoublings = 6
@@ -148,7 +148,9 @@ const (
 	// maxAdmittedSize limits the blobs that wait for the link instead of the admission.
 	maxAdmittedSize = 1 << 20
 	// minStreamHedgeDelay is the lag that every stream may have.
-	minStreamHedgeDelay = 300 * time.Millisecond
+	minStreamHedgeDelay = 250 * time.Millisecond
+	// maxBurstGap separates two uploads of a burst.
+	maxBurstGap = 100 * time.Millisecond
 	// streamStallTimeout ends a stream whose connection may be dead, also without a spare depot.
 	streamStallTimeout = 10 * time.Second
 	// lagSampleCount is the length of the moving average of a depot's lag.
@@ -164,6 +166,8 @@ const (
 	suspectBlobCount = 2
 	// minJobPause separates the jobs of two rounds.
 	minJobPause = 3 * time.Second
+	// An attestation repays repaidFraction of its bytes, so a busy honest depot soon has no debt.
+	repaidFraction = 0.125
 	// Debt expires at wasteFraction of the link, and within maxDebtDuration.
 	wasteFraction   = 0.005
 	maxDebtDuration = 10 * time.Minute

@@ -34,6 +34,11 @@ func NewRaceConfig(roundPeriod time.Duration) RaceConfig {
 	}
 }
 
+// LimitTargetDuration keeps a source from taking as long for size bytes as for a large file.
+func (c *RaceConfig) LimitTargetDuration(size int64) {
+	c.TargetDuration = min(c.TargetDuration, c.HedgeDelay+time.Duration(float64(size)/sufficientRate*float64(time.Second)))
+}
+
 // Race decides which source performs a resumable transfer, although a hostile source can look busy
 // and a slow source looks like a slow link.
 //

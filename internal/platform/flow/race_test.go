@@ -124,6 +124,15 @@ func TestTurnWithoutProgressDoesNotEndTheComparison(t *testing.T) {
 	}
 }
 
+func TestSmallFilesHaveAShorterTargetDuration(t *testing.T) {
+	for size, expected := range map[int64]time.Duration{sufficientRate / 2: 1500 * time.Millisecond, 1 << 40: 5 * time.Second} {
+		config := RaceConfig{HedgeDelay: time.Second, TargetDuration: 5 * time.Second}
+		if config.LimitTargetDuration(size); config.TargetDuration != expected {
+			t.Errorf("target duration of %d bytes is %s, expected %s", size, config.TargetDuration, expected)
+		}
+	}
+}
+
 func TestSecondLateResultCostsOnlyAHedgeDelay(t *testing.T) {
 	race, now := NewRace(RaceConfig{HedgeDelay: time.Second, ResultDelay: 3 * time.Second, TargetDuration: time.Minute}), time.Unix(1, 0)
 	var delaySeconds []float64

@@ -20,7 +20,7 @@ type Conditions struct {
 //
 // Each job streams to the depots with the lowest cost, which is their lag plus their debt. A stream
 // that lags too far is hedged, and its bytes become debt of its depot. Debt expires at a fixed
-// fraction of the link, which thus bounds what a depot can waste, whatever it does.
+// fraction of the link, and of the attested bytes, which thus bounds what a depot can waste.
 type Replication struct {
 	conditions  Conditions
 	advanceTime time.Time
@@ -31,6 +31,8 @@ type Replication struct {
 	runningJobs []*Job
 	// busyTime is when a job last ran.
 	busyTime time.Time
+	// uploadTime is when the latest new upload began.
+	uploadTime time.Time
 	// admittedSize is the size of the blobs that are admitted and wait for the link.
 	admittedSize int
 	// Jobs are admitted at the rate of the outgoing link, the next at admissionTime.
@@ -96,6 +98,9 @@ func (r *Replication) RecordUpload(now time.Time, job *Job, segmentCount int) {
 	if job.stage != stageRunning || segmentCount <= job.receivedCount {
 		return
 	}
+	if job.receivedCount+job.HeldCount == 0 {
+		r.uploadTime = now
+	}
 	if job.receivedCount = segmentCount; segmentCount == protocol.CountSegments(job.BlobSize) {
 		job.completionTime = now
 	}
@@ -146,7 +151,7 @@ func (r *Replication) EndStream(now time.Time, job *Job, depotIndex int, outcome
 		job.attested, ended.ackedCount = job.attested.Add(depotIndex), protocol.CountSegments(job.BlobSize)-1
 		job.recordAckTimes(now, ended.ackedCount+1)
 		lag := job.getLag(now, ended)
-		holder.minDebt = 0
+		holder.debt, holder.minDebt = max(0, holder.debt-repaidFraction*float64(ended.sentSize)), 0
 		holder.attestationTime = now
 		holder.finalLag += (lag - holder.finalLag) / lagSampleCount
 		holder.lagPerStream += (lag/time.Duration(max(1, holder.streamCount)) - holder.lagPerStream) / lagSampleCount
@@ -196,9 +201,8 @@ func (r *Replication) Advance(now time.Time, conditions Conditions) {
 	r.measureBacklogs(now)
 	// At least one honest depot has the third highest lag, so that much is normal on these links.
 	slices.Sort(finalLags[:])
-	hedgeDelay := minStreamHedgeDelay + 2*finalLags[protocol.DepotCount-protocol.WeakQuorum]
 	for _, job := range r.runningJobs {
-		r.hedgeStreams(now, job, hedgeDelay)
+		r.hedgeStreams(now, job, finalLags[protocol.DepotCount-protocol.WeakQuorum])
 		r.startStreams(now, job)
 	}
 	r.admitJobs(now)
@@ -214,18 +218,23 @@ func (r *Replication) measureStreams(now time.Time, depotIndex int) {
 	}
 }
 
-// hedgeStreams starts a further stream for each that is later than a spare depot would be.
-func (r *Replication) hedgeStreams(now time.Time, job *Job, hedgeDelay time.Duration) {
+// hedgeStreams starts a further stream for each that is later than a spare depot would be. After a
+// burst, its lags and debts hardly delay the last attestations of a job, because the link is idle.
+func (r *Replication) hedgeStreams(now time.Time, job *Job, normalLag time.Duration) {
 	for depotIndex := range job.streams {
 		late := &job.streams[depotIndex]
-		if !late.isRunning || late.isHedged || job.getLag(now, late) <= hedgeDelay {
+		excessLag := job.getLag(now, late) - minStreamHedgeDelay
+		if !late.isRunning || late.isHedged || excessLag <= 0 {
 			continue
 		}
 		spareIndex, spareCost := r.selectSpare(now, job)
-		if spareIndex < 0 || r.depots[spareIndex].backlog > maxBacklog {
-			continue // A second stream to a full link would delay all others there.
+		if spareIndex < 0 {
+			return
 		}
-		if job.getLag(now, late)+r.getDebtCost(job, depotIndex) > hedgeDelay+spareCost+2*r.depots[spareIndex].finalLag {
+		spare := &r.depots[spareIndex]
+		isAfterBurst := len(r.waitingJobs) == 0 && job.attested != 0 && now.Sub(r.uploadTime) > maxBurstGap
+		if isAfterBurst && excessLag > min(spare.lag+r.getDebtCost(job, spareIndex), minStreamHedgeDelay) ||
+			excessLag-2*normalLag > max(0, spareCost+2*spare.finalLag-r.getDebtCost(job, depotIndex)) {
 			r.chargeWaste(job, depotIndex)
 			r.startStreams(now, job)
 		}

@@ -121,6 +121,26 @@ func TestHolderThatWastedAStreamIsTriedAgainOnlyAfterAPause(t *testing.T) {
 	}
 }
 
+func TestLagsAndDebtsOfAPastBurstDoNotDelayTheHedgeOfTheLastJob(t *testing.T) {
+	d := newReplicationDriver()
+	for depotIndex := range d.depots {
+		d.depots[depotIndex].finalLag, d.depots[depotIndex].debt = time.Second, float64(depotIndex/5*10*testBlobSize)
+	}
+	d.durations[1] = time.Hour
+	d.addJob(4)
+	if d.runFor(2*minStreamHedgeDelay + 300*time.Millisecond); d.certifiedCount != 1 {
+		t.Errorf("job is not certified, with the streams %v", d.streamCounts)
+	}
+}
+
+func TestAttestationsRepayDebt(t *testing.T) {
+	d := newReplicationDriver()
+	d.conditions.LiveDepots, d.depots[1].debt = 0b11110, 15*testBlobSize // Time alone needs 48 s for it.
+	if d.runJobs(100); d.depots[1].debt != 0 {
+		t.Errorf("debt is %.0f after 20 s, expected 0", d.depots[1].debt)
+	}
+}
+
 func TestSlowHoldersThatAreNeededFinish(t *testing.T) {
 	for _, holderCount := range []int{2, 4} {
 		d := newReplicationDriver()

@@ -242,7 +242,7 @@ func (e *Engine) commitBlock(result *chain.Result, certificate *protocol.VoteCer
 	e.collectOutput()
 	e.advanceRecovery()
 	isSameState := result.Snapshot.State == e.snapshot.State
-	e.recordProposer(result.Block.Header.Proposer)
+	e.recordProposer(result.Block.Header.Proposer, len(result.Block.Entries) > 0)
 	e.chain.Commit(result)
 	e.ready.Commits = append(e.ready.Commits, Commit{Result: result, Certificate: certificate})
 	e.startHeight(certificate)

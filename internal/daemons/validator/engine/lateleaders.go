@@ -7,19 +7,22 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// A leader is late from a turn that it has missed until its next block. The headers show that, so
+// A leader is late from a turn that it has missed until its next block with entries. The headers show that, so
 // validators mostly agree. Skipping late leaders lets one delay a round once, instead of in every turn.
 
 // recordProposer counts the turns that were missed before the next block, which is that of proposer.
-// A late leader probably had none, so another that keeps missing its turns soon replaces it.
-func (e *Engine) recordProposer(proposer uint8) {
+// A late leader probably had none, so another that keeps missing its turns soon replaces it. A block
+// without entries may have had no short timer, and so proves nothing.
+func (e *Engine) recordProposer(proposer uint8, hasEntries bool) {
 	late := e.listLateLeaders()
 	for missed := (e.snapshot.Header.Proposer + 1) % protocol.DepotCount; missed != proposer; missed = (missed + 1) % protocol.DepotCount {
 		if !late.Contains(int(missed)) {
-			e.missedTurnCounts[missed]++
+			e.missedTurnCounts[missed] = min(e.missedTurnCounts[missed]+1, protocol.WeakQuorum)
 		}
 	}
-	e.missedTurnCounts[proposer] = 0
+	if hasEntries || !late.Contains(int(proposer)) {
+		e.missedTurnCounts[proposer] = 0
+	}
 }
 
 // listLateLeaders returns at most two leaders: the stale ones, and then those that have missed the most turns.
