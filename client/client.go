@@ -64,7 +64,7 @@ type Options struct {
 	Predecessor *Client
 	// FailoverTimeout is how long a depot may make no progress, or withhold a receipt or the
 	// next round. A transfer asks a further depot after a tenth of it. The default is a fifth of
-	// the round period, from 250 ms to 5 s, and at most 1.5 s for a receipt.
+	// the round period, from 250 ms to 5 s, and at most 1 s for a receipt.
 	FailoverTimeout time.Duration
 	// RetryDuration is how long a read repeats requests that fail with a retryable error.
 	// The default is 10 s.
