@@ -52,3 +52,14 @@ Not fixed: the ratio behind the first score has 0.91 / 0.67, and the release rul
 ## Stop names
 
 A hash of the name falls to a list of the city's stops. Encrypted names need a key that all staff share and nobody can rotate on a ledger. Names in a store's configuration put them on a public server. A pseudonym from the unit's key needs no secret and no ledger rule, and staff already have the enrollment file. The commands refuse a proposal with a name; validators do not, because by then the stores have seen it.
+
+## Disclosure after rounding and weight decay
+
+Without augmentation, an update is a more exact function of the readings. The study's gain over guessing, in points, synthetic / Montevideo, for 29 updates:
+
+| History | With augmentation | With weight decay and whole counts |
+| --- | --- | --- |
+| 36 hours, no noise | 21.6 / 22.8 | 25.4 / 35.6 |
+| 168 hours, noise (the default) | 4.1 / 0.1 | 3.3 / -0.2 |
+
+The rank correlation of one score with the volume rose from 0.32 / 0.30 to 0.32 / 0.47.
