@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -18,6 +19,9 @@ var (
 	// tutorialStepPattern matches a script and its output, in which "..." stands for any text.
 	tutorialStepPattern = regexp.MustCompile("```sh\n([^`]*)```\n\n```text\n([^`]*)\n```")
 	lossRowPattern      = regexp.MustCompile(`(?m)^(\S+)\.safetensors +\d+ +([\d.]+)`)
+	// A unit installs a release between its next two updates.
+	installedReleasePattern = regexp.MustCompile(`(?s)releases round(.*saved 3/3){2}`)
+	continuationPattern     = regexp.MustCompile("continue with `([^`]*)`")
 )
 
 func TestTutorial(t *testing.T) {
@@ -26,13 +30,14 @@ func TestTutorial(t *testing.T) {
 	testutil.RequireNoError(t, os.CopyFS(directory, os.DirFS(filepath.Join(repositoryRoot, "examples"))))
 	steps, losses := tutorialStepPattern.FindAllStringSubmatch(page, -1), map[string]float64{}
 	testutil.RequireEqual(t, "scripts with an output", len(steps), strings.Count(page, "```sh"))
+	ctx := newTestContext(t)
 	for _, step := range steps {
-		script := strings.Replace(step[1], "--period 2s", "--period "+testutil.ScalePeriod(2*time.Second).String(), 1)
-		command := exec.CommandContext(newTestContext(t), "sh", "-ec", script)
-		command.Dir, command.Env = directory, []string{"PATH=" + filepath.Dir(executable) + ":" + os.Getenv("PATH")}
-		command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-		command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
-		output, err := command.CombinedOutput()
+		output, err := runScript(ctx, directory, strings.Replace(step[1], "--period 2s", "--period "+testutil.ScalePeriod(2*time.Second).String(), 1))
+		for strings.HasPrefix(step[1], "fedledger devnet") && err == nil && !installedReleasePattern.Match(output) {
+			var furtherOutput []byte
+			furtherOutput, err = runScript(ctx, directory, continuationPattern.FindStringSubmatch(page)[1])
+			output = append(output, furtherOutput...)
+		}
 		pattern := strings.NewReplacer(`\.\.\.`, ".*", "\n", "(?s:.*)").Replace(regexp.QuoteMeta(step[2]))
 		if t.Logf("%s%s", step[1], output); err != nil || !regexp.MustCompile(pattern).Match(output) {
 			t.Fatalf("script returned %v, expected the output\n%s", err, step[2])
@@ -48,4 +53,12 @@ func TestTutorial(t *testing.T) {
 	if losses["released"] >= 0.75*losses["net/initial-model"] {
 		t.Errorf("losses are %v, expected that training lowers the loss by over a quarter", losses)
 	}
+}
+
+func runScript(ctx context.Context, directory, script string) ([]byte, error) {
+	command := exec.CommandContext(ctx, "sh", "-ec", script)
+	command.Dir, command.Env = directory, []string{"PATH=" + filepath.Dir(executable) + ":" + os.Getenv("PATH")}
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
+	return command.CombinedOutput()
 }
