@@ -37,6 +37,8 @@ A plain limit would let 20 cellular units block a store. Two designs avoid that:
 
 With slots for uploads, the reference transfers took 6.0, 4.9 and 5.0 s against 4.5, 3.8 and 3.8 s. Downloads still ran ahead, so each unit queued twice at several depots and made 8 to 9 requests instead of 4.5. They got slots too.
 
+That, one proof per whole window and a shorter queue of the polls at the opening gave 5.5 and 4.1 s against 4.3 and 3.6 s. A compact round fell from 2.4 to 1.9 s, and its publication from 0.4-0.6 to 0.25 s. Ten slots instead of 20 made no difference: 5.5 and 4.4 s with the profiler, and 1.8 s.
+
 The delay of a busy processor also counted as the link's first measurement, after which the capacity grew by under 1% per interval. It now grows quickly again after ten intervals without a queue. That was not timed alone.
 
 ## Work at the opening of a round
@@ -47,7 +49,7 @@ On separate machines, the first unit held its model after 0.85 to 1.5 s, while t
 | --- | --- |
 | Patch codes through a table instead of branches, and pooled buffers | Encoding 8.0 to 6.4 ms and applying 5.6 to 4.3 ms in the benchmark. In a round, packing fell from 2.5 to 1.0 core-seconds, and unpacking from 2.5 to 0.5. |
 | Patches are encoded once the model is computed, for the bases that the last round asked for | Encoding on request fell from 5.1 core-seconds to 1.2-2.0, on different machines |
-| Blobs are added to sums in passes, after half of the time until the speculation, at most 5 s | Moves 3 to 4 core-seconds of a compact round, and about 11 of a reference round, behind a burst |
+| Blobs are added to sums in passes, after two thirds of the time until the speculation, at most 7 s. With half and 5 s, a pass fell into the first reference round. | Moves 3 to 4 core-seconds of a compact round, and 18 of a reference round, behind a burst |
 | Extensible structures are encoded once instead of three times per level; a unit hashes its update once | Not isolated |
 
 The second and third change move work out of the timed part of a round and do not remove it, so the manual also gives the CPU time of a whole run. With uploads until the deadline, patches have only the time from the model to its summary.

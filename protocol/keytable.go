@@ -33,6 +33,12 @@ func (k PublicKey) getNegatedTable() *pointTable {
 	return getTable.(func() *pointTable)()
 }
 
+// PrepareTable builds the tables of VerifyWithTable, for which its first callers would otherwise wait.
+func (k PublicKey) PrepareTable() {
+	k.getNegatedTable()
+	getBasePointTable()
+}
+
 func (k PublicKey) buildNegatedTable() *pointTable {
 	point, err := new(edwards25519.Point).SetBytes(k[:])
 	if err != nil {

@@ -177,6 +177,12 @@ func (v *Validator) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	client := v.config.Stack.NewClient(transport.ClientOptions{Key: v.config.Key, StallTimeout: streamStallTimeout})
 	defer client.Close()
+	for _, storeKey := range v.view.Load().snapshot.StoreKeys {
+		group.Go(func() error {
+			storeKey.PrepareTable()
+			return nil
+		})
+	}
 	group.Go(func() error {
 		v.syncer.Run(ctx)
 		return nil

@@ -37,7 +37,7 @@ type Replication struct {
 	admittedSize int
 	// Jobs are admitted at the rate of the outgoing link, the next at admissionTime.
 	admissionTime time.Time
-	slots         uploadSlots
+	slots         transferSlots
 }
 
 // depot is what an entry store knows about a holder. It outlives rounds.

@@ -19,8 +19,6 @@ const (
 // transferSlots holds the slots that are taken.
 type transferSlots []slotLease
 
-type uploadSlots = transferSlots
-
 // slotHolder is a *Job or a *Transfer.
 type slotHolder interface{ GetAdmissionSize() int }
 

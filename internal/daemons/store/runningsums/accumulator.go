@@ -64,10 +64,10 @@ func (a *Accumulator) Run(ctx context.Context) {
 	}
 }
 
-// waitForNextPass lets updates collect for half of the time until the sums are due. The additions then
+// waitForNextPass lets updates collect for two thirds of the time until the sums are due. The additions then
 // do not compete with a burst of uploads, and those of one holder set find its sum in the cache.
 func (a *Accumulator) waitForNextPass(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, min(maxPassInterval, a.getTimeUntilDue()/2))
+	ctx, cancel := context.WithTimeout(ctx, min(maxPassInterval, a.getTimeUntilDue()/3*2))
 	defer cancel()
 	// The timeout is the usual end of the wait.
 	_, _ = a.config.Mirror.WaitForSnapshot(ctx, func(snapshot *chain.Snapshot) bool { return snapshot.State.Round.IsClosed(a.config.Round) })

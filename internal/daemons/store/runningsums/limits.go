@@ -4,7 +4,7 @@ import "time"
 
 // maxPassInterval limits the time for which a committed blob waits for its addition, so that it is
 // still in the page cache.
-const maxPassInterval = 5 * time.Second
+const maxPassInterval = 7 * time.Second
 
 // Limits on memory and concurrency.
 const (
