@@ -41,3 +41,9 @@ At full size on separate machines, one round each:
 ## Model reads on lossy links
 
 The promise check's reads of 8 MB timed out after 10 s. I expected starvation by the round. But release 0.1.0 fails in the same way with five sampled units on otherwise idle links: at 0.1% loss and 80 ms, one CUBIC connection carries about 0.7 MB/s. The check keeps its 10 s, and reads a model in ranges of 1 MiB over separate connections.
+
+## Relayed blobs
+
+With 500 readers, background traffic still reached 16 MB/s beside a round, where its limit was 5. A store without a replica fetched the
+blob before its reader had a turn, and these reads used the allowance that is meant for the sums of a depot. A relay now waits for its
+turn first, and repair reads have no allowance.
