@@ -18,7 +18,7 @@
 
 There are no repeats, only a skewed distribution of bytes. In an earlier sample zstd at level 19 was no better, and DEFLATE reached the same ratio but took 17 to 31 ms to decode.
 
-The first six rounds average 0.81 and the later ones 0.70. An earlier decision not to build compression rested on six rounds alone. `model.compressible_updates` draws normal values with a standard deviation of 22, which give 0.82, so the gains below are those of early rounds. Real values have heavier tails: eight blobs had standard deviations of 11 to 29 and a kurtosis of 4 to 7.
+The first six rounds average 0.81 and the later ones 0.70. An earlier decision not to build compression rested on six rounds alone. The scenario key `model.compressible_updates`, which was removed with the compression, drew normal values with a standard deviation of 22, which give 0.82, so the gains below are those of early rounds. Real values have heavier tails: eight blobs had standard deviations of 11 to 29 and a kurtosis of 4 to 7.
 
 ## Design
 

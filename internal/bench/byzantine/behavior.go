@@ -1,5 +1,4 @@
-// Package byzantine makes real daemons and units misbehave. docs/scenarios.md describes each
-// behavior.
+// Package byzantine makes real daemons and units misbehave. Behaviors that exclude each other take turns.
 //
 // A Node wraps the clock, filesystem, network and interceptor of one validator or store:
 //
@@ -23,46 +22,81 @@ type Behavior string
 
 // Behaviors of a validator.
 const (
-	Equivocate        Behavior = "equivocate"
-	Censor            Behavior = "censor"
-	DelayProposals    Behavior = "delay_proposals"
+	// Equivocate sends a second valid block to two honest validators, with conflicting votes and
+	// checkpoint signatures.
+	Equivocate Behavior = "equivocate"
+	// Censor ignores all entries but one update per heartbeat.
+	Censor Behavior = "censor"
+	// DelayProposals proposes after 85% of the view timeout.
+	DelayProposals Behavior = "delay_proposals"
+	// WithholdProposals sends heartbeats, but no proposal.
 	WithholdProposals Behavior = "withhold_proposals"
-	ShiftTime         Behavior = "shift_time"
-	WithholdVotes     Behavior = "withhold_votes"
-	FloodPeers        Behavior = "flood_peers"
+	// ShiftTime proposes block times alternately ahead of and behind the clock, by max_clock_skew plus
+	// half a view timeout.
+	ShiftTime Behavior = "shift_time"
+	// WithholdVotes sends heartbeats, but no vote, certificate or checkpoint signature.
+	WithholdVotes Behavior = "withhold_votes"
+	// FloodPeers sends about 750 messages a second to each peer: future votes, forged certificates and
+	// entries, and sync, checkpoint and restart requests.
+	FloodPeers Behavior = "flood_peers"
 )
 
 // Behaviors of a store.
 const (
-	Discard          Behavior = "discard"
-	NeverForward     Behavior = "never_forward"
-	NeverAttest      Behavior = "never_attest"
-	WrongBytes       Behavior = "wrong_bytes"
-	SlowSend         Behavior = "slow_send"
-	SlowRead         Behavior = "slow_read"
-	Throttle         Behavior = "throttle"
-	StallLate        Behavior = "stall_late"
-	EndlessQueue     Behavior = "endless_queue"
-	NeverCertify     Behavior = "never_certify"
-	WrongNorms       Behavior = "wrong_norms"
-	WrongSums        Behavior = "wrong_sums"
-	WorstHolders     Behavior = "worst_holders"
+	// Discard attests replicas without storing them, and serves no blob.
+	Discard Behavior = "discard"
+	// NeverForward accepts an upload at once, and sends it to no other depot.
+	NeverForward Behavior = "never_forward"
+	// NeverAttest reads a replica and never answers.
+	NeverAttest Behavior = "never_attest"
+	// WrongBytes offers a unit's envelope with corrupt content.
+	WrongBytes Behavior = "wrong_bytes"
+	// SlowSend and SlowRead move 640 bytes a second, which never stalls.
+	SlowSend Behavior = "slow_send"
+	SlowRead Behavior = "slow_read"
+	// Throttle sends and reads at the rate that moves a blob in a quarter of a period.
+	Throttle Behavior = "throttle"
+	// StallLate moves 70% of each model download, upload and replica at full speed, and then stalls.
+	StallLate Behavior = "stall_late"
+	// EndlessQueue never starts a model download, an upload or a replica.
+	EndlessQueue Behavior = "endless_queue"
+	// NeverCertify replicates an upload, and submits no certificate.
+	NeverCertify Behavior = "never_certify"
+	// WrongNorms signs norms on the other side of the bound, and WrongSums wrong hashes of sums and
+	// models. Colluders sign the same values.
+	WrongNorms Behavior = "wrong_norms"
+	WrongSums  Behavior = "wrong_sums"
+	// WorstHolders spreads its updates over all holder sets that contain the colluders.
+	WorstHolders Behavior = "worst_holders"
+	// StallPublication attests sums and models, and never answers a request for a piece of one.
 	StallPublication Behavior = "stall_publication"
-	StaleResponses   Behavior = "stale_responses"
-	ForgedResponses  Behavior = "forged_responses"
+	// StaleResponses serves an old head, and ForgedResponses one of another log with the colluders'
+	// signatures repeated, also as a proof of closing.
+	StaleResponses  Behavior = "stale_responses"
+	ForgedResponses Behavior = "forged_responses"
+	// CorruptResponses flips a bit in a response, and EndlessResponses never ends it.
 	CorruptResponses Behavior = "corrupt_responses"
 	EndlessResponses Behavior = "endless_responses"
 )
 
 // Behaviors of a unit.
 const (
-	CraftedValues   Behavior = "crafted_values"
-	OldEnvelope     Behavior = "old_envelope"
-	OldContent      Behavior = "old_content"
-	TwoUpdates      Behavior = "two_updates"
-	FalseHistory    Behavior = "false_history"
+	// CraftedValues uploads the largest magnitude in every element, with the largest loss. It must be
+	// excluded.
+	CraftedValues Behavior = "crafted_values"
+	// OldEnvelope uploads for the previous round. It must not commit.
+	OldEnvelope Behavior = "old_envelope"
+	// OldContent signs an included blob of the previous round again. It must be excluded.
+	OldContent Behavior = "old_content"
+	// TwoUpdates uploads different blobs to different depots at once.
+	TwoUpdates Behavior = "two_updates"
+	// FalseHistory uploads on an unknown base model. It must not commit.
+	FalseHistory Behavior = "false_history"
+	// ConnectionFlood holds 256 silent connections to each store, a quarter of them unread model
+	// downloads.
 	ConnectionFlood Behavior = "connection_flood"
-	RequestFlood    Behavior = "request_flood"
+	// RequestFlood sends up to 400 requests a second to each store, half of them signed.
+	RequestFlood Behavior = "request_flood"
 )
 
 // The effects of the Conditions that are not malicious. They are counted like behaviors.

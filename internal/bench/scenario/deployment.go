@@ -114,8 +114,6 @@ func (s *Scenario) buildFleetConfig() fleet.Config {
 	workload := fleet.WorkloadRandom
 	if s.Model.ParameterCount == 0 {
 		workload = fleet.WorkloadTrain
-	} else if s.Model.HasCompressibleUpdates {
-		workload = fleet.WorkloadCompressible
 	}
 	return fleet.Config{
 		Seed:                         s.Seed,

@@ -15,20 +15,36 @@ import (
 // Action is the kind of a Fault.
 type Action string
 
-// Actions. docs/scenarios.md describes each.
+// Actions on processes. proposals.go has those that commit a proposal.
 const (
-	ActionKill         Action = "kill"
-	ActionPowerLoss    Action = "power_loss"
-	ActionRestart      Action = "restart"
-	ActionPause        Action = "pause"
-	ActionWipe         Action = "wipe"
-	ActionRestore      Action = "restore"
+	// ActionKill sends SIGKILL.
+	ActionKill Action = "kill"
+	// ActionPowerLoss ends the process, and drops the bytes appended since each file's last fsync and
+	// the names added since each directory's last fsync.
+	ActionPowerLoss Action = "power_loss"
+	// ActionRestart sends SIGTERM.
+	ActionRestart Action = "restart"
+	// ActionPause sends SIGSTOP.
+	ActionPause Action = "pause"
+	// ActionWipe sends SIGKILL and deletes the data directory.
+	ActionWipe Action = "wipe"
+	// ActionRestore sends SIGKILL and replaces the data directory with a copy from the opening of
+	// CopyRound. The old signing record stays.
+	ActionRestore Action = "restore"
+	// ActionCorruptBlobs inverts a byte in ten blob files of the latest finished round.
 	ActionCorruptBlobs Action = "corrupt_blobs"
-	ActionPartition    Action = "partition"
-	ActionClockOffset  Action = "clock_offset"
-	ActionSlowLink     Action = "slow_link"
-	ActionFullDisk     Action = "full_disk"
-	ActionByzantine    Action = "byzantine"
+	// ActionPartition drops all traffic between Depots and the other depots, or with IsOneWay only what
+	// Depots send. A connection that lost bytes stays silent afterwards. Units reach both sides.
+	ActionPartition Action = "partition"
+	// ActionClockOffset adds ClockOffset to the wall clock.
+	ActionClockOffset Action = "clock_offset"
+	// ActionSlowLink limits each process to LinkMbits.
+	ActionSlowLink Action = "slow_link"
+	// ActionFullDisk leaves FreeMiB on the disk, and deletions free more. At 0, writes fail with ENOSPC
+	// and a daemon may exit. Stores refuse uploads below 512 MiB.
+	ActionFullDisk Action = "full_disk"
+	// ActionByzantine makes the targets collude with Behaviors.
+	ActionByzantine Action = "byzantine"
 )
 
 // anyOutcome in CheckSettings.ExpectedOutcomes matches both outcomes.
@@ -44,17 +60,21 @@ var randomActions = []Action{
 type Fault struct {
 	Action Action `toml:"action"`
 	// The fault starts Offset after the opening of the measured Round, or after its deadline.
+	// Skipped round numbers do not count.
 	Round        int     `toml:"round"`
 	IsAtDeadline bool    `toml:"at_deadline,omitempty"`
 	Offset       Seconds `toml:"offset_seconds,omitempty"`
-	// Duration is nil for a fault that lasts for the rest of the run.
+	// Duration is the time until the fault ends and its processes start again, or nil for the rest of
+	// the run.
 	Duration *Seconds `toml:"duration_seconds,omitempty"`
 	// The fault hits Depots, or the depot that leads when it starts. Process selects
 	// "validator", "store" or one store, such as "store-1". Empty selects all.
 	Depots   []int  `toml:"depots,omitempty"`
 	IsLeader bool   `toml:"leader,omitempty"`
 	Process  string `toml:"process,omitempty"`
-	// MaxRecovery, if positive, limits the time from the end of the fault to its recovery.
+	// MaxRecovery limits the time from the end of the fault until a client verifies a block built after
+	// it. After wipe, restore and corrupt_blobs, each target must also be ready and hold every retained
+	// blob that it attested. Zero is no limit.
 	MaxRecovery Seconds `toml:"max_recovery_seconds,omitempty"`
 
 	// Each of these fields belongs to one action.
@@ -70,7 +90,8 @@ type Fault struct {
 	isRandom bool
 }
 
-// RandomFaultSettings adds faults that are drawn from the seed, one after another.
+// RandomFaultSettings adds faults that are drawn from the seed. Each starts only after the
+// previous one has recovered.
 type RandomFaultSettings struct {
 	// RoundInterval is the number of rounds per fault. Zero disables the section.
 	RoundInterval int      `toml:"round_interval"`
@@ -81,7 +102,8 @@ type RandomFaultSettings struct {
 	MaxRecovery Seconds `toml:"max_recovery_seconds"`
 }
 
-// CompromisedSettings describes hostile units, which are enrolled in addition to the fleet.
+// CompromisedSettings describes hostile units, which are enrolled in addition to the fleet. They
+// share a source address with honest units, and check each manifest for an attack that succeeded.
 type CompromisedSettings struct {
 	UnitCount int                  `toml:"units"`
 	Behaviors []byzantine.Behavior `toml:"behaviors"`

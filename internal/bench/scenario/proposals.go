@@ -15,26 +15,44 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// Actions that commit a proposal. docs/scenarios.md describes each.
+// Actions that submit a proposal until it commits, in the order of the file. Only rotate_keys,
+// replace_depot and replace_store take Depots, with one element, whose processes they restart once
+// no other fault has them stopped.
 const (
-	ActionEnrollUnit       Action = "enroll_unit"
-	ActionRevokeUnit       Action = "revoke_unit"
-	ActionSetDelegate      Action = "set_delegate"
-	ActionSwapUnit         Action = "swap_unit"
+	// ActionEnrollUnit enrolls a unit that never reports, and ActionRevokeUnit revokes a running one.
+	ActionEnrollUnit Action = "enroll_unit"
+	ActionRevokeUnit Action = "revoke_unit"
+	// ActionSetDelegate appoints a delegate, with which ActionSwapUnit swaps a running unit.
+	ActionSetDelegate Action = "set_delegate"
+	ActionSwapUnit    Action = "swap_unit"
+	// ActionChangeParameters sets another momentum and replay window.
 	ActionChangeParameters Action = "change_parameters"
-	ActionRotateKeys       Action = "rotate_keys"
-	ActionReplaceDepot     Action = "replace_depot"
-	ActionReplaceStore     Action = "replace_store"
-	ActionRollBack         Action = "roll_back"
-	ActionReplaceModel     Action = "replace_model"
-	ActionSetRetention     Action = "set_retention"
-	ActionAbandonRound     Action = "abandon_round"
-	ActionUpgrade          Action = "upgrade"
-	ActionSetTimeOffset    Action = "set_time_offset"
-	ActionHoldRelease      Action = "hold_release"
-	ActionResumeRelease    Action = "resume_release"
-	ActionForceRelease     Action = "force_release"
-	ActionSetEncoding      Action = "set_encoding"
+	// ActionRotateKeys sets new validator and store keys. The stores keep their disks.
+	ActionRotateKeys Action = "rotate_keys"
+	// ActionReplaceDepot starts a new depot with empty disks at the same addresses.
+	ActionReplaceDepot Action = "replace_depot"
+	// ActionReplaceStore removes the last of several stores, erases its disk once the handover is
+	// complete, and adds it again.
+	ActionReplaceStore Action = "replace_store"
+	// ActionRollBack restores the model of the last finished round.
+	ActionRollBack Action = "roll_back"
+	// ActionReplaceModel sets other random weights.
+	ActionReplaceModel Action = "replace_model"
+	// ActionSetRetention keeps blobs for Retention rounds.
+	ActionSetRetention Action = "set_retention"
+	// ActionAbandonRound makes the current round void.
+	ActionAbandonRound Action = "abandon_round"
+	// ActionUpgrade moves a network with protocol_version = 1 to version 2.
+	ActionUpgrade Action = "upgrade"
+	// ActionSetTimeOffset adds half a period to the time offset.
+	ActionSetTimeOffset Action = "set_time_offset"
+	// ActionHoldRelease starts a hold, and ActionResumeRelease ends it.
+	ActionHoldRelease   Action = "hold_release"
+	ActionResumeRelease Action = "resume_release"
+	// ActionForceRelease releases the model of the last finished round.
+	ActionForceRelease Action = "force_release"
+	// ActionSetEncoding selects the next of int8, 1bit and 2bit.
+	ActionSetEncoding Action = "set_encoding"
 )
 
 var (

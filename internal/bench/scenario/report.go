@@ -9,15 +9,29 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// Report holds the figures of a run. docs/scenarios.md defines each key.
+// Report holds the figures of a run. A maximum is that of the measured rounds.
 type Report struct {
-	RoundSecondsMax       Seconds `json:"round_seconds_max"`
-	TransferSecondsMax    Seconds `json:"transfer_seconds_max"`
+	// RoundSecondsMax is the largest sum of transfer and publication time in one round.
+	RoundSecondsMax Seconds `json:"round_seconds_max"`
+	// TransferSecondsMax is from the block time of the opening to the last verified receipt. It includes
+	// the scenario's arrival, training and unit link times.
+	TransferSecondsMax Seconds `json:"transfer_seconds_max"`
+	// PublicationSecondsMax is from the deadline until the observer holds the verified float32 model.
+	// The observer is an ordinary reader, and competes with the next round's downloads.
 	PublicationSecondsMax Seconds `json:"publication_seconds_max"`
-	ReceiptSecondsP99     Seconds `json:"receipt_seconds_p99"`
-	SavedFraction         float64 `json:"saved_fraction"`
-	AuditedRoundCount     int     `json:"audited_round_count"`
-	ViolationCount        int     `json:"violation_count"`
+	// ReceiptSecondsP99 is from the last uploaded byte to the verified receipt.
+	ReceiptSecondsP99 Seconds `json:"receipt_seconds_p99"`
+	// SavedFraction divides the verified receipts by the honest sampled units that could finish: by the
+	// scenario alone, they do not drop out, and their link and delays meet the deadline. A unit that
+	// never learned of the round counts as not saved.
+	SavedFraction float64 `json:"saved_fraction"`
+	// AuditedRoundCount counts the measured rounds that passed the audit with all blobs.
+	AuditedRoundCount int `json:"audited_round_count"`
+	// ViolationCount counts every finding of the promise check; a receipt that does not verify or is not
+	// in the manifest; a "round closed" for a committed update; a refused or excluded honest update; an
+	// included out-of-bound update; a failed audit; a crashed process; a unit that did not catch up; a
+	// fault or behavior without an effect; and a failed check of CheckSettings.
+	ViolationCount int `json:"violation_count"`
 	// ValidatorClientRequestCount counts requests to validators from outside the roster.
 	ValidatorClientRequestCount uint64 `json:"validator_client_request_count"`
 	// ReaderBytes is what all public readers received.
@@ -28,7 +42,8 @@ type Report struct {
 	PromiseCheck PromiseCheckReport `json:"promise_check"`
 	Rounds       []*RoundReport     `json:"rounds"`
 	Processes    []*ProcessReport   `json:"processes"`
-	Violations   []string           `json:"violations"`
+	// Violations holds the first 50.
+	Violations []string `json:"violations"`
 }
 
 // PromiseCheckReport holds what the history checker verified, and its violations by rule.
@@ -39,9 +54,13 @@ type PromiseCheckReport struct {
 
 // CatchupReport holds the worst figures among the units of a catch-up storm.
 type CatchupReport struct {
-	UnitCount       int     `json:"catchup_unit_count"`
-	RoundsBehindMin uint64  `json:"catchup_rounds_behind_min"`
-	SecondsMax      Seconds `json:"catchup_seconds_max"`
+	// UnitCount units caught up, and each verified at least RoundsBehindMin summaries.
+	UnitCount       int    `json:"catchup_unit_count"`
+	RoundsBehindMin uint64 `json:"catchup_rounds_behind_min"`
+	// SecondsMax is the time of a sync, with handshakes and without the model. BytesMax and
+	// RequestCountMax cover the same.
+	SecondsMax Seconds `json:"catchup_seconds_max"`
+	// ModelSecondsMax is from the start of the storm until the last unit holds the model.
 	ModelSecondsMax Seconds `json:"catchup_model_seconds_max"`
 	BytesMax        uint64  `json:"catchup_bytes_max"`
 	RequestCountMax uint64  `json:"catchup_request_count_max"`
@@ -77,7 +96,7 @@ type RoundReport struct {
 	UnsampledBytes uint64 `json:"unsampled_bytes"`
 }
 
-// ProcessReport holds the resource usage of a process, summed over its restarts.
+// ProcessReport holds the resource usage of a process, summed over its restarts. Bytes are TCP payload.
 type ProcessReport struct {
 	Name               string  `json:"name"`
 	CPUSeconds         float64 `json:"cpu_seconds"`

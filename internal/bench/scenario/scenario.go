@@ -1,5 +1,5 @@
 // Package scenario runs benchmarks and fault tests that a TOML file describes.
-// docs/scenarios.md is the reference of the format and of the reported figures.
+// Scenario is the reference of the format, Report that of the figures, and docs/scenarios.md the guide.
 //
 // A run consists of independent processes that share no state. Each derives the same keys
 // and genesis from the scenario and the address list, follows the ledger to know the
@@ -38,12 +38,14 @@ type Seconds float64
 // ToDuration converts s to a time.Duration.
 func (s Seconds) ToDuration() time.Duration { return time.Duration(float64(s) * float64(time.Second)) }
 
-// Scenario is the content of a scenario file.
+// Scenario is the content of a scenario file. Only fleet.units is required, and newScenario has the
+// defaults that are not zero.
 type Scenario struct {
 	Version uint64 `toml:"version"`
 	// ProtocolVersion is the version of the genesis.
 	ProtocolVersion uint64 `toml:"protocol_version"`
-	// Seed determines all keys, the initial model and every random choice of the fleet.
+	// Seed determines all keys, the initial model and every random choice of the fleet. The samples come
+	// from the ledger's VRF.
 	Seed    uint64          `toml:"seed"`
 	Rounds  RoundSettings   `toml:"rounds"`
 	Model   ModelSettings   `toml:"model"`
@@ -60,14 +62,17 @@ type Scenario struct {
 
 // RoundSettings holds the length of the run and the ledger parameters.
 type RoundSettings struct {
-	// Count rounds are measured, after WarmupCount rounds that are only checked.
-	Count       int     `toml:"count"`
-	WarmupCount int     `toml:"warmup_count"`
+	// Count rounds are measured, after WarmupCount rounds that are only checked. Without one of those,
+	// every unit waits for the first opening, as after a restart of the fleet.
+	Count       int `toml:"count"`
+	WarmupCount int `toml:"warmup_count"`
+	// Period is round_period, and min_round_duration is two thirds of it.
 	Period      Seconds `toml:"period_seconds"`
 	SampleSize  uint32  `toml:"sample_size"`
 	MinUpdates  uint32  `toml:"min_updates"`
 	WriteQuorum uint8   `toml:"write_quorum"`
-	// CPUTime, divided by the number of cores, extends Period. It is for runs on one machine.
+	// CPUTime divided by the number of cores, rounded down, extends Period. Unless fleet.arrival_seconds
+	// is set, units arrive over two thirds of that extension. It is only for runs on one machine.
 	CPUTime Seconds `toml:"cpu_seconds"`
 	// MinBlockInterval and RepairDelay keep the protocol's defaults if they are absent.
 	MinBlockInterval *Seconds `toml:"min_block_interval_seconds"`
@@ -75,7 +80,7 @@ type RoundSettings struct {
 	ViewTimeout      Seconds  `toml:"view_timeout_seconds"`
 	// ReleaseInterval is the ledger parameter.
 	ReleaseInterval uint32 `toml:"release_interval"`
-	// Retention is the number of finished rounds whose blobs are kept, or 0 for all.
+	// Retention is the number of aggregated rounds whose blobs are kept, or 0 for all.
 	Retention uint64 `toml:"retention"`
 	// AuditDelayFraction is the part of a period that passes between the end of a round and
 	// its audit, which would otherwise compete with the transfers of the next round.
@@ -84,43 +89,53 @@ type RoundSettings struct {
 
 // ModelSettings selects the model and the updates.
 type ModelSettings struct {
-	// ParameterCount selects a model of that size with random updates. Zero selects
-	// the built-in network, which the units really train.
+	// ParameterCount selects a model of that size with random updates, which are incompressible at
+	// 2,000,000. Zero selects the built-in network, which the units really train.
 	ParameterCount uint32 `toml:"parameters"`
-	// EncodingName is the encoding of the updates.
+	// EncodingName is the encoding of the updates: "int8", "2bit" or "1bit".
 	EncodingName string `toml:"encoding"`
-	// HasCompressibleUpdates gives the random updates the byte entropy of trained ones.
-	HasCompressibleUpdates bool `toml:"compressible_updates"`
 }
 
 // DepotSettings describes the depots.
 type DepotSettings struct {
+	// StoreCount is the number of stores per depot.
 	StoreCount int `toml:"stores"`
-	// LinkMbits is the emulated rate of each process: one value, or one per depot.
+	// LinkMbits is the emulated line rate of each validator and store, in each direction: one value, or
+	// one per depot. Zero is unlimited, and 1,000 Mbit/s carries 112 MB/s.
 	LinkMbits []float64 `toml:"link_mbits"`
-	RoundTrip Seconds   `toml:"round_trip_seconds"`
-	// Stopped lists the depots that never start.
+	// RoundTrip is emulated between depot processes. Units see half of it.
+	RoundTrip Seconds `toml:"round_trip_seconds"`
+	// Stopped lists up to two depots that never start.
 	Stopped []int `toml:"stopped"`
 }
 
-// FleetSettings describes the units; see fleet.Config.
+// FleetSettings describes the units.
 type FleetSettings struct {
+	// UnitCount is the number of enrolled units.
 	UnitCount int `toml:"units"`
-	// Copies is copiesNone, copiesKept, copiesSteady, or empty for the default of the workload.
+	// Copies is what a download starts from: "none", "kept" or "steady"; see copies.go.
 	Copies string `toml:"copies,omitempty"`
-	// ProcessCount is the number of load processes of a local run.
-	ProcessCount                 int                 `toml:"processes"`
-	OutOfBoundCount              int                 `toml:"out_of_bound_units"`
-	CheckInFraction              float64             `toml:"check_in_fraction"`
-	DepotWeights                 []float64           `toml:"depot_weights"`
-	ArrivalSeconds               fleet.Distribution  `toml:"arrival_seconds"`
-	TrainingSeconds              fleet.Distribution  `toml:"training_seconds"`
-	LinkMbits                    fleet.Distribution  `toml:"link_mbits"`
-	Links                        []fleet.LinkClass   `toml:"links"`
-	Interruptions                fleet.Interruptions `toml:"interruptions"`
-	FinishBeforeDeadlineFraction float64             `toml:"finish_before_deadline_fraction"`
-	FinishBeforeDeadlineSeconds  fleet.Distribution  `toml:"finish_before_deadline_seconds"`
-	Dropout                      fleet.Dropout       `toml:"dropout"`
+	// ProcessCount is the number of load processes of a local run, by default one per 2,000 units. On
+	// loopback, each uses eight source addresses.
+	ProcessCount int `toml:"processes"`
+	// OutOfBoundCount units exceed the L2 bound.
+	OutOfBoundCount int `toml:"out_of_bound_units"`
+	// CheckInFraction of the units check in each round. The others connect only when they are sampled.
+	CheckInFraction float64 `toml:"check_in_fraction"`
+	// DepotWeights holds the seven relative shares of the units that prefer each depot. Empty is even.
+	DepotWeights []float64 `toml:"depot_weights"`
+	// ArrivalSeconds delays the download, and TrainingSeconds passes between download and upload.
+	ArrivalSeconds  fleet.Distribution `toml:"arrival_seconds"`
+	TrainingSeconds fleet.Distribution `toml:"training_seconds"`
+	// LinkMbits is the rate of a unit's link, where zero is unlimited. Links, unless empty, replaces it.
+	LinkMbits     fleet.Distribution  `toml:"link_mbits"`
+	Links         []fleet.LinkClass   `toml:"links"`
+	Interruptions fleet.Interruptions `toml:"interruptions"`
+	// FinishBeforeDeadlineFraction of the sampled units start their upload FinishBeforeDeadlineSeconds
+	// before the deadline.
+	FinishBeforeDeadlineFraction float64            `toml:"finish_before_deadline_fraction"`
+	FinishBeforeDeadlineSeconds  fleet.Distribution `toml:"finish_before_deadline_seconds"`
+	Dropout                      fleet.Dropout      `toml:"dropout"`
 }
 
 // CatchupSettings describes units that return after a long time offline.
@@ -130,28 +145,35 @@ type CatchupSettings struct {
 	UnitCount int `toml:"units"`
 	// Round counts the measured rounds from 1.
 	Round int `toml:"round"`
-	// MissedCount additional setup rounds are abandoned before the other rounds of the run.
-	MissedCount   uint64 `toml:"missed_rounds"`
-	DownloadModel bool   `toml:"download_model"`
+	// MissedCount aggregated rounds of one update precede the rounds of the fleet. Each takes 1.5 s at
+	// full size.
+	MissedCount uint64 `toml:"missed_rounds"`
+	// DownloadModel makes the returning units also download the 8-bit copy.
+	DownloadModel bool `toml:"download_model"`
 }
 
 // CheckSettings states what the run must achieve, beyond the promises.
 type CheckSettings struct {
+	// MinSavedFraction is the lowest acceptable Report.SavedFraction.
 	MinSavedFraction float64 `toml:"min_saved_fraction"`
 	// MinSavedFraction counts the units that, with ideal depots, would start their upload TimelyMargin
 	// and finish it SpareTime before the deadline.
-	SpareTime       Seconds `toml:"spare_seconds"`
-	TimelyMargin    Seconds `toml:"timely_margin_seconds"`
-	AllowVoidRounds bool    `toml:"allow_void_rounds"`
+	SpareTime    Seconds `toml:"spare_seconds"`
+	TimelyMargin Seconds `toml:"timely_margin_seconds"`
+	// AllowVoidRounds accepts a measured round that is void.
+	AllowVoidRounds bool `toml:"allow_void_rounds"`
 	// AllowIdleFaults accepts a condition or behavior that ended before it had an effect.
 	AllowIdleFaults bool `toml:"allow_idle_faults"`
 	// AllowLateAudits accepts a round whose blobs expired before a slow machine had audited them.
 	AllowLateAudits bool `toml:"allow_late_audits"`
-	// ExpectedOutcomes, unless empty, holds the outcome of each measured round, or "any".
+	// ExpectedOutcomes holds "aggregated", "void" or "any" for each measured round, and then replaces
+	// AllowVoidRounds.
 	ExpectedOutcomes []protocol.Outcome `toml:"expected_outcomes"`
-	// AllStoppedPairs reads every blob after a local run, once for each pair of stopped depots.
+	// AllStoppedPairs reads every saved blob after a local run, once for each of the 21 pairs of stopped
+	// depots. It requires rounds.retention = 0.
 	AllStoppedPairs bool `toml:"all_stopped_pairs"`
-	// MaxGrowthFactor, if positive, limits the growth of memory, goroutines and descriptors.
+	// MaxGrowthFactor limits the median live heap, goroutines and descriptors in the last quarter of a
+	// node's life, relative to the third quarter, if it ran for at least 4 minutes. Zero is no limit.
 	MaxGrowthFactor float64 `toml:"max_growth_factor"`
 }
 

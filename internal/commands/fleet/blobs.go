@@ -10,10 +10,6 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// trainedStandardDeviation is that of the normal distribution that compresses like the updates
-// of the PyTorch example; see journal/compression.md.
-const trainedStandardDeviation = 22
-
 // blobPool holds random chunks that all units of the process share, so that a random blob needs
 // one chunk of memory. All groups of the schema have one encoding.
 type blobPool struct {
@@ -21,24 +17,18 @@ type blobPool struct {
 	encoding protocol.Encoding
 	// A rotated chunk has uniform codes, and a multiplier from 1 to maxMultiplier.
 	maxMultiplier int
-	// int8 values range from -amplitude to amplitude, with multiplier 1. They are normally
-	// distributed if standardDeviation is positive, and uniform otherwise.
-	amplitude         int
-	standardDeviation float64
-	chunks            []byte
+	// int8 values are uniform from -amplitude to amplitude, with multiplier 1.
+	amplitude int
+	chunks    []byte
 }
 
 // newBlobPool chooses the amplitude at which the largest group uses 90% of the squared bound on
 // average. A group that is small enough to deviate by 10% is in bound with any values.
-func newBlobPool(schema *protocol.Schema, seed uint64, workload Workload) *blobPool {
+func newBlobPool(schema *protocol.Schema, seed uint64) *blobPool {
 	encoding := schema.Groups[0].Encoding
 	valueCount := slices.Max(schema.CountGroupChunks()) * encoding.GetChunkLength()
 	amplitude := math.Sqrt(3*0.9*float64(protocol.MaxSquaredNorm)/float64(valueCount)) - 0.5
 	pool := &blobPool{blobSize: schema.GetBlobSize(), encoding: encoding, amplitude: int(min(math.MaxInt8, amplitude))}
-	if workload == WorkloadCompressible {
-		// The variance is at most that of the uniform values, so the blob is in bound too.
-		pool.standardDeviation = min(trainedStandardDeviation, float64(pool.amplitude)/math.Sqrt(3))
-	}
 	maxLevel := 1<<encoding.GetCodeWidth() - 1
 	pool.maxMultiplier = int(protocol.StepsPerBound/math.Sqrt(float64(valueCount))) / maxLevel
 	pool.chunks = make([]byte, pool.blobSize+poolSpareChunks*encoding.GetChunkSize())
@@ -59,15 +49,8 @@ func (p *blobPool) fillChunk(chunk []byte, random *rand.Rand) {
 	}
 	binary.LittleEndian.PutUint16(chunk, 1)
 	for index := 2; index < len(chunk); index++ {
-		chunk[index] = byte(p.drawValue(random))
+		chunk[index] = byte(random.IntN(2*p.amplitude+1) - p.amplitude)
 	}
-}
-
-func (p *blobPool) drawValue(random *rand.Rand) int {
-	if p.standardDeviation == 0 {
-		return random.IntN(2*p.amplitude+1) - p.amplitude
-	}
-	return min(max(int(math.Round(random.NormFloat64()*p.standardDeviation)), -p.amplitude), p.amplitude)
 }
 
 // drawBlob returns a unique first chunk followed by a random window of the pool.

@@ -24,9 +24,6 @@ const (
 	// WorkloadRandom sends distinct random updates with nearly the most entropy that the bound
 	// allows, and works with any schema.
 	WorkloadRandom Workload = "random"
-	// WorkloadCompressible is WorkloadRandom with normally distributed values, which have the
-	// byte entropy of trained updates.
-	WorkloadCompressible Workload = "compressible"
 )
 
 // Dropout holds the fraction of the sampled units that go offline at each stage of a round.
@@ -118,8 +115,8 @@ func (c *Config) Validate() error {
 	if c.FirstUnit < 0 || c.UnitCount < 0 || c.UnitCount > protocol.MaxUnitCount {
 		errs = append(errs, fmt.Errorf("first unit is %d and unit count is %d, expected 0 to %d", c.FirstUnit, c.UnitCount, protocol.MaxUnitCount))
 	}
-	if !slices.Contains([]Workload{"", WorkloadTrain, WorkloadRandom, WorkloadCompressible}, c.Workload) {
-		errs = append(errs, fmt.Errorf("workload is %q, expected %q, %q or %q", c.Workload, WorkloadTrain, WorkloadRandom, WorkloadCompressible))
+	if !slices.Contains([]Workload{"", WorkloadTrain, WorkloadRandom}, c.Workload) {
+		errs = append(errs, fmt.Errorf("workload is %q, expected %q or %q", c.Workload, WorkloadTrain, WorkloadRandom))
 	}
 	if weights := c.DepotWeights; len(weights) > 0 && (len(weights) != protocol.DepotCount || !(slices.Min(weights) >= 0 && slices.Max(weights) > 0)) {
 		errs = append(errs, fmt.Errorf("depot_weights is %v, expected %d non-negative numbers that are not all zero", weights, protocol.DepotCount))

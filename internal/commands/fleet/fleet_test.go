@@ -151,25 +151,18 @@ func buildSchema(elementCount uint32) *protocol.Schema {
 }
 
 // The round-time targets assume incompressible updates.
-func TestWorkloadsHaveTheirByteEntropy(t *testing.T) {
-	for workload, expected := range map[Workload]float64{WorkloadRandom: 0.91, WorkloadCompressible: 0.82} {
-		blob := newBlobPool(buildSchema(2_000_000), testSeed, workload).drawBlob(newRandom("round", testSeed, 0, 1))
-		if ratio := float64(compress.ShannonEntropyBits(blob.tail)) / float64(8*len(blob.tail)); math.Abs(ratio-expected) > 0.01 {
-			t.Errorf("workload %q compresses to %.3f, expected %.2f", workload, ratio, expected)
-		}
+func TestRandomBlobsAreNearlyIncompressible(t *testing.T) {
+	const expected = 0.91
+	blob := newBlobPool(buildSchema(2_000_000), testSeed).drawBlob(newRandom("round", testSeed, 0, 1))
+	if ratio := float64(compress.ShannonEntropyBits(blob.tail)) / float64(8*len(blob.tail)); math.Abs(ratio-expected) > 0.01 {
+		t.Errorf("blob compresses to %.3f, expected %.2f", ratio, expected)
 	}
 }
 
 func TestRandomBlobsAreDistinctAndInBound(t *testing.T) {
-	requireDistinctBlobsInBound(t, WorkloadRandom)
-	requireDistinctBlobsInBound(t, WorkloadCompressible)
-}
-
-func requireDistinctBlobsInBound(t *testing.T, workload Workload) {
-	t.Helper()
 	for _, elementCount := range []uint32{1, 300, 270_000, 2_000_000} {
 		schema := buildSchema(elementCount)
-		pool, hashes := newBlobPool(schema, testSeed, workload), map[protocol.Hash]bool{}
+		pool, hashes := newBlobPool(schema, testSeed), map[protocol.Hash]bool{}
 		for unitIndex := range 4 {
 			blob := pool.drawBlob(newRandom("round", testSeed, unitIndex, 1))
 			if unitIndex == 0 {

@@ -25,7 +25,7 @@ func (s *simulator) getBlobPool(configHash protocol.Hash, schema *protocol.Schem
 	s.inputs.mutex.Lock()
 	defer s.inputs.mutex.Unlock()
 	if s.inputs.poolConfig != configHash {
-		s.inputs.poolConfig, s.inputs.pool = configHash, newBlobPool(schema, s.config.Seed, s.config.Workload)
+		s.inputs.poolConfig, s.inputs.pool = configHash, newBlobPool(schema, s.config.Seed)
 	}
 	return s.inputs.pool
 }
@@ -60,7 +60,7 @@ func (u *simulatedUnit) produceBlob(ctx context.Context, view *client.View, rand
 	if err != nil {
 		return nil, 0, err
 	}
-	if s.config.Workload == WorkloadRandom || s.config.Workload == WorkloadCompressible {
+	if s.config.Workload == WorkloadRandom {
 		return s.getBlobPool(view.GetState().Config, &config.Schema).drawBlob(random), random.Float32(), nil
 	}
 	base, err := s.getModelCopy(ctx, view.GetTrainingFile(), &config.Schema)
