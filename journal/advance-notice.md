@@ -35,6 +35,38 @@ notice. A new `sample_size` applies at once, with the same seed, because `min_up
 - **No model prefetch.** Fetching the current copy early would leave a one-round patch for the opening. By calculation,
   that lowers the roofline by 0.4 s and raises a unit's data by a fifth, beyond its target.
 
+## Gains
+
+Each row is one run on the machines of [performance.md](../docs/performance.md#limited-links). Other work on transfers went on
+meanwhile, so only the two figures of one row are comparable.
+
+| Change | Scenario | Before | After |
+| --- | --- | --- | --- |
+| Advance notice; the second run also has a warm-up round | `compact`, round time | 6.2, 5.1, 5.4 s | 5.1, 4.6, 4.7 s |
+| | Most descriptors of a store | 4,574 | 2,946 |
+| Opening queue, with a burst of 1,280 and a backlog of 256; no buffer for a waiting patch; other work on the CPU cost of stores | `tenfold-7-stores`, one round | 51.8 s, 1,605 MB | 40.4 s, 1,113 MB |
+| A burst of 240 and a backlog of 40, and nothing else | `compact` with a period of 14 s, transfer time of five rounds | 3.7 to 4.0 s | 3.0 to 3.3 s |
+| | Their publication time | 0.3 to 0.5 s | 0.4 to 0.7 s |
+| Samples are drawn when their seed is revealed | One opening block for 200,000 units, on a busy machine | 90 to 104 ms | 1.5 ms |
+
+**The opening queue.** Notice alone was not enough for the growth target. All 20,000 sampled units asked for the model at once,
+and then at up to five depots. A store held 15,000 requests in 980 MB, and its link was half idle for 12 s. Now a store answers
+the signed polls in the order of the scores, while few writes wait for its link. I had expected that to matter only for large samples,
+but a queue below the hedge delay also removes most hedges of an ordinary round: 7 requests per saved update instead of 9.
+
+| Alternative, not built | Why |
+| --- | --- |
+| Each unit delays itself by its rank | It needs the capacity of the depots. A constant is wrong for most networks, and a hostile depot's hint could delay its units. |
+| Refuse the excess downloads | They return as retries and handshakes |
+| Park the downloads as well | Saves the memory, but not the burst of heads, signatures and hedges |
+
+A hostile depot can answer its polls at once, which restores the old burst for most units. With two throttling depots
+that did so, three rounds took 5.2 to 5.5 s, against 4.8 to 5.5 s for two that kept the order; the builds were 15 minutes apart.
+
+**What failed.** The first run with 200,000 units saved 5,125 updates. The simulated units had inherited a view without its
+configuration, so all fetched that at the opening, and their hedges exhausted the load machines. The queue's first version never
+released a poll that arrived just as it emptied.
+
 ## What it gives an attacker
 
 | Attack | Before | After |

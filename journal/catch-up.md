@@ -59,4 +59,5 @@ late and penalized an honest depot.
 ## Withheld rounds
 
 A depot that holds a long poll delays its client by a failover timeout. Readers now open three polls just before the deadline.
-For 20,000 units that would triple the heads at the moment when the links are needed, so units still fail over.
+For 20,000 units that would triple the heads at the moment when the links are needed, so only
+[announced units](advance-notice.md) do the same.
