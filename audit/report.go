@@ -84,7 +84,7 @@ type Suspect struct {
 	// Name is the name of the stop, which is untrusted text.
 	Name      string `json:"name"`
 	IsRevoked bool   `json:"revoked"`
-	// These are the reasons, whose rules docs/auditing.md states; at least one is true.
+	// These are the reasons, whose rules package suspect states; at least one is true.
 	HasRepeatedExclusions bool `json:"repeated_exclusions"`
 	IsOpposing            bool `json:"opposing"`
 	IsCoordinated         bool `json:"coordinated"`

@@ -36,3 +36,28 @@ Replacing the content each second lost clicks, focus and the selected chart poin
 
 - The search form overflowed at 390 px, because a flex item's minimum width is its content. The browser test now measures every page at 320 px, with a stop name of 128 wide letters.
 - The first health query asked every store, so one depot that drops packets would have delayed the overview by the 2 s timeout. It now skips stores that fail their liveness probes.
+
+## Time of each query
+
+The table gives the mean time of a query with its JSON encoding, without cached manifests. The synthetic ledgers have 1,000 or 100,000 void rounds, followed by rounds of 20,000 units and 1,400 to 2,000 updates. The machine was a busy 32-core AMD EPYC.
+
+```sh
+go test ./internal/daemons/store/query -run '^$' -bench Queries -benchtime 20x
+```
+
+| Query | 1,000 rounds | 100,000 rounds | Response |
+| --- | --- | --- | --- |
+| Overview | 0.04 ms | 0.04 ms | 2 kB |
+| Charts of all rounds | 1.8 ms | 6.6 ms | 28 kB |
+| Page of rounds | 0.4 ms | 0.5 ms | 18 kB |
+| Page of proposals | 0.02 ms | 0.02 ms | 3 kB |
+| Finished round | 2.8 ms | 4.5 ms | 9 kB |
+| Open round | 1.4 ms | 1.6 ms | 9 kB |
+| Block of 2,000 entries | 14 ms | 22 ms | 9 kB |
+| Unit with 25 rounds | 7.3 ms | 14 ms | 20 kB |
+| Unit with 10 updates | 25 ms | 91 ms | 10 kB |
+| Silent stops, once per round | 30 ms | 28 ms | 4 kB |
+| Search for a name | 2.5 ms | 14 ms | 3 kB |
+| Search for an unknown hash | 30 ms | 101 ms | |
+| `rounds.csv`, interleaved with other queries | 15 ms | 1.2 s | |
+| Index of proposals, releases and model hashes, built in the background at a start | 60 ms | 1.9 s | |

@@ -125,3 +125,17 @@ The review found that hedging could livelock. Cancelled transfers no longer rais
 - A depot that serves a large file just within one failover timeout, or delays only its response headers, is not demoted.
 - `byzantine.toml` has little slack: its slowest round used 10.6 s of 12 s, so it needs a machine with free cores.
 - The full-disk scenario fills the disks to the stores' reserve. With no free byte at three depots, the ledger cannot commit the retention proposal either, and an operator must free space.
+
+## On separate machines
+
+[`links/machine-faults.toml`](../scenarios/links/machine-faults.toml) ran at full size on seven virtual machines at 1,000 Mbit/s, with one fault in each round during the uploads. All 6,989 updates were saved, all five rounds passed the audit, and the promise check found no violation.
+
+| Fault | Transfer time |
+| --- | --- |
+| One depot loses power, and its unsynced writes, for 5 s | 22 s |
+| Two depots, for 10 s | 24 s |
+| All seven, for 3 s | 25 s |
+| A 4-3 partition of 15 s | 40 s |
+| One machine is replaced by an empty one with its keys | 25 s |
+
+A power loss closes no connection, so the units that were polling that depot learn of the next round one failover timeout late.

@@ -60,3 +60,7 @@ Cellular units at first lost 48 s at p99 beside hostile depots: they underestima
 - Six stalling behaviors together take 33.4 s, while the simulation's worst strategy takes 28.4 s. Its search is therefore no upper bound.
 - Cellular units wait 16 s at p99 even beside dead depots; the simulation predicts 0.9 s. The emulator shared eight cores with the whole network, so repeat this on separate machines.
 - Not measured with this design: several stores per depot, a depot that rebuilds, and a burst on unequal links, where the simulation's 44 s is above the 35 s measured for release 0.1.0.
+
+## Repeating the search
+
+`go test ./internal/testing/transfersim -bench WorstStrategy -benchtime 1x -v` runs the state machines of `flow` in a closed loop and searches for the worst hostile strategy.
