@@ -29,3 +29,7 @@ A counter of void rounds would rise while a rebuilt store replays old blocks, an
 ## The cache
 
 nginx needs no knowledge of the protocol, because the store's `Cache-Control` headers say everything. Its gain depends on how many units share a checkpoint: the store serves about one consistency proof per pair of old and new size. 1,000 units from 10 rounds sent 25 of 4,000 requests to the store, and 5,000 from 50 rounds sent 99 of 20,000. Units that all hold different checkpoints would save only heads and models.
+
+## Requests that pass the cache
+
+When 5,000 units return at once from 50 different rounds, 159 of their 20,000 requests reach the store: 18 heads, 92 proofs, 48 ranges of summaries and one model. Measured with the built-in model on loopback and eight cores: `go test -tags external ./internal/testing/e2e -run TestExternalCache -v -storm-units 5000 -storm-rounds 50`.

@@ -63,3 +63,31 @@ Without augmentation, an update is a more exact function of the readings. The st
 | 168 hours, noise (the default) | 4.1 / 0.1 | 3.3 / -0.2 |
 
 The rank correlation of one score with the volume rose from 0.32 / 0.30 to 0.32 / 0.47.
+
+## Measured disclosure
+
+```sh
+go run ./cmd/fedledger-bench study disclosure
+go run ./cmd/fedledger-bench study disclosure montevideo.csv --start 2020-10-01
+```
+
+The observer matches gradients on the updates of 120 new units of the built-in network. It sees them before clipping and quantization, and has the data of all other stops. Cells are the percentage of nonzero readings that it states exactly, for synthetic / [Montevideo](../docs/learning.md) stops, as means of three seeds.
+
+| History | Noise | Guessing without updates | One update | 29 updates (a day) |
+| --- | --- | --- | --- | --- |
+| 36 hours | No | 12.9 / 42.8 | 37.7 / 70.8 | 38.2 / 78.4 |
+| 36 hours | Yes | 12.9 / 42.8 | 25.6 / 56.3 | 26.4 / 56.2 |
+| 168 hours | No | 14.3 / 45.6 | 19.4 / 46.5 | 20.4 / 46.8 |
+| **168 hours, the default** | **Yes** | 14.3 / 45.6 | **17.6 / 45.1** | **17.6 / 45.4** |
+
+This is one attack, not a bound: an observer that recovered the whole noisy series would reach 35 / 63.
+
+| Published value | Magnitude of its rank correlation with the volume |
+| --- | --- |
+| 29 updates | 0.97 / 0.93 |
+| Mean of 29 losses | 0.03 / 0.19 |
+| Ratio of the first 3 losses to 100 late ones, at full size | 0.37 / 0.08 |
+| One score of a trained model | 0.32 / 0.47 |
+| The loss ratio behind a score against the untrained model | 0.91 / 0.67 |
+
+The noise raises the loss of the built-in network by about 0.5%; see the [journal](aggregation-rules.md#the-gain-of-each-defense).

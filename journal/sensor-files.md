@@ -37,3 +37,12 @@ A live file ends at midnight once a day, so that sign lapses once the unit has s
 
 Seventeen further files found four kinds of wrong results, all fixed: subtotal rows doubled each hour, sums of two hours passed for one,
 an end label two seconds late moved to the next hour, and a day's last row, labelled 00:00 of the same date, moved a day back.
+
+## Time to read large files
+
+| Rows once a minute | At the start | In each round |
+| --- | --- | --- |
+| 1 year | 0.75 s | 2.6 ms |
+| 10 years | 5.4 s | 3.3 ms |
+
+Measured with `go test ./internal/learning/trainer/sensor -run FileOfYears -bench FileOfYears` on a busy AMD EPYC machine.

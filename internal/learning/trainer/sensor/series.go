@@ -1,5 +1,5 @@
 // Package sensor turns a stop's CSV file into the hourly series that every trainer and command
-// uses, and generates synthetic series. docs/training.md describes the accepted files.
+// uses, and generates synthetic series. docs/sensors.md describes the accepted files.
 //
 // Commands call ReadFile. A unit keeps a FileSource, which reads only appended lines, detects a
 // stale or stuck sensor, and adds permanent noise for training.
