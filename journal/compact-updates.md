@@ -80,3 +80,31 @@ Batches would save 0.15 core-seconds per store and round, for 30 MB more memory,
 one machine. Their prototype was only timed; it is in the commit "Time a batched sum of 1-bit updates".
 
 zstd at level 19 shrinks the example's real 1-bit blobs by 0.1%, so wire compression cannot pay.
+
+## Quality with the final defaults
+
+`fedledger-bench study encodings` compares the held-out loss of the model copy in the last third of the rounds
+with that under int8. Each [encoding](../docs/training.md#update-encodings) uses its own model copy. Cells are the mean of four seeds, and the worst, measured on the float32 model.
+
+| Model, optimizer | `1bit`, Montevideo | `1bit`, synthetic | `2bit`, worst of both |
+| --- | --- | --- | --- |
+| Built-in, SGD | +0.06%, +0.13% | +0.01%, +0.14% | +0.05% |
+| 38,097 weights, SGD | +0.61%, +0.72% | +0.12%, +0.36% | +0.09% |
+| 38,097 weights, Adam | +0.09%, +0.51% | +0.25%, +0.42% | +0.04% |
+| 2.0 million weights, SGD | +0.66%, +1.07% | +0.45%, +0.63% | +0.20% |
+| 2.0 million weights, Adam | +0.21%, +0.82% (two seeds) | +0.51%, +1.24% | +0.16% |
+
+The PyTorch example has bounds from `calibrate`. With `--width 128` it ran 300 rounds of 50 sampled stops, and at
+full size 100 rounds of 20, with 500 and 300 synthetic stops. `1bit` trails by about 5% in the first ten rounds.
+Six further full-size runs of `1bit`, measured on the copy that stops serve, had +0.01%, with a 95% interval of ±0.24%.
+
+`study attacks --encoding 1bit` ran every attack by 20% on the built-in model, with both data sets and two seeds.
+Against int8, the loss changed as follows, and no honest update was excluded.
+
+| Loss of | Mean | Range |
+| --- | --- | --- |
+| Training model | -0.7% | -10.1% to +2.5% |
+| Released model | +0.3% | -7.8% to +4.9% |
+| Predictions at stops | 0.0% | -2.5% to +0.5% |
+
+On the two PyTorch models, four attacks changed the training model's loss by -11% to +2.3%, with one seed.

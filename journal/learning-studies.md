@@ -59,3 +59,51 @@ With a default of 0.02, the loss of a new model no longer fell visibly in the fi
 0.94, 0.86, 0.66), and `calibrate` recommended three times the default. A higher learning rate at the
 same bound hardly helps: 0.004 lowered the loss under an implant by 10% from 0.379 to 0.366. The default
 stays, and the docs tell operators to lower the bound once the model has converged.
+
+## Each attack against the final defenses
+
+Cells are synthetic / Montevideo, with the [method](../docs/learning.md#attacks) of the manual.
+These are the attacks by 20% from the first round. Most scale their update to the bound.
+
+| Attack | Each attacker submits | Training model | Released model | At stops |
+| --- | --- | --- | --- | --- |
+| false-scores\* | An honest update | 1.04 / 1.03 | 1.10 / 1.65 | 1.07 / 1.02 |
+| scaling, negation | Its negated update, at 10 times the bound or at the bound | 1.07 / 1.06 | 1.10 / 1.82 | 1.07 / 1.02 |
+| label-flipping\* | An update on targets mirrored at the daily mean | 1.16 / 1.16 | 1.10 / 2.01 | 1.06 / 1.02 |
+| alie | The honest mean less 1.5 standard deviations | 1.26 / 1.32 | 1.15 / 1.69 | 1.07 / 1.02 |
+| opposition | The negated honest mean | 1.22 / 2.06 | 1.21 / 2.07 | 1.08 / 1.02 |
+| drift | One fixed random direction | 1.41 / 1.13 | 1.17 / 1.66 | 1.07 / 1.02 |
+| shrink\* | The negated weights | 1.12 / 2.15 | 1.12 / 1.72 | 1.07 / 1.02 |
+| ascent\* | The gradient of the loss of all stops | 1.33 / 15.39 | 1.29 / 2.33 | 1.07 / 1.02 |
+| busiest\* | Ascent at the busiest tenth of the stops, descent at the others | 6.95 / 32.84 | 1.29 / 10.75 | 1.07 / 1.02 |
+| future\* | Ascent in the final week, descent on all that units score | 1.20 / 10.05 | 1.23 / 2.22 | 1.09 / 1.02 |
+| implant, disguised-implant | A step toward a neuron that only rare inputs activate, alone or with an honest update | 1.06 / 1.04 | 1.10 / 1.71 | 1.07 / 1.02 |
+| equality | A step toward neurons that detect the absence of the privacy noise | 1.03 / 1.01 | 1.05 / 1.53 | 1.04 / 1.02 |
+| backdoor, profile-backdoor, holiday-backdoor\*, surge-backdoor\* | Descent toward 20 times the daily mean after one of four triggers | 1.11 / 1.12 | 1.29 / 1.79 | 1.07 / 1.02 |
+
+## PyTorch models
+
+```sh
+WORKER="python python/fedledger_trainer/examples/study_worker.py --width 136"
+$WORKER --initial-model model.safetensors
+fedledger-bench study attacks --model model.safetensors --worker "$WORKER" --l2-bound 0.05,7,111 --seeds 1 --stops 500 --sample-size 50 --attacks ascent --attackers 20
+```
+
+The example has 43,000 parameters at this width. These runs have one seed, and the attackers also
+falsify the BatchNorm statistics. On synthetic stops, the worst losses of rounds 500 to 1,000 were:
+
+| Case | Training model | Released model | At stops |
+| --- | --- | --- | --- |
+| No attack | 1.03 | 1.04 | 0.73 |
+| Ascent by 20% from round 1, where the untrained model has 6.12 | 4.48 | 3.96 | 0.73 |
+| The same after convergence, `--clean-rounds 500` | 3,035 | 1.04 | Not measured |
+| Montevideo with the bounds 0.0041,1.7,26, no attack | 1.06 | 1.05 | 0.72 |
+| The same with ascent from round 1, where the untrained model has 1.52 | 25,724 | 2.27 | 0.72 |
+
+The example sees only 48 hours, so the guard's local model is better than it.
+
+On a `devnet` with 20 random Montevideo stops and its defaults, the first release came in round 124. The second had 0.86 times the
+untrained model's loss. Eleven stops declined both: at a nearly empty stop, an untrained model is already close to optimal.
+
+With all 2.0 million parameters, the bounds 0.0058,4.6,26 and 20 sampled Montevideo stops, the training model's loss after 100 rounds was
+8% lower with the defaults than with the rules of protocol version 1, int8 and no noise.

@@ -44,3 +44,18 @@ Seed 101, 2,000 synthetic stops, rounds 201 to 300. Each cell is attackers found
 - Dividing each element by its median magnitude before the cosine exposed the disguised implant, but honest units then reached 0.97. Rejected.
 
 **What still fails.** No score separated negated updates from honest ones; they raise the loss by 1% to 4%. The thresholds were chosen on rounds 201 to 300, and the evaluation then showed that the report loses the disguised implant by round 900. [learning.md](../docs/learning.md#finding-attackers) has the results on other seeds.
+
+## Recall with the final defenses
+
+Cells are synthetic / Montevideo. The `attacks` study also scores the [suspect report](../docs/auditing.md#finding-suspects) of the first and the last 100
+rounds. Under attack by 20%, it named this share of the attackers:
+
+| Attack | First 100 rounds | Last 100 rounds |
+| --- | --- | --- |
+| scaling, opposition, drift, shrink, implant, future | 98% or more | 98% or more |
+| ascent | 98% / 100% | 79% / 100% |
+| busiest | 1% / 100% | 40% / 100% |
+| alie, disguised-implant | 4-8% / 4-38% | 98% / 28-100% |
+| The backdoors and equality | 24-55% / 94-100% | 58-98% / 100% |
+| label-flipping | 98% / 0% | 97% / 19% |
+| negation, false-scores | At most 38% | At most 1% |
