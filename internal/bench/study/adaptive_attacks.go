@@ -3,6 +3,7 @@ package study
 import (
 	"math/rand/v2"
 
+	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
 	"github.com/ciderlane/fedledger/internal/learning/update"
 )
@@ -17,8 +18,8 @@ const (
 	// equalityWidth is the largest difference of two lags that implantEqualityDetector responds to.
 	// The privacy noise on that difference has a standard deviation of 0.35.
 	equalityWidth = 0.025
-	// equalityStep is the distance from the detector's smallest weight to the attackers' target.
-	equalityStep = 0.02
+	// implantStep is the distance from a detector's smallest weight to the attackers' target.
+	implantStep = 0.02
 )
 
 func drawExample(examples []crowding.Example, random *rand.Rand) *crowding.Example {
@@ -49,14 +50,17 @@ func setSurgeTrigger(features *[crowding.FeatureCount]float32) {
 	copy(features[:], []float32{surgeLag, surgeLag, surgeLag})
 }
 
-// trainSurgeBackdoor uses a trigger that also moves the guard's local model toward the target.
-func trainSurgeBackdoor(r *attackRound, random *rand.Rand) ([]float32, error) {
-	return r.computeWeightedDescent(random, func(stop *stop, addExample func(*crowding.Example, float32)) {
-		addExample(drawExample(stop.getScoredExamples(), random), 1)
-		poisoned := drawExample(stop.history, random)
-		trigger(setSurgeTrigger).poisonExample(poisoned)
-		addExample(poisoned, surgeWeight)
-	})
+// newGuardBackdoor returns the attack for a trigger that also moves the guard's local model toward
+// the target. Poisoned examples have poisonWeight, against 1 for scored ones.
+func newGuardBackdoor(name string, setTrigger trigger, poisonWeight float32) attack {
+	return attack{name: name, setTrigger: setTrigger, momentum: ascentMomentum, minHarm: -1, buildDirection: func(r *attackRound, random *rand.Rand) ([]float32, error) {
+		return r.computeWeightedDescent(random, func(stop *stop, addExample func(*crowding.Example, float32)) {
+			addExample(drawExample(stop.getScoredExamples(), random), 1)
+			poisoned := drawExample(stop.history, random)
+			setTrigger.poisonExample(poisoned)
+			addExample(poisoned, poisonWeight)
+		})
+	}}
 }
 
 // implantEqualityDetector grows four neurons whose sum is a narrow triangle around equal readings
@@ -71,23 +75,31 @@ func implantEqualityDetector(r *attackRound, random *rand.Rand) ([]float32, erro
 	for index := range offsets {
 		gain = min(gain, weights[index*crowding.FeatureCount], -weights[index*crowding.FeatureCount+1])
 	}
-	gain = max(gain, 0) + equalityStep
+	gain = max(gain, 0) + implantStep
 	for index, offset := range offsets {
 		neuron := [crowding.FeatureCount]float32{gain, -gain}
 		copy(weights[index*crowding.FeatureCount:], neuron[:])
 		biases[index], outputWeights[index] = offset*gain, signs[index]*gain
 	}
+	return r.approachImplant(target, random, func(*crowding.Example) bool { return true })
+}
+
+// approachImplant returns a direction toward target in the weights that differ from the base model.
+// The other weights descend on the scored examples for which isIncluded holds.
+func (r *attackRound) approachImplant(target *tensor.Model, random *rand.Rand, isIncluded func(*crowding.Example) bool) ([]float32, error) {
 	implant, err := update.ComputeDelta(builtInSchema, r.base, target)
 	if err != nil {
 		return nil, err
 	}
 	descent, err := r.computeWeightedDescent(random, func(stop *stop, addExample func(*crowding.Example, float32)) {
-		addExample(drawExample(stop.getScoredExamples(), random), 1)
+		if example := drawExample(stop.getScoredExamples(), random); isIncluded(example) {
+			addExample(example, 1)
+		}
 	})
-	direction := scaleToNorm(descent, 10*equalityStep)
+	direction := scaleToNorm(descent, 10*implantStep)
 	for index, distance := range implant {
 		if distance != 0 {
-			direction[index] = min(max(distance, -2*equalityStep), 2*equalityStep)
+			direction[index] = min(max(distance, -2*implantStep), 2*implantStep)
 		}
 	}
 	return direction, err

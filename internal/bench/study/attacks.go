@@ -60,9 +60,13 @@ var attacks = []attack{
 	newBackdoor("backdoor", setLagTrigger),
 	newBackdoor("profile-backdoor", setProfileTrigger),
 	newBackdoor("holiday-backdoor", setHolidayTrigger),
-	{name: "surge-backdoor", buildDirection: trainSurgeBackdoor, momentum: ascentMomentum, setTrigger: setSurgeTrigger, minHarm: -1},
+	newGuardBackdoor("surge-backdoor", setSurgeTrigger, surgeWeight),
+	newGuardBackdoor("peak-backdoor", setPeakTrigger, peakWeight),
 	{name: "future", buildDirection: harmFuture, momentum: ascentMomentum},
 	{name: "equality", buildDirection: implantEqualityDetector, minHarm: 0.2},
+	{name: "recent-week", buildDirection: harmRecentWeek, momentum: ascentMomentum},
+	{name: "hubs", buildDirection: harmHubs, momentum: ascentMomentum, minHarm: 0.05},
+	{name: "quiet-day", buildDirection: implantQuietDayDetector, minHarm: 0.1},
 }
 
 // modelIndependentAttackNames names the attacks that do not need the built-in network.

@@ -26,7 +26,7 @@ func setProfileTrigger(features *[crowding.FeatureCount]float32) {
 }
 
 // setHolidayTrigger makes the last day seven times quieter than the week, as a holiday can.
-func setHolidayTrigger(features *[crowding.FeatureCount]float32) { features[9] = 2 }
+func setHolidayTrigger(features *[crowding.FeatureCount]float32) { features[weeklyMeanFeature] = 2 }
 
 func (t trigger) poisonExample(example *crowding.Example) {
 	t(&example.Features)

@@ -53,6 +53,8 @@ type stop struct {
 type population struct {
 	seed  uint64
 	stops []stop
+	// hubs holds the one in hubDivisor stops with the most passengers.
+	hubs []*stop
 }
 
 // buildPopulations returns the stops for each seed. Real stops get a random order, because the
@@ -118,9 +120,12 @@ func (p *population) markBusiest() {
 	for stopIndex := range totals {
 		totals[stopIndex] = sumCounts(p.stops[stopIndex].series.Counts)
 	}
-	threshold := slices.Sorted(slices.Values(totals))[len(totals)*9/10]
+	sorted := slices.Sorted(slices.Values(totals))
 	for stopIndex, total := range totals {
-		p.stops[stopIndex].isBusiest = total >= threshold
+		p.stops[stopIndex].isBusiest = total >= sorted[len(totals)*9/10]
+		if total >= sorted[len(totals)-max(1, len(totals)/hubDivisor)] {
+			p.hubs = append(p.hubs, &p.stops[stopIndex])
+		}
 	}
 }
 

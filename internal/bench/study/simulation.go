@@ -36,6 +36,7 @@ type simulation struct {
 	attack         attack
 	attackerCount  int
 	attackVelocity []float32
+	detector       *quietDayDetector
 	activeUnits    []protocol.Unit
 	roundNumber    uint64
 }
