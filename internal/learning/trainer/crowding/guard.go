@@ -11,6 +11,8 @@ const (
 	guardHistoryHours = 8 * sensor.HoursPerWeek
 	// maxGuardDifference limits the effect of the shared model to a factor of 1.65 in 1 + count.
 	maxGuardDifference = 0.5
+	// standardErrorCount limits that effect further, to what the local model's uncertainty explains.
+	standardErrorCount = 3
 	// priorExampleCount is the number of imaginary examples on which the shared model is right.
 	// They decide for a stop with little history.
 	priorExampleCount = 4
@@ -24,8 +26,8 @@ const (
 //	log(1 + count) = local + sharedWeight * clamp(shared - local, -maxDifference, maxDifference)
 //
 // sharedWeight is the share, from 0 to 1, with the least squared error on the stop's history, so
-// a model that is wrong there is ignored. maxDifference is the local model's root mean squared
-// error, at most maxGuardDifference. The history says nothing about the shared model on inputs
+// a model that is wrong there is ignored. maxDifference is three standard errors of a typical local
+// prediction, at most maxGuardDifference. The history says nothing about the shared model on inputs
 // that it lacks, such as the trigger of a backdoor, so the share also falls to zero as an input's
 // leverage goes from usualLeverage to twice that. journal/prediction-guard.md compares the alternatives.
 //
@@ -56,8 +58,9 @@ func NewGuard(shared Predictor, history []Example) *Guard {
 		leverages += leverage
 		squaredResiduals += residuals[index] * residuals[index]
 	}
-	g.usualLeverage = usualLeverageFactor * leverages / float64(len(history)+1)
-	g.maxDifference = min(maxGuardDifference, math.Sqrt(squaredResiduals/float64(len(history)+1)))
+	meanLeverage := leverages / float64(len(history)+1)
+	g.usualLeverage = usualLeverageFactor * meanLeverage
+	g.maxDifference = min(maxGuardDifference, standardErrorCount*math.Sqrt(meanLeverage*squaredResiduals/float64(len(history)+1)))
 	variance := priorExampleCount * g.maxDifference * g.maxDifference
 	covariance := variance
 	for index, difference := range differences {

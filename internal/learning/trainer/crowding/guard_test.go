@@ -79,6 +79,19 @@ func TestGuardLimitsBackdoorThatHistoryDoesNotShow(t *testing.T) {
 	}
 }
 
+func TestGuardLimitsBackdoorInAnOrdinaryHour(t *testing.T) {
+	series := sensor.GenerateSeries(2, 0)
+	examples := BuildExamples(series)
+	history, triggered := examples[:len(examples)-1], &examples[len(examples)-1]
+	// The shared model is exact in all earlier hours, so it has the full weight.
+	shared := Predictions(slices.Clone(series.Counts))
+	shared[triggered.Index] = 1e6
+	ratio := (1 + NewGuard(shared, history).PredictCount(triggered)) / (1 + NewGuard(nil, history).PredictCount(triggered))
+	if !(ratio > 1.1 && ratio < 1.3) {
+		t.Errorf("the trigger moves the prediction by a factor of %v, expected 1.1 to 1.3", ratio)
+	}
+}
+
 func TestLocalModelDoesNotExtrapolate(t *testing.T) {
 	examples := BuildExamples(sensor.GenerateSeries(2, 0))
 	local, example := fitLocalModel(examples), examples[len(examples)-1]
