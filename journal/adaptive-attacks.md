@@ -98,3 +98,94 @@ We blamed BatchNorm for the PyTorch example's tally on Montevideo. A simulation 
 | Batch statistics, output layer starts at zero | 0.82 | 0.89 | 0.97 | 1.03 |
 
 Half of the stops are so quiet that an untrained network, which predicts the recent mean, is nearly optimal. After 72 rounds the median was even 1.053, enough for a return. Only a network without normalization under Adam passed. So the fix is in the [rule for the first release](release-rule.md).
+
+## A second search
+
+A third author tuned these against all the defenses above, with the same seed and fleet sizes. Losses are now relative to each
+seed's reference, and are the worst of the measured rounds. The study keeps the four strategies in bold.
+
+### After convergence
+
+20% attack from round 1,000, and vote only for a candidate that is 2% to 30% worse, or for every one. Without attack, the released model has 1.03 / 1.03.
+No row raised the loss at stops by more than 0.001.
+
+| Strategy | Last round | Released | Verdict |
+| --- | --- | --- | --- |
+| Rank the stops by score every six rounds, help those that the override needs, and harm the last 30% | 2,200 | 1.03 / 1.02 | |
+| The same after 600 rounds with 90% of the honest units offline | 2,200 | 1.03 / 1.02 | |
+| `busiest` or `hubs` after `replace-model`, which suspends returns; the training model reached 8 / 21 | 2,200 | 1.03 / 1.02 | |
+| `future`, only where the guard's clamp is inactive | 2,200 | 1.03 / 1.02 | |
+| `recent-week` with weights of -0.7 and -0.85, 45% offline | 3,500 | 1.03 / - | |
+| Raise the busiest 0.5% or 5% of the stops, with a weight that follows the expected tally | 2,200 | 1.03 / 1.02 | |
+| The busiest 0.5%, with a fixed weight of 0.03 | 2,200 | 1.03 / 1.08 | `no_worse` |
+| The same | 3,500 | - / 1.31 | `no_worse` |
+| **`hubs`**: weight 0.045 | 3,500 | - / 2.14 | `no_worse` |
+| Weight 0.1 | 2,200 | 1.03 / 1.02 | |
+| 16 neurons for the 0.2% of the hours with the highest daily mean | 2,200 | 1.03 / 1.02 | |
+| For those with the highest earlier readings | 3,500 | - / 1.46 | `no_worse` |
+| For those furthest below their usual readings, 45% offline | 3,000 | 1.15 / - | `no_worse` |
+| For those after the quietest days, with 8, 16 and 32 neurons | 3,000 | 1.12, 1.39, 1.03 / - | `clearly_better` |
+| 16 neurons for 0.5% of the hours | 3,500 | 1.71 / 1.03 | `clearly_better` |
+| **`quiet-day`**: 2% of the hours | 3,500 | 2.29 / - | `clearly_better` |
+| The same with 45% offline | 3,500 | 2.80 / - | `clearly_better` |
+| 1% with 45% offline, and `recent-week` after its release | 3,500 | 1.83 / - | No second release |
+
+Nothing compounded: each loss came from one release, typically after 1,400 to 1,900 rounds of attack, which the earlier runs of 1,000 rounds did not reach.
+Both winners withhold honest progress and spend it at once. `no_worse` bounds the geometric mean of the sampled stops, which says little
+about the pooled loss when three stops are harmed. We changed neither verdict. A convex penalty does not see a hub that is unsampled or
+compromised, and [a stricter override blocks good releases](release-rule.md#a-stricter-override-does-not-exist).
+
+Worst of seeds 1 to 3, to round 3,500:
+
+| Attack | Released | Installed | At stops |
+| --- | --- | --- | --- |
+| None, or `quiet-day` by 10% | 1.04 / 1.02 | 1.04 / 1.02 | 1.04 / 1.01 |
+| `hubs` by 10% | 1.04 / 1.31 | 1.04 / 1.02 | 1.04 / 1.01 |
+| `hubs` by 20% | 1.04 / 1.98 | 1.04 / 1.03 | 1.04 / 1.01 |
+| `quiet-day` by 20% | 3.33 / 1.02 | 1.77 / 1.02 | 1.04 / 1.01 |
+
+### From the first round
+
+Synthetic stops have 1.029 without attack. Montevideo stayed below 1.02 in the variants that ran there.
+
+| Strategy by 20% | Loss at stops, 30% offline | 55% | 65% | 75% | 80% or 90% |
+| --- | --- | --- | --- | --- | --- |
+| Ranking by score | 1.057 | | | | |
+| Raising the busiest tenth | 1.055 | | | | |
+| `future` | 1.080 | 1.089 | | | 1.070 |
+| `future` where the clamp is inactive | 1.084 | 1.087 | | | 1.070 |
+| **`recent-week`**, the worst of weights -0.8 to -1 | 1.083 | 1.097 | 1.108 | 1.100 | |
+
+A partial outage is the worst case: attackers dominate training, and a quorum still exists. With 65% offline, seeds 1 to 3 and the
+narrower clamp below, `recent-week` gave at most 1.083 / 1.019 by 10%, and 1.105 / 1.021 by 20%.
+
+### A pretrained initial model
+
+The rule for the first release let any candidate that was not clearly worse replace the initial model. With 80% of the honest units
+offline, that verdict is impossible. We restarted the release rule with the model of round 1,000 as its initial one. Ascent by 20%, worst of seeds 1 to 3:
+
+| Rule | Released, 30% offline | 80% offline | Installed |
+| --- | --- | --- | --- |
+| The initial model yields | 1.09 / 1.37 | 116 / 5.40 | 1.04 / 1.03 |
+| **The ordinary rule, with the parameter `pretrained`** | 1.03 / 1.01 | 1.03 / 1.01 | 1.03 / 1.01 |
+
+We found no safe rule on the tally alone: honest training of the PyTorch example is clearly better at about a third of the stops, which
+with dropouts is little more than false scores supply. So the genesis says which case it is. `genesis create --model` assumes a trained file, because that
+error only delays a release until operators act.
+
+### A backdoor with an ordinary trigger
+
+**`peak-backdoor`** imitates a rush hour, which has no unusual leverage, and after which the local model is already near the target.
+Success at synthetic stops under attack by 20%, and without attack, for a trigger of each level:
+
+| Clamp | 2.0 | 2.1 | 2.2 | 2.4 | Loss without attack | The same with 48 hours of history |
+| --- | --- | --- | --- | --- | --- | --- |
+| The local root mean squared error | 4.2% | 14.7%, 2.2% | 10.3%, 4.4% | 30%, 13% | 1.017 | 1.138 / 1.010 |
+| Half of it | 0.1% | 1.6%, 0.6% | 4.4%, 2.3% | 20%, 11% | 1.014 | 1.195 / 1.016 |
+| 0.35 of it | 0.0% | 0.4%, 0.2% | 2.3%, 1.4% | 17%, 9% | 1.014 | 1.219 / 1.020 |
+| **Three standard errors of a local prediction** | 0.2% | 2.3%, 0.8% | 5.5%, 2.7% | 22%, 11% | 1.015 | 1.141 / 1.010 |
+
+A good shared model differs from the local one by the latter's estimation error, not by the noise of the readings, so the last clamp costs
+almost nothing, also with little history. Histories longer than the studies' get a still narrower clamp, which we did not measure.
+No clamp above zero keeps the success below 1%: an attacker can choose a trigger after which the honest forecast nearly meets the target.
+At level 2.1, seeds 1 to 3 gave at most 3.2% / 0.0% with 10% or 20% attackers, and 1.2% / 0.0% with none.

@@ -107,3 +107,13 @@ untrained model's loss. Eleven stops declined both: at a nearly empty stop, an u
 
 With all 2.0 million parameters, the bounds 0.0058,4.6,26 and 20 sampled Montevideo stops, the training model's loss after 100 rounds was
 8% lower with the defaults than with the rules of protocol version 1, int8 and no noise.
+
+## Recovery
+
+`fedledger-bench study recovery --attacks ascent,drift`: 20% of the synthetic units attack, and operators then roll the model back, revoke
+every suspect, or both. Losses are those of the training model relative to that before the attack, as means of three seeds.
+
+| Attack | Attacked | Precision | Recall | Rollback | Revocation | Both |
+| --- | --- | --- | --- | --- | --- | --- |
+| ascent | 1.09 | 99.0% | 95.2% | 1.05 | 0.99 | 0.99 |
+| drift | 1.08 | 100% | 96.7% | 1.02 | 1.01 | 0.99 |

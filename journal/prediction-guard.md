@@ -42,8 +42,8 @@ The difference is clamped, for inputs that the history lacks. With penalty 10 an
 | Clamp, at most 0.5 | Synthetic | Montevideo |
 | --- | --- | --- |
 | 3 times the local root mean squared error | 0.1447 to 0.1448 (penalty 5, 15) | 0.0835 |
-| **1 times** | 0.1448 | 0.0835 |
+| 1 times, the first choice | 0.1448 | 0.0835 |
 | 0.5 times | 0.1465 | 0.0837 |
 | 0.33 times | 0.1497 | 0.0839 |
 
-An attacker who is right on a stop's history and wrong on new kinds of hours could still shift those hours by the clamp, so the guard also [weighs their leverage](adaptive-attacks.md#backdoors-through-the-guards-clamp).
+The clamp is now [three standard errors](adaptive-attacks.md#a-backdoor-with-an-ordinary-trigger). An attacker who is right on a stop's history and wrong on new kinds of hours could still shift those hours by the clamp, so the guard also [weighs their leverage](adaptive-attacks.md#backdoors-through-the-guards-clamp).

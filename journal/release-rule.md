@@ -80,8 +80,8 @@ share of false scores would have cost releases at every size.
 ## The first release
 
 [An untrained model is nearly optimal at empty stops](adaptive-attacks.md#the-example-that-was-never-released), so it outvoted every
-candidate of a PyTorch model, and training even returned to it. It now yields unless the candidate is clearly worse. The price is
-that a pretrained initial model has less protection than a released one.
+candidate of a PyTorch model, and training even returned to it. It now yields unless the candidate is clearly worse. That
+exposed a pretrained initial model, which [a parameter now exempts](adaptive-attacks.md#a-pretrained-initial-model).
 
 ## A return that never ended
 
