@@ -207,23 +207,33 @@ func (c *Client) adoptCheckpoint(ctx context.Context, prover source, limits *tim
 // The head alone is not enough, because a hostile store could serve it for a saved update.
 func (s *submission) acceptClosing(ctx context.Context, store source, limits *timeouts, response *httpapi.ReceiptResponse) error {
 	c, round := s.client, s.envelope.Round
+	var head *candidate
 	if !c.GetView().GetRound().IsClosed(round) {
-		head, err := c.verifyHead(ctx, store, limits, response.Closed, httpapi.HeadExtension{Consistency: response.Consistency})
-		if err != nil {
+		var err error
+		if head, err = c.verifyHead(ctx, store, limits, response.Closed, httpapi.HeadExtension{Consistency: response.Consistency}); err != nil {
 			return err
 		}
 		if !head.head.Last.State.Round.IsClosed(round) {
 			return markInvalid(fmt.Errorf("round %d is not closed in the head of size %d", round, head.getSize()))
 		}
+	}
+	if err := s.closingLock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.closingLock.Release(1)
+	if !c.GetView().GetRound().IsClosed(round) {
 		if _, err := c.synchronize(ctx, head, 1); err != nil {
 			return err
 		}
 	}
-	manifest, err := c.GetManifest(ctx, round)
-	if err != nil {
-		return err
+	if s.isInManifest == nil {
+		manifest, err := c.GetManifest(ctx, round)
+		if err != nil {
+			return err
+		}
+		s.isInManifest = new(manifest != nil && manifest.FindUpdate(s.envelope.Unit) != nil)
 	}
-	if manifest != nil && manifest.FindUpdate(s.envelope.Unit) != nil {
+	if *s.isInManifest {
 		return markInvalid(fmt.Errorf("store denies an update that the manifest of round %d lists", round))
 	}
 	s.finishOnce.Do(func() {

@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/hedge"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
@@ -76,7 +78,10 @@ func (c *Client) Submit(ctx context.Context, key *protocol.PrivateKey, update *U
 		return nil, err
 	}
 	c.emitEvent(source{depotIndex: -1}, Event{Kind: EventSubmit, Round: envelope.Round, Envelope: envelope})
-	s := &submission{client: c, key: key, update: update, envelope: envelope, roster: &view.Roster, proofTime: time.Now(), polls: map[source]chan struct{}{}}
+	s := &submission{
+		client: c, key: key, update: update, envelope: envelope, roster: &view.Roster, proofTime: time.Now(),
+		polls: map[source]chan struct{}{}, closingLock: semaphore.NewWeighted(1),
+	}
 	race, send := flow.NewRace(c.getTusRaceConfig()), s.sendWithTus
 	if view.GetState().Version > protocol.Version1 {
 		// An uplink is rarely faster than its downlink, so reaching that rate needs no comparison.
@@ -125,6 +130,11 @@ type submission struct {
 	pollGroup sync.WaitGroup
 
 	continuousPollOnce sync.Once
+
+	// closingLock lets only the first of the polls that end at a cutoff sync and download the manifest.
+	closingLock *semaphore.Weighted
+	// isInManifest is nil until then.
+	isInManifest *bool
 
 	cancel     context.CancelFunc
 	finishOnce sync.Once
