@@ -15,6 +15,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/bench/byzantine"
 	"github.com/ciderlane/fedledger/internal/commands/devnet"
 	"github.com/ciderlane/fedledger/internal/daemons/store"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
 )
 
 // setupProposalCount counts the proposals with which the observer ends the setup round. One more
@@ -37,13 +38,13 @@ func (t *timeline) startFault(ctx context.Context, fault *activeFault) error {
 		if fault.isStoppingProcesses() {
 			t.lastStoppingFaults.Store(node, fault)
 		}
-		group.Go(func() error { return t.damageNode(fault, node) })
+		group.Go(func() error { return t.damageNode(ctx, fault, node) })
 	}
 	return errors.Join(t.updateFaults(func() { t.activeFaults = append(t.activeFaults, fault) }), group.Wait())
 }
 
 // damageNode performs the part of an action that happens outside the process.
-func (t *timeline) damageNode(fault *activeFault, node devnet.Node) error {
+func (t *timeline) damageNode(ctx context.Context, fault *activeFault, node devnet.Node) error {
 	process, dataDirectory := t.cluster.FindProcess(node.String()), devnet.GetDataDirectory(t.Directory, node)
 	switch fault.Action {
 	case ActionKill:
@@ -67,7 +68,7 @@ func (t *timeline) damageNode(fault *activeFault, node devnet.Node) error {
 		return errors.Join(os.RemoveAll(dataDirectory), os.Rename(t.getCopyDirectory(fault.index, node), dataDirectory))
 	case ActionCorruptBlobs:
 		if node.Role == devnet.RoleStore {
-			return t.corruptBlobs(dataDirectory)
+			return t.corruptBlobs(ctx, dataDirectory)
 		}
 	default:
 	}
@@ -140,18 +141,25 @@ func (t *timeline) copyDataDirectories(faultIndex int) (err error) {
 	return err
 }
 
-// corruptBlobs inverts the last byte of some files of the latest finished round that has any.
-func (t *timeline) corruptBlobs(dataDirectory string) error {
-	for _, summary := range slices.Backward(t.listSummaries()) {
-		paths, err := filepath.Glob(filepath.Join(dataDirectory, store.BlobDirectoryName, strconv.FormatUint(summary.Round, 10), "*-*"))
-		for _, path := range paths[:min(len(paths), corruptFileCount)] {
-			err = errors.Join(err, invertLastByte(path))
+// corruptBlobs inverts the last byte of some files of the latest finished round that has any. It
+// waits for such a round, because an earlier fault may have wiped the store.
+func (t *timeline) corruptBlobs(ctx context.Context, dataDirectory string) error {
+	ctx, cancel := context.WithTimeout(ctx, finalProbeTimeout)
+	defer cancel()
+	for {
+		for _, summary := range slices.Backward(t.listSummaries()) {
+			paths, err := filepath.Glob(filepath.Join(dataDirectory, store.BlobDirectoryName, strconv.FormatUint(summary.Round, 10), "*-*"))
+			for _, path := range paths[:min(len(paths), corruptFileCount)] {
+				err = errors.Join(err, invertLastByte(path))
+			}
+			if len(paths) > 0 {
+				return err
+			}
 		}
-		if len(paths) > 0 {
-			return err
+		if notify.WaitForDuration(ctx, recoveryPollInterval) != nil {
+			return fmt.Errorf("%s holds no blob of a finished round", dataDirectory)
 		}
 	}
-	return fmt.Errorf("%s holds no blob of a finished round", dataDirectory)
 }
 
 func invertLastByte(path string) error {
