@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"net/http"
@@ -48,9 +49,13 @@ func (c *Client) syncUntilRound(ctx context.Context, afterRound uint64, advanceV
 			return nil, err
 		default:
 			failureCount++
-			_ = notify.WaitForDuration(ctx, computeBackoff(failureCount, min(maxWaitBackoff, max(maxBackoff, c.getRoundPeriod()/10))))
+			_ = notify.WaitForDuration(ctx, computeBackoff(failureCount, c.getMaxOutageBackoff()))
 		}
 	}
+}
+
+func (c *Client) getMaxOutageBackoff() time.Duration {
+	return min(maxWaitBackoff, max(maxBackoff, c.getRoundPeriod()/10))
 }
 
 func (r *SyncResult) addResult(later *SyncResult) {
@@ -122,7 +127,8 @@ func (c *Client) pollSources(ctx context.Context, afterRound uint64) (head *cand
 	idleSources := c.listSourcesForRound(afterRound + 1)
 	results := make(chan *longPoll)
 	var polls []*longPoll
-	var failures []error
+	var failedSources []source
+	failures := map[source]error{}
 	interval := c.getFailoverTimeout()
 	hedgeDelay := c.estimateTimeUntilRound(afterRound) + interval
 	if isSampledNext { // Busy stores delay a large sample, whose further handshakes must not coincide.
@@ -145,15 +151,20 @@ func (c *Client) pollSources(ctx context.Context, afterRound uint64) (head *cand
 				c.penalizeOvertakenPolls(polls, poll)
 				return poll.head
 			}
+			failures[poll.source], failedSources = c.recordFailure(poll.source, poll.err), append(failedSources, poll.source)
 			// A depot that has missed an upgrade holds its poll forever.
-			if failures = append(failures, c.recordFailure(poll.source, poll.err)); checkVersionClaims(failures, protocol.WeakQuorum) != nil {
+			if checkVersionClaims(slices.Collect(maps.Values(failures)), protocol.WeakQuorum) != nil {
 				return nil
 			}
 			polls = slices.DeleteFunc(polls, func(other *longPoll) bool { return other == poll })
 		case <-earlyPollTimer:
 			minPollCount, isFailover = protocol.WeakQuorum, false
 		case <-hedgeTimer.C:
-			isFailover = len(polls) < protocol.WeakQuorum
+			// The open polls may be hostile, or silent since a power loss, so the failed sources get another turn.
+			if isFailover = len(polls) < protocol.WeakQuorum; isFailover && len(idleSources) == 0 {
+				interval = min(2*interval, c.getMaxOutageBackoff())
+			}
+			idleSources, failedSources = append(idleSources, failedSources...), nil
 			if len(polls) >= protocol.WeakQuorum && len(idleSources) > 0 {
 				polls[0].cancel()
 				polls, idleSources = polls[1:], append(idleSources, polls[0].source)

@@ -1,0 +1,47 @@
+package client_test
+
+import (
+	"context"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/testing/mockstore"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// A hostile depot holds a poll open, and so does the connection to a machine that has lost power.
+func TestSilentPollsDoNotOutlastAnOutageOfTheOtherDepots(t *testing.T) {
+	const outagePeriodCount = 10
+	for silentCount := 1; silentCount <= protocol.WeakQuorum; silentCount++ {
+		for _, isUnit := range []bool{false, true} {
+			mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+				var options client.Options
+				if isUnit {
+					options.UnitKey = network.UnitKeys[0]
+				}
+				c := openSyncedClient(t, network, options)
+				var refusalCount atomic.Int64
+				setFaults(network.Stores[:silentCount], mockstore.NeverRespond())
+				setFaults(network.Stores[silentCount:], func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+					refusalCount.Add(1)
+					mockstore.RefuseWith(protocol.CodeOverloaded)(writer, request, honest)
+				})
+				time.AfterFunc((1+outagePeriodCount)*period, func() {
+					setFaults(network.Stores[silentCount:], nil)
+					network.FinishRounds(1)
+				})
+				ctx, cancel := context.WithTimeout(t.Context(), (1+outagePeriodCount)*period+period/4)
+				defer cancel()
+				if _, err := c.WaitForRound(ctx, 1); err != nil {
+					t.Errorf("with %d silent depots and isUnit %t: %v", silentCount, isUnit, err)
+				}
+				if actual := refusalCount.Load() / outagePeriodCount; actual > 70 {
+					t.Errorf("%d requests per period were refused beside %d silent depots, expected at most 70", actual, silentCount)
+				}
+			})
+		}
+	}
+}
