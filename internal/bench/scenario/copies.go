@@ -16,6 +16,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/store"
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/learning/patch"
+	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -107,7 +108,7 @@ func (d *Deployment) writePastCopies(node devnet.Node) error {
 		return nil
 	}
 	for content := range d.listPastCopies() {
-		if err := errors.Join(os.MkdirAll(directory, 0o700), os.WriteFile(filepath.Join(directory, protocol.HashBytes(content).String()), content, 0o600)); err != nil {
+		if err := errors.Join(vfs.MakeDirectory(vfs.Default, directory), vfs.WriteFileAtomic(vfs.Default, filepath.Join(directory, protocol.HashBytes(content).String()), content)); err != nil {
 			return err
 		}
 	}
