@@ -33,7 +33,7 @@ func TestClosingAfterAStallDownloadsOneManifest(t *testing.T) {
 		c := openSyncedClient(t, network, client.Options{})
 		var objectCount atomic.Int64
 		setFaults(network.Stores[:], countObjectRequests(&objectCount, mockstore.RefuseWith(protocol.CodeOverloaded).RestrictTo("/v1/uploads/")))
-		time.AfterFunc(3*mockstore.RoundPeriod, func() { network.Modify(func(ledger *testchain.Ledger) { ledger.AppendCutoff() }) })
+		time.AfterFunc(2*period, func() { network.Modify(func(ledger *testchain.Ledger) { ledger.AppendCutoff() }) })
 		update, _ := newUpdate(network, network.UnitKeys[0], 1)
 		_, err := c.Submit(t.Context(), network.UnitKeys[0], update)
 		requireClass(t, err, client.ErrRoundClosed)
