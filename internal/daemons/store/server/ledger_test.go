@@ -252,9 +252,13 @@ func BenchmarkLedgerRoundOpening(b *testing.B) {
 	const pollCount = 8_000
 	f := newLedgerFixture(b)
 	var waiting sync.WaitGroup
+	var seenPolls sync.Map
 	f.StartServer("store.invalid:443", transport.ServerOptions{Key: f.StoreKeys[0], Handler: http.HandlerFunc(
 		func(writer http.ResponseWriter, request *http.Request) {
-			waiting.Done()
+			// A parked poll passes through the handlers again when it resumes.
+			if _, isResumed := seenPolls.LoadOrStore(request.RemoteAddr+request.RequestURI, true); !isResumed {
+				waiting.Done()
+			}
 			f.mux.ServeHTTP(writer, request)
 		})})
 	target := transport.NewPinnedTarget("store.invalid:443", f.StoreKeys[0].GetPublicKey())
