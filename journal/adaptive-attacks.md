@@ -144,6 +144,9 @@ Worst of seeds 1 to 3, to round 3,500:
 | `hubs` by 20% | 1.04 / 1.98 | 1.04 / 1.03 | 1.04 / 1.01 |
 | `quiet-day` by 20% | 3.33 / 1.02 | 1.77 / 1.02 | 1.04 / 1.01 |
 
+With the study's default sizes, 2,000 synthetic stops and 200 sampled, `hubs` by 20% still reached 1.79 on Montevideo. `quiet-day` got no harmful
+release on synthetic stops, and we did not tune it again for that size. With 90% offline for 500 rounds, none of the four attacks changed the released model.
+
 ### From the first round
 
 Synthetic stops have 1.029 without attack. Montevideo stayed below 1.02 in the variants that ran there.
