@@ -2,6 +2,8 @@
 
 This replaces the admission, hedging and failover of [replication.md](replication.md), [receipt-latency.md](receipt-latency.md) and [pacer.md](pacer.md), and builds on [link-scheduler.md](link-scheduler.md).
 
+[hostile-round.md](hostile-round.md) revises its rules for slow sources, takeovers and debt.
+
 ## Problem
 
 Two merely slow depots took a round from 27.5 s to 43 s. Honest stores refused work while they were busy, a hostile one never did, and a unit needed a timeout of seconds, and often a whole transfer, to find that out.
