@@ -41,6 +41,8 @@ That, one proof per whole window and a shorter queue of the polls at the opening
 
 The delay of a busy processor also counted as the link's first measurement, after which the capacity grew by under 1% per interval. It now grows quickly again after ten intervals without a queue. That was not timed alone.
 
+**Remaining gap.** In the final runs, later rounds are 0.3 s slower than in release 0.1.0, which is about the 9 core-seconds of the proofs of progress. The first round is 0.8 to 1.1 s slower. In it, all 20,000 units wait, fetch the configuration and disconnect, and the capacity starts at 25 MB/s; these causes are not isolated. One compact run, during which the host withheld over 1,000 core-seconds, ended without a report, and its error was not kept.
+
 ## Work at the opening of a round
 
 On separate machines, the first unit held its model after 0.85 to 1.5 s, while the links were idle.

@@ -28,6 +28,12 @@ Five of an entry's six signatures come from seven keys. With 480 KiB of multiple
 
 I had expected a third from the first two. But the library's own verification uses AVX2 and its `Add` does not, and the final inversion costs as much as 30 additions. An affine term saves two of nine multiplications, and the five attestations share one inversion, which the last row does not include.
 
+## Wider tables
+
+Digits of 10 bits need 52 additions instead of 64, for 1.5 MiB per key. With them, and with update entries decoded without the library, a run's CPU time fell from 31 to 28 core-seconds, but the p99 stayed at 1.08 to 1.13 s: the burst waited for the larger tables. A validator now builds them at its start. On a quiet host the p99 was then 0.97 s, against 1.10 s with 8-bit digits; two runs on a busy host took 1.09 and 1.20 s.
+
+Sharing 28 verification slots among the seven validators of the benchmark lowered the median from 0.85-0.89 to 0.62-0.67 s, but raised the p99 from 1.04-1.07 to 1.06-1.15 s, and was removed.
+
 ## Not built
 
 - **Batch verification under ZIP-215.** By operation counts, an entry would take about 90 us instead of 180. It needs a second rule in three verifiers forever, and gains nothing while entries arrive one by one, as they do at the real period.
