@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"testing"
 
 	"github.com/ciderlane/fedledger/internal/bench/scenario"
@@ -19,8 +20,8 @@ import (
 // simulationSeedCount is the number of seeds within which the simulation must find each bug.
 const simulationSeedCount = "600"
 
-// runSlots limits the concurrent runs, each of which has 17 processes.
-var runSlots = make(chan struct{}, 8)
+// runSlots limits the concurrent runs, each of which has 17 processes and needs three cores.
+var runSlots = make(chan struct{}, min(8, (runtime.GOMAXPROCS(0)+2)/3))
 
 func waitForRunSlot(t *testing.T) {
 	t.Parallel()
