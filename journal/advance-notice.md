@@ -61,7 +61,7 @@ but a queue below the hedge delay also removes most hedges of an ordinary round:
 | Park the downloads as well | Saves the memory, but not the burst of heads, signatures and hedges |
 
 A hostile depot can answer its polls at once, which restores the old burst for most units. With two throttling depots
-that did so, three rounds took 5.2 to 5.5 s, against 4.8 to 5.5 s for two that kept the order; the builds were 15 minutes apart.
+that did so, three rounds took 5.2 to 5.5 s, against 4.8 to 5.5 s for two that kept the order; the builds also differed in other changes.
 
 **What failed.** The first run with 200,000 units saved 5,125 updates. The simulated units had inherited a view without its
 configuration, so all fetched that at the opening, and their hedges exhausted the load machines. The queue's first version never
