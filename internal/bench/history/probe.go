@@ -128,7 +128,14 @@ func (p *Prober) fetchPath(ctx context.Context, store Store, path string) ([]byt
 // 80 ms, one connection carries 0.7 MB/s, however idle the store is.
 func (p *Prober) fetchRanges(ctx context.Context, store Store, path string) ([]byte, error) {
 	fetchRange := func(index int) ([]byte, http.Header, error) {
-		return p.sendRequest(ctx, store, path, http.Header{"Range": {fmt.Sprintf("bytes=%d-%d", index*rangeBytes, (index+1)*rangeBytes-1)}})
+		for {
+			body, header, err := p.sendRequest(ctx, store, path, http.Header{"Range": {fmt.Sprintf("bytes=%d-%d", index*rangeBytes, (index+1)*rangeBytes-1)}})
+			// The other ranges fill the queue of a thin link. The timeout of the file still applies.
+			if refusal, _ := errors.AsType[refusalError](err); refusal.code != "overloaded" {
+				return body, header, err
+			}
+			time.Sleep(probeInterval)
+		}
 	}
 	first, header, err := fetchRange(0)
 	_, sizeText, isRange := strings.Cut(header.Get("Content-Range"), "/")
