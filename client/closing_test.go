@@ -1,57 +1,44 @@
 package client_test
 
 import (
+	"bytes"
 	"net/http"
+	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/ciderlane/fedledger/client"
-	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
-	"github.com/ciderlane/fedledger/protocol"
 )
 
-// countObjectRequests gives objects a round trip, and applies fault to all other requests.
-func countObjectRequests(count *atomic.Int64, fault mockstore.Fault) mockstore.Fault {
-	return func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
-		fault(writer, request, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			mockstore.RewriteBody(func(body []byte) []byte {
-				count.Add(1)
-				time.Sleep(50 * time.Millisecond)
-				return body
-			}).RestrictTo("/v1/objects/")(writer, request, honest)
-		}))
-	}
-}
-
-// During a stall, a unit opens a poll at every depot, and all of them end at the cutoff.
-func TestClosingAfterAStallDownloadsOneManifest(t *testing.T) {
+func TestLateUnitDownloadsTheManifestOnce(t *testing.T) {
 	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
 		c := openSyncedClient(t, network, client.Options{})
-		var objectCount atomic.Int64
-		setFaults(network.Stores[:], countObjectRequests(&objectCount, mockstore.RefuseWith(protocol.CodeOverloaded).RestrictTo("/v1/uploads/")))
-		time.AfterFunc(2*period, func() { network.Modify(func(ledger *testchain.Ledger) { ledger.AppendCutoff() }) })
-		update, _ := newUpdate(network, network.UnitKeys[0], 1)
-		_, err := c.Submit(t.Context(), network.UnitKeys[0], update)
-		requireClass(t, err, client.ErrRoundClosed)
-		testutil.RequireEqual(t, "object count", objectCount.Load(), 1)
-	})
-}
-
-func TestDenialsOfASavedUpdateDownloadOneManifest(t *testing.T) {
-	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
-		saved := commitUpdate(t, network, network.UnitKeys[0], 1)
+		late, _ := newUpdate(network, network.UnitKeys[0], 1)
+		commitUpdate(t, network, network.UnitKeys[1], 1)
+		commitUpdate(t, network, network.UnitKeys[2], 2)
 		network.Modify(func(ledger *testchain.Ledger) { ledger.AppendCutoff() })
-		c := openSyncedClient(t, network, client.Options{})
-		var objectCount atomic.Int64
-		setFaults(network.Stores[:], countObjectRequests(&objectCount, mockstore.RewriteBody(func(body []byte) []byte { return body })))
-		setFaults(network.Stores[:2], countObjectRequests(&objectCount, mockstore.RewriteValue(func(response *httpapi.ReceiptResponse) {
-			response.Receipt, response.Closed = nil, network.GetHead()
-		}).RestrictTo("/v1/receipts/")))
-		requireSaved(t, c, network.UnitKeys[0], saved)
-		testutil.RequireEqual(t, "object count", objectCount.Load(), 1)
+		requireLatestHead(t, c, network)
+		var wholeCount atomic.Int32
+		setFaults(network.Stores[:], mockstore.Fault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+			whole := httptest.NewRecorder()
+			honest.ServeHTTP(whole, request)
+			if request.Header.Get("Range") != "" {
+				_ = notify.WaitForDuration(request.Context(), 3*time.Second)
+				http.ServeContent(writer, request, "", time.Time{}, bytes.NewReader(whole.Body.Bytes()))
+				return
+			}
+			wholeCount.Add(1)
+			_, _ = writer.Write(whole.Body.Bytes()[:whole.Body.Len()/2])
+			_ = http.NewResponseController(writer).Flush()
+			<-request.Context().Done()
+		}).RestrictTo("/v1/objects/"))
+		_, err := c.Submit(newContext(t), network.UnitKeys[0], late)
+		requireClass(t, err, client.ErrRoundClosed)
+		testutil.RequireEqual(t, "requests for the whole manifest", wholeCount.Load(), 1)
 	})
 }

@@ -156,5 +156,11 @@ func (c *Client) GetManifest(ctx context.Context, round uint64) (*protocol.Manif
 		}
 		hash, sampledCount = summary.Manifest, summary.SampledCount
 	}
-	return fetchObject[protocol.Manifest](ctx, c, c.sources.listForRead(), hash, httpapi.MaxProofSize+int64(sampledCount)*maxManifestSizePerUnit)
+	var content memoryFile
+	transfer := &download{
+		client: c, path: httpapi.FormatObjectPath(hash), expectedHash: hash, destination: &content,
+		maxSize: httpapi.MaxProofSize + int64(sampledCount)*maxManifestSizePerUnit,
+	}
+	err = transfer.run(ctx, c.sources.listForRead(), func(*protocol.State) bool { return false })
+	return decodeObject[protocol.Manifest](content, err)
 }

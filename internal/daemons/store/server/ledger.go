@@ -1,9 +1,11 @@
 package server
 
 import (
+	"bytes"
 	"net/http"
 	"slices"
 	"sync"
+	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -211,7 +213,10 @@ func (h *LedgerHandlers) serveObject(writer http.ResponseWriter, request *http.R
 	if err != nil {
 		return convertNotFound(err)
 	}
-	writeTrackedBody(writer, request, httpapi.ContentTypeCBOR, data)
+	defer transport.TrackResponseBuffer(request, data)()
+	writer.Header().Set("Content-Type", httpapi.ContentTypeCBOR)
+	writer.Header().Set("Cache-Control", transport.CacheImmutable)
+	http.ServeContent(writer, request, "", time.Time{}, bytes.NewReader(data))
 	return nil
 }
 

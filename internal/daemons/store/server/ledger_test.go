@@ -282,3 +282,13 @@ func BenchmarkLedgerRoundOpening(b *testing.B) {
 		testutil.RequireNoError(b, polls.Wait())
 	}
 }
+
+func TestObjectDownloadCanBeResumed(t *testing.T) {
+	f := newLedgerFixture(t)
+	hash, response := f.mirror.GetHead().GetState().Config, httptest.NewRecorder()
+	request := httptest.NewRequest(http.MethodGet, httpapi.FormatObjectPath(hash), nil)
+	request.Header.Set("Range", "bytes=10-")
+	if f.mux.ServeHTTP(response, request); response.Code != http.StatusPartialContent || !bytes.Equal(response.Body.Bytes(), f.Objects[hash][10:]) {
+		t.Errorf("response has status %d and %d bytes, expected 206 and %d", response.Code, response.Body.Len(), len(f.Objects[hash])-10)
+	}
+}
