@@ -61,11 +61,16 @@ func WaitUntil(t testing.TB, description string, isSatisfied func() bool) {
 	}
 }
 
-// ScalePeriod doubles period on a machine with at most four cores. It is for a test that needs
+// ScalePeriod lengthens period on a machine with at most four cores. It is for a test that needs
 // an update within a fixed number of rounds, because the 14 daemons of a network share those cores.
 func ScalePeriod(period time.Duration) time.Duration {
-	if min(runtime.NumCPU(), runtime.GOMAXPROCS(0)) <= 4 {
+	const maxCoreCount = 4
+	switch {
+	case runtime.NumCPU() <= maxCoreCount:
+		return max(2, slowdownFactor) * period
+	case runtime.GOMAXPROCS(0) <= maxCoreCount:
 		return 2 * period
+	default:
+		return period
 	}
-	return period
 }
