@@ -68,6 +68,18 @@ The largest live heap fell from 292 to 178 MB between two compact runs, and the 
 
 The lower limit alone left the peak at 463 MB. If updates of all holder sets commit in the last 10 s, both forms of each sum exist again.
 
+## On separate machines
+
+These runs of `compact.toml` alternated on seven depots of eight cores at 1,000 Mbit/s with BBR, with 16 cores for all units.
+
+| Soft memory limit | Transfer, s | Publication, s | Store peak, MB | Store CPU per run, s |
+| --- | --- | --- | --- | --- |
+| 600 MiB | 3.4, 3.4, 3.9 | 0.9, 0.6, 0.8 | 654 | 533 |
+| 300 MiB | 3.8, 3.9, 3.7 | 0.6, 0.9, 1.2 | 369 | 594 |
+| 600 MiB | 3.8, 3.3, 3.9 | 0.8, 1.0, 0.9 | 650 | 513 |
+
+The lower limit thus costs about 13% more CPU and up to 0.25 s of the worst round. The first 1% of units now hold their model 0.15 s after the first head, but the round gained nothing from that: a run 80 minutes earlier, with a period of 12 s and before prepared patches and slots, took 3.5 to 3.8 s plus 0.5 s. The summary commits 0.1 s after the deadline, so most of the publication is the download of the model, which now competes with transfers from its start. That cause is not confirmed. A saved update still takes about nine requests.
+
 ## Not built
 
 - **Multiplexed replica streams.** The profile put requests, connections and their goroutines at about a fifth of a store's time, and slots removed the handshakes and much of the memory. One connection also carries only 20 MB/s at 20 ms and about 1 MB/s at 0.1% loss, and one slow blob would delay the others.
