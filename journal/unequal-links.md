@@ -40,3 +40,17 @@ Transfer times in virtual seconds. Ranges are two seeds. The last column is the 
 
 With packet loss, every holder is behind in some jobs although no link is full, and the window left a fifth of each link idle. The
 tolerated lag therefore grows with the lowest usual lag of any holder. The simulation has no loss, and did not show this.
+
+Each row is one round on separate machines at 200 Mbit/s with 0.1% loss and two hostile depots. The roofline is 130 s. Other changes of
+the transfers landed between the rows.
+
+| Admission | Transfer time |
+| --- | --- |
+| Controller, and a backlog from a lag of 150 ms | 172 s |
+| No controller, 0.8 of the link's rate | Over 165 s |
+| The link's rate, and a tolerance that follows the usual lag | 158 s |
+
+## Open
+
+- Unequal links and cellular units were measured on machines only with the controller.
+- A unit that misses the deadline downloads the whole manifest, which takes 37 s at 0.04 Mbit/s. A proof of absence would remove that.
