@@ -227,8 +227,6 @@ func (s *submission) acceptClosing(ctx context.Context, store source, limits *ti
 		}
 	}
 	if s.isInManifest == nil {
-		s.manifestMutex.Lock()
-		defer s.manifestMutex.Unlock()
 		manifest, err := c.GetManifest(ctx, round)
 		if err != nil {
 			return err

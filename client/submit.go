@@ -130,8 +130,6 @@ type submission struct {
 	pollGroup sync.WaitGroup
 
 	continuousPollOnce sync.Once
-	// manifestMutex keeps the polls that end at a cutoff from downloading the manifest side by side.
-	manifestMutex sync.Mutex
 
 	// closingLock lets only the first of the polls that end at a cutoff sync and download the manifest.
 	closingLock *semaphore.Weighted
