@@ -42,6 +42,10 @@ check-ins and the data path changed between the rows.
 | First design | 4,988 | 20.2 s, 140 KB | |
 | With announced samples; 202 rounds | 5,000 | 17.1 s, 152 KB | 7.4 s, 68 KB |
 | The first five changes; 145 rounds | 5,000 | 8.4 s, 112 KB | 5.8 s, 54 KB |
+| All changes; 152 rounds, other machines | 5,000 | 10.8 s, 78 KB | 3.7 and 8.1 s on the two load machines, 56 KB |
+| All changes; about 400 rounds | 4,997 | 12.6 s, 209 KB | 8.7 s, 122 KB |
+
+The three failures of the last row spent all 10 s of their `Sync` in one pass, mostly in handshakes, and so never retried.
 
 The bytes are no bound for every attack. A depot that declares a head of 16 KiB still costs that much, and 16 KiB more in headers.
 
