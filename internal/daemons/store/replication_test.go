@@ -7,6 +7,7 @@ import (
 	"math"
 	"net/http"
 	"net/http/httptest"
+	"sync"
 	"testing"
 	"time"
 
@@ -149,10 +150,27 @@ func (c *testCluster) newOfferSender(node *teststores.Node) func(transport.Reque
 	}
 }
 
+// lockWaiter is an empty reader that blocks while a writer holds its lock.
+type lockWaiter struct{ lock *sync.RWMutex }
+
+func (w lockWaiter) Read([]byte) (int, error) {
+	w.lock.RLock()
+	defer w.lock.RUnlock()
+	return 0, io.EOF
+}
+
 func TestHostileOffersDoNotBlockTheUnit(t *testing.T) {
 	t.Parallel()
 	// Only five depots run, so the certificate needs the attacked one.
-	c := newTestCluster(t, teststores.Options{}).startDepots(testchain.FirstQuorum)
+	c := newTestCluster(t, teststores.Options{})
+	// A busy machine needs longer than the stall timeout to open all offers. That timeout runs only
+	// during a read of the socket, so the offers wait for readLock until the last is open.
+	var readLock sync.RWMutex
+	c.getNode(1).WrapHandler = offerHandler(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+		request.Body = io.NopCloser(io.MultiReader(io.LimitReader(request.Body, 1), lockWaiter{&readLock}, request.Body))
+		next.ServeHTTP(writer, request)
+	}).wrapHandler
+	c.startDepots(testchain.FirstQuorum)
 	submitted, sendOffer := c.newUpdate(0, 0), c.newOfferSender(c.getNode(1))
 	forged := submitted.envelope
 	forged.Envelope.Loss++
@@ -160,10 +178,16 @@ func TestHostileOffersDoNotBlockTheUnit(t *testing.T) {
 	testchain.RequireCode(t, sendOffer(buildOffer(&submitted.envelope, c.newUpdate(0, 1).blob)), protocol.CodeHashMismatch)
 	testchain.RequireCode(t, sendOffer(buildOffer(&submitted.envelope, submitted.blob[1:])), protocol.CodeHashMismatch)
 	maxOffersPerDepot := 128 + c.Ledger.Network.Genesis.Config.Parameters.SampleSize
+	readLock.Lock()
+	resumeReads := sync.OnceFunc(readLock.Unlock)
+	defer resumeReads()
 	for range maxOffersPerDepot {
-		startStalledUpload(c, sendOffer, buildOffer(&submitted.envelope, submitted.blob), 10)
+		offer := buildOffer(&submitted.envelope, submitted.blob)
+		offer.StallTimeout = time.Hour
+		startStalledUpload(c, sendOffer, offer, 10)
 	}
 	testchain.RequireCode(t, sendOffer(buildOffer(&submitted.envelope, submitted.blob)), protocol.CodeRateLimited)
+	resumeReads()
 
 	c.uploadUpdate(c.getNode(0), submitted)
 	c.requireReplicas(submitted, c.commitUpdate(submitted))
