@@ -54,3 +54,4 @@ the transfers landed between the rows.
 
 - Unequal links and cellular units were measured on machines only with the controller.
 - A unit that misses the deadline downloads the whole manifest, which takes 37 s at 0.04 Mbit/s. A proof of absence would remove that.
+- At 30 Mbit/s on machines, 1,172 of 20,000 units never saw the first round, which follows an abandoned one. The cause is not isolated.
