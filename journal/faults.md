@@ -139,3 +139,27 @@ The review found that hedging could livelock. Cancelled transfers no longer rais
 | One machine is replaced by an empty one with its keys | 25 s |
 
 A power loss closes no connection, so the units that were polling that depot learn of the next round one failover timeout late.
+
+## Release check of 0.2
+
+The check read the changes to consensus, samples, uploads, sums and catch-up, and then recorded histories. It found no fork, lost update or wrong model, but four defects of progress.
+
+| Found by | Defect | Change |
+| --- | --- | --- |
+| A power loss of all seven machines | The wait for a round dropped each source that failed, for as long as any poll stayed open. A dead connection or one hostile depot keeps a poll open. The observer got its model 82 s late, and only 450 of 2,000 sampled units saw the next round. Release 0.1 has the same loop. | Failed sources return at each hedge. In the repeat, publication took 4.2 s, and the next round saved 1,122 of 1,368. |
+| `partition.toml` beside other load, with a void round after healing | Units needed up to 3 s for their proof of closing. Each had a poll at every depot, and each poll synced and downloaded the manifest: eight downloads in a directed test. | One verification per submission. The scenario's failure was not reproduced, so the load may have been enough by itself. |
+| Reading | A poll that arrived just after the opening queue had emptied was never released, nor were the later ones | An empty queue starts again |
+| Reading | Late leaders were skipped in every view of a stalled height | See [short-timer.md](short-timer.md) |
+
+The first run on separate machines saved 71% and the repeat 90%, but not only through the first change: the scenario's synthetic past copies had not been fsynced, so after the power loss every unit downloaded the whole model. [guarantees.md](../docs/guarantees.md#on-separate-machines) has the repeat. A second power loss of all seven hit its last audit and final probe.
+
+| Code | Passed | Failed |
+| --- | --- | --- |
+| Before the changes to the client | 41 of 42 generated scenarios, `byzantine.toml` and ten of twelve fault files | `partition.toml` as above. `deadline.toml` had void rounds on eight busy cores, and passed on 32. Seed 880016 asked to corrupt the blobs of a store that had just been wiped; that action now waits for one. |
+| 505bf41 | Seeds 882001 to 882018; seeds 883001 to 883012 with 250,000 or 600,000 parameters, 120 units, patches and broken uploads; `byzantine.toml`, all twelve fault files, and `compact/hostile.toml` on separate machines | Two further runs on separate machines, below |
+
+Apart from `deadline.toml` and the separate machines, the runs on 505bf41 had 31,235 receipts, 164,350 heads, 130,083 replicas and 914 recomputed models. Simulation seeds 882,700,000 to 882,704,999 pass. Shortly before that commit, `deadline.toml` again had void rounds at a load average of 370.
+
+On separate machines, `deadline.toml` saved every timely update, but no machine executed two of its three kills. Each machine determines the leader by itself, so they probably disagreed. `partition.toml` had void rounds there because half of the load processes started against the previous run's network and exited.
+
+Still open, by reading: a unit whose receipt polls at all honest depots went silent in a power loss waits for the TCP keepalive of 100 s. A unit that starts a candidate's download at its check-in can be late for its next round on a slow link.
