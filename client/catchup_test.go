@@ -128,6 +128,33 @@ func TestDroppedIdleConnectionCostsNoFailoverAndNoPenalty(t *testing.T) {
 	}
 }
 
+func TestLostPollResponseDoesNotHideAnEarlyRound(t *testing.T) {
+	const failoverTimeout, timeLeft = 200 * time.Millisecond, 3 * time.Second
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		network.Modify(func(ledger *testchain.Ledger) {
+			ledger.Append(ledger.Chain.GetSnapshot().State.Round.Deadline.Add(-protocol.NewMilliseconds(timeLeft)))
+		})
+		c := openSyncedClient(t, network, client.Options{FailoverTimeout: failoverTimeout})
+		var pollCount atomic.Int32
+		setFaults(network.Stores[:], func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+			if request.URL.Query().Has(httpapi.QueryAfterRound) && pollCount.Add(1) == 1 {
+				_ = notify.WaitForDuration(request.Context(), 6*failoverTimeout)
+				network.FinishRounds(1)
+				// Without a header, net/http would repeat the request by itself.
+				writer.Header().Set("Content-Length", "100")
+				_ = http.NewResponseController(writer).Flush()
+				panic(http.ErrAbortHandler)
+			}
+			honest.ServeHTTP(writer, request)
+		})
+		startTime := time.Now()
+		testutil.RequireValue(c.WaitForRound(newContext(t), 1))
+		if duration := time.Since(startTime); duration > 7*failoverTimeout {
+			t.Fatalf("round 2 arrived after %s, expected at most %s", duration, 7*failoverTimeout)
+		}
+	})
+}
+
 func TestOnlyReadersDownloadTheModelFromAllDepots(t *testing.T) {
 	network := mockstore.Start(t, mockstore.Options{Model: mockstore.NewModel(largeElementCount)})
 	var events eventLog

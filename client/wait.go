@@ -246,8 +246,7 @@ func (c *Client) pollSource(ctx context.Context, source source, afterRound uint6
 		case ctx.Err() != nil || errors.Is(err, ErrVerification) || protocol.GetNewerVersion(err) > 0:
 			return nil, err
 		case renewalDelay > 0 && duration >= min(renewalDelay, idleTimeoutFactor*limits.stall):
-			// A further connection would be dropped as well, at the price of a handshake each time.
-			_ = notify.WaitForDuration(ctx, renewalDelay-duration) // The next request fails with ctx.
+			// The response may be what was lost, after an abandoned round, so the next poll starts at once.
 		case !isRetryable(err) || duration < httpapi.MaxLongPollDuration/2:
 			return nil, err
 		}
