@@ -38,5 +38,5 @@ and the total is one more holder set. That removed the second hedge implementati
 
 ## Results
 
-[performance.md](../docs/performance.md#publication-beside-two-hostile-depots) has the figures. Without an attack, publication at
+[earlier-figures.md](earlier-figures.md#publication-beside-two-hostile-depots) has the figures. Without an attack, publication at
 1,000 Mbit/s is no faster than before. The lossy figure is from one emulated run on a busy machine, in which the sums took 0.5 to 1.1 s.
