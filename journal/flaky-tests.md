@@ -39,3 +39,7 @@ Suspension is the cheapest: it triggers every hedge and short timeout within min
 - **Repeating a test with a longer period when too few updates arrive.** That would also hide a
   fault that loses a round now and then.
 - **Cheaper store tests.** Their profiles are flat: TLS handshakes take a quarter, and nothing else a tenth.
+
+## A navigation that Firefox never confirmed
+
+Once, `browsingContext.navigate` got no response for five minutes. It did not recur in 25 runs of that test or 82 of its navigations alone, so the cause is unknown. The suspect is the navigation from a new tab's `about:blank` to `about:blank`. The driver now forces a new document with a query instead; 8 and 81 such runs passed, which proves no fix.

@@ -29,6 +29,7 @@ type browser struct {
 
 // browserDriver holds the operations that both Chromium and Firefox have.
 type browserDriver interface {
+	// loadDocument replaces the document, even if only the fragment of url differs.
 	loadDocument(url string)
 	// evaluateExpression returns the JSON of a primitive value.
 	evaluateExpression(expression string) []byte
@@ -38,7 +39,10 @@ type browserDriver interface {
 
 type chromiumDriver struct{ *browser }
 
-func (d chromiumDriver) loadDocument(url string) { d.runActions(chromedp.Navigate(url)) }
+func (d chromiumDriver) loadDocument(url string) {
+	d.runActions(chromedp.Navigate("about:blank"))
+	d.runActions(chromedp.Navigate(url))
+}
 
 func (d chromiumDriver) setViewport(width, height int64) {
 	d.runActions(chromedp.EmulateViewport(width, height))
@@ -124,7 +128,6 @@ func (b *browser) waitForText(selector string, texts ...string) {
 // openPage loads url as a new document and waits for its content.
 func (b *browser) openPage(url string) {
 	b.t.Helper()
-	b.loadDocument("about:blank")
 	b.loadDocument(url)
 	b.waitUntil(`document.querySelector("main").ariaBusy === "false"`)
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -38,6 +39,7 @@ type firefoxDriver struct {
 	ctx        context.Context
 	connection *websocket.Conn
 	tabID      string
+	loadCount  int
 }
 
 // startFirefox starts firefox-esr from PATH, with all hosts at proxyPort.
@@ -91,7 +93,11 @@ func (d *firefoxDriver) callMethod(method string, parameters jsonObject, result 
 	}
 }
 
+// loadDocument forces a new document with a new query, and so needs no navigation to about:blank.
 func (d *firefoxDriver) loadDocument(url string) {
+	d.t.Helper()
+	d.loadCount++
+	url = strings.Replace(url, "#", fmt.Sprintf("?load=%d#", d.loadCount), 1)
 	d.callMethod("browsingContext.navigate", jsonObject{"context": d.tabID, "url": url, "wait": "complete"}, nil)
 }
 
