@@ -40,6 +40,6 @@ Suspension is the cheapest: it triggers every hedge and short timeout within min
   fault that loses a round now and then.
 - **Cheaper store tests.** Their profiles are flat: TLS handshakes take a quarter, and nothing else a tenth.
 
-## A navigation that Firefox never confirmed
+## Navigations in Firefox
 
-Once, `browsingContext.navigate` got no response for five minutes. It did not recur in 25 runs of that test or 82 of its navigations alone, so the cause is unknown. The suspect is the navigation from a new tab's `about:blank` to `about:blank`. The driver now forces a new document with a query instead; 8 and 81 such runs passed, which proves no fix.
+In one full run, `browsingContext.navigate` got no response for five minutes. The first guess was its step through `about:blank`. Without that step, the next full run got its response while the document had no `main`. Neither failure recurred in 33 runs of the test alone, so the cause is not proven; earlier navigations to fragments probably confuse Firefox's tracking. The driver now polls the new document instead, which passed 98 runs.

@@ -129,7 +129,7 @@ func (b *browser) waitForText(selector string, texts ...string) {
 func (b *browser) openPage(url string) {
 	b.t.Helper()
 	b.loadDocument(url)
-	b.waitUntil(`document.querySelector("main").ariaBusy === "false"`)
+	b.waitUntil(`document.querySelector("main")?.ariaBusy === "false"`)
 }
 
 // followLink focuses the first link whose text starts with prefix and presses Enter.

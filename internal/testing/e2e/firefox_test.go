@@ -74,6 +74,12 @@ func startFirefox(t *testing.T, proxyPort int) *browser {
 // callMethod decodes the response into result, unless that is nil. The test fails on an uncaught exception.
 func (d *firefoxDriver) callMethod(method string, parameters jsonObject, result any) {
 	d.t.Helper()
+	testutil.RequireNoError(d.t, d.tryMethod(method, parameters, result))
+}
+
+// tryMethod is callMethod that returns an error response.
+func (d *firefoxDriver) tryMethod(method string, parameters jsonObject, result any) error {
+	d.t.Helper()
 	testutil.RequireNoError(d.t, wsjson.Write(d.ctx, d.connection, jsonObject{"id": 1, "method": method, "params": parameters}))
 	for {
 		message := struct {
@@ -84,21 +90,32 @@ func (d *firefoxDriver) callMethod(method string, parameters jsonObject, result 
 		testutil.RequireNoError(d.t, wsjson.Read(d.ctx, d.connection, &message))
 		switch {
 		case message.Type == "success":
-			return
+			return nil
 		case message.Type == "error":
-			d.t.Fatalf("%s failed: %s", method, message.Message)
+			return fmt.Errorf("%s failed: %s", method, message.Message)
 		case message.Params.Type == "javascript" && message.Params.Level == "error":
 			d.t.Errorf("browser console: %s", message.Params.Text)
 		}
 	}
 }
 
-// loadDocument forces a new document with a new query, and so needs no navigation to about:blank.
+// loadDocument forces a new document with a new query. It polls that document, because after
+// navigations to fragments Firefox can report the completion too early, or never.
 func (d *firefoxDriver) loadDocument(url string) {
 	d.t.Helper()
 	d.loadCount++
 	url = strings.Replace(url, "#", fmt.Sprintf("?load=%d#", d.loadCount), 1)
-	d.callMethod("browsingContext.navigate", jsonObject{"context": d.tabID, "url": url, "wait": "complete"}, nil)
+	d.callMethod("browsingContext.navigate", jsonObject{"context": d.tabID, "url": url, "wait": "none"}, nil)
+	expression := fmt.Sprintf(`location.search === "?load=%d" && document.readyState === "complete"`, d.loadCount)
+	testutil.WaitUntil(d.t, "Firefox has loaded "+url, func() bool {
+		var evaluation struct{ Result struct{ Value bool } }
+		// The evaluation fails if its document is replaced meanwhile.
+		return d.tryMethod("script.evaluate", d.buildEvaluation(expression), &evaluation) == nil && evaluation.Result.Value
+	})
+}
+
+func (d *firefoxDriver) buildEvaluation(expression string) jsonObject {
+	return jsonObject{"expression": expression, "target": jsonObject{"context": d.tabID}, "awaitPromise": false}
 }
 
 func (d *firefoxDriver) evaluateExpression(expression string) []byte {
@@ -107,7 +124,7 @@ func (d *firefoxDriver) evaluateExpression(expression string) []byte {
 		Result           struct{ Value json.RawMessage }
 		ExceptionDetails struct{ Text string }
 	}
-	d.callMethod("script.evaluate", jsonObject{"expression": expression, "target": jsonObject{"context": d.tabID}, "awaitPromise": false}, &evaluation)
+	d.callMethod("script.evaluate", d.buildEvaluation(expression), &evaluation)
 	testutil.RequireEqual(d.t, "exception of "+expression, evaluation.ExceptionDetails.Text, "")
 	return evaluation.Result.Value
 }
