@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -107,7 +108,7 @@ func (c *Client) broadcastRequest(ctx context.Context, stallTimeout time.Duratio
 		}
 		group.Go(func() {
 			startTime, request := time.Now(), newRequest()
-			ctx, cancel := context.WithTimeout(ctx, 4*stallTimeout+time.Duration(request.ContentLength/minBroadcastRate)*time.Second)
+			ctx, cancel := notify.WithActiveTimeout(ctx, 4*stallTimeout+time.Duration(request.ContentLength/minBroadcastRate)*time.Second)
 			defer cancel()
 			response.Body, response.Err = c.requestBody(ctx, source, &timeouts{stall: stallTimeout}, request, httpapi.MaxProofSize)
 			response.Latency = time.Since(startTime)

@@ -89,6 +89,8 @@ func (c *Client) trySources(ctx context.Context, sources []source, description s
 	defer stop(nil)
 	var limits atomic.Pointer[timeouts]
 	limits.Store(c.newTimeouts())
+	retryPeriod, endRetryPeriod := notify.WithActiveTimeout(ctx, c.retryDuration)
+	defer endRetryPeriod()
 	startTime, failures := time.Now(), map[source]error{}
 	err := hedge.Run(raceContext, hedge.Plan[source]{
 		Race: race, Sources: sources,
@@ -109,7 +111,7 @@ func (c *Client) trySources(ctx context.Context, sources []source, description s
 			limits.Store(&relaxed)
 			failures[failed] = c.recordFailure(failed, err)
 			overloaded := slices.DeleteFunc(slices.Clone(sources), func(other source) bool { return getResponseCode(failures[other]) != protocol.CodeOverloaded })
-			hasTime := time.Since(startTime) < c.retryDuration || countGroups(overloaded) >= protocol.WeakQuorum
+			hasTime := retryPeriod.Err() == nil || countGroups(overloaded) >= protocol.WeakQuorum
 			return computeRetryDelay(failureIndex, time.Since(startTime)), hasTime && isRetryable(err)
 		},
 	})
@@ -193,7 +195,7 @@ func (c *Client) streamResponse(ctx context.Context, source source, limits *time
 	}
 	defer response.Body.Close()
 	body := &minRateReader{Reader: response.Body, timeout: slowBodyFactor * limits.stall}
-	body.timer = time.AfterFunc(body.timeout, func() { cancel(transport.ErrStalled) })
+	body.timer = notify.StartActiveTimer(body.timeout, func() { cancel(transport.ErrStalled) })
 	defer body.timer.Stop()
 	return consume(response, body)
 }
@@ -215,7 +217,7 @@ func (c *Client) requestResponse(ctx context.Context, source source, limits *tim
 			if response.ContentLength < 0 && source.depotIndex >= 0 {
 				return markInvalid(errors.New("response of a store has no Content-Length"))
 			}
-			defer time.AfterFunc(limits.stall, func() { cancel(transport.ErrStalled) }).Stop()
+			defer notify.StartActiveTimer(limits.stall, func() { cancel(transport.ErrStalled) }).Stop()
 		}
 		header = response.Header
 		data, err = readBody(response, body, maxSize)

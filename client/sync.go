@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
@@ -87,7 +86,9 @@ func (c *Client) synchronize(ctx context.Context, knownHead *candidate, targetCo
 
 // compareSources collects heads until m has enough of them.
 func (c *Client) compareSources(ctx context.Context, m *comparison, targetCount int) error {
-	startTime, sources := time.Now(), c.sources.listForRead()
+	retryPeriod, endRetryPeriod := notify.WithActiveTimeout(ctx, c.retryDuration)
+	defer endRetryPeriod()
+	sources := c.sources.listForRead()
 	quorum := min(protocol.WeakQuorum, countGroups(sources))
 	unpinnedSources := listUnpinnedSources(sources)
 	for passCount := 0; ; passCount++ {
@@ -104,7 +105,7 @@ func (c *Client) compareSources(ctx context.Context, m *comparison, targetCount 
 			return newCancellationError(ctx, "sync")
 		case len(m.heads) >= quorum || len(m.heads) > 0 && !c.needsComparison(m.base, m.heads[0].head):
 			return nil
-		case len(m.retrySources) > 0 && time.Since(startTime) < c.retryDuration:
+		case len(m.retrySources) > 0 && retryPeriod.Err() == nil:
 			sources = m.retrySources
 			_ = notify.WaitForDuration(ctx, computeBackoff(passCount, maxBackoff))
 		case len(unpinnedSources) > 0 && m.hasKeyMismatch():

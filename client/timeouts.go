@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/platform/flow"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -63,7 +64,7 @@ func (c *Client) getDelayedRaceConfig() flow.RaceConfig {
 // stalls but never ends either, while no other source can replace it.
 type minRateReader struct {
 	io.Reader
-	timer   *time.Timer
+	timer   *notify.ActiveTimer
 	timeout time.Duration
 	size    int
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/ledger/governance"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -109,7 +110,7 @@ func (l *governedLedger) commitProposal(ctx context.Context, file *proposalFile,
 // through the first depot is a replay by the time that it reaches the others.
 func (l *governedLedger) findEarlyCommit(ctx context.Context, proposal *protocol.Proposal, refusal error) (uint64, error) {
 	const checkpointTimeout = 10 * time.Second
-	ctx, cancel := context.WithTimeout(ctx, checkpointTimeout)
+	ctx, cancel := notify.WithActiveTimeout(ctx, checkpointTimeout)
 	defer cancel()
 	if height, err := l.waitForProposal(ctx, proposal); err == nil {
 		return height, nil

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -21,7 +22,7 @@ func listStoreReports(stores []storeOutput) (reports []httpapi.StoreReport) {
 }
 
 func fetchStoreOutputs(ctx context.Context, lightClient *client.Client) (stores []storeOutput) {
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	ctx, cancel := notify.WithActiveTimeout(ctx, statusTimeout)
 	defer cancel()
 	for _, response := range lightClient.GetStatuses(ctx) {
 		stores = append(stores, assessStore(response, lightClient.GetNetwork().ID, lightClient.GetView()))

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -124,9 +125,9 @@ func (c *Client) newTransport(serverKey protocol.PublicKey) *http.Transport {
 	}
 	dial := func(ctx context.Context, network, address string, isTLS bool) (net.Conn, error) {
 		// A dial outlives the request that started it, so it needs its own timeout.
-		ctx, cancel := context.WithTimeoutCause(ctx, c.options.StallTimeout, ErrStalled)
-		defer cancel()
-		connection, err := c.stack.OpenConnection(ctx, network, address)
+		ctx, monitor := startStallMonitor(ctx, c.options.StallTimeout)
+		defer monitor.stop()
+		connection, err := c.openConnection(ctx, network, address)
 		if err == nil {
 			connection = newObservedConnection(connection)
 		}
@@ -155,6 +156,20 @@ func (c *Client) newTransport(serverKey protocol.PublicKey) *http.Transport {
 		IdleConnTimeout:        cmp.Or(c.options.IdleTimeout, clientIdleTimeout),
 		MaxResponseHeaderBytes: httpapi.MaxHeaderSize,
 		DisableCompression:     true,
+	}
+}
+
+// openConnection dials with a deadline, which net.Dialer divides among the addresses of a host. If a
+// suspension of this process has used up that deadline but not ctx, it dials again.
+func (c *Client) openConnection(ctx context.Context, network, address string) (net.Conn, error) {
+	for {
+		deadline := time.Now().Add(c.options.StallTimeout)
+		dialContext, cancel := context.WithDeadline(ctx, deadline)
+		connection, err := c.stack.OpenConnection(dialContext, network, address)
+		cancel()
+		if err == nil || ctx.Err() != nil || time.Now().Before(deadline) {
+			return connection, err
+		}
 	}
 }
 
@@ -208,7 +223,7 @@ func (c *Client) roundTrip(ctx context.Context, target Target, request *Request)
 	if response.StatusCode/100 != 2 {
 		defer response.Body.Close()
 		// An error body that arrives byte by byte must not hold the caller.
-		defer time.AfterFunc(stallTimeout, monitor.stop).Stop()
+		defer notify.StartActiveTimer(stallTimeout, monitor.stop).Stop()
 		return nil, parseResponseError(response)
 	}
 	return response, nil

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/ciderlane/fedledger/internal/platform/notify"
 )
 
 // ErrStalled means that a transfer made no progress for its stall timeout.
@@ -31,12 +33,12 @@ type stallMonitor struct {
 
 	mutex sync.Mutex
 	phase requestPhase
-	timer *time.Timer
+	timer *notify.ActiveTimer
 }
 
 func startStallMonitor(ctx context.Context, stallTimeout time.Duration) (context.Context, *stallMonitor) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	timer := time.AfterFunc(stallTimeout, func() { cancel(ErrStalled) })
+	timer := notify.StartActiveTimer(stallTimeout, func() { cancel(ErrStalled) })
 	return ctx, &stallMonitor{stallTimeout: stallTimeout, cancel: cancel, timer: timer}
 }
 

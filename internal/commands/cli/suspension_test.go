@@ -1,0 +1,47 @@
+package cli
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+)
+
+// commandVariable makes the test binary run its arguments as a fedledger command.
+const commandVariable = "FEDLEDGER_TEST_RUNS_COMMAND"
+
+func TestMain(m *testing.M) {
+	if os.Getenv(commandVariable) != "" {
+		os.Exit(Main())
+	}
+	m.Run()
+}
+
+func TestSuspendedCommandReportsNoFailureOfItsStore(t *testing.T) {
+	f, processes := newReaderFixture(t), make(chan *os.Process, 1)
+	url := f.History.StartServer(t, func(path string, body []byte) []byte {
+		if path == httpapi.PathStatus {
+			process := <-processes
+			stopErr := process.Signal(syscall.SIGSTOP)
+			time.Sleep(max(statusTimeout, readerFailoverTimeout))
+			if err := errors.Join(stopErr, process.Signal(syscall.SIGCONT)); err != nil {
+				t.Error(err)
+			}
+		}
+		return body
+	})
+	var output strings.Builder
+	command := exec.CommandContext(t.Context(), testutil.RequireValue(os.Executable()), "status", "--json", "--genesis", f.genesisPath, "--store", url)
+	command.Env, command.Stdout, command.Stderr = append(os.Environ(), commandVariable+"=1"), &output, &output
+	testutil.RequireNoError(t, command.Start())
+	processes <- command.Process
+	if err := command.Wait(); err != nil || !strings.Contains(output.String(), `"health":"ok"`) {
+		t.Fatalf("status ended with error %v, expected a healthy store in its output: %s", err, &output)
+	}
+}
