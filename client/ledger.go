@@ -13,8 +13,13 @@ import (
 
 // GetObject returns the encoded ledger object with hash.
 func (c *Client) GetObject(ctx context.Context, hash protocol.Hash) ([]byte, error) {
+	return c.downloadObject(ctx, hash, protocol.MaxObjectSize)
+}
+
+// downloadObject is fetchEncodedObject for a large object, which each source continues at the same byte.
+func (c *Client) downloadObject(ctx context.Context, hash protocol.Hash, maxSize int64) ([]byte, error) {
 	var prefix prefixFile
-	transfer := &download{client: c, path: httpapi.FormatObjectPath(hash), expectedHash: hash, maxSize: protocol.MaxObjectSize, destination: &prefix}
+	transfer := &download{client: c, path: httpapi.FormatObjectPath(hash), expectedHash: hash, maxSize: maxSize, destination: &prefix}
 	if err := transfer.run(ctx, c.sources.listForRead(), func(*protocol.State) bool { return false }); err != nil {
 		return nil, err
 	}
@@ -156,11 +161,5 @@ func (c *Client) GetManifest(ctx context.Context, round uint64) (*protocol.Manif
 		}
 		hash, sampledCount = summary.Manifest, summary.SampledCount
 	}
-	var content memoryFile
-	transfer := &download{
-		client: c, path: httpapi.FormatObjectPath(hash), expectedHash: hash, destination: &content,
-		maxSize: httpapi.MaxProofSize + int64(sampledCount)*maxManifestSizePerUnit,
-	}
-	err = transfer.run(ctx, c.sources.listForRead(), func(*protocol.State) bool { return false })
-	return decodeObject[protocol.Manifest](content, err)
+	return decodeObject[protocol.Manifest](c.downloadObject(ctx, hash, httpapi.MaxProofSize+int64(sampledCount)*maxManifestSizePerUnit))
 }

@@ -180,9 +180,11 @@ func (s *sourceSet) sortByPenalty(sources []source, getKey func(source) source) 
 func (s *sourceSet) demoteSource(demoted source, duration time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if time.Now().After(s.penalties[demoted.getGroup()].endTime) {
-		endTime := time.Now().Add(duration)
-		s.penalties[demoted.getGroup()] = penalty{endTime: endTime, resetTime: endTime}
+	if current := s.penalties[demoted.getGroup()]; time.Now().After(current.endTime) {
+		if current.endTime = time.Now().Add(duration); current.endTime.After(current.resetTime) {
+			current = penalty{endTime: current.endTime, resetTime: current.endTime}
+		}
+		s.penalties[demoted.getGroup()] = current
 	}
 }
 
