@@ -30,7 +30,7 @@ type BlobOptions struct {
 // replica relays a verified copy, so an auditor needs access to only one store.
 type BlobHandlers struct {
 	options     BlobOptions
-	rounds      roundCache
+	rounds      loadingCache[uint64, *closedRound]
 	relayMemory *semaphore.Weighted
 }
 
@@ -38,7 +38,6 @@ type BlobHandlers struct {
 func NewBlobHandlers(options BlobOptions) *BlobHandlers {
 	return &BlobHandlers{
 		options:     options,
-		rounds:      roundCache{mirror: options.Mirror},
 		relayMemory: semaphore.NewWeighted(maxRelayBytes),
 	}
 }
@@ -88,9 +87,9 @@ func (h *BlobHandlers) findRequestedUpdate(request *http.Request) (*closedRound,
 	} else if h.options.Mirror.HasExpiredBlobs(roundNumber) {
 		return nil, nil, protocol.Errorf(protocol.CodeExpired, "blobs of the void round %d have expired", roundNumber)
 	}
-	round, err := h.rounds.getRound(roundNumber)
+	round, err := h.rounds.getValue(roundNumber, maxCachedManifests, func() (*closedRound, error) { return loadClosedRound(h.options.Mirror, roundNumber) })
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, convertNotFound(err)
 	}
 	update := round.manifest.FindUpdate(unit)
 	if update == nil {

@@ -33,7 +33,7 @@ type ModelHandlers struct {
 	SampledUnits *SampledUnits
 
 	peerTransfers peerTransferLimiter
-	chains        chainCache
+	chains        loadingCache[protocol.Hash, protocol.SegmentChain]
 	patches       patchCache
 	forecast      patchForecast
 }
@@ -111,7 +111,7 @@ func (h *ModelHandlers) serveFile(writer http.ResponseWriter, request *http.Requ
 	header.Set("Content-Type", contentTypeBinary)
 	header.Set("Cache-Control", cacheControl)
 	if request.URL.Query().Has(httpapi.QuerySegment) {
-		chain, err := h.chains.getChain(hash, file, int(size))
+		chain, err := h.getSegmentChain(hash, file, int(size))
 		if err != nil {
 			return err
 		}
@@ -120,6 +120,17 @@ func (h *ModelHandlers) serveFile(writer http.ResponseWriter, request *http.Requ
 	header.Set("Etag", `"`+hash.String()+`"`)
 	http.ServeContent(writer, request, "", time.Time{}, io.NewSectionReader(file, 0, size))
 	return nil
+}
+
+// getSegmentChain returns the chain of the file with hash, which has size bytes.
+func (h *ModelHandlers) getSegmentChain(hash protocol.Hash, file io.ReaderAt, size int) (protocol.SegmentChain, error) {
+	return h.chains.getValue(hash, maxCachedChains, func() (protocol.SegmentChain, error) {
+		segmentChain, err := protocol.ComputeSegmentChain(file, size)
+		if err == nil && segmentChain.GetHash() != hash {
+			err = protocol.Errorf(protocol.CodeNotYetAvailable, "model file %s of this store is corrupt", hash)
+		}
+		return segmentChain, err
+	})
 }
 
 // explainMissingFile returns the error for a file that is not local, and starts its repair.

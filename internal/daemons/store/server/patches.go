@@ -68,7 +68,7 @@ func (h *ModelHandlers) encodeRecords(schema *protocol.Schema, key patchKey, tar
 	if err != nil {
 		return nil, err
 	}
-	segmentChain, err := h.chains.getChain(key.target, bytes.NewReader(target), len(target))
+	segmentChain, err := h.getSegmentChain(key.target, bytes.NewReader(target), len(target))
 	if err != nil {
 		return nil, err
 	}

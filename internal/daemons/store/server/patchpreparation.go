@@ -87,7 +87,7 @@ func (h *ModelHandlers) Run(ctx context.Context) error {
 	for h.forecast.changed.WaitUntil(ctx, h.forecast.hasPending) == nil {
 		next := h.forecast.swapPending(nil)
 		state := &next.snapshot.State
-		_, _ = h.chains.getChain(next.files.Hashes.Model, bytes.NewReader(next.files.Model), len(next.files.Model)) // It fails only with its reader.
+		_, _ = h.getSegmentChain(next.files.Hashes.Model, bytes.NewReader(next.files.Model), len(next.files.Model)) // It fails only with its reader.
 		var keys []patchKey
 		for _, base := range h.forecast.listLikelyBases(state.Round.BaseModel.Quantized) {
 			keys = append(keys, patchKey{base: base, target: next.files.Hashes.Quantized, config: state.Config})

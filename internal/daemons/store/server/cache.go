@@ -1,0 +1,35 @@
+package server
+
+import "sync"
+
+// loadingCache holds values that are costly to compute. The zero value is ready, and it is safe for
+// concurrent use.
+type loadingCache[Key comparable, Value any] struct {
+	values sync.Map
+	// loadMutex limits the requests for uncached values to one core, and guards keys.
+	loadMutex sync.Mutex
+	// keys is in order of loading.
+	keys []Key
+}
+
+// getValue returns the cached result of load for key. It keeps the last maxCount successful results.
+func (c *loadingCache[Key, Value]) getValue(key Key, maxCount int, load func() (Value, error)) (Value, error) {
+	if value, isCached := c.values.Load(key); isCached {
+		return value.(Value), nil
+	}
+	c.loadMutex.Lock()
+	defer c.loadMutex.Unlock()
+	if value, isCached := c.values.Load(key); isCached {
+		return value.(Value), nil
+	}
+	value, err := load()
+	if err != nil {
+		return value, err
+	}
+	c.values.Store(key, value)
+	if c.keys = append(c.keys, key); len(c.keys) > maxCount {
+		c.values.Delete(c.keys[0])
+		c.keys = c.keys[1:]
+	}
+	return value, nil
+}
