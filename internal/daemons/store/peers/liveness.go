@@ -76,9 +76,6 @@ func (p *Pool) GetDowntime(peer Peer) (downtime time.Duration) {
 	return downtime
 }
 
-// WatchLiveness returns a channel that is closed when a store next goes down or comes up.
-func (p *Pool) WatchLiveness() <-chan struct{} { return p.livenessChanges.Watch() }
-
 func (p *Pool) triggerProbe(peer Peer) {
 	p.accessState(peer, func(state *peerState) {
 		if state.downTime.IsZero() {
@@ -178,7 +175,6 @@ func (p *Pool) recordProbe(peer Peer, err error) {
 		if state.downTime = (time.Time{}); !isLive {
 			state.downTime = time.Now()
 		}
-		p.livenessChanges.Broadcast()
 	})
 	gaugeValue := 0.0
 	if isLive {

@@ -10,7 +10,6 @@
 package peers
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"log/slog"
@@ -22,7 +21,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -70,9 +68,8 @@ type Pool struct {
 	options Options
 	clients [Stream + 1]*transport.Client
 	// probeClient is separate, so that exhausted pools do not make a store appear down.
-	probeClient     *transport.Client
-	isLiveGauge     *prometheus.GaugeVec
-	livenessChanges notify.Signal
+	probeClient *transport.Client
+	isLiveGauge *prometheus.GaugeVec
 
 	mutex  sync.Mutex
 	states map[Peer]*peerState
@@ -188,11 +185,6 @@ func isResponseError(err error) bool {
 	return isResponse
 }
 
-// Do is Send for a request whose body, which may be nil, is in memory.
-func (p *Pool) Do(ctx context.Context, peer Peer, class Class, method, path string, body []byte) (*http.Response, error) {
-	return p.Send(ctx, peer, class, transport.Request{Method: method, Path: path, Body: bytes.NewReader(body)})
-}
-
 // Fetch is Send followed by reading a response body of at most maxSize bytes.
 func (p *Pool) Fetch(ctx context.Context, peer Peer, class Class, request transport.Request, maxSize int) ([]byte, error) {
 	response, err := p.Send(ctx, peer, class, request)
@@ -201,15 +193,4 @@ func (p *Pool) Fetch(ctx context.Context, peer Peer, class Class, request transp
 	}
 	defer response.Body.Close()
 	return transport.ReadLimited(response.Body, maxSize)
-}
-
-// EstimateDuration returns the expected duration of a download of size bytes from peer.
-func (p *Pool) EstimateDuration(peer Peer, size int) (duration time.Duration) {
-	p.accessState(peer, func(state *peerState) { duration = state.speed.EstimateDuration(time.Now(), size) })
-	return duration
-}
-
-// RecordTransfer records a download of size bytes from peer.
-func (p *Pool) RecordTransfer(peer Peer, size int, duration time.Duration) {
-	p.accessState(peer, func(state *peerState) { state.speed.RecordTransfer(time.Now(), size, duration) })
 }

@@ -3,13 +3,13 @@ package publication
 import (
 	"bufio"
 	"context"
-	"net/http"
 	"sync"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/daemons/store/sumexchange"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -58,7 +58,7 @@ func (a *aggregation) receiveAttestations(ctx context.Context, store peers.Peer)
 }
 
 func (a *aggregation) readAttestationStream(ctx context.Context, store peers.Peer) error {
-	response, err := a.config.Peers.Do(ctx, store, peers.Control, http.MethodGet, formatAttestationsPath(a.offers.manifestHash), nil)
+	response, err := a.config.Peers.Send(ctx, store, peers.Control, transport.Request{Path: formatAttestationsPath(a.offers.manifestHash)})
 	if err != nil {
 		return err
 	}
