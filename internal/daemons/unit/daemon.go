@@ -197,7 +197,7 @@ func (d *Daemon) Run(ctx context.Context) error {
 	d.ledgerClock.Store(&ledgerClock{settings: d.state.Trainer})
 	var forecasts sync.WaitGroup
 	forecasts.Go(func() { d.writeForecasts(ctx) })
-	afterRound, retryPause := uint64(0), minRetryPause
+	afterRound, failureCount := uint64(0), 0
 	for ctx.Err() == nil {
 		stepContext, endStep := d.quota.startStep(ctx)
 		round, err := d.runNextRound(stepContext, afterRound)
@@ -210,11 +210,11 @@ func (d *Daemon) Run(ctx context.Context) error {
 			d.waitForNextMonth(ctx)
 		case err != nil:
 			d.logger.Error("sync failed", "error", err)
-			_ = notify.WaitForDuration(ctx, retryPause)
-			retryPause = min(2*retryPause, maxRetryPause)
+			_ = notify.WaitForDuration(ctx, syncBackoff.GetDelay(failureCount))
+			failureCount++
 		default:
 			d.logger.Debug("round ended", "round", round)
-			afterRound, retryPause = round, minRetryPause
+			afterRound, failureCount = round, 0
 		}
 	}
 	forecasts.Wait()

@@ -3,6 +3,7 @@ package unit
 import (
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -30,7 +31,7 @@ const (
 	// minOutcomeTimeout is the least time that a unit waits after the deadline for the outcome
 	// of an update. It asks again when the next round opens.
 	minOutcomeTimeout = 20 * time.Second
-	// minRetryPause and maxRetryPause bound the pause after a failed sync, which doubles.
-	minRetryPause = time.Second
-	maxRetryPause = 10 * time.Minute
 )
+
+// syncBackoff follows a failed sync.
+var syncBackoff = flow.Backoff{Min: time.Second, Max: 10 * time.Minute}

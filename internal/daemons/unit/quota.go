@@ -72,7 +72,7 @@ func (q *quota) observeBlockTime(blockTime protocol.Timestamp) {
 
 func (q *quota) getTimeUntilNextMonth() time.Duration {
 	usage := q.getUsage()
-	return max(minRetryPause, usage.getNextMonthStart().Sub(usage.BlockTime.ToTime()))
+	return max(syncBackoff.Min, usage.getNextMonthStart().Sub(usage.BlockTime.ToTime()))
 }
 
 // hasRoomFor reports whether payloadBytes and their overhead fit in the month.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/daemons/validator/engine"
+	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -21,9 +22,6 @@ const (
 	streamStallTimeout = 2500 * time.Millisecond
 	// streamKeepAliveInterval is the longest silence of a live peer stream.
 	streamKeepAliveInterval = 500 * time.Millisecond
-	// minRedialDelay doubles after each failure, up to maxRedialDelay.
-	minRedialDelay = 20 * time.Millisecond
-	maxRedialDelay = time.Second
 )
 
 // Limits on queues. A full send queue drops messages, which the engine repeats; a full
@@ -52,3 +50,6 @@ const (
 	// verificationCacheLength covers the updates of the largest sample.
 	verificationCacheLength = protocol.MaxSampleSize + 1
 )
+
+// redialBackoff separates the streams from one peer.
+var redialBackoff = flow.Backoff{Min: 20 * time.Millisecond, Max: time.Second}

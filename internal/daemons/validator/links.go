@@ -120,17 +120,17 @@ func (q *sendQueue) writeFrames(ctx context.Context, stream *frameStream) {
 // receiveFromPeer keeps a stream from the peer open until its link ends.
 func (v *Validator) receiveFromPeer(client *transport.Client, peerLink *link) {
 	quota := semaphore.NewWeighted(maxInputQueueSize)
-	for delay := minRedialDelay; peerLink.ctx.Err() == nil; delay = min(2*delay, maxRedialDelay) {
+	for failureIndex := 0; peerLink.ctx.Err() == nil; failureIndex++ {
 		startTime := time.Now()
 		err := v.readMessages(client, peerLink, quota)
 		v.config.Logger.Debug("peer stream ended", "address", peerLink.peer.Address, "error", err)
-		if time.Since(startTime) > maxRedialDelay {
-			delay = minRedialDelay
+		if time.Since(startTime) > redialBackoff.Max {
+			failureIndex = 0
 		}
 		select {
 		case <-peerLink.ctx.Done():
 		case <-peerLink.redial:
-		case <-time.After(delay):
+		case <-time.After(redialBackoff.GetDelay(failureIndex)):
 		}
 	}
 }

@@ -3,6 +3,7 @@ package mirror
 import (
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -44,13 +45,12 @@ const (
 	maxBatchSize = 512 << 10
 	// submitTimeout limits one request.
 	submitTimeout = 20 * time.Second
-	// An uncommitted entry is repeated after minResendDelay, which exceeds the usual time
-	// to commit. The delay doubles up to maxResendDelay.
-	minResendDelay = 500 * time.Millisecond
-	maxResendDelay = 2 * time.Second
-	// resendCheckInterval is the resolution of these delays.
+	// resendCheckInterval is the resolution of resendBackoff.
 	resendCheckInterval = 250 * time.Millisecond
 	// maxProposalsPerAuthority limits the pending proposals of the operators' quorum, and of
 	// each key that signs alone. Updates are bounded by the sample.
 	maxProposalsPerAuthority = 4
 )
+
+// resendBackoff separates the submissions of an uncommitted entry. Min exceeds the usual time to commit.
+var resendBackoff = flow.Backoff{Min: 500 * time.Millisecond, Max: 2 * time.Second}

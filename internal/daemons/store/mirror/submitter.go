@@ -35,9 +35,9 @@ type pendingEntry struct {
 	encoded []byte
 
 	// The submitter's mutex guards the remaining fields.
-	queuedFor   protocol.DepotSet
-	resendTime  time.Time
-	resendDelay time.Duration
+	queuedFor  protocol.DepotSet
+	resendTime time.Time
+	sendCount  int
 }
 
 // NewSubmitter returns a submitter that sends with the key and the stack of mirror.
@@ -78,7 +78,7 @@ func (s *Submitter) Submit(entry protocol.Entry) error {
 	if err := entry.Validate(); err != nil {
 		return err
 	}
-	added := &pendingEntry{id: computeEntryID(&entry), entry: entry, encoded: protocol.Encode(&entry), resendDelay: minResendDelay}
+	added := &pendingEntry{id: computeEntryID(&entry), entry: entry, encoded: protocol.Encode(&entry)}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.pending[added.id] != nil {
@@ -114,8 +114,8 @@ func (s *Submitter) countCompetingProposals(added *protocol.SignedProposal) (cou
 
 // enqueue requires the mutex. Delays use the monotonic clock, not the clock of the daemon.
 func (s *Submitter) enqueue(pending *pendingEntry) {
-	pending.resendTime = time.Now().Add(pending.resendDelay)
-	pending.resendDelay = min(2*pending.resendDelay, maxResendDelay)
+	pending.resendTime = time.Now().Add(resendBackoff.GetDelay(pending.sendCount))
+	pending.sendCount++
 	for depotIndex := range (protocol.AllDepots &^ pending.queuedFor).All() {
 		s.queues[depotIndex] = append(s.queues[depotIndex], pending)
 		select {
