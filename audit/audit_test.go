@@ -13,6 +13,7 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testhistory"
 	"github.com/ciderlane/fedledger/protocol"
@@ -156,7 +157,7 @@ func TestFollowAuditsRoundsBeforeTheyExpire(t *testing.T) {
 	history.AppendRounds(1)
 	lightClient := openClient(t, history, client.Options{Mirrors: []string{history.StartServer(t, nil)}})
 	defer lightClient.Close()
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	ctx, cancel := notify.WithActiveTimeout(t.Context(), time.Minute)
 	defer cancel()
 	var verifiedRounds []uint64
 	report, err := Follow(ctx, lightClient, Options{LastRound: 4, OnRound: func(round RoundReport) {

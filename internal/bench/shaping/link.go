@@ -49,9 +49,9 @@ func (l *Link) GetByteCounts() (sentBytes, receivedBytes uint64) {
 	return l.sentBytes.Load(), l.receivedBytes.Load()
 }
 
-// WrapStack returns stack with the real network behind the link as its Listen and Dial.
+// WrapStack returns stack with its Listen and Dial behind the link.
 func (l *Link) WrapStack(stack transport.Stack) transport.Stack {
-	var network transport.Stack
+	network := stack
 	stack.Listen = func(ctx context.Context, _, address string) (net.Listener, error) {
 		inner, err := network.OpenListener(ctx, address)
 		if err != nil {

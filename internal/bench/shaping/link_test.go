@@ -6,12 +6,14 @@ import (
 	"math/rand/v2"
 	"net"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/testing/memnet"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
 
@@ -19,7 +21,9 @@ import (
 // each right after its write, and returns the duration.
 func transferData(t *testing.T, sender, receiver *Link, connectionCount int, data []byte) time.Duration {
 	t.Helper()
-	listener, err := receiver.WrapStack(transport.Stack{}).OpenListener(t.Context(), "127.0.0.1:0")
+	var memory memnet.Network
+	stack := transport.Stack{Listen: memory.OpenListener, Dial: memory.OpenConnection}
+	listener, err := receiver.WrapStack(stack).OpenListener(t.Context(), "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -38,7 +42,7 @@ func transferData(t *testing.T, sender, receiver *Link, connectionCount int, dat
 	}
 	for range connectionCount {
 		useConnection(func() (net.Conn, error) {
-			return sender.WrapStack(transport.Stack{}).Dial(t.Context(), "tcp", listener.Addr().String())
+			return sender.WrapStack(stack).Dial(t.Context(), "tcp", listener.Addr().String())
 		}, func(connection net.Conn) error {
 			_, err := connection.Write(data)
 			return err
@@ -58,29 +62,33 @@ func transferData(t *testing.T, sender, receiver *Link, connectionCount int, dat
 }
 
 func TestConnectionsShareRateInEachDirection(t *testing.T) {
-	const connectionCount, megabits = 4, 40
-	data := make([]byte, 400_000)
-	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
-	totalSize := connectionCount * len(data)
-	minDuration := time.Duration(totalSize-burstSize) * time.Second / (megabits * PayloadBytesPerMegabit)
-	for limitedIndex := range 2 {
-		links := [2]*Link{NewLink(time.Millisecond), NewLink(0)}
-		links[limitedIndex].SetRate(megabits)
-		if duration := transferData(t, links[0], links[1], connectionCount, data); duration < minDuration {
-			t.Errorf("transfer with link %d limited took %v, expected at least %v", limitedIndex, duration, minDuration)
+	synctest.Test(t, func(t *testing.T) {
+		const connectionCount, megabits = 4, 40
+		data := make([]byte, 400_000)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+		totalSize := connectionCount * len(data)
+		minDuration := time.Duration(totalSize-burstSize) * time.Second / (megabits * PayloadBytesPerMegabit)
+		for limitedIndex := range 2 {
+			links := [2]*Link{NewLink(time.Millisecond), NewLink(0)}
+			links[limitedIndex].SetRate(megabits)
+			if duration := transferData(t, links[0], links[1], connectionCount, data); duration < minDuration {
+				t.Errorf("transfer with link %d limited took %v, expected at least %v", limitedIndex, duration, minDuration)
+			}
+			sentBytes, _ := links[0].GetByteCounts()
+			if _, receivedBytes := links[1].GetByteCounts(); sentBytes != uint64(totalSize) || receivedBytes != sentBytes {
+				t.Errorf("counted %d sent and %d received bytes, expected %d", sentBytes, receivedBytes, totalSize)
+			}
 		}
-		sentBytes, _ := links[0].GetByteCounts()
-		if _, receivedBytes := links[1].GetByteCounts(); sentBytes != uint64(totalSize) || receivedBytes != sentBytes {
-			t.Errorf("counted %d sent and %d received bytes, expected %d", sentBytes, receivedBytes, totalSize)
-		}
-	}
+	})
 }
 
 func TestDelayAppliesToHandshakeAndData(t *testing.T) {
-	const delay = 50 * time.Millisecond
-	if duration := transferData(t, NewLink(delay), NewLink(0), 1, []byte("vote")); duration < 3*delay {
-		t.Errorf("handshake and one message took %v, expected at least %v", duration, 3*delay)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		const delay = 50 * time.Millisecond
+		if duration := transferData(t, NewLink(delay), NewLink(0), 1, []byte("vote")); duration < 3*delay {
+			t.Errorf("handshake and one message took %v, expected at least %v", duration, 3*delay)
+		}
+	})
 }
 
 // Every node of a scenario runs behind a link, so other options would make its times unrepresentative.

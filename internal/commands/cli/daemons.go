@@ -41,7 +41,9 @@ func newDaemonCommand[Settings config.File](role, short string, settings Setting
 			if err := loadConfigFile(command, settings); err != nil {
 				return err
 			}
-			return run(command.Context(), settings, daemon.NewEnvironment(command.ErrOrStderr()))
+			environment := daemon.NewEnvironment(command.ErrOrStderr())
+			environment.Stack.Dial = dialContext
+			return run(command.Context(), settings, environment)
 		},
 	}
 	command.PersistentFlags().String(configFlagName, role+".toml", "TOML configuration `FILE`")

@@ -20,56 +20,62 @@ func serveVersion(t *testing.T, version uint64) *readerFixture {
 }
 
 func TestProposalThatCannotWorkIsNotCreated(t *testing.T) {
-	for version := uint64(1); version <= protocol.LatestVersion; version++ {
-		fixture := serveVersion(t, version)
-		for path, content := range map[string]string{
-			"identity.csv":         "key,name\n" + protocol.PublicKey{1}.String() + ",a\n",
-			"nonpoint.csv":         "key,name\n" + protocol.PublicKey{2}.String() + ",a\n",
-			"crowding.safetensors": string(crowding.NewInitialModel(1).Encode()),
-		} {
-			testutil.RequireNoError(t, os.WriteFile(path, []byte(content), 0o600))
+	runInVirtualTime(t, func(t *testing.T) {
+		for version := uint64(1); version <= protocol.LatestVersion; version++ {
+			fixture := serveVersion(t, version)
+			for path, content := range map[string]string{
+				"identity.csv":         "key,name\n" + protocol.PublicKey{1}.String() + ",a\n",
+				"nonpoint.csv":         "key,name\n" + protocol.PublicKey{2}.String() + ",a\n",
+				"crowding.safetensors": string(crowding.NewInitialModel(1).Encode()),
+			} {
+				testutil.RequireNoError(t, os.WriteFile(path, []byte(content), 0o600))
+			}
+			for action, expected := range map[string]string{
+				"enroll identity.csv":                          "anyone can sign for it",
+				"enroll nonpoint.csv":                          "is not an Ed25519 public key",
+				"parameters --sample-size 99 --min-updates 99": "min_updates is 99, but the network has",
+				`parameters --trainer-config {"a":1,}`:         "trainer_config starts as JSON, but is malformed",
+				`replace-model crowding.safetensors --l2-bound 1 --trainer-config {"learningrate":0.1}`: `unknown field "learningrate"`,
+				"upgrade 3": "install fedledger 0.3 or later",
+			} {
+				fixture.runReader(t, exitFailure, expected, strings.Fields("proposal create --output refused.json "+action)...)
+			}
+			if _, err := os.Stat("refused.json"); err == nil {
+				t.Error("a refused proposal was written")
+			}
+			fixture.runReader(t, exitSuccess, "replace the model", strings.Fields("proposal create replace-model crowding.safetensors --l2-bound 1 --output valid.json")...)
 		}
-		for action, expected := range map[string]string{
-			"enroll identity.csv":                          "anyone can sign for it",
-			"enroll nonpoint.csv":                          "is not an Ed25519 public key",
-			"parameters --sample-size 99 --min-updates 99": "min_updates is 99, but the network has",
-			`parameters --trainer-config {"a":1,}`:         "trainer_config starts as JSON, but is malformed",
-			`replace-model crowding.safetensors --l2-bound 1 --trainer-config {"learningrate":0.1}`: `unknown field "learningrate"`,
-			"upgrade 3": "install fedledger 0.3 or later",
-		} {
-			fixture.runReader(t, exitFailure, expected, strings.Fields("proposal create --output refused.json "+action)...)
-		}
-		if _, err := os.Stat("refused.json"); err == nil {
-			t.Error("a refused proposal was written")
-		}
-		fixture.runReader(t, exitSuccess, "replace the model", strings.Fields("proposal create replace-model crowding.safetensors --l2-bound 1 --output valid.json")...)
-	}
+	})
 }
 
 func TestProposalThatWouldUndoAnEarlierOneIsRefused(t *testing.T) {
-	for first, second := range map[string]string{
-		"parameters --min-updates 7":                  "parameters --momentum 0.5",
-		"endpoints depot-0 --set-store a=a.invalid:1": "endpoints depot-0 --set-store b=b.invalid:1",
-	} {
-		fixture := serveVersion(t, protocol.Version1)
-		fixture.runReader(t, exitSuccess, "", strings.Fields("proposal create "+first+" --output first.json")...)
-		fixture.runReader(t, exitSuccess, "", strings.Fields("proposal create "+second+" --sequence 2 --output second.json")...)
-		file := testutil.RequireValue(readProposalFile("first.json", fixture.Network))
-		fixture.AppendNext(fixture.SignProposal(file.Proposal.Action))
-		fixture.runReader(t, exitFailure, "would undo a change", "proposal", "show", "second.json")
-	}
+	runInVirtualTime(t, func(t *testing.T) {
+		for first, second := range map[string]string{
+			"parameters --min-updates 7":                  "parameters --momentum 0.5",
+			"endpoints depot-0 --set-store a=a.invalid:1": "endpoints depot-0 --set-store b=b.invalid:1",
+		} {
+			fixture := serveVersion(t, protocol.Version1)
+			fixture.runReader(t, exitSuccess, "", strings.Fields("proposal create "+first+" --output first.json")...)
+			fixture.runReader(t, exitSuccess, "", strings.Fields("proposal create "+second+" --sequence 2 --output second.json")...)
+			file := testutil.RequireValue(readProposalFile("first.json", fixture.Network))
+			fixture.AppendNext(fixture.SignProposal(file.Proposal.Action))
+			fixture.runReader(t, exitFailure, "would undo a change", "proposal", "show", "second.json")
+		}
+	})
 }
 
 func TestRetentionDurationIsRefusedAfterThePeriodChanges(t *testing.T) {
-	fixture := serveVersion(t, protocol.Version2)
-	for _, arguments := range []string{
-		"parameters --round-period 1s --output period.json",
-		"retention --retain-blobs 7d --retain-models forever --sequence 2 --output duration.json",
-		"retention --retain-blobs 100 --retain-models forever --sequence 2 --output count.json",
-	} {
-		fixture.runReader(t, exitSuccess, "", strings.Fields("proposal create "+arguments)...)
-	}
-	fixture.AppendNext(fixture.SignProposal(testutil.RequireValue(readProposalFile("period.json", fixture.Network)).Proposal.Action))
-	fixture.runReader(t, exitFailure, "the round period is now 1s", "proposal", "show", "duration.json")
-	fixture.runReader(t, exitSuccess, "100 rounds", "proposal", "show", "count.json")
+	runInVirtualTime(t, func(t *testing.T) {
+		fixture := serveVersion(t, protocol.Version2)
+		for _, arguments := range []string{
+			"parameters --round-period 1s --output period.json",
+			"retention --retain-blobs 7d --retain-models forever --sequence 2 --output duration.json",
+			"retention --retain-blobs 100 --retain-models forever --sequence 2 --output count.json",
+		} {
+			fixture.runReader(t, exitSuccess, "", strings.Fields("proposal create "+arguments)...)
+		}
+		fixture.AppendNext(fixture.SignProposal(testutil.RequireValue(readProposalFile("period.json", fixture.Network)).Proposal.Action))
+		fixture.runReader(t, exitFailure, "the round period is now 1s", "proposal", "show", "duration.json")
+		fixture.runReader(t, exitSuccess, "100 rounds", "proposal", "show", "count.json")
+	})
 }

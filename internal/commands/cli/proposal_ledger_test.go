@@ -13,42 +13,45 @@ import (
 )
 
 func TestProposalThatCommitsDuringItsSubmissionIsNotRefused(t *testing.T) {
-	network := mockstore.Start(t, mockstore.Options{})
-	var entry protocol.Entry
-	network.Modify(func(ledger *testchain.Ledger) {
-		entry = ledger.SignProposal(protocol.Action{SetRetention: &protocol.Retention{BlobRounds: 10}})
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		var entry protocol.Entry
+		network.Modify(func(ledger *testchain.Ledger) {
+			entry = ledger.SignProposal(protocol.Action{SetRetention: &protocol.Retention{BlobRounds: 10}})
+		})
+		commitOnce := sync.OnceFunc(func() { network.AppendEntries(entry) })
+		for _, store := range network.Stores {
+			store.SetFault(mockstore.Fault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+				commitOnce()
+				honest.ServeHTTP(writer, request)
+			}).RestrictTo(httpapi.PathProposals))
+		}
+		reader, err := client.Open(network.Network, client.Options{DialContext: network.DialContext})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer reader.Close()
+		ledger := &governedLedger{network: network.Network, client: reader}
+		if err := ledger.loadState(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		height, err := ledger.commitProposal(t.Context(), &proposalFile{SignedProposal: *entry.Proposal}, "")
+		if expected := network.GetHead().Last.Header.Height; err != nil || height != expected {
+			t.Fatalf("proposal committed at height %d with error %v, expected height %d", height, err, expected)
+		}
 	})
-	commitOnce := sync.OnceFunc(func() { network.AppendEntries(entry) })
-	for _, store := range network.Stores {
-		store.SetFault(mockstore.Fault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
-			commitOnce()
-			honest.ServeHTTP(writer, request)
-		}).RestrictTo(httpapi.PathProposals))
-	}
-	reader, err := client.Open(network.Network, client.Options{})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer reader.Close()
-	ledger := &governedLedger{network: network.Network, client: reader}
-	if err := ledger.loadState(t.Context()); err != nil {
-		t.Fatal(err)
-	}
-	height, err := ledger.commitProposal(t.Context(), &proposalFile{SignedProposal: *entry.Proposal}, "")
-	if expected := network.GetHead().Last.Header.Height; err != nil || height != expected {
-		t.Fatalf("proposal committed at height %d with error %v, expected height %d", height, err, expected)
-	}
 }
 
 func TestProposalCommandsWithMistakes(t *testing.T) {
-	t.Chdir(t.TempDir())
-	fixture := newReaderFixture(t)
-	fixture.runReader(t, exitUsage, "changes no parameter", "proposal", "create", "parameters", "--output", "proposal.json")
-	fixture.runReader(t, exitSuccess, "changes momentum", "proposal", "create", "parameters", "--momentum", "0.25", "--output", "proposal.json")
-	runCommand(t, "key", "generate", "unrelated.key")
-	if actual := runCommand(t, "proposal", "sign", "proposal.json", "--key", "unrelated.key", "--genesis", fixture.genesisPath); actual.exitCode != exitSuccess {
-		t.Fatalf("result is %+v, expected success", actual)
-	}
-	fixture.runReader(t, exitSuccess, "its signature is ignored", "proposal", "show", "proposal.json")
-	fixture.runReader(t, exitFailure, "proposal has 0 signatures", "proposal", "submit", "proposal.json")
+	runInVirtualTime(t, func(t *testing.T) {
+		t.Chdir(t.TempDir())
+		fixture := newReaderFixture(t)
+		fixture.runReader(t, exitUsage, "changes no parameter", "proposal", "create", "parameters", "--output", "proposal.json")
+		fixture.runReader(t, exitSuccess, "changes momentum", "proposal", "create", "parameters", "--momentum", "0.25", "--output", "proposal.json")
+		runCommand(t, "key", "generate", "unrelated.key")
+		if actual := runCommand(t, "proposal", "sign", "proposal.json", "--key", "unrelated.key", "--genesis", fixture.genesisPath); actual.exitCode != exitSuccess {
+			t.Fatalf("result is %+v, expected success", actual)
+		}
+		fixture.runReader(t, exitSuccess, "its signature is ignored", "proposal", "show", "proposal.json")
+		fixture.runReader(t, exitFailure, "proposal has 0 signatures", "proposal", "submit", "proposal.json")
+	})
 }

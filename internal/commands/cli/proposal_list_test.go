@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -21,7 +20,7 @@ import (
 // serveWithHints serves history after delay, with hints as its proposal heights.
 func serveWithHints(t testing.TB, history *testhistory.History, hints any, delay time.Duration) (url string, requestCount *atomic.Int64) {
 	handler, requestCount := history.NewHandler(nil), &atomic.Int64{}
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	url = memory.StartHTTPServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		requestCount.Add(1)
 		if time.Sleep(delay); request.URL.Path == httpapi.PathProposalHeights {
 			_ = json.NewEncoder(writer).Encode(hints) // A client may cancel its request.
@@ -29,8 +28,7 @@ func serveWithHints(t testing.TB, history *testhistory.History, hints any, delay
 			handler.ServeHTTP(writer, request)
 		}
 	}))
-	t.Cleanup(server.Close)
-	return server.URL, requestCount
+	return url, requestCount
 }
 
 func listProposalHeights(history *testhistory.History) (heights []uint64) {
@@ -43,45 +41,47 @@ func listProposalHeights(history *testhistory.History) (heights []uint64) {
 }
 
 func TestProposalListIsCompleteAcrossVersionsWithAnyHints(t *testing.T) {
-	history := testhistory.New(testchain.Options{Version: protocol.Version1})
-	commitAction := func(action protocol.Action) { history.AppendNext(history.SignProposal(action)) }
-	history.AppendRounds(2)
-	commitAction(protocol.Action{Upgrade: &protocol.Upgrade{Version: protocol.Version2}})
-	replacementHeight := history.AppendNext(history.SignDepotReplacement(0, "replacement")).Block.Header.Height
-	// The next round removes this support, and so restores an earlier Governance object.
-	commitAction(protocol.Action{SupportUpgrade: &protocol.SupportUpgrade{DepotIndex: 0}})
-	history.AppendRounds(2)
-	restoredHeight := uint64(len(history.Blocks) - 1)
-	for depotIndex := range uint8(protocol.Quorum) {
-		commitAction(protocol.Action{SupportUpgrade: &protocol.SupportUpgrade{DepotIndex: depotIndex}})
-	}
-	history.AppendRounds(2)
-	commitAction(protocol.Action{RollBackModel: &protocol.RollBack{
-		Round: 2, Model: history.Summaries[1].Model, Schema: protocol.HashValue(&history.Network.Genesis.Config.Schema),
-	}})
-	history.AppendRounds(1)
-	fixture, expected := serveHistory(t, history), listProposalHeights(history)
-
-	for _, hints := range []any{expected, nil, "<html>", expected[:1], []uint64{replacementHeight, restoredHeight}, []uint64{1 << 63, 3, 3, 0}} {
-		url, _ := serveWithHints(t, history, hints, 0)
-		var output proposalListOutput
-		testutil.RequireNoError(t, json.Unmarshal([]byte(fixture.runReader(t, exitSuccess, "", "proposal", "list", "--json", "--store", url).stdout), &output))
-		var actual []uint64
-		for _, record := range output.Proposals {
-			actual = append(actual, record.Height)
+	runInVirtualTime(t, func(t *testing.T) {
+		history := testhistory.New(testchain.Options{Version: protocol.Version1})
+		commitAction := func(action protocol.Action) { history.AppendNext(history.SignProposal(action)) }
+		history.AppendRounds(2)
+		commitAction(protocol.Action{Upgrade: &protocol.Upgrade{Version: protocol.Version2}})
+		replacementHeight := history.AppendNext(history.SignDepotReplacement(0, "replacement")).Block.Header.Height
+		// The next round removes this support, and so restores an earlier Governance object.
+		commitAction(protocol.Action{SupportUpgrade: &protocol.SupportUpgrade{DepotIndex: 0}})
+		history.AppendRounds(2)
+		restoredHeight := uint64(len(history.Blocks) - 1)
+		for depotIndex := range uint8(protocol.Quorum) {
+			commitAction(protocol.Action{SupportUpgrade: &protocol.SupportUpgrade{DepotIndex: depotIndex}})
 		}
-		testutil.RequireEqual(t, fmt.Sprint("heights with hints ", hints), actual, expected)
-	}
-	const signers, rollback = "replacement, depot-1, depot-2, depot-3, depot-4", "roll back to the model of round 2, which discards the training of rounds 3 to 7"
-	fixture.runReader(t, exitSuccess, signers+"  "+rollback, "proposal", "list")
-	fixture.runReader(t, exitSuccess, "in round 7: "+rollback+"; signed by "+signers, "audit", "--ledger-only")
-	fixture.runReader(t, exitSuccess, "signed by the validators of "+signers, "audit", "--ledger-only", "--round", "7")
-	fixture.runReader(t, exitSuccess, fmt.Sprintf("later proposal at height %d in round 7: %s", expected[len(expected)-1], rollback), "audit", "--round", "3")
-	fixture.runReader(t, exitSuccess, `"faults":[]}`, "audit", "--round", "2", "--json")
-	fixture.runReader(t, exitSuccess, "5 proposals", "proposal", "list", "--first-round", "5", "--last-round", "5")
-	fixture.runReader(t, exitSuccess, `"proposals":[]`, "proposal", "list", "--first-round", "99", "--json")
-	fixture.runReader(t, exitUsage, "expected at most", "proposal", "list", "--first-round", "2", "--last-round", "1")
-	fixture.runReader(t, exitFailure, "block at height", "proposal", "list", "--store", history.StartServer(t, testhistory.FlipByte("/v1/blocks/", 300)))
+		history.AppendRounds(2)
+		commitAction(protocol.Action{RollBackModel: &protocol.RollBack{
+			Round: 2, Model: history.Summaries[1].Model, Schema: protocol.HashValue(&history.Network.Genesis.Config.Schema),
+		}})
+		history.AppendRounds(1)
+		fixture, expected := serveHistory(t, history), listProposalHeights(history)
+
+		for _, hints := range []any{expected, nil, "<html>", expected[:1], []uint64{replacementHeight, restoredHeight}, []uint64{1 << 63, 3, 3, 0}} {
+			url, _ := serveWithHints(t, history, hints, 0)
+			var output proposalListOutput
+			testutil.RequireNoError(t, json.Unmarshal([]byte(fixture.runReader(t, exitSuccess, "", "proposal", "list", "--json", "--store", url).stdout), &output))
+			var actual []uint64
+			for _, record := range output.Proposals {
+				actual = append(actual, record.Height)
+			}
+			testutil.RequireEqual(t, fmt.Sprint("heights with hints ", hints), actual, expected)
+		}
+		const signers, rollback = "replacement, depot-1, depot-2, depot-3, depot-4", "roll back to the model of round 2, which discards the training of rounds 3 to 7"
+		fixture.runReader(t, exitSuccess, signers+"  "+rollback, "proposal", "list")
+		fixture.runReader(t, exitSuccess, "in round 7: "+rollback+"; signed by "+signers, "audit", "--ledger-only")
+		fixture.runReader(t, exitSuccess, "signed by the validators of "+signers, "audit", "--ledger-only", "--round", "7")
+		fixture.runReader(t, exitSuccess, fmt.Sprintf("later proposal at height %d in round 7: %s", expected[len(expected)-1], rollback), "audit", "--round", "3")
+		fixture.runReader(t, exitSuccess, `"faults":[]}`, "audit", "--round", "2", "--json")
+		fixture.runReader(t, exitSuccess, "5 proposals", "proposal", "list", "--first-round", "5", "--last-round", "5")
+		fixture.runReader(t, exitSuccess, `"proposals":[]`, "proposal", "list", "--first-round", "99", "--json")
+		fixture.runReader(t, exitUsage, "expected at most", "proposal", "list", "--first-round", "2", "--last-round", "1")
+		fixture.runReader(t, exitFailure, "block at height", "proposal", "list", "--store", fixture.startMirror(t, testhistory.FlipByte("/v1/blocks/", 300)))
+	})
 }
 
 // BenchmarkProposalList lists one proposal per 1,000 blocks, with 20 ms per request.
@@ -102,7 +102,7 @@ func BenchmarkProposalList(b *testing.B) {
 			b.Run(fmt.Sprintf("blocks=%d/hints=%d", blockCount, len(hints)), func(b *testing.B) {
 				url, requestCount := serveWithHints(b, history, hints, 20*time.Millisecond)
 				for b.Loop() {
-					lightClient := testutil.RequireValue(client.Open(history.Network, client.Options{Mirrors: []string{url}}))
+					lightClient := testutil.RequireValue(client.Open(history.Network, client.Options{Mirrors: []string{url}, DialContext: memory.OpenConnection}))
 					testutil.RequireEqual(b, "proposal count", len(testutil.RequireValue(listProposals(b.Context(), lightClient, 0, 1<<32)).Proposals), blockCount/1000)
 					lightClient.Close()
 				}

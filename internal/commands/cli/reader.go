@@ -2,9 +2,11 @@ package cli
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"time"
 
@@ -18,6 +20,9 @@ import (
 // readerFailoverTimeout does not shrink with the round period, as that of a unit does. A reader
 // has no deadline, and a shorter timeout reports busy depots as failed.
 const readerFailoverTimeout = 5 * time.Second
+
+// dialContext is nil, which selects TCP, except in tests that run commands in virtual time.
+var dialContext func(ctx context.Context, network, address string) (net.Conn, error)
 
 // readerFlags holds the flags of every command that reads a network.
 type readerFlags struct {
@@ -66,6 +71,7 @@ func (f *readerFlags) openClient(command *cobra.Command, stateDirectory string) 
 	}
 	lightClient, err := client.Open(network, client.Options{
 		StateDirectory: stateDirectory, Mirrors: f.storeURLs, Observer: f.faults.observeEvent, FailoverTimeout: readerFailoverTimeout,
+		DialContext: dialContext,
 	})
 	if errors.Is(err, client.ErrInvalidMirror) {
 		return nil, &usageError{err}

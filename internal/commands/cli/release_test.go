@@ -14,28 +14,30 @@ import (
 )
 
 func TestReadersFollowReleasedModel(t *testing.T) {
-	t.Chdir(t.TempDir())
-	history := testhistory.New(testchain.Options{UnitCount: 4, Config: testchain.NewConfig(4)})
-	history.AppendRounds(13)
-	fixture := serveHistory(t, history)
-	for arguments, expected := range map[string]string{
-		"model get --output model":            "wrote the model after round 8 ",
-		"model get --output model --training": "wrote the model after round 13 ",
-		"status":                              "releases are not gated, because most trainers cannot evaluate",
-		"status --json":                       `"release":{"released":{"round":8,`,
-		"audit --round 12":                    "candidate 8 is ungated (trainers cannot evaluate); releases round 8",
-		"proposal create hold-release --output hold.json":      "suspend automatic releases",
-		"proposal create resume-release --output resume.json":  "resume automatic releases",
-		"proposal create force-release 10 --output force.json": "of round 10 to all stops",
-		"proposal create rollback 7 --output early.json":       "stops also return to this model",
-		"proposal create rollback 9 --output late.json":        "stops keep the model of round 8",
-	} {
-		fixture.runReader(t, exitSuccess, expected, strings.Fields(arguments)...)
-	}
-	file := testutil.RequireValue(readProposalFile("force.json", fixture.Network))
-	file.Proposal.Action.ForceRelease.Round = 9
-	testutil.RequireNoError(t, os.WriteFile("force.json", formatJSONFile(file), 0o600))
-	fixture.runReader(t, exitFailure, "but the ledger has", "proposal", "show", "force.json")
+	runInVirtualTime(t, func(t *testing.T) {
+		t.Chdir(t.TempDir())
+		history := testhistory.New(testchain.Options{UnitCount: 4, Config: testchain.NewConfig(4)})
+		history.AppendRounds(13)
+		fixture := serveHistory(t, history)
+		for arguments, expected := range map[string]string{
+			"model get --output model":            "wrote the model after round 8 ",
+			"model get --output model --training": "wrote the model after round 13 ",
+			"status":                              "releases are not gated, because most trainers cannot evaluate",
+			"status --json":                       `"release":{"released":{"round":8,`,
+			"audit --round 12":                    "candidate 8 is ungated (trainers cannot evaluate); releases round 8",
+			"proposal create hold-release --output hold.json":      "suspend automatic releases",
+			"proposal create resume-release --output resume.json":  "resume automatic releases",
+			"proposal create force-release 10 --output force.json": "of round 10 to all stops",
+			"proposal create rollback 7 --output early.json":       "stops also return to this model",
+			"proposal create rollback 9 --output late.json":        "stops keep the model of round 8",
+		} {
+			fixture.runReader(t, exitSuccess, expected, strings.Fields(arguments)...)
+		}
+		file := testutil.RequireValue(readProposalFile("force.json", fixture.Network))
+		file.Proposal.Action.ForceRelease.Round = 9
+		testutil.RequireNoError(t, os.WriteFile("force.json", formatJSONFile(file), 0o600))
+		fixture.runReader(t, exitFailure, "but the ledger has", "proposal", "show", "force.json")
+	})
 }
 
 func TestStatusNamesStaleRelease(t *testing.T) {
@@ -61,10 +63,12 @@ func TestStatusNamesStaleRelease(t *testing.T) {
 }
 
 func TestVersion1HasNoReleaseGate(t *testing.T) {
-	fixture := serveVersion(t, protocol.Version1)
-	fixture.runReader(t, exitSuccess, "protocol version 1 has no release gate", "status")
-	fixture.runReader(t, exitSuccess, "wrote the model after round 1 ", "model", "get", "--output", "model")
-	fixture.runReader(t, exitFailure, "needs protocol version 2", "proposal", "create", "hold-release", "--output", "hold.json")
+	runInVirtualTime(t, func(t *testing.T) {
+		fixture := serveVersion(t, protocol.Version1)
+		fixture.runReader(t, exitSuccess, "protocol version 1 has no release gate", "status")
+		fixture.runReader(t, exitSuccess, "wrote the model after round 1 ", "model", "get", "--output", "model")
+		fixture.runReader(t, exitFailure, "needs protocol version 2", "proposal", "create", "hold-release", "--output", "hold.json")
+	})
 }
 
 func TestInferenceRunsTrainerCommand(t *testing.T) {

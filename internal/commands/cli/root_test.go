@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 
+	"github.com/ciderlane/fedledger/internal/testing/memnet"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -26,6 +29,22 @@ func (b *lockedBuilder) Write(data []byte) (int, error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	return b.Builder.Write(data)
+}
+
+// memory holds the servers of the tests that use runInVirtualTime.
+var memory memnet.Network
+
+func setDialContext(t *testing.T, dial func(context.Context, string, string) (net.Conn, error)) {
+	dialContext = dial
+	t.Cleanup(func() { dialContext = nil })
+}
+
+// runInVirtualTime runs test in a synctest bubble, whose commands connect to memory.
+func runInVirtualTime(t *testing.T, test func(*testing.T)) {
+	synctest.Test(t, func(t *testing.T) {
+		setDialContext(t, memory.OpenConnection)
+		test(t)
+	})
 }
 
 func runCommand(t *testing.T, arguments ...string) commandResult {

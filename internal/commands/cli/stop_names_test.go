@@ -12,25 +12,27 @@ import (
 )
 
 func TestEnrollmentPublishesOnlyPublicNames(t *testing.T) {
-	for _, isPrivate := range []bool{true, false} {
-		t.Chdir(t.TempDir())
-		config, unit := testchain.NewConfig(8), protocol.Unit{Key: protocol.GeneratePrivateKey().GetPublicKey(), Name: "Main Street"}
-		config.Parameters.HasPrivateStopNames = isPrivate
-		history := testhistory.New(testchain.Options{Config: config})
-		history.AppendRounds(1)
-		f := serveHistory(t, history)
-		testutil.RequireNoError(t, replaceFile("units.csv", []byte("key,name\n"+unit.Key.String()+","+unit.Name)))
-		f.runReader(t, exitSuccess, "", "proposal", "create", "enroll", "units.csv", "--output", "enroll.json")
-		proposal, err := os.ReadFile("enroll.json")
-		testutil.RequireNoError(t, err)
-		testutil.RequireEqual(t, "proposal has the name", strings.Contains(string(proposal), unit.Name), !isPrivate)
-		err = checkStopNames(&protocol.Action{EnrollUnits: &protocol.EnrollUnits{Units: []protocol.Unit{unit}}}, &config.Parameters)
-		testutil.RequireEqual(t, "a proposal with the name is refused", err != nil, isPrivate)
+	runInVirtualTime(t, func(t *testing.T) {
+		for _, isPrivate := range []bool{true, false} {
+			t.Chdir(t.TempDir())
+			config, unit := testchain.NewConfig(8), protocol.Unit{Key: protocol.GeneratePrivateKey().GetPublicKey(), Name: "Main Street"}
+			config.Parameters.HasPrivateStopNames = isPrivate
+			history := testhistory.New(testchain.Options{Config: config})
+			history.AppendRounds(1)
+			f := serveHistory(t, history)
+			testutil.RequireNoError(t, replaceFile("units.csv", []byte("key,name\n"+unit.Key.String()+","+unit.Name)))
+			f.runReader(t, exitSuccess, "", "proposal", "create", "enroll", "units.csv", "--output", "enroll.json")
+			proposal, err := os.ReadFile("enroll.json")
+			testutil.RequireNoError(t, err)
+			testutil.RequireEqual(t, "proposal has the name", strings.Contains(string(proposal), unit.Name), !isPrivate)
+			err = checkStopNames(&protocol.Action{EnrollUnits: &protocol.EnrollUnits{Units: []protocol.Unit{unit}}}, &config.Parameters)
+			testutil.RequireEqual(t, "a proposal with the name is refused", err != nil, isPrivate)
 
-		enrolledKey := history.Network.Genesis.Units[0].Key.String()
-		testutil.RequireNoError(t, replaceFile("units.csv", []byte("key,name\n"+enrolledKey+",Harbor")))
-		f.runReader(t, exitSuccess, enrolledKey+"  false    Harbor", "unit", "find", "harb", "--names", "units.csv")
-	}
+			enrolledKey := history.Network.Genesis.Units[0].Key.String()
+			testutil.RequireNoError(t, replaceFile("units.csv", []byte("key,name\n"+enrolledKey+",Harbor")))
+			f.runReader(t, exitSuccess, enrolledKey+"  false    Harbor", "unit", "find", "harb", "--names", "units.csv")
+		}
+	})
 }
 
 func TestStopIsFoundByItsPrivateNameAfterASwap(t *testing.T) {

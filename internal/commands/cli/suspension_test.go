@@ -25,7 +25,7 @@ func TestMain(m *testing.M) {
 
 func TestSuspendedCommandReportsNoFailureOfItsStore(t *testing.T) {
 	f, processes := newReaderFixture(t), make(chan *os.Process, 1)
-	url := f.History.StartServer(t, func(path string, body []byte) []byte {
+	url := f.StartServer(t, func(path string, body []byte) []byte {
 		if path == httpapi.PathStatus {
 			process := <-processes
 			stopErr := process.Signal(syscall.SIGSTOP)

@@ -79,25 +79,27 @@ func TestTrainingCommands(t *testing.T) {
 }
 
 func TestPredictRunsTheVerifiedModelOfARound(t *testing.T) {
-	writeTrainingFiles(t)
-	config := testchain.NewConfig(8)
-	config.Schema, config.Parameters.L2Bounds = *crowding.NewSchema(), config.Parameters.L2Bounds[:1]
-	config.Parameters.TimeZone = "America/Chicago"
-	history := testhistory.New(testchain.Options{Config: config})
-	history.AppendRounds(2)
-	f := serveHistory(t, history)
-	f.runReader(t, exitSuccess, "wrote", "model", "get", "--round", "1", "--output", "round1.safetensors")
-	expected := runCommand(t, "predict", "--no-guard", "stop1.csv", "--model", "round1.safetensors").stdout
-	if actual := f.runReader(t, exitSuccess, "model after round 1", "predict", "--no-guard", "stop1.csv", "--round", "1").stdout; actual != expected {
-		t.Error("predictions of round 1 differ from those of its model file")
-	}
-	if actual := f.runReader(t, exitSuccess, "model after round 2", "predict", "--no-guard", "stop1.csv").stdout; actual == expected {
-		t.Error("predictions of the current model equal those of round 1")
-	}
-	f.runReader(t, exitSuccess, "2026-01-05 08:00,10,", "predict", "utc.csv")
-	f.runReader(t, exitSuccess, "2026-01-05 15:00,10,", "predict", "utc.csv", "--time-zone", "Europe/Berlin")
-	f.runReader(t, exitSuccess, "round_1", "evaluate", "stop1.csv", "--round", "1", "--round", "2")
-	f.runReader(t, exitFailure, "hash", "evaluate", "stop1.csv", "--store", f.StartServer(t, testhistory.FlipByte("/v1/models/", 400)))
+	runInVirtualTime(t, func(t *testing.T) {
+		writeTrainingFiles(t)
+		config := testchain.NewConfig(8)
+		config.Schema, config.Parameters.L2Bounds = *crowding.NewSchema(), config.Parameters.L2Bounds[:1]
+		config.Parameters.TimeZone = "America/Chicago"
+		history := testhistory.New(testchain.Options{Config: config})
+		history.AppendRounds(2)
+		f := serveHistory(t, history)
+		f.runReader(t, exitSuccess, "wrote", "model", "get", "--round", "1", "--output", "round1.safetensors")
+		expected := runCommand(t, "predict", "--no-guard", "stop1.csv", "--model", "round1.safetensors").stdout
+		if actual := f.runReader(t, exitSuccess, "model after round 1", "predict", "--no-guard", "stop1.csv", "--round", "1").stdout; actual != expected {
+			t.Error("predictions of round 1 differ from those of its model file")
+		}
+		if actual := f.runReader(t, exitSuccess, "model after round 2", "predict", "--no-guard", "stop1.csv").stdout; actual == expected {
+			t.Error("predictions of the current model equal those of round 1")
+		}
+		f.runReader(t, exitSuccess, "2026-01-05 08:00,10,", "predict", "utc.csv")
+		f.runReader(t, exitSuccess, "2026-01-05 15:00,10,", "predict", "utc.csv", "--time-zone", "Europe/Berlin")
+		f.runReader(t, exitSuccess, "round_1", "evaluate", "stop1.csv", "--round", "1", "--round", "2")
+		f.runReader(t, exitFailure, "hash", "evaluate", "stop1.csv", "--store", f.startMirror(t, testhistory.FlipByte("/v1/models/", 400)))
+	})
 }
 
 func TestCalibrateConfirmsDefaultBound(t *testing.T) {

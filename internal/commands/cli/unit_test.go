@@ -35,49 +35,51 @@ func runUnitUntilFileExists(t *testing.T, path string) {
 
 func TestUnitAndReceiptCommands(t *testing.T) {
 	t.Chdir(t.TempDir())
-	network := mockstore.Start(t, mockstore.Options{Model: crowding.NewInitialModel(1)})
-	settings, now := config.NewUnit(), testchain.StartTime.ToTime().UTC()
-	settings.DataFile, settings.DataDirectory = "stop.csv", "."
-	genesis, err := network.Network.FormatFile()
-	if err := errors.Join(err, replaceFile("genesis.json", genesis), config.Write("unit.toml", settings)); err != nil {
-		t.Fatal(err)
-	}
-	requireOutput(t, exitUsage, "generates on its first start", "unit check --config unit.toml")
+	mockstore.RunInVirtualTime(t, mockstore.Options{Model: crowding.NewInitialModel(1)}, func(t *testing.T, network *mockstore.Network) {
+		setDialContext(t, network.DialContext)
+		settings, now := config.NewUnit(), testchain.StartTime.ToTime().UTC()
+		settings.DataFile, settings.DataDirectory = "stop.csv", "."
+		genesis, err := network.Network.FormatFile()
+		if err := errors.Join(err, replaceFile("genesis.json", genesis), config.Write("unit.toml", settings)); err != nil {
+			t.Fatal(err)
+		}
+		requireOutput(t, exitUsage, "generates on its first start", "unit check --config unit.toml")
 
-	if err := keyfile.Write("unit.key", network.OperatorKeys[0]); err != nil {
-		t.Fatal(err)
-	}
-	if output := requireOutput(t, exitFailure, "is not enrolled", "unit check --config unit.toml"); !strings.Contains(output, "stop.csv") {
-		t.Fatalf("output does not name the missing data file: %s", output)
-	}
+		if err := keyfile.Write("unit.key", network.OperatorKeys[0]); err != nil {
+			t.Fatal(err)
+		}
+		if output := requireOutput(t, exitFailure, "is not enrolled", "unit check --config unit.toml"); !strings.Contains(output, "stop.csv") {
+			t.Fatalf("output does not name the missing data file: %s", output)
+		}
 
-	if err := errors.Join(os.Remove("unit.key"), keyfile.Write("unit.key", network.UnitKeys[0]),
-		replaceFile("stop.csv", sensor.GenerateRecentSeries(1, 0, now.AddDate(0, 0, -5)).FormatCSV())); err != nil {
-		t.Fatal(err)
-	}
-	requireOutput(t, exitFailure, "sensor is stale: its latest reading is 120 hours old", "unit check --config unit.toml")
-	if err := replaceFile("stop.csv", append(sensor.GenerateRecentSeries(1, 0, now).FormatCSV(), "\x00\x00\n"...)); err != nil {
-		t.Fatal(err)
-	}
-	requireOutput(t, exitSuccess, "mean of count per hour, times as written; skipped 1 line", "unit check --config unit.toml")
-	runUnitUntilFileExists(t, "receipts/1.json")
-	requireOutput(t, exitSuccess, "round 1, saved at", "unit check --config unit.toml")
-	requireOutput(t, exitUnavailable, "no round has ended", "unit explain --config unit.toml")
-	network.FinishRounds(1)
-	requireOutput(t, exitSuccess, "round 1: counted", "unit explain --config unit.toml")
-	requireOutput(t, exitSuccess, `"not_committed"`, "unit explain --json --round 1 --key "+network.UnitKeys[1].GetPublicKey().String())
-	requireOutput(t, exitUsage, "--key", "unit explain --key 12")
+		if err := errors.Join(os.Remove("unit.key"), keyfile.Write("unit.key", network.UnitKeys[0]),
+			replaceFile("stop.csv", sensor.GenerateRecentSeries(1, 0, now.AddDate(0, 0, -5)).FormatCSV())); err != nil {
+			t.Fatal(err)
+		}
+		requireOutput(t, exitFailure, "sensor is stale: its latest reading is 120 hours old", "unit check --config unit.toml")
+		if err := replaceFile("stop.csv", append(sensor.GenerateRecentSeries(1, 0, now).FormatCSV(), "\x00\x00\n"...)); err != nil {
+			t.Fatal(err)
+		}
+		requireOutput(t, exitSuccess, "mean of count per hour, times as written; skipped 1 line", "unit check --config unit.toml")
+		runUnitUntilFileExists(t, "receipts/1.json")
+		requireOutput(t, exitSuccess, "round 1, saved at", "unit check --config unit.toml")
+		requireOutput(t, exitUnavailable, "no round has ended", "unit explain --config unit.toml")
+		network.FinishRounds(1)
+		requireOutput(t, exitSuccess, "round 1: counted", "unit explain --config unit.toml")
+		requireOutput(t, exitSuccess, `"not_committed"`, "unit explain --json --round 1 --key "+network.UnitKeys[1].GetPublicKey().String())
+		requireOutput(t, exitUsage, "--key", "unit explain --key 12")
 
-	for _, store := range network.Stores {
-		store.Stop()
-	}
-	requireOutput(t, exitUnavailable, "connectivity", "unit check --config unit.toml")
-	requireOutput(t, exitSuccess, "is saved in round 1", "receipt verify receipts/1.json")
-	receipt, err := os.ReadFile("receipts/1.json")
-	if err := errors.Join(err, replaceFile("changed.json", []byte(strings.Replace(string(receipt), `"round":1`, `"round":2`, 1))),
-		replaceFile("truncated.json", receipt[:100])); err != nil {
-		t.Fatal(err)
-	}
-	requireOutput(t, exitFailure, "verification failed", "receipt verify changed.json")
-	requireOutput(t, exitFailure, "receipt file", "receipt verify truncated.json")
+		for _, store := range network.Stores {
+			store.Stop()
+		}
+		requireOutput(t, exitUnavailable, "connectivity", "unit check --config unit.toml")
+		requireOutput(t, exitSuccess, "is saved in round 1", "receipt verify receipts/1.json")
+		receipt, err := os.ReadFile("receipts/1.json")
+		if err := errors.Join(err, replaceFile("changed.json", []byte(strings.Replace(string(receipt), `"round":1`, `"round":2`, 1))),
+			replaceFile("truncated.json", receipt[:100])); err != nil {
+			t.Fatal(err)
+		}
+		requireOutput(t, exitFailure, "verification failed", "receipt verify changed.json")
+		requireOutput(t, exitFailure, "receipt file", "receipt verify truncated.json")
+	})
 }

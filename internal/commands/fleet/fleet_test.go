@@ -15,13 +15,13 @@ import (
 	"testing/synctest"
 	"time"
 
-	"go.uber.org/goleak"
-
 	"github.com/klauspost/compress"
+	"go.uber.org/goleak"
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
 	"github.com/ciderlane/fedledger/internal/learning/update"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -34,7 +34,7 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 // and a client that has seen the last round end.
 func runFleet(t *testing.T, network *mockstore.Network, config Config, roundCount, eventsPerRound int) ([]Event, *client.Client) {
 	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	ctx, cancel := notify.WithActiveTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	received := make(chan Event, config.UnitCount*roundCount)
 	config.Network, config.Seed, config.LastRound, config.OnEvent = network.Network, testSeed, uint64(roundCount), func(event Event) { received <- event }
@@ -64,6 +64,7 @@ func runFleet(t *testing.T, network *mockstore.Network, config Config, roundCoun
 	return events, reader
 }
 
+// This test uses sockets, because it covers SourceAddresses.
 func TestTrainingLowersTheLossAndOnlyOutOfBoundUnitsAreExcluded(t *testing.T) {
 	const unitCount, roundCount = 24, 4
 	network := mockstore.Start(t, mockstore.Options{Model: crowding.NewInitialModel(1), Units: ListUnits(testSeed, unitCount)})
@@ -116,31 +117,32 @@ func TestOnlySampledUnitsConnectAndDropOutAtEachStage(t *testing.T) {
 
 func TestStormUnitsCatchUp(t *testing.T) {
 	const unitCount = 10
-	network := mockstore.Start(t, mockstore.Options{Units: ListUnits(testSeed, unitCount)})
-	events := make(chan Event, unitCount)
-	storm, err := PrepareStorm(t.Context(), Config{Network: network.Network, Seed: testSeed, UnitCount: unitCount, OnEvent: func(event Event) { events <- event }})
-	if err != nil {
-		t.Fatal(err)
-	}
-	network.FinishRounds(20)
-	var headRequestCount atomic.Int32
-	for _, store := range network.Stores {
-		store.SetFault(mockstore.Fault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
-			headRequestCount.Add(1)
-			honest.ServeHTTP(writer, request)
-		}).RestrictTo("/v1/head"))
-	}
-	if err := storm.Run(t.Context(), true); err != nil || len(events) != unitCount {
-		t.Fatalf("Run returned %v after %d events", err, len(events))
-	}
-	for range unitCount {
-		if event := <-events; event.Outcome != OutcomeCaughtUp || event.Round != 21 || event.ModelTime.IsZero() || event.RequestCount <= protocol.WeakQuorum {
-			t.Fatalf("event is %+v, expected the model of round 21", event)
+	mockstore.RunInVirtualTime(t, mockstore.Options{Units: ListUnits(testSeed, unitCount)}, func(t *testing.T, network *mockstore.Network) {
+		events := make(chan Event, unitCount)
+		storm, err := PrepareStorm(t.Context(), Config{Network: network.Network, DialContext: network.DialContext, Seed: testSeed, UnitCount: unitCount, OnEvent: func(event Event) { events <- event }})
+		if err != nil {
+			t.Fatal(err)
 		}
-	}
-	if actual := headRequestCount.Load(); actual < protocol.WeakQuorum*unitCount {
-		t.Errorf("%d units requested %d heads, expected that each compares three depots", unitCount, actual)
-	}
+		network.FinishRounds(20)
+		var headRequestCount atomic.Int32
+		for _, store := range network.Stores {
+			store.SetFault(mockstore.Fault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+				headRequestCount.Add(1)
+				honest.ServeHTTP(writer, request)
+			}).RestrictTo("/v1/head"))
+		}
+		if err := storm.Run(t.Context(), true); err != nil || len(events) != unitCount {
+			t.Fatalf("Run returned %v after %d events", err, len(events))
+		}
+		for range unitCount {
+			if event := <-events; event.Outcome != OutcomeCaughtUp || event.Round != 21 || event.ModelTime.IsZero() || event.RequestCount <= protocol.WeakQuorum {
+				t.Fatalf("event is %+v, expected the model of round 21", event)
+			}
+		}
+		if actual := headRequestCount.Load(); actual < protocol.WeakQuorum*unitCount {
+			t.Errorf("%d units requested %d heads, expected that each compares three depots", unitCount, actual)
+		}
+	})
 }
 
 func buildSchema(elementCount uint32) *protocol.Schema {

@@ -34,7 +34,7 @@ type Environment struct {
 	Now func() time.Time
 	// FS holds the data directory.
 	FS vfs.FS
-	// Stack carries the traffic of a validator or store, except monitoring.
+	// Stack carries the traffic of a validator or store, except monitoring. A unit uses its Dial.
 	Stack transport.Stack
 	// Interceptor sees a validator's outgoing messages. It may be nil.
 	Interceptor validator.Interceptor

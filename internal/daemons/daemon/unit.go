@@ -56,6 +56,7 @@ func buildUnitConfig(network *protocol.Network, settings *config.Unit, environme
 	unitConfig := unit.Config{
 		Network:                network,
 		FS:                     environment.FS,
+		DialContext:            environment.Stack.Dial,
 		Directory:              settings.DataDirectory,
 		Mirrors:                settings.MirrorURLs,
 		PreferredDepots:        settings.PreferredDepots,

@@ -60,12 +60,7 @@ type testUnit struct {
 	log   bytes.Buffer
 }
 
-func newTestUnit(t *testing.T, options mockstore.Options) *testUnit {
-	t.Parallel()
-	return attachUnit(t, mockstore.Start(t, options))
-}
-
-// runInVirtualTime is for a test that counts requests or bytes, which a failover would change.
+// runInVirtualTime runs test, in parallel with the others, with a stopped unit of a new network.
 func runInVirtualTime(t *testing.T, options mockstore.Options, test func(*testing.T, *testUnit)) {
 	t.Parallel()
 	mockstore.RunInVirtualTime(t, options, func(t *testing.T, network *mockstore.Network) { test(t, attachUnit(t, network)) })
@@ -155,124 +150,131 @@ func (u *testUnit) setFaults(fault mockstore.Fault) {
 }
 
 func TestRoundsSaveReceiptsAndInstallTheModel(t *testing.T) {
-	u := newTestUnit(t, mockstore.Options{Version: protocol.Version1})
-	u.startDaemon()
-	u.waitForLog(`"update saved" round=1`)
-	u.network.FinishRounds(1)
-	u.waitForLog(`"update saved" round=2`)
-	u.cutPower()
+	runInVirtualTime(t, mockstore.Options{Version: protocol.Version1}, func(t *testing.T, u *testUnit) {
+		u.startDaemon()
+		u.waitForLog(`"update saved" round=1`)
+		u.network.FinishRounds(1)
+		u.waitForLog(`"update saved" round=2`)
+		u.cutPower()
 
-	data, err := vfs.ReadFile(u.fs, u.readStatus().LastReceiptPath)
-	var receipt protocol.Receipt
-	testutil.RequireNoError(u, errors.Join(err, json.Unmarshal(data, &receipt)))
-	testutil.RequireNoError(u, client.VerifyReceipt(u.network.Network, &receipt))
-	quantized := u.network.GetContent(u.network.GetHead().Last.State.Round.BaseModel.Quantized)
-	expected, err := aggregate.DecodeQuantized(&u.network.Network.Genesis.Config.Schema, quantized)
-	testutil.RequireNoError(u, err)
-	u.requireModel(expected.Encode())
+		data, err := vfs.ReadFile(u.fs, u.readStatus().LastReceiptPath)
+		var receipt protocol.Receipt
+		testutil.RequireNoError(u, errors.Join(err, json.Unmarshal(data, &receipt)))
+		testutil.RequireNoError(u, client.VerifyReceipt(u.network.Network, &receipt))
+		quantized := u.network.GetContent(u.network.GetHead().Last.State.Round.BaseModel.Quantized)
+		expected, err := aggregate.DecodeQuantized(&u.network.Network.Genesis.Config.Schema, quantized)
+		testutil.RequireNoError(u, err)
+		u.requireModel(expected.Encode())
 
-	u.startDaemon()
-	u.waitUntil("the model after round 1 to be recorded", func() bool { return u.readStatus().Model.Round == 1 })
-	u.requireTrainingCount(2)
+		u.startDaemon()
+		u.waitUntil("the model after round 1 to be recorded", func() bool { return u.readStatus().Model.Round == 1 })
+		u.requireTrainingCount(2)
+	})
 }
 
 func TestPowerLossDuringUploadResendsTheSameUpdate(t *testing.T) {
-	u := newTestUnit(t, mockstore.Options{})
-	var uploadPath atomic.Pointer[string]
-	u.setFaults(mockstore.Fault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
-		uploadPath.Store(&request.URL.Path)
-		mockstore.NeverRespond()(writer, request, honest)
-	}).RestrictTo("/v1/uploads/"))
-	u.startDaemon()
-	u.waitUntil("an upload", func() bool { return uploadPath.Load() != nil })
-	u.cutPower()
+	runInVirtualTime(t, mockstore.Options{}, func(t *testing.T, u *testUnit) {
+		var uploadPath atomic.Pointer[string]
+		u.setFaults(mockstore.Fault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+			uploadPath.Store(&request.URL.Path)
+			mockstore.NeverRespond()(writer, request, honest)
+		}).RestrictTo("/v1/uploads/"))
+		u.startDaemon()
+		u.waitUntil("an upload", func() bool { return uploadPath.Load() != nil })
+		u.cutPower()
 
-	u.setFaults(nil)
-	u.startDaemon()
-	u.waitForLog(`"update saved" round=1`)
-	u.requireTrainingCount(1)
-	blobHash, err := protocol.ParseHash(filepath.Base(*uploadPath.Load()))
-	if testutil.RequireNoError(u, err); u.network.GetContent(blobHash) == nil {
-		t.Fatalf("blob %s of the first attempt was not committed", blobHash)
-	}
+		u.setFaults(nil)
+		u.startDaemon()
+		u.waitForLog(`"update saved" round=1`)
+		u.requireTrainingCount(1)
+		blobHash, err := protocol.ParseHash(filepath.Base(*uploadPath.Load()))
+		if testutil.RequireNoError(u, err); u.network.GetContent(blobHash) == nil {
+			t.Fatalf("blob %s of the first attempt was not committed", blobHash)
+		}
+	})
 }
 
 func TestReceiptIsFetchedAfterAnOutageOfSeveralRounds(t *testing.T) {
-	u := newTestUnit(t, mockstore.Options{})
-	u.setFaults(mockstore.NeverRespond().RestrictTo("/v1/receipts/"))
-	u.startDaemon()
-	u.waitUntil("the commit", func() bool { return u.network.GetHead().Last.Header.UpdateCount == 1 })
-	u.cutPower()
-	u.network.FinishRounds(5)
-	u.setFaults(nil)
-	u.startDaemon()
-	u.waitForLog(`"update saved" round=1`)
-	u.waitForLog(`"update saved" round=6`)
+	runInVirtualTime(t, mockstore.Options{}, func(t *testing.T, u *testUnit) {
+		u.setFaults(mockstore.NeverRespond().RestrictTo("/v1/receipts/"))
+		u.startDaemon()
+		u.waitUntil("the commit", func() bool { return u.network.GetHead().Last.Header.UpdateCount == 1 })
+		u.cutPower()
+		u.network.FinishRounds(5)
+		u.setFaults(nil)
+		u.startDaemon()
+		u.waitForLog(`"update saved" round=1`)
+		u.waitForLog(`"update saved" round=6`)
+	})
 }
 
 func TestTrainerFailureCostsOneRound(t *testing.T) {
-	u := newTestUnit(t, mockstore.Options{})
-	u.trainer.change = func(round uint64, result *trainer.Result) error {
-		if round == 2 {
-			result.Model.Tensors[0].Floats[0] = float32(math.NaN())
+	runInVirtualTime(t, mockstore.Options{}, func(t *testing.T, u *testUnit) {
+		u.trainer.change = func(round uint64, result *trainer.Result) error {
+			if round == 2 {
+				result.Model.Tensors[0].Floats[0] = float32(math.NaN())
+			}
+			return map[uint64]error{1: errors.New("exit status 139"), 3: trainer.ErrNoData}[round]
 		}
-		return map[uint64]error{1: errors.New("exit status 139"), 3: trainer.ErrNoData}[round]
-	}
-	u.startDaemon()
-	for _, expected := range []string{
-		`round=1 outcome=trainer_failed cause="trainer failed: exit status 139"`, "round=2 outcome=trainer_failed",
-		"round=3 outcome=skipped", `"update saved" round=4`,
-	} {
-		u.waitForLog(expected)
-		u.network.FinishRounds(1)
-	}
+		u.startDaemon()
+		for _, expected := range []string{
+			`round=1 outcome=trainer_failed cause="trainer failed: exit status 139"`, "round=2 outcome=trainer_failed",
+			"round=3 outcome=skipped", `"update saved" round=4`,
+		} {
+			u.waitForLog(expected)
+			u.network.FinishRounds(1)
+		}
+	})
 }
 
 func TestBriefOutageOfAllDepotsDoesNotCostTheRound(t *testing.T) {
-	u := newTestUnit(t, mockstore.Options{})
-	var requestCount atomic.Int32
-	u.setFaults(mockstore.Fault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
-		if requestCount.Add(1) <= 3*protocol.DepotCount {
-			panic(http.ErrAbortHandler)
+	runInVirtualTime(t, mockstore.Options{}, func(t *testing.T, u *testUnit) {
+		var requestCount atomic.Int32
+		u.setFaults(mockstore.Fault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+			if requestCount.Add(1) <= 3*protocol.DepotCount {
+				panic(http.ErrAbortHandler)
+			}
+			honest.ServeHTTP(writer, request)
+		}).RestrictTo("/v1/models/"))
+		u.startDaemon()
+		u.waitForLog(`msg="update saved"`)
+		if log := u.getLog(); !strings.Contains(log, `"update saved" round=1`) {
+			t.Errorf("the update of round 1 was not saved; log:\n%s", log)
 		}
-		honest.ServeHTTP(writer, request)
-	}).RestrictTo("/v1/models/"))
-	u.startDaemon()
-	u.waitForLog(`msg="update saved"`)
-	if log := u.getLog(); !strings.Contains(log, `"update saved" round=1`) {
-		t.Errorf("the update of round 1 was not saved; log:\n%s", log)
-	}
+	})
 }
 
 func TestRoundThatCannotBeFinishedIsSkipped(t *testing.T) {
-	u := newTestUnit(t, mockstore.Options{})
-	u.network.Modify(func(ledger *testchain.Ledger) { ledger.Append(ledger.Chain.GetSnapshot().State.Round.Deadline - 9000) })
-	u.startDaemon()
-	u.waitForLog("round=1 outcome=skipped")
-	u.requireTrainingCount(0)
-	u.network.FinishRounds(1)
-	u.waitForLog(`"update saved" round=2`)
+	runInVirtualTime(t, mockstore.Options{}, func(t *testing.T, u *testUnit) {
+		u.network.Modify(func(ledger *testchain.Ledger) { ledger.Append(ledger.Chain.GetSnapshot().State.Round.Deadline - 9000) })
+		u.startDaemon()
+		u.waitForLog("round=1 outcome=skipped")
+		u.requireTrainingCount(0)
+		u.network.FinishRounds(1)
+		u.waitForLog(`"update saved" round=2`)
+	})
 }
 
 func TestUnitThatIsNotEnrolledTrainsOnce(t *testing.T) {
-	u := newTestUnit(t, mockstore.Options{})
-	var rounds [3]protocol.Round
-	future := u.network.Fork(u.network.GetHead().Last.Header.Height)
-	for index := range rounds {
-		rounds[index] = future.GetHead().Last.State.Round
-		future.FinishRounds(1)
-	}
-	// A unit learns from the stores that it is not enrolled, so its score must be in each sample.
-	isUnsampled := func(round protocol.Round) bool { return !round.IsSampled(u.config.Key.GetPublicKey()) }
-	for keyIndex := 0; keyIndex == 0 || slices.ContainsFunc(rounds[:], isUnsampled); keyIndex++ {
-		u.config.Key = testchain.DeriveKey("not enrolled", keyIndex)
-	}
-	u.startDaemon()
-	for index := range rounds {
-		u.waitUntil("a refusal", func() bool { return strings.Count(u.getLog(), "outcome=refused") == index+1 })
-		u.network.FinishRounds(1)
-	}
-	u.requireTrainingCount(1)
+	runInVirtualTime(t, mockstore.Options{}, func(t *testing.T, u *testUnit) {
+		var rounds [3]protocol.Round
+		future := u.network.Fork(u.network.GetHead().Last.Header.Height)
+		for index := range rounds {
+			rounds[index] = future.GetHead().Last.State.Round
+			future.FinishRounds(1)
+		}
+		// A unit learns from the stores that it is not enrolled, so its score must be in each sample.
+		isUnsampled := func(round protocol.Round) bool { return !round.IsSampled(u.config.Key.GetPublicKey()) }
+		for keyIndex := 0; keyIndex == 0 || slices.ContainsFunc(rounds[:], isUnsampled); keyIndex++ {
+			u.config.Key = testchain.DeriveKey("not enrolled", keyIndex)
+		}
+		u.startDaemon()
+		for index := range rounds {
+			u.waitUntil("a refusal", func() bool { return strings.Count(u.getLog(), "outcome=refused") == index+1 })
+			u.network.FinishRounds(1)
+		}
+		u.requireTrainingCount(1)
+	})
 }
 
 func TestMonthlyLimitSurvivesPowerLossAndResetsByBlockTime(t *testing.T) {
@@ -316,24 +318,25 @@ func requireLimitedUsage(t *testing.T, options mockstore.Options, byteLimit, max
 }
 
 func TestModelFollowsRefreshIntervalOrPin(t *testing.T) {
-	u := newTestUnit(t, mockstore.Options{Version: protocol.Version1})
-	u.config.SkipModelAfterTraining, u.config.IsModelExact, u.config.ModelRefreshInterval = true, true, 2*mockstore.RoundPeriod
-	getBaseModel := func() []byte { return u.network.GetContent(u.network.GetHead().Last.State.Round.BaseModel.Model) }
-	var baseModels [][]byte
-	u.startDaemon()
-	for _, expectedIndex := range []int{0, 0, 2} {
-		baseModels = append(baseModels, getBaseModel())
-		u.runUntil(uint64(len(baseModels) - 1))
-		u.requireModel(baseModels[expectedIndex])
-		u.network.FinishRounds(1)
-	}
-	for pinnedRound := range uint64(2) {
-		u.stop()
-		u.config.PinnedRound = &pinnedRound
+	runInVirtualTime(t, mockstore.Options{Version: protocol.Version1}, func(t *testing.T, u *testUnit) {
+		u.config.SkipModelAfterTraining, u.config.IsModelExact, u.config.ModelRefreshInterval = true, true, 2*mockstore.RoundPeriod
+		getBaseModel := func() []byte { return u.network.GetContent(u.network.GetHead().Last.State.Round.BaseModel.Model) }
+		var baseModels [][]byte
 		u.startDaemon()
-		u.waitUntil("the pinned model", func() bool { model := u.readStatus().Model; return model.IsPinned && model.Round == pinnedRound })
-		u.requireModel(baseModels[pinnedRound])
-	}
+		for _, expectedIndex := range []int{0, 0, 2} {
+			baseModels = append(baseModels, getBaseModel())
+			u.runUntil(uint64(len(baseModels) - 1))
+			u.requireModel(baseModels[expectedIndex])
+			u.network.FinishRounds(1)
+		}
+		for pinnedRound := range uint64(2) {
+			u.stop()
+			u.config.PinnedRound = &pinnedRound
+			u.startDaemon()
+			u.waitUntil("the pinned model", func() bool { model := u.readStatus().Model; return model.IsPinned && model.Round == pinnedRound })
+			u.requireModel(baseModels[pinnedRound])
+		}
+	})
 }
 
 func TestKeyIsGeneratedOnFirstBoot(t *testing.T) {

@@ -29,16 +29,18 @@ func (h *harmedTrainer) Evaluate(ctx context.Context, request *trainer.Request) 
 }
 
 func TestHarmOnExactDataDoesNotCompoundAcrossRestart(t *testing.T) {
-	u, harmed := newOnlyUnit(t), &harmedTrainer{}
-	harmed.slope.Store(-10)
-	u.config.Trainer = harmed
-	u.startDaemon()
-	u.requireRelease(u.runUntil(9), 4, protocol.VerdictNoWorse)
-	u.cutPower()
-	harmed.isRestarted.Store(true)
-	u.network.FinishRounds(1)
-	u.startDaemon()
-	if state, model := u.runUntil(10), u.readStatus().Model; state.Released.Round != 8 || model.Round != 4 || model.DeclinedRound != 8 || model.LossRatio != 1.03 {
-		t.Errorf("round %d is released and the unit records %+v, expected that it keeps round 4 at 1.03 and declines round 8", state.Released.Round, model)
-	}
+	runInVirtualTime(t, onlyUnitOptions, func(t *testing.T, u *testUnit) {
+		harmed := &harmedTrainer{}
+		harmed.slope.Store(-10)
+		u.config.Trainer = harmed
+		u.startDaemon()
+		u.requireRelease(u.runUntil(9), 4, protocol.VerdictNoWorse)
+		u.cutPower()
+		harmed.isRestarted.Store(true)
+		u.network.FinishRounds(1)
+		u.startDaemon()
+		if state, model := u.runUntil(10), u.readStatus().Model; state.Released.Round != 8 || model.Round != 4 || model.DeclinedRound != 8 || model.LossRatio != 1.03 {
+			t.Errorf("round %d is released and the unit records %+v, expected that it keeps round 4 at 1.03 and declines round 8", state.Released.Round, model)
+		}
+	})
 }

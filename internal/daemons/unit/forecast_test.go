@@ -51,67 +51,75 @@ func (u *testUnit) waitForForecast(pattern string) (forecast forecastFile) {
 }
 
 func TestForecastNeedsNoLink(t *testing.T) {
-	u, source, startTime := newTestUnit(t, mockstore.Options{}), &laggingSource{}, time.Now()
-	u.config.Source, u.config.Trainer = source, crowding.NewTrainer(source)
-	u.config.DialContext = func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed }
-	u.startDaemon()
-	hours := u.waitForForecast("ok").Hours
-	testutil.RequireEqual(t, "hour count", len(hours), forecastHours)
-	firstTime, err := time.Parse(time.RFC3339, hours[0].Start)
-	if err != nil || firstTime.Before(startTime.Truncate(time.Hour)) || firstTime.After(time.Now()) || hours[forecastHours-1].Count == nil {
-		t.Errorf("forecast is %+v with error %v, expected counts from the hour of %v", hours, err, startTime)
-	}
+	runInVirtualTime(t, mockstore.Options{}, func(t *testing.T, u *testUnit) {
+		time.Sleep(time.Until(testchain.StartTime.ToTime().Add(20 * time.Minute)))
+		source, startTime := &laggingSource{}, time.Now()
+		u.config.Source, u.config.Trainer = source, crowding.NewTrainer(source)
+		u.config.DialContext = func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed }
+		u.startDaemon()
+		hours := u.waitForForecast("ok").Hours
+		testutil.RequireEqual(t, "hour count", len(hours), forecastHours)
+		firstTime, err := time.Parse(time.RFC3339, hours[0].Start)
+		if err != nil || firstTime.Before(startTime.Truncate(time.Hour)) || firstTime.After(time.Now()) || hours[forecastHours-1].Count == nil {
+			t.Errorf("forecast is %+v with error %v, expected counts from the hour of %v", hours, err, startTime)
+		}
+	})
 }
 
 func TestTrainerCommandForecastsBehindTheGuardUntilTheSensorIsStale(t *testing.T) {
 	const script = `cd "$0"; row_count=$(($(wc -l < trainer-counts.csv) - 1))
 if grep -q predict trainer-request.json; then result="\"predictions\": [$(yes 1e6, | head -n $((row_count + 26))) 1e6]"; else result='"no_data": true'; fi
 echo "{$result, \"tasks\": [\"predict\"]}" > trainer-result.json`
-	u, source, directory := newTestUnit(t, mockstore.Options{}), &laggingSource{}, t.TempDir()
-	program, err := command.New(command.Config{Arguments: []string{"sh", "-c", script, directory}, Source: source, WorkDirectory: directory})
-	testutil.RequireNoError(t, err)
-	u.config.Source, u.config.Trainer = source, program
-	u.startDaemon()
-	first := u.waitForForecast("^ok,$").Hours[0]
-	testutil.RequireEqual(t, "first hour", first.Start, testchain.StartTime.ToTime().UTC().Truncate(time.Hour).Format(time.RFC3339))
-	series := testutil.RequireValue(source.LoadExactSeries(trainer.Clock{Now: testchain.StartTime.ToTime()}))
-	if local := float64(crowding.ForecastSeries(nil, series, 4)[3]); math.Abs(math.Log1p(*first.Count)-math.Log1p(local)) > 0.1 {
-		t.Errorf("first count is %v, expected about the %v of the local model", *first.Count, local)
-	}
-	source.isStale.Store(true)
-	u.network.FinishRounds(1)
-	if forecast := u.waitForForecast("no_data"); len(forecast.Hours) != 0 || !strings.Contains(forecast.Reason, "stale") {
-		t.Errorf("forecast is %+v, expected no hours and the cause", forecast)
-	}
+	runInVirtualTime(t, mockstore.Options{}, func(t *testing.T, u *testUnit) {
+		source, directory := &laggingSource{}, t.TempDir()
+		program, err := command.New(command.Config{Arguments: []string{"sh", "-c", script, directory}, Source: source, WorkDirectory: directory})
+		testutil.RequireNoError(t, err)
+		u.config.Source, u.config.Trainer = source, program
+		u.startDaemon()
+		first := u.waitForForecast("^ok,$").Hours[0]
+		testutil.RequireEqual(t, "first hour", first.Start, testchain.StartTime.ToTime().UTC().Truncate(time.Hour).Format(time.RFC3339))
+		series := testutil.RequireValue(source.LoadExactSeries(trainer.Clock{Now: testchain.StartTime.ToTime()}))
+		if local := float64(crowding.ForecastSeries(nil, series, 4)[3]); math.Abs(math.Log1p(*first.Count)-math.Log1p(local)) > 0.1 {
+			t.Errorf("first count is %v, expected about the %v of the local model", *first.Count, local)
+		}
+		source.isStale.Store(true)
+		u.network.FinishRounds(1)
+		if forecast := u.waitForForecast("no_data"); len(forecast.Hours) != 0 || !strings.Contains(forecast.Reason, "stale") {
+			t.Errorf("forecast is %+v, expected no hours and the cause", forecast)
+		}
+	})
 }
 
 func TestLocalModelForecastsWithoutTheTrainerCommand(t *testing.T) {
 	for tasks, expectedCause := range map[string]string{"": "has not declared the task predict", `"predict"`: "no training data"} {
 		t.Run(expectedCause, func(t *testing.T) {
-			u, source, directory := newTestUnit(t, mockstore.Options{}), &laggingSource{}, t.TempDir()
-			script := `echo '{"no_data": true, "tasks": [` + tasks + `]}' > "$0/trainer-result.json"`
-			u.config.Source = source
-			u.config.Trainer = testutil.RequireValue(command.New(command.Config{Arguments: []string{"sh", "-c", script, directory}, Source: source, WorkDirectory: directory}))
-			u.startDaemon()
-			testutil.RequireEqual(t, "hour count", len(u.waitForForecast("^ok,local model only: .*"+expectedCause).Hours), forecastHours)
+			runInVirtualTime(t, mockstore.Options{}, func(t *testing.T, u *testUnit) {
+				source, directory := &laggingSource{}, t.TempDir()
+				script := `echo '{"no_data": true, "tasks": [` + tasks + `]}' > "$0/trainer-result.json"`
+				u.config.Source = source
+				u.config.Trainer = testutil.RequireValue(command.New(command.Config{Arguments: []string{"sh", "-c", script, directory}, Source: source, WorkDirectory: directory}))
+				u.startDaemon()
+				testutil.RequireEqual(t, "hour count", len(u.waitForForecast("^ok,local model only: .*"+expectedCause).Hours), forecastHours)
+			})
 		})
 	}
 }
 
 func TestPublishedLossHasAPermanentSecretFactor(t *testing.T) {
-	u := newTestUnit(t, mockstore.Options{})
-	u.config.Source = &laggingSource{}
-	u.startDaemon()
-	expected := sensor.DeriveNoiseKey(u.config.Key).MaskLoss(1)
-	for round := uint64(1); round <= 2; round++ {
-		u.waitForLog(fmt.Sprintf(`"update saved" round=%d`, round))
-		var receipt protocol.Receipt
-		data, err := vfs.ReadFile(u.fs, u.readStatus().LastReceiptPath)
-		testutil.RequireNoError(t, err)
-		testutil.RequireNoError(t, json.Unmarshal(data, &receipt))
-		if actual := receipt.Certificate.Envelope.Envelope.Loss.ToFloat(); actual == expected || math.Abs(float64(actual/expected-1)) > 0.2 || math.Abs(float64(actual-1)) < 0.01 {
-			t.Errorf("round %d publishes the loss 1 as %v, expected a small perturbation of %v", round, actual, expected)
+	runInVirtualTime(t, mockstore.Options{}, func(t *testing.T, u *testUnit) {
+		u.config.Source = &laggingSource{}
+		u.startDaemon()
+		expected := sensor.DeriveNoiseKey(u.config.Key).MaskLoss(1)
+		for round := uint64(1); round <= 2; round++ {
+			u.waitForLog(fmt.Sprintf(`"update saved" round=%d`, round))
+			var receipt protocol.Receipt
+			data, err := vfs.ReadFile(u.fs, u.readStatus().LastReceiptPath)
+			testutil.RequireNoError(t, err)
+			testutil.RequireNoError(t, json.Unmarshal(data, &receipt))
+			if actual := receipt.Certificate.Envelope.Envelope.Loss.ToFloat(); actual == expected || math.Abs(float64(actual/expected-1)) > 0.2 || math.Abs(float64(actual-1)) < 0.01 {
+				t.Errorf("round %d publishes the loss 1 as %v, expected a small perturbation of %v", round, actual, expected)
+			}
+			u.network.FinishRounds(1)
 		}
-		u.network.FinishRounds(1)
-	}
+	})
 }

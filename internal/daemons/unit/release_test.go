@@ -37,17 +37,9 @@ func (s *scoringTrainer) Evaluate(_ context.Context, request *trainer.Request) (
 	return loss, nil
 }
 
-// newOnlyUnit returns the one unit of a network that nominates after rounds 4, 8, and so on, and
-// decides two rounds later.
-// onlyUnitOptions enrolls only the unit of the test.
+// onlyUnitOptions enrolls only the unit of the test. The network nominates after rounds 4, 8, and
+// so on, and decides two rounds later.
 var onlyUnitOptions = mockstore.Options{ReleaseInterval: 4, Units: []protocol.Unit{{Key: testchain.DeriveKey("unit", 0).GetPublicKey(), Name: "stop"}}}
-
-func newOnlyUnit(t *testing.T) *testUnit { return newTestUnit(t, onlyUnitOptions) }
-
-func newScoringUnit(t *testing.T, slope int32) (*testUnit, *scoringTrainer) {
-	u := newOnlyUnit(t)
-	return u, u.installScoringTrainer(slope)
-}
 
 func (u *testUnit) installScoringTrainer(slope int32) *scoringTrainer {
 	scoring := &scoringTrainer{}
@@ -102,57 +94,66 @@ func TestUnitInstallsOnlyReleasedModel(t *testing.T) {
 }
 
 func TestUnitWithoutEvaluationFollowsUngatedRelease(t *testing.T) {
-	u := newOnlyUnit(t)
-	u.startDaemon()
-	u.requireRelease(u.runUntil(6), 4, protocol.VerdictUngated)
+	runInVirtualTime(t, onlyUnitOptions, func(t *testing.T, u *testUnit) {
+		u.startDaemon()
+		u.requireRelease(u.runUntil(6), 4, protocol.VerdictUngated)
+	})
 }
 
 func TestExactModelIsReleasedModel(t *testing.T) {
-	u, _ := newScoringUnit(t, -10)
-	u.config.IsModelExact = true
-	u.startDaemon()
-	u.runUntil(5)
-	u.requireModel(u.network.GetContent(u.network.Network.Genesis.Model.Model))
-	u.requireModel(u.network.GetContent(u.runUntil(7).Released.Model.Model))
+	runInVirtualTime(t, onlyUnitOptions, func(t *testing.T, u *testUnit) {
+		u.installScoringTrainer(-10)
+		u.config.IsModelExact = true
+		u.startDaemon()
+		u.runUntil(5)
+		u.requireModel(u.network.GetContent(u.network.Network.Genesis.Model.Model))
+		u.requireModel(u.network.GetContent(u.runUntil(7).Released.Model.Model))
+	})
 }
 
 func TestUnitKeepsReleasedModelAfterReplacement(t *testing.T) {
-	u, _ := newScoringUnit(t, -10)
-	u.startDaemon()
-	u.runUntil(10)
-	genesis := &u.network.Network.Genesis
-	u.network.Modify(func(ledger *testchain.Ledger) {
-		ledger.AppendNext(ledger.SignProposal(protocol.Action{ReplaceModel: &protocol.ReplaceModel{Config: genesis.Config, Model: genesis.Model}}))
+	runInVirtualTime(t, onlyUnitOptions, func(t *testing.T, u *testUnit) {
+		u.installScoringTrainer(-10)
+		u.startDaemon()
+		u.runUntil(10)
+		genesis := &u.network.Network.Genesis
+		u.network.Modify(func(ledger *testchain.Ledger) {
+			ledger.AppendNext(ledger.SignProposal(protocol.Action{ReplaceModel: &protocol.ReplaceModel{Config: genesis.Config, Model: genesis.Model}}))
+		})
+		u.requireRelease(u.runUntil(11), 8, protocol.VerdictNoWorse)
 	})
-	u.requireRelease(u.runUntil(11), 8, protocol.VerdictNoWorse)
 }
 
 func TestDamagedCopyIsFetchedAgain(t *testing.T) {
-	u, _ := newScoringUnit(t, -10)
-	u.startDaemon()
-	path := "/unit/" + copyDirectoryName + "/" + u.runUntil(5).Candidate.Model.Model.Quantized.String()
-	testutil.RequireNoError(t, vfs.WriteFileAtomic(u.fs, path, []byte("damaged")))
-	if u.requireRelease(u.runUntil(6), 4, protocol.VerdictNoWorse); !strings.Contains(u.getLog(), "repairing a damaged file") {
-		t.Errorf("the damage was not reported; log:\n%s", u.getLog())
-	}
+	runInVirtualTime(t, onlyUnitOptions, func(t *testing.T, u *testUnit) {
+		u.installScoringTrainer(-10)
+		u.startDaemon()
+		path := "/unit/" + copyDirectoryName + "/" + u.runUntil(5).Candidate.Model.Model.Quantized.String()
+		testutil.RequireNoError(t, vfs.WriteFileAtomic(u.fs, path, []byte("damaged")))
+		if u.requireRelease(u.runUntil(6), 4, protocol.VerdictNoWorse); !strings.Contains(u.getLog(), "repairing a damaged file") {
+			t.Errorf("the damage was not reported; log:\n%s", u.getLog())
+		}
+	})
 }
 
 func TestUnitDeclinesReleaseThatHarmsItsStopUnlessHeld(t *testing.T) {
-	u, scoring := newScoringUnit(t, -10)
-	u.startDaemon()
-	u.runUntil(5)
-	initial := testutil.RequireValue(vfs.ReadFile(u.fs, "/unit/"+modelFileName))
-	scoring.slope.Store(1000)
-	if state, model := u.runUntil(6), u.readStatus().Model; state.Released.Round != 4 || model.DeclinedRound != 4 {
-		t.Fatalf("round %d is released and the unit records %+v, expected that it declines round 4", state.Released.Round, model)
-	}
-	u.cutPower()
-	scoring.slope.Store(0)
-	u.startDaemon()
-	u.runUntil(7)
-	u.requireModel(initial)
-	u.network.Modify(func(ledger *testchain.Ledger) {
-		ledger.AppendNext(ledger.SignProposal(protocol.Action{HoldRelease: &protocol.HoldRelease{IsHeld: true}}))
+	runInVirtualTime(t, onlyUnitOptions, func(t *testing.T, u *testUnit) {
+		scoring := u.installScoringTrainer(-10)
+		u.startDaemon()
+		u.runUntil(5)
+		initial := testutil.RequireValue(vfs.ReadFile(u.fs, "/unit/"+modelFileName))
+		scoring.slope.Store(1000)
+		if state, model := u.runUntil(6), u.readStatus().Model; state.Released.Round != 4 || model.DeclinedRound != 4 {
+			t.Fatalf("round %d is released and the unit records %+v, expected that it declines round 4", state.Released.Round, model)
+		}
+		u.cutPower()
+		scoring.slope.Store(0)
+		u.startDaemon()
+		u.runUntil(7)
+		u.requireModel(initial)
+		u.network.Modify(func(ledger *testchain.Ledger) {
+			ledger.AppendNext(ledger.SignProposal(protocol.Action{HoldRelease: &protocol.HoldRelease{IsHeld: true}}))
+		})
+		u.requireRelease(u.runUntil(8), 4, protocol.VerdictNoWorse)
 	})
-	u.requireRelease(u.runUntil(8), 4, protocol.VerdictNoWorse)
 }

@@ -26,32 +26,33 @@ func TestDamagedFilesAreRepaired(t *testing.T) {
 			"fedledger.json", modelFileName, modelFileName + " " + pinnedModelFileName, "receipts/1.json",
 		} {
 			t.Run(damageName+" "+names, func(t *testing.T) {
-				u := newTestUnit(t, mockstore.Options{})
-				readFile := func(name string) []byte { return testutil.RequireValue(vfs.ReadFile(u.fs, "/unit/"+name)) }
-				u.config.PinnedRound = new(uint64(0))
-				u.startDaemon()
-				u.waitForLog(`"model installed"`)
-				u.stop()
-				model, marker, usedBytes := readFile(modelFileName), readFile("fedledger.json"), u.readStatus().Usage.Bytes
-				for name := range strings.FieldsSeq(names) {
-					testutil.RequireNoError(t, vfs.WriteFileAtomic(u.fs, "/unit/"+name, damageFile(readFile(name))))
-				}
-				if !strings.Contains(names, " ") { // The pinned model may have expired at the stores.
-					u.setFaults(mockstore.RefuseWith(protocol.CodeExpired).RestrictTo("/v1/models/" + protocol.HashBytes(model).String()))
-					testutil.RequireEqual(t, "used bytes", u.readStatus().Usage.Bytes, usedBytes)
-				}
+				runInVirtualTime(t, mockstore.Options{}, func(t *testing.T, u *testUnit) {
+					readFile := func(name string) []byte { return testutil.RequireValue(vfs.ReadFile(u.fs, "/unit/"+name)) }
+					u.config.PinnedRound = new(uint64(0))
+					u.startDaemon()
+					u.waitForLog(`"model installed"`)
+					u.stop()
+					model, marker, usedBytes := readFile(modelFileName), readFile("fedledger.json"), u.readStatus().Usage.Bytes
+					for name := range strings.FieldsSeq(names) {
+						testutil.RequireNoError(t, vfs.WriteFileAtomic(u.fs, "/unit/"+name, damageFile(readFile(name))))
+					}
+					if !strings.Contains(names, " ") { // The pinned model may have expired at the stores.
+						u.setFaults(mockstore.RefuseWith(protocol.CodeExpired).RestrictTo("/v1/models/" + protocol.HashBytes(model).String()))
+						testutil.RequireEqual(t, "used bytes", u.readStatus().Usage.Bytes, usedBytes)
+					}
 
-				u.startDaemon()
-				u.waitUntil("the model and the receipt", func() bool {
-					receipt, err := client.ParseReceipt(readFile("receipts/1.json"))
-					return err == nil && client.VerifyReceipt(u.network.Network, receipt) == nil && bytes.Equal(readFile(modelFileName), model)
+					u.startDaemon()
+					u.waitUntil("the model and the receipt", func() bool {
+						receipt, err := client.ParseReceipt(readFile("receipts/1.json"))
+						return err == nil && client.VerifyReceipt(u.network.Network, receipt) == nil && bytes.Equal(readFile(modelFileName), model)
+					})
+					u.network.FinishRounds(1)
+					u.waitForLog(`"update saved" round=2`)
+					u.stop()
+					testutil.RequireEqual(t, "marker", string(readFile("fedledger.json")), string(marker))
+					testutil.RequireEqual(t, "state", string(readFile("unit.json")), string(readFile("unit.backup.json")))
+					testutil.RequireEqual(t, "recorded model", u.readStatus().Model.FileHash, protocol.HashBytes(model))
 				})
-				u.network.FinishRounds(1)
-				u.waitForLog(`"update saved" round=2`)
-				u.stop()
-				testutil.RequireEqual(t, "marker", string(readFile("fedledger.json")), string(marker))
-				testutil.RequireEqual(t, "state", string(readFile("unit.json")), string(readFile("unit.backup.json")))
-				testutil.RequireEqual(t, "recorded model", u.readStatus().Model.FileHash, protocol.HashBytes(model))
 			})
 		}
 	}
@@ -71,14 +72,16 @@ func TestNoFlippedBitOfPendingUpdatePreventsAStart(t *testing.T) {
 }
 
 func TestOtherUsersCanReadTheModel(t *testing.T) {
-	u, root := newTestUnit(t, mockstore.Options{}), t.TempDir()
-	u.config.Directory, u.config.ModelPath = filepath.Join(root, "data"), filepath.Join(root, "data/models/current")
-	testutil.RequireNoError(t, os.Chmod(root, 0o750))
-	daemon := testutil.RequireValue(New(u.config))
-	testutil.RequireNoError(t, os.WriteFile(u.config.ModelPath, nil, 0o600))
-	testutil.RunUntilCleanup(t, daemon.Run)
-	u.waitForLog(`"model installed"`)
-	for path, expected := range map[string]os.FileMode{".": 0o750, "data": 0o711, "data/models": 0o711, "data/models/current": 0o644, "data/receipts": 0o700} {
-		testutil.RequireEqual(t, "mode of "+path, testutil.RequireValue(os.Stat(filepath.Join(root, path))).Mode().Perm(), expected)
-	}
+	runInVirtualTime(t, mockstore.Options{}, func(t *testing.T, u *testUnit) {
+		root := t.TempDir()
+		u.config.Directory, u.config.ModelPath = filepath.Join(root, "data"), filepath.Join(root, "data/models/current")
+		testutil.RequireNoError(t, os.Chmod(root, 0o750))
+		daemon := testutil.RequireValue(New(u.config))
+		testutil.RequireNoError(t, os.WriteFile(u.config.ModelPath, nil, 0o600))
+		testutil.RunUntilCleanup(t, daemon.Run)
+		u.waitForLog(`"model installed"`)
+		for path, expected := range map[string]os.FileMode{".": 0o750, "data": 0o711, "data/models": 0o711, "data/models/current": 0o644, "data/receipts": 0o700} {
+			testutil.RequireEqual(t, "mode of "+path, testutil.RequireValue(os.Stat(filepath.Join(root, path))).Mode().Perm(), expected)
+		}
+	})
 }

@@ -33,23 +33,24 @@ func (c *configuredTrainer) Forecast(ctx context.Context, request *trainer.Reque
 }
 
 func TestReplacedArchitectureKeepsItsTrainerConfigUntilTheNextRelease(t *testing.T) {
-	u := newOnlyUnit(t)
-	u.config.Source, u.config.Trainer = &laggingSource{}, &configuredTrainer{}
-	waitForCount := func(expected float64) {
-		u.waitUntil(fmt.Sprint("a forecast of ", expected), func() bool {
-			return slices.ContainsFunc(u.waitForForecast("ok").Hours, func(hour forecastHour) bool { return hour.Count != nil && *hour.Count == expected })
-		})
-	}
-	u.startDaemon()
-	u.runUntil(0)
-	u.network.ReplaceModel(mockstore.NewModel(400), "wide")
-	u.runUntil(1)
-	u.cutPower()
-	testutil.RequireNoError(t, u.fs.RemoveAll("/unit/"+forecastFileName))
-	u.startDaemon()
-	waitForCount(300)
+	runInVirtualTime(t, onlyUnitOptions, func(t *testing.T, u *testUnit) {
+		u.config.Source, u.config.Trainer = &laggingSource{}, &configuredTrainer{}
+		waitForCount := func(expected float64) {
+			u.waitUntil(fmt.Sprint("a forecast of ", expected), func() bool {
+				return slices.ContainsFunc(u.waitForForecast("ok").Hours, func(hour forecastHour) bool { return hour.Count != nil && *hour.Count == expected })
+			})
+		}
+		u.startDaemon()
+		u.runUntil(0)
+		u.network.ReplaceModel(mockstore.NewModel(400), "wide")
+		u.runUntil(1)
+		u.cutPower()
+		testutil.RequireNoError(t, u.fs.RemoveAll("/unit/"+forecastFileName))
+		u.startDaemon()
+		waitForCount(300)
 
-	testutil.RequireEqual(t, "released round", u.runUntil(7).Released.Round, 5)
-	testutil.RequireEqual(t, "loss ratio of the local comparison", u.readStatus().Model.LossRatio, 1)
-	waitForCount(400)
+		testutil.RequireEqual(t, "released round", u.runUntil(7).Released.Round, 5)
+		testutil.RequireEqual(t, "loss ratio of the local comparison", u.readStatus().Model.LossRatio, 1)
+		waitForCount(400)
+	})
 }

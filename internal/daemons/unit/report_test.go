@@ -20,26 +20,28 @@ import (
 )
 
 func TestUnitReportsItsStartAndEachNewFailureToThreeDepots(t *testing.T) {
-	u, bodies := newTestUnit(t, mockstore.Options{}), make(chan []byte, 100)
-	u.trainer.change = func(round uint64, _ *trainer.Result) error {
-		return map[uint64]error{2: trainer.ErrNoData, 3: trainer.ErrNoData, 4: errors.New("exit status 1")}[round]
-	}
-	u.setFaults(mockstore.Fault(func(_ http.ResponseWriter, request *http.Request, _ http.Handler) {
-		bodies <- testutil.RequireValue(io.ReadAll(request.Body))
-	}).RestrictTo(httpapi.PathUnitReports))
-	u.startDaemon()
-	for _, text := range []string{`report ended" round=1`, `report ended" round=2`, `no update saved" round=3`, `report ended" round=4`} {
-		u.waitForLog(text)
-		u.network.FinishRounds(1)
-	}
-	u.stop()
-	counts := map[protocol.UnitFailure]int{}
-	for range len(bodies) {
-		signed := testutil.RequireValue(protocol.Decode[protocol.SignedUnitReport](<-bodies))
-		testutil.RequireNoError(t, signed.Verify(u.network.Network.ID))
-		counts[signed.Report.LastFailure]++
-	}
-	testutil.RequireEqual(t, "reports", counts, map[protocol.UnitFailure]int{{}: 3, {Round: 2, Cause: protocol.CauseData}: 3, {Round: 4, Cause: protocol.CauseTrainer}: 3})
+	runInVirtualTime(t, mockstore.Options{}, func(t *testing.T, u *testUnit) {
+		bodies := make(chan []byte, 100)
+		u.trainer.change = func(round uint64, _ *trainer.Result) error {
+			return map[uint64]error{2: trainer.ErrNoData, 3: trainer.ErrNoData, 4: errors.New("exit status 1")}[round]
+		}
+		u.setFaults(mockstore.Fault(func(_ http.ResponseWriter, request *http.Request, _ http.Handler) {
+			bodies <- testutil.RequireValue(io.ReadAll(request.Body))
+		}).RestrictTo(httpapi.PathUnitReports))
+		u.startDaemon()
+		for _, text := range []string{`report ended" round=1`, `report ended" round=2`, `no update saved" round=3`, `report ended" round=4`} {
+			u.waitForLog(text)
+			u.network.FinishRounds(1)
+		}
+		u.stop()
+		counts := map[protocol.UnitFailure]int{}
+		for range len(bodies) {
+			signed := testutil.RequireValue(protocol.Decode[protocol.SignedUnitReport](<-bodies))
+			testutil.RequireNoError(t, signed.Verify(u.network.Network.ID))
+			counts[signed.Report.LastFailure]++
+		}
+		testutil.RequireEqual(t, "reports", counts, map[protocol.UnitFailure]int{{}: 3, {Round: 2, Cause: protocol.CauseData}: 3, {Round: 4, Cause: protocol.CauseTrainer}: 3})
+	})
 }
 
 func TestFailureCauses(t *testing.T) {
@@ -66,25 +68,26 @@ func TestUndeliverableReportsBackOff(t *testing.T) {
 }
 
 func TestUnitNamesTheReleaseThatAnUpgradeNeeds(t *testing.T) {
-	u := newTestUnit(t, mockstore.Options{})
-	u.network.Modify(func(ledger *testchain.Ledger) {
-		ledger.AppendNext(ledger.SignProposal(protocol.Action{Upgrade: &protocol.Upgrade{Version: 3}}))
-	})
-	u.startDaemon()
-	u.waitForLog("stops at its activation; install fedledger 0.3")
-	u.stop()
-	readFiles := func() (contents [][]byte) {
-		for _, name := range []string{"checkpoint.cbor", "checkpoint.backup.cbor", "receipts/1.json"} {
-			contents = append(contents, testutil.RequireValue(vfs.ReadFile(u.fs, "/unit/"+name)))
+	runInVirtualTime(t, mockstore.Options{}, func(t *testing.T, u *testUnit) {
+		u.network.Modify(func(ledger *testchain.Ledger) {
+			ledger.AppendNext(ledger.SignProposal(protocol.Action{Upgrade: &protocol.Upgrade{Version: 3}}))
+		})
+		u.startDaemon()
+		u.waitForLog("stops at its activation; install fedledger 0.3")
+		u.stop()
+		readFiles := func() (contents [][]byte) {
+			for _, name := range []string{"checkpoint.cbor", "checkpoint.backup.cbor", "receipts/1.json"} {
+				contents = append(contents, testutil.RequireValue(vfs.ReadFile(u.fs, "/unit/"+name)))
+			}
+			return contents
 		}
-		return contents
-	}
-	expected := readFiles()
-	u.setFaults(mockstore.RewriteValue(func(head *protocol.Head) { head.Last.Header.Version = 3 }).RestrictTo(httpapi.PathHead))
-	u.network.FinishRounds(1)
-	u.startDaemon()
-	u.waitForLog("the network runs version 3; install fedledger 0.3")
-	testutil.RequireEqual(t, "files", readFiles(), expected)
+		expected := readFiles()
+		u.setFaults(mockstore.RewriteValue(func(head *protocol.Head) { head.Last.Header.Version = 3 }).RestrictTo(httpapi.PathHead))
+		u.network.FinishRounds(1)
+		u.startDaemon()
+		u.waitForLog("the network runs version 3; install fedledger 0.3")
+		testutil.RequireEqual(t, "files", readFiles(), expected)
+	})
 }
 
 func TestFilesWithALaterLayoutAreNotDamage(t *testing.T) {

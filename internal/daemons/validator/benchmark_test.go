@@ -1,13 +1,16 @@
 package validator
 
 import (
+	"context"
 	"fmt"
+	"net"
 	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -44,9 +47,22 @@ func BenchmarkSubmitToCommit(b *testing.B) {
 	}
 }
 
+// newLoopbackCluster returns a cluster on TCP sockets, each of whose nodes can start once.
+func newLoopbackCluster(b *testing.B, unitCount int) *testCluster {
+	var addresses []string
+	listeners := map[string]net.Listener{}
+	for range 2 * protocol.DepotCount {
+		listener := testutil.RequireValue(transport.Stack{}.OpenListener(b.Context(), "127.0.0.1:0"))
+		b.Cleanup(func() { _ = listener.Close() })
+		addresses, listeners[listener.Addr().String()] = append(addresses, listener.Addr().String()), listener
+	}
+	stack := transport.Stack{Listen: func(_ context.Context, _, address string) (net.Listener, error) { return listeners[address], nil }}
+	return newClusterOnStack(b, unitCount, protocol.LatestVersion, stack, func(index int) string { return addresses[index] })
+}
+
 func measureLatencies(b *testing.B, nodeIndexes []int, load workload) (latencies []time.Duration) {
 	entryCount := load.requestCount * load.requestLength
-	cluster := newTestCluster(b, entryCount)
+	cluster := newLoopbackCluster(b, entryCount)
 	for _, node := range cluster.nodes {
 		node.config.FS, node.config.Directory = vfs.Default, b.TempDir()
 		testutil.RequireNoError(b, Initialize(node.config.FS, node.config.Directory, node.config.Key.GetPublicKey()))

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
@@ -15,6 +16,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/internal/testing/memnet"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -22,77 +24,28 @@ import (
 
 const testTimeout = time.Minute
 
-// sharedPort keeps a loopback port reserved across the restarts of a validator.
-type sharedPort struct {
-	listener net.Listener
-	mutex    sync.Mutex
-	current  *portListener
-}
-
-// portListener is the listener of one run. Connections that arrive without one are closed.
-type portListener struct {
-	net.Listener
-	connections chan net.Conn
-	ctx         context.Context
-	cancel      context.CancelFunc
-}
-
-func newSharedPort(t testing.TB) *sharedPort {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	testutil.RequireNoError(t, err)
-	t.Cleanup(func() { _ = listener.Close() })
-	port := &sharedPort{listener: listener}
-	_ = port.openListener().Close()
-	go func() {
-		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
-			port.mutex.Lock()
-			current := port.current
-			port.mutex.Unlock()
-			select {
-			case current.connections <- connection:
-			case <-current.ctx.Done():
-				_ = connection.Close()
-			}
-		}
-	}()
-	return port
-}
-
-func (p *sharedPort) getAddress() string { return p.listener.Addr().String() }
-
-func (p *sharedPort) openListener() net.Listener {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.current = &portListener{Listener: p.listener, connections: make(chan net.Conn)}
-	p.current.ctx, p.current.cancel = context.WithCancel(context.Background())
-	return p.current
-}
-
-func (l *portListener) Accept() (net.Conn, error) {
-	select {
-	case connection := <-l.connections:
-		return connection, nil
-	case <-l.ctx.Done():
-		return nil, net.ErrClosed
-	}
-}
-
-func (l *portListener) Close() error {
-	l.cancel()
-	return nil
+// runInVirtualTime runs test, in parallel with the others, in a synctest bubble.
+func runInVirtualTime(t *testing.T, test func(*testing.T)) {
+	t.Parallel()
+	synctest.Test(t, test)
 }
 
 type testNode struct {
 	config    Config
-	port      *sharedPort
+	address   string
 	validator *Validator
 	// stop returns the result of Run. It is nil while the node is stopped.
 	stop func() error
 }
 
+func (n *testNode) openListener() net.Listener {
+	return testutil.RequireValue(n.config.Stack.OpenListener(context.Background(), n.address))
+}
+
 // testCluster runs real daemons, and follows their ledger as a store does.
 type testCluster struct {
 	t     testing.TB
+	stack transport.Stack
 	nodes []*testNode
 	// ledger signs entries. Its chain and log are advanced by followFeed.
 	ledger  *testchain.Ledger
@@ -100,33 +53,37 @@ type testCluster struct {
 	client  *transport.Client
 }
 
-// newTestCluster returns seven initialized, stopped nodes on in-memory filesystems.
+// newTestCluster returns seven initialized, stopped nodes whose filesystems and network are in memory.
 func newTestCluster(t testing.TB, unitCount int) *testCluster {
 	return newTestClusterOfVersion(t, unitCount, protocol.LatestVersion)
 }
 
 func newTestClusterOfVersion(t testing.TB, unitCount int, version uint64) *testCluster {
+	memory := new(memnet.Network)
+	return newClusterOnStack(t, unitCount, version, transport.Stack{Listen: memory.OpenListener, Dial: memory.OpenConnection},
+		func(index int) string { return fmt.Sprintf("node-%d.invalid:7400", index) })
+}
+
+// newClusterOnStack calls getAddress for the seven validators, and for seven stores that never run.
+func newClusterOnStack(t testing.TB, unitCount int, version uint64, stack transport.Stack, getAddress func(index int) string) *testCluster {
 	config := testchain.NewConfig(unitCount)
 	config.Parameters.RoundPeriod, config.Parameters.MinBlockInterval = protocol.NewMilliseconds(time.Hour), 0
-	var ports []*sharedPort
-	fixture := testchain.NewFixture(testchain.Options{Version: version, UnitCount: unitCount, Config: config, Endpoints: func(int) protocol.Endpoints {
-		port := newSharedPort(t)
-		ports = append(ports, port)
-		return protocol.Endpoints{ValidatorAddress: port.getAddress(), Stores: []protocol.Store{{Name: "unused", Address: newSharedPort(t).getAddress()}}}
+	fixture := testchain.NewFixture(testchain.Options{Version: version, UnitCount: unitCount, Config: config, Endpoints: func(depotIndex int) protocol.Endpoints {
+		return protocol.Endpoints{ValidatorAddress: getAddress(depotIndex), Stores: []protocol.Store{{Name: "unused", Address: getAddress(protocol.DepotCount + depotIndex)}}}
 	}})
 	cluster := &testCluster{
-		t: t, ledger: testchain.NewLedger(fixture), history: checkpoint.NewValidatorHistory(fixture.Network),
-		client: transport.Stack{}.NewClient(transport.ClientOptions{Key: fixture.StoreKeys[0]}),
+		t: t, stack: stack, ledger: testchain.NewLedger(fixture), history: checkpoint.NewValidatorHistory(fixture.Network),
+		client: stack.NewClient(transport.ClientOptions{Key: fixture.StoreKeys[0]}),
 	}
 	t.Cleanup(cluster.client.Close)
 	for depotIndex, key := range fixture.ValidatorKeys {
-		cluster.addNode(key, ports[depotIndex])
+		cluster.addNode(key, getAddress(depotIndex))
 	}
 	return cluster
 }
 
-func (c *testCluster) addNode(key *protocol.PrivateKey, port *sharedPort) (nodeIndex int) {
-	node := &testNode{port: port, config: Config{Network: c.ledger.Network, Key: key, Directory: "/data", FS: vfs.NewCrashableMem()}}
+func (c *testCluster) addNode(key *protocol.PrivateKey, address string) (nodeIndex int) {
+	node := &testNode{address: address, config: Config{Stack: c.stack, Network: c.ledger.Network, Key: key, Directory: "/data", FS: vfs.NewCrashableMem()}}
 	testutil.RequireNoError(c.t, Initialize(node.config.FS, node.config.Directory, key.GetPublicKey()))
 	c.nodes = append(c.nodes, node)
 	return len(c.nodes) - 1
@@ -135,7 +92,7 @@ func (c *testCluster) addNode(key *protocol.PrivateKey, port *sharedPort) (nodeI
 func (c *testCluster) startNodes(nodeIndexes ...int) {
 	for _, nodeIndex := range nodeIndexes {
 		node := c.nodes[nodeIndex]
-		node.config.Listener = node.port.openListener()
+		node.config.Listener = node.openListener()
 		validator, err := New(node.config)
 		testutil.RequireNoError(c.t, err)
 		ctx, cancel := context.WithCancel(context.Background())
@@ -164,7 +121,7 @@ func (c *testCluster) waitForStatus(nodeIndex int, description string, condition
 
 func (c *testCluster) getTarget(nodeIndex int) transport.Target {
 	node := c.nodes[nodeIndex]
-	return transport.NewPinnedTarget(node.port.getAddress(), node.config.Key.GetPublicKey())
+	return transport.NewPinnedTarget(node.address, node.config.Key.GetPublicKey())
 }
 
 func encodeEntries(entries ...protocol.Entry) (body []byte) {

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
@@ -49,27 +50,29 @@ func (s *stopAndWaitSource) WaitForFrame(ctx context.Context, buffer *[protocol.
 }
 
 func TestEachSegmentTakesOneWriteAndDoesNotWaitForTheNext(t *testing.T) {
-	const segmentCount = 5
-	source := &stopAndWaitSource{content: make([]byte, segmentCount*protocol.SegmentSize-7), received: make(chan struct{}, 1)}
-	_, _ = rand.NewChaCha8([32]byte{}).Read(source.content)
-	source.chain = testutil.RequireValue(protocol.ComputeSegmentChain(bytes.NewReader(source.content), len(source.content)))
-	target, _ := startServer(t, transport.ServerOptions{}, func(_ http.ResponseWriter, request *http.Request) error {
-		chain := protocol.NewSegmentChain(source.chain.GetHash(), len(source.content))
-		return transport.ReadSegments(request.Body, len(source.content), func(_ int, frame []byte) error {
-			_, _, err := chain.AddFrame(frame)
-			source.received <- struct{}{}
-			return err
+	synctest.Test(t, func(t *testing.T) {
+		const segmentCount = 5
+		source := &stopAndWaitSource{content: make([]byte, segmentCount*protocol.SegmentSize-7), received: make(chan struct{}, 1)}
+		_, _ = rand.NewChaCha8([32]byte{}).Read(source.content)
+		source.chain = testutil.RequireValue(protocol.ComputeSegmentChain(bytes.NewReader(source.content), len(source.content)))
+		target, _ := startServer(t, transport.ServerOptions{}, func(_ http.ResponseWriter, request *http.Request) error {
+			chain := protocol.NewSegmentChain(source.chain.GetHash(), len(source.content))
+			return transport.ReadSegments(request.Body, len(source.content), func(_ int, frame []byte) error {
+				_, _, err := chain.AddFrame(frame)
+				source.received <- struct{}{}
+				return err
+			})
 		})
+		var writeCount atomic.Int64
+		client := transport.Stack{Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+			connection, err := memory.OpenConnection(ctx, network, address)
+			return writeCountingConnection{Conn: connection, writeCount: &writeCount}, err
+		}}.NewClient(transport.ClientOptions{})
+		defer client.Close()
+		testutil.RequireValue(client.Fetch(t.Context(), target, transport.NewSegmentRequest(t.Context(), "/", nil, source), 0))
+		// The handshake takes two writes, and the header and the end of the body one each.
+		if actual := writeCount.Load(); actual != segmentCount+4 {
+			t.Errorf("upload took %d writes, expected %d", actual, segmentCount+4)
+		}
 	})
-	var writeCount atomic.Int64
-	client := transport.Stack{Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
-		connection, err := transport.NewDialer().DialContext(ctx, network, address)
-		return writeCountingConnection{Conn: connection, writeCount: &writeCount}, err
-	}}.NewClient(transport.ClientOptions{})
-	defer client.Close()
-	testutil.RequireValue(client.Fetch(t.Context(), target, transport.NewSegmentRequest(t.Context(), "/", nil, source), 0))
-	// The handshake takes two writes, and the header and the end of the body one each.
-	if actual := writeCount.Load(); actual != segmentCount+4 {
-		t.Errorf("upload took %d writes, expected %d", actual, segmentCount+4)
-	}
 }

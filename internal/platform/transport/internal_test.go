@@ -2,11 +2,13 @@ package transport
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"net"
 	"net/http"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"unicode"
 
 	"golang.org/x/sys/unix"
@@ -111,4 +113,21 @@ func TestAcceptedConnectionInheritsTheReceiveBuffer(t *testing.T) {
 		size = testutil.RequireValue(unix.GetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVBUF))
 	}))
 	testutil.RequireEqual(t, "SO_RCVBUF", size, 2*receiveBufferSize)
+}
+
+// The context outlasts the deadline of the first dial, as an active timeout does after a suspension.
+func TestOnlyADialThatReachedItsDeadlineIsRepeated(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dialCount := 0
+		client := Stack{Dial: func(ctx context.Context, _, _ string) (net.Conn, error) {
+			if dialCount++; dialCount == 1 {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}
+			return nil, unix.ECONNREFUSED
+		}}.NewClient(ClientOptions{})
+		_, err := client.openConnection(t.Context(), "tcp", "store.invalid:1")
+		testutil.RequireEqual[error](t, "error", err, unix.ECONNREFUSED)
+		testutil.RequireEqual(t, "dial count", dialCount, 2)
+	})
 }

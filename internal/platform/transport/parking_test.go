@@ -3,13 +3,13 @@ package transport_test
 import (
 	"bufio"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"testing"
+	"testing/synctest"
 
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -55,9 +55,7 @@ type rawClient struct {
 }
 
 func (s *parkingServer) connectClient(t *testing.T) *rawClient {
-	connection, err := (&tls.Dialer{Config: &tls.Config{InsecureSkipVerify: true}}).DialContext(t.Context(), "tcp", getAddress(s.target))
-	testutil.RequireNoError(t, err)
-	t.Cleanup(func() { _ = connection.Close() })
+	connection := connectWithoutPin(t, s.target, "")
 	return &rawClient{t: t, Conn: connection, reader: bufio.NewReader(connection)}
 }
 
@@ -88,55 +86,63 @@ func (c *rawClient) requireEnd() {
 }
 
 func TestParkedConnectionServesFurtherRequests(t *testing.T) {
-	server := startParkingServer(t, 0)
-	client := server.connectClient(t)
-	for range 10 {
-		client.sendRequests("/?park")
-		<-server.parked
-		server.release <- struct{}{}
-		client.requireResponse("resumed false", false)
-	}
-	client.sendRequests("/?park", "/?park", "/?pipelined")
-	for _, expected := range []string{"resumed false", "resumed false", "pipelined false"} {
-		client.requireResponse(expected, false)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		server := startParkingServer(t, 0)
+		client := server.connectClient(t)
+		for range 10 {
+			client.sendRequests("/?park")
+			<-server.parked
+			server.release <- struct{}{}
+			client.requireResponse("resumed false", false)
+		}
+		client.sendRequests("/?park", "/?park", "/?pipelined")
+		for _, expected := range []string{"resumed false", "resumed false", "pipelined false"} {
+			client.requireResponse(expected, false)
+		}
+	})
 }
 
 func TestParkedConnectionKeepsItsPeerKey(t *testing.T) {
-	server, client := startParkingServer(t, 0), newClient(t, peerKey)
-	close(server.release)
-	requireText(t, client, server.target, transport.Request{Path: "/?park"}, "resumed true")
-	requireText(t, client, server.target, transport.Request{Path: "/?next"}, "next true")
+	synctest.Test(t, func(t *testing.T) {
+		server, client := startParkingServer(t, 0), newClient(t, peerKey)
+		close(server.release)
+		requireText(t, client, server.target, transport.Request{Path: "/?park"}, "resumed true")
+		requireText(t, client, server.target, transport.Request{Path: "/?next"}, "next true")
+	})
 }
 
 func TestParkedConnectionEndsAfterARequestBodyOrAPanic(t *testing.T) {
-	server := startParkingServer(t, 0)
-	close(server.release)
-	for range 10 { // More than the slots of one address.
+	synctest.Test(t, func(t *testing.T) {
+		server := startParkingServer(t, 0)
+		close(server.release)
+		for range 10 { // More than the slots of one address.
+			client := server.connectClient(t)
+			client.sendRequests("/panic?park")
+			client.requireEnd()
+		}
 		client := server.connectClient(t)
-		client.sendRequests("/panic?park")
+		_, err := io.WriteString(client, "GET /?park HTTP/1.1\r\nHost: store\r\nContent-Length: 4\r\n\r\nbody")
+		testutil.RequireNoError(t, err)
+		client.requireResponse("park false", false)
+		client.sendRequests("/?park")
+		client.requireResponse("resumed false", true)
 		client.requireEnd()
-	}
-	client := server.connectClient(t)
-	_, err := io.WriteString(client, "GET /?park HTTP/1.1\r\nHost: store\r\nContent-Length: 4\r\n\r\nbody")
-	testutil.RequireNoError(t, err)
-	client.requireResponse("park false", false)
-	client.sendRequests("/?park")
-	client.requireResponse("resumed false", true)
-	client.requireEnd()
+	})
 }
 
 func TestParkedWaitEndsWithItsConnection(t *testing.T) {
-	server := startParkingServer(t, 1)
-	for _, endConnection := range []func(*rawClient){
-		func(client *rawClient) { _ = client.Close() },
-		func(client *rawClient) { server.connectClient(t); client.requireEnd() },
-		func(client *rawClient) { server.stop(); client.requireEnd() },
-	} {
-		client := server.connectClient(t)
-		client.sendRequests("/?park")
-		<-server.parked
-		endConnection(client)
-		<-server.canceled
-	}
+	synctest.Test(t, func(t *testing.T) {
+		server := startParkingServer(t, 1)
+		for _, endConnection := range []func(*rawClient){
+			func(client *rawClient) { _ = client.Close() },
+			func(client *rawClient) { server.connectClient(t); client.requireEnd() },
+			func(client *rawClient) { server.stop(); client.requireEnd() },
+		} {
+			client := server.connectClient(t)
+			client.sendRequests("/?park")
+			<-server.parked
+			endConnection(client)
+			<-server.canceled
+		}
+	})
 }

@@ -5,10 +5,10 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"net/http/httptest"
 	"net/url"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -16,8 +16,8 @@ import (
 
 // startProxy returns the URL of a proxy that tunnels every CONNECT request to address.
 func startProxy(t *testing.T, address string) *url.URL {
-	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-		upstream := testutil.RequireValue(new(net.Dialer).DialContext(t.Context(), "tcp", address))
+	proxyURL := memory.StartHTTPServer(t, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		upstream := testutil.RequireValue(memory.OpenConnection(t.Context(), "tcp", address))
 		downstream, _, err := http.NewResponseController(writer).Hijack()
 		testutil.RequireNoError(t, err)
 		forwardBytes := func(destination net.Conn, source io.Reader) {
@@ -27,19 +27,20 @@ func startProxy(t *testing.T, address string) *url.URL {
 		go forwardBytes(upstream, downstream)
 		forwardBytes(downstream, io.MultiReader(strings.NewReader("HTTP/1.1 200 OK\r\n\r\n"), upstream))
 	}))
-	t.Cleanup(proxy.Close)
-	return testutil.RequireValue(url.Parse(proxy.URL))
+	return testutil.RequireValue(url.Parse(proxyURL))
 }
 
 func TestKeyIsPinnedThroughProxy(t *testing.T) {
-	server, _ := startServer(t, transport.ServerOptions{}, describeClient)
-	client := transport.Stack{}.NewClient(transport.ClientOptions{Proxy: http.ProxyURL(startProxy(t, getAddress(server)))})
-	defer client.Close()
-	target := transport.NewPinnedTarget("store.invalid:7701", serverKey.GetPublicKey())
-	requireText(t, client, target, transport.Request{}, "HTTP/1.1 peer=false")
-	requireText(t, client, transport.Target{URL: target.URL}, transport.Request{}, "HTTP/1.1 peer=false")
-	target.Key = peerKey.GetPublicKey()
-	if _, err := fetchText(t, client, target, transport.Request{}); !errors.Is(err, transport.ErrKeyMismatch) {
-		t.Fatalf("error is %v, expected ErrKeyMismatch", err)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		server, _ := startServer(t, transport.ServerOptions{}, describeClient)
+		client := memoryStack.NewClient(transport.ClientOptions{Proxy: http.ProxyURL(startProxy(t, getAddress(server)))})
+		defer client.Close()
+		target := transport.NewPinnedTarget("store.invalid:7701", serverKey.GetPublicKey())
+		requireText(t, client, target, transport.Request{}, "HTTP/1.1 peer=false")
+		requireText(t, client, transport.Target{URL: target.URL}, transport.Request{}, "HTTP/1.1 peer=false")
+		target.Key = peerKey.GetPublicKey()
+		if _, err := fetchText(t, client, target, transport.Request{}); !errors.Is(err, transport.ErrKeyMismatch) {
+			t.Fatalf("error is %v, expected ErrKeyMismatch", err)
+		}
+	})
 }

@@ -20,11 +20,12 @@ func getCPUSeconds(t testing.TB) float64 {
 // BenchmarkUpload reports the CPU time of sender and receiver together.
 func BenchmarkUpload(b *testing.B) {
 	blob := make([]byte, 2_000_000)
-	target, _ := startServer(b, transport.ServerOptions{}, func(_ http.ResponseWriter, request *http.Request) error {
+	target, _ := startServerOnStack(b, transport.Stack{}, transport.ServerOptions{}, func(_ http.ResponseWriter, request *http.Request) error {
 		_, err := io.Copy(io.Discard, request.Body)
 		return err
 	})
-	client, startSeconds := newClient(b, nil), getCPUSeconds(b)
+	client, startSeconds := transport.Stack{}.NewClient(transport.ClientOptions{}), getCPUSeconds(b)
+	defer client.Close()
 	b.SetBytes(int64(len(blob)))
 	b.RunParallel(func(iterations *testing.PB) {
 		for iterations.Next() {

@@ -13,11 +13,13 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"go.uber.org/goleak"
 
 	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/testing/memnet"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -29,8 +31,17 @@ var serverKey, peerKey = testchain.DeriveKey("server", 0), testchain.DeriveKey("
 
 func isPeerKey(key protocol.PublicKey) bool { return key == peerKey.GetPublicKey() }
 
-func startServer(t testing.TB, options transport.ServerOptions, handler transport.HandlerFunc) (target transport.Target, stop func()) {
-	var stack transport.Stack
+// memory holds the servers of all tests, which run in virtual time.
+var (
+	memory      memnet.Network
+	memoryStack = transport.Stack{Listen: memory.OpenListener, Dial: memory.OpenConnection}
+)
+
+func startServer(t *testing.T, options transport.ServerOptions, handler transport.HandlerFunc) (target transport.Target, stop func()) {
+	return startServerOnStack(t, memoryStack, options, handler)
+}
+
+func startServerOnStack(t testing.TB, stack transport.Stack, options transport.ServerOptions, handler transport.HandlerFunc) (target transport.Target, stop func()) {
 	listener, err := stack.OpenListener(t.Context(), "127.0.0.1:0")
 	testutil.RequireNoError(t, err)
 	options.Key, options.Handler = serverKey, handler
@@ -40,8 +51,17 @@ func startServer(t testing.TB, options transport.ServerOptions, handler transpor
 
 func getAddress(target transport.Target) string { return strings.TrimPrefix(target.URL, "https://") }
 
+// connectWithoutPin completes a TLS handshake with target, as a browser does.
+func connectWithoutPin(t *testing.T, target transport.Target, serverName string) *tls.Conn {
+	socket := testutil.RequireValue(memory.OpenConnection(t.Context(), "tcp", getAddress(target)))
+	connection := tls.Client(socket, &tls.Config{ServerName: serverName, InsecureSkipVerify: true})
+	t.Cleanup(func() { _ = connection.Close() })
+	testutil.RequireNoError(t, connection.HandshakeContext(t.Context()))
+	return connection
+}
+
 func newClient(t testing.TB, key *protocol.PrivateKey) *transport.Client {
-	client := transport.Stack{}.NewClient(transport.ClientOptions{Key: key})
+	client := memoryStack.NewClient(transport.ClientOptions{Key: key})
 	t.Cleanup(client.Close)
 	return client
 }
@@ -65,50 +85,56 @@ func describeClient(writer http.ResponseWriter, request *http.Request) error {
 }
 
 func TestServerAuthenticatesOnlyPeerKeys(t *testing.T) {
-	target, _ := startServer(t, transport.ServerOptions{IsPeerKey: isPeerKey}, describeClient)
-	requireText(t, newClient(t, peerKey), target, transport.Request{}, "HTTP/1.1 peer=true")
-	requireText(t, newClient(t, nil), target, transport.Request{}, "HTTP/1.1 peer=false")
-	requireText(t, newClient(t, serverKey), target, transport.Request{}, "HTTP/1.1 peer=false")
-	requireText(t, newClient(t, peerKey), transport.Target{URL: target.URL}, transport.Request{}, "HTTP/1.1 peer=false")
+	synctest.Test(t, func(t *testing.T) {
+		target, _ := startServer(t, transport.ServerOptions{IsPeerKey: isPeerKey}, describeClient)
+		requireText(t, newClient(t, peerKey), target, transport.Request{}, "HTTP/1.1 peer=true")
+		requireText(t, newClient(t, nil), target, transport.Request{}, "HTTP/1.1 peer=false")
+		requireText(t, newClient(t, serverKey), target, transport.Request{}, "HTTP/1.1 peer=false")
+		requireText(t, newClient(t, peerKey), transport.Target{URL: target.URL}, transport.Request{}, "HTTP/1.1 peer=false")
+	})
 }
 
 func TestClientRefusesAnotherServerKey(t *testing.T) {
-	target, _ := startServer(t, transport.ServerOptions{}, describeClient)
-	client := newClient(t, nil)
-	requireText(t, client, target, transport.Request{}, "HTTP/1.1 peer=false")
-	target.Key = peerKey.GetPublicKey() // The open connection to the same address must not be reused.
-	if _, err := fetchText(t, client, target, transport.Request{}); !errors.Is(err, transport.ErrKeyMismatch) {
-		t.Fatalf("error is %v, expected ErrKeyMismatch", err)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		target, _ := startServer(t, transport.ServerOptions{}, describeClient)
+		client := newClient(t, nil)
+		requireText(t, client, target, transport.Request{}, "HTTP/1.1 peer=false")
+		target.Key = peerKey.GetPublicKey() // The open connection to the same address must not be reused.
+		if _, err := fetchText(t, client, target, transport.Request{}); !errors.Is(err, transport.ErrKeyMismatch) {
+			t.Fatalf("error is %v, expected ErrKeyMismatch", err)
+		}
+	})
 }
 
 func TestPeerOnlyServerRefusesOtherAndRetiredKeys(t *testing.T) {
-	var isRetired atomic.Bool
-	target, _ := startServer(t, transport.ServerOptions{
-		IsPeerOnly: true, IsPeerKey: func(key protocol.PublicKey) bool { return isPeerKey(key) && !isRetired.Load() },
-	}, describeClient)
-	for _, key := range []*protocol.PrivateKey{nil, serverKey} {
-		if _, err := fetchText(t, newClient(t, key), target, transport.Request{}); err == nil {
-			t.Fatalf("client with key %v was served", key)
+	synctest.Test(t, func(t *testing.T) {
+		var isRetired atomic.Bool
+		target, _ := startServer(t, transport.ServerOptions{
+			IsPeerOnly: true, IsPeerKey: func(key protocol.PublicKey) bool { return isPeerKey(key) && !isRetired.Load() },
+		}, describeClient)
+		for _, key := range []*protocol.PrivateKey{nil, serverKey} {
+			if _, err := fetchText(t, newClient(t, key), target, transport.Request{}); err == nil {
+				t.Fatalf("client with key %v was served", key)
+			}
 		}
-	}
-	client := newClient(t, peerKey)
-	requireText(t, client, target, transport.Request{}, "HTTP/1.1 peer=true")
-	isRetired.Store(true)
-	if _, err := fetchText(t, client, target, transport.Request{}); err == nil {
-		t.Fatal("retired key was served")
-	}
+		client := newClient(t, peerKey)
+		requireText(t, client, target, transport.Request{}, "HTTP/1.1 peer=true")
+		isRetired.Store(true)
+		if _, err := fetchText(t, client, target, transport.Request{}); err == nil {
+			t.Fatal("retired key was served")
+		}
+	})
 }
 
 func TestBrowserReceivesWebCertificate(t *testing.T) {
-	target, _ := startServer(t, transport.ServerOptions{}, describeClient)
-	connection, err := tls.Dial("tcp", getAddress(target), &tls.Config{ServerName: "depot.example", InsecureSkipVerify: true})
-	testutil.RequireNoError(t, err)
-	defer connection.Close()
-	actual := connection.ConnectionState().PeerCertificates[0].PublicKey
-	if _, isECDSA := actual.(*ecdsa.PublicKey); !isECDSA {
-		t.Fatalf("certificate key has type %T, expected ECDSA", actual)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		target, _ := startServer(t, transport.ServerOptions{}, describeClient)
+		connection := connectWithoutPin(t, target, "depot.example")
+		actual := connection.ConnectionState().PeerCertificates[0].PublicKey
+		if _, isECDSA := actual.(*ecdsa.PublicKey); !isECDSA {
+			t.Fatalf("certificate key has type %T, expected ECDSA", actual)
+		}
+	})
 }
 
 type countingConnection struct {
@@ -128,58 +154,62 @@ func (c countingConnection) Write(data []byte) (int, error) {
 }
 
 func TestHandshakeIsSmallAndConnectionIsReused(t *testing.T) {
-	target, _ := startServer(t, transport.ServerOptions{}, describeClient)
-	var byteCount, dialCount atomic.Int64
-	client := transport.Stack{Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
-		dialCount.Add(1)
-		connection, err := new(net.Dialer).DialContext(ctx, network, address)
-		return countingConnection{Conn: connection, byteCount: &byteCount}, err
-	}}.NewClient(transport.ClientOptions{MaxConnectionsPerHost: 1})
-	defer client.Close()
-	requireText(t, client, target, transport.Request{}, "HTTP/1.1 peer=false")
-	if actual := byteCount.Load(); actual > 1500 {
-		t.Errorf("handshake and first request took %d bytes, limit is 1500", actual)
-	}
-	requireText(t, client, target, transport.Request{}, "HTTP/1.1 peer=false")
-	if actual := dialCount.Load(); actual != 1 {
-		t.Errorf("dial count is %d, expected 1", actual)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		target, _ := startServer(t, transport.ServerOptions{}, describeClient)
+		var byteCount, dialCount atomic.Int64
+		client := transport.Stack{Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+			dialCount.Add(1)
+			connection, err := memory.OpenConnection(ctx, network, address)
+			return countingConnection{Conn: connection, byteCount: &byteCount}, err
+		}}.NewClient(transport.ClientOptions{MaxConnectionsPerHost: 1})
+		defer client.Close()
+		requireText(t, client, target, transport.Request{}, "HTTP/1.1 peer=false")
+		if actual := byteCount.Load(); actual > 1500 {
+			t.Errorf("handshake and first request took %d bytes, limit is 1500", actual)
+		}
+		requireText(t, client, target, transport.Request{}, "HTTP/1.1 peer=false")
+		if actual := dialCount.Load(); actual != 1 {
+			t.Errorf("dial count is %d, expected 1", actual)
+		}
+	})
 }
 
 func TestErrorsKeepTheirCodeAndLoseHostileText(t *testing.T) {
-	target, _ := startServer(t, transport.ServerOptions{}, func(writer http.ResponseWriter, request *http.Request) error {
-		switch request.URL.Path {
-		case "/typed":
-			return protocol.Errorf(protocol.CodeRoundClosed, "closed\x1b[2J\r\n")
-		case "/static":
-			http.NotFound(writer, request)
-		case "/redirect":
-			http.Redirect(writer, request, "/typed", http.StatusFound)
-		case "/large":
-			transport.WriteBody(writer, "text/plain", transport.CacheNever, make([]byte, 1<<20))
-		default:
-			return errors.New("secret local path")
+	synctest.Test(t, func(t *testing.T) {
+		target, _ := startServer(t, transport.ServerOptions{}, func(writer http.ResponseWriter, request *http.Request) error {
+			switch request.URL.Path {
+			case "/typed":
+				return protocol.Errorf(protocol.CodeRoundClosed, "closed\x1b[2J\r\n")
+			case "/static":
+				http.NotFound(writer, request)
+			case "/redirect":
+				http.Redirect(writer, request, "/typed", http.StatusFound)
+			case "/large":
+				transport.WriteBody(writer, "text/plain", transport.CacheNever, make([]byte, 1<<20))
+			default:
+				return errors.New("secret local path")
+			}
+			return nil
+		})
+		client := newClient(t, nil)
+		for _, test := range []struct {
+			method, path, message string
+			code                  protocol.ErrorCode
+		}{
+			{http.MethodGet, "/typed", "closed?[2J??", protocol.CodeRoundClosed},
+			{http.MethodHead, "/typed", "closed?[2J??", protocol.CodeRoundClosed},
+			{http.MethodGet, "/static", "HTTP status 404", protocol.CodeNotFound},
+			{http.MethodGet, "/redirect", "HTTP status 302", protocol.CodeInternal},
+			{http.MethodGet, "/large", "limit of 1024 bytes", protocol.CodeTooLarge},
+			{http.MethodGet, "/untyped", "see the log of the server", protocol.CodeInternal},
+		} {
+			_, err := fetchText(t, client, target, transport.Request{Method: test.method, Path: test.path})
+			testchain.RequireCode(t, err, test.code)
+			if !strings.HasSuffix(err.Error(), test.message) {
+				t.Errorf("error is %q, expected the suffix %q", err, test.message)
+			}
 		}
-		return nil
 	})
-	client := newClient(t, nil)
-	for _, test := range []struct {
-		method, path, message string
-		code                  protocol.ErrorCode
-	}{
-		{http.MethodGet, "/typed", "closed?[2J??", protocol.CodeRoundClosed},
-		{http.MethodHead, "/typed", "closed?[2J??", protocol.CodeRoundClosed},
-		{http.MethodGet, "/static", "HTTP status 404", protocol.CodeNotFound},
-		{http.MethodGet, "/redirect", "HTTP status 302", protocol.CodeInternal},
-		{http.MethodGet, "/large", "limit of 1024 bytes", protocol.CodeTooLarge},
-		{http.MethodGet, "/untyped", "see the log of the server", protocol.CodeInternal},
-	} {
-		_, err := fetchText(t, client, target, transport.Request{Method: test.method, Path: test.path})
-		testchain.RequireCode(t, err, test.code)
-		if !strings.HasSuffix(err.Error(), test.message) {
-			t.Errorf("error is %q, expected the suffix %q", err, test.message)
-		}
-	}
 }
 
 type zeroReader struct{}
@@ -187,116 +217,125 @@ type zeroReader struct{}
 func (zeroReader) Read(buffer []byte) (int, error) { return len(buffer), nil }
 
 func TestClientDetectsStallInEveryPhase(t *testing.T) {
-	released := make(chan struct{})
-	defer close(released)
-	target, _ := startServer(t, transport.ServerOptions{}, func(writer http.ResponseWriter, request *http.Request) error {
-		if request.URL.Path == "/response-body" {
-			_ = http.NewResponseController(writer).Flush()
+	synctest.Test(t, func(t *testing.T) {
+		released := make(chan struct{})
+		defer close(released)
+		target, _ := startServer(t, transport.ServerOptions{}, func(writer http.ResponseWriter, request *http.Request) error {
+			if request.URL.Path == "/response-body" {
+				_ = http.NewResponseController(writer).Flush()
+			}
+			<-released
+			return nil
+		})
+		for _, request := range []transport.Request{
+			{Path: "/request-body", Method: http.MethodPost, Body: zeroReader{}, ResponseTimeout: time.Hour},
+			{Path: "/response-header"},
+			{Path: "/response-body", ResponseTimeout: time.Hour},
+		} {
+			request.StallTimeout = 200 * time.Millisecond
+			startTime := time.Now()
+			if _, err := fetchText(t, newClient(t, nil), target, request); !errors.Is(err, transport.ErrStalled) {
+				t.Errorf("%s has error %v, expected ErrStalled", request.Path, err)
+			}
+			testutil.RequireEqual(t, "duration of "+request.Path, time.Since(startTime), request.StallTimeout)
 		}
-		<-released
-		return nil
 	})
-	for _, request := range []transport.Request{
-		{Path: "/request-body", Method: http.MethodPost, Body: zeroReader{}, ResponseTimeout: time.Hour},
-		{Path: "/response-header"},
-		{Path: "/response-body", ResponseTimeout: time.Hour},
-	} {
-		request.StallTimeout = 200 * time.Millisecond
-		if _, err := fetchText(t, newClient(t, nil), target, request); !errors.Is(err, transport.ErrStalled) {
-			t.Errorf("%s has error %v, expected ErrStalled", request.Path, err)
-		}
-	}
 }
 
 func TestLongPollOutlastsStallTimeoutsOfBothSides(t *testing.T) {
-	const stallTimeout = time.Second
-	target, _ := startServer(t, transport.ServerOptions{}, func(writer http.ResponseWriter, request *http.Request) error {
-		transport.SetStallTimeout(request, stallTimeout)
-		body, err := io.ReadAll(request.Body)
-		time.Sleep(stallTimeout * 3 / 2)
-		if err = errors.Join(err, request.Context().Err()); err == nil {
-			_, err = writer.Write(body)
-		}
-		return err
+	synctest.Test(t, func(t *testing.T) {
+		const stallTimeout = time.Second
+		target, _ := startServer(t, transport.ServerOptions{}, func(writer http.ResponseWriter, request *http.Request) error {
+			transport.SetStallTimeout(request, stallTimeout)
+			body, err := io.ReadAll(request.Body)
+			time.Sleep(stallTimeout * 3 / 2)
+			if err = errors.Join(err, request.Context().Err()); err == nil {
+				_, err = writer.Write(body)
+			}
+			return err
+		})
+		requireText(t, newClient(t, nil), target, transport.Request{
+			Method: http.MethodPost, Body: bytes.NewReader([]byte("body")), StallTimeout: stallTimeout, ResponseTimeout: time.Minute,
+		}, "body")
 	})
-	requireText(t, newClient(t, nil), target, transport.Request{
-		Method: http.MethodPost, Body: bytes.NewReader([]byte("body")), StallTimeout: stallTimeout, ResponseTimeout: time.Minute,
-	}, "body")
 }
 
 func TestServerDetectsStalledRequestBody(t *testing.T) {
-	readErrors := make(chan error, 1)
-	target, _ := startServer(t, transport.ServerOptions{}, func(_ http.ResponseWriter, request *http.Request) error {
-		transport.SetStallTimeout(request, 50*time.Millisecond)
-		_, err := io.ReadAll(request.Body)
-		readErrors <- err
-		return err
+	synctest.Test(t, func(t *testing.T) {
+		readErrors := make(chan error, 1)
+		target, _ := startServer(t, transport.ServerOptions{}, func(_ http.ResponseWriter, request *http.Request) error {
+			transport.SetStallTimeout(request, 50*time.Millisecond)
+			_, err := io.ReadAll(request.Body)
+			readErrors <- err
+			return err
+		})
+		_, err := io.WriteString(connectWithoutPin(t, target, ""), "POST / HTTP/1.1\r\nHost: store\r\nContent-Length: 2\r\n\r\n1")
+		testutil.RequireNoError(t, err)
+		if actual := <-readErrors; !errors.Is(actual, transport.ErrStalled) {
+			t.Fatalf("read error is %v, expected ErrStalled", actual)
+		}
 	})
-	connection, err := tls.Dial("tcp", getAddress(target), &tls.Config{InsecureSkipVerify: true})
-	testutil.RequireNoError(t, err)
-	defer connection.Close()
-	_, err = io.WriteString(connection, "POST / HTTP/1.1\r\nHost: store\r\nContent-Length: 2\r\n\r\n1")
-	testutil.RequireNoError(t, err)
-	if actual := <-readErrors; !errors.Is(actual, transport.ErrStalled) {
-		t.Fatalf("read error is %v, expected ErrStalled", actual)
-	}
 }
 
 func TestShutdownEndsLongPollAndWaitsForHandler(t *testing.T) {
-	started, result := make(chan struct{}), make(chan error)
-	var hasReturned atomic.Bool
-	target, stop := startServer(t, transport.ServerOptions{}, func(_ http.ResponseWriter, request *http.Request) error {
-		defer hasReturned.Store(true)
-		close(started)
-		<-request.Context().Done()
-		return request.Context().Err()
+	synctest.Test(t, func(t *testing.T) {
+		started, result := make(chan struct{}), make(chan error)
+		var hasReturned atomic.Bool
+		target, stop := startServer(t, transport.ServerOptions{}, func(_ http.ResponseWriter, request *http.Request) error {
+			defer hasReturned.Store(true)
+			close(started)
+			<-request.Context().Done()
+			return request.Context().Err()
+		})
+		client := newClient(t, nil)
+		go func() {
+			_, err := fetchText(t, client, target, transport.Request{})
+			result <- err
+		}()
+		<-started
+		stop()
+		if !hasReturned.Load() {
+			t.Error("Serve returned before the handler")
+		}
+		testchain.RequireCode(t, <-result, protocol.CodeNotYetAvailable)
 	})
-	client := newClient(t, nil)
-	go func() {
-		_, err := fetchText(t, client, target, transport.Request{})
-		result <- err
-	}()
-	<-started
-	stop()
-	if !hasReturned.Load() {
-		t.Error("Serve returned before the handler")
-	}
-	testchain.RequireCode(t, <-result, protocol.CodeNotYetAvailable)
 }
 
 func TestConnectionFloodFromTheSameAddressLocksNobodyOut(t *testing.T) {
-	const maxConnections = 16
-	target, _ := startServer(t, transport.ServerOptions{IsPeerKey: isPeerKey, MaxConnections: maxConnections},
-		func(writer http.ResponseWriter, request *http.Request) error {
-			if request.URL.Path == "/unit" {
-				transport.ProtectConnection(request, protocol.PublicKey{1})
-			}
-			_, err := io.WriteString(writer, request.RemoteAddr)
-			return err
-		})
-	clients := map[string]*transport.Client{"/peer": newClient(t, peerKey), "/unit": newClient(t, nil)}
-	localAddresses := map[string]string{}
-	for path, client := range clients {
-		address, err := fetchText(t, client, target, transport.Request{Path: path})
-		testutil.RequireNoError(t, err)
-		localAddresses[path] = address
-	}
-	var flood []net.Conn
-	for range 4 * maxConnections {
-		connection, err := net.Dial("tcp", getAddress(target))
-		testutil.RequireNoError(t, err)
-		defer connection.Close()
-		flood = append(flood, connection)
-	}
-	_, err := fetchText(t, newClient(t, nil), target, transport.Request{})
-	testutil.RequireNoError(t, err)
-	for path, client := range clients {
-		requireText(t, client, target, transport.Request{Path: path}, localAddresses[path])
-	}
-	for index, connection := range flood[:3*maxConnections] {
-		testutil.RequireNoError(t, connection.SetReadDeadline(time.Now().Add(10*time.Second)))
-		if _, err := connection.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
-			t.Fatalf("flood connection %d has read error %v, expected io.EOF", index, err)
+	synctest.Test(t, func(t *testing.T) {
+		const maxConnections = 16
+		target, _ := startServer(t, transport.ServerOptions{IsPeerKey: isPeerKey, MaxConnections: maxConnections},
+			func(writer http.ResponseWriter, request *http.Request) error {
+				if request.URL.Path == "/unit" {
+					transport.ProtectConnection(request, protocol.PublicKey{1})
+				}
+				_, err := io.WriteString(writer, request.RemoteAddr)
+				return err
+			})
+		clients := map[string]*transport.Client{"/peer": newClient(t, peerKey), "/unit": newClient(t, nil)}
+		localAddresses := map[string]string{}
+		for path, client := range clients {
+			address, err := fetchText(t, client, target, transport.Request{Path: path})
+			testutil.RequireNoError(t, err)
+			localAddresses[path] = address
 		}
-	}
+		var flood []net.Conn
+		for range 4 * maxConnections {
+			connection, err := memory.OpenConnection(t.Context(), "tcp", getAddress(target))
+			testutil.RequireNoError(t, err)
+			defer connection.Close()
+			flood = append(flood, connection)
+		}
+		_, err := fetchText(t, newClient(t, nil), target, transport.Request{})
+		testutil.RequireNoError(t, err)
+		for path, client := range clients {
+			requireText(t, client, target, transport.Request{Path: path}, localAddresses[path])
+		}
+		for index, connection := range flood[:3*maxConnections] {
+			testutil.RequireNoError(t, connection.SetReadDeadline(time.Now().Add(10*time.Second)))
+			if _, err := connection.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
+				t.Fatalf("flood connection %d has read error %v, expected io.EOF", index, err)
+			}
+		}
+	})
 }

@@ -1,4 +1,4 @@
-// Package mockstore serves a testchain ledger from seven mock stores over pinned TLS on loopback,
+// Package mockstore serves a testchain ledger from seven mock stores over pinned TLS,
 // for tests of clients. An upload commits at once, and the test ends each round. A store is
 // honest until the test gives it another history, freezes it or installs a Fault.
 //
@@ -16,6 +16,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/testing/memnet"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -47,6 +48,8 @@ type Network struct {
 	Stores [protocol.DepotCount]*Store
 	// DialContext connects to the stores of RunInVirtualTime. It is nil after Start.
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
+	// Memory is the network of DialContext, to which a test may add mirrors.
+	Memory *memnet.Network
 
 	openListener func() net.Listener
 }
@@ -58,7 +61,8 @@ func NewModel(elementCount int) *tensor.Model {
 	}}}
 }
 
-// Start returns a network in which round 1 is open. It stops when the test ends.
+// Start returns a network on loopback ports in which round 1 is open. It stops when the test ends.
+// It is for clients that need sockets, such as other processes; all other tests use RunInVirtualTime.
 func Start(scope Scope, options Options) *Network {
 	return startNetwork(scope, options, openLoopbackListener)
 }

@@ -19,7 +19,7 @@ func RunInVirtualTime(t *testing.T, options Options, test func(*testing.T, *Netw
 		network := startNetwork(t, options, func() net.Listener {
 			return testutil.RequireValue(memory.OpenListener(t.Context(), "tcp", "store.invalid:0"))
 		})
-		network.DialContext = memory.OpenConnection
+		network.DialContext, network.Memory = memory.OpenConnection, &memory
 		test(t, network)
 	})
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -168,7 +169,7 @@ func TestChildProcessesAreKilled(t *testing.T) {
 		if err := <-trainErrors; !errors.Is(err, expected) {
 			t.Errorf("error is %v, expected %v", err, expected)
 		}
-		timer := time.AfterFunc(30*time.Second, func() { fifo.Close() })
+		timer := notify.StartActiveTimer(30*time.Second, func() { fifo.Close() })
 		defer timer.Stop()
 		if _, err := io.ReadAll(fifo); err != nil {
 			t.Errorf("child process is still running with isCancelled=%v: %v", isCancelled, err)
