@@ -32,6 +32,8 @@ func (s source) getGroup() source {
 	return source{depotIndex: s.depotIndex}
 }
 
+func (s source) hasGroupOf(other source) bool { return s.getGroup() == other.getGroup() }
+
 func countGroups(sources []source) int {
 	groups := map[source]bool{}
 	for _, source := range sources {

@@ -39,7 +39,7 @@ func (c *Client) downloadInStripes(ctx context.Context, transfer *download, mode
 		file.Size = optimizerSize
 	}
 	for _, store := range c.sources.listForRead() {
-		if !slices.ContainsFunc(file.Sources, func(other source) bool { return other.getGroup() == store.getGroup() }) {
+		if !slices.ContainsFunc(file.Sources, store.hasGroupOf) {
 			file.Sources = append(file.Sources, store)
 		}
 	}

@@ -1,0 +1,226 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// longPoll is one running request for the next round.
+type longPoll struct {
+	source    source
+	startTime time.Time
+	// isFailover is set if the poll started because one or two earlier ones were overdue.
+	isFailover bool
+	cancel     context.CancelFunc
+	head       *candidate
+	err        error
+}
+
+// pollSet holds the long polls of one wait for a round.
+type pollSet struct {
+	client     *Client
+	afterRound uint64
+	requests   sync.WaitGroup
+	results    chan *longPoll
+	// polls holds at most one poll of each depot, oldest first.
+	polls []*longPoll
+	// failedSources join idleSources at the next hedge.
+	idleSources, failedSources []source
+	// hedgeInterval separates two further polls while the round is overdue.
+	hedgeInterval time.Duration
+	// isFailover is that of the next poll.
+	isFailover bool
+}
+
+// pollSources returns a head with a round number above afterRound, or nil if every source has
+// failed or ctx has ended. While that round is overdue, it adds a long poll after each failover
+// timeout and keeps the latest three, of which at least one goes to an honest depot. A unit of the
+// next sample, and a client that is no unit, opens those three before the round is due.
+func (c *Client) pollSources(ctx context.Context, afterRound uint64) *candidate {
+	set := &pollSet{
+		client: c, afterRound: afterRound, results: make(chan *longPoll),
+		idleSources: c.listSourcesForRound(afterRound + 1), hedgeInterval: c.getFailoverTimeout(),
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	stopPolls, isSampledNext := func() { cancel(); set.requests.Wait() }, c.isSampledNext()
+	head := set.waitForHead(ctx, isSampledNext)
+	if head != nil && isSampledNext {
+		// Cancelling a poll closes its connection, which the transfers need if they leave their depot.
+		time.AfterFunc(c.getDelayedRaceConfig().HedgeDelay, cancel)
+		c.replaceSparePolls(&stopPolls)
+	} else {
+		stopPolls()
+	}
+	return head
+}
+
+func (s *pollSet) waitForHead(ctx context.Context, isSampledNext bool) *candidate {
+	c, failures := s.client, map[source]error{}
+	roundDelay, timeout := c.estimateTimeUntilRound(s.afterRound), c.getFailoverTimeout()
+	hedgeDelay := roundDelay + timeout
+	if isSampledNext { // Busy stores delay a large sample, whose further handshakes must not coincide.
+		hedgeDelay += rand.N(max(1, c.getRoundPeriod()/2-2*timeout))
+	}
+	var earlyPollTimer <-chan time.Time
+	if c.unitKey == nil || isSampledNext {
+		earlyPollTimer = time.After(roundDelay - timeout/2 - rand.N(timeout/2+1))
+	}
+	for minPollCount, hedgeTimer := 1, time.After(hedgeDelay); len(s.polls) > 0 || len(s.idleSources) > 0; {
+		s.startPolls(ctx, max(minPollCount, len(s.polls)+1))
+		select {
+		case poll := <-s.results:
+			if poll.err == nil {
+				c.penalizeOvertakenPolls(s.polls, poll)
+				return poll.head
+			}
+			failures[poll.source], s.failedSources = c.recordFailure(poll.source, poll.err), append(s.failedSources, poll.source)
+			// A depot that has missed an upgrade holds its poll forever.
+			if checkVersionClaims(slices.Collect(maps.Values(failures)), protocol.WeakQuorum) != nil {
+				return nil
+			}
+			s.polls = slices.DeleteFunc(s.polls, func(other *longPoll) bool { return other == poll })
+		case <-earlyPollTimer:
+			minPollCount, s.isFailover = protocol.WeakQuorum, false
+		case <-hedgeTimer:
+			s.prepareHedge()
+			hedgeTimer = time.After(s.hedgeInterval)
+		case <-ctx.Done():
+			return nil
+		}
+	}
+	return nil
+}
+
+// prepareHedge lets the failed sources be asked again, and ends the oldest of three polls. The open
+// polls may be hostile, or silent since a power loss.
+func (s *pollSet) prepareHedge() {
+	if s.isFailover = len(s.polls) < protocol.WeakQuorum; s.isFailover && s.findNextSource() < 0 {
+		s.hedgeInterval = min(2*s.hedgeInterval, s.client.getMaxOutageBackoff())
+	}
+	s.idleSources, s.failedSources = append(s.idleSources, s.failedSources...), nil
+	if !s.isFailover && len(s.idleSources) > 0 {
+		s.polls[0].cancel()
+		s.polls, s.idleSources = s.polls[1:], append(s.idleSources, s.polls[0].source)
+		s.hedgeInterval = min(2*s.hedgeInterval, maxWaitBackoff)
+	}
+}
+
+// findNextSource returns the index of the first idle source whose depot has no poll, or -1.
+func (s *pollSet) findNextSource() int {
+	return slices.IndexFunc(s.idleSources, func(idle source) bool {
+		return !slices.ContainsFunc(s.polls, func(poll *longPoll) bool { return idle.hasGroupOf(poll.source) })
+	})
+}
+
+// startPolls starts polls until there are pollCount, or no source is left.
+func (s *pollSet) startPolls(ctx context.Context, pollCount int) {
+	for index := s.findNextSource(); index >= 0 && len(s.polls) < pollCount; index = s.findNextSource() {
+		ctx, cancel := context.WithCancel(ctx)
+		poll := &longPoll{source: s.idleSources[index], startTime: time.Now(), isFailover: s.isFailover, cancel: cancel}
+		s.polls, s.idleSources = append(s.polls, poll), slices.Delete(s.idleSources, index, index+1)
+		s.requests.Go(func() {
+			defer cancel()
+			if poll.head, poll.err = s.client.pollSource(ctx, poll.source, s.afterRound); ctx.Err() != nil {
+				return
+			}
+			select {
+			case s.results <- poll:
+			case <-ctx.Done():
+			}
+		})
+	}
+}
+
+// listSourcesForRound returns the sources for reading. A unit gets the entry stores of its update in
+// round, so that its poll, download and upload share one connection.
+func (c *Client) listSourcesForRound(round uint64) []source {
+	if c.unitKey == nil {
+		return c.sources.listForRead()
+	}
+	return c.sources.listForBlob(round, c.unitKey.GetPublicKey(), protocol.AllDepots)
+}
+
+// replaceSparePolls stops the polls that outlive the last pollSources. stopPolls may be nil.
+func (c *Client) replaceSparePolls(stopPolls *func()) {
+	if stopPrevious := c.stopSparePolls.Swap(stopPolls); stopPrevious != nil {
+		(*stopPrevious)()
+	}
+}
+
+// estimateTimeUntilRound returns the time until the deadline of round number afterRound.
+func (c *Client) estimateTimeUntilRound(afterRound uint64) time.Duration {
+	round := c.GetView().GetRound()
+	periodCount := min(max(afterRound, round.Number)-round.Number, 1024)
+	return max(0, c.clock.getTimeUntil(round.Deadline)) + time.Duration(periodCount)*c.getRoundPeriod()
+}
+
+// pollSource repeats a long poll for as long as source holds it open for a plausible time.
+//
+// A carrier may drop an idle connection without notice. So a long wait gets a new connection shortly
+// before the round is due, and the loss of the old one is no failure of source.
+func (c *Client) pollSource(ctx context.Context, source source, afterRound uint64) (*candidate, error) {
+	limits, header := c.newTimeouts(), http.Header{}
+	if c.isSampledNext() && source.depotIndex >= 0 {
+		c.signAsSampledUnit(header, afterRound+1, source)
+	}
+	for {
+		renewalDelay := c.computeRenewalDelay(afterRound)
+		startTime := time.Now()
+		pollContext, cancel := context.WithTimeout(ctx, cmp.Or(renewalDelay, math.MaxInt64))
+		head, err := c.fetchHead(pollContext, source, limits, transport.Request{
+			Path: fmt.Sprintf("%s?%s=%d&%s=%d", httpapi.PathHead, httpapi.QueryAfterRound, afterRound,
+				httpapi.QueryKnownSize, c.GetView().Checkpoint.Checkpoint.Size),
+			Header: header, ResponseTimeout: httpapi.MaxLongPollDuration + limits.stall,
+		})
+		cancel()
+		if err == nil && head.head.Last.State.Round.Number > afterRound {
+			return head, nil
+		}
+		if err == nil {
+			err = fmt.Errorf("%w: long poll ended before a round after %d", ErrStale, afterRound)
+		}
+		switch duration := time.Since(startTime); {
+		case ctx.Err() != nil || errors.Is(err, ErrVerification) || protocol.GetNewerVersion(err) > 0:
+			return nil, err
+		case renewalDelay > 0 && duration >= min(renewalDelay, idleTimeoutFactor*limits.stall):
+			// The response may be what was lost, after an abandoned round, so the next poll starts at once.
+		case !isRetryable(err) || duration < httpapi.MaxLongPollDuration/2:
+			return nil, err
+		}
+	}
+}
+
+// computeRenewalDelay returns the time after which a long poll is replaced, or zero if the round is
+// due before a carrier would drop it. The random part spreads the handshakes of a fleet.
+func (c *Client) computeRenewalDelay(afterRound uint64) time.Duration {
+	duration, timeout := c.estimateTimeUntilRound(afterRound), c.getFailoverTimeout()
+	if duration <= idleTimeoutFactor*timeout {
+		return 0
+	}
+	return duration - timeout - rand.N(2*timeout)
+}
+
+// penalizeOvertakenPolls penalizes the sources that were asked before winner, if winner answered
+// at once. After a longer wait, the round was late at all depots. If it was very late, a carrier
+// may have dropped the other polls, and three overtaken ones include an honest depot.
+func (c *Client) penalizeOvertakenPolls(polls []*longPoll, winner *longPoll) {
+	if time.Since(winner.startTime) > c.getFailoverTimeout()/4 || !winner.isFailover {
+		return
+	}
+	for _, poll := range polls[:max(0, slices.Index(polls, winner))] {
+		_ = c.recordFailure(poll.source, errRoundWithheld)
+	}
+}
