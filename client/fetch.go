@@ -94,9 +94,7 @@ func (c *Client) trySources(ctx context.Context, sources []source, description s
 	startTime, failures := time.Now(), map[source]error{}
 	err := hedge.Run(raceContext, hedge.Plan[source]{
 		Race: race, Sources: sources,
-		GetGroup: func(grouped source) int {
-			return slices.IndexFunc(sources, func(other source) bool { return other.getGroup() == grouped.getGroup() })
-		},
+		GetGroup: func(grouped source) int { return slices.IndexFunc(sources, grouped.hasGroupOf) },
 		Try: func(ctx context.Context, source source, turn *hedge.Turn) error {
 			defer c.demoteIfOvertaken(ctx, source)
 			err := try(ctx, source, limits.Load(), turn)
@@ -112,7 +110,14 @@ func (c *Client) trySources(ctx context.Context, sources []source, description s
 			failures[failed] = c.recordFailure(failed, err)
 			overloaded := slices.DeleteFunc(slices.Clone(sources), func(other source) bool { return getResponseCode(failures[other]) != protocol.CodeOverloaded })
 			hasTime := retryPeriod.Err() == nil || countGroups(overloaded) >= protocol.WeakQuorum
-			return computeRetryDelay(failureIndex, time.Since(startTime)), hasTime && isRetryable(err)
+			switch delay := computeRetryDelay(failureIndex, time.Since(startTime)); {
+			case hasTime && isRetryable(err):
+				return delay, true
+			case errors.Is(err, ErrVerification) || errors.Is(err, errInterrupted): // It could waste bytes again.
+				return hedge.NoRetry, false
+			default:
+				return max(delay, relaxed.stall), false
+			}
 		},
 	})
 	switch {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -124,8 +125,6 @@ func (c *Client) proveExtension(ctx context.Context, provers []source, limits *t
 // requestProofFromAny returns the response to path that verify accepts, or the error of the first of
 // provers. The others are asked once that one is late or has failed, and need not have the proof.
 func requestProofFromAny[T any](ctx context.Context, c *Client, provers []source, limits *timeouts, path string, verify func(*T) error) (verified *T, err error) {
-	ctx, stop := context.WithCancelCause(ctx)
-	defer stop(nil)
 	failures := map[source]error{}
 	err = hedge.Run(ctx, hedge.Plan[source]{
 		Race: flow.NewRace(c.getRaceConfig(0)), Sources: provers, GetGroup: func(prover source) int { return slices.Index(provers, prover) },
@@ -143,13 +142,15 @@ func requestProofFromAny[T any](ctx context.Context, c *Client, provers []source
 			return err
 		},
 		OnFailure: func(prover source, failureIndex int, err error) (time.Duration, bool) {
-			if failures[prover] = err; len(failures) == len(provers) {
-				stop(failures[provers[0]])
+			if failures[prover] = err; !isRetryable(err) {
+				return hedge.NoRetry, false
 			}
-			return computeBackoff(failureIndex, maxBackoff), isRetryable(err)
+			return computeBackoff(failureIndex, maxBackoff), false
 		},
 	})
-	if firstErr := failures[provers[0]]; err == nil && firstErr != nil {
+	if firstErr := failures[provers[0]]; errors.Is(err, hedge.ErrNoSource) {
+		return nil, firstErr
+	} else if err == nil && firstErr != nil {
 		_ = c.recordFailure(provers[0], firstErr) // Another prover has made up for it.
 	}
 	return verified, err

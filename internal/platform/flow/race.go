@@ -59,6 +59,8 @@ type Race struct {
 	askTime      time.Time
 	// turnCount sources have become active, and completionCount of them got all bytes.
 	turnCount, completionCount int
+	// alternationCount counts the takeovers since a source other than the last two was active.
+	alternationCount int
 	// active is nil while no source moves bytes.
 	active *turn
 }
@@ -83,8 +85,8 @@ type turn struct {
 	// burstSize bytes have moved since burstTime.
 	burstSize int
 	burstTime time.Time
-	// hasRival is set from a request to a further source until this one is far ahead again.
-	hasRival bool
+	// isHedged is set from a request to a further source until this one is far ahead again.
+	isHedged bool
 	// isMeasured is set when the rate of the turn has been recorded.
 	isMeasured bool
 }
@@ -96,7 +98,7 @@ func NewRace(config RaceConfig) *Race { return &Race{config: config, priorRate: 
 // among those asked, and from then on only spreads the load. A resumed transfer skips the queues, so
 // earlier requests do not delay the first alternative of a source that has made progress.
 func (r *Race) GetAskTime() (askTime time.Time) {
-	if r.waitingCount > 0 && (r.active == nil || r.active.hasRival || r.active.size == 0) {
+	if r.waitingCount > 0 && (r.active == nil || r.active.isHedged || r.active.size == 0) {
 		askTime = r.askTime.Add(r.config.HedgeDelay << min(2*max(0, r.waitingCount-protocol.MaxFaultyDepots), maxAskDelayDoublings))
 	}
 	if r.active != nil {
@@ -108,7 +110,7 @@ func (r *Race) GetAskTime() (askTime time.Time) {
 // RecordAsk records a request to a source, which ends with RecordGrant or RecordRefusal.
 func (r *Race) RecordAsk(now time.Time) {
 	if r.waitingCount, r.askTime = r.waitingCount+1, now; r.active != nil {
-		r.active.hasRival = true
+		r.active.isHedged = true
 	}
 }
 
@@ -121,7 +123,13 @@ func (r *Race) RecordGrant(now time.Time, sourceID, remainingSize int) (isActive
 	if r.waitingCount--; now.Before(r.GetTakeoverTime()) {
 		return false
 	}
+	isTakeover := r.active != nil
 	r.RecordEnd(now)
+	if !slices.ContainsFunc(r.listRecentMeasurements(protocol.MaxFaultyDepots), func(recent measurement) bool { return recent.sourceID == sourceID }) {
+		r.alternationCount = 0
+	} else if isTakeover {
+		r.alternationCount++
+	}
 	if r.turnCount++; r.turnCount > protocol.MaxFaultyDepots && remainingSize > 0 {
 		r.priorRate /= priorRateDivisor
 	}
@@ -131,7 +139,8 @@ func (r *Race) RecordGrant(now time.Time, sourceID, remainingSize int) (isActive
 	// Progress arrives in segments. Each change of the source wastes what is in flight, so changes
 	// become rarer once an honest source must have been among them.
 	maxLead := (r.config.HedgeDelay + computeDuration(min(remainingSize, protocol.SegmentSize), minRate)) << min(max(0, r.turnCount-protocol.WeakQuorum), maxAskDelayDoublings)
-	maxLead = min(maxLead, maxLeadFactor*r.config.TargetDuration)
+	// Two sources could otherwise replace each other forever, without a result or a timeout.
+	maxLead = min(maxLead, maxLeadFactor*r.config.TargetDuration) << min(max(0, r.alternationCount-maxAskDelayDoublings), maxBackoffDoublings)
 	r.active = &turn{sourceID: sourceID, startTime: now, burstTime: now, dueTime: now.Add(maxLead), minRate: minRate, maxLead: maxLead}
 	return true
 }
@@ -140,7 +149,7 @@ func (r *Race) RecordGrant(now time.Time, sourceID, remainingSize int) (isActive
 // the first window of either, so there it must end the other requests quickly.
 func (r *Race) GetTakeoverTime() time.Time {
 	switch {
-	case r.active == nil || r.active.hasRival:
+	case r.active == nil || r.active.isHedged:
 		return time.Time{}
 	case r.config.IsResumableDownload:
 		return r.active.startTime.Add(r.config.HedgeDelay / 2)
@@ -187,7 +196,7 @@ func (r *Race) RecordProgress(now time.Time, size int) (isSettled bool) {
 	}
 	active.dueTime = now.Add(min(max(0, active.dueTime.Sub(now))+computeDuration(size, active.minRate), active.maxLead))
 	isSettled = active.size > protocol.MaxSegmentFrameSize && active.dueTime.Sub(now) > active.maxLead-r.config.HedgeDelay/2
-	active.hasRival = active.hasRival && !isSettled
+	active.isHedged = active.isHedged && !isSettled
 	return isSettled
 }
 
@@ -200,7 +209,7 @@ func (r *Race) RecordCompletion(now time.Time) {
 	if r.completionCount == protocol.MaxFaultyDepots {
 		delay = min(delay, r.config.HedgeDelay)
 	}
-	r.active.dueTime, r.active.hasRival = now.Add(delay), false
+	r.active.dueTime, r.active.isHedged = now.Add(delay), false
 }
 
 // RecordEnd records that the active source, if any, has ended.
@@ -225,11 +234,15 @@ func (r *Race) recordRate(now time.Time) {
 	r.measurements = append(r.measurements, measurement{sourceID: active.sourceID, rate: float64(active.size+unreportedSize) / seconds, provenRate: float64(active.size) / seconds})
 }
 
+func (r *Race) listRecentMeasurements(maxCount int) []measurement {
+	return r.measurements[max(0, len(r.measurements)-maxCount):]
+}
+
 // GetRate returns the rate of the link. One source can raise it, but only three can lower it. So an
 // unknown rate stays zero, unless a source has shown that the link is no limit.
 func (r *Race) GetRate() float64 {
 	rate := max(r.priorRate, r.burstRate)
-	for _, recent := range r.measurements[max(0, len(r.measurements)-protocol.WeakQuorum):] {
+	for _, recent := range r.listRecentMeasurements(protocol.WeakQuorum) {
 		rate = max(rate, recent.provenRate)
 	}
 	if r.config.KnownRate == 0 && len(r.measurements) < protocol.WeakQuorum && minRateFraction*rate < r.config.SufficientRate {

@@ -25,9 +25,12 @@ var (
 	// ErrOvertaken is the ErrNotNeeded of a source that was slower than one that was asked later, or
 	// that lost its turn.
 	ErrOvertaken = fmt.Errorf("source was overtaken: %w", ErrNotNeeded)
-	// ErrNoSource means that Plan.OnFailure has dropped every source.
+	// ErrNoSource means that every source has had a failure that is not retryable.
 	ErrNoSource = errors.New("no source is left")
 )
+
+// NoRetry is the delay of a source that must not be asked again.
+const NoRetry = 1_000_000 * time.Hour
 
 // Plan describes a transfer. Only Try is called concurrently.
 type Plan[Source any] struct {
@@ -41,7 +44,8 @@ type Plan[Source any] struct {
 	IsPreferred func(Source) bool
 	// Try returns nil when the transfer is complete.
 	Try func(context.Context, Source, *Turn) error
-	// OnFailure returns when to ask a source again after its failure with failureIndex, if at all.
+	// OnFailure returns when to ask a source again after its failure with failureIndex. Unless that
+	// isRetryable, it happens only while another source, which may be hostile, prolongs the transfer.
 	OnFailure func(source Source, failureIndex int, err error) (delay time.Duration, isRetryable bool)
 }
 
@@ -49,6 +53,8 @@ type candidate[Source any] struct {
 	source       Source
 	failureCount int
 	retryTime    time.Time
+	// isExhausted is set from a failure that is not retryable until the next turn of the source.
+	isExhausted bool
 }
 
 // arbiter is the state that the turns of one transfer share.
@@ -79,6 +85,8 @@ func Run[Source any](ctx context.Context, plan Plan[Source]) error {
 		r.idleSources = append(r.idleSources, candidate[Source]{source: source})
 	}
 	defer r.attempts.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	for {
 		changed := r.changed.Watch()
 		delay, hasSucceeded, hasSources := r.askSources(ctx)
@@ -102,14 +110,18 @@ func Run[Source any](ctx context.Context, plan Plan[Source]) error {
 func (r *runner[Source]) askSources(ctx context.Context) (delay time.Duration, hasSucceeded, hasSources bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for delay <= 0 && !r.hasSucceeded && ctx.Err() == nil {
+	hasSources = slices.ContainsFunc(r.idleSources, func(idle candidate[Source]) bool { return !idle.isExhausted })
+	for _, turn := range r.turns {
+		hasSources = hasSources || !turn.isExhausted
+	}
+	for delay <= 0 && hasSources && !r.hasSucceeded && ctx.Err() == nil {
 		now := time.Now()
 		index, retryDelay := r.selectSource(now)
 		if delay = max(retryDelay, r.race.GetAskTime().Sub(now)); delay <= 0 {
 			r.startAttempt(ctx, r.removeSource(index))
 		}
 	}
-	return delay, r.hasSucceeded, len(r.idleSources)+len(r.turns) > 0
+	return delay, r.hasSucceeded, hasSources
 }
 
 // removeSource also moves the other sources of its group behind those of all other groups.
@@ -145,7 +157,7 @@ func (r *runner[Source]) selectSource(now time.Time) (selectedIndex int, delay t
 }
 
 func (r *runner[Source]) startAttempt(ctx context.Context, asked candidate[Source]) {
-	turn := &Turn{arbiter: &r.arbiter, group: r.plan.GetGroup(asked.source), askIndex: r.askCount, ended: make(chan struct{})}
+	turn := &Turn{arbiter: &r.arbiter, group: r.plan.GetGroup(asked.source), askIndex: r.askCount, isExhausted: asked.isExhausted, ended: make(chan struct{})}
 	r.askCount++
 	turn.ctx, turn.cancel = context.WithCancelCause(ctx)
 	r.turns[turn.group] = turn
@@ -162,15 +174,16 @@ func (r *runner[Source]) startAttempt(ctx context.Context, asked candidate[Sourc
 		}
 		turn.end()
 		delete(r.turns, turn.group)
-		delay, isRetryable := time.Duration(0), true
+		delay, isRetryable := time.Duration(0), !turn.isExhausted
 		if isFailure {
 			delay, isRetryable = r.plan.OnFailure(asked.source, asked.failureCount, err)
 			asked.failureCount++
 		}
-		if asked.retryTime = time.Now().Add(max(delay, minRetryDelay)); turn.isDeclined {
+		asked.retryTime, asked.isExhausted = time.Now().Add(max(delay, minRetryDelay)), !isRetryable
+		if turn.isDeclined {
 			// Otherwise a source that is timely for one instant would send its alternative behind all others.
 			r.idleSources = slices.Insert(r.idleSources, 0, asked)
-		} else if isRetryable {
+		} else {
 			r.idleSources = append(r.idleSources, asked)
 		}
 	})

@@ -104,7 +104,7 @@ func TestBusySourcesAreNotCancelled(t *testing.T) {
 	}
 }
 
-func TestFailedSourcesAreRetriedUntilDropped(t *testing.T) {
+func TestFailedSourcesAreRetriedUntilAllAreExhausted(t *testing.T) {
 	refusal := errors.New("refused")
 	duration, failedGroups, err := runTransfer(t, testSource{err: refusal}, testSource{group: 1, err: refusal})
 	if !errors.Is(err, ErrNoSource) || duration != time.Second || !slices.Equal(failedGroups, []int{0, 1, 0, 1}) {

@@ -19,6 +19,8 @@ type Turn struct {
 	isAnswered bool
 	// isDeclined is set if the source was ready while the active one was timely.
 	isDeclined bool
+	// isExhausted is that of the candidate.
+	isExhausted bool
 	// predecessors holds the earlier turns that may not have ended.
 	predecessors []*Turn
 }
@@ -70,7 +72,7 @@ func (t *Turn) replaceActive() {
 		t.active.cancel(ErrOvertaken)
 		t.predecessors = append([]*Turn{t.active}, t.active.predecessors...)
 	}
-	t.active = t
+	t.active, t.isExhausted = t, false
 }
 
 // RecordProgress is flow.Race.RecordProgress.

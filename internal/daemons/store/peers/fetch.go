@@ -33,24 +33,15 @@ func FormatBlobPath(key blobfiles.Key) string {
 // protocol.CodeNotYetAvailable.
 func (p *Pool) FetchBlob(ctx context.Context, key blobfiles.Key, holders protocol.DepotSet, buffer []byte) error {
 	sources, lastErr := p.rankSources(key, holders, len(buffer)), errors.New("the roster has no other store")
-	// A store that fails is asked again while others may still answer, until each has failed once.
-	raceContext, stop := context.WithCancel(ctx)
-	defer stop()
-	remainingCount := len(sources)
-	err := hedge.Run(raceContext, hedge.Plan[Peer]{
+	err := hedge.Run(ctx, hedge.Plan[Peer]{
 		Race:    flow.NewRace(flow.RaceConfig{HedgeDelay: fetchHedgeDelay, TargetDuration: fetchTargetDuration}),
 		Sources: sources, GetGroup: func(peer Peer) int { return peer.DepotIndex },
 		Try: func(ctx context.Context, peer Peer, turn *hedge.Turn) error {
 			return p.fetchFromStore(ctx, peer, key, buffer, turn)
 		},
-		OnFailure: func(_ Peer, failureIndex int, err error) (time.Duration, bool) {
-			if lastErr = err; failureIndex == 0 {
-				remainingCount--
-			}
-			if remainingCount == 0 {
-				stop()
-			}
-			return fetchRetryDelay, true
+		OnFailure: func(_ Peer, _ int, err error) (time.Duration, bool) {
+			lastErr = err
+			return fetchRetryDelay, false
 		},
 	})
 	if err == nil || ctx.Err() != nil {

@@ -75,7 +75,7 @@ func (a *aggregation) fetchSubtotal(ctx context.Context, sibling peers.Peer, hol
 			}
 			return err
 		},
-		OnFailure: func(int, int, error) (time.Duration, bool) { return 0, false },
+		OnFailure: func(int, int, error) (time.Duration, bool) { return hedge.NoRetry, false },
 	})
 	return result, err
 }
