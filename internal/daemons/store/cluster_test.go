@@ -9,7 +9,6 @@ import (
 	"strconv"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"go.uber.org/goleak"
 
@@ -54,10 +53,19 @@ func newTestCluster(t *testing.T, options teststores.Options) *testCluster {
 	return c
 }
 
-// startDepots returns once the stores of depots have the ledger.
+// startDepots returns once the running stores have the ledger, and count exactly each other as live.
 func (c *testCluster) startDepots(depots protocol.DepotSet) *testCluster {
 	c.StartDepots(depots)
 	c.publishBlocks()
+	for _, node := range c.Nodes {
+		if node.Daemon == nil {
+			continue
+		}
+		pool := node.Daemon.GetPeers()
+		for nodeIndex, peer := range pool.ListAllStores() {
+			c.waitUntil("a store has probed "+peer.Address, func() bool { return pool.IsLive(peer) == (c.Nodes[nodeIndex].Daemon != nil) })
+		}
+	}
 	return c
 }
 
@@ -187,20 +195,9 @@ func (c *testCluster) sendUpload(node *teststores.Node, request transport.Reques
 	return strconv.Atoi(response.Header.Get(httpapi.HeaderUploadOffset))
 }
 
-// sendWithRetries repeats a request that the store refuses as overloaded, as a unit does. A
-// store does so for a moment after a probe has failed.
-func (c *testCluster) sendWithRetries(node *teststores.Node, buildRequest func() transport.Request) (offset int, err error) {
-	for deadline := time.Now().Add(time.Minute); ; time.Sleep(50 * time.Millisecond) {
-		offset, err = c.sendUpload(node, buildRequest())
-		if protocol.GetErrorCode(err) != protocol.CodeOverloaded || time.Now().After(deadline) {
-			return offset, err
-		}
-	}
-}
-
 func (c *testCluster) uploadRange(node *teststores.Node, submitted *testUpdate, start, end int) {
 	c.t.Helper()
-	offset, err := c.sendWithRetries(node, func() transport.Request { return c.buildPatch(node, submitted, start, end) })
+	offset, err := c.sendUpload(node, c.buildPatch(node, submitted, start, end))
 	if err != nil || offset != end {
 		c.t.Fatalf("upload offset is %d with error %v, expected %d", offset, err, end)
 	}
@@ -213,7 +210,7 @@ func (c *testCluster) uploadUpdate(node *teststores.Node, submitted *testUpdate)
 
 func (c *testCluster) getUploadOffset(node *teststores.Node, submitted *testUpdate) int {
 	c.t.Helper()
-	offset, err := c.sendWithRetries(node, func() transport.Request { return c.buildHead(node, submitted) })
+	offset, err := c.sendUpload(node, c.buildHead(node, submitted))
 	testutil.RequireNoError(c.t, err)
 	return offset
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"go.yaml.in/yaml/v3"
 
@@ -35,33 +36,35 @@ func requireSameKeys[Actual any](t *testing.T, name string, expected map[string]
 }
 
 func TestOpenAPIMatchesRoutesAndStatus(t *testing.T) {
-	data, err := os.ReadFile("../../../docs/openapi.yaml")
-	testutil.RequireNoError(t, err)
-	var document struct {
-		Paths      map[string]map[string]any
-		Components struct {
-			Schemas map[string]struct{ Properties map[string]any }
+	synctest.Test(t, func(t *testing.T) {
+		data, err := os.ReadFile("../../../docs/openapi.yaml")
+		testutil.RequireNoError(t, err)
+		var document struct {
+			Paths      map[string]map[string]any
+			Components struct {
+				Schemas map[string]struct{ Properties map[string]any }
+			}
 		}
-	}
-	testutil.RequireNoError(t, yaml.Unmarshal(data, &document))
+		testutil.RequireNoError(t, yaml.Unmarshal(data, &document))
 
-	documented, registered := publicPatterns{}, publicPatterns{}
-	for path, operations := range document.Paths {
-		for method := range operations {
-			documented[strings.ToUpper(method)+" "+strings.TrimSuffix(path, "{tile}")] = true
+		documented, registered := publicPatterns{}, publicPatterns{}
+		for path, operations := range document.Paths {
+			for method := range operations {
+				documented[strings.ToUpper(method)+" "+strings.TrimSuffix(path, "{tile}")] = true
+			}
 		}
-	}
-	for _, group := range newTestCluster(t, teststores.Options{}).startDepots(1).getNode(0).Daemon.BuildRouteGroups() {
-		if _, isWebPage := group.(explorer.Handlers); !isWebPage {
-			group.RegisterRoutes(registered)
+		for _, group := range newTestCluster(t, teststores.Options{}).startDepots(1).getNode(0).Daemon.BuildRouteGroups() {
+			if _, isWebPage := group.(explorer.Handlers); !isWebPage {
+				group.RegisterRoutes(registered)
+			}
 		}
-	}
-	requireSameKeys(t, "operations", registered, documented)
+		requireSameKeys(t, "operations", registered, documented)
 
-	fieldNames := map[string]bool{}
-	for field := range reflect.TypeFor[httpapi.Status]().Fields() {
-		name, _, _ := strings.Cut(field.Tag.Get("json"), ",")
-		fieldNames[name] = true
-	}
-	requireSameKeys(t, "status fields", fieldNames, document.Components.Schemas["Status"].Properties)
+		fieldNames := map[string]bool{}
+		for field := range reflect.TypeFor[httpapi.Status]().Fields() {
+			name, _, _ := strings.Cut(field.Tag.Get("json"), ",")
+			fieldNames[name] = true
+		}
+		requireSameKeys(t, "status fields", fieldNames, document.Components.Schemas["Status"].Properties)
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"testing"
+	"testing/synctest"
 
 	"github.com/ciderlane/fedledger/internal/learning/patch"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
@@ -17,37 +18,39 @@ import (
 
 func TestStorePatchesOnlyFromAnIntactCopyToOneInUse(t *testing.T) {
 	t.Parallel()
-	cluster := teststores.NewCluster(t, teststores.Options{})
-	cluster.StartDepots(protocol.AllDepots)
-	cluster.WaitForModel(protocol.AllDepots)
-	old := cluster.Model
-	cluster.RunRound(cluster.NewBlobs(4, testchain.FirstQuorum))
-	cluster.WaitForModel(protocol.AllDepots)
-	current := cluster.Model
-	requestFrames := func(nodeIndex int, target protocol.Hash, query string) ([]byte, error) {
-		node := cluster.Nodes[nodeIndex]
-		testutil.WaitUntil(t, "the store is in round 2", func() bool { return node.Daemon.GetStatus().Round.Number == 2 })
-		return node.Send(transport.Request{Path: httpapi.FormatModelPath(target) + "?segment=0" + query})
-	}
-	base := testutil.RequireValue(patch.NewBase(&cluster.Chain.GetSnapshot().Config.Schema, old.Hashes.Quantized, old.Quantized))
-	chain := testutil.RequireValue(protocol.ComputeSegmentChain(bytes.NewReader(current.Quantized), len(current.Quantized)))
-	expected := bytes.Join(testutil.RequireValue(base.EncodeRecords(current.Quantized, chain)), nil)
-	if actual, err := requestFrames(0, current.Hashes.Quantized, fmt.Sprint("&base=", old.Hashes.Quantized)); !bytes.Equal(actual, expected) {
-		t.Errorf("response has %d bytes and error %v, expected the patch of %d bytes", len(actual), err, len(expected))
-	}
-	corruptHash := protocol.Hash{2} // The patch from the old copy may have been prepared already.
-	testutil.RequireNoError(t, vfs.WriteFileAtomic(cluster.Nodes[1].FS, teststores.GetModelPath(corruptHash), old.Quantized))
-	for name, pair := range map[string]struct{ base, target protocol.Hash }{
-		"unknown base":           {protocol.Hash{1}, current.Hashes.Quantized},
-		"corrupt base":           {corruptHash, current.Hashes.Quantized},
-		"base that is no copy":   {old.Hashes.Model, current.Hashes.Quantized},
-		"target that is no copy": {old.Hashes.Model, current.Hashes.Model},
-	} {
-		expected := testutil.RequireValue(requestFrames(1, pair.target, ""))
-		if actual, err := requestFrames(1, pair.target, fmt.Sprint("&base=", pair.base)); !bytes.Equal(actual, expected) {
-			t.Errorf("%s gives %d bytes and error %v, expected the plain frames of %d bytes", name, len(actual), err, len(expected))
+	synctest.Test(t, func(t *testing.T) {
+		cluster := teststores.NewCluster(t, teststores.Options{})
+		cluster.StartDepots(protocol.AllDepots)
+		cluster.WaitForModel(protocol.AllDepots)
+		old := cluster.Model
+		cluster.RunRound(cluster.NewBlobs(4, testchain.FirstQuorum))
+		cluster.WaitForModel(protocol.AllDepots)
+		current := cluster.Model
+		requestFrames := func(nodeIndex int, target protocol.Hash, query string) ([]byte, error) {
+			node := cluster.Nodes[nodeIndex]
+			testutil.WaitUntil(t, "the store is in round 2", func() bool { return node.Daemon.GetStatus().Round.Number == 2 })
+			return node.Send(transport.Request{Path: httpapi.FormatModelPath(target) + "?segment=0" + query})
 		}
-	}
-	_, err := requestFrames(0, current.Hashes.Quantized, "&base=xyz")
-	testchain.RequireCode(t, err, protocol.CodeMalformed)
+		base := testutil.RequireValue(patch.NewBase(&cluster.Chain.GetSnapshot().Config.Schema, old.Hashes.Quantized, old.Quantized))
+		chain := testutil.RequireValue(protocol.ComputeSegmentChain(bytes.NewReader(current.Quantized), len(current.Quantized)))
+		expected := bytes.Join(testutil.RequireValue(base.EncodeRecords(current.Quantized, chain)), nil)
+		if actual, err := requestFrames(0, current.Hashes.Quantized, fmt.Sprint("&base=", old.Hashes.Quantized)); !bytes.Equal(actual, expected) {
+			t.Errorf("response has %d bytes and error %v, expected the patch of %d bytes", len(actual), err, len(expected))
+		}
+		corruptHash := protocol.Hash{2} // The patch from the old copy may have been prepared already.
+		testutil.RequireNoError(t, vfs.WriteFileAtomic(cluster.Nodes[1].FS, teststores.GetModelPath(corruptHash), old.Quantized))
+		for name, pair := range map[string]struct{ base, target protocol.Hash }{
+			"unknown base":           {protocol.Hash{1}, current.Hashes.Quantized},
+			"corrupt base":           {corruptHash, current.Hashes.Quantized},
+			"base that is no copy":   {old.Hashes.Model, current.Hashes.Quantized},
+			"target that is no copy": {old.Hashes.Model, current.Hashes.Model},
+		} {
+			expected := testutil.RequireValue(requestFrames(1, pair.target, ""))
+			if actual, err := requestFrames(1, pair.target, fmt.Sprint("&base=", pair.base)); !bytes.Equal(actual, expected) {
+				t.Errorf("%s gives %d bytes and error %v, expected the plain frames of %d bytes", name, len(actual), err, len(expected))
+			}
+		}
+		_, err := requestFrames(0, current.Hashes.Quantized, "&base=xyz")
+		testchain.RequireCode(t, err, protocol.CodeMalformed)
+	})
 }

@@ -7,8 +7,8 @@ import (
 	"math"
 	"net/http"
 	"net/http/httptest"
-	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
@@ -80,9 +80,11 @@ func TestHostileHoldersDoNotBlockUpdates(t *testing.T) {
 	for name, handler := range hostileOfferHandlers {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := newTestCluster(t, teststores.Options{})
-			c.getNode(1).WrapHandler, c.getNode(2).WrapHandler = handler.wrapHandler, handler.wrapHandler
-			requireHonestHolders(c.startDepots(protocol.AllDepots))
+			synctest.Test(t, func(t *testing.T) {
+				c := newTestCluster(t, teststores.Options{})
+				c.getNode(1).WrapHandler, c.getNode(2).WrapHandler = handler.wrapHandler, handler.wrapHandler
+				requireHonestHolders(c.startDepots(protocol.AllDepots))
+			})
 		})
 	}
 }
@@ -105,24 +107,28 @@ func requireHonestHolders(c *testCluster) {
 
 func TestSignedWrongNormsAreIgnored(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t, teststores.Options{})
-	for _, depotIndex := range []int{1, 2} {
-		c.getNode(depotIndex).WrapHandler = offerHandler(func(writer http.ResponseWriter, request *http.Request, _ http.Handler) {
-			envelope, _ := httpapi.ParseHeaderValue[protocol.SignedEnvelope](replication.HeaderEnvelope, request.Header.Get(replication.HeaderEnvelope))
-			transport.WriteProgress(writer, &httpapi.UploadProgress{SegmentCount: math.MaxUint32})
-			message := protocol.BuildAttestationMessage(c.Ledger.Network.ID, &envelope.Envelope, []uint64{1})
-			transport.WriteValue(writer, transport.CacheNever,
-				replication.Attestation{SquaredNorms: []uint64{1}, Signature: c.StoreKeys[depotIndex].Sign(message)})
-		}).wrapHandler
-	}
-	requireHonestHolders(c.startDepots(protocol.AllDepots))
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, teststores.Options{})
+		for _, depotIndex := range []int{1, 2} {
+			c.getNode(depotIndex).WrapHandler = offerHandler(func(writer http.ResponseWriter, request *http.Request, _ http.Handler) {
+				envelope, _ := httpapi.ParseHeaderValue[protocol.SignedEnvelope](replication.HeaderEnvelope, request.Header.Get(replication.HeaderEnvelope))
+				transport.WriteProgress(writer, &httpapi.UploadProgress{SegmentCount: math.MaxUint32})
+				message := protocol.BuildAttestationMessage(c.Ledger.Network.ID, &envelope.Envelope, []uint64{1})
+				transport.WriteValue(writer, transport.CacheNever,
+					replication.Attestation{SquaredNorms: []uint64{1}, Signature: c.StoreKeys[depotIndex].Sign(message)})
+			}).wrapHandler
+		}
+		requireHonestHolders(c.startDepots(protocol.AllDepots))
+	})
 }
 
 func TestWriteQuorumOfThreeHedgesWhenBothReceiversStall(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t, teststores.Options{ChangeConfig: func(config *protocol.Config) { config.Parameters.WriteQuorum = 3 }})
-	c.getNode(1).WrapHandler, c.getNode(2).WrapHandler = offerHandler(neverAttest).wrapHandler, offerHandler(neverAttest).wrapHandler
-	requireHonestHolders(c.startDepots(protocol.AllDepots))
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, teststores.Options{ChangeConfig: func(config *protocol.Config) { config.Parameters.WriteQuorum = 3 }})
+		c.getNode(1).WrapHandler, c.getNode(2).WrapHandler = offerHandler(neverAttest).wrapHandler, offerHandler(neverAttest).wrapHandler
+		requireHonestHolders(c.startDepots(protocol.AllDepots))
+	})
 }
 
 // buildOffer returns a request that sends all segments of blob, without waiting for a report.
@@ -150,117 +156,106 @@ func (c *testCluster) newOfferSender(node *teststores.Node) func(transport.Reque
 	}
 }
 
-// lockWaiter is an empty reader that blocks while a writer holds its lock.
-type lockWaiter struct{ lock *sync.RWMutex }
-
-func (w lockWaiter) Read([]byte) (int, error) {
-	w.lock.RLock()
-	defer w.lock.RUnlock()
-	return 0, io.EOF
-}
-
 func TestHostileOffersDoNotBlockTheUnit(t *testing.T) {
 	t.Parallel()
-	// Only five depots run, so the certificate needs the attacked one.
-	c := newTestCluster(t, teststores.Options{})
-	// A busy machine needs longer than the stall timeout to open all offers. That timeout runs only
-	// during a read of the socket, so the offers wait for readLock until the last is open.
-	var readLock sync.RWMutex
-	c.getNode(1).WrapHandler = offerHandler(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
-		request.Body = io.NopCloser(io.MultiReader(io.LimitReader(request.Body, 1), lockWaiter{&readLock}, request.Body))
-		next.ServeHTTP(writer, request)
-	}).wrapHandler
-	c.startDepots(testchain.FirstQuorum)
-	submitted, sendOffer := c.newUpdate(0, 0), c.newOfferSender(c.getNode(1))
-	forged := submitted.envelope
-	forged.Envelope.Loss++
-	testchain.RequireCode(t, sendOffer(buildOffer(&forged, submitted.blob)), protocol.CodeInvalidSignature)
-	testchain.RequireCode(t, sendOffer(buildOffer(&submitted.envelope, c.newUpdate(0, 1).blob)), protocol.CodeHashMismatch)
-	testchain.RequireCode(t, sendOffer(buildOffer(&submitted.envelope, submitted.blob[1:])), protocol.CodeHashMismatch)
-	maxOffersPerDepot := 128 + c.Ledger.Network.Genesis.Config.Parameters.SampleSize
-	readLock.Lock()
-	resumeReads := sync.OnceFunc(readLock.Unlock)
-	defer resumeReads()
-	for range maxOffersPerDepot {
-		offer := buildOffer(&submitted.envelope, submitted.blob)
-		offer.StallTimeout = time.Hour
-		startStalledUpload(c, sendOffer, offer, 10)
-	}
-	testchain.RequireCode(t, sendOffer(buildOffer(&submitted.envelope, submitted.blob)), protocol.CodeRateLimited)
-	resumeReads()
+	synctest.Test(t, func(t *testing.T) {
+		// Only five depots run, so the certificate needs the attacked one.
+		c := newTestCluster(t, teststores.Options{}).startDepots(testchain.FirstQuorum)
+		submitted, sendOffer := c.newUpdate(0, 0), c.newOfferSender(c.getNode(1))
+		forged := submitted.envelope
+		forged.Envelope.Loss++
+		testchain.RequireCode(t, sendOffer(buildOffer(&forged, submitted.blob)), protocol.CodeInvalidSignature)
+		testchain.RequireCode(t, sendOffer(buildOffer(&submitted.envelope, c.newUpdate(0, 1).blob)), protocol.CodeHashMismatch)
+		testchain.RequireCode(t, sendOffer(buildOffer(&submitted.envelope, submitted.blob[1:])), protocol.CodeHashMismatch)
+		maxOffersPerDepot := 128 + c.Ledger.Network.Genesis.Config.Parameters.SampleSize
+		for range maxOffersPerDepot {
+			offer := buildOffer(&submitted.envelope, submitted.blob)
+			offer.StallTimeout = time.Hour
+			startStalledUpload(c, sendOffer, offer, 10)
+		}
+		testchain.RequireCode(t, sendOffer(buildOffer(&submitted.envelope, submitted.blob)), protocol.CodeRateLimited)
 
-	c.uploadUpdate(c.getNode(0), submitted)
-	c.requireReplicas(submitted, c.commitUpdate(submitted))
+		c.uploadUpdate(c.getNode(0), submitted)
+		c.requireReplicas(submitted, c.commitUpdate(submitted))
+	})
 }
 
 func TestHolderBecomesEntryStoreWithoutBytes(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t, teststores.Options{}).startDepots(protocol.AllDepots)
-	node, submitted := c.getNode(1), c.newUpdate(0, 0)
-	sendOffer := c.newOfferSender(node)
-	// Depot 6 replicates to one holder and never submits a certificate.
-	testutil.RequireNoError(t, sendOffer(buildOffer(&submitted.envelope, submitted.blob)))
-	offer, patch := buildOffer(&submitted.envelope, submitted.blob), c.buildPatch(node, submitted, 0, len(submitted.blob))
-	testutil.RequireNoError(t, sendOffer(offer))
-	if offset, err := c.sendUpload(node, patch); err != nil || offset != len(submitted.blob) {
-		t.Fatalf("offset is %d with error %v, expected %d", offset, err, len(submitted.blob))
-	}
-	if wasBodyRead(patch) {
-		t.Fatal("store asked for a blob that it holds")
-	}
-	c.requireReplicas(submitted, c.commitUpdate(submitted))
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, teststores.Options{}).startDepots(protocol.AllDepots)
+		node, submitted := c.getNode(1), c.newUpdate(0, 0)
+		sendOffer := c.newOfferSender(node)
+		// Depot 6 replicates to one holder and never submits a certificate.
+		testutil.RequireNoError(t, sendOffer(buildOffer(&submitted.envelope, submitted.blob)))
+		offer, patch := buildOffer(&submitted.envelope, submitted.blob), c.buildPatch(node, submitted, 0, len(submitted.blob))
+		testutil.RequireNoError(t, sendOffer(offer))
+		if offset, err := c.sendUpload(node, patch); err != nil || offset != len(submitted.blob) {
+			t.Fatalf("offset is %d with error %v, expected %d", offset, err, len(submitted.blob))
+		}
+		if wasBodyRead(patch) {
+			t.Fatal("store asked for a blob that it holds")
+		}
+		c.requireReplicas(submitted, c.commitUpdate(submitted))
+	})
 }
 
 func TestSiblingReplacesFailedStore(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t, teststores.Options{StoresPerDepot: 2}).startDepots(testchain.FirstQuorum)
-	submitted := c.newUpdate(0, 0)
-	c.RankNodes(1, teststores.Blob{Key: submitted.getKey()})[0].Stop()
-	c.uploadUpdate(c.getNode(0), submitted)
-	c.requireReplicas(submitted, c.commitUpdate(submitted))
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, teststores.Options{StoresPerDepot: 2}).startDepots(testchain.FirstQuorum)
+		submitted := c.newUpdate(0, 0)
+		c.RankNodes(1, teststores.Blob{Key: submitted.getKey()})[0].Stop()
+		c.uploadUpdate(c.getNode(0), submitted)
+		c.requireReplicas(submitted, c.commitUpdate(submitted))
+	})
 }
 
 func TestUnitWithEnvelopesAtTwoSiblingsKeepsTheCommittedOne(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t, teststores.Options{StoresPerDepot: 2}).startDepots(testchain.FirstQuorum)
-	committed, other := c.newUpdate(0, 0), c.newUpdate(0, 1)
-	for depotIndex := range testchain.FirstQuorum.All() {
-		sendOffer := c.newOfferSender(c.RankNodes(depotIndex, teststores.Blob{Key: committed.getKey()})[1])
-		testutil.RequireNoError(t, sendOffer(buildOffer(&other.envelope, other.blob)))
-	}
-	c.uploadUpdate(c.RankNodes(0, teststores.Blob{Key: committed.getKey()})[0], committed)
-	holders := c.commitUpdate(committed)
-	c.requireReplicas(committed, holders)
-	c.closeRound()
-	for depotIndex := range holders.All() {
-		actual, err := c.fetchBlob(c.RankNodes(depotIndex, teststores.Blob{Key: committed.getKey()})[1], committed, nil)
-		if err != nil || !bytes.Equal(actual, committed.blob) {
-			t.Fatalf("sibling in depot %d failed with %v or served another blob, expected the committed one", depotIndex, err)
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, teststores.Options{StoresPerDepot: 2}).startDepots(testchain.FirstQuorum)
+		committed, other := c.newUpdate(0, 0), c.newUpdate(0, 1)
+		for depotIndex := range testchain.FirstQuorum.All() {
+			sendOffer := c.newOfferSender(c.RankNodes(depotIndex, teststores.Blob{Key: committed.getKey()})[1])
+			testutil.RequireNoError(t, sendOffer(buildOffer(&other.envelope, other.blob)))
 		}
-	}
+		c.uploadUpdate(c.RankNodes(0, teststores.Blob{Key: committed.getKey()})[0], committed)
+		holders := c.commitUpdate(committed)
+		c.requireReplicas(committed, holders)
+		c.closeRound()
+		for depotIndex := range holders.All() {
+			actual, err := c.fetchBlob(c.RankNodes(depotIndex, teststores.Blob{Key: committed.getKey()})[1], committed, nil)
+			if err != nil || !bytes.Equal(actual, committed.blob) {
+				t.Fatalf("sibling in depot %d failed with %v or served another blob, expected the committed one", depotIndex, err)
+			}
+		}
+	})
 }
 
 func TestPeerPathsRequireStoreKey(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t, teststores.Options{}).startDepots(testchain.FirstQuorum)
-	node, submitted := c.getNode(0), c.newUpdate(0, 0)
-	c.uploadUpdate(node, submitted)
-	path := peers.FormatBlobPath(submitted.getKey())
-	for _, test := range []struct {
-		key          *protocol.PrivateKey
-		path         string
-		expectedCode protocol.ErrorCode
-	}{
-		{c.StoreKeys[6], path, ""},
-		{nil, path, protocol.CodeForbidden},
-		{nil, "/v1/%70" + path[len("/v1/p"):], protocol.CodeForbidden},
-		{nil, "/v1/unknown", protocol.CodeNotFound},
-		{submitted.unitKey, path, protocol.CodeForbidden},
-		{c.ValidatorKeys[0], path, protocol.CodeForbidden},
-	} {
-		client := c.Stack.NewClient(transport.ClientOptions{Key: test.key})
-		_, err := client.Fetch(t.Context(), c.getTarget(node), transport.Request{Path: test.path}, len(submitted.blob))
-		client.Close()
-		testchain.RequireCode(t, err, test.expectedCode)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, teststores.Options{}).startDepots(testchain.FirstQuorum)
+		node, submitted := c.getNode(0), c.newUpdate(0, 0)
+		c.uploadUpdate(node, submitted)
+		path := peers.FormatBlobPath(submitted.getKey())
+		for _, test := range []struct {
+			key          *protocol.PrivateKey
+			path         string
+			expectedCode protocol.ErrorCode
+		}{
+			{c.StoreKeys[6], path, ""},
+			{nil, path, protocol.CodeForbidden},
+			{nil, "/v1/%70" + path[len("/v1/p"):], protocol.CodeForbidden},
+			{nil, "/v1/unknown", protocol.CodeNotFound},
+			{submitted.unitKey, path, protocol.CodeForbidden},
+			{c.ValidatorKeys[0], path, protocol.CodeForbidden},
+		} {
+			client := c.Stack.NewClient(transport.ClientOptions{Key: test.key})
+			_, err := client.Fetch(t.Context(), c.getTarget(node), transport.Request{Path: test.path}, len(submitted.blob))
+			client.Close()
+			testchain.RequireCode(t, err, test.expectedCode)
+		}
+	})
 }

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"sync"
 	"testing"
+	"testing/synctest"
 
 	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
@@ -71,46 +72,47 @@ func (c *testCluster) sendSegments(node *teststores.Node, submitted *testUpdate,
 	chain := testutil.RequireValue(protocol.ComputeSegmentChain(bytes.NewReader(submitted.blob), len(submitted.blob)))
 	client := c.Stack.NewClient(transport.ClientOptions{})
 	defer client.Close()
-	c.waitUntil("a store that reaches a quorum", func() bool {
-		sender = &segmentSender{testUpdate: submitted, cluster: c, chain: chain, endIndex: chain.CountVerified() - omittedCount, firstIndex: -1}
-		head := c.buildHead(node, submitted)
-		request := transport.NewSegmentRequest(c.t.Context(), head.Path, http.Header{httpapi.HeaderAuthorization: head.Header[httpapi.HeaderAuthorization]}, sender)
-		_, err = client.Fetch(c.t.Context(), c.getTarget(node), request, 0)
-		return protocol.GetErrorCode(err) != protocol.CodeOverloaded
-	})
+	sender = &segmentSender{testUpdate: submitted, cluster: c, chain: chain, endIndex: chain.CountVerified() - omittedCount, firstIndex: -1}
+	head := c.buildHead(node, submitted)
+	request := transport.NewSegmentRequest(c.t.Context(), head.Path, http.Header{httpapi.HeaderAuthorization: head.Header[httpapi.HeaderAuthorization]}, sender)
+	_, err = client.Fetch(c.t.Context(), c.getTarget(node), request, 0)
 	return sender, err
 }
 
 func TestUploadContinuesAtAWitnessFromItsOffset(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t, teststores.Options{}).startDepots(testchain.FirstQuorum)
-	submitted := c.newUpdate(0, 0)
-	first, err := c.sendSegments(c.getNode(0), submitted, 1)
-	testchain.RequireCode(t, err, protocol.CodeTruncated)
-	sentCount := first.endIndex
-	testutil.RequireEqual(t, "witnesses", first.witnesses, flow.Witnesses{0, sentCount, sentCount, sentCount, sentCount})
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, teststores.Options{}).startDepots(testchain.FirstQuorum)
+		submitted := c.newUpdate(0, 0)
+		first, err := c.sendSegments(c.getNode(0), submitted, 1)
+		testchain.RequireCode(t, err, protocol.CodeTruncated)
+		sentCount := first.endIndex
+		testutil.RequireEqual(t, "witnesses", first.witnesses, flow.Witnesses{0, sentCount, sentCount, sentCount, sentCount})
 
-	second, err := c.sendSegments(c.getNode(3), submitted, 0)
-	testutil.RequireNoError(t, err)
-	testutil.RequireEqual(t, "first segment at the witness", second.firstIndex, max(1, sentCount))
-	c.requireReplicas(submitted, c.commitUpdate(submitted))
+		second, err := c.sendSegments(c.getNode(3), submitted, 0)
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "first segment at the witness", second.firstIndex, max(1, sentCount))
+		c.requireReplicas(submitted, c.commitUpdate(submitted))
 
-	repeated, err := c.sendSegments(c.getNode(1), submitted, 0)
-	testutil.RequireNoError(t, err)
-	testutil.RequireEqual(t, "first segment after the commit", repeated.firstIndex, sentCount+1)
+		repeated, err := c.sendSegments(c.getNode(1), submitted, 0)
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "first segment after the commit", repeated.firstIndex, sentCount+1)
+	})
 }
 
 func TestWrongSegmentIsRefusedAndKeepsTheEarlierOnes(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t, teststores.Options{}).startDepots(testchain.FirstQuorum)
-	submitted := c.newUpdate(0, 0)
-	first, _ := c.sendSegments(c.getNode(0), submitted, 1)
-	corrupt := *submitted
-	corrupt.blob = c.newUpdate(0, 1).blob
-	_, err := c.sendSegments(c.getNode(0), &corrupt, 0)
-	testchain.RequireCode(t, err, protocol.CodeHashMismatch)
-	last, err := c.sendSegments(c.getNode(0), submitted, 0)
-	testutil.RequireNoError(t, err)
-	testutil.RequireEqual(t, "first segment", last.firstIndex, first.endIndex)
-	c.requireReplicas(submitted, c.commitUpdate(submitted))
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, teststores.Options{}).startDepots(testchain.FirstQuorum)
+		submitted := c.newUpdate(0, 0)
+		first, _ := c.sendSegments(c.getNode(0), submitted, 1)
+		corrupt := *submitted
+		corrupt.blob = c.newUpdate(0, 1).blob
+		_, err := c.sendSegments(c.getNode(0), &corrupt, 0)
+		testchain.RequireCode(t, err, protocol.CodeHashMismatch)
+		last, err := c.sendSegments(c.getNode(0), submitted, 0)
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "first segment", last.firstIndex, first.endIndex)
+		c.requireReplicas(submitted, c.commitUpdate(submitted))
+	})
 }

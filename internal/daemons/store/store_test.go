@@ -7,6 +7,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
@@ -29,27 +30,29 @@ import (
 
 func TestAttestedBlobsSurvivePowerLoss(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t, teststores.Options{}).startDepots(protocol.AllDepots)
-	node := c.getNode(0)
-	committed, attested, partial := c.newUpdate(0, 0), c.newUpdate(1, 0), c.newUpdate(2, 0)
-	c.uploadUpdate(node, committed)
-	holders := c.commitUpdate(committed)
-	c.uploadRange(node, partial, 0, 1000)
-	testutil.RequireNoError(t, c.newOfferSender(node)(buildOffer(&attested.envelope, attested.blob)))
-	for _, node := range c.Nodes {
-		node.Crash()
-	}
-	c.requireReplicas(committed, holders)
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, teststores.Options{}).startDepots(protocol.AllDepots)
+		node := c.getNode(0)
+		committed, attested, partial := c.newUpdate(0, 0), c.newUpdate(1, 0), c.newUpdate(2, 0)
+		c.uploadUpdate(node, committed)
+		holders := c.commitUpdate(committed)
+		c.uploadRange(node, partial, 0, 1000)
+		testutil.RequireNoError(t, c.newOfferSender(node)(buildOffer(&attested.envelope, attested.blob)))
+		for _, node := range c.Nodes {
+			node.Crash()
+		}
+		c.requireReplicas(committed, holders)
 
-	c.startDepots(protocol.AllDepots)
-	second := c.newUpdate(1, 1)
-	testchain.RequireCode(t, c.newOfferSender(node)(buildOffer(&second.envelope, second.blob)), protocol.CodeDuplicateUpdate)
-	if offset := c.getUploadOffset(node, attested); offset != len(attested.blob) {
-		t.Fatalf("offset of the attested blob is %d, expected %d", offset, len(attested.blob))
-	}
-	c.requireReplicas(attested, c.commitUpdate(attested))
-	c.uploadUpdate(node, partial)
-	c.commitUpdate(partial)
+		c.startDepots(protocol.AllDepots)
+		second := c.newUpdate(1, 1)
+		testchain.RequireCode(t, c.newOfferSender(node)(buildOffer(&second.envelope, second.blob)), protocol.CodeDuplicateUpdate)
+		if offset := c.getUploadOffset(node, attested); offset != len(attested.blob) {
+			t.Fatalf("offset of the attested blob is %d, expected %d", offset, len(attested.blob))
+		}
+		c.requireReplicas(attested, c.commitUpdate(attested))
+		c.uploadUpdate(node, partial)
+		c.commitUpdate(partial)
+	})
 }
 
 func TestDiskErrorsYieldNoAttestation(t *testing.T) {
@@ -65,133 +68,143 @@ func TestDiskErrorsYieldNoAttestation(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := newTestCluster(t, teststores.Options{})
-			injector := errorfs.InjectorFunc(func(operation errorfs.Op) error {
-				if operation.Kind == test.kind && strings.HasPrefix(operation.Path, firstRoundDirectory) {
-					return test.err
+			synctest.Test(t, func(t *testing.T) {
+				c := newTestCluster(t, teststores.Options{})
+				injector := errorfs.InjectorFunc(func(operation errorfs.Op) error {
+					if operation.Kind == test.kind && strings.HasPrefix(operation.Path, firstRoundDirectory) {
+						return test.err
+					}
+					return nil
+				})
+				for _, node := range c.ListNodes(0b110) {
+					node.WrapFS = func(fs vfs.FS) vfs.FS { return errorfs.Wrap(fs, injector) }
 				}
-				return nil
+				requireHonestHolders(c.startDepots(protocol.AllDepots))
+				submitted := c.newUpdate(5, 0)
+				for range 2 { // The second offer finds what the first left on the disk.
+					request := buildOffer(&submitted.envelope, submitted.blob)
+					testchain.RequireCode(t, c.newOfferSender(c.getNode(1))(request), test.expectedCode)
+				}
 			})
-			for _, node := range c.ListNodes(0b110) {
-				node.WrapFS = func(fs vfs.FS) vfs.FS { return errorfs.Wrap(fs, injector) }
-			}
-			requireHonestHolders(c.startDepots(protocol.AllDepots))
-			submitted := c.newUpdate(5, 0)
-			for range 2 { // The second offer finds what the first left on the disk.
-				request := buildOffer(&submitted.envelope, submitted.blob)
-				testchain.RequireCode(t, c.newOfferSender(c.getNode(1))(request), test.expectedCode)
-			}
 		})
 	}
 }
 
 func TestNearlyFullDiskRefusesUploadsAndKeepsBlobs(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t, teststores.Options{}).startDepots(protocol.AllDepots)
-	node, stored, refused := c.getNode(0), c.newUpdate(0, 0), c.newUpdate(1, 0)
-	c.uploadUpdate(node, stored)
-	node.FS.TestingSetDiskUsage(pebblevfs.DiskUsage{AvailBytes: 100 << 20, TotalBytes: 1 << 40})
-	request := c.buildPatch(node, refused, 0, len(refused.blob))
-	_, err := c.sendUpload(node, request)
-	testchain.RequireCode(t, err, protocol.CodeDiskFull)
-	if wasBodyRead(request) {
-		t.Fatal("store asked for a blob that does not fit")
-	}
-	if !node.Daemon.GetStatus().IsDiskFull || c.getNode(1).Daemon.GetStatus().IsDiskFull {
-		t.Fatal("status must report a full disk on depot 0 only")
-	}
-	c.requireReplicas(stored, c.commitUpdate(stored))
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, teststores.Options{}).startDepots(protocol.AllDepots)
+		node, stored, refused := c.getNode(0), c.newUpdate(0, 0), c.newUpdate(1, 0)
+		c.uploadUpdate(node, stored)
+		node.FS.TestingSetDiskUsage(pebblevfs.DiskUsage{AvailBytes: 100 << 20, TotalBytes: 1 << 40})
+		request := c.buildPatch(node, refused, 0, len(refused.blob))
+		_, err := c.sendUpload(node, request)
+		testchain.RequireCode(t, err, protocol.CodeDiskFull)
+		if wasBodyRead(request) {
+			t.Fatal("store asked for a blob that does not fit")
+		}
+		if !node.Daemon.GetStatus().IsDiskFull || c.getNode(1).Daemon.GetStatus().IsDiskFull {
+			t.Fatal("status must report a full disk on depot 0 only")
+		}
+		c.requireReplicas(stored, c.commitUpdate(stored))
+	})
 }
 
 func TestMissingCommittedBlobIsRetryable(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t, teststores.Options{}).startDepots(0b11)
-	node, submitted, absent := c.getNode(0), c.newUpdate(0, 0), c.newUpdate(1, 0)
-	c.AppendNext(c.CertifyEnvelope(submitted.envelope, []uint64{1}, testchain.FirstQuorum))
-	c.closeRound()
-	_, err := c.fetchBlob(node, submitted, nil)
-	testchain.RequireCode(t, err, protocol.CodeNotYetAvailable)
-	_, err = c.fetchBlob(node, absent, nil)
-	testchain.RequireCode(t, err, protocol.CodeNotFound)
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, teststores.Options{}).startDepots(0b11)
+		node, submitted, absent := c.getNode(0), c.newUpdate(0, 0), c.newUpdate(1, 0)
+		c.AppendNext(c.CertifyEnvelope(submitted.envelope, []uint64{1}, testchain.FirstQuorum))
+		c.closeRound()
+		_, err := c.fetchBlob(node, submitted, nil)
+		testchain.RequireCode(t, err, protocol.CodeNotYetAvailable)
+		_, err = c.fetchBlob(node, absent, nil)
+		testchain.RequireCode(t, err, protocol.CodeNotFound)
 
-	c.getNode(1).PutBlob(teststores.Blob{Key: submitted.getKey(), Data: submitted.blob})
-	if blob, err := c.fetchBlob(node, submitted, nil); err != nil || !bytes.Equal(blob, submitted.blob) {
-		t.Fatalf("store returned %d bytes with error %v, expected the blob of another holder", len(blob), err)
-	}
+		c.getNode(1).PutBlob(teststores.Blob{Key: submitted.getKey(), Data: submitted.blob})
+		if blob, err := c.fetchBlob(node, submitted, nil); err != nil || !bytes.Equal(blob, submitted.blob) {
+			t.Fatalf("store returned %d bytes with error %v, expected the blob of another holder", len(blob), err)
+		}
+	})
 }
 
 func TestPlainListenerServesStatusAndDirectoryIsLocked(t *testing.T) {
 	t.Parallel()
-	network := testfeed.NewNetwork(t, testchain.Options{}) // No validator runs, so the store never catches up.
-	reader := network.Stack.NewClient(transport.ClientOptions{})
-	defer reader.Close()
-	config := store.Config{
-		Network: network.Network, Key: network.StoreKeys[3], Name: "store-0", Directory: t.TempDir(), Stack: network.Stack,
-		Listener: network.OpenListener("tls.invalid:443"), PlainListener: network.OpenListener("plain.invalid:80"),
-	}
-	daemon, err := store.New(config)
-	testutil.RequireNoError(t, err)
-	testutil.RunUntilCleanup(t, daemon.Run)
-	if _, err := store.New(config); err == nil {
-		t.Fatal("a second store opened the same directory")
-	}
-	fetchPath := func(path string) ([]byte, error) {
-		return reader.Fetch(t.Context(), transport.Target{URL: "http://plain.invalid:80"}, transport.Request{Path: path}, httpapi.MaxProofSize)
-	}
-	body, err := fetchPath(httpapi.PathStatus)
-	var status httpapi.Status
-	if err != nil || json.Unmarshal(body, &status) != nil || status.DepotIndex != 3 || !status.IsCatchingUp || status.DiskTotalBytes == 0 {
-		t.Fatalf("status is %s with error %v, expected depot 3 catching up", body, err)
-	}
-	_, err = fetchPath(server.PathHealth)
-	testutil.RequireNoError(t, err)
-	_, err = fetchPath(server.PathReadiness)
-	testchain.RequireCode(t, err, protocol.CodeNotYetAvailable)
+	synctest.Test(t, func(t *testing.T) {
+		network := testfeed.NewNetwork(t, testchain.Options{}) // No validator runs, so the store never catches up.
+		reader := network.Stack.NewClient(transport.ClientOptions{})
+		defer reader.Close()
+		config := store.Config{
+			Network: network.Network, Key: network.StoreKeys[3], Name: "store-0", Directory: t.TempDir(), Stack: network.Stack,
+			Listener: network.OpenListener("tls.invalid:443"), PlainListener: network.OpenListener("plain.invalid:80"),
+		}
+		daemon, err := store.New(config)
+		testutil.RequireNoError(t, err)
+		testutil.RunUntilCleanup(t, daemon.Run)
+		if _, err := store.New(config); err == nil {
+			t.Fatal("a second store opened the same directory")
+		}
+		fetchPath := func(path string) ([]byte, error) {
+			return reader.Fetch(t.Context(), transport.Target{URL: "http://plain.invalid:80"}, transport.Request{Path: path}, httpapi.MaxProofSize)
+		}
+		body, err := fetchPath(httpapi.PathStatus)
+		var status httpapi.Status
+		if err != nil || json.Unmarshal(body, &status) != nil || status.DepotIndex != 3 || !status.IsCatchingUp || status.DiskTotalBytes == 0 {
+			t.Fatalf("status is %s with error %v, expected depot 3 catching up", body, err)
+		}
+		_, err = fetchPath(server.PathHealth)
+		testutil.RequireNoError(t, err)
+		_, err = fetchPath(server.PathReadiness)
+		testchain.RequireCode(t, err, protocol.CodeNotYetAvailable)
+	})
 }
 
 func TestClientGetsReceiptsFromRealValidatorsWithTwoDepotsCrashing(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t, teststores.Options{ChangeConfig: func(config *protocol.Config) {
-		config.Parameters.RoundPeriod, config.Parameters.MinRoundDuration = 600_000, 600_000
-	}})
-	// These validators take the addresses of the scripted ones, and build their own chain.
-	var stopValidators [protocol.DepotCount]func()
-	for depotIndex, depot := range c.Ledger.Network.Genesis.Depots {
-		fs := vfs.NewCrashableMem()
-		testutil.RequireNoError(t, validator.Initialize(fs, "/data", depot.ValidatorKey))
-		daemon, err := validator.New(validator.Config{
-			Network: c.Ledger.Network, Key: c.ValidatorKeys[depotIndex], Directory: "/data", FS: fs, Stack: c.Stack,
-			Listener: c.OpenListener(depot.Endpoints.ValidatorAddress),
-		})
-		testutil.RequireNoError(t, err)
-		stopValidators[depotIndex] = testutil.RunUntilCleanup(t, daemon.Run)
-	}
-	c.StartDepots(protocol.AllDepots)
-	unitClient, err := client.Open(c.Ledger.Network, client.Options{DialContext: c.Stack.Dial})
-	testutil.RequireNoError(t, err)
-	defer unitClient.Close()
-	c.waitUntil("round 1 is open", func() bool { return c.getNode(0).Daemon.GetStatus().CheckpointSize > 1 })
-	synced, err := unitClient.WaitForRound(t.Context(), 0)
-	testutil.RequireNoError(t, err)
-
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
-	defer cancel()
-	round := synced.View.GetRound()
-	var submissions errgroup.Group
-	for _, key := range c.UnitKeys {
-		if round.IsSampled(key.GetPublicKey()) {
-			submitted := client.NewUpdate(c.Ledger.Network.ID, key, round, c.signUpdate(key, round, 0).blob, 1)
-			submissions.Go(func() error {
-				_, err := unitClient.Submit(ctx, key, submitted)
-				return err
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, teststores.Options{ChangeConfig: func(config *protocol.Config) {
+			config.Parameters.RoundPeriod, config.Parameters.MinRoundDuration = 600_000, 600_000
+		}})
+		// These validators take the addresses of the scripted ones, and build their own chain.
+		c.StopValidators(protocol.AllDepots)
+		var stopValidators [protocol.DepotCount]func()
+		for depotIndex, depot := range c.Ledger.Network.Genesis.Depots {
+			fs := vfs.NewCrashableMem()
+			testutil.RequireNoError(t, validator.Initialize(fs, "/data", depot.ValidatorKey))
+			daemon, err := validator.New(validator.Config{
+				Network: c.Ledger.Network, Key: c.ValidatorKeys[depotIndex], Directory: "/data", FS: fs, Stack: c.Stack,
+				Listener: c.OpenListener(depot.Endpoints.ValidatorAddress),
 			})
+			testutil.RequireNoError(t, err)
+			stopValidators[depotIndex] = testutil.RunUntilCleanup(t, daemon.Run)
 		}
-	}
-	for _, depotIndex := range []int{2, 5} {
-		c.RemoveAddress(c.Ledger.Network.Genesis.Depots[depotIndex].Endpoints.ValidatorAddress)
-		stopValidators[depotIndex]()
-		c.getNode(depotIndex).Crash()
-	}
-	testutil.RequireNoError(t, submissions.Wait())
-	c.waitUntil("all sampled units are committed", func() bool { return c.getNode(0).Daemon.GetStatus().UpdateCount == testSampleSize })
+		c.StartDepots(protocol.AllDepots)
+		unitClient, err := client.Open(c.Ledger.Network, client.Options{DialContext: c.Stack.Dial})
+		testutil.RequireNoError(t, err)
+		defer unitClient.Close()
+		c.waitUntil("round 1 is open", func() bool { return c.getNode(0).Daemon.GetStatus().CheckpointSize > 1 })
+		synced, err := unitClient.WaitForRound(t.Context(), 0)
+		testutil.RequireNoError(t, err)
+
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+		defer cancel()
+		round := synced.View.GetRound()
+		var submissions errgroup.Group
+		for _, key := range c.UnitKeys {
+			if round.IsSampled(key.GetPublicKey()) {
+				submitted := client.NewUpdate(c.Ledger.Network.ID, key, round, c.signUpdate(key, round, 0).blob, 1)
+				submissions.Go(func() error {
+					_, err := unitClient.Submit(ctx, key, submitted)
+					return err
+				})
+			}
+		}
+		for _, depotIndex := range []int{2, 5} {
+			stopValidators[depotIndex]()
+			c.getNode(depotIndex).Crash()
+		}
+		testutil.RequireNoError(t, submissions.Wait())
+		c.waitUntil("all sampled units are committed", func() bool { return c.getNode(0).Daemon.GetStatus().UpdateCount == testSampleSize })
+	})
 }

@@ -8,106 +8,110 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
 func TestInvalidUploadsAreRefusedBeforeTheBody(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t, teststores.Options{}).startDepots(protocol.AllDepots)
-	node, oldUpdate, revokedKey := c.getNode(0), c.newUpdate(0, 0), c.UnitKeys[0]
-	c.AppendNext(c.SignProposal(protocol.Action{RevokeUnits: &protocol.RevokeUnits{Keys: []protocol.PublicKey{revokedKey.GetPublicKey()}}}))
-	c.closeRound()
-	round, sampledKeys := c.Chain.GetSnapshot().State.Round, c.ListSampledKeys()
-	unsampledKey := c.UnitKeys[slices.IndexFunc(c.UnitKeys, func(key *protocol.PrivateKey) bool {
-		return key != revokedKey && !slices.Contains(sampledKeys, key)
-	})]
-	valid, stored, committed := c.newUpdate(0, 0), c.newUpdate(1, 0), c.newUpdate(2, 0)
-	c.uploadUpdate(node, stored)
-	c.AppendNext(c.CertifyEnvelope(committed.envelope, []uint64{1}, testchain.FirstQuorum))
-	c.publishBlocks()
-	forged, oversized := *valid, *valid
-	forged.envelope.Signature[0] ^= 1
-	oversized.blob = append(slices.Clone(valid.blob), 0)
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, teststores.Options{}).startDepots(protocol.AllDepots)
+		node, oldUpdate, revokedKey := c.getNode(0), c.newUpdate(0, 0), c.UnitKeys[0]
+		c.AppendNext(c.SignProposal(protocol.Action{RevokeUnits: &protocol.RevokeUnits{Keys: []protocol.PublicKey{revokedKey.GetPublicKey()}}}))
+		c.closeRound()
+		round, sampledKeys := c.Chain.GetSnapshot().State.Round, c.ListSampledKeys()
+		unsampledKey := c.UnitKeys[slices.IndexFunc(c.UnitKeys, func(key *protocol.PrivateKey) bool {
+			return key != revokedKey && !slices.Contains(sampledKeys, key)
+		})]
+		valid, stored, committed := c.newUpdate(0, 0), c.newUpdate(1, 0), c.newUpdate(2, 0)
+		c.uploadUpdate(node, stored)
+		c.AppendNext(c.CertifyEnvelope(committed.envelope, []uint64{1}, testchain.FirstQuorum))
+		c.publishBlocks()
+		forged, oversized := *valid, *valid
+		forged.envelope.Signature[0] ^= 1
+		oversized.blob = append(slices.Clone(valid.blob), 0)
 
-	buildRequest := func(submitted *testUpdate) transport.Request {
-		return c.buildPatch(node, submitted, 0, len(submitted.blob))
-	}
-	buildWithHeader := func(name, value string) transport.Request {
-		request := buildRequest(valid)
-		request.Header.Set(name, value)
-		return request
-	}
-	otherPath := buildRequest(valid)
-	otherPath.Path = httpapi.FormatUploadPath(&stored.envelope.Envelope)
-	for _, test := range []struct {
-		name           string
-		request        transport.Request
-		expectedCode   protocol.ErrorCode
-		expectedStatus int
-	}{
-		{"forged envelope", buildRequest(&forged), protocol.CodeInvalidSignature, 403},
-		{"bound to another depot", c.buildPatch(c.getNode(1), valid, 0, len(valid.blob)), protocol.CodeInvalidSignature, 403},
-		{"unknown unit", buildRequest(c.signUpdate(testchain.DeriveKey("unenrolled", 0), &round, 0)), protocol.CodeUnknownUnit, 403},
-		{"revoked unit", buildRequest(c.signUpdate(revokedKey, &round, 0)), protocol.CodeRevokedUnit, 403},
-		{"unsampled unit", buildRequest(c.signUpdate(unsampledKey, &round, 0)), protocol.CodeNotSampled, 403},
-		{"replayed envelope", buildRequest(oldUpdate), protocol.CodeRoundClosed, 409},
-		{"future round", buildRequest(c.signUpdate(sampledKeys[0], &protocol.Round{Number: round.Number + 1}, 0)), protocol.CodeRoundNotOpen, 503},
-		{"false base model", buildRequest(c.signUpdate(sampledKeys[0], &protocol.Round{Number: round.Number}, 0)), protocol.CodeUnknownBaseModel, 409},
-		{"second update after a stored one", buildRequest(c.newUpdate(1, 1)), protocol.CodeDuplicateUpdate, 409},
-		{"second update after a committed one", buildRequest(c.newUpdate(2, 1)), protocol.CodeDuplicateUpdate, 409},
-		{"oversized", buildRequest(&oversized), protocol.CodeTooLarge, 413},
-		{"short upload length", buildWithHeader(httpapi.HeaderUploadLength, "100"), protocol.CodeSizeMismatch, 400},
-		{"wrong offset", c.buildPatch(node, valid, 1, len(valid.blob)), protocol.CodeOffsetMismatch, 409},
-		{"negative offset", buildWithHeader(httpapi.HeaderUploadOffset, "-1"), protocol.CodeMalformed, 400},
-		{"largest offset", buildWithHeader(httpapi.HeaderUploadOffset, "9223372036854775807"), protocol.CodeTooLarge, 413},
-		{"no authorization", buildWithHeader(httpapi.HeaderAuthorization, ""), protocol.CodeMalformed, 400},
-		{"path of another envelope", otherPath, protocol.CodeMalformed, 400},
-		{"tus version", buildWithHeader(httpapi.HeaderTusResumable, "0.2.2"), protocol.CodeUnsupportedVersion, 412},
-		{"content type", buildWithHeader("Content-Type", "text/plain"), protocol.CodeMalformed, 415},
-	} {
-		_, err := c.sendUpload(node, test.request)
-		response, isResponse := errors.AsType[*transport.ResponseError](err)
-		if !isResponse || protocol.GetErrorCode(err) != test.expectedCode || response.Status != test.expectedStatus {
-			t.Errorf("%s: error is %v, expected code %s and status %d", test.name, err, test.expectedCode, test.expectedStatus)
+		buildRequest := func(submitted *testUpdate) transport.Request {
+			return c.buildPatch(node, submitted, 0, len(submitted.blob))
 		}
-		if wasBodyRead(test.request) {
-			t.Errorf("%s: store asked for the body", test.name)
+		buildWithHeader := func(name, value string) transport.Request {
+			request := buildRequest(valid)
+			request.Header.Set(name, value)
+			return request
 		}
-	}
-	c.uploadUpdate(node, valid)
-	c.commitUpdate(valid)
+		otherPath := buildRequest(valid)
+		otherPath.Path = httpapi.FormatUploadPath(&stored.envelope.Envelope)
+		for _, test := range []struct {
+			name           string
+			request        transport.Request
+			expectedCode   protocol.ErrorCode
+			expectedStatus int
+		}{
+			{"forged envelope", buildRequest(&forged), protocol.CodeInvalidSignature, 403},
+			{"bound to another depot", c.buildPatch(c.getNode(1), valid, 0, len(valid.blob)), protocol.CodeInvalidSignature, 403},
+			{"unknown unit", buildRequest(c.signUpdate(testchain.DeriveKey("unenrolled", 0), &round, 0)), protocol.CodeUnknownUnit, 403},
+			{"revoked unit", buildRequest(c.signUpdate(revokedKey, &round, 0)), protocol.CodeRevokedUnit, 403},
+			{"unsampled unit", buildRequest(c.signUpdate(unsampledKey, &round, 0)), protocol.CodeNotSampled, 403},
+			{"replayed envelope", buildRequest(oldUpdate), protocol.CodeRoundClosed, 409},
+			{"future round", buildRequest(c.signUpdate(sampledKeys[0], &protocol.Round{Number: round.Number + 1}, 0)), protocol.CodeRoundNotOpen, 503},
+			{"false base model", buildRequest(c.signUpdate(sampledKeys[0], &protocol.Round{Number: round.Number}, 0)), protocol.CodeUnknownBaseModel, 409},
+			{"second update after a stored one", buildRequest(c.newUpdate(1, 1)), protocol.CodeDuplicateUpdate, 409},
+			{"second update after a committed one", buildRequest(c.newUpdate(2, 1)), protocol.CodeDuplicateUpdate, 409},
+			{"oversized", buildRequest(&oversized), protocol.CodeTooLarge, 413},
+			{"short upload length", buildWithHeader(httpapi.HeaderUploadLength, "100"), protocol.CodeSizeMismatch, 400},
+			{"wrong offset", c.buildPatch(node, valid, 1, len(valid.blob)), protocol.CodeOffsetMismatch, 409},
+			{"negative offset", buildWithHeader(httpapi.HeaderUploadOffset, "-1"), protocol.CodeMalformed, 400},
+			{"largest offset", buildWithHeader(httpapi.HeaderUploadOffset, "9223372036854775807"), protocol.CodeTooLarge, 413},
+			{"no authorization", buildWithHeader(httpapi.HeaderAuthorization, ""), protocol.CodeMalformed, 400},
+			{"path of another envelope", otherPath, protocol.CodeMalformed, 400},
+			{"tus version", buildWithHeader(httpapi.HeaderTusResumable, "0.2.2"), protocol.CodeUnsupportedVersion, 412},
+			{"content type", buildWithHeader("Content-Type", "text/plain"), protocol.CodeMalformed, 415},
+		} {
+			_, err := c.sendUpload(node, test.request)
+			response, isResponse := errors.AsType[*transport.ResponseError](err)
+			if !isResponse || protocol.GetErrorCode(err) != test.expectedCode || response.Status != test.expectedStatus {
+				t.Errorf("%s: error is %v, expected code %s and status %d", test.name, err, test.expectedCode, test.expectedStatus)
+			}
+			if wasBodyRead(test.request) {
+				t.Errorf("%s: store asked for the body", test.name)
+			}
+		}
+		c.uploadUpdate(node, valid)
+		c.commitUpdate(valid)
+	})
 }
 
 func TestWrongContentIsDiscardedAndLimited(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t, teststores.Options{}).startDepots(protocol.AllDepots)
-	node, valid := c.getNode(0), c.newUpdate(0, 0)
-	corrupt, size := *valid, len(valid.blob)
-	corrupt.blob = append(c.newUpdate(0, 1).blob, 0)
-	sendCorrupt := func(node *teststores.Node, end int, contentLength int64) error {
-		_, err := c.sendWithRetries(node, func() transport.Request {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, teststores.Options{}).startDepots(protocol.AllDepots)
+		node, valid := c.getNode(0), c.newUpdate(0, 0)
+		corrupt, size := *valid, len(valid.blob)
+		corrupt.blob = append(c.newUpdate(0, 1).blob, 0)
+		sendCorrupt := func(node *teststores.Node, end int, contentLength int64) error {
 			request := c.buildPatch(node, &corrupt, 0, end)
 			request.ContentLength = contentLength
-			return request
-		})
-		return err
-	}
-	testchain.RequireCode(t, sendCorrupt(node, size, int64(size)), protocol.CodeHashMismatch)
-	testchain.RequireCode(t, sendCorrupt(node, size+1, 0), protocol.CodeTooLarge) // A chunked body has no declared size.
-	if offset := c.getUploadOffset(node, valid); offset != 0 {
-		t.Fatalf("offset after wrong content is %d, expected 0", offset)
-	}
-	for range 4 {
-		testchain.RequireCode(t, sendCorrupt(c.getNode(1), size, int64(size)), protocol.CodeHashMismatch)
-	}
-	testchain.RequireCode(t, sendCorrupt(c.getNode(1), size, int64(size)), protocol.CodeRateLimited)
-	c.uploadUpdate(node, valid)
-	c.requireReplicas(valid, c.commitUpdate(valid))
+			_, err := c.sendUpload(node, request)
+			return err
+		}
+		testchain.RequireCode(t, sendCorrupt(node, size, int64(size)), protocol.CodeHashMismatch)
+		testchain.RequireCode(t, sendCorrupt(node, size+1, 0), protocol.CodeTooLarge) // A chunked body has no declared size.
+		if offset := c.getUploadOffset(node, valid); offset != 0 {
+			t.Fatalf("offset after wrong content is %d, expected 0", offset)
+		}
+		for range 4 {
+			testchain.RequireCode(t, sendCorrupt(c.getNode(1), size, int64(size)), protocol.CodeHashMismatch)
+		}
+		testchain.RequireCode(t, sendCorrupt(c.getNode(1), size, int64(size)), protocol.CodeRateLimited)
+		c.uploadUpdate(node, valid)
+		c.requireReplicas(valid, c.commitUpdate(valid))
+	})
 }
 
 // startStalledUpload sends the first sentSize bytes of request and then blocks. The result
@@ -126,7 +130,6 @@ func startStalledUpload(c *testCluster, send func(transport.Request) error, requ
 }
 
 func (c *testCluster) startStalledPatch(node *teststores.Node, submitted *testUpdate, sentSize int) <-chan error {
-	c.getUploadOffset(node, submitted) // Waits until the store admits uploads.
 	return startStalledUpload(c, func(request transport.Request) error {
 		_, err := c.sendUpload(node, request)
 		return err
@@ -135,100 +138,96 @@ func (c *testCluster) startStalledPatch(node *teststores.Node, submitted *testUp
 
 func TestRetryDisplacesAndResumesStalledUpload(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t, teststores.Options{}).startDepots(protocol.AllDepots)
-	node, submitted := c.getNode(0), c.newUpdate(0, 0)
-	const sentSize = 120_001
-	stalledResult := c.startStalledPatch(node, submitted, sentSize)
-	c.waitUntil("the store has written bytes", func() bool {
-		names, _ := node.FS.List(firstRoundDirectory)
-		return len(names) == 1
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, teststores.Options{}).startDepots(protocol.AllDepots)
+		node, submitted := c.getNode(0), c.newUpdate(0, 0)
+		const sentSize = 120_001
+		stalledResult := c.startStalledPatch(node, submitted, sentSize)
+		synctest.Wait()
+		offset := c.getUploadOffset(node, submitted)
+		testutil.RequireEqual(t, "offset", offset, sentSize)
+		testchain.RequireCode(t, <-stalledResult, protocol.CodeTruncated)
+		c.uploadRange(node, submitted, offset, offset+7)
+		c.uploadRange(node, submitted, offset+7, len(submitted.blob))
+		c.requireReplicas(submitted, c.commitUpdate(submitted))
 	})
-	offset := c.getUploadOffset(node, submitted)
-	if offset == 0 || offset > sentSize {
-		t.Fatalf("offset is %d, expected 1 to %d", offset, sentSize)
-	}
-	if err := <-stalledResult; err == nil {
-		t.Fatal("displaced request succeeded")
-	}
-	c.uploadRange(node, submitted, offset, offset+7)
-	c.uploadRange(node, submitted, offset+7, len(submitted.blob))
-	c.requireReplicas(submitted, c.commitUpdate(submitted))
 }
 
 func TestCutoffEndsUploadsAndDeletesUncommittedBlobs(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t, teststores.Options{}).startDepots(protocol.AllDepots)
-	node, committed := c.getNode(0), c.newUpdate(0, 0)
-	c.uploadUpdate(node, committed)
-	c.commitUpdate(committed)
-	c.uploadUpdate(node, c.newUpdate(1, 0))
-	c.uploadRange(node, c.newUpdate(2, 0), 0, 1000)
-	stalledResult := c.startStalledPatch(node, c.newUpdate(3, 0), 100_000)
-	c.closeRound()
-	testchain.RequireCode(t, <-stalledResult, protocol.CodeRoundClosed)
-	c.waitUntil("only the committed blob remains", func() bool {
-		names, _ := node.FS.List(firstRoundDirectory)
-		return slices.Equal(names, []string{committed.getKey().FormatName()})
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, teststores.Options{}).startDepots(protocol.AllDepots)
+		node, committed := c.getNode(0), c.newUpdate(0, 0)
+		c.uploadUpdate(node, committed)
+		c.commitUpdate(committed)
+		c.uploadUpdate(node, c.newUpdate(1, 0))
+		c.uploadRange(node, c.newUpdate(2, 0), 0, 1000)
+		stalledResult := c.startStalledPatch(node, c.newUpdate(3, 0), 100_000)
+		c.closeRound()
+		testchain.RequireCode(t, <-stalledResult, protocol.CodeRoundClosed)
+		c.waitUntil("only the committed blob remains", func() bool {
+			names, _ := node.FS.List(firstRoundDirectory)
+			return slices.Equal(names, []string{committed.getKey().FormatName()})
+		})
 	})
 }
 
 func TestStoreWithoutQuorumRefusesUploads(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t, teststores.Options{}).startDepots(0b0001111)
-	node, submitted := c.getNode(0), c.newUpdate(0, 0)
-	c.waitUntil("the store has noticed that three depots are down", func() bool {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, teststores.Options{}).startDepots(0b0001111)
+		node, submitted := c.getNode(0), c.newUpdate(0, 0)
 		_, err := c.sendUpload(node, c.buildHead(node, c.newUpdate(1, 0)))
-		return protocol.GetErrorCode(err) == protocol.CodeOverloaded
+		testchain.RequireCode(t, err, protocol.CodeOverloaded)
+		c.startDepots(0b1000000)
+		c.uploadUpdate(node, submitted)
+		if holders := c.commitUpdate(submitted); holders != 0b1001111 {
+			t.Fatalf("holders are %07b, expected the five live depots", holders)
+		}
 	})
-	c.startDepots(0b1000000)
-	c.uploadUpdate(node, submitted)
-	if holders := c.commitUpdate(submitted); holders != 0b1001111 {
-		t.Fatalf("holders are %07b, expected the five live depots", holders)
-	}
 }
 
 func TestBurstAtOneStoreIsSavedAndPublished(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t, teststores.Options{Retention: protocol.Retention{BlobRounds: 1}}).startDepots(protocol.AllDepots)
-	node, updates := c.getNode(3), make([]*testUpdate, testSampleSize)
-	var uploads sync.WaitGroup
-	for index := range updates {
-		updates[index] = c.newUpdate(index, 0)
-		uploads.Go(func() {
-			if _, err := c.sendWithRetries(node, func() transport.Request {
-				return c.buildPatch(node, updates[index], 0, len(updates[index].blob))
-			}); err != nil {
-				t.Errorf("upload %d: %v", index, err)
-			}
-		})
-	}
-	uploads.Wait()
-	for _, submitted := range updates {
-		c.requireReplicas(submitted, c.commitUpdate(submitted))
-	}
-	_, err := c.fetchBlob(node, updates[0], nil)
-	testchain.RequireCode(t, err, protocol.CodeNotYetAvailable)
-
-	c.closeRound()
-	for _, node := range c.Nodes { // Two of them relay.
-		blob, err := c.fetchBlob(node, updates[0], http.Header{"Range": {"bytes=1000-"}})
-		if err != nil || !bytes.Equal(blob, updates[0].blob[1000:]) {
-			t.Fatalf("depot %d returned %d bytes with error %v, expected the range of the blob", node.DepotIndex, len(blob), err)
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, teststores.Options{Retention: protocol.Retention{BlobRounds: 1}}).startDepots(protocol.AllDepots)
+		node, updates := c.getNode(3), make([]*testUpdate, testSampleSize)
+		var uploads sync.WaitGroup
+		for index := range updates {
+			updates[index] = c.newUpdate(index, 0)
+			uploads.Go(func() {
+				if _, err := c.sendUpload(node, c.buildPatch(node, updates[index], 0, len(updates[index].blob))); err != nil {
+					t.Errorf("upload %d: %v", index, err)
+				}
+			})
 		}
-	}
-	c.CommitEntries(c.WaitForCertificate())
-	c.closeRound() // A void round expires nothing.
-	_, err = c.fetchBlob(node, updates[0], nil)
-	testchain.RequireCode(t, err, "")
-	for index := range testSampleSize {
-		submitted := c.newUpdate(index, 1)
-		_, err := c.sendWithRetries(node, func() transport.Request { return c.buildPatch(node, submitted, 0, len(submitted.blob)) })
+		uploads.Wait()
+		for _, submitted := range updates {
+			c.requireReplicas(submitted, c.commitUpdate(submitted))
+		}
+		_, err := c.fetchBlob(node, updates[0], nil)
+		testchain.RequireCode(t, err, protocol.CodeNotYetAvailable)
+
+		c.closeRound()
+		for _, node := range c.Nodes { // Two of them relay.
+			blob, err := c.fetchBlob(node, updates[0], http.Header{"Range": {"bytes=1000-"}})
+			if err != nil || !bytes.Equal(blob, updates[0].blob[1000:]) {
+				t.Fatalf("depot %d returned %d bytes with error %v, expected the range of the blob", node.DepotIndex, len(blob), err)
+			}
+		}
+		c.CommitEntries(c.WaitForCertificate())
+		c.closeRound() // A void round expires nothing.
+		_, err = c.fetchBlob(node, updates[0], nil)
 		testchain.RequireCode(t, err, "")
-		c.commitUpdate(submitted)
-	}
-	c.closeRound()
-	c.CommitEntries(c.WaitForCertificate())
-	c.publishBlocks()
-	_, err = c.fetchBlob(node, updates[0], nil)
-	testchain.RequireCode(t, err, protocol.CodeExpired)
+		for index := range testSampleSize {
+			submitted := c.newUpdate(index, 1)
+			c.uploadUpdate(node, submitted)
+			c.commitUpdate(submitted)
+		}
+		c.closeRound()
+		c.CommitEntries(c.WaitForCertificate())
+		c.publishBlocks()
+		_, err = c.fetchBlob(node, updates[0], nil)
+		testchain.RequireCode(t, err, protocol.CodeExpired)
+	})
 }

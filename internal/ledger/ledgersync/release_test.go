@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/ciderlane/fedledger/internal/ledger/ledgersync"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
@@ -16,53 +17,55 @@ import (
 
 func TestWipedStoreRegainsTheReleasedModelBeforeTheOlderBlocks(t *testing.T) {
 	t.Parallel()
-	cluster := teststores.NewCluster(t, teststores.Options{ChangeConfig: func(config *protocol.Config) {
-		config.Parameters.ReplayWindow, config.Parameters.RepairDelay, config.Parameters.RoundPeriod = 0, 1000, 3_600_000
-	}})
-	var snapshotHeight atomic.Uint64
-	for _, peer := range cluster.Nodes[1:3] {
-		peer.WrapHandler = func(honest http.Handler) http.Handler {
-			return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-				var start uint64
-				if _, err := fmt.Sscanf(request.URL.Path, "/v1/blocks/%d", &start); err == nil && start < snapshotHeight.Load() {
-					writer.WriteHeader(http.StatusServiceUnavailable)
-				} else {
-					honest.ServeHTTP(writer, request)
-				}
-			})
+	synctest.Test(t, func(t *testing.T) {
+		cluster := teststores.NewCluster(t, teststores.Options{ChangeConfig: func(config *protocol.Config) {
+			config.Parameters.ReplayWindow, config.Parameters.RepairDelay, config.Parameters.RoundPeriod = 0, 1000, 3_600_000
+		}})
+		var snapshotHeight atomic.Uint64
+		for _, peer := range cluster.Nodes[1:3] {
+			peer.WrapHandler = func(honest http.Handler) http.Handler {
+				return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+					var start uint64
+					if _, err := fmt.Sscanf(request.URL.Path, "/v1/blocks/%d", &start); err == nil && start < snapshotHeight.Load() {
+						writer.WriteHeader(http.StatusServiceUnavailable)
+					} else {
+						honest.ServeHTTP(writer, request)
+					}
+				})
+			}
 		}
-	}
-	cluster.StartDepots(0b111)
-	var released protocol.RoundModel
-	for round := uint64(1); round <= 4; round++ {
-		snapshot := cluster.Chain.GetSnapshot()
-		parameters := snapshot.Config.Parameters
-		parameters.TrainerConfig = fmt.Sprint(round)
-		cluster.CommitEntries(cluster.SignProposal(protocol.Action{ChangeParameters: &parameters}))
-		cluster.RunRound(cluster.NewBlobs(12, testchain.FirstQuorum))
-		if round == 2 {
-			released = protocol.RoundModel{Round: round, Model: cluster.Model.Hashes, Config: snapshot.State.Config}
-			cluster.CommitEntries(cluster.SignProposal(protocol.Action{ForceRelease: &released}))
+		cluster.StartDepots(0b111)
+		var released protocol.RoundModel
+		for round := uint64(1); round <= 4; round++ {
+			snapshot := cluster.Chain.GetSnapshot()
+			parameters := snapshot.Config.Parameters
+			parameters.TrainerConfig = fmt.Sprint(round)
+			cluster.CommitEntries(cluster.SignProposal(protocol.Action{ChangeParameters: &parameters}))
+			cluster.RunRound(cluster.NewBlobs(12, testchain.FirstQuorum))
+			if round == 2 {
+				released = protocol.RoundModel{Round: round, Model: cluster.Model.Hashes, Config: snapshot.State.Config}
+				cluster.CommitEntries(cluster.SignProposal(protocol.Action{ForceRelease: &released}))
+			}
 		}
-	}
-	cluster.WaitForModel(0b111)
-	node := cluster.Nodes[0]
-	node.Stop()
-	for range ledgersync.MinSkippedBlockCount {
-		cluster.AppendNext()
-	}
-	cluster.CloseRound()
-	waitForHead(t, cluster, cluster.Nodes[1:3]...)
-	snapshotHeight.Store(cluster.Chain.GetSnapshot().Header.Height)
-	cluster.SetFilter(protocol.AllDepots, func(item *httpapi.FeedItem) {
-		if item.Block != nil && item.Block.Block.Header.Height <= snapshotHeight.Load() {
-			item.Block.Certificate.Vote.View++
+		cluster.WaitForModel(0b111)
+		node := cluster.Nodes[0]
+		node.Stop()
+		for range ledgersync.MinSkippedBlockCount {
+			cluster.AppendNext()
 		}
-	})
+		cluster.CloseRound()
+		waitForHead(t, cluster, cluster.Nodes[1:3]...)
+		snapshotHeight.Store(cluster.Chain.GetSnapshot().Header.Height)
+		cluster.SetFilter(protocol.AllDepots, func(item *httpapi.FeedItem) {
+			if item.Block != nil && item.Block.Block.Header.Height <= snapshotHeight.Load() {
+				item.Block.Certificate.Vote.View++
+			}
+		})
 
-	testutil.RequireNoError(t, node.FS.RemoveAll(ledgerDirectory))
-	testutil.RequireNoError(t, node.FS.RemoveAll(teststores.ModelDirectory))
-	node.Start()
-	testutil.WaitUntil(t, "the store has the released model", func() bool { return node.CountModelFiles(released.Model) == 3 })
-	testutil.RequireEqual(t, "number of missing blocks", node.Daemon.GetStatus().MissingBlockCount, snapshotHeight.Load())
+		testutil.RequireNoError(t, node.FS.RemoveAll(ledgerDirectory))
+		testutil.RequireNoError(t, node.FS.RemoveAll(teststores.ModelDirectory))
+		node.Start()
+		testutil.WaitUntil(t, "the store has the released model", func() bool { return node.CountModelFiles(released.Model) == 3 })
+		testutil.RequireEqual(t, "number of missing blocks", node.Daemon.GetStatus().MissingBlockCount, snapshotHeight.Load())
+	})
 }

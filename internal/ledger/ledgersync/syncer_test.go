@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/ciderlane/fedledger/internal/ledger/ledgersync"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
@@ -67,107 +68,111 @@ func corruptResponses(honest http.Handler) http.Handler {
 // The network runs version 1, whose state counts the void rounds and says that round 1 has expired.
 func TestStoreWithoutALedgerStartsFromASnapshotAndDeletesNothing(t *testing.T) {
 	t.Parallel()
-	cluster := teststores.NewCluster(t, teststores.Options{
-		Version: protocol.Version1, Retention: protocol.Retention{BlobRounds: 3, ModelRounds: 3},
-		ChangeConfig: func(config *protocol.Config) {
-			config.Parameters.ReplayWindow, config.Parameters.RepairDelay, config.Parameters.RoundPeriod = 2, 1000, 3_600_000
-		},
-	})
-	var isHistoryServed atomic.Bool
-	var snapshotHeight atomic.Uint64
-	node, reference := cluster.Nodes[0], cluster.Nodes[1]
-	reference.WrapHandler = func(honest http.Handler) http.Handler {
-		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			var start uint64
-			if _, err := fmt.Sscanf(request.URL.Path, "/v1/blocks/%d", &start); err == nil && start < snapshotHeight.Load() && !isHistoryServed.Load() {
-				writer.WriteHeader(http.StatusServiceUnavailable)
-			} else {
-				honest.ServeHTTP(writer, request)
+	synctest.Test(t, func(t *testing.T) {
+		cluster := teststores.NewCluster(t, teststores.Options{
+			Version: protocol.Version1, Retention: protocol.Retention{BlobRounds: 3, ModelRounds: 3},
+			ChangeConfig: func(config *protocol.Config) {
+				config.Parameters.ReplayWindow, config.Parameters.RepairDelay, config.Parameters.RoundPeriod = 2, 1000, 3_600_000
+			},
+		})
+		var isHistoryServed atomic.Bool
+		var snapshotHeight atomic.Uint64
+		node, reference := cluster.Nodes[0], cluster.Nodes[1]
+		reference.WrapHandler = func(honest http.Handler) http.Handler {
+			return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				var start uint64
+				if _, err := fmt.Sscanf(request.URL.Path, "/v1/blocks/%d", &start); err == nil && start < snapshotHeight.Load() && !isHistoryServed.Load() {
+					writer.WriteHeader(http.StatusServiceUnavailable)
+				} else {
+					honest.ServeHTTP(writer, request)
+				}
+			})
+		}
+		cluster.Nodes[2].WrapHandler = func(honest http.Handler) http.Handler { return reference.WrapHandler(corruptResponses(honest)) }
+		cluster.StartDepots(0b111)
+		blobs := cluster.RunRound(cluster.NewBlobs(12, testchain.FirstQuorum))
+		firstModel := cluster.Model.Hashes
+		cluster.WaitForModel(0b111)
+		node.Stop()
+		for range ledgersync.MinSkippedBlockCount {
+			cluster.AppendNext()
+		}
+		cluster.CommitEntries(cluster.SignDepotReplacement(6, "replacement"))
+		for range 5 {
+			cluster.CloseRound()
+		}
+		replayed := cluster.NewBlob(0, testchain.FirstQuorum, 1)
+		cluster.CommitBlobs([]teststores.Blob{replayed})
+		cluster.CloseRound()
+		waitForHead(t, cluster, cluster.Nodes[1:3]...)
+		snapshotHeight.Store(cluster.Chain.GetSnapshot().Header.Height)
+		cluster.SetFilter(protocol.AllDepots, func(item *httpapi.FeedItem) {
+			if item.Block != nil && item.Block.Block.Header.Height <= snapshotHeight.Load() {
+				item.Block.Certificate.Vote.View++
 			}
 		})
-	}
-	cluster.Nodes[2].WrapHandler = func(honest http.Handler) http.Handler { return reference.WrapHandler(corruptResponses(honest)) }
-	cluster.StartDepots(0b111)
-	blobs := cluster.RunRound(cluster.NewBlobs(12, testchain.FirstQuorum))
-	firstModel := cluster.Model.Hashes
-	cluster.WaitForModel(0b111)
-	node.Stop()
-	for range ledgersync.MinSkippedBlockCount {
-		cluster.AppendNext()
-	}
-	cluster.CommitEntries(cluster.SignDepotReplacement(6, "replacement"))
-	for range 5 {
-		cluster.CloseRound()
-	}
-	replayed := cluster.NewBlob(0, testchain.FirstQuorum, 1)
-	cluster.CommitBlobs([]teststores.Blob{replayed})
-	cluster.CloseRound()
-	waitForHead(t, cluster, cluster.Nodes[1:3]...)
-	snapshotHeight.Store(cluster.Chain.GetSnapshot().Header.Height)
-	cluster.SetFilter(protocol.AllDepots, func(item *httpapi.FeedItem) {
-		if item.Block != nil && item.Block.Block.Header.Height <= snapshotHeight.Load() {
-			item.Block.Certificate.Vote.View++
+
+		testutil.RequireNoError(t, node.FS.RemoveAll(ledgerDirectory))
+		node.Start()
+		// The next manifest has the right hash only with the replay window.
+		cluster.CommitEntries(cluster.CertifyUpdate(cluster.UnitKeys[1], replayed.Key.Blob, replayed.Entry.Update.SquaredNorms, testchain.FirstQuorum))
+		testutil.WaitUntil(t, "the store has the snapshot", func() bool { return node.Daemon.GetStatus().MissingBlockCount > 0 })
+		testutil.RequireEqual(t, "number of exclusions", len(cluster.AppendCutoff().Manifest.Exclusions), 1)
+		cluster.Publish()
+		waitForHead(t, cluster, node, reference)
+		node.Crash()
+		node.Start()
+		waitForHead(t, cluster, node)
+		if status := node.Daemon.GetStatus(); !status.IsCatchingUp || status.MissingBlockCount != snapshotHeight.Load() {
+			t.Fatalf("status is %+v, expected %d missing blocks", status, snapshotHeight.Load())
 		}
+		requireEqualResponses(t, node, reference, []string{httpapi.PathHead + "?known_size=3", httpapi.FormatTransitionPath(1)})
+		for _, path := range listHistoryPaths(cluster, blobs[0]) {
+			if _, err := node.Send(transport.Request{Path: path}); protocol.GetErrorCode(err) != protocol.CodeNotYetAvailable || !strings.Contains(err.Error(), "older ledger data") {
+				t.Errorf("error of %s is %v, expected that older data is not yet available", path, err)
+			}
+		}
+
+		isHistoryServed.Store(true)
+		testutil.WaitUntil(t, "the store has all blocks", func() bool { return node.Daemon.GetStatus().MissingBlockCount == 0 })
+		testutil.WaitUntil(t, "a scrubbing pass has ended", func() bool { return node.GetMetric("fedledger_repair_scrubbing_passes_total", "") > 1 })
+		requireEqualResponses(t, node, reference, listHistoryPaths(cluster, blobs[0]))
+		for _, blob := range blobs {
+			testutil.RequireEqual(t, "presence of a retained blob", node.HasBlob(blob), true)
+		}
+		testutil.RequireEqual(t, "number of model files", node.CountModelFiles(firstModel), 3)
+		testutil.RequireEqual(t, "number of files fetched again", node.GetMetric("fedledger_repair_restored_files_total", ""), 0)
 	})
-
-	testutil.RequireNoError(t, node.FS.RemoveAll(ledgerDirectory))
-	node.Start()
-	// The next manifest has the right hash only with the replay window.
-	cluster.CommitEntries(cluster.CertifyUpdate(cluster.UnitKeys[1], replayed.Key.Blob, replayed.Entry.Update.SquaredNorms, testchain.FirstQuorum))
-	testutil.WaitUntil(t, "the store has the snapshot", func() bool { return node.Daemon.GetStatus().MissingBlockCount > 0 })
-	testutil.RequireEqual(t, "number of exclusions", len(cluster.AppendCutoff().Manifest.Exclusions), 1)
-	cluster.Publish()
-	waitForHead(t, cluster, node, reference)
-	node.Crash()
-	node.Start()
-	waitForHead(t, cluster, node)
-	if status := node.Daemon.GetStatus(); !status.IsCatchingUp || status.MissingBlockCount != snapshotHeight.Load() {
-		t.Fatalf("status is %+v, expected %d missing blocks", status, snapshotHeight.Load())
-	}
-	requireEqualResponses(t, node, reference, []string{httpapi.PathHead + "?known_size=3", httpapi.FormatTransitionPath(1)})
-	for _, path := range listHistoryPaths(cluster, blobs[0]) {
-		if _, err := node.Send(transport.Request{Path: path}); protocol.GetErrorCode(err) != protocol.CodeNotYetAvailable || !strings.Contains(err.Error(), "older ledger data") {
-			t.Errorf("error of %s is %v, expected that older data is not yet available", path, err)
-		}
-	}
-
-	isHistoryServed.Store(true)
-	testutil.WaitUntil(t, "the store has all blocks", func() bool { return node.Daemon.GetStatus().MissingBlockCount == 0 })
-	testutil.WaitUntil(t, "a scrubbing pass has ended", func() bool { return node.GetMetric("fedledger_repair_scrubbing_passes_total", "") > 1 })
-	requireEqualResponses(t, node, reference, listHistoryPaths(cluster, blobs[0]))
-	for _, blob := range blobs {
-		testutil.RequireEqual(t, "presence of a retained blob", node.HasBlob(blob), true)
-	}
-	testutil.RequireEqual(t, "number of model files", node.CountModelFiles(firstModel), 3)
-	testutil.RequireEqual(t, "number of files fetched again", node.GetMetric("fedledger_repair_restored_files_total", ""), 0)
 }
 
 func TestScrubbingFindsAFlippedBitAndTheStoreRebuildsItself(t *testing.T) {
 	t.Parallel()
-	cluster := teststores.NewCluster(t, teststores.Options{})
-	cluster.StartDepots(protocol.AllDepots)
-	blobs := cluster.RunRound(cluster.NewBlobs(30, testchain.FirstQuorum))
-	for range 20 {
-		cluster.CloseRound()
-	}
-	waitForHead(t, cluster, cluster.Nodes...)
-	cluster.StopDepots(protocol.AllDepots)
-	cluster.StartDepots(protocol.AllDepots) // The start writes a table.
-	for index, node := range cluster.Nodes[1:] {
-		testchain.FlipTableBit(t, node.FS, ledgerDirectory, int64(3+18*index))
-	}
-	for _, node := range cluster.Nodes[1:] {
-		testutil.WaitUntil(t, "the damaged database is set aside and rebuilt", func() bool {
-			_, err := node.FS.Stat(ledgerDirectory + ".damaged-1")
-			_, readErr := node.Send(transport.Request{Path: httpapi.FormatBlocksPath(1, 2)})
-			return err == nil && readErr == nil && node.Daemon.GetStatus().MissingBlockCount == 0
-		})
-		testutil.RequireEqual(t, "damaged databases in the status", node.Daemon.GetStatus().DamagedDatabaseCount, 1)
-		testutil.RequireEqual(t, "damaged databases in the metrics", node.GetMetric("fedledger_ledger_damaged_databases", ""), 1)
-	}
-	cluster.RunRound(cluster.NewBlobs(12, testchain.FirstQuorum))
-	waitForHead(t, cluster, cluster.Nodes...)
-	for _, node := range cluster.Nodes[1:] {
-		requireEqualResponses(t, node, cluster.Nodes[0], listHistoryPaths(cluster, blobs[0]))
-	}
+	synctest.Test(t, func(t *testing.T) {
+		cluster := teststores.NewCluster(t, teststores.Options{})
+		cluster.StartDepots(protocol.AllDepots)
+		blobs := cluster.RunRound(cluster.NewBlobs(30, testchain.FirstQuorum))
+		for range 20 {
+			cluster.CloseRound()
+		}
+		waitForHead(t, cluster, cluster.Nodes...)
+		cluster.StopDepots(protocol.AllDepots)
+		cluster.StartDepots(protocol.AllDepots) // The start writes a table.
+		for index, node := range cluster.Nodes[1:] {
+			testchain.FlipTableBit(t, node.FS, ledgerDirectory, int64(3+18*index))
+		}
+		for _, node := range cluster.Nodes[1:] {
+			testutil.WaitUntil(t, "the damaged database is set aside and rebuilt", func() bool {
+				_, err := node.FS.Stat(ledgerDirectory + ".damaged-1")
+				_, readErr := node.Send(transport.Request{Path: httpapi.FormatBlocksPath(1, 2)})
+				return err == nil && readErr == nil && node.Daemon.GetStatus().MissingBlockCount == 0
+			})
+			testutil.RequireEqual(t, "damaged databases in the status", node.Daemon.GetStatus().DamagedDatabaseCount, 1)
+			testutil.RequireEqual(t, "damaged databases in the metrics", node.GetMetric("fedledger_ledger_damaged_databases", ""), 1)
+		}
+		cluster.RunRound(cluster.NewBlobs(12, testchain.FirstQuorum))
+		waitForHead(t, cluster, cluster.Nodes...)
+		for _, node := range cluster.Nodes[1:] {
+			requireEqualResponses(t, node, cluster.Nodes[0], listHistoryPaths(cluster, blobs[0]))
+		}
+	})
 }

@@ -2,13 +2,13 @@
 // of the mirror and of what is built on it.
 //
 // The test goroutine appends to the ledger and then publishes. The validators keep the
-// unresolvable addresses of the fixture, which only Network.Stack can dial.
+// unresolvable addresses of the fixture. All connections are in memory, so that a test can run in
+// a testing/synctest bubble.
 package testfeed
 
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -23,6 +23,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/internal/testing/memnet"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -35,15 +36,14 @@ type Filter func(item *httpapi.FeedItem)
 // Network is a ledger with its validators.
 type Network struct {
 	*testchain.Ledger
-	// Stack dials the servers of this network and nothing else.
+	// Stack listens and dials in memory.
 	Stack transport.Stack
 
 	test           testing.TB
 	publishedCount int
+	stopValidator  [protocol.DepotCount]func()
 
-	mutex sync.Mutex
-	// listenAddresses maps an address of the roster to a loopback address.
-	listenAddresses map[string]string
+	mutex           sync.Mutex
 	items           []httpapi.FeedItem
 	transitionSizes []uint64
 	filters         [protocol.DepotCount]Filter
@@ -54,47 +54,24 @@ type Network struct {
 
 // NewNetwork returns a network at height 0 in which no validator runs yet.
 func NewNetwork(t testing.TB, options testchain.Options) *Network {
-	n := &Network{
-		Ledger: testchain.NewLedger(testchain.NewFixture(options)), test: t, publishedCount: 1,
-		listenAddresses: map[string]string{}, published: make(chan struct{}),
+	var memory memnet.Network
+	return &Network{
+		Ledger: testchain.NewLedger(testchain.NewFixture(options)), test: t, publishedCount: 1, published: make(chan struct{}),
+		Stack: transport.Stack{Listen: memory.OpenListener, Dial: memory.OpenConnection},
 	}
-	n.Stack.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
-		n.mutex.Lock()
-		listenAddress, isFound := n.listenAddresses[address]
-		n.mutex.Unlock()
-		if !isFound {
-			return nil, fmt.Errorf("no server has address %s", address)
-		}
-		return new(net.Dialer).DialContext(ctx, network, listenAddress)
-	}
-	return n
 }
 
-// OpenListener returns a listener that Stack reaches at address, in place of an earlier one.
+// OpenListener returns a listener that Stack reaches at address.
 func (n *Network) OpenListener(address string) net.Listener {
-	listener, err := n.Stack.OpenListener(context.Background(), "127.0.0.1:0")
+	listener, err := n.Stack.OpenListener(context.Background(), address)
 	testutil.RequireNoError(n.test, err)
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	n.listenAddresses[address] = listener.Addr().String()
 	return listener
 }
 
-// RemoveAddress makes address unreachable, so that nothing dials its port after it is reused.
-func (n *Network) RemoveAddress(address string) {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	delete(n.listenAddresses, address)
-}
-
-// StartServer makes a server reachable at address through Stack, and returns its real address.
-func (n *Network) StartServer(address string, options transport.ServerOptions) (listenAddress string, stop func()) {
+// StartServer makes a server reachable at address through Stack.
+func (n *Network) StartServer(address string, options transport.ServerOptions) (stop func()) {
 	listener := n.OpenListener(address)
-	stopServer := testutil.RunUntilCleanup(n.test, func(ctx context.Context) error { return n.Stack.Serve(ctx, listener, options) })
-	return listener.Addr().String(), func() {
-		n.RemoveAddress(address)
-		stopServer()
-	}
+	return testutil.RunUntilCleanup(n.test, func(ctx context.Context) error { return n.Stack.Serve(ctx, listener, options) })
 }
 
 // StartValidators starts the genesis validators of depots.
@@ -107,12 +84,19 @@ func (n *Network) StartValidators(depots protocol.DepotSet) {
 		mux.Handle("POST "+httpapi.PathEntries, transport.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) error {
 			return n.acceptEntries(writer, request, depotIndex)
 		}))
-		n.StartServer(n.Network.Genesis.Depots[depotIndex].Endpoints.ValidatorAddress, transport.ServerOptions{
+		n.stopValidator[depotIndex] = n.StartServer(n.Network.Genesis.Depots[depotIndex].Endpoints.ValidatorAddress, transport.ServerOptions{
 			Handler: mux, Key: n.ValidatorKeys[depotIndex], IsPeerOnly: true,
 			IsPeerKey: func(key protocol.PublicKey) bool {
 				return slices.Contains(n.Network.Genesis.Depots.GetStoreKeys()[:], key)
 			},
 		})
+	}
+}
+
+// StopValidators stops the validators of depots, which frees their addresses.
+func (n *Network) StopValidators(depots protocol.DepotSet) {
+	for depotIndex := range depots.All() {
+		n.stopValidator[depotIndex]()
 	}
 }
 

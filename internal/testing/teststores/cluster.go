@@ -1,5 +1,5 @@
-// Package teststores runs real stores, on in-memory filesystems and loopback TLS, behind the
-// scripted validators of package testfeed.
+// Package teststores runs real stores, with filesystems and connections in memory, behind the
+// scripted validators of package testfeed. A test runs them in a testing/synctest bubble.
 //
 // The test plays the units and the consensus: it writes blobs to the disks of their holders,
 // commits them, and commits the model certificate that the stores submit. A Cluster belongs to
@@ -15,6 +15,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -97,6 +98,9 @@ func NewEndpoints(depotIndex int, storeIndexes ...int) protocol.Endpoints {
 // NewCluster returns a cluster with round 1 open and no store running. Only the first store
 // has the initial model.
 func NewCluster(t testing.TB, options Options) *Cluster {
+	if _, isTest := t.(*testing.T); isTest {
+		synctest.Wait() // Panics outside a bubble, where a suspension of the process would expire timeouts.
+	}
 	unitCount := cmp.Or(options.UnitCount, 64)
 	config := testchain.NewConfig(unitCount)
 	// Each blob has its own file at this size, so a test can damage it.
@@ -180,8 +184,7 @@ func (n *Node) Start() {
 	}
 	daemon, err := store.New(config)
 	testutil.RequireNoError(c.test, err)
-	stop := testutil.RunUntilCleanup(c.test, daemon.Run)
-	n.Daemon, n.stop = daemon, func() { c.RemoveAddress(n.Store.Address); stop() }
+	n.Daemon, n.stop = daemon, testutil.RunUntilCleanup(c.test, daemon.Run)
 	c.test.Cleanup(func() { c.StopDepots(protocol.AllDepots) }) // Runs before the sequential cleanups.
 }
 

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"go.uber.org/goleak"
@@ -26,7 +27,6 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 // startNetwork returns a network whose round 1 is open but not yet published.
 func startNetwork(t *testing.T, liveDepots protocol.DepotSet) *testfeed.Network {
-	t.Parallel()
 	network := testfeed.NewNetwork(t, testchain.Options{})
 	network.StartValidators(liveDepots)
 	network.AppendNext()
@@ -48,40 +48,46 @@ func requireCurrentHead(t *testing.T, network *testfeed.Network, follower *mirro
 }
 
 func TestSubscriberReceivesEachBlockOnceInOrder(t *testing.T) {
-	network := startNetwork(t, protocol.AllDepots)
-	follower := network.NewMirror(vfs.NewCrashableMem())
-	var heights []uint64
-	follower.Subscribe(func(result *chain.Result) { heights = append(heights, result.Block.Header.Height) })
-	testutil.RunUntilCleanup(t, follower.Run)
-	for range 20 {
-		network.AppendRound(4)
-		network.Publish()
-	}
-	requireCurrentHead(t, network, follower)
-	for index, height := range heights {
-		if height != uint64(index+1) || len(heights) != len(network.Blocks)-1 {
-			t.Fatalf("heights are %v, expected 1 to %d", heights, len(network.Blocks)-1)
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		network := startNetwork(t, protocol.AllDepots)
+		follower := network.NewMirror(vfs.NewCrashableMem())
+		var heights []uint64
+		follower.Subscribe(func(result *chain.Result) { heights = append(heights, result.Block.Header.Height) })
+		testutil.RunUntilCleanup(t, follower.Run)
+		for range 20 {
+			network.AppendRound(4)
+			network.Publish()
 		}
-	}
+		requireCurrentHead(t, network, follower)
+		for index, height := range heights {
+			if height != uint64(index+1) || len(heights) != len(network.Blocks)-1 {
+				t.Fatalf("heights are %v, expected 1 to %d", heights, len(network.Blocks)-1)
+			}
+		}
+	})
 }
 
 func TestViewHoldsTheUpdatesOfTheCurrentRoundAcrossACrash(t *testing.T) {
-	network, fs := startNetwork(t, protocol.AllDepots), vfs.NewCrashableMem()
-	follower := startMirror(t, network, fs)
-	network.AppendRound(5)
-	updates := network.CertifyUpdates(3)
-	network.AppendNext(updates[:2]...)
-	network.AppendNext(updates[2:]...)
-	network.PublishTo(follower)
-	unit := updates[2].Update.Envelope.Envelope.Unit
-	for _, checked := range []*mirror.Mirror{follower, network.NewMirror(vfs.Crash(fs))} {
-		view, _ := checked.Watch()
-		if len(view.Updates) != 3 || checked.FindUpdate(2, unit) == nil || checked.FindUpdate(1, unit) != nil {
-			t.Fatalf("view has updates %+v, expected only the three of round 2", view.Updates)
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		network, fs := startNetwork(t, protocol.AllDepots), vfs.NewCrashableMem()
+		follower := startMirror(t, network, fs)
+		network.AppendRound(5)
+		updates := network.CertifyUpdates(3)
+		network.AppendNext(updates[:2]...)
+		network.AppendNext(updates[2:]...)
+		network.PublishTo(follower)
+		unit := updates[2].Update.Envelope.Envelope.Unit
+		for _, checked := range []*mirror.Mirror{follower, network.NewMirror(vfs.Crash(fs))} {
+			view, _ := checked.Watch()
+			if len(view.Updates) != 3 || checked.FindUpdate(2, unit) == nil || checked.FindUpdate(1, unit) != nil {
+				t.Fatalf("view has updates %+v, expected only the three of round 2", view.Updates)
+			}
 		}
-	}
-	network.AppendCutoff()
-	requireCurrentHead(t, network, startMirror(t, network, vfs.Crash(fs)))
+		network.AppendCutoff()
+		requireCurrentHead(t, network, startMirror(t, network, vfs.Crash(fs)))
+	})
 }
 
 func listFaults() map[string]testfeed.Filter {
@@ -120,177 +126,202 @@ func TestFaultyFeedsChangeNothing(t *testing.T) {
 	t.Parallel()
 	for name, filter := range listFaults() {
 		t.Run(name, func(t *testing.T) {
-			// The honest validator starts last, so the faulty items arrive first.
-			network := startNetwork(t, 0b0000011)
-			network.SetFilter(0b0000011, filter)
-			network.AppendRound(4)
-			network.Publish()
-			follower := startMirror(t, network, vfs.NewCrashableMem())
-			testutil.WaitUntil(t, "a faulty feed is connected", func() bool { return network.CountFeeds(0) > 0 })
-			network.StartValidators(0b1111100)
-			requireCurrentHead(t, network, follower)
-			for height, expected := range network.Blocks {
-				if actual, err := follower.GetDB().GetEncodedBlock(uint64(height)); err != nil || !slices.Equal(actual, protocol.Encode(expected)) {
-					t.Fatalf("block at height %d differs, with error %v", height, err)
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				// The honest validator starts last, so the faulty items arrive first.
+				network := startNetwork(t, 0b0000011)
+				network.SetFilter(0b0000011, filter)
+				network.AppendRound(4)
+				network.Publish()
+				follower := startMirror(t, network, vfs.NewCrashableMem())
+				testutil.WaitUntil(t, "a faulty feed is connected", func() bool { return network.CountFeeds(0) > 0 })
+				network.StartValidators(0b1111100)
+				requireCurrentHead(t, network, follower)
+				for height, expected := range network.Blocks {
+					if actual, err := follower.GetDB().GetEncodedBlock(uint64(height)); err != nil || !slices.Equal(actual, protocol.Encode(expected)) {
+						t.Fatalf("block at height %d differs, with error %v", height, err)
+					}
 				}
-			}
+			})
 		})
 	}
 }
 
 func TestWithholdingFeedsAreReplacedWhileTheOwnValidatorIsDown(t *testing.T) {
-	network := startNetwork(t, protocol.AllDepots.Remove(0))
-	network.SetFilter(0b0000110, listFaults()["only heartbeats"])
-	follower := startMirror(t, network, vfs.NewCrashableMem())
-	requireCurrentHead(t, network, follower)
-	if follower.GetStatus().IsValidatorReachable {
-		t.Fatal("stopped validator is reported as reachable")
-	}
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		network := startNetwork(t, protocol.AllDepots.Remove(0))
+		network.SetFilter(0b0000110, listFaults()["only heartbeats"])
+		follower := startMirror(t, network, vfs.NewCrashableMem())
+		requireCurrentHead(t, network, follower)
+		if follower.GetStatus().IsValidatorReachable {
+			t.Fatal("stopped validator is reported as reachable")
+		}
+	})
 }
 
 func TestSignedCheckpointOfAnotherHistoryIsNotServed(t *testing.T) {
-	network := startNetwork(t, 1)
-	fork := testchain.NewLedger(network.Fixture)
-	fork.Append(testchain.StartTime + 1)
-	forged := fork.SignCheckpoint(2)
-	network.SetFilter(1, func(item *httpapi.FeedItem) {
-		if item.Checkpoint != nil {
-			item.Checkpoint = forged
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		network := startNetwork(t, 1)
+		fork := testchain.NewLedger(network.Fixture)
+		fork.Append(testchain.StartTime + 1)
+		forged := fork.SignCheckpoint(2)
+		network.SetFilter(1, func(item *httpapi.FeedItem) {
+			if item.Checkpoint != nil {
+				item.Checkpoint = forged
+			}
+		})
+		network.Publish()
+		follower := startMirror(t, network, vfs.NewCrashableMem())
+		testutil.WaitUntil(t, "the mirror has reconnected", func() bool { return network.CountFeeds(0) > 1 })
+		if size, height := follower.GetHead().GetSize(), follower.GetSnapshot().Header.Height; size != 0 || height != 1 {
+			t.Fatalf("head size is %d and height is %d, expected 0 and 1", size, height)
 		}
 	})
-	network.Publish()
-	follower := startMirror(t, network, vfs.NewCrashableMem())
-	testutil.WaitUntil(t, "the mirror has reconnected", func() bool { return network.CountFeeds(0) > 1 })
-	if size, height := follower.GetHead().GetSize(), follower.GetSnapshot().Header.Height; size != 0 || height != 1 {
-		t.Fatalf("head size is %d and height is %d, expected 0 and 1", size, height)
-	}
 }
 
 func TestConflictingCheckpointIsSavedAsEvidence(t *testing.T) {
 	for name, isForgedFirst := range map[string]bool{"before the honest one": true, "after a larger honest one": false} {
 		t.Run(name, func(t *testing.T) {
-			network, fs := startNetwork(t, 1), vfs.NewCrashableMem()
-			fork := testchain.NewLedger(network.Fixture)
-			fork.Append(testchain.StartTime + 1)
-			forged, follower := fork.SignCheckpoint(2), startMirror(t, network, fs)
-			if !isForgedFirst {
-				network.AppendNext(network.SignDepotReplacement(4, "replacement"))
-				network.AppendRound(2)
-				network.AppendNext()
-				network.PublishTo(follower)
-				network.AppendNext()
-			}
-			var isForgerySent atomic.Bool
-			network.SetFilter(1, func(item *httpapi.FeedItem) {
-				if item.Checkpoint != nil && !isForgerySent.Swap(true) {
-					item.Checkpoint = forged
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				network, fs := startNetwork(t, 1), vfs.NewCrashableMem()
+				fork := testchain.NewLedger(network.Fixture)
+				fork.Append(testchain.StartTime + 1)
+				forged, follower := fork.SignCheckpoint(2), startMirror(t, network, fs)
+				if !isForgedFirst {
+					network.AppendNext(network.SignDepotReplacement(4, "replacement"))
+					network.AppendRound(2)
+					network.AppendNext()
+					network.PublishTo(follower)
+					network.AppendNext()
+				}
+				var isForgerySent atomic.Bool
+				network.SetFilter(1, func(item *httpapi.FeedItem) {
+					if item.Checkpoint != nil && !isForgerySent.Swap(true) {
+						item.Checkpoint = forged
+					}
+				})
+				network.Publish()
+				var data []byte
+				testutil.WaitUntil(t, "the evidence file exists", func() bool {
+					data, _ = vfs.ReadFile(fs, "evidence-2.json")
+					return data != nil
+				})
+				evidence, err := client.ParseEvidence(data)
+				if err != nil {
+					t.Fatal(err)
+				}
+				if keys, err := evidence.Verify(network.Network); err != nil || len(keys) < protocol.WeakQuorum {
+					t.Fatalf("evidence names %d keys with error %v, expected at least %d", len(keys), err, protocol.WeakQuorum)
 				}
 			})
-			network.Publish()
-			var data []byte
-			testutil.WaitUntil(t, "the evidence file exists", func() bool {
-				data, _ = vfs.ReadFile(fs, "evidence-2.json")
-				return data != nil
-			})
-			evidence, err := client.ParseEvidence(data)
-			if err != nil {
-				t.Fatal(err)
-			}
-			if keys, err := evidence.Verify(network.Network); err != nil || len(keys) < protocol.WeakQuorum {
-				t.Fatalf("evidence names %d keys with error %v, expected at least %d", len(keys), err, protocol.WeakQuorum)
-			}
 		})
 	}
 }
 
 func TestRetiredValidatorKeyDoesNotCountTowardACertificate(t *testing.T) {
-	network := startNetwork(t, 1)
-	network.AppendNext(network.SignDepotReplacement(4, "replacement"))
-	network.AppendRound(2)
-	changeHeight := network.AppendNext().Block.Header.Height - 1
-	certificate := &network.Blocks[changeHeight+1].Certificate
-	certificate.Signatures = testchain.SignMessage(&network.ValidatorKeys, testchain.FirstQuorum, certificate.Vote.BuildMessage(network.Network.ID))
-	network.PublishBlocks()
-	follower := startMirror(t, network, vfs.NewCrashableMem())
-	testutil.WaitUntil(t, "the mirror has reconnected", func() bool { return network.CountFeeds(0) > 1 })
-	if actual := follower.GetSnapshot().Header.Height; actual != changeHeight {
-		t.Fatalf("height is %d, expected %d", actual, changeHeight)
-	}
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		network := startNetwork(t, 1)
+		network.AppendNext(network.SignDepotReplacement(4, "replacement"))
+		network.AppendRound(2)
+		changeHeight := network.AppendNext().Block.Header.Height - 1
+		certificate := &network.Blocks[changeHeight+1].Certificate
+		certificate.Signatures = testchain.SignMessage(&network.ValidatorKeys, testchain.FirstQuorum, certificate.Vote.BuildMessage(network.Network.ID))
+		network.PublishBlocks()
+		follower := startMirror(t, network, vfs.NewCrashableMem())
+		testutil.WaitUntil(t, "the mirror has reconnected", func() bool { return network.CountFeeds(0) > 1 })
+		if actual := follower.GetSnapshot().Header.Height; actual != changeHeight {
+			t.Fatalf("height is %d, expected %d", actual, changeHeight)
+		}
+	})
 }
 
 func TestWithheldTransitionCheckpointIsFetchedAgain(t *testing.T) {
 	t.Parallel()
-	network := testfeed.NewNetwork(t, testchain.Options{Version: protocol.Version1})
-	network.StartValidators(1)
-	network.AppendNext()
-	network.AppendNext(network.SignDepotReplacement(6, "replacement"))
-	network.AppendRound(2)
-	transitionSize := uint64(len(network.Blocks))
-	network.AppendRound(2)
-	network.SetFilter(1, func(item *httpapi.FeedItem) {
-		if item.Checkpoint != nil && item.Checkpoint.Checkpoint.Size == transitionSize {
-			item.Checkpoint = nil
-		}
+	synctest.Test(t, func(t *testing.T) {
+		network := testfeed.NewNetwork(t, testchain.Options{Version: protocol.Version1})
+		network.StartValidators(1)
+		network.AppendNext()
+		network.AppendNext(network.SignDepotReplacement(6, "replacement"))
+		network.AppendRound(2)
+		transitionSize := uint64(len(network.Blocks))
+		network.AppendRound(2)
+		network.SetFilter(1, func(item *httpapi.FeedItem) {
+			if item.Checkpoint != nil && item.Checkpoint.Checkpoint.Size == transitionSize {
+				item.Checkpoint = nil
+			}
+		})
+		follower := startMirror(t, network, vfs.NewCrashableMem())
+		requireCurrentHead(t, network, follower)
+		network.StartValidators(0b10)
+		testutil.WaitUntil(t, "the transition is stored", func() bool { return follower.GetDB().GetTransitionCheckpoint(transitionSize) != nil })
 	})
-	follower := startMirror(t, network, vfs.NewCrashableMem())
-	requireCurrentHead(t, network, follower)
-	network.StartValidators(0b10)
-	testutil.WaitUntil(t, "the transition is stored", func() bool { return follower.GetDB().GetTransitionCheckpoint(transitionSize) != nil })
 }
 
 func TestFailedSyncStopsTheMirrorBeforeItPublishes(t *testing.T) {
-	network := startNetwork(t, protocol.AllDepots)
-	failure := &errorfs.Toggle{Injector: errorfs.ErrInjected.If(errorfs.Writes)}
-	follower := network.NewMirror(errorfs.Wrap(vfs.NewCrashableMem(), failure))
-	failure.On()
-	defer failure.Off()
-	network.Publish()
-	if err := follower.Run(t.Context()); !errors.As(err, new(errorfs.LabelledError)) || follower.GetSnapshot().Header.Height != 0 {
-		t.Fatalf("error is %v at height %d, expected the disk error at height 0", err, follower.GetSnapshot().Header.Height)
-	}
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		network := startNetwork(t, protocol.AllDepots)
+		failure := &errorfs.Toggle{Injector: errorfs.ErrInjected.If(errorfs.Writes)}
+		follower := network.NewMirror(errorfs.Wrap(vfs.NewCrashableMem(), failure))
+		failure.On()
+		defer failure.Off()
+		network.Publish()
+		if err := follower.Run(t.Context()); !errors.As(err, new(errorfs.LabelledError)) || follower.GetSnapshot().Header.Height != 0 {
+			t.Fatalf("error is %v at height %d, expected the disk error at height 0", err, follower.GetSnapshot().Header.Height)
+		}
+	})
 }
 
 func TestUpdateIsDecidedOnlyByASignedCheckpoint(t *testing.T) {
-	network := startNetwork(t, protocol.AllDepots)
-	follower := startMirror(t, network, vfs.NewCrashableMem())
-	var waiters sync.WaitGroup
-	defer waiters.Wait()
-	for index, key := range network.ListSampledKeys() {
-		waiters.Go(func() {
-			head, location, err := follower.WaitForUpdate(t.Context(), 1, key.GetPublicKey())
-			if err != nil || (location != nil) != (index < 4) || location == nil && !head.GetState().Round.IsClosed(1) {
-				t.Errorf("unit %d has location %v and error %v", index, location, err)
-			}
-		})
-	}
-	network.PublishTo(follower)
-	network.AppendNext(network.CertifyUpdates(4)...)
-	network.AppendCutoff()
-	network.PublishBlocks()
-	_, err := follower.WaitForSnapshot(t.Context(), func(snapshot *chain.Snapshot) bool { return snapshot.Manifest != nil })
-	testutil.RequireNoError(t, err)
-	cancelled, cancel := context.WithCancel(t.Context())
-	cancel()
-	for _, key := range network.ListSampledKeys() {
-		if _, _, err := follower.WaitForUpdate(cancelled, 1, key.GetPublicKey()); protocol.GetErrorCode(err) != protocol.CodeNotYetAvailable {
-			t.Errorf("error before the checkpoint is %v, expected code not_yet_available", err)
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		network := startNetwork(t, protocol.AllDepots)
+		follower := startMirror(t, network, vfs.NewCrashableMem())
+		var waiters sync.WaitGroup
+		defer waiters.Wait()
+		for index, key := range network.ListSampledKeys() {
+			waiters.Go(func() {
+				head, location, err := follower.WaitForUpdate(t.Context(), 1, key.GetPublicKey())
+				if err != nil || (location != nil) != (index < 4) || location == nil && !head.GetState().Round.IsClosed(1) {
+					t.Errorf("unit %d has location %v and error %v", index, location, err)
+				}
+			})
 		}
-	}
-	network.Publish()
+		network.PublishTo(follower)
+		network.AppendNext(network.CertifyUpdates(4)...)
+		network.AppendCutoff()
+		network.PublishBlocks()
+		_, err := follower.WaitForSnapshot(t.Context(), func(snapshot *chain.Snapshot) bool { return snapshot.Manifest != nil })
+		testutil.RequireNoError(t, err)
+		cancelled, cancel := context.WithCancel(t.Context())
+		cancel()
+		for _, key := range network.ListSampledKeys() {
+			if _, _, err := follower.WaitForUpdate(cancelled, 1, key.GetPublicKey()); protocol.GetErrorCode(err) != protocol.CodeNotYetAvailable {
+				t.Errorf("error before the checkpoint is %v, expected code not_yet_available", err)
+			}
+		}
+		network.Publish()
+	})
 }
 
 func TestStatusDistinguishesAStalledNetworkFromABacklog(t *testing.T) {
 	t.Parallel()
-	network := testfeed.NewNetwork(t, testchain.Options{})
-	network.Append(testchain.StartTime - 3_600_000)
-	follower := startMirror(t, network, vfs.NewCrashableMem())
-	network.StartValidators(0b11)
-	network.PublishTo(follower)
-	if !follower.GetStatus().IsCatchingUp {
-		t.Fatal("two feeds sufficed to confirm an old block as the last")
-	}
-	network.StartValidators(0b100)
-	testutil.WaitUntil(t, "three feeds confirm the last block", func() bool { return !follower.GetStatus().IsCatchingUp })
+	synctest.Test(t, func(t *testing.T) {
+		network := testfeed.NewNetwork(t, testchain.Options{})
+		network.Append(testchain.StartTime - 3_600_000)
+		follower := startMirror(t, network, vfs.NewCrashableMem())
+		network.StartValidators(0b11)
+		network.PublishTo(follower)
+		if !follower.GetStatus().IsCatchingUp {
+			t.Fatal("two feeds sufficed to confirm an old block as the last")
+		}
+		network.StartValidators(0b100)
+		testutil.WaitUntil(t, "three feeds confirm the last block", func() bool { return !follower.GetStatus().IsCatchingUp })
+	})
 }
 
 func BenchmarkCatchUp(b *testing.B) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"testing"
+	"testing/synctest"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
@@ -14,53 +15,59 @@ import (
 )
 
 func TestSubmitterRepeatsEntriesUntilTheyAreCommittedOrObsolete(t *testing.T) {
-	network := startNetwork(t, 0b0011111)
-	network.StartServer(network.Network.Genesis.Depots[5].Endpoints.ValidatorAddress, transport.ServerOptions{
-		Key: network.ValidatorKeys[5],
-		Handler: http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
-			<-request.Context().Done() // Depot 5 never responds.
-		}),
-	})
-	follower := startMirror(t, network, vfs.NewCrashableMem())
-	network.PublishTo(follower)
-	submitter := mirror.NewSubmitter(follower)
-	testutil.RunUntilCleanup(t, submitter.Run)
-	submitAndWait := func(depotIndex, count int, entries ...protocol.Entry) {
-		for _, entry := range entries {
-			testutil.RequireNoError(t, submitter.Submit(entry))
-		}
-		for _, entry := range entries {
-			testutil.WaitUntil(t, "the entry is received", func() bool { return network.CountSubmissions(depotIndex, entry) >= count })
-		}
-	}
-	publishAndWait := func(pendingCount int) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		network := startNetwork(t, 0b0011111)
+		network.StartServer(network.Network.Genesis.Depots[5].Endpoints.ValidatorAddress, transport.ServerOptions{
+			Key: network.ValidatorKeys[5],
+			Handler: http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+				<-request.Context().Done() // Depot 5 never responds.
+			}),
+		})
+		follower := startMirror(t, network, vfs.NewCrashableMem())
 		network.PublishTo(follower)
-		testutil.WaitUntil(t, fmt.Sprint(pendingCount, " entries are pending"), func() bool { return submitter.CountPending() == pendingCount })
-	}
+		submitter := mirror.NewSubmitter(follower)
+		testutil.RunUntilCleanup(t, submitter.Run)
+		submitAndWait := func(depotIndex, count int, entries ...protocol.Entry) {
+			for _, entry := range entries {
+				testutil.RequireNoError(t, submitter.Submit(entry))
+			}
+			for _, entry := range entries {
+				testutil.WaitUntil(t, "the entry is received", func() bool { return network.CountSubmissions(depotIndex, entry) >= count })
+			}
+		}
+		publishAndWait := func(pendingCount int) {
+			network.PublishTo(follower)
+			testutil.WaitUntil(t, fmt.Sprint(pendingCount, " entries are pending"), func() bool { return submitter.CountPending() == pendingCount })
+		}
 
-	entries := append(network.CertifyUpdates(3), network.SignDepotReplacement(6, "replacement"))
-	submitAndWait(4, 2, entries...)
-	network.StartValidators(0b1000000)
-	submitAndWait(6, 1, entries...)
-	network.AppendNext(entries[1:]...)
-	publishAndWait(1)
+		entries := append(network.CertifyUpdates(3), network.SignDepotReplacement(6, "replacement"))
+		submitAndWait(4, 2, entries...)
+		network.StartValidators(0b1000000)
+		submitAndWait(6, 1, entries...)
+		network.AppendNext(entries[1:]...)
+		publishAndWait(1)
 
-	network.AppendCutoff()
-	model := network.CertifyModel(testchain.DeriveModel(1))
-	submitAndWait(0, 2, model) // The mirror has not seen the cutoff yet.
-	network.AppendNext(model)
-	publishAndWait(0)
+		network.AppendCutoff()
+		model := network.CertifyModel(testchain.DeriveModel(1))
+		submitAndWait(0, 2, model) // The mirror has not seen the cutoff yet.
+		network.AppendNext(model)
+		publishAndWait(0)
+	})
 }
 
 func TestOneOperatorCannotFillTheProposalQueue(t *testing.T) {
-	network := startNetwork(t, 0)
-	submitter := mirror.NewSubmitter(network.NewMirror(vfs.NewCrashableMem()))
-	var err error
-	for port := 1; port < 100 && err == nil; port++ {
-		endpoints := network.Network.Genesis.Depots[0].Endpoints
-		endpoints.ValidatorAddress = fmt.Sprint("validator.invalid:", port)
-		err = submitter.Submit(network.SignProposal(protocol.Action{SetEndpoints: &protocol.SetEndpoints{Endpoints: endpoints}}))
-	}
-	testchain.RequireCode(t, err, protocol.CodeOverloaded)
-	testutil.RequireNoError(t, submitter.Submit(network.SignDepotReplacement(0, "replacement")))
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		network := startNetwork(t, 0)
+		submitter := mirror.NewSubmitter(network.NewMirror(vfs.NewCrashableMem()))
+		var err error
+		for port := 1; port < 100 && err == nil; port++ {
+			endpoints := network.Network.Genesis.Depots[0].Endpoints
+			endpoints.ValidatorAddress = fmt.Sprint("validator.invalid:", port)
+			err = submitter.Submit(network.SignProposal(protocol.Action{SetEndpoints: &protocol.SetEndpoints{Endpoints: endpoints}}))
+		}
+		testchain.RequireCode(t, err, protocol.CodeOverloaded)
+		testutil.RequireNoError(t, submitter.Submit(network.SignDepotReplacement(0, "replacement")))
+	})
 }

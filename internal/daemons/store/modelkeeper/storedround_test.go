@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 
@@ -32,23 +33,25 @@ func (b *blockingFS) Stat(path string) (pebblevfs.FileInfo, error) {
 
 func TestLateTaskOfAnEarlierRoundKeepsTheStoredRound(t *testing.T) {
 	t.Parallel()
-	cluster, logger := teststores.NewCluster(t, teststores.Options{}), slog.New(slog.DiscardHandler)
-	follower, disk := cluster.NewMirror(vfs.NewCrashableMem()), &blockingFS{FS: vfs.NewCrashableMem(), released: make(chan struct{})}
-	testutil.RunUntilCleanup(t, follower.Run)
-	cluster.PublishTo(follower)
-	keeper := modelkeeper.New(modelkeeper.Config{
-		Mirror: follower, Models: testutil.RequireValue(modelfiles.Open(disk, "models", 0, logger)),
-		WaitForComputation: func(context.Context, uint64) {}, Logger: logger,
-	})
-	testutil.RequireNoError(t, keeper.PutModel(cluster.Model))
+	synctest.Test(t, func(t *testing.T) {
+		cluster, logger := teststores.NewCluster(t, teststores.Options{}), slog.New(slog.DiscardHandler)
+		follower, disk := cluster.NewMirror(vfs.NewCrashableMem()), &blockingFS{FS: vfs.NewCrashableMem(), released: make(chan struct{})}
+		testutil.RunUntilCleanup(t, follower.Run)
+		cluster.PublishTo(follower)
+		keeper := modelkeeper.New(modelkeeper.Config{
+			Mirror: follower, Models: testutil.RequireValue(modelfiles.Open(disk, "models", 0, logger)),
+			WaitForComputation: func(context.Context, uint64) {}, Logger: logger,
+		})
+		testutil.RequireNoError(t, keeper.PutModel(cluster.Model))
 
-	disk.shouldBlock.Store(true)
-	stopKeeper, releaseDisk := testutil.RunUntilCleanup(t, keeper.Run), sync.OnceFunc(func() { close(disk.released) })
-	defer releaseDisk()
-	testutil.WaitUntil(t, "the task of round 1 is blocked", func() bool { return !disk.shouldBlock.Load() })
-	cluster.CloseRound()
-	testutil.WaitUntil(t, "the task of round 2 has found the model", func() bool { return keeper.GetStoredRound() == 1 })
-	releaseDisk()
-	stopKeeper()
-	testutil.RequireEqual(t, "stored round", keeper.GetStoredRound(), 1)
+		disk.shouldBlock.Store(true)
+		stopKeeper, releaseDisk := testutil.RunUntilCleanup(t, keeper.Run), sync.OnceFunc(func() { close(disk.released) })
+		defer releaseDisk()
+		testutil.WaitUntil(t, "the task of round 1 is blocked", func() bool { return !disk.shouldBlock.Load() })
+		cluster.CloseRound()
+		testutil.WaitUntil(t, "the task of round 2 has found the model", func() bool { return keeper.GetStoredRound() == 1 })
+		releaseDisk()
+		stopKeeper()
+		testutil.RequireEqual(t, "stored round", keeper.GetStoredRound(), 1)
+	})
 }

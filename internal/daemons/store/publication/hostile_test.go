@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/sumexchange"
@@ -95,20 +96,22 @@ func TestHostileDepotsCannotChangeOrStopTheModel(t *testing.T) {
 	for name, behavior := range hostileBehaviors {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			cluster := teststores.NewCluster(t, teststores.Options{})
-			installBehavior(cluster, behavior)
-			cluster.StartDepots(protocol.AllDepots)
-			for range 2 {
-				cluster.RunRound(cluster.NewBlobs(60, listWorstHolderSets()...))
-				cluster.WaitForModel(^hostileDepots)
-			}
-			for _, node := range cluster.ListNodes(^hostileDepots) {
-				for depotIndex := range (protocol.AllDepots &^ hostileDepots).All() {
-					if count := node.GetMetric("fedledger_publication_misbehavior_total", strconv.Itoa(depotIndex)); count != 0 {
-						t.Errorf("depot %d reported honest depot %d %v times", node.DepotIndex, depotIndex, count)
+			synctest.Test(t, func(t *testing.T) {
+				cluster := teststores.NewCluster(t, teststores.Options{})
+				installBehavior(cluster, behavior)
+				cluster.StartDepots(protocol.AllDepots)
+				for range 2 {
+					cluster.RunRound(cluster.NewBlobs(60, listWorstHolderSets()...))
+					cluster.WaitForModel(^hostileDepots)
+				}
+				for _, node := range cluster.ListNodes(^hostileDepots) {
+					for depotIndex := range (protocol.AllDepots &^ hostileDepots).All() {
+						if count := node.GetMetric("fedledger_publication_misbehavior_total", strconv.Itoa(depotIndex)); count != 0 {
+							t.Errorf("depot %d reported honest depot %d %v times", node.DepotIndex, depotIndex, count)
+						}
 					}
 				}
-			}
+			})
 		})
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
@@ -56,102 +57,112 @@ func isSumOrBlobRequest(request *http.Request) bool {
 
 func TestCutoffAfterASpeculationNeedsNoTransfer(t *testing.T) {
 	t.Parallel()
-	cluster := teststores.NewCluster(t, teststores.Options{})
-	var isBlocked atomic.Bool
-	interceptRequests(cluster, func(request *http.Request) {
-		if isBlocked.Load() && isSumOrBlobRequest(request) {
-			<-request.Context().Done()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := teststores.NewCluster(t, teststores.Options{})
+		var isBlocked atomic.Bool
+		interceptRequests(cluster, func(request *http.Request) {
+			if isBlocked.Load() && isSumOrBlobRequest(request) {
+				<-request.Context().Done()
+			}
+		})
+		startAtDeadline(cluster)
+		commitAndSpeculate(t, cluster, protocol.AllDepots, cluster.NewBlobs(63, allHolderSets...))
+		if submissions := cluster.ListSubmissions(0); len(submissions) != 0 {
+			t.Fatalf("stores submitted %d entries before the cutoff, expected 0", len(submissions))
 		}
+		isBlocked.Store(true)
+		cluster.CommitBlobs([]teststores.Blob{cluster.NewBlob(63, testchain.FirstQuorum, 60000)}) // It is excluded.
+		cluster.CloseRound()
+		cluster.WaitForCertificate()
+		cluster.WaitForModel(protocol.AllDepots)
 	})
-	startAtDeadline(cluster)
-	commitAndSpeculate(t, cluster, protocol.AllDepots, cluster.NewBlobs(63, allHolderSets...))
-	if submissions := cluster.ListSubmissions(0); len(submissions) != 0 {
-		t.Fatalf("stores submitted %d entries before the cutoff, expected 0", len(submissions))
-	}
-	isBlocked.Store(true)
-	cluster.CommitBlobs([]teststores.Blob{cluster.NewBlob(63, testchain.FirstQuorum, 60000)}) // It is excluded.
-	cluster.CloseRound()
-	cluster.WaitForCertificate()
-	cluster.WaitForModel(protocol.AllDepots)
 }
 
 func TestUpdatesAfterASpeculationEnterTheModel(t *testing.T) {
 	for _, storeCount := range []int{1, 3} {
 		t.Run(fmt.Sprintf("%d stores per depot", storeCount), func(t *testing.T) {
 			t.Parallel()
-			cluster := teststores.NewCluster(t, teststores.Options{StoresPerDepot: storeCount})
-			startAtDeadline(cluster)
-			blobs := cluster.NewBlobs(63, allHolderSets[1:9]...)
-			commitAndSpeculate(t, cluster, protocol.AllDepots, blobs[:56])
-			commitAndSpeculate(t, cluster, protocol.AllDepots, blobs[56:60])
-			cluster.RunRound(append(blobs[60:], cluster.NewBlob(63, allHolderSets[0], 1)))
-			cluster.WaitForModel(protocol.AllDepots)
+			synctest.Test(t, func(t *testing.T) {
+				cluster := teststores.NewCluster(t, teststores.Options{StoresPerDepot: storeCount})
+				startAtDeadline(cluster)
+				blobs := cluster.NewBlobs(63, allHolderSets[1:9]...)
+				commitAndSpeculate(t, cluster, protocol.AllDepots, blobs[:56])
+				commitAndSpeculate(t, cluster, protocol.AllDepots, blobs[56:60])
+				cluster.RunRound(append(blobs[60:], cluster.NewBlob(63, allHolderSets[0], 1)))
+				cluster.WaitForModel(protocol.AllDepots)
+			})
 		})
 	}
 }
 
 func TestSpeculationRetriesAFailedRequestToASibling(t *testing.T) {
 	t.Parallel()
-	cluster := teststores.NewCluster(t, teststores.Options{StoresPerDepot: 2})
-	for _, node := range cluster.Nodes {
-		var hasFailed atomic.Bool
-		node.WrapHandler = func(handler http.Handler) http.Handler {
-			return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-				if strings.Contains(request.URL.Path, "/running-sums/") && !hasFailed.Swap(true) {
-					writer.WriteHeader(http.StatusServiceUnavailable)
-					return
-				}
-				handler.ServeHTTP(writer, request)
-			})
+	synctest.Test(t, func(t *testing.T) {
+		cluster := teststores.NewCluster(t, teststores.Options{StoresPerDepot: 2})
+		for _, node := range cluster.Nodes {
+			var hasFailed atomic.Bool
+			node.WrapHandler = func(handler http.Handler) http.Handler {
+				return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+					if strings.Contains(request.URL.Path, "/running-sums/") && !hasFailed.Swap(true) {
+						writer.WriteHeader(http.StatusServiceUnavailable)
+						return
+					}
+					handler.ServeHTTP(writer, request)
+				})
+			}
 		}
-	}
-	startAtDeadline(cluster)
-	commitAndSpeculate(t, cluster, protocol.AllDepots, cluster.NewBlobs(30, testchain.FirstQuorum))
-	cluster.CloseRound()
-	cluster.WaitForCertificate()
+		startAtDeadline(cluster)
+		commitAndSpeculate(t, cluster, protocol.AllDepots, cluster.NewBlobs(30, testchain.FirstQuorum))
+		cluster.CloseRound()
+		cluster.WaitForCertificate()
+	})
 }
 
 func TestHostileDepotsCannotChangeOrStopASpeculation(t *testing.T) {
 	for name, behavior := range hostileBehaviors {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			cluster := teststores.NewCluster(t, teststores.Options{})
-			installBehavior(cluster, behavior)
-			startAtDeadline(cluster)
-			commitAndSpeculate(t, cluster, ^hostileDepots, cluster.NewBlobs(60, listWorstHolderSets()...))
-			cluster.CloseRound()
-			cluster.WaitForCertificate()
+			synctest.Test(t, func(t *testing.T) {
+				cluster := teststores.NewCluster(t, teststores.Options{})
+				installBehavior(cluster, behavior)
+				startAtDeadline(cluster)
+				commitAndSpeculate(t, cluster, ^hostileDepots, cluster.NewBlobs(60, listWorstHolderSets()...))
+				cluster.CloseRound()
+				cluster.WaitForCertificate()
+			})
 		})
 	}
 }
 
 func TestLaggingStoreFinishesFromTheTotalAfterTheSummary(t *testing.T) {
 	t.Parallel()
-	cluster := teststores.NewCluster(t, teststores.Options{})
-	var isBlocked atomic.Bool
-	summaryApplied := make(chan struct{})
-	interceptRequests(cluster, func(request *http.Request) {
-		if strings.HasSuffix(request.URL.Path, "/sums/00") {
-			_ = notify.WaitForChannel(request.Context(), summaryApplied)
-		} else if isBlocked.Load() && (isSumOrBlobRequest(request) || strings.Contains(request.URL.Path, "/models/")) {
-			<-request.Context().Done()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := teststores.NewCluster(t, teststores.Options{})
+		var isBlocked atomic.Bool
+		summaryApplied := make(chan struct{})
+		interceptRequests(cluster, func(request *http.Request) {
+			if strings.HasSuffix(request.URL.Path, "/sums/00") {
+				_ = notify.WaitForChannel(request.Context(), summaryApplied)
+			} else if isBlocked.Load() && (isSumOrBlobRequest(request) || strings.Contains(request.URL.Path, "/models/")) {
+				<-request.Context().Done()
+			}
+		})
+		cluster.StartDepots(protocol.AllDepots)
+		cluster.WaitForModel(protocol.AllDepots)
+		isBlocked.Store(true)
+		blobs := cluster.NewBlobs(12, testchain.FirstQuorum)
+		cluster.StoreBlobs(protocol.AllDepots, blobs)
+		cluster.CommitBlobs(blobs)
+		cluster.CloseRound()
+		lagging := cluster.Nodes[6]
+		testutil.WaitUntil(t, "the lagging store has three attestations", func() bool {
+			return lagging.GetMetric("fedledger_mirror_pending_entries", "") == 1
+		})
+		cluster.CommitEntries(cluster.WaitForCertificate())
+		for _, node := range cluster.Nodes {
+			testutil.WaitUntil(t, "the store applies the summary", func() bool { return node.Daemon.GetStatus().Round.Phase == protocol.PhaseOpen })
 		}
+		close(summaryApplied)
+		cluster.WaitForModel(protocol.DepotSet(0).Add(lagging.DepotIndex))
 	})
-	cluster.StartDepots(protocol.AllDepots)
-	cluster.WaitForModel(protocol.AllDepots)
-	isBlocked.Store(true)
-	blobs := cluster.NewBlobs(12, testchain.FirstQuorum)
-	cluster.StoreBlobs(protocol.AllDepots, blobs)
-	cluster.CommitBlobs(blobs)
-	cluster.CloseRound()
-	lagging := cluster.Nodes[6]
-	testutil.WaitUntil(t, "the lagging store has three attestations", func() bool {
-		return lagging.GetMetric("fedledger_mirror_pending_entries", "") == 1
-	})
-	cluster.CommitEntries(cluster.WaitForCertificate())
-	for _, node := range cluster.Nodes {
-		testutil.WaitUntil(t, "the store applies the summary", func() bool { return node.Daemon.GetStatus().Round.Phase == protocol.PhaseOpen })
-	}
-	close(summaryApplied)
-	cluster.WaitForModel(protocol.DepotSet(0).Add(lagging.DepotIndex))
 }

@@ -6,6 +6,7 @@ import (
 	"math"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -63,40 +64,44 @@ func TestEventsNameSignersAndDiscardedRounds(t *testing.T) {
 }
 
 func TestQualityIsExportedAsCSVAndMetrics(t *testing.T) {
-	ledger := openLedger(t, buildGovernedLedger())
-	var output strings.Builder
-	testutil.RequireNoError(t, ledger.WriteRounds(t.Context(), &output, math.MaxUint64))
-	testutil.RequireEqual(t, "row of round 12", strings.Split(output.String(), "\n")[12],
-		"12,12,2027-01-15T08:02:00Z,aggregated,,30,30,30,1.0000,1,"+testchain.DeriveModel(12).Model.String()+",8,no_worse,released,60,0.9048,8")
+	synctest.Test(t, func(t *testing.T) {
+		ledger := openLedger(t, buildGovernedLedger())
+		var output strings.Builder
+		testutil.RequireNoError(t, ledger.WriteRounds(t.Context(), &output, math.MaxUint64))
+		testutil.RequireEqual(t, "row of round 12", strings.Split(output.String(), "\n")[12],
+			"12,12,2027-01-15T08:02:00Z,aggregated,,30,30,30,1.0000,1,"+testchain.DeriveModel(12).Model.String()+",8,no_worse,released,60,0.9048,8")
 
-	registry, actual := prometheus.NewPedanticRegistry(), map[string]float64{}
-	registry.MustRegister(Metrics{Service: ledger.Service, Health: NewHealthCollector(ledger.mirror,
-		func(context.Context, peers.Peer) ([]byte, error) { return nil, errors.New("connection refused") }, ledger.snapshot.Header.Time.ToTime)})
-	for _, family := range testutil.RequireValue(registry.Gather()) {
-		for _, metric := range family.GetMetric() {
-			name := strings.TrimPrefix(family.GetName(), "fedledger_")
-			for _, label := range metric.GetLabel() {
-				name += " " + label.GetValue()
+		registry, actual := prometheus.NewPedanticRegistry(), map[string]float64{}
+		registry.MustRegister(Metrics{Service: ledger.Service, Health: NewHealthCollector(ledger.mirror,
+			func(context.Context, peers.Peer) ([]byte, error) { return nil, errors.New("connection refused") }, ledger.snapshot.Header.Time.ToTime)})
+		for _, family := range testutil.RequireValue(registry.Gather()) {
+			for _, metric := range family.GetMetric() {
+				name := strings.TrimPrefix(family.GetName(), "fedledger_")
+				for _, label := range metric.GetLabel() {
+					name += " " + label.GetValue()
+				}
+				actual[name] = metric.GetGauge().GetValue()
 			}
-			actual[name] = metric.GetGauge().GetValue()
 		}
-	}
-	testutil.RequireEqual(t, "metrics", actual, map[string]float64{
-		"network_health too_few_stores stalled": 1, "network_validators": 0, "network_stores": 0,
-		"round_sampled_units": 30, "round_saved_updates": 30, "round_participation_ratio": 1, "round_median_loss": 1,
-		"release_verdict no_worse": 0, "release_verdict clearly_better": 0, "release_verdict ungated": 0, "release_verdict not_better": 0, "release_verdict too_few_scores": 0,
-		"release_round": 8, "release_verdict clearly_worse": 1, "release_scores": 60, "release_held_out_loss_ratio": math.Exp(1),
-		"release_event_timestamp_seconds release": 1_800_000_120.001, "release_event_timestamp_seconds return": 1_800_000_200.001,
-		"release_event_timestamp_seconds rollback": 1_800_000_210.002,
+		testutil.RequireEqual(t, "metrics", actual, map[string]float64{
+			"network_health too_few_stores stalled": 1, "network_validators": 0, "network_stores": 0,
+			"round_sampled_units": 30, "round_saved_updates": 30, "round_participation_ratio": 1, "round_median_loss": 1,
+			"release_verdict no_worse": 0, "release_verdict clearly_better": 0, "release_verdict ungated": 0, "release_verdict not_better": 0, "release_verdict too_few_scores": 0,
+			"release_round": 8, "release_verdict clearly_worse": 1, "release_scores": 60, "release_held_out_loss_ratio": math.Exp(1),
+			"release_event_timestamp_seconds release": 1_800_000_120.001, "release_event_timestamp_seconds return": 1_800_000_200.001,
+			"release_event_timestamp_seconds rollback": 1_800_000_210.002,
+		})
 	})
 }
 
 func TestHistoryIsBuiltWithoutAReader(t *testing.T) {
-	ledger := openLedger(t, buildGovernedLedger())
-	testutil.RunUntilCleanup(t, ledger.Run)
-	testutil.WaitUntil(t, "the history has 4 events", func() bool {
-		ledger.history.mutex.Lock()
-		defer ledger.history.mutex.Unlock()
-		return len(ledger.history.current.events) == 4
+	synctest.Test(t, func(t *testing.T) {
+		ledger := openLedger(t, buildGovernedLedger())
+		testutil.RunUntilCleanup(t, ledger.Run)
+		testutil.WaitUntil(t, "the history has 4 events", func() bool {
+			ledger.history.mutex.Lock()
+			defer ledger.history.mutex.Unlock()
+			return len(ledger.history.current.events) == 4
+		})
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"pgregory.net/rapid"
@@ -203,34 +204,38 @@ func TestInvalidQueriesHaveTypedErrors(t *testing.T) {
 }
 
 func TestQueryDoesNotStartWhileAnotherRuns(t *testing.T) {
-	service := openService(t, newOpenRound(), vfs.NewCrashableMem(), "ledger")
-	_, err := Execute(t.Context(), service, func(*Ledger) (any, error) {
-		ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
-		defer cancel()
-		return Execute(ctx, service, func(*Ledger) (any, error) { return service.GetOverview(), nil })
+	synctest.Test(t, func(t *testing.T) {
+		service := openService(t, newOpenRound(), vfs.NewCrashableMem(), "ledger")
+		_, err := Execute(t.Context(), service, func(*Ledger) (any, error) {
+			ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+			defer cancel()
+			return Execute(ctx, service, func(*Ledger) (any, error) { return service.GetOverview(), nil })
+		})
+		testchain.RequireCode(t, err, protocol.CodeOverloaded)
 	})
-	testchain.RequireCode(t, err, protocol.CodeOverloaded)
 }
 
 func TestReadersShareOneHealthRequestPerStore(t *testing.T) {
-	source := newOpenRound()
-	var requestCount atomic.Int32
-	collector := NewHealthCollector(openLedger(t, source).mirror, func(_ context.Context, store peers.Peer) ([]byte, error) {
-		requestCount.Add(1)
-		switch store.DepotIndex {
-		case 1:
-			return nil, errors.New("connection refused")
-		case 2:
-			return []byte("<html>"), nil
-		default:
-			return fmt.Appendf(nil, `{"network_id":%q,"block_time_ms":%d,"validator_reachable":true}`, source.Network.ID, testchain.StartTime), nil
+	synctest.Test(t, func(t *testing.T) {
+		source := newOpenRound()
+		var requestCount atomic.Int32
+		collector := NewHealthCollector(openLedger(t, source).mirror, func(_ context.Context, store peers.Peer) ([]byte, error) {
+			requestCount.Add(1)
+			switch store.DepotIndex {
+			case 1:
+				return nil, errors.New("connection refused")
+			case 2:
+				return []byte("<html>"), nil
+			default:
+				return fmt.Appendf(nil, `{"network_id":%q,"block_time_ms":%d,"validator_reachable":true}`, source.Network.ID, testchain.StartTime), nil
+			}
+		}, testchain.StartTime.ToTime)
+		collector.GetReport()
+		time.Sleep(healthLifetime)
+		depots := collector.GetReport().Depots
+		for depotIndex, expected := range []httpapi.Health{httpapi.HealthOK, httpapi.HealthUnreachable, httpapi.HealthInvalid} {
+			testutil.RequireEqual(t, "health", depots[depotIndex].Stores[0].Health, expected)
 		}
-	}, testchain.StartTime.ToTime)
-	collector.GetReport()
-	collector.expiryTime = collector.expiryTime.Add(time.Hour)
-	depots := collector.GetReport().Depots
-	for depotIndex, expected := range []httpapi.Health{httpapi.HealthOK, httpapi.HealthUnreachable, httpapi.HealthInvalid} {
-		testutil.RequireEqual(t, "health", depots[depotIndex].Stores[0].Health, expected)
-	}
-	testutil.RequireEqual(t, "number of requests", int(requestCount.Load()), protocol.DepotCount)
+		testutil.RequireEqual(t, "number of requests", int(requestCount.Load()), protocol.DepotCount)
+	})
 }

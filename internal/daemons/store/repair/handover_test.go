@@ -3,6 +3,7 @@ package repair_test
 import (
 	"bytes"
 	"testing"
+	"testing/synctest"
 
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
@@ -26,69 +27,78 @@ func waitForHandover(t *testing.T, node *teststores.Node, blobs []teststores.Blo
 }
 
 func TestRoundFinishesAfterAllItsHoldersAreRemoved(t *testing.T) {
-	cluster := startCluster(t, teststores.Options{})
-	initialModel, blobs := cluster.Model.Hashes, cluster.NewBlobs(12, testchain.FirstQuorum)
-	cluster.StoreBlobs(protocol.AllDepots, blobs)
-	var successors []*teststores.Node
-	for depotIndex := range testchain.FirstQuorum.All() {
-		endpoints := teststores.NewEndpoints(depotIndex, 1)
-		cluster.CommitEntries(cluster.SignProposal(protocol.Action{SetEndpoints: &protocol.SetEndpoints{DepotIndex: uint8(depotIndex), Endpoints: endpoints}}))
-		successors = append(successors, cluster.AddNode(depotIndex, endpoints.Stores[0]))
-	}
-	cluster.StartDepots(protocol.AllDepots)
-	for _, node := range successors {
-		testutil.WaitUntil(t, "the store reports a handover", func() bool { return node.Daemon.GetStatus().Handover != nil })
-		testutil.RequireEqual(t, "completion in the round of the removal", node.Daemon.GetStatus().Handover.IsComplete, false)
-	}
-	cluster.CommitBlobs(blobs) // The removed stores attested them earlier.
-	cluster.CloseRound()
-	cluster.CommitEntries(cluster.WaitForCertificate())
-	for _, node := range successors {
-		waitForHandover(t, node, blobs, initialModel)
-	}
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startCluster(t, teststores.Options{})
+		initialModel, blobs := cluster.Model.Hashes, cluster.NewBlobs(12, testchain.FirstQuorum)
+		cluster.StoreBlobs(protocol.AllDepots, blobs)
+		var successors []*teststores.Node
+		for depotIndex := range testchain.FirstQuorum.All() {
+			endpoints := teststores.NewEndpoints(depotIndex, 1)
+			cluster.CommitEntries(cluster.SignProposal(protocol.Action{SetEndpoints: &protocol.SetEndpoints{DepotIndex: uint8(depotIndex), Endpoints: endpoints}}))
+			successors = append(successors, cluster.AddNode(depotIndex, endpoints.Stores[0]))
+		}
+		cluster.StartDepots(protocol.AllDepots)
+		for _, node := range successors {
+			testutil.WaitUntil(t, "the store reports a handover", func() bool { return node.Daemon.GetStatus().Handover != nil })
+			testutil.RequireEqual(t, "completion in the round of the removal", node.Daemon.GetStatus().Handover.IsComplete, false)
+		}
+		cluster.CommitBlobs(blobs) // The removed stores attested them earlier.
+		cluster.CloseRound()
+		cluster.CommitEntries(cluster.WaitForCertificate())
+		for _, node := range successors {
+			waitForHandover(t, node, blobs, initialModel)
+		}
+	})
 }
 
 func TestReplacedDepotHandsOverItsLastCopies(t *testing.T) {
-	cluster := startCluster(t, teststores.Options{})
-	blobs := cluster.RunRound(cluster.NewBlobs(12, testchain.FirstQuorum))
-	model := cluster.Model.Hashes
-	runRounds(cluster, 1)
-	cluster.StopDepots(protocol.AllDepots)
-	former, others := cluster.Nodes[0], protocol.AllDepots.Remove(0)
-	for _, node := range cluster.ListNodes(others) {
-		testutil.RequireNoError(t, node.OpenBlobs().DeleteRound(1))
-		testutil.RequireNoError(t, node.FS.RemoveAll(teststores.GetModelPath(model.Model)))
-	}
-	depot, formerKey, newKey := cluster.Chain.GetSnapshot().Roster[0], cluster.StoreKeys[0], testchain.DeriveKey("successor", 0)
-	depot.StoreKey, depot.Endpoints = newKey.GetPublicKey(), teststores.NewEndpoints(0, 1)
-	cluster.CommitEntries(cluster.SignProposal(protocol.Action{ReplaceDepot: &protocol.ReplaceDepot{Depot: depot}}))
-	cluster.CloseRound()
-	cluster.StoreKeys[0] = formerKey
-	former.Start()
-	cluster.StoreKeys[0] = newKey
-	successor := cluster.AddNode(0, depot.Endpoints.Stores[0])
-	cluster.Nodes[6].Start()
-	testutil.WaitUntil(t, "another depot relays a blob of the replaced one", func() bool {
-		isCurrent := cluster.Nodes[6].Daemon.GetStatus().Height == cluster.Chain.GetSnapshot().Header.Height
-		actual, _ := cluster.Nodes[6].Send(transport.Request{Path: httpapi.FormatBlobPath(1, blobs[0].Key.Unit)})
-		return isCurrent && bytes.Equal(actual, blobs[0].Data)
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startCluster(t, teststores.Options{})
+		blobs := cluster.RunRound(cluster.NewBlobs(12, testchain.FirstQuorum))
+		model := cluster.Model.Hashes
+		runRounds(cluster, 1)
+		cluster.StopDepots(protocol.AllDepots)
+		former, others := cluster.Nodes[0], protocol.AllDepots.Remove(0)
+		for _, node := range cluster.ListNodes(others) {
+			testutil.RequireNoError(t, node.OpenBlobs().DeleteRound(1))
+			testutil.RequireNoError(t, node.FS.RemoveAll(teststores.GetModelPath(model.Model)))
+		}
+		depot, formerKey, newKey := cluster.Chain.GetSnapshot().Roster[0], cluster.StoreKeys[0], testchain.DeriveKey("successor", 0)
+		depot.StoreKey, depot.Endpoints = newKey.GetPublicKey(), teststores.NewEndpoints(0, 1)
+		cluster.CommitEntries(cluster.SignProposal(protocol.Action{ReplaceDepot: &protocol.ReplaceDepot{Depot: depot}}))
+		cluster.CloseRound()
+		cluster.StoreKeys[0] = formerKey
+		former.Start()
+		cluster.StoreKeys[0] = newKey
+		successor := cluster.AddNode(0, depot.Endpoints.Stores[0])
+		cluster.Nodes[6].Start()
+		testutil.WaitUntil(t, "another depot relays a blob of the replaced one", func() bool {
+			isCurrent := cluster.Nodes[6].Daemon.GetStatus().Height == cluster.Chain.GetSnapshot().Header.Height
+			actual, _ := cluster.Nodes[6].Send(transport.Request{Path: httpapi.FormatBlobPath(1, blobs[0].Key.Unit)})
+			return isCurrent && bytes.Equal(actual, blobs[0].Data)
+		})
+		successor.Start()
+		waitForHandover(t, successor, blobs, model)
 	})
-	successor.Start()
-	waitForHandover(t, successor, blobs, model)
 }
 
 func TestHandoverIncludesTheReleasedModelOfAnExpiredRound(t *testing.T) {
-	cluster := startCluster(t, teststores.Options{Retention: protocol.Retention{BlobRounds: 1, ModelRounds: 1}, ChangeConfig: func(config *protocol.Config) {
-		config.Parameters.RepairDelay = 16_000 // The released model is fetched 2 s after the start.
-	}})
-	runRounds(cluster, 1)
-	released := protocol.RoundModel{Round: 1, Model: cluster.Model.Hashes, Config: cluster.Chain.GetSnapshot().State.Config}
-	cluster.CommitEntries(cluster.SignProposal(protocol.Action{ForceRelease: &released}))
-	runRounds(cluster, 3)
-	endpoints := teststores.NewEndpoints(0, 1)
-	cluster.CommitEntries(cluster.SignProposal(protocol.Action{SetEndpoints: &protocol.SetEndpoints{Endpoints: endpoints}}))
-	cluster.CloseRound()
-	successor := cluster.AddNode(0, endpoints.Stores[0])
-	successor.Start()
-	waitForHandover(t, successor, nil, released.Model)
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startCluster(t, teststores.Options{Retention: protocol.Retention{BlobRounds: 1, ModelRounds: 1}, ChangeConfig: func(config *protocol.Config) {
+			config.Parameters.RepairDelay = 16_000 // The released model is fetched 2 s after the start.
+		}})
+		runRounds(cluster, 1)
+		released := protocol.RoundModel{Round: 1, Model: cluster.Model.Hashes, Config: cluster.Chain.GetSnapshot().State.Config}
+		cluster.CommitEntries(cluster.SignProposal(protocol.Action{ForceRelease: &released}))
+		runRounds(cluster, 3)
+		endpoints := teststores.NewEndpoints(0, 1)
+		cluster.CommitEntries(cluster.SignProposal(protocol.Action{SetEndpoints: &protocol.SetEndpoints{Endpoints: endpoints}}))
+		cluster.CloseRound()
+		successor := cluster.AddNode(0, endpoints.Stores[0])
+		successor.Start()
+		waitForHandover(t, successor, nil, released.Model)
+	})
 }

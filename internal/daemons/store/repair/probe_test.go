@@ -3,6 +3,7 @@ package repair
 import (
 	"log/slog"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
@@ -33,20 +34,22 @@ func newIdleRepairer(t *testing.T, suspects ...suspect) (*Repairer, *testfeed.Ne
 }
 
 func TestUnprobedStoreRemainsSuspectUntilItResponds(t *testing.T) {
-	lost := suspect{DepotIndex: 1, StoreName: "store-0", Since: 1, IsLost: true}
-	r, network := newIdleRepairer(t, lost)
-	store := r.config.Peers.ListStores(1)[0]
-	r.probeStore(t.Context(), store, nil)
-	testutil.RequireEqual(t, "suspects", r.progress.Suspects, []suspect{lost})
-
-	network.StartServer(store.Address, transport.ServerOptions{Handler: transport.HandlerFunc(peers.ServeProbe), Key: network.StoreKeys[1]})
-	testutil.WaitUntil(t, "the store is no longer a suspect", func() bool {
+	synctest.Test(t, func(t *testing.T) {
+		lost := suspect{DepotIndex: 1, StoreName: "store-0", Since: 1, IsLost: true}
+		r, network := newIdleRepairer(t, lost)
+		store := r.config.Peers.ListStores(1)[0]
 		r.probeStore(t.Context(), store, nil)
-		return len(r.progress.Suspects) == 0
+		testutil.RequireEqual(t, "suspects", r.progress.Suspects, []suspect{lost})
+
+		network.StartServer(store.Address, transport.ServerOptions{Handler: transport.HandlerFunc(peers.ServeProbe), Key: network.StoreKeys[1]})
+		r.probeStore(t.Context(), store, nil)
+		testutil.RequireEqual(t, "number of suspects", len(r.progress.Suspects), 0)
 	})
 }
 
 func TestRenamedStoreIsLostBeforeTheNextProbe(t *testing.T) {
-	r, _ := newIdleRepairer(t, suspect{DepotIndex: 1, StoreName: "previous-name", IsLost: true})
-	testutil.RequireEqual(t, "lost stores", r.getPlacement().lostStores, map[storeID]bool{{1, "store-0"}: true})
+	synctest.Test(t, func(t *testing.T) {
+		r, _ := newIdleRepairer(t, suspect{DepotIndex: 1, StoreName: "previous-name", IsLost: true})
+		testutil.RequireEqual(t, "lost stores", r.getPlacement().lostStores, map[storeID]bool{{1, "store-0"}: true})
+	})
 }

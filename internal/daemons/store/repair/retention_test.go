@@ -5,6 +5,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
@@ -51,60 +52,69 @@ func TestRetentionAfterFiveRounds(t *testing.T) {
 		"blobs forever keep all base models":   {protocol.Retention{ModelRounds: 1}, 0, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
-			cluster := startCluster(t, teststores.Options{Retention: test.retention, ChangeConfig: shortenRepairDelay})
-			initialModel := cluster.Model.Hashes
-			blobs, models := runRounds(cluster, 5)
-			models = slices.Insert(models, 0, initialModel) // The index is now the round.
-			for _, node := range cluster.Nodes[:2] {
-				waitForModelFiles(t, node, 0, models[1:max(1, test.firstModelRound)]...)
-				waitForScrubbing(t, node)
-				waitForBlobsFrom(t, node, blobs, uint64(test.firstBlobRound))
-				for round, model := range models {
-					expected := protocol.CodeExpired
-					if round >= test.firstModelRound || round == 0 { // The initial model is still the released one.
-						expected = ""
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				cluster := startCluster(t, teststores.Options{Retention: test.retention, ChangeConfig: shortenRepairDelay})
+				initialModel := cluster.Model.Hashes
+				blobs, models := runRounds(cluster, 5)
+				models = slices.Insert(models, 0, initialModel) // The index is now the round.
+				for _, node := range cluster.Nodes[:2] {
+					waitForModelFiles(t, node, 0, models[1:max(1, test.firstModelRound)]...)
+					waitForScrubbing(t, node)
+					waitForBlobsFrom(t, node, blobs, uint64(test.firstBlobRound))
+					for round, model := range models {
+						expected := protocol.CodeExpired
+						if round >= test.firstModelRound || round == 0 { // The initial model is still the released one.
+							expected = ""
+						}
+						_, err := node.Send(transport.Request{Path: httpapi.FormatModelPath(model.Optimizer)})
+						testchain.RequireCode(t, err, expected)
 					}
-					_, err := node.Send(transport.Request{Path: httpapi.FormatModelPath(model.Optimizer)})
-					testchain.RequireCode(t, err, expected)
 				}
-			}
+			})
 		})
 	}
 }
 
 func TestBlobsOutliveRetentionUntilFiveDepotsHaveTheModel(t *testing.T) {
-	cluster := startCluster(t, teststores.Options{Retention: protocol.Retention{BlobRounds: 1, ModelRounds: 1}, ChangeConfig: shortenRepairDelay})
-	initialModel, node := cluster.Model.Hashes, cluster.Nodes[0]
-	cluster.StopDepots(0b1110000)
-	blobs, models := runRounds(cluster, 3)
-	waitForScrubbing(t, node)
-	waitForBlobsFrom(t, node, blobs, 1)
-	if node.CountModelFiles(initialModel) != 3 || node.CountModelFiles(models[0]) != 3 {
-		t.Fatal("store deleted the base model of a round whose blobs it must keep")
-	}
-	cluster.StartDepots(0b0010000)
-	waitForBlobsFrom(t, node, blobs, 3)
-	waitForModelFiles(t, node, 0, models[0])
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startCluster(t, teststores.Options{Retention: protocol.Retention{BlobRounds: 1, ModelRounds: 1}, ChangeConfig: shortenRepairDelay})
+		initialModel, node := cluster.Model.Hashes, cluster.Nodes[0]
+		cluster.StopDepots(0b1110000)
+		blobs, models := runRounds(cluster, 3)
+		waitForScrubbing(t, node)
+		waitForBlobsFrom(t, node, blobs, 1)
+		if node.CountModelFiles(initialModel) != 3 || node.CountModelFiles(models[0]) != 3 {
+			t.Fatal("store deleted the base model of a round whose blobs it must keep")
+		}
+		cluster.StartDepots(0b0010000)
+		waitForBlobsFrom(t, node, blobs, 3)
+		waitForModelFiles(t, node, 0, models[0])
+	})
 }
 
 func TestCurrentModelAndRollbackTargetNeverExpire(t *testing.T) {
-	cluster := startCluster(t, teststores.Options{ChangeConfig: shortenRepairDelay})
-	runRounds(cluster, 1)
-	target, node := cluster.Model, cluster.Nodes[0]
-	_, models := runRounds(cluster, 3)
-	cluster.CommitEntries(cluster.SignProposal(protocol.Action{RollBackModel: &protocol.RollBack{
-		Round: 1, Model: target.Hashes, Schema: protocol.HashValue(&cluster.Chain.GetSnapshot().Config.Schema),
-	}}))
-	cluster.CommitEntries(cluster.SignProposal(protocol.Action{SetRetention: &protocol.Retention{BlobRounds: 1, ModelRounds: 1}}))
-	waitForModelFiles(t, node, 0, models[0])
-	for range 4 { // Void rounds keep the restored model beyond its retention.
-		cluster.CloseRound()
-	}
-	waitForScrubbing(t, node)
-	waitForModelFiles(t, node, 3, target.Hashes, models[2])
-	cluster.Model = target
-	cluster.RunRound(cluster.NewBlobs(21, allHolderSets...))
-	waitForModelFiles(t, node, 0, models...)
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startCluster(t, teststores.Options{ChangeConfig: shortenRepairDelay})
+		runRounds(cluster, 1)
+		target, node := cluster.Model, cluster.Nodes[0]
+		_, models := runRounds(cluster, 3)
+		cluster.CommitEntries(cluster.SignProposal(protocol.Action{RollBackModel: &protocol.RollBack{
+			Round: 1, Model: target.Hashes, Schema: protocol.HashValue(&cluster.Chain.GetSnapshot().Config.Schema),
+		}}))
+		cluster.CommitEntries(cluster.SignProposal(protocol.Action{SetRetention: &protocol.Retention{BlobRounds: 1, ModelRounds: 1}}))
+		waitForModelFiles(t, node, 0, models[0])
+		for range 4 { // Void rounds keep the restored model beyond its retention.
+			cluster.CloseRound()
+		}
+		waitForScrubbing(t, node)
+		waitForModelFiles(t, node, 3, target.Hashes, models[2])
+		cluster.Model = target
+		cluster.RunRound(cluster.NewBlobs(21, allHolderSets...))
+		waitForModelFiles(t, node, 0, models...)
+	})
 }
 
 // fullDisk has space only for the ledger.
@@ -122,24 +132,27 @@ func (d fullDisk) Create(path string, category pebblevfs.DiskWriteCategory) (vfs
 }
 
 func TestRetentionProposalFreesFullDisks(t *testing.T) {
-	cluster := startCluster(t, teststores.Options{})
-	blobs, models := runRounds(cluster, 3)
-	cluster.StopDepots(protocol.AllDepots)
-	for _, node := range cluster.Nodes {
-		node.WrapFS = func(fs vfs.FS) vfs.FS { return fullDisk{fs} }
-	}
-	cluster.StartDepots(protocol.AllDepots)
-	for _, node := range cluster.Nodes {
-		if days := node.Daemon.GetStatus().DiskDaysLeft; days == nil || *days != 0 {
-			t.Fatalf("days of disk left are %v, expected 0", days)
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startCluster(t, teststores.Options{})
+		blobs, models := runRounds(cluster, 3)
+		cluster.StopDepots(protocol.AllDepots)
+		for _, node := range cluster.Nodes {
+			node.WrapFS = func(fs vfs.FS) vfs.FS { return fullDisk{fs} }
 		}
-		waitForBlobsFrom(t, node, blobs, 1)
-	}
-	cluster.CommitEntries(cluster.SignProposal(protocol.Action{SetRetention: &protocol.Retention{BlobRounds: 1, ModelRounds: 1}}))
-	for _, node := range cluster.Nodes {
-		waitForBlobsFrom(t, node, blobs, 3)
-		waitForModelFiles(t, node, 0, models[0])
-	}
+		cluster.StartDepots(protocol.AllDepots)
+		for _, node := range cluster.Nodes {
+			if days := node.Daemon.GetStatus().DiskDaysLeft; days == nil || *days != 0 {
+				t.Fatalf("days of disk left are %v, expected 0", days)
+			}
+			waitForBlobsFrom(t, node, blobs, 1)
+		}
+		cluster.CommitEntries(cluster.SignProposal(protocol.Action{SetRetention: &protocol.Retention{BlobRounds: 1, ModelRounds: 1}}))
+		for _, node := range cluster.Nodes {
+			waitForBlobsFrom(t, node, blobs, 3)
+			waitForModelFiles(t, node, 0, models[0])
+		}
+	})
 }
 
 // exhaustedDisk has no space, not even for the ledger, while the blobs of round 1 exist.
@@ -153,22 +166,25 @@ func (d exhaustedDisk) GetDiskUsage(string) (pebblevfs.DiskUsage, error) {
 }
 
 func TestRetentionProposalFreesADiskWithoutSpaceForTheLedger(t *testing.T) {
-	cluster := startCluster(t, teststores.Options{})
-	blobs, _ := runRounds(cluster, 3)
-	node, otherDepots := cluster.Nodes[0], protocol.AllDepots.Remove(0)
-	node.Stop()
-	node.WrapFS = func(fs vfs.FS) vfs.FS { return exhaustedDisk{fs} }
-	node.Start()
-	storedHeight := node.Daemon.GetStatus().Height
-	for range 2 {
-		cluster.RunRound(cluster.NewBlobs(12, teststores.ListHolderSets(otherDepots, protocol.Quorum)...))
-		cluster.WaitForModel(otherDepots)
-	}
-	testutil.RequireEqual(t, "height on the exhausted disk", node.Daemon.GetStatus().Height, storedHeight)
-	waitForBlobsFrom(t, node, blobs, 1)
-	cluster.CommitEntries(cluster.SignProposal(protocol.Action{SetRetention: &protocol.Retention{BlobRounds: 3, ModelRounds: 3}}))
-	waitForBlobsFrom(t, node, blobs, 3)
-	cluster.WaitForModel(protocol.AllDepots)
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startCluster(t, teststores.Options{})
+		blobs, _ := runRounds(cluster, 3)
+		node, otherDepots := cluster.Nodes[0], protocol.AllDepots.Remove(0)
+		node.Stop()
+		node.WrapFS = func(fs vfs.FS) vfs.FS { return exhaustedDisk{fs} }
+		node.Start()
+		storedHeight := node.Daemon.GetStatus().Height
+		for range 2 {
+			cluster.RunRound(cluster.NewBlobs(12, teststores.ListHolderSets(otherDepots, protocol.Quorum)...))
+			cluster.WaitForModel(otherDepots)
+		}
+		testutil.RequireEqual(t, "height on the exhausted disk", node.Daemon.GetStatus().Height, storedHeight)
+		waitForBlobsFrom(t, node, blobs, 1)
+		cluster.CommitEntries(cluster.SignProposal(protocol.Action{SetRetention: &protocol.Retention{BlobRounds: 3, ModelRounds: 3}}))
+		waitForBlobsFrom(t, node, blobs, 3)
+		cluster.WaitForModel(protocol.AllDepots)
+	})
 }
 
 // nearlyFullDisk has half of the default reserve left.
@@ -179,17 +195,20 @@ func (d nearlyFullDisk) GetDiskUsage(string) (pebblevfs.DiskUsage, error) {
 }
 
 func TestModelFilesLeaveHalfOfTheReserveToTheLedger(t *testing.T) {
-	cluster := startCluster(t, teststores.Options{ChangeConfig: shortenRepairDelay})
-	node, otherDepots := cluster.Nodes[0], protocol.AllDepots.Remove(0)
-	node.Stop()
-	node.WrapFS = func(fs vfs.FS) vfs.FS { return nearlyFullDisk{fs} }
-	node.Start()
-	cluster.RunRound(cluster.NewBlobs(12, teststores.ListHolderSets(otherDepots, protocol.Quorum)...))
-	cluster.WaitForModel(otherDepots)
-	waitForScrubbing(t, node)
-	if count := node.CountModelFiles(cluster.Model.Hashes); count != 0 {
-		t.Fatalf("store wrote %d model files into the space of the ledger, expected 0", count)
-	}
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startCluster(t, teststores.Options{ChangeConfig: shortenRepairDelay})
+		node, otherDepots := cluster.Nodes[0], protocol.AllDepots.Remove(0)
+		node.Stop()
+		node.WrapFS = func(fs vfs.FS) vfs.FS { return nearlyFullDisk{fs} }
+		node.Start()
+		cluster.RunRound(cluster.NewBlobs(12, teststores.ListHolderSets(otherDepots, protocol.Quorum)...))
+		cluster.WaitForModel(otherDepots)
+		waitForScrubbing(t, node)
+		if count := node.CountModelFiles(cluster.Model.Hashes); count != 0 {
+			t.Fatalf("store wrote %d model files into the space of the ledger, expected 0", count)
+		}
+	})
 }
 
 // agedFiles reports the age of the paths that it lists.
@@ -215,22 +234,25 @@ func (d agedFiles) Stat(path string) (pebblevfs.FileInfo, error) {
 
 // The feeds of hostile validators and of one that syncs itself are idle, although the ledger is old.
 func TestModelFilesNewerThanTheLedgerAreNotDeletedAsUnreferenced(t *testing.T) {
-	const day = 24 * time.Hour
-	cluster := startCluster(t, teststores.Options{ChangeConfig: shortenRepairDelay})
-	node := cluster.Nodes[0]
-	node.Stop()
-	newerPath, olderPath := teststores.GetModelPath(protocol.Hash{1}), teststores.GetModelPath(protocol.Hash{2})
-	ages := map[string]time.Duration{newerPath: 8 * day, olderPath: 38 * day}
-	for path := range ages {
-		testutil.RequireNoError(t, vfs.WriteFileAtomic(node.FS, path, nil))
-	}
-	node.ClockOffset, node.WrapFS = 30*day, func(fs vfs.FS) vfs.FS { return agedFiles{fs, ages} }
-	node.Start()
-	testutil.WaitUntil(t, "the file from before the last block is deleted", func() bool {
-		_, err := node.FS.Stat(olderPath)
-		return err != nil
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const day = 24 * time.Hour
+		cluster := startCluster(t, teststores.Options{ChangeConfig: shortenRepairDelay})
+		node := cluster.Nodes[0]
+		node.Stop()
+		newerPath, olderPath := teststores.GetModelPath(protocol.Hash{1}), teststores.GetModelPath(protocol.Hash{2})
+		ages := map[string]time.Duration{newerPath: 8 * day, olderPath: 38 * day}
+		for path := range ages {
+			testutil.RequireNoError(t, vfs.WriteFileAtomic(node.FS, path, nil))
+		}
+		node.ClockOffset, node.WrapFS = 30*day, func(fs vfs.FS) vfs.FS { return agedFiles{fs, ages} }
+		node.Start()
+		testutil.WaitUntil(t, "the file from before the last block is deleted", func() bool {
+			_, err := node.FS.Stat(olderPath)
+			return err != nil
+		})
+		waitForScrubbing(t, node)
+		_, err := node.FS.Stat(newerPath)
+		testutil.RequireNoError(t, err)
 	})
-	waitForScrubbing(t, node)
-	_, err := node.FS.Stat(newerPath)
-	testutil.RequireNoError(t, err)
 }

@@ -3,6 +3,7 @@ package repair_test
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
@@ -26,27 +27,33 @@ func runVoidRounds(cluster *teststores.Cluster, roundCount int) (blobs []teststo
 }
 
 func TestLongRunOfVoidRoundsKeepsOnlyTheLatest(t *testing.T) {
-	cluster := startCluster(t, teststores.Options{Retention: protocol.Retention{BlobRounds: 2}, ChangeConfig: shortenRepairDelay})
-	aggregatedBlobs, _ := runRounds(cluster, 2)
-	voidBlobs, node := runVoidRounds(cluster, 5), cluster.Nodes[0]
-	waitForBlobsFrom(t, node, voidBlobs, 6)
-	waitForScrubbing(t, node)
-	waitForBlobsFrom(t, node, aggregatedBlobs, 1)
-	testutil.WaitUntil(t, "the store lacks no blob", func() bool { return node.GetMetric("fedledger_repair_under_replicated_blobs", "") == 0 })
-	for index, expected := range []protocol.ErrorCode{protocol.CodeExpired, protocol.CodeExpired, protocol.CodeExpired, "", ""} {
-		key := voidBlobs[index].Key
-		_, err := node.Send(transport.Request{Path: httpapi.FormatBlobPath(key.Round, key.Unit)})
-		testchain.RequireCode(t, err, expected)
-	}
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startCluster(t, teststores.Options{Retention: protocol.Retention{BlobRounds: 2}, ChangeConfig: shortenRepairDelay})
+		aggregatedBlobs, _ := runRounds(cluster, 2)
+		voidBlobs, node := runVoidRounds(cluster, 5), cluster.Nodes[0]
+		waitForBlobsFrom(t, node, voidBlobs, 6)
+		waitForScrubbing(t, node)
+		waitForBlobsFrom(t, node, aggregatedBlobs, 1)
+		testutil.WaitUntil(t, "the store lacks no blob", func() bool { return node.GetMetric("fedledger_repair_under_replicated_blobs", "") == 0 })
+		for index, expected := range []protocol.ErrorCode{protocol.CodeExpired, protocol.CodeExpired, protocol.CodeExpired, "", ""} {
+			key := voidBlobs[index].Key
+			_, err := node.Send(transport.Request{Path: httpapi.FormatBlobPath(key.Round, key.Unit)})
+			testchain.RequireCode(t, err, expected)
+		}
+	})
 }
 
 func TestRetentionProposalFreesDisksThatVoidRoundsFilled(t *testing.T) {
-	cluster := startCluster(t, teststores.Options{})
-	blobs, node := runVoidRounds(cluster, 3), cluster.Nodes[0]
-	cluster.StopDepots(protocol.AllDepots)
-	node.WrapFS = func(fs vfs.FS) vfs.FS { return fullDisk{fs} }
-	node.Start()
-	cluster.CommitEntries(cluster.SignProposal(protocol.Action{SetRetention: &protocol.Retention{BlobRounds: 1}}))
-	testutil.WaitUntil(t, "the expired blobs are deleted", func() bool { return !slices.ContainsFunc(blobs[:2], node.HasBlob) })
-	testutil.RequireEqual(t, "presence of the last blob", node.HasBlob(blobs[2]), true)
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startCluster(t, teststores.Options{})
+		blobs, node := runVoidRounds(cluster, 3), cluster.Nodes[0]
+		cluster.StopDepots(protocol.AllDepots)
+		node.WrapFS = func(fs vfs.FS) vfs.FS { return fullDisk{fs} }
+		node.Start()
+		cluster.CommitEntries(cluster.SignProposal(protocol.Action{SetRetention: &protocol.Retention{BlobRounds: 1}}))
+		testutil.WaitUntil(t, "the expired blobs are deleted", func() bool { return !slices.ContainsFunc(blobs[:2], node.HasBlob) })
+		testutil.RequireEqual(t, "presence of the last blob", node.HasBlob(blobs[2]), true)
+	})
 }

@@ -5,11 +5,11 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -27,6 +27,9 @@ import (
 
 // ledgerChangeHeight is the height of the validator change of a ledgerFixture.
 const ledgerChangeHeight = 5
+
+// plainAddress is for the tests that need connections.
+const plainAddress = "store.invalid:80"
 
 // ledgerFixture serves two finished rounds. Round 3 is open.
 type ledgerFixture struct {
@@ -73,157 +76,166 @@ func (f *ledgerFixture) proveConsistency(t *testing.T, oldSize, newSize uint64) 
 }
 
 func TestLedgerResponsesMatchTheChain(t *testing.T) {
-	f := newLedgerFixture(t)
-	genesis, err := f.Ledger.Network.FormatFile()
-	testutil.RequireNoError(t, err)
-	summary, snapshot := f.Results[ledgerChangeHeight].Summaries[0], f.Chain.GetSnapshot()
-	for path, expected := range map[string][]byte{
-		httpapi.PathGenesis:                        genesis,
-		"/tile/0/000.p/1":                          f.Results[0].Snapshot.BlockHash[:],
-		httpapi.FormatHeaderProofPath(2, 7):        protocol.Encode(f.GetHeaderProof(2, 7)),
-		httpapi.FormatConsistencyPath(3, f.size):   protocol.Encode(f.proveConsistency(t, 3, f.size)),
-		httpapi.FormatTransitionPath(1):            protocol.Encode(f.GetTransition(ledgerChangeHeight)),
-		httpapi.FormatSummariesPath(0, 1):          protocol.Encode([]protocol.Summary{summary}),
-		httpapi.FormatRoundPath(1):                 protocol.Encode(summary),
-		httpapi.FormatObjectPath(summary.Manifest): f.Objects[summary.Manifest],
-		httpapi.FormatBlocksPath(2, 4):             protocol.AppendFrame(protocol.AppendFrame(nil, protocol.Encode(f.Blocks[2])), protocol.Encode(f.Blocks[3])),
-	} {
-		f.checkResponse(t, path, transport.CacheImmutable, expected)
-	}
-	head := f.GetHead(f.size)
-	f.checkResponse(t, httpapi.PathHead, transport.CacheOneSecond, protocol.Encode(head))
-	f.checkResponse(t, httpapi.PathHead+"?after_round=3&wait_seconds=0", transport.CacheNever, protocol.Encode(head))
-	f.checkResponse(t, httpapi.PathCheckpoint, transport.CacheOneSecond,
-		checkpoint.FormatNote(snapshot.NetworkID, &head.Checkpoint, &snapshot.Validators.Keys))
-	f.checkResponse(t, httpapi.FormatReceiptPath(1, f.UnitKeys[1].GetPublicKey())+"?known_size=2", transport.CacheNever,
-		protocol.Encode(httpapi.ReceiptResponse{Receipt: f.GetReceipt(3, 1, f.size), Consistency: f.proveConsistency(t, 2, f.size)}))
-	f.checkResponse(t, httpapi.FormatReceiptPath(1, f.UnitKeys[7].GetPublicKey())+"?known_size=99", transport.CacheNever,
-		protocol.Encode(httpapi.ReceiptResponse{Closed: head}))
+	synctest.Test(t, func(t *testing.T) {
+		f := newLedgerFixture(t)
+		genesis, err := f.Ledger.Network.FormatFile()
+		testutil.RequireNoError(t, err)
+		summary, snapshot := f.Results[ledgerChangeHeight].Summaries[0], f.Chain.GetSnapshot()
+		for path, expected := range map[string][]byte{
+			httpapi.PathGenesis:                        genesis,
+			"/tile/0/000.p/1":                          f.Results[0].Snapshot.BlockHash[:],
+			httpapi.FormatHeaderProofPath(2, 7):        protocol.Encode(f.GetHeaderProof(2, 7)),
+			httpapi.FormatConsistencyPath(3, f.size):   protocol.Encode(f.proveConsistency(t, 3, f.size)),
+			httpapi.FormatTransitionPath(1):            protocol.Encode(f.GetTransition(ledgerChangeHeight)),
+			httpapi.FormatSummariesPath(0, 1):          protocol.Encode([]protocol.Summary{summary}),
+			httpapi.FormatRoundPath(1):                 protocol.Encode(summary),
+			httpapi.FormatObjectPath(summary.Manifest): f.Objects[summary.Manifest],
+			httpapi.FormatBlocksPath(2, 4):             protocol.AppendFrame(protocol.AppendFrame(nil, protocol.Encode(f.Blocks[2])), protocol.Encode(f.Blocks[3])),
+		} {
+			f.checkResponse(t, path, transport.CacheImmutable, expected)
+		}
+		head := f.GetHead(f.size)
+		f.checkResponse(t, httpapi.PathHead, transport.CacheOneSecond, protocol.Encode(head))
+		f.checkResponse(t, httpapi.PathHead+"?after_round=3&wait_seconds=0", transport.CacheNever, protocol.Encode(head))
+		f.checkResponse(t, httpapi.PathCheckpoint, transport.CacheOneSecond,
+			checkpoint.FormatNote(snapshot.NetworkID, &head.Checkpoint, &snapshot.Validators.Keys))
+		f.checkResponse(t, httpapi.FormatReceiptPath(1, f.UnitKeys[1].GetPublicKey())+"?known_size=2", transport.CacheNever,
+			protocol.Encode(httpapi.ReceiptResponse{Receipt: f.GetReceipt(3, 1, f.size), Consistency: f.proveConsistency(t, 2, f.size)}))
+		f.checkResponse(t, httpapi.FormatReceiptPath(1, f.UnitKeys[7].GetPublicKey())+"?known_size=99", transport.CacheNever,
+			protocol.Encode(httpapi.ReceiptResponse{Closed: head}))
+	})
 }
 
 func TestHeadExtensionFollowsTheHead(t *testing.T) {
-	f := newLedgerFixture(t)
-	for range 2 {
-		summaries := f.Results[f.size-1].Summaries
-		for _, knownSize := range []uint64{0, 2, 3, 2, f.size, f.size + 1} {
-			var expected string
-			if knownSize > 0 && knownSize < f.size {
-				expected = httpapi.FormatHeadExtension(&httpapi.HeadExtension{Consistency: f.proveConsistency(t, knownSize, f.size), Summaries: summaries})
+	synctest.Test(t, func(t *testing.T) {
+		f := newLedgerFixture(t)
+		for range 2 {
+			summaries := f.Results[f.size-1].Summaries
+			for _, knownSize := range []uint64{0, 2, 3, 2, f.size, f.size + 1} {
+				var expected string
+				if knownSize > 0 && knownSize < f.size {
+					expected = httpapi.FormatHeadExtension(&httpapi.HeadExtension{Consistency: f.proveConsistency(t, knownSize, f.size), Summaries: summaries})
+				}
+				response := f.sendRequest(http.MethodGet, fmt.Sprint(httpapi.PathHead, "?known_size=", knownSize), nil)
+				testutil.RequireEqual(t, "status", response.Code, http.StatusOK)
+				testutil.RequireEqual(t, "extension", response.Header().Get(httpapi.HeaderHeadExtension), expected)
 			}
-			response := f.sendRequest(http.MethodGet, fmt.Sprint(httpapi.PathHead, "?known_size=", knownSize), nil)
-			testutil.RequireEqual(t, "status", response.Code, http.StatusOK)
-			testutil.RequireEqual(t, "extension", response.Header().Get(httpapi.HeaderHeadExtension), expected)
+			f.AppendRound(3)
+			f.size = f.PublishTo(f.mirror)
 		}
-		f.AppendRound(3)
-		f.size = f.PublishTo(f.mirror)
-	}
+	})
 }
 
 func TestLedgerRefusesInvalidRequestsAndBlocksBeyondTheCheckpoint(t *testing.T) {
-	f := newLedgerFixture(t)
-	f.AppendRound(3)
-	f.PublishBlocks()
-	testutil.WaitUntil(t, "round 4 is open", func() bool { return f.mirror.GetSnapshot().State.Round.Number == 4 })
-	for expected, paths := range map[protocol.ErrorCode][]string{
-		protocol.CodeNotYetAvailable: {
-			fmt.Sprint("/tile/entries/000.p/", f.size+1), httpapi.FormatHeaderProofPath(0, f.size+1),
-			httpapi.FormatConsistencyPath(1, f.size+1), httpapi.FormatTransitionPath(2), httpapi.FormatSummariesPath(0, 3),
-			httpapi.FormatRoundPath(3), httpapi.FormatBlocksPath(1, f.size+1), httpapi.FormatObjectPath(protocol.Hash{}),
-			httpapi.FormatReceiptPath(3, f.UnitKeys[0].GetPublicKey()) + "?wait_seconds=0",
-		},
-		protocol.CodeInvalidValue: {
-			httpapi.FormatHeaderProofPath(2, 2), httpapi.FormatConsistencyPath(3, 2), httpapi.FormatConsistencyPath(1, 1<<63),
-			httpapi.FormatBlocksPath(0, httpapi.MaxBlocksPerRequest+1), httpapi.FormatSummariesPath(0, httpapi.MaxSummariesPerRequest+1),
-		},
-		protocol.CodeMalformed: {"/v1/rounds/-1", "/v1/objects/00", "/v1/receipts/1/unit", httpapi.PathHead + "?after_round=next"},
-		protocol.CodeNotFound:  {"/tile/data/000", httpapi.FormatRoundPath(0), httpapi.FormatTransitionPath(0)},
-	} {
-		for _, path := range paths {
-			header := f.sendRequest(http.MethodGet, path, nil).Header()
-			if actual := header.Get(httpapi.HeaderErrorCode); actual != string(expected) || header.Get("Cache-Control") != transport.CacheNever {
-				t.Errorf("%s has header %v, expected code %s and no caching", path, header, expected)
+	synctest.Test(t, func(t *testing.T) {
+		f := newLedgerFixture(t)
+		f.AppendRound(3)
+		f.PublishBlocks()
+		testutil.WaitUntil(t, "round 4 is open", func() bool { return f.mirror.GetSnapshot().State.Round.Number == 4 })
+		for expected, paths := range map[protocol.ErrorCode][]string{
+			protocol.CodeNotYetAvailable: {
+				fmt.Sprint("/tile/entries/000.p/", f.size+1), httpapi.FormatHeaderProofPath(0, f.size+1),
+				httpapi.FormatConsistencyPath(1, f.size+1), httpapi.FormatTransitionPath(2), httpapi.FormatSummariesPath(0, 3),
+				httpapi.FormatRoundPath(3), httpapi.FormatBlocksPath(1, f.size+1), httpapi.FormatObjectPath(protocol.Hash{}),
+				httpapi.FormatReceiptPath(3, f.UnitKeys[0].GetPublicKey()) + "?wait_seconds=0",
+			},
+			protocol.CodeInvalidValue: {
+				httpapi.FormatHeaderProofPath(2, 2), httpapi.FormatConsistencyPath(3, 2), httpapi.FormatConsistencyPath(1, 1<<63),
+				httpapi.FormatBlocksPath(0, httpapi.MaxBlocksPerRequest+1), httpapi.FormatSummariesPath(0, httpapi.MaxSummariesPerRequest+1),
+			},
+			protocol.CodeMalformed: {"/v1/rounds/-1", "/v1/objects/00", "/v1/receipts/1/unit", httpapi.PathHead + "?after_round=next"},
+			protocol.CodeNotFound:  {"/tile/data/000", httpapi.FormatRoundPath(0), httpapi.FormatTransitionPath(0)},
+		} {
+			for _, path := range paths {
+				header := f.sendRequest(http.MethodGet, path, nil).Header()
+				if actual := header.Get(httpapi.HeaderErrorCode); actual != string(expected) || header.Get("Cache-Control") != transport.CacheNever {
+					t.Errorf("%s has header %v, expected code %s and no caching", path, header, expected)
+				}
 			}
 		}
-	}
+	})
 }
 
 func TestLedgerLongPollsEndWhenTheRoundOpens(t *testing.T) {
-	f := newLedgerFixture(t)
-	f.AppendRound(3)
-	expected := protocol.Encode(f.GetHead(uint64(len(f.Blocks))))
-	var started, finished sync.WaitGroup
-	for range 2000 {
-		started.Add(1)
-		finished.Go(func() {
-			started.Done()
-			f.checkResponse(t, httpapi.PathHead+"?after_round=3", transport.CacheOneSecond, expected)
-		})
-	}
-	started.Wait()
-	f.Publish()
-	finished.Wait()
+	synctest.Test(t, func(t *testing.T) {
+		f := newLedgerFixture(t)
+		f.AppendRound(3)
+		expected := protocol.Encode(f.GetHead(uint64(len(f.Blocks))))
+		var finished sync.WaitGroup
+		for range 2000 {
+			finished.Go(func() {
+				f.checkResponse(t, httpapi.PathHead+"?after_round=3", transport.CacheOneSecond, expected)
+			})
+		}
+		synctest.Wait()
+		f.Publish()
+		finished.Wait()
+	})
 }
 
 func TestLedgerForwardsOnlyValidProposals(t *testing.T) {
-	f := newLedgerFixture(t)
-	entry := f.SignDepotReplacement(5, "second")
-	fourSignatures := protocol.SignedProposal{Proposal: entry.Proposal.Proposal, Signatures: entry.Proposal.Signatures[1:]}
-	for expected, body := range map[protocol.ErrorCode][]byte{
-		protocol.CodeNoQuorum:         protocol.Encode(fourSignatures),
-		protocol.CodeProposalReplayed: protocol.Encode(f.Blocks[2].Block.Entries[0].Proposal),
-		protocol.CodeMalformed:        []byte("{}"),
-		protocol.CodeTooLarge:         make([]byte, protocol.MaxProposalSize+1),
-		"":                            protocol.Encode(entry.Proposal),
-	} {
-		if response := f.sendRequest(http.MethodPost, httpapi.PathProposals, body); response.Header().Get(httpapi.HeaderErrorCode) != string(expected) {
-			t.Errorf("response is %q, expected code %q", response.Body, expected)
+	synctest.Test(t, func(t *testing.T) {
+		f := newLedgerFixture(t)
+		entry := f.SignDepotReplacement(5, "second")
+		fourSignatures := protocol.SignedProposal{Proposal: entry.Proposal.Proposal, Signatures: entry.Proposal.Signatures[1:]}
+		for expected, body := range map[protocol.ErrorCode][]byte{
+			protocol.CodeNoQuorum:         protocol.Encode(fourSignatures),
+			protocol.CodeProposalReplayed: protocol.Encode(f.Blocks[2].Block.Entries[0].Proposal),
+			protocol.CodeMalformed:        []byte("{}"),
+			protocol.CodeTooLarge:         make([]byte, protocol.MaxProposalSize+1),
+			"":                            protocol.Encode(entry.Proposal),
+		} {
+			if response := f.sendRequest(http.MethodPost, httpapi.PathProposals, body); response.Header().Get(httpapi.HeaderErrorCode) != string(expected) {
+				t.Errorf("response is %q, expected code %q", response.Body, expected)
+			}
 		}
-	}
-	testutil.WaitUntil(t, "a validator has the proposal", func() bool { return f.CountSubmissions(3, entry) > 0 })
+		testutil.WaitUntil(t, "a validator has the proposal", func() bool { return f.CountSubmissions(3, entry) > 0 })
+	})
 }
 
 func TestStalledProposalsAreEvictedAtTheMemoryLimit(t *testing.T) {
-	f := newLedgerFixture(t)
-	listener := testutil.RequireValue(net.Listen("tcp", "127.0.0.1:0"))
-	testutil.RunUntilCleanup(t, func(ctx context.Context) error {
-		return transport.Stack{}.Serve(ctx, listener, transport.ServerOptions{Handler: f.mux})
+	synctest.Test(t, func(t *testing.T) {
+		f := newLedgerFixture(t)
+		f.StartServer(plainAddress, transport.ServerOptions{Handler: f.mux})
+		const connectionCount = 160
+		responseSizes := make(chan int64, connectionCount)
+		for range connectionCount {
+			connection := testutil.RequireValue(f.Stack.OpenConnection(t.Context(), "tcp", plainAddress))
+			t.Cleanup(func() { _ = connection.Close() })
+			_, err := fmt.Fprintf(connection, "POST %s HTTP/1.1\r\nHost: store\r\nContent-Length: %d\r\n\r\n", httpapi.PathProposals, protocol.MaxProposalSize)
+			testutil.RequireNoError(t, err)
+			go func() {
+				size, _ := io.Copy(io.Discard, connection) // An eviction may reset the connection.
+				responseSizes <- size
+			}()
+		}
+		if size := <-responseSizes; size != 0 {
+			t.Fatalf("first connection ended with a response of %d bytes, expected an eviction before the stall timeout", size)
+		}
 	})
-	const connectionCount = 160
-	responseSizes := make(chan int64, connectionCount)
-	for range connectionCount {
-		connection := testutil.RequireValue(net.Dial("tcp", listener.Addr().String()))
-		t.Cleanup(func() { _ = connection.Close() })
-		_, err := fmt.Fprintf(connection, "POST %s HTTP/1.1\r\nHost: store\r\nContent-Length: %d\r\n\r\n", httpapi.PathProposals, protocol.MaxProposalSize)
-		testutil.RequireNoError(t, err)
-		go func() {
-			size, _ := io.Copy(io.Discard, connection) // An eviction may reset the connection.
-			responseSizes <- size
-		}()
-	}
-	if size := <-responseSizes; size != 0 {
-		t.Fatalf("first connection ended with a response of %d bytes, expected an eviction before the stall timeout", size)
-	}
 }
 
 func TestNewMirrorBootstrapsFromLedgerHandlersWithoutValidators(t *testing.T) {
-	f := newLedgerFixture(t)
-	for len(f.Blocks) < httpapi.MaxBlocksPerRequest+10 {
-		f.AppendNext()
-	}
-	size := f.PublishTo(f.mirror)
-	isolated := testfeed.NewNetwork(t, testchain.Options{})
-	isolated.StartServer("corrupt.invalid:80", transport.ServerOptions{Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		body := f.sendRequest(http.MethodGet, request.URL.Path, nil).Body.Bytes()
-		body[len(body)-1]++
-		transport.WriteBody(writer, httpapi.ContentTypeCBOR, transport.CacheNever, body)
-	})})
-	isolated.StartServer(f.Ledger.Network.Genesis.Depots[0].Endpoints.Stores[0].Address,
-		transport.ServerOptions{Handler: f.mux, Key: testchain.DeriveKey("rotated", 0)})
-	follower := isolated.NewMirror(vfs.NewCrashableMem(), "http://corrupt.invalid")
-	testutil.RunUntilCleanup(t, follower.Run)
-	testutil.WaitUntil(t, "the new mirror has the head and the transition", func() bool {
-		_, err := follower.GetDB().BuildTransition(1)
-		return follower.GetHead().GetSize() == size && err == nil
+	synctest.Test(t, func(t *testing.T) {
+		f := newLedgerFixture(t)
+		for len(f.Blocks) < httpapi.MaxBlocksPerRequest+10 {
+			f.AppendNext()
+		}
+		size := f.PublishTo(f.mirror)
+		isolated := testfeed.NewNetwork(t, testchain.Options{})
+		isolated.StartServer("corrupt.invalid:80", transport.ServerOptions{Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			body := f.sendRequest(http.MethodGet, request.URL.Path, nil).Body.Bytes()
+			body[len(body)-1]++
+			transport.WriteBody(writer, httpapi.ContentTypeCBOR, transport.CacheNever, body)
+		})})
+		isolated.StartServer(f.Ledger.Network.Genesis.Depots[0].Endpoints.Stores[0].Address,
+			transport.ServerOptions{Handler: f.mux, Key: testchain.DeriveKey("rotated", 0)})
+		follower := isolated.NewMirror(vfs.NewCrashableMem(), "http://corrupt.invalid")
+		testutil.RunUntilCleanup(t, follower.Run)
+		testutil.WaitUntil(t, "the new mirror has the head and the transition", func() bool {
+			_, err := follower.GetDB().BuildTransition(1)
+			return follower.GetHead().GetSize() == size && err == nil
+		})
 	})
 }
 
@@ -253,16 +265,18 @@ func BenchmarkLedgerRoundOpening(b *testing.B) {
 	f := newLedgerFixture(b)
 	var waiting sync.WaitGroup
 	var seenPolls sync.Map
-	f.StartServer("store.invalid:443", transport.ServerOptions{Key: f.StoreKeys[0], Handler: http.HandlerFunc(
+	options := transport.ServerOptions{Key: f.StoreKeys[0], Handler: http.HandlerFunc(
 		func(writer http.ResponseWriter, request *http.Request) {
 			// A parked poll passes through the handlers again when it resumes.
 			if _, isResumed := seenPolls.LoadOrStore(request.RemoteAddr+request.RequestURI, true); !isResumed {
 				waiting.Done()
 			}
 			f.mux.ServeHTTP(writer, request)
-		})})
-	target := transport.NewPinnedTarget("store.invalid:443", f.StoreKeys[0].GetPublicKey())
-	client := f.Stack.NewClient(transport.ClientOptions{MaxConnectionsPerHost: pollCount, StallTimeout: time.Minute})
+		})}
+	listener := testutil.RequireValue(transport.Stack{}.OpenListener(b.Context(), "127.0.0.1:0"))
+	testutil.RunUntilCleanup(b, func(ctx context.Context) error { return transport.Stack{}.Serve(ctx, listener, options) })
+	target := transport.NewPinnedTarget(listener.Addr().String(), f.StoreKeys[0].GetPublicKey())
+	client := transport.Stack{}.NewClient(transport.ClientOptions{MaxConnectionsPerHost: pollCount, StallTimeout: time.Minute})
 	defer client.Close()
 	for b.Loop() {
 		b.StopTimer()
@@ -284,11 +298,13 @@ func BenchmarkLedgerRoundOpening(b *testing.B) {
 }
 
 func TestObjectDownloadCanBeResumed(t *testing.T) {
-	f := newLedgerFixture(t)
-	hash, response := f.mirror.GetHead().GetState().Config, httptest.NewRecorder()
-	request := httptest.NewRequest(http.MethodGet, httpapi.FormatObjectPath(hash), nil)
-	request.Header.Set("Range", "bytes=10-")
-	if f.mux.ServeHTTP(response, request); response.Code != http.StatusPartialContent || !bytes.Equal(response.Body.Bytes(), f.Objects[hash][10:]) {
-		t.Errorf("response has status %d and %d bytes, expected 206 and %d", response.Code, response.Body.Len(), len(f.Objects[hash])-10)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		f := newLedgerFixture(t)
+		hash, response := f.mirror.GetHead().GetState().Config, httptest.NewRecorder()
+		request := httptest.NewRequest(http.MethodGet, httpapi.FormatObjectPath(hash), nil)
+		request.Header.Set("Range", "bytes=10-")
+		if f.mux.ServeHTTP(response, request); response.Code != http.StatusPartialContent || !bytes.Equal(response.Body.Bytes(), f.Objects[hash][10:]) {
+			t.Errorf("response has status %d and %d bytes, expected 206 and %d", response.Code, response.Body.Len(), len(f.Objects[hash])-10)
+		}
+	})
 }

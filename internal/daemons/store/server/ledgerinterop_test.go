@@ -2,9 +2,9 @@ package server
 
 import (
 	"net/http"
-	"net/http/httptest"
 	"net/url"
 	"testing"
+	"testing/synctest"
 
 	"github.com/transparency-dev/tessera/api"
 	"github.com/transparency-dev/tessera/client"
@@ -30,7 +30,7 @@ func hashEntryBundle(data []byte) (hashes [][]byte, err error) {
 
 // runFsck checks the served log with Tessera, after flipping a bit of the resource at corruptPath.
 func (f *ledgerFixture) runFsck(t *testing.T, corruptPath string) error {
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	stopServer := f.StartServer(plainAddress, transport.ServerOptions{Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.URL.Path != corruptPath {
 			f.mux.ServeHTTP(writer, request)
 			return
@@ -38,11 +38,9 @@ func (f *ledgerFixture) runFsck(t *testing.T, corruptPath string) error {
 		body := f.sendRequest(http.MethodGet, corruptPath, nil).Body.Bytes()
 		body[len(body)-1] ^= 1
 		transport.WriteBody(writer, "application/octet-stream", transport.CacheNever, body)
-	}))
-	defer server.Close()
-	rootURL, err := url.Parse(server.URL)
-	testutil.RequireNoError(t, err)
-	fetcher, err := client.NewHTTPFetcher(rootURL, server.Client())
+	})})
+	defer stopServer()
+	fetcher, err := client.NewHTTPFetcher(&url.URL{Scheme: "http", Host: plainAddress}, &http.Client{Transport: &http.Transport{DialContext: f.Stack.Dial}})
 	testutil.RequireNoError(t, err)
 	networkID := f.Ledger.Network.ID
 	verifier, err := note.NewVerifier(checkpoint.FormatVerifierKey(networkID, f.ValidatorKeys[2].GetPublicKey()))
@@ -51,15 +49,17 @@ func (f *ledgerFixture) runFsck(t *testing.T, corruptPath string) error {
 }
 
 func TestTesseraVerifiesTheServedLog(t *testing.T) {
-	f := newLedgerFixture(t)
-	for len(f.Blocks) < 2*256+5 {
-		f.AppendNext()
-	}
-	f.PublishTo(f.mirror)
-	testutil.RequireNoError(t, f.runFsck(t, ""))
-	for _, path := range []string{"/checkpoint", "/tile/entries/001", "/tile/0/000", "/tile/0/002.p/5", "/tile/1/000.p/2"} {
-		if f.runFsck(t, path) == nil {
-			t.Errorf("corrupt %s passed the check", path)
+	synctest.Test(t, func(t *testing.T) {
+		f := newLedgerFixture(t)
+		for len(f.Blocks) < 2*256+5 {
+			f.AppendNext()
 		}
-	}
+		f.PublishTo(f.mirror)
+		testutil.RequireNoError(t, f.runFsck(t, ""))
+		for _, path := range []string{"/checkpoint", "/tile/entries/001", "/tile/0/000", "/tile/0/002.p/5", "/tile/1/000.p/2"} {
+			if f.runFsck(t, path) == nil {
+				t.Errorf("corrupt %s passed the check", path)
+			}
+		}
+	})
 }

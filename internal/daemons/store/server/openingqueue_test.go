@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -100,40 +99,39 @@ func TestOpeningQueueAuthenticatesOnlyUnitsOfTheSample(t *testing.T) {
 }
 
 func TestOnlyASignedPollWaitsForTheLink(t *testing.T) {
-	f, mux := newLedgerFixture(t), http.NewServeMux()
-	var isLinkBusy atomic.Bool
-	var busyCount atomic.Int64
-	handlers := NewLedgerHandlers(f.mirror, nil)
-	handlers.Openings = &OpeningQueue{CountBacklog: func() int {
-		if !isLinkBusy.Load() {
-			return 0
+	synctest.Test(t, func(t *testing.T) {
+		f, mux := newLedgerFixture(t), http.NewServeMux()
+		var isLinkBusy atomic.Bool
+		var busyCount atomic.Int64
+		handlers := NewLedgerHandlers(f.mirror, nil)
+		handlers.Openings = &OpeningQueue{CountBacklog: func() int {
+			if !isLinkBusy.Load() {
+				return 0
+			}
+			busyCount.Add(1)
+			return maxOpeningBacklog
+		}}
+		handlers.RegisterRoutes(testfeed.UnpacedMux{ServeMux: mux})
+		f.StartServer(plainAddress, transport.ServerOptions{Handler: mux})
+		reader := f.Stack.NewClient(transport.ClientOptions{})
+		defer reader.Close()
+		pollHead := func(header http.Header) {
+			request := transport.Request{Path: httpapi.PathHead + "?after_round=2", Header: header}
+			head, err := transport.FetchValue[protocol.Head](t.Context(), reader, transport.Target{URL: "http://" + plainAddress}, request, httpapi.MaxProofSize)
+			if err != nil || head.Last.State.Round.Number != 3 || isLinkBusy.Load() != (header == nil) {
+				t.Errorf("poll with header %v returned error %v while isLinkBusy was %t", header, err, isLinkBusy.Load())
+			}
 		}
-		busyCount.Add(1)
-		return maxOpeningBacklog
-	}}
-	handlers.RegisterRoutes(testfeed.UnpacedMux{ServeMux: mux})
-	listener := testutil.RequireValue(net.Listen("tcp", "127.0.0.1:0"))
-	testutil.RunUntilCleanup(t, func(ctx context.Context) error {
-		return transport.Stack{}.Serve(ctx, listener, transport.ServerOptions{Handler: mux})
+		isLinkBusy.Store(true)
+		for rank := range openingBurst {
+			handlers.Openings.addPoll(2, protocol.Hash{30: byte(rank >> 8), 31: byte(rank)})
+		}
+		authorization := protocol.AuthorizeDownload(f.Network.Network.ID, f.ListSampledKeys()[0], 3, handlers.Openings.StoreKey)
+		var signedPoll sync.WaitGroup
+		signedPoll.Go(func() { pollHead(http.Header{httpapi.HeaderSampledUnit: {httpapi.FormatHeaderValue(authorization)}}) })
+		testutil.WaitUntil(t, "the queue waits for the link", func() bool { return busyCount.Load() > 1 })
+		pollHead(nil)
+		isLinkBusy.Store(false)
+		signedPoll.Wait()
 	})
-	reader := transport.Stack{}.NewClient(transport.ClientOptions{})
-	defer reader.Close()
-	pollHead := func(header http.Header) {
-		request := transport.Request{Path: httpapi.PathHead + "?after_round=2", Header: header}
-		head, err := transport.FetchValue[protocol.Head](t.Context(), reader, transport.Target{URL: "http://" + listener.Addr().String()}, request, httpapi.MaxProofSize)
-		if err != nil || head.Last.State.Round.Number != 3 || isLinkBusy.Load() != (header == nil) {
-			t.Errorf("poll with header %v returned error %v while isLinkBusy was %t", header, err, isLinkBusy.Load())
-		}
-	}
-	isLinkBusy.Store(true)
-	for rank := range openingBurst {
-		handlers.Openings.addPoll(2, protocol.Hash{30: byte(rank >> 8), 31: byte(rank)})
-	}
-	authorization := protocol.AuthorizeDownload(f.Network.Network.ID, f.ListSampledKeys()[0], 3, handlers.Openings.StoreKey)
-	var signedPoll sync.WaitGroup
-	signedPoll.Go(func() { pollHead(http.Header{httpapi.HeaderSampledUnit: {httpapi.FormatHeaderValue(authorization)}}) })
-	testutil.WaitUntil(t, "the queue waits for the link", func() bool { return busyCount.Load() > 1 })
-	pollHead(nil)
-	isLinkBusy.Store(false)
-	signedPoll.Wait()
 }

@@ -9,6 +9,7 @@ import (
 	"path"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store"
 	"github.com/ciderlane/fedledger/internal/daemons/store/unitreports"
@@ -39,42 +40,44 @@ func waitForFleet(t *testing.T, node *teststores.Node, readyCount, seenCount uin
 }
 
 func TestReportsAreVerifiedExchangedAndKept(t *testing.T) {
-	c := teststores.NewCluster(t, teststores.Options{})
-	c.StartDepots(protocol.AllDepots)
-	c.RunRound(c.NewBlobs(3, 0b11111))
-	signReport := func(key *protocol.PrivateKey, round uint64, release string, version uint64) *protocol.SignedUnitReport {
-		return protocol.SignUnitReport(c.Fixture.Network.ID, key, protocol.UnitReport{Round: round, Software: protocol.Software{Release: release, LatestVersion: version}})
-	}
-	first, last := c.Nodes[0], c.Nodes[6]
-	waitForFleet(t, first, 0, 3)
-	forged := signReport(c.UnitKeys[1], 2, "new", 1)
-	forged.Report.Software.LatestVersion = nextVersion
-	for _, test := range []struct {
-		signed   *protocol.SignedUnitReport
-		expected protocol.ErrorCode
-	}{
-		{signReport(c.UnitKeys[0], 2, "new", nextVersion), ""},
-		{signReport(c.UnitKeys[0], 2, "new", nextVersion), ""},
-		{signReport(c.UnitKeys[3], 2, "current", protocol.LatestVersion), ""},
-		{signReport(c.UnitKeys[0], 1, "replayed", 1), protocol.CodeRateLimited},
-		{signReport(c.UnitKeys[1], 3, "new", nextVersion), protocol.CodeRoundNotOpen},
-		{signReport(c.UnitKeys[1], 2, "new\n", nextVersion), protocol.CodeInvalidValue},
-		{signReport(testchain.DeriveKey("unknown", 0), 2, "new", nextVersion), protocol.CodeUnknownUnit},
-		{forged, protocol.CodeInvalidSignature},
-	} {
-		testutil.RequireEqual(t, fmt.Sprintf("code of %+v", test.signed.Report), protocol.GetErrorCode(submitReport(first, test.signed)), test.expected)
-	}
-	c.CloseRound()
-	waitForFleet(t, last, 1, 4)
+	synctest.Test(t, func(t *testing.T) {
+		c := teststores.NewCluster(t, teststores.Options{})
+		c.StartDepots(protocol.AllDepots)
+		c.RunRound(c.NewBlobs(3, 0b11111))
+		signReport := func(key *protocol.PrivateKey, round uint64, release string, version uint64) *protocol.SignedUnitReport {
+			return protocol.SignUnitReport(c.Fixture.Network.ID, key, protocol.UnitReport{Round: round, Software: protocol.Software{Release: release, LatestVersion: version}})
+		}
+		first, last := c.Nodes[0], c.Nodes[6]
+		waitForFleet(t, first, 0, 3)
+		forged := signReport(c.UnitKeys[1], 2, "new", 1)
+		forged.Report.Software.LatestVersion = nextVersion
+		for _, test := range []struct {
+			signed   *protocol.SignedUnitReport
+			expected protocol.ErrorCode
+		}{
+			{signReport(c.UnitKeys[0], 2, "new", nextVersion), ""},
+			{signReport(c.UnitKeys[0], 2, "new", nextVersion), ""},
+			{signReport(c.UnitKeys[3], 2, "current", protocol.LatestVersion), ""},
+			{signReport(c.UnitKeys[0], 1, "replayed", 1), protocol.CodeRateLimited},
+			{signReport(c.UnitKeys[1], 3, "new", nextVersion), protocol.CodeRoundNotOpen},
+			{signReport(c.UnitKeys[1], 2, "new\n", nextVersion), protocol.CodeInvalidValue},
+			{signReport(testchain.DeriveKey("unknown", 0), 2, "new", nextVersion), protocol.CodeUnknownUnit},
+			{forged, protocol.CodeInvalidSignature},
+		} {
+			testutil.RequireEqual(t, fmt.Sprintf("code of %+v", test.signed.Report), protocol.GetErrorCode(submitReport(first, test.signed)), test.expected)
+		}
+		c.CloseRound()
+		waitForFleet(t, last, 1, 4)
 
-	filePath := path.Join(path.Dir(teststores.BlobDirectory), store.UnitReportFileName)
-	c.StopDepots(protocol.AllDepots)
-	last.Crash()
-	last.Start()
-	waitForFleet(t, last, 1, 4)
-	testutil.RequireNoError(t, vfs.WriteFileAtomic(first.FS, filePath, []byte("damaged")))
-	first.Start()
-	waitForFleet(t, first, 1, 4)
+		filePath := path.Join(path.Dir(teststores.BlobDirectory), store.UnitReportFileName)
+		c.StopDepots(protocol.AllDepots)
+		last.Crash()
+		last.Start()
+		waitForFleet(t, last, 1, 4)
+		testutil.RequireNoError(t, vfs.WriteFileAtomic(first.FS, filePath, []byte("damaged")))
+		first.Start()
+		waitForFleet(t, first, 1, 4)
+	})
 }
 
 func TestFileOfANewerReleaseIsRefused(t *testing.T) {
