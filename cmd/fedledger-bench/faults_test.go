@@ -42,15 +42,15 @@ func requireNoViolation(t *testing.T, text []byte) *scenario.Report {
 }
 
 // runWithoutSpeedChecks runs the faults of a file in scenarios/ on a small fleet. It keeps every
-// check of correctness, and drops those that a slow machine would fail.
-func runWithoutSpeedChecks(t *testing.T, fileName string) *scenario.Report {
+// check of correctness, and drops those of speed. A round that must aggregate is repeated until it does.
+func runWithoutSpeedChecks(t *testing.T, fileName string, minUpdateCount int) *scenario.Report {
 	t.Helper()
 	const unitCount, maxRecoverySeconds = 100, 120
 	data, err := os.ReadFile(filepath.Join("..", "..", "scenarios", fileName))
 	testutil.RequireNoError(t, err)
 	var settings table
 	testutil.RequireNoError(t, toml.Unmarshal(data, &settings))
-	maps.Copy(settings["rounds"].(table), table{"sample_size": 60, "min_updates": 1, "retention": 0})
+	maps.Copy(settings["rounds"].(table), table{"sample_size": 60, "min_updates": minUpdateCount, "retention": 0})
 	// Arrivals over 2 s give a small fleet enough blocks for every validator to lead. A Byzantine one
 	// leads only in the third quarter of a round, which ends at 9 s.
 	lastArrivalSeconds := 2
@@ -59,9 +59,14 @@ func runWithoutSpeedChecks(t *testing.T, fileName string) *scenario.Report {
 	}
 	maps.Copy(settings["fleet"].(table), table{"units": unitCount, "arrival_seconds": table{"kind": "uniform", "min": 0, "max": lastArrivalSeconds}})
 	checks, _ := settings["checks"].(table)
+	outcomes, _ := checks["expected_outcomes"].([]any)
+	for index, outcome := range outcomes {
+		if outcome == "void" { // Enough updates may commit before the fault starts.
+			outcomes[index] = "any"
+		}
+	}
 	settings["checks"] = table{
-		"allow_void_rounds": true, "min_saved_fraction": 0.01, "all_stopped_pairs": checks["all_stopped_pairs"] == true,
-		"allow_late_audits": fileName == "faults/full-disks.toml", // It ends with a retention of one round.
+		"repeat_void_rounds": true, "expected_outcomes": outcomes, "min_saved_fraction": 0.01, "all_stopped_pairs": checks["all_stopped_pairs"] == true,
 	}
 	for _, fault := range settings["faults"].([]any) {
 		if fault := fault.(table); fault["max_recovery_seconds"] != nil {
@@ -80,25 +85,14 @@ func TestExternalFaultScenarios(t *testing.T) {
 	} {
 		t.Run(fileName, func(t *testing.T) {
 			t.Parallel()
-			runWithoutSpeedChecks(t, fileName)
+			runWithoutSpeedChecks(t, fileName, 1)
 		})
 	}
 	t.Run("faults/full-disks.toml", func(t *testing.T) {
 		t.Parallel()
-		rounds := runWithoutSpeedChecks(t, "faults/full-disks.toml").Rounds
-		lastEmptyIndex := -1
-		for index, round := range rounds {
-			if round.CommittedCount == 0 {
-				lastEmptyIndex = index
-			} else if index < 3 && round.AuditSeconds == 0 { // The retention is set four rounds later.
-				t.Errorf("round with index %d was not audited with its blobs", index)
-			}
-		}
-		if lastEmptyIndex < 0 || lastEmptyIndex == len(rounds)-1 {
-			t.Errorf("last round without updates has index %d, expected one before the last of %d rounds", lastEmptyIndex, len(rounds))
-		}
-		if !slices.ContainsFunc(rounds[lastEmptyIndex+1:], func(round *scenario.RoundReport) bool { return round.AuditSeconds > 0 }) {
-			t.Error("no round after the recovery was audited with its blobs")
+		rounds := runWithoutSpeedChecks(t, "faults/full-disks.toml", 40).Rounds
+		if !slices.ContainsFunc(rounds[3:], func(round *scenario.RoundReport) bool { return round.CommittedCount == 0 }) {
+			t.Error("every round after the third has updates, expected none while the disks are full")
 		}
 	})
 }

@@ -119,6 +119,11 @@ func (c *CheckSettings) isOutcomeAllowed(ordinal int, outcome protocol.Outcome) 
 	return c.ExpectedOutcomes[ordinal-1] == anyOutcome || c.ExpectedOutcomes[ordinal-1] == outcome
 }
 
+// isRoundRepeated reports whether the next round has ordinal again.
+func (c *CheckSettings) isRoundRepeated(ordinal int, outcome protocol.Outcome) bool {
+	return c.RepeatVoidRounds && ordinal >= 1 && outcome == protocol.OutcomeVoid && !c.isOutcomeAllowed(ordinal, outcome)
+}
+
 func (f *Fault) matchesProcess(node devnet.Node) bool {
 	return f.Process == "" || f.Process == string(node.Role) || strings.HasSuffix(node.String(), "/"+f.Process)
 }

@@ -103,9 +103,10 @@ func (l *loadShard) run(ctx context.Context, reader *client.Client, onReady func
 			},
 			onOpen: func(ordinal int, view *client.View) error {
 				startFleet()
-				if l.storm != nil && ordinal == l.Catchup.Round {
+				if storm := l.storm; storm != nil && ordinal >= l.Catchup.Round {
+					l.storm = nil
 					l.log.record(Event{Storm: &StormEvent{MissedSummaryCount: view.GetState().SummaryCount - l.knownSummaryCount}})
-					group.Go(func() error { return l.storm.Run(ctx, l.Catchup.DownloadModel) })
+					group.Go(func() error { return storm.Run(ctx, l.Catchup.DownloadModel) })
 				}
 				return nil
 			},

@@ -150,7 +150,7 @@ func (m *merger) finishReport() *Report {
 	if m.scenario.Readers.CountPerStore > 0 && report.ReaderBytes == 0 {
 		report.addViolation("the public readers received no bytes")
 	}
-	if expectedCount := m.scenario.Rounds.Count; report.AuditedRoundCount != expectedCount {
+	if expectedCount := max(m.scenario.Rounds.Count, len(report.Rounds)); report.AuditedRoundCount != expectedCount {
 		report.addViolation("%d rounds passed the audit, expected %d", report.AuditedRoundCount, expectedCount)
 	}
 	if minFraction := m.scenario.Checks.MinSavedFraction; report.SavedFraction < minFraction {
@@ -171,8 +171,8 @@ func (m *merger) summarizeRounds() {
 		if record.Ordinal < 1 {
 			continue
 		}
-		if !m.scenario.Checks.isOutcomeAllowed(record.Ordinal, record.Summary.Outcome) {
-			report.addViolation("round %d is %s: %s", roundNumber, record.Summary.Outcome, cmp.Or(record.Summary.Reason, "expected void"))
+		if checks, outcome := &m.scenario.Checks, record.Summary.Outcome; !checks.isOutcomeAllowed(record.Ordinal, outcome) && !checks.isRoundRepeated(record.Ordinal, outcome) {
+			report.addViolation("round %d is %s: %s", roundNumber, outcome, cmp.Or(record.Summary.Reason, "expected void"))
 		}
 		if record.audit != nil {
 			report.AuditedRoundCount++

@@ -135,10 +135,6 @@ func (o *observer) auditRound(ctx context.Context, round *RoundEvent) {
 	onRound := func(report audit.RoundReport) { content = report.Content }
 	report, err := o.runAudit(ctx, audit.Options{FirstRound: roundNumber, LastRound: roundNumber, OnRound: onRound})
 	switch {
-	case o.Checks.AllowLateAudits && errors.Is(err, client.ErrExpired):
-		// The client reports an expiry only if the verified ledger implies it.
-		fmt.Fprintf(o.output, "round %d expired before its audit\n", roundNumber)
-		o.log.record(Event{Audit: &AuditEvent{Round: roundNumber}})
 	case err != nil:
 		o.log.recordViolation("audit of round %d: %v", roundNumber, err)
 	case round.Summary.Outcome == protocol.OutcomeAggregated && content != audit.ContentVerified:

@@ -164,8 +164,9 @@ type CheckSettings struct {
 	AllowVoidRounds bool `toml:"allow_void_rounds"`
 	// AllowIdleFaults accepts a condition or behavior that ended before it had an effect.
 	AllowIdleFaults bool `toml:"allow_idle_faults"`
-	// AllowLateAudits accepts a round whose blobs expired before a slow machine had audited them.
-	AllowLateAudits bool `toml:"allow_late_audits"`
+	// RepeatVoidRounds gives the ordinal of a round that must not be void, but is, to the next round
+	// too. A stall of the machine then lengthens the run. Every round is still audited and reported.
+	RepeatVoidRounds bool `toml:"repeat_void_rounds"`
 	// ExpectedOutcomes holds "aggregated", "void" or "any" for each measured round, and then replaces
 	// AllowVoidRounds.
 	ExpectedOutcomes []protocol.Outcome `toml:"expected_outcomes"`

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -30,26 +31,27 @@ func (s *Scenario) followSchedule(ctx context.Context, reader *client.Client, ha
 	return devnet.FollowRounds(ctx, reader, func(result *client.SyncResult) (isDone bool, err error) {
 		currentNumber := result.View.GetRound().Number
 		if isInSetup && slices.Contains(setupConfigs, result.View.GetState().Config) {
-			if handlers.onSetup != nil {
+			if roundNumber = currentNumber; handlers.onSetup != nil {
 				err = handlers.onSetup(result.View)
 			}
 			return false, err
 		}
-		if isInSetup {
-			isInSetup, roundNumber = false, currentNumber
-		}
+		isInSetup, roundNumber = false, cmp.Or(roundNumber, currentNumber)
 		for roundNumber < currentNumber {
 			summary, err := findSummary(ctx, reader, result.Summaries, roundNumber)
 			if err != nil {
 				return false, err
 			}
-			if roundNumber = summary.Round + 1; summary.Reason == protocol.ReasonSkipped {
+			if roundNumber = summary.Round + 1; summary.Reason == protocol.ReasonSkipped || slices.Contains(setupConfigs, summary.Config) {
 				continue
 			}
 			if handlers.onFinish != nil {
 				err = handlers.onFinish(ordinal, summary)
 			}
-			if ordinal++; err != nil || ordinal > s.Rounds.Count {
+			if !s.Checks.isRoundRepeated(ordinal, summary.Outcome) {
+				ordinal++
+			}
+			if err != nil || ordinal > s.Rounds.Count {
 				return true, err
 			}
 		}
