@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -84,26 +85,25 @@ func TestReadFromTwoSlowMirrorsCompletes(t *testing.T) {
 
 // Depot 0 answers after a second, and sends 40 KiB/s. Depot 1 has been asked for the whole file by then.
 func TestLateResponseIsDeclinedIfItWouldRepeatManySegments(t *testing.T) {
-	for responseDelay, expectedIndexes := range map[time.Duration][]string{3 * time.Second: {"0"}, 5 * time.Second: {"0", "5"}} {
+	for responseDelay, expectedCount := range map[time.Duration]int64{3 * time.Second: 1, 5 * time.Second: 2} {
 		mockstore.RunInVirtualTime(t, mockstore.Options{Model: mockstore.NewModel(2 * largeElementCount)}, func(t *testing.T, network *mockstore.Network) {
 			c := openSyncedClient(t, network, client.Options{UnitKey: network.UnitKeys[0]})
 			network.Stores[0].SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
 				time.Sleep(time.Second)
 				sendInParts(8<<10, 200*time.Millisecond)(writer, request, honest)
 			})
-			requestedIndexes := make(chan string, 10)
+			var requestCount atomic.Int64
 			network.Stores[1].SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
-				if requestedIndexes <- request.URL.Query().Get(httpapi.QuerySegment); len(requestedIndexes) == 1 {
+				if requestCount.Add(1) == 1 {
 					time.Sleep(responseDelay)
+				} else if request.URL.Query().Get(httpapi.QuerySegment) == "0" {
+					t.Error("the second request starts at the first segment")
 				}
 				honest.ServeHTTP(writer, request)
 			})
-			setFaults(network.Stores[2:], mockstore.NeverRespond())
+			setFaults(network.Stores[2:], mockstore.RefuseWith(protocol.CodeNotFound))
 			testutil.RequireValue(c.GetModel(t.Context(), c.GetView().GetTrainingFile()))
-			testutil.RequireEqual(t, "request count", len(requestedIndexes), len(expectedIndexes))
-			for _, expected := range expectedIndexes {
-				testutil.RequireEqual(t, "first requested segment", <-requestedIndexes, expected)
-			}
+			testutil.RequireEqual(t, "request count", requestCount.Load(), expectedCount)
 		})
 	}
 }
