@@ -1,44 +1,80 @@
 package client_test
 
 import (
-	"bytes"
 	"net/http"
-	"net/http/httptest"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/protocol"
 )
 
-func TestLateUnitDownloadsTheManifestOnce(t *testing.T) {
+func appendCutoff(ledger *testchain.Ledger) { ledger.AppendCutoff() }
+
+func TestLateUnitNeedsOnlyThreeDepots(t *testing.T) {
 	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
 		c := openSyncedClient(t, network, client.Options{})
 		late, _ := newUpdate(network, network.UnitKeys[0], 1)
-		commitUpdate(t, network, network.UnitKeys[1], 1)
-		commitUpdate(t, network, network.UnitKeys[2], 2)
-		network.Modify(func(ledger *testchain.Ledger) { ledger.AppendCutoff() })
-		requireLatestHead(t, c, network)
-		var wholeCount atomic.Int32
-		setFaults(network.Stores[:], mockstore.Fault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
-			whole := httptest.NewRecorder()
-			honest.ServeHTTP(whole, request)
-			if request.Header.Get("Range") != "" {
-				_ = notify.WaitForDuration(request.Context(), 3*time.Second)
-				http.ServeContent(writer, request, "", time.Time{}, bytes.NewReader(whole.Body.Bytes()))
-				return
-			}
-			wholeCount.Add(1)
-			_, _ = writer.Write(whole.Body.Bytes()[:whole.Body.Len()/2])
-			_ = http.NewResponseController(writer).Flush()
-			<-request.Context().Done()
-		}).RestrictTo("/v1/objects/"))
+		network.Modify(appendCutoff)
+		setFaults(network.Stores[:4], mockstore.NeverRespond())
+		setFaults(network.Stores[4:], mockstore.NeverRespond().RestrictTo("/v1/objects/"))
 		_, err := c.Submit(newContext(t), network.UnitKeys[0], late)
 		requireClass(t, err, client.ErrRoundClosed)
-		testutil.RequireEqual(t, "requests for the whole manifest", wholeCount.Load(), 1)
+	})
+}
+
+// During a stall, a unit opens a poll at every depot, and all of them end at the cutoff.
+func TestClosingAfterAStallNeedsNoManifest(t *testing.T) {
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		c := openSyncedClient(t, network, client.Options{})
+		refuse := mockstore.RefuseWith(protocol.CodeOverloaded)
+		setFaults(network.Stores[:], refuse.RestrictTo("/v1/uploads/"))
+		time.AfterFunc(2*period, func() {
+			setFaults(network.Stores[:], refuse.RestrictTo("/v1/objects/"))
+			network.Modify(appendCutoff)
+		})
+		update, _ := newUpdate(network, network.UnitKeys[0], 1)
+		_, err := c.Submit(t.Context(), network.UnitKeys[0], update)
+		requireClass(t, err, client.ErrRoundClosed)
+	})
+}
+
+// delayReceipts applies fault to the requests for a receipt, from startTime.
+func delayReceipts(startTime time.Time, fault mockstore.Fault) mockstore.Fault {
+	return mockstore.Fault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+		if notify.WaitForDuration(request.Context(), time.Until(startTime)) == nil {
+			fault(writer, request, honest)
+		}
+	}).RestrictTo("/v1/receipts/")
+}
+
+// Two hostile depots deny a saved update, and so does the retired store of a third.
+func TestDenialUnderARetiredKeyDoesNotCount(t *testing.T) {
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		var events eventLog
+		saved := commitUpdate(t, network, network.UnitKeys[0], 1)
+		c := openSyncedClient(t, network, client.Options{Observer: events.recordEvent})
+		setFaults(network.Stores[:], delayReceipts(time.Now().Add(20*time.Second), mockstore.RewriteBody(func(body []byte) []byte { return body })))
+		deny := mockstore.RewriteValue(func(response *httpapi.ReceiptResponse) { response.Receipt, response.Closed = nil, network.GetHead() })
+		setFaults(network.Stores[:1], delayReceipts(time.Now(), deny))
+		setFaults(network.Stores[1:3], delayReceipts(time.Now().Add(10*time.Second), deny))
+		network.Modify(appendCutoff)
+		result := make(chan error, 1)
+		go func() {
+			_, err := c.Submit(t.Context(), network.UnitKeys[0], saved)
+			result <- err
+		}()
+		time.Sleep(5 * time.Second)
+		network.ReplaceDepot(t, 0, "successor", false)
+		network.Stores[0].SetFault(mockstore.RefuseWith(protocol.CodeOverloaded))
+		network.FinishRounds(1)
+		requireLatestHead(t, c, network)
+		testutil.RequireNoError(t, <-result)
+		testutil.RequireEqual(t, "invalid depots", events.listInvalidDepots(), protocol.DepotSet(0b111))
 	})
 }

@@ -21,7 +21,7 @@ var (
 	ErrExpired = errors.New("content expired")
 	// ErrStale accompanies ErrUnavailable if a head was older than the stored checkpoint.
 	ErrStale = errors.New("stale head")
-	// ErrRoundClosed means that the round is closed and its manifest lacks the update.
+	// ErrRoundClosed means that the round is closed without the update.
 	ErrRoundClosed = errors.New("round closed")
 	// ErrRefused means that an honest depot or the ledger refuses an update or a proposal.
 	// protocol.GetErrorCode returns the reason.

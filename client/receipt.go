@@ -107,8 +107,11 @@ func (s *submission) startContinuousPoll(ctx context.Context) {
 	})
 }
 
-// runReceiptPoll sends one long poll to store. It returns with ctx alive only after a failure.
+// runReceiptPoll sends one long poll to store. It returns with ctx alive only after a failure or a denial.
 func (s *submission) runReceiptPoll(ctx context.Context, store source) {
+	if s.hasDenied(store) {
+		return
+	}
 	if err := s.pollReceipt(ctx, store, s.client.newTimeouts()); isFatal(err) {
 		s.finish(nil, err)
 	} else if err != nil && ctx.Err() == nil {
@@ -147,18 +150,25 @@ func (s *submission) acceptReceipt(ctx context.Context, store source, limits *ti
 	}
 	s.finishOnce.Do(func() {
 		s.receipt = receipt
+		s.penalizeDenials()
 		s.client.emitEvent(store, Event{Kind: EventReceipt, Round: committed.Round, Receipt: receipt})
 	})
 	s.cancel()
 	return nil
 }
 
+// refreshKeys syncs if the keys of the view may be retired.
+func (c *Client) refreshKeys(ctx context.Context) (err error) {
+	if !c.isFollowingLedger(c.GetView()) {
+		_, err = c.Sync(ctx)
+	}
+	return err
+}
+
 // verifyNewReceipt checks receipt, and adds the transitions that make it self-contained.
 func (c *Client) verifyNewReceipt(ctx context.Context, receipt *protocol.Receipt) error {
-	if !c.isFollowingLedger(c.GetView()) { // The stored validator keys may be retired.
-		if _, err := c.Sync(ctx); err != nil {
-			return err
-		}
+	if err := c.refreshKeys(ctx); err != nil {
+		return err
 	}
 	verifySignatures := func() error {
 		receipt.Transitions = c.GetView().Transitions
@@ -201,45 +211,4 @@ func (c *Client) adoptCheckpoint(ctx context.Context, prover source, limits *tim
 	}
 	view.Checkpoint = statement.Checkpoint
 	return c.storeView(&view)
-}
-
-// acceptClosing ends the submission if the round is closed and its manifest lacks the update.
-// The head alone is not enough, because a hostile store could serve it for a saved update.
-func (s *submission) acceptClosing(ctx context.Context, store source, limits *timeouts, response *httpapi.ReceiptResponse) error {
-	c, round := s.client, s.envelope.Round
-	var head *candidate
-	if !c.GetView().GetRound().IsClosed(round) {
-		var err error
-		if head, err = c.verifyHead(ctx, store, limits, response.Closed, httpapi.HeadExtension{Consistency: response.Consistency}); err != nil {
-			return err
-		}
-		if !head.head.Last.State.Round.IsClosed(round) {
-			return markInvalid(fmt.Errorf("round %d is not closed in the head of size %d", round, head.getSize()))
-		}
-	}
-	if err := s.closingLock.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer s.closingLock.Release(1)
-	if !c.GetView().GetRound().IsClosed(round) {
-		if _, err := c.synchronize(ctx, head, 1); err != nil {
-			return err
-		}
-	}
-	if s.isInManifest == nil {
-		manifest, err := c.GetManifest(ctx, round)
-		if err != nil {
-			return err
-		}
-		s.isInManifest = new(manifest != nil && manifest.FindUpdate(s.envelope.Unit) != nil)
-	}
-	if *s.isInManifest {
-		return markInvalid(fmt.Errorf("store denies an update that the manifest of round %d lists", round))
-	}
-	s.finishOnce.Do(func() {
-		s.err = fmt.Errorf("%w: round %d has no update of unit %s", ErrRoundClosed, round, s.envelope.Unit)
-		c.emitEvent(store, Event{Kind: EventClosed, Round: round, Envelope: s.envelope})
-	})
-	s.cancel()
-	return nil
 }

@@ -62,8 +62,8 @@ func (u *Update) getSegmentChain() (protocol.SegmentChain, error) {
 // Submit uploads update, fails over between depots, and returns a verified receipt that extends
 // the stored checkpoint. It may be called again for the same update, also after its round.
 //
-// No single depot can end it with an error. It fails with ErrRoundClosed if the round's manifest
-// lacks the update, and with ErrRefused if three depots give the same final reason or another
+// No single depot can end it with an error. It fails with ErrRoundClosed if three depots have closed
+// the round without the update, and with ErrRefused if three give the same final reason or another
 // update of the unit is committed. When ctx ends first, the outcome is unknown.
 func (c *Client) Submit(ctx context.Context, key *protocol.PrivateKey, update *Update) (*protocol.Receipt, error) {
 	envelope := &update.Envelope.Envelope
@@ -120,6 +120,8 @@ type submission struct {
 	mutex     sync.Mutex
 	witnesses flow.Witnesses
 	refusals  [protocol.DepotCount]protocol.ErrorCode
+	// denials holds, for each depot, the store that has closed the round without the update.
+	denials [protocol.DepotCount]source
 	// Of the sentCount segments that have left the unit, an honest depot has held safeCount since proofTime.
 	sentCount, safeCount int
 	proofTime            time.Time
@@ -131,10 +133,8 @@ type submission struct {
 
 	continuousPollOnce sync.Once
 
-	// closingLock lets only the first of the polls that end at a cutoff sync and download the manifest.
+	// closingLock lets only the first of the polls that end at a cutoff sync.
 	closingLock *semaphore.Weighted
-	// isInManifest is nil until then.
-	isInManifest *bool
 
 	cancel     context.CancelFunc
 	finishOnce sync.Once

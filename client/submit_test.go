@@ -273,7 +273,7 @@ func TestReceiptArrivesWhileALaterUploadStalls(t *testing.T) {
 	}
 }
 
-func TestRoundClosedNeedsTheManifest(t *testing.T) {
+func TestTwoDepotsCannotDenyASavedUpdate(t *testing.T) {
 	network := mockstore.Start(t, mockstore.Options{})
 	c := openSyncedClient(t, network, client.Options{})
 	saved := commitUpdate(t, network, network.UnitKeys[0], 1)

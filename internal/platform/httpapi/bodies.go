@@ -72,7 +72,7 @@ type ReceiptResponse struct {
 	_       struct{} `cbor:",toarray"`
 	Receipt *protocol.Receipt
 	// Closed is a head in which the round is closed. The store has no committed update of
-	// the unit; the round's manifest proves that.
+	// the unit; clients accept that from three depots.
 	Closed *protocol.Head
 	// Consistency is the consistency proof between QueryKnownSize and the checkpoint of
 	// this response. It is empty if QueryKnownSize is absent or is not the smaller size.

@@ -1,0 +1,80 @@
+package client
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// acceptClosing records that store denies the update in a closed round. A hostile store can do that
+// for a saved update, so the submission ends only once an honest depot is among the denials.
+func (s *submission) acceptClosing(ctx context.Context, store source, limits *timeouts, response *httpapi.ReceiptResponse) error {
+	if err := s.adoptClosingHead(ctx, store, limits, response); err != nil {
+		return err
+	}
+	if s.recordDenial(store) < protocol.WeakQuorum {
+		return nil
+	}
+	s.finishOnce.Do(func() {
+		s.err = fmt.Errorf("%w: round %d has no update of unit %s", ErrRoundClosed, s.envelope.Round, s.envelope.Unit)
+		s.client.emitEvent(store, Event{Kind: EventClosed, Round: s.envelope.Round, Envelope: s.envelope})
+	})
+	s.cancel()
+	return nil
+}
+
+// adoptClosingHead advances the view to the head of response, unless the view has closed the round.
+func (s *submission) adoptClosingHead(ctx context.Context, store source, limits *timeouts, response *httpapi.ReceiptResponse) error {
+	c, round := s.client, s.envelope.Round
+	if c.GetView().GetRound().IsClosed(round) {
+		return c.refreshKeys(ctx)
+	}
+	head, err := c.verifyHead(ctx, store, limits, response.Closed, httpapi.HeadExtension{Consistency: response.Consistency})
+	if err != nil {
+		return err
+	}
+	if !head.head.Last.State.Round.IsClosed(round) {
+		return markInvalid(fmt.Errorf("round %d is not closed in the head of size %d", round, head.getSize()))
+	}
+	if err := s.closingLock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.closingLock.Release(1)
+	if !c.GetView().GetRound().IsClosed(round) {
+		_, err = c.synchronize(ctx, head, 1)
+	}
+	return err
+}
+
+// recordDenial returns the number of denials under the store keys of the view. A retired key may have leaked.
+func (s *submission) recordDenial(store source) (denialCount int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.denials[store.depotIndex] = store
+	for depotIndex, depot := range &s.client.GetView().Roster {
+		if s.denials[depotIndex].target.Key == depot.StoreKey {
+			denialCount++
+		}
+	}
+	return denialCount
+}
+
+func (s *submission) hasDenied(store source) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.denials[store.depotIndex].target.Key == store.target.Key
+}
+
+// penalizeDenials is called once the update has a receipt.
+func (s *submission) penalizeDenials() {
+	s.mutex.Lock()
+	denials := s.denials
+	s.mutex.Unlock()
+	for _, store := range denials {
+		if store != (source{}) {
+			_ = s.client.recordFailure(store, markInvalid(fmt.Errorf("store denied a saved update of round %d", s.envelope.Round)))
+		}
+	}
+}
