@@ -156,30 +156,31 @@ func TestLostPollResponseDoesNotHideAnEarlyRound(t *testing.T) {
 }
 
 func TestOnlyReadersDownloadTheModelFromAllDepots(t *testing.T) {
-	network := mockstore.Start(t, mockstore.Options{Model: mockstore.NewModel(largeElementCount)})
-	var events eventLog
-	reader := openSyncedClient(t, network, client.Options{Observer: events.recordEvent})
-	unit := openSyncedClient(t, network, client.Options{UnitKey: network.UnitKeys[0]})
-	var pieceCount, wholeCount atomic.Int32
-	setFaults(network.Stores[:], func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
-		if request.URL.Query().Has(httpapi.QuerySegmentCount) {
-			pieceCount.Add(1)
-		} else if strings.HasPrefix(request.URL.Path, "/v1/models/") {
-			wholeCount.Add(1)
-		}
-		honest.ServeHTTP(writer, request)
-	})
-	state := reader.GetView().GetState()
-	file := client.ModelFile{Hash: state.Round.BaseModel.Model, Config: state.Config}
-	expected := testutil.RequireValue(unit.GetModel(newContext(t), file))
-	testutil.RequireEqual(t, "pieces requested by the unit", pieceCount.Load(), 0)
+	mockstore.RunInVirtualTime(t, mockstore.Options{Model: mockstore.NewModel(largeElementCount)}, func(t *testing.T, network *mockstore.Network) {
+		var events eventLog
+		reader := openSyncedClient(t, network, client.Options{Observer: events.recordEvent})
+		unit := openSyncedClient(t, network, client.Options{UnitKey: network.UnitKeys[0]})
+		var pieceCount, wholeCount atomic.Int32
+		setFaults(network.Stores[:], func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+			if request.URL.Query().Has(httpapi.QuerySegmentCount) {
+				pieceCount.Add(1)
+			} else if strings.HasPrefix(request.URL.Path, "/v1/models/") {
+				wholeCount.Add(1)
+			}
+			honest.ServeHTTP(writer, request)
+		})
+		state := reader.GetView().GetState()
+		file := client.ModelFile{Hash: state.Round.BaseModel.Model, Config: state.Config}
+		expected := testutil.RequireValue(unit.GetModel(newContext(t), file))
+		testutil.RequireEqual(t, "pieces requested by the unit", pieceCount.Load(), 0)
 
-	wholeCount.Store(0)
-	network.Stores[0].SetFault(mockstore.CorruptBody())
-	network.Stores[1].SetFault(mockstore.NeverRespond())
-	testutil.RequireEqual(t, "equality of the content", bytes.Equal(testutil.RequireValue(reader.GetModel(newContext(t), file)), expected), true)
-	testutil.RequireEqual(t, "whole files requested by the reader", wholeCount.Load(), 0)
-	testutil.RequireEqual(t, "invalid depots other than the corrupt one", events.listInvalidDepots()&^1, 0)
+		wholeCount.Store(0)
+		network.Stores[0].SetFault(mockstore.CorruptBody())
+		network.Stores[1].SetFault(mockstore.NeverRespond())
+		testutil.RequireEqual(t, "equality of the content", bytes.Equal(testutil.RequireValue(reader.GetModel(newContext(t), file)), expected), true)
+		testutil.RequireEqual(t, "whole files requested by the reader", wholeCount.Load(), 0)
+		testutil.RequireEqual(t, "invalid depots other than the corrupt one", events.listInvalidDepots()&^1, 0)
+	})
 }
 
 func TestTwoDepotsCannotWithholdARound(t *testing.T) {

@@ -46,60 +46,64 @@ func TestHistoryRewrittenWithAllKeysIsDetected(t *testing.T) {
 	for _, forkSize := range []int{4, storedSize, 8, 21} {
 		t.Run(fmt.Sprint("size ", forkSize), func(t *testing.T) {
 			t.Parallel()
-			network := mockstore.Start(t, mockstore.Options{})
-			for range storedSize - 2 {
-				network.AppendEntries()
-			}
-			c := openSyncedClient(t, network, client.Options{StateDirectory: t.TempDir()})
-			fork := startFork(network, forkSize)
-			for _, store := range network.Stores {
-				store.SetHistory(fork)
-			}
-			_, err := c.Sync(newContext(t))
-			testutil.RequireEqual(t, "number of faulty keys", len(requireEvidence(t, network, err)), protocol.Quorum)
-			testutil.RequireEqual(t, "stored checkpoint", c.GetView().Checkpoint.Checkpoint, network.GetHead().Checkpoint.Checkpoint)
-			testutil.RequireNoError(t, c.Close())
+			mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+				for range storedSize - 2 {
+					network.AppendEntries()
+				}
+				c := openSyncedClient(t, network, client.Options{StateDirectory: t.TempDir()})
+				fork := startFork(network, forkSize)
+				for _, store := range network.Stores {
+					store.SetHistory(fork)
+				}
+				_, err := c.Sync(newContext(t))
+				testutil.RequireEqual(t, "number of faulty keys", len(requireEvidence(t, network, err)), protocol.Quorum)
+				testutil.RequireEqual(t, "stored checkpoint", c.GetView().Checkpoint.Checkpoint, network.GetHead().Checkpoint.Checkpoint)
+				testutil.RequireNoError(t, c.Close())
+			})
 		})
 	}
 }
 
 func TestForkOfTwoDepotsIsFoundByComparison(t *testing.T) {
 	for _, forkSize := range []int{4, 40} {
-		network := mockstore.Start(t, mockstore.Options{})
-		c := openSyncedClient(t, network, client.Options{StateDirectory: t.TempDir()})
-		fork := startFork(network, forkSize)
-		network.Stores[0].SetHistory(fork)
-		network.Stores[1].SetHistory(fork)
-		network.FinishRounds(5)
-		_, err := c.Sync(newContext(t))
-		requireEvidence(t, network, err)
-		testutil.RequireEqual(t, "height", c.GetView().GetHeight(), 1)
-		testutil.RequireNoError(t, c.Close())
+		mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+			c := openSyncedClient(t, network, client.Options{StateDirectory: t.TempDir()})
+			fork := startFork(network, forkSize)
+			network.Stores[0].SetHistory(fork)
+			network.Stores[1].SetHistory(fork)
+			network.FinishRounds(5)
+			_, err := c.Sync(newContext(t))
+			requireEvidence(t, network, err)
+			testutil.RequireEqual(t, "height", c.GetView().GetHeight(), 1)
+			testutil.RequireNoError(t, c.Close())
+		})
 	}
 }
 
 func TestReceiptOfAnotherHistoryIsAConflict(t *testing.T) {
-	network := mockstore.Start(t, mockstore.Options{})
-	network.AppendEntries()
-	c := openSyncedClient(t, network, client.Options{StateDirectory: t.TempDir()})
-	network.Stores[0].SetHistory(startFork(network, 5))
-	update, _ := newUpdate(network, network.UnitKeys[0], 1)
-	_, err := c.Submit(newContext(t), network.UnitKeys[0], update)
-	requireEvidence(t, network, err)
-	testutil.RequireNoError(t, c.Close())
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		network.AppendEntries()
+		c := openSyncedClient(t, network, client.Options{StateDirectory: t.TempDir()})
+		network.Stores[0].SetHistory(startFork(network, 5))
+		update, _ := newUpdate(network, network.UnitKeys[0], 1)
+		_, err := c.Submit(newContext(t), network.UnitKeys[0], update)
+		requireEvidence(t, network, err)
+		testutil.RequireNoError(t, c.Close())
+	})
 }
 
 func TestRetiredKeysDoNotSignHeads(t *testing.T) {
-	network := mockstore.Start(t, mockstore.Options{})
-	network.ReplaceDepot(t, 0, "successor", true)
-	network.FinishRounds(1)
-	c := openSyncedClient(t, network, client.Options{})
-	fork := startFork(network, 20)
-	for _, store := range network.Stores {
-		store.SetHistory(fork)
-	}
-	_, err := c.Sync(newContext(t))
-	requireClass(t, err, client.ErrVerification)
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		network.ReplaceDepot(t, 0, "successor", true)
+		network.FinishRounds(1)
+		c := openSyncedClient(t, network, client.Options{})
+		fork := startFork(network, 20)
+		for _, store := range network.Stores {
+			store.SetHistory(fork)
+		}
+		_, err := c.Sync(newContext(t))
+		requireClass(t, err, client.ErrVerification)
+	})
 }
 
 // newEvidence pairs the log of olderSize with a proof of its last height in the log of newerSize.
@@ -117,38 +121,40 @@ func newEvidence(older, newer *mockstore.History, olderSize, newerSize uint64) *
 func TestEvidenceHoldsExactlyForForks(t *testing.T) {
 	t.Parallel()
 	const maxSize = 18
-	network := mockstore.Start(t, mockstore.Options{})
-	fork := startFork(network, maxSize)
-	for range maxSize {
-		network.AppendEntries()
-	}
-	for newerSize := uint64(1); newerSize <= maxSize; newerSize++ {
-		for olderSize := uint64(1); olderSize <= newerSize; olderSize++ {
-			_, err := newEvidence(network.History, network.History, olderSize, newerSize).Verify(network.Network)
-			requireClass(t, err, client.ErrVerification)
-			_, err = newEvidence(network.History, fork, olderSize, newerSize).Verify(network.Network)
-			testutil.RequireEqual(t, fmt.Sprintf("validity for sizes %d and %d", olderSize, newerSize), err == nil, olderSize > 2)
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		fork := startFork(network, maxSize)
+		for range maxSize {
+			network.AppendEntries()
 		}
-	}
+		for newerSize := uint64(1); newerSize <= maxSize; newerSize++ {
+			for olderSize := uint64(1); olderSize <= newerSize; olderSize++ {
+				_, err := newEvidence(network.History, network.History, olderSize, newerSize).Verify(network.Network)
+				requireClass(t, err, client.ErrVerification)
+				_, err = newEvidence(network.History, fork, olderSize, newerSize).Verify(network.Network)
+				testutil.RequireEqual(t, fmt.Sprintf("validity for sizes %d and %d", olderSize, newerSize), err == nil, olderSize > 2)
+			}
+		}
+	})
 }
 
 func TestEvidenceNamesOnlyKeysThatSignedBoth(t *testing.T) {
-	network := mockstore.Start(t, mockstore.Options{})
-	fork := startFork(network, 5)
-	network.AppendEntries()
-	evidence := newEvidence(network.History, fork, 3, 5)
-	signed := &evidence.Newer.Checkpoint
-	signed.Signatures = testchain.SignMessage(&network.ValidatorKeys, 0b1111100, signed.Checkpoint.BuildMessage(network.Network.ID))
-	keys, err := evidence.Verify(network.Network)
-	testutil.RequireNoError(t, err)
-	testutil.RequireEqual(t, "number of faulty keys", len(keys), 3)
-	for index, key := range keys {
-		testutil.RequireEqual(t, "faulty key", key, client.FaultyKey{DepotIndex: index + 2, Key: network.ValidatorKeys[index+2].GetPublicKey()})
-	}
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		fork := startFork(network, 5)
+		network.AppendEntries()
+		evidence := newEvidence(network.History, fork, 3, 5)
+		signed := &evidence.Newer.Checkpoint
+		signed.Signatures = testchain.SignMessage(&network.ValidatorKeys, 0b1111100, signed.Checkpoint.BuildMessage(network.Network.ID))
+		keys, err := evidence.Verify(network.Network)
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "number of faulty keys", len(keys), 3)
+		for index, key := range keys {
+			testutil.RequireEqual(t, "faulty key", key, client.FaultyKey{DepotIndex: index + 2, Key: network.ValidatorKeys[index+2].GetPublicKey()})
+		}
 
-	signed.Signatures = signed.Signatures.Add(0, evidence.Older.Checkpoint.Signatures.Signatures[0])
-	_, err = evidence.Verify(network.Network)
-	requireClass(t, err, client.ErrVerification)
+		signed.Signatures = signed.Signatures.Add(0, evidence.Older.Checkpoint.Signatures.Signatures[0])
+		_, err = evidence.Verify(network.Network)
+		requireClass(t, err, client.ErrVerification)
+	})
 }
 
 // FuzzEvidence changes a pair of honest checkpoints, which must never become valid evidence.

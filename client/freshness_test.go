@@ -27,35 +27,36 @@ func TestReturningClientRefusesHeadOfRetiredKeys(t *testing.T) {
 	for _, absence := range []string{"offline", "restart", "restart with one source", "skipped rounds"} {
 		t.Run(absence, func(t *testing.T) {
 			t.Parallel()
-			network := mockstore.Start(t, mockstore.Options{})
-			options := client.Options{StateDirectory: t.TempDir()}
-			c := openSyncedClient(t, network, options)
-			fork := retireQuorum(t, network)
-			switch absence {
-			case "offline":
-				c.AdvanceClock(protocol.Quorum * mockstore.RoundPeriod)
-				fork.FinishRounds(1)
-			case "skipped rounds":
-				fork.Modify(func(ledger *testchain.Ledger) {
-					ledger.Append(testchain.StartTime.Add(protocol.NewMilliseconds(9 * mockstore.RoundPeriod)))
-				})
-			default:
-				testutil.RequireNoError(t, c.Close())
-				c = openClient(t, network, options)
-				fork.FinishRounds(1)
-			}
-			if absence == "restart with one source" {
-				for _, store := range network.Stores[1:] {
-					store.Stop()
+			mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+				options := client.Options{StateDirectory: t.TempDir()}
+				c := openSyncedClient(t, network, options)
+				fork := retireQuorum(t, network)
+				switch absence {
+				case "offline":
+					c.AdvanceClock(protocol.Quorum * mockstore.RoundPeriod)
+					fork.FinishRounds(1)
+				case "skipped rounds":
+					fork.Modify(func(ledger *testchain.Ledger) {
+						ledger.Append(testchain.StartTime.Add(protocol.NewMilliseconds(9 * mockstore.RoundPeriod)))
+					})
+				default:
+					testutil.RequireNoError(t, c.Close())
+					c = openClient(t, network, options)
+					fork.FinishRounds(1)
 				}
-				_, err := c.Sync(newContext(t))
-				requireClass(t, err, client.ErrUnavailable)
-			} else {
-				_, err := c.WaitForRound(newContext(t), 1)
-				requireEvidence(t, network, err)
-			}
-			testutil.RequireEqual(t, "height", c.GetView().GetHeight(), 1)
-			testutil.RequireNoError(t, c.Close())
+				if absence == "restart with one source" {
+					for _, store := range network.Stores[1:] {
+						store.Stop()
+					}
+					_, err := c.Sync(newContext(t))
+					requireClass(t, err, client.ErrUnavailable)
+				} else {
+					_, err := c.WaitForRound(newContext(t), 1)
+					requireEvidence(t, network, err)
+				}
+				testutil.RequireEqual(t, "height", c.GetView().GetHeight(), 1)
+				testutil.RequireNoError(t, c.Close())
+			})
 		})
 	}
 }

@@ -3,7 +3,6 @@ package client_test
 import (
 	"bytes"
 	"net/http"
-	"net/http/httptest"
 	"testing"
 
 	"github.com/ciderlane/fedledger/client"
@@ -13,16 +12,15 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// startPatchedNetwork returns a network whose first round changed one block, and the copy before it.
-func startPatchedNetwork(t *testing.T) (*mockstore.Network, []byte) {
-	network := mockstore.Start(t, mockstore.Options{Model: mockstore.NewModel(largeElementCount)})
+// finishPatchedRound finishes a round that changes one block, and returns the copy before it.
+func finishPatchedRound(t *testing.T, network *mockstore.Network) []byte {
 	genesis := &network.Network.Genesis
 	blob := make([]byte, genesis.Config.Schema.GetBlobSize())
 	copy(blob, []byte{1, 0, 5, 7})
 	update := client.NewUpdate(network.Network.ID, testchain.DeriveKey("unit", 0), &network.GetHead().Last.State.Round, blob, 1)
 	testutil.RequireNoError(t, network.CommitUpdate(update.Envelope, blob))
 	network.FinishRounds(1)
-	return network, bytes.Clone(network.GetContent(genesis.Model.Quantized))
+	return bytes.Clone(network.GetContent(genesis.Model.Quantized))
 }
 
 // downloadWithBase returns the bytes received for the verified current copy.
@@ -37,16 +35,18 @@ func downloadWithBase(t *testing.T, network *mockstore.Network, c *client.Client
 }
 
 func TestUnusableBaseCostsOneFullDownload(t *testing.T) {
-	network, base := startPatchedNetwork(t)
-	var events eventLog
-	c := openSyncedClient(t, network, client.Options{Observer: events.recordEvent})
-	if size := downloadWithBase(t, network, c, base); size > len(base)/10 {
-		t.Errorf("patch took %d bytes, expected under a tenth of %d", size, len(base))
-	}
-	for name, unusable := range map[string][]byte{"missing": nil, "truncated": base[1:], "damaged": append([]byte{0}, base[1:]...)} {
-		testutil.RequireEqual(t, "full downloads with a "+name+" base", downloadWithBase(t, network, c, unusable)/len(base), 1)
-	}
-	testutil.RequireEqual(t, "invalid depots", events.listInvalidDepots(), 0)
+	mockstore.RunInVirtualTime(t, mockstore.Options{Model: mockstore.NewModel(largeElementCount)}, func(t *testing.T, network *mockstore.Network) {
+		base := finishPatchedRound(t, network)
+		var events eventLog
+		c := openSyncedClient(t, network, client.Options{Observer: events.recordEvent})
+		if size := downloadWithBase(t, network, c, base); size > len(base)/10 {
+			t.Errorf("patch took %d bytes, expected under a tenth of %d", size, len(base))
+		}
+		for name, unusable := range map[string][]byte{"missing": nil, "truncated": base[1:], "damaged": append([]byte{0}, base[1:]...)} {
+			testutil.RequireEqual(t, "full downloads with a "+name+" base", downloadWithBase(t, network, c, unusable)/len(base), 1)
+		}
+		testutil.RequireEqual(t, "invalid depots", events.listInvalidDepots(), 0)
+	})
 }
 
 func TestHostilePatchIsAttributedAndCostsNoFullDownload(t *testing.T) {
@@ -59,42 +59,47 @@ func TestHostilePatchIsAttributedAndCostsNoFullDownload(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			network, base := startPatchedNetwork(t)
-			var events eventLog
-			c := openSyncedClient(t, network, client.Options{Observer: events.recordEvent})
-			setFaults(network.Stores[:2], mockstore.RewriteBody(change).RestrictTo("/v1/models/"))
-			if size := downloadWithBase(t, network, c, base); size > len(base)/5 {
-				t.Errorf("download took %d bytes, expected under a fifth of %d", size, len(base))
-			}
-			testutil.RequireEqual(t, "invalid depots", events.listInvalidDepots(), 0b11)
+			mockstore.RunInVirtualTime(t, mockstore.Options{Model: mockstore.NewModel(largeElementCount)}, func(t *testing.T, network *mockstore.Network) {
+				base := finishPatchedRound(t, network)
+				var events eventLog
+				c := openSyncedClient(t, network, client.Options{Observer: events.recordEvent})
+				setFaults(network.Stores[:2], mockstore.RewriteBody(change).RestrictTo("/v1/models/"))
+				if size := downloadWithBase(t, network, c, base); size > len(base)/5 {
+					t.Errorf("download took %d bytes, expected under a fifth of %d", size, len(base))
+				}
+				testutil.RequireEqual(t, "invalid depots", events.listInvalidDepots(), 0b11)
+			})
 		})
 	}
 }
 
 func TestInterruptedPatchContinuesWithPlainFrames(t *testing.T) {
-	network, base := startPatchedNetwork(t)
-	c := openSyncedClient(t, network, client.Options{})
-	setFaults(network.Stores[:], func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
-		if query := request.URL.Query(); query.Get("segment") == "0" {
-			mockstore.InterruptBody(0)(writer, request, honest)
-		} else {
-			query.Del("base")
-			request.URL.RawQuery = query.Encode()
-			honest.ServeHTTP(writer, request)
+	mockstore.RunInVirtualTime(t, mockstore.Options{Model: mockstore.NewModel(largeElementCount)}, func(t *testing.T, network *mockstore.Network) {
+		base := finishPatchedRound(t, network)
+		c := openSyncedClient(t, network, client.Options{})
+		setFaults(network.Stores[:], func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+			if query := request.URL.Query(); query.Get("segment") == "0" {
+				mockstore.InterruptBody(0)(writer, request, honest)
+			} else {
+				query.Del("base")
+				request.URL.RawQuery = query.Encode()
+				honest.ServeHTTP(writer, request)
+			}
+		})
+		if size := downloadWithBase(t, network, c, base); size < protocol.SegmentSize || size > len(base)-protocol.SegmentSize {
+			t.Errorf("download took %d bytes, expected some of the segments of %d", size, len(base))
 		}
 	})
-	if size := downloadWithBase(t, network, c, base); size < protocol.SegmentSize || size > len(base)-protocol.SegmentSize {
-		t.Errorf("download took %d bytes, expected some of the segments of %d", size, len(base))
-	}
 }
 
 func TestMirrorThatIgnoresQueriesServesTheWholeCopy(t *testing.T) {
-	network, base := startPatchedNetwork(t)
-	mirror := httptest.NewServer(network.Stores[0])
-	defer mirror.Close()
-	network.Stores[0].SetFault(mockstore.Fault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
-		request.URL.RawQuery = ""
-		honest.ServeHTTP(writer, request)
-	}).RestrictTo("/v1/models/"))
-	downloadWithBase(t, network, openSyncedClient(t, network, client.Options{Mirrors: []string{mirror.URL}}), base)
+	mockstore.RunInVirtualTime(t, mockstore.Options{Model: mockstore.NewModel(largeElementCount)}, func(t *testing.T, network *mockstore.Network) {
+		base := finishPatchedRound(t, network)
+		mirrorURL := network.Memory.StartHTTPServer(t, network.Stores[0])
+		network.Stores[0].SetFault(mockstore.Fault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+			request.URL.RawQuery = ""
+			honest.ServeHTTP(writer, request)
+		}).RestrictTo("/v1/models/"))
+		downloadWithBase(t, network, openSyncedClient(t, network, client.Options{Mirrors: []string{mirrorURL}}), base)
+	})
 }

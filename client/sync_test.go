@@ -47,24 +47,25 @@ func TestSyncFailsOnlyIfAllDepotsForge(t *testing.T) {
 	for name, fault := range listForgeries() {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			network := mockstore.Start(t, mockstore.Options{})
-			var events eventLog
-			c := openSyncedClient(t, network, client.Options{Observer: events.recordEvent})
-			network.FinishRounds(4)
-			setFaults(network.Stores[:2], fault)
-			testutil.RequireEqual(t, "summary count", requireLatestHead(t, c, network).SummaryCount, 4)
-			if invalid := events.listInvalidDepots(); invalid == 0 || invalid&^0b11 != 0 {
-				t.Fatalf("invalid depots are %07b, expected only depots 0 and 1", invalid)
-			}
+			mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+				var events eventLog
+				c := openSyncedClient(t, network, client.Options{Observer: events.recordEvent})
+				network.FinishRounds(4)
+				setFaults(network.Stores[:2], fault)
+				testutil.RequireEqual(t, "summary count", requireLatestHead(t, c, network).SummaryCount, 4)
+				if invalid := events.listInvalidDepots(); invalid == 0 || invalid&^0b11 != 0 {
+					t.Fatalf("invalid depots are %07b, expected only depots 0 and 1", invalid)
+				}
 
-			height := c.GetView().GetHeight()
-			network.FinishRounds(2)
-			setFaults(network.Stores[:], fault)
-			_, err := c.Sync(newContext(t))
-			requireClass(t, err, client.ErrVerification)
-			_, isConflict := errors.AsType[*client.ConflictError](err)
-			testutil.RequireEqual(t, "presence of evidence", isConflict, false)
-			testutil.RequireEqual(t, "height", c.GetView().GetHeight(), height)
+				height := c.GetView().GetHeight()
+				network.FinishRounds(2)
+				setFaults(network.Stores[:], fault)
+				_, err := c.Sync(newContext(t))
+				requireClass(t, err, client.ErrVerification)
+				_, isConflict := errors.AsType[*client.ConflictError](err)
+				testutil.RequireEqual(t, "presence of evidence", isConflict, false)
+				testutil.RequireEqual(t, "height", c.GetView().GetHeight(), height)
+			})
 		})
 	}
 }
@@ -95,28 +96,29 @@ func TestSyncPassesTwoFaultyDepots(t *testing.T) {
 }
 
 func TestHeightSurvivesRestartAndStaleDepots(t *testing.T) {
-	network := mockstore.Start(t, mockstore.Options{})
-	network.FinishRounds(3)
-	options := client.Options{StateDirectory: t.TempDir(), RetryDuration: time.Millisecond}
-	first := openSyncedClient(t, network, options)
-	if _, err := client.Open(network.Network, options); err == nil {
-		t.Fatal("a second client opened a locked state directory")
-	}
-	testutil.RequireNoError(t, first.Close())
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		network.FinishRounds(3)
+		options := client.Options{StateDirectory: t.TempDir(), RetryDuration: time.Millisecond}
+		first := openSyncedClient(t, network, options)
+		if _, err := client.Open(network.Network, options); err == nil {
+			t.Fatal("a second client opened a locked state directory")
+		}
+		testutil.RequireNoError(t, first.Close())
 
-	for _, store := range network.Stores {
-		store.FreezeAt(3)
-	}
-	second := openClient(t, network, options)
-	_, err := second.Sync(newContext(t))
-	requireClass(t, err, client.ErrUnavailable)
-	testutil.RequireEqual(t, "match of ErrStale", errors.Is(err, client.ErrStale), true)
-	testutil.RequireEqual(t, "height", second.GetView().GetHeight(), first.GetView().GetHeight())
-	for _, store := range network.Stores[protocol.DepotCount-protocol.WeakQuorum:] {
-		store.FreezeAt(0)
-	}
-	requireLatestHead(t, second, network)
-	testutil.RequireNoError(t, second.Close())
+		for _, store := range network.Stores {
+			store.FreezeAt(3)
+		}
+		second := openClient(t, network, options)
+		_, err := second.Sync(newContext(t))
+		requireClass(t, err, client.ErrUnavailable)
+		testutil.RequireEqual(t, "match of ErrStale", errors.Is(err, client.ErrStale), true)
+		testutil.RequireEqual(t, "height", second.GetView().GetHeight(), first.GetView().GetHeight())
+		for _, store := range network.Stores[protocol.DepotCount-protocol.WeakQuorum:] {
+			store.FreezeAt(0)
+		}
+		requireLatestHead(t, second, network)
+		testutil.RequireNoError(t, second.Close())
+	})
 }
 
 type fullStorage struct{}
@@ -128,109 +130,116 @@ func (fullStorage) WriteFile(string, []byte) error  { return errDiskFull }
 func (fullStorage) GetPath(name string) string      { return name }
 
 func TestViewIsNotUsedUnlessDurable(t *testing.T) {
-	c := openClient(t, mockstore.Start(t, mockstore.Options{}), client.Options{Storage: fullStorage{}})
-	_, err := c.WaitForRound(newContext(t), 0)
-	testutil.RequireEqual(t, "match of the storage error", errors.Is(err, errDiskFull), true)
-	testutil.RequireEqual(t, "view", c.GetView(), nil)
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		c := openClient(t, network, client.Options{Storage: fullStorage{}})
+		_, err := c.WaitForRound(newContext(t), 0)
+		testutil.RequireEqual(t, "match of the storage error", errors.Is(err, errDiskFull), true)
+		testutil.RequireEqual(t, "view", c.GetView(), nil)
+	})
 }
 
 func TestMissedRoundsNeedThreeDepots(t *testing.T) {
-	network := mockstore.Start(t, mockstore.Options{})
-	c := openSyncedClient(t, network, client.Options{})
-	for _, store := range network.Stores[2:] {
-		store.Stop()
-	}
-	network.FinishRounds(1)
-	testutil.RequireEqual(t, "compared count", requireLatestHead(t, c, network).ComparedCount, 2)
-	network.FinishRounds(3)
-	_, err := c.Sync(newContext(t))
-	requireClass(t, err, client.ErrUnavailable)
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		c := openSyncedClient(t, network, client.Options{})
+		for _, store := range network.Stores[2:] {
+			store.Stop()
+		}
+		network.FinishRounds(1)
+		testutil.RequireEqual(t, "compared count", requireLatestHead(t, c, network).ComparedCount, 2)
+		network.FinishRounds(3)
+		_, err := c.Sync(newContext(t))
+		requireClass(t, err, client.ErrUnavailable)
+	})
 }
 
 func TestCatchUpCost(t *testing.T) {
-	network := mockstore.Start(t, mockstore.Options{})
-	c := openSyncedClient(t, network, client.Options{FailoverTimeout: time.Minute})
-	c.CloseIdleConnections()
-	for range 150 {
-		commitUpdate(t, network, network.UnitKeys[0], 1)
-		network.FinishRounds(1)
-	}
-	// Three different heads need the most proofs.
-	size := network.GetHead().Checkpoint.Checkpoint.Size
-	network.Stores[0].FreezeAt(size - 2)
-	network.Stores[1].FreezeAt(size - 1)
-	// The largest head then arrives last, from the depot that replaces this one.
-	network.Stores[2].SetFault(mockstore.RefuseWith(protocol.CodeOverloaded))
-	before := c.GetTraffic()
-	testutil.RequireEqual(t, "summary count", requireLatestHead(t, c, network).SummaryCount, 150)
-	traffic := c.GetTraffic().Subtract(before)
-	t.Logf("%+v", traffic)
-	if traffic.SentBytes+traffic.ReceivedBytes > 64_000 || traffic.RequestCount > 8 {
-		t.Fatalf("traffic is %+v, expected at most 64 KB and 8 requests", traffic)
-	}
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		c := openSyncedClient(t, network, client.Options{})
+		c.CloseIdleConnections()
+		for range 150 {
+			commitUpdate(t, network, network.UnitKeys[0], 1)
+			network.FinishRounds(1)
+		}
+		// Three different heads need the most proofs.
+		size := network.GetHead().Checkpoint.Checkpoint.Size
+		network.Stores[0].FreezeAt(size - 2)
+		network.Stores[1].FreezeAt(size - 1)
+		// The largest head then arrives last, from the depot that replaces this one.
+		network.Stores[2].SetFault(mockstore.RefuseWith(protocol.CodeOverloaded))
+		before := c.GetTraffic()
+		testutil.RequireEqual(t, "summary count", requireLatestHead(t, c, network).SummaryCount, 150)
+		traffic := c.GetTraffic().Subtract(before)
+		t.Logf("%+v", traffic)
+		if traffic.SentBytes+traffic.ReceivedBytes > 64_000 || traffic.RequestCount > 8 {
+			t.Fatalf("traffic is %+v, expected at most 64 KB and 8 requests", traffic)
+		}
+	})
 }
 
 func TestSyncVerifiesMoreSummariesThanOneRequestHolds(t *testing.T) {
 	t.Parallel()
-	network := mockstore.Start(t, mockstore.Options{})
-	c := openSyncedClient(t, network, client.Options{})
-	network.FinishRounds(httpapi.MaxSummariesPerRequest + 5)
-	result := requireLatestHead(t, c, network)
-	testutil.RequireEqual(t, "summary count", result.SummaryCount, httpapi.MaxSummariesPerRequest+5)
-	testutil.RequireEqual(t, "last summary", result.Summaries[len(result.Summaries)-1], *result.View.LastSummary)
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		c := openSyncedClient(t, network, client.Options{})
+		network.FinishRounds(httpapi.MaxSummariesPerRequest + 5)
+		result := requireLatestHead(t, c, network)
+		testutil.RequireEqual(t, "summary count", result.SummaryCount, httpapi.MaxSummariesPerRequest+5)
+		testutil.RequireEqual(t, "last summary", result.Summaries[len(result.Summaries)-1], *result.View.LastSummary)
+	})
 }
 
 func TestSyncFollowsReplacementOfEveryDepot(t *testing.T) {
 	for name, movedDepots := range map[string]protocol.DepotSet{"same addresses": 0, "four new addresses": 0b1111} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			network := mockstore.Start(t, mockstore.Options{})
-			options := client.Options{StateDirectory: t.TempDir()}
-			testutil.RequireNoError(t, openSyncedClient(t, network, options).Close())
-			for depotIndex := range protocol.DepotCount {
-				network.ReplaceDepot(t, depotIndex, fmt.Sprint("successor-", depotIndex), !movedDepots.Contains(depotIndex))
-				network.FinishRounds(1)
-			}
-			offline := openSyncedClient(t, network, options)
-			testutil.RequireEqual(t, "transition count", len(offline.GetView().Transitions), protocol.DepotCount)
-			testutil.RequireNoError(t, offline.Close())
+			mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+				options := client.Options{StateDirectory: t.TempDir()}
+				testutil.RequireNoError(t, openSyncedClient(t, network, options).Close())
+				for depotIndex := range protocol.DepotCount {
+					network.ReplaceDepot(t, depotIndex, fmt.Sprint("successor-", depotIndex), !movedDepots.Contains(depotIndex))
+					network.FinishRounds(1)
+				}
+				offline := openSyncedClient(t, network, options)
+				testutil.RequireEqual(t, "transition count", len(offline.GetView().Transitions), protocol.DepotCount)
+				testutil.RequireNoError(t, offline.Close())
 
-			for _, store := range network.Stores[protocol.WeakQuorum:] {
-				store.Stop()
-			}
-			restarted := openClient(t, network, options)
-			update, _ := newUpdate(network, network.UnitKeys[0], 1)
-			receipt, err := restarted.Submit(newContext(t), network.UnitKeys[0], update)
-			testutil.RequireNoError(t, errors.Join(err, restarted.Close()))
-			testutil.RequireNoError(t, client.VerifyReceipt(network.Network, receipt))
+				for _, store := range network.Stores[protocol.WeakQuorum:] {
+					store.Stop()
+				}
+				restarted := openClient(t, network, options)
+				update, _ := newUpdate(network, network.UnitKeys[0], 1)
+				receipt, err := restarted.Submit(newContext(t), network.UnitKeys[0], update)
+				testutil.RequireNoError(t, errors.Join(err, restarted.Close()))
+				testutil.RequireNoError(t, client.VerifyReceipt(network.Network, receipt))
+			})
 		})
 	}
 }
 
 func TestWaitForRoundCost(t *testing.T) {
-	network := mockstore.Start(t, mockstore.Options{})
-	c := openSyncedClient(t, network, client.Options{FailoverTimeout: time.Minute})
-	c.CloseIdleConnections()
-	before, requestCount := c.GetTraffic(), network.Stores[0].RequestCount.Load()
-	go func() {
-		for network.Stores[0].RequestCount.Load() == requestCount && t.Context().Err() == nil {
-			time.Sleep(time.Millisecond)
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		c := openSyncedClient(t, network, client.Options{})
+		c.CloseIdleConnections()
+		before, requestCount := c.GetTraffic(), network.Stores[0].RequestCount.Load()
+		go func() {
+			for network.Stores[0].RequestCount.Load() == requestCount && t.Context().Err() == nil {
+				time.Sleep(time.Millisecond)
+			}
+			network.FinishRounds(1)
+		}()
+		result, err := c.WaitForRound(newContext(t), 1)
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "round", result.View.GetRound().Number, 2)
+		testutil.RequireEqual(t, "summary count", result.SummaryCount, 1)
+		testutil.RequireEqual(t, "request count", network.Stores[0].RequestCount.Load()-requestCount, 1)
+		traffic := c.GetTraffic().Subtract(before)
+		t.Logf("%+v", traffic)
+		if traffic.SentBytes+traffic.ReceivedBytes > 10_000 {
+			t.Fatalf("traffic is %+v, expected at most 10 KB", traffic)
 		}
-		network.FinishRounds(1)
-	}()
-	result, err := c.WaitForRound(newContext(t), 1)
-	testutil.RequireNoError(t, err)
-	testutil.RequireEqual(t, "round", result.View.GetRound().Number, 2)
-	testutil.RequireEqual(t, "summary count", result.SummaryCount, 1)
-	testutil.RequireEqual(t, "request count", network.Stores[0].RequestCount.Load()-requestCount, 1)
-	traffic := c.GetTraffic().Subtract(before)
-	t.Logf("%+v", traffic)
-	if traffic.SentBytes+traffic.ReceivedBytes > 10_000 {
-		t.Fatalf("traffic is %+v, expected at most 10 KB", traffic)
-	}
-	if timeLeft := c.GetTimeLeft(); timeLeft <= 0 || timeLeft > mockstore.RoundPeriod {
-		t.Fatalf("time left is %v, expected up to one period, whatever the wall clock shows", timeLeft)
-	}
+		if timeLeft := c.GetTimeLeft(); timeLeft <= 0 || timeLeft > mockstore.RoundPeriod {
+			t.Fatalf("time left is %v, expected up to one period, whatever the wall clock shows", timeLeft)
+		}
+	})
 }
 
 func TestInvalidHeadExtensionIsReplacedByRequests(t *testing.T) {
@@ -243,22 +252,23 @@ func TestInvalidHeadExtensionIsReplacedByRequests(t *testing.T) {
 		"empty":           {func(extension *httpapi.HeadExtension) { *extension = httpapi.HeadExtension{} }, 3},
 	} {
 		t.Run(name, func(t *testing.T) {
-			network := mockstore.Start(t, mockstore.Options{})
-			c, store := openSyncedClient(t, network, client.Options{FailoverTimeout: time.Minute}), network.Stores[0]
-			store.SetFault(mockstore.Fault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
-				response := httptest.NewRecorder()
-				honest.ServeHTTP(response, request)
-				extension := httpapi.ParseHeadExtension(response.Header().Get(httpapi.HeaderHeadExtension))
-				test.change(&extension)
-				writer.Header().Set(httpapi.HeaderHeadExtension, httpapi.FormatHeadExtension(&extension))
-				_, _ = response.Body.WriteTo(writer) // The client reports a broken connection.
-			}).RestrictTo(httpapi.PathHead))
-			network.FinishRounds(1)
-			requestCount := store.RequestCount.Load()
-			result, err := c.WaitForRound(newContext(t), 1)
-			testutil.RequireNoError(t, err)
-			testutil.RequireEqual(t, "summary hash", protocol.HashValue(result.View.LastSummary), network.GetHead().Last.State.LastSummary)
-			testutil.RequireEqual(t, "request count", int(store.RequestCount.Load()-requestCount), test.expectedRequestCount)
+			mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+				c, store := openSyncedClient(t, network, client.Options{}), network.Stores[0]
+				store.SetFault(mockstore.Fault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+					response := httptest.NewRecorder()
+					honest.ServeHTTP(response, request)
+					extension := httpapi.ParseHeadExtension(response.Header().Get(httpapi.HeaderHeadExtension))
+					test.change(&extension)
+					writer.Header().Set(httpapi.HeaderHeadExtension, httpapi.FormatHeadExtension(&extension))
+					_, _ = response.Body.WriteTo(writer) // The client reports a broken connection.
+				}).RestrictTo(httpapi.PathHead))
+				network.FinishRounds(1)
+				requestCount := store.RequestCount.Load()
+				result, err := c.WaitForRound(newContext(t), 1)
+				testutil.RequireNoError(t, err)
+				testutil.RequireEqual(t, "summary hash", protocol.HashValue(result.View.LastSummary), network.GetHead().Last.State.LastSummary)
+				testutil.RequireEqual(t, "request count", int(store.RequestCount.Load()-requestCount), test.expectedRequestCount)
+			})
 		})
 	}
 }
@@ -297,16 +307,17 @@ func TestTwoDepotsCannotHoldWaitForRound(t *testing.T) {
 }
 
 func TestPredecessorReplacesTheFirstSync(t *testing.T) {
-	network := mockstore.Start(t, mockstore.Options{})
-	predecessor := openSyncedClient(t, network, client.Options{})
-	c := openClient(t, network, client.Options{Predecessor: predecessor})
-	result, err := c.WaitForRound(newContext(t), 0)
-	testutil.RequireNoError(t, err)
-	testutil.RequireEqual(t, "view", result.View, predecessor.GetView())
-	testutil.RequireEqual(t, "request count", c.GetTraffic().RequestCount, 0)
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		predecessor := openSyncedClient(t, network, client.Options{})
+		c := openClient(t, network, client.Options{Predecessor: predecessor})
+		result, err := c.WaitForRound(newContext(t), 0)
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "view", result.View, predecessor.GetView())
+		testutil.RequireEqual(t, "request count", c.GetTraffic().RequestCount, 0)
 
-	otherNetwork := *network.Network
-	otherNetwork.ID[0]++
-	_, err = client.Open(&otherNetwork, client.Options{Predecessor: predecessor})
-	testutil.RequireEqual(t, "error code for another network", protocol.GetErrorCode(err), protocol.CodeHashMismatch)
+		otherNetwork := *network.Network
+		otherNetwork.ID[0]++
+		_, err = client.Open(&otherNetwork, client.Options{Predecessor: predecessor})
+		testutil.RequireEqual(t, "error code for another network", protocol.GetErrorCode(err), protocol.CodeHashMismatch)
+	})
 }

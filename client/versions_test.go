@@ -52,50 +52,53 @@ func TestNewerVersionIsAcceptedFromThreeDepots(t *testing.T) {
 
 func TestStateFilesOfANewerReleaseAreNotReset(t *testing.T) {
 	t.Parallel()
-	network := mockstore.Start(t, mockstore.Options{})
-	view := *openSyncedClient(t, network, client.Options{}).GetView()
-	view.Head.Last.Header.Version = 3
-	for _, content := range [][]any{{3, "another", "layout"}, {1, &view}} {
-		directory := t.TempDir()
-		testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, "checkpoint.cbor"), protocol.Encode(content), 0o600))
-		_, err := client.Open(network.Network, client.Options{StateDirectory: directory, ResetDamagedState: true})
-		testutil.RequireEqual(t, "required version", protocol.GetNewerVersion(err), 3)
-	}
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		view := *openSyncedClient(t, network, client.Options{}).GetView()
+		view.Head.Last.Header.Version = 3
+		for _, content := range [][]any{{3, "another", "layout"}, {1, &view}} {
+			directory := t.TempDir()
+			testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, "checkpoint.cbor"), protocol.Encode(content), 0o600))
+			_, err := client.Open(network.Network, client.Options{StateDirectory: directory, ResetDamagedState: true})
+			testutil.RequireEqual(t, "required version", protocol.GetNewerVersion(err), 3)
+		}
+	})
 }
 
 func TestTwoDepotsCannotMoveTheFleetReadiness(t *testing.T) {
 	t.Parallel()
-	network := mockstore.Start(t, mockstore.Options{})
-	serveFleet := func(readyCount, seenCount uint32) mockstore.Fault {
-		return func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
-			_ = transport.WriteJSON(writer, transport.CacheNever, httpapi.Fleet{ReadyCount: readyCount, SeenCount: seenCount, NextVersion: 3})
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		serveFleet := func(readyCount, seenCount uint32) mockstore.Fault {
+			return func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
+				_ = transport.WriteJSON(writer, transport.CacheNever, httpapi.Fleet{ReadyCount: readyCount, SeenCount: seenCount, NextVersion: 3})
+			}
 		}
-	}
-	c := openClient(t, network, client.Options{})
-	setFaults(network.Stores[2:5], serveFleet(60, 100))
-	for _, fault := range []mockstore.Fault{serveFleet(0, 1<<31), serveFleet(1<<31, 1<<31), serveFleet(0, 0)} {
-		setFaults(network.Stores[:2], fault)
-		readiness := testutil.RequireValue(c.GetFleetReadiness(newContext(t), 3))
-		testutil.RequireEqual(t, "readiness", *readiness, client.FleetReadiness{ReadyCount: 60, NotReadyCount: 40, SourceCount: 5})
-	}
-	network.Stores[4].SetFault(nil)
-	_, err := c.GetFleetReadiness(newContext(t), 3)
-	requireClass(t, err, client.ErrUnavailable)
+		c := openClient(t, network, client.Options{})
+		setFaults(network.Stores[2:5], serveFleet(60, 100))
+		for _, fault := range []mockstore.Fault{serveFleet(0, 1<<31), serveFleet(1<<31, 1<<31), serveFleet(0, 0)} {
+			setFaults(network.Stores[:2], fault)
+			readiness := testutil.RequireValue(c.GetFleetReadiness(newContext(t), 3))
+			testutil.RequireEqual(t, "readiness", *readiness, client.FleetReadiness{ReadyCount: 60, NotReadyCount: 40, SourceCount: 5})
+		}
+		network.Stores[4].SetFault(nil)
+		_, err := c.GetFleetReadiness(newContext(t), 3)
+		requireClass(t, err, client.ErrUnavailable)
+	})
 }
 
 func TestUnitReportCostAndFailover(t *testing.T) {
 	t.Parallel()
-	network := mockstore.Start(t, mockstore.Options{})
-	setFaults(network.Stores[:], func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
-		writer.WriteHeader(http.StatusAccepted)
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		setFaults(network.Stores[:], func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
+			writer.WriteHeader(http.StatusAccepted)
+		})
+		report := protocol.SignUnitReport(network.Network.ID, network.UnitKeys[0], protocol.UnitReport{Round: 1, Software: protocol.Software{Release: "v0.2.0", LatestVersion: 2}})
+		c := openClient(t, network, client.Options{})
+		testutil.RequireNoError(t, c.SubmitUnitReport(newContext(t), report))
+		t.Logf("report of %d bytes: %+v", len(protocol.Encode(report)), c.GetTraffic())
+		testutil.RequireEqual(t, "requests", c.GetTraffic().RequestCount, 3)
+		setFaults(network.Stores[:4], mockstore.RefuseWith(protocol.CodeNotFound))
+		testutil.RequireNoError(t, c.SubmitUnitReport(newContext(t), report))
+		network.Stores[6].SetFault(mockstore.RefuseWith(protocol.CodeNotFound))
+		requireClass(t, c.SubmitUnitReport(newContext(t), report), client.ErrUnavailable)
 	})
-	report := protocol.SignUnitReport(network.Network.ID, network.UnitKeys[0], protocol.UnitReport{Round: 1, Software: protocol.Software{Release: "v0.2.0", LatestVersion: 2}})
-	c := openClient(t, network, client.Options{})
-	testutil.RequireNoError(t, c.SubmitUnitReport(newContext(t), report))
-	t.Logf("report of %d bytes: %+v", len(protocol.Encode(report)), c.GetTraffic())
-	testutil.RequireEqual(t, "requests", c.GetTraffic().RequestCount, 3)
-	setFaults(network.Stores[:4], mockstore.RefuseWith(protocol.CodeNotFound))
-	testutil.RequireNoError(t, c.SubmitUnitReport(newContext(t), report))
-	network.Stores[6].SetFault(mockstore.RefuseWith(protocol.CodeNotFound))
-	requireClass(t, c.SubmitUnitReport(newContext(t), report), client.ErrUnavailable)
 }
