@@ -130,11 +130,11 @@ func TestDownloadsStartInOrderOfArrivalUnlessResumed(t *testing.T) {
 	link := newLinkDriver()
 	link.measureTransfer(newPublicSpec(ClassBackground, 1e6))
 	var order []int
-	for index, size := range []int{2e6, 1e6, 3e6} {
-		link.startTransfer(TransferSpec{Class: ClassDownload, Size: size, IsResumed: index == 2}, new(0), func() { order = append(order, index) })
+	for index, size := range []int{2e6, 1e6, 4e6, 3e6} {
+		link.startTransfer(TransferSpec{Class: ClassDownload, Size: size, IsResumed: index >= 2}, new(0), func() { order = append(order, index) })
 	}
-	link.runUntil(func() bool { return len(order) == 3 })
-	if expected := []int{2, 0, 1}; !slices.Equal(order, expected) {
+	link.runUntil(func() bool { return len(order) == 4 })
+	if expected := []int{3, 2, 0, 1}; !slices.Equal(order, expected) {
 		t.Errorf("downloads finished in the order %v, expected %v", order, expected)
 	}
 }

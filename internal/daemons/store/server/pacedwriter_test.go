@@ -14,6 +14,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -83,6 +84,29 @@ func TestOnlyResponsesWithATurnArePrepared(t *testing.T) {
 		if prepared, served := preparedCount.Load(), servedCount.Load(); prepared != served || served < 7 || served > 15 {
 			t.Errorf("%d responses were prepared and %d served, expected the same number from 7 to 15", prepared, served)
 		}
+	})
+}
+
+func TestResumedDownloadOfASampledUnitStartsFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mux := pacedMux{routes: http.NewServeMux(), pacer: pacing.NewPacer(func() time.Duration { return flow.UnknownDelay }, nil)}
+		paths := []string{"/running?segment=0", "/new?segment=0", "/resumed?segment=1"}
+		startedPaths := make(chan string, len(paths))
+		mux.Handle("GET /", flow.ClassDownload, func(writer http.ResponseWriter, request *http.Request) error {
+			err := waitForTurn(writer, 2e6)
+			startedPaths <- request.RequestURI
+			transport.WriteBody(writer, contentTypeBinary, transport.CacheImmutable, make([]byte, 2e6))
+			return err
+		})
+		var requests sync.WaitGroup
+		for _, path := range paths {
+			request := httptest.NewRequest(http.MethodGet, path, nil)
+			request.Header.Set(httpapi.HeaderSampledUnit, "verified by the handler")
+			requests.Go(func() { mux.routes.ServeHTTP(httptest.NewRecorder(), request) })
+			synctest.Wait()
+		}
+		requests.Wait()
+		testutil.RequireEqual(t, "order", []string{<-startedPaths, <-startedPaths, <-startedPaths}, []string{paths[0], paths[2], paths[1]})
 	})
 }
 
