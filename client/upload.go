@@ -38,7 +38,7 @@ func (s *submission) sendSegments(ctx context.Context, store source, header http
 	s.mutex.Lock()
 	header.Set(httpapi.HeaderWitnesses, strconv.Itoa(int(s.witnesses.ListDepots())))
 	s.mutex.Unlock()
-	response, err := s.client.transport.Send(ctx, store.target, transport.NewSegmentRequest(ctx, httpapi.FormatUploadPath(s.envelope), header, upload))
+	response, err := s.client.transport.Send(ctx, store.target, transport.NewSegmentRequest(ctx, httpapi.FormatUploadPath(s.envelope), header, s.chain.GetSize(), upload))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err == nil {

@@ -74,7 +74,7 @@ func (c *testCluster) sendSegments(node *teststores.Node, submitted *testUpdate,
 	defer client.Close()
 	sender = &segmentSender{testUpdate: submitted, cluster: c, chain: chain, endIndex: chain.CountVerified() - omittedCount, firstIndex: -1}
 	head := c.buildHead(node, submitted)
-	request := transport.NewSegmentRequest(c.t.Context(), head.Path, http.Header{httpapi.HeaderAuthorization: head.Header[httpapi.HeaderAuthorization]}, sender)
+	request := transport.NewSegmentRequest(c.t.Context(), head.Path, http.Header{httpapi.HeaderAuthorization: head.Header[httpapi.HeaderAuthorization]}, len(submitted.blob), sender)
 	_, err = client.Fetch(c.t.Context(), c.getTarget(node), request, 0)
 	return sender, err
 }

@@ -69,7 +69,7 @@ func TestEachSegmentTakesOneWriteAndDoesNotWaitForTheNext(t *testing.T) {
 			return writeCountingConnection{Conn: connection, writeCount: &writeCount}, err
 		}}.NewClient(transport.ClientOptions{})
 		defer client.Close()
-		testutil.RequireValue(client.Fetch(t.Context(), target, transport.NewSegmentRequest(t.Context(), "/", nil, source), 0))
+		testutil.RequireValue(client.Fetch(t.Context(), target, transport.NewSegmentRequest(t.Context(), "/", nil, len(source.content), source), 0))
 		// The handshake takes two writes, and the header and the end of the body one each.
 		if actual := writeCount.Load(); actual != segmentCount+4 {
 			t.Errorf("upload took %d writes, expected %d", actual, segmentCount+4)

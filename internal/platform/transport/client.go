@@ -50,9 +50,6 @@ type Request struct {
 	// ResponseTimeout limits the time from the end of the request to the response header.
 	// The default is StallTimeout; a long poll needs more.
 	ResponseTimeout time.Duration
-	// OnInterimResponse, unless nil, receives the header of each 1xx response, and an error ends the
-	// request. Body may wait for those, so it is closed as soon as the connection is.
-	OnInterimResponse func(http.Header) error
 }
 
 // Client sends requests over one pool of persistent connections per target. Traffic that
@@ -129,7 +126,7 @@ func (c *Client) newTransport(serverKey protocol.PublicKey) *http.Transport {
 		defer monitor.stop()
 		connection, err := c.openConnection(ctx, network, address)
 		if err == nil {
-			connection = newObservedConnection(connection)
+			connection = newClientSocket(connection)
 		}
 		if err == nil && isTLS {
 			connection, err = startTLS(ctx, connection, selectConfig(address))
@@ -190,16 +187,11 @@ func wrapRequestError(target Target, request *Request, err error) error {
 func (c *Client) roundTrip(ctx context.Context, target Target, request *Request) (*http.Response, error) {
 	stallTimeout := cmp.Or(request.StallTimeout, c.options.StallTimeout)
 	ctx, monitor := startStallMonitor(ctx, stallTimeout)
-	if request.OnInterimResponse != nil {
-		ctx = httptrace.WithClientTrace(ctx, newInterimTrace(ctx, request))
+	if segments, hasSegments := request.Body.(*segmentBody); hasSegments {
+		ctx = httptrace.WithClientTrace(ctx, segments.newTrace(ctx))
 	}
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-		GotConn: func(information httptrace.GotConnInfo) {
-			monitor.restart(phaseRequest, stallTimeout)
-			if segments, hasSegments := request.Body.(*segmentBody); hasSegments {
-				segments.socket = findClientSocket(information.Conn)
-			}
-		},
+		GotConn: func(httptrace.GotConnInfo) { monitor.restart(phaseRequest, stallTimeout) },
 		WroteRequest: func(httptrace.WroteRequestInfo) {
 			monitor.restart(phaseRequest, cmp.Or(request.ResponseTimeout, stallTimeout))
 		},

@@ -2,56 +2,44 @@ package transport
 
 import (
 	"context"
-	"io"
 	"net"
-	"net/http"
-	"net/http/httptrace"
-	"net/textproto"
+	"sync/atomic"
 )
 
-// observedConnection is a client's connection whose lifetime ends with Close.
-type observedConnection struct {
+// clientSocket is a client's connection below TLS. Its lifetime ends with Close.
+type clientSocket struct {
 	net.Conn
-	lifetime    context.Context
-	endLifetime context.CancelFunc
-	batcher     writeBatcher
+	lifetime     context.Context
+	endLifetime  context.CancelFunc
+	batcher      writeBatcher
+	receivedSize atomic.Int64
 }
 
-func newObservedConnection(inner net.Conn) net.Conn {
-	connection := &observedConnection{Conn: inner}
+func newClientSocket(inner net.Conn) net.Conn {
+	connection := &clientSocket{Conn: inner}
 	connection.lifetime, connection.endLifetime = context.WithCancel(context.Background())
 	return connection
 }
 
-func (c *observedConnection) Write(data []byte) (int, error) {
+func (c *clientSocket) Read(buffer []byte) (int, error) {
+	size, err := c.Conn.Read(buffer)
+	c.receivedSize.Add(int64(size))
+	return size, err
+}
+
+func (c *clientSocket) Write(data []byte) (int, error) {
 	return c.batcher.writeData(c.Conn, data)
 }
 
-func (c *observedConnection) Close() error {
+func (c *clientSocket) Close() error {
 	defer c.endLifetime()
 	return c.Conn.Close()
 }
 
-// newInterimTrace implements Request.OnInterimResponse for the request of ctx. net/http reports a lost
-// connection only after the current read of the body has returned.
-func newInterimTrace(ctx context.Context, request *Request) *httptrace.ClientTrace {
-	return &httptrace.ClientTrace{
-		Got1xxResponse: func(_ int, header textproto.MIMEHeader) error { return request.OnInterimResponse(http.Header(header)) },
-		GotConn: func(information httptrace.GotConnInfo) {
-			closeBody := func() { _ = request.Body.(io.Closer).Close() } // It only ends a wait.
-			stop := context.AfterFunc(findClientSocket(information.Conn).lifetime, closeBody)
-			context.AfterFunc(ctx, func() {
-				stop()
-				closeBody()
-			})
-		},
-	}
-}
-
 // findClientSocket returns the connection below any layers of TLS.
-func findClientSocket(connection net.Conn) *observedConnection {
+func findClientSocket(connection net.Conn) *clientSocket {
 	if encrypted, isTLS := connection.(interface{ NetConn() net.Conn }); isTLS {
 		return findClientSocket(encrypted.NetConn())
 	}
-	return connection.(*observedConnection)
+	return connection.(*clientSocket)
 }

@@ -1,6 +1,10 @@
 package transport
 
-import "time"
+import (
+	"time"
+
+	"github.com/ciderlane/fedledger/protocol"
+)
 
 // Limits of a client.
 const (
@@ -13,6 +17,8 @@ const (
 	keepAliveIdleTime = 100 * time.Second
 	// keepAliveInterval is the longest silence of an upload that waits. It is below defaultStallTimeout.
 	keepAliveInterval = 15 * time.Second
+	// maxReportSizePerSegment allows a report of about 180 bytes, with TLS, for each proof of each depot.
+	maxReportSizePerSegment = 256 * protocol.DepotCount
 	// maxErrorMessageSize limits the message of a remote error, and maxErrorCodeSize its code.
 	maxErrorMessageSize = 512
 	maxErrorCodeSize    = 64

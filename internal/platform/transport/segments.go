@@ -1,8 +1,6 @@
 package transport
 
 import (
-	"bytes"
-	"context"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -26,82 +24,6 @@ const (
 type recordBuffer = [segmentIndexSize + protocol.MaxSegmentFrameSize]byte
 
 var recordBuffers = sync.Pool{New: func() any { return new(recordBuffer) }}
-
-// SegmentSource is the sender's side of an upload in segments, from a unit or from a store. Its two
-// methods run on different goroutines.
-type SegmentSource interface {
-	// RecordProgress is called for each report of the receiver. An error ends the request.
-	RecordProgress(*httpapi.UploadProgress) error
-	// WaitForFrame returns the next frame, in buffer, once it may be sent. io.EOF ends the body.
-	WaitForFrame(ctx context.Context, buffer *[protocol.MaxSegmentFrameSize]byte) (segmentIndex int, frame []byte, err error)
-}
-
-// NewSegmentRequest returns the request that uploads source. The time in which source waits does not
-// count as a stall.
-func NewSegmentRequest(ctx context.Context, path string, header http.Header, source SegmentSource) Request {
-	body := &segmentBody{source: source}
-	body.ctx, body.cancel = context.WithCancel(ctx)
-	return Request{Method: http.MethodPut, Path: path, Header: header, Body: body, OnInterimResponse: func(header http.Header) error {
-		progress, err := httpapi.ParseHeaderValue[httpapi.UploadProgress](httpapi.HeaderProgress, header.Get(httpapi.HeaderProgress))
-		if err != nil {
-			return err
-		}
-		return source.RecordProgress(progress)
-	}}
-}
-
-// segmentBody is the body of a request. All its fields but ctx belong to the goroutine that reads it.
-type segmentBody struct {
-	ctx    context.Context
-	cancel context.CancelFunc
-	source SegmentSource
-	// socket is set before the first read.
-	socket *observedConnection
-	// interval ends when the next keepalive record is due.
-	interval    context.Context
-	endInterval context.CancelFunc
-	// unread is the end of the current record, which did not fit into the buffer of Read.
-	unread bytes.Buffer
-}
-
-// flushRecord sends the last record, once Read has returned all of it.
-func (b *segmentBody) flushRecord() error {
-	if b.socket == nil || b.unread.Len() > 0 {
-		return nil
-	}
-	return b.socket.batcher.flushBatch(b.socket.Conn)
-}
-
-func (b *segmentBody) Read(buffer []byte) (int, error) {
-	if b.unread.Len() > 0 {
-		return b.unread.Read(buffer)
-	}
-	if b.interval == nil {
-		b.interval, b.endInterval = context.WithTimeout(b.ctx, keepAliveInterval)
-	}
-	record := recordBuffers.Get().(*recordBuffer)
-	defer recordBuffers.Put(record)
-	segmentIndex, frame, err := b.source.WaitForFrame(b.interval, (*[protocol.MaxSegmentFrameSize]byte)(record[segmentIndexSize:]))
-	binary.BigEndian.PutUint32(record[:], uint32(segmentIndex))
-	if errors.Is(err, context.DeadlineExceeded) && b.ctx.Err() == nil {
-		binary.BigEndian.PutUint32(record[:], keepAliveIndex)
-		b.endInterval()
-		b.interval = nil
-	} else if err != nil {
-		return 0, err
-	}
-	if b.socket != nil {
-		b.socket.batcher.startBatch()
-	}
-	size := copy(buffer, record[:segmentIndexSize+len(frame)])
-	b.unread.Write(record[size : segmentIndexSize+len(frame)])
-	return size, nil
-}
-
-func (b *segmentBody) Close() error {
-	b.cancel()
-	return nil
-}
 
 // ReadSegments passes each frame of an upload of size bytes to receive, until body ends. The frame
 // is unverified, and valid during that call.

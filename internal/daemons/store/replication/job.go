@@ -35,8 +35,10 @@ type Job struct {
 	// emptyDepots have probably received no segment, so a stream need not wait for their offset.
 	emptyDepots protocol.DepotSet
 	// newProofs holds the latest unverified proof of each holder, until the unit gets it.
-	newProofs    []protocol.ProgressProof
-	attestations protocol.MultiSignature
+	newProofs []protocol.ProgressProof
+	// relayedCounts holds the segment count of the latest proof of each holder, over all its streams.
+	relayedCounts [protocol.DepotCount]int
+	attestations  protocol.MultiSignature
 }
 
 // run waits for the turn of the job, and then announces each segment to the scheduler.

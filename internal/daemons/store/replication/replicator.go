@@ -206,8 +206,7 @@ func (r *Replicator) forgetJob(job *Job) {
 func (r *Replicator) startStream(job *Job, depotIndex int) {
 	ctx, abort := context.WithCancel(job.streamContext)
 	peer := r.options.Peers.RankStores(depotIndex, job.incoming.round.Number, job.envelope.Envelope.Unit)[0]
-	started := &stream{Job: job, peer: peer, abort: abort, answered: make(chan struct{}), needsOffset: !job.emptyDepots.Contains(depotIndex)}
-	job.streams[depotIndex], job.emptyDepots = started, job.emptyDepots.Remove(depotIndex)
+	started := job.addStream(peer, abort)
 	job.streamGroup.Go(func() {
 		defer abort()
 		signature, outcome := started.sendOffer(ctx)

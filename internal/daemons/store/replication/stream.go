@@ -37,6 +37,13 @@ type stream struct {
 	content      *blobfiles.Blob
 }
 
+// addStream requires the mutex of the replicator.
+func (j *Job) addStream(peer peers.Peer, abort context.CancelFunc) *stream {
+	added := &stream{Job: j, peer: peer, abort: abort, answered: make(chan struct{}), needsOffset: !j.emptyDepots.Contains(peer.DepotIndex)}
+	j.streams[peer.DepotIndex], j.emptyDepots = added, j.emptyDepots.Remove(peer.DepotIndex)
+	return added
+}
+
 func (s *stream) RecordProgress(progress *httpapi.UploadProgress) error {
 	depotIndex := s.peer.DepotIndex
 	heldCount := int(min(progress.SegmentCount, uint32(protocol.CountSegments(s.state.BlobSize))))
@@ -45,10 +52,10 @@ func (s *stream) RecordProgress(progress *httpapi.UploadProgress) error {
 			return
 		}
 		s.state.RecordAck(now, depotIndex, heldCount)
-		isProgress := int64(heldCount) > s.heldCount.Load() // A hostile holder must not fill the link of the unit.
+		isProgress := heldCount > s.relayedCounts[depotIndex] // A hostile holder must not fill the link of the unit.
 		if isProgress && len(progress.Proofs) == 1 && int(progress.Proofs[0].DepotIndex) == depotIndex {
 			s.newProofs = slices.DeleteFunc(s.newProofs, func(older protocol.ProgressProof) bool { return int(older.DepotIndex) == depotIndex })
-			s.newProofs = append(s.newProofs, progress.Proofs[0])
+			s.newProofs, s.relayedCounts[depotIndex] = append(s.newProofs, progress.Proofs[0]), heldCount
 			s.proofAdded.Broadcast()
 		}
 	})
@@ -134,6 +141,6 @@ func (s *stream) requestAttestation(ctx context.Context) (_ []byte, err error) {
 		_ = s.content.Close() // It was only read.
 		s.content = nil
 	}()
-	request := transport.NewSegmentRequest(ctx, PathReplicas, http.Header{HeaderEnvelope: {httpapi.FormatHeaderValue(s.envelope)}}, s)
+	request := transport.NewSegmentRequest(ctx, PathReplicas, http.Header{HeaderEnvelope: {httpapi.FormatHeaderValue(s.envelope)}}, s.state.BlobSize, s)
 	return s.replicator.options.Peers.Fetch(ctx, s.peer, peers.Stream, request, maxAttestationSize)
 }
