@@ -37,10 +37,6 @@ func openClient(t *testing.T, network *mockstore.Network, options client.Options
 	if options.DialContext == nil {
 		options.DialContext = network.DialContext
 	}
-	// In real time, the default would cause failovers on a busy machine.
-	if network.DialContext == nil && options.FailoverTimeout == 0 {
-		options.FailoverTimeout = time.Minute
-	}
 	c, err := client.Open(network.Network, options)
 	testutil.RequireNoError(t, err)
 	t.Cleanup(c.CloseIdleConnections)

@@ -19,10 +19,6 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-func startLargeNetwork(t *testing.T) *mockstore.Network {
-	return mockstore.Start(t, mockstore.Options{Model: mockstore.NewModel(largeElementCount)})
-}
-
 // requireSaved submits update and requires a receipt that verifies offline.
 func requireSaved(t *testing.T, c *client.Client, key *protocol.PrivateKey, update *client.Update) {
 	t.Helper()
@@ -43,20 +39,21 @@ func countUploadedBytes(network *mockstore.Network) (size int64) {
 }
 
 func TestSubmitUploadsOnce(t *testing.T) {
-	network := startLargeNetwork(t)
-	var events eventLog
-	c := openSyncedClient(t, network, client.Options{Observer: events.recordEvent, FailoverTimeout: time.Minute})
-	update, _ := newUpdate(network, network.UnitKeys[0], 1)
-	before := c.GetTraffic()
-	requireSaved(t, c, network.UnitKeys[0], update)
-	testutil.RequireEqual(t, "request count", c.GetTraffic().Subtract(before).RequestCount, 2)
+	mockstore.RunInVirtualTime(t, mockstore.Options{Model: mockstore.NewModel(largeElementCount)}, func(t *testing.T, network *mockstore.Network) {
+		var events eventLog
+		c := openSyncedClient(t, network, client.Options{Observer: events.recordEvent})
+		update, _ := newUpdate(network, network.UnitKeys[0], 1)
+		before := c.GetTraffic()
+		requireSaved(t, c, network.UnitKeys[0], update)
+		testutil.RequireEqual(t, "request count", c.GetTraffic().Subtract(before).RequestCount, 2)
 
-	requireSaved(t, c, network.UnitKeys[0], update)
-	network.FinishRounds(2)
-	requireSaved(t, c, network.UnitKeys[0], update)
-	testutil.RequireEqual(t, "uploaded bytes", countUploadedBytes(network), update.Size)
-	testutil.RequireEqual(t, "number of last byte events", len(events.listEvents(client.EventLastByte)), 1)
-	testutil.RequireEqual(t, "number of receipt events", len(events.listEvents(client.EventReceipt)), 3)
+		requireSaved(t, c, network.UnitKeys[0], update)
+		network.FinishRounds(2)
+		requireSaved(t, c, network.UnitKeys[0], update)
+		testutil.RequireEqual(t, "uploaded bytes", countUploadedBytes(network), update.Size)
+		testutil.RequireEqual(t, "number of last byte events", len(events.listEvents(client.EventLastByte)), 1)
+		testutil.RequireEqual(t, "number of receipt events", len(events.listEvents(client.EventReceipt)), 3)
+	})
 }
 
 // runInBothVersions runs test with tus and with segments.
@@ -64,7 +61,7 @@ func runInBothVersions(t *testing.T, name string, test func(*testing.T, *mocksto
 	for _, version := range []uint64{protocol.Version1, protocol.Version2} {
 		t.Run(fmt.Sprint(name, " in version ", version), func(t *testing.T) {
 			t.Parallel()
-			test(t, mockstore.Start(t, mockstore.Options{Model: mockstore.NewModel(largeElementCount), Version: version}))
+			mockstore.RunInVirtualTime(t, mockstore.Options{Model: mockstore.NewModel(largeElementCount), Version: version}, test)
 		})
 	}
 }
@@ -119,7 +116,7 @@ func TestFailoverSendsNoBytesToAHolderAndIsRemembered(t *testing.T) {
 
 func TestInterruptedUploadResumesAtTheSameStore(t *testing.T) {
 	runInBothVersions(t, "upload", func(t *testing.T, network *mockstore.Network) {
-		c := openSyncedClient(t, network, client.Options{FailoverTimeout: time.Minute})
+		c := openSyncedClient(t, network, client.Options{})
 		update, _ := newUpdate(network, network.UnitKeys[0], 1)
 		network.Stores[0].SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
 			isInterrupted := request.Method != http.MethodHead && network.Stores[0].UploadedBytes.Load() < update.Size/2
@@ -136,22 +133,23 @@ func TestInterruptedUploadResumesAtTheSameStore(t *testing.T) {
 }
 
 func TestSubmitOutlastsOverloadOfAllDepots(t *testing.T) {
-	network := startLargeNetwork(t)
-	c := openSyncedClient(t, network, client.Options{FailoverTimeout: time.Minute})
-	var requestCount atomic.Int64
-	setFaults(network.Stores[:], func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
-		if requestCount.Add(1) > 2*protocol.DepotCount+3 {
-			honest.ServeHTTP(writer, request)
-		} else {
-			mockstore.RefuseWith(protocol.CodeOverloaded)(writer, request, honest)
+	mockstore.RunInVirtualTime(t, mockstore.Options{Model: mockstore.NewModel(largeElementCount)}, func(t *testing.T, network *mockstore.Network) {
+		c := openSyncedClient(t, network, client.Options{})
+		var requestCount atomic.Int64
+		setFaults(network.Stores[:], func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+			if requestCount.Add(1) > 2*protocol.DepotCount+3 {
+				honest.ServeHTTP(writer, request)
+			} else {
+				mockstore.RefuseWith(protocol.CodeOverloaded)(writer, request, honest)
+			}
+		})
+		update, _ := newUpdate(network, network.UnitKeys[0], 1)
+		before := c.GetTraffic()
+		requireSaved(t, c, network.UnitKeys[0], update)
+		if sentBytes := c.GetTraffic().Subtract(before).SentBytes; sentBytes > uint64(update.Size)*5/4 {
+			t.Fatalf("sent %d bytes for a blob of %d", sentBytes, update.Size)
 		}
 	})
-	update, _ := newUpdate(network, network.UnitKeys[0], 1)
-	before := c.GetTraffic()
-	requireSaved(t, c, network.UnitKeys[0], update)
-	if sentBytes := c.GetTraffic().Subtract(before).SentBytes; sentBytes > uint64(update.Size)*5/4 {
-		t.Fatalf("sent %d bytes for a blob of %d", sentBytes, update.Size)
-	}
 }
 
 func TestUploadIsOfferedAgainSoonAfterAnOutageOfAllHonestDepots(t *testing.T) {
@@ -248,81 +246,86 @@ func (interimWriter) Write(data []byte) (int, error) { return len(data), nil }
 func TestReceiptArrivesWhileALaterUploadStalls(t *testing.T) {
 	for name, interruptedPrefix := range map[string]string{"interrupted poll": "/v1/receipts/", "lost acknowledgement": "/v1/uploads/"} {
 		t.Run(name, func(t *testing.T) {
-			network := startLargeNetwork(t)
-			c := openSyncedClient(t, network, client.Options{FailoverTimeout: time.Hour})
-			setFaults(network.Stores[1:], mockstore.NeverRespond().RestrictTo("/v1/uploads/"))
-			var isDown atomic.Bool
-			network.Stores[0].SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
-				switch {
-				case isDown.Load():
-				case strings.HasPrefix(request.URL.Path, interruptedPrefix):
-					honest.ServeHTTP(interimWriter{writer}, request)
-					isDown.Store(true)
-				default:
-					honest.ServeHTTP(writer, request)
-					return
-				}
-				closeConnection(writer)
+			mockstore.RunInVirtualTime(t, mockstore.Options{Model: mockstore.NewModel(largeElementCount)}, func(t *testing.T, network *mockstore.Network) {
+				c := openSyncedClient(t, network, client.Options{FailoverTimeout: time.Hour})
+				setFaults(network.Stores[1:], mockstore.NeverRespond().RestrictTo("/v1/uploads/"))
+				var isDown atomic.Bool
+				network.Stores[0].SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+					switch {
+					case isDown.Load():
+					case strings.HasPrefix(request.URL.Path, interruptedPrefix):
+						honest.ServeHTTP(interimWriter{writer}, request)
+						isDown.Store(true)
+					default:
+						honest.ServeHTTP(writer, request)
+						return
+					}
+					closeConnection(writer)
+				})
+				update, _ := newUpdate(network, network.UnitKeys[0], 1)
+				ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+				defer cancel()
+				_, err := c.Submit(ctx, network.UnitKeys[0], update)
+				testutil.RequireNoError(t, err)
 			})
-			update, _ := newUpdate(network, network.UnitKeys[0], 1)
-			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
-			defer cancel()
-			_, err := c.Submit(ctx, network.UnitKeys[0], update)
-			testutil.RequireNoError(t, err)
 		})
 	}
 }
 
 func TestTwoDepotsCannotDenyASavedUpdate(t *testing.T) {
-	network := mockstore.Start(t, mockstore.Options{})
-	c := openSyncedClient(t, network, client.Options{})
-	saved := commitUpdate(t, network, network.UnitKeys[0], 1)
-	late, _ := newUpdate(network, network.UnitKeys[1], 2)
-	openHead := network.GetHead()
-	network.Modify(func(ledger *testchain.Ledger) { ledger.AppendCutoff() })
-	for depotIndex, head := range []*protocol.Head{openHead, network.GetHead()} {
-		network.Stores[depotIndex].SetFault(mockstore.RewriteValue(func(response *httpapi.ReceiptResponse) {
-			response.Receipt, response.Closed = nil, head
-		}).RestrictTo("/v1/receipts/"))
-	}
-	requireSaved(t, c, network.UnitKeys[0], saved)
-	_, err := c.Submit(newContext(t), network.UnitKeys[1], late)
-	requireClass(t, err, client.ErrRoundClosed)
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		c := openSyncedClient(t, network, client.Options{})
+		saved := commitUpdate(t, network, network.UnitKeys[0], 1)
+		late, _ := newUpdate(network, network.UnitKeys[1], 2)
+		openHead := network.GetHead()
+		network.Modify(func(ledger *testchain.Ledger) { ledger.AppendCutoff() })
+		for depotIndex, head := range []*protocol.Head{openHead, network.GetHead()} {
+			network.Stores[depotIndex].SetFault(mockstore.RewriteValue(func(response *httpapi.ReceiptResponse) {
+				response.Receipt, response.Closed = nil, head
+			}).RestrictTo("/v1/receipts/"))
+		}
+		requireSaved(t, c, network.UnitKeys[0], saved)
+		_, err := c.Submit(newContext(t), network.UnitKeys[1], late)
+		requireClass(t, err, client.ErrRoundClosed)
+	})
 }
 
 func TestReceiptOfAnEarlierRoundIsNotAccepted(t *testing.T) {
-	network := mockstore.Start(t, mockstore.Options{})
-	commitUpdate(t, network, network.UnitKeys[0], 1)
-	var replayed []byte
-	network.Modify(func(ledger *testchain.Ledger) {
-		replayed = protocol.Encode(&httpapi.ReceiptResponse{Receipt: ledger.GetReceipt(2, 0, 3)})
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		commitUpdate(t, network, network.UnitKeys[0], 1)
+		var replayed []byte
+		network.Modify(func(ledger *testchain.Ledger) {
+			replayed = protocol.Encode(&httpapi.ReceiptResponse{Receipt: ledger.GetReceipt(2, 0, 3)})
+		})
+		network.FinishRounds(1)
+		c := openSyncedClient(t, network, client.Options{})
+		setFaults(network.Stores[:2], mockstore.RewriteBody(func([]byte) []byte { return replayed }).RestrictTo("/v1/receipts/"))
+		update, _ := newUpdate(network, network.UnitKeys[0], 1)
+		requireSaved(t, c, network.UnitKeys[0], update)
 	})
-	network.FinishRounds(1)
-	c := openSyncedClient(t, network, client.Options{})
-	setFaults(network.Stores[:2], mockstore.RewriteBody(func([]byte) []byte { return replayed }).RestrictTo("/v1/receipts/"))
-	update, _ := newUpdate(network, network.UnitKeys[0], 1)
-	requireSaved(t, c, network.UnitKeys[0], update)
 }
 
 func TestReceiptSignedByNewValidators(t *testing.T) {
-	network := mockstore.Start(t, mockstore.Options{})
-	c := openSyncedClient(t, network, client.Options{})
-	update := commitUpdate(t, network, network.UnitKeys[0], 1)
-	network.ReplaceDepot(t, 4, "successor", true)
-	network.FinishRounds(2)
-	requireSaved(t, c, network.UnitKeys[0], update)
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		c := openSyncedClient(t, network, client.Options{})
+		update := commitUpdate(t, network, network.UnitKeys[0], 1)
+		network.ReplaceDepot(t, 4, "successor", true)
+		network.FinishRounds(2)
+		requireSaved(t, c, network.UnitKeys[0], update)
+	})
 }
 
 func TestSubmitReportsRefusals(t *testing.T) {
-	network := mockstore.Start(t, mockstore.Options{})
-	c := openSyncedClient(t, network, client.Options{})
-	commitUpdate(t, network, network.UnitKeys[0], 1)
-	for key, expected := range map[*protocol.PrivateKey]protocol.ErrorCode{
-		network.UnitKeys[0]: protocol.CodeDuplicateUpdate, network.OperatorKeys[0]: protocol.CodeUnknownUnit,
-	} {
-		update, _ := newUpdate(network, key, 2)
-		_, err := c.Submit(newContext(t), key, update)
-		requireClass(t, err, client.ErrRefused)
-		testchain.RequireCode(t, err, expected)
-	}
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		c := openSyncedClient(t, network, client.Options{})
+		commitUpdate(t, network, network.UnitKeys[0], 1)
+		for key, expected := range map[*protocol.PrivateKey]protocol.ErrorCode{
+			network.UnitKeys[0]: protocol.CodeDuplicateUpdate, network.OperatorKeys[0]: protocol.CodeUnknownUnit,
+		} {
+			update, _ := newUpdate(network, key, 2)
+			_, err := c.Submit(newContext(t), key, update)
+			requireClass(t, err, client.ErrRefused)
+			testchain.RequireCode(t, err, expected)
+		}
+	})
 }
