@@ -17,9 +17,13 @@ const (
 	// maxBacklog is in bytes, and each multiple of it costs backlogCost.
 	maxBacklog  = 500_000
 	backlogCost = 100 * time.Millisecond
+	// Holders that are equally overloaded have no backlog, so their unacknowledged bytes are also
+	// limited, to maxInFlightDuration of the outgoing link.
+	maxInFlightDuration = 500 * time.Millisecond
 )
 
-// measureBacklogs sets the bytes that each depot lacks and another holder has acknowledged.
+// measureBacklogs sets the bytes that each depot lacks and another holder has acknowledged, and
+// those that it was sent and has not acknowledged.
 func (r *Replication) measureBacklogs(now time.Time) {
 	toleratedLag := maxBacklogLag
 	for _, holder := range r.depots {
@@ -29,9 +33,11 @@ func (r *Replication) measureBacklogs(now time.Time) {
 	}
 	for depotIndex := range r.depots {
 		holder := &r.depots[depotIndex]
-		holder.backlog = 0
+		holder.backlog, holder.inFlightSize = 0, 0
 		for _, job := range r.runningJobs {
-			if running := &job.streams[depotIndex]; running.isRunning && holder.lag > toleratedLag {
+			running := &job.streams[depotIndex]
+			holder.inFlightSize += len(running.sendTimes) * protocol.SegmentSize
+			if running.isRunning && holder.lag > toleratedLag {
 				holder.backlog += max(0, len(job.ackTimes)-running.ackedCount) * protocol.SegmentSize
 			}
 		}
@@ -42,14 +48,19 @@ func (r *Replication) getBacklogCost(depotIndex int) time.Duration {
 	return backlogCost * time.Duration(r.depots[depotIndex].backlog) / maxBacklog
 }
 
-// hasReadyHolders is false while job would need a depot with more than maxBacklog. Two hostile
-// depots cannot cause that by themselves.
+// hasReadyHolders is false while job would need a depot whose window is full. Two hostile depots cannot
+// cause that by themselves. A suspect depot is no alternative: its window is empty because jobs avoid it.
 func (r *Replication) hasReadyHolders(job *Job) bool {
-	readyCount := 0
+	usableCount, readyCount := 0, 0
 	for depotIndex := range r.conditions.LiveDepots.All() {
-		if r.depots[depotIndex].backlog <= maxBacklog {
+		holder := &r.depots[depotIndex]
+		if holder.minDebt >= float64(suspectBlobCount*getDebtUnit(job)) {
+			continue
+		}
+		usableCount++
+		if holder.backlog <= maxBacklog && computeDuration(job.HolderCount*holder.inFlightSize, r.getCapacity()) <= maxInFlightDuration {
 			readyCount++
 		}
 	}
-	return readyCount >= min(job.HolderCount, r.conditions.LiveDepots.Len())
+	return readyCount >= min(job.HolderCount, usableCount)
 }

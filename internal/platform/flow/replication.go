@@ -45,8 +45,8 @@ type depot struct {
 	// lag is the maximum of its streamCount running streams.
 	streamCount int
 	lag         time.Duration
-	// backlog is the result of measureBacklogs.
-	backlog int
+	// backlog and inFlightSize are the results of measureBacklogs.
+	backlog, inFlightSize int
 	// attestationTime is that of the last attestation.
 	attestationTime time.Time
 	// finalLag is a moving average of the lag at an attestation, and lagPerStream of that over streamCount.
