@@ -21,8 +21,9 @@ import (
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
 	"github.com/ciderlane/fedledger/internal/learning/update"
-	"github.com/ciderlane/fedledger/internal/platform/notify"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -34,7 +35,7 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 // and a client that has seen the last round end.
 func runFleet(t *testing.T, network *mockstore.Network, config Config, roundCount, eventsPerRound int) ([]Event, *client.Client) {
 	t.Helper()
-	ctx, cancel := notify.WithActiveTimeout(t.Context(), 2*time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	received := make(chan Event, config.UnitCount*roundCount)
 	config.Network, config.Seed, config.LastRound, config.OnEvent = network.Network, testSeed, uint64(roundCount), func(event Event) { received <- event }
@@ -64,23 +65,23 @@ func runFleet(t *testing.T, network *mockstore.Network, config Config, roundCoun
 	return events, reader
 }
 
-// This test uses sockets, because it covers SourceAddresses.
 func TestTrainingLowersTheLossAndOnlyOutOfBoundUnitsAreExcluded(t *testing.T) {
 	const unitCount, roundCount = 24, 4
-	network := mockstore.Start(t, mockstore.Options{Model: crowding.NewInitialModel(1), Units: ListUnits(testSeed, unitCount)})
-	events, reader := runFleet(t, network, Config{
-		UnitCount: unitCount, OutOfBoundCount: 3, CheckInFraction: 1, SourceAddresses: []netip.Addr{netip.MustParseAddr("127.0.0.1")},
-	}, roundCount, unitCount)
-	for _, event := range events {
-		explanation, err := reader.ExplainUpdate(t.Context(), event.Round, event.Unit)
-		if err != nil || event.Outcome != OutcomeSaved || (explanation.Status == client.StatusCounted) != (event.UnitIndex >= 3) {
-			t.Fatalf("event %+v has explanation %+v and error %v", event, explanation, err)
+	mockstore.RunInVirtualTime(t, mockstore.Options{Model: crowding.NewInitialModel(1), Units: ListUnits(testSeed, unitCount)}, func(t *testing.T, network *mockstore.Network) {
+		events, reader := runFleet(t, network, Config{
+			UnitCount: unitCount, OutOfBoundCount: 3, CheckInFraction: 1,
+		}, roundCount, unitCount)
+		for _, event := range events {
+			explanation, err := reader.ExplainUpdate(t.Context(), event.Round, event.Unit)
+			if err != nil || event.Outcome != OutcomeSaved || (explanation.Status == client.StatusCounted) != (event.UnitIndex >= 3) {
+				t.Fatalf("event %+v has explanation %+v and error %v", event, explanation, err)
+			}
 		}
-	}
-	first, err := reader.GetSummary(t.Context(), 1)
-	if last := reader.GetView().LastSummary; err != nil || last.MedianLoss.ToFloat() >= first.MedianLoss.ToFloat() {
-		t.Fatalf("summaries are %+v and %+v (error %v), expected a falling loss", first, last, err)
-	}
+		first, err := reader.GetSummary(t.Context(), 1)
+		if last := reader.GetView().LastSummary; err != nil || last.MedianLoss.ToFloat() >= first.MedianLoss.ToFloat() {
+			t.Fatalf("summaries are %+v and %+v (error %v), expected a falling loss", first, last, err)
+		}
+	})
 }
 
 func TestOnlySampledUnitsConnectAndDropOutAtEachStage(t *testing.T) {
@@ -198,6 +199,17 @@ func TestLinkLimitsTheRate(t *testing.T) {
 			t.Fatalf("2 MB at 8 Mbit/s took %v s with error %v", seconds, err)
 		}
 	})
+}
+
+func TestUnitsConnectFromTheSourceAddressesInTurn(t *testing.T) {
+	listener := testutil.RequireValue(transport.Stack{}.OpenListener(t.Context(), "127.0.0.1:0"))
+	defer listener.Close()
+	config := &Config{SourceAddresses: []netip.Addr{netip.MustParseAddr("127.0.0.1"), netip.MustParseAddr("127.0.0.2")}}
+	for unitIndex, expected := range []string{"127.0.0.1", "127.0.0.2", "127.0.0.1"} {
+		connection := testutil.RequireValue(newUnitLink(config, unitIndex, Link{}).openConnection(t.Context(), "tcp", listener.Addr().String()))
+		defer connection.Close()
+		testutil.RequireEqual(t, "source address", connection.LocalAddr().(*net.TCPAddr).IP.String(), expected)
+	}
 }
 
 func TestDistributionMeans(t *testing.T) {
