@@ -19,6 +19,7 @@ func (c *Client) GetBlob(ctx context.Context, round uint64, update *protocol.Com
 		expectedHash: update.Blob,
 		maxSize:      int64(len(buffer)),
 		destination:  new(memoryFile(buffer[:0])),
+		balancer:     &c.sources.blobBalancer,
 	}
 	err := transfer.run(ctx, c.sources.listForBlob(round, update.Unit, update.Holders), func(state *protocol.State) bool {
 		if round < state.BlobsRetainedFrom || round >= state.VoidBlobsRetainedFrom {

@@ -36,6 +36,8 @@ type download struct {
 	hasSegments bool
 	// base, unless nil, lets a source send the frames as patches.
 	base PatchBase
+	// balancer, unless nil, measures the requests.
+	balancer *hedge.Balancer[source]
 
 	// position counts the segments or bytes received, and receivedSize the bytes of the responses. The
 	// other fields belong to the active attempt.
@@ -65,7 +67,7 @@ func (d *download) run(ctx context.Context, sources []source, isExpired func(*pr
 	race := flow.NewRace(config)
 	var isExpiryClaimed atomic.Bool
 	err := c.trySources(ctx, sources, "GET "+d.path, race, func(ctx context.Context, source source, limits *timeouts, turn *hedge.Turn) error {
-		err := d.resumeFrom(ctx, source, limits, turn)
+		err := d.balancer.RunRequest(source, func() error { return d.resumeFrom(ctx, source, limits, turn) })
 		if errors.Is(err, errMixedContent) {
 			err = d.resumeFrom(ctx, source, limits, turn)
 		}

@@ -150,7 +150,7 @@ func (c *Client) listSourcesForRound(round uint64) []source {
 	if c.unitKey == nil {
 		return c.sources.listForRead()
 	}
-	return c.sources.listForBlob(round, c.unitKey.GetPublicKey(), protocol.AllDepots)
+	return c.sources.listForUnit(round, c.unitKey.GetPublicKey())
 }
 
 // replaceSparePolls stops the polls that outlive the last pollSources. stopPolls may be nil.

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -13,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/platform/hedge"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -58,7 +58,8 @@ type sourceSet struct {
 	mirrors    []source
 	depotOrder []int
 	// readKey spreads the readers of a depot over its stores.
-	readKey protocol.PublicKey
+	readKey      protocol.PublicKey
+	blobBalancer hedge.Balancer[source]
 
 	mutex     sync.Mutex
 	roster    *protocol.Roster
@@ -112,20 +113,40 @@ func (s *sourceSet) setRoster(roster *protocol.Roster) {
 }
 
 // listForRead returns the sources of ledger data and models.
-func (s *sourceSet) listForRead() []source { return s.listForBlob(0, s.readKey, protocol.AllDepots) }
+func (s *sourceSet) listForRead() []source { return s.listForUnit(0, s.readKey) }
 
-// listForBlob returns the sources of the blob of unit in round, starting with its holders.
-func (s *sourceSet) listForBlob(round uint64, unit protocol.PublicKey, holders protocol.DepotSet) []source {
+// listForUnit is listForRead that prefers, within each depot, the store of unit in round.
+func (s *sourceSet) listForUnit(round uint64, unit protocol.PublicKey) []source {
 	if len(s.mirrors) > 0 {
 		return s.rankSources(slices.Clone(s.mirrors))
 	}
-	depotOrder := s.depotOrder
-	if holders != protocol.AllDepots {
-		// A reader of many blobs spreads them over the holders.
-		depotOrder = rand.Perm(protocol.DepotCount)
-		slices.SortStableFunc(depotOrder, func(a, b int) int { return cmp.Compare(holders>>b&1, holders>>a&1) })
+	return s.listStores(s.depotOrder, round, unit)
+}
+
+// listForBlob returns the sources of the blob of unit in round, starting with its fastest holders.
+// Only invalid data counts as a penalty here: during a round, honest depots delay and refuse blob
+// reads, and the reader needs all of their links afterwards.
+func (s *sourceSet) listForBlob(round uint64, unit protocol.PublicKey, holders protocol.DepotSet) []source {
+	sources := s.listForUnit(round, unit)
+	if len(s.mirrors) > 0 {
+		return sources
 	}
-	return s.listStores(depotOrder, round, unit)
+	firstStores := sources[:protocol.DepotCount]
+	s.blobBalancer.SortSources(firstStores)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var holderStores, relayStores, invalidStores []source
+	for _, store := range firstStores {
+		switch penalty := s.penalties[store.getGroup()]; {
+		case penalty.hasServedInvalidData && time.Now().Before(penalty.endTime):
+			invalidStores = append(invalidStores, store)
+		case holders.Contains(store.depotIndex):
+			holderStores = append(holderStores, store)
+		default:
+			relayStores = append(relayStores, store)
+		}
+	}
+	return slices.Concat(holderStores, relayStores, invalidStores, sources[protocol.DepotCount:])
 }
 
 // listForUpload returns the entry store of each depot for the update of unit in round.

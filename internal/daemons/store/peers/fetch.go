@@ -32,12 +32,12 @@ func FormatBlobPath(key blobfiles.Key) string {
 // moving on when one fails or is late. If none has the blob, the error has code
 // protocol.CodeNotYetAvailable.
 func (p *Pool) FetchBlob(ctx context.Context, key blobfiles.Key, holders protocol.DepotSet, buffer []byte) error {
-	sources, lastErr := p.rankSources(key, holders, len(buffer)), errors.New("the roster has no other store")
+	sources, lastErr := p.rankSources(key, holders), errors.New("the roster has no other store")
 	err := hedge.Run(ctx, hedge.Plan[Peer]{
 		Race:    flow.NewRace(flow.RaceConfig{HedgeDelay: fetchHedgeDelay, TargetDuration: fetchTargetDuration}),
 		Sources: sources, GetGroup: func(peer Peer) int { return peer.DepotIndex },
 		Try: func(ctx context.Context, peer Peer, turn *hedge.Turn) error {
-			return p.fetchFromStore(ctx, peer, key, buffer, turn)
+			return p.balancer.RunRequest(peer, func() error { return p.downloadBlob(ctx, peer, key, buffer, turn) })
 		},
 		OnFailure: func(_ Peer, _ int, err error) (time.Duration, bool) {
 			lastErr = err
@@ -48,25 +48,6 @@ func (p *Pool) FetchBlob(ctx context.Context, key blobfiles.Key, holders protoco
 		return err
 	}
 	return protocol.Errorf(protocol.CodeNotYetAvailable, "no store returned the blob of unit %s in round %d; last error: %v", key.Unit, key.Round, lastErr)
-}
-
-// fetchFromStore downloads and verifies one copy, and updates the speed of peer.
-func (p *Pool) fetchFromStore(ctx context.Context, peer Peer, key blobfiles.Key, buffer []byte, turn *hedge.Turn) error {
-	startTime := time.Now()
-	p.accessState(peer, func(state *peerState) { state.fetchCount++ })
-	err := p.downloadBlob(ctx, peer, key, buffer, turn)
-	p.accessState(peer, func(state *peerState) {
-		state.fetchCount = max(state.fetchCount-1, 0) // A roster change resets the state.
-		switch now := time.Now(); {
-		case err == nil:
-			state.speed.RecordTransfer(now, len(buffer), now.Sub(startTime))
-		case protocol.GetErrorCode(err) == protocol.CodeHashMismatch:
-			state.speed.RecordLowerBound(now, len(buffer), max(now.Sub(startTime), fetchHedgeDelay))
-		default:
-			state.speed.RecordLowerBound(now, len(buffer), now.Sub(startTime))
-		}
-	})
-	return err
 }
 
 func (p *Pool) downloadBlob(ctx context.Context, peer Peer, key blobfiles.Key, buffer []byte, turn *hedge.Turn) error {
@@ -97,9 +78,9 @@ const (
 
 // rankSources orders all other stores by tier, then by expected duration under their
 // current load. Ties are broken at random, which spreads the first requests.
-func (p *Pool) rankSources(key blobfiles.Key, holders protocol.DepotSet, size int) []Peer {
+func (p *Pool) rankSources(key blobfiles.Key, holders protocol.DepotSet) []Peer {
 	var sources []Peer
-	tiers, costs := map[Peer]int{}, map[Peer]time.Duration{}
+	tiers := map[Peer]int{}
 	for _, depotIndex := range rand.Perm(protocol.DepotCount) {
 		for rank, peer := range p.RankStores(depotIndex, key.Round, key.Unit) {
 			switch {
@@ -114,17 +95,13 @@ func (p *Pool) rankSources(key blobfiles.Key, holders protocol.DepotSet, size in
 			default:
 				tiers[peer] = tierResponsibleHolder
 			}
-			p.accessState(peer, func(state *peerState) {
-				costs[peer] = state.speed.EstimateDuration(time.Now(), size) * time.Duration(1+state.fetchCount)
-			})
 			sources = append(sources, peer)
 		}
 	}
 	for _, peer := range p.ListFormerStores() {
 		tiers[peer], sources = tierFormer, append(sources, peer)
 	}
-	slices.SortStableFunc(sources, func(a, b Peer) int {
-		return cmp.Or(cmp.Compare(tiers[a], tiers[b]), cmp.Compare(costs[a], costs[b]))
-	})
+	p.balancer.SortSources(sources)
+	slices.SortStableFunc(sources, func(a, b Peer) int { return cmp.Compare(tiers[a], tiers[b]) })
 	return sources
 }

@@ -38,18 +38,6 @@ const (
 	baselineDriftRatio = 2000
 )
 
-// Limits on speed estimates.
-const (
-	// requestOverheadSize is the fixed cost of a request, expressed in bytes: about one
-	// round trip at 100 Mbit/s. It makes samples of different sizes comparable.
-	requestOverheadSize = 256 << 10
-	// sampleWeight is the weight of a new sample in the moving average.
-	sampleWeight = 0.25
-	// estimateHalfLife halves an estimate that gets no samples, so that a store which was
-	// slow once is tried again.
-	estimateHalfLife = 10 * time.Second
-)
-
 // Limits on FetchBlob.
 const (
 	// fetchHedgeDelay and fetchTargetDuration are those of the flow.Race.

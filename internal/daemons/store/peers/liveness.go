@@ -26,9 +26,7 @@ type peerState struct {
 	probeTrigger chan struct{}
 	// triggerTime is when GetQueueingDelay last asked for a probe.
 	triggerTime time.Time
-	speed       SpeedEstimator
 	delay       delayEstimator
-	fetchCount  int
 }
 
 func (s *peerState) triggerProbe() {

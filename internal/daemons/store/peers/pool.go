@@ -21,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/ciderlane/fedledger/internal/platform/hedge"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -70,6 +71,7 @@ type Pool struct {
 	// probeClient is separate, so that exhausted pools do not make a store appear down.
 	probeClient *transport.Client
 	isLiveGauge *prometheus.GaugeVec
+	balancer    hedge.Balancer[Peer]
 
 	mutex  sync.Mutex
 	states map[Peer]*peerState

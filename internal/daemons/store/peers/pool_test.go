@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/ciderlane/fedledger/internal/daemons/blobfiles"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
@@ -123,25 +122,6 @@ func TestRankingFollowsRosterAndLiveness(t *testing.T) {
 		f.startStore(ranked[0], serveProbe)
 		waitForRanking(ranked[0], ranked[1])
 	})
-}
-
-func TestSpeedEstimateScalesAndDecays(t *testing.T) {
-	var estimator SpeedEstimator
-	now := time.Unix(1, 0)
-	requireEstimate := func(size int, expected time.Duration) {
-		t.Helper()
-		if actual := estimator.EstimateDuration(now, size); (actual - expected).Abs() > time.Microsecond {
-			t.Fatalf("estimate for %d bytes is %s, expected %s", size, actual, expected)
-		}
-	}
-	requireEstimate(1, 0)
-	estimator.RecordTransfer(now, requestOverheadSize, 2*time.Second)
-	requireEstimate(3*requestOverheadSize, 4*time.Second)
-	estimator.RecordTransfer(now, 0, 5*time.Second)
-	estimator.RecordLowerBound(now, 0, time.Second)
-	requireEstimate(0, 2*time.Second)
-	now = now.Add(estimateHalfLife)
-	requireEstimate(0, time.Second)
 }
 
 func TestFailedSourceIsRetriedWhileOthersStall(t *testing.T) {

@@ -1,0 +1,68 @@
+package hedge_test
+
+import (
+	"io"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/platform/hedge"
+)
+
+// runRequest runs a request to source that ends with err after duration.
+func runRequest(balancer *hedge.Balancer[rune], source rune, duration time.Duration, err error) {
+	_ = balancer.RunRequest(source, func() error {
+		time.Sleep(duration)
+		return err
+	})
+}
+
+func requireSourceOrder(t *testing.T, balancer *hedge.Balancer[rune], expected string) {
+	t.Helper()
+	sources := []rune("abc")
+	if balancer.SortSources(sources); string(sources) != expected {
+		t.Fatalf("order is %s, expected %s", string(sources), expected)
+	}
+}
+
+func TestBalancerOrdersBySpeedAndRetriesASlowSource(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var balancer hedge.Balancer[rune]
+		runRequest(&balancer, 'a', 4*time.Second, nil)
+		runRequest(&balancer, 'b', time.Second, nil)
+		requireSourceOrder(t, &balancer, "cba")
+		for range 25 {
+			runRequest(&balancer, 'b', time.Second, nil)
+		}
+		requireSourceOrder(t, &balancer, "cab")
+	})
+}
+
+func TestBalancerCountsRunningRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var balancer hedge.Balancer[rune]
+		runRequest(&balancer, 'c', 3*time.Second, nil)
+		for _, source := range "aab" {
+			go runRequest(&balancer, source, time.Minute, nil)
+		}
+		synctest.Wait()
+		requireSourceOrder(t, &balancer, "bac")
+		time.Sleep(time.Second)
+		requireSourceOrder(t, &balancer, "bca")
+		time.Sleep(time.Second)
+		requireSourceOrder(t, &balancer, "cba")
+		time.Sleep(time.Minute)
+	})
+}
+
+func TestBalancerAddsTheDurationsOfFailures(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var balancer hedge.Balancer[rune]
+		runRequest(&balancer, 'b', 25*time.Millisecond, nil)
+		for range 3 {
+			runRequest(&balancer, 'a', 10*time.Millisecond, io.EOF)
+			runRequest(&balancer, 'c', 10*time.Millisecond, nil)
+		}
+		requireSourceOrder(t, &balancer, "cba")
+	})
+}
