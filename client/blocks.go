@@ -7,7 +7,6 @@ import (
 	"io"
 	"net/http"
 
-	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
 	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/hedge"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
@@ -73,7 +72,7 @@ func (c *Client) readBlocks(body io.Reader, start, end uint64, lastHash protocol
 			block, err = protocol.Decode[protocol.CommittedBlock](frame)
 		}
 		if err == nil {
-			err = c.verifyBlock(history, block, height)
+			err = history.VerifyBlock(c.network.ID, block, height)
 		}
 		if err == nil && height > start {
 			err = checkHash("parent", block.Block.Header.Parent, parentHash)
@@ -90,15 +89,4 @@ func (c *Client) readBlocks(body io.Reader, start, end uint64, lastHash protocol
 		return nil, err
 	}
 	return blocks, nil
-}
-
-func (c *Client) verifyBlock(history checkpoint.ValidatorHistory, block *protocol.CommittedBlock, height uint64) error {
-	header := &block.Block.Header
-	if header.Height != height {
-		return protocol.Errorf(protocol.CodeInvalidBlock, "header has height %d", header.Height)
-	}
-	if err := checkHash("entry tree", checkpoint.NewEntryTree(block.Block.Entries).GetCheckpoint().Root, header.EntriesRoot); err != nil || height == 0 {
-		return err
-	}
-	return block.VerifyCertificate(c.network.ID, &history.GetSigners(height).Keys)
 }

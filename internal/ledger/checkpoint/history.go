@@ -25,6 +25,22 @@ func (h ValidatorHistory) GetSigners(height uint64) *protocol.ValidatorSet {
 	return &h[epoch]
 }
 
+// VerifyBlock checks that block is at height, that its header commits to its entries, and that its
+// certificate commits the header. The genesis block has no certificate.
+func (h ValidatorHistory) VerifyBlock(networkID protocol.Hash, block *protocol.CommittedBlock, height uint64) error {
+	header := &block.Block.Header
+	if header.Height != height {
+		return protocol.Errorf(protocol.CodeInvalidBlock, "header has height %d, expected %d", header.Height, height)
+	}
+	if root := NewEntryTree(block.Block.Entries).GetCheckpoint().Root; root != header.EntriesRoot {
+		return protocol.Errorf(protocol.CodeHashMismatch, "entry tree has hash %s, expected %s", root, header.EntriesRoot)
+	}
+	if height == 0 {
+		return nil
+	}
+	return block.VerifyCertificate(networkID, &h.GetSigners(height).Keys)
+}
+
 // Extend verifies the transition that follows h and returns the longer history.
 func (h ValidatorHistory) Extend(networkID protocol.Hash, transition *protocol.Transition) (ValidatorHistory, error) {
 	next, height := transition.Validators, transition.Head.Last.Header.Height

@@ -3,10 +3,7 @@ package ledgersync
 import (
 	"context"
 	"fmt"
-	"runtime"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/protocol"
@@ -20,23 +17,9 @@ type verifiedBlock struct {
 }
 
 // replayBlocks applies the longest valid prefix of blocks to replayed, and fails if that is empty.
-// The blocks are below the size of the database, which therefore knows their validators.
 func (s *Syncer) replayBlocks(replayed *chain.Chain, blocks []*protocol.CommittedBlock) (verified []verifiedBlock, err error) {
-	history, certificateErrors := s.db.GetValidatorHistory(), make([]error, len(blocks))
-	var verifications errgroup.Group
-	verifications.SetLimit(max(runtime.GOMAXPROCS(0)/2, 1))
 	for index, block := range blocks {
-		verifications.Go(func() error {
-			certificateErrors[index] = block.VerifyCertificate(s.options.Network.ID, &history.GetSigners(block.Block.Header.Height).Keys)
-			return nil
-		})
-	}
-	_ = verifications.Wait() // The errors are in certificateErrors.
-	for index, block := range blocks {
-		var result *chain.Result
-		if err = certificateErrors[index]; err == nil {
-			result, err = replayed.Verify(&block.Block, chain.TrustEntrySignatures)
-		}
+		result, err := replayed.Verify(&block.Block, chain.TrustEntrySignatures)
 		if err == nil {
 			err = s.checkSnapshotBlock(result.Snapshot)
 		}
@@ -75,6 +58,10 @@ func (s *Syncer) fillGap(ctx context.Context) (hasFilled bool, _ error) {
 	if err != nil {
 		return false, err
 	}
+	reader := &prefetcher{sources: s.sources, nextHeight: gap.Start, end: gap.End + 1}
+	defer reader.downloads.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	for startTime := time.Now(); gap != nil; gap = s.db.GetGap() {
 		if time.Since(startTime) > fillDuration || s.db.GetHealth().IsDamaged {
 			return hasFilled, nil
@@ -83,7 +70,7 @@ func (s *Syncer) fillGap(ctx context.Context) (hasFilled bool, _ error) {
 			return hasFilled, err
 		}
 		var verified []verifiedBlock
-		if err := s.sources.readBlocks(ctx, gap.Start, gap.End+1, func(blocks []*protocol.CommittedBlock) (err error) {
+		if err := reader.readBlocks(ctx, gap.Start, func(blocks []*protocol.CommittedBlock) (err error) {
 			verified, err = s.replayBlocks(replayed, blocks)
 			return err
 		}); err != nil {

@@ -19,12 +19,12 @@ const (
 
 // Limits on requests.
 const (
-	// requestTimeout limits what one slow source costs before the others get as much time.
+	// requestTimeout limits the delay that a slow source causes.
 	requestTimeout = 5 * time.Second
 	// maxChunkSize is the size of the blocks after which a write takes no further one.
 	maxChunkSize = 1 << 20
-	// historyBytesPerSecond limits the download of old blocks to a third of 200 Mbit/s.
-	historyBytesPerSecond = 8 << 20
+	// maxPrefetchedRanges limits the concurrent requests for old blocks, each of which holds one chunk.
+	maxPrefetchedRanges = 8
 	// minRetryDelay doubles up to maxRetryDelay between attempts that change nothing.
 	minRetryDelay = 250 * time.Millisecond
 	maxRetryDelay = 15 * time.Second

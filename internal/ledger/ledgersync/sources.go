@@ -3,17 +3,17 @@ package ledgersync
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
-	"sync"
-	"time"
 
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
+	"github.com/ciderlane/fedledger/internal/platform/hedge"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -24,21 +24,22 @@ type sources struct {
 	client  *transport.Client
 	// localCopies holds the database and its damaged copies.
 	localCopies []*ledgerdb.DB
-
-	mutex sync.Mutex
-	// costs holds the time spent on each URL. The cheapest is asked first, so a slow or Byzantine
-	// source gets no more than an equal share of the time.
-	costs map[string]time.Duration
+	balancer    hedge.Balancer[transport.Target]
+	// verifierSlots leaves half of the cores to the open round.
+	verifierSlots chan struct{}
 }
 
 func newSources(options *Options) *sources {
-	return &sources{options: options, client: options.Stack.NewClient(transport.ClientOptions{Key: options.Key, StallTimeout: requestTimeout})}
+	return &sources{
+		options: options, client: options.Stack.NewClient(transport.ClientOptions{Key: options.Key, StallTimeout: requestTimeout}),
+		verifierSlots: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)),
+	}
 }
 
 // openLocalCopies starts a series of reads, which closeCopies ends.
 func (s *sources) openLocalCopies() (closeCopies func()) {
 	damagedCopies := s.options.DB.OpenDamagedCopies()
-	s.localCopies, s.costs = append([]*ledgerdb.DB{s.options.DB}, damagedCopies...), map[string]time.Duration{}
+	s.localCopies = append([]*ledgerdb.DB{s.options.DB}, damagedCopies...)
 	return func() {
 		for _, damaged := range damagedCopies {
 			_ = damaged.Close() // Nothing was written.
@@ -57,26 +58,17 @@ func (s *sources) listStores(roster *protocol.Roster) []transport.Target {
 	return targets
 }
 
-// tryTargets calls attempt for one target after another, until it succeeds.
+// errPartialChunk means that a source failed after some blocks, which were used.
+var errPartialChunk = errors.New("source returned only a part of the chunk")
+
+// tryTargets calls attempt for one target after another, fastest first, until it makes progress.
 func (s *sources) tryTargets(ctx context.Context, targets []transport.Target, attempt func(transport.Target) error) (err error) {
-	for targets = slices.Clone(targets); len(targets) > 0 && ctx.Err() == nil; {
-		s.mutex.Lock()
-		target := slices.MinFunc(targets, func(a, b transport.Target) int { return cmp.Compare(s.costs[a.URL], s.costs[b.URL]) })
-		s.costs[target.URL] += requestTimeout // It spreads concurrent requests, and remains after a failure.
-		s.mutex.Unlock()
-		startTime := time.Now()
-		err = attempt(target)
-		cost := time.Since(startTime)
-		if err == nil {
-			cost -= requestTimeout
-		}
-		s.mutex.Lock()
-		s.costs[target.URL] += cost
-		s.mutex.Unlock()
-		if err == nil {
+	for targets = slices.Clone(targets); len(targets) > 0 && ctx.Err() == nil; targets = targets[1:] {
+		s.balancer.SortSources(targets)
+		err = s.balancer.RunRequest(targets[0], func() error { return attempt(targets[0]) })
+		if err == nil || errors.Is(err, errPartialChunk) {
 			return nil
 		}
-		targets = slices.DeleteFunc(targets, func(other transport.Target) bool { return other.URL == target.URL })
 	}
 	return cmp.Or(ctx.Err(), err)
 }
@@ -104,67 +96,88 @@ func (s *sources) readLocalObject(hash protocol.Hash) []byte {
 	return nil
 }
 
-// blockConsumer verifies and uses the longest valid prefix of blocks. It fails if that is empty.
+// blockConsumer uses the longest prefix of blocks that continues its chain, and fails if that is
+// empty. The blocks have passed checkpoint.ValidatorHistory.VerifyBlock.
 type blockConsumer func(blocks []*protocol.CommittedBlock) error
 
-// consumeChunk reads at most maxCount blocks, and passes those before the first error to consume.
-func consumeChunk(maxCount uint64, read func() (*protocol.CommittedBlock, int, error), consume blockConsumer) (chunkSize int, _ error) {
+// consumeChunk reads some blocks from start, below end, and passes those before the first error to
+// consume. They are below the size of the database, which therefore knows their validators.
+func (s *sources) consumeChunk(start, end uint64, read func() (*protocol.CommittedBlock, int, error), consume blockConsumer) (err error) {
 	var blocks []*protocol.CommittedBlock
-	for uint64(len(blocks)) < maxCount && chunkSize < maxChunkSize {
-		block, size, err := read()
-		if err != nil && len(blocks) == 0 {
-			return 0, err
-		} else if err != nil {
+	for chunkSize := 0; uint64(len(blocks)) < min(end-start, httpapi.MaxBlocksPerRequest) && chunkSize < maxChunkSize; {
+		block, size, readErr := read()
+		if err = readErr; err != nil {
 			break
 		}
 		blocks, chunkSize = append(blocks, block), chunkSize+size
 	}
-	return chunkSize, consume(blocks)
+	blocks, verificationErr := s.verifyBlocks(start, blocks)
+	if err = cmp.Or(verificationErr, err); len(blocks) == 0 {
+		return err
+	} else if err != nil {
+		err = errPartialChunk
+	}
+	return cmp.Or(consume(blocks), err)
+}
+
+// verifyBlocks returns the blocks before the first invalid one, and its error. blocks[0] belongs at start.
+func (s *sources) verifyBlocks(start uint64, blocks []*protocol.CommittedBlock) ([]*protocol.CommittedBlock, error) {
+	s.verifierSlots <- struct{}{}
+	defer func() { <-s.verifierSlots }()
+	history := s.options.DB.GetValidatorHistory()
+	for index, block := range blocks {
+		if err := history.VerifyBlock(s.options.Network.ID, block, start+uint64(index)); err != nil {
+			return blocks[:index], err
+		}
+	}
+	return blocks, nil
 }
 
 // readLocalBlocks passes some blocks from start, below end, to consume.
 func (s *sources) readLocalBlocks(start, end uint64, consume blockConsumer) (err error) {
 	for _, db := range s.localCopies {
 		height := start
-		if _, err = consumeChunk(min(end-start, httpapi.MaxBlocksPerRequest), func() (*protocol.CommittedBlock, int, error) {
+		if err = s.consumeChunk(start, end, func() (*protocol.CommittedBlock, int, error) {
 			data, err := db.GetEncodedBlock(height)
 			if height++; err != nil {
 				return nil, 0, err
 			}
 			block, err := protocol.Decode[protocol.CommittedBlock](data)
 			return block, len(data), err
-		}, consume); err == nil {
+		}, consume); err == nil || errors.Is(err, errPartialChunk) {
 			return nil
 		}
 	}
 	return err
 }
 
-// readBlocks is readLocalBlocks with stores as the second choice, and validators as the third.
-func (s *sources) readBlocks(ctx context.Context, start, end uint64, consume blockConsumer) error {
+// readStoredBlocks is readLocalBlocks with stores as the second choice.
+func (s *sources) readStoredBlocks(ctx context.Context, start, end uint64, consume blockConsumer) error {
 	if s.readLocalBlocks(start, end, consume) == nil {
 		return nil
 	}
-	roster, count := s.options.DB.GetRoster(), min(end-start, httpapi.MaxBlocksPerRequest)
-	startTime, size := time.Now(), 0
-	err := s.tryTargets(ctx, s.listStores(roster), func(target transport.Target) (err error) {
-		size, err = s.downloadBlocks(ctx, target, httpapi.FormatBlocksPath(start, start+count), count, protocol.Decode[protocol.CommittedBlock], consume)
-		return err
+	path := httpapi.FormatBlocksPath(start, min(end, start+httpapi.MaxBlocksPerRequest))
+	return s.tryTargets(ctx, s.listStores(s.options.DB.GetRoster()), func(target transport.Target) error {
+		return s.downloadBlocks(ctx, target, path, start, end, protocol.Decode[protocol.CommittedBlock], consume)
 	})
-	if err != nil {
-		var validators []transport.Target
-		for _, depot := range roster {
-			validators = append(validators, transport.NewPinnedTarget(depot.Endpoints.ValidatorAddress, depot.ValidatorKey))
-		}
-		err = s.tryTargets(ctx, validators, func(target transport.Target) (err error) {
-			size, err = s.downloadBlocks(ctx, target, fmt.Sprintf("%s?%s=%d", httpapi.PathFeed, httpapi.QueryFromHeight, start), count, decodeFeedBlock, consume)
-			return err
-		})
+}
+
+// readBlocks is readStoredBlocks with validators as the last choice.
+func (s *sources) readBlocks(ctx context.Context, start, end uint64, consume blockConsumer) error {
+	if s.readStoredBlocks(ctx, start, end, consume) == nil {
+		return nil
 	}
-	if err != nil {
+	var validators []transport.Target
+	for _, depot := range s.options.DB.GetRoster() {
+		validators = append(validators, transport.NewPinnedTarget(depot.Endpoints.ValidatorAddress, depot.ValidatorKey))
+	}
+	path := fmt.Sprintf("%s?%s=%d", httpapi.PathFeed, httpapi.QueryFromHeight, start)
+	if err := s.tryTargets(ctx, validators, func(target transport.Target) error {
+		return s.downloadBlocks(ctx, target, path, start, end, decodeFeedBlock, consume)
+	}); err != nil {
 		return fmt.Errorf("no depot returned the block at height %d; last error: %w", start, err)
 	}
-	return notify.WaitForDuration(ctx, time.Duration(size)*time.Second/historyBytesPerSecond-time.Since(startTime))
+	return nil
 }
 
 // decodeFeedBlock returns nil for an item without a block.
@@ -177,18 +190,18 @@ func decodeFeedBlock(frame []byte) (*protocol.CommittedBlock, error) {
 }
 
 // downloadBlocks passes the blocks that arrive within requestTimeout to consume.
-func (s *sources) downloadBlocks(ctx context.Context, target transport.Target, path string, maxCount uint64,
+func (s *sources) downloadBlocks(ctx context.Context, target transport.Target, path string, start, end uint64,
 	decodeFrame func([]byte) (*protocol.CommittedBlock, error), consume blockConsumer,
-) (size int, _ error) {
+) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	response, err := s.client.Send(ctx, target, transport.Request{Path: path})
 	if err != nil {
-		return 0, err
+		return err
 	}
 	defer response.Body.Close()
 	body := io.LimitReader(response.Body, maxChunkSize+2*protocol.MaxBlockSize)
-	size, err = consumeChunk(maxCount, func() (block *protocol.CommittedBlock, _ int, err error) {
+	err = s.consumeChunk(start, end, func() (block *protocol.CommittedBlock, _ int, err error) {
 		var frame []byte
 		for block == nil && err == nil {
 			if frame, err = protocol.ReadFrame(body, protocol.MaxBlockSize); err == nil {
@@ -200,5 +213,5 @@ func (s *sources) downloadBlocks(ctx context.Context, target transport.Target, p
 	if !strings.HasPrefix(path, httpapi.PathFeed) {
 		_, _ = transport.ReadLimited(body, 0) // Reading the end of the body keeps the connection.
 	}
-	return size, err
+	return err
 }
