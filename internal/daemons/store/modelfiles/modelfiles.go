@@ -115,13 +115,30 @@ func (s *Store) ReadFileInto(hash protocol.Hash, buffer []byte) error {
 // OpenFile returns a verified file, which the caller closes, and its size. The error for a
 // missing or corrupt file matches fs.ErrNotExist.
 func (s *Store) OpenFile(hash protocol.Hash) (vfs.File, int64, error) {
+	return s.openVerifiedFile(hash, verificationLifetime)
+}
+
+// VerifyFile hashes a file without holding it in memory, and returns its size. The error
+// for a missing or corrupt file matches fs.ErrNotExist.
+func (s *Store) VerifyFile(hash protocol.Hash) (int64, error) {
+	file, size, err := s.openVerifiedFile(hash, 0)
+	if err != nil {
+		return 0, err
+	}
+	return size, file.Close()
+}
+
+// openVerifiedFile relies on a check that is younger than maxCheckAge. Otherwise it hashes the open
+// file, and not its path, at which a repair may have replaced it.
+func (s *Store) openVerifiedFile(hash protocol.Hash, maxCheckAge time.Duration) (vfs.File, int64, error) {
 	file, err := s.fs.Open(s.getPath(hash))
 	if err != nil {
 		return nil, 0, err
 	}
 	info, err := file.Stat()
-	if err == nil && !s.isVerified(hash, info.ModTime()) {
-		if _, err = s.VerifyFile(hash); err == nil {
+	if err == nil && !s.isVerified(hash, info.ModTime(), maxCheckAge) {
+		_, err, _ = s.checks.Do(fmt.Sprint(hash, info.ModTime()), func() (any, error) { return nil, s.checkContent(hash, file, info) })
+		if err == nil && maxCheckAge > 0 {
 			s.recordVerification(hash, info.ModTime())
 		}
 	}
@@ -131,23 +148,12 @@ func (s *Store) OpenFile(hash protocol.Hash) (vfs.File, int64, error) {
 	return file, info.Size(), nil
 }
 
-// VerifyFile hashes a file without holding it in memory, and returns its size. The error
-// for a missing or corrupt file matches fs.ErrNotExist.
-func (s *Store) VerifyFile(hash protocol.Hash) (int64, error) {
-	size, err, _ := s.checks.Do(hash.String(), func() (any, error) {
-		file, err := s.fs.Open(s.getPath(hash))
-		if err != nil {
-			return int64(0), err
-		}
-		defer file.Close()
-		hasher := sha256.New()
-		size, err := io.Copy(hasher, file)
-		if err != nil {
-			return size, err
-		}
-		return size, s.checkHash(hash, protocol.Hash(hasher.Sum(nil)))
-	})
-	return size.(int64), err
+func (s *Store) checkContent(hash protocol.Hash, file io.ReaderAt, info fs.FileInfo) error {
+	hasher := sha256.New()
+	if _, err := io.Copy(hasher, io.NewSectionReader(file, 0, info.Size())); err != nil {
+		return err
+	}
+	return s.checkHash(hash, protocol.Hash(hasher.Sum(nil)))
 }
 
 func (s *Store) checkHash(expected, actual protocol.Hash) error {
@@ -158,11 +164,11 @@ func (s *Store) checkHash(expected, actual protocol.Hash) error {
 	return errors.Join(fmt.Errorf("model file %s had hash %s: %w", expected, actual, fs.ErrNotExist), s.DeleteFile(expected))
 }
 
-func (s *Store) isVerified(hash protocol.Hash, modificationTime time.Time) bool {
+func (s *Store) isVerified(hash protocol.Hash, modificationTime time.Time, maxCheckAge time.Duration) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	previous := s.verifications[hash]
-	return previous.modificationTime.Equal(modificationTime) && time.Since(previous.checkTime) < verificationLifetime
+	return previous.modificationTime.Equal(modificationTime) && time.Since(previous.checkTime) < maxCheckAge
 }
 
 func (s *Store) recordVerification(hash protocol.Hash, modificationTime time.Time) {

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -59,5 +61,28 @@ func TestOnlyOldUnreferencedFilesAreDeleted(t *testing.T) {
 		if names, err := store.fs.List("models"); err != nil || len(names) != test.expectedCount || !slices.Contains(names, hashes[0].String()) {
 			t.Fatalf("files are %v with error %v, expected %d including the referenced one", names, err, test.expectedCount)
 		}
+	}
+}
+
+// observedFS calls onOpen after each Open.
+type observedFS struct {
+	vfs.FS
+	onOpen func()
+}
+
+func (o observedFS) Open(path string, options ...pebblevfs.OpenOption) (vfs.File, error) {
+	defer o.onOpen()
+	return o.FS.Open(path, options...)
+}
+
+func TestCorruptFileThatIsRepairedDuringOpenFileIsNotReturned(t *testing.T) {
+	filesystem := vfs.NewCrashableMem()
+	store, hashes := openStore(t, filesystem, "model")
+	path := store.getPath(hashes[0])
+	testutil.RequireNoError(t, vfs.WriteFileAtomic(filesystem, path, []byte("modal")))
+	store.fs = observedFS{filesystem, func() { testutil.RequireNoError(t, vfs.WriteFileAtomic(filesystem, path, []byte("model"))) }}
+	content := make([]byte, len("model"))
+	if err := store.ReadFileInto(hashes[0], content); !errors.Is(err, fs.ErrNotExist) {
+		t.Fatalf("content is %q with error %v, expected fs.ErrNotExist", content, err)
 	}
 }
