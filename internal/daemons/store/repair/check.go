@@ -231,7 +231,7 @@ func (r *Repairer) fetchModelFile(ctx context.Context, file modelkeeper.ModelFil
 		return err
 	}
 	r.metrics.restoredModels.Inc()
-	return nil
+	return r.deleteModelFileIfExpired(file.Hash)
 }
 
 // fetchBlob stores the blob of a committed update from another store, unless it has expired.

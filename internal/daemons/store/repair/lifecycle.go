@@ -166,15 +166,19 @@ func (r *Repairer) getBlobsDeletedBelow() (round uint64) {
 
 func (r *Repairer) deleteExpiredModelFiles(content *roundContent) error {
 	for _, file := range content.listModelFiles() {
-		status, err := r.GetModelStatus(file.Hash)
-		if err == nil && status == ModelExpired {
-			err = r.config.Models.DeleteFile(file.Hash)
-		}
-		if err != nil {
+		if err := r.deleteModelFileIfExpired(file.Hash); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// deleteModelFileIfExpired also follows each download, during which the cursor may have passed the file.
+func (r *Repairer) deleteModelFileIfExpired(hash protocol.Hash) error {
+	if status, err := r.GetModelStatus(hash); err != nil || status != ModelExpired {
+		return err
+	}
+	return r.config.Models.DeleteFile(hash)
 }
 
 // ModelStatus tells whether a store keeps a model file.

@@ -25,7 +25,7 @@ func (r *Repairer) restoreModel(ctx context.Context, model protocol.RoundModel) 
 		return err
 	}
 	for _, file := range modelkeeper.ListModelFiles(model.Model, &config.Schema) {
-		err = errors.Join(err, r.scrubModelFile(ctx, file), r.config.Keeper.FetchModelFile(ctx, file, protocol.AllDepots))
+		err = errors.Join(err, r.scrubModelFile(ctx, file), r.config.Keeper.FetchModelFile(ctx, file, protocol.AllDepots), r.deleteModelFileIfExpired(file.Hash))
 	}
 	return err
 }

@@ -1,8 +1,12 @@
 package repair_test
 
 import (
+	"maps"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -12,6 +16,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/daemons/blobfiles"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
@@ -254,5 +259,43 @@ func TestModelFilesNewerThanTheLedgerAreNotDeletedAsUnreferenced(t *testing.T) {
 		waitForScrubbing(t, node)
 		_, err := node.FS.Stat(newerPath)
 		testutil.RequireNoError(t, err)
+	})
+}
+
+func TestModelFileThatExpiresDuringItsDownloadIsDeleted(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := teststores.NewCluster(t, teststores.Options{ChangeConfig: shortenRepairDelay})
+		var shouldDelay, wasDelayed atomic.Bool
+		released := make(chan struct{})
+		for _, peer := range cluster.Nodes[1:] {
+			peer.WrapHandler = func(honest http.Handler) http.Handler {
+				return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+					if !shouldDelay.Load() || !strings.Contains(request.URL.Path, "/models/") {
+						honest.ServeHTTP(writer, request)
+						return
+					}
+					response := httptest.NewRecorder()
+					honest.ServeHTTP(response, request)
+					wasDelayed.Store(true)
+					_ = notify.WaitForChannel(request.Context(), released)
+					maps.Copy(writer.Header(), response.Header())
+					writer.WriteHeader(response.Code)
+					_, _ = response.Body.WriteTo(writer)
+				})
+			}
+		}
+		cluster.StartDepots(protocol.AllDepots)
+		_, models := runRounds(cluster, 3)
+		node := cluster.Nodes[0]
+		restoredCount := node.GetMetric("fedledger_repair_restored_files_total", "")
+		shouldDelay.Store(true)
+		testutil.RequireNoError(t, node.FS.Remove(teststores.GetModelPath(models[0].Model)))
+		testutil.WaitUntil(t, "the store downloads the file", wasDelayed.Load)
+		cluster.CommitEntries(cluster.SignProposal(protocol.Action{SetRetention: &protocol.Retention{BlobRounds: 1, ModelRounds: 1}}))
+		waitForModelFiles(t, node, 0, models[0])
+		close(released)
+		testutil.WaitUntil(t, "the download has ended", func() bool { return node.GetMetric("fedledger_repair_restored_files_total", "") > restoredCount })
+		testutil.RequireEqual(t, "number of files of the expired model", node.CountModelFiles(models[0]), 0)
 	})
 }
