@@ -145,11 +145,20 @@ func (c *Cluster) ListNodes(depots protocol.DepotSet) []*Node {
 
 // StartDepots starts the stopped stores of depots.
 func (c *Cluster) StartDepots(depots protocol.DepotSet) {
-	for _, node := range c.ListNodes(depots) {
-		if node.Daemon == nil {
-			node.Start()
-		}
+	c.startNodes(slices.DeleteFunc(c.ListNodes(depots), func(node *Node) bool { return node.Daemon != nil })...)
+}
+
+// startNodes opens all listeners before the first probe, so that the scheduler does not decide which
+// stores count as live. In virtual time, it returns when the stores are idle.
+func (c *Cluster) startNodes(nodes ...*Node) {
+	for _, node := range nodes {
+		node.Daemon = node.openDaemon()
 	}
+	for _, node := range nodes {
+		node.stop = testutil.RunUntilCleanup(c.test, node.Daemon.Run)
+	}
+	c.test.Cleanup(func() { c.StopDepots(protocol.AllDepots) }) // Runs before the sequential cleanups.
+	time.Sleep(time.Nanosecond)
 }
 
 // StopDepots stops the running stores of depots.
@@ -164,7 +173,9 @@ func (c *Cluster) StopDepots(depots protocol.DepotSet) {
 }
 
 // Start starts the store.
-func (n *Node) Start() {
+func (n *Node) Start() { n.cluster.startNodes(n) }
+
+func (n *Node) openDaemon() *store.Store {
 	c, clockOffset := n.cluster, n.ClockOffset
 	listener := c.OpenListener(n.Store.Address)
 	n.registry = prometheus.NewRegistry()
@@ -184,8 +195,7 @@ func (n *Node) Start() {
 	}
 	daemon, err := store.New(config)
 	testutil.RequireNoError(c.test, err)
-	n.Daemon, n.stop = daemon, testutil.RunUntilCleanup(c.test, daemon.Run)
-	c.test.Cleanup(func() { c.StopDepots(protocol.AllDepots) }) // Runs before the sequential cleanups.
+	return daemon
 }
 
 // Stop shuts the store down.

@@ -15,8 +15,7 @@ func (p *Pool) ListFormerStores() []Peer {
 		return nil
 	}
 	return slices.DeleteFunc(p.options.ListFormerStores(), func(peer Peer) bool {
-		downtime := p.GetDowntime(peer)
-		return downtime > 0 && downtime < formerStoreRetryDelay
+		return !p.IsLive(peer) && p.GetDowntime(peer) < formerStoreRetryDelay
 	})
 }
 
