@@ -11,6 +11,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -105,7 +106,7 @@ func (c *HealthCollector) observeLedger() *httpapi.Observation {
 
 // collectHealth ignores the cancellation of its reader, because other readers share the result.
 func (c *HealthCollector) collectHealth() []DepotHealth {
-	ctx, cancel := context.WithTimeout(context.Background(), healthTimeout)
+	ctx, cancel := notify.WithActiveTimeout(context.Background(), healthTimeout)
 	defer cancel()
 	snapshot := c.mirror.GetSnapshot()
 	depots := make([]DepotHealth, len(snapshot.Roster))
