@@ -213,6 +213,10 @@ func (h *LedgerHandlers) serveObject(writer http.ResponseWriter, request *http.R
 	if err != nil {
 		return convertNotFound(err)
 	}
+	// No unit can train without these two, so they must not wait behind public readers.
+	if state := &h.mirror.GetSnapshot().State; hash == state.Config || hash == state.Roster {
+		setTrafficClass(writer, flow.ClassControl)
+	}
 	defer transport.TrackResponseBuffer(request, data)()
 	writer.Header().Set("Content-Type", httpapi.ContentTypeCBOR)
 	writer.Header().Set("Cache-Control", transport.CacheImmutable)

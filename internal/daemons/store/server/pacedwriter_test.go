@@ -110,6 +110,23 @@ func TestResumedDownloadOfASampledUnitStartsFirst(t *testing.T) {
 	})
 }
 
+func TestObjectsThatUnitsNeedAreControlTraffic(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, pacer := newLedgerFixture(t), pacing.NewPacer(func() time.Duration { return flow.UnknownDelay }, nil)
+		state := &f.Chain.GetSnapshot().State
+		for hash, expected := range map[protocol.Hash]flow.Class{
+			state.Config: flow.ClassControl, state.Roster: flow.ClassControl,
+			state.Units: flow.ClassBackground, f.Results[0].Snapshot.State.Roster: flow.ClassBackground,
+		} {
+			request := httptest.NewRequest(http.MethodGet, httpapi.FormatObjectPath(hash), nil)
+			writer := &pacedWriter{ResponseWriter: httptest.NewRecorder(), request: request, pacer: pacer, class: flow.ClassBackground}
+			f.mux.ServeHTTP(writer, request)
+			testutil.RequireEqual(t, "status", writer.status, http.StatusOK)
+			testutil.RequireEqual(t, "traffic class", writer.class, expected)
+		}
+	})
+}
+
 func TestOnlySampledUnitsDownloadAsPartOfTheRound(t *testing.T) {
 	ledger := testchain.NewLedger(testchain.NewFixture(testchain.Options{}))
 	ledger.AppendNext()
