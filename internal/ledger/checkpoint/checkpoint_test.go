@@ -100,7 +100,7 @@ func TestNoteOpensWithEachSignerKey(t *testing.T) {
 	ledger := newLedger()
 	keys, signed := ledger.Network.Genesis.Depots.GetValidatorKeys(), ledger.SignCheckpoint(2)
 	for depotIndex, key := range keys {
-		verifier, err := note.NewVerifier(checkpoint.FormatVerifierKey(ledger.Network.ID, key))
+		verifier, err := note.NewVerifier(testutil.RequireValue(note.NewEd25519VerifierKey(protocol.FormatLogOrigin(ledger.Network.ID), key[:])))
 		testutil.RequireNoError(t, err)
 		_, err = note.Open(checkpoint.FormatNote(ledger.Network.ID, signed, keys), note.VerifierList(verifier))
 		if (err == nil) != signed.Signatures.Signers.Contains(depotIndex) {

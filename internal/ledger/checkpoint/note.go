@@ -21,13 +21,6 @@ func FormatNote(networkID protocol.Hash, signed *protocol.SignedCheckpoint, keys
 	return note
 }
 
-// FormatVerifierKey returns the C2SP verifier key of a validator.
-func FormatVerifierKey(networkID protocol.Hash, key protocol.PublicKey) string {
-	origin := protocol.FormatLogOrigin(networkID)
-	encoded := base64.StdEncoding.EncodeToString(append([]byte(ed25519NoteType), key[:]...))
-	return fmt.Sprintf("%s+%x+%s", origin, computeKeyID(origin, key), encoded)
-}
-
 func computeKeyID(name string, key protocol.PublicKey) []byte {
 	hash := protocol.HashBytes(append([]byte(name+"\n"+ed25519NoteType), key[:]...))
 	return hash[:4]

@@ -12,7 +12,6 @@ import (
 	"golang.org/x/mod/sumdb/note"
 	"golang.org/x/mod/sumdb/tlog"
 
-	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -43,7 +42,8 @@ func (f *ledgerFixture) runFsck(t *testing.T, corruptPath string) error {
 	fetcher, err := client.NewHTTPFetcher(&url.URL{Scheme: "http", Host: plainAddress}, &http.Client{Transport: &http.Transport{DialContext: f.Stack.Dial}})
 	testutil.RequireNoError(t, err)
 	networkID := f.Ledger.Network.ID
-	verifier, err := note.NewVerifier(checkpoint.FormatVerifierKey(networkID, f.ValidatorKeys[2].GetPublicKey()))
+	validatorKey := f.ValidatorKeys[2].GetPublicKey()
+	verifier, err := note.NewVerifier(testutil.RequireValue(note.NewEd25519VerifierKey(protocol.FormatLogOrigin(networkID), validatorKey[:])))
 	testutil.RequireNoError(t, err)
 	return fsck.New(protocol.FormatLogOrigin(networkID), verifier, fetcher, hashEntryBundle, fsck.Opts{N: 8}).Check(t.Context())
 }
