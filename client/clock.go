@@ -4,7 +4,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -80,9 +79,4 @@ func (c *Client) GetTimeLeft() time.Duration {
 		return 0
 	}
 	return max(0, c.clock.getTimeUntil(view.GetRound().Deadline))
-}
-
-// computeBackoff returns a random pause that grows with attemptCount, up to limit.
-func computeBackoff(attemptCount int, limit time.Duration) time.Duration {
-	return flow.Backoff{Min: minBackoff, Max: limit}.DrawDelay(attemptCount)
 }

@@ -62,7 +62,7 @@ func (m *comparison) fetchHeads(ctx context.Context, idle []source, targetCount 
 	hedgeTimer, spareCount := time.After(hedgeDelay), 0
 	for len(m.heads) < targetCount {
 		index := slices.IndexFunc(idle, func(next source) bool {
-			return !slices.ContainsFunc(append(m.listHeadSources(), asked...), func(used source) bool { return used.getGroup() == next.getGroup() })
+			return !slices.ContainsFunc(append(m.listHeadSources(), asked...), next.hasGroupOf)
 		})
 		if index >= 0 && len(m.heads)+len(asked)-spareCount < targetCount {
 			next, limits := idle[index], *m.limits

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"maps"
 	"math"
@@ -80,8 +79,24 @@ func fetchValue[T any](ctx context.Context, c *Client, sources []source, path st
 	return value, nil
 }
 
+// fetchProvenValue is fetchValue for a small T whose verification needs further requests to its source.
+// verify runs concurrently for several sources, and classifies its own errors.
+func fetchProvenValue[T any](ctx context.Context, c *Client, sources []source, path string,
+	verify func(context.Context, source, *timeouts, *T) error,
+) (verified *T, err error) {
+	err = c.trySources(ctx, sources, "GET "+path, flow.NewRace(c.getRaceConfig(0)), func(ctx context.Context, source source, limits *timeouts, turn *hedge.Turn) error {
+		value, err := requestProof[T](ctx, c, source, limits, transport.Request{Path: path})
+		if err == nil {
+			err = verify(ctx, source, limits, value)
+		}
+		return hedge.StoreResult(turn, &verified, value, err)
+	})
+	return verified, err
+}
+
 // trySources calls try for sources, as hedge.Run does, until one succeeds. It repeats the sources whose
 // failure may pass for RetryDuration, and for longer while an honest depot says that it is overloaded.
+// Those that sent no bad body are also asked again while a slow source prolongs the transfer.
 func (c *Client) trySources(ctx context.Context, sources []source, description string, race *flow.Race,
 	try func(context.Context, source, *timeouts, *hedge.Turn) error,
 ) error {
@@ -137,42 +152,6 @@ func (c *Client) demoteIfOvertaken(ctx context.Context, overtaken source) {
 	}
 }
 
-// RetryWhileUnavailable repeats operation, with a backoff, while it fails with ErrUnavailable. A
-// single read fails at once if no source accepts a connection; this outlasts such an outage,
-// also if up to two depots serve invalid data during it.
-// When ctx ends first, the error matches its cause and describes the last failure.
-func RetryWhileUnavailable(ctx context.Context, operation func() error) error {
-	var lastErr error
-	for failureCount := 0; ; failureCount++ {
-		err := operation()
-		if !isOutage(err) {
-			return err
-		}
-		if lastErr == nil || ctx.Err() == nil {
-			lastErr = err
-		}
-		if notify.WaitForDuration(ctx, computeBackoff(failureCount, maxBackoff)) != nil {
-			return fmt.Errorf("%w; last failure: %w", context.Cause(ctx), lastErr)
-		}
-	}
-}
-
-// computeRetryDelay separates two requests to one source in an operation that has lasted duration.
-// Thousands of units that kept asking each depot every second would fill a slow link with handshakes.
-func computeRetryDelay(failureIndex int, duration time.Duration) time.Duration {
-	return computeBackoff(failureIndex, max(maxBackoff, duration/retryDelayDivisor))
-}
-
-// errInterrupted marks a response that began and then failed.
-var errInterrupted = errors.New("response was interrupted")
-
-func markInterrupted(err error) error { return fmt.Errorf("%w: %w", errInterrupted, err) }
-
-// isRetryable reports whether a request that failed with err may succeed at the same source.
-func isRetryable(err error) bool {
-	return isTimeout(err) || errors.Is(err, errInterrupted) || errors.Is(err, ErrStale) || getResponseCode(err).IsRetryable()
-}
-
 // recordFailure reports the failure of source, and penalizes it unless an honest and healthy
 // store would fail in the same way.
 func (c *Client) recordFailure(source source, err error) error {
@@ -184,76 +163,4 @@ func (c *Client) recordFailure(source source, err error) error {
 	}
 	c.emitEvent(source, Event{Kind: EventFailure, Err: err})
 	return &SourceError{URL: source.target.URL, DepotIndex: source.depotIndex, Err: err}
-}
-
-// streamResponse sends request and passes a successful response to consume. The body fails
-// if it stalls or is too slow for limits.
-func (c *Client) streamResponse(ctx context.Context, source source, limits *timeouts, request transport.Request,
-	consume func(response *http.Response, body io.Reader) error,
-) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	request.StallTimeout = max(request.StallTimeout, limits.stall)
-	response, err := c.transport.Send(ctx, source.target, request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	body := &minRateReader{Reader: response.Body, timeout: slowBodyFactor * limits.stall}
-	body.timer = notify.StartActiveTimer(body.timeout, func() { cancel(transport.ErrStalled) })
-	defer body.timer.Stop()
-	return consume(response, body)
-}
-
-// requestBody returns the body of a response. A body above maxSize is a verification failure.
-func (c *Client) requestBody(ctx context.Context, source source, limits *timeouts, request transport.Request, maxSize int64) ([]byte, error) {
-	body, _, err := c.requestResponse(ctx, source, limits, request, maxSize)
-	return body, err
-}
-
-// requestResponse is requestBody that also returns the response header.
-func (c *Client) requestResponse(ctx context.Context, source source, limits *timeouts, request transport.Request, maxSize int64,
-) (data []byte, header http.Header, err error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	err = c.streamResponse(ctx, source, limits, request, func(response *http.Response, body io.Reader) (err error) {
-		if maxSize <= httpapi.MaxProofSize {
-			// Only a proxy drops the length. Reading up to the limit would cost two TLS records.
-			if response.ContentLength < 0 && source.depotIndex >= 0 {
-				return markInvalid(errors.New("response of a store has no Content-Length"))
-			}
-			defer notify.StartActiveTimer(limits.stall, func() { cancel(transport.ErrStalled) }).Stop()
-		}
-		header = response.Header
-		data, err = readBody(response, body, maxSize)
-		return err
-	})
-	return data, header, err
-}
-
-func readBody(response *http.Response, body io.Reader, maxSize int64) ([]byte, error) {
-	if response.ContentLength > maxSize {
-		return nil, newOversizeError(maxSize)
-	}
-	data, err := transport.ReadLimited(body, int(min(maxSize, math.MaxInt-1)))
-	if protocol.GetErrorCode(err) == protocol.CodeTooLarge {
-		return nil, markInvalid(err)
-	} else if err != nil {
-		return nil, markInterrupted(err)
-	}
-	return data, nil
-}
-
-// requestProof returns the decoded and unverified body of a small response from one source.
-func requestProof[T any](ctx context.Context, c *Client, source source, limits *timeouts, request transport.Request) (*T, error) {
-	body, err := c.requestBody(ctx, source, limits, request, httpapi.MaxProofSize)
-	if err != nil {
-		return nil, err
-	}
-	value, err := protocol.Decode[T](body)
-	return value, markInvalid(err)
-}
-
-func newOversizeError(maxSize int64) error {
-	return markInvalid(protocol.Errorf(protocol.CodeTooLarge, "response exceeds the limit of %d bytes", maxSize))
 }

@@ -134,12 +134,7 @@ func requestProofFromAny[T any](ctx context.Context, c *Client, provers []source
 			if err == nil {
 				err = markInvalid(verify(proof))
 			}
-			if err != nil {
-				return err
-			} else if err = turn.Take(0); err == nil {
-				verified = proof
-			}
-			return err
+			return hedge.StoreResult(turn, &verified, proof, err)
 		},
 		OnFailure: func(prover source, failureIndex int, err error) (time.Duration, bool) {
 			if failures[prover] = err; !isRetryable(err) {

@@ -4,8 +4,6 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/ciderlane/fedledger/internal/platform/flow"
-	"github.com/ciderlane/fedledger/internal/platform/hedge"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
@@ -101,27 +99,14 @@ func (c *Client) GetSummary(ctx context.Context, round uint64) (*protocol.Summar
 	case round >= view.LastSummary.FirstRound:
 		return view.LastSummary, nil
 	}
-	var verified *protocol.Summary
-	path := httpapi.FormatRoundPath(round)
-	err = c.trySources(ctx, c.sources.listForRead(), "GET "+path, flow.NewRace(c.getRaceConfig(0)),
-		func(ctx context.Context, source source, limits *timeouts, turn *hedge.Turn) error {
-			summary, err := requestProof[protocol.Summary](ctx, c, source, limits, transport.Request{Path: path})
-			if err != nil {
-				return err
-			}
+	return fetchProvenValue(ctx, c, c.sources.listForRead(), httpapi.FormatRoundPath(round),
+		func(ctx context.Context, source source, limits *timeouts, summary *protocol.Summary) error {
 			if round < summary.FirstRound || round > summary.Round || summary.Height > view.GetHeight() {
 				return markInvalid(fmt.Errorf("summary of rounds %d to %d at height %d does not cover round %d up to height %d",
 					summary.FirstRound, summary.Round, summary.Height, round, view.GetHeight()))
 			}
-			if err := c.verifySummary(ctx, source, limits, summary); err != nil {
-				return err
-			}
-			if err = turn.Take(0); err == nil {
-				verified = summary
-			}
-			return err
+			return c.verifySummary(ctx, source, limits, summary)
 		})
-	return verified, err
 }
 
 // verifySummary checks summary against the state at its height. That state names it directly, or

@@ -6,8 +6,6 @@ import (
 	"fmt"
 
 	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
-	"github.com/ciderlane/fedledger/internal/platform/flow"
-	"github.com/ciderlane/fedledger/internal/platform/hedge"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
@@ -29,29 +27,17 @@ func (c *Client) GetReceipt(ctx context.Context, round uint64, unit protocol.Pub
 	if _, err := c.requireView(ctx); err != nil {
 		return nil, err
 	}
-	var receipt *protocol.Receipt
-	path := httpapi.FormatReceiptPath(round, unit)
-	err := c.trySources(ctx, c.sources.listForUpload(round, unit), "GET "+path, flow.NewRace(c.getRaceConfig(0)),
-		func(ctx context.Context, store source, limits *timeouts, turn *hedge.Turn) error {
-			response, err := requestProof[httpapi.ReceiptResponse](ctx, c, store, limits, transport.Request{Path: path})
-			if err != nil {
-				return err
-			}
+	response, err := fetchProvenValue(ctx, c, c.sources.listForUpload(round, unit), httpapi.FormatReceiptPath(round, unit),
+		func(ctx context.Context, store source, limits *timeouts, response *httpapi.ReceiptResponse) error {
 			if response.Receipt == nil {
 				return fmt.Errorf("store has no update of unit %s in round %d", unit, round)
 			}
-			if err := c.adoptReceipt(ctx, store, limits, response, round, unit); err != nil {
-				return err
-			}
-			if err = turn.Take(0); err == nil {
-				receipt = response.Receipt
-			}
-			return err
+			return c.adoptReceipt(ctx, store, limits, response, round, unit)
 		})
 	if err != nil {
 		return nil, err
 	}
-	return receipt, nil
+	return response.Receipt, nil
 }
 
 // adoptReceipt verifies that response has a receipt of unit in round, in the log of the view.

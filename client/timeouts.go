@@ -3,11 +3,9 @@ package client
 import (
 	"cmp"
 	"errors"
-	"io"
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/platform/flow"
-	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -58,22 +56,4 @@ func (c *Client) getRaceConfig(knownRate int64) flow.RaceConfig {
 func (c *Client) getDelayedRaceConfig() flow.RaceConfig {
 	timeout := c.getFailoverTimeout()
 	return flow.RaceConfig{HedgeDelay: timeout / 4, TargetDuration: timeout}
-}
-
-// minRateReader restarts timer after each segment's worth of bytes. That ends a body which never
-// stalls but never ends either, while no other source can replace it.
-type minRateReader struct {
-	io.Reader
-	timer   *notify.ActiveTimer
-	timeout time.Duration
-	size    int
-}
-
-func (r *minRateReader) Read(buffer []byte) (int, error) {
-	size, err := r.Reader.Read(buffer)
-	if r.size += size; r.size >= protocol.SegmentSize {
-		r.size = 0
-		r.timer.Reset(r.timeout)
-	}
-	return size, err
 }

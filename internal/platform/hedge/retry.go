@@ -9,7 +9,8 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 )
 
-var retryBackoff = flow.Backoff{Min: 25 * time.Millisecond, Max: time.Second}
+// RetryBackoff separates the attempts of an operation between depots.
+var RetryBackoff = flow.Backoff{Min: 25 * time.Millisecond, Max: time.Second}
 
 // RetryUntilSuccess repeats operation, with growing delays, until it succeeds or ctx ends.
 // It logs the failures whose number is a power of two from 8, about 3 s after the first.
@@ -19,7 +20,7 @@ func RetryUntilSuccess(ctx context.Context, logger *slog.Logger, operationName s
 		if err == nil {
 			return nil
 		}
-		if err := notify.WaitForDuration(ctx, retryBackoff.GetDelay(failureCount-1)); err != nil {
+		if err := notify.WaitForDuration(ctx, RetryBackoff.GetDelay(failureCount-1)); err != nil {
 			return err
 		}
 		if failureCount >= 8 && failureCount&(failureCount-1) == 0 {

@@ -47,6 +47,17 @@ func (t *Turn) Take(remainingSize int) error {
 	return context.Cause(t.ctx)
 }
 
+// StoreResult ends a Plan.Try that needed no turn to obtain value. Unless err is set, the first such
+// attempt assigns value to *result.
+func StoreResult[T any](turn *Turn, result *T, value T, err error) error {
+	if err != nil {
+		return err
+	} else if err = turn.Take(0); err == nil {
+		*result = value
+	}
+	return err
+}
+
 // WaitForTakeover waits until Take would replace the active source, or this one is not needed. It
 // suits a source that sends nothing meanwhile, and keeps its grant if the active one is hostile.
 func (t *Turn) WaitForTakeover() error {

@@ -8,6 +8,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/daemons/store/sumexchange"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
+	"github.com/ciderlane/fedledger/internal/platform/hedge"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
@@ -51,7 +52,7 @@ func (a *aggregation) receiveAttestations(ctx context.Context, store peers.Peer)
 			a.metrics.RecordMisbehavior(store.DepotIndex, err.Error())
 			return
 		}
-		if notify.WaitForDuration(ctx, streamBackoff.GetDelay(failureIndex)) != nil {
+		if notify.WaitForDuration(ctx, hedge.RetryBackoff.GetDelay(failureIndex)) != nil {
 			return
 		}
 	}

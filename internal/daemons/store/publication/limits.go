@@ -2,8 +2,6 @@ package publication
 
 import (
 	"time"
-
-	"github.com/ciderlane/fedledger/internal/platform/flow"
 )
 
 // Timeouts. Each only decides when a second source or method starts beside the first, so
@@ -47,6 +45,3 @@ const (
 
 // MaxHolderSetCount is the number of holder sets of one round with write_quorum 3 or 4.
 const MaxHolderSetCount = 35
-
-// streamBackoff separates the attestation streams from one store.
-var streamBackoff = flow.Backoff{Min: 25 * time.Millisecond, Max: time.Second}

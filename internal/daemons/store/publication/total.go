@@ -68,12 +68,7 @@ func (a *aggregation) fetchSubtotal(ctx context.Context, sibling peers.Peer, hol
 				local := a.newSharedSum()
 				subtotal.decoded, err = local.sum, a.addSums(ctx, local, holderSets)
 			}
-			if err != nil {
-				return err
-			} else if err = turn.Take(0); err == nil {
-				result = subtotal
-			}
-			return err
+			return hedge.StoreResult(turn, &result, subtotal, err)
 		},
 		OnFailure: func(int, int, error) (time.Duration, bool) { return hedge.NoRetry, false },
 	})
