@@ -206,7 +206,7 @@ func (d *Daemon) Run(ctx context.Context) error {
 		d.saveState()
 		switch {
 		case ctx.Err() != nil:
-		case !d.quota.hasRoomFor(0):
+		case !d.quota.hasCapacityFor(0):
 			d.waitForNextMonth(ctx)
 		case err != nil:
 			d.logger.Error("sync failed", "error", err)
@@ -230,7 +230,7 @@ func (d *Daemon) runNextRound(ctx context.Context, afterRound uint64) (uint64, e
 	view := result.View
 	d.quota.observeBlockTime(view.GetWallTime())
 	d.metrics.round.Set(float64(view.GetRound().Number))
-	if !d.quota.hasRoomFor(0) {
+	if !d.quota.hasCapacityFor(0) {
 		return 0, errMonthlyLimit
 	}
 	d.updateLedgerClock(ctx, view)

@@ -75,14 +75,14 @@ func (q *quota) getTimeUntilNextMonth() time.Duration {
 	return max(syncBackoff.Min, usage.getNextMonthStart().Sub(usage.BlockTime.ToTime()))
 }
 
-// hasRoomFor reports whether payloadBytes and their overhead fit in the month.
-func (q *quota) hasRoomFor(payloadBytes int) bool {
+// hasCapacityFor reports whether payloadBytes and their overhead fit in the month.
+func (q *quota) hasCapacityFor(payloadBytes int) bool {
 	return q.limit == 0 || q.getUsage().Bytes+uint64(payloadBytes)+protocolOverheadBytes <= q.limit
 }
 
 // reserveBytes counts payloadBytes as used until the step ends, if they fit.
 func (q *quota) reserveBytes(payloadBytes int) error {
-	if !q.hasRoomFor(payloadBytes) {
+	if !q.hasCapacityFor(payloadBytes) {
 		return errMonthlyLimit
 	}
 	q.mutex.Lock()

@@ -172,7 +172,7 @@ func (r *runner[Source]) startAttempt(ctx context.Context, asked candidate[Sourc
 			r.hasSucceeded = true
 			turn.cancelOtherAttempts() // A successor must not change the result.
 		}
-		turn.end()
+		turn.endAttempt()
 		delete(r.turns, turn.group)
 		delay, isRetryable := time.Duration(0), !turn.isExhausted
 		if isFailure {

@@ -122,8 +122,8 @@ func (t *Turn) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// end requires the mutex.
-func (t *Turn) end() {
+// endAttempt requires the mutex.
+func (t *Turn) endAttempt() {
 	if t.cancel(ErrNotNeeded); !t.isAnswered {
 		t.race.RecordRefusal()
 	} else if t.active == t {

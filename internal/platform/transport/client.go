@@ -191,9 +191,9 @@ func (c *Client) roundTrip(ctx context.Context, target Target, request *Request)
 		ctx = httptrace.WithClientTrace(ctx, segments.newTrace(ctx))
 	}
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-		GotConn: func(httptrace.GotConnInfo) { monitor.restart(phaseRequest, stallTimeout) },
+		GotConn: func(httptrace.GotConnInfo) { monitor.restartTimer(phaseRequest, stallTimeout) },
 		WroteRequest: func(httptrace.WroteRequestInfo) {
-			monitor.restart(phaseRequest, cmp.Or(request.ResponseTimeout, stallTimeout))
+			monitor.restartTimer(phaseRequest, cmp.Or(request.ResponseTimeout, stallTimeout))
 		},
 	})
 	httpRequest, err := buildHTTPRequest(ctx, target, request, monitor)
@@ -210,7 +210,7 @@ func (c *Client) roundTrip(ctx context.Context, target Target, request *Request)
 		monitor.stop()
 		return nil, err
 	}
-	monitor.pause(phaseResponse)
+	monitor.pauseTimer(phaseResponse)
 	response.Body = &responseBody{ReadCloser: response.Body, monitor: monitor}
 	if response.StatusCode/100 != 2 {
 		defer response.Body.Close()

@@ -56,15 +56,15 @@ func newConnectionTable(maxConnections int) *connectionTable {
 	return table
 }
 
-// add registers connection, and returns the connection to close in exchange, or nil.
-func (t *connectionTable) add(connection *serverConnection) (victim *serverConnection) {
+// addConnection registers connection, and returns the connection to close in exchange, or nil.
+func (t *connectionTable) addConnection(connection *serverConnection) (victim *serverConnection) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.count >= t.maxConnections {
 		victim = t.selectVictim()
-		t.unlink(victim)
+		t.unlinkConnection(victim)
 	}
-	t.link(connection, t.getAnonymousQueue(connection))
+	t.linkConnection(connection, t.getAnonymousQueue(connection))
 	return victim
 }
 
@@ -105,9 +105,9 @@ func ParseAddressPrefix(remoteAddress string) netip.Prefix {
 	return prefix
 }
 
-// protect assigns an anonymous connection to owner. If the owner then has too many, its
+// protectConnection assigns an anonymous connection to owner. If the owner then has too many, its
 // oldest connection becomes anonymous again.
-func (t *connectionTable) protect(connection *serverConnection, owner connectionOwner) {
+func (t *connectionTable) protectConnection(connection *serverConnection, owner connectionOwner) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if connection.queue == nil || connection.owner != (connectionOwner{}) {
@@ -119,29 +119,29 @@ func (t *connectionTable) protect(connection *serverConnection, owner connection
 	}
 	if owned := t.byOwner[owner]; len(owned) >= limit {
 		oldest := owned[0]
-		t.unlink(oldest)
-		t.link(oldest, t.getAnonymousQueue(oldest))
+		t.unlinkConnection(oldest)
+		t.linkConnection(oldest, t.getAnonymousQueue(oldest))
 	}
-	t.unlink(connection)
-	t.link(connection, queue)
+	t.unlinkConnection(connection)
+	t.linkConnection(connection, queue)
 	connection.owner = owner
 	t.byOwner[owner] = append(t.byOwner[owner], connection)
 }
 
-func (t *connectionTable) remove(connection *serverConnection) {
+func (t *connectionTable) removeConnection(connection *serverConnection) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if connection.queue != nil {
-		t.unlink(connection)
+		t.unlinkConnection(connection)
 	}
 }
 
-func (t *connectionTable) link(connection *serverConnection, queue *list.List) {
+func (t *connectionTable) linkConnection(connection *serverConnection, queue *list.List) {
 	connection.queue, connection.element = queue, queue.PushBack(connection)
 	t.count++
 }
 
-func (t *connectionTable) unlink(connection *serverConnection) {
+func (t *connectionTable) unlinkConnection(connection *serverConnection) {
 	connection.queue.Remove(connection.element)
 	t.count--
 	owned := slices.DeleteFunc(t.byOwner[connection.owner], func(other *serverConnection) bool { return other == connection })
@@ -195,7 +195,7 @@ func (c *serverConnection) SetWriteDeadline(deadline time.Time) error {
 }
 
 func (c *serverConnection) Close() error {
-	c.table.remove(c)
+	c.table.removeConnection(c)
 	return c.Conn.Close()
 }
 

@@ -61,7 +61,7 @@ func (b *descriptorBudget) admitConnection(connection *serverConnection) (victim
 	defer b.mutex.Unlock()
 	if b.countUpperBound < b.maxConnections {
 		b.countUpperBound++
-		return connection.table.add(connection)
+		return connection.table.addConnection(connection)
 	}
 	var selected *connectionTable
 	totalCount, selectedCount, selectedAnonymousCount := 0, 0, 0
@@ -73,10 +73,10 @@ func (b *descriptorBudget) admitConnection(connection *serverConnection) (victim
 	}
 	b.countUpperBound = totalCount + 1
 	if ownCount, _ := connection.table.countConnections(); totalCount < b.maxConnections || ownCount >= connection.table.maxConnections {
-		return connection.table.add(connection)
+		return connection.table.addConnection(connection)
 	}
 	victim = selected.evictConnection()
-	connection.table.add(connection) // The table is below its own limit.
+	connection.table.addConnection(connection) // The table is below its own limit.
 	return victim
 }
 
@@ -92,7 +92,7 @@ func (t *connectionTable) evictConnection() (victim *serverConnection) {
 	defer t.mutex.Unlock()
 	if t.count > 0 {
 		victim = t.selectVictim()
-		t.unlink(victim)
+		t.unlinkConnection(victim)
 	}
 	return victim
 }

@@ -30,8 +30,8 @@ func TestFloodsOfTwoListenersShareOneBudget(t *testing.T) {
 		return connection
 	}
 	peer, unit, scraper := openConnection(encrypted), openConnection(encrypted), openConnection(monitoring)
-	encrypted.protect(peer, connectionOwner{key: protocol.PublicKey{1}, isPeer: true})
-	encrypted.protect(unit, connectionOwner{key: protocol.PublicKey{2}})
+	encrypted.protectConnection(peer, connectionOwner{key: protocol.PublicKey{1}, isPeer: true})
+	encrypted.protectConnection(unit, connectionOwner{key: protocol.PublicKey{2}})
 	for _, table := range []*connectionTable{plain, encrypted, plain} {
 		for range 100 {
 			openConnection(table)
@@ -58,7 +58,7 @@ func TestAdmissionBelowTheBudgetLocksNoOtherTable(t *testing.T) {
 		if budget.admitConnection(connection) == nil {
 			admittedCount.Add(1)
 		}
-		table.remove(connection)
+		table.removeConnection(connection)
 	}
 	for range maxConnections + 1 { // The last one causes a scan, which finds the others closed.
 		openAndCloseConnection()

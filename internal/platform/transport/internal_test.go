@@ -37,20 +37,20 @@ func TestConnectionTableKeepsItsLimitsAndNeverEvictsAPeer(t *testing.T) {
 			connection := &serverConnection{Conn: addressedConnection{host: rapid.ByteMax(3).Draw(t, "host")}}
 			connections = append(connections, connection)
 			peerCount := table.peers.Len()
-			table.add(connection)
+			table.addConnection(connection)
 			if table.count > maxConnections || table.peers.Len() != peerCount {
 				t.Fatalf("table has %d connections and %d of %d peers", table.count, table.peers.Len(), peerCount)
 			}
 			selected := connections[len(connections)-1-rapid.IntRange(0, len(connections)-1).Draw(t, "age")]
 			switch owner := rapid.ByteMax(20).Draw(t, "owner"); {
 			case owner == 0:
-				table.remove(selected)
+				table.removeConnection(selected)
 			case owner < 18:
-				table.protect(selected, connectionOwner{key: protocol.PublicKey{owner}, isPeer: owner <= protocol.DepotCount})
+				table.protectConnection(selected, connectionOwner{key: protocol.PublicKey{owner}, isPeer: owner <= protocol.DepotCount})
 			}
 		}
 		for _, connection := range connections {
-			table.remove(connection)
+			table.removeConnection(connection)
 		}
 		if table.count != 0 || len(table.byOwner) != 0 {
 			t.Fatalf("empty table has %d connections and %d owners", table.count, len(table.byOwner))
@@ -61,13 +61,13 @@ func TestConnectionTableKeepsItsLimitsAndNeverEvictsAPeer(t *testing.T) {
 func TestFloodFromAnotherAddressEvictsOnlyItself(t *testing.T) {
 	table := newConnectionTable(8)
 	reader := &serverConnection{Conn: addressedConnection{host: 0}}
-	table.add(reader)
+	table.addConnection(reader)
 	flood := addressedConnection{host: 1}
 	for table.getAnonymousQueue(&serverConnection{Conn: flood}) == reader.queue {
 		flood.host++
 	}
 	for range 100 {
-		if table.add(&serverConnection{Conn: flood}) == reader {
+		if table.addConnection(&serverConnection{Conn: flood}) == reader {
 			t.Fatal("the reader was evicted")
 		}
 	}

@@ -83,7 +83,7 @@ func GetPeerKey(request *http.Request) (protocol.PublicKey, bool) {
 // the caller has verified. A flood of anonymous connections then cannot evict it.
 func ProtectConnection(request *http.Request, unit protocol.PublicKey) {
 	if connection := getRequestState(request).connection; connection != nil {
-		connection.table.protect(connection, connectionOwner{key: unit})
+		connection.table.protectConnection(connection, connectionOwner{key: unit})
 	}
 }
 
@@ -199,7 +199,7 @@ func (o *ServerOptions) serveRequest(writer http.ResponseWriter, request *http.R
 	}
 	var err error
 	if state.peerKey, err = o.authenticatePeer(request.TLS); err == nil {
-		state.connection.table.protect(state.connection, connectionOwner{key: state.peerKey, isPeer: true})
+		state.connection.table.protectConnection(state.connection, connectionOwner{key: state.peerKey, isPeer: true})
 	} else if o.IsPeerOnly {
 		WriteError(writer, err)
 		return

@@ -42,7 +42,7 @@ func startStallMonitor(ctx context.Context, stallTimeout time.Duration) (context
 	return ctx, &stallMonitor{stallTimeout: stallTimeout, cancel: cancel, timer: timer}
 }
 
-func (m *stallMonitor) restart(phase requestPhase, timeout time.Duration) {
+func (m *stallMonitor) restartTimer(phase requestPhase, timeout time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if phase == m.phase {
@@ -50,7 +50,7 @@ func (m *stallMonitor) restart(phase requestPhase, timeout time.Duration) {
 	}
 }
 
-func (m *stallMonitor) pause(phase requestPhase) {
+func (m *stallMonitor) pauseTimer(phase requestPhase) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if phase >= m.phase {
@@ -60,7 +60,7 @@ func (m *stallMonitor) pause(phase requestPhase) {
 }
 
 func (m *stallMonitor) stop() {
-	m.pause(phaseClosed)
+	m.pauseTimer(phaseClosed)
 	m.cancel(nil)
 }
 
@@ -76,8 +76,8 @@ func (b *requestBody) Read(buffer []byte) (int, error) {
 			return 0, err
 		}
 	}
-	b.monitor.pause(phaseRequest)
-	defer b.monitor.restart(phaseRequest, b.monitor.stallTimeout)
+	b.monitor.pauseTimer(phaseRequest)
+	defer b.monitor.restartTimer(phaseRequest, b.monitor.stallTimeout)
 	return b.ReadCloser.Read(buffer)
 }
 
@@ -88,8 +88,8 @@ type responseBody struct {
 }
 
 func (b *responseBody) Read(buffer []byte) (int, error) {
-	b.monitor.restart(phaseResponse, b.monitor.stallTimeout)
-	defer b.monitor.pause(phaseResponse)
+	b.monitor.restartTimer(phaseResponse, b.monitor.stallTimeout)
+	defer b.monitor.pauseTimer(phaseResponse)
 	return b.ReadCloser.Read(buffer)
 }
 

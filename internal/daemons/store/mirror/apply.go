@@ -50,8 +50,8 @@ type delivery struct {
 	certifiedBy *protocol.ValidatorSet
 }
 
-// deliver queues item, whose encoding has size bytes.
-func (m *Mirror) deliver(ctx context.Context, origin *source, item httpapi.FeedItem, size int) error {
+// deliverItem queues item, whose encoding has size bytes.
+func (m *Mirror) deliverItem(ctx context.Context, origin *source, item httpapi.FeedItem, size int) error {
 	if err := origin.queuedSize.Acquire(ctx, int64(size)); err != nil {
 		return err
 	}

@@ -149,7 +149,7 @@ func (m *Mirror) readFeed(ctx context.Context, connection *feedConnection, body 
 			connection.state.lastHeartbeat.Store(&heartbeat{time: m.options.Now(), height: m.GetSnapshot().Header.Height})
 		} else if item.Block == nil && m.hasTransitionCheckpoint(item.Checkpoint.Checkpoint) {
 			continue
-		} else if err := m.deliver(ctx, connection.source, *item, len(frame)); err != nil {
+		} else if err := m.deliverItem(ctx, connection.source, *item, len(frame)); err != nil {
 			return err
 		}
 	}

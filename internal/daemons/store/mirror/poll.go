@@ -73,7 +73,7 @@ func (m *Mirror) pollStore(ctx context.Context, client *transport.Client, target
 			return err
 		}
 	}
-	if err := m.deliver(pollContext, origin, httpapi.FeedItem{Checkpoint: &head.Checkpoint}, httpapi.MaxProofSize); err != nil {
+	if err := m.deliverItem(pollContext, origin, httpapi.FeedItem{Checkpoint: &head.Checkpoint}, httpapi.MaxProofSize); err != nil {
 		return err
 	}
 	if err := origin.waitUntilApplied(pollContext); err != nil {
@@ -100,7 +100,7 @@ func (m *Mirror) fetchBlocks(ctx context.Context, client *transport.Client, orig
 		if err := checkHeight(block, height); err != nil {
 			return err
 		}
-		if err := m.deliver(ctx, origin, httpapi.FeedItem{Block: block}, len(frame)); err != nil {
+		if err := m.deliverItem(ctx, origin, httpapi.FeedItem{Block: block}, len(frame)); err != nil {
 			return err
 		}
 	}
@@ -123,7 +123,7 @@ func (m *Mirror) fetchMissingTransitions(ctx context.Context, client *transport.
 		if transition.Commit != nil {
 			continue // That store lacks the checkpoint too.
 		}
-		if err := m.deliver(ctx, origin, httpapi.FeedItem{Checkpoint: &transition.Head.Checkpoint}, httpapi.MaxProofSize); err != nil {
+		if err := m.deliverItem(ctx, origin, httpapi.FeedItem{Checkpoint: &transition.Head.Checkpoint}, httpapi.MaxProofSize); err != nil {
 			return err
 		}
 	}

@@ -88,7 +88,7 @@ func (s *Submitter) Submit(entry protocol.Entry) error {
 		return protocol.Errorf(protocol.CodeOverloaded, "%d proposals of the same signers are already pending", maxProposalsPerAuthority)
 	}
 	s.pending[added.id] = added
-	s.enqueue(added)
+	s.enqueueEntry(added)
 	return nil
 }
 
@@ -112,8 +112,8 @@ func (s *Submitter) countCompetingProposals(added *protocol.SignedProposal) (cou
 	return count
 }
 
-// enqueue requires the mutex. Delays use the monotonic clock, not the clock of the daemon.
-func (s *Submitter) enqueue(pending *pendingEntry) {
+// enqueueEntry requires the mutex. Delays use the monotonic clock, not the clock of the daemon.
+func (s *Submitter) enqueueEntry(pending *pendingEntry) {
 	pending.resendTime = time.Now().Add(resendBackoff.GetDelay(pending.sendCount))
 	pending.sendCount++
 	for depotIndex := range (protocol.AllDepots &^ pending.queuedFor).All() {
@@ -149,7 +149,7 @@ func (s *Submitter) resendEntries() {
 		if isObsolete {
 			delete(s.pending, pending.id)
 		} else {
-			s.enqueue(pending)
+			s.enqueueEntry(pending)
 		}
 		s.mutex.Unlock()
 	}

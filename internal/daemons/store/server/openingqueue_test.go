@@ -17,7 +17,7 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-func TestOpeningQueueReleasesPollsByScoreWhileTheLinkHasRoom(t *testing.T) {
+func TestOpeningQueueReleasesPollsByScoreWhileTheLinkHasCapacity(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const pollCount = openingBurst + 3*openingBatch
 		var backlog atomic.Int64

@@ -20,8 +20,8 @@ type operation struct {
 
 func (o *operation) getEnvelope() *protocol.Envelope { return &o.Authorization.Envelope.Envelope }
 
-// execute performs the request, and returns the offset of the upload.
-func (o *operation) execute(ctx context.Context) (offset int, err error) {
+// executeRequest performs the request, and returns the offset of the upload.
+func (o *operation) executeRequest(ctx context.Context) (offset int, err error) {
 	// The slot table may have been cleaned up already.
 	if err := context.Cause(o.round.GetContext()); err != nil {
 		return 0, err

@@ -111,12 +111,12 @@ func (s *Service) processRequest(ctx context.Context, request Request) (Progress
 	request.OnAuthenticated()
 	ctx, cancel := round.BindContext(ctx)
 	defer cancel(nil)
-	if err := slot.acquire(ctx, cancel); err != nil {
+	if err := slot.acquireOwnership(ctx, cancel); err != nil {
 		return Progress{}, err
 	}
-	defer slot.release()
+	defer slot.releaseOwnership()
 	operation := operation{Service: s, round: round, Request: request, slot: slot}
-	offset, err := operation.execute(ctx)
+	offset, err := operation.executeRequest(ctx)
 	return Progress{Offset: offset, Size: round.BlobSize}, err
 }
 

@@ -37,10 +37,10 @@ func newSlot() *slot {
 
 var errDisplaced = protocol.Errorf(protocol.CodeTruncated, "request was displaced by a later one of the same unit")
 
-// acquire displaces the earlier request of the unit and waits until it has returned. A unit
+// acquireOwnership displaces the earlier request of the unit and waits until it has returned. A unit
 // retries only after it has given up on a connection, which the store may not notice for a
 // long time. cancel cancels ctx.
-func (s *slot) acquire(ctx context.Context, cancel context.CancelCauseFunc) error {
+func (s *slot) acquireOwnership(ctx context.Context, cancel context.CancelCauseFunc) error {
 	s.mutex.Lock()
 	if s.cancelLatest != nil {
 		s.cancelLatest(errDisplaced)
@@ -55,7 +55,7 @@ func (s *slot) acquire(ctx context.Context, cancel context.CancelCauseFunc) erro
 	}
 }
 
-func (s *slot) release() { <-s.ownership }
+func (s *slot) releaseOwnership() { <-s.ownership }
 
 // getOffset returns the size of the partial upload of envelope.
 func (s *slot) getOffset(envelope *protocol.Envelope) int {
@@ -83,6 +83,6 @@ func (t *slotTable) discardPartials() {
 	for _, slot := range t.slots {
 		slot.ownership <- struct{}{}
 		slot.discardPartial()
-		slot.release()
+		slot.releaseOwnership()
 	}
 }
