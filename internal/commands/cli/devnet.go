@@ -14,7 +14,8 @@ import (
 )
 
 const devnetDescription = `Starts 7 validators, 7 stores and a fleet of units as local processes, and prints one line
-per round. With --rounds N it trains N more rounds, audits them and exits.
+per round. With --rounds N it trains N more rounds, audits them and exits. While all
+of them are void, it continues up to the eighth.
 
 Each CSV_FILE is the sensor data of one unit process, which replays it as if it were current.
 Without files, the data is synthetic.

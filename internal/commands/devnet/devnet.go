@@ -120,7 +120,7 @@ func lockDirectory(ctx context.Context, directory string) (io.Closer, error) {
 // reservePorts reserves the ports of an earlier run, or chooses ports and stores them.
 func (l *launcher) reservePorts(ctx context.Context) (*PortRange, error) {
 	if l.Settings.FirstPort != 0 {
-		return reclaimPorts(ctx, l.Settings.FirstPort, CountPorts(storesPerDepot))
+		return ReclaimPorts(ctx, l.Settings.FirstPort, CountPorts(storesPerDepot))
 	}
 	ports, err := ReservePorts(CountPorts(storesPerDepot))
 	if err != nil {

@@ -78,7 +78,7 @@ func TestReservedPortsAreRefusedUntilRelease(t *testing.T) {
 		t.Error("a reserved port was reserved again")
 	}
 	ports.Release()
-	if ports, err = reclaimPorts(t.Context(), ports.First, 4); err != nil {
+	if ports, err = ReclaimPorts(t.Context(), ports.First, 4); err != nil {
 		t.Fatal(err)
 	}
 	ports.Release()

@@ -31,6 +31,9 @@ const (
 	// maxUnitsPerSimulator keeps the connections of a simulator within a descriptor limit
 	// of 4096.
 	maxUnitsPerSimulator = 500
+	// maxVoidRoundCount is the number of rounds without any model after which a short run fails. A
+	// stall of the machine explains fewer.
+	maxVoidRoundCount = 8
 	// maxNamedExclusions limits the exclusions that the line of a round names.
 	maxNamedExclusions = 5
 )

@@ -29,8 +29,8 @@ func ReservePorts(portCount int) (ports *PortRange, err error) {
 	return nil, fmt.Errorf("found no %d consecutive free ports: %w", portCount, err)
 }
 
-// reclaimPorts reserves the range of an earlier run.
-func reclaimPorts(ctx context.Context, firstPort, portCount int) (*PortRange, error) {
+// ReclaimPorts reserves the range of an earlier run.
+func ReclaimPorts(ctx context.Context, firstPort, portCount int) (*PortRange, error) {
 	ports, err := acquireAfterRelease(ctx, func() (*PortRange, error) { return reservePortRange(firstPort, portCount) })
 	if err != nil {
 		return nil, fmt.Errorf("the genesis file fixes ports %d to %d, but another process uses one: %w", firstPort, firstPort+portCount-1, err)
@@ -39,12 +39,12 @@ func reclaimPorts(ctx context.Context, firstPort, portCount int) (*PortRange, er
 }
 
 // acquireAfterRelease repeats acquire for releaseTimeout, because the processes of an
-// earlier run hold their resources for a moment after SIGKILL.
+// earlier run hold their resources for a moment after SIGKILL. It counts attempts, so a suspension
+// of this process does not end the wait.
 func acquireAfterRelease[Resource any](ctx context.Context, acquire func() (Resource, error)) (Resource, error) {
-	deadline := time.Now().Add(releaseTimeout)
-	for {
+	for remainingCount := releaseTimeout / probeInterval; ; remainingCount-- {
 		resource, err := acquire()
-		if err == nil || time.Now().After(deadline) || ctx.Err() != nil {
+		if err == nil || remainingCount == 0 || ctx.Err() != nil {
 			return resource, err
 		}
 		time.Sleep(probeInterval)

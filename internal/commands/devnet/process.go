@@ -15,6 +15,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/ciderlane/fedledger/internal/platform/notify"
 )
 
 // ProcessSpec describes a child process.
@@ -150,9 +152,9 @@ func (p *Process) Stop() {
 	p.isExitRequested.Store(true)
 	p.Signal(syscall.SIGTERM)
 	p.Signal(syscall.SIGCONT)
-	select {
-	case <-p.exited:
-	case <-time.After(stopTimeout):
+	ctx, cancel := notify.WithActiveTimeout(context.Background(), stopTimeout)
+	defer cancel()
+	if notify.WaitForChannel(ctx, p.exited) != nil {
 		p.Kill()
 	}
 }
@@ -182,8 +184,10 @@ func (p *Process) Wait(ctx context.Context) error {
 
 // WaitUntilReady polls isReady. It fails if the process exits or startTimeout passes.
 func (p *Process) WaitUntilReady(ctx context.Context, isReady func(context.Context) bool) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, startTimeout, fmt.Errorf("%s is not ready after %v; see %s", p.Name, startTimeout, p.logPath))
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timeoutErr := fmt.Errorf("%s is not ready after %v; see %s", p.Name, startTimeout, p.logPath)
+	defer notify.StartActiveTimer(startTimeout, func() { cancel(timeoutErr) }).Stop()
 	for !isReady(ctx) {
 		select {
 		case <-ctx.Done():

@@ -47,8 +47,8 @@ func FetchFinishedRound(ctx context.Context, reader *client.Client, summary *pro
 	})
 }
 
-// watchRounds prints every outcome. It returns the summaries of the first RoundCount
-// rounds that opened after startTime.
+// watchRounds prints every outcome. It returns the summaries of the rounds that opened after
+// startTime, once isTrainingComplete accepts them.
 func (l *launcher) watchRounds(ctx context.Context, reader *client.Client, startTime time.Time) (trained []protocol.Summary, err error) {
 	startTimestamp := protocol.NewTimestamp(startTime)
 	err = FollowRounds(ctx, reader, func(result *client.SyncResult) (bool, error) {
@@ -67,7 +67,7 @@ func (l *launcher) watchRounds(ctx context.Context, reader *client.Client, start
 			isResumed := round.Opening.Round.OpenTime < startTimestamp
 			l.printRound(round, isResumed)
 			if l.RoundCount > 0 && !isResumed {
-				if trained = append(trained, summary); uint(len(trained)) == l.RoundCount {
+				if trained = append(trained, summary); isTrainingComplete(trained, l.RoundCount) {
 					return true, nil
 				}
 			}
@@ -75,6 +75,12 @@ func (l *launcher) watchRounds(ctx context.Context, reader *client.Client, start
 		return false, nil
 	})
 	return trained, err
+}
+
+// isTrainingComplete reports whether trained has roundCount rounds, and a model or maxVoidRoundCount rounds.
+func isTrainingComplete(trained []protocol.Summary, roundCount uint) bool {
+	hasModel := slices.ContainsFunc(trained, func(summary protocol.Summary) bool { return summary.Outcome == protocol.OutcomeAggregated })
+	return uint(len(trained)) >= roundCount && (hasModel || len(trained) >= maxVoidRoundCount)
 }
 
 func formatRoundRange(firstRound, lastRound uint64) string {
