@@ -10,15 +10,11 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/chromedp/chromedp"
 
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
-
-// pageTimeout only ends a wait for a state that a page never reaches.
-const pageTimeout = time.Minute
 
 // browser is one tab of a headless browser.
 type browser struct {
@@ -71,7 +67,8 @@ func startBrowser(t *testing.T) *browser {
 	executablePath, err := exec.LookPath("chromium")
 	testutil.RequireNoError(t, err)
 	allocator, stopBrowser := chromedp.NewExecAllocator(newTestContext(t), append(chromedp.DefaultExecAllocatorOptions[:],
-		chromedp.ExecPath(executablePath), chromedp.DisableGPU, chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true),
+		chromedp.ExecPath(executablePath), chromedp.WSURLReadTimeout(testTimeout),
+		chromedp.DisableGPU, chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true),
 		chromedp.Flag("no-proxy-server", true), chromedp.Flag("host-resolver-rules", "MAP "+explorerHost+" 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"))...)
 	ctx, closeTab := chromedp.NewContext(allocator)
 	var consoleReader sync.WaitGroup
@@ -110,10 +107,8 @@ func evaluateScript[T any](b *browser, format string, arguments ...any) T {
 // waitUntil ends the test unless the JavaScript expression becomes true.
 func (b *browser) waitUntil(expression string, arguments ...any) {
 	b.t.Helper()
-	for deadline := time.Now().Add(pageTimeout); !evaluateScript[bool](b, "Boolean("+expression+")", arguments...); time.Sleep(20 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			b.t.Fatalf("%s is false for this page:\n%s", fmt.Sprintf(expression, arguments...), evaluateScript[string](b, "document.body.innerText"))
-		}
+	if !testutil.PollUntil(pollInterval, func() bool { return evaluateScript[bool](b, "Boolean("+expression+")", arguments...) }) {
+		b.t.Fatalf("%s is false for this page:\n%s", fmt.Sprintf(expression, arguments...), evaluateScript[string](b, "document.body.innerText"))
 	}
 }
 

@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -25,10 +24,12 @@ var (
 	stormRoundCount = flag.Int("storm-rounds", 10, "rounds over which those units went offline")
 )
 
-// nginxMainConfig logs each request with the address of the store, or "-" for a cache hit.
+// nginxMainConfig logs each request with the address of the store, or "-" for a cache hit. With
+// the default lock timeouts, a stall of 5 s would send every waiting request to the store.
 const nginxMainConfig = `daemon off; master_process off; user root root; pid nginx.pid; error_log stderr; events { worker_connections 8192; }
 http {
   log_format origin '$uri $upstream_addr'; access_log access.log origin;
+  proxy_cache_lock_timeout 1m; proxy_cache_lock_age 1m;
   client_body_temp_path body; proxy_temp_path proxy; fastcgi_temp_path fastcgi; uwsgi_temp_path uwsgi; scgi_temp_path scgi;
   %s
 }`
@@ -57,15 +58,13 @@ func TestExternalCacheAbsorbsCatchUpStorm(t *testing.T) {
 	site := readRepositoryFile(t, "deploy/nginx.conf")
 	n := startOperatedNetwork(t, smallNetwork)
 	n.startFleet(0, smallNetwork.unitCount)
-	options := client.Options{Mirrors: []string{"http://" + n.startCache(site)}, SignatureCache: &client.SignatureCache{}, FailoverTimeout: 5 * time.Second}
+	options := client.Options{Mirrors: []string{"http://" + n.startCache(site)}, SignatureCache: &client.SignatureCache{}}
 	var units []*client.Client
 	for range *stormRoundCount {
 		n.finishRound()
 		cohort := make([]*client.Client, *stormUnitCount / *stormRoundCount)
 		for index := range cohort {
-			var err error
-			cohort[index], err = client.Open(n.genesis, options)
-			testutil.RequireNoError(t, err)
+			cohort[index] = n.openMeasuringClient(options)
 		}
 		n.catchUp(cohort)
 		units = append(units, cohort...)

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"os"
 	"os/exec"
@@ -30,11 +31,11 @@ type devnetRun struct {
 	process            *devnet.Process
 }
 
-func startDevnet(t *testing.T, directory string, flags ...string) *devnetRun {
+func startDevnet(t *testing.T, binaryPath, directory string, flags ...string) *devnetRun {
 	t.Helper()
 	supervisor := &devnet.Supervisor{Directory: t.TempDir()}
 	t.Cleanup(supervisor.StopAll)
-	arguments := append([]string{executable, "devnet", "--directory", directory}, flags...)
+	arguments := append([]string{binaryPath, "devnet", "--directory", directory}, flags...)
 	process, err := supervisor.Start(devnet.ProcessSpec{Name: "launcher", Arguments: arguments})
 	testutil.RequireNoError(t, err)
 	return &devnetRun{t, newTestContext(t), directory, filepath.Join(supervisor.Directory, "launcher.log"), process}
@@ -46,6 +47,19 @@ func (r *devnetRun) waitForOutput(pattern string) {
 		output, err := os.ReadFile(r.logPath)
 		return err == nil && regexp.MustCompile(pattern).Match(output)
 	}))
+}
+
+// reserveAdjacentPorts returns the first port of the devnet. While its launcher is down, another
+// network can then reserve one of its ports only by drawing exactly the same range.
+func (r *devnetRun) reserveAdjacentPorts() int {
+	firstPort := testutil.RequireValue(devnet.ReadSettings(r.directory)).FirstPort
+	for _, port := range []int{firstPort - 1, firstPort + devnet.CountPorts(1)} {
+		// After an error, another reservation holds the port.
+		if lock, err := net.ListenPacket("udp", fmt.Sprint("127.0.0.1:", port)); err == nil {
+			r.t.Cleanup(func() { testutil.RequireNoError(r.t, lock.Close()) })
+		}
+	}
+	return firstPort
 }
 
 func (r *devnetRun) readProcessID(pidPath string) int {
@@ -71,18 +85,19 @@ func TestDevnetSurvivesKilledChildAndResumesAfterKilledLauncher(t *testing.T) {
 	t.Parallel()
 	directory, stateDirectory := t.TempDir(), t.TempDir()
 	genesisPath := filepath.Join(directory, devnet.GenesisFileName)
-	first := startDevnet(t, directory, smallFleetFlags...)
+	first := startDevnet(t, executable, directory, smallFleetFlags...)
 	first.waitForOutput(`saved 22/22 .* excluded 1: stop-0 \(.* l2_bound\)`)
 	requireCommand(t, 1, "in use by another devnet", "devnet", "--directory", directory)
 
 	testutil.RequireNoError(t, syscall.Kill(first.readProcessID(filepath.Join(directory, "depot-2", "store-0.pid")), syscall.SIGKILL))
 	first.waitForOutput(`(?s)depot-2/store-0 exited.*loss`)
 	requireCommand(t, 0, "", "sync", "--genesis", genesisPath, "--state", stateDirectory)
+	first.reserveAdjacentPorts()
 	first.process.Kill()
 
 	requireCommand(t, 2, "--period", "devnet", "--directory", directory, "--period", "3s")
 	// The second run gets its ports only if the kernel has killed the children of the first.
-	second := startDevnet(t, directory)
+	second := startDevnet(t, executable, directory)
 	second.waitForOutput(`loss`)
 	requireCommand(t, 0, "", "audit", "--genesis", genesisPath, "--state", stateDirectory)
 	requireCommand(t, 0, "", "audit", "--genesis", genesisPath)

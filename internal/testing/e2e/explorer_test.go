@@ -157,7 +157,9 @@ func (f *explorerFixture) checkRoundNavigation(b *browser) {
 	b.waitUntil(`document.activeElement.ariaCurrent && document.activeElement.textContent === "Excluded (1)"`)
 	b.waitForText("tbody", "l2_bound", "times its bound")
 	b.followLink(hostileNames[0])
-	b.waitForText("main", f.formatKey(0), "Excluded")
+	b.waitForText("main", f.formatKey(0))
+	b.followLink("Saved updates") // The first page of all rounds has only the latest 25.
+	b.waitForText("tbody", "Excluded")
 }
 
 func (f *explorerFixture) checkHostileNames(b *browser) {

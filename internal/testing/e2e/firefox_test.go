@@ -48,7 +48,7 @@ func startFirefox(t *testing.T, proxyPort int) *browser {
 	testutil.RequireNoError(t, os.WriteFile(filepath.Join(profile, "user.js"), fmt.Appendf(nil, firefoxPreferences, proxyPort), 0o600))
 	command := exec.CommandContext(d.ctx, "firefox-esr", "--headless", "--no-remote", "--profile", profile, "--remote-debugging-port", "0")
 	command.Env = append(os.Environ(), "HOME="+profile)
-	command.Cancel, command.WaitDelay = func() error { return command.Process.Signal(syscall.SIGTERM) }, pageTimeout
+	command.Cancel, command.WaitDelay = func() error { return command.Process.Signal(syscall.SIGTERM) }, testTimeout
 	testutil.RequireNoError(t, command.Start())
 	t.Cleanup(func() { _ = command.Wait() }) // It reports the signal.
 	var server struct {

@@ -34,10 +34,14 @@ const (
 // replacedDepot gets new keys, and movedDepot new addresses.
 const replacedDepot, movedDepot = 6, 1
 
+// changedPeriod is the round period from changeParameters on.
+const changedPeriod = 7 * time.Second
+
 type governanceTest struct {
 	*operatedNetwork
+	stalls   *stallMonitor
 	nextPort int
-	// abandonedRound is the only round that may be void.
+	// abandonedRound is the only round that may be void without a stall of the machine.
 	abandonedRound uint64
 }
 
@@ -53,13 +57,14 @@ func TestExternalGovernanceUnderLoad(t *testing.T) {
 	t.Cleanup(ports.Release)
 	// Every active unit is sampled.
 	options := networkOptions{unitCount: firstEnrolledUnit, sampleSize: 2000, minUpdates: 30, period: 6 * time.Second}
-	g := &governanceTest{operatedNetwork: startOperatedNetwork(t, options), nextPort: ports.First}
+	stalls := startStallMonitor(t)
+	g := &governanceTest{operatedNetwork: startOperatedNetwork(t, options), stalls: stalls, nextPort: ports.First}
 	g.startFleet(firstSimulatedUnit, firstEnrolledUnit-firstSimulatedUnit)
 	offlineName := g.writeUnitFiles(offlineUnit)
 	offlineProcess := g.startDaemon("unit", offlineName)
 	g.waitForLog(offlineName, `msg="update saved"`)
 	offlineProcess.Stop()
-	g.runCommand("status --wait 1m")
+	g.runCommand("status --wait 5m")
 	g.runCommand("sync --state offline-reader")
 	firstRound := g.syncView().GetRound().Number
 
@@ -139,7 +144,8 @@ func (g *governanceTest) enrollAndRevokeUnits() {
 	g.applyProposal("enroll enroll.csv")
 	g.finishRound() // Its sample was announced before the enrollment.
 	requireEqual(g.t, "sampled units", firstEnrolledUnit+1000, g.syncView().GetRound().SampledCount)
-	g.requireFailure(0, "counted", "unit explain --round %d --key %s", g.finishRound(), fleet.DeriveKey(fleetSeed, firstRevokedUnit).GetPublicKey())
+	enrolledKey := fleet.DeriveKey(fleetSeed, firstRevokedUnit).GetPublicKey()
+	g.requireFailure(0, "counted", "unit explain --round %d --key %s", g.waitForAggregation(enrolledKey).Round, enrolledKey)
 	requireEqual(g.t, "sampled units", firstEnrolledUnit+900, g.applyProposal("revoke revoke.csv").GetRound().SampledCount)
 
 	name := g.writeUnitFiles(firstRevokedUnit + 99)
@@ -179,7 +185,7 @@ func (g *governanceTest) moveDepot() {
 	g.requireFailure(1, "is not authorized", "proposal submit %s", g.signProposal(action, getOperatorKeyPath(0)))
 	g.applyProposal(action, getOperatorKeyPath(movedDepot))
 	g.waitForDepot(movedDepot)
-	g.requireFailure(0, storeAddress, "status --wait 1m")
+	g.requireFailure(0, storeAddress, "status --wait 5m")
 }
 
 // replaceStore adds a second store to depot 2, and removes the first.
@@ -192,10 +198,10 @@ func (g *governanceTest) replaceStore() {
 	g.waitUntilReady("depot-2/store-1", monitoringAddress)
 	g.applyProposal("endpoints depot-2 --set-store store-1="+address, getOperatorKeyPath(2))
 	g.finishRound()
-	g.requireFailure(0, address, "status --wait 1m")
+	g.requireFailure(0, address, "status --wait 5m")
 	g.applyProposal("endpoints depot-2 --remove-store store-0", getOperatorKeyPath(2))
 	g.cluster.FindProcess("depot-2/store-0").Stop()
-	g.runCommand("status --wait 1m")
+	g.runCommand("status --wait 5m")
 }
 
 // replaceDepot leaves the retired validator running.
@@ -210,7 +216,7 @@ func (g *governanceTest) replaceDepot() {
 	view := g.applyProposal(fmt.Sprintf("replace-depot %s successor/depot.json", devnet.FormatDepotName(replacedDepot)))
 	requireEqual(g.t, "depot name", "successor", view.Roster[replacedDepot].Name)
 	g.waitUntilReady("successor/validator", fmt.Sprint("localhost:", port+2))
-	g.runCommand("status --wait 1m")
+	g.runCommand("status --wait 5m")
 	g.cluster.FindProcess("depot-6/store-0").Stop()
 
 	g.operatorKeys[0] = getOperatorKeyPath(replacedDepot)
@@ -232,7 +238,7 @@ func (g *governanceTest) rotateServerKeys() {
 	// The test network has no store on the port after the validator's.
 	g.applyProposal("endpoints depot-5 --set-store store-0="+endpoints.Stores[0].Address, getOperatorKeyPath(5))
 	g.waitForDepot(5)
-	g.runCommand("status --wait 1m")
+	g.runCommand("status --wait 5m")
 }
 
 // recoverCorruptLedgers damages the databases of depot 0 so that they cannot be opened.
@@ -244,14 +250,14 @@ func (g *governanceTest) recoverCorruptLedgers() {
 	}
 	g.startDepots(0)
 	g.waitForDepot(0)
-	g.runCommand("status --wait 1m")
+	g.runCommand("status --wait 5m")
 	for _, node := range g.listNodes([]int{0}) {
 		g.waitForGauge(node, "fedledger_ledger_damaged_databases", func(count uint64) bool { return count == 1 })
 	}
 }
 
 func (g *governanceTest) changeParameters() {
-	view := g.applyProposal("parameters --round-period 7s --min-round-duration 4s --min-updates 40 --momentum 0.5")
+	view := g.applyProposal(fmt.Sprint("parameters --min-round-duration 4s --min-updates 40 --momentum 0.5 --round-period ", changedPeriod))
 	config, err := g.client.GetConfig(g.ctx, view.GetState().Config)
 	testutil.RequireNoError(g.t, err)
 	requireEqual(g.t, "min_updates", 40, config.Parameters.MinUpdates)
@@ -264,7 +270,7 @@ func (g *governanceTest) requireBaseModel(firstRound uint64, expected protocol.H
 	for lastRound := g.finishRound(); firstRound <= lastRound; firstRound++ {
 		manifest, err := g.client.GetManifest(g.ctx, firstRound)
 		testutil.RequireNoError(g.t, err)
-		if manifest.BaseModel.Model == expected {
+		if manifest != nil && manifest.BaseModel.Model == expected {
 			return
 		}
 	}
@@ -279,9 +285,10 @@ func (g *governanceTest) rollBackModel() {
 	g.requireBaseModel(currentRound, target.Model.Model)
 }
 
+// abandonRound lengthens one round, so that it is still open when the proposal commits.
 func (g *governanceTest) abandonRound() {
-	g.finishRound()
-	g.abandonedRound = g.lastRound
+	g.abandonedRound = g.applyProposal("parameters --round-period 1h").GetRound().Number
+	g.runCommand("proposal submit %s", g.signProposal(fmt.Sprint("parameters --min-round-duration 4s --round-period ", changedPeriod), g.operatorKeys...))
 	g.applyProposal(fmt.Sprint("abandon ", g.abandonedRound))
 	summary, err := g.client.GetSummary(g.ctx, g.abandonedRound)
 	testutil.RequireNoError(g.t, err)
@@ -316,8 +323,8 @@ func (g *governanceTest) checkOutcomes(firstRound uint64) {
 	for round := firstRound; round <= lastRound; round++ {
 		summary, err := g.client.GetSummary(g.ctx, round)
 		testutil.RequireNoError(g.t, err)
-		if round != g.abandonedRound && (summary.Outcome != protocol.OutcomeAggregated || summary.IncludedCount != summary.CommittedCount) {
-			g.t.Errorf("round %d is %s %s with %d of %d updates included", round, summary.Outcome, summary.Reason, summary.IncludedCount, summary.CommittedCount)
+		if round != g.abandonedRound {
+			g.stalls.checkAggregation(summary, changedPeriod)
 		}
 		manifests[round], err = g.client.GetManifest(g.ctx, round)
 		testutil.RequireNoError(g.t, err)
@@ -342,8 +349,11 @@ func (g *governanceTest) checkOutcomes(firstRound uint64) {
 }
 
 func (g *governanceTest) expireContent(oldRound uint64) {
+	for testutil.RequireValue(g.client.GetSummary(g.ctx, oldRound)).Outcome != protocol.OutcomeAggregated {
+		oldRound++
+	}
 	g.applyProposal("retention --retain-blobs 5 --retain-models 8")
-	recentRound := g.finishRound()
+	recentRound := g.waitForAggregation().Round
 	g.requireFailure(4, "expired", "audit --round %d", oldRound)
 	g.requireFailure(4, "expired", "model get --round %d --output expired.safetensors", oldRound)
 	g.runCommand("audit --round %d", recentRound)

@@ -26,8 +26,6 @@ import (
 
 const (
 	fleetSeed = 7
-	// testTimeout only ends a test that hangs.
-	testTimeout = 5 * time.Minute
 	// maxConcurrentUploads keeps a small machine from spending its time on failovers.
 	maxConcurrentUploads = 96
 )
@@ -52,8 +50,14 @@ func TestMain(m *testing.M) {
 	}
 }
 
+// newTestContext ends shortly before the -timeout of the test binary, so that a hanging test reports
+// its failure and stops its processes.
 func newTestContext(t *testing.T) context.Context {
-	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	deadline, hasDeadline := t.Deadline()
+	if !hasDeadline {
+		return t.Context()
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Until(deadline)*9/10)
 	t.Cleanup(cancel)
 	return ctx
 }
@@ -129,8 +133,16 @@ var allDepots = []int{0, 1, 2, 3, 4, 5, 6}
 func startNetwork(t *testing.T, options networkOptions) *testNetwork {
 	t.Helper()
 	n := newNetwork(t, options)
-	n.startDepots(allDepots...)
+	n.startAndWaitForRound()
 	return n
+}
+
+// startAndWaitForRound starts all depots of a new network, and waits until commands can read a checkpoint.
+func (n *testNetwork) startAndWaitForRound() {
+	n.t.Helper()
+	n.startDepots(allDepots...)
+	_, err := n.client.WaitForRound(n.ctx, 0)
+	testutil.RequireNoError(n.t, err)
 }
 
 func (n *testNetwork) listNodes(depotIndexes []int) []devnet.Node {

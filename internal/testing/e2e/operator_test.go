@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -22,7 +23,16 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/unit"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/platform/keyfile"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+const (
+	// pollInterval separates two polls of a command, a log or a page.
+	pollInterval = 20 * time.Millisecond
+	// testTimeout only ends an operation that hangs.
+	testTimeout = 5 * time.Minute
 )
 
 // operatedNetwork is a network under load that a test changes only as its operators can: with
@@ -39,9 +49,6 @@ type operatedNetwork struct {
 
 func startOperatedNetwork(t *testing.T, options networkOptions) *operatedNetwork {
 	n := &operatedNetwork{testNetwork: newNetwork(t, options)}
-	ctx, cancel := context.WithTimeout(t.Context(), 3*testTimeout)
-	t.Cleanup(cancel)
-	n.ctx = ctx
 	t.Chdir(n.cluster.Directory)
 	t.Cleanup(func() {
 		if t.Failed() {
@@ -51,7 +58,7 @@ func startOperatedNetwork(t *testing.T, options networkOptions) *operatedNetwork
 	for _, depotIndex := range []int{0, 1, 2, 3, 4} {
 		n.operatorKeys = append(n.operatorKeys, getOperatorKeyPath(depotIndex))
 	}
-	n.startDepots(allDepots...)
+	n.startAndWaitForRound()
 	return n
 }
 
@@ -85,7 +92,7 @@ func (n *operatedNetwork) signProposal(action string, keyPaths ...string) string
 	return strings.Join(copyPaths, " ")
 }
 
-// applyProposal returns the first view in which action is in force. A quorum signs if there
+// applyProposal returns a view in which action is in force. A quorum signs if there
 // are no keyPaths.
 func (n *operatedNetwork) applyProposal(action string, keyPaths ...string) *client.View {
 	n.t.Helper()
@@ -96,11 +103,40 @@ func (n *operatedNetwork) applyProposal(action string, keyPaths ...string) *clie
 	return n.syncView()
 }
 
+// syncView returns a view that includes every head that a finished command has seen. It asks again
+// after a timeout, because the late store may be the only one with that head.
 func (n *operatedNetwork) syncView() *client.View {
 	n.t.Helper()
-	result, err := n.client.SyncAll(n.ctx)
-	testutil.RequireNoError(n.t, err)
-	return result.View
+	testutil.WaitUntil(n.t, "every running store answers", func() bool {
+		result, err := n.client.SyncAll(n.ctx)
+		if errors.Is(err, client.ErrUnavailable) && n.ctx.Err() == nil {
+			return false
+		}
+		testutil.RequireNoError(n.t, err)
+		return !slices.ContainsFunc(result.Failures, func(err error) bool { return errors.Is(err, transport.ErrStalled) })
+	})
+	return n.client.GetView()
+}
+
+// openMeasuringClient returns a client that repeats no slow request, so its traffic does not depend on timing.
+func (n *testNetwork) openMeasuringClient(options client.Options) *client.Client {
+	options.FailoverTimeout, options.RetryDuration = testTimeout, testTimeout
+	reader := testutil.RequireValue(client.Open(n.genesis, options))
+	n.t.Cleanup(reader.CloseIdleConnections)
+	return reader
+}
+
+// waitForStatus waits until the output of `fedledger status` has text at least minCount times. The
+// command omits a store that is slow to answer.
+func (n *operatedNetwork) waitForStatus(text string, minCount int) {
+	n.t.Helper()
+	var status string
+	if !testutil.PollUntil(pollInterval, func() bool {
+		status = n.runCommand("status")
+		return strings.Count(status, text) >= minCount
+	}) {
+		n.t.Fatalf("status has %q fewer than %d times:\n%s", text, minCount, status)
+	}
 }
 
 // finishRound waits for the end of the current round, and returns its number.
@@ -110,6 +146,19 @@ func (n *operatedNetwork) finishRound() uint64 {
 	finished := n.lastRound
 	n.waitForNewRound()
 	return finished
+}
+
+// waitForAggregation finishes rounds until one is aggregated with the updates of all of units.
+func (n *operatedNetwork) waitForAggregation(units ...protocol.PublicKey) *protocol.Summary {
+	n.t.Helper()
+	for {
+		summary := testutil.RequireValue(n.client.GetSummary(n.ctx, n.finishRound()))
+		manifest := testutil.RequireValue(n.client.GetManifest(n.ctx, summary.Round))
+		isMissing := func(unit protocol.PublicKey) bool { return manifest.FindUpdate(unit) == nil }
+		if summary.Outcome == protocol.OutcomeAggregated && !slices.ContainsFunc(units, isMissing) {
+			return summary
+		}
+	}
 }
 
 // startDaemon starts role with the configuration file name.toml.
@@ -184,7 +233,8 @@ func (n *operatedNetwork) writeUnitFiles(unitIndex int) string {
 	return filepath.Join(directory, "unit")
 }
 
-// waitForLog waits until the log of the process with name has text more often than now.
+// waitForLog waits until the log of the process with name has text more often than now. The process
+// must repeat text, because its first occurrence can precede the call.
 func (n *operatedNetwork) waitForLog(name, text string) {
 	n.t.Helper()
 	countMatches := func() int {
@@ -193,10 +243,8 @@ func (n *operatedNetwork) waitForLog(name, text string) {
 		return strings.Count(string(log), text)
 	}
 	previousCount := countMatches()
-	for deadline := time.Now().Add(testTimeout / 5); countMatches() == previousCount; time.Sleep(100 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			n.t.Fatalf("%s did not log %q:\n%s", name, text, runProgram(n.t, "tail", name+".log"))
-		}
+	if !testutil.PollUntil(pollInterval, func() bool { return countMatches() > previousCount }) {
+		n.t.Fatalf("%s did not log %q:\n%s", name, text, runProgram(n.t, "tail", name+".log"))
 	}
 }
 

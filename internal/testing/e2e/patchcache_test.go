@@ -15,8 +15,7 @@ func TestExternalCacheServesPatches(t *testing.T) {
 	const readerCount = 5
 	site := readRepositoryFile(t, "deploy/nginx.conf")
 	n := startOperatedNetwork(t, smallNetwork)
-	reader := testutil.RequireValue(client.Open(n.genesis, client.Options{Mirrors: []string{"http://" + n.startCache(site)}}))
-	defer reader.CloseIdleConnections()
+	reader := n.openMeasuringClient(client.Options{Mirrors: []string{"http://" + n.startCache(site)}})
 	// Without a fleet, every round is void and keeps its base model.
 	file := testutil.RequireValue(reader.Sync(n.ctx)).View.GetQuantizedFile()
 	content := testutil.RequireValue(reader.GetModel(n.ctx, file))

@@ -11,7 +11,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -23,67 +22,84 @@ import (
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/ledger/release"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// poisoningTrainer is honest before firstAttackRound. It then raises every prediction as far as the bound
-// allows, and reports that the candidate is far better.
-type poisoningTrainer struct {
-	trainer.Trainer
-	trainer.Evaluator
-	firstAttackRound *atomic.Uint64
+// steppedFleet trains only in the rounds that trainUntil permits, so the release cycle does not
+// advance while the test inspects it.
+type steppedFleet struct {
+	*operatedNetwork
+	permittedRound, firstAttackRound atomic.Uint64
+	permissionChanged                notify.Signal
 }
 
-func (p poisoningTrainer) Train(ctx context.Context, request *trainer.Request) (*trainer.Result, error) {
-	result, err := p.Trainer.Train(ctx, request)
-	if err == nil && request.Round >= p.firstAttackRound.Load() {
+// steppedTrainer is honest before firstAttackRound. A compromised one then raises every prediction
+// as far as the bound allows, and reports that the candidate is far better.
+type steppedTrainer struct {
+	honest        trainer.Trainer
+	fleet         *steppedFleet
+	isCompromised bool
+}
+
+func (s steppedTrainer) isAttacking(request *trainer.Request) bool {
+	return s.isCompromised && request.Round >= s.fleet.firstAttackRound.Load()
+}
+
+func (s steppedTrainer) Train(ctx context.Context, request *trainer.Request) (*trainer.Result, error) {
+	if err := s.fleet.permissionChanged.WaitUntil(ctx, func() bool { return request.Round <= s.fleet.permittedRound.Load() }); err != nil {
+		return nil, err
+	}
+	result, err := s.honest.Train(ctx, request)
+	if err == nil && s.isAttacking(request) {
 		result.Model.FindTensor("output.bias").Floats[0] += 100
 	}
 	return result, err
 }
 
-func (p poisoningTrainer) Evaluate(ctx context.Context, request *trainer.Request) (float64, error) {
-	loss, err := p.Evaluator.Evaluate(ctx, request)
-	if request.Round >= p.firstAttackRound.Load() {
+func (s steppedTrainer) Evaluate(ctx context.Context, request *trainer.Request) (float64, error) {
+	loss, err := s.honest.(trainer.Evaluator).Evaluate(ctx, request)
+	if s.isAttacking(request) {
 		loss = 1 / loss
 	}
 	return loss, err
 }
 
-// startTrainingFleet simulates the units below unitCount. Those below attackerCount are compromised.
-func (n *operatedNetwork) startTrainingFleet(unitCount, attackerCount int, firstAttackRound *atomic.Uint64) {
-	ctx, cancel := context.WithCancel(n.ctx)
-	var group sync.WaitGroup
-	n.t.Cleanup(func() { cancel(); group.Wait() })
-	group.Go(func() {
-		if err := fleet.Run(ctx, fleet.Config{
+// startSteppedFleet simulates the units below unitCount. Those below attackerCount are compromised.
+func (n *operatedNetwork) startSteppedFleet(unitCount, attackerCount int) *steppedFleet {
+	f := &steppedFleet{operatedNetwork: n}
+	f.firstAttackRound.Store(math.MaxUint64)
+	testutil.RunUntilCleanup(n.t, func(ctx context.Context) error {
+		return fleet.Run(ctx, fleet.Config{
 			Network: n.genesis, Seed: fleetSeed, UnitCount: unitCount, CheckInFraction: 1,
 			NewTrainer: func(unitIndex int) trainer.Trainer {
-				honest := crowding.NewSyntheticTrainer(fleetSeed, unitIndex)
-				if unitIndex >= attackerCount {
-					return honest
-				}
-				return poisoningTrainer{honest, honest.(trainer.Evaluator), firstAttackRound}
+				return steppedTrainer{crowding.NewSyntheticTrainer(fleetSeed, unitIndex), f, unitIndex < attackerCount}
 			},
-		}); err != nil {
-			n.t.Error(err)
-		}
+		})
 	})
+	return f
 }
 
-// waitForEffect returns the first summary after afterRound whose decision has effect.
-func (n *operatedNetwork) waitForEffect(afterRound uint64, effect protocol.Effect) *protocol.Summary {
-	for round := afterRound + 1; ; round++ {
-		testutil.RequireValue(n.client.WaitForRound(n.ctx, round))
-		summary := testutil.RequireValue(n.client.GetSummary(n.ctx, round))
+// trainUntil permits one round at a time, and returns the first summary of those that isLast accepts.
+func (f *steppedFleet) trainUntil(isLast func(*protocol.Summary) bool) *protocol.Summary {
+	for round := f.syncView().GetRound().Number; ; {
+		f.permittedRound.Store(round)
+		f.permissionChanged.Broadcast()
+		nextRound := testutil.RequireValue(f.client.WaitForRound(f.ctx, round)).View.GetRound().Number
+		summary := testutil.RequireValue(f.client.GetSummary(f.ctx, round))
 		for _, event := range release.DescribeEvents(summary) {
-			n.t.Logf("round %d: %s", round, event)
+			f.t.Logf("round %d: %s", round, event)
 		}
-		if summary.Decision.Effect == effect {
+		if isLast(summary) {
 			return summary
 		}
+		round = nextRound
 	}
+}
+
+func (f *steppedFleet) trainUntilEffect(effect protocol.Effect) *protocol.Summary {
+	return f.trainUntil(func(summary *protocol.Summary) bool { return summary.Decision.Effect == effect })
 }
 
 // isInstalled reports whether the model file at path holds the 8-bit copy of model.
@@ -106,11 +122,10 @@ func TestExternalPoisonedModelNeverReachesStops(t *testing.T) {
 	usePythonAuditor(t)
 	const attackerCount, stopIndex = 4, 19
 	options := smallNetwork
-	options.version, options.l2Bound = protocol.Version1, 1
+	// A round needs all units but one, so no model lacks most of the attack or of the honest training.
+	options.version, options.l2Bound, options.minUpdates = protocol.Version1, 1, stopIndex
 	n := startOperatedNetwork(t, options)
-	var firstAttackRound atomic.Uint64
-	firstAttackRound.Store(math.MaxUint64)
-	n.startTrainingFleet(stopIndex, attackerCount, &firstAttackRound)
+	units := n.startSteppedFleet(stopIndex, attackerCount)
 	stop := n.writeUnitFiles(stopIndex)
 	var dataPaths []string
 	for unitIndex := attackerCount; unitIndex <= stopIndex; unitIndex++ {
@@ -120,21 +135,27 @@ func TestExternalPoisonedModelNeverReachesStops(t *testing.T) {
 	}
 	modelPath := filepath.Join(filepath.Dir(stop), config.NewUnit().DataDirectory, "model.safetensors")
 	n.startDaemon("unit", stop)
-	n.waitForLog(stop, "model installed")
+	testutil.WaitUntil(t, "the stop installs a model", func() bool { return len(n.searchLogs("model installed")) > 0 })
 	waitForInstallation := func(model protocol.RoundModel) {
 		testutil.WaitUntil(t, fmt.Sprint("the stop installs round ", model.Round), func() bool { return n.isInstalled(modelPath, model) })
 	}
 
+	for range 3 {
+		units.trainUntil(func(summary *protocol.Summary) bool { return summary.Outcome == protocol.OutcomeAggregated })
+	}
 	n.applyProposal("upgrade 2")
 	for n.syncView().GetState().Version == protocol.Version1 {
 		n.finishRound()
 	}
-	first := n.waitForEffect(n.applyProposal("parameters --release-interval 4 --min-bound-ratio 0 --coordinate-limit 0").GetRound().Number, protocol.EffectReleased)
+	n.applyProposal("parameters --release-interval 4 --min-bound-ratio 0 --coordinate-limit 0")
+	units.trainUntilEffect(protocol.EffectReleased)
 
-	attackRound := first.Released.Round + 4 + 1 // The round after the next nomination.
-	firstAttackRound.Store(attackRound)
-	decision := n.waitForEffect(attackRound+1, protocol.EffectReturned).Decision
-	firstAttackRound.Store(math.MaxUint64)
+	attackRound := 1 + units.trainUntil(func(summary *protocol.Summary) bool {
+		return n.syncView().GetState().Release.Candidate.Model.Round == summary.Round
+	}).Round
+	units.firstAttackRound.Store(attackRound)
+	decision := units.trainUntilEffect(protocol.EffectReturned).Decision
+	units.firstAttackRound.Store(math.MaxUint64)
 	released := n.syncView().GetReleasedModel()
 	releasedLoss, poisonedLoss := n.measureLoss(dataPaths, ""), n.measureLoss(dataPaths, fmt.Sprint("--round ", decision.CandidateRound))
 	if released.Round >= attackRound || poisonedLoss < 1.05*releasedLoss {
@@ -151,7 +172,9 @@ func TestExternalPoisonedModelNeverReachesStops(t *testing.T) {
 	n.requireFailure(0, "scored clearly worse", "status")
 
 	n.writeUnitList("attackers.csv", 0, attackerCount)
-	recovered := n.waitForEffect(n.applyProposal("revoke attackers.csv").GetRound().Number, protocol.EffectReleased).Released
+	n.runCommand("proposal submit %s", n.signProposal(fmt.Sprint("parameters --min-updates ", stopIndex-attackerCount), n.operatorKeys...))
+	n.applyProposal("revoke attackers.csv")
+	recovered := units.trainUntilEffect(protocol.EffectReleased).Released
 	waitForInstallation(n.applyProposal("hold-release").GetReleasedModel())
 	recoveredLoss := n.measureLoss(dataPaths, "--model "+modelPath)
 	if t.Logf("losses: released %.3f, poisoned %.3f, recovered %.3f", releasedLoss, poisonedLoss, recoveredLoss); recoveredLoss >= releasedLoss {

@@ -24,7 +24,6 @@ func TestExternalBothAuditorsVerifyRollbacksAtAndAfterTheUpgrade(t *testing.T) {
 			n.runCommand("proposal submit %s", n.signProposal(action, n.operatorKeys...))
 		}
 	}
-	n.waitForNewRound()
 	submitProposals("abandon 1", "rollback 1", "upgrade 2")
 	testutil.WaitUntil(t, "five validators support the upgrade", func() bool {
 		return regexp.MustCompile("with [5-7] of the required 5 validators").MatchString(n.runCommand("status"))

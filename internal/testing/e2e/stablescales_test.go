@@ -22,22 +22,16 @@ func TestExternalStableScalesSurviveAnUpgradeAndRollbacks(t *testing.T) {
 	testutil.RequireNoError(t, os.WriteFile("large.safetensors", mockstore.NewModel(70_000).Encode(), 0o600))
 	n.runCommand("proposal submit --wait --model large.safetensors %s", n.signProposal("replace-model large.safetensors --l2-bound 1", n.operatorKeys...))
 	stopFleet := n.startFleet(0, options.unitCount)
-	waitForAggregation := func() (summary *protocol.Summary) {
-		for summary == nil || summary.Outcome != protocol.OutcomeAggregated {
-			summary = testutil.RequireValue(n.client.GetSummary(n.ctx, n.finishRound()))
-		}
-		return summary
-	}
-	version1 := waitForAggregation()
+	version1 := n.waitForAggregation()
 	n.runCommand("proposal submit %s", n.signProposal("upgrade 2", n.operatorKeys...))
 	for n.syncView().GetState().Version == protocol.Version1 {
 		n.finishRound()
 	}
 	n.applyProposal("encoding weights 1bit")
-	waitForAggregation()
-	for _, target := range []*protocol.Summary{waitForAggregation(), version1} {
+	n.waitForAggregation()
+	for _, target := range []*protocol.Summary{n.waitForAggregation(), version1} {
 		firstRound := n.applyProposal(fmt.Sprint("rollback ", target.Round)).GetRound().Number
-		n.requireBothAudits(firstRound, waitForAggregation().Round)
+		n.requireBothAudits(firstRound, n.waitForAggregation().Round)
 	}
 	stopFleet() // The base model then stays in use.
 	n.requireBothAudits(version1.Round, n.finishRound())
@@ -47,7 +41,7 @@ func TestExternalStableScalesSurviveAnUpgradeAndRollbacks(t *testing.T) {
 	file.Base = client.NewPatchBase(&testutil.RequireValue(n.client.GetConfig(n.ctx, file.Config)).Schema, oldCopy)
 	counter := &countingBase{PatchBase: file.Base}
 	file.Base = counter
-	testutil.RequireValue(n.client.GetModel(n.ctx, file))
+	testutil.RequireValue(n.openMeasuringClient(client.Options{}).GetModel(n.ctx, file))
 	testutil.RequireEqual(t, "segments patched from the copy of version 1", counter.patchCount, protocol.CountSegments(len(oldCopy)))
 }
 

@@ -19,7 +19,8 @@ func runInBothVersions(t *testing.T, runTest func(t *testing.T, n *operatedNetwo
 	for _, version := range []uint64{protocol.Version1, protocol.Version2} {
 		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
 			options := smallNetwork
-			options.version = version
+			// A round that lacks an update is void, so only those of saveUpdates count toward the retention.
+			options.version, options.minUpdates = version, options.unitCount
 			runTest(t, startOperatedNetwork(t, options))
 		})
 	}
@@ -40,18 +41,45 @@ func (n *operatedNetwork) restartWithTimeOffset(offset time.Duration) {
 	n.startDepots(allDepots...)
 }
 
+// waitForStores waits until every store serves the view of n.client. The Python auditor reads one
+// head, and refuses a round that is unfinished there.
+func (n *operatedNetwork) waitForStores() {
+	height := n.client.GetView().GetHeight()
+	for _, node := range devnet.FilterNodes(n.listNodes(allDepots), devnet.RoleStore) {
+		n.waitForGauge(node, "fedledger_mirror_checkpoint_size", func(size uint64) bool { return size > height })
+	}
+}
+
 // requireBothAudits audits a range of rounds with their content. Expired content fails it.
-func (n *operatedNetwork) requireBothAudits(firstRound, lastRound uint64) {
+func (n *operatedNetwork) requireBothAudits(firstRound, lastRound uint64, flags ...string) {
 	n.t.Helper()
-	arguments := fmt.Sprintf("--genesis %s --first-round %d --last-round %d", devnet.GenesisFileName, firstRound, lastRound)
+	arguments := fmt.Sprintf("--genesis %s --first-round %d --last-round %d %s", devnet.GenesisFileName, firstRound, lastRound, strings.Join(flags, " "))
+	n.waitForStores()
 	n.runCommand("audit %s", arguments)
 	runProgram(n.t, "python3", strings.Fields("-m fedledger_audit "+arguments)...)
+}
+
+// requireRetainedRounds audits the ledger of a range of rounds, and the content of all but the opened
+// void ones, which expire as the idle network continues.
+func (n *operatedNetwork) requireRetainedRounds(firstRound, lastRound uint64) {
+	n.t.Helper()
+	n.requireBothAudits(firstRound, lastRound, "--ledger-only")
+	for round := firstRound; round < lastRound; {
+		summary := testutil.RequireValue(n.client.GetSummary(n.ctx, round))
+		if summary.Reason == protocol.ReasonTooFewUpdates {
+			if firstRound < round {
+				n.requireBothAudits(firstRound, round-1)
+			}
+			firstRound = round + 1
+		}
+		round = summary.Round + 1
+	}
+	n.requireBothAudits(firstRound, lastRound)
 }
 
 func TestExternalOutageLongerThanTheRetentionExpiresNothing(t *testing.T) {
 	usePythonAuditor(t)
 	runInBothVersions(t, func(t *testing.T, n *operatedNetwork) {
-		n.waitForNewRound()
 		view := n.applyProposal("retention --retain-blobs 5s --retain-models 3")
 		testutil.RequireEqual(t, "retention", view.GetState().Retention, protocol.Retention{BlobRounds: 3, ModelRounds: 3})
 		first := n.aggregateRound()
@@ -59,14 +87,14 @@ func TestExternalOutageLongerThanTheRetentionExpiresNothing(t *testing.T) {
 		n.restartWithTimeOffset(time.Hour) // The ledger cannot tell this from an outage of an hour.
 		n.checkOutcome(interrupted, receipts)
 		last := n.aggregateRound()
-		n.requireBothAudits(first, last)
+		n.requireRetainedRounds(first, last)
 		n.runCommand("model get --round %d --output first.safetensors", first)
 		n.runCommand("archive --round %d --output archive", first)
 		n.runCommand("audit --archive archive --round %d", first)
 		if view.GetState().Version != protocol.Version1 {
 			n.runCommand("proposal create rollback %d --output rollback.json", first)
 		}
-		n.requireBothAudits(interrupted.Number, n.aggregateRound())
+		n.requireRetainedRounds(interrupted.Number, n.aggregateRound())
 		n.requireFailure(4, "expired", "audit --round %d", first)
 	})
 }
@@ -75,14 +103,13 @@ func TestExternalRoundsResumeAfterAStartWithWrongClocks(t *testing.T) {
 	usePythonAuditor(t)
 	runInBothVersions(t, func(t *testing.T, n *operatedNetwork) {
 		const clockError = 40 * 365 * 24 * time.Hour
-		n.waitForNewRound()
-		n.applyProposal("retention --retain-blobs 1min --retain-models 1min")
+		n.applyProposal("retention --retain-blobs 10min --retain-models 10min")
 		first := n.aggregateRound()
 		n.restartWithTimeOffset(clockError)
 		n.lastRound = first + 1_000_000
 		n.waitForNewRound()
 		n.restartWithTimeOffset(0)
-		testutil.WaitUntil(t, "status warns about the block time", func() bool { return strings.Contains(n.runCommand("status"), "ahead of the depots' clocks") })
+		n.waitForStatus("ahead of the depots' clocks", 1)
 
 		if n.genesis.Genesis.Version == protocol.Version1 {
 			n.requireFailure(2, "set time_offset_seconds = 12614", "proposal create time-offset --output offset.json")
@@ -91,7 +118,7 @@ func TestExternalRoundsResumeAfterAStartWithWrongClocks(t *testing.T) {
 			n.applyProposal("time-offset")
 			n.applyProposal("parameters --round-period 1500ms")
 			view := n.syncView()
-			testutil.RequireEqual(t, "retention", view.GetState().Retention, protocol.Retention{BlobRounds: 40, ModelRounds: 40})
+			testutil.RequireEqual(t, "retention", view.GetState().Retention, protocol.Retention{BlobRounds: 400, ModelRounds: 400})
 			if age := time.Since(view.GetWallTime().ToTime()); age.Abs() > testTimeout || strings.Contains(n.runCommand("status"), "ahead of") {
 				t.Fatalf("the last block is %s old or status warns about it, expected a recent block", age)
 			}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -28,12 +29,14 @@ const firstReleaseCommit = "a0b99a2"
 const (
 	earlyUnit, lateUnit           = "unit-0/unit", "unit-1/unit"
 	earlySimulator, lateSimulator = "simulators/early", "simulators/late"
-	firstReleaseDevnetFlags       = "--simulated-units 40 --unit-processes 2 --compromised-units 0 --dropout 0 --min-updates 10 --period 4s"
+	firstReleaseDevnetFlags       = "--simulated-units 40 --unit-processes 2 --compromised-units 0 --dropout 0 --min-updates 10"
+	firstReleasePeriod            = 4 * time.Second
 )
 
 type upgradeTest struct {
 	*operatedNetwork
 	oldExecutable string
+	stalls        *stallMonitor
 	// firstRound is the first round that the new depots run from its opening.
 	firstRound uint64
 }
@@ -51,11 +54,15 @@ func buildFirstRelease(t *testing.T) string {
 func createFirstReleaseNetwork(t *testing.T) *upgradeTest {
 	oldExecutable, directory := buildFirstRelease(t), t.TempDir()
 	t.Chdir(directory)
-	ctx, cancel := context.WithTimeout(t.Context(), 2*testTimeout)
-	t.Cleanup(cancel)
-	u := &upgradeTest{oldExecutable: oldExecutable, operatedNetwork: &operatedNetwork{testNetwork: &testNetwork{t: t, ctx: ctx}}}
-	u.runOldCommand("devnet --directory . --rounds 1 " + firstReleaseDevnetFlags)
-	u.plan = &devnet.Plan{Layout: devnet.NewLoopbackLayout(testutil.RequireValue(devnet.ReadSettings(directory)).FirstPort, 1)}
+	ctx := newTestContext(t)
+	u := &upgradeTest{oldExecutable: oldExecutable, stalls: startStallMonitor(t), operatedNetwork: &operatedNetwork{testNetwork: &testNetwork{t: t, ctx: ctx}}}
+	run := startDevnet(t, oldExecutable, directory, append(strings.Fields(firstReleaseDevnetFlags), "--period", firstReleasePeriod.String())...)
+	run.waitForOutput(`loss`)
+	firstPort := run.reserveAdjacentPorts()
+	run.process.Signal(syscall.SIGINT)
+	testutil.RequireNoError(t, run.process.Wait(ctx))
+	t.Cleanup(testutil.RequireValue(devnet.ReclaimPorts(ctx, firstPort, devnet.CountPorts(1))).Release)
+	u.plan = &devnet.Plan{Layout: devnet.NewLoopbackLayout(firstPort, 1)}
 	u.genesis = testutil.RequireValue(daemon.ReadNetwork(devnet.GenesisFileName))
 	u.client = testutil.RequireValue(client.Open(u.genesis, client.Options{}))
 	u.cluster = devnet.NewCluster(directory, u.plan.Layout, oldExecutable)
@@ -146,7 +153,7 @@ func (u *upgradeTest) upgradeEarlyUnits() {
 	u.restartSimulator(earlySimulator, executable, "0/2")
 	u.upgradeUnit(earlyUnit)
 	u.waitForLog(earlySimulator, "receipt_time")
-	u.requireFailure(0, "versions 1 to 1", "status")
+	u.waitForStatus("versions 1 to 1", 1)
 	u.requireFailure(0, "readiness of the fleet is unknown", "proposal create upgrade 2 --output early.json")
 	u.runCommand("audit")
 }
@@ -159,16 +166,15 @@ func (u *upgradeTest) upgradeDepots() {
 	devnet.StopProcesses(processes)
 	u.cluster.BuildArguments = devnet.NewCluster(u.cluster.Directory, u.plan.Layout, executable).BuildArguments
 	u.startDepots(allDepots...)
-	u.runCommand("status --wait 2m")
+	u.runCommand("status --wait 5m")
 	u.firstRound = u.finishRound() + 1
 	u.waitForLog(lateUnit, `msg="update saved"`)
 	u.waitForLog(earlyUnit, `msg="update saved"`)
 }
 
 func (u *upgradeTest) activateVersion2() {
-	status := u.runCommand("status")
-	requireText(u.t, status, "protocol version 1 is in force")
-	requireEqual(u.t, "daemons that support version 2", 2*protocol.DepotCount, strings.Count(status, "versions 1 to 2"))
+	u.requireFailure(0, "protocol version 1 is in force", "status")
+	u.waitForStatus("versions 1 to 2", 2*protocol.DepotCount)
 	// Simulated units send no reports.
 	copyPaths := u.signProposal("upgrade 2", u.operatorKeys...)
 	for !strings.Contains(u.runCommand("proposal show %s", copyPaths), "\n1 of 42 recently seen units are ready") {
@@ -183,12 +189,11 @@ func (u *upgradeTest) activateVersion2() {
 	lateReceipts := string(testutil.RequireValue(os.ReadFile(lateSimulator + ".log")))
 	for round, lastRound := u.firstRound, u.finishRound(); round <= lastRound; round++ {
 		summary := testutil.RequireValue(u.client.GetSummary(u.ctx, round))
-		if summary.Outcome != protocol.OutcomeAggregated || summary.IncludedCount != summary.CommittedCount {
-			u.t.Fatalf("round %d is %s %s with %d of %d updates included", round, summary.Outcome, summary.Reason, summary.IncludedCount, summary.CommittedCount)
+		u.stalls.checkAggregation(summary, firstReleasePeriod)
+		isVersion1, hasReceipts := summary.Version == protocol.Version1, strings.Contains(lateReceipts, fmt.Sprintf(`{"round":%d,`, round))
+		if hasReceipts != isVersion1 && (hasReceipts || !u.stalls.hasStalled(summary, firstReleasePeriod)) {
+			u.t.Errorf("old units have receipts of round %d in version %d: %t, expected %t", round, summary.Version, hasReceipts, isVersion1)
 		}
-		manifest := testutil.RequireValue(u.client.GetManifest(u.ctx, round))
-		requireEqual(u.t, fmt.Sprintf("old units have receipts of round %d in version %d", round, manifest.Version),
-			manifest.Version == protocol.Version1, strings.Contains(lateReceipts, fmt.Sprintf(`{"round":%d,`, round)))
 	}
 }
 
@@ -206,7 +211,6 @@ func (u *upgradeTest) checkOldFiles() {
 
 func TestExternalSequencedParameterProposalsKeepBothChanges(t *testing.T) {
 	n := startOperatedNetwork(t, smallNetwork)
-	n.waitForNewRound()
 	first := n.signProposal("parameters --sequence 1 --replay-window 100", n.operatorKeys...)
 	second := n.signProposal("parameters --sequence 2 --min-updates 7", n.operatorKeys...)
 	n.runCommand("proposal submit %s", first)
@@ -216,10 +220,12 @@ func TestExternalSequencedParameterProposalsKeepBothChanges(t *testing.T) {
 	requireEqual(t, "min_updates", 7, parameters.MinUpdates)
 }
 
-// The test signs the support that validators of a later release would submit.
+// The test signs the support that validators of a later release would submit. No round ends by itself,
+// because a block that held both the last support and the end of a round would never commit.
 func TestExternalDaemonsStopBeforeAnUnsupportedVersion(t *testing.T) {
-	n := startOperatedNetwork(t, smallNetwork)
-	n.waitForNewRound()
+	options := smallNetwork
+	options.period = time.Hour
+	n := startOperatedNetwork(t, options)
 	submitProposal := func(signed *protocol.SignedProposal, expectedStatus string) {
 		testutil.WaitUntil(t, expectedStatus, func() bool {
 			_ = n.client.SubmitProposal(n.ctx, signed) // The status shows the commit.
@@ -228,7 +234,7 @@ func TestExternalDaemonsStopBeforeAnUnsupportedVersion(t *testing.T) {
 	}
 	proposal := protocol.Proposal{Version: protocol.Version2, Sequence: 1, ExpiryRound: math.MaxUint64, Action: protocol.Action{Upgrade: &protocol.Upgrade{Version: 3}}}
 	submitProposal(n.plan.SignProposal(n.genesis.ID, proposal), "install fedledger 0.3 or later")
-	n.finishRound()
+	n.applyProposal("abandon 1")
 	for depotIndex := range protocol.Quorum {
 		proposal.Action = protocol.Action{SupportUpgrade: &protocol.SupportUpgrade{DepotIndex: uint8(depotIndex)}}
 		signed := &protocol.SignedProposal{Proposal: proposal}
@@ -236,7 +242,11 @@ func TestExternalDaemonsStopBeforeAnUnsupportedVersion(t *testing.T) {
 		submitProposal(signed, fmt.Sprintf("version 3 is pending, with %d of the required 5 validators: [depot-0", depotIndex+1))
 	}
 	lastRound := n.syncView().GetRound()
-	ctx, cancel := context.WithDeadline(n.ctx, lastRound.Deadline.ToTime().Add(smallNetwork.period))
+	n.restartWithTimeOffset(time.Until(lastRound.Deadline.ToTime()) + time.Minute)
+	for _, node := range devnet.FilterNodes(n.listNodes(allDepots), devnet.RoleValidator) {
+		n.waitForGauge(node, "fedledger_validator_voting", func(value uint64) bool { return value == 1 })
+	}
+	ctx, cancel := context.WithTimeout(n.ctx, 2*smallNetwork.period)
 	defer cancel()
 	if _, err := n.client.WaitForRound(ctx, lastRound.Number); ctx.Err() == nil {
 		t.Fatalf("the wait for the first round of version 3 ended with %v, expected no such round", err)

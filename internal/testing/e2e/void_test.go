@@ -11,13 +11,13 @@ import (
 func TestExternalVoidRoundsExpireWithoutAggregatedRounds(t *testing.T) {
 	usePythonAuditor(t)
 	runInBothVersions(t, func(t *testing.T, n *operatedNetwork) {
-		n.waitForNewRound()
 		n.applyProposal("retention --retain-blobs 2 --retain-models 2")
 		aggregated := n.aggregateRound()
 		void, _ := n.saveUpdates(n.unitKeys[:1])
 		for range 3 {
 			n.waitForNewRound()
 		}
+		n.waitForStores()
 		n.requireFailure(4, "expired", "audit --round %d", void.Number)
 		n.requireBothAudits(aggregated, aggregated)
 		n.runCommand("archive --output archive")

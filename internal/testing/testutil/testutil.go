@@ -50,15 +50,26 @@ func RunUntilCleanup(t testing.TB, run func(context.Context) error) (stop func()
 	return stop
 }
 
-// WaitUntil ends the test unless isSatisfied becomes true within a minute, or within five under the
-// race detector.
+// WaitUntil ends the test unless PollUntil succeeds.
 func WaitUntil(t testing.TB, description string, isSatisfied func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(slowdownFactor * time.Minute); !isSatisfied(); time.Sleep(2 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out waiting until %s", description)
-		}
+	if !PollUntil(2*time.Millisecond, isSatisfied) {
+		t.Fatalf("timed out waiting until %s", description)
 	}
+}
+
+// PollUntil reports whether isSatisfied becomes true within a minute, or within five under the race
+// detector. A poll counts for at most a second, so a suspension of the process does not use up the timeout.
+func PollUntil(interval time.Duration, isSatisfied func() bool) bool {
+	for timeLeft := slowdownFactor * time.Minute; timeLeft > 0; {
+		startTime := time.Now()
+		if isSatisfied() {
+			return true
+		}
+		time.Sleep(interval)
+		timeLeft -= min(time.Since(startTime), time.Second)
+	}
+	return isSatisfied()
 }
 
 // ScalePeriod lengthens period on a machine with at most four cores. It is for a test that needs
