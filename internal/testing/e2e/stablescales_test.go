@@ -41,7 +41,9 @@ func TestExternalStableScalesSurviveAnUpgradeAndRollbacks(t *testing.T) {
 	file.Base = client.NewPatchBase(&testutil.RequireValue(n.client.GetConfig(n.ctx, file.Config)).Schema, oldCopy)
 	counter := &countingBase{PatchBase: file.Base}
 	file.Base = counter
-	testutil.RequireValue(n.openMeasuringClient(client.Options{}).GetModel(n.ctx, file))
+	reader := n.openMeasuringClient(client.Options{})
+	testutil.RequireValue(reader.SyncAll(n.ctx))
+	testutil.RequireValue(reader.GetModel(n.ctx, file))
 	testutil.RequireEqual(t, "segments patched from the copy of version 1", counter.patchCount, protocol.CountSegments(len(oldCopy)))
 }
 
