@@ -69,7 +69,7 @@ var mutations = []mutation{
 	{
 		name: "retained_blobs_deleted",
 		replacements: []replacement{
-			{"internal/daemons/blobfiles/store.go", "s.closeRounds(manifest.Round)\n", "s.closeRounds(manifest.Round)\n_ = s.DeleteRound(max(manifest.Round, 2) - 2)\n"},
+			{"internal/daemons/blobfiles/store.go", "s.closeRounds(manifest.Round)\n", "s.closeRounds(manifest.Round)\nfor round := range manifest.Round - 1 { _ = s.DeleteRound(round) }\n"},
 		},
 		scenario: "hostile.toml",
 		rules:    []history.Rule{history.RuleContent},
