@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -146,17 +147,19 @@ func (p *Pool) runProbeLoop(ctx context.Context, peer Peer, trigger <-chan struc
 	}
 }
 
+// probeStore does not attribute a suspension of this process to peer or to the link.
 func (p *Pool) probeStore(ctx context.Context, peer Peer) error {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	ctx, cancel := notify.WithActiveTimeout(ctx, probeTimeout)
 	defer cancel()
 	startTime := time.Now()
 	p.accessState(peer, func(state *peerState) { state.delay.pendingTime = cmp.Or(state.delay.pendingTime, startTime) })
 	body, err := p.probeClient.Fetch(ctx, peer.GetTarget(), transport.Request{Path: PathProbe}, maxProbeSize)
 	p.accessState(peer, func(state *peerState) {
-		if remoteTime, isValid := parseProbeResponse(body); isValid {
+		isWithinTimeout := time.Since(startTime) < probeTimeout
+		if remoteTime, isValid := parseProbeResponse(body); isValid && isWithinTimeout {
 			state.delay.recordProbe(startTime, remoteTime, time.Now())
 		}
-		if time.Since(startTime) < probeTimeout {
+		if isWithinTimeout || err == nil {
 			state.delay.pendingTime = time.Time{}
 		}
 	})

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/ciderlane/fedledger/internal/daemons/blobfiles"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
@@ -116,9 +117,9 @@ func TestRankingFollowsRosterAndLiveness(t *testing.T) {
 			})
 		}
 		waitForRanking(ranked[1], ranked[0])
-		if f.pool.GetDowntime(ranked[0]) == 0 {
-			t.Fatal("store that is down has no downtime")
-		}
+		downtime := f.pool.GetDowntime(ranked[0])
+		time.Sleep(time.Second)
+		testutil.RequireEqual(t, "downtime", f.pool.GetDowntime(ranked[0]), downtime+time.Second)
 		f.startStore(ranked[0], serveProbe)
 		waitForRanking(ranked[0], ranked[1])
 	})
