@@ -111,3 +111,28 @@ func TestFailedSourcesAreRetriedUntilAllAreExhausted(t *testing.T) {
 		t.Errorf("transfer ended after %s with the failures %v and error %v", duration, failedGroups, err)
 	}
 }
+
+func TestOnlySourcesAskedBeforeTheWinnerAreOvertaken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const stalled, silent, winner, later = 0, 1, 2, 3
+		var causes [later + 1]error
+		err := Run(t.Context(), Plan[int]{
+			Race: flow.NewRace(flow.NewRaceConfig(time.Minute)), Sources: []int{stalled, silent, winner, later}, GetGroup: func(source int) int { return source },
+			Try: func(ctx context.Context, source int, turn *Turn) error {
+				switch source {
+				case stalled:
+					_ = turn.Take(protocol.SegmentSize)
+				case winner:
+					time.Sleep(time.Minute)
+					return turn.Take(0)
+				}
+				<-ctx.Done()
+				causes[source] = context.Cause(ctx)
+				return ctx.Err()
+			},
+		})
+		if expected := [...]error{stalled: ErrOvertaken, silent: ErrOvertaken, later: ErrNotNeeded}; err != nil || causes != expected {
+			t.Errorf("attempts ended with %v and the transfer with %v, expected %v and no error", causes, err, expected)
+		}
+	})
+}
