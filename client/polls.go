@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -179,7 +178,7 @@ func (c *Client) pollSource(ctx context.Context, source source, afterRound uint6
 	for {
 		renewalDelay := c.computeRenewalDelay(afterRound)
 		startTime := time.Now()
-		pollContext, cancel := context.WithTimeout(ctx, cmp.Or(renewalDelay, math.MaxInt64))
+		pollContext, cancel := context.WithTimeout(ctx, renewalDelay)
 		head, err := c.fetchHead(pollContext, source, limits, transport.Request{
 			Path: fmt.Sprintf("%s?%s=%d&%s=%d", httpapi.PathHead, httpapi.QueryAfterRound, afterRound,
 				httpapi.QueryKnownSize, c.GetView().Checkpoint.Checkpoint.Size),
@@ -192,23 +191,20 @@ func (c *Client) pollSource(ctx context.Context, source source, afterRound uint6
 		if err == nil {
 			err = fmt.Errorf("%w: long poll ended before a round after %d", ErrStale, afterRound)
 		}
-		switch duration := time.Since(startTime); {
-		case ctx.Err() != nil || errors.Is(err, ErrVerification) || protocol.GetNewerVersion(err) > 0:
-			return nil, err
-		case renewalDelay > 0 && duration >= min(renewalDelay, idleTimeoutFactor*limits.stall):
-			// The response may be what was lost, after an abandoned round, so the next poll starts at once.
-		case !isRetryable(err) || duration < httpapi.MaxLongPollDuration/2:
+		// The response may be what was lost, after an abandoned round, so the next poll starts at once.
+		isEarly := time.Since(startTime) < min(renewalDelay, idleTimeoutFactor*limits.stall, httpapi.MaxLongPollDuration/2)
+		if isEarly || ctx.Err() != nil || errors.Is(err, ErrVerification) || protocol.GetNewerVersion(err) > 0 {
 			return nil, err
 		}
 	}
 }
 
-// computeRenewalDelay returns the time after which a long poll is replaced, or zero if the round is
-// due before a carrier would drop it. The random part spreads the handshakes of a fleet.
+// computeRenewalDelay returns the time after which a long poll is replaced. It is unlimited if the round
+// is due before a carrier would drop it. The random part spreads the handshakes of a fleet.
 func (c *Client) computeRenewalDelay(afterRound uint64) time.Duration {
 	duration, timeout := c.estimateTimeUntilRound(afterRound), c.getFailoverTimeout()
 	if duration <= idleTimeoutFactor*timeout {
-		return 0
+		return math.MaxInt64
 	}
 	return duration - timeout - rand.N(2*timeout)
 }
