@@ -34,12 +34,22 @@ func (r *Replication) measureBacklogs(now time.Time) {
 	for depotIndex := range r.depots {
 		holder := &r.depots[depotIndex]
 		holder.backlog, holder.inFlightSize = 0, 0
+		lateCount, timelyCount := 0, 0
 		for _, job := range r.runningJobs {
 			running := &job.streams[depotIndex]
-			holder.inFlightSize += len(running.sendTimes) * protocol.SegmentSize
-			if running.isRunning && holder.lag > toleratedLag {
-				holder.backlog += max(0, len(job.ackTimes)-running.ackedCount) * protocol.SegmentSize
+			if !running.isRunning {
+				continue
 			}
+			holder.inFlightSize += len(running.sendTimes) * protocol.SegmentSize
+			holder.backlog += max(0, len(job.ackTimes)-running.ackedCount) * protocol.SegmentSize
+			if job.getLag(now, running) > toleratedLag {
+				lateCount++
+			} else if now.Sub(running.startTime) > toleratedLag {
+				timelyCount++
+			}
+		}
+		if lateCount <= timelyCount { // Packet loss delays single streams, and a full link most of them.
+			holder.backlog = 0
 		}
 	}
 }

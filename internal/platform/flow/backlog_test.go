@@ -69,3 +69,27 @@ func TestUploadsWaitWhileAllHoldersAreEquallyLate(t *testing.T) {
 		}
 	}
 }
+
+func TestBacklogNeedsAMajorityOfLateStreams(t *testing.T) {
+	for lateCount, expectedWaitingCount := range []int{0, 0, 1, 1} {
+		store := newReplicationDriver()
+		store.conditions.LiveDepots = SelectPreferredDepots(0, 4, 0)
+		for depotIndex := range store.durations {
+			store.durations[depotIndex] = time.Hour
+		}
+		for range 3 {
+			store.addJob(4)
+		}
+		store.runFor(time.Second)
+		for _, job := range store.runningJobs[:lateCount] {
+			for range 20 {
+				job.RecordSend(store.now, 1)
+			}
+			job.RecordAck(store.now, 1, 20)
+		}
+		store.runFor(2 * maxBacklogLag)
+		if store.addJob(4); store.CountWaitingJobs() != expectedWaitingCount {
+			t.Errorf("%d jobs wait for %d late streams of 3, expected %d", store.CountWaitingJobs(), lateCount, expectedWaitingCount)
+		}
+	}
+}
