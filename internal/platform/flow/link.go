@@ -110,7 +110,9 @@ func (l *Link) RequestWrite(now time.Time, requested *Write) (isGranted bool) {
 	transfer := requested.Transfer
 	// A probe must not measure the queue of the process.
 	isSparse := transfer.spec.Class == ClassControl && requested.Size <= maxSparseWriteSize && transfer.share.finishTag <= l.virtualTime
-	if isSparse || !l.idleTime.After(now) && !l.getReadyTime(transfer).After(now) && l.selectShare(now) == nil {
+	// Advance charges such a write to its allowance. Here it would postpone spareTime without waiting for it.
+	skipsSpareTime := l.usesSpareCapacity(transfer) && transfer.hasAllowance()
+	if isSparse || !skipsSpareTime && !l.idleTime.After(now) && !l.getReadyTime(transfer).After(now) && l.selectShare(now) == nil {
 		l.grantWrite(now, requested)
 		return true
 	}

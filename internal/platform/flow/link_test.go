@@ -219,6 +219,23 @@ func TestReadersYieldToARoundThatWaitsForTCP(t *testing.T) {
 	}
 }
 
+// The link is idle between the writes of a reader that TCP limits.
+func TestSlowModelReaderUsesItsAllowanceAndStarvesNoOtherReader(t *testing.T) {
+	link := newLinkDriver()
+	link.OpenTransfer(TransferSpec{Class: ClassReplica, Size: 2e6})
+	for range publicModelAllowance*testModelSize/MaxWriteSize + 1 {
+		link.controller.capacity = testCapacity
+		link.measureTransfer(newPublicSpec(ClassPublication, MaxWriteSize))
+		link.now = link.now.Add(2 * computeDuration(MaxWriteSize, testCapacity))
+	}
+	if allowance := link.shares[publicationShare].allowance; allowance > 0 {
+		t.Errorf("allowance is %d bytes, expected none", allowance)
+	}
+	if duration := link.measureTransfer(newPublicSpec(ClassBackground, 1000)); duration > 100*time.Millisecond {
+		t.Errorf("read took %s, expected at most 100ms", duration)
+	}
+}
+
 func TestThrottledReadersBuildUpNoPriority(t *testing.T) {
 	link := newLinkDriver()
 	link.repeatTransfers(12, TransferSpec{Class: ClassReplica, Size: 2e6})
