@@ -186,8 +186,9 @@ func (p *Process) Wait(ctx context.Context) error {
 func (p *Process) WaitUntilReady(ctx context.Context, isReady func(context.Context) bool) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	timeoutErr := fmt.Errorf("%s is not ready after %v; see %s", p.Name, startTimeout, p.logPath)
-	defer notify.StartActiveTimer(startTimeout, func() { cancel(timeoutErr) }).Stop()
+	defer notify.StartActiveTimer(startTimeout, func() {
+		cancel(fmt.Errorf("%s is not ready after %v; %s ends with:\n%s", p.Name, startTimeout, p.logPath, readLogTail(p.logPath)))
+	}).Stop()
 	for !isReady(ctx) {
 		select {
 		case <-ctx.Done():
