@@ -153,7 +153,13 @@ func TestExternalPoisonedModelNeverReachesStops(t *testing.T) {
 		n.finishRound()
 	}
 	n.applyProposal("parameters --release-interval 4 --min-bound-ratio 0 --coordinate-limit 0")
-	units.trainUntilEffect(protocol.EffectReleased)
+	first := units.trainUntil(func(summary *protocol.Summary) bool { return summary.Decision.CandidateRound > 0 })
+	if first.Outcome == protocol.OutcomeAggregated {
+		testutil.RequireEqual(t, "effect of the first decision", first.Decision.Effect, protocol.EffectReleased)
+	} else if first.Decision.Effect != protocol.EffectReleased {
+		// A stall has cost the scores. Further cycles would let the loss converge, and leave the recovery no gain.
+		n.applyProposal(fmt.Sprint("force-release ", first.Decision.CandidateRound))
+	}
 
 	attackRound := 1 + units.trainUntil(func(summary *protocol.Summary) bool {
 		return n.syncView().GetState().Release.Candidate.Model.Round == summary.Round
