@@ -81,6 +81,8 @@ type RoundReport struct {
 	RoundSeconds       Seconds          `json:"round_seconds"`
 	TransferSeconds    Seconds          `json:"transfer_seconds"`
 	PublicationSeconds Seconds          `json:"publication_seconds"`
+	// RefusedRequestCount is the part of FailedRequestCount that a store answered with an error.
+	RefusedRequestCount int `json:"refused_request_count"`
 	// DownloadSeconds ends when the last sampled unit holds the base model.
 	DownloadSeconds   Seconds `json:"download_seconds"`
 	ReceiptSecondsP50 Seconds `json:"receipt_seconds_p50"`

@@ -65,6 +65,7 @@ func (m *merger) addUnitEvent(record *roundRecord, event *fleet.Event) {
 	}
 	report.SampledBytesMax = max(report.SampledBytesMax, byteCount)
 	report.FailedRequestCount += event.FailoverCount
+	report.RefusedRequestCount += event.RefusalCount
 	report.DownloadSeconds = max(report.DownloadSeconds, measureSeconds(round.OpenTime.ToTime(), event.ModelTime))
 	if event.Outcome == fleet.OutcomeClosed {
 		report.ClosedCount++

@@ -60,7 +60,9 @@ type Event struct {
 	// DepotIndex is the depot that served the receipt or the proof of closing, or -1.
 	DepotIndex int `json:"depot_index"`
 	// FailoverCount, the bytes and RequestCount cover the time since the unit's previous event.
+	// RefusalCount counts those failovers that followed an error response.
 	FailoverCount int    `json:"failover_count"`
+	RefusalCount  int    `json:"refusal_count,omitzero"`
 	SentBytes     uint64 `json:"sent_bytes"`
 	ReceivedBytes uint64 `json:"received_bytes"`
 	RequestCount  uint64 `json:"request_count"`

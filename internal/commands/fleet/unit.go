@@ -10,6 +10,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
 	"github.com/ciderlane/fedledger/training"
 )
@@ -34,6 +35,7 @@ type simulatedUnit struct {
 	lastByteTime  time.Time
 	depotIndex    int
 	failoverCount int
+	refusalCount  int
 	onLastByte    func()
 }
 
@@ -80,6 +82,9 @@ func (u *simulatedUnit) observeEvent(event client.Event) {
 		u.depotIndex = event.DepotIndex
 	case client.EventFailure:
 		u.failoverCount++
+		if _, isRefusal := errors.AsType[*transport.ResponseError](event.Err); isRefusal {
+			u.refusalCount++
+		}
 	}
 }
 
@@ -148,6 +153,7 @@ func (u *simulatedUnit) recordTraffic(event *Event) {
 func (u *simulatedUnit) reportEvent(event *Event) {
 	u.mutex.Lock()
 	event.EndTime, event.LastByteTime, event.DepotIndex, event.FailoverCount = time.Now(), u.lastByteTime, u.depotIndex, u.failoverCount
+	event.RefusalCount, u.refusalCount = u.refusalCount, 0
 	u.lastByteTime, u.depotIndex, u.failoverCount, u.onLastByte = time.Time{}, -1, 0, nil
 	u.mutex.Unlock()
 	if onEvent := u.simulator.config.OnEvent; onEvent != nil {
