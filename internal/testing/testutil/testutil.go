@@ -50,10 +50,14 @@ func RunUntilCleanup(t testing.TB, run func(context.Context) error) (stop func()
 	return stop
 }
 
-// WaitUntil ends the test unless PollUntil succeeds.
+// WaitUntil ends the test unless PollUntil succeeds. In virtual time, isSatisfied does not race with other
+// goroutines: the sleep before it ends when all are blocked, at an instant that their timers do not share.
 func WaitUntil(t testing.TB, description string, isSatisfied func() bool) {
 	t.Helper()
-	if !PollUntil(2*time.Millisecond, isSatisfied) {
+	if !PollUntil(2*time.Millisecond, func() bool {
+		time.Sleep(time.Nanosecond)
+		return isSatisfied()
+	}) {
 		t.Fatalf("timed out waiting until %s", description)
 	}
 }

@@ -3,8 +3,10 @@ package publication_test
 import (
 	"bytes"
 	"fmt"
+	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
@@ -198,10 +200,25 @@ func TestChangedAddressesLetAStuckRoundFinish(t *testing.T) {
 	})
 }
 
+// slowModelDisk delays the appearance of each model file.
+type slowModelDisk struct{ vfs.FS }
+
+func (d slowModelDisk) Rename(oldPath, newPath string) error {
+	if strings.HasPrefix(newPath, teststores.ModelDirectory) {
+		time.Sleep(100 * time.Millisecond)
+	}
+	return d.FS.Rename(oldPath, newPath)
+}
+
 func TestAttestedModelSurvivesPowerLoss(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		cluster := startCluster(t, teststores.Options{})
+		cluster := teststores.NewCluster(t, teststores.Options{})
+		for _, node := range cluster.Nodes {
+			node.WrapFS = func(fs vfs.FS) vfs.FS { return slowModelDisk{fs} }
+		}
+		cluster.StartDepots(protocol.AllDepots)
+		cluster.WaitForModel(protocol.AllDepots)
 		blobs := cluster.NewBlobs(21, allHolderSets...)
 		cluster.StoreBlobs(protocol.AllDepots, blobs)
 		cluster.CommitBlobs(blobs)
