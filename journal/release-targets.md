@@ -42,6 +42,19 @@ In two runs, 6% and 33% of the units never saw the first round, and in the longe
 
 The pause is deleted, which costs a handshake for each connection that a carrier resets. Every unit then saw the round. But the 20,000 heads compete with the transfers for the whole period, so 1,335 updates were saved, and 61 sampled units were late. The next round saved all 1,422 in 141 s. The run was ended there, without its audit. An earlier, emulated run on an overloaded machine had one void round.
 
+## Size of flow control
+
+Each cell has the lines of code, without comments, imports and tests, and the numeric constants. A named backoff counts as two.
+
+| Code | a0b99a2 | 3c36bca | 1075979 |
+| --- | --- | --- | --- |
+| `flow` and `hedge` | 0 / 0 | 1,461 / 100 | 1,569 / 104 |
+| The store's `pacing`, `peers`, `replication` and `upload`, and the queues of its server | 2,428 / 107 | 2,034 / 37 | 1,970 / 34 |
+| The client's requests, failover, downloads, uploads, polls and limits | 1,050 / 36 | 1,255 / 40 | 1,312 / 40 |
+| Total | 3,478 / 143 | 4,750 / 177 | 4,851 / 178 |
+
+The last column follows a [review](transfer-review.md), which merged duplicates but found no mechanism that was safe to delete. Its fixes and the balancing of background reads added more than it removed.
+
 ## Consensus seeds
 
 After late leaders became skippable, seeds 4,000,000 to 4,269,999 passed. The earlier million were not repeated.
