@@ -29,13 +29,12 @@ Suspension is the cheapest: it triggers every hedge and short timeout within min
 | `rapid` draws a random seed. | None in 430,000 cases | `testutil.CheckProperty` fixes the seed. |
 | No update fits in a round of 2 s. | 2 of 13 with two copies of the end-to-end tests | `testutil.ScalePeriod` doubles the period on at most four cores; three cores per fault scenario |
 | A leader that was late gets few turns. | 3 of 6 | Its first proposal shows every behavior. |
+| A suspension of 3 s expires the probes of a store. | See [store-tests.md](store-tests.md) | The stores run in virtual time. Their timeouts had wrongly been taken for mere hang guards. |
 
 ## Rejected
 
 - **Longer timeouts in the client tests.** Tests with a silent depot would wait for them. Virtual time
   keeps their limits, and cut the package from 24 to 11 s.
-- **Virtual time for the stores' tests.** Their limits are hang guards, not speeds, and they should
-  exercise real sockets.
 - **Repeating a test with a longer period when too few updates arrive.** That would also hide a
   fault that loses a round now and then.
 - **Cheaper store tests.** Their profiles are flat: TLS handshakes take a quarter, and nothing else a tenth.
