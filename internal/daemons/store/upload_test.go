@@ -9,6 +9,7 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
@@ -144,7 +145,11 @@ func TestRetryDisplacesAndResumesStalledUpload(t *testing.T) {
 		const sentSize = 120_001
 		stalledResult := c.startStalledPatch(node, submitted, sentSize)
 		synctest.Wait()
+		startTime := time.Now()
 		offset := c.getUploadOffset(node, submitted)
+		if delay := time.Since(startTime); delay > time.Second {
+			t.Fatalf("retry waited %s of virtual time for the stalled request, expected at most 1s", delay)
+		}
 		testutil.RequireEqual(t, "offset", offset, sentSize)
 		testchain.RequireCode(t, <-stalledResult, protocol.CodeTruncated)
 		c.uploadRange(node, submitted, offset, offset+7)

@@ -19,7 +19,7 @@ func TestSilentStoreIsDownAtTheProbeTimeout(t *testing.T) {
 		testutil.RunUntilCleanup(t, f.pool.Run)
 		time.Sleep(probeTimeout - 1)
 		testutil.RequireEqual(t, "liveness before the timeout", f.pool.IsLive(silent), true)
-		time.Sleep(2)
+		time.Sleep(2 * time.Nanosecond)
 		testutil.RequireEqual(t, "liveness after the timeout", f.pool.IsLive(silent), false)
 	})
 }
