@@ -24,7 +24,7 @@ Suspension is the cheapest: it triggers every hedge and short timeout within min
 | Cause | Failure rate under stress | Remedy |
 | --- | --- | --- |
 | A cancelled task of the model keeper finished after its successor and lowered the stored round. | 2 of 246 runs of the handover tests; 0 of 298 afterwards | The round only rises. This was a fault of the product. |
-| A hedged request changes the depot or the bytes. | Up to 10% | `mockstore.RunInVirtualTime`; other client tests get a failover timeout of a minute. |
+| A hedged request changes the depot or the bytes. | Up to 10% | `mockstore.RunInVirtualTime` |
 | The genesis holds random ports, so each run draws other samples. | 9 of 60 | The test searches for a key that is sampled. |
 | `rapid` draws a random seed. | None in 430,000 cases | `testutil.CheckProperty` fixes the seed. |
 | No update fits in a round of 2 s. | 2 of 13 with two copies of the end-to-end tests | `testutil.ScalePeriod` doubles the period on at most four cores; three cores per fault scenario |
@@ -42,3 +42,26 @@ Suspension is the cheapest: it triggers every hedge and short timeout within min
 ## Navigations in Firefox
 
 In one full run, `browsingContext.navigate` got no response for five minutes. The first guess was its step through `about:blank`. Without that step, the next full run got its response while the document had no `main`. Neither failure recurred in 33 runs of the test alone, so the cause is not proven; earlier navigations to fragments probably confuse Firefox's tracking. The driver now polls the new document instead, which passed 98 runs.
+
+## Long suspensions of clients, validators and commands
+
+Each package's test binary was stopped for 4 s every 0.2 s, for 10 s every 0.5 s, or for 6 s every 2 s,
+on 16 overloaded cores. Before the remedies, 8 of 92 runs failed; afterwards, 0 of 111.
+
+| Package | Failed runs | Cause | Remedy |
+| --- | --- | --- | --- |
+| `cli` | 2 of 6 | A fault of the product: timeouts expired while the responses were in the sockets. After 4 s `status` called a store unreachable, and after 10 s a read failed. | `notify.ActiveTimer` |
+| `validator` | 2 of 4 | Suspensions used up the minute that a commit may take. | Virtual time |
+| `shaping` | 4 of 6 | The drain timeout of a closed connection dropped data. | Virtual time |
+
+An `ActiveTimer` measures its timeout in four consecutive steps, so a suspension of any length consumes
+one. It needs no threshold for a suspension, and without one it is as long as a plain timer. Longer
+timeouts would delay every failover. The socket deadlines of servers and the deadlines of rounds still
+count all time.
+
+The tests of `client`, `unit`, `fleet` and `transport` did not fail in these runs, but had such timeouts,
+so they also run in virtual time. That fixes their date and addresses too, and so their samples.
+`audit`, `golden`, the examples and the tests of subprocesses keep real time and rely on the new timer.
+
+A search for scheduling races, with 697 runs of whole or filtered test binaries at `GOMAXPROCS` 1, 2, 4
+and 32, of which 71 had the race detector, found none. The jitter of backoffs and polls stays unseeded.
