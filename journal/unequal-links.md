@@ -50,8 +50,50 @@ the transfers landed between the rows.
 | No controller, 0.8 of the link's rate | Over 165 s |
 | The link's rate, and a tolerance that follows the usual lag | 158 s |
 
+## The window beside hostile depots
+
+The remaining figures are single runs of `fedledger-bench emulate` on 4 to 16 cores of a busy machine.
+
+At 30 Mbit/s the first round saved 96%, and cellular units waited 21 s longer beside hostile depots than beside dead ones. The guess for
+the former was the 20,000 heads of an opening for which all units wait. It was wrong: the unsampled units move 59 of 1,350 MB, and 90% of them have
+their head after 7 s. Traces of the scheduler showed two faults of the window instead.
+
+- **Hostile depots switched it off.** Their debt kept streams away from them, so they had no backlog and counted as ready holders. An honest holder
+  then had 29 streams and a lag of 13 s. Units left such stores, and replicas went to the hostile depots again. A depot that has wasted
+  two blobs since its last attestation no longer counts.
+- **A backlog is relative to the fastest holder.** With five honest depots, all incoming links fill together. The unacknowledged bytes are now also limited, to 0.5 s of the link.
+
+| 30 Mbit/s, two hostile, 1,000 sampled | Transfer time, s | Receipt p50, s | Failed requests per saved update |
+| --- | --- | --- | --- |
+| Small patches, no change | 78 | 8.3 | 3.8 |
+| The limit on unacknowledged bytes, and a lowest capacity of 1 instead of 3.5 MB/s | 77 | 3.3 | 1.8 |
+| Patches three times as large; only suspect depots do not count | 79 | 2.5 | 1.6 |
+| And the limit on unacknowledged bytes | 75 | 2.5 | 1.7 |
+
+The lower capacity was rejected: the estimate fell to 2 MB/s, and left 40% of the link idle for 15 s.
+
+## Packet loss again
+
+With the window in force beside hostile depots, one connection that loss had slowed could close it. Lossy and unequal links pull in opposite directions here.
+Times are transfers in seconds. Rates are what an honest depot received, in MB/s, in runs that were ended early. The simulation has half the units, and two seeds.
+
+| A holder has a backlog if | Lossy | Unequal, simulated | Unequal, emulated |
+| --- | --- | --- | --- |
+| One stream is late, before the changes above | | | 41.0 |
+| One stream is late | 202 s; 14 MB/s | 20-22 | |
+| Over a third of its streams are late | | 20-21 | 35.7 |
+| **Most are late** | 166 s; 19 MB/s | 22-23 | |
+| Most are late, with a tolerance of 12 instead of 4 usual lags | 155 s; 20.5 MB/s | 23.4, above the limit of its test | |
+| Over a third, with 12 | 19 MB/s | 22-23 | |
+| One, with 20 | 17.5 MB/s | 21-23 | |
+| Most have a segment that is unacknowledged for 250 ms, in place of the backlog | 152 s; 20 MB/s | 51-54 | |
+
+The runs of 155 and 152 s had no unsampled units, which cost about 6 s. The last rule would have been the least code, but a thin link keeps only
+a few segments of each stream in flight, so its acknowledgements stay prompt while whole blobs wait.
+
 ## Open
 
-- Unequal links and cellular units were measured on machines only with the controller.
-- A unit that misses the deadline downloads the whole manifest, which takes 37 s at 0.04 Mbit/s. A proof of absence would remove that.
-- At 30 Mbit/s on machines, 1,172 of 20,000 units never saw the first round, which follows an abandoned one. The cause is not isolated.
+- The lossy round misses 1.1 times its roofline under every rule. Single pooled connections lag for seconds; moving a stream to another connection was not tried.
+- A unit's measurements of a transfer never expire. When the emulator had no CPU for the first 90 s of a round, two of 1,410 updates were not saved. One of these units
+  stayed at 3 KB/s, the rate of a throttling depot, until the deadline, probably because the honest ones had been slower when it compared them.
+- On unequal links, the three thin ones receive about 3.4 GB where 2.8 GB are needed.
