@@ -11,7 +11,6 @@ import (
 	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -19,7 +18,7 @@ import (
 type snapshotLoader struct {
 	sources     *sources
 	destination *ledgerdb.DB
-	stores      []transport.Target
+	stores      []remoteSource
 	client      *client.Client
 }
 
@@ -28,7 +27,7 @@ func (s *Syncer) newSnapshotLoader(destination *ledgerdb.DB) (*snapshotLoader, e
 	loader := &snapshotLoader{sources: s.sources, destination: destination, stores: s.sources.listStores(s.db.GetRoster())}
 	options := client.Options{DialContext: s.options.Stack.OpenConnection, FailoverTimeout: requestTimeout / 2, RetryDuration: minRetryDelay}
 	for _, store := range loader.stores {
-		options.Mirrors = append(options.Mirrors, store.URL)
+		options.Mirrors = append(options.Mirrors, store.target.URL)
 	}
 	var err error
 	loader.client, err = client.Open(s.options.Network, options)

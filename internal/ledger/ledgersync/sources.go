@@ -8,7 +8,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"runtime"
-	"slices"
 	"strings"
 
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
@@ -24,7 +23,7 @@ type sources struct {
 	client  *transport.Client
 	// localCopies holds the database and its damaged copies.
 	localCopies []*ledgerdb.DB
-	balancer    hedge.Balancer[transport.Target]
+	balancer    hedge.Balancer[sourceID]
 	// verifierSlots leaves half of the cores to the open round.
 	verifierSlots chan struct{}
 }
@@ -47,25 +46,45 @@ func (s *sources) openLocalCopies() (closeCopies func()) {
 	}
 }
 
+// sourceID identifies a mirror, a validator, or all stores of a depot. A hostile depot would otherwise
+// cost one timeout for each address that it lists.
+type sourceID struct {
+	mirrorURL   string
+	depotIndex  int
+	isValidator bool
+}
+
+// remoteSource is the address at which one request reaches a source.
+type remoteSource struct {
+	id     sourceID
+	target transport.Target
+}
+
 // listStores returns the mirrors and one random store of each depot. It pins no key, because a
 // daemon that is behind knows only retired ones.
-func (s *sources) listStores(roster *protocol.Roster) []transport.Target {
-	targets := slices.Clone(s.options.Mirrors)
+func (s *sources) listStores(roster *protocol.Roster) (remotes []remoteSource) {
+	for _, mirror := range s.options.Mirrors {
+		remotes = append(remotes, remoteSource{sourceID{mirrorURL: mirror.URL}, mirror})
+	}
 	for _, depotIndex := range rand.Perm(protocol.DepotCount) {
 		stores := roster[depotIndex].Endpoints.Stores
-		targets = append(targets, transport.Target{URL: "https://" + stores[rand.IntN(len(stores))].Address})
+		remotes = append(remotes, remoteSource{sourceID{depotIndex: depotIndex}, transport.Target{URL: "https://" + stores[rand.IntN(len(stores))].Address}})
 	}
-	return targets
+	return remotes
 }
 
 // errPartialChunk means that a source failed after some blocks, which were used.
 var errPartialChunk = errors.New("source returned only a part of the chunk")
 
 // tryTargets calls attempt for one target after another, fastest first, until it makes progress.
-func (s *sources) tryTargets(ctx context.Context, targets []transport.Target, attempt func(transport.Target) error) (err error) {
-	for targets = slices.Clone(targets); len(targets) > 0 && ctx.Err() == nil; targets = targets[1:] {
-		s.balancer.SortSources(targets)
-		err = s.balancer.RunRequest(targets[0], func() error { return attempt(targets[0]) })
+func (s *sources) tryTargets(ctx context.Context, remotes []remoteSource, attempt func(transport.Target) error) (err error) {
+	ids, targets := make([]sourceID, len(remotes)), map[sourceID]transport.Target{}
+	for index, remote := range remotes {
+		ids[index], targets[remote.id] = remote.id, remote.target
+	}
+	for ; len(ids) > 0 && ctx.Err() == nil; ids = ids[1:] {
+		s.balancer.SortSources(ids)
+		err = s.balancer.RunRequest(ids[0], func() error { return attempt(targets[ids[0]]) })
 		if err == nil || errors.Is(err, errPartialChunk) {
 			return nil
 		}
@@ -73,9 +92,9 @@ func (s *sources) tryTargets(ctx context.Context, targets []transport.Target, at
 	return cmp.Or(ctx.Err(), err)
 }
 
-// fetchSmallBody passes the body of path from one of targets to accept, until that succeeds.
-func (s *sources) fetchSmallBody(ctx context.Context, targets []transport.Target, path string, accept func([]byte) error) error {
-	return s.tryTargets(ctx, targets, func(target transport.Target) error {
+// fetchSmallBody passes the body of path from one of remotes to accept, until that succeeds.
+func (s *sources) fetchSmallBody(ctx context.Context, remotes []remoteSource, path string, accept func([]byte) error) error {
+	return s.tryTargets(ctx, remotes, func(target transport.Target) error {
 		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 		defer cancel()
 		body, err := s.client.Fetch(ctx, target, transport.Request{Path: path}, maxSmallObjectSize)
@@ -167,9 +186,10 @@ func (s *sources) readBlocks(ctx context.Context, start, end uint64, consume blo
 	if s.readStoredBlocks(ctx, start, end, consume) == nil {
 		return nil
 	}
-	var validators []transport.Target
-	for _, depot := range s.options.DB.GetRoster() {
-		validators = append(validators, transport.NewPinnedTarget(depot.Endpoints.ValidatorAddress, depot.ValidatorKey))
+	var validators []remoteSource
+	for depotIndex, depot := range s.options.DB.GetRoster() {
+		target := transport.NewPinnedTarget(depot.Endpoints.ValidatorAddress, depot.ValidatorKey)
+		validators = append(validators, remoteSource{sourceID{depotIndex: depotIndex, isValidator: true}, target})
 	}
 	path := fmt.Sprintf("%s?%s=%d", httpapi.PathFeed, httpapi.QueryFromHeight, start)
 	if err := s.tryTargets(ctx, validators, func(target transport.Target) error {
