@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -15,6 +16,7 @@ func (s *submission) acceptClosing(ctx context.Context, store source, limits *ti
 		return err
 	}
 	if s.recordDenial(store) < protocol.WeakQuorum {
+		s.pollGroup.Go(func() { s.pollQuorumAfterTimeout(ctx) })
 		return nil
 	}
 	s.finishOnce.Do(func() {
@@ -23,6 +25,16 @@ func (s *submission) acceptClosing(ctx context.Context, store source, limits *ti
 	})
 	s.cancel()
 	return nil
+}
+
+// pollQuorumAfterTimeout limits the wait for the further denials: three of any five depots answer at
+// once. The race of the upload would give each later depot more time than the previous one.
+func (s *submission) pollQuorumAfterTimeout(ctx context.Context) {
+	if notify.WaitForDuration(ctx, s.client.getFailoverTimeout()) == nil {
+		for _, store := range s.client.sources.listForUpload(s.envelope.Round, s.envelope.Unit)[:protocol.Quorum] {
+			s.startReceiptPoll(ctx, store)
+		}
+	}
 }
 
 // adoptClosingHead advances the view to the head of response, unless the view has closed the round.

@@ -189,7 +189,7 @@ func (s *submission) offerToDepots(ctx context.Context, race *flow.Race, send se
 
 var errNoReceipt = errors.New("store served no receipt")
 
-// offerToStore uploads to store, unless it is too late, and waits for its receipt or proof of closing.
+// offerToStore uploads to store, unless it is too late, and waits for its receipt or denial.
 // The long poll lasts for pollContext.
 func (s *submission) offerToStore(ctx, pollContext context.Context, store source, turn *hedge.Turn, send sendFunc) error {
 	if !s.isTooLate() {
@@ -238,8 +238,7 @@ func (s *submission) isTooLate() bool {
 		round.Number == s.envelope.Round && s.client.clock.getTimeUntil(round.Deadline) < -clockSkew
 }
 
-// handleUploadError records err, and reports whether store claims to have a receipt or a proof
-// of closing.
+// handleUploadError records err, and reports whether store claims to have a receipt or a denial.
 func (s *submission) handleUploadError(ctx context.Context, store source, err error) (hasOutcome bool) {
 	code := getResponseCode(err)
 	if code == protocol.CodeRoundClosed || code == protocol.CodeDuplicateUpdate {
