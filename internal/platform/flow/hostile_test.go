@@ -1,0 +1,48 @@
+package flow
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// Anyone can request the current config, which is control traffic and may be as large as a proposal.
+func TestFloodOfLargeControlResponsesDelaysNeitherRoundNorReceipts(t *testing.T) {
+	link := newLinkDriver()
+	roundSize := link.repeatTransfers(12, TransferSpec{Class: ClassReplica, Size: 2e6})
+	for index := range 250 {
+		spec := newPublicSpec(ClassControl, protocol.MaxProposalSize)
+		spec.Address = netip.PrefixFrom(netip.AddrFrom4([4]byte{192, 0, 2, byte(index)}), 32)
+		link.repeatTransfers(2, spec)
+	}
+	startTime := link.now
+	for range 60 {
+		if duration := link.measureTransfer(newPublicSpec(ClassControl, 2000)); duration > time.Second {
+			t.Fatalf("receipt took %s, expected at most 1s", duration)
+		}
+		link.runFor(time.Second)
+	}
+	if fraction := float64(*roundSize) / link.now.Sub(startTime).Seconds() / testCapacity; fraction < 0.9 {
+		t.Errorf("round has %.2f of the link, expected at least 0.9", fraction)
+	}
+}
+
+// Jobs avoid an honest depot after its restart, so the window then depends on one of two hostile ones.
+func TestHostileHoldersCannotCloseTheWindowBesideASuspectHonestOne(t *testing.T) {
+	const jobCount, linkDuration = 200, 12800 * time.Millisecond
+	for _, delay := range []time.Duration{300 * time.Millisecond, 700 * time.Millisecond, time.Second, 2 * time.Second, time.Hour} {
+		store := newReplicationDriver()
+		store.addJob(4)
+		store.runFor(200 * time.Millisecond)
+		store.depots[3].minDebt = suspectBlobCount * testBlobSize
+		store.durations[1], store.durations[2] = delay, delay
+		for range jobCount {
+			store.addJob(4)
+		}
+		if store.runFor(linkDuration * 11 / 10); store.certifiedCount != 1+jobCount {
+			t.Errorf("%d jobs are certified beside holders with delay %s, expected %d", store.certifiedCount, delay, 1+jobCount)
+		}
+	}
+}
