@@ -64,7 +64,7 @@ func TestExternalGovernanceUnderLoad(t *testing.T) {
 	offlineProcess := g.startDaemon("unit", offlineName)
 	g.waitForLog(offlineName, `msg="update saved"`)
 	offlineProcess.Stop()
-	g.runCommand("status --wait 5m")
+	g.waitForHealth(g.stalls, time.Minute)
 	g.runCommand("sync --state offline-reader")
 	firstRound := g.syncView().GetRound().Number
 
@@ -185,7 +185,7 @@ func (g *governanceTest) moveDepot() {
 	g.requireFailure(1, "is not authorized", "proposal submit %s", g.signProposal(action, getOperatorKeyPath(0)))
 	g.applyProposal(action, getOperatorKeyPath(movedDepot))
 	g.waitForDepot(movedDepot)
-	g.requireFailure(0, storeAddress, "status --wait 5m")
+	requireText(g.t, g.waitForHealth(g.stalls, time.Minute), storeAddress)
 }
 
 // replaceStore adds a second store to depot 2, and removes the first.
@@ -198,10 +198,10 @@ func (g *governanceTest) replaceStore() {
 	g.waitUntilReady("depot-2/store-1", monitoringAddress)
 	g.applyProposal("endpoints depot-2 --set-store store-1="+address, getOperatorKeyPath(2))
 	g.finishRound()
-	g.requireFailure(0, address, "status --wait 5m")
+	requireText(g.t, g.waitForHealth(g.stalls, time.Minute), address)
 	g.applyProposal("endpoints depot-2 --remove-store store-0", getOperatorKeyPath(2))
 	g.cluster.FindProcess("depot-2/store-0").Stop()
-	g.runCommand("status --wait 5m")
+	g.waitForHealth(g.stalls, time.Minute)
 }
 
 // replaceDepot leaves the retired validator running.
@@ -216,7 +216,7 @@ func (g *governanceTest) replaceDepot() {
 	view := g.applyProposal(fmt.Sprintf("replace-depot %s successor/depot.json", devnet.FormatDepotName(replacedDepot)))
 	requireEqual(g.t, "depot name", "successor", view.Roster[replacedDepot].Name)
 	g.waitUntilReady("successor/validator", fmt.Sprint("localhost:", port+2))
-	g.runCommand("status --wait 5m")
+	g.waitForHealth(g.stalls, time.Minute)
 	g.cluster.FindProcess("depot-6/store-0").Stop()
 
 	g.operatorKeys[0] = getOperatorKeyPath(replacedDepot)
@@ -238,7 +238,7 @@ func (g *governanceTest) rotateServerKeys() {
 	// The test network has no store on the port after the validator's.
 	g.applyProposal("endpoints depot-5 --set-store store-0="+endpoints.Stores[0].Address, getOperatorKeyPath(5))
 	g.waitForDepot(5)
-	g.runCommand("status --wait 5m")
+	g.waitForHealth(g.stalls, time.Minute)
 }
 
 // recoverCorruptLedgers damages the databases of depot 0 so that they cannot be opened.
@@ -250,7 +250,7 @@ func (g *governanceTest) recoverCorruptLedgers() {
 	}
 	g.startDepots(0)
 	g.waitForDepot(0)
-	g.runCommand("status --wait 5m")
+	g.waitForHealth(g.stalls, time.Minute)
 	for _, node := range g.listNodes([]int{0}) {
 		g.waitForGauge(node, "fedledger_ledger_damaged_databases", func(count uint64) bool { return count == 1 })
 	}

@@ -47,6 +47,30 @@ func startStallMonitor(t *testing.T) *stallMonitor {
 	return m
 }
 
+// getActiveDuration returns the time since the start of m, without the stalls.
+func (m *stallMonitor) getActiveDuration() (duration time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for index, probeTime := range m.probeTimes[1:] {
+		if interval := probeTime.Sub(m.probeTimes[index]); interval < minStallDuration {
+			duration += interval
+		}
+	}
+	return duration
+}
+
+// waitForHealth returns the output of `fedledger status` once all daemons are healthy. That must take
+// at most maxDuration, without the stalls.
+func (n *operatedNetwork) waitForHealth(stalls *stallMonitor, maxDuration time.Duration) string {
+	n.t.Helper()
+	earlierDuration := stalls.getActiveDuration()
+	status := n.runCommand("status --wait 5m")
+	if duration := stalls.getActiveDuration() - earlierDuration; duration > maxDuration {
+		n.t.Errorf("network was healthy after %s without stalls, expected at most %s", duration, maxDuration)
+	}
+	return status
+}
+
 // hasStalled reports whether the machine stalled in the two periods before summary, which cover its round.
 func (m *stallMonitor) hasStalled(summary *protocol.Summary, period time.Duration) bool {
 	m.mutex.Lock()

@@ -166,7 +166,7 @@ func (u *upgradeTest) upgradeDepots() {
 	devnet.StopProcesses(processes)
 	u.cluster.BuildArguments = devnet.NewCluster(u.cluster.Directory, u.plan.Layout, executable).BuildArguments
 	u.startDepots(allDepots...)
-	u.runCommand("status --wait 5m")
+	u.waitForHealth(u.stalls, 2*time.Minute)
 	u.firstRound = u.finishRound() + 1
 	u.waitForLog(lateUnit, `msg="update saved"`)
 	u.waitForLog(earlyUnit, `msg="update saved"`)
