@@ -2,9 +2,13 @@ package repair_test
 
 import (
 	"bytes"
+	"net/http"
+	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
@@ -70,6 +74,14 @@ func TestReplacedDepotHandsOverItsLastCopies(t *testing.T) {
 		cluster.CommitEntries(cluster.SignProposal(protocol.Action{ReplaceDepot: &protocol.ReplaceDepot{Depot: depot}}))
 		cluster.CloseRound()
 		cluster.StoreKeys[0] = formerKey
+		former.WrapHandler = func(honest http.Handler) http.Handler {
+			return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				if strings.HasPrefix(request.URL.Path, peers.PathBlobPrefix) {
+					time.Sleep(time.Second) // The successor has the current model before it has the blobs.
+				}
+				honest.ServeHTTP(writer, request)
+			})
+		}
 		former.Start()
 		cluster.StoreKeys[0] = newKey
 		successor := cluster.AddNode(0, depot.Endpoints.Stores[0])
