@@ -1,6 +1,10 @@
 package client_test
 
 import (
+	"cmp"
+	"context"
+	"fmt"
+	"net"
 	"net/http"
 	"sync"
 	"testing"
@@ -11,7 +15,9 @@ import (
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/protocol"
 )
 
 // limitResponseRate models a link that sends one response after another, each in duration.
@@ -64,4 +70,38 @@ func TestBlobReadsUseTheLinksOfAllHonestHolders(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestHostileHoldersGainNothingFromListingManyStores(t *testing.T) {
+	const blobCount, blobDuration = 300, 50 * time.Millisecond
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		blobSize, addresses := commitUpdate(t, network, network.UnitKeys[0], 1).Size, map[string]string{}
+		for index, key := range network.UnitKeys[1:] {
+			commitUpdate(t, network, key, byte(2+index))
+		}
+		for depotIndex := range protocol.MaxFaultyDepots {
+			endpoints := network.Network.Genesis.Depots[depotIndex].Endpoints
+			for index := 1; index < protocol.MaxStoresPerDepot; index++ {
+				sibling := protocol.Store{Name: fmt.Sprintf("store-%x", index), Address: fmt.Sprintf("sibling-%d.invalid:%d", depotIndex, index)}
+				endpoints.Stores, addresses[sibling.Address] = append(endpoints.Stores, sibling), endpoints.Stores[0].Address
+			}
+			network.Modify(func(ledger *testchain.Ledger) {
+				ledger.AppendNext(ledger.SignProposal(protocol.Action{SetEndpoints: &protocol.SetEndpoints{DepotIndex: uint8(depotIndex), Endpoints: endpoints}}))
+			})
+		}
+		network.FinishRounds(1)
+		c := openSyncedClient(t, network, client.Options{DialContext: func(ctx context.Context, networkName, address string) (net.Conn, error) {
+			return network.DialContext(ctx, networkName, cmp.Or(addresses[address], address))
+		}})
+		updates := testutil.RequireValue(c.GetManifest(t.Context(), 1)).Updates
+		setFaults(network.Stores[:], limitResponseRate(blobDuration))
+		setFaults(network.Stores[:protocol.MaxFaultyDepots], mockstore.NeverRespond())
+		startTime := time.Now()
+		for index := range blobCount {
+			testutil.RequireNoError(t, c.GetBlob(t.Context(), 1, &updates[index%len(updates)], make([]byte, blobSize)))
+		}
+		if duration, minDuration := time.Since(startTime), blobCount*blobDuration; duration > minDuration*5/4 {
+			t.Errorf("%d blobs took %s, expected at most 25%% above %s", blobCount, duration, minDuration)
+		}
+	})
 }

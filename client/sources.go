@@ -32,6 +32,9 @@ func (s source) getGroup() source {
 	return source{depotIndex: s.depotIndex}
 }
 
+// GetOwner implements hedge.OwnedSource.
+func (s source) GetOwner() any { return s.getGroup() }
+
 func (s source) hasGroupOf(other source) bool { return s.getGroup() == other.getGroup() }
 
 func countGroups(sources []source) int {

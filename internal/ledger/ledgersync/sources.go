@@ -8,6 +8,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"strings"
 
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
@@ -23,7 +24,7 @@ type sources struct {
 	client  *transport.Client
 	// localCopies holds the database and its damaged copies.
 	localCopies []*ledgerdb.DB
-	balancer    hedge.Balancer[sourceID]
+	balancer    hedge.Balancer[remoteSource]
 	// verifierSlots leaves half of the cores to the open round.
 	verifierSlots chan struct{}
 }
@@ -46,29 +47,25 @@ func (s *sources) openLocalCopies() (closeCopies func()) {
 	}
 }
 
-// sourceID identifies a mirror, a validator, or all stores of a depot. A hostile depot would otherwise
-// cost one timeout for each address that it lists.
-type sourceID struct {
-	mirrorURL   string
-	depotIndex  int
-	isValidator bool
-}
-
-// remoteSource is the address at which one request reaches a source.
+// remoteSource is a mirror, a validator, or one of the stores of a depot.
 type remoteSource struct {
-	id     sourceID
+	// owner is the URL of a mirror, and otherwise the key in the roster.
+	owner  any
 	target transport.Target
 }
+
+// GetOwner implements hedge.OwnedSource.
+func (r remoteSource) GetOwner() any { return r.owner }
 
 // listStores returns the mirrors and one random store of each depot. It pins no key, because a
 // daemon that is behind knows only retired ones.
 func (s *sources) listStores(roster *protocol.Roster) (remotes []remoteSource) {
 	for _, mirror := range s.options.Mirrors {
-		remotes = append(remotes, remoteSource{sourceID{mirrorURL: mirror.URL}, mirror})
+		remotes = append(remotes, remoteSource{mirror.URL, mirror})
 	}
 	for _, depotIndex := range rand.Perm(protocol.DepotCount) {
 		stores := roster[depotIndex].Endpoints.Stores
-		remotes = append(remotes, remoteSource{sourceID{depotIndex: depotIndex}, transport.Target{URL: "https://" + stores[rand.IntN(len(stores))].Address}})
+		remotes = append(remotes, remoteSource{roster[depotIndex].StoreKey, transport.Target{URL: "https://" + stores[rand.IntN(len(stores))].Address}})
 	}
 	return remotes
 }
@@ -78,13 +75,9 @@ var errPartialChunk = errors.New("source returned only a part of the chunk")
 
 // tryTargets calls attempt for one target after another, fastest first, until it makes progress.
 func (s *sources) tryTargets(ctx context.Context, remotes []remoteSource, attempt func(transport.Target) error) (err error) {
-	ids, targets := make([]sourceID, len(remotes)), map[sourceID]transport.Target{}
-	for index, remote := range remotes {
-		ids[index], targets[remote.id] = remote.id, remote.target
-	}
-	for ; len(ids) > 0 && ctx.Err() == nil; ids = ids[1:] {
-		s.balancer.SortSources(ids)
-		err = s.balancer.RunRequest(ids[0], func() error { return attempt(targets[ids[0]]) })
+	for remotes = slices.Clone(remotes); len(remotes) > 0 && ctx.Err() == nil; remotes = remotes[1:] {
+		s.balancer.SortSources(remotes)
+		err = s.balancer.RunRequest(remotes[0], func() error { return attempt(remotes[0].target) })
 		if err == nil || errors.Is(err, errPartialChunk) {
 			return nil
 		}
@@ -187,9 +180,8 @@ func (s *sources) readBlocks(ctx context.Context, start, end uint64, consume blo
 		return nil
 	}
 	var validators []remoteSource
-	for depotIndex, depot := range s.options.DB.GetRoster() {
-		target := transport.NewPinnedTarget(depot.Endpoints.ValidatorAddress, depot.ValidatorKey)
-		validators = append(validators, remoteSource{sourceID{depotIndex: depotIndex, isValidator: true}, target})
+	for _, depot := range s.options.DB.GetRoster() {
+		validators = append(validators, remoteSource{depot.ValidatorKey, transport.NewPinnedTarget(depot.Endpoints.ValidatorAddress, depot.ValidatorKey)})
 	}
 	path := fmt.Sprintf("%s?%s=%d", httpapi.PathFeed, httpapi.QueryFromHeight, start)
 	if err := s.tryTargets(ctx, validators, func(target transport.Target) error {

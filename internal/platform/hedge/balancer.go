@@ -15,12 +15,19 @@ const (
 	estimateHalfLife = 10 * time.Second
 )
 
+// OwnedSource is a source of a Balancer.
+type OwnedSource interface {
+	// GetOwner returns a comparable value that identifies the depot or mirror. Its sources share one
+	// estimate, so many stores gain a hostile depot nothing.
+	GetOwner() any
+}
+
 // Balancer distributes many requests of similar size over sources, in proportion to their measured
 // speed. A race leaves a slow source once per request; with a Balancer, few requests start there.
 // The zero value is ready, and it is safe for concurrent use.
-type Balancer[Source comparable] struct {
+type Balancer[Source OwnedSource] struct {
 	mutex sync.Mutex
-	loads map[Source]*sourceLoad
+	loads map[any]*sourceLoad
 }
 
 type sourceLoad struct {
@@ -49,11 +56,11 @@ func (l *sourceLoad) estimateCost() time.Duration {
 func (b *Balancer[Source]) SortSources(sources []Source) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	costs := make(map[Source]time.Duration, len(sources))
+	costs := make(map[any]time.Duration, len(sources))
 	for _, source := range sources {
-		costs[source] = b.getLoad(source).estimateCost()
+		costs[source.GetOwner()] = b.getLoad(source).estimateCost()
 	}
-	slices.SortStableFunc(sources, func(left, right Source) int { return cmp.Compare(costs[left], costs[right]) })
+	slices.SortStableFunc(sources, func(left, right Source) int { return cmp.Compare(costs[left.GetOwner()], costs[right.GetOwner()]) })
 }
 
 // RunRequest measures request, which uses source, and returns its error. A nil Balancer only runs it.
@@ -82,10 +89,11 @@ func (b *Balancer[Source]) RunRequest(source Source, request func() error) error
 // getLoad requires the mutex.
 func (b *Balancer[Source]) getLoad(source Source) *sourceLoad {
 	if b.loads == nil {
-		b.loads = map[Source]*sourceLoad{}
+		b.loads = map[any]*sourceLoad{}
 	}
-	if b.loads[source] == nil {
-		b.loads[source] = &sourceLoad{}
+	owner := source.GetOwner()
+	if b.loads[owner] == nil {
+		b.loads[owner] = &sourceLoad{}
 	}
-	return b.loads[source]
+	return b.loads[owner]
 }

@@ -5,21 +5,27 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+	"unicode"
 
 	"github.com/ciderlane/fedledger/internal/platform/hedge"
 )
 
+// testSource has the same owner in upper and lower case.
+type testSource rune
+
+func (s testSource) GetOwner() any { return unicode.ToLower(rune(s)) }
+
 // runRequest runs a request to source that ends with err after duration.
-func runRequest(balancer *hedge.Balancer[rune], source rune, duration time.Duration, err error) {
+func runRequest(balancer *hedge.Balancer[testSource], source testSource, duration time.Duration, err error) {
 	_ = balancer.RunRequest(source, func() error {
 		time.Sleep(duration)
 		return err
 	})
 }
 
-func requireSourceOrder(t *testing.T, balancer *hedge.Balancer[rune], expected string) {
+func requireSourceOrder(t *testing.T, balancer *hedge.Balancer[testSource], expected string) {
 	t.Helper()
-	sources := []rune("abc")
+	sources := []testSource("abc")
 	if balancer.SortSources(sources); string(sources) != expected {
 		t.Fatalf("order is %s, expected %s", string(sources), expected)
 	}
@@ -27,8 +33,8 @@ func requireSourceOrder(t *testing.T, balancer *hedge.Balancer[rune], expected s
 
 func TestBalancerOrdersBySpeedAndRetriesASlowSource(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var balancer hedge.Balancer[rune]
-		runRequest(&balancer, 'a', 4*time.Second, nil)
+		var balancer hedge.Balancer[testSource]
+		runRequest(&balancer, 'A', 4*time.Second, nil)
 		runRequest(&balancer, 'b', time.Second, nil)
 		requireSourceOrder(t, &balancer, "cba")
 		for range 25 {
@@ -40,9 +46,9 @@ func TestBalancerOrdersBySpeedAndRetriesASlowSource(t *testing.T) {
 
 func TestBalancerCountsRunningRequests(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var balancer hedge.Balancer[rune]
+		var balancer hedge.Balancer[testSource]
 		runRequest(&balancer, 'c', 3*time.Second, nil)
-		for _, source := range "aab" {
+		for _, source := range []testSource("aab") {
 			go runRequest(&balancer, source, time.Minute, nil)
 		}
 		synctest.Wait()
@@ -57,7 +63,7 @@ func TestBalancerCountsRunningRequests(t *testing.T) {
 
 func TestBalancerAddsTheDurationsOfFailures(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var balancer hedge.Balancer[rune]
+		var balancer hedge.Balancer[testSource]
 		runRequest(&balancer, 'b', 25*time.Millisecond, nil)
 		for range 3 {
 			runRequest(&balancer, 'a', 10*time.Millisecond, io.EOF)

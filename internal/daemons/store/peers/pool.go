@@ -33,6 +33,9 @@ type Peer struct {
 	Key           protocol.PublicKey
 }
 
+// GetOwner implements hedge.OwnedSource.
+func (p Peer) GetOwner() any { return p.Key }
+
 // GetTarget returns the pinned target of p.
 func (p Peer) GetTarget() transport.Target { return transport.NewPinnedTarget(p.Address, p.Key) }
 
