@@ -229,8 +229,11 @@ func (f *fleetExplorer) checkOddAddresses(b *browser) {
 
 func (f *fleetExplorer) checkCopy(b *browser) {
 	b.showPath("/depots")
-	b.clickElement(".terminal button")
-	b.waitForText(".terminal", "Copied")
+	// A browser refuses to copy if a stall of 5 s follows the press of the mouse button.
+	testutil.WaitUntil(b.t, "a click copies the command", func() bool {
+		b.clickElement(".terminal button")
+		return evaluateScript[bool](b, `document.querySelector(".terminal").textContent.includes("Copied")`)
+	})
 	b.waitUntil(`document.execCommand = () => false`)
 	b.clickElement(".terminal button")
 	b.waitForText(".terminal", "The browser refused to copy")

@@ -99,8 +99,8 @@ func (d *firefoxDriver) tryMethod(method string, parameters jsonObject, result a
 	}
 }
 
-// loadDocument forces a new document with a new query. It polls that document, because after
-// navigations to fragments Firefox can report the completion too early, or never.
+// loadDocument forces a new document with a new query. It polls that document, because Firefox
+// reports the completion too early, or never, if the old one calls history.replaceState meanwhile.
 func (d *firefoxDriver) loadDocument(url string) {
 	d.t.Helper()
 	d.loadCount++
