@@ -41,7 +41,33 @@ Suspension is the cheapest: it triggers every hedge and short timeout within min
 
 ## Navigations in Firefox
 
-In one full run, `browsingContext.navigate` got no response for five minutes. The first guess was its step through `about:blank`. Without that step, the next full run got its response while the document had no `main`. Neither failure recurred in 33 runs of the test alone, so the cause is not proven; earlier navigations to fragments probably confuse Firefox's tracking. The driver now polls the new document instead, which passed 98 runs.
+In one full run, `browsingContext.navigate` got no response, and in the next it responded while the document had no `main`. The guesses `about:blank` and "earlier fragments" were incomplete. The explorer calls `history.replaceState` at `scrollend`, and Firefox's `ProgressListener` takes any same-document change for the end of the navigation.
+
+| Driver | Before the navigation | Failures under CPU load |
+| --- | --- | --- |
+| `wait: complete` | Nothing | 0 of 57 |
+| `wait: complete` | A scroll | 11 of 76 respond early |
+| The same through `about:blank` | A timed `replaceState` | The third gets no response |
+| Polls the new document (chosen) | Either | 0 of 212 |
+
+## Tests with real processes
+
+All processes of a test were suspended for 5 s about every 8 s, on overloaded cores. Six of 28 end-to-end tests failed. After the changes, none of 31 failed with suspensions of 8 s and less load.
+
+| Assumption | Remedy |
+| --- | --- |
+| Every round aggregates. | A round is exempt only if the test measured a stall of a second in its own `fsync` loop. A quota of void rounds would hide faults. |
+| A round is still open. | A period of an hour |
+| A round is retained, or on the first page. | An incomplete round is void; the test selects the filter. |
+| The release cycle waits for the test. | The fleet trains one permitted round at a time. |
+| One of `devnet --rounds 2` aggregates. | The product continues up to the eighth round. |
+| No request waits 5 s in nginx or a client. | Long timeouts where a test counts requests |
+| A click takes under 5 s, after which browsers refuse to copy. | The test clicks again. |
+| The ports of a stopped devnet stay free. | The test holds both adjacent ports. A concurrent network then collides in 1 of 6,242 draws, not 83. |
+
+Round numbers seed the trainers, so a void round changes every later loss. In 20 offline runs with random gaps, the first release after the poisoning was 1 to 7% worse than the earlier one, and a clean release had up to 1.07 times the stop's best loss, which it declines from 1.05. That test now allows five releases, and its stop has no readings. The rollback test has room: in 24 runs, at least 1.97 against a limit of 1.5, and at most 0.96 against 1.1.
+
+With about a third of a core per network, no round of 2 s had all its updates within two minutes. The tests tolerate stalls, but not such a machine.
 
 ## Long suspensions of clients, validators and commands
 
