@@ -11,9 +11,9 @@ A host stopped a test process for 3 s. The probes of a store expired, and it ref
 
 | Option | Result |
 | --- | --- |
-| Loopback sockets, with helpers that repeat refused uploads | 16 of 90 suspended package runs failed, all in `store`, `repair` and `publication`. Those three took 186 s of CPU without suspensions. |
+| Loopback sockets, with helpers that repeat refused uploads | 16 of 90 suspended package runs failed, mostly at the limit of a wait, and all in `store`, `repair` and `publication`. Those three took 186 s of CPU without suspensions. |
 | Longer timeouts in tests | Not built: tests with a silent depot would wait for them, and the defaults would be untested. |
-| `testing/synctest` with `memnet` (chosen) | The same three take 106 s of CPU (one run each), and need no retry helper. |
+| `testing/synctest` with `memnet` (chosen) | 0 of 339 suspended package runs failed. The same three take 106 s of CPU (one run each), and need no retry helper. |
 
 Pebble works in a bubble. Its only pooled channel belongs to the writer of row blocks, and the ledger has columnar ones.
 
@@ -23,7 +23,7 @@ Pebble works in a bubble. Its only pooled channel belongs to the writer of row b
 | --- | --- |
 | A poll ran at the same instant as a store's timer. A downtime was zero in 6 of 19 runs, and a corrupted file kept its modification time in 1 of 19. | `testutil.WaitUntil` sleeps 1 ns before each evaluation, so it sees only settled states. |
 | The order in which stores started decided which first probes were refused. | All listeners open before any store runs. |
-| A write takes no time, so no test can see an attestation that precedes it. | That test has a disk with a delay. |
+| Writes and transfers take no time, and a timeout costs none. Of ten faults put into the product on purpose, two passed at first: a retry that displaces nothing, and an early handover. | A test of an order delays the disk or the peer, and a test of promptness limits virtual time. All ten now fail. |
 
 A loop without a delay stops virtual time, so it shows as the timeout of `go test`.
 
