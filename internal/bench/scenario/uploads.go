@@ -24,7 +24,7 @@ func (u *uploadTracker) endUpload(unitIndex int) {
 }
 
 // waitForRound waits until every upload up to lastRound, which has finished, has ended with a
-// receipt or a proof of closing.
+// receipt or three denials.
 func (u *uploadTracker) waitForRound(ctx context.Context, lastRound uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, agreementTimeout)
 	defer cancel()

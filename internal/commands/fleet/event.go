@@ -57,7 +57,7 @@ type Event struct {
 	Height       uint64            `json:"height"`
 	Blob         protocol.Hash     `json:"blob,omitzero"`
 	Receipt      *protocol.Receipt `json:"receipt,omitempty"`
-	// DepotIndex is the depot that served the receipt or the proof of closing, or -1.
+	// DepotIndex is the depot that served the receipt or the last denial, or -1.
 	DepotIndex int `json:"depot_index"`
 	// FailoverCount, the bytes and RequestCount cover the time since the unit's previous event.
 	// RefusalCount counts those failovers that followed an error response.
