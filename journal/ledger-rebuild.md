@@ -25,7 +25,7 @@ A skip creates a new engine with a new nonce. The restart rule sees only a ledge
 
 The search runs beside normal sync, not before the start. Before the start, the seven depots of a new network would wait for each other.
 
-The history is replayed forward, because objects and summaries exist only as results of execution. The daemon's own writing goroutine applies the batches, so the database keeps one writer. Each request goes to the source that has cost the least time, as in block sync.
+The history is replayed forward, because objects and summaries exist only as results of execution. The daemon's own writing goroutine applies the batches, so the database keeps one writer. [background-traffic.md](background-traffic.md) covers its rate and the choice of sources.
 
 ## What went wrong
 

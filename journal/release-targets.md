@@ -20,8 +20,9 @@
 | Saved on unequal links: 99.9% | 99.93%, before the present admission | Not repeated |
 | Catch-up: 8 s, 80 KB | 10.8 s, 78 KB | Missed; met |
 | Traffic that a hostile validator draws: 2% | 0.3% | Met |
-| Slowdown of 10%: readers, storm, rebuild | 18%, 7%, not measured | Missed, met, unknown |
-| Fewer refusals than sampled units | 738; 2,847 in a first round with dead depots | Met except there |
+| Slowdown of 10%: readers, storm, rebuild | 25%, 7%, 5%; the first and last [scaled to 200 Mbit/s](background-traffic.md) | Missed, met, met when scaled |
+| Audits and refills use idle capacity | Scaled: an audit beside two throttling depots takes 7.5 s, against a roofline of 4.8 s; blobs refill at line rate | Met when scaled |
+| Fewer refusals than sampled units | 738; 2,847 failures in a first round with dead depots. In a scaled run, no such failure was a refusal by a live store. | Met, unless connections to dead depots count |
 | Less flow-control code | More | Missed |
 | Encodings within 1% of int8 | Means at most 0.66%, worst seed 1.24% | Met on average |
 | Compact round: hostile 5 s, healthy 3.5 s | 5.1 s throttled, 6.2 s with every behavior; 3.8 s, or 4.9 s on other machines | Missed |
