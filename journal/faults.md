@@ -163,3 +163,33 @@ Apart from `deadline.toml` and the separate machines, the runs on 505bf41 had 31
 On separate machines, `deadline.toml` saved every timely update, but no machine executed two of its three kills. Each machine determines the leader by itself, so they probably disagreed. `partition.toml` had void rounds there because half of the load processes started against the previous run's network and exited.
 
 Still open, by reading: a unit whose receipt polls at all honest depots went silent in a power loss waits for the TCP keepalive of 100 s. A unit that starts a candidate's download at its check-in can be late for its next round on a slow link.
+
+## Repeat after denials, prefetching and the speed estimates
+
+The check read all changes since 29410df, and found no fork, lost update or wrong model. Consensus was unchanged, so no simulation seeds ran. No separate machines were available, so power losses were only simulated. Directed tests in virtual time found three defects of progress:
+
+| Defect | Change | Before | After |
+| --- | --- | --- | --- |
+| The refill of old blocks kept one decaying estimate per address, so two silent depots with 16 stores each got most requests first | `hedge.Balancer` keeps one per depot | 600 reads in 43 min | 80 s, as with one store |
+| The same for readers of blobs | The same, also for repair | 300 blobs in 32.5 s | 17.5 s, as with one store |
+| Each denial lengthened the wait for the next depot. In version 1, two silent depots after two honest ones outlasted the unit's timeout. | One failover timeout after a denial, the unit polls five depots | No outcome in 20 s | 5 s |
+
+Giving a depot no turn after the cutoff was tried first. It moved the same delay to the case of two silent depots in front.
+
+A store with a gap or a damaged ledger answers a receipt poll with an error, never a denial, and a new client gets its denials from stores of release 0.1. Floods of a 1 MiB config leave the round nine tenths of the link. Two late holders beside a suspect honest one cost under a tenth of the replication rate. Under 500 seeded mixtures of hostile responses, every read of a blob ended: within 15 s if honest depots had it, but only after up to 10.5 minutes if none did.
+
+| Runs on 5ea585c | Result |
+| --- | --- |
+| Seeds 772001 to 772024, `byzantine.toml`, all twelve fault files, and `full-disks.toml` with its earlier retention of one round, at load averages of 130 to 1,100 | No broken promise or failed audit. Eight missed a limit on void rounds, saved updates or recovery time. |
+| Seven of those again, unchanged, at 90 to 240: seed 772024, `byzantine`, `deadline`, `full-disks`, `outages`, `partition` and `power-loss` | All passed |
+
+These 45 runs had 28,476 receipts, 11,879 denied updates, 147,381 heads, 122,513 replicas and 694 recomputed models. The eighth was `soak.toml`, which saved 56% and missed three recovery limits of 60 s.
+
+The fault tests that were made tolerant of stalls are as strict as before, with these exceptions:
+
+- The end-to-end limits on recovery had grown from one or two minutes to five. They are restored, and exclude only measured stalls.
+- The governance and upgrade tests excuse a void round during a measured stall of a second.
+- The poisoning test gives the loss five releases to recover instead of one. Its check that no poisoned model is installed is stricter.
+- `full-disks.toml` frees less space and audits every round, but gives each audit two rounds instead of one.
+
+Still open: in version 2, the change from the setup period of 300 s scales a scenario's `rounds.retention` by the same ratio. `soak.toml` thus keeps 12,000 rounds instead of 40, and only `set_retention` makes content expire in a scenario.
