@@ -13,11 +13,11 @@
 | Extra cellular data: 10% | 7% | Met |
 | Reference round, two hostile: 28 s | 28.1 s; 26.7 s in two later runs | Met in two of three runs |
 | Healthy and two dead no slower | 21.3 against 20.8 s; 29.7 s against an earlier 28.6 | Missed in the first round |
-| Lossy links: 1.1 times the roofline | 1.22 | Missed |
-| Publication: 1.5 s, lossy 3 s | 0.6 s, 1.7 s | Met |
-| Cellular delay: 5 s at 1,000 Mbit/s; 5 s above two dead | 2.3 s; 21 s above | Met; missed |
+| Lossy links: 1.1 times the roofline | 1.31, emulated; 1.22 on machines before the present admission | Missed |
+| Publication: 1.5 s, lossy 3 s | 0.6 s; 1.7 s on machines, 5.1 s emulated on busy cores | Met on machines |
+| Cellular delay: 5 s at 1,000 Mbit/s; 5 s above two dead | 2.3 s; 5.1 s above, emulated | Met; missed by 0.1 s |
 | Extra bytes: mean 0.1 MB, worst 0.6 MB | 0.10; 0.56 | Met, barely |
-| Saved on unequal links: 99.9% | 99.93%, before the present admission | Not repeated |
+| Saved on unequal links: 99.9% | 99.93%, emulated; 99.50% with overloaded cores | Met with free cores |
 | Catch-up: 8 s, 80 KB | 10.8 s, 78 KB | Missed; met |
 | Traffic that a hostile validator draws: 2% | 0.3% | Met |
 | Slowdown of 10%: readers, storm, rebuild | 25%, 7%, 5%; the first and last [scaled to 200 Mbit/s](background-traffic.md) | Missed, met, met when scaled |
@@ -27,8 +27,8 @@
 | Encodings within 1% of int8 | Means at most 0.66%, worst seed 1.24% | Met on average |
 | Compact round: hostile 5 s, healthy 3.5 s | 5.1 s throttled, 6.2 s with every behavior; 3.8 s, or 4.9 s on other machines | Missed |
 | Period of 8 s | 20 rounds | Met |
-| Depots at 30 Mbit/s | All saved in a steady round, about 96% in the first | Missed in the first round |
-| Units at 0.04 Mbit/s | 99.6% saved, but late proofs of closing fail the scenario | Partly |
+| Depots at 30 Mbit/s | All saved in three audited rounds, emulated; 99.86% with overloaded cores | Met with free cores |
+| Units at 0.04 Mbit/s | All saved in two audited rounds, emulated | Met, with 3 s to spare |
 | 0.7 GB per unit and month; 85 GB per depot and day | 654 MB; 82 GB, computed | Met |
 | 200,000 units: 45 s and 1.5 GB; 10 s on 28 stores | 43.7 s, 1,056 MB; 8.9 s | Met |
 | Store memory: 350 MB | 349 MB on one machine, 384 MB on several | Missed |
@@ -41,7 +41,7 @@
 
 In two runs, 6% and 33% of the units never saw the first round, and in the longer run they missed the second too. The first guess was that they slept until their check-in. A goroutine dump showed them pausing between two long polls instead. All 20,000 had waited for one opening, and a poll that failed after 25 s was taken for a carrier's idle timeout. The unit then paused until the deadline of the round that had been abandoned.
 
-The pause is deleted, which costs a handshake for each connection that a carrier resets. Every unit then saw the round. But the 20,000 heads compete with the transfers for the whole period, so 1,335 updates were saved, and 61 sampled units were late. The next round saved all 1,422 in 141 s. The run was ended there, without its audit. An earlier, emulated run on an overloaded machine had one void round.
+The pause is deleted, which costs a handshake for each connection that a carrier resets. Every unit then saw the round. But only 1,335 updates were saved, and 61 sampled units were late; [unequal-links.md](unequal-links.md#the-window-beside-hostile-depots) continues from there. The next round saved all 1,422 in 141 s. The run was ended there, without its audit. An earlier, emulated run on an overloaded machine had one void round.
 
 ## Size of flow control
 

@@ -55,7 +55,7 @@ the transfers landed between the rows.
 The remaining figures are single runs of `fedledger-bench emulate` on 4 to 16 cores of a busy machine.
 
 At 30 Mbit/s the first round saved 96%, and cellular units waited 21 s longer beside hostile depots than beside dead ones. The guess for
-the former was the 20,000 heads of an opening for which all units wait. It was wrong: the unsampled units move 59 of 1,350 MB, and 90% of them have
+the former was the 20,000 heads of an opening for which all units wait. The emulator did not confirm it: the unsampled units move 59 of 1,350 MB, and 90% of them have
 their head after 7 s. Traces of the scheduler showed two faults of the window instead.
 
 - **Hostile depots switched it off.** Their debt kept streams away from them, so they had no backlog and counted as ready holders. An honest holder
@@ -82,18 +82,26 @@ Times are transfers in seconds. Rates are what an honest depot received, in MB/s
 | One stream is late, before the changes above | | | 41.0 |
 | One stream is late | 202 s; 14 MB/s | 20-22 | |
 | Over a third of its streams are late | | 20-21 | 35.7 |
+| At least half are late, and four of all live depots must be ready too | | | 37.6 |
 | **Most are late** | 166 s; 19 MB/s | 22-23 | |
 | Most are late, with a tolerance of 12 instead of 4 usual lags | 155 s; 20.5 MB/s | 23.4, above the limit of its test | |
 | Over a third, with 12 | 19 MB/s | 22-23 | |
 | One, with 20 | 17.5 MB/s | 21-23 | |
 | Most have a segment that is unacknowledged for 250 ms, in place of the backlog | 152 s; 20 MB/s | 51-54 | |
 
-The runs of 155 and 152 s had no unsampled units, which cost about 6 s. The last rule would have been the least code, but a thin link keeps only
+Release 0.1.0 took 35.1 s on the unequal links; other runs shared the cores of some of these four. The runs of 155 and 152 s had no unsampled units, which delay the first receipts by about 6 s. The last rule would have been the least code, but a thin link keeps only
 a few segments of each stream in flight, so its acknowledgements stay prompt while whole blobs wait.
+
+## Slow units in the queue
+
+With overloaded cores, `links/cellular-two-hostile` saved 1,385 of 1,392. The late units had slow uplinks and most had sent nearly everything, so I let such units
+claim a turn ahead of the queue. With free cores, both builds saved 1,391, and the delay at p99 was 40 s with the claim and 34 s without. It was rejected.
+A further run with the claim shared its cores with three others, and saved 87%.
 
 ## Open
 
 - The lossy round misses 1.1 times its roofline under every rule. Single pooled connections lag for seconds; moving a stream to another connection was not tried.
 - A unit's measurements of a transfer never expire. When the emulator had no CPU for the first 90 s of a round, two of 1,410 updates were not saved. One of these units
   stayed at 3 KB/s, the rate of a throttling depot, until the deadline, probably because the honest ones had been slower when it compared them.
+- The rounds on separate machines at 1,000 Mbit/s were not repeated with this window. An emulated pair was limited by the CPU, and inconclusive.
 - On unequal links, the three thin ones receive about 3.4 GB where 2.8 GB are needed.
