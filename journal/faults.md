@@ -181,9 +181,10 @@ A store with a gap or a damaged ledger answers a receipt poll with an error, nev
 | Runs on 5ea585c | Result |
 | --- | --- |
 | Seeds 772001 to 772024, `byzantine.toml`, all twelve fault files, and `full-disks.toml` with its earlier retention of one round, at load averages of 130 to 1,100 | No broken promise or failed audit. Eight missed a limit on void rounds, saved updates or recovery time. |
-| Seven of those again, unchanged, at 90 to 240: seed 772024, `byzantine`, `deadline`, `full-disks`, `outages`, `partition` and `power-loss` | All passed |
+| Those eight once more, unchanged, at 50 to 240: seed 772024, `byzantine`, `deadline`, `full-disks`, `outages`, `partition`, `power-loss` and `soak` | All passed |
+| A soak of 220 rounds with seed 773001, and a `set_retention` of 40 rounds | Passed |
 
-These 45 runs had 28,476 receipts, 11,879 denied updates, 147,381 heads, 122,513 replicas and 694 recomputed models. The eighth was `soak.toml`, which saved 56% and missed three recovery limits of 60 s.
+These 47 runs had 42,884 receipts, 11,913 denied updates, 179,540 heads, 160,798 replicas and 1,303 recomputed models. On the overloaded machine, `soak.toml` saved 56% and missed three recovery limits of 60 s. Its repeat saved 99.7%, and the slowest recovery took 24 s.
 
 The fault tests that were made tolerant of stalls are as strict as before, with these exceptions:
 
