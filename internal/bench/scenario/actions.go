@@ -18,10 +18,6 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 )
 
-// setupProposalCount counts the proposals with which the observer ends the setup round. One more
-// ends the missed rounds.
-const setupProposalCount = 2
-
 // startFault applies fault to all its nodes at once.
 func (t *timeline) startFault(ctx context.Context, fault *activeFault) error {
 	switch {

@@ -46,14 +46,19 @@ func (d *Deployment) buildNetwork() (*devnet.Plan, *protocol.Network, error) {
 	plan.Version, plan.Config.Parameters = d.ProtocolVersion, d.buildSetupParameters()
 	plan.Model = d.buildInitialModel().Encode()
 	plan.Units = fleet.ListUnits(d.Seed, d.Fleet.UnitCount+d.Compromised.UnitCount)
-	if d.Rounds.Retention != protocol.RetainForever {
-		plan.Retention = protocol.Retention{BlobRounds: d.Rounds.Retention, ModelRounds: d.Rounds.Retention + 1}
-		if d.Fleet.Copies == copiesKept {
-			plan.Retention.ModelRounds += pastCopyCount
-		}
-	}
+	plan.Retention = d.buildRetention()
 	network, err := plan.BuildNetwork()
 	return plan, network, err
+}
+
+func (s *Scenario) buildRetention() (retention protocol.Retention) {
+	if s.Rounds.Retention != protocol.RetainForever {
+		retention = protocol.Retention{BlobRounds: s.Rounds.Retention, ModelRounds: s.Rounds.Retention + 1}
+		if s.Fleet.Copies == copiesKept {
+			retention.ModelRounds += pastCopyCount
+		}
+	}
+	return retention
 }
 
 // buildConfig returns the ledger configuration of the rounds in which the fleet takes part.

@@ -89,16 +89,29 @@ func (o *observer) run(ctx context.Context) error {
 
 // endSetup replaces the parameters of the setup round of view, and abandons it.
 func (o *observer) endSetup(ctx context.Context, view *client.View) error {
-	roundNumber, genesis, next := view.GetRound().Number, &o.network.Genesis.Config, o.buildConfig()
+	roundNumber, genesis := view.GetRound().Number, &o.network.Genesis.Config
 	if view.GetState().Config != protocol.HashValue(genesis) {
 		return o.runMissedRound(ctx, view)
-	} else if o.Catchup.MissedCount > 0 {
-		next = o.buildMissedRoundConfig()
 	}
-	if err := o.submitProposal(ctx, genesis, roundNumber, protocol.Action{ChangeParameters: &next.Parameters}); err != nil {
-		return err
+	for _, action := range o.listSetupActions(roundNumber) {
+		if err := o.submitProposal(ctx, genesis, roundNumber, action); err != nil {
+			return err
+		}
 	}
-	return o.submitProposal(ctx, genesis, roundNumber, protocol.Action{AbandonRound: &protocol.AbandonRound{Round: roundNumber}})
+	return nil
+}
+
+// listSetupActions returns the proposals that end the setup round with roundNumber.
+func (s *Scenario) listSetupActions(roundNumber uint64) []protocol.Action {
+	next := s.buildConfig()
+	if s.Catchup.MissedCount > 0 {
+		next = s.buildMissedRoundConfig()
+	}
+	actions := []protocol.Action{{ChangeParameters: &next.Parameters}}
+	if s.Rounds.Retention != protocol.RetainForever { // The shorter period would multiply the counts of the genesis.
+		actions = append(actions, protocol.Action{SetRetention: new(s.buildRetention())})
+	}
+	return append(actions, protocol.Action{AbandonRound: &protocol.AbandonRound{Round: roundNumber}})
 }
 
 // submitProposal submits action, and waits while the stores lack the previous proposal.
