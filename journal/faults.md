@@ -193,4 +193,4 @@ The fault tests that were made tolerant of stalls are as strict as before, with 
 - The poisoning test gives the loss five releases to recover instead of one. Its check that no poisoned model is installed is stricter.
 - `full-disks.toml` frees less space and audits every round, but gives each audit two rounds instead of one.
 
-Still open: in version 2, the change from the setup period of 300 s scales a scenario's `rounds.retention` by the same ratio. `soak.toml` thus keeps 12,000 rounds instead of 40, and only `set_retention` makes content expire in a scenario.
+In version 2, the change from the setup period of 300 s scaled a scenario's `rounds.retention` by the same ratio. `soak.toml` thus kept 12,000 rounds instead of 40, and the runs on separate machines deleted no blobs. The setup now commits the retention again.

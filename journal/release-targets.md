@@ -11,7 +11,7 @@
 | Released model after a change of the data: 1.15 | 3.02; 1.11 with the suspects revoked | Missed |
 | Readings recovered: 5 points | 3.3 | Met |
 | Extra cellular data: 10% | 7% | Met |
-| Reference round, two hostile: 28 s | 28.1 s; 26.7 s in two later runs | Met in two of three runs |
+| Reference round, two hostile: 28 s | 28.1 s; 26.7 s in two later runs; 32.1 and 43.8 s emulated | Met in two of three runs on machines |
 | Healthy and two dead no slower | 21.3 against 20.8 s; 29.7 s against an earlier 28.6 | Missed in the first round |
 | Lossy links: 1.1 times the roofline | 1.31, emulated; 1.22 on machines before the present admission | Missed |
 | Publication: 1.5 s, lossy 3 s | 0.6 s; 1.7 s on machines, 5.1 s emulated on busy cores | Met on machines |
@@ -20,7 +20,7 @@
 | Saved on unequal links: 99.9% | 99.93%, emulated; 99.50% with overloaded cores | Met with free cores |
 | Catch-up: 8 s, 80 KB | 10.8 s, 78 KB | Missed; met |
 | Traffic that a hostile validator draws: 2% | 0.3% | Met |
-| Slowdown of 10%: readers, storm, rebuild | 25%, 7%, 5%; the first and last [scaled to 200 Mbit/s](background-traffic.md) | Missed, met, met when scaled |
+| Slowdown of 10%: readers, storm, rebuild | 25% [scaled to 200 Mbit/s](background-traffic.md); 7%; 11% emulated, 5% scaled | Missed, met, missed |
 | Audits and refills use idle capacity | Scaled: an audit beside two throttling depots takes 7.5 s, against a roofline of 4.8 s; blobs refill at line rate | Met when scaled |
 | Fewer refusals than sampled units | 738; 2,847 failures in a first round with dead depots. In a scaled run, no such failure was a refusal by a live store. | Met, unless connections to dead depots count |
 | Less flow-control code | More | Missed |
@@ -36,6 +36,18 @@
 | Burst of 14,000: 1.0 s | 0.97 to 1.20 s | Missed |
 | Encoding in 0.2 s; unit memory 64 MB | 34 ms; 59 MB | Met |
 | Within 15% of the roofline; twice as fast as a central server | Reference 10 to 16%, compact 50% or more; 1.2 times with hostile depots | Missed |
+
+## The final code against 3c36bca
+
+The runs on separate machines used 3c36bca or earlier commits. The admission changed afterwards, so both ran in turn on 32 cores, with emulated links of 1,000 Mbit/s unless stated. Three runs each were not made.
+
+| Rounds, s | 3c36bca | Final |
+| --- | --- | --- |
+| Reference, two hostile | 33.4, 29.0, 26.8 (steal 20 to 30%) | 31.0, 26.9, 43.8 (steal 0, 5 and 40%); 32.1, 28.3, 25.2 (steal 4 to 14%) |
+| Compact, two hostile | 6.1, 5.8, 5.2 | 5.8, 5.4, 5.4 |
+| Compact, no link limit, period 9 s | 2.7, 2.6, 2.3 | 2.8, 2.4, 2.4 |
+
+Only the round of 43.8 s differs much, and the host took the most CPU during it. At full size, the round beside a rebuilding depot took 23.3 s and the next 21.0 s, which is 11% and misses the target that the scaled run met.
 
 ## Units that missed rounds at 30 Mbit/s
 
