@@ -8,7 +8,6 @@ import (
 	"testing/synctest"
 
 	"github.com/ciderlane/fedledger/internal/ledger/ledgersync"
-	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -53,14 +52,7 @@ func TestWipedStoreRegainsTheReleasedModelBeforeTheOlderBlocks(t *testing.T) {
 		for range ledgersync.MinSkippedBlockCount {
 			cluster.AppendNext()
 		}
-		cluster.CloseRound()
-		waitForHead(t, cluster, cluster.Nodes[1:3]...)
-		snapshotHeight.Store(cluster.Chain.GetSnapshot().Header.Height)
-		cluster.SetFilter(protocol.AllDepots, func(item *httpapi.FeedItem) {
-			if item.Block != nil && item.Block.Block.Header.Height <= snapshotHeight.Load() {
-				item.Block.Certificate.Vote.View++
-			}
-		})
+		prepareSnapshot(t, cluster, &snapshotHeight)
 
 		testutil.RequireNoError(t, node.FS.RemoveAll(ledgerDirectory))
 		testutil.RequireNoError(t, node.FS.RemoveAll(teststores.ModelDirectory))

@@ -103,14 +103,7 @@ func TestStoreWithoutALedgerStartsFromASnapshotAndDeletesNothing(t *testing.T) {
 		}
 		replayed := cluster.NewBlob(0, testchain.FirstQuorum, 1)
 		cluster.CommitBlobs([]teststores.Blob{replayed})
-		cluster.CloseRound()
-		waitForHead(t, cluster, cluster.Nodes[1:3]...)
-		snapshotHeight.Store(cluster.Chain.GetSnapshot().Header.Height)
-		cluster.SetFilter(protocol.AllDepots, func(item *httpapi.FeedItem) {
-			if item.Block != nil && item.Block.Block.Header.Height <= snapshotHeight.Load() {
-				item.Block.Certificate.Vote.View++
-			}
-		})
+		prepareSnapshot(t, cluster, &snapshotHeight)
 
 		testutil.RequireNoError(t, node.FS.RemoveAll(ledgerDirectory))
 		node.Start()
@@ -173,6 +166,19 @@ func TestScrubbingFindsAFlippedBitAndTheStoreRebuildsItself(t *testing.T) {
 		waitForHead(t, cluster, cluster.Nodes...)
 		for _, node := range cluster.Nodes[1:] {
 			requireEqualResponses(t, node, cluster.Nodes[0], listHistoryPaths(cluster, blobs[0]))
+		}
+	})
+}
+
+// prepareSnapshot closes the round, sets snapshotHeight, and invalidates the blocks of all feeds up to it.
+func prepareSnapshot(t *testing.T, cluster *teststores.Cluster, snapshotHeight *atomic.Uint64) {
+	t.Helper()
+	cluster.CloseRound()
+	waitForHead(t, cluster, cluster.Nodes[1:3]...)
+	snapshotHeight.Store(cluster.Chain.GetSnapshot().Header.Height)
+	cluster.SetFilter(protocol.AllDepots, func(item *httpapi.FeedItem) {
+		if item.Block != nil && item.Block.Block.Header.Height <= snapshotHeight.Load() {
+			item.Block.Certificate.Vote.View++
 		}
 	})
 }
