@@ -23,8 +23,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/ciderlane/fedledger/internal/daemons/blobfiles"
 	"github.com/ciderlane/fedledger/internal/daemons/explorer"
+	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
 	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
 	"github.com/ciderlane/fedledger/internal/daemons/store/modelfiles"
 	"github.com/ciderlane/fedledger/internal/daemons/store/pacing"
@@ -187,12 +187,12 @@ func (s *Store) openPublication() (err error) {
 		return err
 	}
 	s.repairer, err = repair.New(repair.Config{
-		Mirror: s.mirror, Peers: s.peers, Blobs: s.blobs, Models: s.models, Keeper: s.publisher.Keeper,
+		Mirror: s.mirror, Peers: s.peers, Blobs: s.blobs, Models: s.models, ModelSyncer: s.publisher.ModelSyncer,
 		FS: c.FS, BlobDirectory: s.getPath(BlobDirectoryName), ReserveBytes: c.DiskReserveBytes,
 		BytesPerSecond: c.RepairBytesPerSecond, Now: c.Now, Logger: c.Logger, Registerer: c.Registerer,
 	})
 	s.modelHandlers = &server.ModelHandlers{
-		Mirror: s.mirror, Models: s.models, Keeper: s.publisher.Keeper, Repairer: s.repairer, SampledUnits: &server.SampledUnits{StoreKey: c.Key.GetPublicKey()},
+		Mirror: s.mirror, Models: s.models, ModelSyncer: s.publisher.ModelSyncer, Repairer: s.repairer, SampledUnits: &server.SampledUnits{StoreKey: c.Key.GetPublicKey()},
 	}
 	return err
 }
@@ -229,7 +229,7 @@ func (s *Store) closeStorage() error {
 func (s *Store) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, run := range []func(context.Context) error{
-		s.mirror.Run, s.submitter.Run, s.peers.Run, s.holder.Run, s.replicator.Run, s.publisher.Run, s.publisher.Keeper.Run, s.repairer.Run, s.reports.Run,
+		s.mirror.Run, s.submitter.Run, s.peers.Run, s.holder.Run, s.replicator.Run, s.publisher.Run, s.publisher.ModelSyncer.Run, s.repairer.Run, s.reports.Run,
 		s.queries.Service.Run, s.modelHandlers.Run,
 		s.renewAllowances,
 	} {
@@ -269,7 +269,7 @@ func (s *Store) buildRouteGroups() []server.RouteGroup {
 		}),
 		s.modelHandlers,
 		&server.SumHandlers{Publisher: s.publisher, Peers: s.peers},
-		&server.RepairHandlers{Keeper: s.publisher.Keeper, Repairer: s.repairer, Peers: s.peers},
+		&server.RepairHandlers{ModelSyncer: s.publisher.ModelSyncer, Repairer: s.repairer, Peers: s.peers},
 	}
 }
 

@@ -204,7 +204,7 @@ func (a *aggregation) publishModel(ctx, roundContext context.Context) error {
 	startTime, total := time.Now(), a.sets[sumexchange.TotalHolders]
 	var sumDuration time.Duration
 	if a.files.Load() == nil {
-		base, err := a.Keeper.LoadBaseModel(roundContext, a.manifest.BaseModel)
+		base, err := a.ModelSyncer.LoadBaseModel(roundContext, a.manifest.BaseModel)
 		if err != nil {
 			return err
 		}
@@ -231,7 +231,7 @@ func (a *aggregation) publishModel(ctx, roundContext context.Context) error {
 		return nil
 	}
 	files, round := a.files.Load(), a.manifest.Round
-	if err := a.Keeper.PutModel(files); err != nil {
+	if err := a.ModelSyncer.PutModel(files); err != nil {
 		return err
 	}
 	a.publishAttestation(&sumexchange.Attestation{Model: &protocol.ModelStatement{Round: round, Manifest: a.offers.manifestHash, Model: files.Hashes}})

@@ -26,10 +26,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/ciderlane/fedledger/internal/daemons/blobfiles"
+	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
 	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
 	"github.com/ciderlane/fedledger/internal/daemons/store/modelfiles"
-	"github.com/ciderlane/fedledger/internal/daemons/store/modelkeeper"
+	"github.com/ciderlane/fedledger/internal/daemons/store/modelsync"
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/daemons/store/runningsums"
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
@@ -63,8 +63,8 @@ type Config struct {
 
 // Publisher aggregates rounds.
 type Publisher struct {
-	// Keeper has the models that the publisher reads and writes. The caller runs it.
-	Keeper *modelkeeper.Keeper
+	// ModelSyncer has the models that the publisher reads and writes. The caller runs it.
+	ModelSyncer *modelsync.Syncer
 
 	config  Config
 	metrics *metrics
@@ -80,12 +80,12 @@ type Publisher struct {
 func New(config Config) (*Publisher, error) {
 	p := &Publisher{config: config, metrics: newMetrics(config.Registerer, config.Logger)}
 	p.blobs = &runningsums.BlobSource{Blobs: config.Blobs, Peers: config.Peers, OnDamagedBlob: config.OnDamagedBlob, Observer: p.metrics, Logger: config.Logger}
-	p.Keeper = modelkeeper.New(modelkeeper.Config{
+	p.ModelSyncer = modelsync.New(modelsync.Config{
 		Key: config.Key, Mirror: config.Mirror, Peers: config.Peers, Models: config.Models, Blobs: p.blobs, Observer: p.metrics,
 		WaitForComputation: p.waitForComputation, Logger: config.Logger,
 	})
 	if config.InitialModel != nil {
-		if err := p.Keeper.StoreInitialModel(config.InitialModel); err != nil {
+		if err := p.ModelSyncer.StoreInitialModel(config.InitialModel); err != nil {
 			return nil, fmt.Errorf("store the genesis model: %w", err)
 		}
 		p.config.InitialModel = nil

@@ -49,7 +49,7 @@ func (r *Repairer) queryAttestedRound(ctx context.Context, sufficientRound uint6
 // queryStoredRound returns zero if store gives no valid answer.
 func (r *Repairer) queryStoredRound(ctx context.Context, store peers.Peer) uint64 {
 	if r.config.Peers.IsSelf(store) {
-		return r.config.Keeper.GetStoredRound()
+		return r.config.ModelSyncer.GetStoredRound()
 	}
 	body, err := r.config.Peers.Fetch(ctx, store, peers.Control, transport.Request{Path: PathStoredRound}, maxEncodedUintSize)
 	if err != nil {

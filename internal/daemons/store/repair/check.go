@@ -11,8 +11,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/ciderlane/fedledger/internal/daemons/blobfiles"
-	"github.com/ciderlane/fedledger/internal/daemons/store/modelkeeper"
+	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
+	"github.com/ciderlane/fedledger/internal/daemons/store/modelsync"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -99,7 +99,7 @@ func (p *progress) selectRounds(firstRound, end uint64, placementHash protocol.H
 type repairPlan struct {
 	heldUpdates, substituteUpdates []*protocol.CommittedUpdate
 	misplacedBlobs                 []blobfiles.Key
-	modelFiles                     []modelkeeper.ModelFile
+	modelFiles                     []modelsync.ModelFile
 }
 
 func (p *repairPlan) getShortfall() shortfall {
@@ -223,11 +223,11 @@ func (r *Repairer) executePlan(ctx context.Context, layout *placement, content *
 	return group.Wait()
 }
 
-func (r *Repairer) fetchModelFile(ctx context.Context, file modelkeeper.ModelFile) error {
+func (r *Repairer) fetchModelFile(ctx context.Context, file modelsync.ModelFile) error {
 	if err := r.waitForQuota(ctx, r.downloadLimiter, file.Size); err != nil {
 		return err
 	}
-	if err := r.config.Keeper.FetchModelFile(ctx, file, protocol.AllDepots); err != nil {
+	if err := r.config.ModelSyncer.FetchModelFile(ctx, file, protocol.AllDepots); err != nil {
 		return err
 	}
 	r.metrics.restoredModels.Inc()

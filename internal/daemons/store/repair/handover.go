@@ -30,7 +30,7 @@ func (r *Repairer) GetHandover() *httpapi.Handover {
 	r.accessProgress(func(state *progress) {
 		handover.IsComplete = state.Placement == layout.computeHash() && state.isCompleteThrough(lastRound)
 	})
-	handover.IsComplete = handover.IsComplete && r.config.Keeper.GetStoredRound() >= lastRound && r.config.Mirror.GetDB().GetGap() == nil &&
+	handover.IsComplete = handover.IsComplete && r.config.ModelSyncer.GetStoredRound() >= lastRound && r.config.Mirror.GetDB().GetGap() == nil &&
 		r.hasReleaseModels(lastRound)
 	if handover.IsComplete && r.config.Mirror.GetSnapshot().Header.Time > stores[index].Time.Add(handoverReportDuration) {
 		return nil

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 
-	"github.com/ciderlane/fedledger/internal/daemons/store/modelkeeper"
+	"github.com/ciderlane/fedledger/internal/daemons/store/modelsync"
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/protocol"
@@ -24,8 +24,8 @@ func (r *Repairer) restoreModel(ctx context.Context, model protocol.RoundModel) 
 	if err != nil {
 		return err
 	}
-	for _, file := range modelkeeper.ListModelFiles(model.Model, &config.Schema) {
-		err = errors.Join(err, r.scrubModelFile(ctx, file), r.config.Keeper.FetchModelFile(ctx, file, protocol.AllDepots), r.deleteModelFileIfExpired(file.Hash))
+	for _, file := range modelsync.ListModelFiles(model.Model, &config.Schema) {
+		err = errors.Join(err, r.scrubModelFile(ctx, file), r.config.ModelSyncer.FetchModelFile(ctx, file, protocol.AllDepots), r.deleteModelFileIfExpired(file.Hash))
 	}
 	return err
 }

@@ -27,10 +27,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
-	"github.com/ciderlane/fedledger/internal/daemons/blobfiles"
+	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
 	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
 	"github.com/ciderlane/fedledger/internal/daemons/store/modelfiles"
-	"github.com/ciderlane/fedledger/internal/daemons/store/modelkeeper"
+	"github.com/ciderlane/fedledger/internal/daemons/store/modelsync"
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
@@ -41,12 +41,12 @@ import (
 
 // Config holds the dependencies and settings of a Repairer.
 type Config struct {
-	Mirror *mirror.Mirror
-	Peers  *peers.Pool
-	Blobs  *blobfiles.Store
-	Models *modelfiles.Store
-	Keeper *modelkeeper.Keeper
-	FS     vfs.FS
+	Mirror      *mirror.Mirror
+	Peers       *peers.Pool
+	Blobs       *blobfiles.Store
+	Models      *modelfiles.Store
+	ModelSyncer *modelsync.Syncer
+	FS          vfs.FS
 	// BlobDirectory is the directory of Blobs.
 	BlobDirectory string
 	// ReserveBytes is the disk space that Blobs leaves free. Zero selects its default.
@@ -134,8 +134,8 @@ func (r *Repairer) loadRound(round uint64) (*roundContent, error) {
 }
 
 // listModelFiles returns the files of the round's result and base model. They may repeat.
-func (c *roundContent) listModelFiles() []modelkeeper.ModelFile {
-	return append(modelkeeper.ListModelFiles(c.summary.Model, c.schema), modelkeeper.ListModelFiles(c.manifest.BaseModel, c.schema)...)
+func (c *roundContent) listModelFiles() []modelsync.ModelFile {
+	return append(modelsync.ListModelFiles(c.summary.Model, c.schema), modelsync.ListModelFiles(c.manifest.BaseModel, c.schema)...)
 }
 
 // waitForQuota waits until limiter admits a file of size bytes, and briefly for the end of

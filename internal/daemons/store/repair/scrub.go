@@ -6,8 +6,8 @@ import (
 	"errors"
 	"io/fs"
 
-	"github.com/ciderlane/fedledger/internal/daemons/blobfiles"
-	"github.com/ciderlane/fedledger/internal/daemons/store/modelkeeper"
+	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
+	"github.com/ciderlane/fedledger/internal/daemons/store/modelsync"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -60,13 +60,13 @@ func (r *Repairer) scrubRound(ctx context.Context, content *roundContent) (lastE
 	return lastErr
 }
 
-func (r *Repairer) scrubModelFile(ctx context.Context, file modelkeeper.ModelFile) error {
+func (r *Repairer) scrubModelFile(ctx context.Context, file modelsync.ModelFile) error {
 	if err := r.waitForQuota(ctx, r.scrubLimiter, file.Size); err != nil {
 		return err
 	}
 	// A read error may be transient, and this copy may be the last, so it is never deleted.
 	if _, err := r.config.Models.VerifyFile(file.Hash); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return errors.Join(err, r.config.Keeper.ReplaceModelFile(ctx, file))
+		return errors.Join(err, r.config.ModelSyncer.ReplaceModelFile(ctx, file))
 	}
 	return nil
 }

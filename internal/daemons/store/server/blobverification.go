@@ -5,7 +5,7 @@ import (
 	"hash"
 	"io"
 
-	"github.com/ciderlane/fedledger/internal/daemons/blobfiles"
+	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
 	"github.com/ciderlane/fedledger/protocol"
 )
 

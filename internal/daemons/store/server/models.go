@@ -10,7 +10,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
 	"github.com/ciderlane/fedledger/internal/daemons/store/modelfiles"
-	"github.com/ciderlane/fedledger/internal/daemons/store/modelkeeper"
+	"github.com/ciderlane/fedledger/internal/daemons/store/modelsync"
 	"github.com/ciderlane/fedledger/internal/daemons/store/repair"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/platform/flow"
@@ -28,7 +28,7 @@ const (
 type ModelHandlers struct {
 	Mirror       *mirror.Mirror
 	Models       *modelfiles.Store
-	Keeper       *modelkeeper.Keeper
+	ModelSyncer  *modelsync.Syncer
 	Repairer     *repair.Repairer
 	SampledUnits *SampledUnits
 
@@ -42,7 +42,7 @@ type ModelHandlers struct {
 func (h *ModelHandlers) RegisterRoutes(mux transport.Mux) {
 	mux.Handle("GET "+patternModel, flow.ClassBackground, newModelHandler(h.serveToReader))
 	mux.Handle("PUT "+patternModel, flow.ClassControl, newModelHandler(h.stageModel))
-	mux.Handle("GET "+modelkeeper.PatternModelFile, flow.ClassBackground, h.peerTransfers.limitHandler(newModelHandler(h.serveToPeer)))
+	mux.Handle("GET "+modelsync.PatternModelFile, flow.ClassBackground, h.peerTransfers.limitHandler(newModelHandler(h.serveToPeer)))
 }
 
 func newModelHandler(handle func(http.ResponseWriter, *http.Request, protocol.Hash) error) transport.HandlerFunc {
@@ -164,7 +164,7 @@ func (h *ModelHandlers) stageModel(writer http.ResponseWriter, request *http.Req
 	if err != nil {
 		return err
 	}
-	attestation, err := h.Keeper.StageModel(proposal, hash, request.Body)
+	attestation, err := h.ModelSyncer.StageModel(proposal, hash, request.Body)
 	if attestation != nil {
 		transport.WriteValue(writer, transport.CacheNever, attestation)
 	} else if err == nil {

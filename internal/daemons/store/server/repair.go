@@ -3,7 +3,7 @@ package server
 import (
 	"net/http"
 
-	"github.com/ciderlane/fedledger/internal/daemons/store/modelkeeper"
+	"github.com/ciderlane/fedledger/internal/daemons/store/modelsync"
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/daemons/store/repair"
 	"github.com/ciderlane/fedledger/internal/platform/flow"
@@ -12,15 +12,15 @@ import (
 
 // RepairHandlers serves the peer paths of retention and repair.
 type RepairHandlers struct {
-	Keeper   *modelkeeper.Keeper
-	Repairer *repair.Repairer
-	Peers    *peers.Pool
+	ModelSyncer *modelsync.Syncer
+	Repairer    *repair.Repairer
+	Peers       *peers.Pool
 }
 
 // RegisterRoutes adds the routes to mux, whose peer paths require peers.RequireCaller.
 func (h *RepairHandlers) RegisterRoutes(mux transport.Mux) {
 	mux.Handle("GET "+repair.PathStoredRound, flow.ClassControl, func(writer http.ResponseWriter, _ *http.Request) error {
-		transport.WriteValue(writer, transport.CacheNever, h.Keeper.GetStoredRound())
+		transport.WriteValue(writer, transport.CacheNever, h.ModelSyncer.GetStoredRound())
 		return nil
 	})
 	mux.Handle("GET "+repair.PatternHandover, flow.ClassControl, requireSibling(h.Peers, h.serveHandover))

@@ -1,4 +1,4 @@
-package modelkeeper_test
+package modelsync_test
 
 import (
 	"context"
@@ -11,7 +11,7 @@ import (
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/modelfiles"
-	"github.com/ciderlane/fedledger/internal/daemons/store/modelkeeper"
+	"github.com/ciderlane/fedledger/internal/daemons/store/modelsync"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -38,20 +38,20 @@ func TestLateTaskOfAnEarlierRoundKeepsTheStoredRound(t *testing.T) {
 		follower, disk := cluster.NewMirror(vfs.NewCrashableMem()), &blockingFS{FS: vfs.NewCrashableMem(), released: make(chan struct{})}
 		testutil.RunUntilCleanup(t, follower.Run)
 		cluster.PublishTo(follower)
-		keeper := modelkeeper.New(modelkeeper.Config{
+		syncer := modelsync.New(modelsync.Config{
 			Mirror: follower, Models: testutil.RequireValue(modelfiles.Open(disk, "models", 0, logger)),
 			WaitForComputation: func(context.Context, uint64) {}, Logger: logger,
 		})
-		testutil.RequireNoError(t, keeper.PutModel(cluster.Model))
+		testutil.RequireNoError(t, syncer.PutModel(cluster.Model))
 
 		disk.shouldBlock.Store(true)
-		stopKeeper, releaseDisk := testutil.RunUntilCleanup(t, keeper.Run), sync.OnceFunc(func() { close(disk.released) })
+		stopSyncer, releaseDisk := testutil.RunUntilCleanup(t, syncer.Run), sync.OnceFunc(func() { close(disk.released) })
 		defer releaseDisk()
 		testutil.WaitUntil(t, "the task of round 1 is blocked", func() bool { return !disk.shouldBlock.Load() })
 		cluster.CloseRound()
-		testutil.WaitUntil(t, "the task of round 2 has found the model", func() bool { return keeper.GetStoredRound() == 1 })
+		testutil.WaitUntil(t, "the task of round 2 has found the model", func() bool { return syncer.GetStoredRound() == 1 })
 		releaseDisk()
-		stopKeeper()
-		testutil.RequireEqual(t, "stored round", keeper.GetStoredRound(), 1)
+		stopSyncer()
+		testutil.RequireEqual(t, "stored round", syncer.GetStoredRound(), 1)
 	})
 }

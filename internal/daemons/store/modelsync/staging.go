@@ -1,4 +1,4 @@
-package modelkeeper
+package modelsync
 
 import (
 	"io"
@@ -12,12 +12,12 @@ import (
 // StageModel returns the attestation that this store keeps the model with hash that signed installs.
 // It derives the missing files of a replacement from the safetensors file in content. Three operators
 // must have signed, or the model must be pending or current, so nobody else can make it keep a file.
-func (k *Keeper) StageModel(signed *protocol.SignedProposal, hash protocol.Hash, content io.Reader) (*protocol.Signature, error) {
+func (s *Syncer) StageModel(signed *protocol.SignedProposal, hash protocol.Hash, content io.Reader) (*protocol.Signature, error) {
 	model := signed.Proposal.Action.GetInstalledModel()
 	if model == nil || model.Model != hash {
 		return nil, protocol.Errorf(protocol.CodeInvalidValue, "proposal does not install the model %s", hash)
 	}
-	snapshot := k.config.Mirror.GetSnapshot()
+	snapshot := s.config.Mirror.GetSnapshot()
 	// A committed proposal gets no attestation, but its request can restore files that were lost.
 	refusal := snapshot.CheckStaging(signed)
 	var schema *protocol.Schema
@@ -25,31 +25,31 @@ func (k *Keeper) StageModel(signed *protocol.SignedProposal, hash protocol.Hash,
 	replacement := signed.Proposal.Action.ReplaceModel
 	switch {
 	case refusal == nil:
-		if err = k.config.Models.AddPin(modelfiles.Pin{Model: *model, Sequence: signed.Proposal.Sequence, ExpiryRound: signed.Proposal.ExpiryRound}); replacement != nil {
+		if err = s.config.Models.AddPin(modelfiles.Pin{Model: *model, Sequence: signed.Proposal.Sequence, ExpiryRound: signed.Proposal.ExpiryRound}); replacement != nil {
 			schema = &replacement.Config.Schema
 		}
 	case *model == snapshot.State.Round.BaseModel:
 		schema = &snapshot.Config.Schema
 	case snapshot.PendingModel != nil && *model == *snapshot.PendingModel:
-		schema, err = k.loadNextSchema(snapshot)
+		schema, err = s.loadNextSchema(snapshot)
 	default:
 		err = refusal
 	}
 	if schema != nil && replacement != nil && schema.HashWithoutEncodings() == replacement.Config.Schema.HashWithoutEncodings() {
 		schema = &replacement.Config.Schema // Its encodings, which may have changed since, determine the 8-bit copy.
 	}
-	if err == nil && !k.hasIntactModel(*model) {
-		err = k.receiveModel(schema, *model, content)
+	if err == nil && !s.hasIntactModel(*model) {
+		err = s.receiveModel(schema, *model, content)
 	}
 	if err != nil || refusal != nil {
 		return nil, err
 	}
-	return new(k.config.Key.Sign(signed.Proposal.BuildStagingMessage(snapshot.NetworkID))), nil
+	return new(s.config.Key.Sign(signed.Proposal.BuildStagingMessage(snapshot.NetworkID))), nil
 }
 
-func (k *Keeper) hasIntactModel(model protocol.ModelHashes) bool {
+func (s *Syncer) hasIntactModel(model protocol.ModelHashes) bool {
 	for _, hash := range []protocol.Hash{model.Model, model.Quantized, model.Optimizer} {
-		if file, _, err := k.config.Models.OpenFile(hash); err != nil || file.Close() != nil {
+		if file, _, err := s.config.Models.OpenFile(hash); err != nil || file.Close() != nil {
 			return false
 		}
 	}
@@ -57,15 +57,15 @@ func (k *Keeper) hasIntactModel(model protocol.ModelHashes) bool {
 }
 
 // receiveModel stores the files of model. schema is nil if they cannot be derived from a model file.
-func (k *Keeper) receiveModel(schema *protocol.Schema, model protocol.ModelHashes, content io.Reader) (err error) {
+func (s *Syncer) receiveModel(schema *protocol.Schema, model protocol.ModelHashes, content io.Reader) (err error) {
 	errMissing := protocol.Errorf(protocol.CodeNotYetAvailable, "store lacks a file of model %s", model.Model)
 	if schema == nil {
 		return errMissing
 	}
-	if k.stagingCount.Add(1) > maxConcurrentStagings {
+	if s.stagingCount.Add(1) > maxConcurrentStagings {
 		err = protocol.Errorf(protocol.CodeOverloaded, "store is already receiving %d models", maxConcurrentStagings)
 	}
-	defer k.stagingCount.Add(-1)
+	defer s.stagingCount.Add(-1)
 	if err != nil {
 		return err
 	}
@@ -81,7 +81,7 @@ func (k *Keeper) receiveModel(schema *protocol.Schema, model protocol.ModelHashe
 	if err != nil {
 		return err
 	}
-	return k.PutModel(files)
+	return s.PutModel(files)
 }
 
 func deriveModelFiles(schema *protocol.Schema, safetensors []byte, expected protocol.ModelHashes) (*aggregate.Files, error) {
@@ -102,20 +102,20 @@ func checkModelHashes(actual, expected protocol.ModelHashes) error {
 }
 
 // StoreInitialModel checks the file in every case, and stores it unless it has expired.
-func (k *Keeper) StoreInitialModel(safetensors []byte) error {
-	genesis := &k.config.Mirror.GetNetwork().Genesis
+func (s *Syncer) StoreInitialModel(safetensors []byte) error {
+	genesis := &s.config.Mirror.GetNetwork().Genesis
 	files, err := deriveModelFiles(&genesis.Config.Schema, safetensors, genesis.Model)
 	if err != nil {
 		return err
 	}
-	state := &k.config.Mirror.GetSnapshot().State
-	if k.hasModel(genesis.Model) || k.config.Mirror.GetRetainedRounds().ModelsFrom > 0 && state.Round.BaseModel != genesis.Model && state.Release.Released.Model != genesis.Model {
+	state := &s.config.Mirror.GetSnapshot().State
+	if s.hasModel(genesis.Model) || s.config.Mirror.GetRetainedRounds().ModelsFrom > 0 && state.Round.BaseModel != genesis.Model && state.Release.Released.Model != genesis.Model {
 		return nil
 	}
-	return k.PutModel(files)
+	return s.PutModel(files)
 }
 
-func (k *Keeper) hasModel(model protocol.ModelHashes) bool {
-	files := k.config.Models
+func (s *Syncer) hasModel(model protocol.ModelHashes) bool {
+	files := s.config.Models
 	return files.HasFile(model.Model) && files.HasFile(model.Quantized) && files.HasFile(model.Optimizer)
 }

@@ -1,4 +1,4 @@
-package modelkeeper
+package modelsync
 
 import "time"
 

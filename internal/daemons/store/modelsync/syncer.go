@@ -1,7 +1,7 @@
-// Package modelkeeper keeps the models that the ledger needs on this store. It fetches missing
+// Package modelsync keeps the models that the ledger needs on this store. It fetches missing
 // files from other stores, recomputes a model that none of them serves, and receives the genesis
 // model and replacements.
-package modelkeeper
+package modelsync
 
 import (
 	"context"
@@ -30,7 +30,7 @@ const (
 	modelFilePrefix  = httpapi.PathPeerPrefix + "models/"
 )
 
-// Config holds the dependencies of a Keeper.
+// Config holds the dependencies of a Syncer.
 type Config struct {
 	// Key is the depot's store key.
 	Key      *protocol.PrivateKey
@@ -45,22 +45,22 @@ type Config struct {
 	Logger             *slog.Logger
 }
 
-// Keeper keeps the current and the pending model. It is safe for concurrent use.
-type Keeper struct {
+// Syncer keeps the current and the pending model. It is safe for concurrent use.
+type Syncer struct {
 	config Config
 	// storedRound is the result of GetStoredRound.
 	storedRound  atomic.Uint64
 	stagingCount atomic.Int32
 }
 
-// New returns a keeper that has not started.
-func New(config Config) *Keeper { return &Keeper{config: config} }
+// New returns a syncer that has not started.
+func New(config Config) *Syncer { return &Syncer{config: config} }
 
 // Run follows the ledger until ctx ends, and then returns nil.
-func (k *Keeper) Run(ctx context.Context) error {
+func (s *Syncer) Run(ctx context.Context) error {
 	var tasks sync.WaitGroup
-	tasks.Go(func() { mirror.RestartOnChange(ctx, k.config.Mirror, mirror.GetRoundNumber, k.keepBaseModel) })
-	tasks.Go(func() { mirror.RestartOnChange(ctx, k.config.Mirror, getPendingModel, k.keepPendingModel) })
+	tasks.Go(func() { mirror.RestartOnChange(ctx, s.config.Mirror, mirror.GetRoundNumber, s.keepBaseModel) })
+	tasks.Go(func() { mirror.RestartOnChange(ctx, s.config.Mirror, getPendingModel, s.keepPendingModel) })
 	tasks.Wait()
 	return nil
 }
@@ -79,19 +79,19 @@ func ListModelFiles(model protocol.ModelHashes, schema *protocol.Schema) []Model
 
 // GetStoredRound returns a round whose model, or a later one, this store has held on disk
 // since it started. It is zero until then.
-func (k *Keeper) GetStoredRound() uint64 { return k.storedRound.Load() }
+func (s *Syncer) GetStoredRound() uint64 { return s.storedRound.Load() }
 
 // raiseStoredRound ignores a lower round, because the task of a round may end after that of the next.
-func (k *Keeper) raiseStoredRound(round uint64) {
-	for stored := k.storedRound.Load(); stored < round; stored = k.storedRound.Load() {
-		k.storedRound.CompareAndSwap(stored, round)
+func (s *Syncer) raiseStoredRound(round uint64) {
+	for stored := s.storedRound.Load(); stored < round; stored = s.storedRound.Load() {
+		s.storedRound.CompareAndSwap(stored, round)
 	}
 }
 
 // FetchModelFile stores file from a peer. It asks each store once, and stops early when the
 // file appears by other means.
-func (k *Keeper) FetchModelFile(ctx context.Context, file ModelFile, preferredDepots protocol.DepotSet) error {
-	if k.config.Models.HasFile(file.Hash) {
+func (s *Syncer) FetchModelFile(ctx context.Context, file ModelFile, preferredDepots protocol.DepotSet) error {
+	if s.config.Models.HasFile(file.Hash) {
 		return nil
 	}
 	var watcher sync.WaitGroup
@@ -99,62 +99,62 @@ func (k *Keeper) FetchModelFile(ctx context.Context, file ModelFile, preferredDe
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	watcher.Go(func() {
-		_ = k.config.Models.WaitForPresence(ctx, file.Hash, true) // Fails only with ctx.
+		_ = s.config.Models.WaitForPresence(ctx, file.Hash, true) // Fails only with ctx.
 		cancel()
 	})
-	data, err := k.downloadModelFile(ctx, file, preferredDepots)
+	data, err := s.downloadModelFile(ctx, file, preferredDepots)
 	switch {
-	case k.config.Models.HasFile(file.Hash):
+	case s.config.Models.HasFile(file.Hash):
 		return nil
 	case err != nil:
 		return err
 	default:
-		return k.config.Models.PutFile(file.Hash, data)
+		return s.config.Models.PutFile(file.Hash, data)
 	}
 }
 
 // ReplaceModelFile overwrites the local copy of file with a verified one from a peer.
-func (k *Keeper) ReplaceModelFile(ctx context.Context, file ModelFile) error {
-	data, err := k.downloadModelFile(ctx, file, protocol.AllDepots)
+func (s *Syncer) ReplaceModelFile(ctx context.Context, file ModelFile) error {
+	data, err := s.downloadModelFile(ctx, file, protocol.AllDepots)
 	if err != nil {
 		return err
 	}
-	return k.config.Models.PutFile(file.Hash, data)
+	return s.config.Models.PutFile(file.Hash, data)
 }
 
-func (k *Keeper) downloadModelFile(ctx context.Context, file ModelFile, preferredDepots protocol.DepotSet) ([]byte, error) {
+func (s *Syncer) downloadModelFile(ctx context.Context, file ModelFile, preferredDepots protocol.DepotSet) ([]byte, error) {
 	remote := &peers.File{
-		Path: modelFilePrefix + file.Hash.String(), Hash: file.Hash, Size: file.Size, Stores: k.config.Peers.ListAllStores(), PreferredDepots: preferredDepots,
+		Path: modelFilePrefix + file.Hash.String(), Hash: file.Hash, Size: file.Size, Stores: s.config.Peers.ListAllStores(), PreferredDepots: preferredDepots,
 	}
-	data, err := k.config.Peers.FetchFile(ctx, remote, k.config.Observer)
-	if remote.Stores = k.config.Peers.ListFormerStores(); err != nil && len(remote.Stores) > 0 {
-		return k.config.Peers.FetchFile(ctx, remote, k.config.Observer)
+	data, err := s.config.Peers.FetchFile(ctx, remote, s.config.Observer)
+	if remote.Stores = s.config.Peers.ListFormerStores(); err != nil && len(remote.Stores) > 0 {
+		return s.config.Peers.FetchFile(ctx, remote, s.config.Observer)
 	}
 	return data, err
 }
 
 // keepBaseModel keeps the base model of the round of snapshot on disk. If no peer serves it,
 // it recomputes the model while it continues to ask.
-func (k *Keeper) keepBaseModel(ctx context.Context, snapshot *chain.Snapshot) {
+func (s *Syncer) keepBaseModel(ctx context.Context, snapshot *chain.Snapshot) {
 	round := &snapshot.State.Round
 	files := ListModelFiles(round.BaseModel, &snapshot.Config.Schema)
 	computationContext, cancelWait := context.WithTimeout(ctx, computationTimeout)
-	k.config.WaitForComputation(computationContext, round.Number)
+	s.config.WaitForComputation(computationContext, round.Number)
 	cancelWait()
-	signers := k.findModelSigners(round.OpenHeight)
+	signers := s.findModelSigners(round.OpenHeight)
 	for ctx.Err() == nil {
 		var recomputation sync.WaitGroup
 		recomputationContext, cancel := context.WithCancel(ctx)
 		startRecomputation := sync.OnceFunc(func() {
 			recomputation.Go(func() {
-				_ = hedge.RetryUntilSuccess(recomputationContext, k.config.Logger, "recompute model", func() error { // Fails only with its context.
-					return k.recomputeModel(recomputationContext, snapshot.State.SummaryCount, round.BaseModel)
+				_ = hedge.RetryUntilSuccess(recomputationContext, s.config.Logger, "recompute model", func() error { // Fails only with its context.
+					return s.recomputeModel(recomputationContext, snapshot.State.SummaryCount, round.BaseModel)
 				})
 			})
 		})
 		startTime := time.Now()
-		err := hedge.RetryUntilSuccess(ctx, k.config.Logger, "fetch the current model", func() error {
-			err := k.fetchModelFiles(ctx, files, signers)
+		err := hedge.RetryUntilSuccess(ctx, s.config.Logger, "fetch the current model", func() error {
+			err := s.fetchModelFiles(ctx, files, signers)
 			if err != nil && time.Since(startTime) >= recomputationDelay {
 				startRecomputation()
 			}
@@ -163,9 +163,9 @@ func (k *Keeper) keepBaseModel(ctx context.Context, snapshot *chain.Snapshot) {
 		cancel()
 		recomputation.Wait()
 		if err == nil && round.Number > 0 {
-			k.raiseStoredRound(round.Number - 1)
+			s.raiseStoredRound(round.Number - 1)
 		}
-		k.waitForLostFile(ctx, files)
+		s.waitForLostFile(ctx, files)
 	}
 }
 
@@ -177,30 +177,30 @@ func getPendingModel(snapshot *chain.Snapshot) protocol.ModelHashes {
 }
 
 // keepPendingModel fetches the target of a rollback or replacement before its round opens.
-func (k *Keeper) keepPendingModel(ctx context.Context, snapshot *chain.Snapshot) {
+func (s *Syncer) keepPendingModel(ctx context.Context, snapshot *chain.Snapshot) {
 	if snapshot.PendingModel == nil {
 		return
 	}
-	_ = hedge.RetryUntilSuccess(ctx, k.config.Logger, "fetch the pending model", func() error { // Fails only with ctx.
-		schema, err := k.loadNextSchema(snapshot)
+	_ = hedge.RetryUntilSuccess(ctx, s.config.Logger, "fetch the pending model", func() error { // Fails only with ctx.
+		schema, err := s.loadNextSchema(snapshot)
 		if err != nil {
 			return err
 		}
-		return k.fetchModelFiles(ctx, ListModelFiles(*snapshot.PendingModel, schema), protocol.AllDepots)
+		return s.fetchModelFiles(ctx, ListModelFiles(*snapshot.PendingModel, schema), protocol.AllDepots)
 	})
 }
 
-func (k *Keeper) loadNextSchema(snapshot *chain.Snapshot) (*protocol.Schema, error) {
-	config, err := ledgerdb.LoadObject[protocol.Config](k.config.Mirror.GetDB(), snapshot.Governance.NextConfig)
+func (s *Syncer) loadNextSchema(snapshot *chain.Snapshot) (*protocol.Schema, error) {
+	config, err := ledgerdb.LoadObject[protocol.Config](s.config.Mirror.GetDB(), snapshot.Governance.NextConfig)
 	if err != nil {
 		return nil, err
 	}
 	return &config.Schema, nil
 }
 
-func (k *Keeper) fetchModelFiles(ctx context.Context, files []ModelFile, preferredDepots protocol.DepotSet) error {
+func (s *Syncer) fetchModelFiles(ctx context.Context, files []ModelFile, preferredDepots protocol.DepotSet) error {
 	for _, file := range files {
-		if err := k.FetchModelFile(ctx, file, preferredDepots); err != nil {
+		if err := s.FetchModelFile(ctx, file, preferredDepots); err != nil {
 			return err
 		}
 	}
@@ -208,13 +208,13 @@ func (k *Keeper) fetchModelFiles(ctx context.Context, files []ModelFile, preferr
 }
 
 // waitForLostFile returns when one of files is missing, or when ctx ends.
-func (k *Keeper) waitForLostFile(ctx context.Context, files []ModelFile) {
+func (s *Syncer) waitForLostFile(ctx context.Context, files []ModelFile) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var watchers sync.WaitGroup
 	for _, file := range files {
 		watchers.Go(func() {
-			_ = k.config.Models.WaitForPresence(ctx, file.Hash, false) // Fails only with ctx.
+			_ = s.config.Models.WaitForPresence(ctx, file.Hash, false) // Fails only with ctx.
 			cancel()
 		})
 	}
@@ -223,8 +223,8 @@ func (k *Keeper) waitForLostFile(ctx context.Context, files []ModelFile) {
 
 // findModelSigners returns the depots that attested a model in the block at height. They
 // have its files, while other depots may still be fetching them.
-func (k *Keeper) findModelSigners(height uint64) protocol.DepotSet {
-	if committed, err := k.config.Mirror.GetDB().GetBlock(height); err == nil {
+func (s *Syncer) findModelSigners(height uint64) protocol.DepotSet {
+	if committed, err := s.config.Mirror.GetDB().GetBlock(height); err == nil {
 		for _, entry := range committed.Block.Entries {
 			if entry.Model != nil {
 				return entry.Model.Attestations.Signers
@@ -236,12 +236,12 @@ func (k *Keeper) findModelSigners(height uint64) protocol.DepotSet {
 
 // LoadBaseModel returns the verified inputs of the optimizer. It waits for missing files,
 // which keepBaseModel fetches.
-func (k *Keeper) LoadBaseModel(ctx context.Context, model protocol.ModelHashes) (*aggregate.Files, error) {
+func (s *Syncer) LoadBaseModel(ctx context.Context, model protocol.ModelHashes) (*aggregate.Files, error) {
 	base := &aggregate.Files{Hashes: model}
 	loadFile := func(hash protocol.Hash, data *[]byte) error {
-		return hedge.RetryUntilSuccess(ctx, k.config.Logger, "read the base model", func() (err error) {
-			if err = k.config.Models.WaitForPresence(ctx, hash, true); err == nil {
-				*data, err = k.config.Models.ReadFile(hash)
+		return hedge.RetryUntilSuccess(ctx, s.config.Logger, "read the base model", func() (err error) {
+			if err = s.config.Models.WaitForPresence(ctx, hash, true); err == nil {
+				*data, err = s.config.Models.ReadFile(hash)
 			}
 			return err
 		})
@@ -254,10 +254,10 @@ func (k *Keeper) LoadBaseModel(ctx context.Context, model protocol.ModelHashes) 
 }
 
 // PutModel returns after the three files are durable.
-func (k *Keeper) PutModel(files *aggregate.Files) error {
+func (s *Syncer) PutModel(files *aggregate.Files) error {
 	var writes errgroup.Group
-	writes.Go(func() error { return k.config.Models.PutFile(files.Hashes.Quantized, files.Quantized) })
-	writes.Go(func() error { return k.config.Models.PutFile(files.Hashes.Model, files.Model) })
-	writes.Go(func() error { return k.config.Models.PutFile(files.Hashes.Optimizer, files.Optimizer) })
+	writes.Go(func() error { return s.config.Models.PutFile(files.Hashes.Quantized, files.Quantized) })
+	writes.Go(func() error { return s.config.Models.PutFile(files.Hashes.Model, files.Model) })
+	writes.Go(func() error { return s.config.Models.PutFile(files.Hashes.Optimizer, files.Optimizer) })
 	return writes.Wait()
 }

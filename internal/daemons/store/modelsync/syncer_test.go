@@ -1,4 +1,4 @@
-package modelkeeper_test
+package modelsync_test
 
 import (
 	"bytes"

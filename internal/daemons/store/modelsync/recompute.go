@@ -1,4 +1,4 @@
-package modelkeeper
+package modelsync
 
 import (
 	"context"
@@ -11,9 +11,9 @@ import (
 
 // recomputeModel derives model from blobs. model is the result of one of the first
 // summaryCount summaries. If no peer serves its base model either, that is recomputed first.
-func (k *Keeper) recomputeModel(ctx context.Context, summaryCount uint64, model protocol.ModelHashes) error {
-	db := k.config.Mirror.GetDB()
-	summary, err := k.findProducingSummary(ctx, summaryCount, model)
+func (s *Syncer) recomputeModel(ctx context.Context, summaryCount uint64, model protocol.ModelHashes) error {
+	db := s.config.Mirror.GetDB()
+	summary, err := s.findProducingSummary(ctx, summaryCount, model)
 	if err != nil {
 		return err
 	}
@@ -25,24 +25,24 @@ func (k *Keeper) recomputeModel(ctx context.Context, summaryCount uint64, model 
 	if err != nil {
 		return err
 	}
-	if k.fetchModelFiles(ctx, ListModelFiles(manifest.BaseModel, &config.Schema), protocol.AllDepots) != nil {
-		if err := k.recomputeModel(ctx, summary.Index, manifest.BaseModel); err != nil {
+	if s.fetchModelFiles(ctx, ListModelFiles(manifest.BaseModel, &config.Schema), protocol.AllDepots) != nil {
+		if err := s.recomputeModel(ctx, summary.Index, manifest.BaseModel); err != nil {
 			return err
 		}
 	}
-	k.config.Logger.Warn("recomputing a model that no peer serves", "round", summary.Round, "model", model.Model)
+	s.config.Logger.Warn("recomputing a model that no peer serves", "round", summary.Round, "model", model.Model)
 	base := &aggregate.Files{Hashes: manifest.BaseModel}
-	if base.Model, err = k.config.Models.ReadFile(manifest.BaseModel.Model); err != nil {
+	if base.Model, err = s.config.Models.ReadFile(manifest.BaseModel.Model); err != nil {
 		return err
 	}
-	if base.Quantized, err = k.config.Models.ReadFile(manifest.BaseModel.Quantized); err != nil {
+	if base.Quantized, err = s.config.Models.ReadFile(manifest.BaseModel.Quantized); err != nil {
 		return err
 	}
-	if base.Optimizer, err = k.config.Models.ReadFile(manifest.BaseModel.Optimizer); err != nil {
+	if base.Optimizer, err = s.config.Models.ReadFile(manifest.BaseModel.Optimizer); err != nil {
 		return err
 	}
 	updates, sum := manifest.ListIncludedUpdates(), aggregate.NewSum(&config.Schema)
-	if err := k.config.Blobs.AddBlobs(ctx, sum, &config.Schema, manifest.Round, updates); err != nil {
+	if err := s.config.Blobs.AddBlobs(ctx, sum, &config.Schema, manifest.Round, updates); err != nil {
 		return err
 	}
 	files, err := aggregate.ComputeNextModel(config, manifest.Round, base, sum, updates)
@@ -52,14 +52,14 @@ func (k *Keeper) recomputeModel(ctx context.Context, summaryCount uint64, model 
 	if err := checkModelHashes(files.Hashes, model); err != nil {
 		return fmt.Errorf("recompute round %d: %w", summary.Round, err)
 	}
-	return k.PutModel(files)
+	return s.PutModel(files)
 }
 
 // findProducingSummary returns the aggregated round whose result the first summaryCount
 // summaries have kept since. A model that operators installed has no such round.
-func (k *Keeper) findProducingSummary(ctx context.Context, summaryCount uint64, model protocol.ModelHashes) (*protocol.Summary, error) {
+func (s *Syncer) findProducingSummary(ctx context.Context, summaryCount uint64, model protocol.ModelHashes) (*protocol.Summary, error) {
 	for end := summaryCount; end > 0 && ctx.Err() == nil; end-- {
-		summaries, err := k.config.Mirror.GetDB().ListSummaries(end-1, end)
+		summaries, err := s.config.Mirror.GetDB().ListSummaries(end-1, end)
 		if err != nil {
 			return nil, err
 		}

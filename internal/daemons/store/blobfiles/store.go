@@ -17,6 +17,7 @@
 package blobfiles
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -92,6 +93,25 @@ func (s *Store) getRoundPath(round uint64) string {
 
 func (s *Store) getBlobPath(key Key) string {
 	return s.fs.PathJoin(s.getRoundPath(key.Round), key.FormatName())
+}
+
+// Put stores the blob of an open round, whose hash the caller has verified, and returns nil once
+// it is durable. It is idempotent, and fails with protocol.CodeDuplicateUpdate if another key of
+// the same round and unit was stored, also before a restart. If ctx ends before the write starts,
+// nothing is written. Put does not retain content.
+func (s *Store) Put(ctx context.Context, key Key, content []byte) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	partial, err := s.CreatePartial(key, len(content))
+	if err != nil {
+		return err
+	}
+	defer partial.Discard()
+	if _, err := partial.Write(content); err != nil {
+		return err
+	}
+	return partial.Commit()
 }
 
 // PutBlob durably stores the blob of a committed update, replacing a corrupt copy. It
