@@ -111,7 +111,7 @@ func (d *download) resumeFrom(ctx context.Context, current source, limits *timeo
 	} else if position > 0 {
 		request.Header.Set("Range", fmt.Sprintf("bytes=%d-", position))
 	}
-	err := d.client.streamResponse(ctx, current, limits, request, func(response *http.Response, body io.Reader) error {
+	err := d.streamFrom(ctx, current, limits, request, int(position), func(response *http.Response, body io.Reader) error {
 		// What other sources have delivered since the request arrives a second time.
 		isPrompt := time.Since(askTime) < d.client.getRaceConfig(0).HedgeDelay
 		if !isPrompt && !d.isSingleSource.Load() && d.receivedSize.Load()-receivedSize > flow.MaxRepeatedDownloadSize {
@@ -158,14 +158,14 @@ func (d *download) isPatch(response *http.Response) bool {
 func (d *download) receiveSegments(response *http.Response, body io.Reader, firstIndex int64) error {
 	size, err := strconv.ParseInt(response.Header.Get(httpapi.HeaderContentSize), 10, 64)
 	if isKnown := d.position.Load() > 0; err != nil || size < 1 || size > d.maxSize || isKnown && size != d.size ||
-		!d.isPatch(response) && response.ContentLength != int64(protocol.SumFrameSizes(int(size), int(firstIndex))) {
+		!d.isPatch(response) && response.ContentLength >= 0 && response.ContentLength != int64(protocol.SumFrameSizes(int(size), int(firstIndex))) {
 		return markInvalid(protocol.Errorf(protocol.CodeSizeMismatch, "header %s is %.32q, which does not match the file or the body",
 			httpapi.HeaderContentSize, response.Header.Get(httpapi.HeaderContentSize)))
 	} else if !isKnown {
 		d.size, d.chain = size, protocol.NewSegmentChain(d.expectedHash, int(size))
 	}
 	buffer := make([]byte, min(size, protocol.SegmentSize)+sha256.Size)
-	records := &io.LimitedReader{R: body, N: response.ContentLength}
+	records := limitToContentLength(body, response)
 	for segmentIndex := int(firstIndex); !d.chain.IsComplete(); segmentIndex++ {
 		frame := buffer[:protocol.GetFrameSize(int(size), segmentIndex)]
 		if d.isPatch(response) {

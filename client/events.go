@@ -25,6 +25,9 @@ const (
 	EventModel EventKind = "model"
 	// EventFailure reports the Err of a source, after which the client fails over.
 	EventFailure EventKind = "failure"
+	// EventOutage reports the Err of an attempt to follow the ledger in which too few sources answered.
+	// The client tries again. It has no source.
+	EventOutage EventKind = "outage"
 	// EventRepair reports, during Open, the Err of damaged state files. It has no source.
 	EventRepair EventKind = "repair"
 )

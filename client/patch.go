@@ -1,10 +1,15 @@
 package client
 
 import (
+	"context"
 	"io"
+	"math"
+	"net/http"
 	"sync"
 
 	"github.com/ciderlane/fedledger/internal/learning/patch"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -24,9 +29,34 @@ func NewPatchBase(schema *protocol.Schema, content []byte) PatchBase {
 	return nil
 }
 
+// streamFrom is Client.streamResponse for a request that starts at segmentIndex. It first asks a mirror
+// for the patch by a path without a query, which a cache may ignore.
+func (d *download) streamFrom(ctx context.Context, current source, limits *timeouts, request transport.Request, segmentIndex int,
+	consume func(*http.Response, io.Reader) error,
+) error {
+	if d.base != nil && d.hasSegments && current.depotIndex < 0 {
+		pathRequest := request
+		pathRequest.Path = httpapi.FormatPatchPath(d.expectedHash, d.base.GetHash(), segmentIndex)
+		err := d.client.streamResponse(ctx, current, limits, pathRequest, consume)
+		if code := getResponseCode(err); code != protocol.CodeNotFound && code != protocol.CodeForbidden {
+			return err
+		}
+	}
+	return d.client.streamResponse(ctx, current, limits, request, consume)
+}
+
+// limitToContentLength returns body, whose N reaches zero only at the Content-Length of response.
+// A cache may send none.
+func limitToContentLength(body io.Reader, response *http.Response) *io.LimitedReader {
+	if response.ContentLength < 0 {
+		return &io.LimitedReader{R: body, N: math.MaxInt64}
+	}
+	return &io.LimitedReader{R: body, N: response.ContentLength}
+}
+
 var recordBuffers = sync.Pool{New: func() any { return new([patch.MaxRecordSize]byte) }}
 
-// readPatchedFrame fills frame from the next record of body, which ends at its Content-Length.
+// readPatchedFrame fills frame from the next record of body, a result of limitToContentLength.
 func (d *download) readPatchedFrame(body *io.LimitedReader, frame []byte, segmentIndex int) error {
 	buffer := recordBuffers.Get().(*[patch.MaxRecordSize]byte)
 	defer recordBuffers.Put(buffer)

@@ -3,6 +3,7 @@ package client_test
 import (
 	"bytes"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/ciderlane/fedledger/client"
@@ -92,14 +93,57 @@ func TestInterruptedPatchContinuesWithPlainFrames(t *testing.T) {
 	})
 }
 
-func TestMirrorThatIgnoresQueriesServesTheWholeCopy(t *testing.T) {
+func TestStaticMirrorServesTheWholeCopy(t *testing.T) {
 	mockstore.RunInVirtualTime(t, mockstore.Options{Model: mockstore.NewModel(largeElementCount)}, func(t *testing.T, network *mockstore.Network) {
 		base := finishPatchedRound(t, network)
 		mirrorURL := network.Memory.StartHTTPServer(t, network.Stores[0])
 		network.Stores[0].SetFault(mockstore.Fault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
-			request.URL.RawQuery = ""
+			if request.URL.RawQuery = ""; strings.Contains(request.URL.Path, "/patches/") {
+				http.NotFound(writer, request)
+				return
+			}
 			honest.ServeHTTP(writer, request)
 		}).RestrictTo("/v1/models/"))
 		downloadWithBase(t, network, openSyncedClient(t, network, client.Options{Mirrors: []string{mirrorURL}}), base)
 	})
+}
+
+// chunkedWriter drops Content-Length, as a cache may.
+type chunkedWriter struct{ http.ResponseWriter }
+
+func (w chunkedWriter) Write(data []byte) (int, error) {
+	w.Header().Del("Content-Length")
+	defer w.ResponseWriter.(http.Flusher).Flush()
+	return w.ResponseWriter.Write(data)
+}
+
+func TestPatchesPassThroughCaches(t *testing.T) {
+	for name, cache := range map[string]mockstore.Fault{
+		"chunked responses": func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+			honest.ServeHTTP(chunkedWriter{writer}, request)
+		},
+		"ignored queries": func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+			request.URL.RawQuery = ""
+			honest.ServeHTTP(writer, request)
+		},
+		"store of release 0.2.0": func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+			if strings.Contains(request.URL.Path, "/patches/") {
+				honest = http.NotFoundHandler()
+			}
+			honest.ServeHTTP(chunkedWriter{writer}, request)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			mockstore.RunInVirtualTime(t, mockstore.Options{Model: mockstore.NewModel(largeElementCount)}, func(t *testing.T, network *mockstore.Network) {
+				base := finishPatchedRound(t, network)
+				network.Stores[0].SetFault(cache)
+				c := openSyncedClient(t, network, client.Options{Mirrors: []string{network.Memory.StartHTTPServer(t, network.Stores[0])}})
+				if size := downloadWithBase(t, network, c, base); size > len(base)/10 {
+					t.Errorf("patch took %d bytes, expected under a tenth of %d", size, len(base))
+				}
+				unknownBase := append([]byte{0}, base[1:]...)
+				testutil.RequireEqual(t, "full downloads with an unknown base", downloadWithBase(t, network, c, unknownBase)/len(base), 1)
+			})
+		})
+	}
 }

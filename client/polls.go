@@ -67,7 +67,7 @@ func (c *Client) pollSources(ctx context.Context, afterRound uint64) *candidate 
 }
 
 func (s *pollSet) waitForHead(ctx context.Context, isSampledNext bool) *candidate {
-	c, failures := s.client, map[source]error{}
+	c, failures, sourceCount := s.client, map[source]error{}, len(s.idleSources)
 	roundDelay, timeout := c.estimateTimeUntilRound(s.afterRound), c.getFailoverTimeout()
 	hedgeDelay := roundDelay + timeout
 	if isSampledNext { // Busy stores delay a large sample, whose further handshakes must not coincide.
@@ -87,7 +87,7 @@ func (s *pollSet) waitForHead(ctx context.Context, isSampledNext bool) *candidat
 			}
 			failures[poll.source], s.failedSources = c.recordFailure(poll.source, poll.err), append(s.failedSources, poll.source)
 			// A depot that has missed an upgrade holds its poll forever.
-			if checkVersionClaims(slices.Collect(maps.Values(failures)), protocol.WeakQuorum) != nil {
+			if len(failures) == sourceCount || checkVersionClaims(slices.Collect(maps.Values(failures)), protocol.WeakQuorum) != nil {
 				return nil
 			}
 			s.polls = slices.DeleteFunc(s.polls, func(other *longPoll) bool { return other == poll })

@@ -39,6 +39,7 @@ func (c *Client) syncUntilRound(ctx context.Context, afterRound uint64, advanceV
 		case !isOutage(err):
 			return nil, err
 		default:
+			c.emitEvent(source{depotIndex: -1}, Event{Kind: EventOutage, Err: err})
 			failureCount++
 			_ = notify.WaitForDuration(ctx, computeBackoff(failureCount, c.getMaxOutageBackoff()))
 		}

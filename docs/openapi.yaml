@@ -138,6 +138,17 @@ paths:
         "200": {description: The signature that attests the model, content: {application/cbor: {}}}
         "204": {description: Stored for a model that is already committed}
         default: {$ref: "#/components/responses/Error"}
+  /v1/models/{hash}/patches/{base}/{segment}:
+    get:
+      operationId: getPatch
+      summary: The cacheable form of a model path with the queries base and segment
+      parameters:
+        - $ref: "#/components/parameters/hash"
+        - {name: base, in: path, required: true, description: Hash of an 8-bit copy that the reader has, schema: {type: string}}
+        - {name: segment, in: path, required: true, description: Index of the first frame, schema: {type: integer}}
+      responses:
+        "200": {$ref: "#/components/responses/Bytes"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/receipts/{round}/{unit}:
     get:
       operationId: getReceipt

@@ -37,6 +37,16 @@ func TestStorePatchesOnlyFromAnIntactCopyToOneInUse(t *testing.T) {
 		if actual, err := requestFrames(0, current.Hashes.Quantized, fmt.Sprint("&base=", old.Hashes.Quantized)); !bytes.Equal(actual, expected) {
 			t.Errorf("response has %d bytes and error %v, expected the patch of %d bytes", len(actual), err, len(expected))
 		}
+		patchPath, modelPath := httpapi.FormatPatchPath(current.Hashes.Quantized, old.Hashes.Quantized, 0), httpapi.FormatModelPath(current.Hashes.Quantized)
+		if actual, err := cluster.Nodes[0].Send(transport.Request{Path: patchPath}); !bytes.Equal(actual, expected) {
+			t.Errorf("%s gives %d bytes and error %v, expected the patch of %d bytes", patchPath, len(actual), err, len(expected))
+		}
+		for path, expected := range map[string]string{
+			patchPath: transport.CacheImmutable, modelPath: transport.CacheImmutable, modelPath + "?segment=0": transport.CacheNever,
+			modelPath + "?segment=0&base=" + old.Hashes.Quantized.String(): transport.CacheNever,
+		} {
+			testutil.RequireEqual(t, "Cache-Control of "+path, testutil.RequireValue(cluster.Nodes[0].FetchHeader(path)).Get("Cache-Control"), expected)
+		}
 		corruptHash := protocol.Hash{2} // The patch from the old copy may have been prepared already.
 		testutil.RequireNoError(t, vfs.WriteFileAtomic(cluster.Nodes[1].FS, teststores.GetModelPath(corruptHash), old.Quantized))
 		for name, pair := range map[string]struct{ base, target protocol.Hash }{

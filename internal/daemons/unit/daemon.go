@@ -96,6 +96,7 @@ type Daemon struct {
 	client  *client.Client
 	metrics *metrics
 	quota   quota
+	outages outageLog
 	scorer  training.Scorer
 	state   state
 
@@ -177,6 +178,7 @@ func (d *Daemon) observeEvent(event client.Event) {
 		d.reportDamage(event.Err)
 		return
 	}
+	d.outages.observeEvent(d.logger, event)
 	d.quota.enforceLimit()
 	if event.Kind != client.EventFailure {
 		return

@@ -12,6 +12,7 @@ import (
 	"net/http/httptrace"
 	"net/url"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
@@ -60,10 +61,12 @@ type Client struct {
 
 	mutex sync.Mutex
 	pools map[protocol.PublicKey]connectionPool
+	// reservedNameFlags maps a server key to its serverNameFallback.needsReservedName.
+	reservedNameFlags sync.Map
 }
 
 type connectionPool struct {
-	transport *http.Transport
+	transport *serverNameFallback
 	wrapped   http.RoundTripper
 }
 
@@ -90,7 +93,8 @@ func (c *Client) getRoundTripper(serverKey protocol.PublicKey) http.RoundTripper
 	defer c.mutex.Unlock()
 	pool, isFound := c.pools[serverKey]
 	if !isFound {
-		pool.transport = c.newTransport(serverKey)
+		flag, _ := c.reservedNameFlags.LoadOrStore(serverKey, new(atomic.Bool))
+		pool.transport = newServerNameFallback(func(serverName string) *http.Transport { return c.newTransport(serverKey, serverName) }, flag.(*atomic.Bool))
 		pool.wrapped = pool.transport
 		if c.stack.WrapRoundTripper != nil {
 			pool.wrapped = c.stack.WrapRoundTripper(pool.transport)
@@ -101,8 +105,8 @@ func (c *Client) getRoundTripper(serverKey protocol.PublicKey) http.RoundTripper
 }
 
 // newTransport returns an HTTP/1.1 transport: net/http disables HTTP/2 when dialing is
-// customized.
-func (c *Client) newTransport(serverKey protocol.PublicKey) *http.Transport {
+// customized. An empty serverName selects the host name of each request.
+func (c *Client) newTransport(serverKey protocol.PublicKey, serverName string) *http.Transport {
 	// net/http also passes the address of an https proxy to DialTLSContext.
 	var proxyConfigs sync.Map
 	selectProxy := func(request *http.Request) (proxy *url.URL, err error) {
@@ -118,7 +122,8 @@ func (c *Client) newTransport(serverKey protocol.PublicKey) *http.Transport {
 		if config, isProxy := proxyConfigs.Load(address); isProxy {
 			return config.(*tls.Config)
 		}
-		return newClientConfig(address, serverKey, c.options.Key)
+		host, _, _ := net.SplitHostPort(address) // net/http always adds the port.
+		return newClientConfig(cmp.Or(serverName, host), serverKey, c.options.Key)
 	}
 	dial := func(ctx context.Context, network, address string, isTLS bool) (net.Conn, error) {
 		// A dial outlives the request that started it, so it needs its own timeout.
@@ -145,7 +150,7 @@ func (c *Client) newTransport(serverKey protocol.PublicKey) *http.Transport {
 		},
 		Proxy: selectProxy,
 		// Inside a proxy's tunnel, net/http performs the handshake itself.
-		TLSClientConfig:        newClientConfig("", serverKey, c.options.Key),
+		TLSClientConfig:        newClientConfig(serverName, serverKey, c.options.Key),
 		TLSHandshakeTimeout:    c.options.StallTimeout,
 		ExpectContinueTimeout:  c.options.StallTimeout,
 		MaxConnsPerHost:        c.options.MaxConnectionsPerHost,

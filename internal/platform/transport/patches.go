@@ -3,6 +3,7 @@ package transport
 import (
 	"net"
 	"net/http"
+	"net/url"
 	"slices"
 	"strconv"
 
@@ -35,4 +36,12 @@ func ServePatch(writer http.ResponseWriter, request *http.Request, base protocol
 		}
 	}
 	return nil
+}
+
+// PatternPatch matches httpapi.FormatPatchPath.
+const PatternPatch = "/v1/models/{hash}/patches/{base}/{segment}"
+
+// ConvertPatchRequest gives a request of PatternPatch the equivalent query.
+func ConvertPatchRequest(request *http.Request) {
+	request.URL.RawQuery = url.Values{httpapi.QueryBase: {request.PathValue("base")}, httpapi.QuerySegment: {request.PathValue("segment")}}.Encode()
 }

@@ -1,12 +1,12 @@
 package transport_test
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"net"
 	"net/http"
 	"net/url"
-	"strings"
 	"testing"
 	"testing/synctest"
 
@@ -14,9 +14,10 @@ import (
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
 
-// startProxy returns the URL of a proxy that tunnels every CONNECT request to address.
+// startProxy returns the URL of a proxy that tunnels every CONNECT request to address. Like a filtering
+// proxy, it requires that the ClientHello names the requested host.
 func startProxy(t *testing.T, address string) *url.URL {
-	proxyURL := memory.StartHTTPServer(t, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+	proxyURL := memory.StartHTTPServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		upstream := testutil.RequireValue(memory.OpenConnection(t.Context(), "tcp", address))
 		downstream, _, err := http.NewResponseController(writer).Hijack()
 		testutil.RequireNoError(t, err)
@@ -24,8 +25,15 @@ func startProxy(t *testing.T, address string) *url.URL {
 			defer destination.Close()
 			_, _ = io.Copy(destination, source) // The client reports a broken tunnel.
 		}
-		go forwardBytes(upstream, downstream)
-		forwardBytes(downstream, io.MultiReader(strings.NewReader("HTTP/1.1 200 OK\r\n\r\n"), upstream))
+		_, _ = io.WriteString(downstream, "HTTP/1.1 200 OK\r\n\r\n")
+		hello := make([]byte, 16<<10)
+		hello = hello[:testutil.RequireValue(downstream.Read(hello))]
+		if !bytes.Contains(hello, []byte(request.URL.Hostname())) {
+			_, _ = downstream.Close(), upstream.Close()
+			return
+		}
+		go forwardBytes(upstream, io.MultiReader(bytes.NewReader(hello), downstream))
+		forwardBytes(downstream, upstream)
 	}))
 	return testutil.RequireValue(url.Parse(proxyURL))
 }

@@ -14,13 +14,11 @@ import (
 	"fmt"
 	"math/big"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/ciderlane/fedledger/protocol"
 )
-
-// pinnedServerName is the SNI value that selects the Ed25519 certificate.
-const pinnedServerName = "fedledger.invalid"
 
 // ErrKeyMismatch means that a server did not present the pinned key.
 var ErrKeyMismatch = errors.New("server key differs from the pinned key")
@@ -74,15 +72,14 @@ func newPinnedConfig() *tls.Config {
 }
 
 // newClientConfig pins serverKey, unless it is zero. clientKey may be nil.
-func newClientConfig(address string, serverKey protocol.PublicKey, clientKey *protocol.PrivateKey) *tls.Config {
+func newClientConfig(serverName string, serverKey protocol.PublicKey, clientKey *protocol.PrivateKey) *tls.Config {
 	if serverKey == (protocol.PublicKey{}) {
 		// A mirror is untrusted whatever its certificate: readers verify all content, and
 		// send it no credentials.
-		host, _, _ := net.SplitHostPort(address) // net/http always adds the port.
-		return &tls.Config{ServerName: host, InsecureSkipVerify: true}
+		return &tls.Config{ServerName: serverName, InsecureSkipVerify: true}
 	}
 	config := newPinnedConfig()
-	config.ServerName = pinnedServerName
+	config.ServerName, config.NextProtos = serverName, []string{pinnedProtocol, "http/1.1"}
 	config.InsecureSkipVerify = true // VerifyConnection replaces the check of chain, name and time.
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		if actual, _ := getCertificateKey(&state); actual != serverKey {
@@ -123,7 +120,7 @@ func newServerConfig(options *ServerOptions) (*tls.Config, error) {
 		MinVersion:   tls.VersionTLS12,
 		Certificates: []tls.Certificate{*webCertificate},
 		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-			if hello.ServerName == pinnedServerName {
+			if slices.Contains(hello.SupportedProtos, pinnedProtocol) || hello.ServerName == reservedServerName {
 				return pinned, nil
 			}
 			return nil, nil

@@ -41,8 +41,7 @@ func (n *operatedNetwork) startCache(site string) (address string) {
 	n.t.Cleanup(ports.Release)
 	address = fmt.Sprint("127.0.0.1:", ports.First)
 	origin := strings.TrimPrefix(n.plan.Layout.GetPlainURL(devnet.Node{Role: devnet.RoleStore}), "http://")
-	site = strings.NewReplacer("/var/cache/", "", "127.0.0.1:7702", origin, "listen 8080", "listen "+address,
-		"listen [::]:8080", fmt.Sprint("listen [::1]:", ports.First)).Replace(site)
+	site = strings.NewReplacer("/var/cache/", "", "127.0.0.1:7702", origin, "listen 8080", "listen "+address).Replace(site)
 	configPath := filepath.Join(n.cluster.Directory, "nginx.conf")
 	testutil.RequireNoError(n.t, os.WriteFile(configPath, fmt.Appendf(nil, nginxMainConfig, site), 0o600))
 	process, err := n.cluster.Start(devnet.ProcessSpec{Name: "nginx", Arguments: []string{"nginx", "-e", "stderr", "-p", n.cluster.Directory, "-c", configPath}})

@@ -28,6 +28,6 @@ func TestExternalCacheServesPatches(t *testing.T) {
 		t.Errorf("a download took %d bytes, expected a patch far below %d", size, len(content))
 	}
 	testutil.WaitUntil(t, "nginx logs a cache hit for each patch but the first", func() bool {
-		return strings.Count(runProgram(t, "cat", "access.log"), httpapi.FormatModelPath(file.Hash)+" -") == readerCount-1
+		return strings.Count(runProgram(t, "cat", "access.log"), httpapi.FormatPatchPath(file.Hash, file.Base.GetHash(), 0)+" -") == readerCount-1
 	})
 }

@@ -41,6 +41,10 @@ func newStore(history *History, socket *socket, key protocol.PublicKey) *Store {
 	s.history.Store(history)
 	s.registerLedgerRoutes()
 	s.mux.Handle("GET /v1/models/{hash}", transport.HandlerFunc(s.serveModel))
+	s.mux.Handle("GET "+transport.PatternPatch, transport.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) error {
+		transport.ConvertPatchRequest(request)
+		return s.serveModel(writer, request)
+	}))
 	s.mux.Handle("GET /v1/blobs/{round}/{unit}", transport.HandlerFunc(s.serveBlob))
 	s.mux.Handle("/v1/uploads/", transport.HandlerFunc(s.serveUpload))
 	s.mux.Handle("POST "+httpapi.PathProposals, transport.HandlerFunc(s.serveProposal))

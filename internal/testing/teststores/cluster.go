@@ -217,6 +217,16 @@ func (n *Node) Send(request transport.Request) ([]byte, error) {
 	return n.cluster.client.Fetch(context.Background(), target, request, protocol.MaxModelFileSize)
 }
 
+// FetchHeader returns the header of the response to a GET of path.
+func (n *Node) FetchHeader(path string) (http.Header, error) {
+	target := transport.NewPinnedTarget(n.Store.Address, n.cluster.StoreKeys[n.DepotIndex].GetPublicKey())
+	response, err := n.cluster.client.Send(context.Background(), target, transport.Request{Path: path})
+	if err != nil {
+		return nil, err
+	}
+	return response.Header, response.Body.Close()
+}
+
 // OpenBlobs returns a second handle on the blob directory of the store.
 func (n *Node) OpenBlobs() *blobfiles.Store {
 	blobs, err := blobfiles.Open(blobfiles.Options{FS: n.FS, Directory: BlobDirectory})

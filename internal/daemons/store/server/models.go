@@ -41,6 +41,7 @@ type ModelHandlers struct {
 // RegisterRoutes adds the routes to mux, whose peer paths require peers.RequireCaller.
 func (h *ModelHandlers) RegisterRoutes(mux transport.Mux) {
 	mux.Handle("GET "+patternModel, flow.ClassBackground, newModelHandler(h.serveToReader))
+	mux.Handle("GET "+transport.PatternPatch, flow.ClassBackground, newModelHandler(h.servePatchPath))
 	mux.Handle("PUT "+patternModel, flow.ClassControl, newModelHandler(h.stageModel))
 	mux.Handle("GET "+modelsync.PatternModelFile, flow.ClassBackground, h.peerTransfers.limitHandler(newModelHandler(h.serveToPeer)))
 }
@@ -109,7 +110,7 @@ func (h *ModelHandlers) serveFile(writer http.ResponseWriter, request *http.Requ
 	defer file.Close()
 	header := writer.Header()
 	header.Set("Content-Type", contentTypeBinary)
-	header.Set("Cache-Control", cacheControl)
+	header.Set("Cache-Control", selectCacheControl(request, cacheControl))
 	if request.URL.Query().Has(httpapi.QuerySegment) {
 		chain, err := h.getSegmentChain(hash, file, int(size))
 		if err != nil {

@@ -14,6 +14,21 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
+func (h *ModelHandlers) servePatchPath(writer http.ResponseWriter, request *http.Request, hash protocol.Hash) error {
+	transport.ConvertPatchRequest(request)
+	return h.serveToReader(writer, request, hash)
+}
+
+// selectCacheControl forbids the caching of a body that the query selects. A cache that ignores
+// queries would serve it in place of the plain file.
+func selectCacheControl(request *http.Request, cacheControl string) string {
+	query := request.URL.Query()
+	if request.PathValue("base") == "" && (query.Has(httpapi.QuerySegment) || query.Has(httpapi.QueryBase)) {
+		return transport.CacheNever
+	}
+	return cacheControl
+}
+
 // servePatch answers a request with httpapi.QueryBase. It sends the whole file unless that is a copy
 // that units use now, this store has the base, and the patch is within the budget of h.patches.
 func (h *ModelHandlers) servePatch(writer http.ResponseWriter, request *http.Request, snapshot *chain.Snapshot, target protocol.Hash, isSampled bool) error {
@@ -38,7 +53,7 @@ func (h *ModelHandlers) servePatch(writer http.ResponseWriter, request *http.Req
 		return h.serveFile(writer, request, target, cacheMissingPatch)
 	}
 	writer.Header().Set("Content-Type", contentTypeBinary)
-	writer.Header().Set("Cache-Control", transport.CacheImmutable)
+	writer.Header().Set("Cache-Control", selectCacheControl(request, transport.CacheImmutable))
 	return transport.ServePatch(writer, request, base, encoded.contentSize, encoded.records)
 }
 
