@@ -61,6 +61,11 @@ func requireReport(t *testing.T, arguments ...string) *scenario.Report {
 	}
 	var report scenario.Report
 	testutil.RequireNoError(t, json.Unmarshal(output.Bytes(), &report))
+	for _, round := range report.Rounds {
+		if round.DepotCPUSeconds <= 0 || round.RequestsPerUnit <= 0 || round.ConnectionsPerUnit <= 0 {
+			t.Errorf("round %d lacks its CPU time, requests or connections: %+v", round.Round, round)
+		}
+	}
 	aggregatedRounds := slices.DeleteFunc(slices.Clone(report.Rounds), func(round *scenario.RoundReport) bool { return round.Outcome != protocol.OutcomeAggregated })
 	if len(aggregatedRounds) != 2 || report.AuditedRoundCount != len(report.Rounds) || report.TransferSecondsMax <= 0 || report.ValidatorClientRequestCount != 0 {
 		t.Errorf("unexpected report %s", &output)
@@ -87,7 +92,7 @@ catchup = { units = 10, round = 2, missed_rounds = 3 }`)
 
 func TestSeparateMachinesShareOnlyScenarioAndAddresses(t *testing.T) {
 	const storeCount, portsPerMachine = 2, 9
-	path := writeScenario(t, fmt.Sprintf("depots = { stores = %d }", storeCount))
+	path := writeScenario(t, fmt.Sprintf("depots = { stores = %d }\nlimits = { descriptors = 2048, disk_megabytes_per_second = 500 }", storeCount))
 	addresses := make([]string, protocol.DepotCount*storeCount)
 	ports, err := devnet.ReservePorts(len(addresses) * portsPerMachine)
 	testutil.RequireNoError(t, err)

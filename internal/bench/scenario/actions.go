@@ -29,14 +29,20 @@ func (t *timeline) startFault(ctx context.Context, fault *activeFault) error {
 			fault.diskCapacities[node] = byzantine.MeasureDirectory(devnet.GetDataDirectory(t.Directory, node)) + uint64(fault.FreeMiB*(1<<20))
 		}
 	}
+	// Once fault is active, the end of another fault starts none of its nodes.
+	err := t.updateFaults(func() {
+		t.activeFaults = append(t.activeFaults, fault)
+		for _, node := range fault.nodes {
+			if fault.isStoppingProcesses() {
+				t.lastStoppingFaults.Store(node, fault)
+			}
+		}
+	})
 	var group errgroup.Group
 	for _, node := range fault.nodes {
-		if fault.isStoppingProcesses() {
-			t.lastStoppingFaults.Store(node, fault)
-		}
 		group.Go(func() error { return t.damageNode(ctx, fault, node) })
 	}
-	return errors.Join(t.updateFaults(func() { t.activeFaults = append(t.activeFaults, fault) }), group.Wait())
+	return errors.Join(err, group.Wait())
 }
 
 // damageNode performs the part of an action that happens outside the process.
@@ -46,12 +52,12 @@ func (t *timeline) damageNode(ctx context.Context, fault *activeFault, node devn
 	case ActionKill:
 		process.Kill()
 	case ActionPowerLoss: // The process exits once it has read its conditions.
-		if process.HasExited() {
-			return nil
-		}
 		ctx, cancel := context.WithTimeout(context.Background(), powerLossTimeout)
 		defer cancel()
-		return process.Wait(ctx)
+		// An overlapping fault may kill it first, and OnExit reports every other failure.
+		if err := process.Wait(ctx); !process.HasExited() {
+			return err
+		}
 	case ActionRestart:
 		process.Stop()
 	case ActionPause:
@@ -73,7 +79,6 @@ func (t *timeline) damageNode(ctx context.Context, fault *activeFault, node devn
 
 // endFault lifts the conditions of fault, and resumes or starts its nodes.
 func (t *timeline) endFault(ctx context.Context, fault *activeFault) error {
-	var exitedNodes []devnet.Node
 	for _, node := range fault.nodes {
 		process := t.cluster.FindProcess(node.String())
 		if fault.Action == ActionPause {
@@ -84,24 +89,29 @@ func (t *timeline) endFault(ctx context.Context, fault *activeFault) error {
 	}
 	err := t.updateFaults(func() {
 		t.activeFaults = slices.DeleteFunc(t.activeFaults, func(other *activeFault) bool { return other == fault })
-		for _, node := range fault.nodes {
-			if t.isRestartDue(fault, node) && t.cluster.FindProcess(node.String()).HasExited() {
-				exitedNodes = append(exitedNodes, node)
-			}
-		}
 	})
 	var group errgroup.Group
-	for _, node := range exitedNodes {
-		group.Go(func() error { return t.restartNode(ctx, node) })
+	for _, node := range fault.nodes {
+		group.Go(func() error { return t.restartNode(ctx, fault, node) })
 	}
 	return errors.Join(err, group.Wait())
 }
 
-// restartNode accepts an exit during the start only if a later fault has stopped node, whose end
-// then starts it. A crash at that moment still reaches OnExit.
-func (t *timeline) restartNode(ctx context.Context, node devnet.Node) error {
+// restartNode starts node if that is due after the fault ended. It accepts an exit during the start only if
+// a later fault has stopped node, whose end then starts it. A crash at that moment still reaches OnExit.
+func (t *timeline) restartNode(ctx context.Context, ended *activeFault, node devnet.Node) error {
+	t.mutex.Lock()
+	if !t.isRestartDue(ended, node) || !t.cluster.FindProcess(node.String()).HasExited() {
+		t.mutex.Unlock()
+		return nil
+	}
 	previous, _ := t.lastStoppingFaults.Load(node)
-	err := t.cluster.StartNodes(ctx, node)
+	process, err := t.cluster.SpawnNode(node)
+	t.mutex.Unlock()
+	if err != nil {
+		return err
+	}
+	err = t.cluster.WaitForListeners(ctx, node, process)
 	if last, _ := t.lastStoppingFaults.Load(node); last != previous {
 		return nil
 	}

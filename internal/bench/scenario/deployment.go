@@ -26,6 +26,8 @@ type Deployment struct {
 	Executable string
 	// emulator is nil unless this process connects the others through emulated links.
 	emulator *emulator.Network
+	// cores is where this process runs its children.
+	cores coreAssignment
 }
 
 // buildArguments returns the command line of a child process with the same deployment.

@@ -29,6 +29,9 @@ func (d *Deployment) RunDepot(ctx context.Context, machineIndex int) error {
 	if len(nodes) == 0 {
 		return fmt.Errorf("index %d is not in the address list", machineIndex)
 	}
+	if err := d.assignCores(nodes, 0); err != nil {
+		return err
+	}
 	return d.runMachine(ctx, fmt.Sprintf("machine-%d", machineIndex), nodes, func(ctx context.Context, _ *machine) error {
 		<-ctx.Done()
 		return nil
@@ -67,7 +70,11 @@ func (d *Deployment) runMachine(ctx context.Context, name string, nodes []devnet
 }
 
 func (d *Deployment) buildNodeArguments(node devnet.Node) []string {
-	return d.buildArguments("node", "--role", string(node.Role), "--depot", strconv.Itoa(node.DepotIndex), "--store", strconv.Itoa(node.StoreIndex))
+	cores := d.cores.remainingCores
+	if d.getLimits(node).CoreCount > 0 {
+		cores = d.cores.depotCores[node.DepotIndex]
+	}
+	return pinCommand(cores, d.buildArguments("node", "--role", string(node.Role), "--depot", strconv.Itoa(node.DepotIndex), "--store", strconv.Itoa(node.StoreIndex)))
 }
 
 // checkFreeDisk fails if the disk cannot hold what stores will retain. A directory with
@@ -99,7 +106,11 @@ func (s *Scenario) estimateStoreBytes() float64 {
 	if s.Rounds.Retention != protocol.RetainForever {
 		roundCount = min(roundCount, s.Rounds.Retention)
 	}
-	uploadCount := float64(min(int(s.Rounds.SampleSize), s.Fleet.UnitCount)) * (1 - s.Fleet.Dropout.BeforeDownload - s.Fleet.Dropout.AfterDownload)
+	load := s.countSampledUnits()
+	if len(s.Rounds.Loads) > 0 {
+		load = slices.Max(s.Rounds.Loads)
+	}
+	uploadCount := float64(load) * (1 - s.Fleet.Dropout.BeforeDownload - s.Fleet.Dropout.AfterDownload)
 	roundBytes := uploadCount * float64(s.buildSchema().GetBlobSize()) * float64(s.Rounds.WriteQuorum)
 	storeCount := (protocol.DepotCount - len(s.Depots.Stopped)) * s.Depots.StoreCount
 	return diskMarginFactor * roundBytes * float64(roundCount+1) / float64(storeCount)

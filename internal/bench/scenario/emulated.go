@@ -72,10 +72,11 @@ const emulatedFirstPort = 7000
 
 // buildClientArguments is buildArguments for a load process, or for the observer that follows them.
 func (d *Deployment) buildClientArguments(clientIndex int, commandName string, flags ...string) []string {
+	arguments := pinCommand(d.cores.remainingCores, d.buildArguments(commandName, flags...))
 	if d.emulator == nil {
-		return d.buildArguments(commandName, flags...)
+		return arguments
 	}
-	return d.emulator.WrapCommand(d.countStores()+clientIndex, d.buildArguments(commandName, flags...)...)
+	return d.emulator.WrapCommand(d.countStores()+clientIndex, arguments...)
 }
 
 // runEmulated runs the commands for several machines on the hosts of an emulator.

@@ -37,6 +37,8 @@ type Event struct {
 	Unit  *fleet.Event `json:"unit,omitzero"`
 	Storm *StormEvent  `json:"storm,omitzero"`
 	Usage *UsageEvent  `json:"usage,omitzero"`
+	// CPU comes from a node.
+	CPU *CPUEvent `json:"cpu,omitzero"`
 	// Fault and PairBlobCount, the blobs read while one pair of depots was stopped, come from a
 	// timeline. Activations comes from the compromised units.
 	Fault         *FaultEvent                   `json:"fault,omitzero"`

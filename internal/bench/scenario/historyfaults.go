@@ -73,7 +73,7 @@ func (s *Scenario) convertFaults(executed []*FaultEvent) (events []*history.Even
 			events = append(events, &history.Event{
 				Kind: history.KindFault, Depot: depotIndex, InvokedAt: event.StartTime, ReturnedAt: endTime, ClockOffset: fault.ClockOffset.ToDuration(),
 			})
-			if fault.isOutage() && fault.matchesProcess(devnet.Node{Role: devnet.RoleValidator, DepotIndex: depotIndex}) {
+			if fault.isOutage() && event.LocalValidators.Contains(depotIndex) && fault.matchesProcess(devnet.Node{Role: devnet.RoleValidator, DepotIndex: depotIndex}) {
 				events = append(events, &history.Event{
 					Kind: history.KindOutage, Depot: depotIndex, InvokedAt: event.AppliedTime.Add(faultEffectDelay), ReturnedAt: endTime,
 				})

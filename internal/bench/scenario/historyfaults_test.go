@@ -6,6 +6,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/bench/history"
 	"github.com/ciderlane/fedledger/internal/commands/devnet"
+	"github.com/ciderlane/fedledger/protocol"
 )
 
 const mixedFaults = `
@@ -21,7 +22,7 @@ func TestOutagesNameOnlyDisconnectedValidators(t *testing.T) {
 	scenario := requireScenario(t, mixedFaults)
 	var executed []*FaultEvent
 	for index, fault := range scenario.Faults {
-		executed = append(executed, &FaultEvent{Index: index, Depots: newDepotSet(fault.Depots)})
+		executed = append(executed, &FaultEvent{Index: index, Depots: newDepotSet(fault.Depots), LocalValidators: protocol.AllDepots})
 	}
 	var actual []int
 	for _, event := range scenario.convertFaults(executed) {
@@ -31,6 +32,15 @@ func TestOutagesNameOnlyDisconnectedValidators(t *testing.T) {
 	}
 	if expected := []int{6, 4, 5, 6, 2}; !slices.Equal(actual, expected) {
 		t.Errorf("the outages are of the depots %v, expected %v", actual, expected)
+	}
+}
+
+func TestOutageOfOneMachineNamesOnlyItsValidator(t *testing.T) {
+	scenario := requireScenario(t, `faults = [{ action = "power_loss", round = 1, duration_seconds = 1, depots = [0, 1, 2, 3, 4, 5, 6] }]`)
+	events := scenario.convertFaults([]*FaultEvent{{Depots: protocol.AllDepots, LocalValidators: newDepotSet([]int{3})}})
+	outages := slices.DeleteFunc(events, func(event *history.Event) bool { return event.Kind != history.KindOutage })
+	if len(outages) != 1 || outages[0].Depot != 3 {
+		t.Errorf("the outages are %v, expected one of depot 3", outages)
 	}
 }
 

@@ -20,6 +20,8 @@ const (
 	proposalPollInterval = 200 * time.Millisecond
 	// usageInterval separates two usage records of a process.
 	usageInterval = 2 * time.Second
+	// cpuSampleInterval is the resolution at which the CPU time of a node is divided among rounds.
+	cpuSampleInterval = 200 * time.Millisecond
 	// faultEffectDelay is the time that a process may take to obey a signal or its conditions.
 	faultEffectDelay = 500 * time.Millisecond
 	// powerLossTimeout is the time that a process may take to drop its unsynced writes.

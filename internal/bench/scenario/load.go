@@ -73,6 +73,13 @@ func (l *loadShard) run(ctx context.Context, reader *client.Client, onReady func
 		l.log.record(Event{Unit: &event})
 		uploads.endUpload(event.UnitIndex)
 	}
+	var ordinals ordinalTracker
+	if len(l.Rounds.Loads) > 0 {
+		fleetConfig.IsOffline = func(unitIndex int, afterRound uint64) bool {
+			finishedCount, err := ordinals.countRounds(fleetContext, afterRound)
+			return err != nil || l.isUnitOffline(unitIndex, finishedCount+1-l.Rounds.WarmupCount)
+		}
+	}
 	group.Go(func() error { return l.runCompromisedUnits(fleetContext, fleetConfig.SourceAddresses) })
 	group.Go(func() error { return l.runReaders(fleetContext) })
 	startFleet := sync.OnceFunc(func() { group.Go(func() error { return fleet.Run(fleetContext, fleetConfig) }) })
@@ -91,7 +98,8 @@ func (l *loadShard) run(ctx context.Context, reader *client.Client, onReady func
 		defer stopFleet()
 		var lastRound uint64
 		err := l.followSchedule(ctx, reader, scheduleHandlers{
-			onSetup: func(*client.View) error {
+			onSetup: func(view *client.View) error {
+				ordinals.recordRound(view.GetRound().Number, true)
 				if fleetConfig.Predecessor != nil {
 					onReady()
 				}
@@ -99,9 +107,11 @@ func (l *loadShard) run(ctx context.Context, reader *client.Client, onReady func
 			},
 			onFinish: func(_ int, summary *protocol.Summary) error {
 				lastRound = summary.Round
+				ordinals.recordRound(lastRound, false)
 				return nil
 			},
 			onOpen: func(ordinal int, view *client.View) error {
+				ordinals.recordRound(view.GetRound().Number, false)
 				startFleet()
 				if storm := l.storm; storm != nil && ordinal >= l.Catchup.Round {
 					l.storm = nil

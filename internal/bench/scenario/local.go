@@ -67,6 +67,9 @@ func RunLocally(ctx context.Context, scenario *Scenario, options LocalOptions) (
 }
 
 func (d *Deployment) runAllProcesses(ctx context.Context, options LocalOptions) (err error) {
+	if err := d.assignCores(d.Layout.ListNodes(), 1); err != nil {
+		return err
+	}
 	timeout := d.estimateTimeout()
 	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("the scenario did not finish in %v", timeout))
 	defer cancel()

@@ -21,6 +21,8 @@ type merger struct {
 	report   Report
 	network  *protocol.Network
 	rounds   map[uint64]*roundRecord
+	// orderedRounds holds the values of rounds, in the order of their numbers.
+	orderedRounds []*roundRecord
 	// usages holds the latest sample of each start of each process.
 	usages    map[processKey]*UsageEvent
 	processes map[string]*ProcessReport
@@ -28,6 +30,8 @@ type merger struct {
 	nodeSamples map[processKey][]*UsageEvent
 	// listDownloadSizes caches Scenario.listDownloadSizes.
 	listDownloadSizes func() []int
+	// getUnitIndexes caches Scenario.indexUnitKeys.
+	getUnitIndexes func() map[protocol.PublicKey]int
 }
 
 type processKey struct {
@@ -45,6 +49,7 @@ func newMerger(scenario *Scenario) *merger {
 		nodeSamples: map[processKey][]*UsageEvent{},
 
 		listDownloadSizes: sync.OnceValue(scenario.listDownloadSizes),
+		getUnitIndexes:    sync.OnceValue(scenario.indexUnitKeys),
 	}
 	if scenario.Catchup.UnitCount > 0 {
 		merger.report.CatchupReport = &CatchupReport{}
@@ -87,8 +92,11 @@ func (m *merger) addEvent(event *Event) error {
 	case event.Round != nil && (m.network == nil || event.Round.Manifest == nil):
 		return errors.New("a round event lacks its network or manifest")
 	case event.Round != nil:
-		m.rounds[event.Round.Summary.Round] = newRoundRecord(event.Round)
-		m.rounds[event.Round.Summary.Round].report.ExpectedCount -= m.scenario.countCompromisedUnits(&event.Round.Opening.Round)
+		record := newRoundRecord(event.Round)
+		record.report.ExpectedCount -= m.scenario.countCompromisedUnits(&event.Round.Opening.Round) + m.countOfflineUnits(event.Round)
+		m.rounds[event.Round.Summary.Round], m.orderedRounds = record, append(m.orderedRounds, record)
+	case event.CPU != nil:
+		m.addCPUTime(event.CPU)
 	case event.Audit != nil && m.rounds[event.Audit.Round] != nil:
 		m.rounds[event.Audit.Round].audit = event.Audit
 	case event.Storm != nil && m.report.CatchupReport != nil:
@@ -147,13 +155,16 @@ func (m *merger) finishReport() *Report {
 	m.summarizeRounds()
 	m.checkFaults()
 	m.checkGrowth()
+	m.checkResidentMemory()
 	if m.scenario.Readers.CountPerStore > 0 && report.ReaderBytes == 0 {
 		report.addViolation("the public readers received no bytes")
 	}
 	if expectedCount := max(m.scenario.Rounds.Count, len(report.Rounds)); report.AuditedRoundCount != expectedCount {
 		report.addViolation("%d rounds passed the audit, expected %d", report.AuditedRoundCount, expectedCount)
 	}
-	if minFraction := m.scenario.Checks.MinSavedFraction; report.SavedFraction < minFraction {
+	if minFraction := m.scenario.Checks.MinSavedFraction; m.scenario.Checks.MinPeakFraction > 0 {
+		m.checkPeakFraction()
+	} else if report.SavedFraction < minFraction {
 		report.addViolation("saved_fraction is %.4f, expected at least %v", report.SavedFraction, minFraction)
 	}
 	if catchup := report.CatchupReport; catchup != nil && catchup.UnitCount != m.scenario.Catchup.UnitCount {
@@ -162,17 +173,25 @@ func (m *merger) finishReport() *Report {
 	return report
 }
 
+func (m *merger) checkResidentMemory() {
+	limit := m.scenario.Checks.MaxResidentMiB
+	for _, process := range m.report.Processes {
+		if actual := process.PeakMemoryBytes >> 20; limit > 0 && actual > limit && process.SentBytes > 0 { // Only nodes report bytes.
+			m.report.addViolation("%s used %d MiB of memory, expected at most %d", process.Name, actual, limit)
+		}
+	}
+}
+
 func (m *merger) summarizeRounds() {
 	report := &m.report
 	var receiptSeconds []Seconds
 	var savedCount, expectedCount int
-	for _, roundNumber := range slices.Sorted(maps.Keys(m.rounds)) {
-		record := m.rounds[roundNumber]
+	for _, record := range m.orderedRounds {
 		if record.Ordinal < 1 {
 			continue
 		}
 		if checks, outcome := &m.scenario.Checks, record.Summary.Outcome; !checks.isOutcomeAllowed(record.Ordinal, outcome) && !checks.isRoundRepeated(record.Ordinal, outcome) {
-			report.addViolation("round %d is %s: %s", roundNumber, outcome, cmp.Or(record.Summary.Reason, "expected void"))
+			report.addViolation("round %d is %s: %s", record.Summary.Round, outcome, cmp.Or(record.Summary.Reason, "expected void"))
 		}
 		if record.audit != nil {
 			report.AuditedRoundCount++

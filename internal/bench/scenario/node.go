@@ -1,8 +1,11 @@
 package scenario
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"os"
+	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -25,6 +28,10 @@ func (d *Deployment) RunNode(ctx context.Context, node devnet.Node) error {
 	if err != nil {
 		return err
 	}
+	limits := d.getLimits(node)
+	if err := limits.applyToProcess(&environment); err != nil {
+		return err
+	}
 	completeUsage := func(usage *UsageEvent) {
 		usage.Activations = activations.GetCounts()
 		usage.SentBytes, usage.ReceivedBytes = link.GetByteCounts()
@@ -32,25 +39,33 @@ func (d *Deployment) RunNode(ctx context.Context, node devnet.Node) error {
 			usage.ForeignRequestCount = sumCounter(environment.Registry, foreignRequestsMetric)
 		}
 	}
-	return d.runWithEventLog(node.String(), completeUsage, func(*eventLog) error {
+	return d.runWithEventLog(node.String(), completeUsage, func(log *eventLog) error {
+		sampling, stopSampling := context.WithCancel(ctx)
+		var sampler sync.WaitGroup
+		sampler.Go(func() { recordCPUTime(sampling, log) })
+		defer sampler.Wait()
+		defer stopSampling()
 		configPath := devnet.GetConfigPath(d.Directory, node)
 		if node.Role == devnet.RoleValidator {
-			return runDaemon(ctx, configPath, config.NewValidator(), environment, daemon.RunValidator)
+			settings := config.NewValidator()
+			if err := loadSettings(configPath, settings, &settings.Common, limits); err != nil {
+				return err
+			}
+			return daemon.RunValidator(ctx, settings, environment)
 		}
-		if err := d.writePastCopies(node); err != nil {
+		settings := config.NewStore()
+		if err := errors.Join(d.writePastCopies(node), loadSettings(configPath, settings, &settings.Common, limits)); err != nil {
 			return err
 		}
-		return runDaemon(ctx, configPath, config.NewStore(), environment, daemon.RunStore)
+		return daemon.RunStore(ctx, settings, environment)
 	})
 }
 
-func runDaemon[Settings config.File](ctx context.Context, configPath string, settings Settings, environment daemon.Environment,
-	run func(context.Context, Settings, daemon.Environment) error,
-) error {
-	if err := config.Load(configPath, settings); err != nil {
-		return err
-	}
-	return run(ctx, settings, environment)
+// loadSettings reads settings, of which common is a part, and applies limits.
+func loadSettings(configPath string, settings config.File, common *config.Common, limits LimitSettings) error {
+	err := config.Load(configPath, settings)
+	common.MemoryLimitMiB = cmp.Or(limits.MemoryLimitMiB, common.MemoryLimitMiB)
+	return err
 }
 
 // sumCounter returns the sum of the counter metricName over all label values.

@@ -81,6 +81,11 @@ type RoundReport struct {
 	RoundSeconds       Seconds          `json:"round_seconds"`
 	TransferSeconds    Seconds          `json:"transfer_seconds"`
 	PublicationSeconds Seconds          `json:"publication_seconds"`
+	// DepotCPUSeconds is the CPU time of all validators and stores from the opening to the summary.
+	DepotCPUSeconds float64 `json:"depot_cpu_seconds"`
+	// RequestsPerUnit and ConnectionsPerUnit, which counts attempts, are means over the sampled units.
+	RequestsPerUnit    float64 `json:"requests_per_unit"`
+	ConnectionsPerUnit float64 `json:"connections_per_unit"`
 	// RefusedRequestCount is the part of FailedRequestCount that a store answered with an error.
 	RefusedRequestCount int `json:"refused_request_count"`
 	// DownloadSeconds ends when the last sampled unit holds the base model.
@@ -124,11 +129,11 @@ func (r *Report) WriteText(output io.Writer) error {
 		fmt.Fprintf(table, "%s\t%.1f\t%.0f\t%.1f\t%.1f\t%d\t%d\n", process.Name, process.CPUSeconds, float64(process.PeakMemoryBytes)/megabyte,
 			float64(process.SentBytes)/megabyte, float64(process.ReceivedBytes)/megabyte, process.GoroutineCountMax, process.DescriptorCountMax)
 	}
-	fmt.Fprintln(table, "\nround\toutcome\tsaved\texcluded\tfailed requests\tcheck-ins\tdownload s\ttransfer s\tpublication s\treceipt p99 s\taudit s")
+	fmt.Fprintln(table, "\nround\toutcome\tsaved\texcluded\tfailed requests\tcheck-ins\tdownload s\ttransfer s\tpublication s\treceipt p99 s\taudit s\tdepot CPU s\trequests/unit\tconnections/unit")
 	for _, round := range r.Rounds {
-		fmt.Fprintf(table, "%d\t%s\t%d/%d\t%d\t%d\t%d\t%.2f\t%.2f\t%.2f\t%.2f\t%.2f\n", round.Round, round.Outcome, round.SavedCount, round.ExpectedCount,
+		fmt.Fprintf(table, "%d\t%s\t%d/%d\t%d\t%d\t%d\t%.2f\t%.2f\t%.2f\t%.2f\t%.2f\t%.1f\t%.1f\t%.1f\n", round.Round, round.Outcome, round.SavedCount, round.ExpectedCount,
 			round.ExcludedCount, round.FailedRequestCount, round.CheckInCount, round.DownloadSeconds, round.TransferSeconds, round.PublicationSeconds,
-			round.ReceiptSecondsP99, round.AuditSeconds)
+			round.ReceiptSecondsP99, round.AuditSeconds, round.DepotCPUSeconds, round.RequestsPerUnit, round.ConnectionsPerUnit)
 	}
 	fmt.Fprintln(table)
 	for _, round := range r.Rounds {

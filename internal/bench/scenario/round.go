@@ -18,6 +18,8 @@ type roundRecord struct {
 	// These fields cover the saved updates.
 	receiptSeconds, delaySeconds []Seconds
 	savedBytes                   uint64
+	// These fields cover the sampled units that took part.
+	unitCount, requestCount, connectionCount uint64
 }
 
 // newRoundRecord expects an update from every sampled unit until an event exempts it, so
@@ -40,6 +42,8 @@ func (r *roundRecord) finishReport() *RoundReport {
 	r.report.ReceiptSecondsP99 = computePercentile(r.receiptSeconds, 99)
 	r.report.UploadDelaySecondsP99 = computePercentile(r.delaySeconds, 99)
 	r.report.SavedBytesMean = r.savedBytes / uint64(max(1, len(r.delaySeconds)))
+	r.report.RequestsPerUnit = float64(r.requestCount) / float64(max(1, r.unitCount))
+	r.report.ConnectionsPerUnit = float64(r.connectionCount) / float64(max(1, r.unitCount))
 	if r.audit != nil {
 		r.report.AuditSeconds = r.audit.Duration
 	}
@@ -63,6 +67,12 @@ func (m *merger) addUnitEvent(record *roundRecord, event *fleet.Event) {
 	if err != nil {
 		m.report.addViolation("round %d, unit %d: %v", event.Round, event.UnitIndex, err)
 	}
+	if m.scenario.isUnitOffline(event.UnitIndex, record.Ordinal) {
+		return // The unit was still busy with an earlier round, and reports this one as skipped.
+	}
+	record.unitCount++
+	record.requestCount += event.RequestCount
+	record.connectionCount += event.ConnectionCount
 	report.SampledBytesMax = max(report.SampledBytesMax, byteCount)
 	report.FailedRequestCount += event.FailoverCount
 	report.RefusedRequestCount += event.RefusalCount

@@ -50,6 +50,7 @@ type Scenario struct {
 	Rounds  RoundSettings   `toml:"rounds"`
 	Model   ModelSettings   `toml:"model"`
 	Depots  DepotSettings   `toml:"depots"`
+	Limits  LimitSettings   `toml:"limits"`
 	Fleet   FleetSettings   `toml:"fleet"`
 	Catchup CatchupSettings `toml:"catchup"`
 	Readers ReaderSettings  `toml:"readers"`
@@ -71,6 +72,10 @@ type RoundSettings struct {
 	SampleSize  uint32  `toml:"sample_size"`
 	MinUpdates  uint32  `toml:"min_updates"`
 	WriteQuorum uint8   `toml:"write_quorum"`
+	// Loads, unless empty, holds for each measured round the number of sampled units that take part. The
+	// same share of the whole fleet is online, so the number is exact if all units are sampled. Warm-up
+	// rounds have the first load.
+	Loads []int `toml:"loads"`
 	// CPUTime divided by the number of cores, rounded down, extends Period. Unless fleet.arrival_seconds
 	// is set, units arrive over two thirds of that extension. It is only for runs on one machine.
 	CPUTime Seconds `toml:"cpu_seconds"`
@@ -156,6 +161,11 @@ type CatchupSettings struct {
 type CheckSettings struct {
 	// MinSavedFraction is the lowest acceptable Report.SavedFraction.
 	MinSavedFraction float64 `toml:"min_saved_fraction"`
+	// MinPeakFraction, unless zero, applies MinSavedFraction to each round instead, and also accepts a
+	// round that saves this fraction of the highest saved count of any round.
+	MinPeakFraction float64 `toml:"min_peak_fraction"`
+	// MaxResidentMiB limits the peak resident memory of each validator and store. Zero is no limit.
+	MaxResidentMiB uint64 `toml:"max_resident_mib"`
 	// MinSavedFraction counts the units that, with ideal depots, would start their upload TimelyMargin
 	// and finish it SpareTime before the deadline.
 	SpareTime    Seconds `toml:"spare_seconds"`
@@ -252,6 +262,9 @@ func (s *Scenario) validate() error {
 		checkRange("checks.min_saved_fraction", s.Checks.MinSavedFraction, 0, 1),
 		checkRange("checks.timely_margin_seconds", s.Checks.TimelyMargin, 0, s.Rounds.Period),
 		checkRange("checks.spare_seconds", s.Checks.SpareTime, 0, s.Rounds.Period),
+		checkRange("checks.min_peak_fraction", s.Checks.MinPeakFraction, 0, 1),
+		s.validateLoads(),
+		s.Limits.validate(),
 		s.Readers.validate(),
 		s.validateFaults(),
 	}

@@ -27,6 +27,8 @@ type FaultEvent struct {
 	Action Action            `json:"action"`
 	Round  uint64            `json:"round"`
 	Depots protocol.DepotSet `json:"depots"`
+	// LocalValidators holds the depots whose validator runs on that machine. The times say nothing about others.
+	LocalValidators protocol.DepotSet `json:"local_validators"`
 	// EndTime is zero for a fault that lasts for the rest of the run.
 	StartTime time.Time `json:"start_time"`
 	EndTime   time.Time `json:"end_time,omitzero"`
@@ -168,11 +170,14 @@ func (t *timeline) executeFault(ctx context.Context, index int, state *protocol.
 	allowRestarts := sync.OnceFunc(t.deferRestarts(fault))
 	defer allowRestarts()
 	event := &FaultEvent{Index: index, Action: fault.Action, Round: round.Number, Depots: fault.depots, StartTime: time.Now()}
+	for _, node := range devnet.FilterNodes(t.nodes, devnet.RoleValidator) {
+		event.LocalValidators = event.LocalValidators.Add(node.DepotIndex)
+	}
 	if err := t.startFault(ctx, fault); err != nil {
 		return err
 	}
 	event.AppliedTime = time.Now()
-	if len(fault.nodes) > 0 || fault.isProposal() {
+	if len(fault.nodes) > 0 || fault.isProposal() || fault.Action == ActionPartition {
 		defer t.log.record(Event{Fault: event})
 	}
 	if fault.Duration == nil {

@@ -1,5 +1,7 @@
 package shaping
 
+import "time"
+
 const (
 	// PayloadBytesPerMegabit is the TCP payload per second of a 1 Mbit/s line. A real
 	// 1,000 Mbit/s link was measured at 112 MB/s.
@@ -11,4 +13,13 @@ const (
 	burstSize = 256 << 10
 	// receiveBufferSize keeps the kernel from accepting a whole upload ahead of the link.
 	receiveBufferSize = 64 << 10
+)
+
+const (
+	// diskChunkSize is the amount by which concurrent fsyncs take turns.
+	diskChunkSize = 64 << 10
+	// maxDiskRequestSize is the size of the requests into which a kernel merges sequential writes.
+	maxDiskRequestSize = 512 << 10
+	// diskBurstDuration is the idle time that a disk makes up for, so that late timers cost no rate.
+	diskBurstDuration = 5 * time.Millisecond
 )

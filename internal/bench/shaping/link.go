@@ -5,7 +5,7 @@
 //	link.SetRate(200)
 //	stack := link.WrapStack(transport.Stack{})
 //
-// The link serves segments in arrival order, as a router without priorities does. All
+// Disk does the same for its disk. The link serves segments in arrival order, as a router without priorities does. All
 // methods are safe for concurrent use.
 package shaping
 

@@ -34,23 +34,32 @@ func FilterNodes(nodes []Node, role Role) []Node {
 func (c *Cluster) StartNodes(ctx context.Context, nodes ...Node) (err error) {
 	processes := make([]*Process, len(nodes))
 	for index, node := range nodes {
-		if processes[index], err = c.Start(ProcessSpec{Name: node.String(), Arguments: c.BuildArguments(node)}); err != nil {
+		if processes[index], err = c.SpawnNode(node); err != nil {
 			return err
 		}
 	}
-	httpClient := transport.Stack{}.NewClient(transport.ClientOptions{})
-	defer httpClient.Close()
 	for index, node := range nodes {
-		target := transport.Target{URL: "http://" + c.Layout.GetMonitoringAddress(node)}
-		err := processes[index].WaitUntilReady(ctx, func(ctx context.Context) bool {
-			_, err := httpClient.Fetch(ctx, target, transport.Request{Path: daemon.PathHealth}, logTailSize)
-			return err == nil
-		})
-		if err != nil {
+		if err := c.WaitForListeners(ctx, node, processes[index]); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// SpawnNode starts the process of node.
+func (c *Cluster) SpawnNode(node Node) (*Process, error) {
+	return c.Start(ProcessSpec{Name: node.String(), Arguments: c.BuildArguments(node)})
+}
+
+// WaitForListeners waits until process, which runs node, has opened its listeners.
+func (c *Cluster) WaitForListeners(ctx context.Context, node Node, process *Process) error {
+	httpClient := transport.Stack{}.NewClient(transport.ClientOptions{})
+	defer httpClient.Close()
+	target := transport.Target{URL: "http://" + c.Layout.GetMonitoringAddress(node)}
+	return process.WaitUntilReady(ctx, func(ctx context.Context) bool {
+		_, err := httpClient.Fetch(ctx, target, transport.Request{Path: daemon.PathHealth}, logTailSize)
+		return err == nil
+	})
 }
 
 // FollowRounds calls onRound each time that reader has verified a head with a new round,

@@ -75,6 +75,8 @@ type Config struct {
 	// CheckInFraction of the units check in once per round, as a real unit does. The others connect
 	// only in the rounds in which they are sampled.
 	CheckInFraction float64
+	// IsOffline optionally keeps a unit out of the round that follows afterRound, without an event. It may block.
+	IsOffline func(unitIndex int, afterRound uint64) bool
 
 	// SourceAddresses spreads the units over local addresses, and so over port ranges.
 	SourceAddresses []netip.Addr

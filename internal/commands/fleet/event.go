@@ -66,5 +66,7 @@ type Event struct {
 	SentBytes     uint64 `json:"sent_bytes"`
 	ReceivedBytes uint64 `json:"received_bytes"`
 	RequestCount  uint64 `json:"request_count"`
-	Error         string `json:"error,omitempty"`
+	// ConnectionCount counts the attempts to connect in the same time.
+	ConnectionCount uint64 `json:"connection_count"`
+	Error           string `json:"error,omitempty"`
 }

@@ -25,6 +25,8 @@ type unitLink struct {
 	uplink, downlink *rate.Limiter
 	// fault is nil unless one is scheduled.
 	fault atomic.Pointer[linkFault]
+	// dialCount counts the attempts to connect that no event has reported.
+	dialCount atomic.Uint64
 }
 
 // linkFault hits the connection that sends the last of remainingSize bytes.
@@ -49,6 +51,7 @@ func newUnitLink(config *Config, unitIndex int, link Link) *unitLink {
 }
 
 func (l *unitLink) openConnection(ctx context.Context, network, address string) (net.Conn, error) {
+	l.dialCount.Add(1)
 	if err := notify.WaitForDuration(ctx, l.roundTrip); err != nil {
 		return nil, err
 	}

@@ -92,15 +92,20 @@ func (u *simulatedUnit) observeEvent(event client.Event) {
 func (u *simulatedUnit) runRounds(ctx context.Context) {
 	config := &u.simulator.config
 	isAfterLastRound := func(round uint64) bool { return config.LastRound > 0 && round > config.LastRound }
+	isOffline := func(afterRound uint64) bool { return config.IsOffline != nil && config.IsOffline(u.index, afterRound) }
 	afterRound := u.client.GetView().GetRound().Number - 1
 	for !isAfterLastRound(afterRound + 1) {
 		isCheckingIn := newRandom("check-in", config.Seed, u.index, afterRound).Float64() < config.CheckInFraction
-		if !isCheckingIn {
+		isAbsent := isOffline(afterRound)
+		if isAbsent {
+			u.client.CloseIdleConnections()
+		}
+		if isAbsent || !isCheckingIn {
 			next := u.waitOffline(ctx, afterRound)
 			if next == nil || isAfterLastRound(next.Number) {
 				return
 			}
-			if !next.IsSampled(u.key.GetPublicKey()) {
+			if isAbsent || !next.IsSampled(u.key.GetPublicKey()) {
 				afterRound = next.Number
 				u.client.CloseIdleConnections()
 				continue
@@ -117,7 +122,7 @@ func (u *simulatedUnit) runRounds(ctx context.Context) {
 				u.reportEvent(u.newEvent(round, OutcomeSkipped))
 			}
 		}
-		if !isAfterLastRound(afterRound) {
+		if !isAfterLastRound(afterRound) && !isOffline(afterRound-1) {
 			u.runRound(ctx, view)
 		}
 	}
@@ -148,6 +153,7 @@ func (u *simulatedUnit) recordTraffic(event *Event) {
 	traffic := total.Subtract(u.reportedTraffic)
 	u.reportedTraffic = total
 	event.SentBytes, event.ReceivedBytes, event.RequestCount = traffic.SentBytes, traffic.ReceivedBytes, traffic.RequestCount
+	event.ConnectionCount = u.link.dialCount.Swap(0)
 }
 
 func (u *simulatedUnit) reportEvent(event *Event) {

@@ -1,0 +1,34 @@
+package scenario
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/ciderlane/fedledger/internal/commands/devnet"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+)
+
+func TestCoresAreDividedAmongDepots(t *testing.T) {
+	cores := []uint64{4, 5, 6, 7, 8}
+	for _, test := range []struct {
+		limits   LimitSettings
+		depots   []int
+		expected string
+	}{
+		{LimitSettings{CoreCount: 2}, []int{0, 0, 1}, "{[[4 5] [6 7] [] [] [] [] []] [8]}"},
+		{LimitSettings{CoreCount: 2}, []int{2}, "{[[] [] [8 4] [] [] [] []] [5 6 7]}"},
+		{LimitSettings{CoreCount: 1, SharedCores: true}, []int{0, 6}, "{[[4] [] [] [] [] [] [4]] [5 6 7 8]}"},
+		{LimitSettings{CoreCount: 2}, []int{0, 1, 2}, "limits.cores = 2 needs 7 cores on this machine, but 5 are available"},
+	} {
+		var nodes []devnet.Node
+		for _, depotIndex := range test.depots {
+			nodes = append(nodes, devnet.Node{DepotIndex: depotIndex})
+		}
+		assignment, err := test.limits.divideCores(cores, nodes, 1)
+		actual := fmt.Sprint(assignment)
+		if err != nil {
+			actual = err.Error()
+		}
+		testutil.RequireEqual(t, "assignment", actual, test.expected)
+	}
+}
