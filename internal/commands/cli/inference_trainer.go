@@ -36,9 +36,11 @@ func (f *inferenceFlags) runTrainer(command *cobra.Command, config trainercomman
 	return runTask(external, &trainer.Request{Model: model.model, TimeLeft: inferenceTimeout, Config: model.trainerConfig})
 }
 
-// predictWithTrainer is predictSeries for the command of --trainer, without the guard.
+// predictWithTrainer is predictSeries for the command of --trainer, without the guard. As at a stop,
+// the command receives noisy counts. Nothing is published, so the noise key needs no secret.
 func (f *inferenceFlags) predictWithTrainer(command *cobra.Command, model namedModel, series *sensor.Series) (counts []float32, err error) {
-	err = f.runTrainer(command, trainercommand.Config{}, model, func(external *trainercommand.Trainer, request *trainer.Request) (err error) {
+	source := &sensor.StaticSource{GetSeries: func() *sensor.Series { return series }, AllowsShortHistory: true}
+	err = f.runTrainer(command, trainercommand.Config{Source: source}, model, func(external *trainercommand.Trainer, request *trainer.Request) (err error) {
 		counts, err = external.Predict(command.Context(), request, series, 1)
 		return err
 	})

@@ -113,3 +113,15 @@ func TestCalibrateConfirmsDefaultBound(t *testing.T) {
 		t.Errorf("recommended bound is %v times the default, expected 0.3 to 3", ratio)
 	}
 }
+
+func TestTrainerCommandGetsTheSameNoisyCountsFromEachCommand(t *testing.T) {
+	writeTrainingFiles(t)
+	const script = `directory=$(dirname "$FEDLEDGER_REQUEST"); cp "$directory/trainer-log-counts.csv" seen.csv; exit 1`
+	expected := sensor.GenerateSeries(1, 1).AddNoise(sensor.NoiseKey{}).FormatLogCSV()
+	for _, name := range []string{"predict", "evaluate"} {
+		runCommand(t, name, "stop1.csv", "--model", "zero.safetensors", "--trainer", script)
+		if actual, err := os.ReadFile("seen.csv"); err != nil || string(actual) != string(expected) || os.Remove("seen.csv") != nil {
+			t.Errorf("%s did not pass the noisy counts; error: %v", name, err)
+		}
+	}
+}

@@ -36,6 +36,8 @@ type Request struct {
 	// IsLocal marks an evaluation whose result stays on the unit, and so uses the inputs of a
 	// forecast: exact counts in the built-in trainer, and noisy ones in a trainer command.
 	IsLocal bool
+	// Seed makes the training of a trainer command repeatable in a simulation. A unit leaves it zero.
+	Seed uint32
 }
 
 // Result is the output of one round of local training.

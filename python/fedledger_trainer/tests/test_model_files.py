@@ -59,3 +59,20 @@ def test_lazy_module_takes_its_shape_from_the_file(tmp_path: Path) -> None:
     model = nn.LazyLinear(1)
     load_model(model, tmp_path / "model")
     assert model.weight.shape == (1, 3)
+
+
+class LinearWithExtraState(nn.Linear):
+    feature_version = 2
+
+    def get_extra_state(self) -> dict[str, int]:
+        return {"feature_version": self.feature_version}
+
+    def set_extra_state(self, state: dict[str, int]) -> None:
+        self.feature_version = state["feature_version"]
+
+
+def test_state_that_is_no_tensor_stays_in_the_script(tmp_path: Path) -> None:
+    saved, loaded = LinearWithExtraState(3, 1), LinearWithExtraState(3, 1)
+    save_model(saved, tmp_path / "model")
+    assert sorted(load_model(loaded, tmp_path / "model")) == ["bias", "weight"]
+    assert (loaded.weight.tolist(), loaded.feature_version) == (saved.weight.tolist(), 2)

@@ -2,7 +2,8 @@
 //
 // The program finds the path of a JSON request in the environment variable
 // FEDLEDGER_REQUEST. It performs the request's task on the model at base_model_path, writes
-// result_path, and exits with status 0. docs/training.md specifies the contract.
+// result_path, and exits with status 0. docs/training.md specifies the contract. A program may
+// also offer to stay running; see server.go.
 //
 // One program runs at a time, and each trainer needs its own work directory.
 package command
@@ -57,6 +58,9 @@ type Config struct {
 	WorkDirectory string
 	// Stderr receives the standard output and standard error of the program. Nil discards them.
 	Stderr io.Writer
+	// MayStayRunning accepts a program's offer to stay running between requests, and asks it to use
+	// one thread. It trades memory for time, so units leave it false. The caller must call Close.
+	MayStayRunning bool
 }
 
 // requestFile is the JSON request.
@@ -72,12 +76,16 @@ type requestFile struct {
 	BaseModelPath    string  `json:"base_model_path"`
 	TrainedModelPath string  `json:"trained_model_path"`
 	ResultPath       string  `json:"result_path"`
+	Seed             uint32  `json:"seed,omitempty"`
+	MayStayRunning   bool    `json:"may_stay_running,omitempty"`
 
-	// series, unless nil, replaces that of Config.Source.
+	// endHour is the UTC hour after the last one to predict.
+	endHour int64
+	// series is the content of DataPath, unless that is raw data.
 	series *sensor.Series
 }
 
-// Trainer runs a program once for each call. It implements trainer.Trainer and trainer.Evaluator.
+// Trainer sends a request to a program for each call. It implements trainer.Trainer and trainer.Evaluator.
 type Trainer struct {
 	config      Config
 	requestPath string
@@ -85,8 +93,13 @@ type Trainer struct {
 	template requestFile
 	// canEvaluate and canPredict hold the tasks of the program's latest result.
 	canEvaluate, canPredict atomic.Bool
-	// workLock guards the work directory.
+	// workLock guards the work directory and the fields below.
 	workLock *semaphore.Weighted
+	// server is the program that stays running, if any.
+	server *server
+	// hasOffered tells that the latest result offered to stay running, and hasServerFailed that
+	// the program then exited before it was ready.
+	hasOffered, hasServerFailed bool
 }
 
 // New fails if the program does not exist.
@@ -103,6 +116,7 @@ func New(config Config) (*Trainer, error) {
 	}
 	template := requestFile{
 		Version:          trainingVersion,
+		MayStayRunning:   config.MayStayRunning,
 		BaseModelPath:    filepath.Join(config.WorkDirectory, "trainer-base.safetensors"),
 		TrainedModelPath: filepath.Join(config.WorkDirectory, "trainer-trained.safetensors"),
 		ResultPath:       filepath.Join(config.WorkDirectory, "trainer-result.json"),
@@ -117,7 +131,7 @@ func New(config Config) (*Trainer, error) {
 
 // Train implements trainer.Trainer.
 func (t *Trainer) Train(ctx context.Context, request *trainer.Request) (trained *trainer.Result, err error) {
-	err = t.runTask(ctx, request, t.template, func(result *resultFile, baseSize int) error {
+	err = t.runTask(ctx, request, new(t.template), func(result *resultFile, baseSize int) error {
 		model, err := readTrainedModel(t.template.TrainedModelPath, request.Model, getMaxTrainedModelSize(baseSize))
 		if err != nil {
 			return fmt.Errorf("trainer command returned an invalid model: %w", err)
@@ -135,7 +149,7 @@ func (t *Trainer) CanEvaluate() bool { return t.canEvaluate.Load() }
 func (t *Trainer) Evaluate(ctx context.Context, request *trainer.Request) (loss float64, err error) {
 	content := t.template
 	content.Version, content.Task = contractVersion, taskEvaluate
-	err = t.runTask(ctx, request, content, func(result *resultFile, _ int) error {
+	err = t.runTask(ctx, request, &content, func(result *resultFile, _ int) error {
 		loss = result.getHeldOutLoss()
 		return nil
 	})
@@ -145,22 +159,8 @@ func (t *Trainer) Evaluate(ctx context.Context, request *trainer.Request) (loss 
 // CanPredict reports whether the program's latest result declared the task of Predict.
 func (t *Trainer) CanPredict() bool { return t.canPredict.Load() }
 
-// Predict returns a count, or NaN, for each hour of series and for horizonHours after it.
-func (t *Trainer) Predict(ctx context.Context, request *trainer.Request, series *sensor.Series, horizonHours int) (predictions []float32, err error) {
-	content := t.template
-	content.Version, content.Task, content.HorizonHours, content.series = contractVersion, taskPredict, horizonHours, series
-	err = t.runTask(ctx, request, content, func(result *resultFile, _ int) error {
-		if expected := len(series.Counts) + horizonHours; len(result.Predictions) != expected {
-			return fmt.Errorf("trainer command returned %d predictions, expected %d: one for each row of the data and each of horizon_hours", len(result.Predictions), expected)
-		}
-		predictions = result.listPredictions()
-		return nil
-	})
-	return predictions, err
-}
-
 // runTask runs the program, and calls readOutput with a valid result while its files exist.
-func (t *Trainer) runTask(ctx context.Context, request *trainer.Request, content requestFile, readOutput func(result *resultFile, baseSize int) error) (err error) {
+func (t *Trainer) runTask(ctx context.Context, request *trainer.Request, content *requestFile, readOutput func(result *resultFile, baseSize int) error) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, request.TimeLeft)
 	defer cancel()
 	if err := t.workLock.Acquire(ctx, 1); err != nil {
@@ -172,18 +172,19 @@ func (t *Trainer) runTask(ctx context.Context, request *trainer.Request, content
 		return err
 	}
 	defer func() { err = errors.Join(err, t.removeFiles()) }()
-	if err := t.writeSeries(request.Clock, &content); err != nil {
+	t.startOfferedServer(ctx)
+	if err := t.writeSeries(request.Clock, content); err != nil {
 		return err
 	}
 	// The caller and baseFile each leave garbage of the size of the model, which would add to the peak.
-	debug.FreeOSMemory()
+	t.releaseMemory()
 	baseFile := request.Model.Encode()
 	baseSize := len(baseFile)
-	if err := t.writeInput(request, content, baseFile); err != nil {
+	if err := t.writeInput(request, *content, baseFile); err != nil {
 		return fmt.Errorf("write the input of the trainer command: %w", err)
 	}
-	debug.FreeOSMemory()
-	err = runProcessGroup(ctx, t.config.Arguments, requestVariable+"="+t.requestPath, t.config.Stderr)
+	t.releaseMemory()
+	err = t.runProgram(ctx)
 	if errors.Is(err, context.DeadlineExceeded) {
 		return fmt.Errorf("trainer command exceeded its timeout of %v and was killed: %w", request.TimeLeft.Round(time.Millisecond), err)
 	} else if err != nil {
@@ -196,13 +197,19 @@ func (t *Trainer) runTask(ctx context.Context, request *trainer.Request, content
 	return readOutput(result, baseSize)
 }
 
+func (t *Trainer) releaseMemory() {
+	if !t.config.MayStayRunning {
+		debug.FreeOSMemory()
+	}
+}
+
 func (t *Trainer) removeFiles() error {
 	return errors.Join(os.RemoveAll(t.requestPath), os.RemoveAll(t.template.BaseModelPath),
 		os.RemoveAll(t.template.TrainedModelPath), os.RemoveAll(t.template.ResultPath), t.removeSeries())
 }
 
 func (t *Trainer) writeInput(request *trainer.Request, content requestFile, baseFile []byte) error {
-	content.Round, content.SecondsLeft, content.Config = request.Round, request.TimeLeft.Seconds(), request.Config
+	content.Round, content.SecondsLeft, content.Config, content.Seed = request.Round, request.TimeLeft.Seconds(), request.Config, request.Seed
 	encoded, err := json.Marshal(content)
 	if err != nil {
 		return err
@@ -222,6 +229,7 @@ func (t *Trainer) readResult(task string) (*resultFile, error) {
 	if err != nil {
 		return nil, err
 	}
+	t.hasOffered = result.CanStayRunning && t.config.MayStayRunning
 	t.canEvaluate.Store(slices.Contains(result.Tasks, taskEvaluate))
 	t.canPredict.Store(slices.Contains(result.Tasks, taskPredict))
 	if result.HasNoData {

@@ -4,24 +4,32 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"os/exec"
 	"runtime"
 	"syscall"
 )
 
-// runProcessGroup runs arguments in a new process group, with one more environment variable.
-// No process of the group outlives the call.
-func runProcessGroup(ctx context.Context, arguments []string, variable string, output io.Writer) error {
+// newProcess returns the program, which ends with ctx.
+func (t *Trainer) newProcess(ctx context.Context) *exec.Cmd {
+	process := exec.CommandContext(ctx, t.config.Arguments[0], t.config.Arguments[1:]...)
+	process.Env = append(os.Environ(), requestVariable+"="+t.requestPath)
+	if t.config.MayStayRunning {
+		// A process with a thread pool cannot fork, and the caller runs one program per core.
+		process.Env = append(process.Env, "OMP_NUM_THREADS=1", "OPENBLAS_NUM_THREADS=1", "MKL_NUM_THREADS=1")
+	}
+	process.Stdout, process.Stderr = t.config.Stderr, t.config.Stderr
+	return process
+}
+
+// runProcessGroup runs process, which ends with ctx, in a new process group. No process of the
+// group outlives the call.
+func runProcessGroup(ctx context.Context, process *exec.Cmd) error {
 	// Linux sends the parent death signal when the starting thread exits, so the goroutine
 	// keeps that thread.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 
-	process := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
-	process.Env = append(os.Environ(), variable)
-	process.Stdout, process.Stderr = output, output
 	process.SysProcAttr = newProcessAttributes()
 	process.WaitDelay = outputTimeout
 	killGroup := func() error { return syscall.Kill(-process.Process.Pid, syscall.SIGKILL) }

@@ -11,9 +11,10 @@ import (
 // resultFile is the JSON result of any task.
 type resultFile struct {
 	// Tasks lists the tasks that the program supports besides training.
-	Tasks     []string `json:"tasks"`
-	HasNoData bool     `json:"no_data"`
-	Loss      *float32 `json:"loss"`
+	Tasks          []string `json:"tasks"`
+	CanStayRunning bool     `json:"can_stay_running"`
+	HasNoData      bool     `json:"no_data"`
+	Loss           *float32 `json:"loss"`
 	// HasDiverged replaces a held-out loss that is NaN or infinite.
 	HeldOutLoss *float64 `json:"held_out_loss"`
 	HasDiverged bool     `json:"diverged"`

@@ -7,6 +7,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
@@ -21,35 +22,45 @@ func (t *Trainer) Forecast(ctx context.Context, request *trainer.Request, series
 	if request.Model == nil {
 		return nil, errors.New("the unit has no model yet")
 	}
-	noisy, err := t.config.Source.LoadTrainingSeries(request.Clock)
+	shared, err := t.Predict(ctx, request, series, hourCount)
 	if err != nil {
 		return nil, err
-	}
-	// The noisy series lacks the withheld hours at its start and end.
-	shared, startIndex := make(crowding.Predictions, len(series.Counts)+hourCount), int(noisy.StartHour-series.StartHour)
-	predictions, err := t.Predict(ctx, request, noisy, max(0, len(shared)-startIndex-len(noisy.Counts)))
-	if err != nil {
-		return nil, err
-	}
-	for index := range shared {
-		if shared[index] = float32(math.NaN()); index >= startIndex {
-			shared[index] = predictions[index-startIndex]
-		}
 	}
 	return crowding.ForecastSeries(shared, series, hourCount), nil
 }
 
-// writeSeries writes the series of content, if it has one, and sets its paths.
-func (t *Trainer) writeSeries(clock trainer.Clock, content *requestFile) (err error) {
-	series := content.series
-	if series == nil && t.config.Source != nil {
-		series, err = t.config.Source.LoadTrainingSeries(clock)
+// Predict returns a count, or NaN, for each hour of the exact series and for hourCount after it. It
+// needs a Config.Source, whose noisy series is all that the program receives in any task.
+func (t *Trainer) Predict(ctx context.Context, request *trainer.Request, series *sensor.Series, hourCount int) (crowding.Predictions, error) {
+	predictions, content := slices.Repeat([]float32{float32(math.NaN())}, len(series.Counts)+hourCount), t.template
+	content.Version, content.Task, content.endHour = contractVersion, taskPredict, series.StartHour+int64(len(predictions))
+	err := t.runTask(ctx, request, &content, func(result *resultFile, _ int) error {
+		if expected := len(content.series.Counts) + content.HorizonHours; len(result.Predictions) != expected {
+			return fmt.Errorf("trainer command returned %d predictions, expected %d: one for each row of the data and each of horizon_hours", len(result.Predictions), expected)
+		}
+		// The noisy series lacks the withheld hours at its start and end.
+		for index, prediction := range result.listPredictions() {
+			if index += int(content.series.StartHour - series.StartHour); index >= 0 && index < len(predictions) {
+				predictions[index] = prediction
+			}
+		}
+		return nil
+	})
+	return predictions, err
+}
+
+// writeSeries writes the series of Config.Source, if there is one, and describes it in content.
+func (t *Trainer) writeSeries(clock trainer.Clock, content *requestFile) error {
+	if t.config.Source == nil {
+		return nil
 	}
+	series, err := t.config.Source.LoadTrainingSeries(clock)
 	if errors.Is(err, sensor.ErrNotSensorFile) {
 		return fmt.Errorf("%w; for other data, set raw_data = true", err)
-	} else if err != nil || series == nil {
+	} else if err != nil {
 		return err
 	}
+	content.series, content.HorizonHours = series, int(max(0, content.endHour-series.StartHour-int64(len(series.Counts))))
 	content.DataPath, content.LogCountsPath = filepath.Join(t.config.WorkDirectory, countsFileName), filepath.Join(t.config.WorkDirectory, logCountsFileName)
 	return errors.Join(os.MkdirAll(t.config.WorkDirectory, 0o700),
 		os.WriteFile(content.DataPath, series.FormatCSV(), 0o600), os.WriteFile(content.LogCountsPath, series.FormatLogCSV(), 0o600))

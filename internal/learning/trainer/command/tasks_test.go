@@ -44,6 +44,7 @@ func TestEvaluationResults(t *testing.T) {
 
 func TestPredictionReturnsCounts(t *testing.T) {
 	scriptTrainer, directory := newScriptTrainer(t, `cp "$FEDLEDGER_REQUEST" "$0/request"; echo '{"predictions": [null, 2.5, -1]}' > "$result"`, newModel("weight", 3, 4))
+	scriptTrainer.config.Source = &sensor.StaticSource{GetSeries: func() *sensor.Series { return &sensor.Series{} }, AllowsShortHistory: true}
 	if actual, expected := fmt.Sprint(scriptTrainer.Predict(t.Context(), newRequest(), &sensor.Series{}, 3)), "[NaN 2.5 0] <nil>"; actual != expected {
 		t.Errorf("result is %q, expected %q", actual, expected)
 	}

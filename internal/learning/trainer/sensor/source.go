@@ -2,6 +2,7 @@ package sensor
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
 )
@@ -20,6 +21,8 @@ type Source interface {
 type StaticSource struct {
 	GetSeries func() *Series
 	NoiseKey  NoiseKey
+	// AllowsShortHistory lifts MinTrainingHours, for a caller that only predicts.
+	AllowsShortHistory bool
 }
 
 // NewStaticSource returns the Source of series.
@@ -29,8 +32,10 @@ func NewStaticSource(series *Series, key NoiseKey) *StaticSource {
 
 // LoadTrainingSeries implements Source.
 func (s *StaticSource) LoadTrainingSeries(trainer.Clock) (*Series, error) {
-	series := s.GetSeries()
-	if err := checkHistory(series); err != nil {
+	series := *s.GetSeries()
+	series.Counts = slices.Clone(series.Counts)
+	series.removeStuckRuns()
+	if err := checkHistory(&series); err != nil && !s.AllowsShortHistory {
 		return nil, err
 	}
 	return series.AddNoise(s.NoiseKey), nil

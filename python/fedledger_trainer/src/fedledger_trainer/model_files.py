@@ -11,8 +11,9 @@ def save_model(model: torch.nn.Module, path: Path, names: Collection[str] | None
     """Write the parameters and buffers of model to a safetensors file at path.
 
     names selects the tensors. By default, tied weights are written once.
+    State that is no tensor, such as a dictionary from get_extra_state, is not written.
     """
-    state = model.state_dict()
+    state = _select_tensors(model.state_dict())
     if names is None:
         names = set(_find_owners(state, ()).values())
     # safetensors requires contiguous tensors that share no memory.
@@ -27,19 +28,26 @@ def load_model(model: torch.nn.Module, path: Path) -> list[str]:
 
     Unlike load_state_dict, it accepts one name for tied weights, and complex numbers as pairs.
     """
-    tensors, state = load_file(path), model.state_dict()
+    tensors, whole_state = load_file(path), model.state_dict()
+    state = _select_tensors(whole_state)
     for name in tensors.keys() & state.keys():
         if state[name].is_complex() and not tensors[name].is_complex():
             tensors[name] = torch.view_as_complex(tensors[name].clone())
     owners = _find_owners(state, tensors)
-    result = model.load_state_dict(tensors, strict=False)
-    missing_names = [name for name in result.missing_keys if owners[name] not in tensors]
-    if missing_names or result.unexpected_keys:
+    other_state = {name: value for name, value in whole_state.items() if name not in state}
+    result = model.load_state_dict(tensors | other_state, strict=False)
+    missing_names = [name for name in result.missing_keys if owners.get(name) not in tensors]
+    unexpected_names = [name for name in result.unexpected_keys if name in tensors]
+    if missing_names or unexpected_names:
         raise RuntimeError(
             f"{path} does not match the model: missing tensors {missing_names}, "
-            f"unexpected tensors {result.unexpected_keys}"
+            f"unexpected tensors {unexpected_names}"
         )
     return list(tensors)
+
+
+def _select_tensors(state: Mapping[str, object]) -> dict[str, torch.Tensor]:
+    return {name: value for name, value in state.items() if isinstance(value, torch.Tensor)}
 
 
 def _find_owners(

@@ -29,6 +29,10 @@ class Request:
     """The number of hours to predict after the last row of the data."""
     log_counts_path: Path | None = None
     """The hours of data_path with the column log_count, whose noise is unbiased also at zero."""
+    seed: int | None = None
+    """Makes a simulation repeatable. A unit passes none."""
+    may_stay_running: bool = False
+    """Whether the caller accepts an offer to stay running between requests."""
 
     def get_seconds_left(self) -> float:
         """Return the time until the unit kills the command."""
@@ -63,4 +67,6 @@ def read_request(path: Path) -> Request:
         task=fields.get("task", "train"),
         horizon_hours=fields.get("horizon_hours", 0),
         log_counts_path=Path(fields["log_counts_path"]) if "log_counts_path" in fields else None,
+        seed=fields.get("seed"),
+        may_stay_running=fields.get("may_stay_running", False),
     )

@@ -12,6 +12,8 @@ import torch
 
 from fedledger_trainer.model_files import load_model, save_model
 from fedledger_trainer.request import Request, read_request
+from fedledger_trainer.seeds import RandomState
+from fedledger_trainer.server import SERVER_VARIABLE, can_fork, serve_requests
 
 REQUEST_VARIABLE = "FEDLEDGER_REQUEST"
 
@@ -25,6 +27,7 @@ def run_trainer(
     *,
     evaluate_model: Callable[[ModelType, Request], SupportsFloat | None] | None = None,
     predict_counts: Callable[[ModelType, Request], Iterable[SupportsFloat] | None] | None = None,
+    stay_running: bool = True,
 ) -> None:
     """Load the base model into model, call the function of the task and write the result.
 
@@ -34,6 +37,7 @@ def run_trainer(
     Each returns None if there is no data. The last two run in evaluation mode, without gradients.
     arguments defaults to the command line; a script with its own options passes [].
     With `--initial-model FILE`, this function only writes model to FILE.
+    stay_running=False makes a simulation start the whole command again for each request.
     """
     parser = argparse.ArgumentParser(description="A trainer command for fedledger units.")
     parser.add_argument(
@@ -48,26 +52,37 @@ def run_trainer(
             f"{REQUEST_VARIABLE} is not set; pass this command to "
             "`fedledger calibrate --trainer`, `fedledger devnet --trainer` or a unit"
         )
-    request = read_request(Path(os.environ[REQUEST_VARIABLE]))
-    tensor_names = load_model(model, request.base_model_path)
-    result: dict[str, object] = {"no_data": True}
-    if request.task == "train":
-        if (loss := train_model(model, request)) is not None:
-            save_model(model, request.trained_model_path, tensor_names)
-            result = {"loss": float(loss)}
-    elif request.task == "evaluate" and evaluate_model is not None:
-        with torch.no_grad():
-            if (loss := evaluate_model(model.eval(), request)) is not None:
-                is_finite = math.isfinite(loss)
-                result = {"held_out_loss": float(loss)} if is_finite else {"diverged": True}
-    elif request.task == "predict" and predict_counts is not None:
-        with torch.no_grad():
-            if (counts := predict_counts(model.eval(), request)) is not None:
-                predictions = [float(count) if math.isfinite(count) else None for count in counts]
-                result = {"predictions": predictions}
+    random_state, can_stay_running = RandomState(), stay_running and can_fork()
+
+    def handle_request() -> None:
+        request = read_request(Path(os.environ[REQUEST_VARIABLE]))
+        random_state.restore_generators(request.seed)
+        tensor_names = load_model(model, request.base_model_path)
+        result: dict[str, object] = {"no_data": True}
+        if request.task == "train":
+            if (loss := train_model(model, request)) is not None:
+                save_model(model, request.trained_model_path, tensor_names)
+                result = {"loss": float(loss)}
+        elif request.task == "evaluate" and evaluate_model is not None:
+            with torch.no_grad():
+                if (loss := evaluate_model(model.eval(), request)) is not None:
+                    is_finite = math.isfinite(loss)
+                    result = {"held_out_loss": float(loss)} if is_finite else {"diverged": True}
+        elif request.task == "predict" and predict_counts is not None:
+            with torch.no_grad():
+                if (counts := predict_counts(model.eval(), request)) is not None:
+                    values = [float(count) if math.isfinite(count) else None for count in counts]
+                    result = {"predictions": values}
+        else:
+            parser.error(f"task is {request.task}, but run_trainer received no function for it")
+        functions = {"evaluate": evaluate_model, "predict": predict_counts}
+        if tasks := [task for task, function in functions.items() if function is not None]:
+            result["tasks"] = tasks
+        if request.may_stay_running and can_stay_running:
+            result["can_stay_running"] = True
+        request.result_path.write_text(json.dumps(result))
+
+    if SERVER_VARIABLE in os.environ:
+        serve_requests(handle_request)
     else:
-        parser.error(f"task is {request.task}, but run_trainer received no function for it")
-    functions = {"evaluate": evaluate_model, "predict": predict_counts}
-    if tasks := [task for task, function in functions.items() if function is not None]:
-        result["tasks"] = tasks
-    request.result_path.write_text(json.dumps(result))
+        handle_request()
