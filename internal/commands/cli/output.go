@@ -10,13 +10,31 @@ import (
 	"text/tabwriter"
 	"time"
 	"unicode"
+	"unicode/utf16"
+	"unicode/utf8"
 
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// writeJSON writes value as one line of JSON.
+// writeJSON writes value as one line of JSON. Like escapeText, it escapes every non-graphic
+// character, whereas package json passes C1 controls and bidirectional overrides through.
 func writeJSON(writer io.Writer, value any) error {
-	return json.NewEncoder(writer).Encode(value)
+	encoded, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	escaped := make([]byte, 0, len(encoded)+1)
+	for _, character := range string(encoded) {
+		if unicode.IsGraphic(character) {
+			escaped = utf8.AppendRune(escaped, character)
+			continue
+		}
+		for _, codeUnit := range utf16.AppendRune(nil, character) {
+			escaped = fmt.Appendf(escaped, `\u%04x`, codeUnit)
+		}
+	}
+	_, err = writer.Write(append(escaped, '\n'))
+	return err
 }
 
 // trackingWriter records whether a command has printed a result.

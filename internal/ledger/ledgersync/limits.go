@@ -21,6 +21,8 @@ const (
 const (
 	// requestTimeout limits the delay that a slow source causes.
 	requestTimeout = 5 * time.Second
+	// largeObjectTimeout covers three concurrent copies of the largest object at 8 Mbit/s.
+	largeObjectTimeout = 10 * time.Minute
 	// maxChunkSize is the size of the blocks after which a write takes no further one.
 	maxChunkSize = 1 << 20
 	// maxPrefetchedRanges limits the concurrent requests for old blocks, each of which holds one chunk.

@@ -34,16 +34,14 @@ func serveBlocks(blocks []*protocol.CommittedBlock, delay time.Duration, maxCoun
 }
 
 func TestPrefetcherOverlapsRequestsBesideTwoHostileSources(t *testing.T) {
-	const rangeSize, rangeCount, roundTrip = httpapi.MaxBlocksPerRequest, maxPrefetchedRanges + 1, 100 * time.Millisecond
+	const rangeSize, rangeCount, roundTrip = httpapi.MaxBlocksPerRequest, maxPrefetchedRanges + 2, 100 * time.Millisecond
 	fixture := testchain.NewFixture(testchain.Options{})
 	ledger, fork := testchain.NewLedger(fixture), testchain.NewLedger(fixture)
 	fork.Append(testchain.StartTime + 1)
 	entries := fork.CertifyUpdates(1)
 	withFalseEntries := []*protocol.CommittedBlock{nil}
 	for range rangeCount*rangeSize - 1 {
-		if len(fork.Blocks) < 2*rangeSize {
-			fork.AppendNext()
-		}
+		fork.AppendNext()
 		height := ledger.AppendNext().Block.Header.Height
 		block := *ledger.Blocks[height]
 		block.Block.Entries = entries
@@ -52,14 +50,13 @@ func TestPrefetcherOverlapsRequestsBesideTwoHostileSources(t *testing.T) {
 	honest := serveBlocks(ledger.Blocks, roundTrip, rangeSize)
 	for name, test := range map[string]struct {
 		hostile     http.HandlerFunc
-		rangeCount  int
 		maxDuration time.Duration
 	}{
-		"none":           {honest, rangeCount, 2 * roundTrip},
-		"no response":    {serveBlocks(nil, time.Hour, 0), 2, 2*requestTimeout + roundTrip},
-		"single blocks":  {serveBlocks(ledger.Blocks, roundTrip/2, 1), 2, 10 * roundTrip},
-		"false entries":  {serveBlocks(withFalseEntries, roundTrip/2, rangeSize), 2, 2 * roundTrip},
-		"certified fork": {serveBlocks(fork.Blocks, roundTrip/2, rangeSize), 2, 6 * roundTrip},
+		"none":           {honest, 2 * roundTrip},
+		"no response":    {serveBlocks(nil, time.Hour, 0), 4*requestTimeout + 2*roundTrip},
+		"single blocks":  {serveBlocks(ledger.Blocks, roundTrip/2, 1), 2 * rangeCount * roundTrip},
+		"false entries":  {serveBlocks(withFalseEntries, roundTrip/2, rangeSize), 4 * roundTrip},
+		"certified fork": {serveBlocks(fork.Blocks, roundTrip/2, rangeSize), 3 * rangeCount * roundTrip},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -71,7 +68,7 @@ func TestPrefetcherOverlapsRequestsBesideTwoHostileSources(t *testing.T) {
 				for _, handler := range []http.Handler{test.hostile, test.hostile, honest} {
 					options.Mirrors = append(options.Mirrors, transport.Target{URL: network.StartHTTPServer(t, handler)})
 				}
-				reader := &prefetcher{sources: newSources(options), nextHeight: 1, end: uint64(test.rangeCount * rangeSize)}
+				reader := &prefetcher{sources: newSources(options), nextHeight: 1, end: uint64(len(ledger.Blocks))}
 				defer reader.sources.client.Close()
 				defer reader.sources.openLocalCopies()()
 				defer reader.downloads.Wait()

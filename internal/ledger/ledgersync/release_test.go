@@ -22,16 +22,7 @@ func TestWipedStoreRegainsTheReleasedModelBeforeTheOlderBlocks(t *testing.T) {
 		}})
 		var snapshotHeight atomic.Uint64
 		for _, peer := range cluster.Nodes[1:3] {
-			peer.WrapHandler = func(honest http.Handler) http.Handler {
-				return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-					var start uint64
-					if _, err := fmt.Sscanf(request.URL.Path, "/v1/blocks/%d", &start); err == nil && start < snapshotHeight.Load() {
-						writer.WriteHeader(http.StatusServiceUnavailable)
-					} else {
-						honest.ServeHTTP(writer, request)
-					}
-				})
-			}
+			peer.WrapHandler = func(honest http.Handler) http.Handler { return withholdOldBlocks(&snapshotHeight, honest) }
 		}
 		cluster.StartDepots(0b111)
 		var released protocol.RoundModel

@@ -54,11 +54,7 @@ func (s *Syncer) replaceDatabase(ctx context.Context) error {
 
 // installCurrentSnapshot prefers the snapshot of the damaged database, which needs no other depot.
 func (s *Syncer) installCurrentSnapshot(ctx context.Context, replacement *ledgerdb.DB) error {
-	loader, err := s.newSnapshotLoader(replacement)
-	if err != nil {
-		return err
-	}
-	defer loader.client.Close()
+	loader := s.newSnapshotLoader(replacement)
 	snapshot, err := s.db.BuildSnapshot()
 	if err != nil {
 		snapshot, err = loader.fetchSnapshot(ctx, 0)

@@ -1,16 +1,18 @@
 package ledgersync
 
 import (
+	"bytes"
 	"context"
+	"fmt"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -19,28 +21,15 @@ type snapshotLoader struct {
 	sources     *sources
 	destination *ledgerdb.DB
 	stores      []remoteSource
-	client      *client.Client
 }
 
-// newSnapshotLoader returns a loader whose client the caller closes.
-func (s *Syncer) newSnapshotLoader(destination *ledgerdb.DB) (*snapshotLoader, error) {
-	loader := &snapshotLoader{sources: s.sources, destination: destination, stores: s.sources.listStores(s.db.GetRoster())}
-	options := client.Options{DialContext: s.options.Stack.OpenConnection, FailoverTimeout: requestTimeout / 2, RetryDuration: minRetryDelay}
-	for _, store := range loader.stores {
-		options.Mirrors = append(options.Mirrors, store.target.URL)
-	}
-	var err error
-	loader.client, err = client.Open(s.options.Network, options)
-	return loader, err
+func (s *Syncer) newSnapshotLoader(destination *ledgerdb.DB) *snapshotLoader {
+	return &snapshotLoader{sources: s.sources, destination: destination, stores: s.sources.listStores(s.db.GetRoster())}
 }
 
 // skipToSnapshot moves the database to the current round of other depots, if that is far ahead.
 func (s *Syncer) skipToSnapshot(ctx context.Context) (hasSkipped bool, _ error) {
-	loader, err := s.newSnapshotLoader(s.db)
-	if err != nil {
-		return false, err
-	}
-	defer loader.client.Close()
+	loader := s.newSnapshotLoader(s.db)
 	snapshot, err := loader.fetchSnapshot(ctx, s.db.GetSize()+MinSkippedBlockCount)
 	if snapshot == nil {
 		return false, err
@@ -62,30 +51,53 @@ func (s *Syncer) skipToSnapshot(ctx context.Context) (hasSkipped bool, _ error) 
 
 // fetchSnapshot returns the verified snapshot of the current round, or nil if it is below minHeight.
 func (l *snapshotLoader) fetchSnapshot(ctx context.Context, minHeight uint64) (*ledgerdb.Snapshot, error) {
-	result, err := l.client.Sync(ctx)
-	if err != nil || result.View.GetRound().OpenHeight < minHeight {
+	head, err := l.sources.fetchLargestHead(ctx, l.stores)
+	if err != nil || head.Last.State.Round.OpenHeight < minHeight {
 		return nil, err
 	}
-	view, height := result.View, result.View.GetRound().OpenHeight
-	opening, err := l.client.GetHeader(ctx, height)
+	roster, err := chain.LoadObject[protocol.Roster](func(hash protocol.Hash) ([]byte, error) { return l.copyObject(ctx, hash) }, head.Last.State.Roster)
 	if err != nil {
 		return nil, err
 	}
-	blocks, err := l.client.GetBlocks(ctx, height, height+1)
-	if err != nil {
-		return nil, err
-	}
-	// The client starts from the genesis, so it would accept keys that the database knows to be retired.
-	for epoch, validators := range l.sources.options.DB.GetValidatorHistory()[1:] {
-		if epoch >= len(view.Transitions) || view.Transitions[epoch].Validators != validators {
-			return nil, protocol.Errorf(protocol.CodeInvalidProof, "head at height %d lacks the stored validator set of epoch %d", view.GetHeight(), validators.Epoch)
+	l.stores = l.sources.listStores(roster)
+	height, log := head.Last.State.Round.OpenHeight, head.Checkpoint.Checkpoint
+	var opening *protocol.HeaderProof
+	err = l.sources.fetchSmallBody(ctx, l.stores, httpapi.FormatHeaderProofPath(height, log.Size), func(body []byte) (err error) {
+		if opening, err = protocol.Decode[protocol.HeaderProof](body); err != nil {
+			return err
 		}
+		if opening.Header.Height != height {
+			return protocol.Errorf(protocol.CodeInvalidProof, "header has height %d, expected %d", opening.Header.Height, height)
+		}
+		return checkpoint.VerifyHeaderProof(opening, log)
+	})
+	if err != nil {
+		return nil, err
 	}
-	l.stores = l.sources.listStores(&view.Roster)
-	return &ledgerdb.Snapshot{
-		Block: blocks[0], Frontier: checkpoint.ExtractFrontier(opening.Proof, height, view.GetHeight()+1),
-		Transitions: view.Transitions[:opening.Header.Epoch],
-	}, nil
+	snapshot := &ledgerdb.Snapshot{Frontier: checkpoint.ExtractFrontier(opening.Proof, height, log.Size), Transitions: head.transitions[:opening.Header.Epoch]}
+	snapshot.Block, err = l.fetchBlock(ctx, head.history, &opening.Header)
+	if err != nil {
+		return nil, err
+	}
+	return snapshot, nil
+}
+
+// fetchBlock returns the committed block of the verified header.
+func (l *snapshotLoader) fetchBlock(ctx context.Context, history checkpoint.ValidatorHistory, header *protocol.Header) (block *protocol.CommittedBlock, _ error) {
+	err := l.sources.fetchSmallBody(ctx, l.stores, httpapi.FormatBlocksPath(header.Height, header.Height+1), func(body []byte) error {
+		frame, err := protocol.ReadFrame(bytes.NewReader(body), protocol.MaxBlockSize)
+		if err != nil {
+			return err
+		}
+		if block, err = protocol.Decode[protocol.CommittedBlock](frame); err != nil {
+			return err
+		}
+		if actual, expected := block.Block.Header.ComputeHash(), header.ComputeHash(); actual != expected {
+			return protocol.Errorf(protocol.CodeHashMismatch, "block has hash %s, expected %s", actual, expected)
+		}
+		return history.VerifyBlock(l.sources.options.Network.ID, block, header.Height)
+	})
+	return block, err
 }
 
 // copyObjects stores the objects of snapshot, and returns the write that then appends it.
@@ -181,16 +193,39 @@ func (l *snapshotLoader) copyObject(ctx context.Context, hash protocol.Hash) ([]
 	}) == nil {
 		return data, nil
 	}
-	// The client tolerates a large object and a slow link, and therefore also a slow source.
-	if data, err = l.client.GetObject(ctx, hash); err != nil {
+	if data, err = l.fetchLargeObject(ctx, hash); err != nil {
 		return nil, err
 	}
 	return data, l.putObject(hash, data)
 }
 
+// fetchLargeObject asks three stores at once, because it cannot tell a slow store from a slow link.
+func (l *snapshotLoader) fetchLargeObject(ctx context.Context, hash protocol.Hash) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, largeObjectTimeout)
+	defer cancel()
+	bodies, err := collectResults(ctx, l.stores, 1, func(ctx context.Context, target transport.Target) ([]byte, error) {
+		body, err := l.sources.client.Fetch(ctx, target, transport.Request{Path: httpapi.FormatObjectPath(hash)}, protocol.MaxObjectSize)
+		if err != nil {
+			return nil, err
+		}
+		return body, checkObjectHash(hash, body)
+	})
+	if len(bodies) == 0 {
+		return nil, fmt.Errorf("no store returned object %s; last error: %w", hash, err)
+	}
+	return bodies[0], nil
+}
+
+func checkObjectHash(expected protocol.Hash, data []byte) error {
+	if actual := protocol.HashBytes(data); actual != expected {
+		return protocol.Errorf(protocol.CodeHashMismatch, "object has hash %s, expected %s", actual, expected)
+	}
+	return nil
+}
+
 func (l *snapshotLoader) putObject(hash protocol.Hash, data []byte) error {
-	if actual := protocol.HashBytes(data); actual != hash {
-		return protocol.Errorf(protocol.CodeHashMismatch, "object has hash %s, expected %s", actual, hash)
+	if err := checkObjectHash(hash, data); err != nil {
+		return err
 	}
 	return l.destination.PutObject(chain.Object{Hash: hash, Data: data})
 }

@@ -10,6 +10,9 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
 	"github.com/ciderlane/fedledger/internal/platform/hedge"
@@ -83,6 +86,34 @@ func (s *sources) tryTargets(ctx context.Context, remotes []remoteSource, attemp
 		}
 	}
 	return cmp.Or(ctx.Err(), err)
+}
+
+// collectResults calls fetch for remotes in order, until resultCount calls have succeeded. Two
+// additional calls run concurrently, so that two hostile depots delay nothing. lastErr is the last failure.
+func collectResults[T any](ctx context.Context, remotes []remoteSource, resultCount int, fetch func(context.Context, transport.Target) (T, error)) (results []T, lastErr error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var mutex sync.Mutex
+	var requests errgroup.Group
+	requests.SetLimit(resultCount + protocol.MaxFaultyDepots)
+	for _, remote := range remotes {
+		requests.Go(func() error {
+			result, err := fetch(ctx, remote.target)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err != nil {
+				lastErr = err
+				return nil
+			}
+			results = append(results, result)
+			if len(results) == resultCount {
+				cancel()
+			}
+			return nil
+		})
+	}
+	_ = requests.Wait() // No function returns an error.
+	return results, lastErr
 }
 
 // fetchSmallBody passes the body of path from one of remotes to accept, until that succeeds.

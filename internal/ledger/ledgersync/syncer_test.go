@@ -182,3 +182,15 @@ func prepareSnapshot(t *testing.T, cluster *teststores.Cluster, snapshotHeight *
 		}
 	})
 }
+
+// withholdOldBlocks refuses the blocks below snapshotHeight, so that only a snapshot advances a store.
+func withholdOldBlocks(snapshotHeight *atomic.Uint64, honest http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		var start uint64
+		if _, err := fmt.Sscanf(request.URL.Path, "/v1/blocks/%d", &start); err == nil && start < snapshotHeight.Load() {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		} else {
+			honest.ServeHTTP(writer, request)
+		}
+	})
+}
