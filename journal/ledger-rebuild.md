@@ -33,3 +33,13 @@ The history is replayed forward, because objects and summaries exist only as res
 - The snapshot's block lacks the objects that `chain.Restore` does not load. It is now replayed last, which also proves that the history joins the snapshot.
 - In version 1 the state counts void rounds toward the retention, and stores correct that from old summaries. A store with a gap would have used the state's value and deleted retained blobs. It now expires nothing until it has those summaries.
 - The generated history has no blobs. The stores then requested each missing blob from each other without pause, because a failed request also reports the blob as damaged at the asked holder. A store now ignores reports of a blob for a minute after a failed fetch.
+
+## Missing and truncated files
+
+Pebble reports a missing `MANIFEST`, a short table or a bad `OPTIONS` file with plain errors, which ended the daemon. Without its marker file it starts a new database and deletes the tables. A list of error texts would break with each release of Pebble, so `Open` first opens the files read-only. There, every failure is damage unless it carries an `errno` other than `EIO`, `EBADMSG` and `ENOENT`. A test injects `EMFILE`, `ENOMEM` and `ENOSPC` at each such operation.
+
+A `MANIFEST` that is cut at a record boundary opens without an error. It leaves a hole below the blocks of the write-ahead log, so the last 16,384 header keys must be consecutive. Each start rewrites the last header, because a new log would otherwise be empty. A log that has lost its end still passes as an interrupted write: what remains is a valid prefix, nothing readable is deleted, and peers supply the rest.
+
+## Snapshots without the light client
+
+The loader gave roster addresses to the light client as mirror URLs, which a user chooses and which therefore may redirect. One address that the chain accepts and no URL parser does, `[:]:1`, failed the whole client. The loader now verifies heads itself, with the requests that fetch its other data. Every other use of a roster address already failed only the request to that depot.

@@ -3,6 +3,7 @@ package ledgerdb
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"slices"
 	"strings"
@@ -28,9 +29,17 @@ var errDamaged = errors.New("ledger database is damaged")
 // errDamagedRead is what a reader learns about damage. The log has the details.
 var errDamagedRead = fmt.Errorf("%w: %w", errDamaged, ErrIncomplete)
 
-// isDamage tells damaged files from failures that a rebuild cannot repair, such as a full disk.
+// isDamage reports whether err shows a file that is corrupt, truncated or unreadable.
 func isDamage(err error) bool {
-	return pebble.IsCorruptionError(err) || errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, errDamaged)
+	return !isResourceError(err) && (pebble.IsCorruptionError(err) || errors.Is(err, errDamaged) ||
+		errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF))
+}
+
+// isResourceError reports whether a system call failed for a reason that a rebuild cannot repair,
+// such as a lack of descriptors, memory, disk space or permissions.
+func isResourceError(err error) bool {
+	errno, isSystemError := errors.AsType[syscall.Errno](err)
+	return isSystemError && errno != syscall.EIO && errno != syscall.EBADMSG && errno != syscall.ENOENT
 }
 
 // damageSignal belongs to one directory, so a late report does not condemn its replacement.
@@ -97,7 +106,7 @@ func (db *DB) listDamagedCopies() (paths []string) {
 func (db *DB) OpenDamagedCopies() (copies []*DB) {
 	for _, path := range db.listDamagedCopies() {
 		damaged := newDB(db.fs, path, db.network, nil)
-		if damaged.openStore(true) == nil {
+		if damaged.openStore(salvageMode) == nil {
 			damaged.index.Store(&index{size: protocol.MaxLogSize})
 			copies = append(copies, damaged)
 		}
@@ -173,7 +182,7 @@ func (db *DB) Replace(replacement *DB) error {
 		return err
 	}
 	db.index.Store(replacement.index.Load())
-	return db.openStore(false)
+	return db.openStore(writeMode)
 }
 
 // copyIndex durably adds the checkpoints and former stores of source.

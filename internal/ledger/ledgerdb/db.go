@@ -135,10 +135,10 @@ func (db *DB) openAndCheck() error {
 	if err := db.adoptReplacement(); err != nil {
 		return err
 	}
-	if err := db.checkManifest(); err != nil {
+	if err := db.checkFiles(); err != nil {
 		return err
 	}
-	if err := db.openStore(false); err != nil {
+	if err := db.openStore(writeMode); err != nil {
 		return err
 	}
 	err := db.initialize(db.network)
@@ -151,15 +151,28 @@ func (db *DB) openAndCheck() error {
 	return err
 }
 
-func (db *DB) openStore(isReadOnly bool) (err error) {
+// openMode selects how openStore opens the files.
+type openMode int
+
+const (
+	writeMode openMode = iota
+	// checkMode changes no file, and fails if a table is missing or has the wrong size.
+	checkMode
+	// salvageMode changes no file, and reads the tables that are intact.
+	salvageMode
+)
+
+func (db *DB) openStore(mode openMode) (err error) {
 	signal, options := &damageSignal{detected: make(chan struct{})}, newPebbleOptions(db.fs, db.logger)
 	db.damage.Store(signal)
 	// The default listener ends the process.
 	options.EventListener = &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
-		db.reportDamage(signal, fmt.Errorf("table %s: %w", info.Path, info.Details))
+		if !isResourceError(info.Details) {
+			db.reportDamage(signal, fmt.Errorf("table %s: %w", info.Path, info.Details))
+		}
 	}}
-	if isReadOnly {
-		options.ReadOnly, options.MaxOpenFiles, options.DisableConsistencyCheck = true, maxOpenFilesOfCopy, true
+	if mode != writeMode {
+		options.ReadOnly, options.MaxOpenFiles, options.DisableConsistencyCheck = true, maxOpenFilesOfCopy, mode == salvageMode
 	}
 	db.store, err = pebble.Open(db.directory, options)
 	return err
@@ -218,7 +231,10 @@ func (db *DB) initialize(network *protocol.Network) error {
 	if err := db.loadIndex(); err != nil {
 		return err
 	}
-	return db.checkRecentData()
+	if err := db.checkRecentData(); err != nil {
+		return err
+	}
+	return db.rewriteLastHeader()
 }
 
 func (db *DB) loadIndex() error {

@@ -10,6 +10,8 @@ const (
 	// memTableSize is the size of a memtable. There are two, and up to maxMemTableCount in a burst.
 	memTableSize     = 1 << 20
 	maxMemTableCount = 8
+	// maxUnflushedBlockCount exceeds the blocks that the memtables can hold, at 512 bytes each.
+	maxUnflushedBlockCount = maxMemTableCount * memTableSize / 512
 	// baseLevelSize limits the level that a compaction of flushed memtables rewrites.
 	baseLevelSize = 8 * memTableSize
 	// level0CompactionThreshold is twice Pebble's default, because the memtables are small.

@@ -4,10 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"math/rand/v2"
 	"slices"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -29,7 +27,7 @@ func (db *DB) Scrub(ctx context.Context, waitForQuota func(size int) error) erro
 		}
 		path := db.fs.PathJoin(db.directory, number.String()+".sst")
 		err := db.verifyTable(ctx, path)
-		if _, isSystemError := errors.AsType[syscall.Errno](err); err == nil || isSystemError && !isDamage(err) && !errors.Is(err, fs.ErrNotExist) {
+		if err == nil || ctx.Err() != nil || isResourceError(err) {
 			continue
 		}
 		// A compaction may have deleted the table. If the list fails, the next pass decides.

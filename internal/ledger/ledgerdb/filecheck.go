@@ -1,0 +1,110 @@
+package ledgerdb
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/record"
+)
+
+// checkFiles opens an existing database for reading only. It precedes the opening for writes, in
+// which Pebble takes a missing or truncated MANIFEST or marker for an interrupted write, and deletes
+// the tables that it then does not know.
+func (db *DB) checkFiles() error {
+	names, err := db.fs.List(db.directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	// Neither the format of a newer release nor a database that is in use is damage.
+	description, err := pebble.Peek(db.directory, db.fs)
+	if err != nil {
+		return err
+	}
+	lock, err := pebble.LockDirectory(db.directory, db.fs)
+	if err != nil {
+		return err
+	}
+	if err := lock.Close(); err != nil {
+		return err
+	}
+	hasTable := slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".sst") })
+	hasLog := slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".log") })
+	if hasTable && !hasLog {
+		return fmt.Errorf("%w: the write-ahead log is missing", errDamaged)
+	}
+	if !hasLog && !description.Exists {
+		return nil
+	}
+	headerCount := maxUnflushedBlockCount
+	if description.Exists && !db.hasOnlyValidRecords(description.ManifestFilename) {
+		headerCount = math.MaxInt
+	}
+	if err = db.openStore(checkMode); err == nil {
+		err = cmp.Or(db.checkLastHeaders(headerCount, hasTable), db.closeStore())
+	}
+	if err != nil && !isResourceError(err) {
+		return fmt.Errorf("%w: %w", errDamaged, err)
+	}
+	return err
+}
+
+// checkLastHeaders checks that the last headerCount headers are consecutive outside the gap. A lost
+// flush or log leaves a hole below the blocks of the logs that remain.
+func (db *DB) checkLastHeaders(headerCount int, hasTable bool) error {
+	var gap Gap
+	if err := scanValues(db, tableGap, func(stored *Gap) { gap = *stored }); err != nil {
+		return err
+	}
+	var lowestHeight uint64
+	visitedCount := 0
+	lower, upper := tableHeader.getBounds()
+	err := db.scanBackward(lower, upper, headerCount, func(key, _ []byte) error {
+		height := parseLastNumber(key)
+		if visitedCount > 0 && height+1 != lowestHeight && (height+1 < gap.Start || lowestHeight > gap.End) {
+			return fmt.Errorf("the block at height %d is missing", lowestHeight-1)
+		}
+		lowestHeight, visitedCount = height, visitedCount+1
+		return nil
+	})
+	if err == nil && visitedCount < headerCount && (lowestHeight > 0 || visitedCount == 0 && hasTable) {
+		return errors.New("the block at height 0 is missing")
+	}
+	return err
+}
+
+// rewriteLastHeader puts the last header in the new write-ahead log, so that checkLastHeaders
+// detects the loss of the table to which the opening has flushed the previous log.
+func (db *DB) rewriteLastHeader() error {
+	key := tableHeader.buildKey(nil, db.GetSize()-1)
+	header, err := db.loadBytes(key)
+	if err != nil {
+		return err
+	}
+	return db.store.Set(key, header, pebble.Sync)
+}
+
+func (db *DB) hasOnlyValidRecords(path string) bool {
+	file, err := db.fs.Open(path)
+	if err != nil {
+		return true // pebble.Open reports the error.
+	}
+	defer file.Close()
+	for records := record.NewReader(file, 0); ; {
+		content, err := records.Next()
+		if err != nil {
+			return errors.Is(err, io.EOF)
+		}
+		if _, err := io.Copy(io.Discard, content); err != nil {
+			return false
+		}
+	}
+}

@@ -1,0 +1,138 @@
+package ledgerdb
+
+import (
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+)
+
+// buildDisk returns a closed database with all blocks of ledger in three tables.
+func buildDisk(t *testing.T, ledger *testchain.Ledger) *vfs.MemFS {
+	t.Helper()
+	disk := vfs.NewCrashableMem()
+	for _, size := range []int{len(ledger.Blocks) / 3, 2 * len(ledger.Blocks) / 3, len(ledger.Blocks), len(ledger.Blocks)} {
+		db := openDB(t, disk, ledger)
+		testutil.RequireNoError(t, errors.Join(appendBlocks(db, ledger, size), db.Close()))
+	}
+	return disk
+}
+
+func listFiles(disk vfs.FS, directory string) []string {
+	return slices.Sorted(slices.Values(testutil.RequireValue(disk.List(directory))))
+}
+
+// requireIntactOrSetAside opens disk, whose database must keep either all blocks or all its files.
+func requireIntactOrSetAside(t *testing.T, description string, disk vfs.FS, ledger *testchain.Ledger) (isSetAside bool) {
+	t.Helper()
+	names := listFiles(disk, "ledger")
+	db, err := Open(disk, "/ledger", ledger.Network, nil)
+	if err != nil {
+		t.Fatalf("%s: %v", description, err)
+	}
+	defer db.Close()
+	if db.GetHealth().DamagedCopyCount == 1 {
+		isLock := func(name string) bool { return name == "LOCK" }
+		testutil.RequireEqual(t, description+": files of the damaged copy", slices.DeleteFunc(listFiles(disk, "ledger.damaged-1"), isLock), slices.DeleteFunc(names, isLock))
+		testutil.RequireNoError(t, appendBlocks(db, ledger, len(ledger.Blocks)))
+		return true
+	}
+	testutil.RequireEqual(t, description+": size", db.GetSize(), uint64(len(ledger.Blocks)))
+	for height, expected := range ledger.Blocks {
+		block, err := db.GetBlock(uint64(height))
+		requireEncoding(t, block, err, expected)
+	}
+	return false
+}
+
+func TestMissingOrTruncatedFileStartsARebuildAndDeletesNothing(t *testing.T) {
+	ledger := buildLedger()
+	intact := buildDisk(t, ledger)
+	for _, name := range listFiles(intact, "ledger") {
+		filePath, disk := path.Join("ledger", name), vfs.Crash(intact)
+		data := testutil.RequireValue(vfs.ReadFile(intact, filePath))
+		testutil.RequireNoError(t, disk.Remove(filePath))
+		isSetAside := requireIntactOrSetAside(t, "without "+name, disk, ledger)
+		if !isSetAside && (strings.HasSuffix(name, ".sst") || strings.HasPrefix(name, "marker.")) {
+			t.Errorf("database without %s is not set aside", name)
+		}
+		step := len(data)/16 + 1
+		if strings.HasPrefix(name, "MANIFEST") {
+			step = 1 // This includes the boundaries of records.
+		}
+		for size := 0; size < len(data); size += step {
+			for _, content := range [][]byte{data[:size], append(slices.Clone(data[:size]), make([]byte, len(data)-size)...)} {
+				disk := vfs.Crash(intact)
+				testutil.RequireNoError(t, vfs.WriteFileAtomic(disk, filePath, content))
+				if len(content) < len(data) || !strings.HasSuffix(name, ".sst") { // Scrub finds zeros in a table.
+					requireIntactOrSetAside(t, fmt.Sprintf("%s with %d of %d bytes", name, size, len(data)), disk, ledger)
+				}
+			}
+		}
+	}
+}
+
+func TestTableThatDisappearsOrShrinksWhileInUseIsDamage(t *testing.T) {
+	ledger := buildLedger()
+	for name, damage := range map[string]func(vfs.FS, string) error{
+		"missing": vfs.FS.Remove,
+		"truncated": func(disk vfs.FS, filePath string) error {
+			return vfs.WriteFileAtomic(disk, filePath, make([]byte, 100))
+		},
+	} {
+		disk := buildDisk(t, ledger)
+		db := openDB(t, disk, ledger)
+		table := testutil.RequireValue(db.listTables())[0]
+		testutil.RequireNoError(t, damage(disk, "ledger/"+table.BackingSSTNum.String()+".sst"))
+		testutil.RequireNoError(t, db.Scrub(t.Context(), func(int) error { return nil }))
+		testutil.RequireEqual(t, "health with a "+name+" table", db.GetHealth(), Health{IsDamaged: true})
+	}
+}
+
+func TestLackOfResourcesIsNeverDamage(t *testing.T) {
+	ledger := buildLedger()
+	intact := buildDisk(t, ledger)
+	for errno, kinds := range map[syscall.Errno][]errorfs.OpKind{
+		syscall.EMFILE: {errorfs.OpOpen, errorfs.OpOpenDir, errorfs.OpList, errorfs.OpLock},
+		syscall.ENOMEM: {errorfs.OpFileRead, errorfs.OpFileReadAt, errorfs.OpStat, errorfs.OpFileStat},
+		syscall.ENOSPC: {errorfs.OpMkdirAll, errorfs.OpLock},
+	} {
+		for failureIndex, hasFailed := int64(1), true; hasFailed; failureIndex++ {
+			disk := vfs.Crash(intact)
+			var operationCount atomic.Int64
+			var hasFlushed atomic.Bool
+			db, err := Open(errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if operation.Kind == errorfs.OpCreate {
+					hasFlushed.Store(true)
+				}
+				// After its flush, a failing pebble.Open does not wait for compactions, which then panic.
+				isEligible := !hasFlushed.Load() || strings.HasSuffix(operation.Path, ".sst")
+				if isEligible && slices.Contains(kinds, operation.Kind) && operationCount.Add(1) == failureIndex {
+					return errno
+				}
+				return nil
+			})), "/ledger", ledger.Network, nil)
+			description := fmt.Sprintf("%q in operation %d", errno, failureIndex)
+			if err == nil {
+				_, _ = db.GetBlock(1)
+				testutil.RequireNoError(t, db.Scrub(t.Context(), func(int) error { return nil }))
+				testutil.RequireEqual(t, "health after "+description, db.GetHealth(), Health{})
+				testutil.RequireNoError(t, db.Close())
+			}
+			if requireIntactOrSetAside(t, description, disk, ledger) {
+				t.Errorf("database is set aside after %s", description)
+			}
+			hasFailed = operationCount.Load() >= failureIndex
+		}
+	}
+}
