@@ -38,3 +38,20 @@ complete a certificate, but the noise is as large.
 | --- | --- | --- | --- | --- |
 | 7 | 10.2, 10.5, 10.8 | 12.9, 20.2, 10.3 | 49, 36, 38 | 48, 2,203, 35 |
 | 5 | 22.7, 11.8, 11.3 | 19.7, 20.7, 17.0 | 54, 441, 32 | 50, 57, 41 |
+
+## The block that ends an abstention
+
+A validator that commits block H and votes at H+1 drops its votes of H, and never votes there again. If it
+was the only honest committer and then lost `ledger/`, four honest validators waited forever for its vote, while it
+waited for their block. The simulation hid this: its repair phase gave such a validator its ledger back.
+
+| Option | Assessment |
+| --- | --- |
+| Vote at H again | Safe only with all its votes of H. A validator that synced H, or recovered at H, has none. |
+| Keep the votes of two heights | The commit certificate may hold votes that two hostile depots sent only to this validator, so H needs further views, and the signing record a second form. |
+| Drop the votes only after a checkpoint of H | Delays each vote by a round trip. |
+| **Write block H and its certificate with the signing record that covers H** | One more copy of each block, in a write that happens anyway. The restart rule and its model are unchanged. |
+
+A start that advances the signing record, and the end of a recovery, write the block too; the first draft missed both.
+The simulation now restores only the parent of the last block, and only after all its honest holders, at least three, have lost it.
+Scripted attackers may now also withhold all commit votes.

@@ -96,7 +96,14 @@ func TestVoteLogCoversTheLedgerBeforeItIsServed(t *testing.T) {
 		batch := db.NewBatch()
 		batch.AppendBlock(result, &cluster.ledger.Blocks[1].Certificate)
 		testutil.RequireNoError(t, errors.Join(batch.Commit(), db.Close()))
-		node.requireVoteLog(t, votelog.Content{SigningRecord: engine.SigningRecord{IsComplete: true, AbstainThrough: 1}})
+		node.requireVoteLog(t, votelog.Content{SigningRecord: engine.SigningRecord{IsComplete: true, AbstainThrough: 1}, Records: [][]byte{
+			protocol.Encode(&consensus.Message{Certificate: &cluster.ledger.Blocks[1].Certificate}), protocol.Encode(&consensus.Message{Block: result.Block}),
+		}})
+
+		// No other validator runs, so the block can only come from the vote log.
+		testutil.RequireNoError(t, node.config.FS.RemoveAll("/data/ledger"))
+		cluster.startNodes(0)
+		testutil.WaitUntil(t, "the validator has the block again", func() bool { return node.validator.GetStatus().Height == 1 })
 	})
 }
 

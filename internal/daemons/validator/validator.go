@@ -140,10 +140,12 @@ func (v *Validator) openEngine() (err error) {
 // startEngine creates the engine from the disk. A skip to a snapshot is therefore a restart, with a
 // new nonce, and the restart rule needs no case for it.
 func (v *Validator) startEngine() (err error) {
-	if record := v.votes.GetContent().SigningRecord.CoverLedger(v.db.GetSize() - 1); record != nil {
-		if err := v.votes.AppendChange(&votelog.Content{SigningRecord: *record}); err != nil {
-			return err
-		}
+	write, err := v.votes.GetContent().SigningRecord.CoverLedger(v.db, v.db.GetSize()-1)
+	if write != nil {
+		err = v.persistWrites(write)
+	}
+	if err != nil {
+		return err
 	}
 	config := &v.config
 	engineConfig := engine.Config{

@@ -127,12 +127,14 @@ func (in *Instance) Restore(record *Message) error {
 	switch {
 	case record.Certificate != nil && in.isWellFormed(&record.Certificate.Vote):
 		in.addCertificate(record.Certificate)
+	case record.Block != nil && in.commit != nil:
+		return in.addBlock(record.Block, true)
 	case signed != nil && in.isWellFormed(&signed.Vote):
 		if in.self >= 0 && in.signer.restoreVote(signed) {
 			in.addVote(in.self, signed)
 		}
 	default:
-		return fmt.Errorf("record of height %d is not a proposal, vote or certificate of height %d", record.GetHeight(), in.height)
+		return fmt.Errorf("record of height %d is not a proposal, vote, certificate or committed block of height %d", record.GetHeight(), in.height)
 	}
 	if proposal := record.Proposal; proposal != nil {
 		if err := in.addBlock(&proposal.Block, true); err != nil {

@@ -36,7 +36,7 @@ const (
 	attackCorrupt
 	// attackReplay repeats old messages and sends votes for future heights and views.
 	attackReplay
-	// attackNeverCommit drops commit votes and certificates. It restricts a leaked key, with which
+	// attackNeverCommit drops commit votes and certificates. It also restricts a leaked key, with which
 	// a third hostile signer could complete the certificate of an abandoned view.
 	attackNeverCommit
 )

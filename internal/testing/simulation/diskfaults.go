@@ -60,8 +60,8 @@ func (w *world) rewindNode(n *node, height uint64) {
 }
 
 // repairDisks brings back lost disks until at most two depots are faulty, because more may stall
-// the chain. It also brings back a rebuilt ledger that had the only honest copy of a block, and
-// fills in the blocks below snapshots.
+// the chain. It also fills in the blocks below snapshots, and the parent of the last block if it
+// was lost with the ledgers of all its honest holders, of which there were at least three.
 func (w *world) repairDisks() {
 	var faultyDepots protocol.DepotSet
 	for _, n := range w.nodes {
@@ -81,9 +81,8 @@ func (w *world) repairDisks() {
 		}
 	}
 	honestNodes := slices.Concat(w.listNodes(roleHonest), w.listNodes(roleWiped))
-	for _, n := range honestNodes {
-		if height := n.disk.signingRecord.AbstainThrough; !slices.ContainsFunc(honestNodes, func(other *node) bool { return other.disk.getHeight() >= height }) {
-			w.replaceLedger(n, min(height, w.getHeight()))
-		}
+	parentHeight := max(w.getHeight(), 1) - 1
+	if !slices.ContainsFunc(honestNodes, func(n *node) bool { return n.disk.getHeight() >= parentHeight }) {
+		w.replaceLedger(honestNodes[0], parentHeight) // A validator gets such blocks from the stores.
 	}
 }

@@ -61,8 +61,11 @@ func (n *node) startProcess() {
 	if n.engine != nil || n.role == roleDecommissioned {
 		return
 	}
-	if record := n.disk.signingRecord.CoverLedger(n.disk.getHeight()); record != nil {
-		n.disk.writeVotes(&engine.Ready{SigningRecord: record})
+	write, err := n.disk.signingRecord.CoverLedger(n.disk, n.disk.getHeight())
+	if err != nil {
+		n.world.reportViolation("cover the ledger of node %d: %v", n.index, err)
+	} else if write != nil {
+		n.disk.writeVotes(write)
 	}
 	config := engine.Config{
 		Key: n.key, Scheme: hashScheme{}, Storage: n.disk, VerifyEntry: verifyEntry,

@@ -1,11 +1,14 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/daemons/validator/engine"
+	"github.com/ciderlane/fedledger/internal/ledger/consensus"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -233,7 +236,7 @@ func TestWipedValidatorThatWasAheadDoesNotVoteAgain(t *testing.T) {
 		w.submitToAllNodes()
 		w.runUntil("one node commits", viewTimeout, func() bool { return ahead.disk.getHeight() > height })
 		w.submitToAllNodes()
-		w.runUntil("that node proposes", viewTimeout, func() bool { return ahead.disk.signingRecord.AbstainThrough > height && len(ahead.disk.records) > 0 })
+		w.runUntil("that node proposes", viewTimeout, func() bool { return hasStoredVote(ahead, height+2) })
 		wipeNodes(ahead)
 		w.runUntil("that node abstains", viewTimeout, func() bool { return ahead.engine.GetStatus().Mode == engine.ModeAbstaining })
 		// With a pending entry, it would propose another block as soon as it may.
@@ -242,6 +245,40 @@ func TestWipedValidatorThatWasAheadDoesNotVoteAgain(t *testing.T) {
 		w.conditions.isBlocked = nil
 		w.startWorkload(viewTimeout/10, 1)
 	})
+}
+
+func hasStoredVote(n *node, height uint64) bool {
+	return slices.ContainsFunc(n.disk.records, func(data []byte) bool {
+		signed := testutil.RequireValue(protocol.Decode[consensus.Message](data)).GetSignedVote()
+		return signed != nil && signed.Vote.Height == height
+	})
+}
+
+// Only one validator has committed the last block, and its vote log forbids another vote at that height.
+func TestOnlyCommitterLosesItsLedgerBesideTwoStoppedDepots(t *testing.T) {
+	for _, hasVotedAgain := range []bool{false, true} {
+		runScenario(t, func(w *world) {
+			w.runFor(viewTimeout / 4)
+			proposer, height := w.checker.getSnapshot().Header.Proposer, w.getHeight()
+			committer := w.nodes[(proposer+2)%protocol.DepotCount]
+			crashNodes(w.nodes[(proposer+5)%protocol.DepotCount], w.nodes[(proposer+6)%protocol.DepotCount])
+			w.conditions.isBlocked = func(sender, _ *node, message *engine.Message) bool {
+				return sender == committer && (getVoteType(message) == protocol.VoteCommit || sender.disk.getHeight() > height)
+			}
+			w.submitToAllNodes()
+			w.runUntil("one node commits", viewTimeout, func() bool { return committer.disk.getHeight() > height })
+			if hasVotedAgain {
+				w.submitToAllNodes()
+				w.runUntil("that node votes at the next height", viewTimeout, func() bool { return hasStoredVote(committer, height+2) })
+			} else {
+				crashNodes(committer) // The start advances the signing record.
+				startNodes(committer)
+			}
+			w.replaceLedger(committer, 0)
+			startNodes(committer)
+			w.conditions.isBlocked = nil
+		})
+	}
 }
 
 func TestOldDiskWithEvidenceDoesNotVoteAgain(t *testing.T) {

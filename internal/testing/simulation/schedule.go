@@ -163,7 +163,7 @@ func (w *world) assignRole(n *node, duration time.Duration) {
 	case roleTwin:
 		w.addTwin(n)
 	case roleScripted:
-		n.attacker = &attacker{node: n, attacks: attackSet(w.random.Uint32()&w.random.Uint32()) &^ attackNeverCommit}
+		n.attacker = &attacker{node: n, attacks: attackSet(w.random.Uint32() & w.random.Uint32())}
 	}
 }
 

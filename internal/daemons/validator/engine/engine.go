@@ -51,7 +51,8 @@ type Engine struct {
 
 	// The fields of this group are replaced at each commit.
 	snapshot *chain.Snapshot
-	// lastCommit is the certificate of the block of snapshot.
+	// lastBlock is the block of snapshot, and lastCommit its certificate.
+	lastBlock  *protocol.Block
 	lastCommit protocol.VoteCertificate
 	// depotIndex is the index of config.Key in the validator set, or -1.
 	depotIndex        int
@@ -97,20 +98,20 @@ func New(config Config, now consensus.Instant) (*Engine, error) {
 		restart:       restartState{record: config.SigningRecord},
 		checkpoints:   newCheckpointState(config.Storage.GetCheckpoint(), snapshot.Header.Height),
 	}
-	lastBlock, err := e.readBlock(e.durableHeight)
+	lastBlock, err := readBlock(config.Storage, e.durableHeight)
 	if err != nil {
 		return nil, err
 	}
 	if err := e.decodeStoredRecords(); err != nil {
 		return nil, fmt.Errorf("decode consensus records: %w", err)
 	}
-	e.startHeight(&lastBlock.Certificate)
+	e.startHeight(&lastBlock.Block, &lastBlock.Certificate)
 	e.refreshPeers()
 	return e, e.err
 }
 
-func (e *Engine) readBlock(height uint64) (*protocol.CommittedBlock, error) {
-	data, err := e.config.Storage.GetEncodedBlock(height)
+func readBlock(storage Storage, height uint64) (*protocol.CommittedBlock, error) {
+	data, err := storage.GetEncodedBlock(height)
 	if err != nil {
 		return nil, fmt.Errorf("read block %d: %w", height, err)
 	}
@@ -245,7 +246,7 @@ func (e *Engine) commitBlock(result *chain.Result, certificate *protocol.VoteCer
 	e.recordProposer(result.Block.Header.Proposer, len(result.Block.Entries) > 0)
 	e.chain.Commit(result)
 	e.ready.Commits = append(e.ready.Commits, Commit{Result: result, Certificate: certificate})
-	e.startHeight(certificate)
+	e.startHeight(result.Block, certificate)
 	e.backlog = backlog{entryCount: len(result.Block.Entries)}
 	e.discardRecords(result)
 	e.pool.removeEntries(func(entry *protocol.Entry) bool {
@@ -261,8 +262,8 @@ func (e *Engine) commitBlock(result *chain.Result, certificate *protocol.VoteCer
 	}
 }
 
-func (e *Engine) startHeight(lastCommit *protocol.VoteCertificate) {
-	e.snapshot, e.lastCommit, e.heightStart = e.chain.GetSnapshot(), *lastCommit, e.now.Monotonic
+func (e *Engine) startHeight(lastBlock *protocol.Block, lastCommit *protocol.VoteCertificate) {
+	e.snapshot, e.lastBlock, e.lastCommit, e.heightStart = e.chain.GetSnapshot(), lastBlock, *lastCommit, e.now.Monotonic
 	e.depotIndex, _ = e.snapshot.Validators.Keys.FindDepot(e.config.Key.GetPublicKey())
 	e.setTime(e.clockReading) // The block may have changed the time offset.
 	parameters := &e.snapshot.Config.Parameters

@@ -148,7 +148,7 @@ func (e *Engine) listRetiredHeights() (heights []uint64) {
 }
 
 func (e *Engine) readRoster(height uint64) (*protocol.Roster, error) {
-	block, err := e.readBlock(height)
+	block, err := readBlock(e.config.Storage, height)
 	if err != nil {
 		return nil, err
 	}

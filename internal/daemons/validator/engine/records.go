@@ -21,18 +21,35 @@ type SigningRecord struct {
 	AbstainThrough uint64
 }
 
-// CoverLedger returns the record that must replace r, and its consensus records, before a ledger
-// of height is served or passed to New. It returns nil if r suffices. After a crash between the two
-// writes of a Ready, the last commit certificate may hold a vote that r does not cover.
-func (r SigningRecord) CoverLedger(height uint64) *SigningRecord {
+// CoverLedger returns the write that must replace r, and its consensus records, before storage, which
+// ends at height, is served or passed to New. It returns nil if r suffices. After a crash between the
+// two writes of a Ready, the last commit certificate may hold a vote that r does not cover.
+func (r SigningRecord) CoverLedger(storage Storage, height uint64) (*Ready, error) {
 	if !r.IsComplete || r.AbstainThrough >= height {
-		return nil
+		return nil, nil
+	}
+	committed, err := readBlock(storage, height)
+	if err != nil {
+		return nil, err
 	}
 	r.AbstainThrough = height
-	return &r
+	return &Ready{SigningRecord: &r, Records: encodeCommitRecords(&committed.Block, &committed.Certificate)}, nil
 }
 
+// encodeCommitRecords returns the records that accompany a new AbstainThrough. The key no longer votes
+// at that height, and may be the only honest one that has committed it. Without the block, four honest
+// validators would then wait forever for the vote of one that has lost its ledger.
+func encodeCommitRecords(block *protocol.Block, certificate *protocol.VoteCertificate) [][]byte {
+	return [][]byte{protocol.Encode(&consensus.Message{Certificate: certificate}), protocol.Encode(&consensus.Message{Block: block})}
+}
+
+// storeSigningRecord requires that record is zero, or that its AbstainThrough is the current height.
 func (e *Engine) storeSigningRecord(record SigningRecord) {
+	if !record.IsComplete {
+		e.restart.commitRecords = nil
+	} else if record.AbstainThrough != e.restart.record.AbstainThrough {
+		e.restart.commitRecords = encodeCommitRecords(e.lastBlock, &e.lastCommit)
+	}
 	e.restart.record, e.ready.SigningRecord = record, &record
 }
 
@@ -56,10 +73,10 @@ func (e *Engine) isStoredVote(vote *protocol.Vote) bool {
 // restoreRecords passes the stored records to a new instance of their height. A ledger that is
 // being rebuilt reaches that height long after the start.
 func (e *Engine) restoreRecords() {
-	if e.getHeight() != e.config.SigningRecord.AbstainThrough {
-		return
-	}
 	for _, record := range e.restart.storedRecords {
+		if record.GetHeight() != e.getHeight()+1 {
+			continue
+		}
 		if err := e.instance.Restore(record); err != nil {
 			e.recordFailure(fmt.Errorf("restore consensus records: %w", err))
 		}
@@ -98,5 +115,6 @@ func (e *Engine) queueRecordWrite() {
 	} else if len(e.ready.Records) > 0 {
 		e.advanceSigningRecord()
 	}
-	e.restart.hasUnwrittenVote = false
+	e.ready.Records = append(e.restart.commitRecords, e.ready.Records...)
+	e.restart.commitRecords, e.restart.hasUnwrittenVote = nil, false
 }

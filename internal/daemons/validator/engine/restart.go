@@ -14,6 +14,8 @@ type restartState struct {
 	freshHeight uint64
 	// storedRecords holds the decoded Config.Records.
 	storedRecords []*consensus.Message
+	// commitRecords holds the unwritten result of encodeCommitRecords.
+	commitRecords [][]byte
 	// hasUnwrittenVote is true if Ready.Records holds a proposal or a vote.
 	hasUnwrittenVote bool
 	isFinished       bool
@@ -120,7 +122,7 @@ func (e *Engine) advanceStart() {
 	}
 	responseCount, intactCount := e.countResponses(e.getHeight())
 	if e.hasFreshHeight() && intactCount >= protocol.Quorum {
-		e.storeSigningRecord(SigningRecord{IsComplete: true, IncompleteThrough: state.freshHeight, AbstainThrough: state.freshHeight})
+		e.storeSigningRecord(SigningRecord{IsComplete: true, IncompleteThrough: state.freshHeight, AbstainThrough: e.getHeight()})
 		state.freshHeight = 0
 	}
 	state.isFinished = state.record.IsComplete && responseCount >= protocol.Quorum-1

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	formatVersion = 1
+	formatVersion = 2
 	// framePrefixSize is the size of the checksum and the payload size that begin a frame.
 	framePrefixSize = 8
 )

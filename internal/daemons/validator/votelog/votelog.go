@@ -29,7 +29,8 @@ var errDamaged = errors.New("vote log is damaged")
 type Content struct {
 	_             struct{} `cbor:",toarray"`
 	SigningRecord engine.SigningRecord
-	// Records holds the consensus records of height SigningRecord.AbstainThrough + 1.
+	// Records holds the consensus records of height SigningRecord.AbstainThrough + 1. From format
+	// version 2, the commit certificate and the block of the height before precede them.
 	Records [][]byte
 }
 
