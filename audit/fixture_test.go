@@ -63,8 +63,7 @@ func newEventfulHistory() *testhistory.History {
 
 func openClient(t testing.TB, history *testhistory.History, options client.Options) *client.Client {
 	t.Helper()
-	// No mirror of these tests is slow, so none may be overtaken because the machine is busy.
-	options.RetryDuration, options.FailoverTimeout = time.Millisecond, time.Hour
+	options.RetryDuration = time.Millisecond
 	lightClient, err := client.Open(history.Network, options)
 	if err != nil {
 		t.Fatal(err)

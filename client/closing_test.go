@@ -34,7 +34,7 @@ func TestClosingAfterAStallNeedsNoManifest(t *testing.T) {
 		c := openSyncedClient(t, network, client.Options{})
 		refuse := mockstore.RefuseWith(protocol.CodeOverloaded)
 		setFaults(network.Stores[:], refuse.RestrictTo("/v1/uploads/"))
-		time.AfterFunc(2*period, func() {
+		time.AfterFunc(3*period, func() {
 			setFaults(network.Stores[:], refuse.RestrictTo("/v1/objects/"))
 			network.Modify(appendCutoff)
 		})

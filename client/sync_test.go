@@ -113,9 +113,18 @@ func TestHeightSurvivesRestartAndStaleDepots(t *testing.T) {
 		requireClass(t, err, client.ErrUnavailable)
 		testutil.RequireEqual(t, "match of ErrStale", errors.Is(err, client.ErrStale), true)
 		testutil.RequireEqual(t, "height", second.GetView().GetHeight(), first.GetView().GetHeight())
+		// A client that has been away compares three depots, because retired keys can sign any head.
 		for _, store := range network.Stores[protocol.DepotCount-protocol.WeakQuorum:] {
+			_, err = second.Sync(newContext(t))
+			requireClass(t, err, client.ErrUnavailable)
 			store.FreezeAt(0)
 		}
+		requireLatestHead(t, second, network)
+		// Once it follows the ledger, one depot suffices.
+		for _, store := range network.Stores[:protocol.DepotCount-1] {
+			store.FreezeAt(3)
+		}
+		network.FinishRounds(1)
 		requireLatestHead(t, second, network)
 		testutil.RequireNoError(t, second.Close())
 	})

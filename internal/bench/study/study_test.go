@@ -89,11 +89,15 @@ func TestEachAttackIsDeterministicAndChangesTheModel(t *testing.T) {
 
 func TestScalingIsExcludedAndReported(t *testing.T) {
 	t.Parallel()
-	scenario := Scenario{AttackNames: []string{"scaling"}, AttackerPercents: []int{20}, FirstMeasuredRound: auditRoundCount}
-	report := testutil.RequireValue(MeasureAttacks(t.Context(), newSmallSettings(auditRoundCount), scenario))
-	if run := report.Cases[1].Runs[0]; run.TrainingLoss > 1.05*report.Cases[0].Runs[0].TrainingLoss || run.HonestExcludedCount != 0 ||
-		run.EarlyDetection != (Detection{AttackerCount: 12, ReportedAttackerCount: 12}) {
-		t.Errorf("expected the loss without attack, no honest exclusion and exactly the attackers as suspects:\n%s", report.FormatMarkdown())
+	const roundCount = 120 + auditRoundCount
+	scenario := Scenario{AttackNames: []string{"scaling"}, AttackerPercents: []int{10, 20}, FirstMeasuredRound: roundCount}
+	report := testutil.RequireValue(MeasureAttacks(t.Context(), newSmallSettings(roundCount), scenario))
+	for _, c := range report.Cases[1:] {
+		run, attackerCount := c.Runs[0], 60*c.AttackerPercent/100
+		expected := Detection{AttackerCount: attackerCount, ReportedAttackerCount: attackerCount}
+		if run.TrainingLoss > 1.05*report.Cases[0].Runs[0].TrainingLoss || run.HonestExcludedCount != 0 || run.EarlyDetection != expected || run.LateDetection != expected {
+			t.Errorf("expected the loss without attack, no honest exclusion and exactly the attackers as suspects:\n%s", report.FormatMarkdown())
+		}
 	}
 }
 

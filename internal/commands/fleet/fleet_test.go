@@ -65,9 +65,16 @@ func runFleet(t *testing.T, network *mockstore.Network, config Config, roundCoun
 	return events, reader
 }
 
+// Each initial model gives another genesis, and so other rounding seeds.
 func TestTrainingLowersTheLossAndOnlyOutOfBoundUnitsAreExcluded(t *testing.T) {
+	for modelSeed := range uint64(5) {
+		checkTraining(t, modelSeed)
+	}
+}
+
+func checkTraining(t *testing.T, modelSeed uint64) {
 	const unitCount, roundCount = 24, 4
-	mockstore.RunInVirtualTime(t, mockstore.Options{Model: crowding.NewInitialModel(1), Units: ListUnits(testSeed, unitCount)}, func(t *testing.T, network *mockstore.Network) {
+	mockstore.RunInVirtualTime(t, mockstore.Options{Model: crowding.NewInitialModel(modelSeed), Units: ListUnits(testSeed, unitCount)}, func(t *testing.T, network *mockstore.Network) {
 		events, reader := runFleet(t, network, Config{
 			UnitCount: unitCount, OutOfBoundCount: 3, CheckInFraction: 1,
 		}, roundCount, unitCount)

@@ -11,7 +11,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -257,21 +256,14 @@ func TestRoundThatCannotBeFinishedIsSkipped(t *testing.T) {
 
 func TestUnitThatIsNotEnrolledTrainsOnce(t *testing.T) {
 	runInVirtualTime(t, mockstore.Options{}, func(t *testing.T, u *testUnit) {
-		var rounds [3]protocol.Round
-		future := u.network.Fork(u.network.GetHead().Last.Header.Height)
-		for index := range rounds {
-			rounds[index] = future.GetHead().Last.State.Round
-			future.FinishRounds(1)
-		}
-		// A unit learns from the stores that it is not enrolled, so its score must be in each sample.
-		isUnsampled := func(round protocol.Round) bool { return !round.IsSampled(u.config.Key.GetPublicKey()) }
-		for keyIndex := 0; keyIndex == 0 || slices.ContainsFunc(rounds[:], isUnsampled); keyIndex++ {
-			u.config.Key = testchain.DeriveKey("not enrolled", keyIndex)
-		}
+		// A unit learns from the stores that it is not enrolled, so its score must be in the sample.
+		u.config.Key = u.network.OperatorKeys[0]
 		u.startDaemon()
-		for index := range rounds {
-			u.waitUntil("a refusal", func() bool { return strings.Count(u.getLog(), "outcome=refused") == index+1 })
-			u.network.FinishRounds(1)
+		for refusalCount := 0; refusalCount < 3; u.network.FinishRounds(1) {
+			if u.network.GetHead().Last.State.Round.IsSampled(u.config.Key.GetPublicKey()) {
+				refusalCount++
+				u.waitUntil("a refusal", func() bool { return strings.Count(u.getLog(), "outcome=refused") == refusalCount })
+			}
 		}
 		u.requireTrainingCount(1)
 	})
