@@ -147,7 +147,7 @@ func (t *timeline) copyDataDirectories(faultIndex int) (err error) {
 	return err
 }
 
-// corruptBlobs inverts the last byte of some files of the latest finished round that has any. It
+// corruptBlobs inverts the last byte of some blobs of the latest finished round that has any. It
 // waits for such a round, because an earlier fault may have wiped the store.
 func (t *timeline) corruptBlobs(ctx context.Context, dataDirectory string) error {
 	ctx, cancel := context.WithTimeout(ctx, finalProbeTimeout)
@@ -155,8 +155,8 @@ func (t *timeline) corruptBlobs(ctx context.Context, dataDirectory string) error
 	for {
 		for _, summary := range slices.Backward(t.listSummaries()) {
 			paths, err := filepath.Glob(filepath.Join(dataDirectory, store.BlobDirectoryName, strconv.FormatUint(summary.Round, 10), "*-*"))
-			for _, path := range paths[:min(len(paths), corruptFileCount)] {
-				err = errors.Join(err, invertLastByte(path))
+			for _, path := range paths[:min(len(paths), corruptBlobCount)] {
+				err = errors.Join(err, invertRecordEnds(path))
 			}
 			if len(paths) > 0 {
 				return err
@@ -168,15 +168,31 @@ func (t *timeline) corruptBlobs(ctx context.Context, dataDirectory string) error
 	}
 }
 
-func invertLastByte(path string) error {
-	data, err := os.ReadFile(path)
-	if err != nil || len(data) == 0 {
-		return err
-	}
-	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+// invertRecordEnds damages the last corruptBlobCount records of a pack, or the file of one blob.
+func invertRecordEnds(path string) error {
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
 		return err
 	}
-	_, err = file.WriteAt([]byte{^data[len(data)-1]}, int64(len(data)-1))
-	return errors.Join(err, file.Close())
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	blobSize := info.Size()
+	_, _ = fmt.Sscanf(filepath.Base(path), "blobs-%d", &blobSize) // Fails for the file of one blob.
+	value := make([]byte, 1)
+	for index := range int64(corruptBlobCount) {
+		offset := info.Size() - 1 - index*(packHeaderSize+blobSize)
+		if offset < 0 {
+			break
+		}
+		if _, err := file.ReadAt(value, offset); err != nil {
+			return err
+		}
+		if _, err := file.WriteAt([]byte{^value[0]}, offset); err != nil {
+			return err
+		}
+	}
+	return nil
 }

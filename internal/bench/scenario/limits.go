@@ -59,8 +59,10 @@ const (
 	maxMetricsSize    = 1 << 20
 	// maxConcurrentBlobReads limits the reads while a pair of depots is stopped.
 	maxConcurrentBlobReads = 16
-	// corruptFileCount is the number of files that ActionCorruptBlobs damages in each store.
-	corruptFileCount = 10
+	// corruptBlobCount is the number of files, and of records in each, that ActionCorruptBlobs damages in a store.
+	corruptBlobCount = 10
+	// packHeaderSize is the size of the header of a record in a pack.
+	packHeaderSize = 68
 	// maxFreeMiB limits Fault.FreeMiB, and maxListedActions RandomFaultSettings.Actions, in
 	// which a repeated action is drawn more often.
 	maxFreeMiB       = 1 << 30

@@ -5,6 +5,9 @@ import (
 	"testing"
 	"testing/synctest"
 
+	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -19,9 +22,10 @@ func TestConcurrentEnvelopesOfAUnitLeaveOnePartialBlob(t *testing.T) {
 		c := newTestCluster(t, teststores.Options{}).startDepots(testchain.FirstQuorum)
 		node := c.getNode(1)
 		sendOffer, results := c.newOfferSender(node), make(chan error, envelopeCount)
-		countFiles := func() int {
-			names, _ := node.FS.List(firstRoundDirectory) // The directory does not exist before the first offer.
-			return len(names)
+		blobSize := len(c.newUpdate(0, 0).blob)
+		hasPartialBlobs := func(minCount int) bool {
+			node.FS.TestingSetDiskUsage(pebblevfs.DiskUsage{AvailBytes: blobfiles.DefaultReserveBytes + uint64((minCount+1)*blobSize-1), TotalBytes: 1 << 40})
+			return node.Daemon.GetStatus().IsDiskFull
 		}
 		var bodies []io.Closer
 		for seed := range byte(envelopeCount) {
@@ -32,11 +36,11 @@ func TestConcurrentEnvelopesOfAUnitLeaveOnePartialBlob(t *testing.T) {
 			bodies = append(bodies, writer)
 			go func() { results <- sendOffer(offer) }()
 		}
-		c.waitUntil("each offer has a partial file", func() bool { return countFiles() == envelopeCount })
+		c.waitUntil("each offer has a partial blob", func() bool { return hasPartialBlobs(envelopeCount) })
 		for _, body := range bodies {
 			testutil.RequireNoError(t, body.Close())
 			testchain.RequireCode(t, <-results, protocol.CodeTruncated)
 		}
-		testutil.RequireEqual(t, "partial files", countFiles(), 1)
+		testutil.RequireEqual(t, "exactly one partial blob remains", hasPartialBlobs(1) && !hasPartialBlobs(2), true)
 	})
 }

@@ -171,8 +171,8 @@ func TestCutoffEndsUploadsAndDeletesUncommittedBlobs(t *testing.T) {
 		c.closeRound()
 		testchain.RequireCode(t, <-stalledResult, protocol.CodeRoundClosed)
 		c.waitUntil("only the committed blob remains", func() bool {
-			names, _ := node.FS.List(firstRoundDirectory)
-			return slices.Equal(names, []string{committed.getKey().FormatName()})
+			keys, _ := node.OpenBlobs().ListBlobs(1)
+			return len(keys) == 1 && keys[0] == committed.getKey()
 		})
 	})
 }

@@ -7,16 +7,24 @@ import (
 	"fmt"
 	"hash/crc32"
 	"os"
+	"syscall"
 
 	"github.com/ciderlane/fedledger/protocol"
 )
 
 const checksumPrefix = `,"checksum":"`
 
+// IsResourceError reports whether err means that the process or the kernel lacks descriptors or
+// memory. Such an error says nothing about the file.
+func IsResourceError(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM) ||
+		errors.Is(err, syscall.ENOBUFS) || errors.Is(err, syscall.EAGAIN)
+}
+
 // IsDamage reports whether err, from reading and parsing a state file, means that its content is
 // lost. A missing or forbidden file, or one of another release, is not damaged.
 func IsDamage(err error) bool {
-	return err != nil && !errors.Is(err, os.ErrNotExist) && !errors.Is(err, os.ErrPermission) &&
+	return err != nil && !errors.Is(err, os.ErrNotExist) && !errors.Is(err, os.ErrPermission) && !IsResourceError(err) &&
 		protocol.GetErrorCode(err) != protocol.CodeUnsupportedVersion
 }
 

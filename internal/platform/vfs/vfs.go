@@ -46,6 +46,9 @@ func Crash(fs *MemFS) *MemFS { return fs.CrashClone(pebblevfs.CrashCloneCfg{}) }
 // IsNoSpaceError reports whether err means that the disk is full.
 func IsNoSpaceError(err error) bool { return pebblevfs.IsNoSpaceError(err) }
 
+// IsResourceError is durable.IsResourceError.
+func IsResourceError(err error) bool { return durable.IsResourceError(err) }
+
 // ReadFile is durable.ReadFile with the limit of the largest file that a daemon stores.
 func ReadFile(fs FS, path string) ([]byte, error) {
 	return durable.ReadFile(ToDurable(fs), path, protocol.MaxModelFileSize)

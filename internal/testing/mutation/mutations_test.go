@@ -53,7 +53,7 @@ var mutations = []mutation{
 	{
 		name: "attestation_without_fsync",
 		replacements: []replacement{
-			{"internal/daemons/store/blobfiles/partial.go", "errors.Join(p.file.SyncData(), p.file.Close())", "errors.Join(p.file.Close())"},
+			{"internal/daemons/store/blobfiles/pack.go", "err = file.SyncData()", "err = nil"},
 		},
 		scenario: "power-loss.toml",
 		rules:    []history.Rule{history.RuleContent},
@@ -61,7 +61,7 @@ var mutations = []mutation{
 	{
 		name: "attestation_without_directory_fsync",
 		replacements: []replacement{
-			{"internal/daemons/store/blobfiles/round.go", "return state.directorySyncs.waitForSync(directory.Sync)", "return nil"},
+			{"internal/daemons/store/blobfiles/append.go", "return vfs.SyncDirectory(filesystem, directory)", "return nil"},
 		},
 		scenario: "power-loss.toml",
 		rules:    []history.Rule{history.RuleContent},
@@ -69,7 +69,7 @@ var mutations = []mutation{
 	{
 		name: "retained_blobs_deleted",
 		replacements: []replacement{
-			{"internal/daemons/store/blobfiles/store.go", "s.closeRounds(manifest.Round)\n", "s.closeRounds(manifest.Round)\nfor round := range manifest.Round - 1 { _ = s.DeleteRound(round) }\n"},
+			{"internal/daemons/store/blobfiles/delete.go", "s.closeRounds(manifest.Round)\n", "s.closeRounds(manifest.Round)\nfor round := range manifest.Round - 1 { _ = s.DeleteRound(round) }\n"},
 		},
 		scenario: "hostile.toml",
 		rules:    []history.Rule{history.RuleContent},

@@ -103,8 +103,7 @@ func NewCluster(t testing.TB, options Options) *Cluster {
 	}
 	unitCount := cmp.Or(options.UnitCount, 64)
 	config := testchain.NewConfig(unitCount)
-	// Each blob has its own file at this size, so a test can damage it.
-	config.Schema.Tensors[0].Shape = []uint32{blobfiles.MaxPackedSize}
+	config.Schema.Tensors[0].Shape = []uint32{4096}
 	if options.ChangeConfig != nil {
 		options.ChangeConfig(config)
 	}
@@ -227,7 +226,8 @@ func (n *Node) FetchHeader(path string) (http.Header, error) {
 	return response.Header, response.Body.Close()
 }
 
-// OpenBlobs returns a second handle on the blob directory of the store.
+// OpenBlobs returns a second handle on the blob directory of the store, which must not write packs
+// while the store runs.
 func (n *Node) OpenBlobs() *blobfiles.Store {
 	blobs, err := blobfiles.Open(blobfiles.Options{FS: n.FS, Directory: BlobDirectory})
 	testutil.RequireNoError(n.cluster.test, err)

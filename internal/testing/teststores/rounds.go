@@ -1,12 +1,14 @@
 package teststores
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/learning/update"
+	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -63,9 +65,11 @@ func (c *Cluster) RankNodes(depotIndex int, blob Blob) (nodes []*Node) {
 	return nodes
 }
 
-// PutBlob writes blob to the disk of the store.
+// PutBlob writes blob to a file of its own, as earlier releases did. A running store finds it there.
 func (n *Node) PutBlob(blob Blob) {
-	testutil.RequireNoError(n.cluster.test, n.OpenBlobs().PutBlob(blob.Key, blob.Data))
+	directory := fmt.Sprintf("%s/%d/", BlobDirectory, blob.Key.Round)
+	testutil.RequireNoError(n.cluster.test, vfs.MakeDirectory(n.FS, directory))
+	testutil.RequireNoError(n.cluster.test, vfs.WriteFileAtomic(n.FS, directory+blob.Key.FormatName(), blob.Data))
 }
 
 // StoreBlobs writes each blob to the responsible store of those holders that are in depots.

@@ -1,15 +1,34 @@
 package blobfiles
 
+import "time"
+
 // DefaultReserveBytes is the disk space that blobs leave free for the ledger and the
 // models: at full size, about 13 rounds of both. The second half is for the ledger alone.
 const DefaultReserveBytes = 512 << 20
 
 // Limits on packs.
 const (
-	// MaxPackedSize is the size up to which blobs share a file: one filesystem block. Creating
-	// and syncing a file for each costs several times more than everything else that a store
-	// does with such a blob. See journal/replication.md.
-	MaxPackedSize = 4 << 10
-	// maxCachedPacks is the number of unused packs whose index stays in memory.
-	maxCachedPacks = 8
+	// maxPackSize is the size from which a pack receives no further batch. It bounds the scan
+	// after a crash, and the space that one compaction needs.
+	maxPackSize = 128 << 20
+	// A pack is compacted once one of compactionDivisor records is unused.
+	compactionDivisor = 4
+	// maxConcurrentCopies limits the blobs that a compaction holds in memory.
+	maxConcurrentCopies = 8
+	// maxCachedRounds is the number of closed rounds whose index stays in memory.
+	maxCachedRounds = 32
+	// writeBufferSize lets small records share a system call.
+	writeBufferSize = 16 << 10
+)
+
+// Limits on batches. See journal/packs.md.
+const (
+	// minBatchInterval separates the starts of two batches, unless fullBatchSize bytes are queued. A
+	// fast disk would otherwise sync each blob by itself.
+	minBatchInterval = 20 * time.Millisecond
+	fullBatchSize    = 4 << 20
+	// A batch should last batchDurationFactor times as long as a single blob does, plus
+	// minBatchDuration. A longer one gains little throughput, but cannot be cancelled.
+	batchDurationFactor = 8
+	minBatchDuration    = 100 * time.Millisecond
 )

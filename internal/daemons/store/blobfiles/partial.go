@@ -1,197 +1,113 @@
 package blobfiles
 
 import (
-	"crypto/sha256"
+	"bytes"
+	"context"
 	"errors"
-	"hash"
-	"math/rand/v2"
-	"strconv"
-	"strings"
-	"time"
+	"io"
 
-	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-const partialSuffix = ".partial"
-
-func isPartialName(name string) bool { return strings.HasSuffix(name, partialSuffix) }
-
 var errDiscarded = errors.New("partial blob was committed or discarded")
 
-// Partial is a blob that is being received. It has its own file, and is filled either with Write
-// or with WriteFrame. After any error but an invalid frame, the partial is discarded, and its
-// methods return that error.
+// Partial is a blob that is being received into memory, either with Write or with WriteFrame. After
+// any error but an invalid frame, it is discarded, and its methods return that error. It belongs to
+// one goroutine at a time.
 type Partial struct {
-	store *Store
-	round *openRound
-	key   Key
-	path  string
-	size  int
-
-	// file is nil before the first write and while the partial is suspended.
-	file     vfs.File
-	fileSize int
-	// data replaces the file for a blob that goes into a pack.
-	data []byte
-	// hasher verifies the data of Write, and chain that of WriteFrame.
-	hasher   hash.Hash
-	chain    protocol.SegmentChain
-	checksum checksum
-	offset   int
-	err      error
+	store  *Store
+	key    Key
+	data   []byte
+	chain  protocol.SegmentChain
+	offset int
+	err    error
 }
 
 // CreatePartial starts a transfer of the blob of key, which has size bytes. The caller
 // ends it with Commit or Discard.
 func (s *Store) CreatePartial(key Key, size int) (*Partial, error) {
-	round, err := s.loadRound(key.Round)
-	if err != nil {
+	if _, err := s.CheckClaim(key); err != nil && protocol.GetErrorCode(err) != protocol.CodeDuplicateUpdate {
 		return nil, err
 	}
-	return s.createPartial(key, size, round)
-}
-
-func (s *Store) createPartial(key Key, size int, round *openRound) (*Partial, error) {
 	if err := s.CheckSpace(size); err != nil {
 		return nil, err
 	}
 	s.pendingBytes.Add(int64(size))
-	name := strconv.FormatUint(rand.Uint64(), 10) + partialSuffix
-	return &Partial{
-		store: s, round: round, key: key, size: size, hasher: sha256.New(), chain: protocol.NewSegmentChain(key.Blob, size),
-		path: s.fs.PathJoin(s.getRoundPath(key.Round), name),
-	}, nil
+	return &Partial{store: s, key: key, data: make([]byte, size), chain: protocol.NewSegmentChain(key.Blob, size)}, nil
 }
 
 // Write appends data.
 func (p *Partial) Write(data []byte) (int, error) {
-	if len(data) > p.size-p.offset {
-		return 0, p.fail(protocol.Errorf(protocol.CodeTooLarge, "blob has more than %d bytes", p.size))
+	if p.err != nil || len(data) > len(p.data)-p.offset {
+		return 0, p.fail(protocol.Errorf(protocol.CodeTooLarge, "blob has more than %d bytes", len(p.data)))
 	}
-	if err := p.storeData(data, p.offset); err != nil {
-		return 0, p.fail(err)
-	}
-	p.hasher.Write(data)
-	p.checksum.addData(data, p.offset)
-	p.offset += len(data)
+	p.offset += copy(p.data[p.offset:], data)
 	return len(data), nil
 }
 
-func (p *Partial) isPacked() bool { return p.size <= MaxPackedSize }
-
-func (p *Partial) storeData(data []byte, offset int) error {
-	if p.err != nil {
-		return p.err
-	}
-	if p.isPacked() {
-		if p.data == nil {
-			p.data = make([]byte, p.size)
-		}
-		copy(p.data[offset:], data)
-		return nil
-	}
-	if err := p.openFile(); err != nil {
-		return err
-	}
-	p.fileSize = max(p.fileSize, offset+len(data))
-	_, err := p.file.WriteAt(data, int64(offset))
-	return err
-}
-
-func (p *Partial) openFile() error {
-	if p.file != nil {
-		return nil
-	}
-	file, err := p.store.fs.OpenReadWrite(p.path, vfs.Category)
+// WriteFrame verifies the frame of the next segment, writes that segment to the partial and to
+// observer, and returns the chain so far.
+func (p *Partial) WriteFrame(frame []byte, observer io.WriterAt) (protocol.SegmentChain, error) {
+	segment, offset, err := p.chain.AddFrame(frame)
 	if err != nil {
-		return err
+		return p.chain, err
 	}
-	p.file = file
-	// OpenReadWrite creates a file that was deleted during a suspension again, without the
-	// bytes that the hasher has seen.
-	info, err := file.Stat()
-	if err == nil && info.Size() != int64(p.fileSize) {
-		return protocol.Errorf(protocol.CodeTruncated, "partial file has %d bytes, expected %d", info.Size(), p.fileSize)
+	if _, err := observer.WriteAt(segment, int64(offset)); err != nil {
+		return p.chain, p.fail(err)
 	}
-	return err
+	p.offset += copy(p.data[offset:], segment)
+	return p.chain, p.err
 }
 
-// Suspend releases the file descriptor until the next write. It fsyncs first, because a
-// write-back error is not reliably reported to a descriptor that is opened later.
-func (p *Partial) Suspend() error {
-	if p.file == nil {
-		return p.err
-	}
-	err := errors.Join(p.file.SyncData(), p.file.Close())
-	p.file = nil
-	if err != nil {
-		return p.fail(err)
-	}
-	return nil
+// OpenReader opens the segments that have arrived, and those that will. The reader stays valid after Commit.
+func (p *Partial) OpenReader() (*Blob, error) {
+	return &Blob{SectionReader: io.NewSectionReader(bytes.NewReader(p.data), 0, int64(len(p.data))), Closer: io.NopCloser(nil)}, nil
 }
 
-// Commit verifies the size and hash, and returns nil once the blob is durable. It
-// fails with protocol.CodeDuplicateUpdate if another key of the same round and unit was
-// committed.
+// Suspend returns the error that discarded the partial.
+func (p *Partial) Suspend() error { return p.err }
+
+// Commit verifies the size and hash, and then is Put.
 func (p *Partial) Commit() error {
-	err := p.commitWith(p.round.newClaimGuard(p.key), func() error { return p.store.syncRoundDirectory(p.round, p.key.Round) })
-	if err == nil {
-		p.round.checksums.Store(p.key, p.checksum.total)
+	if p.err != nil || p.offset != len(p.data) {
+		return p.fail(protocol.Errorf(protocol.CodeTruncated, "blob has %d bytes, expected %d", p.offset, len(p.data)))
 	}
-	return err
+	p.Discard()
+	if !p.chain.IsComplete() {
+		if err := p.key.CheckHash(protocol.HashBytes(p.data)); err != nil {
+			return err
+		}
+	}
+	return p.store.putUpload(&writeRequest{ctx: context.Background(), key: p.key, content: p.data, isUpload: true, isUrgent: true})
 }
 
-// commitWith verifies the blob and makes it durable. syncDirectory follows a rename.
-func (p *Partial) commitWith(guardWrite writeGuard, syncDirectory func() error) error {
-	startTime := time.Now()
-	if p.offset != p.size {
-		return p.fail(protocol.Errorf(protocol.CodeTruncated, "blob has %d bytes, expected %d", p.offset, p.size))
-	}
-	if err := p.key.CheckHash(protocol.Hash(p.hasher.Sum(nil))); err != nil && !p.chain.IsComplete() {
-		return p.fail(err)
-	}
-	if err := p.Suspend(); err != nil {
-		return err
-	}
-	if err := p.installBlob(guardWrite, syncDirectory); err != nil {
-		return p.fail(err)
-	}
-	p.release(errDiscarded)
-	p.store.writtenBytes.Add(float64(p.size))
-	p.store.commitDuration.Observe(time.Since(startTime).Seconds())
-	return nil
-}
-
-func (p *Partial) installBlob(guardWrite writeGuard, syncDirectory func() error) error {
-	if p.isPacked() {
-		return p.store.accessPack(p.key.Round, func(pack *pack) error { return pack.writeBlob(p.key, p.data, guardWrite) })
-	}
-	if err := guardWrite(func() error { return p.store.fs.Rename(p.path, p.store.getBlobPath(p.key)) }); err != nil {
-		return err
-	}
-	return syncDirectory()
-}
-
-// Discard deletes the partial file. It does nothing after Commit.
+// Discard releases the disk space that the partial reserves. It does nothing after Commit.
 func (p *Partial) Discard() { _ = p.fail(errDiscarded) }
 
-// fail discards the partial and returns its first error. A file that cannot be removed
-// remains until PruneRound.
+// fail discards the partial and returns its first error.
 func (p *Partial) fail(err error) error {
-	if p.err != nil {
-		return p.err
+	if p.err == nil {
+		p.err = err
+		p.store.pendingBytes.Add(-int64(len(p.data)))
 	}
-	if p.file != nil {
-		_ = p.file.Close()
-		p.file = nil
-	}
-	_ = p.store.fs.Remove(p.path)
-	p.release(convertWriteError(err))
 	return p.err
 }
 
-func (p *Partial) release(err error) {
-	p.err = err
-	p.store.pendingBytes.Add(-int64(p.size))
+// SyncBlob makes a blob of an open round durable that was stored before a restart.
+func (s *Store) SyncBlob(key Key, size int) error {
+	content := make([]byte, size)
+	if err := s.ReadBlob(key, content); err != nil {
+		return err
+	}
+	return s.putUpload(&writeRequest{ctx: context.Background(), key: key, content: content, isUpload: true, isUrgent: true})
+}
+
+// CopyBlob writes the verified blob of key to writer.
+func (s *Store) CopyBlob(key Key, size int, writer io.Writer) error {
+	content := make([]byte, size)
+	if err := s.ReadBlob(key, content); err != nil {
+		return err
+	}
+	_, err := writer.Write(content)
+	return err
 }

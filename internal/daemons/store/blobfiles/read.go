@@ -1,71 +1,87 @@
 package blobfiles
 
 import (
-	"bytes"
-	"crypto/sha256"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"io/fs"
 
+	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// Blob is the unverified content of an open blob.
-type Blob struct {
-	*io.SectionReader
-	io.Closer
+// Blob is the unverified content of an open blob. It shares its file descriptor.
+type Blob = vfs.Reader
+
+func (s *Store) findBlob(key Key) (found location, isFound bool, err error) {
+	err = s.accessIndex(key.Round, func(index *roundIndex) error {
+		found, isFound = index.findBlob(key)
+		return nil
+	})
+	return found, isFound, err
 }
 
-// Has reports whether the store has the blob of key. It does not verify the content.
+// Has reports whether the store has the blob of key. It does not read the content.
 func (s *Store) Has(key Key) bool {
-	blob, err := s.OpenBlob(key)
-	return err == nil && blob.Close() == nil
+	if _, isFound, _ := s.findBlob(key); isFound {
+		return true
+	}
+	_, err := s.fs.Stat(s.getSeparatePath(key))
+	return err == nil
 }
 
 // OpenBlob opens the blob of key. The error for a missing blob wraps fs.ErrNotExist.
 func (s *Store) OpenBlob(key Key) (*Blob, error) {
-	file, err := s.fs.Open(s.getBlobPath(key))
-	if errors.Is(err, fs.ErrNotExist) {
-		data, err := s.readPackedBlob(key)
-		if err != nil {
-			return nil, fmt.Errorf("open blob of unit %s in round %d: %w", key.Unit, key.Round, err)
-		}
-		return &Blob{SectionReader: io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data))), Closer: io.NopCloser(nil)}, nil
-	} else if err != nil {
-		return nil, err
-	}
-	info, err := file.Stat()
-	if err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return &Blob{SectionReader: io.NewSectionReader(file, 0, info.Size()), Closer: file}, nil
+	blob, _, err := s.openBlob(key)
+	return blob, err
 }
 
-func (s *Store) readPackedBlob(key Key) (data []byte, err error) {
-	err = s.accessPack(key.Round, func(pack *pack) (err error) {
-		data, err = pack.readBlob(key)
-		return err
-	})
-	return data, err
+func (s *Store) openBlob(key Key) (*Blob, location, error) {
+	found, _, err := s.findBlob(key)
+	if err != nil {
+		return nil, found, err
+	}
+	path := s.getSeparatePath(key)
+	if found.pack != nil {
+		path = s.fs.PathJoin(s.getRoundPath(key.Round), found.pack.formatName())
+	}
+	blob, err := s.files.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		if current, _, _ := s.findBlob(key); current != found { // A compaction or a repair has moved the blob.
+			return s.openBlob(key)
+		}
+	}
+	if err != nil {
+		return nil, found, fmt.Errorf("open blob of unit %s in round %d: %w", key.Unit, key.Round, err)
+	}
+	if found.pack != nil {
+		blob.SectionReader = io.NewSectionReader(blob.SectionReader, found.offset+int64(recordHeaderSize), int64(found.pack.blobSize))
+	}
+	return blob, found, nil
 }
 
 // OpenSizedBlob is OpenBlob, but fails with protocol.CodeHashMismatch unless the blob has
 // size bytes.
 func (s *Store) OpenSizedBlob(key Key, size int) (*Blob, error) {
-	blob, err := s.OpenBlob(key)
+	blob, _, err := s.openSizedBlob(key, size)
+	return blob, err
+}
+
+func (s *Store) openSizedBlob(key Key, size int) (*Blob, location, error) {
+	blob, found, err := s.openBlob(key)
 	if err == nil && blob.Size() != int64(size) {
-		return nil, errors.Join(protocol.Errorf(protocol.CodeHashMismatch, "blob of unit %s in round %d has %d bytes, expected %d",
+		return nil, found, errors.Join(protocol.Errorf(protocol.CodeHashMismatch, "blob of unit %s in round %d has %d bytes, expected %d",
 			key.Unit, key.Round, blob.Size(), size), blob.Close())
 	}
-	return blob, err
+	return blob, found, err
 }
 
 // ReadBlob fills buffer, whose length is the blob size of the round. The error for a
 // missing blob wraps fs.ErrNotExist, and that for a corrupt one has code
 // protocol.CodeHashMismatch.
 func (s *Store) ReadBlob(key Key, buffer []byte) error {
-	blob, err := s.OpenSizedBlob(key, len(buffer))
+	blob, found, err := s.openSizedBlob(key, len(buffer))
 	if err != nil {
 		return err
 	}
@@ -73,41 +89,10 @@ func (s *Store) ReadBlob(key Key, buffer []byte) error {
 	if _, err := io.ReadFull(blob, buffer); err != nil {
 		return fmt.Errorf("read blob of unit %s in round %d: %w", key.Unit, key.Round, err)
 	}
-	if s.matchesChecksum(key, buffer) {
+	// Only the disk can have changed a blob that this process verified, so the running sums need
+	// not hash each replica a second time.
+	if found.isWritten && found.checksum == crc32.ChecksumIEEE(buffer) {
 		return nil
 	}
 	return key.CheckHash(protocol.HashBytes(buffer))
-}
-
-// matchesChecksum reports whether data has the checksum that was computed together with the hash
-// when the blob arrived. Only the disk can have changed it since, so the running sums need not
-// hash each replica a second time. See journal/single-machine.md.
-func (s *Store) matchesChecksum(key Key, data []byte) bool {
-	s.mutex.Lock()
-	round := s.openRounds[key.Round]
-	s.mutex.Unlock()
-	if round == nil {
-		return false
-	}
-	var actual checksum
-	expected, isFound := round.checksums.Load(key)
-	if isFound {
-		actual.addData(data, 0)
-	}
-	return isFound && expected == actual.total
-}
-
-// CopyBlob is ReadBlob without holding the blob in memory. What it wrote is verified only
-// if it returns nil.
-func (s *Store) CopyBlob(key Key, size int, writer io.Writer) error {
-	blob, err := s.OpenSizedBlob(key, size)
-	if err != nil {
-		return err
-	}
-	defer blob.Close()
-	hasher := sha256.New()
-	if _, err := io.CopyN(io.MultiWriter(hasher, writer), blob, int64(size)); err != nil {
-		return fmt.Errorf("copy blob of unit %s in round %d: %w", key.Unit, key.Round, err)
-	}
-	return key.CheckHash(protocol.Hash(hasher.Sum(nil)))
 }

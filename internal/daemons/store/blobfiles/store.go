@@ -1,19 +1,21 @@
-// Package blobfiles stores update blobs by round and unit:
+// Package blobfiles stores update blobs by round, in append-only packs with group commit:
 //
-//	<directory>/<round>/<unit>-<loss>-<hash>   one blob, without a header
-//	<directory>/<round>/<number>.partial       a transfer in progress
-//	<directory>/<round>/blobs-<size>.pack      all blobs, if size is at most MaxPackedSize
+//	<directory>/<round>/blobs-<size>-<number>.pack   records of blobs of one size
+//	<directory>/<round>/index1                       the records in use of the packs that no longer grow
 //
-// Unit, loss and hash are hexadecimal, and the other fields decimal. A pack is a sequence of
-// records of equal size: unit (32 bytes), big-endian loss (4), hash (32), blob. A record whose
-// blob lacks that hash is ignored. The format version is that of the enclosing data directory.
+// A record is the unit (32 bytes), the big-endian loss (4), the hash (32) and the blob. The records
+// of a pack have one size, so damage to one does not hide the next. The index file is a big-endian
+// CRC-32 and an encoded []savedPack. It only saves time: a pack that it does not describe is scanned,
+// and a record whose blob lacks its hash is ignored. Deleted blobs may then reappear.
 //
-// A blob arrives through a Partial, and becomes readable only after it is verified.
-// Partial.Commit returns once the blob is durable, and accepts one key per round and unit,
-// also across restarts. A caller may therefore attest a blob after Commit or SyncBlob returned
-// nil. A Partial does not survive a restart, because its content is not durable.
+// The files of releases 0.1.0 and 0.2.0 are read where they are: blobs-<size>.pack, and one
+// file <unit>-<loss>-<hash> per blob.
 //
-// A Store is safe for concurrent use. A Partial belongs to one goroutine at a time.
+// A blob becomes readable once it is durable. Put accepts one key per round and unit, also across
+// restarts, so a caller may attest a blob after Put returned nil. A blob that is found after a
+// restart may not be durable, and needs another Put.
+//
+// A Store is safe for concurrent use. Only one Store writes to a directory.
 package blobfiles
 
 import (
@@ -51,15 +53,22 @@ type Store struct {
 	directory    string
 	reserveBytes uint64
 
-	// pendingBytes is the final size of all partial files.
+	files vfs.SharedFiles
+	queue writeQueue
+	// writeLock orders batches, the sealing of packs and the closing of rounds.
+	writeLock chan struct{}
+
+	// pendingBytes is the size of the blobs that are not durable yet.
 	pendingBytes   atomic.Int64
 	writtenBytes   prometheus.Counter
 	commitDuration prometheus.Histogram
-	packs          packCache
 
-	mutex      sync.Mutex
-	openRounds map[uint64]*openRound
-	// firstOpenRound is the lowest round that accepts a Partial.
+	mutex sync.Mutex
+	// indexes is ordered by last use.
+	indexes []*roundIndex
+	// claims holds, for each open round, the only key that Put accepts for a unit.
+	claims map[uint64]map[protocol.PublicKey]Key
+	// firstOpenRound is the lowest round that Put accepts.
 	firstOpenRound uint64
 }
 
@@ -77,12 +86,15 @@ func Open(options Options) (*Store, error) {
 		fs:           options.FS,
 		directory:    options.Directory,
 		reserveBytes: options.ReserveBytes,
-		openRounds:   map[uint64]*openRound{},
+		files:        vfs.SharedFiles{FS: options.FS},
+		queue:        writeQueue{wakeups: make(chan struct{}, 1)},
+		writeLock:    make(chan struct{}, 1),
+		claims:       map[uint64]map[protocol.PublicKey]Key{},
 		writtenBytes: factory.NewCounter(prometheus.CounterOpts{
 			Name: "fedledger_store_blob_written_bytes_total", Help: "Bytes of blobs made durable.",
 		}),
 		commitDuration: factory.NewHistogram(prometheus.HistogramOpts{
-			Name: "fedledger_store_blob_fsync_seconds", Help: "Time from the last write of a blob until it is durable.",
+			Name: "fedledger_store_blob_fsync_seconds", Help: "Time from the arrival of a blob until it is durable.",
 		}),
 	}, nil
 }
@@ -91,7 +103,8 @@ func (s *Store) getRoundPath(round uint64) string {
 	return s.fs.PathJoin(s.directory, strconv.FormatUint(round, 10))
 }
 
-func (s *Store) getBlobPath(key Key) string {
+// getSeparatePath returns the path at which earlier releases stored the blob of key.
+func (s *Store) getSeparatePath(key Key) string {
 	return s.fs.PathJoin(s.getRoundPath(key.Round), key.FormatName())
 }
 
@@ -100,43 +113,38 @@ func (s *Store) getBlobPath(key Key) string {
 // the same round and unit was stored, also before a restart. If ctx ends before the write starts,
 // nothing is written. Put does not retain content.
 func (s *Store) Put(ctx context.Context, key Key, content []byte) error {
-	if err := ctx.Err(); err != nil {
-		return err
-	}
-	partial, err := s.CreatePartial(key, len(content))
+	return s.putUpload(&writeRequest{ctx: ctx, key: key, content: content, isUpload: true})
+}
+
+func (s *Store) putUpload(request *writeRequest) error {
+	isClaimed, err := s.CheckClaim(request.key)
 	if err != nil {
 		return err
 	}
-	defer partial.Discard()
-	if _, err := partial.Write(content); err != nil {
-		return err
+	if isClaimed {
+		found, _, err := s.findBlob(request.key)
+		if err == nil && found.isWritten && s.ReadBlob(request.key, make([]byte, len(request.content))) == nil {
+			return nil
+		}
 	}
-	return partial.Commit()
+	return s.writeBlob(request)
 }
 
 // PutBlob durably stores the blob of a committed update, replacing a corrupt copy. It
 // does not consult or change which envelope the store attested.
-func (s *Store) PutBlob(key Key, data []byte) error {
-	if err := vfs.MakeDirectory(s.fs, s.getRoundPath(key.Round)); err != nil {
-		return convertWriteError(err)
-	}
-	partial, err := s.createPartial(key, len(data), nil)
-	if err != nil {
+func (s *Store) PutBlob(key Key, content []byte) error {
+	if err := key.CheckHash(protocol.HashBytes(content)); err != nil {
 		return err
 	}
-	defer partial.Discard()
-	if _, err := partial.Write(data); err != nil {
+	if err := s.writeBlob(&writeRequest{ctx: context.Background(), key: key, content: content}); err != nil {
 		return err
 	}
-	return partial.commitWith(writeUnguarded, func() error { return vfs.SyncDirectory(s.fs, s.getRoundPath(key.Round)) })
+	return s.removeFile(s.getSeparatePath(key))
 }
 
-// DeleteBlob removes the blob of key, if there is one.
-func (s *Store) DeleteBlob(key Key) error {
-	if err := s.fs.Remove(s.getBlobPath(key)); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return s.accessPack(key.Round, func(pack *pack) error { return pack.deleteBlob(key) })
+func (s *Store) lockWrites() (unlock func()) {
+	s.writeLock <- struct{}{}
+	return func() { <-s.writeLock }
 }
 
 func (s *Store) removeFile(path string) error {
@@ -162,72 +170,43 @@ func (s *Store) ListRounds() ([]uint64, error) {
 	return rounds, nil
 }
 
-// ListBlobs returns the keys of the complete blobs of round, in no particular order.
-func (s *Store) ListBlobs(round uint64) ([]Key, error) {
-	var keys []Key
-	err := s.visitFiles(round, func(key Key) error {
-		keys = append(keys, key)
-		return nil
-	}, func(string) error { return nil })
-	return keys, err
-}
-
-// visitFiles visits each blob and each partial file of round, which may have no directory.
-func (s *Store) visitFiles(round uint64, visitBlob func(Key) error, visitPartial func(path string) error) error {
+// listFiles returns the names in the directory of round, which may not exist.
+func (s *Store) listFiles(round uint64) ([]string, error) {
 	names, err := s.fs.List(s.getRoundPath(round))
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+		return nil, nil
 	}
-	errs := []error{err}
-	for _, name := range names {
-		if key, err := ParseName(round, name); err == nil {
-			errs = append(errs, visitBlob(key))
-		} else if isPartialName(name) {
-			errs = append(errs, visitPartial(s.fs.PathJoin(s.getRoundPath(round), name)))
-		} else if parsePackName(name) > 0 {
-			errs = append(errs, s.visitPackedBlobs(round, visitBlob))
-		}
-	}
-	return errors.Join(errs...)
+	return names, err
 }
 
-func (s *Store) visitPackedBlobs(round uint64, visitBlob func(Key) error) error {
-	return s.accessPack(round, func(pack *pack) error {
-		keys, err := pack.listKeys()
-		for _, key := range keys {
-			err = errors.Join(err, visitBlob(key))
+// ListBlobs returns the keys of the blobs of round, in no particular order.
+func (s *Store) ListBlobs(round uint64) (keys []Key, err error) {
+	err = s.accessIndex(round, func(index *roundIndex) error {
+		keys = index.listBlobs()
+		names, err := s.listFiles(round)
+		for _, name := range names {
+			if key, err := ParseName(round, name); err == nil {
+				if _, isPacked := index.findBlob(key); !isPacked {
+					keys = append(keys, key)
+				}
+			}
 		}
 		return err
 	})
-}
-
-// PruneRound deletes the partial files of a closed round and the blobs that its manifest
-// does not list. Afterwards, no Partial of that round or an earlier one commits.
-func (s *Store) PruneRound(manifest *protocol.Manifest) error {
-	s.closeRounds(manifest.Round)
-	return s.visitFiles(manifest.Round, func(key Key) error {
-		if update := manifest.FindUpdate(key.Unit); update != nil && NewUpdateKey(key.Round, update) == key {
-			return nil
-		}
-		return s.DeleteBlob(key)
-	}, s.removeFile)
-}
-
-// DeleteRound deletes all files of a closed round.
-func (s *Store) DeleteRound(round uint64) error {
-	s.closeRounds(round)
-	return s.fs.RemoveAll(s.getRoundPath(round))
+	return keys, err
 }
 
 // CheckSpace returns an error with code protocol.CodeDiskFull if size more bytes would
 // reach into the reserve. A filesystem that cannot report its usage passes; its writes
 // still fail with that code.
-func (s *Store) CheckSpace(size int) error {
+func (s *Store) CheckSpace(size int) error { return s.checkReserve(size, s.reserveBytes) }
+
+func (s *Store) checkReserve(size int, reserveBytes uint64) error {
 	usage, err := s.fs.GetDiskUsage(s.directory)
 	requiredBytes := uint64(s.pendingBytes.Load()) + uint64(size)
-	if err == nil && usage.AvailBytes < s.reserveBytes+requiredBytes {
+	if err == nil && usage.AvailBytes < reserveBytes+requiredBytes {
 		return protocol.Errorf(protocol.CodeDiskFull, "disk has %d free bytes, but transfers need %d and the reserve is %d",
-			usage.AvailBytes, requiredBytes, s.reserveBytes)
+			usage.AvailBytes, requiredBytes, reserveBytes)
 	}
 	return nil
 }

@@ -2,15 +2,18 @@ package blobfiles
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -21,7 +24,11 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-const testRound = 7
+const (
+	testRound     = 7
+	testBlobSize  = 6000
+	testDirectory = "/data/blobs/7/"
+)
 
 func openStore(t testing.TB, filesystem vfs.FS) *Store {
 	store, err := Open(Options{FS: filesystem, Directory: "/data/blobs"})
@@ -29,278 +36,398 @@ func openStore(t testing.TB, filesystem vfs.FS) *Store {
 	return store
 }
 
-// runForBothLayouts runs test with the largest packed blob size and with a size above it.
-func runForBothLayouts(t *testing.T, test func(t *testing.T, size int)) {
-	t.Run("pack", func(t *testing.T) { test(t, MaxPackedSize) })
-	t.Run("files", func(t *testing.T) { test(t, 2*MaxPackedSize) })
-}
-
-func newBlob(size, unitIndex int, content string) (Key, []byte) {
-	data := bytes.Repeat([]byte(content), size/len(content))
+func newBlob(unitIndex, variant int) (Key, []byte) {
+	data := bytes.Repeat(fmt.Appendf(nil, "%04d%02d", unitIndex, variant), testBlobSize/6)
 	return Key{Round: testRound, Unit: protocol.PublicKey(protocol.HashValue(unitIndex)), Blob: protocol.HashBytes(data)}, data
 }
 
-// commitBlob writes data in two parts, with a suspension between them.
-func commitBlob(store *Store, key Key, data []byte) error {
-	partial, err := store.CreatePartial(key, len(data))
-	if err != nil {
-		return err
-	}
-	_, firstErr := partial.Write(data[:10])
-	suspendErr := partial.Suspend()
-	_, secondErr := partial.Write(data[10:])
-	return errors.Join(firstErr, suspendErr, secondErr, partial.Commit())
+func putBlob(store *Store, unitIndex int) (Key, error) {
+	key, data := newBlob(unitIndex, 0)
+	return key, store.Put(context.Background(), key, data)
 }
 
-// requireBlobs requires that a new process finds exactly expected, and no partial file.
+func putBlobs(t testing.TB, store *Store, count int) (keys []Key) {
+	for unitIndex := range count {
+		key, err := putBlob(store, unitIndex)
+		testutil.RequireNoError(t, err)
+		keys = append(keys, key)
+	}
+	return keys
+}
+
+func newManifest(keys ...Key) *protocol.Manifest {
+	manifest := &protocol.Manifest{Round: testRound}
+	for _, key := range keys {
+		manifest.Updates = append(manifest.Updates, protocol.CommittedUpdate{Unit: key.Unit, Blob: key.Blob})
+	}
+	slices.SortFunc(manifest.Updates, func(a, b protocol.CommittedUpdate) int { return a.Unit.Compare(b.Unit) })
+	return manifest
+}
+
+func compactRound(store *Store) error {
+	return store.CompactRound(context.Background(), testRound, func(int) error { return nil })
+}
+
+func listIntactBlobs(t testing.TB, store *Store) []Key {
+	keys, err := store.ListBlobs(testRound)
+	testutil.RequireNoError(t, err)
+	return slices.DeleteFunc(keys, func(key Key) bool { return store.ReadBlob(key, make([]byte, testBlobSize)) != nil })
+}
+
+// requireBlobs requires that store and a new process both find exactly expected.
 func requireBlobs(t *testing.T, store *Store, expected ...Key) {
 	t.Helper()
-	var actual []Key
-	err := openStore(t, store.fs).visitFiles(testRound, func(key Key) error {
-		actual = append(actual, key)
-		return nil
-	}, errors.New)
-	if err != nil || !slices.Equal(actual, expected) || store.pendingBytes.Load() != 0 {
-		t.Fatalf("blobs are %v with %d pending bytes and error %v, expected %v", actual, store.pendingBytes.Load(), err, expected)
+	for _, reader := range []*Store{store, openStore(t, store.fs)} {
+		keys := testutil.RequireValue(reader.ListBlobs(testRound))
+		if len(keys) != len(expected) {
+			t.Fatalf("store lists %d blobs, expected %d", len(keys), len(expected))
+		}
+		for _, key := range expected {
+			testutil.RequireNoError(t, reader.ReadBlob(key, make([]byte, testBlobSize)))
+			testutil.RequireEqual(t, "Has", reader.Has(key), true)
+		}
 	}
+	testutil.RequireEqual(t, "pending bytes", store.pendingBytes.Load(), 0)
 }
 
-// A crash before any operation, which keeps any part of the unsynced data, must keep every
-// committed blob and must not expose an incomplete one under its final name.
-func TestCrashAtEveryOperation(t *testing.T) {
-	runForBothLayouts(t, func(t *testing.T, size int) {
+func countStoredRecords(t *testing.T, filesystem vfs.FS) (count int) {
+	for _, name := range testutil.RequireValue(filesystem.List(testDirectory)) {
+		if strings.HasSuffix(name, ".pack") {
+			info, err := filesystem.Stat(testDirectory + name)
+			testutil.RequireNoError(t, err)
+			count += int(info.Size()) / (recordHeaderSize + testBlobSize)
+		}
+	}
+	return count
+}
+
+// runLifecycle stores, prunes and compacts a round, with restarts, and continues after errors. It
+// reports each blob that must survive from then on.
+func runLifecycle(filesystem vfs.FS, onDurable func(Key)) (errs []error) {
+	var store *Store
+	restart := func() {
+		for store = nil; store == nil; {
+			store, _ = Open(Options{FS: filesystem, Directory: "/data/blobs"})
+		}
+	}
+	restart()
+	var keptKeys []Key
+	for step, unitIndex := range []int{0, 1, 2, 3, 0, 4, 5} {
+		if step == 4 {
+			restart()
+		}
+		key, err := putBlob(store, unitIndex)
+		if errs = append(errs, err); err == nil && unitIndex%2 == 0 {
+			keptKeys = append(keptKeys, key)
+			onDurable(key)
+		}
+	}
+	errs = append(errs, store.PruneRound(newManifest(keptKeys...)), compactRound(store))
+	restart()
+	return append(errs, compactRound(store))
+}
+
+// A power loss before any operation keeps any part of the unsynced data. It must keep every durable
+// blob and its claim, and expose no torn record, also after the next compaction.
+func TestPowerLossAtEveryOperation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		memory, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 2))
-		var committedKeys []Key
-		checkCrashes := func(errorfs.Op) error {
+		var mutex sync.Mutex
+		var durableKeys []Key
+		var checks []func()
+		injector := errorfs.InjectorFunc(func(errorfs.Op) error {
+			mutex.Lock()
+			defer mutex.Unlock()
 			for _, percent := range []int{0, 50, 50, 100} {
-				recovered := openStore(t, memory.CrashClone(pebblevfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random}))
-				keys, err := recovered.ListBlobs(testRound)
-				testutil.RequireNoError(t, err)
-				for _, key := range slices.Concat(keys, committedKeys) {
-					testutil.RequireNoError(t, recovered.ReadBlob(key, make([]byte, size)))
-					key.Loss++
-					_, err := recovered.CheckClaim(key)
-					testchain.RequireCode(t, err, protocol.CodeDuplicateUpdate)
-				}
+				crashed, expectedKeys := memory.CrashClone(pebblevfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random}), durableKeys
+				checks = append(checks, func() {
+					recovered := openStore(t, crashed)
+					for _, key := range slices.Concat(testutil.RequireValue(recovered.ListBlobs(testRound)), expectedKeys) {
+						testutil.RequireNoError(t, recovered.ReadBlob(key, make([]byte, testBlobSize)))
+						key.Loss++
+						_, err := recovered.CheckClaim(key)
+						testchain.RequireCode(t, err, protocol.CodeDuplicateUpdate)
+					}
+					testutil.RequireNoError(t, compactRound(recovered))
+					for _, key := range expectedKeys {
+						testutil.RequireNoError(t, openStore(t, vfs.Crash(crashed)).ReadBlob(key, make([]byte, testBlobSize)))
+					}
+				})
 			}
 			return nil
+		})
+		errs := runLifecycle(errorfs.Wrap(memory, injector), func(key Key) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			durableKeys = append(durableKeys, key)
+		})
+		testutil.RequireNoError(t, errors.Join(errs...))
+		testutil.RequireEqual(t, "records after compaction", countStoredRecords(t, memory), 3)
+		for _, check := range checks {
+			check()
 		}
-		store := openStore(t, errorfs.Wrap(memory, errorfs.InjectorFunc(checkCrashes)))
-		for unitIndex, write := range []func(*Store, Key, []byte) error{commitBlob, (*Store).PutBlob, commitBlob} {
-			key, data := newBlob(size, unitIndex, "a")
-			testutil.RequireNoError(t, write(store, key, data))
-			committedKeys = append(committedKeys, key)
-		}
-		testutil.RequireNoError(t, checkCrashes(errorfs.Op{}))
 	})
 }
 
-func TestFailureOfEveryOperationIsReported(t *testing.T) {
-	runForBothLayouts(t, func(t *testing.T, size int) {
-		key, data := newBlob(size, 0, "a")
-		for failingIndex := int32(0); ; failingIndex++ {
-			memory := vfs.NewCrashableMem()
+func TestFailureOfEveryOperationLosesNoDurableBlob(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, injectedErr := range []error{syscall.EIO, syscall.EMFILE, syscall.ENOSPC} {
 			var remainingCount atomic.Int32
-			store := openStore(t, errorfs.Wrap(memory, errorfs.InjectorFunc(func(errorfs.Op) error {
-				if remainingCount.Add(-1) == 0 {
-					return syscall.EIO
-				}
-				return nil
-			})))
-			remainingCount.Store(failingIndex + 1)
-			if commitBlob(store, key, data) == nil {
-				testutil.RequireNoError(t, openStore(t, vfs.Crash(memory)).ReadBlob(key, make([]byte, len(data))))
-			}
-			if store.pendingBytes.Load() != 0 {
-				t.Fatalf("failure of operation %d leaves %d pending bytes", failingIndex, store.pendingBytes.Load())
-			}
-			if remainingCount.Load() > 0 {
-				return
-			}
-		}
-	})
-}
-
-func TestOneOfConcurrentEnvelopesCommits(t *testing.T) {
-	runForBothLayouts(t, func(t *testing.T, size int) {
-		store := openStore(t, vfs.NewCrashableMem())
-		keys, errs := make([]Key, 16), make([]error, 16)
-		var writers sync.WaitGroup
-		for index := range keys {
-			key, data := newBlob(size, 0, fmt.Sprintf("%02d", index))
-			keys[index] = key
-			writers.Go(func() { errs[index] = commitBlob(store, key, data) })
-		}
-		writers.Wait()
-		winnerIndex := slices.Index(errs, nil)
-		requireBlobs(t, store, keys[winnerIndex])
-		for _, err := range slices.Delete(errs, winnerIndex, winnerIndex+1) {
-			testchain.RequireCode(t, err, protocol.CodeDuplicateUpdate)
-		}
-	})
-}
-
-func TestInvalidContentLeavesNoFileOrClaim(t *testing.T) {
-	runForBothLayouts(t, func(t *testing.T, size int) {
-		store := openStore(t, vfs.NewCrashableMem())
-		key, data := newBlob(size, 0, "a")
-		_, otherData := newBlob(size, 0, "b")
-		for expectedCode, content := range map[protocol.ErrorCode][]byte{
-			protocol.CodeHashMismatch: otherData, protocol.CodeTruncated: data[1:], protocol.CodeTooLarge: append(otherData, 0),
-		} {
-			partial, err := store.CreatePartial(key, len(data))
-			testutil.RequireNoError(t, err)
-			_, _ = partial.Write(content) // Commit repeats its error.
-			testchain.RequireCode(t, partial.Commit(), expectedCode)
-		}
-		testchain.RequireCode(t, store.PutBlob(key, otherData), protocol.CodeHashMismatch)
-		requireBlobs(t, store)
-		key.Blob = protocol.HashBytes(otherData)
-		testutil.RequireNoError(t, commitBlob(store, key, otherData))
-	})
-}
-
-func TestDeletedPartialFileIsNotResumed(t *testing.T) {
-	store := openStore(t, vfs.NewCrashableMem())
-	key, data := newBlob(2*MaxPackedSize, 0, "a")
-	partial, err := store.CreatePartial(key, len(data))
-	testutil.RequireNoError(t, err)
-	_, err = partial.Write(data[:10])
-	testutil.RequireNoError(t, errors.Join(err, partial.Suspend(), store.fs.Remove(partial.path)))
-	_, err = partial.Write(data[10:])
-	testchain.RequireCode(t, err, protocol.CodeTruncated)
-}
-
-func TestCorruptBlobIsDetectedAndReplaced(t *testing.T) {
-	runForBothLayouts(t, func(t *testing.T, size int) {
-		store, buffer := openStore(t, vfs.NewCrashableMem()), make([]byte, size)
-		key, data := newBlob(size, 0, "a")
-		if err := store.ReadBlob(key, buffer); !errors.Is(err, fs.ErrNotExist) {
-			t.Fatalf("error is %v, expected fs.ErrNotExist", err)
-		}
-		testchain.RequireCode(t, commitBlob(store, key, data), "") // Records a checksum, unlike PutBlob.
-		names, _ := store.fs.List(store.getRoundPath(testRound))
-		path := store.fs.PathJoin(store.getRoundPath(testRound), names[0])
-		content, _ := vfs.ReadFile(store.fs, path)
-		truncated := content[:len(content)-1]
-		for _, corrupt := range [][]byte{append(slices.Clone(truncated), 'b'), truncated, nil} {
-			testutil.RequireNoError(t, vfs.WriteFileAtomic(store.fs, path, corrupt))
-			for _, err := range []error{store.ReadBlob(key, buffer), store.CopyBlob(key, size, new(bytes.Buffer))} {
-				if protocol.GetErrorCode(err) != protocol.CodeHashMismatch && !errors.Is(err, fs.ErrNotExist) {
-					t.Fatalf("error is %v, expected a hash mismatch or a missing blob", err)
+			for failingIndex := int32(1); remainingCount.Load() <= 0; failingIndex++ {
+				memory := vfs.NewCrashableMem()
+				testutil.RequireNoError(t, vfs.MakeDirectory(memory, "/data"))
+				remainingCount.Store(failingIndex)
+				var durableKeys []Key
+				runLifecycle(errorfs.Wrap(memory, errorfs.InjectorFunc(func(errorfs.Op) error {
+					if remainingCount.Add(-1) == 0 {
+						return injectedErr
+					}
+					return nil
+				})), func(key Key) {
+					testutil.RequireNoError(t, openStore(t, vfs.Crash(memory)).ReadBlob(key, make([]byte, testBlobSize)))
+					durableKeys = append(durableKeys, key)
+				})
+				for _, key := range durableKeys {
+					testutil.RequireNoError(t, openStore(t, vfs.Crash(memory)).ReadBlob(key, make([]byte, testBlobSize)))
 				}
 			}
-			testutil.RequireNoError(t, store.PutBlob(key, data))
-			testutil.RequireNoError(t, openStore(t, vfs.Crash(store.fs.(*vfs.MemFS))).ReadBlob(key, buffer))
 		}
 	})
 }
 
-func TestSyncBlobMakesBlobOfKilledProcessDurable(t *testing.T) {
-	runForBothLayouts(t, func(t *testing.T, size int) {
+// Linux marks the pages of a failed fsync as clean, so the next fsync succeeds without writing them.
+func TestPackIsAbandonedAfterAFailedFsync(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
 		memory := vfs.NewCrashableMem()
-		key, data := newBlob(size, 0, "a")
-		killed := openStore(t, errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if operation.Kind == errorfs.OpFileSync && operation.Path == "/data/blobs/7" {
+		var failedPath string
+		shouldFail := false
+		filesystem := errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileWriteAt && operation.Path == failedPath {
+				t.Errorf("%s is written after its fsync failed", failedPath)
+			} else if operation.Kind == errorfs.OpFileSyncData && shouldFail {
+				failedPath, shouldFail = operation.Path, false
 				return syscall.EIO
 			}
 			return nil
-		})))
-		if commitBlob(killed, key, data) == nil || openStore(t, vfs.Crash(memory)).Has(key) {
-			t.Fatal("blob is committed or durable without an fsync of its directory")
+		}))
+		store := openStore(t, filesystem)
+		keys := putBlobs(t, store, 1)
+		shouldFail = true
+		key, err := putBlob(store, 1)
+		if !errors.Is(err, syscall.EIO) {
+			t.Fatalf("error is %v, expected EIO", err)
 		}
-		testutil.RequireNoError(t, openStore(t, memory).SyncBlob(key, size))
-		testutil.RequireNoError(t, openStore(t, vfs.Crash(memory)).ReadBlob(key, data))
+		requireBlobs(t, store, keys...)
+		if isRestarted {
+			store = openStore(t, filesystem)
+		}
+		testutil.RequireValue(putBlob(store, 1))
+		testutil.RequireNoError(t, openStore(t, vfs.Crash(memory)).ReadBlob(key, make([]byte, testBlobSize)))
+	}
+}
+
+func TestPutMakesBlobOfKilledProcessDurable(t *testing.T) {
+	memory := vfs.NewCrashableMem()
+	key, data := newBlob(0, 0)
+	testutil.RequireNoError(t, vfs.MakeDirectory(memory, testDirectory))
+	file := testutil.RequireValue(memory.Create(testDirectory+"blobs-6000-1.pack", vfs.Category))
+	testutil.RequireValue(file.Write(append(encodeHeader(key), data...)))
+	store := openStore(t, memory)
+	requireBlobs(t, store, key)
+	for range 2 {
+		putBlobs(t, store, 1)
+		requireBlobs(t, openStore(t, vfs.Crash(memory)), key)
+		testutil.RequireEqual(t, "records", countStoredRecords(t, memory), 2)
+	}
+}
+
+func TestOneOfConcurrentEnvelopesCommits(t *testing.T) {
+	store := openStore(t, vfs.NewCrashableMem())
+	keys, errs := make([]Key, 16), make([]error, 16)
+	var writers sync.WaitGroup
+	for index := range keys {
+		key, data := newBlob(0, index)
+		keys[index] = key
+		writers.Go(func() { errs[index] = store.Put(t.Context(), key, data) })
+	}
+	writers.Wait()
+	winnerIndex := slices.Index(errs, nil)
+	requireBlobs(t, store, keys[winnerIndex])
+	for _, err := range slices.Delete(errs, winnerIndex, winnerIndex+1) {
+		testchain.RequireCode(t, err, protocol.CodeDuplicateUpdate)
+	}
+}
+
+func TestDamageCostsAtMostOneBlob(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const recordSize, blobCount = recordHeaderSize + testBlobSize, 5
+		for _, isSealed := range []bool{false, true} {
+			for _, offset := range []int{0, recordSize + recordLossOffset, recordSize + recordHashOffset, 3*recordSize - 1, -1} {
+				memory := vfs.NewCrashableMem()
+				store := openStore(t, memory)
+				keys := putBlobs(t, store, blobCount)
+				if isSealed {
+					testutil.RequireNoError(t, store.PruneRound(newManifest(keys...)))
+				}
+				path := testDirectory + "blobs-6000-1.pack"
+				content := testutil.RequireValue(vfs.ReadFile(memory, path))
+				if offset < 0 {
+					content = content[:len(content)-1]
+				} else {
+					content[offset] ^= 1
+				}
+				testutil.RequireNoError(t, vfs.WriteFileAtomic(memory, path, content))
+				for _, reader := range []*Store{openStore(t, vfs.Crash(memory)), store} {
+					repairedCount := 0
+					for unitIndex, key := range keys {
+						buffer := make([]byte, testBlobSize)
+						err := reader.ReadBlob(key, buffer)
+						_, data := newBlob(unitIndex, 0)
+						if err != nil {
+							repairedCount++
+							testchain.RequireCode(t, reader.PutBlob(key, data[1:]), protocol.CodeHashMismatch)
+							testutil.RequireNoError(t, errors.Join(reader.PutBlob(key, data), openStore(t, reader.fs).ReadBlob(key, buffer)))
+						}
+						if repairedCount > 1 || !bytes.Equal(buffer, data) {
+							t.Fatalf("damage at offset %d cost %d blobs, or gave wrong content", offset, repairedCount)
+						}
+					}
+				}
+			}
+		}
 	})
 }
 
-func TestConcurrentWritersOfMorePacksThanAreCached(t *testing.T) {
+func TestIndexFileReplacesTheScanUnlessItIsDamaged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory := vfs.NewCrashableMem()
+		store := openStore(t, memory)
+		keys := putBlobs(t, store, 3)
+		testutil.RequireNoError(t, store.PruneRound(newManifest(keys...)))
+		withoutPacks := openStore(t, errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpOpen && strings.HasSuffix(operation.Path, ".pack") {
+				t.Errorf("%s is opened for a listing", operation.Path)
+			}
+			return nil
+		})))
+		testutil.RequireEqual(t, "blob count", len(testutil.RequireValue(withoutPacks.ListBlobs(testRound))), len(keys))
+		content := testutil.RequireValue(vfs.ReadFile(memory, testDirectory+indexFileName))
+		for offset := range content {
+			content[offset] ^= 1
+			testutil.RequireNoError(t, vfs.WriteFileAtomic(memory, testDirectory+indexFileName, content))
+			requireBlobs(t, store, keys...)
+			content[offset] ^= 1
+		}
+	})
+}
+
+func TestLayoutOfEarlierReleasesOpensWhole(t *testing.T) {
+	memory := vfs.NewCrashableMem()
+	testutil.RequireNoError(t, vfs.MakeDirectory(memory, testDirectory))
+	var keys []Key
+	packContent := make([]byte, recordHeaderSize+testBlobSize) // A deleted record.
+	for unitIndex := range 4 {
+		key, data := newBlob(unitIndex, 0)
+		if keys = append(keys, key); unitIndex%2 == 0 {
+			packContent = slices.Concat(packContent, key.Unit[:], make([]byte, 4), key.Blob[:], data)
+		} else {
+			testutil.RequireNoError(t, vfs.WriteFileAtomic(memory, fmt.Sprintf("%s%s-00000000-%s", testDirectory, key.Unit, key.Blob), data))
+		}
+	}
+	testutil.RequireNoError(t, vfs.WriteFileAtomic(memory, testDirectory+"blobs-6000.pack", append(packContent, "torn"...)))
+	testutil.RequireNoError(t, vfs.WriteFileAtomic(memory, testDirectory+"12.partial", nil))
+	store := openStore(t, memory)
+	requireBlobs(t, store, keys...)
+	for unitIndex := range keys {
+		key, data := newBlob(unitIndex, 1)
+		testchain.RequireCode(t, store.Put(t.Context(), key, data), protocol.CodeDuplicateUpdate)
+	}
+	keys = append(keys[2:], testutil.RequireValue(putBlob(store, 4)))
+	testutil.RequireNoError(t, errors.Join(store.PruneRound(newManifest(keys...)), compactRound(store)))
+	requireBlobs(t, store, keys...)
+	testutil.RequireEqual(t, "records", countStoredRecords(t, memory), 2)
+	if _, err := memory.Stat(testDirectory + "12.partial"); !errors.Is(err, fs.ErrNotExist) {
+		t.Fatalf("error for the partial file is %v, expected fs.ErrNotExist", err)
+	}
+}
+
+func TestConcurrentWritersOfMoreRoundsThanAreCached(t *testing.T) {
 	memory := vfs.NewCrashableMem()
 	store := openStore(t, memory)
-	const size, roundCount, blobCount = 100, 3 * maxCachedPacks, 600
-	keys, errs := make([]Key, blobCount), make([]error, blobCount)
+	keys, errs := make([]Key, 600), make([]error, 600)
 	var writers sync.WaitGroup
 	for index := range keys {
-		key, data := newBlob(size, index, fmt.Sprintf("%04d", index))
-		key.Round = uint64(index % roundCount)
+		key, data := newBlob(index, 0)
+		key.Round = uint64(index % (3 * maxCachedRounds))
 		keys[index] = key
-		writers.Go(func() { errs[index] = commitBlob(store, key, data) })
+		writers.Go(func() { errs[index] = errors.Join(store.PutBlob(key, data), store.ReadBlob(key, data)) })
 	}
 	writers.Wait()
 	testutil.RequireNoError(t, errors.Join(errs...))
 	recovered := openStore(t, vfs.Crash(memory))
 	for _, key := range keys {
-		testutil.RequireNoError(t, recovered.ReadBlob(key, make([]byte, size)))
+		testutil.RequireNoError(t, recovered.ReadBlob(key, make([]byte, testBlobSize)))
 	}
-	if packCount := len(recovered.packs.packs); packCount != maxCachedPacks {
-		t.Fatalf("%d packs are cached, expected %d", packCount, maxCachedPacks)
-	}
-}
-
-// FuzzLoadPack checks that a pack with any content accepts a blob and lists only intact ones.
-func FuzzLoadPack(f *testing.F) {
-	const size = 16
-	key, data := newBlob(size, 0, "a")
-	otherRecord := encodeRecord(newBlob(size, 1, "b"))
-	f.Add(slices.Concat(otherRecord, encodeRecord(key, data)))
-	f.Add(slices.Concat(make([]byte, len(otherRecord)), otherRecord, otherRecord[:30]))
-	f.Fuzz(func(t *testing.T, content []byte) {
-		store := openStore(t, vfs.NewCrashableMem())
-		path := store.fs.PathJoin(store.getRoundPath(testRound), fmt.Sprintf(packNameFormat, size))
-		testutil.RequireNoError(t, vfs.MakeDirectory(store.fs, store.getRoundPath(testRound)))
-		testutil.RequireNoError(t, vfs.WriteFileAtomic(store.fs, path, content))
-		keys, err := store.ListBlobs(testRound)
-		testutil.RequireNoError(t, errors.Join(err, store.PutBlob(key, data)))
-		for _, listed := range append(keys, key) {
-			testutil.RequireNoError(t, openStore(t, store.fs).ReadBlob(listed, make([]byte, size)))
-		}
-	})
+	testutil.RequireEqual(t, "cached rounds", len(recovered.indexes), maxCachedRounds)
 }
 
 func TestPruneKeepsOnlyCommittedBlobs(t *testing.T) {
-	runForBothLayouts(t, func(t *testing.T, size int) {
-		store := openStore(t, vfs.NewCrashableMem())
-		manifest := &protocol.Manifest{Round: testRound}
-		var keys []Key
-		for unitIndex := range 3 {
-			key, data := newBlob(size, unitIndex, "a")
-			testutil.RequireNoError(t, commitBlob(store, key, data))
-			keys = append(keys, key)
-		}
-		manifest.Updates = []protocol.CommittedUpdate{{Unit: keys[0].Unit, Blob: keys[0].Blob}, {Unit: keys[1].Unit}}
-		slices.SortFunc(manifest.Updates, func(a, b protocol.CommittedUpdate) int { return a.Unit.Compare(b.Unit) })
-		lateKey, data := newBlob(size, 3, "a")
-		late, err := store.CreatePartial(lateKey, len(data))
-		testutil.RequireNoError(t, err)
-		nextKey := lateKey
-		nextKey.Round++
-		testutil.RequireNoError(t, commitBlob(store, nextKey, data))
+	store := openStore(t, vfs.NewCrashableMem())
+	keys := putBlobs(t, store, 3)
+	nextKey, data := newBlob(3, 0)
+	nextKey.Round++
+	testutil.RequireNoError(t, store.Put(t.Context(), nextKey, data))
+	reader := testutil.RequireValue(store.OpenBlob(keys[0]))
+	defer reader.Close()
 
-		testutil.RequireNoError(t, store.PruneRound(manifest))
-		_, _ = late.Write(data) // Commit repeats its error.
-		testchain.RequireCode(t, late.Commit(), protocol.CodeRoundClosed)
-		requireBlobs(t, store, keys[0])
-		testutil.RequireNoError(t, store.DeleteRound(testRound))
-		if rounds, err := store.ListRounds(); err != nil || !slices.Equal(rounds, []uint64{nextKey.Round}) || !store.Has(nextKey) {
-			t.Fatalf("rounds are %v with error %v, expected only the next round", rounds, err)
+	testutil.RequireNoError(t, store.PruneRound(newManifest(keys[0], Key{Unit: keys[1].Unit})))
+	_, err := putBlob(store, 3)
+	testchain.RequireCode(t, err, protocol.CodeRoundClosed)
+	requireBlobs(t, store, keys[0])
+	testutil.RequireNoError(t, compactRound(store))
+	testutil.RequireValue(reader.ReadAt(data, 0))
+	testutil.RequireNoError(t, keys[0].CheckHash(protocol.HashBytes(data)))
+	testutil.RequireNoError(t, store.DeleteRound(testRound))
+	if rounds, err := store.ListRounds(); err != nil || !slices.Equal(rounds, []uint64{nextKey.Round}) || !store.Has(nextKey) || store.Has(keys[0]) {
+		t.Fatalf("rounds are %v with error %v, expected only the next round", rounds, err)
+	}
+}
+
+func TestCompactionWorksInTheReserve(t *testing.T) {
+	memory := vfs.NewCrashableMem()
+	store := openStore(t, memory)
+	keys := putBlobs(t, store, 2)
+	memory.TestingSetDiskUsage(pebblevfs.DiskUsage{AvailBytes: DefaultReserveBytes + testBlobSize - 1})
+	_, err := putBlob(store, 2)
+	testchain.RequireCode(t, err, protocol.CodeDiskFull)
+	testutil.RequireNoError(t, errors.Join(store.DeleteBlob(keys[0]), compactRound(store)))
+	requireBlobs(t, store, keys[1])
+	testutil.RequireEqual(t, "records", countStoredRecords(t, memory), 1)
+}
+
+// FuzzLoadRound checks that a round with any pack and index file accepts a blob.
+func FuzzLoadRound(f *testing.F) {
+	memory := vfs.NewCrashableMem()
+	store := openStore(f, memory)
+	testutil.RequireNoError(f, store.PruneRound(newManifest(putBlobs(f, store, 2)...)))
+	content := testutil.RequireValue(vfs.ReadFile(memory, testDirectory+"blobs-6000-1.pack"))
+	f.Add("blobs-6000-1.pack", content, testutil.RequireValue(vfs.ReadFile(memory, testDirectory+indexFileName)))
+	f.Add("blobs-9223372036854775807.pack", content[:100], []byte(nil))
+	f.Fuzz(func(t *testing.T, name string, packContent, indexContent []byte) {
+		if parsePackName(name) == nil {
+			return
 		}
+		store := openStore(t, vfs.NewCrashableMem())
+		testutil.RequireNoError(t, errors.Join(vfs.MakeDirectory(store.fs, testDirectory),
+			vfs.WriteFileAtomic(store.fs, testDirectory+name, packContent), vfs.WriteFileAtomic(store.fs, testDirectory+indexFileName, indexContent)))
+		key, data := newBlob(9, 0)
+		testutil.RequireNoError(t, store.PutBlob(key, data))
+		testutil.RequireEqual(t, "blob is intact", slices.Contains(listIntactBlobs(t, openStore(t, store.fs)), key), true)
 	})
 }
 
-func TestReserveCountsTransfersInProgress(t *testing.T) {
-	memory := vfs.NewCrashableMem()
-	memory.TestingSetDiskUsage(pebblevfs.DiskUsage{AvailBytes: DefaultReserveBytes + 4*MaxPackedSize - 1})
-	store := openStore(t, memory)
-	key, data := newBlob(2*MaxPackedSize, 0, "a")
-	partial, err := store.CreatePartial(key, len(data))
-	testutil.RequireNoError(t, err)
-	testchain.RequireCode(t, store.PutBlob(key, data), protocol.CodeDiskFull)
-	partial.Discard()
-	testutil.RequireNoError(t, store.PutBlob(key, data))
-}
-
 func FuzzParseName(f *testing.F) {
-	key, _ := newBlob(1, 0, "a")
+	key, _ := newBlob(0, 0)
 	f.Add(key.FormatName())
 	f.Add("../" + key.FormatName())
 	f.Add("1.partial")
@@ -312,34 +439,4 @@ func FuzzParseName(f *testing.F) {
 			t.Fatalf("name %q parsed as %q", name, parsed.FormatName())
 		}
 	})
-}
-
-// BenchmarkCommit measures durable writes to the temporary directory by 32 writers.
-func BenchmarkCommit(b *testing.B) {
-	for _, size := range []int{1 << 10, 2 << 20} {
-		b.Run(fmt.Sprintf("%d_bytes", size), func(b *testing.B) {
-			store, err := Open(Options{FS: vfs.Default, Directory: b.TempDir()})
-			testutil.RequireNoError(b, err)
-			data := make([]byte, size)
-			blobHash := protocol.HashBytes(data)
-			b.SetBytes(int64(size))
-			var unitIndex atomic.Int64
-			var writers sync.WaitGroup
-			for range 32 {
-				writers.Go(func() {
-					for index := unitIndex.Add(1); index <= int64(b.N); index = unitIndex.Add(1) {
-						partial, err := store.CreatePartial(Key{Unit: protocol.PublicKey(protocol.HashValue(index)), Blob: blobHash}, size)
-						if err == nil {
-							_, _ = partial.Write(data) // Commit repeats its error.
-							err = partial.Commit()
-						}
-						if err != nil {
-							b.Error(err)
-						}
-					}
-				})
-			}
-			writers.Wait()
-		})
-	}
 }

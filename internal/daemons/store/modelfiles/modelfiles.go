@@ -38,6 +38,7 @@ type Store struct {
 	// reserveBytes is the disk space that PutFile leaves free.
 	reserveBytes uint64
 	logger       *slog.Logger
+	files        vfs.SharedFiles
 	changes      notify.Signal
 	// writes and checks merge the concurrent operations on one hash.
 	writes, checks singleflight.Group
@@ -57,7 +58,10 @@ func Open(filesystem vfs.FS, directory string, reserveBytes uint64, logger *slog
 	if err := vfs.MakeDirectory(filesystem, directory); err != nil {
 		return nil, err
 	}
-	s := &Store{fs: filesystem, directory: directory, reserveBytes: reserveBytes, logger: logger, verifications: map[protocol.Hash]verification{}}
+	s := &Store{
+		fs: filesystem, files: vfs.SharedFiles{FS: filesystem}, directory: directory, reserveBytes: reserveBytes, logger: logger,
+		verifications: map[protocol.Hash]verification{},
+	}
 	return s, s.loadPins()
 }
 
@@ -113,8 +117,8 @@ func (s *Store) ReadFileInto(hash protocol.Hash, buffer []byte) error {
 }
 
 // OpenFile returns a verified file, which the caller closes, and its size. The error for a
-// missing or corrupt file matches fs.ErrNotExist.
-func (s *Store) OpenFile(hash protocol.Hash) (vfs.File, int64, error) {
+// missing or corrupt file matches fs.ErrNotExist. Its readers share one descriptor.
+func (s *Store) OpenFile(hash protocol.Hash) (*vfs.Reader, int64, error) {
 	return s.openVerifiedFile(hash, verificationLifetime)
 }
 
@@ -130,27 +134,26 @@ func (s *Store) VerifyFile(hash protocol.Hash) (int64, error) {
 
 // openVerifiedFile relies on a check that is younger than maxCheckAge. Otherwise it hashes the open
 // file, and not its path, at which a repair may have replaced it.
-func (s *Store) openVerifiedFile(hash protocol.Hash, maxCheckAge time.Duration) (vfs.File, int64, error) {
-	file, err := s.fs.Open(s.getPath(hash))
+func (s *Store) openVerifiedFile(hash protocol.Hash, maxCheckAge time.Duration) (*vfs.Reader, int64, error) {
+	file, err := s.files.Open(s.getPath(hash))
 	if err != nil {
 		return nil, 0, err
 	}
-	info, err := file.Stat()
-	if err == nil && !s.isVerified(hash, info.ModTime(), maxCheckAge) {
-		_, err, _ = s.checks.Do(fmt.Sprint(hash, info.ModTime()), func() (any, error) { return nil, s.checkContent(hash, file, info) })
+	if !s.isVerified(hash, file.ModificationTime, maxCheckAge) {
+		_, err, _ = s.checks.Do(fmt.Sprint(hash, file.ModificationTime), func() (any, error) { return nil, s.checkContent(hash, file) })
 		if err == nil && maxCheckAge > 0 {
-			s.recordVerification(hash, info.ModTime())
+			s.recordVerification(hash, file.ModificationTime)
 		}
 	}
 	if err != nil {
 		return nil, 0, errors.Join(err, file.Close())
 	}
-	return file, info.Size(), nil
+	return file, file.Size(), nil
 }
 
-func (s *Store) checkContent(hash protocol.Hash, file io.ReaderAt, info fs.FileInfo) error {
+func (s *Store) checkContent(hash protocol.Hash, file *vfs.Reader) error {
 	hasher := sha256.New()
-	if _, err := io.Copy(hasher, io.NewSectionReader(file, 0, info.Size())); err != nil {
+	if _, err := io.Copy(hasher, io.NewSectionReader(file, 0, file.Size())); err != nil {
 		return err
 	}
 	return s.checkHash(hash, protocol.Hash(hasher.Sum(nil)))

@@ -80,7 +80,7 @@ func TestCorruptFileThatIsRepairedDuringOpenFileIsNotReturned(t *testing.T) {
 	store, hashes := openStore(t, filesystem, "model")
 	path := store.getPath(hashes[0])
 	testutil.RequireNoError(t, vfs.WriteFileAtomic(filesystem, path, []byte("modal")))
-	store.fs = observedFS{filesystem, func() { testutil.RequireNoError(t, vfs.WriteFileAtomic(filesystem, path, []byte("model"))) }}
+	store.files.FS = observedFS{filesystem, func() { testutil.RequireNoError(t, vfs.WriteFileAtomic(filesystem, path, []byte("model"))) }}
 	content := make([]byte, len("model"))
 	if err := store.ReadFileInto(hashes[0], content); !errors.Is(err, fs.ErrNotExist) {
 		t.Fatalf("content is %q with error %v, expected fs.ErrNotExist", content, err)

@@ -140,6 +140,9 @@ func (r *Repairer) repairRound(ctx context.Context, round uint64, content *round
 	}
 	r.accessProgress(func(state *progress) { state.scheduleCheck(round).Shortfall = plan.getShortfall() })
 	repairErr := r.executePlan(ctx, layout, content, plan)
+	if len(plan.misplacedBlobs) > 0 {
+		r.logFailure(ctx, "packs were not compacted after a handover", r.compactRound(ctx, content.manifest.Round, r.downloadLimiter), "round", round)
+	}
 	remaining, err := r.planRepair(layout, content)
 	if err != nil {
 		return plan.getShortfall(), err
@@ -147,7 +150,7 @@ func (r *Repairer) repairRound(ctx context.Context, round uint64, content *round
 	return remaining.getShortfall(), repairErr
 }
 
-// planRepair compares the file names of a round with the ledger.
+// planRepair compares the stored keys and file names of a round with the ledger.
 func (r *Repairer) planRepair(layout *placement, content *roundContent) (*repairPlan, error) {
 	plan := &repairPlan{}
 	state := &r.config.Mirror.GetSnapshot().State

@@ -10,8 +10,8 @@ const (
 	minFileCost = 16 << 10
 	// burstSize is the number of bytes that the rate limits admit at once.
 	burstSize = 4 << 20
-	// publicationPause is the longest time for which a transfer yields to an aggregation.
-	publicationPause = time.Second
+	// maxPause is the longest time for which a transfer yields to an aggregation or to uploads.
+	maxPause = time.Second
 )
 
 // Limits on concurrency and memory.

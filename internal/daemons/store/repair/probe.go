@@ -11,6 +11,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -146,7 +147,7 @@ func (r *Repairer) isWithheld(ctx context.Context, store peers.Peer, key blobfil
 	probeContext, cancel := context.WithTimeout(ctx, probeTimeout+time.Duration(size/minProbeBytesPerSecond)*time.Second)
 	defer cancel()
 	blob, err := r.config.Peers.Fetch(probeContext, store, peers.Bulk, transport.Request{Path: peers.FormatBlobPath(key)}, size)
-	if err == nil && protocol.HashBytes(blob) == key.Blob || ctx.Err() != nil {
+	if err == nil && protocol.HashBytes(blob) == key.Blob || ctx.Err() != nil || vfs.IsResourceError(err) {
 		return false
 	}
 	return r.config.Blobs.Has(key) || r.config.Peers.FetchBlob(ctx, key, holders.Remove(store.DepotIndex), make([]byte, size)) == nil

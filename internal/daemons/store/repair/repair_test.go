@@ -7,12 +7,14 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
@@ -174,7 +176,7 @@ type unreadableModels struct {
 
 func (d unreadableModels) Open(path string, options ...pebblevfs.OpenOption) (vfs.File, error) {
 	if _, isUnreadable := d.paths.Load(path); isUnreadable {
-		return nil, syscall.EMFILE
+		return nil, syscall.EIO
 	}
 	return d.FS.Open(path, options...)
 }
@@ -203,6 +205,56 @@ func TestUnreadableModelFileIsKeptUntilItIsReplaced(t *testing.T) {
 			_, isUnreadable := unreadablePaths.Load(path)
 			return !isUnreadable
 		})
+	})
+}
+
+func TestLackOfResourcesIsNotCorruption(t *testing.T) {
+	t.Parallel()
+	for _, resourceErr := range []error{syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM} {
+		synctest.Test(t, func(t *testing.T) {
+			cluster := startCluster(t, teststores.Options{ChangeConfig: shortenRepairDelay})
+			blobs, _ := runRounds(cluster, 2)
+			node := cluster.Nodes[0]
+			node.Stop()
+			var isExhausted atomic.Bool
+			var writeCount atomic.Int32
+			node.WrapFS = func(fs vfs.FS) vfs.FS {
+				return errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+					isContent := strings.HasPrefix(operation.Path, teststores.ModelDirectory) || strings.HasPrefix(operation.Path, teststores.BlobDirectory+"/1/")
+					if isContent && isExhausted.Load() && operation.Kind == errorfs.OpOpen {
+						return resourceErr
+					} else if isContent && isExhausted.Load() && operation.Kind == errorfs.OpCreate {
+						writeCount.Add(1)
+					}
+					return nil
+				}))
+			}
+			node.Start()
+			waitForScrubbing(t, node)
+			isExhausted.Store(true)
+			_, err := node.Send(transport.Request{Path: httpapi.FormatBlobPath(blobs[0].Key.Round, blobs[0].Key.Unit)})
+			testchain.RequireCode(t, err, protocol.CodeOverloaded)
+			waitForScrubbing(t, node)
+			testutil.RequireEqual(t, "corrupt blobs", node.GetMetric("fedledger_repair_corrupt_blobs_total", ""), 0)
+			testutil.RequireEqual(t, "rewritten files", writeCount.Load(), 0)
+		})
+	}
+}
+
+func TestDamagedRecordOfAPackCostsOneDownload(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startCluster(t, teststores.Options{ChangeConfig: shortenRepairDelay})
+		blobs, _ := runRounds(cluster, 1)
+		node, directory := cluster.Nodes[0], teststores.BlobDirectory+"/1"
+		testutil.RequireNoError(t, node.FS.RemoveAll(directory))
+		waitForPlacement(t, cluster, 0b1, blobs) // The restored blobs are in packs.
+		waitForScrubbing(t, node)
+		restoredCount := node.GetMetric("fedledger_repair_restored_files_total", "blob")
+		corruptFile(t, node, directory+"/"+slices.Min(testutil.RequireValue(node.FS.List(directory))))
+		waitForPlacement(t, cluster, 0b1, blobs)
+		waitForScrubbing(t, node)
+		testutil.RequireEqual(t, "restored blobs", node.GetMetric("fedledger_repair_restored_files_total", "blob"), restoredCount+1)
 	})
 }
 

@@ -4,7 +4,8 @@
 //   - lifecycle.go deletes uncommitted and expired content;
 //   - check.go compares each round with the disk once, and again while it is incomplete,
 //     fetches what is missing and hands blobs over to the sibling that they belong to;
-//   - scrub.go verifies the hashes of all retained content, endlessly and slowly;
+//   - scrub.go verifies the hashes of all retained content, endlessly and slowly, and
+//     compacts packs;
 //   - probe.go samples the blobs of other stores, and declares a store lost after
 //     repair_delay, which makes substitute depots copy its blobs.
 //
@@ -139,18 +140,18 @@ func (c *roundContent) listModelFiles() []modelsync.ModelFile {
 }
 
 // waitForQuota waits until limiter admits a file of size bytes, and briefly for the end of
-// an aggregation, which has priority on the link and the disk.
+// an aggregation or of a backlog of writes, which have priority on the link and the disk.
 func (r *Repairer) waitForQuota(ctx context.Context, limiter *rate.Limiter, size int) error {
 	for cost := max(size, minFileCost); cost > 0; cost -= burstSize {
 		if err := limiter.WaitN(ctx, min(cost, burstSize)); err != nil {
 			return err
 		}
 	}
-	if r.config.Mirror.GetSnapshot().Manifest != nil {
-		pauseContext, cancel := context.WithTimeout(ctx, publicationPause)
-		defer cancel()
-		_, _ = r.config.Mirror.WaitForSnapshot(pauseContext, func(next *chain.Snapshot) bool { return next.Manifest == nil }) // Work continues after the timeout.
-	}
+	pauseContext, cancel := context.WithTimeout(ctx, maxPause)
+	defer cancel()
+	// Work continues after the timeout, which is its minimum share.
+	_, _ = r.config.Mirror.WaitForSnapshot(pauseContext, func(next *chain.Snapshot) bool { return next.Manifest == nil })
+	_ = r.config.Blobs.WaitForSpareCapacity(pauseContext)
 	return ctx.Err()
 }
 

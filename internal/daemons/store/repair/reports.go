@@ -10,6 +10,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
+	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -84,8 +85,8 @@ func (r *Repairer) restoreBlob(ctx context.Context, key blobfiles.Key, isHandove
 // may be transient, and the replica may be the last. buffer has the size of the blob.
 func (r *Repairer) verifyOrFetchBlob(ctx context.Context, key blobfiles.Key, holders protocol.DepotSet, buffer []byte) error {
 	readErr := r.config.Blobs.ReadBlob(key, buffer)
-	if readErr == nil {
-		return nil
+	if readErr == nil || vfs.IsResourceError(readErr) {
+		return readErr
 	}
 	isMissing := errors.Is(readErr, fs.ErrNotExist)
 	if !isMissing {

@@ -6,9 +6,12 @@ import (
 	"errors"
 	"io/fs"
 
+	"golang.org/x/time/rate"
+
 	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
 	"github.com/ciderlane/fedledger/internal/daemons/store/modelsync"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
+	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -30,7 +33,8 @@ func (r *Repairer) scrubContent(ctx context.Context) {
 	}
 }
 
-// scrubRound replaces corrupt files, and leaves missing ones to a check. It returns the last error.
+// scrubRound replaces corrupt files, leaves missing ones to a check, and compacts the packs. It
+// returns the last error.
 func (r *Repairer) scrubRound(ctx context.Context, content *roundContent) (lastErr error) {
 	for _, file := range content.listModelFiles() {
 		lastErr = cmp.Or(r.scrubModelFile(ctx, file), lastErr)
@@ -57,7 +61,11 @@ func (r *Repairer) scrubRound(ctx context.Context, content *roundContent) (lastE
 			r.requestCheck(content.summary.Round)
 		}
 	}
-	return lastErr
+	return cmp.Or(r.compactRound(ctx, content.manifest.Round, r.scrubLimiter), lastErr)
+}
+
+func (r *Repairer) compactRound(ctx context.Context, round uint64, limiter *rate.Limiter) error {
+	return r.config.Blobs.CompactRound(ctx, round, func(size int) error { return r.waitForQuota(ctx, limiter, size) })
 }
 
 func (r *Repairer) scrubModelFile(ctx context.Context, file modelsync.ModelFile) error {
@@ -65,10 +73,14 @@ func (r *Repairer) scrubModelFile(ctx context.Context, file modelsync.ModelFile)
 		return err
 	}
 	// A read error may be transient, and this copy may be the last, so it is never deleted.
-	if _, err := r.config.Models.VerifyFile(file.Hash); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	switch _, err := r.config.Models.VerifyFile(file.Hash); {
+	case err == nil || errors.Is(err, fs.ErrNotExist):
+		return nil
+	case vfs.IsResourceError(err):
+		return err
+	default:
 		return errors.Join(err, r.config.ModelSyncer.ReplaceModelFile(ctx, file))
 	}
-	return nil
 }
 
 // deleteLeftoverFiles deletes what the cursors cannot know about: model files that the ledger

@@ -107,7 +107,7 @@ func (a *Accumulator) runPass(ctx context.Context, updates []chain.Update, shoul
 func (a *Accumulator) addBlobs(ctx context.Context, running *Sum, keys []blobfiles.Key) {
 	blob := make([]byte, a.config.Schema.GetBlobSize())
 	for _, key := range keys {
-		if ctx.Err() == nil && a.config.Source.readLocalBlob(key, blob) && running.addBlob(a.config.Schema, key.Unit, blob) == nil {
+		if ctx.Err() == nil && a.config.Source.readLocalBlob(key, blob) == nil && running.addBlob(a.config.Schema, key.Unit, blob) == nil {
 			a.config.OnAddedBlob()
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/platform/hedge"
+	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -26,14 +27,26 @@ type BlobSource struct {
 	Logger        *slog.Logger
 }
 
-// readLocalBlob reports whether it filled blob with the verified content of key.
-func (s *BlobSource) readLocalBlob(key blobfiles.Key, blob []byte) bool {
+// readLocalBlob fills blob with the verified content of key.
+func (s *BlobSource) readLocalBlob(key blobfiles.Key, blob []byte) error {
 	err := s.Blobs.ReadBlob(key, blob)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !vfs.IsResourceError(err) {
 		s.Logger.Warn("committed blob is unreadable", "round", key.Round, "unit", key.Unit, "error", err)
 		s.OnDamagedBlob(key)
 	}
-	return err == nil
+	return err
+}
+
+// readBlob fetches a blob whose local replica is missing or damaged.
+func (s *BlobSource) readBlob(ctx context.Context, key blobfiles.Key, holders protocol.DepotSet, blob []byte) error {
+	if err := s.readLocalBlob(key, blob); err == nil || vfs.IsResourceError(err) {
+		return err
+	}
+	if err := s.Peers.FetchBlob(ctx, key, holders, blob); err != nil {
+		return err
+	}
+	s.Observer.RecordDownload(len(blob))
+	return nil
 }
 
 // AddBlobs adds the blobs of updates to sum. It fetches the blobs that are not local, and
@@ -47,13 +60,8 @@ func (s *BlobSource) AddBlobs(ctx context.Context, sum *aggregate.Sum, schema *p
 	var sumMutex sync.Mutex
 	addBlob := func(update *protocol.CommittedUpdate, blob []byte) error {
 		key := blobfiles.NewUpdateKey(round, update)
-		if !s.readLocalBlob(key, blob) {
-			if err := hedge.RetryUntilSuccess(ctx, s.Logger, "fetch blob", func() error {
-				return s.Peers.FetchBlob(ctx, key, update.Holders, blob)
-			}); err != nil {
-				return err
-			}
-			s.Observer.RecordDownload(len(blob))
+		if err := hedge.RetryUntilSuccess(ctx, s.Logger, "read blob", func() error { return s.readBlob(ctx, key, update.Holders, blob) }); err != nil {
+			return err
 		}
 		sumMutex.Lock()
 		defer sumMutex.Unlock()

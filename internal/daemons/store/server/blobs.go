@@ -13,6 +13,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -58,6 +59,8 @@ func (h *BlobHandlers) serveBlob(writer http.ResponseWriter, request *http.Reque
 		defer file.Close()
 		writeContent(newVerifyingReader(file, int64(round.blobSize), key, h.options.OnDamagedBlob))
 		return nil
+	} else if vfs.IsResourceError(err) {
+		return protocol.Errorf(protocol.CodeOverloaded, "store lacks the descriptors or memory to open the blob")
 	}
 	h.options.OnDamagedBlob(key)
 	if err := waitForTurn(writer, round.blobSize); err != nil {

@@ -1,0 +1,200 @@
+package blobfiles
+
+import (
+	"context"
+	"hash/crc32"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/platform/notify"
+)
+
+// writeRequest is a blob that waits for its batch.
+type writeRequest struct {
+	ctx     context.Context
+	key     Key
+	content []byte
+	// isUpload subjects the request to the claims of its round.
+	isUpload bool
+	// isUrgent starts the batch without minBatchInterval.
+	isUrgent bool
+	checksum uint32
+	result   chan error
+}
+
+// writeQueue orders the requests of all rounds. One goroutine writes them while there are any.
+type writeQueue struct {
+	// wakeups interrupts the wait for minBatchInterval.
+	wakeups chan struct{}
+	drained notify.Signal
+
+	mutex     sync.Mutex
+	requests  []*writeRequest
+	isRunning bool
+	// isBacklogged is true if the last batch could not take all requests.
+	isBacklogged bool
+
+	// The following fields belong to the writing goroutine.
+	lastStartTime time.Time
+	// singleDuration is that of the last batch of one blob.
+	singleDuration time.Duration
+	maxBatchBytes  float64
+}
+
+// writeBlob returns once request is durable, or has left the queue because its context ended.
+func (s *Store) writeBlob(request *writeRequest) error {
+	if err := s.CheckSpace(len(request.content)); err != nil {
+		return err
+	}
+	return s.submitRequest(request)
+}
+
+func (s *Store) submitRequest(request *writeRequest) error {
+	s.pendingBytes.Add(int64(len(request.content)))
+	defer s.pendingBytes.Add(-int64(len(request.content)))
+	request.checksum, request.result = crc32.ChecksumIEEE(request.content), make(chan error, 1)
+	startTime := time.Now()
+	if s.queue.addRequest(request) {
+		go s.writeBatches()
+	}
+	defer context.AfterFunc(request.ctx, func() { s.queue.cancelRequest(request) })()
+	err := <-request.result
+	if err == nil {
+		s.commitDuration.Observe(time.Since(startTime).Seconds())
+	}
+	return convertWriteError(err)
+}
+
+func (q *writeQueue) addRequest(request *writeRequest) (shouldStartWriter bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.requests = append(q.requests, request)
+	if request.isUrgent || len(q.requests)*len(request.content) >= fullBatchSize {
+		q.wakeWriter()
+	}
+	shouldStartWriter, q.isRunning = !q.isRunning, true
+	return shouldStartWriter
+}
+
+func (q *writeQueue) cancelRequest(request *writeRequest) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if index := slices.Index(q.requests, request); index >= 0 {
+		q.requests = slices.Delete(q.requests, index, index+1)
+		request.result <- request.ctx.Err()
+	}
+	if len(q.requests) == 0 {
+		q.wakeWriter()
+	}
+}
+
+func (q *writeQueue) wakeWriter() {
+	select {
+	case q.wakeups <- struct{}{}:
+	default:
+	}
+}
+
+// waitForBatch reports false, and ends the run of the writer, if the queue is empty.
+func (q *writeQueue) waitForBatch() bool {
+	q.mutex.Lock()
+	q.isRunning = len(q.requests) > 0
+	q.isBacklogged = q.isBacklogged && q.isRunning
+	isRunning, isBacklogged := q.isRunning, q.isBacklogged
+	q.mutex.Unlock()
+	if isBacklogged {
+		return true
+	}
+	q.drained.Broadcast()
+	if isRunning {
+		select {
+		case <-q.wakeups:
+		case <-time.After(minBatchInterval - time.Since(q.lastStartTime)):
+		}
+	}
+	return isRunning
+}
+
+// takeBatch removes the oldest requests, at least one if there are any.
+func (q *writeQueue) takeBatch() (batch []*writeRequest) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	select {
+	case <-q.wakeups:
+	default:
+	}
+	for size := 0; len(batch) < len(q.requests) && (size == 0 || float64(size) < q.maxBatchBytes); {
+		size += len(q.requests[len(batch)].content)
+		batch = append(batch, q.requests[len(batch)])
+	}
+	q.requests = slices.Delete(q.requests, 0, len(batch))
+	q.isBacklogged, q.lastStartTime = len(q.requests) > 0, time.Now()
+	return batch
+}
+
+// recordBatch sizes the next batch. If the latency of the disk rises, batches shrink to one blob,
+// whose duration then lets them grow again.
+func (q *writeQueue) recordBatch(blobCount, size int) {
+	duration := time.Since(q.lastStartTime)
+	if blobCount == 1 {
+		q.singleDuration = duration
+	}
+	q.maxBatchBytes = math.Inf(1)
+	if duration > 0 {
+		q.maxBatchBytes = float64(size) * float64(minBatchDuration+batchDurationFactor*q.singleDuration) / float64(duration)
+	}
+}
+
+func (s *Store) writeBatches() {
+	for s.queue.waitForBatch() {
+		unlock := s.lockWrites()
+		blobCount, size := s.writeBatch(s.queue.takeBatch())
+		if blobCount > 0 {
+			s.queue.recordBatch(blobCount, size)
+			s.writtenBytes.Add(float64(size))
+		}
+		unlock()
+	}
+}
+
+// writeBatch sends each request its result, and returns the number and size of the durable blobs.
+func (s *Store) writeBatch(batch []*writeRequest) (blobCount, size int) {
+	type packKey struct {
+		round    uint64
+		blobSize int
+	}
+	groups := map[packKey][]*writeRequest{}
+	for _, request := range batch {
+		err := request.ctx.Err()
+		if err == nil && request.isUpload {
+			_, err = s.accessClaim(request.key, true)
+		}
+		if err != nil {
+			request.result <- err
+			continue
+		}
+		key := packKey{request.key.Round, len(request.content)}
+		groups[key] = append(groups[key], request)
+	}
+	for key, requests := range groups {
+		err := s.accessIndex(key.round, func(index *roundIndex) error { return index.appendBlobs(requests) })
+		if err == nil {
+			blobCount, size = blobCount+len(requests), size+len(requests)*key.blobSize
+		}
+		for _, request := range requests {
+			request.result <- err
+		}
+	}
+	return blobCount, size
+}
+
+// WaitForSpareCapacity waits until the disk keeps up with the writes.
+func (s *Store) WaitForSpareCapacity(ctx context.Context) error {
+	return s.queue.drained.WaitUntil(ctx, func() bool {
+		s.queue.mutex.Lock()
+		defer s.queue.mutex.Unlock()
+		return !s.queue.isBacklogged
+	})
+}

@@ -1,0 +1,101 @@
+package blobfiles
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+)
+
+// slowDisk takes latency for each fsync of a pack, and writeDuration for each write.
+type slowDisk struct {
+	latency, writeDuration time.Duration
+	syncCount              atomic.Int32
+}
+
+func (d *slowDisk) openStore(t *testing.T) *Store {
+	return openStore(t, errorfs.Wrap(vfs.NewCrashableMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		switch operation.Kind {
+		case errorfs.OpFileSyncData:
+			d.syncCount.Add(1)
+			time.Sleep(d.latency)
+		case errorfs.OpFileWriteAt:
+			time.Sleep(d.writeDuration)
+		default:
+		}
+		return nil
+	})))
+}
+
+// putAtIntervals returns the keys that became durable.
+func putAtIntervals(ctx context.Context, t *testing.T, store *Store, count int, interval time.Duration) (keys []Key) {
+	var writers sync.WaitGroup
+	var mutex sync.Mutex
+	for unitIndex := range count {
+		writers.Go(func() {
+			key, data := newBlob(unitIndex, 0)
+			err := store.Put(ctx, key, data)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err == nil {
+				keys = append(keys, key)
+			} else if !errors.Is(err, context.DeadlineExceeded) {
+				t.Error(err)
+			}
+		})
+		time.Sleep(interval)
+	}
+	writers.Wait()
+	return keys
+}
+
+func TestBatchesGrowWithTheLoad(t *testing.T) {
+	for _, latency := range []time.Duration{0, time.Millisecond, 500 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			disk, startTime := &slowDisk{latency: latency}, time.Now()
+			keys := putAtIntervals(t.Context(), t, disk.openStore(t), 1000, 2*time.Millisecond)
+			duration := time.Since(startTime)
+			if count := disk.syncCount.Load(); len(keys) != 1000 || count > 101 || duration > 2*time.Second+minBatchInterval+4*latency {
+				t.Fatalf("%d blobs took %d fsyncs and %s at a latency of %s", len(keys), count, duration, latency)
+			}
+		})
+	}
+}
+
+func TestSingleBlobDoesNotWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		startTime := time.Now()
+		putBlobs(t, (&slowDisk{latency: time.Millisecond}).openStore(t), 1)
+		testutil.RequireEqual(t, "duration", time.Since(startTime), time.Millisecond)
+	})
+}
+
+// The disk writes 273 blobs a second, and gets 2,000.
+func TestOverloadedDiskKeepsItsRateAndDropsCancelledBlobs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, startTime := (&slowDisk{latency: 10 * time.Millisecond, writeDuration: 10 * time.Millisecond}).openStore(t), time.Now()
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		spareTime := make(chan time.Duration, 1)
+		time.AfterFunc(time.Second, func() {
+			_ = store.WaitForSpareCapacity(t.Context())
+			spareTime <- time.Since(startTime)
+		})
+		keys := putAtIntervals(ctx, t, store, 4000, time.Millisecond/2)
+		duration := time.Since(startTime)
+		if len(keys) < 2*273*85/100 || duration > 2400*time.Millisecond || <-spareTime < 2*time.Second {
+			t.Fatalf("%d blobs are durable after %s, or the disk had spare capacity", len(keys), duration)
+		}
+		requireBlobs(t, store, keys...)
+		key, data := newBlob(3999, 1) // A cancelled blob leaves no claim.
+		testutil.RequireNoError(t, store.Put(t.Context(), key, data))
+	})
+}

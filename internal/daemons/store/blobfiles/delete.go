@@ -1,0 +1,105 @@
+package blobfiles
+
+import (
+	"context"
+	"errors"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// partialSuffix ends the name of a transfer that an earlier release left unfinished.
+const partialSuffix = ".partial"
+
+// DeleteBlob removes the blob of key, if there is one. The next CompactRound saves the removal and
+// frees the space.
+func (s *Store) DeleteBlob(key Key) error {
+	return s.accessIndex(key.Round, func(index *roundIndex) error {
+		index.forgetBlob(key)
+		return s.removeFile(s.getSeparatePath(key))
+	})
+}
+
+// PruneRound deletes the blobs of a closed round that its manifest does not list. Afterwards, Put
+// refuses that round and all earlier ones. It copies nothing, so a pack that keeps a blob keeps its size.
+func (s *Store) PruneRound(manifest *protocol.Manifest) error {
+	s.closeRounds(manifest.Round)
+	return s.accessIndex(manifest.Round, func(index *roundIndex) error {
+		keys, listErr := s.ListBlobs(manifest.Round)
+		names, err := s.listFiles(manifest.Round)
+		errs := []error{listErr, err}
+		for _, key := range keys {
+			if update := manifest.FindUpdate(key.Unit); update == nil || NewUpdateKey(key.Round, update) != key {
+				errs = append(errs, s.DeleteBlob(key))
+			}
+		}
+		for _, name := range names {
+			if strings.HasSuffix(name, partialSuffix) {
+				errs = append(errs, s.removeFile(index.getPath(name)))
+			}
+		}
+		return errors.Join(append(errs, s.sealRound(index))...)
+	})
+}
+
+func (s *Store) sealRound(index *roundIndex) error {
+	defer s.lockWrites()()
+	return index.sealPacks()
+}
+
+// DeleteRound deletes all files of a closed round.
+func (s *Store) DeleteRound(round uint64) error {
+	s.closeRounds(round)
+	err := s.fs.RemoveAll(s.getRoundPath(round))
+	index := s.acquireIndex(round)
+	defer s.releaseIndex(index)
+	index.listBlobs() // Forgets the records of the deleted packs.
+	return err
+}
+
+// CompactRound frees the space of the deleted blobs of a closed round. It appends the other blobs of
+// each sparse pack to a new one, and deletes the old pack once all of them are durable. A corrupt
+// record keeps its pack until it is replaced. waitForQuota precedes each copy.
+func (s *Store) CompactRound(ctx context.Context, round uint64, waitForQuota func(size int) error) error {
+	return s.accessIndex(round, func(index *roundIndex) error {
+		errs := []error{s.sealRound(index)}
+		for sparse, keys := range index.findSparsePacks() {
+			// Compaction is what frees a full disk, so it may use the half of the reserve that is for models.
+			if err := s.checkReserve(len(keys)*sparse.blobSize, s.reserveBytes/2); err != nil {
+				return err
+			}
+			var copies errgroup.Group
+			copies.SetLimit(maxConcurrentCopies)
+			for _, key := range keys {
+				if err := waitForQuota(sparse.blobSize); err != nil {
+					return errors.Join(err, copies.Wait())
+				}
+				copies.Go(func() error {
+					content := make([]byte, sparse.blobSize)
+					if err := s.ReadBlob(key, content); err != nil {
+						return err
+					}
+					return s.submitRequest(&writeRequest{ctx: ctx, key: key, content: content})
+				})
+			}
+			errs = append(errs, copies.Wait(), s.sealRound(index))
+		}
+		return errors.Join(errs...)
+	})
+}
+
+// findSparsePacks returns the blobs of each pack that is worth a compaction.
+func (i *roundIndex) findSparsePacks() map[*pack][]Key {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	keysByPack := i.groupKeys()
+	for listed, keys := range keysByPack {
+		unusedSize := listed.fileSize - int64(len(keys))*listed.getRecordSize()
+		if unusedSize*compactionDivisor < listed.fileSize || i.hasUncertainPack() {
+			delete(keysByPack, listed)
+		}
+	}
+	return keysByPack
+}
