@@ -32,6 +32,19 @@ Local hours are the unit of aggregation, because splitting the hourly rows of In
 
 Noisy counts are not clamped at zero for the built-in trainer. That would add 0.087 to the mean log count of each empty hour, which is 80% of the hours in Montevideo. Trainer commands get both forms, because an existing one may take a square root of `count`.
 
+## Several networks on one device
+
+Each unit had its own key and record, so a second network on the same file drew independent noise. Options:
+
+| Option | Result |
+| --- | --- |
+| One noise key for the device | Equal values only for equal counts, so a late row or another `aggregation` gives a second value. Two stops on one gateway would reveal equal counts. |
+| A record beside the sensor file | That directory is read-only under the systemd service. |
+| A setting for a shared directory | Unsafe by default. |
+| A locked record in the user's state directory, for each file, column and stop | Chosen. |
+
+A unit keeps its own record, which takes precedence, so earlier values never change. It fills that record's gaps from the device's, draws the rest under the lock, and writes the device's first. Copies of a file, and units of different users without a common `XDG_STATE_HOME`, stay independent. So do the factors on the loss.
+
 ## Trainer commands
 
 A command used to get exact counts for forecasts and local comparisons, and could keep them for its next update. A sandbox would depend on the platform. It now gets only noisy counts, and the guard adds the exact ones. With the built-in network as a stand-in (seed 1, 800 rounds), noisy inputs raise the loss by 1.1% / 1.0%, and behind the guard by 0.4% / 0.2%. Such a model also cannot use the absence of noise as a trigger.

@@ -102,7 +102,12 @@ func (l *launcher) startFleet(ctx context.Context) ([]*Process, error) {
 	for processIndex := range l.Settings.UnitProcessCount {
 		name := formatUnitName(processIndex)
 		arguments := []string{l.Executable, "unit", "--config", filepath.Join(l.Directory, name+".toml")}
-		process, err := l.cluster.Start(ProcessSpec{Name: name, Arguments: arguments})
+		// Each unit is its own device, whose noisy counts are deleted with the devnet.
+		stateDirectory, err := filepath.Abs(l.getUnitFilePath(processIndex, "state"))
+		if err != nil {
+			return nil, err
+		}
+		process, err := l.cluster.Start(ProcessSpec{Name: name, Arguments: arguments, Environment: []string{"XDG_STATE_HOME=" + stateDirectory}})
 		if err != nil {
 			return nil, err
 		}

@@ -26,6 +26,8 @@ type ProcessSpec struct {
 	Name string
 	// Arguments holds the executable and its arguments.
 	Arguments []string
+	// Environment holds variables, as NAME=VALUE, beside those of this process.
+	Environment []string
 	// Stdout receives the standard output. Nil appends it to the log.
 	Stdout io.Writer
 }
@@ -70,6 +72,7 @@ func (s *Supervisor) Start(spec ProcessSpec) (*Process, error) {
 	defer logFile.Close()
 	command := exec.Command(spec.Arguments[0], spec.Arguments[1:]...)
 	command.Stdout, command.Stderr, command.SysProcAttr = logFile, logFile, newProcessAttributes()
+	command.Env = append(os.Environ(), spec.Environment...)
 	if spec.Stdout != nil {
 		command.Stdout = spec.Stdout
 	}

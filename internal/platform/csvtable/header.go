@@ -66,7 +66,7 @@ func normalizeName(name string) string {
 func (c Column) findField(names []string) (fieldIndex int, acceptedName string) {
 	namesWithoutUnit, wholeNames := make([]string, len(names)), make([]string, len(names))
 	for index, name := range names {
-		namesWithoutUnit[index], wholeNames[index] = normalizeName(name[:strings.IndexAny(name+"(", "([")]), normalizeName(name)
+		namesWithoutUnit[index], wholeNames[index] = normalizeName(name[:strings.IndexAny(name+"(", "([（［")]), normalizeName(name)
 	}
 	for _, accepted := range slices.Concat(c.Names, c.FallbackNames) {
 		normalizedNames := namesWithoutUnit

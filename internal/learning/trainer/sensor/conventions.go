@@ -76,10 +76,22 @@ type conventions struct {
 	decimalSeparator convention
 	// timeKind is local times or instants, which can mix only if the time zone is known.
 	timeKind convention
+	// rangeOrOffset is the meaning of 07:00-08:00.
+	rangeOrOffset convention
+	// yearOrder is year last or year first, for a year of two digits.
+	yearOrder convention
+	// rounding keeps or rounds a time that is just before a minute.
+	rounding convention
+}
+
+func newConventions() conventions {
+	presumed := convention{choice: firstInterpretation, fallback: firstInterpretation}
+	return conventions{timeKind: convention{fallback: firstInterpretation}, rangeOrOffset: convention{fallback: firstInterpretation}, yearOrder: presumed, rounding: presumed}
 }
 
 func (c *conventions) isOutvoted() bool {
-	return c.dateOrder.isOutvoted() || c.decimalSeparator.isOutvoted() || c.timeKind.isOutvoted()
+	return c.dateOrder.isOutvoted() || c.decimalSeparator.isOutvoted() || c.timeKind.isOutvoted() ||
+		c.rangeOrOffset.isOutvoted() || c.yearOrder.isOutvoted() || c.rounding.ambiguousCount > 0 && c.rounding.isOutvoted()
 }
 
 // adoptWinners sets the choices with which to read a file again.
@@ -87,4 +99,7 @@ func (c *conventions) adoptWinners(previous *conventions) {
 	c.dateOrder.choice = previous.dateOrder.getWinner()
 	c.decimalSeparator.choice = previous.decimalSeparator.getWinner()
 	c.timeKind.choice = previous.timeKind.getWinner()
+	c.rangeOrOffset.choice = previous.rangeOrOffset.getWinner()
+	c.yearOrder.choice = previous.yearOrder.getWinner()
+	c.rounding.choice = previous.rounding.getWinner()
 }

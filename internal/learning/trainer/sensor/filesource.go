@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -32,6 +33,8 @@ type FileSource struct {
 	// Directory, in FS, holds the record of noisy counts.
 	FS        vfs.FS
 	Directory string
+	// DeviceDirectory, in FS, holds the records that all units of the device share.
+	DeviceDirectory string
 	// MayUseEarlierHours is asked if Directory has no noisy count yet. If it returns false, the
 	// hours that are complete by then never get one, because they may have had another.
 	MayUseEarlierHours func(trainer.Clock) bool
@@ -40,9 +43,10 @@ type FileSource struct {
 	// Logger receives each new Report.
 	Logger *slog.Logger
 
-	mutex    sync.Mutex
-	follower follower
-	report   Report
+	mutex      sync.Mutex
+	follower   follower
+	report     Report
+	firstShare sync.Once
 }
 
 // GetReport tells how the file was last read.
@@ -60,6 +64,13 @@ func (s *FileSource) LoadExactSeries(clock trainer.Clock) (*Series, error) {
 	if err != nil {
 		return nil, err
 	}
+	// The forecast calls this at the start, long before the first sampled round would pass an existing
+	// record to the device. That round reports any error.
+	s.firstShare.Do(func() {
+		if record, err := s.openOwnRecord(data); err == nil && len(record.Counts) > 0 {
+			_ = s.shareRecord(record, data, func() error { return nil })
+		}
+	})
 	return data.series, nil
 }
 
@@ -71,44 +82,52 @@ func (s *FileSource) LoadTrainingSeries(clock trainer.Clock) (*Series, error) {
 	if err != nil {
 		return nil, err
 	}
-	record, intactCount, err := readNoiseRecord(s.FS, s.Directory)
+	record, err := s.openOwnRecord(data)
 	if err != nil {
 		return nil, err
 	}
-	storedHash := protocol.HashValue(record)
-	noiseErr := s.applyNoise(record, data, clock)
-	if isSaved := intactCount == len(noiseRecordFileNames) && protocol.HashValue(record) == storedHash; !isSaved && !s.IsReadOnly {
-		if err := record.writeCopies(s.FS, s.Directory); err != nil {
-			return nil, err
+	if len(record.Counts) == 0 {
+		record.FloorHour = cmp.Or(record.FloorHour, data.series.StartHour+int64(len(data.series.Counts)))
+		if s.MayUseEarlierHours(clock) {
+			record.FloorHour = 0
 		}
 	}
-	if noiseErr != nil {
-		return nil, noiseErr
+	if err := s.shareRecord(record, data, func() error { return s.applyNoise(&record.noiseRecord, data.series) }); err != nil {
+		return nil, err
 	}
 	return data.series.trimGaps(), checkHistory(data.series)
 }
 
-// applyNoise replaces the counts of data, and adds the new ones to record.
-func (s *FileSource) applyNoise(record *noiseRecord, data *hourlyData, clock trainer.Clock) error {
-	key, err := s.LoadKey()
+// openOwnRecord returns the record of the unit, for the time zone of data.
+func (s *FileSource) openOwnRecord(data *hourlyData) (*storedRecord, error) {
+	record, err := openNoiseRecord(s.FS, s.Directory)
 	if err == nil && record.TimeZone != data.report.TimeZone {
 		err = record.changeTimeZone(data.report.TimeZone)
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
-	series, hourCount := data.series, int64(len(data.series.Counts))
 	record.HasLocalTimes = data.hasLocalTimes
-	if len(record.Counts) == 0 {
-		if record.FloorHour = cmp.Or(record.FloorHour, series.StartHour+hourCount); s.MayUseEarlierHours(clock) {
-			record.FloorHour = 0
-		}
+	return record, nil
+}
+
+// applyNoise replaces the counts of series, and adds the new ones to record.
+func (s *FileSource) applyNoise(record *noiseRecord, series *Series) error {
+	key, err := s.LoadKey()
+	if err != nil {
+		return err
 	}
 	// Until the first training, a correction of the file or of the options still takes effect.
 	if err := checkHistory(series); err != nil {
 		return err
 	}
-	if err := checkHistory(series.Slice(int(min(max(record.FloorHour-series.StartHour, 0), hourCount)), len(series.Counts))); err != nil {
+	usable := Series{Counts: slices.Clone(series.Counts)}
+	for index := range usable.Counts {
+		if hour := series.StartHour + int64(index); hour < record.FloorHour && IsGap(record.getCount(hour)) {
+			usable.Counts[index] = gap
+		}
+	}
+	if err := checkHistory(&usable); err != nil {
 		return fmt.Errorf("%w: %w", err, ErrWithheldHistory)
 	}
 	record.applyNoise(series, new(DeriveNoiseKey(key)))

@@ -25,7 +25,7 @@ var testStartTime = time.Date(2026, 1, 5, 0, 0, 0, 0, time.UTC)
 func newTestSource(t testing.TB, file []byte) *FileSource {
 	directory := t.TempDir()
 	source := &FileSource{
-		Path: filepath.Join(directory, "stop.csv"), FS: vfs.Default, Directory: directory, Logger: slog.New(slog.DiscardHandler),
+		Path: filepath.Join(directory, "stop.csv"), FS: vfs.Default, Directory: directory, DeviceDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler),
 		Options:            Options{Aggregation: AggregationSum}, // The ramps of the tests are no running totals.
 		MayUseEarlierHours: func(trainer.Clock) bool { return true },
 		LoadKey:            func() (*protocol.PrivateKey, error) { return protocol.NewPrivateKey([32]byte{1}), nil },
@@ -37,7 +37,7 @@ func newTestSource(t testing.TB, file []byte) *FileSource {
 // restartSource returns a source that has only the files of source.
 func restartSource(source *FileSource, options Options) *FileSource {
 	options.Aggregation = cmp.Or(options.Aggregation, source.Options.Aggregation)
-	return &FileSource{Path: source.Path, Options: options, FS: source.FS, Directory: source.Directory, Logger: source.Logger, LoadKey: source.LoadKey, MayUseEarlierHours: source.MayUseEarlierHours}
+	return &FileSource{Path: source.Path, Options: options, FS: source.FS, Directory: source.Directory, DeviceDirectory: source.DeviceDirectory, Logger: source.Logger, LoadKey: source.LoadKey, MayUseEarlierHours: source.MayUseEarlierHours}
 }
 
 func writeFile(t testing.TB, path string, content []byte) {
@@ -150,11 +150,14 @@ func TestNoHourGetsASecondNoisyCount(t *testing.T) {
 		"western time zone": {options: Options{TimeZone: "America/Chicago"}},
 		"eastern time zone": {options: Options{TimeZone: "Asia/Tokyo", Aggregation: AggregationMean}},
 		"rewritten file":    {changeFiles: changeCounts},
-		"lost state":        {changeFiles: func(t *testing.T, source *FileSource) { source.Directory = t.TempDir() }},
+		"lost state": {changeFiles: func(t *testing.T, source *FileSource) {
+			source.Directory, source.DeviceDirectory = t.TempDir(), t.TempDir()
+		}},
 	}
 	for _, name := range noiseRecordFileNames {
 		changes["rewritten file and damaged "+name] = change{changeFiles: func(t *testing.T, source *FileSource) {
 			changeCounts(t, source)
+			source.DeviceDirectory = t.TempDir()
 			appendToFile(t, filepath.Join(source.Directory, name), []byte{0})
 		}}
 	}
@@ -193,7 +196,7 @@ func TestReplacedUnitDrawsNoNoiseForEarlierHours(t *testing.T) {
 	oldCounts := loadNoisyCounts(t, old, newClock(oldHourCount, "UTC"))
 	startReplacement := func() *FileSource {
 		source := restartSource(old, Options{})
-		source.Directory, source.MayUseEarlierHours = t.TempDir(), func(trainer.Clock) bool { return false }
+		source.Directory, source.DeviceDirectory, source.MayUseEarlierHours = t.TempDir(), t.TempDir(), func(trainer.Clock) bool { return false }
 		source.LoadKey = func() (*protocol.PrivateKey, error) { return protocol.NewPrivateKey([32]byte{2}), nil }
 		if _, err := source.LoadTrainingSeries(newClock(oldHourCount, "UTC")); !errors.Is(err, ErrWithheldHistory) || !errors.Is(err, trainer.ErrNoData) {
 			t.Fatalf("error is %v, expected ErrWithheldHistory and ErrNoData", err)

@@ -15,6 +15,8 @@ import (
 type hourlyData struct {
 	series *Series
 	report Report
+	// countField and stop tell this series from others in the file. stop is empty if all rows count.
+	countField, stop string
 	// hasLocalTimes tells that the UTC hours of the readings depend on the time zone.
 	hasLocalTimes bool
 	// isLastHourPartial tells that the last hour has fewer rows than the hour before it.
@@ -27,11 +29,16 @@ type hourlyData struct {
 func (r *rowReader) buildHourlyData(maxHour int64) (*hourlyData, error) {
 	columnName := r.table.ColumnNames[countColumn]
 	data := &hourlyData{series: &Series{}, hasLocalTimes: r.localTimeCount >= r.instantCount, report: Report{
-		Aggregation: r.aggregation, CountColumn: columnName, TimeZone: r.options.TimeZone, HasEndLabels: r.label.name == labelEnd, skipped: r.skipped,
+		Aggregation: r.aggregation, CountColumn: columnName, TimeZone: r.options.TimeZone, HasEndLabels: r.label.name == labelEnd, skipped: r.skipped, conversion: r.conversion,
 	}}
+	data.countField = r.table.GetHeaderField(countColumn)
+	if r.otherStopCount > 0 {
+		data.stop = r.options.Stop
+	}
 	filter := hourFilter{totals: r.hours, skipped: &data.report.skipped}
 	filter.hours = slices.DeleteFunc(slices.Sorted(maps.Keys(r.hours)), func(hour int64) bool { return r.hours[hour].rowCount == 0 })
 	filter.removeHours(causeFutureTime, func(hour int64, _ *hourTotal) bool { return hour > maxHour })
+	regularityErr := r.checkRegularity(&filter)
 	filter.removeOutlierHours()
 	filter.removeHours(causeSeveralStops, func(_ int64, total *hourTotal) bool { return total.hasSeveralStops })
 	labelErr := r.label.checkAmbiguity(&filter, r.aggregation)
@@ -58,7 +65,7 @@ func (r *rowReader) buildHourlyData(maxHour int64) (*hourlyData, error) {
 			return r.hours[hour].rowCount != 1 || r.hours[hour].minutes != 1
 		})
 	}
-	return data, cmp.Or(r.checkRows(&data.report.skipped), duplicateErr, r.checkSeries(data), labelErr)
+	return data, cmp.Or(regularityErr, r.checkRows(&data.report.skipped), duplicateErr, r.checkSeries(data), labelErr)
 }
 
 func (r *rowReader) buildSeries(hours []int64, aggregation string, isAddingDuplicates bool) *Series {
@@ -105,7 +112,7 @@ func (r *rowReader) checkRows(skipped *skipCounts) error {
 	case 2*unreadableCount > r.rowCount:
 		return csvtable.NewLineError(skipped[mainCause].firstLine, "%s (%d of %d rows are unusable)", causeMessages[mainCause], unreadableCount, r.rowCount)
 	default:
-		return nil
+		return r.checkSkippedShare(skipped)
 	}
 }
 

@@ -1,5 +1,7 @@
 package sensor
 
+import "time"
+
 // The limits on lines and records are in package csvtable. The size of a file has no limit.
 const (
 	// minYear and maxYear limit timestamps, and with them the length of a series.
@@ -13,6 +15,14 @@ const (
 	// maxAmbiguousFraction is the share of rows with two interpretations, such as 1.234, that counts as
 	// damage. Skipping more would remove the peak hours, so the file is refused.
 	maxAmbiguousFraction = 0.01
+	// A file is refused if one form error affects more than maxMisreadFraction of its rows, and at
+	// least minMisreadRows.
+	maxMisreadFraction, minMisreadRows = 0.1, 12
+	// maxStatedOffsets allows for UTC, two seasons and a change of the time zone.
+	maxStatedOffsets = 4
+	// A regular series is rounded to the minute within maxJitterSeconds, and recognized as hourly
+	// within maxJitterMinutes.
+	maxJitterSeconds, maxJitterMinutes = 5, 5
 	// minRegularFraction is the share of hours that must have readings at the same minutes for a
 	// file to have a fixed interval.
 	minRegularFraction = 0.9
@@ -34,6 +44,8 @@ const (
 	// read, which tell an appended file from a rewritten one.
 	fingerprintSize = 32 << 10
 
+	// lockTimeout limits the wait for another unit that is writing the record of the device.
+	lockTimeout, lockRetryInterval = 30 * time.Second, 10 * time.Millisecond
 	// maxHistoryHours limits the series of a unit, and with it the work of a round.
 	maxHistoryHours = 53 * HoursPerWeek
 	// MinTrainingHours is the number of complete hours with a reading that a unit needs to train.

@@ -87,7 +87,7 @@ func (r *noiseRecord) forgetOldHours() {
 		}
 	}
 	if hour > r.StartHour {
-		r.FloorHour, r.StartHour, r.Counts = hour, hour, r.Counts[hour-r.StartHour:]
+		r.FloorHour, r.StartHour, r.Counts = max(r.FloorHour, hour), hour, r.Counts[hour-r.StartHour:]
 	}
 }
 
@@ -126,6 +126,27 @@ func (r *noiseRecord) changeTimeZone(timeZone string) error {
 	return nil
 }
 
+// storedRecord is a noiseRecord with the location of its copies.
+type storedRecord struct {
+	noiseRecord
+	fs        vfs.FS
+	directory string
+	// savedHash is that of the record in the files, or zero if a copy is missing or differs.
+	savedHash protocol.Hash
+}
+
+func openNoiseRecord(fileSystem vfs.FS, directory string) (*storedRecord, error) {
+	record, intactCount, err := readNoiseRecord(fileSystem, directory)
+	if err != nil {
+		return nil, err
+	}
+	stored := &storedRecord{noiseRecord: *record, fs: fileSystem, directory: directory}
+	if intactCount == len(noiseRecordFileNames) {
+		stored.savedHash = protocol.HashValue(record)
+	}
+	return stored, nil
+}
+
 // readNoiseRecord returns an empty record if no copy is intact. Of two different copies it returns
 // the first, which is written first, and which a technician copies from an earlier unit.
 func readNoiseRecord(fileSystem vfs.FS, directory string) (record *noiseRecord, intactCount int, err error) {
@@ -162,11 +183,14 @@ func readNoiseRecord(fileSystem vfs.FS, directory string) (record *noiseRecord, 
 	return record, intactCount, err
 }
 
-func (r *noiseRecord) writeCopies(fileSystem vfs.FS, directory string) error {
-	content := append(binary.BigEndian.AppendUint64(nil, noiseRecordVersion), protocol.Encode(r)...)
+func (r *storedRecord) saveChanges() error {
+	if protocol.HashValue(&r.noiseRecord) == r.savedHash {
+		return nil
+	}
+	content := append(binary.BigEndian.AppendUint64(nil, noiseRecordVersion), protocol.Encode(&r.noiseRecord)...)
 	hash := protocol.HashBytes(content)
 	for _, name := range noiseRecordFileNames {
-		if err := vfs.WriteFileAtomic(fileSystem, fileSystem.PathJoin(directory, name), append(hash[:], content...)); err != nil {
+		if err := vfs.WriteFileAtomic(r.fs, r.fs.PathJoin(r.directory, name), append(hash[:], content...)); err != nil {
 			return fmt.Errorf("record the noisy counts: %w", err)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"strings"
+	"time"
 )
 
 // cause is the reason for which a line gives no reading.
@@ -69,6 +70,17 @@ type Report struct {
 	// HasEndLabels tells that each timestamp is the end of its interval.
 	HasEndLabels bool
 	skipped      skipCounts
+	conversion   offsetConversion
+}
+
+// offsetConversion describes the first row whose stated offset differs from that of the time zone.
+type offsetConversion struct {
+	line                       int
+	statedSeconds, zoneSeconds int32
+}
+
+func formatOffset(offsetSeconds int32) string {
+	return time.Unix(0, 0).In(time.FixedZone("", int(offsetSeconds))).Format("UTC-07:00")
 }
 
 // CountSkippedLines returns the number of lines that gave no reading, without explicit gaps.
@@ -87,6 +99,9 @@ func (r *Report) String() string {
 		text.WriteString(", times as written")
 	} else {
 		text.WriteString(", time zone " + r.TimeZone)
+	}
+	if first := r.conversion; first.line > 0 {
+		fmt.Fprintf(&text, ", converted from the offsets that the file states (first line %d: %s to %s)", first.line, formatOffset(first.statedSeconds), formatOffset(first.zoneSeconds))
 	}
 	if r.HasEndLabels {
 		text.WriteString(", timestamps end their intervals")

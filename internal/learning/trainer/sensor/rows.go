@@ -6,17 +6,12 @@ import (
 	"fmt"
 	"hash/maphash"
 	"io"
-	"slices"
 	"strings"
-	"time"
 
 	"golang.org/x/text/width"
 
 	"github.com/ciderlane/fedledger/internal/platform/csvtable"
 )
-
-// unsetClockYear is the year that a board without a clock battery reports after booting.
-const unsetClockYear = 1970
 
 // hourTotal accumulates the rows of one hour.
 type hourTotal struct {
@@ -42,9 +37,8 @@ type hourTotal struct {
 type rowReader struct {
 	options Options
 	table   *csvtable.Table
-	// isUTC tells that the header declares the timestamps as UTC.
-	isUTC bool
-	label intervalLabel
+	zones   statedZones
+	label   intervalLabel
 	// aggregation is that of options, or the one that the count column implies, or empty.
 	aggregation string
 	conventions conventions
@@ -54,6 +48,11 @@ type rowReader struct {
 	// recentRows holds two generations of counts, by the hash of the other fields of their row.
 	recentRows      [2]map[uint64]float64
 	previousRowHash uint64
+	// previousShortDate is the latest date with three fields of two digits.
+	previousShortDate string
+	// hasNumericDates tells that a date starts with a number of one or two digits.
+	hasNumericDates bool
+	conversion      offsetConversion
 
 	// hours holds the UTC hours from minHour.
 	hours   map[int64]*hourTotal
@@ -78,15 +77,16 @@ func newRowReader(file io.Reader, options Options, isGrowing bool) (*rowReader, 
 	}
 	r := &rowReader{options: options, table: table, hashSeed: maphash.MakeSeed(), hours: map[int64]*hourTotal{}}
 	r.recentRows[0] = map[uint64]float64{}
-	r.isUTC = slices.Contains(splitWords(cmp.Or(table.GetHeaderField(timestampColumn), table.GetHeaderField(dateColumn)+" "+table.GetHeaderField(timeColumn))), "utc")
 	r.label.name = cmp.Or(options.IntervalLabel, chooseIntervalLabel(table))
 	r.aggregation = cmp.Or(options.Aggregation, chooseAggregation(table.ColumnNames[countColumn]))
-	r.conventions.timeKind.fallback = firstInterpretation
+	r.conventions = newConventions()
 	if table.Delimiter == ',' {
 		// A decimal comma would need quotes.
 		r.conventions.decimalSeparator.fallback = firstInterpretation
 	}
 	r.resolver.location, err = LoadLocation(options.TimeZone)
+	r.zones = newStatedZones(r.resolver.location)
+	r.readHeaderZone(table.GetHeaderField)
 	return r, err
 }
 
@@ -106,6 +106,9 @@ func (r *rowReader) readRows() error {
 			r.otherStopCount++
 			continue
 		case r.isLabel(&row):
+			if r.rowCount == 0 {
+				r.readHeaderZone(func(column int) string { return row.Fields[column] })
+			}
 			continue
 		case row.HasField(countColumn):
 			reason = r.addRow(&row)
@@ -120,8 +123,10 @@ func (r *rowReader) readRows() error {
 func (r *rowReader) isLabel(row *csvtable.Row) bool {
 	const digits = "0123456789"
 	text := cmp.Or(row.Fields[timestampColumn], row.Fields[dateColumn], row.Fields[timeColumn])
-	return !strings.ContainsAny(text, digits) &&
-		(r.rowCount == 0 && !strings.ContainsAny(row.Fields[countColumn], digits) || strings.Contains(strings.ToLower(text), "total"))
+	if r.rowCount == 0 && !strings.ContainsAny(row.Fields[countColumn], digits) && (!strings.ContainsAny(text, digits) || headerOffsetPattern.MatchString(strings.ToLower(text))) {
+		return true
+	}
+	return !strings.ContainsAny(text, digits) && strings.Contains(strings.ToLower(text), "total")
 }
 
 func isSubtotalLabel(field string) bool {
@@ -188,41 +193,6 @@ func (h *hourTotal) addReading(line int, second int32, count float64) {
 	}
 	h.hasConflict = h.hasConflict || second == h.firstSecond && count != h.firstCount
 	h.total, h.rowCount, h.minutes, h.lastLine = h.total+count, h.rowCount+1, h.minutes|1<<(second/60), line
-}
-
-func (r *rowReader) parseRowTime(row *csvtable.Row, identity uint64) (zonedTime, cause) {
-	written := selectCandidate(&r.conventions.dateOrder, row.Line, r.parser.parseFields(normalizeField(row.Fields[timestampColumn]),
-		normalizeField(row.Fields[dateColumn]), normalizeField(row.Fields[timeColumn]), r.table.ColumnNames[timeColumn] != ""))
-	written.value.isInstant = written.value.isInstant || r.isUTC
-	switch year := time.Unix(written.value.localSeconds, 0).UTC().Year(); {
-	case !written.isValid:
-		return zonedTime{}, causeInvalidTimestamp
-	case year == unsetClockYear || year == unsetClockYear-1:
-		return zonedTime{}, causeUnsetClock
-	case year < minYear || year > maxYear:
-		return zonedTime{}, causeYearOutOfRange
-	case written.value.isInstant:
-		r.instantCount++
-	default:
-		r.localTimeCount++
-	}
-	r.label.addTimestamp(&written.value)
-	if r.resolver.location != nil {
-		if resolved, isValid := r.resolver.resolveTimestamp(written.value, identity); isValid {
-			return r.label.getCountedTime(resolved), noCause
-		}
-		// An interval may end at the time from which the clock skips.
-		written.value.zonedTime = r.label.getCountedTime(written.value.zonedTime)
-		if resolved, isValid := r.resolver.resolveTimestamp(written.value, identity); isValid {
-			return resolved, noCause
-		}
-		return zonedTime{}, causeSkippedTime
-	}
-	kinds := [2]candidate[struct{}]{{isValid: !written.value.isInstant}, {isValid: written.value.isInstant}}
-	if !selectCandidate(&r.conventions.timeKind, row.Line, kinds).isValid {
-		return zonedTime{}, causeMixedTimeKinds
-	}
-	return r.label.getCountedTime(written.value.zonedTime), noCause
 }
 
 func (r *rowReader) parseRowCount(line int, text string) (float64, cause) {

@@ -33,9 +33,7 @@ var (
 		regexp.MustCompile(`^(\d{1,2})(?: ?h(\d\d)?)?()()()()()()$`),
 		regexp.MustCompile(`^(\d\d)(\d\d)()()()()()()$`),
 	}
-	// timeRangePattern captures the two ends of a range such as 07:00-07:59.
-	timeRangePattern = regexp.MustCompile(`^(\d{1,2}(?::\d\d)?(?: ?[ap]m)?) ?(?:-|–|to) ?(\d{1,2}(?::\d\d)?(?: ?[ap]m)?)$`)
-	dateSeparators   = strings.NewReplacer("/", " ", "-", " ", ".", " ", ",", " ")
+	dateSeparators = strings.NewReplacer("/", " ", "-", " ", ".", " ", ",", " ")
 
 	// Layouts of dates whose separators are replaced by single spaces.
 	unambiguousLayouts = []string{"2006 1 2", "2 Jan 2006", "2 Jan 06", "2 January 2006", "Jan 2 2006", "January 2 2006"}
@@ -50,6 +48,8 @@ type timestamp struct {
 	hasTimeOfDay bool
 	// isAfterMidnight tells that the time of day is 24:00 or later.
 	isAfterMidnight bool
+	// abbreviation is that of a time zone, such as cst, or empty.
+	abbreviation string
 }
 
 // timestampParser parses fields in lower case, with single spaces. It remembers dates and times of
@@ -143,17 +143,8 @@ func addTimeOfDay(dates [2]candidate[timestamp], timeOfDay candidate[timestamp])
 	return sums
 }
 
-// parseTimeField also accepts the fraction of a day that a spreadsheet stores, and a range of up
-// to an hour, which would otherwise read as a time with an offset.
+// parseTimeField also accepts the fraction of a day that a spreadsheet stores.
 func (p *timestampParser) parseTimeField(text string) candidate[timestamp] {
-	if strings.ContainsAny(text, "-–t") {
-		if match := timeRangePattern.FindStringSubmatch(text); match != nil {
-			start, end := p.parseTime(match[1]), p.parseTime(match[2])
-			if end.isValid && (end.value.localSeconds-start.value.localSeconds+2*secondsPerDay)%secondsPerDay <= secondsPerHour {
-				return start
-			}
-		}
-	}
 	if timeOfDay := p.parseTime(text); timeOfDay.isValid || text == "" {
 		return timeOfDay
 	}
@@ -232,9 +223,9 @@ func parseClockGroups(groups []string) candidate[timestamp] {
 	if sign == "-" {
 		value.offsetSeconds = -value.offsetSeconds
 	}
-	// Other abbreviations are ambiguous, and mark local times.
+	// The offset of another abbreviation depends on the time zone of the stop.
 	isInstant := sign != "" || abbreviation == "z" || abbreviation == "utc" || abbreviation == "gmt"
-	return candidate[timestamp]{timestamp{zonedTime: value, isInstant: isInstant, hasTimeOfDay: true, isAfterMidnight: hour >= HoursPerDay}, true}
+	return candidate[timestamp]{timestamp{zonedTime: value, isInstant: isInstant, hasTimeOfDay: true, isAfterMidnight: hour >= HoursPerDay, abbreviation: strings.Clone(abbreviation)}, true}
 }
 
 func parseDate(text string, numericLayouts []string) candidate[timestamp] {

@@ -1,22 +1,9 @@
 package sensor
 
 import (
-	"fmt"
 	"sort"
 	"time"
-	_ "time/tzdata" // A unit's image may have no zone database.
 )
-
-// LoadLocation returns the time zone with the IANA name, or nil for an empty name.
-func LoadLocation(name string) (location *time.Location, err error) {
-	if name != "" {
-		location, err = time.LoadLocation(name)
-	}
-	if err != nil || location == time.Local {
-		return nil, fmt.Errorf("time zone is %q, expected an IANA name such as America/Chicago or UTC", name)
-	}
-	return location, nil
-}
 
 // Zone lists the offsets of a local clock from UTC, in ascending order of their start. The first
 // one also applies before its start. An empty Zone is UTC.
@@ -37,11 +24,6 @@ func newZone(location *time.Location, startHour, endHour int64) (zone Zone) {
 		zone = zone.appendOffset(hour, getOffset(location, (hour+1)*secondsPerHour-1))
 	}
 	return zone
-}
-
-func getOffset(location *time.Location, instant int64) int32 {
-	_, offsetSeconds := time.Unix(instant, 0).In(location).Zone()
-	return int32(offsetSeconds)
 }
 
 func (z Zone) appendOffset(hour int64, offsetSeconds int32) Zone {

@@ -1,0 +1,132 @@
+package sensor
+
+import (
+	"cmp"
+	"strings"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/platform/csvtable"
+)
+
+// unsetClockYear is the year that a board without a clock battery reports after booting.
+const unsetClockYear = 1970
+
+// parseRowTime returns the local time at which row counts.
+func (r *rowReader) parseRowTime(row *csvtable.Row, identity uint64) (zonedTime, cause) {
+	parsed := r.parseWrittenTime(row)
+	written := parsed.value
+	switch year := time.Unix(written.localSeconds, 0).UTC().Year(); {
+	case !parsed.isValid:
+		return zonedTime{}, causeInvalidTimestamp
+	case year == unsetClockYear || year == unsetClockYear-1:
+		return zonedTime{}, causeUnsetClock
+	case year < minYear || year > maxYear:
+		return zonedTime{}, causeYearOutOfRange
+	}
+	written.localSeconds = r.roundSeconds(row.Line, written.localSeconds)
+	r.label.addTimestamp(&written)
+	if !r.zones.applyZone(&written, identity) {
+		return zonedTime{}, causeSkippedTime
+	} else if written.isInstant {
+		r.instantCount++
+	} else {
+		r.localTimeCount++
+	}
+	if r.resolver.location != nil {
+		if resolved, isValid := r.resolver.resolveTimestamp(written, identity); isValid {
+			if written.isInstant && resolved.offsetSeconds != written.offsetSeconds && r.conversion.line == 0 {
+				r.conversion = offsetConversion{row.Line, written.offsetSeconds, resolved.offsetSeconds}
+			}
+			return r.label.getCountedTime(resolved), noCause
+		}
+		// An interval may end at the time from which the clock skips.
+		written.zonedTime = r.label.getCountedTime(written.zonedTime)
+		if resolved, isValid := r.resolver.resolveTimestamp(written, identity); isValid {
+			return resolved, noCause
+		}
+		return zonedTime{}, causeSkippedTime
+	}
+	kinds := [2]candidate[struct{}]{{isValid: !written.isInstant}, {isValid: written.isInstant}}
+	if !selectCandidate(&r.conventions.timeKind, row.Line, kinds).isValid {
+		return zonedTime{}, causeMixedTimeKinds
+	}
+	return r.label.getCountedTime(written.zonedTime), noCause
+}
+
+// parseWrittenTime applies the conventions of the file to the date and time fields of row.
+func (r *rowReader) parseWrittenTime(row *csvtable.Row) candidate[timestamp] {
+	var fields [3]string
+	for index, column := range [3]int{timestampColumn, dateColumn, timeColumn} {
+		fields[index] = r.applyYearOrder(normalizeField(row.Fields[column]))
+	}
+	parseFields := func() [2]candidate[timestamp] {
+		return r.parser.parseFields(fields[0], fields[1], fields[2], r.table.ColumnNames[timeColumn] != "")
+	}
+	dates := parseFields()
+	isValid, isInstant := dates[0].isValid || dates[1].isValid, dates[0].value.isInstant || dates[1].value.isInstant
+	if isValid && !isInstant && !strings.ContainsAny(fields[2], "-–—o") {
+		return selectCandidate(&r.conventions.dateOrder, row.Line, dates)
+	}
+	// The end of a range, as in 07:00-08:00, looks like an offset.
+	var isRange bool
+	for index, field := range fields {
+		if withStart, hasRange := r.parser.cutTimeRange(field); hasRange {
+			fields[index], isRange = withStart, true
+		}
+	}
+	meaning := selectCandidate(&r.conventions.rangeOrOffset, row.Line, [2]candidate[bool]{{true, isRange}, {false, isValid && isInstant}})
+	switch {
+	case isValid && !isInstant && !isRange:
+	case !meaning.isValid:
+		return candidate[timestamp]{}
+	case meaning.value:
+		dates = parseFields()
+	}
+	written := selectCandidate(&r.conventions.dateOrder, row.Line, dates)
+	if isRange && meaning.value && r.label.name == labelEnd {
+		written.value.localSeconds += maxEndDelaySeconds // getCountedTime then returns the start of the range.
+	}
+	return written
+}
+
+// applyYearOrder adds the century to text if it starts with a date such as 26/03/14 in a file that
+// writes the year first. Between consecutive dates, the field that changes least is the year.
+func (r *rowReader) applyYearOrder(text string) string {
+	const dateLength, separators = len("26/03/14"), "/-."
+	isSeparator := func(index int) bool { return index < len(text) && strings.IndexByte(separators, text[index]) >= 0 }
+	r.hasNumericDates = r.hasNumericDates || (isSeparator(1) || isSeparator(2)) && (isSeparator(3) || isSeparator(4) || isSeparator(5))
+	if len(text) < dateLength || !isSeparator(2) || text[5] != text[2] || len(text) > dateLength && !strings.Contains(" t,_", text[dateLength:dateLength+1]) {
+		return text
+	}
+	order := &r.conventions.yearOrder
+	if date, previous := text[:dateLength], r.previousShortDate; date != previous {
+		r.previousShortDate = strings.Clone(date)
+		if strings.HasSuffix(previous, date[6:]) {
+			order.votes[0]++
+		} else if strings.HasPrefix(previous, date[:6]) {
+			order.votes[1]++
+		}
+	}
+	if order.choice == secondInterpretation {
+		return "20" + text
+	}
+	return text
+}
+
+// roundSeconds moves a time that is just before a minute to that minute, if most other rows are on
+// theirs. Spreadsheets save 07:00 as 06:59:59.995, and loggers wake early.
+func (r *rowReader) roundSeconds(line int, seconds int64) int64 {
+	switch rounding := &r.conventions.rounding; {
+	case seconds%60 < maxJitterSeconds:
+		rounding.votes[1]++
+	case seconds%60 < 60-maxJitterSeconds:
+		rounding.votes[0]++
+	default:
+		return selectCandidate(rounding, line, [2]candidate[int64]{{seconds, true}, {seconds - seconds%60 + 60, true}}).value
+	}
+	return seconds
+}
+
+func (r *rowReader) readHeaderZone(getField func(column int) string) {
+	r.zones.readHeader(cmp.Or(getField(timestampColumn), getField(dateColumn)+" "+getField(timeColumn)))
+}

@@ -1,0 +1,87 @@
+package sensor
+
+import (
+	"cmp"
+	"regexp"
+	"strings"
+	"time"
+)
+
+var (
+	// headerOffsetPattern captures the sign, hours and minutes of an offset from UTC, and any words after its bracket.
+	headerOffsetPattern = regexp.MustCompile(`(?:utc|gmt|zulu|[(\[]) ?([+-])(\d\d?)(?::?(\d\d))?(\) ?[a-z])?`)
+	headerUTCPattern    = regexp.MustCompile(`(?:^|[^a-z]|time|stamp|date)(?:utc|gmt|zulu)(?:$|[^a-z]|time|date)|[(\[]z[)\]]`)
+	zoneNamePattern     = regexp.MustCompile(`[A-Z][a-z]+/[A-Za-z_/-]+`)
+
+	abbreviationOffsetHours = map[string]int32{
+		"hst": -10, "akst": -9, "akdt": -8, "pst": -8, "pdt": -7, "mst": -7, "mdt": -6, "cst": -6, "cdt": -5, "est": -5, "edt": -4,
+		"wet": 0, "bst": 1, "cet": 1, "cest": 2, "eet": 2, "eest": 3, "jst": 9, "aest": 10, "aedt": 11, "nzst": 12, "nzdt": 13,
+	}
+)
+
+// statedZones applies the time zones that a file states in its header and in its rows.
+type statedZones struct {
+	// header resolves the timestamps that state no zone. Its location is nil unless the header names one.
+	header zoneResolver
+	// ownOffsets holds the offsets of the abbreviations of the stop's time zone. It is nil without one.
+	ownOffsets map[string]int32
+	// offsets holds the offsets that rows state, up to one more than maxStatedOffsets.
+	offsets map[int32]bool
+}
+
+func newStatedZones(location *time.Location) statedZones {
+	zones := statedZones{offsets: map[int32]bool{}}
+	if location != nil {
+		zones.ownOffsets = map[string]int32{}
+		for _, month := range []time.Month{time.January, time.July} {
+			abbreviation, offsetSeconds := time.Date(2025, month, 1, 0, 0, 0, 0, location).Zone()
+			zones.ownOffsets[strings.ToLower(abbreviation)] = int32(offsetSeconds)
+		}
+	}
+	return zones
+}
+
+// readHeader looks for a time zone in the name or the unit of a timestamp column.
+func (z *statedZones) readHeader(text string) {
+	location, _ := LoadLocation(zoneNamePattern.FindString(text)) // "Date/Time" is no zone.
+	text = strings.ReplaceAll(normalizeField(text), "−", "-")
+	switch match := headerOffsetPattern.FindStringSubmatch(text); {
+	case location != nil:
+	case match != nil && match[4] != "":
+		// "(UTC-06:00) Central Time" is the name that Windows gives a local time with daylight saving.
+	case match != nil:
+		offset := parseClockGroups([]string{"", "", "", "", "", match[1], match[2], match[3]})
+		location = time.FixedZone("", int(offset.value.offsetSeconds))
+	case headerUTCPattern.MatchString(text):
+		location = time.UTC
+	case z.ownOffsets != nil:
+		for _, word := range splitWords(text) {
+			// In a header, an abbreviation of the stop's own zone stands for its local time in all seasons.
+			offsetHours, isKnown := abbreviationOffsetHours[word]
+			if _, isOwn := z.ownOffsets[word]; isKnown && !isOwn {
+				location = time.FixedZone("", int(offsetHours*secondsPerHour))
+			}
+		}
+	}
+	z.header.location = cmp.Or(location, z.header.location)
+}
+
+// applyZone makes written an instant if its row or the header states its zone. It fails for a time
+// that the zone of the header skips.
+func (z *statedZones) applyZone(written *timestamp, identity uint64) (isValid bool) {
+	offsetHours, isKnown := abbreviationOffsetHours[written.abbreviation]
+	switch {
+	case written.isInstant:
+		if len(z.offsets) <= maxStatedOffsets {
+			z.offsets[written.offsetSeconds] = true
+		}
+	case isKnown && z.ownOffsets != nil:
+		// CST is another offset in China than in Chicago.
+		written.offsetSeconds, written.isInstant = cmp.Or(z.ownOffsets[written.abbreviation], offsetHours*secondsPerHour), true
+	case z.header.location != nil:
+		written.zonedTime, isValid = z.header.resolveTimestamp(*written, identity)
+		written.isInstant = true
+		return isValid
+	}
+	return true
+}
