@@ -12,7 +12,9 @@ import (
 func (u *simulatedUnit) followCandidate(ctx context.Context, view *client.View) error {
 	state, key := &view.GetState().Release, u.key.GetPublicKey()
 	candidate := &state.Candidate
-	if !state.HasCandidate() || candidate.Model.Round == u.candidateRound || !release.IsDownloadDue(key, &candidate.Model, candidate.DownloadRounds) {
+	if state.HasCandidate() && candidate.Model.Round == u.candidateRound {
+		return u.computeScore(ctx, view) // A sampled round may have preempted it.
+	} else if !state.HasCandidate() || !release.IsDownloadDue(key, &candidate.Model, candidate.DownloadRounds) {
 		return nil
 	}
 	round := view.GetRound()
@@ -28,7 +30,13 @@ func (u *simulatedUnit) followCandidate(ctx context.Context, view *client.View) 
 	if err := u.downloadCopy(ctx, client.GetCopyFile(candidate.Model)); err != nil {
 		return err
 	}
-	if u.candidateRound = candidate.Model.Round; !u.scorer.NeedsScore(view) {
+	u.candidateRound = candidate.Model.Round
+	return u.computeScore(ctx, view)
+}
+
+// computeScore evaluates the candidate of view, unless it has a score.
+func (u *simulatedUnit) computeScore(ctx context.Context, view *client.View) error {
+	if !u.scorer.NeedsScore(view) {
 		return nil
 	}
 	if err := u.simulator.trainingSlots.Acquire(ctx, 1); err != nil {

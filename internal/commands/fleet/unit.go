@@ -184,7 +184,7 @@ func (u *simulatedUnit) runRound(ctx context.Context, view *client.View) {
 	}
 	u.recordTraffic(event)
 	u.reportEvent(event)
-	u.scoreCandidate(ctx, view)
+	u.client.RunUntilSampled(ctx, event.Round, func(ctx context.Context) { u.scoreCandidate(ctx, view) })
 	u.keepLastCopy(ctx)
 }
 
@@ -265,7 +265,10 @@ func (u *simulatedUnit) prepareUpdate(ctx context.Context, view *client.View, ev
 		Round: event.Round, Unit: event.Unit, BaseModel: view.GetRound().BaseModel.Model, Loss: protocol.NewFloat32(loss),
 	}
 	if view.GetState().Release.IsScoring() {
-		u.scoreCandidate(ctx, view) // A unit that skips check-ins may have missed the download phase.
+		// A unit that skips check-ins may have missed the download phase, and scores the simulator's copy.
+		if config.CheckInFraction < 1 {
+			_ = u.computeScore(ctx, view) // After a failure it abstains.
+		}
 		envelope.Score = u.scorer.GetScore(view)
 	}
 	return client.SignUpdate(config.Network.ID, u.key, envelope, blob, blob.getSize())

@@ -16,7 +16,8 @@
 // A name with ".backup" is a copy. Every damaged file but the key is restored from its copy or
 // fetched again.
 //
-// One goroutine runs the rounds, one at a time, and another writes the forecast.
+// One goroutine runs the rounds, one at a time, and between them the tasks that a sampled round
+// preempts. Another writes the forecast.
 package unit
 
 import (
@@ -114,6 +115,7 @@ type Daemon struct {
 	// scrubbedRound is the round of the receipt that was verified last.
 	scrubbedRound uint64
 	reporter      reporter
+	background    background
 	// checkedGovernance is the hash of the governance object that checkPendingUpgrade read last.
 	checkedGovernance protocol.Hash
 }
@@ -241,17 +243,7 @@ func (d *Daemon) runNextRound(ctx context.Context, afterRound uint64) (uint64, e
 		d.recordOutcome(round.Number, d.contributeUpdate(ctx, view))
 		debug.FreeOSMemory()
 	}
-	d.sendDueReport(ctx)
-	d.checkPendingUpgrade(ctx)
-	if err := d.refreshModel(ctx); err != nil && ctx.Err() == nil {
-		d.logger.Warn("model refresh failed", "error", err)
-	}
-	if err := d.scoreCandidate(ctx); err != nil && ctx.Err() == nil {
-		d.logger.Warn("candidate scoring failed", "error", err)
-	}
-	if err := d.scrubNextReceipt(ctx); err != nil && ctx.Err() == nil {
-		d.logger.Warn("receipt repair failed", "error", err)
-	}
+	d.runBackgroundTasks(ctx, view.GetRound().Number)
 	return view.GetRound().Number, nil
 }
 

@@ -121,7 +121,7 @@ func (d *Daemon) downloadModel(ctx context.Context, file client.ModelFile) ([]by
 	if err := d.reserveBytes(size); err != nil {
 		return nil, err
 	}
-	return d.client.GetModel(ctx, file)
+	return d.downloadInBackground(func(ctx context.Context) ([]byte, error) { return d.client.GetModel(ctx, file) })
 }
 
 func (d *Daemon) installModel(ctx context.Context, view *client.View, file client.ModelFile, content []byte, lossRatio float64) error {

@@ -32,7 +32,7 @@ func (d *Daemon) getCopyName(hash protocol.Hash) string {
 
 // loadCopy returns a decoded 8-bit copy. It downloads and keeps one that is missing or damaged, so
 // a candidate costs no second download when it is released.
-func (d *Daemon) loadCopy(ctx context.Context, file client.ModelFile, schema *protocol.Schema) (*tensor.Model, error) {
+func (d *Daemon) loadCopy(_ context.Context, file client.ModelFile, schema *protocol.Schema) (*tensor.Model, error) {
 	_, size, _ := aggregate.GetFileSizes(schema)
 	name := d.getCopyName(file.Hash)
 	data, err := d.files.readLimitedFile(name, int64(size))
@@ -44,7 +44,8 @@ func (d *Daemon) loadCopy(ctx context.Context, file client.ModelFile, schema *pr
 	if err := d.reserveBytes(size); err != nil {
 		return nil, err
 	}
-	if data, err = d.downloadCopy(ctx, file, schema); err != nil {
+	data, err = d.downloadInBackground(func(ctx context.Context) ([]byte, error) { return d.downloadCopy(ctx, file, schema) })
+	if err != nil {
 		return nil, err
 	}
 	if d.client.GetView().GetState().Version != protocol.Version1 {
