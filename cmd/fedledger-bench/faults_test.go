@@ -7,7 +7,6 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"testing"
 
@@ -20,14 +19,9 @@ import (
 
 type table = map[string]any
 
-// scenarioSlots gives each running scenario three cores. With one, hardly an update meets its deadline.
-var scenarioSlots = make(chan struct{}, (runtime.GOMAXPROCS(0)+2)/3)
-
 // requireNoViolation runs the scenario with text.
 func requireNoViolation(t *testing.T, text []byte) *scenario.Report {
 	t.Helper()
-	scenarioSlots <- struct{}{}
-	defer func() { <-scenarioSlots }()
 	path := filepath.Join(t.TempDir(), "scenario.toml")
 	testutil.RequireNoError(t, os.WriteFile(path, text, 0o600))
 	settings, err := scenario.Load(path)
@@ -41,41 +35,32 @@ func requireNoViolation(t *testing.T, text []byte) *scenario.Report {
 	return report
 }
 
-// runWithoutSpeedChecks runs the faults of a file in scenarios/ on a small fleet. It keeps every
-// check of correctness, and drops those of speed. A round that must aggregate is repeated until it does.
-func runWithoutSpeedChecks(t *testing.T, fileName string, minUpdateCount int) *scenario.Report {
+// runScenarioFile runs a file in scenarios/ with all its checks. It reduces a large fleet to 100 units,
+// and lifts the limits of recovery time, which are for a machine that runs nothing else.
+func runScenarioFile(t *testing.T, fileName string) *scenario.Report {
 	t.Helper()
-	const unitCount, maxRecoverySeconds = 100, 120
-	data, err := os.ReadFile(filepath.Join("..", "..", "scenarios", fileName))
-	testutil.RequireNoError(t, err)
+	const maxUnitCount, reducedUnitCount, reducedSampleSize, maxRecoverySeconds = 200, 100, 60, 120
+	path := filepath.Join("..", "..", "scenarios", fileName)
+	original := testutil.RequireValue(scenario.Load(path))
 	var settings table
-	testutil.RequireNoError(t, toml.Unmarshal(data, &settings))
-	maps.Copy(settings["rounds"].(table), table{"sample_size": 60, "min_updates": minUpdateCount, "retention": 0})
-	// Arrivals over 2 s give a small fleet enough blocks for every validator to lead. A Byzantine one
-	// leads only in the third quarter of a round, which ends at 9 s.
-	lastArrivalSeconds := 2
-	if fileName == "byzantine.toml" {
-		lastArrivalSeconds = 8
-	}
-	maps.Copy(settings["fleet"].(table), table{"units": unitCount, "arrival_seconds": table{"kind": "uniform", "min": 0, "max": lastArrivalSeconds}})
-	checks, _ := settings["checks"].(table)
-	outcomes, _ := checks["expected_outcomes"].([]any)
-	for index, outcome := range outcomes {
-		if outcome == "void" { // Enough updates may commit before the fault starts.
-			outcomes[index] = "any"
+	testutil.RequireNoError(t, toml.Unmarshal(testutil.RequireValue(os.ReadFile(path)), &settings))
+	if original.Fleet.UnitCount > maxUnitCount {
+		minUpdateCount := reducedSampleSize * original.Rounds.MinUpdates / original.Rounds.SampleSize / 2 // Dropout varies more in a small sample.
+		maps.Copy(settings["rounds"].(table), table{"sample_size": reducedSampleSize, "min_updates": minUpdateCount, "retention": 0})
+		// Spread arrivals give a small fleet enough blocks for every validator to lead. A Byzantine one
+		// leads only in the third quarter of a round, which ends at 9 s.
+		lastArrivalSeconds := 2
+		if fileName == "byzantine.toml" {
+			lastArrivalSeconds = 8
 		}
-	}
-	settings["checks"] = table{
-		"repeat_void_rounds": true, "expected_outcomes": outcomes, "min_saved_fraction": 0.01, "all_stopped_pairs": checks["all_stopped_pairs"] == true,
+		maps.Copy(settings["fleet"].(table), table{"units": reducedUnitCount, "arrival_seconds": table{"kind": "uniform", "min": 0, "max": lastArrivalSeconds}})
 	}
 	for _, fault := range settings["faults"].([]any) {
 		if fault := fault.(table); fault["max_recovery_seconds"] != nil {
 			fault["max_recovery_seconds"] = maxRecoverySeconds
 		}
 	}
-	data, err = toml.Marshal(settings)
-	testutil.RequireNoError(t, err)
-	return requireNoViolation(t, data)
+	return requireNoViolation(t, testutil.RequireValue(toml.Marshal(settings)))
 }
 
 func TestExternalFaultScenarios(t *testing.T) {
@@ -85,12 +70,12 @@ func TestExternalFaultScenarios(t *testing.T) {
 	} {
 		t.Run(fileName, func(t *testing.T) {
 			t.Parallel()
-			runWithoutSpeedChecks(t, fileName, 1)
+			runScenarioFile(t, fileName)
 		})
 	}
 	t.Run("faults/full-disks.toml", func(t *testing.T) {
 		t.Parallel()
-		rounds := runWithoutSpeedChecks(t, "faults/full-disks.toml", 40).Rounds
+		rounds := runScenarioFile(t, "faults/full-disks.toml").Rounds
 		if !slices.ContainsFunc(rounds[3:], func(round *scenario.RoundReport) bool { return round.CommittedCount == 0 }) {
 			t.Error("every round after the third has updates, expected none while the disks are full")
 		}

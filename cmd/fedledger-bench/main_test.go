@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -22,13 +21,12 @@ import (
 // childVariable makes the test binary act as fedledger-bench, which starts itself.
 const childVariable = "FEDLEDGER_BENCH_TEST_CHILD"
 
-// testScenario requires no speed: a slow machine may save few updates, and needs more rounds.
-var testScenario = fmt.Sprintf(`
-rounds = { count = 2, period_seconds = %v, sample_size = 20, min_updates = 2, retention = 0 }
+const testScenario = `
+rounds = { count = 2, period_seconds = 2.5, sample_size = 20, min_updates = 2, retention = 0 }
 model = { parameters = 5000 }
 fleet = { units = 30, processes = 2, out_of_bound_units = 3, dropout = { mid_upload = 0.2 } }
-checks = { min_saved_fraction = 0.01, repeat_void_rounds = true }
-`, testutil.ScalePeriod(2500*time.Millisecond).Seconds())
+checks = { min_saved_fraction = 0.01 }
+`
 
 func TestMain(m *testing.M) {
 	if os.Getenv(childVariable) != "" {
@@ -66,8 +64,7 @@ func requireReport(t *testing.T, arguments ...string) *scenario.Report {
 			t.Errorf("round %d lacks its CPU time, requests or connections: %+v", round.Round, round)
 		}
 	}
-	aggregatedRounds := slices.DeleteFunc(slices.Clone(report.Rounds), func(round *scenario.RoundReport) bool { return round.Outcome != protocol.OutcomeAggregated })
-	if len(aggregatedRounds) != 2 || report.AuditedRoundCount != len(report.Rounds) || report.TransferSecondsMax <= 0 || report.ValidatorClientRequestCount != 0 {
+	if report.AuditedRoundCount != 2 || report.TransferSecondsMax <= 0 || report.ValidatorClientRequestCount != 0 {
 		t.Errorf("unexpected report %s", &output)
 	}
 	return &report

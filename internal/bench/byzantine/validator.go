@@ -74,10 +74,6 @@ func buildConflictingHeader(header protocol.Header) protocol.Header {
 
 // InterceptReceive implements validator.Interceptor.
 func (v *validator) InterceptReceive(_ protocol.PublicKey, message *engine.Message) *engine.Message {
-	// The engine would take the conflicting votes for proof of an old disk, and abstain beyond the fault.
-	if message.RestartResponse != nil && v.GetCounts()[Equivocate] > 0 {
-		message.RestartResponse.Votes = nil
-	}
 	if message.Consensus != nil && message.Consensus.Proposal != nil {
 		v.lastHeader = message.Consensus.Proposal.Block.Header
 	}

@@ -70,7 +70,10 @@ func (t *timeline) damageNode(ctx context.Context, fault *activeFault, node devn
 		return errors.Join(os.RemoveAll(dataDirectory), os.Rename(t.getCopyDirectory(fault.index, node), dataDirectory))
 	case ActionCorruptBlobs:
 		if node.Role == devnet.RoleStore {
-			return t.corruptBlobs(ctx, dataDirectory)
+			isWiped := slices.ContainsFunc(t.Faults[:fault.index], func(earlier Fault) bool {
+				return (earlier.Action == ActionWipe || earlier.Action == ActionRestore) && slices.Contains(earlier.Depots, node.DepotIndex)
+			})
+			return t.corruptBlobs(ctx, dataDirectory, isWiped)
 		}
 	default:
 	}
@@ -148,8 +151,8 @@ func (t *timeline) copyDataDirectories(faultIndex int) (err error) {
 }
 
 // corruptBlobs inverts the last byte of some blobs of the latest finished round that has any. It
-// waits for such a round, because an earlier fault may have wiped the store.
-func (t *timeline) corruptBlobs(ctx context.Context, dataDirectory string) error {
+// waits for such a round only if isWiped.
+func (t *timeline) corruptBlobs(ctx context.Context, dataDirectory string, isWiped bool) error {
 	ctx, cancel := context.WithTimeout(ctx, finalProbeTimeout)
 	defer cancel()
 	for {
@@ -162,7 +165,7 @@ func (t *timeline) corruptBlobs(ctx context.Context, dataDirectory string) error
 				return err
 			}
 		}
-		if notify.WaitForDuration(ctx, recoveryPollInterval) != nil {
+		if !isWiped || notify.WaitForDuration(ctx, recoveryPollInterval) != nil {
 			return fmt.Errorf("%s holds no blob of a finished round", dataDirectory)
 		}
 	}

@@ -47,9 +47,6 @@ const (
 	ActionByzantine Action = "byzantine"
 )
 
-// anyOutcome in CheckSettings.ExpectedOutcomes matches both outcomes.
-const anyOutcome protocol.Outcome = "any"
-
 // randomActions lists the actions that RandomFaultSettings may draw.
 var randomActions = []Action{
 	ActionKill, ActionRestart, ActionPause, ActionWipe, ActionRestore, ActionCorruptBlobs,
@@ -110,19 +107,6 @@ type CompromisedSettings struct {
 }
 
 func (s *Scenario) hasFaults() bool { return len(s.Faults) > 0 }
-
-// isOutcomeAllowed reports whether the measured round with ordinal may end with outcome.
-func (c *CheckSettings) isOutcomeAllowed(ordinal int, outcome protocol.Outcome) bool {
-	if len(c.ExpectedOutcomes) == 0 {
-		return outcome != protocol.OutcomeVoid || c.AllowVoidRounds
-	}
-	return c.ExpectedOutcomes[ordinal-1] == anyOutcome || c.ExpectedOutcomes[ordinal-1] == outcome
-}
-
-// isRoundRepeated reports whether the next round has ordinal again.
-func (c *CheckSettings) isRoundRepeated(ordinal int, outcome protocol.Outcome) bool {
-	return c.RepeatVoidRounds && ordinal >= 1 && outcome == protocol.OutcomeVoid && !c.isOutcomeAllowed(ordinal, outcome)
-}
 
 func (f *Fault) matchesProcess(node devnet.Node) bool {
 	return f.Process == "" || f.Process == string(node.Role) || strings.HasSuffix(node.String(), "/"+f.Process)

@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -23,7 +24,7 @@ const (
 	minGeneratedRetention = 6
 )
 
-const generatedHeader = `# Written by "fedledger-bench generate %[1]d". Outages exceed what progress tolerates, so rounds may be void.
+const generatedHeader = `# Written by "fedledger-bench generate %[1]d". Outages exceed what progress tolerates, so their rounds may be void.
 version = %[2]d
 seed = %[1]d
 protocol_version = %[3]d
@@ -31,7 +32,7 @@ rounds = { count = %[4]d, period_seconds = %[5]v, sample_size = 30, min_updates 
 model = { parameters = 1_000 }
 depots = { stores = 2 }
 fleet = { units = 40, out_of_bound_units = 1, arrival_seconds = { kind = "uniform", min = 0, max = %[5]v } }
-checks = { allow_void_rounds = true, allow_idle_faults = true, min_saved_fraction = 0.1 }
+checks = { allow_idle_faults = true, min_saved_fraction = 0.1, expected_outcomes = [%[6]s"aggregated", "aggregated", "aggregated"] }
 
 `
 
@@ -67,8 +68,9 @@ func Generate(seed uint32) ([]byte, error) {
 			g.addProposal(actions[g.IntN(len(actions))], &fault)
 		}
 	}
+	faultyOutcomes := strings.Repeat(`"any", `, generatedRoundCount-3)
 	faults, err := toml.Marshal(map[string][]Fault{"faults": g.faults})
-	return append(fmt.Appendf(nil, generatedHeader, seed, scenarioVersion, g.protocolVersion, generatedRoundCount, generatedPeriod), faults...), err
+	return append(fmt.Appendf(nil, generatedHeader, seed, scenarioVersion, g.protocolVersion, generatedRoundCount, generatedPeriod, faultyOutcomes), faults...), err
 }
 
 func (g *generator) drawSeconds(low, high Seconds) Seconds {

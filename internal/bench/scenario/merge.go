@@ -159,7 +159,7 @@ func (m *merger) finishReport() *Report {
 	if m.scenario.Readers.CountPerStore > 0 && report.ReaderBytes == 0 {
 		report.addViolation("the public readers received no bytes")
 	}
-	if expectedCount := max(m.scenario.Rounds.Count, len(report.Rounds)); report.AuditedRoundCount != expectedCount {
+	if expectedCount := m.scenario.Rounds.Count; report.AuditedRoundCount != expectedCount {
 		report.addViolation("%d rounds passed the audit, expected %d", report.AuditedRoundCount, expectedCount)
 	}
 	if minFraction := m.scenario.Checks.MinSavedFraction; m.scenario.Checks.MinPeakFraction > 0 {
@@ -187,11 +187,9 @@ func (m *merger) summarizeRounds() {
 	var receiptSeconds []Seconds
 	var savedCount, expectedCount int
 	for _, record := range m.orderedRounds {
+		m.checkOutcome(record.RoundEvent)
 		if record.Ordinal < 1 {
 			continue
-		}
-		if checks, outcome := &m.scenario.Checks, record.Summary.Outcome; !checks.isOutcomeAllowed(record.Ordinal, outcome) && !checks.isRoundRepeated(record.Ordinal, outcome) {
-			report.addViolation("round %d is %s: %s", record.Summary.Round, outcome, cmp.Or(record.Summary.Reason, "expected void"))
 		}
 		if record.audit != nil {
 			report.AuditedRoundCount++

@@ -87,17 +87,6 @@ func TestReportMeasuresRoundTime(t *testing.T) {
 	}
 }
 
-func TestOnlyForbiddenVoidRoundsAreRepeated(t *testing.T) {
-	checks := CheckSettings{RepeatVoidRounds: true, ExpectedOutcomes: []protocol.Outcome{protocol.OutcomeAggregated, anyOutcome, protocol.OutcomeVoid}}
-	for ordinal := range 4 {
-		for _, outcome := range []protocol.Outcome{protocol.OutcomeAggregated, protocol.OutcomeVoid} {
-			if expected := ordinal == 1 && outcome == protocol.OutcomeVoid; checks.isRoundRepeated(ordinal, outcome) != expected {
-				t.Errorf("repetition of %s round with ordinal %d is %t, expected %t", outcome, ordinal, !expected, expected)
-			}
-		}
-	}
-}
-
 func TestReportDetectsViolations(t *testing.T) {
 	for expected, change := range map[string]func(*recordedRun){
 		"not in the manifest":        func(r *recordedRun) { r.round.Manifest.Updates = r.round.Manifest.Updates[1:] },

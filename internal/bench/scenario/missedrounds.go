@@ -25,9 +25,7 @@ const (
 
 func (s *Scenario) buildMissedRoundConfig() *protocol.Config {
 	config := s.buildConfig()
-	minPeriod := minMissedRoundPeriod + missedRoundPeriodPerParameter*Seconds(s.Model.ParameterCount)
-	// A few missed rounds share one period of the scenario, so that they also fit a slow machine.
-	config.Parameters = s.buildParameters(max(minPeriod, s.Rounds.Period/Seconds(max(s.Catchup.MissedCount, 2))))
+	config.Parameters = s.buildParameters(minMissedRoundPeriod + missedRoundPeriodPerParameter*Seconds(s.Model.ParameterCount))
 	config.Parameters.SampleSize, config.Parameters.MinUpdates, config.Parameters.MinBlockInterval = 1, 1, 0
 	config.Parameters.MinRoundDuration = config.Parameters.RoundPeriod / 2
 	return config

@@ -170,15 +170,10 @@ type CheckSettings struct {
 	// and finish it SpareTime before the deadline.
 	SpareTime    Seconds `toml:"spare_seconds"`
 	TimelyMargin Seconds `toml:"timely_margin_seconds"`
-	// AllowVoidRounds accepts a measured round that is void.
-	AllowVoidRounds bool `toml:"allow_void_rounds"`
 	// AllowIdleFaults accepts a condition or behavior that ended before it had an effect.
 	AllowIdleFaults bool `toml:"allow_idle_faults"`
-	// RepeatVoidRounds gives the ordinal of a round that must not be void, but is, to the next round
-	// too. A stall of the machine then lengthens the run. Every round is still audited and reported.
-	RepeatVoidRounds bool `toml:"repeat_void_rounds"`
-	// ExpectedOutcomes holds "aggregated", "void" or "any" for each measured round, and then replaces
-	// AllowVoidRounds.
+	// ExpectedOutcomes, unless empty, holds "aggregated", "void" or "any" for each measured round. All other
+	// rounds must be aggregated, and so must one with "any" unless it is abandoned or over two depots are faulty.
 	ExpectedOutcomes []protocol.Outcome `toml:"expected_outcomes"`
 	// AllStoppedPairs reads every saved blob after a local run, once for each of the 21 pairs of stopped
 	// depots. It requires rounds.retention = 0.

@@ -48,9 +48,7 @@ func (s *Scenario) followSchedule(ctx context.Context, reader *client.Client, ha
 			if handlers.onFinish != nil {
 				err = handlers.onFinish(ordinal, summary)
 			}
-			if !s.Checks.isRoundRepeated(ordinal, summary.Outcome) {
-				ordinal++
-			}
+			ordinal++
 			if err != nil || ordinal > s.Rounds.Count {
 				return true, err
 			}

@@ -69,7 +69,7 @@ var mutations = []mutation{
 	{
 		name: "retained_blobs_deleted",
 		replacements: []replacement{
-			{"internal/daemons/store/blobfiles/delete.go", "s.closeRounds(manifest.Round)\n", "s.closeRounds(manifest.Round)\nfor round := range manifest.Round - 1 { _ = s.DeleteRound(round) }\n"},
+			{"internal/daemons/store/blobfiles/delete.go", "s.closeRounds(manifest.Round)\n", "s.closeRounds(manifest.Round)\n_ = s.DeleteRound(max(manifest.Round, 2) - 2)\n"},
 		},
 		scenario: "hostile.toml",
 		rules:    []history.Rule{history.RuleContent},
