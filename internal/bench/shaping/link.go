@@ -99,6 +99,9 @@ type limitedConnection struct {
 	link *Link
 }
 
+// NetConn lets a server see that the client has closed the socket.
+func (c *limitedConnection) NetConn() net.Conn { return c.Conn }
+
 func (c *limitedConnection) Read(buffer []byte) (int, error) {
 	size, err := c.Conn.Read(buffer[:getSegmentSize(c.link.ingress, len(buffer))])
 	c.link.receivedBytes.Add(uint64(size))

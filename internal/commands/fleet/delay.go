@@ -80,3 +80,6 @@ func (c *delayedConnection) SetWriteDeadline(deadline time.Time) error {
 	}
 	return c.Conn.SetWriteDeadline(deadline)
 }
+
+// NetConn lets a server see that the client has closed the socket.
+func (c *delayedConnection) NetConn() net.Conn { return c.Conn }

@@ -3,6 +3,7 @@ package store_test
 import (
 	"bytes"
 	"fmt"
+	"net/http"
 	"testing"
 	"testing/synctest"
 
@@ -47,6 +48,10 @@ func TestStorePatchesOnlyFromAnIntactCopyToOneInUse(t *testing.T) {
 		} {
 			testutil.RequireEqual(t, "Cache-Control of "+path, testutil.RequireValue(cluster.Nodes[0].FetchHeader(path)).Get("Cache-Control"), expected)
 		}
+		whole, err := cluster.Nodes[0].Send(transport.Request{Path: modelPath, Header: http.Header{"Range": {"bytes=0-0,2-2"}}})
+		if !bytes.Equal(whole, current.Quantized) {
+			t.Errorf("several ranges give %d bytes and error %v, expected the whole copy", len(whole), err)
+		}
 		corruptHash := protocol.Hash{2} // The patch from the old copy may have been prepared already.
 		testutil.RequireNoError(t, vfs.WriteFileAtomic(cluster.Nodes[1].FS, teststores.GetModelPath(corruptHash), old.Quantized))
 		for name, pair := range map[string]struct{ base, target protocol.Hash }{
@@ -60,7 +65,7 @@ func TestStorePatchesOnlyFromAnIntactCopyToOneInUse(t *testing.T) {
 				t.Errorf("%s gives %d bytes and error %v, expected the plain frames of %d bytes", name, len(actual), err, len(expected))
 			}
 		}
-		_, err := requestFrames(0, current.Hashes.Quantized, "&base=xyz")
+		_, err = requestFrames(0, current.Hashes.Quantized, "&base=xyz")
 		testchain.RequireCode(t, err, protocol.CodeMalformed)
 	})
 }

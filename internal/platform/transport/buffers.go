@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"container/list"
 	"net/http"
 	"slices"
 	"sync"
@@ -12,8 +11,8 @@ type trackedBuffer struct {
 	// identity is the first byte of a buffer that may be shared, or nil.
 	identity *byte
 	size     int
-	// addressBucket is the queue of anonymous connections of the first holder.
-	addressBucket *list.List
+	// addressBucket is that of the first holder.
+	addressBucket *addressBucket
 	holders       map[*serverConnection]struct{}
 }
 
@@ -48,10 +47,8 @@ func trackBuffer(request *http.Request, identity *byte, size int) (release func(
 		return func() {}
 	}
 	table := &holder.table.buffers
-	buffer, victims := table.addHolder(holder, &trackedBuffer{identity: identity, size: size, addressBucket: holder.table.getAnonymousQueue(holder)})
-	for _, victim := range victims {
-		_ = victim.Close() // Its handler reports the failure of its next read or write.
-	}
+	buffer, victims := table.addHolder(holder, &trackedBuffer{identity: identity, size: size, addressBucket: holder.bucket})
+	closeConnections(victims...)
 	return func() { table.removeHolder(holder, buffer) }
 }
 
@@ -79,7 +76,7 @@ func (t *bufferTable) addHolder(holder *serverConnection, added *trackedBuffer) 
 
 // selectVictim returns the oldest of the least shared buffers of the largest address bucket.
 func (t *bufferTable) selectVictim() *trackedBuffer {
-	sizes := map[*list.List]int{}
+	sizes := map[*addressBucket]int{}
 	for _, buffer := range t.buffers {
 		sizes[buffer.addressBucket] += buffer.size
 	}

@@ -1,17 +1,16 @@
 package transport
 
 import (
-	"container/list"
 	"slices"
 	"testing"
 )
 
 func TestBufferTableEvictsUnsharedBuffersOfTheLargestAddressBucket(t *testing.T) {
 	var table bufferTable
-	var honestBucket, floodBucket list.List
-	addHolder := func(identity *byte, addressBucket *list.List) (*serverConnection, *trackedBuffer, []*serverConnection) {
+	var honestBucket, floodBucket addressBucket
+	addHolder := func(identity *byte, bucket *addressBucket) (*serverConnection, *trackedBuffer, []*serverConnection) {
 		holder := &serverConnection{}
-		buffer, victims := table.addHolder(holder, &trackedBuffer{identity: identity, size: maxTrackedBytes / 4, addressBucket: addressBucket})
+		buffer, victims := table.addHolder(holder, &trackedBuffer{identity: identity, size: maxTrackedBytes / 4, addressBucket: bucket})
 		return holder, buffer, victims
 	}
 	addHolder(nil, &honestBucket)

@@ -3,12 +3,9 @@ package transport
 import (
 	"container/list"
 	"hash/maphash"
-	"net"
 	"net/netip"
 	"slices"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -21,79 +18,88 @@ type connectionOwner struct {
 	isPeer bool
 }
 
-// connectionTable enforces the connection limit by eviction. Refusing new connections
-// would let a flood that arrives first lock everyone out.
+// connectionState determines the memory of a connection, and its order of eviction.
+type connectionState int
+
+const (
+	// stateWaiting is that of a new connection and of a parked request.
+	stateWaiting connectionState = iota
+	stateServing
+	stateIdle
+)
+
+// connectionQueue holds connections, of which each list is oldest first.
+type connectionQueue struct {
+	idle, busy list.List
+	// memorySize is the sum over the connections.
+	memorySize int
+}
+
+func (q *connectionQueue) countConnections() int { return q.idle.Len() + q.busy.Len() }
+
+func (q *connectionQueue) getList(state connectionState) *list.List {
+	if state == stateIdle {
+		return &q.idle
+	}
+	return &q.busy
+}
+
+func (q *connectionQueue) getVictim() *serverConnection {
+	if q.idle.Len() > 0 {
+		return q.idle.Front().Value.(*serverConnection)
+	}
+	return q.busy.Front().Value.(*serverConnection)
+}
+
+// addressBucket holds the state of the source addresses with one hash.
+type addressBucket struct {
+	// anonymous is guarded by the mutex of the table, and throttledCount by that of its readThrottle.
+	anonymous                   connectionQueue
+	throttledCount              int
+	resumeSlots, handshakeSlots *semaphore.Weighted
+}
+
+// connectionTable limits the number of connections, and the memory of the anonymous ones, by eviction.
+// Refusing new connections would let a flood that arrives first lock everyone out.
 //
-// The victim is the oldest anonymous connection from the addresses with the most anonymous
-// connections. A flood therefore evicts itself, and an honest client that shares its
-// address has a whole cycle of that queue in which to authenticate. Authenticated
-// connections are limited per owner, and units together to half of the table.
+// Idle anonymous connections go first, and then the oldest one of the addresses with the most memory.
+// A flood therefore evicts itself, and an honest client that shares its address has a whole cycle of
+// that queue in which to authenticate. Authenticated connections are limited per owner, and units
+// together to three quarters of the table.
 type connectionTable struct {
-	maxConnections int
-	addressSeed    maphash.Seed
-	buffers        bufferTable
-	resumeSlots    [addressBucketCount]*semaphore.Weighted
+	maxConnections, maxAnonymousSize int
+	addressSeed                      maphash.Seed
+	buffers                          bufferTable
+	handshakes                       handshakeQueue
+	throttle                         readThrottle
 
 	mutex sync.Mutex
-	count int
-	// Each open connection is in exactly one of these queues, oldest first.
-	anonymous [addressBucketCount]list.List
-	units     list.List
-	peers     list.List
+	// count covers all connections, and anonymousSize is the memory of the anonymous ones.
+	count, anonymousSize int
+	// Each open connection is in exactly one queue: that of a bucket, units or peers.
+	buckets      [addressBucketCount]addressBucket
+	units, peers connectionQueue
 	// byOwner indexes the connections in units and peers, oldest first.
 	byOwner map[connectionOwner][]*serverConnection
 }
 
 func newConnectionTable(maxConnections int) *connectionTable {
 	table := &connectionTable{
-		maxConnections: maxConnections,
-		addressSeed:    maphash.MakeSeed(),
-		byOwner:        map[connectionOwner][]*serverConnection{},
+		maxConnections:   maxConnections,
+		maxAnonymousSize: readAnonymousMemoryLimit(),
+		addressSeed:      maphash.MakeSeed(),
+		byOwner:          map[connectionOwner][]*serverConnection{},
 	}
-	for index := range table.resumeSlots {
-		table.resumeSlots[index] = semaphore.NewWeighted(resumeSlotsPerBucket)
+	table.handshakes.slots = semaphore.NewWeighted(countHandshakeSlots())
+	for index := range table.buckets {
+		bucket := &table.buckets[index]
+		bucket.resumeSlots, bucket.handshakeSlots = semaphore.NewWeighted(resumeSlotsPerBucket), semaphore.NewWeighted(countHandshakeSlots())
 	}
 	return table
 }
 
-// addConnection registers connection, and returns the connection to close in exchange, or nil.
-func (t *connectionTable) addConnection(connection *serverConnection) (victim *serverConnection) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.count >= t.maxConnections {
-		victim = t.selectVictim()
-		t.unlinkConnection(victim)
-	}
-	t.linkConnection(connection, t.getAnonymousQueue(connection))
-	return victim
-}
-
-func (t *connectionTable) selectVictim() *serverConnection {
-	queue := &t.anonymous[0]
-	for index := range t.anonymous {
-		if t.anonymous[index].Len() > queue.Len() {
-			queue = &t.anonymous[index]
-		}
-	}
-	if t.units.Len() > t.maxConnections/2 || queue.Len() == 0 {
-		queue = &t.units
-	}
-	if queue.Len() == 0 {
-		queue = &t.peers
-	}
-	return queue.Front().Value.(*serverConnection)
-}
-
-func (t *connectionTable) getAnonymousQueue(connection *serverConnection) *list.List {
-	return &t.anonymous[t.getAddressBucket(connection)]
-}
-
-func (t *connectionTable) getResumeSlots(connection *serverConnection) *semaphore.Weighted {
-	return t.resumeSlots[t.getAddressBucket(connection)]
-}
-
-func (t *connectionTable) getAddressBucket(connection *serverConnection) uint64 {
-	return maphash.Comparable(t.addressSeed, ParseAddressPrefix(connection.RemoteAddr().String())) % addressBucketCount
+func (t *connectionTable) findBucket(remoteAddress string) *addressBucket {
+	return &t.buckets[maphash.Comparable(t.addressSeed, ParseAddressPrefix(remoteAddress))%addressBucketCount]
 }
 
 // ParseAddressPrefix returns the addresses that the client at the host:port remoteAddress controls.
@@ -105,114 +111,147 @@ func ParseAddressPrefix(remoteAddress string) netip.Prefix {
 	return prefix
 }
 
+// addConnection registers connection, and returns the connection to close in exchange, or nil.
+func (t *connectionTable) addConnection(connection *serverConnection) (victim *serverConnection) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.count >= t.maxConnections {
+		victim = t.selectVictim()
+		t.dropConnection(victim)
+	}
+	t.linkConnection(connection)
+	return victim
+}
+
+// selectVictim requires an open connection.
+func (t *connectionTable) selectVictim() *serverConnection {
+	anonymous := t.selectAnonymousQueue()
+	switch hasTooManyUnits := t.units.countConnections() > t.maxConnections/4*3; {
+	case anonymous.idle.Len() > 0 || anonymous.busy.Len() > 0 && !hasTooManyUnits:
+		return anonymous.getVictim()
+	case t.units.countConnections() > 0:
+		return t.units.getVictim()
+	default:
+		return t.peers.getVictim()
+	}
+}
+
+// selectAnonymousQueue returns the largest queue with an idle connection. It returns the largest of all
+// if there is none, or if that one has most of the memory, so that a flood closes no other's connection.
+func (t *connectionTable) selectAnonymousQueue() *connectionQueue {
+	largest, largestWithIdle := &t.buckets[0].anonymous, (*connectionQueue)(nil)
+	for index := range t.buckets {
+		queue := &t.buckets[index].anonymous
+		if queue.memorySize > largest.memorySize {
+			largest = queue
+		}
+		if queue.idle.Len() > 0 && (largestWithIdle == nil || queue.memorySize > largestWithIdle.memorySize) {
+			largestWithIdle = queue
+		}
+	}
+	if largestWithIdle == nil || largest.memorySize > t.anonymousSize/2 {
+		return largest
+	}
+	return largestWithIdle
+}
+
+// updateConnection applies change to the state or the header size of connection, and then closes
+// anonymous connections until their memory is within the limit.
+func (t *connectionTable) updateConnection(connection *serverConnection, change func()) {
+	var victims []*serverConnection
+	t.mutex.Lock()
+	if connection.element != nil {
+		t.unlinkConnection(connection)
+		change()
+		t.linkConnection(connection)
+	}
+	for t.anonymousSize > t.maxAnonymousSize {
+		victim := t.selectAnonymousQueue().getVictim()
+		t.dropConnection(victim)
+		victims = append(victims, victim)
+	}
+	t.mutex.Unlock()
+	closeConnections(victims...)
+}
+
+// closeConnections ignores nil. The handler of a connection reports the failure of its next read or write.
+func closeConnections(connections ...*serverConnection) {
+	for _, connection := range connections {
+		if connection != nil {
+			_ = connection.Close()
+		}
+	}
+}
+
 // protectConnection assigns an anonymous connection to owner. If the owner then has too many, its
 // oldest connection becomes anonymous again.
 func (t *connectionTable) protectConnection(connection *serverConnection, owner connectionOwner) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if connection.queue == nil || connection.owner != (connectionOwner{}) {
+	if connection.element == nil || !connection.isAnonymous() {
 		return
 	}
-	queue, limit := &t.units, maxConnectionsPerUnit
+	limit := maxConnectionsPerUnit
 	if owner.isPeer {
-		queue, limit = &t.peers, max(t.maxConnections/connectionSharesPerPeerKey, 1)
+		limit = max(t.maxConnections/connectionSharesPerPeerKey, 1)
 	}
 	if owned := t.byOwner[owner]; len(owned) >= limit {
 		oldest := owned[0]
-		t.unlinkConnection(oldest)
-		t.linkConnection(oldest, t.getAnonymousQueue(oldest))
+		t.dropConnection(oldest)
+		t.linkConnection(oldest)
 	}
 	t.unlinkConnection(connection)
-	t.linkConnection(connection, queue)
-	connection.owner = owner
-	t.byOwner[owner] = append(t.byOwner[owner], connection)
+	connection.owner, t.byOwner[owner] = owner, append(t.byOwner[owner], connection)
+	t.linkConnection(connection)
 }
 
 func (t *connectionTable) removeConnection(connection *serverConnection) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if connection.queue != nil {
-		t.unlinkConnection(connection)
+	if connection.element != nil {
+		t.dropConnection(connection)
 	}
 }
 
-func (t *connectionTable) linkConnection(connection *serverConnection, queue *list.List) {
-	connection.queue, connection.element = queue, queue.PushBack(connection)
-	t.count++
+func (t *connectionTable) getQueue(connection *serverConnection) *connectionQueue {
+	switch {
+	case connection.isAnonymous():
+		return &connection.bucket.anonymous
+	case connection.owner.isPeer:
+		return &t.peers
+	default:
+		return &t.units
+	}
+}
+
+func (t *connectionTable) linkConnection(connection *serverConnection) {
+	connection.element = t.getQueue(connection).getList(connection.state).PushBack(connection)
+	t.addToTotals(connection, 1)
 }
 
 func (t *connectionTable) unlinkConnection(connection *serverConnection) {
-	connection.queue.Remove(connection.element)
-	t.count--
+	t.getQueue(connection).getList(connection.state).Remove(connection.element)
+	connection.element = nil
+	t.addToTotals(connection, -1)
+}
+
+func (t *connectionTable) addToTotals(connection *serverConnection, sign int) {
+	size := sign * connection.estimateMemorySize()
+	t.count += sign
+	t.getQueue(connection).memorySize += size
+	if connection.isAnonymous() {
+		t.anonymousSize += size
+	}
+}
+
+// dropConnection unlinks connection and clears its owner.
+func (t *connectionTable) dropConnection(connection *serverConnection) {
+	t.unlinkConnection(connection)
 	owned := slices.DeleteFunc(t.byOwner[connection.owner], func(other *serverConnection) bool { return other == connection })
 	if len(owned) == 0 {
 		delete(t.byOwner, connection.owner)
 	} else {
 		t.byOwner[connection.owner] = owned
 	}
-	connection.queue, connection.element, connection.owner = nil, nil, connectionOwner{}
-}
-
-// serverConnection is an accepted connection whose writes fail when they stall.
-type serverConnection struct {
-	net.Conn
-	table   *connectionTable
-	batcher writeBatcher
-	// hasWriteDeadline is true while a deadline set by the caller replaces the stall timeout.
-	hasWriteDeadline atomic.Bool
-	hasReadBody      atomic.Bool
-
-	// The table's mutex guards these fields. queue is nil after eviction or Close.
-	queue   *list.List
-	element *list.Element
-	owner   connectionOwner
-}
-
-func (c *serverConnection) Write(data []byte) (int, error) {
-	return c.batcher.writeData(writerFunc(c.writeToSocket), data)
-}
-
-// writeToSocket renews the deadline for each part of data, so that it limits a stall and not the
-// duration of a large response.
-func (c *serverConnection) writeToSocket(data []byte) (writtenSize int, _ error) {
-	for part := range slices.Chunk(data, maxBatchSize) {
-		if !c.hasWriteDeadline.Load() {
-			if err := c.Conn.SetWriteDeadline(time.Now().Add(defaultStallTimeout)); err != nil {
-				return writtenSize, err
-			}
-		}
-		size, err := c.Conn.Write(part)
-		if writtenSize += size; err != nil {
-			return writtenSize, err
-		}
-	}
-	return writtenSize, nil
-}
-
-func (c *serverConnection) SetWriteDeadline(deadline time.Time) error {
-	c.hasWriteDeadline.Store(!deadline.IsZero())
-	return c.Conn.SetWriteDeadline(deadline)
-}
-
-func (c *serverConnection) Close() error {
-	c.table.removeConnection(c)
-	return c.Conn.Close()
-}
-
-// limitedListener registers each connection in a connectionTable.
-type limitedListener struct {
-	net.Listener
-	table *connectionTable
-}
-
-func (l *limitedListener) Accept() (net.Conn, error) {
-	accepted, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	connection := &serverConnection{Conn: accepted, table: l.table}
-	if victim := processBudget.admitConnection(connection); victim != nil {
-		_ = victim.Close() // Its handler reports the failure of its next read or write.
-	}
-	return connection, nil
+	connection.owner = connectionOwner{}
 }

@@ -2,6 +2,8 @@ package transport
 
 import (
 	"fmt"
+	"math"
+	"runtime/debug"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -33,9 +35,18 @@ func readConnectionLimit() (int, error) {
 	return computeConnectionLimit(int(min(limit.Cur, 1<<30))), nil
 }
 
-// computeConnectionLimit returns a quarter to three quarters of descriptorLimit.
+// computeConnectionLimit leaves each connection a second descriptor, for the file that it serves.
 func computeConnectionLimit(descriptorLimit int) int {
-	return max(descriptorLimit/4, min(descriptorLimit/4*3, descriptorLimit-minReservedDescriptors))
+	return max(descriptorLimit/4, (descriptorLimit-minReservedDescriptors)/2)
+}
+
+// readAnonymousMemoryLimit returns the memory that the anonymous connections of a listener may use.
+func readAnonymousMemoryLimit() int {
+	processLimit := debug.SetMemoryLimit(-1)
+	if processLimit == math.MaxInt64 {
+		return minAnonymousMemoryLimit
+	}
+	return int(min(max(minAnonymousMemoryLimit, processLimit), math.MaxInt))
 }
 
 // addTable makes table share the budget, whose size becomes maxConnections, until remove is called.
@@ -83,7 +94,7 @@ func (b *descriptorBudget) admitConnection(connection *serverConnection) (victim
 func (t *connectionTable) countConnections() (count, anonymousCount int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.count, t.count - t.units.Len() - t.peers.Len()
+	return t.count, t.count - t.units.countConnections() - t.peers.countConnections()
 }
 
 // evictConnection returns the connection to close, or nil if the table is empty.
@@ -92,7 +103,18 @@ func (t *connectionTable) evictConnection() (victim *serverConnection) {
 	defer t.mutex.Unlock()
 	if t.count > 0 {
 		victim = t.selectVictim()
-		t.unlinkConnection(victim)
+		t.dropConnection(victim)
+	}
+	return victim
+}
+
+// evictAnonymousConnection returns the connection to close, or nil if none is anonymous.
+func (t *connectionTable) evictAnonymousConnection() (victim *serverConnection) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.anonymousSize > 0 {
+		victim = t.selectAnonymousQueue().getVictim()
+		t.dropConnection(victim)
 	}
 	return victim
 }

@@ -9,7 +9,7 @@ import (
 )
 
 func TestConnectionLimitLeavesDescriptorsForFiles(t *testing.T) {
-	for descriptorLimit, expected := range map[int]int{1024: 256, 2048: 1024, 4096: 3072, 65536: 49152} {
+	for descriptorLimit, expected := range map[int]int{1024: 256, 2048: 512, 4096: 1536, 65536: 32256} {
 		testutil.RequireEqual(t, "connection limit", computeConnectionLimit(descriptorLimit), expected)
 	}
 }
@@ -23,7 +23,7 @@ func TestFloodsOfTwoListenersShareOneBudget(t *testing.T) {
 	}
 	openCount := 0
 	openConnection := func(table *connectionTable) *serverConnection {
-		connection := &serverConnection{Conn: addressedConnection{}, table: table}
+		connection := newAddressedConnection(table, 0)
 		if budget.admitConnection(connection) == nil {
 			openCount++
 		}
@@ -38,7 +38,7 @@ func TestFloodsOfTwoListenersShareOneBudget(t *testing.T) {
 		}
 		testutil.RequireEqual(t, "number of open connections", openCount, maxConnections)
 	}
-	if peer.queue == nil || unit.queue == nil || scraper.queue == nil {
+	if peer.element == nil || unit.element == nil || scraper.element == nil {
 		t.Fatal("a flood evicted the peer, the unit or the monitoring client")
 	}
 	if encrypted.count < maxConnections/2 {
@@ -54,7 +54,7 @@ func TestAdmissionBelowTheBudgetLocksNoOtherTable(t *testing.T) {
 	defer budget.addTable(otherTable, maxConnections)()
 	var admittedCount atomic.Int64
 	openAndCloseConnection := func() {
-		connection := &serverConnection{Conn: addressedConnection{}, table: table}
+		connection := newAddressedConnection(table, 0)
 		if budget.admitConnection(connection) == nil {
 			admittedCount.Add(1)
 		}

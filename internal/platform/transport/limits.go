@@ -27,7 +27,7 @@ const (
 // Limits of a server.
 const (
 	// defaultMaxConnections admits a long poll from each of 20,000 units. The limit is also
-	// at most three quarters of the descriptor limit, which leaves the rest for files.
+	// below half of the descriptor limit, because each response may hold a file open.
 	defaultMaxConnections = 32768
 	// maxConnectionsPerUnit limits the connections that one unit protects from eviction.
 	maxConnectionsPerUnit = 4
@@ -51,6 +51,44 @@ const (
 	serverIdleTimeout = 120 * time.Second
 	// shutdownTimeout limits the wait for running requests at shutdown.
 	shutdownTimeout = 2 * time.Second
+)
+
+// Limits on the memory and the CPU time of anonymous connections; see journal/anonymous-clients.md.
+const (
+	// minAnonymousMemoryLimit applies unless the memory limit of the process is higher.
+	minAnonymousMemoryLimit = 256 << 20
+	// connectionMemorySize is the measured memory of a connection with typicalHeaderSize bytes of handshake
+	// and header. A running handler adds handlerMemorySize.
+	connectionMemorySize = 40 << 10
+	typicalHeaderSize    = 2 << 10
+	handlerMemorySize    = 64 << 10
+	// memoryPerHeaderByte is the size of a parsed header of empty fields, per byte on the wire.
+	memoryPerHeaderByte = 20
+	// maxHeaderReadSize limits a handshake and a request header together. crypto/tls would accept 256 KiB.
+	maxHeaderReadSize = 32 << 10
+	// otherTimePerHandshakeTime gives handshakes a quarter of a saturated core.
+	otherTimePerHandshakeTime = 3
+)
+
+// Limits of readThrottle.
+const (
+	// maxReadAllowance covers a handshake and a dozen requests, and allowanceBytesPerSecond refills it.
+	maxReadAllowance        = 8 << 10
+	allowanceBytesPerSecond = 64
+	// transferBytesPerAllowanceByte lets a client of large responses send its requests without a delay.
+	transferBytesPerAllowanceByte = 16
+	// requestOverheadSize is charged for the CPU time of each request.
+	requestOverheadSize = 256
+	// throttledReadSize is the allowance that one delay adds.
+	throttledReadSize = 2 << 10
+	// An address has busyBytesPerSecond, which is 2 Mbit/s, for busyDuration after a unit or a peer has
+	// moved minBulkSize bytes, and otherwise idleBytesPerSecond.
+	busyBytesPerSecond = 256 << 10
+	idleBytesPerSecond = 2 << 20
+	busyDuration       = time.Second
+	minBulkSize        = 4 << 10
+	// fullRateBucketCount limits the rate of all addresses to that multiple of the rate of one.
+	fullRateBucketCount = 4
 )
 
 // Limits of both sides.

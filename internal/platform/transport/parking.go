@@ -36,6 +36,7 @@ func ParkRequest(writer http.ResponseWriter, request *http.Request, rawQuery str
 	if !wasParked {
 		connection = &parkedConnection{Conn: hijacked, socket: state.connection, tlsState: request.TLS}
 	}
+	connection.socket.setState(stateWaiting)
 	pipelined, _ := buffers.Peek(buffers.Reader.Buffered())
 	connection.unread = slices.Concat(pipelined, connection.unread)
 	ctx, cancel := context.WithCancel(addConnection(parking.ctx, connection))
@@ -125,6 +126,7 @@ func (l *parkingListener) runConnection(connection *parkedConnection, request *h
 	if wait(waitContext); !l.serveRequest(connection, request) {
 		return false
 	}
+	connection.socket.setState(stateIdle)
 	defer time.AfterFunc(serverIdleTimeout, cancel).Stop()
 	if notify.WaitForChannel(ctx, nextRequest) != nil || !cancelClose() {
 		return false
@@ -140,7 +142,7 @@ func (l *parkingListener) runConnection(connection *parkedConnection, request *h
 // serveRequest reports whether connection may carry another request.
 func (l *parkingListener) serveRequest(connection *parkedConnection, request *http.Request) (isReusable bool) {
 	// All long polls end at once, and would otherwise need as much memory as if they had not been parked.
-	slots := connection.socket.table.getResumeSlots(connection.socket)
+	slots := connection.socket.bucket.resumeSlots
 	if slots.Acquire(request.Context(), 1) != nil {
 		return false
 	}

@@ -80,10 +80,11 @@ func GetPeerKey(request *http.Request) (protocol.PublicKey, bool) {
 }
 
 // ProtectConnection records that the connection of request belongs to unit, whose signature
-// the caller has verified. A flood of anonymous connections then cannot evict it.
+// the caller has verified. A flood of anonymous connections then cannot evict it, and the rest of
+// this request is read without a rate limit.
 func ProtectConnection(request *http.Request, unit protocol.PublicKey) {
 	if connection := getRequestState(request).connection; connection != nil {
-		connection.table.protectConnection(connection, connectionOwner{key: unit})
+		connection.authenticateRequest(connectionOwner{key: unit})
 	}
 }
 
@@ -165,6 +166,8 @@ func newHTTPServer(ctx context.Context, handler http.Handler, logger *slog.Logge
 			case http.StateNew:
 				connections.Add(1)
 				unusedConnections.Store(connection, context.AfterFunc(ctx, func() { _ = connection.Close() }))
+			case http.StateIdle:
+				findSocket(connection).setState(stateIdle)
 			case http.StateClosed, http.StateHijacked:
 				connections.Done()
 			}
@@ -176,22 +179,28 @@ func addConnection(ctx context.Context, connection net.Conn) context.Context {
 	return context.WithValue(ctx, connectionContextKey{}, connection)
 }
 
-// findSocket returns the connection of request below TLS, and its TLS state, which may be nil.
-func findSocket(request *http.Request) (*serverConnection, *tls.ConnectionState) {
-	switch connection := request.Context().Value(connectionContextKey{}).(type) {
+// findSocket returns the connection below TLS and parking.
+func findSocket(connection net.Conn) *serverConnection {
+	switch connection := connection.(type) {
 	case *parkedConnection:
-		return connection.socket, connection.tlsState
+		return connection.socket
 	case *tls.Conn:
-		return connection.NetConn().(*serverConnection), request.TLS
+		return connection.NetConn().(*serverConnection)
 	default:
-		return connection.(*serverConnection), nil
+		return connection.(*serverConnection)
 	}
 }
 
 func (o *ServerOptions) serveRequest(writer http.ResponseWriter, request *http.Request, parking *parkingListener) {
 	defer o.logPanic(request)
 	state := requestState{parking: parking, logger: o.Logger}
-	state.connection, request.TLS = findSocket(request)
+	connection := request.Context().Value(connectionContextKey{}).(net.Conn)
+	if parked, isParked := connection.(*parkedConnection); isParked {
+		request.TLS = parked.tlsState
+	}
+	state.connection = findSocket(connection)
+	state.connection.setState(stateServing)
+	state.connection.allowance.addBytes(-requestOverheadSize)
 	if request.Body != http.NoBody {
 		state.connection.hasReadBody.Store(true)
 		state.body = &stallReader{ReadCloser: request.Body, controller: http.NewResponseController(writer), timeout: defaultStallTimeout}
@@ -199,7 +208,7 @@ func (o *ServerOptions) serveRequest(writer http.ResponseWriter, request *http.R
 	}
 	var err error
 	if state.peerKey, err = o.authenticatePeer(request.TLS); err == nil {
-		state.connection.table.protectConnection(state.connection, connectionOwner{key: state.peerKey, isPeer: true})
+		state.connection.authenticateRequest(connectionOwner{key: state.peerKey, isPeer: true})
 	} else if o.IsPeerOnly {
 		WriteError(writer, err)
 		return

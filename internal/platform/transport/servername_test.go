@@ -54,8 +54,10 @@ func TestServerWithoutPinnedProtocolCostsOneExtraHandshake(t *testing.T) {
 }
 
 func TestReservedServerNameSelectsThePinnedCertificate(t *testing.T) {
-	config := testutil.RequireValue(newServerConfig(&ServerOptions{Key: testchain.DeriveKey("server", 0)}))
-	if selected := testutil.RequireValue(config.GetConfigForClient(&tls.ClientHelloInfo{ServerName: reservedServerName})); selected == nil {
-		t.Error("client of release 0.2.0 receives the web certificate, expected the pinned one")
-	}
+	synctest.Test(t, func(t *testing.T) {
+		connection := startLimitedServer(t).openConnection()
+		testutil.RequireNoError(t, connection.HandshakeContext(t.Context()))
+		key, _ := getCertificateKey(new(connection.ConnectionState()))
+		testutil.RequireEqual(t, "server key", key, testchain.DeriveKey("server", 0).GetPublicKey())
+	})
 }

@@ -101,31 +101,43 @@ func newServerConfig(options *ServerOptions) (*tls.Config, error) {
 		return nil, err
 	}
 	pinned := newPinnedConfig()
-	pinned.Certificates = []tls.Certificate{*pinnedCertificate}
+	pinned.GetCertificate = newCertificateGetter(pinnedCertificate)
 	pinned.ClientAuth = tls.RequestClientCert
-	if options.IsPeerOnly {
-		pinned.VerifyConnection = func(state tls.ConnectionState) error {
-			_, err := options.authenticatePeer(&state)
-			return err
+	pinned.VerifyConnection = func(state tls.ConnectionState) (err error) {
+		if options.IsPeerOnly {
+			_, err = options.authenticatePeer(&state)
+		} else if _, hasKey := getCertificateKey(&state); !hasKey && len(state.PeerCertificates) > 0 {
+			err = errNotPeer // The signature of a large RSA key would take milliseconds to verify.
 		}
-		return pinned, nil
+		return err
 	}
+	web := &tls.Config{MinVersion: tls.VersionTLS12}
 	webCertificate := options.WebCertificate
-	if webCertificate == nil {
+	if webCertificate == nil && !options.IsPeerOnly {
 		if webCertificate, err = generateWebCertificate(); err != nil {
 			return nil, err
 		}
 	}
-	return &tls.Config{
-		MinVersion:   tls.VersionTLS12,
-		Certificates: []tls.Certificate{*webCertificate},
-		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-			if slices.Contains(hello.SupportedProtos, pinnedProtocol) || hello.ServerName == reservedServerName {
-				return pinned, nil
-			}
-			return nil, nil
-		},
-	}, nil
+	web.GetCertificate = newCertificateGetter(webCertificate)
+	web.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if options.IsPeerOnly || slices.Contains(hello.SupportedProtos, pinnedProtocol) || hello.ServerName == reservedServerName {
+			return pinned, acquireHandshakeSlot(hello)
+		}
+		return nil, acquireHandshakeSlot(hello)
+	}
+	return web, nil
+}
+
+// newCertificateGetter acquires the slot of the handshake again, which a HelloRetryRequest releases.
+func newCertificateGetter(certificate *tls.Certificate) func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+	return func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+		return certificate, acquireHandshakeSlot(hello)
+	}
+}
+
+func acquireHandshakeSlot(hello *tls.ClientHelloInfo) error {
+	connection := findSocket(hello.Conn)
+	return connection.table.handshakes.acquireSlot(connection)
 }
 
 // clientConnection is an established TLS connection of a client.

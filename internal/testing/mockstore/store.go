@@ -129,6 +129,7 @@ func (s *Store) serveUpload(writer http.ResponseWriter, request *http.Request) e
 	if err := cmp.Or(authorization.Verify(history.Network.ID, s.key), snapshot.CheckEnvelope(&authorization.Envelope.Envelope)); err != nil {
 		return err
 	}
+	transport.ProtectConnection(request, authorization.Envelope.Envelope.Unit)
 	blobSize := snapshot.Config.Schema.GetBlobSize()
 	stored, _ := s.partialUploads.LoadOrStore(request.URL.Path, []byte(nil))
 	blob := stored.([]byte)

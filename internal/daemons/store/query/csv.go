@@ -1,6 +1,7 @@
 package query
 
 import (
+	"bytes"
 	"context"
 	"encoding/csv"
 	"io"
@@ -46,53 +47,65 @@ func formatIf(isPresent bool, text string) string {
 	return ""
 }
 
+// writeRows encodes the rows that listRows adds within one query, and writes them after it, so that a slow
+// writer delays no other query and holds only the encoded bytes.
+func (s *Service) writeRows(ctx context.Context, writer io.Writer, listRows func(ledger *Ledger, addRow func(...string)) error) error {
+	encoded, err := Execute(ctx, s, func(ledger *Ledger) ([]byte, error) {
+		var buffer bytes.Buffer
+		rows := csv.NewWriter(&buffer)
+		err := listRows(ledger, func(cells ...string) { _ = rows.Write(cells) }) // A bytes.Buffer does not fail.
+		rows.Flush()
+		return buffer.Bytes(), err
+	})
+	if err == nil {
+		_, err = writer.Write(encoded)
+	}
+	return err
+}
+
 // WriteFaultyUnits writes all of ListFaultyUnits as CSV.
 func (s *Service) WriteFaultyUnits(ctx context.Context, writer io.Writer, minMissedCount uint64) error {
-	units, err := Execute(ctx, s, func(ledger *Ledger) ([]UnitHealth, error) { return ledger.listFaultyUnits(minMissedCount) })
-	if err != nil {
+	return s.writeRows(ctx, writer, func(ledger *Ledger, addRow func(...string)) error {
+		units, err := ledger.listFaultyUnits(minMissedCount)
+		addRow(byteOrderMark+"key", "name", "condition", "cause", "missed_rounds", "release", "last_update_round", "last_update_time", "last_report_round")
+		for index := range units {
+			unit := &units[index]
+			addRow(
+				unit.Unit.Key.String(), protectCell(unit.Unit.Name), string(unit.Condition), unit.Cause, formatNumber(unit.MissedCount), protectCell(unit.Release),
+				formatIf(unit.LastUpdateRound > 0, formatNumber(unit.LastUpdateRound)), formatIf(unit.LastUpdateRound > 0, formatTime(unit.LastUpdateTime)),
+				formatIf(unit.LastReportRound > 0, formatNumber(unit.LastReportRound)),
+			)
+		}
 		return err
-	}
-	rows := csv.NewWriter(writer)
-	err = rows.Write([]string{byteOrderMark + "key", "name", "condition", "cause", "missed_rounds", "release", "last_update_round", "last_update_time", "last_report_round"})
-	for index := 0; err == nil && index < len(units); index++ {
-		unit := &units[index]
-		err = rows.Write([]string{
-			unit.Unit.Key.String(), protectCell(unit.Unit.Name), string(unit.Condition), unit.Cause, formatNumber(unit.MissedCount), protectCell(unit.Release),
-			formatIf(unit.LastUpdateRound > 0, formatNumber(unit.LastUpdateRound)), formatIf(unit.LastUpdateRound > 0, formatTime(unit.LastUpdateTime)),
-			formatIf(unit.LastReportRound > 0, formatNumber(unit.LastReportRound)),
-		})
-	}
-	rows.Flush()
-	return rows.Error()
+	})
+}
+
+var roundColumns = []string{
+	"first_round", "round", "time", "outcome", "reason", "sampled_count", "saved_count", "included_count", "participation", "median_loss", "model",
+	"candidate_round", "verdict", "effect", "score_count", "held_out_loss_ratio", "released_round",
 }
 
 // WriteRounds writes the last length summaries as CSV, oldest first. Each batch is a separate query,
-// so neither a long ledger nor a slow reader delays other readers.
-func (s *Service) WriteRounds(ctx context.Context, writer io.Writer, length uint64) error {
+// so a long ledger delays no other reader.
+func (s *Service) WriteRounds(ctx context.Context, writer io.Writer, length uint64) (err error) {
 	if s.mirror.GetDB().GetGap() != nil {
 		return ledgerdb.ErrIncomplete
 	}
-	rows, count := csv.NewWriter(writer), s.mirror.GetSnapshot().State.SummaryCount
-	err := rows.Write([]string{
-		"first_round", "round", "time", "outcome", "reason", "sampled_count", "saved_count", "included_count", "participation", "median_loss", "model",
-		"candidate_round", "verdict", "effect", "score_count", "held_out_loss_ratio", "released_round",
-	})
-	for start := count - min(count, length); err == nil && start < count; start += summaryBatchLength {
-		var batch [][]string
-		batch, err = Execute(ctx, s, func(ledger *Ledger) (batch [][]string, _ error) {
+	count := s.mirror.GetSnapshot().State.SummaryCount
+	firstIndex := count - min(count, length)
+	for start := firstIndex; err == nil && (start == firstIndex || start < count); start += summaryBatchLength {
+		err = s.writeRows(ctx, writer, func(ledger *Ledger, addRow func(...string)) error {
+			if start == firstIndex {
+				addRow(roundColumns...)
+			}
 			summaries, err := ledger.db.ListSummaries(start, min(count, start+summaryBatchLength))
 			for index := range summaries {
-				batch = append(batch, formatSummaryRow(&summaries[index]))
+				addRow(formatSummaryRow(&summaries[index])...)
 			}
-			return batch, err
-		})
-		if err != nil {
 			return err
-		}
-		err = rows.WriteAll(batch)
+		})
 	}
-	rows.Flush()
-	return rows.Error()
+	return err
 }
 
 func formatSummaryRow(summary *protocol.Summary) []string {

@@ -14,7 +14,7 @@ func (h QueryHandlers) serveRoundsCSV(writer http.ResponseWriter, request *http.
 	if err != nil {
 		return err
 	}
-	return serveCSV(writer, func(body io.Writer) error { return h.Service.WriteRounds(request.Context(), body, length) })
+	return serveCSV(writer, request, func(body io.Writer) error { return h.Service.WriteRounds(request.Context(), body, length) })
 }
 
 func (h QueryHandlers) serveFaultsCSV(writer http.ResponseWriter, request *http.Request) error {
@@ -22,13 +22,13 @@ func (h QueryHandlers) serveFaultsCSV(writer http.ResponseWriter, request *http.
 	if err != nil {
 		return err
 	}
-	return serveCSV(writer, func(body io.Writer) error { return h.Service.WriteFaultyUnits(request.Context(), body, minMissedCount) })
+	return serveCSV(writer, request, func(body io.Writer) error { return h.Service.WriteFaultyUnits(request.Context(), body, minMissedCount) })
 }
 
 // serveCSV aborts the connection if writeRows fails after its first byte, so that a truncated file
 // never looks complete.
-func serveCSV(writer http.ResponseWriter, writeRows func(io.Writer) error) error {
-	body := &csvBody{writer: writer}
+func serveCSV(writer http.ResponseWriter, request *http.Request, writeRows func(io.Writer) error) error {
+	body := &csvBody{writer: writer, request: request}
 	err := writeRows(body)
 	if err != nil && body.hasStarted {
 		panic(http.ErrAbortHandler)
@@ -39,6 +39,7 @@ func serveCSV(writer http.ResponseWriter, writeRows func(io.Writer) error) error
 // csvBody sets the headers of a download at its first write.
 type csvBody struct {
 	writer     http.ResponseWriter
+	request    *http.Request
 	hasStarted bool
 }
 
@@ -49,5 +50,6 @@ func (b *csvBody) Write(data []byte) (int, error) {
 		header.Set("Content-Disposition", "attachment")
 		header.Set("Cache-Control", transport.CacheOneSecond)
 	}
+	defer transport.TrackResponseBuffer(b.request, data)()
 	return b.writer.Write(data)
 }

@@ -165,11 +165,23 @@ func (h *ModelHandlers) stageModel(writer http.ResponseWriter, request *http.Req
 	if err != nil {
 		return err
 	}
-	attestation, err := h.ModelSyncer.StageModel(proposal, hash, request.Body)
+	attestation, err := h.ModelSyncer.StageModel(proposal, hash, stagedContent{request, hash})
 	if attestation != nil {
 		transport.WriteValue(writer, transport.CacheNever, attestation)
 	} else if err == nil {
 		writer.WriteHeader(http.StatusNoContent)
 	}
 	return err
+}
+
+// stagedContent is the rest of a request of stageModel, which StageModel reads only after it has
+// verified the proposal. A model then arrives without the rate limit of anonymous clients.
+type stagedContent struct {
+	request *http.Request
+	hash    protocol.Hash
+}
+
+func (c stagedContent) Read(buffer []byte) (int, error) {
+	transport.ProtectConnection(c.request, protocol.PublicKey(c.hash))
+	return c.request.Body.Read(buffer)
 }

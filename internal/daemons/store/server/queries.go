@@ -2,6 +2,7 @@ package server
 
 import (
 	"cmp"
+	"encoding/json"
 	"math"
 	"net/http"
 
@@ -64,13 +65,20 @@ func (h QueryHandlers) buildHandler(answer ledgerQuery) transport.HandlerFunc {
 		if err != nil {
 			return err
 		}
-		result, err := query.Execute(request.Context(), h.Service, func(ledger *query.Ledger) (any, error) {
-			return answer(ledger, request, offset)
+		body, err := query.Execute(request.Context(), h.Service, func(ledger *query.Ledger) ([]byte, error) {
+			result, err := answer(ledger, request, offset)
+			if err != nil {
+				return nil, err
+			}
+			body, err := json.Marshal(result)
+			return append(body, '\n'), err
 		})
 		if err != nil {
 			return err
 		}
-		return transport.WriteJSON(writer, transport.CacheOneSecond, result)
+		defer transport.TrackResponseBuffer(request, body)()
+		transport.WriteBody(writer, "application/json", transport.CacheOneSecond, body)
+		return nil
 	}
 }
 

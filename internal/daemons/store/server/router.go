@@ -46,6 +46,10 @@ func NewRouter(pool *peers.Pool, pacer *pacing.Pacer, groups ...RouteGroup) http
 		header.Set("Access-Control-Allow-Origin", "*")
 		header.Set("Access-Control-Expose-Headers", "*")
 		header.Set("X-Content-Type-Options", "nosniff")
+		// Each range of a multipart response costs a read and a write. RFC 9110 permits the whole body.
+		if strings.Contains(request.Header.Get("Range"), ",") {
+			request.Header.Del("Range")
+		}
 		mux.routes.ServeHTTP(writer, request)
 	})
 }

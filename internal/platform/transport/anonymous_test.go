@@ -1,0 +1,234 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"crypto/x509/pkix"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/testing/memnet"
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// limitedServer serves clients that all have one address. The path /unit authenticates its request,
+// /wait is parked forever, and /large has a body of 64 KiB.
+type limitedServer struct {
+	t       *testing.T
+	network memnet.Network
+	address string
+	table   atomic.Pointer[connectionTable]
+}
+
+func startLimitedServer(t *testing.T) *limitedServer {
+	s := &limitedServer{t: t}
+	listener := testutil.RequireValue(s.network.OpenListener(t.Context(), "tcp", "127.0.0.1:0"))
+	s.address = listener.Addr().String()
+	handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		s.table.Store(getRequestState(request).connection.table)
+		var body []byte
+		switch request.URL.Path {
+		case "/unit":
+			ProtectConnection(request, protocol.PublicKey{1})
+		case "/large":
+			body = make([]byte, 64<<10)
+		case "/wait":
+			ParkRequest(writer, request, "", func(ctx context.Context) { <-ctx.Done() })
+			return
+		}
+		_, _ = io.Copy(io.Discard, request.Body)
+		WriteBody(writer, "text/plain", CacheNever, body)
+	})
+	testutil.RunUntilCleanup(t, func(ctx context.Context) error {
+		return Stack{}.Serve(ctx, listener, ServerOptions{Handler: handler, Key: testchain.DeriveKey("server", 0)})
+	})
+	return s
+}
+
+func (s *limitedServer) openConnection(certificates ...tls.Certificate) *tls.Conn {
+	socket := testutil.RequireValue(s.network.OpenConnection(s.t.Context(), "tcp", s.address))
+	s.t.Cleanup(func() { _ = socket.Close() })
+	config := newPinnedConfig()
+	config.ServerName, config.InsecureSkipVerify, config.Certificates = reservedServerName, true, certificates
+	return tls.Client(socket, config)
+}
+
+func sendRawRequest(connection net.Conn, path, headers string, bodySize int) error {
+	_, err := fmt.Fprintf(connection, "POST %s HTTP/1.1\r\nHost: store\r\nContent-Length: %d\r\n%s\r\n", path, bodySize, headers)
+	if err == nil {
+		_, err = connection.Write(make([]byte, bodySize))
+	}
+	if err != nil {
+		return err
+	}
+	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	_, err = io.Copy(io.Discard, response.Body)
+	return err
+}
+
+func TestHeavyClientHasABoundedRateAndDelaysNoUnitAtItsAddress(t *testing.T) {
+	const connectionCount, duration = 16, 4 * time.Second
+	for _, headerSize := range []int{0, 14_000} {
+		synctest.Test(t, func(t *testing.T) {
+			server, headers := startLimitedServer(t), "Padding: "+strings.Repeat("x", headerSize)+"\r\n"
+			var requestCount atomic.Int64
+			var clients sync.WaitGroup
+			endTime := time.Now().Add(duration)
+			for range connectionCount {
+				connection := server.openConnection()
+				clients.Go(func() {
+					for time.Now().Before(endTime) && requestCount.Load() < 20_000 && sendRawRequest(connection, "/", headers, 0) == nil {
+						requestCount.Add(1)
+					}
+				})
+			}
+			for time.Now().Before(endTime) {
+				startTime := time.Now()
+				testutil.RequireNoError(t, sendRawRequest(server.openConnection(), "/unit", "", 1<<20))
+				testutil.RequireEqual(t, "duration of an upload", time.Since(startTime), 0)
+				time.Sleep(busyDuration / 2)
+			}
+			clients.Wait()
+			actual, expected := float64(requestCount.Load())*float64(headerSize+requestOverheadSize), duration.Seconds()*busyBytesPerSecond
+			if actual < expected/2 || actual > 2*expected {
+				t.Errorf("requests with %d bytes of padding cost %.0f bytes, expected about %.0f", headerSize, actual, expected)
+			}
+		})
+	}
+}
+
+func TestReaderOfLargeResponsesIsNotDelayed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		connection, startTime := startLimitedServer(t).openConnection(), time.Now()
+		for range 100 {
+			testutil.RequireNoError(t, sendRawRequest(connection, "/large", "", 0))
+		}
+		testutil.RequireEqual(t, "duration", time.Since(startTime), 0)
+	})
+}
+
+func TestAuthenticationExemptsOnlyItsOwnRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		connection, startTime := startLimitedServer(t).openConnection(), time.Now()
+		testutil.RequireNoError(t, errors.Join(sendRawRequest(connection, "/unit", "", 0), sendRawRequest(connection, "/", "", idleBytesPerSecond)))
+		testutil.RequireEqual(t, "duration", time.Since(startTime).Round(time.Second), time.Second)
+	})
+}
+
+func TestHeadersCountAgainstTheMemoryLimit(t *testing.T) {
+	const memoryLimit, fieldCount = 2 << 20, 2000
+	heavyRequest := "GET /wait HTTP/1.1\r\nHost: store\r\n" + strings.Repeat("abc:\r\n", fieldCount)
+	for name, request := range map[string]string{
+		"parked": heavyRequest + "\r\n", "unfinished": heavyRequest, "pipelined": "GET / HTTP/1.1\r\nHost: store\r\n\r\n" + heavyRequest + "\r\n",
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			server := startLimitedServer(t)
+			unit := server.openConnection()
+			testutil.RequireNoError(t, sendRawRequest(unit, "/unit", "", 0))
+			table := server.table.Load()
+			table.mutex.Lock()
+			table.maxAnonymousSize = memoryLimit
+			table.mutex.Unlock()
+			for range 30 {
+				testutil.RequireValue(io.WriteString(server.openConnection(), request))
+				time.Sleep(100 * time.Millisecond)
+			}
+			// A parsed field takes about 100 bytes.
+			if _, actual := table.countConnections(); actual == 0 || actual*fieldCount*100 > memoryLimit {
+				t.Errorf("server holds %d %s requests with %d fields, expected 1 to %d", actual, name, fieldCount, memoryLimit/fieldCount/100)
+			}
+			testutil.RequireNoError(t, sendRawRequest(unit, "/unit", "", 0))
+		})
+	}
+}
+
+func TestCostlyClientCertificatesAreRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := startLimitedServer(t)
+		ordinary := *testutil.RequireValue(createCertificate(testchain.DeriveKey("client", 0).ToEd25519(), pkix.Name{}))
+		testutil.RequireNoError(t, sendRawRequest(server.openConnection(ordinary), "/", "", 0))
+		longChain := ordinary
+		for range 400 {
+			longChain.Certificate = append(longChain.Certificate, ordinary.Certificate[0])
+		}
+		for name, certificate := range map[string]tls.Certificate{"long chain": longChain, "ECDSA key": *testutil.RequireValue(generateWebCertificate())} {
+			if sendRawRequest(server.openConnection(certificate), "/", "", 0) == nil {
+				t.Errorf("request of a client with a %s succeeded, expected a failed handshake", name)
+			}
+		}
+	})
+}
+
+func TestIdleAnonymousConnectionsAreEvictedFirst(t *testing.T) {
+	table := newConnectionTable(4)
+	var connections []*serverConnection
+	for host := byte(0); len(connections) < 4; host++ {
+		if connection := newAddressedConnection(table, host); connection.bucket.anonymous.memorySize == 0 {
+			table.addConnection(connection)
+			connection.setState(stateServing)
+			connections = append(connections, connection)
+		}
+	}
+	connections[3].setState(stateIdle)
+	testutil.RequireEqual(t, "victim", table.addConnection(newAddressedConnection(table, 0)), connections[3])
+}
+
+func TestAddressesTakeTurnsInTheHandshakeQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table := newConnectionTable(1)
+		other, floodHost := newAddressedConnection(table, 0), byte(1)
+		for newAddressedConnection(table, floodHost).bucket == other.bucket {
+			floodHost++
+		}
+		const floodLength = 1000
+		var handshakes sync.WaitGroup
+		startTime := time.Now()
+		runHandshake := func(connection *serverConnection) {
+			testutil.RequireNoError(t, table.handshakes.acquireSlot(connection))
+			time.Sleep(time.Millisecond)
+			table.handshakes.releaseSlot(connection)
+		}
+		for range floodLength {
+			handshakes.Go(func() { runHandshake(newAddressedConnection(table, floodHost)) })
+		}
+		synctest.Wait()
+		runHandshake(other)
+		otherTime := time.Now()
+		handshakes.Wait()
+		testutil.RequireEqual(t, "duration of the other handshake", otherTime.Sub(startTime), 2*time.Millisecond)
+		if actual, expected := time.Since(startTime), floodLength*time.Millisecond/time.Duration(countHandshakeSlots()); actual < expected {
+			t.Errorf("flood took %v, expected at least %v", actual, expected)
+		}
+	})
+}
+
+func TestClientThatHasLeftGetsNoHandshake(t *testing.T) {
+	listener := testutil.RequireValue(Stack{}.OpenListener(t.Context(), "127.0.0.1:0"))
+	defer listener.Close()
+	client := testutil.RequireValue(Stack{}.OpenConnection(t.Context(), "tcp", listener.Addr().String()))
+	testutil.RequireValue(io.WriteString(client, "unread"))
+	connection := newServerConnection(testutil.RequireValue(listener.Accept()), newConnectionTable(1))
+	defer connection.Close()
+	acquireSlot := func() error {
+		defer connection.table.handshakes.releaseSlot(connection)
+		return connection.table.handshakes.acquireSlot(connection)
+	}
+	testutil.RequireNoError(t, errors.Join(acquireSlot(), client.Close()))
+	testutil.WaitUntil(t, "the handshake is refused", func() bool { return errors.Is(acquireSlot(), errClientLeft) })
+}

@@ -1,0 +1,88 @@
+package transport
+
+import (
+	"errors"
+	"net"
+	"runtime"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sys/unix"
+)
+
+var errClientLeft = errors.New("client closed the connection before its handshake")
+
+// handshakeQueue runs the key exchanges and signatures of TLS handshakes on at most half of the cores,
+// in turn for each address, and after the goroutines that are already runnable. While those fill the
+// CPU, handshakes keep a minimum share of it.
+type handshakeQueue struct {
+	slots *semaphore.Weighted
+
+	mutex sync.Mutex
+	// nextYieldTime ends the period in which handshakes take their minimum share.
+	nextYieldTime time.Time
+}
+
+func countHandshakeSlots() int64 { return int64(max(1, runtime.GOMAXPROCS(0)/2)) }
+
+// acquireSlot waits until connection may compute. Its next read or write releases the slot.
+func (q *handshakeQueue) acquireSlot(connection *serverConnection) error {
+	if connection.hasHandshakeSlot.Load() {
+		return nil
+	}
+	if err := connection.bucket.handshakeSlots.Acquire(connection.lifetime, 1); err != nil {
+		return err
+	}
+	if err := q.slots.Acquire(connection.lifetime, 1); err != nil {
+		connection.bucket.handshakeSlots.Release(1)
+		return err
+	}
+	connection.hasHandshakeSlot.Store(true)
+	if hasClientLeft(connection.Conn) {
+		return errClientLeft
+	}
+	q.yieldProcessor()
+	return nil
+}
+
+func (q *handshakeQueue) releaseSlot(connection *serverConnection) {
+	if connection.hasHandshakeSlot.CompareAndSwap(true, false) {
+		q.slots.Release(1)
+		connection.bucket.handshakeSlots.Release(1)
+	}
+}
+
+// yieldProcessor lets the runnable goroutines go first. The time that they take measures the load.
+func (q *handshakeQueue) yieldProcessor() {
+	q.mutex.Lock()
+	startTime, nextYieldTime := time.Now(), q.nextYieldTime
+	q.mutex.Unlock()
+	if startTime.Before(nextYieldTime) {
+		return
+	}
+	runtime.Gosched()
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.nextYieldTime = time.Now().Add(time.Since(startTime) / otherTimePerHandshakeTime)
+}
+
+// hasClientLeft reports whether the kernel has received the end of connection, even behind unread bytes.
+func hasClientLeft(connection net.Conn) (hasLeft bool) {
+	switch connection := connection.(type) {
+	case syscall.Conn:
+		socket, err := connection.SyscallConn()
+		if err == nil {
+			err = socket.Control(func(descriptor uintptr) {
+				readyCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLRDHUP}}, 0)
+				hasLeft = readyCount > 0
+			})
+		}
+		return hasLeft || err != nil
+	case interface{ NetConn() net.Conn }:
+		return hasClientLeft(connection.NetConn())
+	default:
+		return false
+	}
+}

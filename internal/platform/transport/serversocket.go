@@ -1,0 +1,145 @@
+package transport
+
+import (
+	"container/list"
+	"context"
+	"errors"
+	"net"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+// serverConnection is an accepted connection below TLS. Its writes fail when they stall, and its reads
+// count against the limits of its table.
+type serverConnection struct {
+	net.Conn
+	table       *connectionTable
+	bucket      *addressBucket
+	lifetime    context.Context
+	endLifetime context.CancelFunc
+	batcher     writeBatcher
+	allowance   readAllowance
+	// hasWriteDeadline is true while a deadline set by the caller replaces the stall timeout.
+	hasWriteDeadline, hasHandshakeSlot atomic.Bool
+	hasReadBody, hasReadRequest        atomic.Bool
+	// isAuthenticated holds from the authentication of a request to the next idle state, and for a peer.
+	isAuthenticated atomic.Bool
+	// receivedSize counts the unauthenticated bytes since the last idle state, all of which may be a
+	// pipelined header.
+	receivedSize atomic.Int64
+	// maxHeaderSize belongs to the goroutine that reads, which changes it under the table's mutex.
+	maxHeaderSize int
+
+	// The table's mutex guards these fields. element is nil after eviction or Close.
+	element *list.Element
+	owner   connectionOwner
+	state   connectionState
+}
+
+func newServerConnection(inner net.Conn, table *connectionTable) *serverConnection {
+	connection := &serverConnection{Conn: inner, table: table, bucket: table.findBucket(inner.RemoteAddr().String())}
+	connection.lifetime, connection.endLifetime = context.WithCancel(context.Background())
+	return connection
+}
+
+func (c *serverConnection) isAnonymous() bool { return c.owner == connectionOwner{} }
+
+// estimateMemorySize uses the largest header so far, because crypto/tls never shrinks its buffers.
+func (c *serverConnection) estimateMemorySize() int {
+	size := connectionMemorySize + max(0, c.maxHeaderSize-typicalHeaderSize)*memoryPerHeaderByte
+	if c.state == stateServing {
+		size += handlerMemorySize
+	}
+	return size
+}
+
+func (c *serverConnection) setState(state connectionState) {
+	c.hasReadRequest.Store(true)
+	c.table.updateConnection(c, func() {
+		c.state = state
+		if state == stateIdle {
+			c.isAuthenticated.Store(c.owner.isPeer)
+			c.receivedSize.Store(0)
+		}
+	})
+}
+
+func (c *serverConnection) authenticateRequest(owner connectionOwner) {
+	c.isAuthenticated.Store(true)
+	c.table.protectConnection(c, owner)
+}
+
+var errHeaderTooLarge = errors.New("handshake and request header exceed their size limit")
+
+func (c *serverConnection) Read(buffer []byte) (int, error) {
+	c.table.handshakes.releaseSlot(c)
+	size, err := c.table.throttle.readData(c, buffer)
+	if c.isAuthenticated.Load() {
+		return size, err
+	}
+	receivedSize := int(min(c.receivedSize.Add(int64(size)), maxHeaderReadSize))
+	if receivedSize == maxHeaderReadSize && !c.hasReadRequest.Load() {
+		return 0, errHeaderTooLarge
+	}
+	if receivedSize > max(c.maxHeaderSize, typicalHeaderSize) {
+		c.table.updateConnection(c, func() { c.maxHeaderSize = receivedSize })
+	}
+	return size, err
+}
+
+func (c *serverConnection) Write(data []byte) (int, error) {
+	c.table.handshakes.releaseSlot(c)
+	return c.batcher.writeData(writerFunc(c.writeToSocket), data)
+}
+
+// writeToSocket renews the deadline for each part of data, so that it limits a stall and not the
+// duration of a large response.
+func (c *serverConnection) writeToSocket(data []byte) (writtenSize int, _ error) {
+	c.table.throttle.recordTransfer(c, len(data))
+	for part := range slices.Chunk(data, maxBatchSize) {
+		if !c.hasWriteDeadline.Load() {
+			if err := c.Conn.SetWriteDeadline(time.Now().Add(defaultStallTimeout)); err != nil {
+				return writtenSize, err
+			}
+		}
+		size, err := c.Conn.Write(part)
+		if writtenSize += size; err != nil {
+			return writtenSize, err
+		}
+	}
+	return writtenSize, nil
+}
+
+func (c *serverConnection) SetWriteDeadline(deadline time.Time) error {
+	c.hasWriteDeadline.Store(!deadline.IsZero())
+	return c.Conn.SetWriteDeadline(deadline)
+}
+
+func (c *serverConnection) Close() error {
+	c.endLifetime()
+	c.table.handshakes.releaseSlot(c)
+	c.table.removeConnection(c)
+	return c.Conn.Close()
+}
+
+// limitedListener registers each connection in a connectionTable.
+type limitedListener struct {
+	net.Listener
+	table *connectionTable
+}
+
+func (l *limitedListener) Accept() (net.Conn, error) {
+	accepted, err := l.Listener.Accept()
+	if errors.Is(err, syscall.EMFILE) { // Files or outgoing connections exceed their reserve. net/http retries.
+		closeConnections(l.table.evictAnonymousConnection())
+	}
+	if err != nil {
+		return nil, err
+	}
+	connection := newServerConnection(accepted, l.table)
+	closeConnections(processBudget.admitConnection(connection))
+	l.table.updateConnection(connection, func() {})
+	return connection, nil
+}

@@ -1,0 +1,50 @@
+# Limits on anonymous clients
+
+## Problem
+
+Release 0.2.0 limited only the number of connections and the size of large buffers. One client on
+loopback could take 1.5 GB, every descriptor, several cores or the incoming link. Thousands of honest
+units share a carrier's address with such a client, so a plain limit per address punishes them too.
+
+## Design
+
+All limits are in the listener, below the routes, so a new route needs none of its own.
+
+| Resource | Mechanism |
+| --- | --- |
+| Memory | Each connection has an estimated size: 40 KB, 64 KB more while a handler runs, and 20 bytes per received byte above 2 KB. Above the budget, idle connections are closed, then the oldest of the largest address. |
+| Descriptors | The connection limit counts two for each connection. |
+| Request bytes and rate | A connection has an allowance of 8 KB, which downloads refill. Beyond it, the connections of an address share one rate. A signed request is exempt, and fits into the allowance. |
+| Handshakes | A queue for each address feeds half of the cores. The holder of a slot yields to the runnable goroutines first, and then has a third of the time that they took. |
+
+## Options that lost
+
+| Option | Reason |
+| --- | --- |
+| Strip the header of a parked poll, or refuse many fields | net/http also holds the parsed part of a header that never ends, and a pipelined header arrives during the previous request. Counting bytes below TLS covers all three. |
+| A token bucket per address | An honest unit queues behind the reservations of the flood. With an allowance per connection it never queues. |
+| One rate at all times | 256 KB/s is what a 30 Mbit/s link can spare, but would slow an audit of small blobs while the link is idle. The rate is eight times higher while no unit or peer transfers. |
+| Shared descriptors of model files | Readers can ask for different retained files, so it needs a second limit. The systemd unit grants a million descriptors, so halving the connections costs nothing there. |
+| A semaphore for handshakes without yielding | Not built: on one core a handshake never blocks while it holds the slot, so no queue would form. |
+| Half of `memory_limit_mib` as the budget | It holds 3,800 polls, and a restarted fleet of 20,000 units sends 4,000 to each of five depots. Evicted polls return at once. |
+| An estimate for the memory of a CSV export | 64 ordinary readers exceeded it and were disconnected 8,607 times in 9 s. Exports now count their encoded bytes. |
+
+## Measurements
+
+Seven depots and a fleet on eight cores of a shared, busy machine, with one client beside them for a
+round. One run each; cores and memory are those of one store.
+
+| Client | 0.2.0 | With the limits |
+| --- | --- | --- |
+| 5,000 polls with 2,600 header fields | 1,485 MiB, 3.4 cores | 428 MiB, 1.5 cores |
+| 2,400 readers that read nothing, with 4,096 descriptors | All descriptors; two rounds skipped | 3,117 descriptors; no round lost |
+| 64 connections with 14 KB headers, 30 Mbit/s | 47 of 76 updates saved | 77 of 77 |
+| 64 connections that ask for heads | 3.3 cores | 0.6 cores |
+| 3,500 ranges per request | 3.8 cores | 0.5 cores |
+
+## Not bounded
+
+A client that opens a new connection for each request gets a new allowance, and the kernel accepts a
+receive buffer of bytes whether or not the store reads them. Only the handshake queue limits that client,
+and before a signature it cannot be told from the units at its address. Large responses cost CPU time in
+proportion to the link: 1.5 cores at 550 MB/s on loopback.
