@@ -25,8 +25,8 @@ external:
 # Records the golden data of the newest protocol version again. Run it only before that version's release.
 golden:
 	python python/fedledger_audit/golden/generate.py bin/golden
-	rm -rf testdata/golden-v2
-	mv bin/golden testdata/golden-v2
+	rm -rf testdata/golden-v3
+	mv bin/golden testdata/golden-v3
 	go test ./internal/testing/golden
 
 lint: bin/golangci-lint

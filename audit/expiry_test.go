@@ -34,7 +34,7 @@ func TestPeriodicAuditFailsOnceForRoundsThatExpiredUnchecked(t *testing.T) {
 }
 
 func TestOnlyTheLatestVoidRoundsAreAudited(t *testing.T) {
-	for _, version := range []uint64{protocol.Version1, protocol.Version2} {
+	for _, version := range []uint64{protocol.Version1, protocol.Version2, protocol.Version3} {
 		history := testhistory.New(testchain.Options{Version: version, Retention: protocol.Retention{BlobRounds: 2}})
 		history.AppendRounds(1)
 		for range 4 {
@@ -57,5 +57,19 @@ func TestOnlyTheLatestVoidRoundsAreAudited(t *testing.T) {
 			err = lightClient.GetBlob(t.Context(), 3, &manifest.Updates[0], make([]byte, history.Network.Genesis.Config.Schema.GetBlobSize()))
 		}
 		auditResult{err: errors.Join(err, lightClient.Close())}.requireClass(t, client.ErrExpired)
+	}
+}
+
+func TestVoidRoundIsAuditedAfterRoundsWithoutUpdates(t *testing.T) {
+	for _, version := range []uint64{protocol.Version2, protocol.Version3} {
+		history := testhistory.New(testchain.Options{Version: version, Retention: protocol.Retention{BlobRounds: 2}})
+		history.AppendRound(testhistory.Round{UpdateCount: 1})
+		for range 4 {
+			history.AppendRound(testhistory.Round{IsEmpty: true})
+		}
+		result := runAudit(t, history, Options{}, history.StartServer(t, nil))
+		if result.requireRounds(t, 1, 2, 3, 4, 5); result.rounds[0].Content != ContentVerified {
+			t.Errorf("version %d: content of round 1 is %s, expected %s", version, result.rounds[0].Content, ContentVerified)
+		}
 	}
 }

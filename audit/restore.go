@@ -32,7 +32,7 @@ func (r *replayer) restoreChain(ctx context.Context, target location) error {
 	}
 	defer window.stopDownloads()
 	var fetchErr error
-	restored, err := chain.Restore(network.ID, &proof.Header, func(hash protocol.Hash) ([]byte, error) {
+	restored, err := chain.Restore(network, &proof.Header, func(hash protocol.Hash) ([]byte, error) {
 		data, err := window.fetchObject(ctx, hash)
 		fetchErr = cmp.Or(fetchErr, target.wrapFetchError(fmt.Sprint("object ", hash), err))
 		return data, err

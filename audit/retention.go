@@ -9,18 +9,19 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// findKeptRounds sets a.firstKeptRound for an audit of selected. The state counts the void rounds
-// of protocol version 1 toward the retention, but stores do not, so they may keep more.
+// findKeptRounds sets a.firstKeptRound and a.firstKeptVoidRound for an audit of selected. The state
+// counts the void rounds of protocol version 1 and the empty ones of version 2 toward the retention,
+// but stores do not, so they may keep more.
 func (a *auditor) findKeptRounds(ctx context.Context, summaries *summaryLog, selected []*protocol.Summary) error {
 	state := a.source.view.GetState()
 	a.firstKeptRound, a.firstKeptVoidRound = state.BlobsRetainedFrom, state.VoidBlobsRetainedFrom
 	position := slices.IndexFunc(selected, func(summary *protocol.Summary) bool {
-		return summary.Version == protocol.Version1 && summary.Round < state.BlobsRetainedFrom
+		return state.HasExpiredBlobs(summary) && !isExpiryExact(state, summary)
 	})
 	if position < 0 {
 		return nil
 	}
-	var firstRound, aggregatedCount, voidCount uint64
+	var firstRound, firstVoidRound, aggregatedCount, voidCount uint64
 	for index := summaries.count - 1; index > selected[position].Index && firstRound == 0; index-- {
 		summary, err := summaries.getSummary(ctx, index)
 		if a.options.IsArchive && errors.Is(err, client.ErrUnavailable) {
@@ -32,12 +33,24 @@ func (a *auditor) findKeptRounds(ctx context.Context, summaries *summaryLog, sel
 			if aggregatedCount++; aggregatedCount == state.Retention.BlobRounds {
 				firstRound = summary.Round
 			}
-		} else if summary.Reason != protocol.ReasonSkipped {
+		} else if summary.CommittedCount > 0 {
 			if voidCount++; voidCount == state.Retention.BlobRounds {
-				a.firstKeptVoidRound = max(a.firstKeptVoidRound, min(summary.Round, state.BlobsRetainedFrom))
+				firstVoidRound = summary.Round
 			}
 		}
 	}
-	a.firstKeptRound = min(firstRound, state.BlobsRetainedFrom)
+	a.firstKeptRound, a.firstKeptVoidRound = firstRound, firstVoidRound
 	return nil
+}
+
+// isExpiryExact reports whether stores follow state, in which the blobs of summary have expired.
+func isExpiryExact(state *protocol.State, summary *protocol.Summary) bool {
+	return summary.Version >= protocol.Version3 || summary.Version == protocol.Version2 && summary.Round < state.BlobsRetainedFrom
+}
+
+// mayBeKept reports whether the audit requests the content of summary.
+func (a *auditor) mayBeKept(summary *protocol.Summary) bool {
+	state := a.source.view.GetState()
+	isInWindow := summary.Round >= a.firstKeptRound && (summary.Outcome != protocol.OutcomeVoid || summary.Round >= a.firstKeptVoidRound)
+	return !state.HasExpiredBlobs(summary) || isInWindow && !isExpiryExact(state, summary)
 }

@@ -154,7 +154,7 @@ func (a *auditor) getPlannedStatus(summary *protocol.Summary) ContentStatus {
 		return ContentNone
 	case a.options.IsLedgerOnly:
 		return ContentNotChecked
-	case summary.Round < a.firstKeptRound, summary.Outcome == protocol.OutcomeVoid && summary.Round < a.firstKeptVoidRound:
+	case !a.mayBeKept(summary):
 		return ContentExpired
 	default:
 		return ContentVerified

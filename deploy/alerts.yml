@@ -29,11 +29,15 @@ groups:
         annotations:
           summary: The last candidate scored clearly worse than the released model
 
+      # The result has no verdict label, so a change between refusing verdicts does not restart the day.
       - alert: ReleaseWithheld
         expr: |
-          fedledger_release_verdict{verdict="not_better"} == 1
-            and ignoring (verdict) fedledger_release_held_out_loss_ratio < 0.99
-          or fedledger_release_verdict{verdict="too_few_scores"} == 1
+          max without (verdict) (fedledger_release_verdict{verdict=~"not_better|too_few_scores|clearly_worse"}) == 1
+          and ignoring (verdict) max_over_time((
+            fedledger_release_verdict{verdict="not_better"} == 1
+              and ignoring (verdict) fedledger_release_held_out_loss_ratio < 0.99
+            or fedledger_release_verdict{verdict="too_few_scores"} == 1
+          )[1d:5m])
         for: 1d
         labels: {severity: warning}
         annotations:

@@ -219,9 +219,25 @@ tests:
       - alertname: ReleaseWithheld
         eval_time: 24h
         exp_alerts:
-          - exp_labels: {severity: warning, instance: ahead, verdict: not_better}
+          - exp_labels: {severity: warning, instance: ahead}
             exp_annotations: {summary: "Stops have received no release for a day, although training may be ahead"}
-          - exp_labels: {severity: warning, instance: unscored, verdict: too_few_scores}
+          - exp_labels: {severity: warning, instance: unscored}
+            exp_annotations: {summary: "Stops have received no release for a day, although training may be ahead"}
+
+  - name: only a release restarts the day of a withheld release
+    interval: 5m
+    input_series:
+      - {series: 'fedledger_release_verdict{instance="alternating",verdict="too_few_scores"}', values: 1x71 0x143 1x83}
+      - {series: 'fedledger_release_verdict{instance="alternating",verdict="not_better"}', values: 0x71 1x71 0x155}
+      - {series: 'fedledger_release_verdict{instance="alternating",verdict="clearly_worse"}', values: 0x143 1x71 0x83}
+      - {series: 'fedledger_release_held_out_loss_ratio{instance="alternating"}', values: 1x300}
+      - {series: 'fedledger_release_verdict{instance="released",verdict="too_few_scores"}', values: 1x71 0x71 1x155}
+      - {series: 'fedledger_release_verdict{instance="released",verdict="no_worse"}', values: 0x71 1x71 0x155}
+    alert_rule_test:
+      - alertname: ReleaseWithheld
+        eval_time: 24h
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: alternating}
             exp_annotations: {summary: "Stops have received no release for a day, although training may be ahead"}
 
   - name: the second candidate is poisoned

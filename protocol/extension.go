@@ -192,3 +192,27 @@ func (t *Transition) MarshalCBOR() ([]byte, error) {
 func (t *Transition) UnmarshalCBOR(data []byte) error {
 	return decodeExtensible(data, (*plainTransition)(t), 2)
 }
+
+type plainRelease Release
+
+// MarshalCBOR implements cbor.Marshaler.
+func (r *Release) MarshalCBOR() ([]byte, error) {
+	return encodeExtensible((*plainRelease)(r), &r.ReleaseExtension)
+}
+
+// UnmarshalCBOR implements cbor.Unmarshaler.
+func (r *Release) UnmarshalCBOR(data []byte) error {
+	return decodeExtensible(data, (*plainRelease)(r), 9)
+}
+
+type plainVoidRange VoidRange
+
+// MarshalCBOR implements cbor.Marshaler.
+func (v *VoidRange) MarshalCBOR() ([]byte, error) {
+	return encodeExtensible((*plainVoidRange)(v), &v.VoidRangeExtension)
+}
+
+// UnmarshalCBOR implements cbor.Unmarshaler.
+func (v *VoidRange) UnmarshalCBOR(data []byte) error {
+	return decodeExtensible(data, (*plainVoidRange)(v), 3)
+}

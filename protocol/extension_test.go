@@ -49,4 +49,6 @@ func TestExtensionHasOneEncoding(t *testing.T) {
 	checkExtensible[protocol.GroupSpec](t)
 	checkExtensible[protocol.Proposal](t)
 	checkExtensible[protocol.Governance](t)
+	checkExtensible[protocol.Release](t)
+	checkExtensible[protocol.VoidRange](t)
 }

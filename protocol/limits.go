@@ -65,10 +65,15 @@ const (
 
 // Limits on membership and configuration.
 const (
-	// MaxUnitCount limits the active and revoked units together.
+	// MaxUnitCount limits the active, waiting and revoked units together.
 	MaxUnitCount = 1 << 20
-	// MaxUnitsPerProposal limits one enrollment or revocation batch.
+	// MaxUnitsPerProposal limits one enrollment or revocation batch, and the waiting units.
 	MaxUnitsPerProposal = 5000
+	// SwapWaitingRounds is the number of rounds that open, from version 3, between a swap and the
+	// round in which its new unit is active. A delegate may know the seed that is revealed in the
+	// round of the swap, and each faulty depot can tell it one more, so it could otherwise choose
+	// a key that is sampled.
+	SwapWaitingRounds = 1 + MaxFaultyDepots
 	// MaxStoresPerDepot limits the stores of one depot.
 	MaxStoresPerDepot = 16
 	// MaxDelegateCount limits the delegate keys, including withdrawn ones.

@@ -191,10 +191,29 @@ type Governance struct {
 	GovernanceExtension `cbor:"extension" version:"2"`
 }
 
-// GovernanceExtension holds the fields that version 2 adds to Governance.
+// GovernanceExtension holds the fields that later versions add to Governance.
 type GovernanceExtension struct {
 	// Upgrade is also set in version 1, from the commit of the upgrade.
 	Upgrade PendingUpgrade `cbor:"1,keyasint,omitempty,omitzero" json:"upgrade,omitzero"`
+	// WaitingUnits is in the order of the swaps. Its keys are in neither list of the UnitRegistry.
+	WaitingUnits []WaitingUnit `cbor:"2,keyasint,omitempty,omitzero" json:"waiting_units,omitzero" version:"3"`
+}
+
+// WaitingUnit is the new unit of a SwapUnit action that is not active yet.
+type WaitingUnit struct {
+	_    struct{} `cbor:",toarray"`
+	Unit Unit     `json:"unit"`
+	// RemainingRounds counts the rounds that open before the one in which Unit is active.
+	RemainingRounds uint8 `json:"remaining_rounds"`
+}
+
+// FindWaitingUnit returns the unit of the element of WaitingUnits with key.
+func (g *Governance) FindWaitingUnit(key PublicKey) (unit Unit, isFound bool) {
+	index := slices.IndexFunc(g.WaitingUnits, func(waiting WaitingUnit) bool { return waiting.Unit.Key == key })
+	if index < 0 {
+		return Unit{}, false
+	}
+	return g.WaitingUnits[index].Unit, true
 }
 
 // FindDelegate returns the element of Delegates with key, or nil.

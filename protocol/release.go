@@ -139,11 +139,20 @@ type Release struct {
 	// ReplacedRound is the first round after the latest ReplaceModel action. Until there is one,
 	// it is the last round of version 1, or zero. Training never returns to the model of an earlier round.
 	ReplacedRound uint64 `json:"replaced_round"`
-	// ReturnedRound is the round that ended with the latest return to Released, or zero.
+	// ReturnedRound is the round that ended with the latest return, or zero. In version 2 a release
+	// clears it, and from version 3 the nomination of a candidate that may cause another return.
 	ReturnedRound uint64 `json:"returned_round"`
 	// OverrideRound is the latest round in which operators held a model or released an earlier one. A
 	// unit that missed it must not compare a later release with the model that they withdrew.
 	OverrideRound uint64 `json:"override_round"`
+
+	ReleaseExtension `cbor:"extension" version:"3"`
+}
+
+// ReleaseExtension holds the fields that version 3 adds to Release.
+type ReleaseExtension struct {
+	// RecoveryRounds counts the aggregated rounds that remain until a new candidate may cause a return.
+	RecoveryRounds uint32 `cbor:"1,keyasint,omitempty,omitzero" json:"recovery_rounds,omitzero"`
 }
 
 // HasCandidate reports whether a candidate awaits its decision.

@@ -32,8 +32,10 @@ func (p PendingUpgrade) CheckSupport() error {
 		p.Version, FormatRelease(p.Version))
 }
 
-// UpgradeConfig returns the configuration with which a version 1 network enters version 2.
-func UpgradeConfig(config Config) Config {
-	config.Parameters.enableAggregationRules()
+// UpgradeConfig returns the configuration with which a network that has config enters version.
+func UpgradeConfig(config Config, version uint64) Config {
+	if version == Version2 {
+		config.Parameters.enableAggregationRules()
+	}
 	return config
 }

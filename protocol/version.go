@@ -12,8 +12,9 @@ import (
 const (
 	Version1 = 1
 	Version2 = 2
+	Version3 = 3
 	// LatestVersion is the version of a new network, and the newest that this release supports.
-	LatestVersion = Version2
+	LatestVersion = Version3
 )
 
 // ReceiptVersion is the format version of a Receipt, whatever the protocol version of its header.
@@ -69,7 +70,7 @@ func (Proposal) getLatestVersion() uint64 { return LatestVersion }
 func (Receipt) getLatestVersion() uint64  { return ReceiptVersion }
 
 // CheckFieldVersions returns an error if value sets a field that a protocol version after
-// version introduced. The struct tag `version:"2"` marks such a field.
+// version introduced. The struct tag `version:"N"` marks such a field.
 func CheckFieldVersions(name string, value any, version uint64) error {
 	if version >= LatestVersion {
 		return nil

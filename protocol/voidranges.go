@@ -10,6 +10,14 @@ type VoidRange struct {
 	LastRound  uint64   `json:"last_round"`
 	// IsSkipped is true if the numbers were skipped, and false if their rounds opened.
 	IsSkipped bool `json:"skipped"`
+
+	VoidRangeExtension `cbor:"extension" version:"3"`
+}
+
+// VoidRangeExtension holds the fields that version 3 adds to VoidRange.
+type VoidRangeExtension struct {
+	// HasUpdates is true if each of the rounds has a committed update.
+	HasUpdates bool `cbor:"1,keyasint,omitempty,omitzero" json:"has_updates,omitzero"`
 }
 
 // VoidRangePage is the ledger object that lists void ranges in ascending order. The pages let

@@ -120,3 +120,11 @@ func (v proposal) MarshalCBOR() ([]byte, error) {
 func (v *proposal) UnmarshalCBOR(data []byte) error {
 	return decodeExtensible(data, (*plainProposal)(v), 4)
 }
+
+type plainRelease release
+
+func (v release) MarshalCBOR() ([]byte, error) { return encodeExtensible(plainRelease(v), v.Extension) }
+
+func (v *release) UnmarshalCBOR(data []byte) error {
+	return decodeExtensible(data, (*plainRelease)(v), 9)
+}

@@ -16,6 +16,7 @@ const (
 	stateReleaseKey    = 6
 	summaryDecisionKey = 2
 	summaryReleasedKey = 3
+	recoveryRoundsKey  = 1
 )
 
 var scoreLevels = [...]int{-500, -250, -150, -100, -70, -50, -35, -20, -10, -5, -2, 0, 2, 5, 10, 20, 35, 50, 70, 100, 150, 250, 500, 1000, 2000}
@@ -51,6 +52,7 @@ type release struct {
 	ReplacedRound  uint64
 	ReturnedRound  uint64
 	OverrideRound  uint64
+	Extension      extension
 }
 
 type releaseAction struct {
@@ -136,10 +138,10 @@ func (c *checker) checkRelease(history *roundHistory, before, after *state) (ret
 	if hold := decodeAction[[1]bool](history, actionHoldRelease); hold != nil {
 		expected.IsHeld = hold[0]
 	}
-	if history.actions[actionRollBack] || history.actions[actionForceRelease] || history.actions[actionReplaceModel] {
+	if history.hasModelProposal() {
 		expected.applyProposals(history, after)
 	} else if old.Candidate.ScoringRounds > 0 && old.Candidate.DownloadRounds == 0 {
-		expectedDecision = expected.applyScores(history)
+		expectedDecision = expected.applyScores(history, c.chain[0].state.Round.BaseModel)
 	}
 	if expected.Released.Round < old.Released.Round || expected.IsHeld && (!old.IsHeld || expected.Released != old.Released) {
 		expected.OverrideRound = history.Number
@@ -147,6 +149,9 @@ func (c *checker) checkRelease(history *roundHistory, before, after *state) (ret
 	// The schedule of candidates is no promise, so it is taken from the ledger.
 	if expected.Candidate.ScoringRounds == 0 && actual.Candidate.Model == result {
 		expected.Candidate = releaseCandidate{Model: result, ScoringRounds: actual.Candidate.ScoringRounds}
+	}
+	if after.Version > 2 {
+		expected.advanceRecovery(history, expectedDecision.Effect == "returned")
 	}
 	expected.Age, expected.DownloadRounds, expected.Candidate.DownloadRounds = actual.Age, actual.DownloadRounds, actual.Candidate.DownloadRounds
 	if actual != expected {
@@ -174,9 +179,9 @@ func (r *release) applyProposals(history *roundHistory, after *state) {
 		switch target := action.target; {
 		case target == nil || history.version == 1:
 		case action.key == actionForceRelease:
-			r.Released, r.ReturnedRound = *target, 0
+			r.releaseModel(*target)
 		case target.Round < r.Released.Round:
-			r.Released, r.ReturnedRound = roundModel{Round: target.Round, Model: target.Model, Config: rollBackConfig}, 0
+			r.releaseModel(roundModel{Round: target.Round, Model: target.Model, Config: rollBackConfig})
 		}
 	}
 	if history.actions[actionReplaceModel] {
@@ -184,7 +189,34 @@ func (r *release) applyProposals(history *roundHistory, after *state) {
 	}
 }
 
-func (r *release) applyScores(history *roundHistory) decision {
+func (h *roundHistory) hasModelProposal() bool {
+	return h.actions[actionRollBack] || h.actions[actionForceRelease] || h.actions[actionReplaceModel]
+}
+
+func (r *release) releaseModel(model roundModel) {
+	r.Released = model
+	if getField[int](r.Extension, recoveryRoundsKey) == 0 {
+		r.ReturnedRound = 0
+	}
+}
+
+// advanceRecovery counts the rounds of training since a return, as version 3 does.
+func (r *release) advanceRecovery(history *roundHistory, isReturned bool) {
+	remainingCount := getField[int](r.Extension, recoveryRoundsKey)
+	if isReturned || history.version == 2 && r.ReturnedRound > 0 {
+		remainingCount = 40
+	} else if history.certifiedModel != nil && !history.hasModelProposal() {
+		remainingCount = max(0, remainingCount-1)
+	}
+	r.Extension = ""
+	if remainingCount > 0 {
+		r.Extension = extension(encode(map[int]int{recoveryRoundsKey: remainingCount}))
+	} else if r.Candidate.Model.Round == history.Number {
+		r.ReturnedRound = 0
+	}
+}
+
+func (r *release) applyScores(history *roundHistory, initialModel modelHashes) decision {
 	r.Candidate.Tally.addRound(history)
 	if r.Candidate.ScoringRounds--; r.Candidate.ScoringRounds > 0 {
 		return decision{}
@@ -194,12 +226,14 @@ func (r *release) applyScores(history *roundHistory) decision {
 		CandidateRound: candidate.Model.Round, BaselineRound: r.Released.Round, Tally: candidate.Tally, Verdict: candidate.Tally.computeVerdict(), Effect: "none",
 	}
 	r.Candidate, r.LastVerdict = releaseCandidate{}, result.Verdict
-	isTrained := r.Released.Round > 0 || getField[bool](history.config.Parameters.Extension, pretrainedKey)
+	isInitial := r.Released.Round == 0 || history.version > 2 && r.Released.Model.Model == initialModel.Model
+	isTrained := !isInitial || getField[bool](history.config.Parameters.Extension, pretrainedKey)
 	isFirstRelease := result.Verdict == "not_better" && !isTrained
 	if !r.IsHeld && (isFirstRelease || slices.Contains([]string{"no_worse", "clearly_better", "ungated"}, result.Verdict)) {
-		r.Released, r.ReturnedRound, result.Effect = candidate.Model, 0, "released"
+		r.releaseModel(candidate.Model)
+		result.Effect = "released"
 	} else if !r.IsHeld && result.Verdict == "clearly_worse" && isTrained && r.Released.Round >= r.ReplacedRound &&
-		(r.ReturnedRound == 0 || candidate.Model.Round >= r.ReturnedRound+40) {
+		(r.ReturnedRound == 0 || history.version == 2 && candidate.Model.Round >= r.ReturnedRound+40) {
 		result.Effect, r.ReturnedRound = "returned", history.Number
 	}
 	return result

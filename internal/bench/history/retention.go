@@ -30,7 +30,7 @@ func (c *checker) findReplayStart(number uint64, length uint32) uint64 {
 }
 
 // checkRetention checks the expiry that the state of a block declares. It then derives the
-// rounds that stores owe, for which only aggregated rounds count in version 1 as well.
+// rounds that stores owe, for which the rules of version 3 hold in every version.
 func (c *checker) checkRetention(parent, current *chainBlock) {
 	check := func(name string, length, before, after, requiredFrom uint64) uint64 {
 		expected := before
@@ -53,15 +53,22 @@ func (c *checker) checkRetention(parent, current *chainBlock) {
 		isVoid := func(finished *summary) bool {
 			return finished.Outcome != outcomeAggregated && finished.Reason != "skipped"
 		}
-		if start := c.findWindowStart(length, func(finished *summary) bool { return finished.Version > 1 && isVoid(finished) }); start > after.BlobsRetainedFrom {
+		hasUpdates := func(finished *summary) bool { return isVoid(finished) && finished.CommittedCount > 0 }
+		isCounted := func(finished *summary) bool {
+			if after.Version > 2 {
+				return finished.Version > 2 && hasUpdates(finished)
+			}
+			return finished.Version > 1 && isVoid(finished)
+		}
+		if start := c.findWindowStart(length, isCounted); start > after.BlobsRetainedFrom {
 			expected = max(expected, start)
 		}
-		voidRequiredFrom = max(voidRequiredFrom, min(after.BlobsRetainedFrom, c.findWindowStart(length, isVoid)))
+		voidRequiredFrom = max(voidRequiredFrom, min(max(after.BlobsRetainedFrom, expected), c.findWindowStart(length, hasUpdates)))
 	}
 	if actual := getField[uint64](after.Extension, voidBlobsRetainedFromKey); actual != expected {
 		c.reportf(RuleRetention, "block %d retains the blobs of void rounds from round %d, expected %d", current.Header.Height, actual, expected)
 	}
-	current.voidBlobsRequiredFrom = max(voidRequiredFrom, expected)
+	current.voidBlobsRequiredFrom = voidRequiredFrom
 }
 
 // requiresBlobs reports whether stores must serve the blobs of history after b.

@@ -57,7 +57,7 @@ func Generate(seed uint32) ([]byte, error) {
 	for round := 2; round <= 2*generatedFaultCount; round += 2 {
 		fault := g.drawFault(round)
 		g.faults = append(g.faults, fault)
-		if round == upgradeRound && g.protocolVersion == protocol.Version1 {
+		if round == upgradeRound && g.protocolVersion < protocol.LatestVersion {
 			g.addProposal(ActionUpgrade, &fault)
 		}
 		for range proposalsPerFault {

@@ -42,7 +42,7 @@ const (
 	ActionSetRetention Action = "set_retention"
 	// ActionAbandonRound makes the current round void.
 	ActionAbandonRound Action = "abandon_round"
-	// ActionUpgrade moves a network with protocol_version = 1 to version 2.
+	// ActionUpgrade moves a network with an earlier protocol_version to the next version.
 	ActionUpgrade Action = "upgrade"
 	// ActionSetTimeOffset adds half a period to the time offset.
 	ActionSetTimeOffset Action = "set_time_offset"
@@ -75,8 +75,8 @@ func hasAction(faults []Fault, action Action) bool {
 func checkProposalOrder(genesisVersion uint64, earlier []Fault, action Action) error {
 	isUpgraded := genesisVersion > protocol.Version1 || hasAction(earlier, ActionUpgrade)
 	switch {
-	case action == ActionUpgrade && isUpgraded:
-		return errors.New("upgrade requires protocol_version = 1 and no earlier upgrade")
+	case action == ActionUpgrade && (genesisVersion == protocol.LatestVersion || hasAction(earlier, ActionUpgrade)):
+		return fmt.Errorf("upgrade requires protocol_version below %d and no earlier upgrade", protocol.LatestVersion)
 	case slices.Contains(version2Actions, action) && !isUpgraded:
 		return fmt.Errorf("%s requires protocol version 2", action)
 	case action == ActionSwapUnit && !hasAction(earlier, ActionSetDelegate):
@@ -250,7 +250,7 @@ func (p *proposer) buildAction(view *client.View, nextConfig *protocol.Config) p
 	case ActionSetRetention:
 		return protocol.Action{SetRetention: &protocol.Retention{BlobRounds: p.fault.Retention, ModelRounds: p.fault.Retention + 1}}
 	case ActionUpgrade:
-		return protocol.Action{Upgrade: &protocol.Upgrade{Version: protocol.Version2}}
+		return protocol.Action{Upgrade: &protocol.Upgrade{Version: p.ProtocolVersion + 1}}
 	case ActionSetTimeOffset:
 		return protocol.Action{SetTimeOffset: &protocol.SetTimeOffset{Offset: view.GetState().TimeOffset + nextConfig.Parameters.RoundPeriod/2}}
 	case ActionHoldRelease, ActionResumeRelease:

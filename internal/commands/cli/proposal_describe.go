@@ -50,6 +50,9 @@ func printProposal(writer io.Writer, file *proposalFile) {
 		printLine(writer, "at the next round: key %s may swap %d units per day", action.SetDelegate.Key, action.SetDelegate.SwapsPerDay)
 	case action.SwapUnit != nil:
 		printLine(writer, "at the next round: replace unit %s with unit %s", action.SwapUnit.OldKey, action.SwapUnit.NewKey)
+		if proposal.Version >= protocol.Version3 {
+			printLine(writer, "  the new unit becomes active %d rounds after that", protocol.SwapWaitingRounds)
+		}
 	case action.SetRetention != nil:
 		printLine(writer, "at commit: %s; older content is deleted permanently", formatRetention(*action.SetRetention))
 	case action.SetTimeOffset != nil:

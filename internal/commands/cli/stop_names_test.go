@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ciderlane/fedledger/internal/ledger/governance"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testhistory"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -38,14 +39,16 @@ func TestEnrollmentPublishesOnlyPublicNames(t *testing.T) {
 func TestStopIsFoundByItsPrivateNameAfterASwap(t *testing.T) {
 	oldKey, newKey, otherKey := protocol.PublicKey{1}, protocol.PublicKey{2}, protocol.PublicKey{3}
 	registry := &protocol.UnitRegistry{
-		Active:  []protocol.Unit{{Key: newKey, Name: formatPseudonym(oldKey)}, {Key: otherKey, Name: formatPseudonym(otherKey)}},
+		Active:  []protocol.Unit{{Key: otherKey, Name: formatPseudonym(otherKey)}},
 		Revoked: []protocol.Unit{{Key: oldKey, Name: formatPseudonym(oldKey)}},
 	}
+	state := &governance.State{Next: governance.Settings{Units: registry}, Record: &protocol.Governance{}}
+	state.Record.WaitingUnits = []protocol.WaitingUnit{{Unit: protocol.Unit{Key: newKey, Name: formatPseudonym(oldKey)}}}
 	names := stopNames{formatPseudonym(oldKey): "Estación Central"}
-	if found := findUnits(registry, names, "ESTACION"); len(found) != 2 || found[0].Key != newKey || !found[1].IsRevoked {
+	if found := findUnits(state, names, "ESTACION"); len(found) != 2 || found[0].Key != newKey || !found[1].IsRevoked {
 		t.Errorf("the name finds %+v, expected the new and the revoked unit", found)
 	}
-	if found := findUnits(registry, names, "020000"); len(found) != 1 || found[0].Name != "Estación Central" {
+	if found := findUnits(state, names, "020000"); len(found) != 1 || found[0].Name != "Estación Central" {
 		t.Errorf("the key finds %+v, expected its stop", found)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/text/language"
 	"golang.org/x/text/search"
 
+	"github.com/ciderlane/fedledger/internal/ledger/governance"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -44,7 +45,7 @@ list all. The explorer can load the output of --json.`,
 		if *namesPath == "" && ledger.state.Next.Config.Parameters.HasPrivateStopNames {
 			printLine(command.ErrOrStderr(), "stop names are private; pass the enrollment file with --names")
 		}
-		units := findUnits(ledger.state.Next.Units, names, strings.TrimSpace(strings.Join(arguments, "")))
+		units := findUnits(ledger.state, names, strings.TrimSpace(strings.Join(arguments, "")))
 		if flags.isJSON {
 			return writeJSON(command.OutOrStdout(), units)
 		}
@@ -58,14 +59,18 @@ list all. The explorer can load the output of --json.`,
 }
 
 // findUnits ignores case and accents.
-func findUnits(registry *protocol.UnitRegistry, names stopNames, text string) []foundUnit {
+func findUnits(state *governance.State, names stopNames, text string) []foundUnit {
+	var waitingUnits []protocol.Unit
+	for _, waiting := range state.Record.WaitingUnits {
+		waitingUnits = append(waitingUnits, waiting.Unit)
+	}
 	found, pattern := []foundUnit{}, search.New(language.Und, search.Loose).CompileString(text)
-	for listIndex, units := range [][]protocol.Unit{registry.Active, registry.Revoked} {
+	for listIndex, units := range [][]protocol.Unit{state.Next.Units.Active, waitingUnits, state.Next.Units.Revoked} {
 		for _, unit := range units {
 			name := names.getName(unit)
 			matchIndex, _ := pattern.IndexString(name + "\n" + unit.Name)
 			if text == "" || matchIndex >= 0 || len(text) >= minKeyPrefixLength && strings.HasPrefix(unit.Key.String(), strings.ToLower(text)) {
-				found = append(found, foundUnit{Unit: protocol.Unit{Key: unit.Key, Name: name}, LedgerName: unit.Name, IsRevoked: listIndex == 1})
+				found = append(found, foundUnit{Unit: protocol.Unit{Key: unit.Key, Name: name}, LedgerName: unit.Name, IsRevoked: listIndex == 2})
 			}
 		}
 	}

@@ -29,7 +29,7 @@ func BenchmarkTenfold(b *testing.B) {
 	b.Run("first-start", func(b *testing.B) {
 		for b.Loop() {
 			_, result := chain.New(fixture.Network)
-			testutil.RequireValue(chain.Restore(fixture.Network.ID, &result.Block.Header, func(hash protocol.Hash) ([]byte, error) {
+			testutil.RequireValue(chain.Restore(fixture.Network, &result.Block.Header, func(hash protocol.Hash) ([]byte, error) {
 				return result.Objects[slices.IndexFunc(result.Objects, func(object chain.Object) bool { return object.Hash == hash })].Data, nil
 			}))
 		}
@@ -80,7 +80,7 @@ func measureRounds(b *testing.B, fixture *testchain.Fixture, updateCount int) {
 		commitBlocks("open-ms", round.Deadline, []protocol.Entry{{Model: &protocol.ModelCertificate{Statement: statement, Attestations: attestations}}})
 	}
 	startTime := time.Now()
-	testutil.RequireValue(chain.Restore(fixture.Network.ID, &ledger.GetSnapshot().Header, func(hash protocol.Hash) ([]byte, error) { return objects[hash], nil }))
+	testutil.RequireValue(chain.Restore(fixture.Network, &ledger.GetSnapshot().Header, func(hash protocol.Hash) ([]byte, error) { return objects[hash], nil }))
 	durations["restore-ms"] = []time.Duration{time.Since(startTime)}
 	for metric, values := range durations {
 		values = values[max(0, len(values)-9):]

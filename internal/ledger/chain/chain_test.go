@@ -144,7 +144,7 @@ func TestRestoredChainVerifiesAllLaterBlocks(t *testing.T) {
 				testutil.RequireEqual(t, "first round of summary", summary.FirstRound, nextRound)
 				nextRound = summary.Round + 1
 			}
-			restored, err := chain.Restore(ledger.Network.ID, &result.Block.Header, ledger.GetObject)
+			restored, err := chain.Restore(ledger.Network, &result.Block.Header, ledger.GetObject)
 			if height > 0 && !result.HasOpenedRound {
 				testchain.RequireCode(t, err, protocol.CodeInvalidBlock)
 				continue
@@ -167,7 +167,7 @@ func TestRestoreRefusesForgedSampledCount(t *testing.T) {
 		header, state := ledger.Results[1].Snapshot.Header, ledger.Results[1].Snapshot.State
 		state.Round.SampledCount = sampledCount
 		header.State = protocol.HashValue(&state)
-		_, err := chain.Restore(ledger.Network.ID, &header, func(hash protocol.Hash) ([]byte, error) {
+		_, err := chain.Restore(ledger.Network, &header, func(hash protocol.Hash) ([]byte, error) {
 			if hash == header.State {
 				return protocol.Encode(&state), nil
 			}

@@ -73,8 +73,8 @@ func TestDelegateSwapsWithinItsDailyLimit(t *testing.T) {
 	setLimit(1)
 	ledger.AppendNext(swap(3, testchain.DeriveKey("spare", 1).GetPublicKey()))
 	requireEntryCode(t, ledger, swap(4, testchain.DeriveKey("spare", 2).GetPublicKey()), protocol.CodeRateLimited)
-	units := ledger.Append(getRound(ledger).Deadline + 24*3600*1000).Snapshot.Units
-	unit, _ := units.FindUnit(testchain.DeriveKey("spare", 1).GetPublicKey())
+	snapshot := ledger.Append(getRound(ledger).Deadline + 24*3600*1000).Snapshot
+	unit, _ := snapshot.FindNextUnit(testchain.DeriveKey("spare", 1).GetPublicKey())
 	testutil.RequireEqual(t, "stop name", unit.Name, "stop-3")
 	requireEntryCode(t, ledger, swap(4, ledger.UnitKeys[3].GetPublicKey()), protocol.CodeInvalidValue)
 	pending := swap(4, testchain.DeriveKey("spare", 2).GetPublicKey())

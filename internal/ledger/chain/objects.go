@@ -81,6 +81,7 @@ func New(network *protocol.Network) (*Chain, *Result) {
 			Version: genesis.Version,
 			Round:   protocol.Round{Phase: protocol.PhaseGenesis, Seed: network.ID, BaseModel: genesis.Model},
 		},
+		initialModel: genesis.Model.Model,
 	}}
 	settings := governance.Settings{Config: &genesis.Config, Roster: &genesis.Depots, Units: &protocol.UnitRegistry{Active: genesis.Units}}
 	record := &protocol.Governance{NextConfig: protocol.HashValue(&genesis.Config)}
@@ -95,7 +96,7 @@ func New(network *protocol.Network) (*Chain, *Result) {
 // Restore returns the chain after a trusted header that opens a round or has height 0.
 // It loads a number of objects that depends on replay_window and the retained void ranges,
 // not on the height.
-func Restore(networkID protocol.Hash, header *protocol.Header, source ObjectSource) (*Chain, error) {
+func Restore(network *protocol.Network, header *protocol.Header, source ObjectSource) (*Chain, error) {
 	state, err := LoadObject[protocol.State](source, header.State)
 	if err != nil {
 		return nil, err
@@ -120,7 +121,10 @@ func Restore(networkID protocol.Hash, header *protocol.Header, source ObjectSour
 	if err := errors.Join(config.Validate(), roster.Validate()); err != nil {
 		return nil, err
 	}
-	snapshot := &Snapshot{NetworkID: networkID, BlockHash: header.ComputeHash(), Header: *header, State: *state, Validators: *validators}
+	snapshot := &Snapshot{
+		NetworkID: network.ID, BlockHash: header.ComputeHash(), Header: *header, State: *state, Validators: *validators,
+		initialModel: network.Genesis.Model.Model,
+	}
 	snapshot.setGovernance(governance.NewState(governance.Settings{Config: config, Roster: roster, Units: units}, record, state.Retention))
 	if err := snapshot.restoreSample(source); err != nil {
 		return nil, err

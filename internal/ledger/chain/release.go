@@ -41,6 +41,8 @@ func (b *blockBuilder) advanceRelease(summary *protocol.Summary) {
 			SampledCount: summary.SampledCount,
 			Scores:       make([]protocol.Score, len(next.Manifest.Updates)),
 			IsPretrained: next.Config.Parameters.IsPretrained,
+			InitialModel: next.initialModel,
+			IsVersion2:   next.State.Version == protocol.Version2,
 		}
 		for index := range finished.Scores {
 			finished.Scores[index] = next.Manifest.Updates[index].Score
@@ -67,8 +69,10 @@ func (b *blockBuilder) openRelease(actions governance.ReleaseActions) {
 	if state.Version == protocol.Version1 {
 		return
 	}
-	if b.chain.snapshot.State.Version == protocol.Version1 {
+	if previousVersion := b.chain.snapshot.State.Version; previousVersion == protocol.Version1 {
 		b.startRelease(actions.RollBack)
+	} else if previousVersion == protocol.Version2 && state.Version == protocol.Version3 {
+		release.StartRecovery(&state.Release)
 	}
 	if actions.IsReplaced {
 		release.Replace(&state.Release, state.Round.Number)

@@ -64,7 +64,7 @@ func TestScoresReleaseAndReturnModel(t *testing.T) {
 		t.Errorf("summary records %+v, expected the decision %+v and released round 4", summary.SummaryExtension, expected)
 	}
 	ledger.runUntil(9, 2)
-	restored := testutil.RequireValue(chain.Restore(ledger.Network.ID, &ledger.Chain.GetSnapshot().Header, ledger.GetObject))
+	restored := testutil.RequireValue(chain.Restore(ledger.Network, &ledger.Chain.GetSnapshot().Header, ledger.GetObject))
 	if summary = ledger.runUntil(10, 2); summary.Decision.Effect != protocol.EffectReturned || summary.Released != (protocol.RoundModel{}) {
 		t.Errorf("summary records %+v, expected only a return", summary.SummaryExtension)
 	}

@@ -31,7 +31,7 @@ func requireSample(t *testing.T, ledger *testchain.Ledger, expected []protocol.P
 	t.Helper()
 	snapshot := ledger.Chain.GetSnapshot()
 	testutil.RequireEqual(t, "sample", snapshot.Sample, expected)
-	restored, err := chain.Restore(ledger.Network.ID, &snapshot.Header, ledger.GetObject)
+	restored, err := chain.Restore(ledger.Network, &snapshot.Header, ledger.GetObject)
 	testutil.RequireNoError(t, err)
 	testutil.RequireEqual(t, "restored sample", restored.GetSnapshot().Sample, expected)
 }

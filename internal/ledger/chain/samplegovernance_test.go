@@ -50,7 +50,7 @@ func TestSamplesAgreeAcrossProposalsRestartsAndTheUpgrade(t *testing.T) {
 	ledger.AppendNext()
 	for roundIndex := range 60 {
 		announcing, firstHeight := ledger.Chain.GetSnapshot(), len(ledger.Results)
-		restarted := testutil.RequireValue(chain.Restore(ledger.Network.ID, &announcing.Header, ledger.GetObject))
+		restarted := testutil.RequireValue(chain.Restore(ledger.Network, &announcing.Header, ledger.GetObject))
 		for range (roundIndex + 1) % 4 {
 			appendRandomProposal(ledger, random)
 		}

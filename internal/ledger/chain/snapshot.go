@@ -29,6 +29,8 @@ type Snapshot struct {
 
 	governed  *governance.State
 	voidPages *voidPage
+	// initialModel is the hash of the model file of the genesis.
+	initialModel protocol.Hash
 	// These cache the samples of State.NextSeed and State.RevealedSeed. Each may be nil or outdated.
 	announcedSample, revealedSample *drawnSample
 }
@@ -46,6 +48,11 @@ func (s *Snapshot) setGovernance(governed *governance.State) {
 
 // GetNextSettings returns the objects that the next round will use.
 func (s *Snapshot) GetNextSettings() governance.Settings { return s.governed.Next }
+
+// FindNextUnit returns the unit with key as governance.State.FindUnit does.
+func (s *Snapshot) FindNextUnit(key protocol.PublicKey) (protocol.Unit, error) {
+	return s.governed.FindUnit(key)
+}
 
 // CheckEnvelope returns a typed error unless envelope belongs to a sampled unit of the
 // open round. It does not verify the signature.

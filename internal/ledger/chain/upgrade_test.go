@@ -60,7 +60,7 @@ func TestUpgradeNeedsFiveValidatorsAndAnOpening(t *testing.T) {
 		if !result.HasOpenedRound {
 			continue
 		}
-		restored := testutil.RequireValue(chain.Restore(ledger.Network.ID, &result.Block.Header, ledger.GetObject))
+		restored := testutil.RequireValue(chain.Restore(ledger.Network, &result.Block.Header, ledger.GetObject))
 		for _, block := range ledger.Blocks[height+1:] {
 			decoded := testutil.RequireValue(protocol.Decode[protocol.CommittedBlock](protocol.Encode(block)))
 			restored.Commit(testutil.RequireValue(restored.VerifyCommitted(decoded, chain.VerifyEntrySignatures)))
@@ -154,4 +154,15 @@ func TestOnlyVersion1RefusesARepeatedEnrollmentOrRevocation(t *testing.T) {
 	ledger.AppendCutoff()
 	requireEntryCode(t, ledger, ledger.SignProposal(enroll), "")
 	requireEntryCode(t, ledger, ledger.SignProposal(revoke), "")
+}
+
+func TestUpgradeToVersion3KeepsTheConfiguration(t *testing.T) {
+	config := testchain.NewConfig(8)
+	config.Parameters.MinBoundRatio, config.Parameters.CoordinateLimit = protocol.NewFloat32(1), protocol.NewFloat32(8)
+	ledger := testchain.NewLedger(testchain.NewFixture(testchain.Options{Version: protocol.Version2, Config: config}))
+	ledger.AppendNext()
+	ledger.AppendUpgrade()
+	state := ledger.AppendCutoff().Snapshot.State
+	testutil.RequireEqual(t, "version", state.Version, protocol.Version3)
+	testutil.RequireEqual(t, "config", state.Config, protocol.HashValue(config))
 }

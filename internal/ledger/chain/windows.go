@@ -23,15 +23,20 @@ func (b *blockBuilder) recordVoidRange(summary *protocol.Summary) {
 		return
 	}
 	added := protocol.VoidRange{FirstRound: summary.FirstRound, LastRound: summary.Round, IsSkipped: summary.Reason == protocol.ReasonSkipped}
+	added.HasUpdates = summary.Version >= protocol.Version3 && summary.CommittedCount > 0
 	page := *cmp.Or(next.voidPages, &voidPage{})
 	switch count := len(page.Ranges); {
-	case count > 0 && page.Ranges[count-1].LastRound+1 == added.FirstRound && page.Ranges[count-1].IsSkipped == added.IsSkipped:
+	case count > 0 && canMergeRanges(page.Ranges[count-1], added):
 		added.FirstRound, page.Ranges = page.Ranges[count-1].FirstRound, page.Ranges[:count-1]
 	case count >= protocol.MaxVoidRangesPerPage:
 		page = voidPage{protocol.VoidRangePage{Previous: next.State.VoidRanges}, next.voidPages}
 	}
 	page.Ranges = append(slices.Clip(page.Ranges), added)
 	next.voidPages, next.State.VoidRanges = &page, b.addObject(&page.VoidRangePage)
+}
+
+func canMergeRanges(first, second protocol.VoidRange) bool {
+	return first.LastRound+1 == second.FirstRound && first.IsSkipped == second.IsSkipped && first.HasUpdates == second.HasUpdates
 }
 
 // restoreVoidPages loads the pages that reach into a window.
@@ -69,14 +74,15 @@ func (s *Snapshot) advanceWindow(previousStart, roundNumber, length uint64, coun
 	return max(previousStart, start)
 }
 
-// findVoidStart returns the length-th latest void round that opened, or 0 unless that is greater
-// than State.BlobsRetainedFrom. Skipped numbers do not count, so an outage adds at most one round.
+// findVoidStart returns the length-th latest void round that has updates, or 0 unless that is greater
+// than State.BlobsRetainedFrom. An outage therefore adds at most one round. Version 2 also counts
+// the rounds that opened and have no updates.
 func (s *Snapshot) findVoidStart(length uint64) uint64 {
 	for page := s.voidPages; page != nil; page = page.previous {
 		for _, void := range slices.Backward(page.Ranges) {
 			if void.LastRound <= s.State.BlobsRetainedFrom {
 				return 0
-			} else if void.IsSkipped {
+			} else if void.IsSkipped || s.State.Version >= protocol.Version3 && !void.HasUpdates {
 				continue
 			}
 			count := void.LastRound - max(void.FirstRound-1, s.State.BlobsRetainedFrom)

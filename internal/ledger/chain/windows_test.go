@@ -24,10 +24,32 @@ func TestOutageExpiresNothingAndKeepsTheReplayWindow(t *testing.T) {
 	}
 }
 
+// While the stores of three depots are down, the validators close rounds without updates.
+func TestRoundsWithoutUpdatesExpireNothing(t *testing.T) {
+	ledger := openLedger(8, nil)
+	ledger.AppendNext(signRetention(ledger, 2))
+	ledger.AppendNext(ledger.CertifyUpdates(1)...)
+	interrupted := &ledger.AppendCutoff().Summaries[0]
+	for range 20 {
+		ledger.AppendCutoff()
+	}
+	for _, expected := range []bool{false, true} {
+		ledger.AppendNext(ledger.CertifyUpdates(1)...)
+		testutil.RequireEqual(t, "expiry", ledger.AppendCutoff().Snapshot.State.HasExpiredBlobs(interrupted), expected)
+	}
+}
+
 func TestWindowsMatchTheOutcomesAcrossPagesAndRestores(t *testing.T) {
+	t.Run("version 2", func(t *testing.T) { checkWindows(t, protocol.Version2, []int{3, 1, 2}) })
+	t.Run("version 3", func(t *testing.T) { checkWindows(t, protocol.Version3, []int{3, 1, 1}) })
+}
+
+func checkWindows(t *testing.T, version uint64, expectedPageCounts []int) {
 	const replayWindow = 4
-	random := rand.New(rand.NewPCG(1, 2))
-	ledger := openLedger(4, func(p *protocol.Parameters) { p.ReplayWindow, p.MinUpdates = replayWindow, 1 })
+	random, config := rand.New(rand.NewPCG(1, 2)), testchain.NewConfig(4)
+	config.Parameters.ReplayWindow = replayWindow
+	ledger := testchain.NewLedger(testchain.NewFixture(testchain.Options{Version: version, UnitCount: 4, Config: config}))
+	ledger.AppendNext()
 	var aggregatedRounds, openedRounds, voidRounds []uint64
 	var retention, expectedStart, expectedVoidStart uint64
 	findStart := func(rounds []uint64, length uint64) uint64 {
@@ -51,19 +73,23 @@ func TestWindowsMatchTheOutcomesAcrossPagesAndRestores(t *testing.T) {
 		}
 		current := getRound(ledger)
 		openedRounds = append(openedRounds, current.Number)
+		hasUpdate := index%3 > 0
+		if hasUpdate {
+			ledger.AppendNext(ledger.CertifyUpdates(1)...)
+		}
 		switch cutoffTime := current.Deadline + protocol.Timestamp(random.IntN(3)*20_000); random.IntN(3) {
 		case 0:
 			ledger.Append(cutoffTime)
 		case 1:
 			ledger.Append(cutoffTime, ledger.SignProposal(protocol.Action{AbandonRound: &protocol.AbandonRound{Round: current.Number}}))
 		default:
-			ledger.AppendNext(ledger.CertifyUpdates(1)...)
+			ledger.AppendNext(ledger.CertifyUpdates(3)[1:]...)
 			ledger.Append(cutoffTime)
 			ledger.AppendNext(ledger.CertifyModel(testchain.DeriveModel(current.Number)))
 			aggregatedRounds = append(aggregatedRounds, current.Number)
 		}
 		snapshot := ledger.Chain.GetSnapshot()
-		if findStart(aggregatedRounds, 1) != current.Number {
+		if findStart(aggregatedRounds, 1) != current.Number && (hasUpdate || version == protocol.Version2) {
 			voidRounds = append(voidRounds, current.Number)
 		}
 		advanceStarts()
@@ -71,14 +97,14 @@ func TestWindowsMatchTheOutcomesAcrossPagesAndRestores(t *testing.T) {
 		testutil.RequireEqual(t, "starts of the windows",
 			[]uint64{snapshot.State.BlobsRetainedFrom, snapshot.State.ModelsRetainedFrom, snapshot.State.Round.ReplayStart},
 			[]uint64{expectedStart, expectedStart, findStart(openedRounds, replayWindow)})
-		ledger.Chain = testutil.RequireValue(chain.Restore(snapshot.NetworkID, &snapshot.Header, func(hash protocol.Hash) ([]byte, error) {
+		ledger.Chain = testutil.RequireValue(chain.Restore(ledger.Network, &snapshot.Header, func(hash protocol.Hash) ([]byte, error) {
 			if _, err := protocol.Decode[protocol.VoidRangePage](ledger.Objects[hash]); err == nil {
 				pageCounts[index]++
 			}
 			return ledger.GetObject(hash)
 		}))
 	}
-	testutil.RequireEqual(t, "pages loaded with a retention of forever, 3 and 20", []int{pageCounts[559], pageCounts[619], pageCounts[699]}, []int{3, 1, 2})
+	testutil.RequireEqual(t, "pages loaded with a retention of forever, 3 and 20", []int{pageCounts[559], pageCounts[619], pageCounts[699]}, expectedPageCounts)
 	testutil.RequireEqual(t, "retained aggregated rounds", ledger.Chain.GetSnapshot().CountAggregatedRounds(expectedStart), retention)
 }
 

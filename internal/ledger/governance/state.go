@@ -47,6 +47,9 @@ func (s *State) OpenRound() (opened *State, newVersion uint64) {
 		}
 	}
 	opened = NewState(s.Next, record, s.Retention)
+	if len(record.WaitingUnits) > 0 {
+		opened.activateWaitingUnits()
+	}
 	if record.Upgrade.Version != 0 {
 		newVersion = opened.activateUpgrade(s.Current.Roster)
 	}
@@ -55,7 +58,7 @@ func (s *State) OpenRound() (opened *State, newVersion uint64) {
 
 func cloneRecord(record *protocol.Governance) *protocol.Governance {
 	clone := *record
-	clone.Delegates = slices.Clone(record.Delegates)
+	clone.Delegates, clone.WaitingUnits = slices.Clone(record.Delegates), slices.Clone(record.WaitingUnits)
 	return &clone
 }
 

@@ -8,6 +8,18 @@ import (
 
 const millisecondsPerDay = 24 * 60 * 60 * 1000
 
+// FindUnit is UnitRegistry.FindUnit for the next round, except that waiting units count as active.
+func (s *State) FindUnit(key protocol.PublicKey) (protocol.Unit, error) {
+	unit, err := s.Next.Units.FindUnit(key)
+	if protocol.GetErrorCode(err) != protocol.CodeUnknownUnit {
+		return unit, err
+	}
+	if waiting, isWaiting := s.Record.FindWaitingUnit(key); isWaiting {
+		return waiting, nil
+	}
+	return unit, err
+}
+
 // enrollUnits accepts active units from version 2, as revokeUnits accepts revoked ones. Otherwise one
 // swap by a delegate would invalidate a batch that five operators have signed.
 func (s *State) enrollUnits(context Context, units []protocol.Unit) error {
@@ -19,23 +31,31 @@ func (s *State) enrollUnits(context Context, units []protocol.Unit) error {
 			return protocol.Errorf(protocol.CodeInvalidValue, "unit %s is already enrolled", unit.Key)
 		}
 	}
-	revoked, active, err := moveUnits(units, s.Next.Units.Revoked, s.Next.Units.Active)
-	s.Next.Units = &protocol.UnitRegistry{Active: active, Revoked: revoked}
-	return err
+	batch, err := sortBatch(units)
+	if err != nil {
+		return err
+	}
+	s.Next.Units = &protocol.UnitRegistry{Active: insertUnits(s.Next.Units.Active, batch), Revoked: deleteUnits(s.Next.Units.Revoked, batch)}
+	s.deleteWaitingUnits(batch)
+	return s.checkUnitCount()
 }
 
 func (s *State) revokeUnits(context Context, keys []protocol.PublicKey) error {
 	units := make([]protocol.Unit, len(keys))
 	for index, key := range keys {
 		var err error
-		units[index], err = s.Next.Units.FindUnit(key)
+		units[index], err = s.FindUnit(key)
 		if err != nil && (context.Version == protocol.Version1 || protocol.GetErrorCode(err) != protocol.CodeRevokedUnit) {
 			return err
 		}
 	}
-	active, revoked, err := moveUnits(units, s.Next.Units.Active, s.Next.Units.Revoked)
-	s.Next.Units = &protocol.UnitRegistry{Active: active, Revoked: revoked}
-	return err
+	batch, err := sortBatch(units)
+	if err != nil {
+		return err
+	}
+	s.Next.Units = &protocol.UnitRegistry{Active: deleteUnits(s.Next.Units.Active, batch), Revoked: insertUnits(s.Next.Units.Revoked, batch)}
+	s.deleteWaitingUnits(batch)
+	return nil
 }
 
 // swapUnit requires an unused key, so that a delegate cannot undo a revocation.
@@ -46,39 +66,102 @@ func (s *State) swapUnit(context Context, delegate *protocol.Delegate, action *p
 	if delegate.SwapCount++; delegate.SwapCount > delegate.SwapsPerDay {
 		return protocol.Errorf(protocol.CodeRateLimited, "delegate %s has used its %d swaps of this UTC day", delegate.Key, delegate.SwapsPerDay)
 	}
-	oldUnit, err := s.Next.Units.FindUnit(action.OldKey)
+	oldUnit, err := s.FindUnit(action.OldKey)
 	if err != nil {
 		return err
 	}
-	if _, err := s.Next.Units.FindUnit(action.NewKey); protocol.GetErrorCode(err) != protocol.CodeUnknownUnit {
+	if _, err := s.FindUnit(action.NewKey); protocol.GetErrorCode(err) != protocol.CodeUnknownUnit {
 		return protocol.Errorf(protocol.CodeInvalidValue, "new key %s is already enrolled or revoked", action.NewKey)
 	}
 	if err := s.revokeUnits(context, []protocol.PublicKey{action.OldKey}); err != nil {
 		return err
 	}
-	return s.enrollUnits(context, []protocol.Unit{{Key: action.NewKey, Name: oldUnit.Name}})
+	newUnit := protocol.Unit{Key: action.NewKey, Name: oldUnit.Name}
+	if context.Version < protocol.Version3 {
+		return s.enrollUnits(context, []protocol.Unit{newUnit})
+	}
+	if len(s.Record.WaitingUnits) >= protocol.MaxUnitsPerProposal {
+		return protocol.Errorf(protocol.CodeRateLimited, "%d swapped units are already waiting to become active", len(s.Record.WaitingUnits))
+	}
+	s.Record.WaitingUnits = append(s.Record.WaitingUnits, protocol.WaitingUnit{Unit: newUnit, RemainingRounds: protocol.SwapWaitingRounds})
+	return s.checkUnitCount()
 }
 
-// moveUnits returns copies of the sorted lists source, without batch, and destination,
-// with batch.
-func moveUnits(batch, source, destination []protocol.Unit) (newSource, newDestination []protocol.Unit, err error) {
-	if len(batch) == 0 || len(batch) > protocol.MaxUnitsPerProposal {
-		return nil, nil, protocol.Errorf(protocol.CodeInvalidValue, "batch has %d units, expected 1 to %d", len(batch), protocol.MaxUnitsPerProposal)
+func (s *State) checkUnitCount() error {
+	if len(s.Next.Units.Active)+len(s.Next.Units.Revoked)+len(s.Record.WaitingUnits) > protocol.MaxUnitCount {
+		return protocol.Errorf(protocol.CodeInvalidValue, "the network would have more than %d units", protocol.MaxUnitCount)
 	}
-	isInBatch := make(map[protocol.PublicKey]bool, len(batch))
-	for _, unit := range batch {
-		if isInBatch[unit.Key] {
-			return nil, nil, protocol.Errorf(protocol.CodeInvalidValue, "unit %s occurs twice in the batch", unit.Key)
+	return nil
+}
+
+// activateWaitingUnits modifies s, a private copy for the round that opens.
+func (s *State) activateWaitingUnits() {
+	var batch []protocol.Unit
+	s.Record = cloneRecord(s.Record)
+	for index := range s.Record.WaitingUnits {
+		if waiting := &s.Record.WaitingUnits[index]; waiting.RemainingRounds > 0 {
+			waiting.RemainingRounds--
+		} else {
+			batch = append(batch, waiting.Unit)
 		}
-		isInBatch[unit.Key] = true
 	}
-	removeBatch := func(units []protocol.Unit) []protocol.Unit {
-		return slices.DeleteFunc(slices.Clone(units), func(unit protocol.Unit) bool { return isInBatch[unit.Key] })
+	if len(batch) > 0 {
+		slices.SortFunc(batch, protocol.CompareUnits)
+		s.deleteWaitingUnits(batch)
+		s.Next.Units = &protocol.UnitRegistry{Active: insertUnits(s.Next.Units.Active, batch), Revoked: s.Next.Units.Revoked}
+		s.Current.Units = s.Next.Units
 	}
-	newSource, newDestination = removeBatch(source), append(removeBatch(destination), batch...)
-	if len(newSource)+len(newDestination) > protocol.MaxUnitCount {
-		return nil, nil, protocol.Errorf(protocol.CodeInvalidValue, "the network would have more than %d units", protocol.MaxUnitCount)
+}
+
+// deleteWaitingUnits deletes the keys of the sorted batch from the waiting units.
+func (s *State) deleteWaitingUnits(batch []protocol.Unit) {
+	s.Record.WaitingUnits = slices.DeleteFunc(s.Record.WaitingUnits, func(waiting protocol.WaitingUnit) bool {
+		_, isInBatch := slices.BinarySearchFunc(batch, waiting.Unit, protocol.CompareUnits)
+		return isInBatch
+	})
+}
+
+// sortBatch checks the units of a proposal, and returns a copy in key order.
+func sortBatch(units []protocol.Unit) ([]protocol.Unit, error) {
+	if len(units) == 0 || len(units) > protocol.MaxUnitsPerProposal {
+		return nil, protocol.Errorf(protocol.CodeInvalidValue, "batch has %d units, expected 1 to %d", len(units), protocol.MaxUnitsPerProposal)
 	}
-	slices.SortFunc(newDestination, protocol.CompareUnits)
-	return newSource, newDestination, nil
+	batch := slices.SortedFunc(slices.Values(units), protocol.CompareUnits)
+	for index := 1; index < len(batch); index++ {
+		if batch[index].Key == batch[index-1].Key {
+			return nil, protocol.Errorf(protocol.CodeInvalidValue, "unit %s occurs twice in the batch", batch[index].Key)
+		}
+	}
+	return batch, nil
+}
+
+// insertUnits returns a copy of units in which batch replaces any units with its keys. Both are sorted.
+func insertUnits(units, batch []protocol.Unit) []protocol.Unit {
+	result := make([]protocol.Unit, 0, len(units)+len(batch))
+	for _, unit := range batch {
+		var before []protocol.Unit
+		before, units = cutUnits(units, unit)
+		result = append(append(result, before...), unit)
+	}
+	return append(result, units...)
+}
+
+// deleteUnits returns a copy of units without the keys of batch. Both are sorted.
+func deleteUnits(units, batch []protocol.Unit) []protocol.Unit {
+	result := make([]protocol.Unit, 0, len(units))
+	for _, unit := range batch {
+		var before []protocol.Unit
+		before, units = cutUnits(units, unit)
+		result = append(result, before...)
+	}
+	return append(result, units...)
+}
+
+// cutUnits returns the parts of the sorted units whose keys are less and greater than that of separator.
+func cutUnits(units []protocol.Unit, separator protocol.Unit) (before, after []protocol.Unit) {
+	index, isFound := slices.BinarySearchFunc(units, separator, protocol.CompareUnits)
+	if isFound {
+		return units[:index], units[index+1:]
+	}
+	return units[:index], units[index:]
 }

@@ -28,7 +28,7 @@ func (s *State) activateUpgrade(previousRoster *protocol.Roster) uint64 {
 	if upgrade.Supporters.Len() < protocol.Quorum {
 		return 0
 	}
-	config := protocol.UpgradeConfig(*s.Next.Config)
+	config := protocol.UpgradeConfig(*s.Next.Config, version)
 	s.Current.Config, s.Next.Config = &config, &config
 	s.Record.Upgrade, s.Record.NextConfig = protocol.PendingUpgrade{}, protocol.HashValue(&config)
 	return version

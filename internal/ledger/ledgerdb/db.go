@@ -279,7 +279,7 @@ func (db *DB) LoadChainAt(lastHeight uint64) (*chain.Chain, error) {
 	if err != nil {
 		return nil, err
 	}
-	restored, err := chain.Restore(db.network.ID, openHeader, db.readObject)
+	restored, err := chain.Restore(db.network, openHeader, db.readObject)
 	if err != nil {
 		return nil, fmt.Errorf("restore chain at height %d: %w", openHeader.Height, err)
 	}

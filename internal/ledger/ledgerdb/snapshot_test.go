@@ -18,7 +18,7 @@ func appendSnapshot(t *testing.T, db *DB, ledger *testchain.Ledger, height int) 
 	source := openDB(t, vfs.NewCrashableMem(), ledger)
 	testutil.RequireNoError(t, appendBlocks(source, ledger, height+1))
 	snapshot := testutil.RequireValue(source.BuildSnapshot())
-	restored := testutil.RequireValue(chain.Restore(ledger.Network.ID, &snapshot.Block.Block.Header, func(hash protocol.Hash) ([]byte, error) {
+	restored := testutil.RequireValue(chain.Restore(ledger.Network, &snapshot.Block.Block.Header, func(hash protocol.Hash) ([]byte, error) {
 		data := testutil.RequireValue(source.GetObject(hash))
 		return data, db.PutObject(chain.Object{Hash: hash, Data: data})
 	}))

@@ -116,7 +116,7 @@ func (l *snapshotLoader) copyObjects(ctx context.Context, snapshot *ledgerdb.Sna
 		// A store needs the config to fetch the model. After a failure, it arrives with the older blocks.
 		_, _ = copyObject(model.Config)
 	}
-	restored, err := chain.Restore(l.sources.options.Network.ID, header, copyObject)
+	restored, err := chain.Restore(l.sources.options.Network, header, copyObject)
 	return func() error {
 		batch := l.destination.NewBatch()
 		batch.AppendSnapshot(snapshot, restored.GetSnapshot(), summaries)

@@ -45,6 +45,10 @@ type Round struct {
 	Scores []protocol.Score
 	// IsPretrained is the parameter of that name in the round's configuration.
 	IsPretrained bool
+	// InitialModel is the hash of the model file of the genesis.
+	InitialModel protocol.Hash
+	// IsVersion2 selects the conditions for a return of protocol version 2.
+	IsVersion2 bool
 }
 
 // FinishRound advances state by one round. The result is zero unless that round ends a scoring
@@ -65,9 +69,17 @@ func FinishRound(state *protocol.Release, interval uint32, round *Round) (decisi
 	if !round.IsAggregated {
 		return decision
 	}
-	if state.Age++; state.Age >= interval && !state.HasCandidate() && decision.Effect != protocol.EffectReturned {
+	state.Age++
+	if decision.Effect == protocol.EffectReturned {
+		return decision
+	}
+	state.RecoveryRounds -= min(1, state.RecoveryRounds)
+	if state.Age >= interval && !state.HasCandidate() {
 		state.Candidate = protocol.Candidate{Model: round.Model, DownloadRounds: countPhaseRounds(interval), ScoringRounds: countScoringRounds(interval, round)}
 		state.Age = 0
+		if !round.IsVersion2 && state.RecoveryRounds == 0 {
+			state.ReturnedRound = 0
+		}
 	}
 	return decision
 }
@@ -83,28 +95,42 @@ func decideCandidate(state *protocol.Release, interval uint32, round *Round) pro
 	}
 	state.Candidate, state.LastVerdict = protocol.Candidate{}, decision.Verdict
 	// An untrained model is nearly optimal at empty stops, so it could otherwise outvote every candidate.
-	isUntrained := state.Released.Round == 0 && !round.IsPretrained
+	// The model of a later round is also the initial one if that round was void.
+	isUntrained := !round.IsPretrained && (state.Released.Round == 0 || !round.IsVersion2 && state.Released.Model.Model == round.InitialModel)
 	switch verdict := decision.Verdict; {
 	case state.IsHeld:
 	case verdict == protocol.VerdictNoWorse || verdict == protocol.VerdictClearlyBetter || verdict == protocol.VerdictUngated,
 		verdict == protocol.VerdictNotBetter && isUntrained:
 		Force(state, interval, candidate.Model)
 		decision.Effect = protocol.EffectReleased
-	case verdict == protocol.VerdictClearlyWorse && !isUntrained && canReturn(state, candidate.Model.Round):
+	case verdict == protocol.VerdictClearlyWorse && !isUntrained && canReturn(state, candidate.Model.Round, round.IsVersion2):
 		decision.Effect, state.ReturnedRound = protocol.EffectReturned, round.Model.Round
+		if !round.IsVersion2 {
+			StartRecovery(state)
+		}
 	}
 	return decision
 }
 
-func canReturn(state *protocol.Release, candidateRound uint64) bool {
-	isRecovering := state.ReturnedRound > 0 && candidateRound < state.ReturnedRound+recoveryRounds
-	return state.Released.Round >= state.ReplacedRound && !isRecovering
+func canReturn(state *protocol.Release, candidateRound uint64, isVersion2 bool) bool {
+	// Version 2 counts round numbers, which include void and skipped ones.
+	hasRecovered := state.ReturnedRound == 0 || isVersion2 && candidateRound >= state.ReturnedRound+recoveryRounds
+	return state.Released.Round >= state.ReplacedRound && hasRecovered
+}
+
+// StartRecovery starts to count the aggregated rounds after the return that state records, if any.
+func StartRecovery(state *protocol.Release) {
+	if state.ReturnedRound > 0 {
+		state.RecoveryRounds = recoveryRounds
+	}
 }
 
 // Force releases model. It drops any candidate, whose scores refer to the previous release.
 func Force(state *protocol.Release, interval uint32, model protocol.RoundModel) {
 	state.Released, state.DownloadRounds, state.Candidate = model, countPhaseRounds(interval), protocol.Candidate{}
-	state.ReturnedRound = 0
+	if state.RecoveryRounds == 0 {
+		state.ReturnedRound = 0
+	}
 }
 
 // RollBack records that training continues from an earlier model. If that discards the released

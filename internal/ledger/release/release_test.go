@@ -8,11 +8,15 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
+func newAggregatedRound(number uint64, scores []protocol.Score) Round {
+	return Round{Model: protocol.RoundModel{Round: number}, IsAggregated: true, SampledCount: 10, Scores: scores, InitialModel: protocol.Hash{1}}
+}
+
 // runRounds finishes the aggregated rounds firstRound to lastRound at an interval of 72. All
 // units report ratio. It describes each decision.
 func runRounds(state *protocol.Release, firstRound, lastRound uint64, ratio float64) (decisions []string) {
 	for number := firstRound; number <= lastRound; number++ {
-		round := Round{Model: protocol.RoundModel{Round: number}, IsAggregated: true, SampledCount: 10, Scores: repeatRatio(7, ratio)}
+		round := newAggregatedRound(number, repeatRatio(7, ratio))
 		if decision := FinishRound(state, 72, &round); decision != (protocol.Decision{}) {
 			decisions = append(decisions, fmt.Sprintf("round %d: %d against %d, %d sampled, %s",
 				number, decision.CandidateRound, decision.BaselineRound, decision.Tally.SampledCount, decision.Effect))
@@ -135,7 +139,7 @@ func TestShortIntervalDoesNotRepeatTransientLoss(t *testing.T) {
 	state := protocol.Release{Released: protocol.RoundModel{Round: 1}}
 	var returnRounds []uint64
 	for number := uint64(1); number <= 100; number++ {
-		round := Round{Model: protocol.RoundModel{Round: number}, IsAggregated: true, SampledCount: 10, Scores: repeatRatio(10, 2)}
+		round := newAggregatedRound(number, repeatRatio(10, 2))
 		if FinishRound(&state, 4, &round).Effect == protocol.EffectReturned {
 			returnRounds = append(returnRounds, number)
 		}

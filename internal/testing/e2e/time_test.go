@@ -15,8 +15,8 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-func runInBothVersions(t *testing.T, runTest func(t *testing.T, n *operatedNetwork)) {
-	for _, version := range []uint64{protocol.Version1, protocol.Version2} {
+func runInEveryVersion(t *testing.T, runTest func(t *testing.T, n *operatedNetwork)) {
+	for version := uint64(protocol.Version1); version <= protocol.LatestVersion; version++ {
 		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
 			options := smallNetwork
 			// A round that lacks an update is void, so only those of saveUpdates count toward the retention.
@@ -79,7 +79,7 @@ func (n *operatedNetwork) requireRetainedRounds(firstRound, lastRound uint64) {
 
 func TestExternalOutageLongerThanTheRetentionExpiresNothing(t *testing.T) {
 	usePythonAuditor(t)
-	runInBothVersions(t, func(t *testing.T, n *operatedNetwork) {
+	runInEveryVersion(t, func(t *testing.T, n *operatedNetwork) {
 		view := n.applyProposal("retention --retain-blobs 5s --retain-models 3")
 		testutil.RequireEqual(t, "retention", view.GetState().Retention, protocol.Retention{BlobRounds: 3, ModelRounds: 3})
 		first := n.aggregateRound()
@@ -101,7 +101,7 @@ func TestExternalOutageLongerThanTheRetentionExpiresNothing(t *testing.T) {
 
 func TestExternalRoundsResumeAfterAStartWithWrongClocks(t *testing.T) {
 	usePythonAuditor(t)
-	runInBothVersions(t, func(t *testing.T, n *operatedNetwork) {
+	runInEveryVersion(t, func(t *testing.T, n *operatedNetwork) {
 		const clockError = 40 * 365 * 24 * time.Hour
 		n.applyProposal("retention --retain-blobs 10min --retain-models 10min")
 		first := n.aggregateRound()

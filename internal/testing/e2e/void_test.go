@@ -8,13 +8,19 @@ import (
 	"github.com/ciderlane/fedledger/internal/commands/devnet"
 )
 
-func TestExternalVoidRoundsExpireWithoutAggregatedRounds(t *testing.T) {
+func TestExternalVoidRoundsExpireOnlyAfterVoidRoundsWithUpdates(t *testing.T) {
 	usePythonAuditor(t)
-	runInBothVersions(t, func(t *testing.T, n *operatedNetwork) {
+	runInEveryVersion(t, func(t *testing.T, n *operatedNetwork) {
 		n.applyProposal("retention --retain-blobs 2 --retain-models 2")
 		aggregated := n.aggregateRound()
 		void, _ := n.saveUpdates(n.unitKeys[:1])
 		for range 3 {
+			n.waitForNewRound()
+		}
+		n.waitForStores()
+		n.requireBothAudits(void.Number, void.Number)
+		for range 2 {
+			n.saveUpdates(n.unitKeys[:1])
 			n.waitForNewRound()
 		}
 		n.waitForStores()

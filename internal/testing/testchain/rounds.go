@@ -15,3 +15,12 @@ func (l *Ledger) AppendRound(updateCount int) {
 	l.AppendCutoff()
 	l.AppendNext(l.CertifyModel(DeriveModel(round)))
 }
+
+// AppendUpgrade commits an upgrade to the next protocol version and the support of five validators.
+// It takes effect when the next round opens.
+func (l *Ledger) AppendUpgrade() {
+	l.AppendNext(l.SignProposal(protocol.Action{Upgrade: &protocol.Upgrade{Version: l.Chain.GetSnapshot().State.Version + 1}}))
+	for depotIndex := range uint8(protocol.Quorum) {
+		l.AppendNext(l.SignProposal(protocol.Action{SupportUpgrade: &protocol.SupportUpgrade{DepotIndex: depotIndex}}))
+	}
+}

@@ -63,6 +63,8 @@ func (h *History) addVersion(files *aggregate.Files) protocol.ModelHashes {
 type Round struct {
 	// UpdateCount limits the number of updates, if it is positive.
 	UpdateCount int
+	// IsEmpty leaves the round without updates.
+	IsEmpty bool
 	// UpdatesPerBlock is 3 by default.
 	UpdatesPerBlock int
 	// Score is the score of every update.
@@ -119,7 +121,7 @@ func (h *History) AppendRound(round Round) protocol.Summary {
 func (h *History) appendUpdates(round *Round) (sum *aggregate.Sum) {
 	snapshot := h.Chain.GetSnapshot()
 	schema, roundNumber, keys := &snapshot.Config.Schema, snapshot.State.Round.Number, h.ListSampledKeys()
-	if round.UpdateCount > 0 {
+	if round.UpdateCount > 0 || round.IsEmpty {
 		keys = keys[:round.UpdateCount]
 	}
 	entries := make([]protocol.Entry, len(keys))

@@ -10,6 +10,7 @@ from fedledger_audit.cli import main
 
 GOLDEN_DIRECTORY = Path(__file__).resolve().parents[3] / "testdata" / "golden"
 GOLDEN_V2_DIRECTORY = GOLDEN_DIRECTORY.with_name("golden-v2")
+GOLDEN_V3_DIRECTORY = GOLDEN_DIRECTORY.with_name("golden-v3")
 
 RunAudit = Callable[..., tuple[int, dict[str, Any]]]
 

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from conftest import GOLDEN_DIRECTORY, GOLDEN_V2_DIRECTORY, RunAudit
+from conftest import GOLDEN_DIRECTORY, GOLDEN_V2_DIRECTORY, GOLDEN_V3_DIRECTORY, RunAudit
 from fedledger_audit.codec import decode
 from fedledger_audit.records import Config
 
@@ -40,10 +40,8 @@ def test_archive_has_every_outcome_and_exclusion(run_audit: RunAudit) -> None:
     assert rules == {"l2_bound", "replayed_content"}
 
 
-@pytest.mark.parametrize("golden_directory", [GOLDEN_V2_DIRECTORY])
-def test_version_2_archive_has_every_encoding_and_effect(
-    run_audit: RunAudit, archive: Path
-) -> None:
+@pytest.mark.parametrize("golden_directory", [GOLDEN_V2_DIRECTORY, GOLDEN_V3_DIRECTORY])
+def test_later_archive_has_every_encoding_and_effect(run_audit: RunAudit, archive: Path) -> None:
     exit_code, report = run_audit()
     assert exit_code == 0
     rounds = [r for r in report["rounds"] if r["content"] == "verified" and r["included_count"]]
@@ -55,7 +53,9 @@ def test_version_2_archive_has_every_encoding_and_effect(
     assert report["rounds"][0]["content"] == "expired"
 
 
-@pytest.mark.parametrize("golden_directory", [GOLDEN_DIRECTORY, GOLDEN_V2_DIRECTORY])
+@pytest.mark.parametrize(
+    "golden_directory", [GOLDEN_DIRECTORY, GOLDEN_V2_DIRECTORY, GOLDEN_V3_DIRECTORY]
+)
 def test_each_round_verifies_from_its_starting_point(run_audit: RunAudit) -> None:
     for expected in run_audit()[1]["rounds"]:
         exit_code, report = run_audit("--round", expected["first_round"])
@@ -99,7 +99,7 @@ def test_changed_byte_fails(
     ("file_name", "original", "replacement", "message"),
     [
         ("genesis.json", '"devnet"', '"devnes"', "network_id is"),
-        ("genesis.json", '"version": 1', '"version": 3', "format version of Genesis is 3"),
+        ("genesis.json", '"version": 1', '"version": 4', "format version of Genesis is 4"),
         ("genesis.json", '"name"', '"title"', "field list"),
         ("archive/v1/archive", '"version": 1', '"version": 2', "format version"),
         ("archive/v1/archive", '"start": 0', '"start": 999', "invalid range"),

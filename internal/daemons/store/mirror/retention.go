@@ -16,12 +16,12 @@ const (
 )
 
 // RetainedRounds holds the first rounds whose blobs and models a store keeps and serves. Only
-// aggregated rounds count toward them. They equal the fields of the state, except that those
-// also count the void rounds of protocol version 1 and can therefore be greater.
+// aggregated rounds count toward them. They equal the fields of the state, except that those also
+// count the void rounds of protocol version 1 and the empty ones of version 2, and can be greater.
 type RetainedRounds struct {
 	_                     struct{} `cbor:",toarray"`
 	BlobsFrom, ModelsFrom uint64
-	// VoidBlobsFrom also expires the blobs of the void rounds below it. Only opened void rounds count toward it.
+	// VoidBlobsFrom also expires the blobs of the void rounds below it. Only void rounds with updates count toward it.
 	VoidBlobsFrom uint64
 }
 
@@ -56,23 +56,27 @@ func (m *Mirror) GetLedgerTime() time.Time {
 type retentionTracker struct {
 	RetainedRounds
 	db *ledgerdb.DB
-	// aggregatedRounds and voidRounds list the opened rounds of the summaries from firstIndex, ascending.
+	// aggregatedRounds and voidRounds list the rounds with updates of the summaries from firstIndex, ascending.
 	aggregatedRounds, voidRounds []uint64
 	firstIndex                   uint64
-	// isStateExact is true for a network that has never run protocol version 1.
-	isStateExact bool
+	// genesisVersion is the earliest protocol version whose rules the fields of the state reflect.
+	genesisVersion uint64
 	// hasAppliedHistory is true once applyHistory has succeeded.
 	hasAppliedHistory bool
 }
 
 // loadRetentionTracker continues from the last block of db, which has state. A database without
 // the metadata belongs to a store that lacks what state has expired, unless it began at a snapshot.
-func loadRetentionTracker(db *ledgerdb.DB, state *protocol.State, isStateExact bool) (*retentionTracker, error) {
+func loadRetentionTracker(db *ledgerdb.DB, state *protocol.State, genesisVersion uint64) (*retentionTracker, error) {
+	isStateExact := genesisVersion >= protocol.Version3
 	retained := &RetainedRounds{BlobsFrom: state.BlobsRetainedFrom, ModelsFrom: state.ModelsRetainedFrom, VoidBlobsFrom: state.VoidBlobsRetainedFrom}
 	if hasUsedSnapshot, err := db.HasUsedSnapshot(); err != nil {
 		return nil, err
 	} else if hasUsedSnapshot && !isStateExact {
-		retained = &RetainedRounds{}
+		retained.VoidBlobsFrom = 0
+		if genesisVersion == protocol.Version1 {
+			retained = &RetainedRounds{}
+		}
 	}
 	data, err := db.GetMetadata(retainedRoundsName)
 	if data != nil && !isStateExact {
@@ -81,17 +85,20 @@ func loadRetentionTracker(db *ledgerdb.DB, state *protocol.State, isStateExact b
 	if err != nil {
 		return nil, err
 	}
-	return &retentionTracker{RetainedRounds: *retained, db: db, firstIndex: state.SummaryCount, isStateExact: isStateExact}, nil
+	return &retentionTracker{RetainedRounds: *retained, db: db, firstIndex: state.SummaryCount, genesisVersion: genesisVersion}, nil
 }
 
 // addBlock advances past result. After an error, more stays retained until a later call succeeds.
 func (t *retentionTracker) addBlock(result *chain.Result) error {
 	state := &result.Snapshot.State
-	if t.isStateExact {
-		t.BlobsFrom, t.ModelsFrom, t.VoidBlobsFrom = state.BlobsRetainedFrom, state.ModelsRetainedFrom, state.VoidBlobsRetainedFrom
+	if t.genesisVersion >= protocol.Version2 {
+		t.BlobsFrom, t.ModelsFrom = state.BlobsRetainedFrom, state.ModelsRetainedFrom
+	}
+	if t.genesisVersion >= protocol.Version3 {
+		t.VoidBlobsFrom = state.VoidBlobsRetainedFrom
 		return nil
 	}
-	t.aggregatedRounds, t.voidRounds = appendOpenedRounds(t.aggregatedRounds, t.voidRounds, result.Summaries)
+	t.aggregatedRounds, t.voidRounds = appendCountedRounds(t.aggregatedRounds, t.voidRounds, result.Summaries)
 	if !t.hasAppliedHistory && t.db.GetGap() == nil {
 		if err := t.applyHistory(); err != nil {
 			return err
@@ -140,44 +147,43 @@ func (t *retentionTracker) applyHistory() error {
 
 // applyState applies the retention of state, whose last summary is also the tracker's.
 func (t *retentionTracker) applyState(state *protocol.State) error {
-	if err := t.advanceFirstRound(&t.BlobsFrom, state.BlobsRetainedFrom, state.Retention.BlobRounds); err != nil {
+	if err := t.advanceFirstRound(&t.BlobsFrom, &t.aggregatedRounds, t.BlobsFrom, state.BlobsRetainedFrom, state.Retention.BlobRounds); err != nil {
 		return err
 	}
-	// While BlobsFrom is below that of the state, the lists cover all rounds that count toward it.
-	t.VoidBlobsFrom = max(t.VoidBlobsFrom, state.VoidBlobsRetainedFrom)
-	length, voidCount := state.Retention.BlobRounds, uint64(len(t.voidRounds))
-	if t.BlobsFrom < state.BlobsRetainedFrom && length != protocol.RetainForever && length <= voidCount {
-		t.VoidBlobsFrom = max(t.VoidBlobsFrom, min(state.BlobsRetainedFrom, t.voidRounds[voidCount-length]))
+	voidStart, voidLimit := max(t.BlobsFrom, t.VoidBlobsFrom), max(state.BlobsRetainedFrom, state.VoidBlobsRetainedFrom)
+	if err := t.advanceFirstRound(&t.VoidBlobsFrom, &t.voidRounds, voidStart, voidLimit, state.Retention.BlobRounds); err != nil {
+		return err
 	}
-	return t.advanceFirstRound(&t.ModelsFrom, state.ModelsRetainedFrom, state.Retention.ModelRounds)
+	return t.advanceFirstRound(&t.ModelsFrom, &t.aggregatedRounds, t.ModelsFrom, state.ModelsRetainedFrom, state.Retention.ModelRounds)
 }
 
-// advanceFirstRound raises *firstRound to the length-th latest aggregated round, up to limit.
-func (t *retentionTracker) advanceFirstRound(firstRound *uint64, limit, length uint64) error {
-	if *firstRound >= limit || length == protocol.RetainForever {
+// advanceFirstRound raises *firstRound to the length-th latest element of *rounds, up to limit.
+// Both point into t. It loads no more summaries once the lists reach below start.
+func (t *retentionTracker) advanceFirstRound(firstRound *uint64, rounds *[]uint64, start, limit, length uint64) error {
+	if start >= limit || length == protocol.RetainForever {
 		return nil
 	}
-	for uint64(len(t.aggregatedRounds)) < length {
-		if t.firstIndex == 0 {
+	for uint64(len(*rounds)) < length {
+		if t.firstIndex == 0 || len(t.aggregatedRounds) > 0 && t.aggregatedRounds[0] < start {
 			return nil
 		}
-		start := t.firstIndex - min(t.firstIndex, summariesPerLoad)
-		summaries, err := t.db.ListSummaries(start, t.firstIndex)
+		startIndex := t.firstIndex - min(t.firstIndex, summariesPerLoad)
+		summaries, err := t.db.ListSummaries(startIndex, t.firstIndex)
 		if err != nil {
 			return err
 		}
-		aggregatedRounds, voidRounds := appendOpenedRounds(nil, nil, summaries)
-		t.aggregatedRounds, t.voidRounds, t.firstIndex = slices.Concat(aggregatedRounds, t.aggregatedRounds), slices.Concat(voidRounds, t.voidRounds), start
+		aggregatedRounds, voidRounds := appendCountedRounds(nil, nil, summaries)
+		t.aggregatedRounds, t.voidRounds, t.firstIndex = slices.Concat(aggregatedRounds, t.aggregatedRounds), slices.Concat(voidRounds, t.voidRounds), startIndex
 	}
-	*firstRound = max(*firstRound, min(limit, t.aggregatedRounds[uint64(len(t.aggregatedRounds))-length]))
+	*firstRound = max(*firstRound, min(limit, (*rounds)[uint64(len(*rounds))-length]))
 	return nil
 }
 
-func appendOpenedRounds(aggregatedRounds, voidRounds []uint64, summaries []protocol.Summary) (_, _ []uint64) {
+func appendCountedRounds(aggregatedRounds, voidRounds []uint64, summaries []protocol.Summary) (_, _ []uint64) {
 	for index := range summaries {
 		if summary := &summaries[index]; summary.Outcome == protocol.OutcomeAggregated {
 			aggregatedRounds = append(aggregatedRounds, summary.Round)
-		} else if summary.Reason != protocol.ReasonSkipped {
+		} else if summary.CommittedCount > 0 {
 			voidRounds = append(voidRounds, summary.Round)
 		}
 	}
@@ -189,7 +195,7 @@ func (m *Mirror) loadChain() (err error) {
 	if m.chain, err = m.options.DB.LoadChain(); err != nil {
 		return err
 	}
-	if m.retention, err = loadRetentionTracker(m.options.DB, &m.chain.GetSnapshot().State, m.options.Network.Genesis.Version > protocol.Version1); err != nil {
+	if m.retention, err = loadRetentionTracker(m.options.DB, &m.chain.GetSnapshot().State, m.options.Network.Genesis.Version); err != nil {
 		return err
 	}
 	m.retainedRounds.Store(new(m.retention.RetainedRounds))

@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"fmt"
 	"log/slog"
 	"testing"
 
@@ -40,8 +41,37 @@ func TestVersion1StoreCountsOnlyAggregatedRoundsAcrossRestarts(t *testing.T) {
 	ledger.AppendNext(ledger.SignProposal(protocol.Action{SetRetention: &protocol.Retention{BlobRounds: 1, ModelRounds: 100}}))
 	requireRetained(106, 3)
 	for voidBlobsFrom = 107; voidBlobsFrom < 110; voidBlobsFrom++ {
+		ledger.AppendNext(ledger.CertifyUpdates(1)...)
 		ledger.AppendCutoff()
 		requireRetained(106, 3)
+	}
+}
+
+func TestStoreKeepsAVoidRoundThroughRoundsWithoutUpdatesInEveryVersion(t *testing.T) {
+	for version := uint64(protocol.Version1); version <= protocol.LatestVersion; version++ {
+		ledger := testchain.NewLedger(testchain.NewFixture(testchain.Options{Version: version, Retention: protocol.Retention{BlobRounds: 2}}))
+		db := testutil.RequireValue(ledgerdb.Open(vfs.NewCrashableMem(), "/ledger", ledger.Network, slog.New(slog.DiscardHandler)))
+		t.Cleanup(func() { testutil.RequireNoError(t, db.Close()) })
+		appendVoidRound := func(updateCount int, isExpiryExpected bool) {
+			t.Helper()
+			ledger.AppendNext(ledger.CertifyUpdates(updateCount)...)
+			ledger.AppendCutoff()
+			restarted := testutil.RequireValue(New(Options{Network: ledger.Network, DB: db, Key: ledger.StoreKeys[0]}))
+			for _, block := range ledger.Blocks[db.GetSize():] {
+				testutil.RequireNoError(t, restarted.applyBlocks([]delivery{{FeedItem: httpapi.FeedItem{Block: block}, source: &source{}}}))
+			}
+			testutil.RequireEqual(t, fmt.Sprint("expiry of round 1 with genesis version ", version), restarted.HasExpiredBlobs(1), isExpiryExpected)
+		}
+		ledger.AppendNext()
+		appendVoidRound(1, false)
+		for index := range 10 {
+			if index > 4 && ledger.Chain.GetSnapshot().State.Version < protocol.LatestVersion {
+				ledger.AppendUpgrade()
+			}
+			appendVoidRound(0, false)
+		}
+		appendVoidRound(1, false)
+		appendVoidRound(1, true)
 	}
 }
 

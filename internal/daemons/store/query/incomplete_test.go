@@ -20,7 +20,7 @@ func openSnapshot(t *testing.T, source *testchain.Ledger) *Ledger {
 	snapshot := testutil.RequireValue(openLedger(t, source).db.BuildSnapshot())
 	db := testutil.RequireValue(ledgerdb.Open(vfs.NewCrashableMem(), "ledger", source.Network, nil))
 	t.Cleanup(func() { testutil.RequireNoError(t, db.Close()) })
-	restored := testutil.RequireValue(chain.Restore(source.Network.ID, &snapshot.Block.Block.Header, func(hash protocol.Hash) ([]byte, error) {
+	restored := testutil.RequireValue(chain.Restore(source.Network, &snapshot.Block.Block.Header, func(hash protocol.Hash) ([]byte, error) {
 		return source.Objects[hash], db.PutObject(chain.Object{Hash: hash, Data: source.Objects[hash]})
 	}))
 	batch := db.NewBatch()

@@ -68,10 +68,9 @@ func (l *Ledger) DescribeUnit(key protocol.PublicKey, beforeRound uint64) (*Unit
 	return details, nil
 }
 
-// getUnit returns the unit with key, or the zero unit. The registry of the next round holds
-// every unit that was ever enrolled, under its latest name.
+// getUnit returns the unit with key, under its latest name, or the zero unit if it was never enrolled.
 func (l *Ledger) getUnit(key protocol.PublicKey) protocol.Unit {
-	unit, _ := l.snapshot.GetNextSettings().Units.FindUnit(key) // A revoked unit comes with an error.
+	unit, _ := l.snapshot.FindNextUnit(key) // A revoked unit comes with an error.
 	return unit
 }
 
@@ -79,7 +78,7 @@ func (l *Ledger) getEnrolledUnit(key protocol.PublicKey) EnrolledUnit {
 	if unit, err := l.snapshot.Units.FindUnit(key); err == nil {
 		return EnrolledUnit{unit, EnrollmentActive}
 	}
-	unit, err := l.snapshot.GetNextSettings().Units.FindUnit(key)
+	unit, err := l.snapshot.FindNextUnit(key)
 	if err == nil {
 		return EnrolledUnit{unit, EnrollmentPending}
 	}

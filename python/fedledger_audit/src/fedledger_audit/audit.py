@@ -44,7 +44,7 @@ class Auditor:
     def __init__(self, genesis_file: records.GenesisFile, options: Options) -> None:
         self.options = options
         self.has_selection = (options.first_round, options.last_round) != (None, None)
-        self.genesis = genesis_file.genesis
+        self.genesis_file, self.genesis = genesis_file, genesis_file.genesis
         self.chain = start_chain(genesis_file)
         self.frontier: list[bytes] = []  # Covers the leaves before the last applied block.
         sources = Sources(options.locations or list_store_urls(genesis_file.genesis.depots))
@@ -180,7 +180,7 @@ class Auditor:
         sample, _ = draw_sample(state.round.seed, sample_units, governor)
         update_set = UpdateSet(state.round, sample, governor, self._collect_replays(state))
         validators = reader.log.get_validators(height + 1)
-        self.chain = Chain(reader.log.network_id, proof.header, state, validators, update_set)
+        self.chain = Chain(self.genesis_file, proof.header, state, validators, update_set)
         self.chain.void_ranges.restore_pages(
             state, lambda digest: reader.fetch_object(records.VoidRangePage, digest)
         )
@@ -206,12 +206,13 @@ class Auditor:
         self.reader.fetch_encoded_object(hash_value(result.manifest))
         if self.options.is_ledger_only:
             return "not_checked"
-        void_from = self.reader.state.void_blobs_retained_from
-        if result.summary.outcome == "void" and result.summary.round < void_from:
-            return "expired"
-        is_expired = result.summary.round < self.reader.state.blobs_retained_from
+        summary, state = result.summary, self.reader.state
+        is_void_expired = (
+            summary.outcome == "void" and summary.round < state.void_blobs_retained_from
+        )
+        is_expired = is_void_expired or summary.round < state.blobs_retained_from
         try:
-            if is_expired and (result.summary.version > 1 or result.summary.round < self.kept_from):
+            if is_expired and not self._may_be_kept(summary):
                 return "expired"
             verify_content(self.reader, result, result.manifest)
         except UnavailableError:
@@ -220,16 +221,26 @@ class Auditor:
             raise
         return "verified"
 
+    def _may_be_kept(self, summary: Summary) -> bool:
+        """Reports whether stores keep a round that only the rules of version 1 or 2 expire."""
+        is_in_window = summary.round >= self.reader.state.blobs_retained_from
+        if summary.version > 2 or (summary.version == 2 and not is_in_window):
+            return False
+        kept_from, void_kept_from = self.kept_rounds
+        return summary.round >= max(kept_from, void_kept_from if summary.outcome == "void" else 0)
+
     @cached_property
-    def kept_from(self) -> int:
-        """The first round that stores keep if only aggregated rounds count, also in version 1."""
-        state = self.reader.state
-        remaining_count = state.retention.blob_rounds
-        if remaining_count == 0:
-            return 0
-        for index in reversed(range(state.summary_count)):
+    def kept_rounds(self) -> tuple[int, int]:
+        """The first round and the first void round that the rules of version 3 would retain."""
+        state, void_kept_from = self.reader.state, 0
+        length, aggregated_count, void_count = state.retention.blob_rounds, 0, 0
+        for index in reversed(range(state.summary_count if length else 0)):
             summary = self.reader.get_summary(index)
-            remaining_count -= summary.outcome == "aggregated"
-            if remaining_count == 0:
-                return summary.round
-        return 0
+            if summary.outcome == "aggregated":
+                aggregated_count += 1
+                if aggregated_count == length:
+                    return summary.round, void_kept_from
+            elif summary.committed_count > 0:
+                void_count += 1
+                void_kept_from = summary.round if void_count == length else void_kept_from
+        return 0, void_kept_from

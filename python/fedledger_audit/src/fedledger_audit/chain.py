@@ -22,6 +22,7 @@ from fedledger_audit.release import (
     ReleaseRule,
     compute_interval,
     count_min_scoring_rounds,
+    start_recovery,
     start_release,
 )
 from fedledger_audit.rounds import UpdateSet, compute_median_loss, draw_sample, list_included
@@ -61,13 +62,14 @@ class Chain:
 
     def __init__(
         self,
-        network_id: bytes,
+        file: records.GenesisFile,
         header: Header,
         state: State,
         validators: ValidatorSet,
         update_set: UpdateSet,
     ) -> None:
-        self.network_id = network_id
+        self.network_id = file.network_id
+        self.initial_model = file.genesis.model.model
         self.header = header
         self.state = state
         self.validators = validators
@@ -232,11 +234,16 @@ class Chain:
         parameters = governor.config.parameters
         counts = len(governor.units.active), summary.sampled_count
         interval = compute_interval(parameters.release_interval, *counts)
+        released, version = self.state.release.released, self.state.version
+        is_initial = released.round == 0 or (
+            version > 2 and released.model.model == self.initial_model
+        )
         rule = ReleaseRule(
             self.state.release,
             interval,
             count_min_scoring_rounds(*counts),
-            is_pretrained=parameters.pretrained,
+            version,
+            is_trained=parameters.pretrained or not is_initial,
         )
         summary = rule.finish_round(summary, manifest, governor.release_actions)
         self.state = replace(self.state, release=rule.state)
@@ -299,6 +306,8 @@ class Chain:
         )
         self.governor = previous.build_successor()
         version = self.governor.activate_upgrade(previous.roster) or self.state.version
+        if self.state.release and (self.state.version, version) == (2, 3):
+            self.state = replace(self.state, release=start_recovery(self.state.release))
         self.state = replace(
             self.state, version=version, revealed_seed=ZERO, revealed_seed_priority=0
         )
@@ -360,7 +369,9 @@ class Chain:
             return max(first_round, find_start(state.round.number, round_count, counts_void=False))
 
         blobs_from = advance_retention(state.blobs_retained_from, state.retention.blob_rounds)
-        void_start = self.void_ranges.find_void_start(state.retention.blob_rounds, blobs_from)
+        void_start = self.void_ranges.find_void_start(
+            state.retention.blob_rounds, blobs_from, state.version
+        )
         self.state = replace(
             state,
             config=hash_value(governor.config),
@@ -420,4 +431,4 @@ def start_chain(file: records.GenesisFile) -> Chain:
         validators=hash_value(validators),
     )
     governor = Governor(genesis.config, genesis.depots, units, governance)
-    return Chain(network_id, header, state, validators, UpdateSet(first, set(), governor, {}))
+    return Chain(file, header, state, validators, UpdateSet(first, set(), governor, {}))

@@ -16,6 +16,7 @@ from fedledger_audit.records import (
     State,
     Unit,
     UnitRegistry,
+    WaitingUnit,
 )
 from fedledger_audit.release import ReleaseActions
 from fedledger_audit.signatures import QUORUM, build_message, verify_signature
@@ -36,6 +37,7 @@ MAX_UNITS_PER_PROPOSAL = 5000
 MAX_DELEGATE_COUNT = 256
 MAX_REPLACED_DEPOTS = 2
 MAX_ENDPOINT_CHANGES = 8
+SWAP_WAITING_ROUNDS = 3
 DAY_MS = 86_400_000
 
 
@@ -57,6 +59,7 @@ class Governor:
         self.units_hash = hash_value(units)
         self.next_active = {unit.key: unit for unit in units.active}
         self.next_revoked = {unit.key: unit for unit in units.revoked}
+        self.waiting = {waiting.unit.key: waiting for waiting in governance.waiting_units}
         self.sequence = governance.sequence
         self.depot_sequences = list(governance.depot_sequences)
         self.delegates = {delegate.key: delegate for delegate in governance.delegates}
@@ -68,21 +71,26 @@ class Governor:
 
     def build_governance(self) -> Governance:
         sequences, delegates = tuple(self.depot_sequences), tuple(self.delegates.values())
-        return Governance(
-            self.sequence, sequences, delegates, hash_value(self.next_config), self.upgrade
-        )
+        config_hash, waiting = hash_value(self.next_config), tuple(self.waiting.values())
+        return Governance(self.sequence, sequences, delegates, config_hash, self.upgrade, waiting)
 
     def build_successor(self) -> "Governor":
         """Returns the governor of the next round, in which the changes are in force."""
+        activated = {key: w.unit for key, w in self.waiting.items() if w.remaining_rounds == 0}
+        waiting = tuple(
+            WaitingUnit(w.unit, w.remaining_rounds - 1)
+            for w in self.waiting.values()
+            if w.remaining_rounds > 0
+        )
         active, revoked = (
             tuple(units[key] for key in sorted(units))
-            for units in (self.next_active, self.next_revoked)
+            for units in (self.next_active | activated, self.next_revoked)
         )
         delegates = tuple(
             replace(delegate, swaps_per_day=delegate.next_swaps_per_day)
             for delegate in self.delegates.values()
         )
-        governance = replace(self.build_governance(), delegates=delegates)
+        governance = replace(self.build_governance(), delegates=delegates, waiting_units=waiting)
         units = UnitRegistry(active, revoked)
         return Governor(self.next_config, tuple(self.next_roster), units, governance)
 
@@ -97,7 +105,8 @@ class Governor:
         if supporters.bit_count() < QUORUM:
             self.upgrade = replace(self.upgrade, supporters=supporters)
             return None
-        self.config = self.next_config = upgrade_config(self.config)
+        if version == 2:
+            self.config = self.next_config = upgrade_config(self.config)
         self.upgrade = None
         return version
 
@@ -176,7 +185,7 @@ class Governor:
             case records.SetDelegate(key, swaps_per_day):
                 self._set_delegate(key, swaps_per_day)
             case records.SwapUnit():
-                self._swap_unit(action, time_ms // DAY_MS)
+                self._swap_unit(action, time_ms // DAY_MS, state.version)
             case records.SetEndpoints(index, endpoints):
                 self._set_endpoints(index, endpoints)
             case records.Upgrade(version) if version == state.version and self.upgrade:
@@ -196,7 +205,8 @@ class Governor:
             )
             self.next_active[unit.key] = unit
             self.next_revoked.pop(unit.key, None)
-        unit_count = len(self.next_active) + len(self.next_revoked)
+            self.waiting.pop(unit.key, None)
+        unit_count = len(self.next_active) + len(self.next_revoked) + len(self.waiting)
         check_range(unit_count, 0, MAX_UNIT_COUNT, "the unit count")
 
     def _revoke_units(self, keys: tuple[bytes, ...], is_idempotent: bool = False) -> None:
@@ -205,6 +215,8 @@ class Governor:
         for key in keys:
             if is_idempotent and key in self.next_revoked:
                 continue
+            if key in self.waiting:
+                self.next_active[key] = self.waiting.pop(key).unit
             require(key in self.next_active, f"unit {key.hex()} is not active")
             self.next_revoked[key] = self.next_active.pop(key)
 
@@ -223,14 +235,19 @@ class Governor:
             self.delegates[key] = Delegate(key, 0, 0, 0, 0, 0)
         self.delegates[key] = replace(self.delegates[key], next_swaps_per_day=swaps_per_day)
 
-    def _swap_unit(self, swap: records.SwapUnit, day: int) -> None:
+    def _swap_unit(self, swap: records.SwapUnit, day: int, version: int) -> None:
         delegate = self.delegates[swap.delegate]
         swap_count = delegate.swap_count + 1 if day == delegate.day else 1
         check_range(swap_count, 0, delegate.swaps_per_day, "the delegate's swap_count")
         self.delegates[swap.delegate] = replace(delegate, day=day, swap_count=swap_count)
         self._revoke_units((swap.old_key,))
         require(swap.new_key not in self.next_revoked, f"unit {swap.new_key.hex()} is revoked")
+        require(swap.new_key not in self.waiting, f"unit {swap.new_key.hex()} is waiting")
         self._enroll_units((Unit(swap.new_key, self.next_revoked[swap.old_key].name),))
+        if version > 2:
+            unit = self.next_active.pop(swap.new_key)
+            self.waiting[unit.key] = WaitingUnit(unit, SWAP_WAITING_ROUNDS)
+            check_range(len(self.waiting), 1, MAX_UNITS_PER_PROPOSAL, "the waiting unit count")
 
     def _set_endpoints(self, index: int, endpoints: records.Endpoints) -> None:
         check_endpoints(endpoints)

@@ -272,6 +272,7 @@ class Release:
     replaced_round: U64
     returned_round: U64
     override_round: U64 = 0
+    recovery_rounds: Annotated[U32, Extension(1)] = 0
 
 
 @dataclass(frozen=True)
@@ -357,12 +358,19 @@ class PendingUpgrade:
 
 
 @dataclass(frozen=True)
+class WaitingUnit:
+    unit: Unit
+    remaining_rounds: U8
+
+
+@dataclass(frozen=True)
 class Governance:
     sequence: U64
     depot_sequences: Annotated[tuple[U64, ...], Length(DEPOT_COUNT)]
     delegates: tuple[Delegate, ...]
     next_config: Hash
     upgrade: Annotated[PendingUpgrade | None, Extension(1)] = None
+    waiting_units: Annotated[tuple[WaitingUnit, ...], Extension(2)] = ()
 
 
 @dataclass(frozen=True)
@@ -491,6 +499,7 @@ class VoidRange:
     first_round: U64
     last_round: U64
     skipped: bool
+    has_updates: Annotated[bool, Extension(1)] = False
 
 
 @dataclass(frozen=True)

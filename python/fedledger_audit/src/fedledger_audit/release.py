@@ -42,6 +42,10 @@ def start_release(model: RoundModel, download_rounds: int = 0) -> Release:
     )
 
 
+def start_recovery(state: Release) -> Release:
+    return replace(state, recovery_rounds=RECOVERY_ROUNDS if state.returned_round else 0)
+
+
 def compute_interval(configured: int, active_count: int, sampled_count: int) -> int:
     return configured or -(-72 * max(1, active_count) // (10 * max(1, sampled_count)))
 
@@ -75,11 +79,19 @@ class ReleaseRule:
     """Advances a Release by one round."""
 
     def __init__(
-        self, state: Release, interval: int, min_scoring_rounds: int, *, is_pretrained: bool
+        self,
+        state: Release,
+        interval: int,
+        min_scoring_rounds: int,
+        version: int,
+        *,
+        is_trained: bool,
     ) -> None:
+        """is_trained refers to state.released."""
         self.state = state
         self.interval = interval
-        self.is_pretrained = is_pretrained
+        self.version = version
+        self.is_trained = is_trained
         self.phase_rounds = max(1, interval // 4)
         self.scoring_rounds = max(min(self.phase_rounds, USUAL_SCORING_ROUNDS), min_scoring_rounds)
 
@@ -112,7 +124,7 @@ class ReleaseRule:
             released=model,
             download_rounds=self.phase_rounds,
             candidate=NO_CANDIDATE,
-            returned_round=0,
+            returned_round=self.state.returned_round if self.state.recovery_rounds else 0,
         )
 
     def _advance_candidate(self, manifest: Manifest) -> Decision | None:
@@ -139,8 +151,8 @@ class ReleaseRule:
     def _decide_candidate(self, candidate: Candidate, round_number: int) -> Decision:
         old, verdict, effect = self.state, compute_verdict(candidate.tally), "none"
         self.state = replace(old, candidate=NO_CANDIDATE, last_verdict=verdict)
-        is_recovering = 0 < old.returned_round > candidate.model.round - RECOVERY_ROUNDS
-        is_trained = self.is_pretrained or old.released.round > 0
+        is_recent = self.version > 2 or old.returned_round > candidate.model.round - RECOVERY_ROUNDS
+        is_recovering, is_trained = old.returned_round > 0 and is_recent, self.is_trained
         can_return = is_trained and old.released.round >= old.replaced_round and not is_recovering
         is_first = verdict == "not_better" and not is_trained
         if not old.held and (is_first or verdict in ("no_worse", "clearly_better", "ungated")):
@@ -148,13 +160,19 @@ class ReleaseRule:
             effect = "released"
         elif not old.held and verdict == "clearly_worse" and can_return:
             self.state, effect = replace(self.state, returned_round=round_number), "returned"
+            if self.version > 2:
+                self.state = start_recovery(self.state)
         return Decision(candidate.model.round, old.released.round, candidate.tally, verdict, effect)
 
     def _nominate_candidate(self, summary: Summary) -> None:
         self.state = replace(self.state, age=self.state.age + 1)
-        is_returned = summary.decision is not None and summary.decision.effect == "returned"
-        if self.state.age < self.interval or self.state.candidate.scoring_rounds or is_returned:
+        if summary.decision is not None and summary.decision.effect == "returned":
             return
+        self.state = replace(self.state, recovery_rounds=max(0, self.state.recovery_rounds - 1))
+        if self.state.age < self.interval or self.state.candidate.scoring_rounds:
+            return
+        if self.version > 2 and self.state.recovery_rounds == 0:
+            self.state = replace(self.state, returned_round=0)
         model = RoundModel(summary.round, summary.model, summary.config)
         candidate = Candidate(model, self.phase_rounds, self.scoring_rounds, NO_CANDIDATE.tally)
         self.state = replace(self.state, candidate=candidate, age=0)

@@ -27,7 +27,11 @@ class VoidRanges:
     def add_range(self, added: VoidRange) -> None:
         page = self.pages.pop() if self.pages else VoidRangePage((), ZERO)
         last = page.ranges[-1] if page.ranges else None
-        if last and (last.last_round + 1, last.skipped) == (added.first_round, added.skipped):
+        is_same_kind = last and (last.skipped, last.has_updates) == (
+            added.skipped,
+            added.has_updates,
+        )
+        if last and is_same_kind and last.last_round + 1 == added.first_round:
             added = replace(added, first_round=last.first_round)
             page = replace(page, ranges=page.ranges[:-1])
         elif len(page.ranges) >= MAX_RANGES_PER_PAGE:
@@ -38,7 +42,8 @@ class VoidRanges:
     def record_outcome(self, finished: Summary, opened_number: int) -> None:
         """Records a finished round and the numbers that are skipped after it."""
         if finished.version > 1 and finished.outcome == "void":
-            self.add_range(VoidRange(finished.round, finished.round, False))
+            has_updates = finished.version > 2 and finished.committed_count > 0
+            self.add_range(VoidRange(finished.round, finished.round, False, has_updates))
         if finished.version > 1 and opened_number > finished.round + 1:
             self.add_range(VoidRange(finished.round + 1, opened_number - 1, True))
 
@@ -55,12 +60,12 @@ class VoidRanges:
                 start -= void.last_round - void.first_round + 1
         return start
 
-    def find_void_start(self, length: int, blobs_retained_from: int) -> int:
-        """Returns void_start: the length-th latest opened void round if it is greater, else 0."""
+    def find_void_start(self, length: int, blobs_retained_from: int, version: int) -> int:
+        """Returns the length-th latest counted void round if that is greater, else 0."""
         for void in (void for page in reversed(self.pages) for void in reversed(page.ranges)):
             if length == 0 or void.last_round <= blobs_retained_from:
                 break
-            if not void.skipped:
+            if void.has_updates or (version == 2 and not void.skipped):
                 if (start := void.last_round + 1 - length) >= void.first_round:
                     return start if start > blobs_retained_from else 0
                 length -= void.last_round - void.first_round + 1
