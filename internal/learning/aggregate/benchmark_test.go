@@ -64,6 +64,12 @@ func measureAdditions(b *testing.B, encoding protocol.Encoding) {
 			testutil.RequireNoError(b, sums[index%len(sums)].AddBlobs(blobs[index%len(blobs)]))
 		}
 	})
+	b.Run("batches", func(b *testing.B) {
+		b.SetBytes(int64(BatchLength * len(blobs[0])))
+		for index := 0; b.Loop(); index += BatchLength {
+			testutil.RequireNoError(b, sums[0].AddBlobs(blobs[index%len(blobs):][:BatchLength]...))
+		}
+	})
 }
 
 func measurePublication(b *testing.B, encoding protocol.Encoding) {

@@ -115,24 +115,31 @@ func (s *Sum) Reset() {
 	clear(s.partials)
 }
 
-// AddBlobs adds blobs, or nothing if one has the wrong size. It makes one sequential pass
-// for each blob, which is faster than cache blocking; see journal/kernels.md.
+// AddBlobs adds blobs, or nothing if one has the wrong size. It is fastest for multiples of
+// BatchLength blobs; see journal/kernels.md.
 func (s *Sum) AddBlobs(blobs ...[]byte) error {
 	for _, blob := range blobs {
 		if err := update.CheckBlobSize(len(blob), s.blobSize); err != nil {
 			return err
 		}
 	}
+	for ; len(blobs) >= BatchLength; blobs = blobs[BatchLength:] {
+		s.addBatch((*[BatchLength][]byte)(blobs))
+	}
 	for _, blob := range blobs {
 		for elementIndex, chunk := range s.layout.SplitBlob(blob) {
-			if chunk.IsRotated() {
-				s.addRotatedChunk(elementIndex/protocol.ChunkLength, chunk)
-			} else {
-				s.addInt8Chunk(elementIndex/protocol.ChunkLength, chunk)
-			}
+			s.addChunk(elementIndex/protocol.ChunkLength, chunk)
 		}
 	}
 	return nil
+}
+
+func (s *Sum) addChunk(chunkIndex int, chunk update.Chunk) {
+	if chunk.IsRotated() {
+		s.addRotatedChunk(chunkIndex, chunk)
+	} else {
+		s.addInt8Chunk(chunkIndex, chunk)
+	}
 }
 
 func (s *Sum) addInt8Chunk(chunkIndex int, chunk update.Chunk) {

@@ -17,6 +17,8 @@ const (
 	maxChunkSize = 1 + maxBitWidth*bytesPerBit
 	// packingSlack is the room after a packed chunk for the last 8-byte load or store.
 	packingSlack = 8
+	// maxNarrowBitWidth is the width up to which one word holds four codes, after half a byte.
+	maxNarrowBitWidth = 15
 )
 
 // GetMaxEncodedSumSize returns the size limit of an encoded sum under schema.
@@ -117,16 +119,22 @@ func (s *Sum) visitEncodedChunks(data []byte, visit func(chunkIndex int, packed 
 
 func encodeZigzag(value int32) uint32 { return uint32(value<<1 ^ value>>31) }
 
+func decodeZigzag(code uint32) int32 { return int32(code>>1 ^ -(code & 1)) }
+
 func computeBitWidth(totals *chunkTotals) uint {
 	var codeBits uint32
-	for _, value := range totals {
-		codeBits |= encodeZigzag(value)
+	for index := 0; index <= len(totals)-4; index += 4 {
+		codeBits |= encodeZigzag(totals[index]) | encodeZigzag(totals[index+1]) | encodeZigzag(totals[index+2]) | encodeZigzag(totals[index+3])
 	}
 	return uint(bits.Len32(codeBits))
 }
 
 // packChunk stores a whole word for each element, which avoids a branch.
 func packChunk(packed *packedChunk, totals *chunkTotals, bitWidth uint) {
+	if bitWidth <= maxNarrowBitWidth {
+		packNarrowChunk(packed, totals, bitWidth)
+		return
+	}
 	var word uint64
 	var bitOffset uint
 	for _, value := range totals {
@@ -140,15 +148,54 @@ func packChunk(packed *packedChunk, totals *chunkTotals, bitWidth uint) {
 
 // addPackedChunk returns the smallest bit width of the packed elements.
 func addPackedChunk(totals *chunkTotals, packed *packedChunk, bitWidth uint) uint {
+	if bitWidth <= maxNarrowBitWidth {
+		return addNarrowChunk(totals, packed, bitWidth)
+	}
 	mask := uint32(uint64(1)<<bitWidth - 1)
 	var codeBits uint32
 	var bitOffset uint
 	for index := range totals {
 		byteOffset := bitOffset / 8 % (maxChunkSize - 1)
 		code := uint32(binary.LittleEndian.Uint64(packed[byteOffset:byteOffset+8])>>(bitOffset%8)) & mask
-		totals[index] += int32(code>>1 ^ -(code & 1))
+		totals[index] += decodeZigzag(code)
 		codeBits |= code
 		bitOffset += bitWidth
 	}
 	return uint(bits.Len32(codeBits))
+}
+
+// packNarrowChunk is packChunk for four elements at a time.
+func packNarrowChunk(packed *packedChunk, totals *chunkTotals, bitWidth uint) {
+	var word uint64
+	var bitOffset uint
+	bitWidth &= maxNarrowBitWidth
+	for index := 0; index <= len(totals)-4; index += 4 {
+		codes := uint64(encodeZigzag(totals[index+3]))<<bitWidth | uint64(encodeZigzag(totals[index+2]))
+		codes = (codes<<bitWidth|uint64(encodeZigzag(totals[index+1])))<<bitWidth | uint64(encodeZigzag(totals[index]))
+		word |= codes << (bitOffset % 8)
+		byteOffset := bitOffset / 8 % (maxChunkSize - 1)
+		binary.LittleEndian.PutUint64(packed[byteOffset:byteOffset+8], word)
+		bitOffset += 4 * bitWidth
+		word = codes >> (4*bitWidth - 4) * uint64(bitOffset/4%2) // The next word repeats a last half byte.
+	}
+}
+
+// addNarrowChunk is addPackedChunk for four elements at a time.
+func addNarrowChunk(totals *chunkTotals, packed *packedChunk, bitWidth uint) uint {
+	bitWidth &= maxNarrowBitWidth
+	mask := uint32(1)<<bitWidth - 1
+	var wordBits uint64
+	var bitOffset uint
+	for index := 0; index <= len(totals)-4; index += 4 {
+		byteOffset := bitOffset / 8 % (maxChunkSize - 1)
+		word := binary.LittleEndian.Uint64(packed[byteOffset:byteOffset+8]) >> (bitOffset % 8)
+		wordBits |= word
+		totals[index] += decodeZigzag(uint32(word) & mask)
+		totals[index+1] += decodeZigzag(uint32(word>>bitWidth) & mask)
+		totals[index+2] += decodeZigzag(uint32(word>>(2*bitWidth)) & mask)
+		totals[index+3] += decodeZigzag(uint32(word>>(3*bitWidth)) & mask)
+		bitOffset += 4 * bitWidth
+	}
+	wordBits |= wordBits >> (2 * bitWidth)
+	return uint(bits.Len32(uint32(wordBits|wordBits>>bitWidth) & mask))
 }

@@ -26,9 +26,10 @@ func newEncodingsConfig() *protocol.Config {
 func TestRotatedSumMatchesElementwiseSum(t *testing.T) {
 	schema, random := &newEncodingsConfig().Schema, rand.NewChaCha8([32]byte{})
 	layout := update.ComputeLayout(schema)
-	for _, multiplier := range []uint16{0, 1, 700, math.MaxUint16 / 3, math.MaxUint16/3 + 1, math.MaxUint16} {
+	for _, multiplier := range []uint16{0, 1, 63, 64, 127, 700, math.MaxUint16 / 3, math.MaxUint16/3 + 1, math.MaxUint16} {
 		sums, expected := []*Sum{NewSum(schema), NewSum(schema), NewSum(schema)}, make([]int32, layout.GetLength())
-		for blobIndex := range 300 {
+		var batches [2][][]byte
+		for blobIndex := range 900 {
 			// The first sum gets only the largest codes, which fill its lanes.
 			blob := bytes.Repeat([]byte{0xff}, schema.GetBlobSize())
 			if blobIndex%3 != 0 {
@@ -39,10 +40,16 @@ func TestRotatedSumMatchesElementwiseSum(t *testing.T) {
 				chunk.AddSteps(expected[elementIndex:])
 			}
 			testutil.RequireNoError(t, sums[blobIndex%3].AddBlobs(blob))
+			batches[min(blobIndex%3, 1)] = append(batches[min(blobIndex%3, 1)], blob)
+		}
+		batched := NewSum(schema)
+		testutil.RequireNoError(t, batched.AddBlobs(slices.Concat(batches[0], batches[1], batches[0], batches[0], batches[0])...))
+		for range 3 {
+			testutil.RequireNoError(t, batched.Subtract(sums[0]))
 		}
 		testutil.RequireNoError(t, sums[0].Merge(sums[1]))
 		testutil.RequireNoError(t, sums[0].MergeEncoded(sums[2].Encode()))
-		if !bytes.Equal(sums[0].Encode(), encodeReferenceSum(expected)) {
+		if !bytes.Equal(sums[0].Encode(), encodeReferenceSum(expected)) || !bytes.Equal(batched.Encode(), sums[0].Encode()) {
 			t.Errorf("sum with multipliers up to %d differs from the reference", multiplier)
 		}
 	}

@@ -16,14 +16,15 @@ import (
 )
 
 // indexFileName carries the version of the format.
-const indexFileName = "index1"
+const indexFileName = "index.v1"
 
 // location is the record that holds a blob.
 type location struct {
 	pack   *pack
 	offset int64
-	// checksum is the CRC-32 of the blob if isWritten, which means that this process synced the record.
-	checksum  uint32
+	// checksum is the CRC-32 of the content that had the hash of the blob.
+	checksum uint32
+	// isWritten is true if this process synced the record.
 	isWritten bool
 }
 
@@ -117,9 +118,7 @@ func (i *roundIndex) load() error {
 	}
 	locations := map[Key]location{}
 	for _, loaded := range packs {
-		err := i.loadPack(loaded, saved, func(header []byte, offset int64) {
-			locations[parseHeader(i.round, header)] = location{pack: loaded, offset: offset}
-		})
+		err := i.loadPack(loaded, saved, func(header []byte, found location) { locations[parseHeader(i.round, header)] = found })
 		if err != nil {
 			return err
 		}
@@ -128,7 +127,7 @@ func (i *roundIndex) load() error {
 	return nil
 }
 
-func (i *roundIndex) loadPack(loaded *pack, saved []savedPack, visit func(header []byte, offset int64)) error {
+func (i *roundIndex) loadPack(loaded *pack, saved []savedPack, visit func(header []byte, found location)) error {
 	path := i.getPath(loaded.formatName())
 	info, err := i.store.fs.Stat(path)
 	if err != nil {
@@ -144,14 +143,15 @@ func (i *roundIndex) loadPack(loaded *pack, saved []savedPack, visit func(header
 	}
 	for entry := range slices.Chunk(saved[position].Entries, indexEntrySize) {
 		if len(entry) == indexEntrySize {
-			visit(entry, int64(binary.BigEndian.Uint32(entry[recordHeaderSize:]))*loaded.getRecordSize())
+			recordIndex, checksum := binary.BigEndian.Uint32(entry[recordHeaderSize:]), binary.BigEndian.Uint32(entry[recordHeaderSize+4:])
+			visit(entry, location{pack: loaded, offset: int64(recordIndex) * loaded.getRecordSize(), checksum: checksum})
 		}
 	}
 	return nil
 }
 
-// indexEntrySize is the size of a record header and the big-endian position of the record in its pack.
-const indexEntrySize = recordHeaderSize + 4
+// indexEntrySize is the size of a record header, the index of the record in its pack and its checksum.
+const indexEntrySize = recordHeaderSize + 4 + crc32.Size
 
 // savedPack lists the records in use of a pack that no longer grows.
 type savedPack struct {
@@ -178,7 +178,8 @@ func (i *roundIndex) readIndexFile() ([]savedPack, error) {
 func (i *roundIndex) encodeIndexFile() []byte {
 	entries := map[*pack][]byte{}
 	for key, found := range i.locations {
-		entries[found.pack] = binary.BigEndian.AppendUint32(append(entries[found.pack], encodeHeader(key)...), uint32(found.offset/found.pack.getRecordSize()))
+		entry := binary.BigEndian.AppendUint32(encodeHeader(key), uint32(found.offset/found.pack.getRecordSize()))
+		entries[found.pack] = append(entries[found.pack], binary.BigEndian.AppendUint32(entry, found.checksum)...)
 	}
 	saved := []savedPack{}
 	for _, listed := range i.packs {

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"slices"
 
@@ -65,7 +66,7 @@ func parsePackName(name string) *pack {
 func (p *pack) getRecordSize() int64 { return int64(recordHeaderSize) + int64(p.blobSize) }
 
 // scanRecords visits each record whose blob has the hash in its header. It fails only for a lack of resources.
-func (p *pack) scanRecords(files *vfs.SharedFiles, path string, visit func(header []byte, offset int64)) error {
+func (p *pack) scanRecords(files *vfs.SharedFiles, path string, visit func(header []byte, found location)) error {
 	p.isScanned = true
 	if int64(p.blobSize) > p.fileSize {
 		return nil
@@ -83,7 +84,7 @@ func (p *pack) scanRecords(files *vfs.SharedFiles, path string, visit func(heade
 				return err
 			}
 		} else if protocol.HashBytes(record[recordHeaderSize:]) == protocol.Hash(record[recordHashOffset:]) {
-			visit(record[:recordHeaderSize], offset)
+			visit(record, location{pack: p, offset: offset, checksum: crc32.ChecksumIEEE(record[recordHeaderSize:])})
 		}
 	}
 	return nil

@@ -89,9 +89,8 @@ func (s *Store) ReadBlob(key Key, buffer []byte) error {
 	if _, err := io.ReadFull(blob, buffer); err != nil {
 		return fmt.Errorf("read blob of unit %s in round %d: %w", key.Unit, key.Round, err)
 	}
-	// Only the disk can have changed a blob that this process verified, so the running sums need
-	// not hash each replica a second time.
-	if found.isWritten && found.checksum == crc32.ChecksumIEEE(buffer) {
+	// Only the disk can have changed a verified blob, so sums and scrubbing need not hash it again.
+	if found.pack != nil && found.checksum == crc32.ChecksumIEEE(buffer) {
 		return nil
 	}
 	return key.CheckHash(protocol.HashBytes(buffer))

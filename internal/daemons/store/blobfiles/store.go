@@ -1,7 +1,7 @@
 // Package blobfiles stores update blobs by round, in append-only packs with group commit:
 //
 //	<directory>/<round>/blobs-<size>-<number>.pack   records of blobs of one size
-//	<directory>/<round>/index1                       the records in use of the packs that no longer grow
+//	<directory>/<round>/index.v1                     the records in use of the packs that no longer grow
 //
 // A record is the unit (32 bytes), the big-endian loss (4), the hash (32) and the blob. The records
 // of a pack have one size, so damage to one does not hide the next. The index file is a big-endian

@@ -3,6 +3,7 @@
 // A file is <directory>/<SHA-256 in hexadecimal> and holds the raw content. It appears
 // atomically, and is durable when PutFile returns. A read that finds a hash mismatch
 // deletes the file, so a corrupt file and a missing one are repaired in the same way.
+// The files prepared-<index> mean nothing after a restart.
 //
 // A Store is safe for concurrent use.
 package modelfiles
@@ -45,6 +46,10 @@ type Store struct {
 
 	mutex         sync.Mutex
 	verifications map[protocol.Hash]verification
+	// preparedPaths holds an empty path for a file that is not durable yet.
+	preparedPaths map[protocol.Hash]string
+	// preparationLock is held while a prepared file is written or renamed.
+	preparationLock chan struct{}
 
 	pinMutex sync.Mutex
 	pins     []Pin
@@ -60,7 +65,7 @@ func Open(filesystem vfs.FS, directory string, reserveBytes uint64, logger *slog
 	}
 	s := &Store{
 		fs: filesystem, files: vfs.SharedFiles{FS: filesystem}, directory: directory, reserveBytes: reserveBytes, logger: logger,
-		verifications: map[protocol.Hash]verification{},
+		verifications: map[protocol.Hash]verification{}, preparedPaths: map[protocol.Hash]string{}, preparationLock: make(chan struct{}, 1),
 	}
 	return s, s.loadPins()
 }
@@ -81,15 +86,25 @@ func (s *Store) WaitForPresence(ctx context.Context, hash protocol.Hash, isPrese
 // PutFile durably stores data, whose SHA-256 the caller has verified to be hash. It fails with
 // protocol.CodeDiskFull if data would reach into the reserve.
 func (s *Store) PutFile(hash protocol.Hash, data []byte) error {
-	if usage, err := s.fs.GetDiskUsage(s.directory); err == nil && usage.AvailBytes < s.reserveBytes+uint64(len(data)) {
-		return protocol.Errorf(protocol.CodeDiskFull, "disk has %d free bytes, but the model file needs %d and the ledger's reserve is %d",
-			usage.AvailBytes, len(data), s.reserveBytes)
-	}
 	_, err, _ := s.writes.Do(hash.String(), func() (any, error) {
 		defer s.changes.Broadcast()
+		if s.renamePreparedFile(hash) {
+			return nil, vfs.SyncDirectory(s.fs, s.directory)
+		}
+		if err := s.checkSpace(len(data)); err != nil {
+			return nil, err
+		}
 		return nil, vfs.WriteFileAtomic(s.fs, s.getPath(hash), data)
 	})
 	return err
+}
+
+func (s *Store) checkSpace(size int) error {
+	if usage, err := s.fs.GetDiskUsage(s.directory); err == nil && usage.AvailBytes < s.reserveBytes+uint64(size) {
+		return protocol.Errorf(protocol.CodeDiskFull, "disk has %d free bytes, but the model file needs %d and the ledger's reserve is %d",
+			usage.AvailBytes, size, s.reserveBytes)
+	}
+	return nil
 }
 
 // ReadFile returns the verified content of a file. The error for a missing or corrupt

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -32,6 +33,27 @@ func TestFileSurvivesPowerLoss(t *testing.T) {
 	restarted, _ := openStore(t, vfs.Crash(filesystem))
 	if actual, err := restarted.ReadFile(hashes[0]); err != nil || !bytes.Equal(actual, []byte("model")) {
 		t.Fatalf("content is %q with error %v", actual, err)
+	}
+}
+
+func TestPreparedFileIsOnlyRenamed(t *testing.T) {
+	memory, writeCount := vfs.NewCrashableMem(), 0
+	store, _ := openStore(t, errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpCreate {
+			writeCount++
+		}
+		return nil
+	})))
+	contents := [][]byte{[]byte("obsolete"), []byte("final")}
+	for _, content := range contents {
+		store.PrepareFiles(t.Context(), map[protocol.Hash][]byte{protocol.HashBytes(content): content})
+		testutil.RequireEqual(t, "a prepared file is present", store.HasFile(protocol.HashBytes(content)), false)
+	}
+	for _, content := range contents {
+		testutil.RequireNoError(t, store.PutFile(protocol.HashBytes(content), content))
+		restarted, _ := openStore(t, vfs.Crash(memory))
+		testutil.RequireValue(restarted.ReadFile(protocol.HashBytes(content)))
+		testutil.RequireEqual(t, "written files", writeCount, 3)
 	}
 }
 

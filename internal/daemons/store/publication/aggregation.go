@@ -225,12 +225,15 @@ func (a *aggregation) publishModel(ctx, roundContext context.Context) error {
 		}
 		a.files.Store(files)
 	}
-	defer a.config.OnModelComputed(a.snapshot, a.files.Load())
+	files, round := a.files.Load(), a.manifest.Round
+	defer a.config.OnModelComputed(a.snapshot, files)
 	if a.isSpeculative() {
 		a.metrics.speculativeModels.Inc()
+		a.config.Models.PrepareFiles(ctx, map[protocol.Hash][]byte{
+			files.Hashes.Model: files.Model, files.Hashes.Quantized: files.Quantized, files.Hashes.Optimizer: files.Optimizer,
+		})
 		return nil
 	}
-	files, round := a.files.Load(), a.manifest.Round
 	if err := a.ModelSyncer.PutModel(files); err != nil {
 		return err
 	}

@@ -40,7 +40,7 @@ func (a *aggregation) assembleSumWhenAvailable(ctx context.Context, set *holderS
 // assembleSum combines the running sums of this depot's stores, and corrects the result with
 // blobs until it holds each update of set exactly once.
 func (a *aggregation) assembleSum(ctx context.Context, set *holderSet) (*completeSum, error) {
-	var local *runningsums.Sum
+	var local runningsums.Sum
 	isHolder := set.holders.Contains(a.self.DepotIndex)
 	if isHolder {
 		var err error
@@ -49,18 +49,17 @@ func (a *aggregation) assembleSum(ctx context.Context, set *holderSet) (*complet
 		}
 	}
 	counts := runningsums.NewUpdateCounts(set.updates)
-	members, encoded := local.GetEncoded()
-	if !counts.AddMembers(members) {
+	if !counts.AddMembers(local.Members) {
 		return nil, runningsums.ErrAhead
 	}
 	if len(counts.ListMissing()) == 0 {
 		a.metrics.sums.WithLabelValues("running").Inc()
-		return &completeSum{EncodedSum: newEncodedSum(encoded)}, nil
+		return &completeSum{EncodedSum: newEncodedSum(local.Encoded)}, nil
 	}
 
-	var parts []siblingSum
+	var parts []runningsums.Sum
 	if isHolder {
-		parts = slices.DeleteFunc(a.fetchRunningSums(ctx, set.holders), func(part siblingSum) bool { return !counts.AddMembers(part.members) })
+		parts = slices.DeleteFunc(a.fetchRunningSums(ctx, set.holders), func(part runningsums.Sum) bool { return !counts.AddMembers(part.Members) })
 	}
 	if a.isSpeculative() && len(counts.ListMissing()) > maxSpeculativeBlobs {
 		return nil, errTooManyMissingBlobs
@@ -71,11 +70,11 @@ func (a *aggregation) assembleSum(ctx context.Context, set *holderSet) (*complet
 	defer a.temporarySums.Release(1)
 	combined := aggregate.NewSum(a.schema)
 	var errs []error
-	if len(members) > 0 {
-		errs = append(errs, combined.MergeEncoded(encoded))
+	if len(local.Members) > 0 {
+		errs = append(errs, combined.MergeEncoded(local.Encoded))
 	}
 	for _, part := range parts {
-		errs = append(errs, combined.MergeEncoded(part.encoded))
+		errs = append(errs, combined.MergeEncoded(part.Encoded))
 	}
 	if err := errors.Join(append(errs, a.correctSum(ctx, combined, counts))...); err != nil {
 		return nil, err
@@ -84,7 +83,7 @@ func (a *aggregation) assembleSum(ctx context.Context, set *holderSet) (*complet
 	return newCompleteSum(combined), nil
 }
 
-func (a *aggregation) waitForRunningSum(ctx context.Context, holders protocol.DepotSet) (*runningsums.Sum, error) {
+func (a *aggregation) waitForRunningSum(ctx context.Context, holders protocol.DepotSet) (runningsums.Sum, error) {
 	return a.accumulator.WaitForSum(ctx, holders, len(a.manifest.Updates))
 }
 

@@ -6,12 +6,11 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
-	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
 // BenchmarkCutoffToCertificate runs all stores in one process, with 2,000,000 parameters and
-// 21 holder sets. Its time is that of the cutoff block to the model certificate.
+// 21 holder sets. Its time is that of the cutoff block to the model certificate, without a speculation.
 func BenchmarkCutoffToCertificate(b *testing.B) {
 	for _, storeCount := range []int{1, 4} {
 		b.Run(fmt.Sprintf("stores=%d", storeCount), func(b *testing.B) { measureCertification(b, storeCount, hostileBehavior{}) })
@@ -34,9 +33,7 @@ func measureCertification(b *testing.B, storeCount int, behavior hostileBehavior
 		cluster.WaitForModel(protocol.AllDepots)
 		blobs := cluster.NewBlobs(updateCount, allHolderSets...)
 		cluster.StoreBlobs(protocol.AllDepots, blobs)
-		expectedCount := countAccumulatedBlobs(cluster) + updateCount*protocol.Quorum
 		cluster.CommitBlobs(blobs)
-		testutil.WaitUntil(b, "the running sums are complete", func() bool { return countAccumulatedBlobs(cluster) == expectedCount })
 		cluster.CloseRound()
 		startTime := time.Now()
 		certificate := cluster.WaitForCertificate()
@@ -44,11 +41,4 @@ func measureCertification(b *testing.B, storeCount int, behavior hostileBehavior
 		cluster.CommitEntries(certificate)
 	}
 	b.ReportMetric(float64(total.Nanoseconds())/float64(b.N), "ns/op")
-}
-
-func countAccumulatedBlobs(cluster *teststores.Cluster) (count float64) {
-	for _, node := range cluster.Nodes {
-		count += node.GetMetric("fedledger_publication_accumulated_blobs_total", "")
-	}
-	return count
 }

@@ -24,7 +24,8 @@ const (
 	maxSpeculationWindow     = 10 * time.Second
 	speculationWindowDivisor = 3
 	// speculationIdleDelay is the time without a committed update after which a speculation
-	// starts, so that it does not compete with a backlog of uploads.
+	// starts, so that it does not compete with a backlog of uploads. It doubles with each speculation
+	// of a round, so a trickle of updates causes at most four.
 	speculationIdleDelay = 500 * time.Millisecond
 	// maxSpeculativeBlobs limits the missing blobs that a speculation fetches for one sum.
 	maxSpeculativeBlobs = 2

@@ -6,7 +6,7 @@
 // model attestations submits a certificate.
 //
 // Shortly before the deadline, whenever no update commits, stores do the same for a speculative
-// manifest, up to the model in memory. The cutoff then leaves only the work that changed.
+// manifest, up to model files that lack only their names. The cutoff then leaves only the work that changed.
 //
 // Only model files are written to disk. Every sum is checked against the manifest or against
 // three signatures, so a crash at any point leads to the same model.

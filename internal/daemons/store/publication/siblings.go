@@ -14,14 +14,8 @@ import (
 // The stores of a depot share its key and fail together in the fault model, so they accept
 // each other's sums without signatures.
 
-// siblingSum is the running sum of another store of this depot.
-type siblingSum struct {
-	members []protocol.PublicKey
-	encoded []byte
-}
-
 // fetchRunningSums returns the running sums that live siblings send within siblingTimeout.
-func (a *aggregation) fetchRunningSums(ctx context.Context, holders protocol.DepotSet) (parts []siblingSum) {
+func (a *aggregation) fetchRunningSums(ctx context.Context, holders protocol.DepotSet) (parts []runningsums.Sum) {
 	ctx, cancel := context.WithTimeout(ctx, siblingTimeout)
 	defer cancel()
 	var mutex sync.Mutex
@@ -31,14 +25,14 @@ func (a *aggregation) fetchRunningSums(ctx context.Context, holders protocol.Dep
 			continue
 		}
 		requests.Go(func() {
-			var part siblingSum
+			var part runningsums.Sum
 			body, err := a.fetchFromSibling(ctx, store, formatSumPath(a.offers.manifestHash, "running-sums", holders))
 			if err == nil {
-				part.members, part.encoded, err = runningsums.SplitEncoded(body)
+				part, err = runningsums.DecodeSum(body)
 			}
 			if err != nil {
 				a.config.Logger.Debug("running sum of a sibling is unavailable", "store", store.Name, "error", err)
-			} else if len(part.members) > 0 {
+			} else if len(part.Members) > 0 {
 				mutex.Lock()
 				defer mutex.Unlock()
 				parts = append(parts, part)
@@ -63,7 +57,7 @@ func (p *Publisher) GetRunningSum(ctx context.Context, manifest protocol.Hash, h
 	if err != nil {
 		return nil, err
 	}
-	return runningsums.Encode(running), nil
+	return running.Encode(), nil
 }
 
 // GetSubtotal returns the body of PatternSubtotal. It resolves the sums that it lacks.

@@ -21,6 +21,7 @@ func (a *aggregation) isSpeculative() bool { return a.snapshot.Manifest == nil }
 // of the cutoff, or nil if the round ends without one, and the last speculation, if any.
 func (p *Publisher) speculateUntilCutoff(ctx context.Context, work *roundWork) (*chain.Snapshot, *aggregation) {
 	var previous *aggregation
+	idleDelay := speculationIdleDelay
 	for {
 		view, _ := p.config.Mirror.Watch()
 		snapshot := view.Snapshot
@@ -34,12 +35,12 @@ func (p *Publisher) speculateUntilCutoff(ctx context.Context, work *roundWork) (
 			defer cancel()
 			p.waitForUpdateOrCutoff(viewContext, view)
 		})
-		if notify.WaitForDuration(viewContext, p.computeSpeculationDelay(snapshot)) == nil &&
+		if notify.WaitForDuration(viewContext, p.computeSpeculationDelay(snapshot, idleDelay)) == nil &&
 			len(view.Updates) >= int(snapshot.Config.Parameters.MinUpdates) {
 			manifest := round.BuildManifest(&snapshot.State, &protocol.Header{}, nil, 0, view.Updates)
 			current := p.newAggregation(viewContext, work, snapshot, manifest)
 			p.startAggregation(viewContext, viewContext, work, current, previous)
-			previous = current
+			previous, idleDelay = current, 2*idleDelay
 		}
 		<-viewContext.Done()
 	}
@@ -61,8 +62,8 @@ func getSpeculationTime(open *protocol.Round) time.Time {
 	return deadline.Add(-min(maxSpeculationWindow, deadline.Sub(openTime)/speculationWindowDivisor))
 }
 
-func (p *Publisher) computeSpeculationDelay(snapshot *chain.Snapshot) time.Duration {
-	return max(speculationIdleDelay, getSpeculationTime(&snapshot.State.Round).Sub(p.config.Mirror.GetLedgerTime()))
+func (p *Publisher) computeSpeculationDelay(snapshot *chain.Snapshot, idleDelay time.Duration) time.Duration {
+	return max(idleDelay, getSpeculationTime(&snapshot.State.Round).Sub(p.config.Mirror.GetLedgerTime()))
 }
 
 // reuseResults takes over what previous, an earlier aggregation of the round or nil, has resolved

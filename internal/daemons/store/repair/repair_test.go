@@ -251,7 +251,10 @@ func TestDamagedRecordOfAPackCostsOneDownload(t *testing.T) {
 		waitForPlacement(t, cluster, 0b1, blobs) // The restored blobs are in packs.
 		waitForScrubbing(t, node)
 		restoredCount := node.GetMetric("fedledger_repair_restored_files_total", "blob")
-		corruptFile(t, node, directory+"/"+slices.Min(testutil.RequireValue(node.FS.List(directory))))
+		path := directory + "/" + slices.Min(testutil.RequireValue(node.FS.List(directory)))
+		content := testutil.RequireValue(vfs.ReadFile(node.FS, path))
+		content[len(blobs[0].Data)] ^= 1 // The first record ends after this byte.
+		testutil.RequireNoError(t, vfs.WriteFileAtomic(node.FS, path, content))
 		waitForPlacement(t, cluster, 0b1, blobs)
 		waitForScrubbing(t, node)
 		testutil.RequireEqual(t, "restored blobs", node.GetMetric("fedledger_repair_restored_files_total", "blob"), restoredCount+1)

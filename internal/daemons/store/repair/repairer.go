@@ -4,8 +4,7 @@
 //   - lifecycle.go deletes uncommitted and expired content;
 //   - check.go compares each round with the disk once, and again while it is incomplete,
 //     fetches what is missing and hands blobs over to the sibling that they belong to;
-//   - scrub.go verifies the hashes of all retained content, endlessly and slowly, and
-//     compacts packs;
+//   - scrub.go verifies all retained content, endlessly and slowly, and compacts packs;
 //   - probe.go samples the blobs of other stores, and declares a store lost after
 //     repair_delay, which makes substitute depots copy its blobs.
 //

@@ -5,14 +5,16 @@ package runningsums
 
 import (
 	"context"
+	"math"
 	"runtime"
+	"slices"
+	"sort"
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
 	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
+	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/protocol"
@@ -31,105 +33,179 @@ type Config struct {
 	OnAddedBlob func()
 }
 
-// Accumulator adds the included updates of one round to running sums, in passes. It
-// keeps nothing on disk: after a restart it reads the round's blobs again.
+// Accumulator adds the included updates of one round to running sums. It keeps nothing on disk: after
+// a restart it reads the round's blobs again. It is safe for concurrent use.
 type Accumulator struct {
 	config   Config
 	progress notify.Signal
+	// workerSlots bounds the workspaces in use.
+	workerSlots chan struct{}
+	workspaces  sync.Pool
 
 	mutex sync.Mutex
-	sums  map[protocol.DepotSet]*Sum
-	// processedCount is the number of updates, in commit order, that the finished passes cover.
-	processedCount int
+	sets  map[protocol.DepotSet]*holderSet
+	// listedCount is the number of updates, in commit order, that sets covers.
+	listedCount int
+}
+
+// holderSet holds the updates with one set of holders. sum and pending are guarded by the mutex of
+// the Accumulator, and only the owner of passSlot removes pending blobs.
+type holderSet struct {
+	passSlot chan struct{}
+	sum      Sum
+	pending  []pendingBlob
+}
+
+type pendingBlob struct {
+	key         blobfiles.Key
+	updateIndex int
+}
+
+// workspace is the memory of one pass.
+type workspace struct {
+	sum   *aggregate.Sum
+	blobs [][]byte
 }
 
 // NewAccumulator returns an accumulator without sums.
 func NewAccumulator(config Config) *Accumulator {
-	return &Accumulator{config: config, sums: map[protocol.DepotSet]*Sum{}}
+	a := &Accumulator{
+		config: config, sets: map[protocol.DepotSet]*holderSet{}, workerSlots: make(chan struct{}, min(runtime.GOMAXPROCS(0), maxAccumulationWorkers)),
+	}
+	a.workspaces.New = func() any {
+		blobSize := config.Schema.GetBlobSize()
+		batchLength := max(1, min(aggregate.BatchLength, maxBatchBytes/blobSize))
+		return &workspace{sum: aggregate.NewSum(config.Schema), blobs: slices.Collect(slices.Chunk(make([]byte, batchLength*blobSize), blobSize))}
+	}
+	return a
 }
 
-// Run returns after the cutoff of the round, or when ctx ends.
+// Run follows the updates of the round, and adds the largest sets early enough that little work
+// remains when the sums are due. It returns after the cutoff, or when ctx ends.
 func (a *Accumulator) Run(ctx context.Context) {
-	for processedCount := 0; ; {
+	for ctx.Err() == nil {
 		view, changed := a.config.Mirror.Watch()
 		round := &view.Snapshot.State.Round
 		if round.Number != a.config.Round {
 			return
 		}
-		a.runPass(ctx, view.Updates[processedCount:], round.Phase == protocol.PhaseOpen && a.getTimeUntilDue() > 0)
-		if processedCount = len(view.Updates); round.Phase != protocol.PhaseOpen || notify.WaitForChannel(ctx, changed) != nil {
+		largestSet, pendingBytes := a.listUpdates(view.Updates)
+		if round.Phase != protocol.PhaseOpen {
 			return
 		}
-		a.waitForNextPass(ctx)
-	}
-}
-
-// waitForNextPass lets updates collect for two thirds of the time until the sums are due. The additions then
-// do not compete with a burst of uploads, and those of one holder set find its sum in the cache.
-func (a *Accumulator) waitForNextPass(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, min(maxPassInterval, a.getTimeUntilDue()/3*2))
-	defer cancel()
-	// The timeout is the usual end of the wait.
-	_, _ = a.config.Mirror.WaitForSnapshot(ctx, func(snapshot *chain.Snapshot) bool { return snapshot.State.Round.IsClosed(a.config.Round) })
-}
-
-func (a *Accumulator) getTimeUntilDue() time.Duration {
-	return a.config.DueTime.Sub(a.config.Mirror.GetLedgerTime())
-}
-
-// runPass adds the included updates that this depot holds. If shouldEncode, each sum is encoded after
-// its additions, so only those in progress take the memory of a decoded sum.
-func (a *Accumulator) runPass(ctx context.Context, updates []chain.Update, shouldEncode bool) {
-	keysByHolders := map[protocol.DepotSet][]blobfiles.Key{}
-	for _, update := range updates {
-		if holders := update.Certificate.Attestations.Signers; update.Exclusion == nil && holders.Contains(a.config.DepotIndex) {
-			keysByHolders[holders] = append(keysByHolders[holders], blobfiles.NewEnvelopeKey(&update.Certificate.Envelope.Envelope))
+		delay := computePassDelay(pendingBytes, a.config.DueTime.Sub(a.config.Mirror.GetLedgerTime()))
+		if delay <= 0 {
+			_, _ = a.runPass(ctx, largestSet, len(view.Updates)) // Fails only with ctx.
+			continue
+		}
+		select {
+		case <-changed:
+		case <-time.After(delay):
+		case <-ctx.Done():
 		}
 	}
-	var workers errgroup.Group
-	workers.SetLimit(min(runtime.GOMAXPROCS(0), maxAccumulationWorkers))
-	for holders, keys := range keysByHolders {
-		workers.Go(func() error {
-			running := a.getOrCreateSum(holders)
-			if a.addBlobs(ctx, running, keys); shouldEncode {
-				running.GetEncoded()
-			}
-			return nil
-		})
+}
+
+// computePassDelay returns the time until pendingBytes exceeds its limit.
+func computePassDelay(pendingBytes int64, timeUntilDue time.Duration) time.Duration {
+	switch {
+	case pendingBytes <= minPendingBytes:
+		return math.MaxInt64
+	case pendingBytes > maxPendingBytes:
+		return 0
+	default:
+		return timeUntilDue - time.Duration(pendingBytes)*time.Second/catchUpBytesPerSecond
 	}
-	_ = workers.Wait() // A sum may lack any blob.
+}
+
+// listUpdates queues the new included updates that this depot holds.
+func (a *Accumulator) listUpdates(updates []chain.Update) (largestSet *holderSet, pendingBytes int64) {
 	defer a.progress.Broadcast()
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.processedCount += len(updates)
-}
-
-func (a *Accumulator) addBlobs(ctx context.Context, running *Sum, keys []blobfiles.Key) {
-	blob := make([]byte, a.config.Schema.GetBlobSize())
-	for _, key := range keys {
-		if ctx.Err() == nil && a.config.Source.readLocalBlob(key, blob) == nil && running.addBlob(a.config.Schema, key.Unit, blob) == nil {
-			a.config.OnAddedBlob()
+	for ; a.listedCount < len(updates); a.listedCount++ {
+		update := &updates[a.listedCount]
+		holders := update.Certificate.Attestations.Signers
+		if update.Exclusion != nil || !holders.Contains(a.config.DepotIndex) {
+			continue
+		}
+		if a.sets[holders] == nil {
+			a.sets[holders] = &holderSet{passSlot: make(chan struct{}, 1)}
+		}
+		a.sets[holders].pending = append(a.sets[holders].pending, pendingBlob{blobfiles.NewEnvelopeKey(&update.Certificate.Envelope.Envelope), a.listedCount})
+	}
+	blobSize := int64(a.config.Schema.GetBlobSize())
+	for _, set := range a.sets {
+		pendingBytes += int64(len(set.pending)) * blobSize
+		if largestSet == nil || len(set.pending) > len(largestSet.pending) {
+			largestSet = set
 		}
 	}
+	return largestSet, pendingBytes
 }
 
-func (a *Accumulator) getOrCreateSum(holders protocol.DepotSet) *Sum {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if a.sums[holders] == nil {
-		a.sums[holders] = &Sum{}
-	}
-	return a.sums[holders]
-}
-
-// WaitForSum returns the running sum of holders after the first updateCount updates of the
-// round have been processed, or nil if none of them has those holders.
-func (a *Accumulator) WaitForSum(ctx context.Context, holders protocol.DepotSet, updateCount int) (running *Sum, err error) {
-	err = a.progress.WaitUntil(ctx, func() bool {
+// WaitForSum returns the running sum of holders once it covers the first updateCount updates of the round.
+func (a *Accumulator) WaitForSum(ctx context.Context, holders protocol.DepotSet, updateCount int) (Sum, error) {
+	var set *holderSet
+	err := a.progress.WaitUntil(ctx, func() bool {
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
-		running = a.sums[holders]
-		return a.processedCount >= updateCount
+		set = a.sets[holders]
+		return a.listedCount >= updateCount
 	})
-	return running, err
+	if err != nil || set == nil {
+		return Sum{}, err
+	}
+	return a.runPass(ctx, set, updateCount)
+}
+
+// runPass adds the pending blobs among the first updateCount updates. A pass that has started
+// ignores ctx, because a later one would repeat its work.
+func (a *Accumulator) runPass(ctx context.Context, set *holderSet, updateCount int) (Sum, error) {
+	for _, slots := range []chan struct{}{set.passSlot, a.workerSlots} {
+		select {
+		case slots <- struct{}{}:
+			defer func() { <-slots }()
+		case <-ctx.Done():
+			return Sum{}, ctx.Err()
+		}
+	}
+	a.mutex.Lock()
+	sum := set.sum
+	blobs := set.pending[:sort.Search(len(set.pending), func(index int) bool { return set.pending[index].updateIndex >= updateCount })]
+	a.mutex.Unlock()
+	if len(blobs) > 0 {
+		sum = a.addBlobs(sum, blobs)
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	set.sum, set.pending = sum, set.pending[len(blobs):]
+	return sum, nil
+}
+
+// addBlobs skips the blobs that are not on the disk.
+func (a *Accumulator) addBlobs(previous Sum, blobs []pendingBlob) Sum {
+	work := a.workspaces.Get().(*workspace)
+	defer a.workspaces.Put(work)
+	work.sum.Reset()
+	members, batchLength := slices.Clip(previous.Members), 0
+	for index, blob := range blobs {
+		if a.config.Source.readLocalBlob(blob.key, work.blobs[batchLength]) == nil {
+			members, batchLength = append(members, blob.key.Unit), batchLength+1
+			a.config.OnAddedBlob()
+		}
+		if batchLength == len(work.blobs) || index == len(blobs)-1 {
+			_ = work.sum.AddBlobs(work.blobs[:batchLength]...) // Fails only for another size.
+			batchLength = 0
+		}
+	}
+	switch {
+	case len(members) == len(previous.Members):
+		return previous
+	case previous.Encoded == nil:
+		return Sum{Members: members, Encoded: work.sum.Encode()}
+	default:
+		encoded, _ := work.sum.AddToEncoded(previous.Encoded) // Fails only for an encoding that is not canonical.
+		return Sum{Members: members, Encoded: encoded}
+	}
 }

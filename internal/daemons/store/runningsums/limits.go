@@ -1,15 +1,22 @@
 package runningsums
 
-import "time"
-
-// maxPassInterval limits the time for which a committed blob waits for its addition, so that it is
-// still in the page cache.
-const maxPassInterval = 7 * time.Second
+// Limits on the blobs that wait for their addition. Each pass over a sum decodes and encodes it, which
+// costs as much as adding 40 blobs, so additions start as late as possible. See journal/aggregation.md.
+const (
+	// maxPendingBytes should fit into the page cache.
+	maxPendingBytes = 1 << 30
+	// minPendingBytes applies from the time at which the sums are due.
+	minPendingBytes = 32 << 20
+	// catchUpBytesPerSecond is the rate at which the limit falls until then. It takes a fifth of a core.
+	catchUpBytesPerSecond = 100 << 20
+)
 
 // Limits on memory and concurrency.
 const (
 	// maxAccumulationWorkers limits the running sums to which blobs are added at once.
-	maxAccumulationWorkers = 4
+	maxAccumulationWorkers = 8
+	// maxBatchBytes limits the blobs that one worker holds in memory, unless that is one blob.
+	maxBatchBytes = 2 << 20
 	// maxBlobReadsPerSum limits the blobs that are read or fetched at once for one sum.
 	maxBlobReadsPerSum = 8
 	// maxMemberListSize limits the encoded units of a running sum.

@@ -2,47 +2,72 @@ package runningsums
 
 import (
 	"bytes"
+	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
+	"time"
 
+	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
+	"github.com/ciderlane/fedledger/internal/ledger/chain"
+	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-func FuzzSplitRunningSum(f *testing.F) {
-	f.Add(Encode(nil))
-	f.Add(Encode(&Sum{recent: aggregate.NewSum(&testchain.NewConfig(1).Schema), members: []protocol.PublicKey{{1}, {2}}}))
+func FuzzDecodeRunningSum(f *testing.F) {
+	f.Add(Sum{}.Encode())
+	f.Add(Sum{Encoded: aggregate.NewSum(&testchain.NewConfig(1).Schema).Encode(), Members: []protocol.PublicKey{{1}, {2}}}.Encode())
 	f.Add([]byte{255, 255, 255, 255})
 	f.Fuzz(func(t *testing.T, body []byte) {
-		members, encodedSum, err := SplitEncoded(body)
-		if actual := append(protocol.AppendFrame(nil, protocol.Encode(members)), encodedSum...); err == nil && !bytes.Equal(actual, body) {
-			t.Fatalf("parts of %x encode to %x", body, actual)
+		if sum, err := DecodeSum(body); err == nil && !bytes.Equal(sum.Encode(), body) {
+			t.Fatalf("parts of %x encode to %x", body, sum.Encode())
 		}
 	})
 }
 
-func TestEncodingBetweenAdditionsChangesNeitherTheSumNorEarlierEncodings(t *testing.T) {
+func TestSumCoversExactlyTheRequestedLocalUpdates(t *testing.T) {
 	schema, random := &testchain.NewConfig(1).Schema, rand.NewChaCha8([32]byte{})
-	running, reference := new(Sum), aggregate.NewSum(schema)
-	var actual, expected [][]byte
-	for blobIndex := range 12 {
+	blobs := testutil.RequireValue(blobfiles.Open(blobfiles.Options{FS: vfs.NewCrashableMem(), Directory: "blobs"}))
+	accumulator := NewAccumulator(Config{Source: &BlobSource{Blobs: blobs}, Schema: schema, OnAddedBlob: func() {}})
+	reference, updates := aggregate.NewSum(schema), make([]chain.Update, 24)
+	expected := make([]Sum, len(updates)+1)
+	for index := range updates {
 		blob := make([]byte, schema.GetBlobSize())
 		_, _ = random.Read(blob)
-		testutil.RequireNoError(t, running.addBlob(schema, protocol.PublicKey{byte(blobIndex)}, blob))
-		testutil.RequireNoError(t, reference.AddBlobs(blob))
-		for range blobIndex % 3 {
-			members, encoded := running.GetEncoded()
-			if len(members) != blobIndex+1 || running.recent != nil {
-				t.Fatalf("sum of %d blobs has %d members, or keeps its decoded form", blobIndex+1, len(members))
-			}
-			actual, expected = append(actual, encoded), append(expected, reference.Encode())
+		certificate := &protocol.AvailabilityCertificate{Attestations: protocol.MultiSignature{Signers: testchain.FirstQuorum}}
+		certificate.Envelope.Envelope = protocol.Envelope{Unit: protocol.PublicKey{byte(index)}, Blob: protocol.HashBytes(blob)}
+		updates[index].Certificate, expected[index+1] = certificate, expected[index]
+		if index%7 != 0 { // A sibling has the others.
+			testutil.RequireNoError(t, blobs.PutBlob(blobfiles.NewEnvelopeKey(&certificate.Envelope.Envelope), blob))
+			testutil.RequireNoError(t, reference.AddBlobs(blob))
+			expected[index+1] = Sum{Members: append(slices.Clip(expected[index].Members), protocol.PublicKey{byte(index)}), Encoded: reference.Encode()}
 		}
 	}
-	for index := range expected {
-		if !bytes.Equal(actual[index], expected[index]) {
-			t.Errorf("encoding %d differs from that of the reference sum", index)
+	accumulator.listUpdates(updates)
+	actual := map[int]Sum{}
+	for _, updateCount := range []int{0, 1, 2, 7, 8, 8, 22, 24} {
+		actual[updateCount] = testutil.RequireValue(accumulator.WaitForSum(t.Context(), testchain.FirstQuorum, updateCount))
+	}
+	for updateCount, sum := range actual {
+		if !bytes.Equal(sum.Encode(), expected[updateCount].Encode()) {
+			t.Errorf("sum of %d updates differs from the reference", updateCount)
 		}
+	}
+}
+
+func TestPassesStartOnlyWhenMemoryOrTimeRequires(t *testing.T) {
+	for _, test := range []struct {
+		pendingBytes           int64
+		timeUntilDue, expected time.Duration
+	}{
+		{300 << 20, time.Minute, 57 * time.Second},
+		{maxPendingBytes + 1, time.Minute, 0},
+		{100 << 20, -time.Second, -2 * time.Second},
+		{minPendingBytes, -time.Second, math.MaxInt64},
+	} {
+		testutil.RequireEqual(t, "delay", computePassDelay(test.pendingBytes, test.timeUntilDue), test.expected)
 	}
 }

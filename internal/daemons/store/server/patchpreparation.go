@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -24,6 +25,11 @@ const (
 	maxPreparedPatches = 64
 	// maxPreparationWorkers leaves cores for the publication of the model.
 	maxPreparationWorkers = maxPatchWorkers / 2
+	// minPreparedRequestCount excludes the bases for which half of the patches would be wasted.
+	minPreparedRequestCount = 2
+	// preparationLeadTime is the time before the deadline from which the patches of a speculative
+	// model are encoded. Any further update makes them useless.
+	preparationLeadTime = 2 * time.Second
 )
 
 // nextModel is what the round of snapshot will probably produce.
@@ -58,6 +64,7 @@ func (f *patchForecast) listLikelyBases(current protocol.Hash) []protocol.Hash {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	bases := slices.SortedFunc(maps.Keys(f.requestCounts), func(a, b protocol.Hash) int { return f.requestCounts[b] - f.requestCounts[a] })
+	bases = slices.DeleteFunc(bases, func(base protocol.Hash) bool { return f.requestCounts[base] < minPreparedRequestCount })
 	return slices.Insert(bases[:min(len(bases), maxPreparedPatches-1)], 0, current)
 }
 
@@ -74,6 +81,13 @@ func (f *patchForecast) hasPending() bool {
 	return f.pending != nil
 }
 
+// waitForPending reports whether another model is announced within timeout.
+func (f *patchForecast) waitForPending(ctx context.Context, timeout time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return f.changed.WaitUntil(ctx, f.hasPending) == nil
+}
+
 // AnnounceModel reports a possible result of the round of snapshot. It does not block.
 func (h *ModelHandlers) AnnounceModel(snapshot *chain.Snapshot, files *aggregate.Files) {
 	if snapshot.State.Version > protocol.Version1 { // Earlier units ask for no patches.
@@ -87,6 +101,9 @@ func (h *ModelHandlers) Run(ctx context.Context) error {
 	for h.forecast.changed.WaitUntil(ctx, h.forecast.hasPending) == nil {
 		next := h.forecast.swapPending(nil)
 		state := &next.snapshot.State
+		if next.snapshot.Manifest == nil && h.forecast.waitForPending(ctx, state.Round.Deadline.ToTime().Sub(h.Mirror.GetLedgerTime())-preparationLeadTime) {
+			continue
+		}
 		_, _ = h.getSegmentChain(next.files.Hashes.Model, bytes.NewReader(next.files.Model), len(next.files.Model)) // It fails only with its reader.
 		var keys []patchKey
 		for _, base := range h.forecast.listLikelyBases(state.Round.BaseModel.Quantized) {

@@ -38,6 +38,9 @@ type Exchange struct {
 	holderSets  []protocol.DepotSet
 	models      ballot[protocol.ModelStatement]
 	isCertified bool
+	// progressTime is that of the last Step after a RecordSum.
+	progressTime  time.Duration
+	hasProgressed bool
 }
 
 type sumState struct {
@@ -88,7 +91,9 @@ func (e *Exchange) AddAttestation(store Store, attestation *Attestation) {
 func (e *Exchange) RequestSum(holders protocol.DepotSet) { e.sums[holders].isRequested = true }
 
 // RecordSum records that this store has the sum of holders.
-func (e *Exchange) RecordSum(holders protocol.DepotSet) { e.sums[holders].isResolved = true }
+func (e *Exchange) RecordSum(holders protocol.DepotSet) {
+	e.sums[holders].isResolved, e.hasProgressed = true, true
+}
 
 // RecordDownloadFailure records that no store served the sum of holders.
 func (e *Exchange) RecordDownloadFailure(holders protocol.DepotSet) {
@@ -98,6 +103,9 @@ func (e *Exchange) RecordDownloadFailure(holders protocol.DepotSet) {
 // Step applies the rules at the monotonic time now.
 func (e *Exchange) Step(now time.Duration, liveDepots protocol.DepotSet) Ready {
 	ready := Ready{Wakeup: Never}
+	if e.hasProgressed {
+		e.progressTime, e.hasProgressed = now, false
+	}
 	for _, holders := range e.holderSets {
 		if sum := e.sums[holders]; sum.isRequested && !sum.isResolved {
 			e.stepSum(now, holders, liveDepots, &ready)
@@ -115,7 +123,7 @@ func (e *Exchange) stepSum(now time.Duration, holders, liveDepots protocol.Depot
 	isLocal := holders == TotalHolders || holders.Contains(e.config.DepotIndex)
 	needsAssembly := isLocal || sum.hasDownloadFailed
 	if signed := sum.findQuorum(); signed == nil {
-		needsAssembly = needsAssembly || ready.hasElapsed(now, sum.requestTime+getSignatureTimeout(holders, liveDepots))
+		needsAssembly = needsAssembly || ready.hasElapsed(now, e.getSignatureDeadline(holders, liveDepots))
 	} else {
 		sum.quorumTime = min(sum.quorumTime, now)
 		needsAssembly = needsAssembly || e.config.BlobSizes[holders] <= int64(signed.statement.Size)
@@ -128,12 +136,15 @@ func (e *Exchange) stepSum(now time.Duration, holders, liveDepots protocol.Depot
 	}
 }
 
-// getSignatureTimeout returns the wait for three matching signatures before blobs are fetched.
-func getSignatureTimeout(holders, liveDepots protocol.DepotSet) time.Duration {
+// getSignatureDeadline returns the end of the wait for three matching signatures, after which blobs are
+// fetched. Certain signatures are only late under overload, which fetching blobs would worsen, so
+// their timeout restarts with each sum that this store obtains.
+func (e *Exchange) getSignatureDeadline(holders, liveDepots protocol.DepotSet) time.Duration {
+	requestTime := e.sums[holders].requestTime
 	if holders.Len() < protocol.Quorum || (holders&liveDepots).Len() < protocol.WeakQuorum {
-		return uncertainSignatureTimeout
+		return requestTime + uncertainSignatureTimeout
 	}
-	return signatureTimeout
+	return max(requestTime, e.progressTime) + signatureTimeout
 }
 
 // hasElapsed reports whether now has reached deadline, and otherwise schedules a wakeup.

@@ -65,6 +65,16 @@ func TestCheaperMethodStartsFirst(t *testing.T) {
 	}
 }
 
+func TestNoBlobsAreFetchedWhileOtherSumsArrive(t *testing.T) {
+	e := newTestExchange(foreignSet)
+	var actual string
+	for index, holders := range []protocol.DepotSet{ownSet, smallSet} {
+		actual += runSteps(e, time.Duration(index)*2*time.Second, time.Duration(index+1)*2*time.Second, protocol.AllDepots)
+		e.RecordSum(holders)
+	}
+	testutil.RequireEqual(t, "work", actual+runSteps(e, 4*time.Second, Never, protocol.AllDepots), "assembly at 7s; ")
+}
+
 func TestFailedDownloadStartsTheAssemblyUnlessTheSumIsResolved(t *testing.T) {
 	for isResolved, expected := range map[bool]string{false: "assembly at 1s; ", true: ""} {
 		e := newTestExchange(foreignSet)

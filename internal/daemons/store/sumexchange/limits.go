@@ -5,9 +5,8 @@ import "time"
 // Timeouts. Each only decides when a second method starts beside the first, so
 // a timeout that is too short costs bandwidth and never the result.
 const (
-	// signatureTimeout is the wait for three matching signatures on a sum of five other depots,
-	// after which its blobs are fetched as well. Three of those depots are honest, so the
-	// signatures are late only under overload, which fetching blobs would worsen.
+	// signatureTimeout is the wait without progress for three matching signatures on a sum of five
+	// other depots, of which three are honest. Its blobs are then fetched as well.
 	signatureTimeout = 3 * time.Second
 	// uncertainSignatureTimeout applies to fewer or unreachable holders, whose signatures may
 	// never come.
