@@ -13,6 +13,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
 	"github.com/ciderlane/fedledger/internal/daemons/store/modelsync"
+	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -237,8 +238,14 @@ func (r *Repairer) fetchModelFile(ctx context.Context, file modelsync.ModelFile)
 	return r.deleteModelFileIfExpired(file.Hash)
 }
 
-// fetchBlob stores the blob of a committed update from another store, unless it has expired.
+// fetchBlob stores the blob of a committed update from another store, unless it has expired or
+// another task has restored it. A check, a report and scrubbing often find the same loss.
 func (r *Repairer) fetchBlob(ctx context.Context, key blobfiles.Key, holders protocol.DepotSet, size int) error {
+	_, err, _ := r.blobFetches.Do(peers.FormatBlobPath(key), func() (any, error) { return nil, r.downloadBlob(ctx, key, holders, size) })
+	return err
+}
+
+func (r *Repairer) downloadBlob(ctx context.Context, key blobfiles.Key, holders protocol.DepotSet, size int) error {
 	if r.config.Mirror.HasExpiredBlobs(key.Round) {
 		return nil
 	}
@@ -249,6 +256,9 @@ func (r *Repairer) fetchBlob(ctx context.Context, key blobfiles.Key, holders pro
 		return err
 	}
 	blob := make([]byte, size)
+	if r.config.Blobs.ReadBlob(key, blob) == nil {
+		return nil
+	}
 	if err := r.config.Peers.FetchBlob(ctx, key, holders, blob); err != nil {
 		return err
 	}

@@ -25,6 +25,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
@@ -65,6 +66,7 @@ type Repairer struct {
 	metrics                       *metrics
 	downloadLimiter, scrubLimiter *rate.Limiter
 	damagedBlobs                  chan blobfiles.Key
+	blobFetches                   singleflight.Group
 	// checkRequests announces that progress has a new round to check.
 	checkRequests notify.Signal
 	// handoverMutex orders the deletion of a misplaced blob and the confirmation of a held one.
