@@ -24,6 +24,9 @@ const (
 	StepsPerBound = 65536
 	// MaxSquaredNorm is the largest squared norm, in steps, of an in-bound group.
 	MaxSquaredNorm uint64 = StepsPerBound * StepsPerBound
+	// MaxExactElementCount is the size up to which the 8-bit copy holds every tensor exactly. Biases
+	// and normalization parameters are small and sensitive to rounding.
+	MaxExactElementCount = 1024
 	// MaxSampleSize is the number of in-bound updates that cannot overflow an int32 sum.
 	MaxSampleSize = 32767
 )

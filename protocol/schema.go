@@ -72,6 +72,23 @@ type Schema struct {
 	Groups  []GroupSpec  `json:"groups"`
 }
 
+// IsExactInCopy reports whether the 8-bit copy holds tensor with the same bytes as the model file.
+func (s *Schema) IsExactInCopy(tensor *TensorSpec) bool {
+	isStatistic := tensor.Group != FrozenGroup && !s.Groups[tensor.Group].HasMomentum
+	return tensor.DataType == DataTypeI64 || tensor.IsNonNegative || tensor.IsVerbatim || isStatistic || tensor.CountElements() <= MaxExactElementCount
+}
+
+// ListQuantizedFrozenTensors returns the names of the frozen tensors whose values the 8-bit copy
+// rounds. Only schemas that a release before 0.3 has inferred have any.
+func (s *Schema) ListQuantizedFrozenTensors() (names []string) {
+	for index := range s.Tensors {
+		if tensor := &s.Tensors[index]; tensor.Group == FrozenGroup && !s.IsExactInCopy(tensor) {
+			names = append(names, tensor.Name)
+		}
+	}
+	return names
+}
+
 // CountGroupElements returns the number of elements in each group.
 func (s *Schema) CountGroupElements() []int {
 	counts := make([]int, len(s.Groups))

@@ -16,7 +16,6 @@ import (
 	"github.com/ciderlane/fedledger/internal/ledger/release"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
-	"github.com/ciderlane/fedledger/training"
 )
 
 const (
@@ -33,11 +32,22 @@ func (d *Daemon) getCopyName(hash protocol.Hash) string {
 // loadCopy returns a decoded 8-bit copy. It downloads and keeps one that is missing or damaged, so
 // a candidate costs no second download when it is released.
 func (d *Daemon) loadCopy(_ context.Context, file client.ModelFile, schema *protocol.Schema) (*tensor.Model, error) {
+	view := d.client.GetView()
+	data, err := d.readOrDownloadCopy(file, schema)
+	if err != nil {
+		return nil, err
+	}
+	return d.decodeCopy(view, file.Hash, schema, data, func(exactFile client.ModelFile) ([]byte, error) {
+		return d.downloadInBackground(func(ctx context.Context) ([]byte, error) { return d.client.GetModel(ctx, exactFile) })
+	})
+}
+
+func (d *Daemon) readOrDownloadCopy(file client.ModelFile, schema *protocol.Schema) ([]byte, error) {
 	_, size, _ := aggregate.GetFileSizes(schema)
 	name := d.getCopyName(file.Hash)
 	data, err := d.files.readLimitedFile(name, int64(size))
 	if protocol.HashBytes(data) == file.Hash {
-		return training.DecodeModel(schema, data)
+		return data, nil
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		d.reportDamage(errors.Join(fmt.Errorf("%s does not have the hash in its name", d.files.GetPath(name)), err))
 	}
@@ -53,7 +63,7 @@ func (d *Daemon) loadCopy(_ context.Context, file client.ModelFile, schema *prot
 			d.logger.Warn("saving a model copy failed", "error", err)
 		}
 	}
-	return training.DecodeModel(schema, data)
+	return data, nil
 }
 
 // deleteUnusedCopies keeps only the copies that state names.

@@ -123,7 +123,13 @@ func (d *Daemon) downloadBaseModel(ctx context.Context, view *client.View, schem
 	if err != nil {
 		return nil, err
 	}
-	return training.DecodeModel(schema, data)
+	return d.decodeCopy(view, view.GetTrainingFile().Hash, schema, data, func(file client.ModelFile) (content []byte, err error) {
+		err = client.RetryWhileUnavailable(ctx, func() (err error) {
+			content, err = d.client.GetModel(ctx, file)
+			return err
+		})
+		return content, err
+	})
 }
 
 // estimateUploadDuration assumes a symmetric link. A small download shows its latency, not its rate.

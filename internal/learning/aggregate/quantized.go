@@ -14,10 +14,7 @@ import (
 // as in the model. Any other is a sequence of blocks: a float32 scale and up to
 // ChunkLength int8 values.
 const (
-	// maxExactElements is the size up to which every tensor is exact. Biases and
-	// normalization parameters are small and sensitive to rounding.
-	maxExactElements = 1024
-	floatSize        = 4
+	floatSize = 4
 	// minBlockScale is the smallest normal float32. A block with a smaller scale is zero.
 	minBlockScale float32 = 0x1p-126
 	// maxBlockScale is the largest float32 whose product with 127 is finite.
@@ -27,13 +24,8 @@ const (
 	roundingOffset float32 = 0x1.8p23
 )
 
-func isExact(schema *protocol.Schema, spec *protocol.TensorSpec) bool {
-	isStatistic := spec.Group != protocol.FrozenGroup && !hasMomentum(schema, spec)
-	return spec.DataType == protocol.DataTypeI64 || spec.IsNonNegative || spec.IsVerbatim || isStatistic || spec.CountElements() <= maxExactElements
-}
-
 func getQuantizedTensorSize(schema *protocol.Schema, spec *protocol.TensorSpec) int {
-	if isExact(schema, spec) {
+	if schema.IsExactInCopy(spec) {
 		return tensor.GetDataSize(spec)
 	}
 	elementCount := spec.CountElements()
@@ -56,7 +48,7 @@ func ListQuantizedTensors(schema *protocol.Schema) (tensors []QuantizedTensor) {
 	offset := prefixSize
 	for index := range schema.Tensors {
 		size := getQuantizedTensorSize(schema, &schema.Tensors[index])
-		if !isExact(schema, &schema.Tensors[index]) {
+		if !schema.IsExactInCopy(&schema.Tensors[index]) {
 			tensors = append(tensors, QuantizedTensor{TensorIndex: index, Start: offset, End: offset + size})
 		}
 		offset += size
@@ -74,7 +66,7 @@ func encodeQuantized(schema *protocol.Schema, layout tensor.FileLayout, model, b
 		spec := &schema.Tensors[index]
 		data, size := model[layout.Offsets[index]:][:tensor.GetDataSize(spec)], getQuantizedTensorSize(schema, spec)
 		switch {
-		case isExact(schema, spec):
+		case schema.IsExactInCopy(spec):
 			copy(output, data)
 		case spec.Group == protocol.FrozenGroup:
 			quantizeTensor(output, data, protocol.EncodingInt8)
@@ -152,7 +144,7 @@ func DecodeQuantized(schema *protocol.Schema, file []byte) (*tensor.Model, error
 	for index := range schema.Tensors {
 		spec := &schema.Tensors[index]
 		size := getQuantizedTensorSize(schema, spec)
-		if isExact(schema, spec) {
+		if schema.IsExactInCopy(spec) {
 			model.Tensors[index] = tensor.DecodeTensor(spec, data[:size])
 		} else {
 			model.Tensors[index] = decodeBlocks(spec, data[:size])

@@ -30,6 +30,7 @@ type SchemaOptions struct {
 // InferSchema returns a valid schema for model. I64 tensors form the group "counters",
 // BatchNorm running statistics the group "statistics", and all others the group
 // "weights", which alone has momentum. Empty groups are omitted, and empty tensors frozen.
+// The 8-bit copy holds every frozen tensor exactly.
 func InferSchema(model *Model, options SchemaOptions) (*protocol.Schema, error) {
 	schema := &protocol.Schema{Tensors: model.ListSpecs()}
 	isFrozen, err := matchPatterns(schema.Tensors, options.FrozenPatterns)
@@ -57,7 +58,10 @@ func InferSchema(model *Model, options SchemaOptions) (*protocol.Schema, error) 
 		return nil, protocol.Errorf(protocol.CodeInvalidValue, "model has no tensor that is not frozen")
 	}
 	for index := range schema.Tensors {
-		schema.Tensors[index].IsNonNegative = variancePattern.MatchString(schema.Tensors[index].Name)
+		spec := &schema.Tensors[index]
+		spec.IsNonNegative = variancePattern.MatchString(spec.Name)
+		// The flag is set only where it is needed, because protocol version 1 lacks it.
+		spec.IsVerbatim = spec.IsVerbatim || isFrozen[index] && !schema.IsExactInCopy(spec)
 	}
 	if err := schema.Validate(); err != nil {
 		return nil, err

@@ -32,6 +32,8 @@ type Scope interface{ Cleanup(func()) }
 type Options struct {
 	// Model is one tensor of 300 zeros by default.
 	Model *tensor.Model
+	// Schema is inferred from Model by default.
+	Schema *protocol.Schema
 	// Units replaces the eight units of the fixture.
 	Units []protocol.Unit
 	// SampleSize is all units by default.
@@ -70,7 +72,7 @@ func Start(scope Scope, options Options) *Network {
 func startNetwork(scope Scope, options Options, openListener func() net.Listener) *Network {
 	model := cmp.Or(options.Model, NewModel(300))
 	config := testchain.NewConfig(cmp.Or(options.SampleSize, len(options.Units), 8))
-	config.Schema = *testutil.RequireValue(tensor.InferSchema(model, tensor.SchemaOptions{}))
+	config.Schema = *cmp.Or(options.Schema, testutil.RequireValue(tensor.InferSchema(model, tensor.SchemaOptions{})))
 	config.Parameters.RoundPeriod, config.Parameters.MinUpdates = protocol.NewMilliseconds(RoundPeriod), 1
 	config.Parameters.ReleaseInterval = options.ReleaseInterval
 	files := testutil.RequireValue(aggregate.NewInitialFiles(&config.Schema, model.Encode()))
