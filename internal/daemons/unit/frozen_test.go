@@ -1,6 +1,7 @@
 package unit
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
+	"github.com/ciderlane/fedledger/training"
 )
 
 const frozenElementCount = 200_000
@@ -79,6 +81,26 @@ func TestFrozenTensorReachesTrainerAndStopExactlyAndOnce(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestModelThatAnEarlierReleaseInstalledGetsExactFrozenTensors(t *testing.T) {
+	options, _ := newFrozenOptions(protocol.Version2, false)
+	runInVirtualTime(t, options, func(t *testing.T, u *testUnit) {
+		genesis := &u.network.Network.Genesis
+		rounded := testutil.RequireValue(training.DecodeModel(options.Schema, u.network.GetContent(genesis.Model.Quantized))).Encode()
+		u.config.FS = u.fs
+		earlier := testutil.RequireValue(New(u.config))
+		earlier.state.Model = InstalledModel{Source: genesis.Model.Quantized, FileHash: protocol.HashBytes(rounded), Config: protocol.HashValue(&genesis.Config)}
+		testutil.RequireNoError(t, earlier.files.WriteFile(modelFileName, rounded))
+		ctx, cancel := context.WithCancel(t.Context())
+		cancel()
+		earlier.saveState()
+		testutil.RequireNoError(t, earlier.Run(ctx))
+		u.requireModel(rounded)
+		u.startDaemon()
+		u.runUntil(0)
+		u.requireModel(options.Model.Encode())
+	})
 }
 
 func TestDamagedFrozenTensorsAreDownloadedAgain(t *testing.T) {

@@ -30,6 +30,8 @@ type InstalledModel struct {
 	OverrideRound uint64 `json:"override_round,omitzero"`
 	// LossRatio is the result of release.CompareLocally, or zero if no release has been compared.
 	LossRatio float64 `json:"loss_ratio,omitzero"`
+	// HasExactFrozenTensors is false in a record of a release before 0.3, which may have rounded them.
+	HasExactFrozenTensors bool `json:"exact_frozen_tensors,omitzero"`
 }
 
 func (d *Daemon) isModelExact() bool { return d.config.IsModelExact || d.config.PinnedRound != nil }
@@ -53,6 +55,13 @@ func (d *Daemon) refreshModel(ctx context.Context) error {
 	file, err := d.selectModelFile(ctx, view)
 	if err != nil {
 		return err
+	}
+	if isSelected && !installed.HasExactFrozenTensors && !d.isModelExact() {
+		config, err := d.client.GetConfig(ctx, file.Config)
+		if err != nil {
+			return err
+		}
+		isSelected = len(config.Schema.ListQuantizedFrozenTensors()) == 0
 	}
 	if isSelected && file.Hash == installed.Source {
 		d.recordModel(ctx, view, file, fileHash, installed.LossRatio)
@@ -159,7 +168,7 @@ func (d *Daemon) recordModel(ctx context.Context, view *client.View, file client
 	d.state.Model = InstalledModel{
 		Source: file.Hash, FileHash: fileHash, Config: file.Config, Round: round, IsPinned: d.config.PinnedRound != nil,
 		RefreshTime: view.Head.Last.Header.Time.Add(protocol.NewMilliseconds(interval)), LossRatio: lossRatio,
-		OverrideRound: view.GetState().Release.OverrideRound,
+		OverrideRound: view.GetState().Release.OverrideRound, HasExactFrozenTensors: true,
 	}
 	d.metrics.modelRound.Set(float64(round))
 }

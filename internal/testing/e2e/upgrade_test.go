@@ -21,42 +21,46 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// firstReleaseCommit is release 0.1.0, which supports only protocol version 1.
-const firstReleaseCommit = "a0b99a2"
+// releaseCommits maps N to the commit of release 0.N.0, which creates networks of protocol version N.
+var releaseCommits = map[uint64]string{protocol.Version1: "a0b99a2", protocol.Version2: "591f6ec"}
 
 // The early unit and simulator get the new release before the depots do, and the late ones keep
 // the old release until after the activation. Each simulator alone supplies min_updates.
 const (
 	earlyUnit, lateUnit           = "unit-0/unit", "unit-1/unit"
 	earlySimulator, lateSimulator = "simulators/early", "simulators/late"
-	firstReleaseDevnetFlags       = "--simulated-units 40 --unit-processes 2 --compromised-units 0 --dropout 0 --min-updates 10"
-	firstReleasePeriod            = 4 * time.Second
+	oldDevnetFlags                = "--simulated-units 40 --unit-processes 2 --compromised-units 0 --dropout 0 --min-updates 10"
+	upgradeTestPeriod             = 4 * time.Second
 )
 
 type upgradeTest struct {
 	*operatedNetwork
 	oldExecutable string
+	oldVersion    uint64
 	stalls        *stallMonitor
 	// firstRound is the first round that the new depots run from its opening.
 	firstRound uint64
 }
 
-func buildFirstRelease(t *testing.T) string {
+func buildCommit(t *testing.T, commit string) string {
 	directory := t.TempDir()
 	archivePath, binaryPath := filepath.Join(directory, "source.tar"), filepath.Join(directory, "fedledger")
-	runProgram(t, "git", "-C", repositoryRoot, "archive", "--output", archivePath, firstReleaseCommit)
+	runProgram(t, "git", "-C", repositoryRoot, "archive", "--output", archivePath, commit)
 	runProgram(t, "tar", "-xf", archivePath, "-C", directory)
 	runProgram(t, "go", "-C", directory, "build", "-trimpath", "-o", binaryPath, "./cmd/fedledger")
 	return binaryPath
 }
 
-// createFirstReleaseNetwork lets the old release write every file and train one round.
-func createFirstReleaseNetwork(t *testing.T) *upgradeTest {
-	oldExecutable, directory := buildFirstRelease(t), t.TempDir()
+// createReleasedNetwork lets the old release write every file and train one round.
+func createReleasedNetwork(t *testing.T, oldVersion uint64) *upgradeTest {
+	oldExecutable, directory := buildCommit(t, releaseCommits[oldVersion]), t.TempDir()
 	t.Chdir(directory)
 	ctx := newTestContext(t)
-	u := &upgradeTest{oldExecutable: oldExecutable, stalls: startStallMonitor(t), operatedNetwork: &operatedNetwork{testNetwork: &testNetwork{t: t, ctx: ctx}}}
-	run := startDevnet(t, oldExecutable, directory, append(strings.Fields(firstReleaseDevnetFlags), "--period", firstReleasePeriod.String())...)
+	u := &upgradeTest{
+		oldExecutable: oldExecutable, oldVersion: oldVersion, stalls: startStallMonitor(t),
+		operatedNetwork: &operatedNetwork{testNetwork: &testNetwork{t: t, ctx: ctx}},
+	}
+	run := startDevnet(t, oldExecutable, directory, append(strings.Fields(oldDevnetFlags), "--period", upgradeTestPeriod.String())...)
 	run.waitForOutput(`loss`)
 	firstPort := run.reserveAdjacentPorts()
 	run.process.Signal(syscall.SIGINT)
@@ -80,9 +84,13 @@ func createFirstReleaseNetwork(t *testing.T) *upgradeTest {
 	return u
 }
 
-func TestExternalUpgradeFromFirstRelease(t *testing.T) {
+func TestExternalUpgradeFromFirstRelease(t *testing.T) { runUpgradeTest(t, protocol.Version1) }
+
+func TestExternalUpgradeFromSecondRelease(t *testing.T) { runUpgradeTest(t, protocol.Version2) }
+
+func runUpgradeTest(t *testing.T, oldVersion uint64) {
 	usePythonAuditor(t)
-	u := createFirstReleaseNetwork(t)
+	u := createReleasedNetwork(t, oldVersion)
 	for _, step := range []struct {
 		name string
 		run  func()
@@ -90,8 +98,9 @@ func TestExternalUpgradeFromFirstRelease(t *testing.T) {
 		{"old depots and units", u.runOldRelease},
 		{"new units on old depots", u.upgradeEarlyUnits},
 		{"new depots with old units", u.upgradeDepots},
-		{"activation", u.activateVersion2},
+		{"activation", u.activateNextVersion},
 		{"late unit", func() { u.upgradeUnit(lateUnit) }},
+		{"later versions", u.activateLatestVersion},
 		{"old files", u.checkOldFiles},
 		{"audits", func() { u.requireBothAudits(1, u.finishRound()) }},
 	} {
@@ -153,8 +162,10 @@ func (u *upgradeTest) upgradeEarlyUnits() {
 	u.restartSimulator(earlySimulator, executable, "0/2")
 	u.upgradeUnit(earlyUnit)
 	u.waitForLog(earlySimulator, "receipt_time")
-	u.waitForStatus("versions 1 to 1", 1)
-	u.requireFailure(0, "readiness of the fleet is unknown", "proposal create upgrade 2 --output early.json")
+	u.waitForStatus(fmt.Sprint("versions 1 to ", u.oldVersion), 1)
+	if u.oldVersion == protocol.Version1 {
+		u.requireFailure(0, "readiness of the fleet is unknown", "proposal create upgrade 2 --output early.json")
+	}
 	u.runCommand("audit")
 }
 
@@ -172,16 +183,16 @@ func (u *upgradeTest) upgradeDepots() {
 	u.waitForLog(earlyUnit, `msg="update saved"`)
 }
 
-func (u *upgradeTest) activateVersion2() {
-	u.requireFailure(0, "protocol version 1 is in force", "status")
+func (u *upgradeTest) activateNextVersion() {
+	u.requireFailure(0, fmt.Sprintf("protocol version %d is in force", u.oldVersion), "status")
 	u.waitForStatus("versions 1 to 3", 2*protocol.DepotCount)
 	// Simulated units send no reports.
-	copyPaths := u.signProposal("upgrade 2", u.operatorKeys...)
+	copyPaths := u.signProposal(fmt.Sprint("upgrade ", u.oldVersion+1), u.operatorKeys...)
 	for !strings.Contains(u.runCommand("proposal show %s", copyPaths), "\n1 of 42 recently seen units are ready") {
 		u.finishRound()
 	}
 	u.runCommand("proposal submit %s", copyPaths)
-	for u.syncView().GetState().Version == protocol.Version1 {
+	for u.syncView().GetState().Version == u.oldVersion {
 		u.finishRound()
 	}
 	u.finishRound()
@@ -189,11 +200,21 @@ func (u *upgradeTest) activateVersion2() {
 	lateReceipts := string(testutil.RequireValue(os.ReadFile(lateSimulator + ".log")))
 	for round, lastRound := u.firstRound, u.finishRound(); round <= lastRound; round++ {
 		summary := testutil.RequireValue(u.client.GetSummary(u.ctx, round))
-		u.stalls.checkAggregation(summary, firstReleasePeriod)
-		isVersion1, hasReceipts := summary.Version == protocol.Version1, strings.Contains(lateReceipts, fmt.Sprintf(`{"round":%d,`, round))
-		if hasReceipts != isVersion1 && (hasReceipts || !u.stalls.hasStalled(summary, firstReleasePeriod)) {
-			u.t.Errorf("old units have receipts of round %d in version %d: %t, expected %t", round, summary.Version, hasReceipts, isVersion1)
+		u.stalls.checkAggregation(summary, upgradeTestPeriod)
+		isOldVersion, hasReceipts := summary.Version == u.oldVersion, strings.Contains(lateReceipts, fmt.Sprintf(`{"round":%d,`, round))
+		if hasReceipts != isOldVersion && (hasReceipts || !u.stalls.hasStalled(summary, upgradeTestPeriod)) {
+			u.t.Errorf("old units have receipts of round %d in version %d: %t, expected %t", round, summary.Version, hasReceipts, isOldVersion)
 		}
+	}
+}
+
+func (u *upgradeTest) activateLatestVersion() {
+	for version := u.oldVersion + 2; version <= protocol.LatestVersion; version++ {
+		u.applyProposal(fmt.Sprint("upgrade ", version))
+		for u.syncView().GetState().Version < version {
+			u.finishRound()
+		}
+		u.waitForLog(lateUnit, `msg="update saved"`)
 	}
 }
 
