@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -14,14 +15,18 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
+// ErrReportFormat reports that depots cannot decode a report. Those of release 0.2 accept one without architectures.
+var ErrReportFormat = errors.New("a depot does not know the format of the report")
+
 // SubmitUnitReport sends report to depots until three have accepted it, so that an honest one
 // passes it on to all stores.
 func (c *Client) SubmitUnitReport(ctx context.Context, report *protocol.SignedUnitReport) error {
 	body, sources := protocol.Encode(report), c.sources.listForUpload(report.Report.Round, report.Report.Unit)
 	var failures []error
+	var formatErr error
 	for missingCount := protocol.WeakQuorum; missingCount > 0; missingCount = len(failures) {
 		if missingCount > len(sources) {
-			return summarizeFailures("submit the unit report", failures)
+			return errors.Join(summarizeFailures("submit the unit report", failures), formatErr)
 		}
 		failures = make([]error, missingCount)
 		var group sync.WaitGroup
@@ -32,12 +37,17 @@ func (c *Client) SubmitUnitReport(ctx context.Context, report *protocol.SignedUn
 			})
 		}
 		group.Wait()
+		for _, err := range failures {
+			if code := protocol.GetErrorCode(err); code == protocol.CodeMalformed || code == protocol.CodeTooLarge {
+				formatErr = ErrReportFormat
+			}
+		}
 		sources, failures = sources[missingCount:], slices.DeleteFunc(failures, func(err error) bool { return err == nil })
 	}
 	return nil
 }
 
-// FleetReadiness counts the recently seen units by their support for a protocol version.
+// FleetReadiness counts the recently seen units by their support for a protocol version or an architecture.
 type FleetReadiness struct {
 	ReadyCount    uint32 `json:"ready_count"`
 	NotReadyCount uint32 `json:"not_ready_count"`
@@ -49,14 +59,24 @@ type FleetReadiness struct {
 // force. It needs five depots, or all mirrors if there are fewer, so each median lies between two
 // honest counts.
 func (c *Client) GetFleetReadiness(ctx context.Context, version uint64) (*FleetReadiness, error) {
+	return c.countFleet(ctx, httpapi.PathFleet, httpapi.Fleet{NextVersion: version}, fmt.Sprint("protocol version ", version))
+}
+
+// GetArchitectureReadiness is GetFleetReadiness for the units whose trainers declare architecture.
+func (c *Client) GetArchitectureReadiness(ctx context.Context, architecture protocol.Architecture) (*FleetReadiness, error) {
+	return c.countFleet(ctx, httpapi.PathFleetArchitectures+string(architecture), httpapi.Fleet{Architecture: architecture}, "architecture "+string(architecture))
+}
+
+// countFleet accepts the responses that have the version and the architecture of expected.
+func (c *Client) countFleet(ctx context.Context, path string, expected httpapi.Fleet, description string) (*FleetReadiness, error) {
 	var readyCounts, notReadyCounts []uint32
 	var failures []error
 	var countedDepots protocol.DepotSet
-	for _, response := range c.broadcastRequest(ctx, maxFailoverTimeout, func() transport.Request { return transport.Request{Path: httpapi.PathFleet} }) {
+	for _, response := range c.broadcastRequest(ctx, maxFailoverTimeout, func() transport.Request { return transport.Request{Path: path} }) {
 		var fleet httpapi.Fleet
 		err := response.Err
-		if err == nil && (json.Unmarshal(response.Body, &fleet) != nil || fleet.NextVersion != version || fleet.ReadyCount > fleet.SeenCount) {
-			err = fmt.Errorf("the response is not a count for protocol version %d", version)
+		if err == nil && (json.Unmarshal(response.Body, &fleet) != nil || fleet.NextVersion != expected.NextVersion || fleet.Architecture != expected.Architecture || fleet.ReadyCount > fleet.SeenCount) {
+			err = fmt.Errorf("the response is not a count for %s", description)
 		}
 		if err != nil {
 			failures = append(failures, &SourceError{URL: response.URL, DepotIndex: response.DepotIndex, Err: err})

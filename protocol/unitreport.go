@@ -15,7 +15,9 @@ const (
 	// MaxReleaseLength limits Software.Release in a report.
 	MaxReleaseLength = 64
 	// MaxUnitReportSize limits an encoded SignedUnitReport.
-	MaxUnitReportSize = 224
+	MaxUnitReportSize = 336
+	// MaxArchitectureCount limits the architectures in a report.
+	MaxArchitectureCount = 6
 )
 
 // Software describes a running binary.
@@ -54,6 +56,26 @@ type UnitReport struct {
 	Software Software `json:"software"`
 	// LastFailure is the last failure since the unit started.
 	LastFailure UnitFailure `json:"last_failure"`
+
+	UnitReportExtension `cbor:"extension"`
+}
+
+// UnitReportExtension holds the fields of a UnitReport that stores of release 0.2 refuse.
+type UnitReportExtension struct {
+	// Architectures holds those that the trainer declares, and then empty strings.
+	Architectures [MaxArchitectureCount]Architecture `cbor:"1,keyasint,omitempty,omitzero" json:"architectures,omitzero"`
+}
+
+type plainUnitReport UnitReport
+
+// MarshalCBOR implements cbor.Marshaler.
+func (r *UnitReport) MarshalCBOR() ([]byte, error) {
+	return encodeExtensible((*plainUnitReport)(r), &r.UnitReportExtension)
+}
+
+// UnmarshalCBOR implements cbor.Unmarshaler.
+func (r *UnitReport) UnmarshalCBOR(data []byte) error {
+	return decodeExtensible(data, (*plainUnitReport)(r), 4)
 }
 
 // SignedUnitReport is a report with the signature of its unit.
@@ -73,6 +95,11 @@ func SignUnitReport(networkID Hash, key *PrivateKey, report UnitReport) *SignedU
 func (s *SignedUnitReport) Verify(networkID Hash) error {
 	release, failure := s.Report.Software.Release, s.Report.LastFailure
 	isKnownCause := slices.Contains([]FailureCause{CauseTrainer, CauseData, CauseQuota, CauseLink, CauseDisk}, failure.Cause)
+	for _, architecture := range s.Report.Architectures {
+		if err := architecture.Validate(); architecture != "" && err != nil {
+			return err
+		}
+	}
 	switch {
 	case len(release) > MaxReleaseLength || strings.ContainsFunc(release, func(character rune) bool { return character <= ' ' || character > '~' }):
 		return Errorf(CodeInvalidValue, "release is %q, expected at most %d visible ASCII characters", release, MaxReleaseLength)

@@ -14,6 +14,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/config"
 	"github.com/ciderlane/fedledger/internal/daemons/daemon"
 	"github.com/ciderlane/fedledger/internal/daemons/unit"
+	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
@@ -34,6 +35,9 @@ type unitChecker struct {
 	key         protocol.PublicKey
 	// source is nil if the unit reads no sensor file.
 	source *sensor.FileSource
+	// workDirectory is that of trainer, which is nil unless it has trained.
+	workDirectory string
+	trainer       trainer.Trainer
 }
 
 func newUnitCheckCommand() *cobra.Command {
@@ -41,7 +45,7 @@ func newUnitCheckCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "check --config FILE",
 		Short: "Check a unit's key, connectivity, enrollment, sensor, trainer and last receipt",
-		Long:  "Check a unit's key, connectivity, enrollment, sensor, trainer and last receipt. It downloads the unit list and the\n8-bit model, and trains once without uploading. The daemon may be running.",
+		Long:  "Check a unit's key, connectivity, enrollment, sensor, trainer and last receipt. It downloads the unit list and the\n8-bit models, trains once without uploading, and evaluates and predicts with the models that the stop\nserves and scores. The daemon may be running.",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			checker := &unitChecker{settings: config.NewUnit(), environment: daemon.NewEnvironment(command.ErrOrStderr())}
@@ -53,6 +57,11 @@ func newUnitCheckCommand() *cobra.Command {
 				return err
 			}
 			defer checker.client.Close()
+			// The daemon's trainer may be using the work directory in the data directory.
+			if checker.workDirectory, err = os.MkdirTemp("", "fedledger-unit-check-"); err != nil {
+				return err
+			}
+			defer os.RemoveAll(checker.workDirectory)
 			results, checkErr := checker.runChecks(command.Context())
 			if flags.isJSON {
 				return errors.Join(checkErr, writeJSON(command.OutOrStdout(), results))
@@ -87,6 +96,9 @@ func (c *unitChecker) runChecks(ctx context.Context) (results []checkResult, fir
 		}
 		if runCheck("sensor", c.checkSensor) && hasKey {
 			runCheck("trainer", c.checkTrainer)
+		}
+		if c.trainer != nil {
+			runCheck("models", c.checkStopModels)
 		}
 	}
 	runCheck("last receipt", c.checkLastReceipt)
@@ -144,26 +156,18 @@ func (c *unitChecker) checkTrainer(ctx context.Context) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	data, err := c.client.GetModel(ctx, view.GetQuantizedFile())
+	base, _, err := c.downloadModel(ctx, view.GetQuantizedFile())
 	if err != nil {
 		return "", err
 	}
-	base, err := training.DecodeModel(&roundConfig.Schema, data)
-	if err != nil {
-		return "", err
-	}
-	// The daemon's trainer may be using the work directory in the data directory.
 	settings := *c.settings
-	if settings.DataDirectory, err = os.MkdirTemp("", "fedledger-unit-check-"); err != nil {
-		return "", err
-	}
-	defer os.RemoveAll(settings.DataDirectory)
+	settings.DataDirectory = c.workDirectory
 	unitTrainer, err := daemon.NewTrainer(&settings, c.source, c.environment.LogOutput)
 	if err != nil {
 		return "", err
 	}
 	startTime, timeLeft := time.Now(), roundConfig.Parameters.RoundPeriod.ToDuration()
-	ctx, cancel := context.WithTimeout(ctx, 2*timeLeft) // Training and evaluation.
+	ctx, cancel := context.WithTimeout(ctx, 2*timeLeft+time.Minute) // Training, evaluation and a forecast.
 	defer cancel()
 	request := training.NewRequest(view, roundConfig, base, timeLeft)
 	result, err := unitTrainer.Train(ctx, request)
@@ -177,8 +181,12 @@ func (c *unitChecker) checkTrainer(ctx context.Context) (string, error) {
 		return "", err
 	}
 	description := fmt.Sprintf("loss %.4g and an update of %s in %v", result.Loss, formatBytes(uint64(len(blob))), time.Since(startTime).Round(time.Millisecond))
-	evaluation, err := checkEvaluation(ctx, unitTrainer, request)
-	return description + "; " + evaluation, err
+	c.trainer = unitTrainer
+	inference, err := c.checkInference(ctx, request)
+	if architectures := trainer.ListArchitectures(unitTrainer); len(architectures) > 0 {
+		return fmt.Sprintf("%s; %s; declares the architectures %v", description, inference, architectures), err
+	}
+	return description + "; " + inference + "; declares no architectures", err
 }
 
 func (c *unitChecker) checkLastReceipt(context.Context) (string, error) {

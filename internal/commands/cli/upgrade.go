@@ -63,33 +63,47 @@ func printReleases(writer io.Writer, stores []storeOutput) error {
 	return rows.flush()
 }
 
-// readinessOutput accompanies an upgrade proposal. Without enough depots, it has only Error.
+// readinessOutput accompanies an upgrade or a new architecture. Without enough depots, it has Error
+// instead of the counts.
 type readinessOutput struct {
 	*client.FleetReadiness
-	Error string `json:"error,omitempty"`
+	Architecture protocol.Architecture `json:"architecture,omitempty"`
+	Error        string                `json:"error,omitempty"`
 }
 
-// fetchReadiness returns nil unless action asks for the next protocol version.
+// fetchReadiness returns nil unless action asks for the next protocol version or another architecture.
 func (l *governedLedger) fetchReadiness(ctx context.Context, action *protocol.Action) *readinessOutput {
-	if action.Upgrade == nil || action.Upgrade.Version != l.view.GetState().Version+1 {
+	var output readinessOutput
+	var err error
+	switch {
+	case action.Upgrade != nil && action.Upgrade.Version == l.view.GetState().Version+1:
+		output.FleetReadiness, err = l.client.GetFleetReadiness(ctx, action.Upgrade.Version)
+	case action.ReplaceModel != nil && action.ReplaceModel.Config.Schema.GetArchitecture() != l.state.Current.Config.Schema.GetArchitecture():
+		output.Architecture = action.ReplaceModel.Config.Schema.GetArchitecture()
+		output.FleetReadiness, err = l.client.GetArchitectureReadiness(ctx, output.Architecture)
+	default:
 		return nil
 	}
-	readiness, err := l.client.GetFleetReadiness(ctx, action.Upgrade.Version)
 	if err != nil {
-		return &readinessOutput{Error: err.Error()}
+		output.Error = err.Error()
 	}
-	return &readinessOutput{FleetReadiness: readiness}
+	return &output
 }
 
 func (l *governedLedger) printReadiness(writer io.Writer, readiness *readinessOutput) {
+	consequence := "would stop training"
+	if readiness.Architecture != "" {
+		consequence = "have not declared it and may stop training"
+		printLine(writer, "the architecture changes to %s", readiness.Architecture)
+	}
 	if readiness.Error != "" {
 		printLine(writer, "warning: the readiness of the fleet is unknown: %s", readiness.Error)
 		return
 	}
 	readyCount, parameters := uint64(readiness.ReadyCount), &l.state.Next.Config.Parameters
 	seenCount, activeCount := readyCount+uint64(readiness.NotReadyCount), uint64(len(l.state.Next.Units.Active))
-	printLine(writer, "%d of %d recently seen units are ready (%d%%); %d would stop training, and %d were not seen in the last %d rounds",
-		readyCount, seenCount, 100*readyCount/max(seenCount, 1), readiness.NotReadyCount, activeCount-min(seenCount, activeCount), httpapi.RecentRoundCount)
+	printLine(writer, "%d of %d recently seen units are ready (%d%%); %d %s, and %d were not seen in the last %d rounds",
+		readyCount, seenCount, 100*readyCount/max(seenCount, 1), readiness.NotReadyCount, consequence, activeCount-min(seenCount, activeCount), httpapi.RecentRoundCount)
 	if sampledCount := readyCount * min(uint64(parameters.SampleSize), activeCount) / max(activeCount, 1); sampledCount < uint64(parameters.MinUpdates) {
 		printLine(writer, "warning: a sample would hold about %s, but min_updates is %d, so rounds would be void", formatCount(sampledCount, "ready unit"), parameters.MinUpdates)
 	}

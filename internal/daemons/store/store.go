@@ -259,7 +259,7 @@ func (s *Store) buildRouteGroups() []server.RouteGroup {
 	return []server.RouteGroup{
 		ledger,
 		server.StatusHandlers{GetStatus: s.GetStatus},
-		server.UnitReportHandlers{Mirror: s.mirror, Registry: s.reports},
+		server.UnitReportHandlers{Registry: s.reports},
 		explorer.Handlers{},
 		s.queries,
 		server.UploadHandlers{Service: s.uploads},

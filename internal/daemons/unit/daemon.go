@@ -115,6 +115,7 @@ type Daemon struct {
 	// scrubbedRound is the round of the receipt that was verified last.
 	scrubbedRound uint64
 	reporter      reporter
+	installRetry  installRetry
 	background    background
 	// checkedGovernance is the hash of the governance object that checkPendingUpgrade read last.
 	checkedGovernance protocol.Hash

@@ -2,6 +2,8 @@ package unit
 
 import (
 	"context"
+	"errors"
+	"fmt"
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
@@ -12,12 +14,12 @@ import (
 )
 
 // compareRelease applies release.CompareLocally to the released model, in content. If the losses
-// cannot be measured, the verdict on the ledger stands.
-func (d *Daemon) compareRelease(ctx context.Context, view *client.View, content []byte) (lossRatio float64, isAccepted bool) {
+// cannot be measured, the verdict on the ledger stands, unless the trainer fails only on that model.
+func (d *Daemon) compareRelease(ctx context.Context, view *client.View, content []byte) (lossRatio float64, isAccepted bool, err error) {
 	// After a restart, LossRatio shows that a trainer command has declared the task before.
 	lossRatio = d.state.Model.LossRatio
 	if evaluator, canEvaluate := d.scorer.GetEvaluator(); evaluator == nil || !canEvaluate && lossRatio == 0 {
-		return 0, true
+		return 0, true, nil
 	}
 	var releasedLoss, installedLoss float64
 	installed, err := vfs.ReadFile(d.config.FS, d.config.ModelPath)
@@ -26,12 +28,16 @@ func (d *Daemon) compareRelease(ctx context.Context, view *client.View, content 
 	}
 	if err == nil {
 		releasedLoss, err = d.evaluateFile(ctx, view, content, view.GetReleasedModel().Config)
+		if err != nil && !errors.Is(err, trainer.ErrNoData) {
+			return 0, false, fmt.Errorf("%w: %w", errCannotRun, err)
+		}
 	}
 	if err != nil {
 		d.logger.Info("release not compared with the installed model", "cause", err)
-		return lossRatio, true
+		return lossRatio, true, nil
 	}
-	return release.CompareLocally(lossRatio, installedLoss, releasedLoss)
+	lossRatio, isAccepted = release.CompareLocally(lossRatio, installedLoss, releasedLoss)
+	return lossRatio, isAccepted, nil
 }
 
 // evaluateFile uses the readings that a forecast does. A model can tell exact ones from noisy ones,

@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/platform/durable"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
@@ -153,6 +154,19 @@ type Status struct {
 	Model InstalledModel `json:"model"`
 	// LastReceiptPath is empty if the unit has no receipt.
 	LastReceiptPath string `json:"last_receipt_path"`
+}
+
+// ReadInstalledModel returns the model of the unit in the directory at path, and the hash of its
+// configuration. modelPath is Config.ModelPath. The model is nil if it is missing or damaged.
+func ReadInstalledModel(fileSystem vfs.FS, path, modelPath string) (*tensor.Model, protocol.Hash) {
+	files := &directory{fs: fileSystem, path: path}
+	stored, _, stateErr := files.readState()
+	data, readErr := vfs.ReadFile(fileSystem, cmp.Or(modelPath, files.GetPath(modelFileName)))
+	model, parseErr := tensor.Parse(data)
+	if errors.Join(stateErr, readErr, parseErr) != nil {
+		return nil, protocol.Hash{}
+	}
+	return model, stored.Model.Config
 }
 
 // ReadStatus reads the directory of a unit, which may be running or may never have run.

@@ -13,6 +13,8 @@ const (
 	// refreshJitterDivisor shortens each refresh interval by a random part of up to a quarter,
 	// so that units that started together do not download together.
 	refreshJitterDivisor = 4
+	// maxInstallRetryRounds limits the wait before a model that the trainer failed on is tried again.
+	maxInstallRetryRounds = 64
 	// maxSavedReceipts limits the receipts directory: about a month of sampled rounds, in 4 MB.
 	maxSavedReceipts = 1000
 	// protocolOverheadBytes is reserved from the monthly limit for the proofs and handshakes of

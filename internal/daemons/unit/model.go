@@ -2,6 +2,7 @@ package unit
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 
@@ -70,7 +71,7 @@ func (d *Daemon) refreshModel(ctx context.Context) error {
 	// Operators override a unit's own comparison with a hold, or by releasing an earlier round.
 	release := &view.GetState().Release
 	canDecline := isSelected && release.Released.Round > installed.Round && release.OverrideRound == installed.OverrideRound
-	if canDecline && installed.DeclinedRound == release.Released.Round || isSelected && hasReleases && !d.waitForInstallSlot(ctx, view) {
+	if view.GetRound().Number < d.installRetry.dueRound || canDecline && installed.DeclinedRound == release.Released.Round || isSelected && hasReleases && !d.waitForInstallSlot(ctx, view) {
 		return nil
 	}
 	content, err := d.downloadModel(ctx, file)
@@ -78,17 +79,26 @@ func (d *Daemon) refreshModel(ctx context.Context) error {
 		return err
 	}
 	lossRatio, isAccepted := min(installed.LossRatio, 1), true // The operators' choice is the new reference.
-	if canDecline {
-		lossRatio, isAccepted = d.compareRelease(ctx, view, content)
+	err = d.checkInstallable(ctx, view, file, content)
+	if err == nil && canDecline {
+		lossRatio, isAccepted, err = d.compareRelease(ctx, view, content)
 	}
-	if !isAccepted {
+	switch {
+	case ctx.Err() != nil && (canDecline || err != nil): // An interrupted run of the trainer is repeated.
+		return ctx.Err()
+	case errors.Is(err, errCannotRun):
+		d.installRetry.scheduleRetry(view.GetRound().Number)
+		d.logger.Warn("model not installed", "source", file.Hash, "retry_round", d.installRetry.dueRound, "cause", err)
+		return nil
+	case err != nil:
+		return err
+	case !isAccepted:
 		d.state.Model.DeclinedRound = release.Released.Round
 		d.logger.Info("release declined, because it is worse on this stop's held-out data", "round", release.Released.Round, "installed_round", installed.Round)
 		return nil
-	} else if err := ctx.Err(); canDecline && err != nil { // An interrupted comparison is repeated.
-		return err
+	default:
+		return d.installModel(ctx, view, file, content, lossRatio)
 	}
-	return d.installModel(ctx, view, file, content, lossRatio)
 }
 
 func (d *Daemon) selectModelFile(ctx context.Context, view *client.View) (client.ModelFile, error) {
@@ -136,7 +146,7 @@ func (d *Daemon) downloadModel(ctx context.Context, file client.ModelFile) ([]by
 func (d *Daemon) installModel(ctx context.Context, view *client.View, file client.ModelFile, content []byte, lossRatio float64) error {
 	// After a power loss between the two files, an empty record causes a refresh, whereas the
 	// old record would describe a model that is gone.
-	d.state.Model = InstalledModel{}
+	d.state.Model, d.installRetry = InstalledModel{}, installRetry{}
 	d.saveState()
 	if err := vfs.WriteFileAtomic(d.config.FS, d.config.ModelPath, content); err != nil {
 		return err

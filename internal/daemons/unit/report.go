@@ -14,9 +14,10 @@ import (
 )
 
 // reporter decides when the unit tells the stores its release and last failure: after a start, when
-// it begins to fail or fails for another cause, and periodically. See journal/unit-reports.md.
+// it begins to fail or fails for another cause, when its architectures change, and periodically. See journal/unit-reports.md.
 type reporter struct {
 	lastFailure protocol.UnitFailure
+	extension   protocol.UnitReportExtension
 	// isFailing is true if the last sampled round failed.
 	isFailing bool
 	dueRound  uint64
@@ -67,12 +68,24 @@ func (r *reporter) scheduleNextReport(round uint64, isDelivered bool) {
 
 func (d *Daemon) sendDueReport(ctx context.Context) {
 	round := d.client.GetView().GetRound().Number
+	var extension protocol.UnitReportExtension
+	copy(extension.Architectures[:], trainer.ListArchitectures(d.config.Trainer))
+	if extension != d.reporter.extension {
+		d.reporter.extension, d.reporter.dueRound, d.installRetry = extension, 0, installRetry{}
+	}
 	if round < d.reporter.dueRound {
 		return
 	}
-	err := d.client.SubmitUnitReport(ctx, protocol.SignUnitReport(d.config.Network.ID, d.config.Key, protocol.UnitReport{
-		Round: round, Software: protocol.Software{Release: version.Get(), LatestVersion: protocol.LatestVersion}, LastFailure: d.reporter.lastFailure,
-	}))
+	submitReport := func(extension protocol.UnitReportExtension) error {
+		return d.client.SubmitUnitReport(ctx, protocol.SignUnitReport(d.config.Network.ID, d.config.Key, protocol.UnitReport{
+			Round: round, Software: protocol.Software{Release: version.Get(), LatestVersion: protocol.LatestVersion}, LastFailure: d.reporter.lastFailure,
+			UnitReportExtension: extension,
+		}))
+	}
+	err := submitReport(extension)
+	if errors.Is(err, client.ErrReportFormat) && extension != (protocol.UnitReportExtension{}) {
+		err = submitReport(protocol.UnitReportExtension{})
+	}
 	d.reporter.scheduleNextReport(round, err == nil)
 	d.logger.Debug("unit report ended", "round", round, "next_round", d.reporter.dueRound, "error", err)
 }

@@ -69,14 +69,15 @@ func (d *Daemon) contributeUpdate(ctx context.Context, view *client.View) error 
 	if err != nil {
 		return err
 	}
+	signed, err := d.trainUpdate(ctx, view, config, base)
+	if err != nil {
+		return err
+	}
+	// The trainer has just run this model.
 	if view.GetState().Version == protocol.Version1 && !d.config.SkipModelAfterTraining && !d.isModelExact() {
 		if err := d.installModel(ctx, view, view.GetTrainingFile(), base.Encode(), 0); err != nil {
 			d.logger.Warn("model installation failed", "error", err)
 		}
-	}
-	signed, err := d.trainUpdate(ctx, view, config, base)
-	if err != nil {
-		return err
 	}
 	signed.SetScore(d.config.Network.ID, d.config.Key, d.scorer.GetScore(view))
 	if !d.config.SkipModelAfterTraining && d.isModelExact() {

@@ -19,6 +19,7 @@ import (
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/commands/devnet"
 	"github.com/ciderlane/fedledger/internal/commands/fleet"
+	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -71,6 +72,8 @@ type networkOptions struct {
 	l2Bound float32
 	// version is the protocol version, by default the latest.
 	version uint64
+	// model replaces the built-in one, and has l2Bound in each group.
+	model *tensor.Model
 }
 
 // smallNetwork makes a round cheap.
@@ -109,6 +112,11 @@ func newNetwork(t *testing.T, options networkOptions) *testNetwork {
 		Model:   crowding.NewInitialModel(fleetSeed).Encode(),
 		Units:   fleet.ListUnits(fleetSeed, options.unitCount),
 	}}
+	if options.model != nil {
+		schema := testutil.RequireValue(tensor.InferSchema(options.model, tensor.SchemaOptions{}))
+		n.plan.Model, n.plan.Config.Schema = options.model.Encode(), *schema
+		n.plan.Config.Parameters.L2Bounds = slices.Repeat(parameters.L2Bounds, len(schema.Groups))
+	}
 	for unitIndex := range options.unitCount {
 		n.unitKeys = append(n.unitKeys, fleet.DeriveKey(fleetSeed, unitIndex))
 	}

@@ -3,6 +3,7 @@
 import json
 from datetime import datetime, timedelta
 from pathlib import Path
+from unittest.mock import ANY
 
 import torch
 from safetensors.torch import load_file
@@ -19,7 +20,10 @@ def test_model_has_two_million_parameters() -> None:
 def test_missing_file_is_no_data(request_path: Path, tmp_path: Path) -> None:
     save_model(build_model(), tmp_path / "base.safetensors")
     run_trainer(build_model(), train_model, [])
-    assert json.loads((tmp_path / "result.json").read_text()) == {"no_data": True}
+    assert json.loads((tmp_path / "result.json").read_text()) == {
+        "no_data": True,
+        "architectures": ANY,
+    }
 
 
 def test_loss_falls_and_counters_advance(request_path: Path, tmp_path: Path) -> None:

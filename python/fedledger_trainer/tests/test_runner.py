@@ -5,6 +5,7 @@ import os
 import time
 from dataclasses import replace
 from pathlib import Path
+from unittest.mock import ANY
 
 import pytest
 import torch
@@ -28,7 +29,10 @@ def test_training_starts_from_base_model(request_path: Path, tmp_path: Path) -> 
 
     run_trainer(nn.Linear(2, 1, bias=False), add_round_number, [])
     assert load_file(tmp_path / "trained.safetensors")["weight"].tolist() == [[8.0, 9.0]]
-    assert json.loads((tmp_path / "result.json").read_text()) == {"loss": 0.25}
+    assert json.loads((tmp_path / "result.json").read_text()) == {
+        "loss": 0.25,
+        "architectures": ANY,
+    }
 
 
 def test_none_reports_no_data(request_path: Path, tmp_path: Path) -> None:
@@ -36,7 +40,10 @@ def test_none_reports_no_data(request_path: Path, tmp_path: Path) -> None:
         nn.Linear(2, 1), report_no_data, ["--initial-model", str(tmp_path / "base.safetensors")]
     )
     run_trainer(nn.Linear(2, 1), report_no_data, [])
-    assert json.loads((tmp_path / "result.json").read_text()) == {"no_data": True}
+    assert json.loads((tmp_path / "result.json").read_text()) == {
+        "no_data": True,
+        "architectures": ANY,
+    }
     assert not (tmp_path / "trained.safetensors").exists()
 
 

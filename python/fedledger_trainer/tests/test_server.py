@@ -106,4 +106,4 @@ def test_script_with_a_thread_makes_no_offer(request_path: Path, command: list[s
     thread = "import threading as t; t.Thread(target=t.Event().wait, daemon=True).start()"
     Path(command[1]).write_text(thread + STATEFUL_SCRIPT)
     result, _ = send_request(request_path, lambda: subprocess.check_call(command))
-    assert sorted(result) == ["loss", "tasks"]
+    assert sorted(result) == ["architectures", "loss", "tasks"]

@@ -5,6 +5,7 @@ import math
 from datetime import datetime, timedelta
 from pathlib import Path
 from typing import Any
+from unittest.mock import ANY
 
 import pytest
 import torch
@@ -43,12 +44,16 @@ def test_training_declares_tasks(request_path: Path) -> None:
 
 
 def test_evaluation_runs_without_dropout(request_path: Path) -> None:
-    expected = {"held_out_loss": pytest.approx(0.25), "tasks": TASKS}
+    expected = {"held_out_loss": pytest.approx(0.25), "tasks": TASKS, "architectures": ANY}
     assert run_task(request_path, "evaluate", 0.5) == expected
 
 
 def test_infinite_loss_is_reported_as_diverged(request_path: Path) -> None:
-    assert run_task(request_path, "evaluate", 1e30) == {"diverged": True, "tasks": TASKS}
+    assert run_task(request_path, "evaluate", 1e30) == {
+        "diverged": True,
+        "tasks": TASKS,
+        "architectures": ANY,
+    }
 
 
 def test_prediction_covers_rows_and_horizon(request_path: Path) -> None:

@@ -3,7 +3,6 @@ package server
 import (
 	"net/http"
 
-	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
 	"github.com/ciderlane/fedledger/internal/daemons/store/unitreports"
 	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
@@ -13,7 +12,6 @@ import (
 
 // UnitReportHandlers receives, exchanges and counts the reports of units.
 type UnitReportHandlers struct {
-	Mirror   *mirror.Mirror
 	Registry *unitreports.Registry
 }
 
@@ -21,6 +19,7 @@ type UnitReportHandlers struct {
 func (h UnitReportHandlers) RegisterRoutes(mux transport.Mux) {
 	mux.Handle("POST "+httpapi.PathUnitReports, flow.ClassControl, h.acceptReport)
 	mux.Handle("GET "+httpapi.PathFleet, flow.ClassControl, h.serveFleet)
+	mux.Handle("GET "+httpapi.PathFleetArchitectures+"{architecture}", flow.ClassControl, h.serveArchitecture)
 	mux.Handle("GET "+unitreports.PathChanges+"{cursor}", flow.ClassBackground, h.serveChanges)
 }
 
@@ -41,11 +40,23 @@ func (h UnitReportHandlers) acceptReport(writer http.ResponseWriter, request *ht
 }
 
 func (h UnitReportHandlers) serveFleet(writer http.ResponseWriter, _ *http.Request) error {
-	statuses, err := h.Registry.ListUnits()
+	counts, err := h.Registry.GetFleetCounts()
 	if err != nil {
 		return err
 	}
-	return transport.WriteJSON(writer, transport.CacheNever, unitreports.CountFleet(statuses, &h.Mirror.GetSnapshot().State))
+	return transport.WriteJSON(writer, transport.CacheNever, counts.Version)
+}
+
+func (h UnitReportHandlers) serveArchitecture(writer http.ResponseWriter, request *http.Request) error {
+	architecture := protocol.Architecture(request.PathValue("architecture"))
+	if err := architecture.Validate(); err != nil {
+		return err
+	}
+	counts, err := h.Registry.GetFleetCounts()
+	if err != nil {
+		return err
+	}
+	return transport.WriteJSON(writer, transport.CacheNever, counts.GetArchitecture(architecture))
 }
 
 func (h UnitReportHandlers) serveChanges(writer http.ResponseWriter, request *http.Request) error {

@@ -10,8 +10,8 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// fileVersion is the format version of the file.
-const fileVersion = 2
+// fileVersion is the format version of the file. Version 2 differs only in that its reports have no architectures.
+const fileVersion = 3
 
 // file is stored as checksummed JSON, so a start verifies no signature.
 type file struct {

@@ -13,8 +13,9 @@ const (
 	maxPageLength = 2048
 	maxPageSize   = (maxPageLength + 1) * protocol.MaxUnitReportSize
 	// maxPagesPerRound bounds the traffic that it causes, and lets an empty store learn 20,000 reports at once.
-	maxPagesPerRound = 10
-	exchangeTimeout  = 30 * time.Second
+	maxPagesPerRound   = 10
+	exchangeTimeout    = 30 * time.Second
+	fleetCacheDuration = time.Second
 	// maxReportAge is the number of rounds after which updates without a new report show a downgrade.
 	maxReportAge = 2 * protocol.UnitReportInterval
 )

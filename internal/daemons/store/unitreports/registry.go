@@ -1,5 +1,5 @@
 // Package unitreports keeps the latest signed report of each unit: its release, the protocol versions
-// that it supports and its last failure.
+// and architectures that it supports, and its last failure.
 //
 // A unit reports to three depots. Once per round, every store fetches the changes of all other
 // stores, verifies the new reports and saves its file. Reports are advisory: a store that loses
@@ -36,6 +36,7 @@ type Registry struct {
 	firstCursor, lastCursor, savedCursor uint64
 
 	activity activityCache
+	fleet    fleetCache
 }
 
 type record struct {

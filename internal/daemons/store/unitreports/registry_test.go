@@ -82,19 +82,26 @@ func TestReportsAreVerifiedExchangedAndKept(t *testing.T) {
 
 func TestFileOfANewerReleaseIsRefused(t *testing.T) {
 	fs := vfs.NewCrashableMem()
-	testutil.RequireNoError(t, vfs.WriteFileAtomic(fs, "/reports", []byte(`{"version":3}`)))
+	testutil.RequireNoError(t, vfs.WriteFileAtomic(fs, "/reports", []byte(`{"version":4}`)))
 	_, err := unitreports.Open(unitreports.Options{FS: fs, Path: "/reports"})
-	testutil.RequireEqual(t, "required version", protocol.GetNewerVersion(err), 3)
+	testutil.RequireEqual(t, "required version", protocol.GetNewerVersion(err), 4)
 }
 
 func TestDowngradedAndSilentUnits(t *testing.T) {
-	newReport := func(round uint64) *protocol.UnitReport {
+	const architecture = "0123456789abcdef"
+	newPlainReport := func(round uint64) *protocol.UnitReport {
 		return &protocol.UnitReport{Round: round, Software: protocol.Software{LatestVersion: 2}, LastFailure: protocol.UnitFailure{Round: round, Cause: protocol.CauseLink}}
+	}
+	newReport := func(round uint64) *protocol.UnitReport {
+		report := newPlainReport(round)
+		report.Architectures[0], report.Architectures[1] = architecture, architecture
+		return report
 	}
 	failing, recovered := unitreports.UnitStatus{Report: newReport(4990)}, unitreports.UnitStatus{LastUpdateRound: 4999, Report: newReport(4990)}
 	downgraded, silent := unitreports.UnitStatus{LastUpdateRound: 4999, Report: newReport(4000)}, unitreports.UnitStatus{LastUpdateRound: 2983, Report: newReport(2900)}
 	fleet := unitreports.CountFleet([]unitreports.UnitStatus{failing, recovered, downgraded, silent, {}}, &protocol.State{Version: 1, Round: protocol.Round{Number: 5000}})
-	testutil.RequireEqual(t, "fleet", fleet, httpapi.Fleet{SeenCount: 3, ReadyCount: 2, NextVersion: 2})
+	testutil.RequireEqual(t, "fleet", fleet.Version, httpapi.Fleet{SeenCount: 3, ReadyCount: 2, NextVersion: 2})
+	testutil.RequireEqual(t, "architecture", fleet.GetArchitecture(architecture), httpapi.Fleet{SeenCount: 3, ReadyCount: 2, Architecture: architecture})
 	testutil.RequireEqual(t, "causes", []protocol.FailureCause{failing.GetFailureCause(), recovered.GetFailureCause()}, []protocol.FailureCause{protocol.CauseLink, ""})
 }
 
@@ -103,6 +110,9 @@ func FuzzPage(f *testing.F) {
 		Round: math.MaxUint64, Software: protocol.Software{Release: strings.Repeat("v", protocol.MaxReleaseLength), LatestVersion: math.MaxUint64},
 		LastFailure: protocol.UnitFailure{Round: math.MaxUint64, Cause: protocol.CauseTrainer},
 	})
+	for index := range largest.Report.Architectures {
+		largest.Report.Architectures[index] = "0123456789abcdef"
+	}
 	f.Add(protocol.Encode(&unitreports.Page{Reports: []protocol.SignedUnitReport{*largest}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		page, err := protocol.Decode[unitreports.Page](data)

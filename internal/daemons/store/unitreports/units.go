@@ -4,7 +4,6 @@ import (
 	"sync"
 
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
-	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -33,10 +32,14 @@ func (s *UnitStatus) GetFailureCause() protocol.FailureCause {
 	return s.Report.LastFailure.Cause
 }
 
-// GetSoftware returns what the unit runs. Without a report, or with updates long after the last
-// one, the release is empty and the version is 1.
+// hasCurrentReport is false without a report, and with updates long after the last one.
+func (s *UnitStatus) hasCurrentReport() bool {
+	return s.Report != nil && s.LastUpdateRound <= s.Report.Round+maxReportAge
+}
+
+// GetSoftware returns what the unit runs. Without a current report, the release is empty and the version is 1.
 func (s *UnitStatus) GetSoftware() protocol.Software {
-	if s.Report == nil || s.LastUpdateRound > s.Report.Round+maxReportAge {
+	if !s.hasCurrentReport() {
 		return protocol.Software{LatestVersion: protocol.Version1}
 	}
 	return s.Report.Software
@@ -76,17 +79,4 @@ func (r *Registry) ListUnits() ([]UnitStatus, error) {
 		statuses[index] = UnitStatus{Unit: unit, LastUpdateRound: cache.lastUpdateRounds[index], Report: r.FindReport(unit.Key)}
 	}
 	return statuses, nil
-}
-
-// CountFleet counts those of statuses that were seen recently before state.
-func CountFleet(statuses []UnitStatus, state *protocol.State) httpapi.Fleet {
-	fleet := httpapi.Fleet{NextVersion: state.Version + 1}
-	for _, status := range statuses {
-		if round := status.GetLastSeenRound(); round > 0 && round+httpapi.RecentRoundCount >= state.Round.Number {
-			if fleet.SeenCount++; status.GetSoftware().LatestVersion >= fleet.NextVersion {
-				fleet.ReadyCount++
-			}
-		}
-	}
-	return fleet
 }

@@ -27,6 +27,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
+	"github.com/ciderlane/fedledger/protocol"
 )
 
 // A request to train has format version 1, which every trainer supports. The other tasks need version 2.
@@ -93,6 +94,8 @@ type Trainer struct {
 	template requestFile
 	// canEvaluate and canPredict hold the tasks of the program's latest result.
 	canEvaluate, canPredict atomic.Bool
+	// architectures holds those of the latest result, or nil before the first.
+	architectures atomic.Pointer[[]protocol.Architecture]
 	// workLock guards the work directory and the fields below.
 	workLock *semaphore.Weighted
 	// server is the program that stays running, if any.
@@ -140,6 +143,14 @@ func (t *Trainer) Train(ctx context.Context, request *trainer.Request) (trained 
 		return nil
 	})
 	return trained, err
+}
+
+// ListArchitectures implements trainer.ArchitectureLister.
+func (t *Trainer) ListArchitectures() []protocol.Architecture {
+	if architectures := t.architectures.Load(); architectures != nil {
+		return *architectures
+	}
+	return nil
 }
 
 // CanEvaluate implements trainer.Evaluator.
@@ -230,6 +241,7 @@ func (t *Trainer) readResult(task string) (*resultFile, error) {
 		return nil, err
 	}
 	t.hasOffered = result.CanStayRunning && t.config.MayStayRunning
+	t.architectures.Store(new(result.Architectures))
 	t.canEvaluate.Store(slices.Contains(result.Tasks, taskEvaluate))
 	t.canPredict.Store(slices.Contains(result.Tasks, taskPredict))
 	if result.HasNoData {

@@ -6,15 +6,18 @@ import (
 	"errors"
 	"fmt"
 	"math"
+
+	"github.com/ciderlane/fedledger/protocol"
 )
 
 // resultFile is the JSON result of any task.
 type resultFile struct {
 	// Tasks lists the tasks that the program supports besides training.
-	Tasks          []string `json:"tasks"`
-	CanStayRunning bool     `json:"can_stay_running"`
-	HasNoData      bool     `json:"no_data"`
-	Loss           *float32 `json:"loss"`
+	Tasks          []string                `json:"tasks"`
+	Architectures  []protocol.Architecture `json:"architectures"`
+	CanStayRunning bool                    `json:"can_stay_running"`
+	HasNoData      bool                    `json:"no_data"`
+	Loss           *float32                `json:"loss"`
 	// HasDiverged replaces a held-out loss that is NaN or infinite.
 	HeldOutLoss *float64 `json:"held_out_loss"`
 	HasDiverged bool     `json:"diverged"`
@@ -38,6 +41,11 @@ func parseResult(task string, data []byte) (*resultFile, error) {
 		return nil, errors.New("trainer command returned a prediction or loss that is NaN or infinite")
 	case err != nil || result.hasOutput(task) == result.HasNoData:
 		return nil, fmt.Errorf(`trainer command returned an invalid result, expected %s or {"no_data": true}`, expectedResults[task])
+	}
+	for _, architecture := range result.Architectures {
+		if err := architecture.Validate(); err != nil {
+			return nil, fmt.Errorf("trainer command returned an invalid result: %w", err)
+		}
 	}
 	return &result, nil
 }

@@ -5,17 +5,25 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
+	"github.com/ciderlane/fedledger/protocol"
 )
 
 // CanPredict implements sensor.Forecaster.
 func (seriesTrainer) CanPredict() bool { return true }
 
-// Forecast implements sensor.Forecaster. Without a built-in model, the guard's local model predicts alone.
+// ListArchitectures implements trainer.ArchitectureLister.
+func (seriesTrainer) ListArchitectures() []protocol.Architecture {
+	return []protocol.Architecture{NewSchema().GetArchitecture()}
+}
+
+// Forecast implements sensor.Forecaster. Without a model, the guard's local model predicts alone.
 func (seriesTrainer) Forecast(_ context.Context, request *trainer.Request, series *sensor.Series, hourCount int) ([]float32, error) {
-	if request.Model != nil {
-		if network, err := NewNetwork(request.Model); err == nil {
-			return ForecastSeries(network, series, hourCount), nil
-		}
+	if request.Model == nil {
+		return ForecastSeries(nil, series, hourCount), nil
 	}
-	return ForecastSeries(nil, series, hourCount), nil
+	network, err := NewNetwork(request.Model)
+	if err != nil {
+		return nil, err
+	}
+	return ForecastSeries(network, series, hourCount), nil
 }

@@ -13,9 +13,9 @@ def save_model(model: torch.nn.Module, path: Path, names: Collection[str] | None
     names selects the tensors. By default, tied weights are written once.
     State that is no tensor, such as a dictionary from get_extra_state, is not written.
     """
-    state = _select_tensors(model.state_dict())
+    state = select_tensors(model.state_dict())
     if names is None:
-        names = set(_find_owners(state, ()).values())
+        names = set(find_owners(state, ()).values())
     # safetensors requires contiguous tensors that share no memory.
     save_file(
         {name: state[name].cpu().clone(memory_format=torch.contiguous_format) for name in names},
@@ -29,11 +29,11 @@ def load_model(model: torch.nn.Module, path: Path) -> list[str]:
     Unlike load_state_dict, it accepts one name for tied weights, and complex numbers as pairs.
     """
     tensors, whole_state = load_file(path), model.state_dict()
-    state = _select_tensors(whole_state)
+    state = select_tensors(whole_state)
     for name in tensors.keys() & state.keys():
         if state[name].is_complex() and not tensors[name].is_complex():
             tensors[name] = torch.view_as_complex(tensors[name].clone())
-    owners = _find_owners(state, tensors)
+    owners = find_owners(state, tensors)
     other_state = {name: value for name, value in whole_state.items() if name not in state}
     result = model.load_state_dict(tensors | other_state, strict=False)
     missing_names = [name for name in result.missing_keys if owners.get(name) not in tensors]
@@ -46,11 +46,11 @@ def load_model(model: torch.nn.Module, path: Path) -> list[str]:
     return list(tensors)
 
 
-def _select_tensors(state: Mapping[str, object]) -> dict[str, torch.Tensor]:
+def select_tensors(state: Mapping[str, object]) -> dict[str, torch.Tensor]:
     return {name: value for name, value in state.items() if isinstance(value, torch.Tensor)}
 
 
-def _find_owners(
+def find_owners(
     state: Mapping[str, torch.Tensor], preferred_names: Collection[str]
 ) -> dict[str, str]:
     """Map each name to that of a tensor that holds all its elements, usually the same name."""

@@ -6,22 +6,21 @@ import math
 import os
 from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
-from typing import SupportsFloat, TypeVar
+from typing import SupportsFloat
 
 import torch
 
-from fedledger_trainer.model_files import load_model, save_model
+from fedledger_trainer.architectures import ModelType, list_architectures, load_matching_model
+from fedledger_trainer.model_files import save_model
 from fedledger_trainer.request import Request, read_request
 from fedledger_trainer.seeds import RandomState
 from fedledger_trainer.server import SERVER_VARIABLE, can_fork, serve_requests
 
 REQUEST_VARIABLE = "FEDLEDGER_REQUEST"
 
-ModelType = TypeVar("ModelType", bound=torch.nn.Module)
-
 
 def run_trainer(
-    model: ModelType,
+    model: ModelType | Sequence[ModelType],
     train_model: Callable[[ModelType, Request], SupportsFloat | None],
     arguments: Sequence[str] | None = None,
     *,
@@ -31,12 +30,13 @@ def run_trainer(
 ) -> None:
     """Load the base model into model, call the function of the task and write the result.
 
+    model may be a list of architectures, newest first. The functions get the one that matches.
     train_model trains model in place and returns its loss.
     evaluate_model returns a non-negative loss on recent data that train_model never uses.
     predict_counts returns a count, or NaN, for each row of the data and each hour of the horizon.
     Each returns None if there is no data. The last two run in evaluation mode, without gradients.
     arguments defaults to the command line; a script with its own options passes [].
-    With `--initial-model FILE`, this function only writes model to FILE.
+    With `--initial-model FILE`, this function only writes the first model to FILE.
     stay_running=False makes a simulation start the whole command again for each request.
     """
     parser = argparse.ArgumentParser(description="A trainer command for fedledger units.")
@@ -44,8 +44,9 @@ def run_trainer(
         "--initial-model", type=Path, metavar="FILE", help="write the untrained model and exit"
     )
     initial_model_path = parser.parse_args(arguments).initial_model
+    models = list(model) if isinstance(model, Sequence) else [model]
     if initial_model_path is not None:
-        save_model(model, initial_model_path)
+        save_model(models[0], initial_model_path)
         return
     if REQUEST_VARIABLE not in os.environ:
         parser.error(
@@ -53,11 +54,12 @@ def run_trainer(
             "`fedledger calibrate --trainer`, `fedledger devnet --trainer` or a unit"
         )
     random_state, can_stay_running = RandomState(), stay_running and can_fork()
+    architectures = list_architectures(models)
 
     def handle_request() -> None:
         request = read_request(Path(os.environ[REQUEST_VARIABLE]))
         random_state.restore_generators(request.seed)
-        tensor_names = load_model(model, request.base_model_path)
+        model, tensor_names = load_matching_model(models, request.base_model_path)
         result: dict[str, object] = {"no_data": True}
         if request.task == "train":
             if (loss := train_model(model, request)) is not None:
@@ -78,6 +80,7 @@ def run_trainer(
         functions = {"evaluate": evaluate_model, "predict": predict_counts}
         if tasks := [task for task, function in functions.items() if function is not None]:
             result["tasks"] = tasks
+        result["architectures"] = architectures
         if request.may_stay_running and can_stay_running:
             result["can_stay_running"] = True
         request.result_path.write_text(json.dumps(result))

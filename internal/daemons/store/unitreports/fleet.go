@@ -1,0 +1,68 @@
+package unitreports
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// FleetCounts counts the recently seen units. It is immutable.
+type FleetCounts struct {
+	// Version counts those that support the next protocol version.
+	Version httpapi.Fleet
+	// architectureCounts counts those whose trainers declare an architecture.
+	architectureCounts map[protocol.Architecture]uint32
+}
+
+// CountFleet counts those of statuses that were seen recently before state.
+func CountFleet(statuses []UnitStatus, state *protocol.State) *FleetCounts {
+	counts := &FleetCounts{Version: httpapi.Fleet{NextVersion: state.Version + 1}, architectureCounts: map[protocol.Architecture]uint32{}}
+	for _, status := range statuses {
+		if round := status.GetLastSeenRound(); round == 0 || round+httpapi.RecentRoundCount < state.Round.Number {
+			continue
+		}
+		counts.Version.SeenCount++
+		if status.GetSoftware().LatestVersion >= counts.Version.NextVersion {
+			counts.Version.ReadyCount++
+		}
+		if status.hasCurrentReport() {
+			architectures := status.Report.Architectures[:]
+			for index, architecture := range architectures {
+				if slices.Index(architectures, architecture) == index {
+					counts.architectureCounts[architecture]++
+				}
+			}
+		}
+	}
+	return counts
+}
+
+// GetArchitecture returns the counts for the valid architecture.
+func (c *FleetCounts) GetArchitecture(architecture protocol.Architecture) httpapi.Fleet {
+	return httpapi.Fleet{SeenCount: c.Version.SeenCount, ReadyCount: c.architectureCounts[architecture], Architecture: architecture}
+}
+
+// fleetCache limits the scans of all units, whoever asks.
+type fleetCache struct {
+	mutex      sync.Mutex
+	counts     *FleetCounts
+	expiryTime time.Time
+}
+
+// GetFleetCounts returns counts that are at most fleetCacheDuration old. It fails like ListUnits.
+func (r *Registry) GetFleetCounts() (*FleetCounts, error) {
+	r.fleet.mutex.Lock()
+	defer r.fleet.mutex.Unlock()
+	if time.Now().Before(r.fleet.expiryTime) {
+		return r.fleet.counts, nil
+	}
+	statuses, err := r.ListUnits()
+	if err != nil {
+		return nil, err
+	}
+	r.fleet.counts, r.fleet.expiryTime = CountFleet(statuses, &r.options.Mirror.GetSnapshot().State), time.Now().Add(fleetCacheDuration)
+	return r.fleet.counts, nil
+}

@@ -1,0 +1,86 @@
+package unit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/learning/tensor"
+	"github.com/ciderlane/fedledger/internal/learning/trainer"
+	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
+	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/training"
+)
+
+// errCannotRun reports a model that the trainer fails on.
+var errCannotRun = errors.New("the trainer cannot run the model")
+
+// TryForecast computes a forecast with the model of request, and discards it. isSupported is false
+// if there is no source, or if unitTrainer is not known to predict.
+func TryForecast(ctx context.Context, unitTrainer trainer.Trainer, source sensor.Source, request *trainer.Request) (isSupported bool, err error) {
+	forecaster, isForecaster := unitTrainer.(sensor.Forecaster)
+	if !isForecaster || source == nil || !forecaster.CanPredict() {
+		return false, nil
+	}
+	series, err := source.LoadExactSeries(request.Clock)
+	if err == nil {
+		request.TimeLeft = forecastTimeout
+		_, err = forecaster.Forecast(ctx, request, series.Slice(max(0, len(series.Counts)-forecastHistoryHours), len(series.Counts)), forecastHours)
+	}
+	return true, err
+}
+
+// checkInstallable runs the trainer on content, the model that file names, if that would change the
+// architecture at ModelPath. A first model needs that only if the trainer declares other architectures.
+func (d *Daemon) checkInstallable(ctx context.Context, view *client.View, file client.ModelFile, content []byte) error {
+	if file.Config == d.state.Model.Config {
+		return nil
+	}
+	model, err := tensor.Parse(content)
+	if err != nil {
+		return err
+	}
+	architecture, declared := trainer.GetArchitecture(model), trainer.ListArchitectures(d.config.Trainer)
+	isDeclared := slices.Contains(declared, architecture)
+	data, _ := vfs.ReadFile(d.config.FS, d.config.ModelPath) // A missing or damaged file is no model.
+	installed, err := tensor.Parse(data)
+	if err == nil && trainer.GetArchitecture(installed) == architecture || err != nil && (isDeclared || len(declared) == 0) {
+		return nil
+	}
+	current, trainerConfig, err := d.loadTrainerConfig(ctx, view, file.Config)
+	if err != nil {
+		return err
+	}
+	request := training.NewRequest(view, current, model, forecastTimeout)
+	request.Config = trainerConfig
+	if err := d.tryModel(ctx, request); err != nil && (!isDeclared || !errors.Is(err, trainer.ErrNoData)) {
+		return fmt.Errorf("%w of architecture %s: %w", errCannotRun, architecture, err)
+	}
+	return nil
+}
+
+// tryModel performs the task for which a stop keeps a model, or else the nearest that the trainer has.
+func (d *Daemon) tryModel(ctx context.Context, request *trainer.Request) error {
+	if isSupported, err := TryForecast(ctx, d.config.Trainer, d.config.Source, request); isSupported {
+		return err
+	} else if evaluator, canEvaluate := d.scorer.GetEvaluator(); canEvaluate {
+		_, err := evaluator.Evaluate(ctx, request)
+		return err
+	}
+	if _, err := d.config.Trainer.Train(ctx, request); err != nil {
+		return err
+	}
+	// The first result of a trainer command declares its other tasks.
+	_, err := TryForecast(ctx, d.config.Trainer, d.config.Source, request)
+	return err
+}
+
+// installRetry spaces the attempts to install a model that the trainer has failed on.
+type installRetry struct{ dueRound, intervalRounds uint64 }
+
+func (r *installRetry) scheduleRetry(round uint64) {
+	r.intervalRounds = min(max(1, 2*r.intervalRounds), maxInstallRetryRounds)
+	r.dueRound = round + r.intervalRounds
+}
