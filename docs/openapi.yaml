@@ -226,6 +226,15 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/JSON"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/fleet/architectures/{architecture}:
+    get:
+      operationId: countFleetWithArchitecture
+      summary: The recently seen units, and those whose trainers declare an architecture; unsigned and not cacheable
+      parameters:
+        - {name: architecture, in: path, required: true, schema: {type: string, pattern: "^[0-9a-f]{16}$"}, example: 3f2a9c0d1b7e4a56}
+      responses:
+        "200": {$ref: "#/components/responses/JSON"}
+        default: {$ref: "#/components/responses/Error"}
   /checkpoint:
     get:
       operationId: getCheckpoint
