@@ -111,6 +111,13 @@ groups:
         annotations:
           summary: The disk has less than 7 days or 5% left
 
+      - alert: ResourceSaturated
+        expr: fedledger_store_saturation_ratio >= 0.6
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Rounds wait for the {{ $labels.resource }} of this store"
+
       # It stays active after the automatic rebuild, until the damaged copy is deleted.
       - alert: LedgerDamaged
         expr: fedledger_ledger_damaged_databases > 0

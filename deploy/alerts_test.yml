@@ -240,6 +240,19 @@ tests:
           - exp_labels: {severity: warning, instance: alternating}
             exp_annotations: {summary: "Stops have received no release for a day, although training may be ahead"}
 
+  - name: the disk limits the rounds, and the link does not
+    interval: 1m
+    input_series:
+      - {series: 'fedledger_store_saturation_ratio{resource="disk"}', values: 0.9x10}
+      - {series: 'fedledger_store_saturation_ratio{resource="link"}', values: 0.5x10}
+    alert_rule_test:
+      - {alertname: ResourceSaturated, eval_time: 9m, exp_alerts: []}
+      - alertname: ResourceSaturated
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: warning, resource: disk}
+            exp_annotations: {summary: Rounds wait for the disk of this store}
+
   - name: the second candidate is poisoned
     interval: 1m
     input_series:

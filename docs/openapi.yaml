@@ -495,6 +495,7 @@ components:
         validator_reachable: {type: boolean}
         missing_blob_count: {type: integer}
         replication_delay_ms: {type: integer}
+        saturated_resources: {type: array, items: {enum: [cpu, disk, link, memory, descriptors]}, description: Resources for which work waited during most of the last round period}
         disk_free_bytes: {type: integer}
         disk_total_bytes: {type: integer}
         disk_days_left: {type: number, description: Absent if retention keeps the disk from filling}

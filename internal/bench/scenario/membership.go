@@ -10,6 +10,7 @@ import (
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/commands/devnet"
+	"github.com/ciderlane/fedledger/internal/platform/diagnosis"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -120,7 +121,7 @@ func (p *proposer) checkHandover(ctx context.Context, depotIndex int) error {
 	}
 	expected := httpapi.Handover{Roster: result.View.GetState().Roster, IsComplete: true}
 	for _, response := range p.client.GetStatuses(ctx) {
-		_, status := httpapi.AssessStatus(response.Body, p.network.ID, 0)
+		_, status := diagnosis.AssessStatus(response.Body, p.network.ID, 0)
 		if response.DepotIndex == depotIndex && (status == nil || status.Handover == nil || *status.Handover != expected) {
 			return fmt.Errorf("store at %s reports no complete handover: %s", response.URL, response.Body)
 		}

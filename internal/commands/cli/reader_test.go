@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ciderlane/fedledger/internal/platform/diagnosis"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
@@ -232,7 +233,7 @@ func TestStatusCommand(t *testing.T) {
 		if err := json.Unmarshal([]byte(result.stdout), &actual); err != nil || actual.Height != 31 {
 			t.Fatalf("output is %s with error %v, expected height 31", result.stdout, err)
 		}
-		for index, expected := range []httpapi.Health{httpapi.HealthOK, httpapi.HealthBehind, httpapi.HealthInvalid, httpapi.HealthUnreachable} {
+		for index, expected := range []diagnosis.Health{diagnosis.HealthOK, diagnosis.HealthBehind, diagnosis.HealthInvalid, diagnosis.HealthUnreachable} {
 			if actual.Stores[index].Health != expected {
 				t.Errorf("store %d is %+v, expected health %s", index, actual.Stores[index], expected)
 			}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/ledger/round"
+	"github.com/ciderlane/fedledger/internal/platform/diagnosis"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/protocol"
@@ -27,18 +28,18 @@ type statusOutput struct {
 	Bounds  []round.BoundReport `json:"bounds"`
 	Stores  []storeOutput       `json:"stores"`
 	// NetworkHealth is derived from the head and Stores.
-	NetworkHealth httpapi.NetworkHealth `json:"network_health"`
+	NetworkHealth diagnosis.NetworkHealth `json:"network_health"`
 	// Handovers is derived from Stores.
 	Handovers []handoverOutput `json:"handovers"`
 }
 
 type storeOutput struct {
-	DepotIndex int             `json:"depot_index"`
-	DepotName  string          `json:"depot_name"`
-	URL        string          `json:"url"`
-	Health     httpapi.Health  `json:"health"`
-	Error      string          `json:"error,omitempty"`
-	Status     *httpapi.Status `json:"status,omitempty"`
+	DepotIndex int              `json:"depot_index"`
+	DepotName  string           `json:"depot_name"`
+	URL        string           `json:"url"`
+	Health     diagnosis.Health `json:"health"`
+	Error      string           `json:"error,omitempty"`
+	Status     *httpapi.Status  `json:"status,omitempty"`
 }
 
 func newStatusCommand() *cobra.Command {
@@ -99,7 +100,7 @@ func waitUntilHealthy(command *cobra.Command, lightClient *client.Client, timeou
 
 func (s *statusOutput) checkHealth() error {
 	for _, store := range s.Stores {
-		if store.Health != httpapi.HealthOK {
+		if store.Health != diagnosis.HealthOK {
 			return fmt.Errorf("%w: store at %s is %s", client.ErrUnavailable, store.URL, store.Health)
 		}
 	}
@@ -109,9 +110,9 @@ func (s *statusOutput) checkHealth() error {
 	switch {
 	case s.LastSummary == nil:
 		return fmt.Errorf("%w: no round has ended yet", client.ErrUnavailable)
-	case s.NetworkHealth.Cause == httpapi.CauseFutureBlockTime && s.LastSummary.Version != protocol.Version1: // Version 1 may run with time_offset_seconds.
+	case s.NetworkHealth.Cause == diagnosis.CauseFutureBlockTime && s.LastSummary.Version != protocol.Version1: // Version 1 may run with time_offset_seconds.
 		return fmt.Errorf("%w: %s", client.ErrUnavailable, s.NetworkHealth.Summary)
-	case s.NetworkHealth.State == httpapi.NetworkStalled:
+	case s.NetworkHealth.State == diagnosis.NetworkStalled:
 		return fmt.Errorf("%w: %s", client.ErrUnavailable, s.NetworkHealth.Summary)
 	case s.LastSummary.Outcome != protocol.OutcomeAggregated:
 		return fmt.Errorf("%w: %s", client.ErrUnavailable, describeSummary(s.LastSummary))
@@ -126,7 +127,7 @@ func collectStatus(ctx context.Context, lightClient *client.Client) (*statusOutp
 	result, err := lightClient.Sync(ctx)
 	syncTime := time.Now()
 	output.Stores = fetchStoreOutputs(ctx, lightClient)
-	output.NetworkHealth = httpapi.DescribeUnreachableNetwork(listStoreReports(output.Stores))
+	output.NetworkHealth = diagnosis.DescribeUnreachableNetwork(listStoreReports(output.Stores))
 	if err != nil {
 		return output, err
 	}
@@ -156,14 +157,14 @@ func collectStatus(ctx context.Context, lightClient *client.Client) (*statusOutp
 func assessStore(response client.StoreStatus, networkID protocol.Hash, view *client.View) storeOutput {
 	output := storeOutput{DepotIndex: response.DepotIndex, DepotName: response.Name, URL: response.URL}
 	if response.Err != nil {
-		output.Health, output.Error = httpapi.HealthUnreachable, response.Err.Error()
+		output.Health, output.Error = diagnosis.HealthUnreachable, response.Err.Error()
 		return output
 	}
 	var blockTime protocol.Timestamp
 	if view != nil {
 		blockTime = view.Head.Last.Header.Time
 	}
-	if output.Health, output.Status = httpapi.AssessStatus(response.Body, networkID, blockTime); output.Status == nil {
+	if output.Health, output.Status = diagnosis.AssessStatus(response.Body, networkID, blockTime); output.Status == nil {
 		output.Error = "the response is not a status of this network"
 	}
 	return output
@@ -207,7 +208,11 @@ func printStatus(writer io.Writer, output *statusOutput) error {
 		if status.DiskDaysLeft != nil {
 			daysLeft = fmt.Sprintf("%.1f", *status.DiskDaysLeft)
 		}
-		rows.addRow(depot, store.URL, store.Health, status.Height, status.Round.Number, status.MissingBlobCount,
+		condition := string(store.Health)
+		for _, resource := range diagnosis.ListSaturatedResources(status) {
+			condition += ", " + string(resource) + " saturated"
+		}
+		rows.addRow(depot, store.URL, condition, status.Height, status.Round.Number, status.MissingBlobCount,
 			formatBytes(status.DiskFreeBytes), daysLeft)
 	}
 	return errors.Join(rows.flush(), printReleases(writer, output.Stores))

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/client"
-	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/diagnosis"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -14,9 +14,9 @@ import (
 // statusTimeout keeps a slow store from delaying the verdict.
 const statusTimeout = 4 * time.Second
 
-func listStoreReports(stores []storeOutput) (reports []httpapi.StoreReport) {
+func listStoreReports(stores []storeOutput) (reports []diagnosis.StoreReport) {
 	for _, store := range stores {
-		reports = append(reports, httpapi.StoreReport{DepotIndex: store.DepotIndex, Health: store.Health, Status: store.Status})
+		reports = append(reports, diagnosis.StoreReport{DepotIndex: store.DepotIndex, Health: store.Health, Status: store.Status})
 	}
 	return reports
 }
@@ -32,16 +32,16 @@ func fetchStoreOutputs(ctx context.Context, lightClient *client.Client) (stores 
 
 // assessNetwork returns the verdict on the view of lightClient, which was current at syncTime.
 func assessNetwork(ctx context.Context, lightClient *client.Client, syncTime time.Time, parameters *protocol.Parameters, stores []storeOutput,
-) (health httpapi.NetworkHealth, err error) {
+) (health diagnosis.NetworkHealth, err error) {
 	view := lightClient.GetView()
-	observation := &httpapi.Observation{
+	observation := &diagnosis.Observation{
 		Header: &view.Head.Last.Header, State: view.GetState(), Parameters: parameters, Roster: &view.Roster,
 		LastSummary: view.LastSummary, Reports: listStoreReports(stores), LocalTime: protocol.NewTimestamp(syncTime),
 	}
 	if last := view.LastSummary; last != nil && last.Reason == protocol.ReasonSkipped {
 		observation.LastSummary, err = lightClient.GetSummary(ctx, last.FirstRound-1)
 	}
-	if health = httpapi.AssessNetwork(observation); err != nil || health.Cause == httpapi.CauseNone || view.GetHeight() == 0 {
+	if health = diagnosis.AssessNetwork(observation); err != nil || health.Cause == diagnosis.CauseNone || view.GetHeight() == 0 {
 		return health, err
 	}
 	parent, err := lightClient.GetHeader(ctx, view.GetHeight()-1)
@@ -49,10 +49,10 @@ func assessNetwork(ctx context.Context, lightClient *client.Client, syncTime tim
 		return health, err
 	}
 	observation.ParentTime = parent.Header.Time
-	return httpapi.AssessNetwork(observation), nil
+	return diagnosis.AssessNetwork(observation), nil
 }
 
-func printHealth(writer io.Writer, health *httpapi.NetworkHealth) {
+func printHealth(writer io.Writer, health *diagnosis.NetworkHealth) {
 	printLine(writer, "%s.", health.Summary)
 	if health.Remedy != "" {
 		printLine(writer, "%s", health.Remedy)

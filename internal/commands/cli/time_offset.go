@@ -8,13 +8,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ciderlane/fedledger/client"
-	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/diagnosis"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
 // measureLedgerLead returns how far the last block is ahead of the depots' clocks.
 func measureLedgerLead(view *client.View, stores []storeOutput) (lead protocol.Milliseconds, isKnown bool) {
-	median, isKnown := httpapi.ComputeMedianTime(listStoreReports(stores))
+	median, isKnown := diagnosis.ComputeMedianTime(listStoreReports(stores))
 	return protocol.Milliseconds(view.GetWallTime() - median), isKnown
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/daemons/config"
 	"github.com/ciderlane/fedledger/internal/daemons/store"
+	"github.com/ciderlane/fedledger/internal/daemons/store/saturation"
 	"github.com/ciderlane/fedledger/internal/platform/keyfile"
 	"github.com/ciderlane/fedledger/internal/platform/version"
 	"github.com/ciderlane/fedledger/protocol"
@@ -24,6 +25,7 @@ func RunStore(ctx context.Context, settings *config.Store, environment Environme
 			MirrorURLs:           settings.MirrorURLs,
 			DiskReserveBytes:     uint64(settings.DiskReserveMiB) << 20,
 			RepairBytesPerSecond: uint64(settings.RepairMiBPerSecond) << 20,
+			ProcessProbes:        saturation.NewProcessProbes(int64(settings.MemoryLimitMiB) << 20),
 			Version:              version.Get(),
 			FS:                   environment.FS,
 			Stack:                environment.Stack,

@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/ciderlane/fedledger/internal/daemons/store/saturation"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
@@ -46,6 +47,8 @@ type Config struct {
 	DiskReserveBytes uint64
 	// RepairBytesPerSecond limits repair downloads. Zero is no limit.
 	RepairBytesPerSecond uint64
+	// ProcessProbes measures the CPU, memory and descriptors of the process.
+	ProcessProbes saturation.Probes
 	// Version is reported in the status.
 	Version string
 

@@ -33,6 +33,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/store/query"
 	"github.com/ciderlane/fedledger/internal/daemons/store/repair"
 	"github.com/ciderlane/fedledger/internal/daemons/store/replication"
+	"github.com/ciderlane/fedledger/internal/daemons/store/saturation"
 	"github.com/ciderlane/fedledger/internal/daemons/store/server"
 	"github.com/ciderlane/fedledger/internal/daemons/store/unitreports"
 	"github.com/ciderlane/fedledger/internal/daemons/store/upload"
@@ -72,6 +73,7 @@ type Store struct {
 	repairer   *repair.Repairer
 	reports    *unitreports.Registry
 	queries    server.QueryHandlers
+	saturation *saturation.Monitor
 
 	modelHandlers *server.ModelHandlers
 }
@@ -82,7 +84,7 @@ func New(config Config) (*Store, error) {
 		return nil, err
 	}
 	s := &Store{config: config}
-	for _, step := range []func() error{s.openLedger, s.openWritePath, s.openUnitReports, s.openPublication, s.openQueries} {
+	for _, step := range []func() error{s.openLedger, s.openWritePath, s.openUnitReports, s.openPublication, s.openQueries, s.openSaturationMonitor} {
 		if err := step(); err != nil {
 			return nil, errors.Join(err, s.closeStorage())
 		}
@@ -230,7 +232,7 @@ func (s *Store) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, run := range []func(context.Context) error{
 		s.mirror.Run, s.submitter.Run, s.peers.Run, s.holder.Run, s.replicator.Run, s.publisher.Run, s.publisher.ModelSyncer.Run, s.repairer.Run, s.reports.Run,
-		s.queries.Service.Run, s.modelHandlers.Run,
+		s.queries.Service.Run, s.saturation.Run, s.modelHandlers.Run,
 		s.renewAllowances,
 	} {
 		group.Go(func() error { return run(ctx) })
@@ -304,7 +306,7 @@ func (s *Store) GetStatus() httpapi.Status {
 		ValidatorDamagedDatabaseCount: ledger.ValidatorDamagedDatabaseCount,
 		IsCatchingUp:                  database.MissingBlockCount > 0 || ledger.IsCatchingUp || content.IsCatchingUp, IsValidatorReachable: ledger.IsValidatorReachable,
 		MissingBlobCount: content.MissingBlobCount, DiskDaysLeft: content.DiskDaysLeft, Handover: s.repairer.GetHandover(),
-		DiskFreeBytes: usage.AvailBytes, DiskTotalBytes: usage.TotalBytes,
+		DiskFreeBytes: usage.AvailBytes, DiskTotalBytes: usage.TotalBytes, SaturatedResources: s.saturation.ListSaturatedResources(),
 		IsDiskFull:       s.blobs.CheckSpace(snapshot.Config.Schema.GetBlobSize()) != nil,
 		ReplicationDelay: protocol.NewMilliseconds(s.replicator.EstimateDelay()),
 	}

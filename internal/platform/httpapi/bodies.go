@@ -125,6 +125,8 @@ type Status struct {
 	DamagedDatabaseCount int `json:"damaged_database_count"`
 	// ValidatorDamagedDatabaseCount is the same for the depot's validator.
 	ValidatorDamagedDatabaseCount int `json:"validator_damaged_database_count"`
+	// SaturatedResources holds those for which work waited during most of the last round period.
+	SaturatedResources []Resource `json:"saturated_resources,omitempty"`
 	// Handover is absent unless the depot has removed or replaced a store.
 	Handover *Handover `json:"handover,omitempty"`
 }

@@ -118,3 +118,18 @@ func (t *connectionTable) evictAnonymousConnection() (victim *serverConnection) 
 	}
 	return victim
 }
+
+// IsNearConnectionLimit reports whether the listeners of this process hold nine tenths of the
+// connections that they may.
+func IsNearConnectionLimit() bool { return processBudget.isNearLimit() }
+
+func (b *descriptorBudget) isNearLimit() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	totalCount := 0
+	for table := range b.tables {
+		count, _ := table.countConnections()
+		totalCount += count
+	}
+	return totalCount > min(b.maxConnections, defaultMaxConnections)*9/10
+}

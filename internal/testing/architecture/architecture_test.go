@@ -33,14 +33,14 @@ var layers = [][]string{
 	{"chain"},
 	{"consensus"},
 	{"validator/engine"},
-	{"httpapi", "flow"},
+	{"httpapi", "flow", "diagnosis"},
 	{"durable", "vfs", "keyfile", "transport", "hedge", "csvtable", "notify"},
 	{"ledgerdb", "store/blobfiles"},
 	{"ledgersync"},
 	{"client", "audit"},
 	{"validator"},
 	{"store/pacing", "store/peers", "store/modelfiles", "store/mirror", "store/replication", "store/upload",
-		"store/runningsums", "store/sumexchange", "store/modelsync", "store/publication", "store/repair", "store/unitreports", "store/query"},
+		"store/runningsums", "store/sumexchange", "store/modelsync", "store/publication", "store/repair", "store/unitreports", "store/saturation", "store/query"},
 	{"explorer"},
 	{"store"},
 	{"trainer"},
@@ -56,7 +56,7 @@ var layers = [][]string{
 
 // purePackages perform no I/O, read no clock and start no goroutine.
 var purePackages = []string{
-	"protocol", "tensor", "update", "aggregate", "suspect", "patch", "checkpoint", "governance", "release", "round", "chain", "consensus", "validator/engine", "httpapi", "flow", "store/sumexchange",
+	"protocol", "tensor", "update", "aggregate", "suspect", "patch", "checkpoint", "governance", "release", "round", "chain", "consensus", "validator/engine", "httpapi", "flow", "diagnosis", "store/sumexchange",
 }
 
 // parsePackages returns the source files, without tests, of each package.

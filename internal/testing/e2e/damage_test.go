@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/ciderlane/fedledger/internal/commands/devnet"
-	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/diagnosis"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -37,7 +37,7 @@ func TestExternalFlippedBitsAtAllDaemonsLoseNothing(t *testing.T) {
 	}
 	for depotIndex := range allDepots {
 		testutil.WaitUntil(t, "the status reports both damaged databases", func() bool {
-			_, status := httpapi.AssessStatus(n.client.GetStatuses(n.ctx)[depotIndex].Body, n.genesis.ID, 0)
+			_, status := diagnosis.AssessStatus(n.client.GetStatuses(n.ctx)[depotIndex].Body, n.genesis.ID, 0)
 			return status != nil && status.DamagedDatabaseCount == 1 && status.ValidatorDamagedDatabaseCount == 1
 		})
 	}

@@ -198,3 +198,10 @@ func (s *Store) WaitForSpareCapacity(ctx context.Context) error {
 		return !s.queue.isBacklogged
 	})
 }
+
+// IsBacklogged reports whether writes wait for the disk: a batch could not take all of them, or is slow.
+func (s *Store) IsBacklogged() bool {
+	s.queue.mutex.Lock()
+	defer s.queue.mutex.Unlock()
+	return s.queue.isBacklogged || s.queue.isRunning && time.Since(s.queue.lastStartTime) > minBatchDuration
+}

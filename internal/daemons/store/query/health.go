@@ -10,6 +10,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
+	"github.com/ciderlane/fedledger/internal/platform/diagnosis"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
@@ -18,7 +19,7 @@ import (
 
 // HealthReport is the verdict on the network with the statuses that it is based on.
 type HealthReport struct {
-	NetworkHealth httpapi.NetworkHealth `json:"network_health"`
+	NetworkHealth diagnosis.NetworkHealth `json:"network_health"`
 	// Depots is shared, so the caller must not modify it.
 	Depots []DepotHealth `json:"depots"`
 }
@@ -31,9 +32,9 @@ type DepotHealth struct {
 
 // StoreHealth is the condition of one store. Status is nil without a valid response.
 type StoreHealth struct {
-	Name   string          `json:"name"`
-	Health httpapi.Health  `json:"health"`
-	Status *httpapi.Status `json:"status,omitempty"`
+	Name   string           `json:"name"`
+	Health diagnosis.Health `json:"health"`
+	Status *httpapi.Status  `json:"status,omitempty"`
 }
 
 // StatusFetcher returns the body of httpapi.PathStatus at store.
@@ -82,17 +83,17 @@ func (c *HealthCollector) GetReport() *HealthReport {
 	observation := c.observeLedger()
 	for depotIndex, depot := range c.depots {
 		for _, store := range depot.Stores {
-			observation.Reports = append(observation.Reports, httpapi.StoreReport{DepotIndex: depotIndex, Health: store.Health, Status: store.Status})
+			observation.Reports = append(observation.Reports, diagnosis.StoreReport{DepotIndex: depotIndex, Health: store.Health, Status: store.Status})
 		}
 	}
-	return &HealthReport{NetworkHealth: httpapi.AssessNetwork(observation), Depots: c.depots}
+	return &HealthReport{NetworkHealth: diagnosis.AssessNetwork(observation), Depots: c.depots}
 }
 
 // observeLedger omits what a damaged or incomplete database cannot read. The store's own status
 // reports those faults.
-func (c *HealthCollector) observeLedger() *httpapi.Observation {
+func (c *HealthCollector) observeLedger() *diagnosis.Observation {
 	snapshot, db := c.mirror.GetSnapshot(), c.mirror.GetDB()
-	observation := &httpapi.Observation{
+	observation := &diagnosis.Observation{
 		Header: &snapshot.Header, State: &snapshot.State, Parameters: &snapshot.Config.Parameters, Roster: snapshot.Roster,
 		ReportAge: protocol.NewMilliseconds(time.Since(c.requestTime)), IdleDuration: protocol.NewMilliseconds(time.Since(*c.arrivalTime.Load())),
 		LocalTime: protocol.NewTimestamp(c.getWallTime()),
@@ -117,9 +118,9 @@ func (c *HealthCollector) collectHealth() []DepotHealth {
 		depots[depotIndex] = DepotHealth{Name: depot.Name, Stores: make([]StoreHealth, len(stores))}
 		for storeIndex, store := range stores {
 			requests.Go(func() {
-				result := StoreHealth{Name: store.Name, Health: httpapi.HealthUnreachable}
+				result := StoreHealth{Name: store.Name, Health: diagnosis.HealthUnreachable}
 				if body, err := c.fetchStatus(ctx, store); err == nil {
-					result.Health, result.Status = httpapi.AssessStatus(body, snapshot.NetworkID, snapshot.Header.Time)
+					result.Health, result.Status = diagnosis.AssessStatus(body, snapshot.NetworkID, snapshot.Header.Time)
 				}
 				depots[depotIndex].Stores[storeIndex] = result
 			})

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
-	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/diagnosis"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -22,6 +22,6 @@ func TestOwnSuspensionMakesNoStoreUnreachable(t *testing.T) {
 		return status, notify.WaitForDuration(ctx, 10*time.Millisecond)
 	}, testchain.StartTime.ToTime)
 	for _, depot := range collector.GetReport().Depots {
-		testutil.RequireEqual(t, "health of "+depot.Name, depot.Stores[0].Health, httpapi.HealthOK)
+		testutil.RequireEqual(t, "health of "+depot.Name, depot.Stores[0].Health, diagnosis.HealthOK)
 	}
 }

@@ -17,7 +17,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
-	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/diagnosis"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -233,7 +233,7 @@ func TestReadersShareOneHealthRequestPerStore(t *testing.T) {
 		collector.GetReport()
 		time.Sleep(healthLifetime)
 		depots := collector.GetReport().Depots
-		for depotIndex, expected := range []httpapi.Health{httpapi.HealthOK, httpapi.HealthUnreachable, httpapi.HealthInvalid} {
+		for depotIndex, expected := range []diagnosis.Health{diagnosis.HealthOK, diagnosis.HealthUnreachable, diagnosis.HealthInvalid} {
 			testutil.RequireEqual(t, "health", depots[depotIndex].Stores[0].Health, expected)
 		}
 		testutil.RequireEqual(t, "number of requests", int(requestCount.Load()), protocol.DepotCount)

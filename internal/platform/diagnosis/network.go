@@ -1,4 +1,4 @@
-package httpapi
+package diagnosis
 
 import (
 	"fmt"
@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -37,6 +38,7 @@ const (
 	CauseTooFewUpdates     HealthCause = "too_few_updates"
 	CauseDistantDeadline   HealthCause = "distant_deadline"
 	CauseDamagedDatabase   HealthCause = "damaged_database"
+	CauseOverload          HealthCause = "overload"
 	CauseDepotFaults       HealthCause = "depot_faults"
 )
 
@@ -59,7 +61,7 @@ type NetworkHealth struct {
 type StoreReport struct {
 	DepotIndex int
 	Health     Health
-	Status     *Status
+	Status     *httpapi.Status
 }
 
 // Observation is what a reader or store knows about a network. Only Reports is unverified.
@@ -84,7 +86,7 @@ type Observation struct {
 // ComputeMedianTime returns the median of the depots' clocks. Any two depots cannot move the median
 // of five outside the honest values, so isKnown is false with fewer.
 func ComputeMedianTime(reports []StoreReport) (median protocol.Timestamp, isKnown bool) {
-	times := listDepotTimes(reports, func(status *Status) protocol.Timestamp { return status.Time })
+	times := listDepotTimes(reports, func(status *httpapi.Status) protocol.Timestamp { return status.Time })
 	if len(times) < protocol.Quorum {
 		return 0, false
 	}
@@ -92,7 +94,7 @@ func ComputeMedianTime(reports []StoreReport) (median protocol.Timestamp, isKnow
 }
 
 // listDepotTimes returns, in descending order, one value for each depot that answered.
-func listDepotTimes(reports []StoreReport, getTime func(*Status) protocol.Timestamp) []protocol.Timestamp {
+func listDepotTimes(reports []StoreReport, getTime func(*httpapi.Status) protocol.Timestamp) []protocol.Timestamp {
 	var times []protocol.Timestamp
 	var depots protocol.DepotSet
 	for _, report := range reports {
@@ -118,6 +120,7 @@ func AssessNetwork(observation *Observation) NetworkHealth {
 			}
 		}
 	}
+	health = a.addLimitingResources(health)
 	health.ValidatorCount, health.StoreCount = a.validators.Len(), a.stores.Len()
 	return *health
 }
@@ -203,7 +206,7 @@ func (a *assessment) hasFutureBlockTime() bool {
 
 func (a *assessment) checkBlocks() *NetworkHealth {
 	blockTime, idleDuration := a.Header.Time, a.IdleDuration
-	claims := listDepotTimes(a.Reports, func(status *Status) protocol.Timestamp { return status.BlockTime })
+	claims := listDepotTimes(a.Reports, func(status *httpapi.Status) protocol.Timestamp { return status.BlockTime })
 	if len(claims) >= protocol.WeakQuorum && claims[protocol.WeakQuorum-1] > blockTime {
 		blockTime, idleDuration = claims[protocol.WeakQuorum-1], 0 // An honest depot has a block that is at least as late.
 	}

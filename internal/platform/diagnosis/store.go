@@ -1,8 +1,11 @@
-package httpapi
+// Package diagnosis derives the health of stores and of the network from the ledger and from unsigned
+// statuses. It performs no I/O.
+package diagnosis
 
 import (
 	"encoding/json"
 
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -30,10 +33,10 @@ const (
 	maxViewsPerBlock                        = protocol.MaxFaultyDepots + 2
 )
 
-// AssessStatus interprets the body of PathStatus. blockTime is the time of the last block
+// AssessStatus interprets the body of httpapi.PathStatus. blockTime is the time of the last block
 // that the reader knows, or zero. The status is nil for HealthInvalid.
-func AssessStatus(body []byte, networkID protocol.Hash, blockTime protocol.Timestamp) (Health, *Status) {
-	status := &Status{}
+func AssessStatus(body []byte, networkID protocol.Hash, blockTime protocol.Timestamp) (Health, *httpapi.Status) {
+	status := &httpapi.Status{}
 	switch err := json.Unmarshal(body, status); {
 	case err != nil || status.NetworkID != networkID:
 		return HealthInvalid, nil
@@ -41,7 +44,7 @@ func AssessStatus(body []byte, networkID protocol.Hash, blockTime protocol.Times
 		return HealthDiskFull, status
 	case !status.IsValidatorReachable:
 		return HealthNoValidator, status
-	case status.IsCatchingUp && !status.isAtEndOfStalledLedger(blockTime):
+	case status.IsCatchingUp && !isAtEndOfStalledLedger(status, blockTime):
 		return HealthCatchingUp, status
 	case status.BlockTime < blockTime.Add(-maxBlockTimeLag):
 		return HealthBehind, status
@@ -52,6 +55,6 @@ func AssessStatus(body []byte, networkID protocol.Hash, blockTime protocol.Times
 
 // isAtEndOfStalledLedger reports whether s is catching up only because its last block is old,
 // although the reader, whose last block has blockTime, knows no later one.
-func (s *Status) isAtEndOfStalledLedger(blockTime protocol.Timestamp) bool {
+func isAtEndOfStalledLedger(s *httpapi.Status, blockTime protocol.Timestamp) bool {
 	return blockTime > 0 && s.BlockTime == blockTime && s.Time > blockTime.Add(maxBlockTimeLag) && s.MissingBlobCount == 0 && s.MissingBlockCount == 0
 }

@@ -1,4 +1,4 @@
-package httpapi
+package diagnosis
 
 import (
 	"encoding/json"
@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/ciderlane/fedledger/internal/daemons/validator/engine"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -16,7 +17,7 @@ import (
 // healthFixture is a network with a round period of 10 s. A nil status is an unreachable store.
 type healthFixture struct {
 	Observation
-	statuses [protocol.DepotCount]*Status
+	statuses [protocol.DepotCount]*httpapi.Status
 }
 
 var openedSnapshot = testchain.NewLedger(testchain.NewFixture(testchain.Options{})).AppendNext().Snapshot
@@ -27,15 +28,20 @@ func newHealthFixture(blockAge protocol.Milliseconds) *healthFixture {
 		Roster: openedSnapshot.Roster, LocalTime: testchain.StartTime.Add(blockAge),
 	}}
 	for index := range f.statuses {
-		f.statuses[index] = &Status{Time: f.LocalTime, BlockTime: f.Header.Time, IsValidatorReachable: true}
+		f.statuses[index] = &httpapi.Status{Time: f.LocalTime, BlockTime: f.Header.Time, IsValidatorReachable: true}
 	}
 	return f
 }
 
-func (f *healthFixture) editStatuses(firstDepotIndex int, edit func(*Status)) {
+func (f *healthFixture) editStatuses(firstDepotIndex int, edit func(*httpapi.Status)) {
 	for _, status := range f.statuses[firstDepotIndex:] {
 		edit(status)
 	}
+}
+
+func (f *healthFixture) saturateDisks(firstDepotIndex int, savedCount uint32) {
+	f.LastSummary = &protocol.Summary{Round: 7, SampledCount: 100, CommittedCount: savedCount}
+	f.editStatuses(firstDepotIndex, func(s *httpapi.Status) { s.SaturatedResources = []httpapi.Resource{"\x1b[2J", httpapi.ResourceDisk} })
 }
 
 func (f *healthFixture) assessNetwork() NetworkHealth {
@@ -65,11 +71,11 @@ func TestVerdictNamesStateAndCause(t *testing.T) {
 		{-60_000, CauseNone, "Healthy", func(f *healthFixture) { f.State.TimeOffset = 60_000 }},
 		{6001, CauseTooFewValidators, "Stalled: 4 of 7 validators are up, and 5 are needed", func(f *healthFixture) { clear(f.statuses[4:]) }},
 		{0, CauseTooFewStores, "Stalled: the stores of 4 of 7 depots take uploads, and 5 are needed", func(f *healthFixture) { clear(f.statuses[4:]) }},
-		{0, CauseTooFewStores, "Stalled: the stores of 3 of 7", func(f *healthFixture) { f.editStatuses(3, func(s *Status) { s.IsDiskFull = true }) }},
+		{0, CauseTooFewStores, "Stalled: the stores of 3 of 7", func(f *healthFixture) { f.editStatuses(3, func(s *httpapi.Status) { s.IsDiskFull = true }) }},
 		{20_000, CauseNoBlocks, "Stalled: no block for 20s, although 7 depots", func(*healthFixture) {}},
 		{9001, CauseNoBlocks, "Stalled: no block for 9s", func(f *healthFixture) { f.IdleDuration = 9001 }},
 		{20_000, CauseDepotsUnreachable, "Unknown: no recent block is known, and 1 of 7", func(f *healthFixture) { clear(f.statuses[1:]) }},
-		{20_000, CauseObserverBehind, "Unknown", func(f *healthFixture) { f.editStatuses(4, func(s *Status) { s.BlockTime = s.Time }) }},
+		{20_000, CauseObserverBehind, "Unknown", func(f *healthFixture) { f.editStatuses(4, func(s *httpapi.Status) { s.BlockTime = s.Time }) }},
 		{-300_000_000, CauseFutureBlockTime, "Stalled: the last block is 3 days ahead", func(f *healthFixture) { f.ParentTime = f.Header.Time - 1 }},
 		{-60_000, CauseFutureBlockTime, "Degraded: the last block is 1m0s ahead", func(*healthFixture) {}},
 		{-60_000, CauseTooFewUpdates, "Stalled: round 7 was void with 0 saved updates, and 2 are needed", func(f *healthFixture) { f.LastSummary = voidSummary }},
@@ -77,6 +83,13 @@ func TestVerdictNamesStateAndCause(t *testing.T) {
 			f.State.Round.Phase, f.State.Round.Deadline = protocol.PhaseAggregating, f.Header.Time-11_000
 		}},
 		{0, CauseDistantDeadline, "Degraded: the deadline of round 1 is 30s away", func(f *healthFixture) { f.State.Round.Deadline += 20_000 }},
+		{0, CauseNone, "Healthy", func(f *healthFixture) { f.saturateDisks(5, 60) }},
+		{0, CauseNone, "Healthy", func(f *healthFixture) { f.saturateDisks(0, 100) }},
+		{0, CauseOverload, "Degraded: round 7 saved 60 of 100 updates; saturated: disk at depot-4, depot-5, depot-6", func(f *healthFixture) { f.saturateDisks(4, 60) }},
+		{0, CauseTooFewUpdates, "Stalled: round 7 was void with 1 saved updates, and 2 are needed; saturated: disk at", func(f *healthFixture) {
+			f.saturateDisks(0, 1)
+			f.LastSummary.Reason = protocol.ReasonTooFewUpdates
+		}},
 		{0, CauseDamagedDatabase, "Degraded: a ledger database is damaged at depot-2", func(f *healthFixture) { f.statuses[2].DamagedDatabaseCount = 1 }},
 		{0, CauseDepotFaults, "Degraded: 5 of 7 depots are healthy (depot-1: validator unreachable; depot-6: unreachable)", func(f *healthFixture) {
 			f.statuses[1].IsValidatorReachable, f.statuses[1].IsCatchingUp, f.statuses[6] = false, true, nil
@@ -103,7 +116,7 @@ func TestTwoHostileDepotsNeitherHideNorFakeAStall(t *testing.T) {
 		}
 		times := rapid.SampledFrom([]protocol.Timestamp{-1 << 63, 0, fixture.Header.Time, fixture.LocalTime, 1<<63 - 1})
 		for range protocol.MaxFaultyDepots {
-			fixture.statuses[rapid.IntRange(0, protocol.DepotCount-1).Draw(t, "depot")] = rapid.SampledFrom([]*Status{nil, {
+			fixture.statuses[rapid.IntRange(0, protocol.DepotCount-1).Draw(t, "depot")] = rapid.SampledFrom([]*httpapi.Status{nil, {
 				Time: times.Draw(t, "time"), BlockTime: times.Draw(t, "block time"), DepotIndex: rapid.Int().Draw(t, "claimed depot"),
 				IsValidatorReachable: rapid.Bool().Draw(t, "validator"), IsDiskFull: rapid.Bool().Draw(t, "full disk"),
 			}}).Draw(t, "status")
