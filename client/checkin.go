@@ -3,11 +3,17 @@ package client
 import (
 	"context"
 	"math/rand/v2"
+	"net/http"
+	"strings"
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/platform/notify"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
+
+// plainCheckInPausePeriods is the number of round periods for which check-ins use TLS after one failed without.
+const plainCheckInPausePeriods = 12
 
 // WaitForCheckIn is WaitForRound for the unit of Options.UnitKey. If the view announces a next sample
 // without that unit, it holds no connection, and returns after one request at a random time in the second
@@ -61,6 +67,9 @@ func drawCheckInOffset(period protocol.Milliseconds) protocol.Milliseconds {
 // afterRound has opened.
 func (c *Client) checkIn(ctx context.Context, afterRound uint64) (*SyncResult, error) {
 	m := &comparison{client: c, limits: c.newTimeouts(), base: c.GetView()}
+	if head := c.fetchPlainHead(ctx, m); head != nil {
+		return c.adoptPlainHead(ctx, head, afterRound)
+	}
 	if _, err := m.fetchHeads(ctx, c.sources.listForRead(), 1); err != nil {
 		return nil, err
 	} else if len(m.heads) == 0 {
@@ -75,4 +84,43 @@ func (c *Client) checkIn(ctx context.Context, afterRound uint64) (*SyncResult, e
 		_ = c.recordFailure(head.source, errRoundWithheld)
 	}
 	return result, err
+}
+
+// fetchPlainHead asks the first store for its head without TLS, which halves the store's CPU time, or returns
+// nil. Anyone on the path can answer, as a hostile depot could, so no failure is held against the store.
+func (c *Client) fetchPlainHead(ctx context.Context, m *comparison) *candidate {
+	store, pauseEnd := c.sources.listForRead()[0], c.plainCheckInPauseEnd.Load()
+	if store.depotIndex < 0 || isProxied(store.target) || pauseEnd != nil && time.Now().Before(*pauseEnd) {
+		return nil
+	}
+	ctx, cancel := notify.WithActiveTimeout(ctx, m.limits.stall/2)
+	defer cancel()
+	plainStore, request := store, m.newHeadRequest(store, 1)
+	plainStore.target = transport.Target{URL: strings.Replace(store.target.URL, "https:", "http:", 1)}
+	request.Header = http.Header{"Connection": {"close"}}
+	head, err := c.fetchHead(ctx, plainStore, m.limits, request)
+	if err != nil { // Stores of release 0.2.0, and some firewalls, require TLS.
+		c.pausePlainCheckIns()
+		return nil
+	}
+	head.source = store
+	return head
+}
+
+// adoptPlainHead advances the view to head only if that needs no comparison, in which head would count as
+// that of a depot.
+func (c *Client) adoptPlainHead(ctx context.Context, head *candidate, afterRound uint64) (*SyncResult, error) {
+	base, headRound := c.GetView(), head.head.Last.State.Round.Number
+	if headRound > afterRound && c.checkFreshness(head, base) == nil && !c.mayBeStale(head) && !c.needsComparison(base, head.head) {
+		return c.synchronize(ctx, head, 1)
+	}
+	result, err := c.Sync(ctx)
+	if err == nil && result.View.GetRound().Number > headRound {
+		c.pausePlainCheckIns() // With TLS, the next check-in shows whether the store withholds rounds.
+	}
+	return result, err
+}
+
+func (c *Client) pausePlainCheckIns() {
+	c.plainCheckInPauseEnd.Store(new(time.Now().Add(plainCheckInPausePeriods * c.getRoundPeriod())))
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -24,8 +25,8 @@ const period = mockstore.RoundPeriod
 // runningUnit is the client of a unit that has just seen round 2 open.
 type runningUnit struct {
 	*client.Client
-	network         *mockstore.Network
-	connectionCount atomic.Int64
+	network                       *mockstore.Network
+	connectionCount, failureCount atomic.Int64
 	// results receives the result of the wait for a later round.
 	results chan *client.SyncResult
 	traffic client.Traffic
@@ -38,7 +39,7 @@ func runUnit(t *testing.T, version uint64, isSampledNext bool, test func(*testin
 		keyIndex := slices.IndexFunc(network.UnitKeys, func(key *protocol.PrivateKey) bool {
 			return future.GetHead().Last.State.IsSampledNext(key.GetPublicKey()) == isSampledNext
 		})
-		u.Client = openSyncedClient(t, network, client.Options{UnitKey: network.UnitKeys[keyIndex], DialContext: u.openConnection})
+		u.Client = openSyncedClient(t, network, client.Options{UnitKey: network.UnitKeys[keyIndex], DialContext: u.openConnection, Observer: u.countFailure})
 		network.FinishRounds(1)
 		testutil.RequireValue(u.WaitForCheckIn(t.Context(), 1))
 		synctest.Wait()
@@ -49,6 +50,12 @@ func runUnit(t *testing.T, version uint64, isSampledNext bool, test func(*testin
 		}()
 		test(t, u)
 	})
+}
+
+func (u *runningUnit) countFailure(event client.Event) {
+	if event.Kind == client.EventFailure {
+		u.failureCount.Add(1)
+	}
 }
 
 type trackedConnection struct {
@@ -101,9 +108,50 @@ func TestUnsampledRoundCostsOneRequestInItsSecondHalf(t *testing.T) {
 		u.requireRound(t, 3)
 		traffic := u.GetTraffic().Subtract(u.traffic)
 		t.Logf("%+v", traffic)
-		if traffic.RequestCount != 1 || traffic.SentBytes+traffic.ReceivedBytes > 4500 {
-			t.Fatalf("traffic is %+v, expected one request and at most 4.5 KB", traffic)
+		if traffic.RequestCount != 1 || traffic.SentBytes+traffic.ReceivedBytes > 3000 {
+			t.Fatalf("traffic is %+v, expected one request and at most 3 KB", traffic)
 		}
+	})
+}
+
+func TestFailedPlainCheckInFallsBackToTLSAndBlamesNoDepot(t *testing.T) {
+	for name, fault := range map[string]mockstore.Fault{
+		"refusal": mockstore.RefuseWith(protocol.CodeMalformed), "silence": mockstore.NeverRespond(), "forgery": mockstore.RewriteBody(func([]byte) []byte { return []byte("<html>") }),
+	} {
+		t.Run(name, func(t *testing.T) {
+			runUnit(t, protocol.Version2, false, func(t *testing.T, u *runningUnit) {
+				var plainCount atomic.Int64
+				setFaults(u.network.Stores[:], func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+					if request.TLS != nil {
+						honest.ServeHTTP(writer, request)
+						return
+					}
+					plainCount.Add(1)
+					fault(writer, request, honest)
+				})
+				u.advanceTime(period * 11 / 6)
+				u.requireRound(t, 3)
+				testutil.RequireEqual(t, "plain requests", plainCount.Load(), 1)
+				testutil.RequireEqual(t, "requests", u.GetTraffic().Subtract(u.traffic).RequestCount, 2)
+				testutil.RequireEqual(t, "failures of sources", u.failureCount.Load(), 0)
+			})
+		})
+	}
+}
+
+func TestPlainHeadDoesNotCountInAComparison(t *testing.T) {
+	runUnit(t, protocol.Version2, false, func(t *testing.T, u *runningUnit) {
+		var pinnedCount atomic.Int64
+		setFaults(u.network.Stores[:], func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+			if request.TLS != nil && request.URL.Path == "/v1/head" {
+				pinnedCount.Add(1)
+			}
+			honest.ServeHTTP(writer, request)
+		})
+		u.network.FinishRounds(2)
+		u.advanceTime(period * 11 / 6)
+		u.requireRound(t, u.network.GetHead().Last.State.Round.Number)
+		testutil.RequireEqual(t, "heads from pinned stores", pinnedCount.Load(), protocol.WeakQuorum)
 	})
 }
 

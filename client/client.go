@@ -89,8 +89,10 @@ type Client struct {
 	clock     networkClock
 	// checkInClock is set by the opening of a round, because any other head may be as old as a short
 	// period. Unlike clock, it is not set back by the old head of a stalled network.
-	checkInClock   networkClock
-	stopSparePolls atomic.Pointer[func()]
+	checkInClock networkClock
+	// plainCheckInPauseEnd is nil until a check-in without TLS fails.
+	plainCheckInPauseEnd atomic.Pointer[time.Time]
+	stopSparePolls       atomic.Pointer[func()]
 	// The rates are results of flow.Race.GetRate.
 	downlinkRate, uplinkRate atomic.Int64
 

@@ -57,6 +57,16 @@ func newTransport(dial dialFunc, counter *trafficCounter) *transport.Client {
 	return stack.NewClient(options)
 }
 
+// isProxied reports whether the environment names a proxy for target.
+func isProxied(target transport.Target) bool {
+	request, err := http.NewRequest(http.MethodGet, target.URL, nil)
+	if err != nil {
+		return false
+	}
+	proxy, err := http.ProxyFromEnvironment(request)
+	return proxy != nil || err != nil
+}
+
 type countingConnection struct {
 	net.Conn
 	counter *trafficCounter

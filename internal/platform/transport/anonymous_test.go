@@ -52,7 +52,7 @@ func startLimitedServer(t *testing.T) *limitedServer {
 		WriteBody(writer, "text/plain", CacheNever, body)
 	})
 	testutil.RunUntilCleanup(t, func(ctx context.Context) error {
-		return Stack{}.Serve(ctx, listener, ServerOptions{Handler: handler, Key: testchain.DeriveKey("server", 0)})
+		return Stack{}.Serve(ctx, listener, ServerOptions{Handler: handler, Key: testchain.DeriveKey("server", 0), PlainPath: "/plain"})
 	})
 	return s
 }
@@ -231,4 +231,41 @@ func TestClientThatHasLeftGetsNoHandshake(t *testing.T) {
 	}
 	testutil.RequireNoError(t, errors.Join(acquireSlot(), client.Close()))
 	testutil.WaitUntil(t, "the handshake is refused", func() bool { return errors.Is(acquireSlot(), errClientLeft) })
+}
+
+func TestOnlyThePlainPathIsServedWithoutTLS(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := startLimitedServer(t)
+		client := Stack{Dial: server.network.OpenConnection}.NewClient(ClientOptions{})
+		defer client.Close()
+		for path, expected := range map[string]protocol.ErrorCode{"/plain": "", "/unit": protocol.CodeForbidden} {
+			_, err := client.Fetch(t.Context(), Target{URL: "http://" + server.address}, Request{Path: path}, 0)
+			testutil.RequireEqual(t, "error code of "+path, protocol.GetErrorCode(err), expected)
+			testutil.RequireEqual(t, "success of "+path, err == nil, expected == "")
+		}
+		silent, startTime := server.openConnection().NetConn(), time.Now()
+		testutil.RequireValue(io.ReadAll(silent))
+		testutil.RequireEqual(t, "lifetime of a silent connection", time.Since(startTime), requestHeaderTimeout)
+		server.openConnection() // It must not delay the shutdown.
+	})
+}
+
+func TestNewUnitsDisplaceNoRunningTransfer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table := newConnectionTable(8)
+		var connections []*serverConnection
+		for index := range byte(100) {
+			connection := newAddressedConnection(table, index)
+			table.addConnection(connection)
+			connection.setState(stateServing)
+			connection.authenticateRequest(connectionOwner{key: protocol.PublicKey{1, index}})
+			connections = append(connections, connection)
+		}
+		for _, connection := range connections[:6] {
+			testutil.RequireEqual(t, "protection of an early connection", connection.element != nil && !connection.isAnonymous(), true)
+		}
+		time.Sleep(2 * protectionLifetime)
+		connections[0].setState(stateIdle)
+		testutil.RequireEqual(t, "expiry of the protection", connections[0].isAnonymous(), true)
+	})
 }

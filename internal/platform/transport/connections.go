@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -125,10 +126,9 @@ func (t *connectionTable) addConnection(connection *serverConnection) (victim *s
 
 // selectVictim requires an open connection.
 func (t *connectionTable) selectVictim() *serverConnection {
-	anonymous := t.selectAnonymousQueue()
-	switch hasTooManyUnits := t.units.countConnections() > t.maxConnections/4*3; {
-	case anonymous.idle.Len() > 0 || anonymous.busy.Len() > 0 && !hasTooManyUnits:
-		return anonymous.getVictim()
+	switch {
+	case t.anonymousSize > 0:
+		return t.selectAnonymousQueue().getVictim()
 	case t.units.countConnections() > 0:
 		return t.units.getVictim()
 	default:
@@ -184,10 +184,12 @@ func closeConnections(connections ...*serverConnection) {
 }
 
 // protectConnection assigns an anonymous connection to owner. If the owner then has too many, its
-// oldest connection becomes anonymous again.
+// oldest connection becomes anonymous again. If all units have too many, an idle one does, or else
+// connection stays anonymous, so that running transfers finish.
 func (t *connectionTable) protectConnection(connection *serverConnection, owner connectionOwner) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	connection.authenticationTime = time.Now()
 	if connection.element == nil || !connection.isAnonymous() {
 		return
 	}
@@ -196,12 +198,21 @@ func (t *connectionTable) protectConnection(connection *serverConnection, owner 
 		limit = max(t.maxConnections/connectionSharesPerPeerKey, 1)
 	}
 	if owned := t.byOwner[owner]; len(owned) >= limit {
-		oldest := owned[0]
-		t.dropConnection(oldest)
-		t.linkConnection(oldest)
+		t.demoteConnection(owned[0])
+	}
+	if !owner.isPeer && t.units.countConnections() >= max(1, t.maxConnections/4*3) {
+		if t.units.idle.Len() == 0 {
+			return
+		}
+		t.demoteConnection(t.units.getVictim())
 	}
 	t.unlinkConnection(connection)
 	connection.owner, t.byOwner[owner] = owner, append(t.byOwner[owner], connection)
+	t.linkConnection(connection)
+}
+
+func (t *connectionTable) demoteConnection(connection *serverConnection) {
+	t.dropConnection(connection)
 	t.linkConnection(connection)
 }
 
@@ -247,6 +258,11 @@ func (t *connectionTable) addToTotals(connection *serverConnection, sign int) {
 // dropConnection unlinks connection and clears its owner.
 func (t *connectionTable) dropConnection(connection *serverConnection) {
 	t.unlinkConnection(connection)
+	t.clearOwner(connection)
+}
+
+// clearOwner requires an unlinked connection.
+func (t *connectionTable) clearOwner(connection *serverConnection) {
 	owned := slices.DeleteFunc(t.byOwner[connection.owner], func(other *serverConnection) bool { return other == connection })
 	if len(owned) == 0 {
 		delete(t.byOwner, connection.owner)

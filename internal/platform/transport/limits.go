@@ -31,6 +31,9 @@ const (
 	defaultMaxConnections = 32768
 	// maxConnectionsPerUnit limits the connections that one unit protects from eviction.
 	maxConnectionsPerUnit = 4
+	// protectionLifetime is the time after its last signed request at which a connection of a unit, once
+	// idle, becomes anonymous again.
+	protectionLifetime = 2 * time.Minute
 	// connectionSharesPerPeerKey divides the connection limit into the share that one peer
 	// key protects from eviction: the seven depots together hold less than half.
 	connectionSharesPerPeerKey = 16
@@ -45,6 +48,8 @@ const (
 	// receiveBufferSize is the SO_RCVBUF of a connection. Linux doubles it, and by default permits no
 	// more. One connection then carries about 20 MB/s at a round trip of 20 ms; see journal/pacer.md.
 	receiveBufferSize = 208 << 10
+	// sniffedSize covers the ClientHello of a unit, or a check-in, so that either takes one read.
+	sniffedSize = 512
 	// requestHeaderTimeout limits the TLS handshake, and the request header.
 	requestHeaderTimeout = 30 * time.Second
 	// serverIdleTimeout closes a connection without a request.

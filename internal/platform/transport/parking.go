@@ -131,6 +131,11 @@ func (l *parkingListener) runConnection(connection *parkedConnection, request *h
 	if notify.WaitForChannel(ctx, nextRequest) != nil || !cancelClose() {
 		return false
 	}
+	return l.returnConnection(ctx, connection)
+}
+
+// returnConnection reports whether the server has accepted connection before the end of ctx.
+func (l *parkingListener) returnConnection(ctx context.Context, connection net.Conn) bool {
 	select {
 	case l.returned <- connection:
 		return true

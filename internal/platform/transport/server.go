@@ -21,6 +21,8 @@ type ServerOptions struct {
 	Handler http.Handler
 	// Key is the key that clients pin. If it is nil, the server speaks plain HTTP.
 	Key *protocol.PrivateKey
+	// PlainPath, unless empty, is the one path that a server with Key also serves without TLS.
+	PlainPath string
 	// WebCertificate is presented to clients that do not pin. If it is nil, a self-signed
 	// P-256 certificate is generated.
 	WebCertificate *tls.Certificate
@@ -102,10 +104,6 @@ func (s Stack) Serve(ctx context.Context, listener net.Listener, options ServerO
 	}
 	table := newConnectionTable(min(cmp.Or(options.MaxConnections, defaultMaxConnections), connectionLimit))
 	defer processBudget.addTable(table, connectionLimit)()
-	wrappedListener, err := wrapListener(&limitedListener{Listener: listener, table: table}, &options)
-	if err != nil {
-		return err
-	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var connections sync.WaitGroup
@@ -113,6 +111,10 @@ func (s Stack) Serve(ctx context.Context, listener net.Listener, options ServerO
 	parking.handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		options.serveRequest(writer, request, parking)
 	})
+	wrappedListener, err := wrapListener(&limitedListener{Listener: listener, table: table}, &options, parking)
+	if err != nil {
+		return err
+	}
 	server := newHTTPServer(ctx, parking.handler, options.Logger, &connections)
 	var shutdown sync.WaitGroup
 	shutdown.Go(func() { _ = server.Serve(parking) }) // It fails only when ctx ends.
@@ -135,13 +137,16 @@ func (s Stack) Serve(ctx context.Context, listener net.Listener, options ServerO
 	return fmt.Errorf("serve %s: %w", listener.Addr(), err)
 }
 
-func wrapListener(listener net.Listener, options *ServerOptions) (net.Listener, error) {
+func wrapListener(listener *limitedListener, options *ServerOptions, parking *parkingListener) (net.Listener, error) {
 	if options.Key == nil {
 		return listener, nil
 	}
 	config, err := newServerConfig(options)
 	if err != nil {
 		return nil, err
+	}
+	if options.PlainPath != "" {
+		return &sniffingListener{limitedListener: listener, config: config, parking: parking}, nil
 	}
 	return tls.NewListener(listener, config), nil
 }
@@ -205,6 +210,10 @@ func (o *ServerOptions) serveRequest(writer http.ResponseWriter, request *http.R
 		state.connection.hasReadBody.Store(true)
 		state.body = &stallReader{ReadCloser: request.Body, controller: http.NewResponseController(writer), timeout: defaultStallTimeout}
 		state.body.renewDeadline() // Also limits net/http's read of a body that the handler ignores.
+	}
+	if o.Key != nil && request.TLS == nil && request.URL.Path != o.PlainPath {
+		WriteError(writer, protocol.Errorf(protocol.CodeForbidden, "this port serves only %s without TLS; use https", o.PlainPath))
+		return
 	}
 	var err error
 	if state.peerKey, err = o.authenticatePeer(request.TLS); err == nil {

@@ -29,6 +29,8 @@ type serverConnection struct {
 	// receivedSize counts the unauthenticated bytes since the last idle state, all of which may be a
 	// pipelined header.
 	receivedSize atomic.Int64
+	// unread holds the bytes that sniffingListener has read.
+	unread []byte
 	// maxHeaderSize belongs to the goroutine that reads, which changes it under the table's mutex.
 	maxHeaderSize int
 
@@ -36,6 +38,8 @@ type serverConnection struct {
 	element *list.Element
 	owner   connectionOwner
 	state   connectionState
+	// authenticationTime is that of the last signed request.
+	authenticationTime time.Time
 }
 
 func newServerConnection(inner net.Conn, table *connectionTable) *serverConnection {
@@ -62,6 +66,9 @@ func (c *serverConnection) setState(state connectionState) {
 		if state == stateIdle {
 			c.isAuthenticated.Store(c.owner.isPeer)
 			c.receivedSize.Store(0)
+			if !c.isAnonymous() && !c.owner.isPeer && time.Since(c.authenticationTime) > protectionLifetime {
+				c.table.clearOwner(c)
+			}
 		}
 	})
 }
@@ -74,6 +81,11 @@ func (c *serverConnection) authenticateRequest(owner connectionOwner) {
 var errHeaderTooLarge = errors.New("handshake and request header exceed their size limit")
 
 func (c *serverConnection) Read(buffer []byte) (int, error) {
+	if len(c.unread) > 0 {
+		size := copy(buffer, c.unread)
+		c.unread = c.unread[size:]
+		return size, nil
+	}
 	c.table.handshakes.releaseSlot(c)
 	size, err := c.table.throttle.readData(c, buffer)
 	if c.isAuthenticated.Load() {

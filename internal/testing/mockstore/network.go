@@ -15,6 +15,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/testing/memnet"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
@@ -127,7 +128,7 @@ func startStore(scope Scope, history *History, listener *socket, key *protocol.P
 	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup
 	group.Go(func() {
-		requireSuccess((transport.Stack{}).Serve(ctx, attached, transport.ServerOptions{Handler: store, Key: key, Logger: slog.New(slog.DiscardHandler)}))
+		requireSuccess((transport.Stack{}).Serve(ctx, attached, transport.ServerOptions{Handler: store, Key: key, PlainPath: httpapi.PathHead, Logger: slog.New(slog.DiscardHandler)}))
 	})
 	store.Stop = func() {
 		cancel()
