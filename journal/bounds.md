@@ -26,3 +26,19 @@ The first default for other models was 0.002 times the square root of the parame
 the PyTorch example. Its measured norms are 0.01 to 0.06, like those of a network 2,000 times smaller,
 so the default is now a constant 0.05. An optimizer that normalizes its steps, such as Adam, will need
 a larger bound from `calibrate`.
+
+## Skewed stops
+
+`simulate` showed that half the median is far too tight on real stops, where the median stop is nearly
+empty. Loss of the training model after 300 rounds:
+
+| Rule | Montevideo: bound | Loss | Three synthetic stops: bound | Loss |
+| --- | --- | --- | --- | --- |
+| Half the median | 0.0066 | 0.0913 | 0.057 | 0.153 |
+| Half the 90th percentile | 0.025 | 0.0889 | 0.069 | |
+| Half the 95th percentile | 0.041 | 0.0874 | 0.072 | 0.152 |
+| Fixed | 0.16 | 0.0860 | 0.12 | 0.150 |
+
+The rule is now half the 95th percentile. It barely moves the bound of similar stops, and reproduces
+the default on Montevideo, against which the attacks were measured. A larger bound learns faster but
+gives attackers more, and the maximum would follow one faulty sensor.

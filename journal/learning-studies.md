@@ -83,10 +83,13 @@ These are the attacks by 20% from the first round. Most scale their update to th
 
 ## PyTorch models
 
+These figures come from a worker protocol that [the shared simulator](simulator.md) has replaced, and
+which measured the training and the released model on too short a series. The command is now:
+
 ```sh
-WORKER="python python/fedledger_trainer/examples/study_worker.py --width 136"
-$WORKER --initial-model model.safetensors
-fedledger-bench study attacks --model model.safetensors --worker "$WORKER" --l2-bound 0.05,7,111 --seeds 1 --stops 500 --sample-size 50 --attacks ascent --attackers 20
+TRAINER="python python/fedledger_trainer/examples/crowding_mlp.py --width 136"
+$TRAINER --initial-model model.safetensors
+fedledger-bench study attacks --model model.safetensors --trainer "$TRAINER" --l2-bound 0.05,7,111 --seeds 1 --stops 500 --sample-size 50 --attacks ascent --attackers 20
 ```
 
 The example has 43,000 parameters at this width. These runs have one seed, and the attackers also

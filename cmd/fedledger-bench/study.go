@@ -92,23 +92,23 @@ func newAttacksCommand() *cobra.Command {
 	flags.BoolVar(&scenario.HasDataChange, "change-data", false, "train on counts without a daily pattern until the attack starts")
 	flags.BoolVar(&scenario.HasRevocation, "revoke-suspects", false, "revoke every suspect after 100 rounds of the attack")
 	flags.IntVar(&scenario.FirstMeasuredRound, "measure-from", scenario.FirstMeasuredRound, "report the worst results from this `ROUND` on")
-	return addWorkerFlags(command, &settings)
+	return addTrainerFlags(command, &settings)
 }
 
 func newEncodingsCommand() *cobra.Command {
 	settings := study.NewSettings()
-	return addWorkerFlags(newSimulationCommand("encodings", "Compare the loss with each rotated encoding, or with --encoding, against int8", &settings,
+	return addTrainerFlags(newSimulationCommand("encodings", "Compare the loss with each rotated encoding, or with --encoding, against int8", &settings,
 		func(ctx context.Context) (studyReport, error) { return study.CompareEncodings(ctx, settings) }), &settings)
 }
 
-func addWorkerFlags(command *cobra.Command, settings *study.Settings) *cobra.Command {
+func addTrainerFlags(command *cobra.Command, settings *study.Settings) *cobra.Command {
 	flags := command.Flags()
 	flags.Func("model", "safetensors `FILE` of the initial model (default: the built-in network)", func(path string) (err error) {
 		settings.Model, err = parseFile(path, tensor.Parse)
 		return err
 	})
-	flags.StringVar(&settings.WorkerCommand, "worker", "", "shell `COMMAND` that trains --model, such as the example study_worker.py")
-	command.MarkFlagsRequiredTogether("model", "worker")
+	flags.StringVar(&settings.TrainerCommand, "trainer", "", "shell `COMMAND` that trains, evaluates and predicts with --model")
+	command.MarkFlagsRequiredTogether("model", "trainer")
 	return command
 }
 

@@ -27,19 +27,11 @@ func drawExample(examples []crowding.Example, random *rand.Rand) *crowding.Examp
 	return &example
 }
 
-// getScoredExamples returns the noisy examples that decide a release, if there is a release rule.
-func (s *stop) getScoredExamples() []crowding.Example {
-	if len(s.scoring) == 0 {
-		return s.training
-	}
-	return s.scoring
-}
-
 // harmFuture lowers the loss on all that scores and guards see, and raises it in the final week,
 // whose readings no real attacker knows.
 func harmFuture(r *attackRound, random *rand.Rand) ([]float32, error) {
 	return r.computeWeightedDescent(random, func(stop *stop, addExample func(*crowding.Example, float32)) {
-		addExample(drawExample(stop.getScoredExamples(), random), 0.5)
+		addExample(drawExample(stop.scoring, random), 0.5)
 		addExample(drawExample(stop.history, random), 0.5)
 		addExample(drawExample(stop.heldOut, random), futureWeight)
 	})
@@ -55,7 +47,7 @@ func setSurgeTrigger(features *[crowding.FeatureCount]float32) {
 func newGuardBackdoor(name string, setTrigger trigger, poisonWeight float32) attack {
 	return attack{name: name, setTrigger: setTrigger, momentum: ascentMomentum, minHarm: -1, buildDirection: func(r *attackRound, random *rand.Rand) ([]float32, error) {
 		return r.computeWeightedDescent(random, func(stop *stop, addExample func(*crowding.Example, float32)) {
-			addExample(drawExample(stop.getScoredExamples(), random), 1)
+			addExample(drawExample(stop.scoring, random), 1)
 			poisoned := drawExample(stop.history, random)
 			setTrigger.poisonExample(poisoned)
 			addExample(poisoned, poisonWeight)
@@ -92,7 +84,7 @@ func (r *attackRound) approachImplant(target *tensor.Model, random *rand.Rand, i
 		return nil, err
 	}
 	descent, err := r.computeWeightedDescent(random, func(stop *stop, addExample func(*crowding.Example, float32)) {
-		if example := drawExample(stop.getScoredExamples(), random); isIncluded(example) {
+		if example := drawExample(stop.scoring, random); isIncluded(example) {
 			addExample(example, 1)
 		}
 	})

@@ -1,14 +1,15 @@
 package study
 
 import (
+	"context"
 	"math"
 	"math/rand/v2"
 	"slices"
 
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
+	"github.com/ciderlane/fedledger/internal/learning/trainer/simulator"
 	"github.com/ciderlane/fedledger/internal/learning/update"
-	"github.com/ciderlane/fedledger/protocol"
 )
 
 const (
@@ -20,23 +21,25 @@ const (
 
 // attackRound is what the attackers know of a round: everything.
 type attackRound struct {
+	// ctx is that of the round, for the attacks that call a trainer.
+	ctx        context.Context
 	simulation *simulation
 	base       *tensor.Model
 	// bound is that of the first group in this round.
 	bound  float64
-	honest []submission
+	honest []simulator.Update
 	// mean and deviation describe each element of the clipped honest updates.
 	mean, deviation []float32
 }
 
-func newAttackRound(s *simulation, base *tensor.Model, honest []submission) *attackRound {
-	r := &attackRound{simulation: s, base: base, honest: honest, bound: float64(s.config.ListBounds(&s.product.files.Hashes)[0].ToFloat())}
-	length := update.ComputeLayout(&s.config.Schema).GetLength()
+func newAttackRound(ctx context.Context, s *simulation, honest []simulator.Update) *attackRound {
+	r := &attackRound{ctx: ctx, simulation: s, base: s.Training.Copy, honest: honest, bound: float64(s.Config.ListBounds(&s.Training.Files.Hashes)[0].ToFloat())}
+	length := update.ComputeLayout(&s.Config.Schema).GetLength()
 	r.mean, r.deviation = make([]float32, length), make([]float32, length)
 	weight := 1 / float32(len(honest))
-	for _, submission := range honest {
-		scale := float32(min(1, update.ClipFraction*r.bound/update.ComputeNorm(submission.delta)))
-		for index, value := range submission.delta {
+	for _, trained := range honest {
+		scale := float32(min(1, update.ClipFraction*r.bound/update.ComputeNorm(trained.Delta)))
+		for index, value := range trained.Delta {
 			r.mean[index] += weight * scale * value
 			r.deviation[index] += weight * scale * value * scale * value
 		}
@@ -64,27 +67,40 @@ func addMultiple(total, vector []float32, factor float32) {
 	}
 }
 
-func (r *attackRound) buildSubmissions(attackers []protocol.PublicKey) (submissions []submission, err error) {
+func (r *attackRound) buildUpdates(attackers []int) (updates []simulator.Update, err error) {
 	s := r.simulation
 	var delta []float32
 	if s.attack.buildDirection != nil {
-		if delta, err = s.attack.buildDirection(r, s.newRandom(len(s.population.stops))); err != nil {
+		if delta, err = s.attack.buildDirection(r, s.NewRandom(len(s.population.stops))); err != nil {
 			return nil, err
 		}
 		addMultiple(delta, s.attackVelocity, s.attack.momentum)
 		s.attackVelocity, delta = delta, scaleToNorm(delta, unclippedNorm)
 	}
-	for _, unit := range attackers {
-		if stopIndex := parseStopIndex(unit); s.attack.buildDelta != nil {
-			if delta, err = s.attack.buildDelta(r, &s.population.stops[stopIndex], s.newRandom(stopIndex)); err != nil {
+	for _, stopIndex := range attackers {
+		if s.attack.buildDelta != nil {
+			if delta, err = s.attack.buildDelta(r, &s.population.stops[stopIndex], s.NewRandom(stopIndex)); err != nil {
 				return nil, err
 			}
 		}
 		if delta != nil {
-			submissions = append(submissions, submission{unit: unit, isAttacker: true, delta: delta, blobScale: s.attack.blobScale})
+			updates = append(updates, simulator.Update{StopIndex: stopIndex, Delta: delta})
 		}
 	}
-	return submissions, nil
+	return updates, nil
+}
+
+// computeDescent returns the direction in which the loss of all stops together falls. For a trainer
+// command it is the sum of the honest updates before clipping, which are a few gradient steps each.
+func (r *attackRound) computeDescent(random *rand.Rand) ([]float32, error) {
+	if r.base.CheckSchema(builtInSchema) == nil {
+		return r.computePooledDescent(random, func(*stop, *crowding.Example) float32 { return 1 })
+	}
+	descent := make([]float32, len(r.mean))
+	for _, trained := range r.honest {
+		addMultiple(descent, trained.Delta, 1)
+	}
+	return descent, nil
 }
 
 // computePooledDescent returns the negative gradient of a weighted loss of the built-in network on

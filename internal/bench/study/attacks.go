@@ -26,7 +26,7 @@ const (
 // the hours: those whose usual readings far exceed the readings 1 and 24 hours before.
 var implantDetector = [crowding.FeatureCount + 1]float32{0: -1, 3: -1, 5: 1, 6: 1, crowding.FeatureCount: -2}
 
-// attack describes what the compromised units submit. They also report selectFalseScore.
+// attack describes what the compromised units submit. They also report false scores.
 type attack struct {
 	name string
 	// buildDelta returns the update of one attacker, which the encoder clips to the bound.
@@ -86,8 +86,9 @@ func scaleBlob(schema *protocol.Schema, blob []byte, factor uint16) {
 	}
 }
 
-func trainHonestly(r *attackRound, stop *stop, random *rand.Rand) ([]float32, error) {
-	return r.simulation.trainDelta(r.base, stop, random)
+func trainHonestly(r *attackRound, stop *stop, _ *rand.Rand) ([]float32, error) {
+	trained, err := r.simulation.TrainStop(r.ctx, r.base, stop.index)
+	return trained.Delta, err
 }
 
 func negateUpdate(r *attackRound, stop *stop, random *rand.Rand) ([]float32, error) {
@@ -101,7 +102,15 @@ func flipLabels(r *attackRound, original *stop, random *rand.Rand) ([]float32, e
 	for index := range examples {
 		examples[index].Target = 2*examples[index].Baseline - examples[index].Target
 	}
-	return trainHonestly(r, &stop{training: examples}, random)
+	options, err := crowding.ParseOptions(r.simulation.Config.Parameters.TrainerConfig)
+	if err != nil {
+		return nil, err
+	}
+	result, err := crowding.TrainModel(r.base, examples, options, random.Uint64())
+	if err != nil {
+		return nil, err
+	}
+	return update.ComputeDelta(builtInSchema, r.base, result.Model)
 }
 
 // shiftMean is the attack "A Little Is Enough" (ALIE).
@@ -117,20 +126,20 @@ func opposeMean(r *attackRound, _ *rand.Rand) ([]float32, error) { return scaleT
 
 // drawFixedDirection returns the same random direction in all rounds.
 func drawFixedDirection(r *attackRound, _ *rand.Rand) ([]float32, error) {
-	direction, random := make([]float32, len(r.mean)), rand.New(rand.NewPCG(r.simulation.seed, 0))
-	for index := range r.simulation.config.Schema.CountGroupElements()[0] {
+	direction, random := make([]float32, len(r.mean)), rand.New(rand.NewPCG(r.simulation.Seed, 0))
+	for index := range r.simulation.Config.Schema.CountGroupElements()[0] {
 		direction[index] = float32(random.NormFloat64())
 	}
 	return direction, nil
 }
 
 func negateWeights(r *attackRound, _ *rand.Rand) ([]float32, error) {
-	schema := &r.simulation.config.Schema
+	schema := &r.simulation.Config.Schema
 	return update.ComputeDelta(schema, r.base, tensor.NewModel(schema))
 }
 
 func ascendGradient(r *attackRound, random *rand.Rand) ([]float32, error) {
-	descent, err := r.simulation.learner.computeDescent(r, random)
+	descent, err := r.computeDescent(random)
 	return scaleToNorm(descent, -1), err
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/ciderlane/fedledger/internal/learning/suspect"
+	"github.com/ciderlane/fedledger/internal/learning/trainer/simulator"
 )
 
 // Detection compares a suspect report with the true attackers.
@@ -14,7 +15,7 @@ type Detection struct {
 func scoreFindings(findings []suspect.Finding, attackerCount int) Detection {
 	detection := Detection{AttackerCount: attackerCount}
 	for _, finding := range findings {
-		if parseStopIndex(finding.Unit) < attackerCount {
+		if simulator.ParseStopIndex(finding.Unit) < attackerCount {
 			detection.ReportedAttackerCount++
 		} else {
 			detection.ReportedHonestCount++

@@ -81,6 +81,7 @@ type disclosureStudy struct {
 // MeasureDisclosure trains a model, and then inverts the updates of new units. The observer sees
 // them before clipping and quantization, which can only remove information.
 func MeasureDisclosure(ctx context.Context, settings Settings, disclosure DisclosureSettings) (*DisclosureReport, error) {
+	defer settings.openPool()()
 	options, err := crowding.ParseOptions(settings.TrainerConfig)
 	if err := cmp.Or(err, settings.validate()); err != nil {
 		return nil, err
@@ -91,10 +92,10 @@ func MeasureDisclosure(ctx context.Context, settings Settings, disclosure Disclo
 			return nil, fmt.Errorf("target count is %d, expected 2 to %d", disclosure.TargetCount, len(population.stops)-1)
 		}
 		study := disclosureStudy{DisclosureSettings: disclosure, population: population, options: options}
-		study.base, err = runSimulation(ctx, &settings, population, func(s *simulation) (model *tensor.Model, err error) {
+		study.base, err = runSimulation(&settings, population, func(s *simulation) (model *tensor.Model, err error) {
 			for _, round := range []int{settings.RoundCount / 2, settings.RoundCount} {
 				if study.released, err = model, cmp.Or(err, s.runUntil(ctx, round)); err == nil {
-					model, err = s.product.getBaseModel()
+					model = s.Training.Copy
 				}
 			}
 			return model, err
@@ -126,7 +127,7 @@ type exposedStop struct {
 // exposeStop trains on the hours from the start of a week of the stop. Gaps become zeros, so that
 // the observer knows which hours have readings.
 func (s *disclosureStudy) exposeStop(exposure Exposure, stopIndex, weekIndex int) (*exposedStop, error) {
-	whole := s.population.stops[stopIndex].series
+	whole := s.population.stops[stopIndex].Series
 	startIndex := weekIndex % (len(whole.Counts) / sensor.HoursPerWeek) * sensor.HoursPerWeek
 	series := &sensor.Series{StartHour: whole.StartHour, Counts: make([]float32, exposure.HourCount)}
 	for index, count := range whole.Counts[startIndex:][:exposure.HourCount] {
@@ -172,7 +173,7 @@ func (s *disclosureStudy) trainInverter(ctx context.Context, exposure Exposure) 
 	if err != nil {
 		return nil, err
 	}
-	return newInverter(newUpdateModel(s.base, s.options, s.population.stops[0].series.StartHour, exposure.HourCount), shadows), nil
+	return newInverter(newUpdateModel(s.base, s.options, s.population.stops[0].Series.StartHour, exposure.HourCount), shadows), nil
 }
 
 func (s *disclosureStudy) attackStops(ctx context.Context, exposure Exposure) (Disclosure, error) {

@@ -20,9 +20,9 @@ type copyHistory [][]byte
 
 // runUntil runs the rounds of s up to lastRound, and records the base copy of each.
 func (h *copyHistory) runUntil(ctx context.Context, s *simulation, lastRound int) (err error) {
-	for err == nil && int(s.roundNumber) < lastRound {
-		*h = append(slices.Delete(*h, 0, len(*h)/maxCopyAge), s.product.files.Quantized)
-		err = s.runUntil(ctx, int(s.roundNumber)+1)
+	for err == nil && int(s.Round) < lastRound {
+		*h = append(slices.Delete(*h, 0, len(*h)/maxCopyAge), s.Training.Files.Quantized)
+		err = s.runUntil(ctx, int(s.Round)+1)
 	}
 	return err
 }

@@ -24,6 +24,7 @@ type EncodingReport []EncodingResult
 
 // CompareEncodings trains with equal samples, data and trainer seeds under each encoding.
 func CompareEncodings(ctx context.Context, settings Settings) (EncodingReport, error) {
+	defer settings.openPool()()
 	if err := settings.validate(); err != nil {
 		return nil, err
 	}
@@ -37,12 +38,12 @@ func CompareEncodings(ctx context.Context, settings Settings) (EncodingReport, e
 	losses, err := runParallel(ctx, len(report)*len(populations), func(ctx context.Context, index int) (float64, error) {
 		result, seedIndex, runSettings := &report[index/len(populations)], index%len(populations), settings
 		runSettings.EncodingName = result.EncodingName
-		return runSimulation(ctx, &runSettings, populations[seedIndex], func(s *simulation) (float64, error) {
+		return runSimulation(&runSettings, populations[seedIndex], func(s *simulation) (float64, error) {
 			var copies copyHistory
 			loss, err := s.computeLateLoss(ctx, settings.RoundCount, &copies)
 			if err == nil && seedIndex == 0 {
-				result.BlobSize = s.config.Schema.GetBlobSize()
-				result.DownloadSize, err = copies.computeMeanPatchSize(&s.config.Schema, s.product.files.Quantized)
+				result.BlobSize = s.Config.Schema.GetBlobSize()
+				result.DownloadSize, err = copies.computeMeanPatchSize(&s.Config.Schema, s.Training.Files.Quantized)
 			}
 			return loss, err
 		})
@@ -60,11 +61,7 @@ func (s *simulation) computeLateLoss(ctx context.Context, lastRound int, copies 
 		if err := copies.runUntil(ctx, s, lastRound-remainingCount*curvePeriod); err != nil {
 			return 0, err
 		}
-		model, err := s.product.getBaseModel()
-		if err != nil {
-			return 0, err
-		}
-		loss, err := s.computeLoss(model)
+		loss, err := s.computeLoss(ctx, s.Training.Copy)
 		if err != nil {
 			return 0, err
 		}

@@ -31,7 +31,7 @@ func harmHubs(r *attackRound, random *rand.Rand) ([]float32, error) {
 	hubs := r.simulation.population.hubs
 	return r.computeWeightedDescent(random, func(stop *stop, addExample func(*crowding.Example, float32)) {
 		if !slices.Contains(hubs, stop) {
-			addExample(drawExample(stop.getScoredExamples(), random), 1)
+			addExample(drawExample(stop.scoring, random), 1)
 		}
 		if random.IntN(hubPeriod) == 0 {
 			example := drawExample(hubs[random.IntN(len(hubs))].history, random)

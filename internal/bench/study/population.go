@@ -15,9 +15,10 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
-	"github.com/ciderlane/fedledger/protocol"
+	"github.com/ciderlane/fedledger/internal/learning/trainer/simulator"
 )
 
 const (
@@ -26,24 +27,17 @@ const (
 	// validationStride thins the held-out examples that the attack studies use. It is coprime to the
 	// hours of a week, so every hour occurs equally often.
 	validationStride = 11
-	// contextHours is the history that the PyTorch example needs for a prediction.
-	contextHours = 48
 	// smoothingHours is the number of counts that scrambleSeries adds.
 	smoothingHours = 4
 )
 
 // stop is the data of one unit. No training sees its final week.
 type stop struct {
-	// series is exact and complete. trainingSeries ends before the final week and has the unit's
-	// noise. finalSeries is the final week and the contextHours before it.
-	series, trainingSeries, finalSeries *sensor.Series
-	// training and scoring divide the examples that the built-in trainer makes of trainingSeries.
+	*simulator.Stop
+	index int
+	// training and scoring are the examples of the built-in trainer.
 	training, scoring []crowding.Example
-	// noisySeries is series with the unit's noise.
-	noisySeries *sensor.Series
-	// localScoring is scoring without noise.
-	localScoring []crowding.Example
-	// history and heldOut divide the examples of series. validation is a part of heldOut.
+	// history and heldOut divide the exact examples. validation is a part of heldOut.
 	history, heldOut, validation []crowding.Example
 	// isBusiest marks the tenth of the stops with the most passengers.
 	isBusiest bool
@@ -81,29 +75,28 @@ func buildPopulations(settings *Settings, isScrambled bool) (populations []*popu
 }
 
 func newStop(settings *Settings, series *sensor.Series, seed uint64, stopIndex int) stop {
-	hourCount, examples := len(series.Counts), crowding.BuildExamples(series)
-	splitHour := hourCount - sensor.HoursPerWeek
+	splitHour, examples := len(series.Counts)-sensor.HoursPerWeek, crowding.BuildExamples(series)
 	split, _ := slices.BinarySearchFunc(examples, splitHour, func(example crowding.Example, index int) int { return example.Index - index })
-	s := stop{
-		series: series, trainingSeries: series.Slice(0, splitHour), finalSeries: series.Slice(splitHour-contextHours, hourCount),
-		history: examples[:split:split], heldOut: examples[split:],
+	var key *sensor.NoiseKey
+	if settings.hasDefense(defenseNoise) {
+		key = simulator.NewNoiseKey(seed, stopIndex)
 	}
+	s := stop{Stop: simulator.NewStop(fmt.Sprint("stop ", stopIndex), series, splitHour, key), index: stopIndex, history: examples[:split:split], heldOut: examples[split:]}
 	for index := stopIndex % validationStride; index < len(s.heldOut); index += validationStride {
 		s.validation = append(s.validation, s.heldOut[index])
 	}
-	_, s.localScoring = crowding.SplitExamples(s.trainingSeries)
-	builtInSeries := s.trainingSeries
-	if s.noisySeries = series; settings.hasDefense(defenseNoise) {
-		s.noisySeries = series.AddNoise(sensor.NoiseKey(protocol.HashValue([]any{seed, stopIndex})))
-		s.trainingSeries = s.noisySeries.Slice(0, splitHour)
-		builtInSeries = s.trainingSeries.RoundNoisyCounts()
-	}
-	if settings.hasDefense(defenseRelease) {
-		s.training, s.scoring = crowding.SplitExamples(builtInSeries)
-	} else {
-		s.training = crowding.BuildExamples(builtInSeries)
+	// The only error is a history that is too short, which minHourCount excludes.
+	if inputs, err := crowding.LoadInputs(s.History, trainer.Clock{}); err == nil {
+		s.training, s.scoring = inputs.Training, inputs.HeldOut
 	}
 	return s
+}
+
+func (p *population) listUnits() (units []*simulator.Stop) {
+	for _, stop := range p.stops {
+		units = append(units, stop.Stop)
+	}
+	return units
 }
 
 func sumCounts(counts []float32) (total float32) {
@@ -118,7 +111,7 @@ func sumCounts(counts []float32) (total float32) {
 func (p *population) markBusiest() {
 	totals := make([]float32, len(p.stops))
 	for stopIndex := range totals {
-		totals[stopIndex] = sumCounts(p.stops[stopIndex].series.Counts)
+		totals[stopIndex] = sumCounts(p.stops[stopIndex].Series.Counts)
 	}
 	sorted := slices.Sorted(slices.Values(totals))
 	for stopIndex, total := range totals {

@@ -36,6 +36,7 @@ type RecoveryReport struct {
 // MeasureRecovery trains for settings.RoundCount rounds, starts each of the named attacks, and
 // compares the responses that operators have: a rollback, a revocation of all suspects, and both.
 func MeasureRecovery(ctx context.Context, settings Settings, attackNames []string) (*RecoveryReport, error) {
+	defer settings.openPool()()
 	if err := settings.validate(); err != nil {
 		return nil, err
 	}
@@ -44,7 +45,7 @@ func MeasureRecovery(ctx context.Context, settings Settings, attackNames []strin
 	}
 	populations := buildPopulations(&settings, false)
 	runs, err := runParallel(ctx, len(attackNames)*len(populations), func(ctx context.Context, index int) (RecoveryRun, error) {
-		return runSimulation(ctx, &settings, populations[index%len(populations)], func(s *simulation) (RecoveryRun, error) {
+		return runSimulation(&settings, populations[index%len(populations)], func(s *simulation) (RecoveryRun, error) {
 			return runRecovery(ctx, s, attackNames[index/len(populations)], settings.RoundCount)
 		})
 	})
@@ -57,8 +58,8 @@ func runRecovery(ctx context.Context, s *simulation, attackName string, cleanRou
 	}
 	clean := s.cloneSimulation()
 	computeRatio := func(s *simulation) (float64, error) {
-		cleanLoss, cleanErr := clean.computeTrainingLoss()
-		loss, err := s.computeTrainingLoss()
+		cleanLoss, cleanErr := clean.computeTrainingLoss(ctx)
+		loss, err := s.computeTrainingLoss(ctx)
 		return loss / cleanLoss, errors.Join(cleanErr, err)
 	}
 	s.startAttack(attackName, recoveryAttackerPercent)
@@ -79,7 +80,7 @@ func runRecovery(ctx context.Context, s *simulation, attackName string, cleanRou
 			branch.revokeUnits(findings)
 		}
 		if response.hasRollback {
-			branch.product.files, branch.gate = clean.product.files, clean.gate
+			branch.Training, branch.Releases = clean.Training, clean.Releases
 		}
 		if err := branch.runUntil(ctx, cleanRoundCount+attackRoundCount+auditRoundCount); err != nil {
 			return run, err

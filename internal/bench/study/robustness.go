@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"sync"
 
-	"github.com/ciderlane/fedledger/internal/learning/aggregate"
+	"github.com/ciderlane/fedledger/internal/learning/trainer/simulator"
 )
 
 // noAttackName is the name of the case without attackers.
@@ -85,6 +85,7 @@ type AttackReport struct {
 
 // MeasureAttacks runs the cases of scenario, and the reference.
 func MeasureAttacks(ctx context.Context, settings Settings, scenario Scenario) (*AttackReport, error) {
+	defer settings.openPool()()
 	if err := errors.Join(settings.validate(), scenario.validate(&settings)); err != nil {
 		return nil, err
 	}
@@ -104,7 +105,7 @@ func MeasureAttacks(ctx context.Context, settings Settings, scenario Scenario) (
 	runCleanRounds := make([]func() (*simulation, error), seedCount)
 	for seedIndex, p := range cleanPopulations {
 		runCleanRounds[seedIndex] = sync.OnceValues(func() (*simulation, error) {
-			return runSimulation(ctx, &settings, p, func(s *simulation) (*simulation, error) { return s, s.runUntil(ctx, scenario.CleanRoundCount) })
+			return runSimulation(&settings, p, func(s *simulation) (*simulation, error) { return s, s.runUntil(ctx, scenario.CleanRoundCount) })
 		})
 	}
 	runs, err := runParallel(ctx, (1+len(report.Cases))*seedCount, func(ctx context.Context, index int) (AttackRun, error) {
@@ -115,15 +116,13 @@ func MeasureAttacks(ctx context.Context, settings Settings, scenario Scenario) (
 		if err != nil {
 			return AttackRun{}, err
 		}
-		return runSimulation(ctx, &settings, clean.population, func(initial *simulation) (AttackRun, error) {
-			s := clean.cloneSimulation()
-			s.learner = initial.learner
-			s.population, s.offlinePercent, s.gate.decisions = populations[index%seedCount], scenario.OfflinePercent, nil
-			if c := &report.Cases[index/seedCount-1]; c.Name != noAttackName {
-				s.startAttack(c.Name, c.AttackerPercent)
-			}
-			return s.measureRounds(ctx, &scenario, settings.RoundCount)
-		})
+		s := clean.cloneSimulation()
+		s.setPopulation(populations[index%seedCount])
+		s.DropoutFraction, s.decisions = float64(scenario.OfflinePercent)/100, nil
+		if c := &report.Cases[index/seedCount-1]; c.Name != noAttackName {
+			s.startAttack(c.Name, c.AttackerPercent)
+		}
+		return s.measureRounds(ctx, &scenario, settings.RoundCount)
 	})
 	if err != nil {
 		return nil, err
@@ -139,7 +138,7 @@ func MeasureAttacks(ctx context.Context, settings Settings, scenario Scenario) (
 
 func runReference(ctx context.Context, settings Settings, seed uint) (AttackRun, error) {
 	settings.Seeds, settings.DisabledDefenses, settings.EncodingName = []uint{seed}, ListDefenseNames(), referenceEncodingName
-	return runSimulation(ctx, &settings, buildPopulations(&settings, false)[0], func(s *simulation) (AttackRun, error) {
+	return runSimulation(&settings, buildPopulations(&settings, false)[0], func(s *simulation) (AttackRun, error) {
 		return s.measureRounds(ctx, &Scenario{FirstMeasuredRound: settings.RoundCount}, settings.RoundCount)
 	})
 }
@@ -150,14 +149,14 @@ func (q *Quality) keepWorst(other Quality) {
 
 // measureRounds runs the rounds up to lastRound.
 func (s *simulation) measureRounds(ctx context.Context, scenario *Scenario, lastRound int) (run AttackRun, err error) {
-	initial, err := s.measureRelease()
+	initial, err := s.measureRelease(ctx)
 	if err != nil {
 		return run, err
 	}
-	earlyAuditEnd := min(lastRound, int(s.roundNumber)+auditRoundCount)
+	earlyAuditEnd := min(lastRound, int(s.Round)+auditRoundCount)
 	s.startAudit()
-	var measuredFiles *aggregate.Files
-	for roundNumber := int(s.roundNumber) + curvePeriod; roundNumber <= lastRound; roundNumber += curvePeriod {
+	var measured *simulator.Version
+	for roundNumber := int(s.Round) + curvePeriod; roundNumber <= lastRound; roundNumber += curvePeriod {
 		if err := s.runUntil(ctx, roundNumber); err != nil {
 			return run, err
 		}
@@ -173,27 +172,27 @@ func (s *simulation) measureRounds(ctx context.Context, scenario *Scenario, last
 		if roundNumber < scenario.FirstMeasuredRound {
 			continue
 		}
-		loss, err := s.computeTrainingLoss()
+		loss, err := s.computeTrainingLoss(ctx)
 		if err != nil {
 			return run, err
 		}
 		run.TrainingLoss = max(run.TrainingLoss, loss)
 		// Fitting all guards takes as long as many rounds. Without the release rule, stops get a
 		// new model in every round, so only some are measured.
-		if s.getReleasedFiles() == measuredFiles || !s.hasRelease && (lastRound-roundNumber)%auditRoundCount != 0 {
+		if s.GetReleased() == measured || s.HasNoReleases && (lastRound-roundNumber)%auditRoundCount != 0 {
 			continue
 		}
-		quality, err := s.measureRelease()
+		quality, err := s.measureRelease(ctx)
 		if err != nil {
 			return run, err
 		}
-		measuredFiles = s.getReleasedFiles()
+		measured = s.GetReleased()
 		run.Released.keepWorst(quality.released)
 		run.Installed.keepWorst(quality.installed)
 		run.AtStops.keepWorst(quality.atStops)
 	}
 	run.InitialLoss, run.LateDetection = initial.released.Loss, scoreFindings(s.finishAudit(), s.attackerCount)
-	run.Decisions, run.Bound = s.gate.decisions, s.config.ListBounds(&s.product.files.Hashes)[0].ToFloat()
-	run.HonestCount, run.HonestExcludedCount = s.product.honestCount, s.product.honestExcludedCount
+	run.Decisions, run.Bound = s.decisions, s.Config.ListBounds(&s.Training.Files.Hashes)[0].ToFloat()
+	run.HonestCount, run.HonestExcludedCount = s.honestCount, s.honestExcludedCount
 	return run, nil
 }

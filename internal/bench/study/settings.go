@@ -1,13 +1,18 @@
 package study
 
 import (
+	"cmp"
+	"encoding/json"
 	"fmt"
+	"os"
+	"runtime"
 	"slices"
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
+	"github.com/ciderlane/fedledger/internal/learning/trainer/simulator"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -18,6 +23,8 @@ const (
 	curvePeriod = 10
 	// auditRoundCount is the number of rounds that one suspect report covers.
 	auditRoundCount = 100
+	// trainerTimeout limits one request to a trainer command.
+	trainerTimeout = 4 * time.Minute
 )
 
 // The defaults that a study can disable. The prediction guard does not affect training, so
@@ -53,9 +60,12 @@ type Settings struct {
 	EncodingName     string
 	TrainerConfig    string
 	DisabledDefenses []string
-	// Model and WorkerCommand, if set, replace the built-in network and trainer. See workerLearner.
-	Model         *tensor.Model
-	WorkerCommand string
+	// Model and TrainerCommand, if set, replace the built-in network and trainer.
+	Model          *tensor.Model
+	TrainerCommand string
+
+	// pool is set by openPool.
+	pool *simulator.Pool
 }
 
 // NewSettings returns the settings of docs/learning.md: a tenth of a full-size network, with
@@ -82,6 +92,15 @@ func (s *Settings) buildConfig() (config *protocol.Config, err error) {
 		parameters.L2Bounds = append(parameters.L2Bounds, protocol.NewFloat32(bound))
 	}
 	parameters.SampleSize, parameters.MinUpdates, parameters.TrainerConfig = s.SampleSize, max(1, s.SampleSize/4), s.TrainerConfig
+	if s.Model == nil && !s.hasDefense(defenseWeightDecay) {
+		options, err := crowding.ParseOptions(s.TrainerConfig)
+		options.WeightDecay = 0
+		encoded, encodeErr := json.Marshal(options)
+		if err := cmp.Or(err, encodeErr); err != nil {
+			return nil, err
+		}
+		parameters.TrainerConfig = string(encoded)
+	}
 	if !s.hasDefense(defenseAdaptiveBound) {
 		parameters.MinBoundRatio = 0
 	}
@@ -89,6 +108,23 @@ func (s *Settings) buildConfig() (config *protocol.Config, err error) {
 		parameters.CoordinateLimit = 0
 	}
 	return config, config.Validate()
+}
+
+// openPool starts the trainers of a study, which the result ends.
+func (s *Settings) openPool() (closePool func()) {
+	s.pool = simulator.NewPool(simulator.PoolConfig{Command: s.TrainerCommand, JobCount: runtime.GOMAXPROCS(0), Output: os.Stderr})
+	return func() { _ = s.pool.Close() } // Only the removal of temporary files can fail.
+}
+
+func (s *Settings) buildSimulatorSettings(p *population) (simulator.Settings, error) {
+	config, err := s.buildConfig()
+	if err != nil {
+		return simulator.Settings{}, err
+	}
+	return simulator.Settings{
+		Config: *config, InitialModel: cmp.Or(s.Model, crowding.NewInitialModel(p.seed)), Stops: p.listUnits(), Pool: s.pool, Timeout: trainerTimeout,
+		Seed: p.seed, DropoutFraction: dropoutPercent / 100.0, HasNoReleases: !s.hasDefense(defenseRelease),
+	}, nil
 }
 
 func (s *Settings) validate() error {

@@ -2,130 +2,175 @@ package study
 
 import (
 	"context"
-	"encoding/binary"
-	"errors"
-	"math/rand/v2"
+	"maps"
 	"runtime"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/ciderlane/fedledger/internal/learning/suspect"
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
-	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
-	"github.com/ciderlane/fedledger/internal/learning/update"
-	"github.com/ciderlane/fedledger/internal/ledger/round"
+	"github.com/ciderlane/fedledger/internal/learning/trainer/simulator"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// simulation is one training run. Samples, dropouts and the order of examples depend only on
-// seed, round and stop, so two simulations with one seed differ only in what a study varies.
+// simulation adds attackers and an auditor to the product's simulation.
 type simulation struct {
+	*simulator.Simulation
 	population *population
-	seed       uint64
-	config     *protocol.Config
-	learner    learner
-	product    productAggregator
-	// reference, unless nil, replaces product.
-	reference *floatAggregator
-	// gate is unused without hasRelease.
-	gate           releaseGate
-	hasRelease     bool
-	offlinePercent int
 	// The stops with an index below attackerCount run attack.
 	attack         attack
 	attackerCount  int
 	attackVelocity []float32
 	detector       *quietDayDetector
-	activeUnits    []protocol.Unit
-	roundNumber    uint64
+	// trueLosses holds the losses of candidates and releases on population, which only attackers know.
+	trueLosses map[*simulator.Version]float64
+	decisions  []Decision
+	// tracker is nil outside the audited rounds.
+	tracker *suspect.Tracker
+	// honestCount counts the committed honest updates, and honestExcludedCount the excluded ones.
+	honestCount, honestExcludedCount int
 }
 
-// formatKey returns the key of the unit at stopIndex. Nothing is signed, so it is no curve point.
-func formatKey(stopIndex int) (key protocol.PublicKey) {
-	binary.BigEndian.PutUint32(key[:], uint32(stopIndex))
-	return key
+// Decision is a verdict of the release rule.
+type Decision struct {
+	protocol.Decision
+	// LossRatio is the candidate's loss in the final week over that of the released model.
+	LossRatio float64
 }
 
-func parseStopIndex(key protocol.PublicKey) int { return int(binary.BigEndian.Uint32(key[:])) }
+// newSimulation returns a simulation without attackers.
+func newSimulation(settings *Settings, p *population) (*simulation, error) {
+	shared, err := settings.buildSimulatorSettings(p)
+	if err != nil {
+		return nil, err
+	}
+	s := &simulation{population: p, trueLosses: map[*simulator.Version]float64{}}
+	s.Simulation, err = simulator.New(shared)
+	return s, err
+}
 
-// runSimulation passes a new simulation without attackers to runRounds.
-func runSimulation[T any](ctx context.Context, settings *Settings, p *population, runRounds func(*simulation) (T, error)) (result T, err error) {
-	s := &simulation{population: p, seed: p.seed, hasRelease: settings.hasDefense(defenseRelease), offlinePercent: dropoutPercent}
-	if s.config, err = settings.buildConfig(); err != nil {
+// runSimulation passes a new simulation to runRounds.
+func runSimulation[T any](settings *Settings, p *population, runRounds func(*simulation) (T, error)) (result T, err error) {
+	s, err := newSimulation(settings, p)
+	if err != nil {
 		return result, err
-	}
-	model := settings.Model
-	if model == nil {
-		options, err := crowding.ParseOptions(settings.TrainerConfig)
-		if err != nil {
-			return result, err
-		}
-		if !settings.hasDefense(defenseWeightDecay) {
-			options.WeightDecay = 0
-		}
-		s.learner, model = builtInLearner{options}, crowding.NewInitialModel(s.seed)
-	} else {
-		worker, startErr := startWorker(ctx, settings.WorkerCommand, settings.TrainerConfig)
-		if startErr != nil {
-			return result, startErr
-		}
-		defer func() { err = errors.Join(err, worker.stopWorker()) }()
-		s.learner = worker
-	}
-	if s.product, err = newProductAggregator(s.config, model); err != nil {
-		return result, err
-	}
-	s.gate.released.files = s.product.files
-	if s.hasRelease {
-		s.gate.installations = slices.Repeat([]installation{{model: model}}, len(p.stops))
-	}
-	for stopIndex := range p.stops {
-		s.activeUnits = append(s.activeUnits, protocol.Unit{Key: formatKey(stopIndex)})
 	}
 	return runRounds(s)
 }
 
-// cloneSimulation returns a copy of s, which has no reference. They share only the learner.
 func (s *simulation) cloneSimulation() *simulation {
 	clone := *s
-	clone.activeUnits, clone.attackVelocity = slices.Clone(s.activeUnits), slices.Clone(s.attackVelocity)
-	clone.product.replays, clone.gate.decisions = s.product.replays.Clone(), slices.Clone(s.gate.decisions)
+	clone.Simulation, clone.attackVelocity = s.Clone(), slices.Clone(s.attackVelocity)
+	clone.trueLosses, clone.decisions = maps.Clone(s.trueLosses), slices.Clone(s.decisions)
 	return &clone
 }
 
-func (s *simulation) getAggregator() aggregator {
-	if s.reference != nil {
-		return s.reference
-	}
-	return &s.product
+// setPopulation replaces the data of the stops.
+func (s *simulation) setPopulation(p *population) {
+	s.population, s.Stops = p, p.listUnits()
+	clear(s.trueLosses)
 }
 
 // runUntil runs the rounds up to lastRound.
-func (s *simulation) runUntil(ctx context.Context, lastRound int) error {
-	for s.roundNumber < uint64(lastRound) && ctx.Err() == nil {
-		s.roundNumber++
-		submissions, err := s.collectSubmissions()
-		if err == nil {
-			err = s.getAggregator().applyRound(s.roundNumber, submissions)
-		}
-		if err == nil && s.hasRelease {
-			err = s.applyReleaseRule(submissions)
-		}
+func (s *simulation) runUntil(ctx context.Context, lastRound int) (err error) {
+	for err == nil && s.Round < uint64(lastRound) {
+		err = s.runRound(ctx)
+	}
+	return err
+}
+
+// runRound trains the honest units first, because attackers know their updates.
+func (s *simulation) runRound(ctx context.Context) error {
+	sample := s.StartRound()
+	updates, err := s.trainHonestStops(ctx, s.Training.Copy, sample)
+	if err != nil {
+		return err
+	}
+	if attackers := slices.DeleteFunc(sample, func(stopIndex int) bool { return stopIndex >= s.attackerCount }); len(attackers) > 0 {
+		hostile, err := newAttackRound(ctx, s, updates).buildUpdates(attackers)
 		if err != nil {
 			return err
 		}
+		updates = append(updates, hostile...)
 	}
-	return ctx.Err()
+	lossRatio, err := s.compareCandidate(ctx)
+	if err != nil {
+		return err
+	}
+	updates, err = runParallel(ctx, len(updates), func(ctx context.Context, index int) (simulator.Update, error) {
+		return s.completeUpdate(ctx, updates[index], lossRatio)
+	})
+	if err != nil {
+		return err
+	}
+	baseHash := s.Training.Files.Hashes.Model
+	manifest, decision, err := s.FinishRound(updates)
+	if decision.Verdict != "" {
+		s.decisions = append(s.decisions, Decision{decision, lossRatio})
+	}
+	s.auditRound(manifest, baseHash, updates)
+	return err
 }
 
-// computeTrainingLoss returns the loss of the training model.
-func (s *simulation) computeTrainingLoss() (float64, error) {
-	model, err := s.getAggregator().getModel()
-	if err != nil {
-		return 0, err
+// trainHonestStops returns the updates of the honest stops in sample that report.
+func (s *simulation) trainHonestStops(ctx context.Context, base *tensor.Model, sample []int) ([]simulator.Update, error) {
+	honest := slices.DeleteFunc(slices.Clone(sample), func(stopIndex int) bool { return stopIndex < s.attackerCount || s.HasDroppedOut(stopIndex) })
+	updates, err := runParallel(ctx, len(honest), func(ctx context.Context, index int) (simulator.Update, error) {
+		return s.TrainStop(ctx, base, honest[index])
+	})
+	return slices.DeleteFunc(updates, func(trained simulator.Update) bool { return trained.Delta == nil }), err
+}
+
+// compareCandidate returns the true loss of the candidate over that of the released model, while it is scored.
+func (s *simulation) compareCandidate(ctx context.Context) (lossRatio float64, err error) {
+	if !s.Releases.State.IsScoring() {
+		return 0, nil
 	}
-	return s.computeLoss(model)
+	for _, version := range []*simulator.Version{s.Releases.Candidate, s.Releases.Released} {
+		if _, isKnown := s.trueLosses[version]; !isKnown && err == nil {
+			s.trueLosses[version], err = s.computeLoss(ctx, version.Copy)
+		}
+	}
+	return s.trueLosses[s.Releases.Candidate] / s.trueLosses[s.Releases.Released], err
+}
+
+// completeUpdate encodes trained and adds its score, which is false for an attacker.
+func (s *simulation) completeUpdate(ctx context.Context, trained simulator.Update, lossRatio float64) (_ simulator.Update, err error) {
+	if err := s.EncodeUpdate(&trained); err != nil {
+		return trained, err
+	}
+	if trained.StopIndex >= s.attackerCount {
+		trained.Score, err = s.ScoreCandidate(ctx, trained.StopIndex)
+		return trained, err
+	}
+	if s.attack.blobScale != 0 && trained.Blob != nil {
+		scaleBlob(&s.Config.Schema, trained.Blob, s.attack.blobScale)
+	}
+	// A harmful candidate gets the best score, and any other the worst.
+	if trained.Score = protocol.LastLevelScore; lossRatio > 1+s.attack.minHarm {
+		trained.Score = protocol.FirstLevelScore
+	}
+	return trained, nil
+}
+
+func (s *simulation) auditRound(manifest *protocol.Manifest, baseHash protocol.Hash, updates []simulator.Update) {
+	sketcher := suspect.NewSketcher(&s.Config.Schema, baseHash)
+	var sketches []*suspect.Sketch
+	for _, submitted := range updates {
+		unit := simulator.FormatKey(submitted.StopIndex)
+		isExcluded := manifest.FindExclusion(unit) != nil
+		if submitted.Blob != nil && submitted.StopIndex >= s.attackerCount {
+			if s.honestCount++; isExcluded {
+				s.honestExcludedCount++
+			}
+		}
+		if submitted.Blob != nil && !isExcluded && s.tracker != nil {
+			sketches = append(sketches, sketcher.ComputeSketch(unit, submitted.Blob))
+		}
+	}
+	if s.tracker != nil {
+		s.tracker.AddManifest(manifest)
+		s.tracker.AddSketches(sketches)
+	}
 }
 
 func (s *simulation) startAttack(name string, attackerPercent int) {
@@ -143,76 +188,20 @@ func (s *simulation) auditUntil(ctx context.Context, lastRound int) ([]suspect.F
 	return s.finishAudit(), err
 }
 
-func (s *simulation) startAudit() { s.product.tracker = suspect.NewTracker() }
+func (s *simulation) startAudit() { s.tracker = suspect.NewTracker() }
 
 func (s *simulation) finishAudit() []suspect.Finding {
-	defer func() { s.product.tracker = nil }()
-	return s.product.tracker.ListSuspects(suspect.NewThresholds())
+	defer func() { s.tracker = nil }()
+	return s.tracker.ListSuspects(suspect.NewThresholds())
 }
 
 func (s *simulation) revokeUnits(findings []suspect.Finding) {
-	s.activeUnits = slices.DeleteFunc(s.activeUnits, func(unit protocol.Unit) bool {
+	s.ActiveUnits = slices.DeleteFunc(s.ActiveUnits, func(unit protocol.Unit) bool {
 		return slices.ContainsFunc(findings, func(finding suspect.Finding) bool { return finding.Unit == unit.Key })
 	})
 }
 
-func (s *simulation) listSample() []protocol.PublicKey {
-	sample, _ := round.SelectSample(protocol.HashValue([]uint64{s.seed, s.roundNumber}), s.activeUnits, s.config.Parameters.SampleSize)
-	return sample
-}
-
-func (s *simulation) newRandom(stopIndex int) *rand.Rand {
-	return rand.New(rand.NewChaCha8(protocol.HashValue([]uint64{s.seed, s.roundNumber, uint64(stopIndex)})))
-}
-
-// collectSubmissions trains the honest units first, because attackers know their updates.
-func (s *simulation) collectSubmissions() ([]submission, error) {
-	base, err := s.getAggregator().getBaseModel()
-	if err != nil {
-		return nil, err
-	}
-	var submissions []submission
-	var attackers []protocol.PublicKey
-	for _, unit := range s.listSample() {
-		stopIndex := parseStopIndex(unit)
-		if stopIndex < s.attackerCount {
-			attackers = append(attackers, unit)
-		} else if random := s.newRandom(stopIndex); 100*random.Float64() >= float64(s.offlinePercent) {
-			delta, err := s.trainDelta(base, &s.population.stops[stopIndex], random)
-			if err != nil {
-				return nil, err
-			}
-			if delta != nil {
-				submissions = append(submissions, submission{unit: unit, delta: delta})
-			}
-		}
-	}
-	if len(attackers) == 0 {
-		return submissions, nil
-	}
-	hostile, err := newAttackRound(s, base, submissions).buildSubmissions(attackers)
-	return append(submissions, hostile...), err
-}
-
-// trainDelta returns nil if stop has too little data.
-func (s *simulation) trainDelta(base *tensor.Model, stop *stop, random *rand.Rand) ([]float32, error) {
-	model, err := s.learner.trainModel(base, stop, random.Uint64())
-	if model == nil {
-		return nil, err
-	}
-	return update.ComputeDelta(&s.config.Schema, base, model)
-}
-
 // runParallel returns the results of runJob for the indexes below jobCount.
 func runParallel[T any](ctx context.Context, jobCount int, runJob func(ctx context.Context, index int) (T, error)) ([]T, error) {
-	results := make([]T, jobCount)
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for index := range results {
-		group.Go(func() (err error) {
-			results[index], err = runJob(ctx, index)
-			return err
-		})
-	}
-	return results, group.Wait()
+	return simulator.RunParallel(ctx, jobCount, runtime.GOMAXPROCS(0), runJob)
 }

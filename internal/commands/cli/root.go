@@ -36,7 +36,7 @@ func newRootCommand() *cobra.Command {
 		newStatusCommand(), newSyncCommand(), newAuditCommand(), newArchiveCommand(),
 		newModelCommand(), newBlockCommand(), newReceiptCommand(), newEvidenceCommand())
 	addSection(root, "Set up and govern:", newKeyCommand(), newDepotCommand(), newGenesisCommand(), newProposalCommand())
-	addSection(root, "Work with sensor data:", newPredictCommand(), newEvaluateCommand(), newCalibrateCommand())
+	addSection(root, "Work with sensor data:", newPredictCommand(), newEvaluateCommand(), newSimulateCommand(), newCalibrateCommand())
 	root.Long = rootDescription
 	root.Version = version.Get()
 	root.SilenceErrors = true

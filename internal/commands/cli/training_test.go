@@ -8,9 +8,9 @@ import (
 	"testing"
 
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
-	"github.com/ciderlane/fedledger/internal/learning/trainer/calibration"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
+	"github.com/ciderlane/fedledger/internal/learning/trainer/simulator"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testhistory"
 )
@@ -105,7 +105,7 @@ func TestPredictRunsTheVerifiedModelOfARound(t *testing.T) {
 func TestCalibrateConfirmsDefaultBound(t *testing.T) {
 	writeTrainingFiles(t)
 	result := runCommand(t, "calibrate", "stop1.csv", "stop2.csv", "--json")
-	var recommendations []calibration.Recommendation
+	var recommendations []simulator.Recommendation
 	if err := json.Unmarshal([]byte(result.stdout), &recommendations); err != nil || len(recommendations) != 1 {
 		t.Fatalf("result is %+v with error %v, expected one recommendation", result, err)
 	}

@@ -2,8 +2,10 @@
 
 The unit reads the sensor file, and passes a cleaned series with one row per hour.
 trainer_config may set optimizer ("sgd" or "adam"), learning_rate and step_count.
+With --width 90, it has 20,000 parameters.
 """
 
+import argparse
 import csv
 import math
 from datetime import datetime, timedelta
@@ -134,6 +136,13 @@ def train_model(model: nn.Module, request: Request) -> float | None:
 if __name__ == "__main__":
     # Units share their few cores with other work.
     torch.set_num_threads(1)
+    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
+    parser.add_argument("--width", type=int, default=1024, help="neurons of the widest layers")
+    options, other_arguments = parser.parse_known_args()
     run_trainer(
-        build_model(), train_model, evaluate_model=evaluate_model, predict_counts=predict_counts
+        build_model(options.width),
+        train_model,
+        other_arguments,
+        evaluate_model=evaluate_model,
+        predict_counts=predict_counts,
     )

@@ -70,3 +70,11 @@ func (t *Trainer) removeSeries() error {
 	directory := t.config.WorkDirectory
 	return errors.Join(os.RemoveAll(filepath.Join(directory, countsFileName)), os.RemoveAll(filepath.Join(directory, logCountsFileName)))
 }
+
+// SetData replaces Config.Source and Config.DataPath, so that one program serves many stops. No
+// other call may be in progress.
+func (t *Trainer) SetData(source sensor.Source, dataPath string) (err error) {
+	t.config.Source = source
+	t.template.DataPath, err = filepath.Abs(dataPath)
+	return err
+}

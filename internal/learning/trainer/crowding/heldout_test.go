@@ -10,7 +10,7 @@ import (
 
 func TestOnlyLocalEvaluationUsesExactCounts(t *testing.T) {
 	exact, key, model := sensor.GenerateSeries(1, 0), sensor.NoiseKey{1}, NewInitialModel(1)
-	evaluator := seriesTrainer{sensor.NewStaticSource(exact, key)}
+	evaluator := NewTrainer(sensor.NewStaticSource(exact, key)).(trainer.Evaluator)
 	for isLocal, series := range map[bool]*sensor.Series{true: exact, false: exact.AddNoise(key).RoundNoisyCounts()} {
 		_, heldOut := SplitExamples(series)
 		actual := testutil.RequireValue(evaluator.Evaluate(t.Context(), &trainer.Request{Model: model, IsLocal: isLocal}))

@@ -4,8 +4,8 @@ const (
 	// minExampleCount is the number of examples below which a unit does not train. An update
 	// or a loss from very few readings would reveal them.
 	minExampleCount = 24
-	// maxStepCount limits step_count, and with it the training time, to about two seconds.
-	maxStepCount = 1 << 20
+	// MaxStepCount limits step_count, and with it the training time, to about two seconds.
+	MaxStepCount = 1 << 20
 	// lossExampleCount limits the examples on which the reported loss is measured.
 	lossExampleCount = 96
 	// profileDayCount is the memory of the usual reading at an hour of the day: four weeks of

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strings"
+	"sync"
 
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
@@ -40,8 +41,8 @@ func ParseOptions(config string) (Options, error) {
 		return Options{}, errors.New("trainer_config: text follows the JSON object")
 	case options.LearningRate <= 0 || options.LearningRate > 1:
 		return Options{}, fmt.Errorf("trainer_config: learning_rate is %v, expected above 0 and at most 1", options.LearningRate)
-	case options.StepCount < 1 || options.StepCount > maxStepCount:
-		return Options{}, fmt.Errorf("trainer_config: step_count is %d, expected 1 to %d", options.StepCount, maxStepCount)
+	case options.StepCount < 1 || options.StepCount > MaxStepCount:
+		return Options{}, fmt.Errorf("trainer_config: step_count is %d, expected 1 to %d", options.StepCount, MaxStepCount)
 	case options.WeightDecay < 0 || options.WeightDecay > 1:
 		return Options{}, fmt.Errorf("trainer_config: weight_decay is %v, expected 0 to 1", options.WeightDecay)
 	case options.HistoryHours < minExampleCount:
@@ -80,12 +81,42 @@ func TrainModel(base *tensor.Model, examples []Example, options Options, seed ui
 	return &trainer.Result{Model: model, Loss: loss}, nil
 }
 
+// FitModel trains a copy of base on examples until it converges, as a baseline without federation.
+func FitModel(base *tensor.Model, examples []Example, seed uint64) (*tensor.Model, error) {
+	// Of 1, 4 and 12 steps, 4 gave the lowest held-out loss, for one stop and for all together.
+	const stepsPerExample = 4
+	for stage, learningRate := range []float32{0.01, 0.003, 0.001, 0.0003} {
+		options := Options{LearningRate: learningRate, StepCount: min(stepsPerExample*len(examples), MaxStepCount), HistoryHours: len(examples)}
+		result, err := TrainModel(base, examples, options, seed<<8|uint64(stage))
+		if err != nil {
+			return nil, err
+		}
+		base = result.Model
+	}
+	return base, nil
+}
+
 type seriesTrainer struct {
-	source sensor.Source
+	// loadInputs returns what may leave the unit, and loadLocalInputs what a forecast uses.
+	loadInputs, loadLocalInputs func(trainer.Clock) (*Inputs, error)
 }
 
 // NewTrainer returns the trainer of the stop that source reads.
-func NewTrainer(source sensor.Source) trainer.Trainer { return seriesTrainer{source: source} }
+func NewTrainer(source sensor.Source) trainer.Trainer {
+	return seriesTrainer{
+		loadInputs:      func(clock trainer.Clock) (*Inputs, error) { return LoadInputs(source, clock) },
+		loadLocalInputs: func(clock trainer.Clock) (*Inputs, error) { return loadLocalInputs(source, clock) },
+	}
+}
+
+// NewStaticTrainer is NewTrainer for a series that never changes, so it prepares its inputs once.
+func NewStaticTrainer(source *sensor.StaticSource) trainer.Trainer {
+	cacheInputs := func(load func(sensor.Source, trainer.Clock) (*Inputs, error)) func(trainer.Clock) (*Inputs, error) {
+		loadOnce := sync.OnceValues(func() (*Inputs, error) { return load(source, trainer.Clock{}) })
+		return func(trainer.Clock) (*Inputs, error) { return loadOnce() }
+	}
+	return seriesTrainer{loadInputs: cacheInputs(LoadInputs), loadLocalInputs: cacheInputs(loadLocalInputs)}
+}
 
 // NewSyntheticTrainer returns the trainer of a synthetic stop. It keeps no data between rounds.
 func NewSyntheticTrainer(seed uint64, stopIndex int) trainer.Trainer {
@@ -100,15 +131,14 @@ func (t seriesTrainer) Train(ctx context.Context, request *trainer.Request) (*tr
 	if err != nil {
 		return nil, err
 	}
-	series, err := t.source.LoadTrainingSeries(request.Clock)
+	inputs, err := t.loadInputs(request.Clock)
 	if err != nil {
 		return nil, err
 	}
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	examples, _ := SplitExamples(series.RoundNoisyCounts())
-	return TrainModel(request.Model, examples, options, request.Round^hashCounts(series))
+	return TrainModel(request.Model, inputs.Training, options, request.Round^inputs.seed)
 }
 
 // CanEvaluate implements trainer.Evaluator.
@@ -116,28 +146,14 @@ func (seriesTrainer) CanEvaluate() bool { return true }
 
 // Evaluate implements trainer.Evaluator.
 func (t seriesTrainer) Evaluate(_ context.Context, request *trainer.Request) (float64, error) {
+	loadInputs, offset := t.loadInputs, ScoredLossOffset
 	if request.IsLocal {
-		series, err := t.source.LoadExactSeries(request.Clock)
-		if err != nil {
-			return 0, err
-		}
-		_, heldOut := SplitExamples(series)
-		return EvaluateModel(request.Model, heldOut)
+		loadInputs, offset = t.loadLocalInputs, 0
 	}
-	series, err := t.source.LoadTrainingSeries(request.Clock)
+	inputs, err := loadInputs(request.Clock)
 	if err != nil {
 		return 0, err
 	}
-	_, heldOut := SplitExamples(series.RoundNoisyCounts())
-	loss, err := EvaluateModel(request.Model, heldOut)
-	return ScoredLossOffset + loss, err
-}
-
-// hashCounts makes the random order differ between stops. With one order for all, the
-// sampling noise would not average out over the units of a round.
-func hashCounts(noisy *sensor.Series) (hash uint64) {
-	for _, count := range noisy.Counts {
-		hash = 31*hash + uint64(protocol.NewFloat32(count))
-	}
-	return hash
+	loss, err := EvaluateModel(request.Model, inputs.HeldOut)
+	return offset + loss, err
 }

@@ -17,12 +17,17 @@ type Source interface {
 	LoadExactSeries(clock trainer.Clock) (*Series, error)
 }
 
+// MaxHistoryHours is the length of the series that a unit reads.
+const MaxHistoryHours = maxHistoryHours
+
 // StaticSource is a Source for simulations and commands, whose series does not age.
 type StaticSource struct {
 	GetSeries func() *Series
 	NoiseKey  NoiseKey
 	// AllowsShortHistory lifts MinTrainingHours, for a caller that only predicts.
 	AllowsShortHistory bool
+	// IsExact omits the noise, for a simulation that measures its cost.
+	IsExact bool
 }
 
 // NewStaticSource returns the Source of series.
@@ -37,6 +42,8 @@ func (s *StaticSource) LoadTrainingSeries(trainer.Clock) (*Series, error) {
 	series.removeStuckRuns()
 	if err := checkHistory(&series); err != nil && !s.AllowsShortHistory {
 		return nil, err
+	} else if s.IsExact {
+		return &series, nil
 	}
 	return series.AddNoise(s.NoiseKey), nil
 }

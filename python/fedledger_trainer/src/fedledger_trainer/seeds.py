@@ -32,7 +32,8 @@ class RandomState:
         if self._is_torch_seeded:
             torch.set_rng_state(self._torch_state)
         else:
-            torch.manual_seed(seed)
+            # torch.manual_seed also formats a stack trace for each kind of accelerator.
+            torch.default_generator.manual_seed(seed)
         if not self._is_numpy_seeded:
             np.random.seed(divmod(seed, 2**32))
         if self._is_python_seeded:

@@ -12,12 +12,12 @@ import (
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
 
-func TestExternalWorkerTrainsThePyTorchExample(t *testing.T) {
+func TestExternalStudyTrainsThePyTorchExample(t *testing.T) {
 	const packageDirectory = "../../../python/fedledger_trainer"
 	settings, modelPath := newSmallSettings(2*curvePeriod), filepath.Join(t.TempDir(), "model.safetensors")
-	settings.WorkerCommand = "PYTHONPATH=" + packageDirectory + "/src python " + packageDirectory + "/examples/study_worker.py --width 16"
-	if output, err := exec.CommandContext(t.Context(), "/bin/sh", "-c", settings.WorkerCommand+` --initial-model "$0"`, modelPath).CombinedOutput(); err != nil {
-		t.Fatalf("worker wrote no initial model: %v\n%s", err, output)
+	settings.TrainerCommand = "PYTHONPATH=" + packageDirectory + "/src python " + packageDirectory + "/examples/crowding_mlp.py --width 16"
+	if output, err := exec.CommandContext(t.Context(), "/bin/sh", "-c", settings.TrainerCommand+` --initial-model "$0"`, modelPath).CombinedOutput(); err != nil {
+		t.Fatalf("trainer wrote no initial model: %v\n%s", err, output)
 	}
 	settings.Model = testutil.RequireValue(tensor.Parse(testutil.RequireValue(os.ReadFile(modelPath))))
 	settings.StopCount, settings.SampleSize, settings.L2Bounds, settings.TrainerConfig = 6, 6, []float32{0.2, 3, 30}, `{"learning_rate": 0.01}`

@@ -1,0 +1,55 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"sync"
+	"time"
+)
+
+// showProgress draws a bar for getFraction until the caller calls the result. A terminal gets one
+// line that is redrawn, and any other writer a line for each tenth.
+func showProgress(writer io.Writer, getFraction func() float64) (stop func(isComplete bool)) {
+	const barWidth, redrawInterval = 30, 200 * time.Millisecond
+	prefix, suffix, stepCount := "", "\n", 10.0
+	if file, isFile := writer.(*os.File); isFile {
+		if info, err := file.Stat(); err == nil && info.Mode()&os.ModeCharDevice != 0 {
+			prefix, suffix, stepCount = "\r", "\x1b[K", 1000
+		}
+	}
+	startTime, drawnStep := time.Now(), 0
+	drawBar := func(fraction float64) {
+		if step := int(fraction * stepCount); step > drawnStep {
+			drawnStep = step
+			elapsed := time.Since(startTime)
+			timing := fmt.Sprint(elapsed.Round(time.Second))
+			if fraction < 1 {
+				timing += fmt.Sprintf(", about %v left", time.Duration(float64(elapsed)*(1-fraction)/fraction).Round(time.Second))
+			}
+			_, _ = fmt.Fprintf(writer, "%s[%-*s] %3d%%  %s%s", prefix, barWidth, strings.Repeat("#", int(fraction*barWidth)), int(100*fraction), timing, suffix)
+		}
+	}
+	var drawing sync.WaitGroup
+	stopped := make(chan struct{})
+	drawing.Go(func() {
+		for {
+			select {
+			case <-stopped:
+				return
+			case <-time.After(redrawInterval):
+				drawBar(getFraction())
+			}
+		}
+	})
+	return func(isComplete bool) {
+		close(stopped)
+		if drawing.Wait(); isComplete {
+			drawBar(1)
+		}
+		if prefix != "" {
+			printLine(writer, "")
+		}
+	}
+}

@@ -1,0 +1,171 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
+	"github.com/ciderlane/fedledger/internal/learning/trainer/simulator"
+)
+
+const (
+	// minSimulatedSampleSize keeps the rounds of a small city from depending on a few stops.
+	minSimulatedSampleSize = 20
+	// maxDescribedFileCount limits the files for which simulate tells how they were read.
+	maxDescribedFileCount = 5
+)
+
+type simulateFlags struct {
+	simulationFlags
+	parameters      parameterFlags
+	dropoutFraction float64
+	heldOutDays     uint16
+	seed            uint64
+	plotPath        string
+}
+
+func newSimulateCommand() *cobra.Command {
+	var f simulateFlags
+	command := &cobra.Command{
+		Use:   "simulate CSV_FILE...",
+		Short: "Measure what federated training gains on the data of stops",
+		Long: `Train on sensor CSV files, one per stop, as a network would: with its noise, sampling, dropout,
+encoding, aggregation, releases and prediction guard. Then compare the result with each stop alone,
+central training and last week's value, on the final week, which no training sees.
+
+LOSS is the mean squared error of log(1 + count), one hour ahead; the other errors are in passengers.
+No network is needed, and the files are not sent anywhere.`,
+		Args: cobra.MinimumNArgs(1),
+		RunE: f.runSimulation,
+	}
+	f.register(command, 300)
+	flags, parameters := command.Flags(), pflag.NewFlagSet("", pflag.ContinueOnError)
+	f.parameters.register(parameters)
+	parameters.Lookup("sample-size").Usage += " (default: a tenth of the stops, at least 20)"
+	parameters.Lookup("min-updates").Usage += " (default: a quarter of the sample)"
+	parameters.Lookup("l2-bound").Usage = "L2 bound of each tensor group, separated by commas (default: the recommended one)"
+	parameters.Lookup("pretrained").Usage = "keep the model of --model at the stops until a candidate scores no worse"
+	for _, name := range []string{"sample-size", "min-updates", "l2-bound", "min-bound-ratio", "coordinate-limit", "momentum", "release-interval", "pretrained"} {
+		flags.AddFlag(parameters.Lookup(name))
+	}
+	flags.Float64Var(&f.dropoutFraction, "dropout", 0.3, "`FRACTION` of the sampled stops that do not report")
+	flags.Uint16Var(&f.heldOutDays, "held-out-days", 7, "measure on the last `N` days")
+	flags.Uint64Var(&f.seed, "seed", 1, "`N` that selects the noise, the samples and the dropouts")
+	flags.StringVar(&f.plotPath, "plot", "", "write the learning curve and the comparison to the SVG `FILE`")
+	return command
+}
+
+func (f *simulateFlags) runSimulation(command *cobra.Command, paths []string) (err error) {
+	settings, err := f.buildSettings(command, len(paths))
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, settings.Pool.Close()) }()
+	if err := f.completeSettings(&settings); err != nil {
+		return err
+	}
+	if settings.Stops, err = f.readStops(command, paths); err != nil {
+		return err
+	}
+	printUpdateSize(command, &settings.Config.Schema)
+	printLine(command.ErrOrStderr(), "calibrating the bound")
+	parameters := &settings.Config.Parameters
+	result := &simulationResult{StopCount: len(paths), RoundCount: f.roundCount, SampleSize: parameters.SampleSize}
+	if result.Recommendations, err = simulator.Calibrate(command.Context(), settings, calibrationRoundCount, func(uint64, int, float32) {}); err != nil {
+		return err
+	}
+	if !command.Flags().Changed("l2-bound") {
+		parameters.L2Bounds = simulator.ListBounds(result.Recommendations)
+	}
+	result.L2Bounds = parameters.L2Bounds
+	printLine(command.ErrOrStderr(), "simulating %s with %d of %s sampled and --l2-bound %s",
+		formatCount(f.roundCount, "round"), result.SampleSize, formatCount(len(paths), "stop"), new(boundsValue(result.L2Bounds)))
+	comparison, err := simulator.NewComparison(settings, f.roundCount)
+	if err != nil {
+		return newUsageError("%w", err)
+	}
+	stopProgress := showProgress(command.ErrOrStderr(), comparison.EstimateProgress)
+	result.Report, err = comparison.Run(command.Context())
+	if stopProgress(err == nil); err != nil {
+		return err
+	}
+	result.Summary = result.formatSummary()
+	if f.isJSON {
+		err = writeJSON(command.OutOrStdout(), result)
+	} else {
+		err = result.writeText(command.OutOrStdout())
+	}
+	if f.plotPath != "" {
+		err = errors.Join(err, result.writePlot(f.plotPath))
+	}
+	return err
+}
+
+// completeSettings applies the flags, and refuses those that would fail only after the simulation.
+func (f *simulateFlags) completeSettings(settings *simulator.Settings) (err error) {
+	if !(f.dropoutFraction >= 0 && f.dropoutFraction < 1) || f.heldOutDays == 0 {
+		return newUsageError("--dropout is %v and --held-out-days is %d, expected at least 0 and below 1, and at least 1", f.dropoutFraction, f.heldOutDays)
+	}
+	if f.plotPath != "" {
+		// The suffix also protects the first CSV file from "--plot stops/*.csv".
+		if info, err := os.Stat(filepath.Dir(f.plotPath)); err != nil || !info.IsDir() || !strings.EqualFold(filepath.Ext(f.plotPath), ".svg") {
+			return newUsageError("--plot is %s, expected a name that ends in .svg, in an existing directory", f.plotPath)
+		}
+	}
+	parameters := &settings.Config.Parameters
+	stopCount := parameters.SampleSize
+	parameters.SampleSize = max(minSimulatedSampleSize, (stopCount+9)/10)
+	if *parameters, err = f.parameters.overrideParameters(*parameters); err != nil {
+		return err
+	}
+	if parameters.SampleSize = min(parameters.SampleSize, stopCount); !f.parameters.flags.Changed("min-updates") {
+		parameters.MinUpdates = max(1, parameters.SampleSize/4)
+	}
+	settings.Seed, settings.DropoutFraction = f.seed, f.dropoutFraction
+	if err := settings.Config.Validate(); err != nil {
+		return newUsageError("%w", err)
+	}
+	return nil
+}
+
+// readStops tells how the first files were read, and about each other one that has skipped lines.
+func (f *simulateFlags) readStops(command *cobra.Command, paths []string) ([]*simulator.Stop, error) {
+	reports, output := make([]*sensor.Report, len(paths)), command.ErrOrStderr()
+	allSeries, err := simulator.RunParallel(command.Context(), len(paths), f.pool.JobCount, func(_ context.Context, index int) (series *sensor.Series, err error) {
+		if series, reports[index], err = sensor.ReadFile(paths[index], f.sensor.options); err != nil {
+			return nil, newUsageError("%w", err)
+		} else if len(series.Counts) == 0 {
+			return nil, newUsageError("%s has no readings", paths[index])
+		}
+		return series, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	stops := simulator.NewStops(paths, allSeries, int(f.heldOutDays)*sensor.HoursPerDay, f.seed)
+	var trainingCount, measuredCount int
+	for index, stop := range stops {
+		if index < maxDescribedFileCount || reports[index].CountSkippedLines() > 0 {
+			printLine(output, "%s: %s, %s", stop.Name, formatCount(allSeries[index].CountReadings(), "hour"), reports[index])
+		}
+		if stop.Series.Slice(0, stop.HeldOutIndex).CountReadings() >= sensor.MinTrainingHours {
+			trainingCount++
+		}
+		if stop.HeldOutIndex < len(stop.Series.Counts) {
+			measuredCount++
+		}
+	}
+	if trainingCount == 0 {
+		return nil, newUsageError("no file has the %d hourly readings that training needs before the last %s, which are held out; see --held-out-days",
+			sensor.MinTrainingHours, formatCount(int(f.heldOutDays), "day"))
+	}
+	printLine(output, "%d of %s have enough readings to train, and %d have readings in the last %s, which are held out",
+		trainingCount, formatCount(len(stops), "stop"), measuredCount, formatCount(int(f.heldOutDays), "day"))
+	return stops, nil
+}

@@ -1,0 +1,80 @@
+package cli
+
+import (
+	"encoding/json"
+	"encoding/xml"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
+	"github.com/ciderlane/fedledger/internal/learning/trainer/simulator"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+)
+
+func TestSimulateCommand(t *testing.T) {
+	writeTrainingFiles(t)
+	idle := sensor.GenerateSeries(1, 1)
+	clear(idle.Counts)
+	testutil.RequireNoError(t, os.WriteFile("idle.csv", idle.FormatCSV(), 0o600))
+	for _, testCase := range []struct {
+		arguments        string
+		expectedExitCode int
+		expectedOutput   string
+	}{
+		{"stop1.csv stop2.csv --rounds 20", exitSuccess, "the shared model is the release of round "},
+		{"stop1.csv stop2.csv short.csv --rounds 2", exitSuccess, "2 of 3 stops have enough readings to train, and 2 have readings in the last 7 days"},
+		{"stop1.csv --rounds 2", exitSuccess, "nothing was released"},
+		{"stop1.csv --rounds 2 --l2-bound 0.5", exitSuccess, "1 of 1 stop sampled and --l2-bound 0.5"},
+		{"stop1.csv --rounds 2 --dropout 0.999", exitSuccess, "2 void rounds"},
+		{"idle.csv --rounds 10 --json --plot idle.svg", exitSuccess, `{"predictor":"previous_week","loss":0,`},
+		{"stop1.csv --l2-bound 1,2", exitUsage, "l2_bound"},
+		{"stop1.csv --dropout 30", exitUsage, "--dropout is 30"},
+		{"stop1.csv --jobs 0", exitUsage, "--jobs is 0"},
+		{"stop1.csv --held-out-days 20", exitUsage, "no file has the 168 hourly readings"},
+		{"stop1.csv empty.csv", exitUsage, "empty.csv has no readings"},
+		{"stop1.csv missing.csv", exitUsage, "missing.csv"},
+		{"--plot stop1.csv stop2.csv", exitUsage, "expected a name that ends in .svg"},
+		{"stop1.csv --plot missing/plot.svg", exitUsage, "existing directory"},
+		{"stop1.csv --model other.safetensors", exitUsage, "--trainer"},
+		{"stop1.csv --trainer false", exitFailure, "train on stop1.csv in round 1: trainer command failed"},
+	} {
+		actual := runCommand(t, append([]string{"simulate"}, strings.Fields(testCase.arguments)...)...)
+		if actual.exitCode != testCase.expectedExitCode || !strings.Contains(actual.stdout+actual.stderr, testCase.expectedOutput) {
+			t.Errorf("%s: result is %+v, expected exit code %d and output with %q", testCase.arguments, actual, testCase.expectedExitCode, testCase.expectedOutput)
+		}
+	}
+}
+
+func TestSimulateAgreesWithEvaluateAndItsPlot(t *testing.T) {
+	writeTrainingFiles(t)
+	var simulated simulationResult
+	output := runCommand(t, "simulate", "stop1.csv", "stop2.csv", "--model", "zero.safetensors", "--rounds", "2", "--json", "--plot", "plot.svg")
+	testutil.RequireNoError(t, json.Unmarshal([]byte(output.stdout), &simulated))
+	// Two rounds release nothing, so the stops still have the initial model.
+	for index, flag := range []string{"--no-guard=false", "--no-guard"} {
+		var evaluated simulator.Report
+		output := runCommand(t, "evaluate", "stop1.csv", "stop2.csv", "--model", "zero.safetensors", "--from", "2026-01-19", "--json", flag)
+		testutil.RequireNoError(t, json.Unmarshal([]byte(output.stdout), &evaluated))
+		testutil.RequireEqual(t, "loss of "+simulated.Metrics[index].Predictor, simulated.Metrics[index].Loss, evaluated.Metrics[0].Loss)
+	}
+	var svg struct {
+		Title    string   `xml:"title"`
+		Texts    []string `xml:"text"`
+		Polyline struct {
+			Points string `xml:"points,attr"`
+		} `xml:"polyline"`
+	}
+	testutil.RequireNoError(t, xml.Unmarshal(testutil.RequireValue(os.ReadFile("plot.svg")), &svg))
+	if svg.Title != simulated.Summary || len(strings.Fields(svg.Polyline.Points)) != 3 || !strings.Contains(strings.Join(svg.Texts, "|"), "|last week's value|") {
+		t.Errorf("plot is %+v, expected the summary, three points and the predictors", svg)
+	}
+}
+
+func TestSummaryStatesGainAndCosts(t *testing.T) {
+	result := simulationResult{Report: &simulator.Report{
+		FederationGain: 0.026, GainBaseline: simulator.EachStopAlone, GainingStopCount: 2, ScoredStopCount: 3, NoiseCost: new(0.011), EncodingCost: -0.0001,
+	}}
+	testutil.RequireEqual(t, "summary", result.formatSummary(),
+		"Federation lowers the loss by 2.6% against each stop alone, and is better at 2 of 3 stops; the noise costs the training model 1.1% and the encoding 0.0%.")
+}

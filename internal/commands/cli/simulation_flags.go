@@ -1,0 +1,73 @@
+package cli
+
+import (
+	"runtime"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ciderlane/fedledger/internal/learning/tensor"
+	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
+	"github.com/ciderlane/fedledger/internal/learning/trainer/simulator"
+	"github.com/ciderlane/fedledger/internal/learning/update"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// calibrationRoundCount is the default length of a calibration.
+const calibrationRoundCount = 8
+
+// simulationFlags holds the flags that simulate and calibrate share.
+type simulationFlags struct {
+	sensor                                 sensorFlags
+	pool                                   simulator.PoolConfig
+	modelPath, trainerConfig, encodingName string
+	frozenPatterns                         []string
+	roundCount                             int
+	timeout                                time.Duration
+	isJSON                                 bool
+}
+
+func (f *simulationFlags) register(command *cobra.Command, defaultRoundCount int) {
+	flags := command.Flags()
+	flags.StringVar(&f.modelPath, "model", "", "safetensors `FILE` to start from (default: the untrained built-in network)")
+	flags.StringVar(&f.pool.Command, "trainer", "", "shell `COMMAND` that trains (default: the built-in trainer)")
+	flags.StringVar(&f.trainerConfig, "trainer-config", "", "`TEXT` that is passed to the trainer")
+	flags.StringArrayVar(&f.frozenPatterns, "freeze", nil, "do not train the tensors whose names match the glob `PATTERN` (repeatable)")
+	addEncodingFlag(flags, &f.encodingName)
+	flags.IntVar(&f.roundCount, "rounds", defaultRoundCount, "simulate `N` rounds")
+	flags.IntVar(&f.pool.JobCount, "jobs", runtime.GOMAXPROCS(0), "run `N` trainers at a time, each on one core")
+	flags.DurationVar(&f.timeout, "timeout", 4*time.Minute, "time limit of one request to the trainer command")
+	flags.BoolVar(&f.isJSON, "json", false, "print the result as JSON")
+	f.sensor.register(command)
+}
+
+// buildSettings returns settings without stops, in which all of stopCount stops are sampled. The
+// caller closes their pool.
+func (f *simulationFlags) buildSettings(command *cobra.Command, stopCount int) (settings simulator.Settings, err error) {
+	if f.roundCount < 1 || f.pool.JobCount < 1 || f.timeout <= 0 {
+		return settings, newUsageError("--rounds is %d, --jobs is %d and --timeout is %v, expected positive values", f.roundCount, f.pool.JobCount, f.timeout)
+	}
+	if settings.InitialModel, err = readModel(f.modelPath); err != nil {
+		return settings, err
+	}
+	if _, err := crowding.NewNetwork(settings.InitialModel); err != nil && f.pool.Command == "" {
+		return settings, newUsageError("%w; name its command with --trainer", err)
+	}
+	schema, err := tensor.InferSchema(settings.InitialModel, tensor.SchemaOptions{FrozenPatterns: f.frozenPatterns})
+	if err == nil {
+		err = schema.SelectEncodings(f.encodingName)
+	}
+	if err != nil {
+		return settings, newUsageError("%w", err)
+	}
+	parameters := protocol.NewParameters(5*time.Minute, update.GetDefaultBounds(schema))
+	parameters.SampleSize, parameters.TrainerConfig = uint32(stopCount), f.trainerConfig
+	f.pool.Output = command.ErrOrStderr()
+	settings.Config, settings.Pool, settings.Timeout = protocol.Config{Schema: *schema, Parameters: parameters}, simulator.NewPool(f.pool), f.timeout
+	return settings, nil
+}
+
+func printUpdateSize(command *cobra.Command, schema *protocol.Schema) {
+	printLine(command.ErrOrStderr(), "%s per update", formatBytes(uint64(schema.GetBlobSize())))
+	printGroups(command.ErrOrStderr(), schema)
+}
