@@ -51,7 +51,7 @@ func TestExternalRolloutOfAnArchitectureLosesNoRoundOrForecast(t *testing.T) {
 	editConfig(t, config.NewUnit(), stop+".toml", stop+".toml", func(settings *config.Unit) { settings.TrainerCommand = []string{"python3", scriptPath} })
 	dataDirectory := filepath.Join(filepath.Dir(stop), config.NewUnit().DataDirectory)
 	n.startDaemon("unit", stop)
-	firstRound := n.waitForAggregation().Round
+	firstRound := n.requireAggregation().Round
 	testutil.WaitUntil(t, "the first forecast", func() bool { return checkForecast(dataDirectory) == nil })
 	countFallbacks := func() int { return len(n.searchLogs("no forecast from the shared model")) }
 	fallbackCount := countFallbacks()

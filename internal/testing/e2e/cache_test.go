@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -24,12 +25,10 @@ var (
 	stormRoundCount = flag.Int("storm-rounds", 10, "rounds over which those units went offline")
 )
 
-// nginxMainConfig logs each request with the address of the store, or "-" for a cache hit. With
-// the default lock timeouts, a stall of 5 s would send every waiting request to the store.
+// nginxMainConfig logs each request with the address of the store, or "-" for a cache hit.
 const nginxMainConfig = `daemon off; master_process off; user root root; pid nginx.pid; error_log stderr; events { worker_connections 8192; }
 http {
   log_format origin '$uri $upstream_addr'; access_log access.log origin;
-  proxy_cache_lock_timeout 1m; proxy_cache_lock_age 1m;
   client_body_temp_path body; proxy_temp_path proxy; fastcgi_temp_path fastcgi; uwsgi_temp_path uwsgi; scgi_temp_path scgi;
   %s
 }`
@@ -57,13 +56,13 @@ func TestExternalCacheAbsorbsCatchUpStorm(t *testing.T) {
 	site := readRepositoryFile(t, "deploy/nginx.conf")
 	n := startOperatedNetwork(t, smallNetwork)
 	n.startFleet(0, smallNetwork.unitCount)
-	options := client.Options{Mirrors: []string{"http://" + n.startCache(site)}, SignatureCache: &client.SignatureCache{}}
+	options := client.Options{Mirrors: []string{"http://" + n.startCache(site)}, SignatureCache: &client.SignatureCache{}, FailoverTimeout: 5 * time.Second}
 	var units []*client.Client
 	for range *stormRoundCount {
 		n.finishRound()
 		cohort := make([]*client.Client, *stormUnitCount / *stormRoundCount)
 		for index := range cohort {
-			cohort[index] = n.openMeasuringClient(options)
+			cohort[index] = n.openClient(options)
 		}
 		n.catchUp(cohort)
 		units = append(units, cohort...)

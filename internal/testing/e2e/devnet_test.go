@@ -12,7 +12,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/ciderlane/fedledger/internal/commands/devnet"
 	"github.com/ciderlane/fedledger/internal/daemons/daemon"
@@ -21,7 +20,7 @@ import (
 
 // smallFleetFlags select two unit processes and 20 simulated units, of which one is
 // compromised.
-var smallFleetFlags = strings.Fields("--unit-processes 2 --simulated-units 20 --compromised-units 1 --dropout 0 --period " + testutil.ScalePeriod(2*time.Second).String())
+var smallFleetFlags = strings.Fields("--unit-processes 2 --simulated-units 20 --compromised-units 1 --dropout 0 --period 2s")
 
 // devnetRun is a running `fedledger devnet`.
 type devnetRun struct {

@@ -34,14 +34,10 @@ const (
 // replacedDepot gets new keys, and movedDepot new addresses.
 const replacedDepot, movedDepot = 6, 1
 
-// changedPeriod is the round period from changeParameters on.
-const changedPeriod = 7 * time.Second
-
 type governanceTest struct {
 	*operatedNetwork
-	stalls   *stallMonitor
 	nextPort int
-	// abandonedRound is the only round that may be void without a stall of the machine.
+	// abandonedRound is the only round that may be void.
 	abandonedRound uint64
 }
 
@@ -57,14 +53,13 @@ func TestExternalGovernanceUnderLoad(t *testing.T) {
 	t.Cleanup(ports.Release)
 	// Every active unit is sampled.
 	options := networkOptions{unitCount: firstEnrolledUnit, sampleSize: 2000, minUpdates: 30, period: 6 * time.Second}
-	stalls := startStallMonitor(t)
-	g := &governanceTest{operatedNetwork: startOperatedNetwork(t, options), stalls: stalls, nextPort: ports.First}
+	g := &governanceTest{operatedNetwork: startOperatedNetwork(t, options), nextPort: ports.First}
 	g.startFleet(firstSimulatedUnit, firstEnrolledUnit-firstSimulatedUnit)
 	offlineName := g.writeUnitFiles(offlineUnit)
 	offlineProcess := g.startDaemon("unit", offlineName)
 	g.waitForLog(offlineName, `msg="update saved"`)
 	offlineProcess.Stop()
-	g.waitForHealth(g.stalls, time.Minute)
+	g.runCommand("status --wait 1m")
 	g.runCommand("sync --state offline-reader")
 	firstRound := g.syncView().GetRound().Number
 
@@ -145,7 +140,7 @@ func (g *governanceTest) enrollAndRevokeUnits() {
 	g.finishRound() // Its sample was announced before the enrollment.
 	requireEqual(g.t, "sampled units", firstEnrolledUnit+1000, g.syncView().GetRound().SampledCount)
 	enrolledKey := fleet.DeriveKey(fleetSeed, firstRevokedUnit).GetPublicKey()
-	g.requireFailure(0, "counted", "unit explain --round %d --key %s", g.waitForAggregation(enrolledKey).Round, enrolledKey)
+	g.requireFailure(0, "counted", "unit explain --round %d --key %s", g.finishRound(), enrolledKey)
 	requireEqual(g.t, "sampled units", firstEnrolledUnit+900, g.applyProposal("revoke revoke.csv").GetRound().SampledCount)
 
 	name := g.writeUnitFiles(firstRevokedUnit + 99)
@@ -185,7 +180,7 @@ func (g *governanceTest) moveDepot() {
 	g.requireFailure(1, "is not authorized", "proposal submit %s", g.signProposal(action, getOperatorKeyPath(0)))
 	g.applyProposal(action, getOperatorKeyPath(movedDepot))
 	g.waitForDepot(movedDepot)
-	requireText(g.t, g.waitForHealth(g.stalls, time.Minute), storeAddress)
+	requireText(g.t, g.runCommand("status --wait 1m"), storeAddress)
 }
 
 // replaceStore adds a second store to depot 2, and removes the first.
@@ -198,10 +193,10 @@ func (g *governanceTest) replaceStore() {
 	g.waitUntilReady("depot-2/store-1", monitoringAddress)
 	g.applyProposal("endpoints depot-2 --set-store store-1="+address, getOperatorKeyPath(2))
 	g.finishRound()
-	requireText(g.t, g.waitForHealth(g.stalls, time.Minute), address)
+	requireText(g.t, g.runCommand("status --wait 1m"), address)
 	g.applyProposal("endpoints depot-2 --remove-store store-0", getOperatorKeyPath(2))
 	g.cluster.FindProcess("depot-2/store-0").Stop()
-	g.waitForHealth(g.stalls, time.Minute)
+	g.runCommand("status --wait 1m")
 }
 
 // replaceDepot leaves the retired validator running.
@@ -216,7 +211,7 @@ func (g *governanceTest) replaceDepot() {
 	view := g.applyProposal(fmt.Sprintf("replace-depot %s successor/depot.json", devnet.FormatDepotName(replacedDepot)))
 	requireEqual(g.t, "depot name", "successor", view.Roster[replacedDepot].Name)
 	g.waitUntilReady("successor/validator", fmt.Sprint("localhost:", port+2))
-	g.waitForHealth(g.stalls, time.Minute)
+	g.runCommand("status --wait 1m")
 	g.cluster.FindProcess("depot-6/store-0").Stop()
 
 	g.operatorKeys[0] = getOperatorKeyPath(replacedDepot)
@@ -238,7 +233,7 @@ func (g *governanceTest) rotateServerKeys() {
 	// The test network has no store on the port after the validator's.
 	g.applyProposal("endpoints depot-5 --set-store store-0="+endpoints.Stores[0].Address, getOperatorKeyPath(5))
 	g.waitForDepot(5)
-	g.waitForHealth(g.stalls, time.Minute)
+	g.runCommand("status --wait 1m")
 }
 
 // recoverCorruptLedgers damages the databases of depot 0 so that they cannot be opened.
@@ -250,14 +245,14 @@ func (g *governanceTest) recoverCorruptLedgers() {
 	}
 	g.startDepots(0)
 	g.waitForDepot(0)
-	g.waitForHealth(g.stalls, time.Minute)
+	g.runCommand("status --wait 1m")
 	for _, node := range g.listNodes([]int{0}) {
 		g.waitForGauge(node, "fedledger_ledger_damaged_databases", func(count uint64) bool { return count == 1 })
 	}
 }
 
 func (g *governanceTest) changeParameters() {
-	view := g.applyProposal(fmt.Sprint("parameters --min-round-duration 4s --min-updates 40 --momentum 0.5 --round-period ", changedPeriod))
+	view := g.applyProposal("parameters --round-period 7s --min-round-duration 4s --min-updates 40 --momentum 0.5")
 	config, err := g.client.GetConfig(g.ctx, view.GetState().Config)
 	testutil.RequireNoError(g.t, err)
 	requireEqual(g.t, "min_updates", 40, config.Parameters.MinUpdates)
@@ -270,7 +265,7 @@ func (g *governanceTest) requireBaseModel(firstRound uint64, expected protocol.H
 	for lastRound := g.finishRound(); firstRound <= lastRound; firstRound++ {
 		manifest, err := g.client.GetManifest(g.ctx, firstRound)
 		testutil.RequireNoError(g.t, err)
-		if manifest != nil && manifest.BaseModel.Model == expected {
+		if manifest.BaseModel.Model == expected {
 			return
 		}
 	}
@@ -285,10 +280,9 @@ func (g *governanceTest) rollBackModel() {
 	g.requireBaseModel(currentRound, target.Model.Model)
 }
 
-// abandonRound lengthens one round, so that it is still open when the proposal commits.
 func (g *governanceTest) abandonRound() {
-	g.abandonedRound = g.applyProposal("parameters --round-period 1h").GetRound().Number
-	g.runCommand("proposal submit %s", g.signProposal(fmt.Sprint("parameters --min-round-duration 4s --round-period ", changedPeriod), g.operatorKeys...))
+	g.finishRound()
+	g.abandonedRound = g.lastRound
 	g.applyProposal(fmt.Sprint("abandon ", g.abandonedRound))
 	summary, err := g.client.GetSummary(g.ctx, g.abandonedRound)
 	testutil.RequireNoError(g.t, err)
@@ -324,7 +318,7 @@ func (g *governanceTest) checkOutcomes(firstRound uint64) {
 		summary, err := g.client.GetSummary(g.ctx, round)
 		testutil.RequireNoError(g.t, err)
 		if round != g.abandonedRound {
-			g.stalls.checkAggregation(summary, changedPeriod)
+			checkAggregation(g.t, summary)
 		}
 		manifests[round], err = g.client.GetManifest(g.ctx, round)
 		testutil.RequireNoError(g.t, err)
@@ -349,11 +343,8 @@ func (g *governanceTest) checkOutcomes(firstRound uint64) {
 }
 
 func (g *governanceTest) expireContent(oldRound uint64) {
-	for testutil.RequireValue(g.client.GetSummary(g.ctx, oldRound)).Outcome != protocol.OutcomeAggregated {
-		oldRound++
-	}
 	g.applyProposal("retention --retain-blobs 5 --retain-models 8")
-	recentRound := g.waitForAggregation().Round
+	recentRound := g.finishRound()
 	g.requireFailure(4, "expired", "audit --round %d", oldRound)
 	g.requireFailure(4, "expired", "model get --round %d --output expired.safetensors", oldRound)
 	g.runCommand("audit --round %d", recentRound)

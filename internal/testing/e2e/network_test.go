@@ -27,6 +27,8 @@ import (
 
 const (
 	fleetSeed = 7
+	// testTimeout only ends a test that hangs.
+	testTimeout = 5 * time.Minute
 	// maxConcurrentUploads keeps a small machine from spending its time on failovers.
 	maxConcurrentUploads = 96
 )
@@ -51,14 +53,8 @@ func TestMain(m *testing.M) {
 	}
 }
 
-// newTestContext ends shortly before the -timeout of the test binary, so that a hanging test reports
-// its failure and stops its processes.
 func newTestContext(t *testing.T) context.Context {
-	deadline, hasDeadline := t.Deadline()
-	if !hasDeadline {
-		return t.Context()
-	}
-	ctx, cancel := context.WithTimeout(t.Context(), time.Until(deadline)*9/10)
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
 	return ctx
 }
@@ -204,17 +200,20 @@ func (n *testNetwork) submitUpdates(round *protocol.Round, keys []*protocol.Priv
 	return slices.DeleteFunc(receipts, func(receipt *protocol.Receipt) bool { return receipt == nil })
 }
 
-// saveUpdates repeats rounds until the updates of all keys are saved in one of them.
+// saveUpdates waits for the opening of the next round, and requires that it saves the updates of all keys.
 func (n *testNetwork) saveUpdates(keys []*protocol.PrivateKey) (*protocol.Round, []*protocol.Receipt) {
 	n.t.Helper()
-	for {
-		round := n.waitForNewRound()
-		receipts := n.submitUpdates(round, keys)
-		if len(receipts) == len(keys) {
-			return round, receipts
-		}
-		n.checkOutcome(round, receipts)
+	testutil.RequireNoError(n.t, client.RetryWhileUnavailable(n.ctx, func() error {
+		_, err := n.client.Sync(n.ctx)
+		return err
+	}))
+	n.lastRound = n.client.GetView().GetRound().Number
+	round := n.waitForNewRound()
+	receipts := n.submitUpdates(round, keys)
+	if len(receipts) != len(keys) {
+		n.t.Fatalf("round %d saved %d updates, expected %d", round.Number, len(receipts), len(keys))
 	}
+	return round, receipts
 }
 
 // checkOutcome waits for the end of round, and requires a manifest with exactly the updates

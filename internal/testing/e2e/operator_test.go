@@ -4,7 +4,6 @@ package e2e
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -23,17 +22,12 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/unit"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/platform/keyfile"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-const (
-	// pollInterval separates two polls of a command, a log or a page.
-	pollInterval = 20 * time.Millisecond
-	// testTimeout only ends an operation that hangs.
-	testTimeout = 5 * time.Minute
-)
+// pollInterval separates two polls of a command, a log or a page.
+const pollInterval = 20 * time.Millisecond
 
 // operatedNetwork is a network under load that a test changes only as its operators can: with
 // commands, configuration files and signals. Paths are relative to its directory.
@@ -49,6 +43,9 @@ type operatedNetwork struct {
 
 func startOperatedNetwork(t *testing.T, options networkOptions) *operatedNetwork {
 	n := &operatedNetwork{testNetwork: newNetwork(t, options)}
+	ctx, cancel := context.WithTimeout(t.Context(), 3*testTimeout)
+	t.Cleanup(cancel)
+	n.ctx = ctx
 	t.Chdir(n.cluster.Directory)
 	t.Cleanup(func() {
 		if t.Failed() {
@@ -103,40 +100,19 @@ func (n *operatedNetwork) applyProposal(action string, keyPaths ...string) *clie
 	return n.syncView()
 }
 
-// syncView returns a view that includes every head that a finished command has seen. It asks again
-// after a timeout, because the late store may be the only one with that head.
+// syncView returns a view that includes every head that a finished command has seen.
 func (n *operatedNetwork) syncView() *client.View {
 	n.t.Helper()
-	testutil.WaitUntil(n.t, "every running store answers", func() bool {
-		result, err := n.client.SyncAll(n.ctx)
-		if errors.Is(err, client.ErrUnavailable) && n.ctx.Err() == nil {
-			return false
-		}
-		testutil.RequireNoError(n.t, err)
-		return !slices.ContainsFunc(result.Failures, func(err error) bool { return errors.Is(err, transport.ErrStalled) })
-	})
-	return n.client.GetView()
+	result, err := n.client.SyncAll(n.ctx)
+	testutil.RequireNoError(n.t, err)
+	return result.View
 }
 
-// openMeasuringClient returns a client that repeats no slow request, so its traffic does not depend on timing.
-func (n *testNetwork) openMeasuringClient(options client.Options) *client.Client {
-	options.FailoverTimeout, options.RetryDuration = testTimeout, testTimeout
+// openClient returns another client, which is closed at the end of the test.
+func (n *testNetwork) openClient(options client.Options) *client.Client {
 	reader := testutil.RequireValue(client.Open(n.genesis, options))
 	n.t.Cleanup(reader.CloseIdleConnections)
 	return reader
-}
-
-// waitForStatus waits until the output of `fedledger status` has text at least minCount times. The
-// command omits a store that is slow to answer.
-func (n *operatedNetwork) waitForStatus(text string, minCount int) {
-	n.t.Helper()
-	var status string
-	if !testutil.PollUntil(pollInterval, func() bool {
-		status = n.runCommand("status")
-		return strings.Count(status, text) >= minCount
-	}) {
-		n.t.Fatalf("status has %q fewer than %d times:\n%s", text, minCount, status)
-	}
 }
 
 // finishRound waits for the end of the current round, and returns its number.
@@ -148,16 +124,18 @@ func (n *operatedNetwork) finishRound() uint64 {
 	return finished
 }
 
-// waitForAggregation finishes rounds until one is aggregated with the updates of all of units.
-func (n *operatedNetwork) waitForAggregation(units ...protocol.PublicKey) *protocol.Summary {
+// requireAggregation finishes the current round, and requires a model from all its updates.
+func (n *operatedNetwork) requireAggregation() *protocol.Summary {
 	n.t.Helper()
-	for {
-		summary := testutil.RequireValue(n.client.GetSummary(n.ctx, n.finishRound()))
-		manifest := testutil.RequireValue(n.client.GetManifest(n.ctx, summary.Round))
-		isMissing := func(unit protocol.PublicKey) bool { return manifest.FindUpdate(unit) == nil }
-		if summary.Outcome == protocol.OutcomeAggregated && !slices.ContainsFunc(units, isMissing) {
-			return summary
-		}
+	summary := testutil.RequireValue(n.client.GetSummary(n.ctx, n.finishRound()))
+	checkAggregation(n.t, summary)
+	return summary
+}
+
+func checkAggregation(t *testing.T, summary *protocol.Summary) {
+	t.Helper()
+	if summary.Outcome != protocol.OutcomeAggregated || summary.IncludedCount != summary.CommittedCount {
+		t.Fatalf("round %d is %s %s with %d of %d updates included", summary.Round, summary.Outcome, summary.Reason, summary.IncludedCount, summary.CommittedCount)
 	}
 }
 

@@ -107,8 +107,7 @@ func TestExternalAlertRules(t *testing.T) {
 func TestExternalTwoHundredUnitProcessesCompleteRounds(t *testing.T) {
 	directory := t.TempDir()
 	run := startDevnet(t, executable, directory, strings.Fields("--unit-processes 200 --simulated-units 0 --compromised-units 0 --period 10s")...)
-	for roundIndex := range 3 {
-		run.waitForOutput(strings.Repeat(`(?s)saved 200/200.*`, roundIndex+1))
-	}
+	run.waitForOutput(`saved 200/200`)
+	run.waitForOutput(`(?s)(saved 200/200.*){3}`)
 	requireCommand(t, 0, "", "audit", "--genesis", filepath.Join(directory, "genesis.json"))
 }

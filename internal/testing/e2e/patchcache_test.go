@@ -15,7 +15,7 @@ func TestExternalCacheServesPatches(t *testing.T) {
 	const readerCount = 5
 	site := readRepositoryFile(t, "deploy/nginx.conf")
 	n := startOperatedNetwork(t, smallNetwork)
-	reader := n.openMeasuringClient(client.Options{Mirrors: []string{"http://" + n.startCache(site)}})
+	reader := n.openClient(client.Options{Mirrors: []string{"http://" + n.startCache(site)}})
 	// Without a fleet, every round is void and keeps its base model.
 	file := testutil.RequireValue(reader.Sync(n.ctx)).View.GetQuantizedFile()
 	content := testutil.RequireValue(reader.GetModel(n.ctx, file))

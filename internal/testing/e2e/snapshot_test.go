@@ -169,7 +169,9 @@ func TestExternalWipedDepotStartsFromASnapshot(t *testing.T) {
 	}
 	n.startDepots(allDepots[:5]...)
 	validatorNode, store := devnet.Node{Role: devnet.RoleValidator, DepotIndex: 5}, devnet.Node{Role: devnet.RoleStore, DepotIndex: 5}
+	unit := n.openClient(client.Options{PreferredDepots: []int{5}})
 	for run := range 3 {
+		n.ctx = newTestContext(t)
 		if run > 0 {
 			n.killDepots(5)
 		}
@@ -180,7 +182,6 @@ func TestExternalWipedDepotStartsFromASnapshot(t *testing.T) {
 		n.startDepots(5)
 		n.waitForGauge(store, "fedledger_mirror_checkpoint_size", func(size uint64) bool { return size > height })
 		for isSaved := false; !isSaved; n.unitKeys = n.unitKeys[1:] {
-			unit := n.openMeasuringClient(client.Options{PreferredDepots: []int{5}}) // An earlier client may have penalized the depot.
 			round := testutil.RequireValue(unit.Sync(n.ctx)).View.GetRound()
 			n.unitKeys = n.unitKeys[slices.IndexFunc(n.unitKeys, func(key *protocol.PrivateKey) bool { return round.IsSampled(key.GetPublicKey()) }):]
 			key := n.unitKeys[0]

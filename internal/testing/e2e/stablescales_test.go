@@ -22,16 +22,17 @@ func TestExternalStableScalesSurviveAnUpgradeAndRollbacks(t *testing.T) {
 	testutil.RequireNoError(t, os.WriteFile("large.safetensors", mockstore.NewModel(70_000).Encode(), 0o600))
 	n.runCommand("proposal submit --wait --model large.safetensors %s", n.signProposal("replace-model large.safetensors --l2-bound 1", n.operatorKeys...))
 	stopFleet := n.startFleet(0, options.unitCount)
-	version1 := n.waitForAggregation()
+	n.finishRound() // The fleet has missed a part of it.
+	version1 := n.requireAggregation()
 	n.runCommand("proposal submit %s", n.signProposal("upgrade 2", n.operatorKeys...))
 	for n.syncView().GetState().Version == protocol.Version1 {
 		n.finishRound()
 	}
 	n.applyProposal("encoding weights 1bit")
-	n.waitForAggregation()
-	for _, target := range []*protocol.Summary{n.waitForAggregation(), version1} {
+	n.requireAggregation()
+	for _, target := range []*protocol.Summary{n.requireAggregation(), version1} {
 		firstRound := n.applyProposal(fmt.Sprint("rollback ", target.Round)).GetRound().Number
-		n.requireBothAudits(firstRound, n.waitForAggregation().Round)
+		n.requireBothAudits(firstRound, n.requireAggregation().Round)
 	}
 	stopFleet() // The base model then stays in use.
 	n.requireBothAudits(version1.Round, n.finishRound())
@@ -41,7 +42,7 @@ func TestExternalStableScalesSurviveAnUpgradeAndRollbacks(t *testing.T) {
 	file.Base = client.NewPatchBase(&testutil.RequireValue(n.client.GetConfig(n.ctx, file.Config)).Schema, oldCopy)
 	counter := &countingBase{PatchBase: file.Base}
 	file.Base = counter
-	reader := n.openMeasuringClient(client.Options{})
+	reader := n.openClient(client.Options{})
 	testutil.RequireValue(reader.SyncAll(n.ctx))
 	testutil.RequireValue(reader.GetModel(n.ctx, file))
 	testutil.RequireEqual(t, "segments patched from the copy of version 1", counter.patchCount, protocol.CountSegments(len(oldCopy)))

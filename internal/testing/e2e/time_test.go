@@ -19,8 +19,7 @@ func runInEveryVersion(t *testing.T, runTest func(t *testing.T, n *operatedNetwo
 	for version := uint64(protocol.Version1); version <= protocol.LatestVersion; version++ {
 		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
 			options := smallNetwork
-			// A round that lacks an update is void, so only those of saveUpdates count toward the retention.
-			options.version, options.minUpdates = version, options.unitCount
+			options.version = version
 			runTest(t, startOperatedNetwork(t, options))
 		})
 	}
@@ -51,30 +50,12 @@ func (n *operatedNetwork) waitForStores() {
 }
 
 // requireBothAudits audits a range of rounds with their content. Expired content fails it.
-func (n *operatedNetwork) requireBothAudits(firstRound, lastRound uint64, flags ...string) {
+func (n *operatedNetwork) requireBothAudits(firstRound, lastRound uint64) {
 	n.t.Helper()
-	arguments := fmt.Sprintf("--genesis %s --first-round %d --last-round %d %s", devnet.GenesisFileName, firstRound, lastRound, strings.Join(flags, " "))
+	arguments := fmt.Sprintf("--genesis %s --first-round %d --last-round %d", devnet.GenesisFileName, firstRound, lastRound)
 	n.waitForStores()
 	n.runCommand("audit %s", arguments)
 	runProgram(n.t, "python3", strings.Fields("-m fedledger_audit "+arguments)...)
-}
-
-// requireRetainedRounds audits the ledger of a range of rounds, and the content of all but the opened
-// void ones, which expire as the idle network continues.
-func (n *operatedNetwork) requireRetainedRounds(firstRound, lastRound uint64) {
-	n.t.Helper()
-	n.requireBothAudits(firstRound, lastRound, "--ledger-only")
-	for round := firstRound; round < lastRound; {
-		summary := testutil.RequireValue(n.client.GetSummary(n.ctx, round))
-		if summary.Reason == protocol.ReasonTooFewUpdates {
-			if firstRound < round {
-				n.requireBothAudits(firstRound, round-1)
-			}
-			firstRound = round + 1
-		}
-		round = summary.Round + 1
-	}
-	n.requireBothAudits(firstRound, lastRound)
 }
 
 func TestExternalOutageLongerThanTheRetentionExpiresNothing(t *testing.T) {
@@ -87,14 +68,14 @@ func TestExternalOutageLongerThanTheRetentionExpiresNothing(t *testing.T) {
 		n.restartWithTimeOffset(time.Hour) // The ledger cannot tell this from an outage of an hour.
 		n.checkOutcome(interrupted, receipts)
 		last := n.aggregateRound()
-		n.requireRetainedRounds(first, last)
+		n.requireBothAudits(first, last)
 		n.runCommand("model get --round %d --output first.safetensors", first)
 		n.runCommand("archive --round %d --output archive", first)
 		n.runCommand("audit --archive archive --round %d", first)
 		if view.GetState().Version != protocol.Version1 {
 			n.runCommand("proposal create rollback %d --output rollback.json", first)
 		}
-		n.requireRetainedRounds(interrupted.Number, n.aggregateRound())
+		n.requireBothAudits(interrupted.Number, n.aggregateRound())
 		n.requireFailure(4, "expired", "audit --round %d", first)
 	})
 }
@@ -103,13 +84,13 @@ func TestExternalRoundsResumeAfterAStartWithWrongClocks(t *testing.T) {
 	usePythonAuditor(t)
 	runInEveryVersion(t, func(t *testing.T, n *operatedNetwork) {
 		const clockError = 40 * 365 * 24 * time.Hour
-		n.applyProposal("retention --retain-blobs 10min --retain-models 10min")
+		n.applyProposal("retention --retain-blobs 1min --retain-models 1min")
 		first := n.aggregateRound()
 		n.restartWithTimeOffset(clockError)
 		n.lastRound = first + 1_000_000
 		n.waitForNewRound()
 		n.restartWithTimeOffset(0)
-		n.waitForStatus("ahead of the depots' clocks", 1)
+		testutil.WaitUntil(t, "status warns about the block time", func() bool { return strings.Contains(n.runCommand("status"), "ahead of the depots' clocks") })
 
 		if n.genesis.Genesis.Version == protocol.Version1 {
 			n.requireFailure(2, "set time_offset_seconds = 12614", "proposal create time-offset --output offset.json")
@@ -118,7 +99,7 @@ func TestExternalRoundsResumeAfterAStartWithWrongClocks(t *testing.T) {
 			n.applyProposal("time-offset")
 			n.applyProposal("parameters --round-period 1500ms")
 			view := n.syncView()
-			testutil.RequireEqual(t, "retention", view.GetState().Retention, protocol.Retention{BlobRounds: 400, ModelRounds: 400})
+			testutil.RequireEqual(t, "retention", view.GetState().Retention, protocol.Retention{BlobRounds: 40, ModelRounds: 40})
 			if age := time.Since(view.GetWallTime().ToTime()); age.Abs() > testTimeout || strings.Contains(n.runCommand("status"), "ahead of") {
 				t.Fatalf("the last block is %s old or status warns about it, expected a recent block", age)
 			}

@@ -10,7 +10,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
@@ -19,9 +18,6 @@ var (
 	// tutorialStepPattern matches a script and its output, in which "..." stands for any text.
 	tutorialStepPattern = regexp.MustCompile("```sh\n([^`]*)```\n\n```text\n([^`]*)\n```")
 	lossRowPattern      = regexp.MustCompile(`(?m)^(\S+)\.safetensors +\d+ +([\d.]+)`)
-	// A unit installs a release between its next two updates.
-	installedReleasePattern = regexp.MustCompile(`(?s)releases round(.*saved 3/3){2}`)
-	continuationPattern     = regexp.MustCompile("continue with `([^`]*)`")
 )
 
 func TestTutorial(t *testing.T) {
@@ -32,12 +28,7 @@ func TestTutorial(t *testing.T) {
 	testutil.RequireEqual(t, "scripts with an output", len(steps), strings.Count(page, "```sh"))
 	ctx := newTestContext(t)
 	for _, step := range steps {
-		output, err := runScript(ctx, directory, strings.Replace(step[1], "--period 2s", "--period "+testutil.ScalePeriod(2*time.Second).String(), 1))
-		for strings.HasPrefix(step[1], "fedledger devnet") && err == nil && !installedReleasePattern.Match(output) {
-			var furtherOutput []byte
-			furtherOutput, err = runScript(ctx, directory, continuationPattern.FindStringSubmatch(page)[1])
-			output = append(output, furtherOutput...)
-		}
+		output, err := runScript(ctx, directory, step[1])
 		pattern := strings.NewReplacer(`\.\.\.`, ".*", "\n", "(?s:.*)").Replace(regexp.QuoteMeta(step[2]))
 		if t.Logf("%s%s", step[1], output); err != nil || !regexp.MustCompile(pattern).Match(output) {
 			t.Fatalf("script returned %v, expected the output\n%s", err, step[2])

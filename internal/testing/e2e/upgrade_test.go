@@ -37,7 +37,6 @@ type upgradeTest struct {
 	*operatedNetwork
 	oldExecutable string
 	oldVersion    uint64
-	stalls        *stallMonitor
 	// firstRound is the first round that the new depots run from its opening.
 	firstRound uint64
 }
@@ -55,9 +54,10 @@ func buildCommit(t *testing.T, commit string) string {
 func createReleasedNetwork(t *testing.T, oldVersion uint64) *upgradeTest {
 	oldExecutable, directory := buildCommit(t, releaseCommits[oldVersion]), t.TempDir()
 	t.Chdir(directory)
-	ctx := newTestContext(t)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*testTimeout)
+	t.Cleanup(cancel)
 	u := &upgradeTest{
-		oldExecutable: oldExecutable, oldVersion: oldVersion, stalls: startStallMonitor(t),
+		oldExecutable: oldExecutable, oldVersion: oldVersion,
 		operatedNetwork: &operatedNetwork{testNetwork: &testNetwork{t: t, ctx: ctx}},
 	}
 	run := startDevnet(t, oldExecutable, directory, append(strings.Fields(oldDevnetFlags), "--period", upgradeTestPeriod.String())...)
@@ -162,7 +162,7 @@ func (u *upgradeTest) upgradeEarlyUnits() {
 	u.restartSimulator(earlySimulator, executable, "0/2")
 	u.upgradeUnit(earlyUnit)
 	u.waitForLog(earlySimulator, "receipt_time")
-	u.waitForStatus(fmt.Sprint("versions 1 to ", u.oldVersion), 1)
+	u.requireFailure(0, fmt.Sprint("versions 1 to ", u.oldVersion), "status")
 	if u.oldVersion == protocol.Version1 {
 		u.requireFailure(0, "readiness of the fleet is unknown", "proposal create upgrade 2 --output early.json")
 	}
@@ -177,15 +177,16 @@ func (u *upgradeTest) upgradeDepots() {
 	devnet.StopProcesses(processes)
 	u.cluster.BuildArguments = devnet.NewCluster(u.cluster.Directory, u.plan.Layout, executable).BuildArguments
 	u.startDepots(allDepots...)
-	u.waitForHealth(u.stalls, 2*time.Minute)
+	u.runCommand("status --wait 2m")
 	u.firstRound = u.finishRound() + 1
 	u.waitForLog(lateUnit, `msg="update saved"`)
 	u.waitForLog(earlyUnit, `msg="update saved"`)
 }
 
 func (u *upgradeTest) activateNextVersion() {
-	u.requireFailure(0, fmt.Sprintf("protocol version %d is in force", u.oldVersion), "status")
-	u.waitForStatus("versions 1 to 3", 2*protocol.DepotCount)
+	status := u.runCommand("status")
+	requireText(u.t, status, fmt.Sprintf("protocol version %d is in force", u.oldVersion))
+	requireEqual(u.t, "daemons that support version 3", 2*protocol.DepotCount, strings.Count(status, "versions 1 to 3"))
 	// Simulated units send no reports.
 	copyPaths := u.signProposal(fmt.Sprint("upgrade ", u.oldVersion+1), u.operatorKeys...)
 	for !strings.Contains(u.runCommand("proposal show %s", copyPaths), "\n1 of 42 recently seen units are ready") {
@@ -200,9 +201,9 @@ func (u *upgradeTest) activateNextVersion() {
 	lateReceipts := string(testutil.RequireValue(os.ReadFile(lateSimulator + ".log")))
 	for round, lastRound := u.firstRound, u.finishRound(); round <= lastRound; round++ {
 		summary := testutil.RequireValue(u.client.GetSummary(u.ctx, round))
-		u.stalls.checkAggregation(summary, upgradeTestPeriod)
+		checkAggregation(u.t, summary)
 		isOldVersion, hasReceipts := summary.Version == u.oldVersion, strings.Contains(lateReceipts, fmt.Sprintf(`{"round":%d,`, round))
-		if hasReceipts != isOldVersion && (hasReceipts || !u.stalls.hasStalled(summary, upgradeTestPeriod)) {
+		if hasReceipts != isOldVersion {
 			u.t.Errorf("old units have receipts of round %d in version %d: %t, expected %t", round, summary.Version, hasReceipts, isOldVersion)
 		}
 	}

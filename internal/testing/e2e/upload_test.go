@@ -29,15 +29,14 @@ func (n *testNetwork) newRawUpload(round *protocol.Round, key *protocol.PrivateK
 	return &rawUpload{signer: key, envelope: envelope, storeKey: n.genesis.Genesis.Depots[0].StoreKey, body: blob}
 }
 
-// sendUpload sends upload to depot 0, and repeats it while that store lags behind the client or is overloaded.
+// sendUpload sends upload to depot 0, and repeats it while that store lags behind the client.
 func (n *testNetwork) sendUpload(upload *rawUpload) (err error) {
 	depot := &n.genesis.Genesis.Depots[0]
 	httpClient := transport.Stack{}.NewClient(transport.ClientOptions{})
 	defer httpClient.Close()
 	signed := protocol.SignEnvelope(n.genesis.ID, upload.signer, upload.envelope)
 	authorization := protocol.AuthorizeUpload(n.genesis.ID, upload.signer, signed, upload.storeKey)
-	retryableCodes := []protocol.ErrorCode{protocol.CodeRoundNotOpen, protocol.CodeOverloaded}
-	for isRetryable := true; isRetryable; isRetryable = slices.Contains(retryableCodes, protocol.GetErrorCode(err)) {
+	for isRetryable := true; isRetryable; isRetryable = protocol.GetErrorCode(err) == protocol.CodeRoundNotOpen {
 		_, err = httpClient.Fetch(n.ctx, transport.NewPinnedTarget(depot.Endpoints.Stores[0].Address, depot.StoreKey), transport.Request{
 			Method: http.MethodPatch,
 			Path:   httpapi.FormatUploadPath(&upload.envelope),
@@ -61,12 +60,7 @@ func TestInvalidUploadsGetTypedErrorsAndAffectNoOtherUnit(t *testing.T) {
 	closedRound := n.waitForNewRound()
 	abandon := protocol.Action{AbandonRound: &protocol.AbandonRound{Round: closedRound.Number}}
 	proposal := protocol.Proposal{Version: protocol.LatestVersion, Sequence: 1, ExpiryRound: closedRound.Number, Action: abandon}
-	testutil.WaitUntil(t, "the round is abandoned", func() bool {
-		// A store refuses the proposal before it has the round, and after a commit through another store.
-		_ = n.client.SubmitProposal(n.ctx, n.plan.SignProposal(n.genesis.ID, proposal))
-		result, err := n.client.Sync(n.ctx)
-		return err == nil && result.View.GetRound().Number > closedRound.Number
-	})
+	testutil.RequireNoError(t, n.client.SubmitProposal(n.ctx, n.plan.SignProposal(n.genesis.ID, proposal)))
 	round := n.waitForNewRound()
 	isUnsampled := func(key *protocol.PrivateKey) bool { return !round.IsSampled(key.GetPublicKey()) }
 	unsampledKey := n.unitKeys[slices.IndexFunc(n.unitKeys, isUnsampled)]

@@ -5,7 +5,6 @@ package testutil
 import (
 	"context"
 	"reflect"
-	"runtime"
 	"sync"
 	"testing"
 	"time"
@@ -62,30 +61,12 @@ func WaitUntil(t testing.TB, description string, isSatisfied func() bool) {
 	}
 }
 
-// PollUntil reports whether isSatisfied becomes true within a minute, or within five under the race
-// detector. A poll counts for at most a second, so a suspension of the process does not use up the timeout.
+// PollUntil reports whether isSatisfied becomes true within a minute.
 func PollUntil(interval time.Duration, isSatisfied func() bool) bool {
-	for timeLeft := slowdownFactor * time.Minute; timeLeft > 0; {
-		startTime := time.Now()
-		if isSatisfied() {
-			return true
+	for deadline := time.Now().Add(time.Minute); !isSatisfied(); time.Sleep(interval) {
+		if time.Now().After(deadline) {
+			return false
 		}
-		time.Sleep(interval)
-		timeLeft -= min(time.Since(startTime), time.Second)
 	}
-	return isSatisfied()
-}
-
-// ScalePeriod lengthens period on a machine with at most four cores. It is for a test that needs
-// an update within a fixed number of rounds, because the 14 daemons of a network share those cores.
-func ScalePeriod(period time.Duration) time.Duration {
-	const maxCoreCount = 4
-	switch {
-	case runtime.NumCPU() <= maxCoreCount:
-		return max(2, slowdownFactor) * period
-	case runtime.GOMAXPROCS(0) <= maxCoreCount:
-		return 2 * period
-	default:
-		return period
-	}
+	return true
 }
