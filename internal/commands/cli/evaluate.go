@@ -47,6 +47,7 @@ func (f *evaluateFlags) runEvaluation(command *cobra.Command, paths []string) er
 	if f.isRawData && f.trainerCommand == "" {
 		return newUsageError("--raw-data requires --trainer")
 	}
+	defer f.closeTrainer()
 	models, err := f.loadModels(command, 2)
 	if err != nil {
 		return err

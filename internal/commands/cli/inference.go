@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
+	trainercommand "github.com/ciderlane/fedledger/internal/learning/trainer/command"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 )
@@ -20,6 +21,9 @@ type inferenceFlags struct {
 	trainerCommand, trainerConfig string
 	// networkTimeZone is set by loadModels.
 	networkTimeZone string
+	// external and its workDirectory are set by runTrainer.
+	external      *trainercommand.Trainer
+	workDirectory string
 }
 
 type namedModel struct {

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"os"
@@ -17,30 +16,43 @@ import (
 // inferenceTimeout limits one run of the command of --trainer.
 const inferenceTimeout = time.Hour
 
-// runTrainer calls runTask with the command of --trainer, whose data config names.
-func (f *inferenceFlags) runTrainer(command *cobra.Command, config trainercommand.Config, model namedModel,
+// runTrainer calls runTask with the command of --trainer, on source or else on the raw data at
+// dataPath. The command may stay running until closeTrainer.
+func (f *inferenceFlags) runTrainer(command *cobra.Command, source sensor.Source, dataPath string, model namedModel,
 	runTask func(*trainercommand.Trainer, *trainer.Request) error,
 ) (err error) {
-	config.Arguments, config.Stderr = []string{"/bin/sh", "-c", f.trainerCommand}, command.ErrOrStderr()
-	if config.WorkDirectory, err = os.MkdirTemp("", "fedledger-trainer-"); err != nil {
-		return err
+	if f.external == nil {
+		if f.workDirectory, err = os.MkdirTemp("", "fedledger-trainer-"); err != nil {
+			return err
+		}
+		f.external, err = trainercommand.New(trainercommand.Config{
+			Arguments: []string{"/bin/sh", "-c", f.trainerCommand}, WorkDirectory: f.workDirectory, Stderr: command.ErrOrStderr(), MayStayRunning: true,
+		})
+		if err != nil {
+			return err
+		}
 	}
-	defer func() { err = errors.Join(err, os.RemoveAll(config.WorkDirectory)) }()
-	external, err := trainercommand.New(config)
-	if err != nil {
+	if err := f.external.SetData(source, dataPath); err != nil {
 		return err
 	}
 	if command.Flags().Changed("trainer-config") {
 		model.trainerConfig = f.trainerConfig
 	}
-	return runTask(external, &trainer.Request{Model: model.model, TimeLeft: inferenceTimeout, Config: model.trainerConfig})
+	return runTask(f.external, &trainer.Request{Model: model.model, TimeLeft: inferenceTimeout, Config: model.trainerConfig})
+}
+
+func (f *inferenceFlags) closeTrainer() {
+	if f.external != nil {
+		f.external.Close()
+	}
+	_ = os.RemoveAll(f.workDirectory) // Each request has removed its files.
 }
 
 // predictWithTrainer is predictSeries for the command of --trainer, without the guard. As at a stop,
 // the command receives noisy counts. Nothing is published, so the noise key needs no secret.
 func (f *inferenceFlags) predictWithTrainer(command *cobra.Command, model namedModel, series *sensor.Series) (counts []float32, err error) {
 	source := &sensor.StaticSource{GetSeries: func() *sensor.Series { return series }, AllowsShortHistory: true}
-	err = f.runTrainer(command, trainercommand.Config{Source: source}, model, func(external *trainercommand.Trainer, request *trainer.Request) (err error) {
+	err = f.runTrainer(command, source, "", model, func(external *trainercommand.Trainer, request *trainer.Request) (err error) {
 		counts, err = external.Predict(command.Context(), request, series, 1)
 		return err
 	})
@@ -64,7 +76,7 @@ func (f *inferenceFlags) printHeldOutLosses(command *cobra.Command, models []nam
 		}
 		for _, model := range models {
 			result := heldOutLoss{File: path, Model: model.name}
-			err := f.runTrainer(command, trainercommand.Config{DataPath: path}, model, func(external *trainercommand.Trainer, request *trainer.Request) error {
+			err := f.runTrainer(command, nil, path, model, func(external *trainercommand.Trainer, request *trainer.Request) error {
 				loss, err := external.Evaluate(command.Context(), request)
 				if !math.IsInf(loss, 1) {
 					result.Loss = &loss

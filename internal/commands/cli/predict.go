@@ -27,6 +27,7 @@ func newPredictCommand() *cobra.Command {
 The last row is the forecast for the hour after the last reading. The file is not sent anywhere.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			defer flags.closeTrainer()
 			models, err := flags.loadModels(command, 1)
 			if err != nil {
 				return err

@@ -121,7 +121,7 @@ func recommendBounds(schema *protocol.Schema, norms [][]float64) []Recommendatio
 		slices.Sort(groupNorms)
 		recommendation := Recommendation{
 			Group: schema.Groups[groupIndex].Name, L2Bound: defaultBound,
-			MinNorm: groupNorms[0], MedianNorm: groupNorms[len(norms)/2], HighNorm: groupNorms[(len(norms)-1)*19/20], MaxNorm: groupNorms[len(norms)-1],
+			MinNorm: groupNorms[0], MedianNorm: groupNorms[len(norms)/2], HighNorm: groupNorms[max(len(norms)/2, (len(norms)-1)*19/20)], MaxNorm: groupNorms[len(norms)-1],
 		}
 		bound := highNormFraction * recommendation.HighNorm
 		if !schema.Groups[groupIndex].HasMomentum {

@@ -4,6 +4,7 @@ import argparse
 import json
 import math
 import os
+import sys
 from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 from typing import SupportsFloat
@@ -14,7 +15,7 @@ from fedledger_trainer.architectures import ModelType, list_architectures, load_
 from fedledger_trainer.model_files import save_model
 from fedledger_trainer.request import Request, read_request
 from fedledger_trainer.seeds import RandomState
-from fedledger_trainer.server import SERVER_VARIABLE, can_fork, serve_requests
+from fedledger_trainer.server import FORK_OBSTACLE, SERVER_VARIABLE, can_fork, serve_requests
 
 REQUEST_VARIABLE = "FEDLEDGER_REQUEST"
 
@@ -83,6 +84,8 @@ def run_trainer(
         result["architectures"] = architectures
         if request.may_stay_running and can_stay_running:
             result["can_stay_running"] = True
+        elif request.may_stay_running and stay_running:
+            print(FORK_OBSTACLE, file=sys.stderr)
         request.result_path.write_text(json.dumps(result))
 
     if SERVER_VARIABLE in os.environ:

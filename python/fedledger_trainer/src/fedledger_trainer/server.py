@@ -10,6 +10,7 @@ import gc
 import os
 import stat
 import sys
+import threading
 import traceback
 from collections.abc import Callable
 from pathlib import Path
@@ -19,11 +20,16 @@ import torch
 SERVER_VARIABLE = "FEDLEDGER_STAY_RUNNING"
 READY_DESCRIPTOR = 3
 MADV_COLLAPSE = 25
+FORK_OBSTACLE = "the trainer uses threads or CUDA, so it starts again for each request"
 
 
 def can_fork() -> bool:
-    """Report whether a fork equals this process. It would lack other threads, such as CUDA's."""
-    return len(list(Path("/proc/self/task").glob("*"))) == 1
+    """Report whether a fork equals this process, although it has none of its other threads.
+
+    Helper threads of native libraries, such as the allocator of pyarrow, are safe to lose.
+    """
+    has_threads = threading.active_count() > 1 or torch.get_num_threads() > 1
+    return sys.platform == "linux" and not has_threads and not torch.cuda.is_initialized()
 
 
 def serve_requests(handle_request: Callable[[], None]) -> None:
@@ -31,8 +37,6 @@ def serve_requests(handle_request: Callable[[], None]) -> None:
     if not stat.S_ISFIFO(os.fstat(READY_DESCRIPTOR).st_mode):
         sys.exit(f"descriptor {READY_DESCRIPTOR} is not the pipe of {SERVER_VARIABLE}")
     _initialize_torch()
-    if not can_fork():
-        sys.exit("the trainer has started threads, so it cannot fork")
     gc.freeze()
     _collapse_heap()
     file_offsets = _read_file_offsets()
