@@ -52,5 +52,6 @@ const (
 	maxProposalsPerAuthority = 4
 )
 
-// resendBackoff separates the submissions of an uncommitted entry. Min exceeds the usual time to commit.
-var resendBackoff = flow.Backoff{Min: 500 * time.Millisecond, Max: 2 * time.Second}
+// resendBackoff separates the submissions of an uncommitted entry, in addition to the longest batch of a
+// leader. Min exceeds the usual time of consensus.
+var resendBackoff = flow.Backoff{Min: 350 * time.Millisecond, Max: 2 * time.Second}

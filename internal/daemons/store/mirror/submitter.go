@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/ciderlane/fedledger/internal/daemons/validator/engine"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
@@ -114,7 +115,8 @@ func (s *Submitter) countCompetingProposals(added *protocol.SignedProposal) (cou
 
 // enqueueEntry requires the mutex. Delays use the monotonic clock, not the clock of the daemon.
 func (s *Submitter) enqueueEntry(pending *pendingEntry) {
-	pending.resendTime = time.Now().Add(resendBackoff.GetDelay(pending.sendCount))
+	batchDuration := engine.ComputeMaxBatchDuration(&s.mirror.GetSnapshot().Config.Parameters)
+	pending.resendTime = time.Now().Add(batchDuration + resendBackoff.GetDelay(pending.sendCount))
 	pending.sendCount++
 	for depotIndex := range (protocol.AllDepots &^ pending.queuedFor).All() {
 		s.queues[depotIndex] = append(s.queues[depotIndex], pending)

@@ -52,6 +52,20 @@ const (
 	checkpointAllowance = 512
 )
 
+// Limits on extending a batch of updates beyond min_block_interval.
+const (
+	// A batch lasts at most maxBatchIntervalCount intervals, and at most the round period divided by batchesPerPeriod.
+	maxBatchIntervalCount = 5
+	batchesPerPeriod      = 100
+	// fullBatchLength updates end the extension.
+	fullBatchLength = 32
+	// pauseGapCount mean gaps between the updates of the round, without an update, end the extension.
+	pauseGapCount = 8
+	// deadlineMargin is the time before the deadline without extensions. It leaves time to replace faulty
+	// leaders, and stores would take the longer gaps between blocks for the end of the uploads.
+	deadlineMargin = 10 * time.Second
+)
+
 // Limits of the short timer. journal/short-timer.md explains them.
 const (
 	// The short timeout is latencyFactor commit latencies, and at least half a heartbeat interval.

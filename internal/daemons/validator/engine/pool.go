@@ -40,9 +40,10 @@ type pendingEntry struct {
 type pool struct {
 	// urgent holds model certificates and governance proposals, which precede updates
 	// and do not wait for min_block_interval.
-	urgent  []pendingEntry
-	updates []pendingEntry
-	keys    map[entryKey]bool
+	urgent   []pendingEntry
+	updates  []pendingEntry
+	keys     map[entryKey]bool
+	arrivals arrivalStatistics
 	// proposalCounts is indexed by source.
 	proposalCounts [protocol.DepotCount]int
 }
@@ -59,6 +60,7 @@ func (p *pool) addEntry(pending pendingEntry) {
 	p.keys[pending.key] = true
 	if pending.entry.Update != nil {
 		p.updates = append(p.updates, pending)
+		p.arrivals.recordArrival(pending.key.round, pending.arrivalTime)
 		return
 	}
 	p.urgent = append(p.urgent, pending)

@@ -40,8 +40,7 @@ func (e *Engine) computeSchedule() (proposeTime, dueTime time.Duration) {
 	if len(e.pool.urgent) > 0 || len(e.pool.updates) > 0 && e.pool.updates[0].arrivalTime <= e.forwarding.receiveTime {
 		proposeTime = e.heightStart
 	} else if len(e.pool.updates) > 0 {
-		// Counting from the last commit would need twice the interval for the same number of blocks.
-		proposeTime = min(proposeTime, latestBatchEnd, e.pool.updates[0].arrivalTime+batchInterval)
+		proposeTime = min(proposeTime, latestBatchEnd, e.computeBatchEnd())
 	}
 	return proposeTime, min(dueTime, max(proposeTime, e.computeForwardTime()))
 }
@@ -52,7 +51,7 @@ func (e *Engine) computeSchedule() (proposeTime, dueTime time.Duration) {
 func (e *Engine) computeForwardTime() time.Duration {
 	forwardTime := consensus.Never
 	if len(e.pool.updates) > 0 {
-		forwardTime = e.pool.updates[0].arrivalTime + e.snapshot.Config.Parameters.MinBlockInterval.ToDuration() + e.getForwardDelay()
+		forwardTime = e.computeBatchEnd() + e.getForwardDelay()
 	}
 	if len(e.pool.urgent) > 0 {
 		forwardTime = min(forwardTime, e.pool.urgent[0].arrivalTime+e.getForwardDelay())

@@ -1,0 +1,52 @@
+package engine
+
+import (
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/ledger/consensus"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// A block costs the depots as much as about 20 updates. A batch of few updates therefore continues
+// beyond min_block_interval while more are likely to arrive. journal/block-batching.md has the figures.
+
+// arrivalStatistics describes the updates of one round that have entered the pool.
+type arrivalStatistics struct {
+	round               uint64
+	count               int
+	firstTime, lastTime time.Duration
+}
+
+func (a *arrivalStatistics) recordArrival(round uint64, now time.Duration) {
+	if a.round != round {
+		*a = arrivalStatistics{round: round, firstTime: now}
+	}
+	a.count, a.lastTime = a.count+1, now
+}
+
+// computePauseEnd returns the time from which the absence of updates is not explained by chance.
+func (a *arrivalStatistics) computePauseEnd() time.Duration {
+	return a.lastTime + pauseGapCount*(a.lastTime-a.firstTime)/time.Duration(a.count)
+}
+
+// ComputeMaxBatchDuration returns the longest time for which a leader holds an update. By default,
+// a receipt still arrives before its unit asks another depot.
+func ComputeMaxBatchDuration(parameters *protocol.Parameters) time.Duration {
+	interval := parameters.MinBlockInterval
+	return max(interval, min(maxBatchIntervalCount*interval, parameters.RoundPeriod/batchesPerPeriod)).ToDuration()
+}
+
+// computeBatchEnd returns the time at which the pending updates are due, or consensus.Never without any.
+func (e *Engine) computeBatchEnd() time.Duration {
+	updates, parameters := e.pool.updates, &e.snapshot.Config.Parameters
+	if len(updates) == 0 {
+		return consensus.Never
+	}
+	// Counting from the last commit would need twice the interval for the same number of blocks.
+	startTime, deadline := updates[0].arrivalTime, e.now.ToMonotonic(e.snapshot.State.Round.Deadline)
+	extendedEnd := min(startTime+ComputeMaxBatchDuration(parameters), e.pool.arrivals.computePauseEnd(), deadline-deadlineMargin)
+	if len(updates) >= fullBatchLength {
+		extendedEnd = min(extendedEnd, updates[fullBatchLength-1].arrivalTime)
+	}
+	return max(startTime+parameters.MinBlockInterval.ToDuration(), extendedEnd)
+}

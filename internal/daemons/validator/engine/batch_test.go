@@ -1,0 +1,59 @@
+package engine
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/ledger/consensus"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// runBatches passes updateCount updates, gap apart and the last one at lastArrival, through the pool of a
+// round of 300 s. It returns the number of batches, and the longest and the last update's wait.
+func runBatches(t *testing.T, updateCount int, gap, lastArrival time.Duration) (batchCount int, maxWait, lastWait time.Duration) {
+	e := newTestEngine(t, SigningRecord{})
+	snapshot, config := *e.snapshot, *e.snapshot.Config
+	config.Parameters = protocol.NewParameters(5*time.Minute, nil)
+	snapshot.Config, snapshot.State.Round.Deadline = &config, e.now.Wall.Add(config.Parameters.RoundPeriod)
+	e.snapshot = &snapshot
+	endBatch := func() {
+		batchEnd := e.computeBatchEnd()
+		batchCount, maxWait, lastWait = batchCount+1, max(maxWait, batchEnd-e.pool.updates[0].arrivalTime), batchEnd-e.pool.arrivals.lastTime
+		e.pool.removeEntries(func(*protocol.Entry) bool { return true })
+	}
+	for remainingCount := updateCount - 1; remainingCount >= 0; remainingCount-- {
+		arrivalTime := lastArrival - time.Duration(remainingCount)*gap
+		if e.computeBatchEnd() < arrivalTime {
+			endBatch()
+		}
+		e.pool.addEntry(pendingEntry{entry: protocol.Entry{Update: &protocol.AvailabilityCertificate{}}, key: entryKey{round: 1}, arrivalTime: arrivalTime})
+	}
+	if endBatch(); e.computeBatchEnd() != consensus.Never {
+		t.Error("an empty pool has a batch")
+	}
+	return batchCount, maxWait, lastWait
+}
+
+func TestBatchesGrowOnlyWhileSpreadUpdatesKeepArriving(t *testing.T) {
+	const interval, maxDuration = 150 * time.Millisecond, 750 * time.Millisecond
+	for name, test := range map[string]struct {
+		updateCount          int
+		gap, lastArrival     time.Duration
+		maxBatchCount        int
+		maxWait, maxLastWait time.Duration
+	}{
+		"single update":         {1, 0, time.Minute, 1, interval, interval},
+		"burst":                 {1400, 2 * time.Millisecond, 3 * time.Second, 19, interval, interval},
+		"burst after training":  {1400, 2 * time.Millisecond, 2 * time.Minute, 19, interval, interval},
+		"saturated links":       {1400, 18 * time.Millisecond, 26 * time.Second, 44, maxDuration, interval},
+		"spread over 80 s":      {1400, 57 * time.Millisecond, 80 * time.Second, 101, maxDuration, 8 * 57 * time.Millisecond},
+		"spread over 280 s":     {1400, 200 * time.Millisecond, 280 * time.Second, 351, maxDuration, maxDuration},
+		"close to the deadline": {50, 200 * time.Millisecond, 299_800 * time.Millisecond, 50, interval, interval},
+	} {
+		batchCount, maxWait, lastWait := runBatches(t, test.updateCount, test.gap, test.lastArrival)
+		if batchCount > test.maxBatchCount || maxWait > test.maxWait || lastWait > test.maxLastWait {
+			t.Errorf("%s: %d batches, longest wait %v and last wait %v, expected at most %d, %v and %v",
+				name, batchCount, maxWait, lastWait, test.maxBatchCount, test.maxWait, test.maxLastWait)
+		}
+	}
+}
