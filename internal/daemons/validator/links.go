@@ -113,6 +113,7 @@ func (q *sendQueue) writeFrames(ctx context.Context, stream *frameStream) {
 		case frame := <-q.frames:
 			stream.writeFrame(frame)
 			q.size.Add(-int64(len(frame)))
+			keepAlive.Reset(streamKeepAliveInterval)
 		}
 	}
 }

@@ -18,5 +18,5 @@ const (
 	// MaxLongPollDuration limits the wait for a round or a receipt.
 	MaxLongPollDuration = 330 * time.Second
 	// FeedHeartbeatInterval is the longest silence of a live feed.
-	FeedHeartbeatInterval = 250 * time.Millisecond
+	FeedHeartbeatInterval = time.Second
 )

@@ -143,6 +143,7 @@ func (e *Engine) Receive(now consensus.Instant, sender protocol.PublicKey, messa
 	case message.CheckpointRequest > 0 && source.responseBudget.GetDelay(now.Monotonic) == 0:
 		e.answerCheckpointRequest(source, message.CheckpointRequest)
 	case message.Checkpoint != nil:
+		source.height = max(source.height, max(message.Checkpoint.Checkpoint.Size, 1)-1)
 		e.receiveCheckpoint(source, message.Checkpoint)
 	case message.RestartRequest != nil && source.responseBudget.GetDelay(now.Monotonic) == 0:
 		e.answerRestartRequest(source, *message.RestartRequest)

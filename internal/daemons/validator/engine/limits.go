@@ -98,6 +98,8 @@ const (
 	maxHeartbeatInterval = 250 * time.Millisecond
 	// heartbeatsPerRetry is the number of heartbeat intervals before a request is repeated.
 	heartbeatsPerRetry = 2
+	// intervalsPerRepetition is the number of heartbeat intervals after which an unchanged heartbeat is repeated.
+	intervalsPerRepetition = 3
 	// heartbeatsUntilStale is the number of silent heartbeat intervals of a stale peer.
-	heartbeatsUntilStale = 4
+	heartbeatsUntilStale = intervalsPerRepetition + 3
 )

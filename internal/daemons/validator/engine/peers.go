@@ -88,8 +88,11 @@ type peerTable struct {
 	retiredHeights    []uint64
 	hasBootstrapPeers bool
 
+	// heartbeatTime is the end of the current heartbeat interval.
 	heartbeatTime time.Duration
 	lastHeartbeat Heartbeat
+	// repetitionDelay counts the intervals until lastHeartbeat is sent again.
+	repetitionDelay int
 }
 
 // refreshPeers rebuilds the table if its inputs changed. A key keeps its state.
@@ -216,16 +219,20 @@ func (e *Engine) listStaleLeaders() (leaders protocol.DepotSet) {
 	return leaders
 }
 
-// sendHeartbeats sends a heartbeat once per interval, and when voting starts or stops.
+// sendHeartbeats acts once per interval, and when voting starts or stops. It omits most unchanged
+// heartbeats, which would be the main cost of an idle network. Checkpoint signatures announce new heights.
 func (e *Engine) sendHeartbeats() {
 	table, isVoting := &e.peers, e.getMode() == ModeVoting
 	if !e.hasElapsed(table.heartbeatTime) && isVoting == table.lastHeartbeat.IsVoting {
 		return
 	}
 	heartbeat := Heartbeat{Height: e.getHeight(), IsVoting: isVoting, Stale: e.listStalePeers()}
-	table.lastHeartbeat, table.heartbeatTime = heartbeat, e.now.Monotonic+e.heartbeatInterval
+	table.heartbeatTime, table.repetitionDelay = e.now.Monotonic+e.heartbeatInterval, table.repetitionDelay-1
 	e.scheduleWakeup(table.heartbeatTime)
-	e.broadcastMessage(&Message{Heartbeat: &heartbeat})
+	if isVoting != table.lastHeartbeat.IsVoting || heartbeat.Stale != table.lastHeartbeat.Stale || table.repetitionDelay <= 0 {
+		table.lastHeartbeat, table.repetitionDelay = heartbeat, intervalsPerRepetition
+		e.broadcastMessage(&Message{Heartbeat: &heartbeat})
+	}
 	e.sendRestartRequests()
 	for _, source := range table.list {
 		source.servedSize = max(source.servedSize-syncBytesPerHeartbeat, 0)
