@@ -33,6 +33,8 @@ type link struct {
 type sendQueue struct {
 	frames chan []byte
 	size   atomic.Int64
+	// wakeup tells the writer that frames is not empty.
+	wakeup chan struct{}
 	cancel context.CancelFunc
 }
 
@@ -51,6 +53,18 @@ func (l *link) enqueueFrame(frame []byte) bool {
 	}
 	queue.size.Add(-int64(len(frame)))
 	return false
+}
+
+// wakeWriters starts the transmission of the queued frames.
+func (v *Validator) wakeWriters() {
+	for _, peerLink := range *v.links.Load() {
+		if queue := peerLink.outgoing.Load(); queue != nil && len(queue.frames) > 0 {
+			select {
+			case queue.wakeup <- struct{}{}:
+			default:
+			}
+		}
+	}
 }
 
 func (v *Validator) findLink(key protocol.PublicKey) *link { return (*v.links.Load())[key] }
@@ -84,7 +98,7 @@ func (v *Validator) serveMessages(writer http.ResponseWriter, request *http.Requ
 	ctx, cancel := context.WithCancel(request.Context())
 	defer cancel()
 	defer context.AfterFunc(peerLink.ctx, cancel)()
-	queue := &sendQueue{frames: make(chan []byte, maxSendQueueLength), cancel: cancel}
+	queue := &sendQueue{frames: make(chan []byte, maxSendQueueLength), wakeup: make(chan struct{}, 1), cancel: cancel}
 	if previous := peerLink.outgoing.Swap(queue); previous != nil {
 		previous.cancel()
 	}
@@ -102,18 +116,21 @@ func (v *Validator) serveMessages(writer http.ResponseWriter, request *http.Requ
 
 // writeFrames returns when ctx ends or the connection fails.
 func (q *sendQueue) writeFrames(ctx context.Context, stream *frameStream) {
-	keepAlive := time.NewTicker(streamKeepAliveInterval)
+	keepAlive := time.NewTimer(streamKeepAliveInterval)
 	defer keepAlive.Stop()
-	for len(q.frames) > 0 && stream.err == nil || stream.flushFrames() == nil {
+	for stream.flushFrames() == nil {
+		keepAlive.Reset(streamKeepAliveInterval)
 		select {
 		case <-ctx.Done():
 			return
 		case <-keepAlive.C:
 			stream.writeFrame(protocol.AppendFrame(nil, nil))
-		case frame := <-q.frames:
+		case <-q.wakeup:
+		}
+		for range len(q.frames) {
+			frame := <-q.frames
 			stream.writeFrame(frame)
 			q.size.Add(-int64(len(frame)))
-			keepAlive.Reset(streamKeepAliveInterval)
 		}
 	}
 }

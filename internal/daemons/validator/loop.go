@@ -42,6 +42,7 @@ func (v *Validator) enqueueInput(ctx context.Context, sender protocol.PublicKey,
 func (v *Validator) runEngine(ctx context.Context, startReceiver func(*link)) error {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
+	var sends []engine.Send
 	for {
 		ready, err := v.engine.Step(v.readClocks())
 		if err == nil {
@@ -53,12 +54,14 @@ func (v *Validator) runEngine(ctx context.Context, startReceiver func(*link)) er
 		if ready.Peers != nil {
 			v.replaceLinks(ctx, ready.Peers, startReceiver)
 		}
-		v.transmitSends(ready.Sends)
+		sends = append(sends, ready.Sends...)
 		v.reportEvents(ready)
 		v.publishState()
 		if len(ready.Commits) > 0 {
-			continue // Without new input, the checkpoint signature waits for no further fsync.
+			continue // The next step signs the checkpoint, which shares a write with the commit certificate.
 		}
+		v.transmitSends(sends)
+		sends = nil
 		timer.Reset(ready.Wakeup - time.Since(v.startTime))
 		select {
 		case <-ctx.Done():
@@ -132,21 +135,24 @@ func (v *Validator) writeLedger(ready *engine.Ready) error {
 	return nil
 }
 
+// transmitSends queues all messages before it wakes the writers, so that each peer gets one write.
 func (v *Validator) transmitSends(sends []engine.Send) {
 	for _, send := range sends {
 		if v.config.Interceptor == nil {
-			v.transmitMessage(send.Message, send.To...)
+			v.enqueueMessage(send.Message, send.To...)
 			continue
 		}
 		for _, recipient := range send.To {
 			v.config.Interceptor.InterceptSend(recipient, send.Message, func(recipient protocol.PublicKey, message *engine.Message) {
-				v.transmitMessage(message, recipient)
+				v.enqueueMessage(message, recipient)
+				v.wakeWriters()
 			})
 		}
 	}
+	v.wakeWriters()
 }
 
-func (v *Validator) transmitMessage(message *engine.Message, recipients ...protocol.PublicKey) {
+func (v *Validator) enqueueMessage(message *engine.Message, recipients ...protocol.PublicKey) {
 	frame := protocol.AppendFrame(nil, protocol.Encode(message))
 	for _, recipient := range recipients {
 		if peerLink := v.findLink(recipient); peerLink != nil && !peerLink.enqueueFrame(frame) {
