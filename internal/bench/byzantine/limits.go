@@ -7,7 +7,7 @@ const (
 	// proposalDelayFraction is the part of the view timeout for which a proposal is held.
 	proposalDelayFraction = 0.85
 	// floodBurstLength is the number of times that each flood message follows a heartbeat.
-	floodBurstLength = 16
+	floodBurstLength = 64
 	// A slow transfer moves slowChunkSize bytes per slowInterval, which no stall timeout detects.
 	slowChunkSize = 64
 	slowInterval  = 100 * time.Millisecond

@@ -20,8 +20,8 @@ const (
 	// streamStallTimeout is the silence after which a peer stream is dialed again. It
 	// bounds the wait for TCP's retransmission timer after a partition.
 	streamStallTimeout = 2500 * time.Millisecond
-	// streamKeepAliveInterval is the longest silence of a live peer stream.
-	streamKeepAliveInterval = 500 * time.Millisecond
+	// streamKeepAliveInterval is the longest silence of a live peer stream. By default, heartbeats precede it.
+	streamKeepAliveInterval = 600 * time.Millisecond
 )
 
 // Limits on queues. A full send queue drops messages, which the engine repeats; a full

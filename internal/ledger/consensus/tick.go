@@ -63,6 +63,9 @@ type timers struct {
 // Tick that is needed if no message arrives and conditions do not change.
 func (in *Instance) Tick(conditions Conditions) time.Duration {
 	now := conditions.Now.Monotonic
+	if in.isIdle() {
+		in.timers.resend = now + in.config.RetryInterval
+	}
 	for view := uint64(0); view != in.view; {
 		view = in.view
 		in.timers.wakeup = Never
@@ -86,7 +89,15 @@ func (in *Instance) Tick(conditions Conditions) time.Duration {
 		in.timers.resend, in.timers.servedPeers = now+in.config.RetryInterval, 0
 		in.resendMessages()
 	}
+	if in.isIdle() {
+		return in.timers.wakeup
+	}
 	return min(in.timers.wakeup, in.timers.resend)
+}
+
+// isIdle reports whether the instance has nothing to resend and has served no block.
+func (in *Instance) isIdle() bool {
+	return in.view == 1 && in.commit == nil && len(in.signer.ballots) == 0 && in.timers.servedPeers == 0
 }
 
 // hasElapsed reports whether now has reached deadline, and otherwise schedules a wakeup.

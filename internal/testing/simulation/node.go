@@ -91,16 +91,14 @@ func (n *node) crashProcess() {
 }
 
 // deliverInput applies input at once, or after the fsync in progress.
-func (n *node) deliverInput(input func(), needsStep bool) {
+func (n *node) deliverInput(input func()) {
 	switch {
 	case n.engine == nil:
 	case n.writing != nil:
 		n.inputs = append(n.inputs, input)
 	default:
 		input()
-		if needsStep {
-			n.scheduleStep(n.world.now + n.world.drawDuration(n.world.maxWriteLatency/4))
-		}
+		n.scheduleStep(n.world.now + n.world.drawDuration(n.world.maxWriteLatency/4))
 	}
 }
 
@@ -183,12 +181,11 @@ func (n *node) finishStep(ready *engine.Ready) {
 }
 
 func (n *node) receiveMessage(sender protocol.PublicKey, message *engine.Message) {
-	// A heartbeat waits for the next step, which is at most one heartbeat interval away.
 	n.deliverInput(func() {
 		if n.attacker == nil || n.attacker.observeMessage(message) {
 			n.engine.Receive(n.readClocks(), sender, message)
 		}
-	}, message.Heartbeat == nil)
+	})
 }
 
 func (n *node) submitEntry(entry protocol.Entry) {
@@ -196,5 +193,5 @@ func (n *node) submitEntry(entry protocol.Entry) {
 		if entries := []protocol.Entry{entry}; n.attacker == nil || n.attacker.observeMessage(&engine.Message{Entries: entries}) {
 			n.engine.Submit(n.readClocks(), n.depotIndex, entries)
 		}
-	}, true)
+	})
 }

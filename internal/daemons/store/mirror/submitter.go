@@ -23,7 +23,8 @@ import (
 type Submitter struct {
 	mirror *Mirror
 	// wakeups signals the sender of each depot that its queue may have entries.
-	wakeups [protocol.DepotCount]chan struct{}
+	wakeups   [protocol.DepotCount]chan struct{}
+	additions notify.Signal
 
 	mutex   sync.Mutex
 	pending map[protocol.Hash]*pendingEntry
@@ -90,6 +91,7 @@ func (s *Submitter) Submit(entry protocol.Entry) error {
 	}
 	s.pending[added.id] = added
 	s.enqueueEntry(added)
+	s.additions.Broadcast()
 	return nil
 }
 
@@ -137,8 +139,13 @@ func (s *Submitter) Run(ctx context.Context) error {
 	for depotIndex := range protocol.DepotCount {
 		senders.Go(func() { s.sendQueue(ctx, client, depotIndex) })
 	}
-	for notify.WaitForDuration(ctx, resendCheckInterval) == nil {
-		s.resendEntries()
+	for ctx.Err() == nil {
+		if added := s.additions.Watch(); s.CountPending() == 0 {
+			_ = notify.WaitForChannel(ctx, added) // The next wait checks ctx.
+		}
+		if notify.WaitForDuration(ctx, resendCheckInterval) == nil {
+			s.resendEntries()
+		}
 	}
 	return nil
 }

@@ -160,17 +160,23 @@ func (e *Engine) answerCheckpointRequest(source *peer, size uint64) {
 
 // requestCheckpoints asks, once per retry interval, for the signatures that were lost.
 func (e *Engine) requestCheckpoints() {
-	state := &e.checkpoints
-	if e.now.Monotonic < state.requestTime {
+	state, missingSizes := &e.checkpoints, e.config.Storage.ListMissingTransitionSizes()
+	sizes := slices.Clone(missingSizes[:min(len(missingSizes), checkpointWindow)])
+	if e.isCheckpointNeeded(e.getDurableSize()) {
+		sizes = append(sizes, e.getDurableSize())
+	}
+	if len(sizes) == 0 {
+		// The signatures of the next block get a whole interval to arrive without a request.
+		state.requestTime = e.now.Monotonic + e.getRetryInterval()
+		return
+	}
+	if !e.hasElapsed(state.requestTime) {
 		return
 	}
 	state.requestTime = e.now.Monotonic + e.getRetryInterval()
-	missingSizes := e.config.Storage.ListMissingTransitionSizes()
-	for _, size := range missingSizes[:min(len(missingSizes), checkpointWindow)] {
+	e.scheduleWakeup(state.requestTime)
+	for _, size := range sizes {
 		e.broadcastMessage(&Message{CheckpointRequest: size})
-	}
-	if e.isCheckpointNeeded(e.getDurableSize()) {
-		e.broadcastMessage(&Message{CheckpointRequest: e.getDurableSize()})
 	}
 }
 

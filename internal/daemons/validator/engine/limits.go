@@ -99,7 +99,7 @@ const (
 	// heartbeatsPerRetry is the number of heartbeat intervals before a request is repeated.
 	heartbeatsPerRetry = 2
 	// intervalsPerRepetition is the number of heartbeat intervals after which an unchanged heartbeat is repeated.
-	intervalsPerRepetition = 3
+	intervalsPerRepetition = 4
 	// heartbeatsUntilStale is the number of silent heartbeat intervals of a stale peer.
 	heartbeatsUntilStale = intervalsPerRepetition + 3
 )

@@ -88,11 +88,11 @@ type peerTable struct {
 	retiredHeights    []uint64
 	hasBootstrapPeers bool
 
-	// heartbeatTime is the end of the current heartbeat interval.
-	heartbeatTime time.Duration
 	lastHeartbeat Heartbeat
-	// repetitionDelay counts the intervals until lastHeartbeat is sent again.
-	repetitionDelay int
+	// heartbeatTime is the earliest time of the next heartbeat.
+	heartbeatTime time.Duration
+	// hasStartingPeer is true if a peer has sent a restart request since lastHeartbeat.
+	hasStartingPeer bool
 }
 
 // refreshPeers rebuilds the table if its inputs changed. A key keeps its state.
@@ -182,9 +182,12 @@ func (e *Engine) listOtherValidators() protocol.DepotSet {
 	return protocol.AllDepots.Remove(e.depotIndex)
 }
 
-func (e *Engine) isSilent(source *peer) bool {
-	return e.now.Monotonic-source.lastMessageTime > heartbeatsUntilStale*e.heartbeatInterval
+// computeSilenceTime returns the time from which source counts as silent, unless it sends a message.
+func (e *Engine) computeSilenceTime(source *peer) time.Duration {
+	return source.lastMessageTime + heartbeatsUntilStale*e.heartbeatInterval
 }
+
+func (e *Engine) isSilent(source *peer) bool { return e.now.Monotonic >= e.computeSilenceTime(source) }
 
 // listStalePeers returns the validators that are silent, far behind or not voting.
 func (e *Engine) listStalePeers() (stale protocol.DepotSet) {
@@ -219,22 +222,34 @@ func (e *Engine) listStaleLeaders() (leaders protocol.DepotSet) {
 	return leaders
 }
 
-// sendHeartbeats acts once per interval, and when voting starts or stops. It omits most unchanged
-// heartbeats, which would be the main cost of an idle network. Checkpoint signatures announce new heights.
+// computeHeartbeatTime returns the time at which heartbeat is due. An unchanged one is repeated less often,
+// because that is the main cost of an idle network. Checkpoint signatures announce new heights.
+func (e *Engine) computeHeartbeatTime(heartbeat *Heartbeat) time.Duration {
+	table := &e.peers
+	isServingBlocks := slices.ContainsFunc(table.list, func(source *peer) bool { return source.servedSize > 0 })
+	if !heartbeat.IsVoting || heartbeat.Stale != table.lastHeartbeat.Stale || table.hasStartingPeer || isServingBlocks {
+		return table.heartbeatTime
+	}
+	return table.heartbeatTime + (intervalsPerRepetition-1)*e.heartbeatInterval
+}
+
+// sendHeartbeats sends a heartbeat when it is due, and when voting starts or stops.
 func (e *Engine) sendHeartbeats() {
-	table, isVoting := &e.peers, e.getMode() == ModeVoting
-	if !e.hasElapsed(table.heartbeatTime) && isVoting == table.lastHeartbeat.IsVoting {
+	table := &e.peers
+	heartbeat := Heartbeat{Height: e.getHeight(), IsVoting: e.getMode() == ModeVoting, Stale: e.listStalePeers()}
+	for _, source := range table.list {
+		if !e.isSilent(source) {
+			e.scheduleWakeup(e.computeSilenceTime(source))
+		}
+	}
+	if !e.hasElapsed(e.computeHeartbeatTime(&heartbeat)) && heartbeat.IsVoting == table.lastHeartbeat.IsVoting {
 		return
 	}
-	heartbeat := Heartbeat{Height: e.getHeight(), IsVoting: isVoting, Stale: e.listStalePeers()}
-	table.heartbeatTime, table.repetitionDelay = e.now.Monotonic+e.heartbeatInterval, table.repetitionDelay-1
-	e.scheduleWakeup(table.heartbeatTime)
-	if isVoting != table.lastHeartbeat.IsVoting || heartbeat.Stale != table.lastHeartbeat.Stale || table.repetitionDelay <= 0 {
-		table.lastHeartbeat, table.repetitionDelay = heartbeat, intervalsPerRepetition
-		e.broadcastMessage(&Message{Heartbeat: &heartbeat})
-	}
+	table.lastHeartbeat, table.heartbeatTime, table.hasStartingPeer = heartbeat, e.now.Monotonic+e.heartbeatInterval, false
+	e.broadcastMessage(&Message{Heartbeat: &heartbeat})
 	e.sendRestartRequests()
 	for _, source := range table.list {
 		source.servedSize = max(source.servedSize-syncBytesPerHeartbeat, 0)
 	}
+	e.scheduleWakeup(e.computeHeartbeatTime(&heartbeat))
 }

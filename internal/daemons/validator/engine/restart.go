@@ -63,7 +63,7 @@ func (e *Engine) answerRestartRequest(source *peer, nonce Nonce) {
 		response.Votes = append(response.Votes, votes[max(len(votes)-maxEvidenceVotes/2, 0):]...)
 	}
 	e.sendResponse(source, &Message{RestartResponse: response})
-	e.peers.repetitionDelay = 0 // A peer that has restarted lacks the last heartbeat.
+	e.peers.hasStartingPeer = true
 }
 
 func (e *Engine) receiveRestartResponse(source *peer, response *RestartResponse) {

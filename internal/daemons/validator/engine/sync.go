@@ -24,10 +24,10 @@ func (e *Engine) requestBlocks() {
 	e.finishSyncRequest()
 	// Consensus normally delivers the next block, so a lead of one height counts only
 	// after a heartbeat interval.
-	isWaitingForConsensus := e.now.Monotonic < e.heightStart+e.heartbeatInterval && e.restart.isFinished
+	isWaitingForConsensus := func() bool { return e.restart.isFinished && !e.hasElapsed(e.heightStart+e.heartbeatInterval) }
 	var selected *peer
 	for _, candidate := range e.peers.list {
-		if candidate.height <= e.getHeight() || e.isSilent(candidate) || candidate.height == e.getHeight()+1 && isWaitingForConsensus {
+		if candidate.height <= e.getHeight() || e.isSilent(candidate) || candidate.height == e.getHeight()+1 && isWaitingForConsensus() {
 			continue
 		}
 		if selected == nil || candidate.syncDuration < selected.syncDuration {
@@ -99,6 +99,7 @@ func (e *Engine) serveBlocks() {
 		}
 		if len(blocks) > 0 {
 			e.sendMessage(source.Key, &Message{Blocks: blocks})
+			e.scheduleWakeup(e.now.Monotonic + e.heartbeatInterval) // The next heartbeat lowers servedSize.
 		}
 	}
 }
