@@ -43,6 +43,8 @@ const (
 const (
 	// maxBatchSize is the size from which a request takes no further entry.
 	maxBatchSize = 512 << 10
+	// requestsPerBlockInterval limits the requests to one validator per min_block_interval.
+	requestsPerBlockInterval = 3
 	// submitTimeout limits one request.
 	submitTimeout = 20 * time.Second
 	// resendCheckInterval is the resolution of resendBackoff.

@@ -19,7 +19,7 @@ import (
 
 // Submitter sends entries to all validators until the mirror shows them committed or
 // obsolete. Each validator has its own queue and connection, so a slow one delays no other.
-// Entries that arrive during a request form the next batch.
+// Requests to a validator are a fraction of min_block_interval apart, so batches grow with the load.
 type Submitter struct {
 	mirror *Mirror
 	// wakeups signals the sender of each depot that its queue may have entries.
@@ -122,12 +122,16 @@ func (s *Submitter) enqueueEntry(pending *pendingEntry) {
 	pending.sendCount++
 	for depotIndex := range (protocol.AllDepots &^ pending.queuedFor).All() {
 		s.queues[depotIndex] = append(s.queues[depotIndex], pending)
-		select {
-		case s.wakeups[depotIndex] <- struct{}{}:
-		default:
-		}
+		s.wakeSender(depotIndex)
 	}
 	pending.queuedFor = protocol.AllDepots
+}
+
+func (s *Submitter) wakeSender(depotIndex int) {
+	select {
+	case s.wakeups[depotIndex] <- struct{}{}:
+	default:
+	}
 }
 
 // Run sends entries until ctx is done.
@@ -198,13 +202,15 @@ func (m *Mirror) CheckProposal(proposal *protocol.SignedProposal) error {
 
 // sendQueue drops the batch of a failed request; resendEntries queues its entries again.
 func (s *Submitter) sendQueue(ctx context.Context, client *transport.Client, depotIndex int) {
-	for ctx.Err() == nil {
+	var nextTime time.Time
+	for notify.WaitForChannel(ctx, s.wakeups[depotIndex]) == nil && notify.WaitForDuration(ctx, time.Until(nextTime)) == nil {
 		batch := s.takeBatch(depotIndex)
 		if len(batch) == 0 {
-			_ = notify.WaitForChannel(ctx, s.wakeups[depotIndex]) // The loop checks ctx.
 			continue
 		}
-		target := getValidatorTarget(&s.mirror.GetSnapshot().Roster[depotIndex])
+		snapshot := s.mirror.GetSnapshot()
+		target := getValidatorTarget(&snapshot.Roster[depotIndex])
+		nextTime = time.Now().Add(snapshot.Config.Parameters.MinBlockInterval.ToDuration() / requestsPerBlockInterval)
 		request := transport.Request{Method: http.MethodPost, Path: httpapi.PathEntries, Body: bytes.NewReader(batch)}
 		// The total timeout keeps a validator that reads slowly from pinning a growing queue.
 		requestContext, cancel := context.WithTimeout(ctx, submitTimeout)
@@ -212,7 +218,7 @@ func (s *Submitter) sendQueue(ctx context.Context, client *transport.Client, dep
 		cancel()
 		if err != nil {
 			s.mirror.options.Logger.Debug("submission failed", "depot", depotIndex, "error", err)
-			_ = notify.WaitForDuration(ctx, reconnectDelay) // The loop checks ctx.
+			nextTime = time.Now().Add(reconnectDelay)
 		}
 	}
 }
@@ -231,5 +237,8 @@ func (s *Submitter) takeBatch(depotIndex int) (batch []byte) {
 		}
 	}
 	s.queues[depotIndex] = queue
+	if len(queue) > 0 {
+		s.wakeSender(depotIndex)
+	}
 	return batch
 }

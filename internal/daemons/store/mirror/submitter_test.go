@@ -2,9 +2,12 @@ package mirror_test
 
 import (
 	"fmt"
+	"io"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
@@ -69,5 +72,36 @@ func TestOneOperatorCannotFillTheProposalQueue(t *testing.T) {
 		}
 		testchain.RequireCode(t, err, protocol.CodeOverloaded)
 		testutil.RequireNoError(t, submitter.Submit(network.SignDepotReplacement(0, "replacement")))
+	})
+}
+
+func TestSubmitterSendsALoneEntryAtOnceAndBatchesABurst(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		network := startNetwork(t, 0b1)
+		var requestCount, receivedSize atomic.Int64
+		network.StartServer(network.Network.Genesis.Depots[1].Endpoints.ValidatorAddress, transport.ServerOptions{
+			Key: network.ValidatorKeys[1],
+			Handler: http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+				if request.Method == http.MethodPost {
+					requestCount.Add(1)
+					receivedSize.Add(testutil.RequireValue(io.Copy(io.Discard, request.Body)))
+				}
+			}),
+		})
+		follower := startMirror(t, network, vfs.NewCrashableMem())
+		network.PublishTo(follower)
+		submitter := mirror.NewSubmitter(follower)
+		testutil.RunUntilCleanup(t, submitter.Run)
+		interval, expectedSize := follower.GetSnapshot().Config.Parameters.MinBlockInterval.ToDuration(), 0
+		for _, entry := range network.CertifyUpdates(8) {
+			testutil.RequireNoError(t, submitter.Submit(entry))
+			expectedSize += len(protocol.AppendFrame(nil, protocol.Encode(&entry)))
+			time.Sleep(interval / 40)
+			testutil.RequireEqual(t, "requests during the burst", requestCount.Load(), 1)
+		}
+		time.Sleep(interval / 4)
+		testutil.RequireEqual(t, "requests after the burst", requestCount.Load(), 2)
+		testutil.RequireEqual(t, "submitted bytes", receivedSize.Load(), int64(expectedSize))
 	})
 }
