@@ -56,8 +56,8 @@ type Config struct {
 	Validators *protocol.DepotKeys
 	// Parent is the header of the last committed block.
 	Parent *protocol.Header
-	// ViewTimeout is the timeout of the first seven views.
-	ViewTimeout time.Duration
+	// ViewTimeout is the shortest timeout of a view. InitialTimeout, unless shorter, is that of the first views.
+	ViewTimeout, InitialTimeout time.Duration
 	// RetryInterval is the time after which a stalled instance resends its messages, and
 	// for which a leader waits for the commit of a prepared block.
 	RetryInterval time.Duration

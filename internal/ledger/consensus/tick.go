@@ -70,8 +70,11 @@ func (in *Instance) Tick(conditions Conditions) time.Duration {
 		view = in.view
 		in.timers.wakeup = Never
 		if in.timers.view != view {
-			if in.timers.view > 0 && now >= in.timers.expiry-in.computeTimeout(in.timers.slowViewCount)/2 {
+			if in.timers.view > 0 && now >= in.timers.expiry-in.GetTimeout()/2 {
 				in.timers.slowViewCount++
+				if in.timers.proposalView == in.timers.view {
+					in.timers.slowViewCount += proposedViewWeight - 1
+				}
 			}
 			in.timers.view, in.timers.viewStart, in.timers.expiry = view, now, Never
 			in.timers.resend = now + in.config.RetryInterval
@@ -154,10 +157,15 @@ func (in *Instance) GetProposalTime() (proposalTime time.Duration, isKnown bool)
 	return in.timers.proposalTime, in.commit != nil && in.commit.Vote.View == in.timers.proposalView
 }
 
+// HasCandidate reports whether a block is prepared, or proposed in the current view.
+func (in *Instance) HasCandidate() bool {
+	return in.prepared != nil || in.timers.proposalView == in.view
+}
+
 // computeShortExpiry returns the end of timer in the current view, or Never.
 func (in *Instance) computeShortExpiry(timer *ShortTimer) time.Duration {
 	timeout := timer.computeTimeout(in.view)
-	if timeout == 0 || timeout >= in.config.ViewTimeout || timer.ExemptLeaders.Contains(in.GetLeader()) {
+	if timeout == 0 || timeout >= in.config.ViewTimeout || in.GetTimeout() > in.config.ViewTimeout || timer.ExemptLeaders.Contains(in.GetLeader()) {
 		return Never
 	}
 	return max(in.timers.viewStart, timer.StartTime) + timeout
@@ -227,7 +235,7 @@ func (in *Instance) prepareProposal(now Instant) {
 // bound. isTimely is false if that is more than a view timeout away, or if blockTime is
 // below the lower bound, which widens with the view.
 func (in *Instance) checkBlockTime(blockTime protocol.Timestamp, now Instant) (validFrom time.Duration, isTimely bool) {
-	maxAge := in.config.MaxClockSkew + protocol.NewMilliseconds(in.computeTimeout(in.view-1))*protocol.Milliseconds(in.view)
+	maxAge := in.config.MaxClockSkew + protocol.NewMilliseconds(in.config.ViewTimeout<<min((in.view-1)/viewsPerDoubling, maxDoublings))*protocol.Milliseconds(in.view)
 	if blockTime < now.Wall.Add(-maxAge) {
 		return Never, false
 	}
@@ -235,19 +243,20 @@ func (in *Instance) checkBlockTime(blockTime protocol.Timestamp, now Instant) (v
 		return now.Monotonic, true
 	}
 	validFrom = now.ToMonotonic(blockTime.Add(-in.config.MaxClockSkew))
-	return validFrom, validFrom-now.Monotonic <= in.computeTimeout(in.timers.slowViewCount)
+	return validFrom, validFrom-now.Monotonic <= in.GetTimeout()
 }
 
-// computeTimeout returns the timeout that follows viewCount failed views.
-func (in *Instance) computeTimeout(viewCount uint64) time.Duration {
-	return in.config.ViewTimeout << min(viewCount/viewsPerDoubling, maxDoublings)
+// GetTimeout returns the timeout of the current view.
+func (in *Instance) GetTimeout() time.Duration {
+	timeout := max(in.config.ViewTimeout, in.config.InitialTimeout) << min(in.timers.slowViewCount/viewsPerDoubling, maxDoublings)
+	return min(timeout, in.config.ViewTimeout<<maxDoublings)
 }
 
 func (in *Instance) castTimeoutVotes(conditions *Conditions) {
 	now, view := conditions.Now.Monotonic, in.view
 	state := in.getViewState(view)
 	if in.timers.expiry == Never && (state.proposal != nil || in.prepared != nil || in.hasElapsed(now, conditions.DueTime)) {
-		in.timers.expiry = now + in.computeTimeout(in.timers.slowViewCount)
+		in.timers.expiry = now + in.GetTimeout()
 	}
 	timeoutVoters := state.listVoters(protocol.Vote{Type: protocol.VoteTimeout, Height: in.height, View: view})
 	if state.isProposalInvalid || (timeoutVoters&in.peers).Len() >= protocol.WeakQuorum ||

@@ -31,13 +31,13 @@ var errDamagedRead = fmt.Errorf("%w: %w", errDamaged, ErrIncomplete)
 
 // isDamage reports whether err shows a file that is corrupt, truncated or unreadable.
 func isDamage(err error) bool {
-	return !isResourceError(err) && (pebble.IsCorruptionError(err) || errors.Is(err, errDamaged) ||
+	return !isEnvironmentError(err) && (pebble.IsCorruptionError(err) || errors.Is(err, errDamaged) ||
 		errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF))
 }
 
-// isResourceError reports whether a system call failed for a reason that a rebuild cannot repair,
+// isEnvironmentError reports whether a system call failed for a reason that a rebuild cannot repair,
 // such as a lack of descriptors, memory, disk space or permissions.
-func isResourceError(err error) bool {
+func isEnvironmentError(err error) bool {
 	errno, isSystemError := errors.AsType[syscall.Errno](err)
 	return isSystemError && errno != syscall.EIO && errno != syscall.EBADMSG && errno != syscall.ENOENT
 }

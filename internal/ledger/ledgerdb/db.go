@@ -167,7 +167,7 @@ func (db *DB) openStore(mode openMode) (err error) {
 	db.damage.Store(signal)
 	// The default listener ends the process.
 	options.EventListener = &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
-		if !isResourceError(info.Details) {
+		if !isEnvironmentError(info.Details) {
 			db.reportDamage(signal, fmt.Errorf("table %s: %w", info.Path, info.Details))
 		}
 	}}

@@ -51,7 +51,7 @@ func (db *DB) checkFiles() error {
 	if err = db.openStore(checkMode); err == nil {
 		err = cmp.Or(db.checkLastHeaders(headerCount, hasTable), db.closeStore())
 	}
-	if err != nil && !isResourceError(err) {
+	if err != nil && !isEnvironmentError(err) {
 		return fmt.Errorf("%w: %w", errDamaged, err)
 	}
 	return err

@@ -27,7 +27,7 @@ func (db *DB) Scrub(ctx context.Context, waitForQuota func(size int) error) erro
 		}
 		path := db.fs.PathJoin(db.directory, number.String()+".sst")
 		err := db.verifyTable(ctx, path)
-		if err == nil || ctx.Err() != nil || isResourceError(err) {
+		if err == nil || ctx.Err() != nil || isEnvironmentError(err) {
 			continue
 		}
 		// A compaction may have deleted the table. If the list fails, the next pass decides.

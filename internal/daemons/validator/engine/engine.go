@@ -94,7 +94,6 @@ func New(config Config, now consensus.Instant) (*Engine, error) {
 		now:           now,
 		durableHeight: snapshot.Header.Height,
 		pool:          newPool(),
-		forwarding:    forwarding{receiveTime: -consensus.Never},
 		restart:       restartState{record: config.SigningRecord},
 		checkpoints:   newCheckpointState(config.Storage.GetCheckpoint(), snapshot.Header.Height),
 	}
@@ -134,7 +133,7 @@ func (e *Engine) Receive(now consensus.Instant, sender protocol.PublicKey, messa
 	case len(message.Entries) > 0:
 		if depotIndex, isMember := e.snapshot.Validators.Keys.FindDepot(sender); isMember {
 			e.Submit(now, depotIndex, message.Entries)
-			e.forwarding.receiveTime = now.Monotonic
+			e.pool.markOverdue(message.Entries)
 		}
 	case message.SyncRequest > 0:
 		source.requestedHeight = message.SyncRequest
@@ -216,9 +215,7 @@ func (e *Engine) runConsensus() {
 			e.scheduleWakeup(wakeup)
 			return
 		}
-		if proposalTime, isKnown := e.instance.GetProposalTime(); isKnown {
-			e.latency.addSample(e.now.Monotonic - proposalTime)
-		}
+		e.recordLatency()
 		e.commitBlock(e.application.results[committed.Certificate.Vote.Block], &committed.Certificate)
 	}
 }
@@ -271,14 +268,15 @@ func (e *Engine) startHeight(lastBlock *protocol.Block, lastCommit *protocol.Vot
 	e.heartbeatInterval = min(parameters.ViewTimeout.ToDuration()/heartbeatsPerTimeout, maxHeartbeatInterval)
 	e.application = &application{engine: e, results: map[protocol.Hash]*chain.Result{}}
 	e.instance = consensus.NewInstance(consensus.Config{
-		Verifier:      e.verifier,
-		Application:   e.application,
-		Key:           e.config.Key,
-		Validators:    &e.snapshot.Validators.Keys,
-		Parent:        &e.snapshot.Header,
-		ViewTimeout:   parameters.ViewTimeout.ToDuration(),
-		RetryInterval: e.getRetryInterval(),
-		MaxClockSkew:  parameters.MaxClockSkew,
+		Verifier:       e.verifier,
+		Application:    e.application,
+		Key:            e.config.Key,
+		Validators:     &e.snapshot.Validators.Keys,
+		Parent:         &e.snapshot.Header,
+		ViewTimeout:    parameters.ViewTimeout.ToDuration(),
+		InitialTimeout: e.latency.initialTimeout,
+		RetryInterval:  e.getRetryInterval(),
+		MaxClockSkew:   parameters.MaxClockSkew,
 	})
 	e.restoreRecords()
 }

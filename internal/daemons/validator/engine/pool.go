@@ -44,11 +44,13 @@ type pool struct {
 	updates  []pendingEntry
 	keys     map[entryKey]bool
 	arrivals arrivalStatistics
+	// overdueKeys holds the entries that a peer has forwarded. Its short timer runs, so they wait for no batch.
+	overdueKeys map[entryKey]bool
 	// proposalCounts is indexed by source.
 	proposalCounts [protocol.DepotCount]int
 }
 
-func newPool() pool { return pool{keys: map[entryKey]bool{}} }
+func newPool() pool { return pool{keys: map[entryKey]bool{}, overdueKeys: map[entryKey]bool{}} }
 
 func (p *pool) getEntryCount() int { return len(p.keys) }
 
@@ -69,12 +71,21 @@ func (p *pool) addEntry(pending pendingEntry) {
 	}
 }
 
+func (p *pool) markOverdue(entries []protocol.Entry) {
+	for _, entry := range entries {
+		if entry.Update != nil && p.keys[computeEntryKey(&entry)] {
+			p.overdueKeys[computeEntryKey(&entry)] = true
+		}
+	}
+}
+
 func (p *pool) removeEntries(isObsolete func(*protocol.Entry) bool) {
 	removeEntry := func(pending pendingEntry) bool {
 		if !isObsolete(&pending.entry) {
 			return false
 		}
 		delete(p.keys, pending.key)
+		delete(p.overdueKeys, pending.key)
 		if pending.entry.Proposal != nil {
 			p.proposalCounts[pending.source]--
 		}

@@ -11,9 +11,6 @@ import (
 type forwarding struct {
 	height, view uint64
 	retryTime    time.Duration
-	// receiveTime is when a peer last forwarded entries. Its short timer runs from then, so the
-	// updates that were pending by then wait for no batch.
-	receiveTime time.Duration
 }
 
 func (e *Engine) getNextBlockTime() protocol.Timestamp {
@@ -37,7 +34,7 @@ func (e *Engine) computeSchedule() (proposeTime, dueTime time.Duration) {
 		latestBatchEnd = deadline - batchInterval
 	}
 	proposeTime = dueTime
-	if len(e.pool.urgent) > 0 || len(e.pool.updates) > 0 && e.pool.updates[0].arrivalTime <= e.forwarding.receiveTime {
+	if len(e.pool.urgent) > 0 || len(e.pool.overdueKeys) > 0 {
 		proposeTime = e.heightStart
 	} else if len(e.pool.updates) > 0 {
 		proposeTime = min(proposeTime, latestBatchEnd, e.computeBatchEnd())
@@ -72,6 +69,10 @@ func (e *Engine) forwardEntries() {
 		return
 	}
 	e.forwarding = forwarding{height: e.getHeight(), view: e.instance.GetView(), retryTime: e.now.Monotonic + e.getRetryInterval()}
+	e.scheduleWakeup(e.forwarding.retryTime)
+	if !isRetry && e.instance.HasCandidate() {
+		return // The leader can add no entry at this height.
+	}
 	arrivalLimit := e.now.Monotonic - e.getForwardDelay()
 	entries := e.pool.listEntries(maxForwardedEntries, arrivalLimit, arrivalLimit-e.snapshot.Config.Parameters.MinBlockInterval.ToDuration())
 	size := 0

@@ -12,7 +12,23 @@ import (
 // for that long. While clients wait for a block, a leader gets only what recent blocks needed.
 
 // latencyWindow holds the times from proposal to commit of the latest blocks, oldest first.
-type latencyWindow struct{ samples []time.Duration }
+type latencyWindow struct {
+	samples []time.Duration
+	// initialTimeout is consensus.Config.InitialTimeout of the next height.
+	initialTimeout time.Duration
+}
+
+// recordLatency runs when the instance has committed. The next height keeps a timeout that has doubled
+// for as long as blocks are that slow. Otherwise saturated validators would repeat the failed views at
+// every height. Two hostile leaders cannot double it, and one fast block resets it.
+func (e *Engine) recordLatency() {
+	e.latency.initialTimeout = e.instance.GetTimeout()
+	if proposalTime, isKnown := e.instance.GetProposalTime(); isKnown {
+		latency := e.now.Monotonic - proposalTime
+		e.latency.addSample(latency)
+		e.latency.initialTimeout = min(e.latency.initialTimeout, 2*latencyFactor*latency)
+	}
+}
 
 func (w *latencyWindow) addSample(latency time.Duration) {
 	w.samples = appendBounded(w.samples, latency, protocol.DepotCount)
