@@ -37,7 +37,9 @@ func TestSpreadUpdatesShareBlocksWithoutViewChanges(t *testing.T) {
 	for seed := range uint64(7) {
 		const batchCount = 30
 		w := newWorld(seed, fixture)
-		startNodes(w.nodes...) // A validator that starts later would be skipped as a late leader.
+		startNodes(w.nodes...)
+		// In the third quarter of the round, a leader that missed the first block is no longer skipped.
+		w.runFor(fixture.Network.Genesis.Config.Parameters.RoundPeriod.ToDuration() / 2)
 		w.startWorkload(maxBatchDuration/2, 1)
 		w.runFor(2 * viewTimeout)
 		blockCount, viewCount := w.runBlocks(batchCount * maxBatchDuration)
