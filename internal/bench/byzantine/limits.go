@@ -6,8 +6,10 @@ import "time"
 const (
 	// proposalDelayFraction is the part of the view timeout for which a proposal is held.
 	proposalDelayFraction = 0.85
-	// floodBurstLength is the number of times that each flood message follows a heartbeat.
-	floodBurstLength = 64
+	// floodBurstLength is the number of times that each flood message follows a heartbeat, for each eighth
+	// of the view timeout since the previous one. Heartbeats are at most maxFloodIntervalCount eighths apart.
+	floodBurstLength      = 16
+	maxFloodIntervalCount = 4
 	// A slow transfer moves slowChunkSize bytes per slowInterval, which no stall timeout detects.
 	slowChunkSize = 64
 	slowInterval  = 100 * time.Millisecond

@@ -28,9 +28,12 @@ type validator struct {
 	lastUpdate *protocol.AvailabilityCertificate
 	// hasAdmittedUpdate lets one update per heartbeat pass, so that a censor still proposes.
 	hasAdmittedUpdate bool
+	floodTimes        map[protocol.PublicKey]time.Time
 }
 
-func newValidator(node *Node) *validator { return &validator{Node: node} }
+func newValidator(node *Node) *validator {
+	return &validator{Node: node, floodTimes: map[protocol.PublicKey]time.Time{}}
+}
 
 func (v *validator) getKey() *protocol.PrivateKey { return v.config.ValidatorKeys[v.config.DepotIndex] }
 
@@ -184,7 +187,10 @@ func (v *validator) sendStatement(recipient protocol.PublicKey, message *engine.
 // floodPeer sends the messages that cost recipient the most to verify, store or answer.
 func (v *validator) floodPeer(recipient protocol.PublicKey, height uint64, send sendFunc) {
 	v.record(FloodPeers)
-	for index := range uint64(floodBurstLength) {
+	interval := v.config.Config.Parameters.ViewTimeout.ToDuration() / 8
+	intervalCount := min(max(time.Since(v.floodTimes[recipient]).Round(interval)/interval, 1), maxFloodIntervalCount)
+	v.floodTimes[recipient] = time.Now()
+	for index := range floodBurstLength * uint64(intervalCount) {
 		vote := protocol.Vote{Type: protocol.VotePrepare, Height: height + 1 + index%2, View: 1 + index, Block: protocol.HashValue(index)}
 		certificate := &protocol.VoteCertificate{Vote: vote, Signatures: v.forgeQuorum(vote.BuildMessage(v.config.Network.ID))}
 		for _, message := range []*engine.Message{
