@@ -27,7 +27,7 @@ func (c *Client) downloadObject(ctx context.Context, hash protocol.Hash, maxSize
 	return c.fetchEncodedObject(ctx, c.sources.listForRead(), hash, transfer.size)
 }
 
-// GetTypedObject returns the ledger object with hash, such as a protocol.UnitRegistry.
+// GetTypedObject returns the ledger object with hash, such as a protocol.Governance.
 func GetTypedObject[T any](ctx context.Context, c *Client, hash protocol.Hash) (*T, error) {
 	return decodeObject[T](c.GetObject(ctx, hash))
 }

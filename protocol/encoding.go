@@ -23,7 +23,7 @@ import (
 var (
 	encodingMode         = newEncodingMode()
 	decodingMode         = newDecodingMode(MaxArrayLength)
-	registryDecodingMode = newDecodingMode(MaxUnitCount)
+	registryDecodingMode = newDecodingMode(MaxRegistrySize / unitOverheadSize)
 )
 
 func newEncodingMode() cbor.UserBufferEncMode {

@@ -68,8 +68,15 @@ const (
 
 // Limits on membership and configuration.
 const (
-	// MaxUnitCount limits the active, waiting and revoked units together.
+	// MaxUnitCount limits the active and waiting units together. Before version 3, it includes the revoked ones.
 	MaxUnitCount = 1 << 20
+	// MaxRegistrySize limits, from version 3, the sum of Unit.GetSize over the active, waiting and
+	// revoked units. It fits MaxUnitCount of the longest names, or 3.6 million pseudonyms.
+	MaxRegistrySize = 190 << 20
+	// unitOverheadSize is the largest size of an encoded Unit without the bytes of its name.
+	unitOverheadSize = 37
+	// MaxUnpagedUnitCount is the largest UnitRegistry that is one ledger object in version 3.
+	MaxUnpagedUnitCount = 1 << 16
 	// MaxUnitsPerProposal limits one enrollment or revocation batch, and the waiting units.
 	MaxUnitsPerProposal = 5000
 	// SwapWaitingRounds is the number of rounds that open, from version 3, between a swap and the

@@ -194,6 +194,9 @@ func (u Unit) Validate() error {
 	return nil
 }
 
+// GetSize returns what u counts toward MaxRegistrySize.
+func (u Unit) GetSize() int { return unitOverheadSize + len(u.Name) }
+
 // CompareUnits orders units by key.
 func CompareUnits(a, b Unit) int { return a.Key.Compare(b.Key) }
 

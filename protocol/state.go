@@ -65,7 +65,7 @@ type State struct {
 	Version uint64   `json:"version"`
 	Round   Round    `json:"round"`
 	// Config, Roster, Units and Governance are the hashes of the Config, Roster,
-	// UnitRegistry and Governance objects.
+	// UnitRegistry or UnitPageIndex, and Governance objects.
 	Config     Hash `json:"config"`
 	Roster     Hash `json:"roster"`
 	Units      Hash `json:"units"`

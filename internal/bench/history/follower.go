@@ -75,7 +75,15 @@ func (f *follower) readBlockObjects(ctx context.Context, body []byte) error {
 			return err
 		}
 	}
-	for _, hash := range []digest{header.Validators, after.Config, after.Roster, after.Units, after.Round.Manifest} {
+	hashes := []digest{header.Validators, after.Config, after.Roster, after.Round.Manifest}
+	if after.Units != f.state.Units {
+		var units cbor.RawMessage
+		if err := f.readObject(ctx, after.Units, &units); err != nil {
+			return err
+		}
+		hashes = append(hashes, listUnitPages(units)...)
+	}
+	for _, hash := range hashes {
 		if hash != (digest{}) && !f.servedObjects[hash] {
 			if err := f.readObject(ctx, hash, new(cbor.RawMessage)); err != nil {
 				return err

@@ -244,7 +244,7 @@ func (c *checker) checkOutcome(history *roundHistory, current *chainBlock, summa
 func (c *checker) openRound(before *state, current *chainBlock, skipped []*summary) bool {
 	after := current.state
 	config, depots := decodeBody[config](c, after.Config), decodeBody[roster](c, after.Roster)
-	units := decodeCachedBody(c, c.unitRegistries, after.Units)
+	units := c.decodeActiveUnits(after.Units)
 	if config == nil || depots == nil || units == nil {
 		return false
 	}

@@ -23,7 +23,7 @@ func (c *checker) deriveSample(before, after *state, units *unitRegistry, sample
 	seed, drawnUnits := getField[digest](before.Extension, keyNextSeed), units
 	if seed == (digest{}) {
 		seed = after.Round.Seed
-	} else if drawnUnits = decodeCachedBody(c, c.unitRegistries, before.Units); drawnUnits == nil {
+	} else if drawnUnits = c.decodeActiveUnits(before.Units); drawnUnits == nil {
 		return nil
 	}
 	sample, _ := drawSample(drawnUnits.Active, seed, sampleSize)

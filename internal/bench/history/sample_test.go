@@ -37,3 +37,13 @@ func TestSampleMustBeTheAnnouncedOne(t *testing.T) {
 		requireViolation(t, run, RuleManifest, "announces the sample threshold")
 	}
 }
+
+func TestSampleOfAPagedRegistryIsChecked(t *testing.T) {
+	ledger := testhistory.New(testchain.Options{UnitCount: 2, ExtraUnitCount: protocol.MaxUnpagedUnitCount, Config: newTestConfig()})
+	revocation := &protocol.RevokeUnits{Keys: []protocol.PublicKey{ledger.UnitKeys[0].GetPublicKey()}}
+	ledger.AppendRound(testhistory.Round{IsEmpty: true, Proposals: []protocol.Action{{RevokeUnits: revocation}}})
+	ledger.AppendRound(testhistory.Round{IsEmpty: true})
+	if violations := Check(recordRun(t, ledger, nil, time.Minute).Record).Violations; len(violations) > 0 {
+		t.Errorf("violations: %q", violations)
+	}
+}

@@ -26,7 +26,7 @@ func bindParameterFlags(p *protocol.Parameters) *pflag.FlagSet {
 	flags.Var((*float32Value)(&p.MinBoundRatio), "min-bound-ratio", "fraction of --l2-bound to which the bound of weights follows smaller updates; 0 fixes it (new networks: 0.25)")
 	flags.Var((*float32Value)(&p.CoordinateLimit), "coordinate-limit", "limit of a weight's mean update, in bounds spread evenly over its tensor; 0 sets none (new networks: 0.5)")
 	flags.Var((*float32Value)(&p.Momentum), "momentum", "momentum of the server optimizer")
-	flags.Uint32Var(&p.ReplayWindow, "replay-window", p.ReplayWindow, "earlier rounds whose blobs are excluded as replayed")
+	flags.Uint32Var(&p.ReplayWindow, "replay-window", p.ReplayWindow, "earlier rounds whose blobs are excluded as replayed; --sample-size lowers it to 2,097,152 blobs")
 	flags.Uint32Var(&p.ReleaseInterval, "release-interval", p.ReleaseInterval, "aggregated rounds between release candidates; 0 is 7.2 times the units per sampled unit")
 	flags.BoolVar(&p.IsPretrained, "pretrained", p.IsPretrained, "keep the initial model until a candidate scores no worse; give --pretrained=false for random weights (new networks: true with --model)")
 	flags.Uint8Var(&p.WriteQuorum, "write-quorum", p.WriteQuorum, "depots that store an update; below 5, two hostile depots can lose it")
@@ -38,6 +38,10 @@ func bindParameterFlags(p *protocol.Parameters) *pflag.FlagSet {
 	flags.StringVar(&p.TrainerConfig, "trainer-config", p.TrainerConfig, "`TEXT` that units pass to their trainer")
 	return flags
 }
+
+// maxDefaultReplayHashCount limits sample_size times replay_window unless --replay-window is given.
+// Every validator, store and auditor keeps that many hashes in memory, at up to 80 bytes each.
+const maxDefaultReplayHashCount = 1 << 21
 
 // parameterFlags holds the parameters given on a command line, whose base values are known
 // only later.
@@ -56,6 +60,9 @@ func (f *parameterFlags) overrideParameters(parameters protocol.Parameters) (pro
 	if f.flags.Changed("round-period") {
 		defaults := protocol.NewParameters(f.values.RoundPeriod.ToDuration(), nil)
 		parameters.MinRoundDuration, parameters.MinBlockInterval, parameters.MaxClockSkew = defaults.MinRoundDuration, defaults.MinBlockInterval, defaults.MaxClockSkew
+	}
+	if f.flags.Changed("sample-size") {
+		parameters.ReplayWindow = min(parameters.ReplayWindow, maxDefaultReplayHashCount/max(1, f.values.SampleSize))
 	}
 	var errs []error
 	target := bindParameterFlags(&parameters)

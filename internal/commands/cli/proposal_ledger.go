@@ -57,7 +57,7 @@ func (l *governedLedger) loadState(ctx context.Context) error {
 	if settings.Config, err = l.client.GetConfig(ctx, record.NextConfig); err != nil {
 		return err
 	}
-	if settings.Units, err = client.GetTypedObject[protocol.UnitRegistry](ctx, l.client, state.Units); err != nil {
+	if settings.Units, err = l.client.GetUnits(ctx, state.Units); err != nil {
 		return err
 	}
 	l.state = governance.NewState(settings, record, state.Retention)

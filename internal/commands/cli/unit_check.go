@@ -121,11 +121,16 @@ func (c *unitChecker) checkConnectivity(ctx context.Context) (string, error) {
 
 func (c *unitChecker) checkEnrollment(ctx context.Context) (string, error) {
 	view := c.client.GetView()
-	registry, err := client.GetTypedObject[protocol.UnitRegistry](ctx, c.client, view.GetState().Units)
-	if err != nil {
-		return "", err
+	enrolled, err := c.client.FindUnit(ctx, view.GetState().Units, c.key)
+	if protocol.GetErrorCode(err) == protocol.CodeUnknownUnit {
+		record, err := client.GetTypedObject[protocol.Governance](ctx, c.client, view.GetState().Governance)
+		if err != nil {
+			return "", err
+		}
+		if waiting, isWaiting := record.FindWaitingUnit(c.key); isWaiting {
+			return fmt.Sprintf("enrolled as %q by a swap; active within %d rounds", waiting.Name, 1+protocol.SwapWaitingRounds), nil
+		}
 	}
-	enrolled, err := registry.FindUnit(c.key)
 	return fmt.Sprintf("enrolled as %q; sampled in round %d: %t", enrolled.Name, view.GetRound().Number, view.GetRound().IsSampled(c.key)), err
 }
 

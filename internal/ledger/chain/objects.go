@@ -47,8 +47,8 @@ func (b *blockBuilder) sealBlock(parent *Snapshot) *Result {
 	if next.Roster != parent.Roster {
 		state.Roster = b.addObject(next.Roster)
 	}
-	if next.Units != parent.Units {
-		state.Units = b.addObject(next.Units)
+	if next.Units != parent.Units || next.Units.IsPaged(state.Version) && parent.unitPages == nil {
+		b.addUnitObjects(&next, parent)
 	}
 	if next.Governance != parent.Governance {
 		state.Governance = b.addObject(next.Governance)
@@ -111,7 +111,7 @@ func Restore(network *protocol.Network, header *protocol.Header, source ObjectSo
 	}
 	config, configErr := LoadObject[protocol.Config](source, state.Config)
 	roster, rosterErr := LoadObject[protocol.Roster](source, state.Roster)
-	units, unitsErr := LoadObject[protocol.UnitRegistry](source, state.Units)
+	units, unitPages, unitsErr := loadUnits(source, state.Units, nil)
 	record, recordErr := LoadObject[protocol.Governance](source, state.Governance)
 	validators, validatorsErr := LoadObject[protocol.ValidatorSet](source, header.Validators)
 	if err := errors.Join(configErr, rosterErr, unitsErr, recordErr, validatorsErr); err != nil {
@@ -123,7 +123,7 @@ func Restore(network *protocol.Network, header *protocol.Header, source ObjectSo
 	}
 	snapshot := &Snapshot{
 		NetworkID: network.ID, BlockHash: header.ComputeHash(), Header: *header, State: *state, Validators: *validators,
-		initialModel: network.Genesis.Model.Model,
+		initialModel: network.Genesis.Model.Model, unitPages: unitPages,
 	}
 	snapshot.setGovernance(governance.NewState(governance.Settings{Config: config, Roster: roster, Units: units}, record, state.Retention))
 	if err := snapshot.restoreSample(source); err != nil {

@@ -45,7 +45,7 @@ func (b *blockBuilder) drawSamples(opened *protocol.Round, revealedSeed protocol
 	}
 	current := next.announcedSample.redraw(sampleInput{opened.Seed, sampleUnits, sampleSize})
 	next.Sample, opened.SampleThreshold = current.keys, current.threshold
-	if state.SampleUnits = (protocol.Hash{}); sampleUnits != next.Units && protocol.HashValue(next.Units) != parent.State.Units {
+	if state.SampleUnits = (protocol.Hash{}); !haveSameUnits(sampleUnits, next.Units) {
 		state.SampleUnits = parent.State.Units
 		next.Sample = keepActiveUnits(slices.Clone(next.Sample), next.Units)
 	}
@@ -67,7 +67,7 @@ func (s *Snapshot) prepareSample() {
 func (s *Snapshot) restoreSample(source ObjectSource) error {
 	s.Sample = round.ListSample(&s.State.Round, s.Units.Active)
 	if s.State.SampleUnits != (protocol.Hash{}) {
-		sampleUnits, err := LoadObject[protocol.UnitRegistry](source, s.State.SampleUnits)
+		sampleUnits, _, err := loadUnits(source, s.State.SampleUnits, s)
 		if err != nil {
 			return err
 		}

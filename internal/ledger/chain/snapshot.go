@@ -29,6 +29,8 @@ type Snapshot struct {
 
 	governed  *governance.State
 	voidPages *voidPage
+	// unitPages is the object that State.Units names if Units is paged, else nil.
+	unitPages *protocol.UnitPageIndex
 	// initialModel is the hash of the model file of the genesis.
 	initialModel protocol.Hash
 	// These cache the samples of State.NextSeed and State.RevealedSeed. Each may be nil or outdated.

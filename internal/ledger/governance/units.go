@@ -37,7 +37,7 @@ func (s *State) enrollUnits(context Context, units []protocol.Unit) error {
 	}
 	s.Next.Units = &protocol.UnitRegistry{Active: insertUnits(s.Next.Units.Active, batch), Revoked: deleteUnits(s.Next.Units.Revoked, batch)}
 	s.deleteWaitingUnits(batch)
-	return s.checkUnitCount()
+	return s.checkUnitLimits(context.Version)
 }
 
 func (s *State) revokeUnits(context Context, keys []protocol.PublicKey) error {
@@ -84,14 +84,29 @@ func (s *State) swapUnit(context Context, delegate *protocol.Delegate, action *p
 		return protocol.Errorf(protocol.CodeRateLimited, "%d swapped units are already waiting to become active", len(s.Record.WaitingUnits))
 	}
 	s.Record.WaitingUnits = append(s.Record.WaitingUnits, protocol.WaitingUnit{Unit: newUnit, RemainingRounds: protocol.SwapWaitingRounds})
-	return s.checkUnitCount()
+	return s.checkUnitLimits(context.Version)
 }
 
-func (s *State) checkUnitCount() error {
-	if len(s.Next.Units.Active)+len(s.Next.Units.Revoked)+len(s.Record.WaitingUnits) > protocol.MaxUnitCount {
-		return protocol.Errorf(protocol.CodeInvalidValue, "the network would have more than %d units", protocol.MaxUnitCount)
+func (s *State) checkUnitLimits(version uint64) error {
+	units, size := s.Next.Units, 0
+	for _, list := range [][]protocol.Unit{units.Active, units.Revoked} {
+		for index := range list {
+			size += list[index].GetSize()
+		}
 	}
-	return nil
+	for _, waiting := range s.Record.WaitingUnits {
+		size += waiting.Unit.GetSize()
+	}
+	switch {
+	case version < protocol.Version3 && len(units.Active)+len(units.Revoked) > protocol.MaxUnitCount:
+		return protocol.Errorf(protocol.CodeInvalidValue, "the network would have more than %d active and revoked units; protocol version 3 permits more", protocol.MaxUnitCount)
+	case len(units.Active)+len(s.Record.WaitingUnits) > protocol.MaxUnitCount:
+		return protocol.Errorf(protocol.CodeInvalidValue, "the network would have more than %d active units", protocol.MaxUnitCount)
+	case size > protocol.MaxRegistrySize:
+		return protocol.Errorf(protocol.CodeInvalidValue, "the active and revoked units would take %d bytes, limit is %d", size, protocol.MaxRegistrySize)
+	default:
+		return nil
+	}
 }
 
 // activateWaitingUnits modifies s, a private copy for the round that opens.

@@ -2,7 +2,8 @@ package csvtable
 
 const (
 	// MaxFileSize limits a file that a caller holds in memory.
-	MaxFileSize = 32 << 20
+	// It fits maxRowCount keys with the longest names.
+	MaxFileSize = 256 << 20
 	// maxRowCount limits the rows of VisitRows, for each of which a caller keeps some memory.
 	maxRowCount = 1 << 20
 	// maxHeaderLine is the last line on which the header may be, below titles and comments.

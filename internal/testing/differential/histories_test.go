@@ -206,3 +206,24 @@ func TestExternalAuditorsAndRestoredChainsAgreeOnRandomHistories(t *testing.T) {
 		})
 	}
 }
+
+func TestExternalAuditorsFollowARegistryThatBecomesPaged(t *testing.T) {
+	history := testhistory.New(testchain.Options{Version: protocol.Version2, UnitCount: 2, ExtraUnitCount: protocol.MaxUnpagedUnitCount, Config: testchain.NewConfig(8)})
+	history.AppendUpgrade()
+	for _, key := range history.UnitKeys {
+		revocation := &protocol.RevokeUnits{Keys: []protocol.PublicKey{key.GetPublicKey()}}
+		history.AppendRound(testhistory.Round{IsEmpty: true, Proposals: []protocol.Action{{RevokeUnits: revocation}}})
+	}
+	history.AppendRound(testhistory.Round{IsEmpty: true})
+	history.AppendRound(testhistory.Round{IsEmpty: true})
+	url, genesisPath := history.StartServer(t, nil), writeGenesis(t, history)
+	reader := testutil.RequireValue(client.Open(history.Network, client.Options{Mirrors: []string{url}}))
+	defer reader.Close()
+	_, err := audit.Run(t.Context(), reader, audit.Options{})
+	testutil.RequireNoError(t, err)
+	// The audit of round 4 starts at the opening of round 3, whose two registries are paged.
+	for _, selection := range [][]string{nil, {"--round", "4"}} {
+		_, err = runPython(nil, append([]string{"-m", "fedledger_audit", "--genesis", genesisPath, "--store", url}, selection...)...)
+		testutil.RequireNoError(t, err)
+	}
+}

@@ -18,6 +18,8 @@ type Options struct {
 	Version uint64
 	// UnitCount is 8 by default.
 	UnitCount int
+	// ExtraUnitCount is the number of further units whose keys are hashes, without private keys.
+	ExtraUnitCount int
 	// Config is NewConfig(UnitCount) by default.
 	Config    *protocol.Config
 	Model     protocol.ModelHashes
@@ -90,6 +92,11 @@ func NewFixture(options Options) *Fixture {
 	for index, key := range fixture.UnitKeys {
 		genesis.Units = append(genesis.Units, protocol.Unit{Key: key.GetPublicKey(), Name: fmt.Sprintf("stop-%d", index)})
 	}
+	for index := range options.ExtraUnitCount {
+		key := protocol.PublicKey(protocol.HashValue(index))
+		genesis.Units = append(genesis.Units, protocol.Unit{Key: key, Name: fmt.Sprintf("unit-%.12s", key)})
+	}
+	slices.SortFunc(genesis.Units, protocol.CompareUnits)
 	fixture.Network = testutil.RequireValue(protocol.NewNetwork(genesis))
 	for _, key := range fixture.OperatorKeys {
 		if err := fixture.Network.AddSignature(key); err != nil {

@@ -22,6 +22,7 @@ from fedledger_audit.reader import Reader
 from fedledger_audit.records import ZERO, Summary
 from fedledger_audit.rounds import UpdateSet, draw_sample
 from fedledger_audit.sources import Sources
+from fedledger_audit.units import load_units
 from fedledger_audit.versions import hash_schema
 
 
@@ -171,12 +172,12 @@ class Auditor:
         governor = Governor(
             reader.fetch_object(records.Config, state.config),
             reader.fetch_roster(state.roster),
-            reader.fetch_object(records.UnitRegistry, state.units),
+            load_units(reader.fetch_encoded_object, state.units),
             reader.fetch_object(records.Governance, state.governance),
         )
         sample_units = governor.units
         if state.sample_units != records.ZERO:
-            sample_units = reader.fetch_object(records.UnitRegistry, state.sample_units)
+            sample_units = load_units(reader.fetch_encoded_object, state.sample_units)
         sample, _ = draw_sample(state.round.seed, sample_units, governor)
         update_set = UpdateSet(state.round, sample, governor, self._collect_replays(state))
         validators = reader.log.get_validators(height + 1)

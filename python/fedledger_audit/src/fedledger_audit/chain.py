@@ -27,6 +27,7 @@ from fedledger_audit.release import (
 )
 from fedledger_audit.rounds import UpdateSet, compute_median_loss, draw_sample, list_included
 from fedledger_audit.signatures import QUORUM, build_message, verify_multi_signature
+from fedledger_audit.units import UnitHasher
 from fedledger_audit.validation import check_range
 from fedledger_audit.versions import check_version_rules, merge_action
 from fedledger_audit.windows import VoidRanges, scale_retention
@@ -77,6 +78,7 @@ class Chain:
         self.governor = update_set.governor
         self.manifest: Manifest | None = None
         self.void_ranges = VoidRanges()
+        self.unit_hasher = UnitHasher()
 
     def apply_block(self, block: records.Block) -> list[RoundResult]:
         """Applies a block that Log.verify_block accepts, and returns the finished rounds."""
@@ -294,7 +296,7 @@ class Chain:
             self.state,
             next_seed=next_seed,
             next_sample_threshold=draw_sample(next_seed, units, self.governor)[1],
-            sample_units=ZERO if sample_units == units else hash_value(sample_units),
+            sample_units=ZERO if sample_units == units else self.state.units,
         )
         return seed, sample_units
 
@@ -376,7 +378,7 @@ class Chain:
             state,
             config=hash_value(governor.config),
             roster=hash_value(tuple(governor.roster)),
-            units=governor.units_hash,
+            units=self.unit_hasher.hash_units(governor.units, state.version),
             governance=hash_value(governor.build_governance()),
             void_ranges=self.void_ranges.compute_hash(),
             blobs_retained_from=blobs_from,
@@ -396,7 +398,7 @@ class Chain:
 def start_chain(file: records.GenesisFile) -> Chain:
     """Returns the chain at height 0."""
     genesis, network_id = file.genesis, file.network_id
-    units = records.UnitRegistry(genesis.units, ())
+    units, unit_hasher = records.UnitRegistry(genesis.units, ()), UnitHasher()
     governance = records.Governance(0, (0,) * DEPOT_COUNT, (), hash_value(genesis.config))
     validators = ValidatorSet(0, 0, tuple(depot.validator_key for depot in genesis.depots))
     first = Round(0, "genesis", 0, 0, 0, network_id, ZERO, 0, genesis.model, 0, ZERO)
@@ -405,7 +407,7 @@ def start_chain(file: records.GenesisFile) -> Chain:
         round=first,
         config=hash_value(genesis.config),
         roster=hash_value(genesis.depots),
-        units=hash_value(units),
+        units=unit_hasher.hash_units(units, genesis.version),
         governance=hash_value(governance),
         summary_count=0,
         last_summary=ZERO,
@@ -431,4 +433,6 @@ def start_chain(file: records.GenesisFile) -> Chain:
         validators=hash_value(validators),
     )
     governor = Governor(genesis.config, genesis.depots, units, governance)
-    return Chain(file, header, state, validators, UpdateSet(first, set(), governor, {}))
+    chain = Chain(file, header, state, validators, UpdateSet(first, set(), governor, {}))
+    chain.unit_hasher = unit_hasher
+    return chain

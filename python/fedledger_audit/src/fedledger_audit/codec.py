@@ -23,7 +23,7 @@ from fedledger_audit.errors import VerificationError, require, require_equal
 LATEST_VERSION = 3
 DEPOT_COUNT = 7
 MAX_NESTING_DEPTH = 16
-MAX_ARRAY_LENGTH = 1 << 20
+MAX_ARRAY_LENGTH = 1 << 23
 MAX_MAP_LENGTH = 23
 
 T = TypeVar("T")

@@ -38,6 +38,8 @@ MAX_DELEGATE_COUNT = 256
 MAX_REPLACED_DEPOTS = 2
 MAX_ENDPOINT_CHANGES = 8
 SWAP_WAITING_ROUNDS = 3
+MAX_REGISTRY_SIZE = 190 << 20
+UNIT_OVERHEAD_SIZE = 37
 DAY_MS = 86_400_000
 
 
@@ -56,7 +58,6 @@ class Governor:
         self.config = self.next_config = config
         self.roster, self.next_roster = list(roster), list(roster)
         self.units = units
-        self.units_hash = hash_value(units)
         self.next_active = {unit.key: unit for unit in units.active}
         self.next_revoked = {unit.key: unit for unit in units.revoked}
         self.waiting = {waiting.unit.key: waiting for waiting in governance.waiting_units}
@@ -154,6 +155,7 @@ class Governor:
         match action:
             case records.EnrollUnits(units):
                 self._enroll_units(units, state.version > 1)
+                self._check_unit_limits(state.version)
             case records.RevokeUnits(keys):
                 self._revoke_units(keys, state.version > 1)
             case records.Parameters():
@@ -186,6 +188,7 @@ class Governor:
                 self._set_delegate(key, swaps_per_day)
             case records.SwapUnit():
                 self._swap_unit(action, time_ms // DAY_MS, state.version)
+                self._check_unit_limits(state.version)
             case records.SetEndpoints(index, endpoints):
                 self._set_endpoints(index, endpoints)
             case records.Upgrade(version) if version == state.version and self.upgrade:
@@ -206,8 +209,14 @@ class Governor:
             self.next_active[unit.key] = unit
             self.next_revoked.pop(unit.key, None)
             self.waiting.pop(unit.key, None)
-        unit_count = len(self.next_active) + len(self.next_revoked) + len(self.waiting)
-        check_range(unit_count, 0, MAX_UNIT_COUNT, "the unit count")
+
+    def _check_unit_limits(self, version: int) -> None:
+        counted = self.waiting if version > 2 else self.next_revoked
+        check_range(len(self.next_active) + len(counted), 0, MAX_UNIT_COUNT, "the unit count")
+        waiting_units = (waiting.unit for waiting in self.waiting.values())
+        units = (*self.next_active.values(), *self.next_revoked.values(), *waiting_units)
+        size = sum(UNIT_OVERHEAD_SIZE + len(unit.name.encode()) for unit in units)
+        check_range(size, 0, MAX_REGISTRY_SIZE, "the size of the units")
 
     def _revoke_units(self, keys: tuple[bytes, ...], is_idempotent: bool = False) -> None:
         check_range(len(keys), 1, MAX_UNITS_PER_PROPOSAL, "the number of revoked units")

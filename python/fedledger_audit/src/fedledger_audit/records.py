@@ -68,6 +68,11 @@ class Unit:
 
 
 @dataclass(frozen=True)
+class UnitPageIndex:
+    pages: Annotated[tuple[Hash, ...], Length(256)]
+
+
+@dataclass(frozen=True)
 class UnitRegistry:
     active: tuple[Unit, ...]
     revoked: tuple[Unit, ...]
