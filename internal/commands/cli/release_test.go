@@ -2,6 +2,7 @@ package cli
 
 import (
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -102,4 +103,15 @@ func TestUnitCheckTellsWhetherTrainerEvaluates(t *testing.T) {
 			t.Errorf("description is %q with error %v, expected %q", actual, err, expected)
 		}
 	}
+}
+
+func TestStatusNamesQuantizedFrozenTensors(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		fixture := serveVersion(t, protocol.Version2)
+		config := *fixture.Chain.GetSnapshot().Config
+		mask := protocol.TensorSpec{Name: "z.mask", DataType: protocol.DataTypeF32, Shape: []uint32{2000}, Group: protocol.FrozenGroup}
+		config.Schema.Tensors = append(slices.Clone(config.Schema.Tensors), mask)
+		fixture.AppendRound(testhistory.Round{Proposals: []protocol.Action{{ReplaceModel: &protocol.ReplaceModel{Config: config, Model: fixture.AddZeroModel(&config.Schema)}}}})
+		fixture.runReader(t, exitSuccess, `rounded values of the frozen tensors ["z.mask"]`, "status")
+	})
 }

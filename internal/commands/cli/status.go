@@ -29,6 +29,8 @@ type statusOutput struct {
 	Stores  []storeOutput       `json:"stores"`
 	// NetworkHealth is derived from the head and Stores.
 	NetworkHealth diagnosis.NetworkHealth `json:"network_health"`
+	// QuantizedFrozenTensors names the frozen tensors whose values the 8-bit copy rounds.
+	QuantizedFrozenTensors []string `json:"quantized_frozen_tensors,omitzero"`
 	// Handovers is derived from Stores.
 	Handovers []handoverOutput `json:"handovers"`
 }
@@ -142,6 +144,7 @@ func collectStatus(ctx context.Context, lightClient *client.Client) (*statusOutp
 	if output.Protocol, err = fetchProtocolOutput(ctx, lightClient, result.View); err != nil {
 		return output, err
 	}
+	output.QuantizedFrozenTensors = config.Schema.ListQuantizedFrozenTensors()
 	output.Handovers = listHandovers(output.Stores, result.View.GetState().Roster)
 	if summary := result.View.LastSummary; summary != nil {
 		roundNumber := summary.Round
@@ -190,6 +193,9 @@ func printStatus(writer io.Writer, output *statusOutput) error {
 	}
 	if output.Protocol != nil {
 		output.Protocol.printVersions(writer)
+	}
+	if names := output.QuantizedFrozenTensors; len(names) > 0 {
+		printLine(writer, "warning: units before release 0.3 and custom clients get rounded values of the frozen tensors %q; replace-model makes them exact", names)
 	}
 	for _, bound := range output.Bounds {
 		printLine(writer, "l2_bound %s of group %s is %s: in round %d, the median norm was %.0f%% of it and %d of %d updates were clipped",

@@ -1,0 +1,24 @@
+package cli
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/spf13/pflag"
+
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+func TestLargeSampleShortensTheDefaultReplayWindow(t *testing.T) {
+	for arguments, expected := range map[string]uint32{
+		"--sample-size 2000": 288, "--sample-size 30000": 69, "--sample-size 30000 --replay-window 288": 288, "--sample-size 0": 288,
+	} {
+		var parameterFlags parameterFlags
+		flags := pflag.NewFlagSet("", pflag.ContinueOnError)
+		parameterFlags.register(flags)
+		testutil.RequireNoError(t, flags.Parse(strings.Fields(arguments)))
+		parameters := testutil.RequireValue(parameterFlags.overrideParameters(protocol.NewParameters(defaultRoundPeriod, nil)))
+		testutil.RequireEqual(t, "replay_window after "+arguments, parameters.ReplayWindow, expected)
+	}
+}
