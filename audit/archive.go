@@ -45,6 +45,13 @@ func (i *archiveIndex) computeChecksum() protocol.Hash {
 	return protocol.HashValue(values)
 }
 
+// isWholeLedger reports whether the archive, whose head has state, was exported without a selection.
+// Release 0.1 did not record that, so its expired rounds are accepted only with the unfinished round.
+func (i *archiveIndex) isWholeLedger(state *protocol.State) bool {
+	hasTail := i.HasTail || i.Checksum == protocol.Hash{} && state.BlobsRetainedFrom > 1
+	return hasTail && uint64(i.Summaries.countIndexes()) == state.SummaryCount
+}
+
 // Export audits like Run, and writes everything that it verifies to directory, at the paths
 // of the public HTTP API. A client with the directory, or a static web server that hosts it,
 // as its mirror can then repeat the audit with Options.IsArchive, also for fewer rounds.
@@ -64,7 +71,10 @@ func Export(ctx context.Context, lightClient *client.Client, directory string, o
 		if err != nil {
 			return err
 		}
-		return finishArchive(ctx, a.source, selected, a.hasTail(&a.options))
+		if err := a.checkExpiry(); err != nil { // A failed export has no index.
+			return err
+		}
+		return finishArchive(ctx, a.source, selected, a.isWholeLedger(&a.options))
 	})
 }
 

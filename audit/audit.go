@@ -20,7 +20,6 @@ package audit
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"sync"
@@ -28,15 +27,14 @@ import (
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/learning/suspect"
-	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
 // Run compares the checkpoints of all reachable sources and audits the rounds that options
 // selects. Without a selection it also verifies the blocks of the unfinished round.
 //
-// The report is never nil, and after an error it covers the work that was completed. If
-// the content of a selected round has expired, Run audits the other rounds and then fails
+// The report is never nil, and after an error it covers the work that was completed. If the
+// content of a round that options or the export of an archive selected has expired, Run audits the other rounds and then fails
 // with client.ErrExpired. So does, once, an audit with Options.StateDirectory for the rounds
 // that have expired unchecked since the directory's first checkpoint. Other expired rounds are
 // only reported.
@@ -48,7 +46,8 @@ func Run(ctx context.Context, lightClient *client.Client, options Options) (*Rep
 // Follow audits each round as soon as it finishes, so that a short retention does not
 // expire its content first. It returns after options.LastRound, on an error, or when ctx
 // ends. It waits for a stalled ledger without limit, and for unavailable data for five
-// minutes. It supports no selection other than FirstRound and LastRound.
+// minutes. It fails with client.ErrExpired as soon as it is too late for a round. It supports
+// no selection other than FirstRound and LastRound.
 func Follow(ctx context.Context, lightClient *client.Client, options Options) (*Report, error) {
 	a := newAuditor(lightClient, options)
 	if options.SampleSize > 0 || options.hasTimeRange() || options.IsArchive {
@@ -71,8 +70,10 @@ type auditor struct {
 	// firstKeptRound is the first round whose content the audit requests, and firstKeptVoidRound a
 	// further limit for void rounds.
 	firstKeptRound, firstKeptVoidRound uint64
-	// isTailAbsent is true for an archive without the blocks of the unfinished round.
-	isTailAbsent bool
+	// isPartialArchive is true for an archive that was exported with a selection.
+	isPartialArchive bool
+	// undrawnExpiredCount counts the expired rounds in the explicit range of a sample.
+	undrawnExpiredCount uint64
 
 	// mutex guards report and serializes the callbacks.
 	mutex  sync.Mutex
@@ -122,14 +123,14 @@ func (a *auditor) execute(ctx context.Context, auditRounds func(context.Context)
 
 // checkExpiry fails if content that the caller relies on this audit to verify has expired.
 func (a *auditor) checkExpiry() error {
-	if a.options.hasSelection() {
-		if a.report.ExpiredCount > 0 {
-			return fmt.Errorf("%w: the ledger is verified, but the blobs of %d selected rounds are past their retention",
-				client.ErrExpired, a.report.ExpiredCount)
+	if a.isWholeLedger(&a.options) {
+		if missedCount := a.progress.takeMissedCount(); missedCount > 0 {
+			return fmt.Errorf("%w: the ledger is verified, but the blobs of %d rounds expired before an audit checked them; audit more often",
+				client.ErrExpired, missedCount)
 		}
-	} else if missedCount := a.progress.takeMissedCount(); missedCount > 0 {
-		return fmt.Errorf("%w: the ledger is verified, but the blobs of %d rounds expired before an audit with this state directory checked them; audit more often",
-			client.ErrExpired, missedCount)
+	} else if expiredCount := a.report.ExpiredCount + a.undrawnExpiredCount; expiredCount > 0 {
+		return fmt.Errorf("%w: the blobs of %d selected rounds are past their retention; select later rounds, or only the ledger",
+			client.ErrExpired, expiredCount)
 	}
 	return nil
 }
@@ -149,7 +150,7 @@ func (a *auditor) auditToHead(ctx context.Context) error {
 }
 
 func (a *auditor) followHead(ctx context.Context) error {
-	a.nextRound = max(a.options.FirstRound, 1)
+	a.nextRound, a.progress.isContinuous = max(a.options.FirstRound, 1), true
 	for lastRound := cmp.Or(a.options.LastRound, math.MaxUint64); a.nextRound <= lastRound; {
 		if a.source.view.GetRound().Number <= a.nextRound {
 			result, err := a.source.client.WaitForRound(ctx, a.nextRound)
@@ -161,6 +162,9 @@ func (a *auditor) followHead(ctx context.Context) error {
 		if err := a.auditThroughOutage(ctx, min(a.source.view.GetRound().Number-1, lastRound)); err != nil {
 			return err
 		}
+		if err := a.checkExpiry(); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -168,9 +172,11 @@ func (a *auditor) followHead(ctx context.Context) error {
 // auditThroughOutage audits the rounds from a.nextRound to lastRound. It retries unavailable data
 // until no round has been reported for maxOutageDuration.
 func (a *auditor) auditThroughOutage(ctx context.Context, lastRound uint64) error {
+	retryContext, stopRetries := context.WithCancelCause(ctx)
+	defer stopRetries(nil)
 	selection := a.options
 	var outageStartTime time.Time
-	for {
+	return client.RetryWhileUnavailable(retryContext, func() error {
 		selection.FirstRound, selection.LastRound = a.nextRound, lastRound
 		_, err := a.auditSelection(ctx, &selection)
 		if err == nil {
@@ -179,16 +185,13 @@ func (a *auditor) auditThroughOutage(ctx context.Context, lastRound uint64) erro
 		}
 		if outageStartTime.IsZero() || a.nextRound != selection.FirstRound {
 			outageStartTime = time.Now()
-		}
-		if !errors.Is(err, client.ErrUnavailable) || time.Since(outageStartTime) > maxOutageDuration {
-			return err
+		} else if time.Since(outageStartTime) > maxOutageDuration {
+			stopRetries(fmt.Errorf("no round was verified for %s", maxOutageDuration))
 		}
 		// The replay may have passed blocks whose checks did not finish.
 		a.replayer = &replayer{source: a.source}
-		if notify.WaitForDuration(ctx, outageRetryInterval) != nil {
-			return err
-		}
-	}
+		return err
+	})
 }
 
 // auditSelection audits the rounds that selection names in the current view, and returns
@@ -199,7 +202,7 @@ func (a *auditor) auditSelection(ctx context.Context, selection *Options) ([]*pr
 	if err != nil {
 		return nil, err
 	}
-	steps, err := planSteps(ctx, summaries, selected, a.replayer.getHeight(), a.hasTail(selection))
+	steps, err := planSteps(ctx, summaries, selected, a.replayer.getHeight(), a.isWholeLedger(selection))
 	if err != nil {
 		return nil, err
 	}

@@ -45,7 +45,6 @@ const (
 	// saveInterval is the least time between two writes of the progress file. It limits both
 	// the rate of fsyncs and the work that a crash repeats.
 	saveInterval = time.Second
-	// maxOutageDuration is how long Follow retries unavailable data, every outageRetryInterval.
-	maxOutageDuration   = 5 * time.Minute
-	outageRetryInterval = 500 * time.Millisecond
+	// maxOutageDuration is how long Follow retries unavailable data.
+	maxOutageDuration = 5 * time.Minute
 )

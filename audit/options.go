@@ -18,10 +18,12 @@ type Options struct {
 	// end open.
 	FirstRound, LastRound uint64
 	// StartTime and EndTime select the rounds that finished at or after StartTime and before
-	// EndTime, by block time. The zero time leaves that end open.
+	// EndTime, by block time. The zero time leaves that end open. An audit fails with
+	// client.ErrUnavailable if its source has not reached the end, or lacks a round of the range.
 	StartTime, EndTime time.Time
 	// SampleSize, if positive, selects that many rounds of the range at random. Skipped rounds
-	// are never drawn, nor expired ones unless IsLedgerOnly.
+	// are never drawn, nor expired ones unless IsLedgerOnly. An explicit range that has expired
+	// rounds fails with client.ErrExpired after the sample.
 	SampleSize int
 	// SampleSeed determines the sample. Zero draws a seed that no depot can predict, or
 	// continues the interrupted sample in StateDirectory.
@@ -65,12 +67,12 @@ func (o *Options) Validate() error {
 	}
 }
 
-func (o *Options) hasRoundRange() bool { return o.FirstRound != 0 || o.LastRound != 0 }
-
 func (o *Options) hasTimeRange() bool { return !o.StartTime.IsZero() || !o.EndTime.IsZero() }
 
-func (o *Options) hasSelection() bool {
-	return o.hasRoundRange() || o.hasTimeRange() || o.SampleSize > 0
-}
+func (o *Options) hasEnd() bool { return o.LastRound != 0 || !o.EndTime.IsZero() }
+
+func (o *Options) hasRange() bool { return o.FirstRound != 0 || o.LastRound != 0 || o.hasTimeRange() }
+
+func (o *Options) hasSelection() bool { return o.hasRange() || o.SampleSize > 0 }
 
 func (o *Options) isSingleRound() bool { return o.FirstRound != 0 && o.FirstRound == o.LastRound }

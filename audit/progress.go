@@ -85,15 +85,18 @@ type progressFile struct {
 	saveTime     time.Time
 	// isAwaitingState is true until the state directory has its first checkpoint.
 	isAwaitingState bool
+	// isContinuous is true if the caller relies on audits to verify each round before it expires.
+	isContinuous bool
 }
 
 func loadProgressFile(options *Options, lightClient *client.Client) (*progressFile, error) {
 	networkID, view := lightClient.GetNetwork().ID, lightClient.GetView()
 	p := &progressFile{isLedgerOnly: options.IsLedgerOnly, record: progressRecord{fileHeader: newFileHeader(networkID)}}
 	if options.StateDirectory == "" {
+		p.isAwaitingState = true
 		return p, nil
 	}
-	p.path = filepath.Join(options.StateDirectory, progressFileName)
+	p.path, p.isContinuous = filepath.Join(options.StateDirectory, progressFileName), true
 	if view == nil { // Without its checkpoint, an existing record could describe another log.
 		p.isAwaitingState = true
 		return p, p.save()
@@ -120,9 +123,9 @@ func (p *progressFile) setFirstState(state *protocol.State) {
 	}
 }
 
-// takeMissedCount returns and resets MissedCount in a full audit with a state directory.
+// takeMissedCount returns and resets MissedCount in a continuous, full audit.
 func (p *progressFile) takeMissedCount() (missedCount uint64) {
-	if p.path != "" && !p.isLedgerOnly {
+	if p.isContinuous && !p.isLedgerOnly {
 		missedCount, p.record.MissedCount = p.record.MissedCount, 0
 	}
 	return missedCount

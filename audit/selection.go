@@ -25,6 +25,11 @@ func (a *auditor) selectRounds(ctx context.Context, summaries *summaryLog, selec
 	if err != nil {
 		return nil, err
 	}
+	if selection.hasRange() {
+		if err := checkCoverage(ctx, summaries, indexes, selection); err != nil {
+			return nil, err
+		}
+	}
 	if !a.options.hasSelection() {
 		for _, index := range indexes {
 			if a.progress.isUnaudited(index) {
@@ -42,17 +47,12 @@ func (a *auditor) selectRounds(ctx context.Context, summaries *summaryLog, selec
 		return nil, err
 	}
 	if selection.SampleSize > 0 {
-		a.report.SampleSeed = a.progress.chooseSampleSeed(selection.SampleSeed)
-		selected = drawSample(slices.DeleteFunc(selected, func(summary *protocol.Summary) bool {
-			status := a.getPlannedStatus(summary)
-			return status == ContentNone || status == ContentExpired
-		}), selection.SampleSize, a.report.SampleSeed)
+		if selected, err = a.sampleRounds(selected); err != nil {
+			return nil, err
+		}
 	}
-	if !a.options.hasSelection() {
+	if !a.options.hasSelection() || a.options.isSingleRound() {
 		return selected, nil
-	}
-	if err := checkCoverage(selected, selection); err != nil || a.options.isSingleRound() {
-		return selected, err
 	}
 	selectedCount := len(selected)
 	selected = slices.DeleteFunc(selected, func(summary *protocol.Summary) bool { return a.progress.isVerified(summary.Index) })
@@ -69,13 +69,17 @@ func (a *auditor) listCandidates(ctx context.Context, summaryCount uint64) (inde
 	if err != nil {
 		return nil, err
 	}
-	a.isTailAbsent = !index.HasTail
+	if len(index.Summaries) == 0 && summaryCount > 0 {
+		return nil, fmt.Errorf("%w: the archive lists no round", client.ErrUnavailable)
+	}
+	a.isPartialArchive = !index.isWholeLedger(a.source.view.GetState())
 	return index.Summaries, a.source.checkArchiveHead(ctx)
 }
 
-// hasTail reports, after selectRounds, whether selection includes the blocks of the unfinished round.
-func (a *auditor) hasTail(selection *Options) bool {
-	return !selection.hasSelection() && !a.isTailAbsent
+// isWholeLedger reports, after selectRounds, whether the audit covers every block up to the head, and
+// only the content that the head retains. Any other audit needs the content of all its rounds.
+func (a *auditor) isWholeLedger(selection *Options) bool {
+	return !selection.hasSelection() && !a.isPartialArchive
 }
 
 // findRange returns the candidates in the round and time range of selection, by binary search.
@@ -113,24 +117,20 @@ func findRange(ctx context.Context, summaries *summaryLog, candidates indexSet, 
 	return candidates.listIndexes(start, end), nil
 }
 
-// checkCoverage fails if nothing is selected, or if a round of a plain range of round numbers
-// is missing, so that an audit never passes on less than was asked for.
-func checkCoverage(selected []*protocol.Summary, selection *Options) error {
-	if selection.hasRoundRange() && !selection.hasTimeRange() && selection.SampleSize == 0 {
-		nextRound := max(selection.FirstRound, 1)
-		for _, summary := range selected {
-			if summary.FirstRound <= nextRound {
-				nextRound = summary.Round + 1
-			}
+// sampleRounds draws the sample from the summaries that have content to verify.
+func (a *auditor) sampleRounds(summaries []*protocol.Summary) ([]*protocol.Summary, error) {
+	summaries = slices.DeleteFunc(summaries, func(summary *protocol.Summary) bool {
+		status := a.getPlannedStatus(summary)
+		if status == ContentExpired && (a.options.hasRange() || a.isPartialArchive) {
+			a.undrawnExpiredCount++
 		}
-		if len(selected) == 0 || nextRound <= max(selection.LastRound, selected[len(selected)-1].Round) {
-			return fmt.Errorf("%w: round %d has not finished, or the source does not hold it", client.ErrUnavailable, nextRound)
-		}
+		return status == ContentNone || status == ContentExpired
+	})
+	if len(summaries) == 0 && a.undrawnExpiredCount == 0 {
+		return nil, errNoRound
 	}
-	if len(selected) == 0 {
-		return fmt.Errorf("%w: no finished round matches the selection", client.ErrUnavailable)
-	}
-	return nil
+	a.report.SampleSeed = a.progress.chooseSampleSeed(a.options.SampleSeed)
+	return drawSample(summaries, a.options.SampleSize, a.report.SampleSeed), nil
 }
 
 // drawSample returns the sampleSize summaries with the lowest scores under seed, in order.

@@ -14,13 +14,16 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/bench/emulator"
 	"github.com/ciderlane/fedledger/internal/bench/scenario"
+	"github.com/ciderlane/fedledger/internal/commands/flagcheck"
 	"github.com/ciderlane/fedledger/internal/platform/version"
 )
 
 func main() {
 	ctx, stopNotifications := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stopNotifications)
-	if err := newRootCommand().ExecuteContext(ctx); err != nil {
+	root := newRootCommand()
+	flagcheck.SetArguments(root, os.Args[1:])
+	if err := root.ExecuteContext(ctx); err != nil {
 		os.Exit(1)
 	}
 }

@@ -117,8 +117,12 @@ func printAuditResult(writer io.Writer, output *auditOutput, isLedgerOnly bool, 
 	if !isLedgerOnly {
 		level, blobs = "audit", fmt.Sprintf(", %s (%s)", formatCount(report.BlobCount, "blob"), formatBytes(report.BlobBytes))
 	}
+	rounds := formatCount(report.RoundCount-report.ExpiredCount, "round")
+	if report.ExpiredCount > 0 {
+		rounds += fmt.Sprintf(" and the ledger of %d more", report.ExpiredCount)
+	}
 	printLine(writer, "%s passed in %.2f s: %s, %s, %s%s; checkpoint of size %d from %s", level, duration.Seconds(),
-		formatCount(report.RoundCount, "round"), formatCount(report.BlockCount, "block"), formatCount(report.SignatureCount, "signature"),
+		rounds, formatCount(report.BlockCount, "block"), formatCount(report.SignatureCount, "signature"),
 		blobs, report.Checkpoint.Size, formatCount(report.ComparedCount, "source"))
 	return nil
 }

@@ -38,6 +38,12 @@ func (f *selectionFlags) parseOptions(command *cobra.Command) (audit.Options, er
 			return audit.Options{}, newUsageError("--%s is 0, expected at least 1", name)
 		}
 	}
+	// An empty value, as from an unset shell variable, would audit something else.
+	for _, name := range []string{"archive", "state", "since", "until", "suspects-file"} {
+		if flag := command.Flags().Lookup(name); flag != nil && flag.Changed && flag.Value.String() == "" {
+			return audit.Options{}, newUsageError("--%s is empty", name)
+		}
+	}
 	options := f.options
 	if options.SampleSeed != 0 && options.SampleSize == 0 {
 		return options, newUsageError("--seed requires --sample")

@@ -37,7 +37,7 @@ func TestSigningYieldsGenesisOnlyWithAllSignatures(t *testing.T) {
 		t.Fatal(err)
 	}
 	requireOutput(t, exitUsage, "min_updates is 1, expected", create+" --sample-size 0")
-	requireOutput(t, exitUsage, "min_updates is 2, but the network has 1 unit", create+" --min-updates 2")
+	requireOutput(t, exitUsage, "min_updates is 2, but the network has 1 unit", strings.Replace(create, "--min-updates 1", "--min-updates 2", 1))
 	requireOutput(t, exitUsage, `unknown field "steps"`, create+` --trainer-config {"steps":1}`)
 	requireOutput(t, exitSuccess, "signed by 0 of 7", create)
 	requireOutput(t, exitUsage, "already exists", create)

@@ -71,7 +71,8 @@ func TestAuditCommandExitCodes(t *testing.T) {
 		f.runReader(t, exitSuccess, "auditing 1 round with 8 blobs: about", "audit", "--round", "2")
 		f.runReader(t, exitSuccess, "ledger audit passed", "audit", "--round", "1", "--ledger-only")
 		f.runReader(t, exitSuccess, "found 0 suspects", "audit", "--first-round", "2", "--suspects")
-		f.runReader(t, exitSuccess, "repeat this sample with --seed 9", "audit", "--sample", "2", "--seed", "9", "--since", "2027-01-15", "--until", "2027-01-15")
+		f.runReader(t, exitSuccess, "repeat this sample with --seed 9", "audit", "--sample", "2", "--seed", "9", "--since", "2027-01-15", "--first-round", "2")
+		f.runReader(t, exitUnavailable, "the selected range ends at 2027-01-16T00:00:00Z", "audit", "--since", "2027-01-15", "--until", "2027-01-15")
 		f.runReader(t, exitSuccess, "3 rounds", "audit", "--follow", "--first-round", "2", "--last-round", "4")
 		f.runReader(t, exitFailure, "error: round 3, height ", "audit", "--store", changedURL)
 		f.runReader(t, exitUnavailable, "round 5 has not finished", "audit", "--round", "5")
@@ -80,7 +81,7 @@ func TestAuditCommandExitCodes(t *testing.T) {
 		f.runReader(t, exitExpired, "content expired", "audit", "--round", "1")
 		for _, arguments := range [][]string{
 			{"--round", "0"}, {"--round", "-1"}, {"--round", "1", "--sample", "2"}, {"--first-round", "3", "--last-round", "2"},
-			{"--since", "yesterday"}, {"--seed", "1"}, {"--store", "ftp://mirror.invalid"}, {"extra"},
+			{"--since", "yesterday"}, {"--seed", "1"}, {"--store", "ftp://mirror.invalid"}, {"extra"}, {"--state", ""}, {"--archive", ""},
 		} {
 			f.runReader(t, exitUsage, "fedledger audit --help", append([]string{"audit"}, arguments...)...)
 		}

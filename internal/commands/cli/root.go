@@ -16,6 +16,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ciderlane/fedledger/internal/commands/flagcheck"
 	"github.com/ciderlane/fedledger/internal/platform/version"
 )
 
@@ -90,8 +91,7 @@ func Main() int {
 // concurrent use.
 func Run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int {
 	root := newRootCommand()
-	// cobra reads os.Args if the arguments are nil.
-	root.SetArgs(append([]string{}, arguments...))
+	flagcheck.SetArguments(root, arguments)
 	output := &trackingWriter{Writer: stdout}
 	root.SetOut(output)
 	root.SetErr(stderr)

@@ -46,7 +46,7 @@ var layers = [][]string{
 	{"trainer"},
 	{"training"},
 	{"unit"},
-	{"config", "daemon"},
+	{"config", "daemon", "flagcheck"},
 	{"fleet", "devnet"},
 	{"cli"},
 	{"cmd/fedledger"},

@@ -11,6 +11,7 @@ import pytest
 
 from conftest import GOLDEN_DIRECTORY, GOLDEN_V2_DIRECTORY, GOLDEN_V3_DIRECTORY, RunAudit
 from fedledger_audit.codec import decode
+from fedledger_audit.merkle import hash_value
 from fedledger_audit.records import Config
 
 
@@ -126,13 +127,53 @@ def test_missing_blob_is_unavailable(run_audit: RunAudit, archive: Path) -> None
     assert run_audit("--ledger-only")[0] == 0
 
 
-def test_round_outside_the_archive_is_unavailable(run_audit: RunAudit, archive: Path) -> None:
+def list_in_index(archive: Path, *bounds: tuple[int, int]) -> None:
+    """Replaces the index with that of an export with a selection."""
     path = archive / "v1" / "archive"
-    path.write_text(
-        json.dumps(json.loads(path.read_text()) | {"summaries": [{"start": 1, "end": 2}]})
-    )
-    assert [record["round"] for record in run_audit()[1]["rounds"]] == [2]
-    assert run_audit("--first-round", 1, "--last-round", 2)[0] == 3
+    index = {key: json.loads(path.read_text())[key] for key in ("version", "network_id")}
+    index["summaries"] = [{"start": start, "end": end} for start, end in bounds]
+    index["checksum"] = hash_value((False, *sum(bounds, ()))).hex()
+    path.write_text(json.dumps(index))
+
+
+def test_round_outside_the_archive_is_unavailable(run_audit: RunAudit, archive: Path) -> None:
+    list_in_index(archive, (1, 2), (5, 7))
+    rounds = [record["round"] for record in run_audit("--ledger-only")[1]["rounds"]]
+    assert len(rounds) == 3
+    assert run_audit("--ledger-only", "--first-round", rounds[1])[0] == 0
+    for flags in (
+        ("--first-round", 1, "--last-round", 2),
+        ("--last-round", 2),
+        ("--first-round", 2),
+        ("--first-round", rounds[1], "--last-round", rounds[2] + 1),
+    ):
+        assert run_audit("--ledger-only", *flags)[0] == 3
+    list_in_index(archive)
+    assert run_audit()[0] == 3
+
+
+@pytest.mark.parametrize("golden_directory", [GOLDEN_V2_DIRECTORY])
+def test_failed_export_of_expired_rounds_fails(run_audit: RunAudit, archive: Path) -> None:
+    list_in_index(archive, (0, 3))
+    assert run_audit()[0] == 4
+    assert run_audit("--ledger-only")[0] == 0
+
+
+@pytest.mark.parametrize("golden_directory", [GOLDEN_V2_DIRECTORY])
+def test_unfinished_round_of_an_archive_is_verified(run_audit: RunAudit, archive: Path) -> None:
+    flip_bit(max(archive.glob("v1/blocks/*/*"), key=lambda path: int(path.name)), -1)
+    assert run_audit("--ledger-only")[0] == 1
+
+
+@pytest.mark.parametrize(
+    "flags", [("--archive", "other"), ("--round", 1, "--round", 2), ("--genesis", "other")]
+)
+def test_repeated_flag_is_a_usage_error(
+    run_audit: RunAudit, flags: tuple[object, ...], capsys: pytest.CaptureFixture[str]
+) -> None:
+    with pytest.raises(SystemExit, match="2"):
+        run_audit(*flags)
+    assert "is given twice" in capsys.readouterr().err
 
 
 def test_unfinished_round_is_unavailable(run_audit: RunAudit) -> None:

@@ -1,6 +1,6 @@
 """The section "Audit procedure" of protocol.md."""
 
-from bisect import bisect_left
+from bisect import bisect_left, bisect_right
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from functools import cached_property
@@ -35,10 +35,6 @@ class Options:
     last_round: int | None = None
 
 
-def list_store_urls(roster: records.Roster) -> list[str]:
-    return [f"https://{store.address}" for depot in roster for store in depot.endpoints.stores]
-
-
 class Auditor:
     """One audit. Construction fetches and verifies the head."""
 
@@ -48,11 +44,18 @@ class Auditor:
         self.genesis_file, self.genesis = genesis_file, genesis_file.genesis
         self.chain = start_chain(genesis_file)
         self.frontier: list[bytes] = []  # Covers the leaves before the last applied block.
-        sources = Sources(options.locations or list_store_urls(genesis_file.genesis.depots))
-        log = Log(genesis_file.network_id, (self.chain.validators,))
-        self.reader = Reader(sources, log)
-        if not options.locations:
-            sources.locations = list_store_urls(self.reader.fetch_roster(self.reader.state.roster))
+        # If true, the audit covers every block, and only the content that the head retains.
+        self.is_whole_ledger = not self.has_selection
+        self.reader = self._open_reader(Log(genesis_file.network_id, (self.chain.validators,)))
+
+    def _open_reader(self, log: Log) -> Reader:
+        if self.options.locations:
+            return Reader(Sources.from_mirrors(self.options.locations), log)
+        reader = Reader(Sources.from_roster(self.genesis.depots), log)
+        roster = reader.fetch_roster(reader.state.roster)
+        if roster == tuple(self.genesis.depots):
+            return reader
+        return Reader(Sources.from_roster(roster), reader.log)
 
     def verify_rounds(self) -> Iterator[tuple[RoundResult, str]]:
         """Yields each verified round and the status of its content, or raises an AuditError."""
@@ -69,39 +72,38 @@ class Auditor:
                 raise VerificationError(f"round {summary.round}: {error}") from error
             expired_count += content == "expired"
             yield results[index], content
-        if not self.has_selection and not self.options.is_archive:
+        if self.is_whole_ledger:
             self._apply_blocks(self.reader.checkpoint.size - 1)  # The unfinished round.
-        if expired_count and self.has_selection:
+        elif expired_count:
             raise ExpiredError(f"the content of {expired_count} selected rounds has expired")
 
-    def _select_indexes(self) -> list[int]:
+    def _select_indexes(self) -> Sequence[int]:
         options, reader = self.options, self.reader
+        indexes: Sequence[int] = range(reader.state.summary_count)
+        if options.is_archive:
+            indexes, is_whole_ledger = reader.fetch_archive_indexes()
+            self.is_whole_ledger &= is_whole_ledger
+            if not indexes and reader.state.summary_count:
+                raise UnavailableError("the archive lists no round")
+        if not self.has_selection:
+            return indexes
         first_round = options.first_round or 1
-        last_round = options.last_round or max(first_round, reader.state.round.number - 1)
-        if self.has_selection and last_round >= reader.state.round.number:
+        last_round = options.last_round or first_round
+        if last_round >= reader.state.round.number:
             raise UnavailableError(f"round {last_round} has not finished")
-        candidates = (
-            reader.fetch_archive_indexes()
-            if options.is_archive
-            else range(reader.state.summary_count)
-        )
-        indexes = []
-        for index in reversed(candidates):
-            summary = reader.get_summary(index)
-            if summary.round < first_round:
-                break
-            if summary.first_round <= last_round:
-                indexes.append(index)
-        summaries = [reader.get_summary(index) for index in indexes]
-        covered_count = sum(
-            min(s.round, last_round) - max(s.first_round, first_round) + 1 for s in summaries
-        )
-        is_bounded = options.first_round and options.last_round
-        if self.has_selection and covered_count < (
-            last_round - first_round + 1 if is_bounded else 1
+        start = bisect_left(indexes, first_round, key=lambda i: reader.get_summary(i).round)
+        end = len(indexes)
+        if options.last_round:
+            end = bisect_right(indexes, last_round, key=lambda i: reader.get_summary(i).first_round)
+        indexes = indexes[start:end]
+        if (
+            not indexes
+            or indexes[-1] - indexes[0] >= len(indexes)
+            or reader.get_summary(indexes[0]).first_round > first_round
+            or reader.get_summary(indexes[-1]).round < last_round
         ):
             raise UnavailableError("the archive lacks selected rounds")
-        return indexes[::-1]
+        return indexes
 
     def _find_finished_round(self, index: int) -> Summary:
         """Returns the summary at index, or the one before it if it covers skipped numbers."""

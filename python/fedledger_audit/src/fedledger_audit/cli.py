@@ -17,6 +17,26 @@ EXIT_CODES = """exit codes: 0 verified, 1 verification failed, 2 usage error,
 3 unreachable, interrupted or not yet available, 4 content expired"""
 
 
+class StoreOnce(argparse.Action):
+    """Refuses an empty value, and a second one, which the default action would keep alone."""
+
+    earlier_value: object = None
+
+    def __call__(
+        self,
+        parser: argparse.ArgumentParser,
+        namespace: argparse.Namespace,
+        value: object,
+        option_string: str | None = None,
+    ) -> None:
+        if value == "":
+            parser.error(f"{option_string} is empty")
+        if self.earlier_value not in (None, value):
+            parser.error(f"{option_string} is given twice, but takes one value")
+        self.earlier_value = value
+        setattr(namespace, self.dest, value)
+
+
 def parse_round(text: str) -> int:
     if not text.isdecimal() or int(text) < 1:
         raise argparse.ArgumentTypeError(f"{text!r} is not a round number; rounds start at 1")
@@ -30,6 +50,7 @@ def parse_arguments(argv: Sequence[str] | None) -> tuple[bytes, Options]:
         description="Verify a fedledger network and recompute its models.",
         epilog=EXIT_CODES,
     )
+    parser.register("action", None, StoreOnce)
     parser.add_argument(
         "--genesis",
         type=Path,

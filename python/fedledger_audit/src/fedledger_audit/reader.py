@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from functools import partial
+from itertools import islice
 from typing import Any, TypeVar
 
 from fedledger_audit import records
@@ -12,6 +13,7 @@ from fedledger_audit.merkle import hash_bytes, hash_header, hash_value
 from fedledger_audit.records import Block, Head, HeaderProof, Summary
 from fedledger_audit.sources import Sources
 
+HEAD_COUNT = 3  # One of three depots is honest, so two cannot hide rounds with an old head.
 PAGE_LENGTH = 256
 BLOCK_RANGE_LENGTH = 64
 MAX_FRAME_SIZE = 4 + 2_162_688
@@ -36,13 +38,14 @@ class Reader:
     def __init__(self, sources: Sources, log: Log) -> None:
         self.sources = sources
         self.log = log
-        self.head = sources.fetch_value("/v1/head", MAX_RECORD_SIZE, self._verify_head)
+        heads = sources.fetch_values("/v1/head", MAX_RECORD_SIZE, self._verify_head, HEAD_COUNT)
+        self.head = max(heads, key=lambda head: head.checkpoint.checkpoint.size)
         self.checkpoint = self.head.checkpoint.checkpoint
         self.state = self.head.last.state
         self.pages: dict[int, tuple[Summary, ...]] = {}
 
-    def fetch_archive_indexes(self) -> list[int]:
-        """Returns the summary indexes that the archive claims to cover."""
+    def fetch_archive_indexes(self) -> tuple[list[int], bool]:
+        """Returns the summary indexes of the archive, and whether it has the whole ledger."""
         parse = partial(decode_json, records.ArchiveIndex)
         index = self.sources.fetch_value("/v1/archive", MAX_RECORD_SIZE, parse)
         require_equal(index.network_id, self.log.network_id, "the network ID of the archive")
@@ -55,7 +58,10 @@ class Reader:
             is_valid = is_ascending and span.start < span.end <= self.state.summary_count
             require(is_valid, f"the archive lists the invalid range {span}")
             indexes += range(span.start, span.end)
-        return indexes
+        # Release 0.1 wrote neither the flag nor the checksum.
+        is_unmarked = index.checksum == records.ZERO and self.state.blobs_retained_from > 1
+        has_tail = index.has_unfinished_round or is_unmarked
+        return indexes, has_tail and len(indexes) == self.state.summary_count
 
     def fetch_content(self, path: str, digest: bytes, max_size: int) -> bytes:
         def verify(data: bytes) -> bytes:
@@ -141,7 +147,7 @@ class Reader:
         return head
 
     def _verify_blocks(self, count: int, last_hash: bytes, data: bytes) -> list[Block]:
-        frames = list(split_frames(data))
+        frames = list(islice(split_frames(data), count + 1))
         require_equal(len(frames), count, "the number of blocks")
         blocks, expected_hash = [], last_hash
         for frame in reversed(frames):
