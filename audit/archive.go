@@ -4,27 +4,22 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
-
-	"golang.org/x/sync/singleflight"
+	"slices"
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
+	"github.com/ciderlane/fedledger/internal/platform/archive"
 	"github.com/ciderlane/fedledger/internal/platform/durable"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-const (
-	// archiveIndexPath is written last, so only a complete archive has it.
-	archiveIndexPath = "/v1/archive"
-	// archiveDirectoryMode lets a web server of another user read the archive.
-	archiveDirectoryMode = 0o755
-)
+// archiveIndexPath is written last, so only a complete export has it.
+const archiveIndexPath = archive.PathRounds
 
 // archiveIndex lists the rounds of an archive. It is unsigned: it limits what is audited,
 // and an audit reports exactly the rounds that it covered.
@@ -33,6 +28,8 @@ type archiveIndex struct {
 	Summaries indexSet `json:"summaries"`
 	// HasTail is true if the archive also holds the blocks of the unfinished round.
 	HasTail bool `json:"has_unfinished_round,omitzero"`
+	// IsContinuous is true for an archive of FollowExport, which has no expired round.
+	IsContinuous bool `json:"continuous,omitzero"`
 	// Checksum exposes damage that would shorten the audit. Release 0.1 wrote none.
 	Checksum protocol.Hash `json:"checksum,omitzero"`
 }
@@ -49,7 +46,7 @@ func (i *archiveIndex) computeChecksum() protocol.Hash {
 // Release 0.1 did not record that, so its expired rounds are accepted only with the unfinished round.
 func (i *archiveIndex) isWholeLedger(state *protocol.State) bool {
 	hasTail := i.HasTail || i.Checksum == protocol.Hash{} && state.BlobsRetainedFrom > 1
-	return hasTail && uint64(i.Summaries.countIndexes()) == state.SummaryCount
+	return hasTail && !i.IsContinuous && uint64(i.Summaries.countIndexes()) == state.SummaryCount
 }
 
 // Export audits like Run, and writes everything that it verifies to directory, at the paths
@@ -64,7 +61,7 @@ func Export(ctx context.Context, lightClient *client.Client, directory string, o
 	}
 	a := newAuditor(lightClient, options)
 	return a.execute(ctx, func(ctx context.Context) (err error) {
-		if a.source.archive, err = openArchiveWriter(directory, lightClient.GetNetwork()); err != nil {
+		if a.source.archive, err = openArchiveWriter(&archive.Directory{FS: durable.OS, Path: directory}, lightClient.GetNetwork(), false); err != nil {
 			return err
 		}
 		selected, err := a.auditSelection(ctx, &a.options)
@@ -82,7 +79,10 @@ func Export(ctx context.Context, lightClient *client.Client, directory string, o
 func (s *source) recordHeadFiles(ctx context.Context) error {
 	view := s.view
 	state := view.GetState()
-	errs := []error{s.recordValue(ctx, httpapi.PathHead, &view.Head)}
+	var errs []error
+	if !s.isContinuous { // The index of such an archive holds its head, and may have been replaced.
+		errs = append(errs, s.recordValue(ctx, httpapi.PathHead, &view.Head))
+	}
 	for index := range view.Transitions {
 		errs = append(errs, s.recordValue(ctx, httpapi.FormatTransitionPath(uint64(index+1)), &view.Transitions[index]))
 	}
@@ -151,63 +151,55 @@ func fetchArchiveIndex(ctx context.Context, source *source, summaryCount uint64)
 	return index, nil
 }
 
-// archiveWriter writes the files of an archive. It is safe for concurrent use, and the
+// archiveWriter writes responses to an archive. It is safe for concurrent use, and the
 // methods of a nil writer do nothing.
 type archiveWriter struct {
-	directory string
-	// writes joins concurrent writes of one path, which always have equivalent content.
-	writes singleflight.Group
+	directory *archive.Directory
+	// isContinuous discards the responses that a reader derives from other files.
+	isContinuous bool
 }
 
-func openArchiveWriter(directory string, network *protocol.Network) (*archiveWriter, error) {
-	w := &archiveWriter{directory: directory}
-	if _, err := os.Stat(w.getFilePath(archiveIndexPath)); err == nil {
-		return nil, fmt.Errorf("%w: directory %s already holds a complete archive", ErrInvalidOptions, directory)
+func openArchiveWriter(directory *archive.Directory, network *protocol.Network, isContinuous bool) (*archiveWriter, error) {
+	if _, err := os.Stat(directory.GetFilePath(archiveIndexPath)); err == nil {
+		return nil, fmt.Errorf("%w: directory %s already holds a complete archive", ErrInvalidOptions, directory.Path)
 	}
-	if entries, _ := os.ReadDir(directory); len(entries) > 0 { // The first write reports an unusable path.
-		data, _ := durable.ReadFile(durable.OS, w.getFilePath(httpapi.PathGenesis), protocol.MaxGenesisSize)
+	if _, err := os.Stat(directory.GetFilePath(archive.PathIndex)); err == nil && !isContinuous {
+		return nil, fmt.Errorf("%w: directory %s holds a continuous archive, which only following extends", ErrInvalidOptions, directory.Path)
+	}
+	if hasFiles(directory.Path) {
+		data, _ := durable.ReadFile(durable.OS, directory.GetFilePath(httpapi.PathGenesis), protocol.MaxGenesisSize)
 		if existing, err := protocol.ParseNetwork(data); err != nil || existing.ID != network.ID {
-			return nil, fmt.Errorf("%w: directory %s is neither empty nor an interrupted export of this network", ErrInvalidOptions, directory)
+			return nil, fmt.Errorf("%w: directory %s is neither empty nor an archive of this network", ErrInvalidOptions, directory.Path)
 		}
 	}
 	genesisFile, err := network.FormatFile()
 	if err != nil {
 		return nil, err
 	}
-	return w, w.writeFile(httpapi.PathGenesis, genesisFile)
+	return &archiveWriter{directory: directory, isContinuous: isContinuous}, directory.WriteFile(httpapi.PathGenesis, genesisFile)
 }
 
-func (w *archiveWriter) getFilePath(urlPath string) string {
-	return filepath.Join(w.directory, filepath.FromSlash(urlPath))
+// hasFiles reports whether the directory at path holds more than a new filesystem and an interrupted
+// write of the genesis file leave. The first write reports an unusable path.
+func hasFiles(path string) bool {
+	entries, _ := os.ReadDir(path)
+	return slices.ContainsFunc(entries, func(entry os.DirEntry) bool {
+		if entry.Name() == "v1" {
+			return hasFiles(filepath.Join(path, entry.Name()))
+		}
+		return entry.Name() != "lost+found" && entry.Name() != "genesis"+durable.TemporarySuffix
+	})
 }
+
+// holdsResponses reports whether w writes every response as a file.
+func (w *archiveWriter) holdsResponses() bool { return w != nil && !w.isContinuous }
 
 // writeFile durably writes the response for urlPath.
 func (w *archiveWriter) writeFile(urlPath string, data []byte) error {
-	if w == nil {
+	if w == nil || w.isContinuous && !archive.IsPlainPath(urlPath) {
 		return nil
 	}
-	_, err, _ := w.writes.Do(urlPath, func() (any, error) {
-		path := w.getFilePath(urlPath)
-		if err := makeArchiveDirectory(filepath.Dir(path)); err != nil {
-			return nil, err
-		}
-		return nil, durable.WriteFile(durable.OS, path, data)
-	})
-	return err
-}
-
-// makeArchiveDirectory durably creates the directory at path and its missing parents.
-func makeArchiveDirectory(path string) error {
-	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
-		return err
-	}
-	if err := makeArchiveDirectory(filepath.Dir(path)); err != nil {
-		return err
-	}
-	if err := os.MkdirAll(path, archiveDirectoryMode); err != nil {
-		return err
-	}
-	return durable.SyncDirectory(durable.OS, filepath.Dir(path))
+	return w.directory.WriteFile(urlPath, data)
 }
 
 // writeHeaderProof writes proof, which must be valid for the head of the archive.
@@ -221,10 +213,10 @@ func (w *archiveWriter) writeHeaderProof(proof *protocol.HeaderProof, head proto
 // readExisting fills buffer from the file of an interrupted export, and reports whether the
 // file has that size and hash.
 func (w *archiveWriter) readExisting(urlPath string, hash protocol.Hash, buffer []byte) bool {
-	if w == nil {
+	if !w.holdsResponses() {
 		return false
 	}
-	file, err := os.Open(w.getFilePath(urlPath))
+	file, err := os.Open(w.directory.GetFilePath(urlPath))
 	if err != nil {
 		return false
 	}

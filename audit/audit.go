@@ -2,8 +2,8 @@
 // data, given only its genesis file.
 //
 // Open a client.Client and pass it to Run, which audits up to the current head, or to
-// Follow, which audits each round as it finishes. Export writes an archive that Run
-// verifies offline.
+// Follow, which audits each round as it finishes. Export and FollowExport write an archive
+// that Run verifies offline.
 //
 // The ledger audit applies every block with the rules that validators use, so it detects
 // an invalid history even if five validators signed it. The content audit also checks the
@@ -18,10 +18,8 @@
 package audit
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"math"
 	"sync"
 	"time"
 
@@ -63,6 +61,8 @@ type auditor struct {
 	progress *progressFile
 	replayer *replayer
 	content  *contentAuditor
+	// appender is nil except in FollowExport.
+	appender *appender
 	// tracker is nil unless options.FindsSuspects.
 	tracker *suspect.Tracker
 	// nextRound follows the last reported round.
@@ -151,22 +151,41 @@ func (a *auditor) auditToHead(ctx context.Context) error {
 
 func (a *auditor) followHead(ctx context.Context) error {
 	a.nextRound, a.progress.isContinuous = max(a.options.FirstRound, 1), true
-	for lastRound := cmp.Or(a.options.LastRound, math.MaxUint64); a.nextRound <= lastRound; {
-		if a.source.view.GetRound().Number <= a.nextRound {
-			result, err := a.source.client.WaitForRound(ctx, a.nextRound)
-			if err != nil {
-				return fmt.Errorf("wait for the end of round %d: %w", a.nextRound, err)
-			}
-			a.setView(result.View)
+	return a.followRounds(ctx)
+}
+
+// waitForRound advances the view until round has finished.
+func (a *auditor) waitForRound(ctx context.Context, round uint64) error {
+	if a.source.view.GetRound().Number > round {
+		return nil
+	}
+	result, err := a.source.client.WaitForRound(ctx, round)
+	if err != nil {
+		return fmt.Errorf("wait for the end of round %d: %w", round, err)
+	}
+	a.setView(result.View)
+	return nil
+}
+
+// followRounds audits the rounds from a.nextRound as they finish.
+func (a *auditor) followRounds(ctx context.Context) error {
+	for {
+		lastRound, err := a.findLastRound(ctx)
+		if err != nil || a.nextRound > lastRound {
+			return err
 		}
-		if err := a.auditThroughOutage(ctx, min(a.source.view.GetRound().Number-1, lastRound)); err != nil {
+		if openRound := a.source.view.GetRound().Number; openRound <= a.nextRound {
+			err = a.waitForRound(ctx, a.nextRound)
+		} else {
+			err = a.auditThroughOutage(ctx, min(openRound-1, lastRound))
+		}
+		if err != nil {
 			return err
 		}
 		if err := a.checkExpiry(); err != nil {
 			return err
 		}
 	}
-	return nil
 }
 
 // auditThroughOutage audits the rounds from a.nextRound to lastRound. It retries unavailable data
@@ -174,10 +193,9 @@ func (a *auditor) followHead(ctx context.Context) error {
 func (a *auditor) auditThroughOutage(ctx context.Context, lastRound uint64) error {
 	retryContext, stopRetries := context.WithCancelCause(ctx)
 	defer stopRetries(nil)
-	selection := a.options
 	var outageStartTime time.Time
 	return client.RetryWhileUnavailable(retryContext, func() error {
-		selection.FirstRound, selection.LastRound = a.nextRound, lastRound
+		selection := Options{FirstRound: a.nextRound, LastRound: lastRound}
 		_, err := a.auditSelection(ctx, &selection)
 		if err == nil {
 			a.nextRound = max(a.nextRound, lastRound+1)

@@ -31,7 +31,7 @@ type contentAuditor struct {
 
 // auditRound checks every blob of a round, recomputes its model, and checks that the stores
 // serve the base model and the result.
-func (c *contentAuditor) auditRound(ctx context.Context, round *replayedStep) error {
+func (c *contentAuditor) auditRound(ctx context.Context, round *replayedStep, readBlob blobReader) error {
 	summary := round.summary
 	group, groupCtx := errgroup.WithContext(ctx)
 	var base *aggregate.Files
@@ -49,7 +49,7 @@ func (c *contentAuditor) auditRound(ctx context.Context, round *replayedStep) er
 			return nil
 		})
 	}
-	blobs := newBlobAuditor(c, round)
+	blobs := newBlobAuditor(c, round, readBlob)
 	blobs.startWorkers(groupCtx, group)
 	if err := group.Wait(); err != nil {
 		return err
@@ -152,6 +152,7 @@ func compareModels(at location, committed, recomputed protocol.ModelHashes) erro
 type blobAuditor struct {
 	*contentAuditor
 	round       *replayedStep
+	readBlob    blobReader
 	workerCount int
 	nextIndex   atomic.Int64
 	// sums holds the partial sums that no worker is using. A nil element is a zero sum.
@@ -162,11 +163,11 @@ type blobAuditor struct {
 	sketcher *suspect.Sketcher
 }
 
-func newBlobAuditor(content *contentAuditor, round *replayedStep) *blobAuditor {
+func newBlobAuditor(content *contentAuditor, round *replayedStep, readBlob blobReader) *blobAuditor {
 	schema := &round.config.Schema
 	workerCount := min(max(2*runtime.GOMAXPROCS(0), minBlobWorkers), maxBlobWorkers,
 		max(maxBlobBufferBytes/schema.GetBlobSize(), 1), len(round.manifest.Updates))
-	b := &blobAuditor{contentAuditor: content, round: round, workerCount: workerCount}
+	b := &blobAuditor{contentAuditor: content, round: round, readBlob: readBlob, workerCount: workerCount}
 	b.sums = make(chan *aggregate.Sum, max(min(workerCount/workersPerSum, runtime.GOMAXPROCS(0)), 1))
 	for range cap(b.sums) {
 		b.sums <- nil
@@ -200,7 +201,7 @@ func (b *blobAuditor) auditBlob(ctx context.Context, index int, blob []byte) err
 	manifest, schema := b.round.manifest, &b.round.config.Schema
 	record := &manifest.Updates[index]
 	at := location{manifest.Round, b.round.commitHeights[record.Unit]}
-	if err := b.source.fetchBlob(ctx, manifest.Round, record, blob); err != nil {
+	if err := b.readBlob(ctx, index, blob); err != nil {
 		return at.wrapFetchError(fmt.Sprint("blob of unit ", record.Unit), err)
 	}
 	squaredNorms, err := update.ComputeSquaredNorms(schema, blob)

@@ -36,6 +36,9 @@ type Options struct {
 	StateDirectory string
 	// IsArchive restricts the audit to the rounds of the archive that the client reads.
 	IsArchive bool
+	// ArchiveName identifies the copy of the archive, such as by its location. StateDirectory records
+	// the progress of each copy separately, because a verified round may be damaged in another one.
+	ArchiveName string
 
 	// FindsSuspects fills Report.Suspects from the rounds of this call. With IsLedgerOnly it
 	// finds only repeated exclusions.
@@ -60,8 +63,8 @@ func (o *Options) Validate() error {
 			o.StartTime.Format(time.RFC3339), o.EndTime.Format(time.RFC3339))
 	case o.SampleSize < 0:
 		return fmt.Errorf("%w: sample size is %d, expected a positive number", ErrInvalidOptions, o.SampleSize)
-	case o.IsArchive && o.StateDirectory != "":
-		return fmt.Errorf("%w: an archive has no consistency proof for the checkpoint in a state directory", ErrInvalidOptions)
+	case o.IsArchive && o.StateDirectory != "" && o.ArchiveName == "":
+		return fmt.Errorf("%w: the audit of an archive with a StateDirectory needs an ArchiveName", ErrInvalidOptions)
 	default:
 		return nil
 	}

@@ -87,17 +87,30 @@ func (a *auditor) finishStep(ctx context.Context, replayed *replayedStep) error 
 	a.report.SignatureCount += replayed.signatureCount
 	a.mutex.Unlock()
 	if !replayed.isSelected {
+		if a.appender != nil {
+			a.appender.leading = replayed.blocks
+		}
 		return nil
 	}
 	round := RoundReport{Summary: *replayed.summary, Content: a.getPlannedStatus(replayed.summary), Exclusions: []protocol.Exclusion{}}
 	round.Proposals, round.SignerNames = append([]client.ProposalRecord{}, replayed.proposals...), replayed.signerNames
 	if round.Content == ContentVerified {
-		switch err := a.content.auditRound(ctx, replayed); {
+		err := a.source.readBlobs(ctx, replayed.manifest, func(readBlob blobReader) error { return a.content.auditRound(ctx, replayed, readBlob) })
+		switch {
 		case err == nil:
 			round.BlobBytes = uint64(round.CommittedCount) * uint64(replayed.config.Schema.GetBlobSize())
 		case a.hasExpiredSince(ctx, replayed.summary, err):
 			round.Content = ContentExpired
 		default:
+			return err
+		}
+	}
+	if a.appender != nil {
+		if round.Content == ContentExpired {
+			a.nextRound = round.Round + 1
+			return a.appender.omitExpiredRound(replayed)
+		}
+		if err := a.appender.appendRound(ctx, replayed); err != nil {
 			return err
 		}
 	}
@@ -115,12 +128,15 @@ func (a *auditor) finishStep(ctx context.Context, replayed *replayedStep) error 
 // hasExpiredSince reports whether the download of round failed with err because its blobs
 // expired during the audit. Only a verified head proves that; a store's answer does not.
 func (a *auditor) hasExpiredSince(ctx context.Context, round *protocol.Summary, err error) bool {
+	if a.source.archivedIndexes != nil {
+		return false
+	}
 	isMissing := errors.Is(err, client.ErrExpired) || errors.Is(err, client.ErrUnavailable)
 	if isMissing && a.source.view.GetState().HasExpiredBlobs(round) {
 		return ctx.Err() == nil
 	}
 	// The head in an archive would contradict the missing blobs.
-	if !isMissing || a.source.archive != nil {
+	if !isMissing || a.source.archive.holdsResponses() {
 		return false
 	}
 	result, err := a.source.client.Sync(ctx)

@@ -96,14 +96,19 @@ func loadProgressFile(options *Options, lightClient *client.Client) (*progressFi
 		p.isAwaitingState = true
 		return p, nil
 	}
-	p.path, p.isContinuous = filepath.Join(options.StateDirectory, progressFileName), true
+	p.path, p.isContinuous = filepath.Join(options.StateDirectory, progressFileName), !options.IsArchive
+	if options.IsArchive {
+		p.path = filepath.Join(options.StateDirectory, fmt.Sprintf("archive-%.16s-%s", protocol.HashBytes([]byte(options.ArchiveName)).String(), progressFileName))
+	}
 	if view == nil { // Without its checkpoint, an existing record could describe another log.
 		p.isAwaitingState = true
 		return p, p.save()
 	}
 	data, err := durable.ReadFile(durable.OS, p.path, client.MaxStateSize)
 	if errors.Is(err, os.ErrNotExist) {
-		p.record.FirstIndex = view.GetState().SummaryCount
+		if !options.IsArchive {
+			p.record.FirstIndex = view.GetState().SummaryCount
+		}
 		return p, p.save()
 	}
 	if err == nil {

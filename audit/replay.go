@@ -7,6 +7,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/ledger/governance"
+	"github.com/ciderlane/fedledger/internal/platform/archive"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -34,7 +35,9 @@ type replayedStep struct {
 	proposals      []governance.ProposalRecord
 	signerNames    []string
 	signatureCount uint64
-	replayErr      error
+	// blocks is nil unless a continuous archive is written.
+	blocks    *archive.Blocks
+	replayErr error
 
 	checks   sync.WaitGroup
 	mutex    sync.Mutex
@@ -75,13 +78,21 @@ func (r *replayer) replayStep(ctx context.Context, step step, ranges <-chan *blo
 	replayed := &replayedStep{step: step, commitHeights: map[protocol.PublicKey]uint64{}}
 	err := r.restoreChain(ctx, location{step.round, step.openHeight})
 	if err == nil {
-		replayed.config = r.chain.GetSnapshot().Config
+		snapshot := r.chain.GetSnapshot()
+		replayed.config = snapshot.Config
+		if r.source.isContinuous && r.source.archive != nil {
+			replayed.blocks = &archive.Blocks{Frontier: slices.Clone(r.frontier), Leaves: []protocol.Hash{snapshot.BlockHash}}
+			replayed.blocks.Headers = []protocol.HeaderProof{{Header: snapshot.Header, State: snapshot.State}}
+		}
 	}
 	for err == nil && r.getHeight() < step.lastHeight {
 		var blocks []*protocol.CommittedBlock
 		blocks, err = receiveDownload(ctx, ranges)
 		for index := 0; err == nil && index < len(blocks); index++ {
 			err = r.applyBlock(ctx, replayed, blocks[index], signatureJobs)
+		}
+		if err == nil && replayed.blocks != nil {
+			replayed.blocks.AppendRange(blocks, encodeBlocks(blocks), &r.chain.GetSnapshot().State)
 		}
 	}
 	if err == nil {
@@ -136,7 +147,11 @@ func (r *replayer) applyBlock(ctx context.Context, replayed *replayedStep, commi
 		return err
 	}
 	// With these objects, an audit of the archive can start at any of its rounds.
-	if objects := result.Objects; len(objects) > 0 {
+	objects := result.Objects
+	if r.source.isContinuous { // Its segments hold the states that an audit needs.
+		objects = slices.DeleteFunc(slices.Clone(objects), func(object chain.Object) bool { return object.Hash == committed.Block.Header.State })
+	}
+	if len(objects) > 0 {
 		replayed.checks.Go(func() { replayed.recordCheck(r.source.recordObjects(ctx, at, objects)) })
 	}
 	return nil

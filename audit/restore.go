@@ -33,6 +33,9 @@ func (r *replayer) restoreChain(ctx context.Context, target location) error {
 	defer window.stopDownloads()
 	var fetchErr error
 	restored, err := chain.Restore(network, &proof.Header, func(hash protocol.Hash) ([]byte, error) {
+		if r.source.isContinuous && hash == proof.Header.State {
+			return protocol.Encode(&proof.State), nil
+		}
 		data, err := window.fetchObject(ctx, hash)
 		fetchErr = cmp.Or(fetchErr, target.wrapFetchError(fmt.Sprint("object ", hash), err))
 		return data, err

@@ -37,13 +37,24 @@ func (a *auditor) selectRounds(ctx context.Context, summaries *summaryLog, selec
 			}
 		}
 		// Rounds that precede the stored checkpoint or are verified need no download.
-		indexes = slices.DeleteFunc(indexes, a.progress.isCovered)
+		if a.options.IsArchive { // An archive's audit repeats its expired rounds, and so its verdict.
+			a.report.ResumedCount = uint64(len(indexes))
+			indexes = slices.DeleteFunc(indexes, a.progress.isVerified)
+			a.report.ResumedCount -= uint64(len(indexes))
+		} else {
+			indexes = slices.DeleteFunc(indexes, a.progress.isCovered)
+		}
 	}
 	selected, err := summaries.listSummaries(ctx, indexes)
 	if err != nil {
 		return nil, err
 	}
-	if err := a.findKeptRounds(ctx, summaries, selected); err != nil {
+	if a.source.archivedIndexes == nil {
+		err = a.findKeptRounds(ctx, summaries, selected)
+	} else if len(selected) > 0 && selected[0].Index == candidates[0].Start {
+		_, err = summaries.getSummary(ctx, 0) // This checks the earlier pages, which a later rollback may need.
+	}
+	if err != nil {
 		return nil, err
 	}
 	if selection.SampleSize > 0 {
@@ -73,6 +84,9 @@ func (a *auditor) listCandidates(ctx context.Context, summaryCount uint64) (inde
 		return nil, fmt.Errorf("%w: the archive lists no round", client.ErrUnavailable)
 	}
 	a.isPartialArchive = !index.isWholeLedger(a.source.view.GetState())
+	if index.IsContinuous {
+		a.source.isContinuous, a.source.archivedIndexes = true, index.Summaries
+	}
 	return index.Summaries, a.source.checkArchiveHead(ctx)
 }
 

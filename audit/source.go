@@ -23,6 +23,10 @@ type source struct {
 	archive *archiveWriter
 	// isArchive is true if client reads an archive.
 	isArchive bool
+	// isContinuous is true if the archive that is read or written is a continuous one.
+	isContinuous bool
+	// archivedIndexes holds the summaries of the continuous archive that client reads.
+	archivedIndexes indexSet
 }
 
 // recordFile handles a file of an archive that the audit has derived instead of reading it. An
@@ -60,7 +64,7 @@ func (s *source) fetchHeader(ctx context.Context, height uint64) (*protocol.Head
 	if err == nil && s.isArchive && height == s.view.GetHeight() { // The client takes this proof from its head.
 		return proof, s.recordValue(ctx, httpapi.FormatHeaderProofPath(height, height+1), proof)
 	}
-	if err != nil || s.archive == nil {
+	if err != nil || !s.archive.holdsResponses() {
 		return proof, err
 	}
 	return proof, s.archive.writeHeaderProof(proof, s.view.Head.Checkpoint.Checkpoint)
@@ -70,18 +74,21 @@ func (s *source) fetchHeader(ctx context.Context, height uint64) (*protocol.Head
 // certificates and entry roots.
 func (s *source) fetchBlocks(ctx context.Context, start, end uint64) ([]*protocol.CommittedBlock, error) {
 	blocks, err := s.client.GetBlocks(ctx, start, end)
-	if err != nil || s.archive == nil {
+	if err != nil || !s.archive.holdsResponses() {
 		return blocks, err
 	}
 	// The client verifies a range through its last header.
 	if _, err := s.fetchHeader(ctx, end-1); err != nil {
 		return nil, err
 	}
-	var frames []byte
+	return blocks, s.archive.writeFile(httpapi.FormatBlocksPath(start, end), encodeBlocks(blocks))
+}
+
+func encodeBlocks(blocks []*protocol.CommittedBlock) (frames []byte) {
 	for _, block := range blocks {
 		frames = protocol.AppendFrame(frames, protocol.Encode(block))
 	}
-	return blocks, s.archive.writeFile(httpapi.FormatBlocksPath(start, end), frames)
+	return frames
 }
 
 func (s *source) fetchObject(ctx context.Context, hash protocol.Hash) ([]byte, error) {

@@ -80,6 +80,13 @@ func (l *summaryLog) findPreviousRound(ctx context.Context, index uint64) (*prot
 func (l *summaryLog) fetchPage(ctx context.Context, start, end uint64) ([]protocol.Summary, error) {
 	var page []protocol.Summary
 	var anchorErr error
+	// A continuous archive has headers only for its own rounds, but every page up to its head.
+	var next *protocol.Summary
+	if indexes := l.source.archivedIndexes; indexes != nil && end < l.count && !indexes.containsIndex(end-1) {
+		if next, anchorErr = l.getSummary(ctx, end); anchorErr != nil {
+			return nil, anchorErr
+		}
+	}
 	path := httpapi.FormatSummariesPath(start, end)
 	body, err := l.source.client.Fetch(ctx, path, summariesPerPage*httpapi.MaxSummarySize, func(body []byte) (err error) {
 		if page, err = decodePage(body, start, end, l.source.view.GetHeight()); err != nil {
@@ -87,7 +94,9 @@ func (l *summaryLog) fetchPage(ctx context.Context, start, end uint64) ([]protoc
 		}
 		last := &page[len(page)-1]
 		var expected protocol.Hash
-		if expected, anchorErr = l.fetchAnchor(ctx, end, last.Height); anchorErr != nil {
+		if next != nil {
+			expected = next.Previous
+		} else if expected, anchorErr = l.fetchAnchor(ctx, end, last.Height); anchorErr != nil {
 			return nil // The source of the page is not at fault.
 		}
 		if actual := protocol.HashValue(last); actual != expected {

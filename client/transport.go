@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"sync/atomic"
 
+	"github.com/ciderlane/fedledger/internal/platform/archive"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 )
 
@@ -36,8 +37,8 @@ type trafficCounter struct{ sentBytes, receivedBytes, requestCount atomic.Uint64
 
 type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
 
-// newTransport returns an HTTP client that counts its traffic and also reads file URLs.
-func newTransport(dial dialFunc, counter *trafficCounter) *transport.Client {
+// newTransport returns an HTTP client that counts its traffic and also reads file URLs and archives.
+func newTransport(dial dialFunc, counter *trafficCounter, hasMirrors bool) *transport.Client {
 	options := transport.ClientOptions{MaxConnectionsPerHost: maxConnectionsPerStore, IdleTimeout: idleConnectionTimeout}
 	if dial == nil {
 		dial, options.Proxy = transport.NewDialer().DialContext, http.ProxyFromEnvironment
@@ -51,7 +52,11 @@ func newTransport(dial dialFunc, counter *trafficCounter) *transport.Client {
 			return &countingConnection{Conn: connection, counter: counter}, nil
 		},
 		WrapRoundTripper: func(next http.RoundTripper) http.RoundTripper {
-			return &mirrorRoundTripper{next: next, counter: counter}
+			next = &mirrorRoundTripper{next: next, counter: counter}
+			if hasMirrors {
+				return &archive.Transport{Next: next, MarkInvalid: markInvalid}
+			}
+			return next
 		},
 	}
 	return stack.NewClient(options)

@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
+	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -11,6 +14,9 @@ import (
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/protocol"
 )
+
+// archiveTimeout is long, because an archive has no other source, and a response may need a whole segment.
+const archiveTimeout = time.Minute
 
 const auditDescription = `Verify the ledger and recompute the models from public data.
 
@@ -25,7 +31,8 @@ const auditExamples = `  fedledger audit --round 1200
   fedledger audit --ledger-only --state audit-state
   fedledger audit --since 2027-01-01 --until 2027-01-31 --sample 20 --state audit-state
   fedledger audit --first-round 1000 --suspects
-  fedledger audit --archive january`
+  fedledger audit --archive january
+  fedledger audit --archive https://example.org/2027 --state audit-state`
 
 func newAuditCommand() *cobra.Command {
 	var flags readerFlags
@@ -44,7 +51,12 @@ func newAuditCommand() *cobra.Command {
 				return err
 			}
 			if options.IsArchive = archiveLocation != ""; options.IsArchive {
-				flags.storeURLs = []string{archiveLocation}
+				flags.storeURLs, flags.failoverTimeout, options.ArchiveName = []string{archiveLocation}, archiveTimeout, archiveLocation
+				if !strings.Contains(archiveLocation, "://") {
+					if options.ArchiveName, err = filepath.Abs(archiveLocation); err != nil {
+						return err
+					}
+				}
 			}
 			runAudit := auditFunction(audit.Run)
 			if isFollowing {
@@ -72,7 +84,6 @@ func newAuditCommand() *cobra.Command {
 	command.Flags().StringVar(&namesPath, "names", "", stopNamesUsage)
 	command.Flags().BoolVar(&isFollowing, "follow", false, "keep auditing each round as it finishes, until --last-round")
 	command.MarkFlagsMutuallyExclusive("archive", "store")
-	command.MarkFlagsMutuallyExclusive("archive", "state")
 	for _, name := range []string{"archive", "since", "until", "sample"} {
 		command.MarkFlagsMutuallyExclusive("follow", name)
 	}

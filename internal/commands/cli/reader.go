@@ -29,6 +29,8 @@ type readerFlags struct {
 	genesisPath string
 	storeURLs   []string
 	isJSON      bool
+	// failoverTimeout applies if it exceeds readerFailoverTimeout.
+	failoverTimeout time.Duration
 	// faults holds the failed sources of the client from openClient.
 	faults readerFaultLog
 }
@@ -70,8 +72,8 @@ func (f *readerFlags) openClient(command *cobra.Command, stateDirectory string) 
 		}
 	}
 	lightClient, err := client.Open(network, client.Options{
-		StateDirectory: stateDirectory, Mirrors: f.storeURLs, Observer: f.faults.observeEvent, FailoverTimeout: readerFailoverTimeout,
-		DialContext: dialContext,
+		StateDirectory: stateDirectory, Mirrors: f.storeURLs, Observer: f.faults.observeEvent,
+		FailoverTimeout: max(readerFailoverTimeout, f.failoverTimeout), DialContext: dialContext,
 	})
 	if errors.Is(err, client.ErrInvalidMirror) {
 		return nil, &usageError{err}

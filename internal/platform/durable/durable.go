@@ -80,11 +80,16 @@ func WriteFile(fs FS, path string, data []byte) error {
 // WriteAtomic durably replaces the file at path, or the target of a symbolic link there, with the
 // output of writeContent. After an error or a crash, the file has its old or its new content.
 func WriteAtomic(fs FS, path string, writeContent func(io.Writer) error) error {
+	return WriteAtomicAt(fs, path, func(file io.WriterAt) error { return writeContent(io.NewOffsetWriter(file, 0)) })
+}
+
+// WriteAtomicAt is WriteAtomic for content that is written in any order.
+func WriteAtomicAt(fs FS, path string, writeContent func(io.WriterAt) error) error {
 	file, targetPath, err := fs.CreateReplacement(path)
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
-	if err = writeContent(io.NewOffsetWriter(file, 0)); err == nil {
+	if err = writeContent(file); err == nil {
 		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err == nil {

@@ -35,7 +35,7 @@ var layers = [][]string{
 	{"validator/engine"},
 	{"httpapi", "flow", "diagnosis"},
 	{"durable", "vfs", "keyfile", "transport", "hedge", "csvtable", "notify"},
-	{"ledgerdb", "store/blobfiles"},
+	{"archive", "ledgerdb", "store/blobfiles"},
 	{"ledgersync"},
 	{"client", "audit"},
 	{"validator"},

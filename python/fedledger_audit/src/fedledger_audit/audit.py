@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from functools import cached_property
 
 from fedledger_audit import records
+from fedledger_audit.archive import ContinuousArchive, open_archive
 from fedledger_audit.chain import Chain, RoundResult, start_chain
 from fedledger_audit.content import verify_content
 from fedledger_audit.errors import (
@@ -19,7 +20,7 @@ from fedledger_audit.governance import Governor
 from fedledger_audit.log import Log
 from fedledger_audit.merkle import extend_frontier, extract_frontier, hash_header, hash_value
 from fedledger_audit.reader import Reader
-from fedledger_audit.records import ZERO, Summary
+from fedledger_audit.records import Summary
 from fedledger_audit.rounds import UpdateSet, draw_sample
 from fedledger_audit.sources import Sources
 from fedledger_audit.units import load_units
@@ -49,6 +50,8 @@ class Auditor:
         self.reader = self._open_reader(Log(genesis_file.network_id, (self.chain.validators,)))
 
     def _open_reader(self, log: Log) -> Reader:
+        if self.options.is_archive:
+            return Reader(open_archive(self.options.locations[0]), log)
         if self.options.locations:
             return Reader(Sources.from_mirrors(self.options.locations), log)
         reader = Reader(Sources.from_roster(self.genesis.depots), log)
@@ -196,7 +199,7 @@ class Auditor:
             index -= 1
             summary = self.reader.get_summary(index)
             require_equal(hash_value(summary), digest, f"the hash of summary {index}")
-            if summary.manifest != ZERO:
+            if summary.committed_count:  # An archive omits the other manifests of the window.
                 for update in self.reader.fetch_object(records.Manifest, summary.manifest).updates:
                     replays.setdefault(update.blob, summary.round)
             digest, round_number = summary.previous, summary.first_round - 1
@@ -209,6 +212,9 @@ class Auditor:
         self.reader.fetch_encoded_object(hash_value(result.manifest))
         if self.options.is_ledger_only:
             return "not_checked"
+        if isinstance(self.reader.sources, ContinuousArchive):  # It has no expired round.
+            verify_content(self.reader, result, result.manifest)
+            return "verified"
         summary, state = result.summary, self.reader.state
         is_void_expired = (
             summary.outcome == "void" and summary.round < state.void_blobs_retained_from

@@ -1,11 +1,12 @@
 """Typed reads of the HTTP API, each verified against one signed head."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from functools import partial
 from itertools import islice
 from typing import Any, TypeVar
 
 from fedledger_audit import records
+from fedledger_audit.archive import ContinuousArchive
 from fedledger_audit.codec import decode, decode_json
 from fedledger_audit.errors import require, require_equal
 from fedledger_audit.log import Log, verify_header_proof
@@ -44,8 +45,12 @@ class Reader:
         self.state = self.head.last.state
         self.pages: dict[int, tuple[Summary, ...]] = {}
 
-    def fetch_archive_indexes(self) -> tuple[list[int], bool]:
+    def fetch_archive_indexes(self) -> tuple[Sequence[int], bool]:
         """Returns the summary indexes of the archive, and whether it has the whole ledger."""
+        if isinstance(self.sources, ContinuousArchive):
+            start, end = self.sources.index.start_index, self.sources.index.end_index
+            require(end <= self.state.summary_count, "the archive lists summaries after its head")
+            return range(start, end), False
         parse = partial(decode_json, records.ArchiveIndex)
         index = self.sources.fetch_value("/v1/archive", MAX_RECORD_SIZE, parse)
         require_equal(index.network_id, self.log.network_id, "the network ID of the archive")
@@ -104,9 +109,19 @@ class Reader:
     def get_summary(self, index: int) -> Summary:
         """Returns a summary of the signed log."""
         start = index - index % PAGE_LENGTH
-        if start not in self.pages:
-            self.pages[start] = self._fetch_page(start)
+        last_start = start
+        while last_start not in self.pages and self._is_chained(last_start + PAGE_LENGTH):
+            last_start += PAGE_LENGTH
+        for page_start in range(last_start, start - 1, -PAGE_LENGTH):
+            if page_start not in self.pages:
+                self.pages[page_start] = self._fetch_page(page_start)
         return self.pages[start][index - start]
+
+    def _is_chained(self, end: int) -> bool:
+        """Reports whether the page before index end is verified by the next one, not a header."""
+        if not isinstance(self.sources, ContinuousArchive) or end >= self.state.summary_count:
+            return False
+        return not self.sources.index.start_index < end <= self.sources.index.end_index
 
     def _fetch_page(self, start: int) -> tuple[Summary, ...]:
         end = min(start + PAGE_LENGTH, self.state.summary_count)
@@ -125,6 +140,8 @@ class Reader:
     def _fetch_summary_hash(self, served: Summary) -> bytes:
         """Returns the logged hash at the index of served. An archive may lack the later pages."""
         end, state = served.index + 1, self.state
+        if self._is_chained(end):
+            return self.get_summary(end).previous
         if end != state.summary_count:
             require(
                 served.height < self.checkpoint.size, f"summary {served.index} is beyond the log"

@@ -1,0 +1,86 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"strings"
+	"testing"
+
+	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// commitLeaves returns an archive with the leaves first to last of log.
+func commitLeaves(t testing.TB, log *checkpoint.MemoryLog, first, last uint64) *Writer {
+	directory, head := &Directory{FS: vfs.ToDurable(vfs.NewCrashableMem()), Path: "/archive"}, log.GetCheckpoint()
+	testutil.RequireNoError(t, directory.WriteFile(httpapi.PathGenesis, nil))
+	blocks := &Blocks{Segment: Segment{Headers: []protocol.HeaderProof{{Header: protocol.Header{Height: first}}}}}
+	for _, root := range testutil.RequireValue(checkpoint.ProveInclusion(first, first+1, log)) {
+		blocks.Frontier = append([]protocol.Hash{root}, blocks.Frontier...)
+	}
+	for height := first; height <= last; height++ {
+		blocks.Leaves = append(blocks.Leaves, protocol.HashValue(height))
+	}
+	writer := testutil.RequireValue(OpenWriter(directory, protocol.Hash{}, false))
+	testutil.RequireNoError(t, writer.Commit(&Addition{
+		Summary: &protocol.Summary{Round: 1}, Blocks: []*Blocks{blocks}, Head: &protocol.Head{Checkpoint: protocol.SignedCheckpoint{Checkpoint: head}},
+		Proof: testutil.RequireValue(checkpoint.ProveInclusion(last, head.Size, log)),
+	}))
+	return writer
+}
+
+func TestTreeProvesWhatTheWholeLogProves(t *testing.T) {
+	var log checkpoint.MemoryLog
+	for size := uint64(1); size <= 19; size++ {
+		log.Append(protocol.HashValue(size - 1))
+		for last := range size {
+			for first := range last + 1 {
+				writer := commitLeaves(t, &log, first, last)
+				archived := (&tileBuffer{directory: writer.directory, index: writer.GetIndex(), tiles: map[uint64][]protocol.Hash{}}).getTree()
+				for height := first; height <= last; height++ {
+					expected := testutil.RequireValue(checkpoint.ProveInclusion(height, size, &log))
+					testutil.RequireEqual(t, "inclusion proof", testutil.RequireValue(archived.listRoots(listSiblings(height, size))), expected)
+					if height+1 < size {
+						expected = testutil.RequireValue(checkpoint.ProveConsistency(height+1, size, &log))
+						testutil.RequireEqual(t, "consistency proof", testutil.RequireValue(archived.proveConsistency(height+1, size)), expected)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestUnknownVersionIsRefused(t *testing.T) {
+	if _, err := decodeFile[Index](PathIndex, encodeFile(&Index{Version: formatVersion + 1})); err == nil || !strings.Contains(err.Error(), "format version 2") {
+		t.Errorf("error is %v, expected one that names format version 2", err)
+	}
+}
+
+// The checksums are valid, so that the fuzzer reaches the code behind them.
+func FuzzBuildResponse(f *testing.F) {
+	index := Index{Version: formatVersion, LastHeight: 5}
+	index.Head.Checkpoint.Checkpoint.Size, index.Head.Last.State.SummaryCount = 6, 1
+	segment := Segment{Headers: []protocol.HeaderProof{{Header: protocol.Header{Height: 1}}, {Header: protocol.Header{Height: 5}}}, Ranges: [][]byte{{1}}}
+	for _, path := range []string{"/v1/headers/1/6", "/v1/blocks/2/6", "/v1/consistency/3/6", "/v1/summaries/0/1", "/v1/rounds/1"} {
+		f.Add(path, protocol.Encode(&index), protocol.Encode([]protocol.Summary{{Round: 1, OpenHeight: 1, Height: 5}}), protocol.Encode(&segment), protocol.Encode(make([]protocol.Hash, 10)))
+	}
+	f.Fuzz(func(t *testing.T, path string, indexData, page, segment, tile []byte) {
+		index, err := protocol.Decode[Index](indexData)
+		if err != nil {
+			return
+		}
+		errInvalid := errors.New("invalid")
+		r := &reader{index: index, markInvalid: func(error) error { return errInvalid }, fetchFile: func(_ context.Context, path string, _ int) ([]byte, error) {
+			data := map[string][]byte{"pages": page, "segments": segment, "tiles": tile}[strings.Split(path, "/")[2]]
+			checksum := protocol.HashBytes(data)
+			return append(data[:len(data):len(data)], checksum[:]...), nil
+		}}
+		if _, err := r.buildResponse(t.Context(), path); err != nil && !errors.Is(err, errInvalid) && !errors.Is(err, fs.ErrNotExist) {
+			t.Errorf("error is %v, expected a damaged or a missing file", err)
+		}
+	})
+}

@@ -1,0 +1,100 @@
+// Package archive writes and reads continuous archives, which grow by a few files per round.
+//
+// A static file cannot hold a proof in a log that keeps growing. Such an archive therefore holds
+// the log's hashes, and Transport derives the responses of the public HTTP API from them. The
+// reader trusts nothing in it: a client verifies those responses like any others.
+//
+//	/v1/index            Index; replacing it commits a round
+//	/v1/segments/HEIGHT  Segment of the round that opened at HEIGHT
+//	/v1/pages/N          []protocol.Summary from index N*PageLength
+//	/v1/tiles/N          the log's hashes from tlog.StoredHashIndex N*tileLength, as []protocol.Hash
+//	/v1/packs/ROUND      the blobs of the round's manifest, concatenated
+//
+// All but packs hold the canonical encoding of the value and then its SHA-256. The genesis,
+// transitions, objects and models are plain files at their paths of the API. Only the index, the last
+// page and the last tile are ever replaced, and the latter two only by longer versions.
+package archive
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// Paths of the files that have no parameter.
+const (
+	// PathIndex exists only in a continuous archive.
+	PathIndex = "/v1/index"
+	// PathRounds lists the rounds of an archive. It is a file of a complete export, and Transport derives it.
+	PathRounds = "/v1/archive"
+)
+
+const formatVersion = 1
+
+// Index describes the committed part of an archive.
+type Index struct {
+	_            struct{} `cbor:",toarray"`
+	Version      uint64
+	NetworkID    protocol.Hash
+	IsLedgerOnly bool
+	// The archive holds the summaries StartIndex to EndIndex-1, which cover FirstRound to LastRound.
+	StartIndex, EndIndex  uint64
+	FirstRound, LastRound uint64
+	// LastHeight is the height of the last archived block.
+	LastHeight uint64
+	// Head ends at or after LastHeight. It is replaced only once the tiles cover it, so that
+	// they prove the consistency of any two heads of the archive.
+	Head protocol.Head
+	// Before holds the siblings that cover the leaves before the tiles, and After those that
+	// cover the leaves from LastHeight+1 to Head.
+	Before, After []Subtree
+}
+
+// Segment holds the blocks of one round, or block 1.
+type Segment struct {
+	_ struct{} `cbor:",toarray"`
+	// Headers holds the opening header and the last one of each range, without inclusion proofs.
+	Headers []protocol.HeaderProof
+	// Ranges holds the responses with the blocks between consecutive Headers.
+	Ranges [][]byte
+}
+
+// FormatPackPath returns the path of the blobs of round.
+func FormatPackPath(round uint64) string { return fmt.Sprintf("/v1/packs/%d", round) }
+
+func formatSegmentPath(openHeight uint64) string { return fmt.Sprintf("/v1/segments/%d", openHeight) }
+
+func formatPagePath(number uint64) string { return fmt.Sprintf("/v1/pages/%d", number) }
+
+func formatTilePath(number uint64) string { return fmt.Sprintf("/v1/tiles/%d", number) }
+
+// IsPlainPath reports whether a continuous archive holds the response for path as a file.
+func IsPlainPath(path string) bool {
+	switch kind, _, _ := strings.Cut(strings.TrimPrefix(path, "/v1/"), "/"); kind {
+	case "genesis", "transitions", "objects", "models", "packs":
+		return true
+	default:
+		return false
+	}
+}
+
+func encodeFile(value any) []byte {
+	data := protocol.Encode(value)
+	checksum := protocol.HashBytes(data)
+	return append(data, checksum[:]...)
+}
+
+func decodeFile[T any](path string, data []byte) (*T, error) {
+	size := max(len(data)-len(protocol.Hash{}), 0)
+	if checksum := protocol.HashBytes(data[:size]); !bytes.Equal(checksum[:], data[size:]) {
+		return nil, fmt.Errorf("%s does not match its checksum", path)
+	}
+	if path == PathIndex {
+		if err := protocol.CheckEncodedVersion(path, data[:size], formatVersion); err != nil {
+			return nil, err
+		}
+	}
+	return protocol.Decode[T](data[:size])
+}

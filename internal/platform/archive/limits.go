@@ -1,0 +1,21 @@
+package archive
+
+// Lengths that are part of the format.
+const (
+	// PageLength is the number of summaries in a page.
+	PageLength = 256
+	// tileLength is the number of hashes in a tile. A block adds two on average.
+	tileLength = 4096
+)
+
+// Limits on memory.
+const (
+	// maxSegmentSize limits a segment, which has about 600 bytes per update.
+	maxSegmentSize = 256 << 20
+	// maxRecordSize limits the index, a page and a tile.
+	maxRecordSize = 1 << 20
+	// maxSummaryCount keeps a position among the summaries within an int.
+	maxSummaryCount = 1<<31 - 1
+	// maxCachedBytes limits the files that a Transport keeps for one archive.
+	maxCachedBytes = 64 << 20
+)

@@ -1,0 +1,160 @@
+"""The section "Continuous archives" of protocol.md: responses derived from an archive's files."""
+
+import functools
+from bisect import bisect_right
+from collections.abc import Generator
+from dataclasses import dataclass, replace
+from typing import Any
+
+from fedledger_audit.codec import U64, Hash, decode, encode
+from fedledger_audit.errors import UnavailableError, require
+from fedledger_audit.merkle import get_left_size, hash_bytes, hash_node
+from fedledger_audit.records import Head, HeaderProof, Summary
+from fedledger_audit.sources import MAX_TIMEOUT_SECONDS, Sources
+from fedledger_audit.transfer import Budget, open_file, read_prefix
+
+PAGE_LENGTH = 256
+TILE_LENGTH = 4096
+MAX_RECORD_SIZE = 1 << 20
+MAX_SEGMENT_SIZE = 1 << 28
+CACHED_FILE_COUNT = 48  # The pages of a search, the tiles of a proof and a few segments.
+
+
+@dataclass(frozen=True)
+class Subtree:
+    start: U64
+    end: U64
+    root: Hash
+
+
+@dataclass(frozen=True)
+class Index:
+    LATEST_VERSION = 1
+
+    version: U64
+    network_id: Hash
+    is_ledger_only: bool
+    start_index: U64
+    end_index: U64
+    first_round: U64
+    last_round: U64
+    last_height: U64
+    head: Head
+    before: tuple[Subtree, ...]
+    after: tuple[Subtree, ...]
+
+
+@dataclass(frozen=True)
+class Segment:
+    headers: tuple[HeaderProof, ...]
+    ranges: tuple[bytes, ...]
+
+
+class ContinuousArchive(Sources):
+    """Answers like a store. Its responses are as unverified as those of any other source."""
+
+    def __init__(self, location: str) -> None:
+        super().__init__([[location]], follows_redirects=True)
+        self.location = location
+        self.files = Sources.from_mirrors([location])
+        self.load_file = functools.lru_cache(CACHED_FILE_COUNT)(self._fetch_file)
+        self.index: Index = self.load_file(Index, "/v1/index", MAX_RECORD_SIZE)
+        self.subtrees: dict[tuple[int, int], bytes] = {
+            (s.start, s.end): s.root for s in self.index.before + self.index.after
+        }
+        self.pack_round: str | None = None
+        self.pack: Generator[bytes, None, None] | None = None
+
+    def read_path(self, location: str, path: str, max_size: int) -> bytes:
+        """Requires that the blobs of a round are read once, in the order of its manifest."""
+        match path.split("/")[2:]:
+            case ["head"]:
+                return encode(self.index.head)
+            case ["summaries", start, end]:
+                return encode(tuple(map(self._get_summary, range(int(start), int(end)))))
+            case ["headers", height, size]:
+                segment, position = self._find_header(int(height))
+                proof = self._prove_inclusion(int(height), 0, int(size))
+                return encode(replace(segment.headers[position], proof=proof))
+            case ["blocks", start, _]:
+                segment, position = self._find_header(int(start) - 1)
+                require(position < len(segment.ranges), f"the segment lacks block {start}")
+                return segment.ranges[position]
+            case ["blobs", round_number, _]:
+                if self.pack is None or self.pack_round != round_number:
+                    self.pack_round = round_number
+                    self.pack = self._read_pack(round_number, max_size)
+                blob = next(self.pack, None)
+                if blob is None:
+                    raise UnavailableError(f"the pack of round {round_number} is unreadable")
+                return blob
+        return super().read_path(location, path, max_size)
+
+    def _read_pack(self, round_number: str, blob_size: int) -> Generator[bytes, None, None]:
+        address, budget = f"{self.location.rstrip('/')}/v1/packs/{round_number}", Budget()
+        budget.allow_body(MAX_TIMEOUT_SECONDS, blob_size)
+        with open_file(address, budget, follows_redirects=True) as stream:
+            while True:
+                yield read_prefix(stream, blob_size)
+                budget.allow_body(MAX_TIMEOUT_SECONDS, blob_size)
+
+    def _fetch_file(self, value_type: Any, path: str, max_size: int) -> Any:  # noqa: ANN401
+        def parse(data: bytes) -> object:
+            require(hash_bytes(data[:-32]) == data[-32:], "the file does not match its checksum")
+            return decode(value_type, data[:-32])
+
+        return self.files.fetch_value(path, max_size, parse)
+
+    def _get_element(self, element_type: Any, kind: str, length: int, index: int) -> Any:  # noqa: ANN401
+        path = f"/v1/{kind}/{index // length}"
+        elements = self.load_file(tuple[element_type, ...], path, MAX_RECORD_SIZE)
+        if index % length >= len(elements):
+            raise UnavailableError(f"{self.location}{path} is older than the index")
+        return elements[index % length]
+
+    def _get_summary(self, index: int) -> Summary:
+        summary: Summary = self._get_element(Summary, "pages", PAGE_LENGTH, index)
+        return summary
+
+    def _find_header(self, height: int) -> tuple[Segment, int]:
+        """Returns the last segment that has the header at height, and its position there."""
+        open_height = 0
+        if height > 0:
+            index = bisect_right(
+                range(self.index.head.last.state.summary_count),
+                min(height, self.index.last_height - 1),
+                key=lambda index: self._get_summary(index).height,
+            )
+            open_height = self._get_summary(index).open_height
+        segment: Segment = self.load_file(Segment, f"/v1/segments/{open_height}", MAX_SEGMENT_SIZE)
+        heights = [proof.header.height for proof in segment.headers]
+        if height not in heights:
+            raise UnavailableError(f"the archive lacks the header at height {height}")
+        return segment, heights.index(height)
+
+    def _prove_inclusion(self, height: int, start: int, end: int) -> tuple[bytes, ...]:
+        if end - start == 1:
+            return ()
+        split = start + get_left_size(end - start)
+        if height < split:
+            return (*self._prove_inclusion(height, start, split), self._compute_root(split, end))
+        return (*self._prove_inclusion(height, split, end), self._compute_root(start, split))
+
+    def _compute_root(self, start: int, end: int) -> bytes:
+        if (start, end) in self.subtrees:
+            return self.subtrees[start, end]
+        require(start <= self.index.last_height, f"the index lacks the leaves from {start}")
+        if end - 1 > self.index.last_height or (end - start).bit_count() != 1:
+            split = start + get_left_size(end - start)
+            return hash_node(self._compute_root(start, split), self._compute_root(split, end))
+        position = 2 * (end - 1) - (end - 1).bit_count() + (end - start).bit_length() - 1
+        root: bytes = self._get_element(Hash, "tiles", TILE_LENGTH, position)
+        return root
+
+
+def open_archive(location: str) -> Sources:
+    """Returns the source for an archive of either kind. Only a continuous one has an index."""
+    try:
+        return ContinuousArchive(location)
+    except UnavailableError:
+        return Sources.from_mirrors([location])
