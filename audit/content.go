@@ -19,7 +19,7 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// contentAuditor verifies the blobs and model files of one round at a time.
+// contentAuditor verifies the blobs of one round at a time, and beside them the model files of one round.
 type contentAuditor struct {
 	source *source
 	onBlob func(size int)
@@ -29,9 +29,20 @@ type contentAuditor struct {
 	latest *aggregate.Files
 }
 
-// auditRound checks every blob of a round, recomputes its model, and checks that the stores
-// serve the base model and the result.
-func (c *contentAuditor) auditRound(ctx context.Context, round *replayedStep, readBlob blobReader) error {
+// auditBlobs checks and adds every blob of a round.
+func (c *contentAuditor) auditBlobs(ctx context.Context, round *replayedStep) (blobs *blobAuditor, err error) {
+	err = c.source.readBlobs(ctx, round.manifest, func(readBlob blobReader) error {
+		group, ctx := errgroup.WithContext(ctx)
+		blobs = newBlobAuditor(c, round, readBlob)
+		blobs.startWorkers(ctx, group)
+		return group.Wait()
+	})
+	return blobs, err
+}
+
+// auditRound waits for the audit of the blobs of a round, recomputes its model, and checks that the
+// stores serve the base model and the result.
+func (c *contentAuditor) auditRound(ctx context.Context, round *replayedStep) error {
 	summary := round.summary
 	group, groupCtx := errgroup.WithContext(ctx)
 	var base *aggregate.Files
@@ -49,8 +60,11 @@ func (c *contentAuditor) auditRound(ctx context.Context, round *replayedStep, re
 			return nil
 		})
 	}
-	blobs := newBlobAuditor(c, round, readBlob)
-	blobs.startWorkers(groupCtx, group)
+	var blobs *blobAuditor
+	group.Go(func() (err error) {
+		blobs, err = round.blobAudit.waitForResult(groupCtx)
+		return err
+	})
 	if err := group.Wait(); err != nil {
 		return err
 	}

@@ -31,8 +31,16 @@ func startDownload[T any](ctx context.Context, group *sync.WaitGroup, queue chan
 func receiveDownload[T any](ctx context.Context, queue <-chan *download[T]) (value T, err error) {
 	select {
 	case next := <-queue:
-		<-next.isDone
-		return next.value, next.err
+		return next.waitForResult(ctx)
+	case <-ctx.Done():
+		return value, context.Cause(ctx)
+	}
+}
+
+func (d *download[T]) waitForResult(ctx context.Context) (value T, err error) {
+	select {
+	case <-d.isDone:
+		return d.value, d.err
 	case <-ctx.Done():
 		return value, context.Cause(ctx)
 	}

@@ -12,8 +12,8 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// runSteps runs four stages concurrently, joined by bounded queues: the download of blocks,
-// their replay, the signature workers, and the content audit with the report. Errors travel
+// runSteps runs five stages concurrently, joined by bounded queues: the download of blocks,
+// their replay, the signature workers, the blobs, and the models with the report. Errors travel
 // through the queues, so every round before a failure is reported and recorded.
 func (a *auditor) runSteps(ctx context.Context, steps []step) error {
 	ctx, cancel := context.WithCancel(ctx)
@@ -47,8 +47,11 @@ func (a *auditor) runSteps(ctx context.Context, steps []step) error {
 		stages.Go(func() { a.reportProgress(ctx) })
 	}
 
+	checkedSteps := make(chan *replayedStep, 1)
+	stages.Go(func() { a.auditBlobs(ctx, replayedSteps, checkedSteps) })
+
 	var firstErr error
-	for replayed := range replayedSteps {
+	for replayed := range checkedSteps {
 		err := replayed.waitForChecks()
 		if firstErr != nil {
 			continue // The loop only drains the queue.
@@ -61,6 +64,23 @@ func (a *auditor) runSteps(ctx context.Context, steps []step) error {
 		}
 	}
 	return firstErr
+}
+
+// auditBlobs passes each step on before it audits its blobs, so that the model files arrive beside
+// them. The blobs of the next round then keep the link and the cores busy while the model is recomputed.
+func (a *auditor) auditBlobs(ctx context.Context, replayedSteps <-chan *replayedStep, checkedSteps chan<- *replayedStep) {
+	defer close(checkedSteps)
+	for replayed := range replayedSteps {
+		if replayed.waitForChecks() != nil || !replayed.isSelected || a.getPlannedStatus(replayed.summary) != ContentVerified {
+			checkedSteps <- replayed
+			continue
+		}
+		result := &download[*blobAuditor]{isDone: make(chan struct{})}
+		replayed.blobAudit = result
+		checkedSteps <- replayed
+		result.value, result.err = a.content.auditBlobs(ctx, replayed)
+		close(result.isDone)
+	}
 }
 
 type blockRange = download[[]*protocol.CommittedBlock]
@@ -95,8 +115,7 @@ func (a *auditor) finishStep(ctx context.Context, replayed *replayedStep) error 
 	round := RoundReport{Summary: *replayed.summary, Content: a.getPlannedStatus(replayed.summary), Exclusions: []protocol.Exclusion{}}
 	round.Proposals, round.SignerNames = append([]client.ProposalRecord{}, replayed.proposals...), replayed.signerNames
 	if round.Content == ContentVerified {
-		err := a.source.readBlobs(ctx, replayed.manifest, func(readBlob blobReader) error { return a.content.auditRound(ctx, replayed, readBlob) })
-		switch {
+		switch err := a.content.auditRound(ctx, replayed); {
 		case err == nil:
 			round.BlobBytes = uint64(round.CommittedCount) * uint64(replayed.config.Schema.GetBlobSize())
 		case a.hasExpiredSince(ctx, replayed.summary, err):

@@ -35,6 +35,8 @@ type replayedStep struct {
 	proposals      []governance.ProposalRecord
 	signerNames    []string
 	signatureCount uint64
+	// blobAudit is nil unless the content of the round is verified.
+	blobAudit *download[*blobAuditor]
 	// blocks is nil unless a continuous archive is written.
 	blocks    *archive.Blocks
 	replayErr error

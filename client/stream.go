@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"io"
+	"net/url"
+	"os"
 
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 )
@@ -10,7 +12,15 @@ import (
 // OpenStream returns the unverified body that the preferred source serves at path, for a file that is
 // too large for Fetch. It does not fail over. A read fails after FailoverTimeout without progress.
 func (c *Client) OpenStream(ctx context.Context, path string) (io.ReadCloser, error) {
-	response, err := c.transport.Send(ctx, c.sources.listForRead()[0].target, transport.Request{Path: path, StallTimeout: c.getFailoverTimeout()})
+	target := c.sources.listForRead()[0].target
+	if location, err := url.Parse(target.URL); err == nil && location.Scheme == "file" { // The file transport copies through a pipe.
+		file, err := os.Open(location.Path + path)
+		if err != nil {
+			return nil, summarizeFailures("read "+path, []error{err})
+		}
+		return file, nil
+	}
+	response, err := c.transport.Send(ctx, target, transport.Request{Path: path, StallTimeout: c.getFailoverTimeout()})
 	if err != nil {
 		return nil, summarizeFailures("GET "+path, []error{err})
 	}
