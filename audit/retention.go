@@ -50,6 +50,9 @@ func isExpiryExact(state *protocol.State, summary *protocol.Summary) bool {
 
 // mayBeKept reports whether the audit requests the content of summary.
 func (a *auditor) mayBeKept(summary *protocol.Summary) bool {
+	if a.source.archivedIndexes != nil { // A continuous archive outlives the retention.
+		return true
+	}
 	state := a.source.view.GetState()
 	isInWindow := summary.Round >= a.firstKeptRound && (summary.Outcome != protocol.OutcomeVoid || summary.Round >= a.firstKeptVoidRound)
 	return !state.HasExpiredBlobs(summary) || isInWindow && !isExpiryExact(state, summary)
