@@ -66,14 +66,11 @@ func (c *Client) readBlocks(body io.Reader, start, end uint64, lastHash protocol
 	blocks := make([]*protocol.CommittedBlock, 0, end-start)
 	var parentHash protocol.Hash
 	for height := start; height < end; height++ {
-		frame, err := protocol.ReadFrame(body, protocol.MaxBlockSize)
-		var block *protocol.CommittedBlock
-		if err == nil {
-			block, err = protocol.Decode[protocol.CommittedBlock](frame)
+		block, _, err := httpapi.ReadBlock(body, height)
+		if err != nil {
+			return nil, err
 		}
-		if err == nil {
-			err = history.VerifyBlock(c.network.ID, block, height)
-		}
+		err = history.VerifyBlock(c.network.ID, block, height)
 		if err == nil && height > start {
 			err = checkHash("parent", block.Block.Header.Parent, parentHash)
 		}

@@ -84,12 +84,8 @@ func (l *snapshotLoader) fetchSnapshot(ctx context.Context, minHeight uint64) (*
 
 // fetchBlock returns the committed block of the verified header.
 func (l *snapshotLoader) fetchBlock(ctx context.Context, history checkpoint.ValidatorHistory, header *protocol.Header) (block *protocol.CommittedBlock, _ error) {
-	err := l.sources.fetchSmallBody(ctx, l.stores, httpapi.FormatBlocksPath(header.Height, header.Height+1), func(body []byte) error {
-		frame, err := protocol.ReadFrame(bytes.NewReader(body), protocol.MaxBlockSize)
-		if err != nil {
-			return err
-		}
-		if block, err = protocol.Decode[protocol.CommittedBlock](frame); err != nil {
+	err := l.sources.fetchSmallBody(ctx, l.stores, httpapi.FormatBlocksPath(header.Height, header.Height+1), func(body []byte) (err error) {
+		if block, _, err = httpapi.ReadBlock(bytes.NewReader(body), header.Height); err != nil {
 			return err
 		}
 		if actual, expected := block.Block.Header.ComputeHash(), header.ComputeHash(); actual != expected {

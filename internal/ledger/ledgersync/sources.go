@@ -145,10 +145,10 @@ type blockConsumer func(blocks []*protocol.CommittedBlock) error
 
 // consumeChunk reads some blocks from start, below end, and passes those before the first error to
 // consume. They are below the size of the database, which therefore knows their validators.
-func (s *sources) consumeChunk(start, end uint64, read func() (*protocol.CommittedBlock, int, error), consume blockConsumer) (err error) {
+func (s *sources) consumeChunk(start, end uint64, read func(height uint64) (*protocol.CommittedBlock, int, error), consume blockConsumer) (err error) {
 	var blocks []*protocol.CommittedBlock
 	for chunkSize := 0; uint64(len(blocks)) < min(end-start, httpapi.MaxBlocksPerRequest) && chunkSize < maxChunkSize; {
-		block, size, readErr := read()
+		block, size, readErr := read(start + uint64(len(blocks)))
 		if err = readErr; err != nil {
 			break
 		}
@@ -179,10 +179,9 @@ func (s *sources) verifyBlocks(start uint64, blocks []*protocol.CommittedBlock) 
 // readLocalBlocks passes some blocks from start, below end, to consume.
 func (s *sources) readLocalBlocks(start, end uint64, consume blockConsumer) (err error) {
 	for _, db := range s.localCopies {
-		height := start
-		if err = s.consumeChunk(start, end, func() (*protocol.CommittedBlock, int, error) {
+		if err = s.consumeChunk(start, end, func(height uint64) (*protocol.CommittedBlock, int, error) {
 			data, err := db.GetEncodedBlock(height)
-			if height++; err != nil {
+			if err != nil {
 				return nil, 0, err
 			}
 			block, err := protocol.Decode[protocol.CommittedBlock](data)
@@ -201,7 +200,7 @@ func (s *sources) readStoredBlocks(ctx context.Context, start, end uint64, consu
 	}
 	path := httpapi.FormatBlocksPath(start, min(end, start+httpapi.MaxBlocksPerRequest))
 	return s.tryTargets(ctx, s.listStores(s.options.DB.GetRoster()), func(target transport.Target) error {
-		return s.downloadBlocks(ctx, target, path, start, end, protocol.Decode[protocol.CommittedBlock], consume)
+		return s.downloadBlocks(ctx, target, path, start, end, httpapi.ReadBlock, consume)
 	})
 }
 
@@ -216,25 +215,33 @@ func (s *sources) readBlocks(ctx context.Context, start, end uint64, consume blo
 	}
 	path := fmt.Sprintf("%s?%s=%d", httpapi.PathFeed, httpapi.QueryFromHeight, start)
 	if err := s.tryTargets(ctx, validators, func(target transport.Target) error {
-		return s.downloadBlocks(ctx, target, path, start, end, decodeFeedBlock, consume)
+		return s.downloadBlocks(ctx, target, path, start, end, readFeedBlock, consume)
 	}); err != nil {
 		return fmt.Errorf("no depot returned the block at height %d; last error: %w", start, err)
 	}
 	return nil
 }
 
-// decodeFeedBlock returns nil for an item without a block.
-func decodeFeedBlock(frame []byte) (*protocol.CommittedBlock, error) {
-	item, err := protocol.Decode[httpapi.FeedItem](frame)
-	if err != nil {
-		return nil, err
+// readFeedBlock is httpapi.ReadBlock for a feed. It skips the items without a block.
+func readFeedBlock(body io.Reader, height uint64) (*protocol.CommittedBlock, int, error) {
+	for {
+		frame, err := protocol.ReadFrame(body, protocol.MaxBlockSize)
+		if err != nil {
+			return nil, 0, err
+		}
+		item, err := protocol.Decode[httpapi.FeedItem](frame)
+		if err != nil {
+			return nil, 0, err
+		}
+		if item.Block != nil {
+			return item.Block, len(frame), httpapi.CheckBlockHeight(item.Block, height)
+		}
 	}
-	return item.Block, nil
 }
 
 // downloadBlocks passes the blocks that arrive within requestTimeout to consume.
 func (s *sources) downloadBlocks(ctx context.Context, target transport.Target, path string, start, end uint64,
-	decodeFrame func([]byte) (*protocol.CommittedBlock, error), consume blockConsumer,
+	readBlock func(io.Reader, uint64) (*protocol.CommittedBlock, int, error), consume blockConsumer,
 ) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
@@ -244,15 +251,7 @@ func (s *sources) downloadBlocks(ctx context.Context, target transport.Target, p
 	}
 	defer response.Body.Close()
 	body := io.LimitReader(response.Body, maxChunkSize+2*protocol.MaxBlockSize)
-	err = s.consumeChunk(start, end, func() (block *protocol.CommittedBlock, _ int, err error) {
-		var frame []byte
-		for block == nil && err == nil {
-			if frame, err = protocol.ReadFrame(body, protocol.MaxBlockSize); err == nil {
-				block, err = decodeFrame(frame)
-			}
-		}
-		return block, len(frame), err
-	}, consume)
+	err = s.consumeChunk(start, end, func(height uint64) (*protocol.CommittedBlock, int, error) { return readBlock(body, height) }, consume)
 	if !strings.HasPrefix(path, httpapi.PathFeed) {
 		_, _ = transport.ReadLimited(body, 0) // Reading the end of the body keeps the connection.
 	}

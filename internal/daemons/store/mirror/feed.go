@@ -165,7 +165,7 @@ func (m *Mirror) hasTransitionCheckpoint(log protocol.Checkpoint) bool {
 // advancePosition reports whether item has the next block or a current checkpoint.
 func (c *feedConnection) advancePosition(item *httpapi.FeedItem, headSize uint64) (isProgress bool, _ error) {
 	if item.Block != nil {
-		if err := checkHeight(item.Block, c.nextHeight); err != nil {
+		if err := httpapi.CheckBlockHeight(item.Block, c.nextHeight); err != nil {
 			return false, err
 		}
 		c.nextHeight++
@@ -178,11 +178,4 @@ func (c *feedConnection) advancePosition(item *httpapi.FeedItem, headSize uint64
 		}
 	}
 	return isProgress, nil
-}
-
-func checkHeight(block *protocol.CommittedBlock, expected uint64) error {
-	if actual := block.Block.Header.Height; actual != expected {
-		return fmt.Errorf("block has height %d, expected %d", actual, expected)
-	}
-	return nil
 }

@@ -2,7 +2,6 @@ package mirror
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -89,18 +88,11 @@ func (m *Mirror) fetchBlocks(ctx context.Context, client *transport.Client, orig
 	}
 	defer response.Body.Close()
 	for height := start; height < end; height++ {
-		frame, err := protocol.ReadFrame(response.Body, protocol.MaxBlockSize)
-		if err != nil {
-			return fmt.Errorf("read block at height %d: %w", height, err)
-		}
-		block, err := protocol.Decode[protocol.CommittedBlock](frame)
+		block, size, err := httpapi.ReadBlock(response.Body, height)
 		if err != nil {
 			return err
 		}
-		if err := checkHeight(block, height); err != nil {
-			return err
-		}
-		if err := m.deliverItem(ctx, origin, httpapi.FeedItem{Block: block}, len(frame)); err != nil {
+		if err := m.deliverItem(ctx, origin, httpapi.FeedItem{Block: block}, size); err != nil {
 			return err
 		}
 	}
