@@ -53,6 +53,8 @@ func TestRegularSeriesKeepsItsHoursInEveryNotation(t *testing.T) {
 		{"Timestamp (GMT+5:30)", newShiftedFormat(630*time.Minute, time.DateTime)},
 		{"Timestamp (Europe/Berlin)", newShiftedFormat(7*time.Hour, time.DateTime)},
 		{"Timestamp (EDT)", newShiftedFormat(time.Hour, time.DateTime)},
+		{"Timestamp (est.)", newShiftedFormat(0, time.DateTime)},
+		{"Timestamp (local, UTC-6)", newShiftedFormat(0, time.DateTime)},
 		{"Timestamp (CST)", newShiftedFormat(0, time.DateTime)},
 		{"Timestamp (UTC-06:00) Central Time", newShiftedFormat(0, time.DateTime)},
 		{"timestamp;boardings\nUTC-4", newShiftedFormat(time.Hour, time.DateTime)},

@@ -278,6 +278,7 @@ func TestIsWeekendMatchesCalendar(t *testing.T) {
 func FuzzRead(f *testing.F) {
 	f.Add("date,time,count\n14/03/2026,3:00 PM,\"1,5\"\n", true)
 	f.Add("time,entries\n2026-10-25 02:00,1\n2026-10-25 02:00,1\n1773500400,3\n", true)
+	f.Add("Time (UTC-06:00),count\n26/03/02 11-12 PM,1\n26/03/03 07:00-08:00,1\n26/03/04 06:59:59.9 EDT,1\n", true)
 	for rows := range invalidRows {
 		f.Add("timestamp;count\n"+rows, false)
 	}

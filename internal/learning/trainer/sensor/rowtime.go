@@ -64,7 +64,10 @@ func (r *rowReader) parseWrittenTime(row *csvtable.Row) candidate[timestamp] {
 	}
 	dates := parseFields()
 	isValid, isInstant := dates[0].isValid || dates[1].isValid, dates[0].value.isInstant || dates[1].value.isInstant
-	if isValid && !isInstant && !strings.ContainsAny(fields[2], "-–—o") {
+	// The search for a range would take most of the time of a large file with offsets.
+	votes := &r.conventions.rangeOrOffset.votes
+	hasOffsets := votes[0] == 0 && votes[1] >= minMisreadRows
+	if isValid && isInstant && hasOffsets || isValid && !isInstant && !strings.ContainsAny(fields[2], "-–—o") {
 		return selectCandidate(&r.conventions.dateOrder, row.Line, dates)
 	}
 	// The end of a range, as in 07:00-08:00, looks like an offset.

@@ -11,6 +11,8 @@ var (
 	// headerOffsetPattern captures the sign, hours and minutes of an offset from UTC, and any words after its bracket.
 	headerOffsetPattern = regexp.MustCompile(`(?:utc|gmt|zulu|[(\[]) ?([+-])(\d\d?)(?::?(\d\d))?(\) ?[a-z])?`)
 	headerUTCPattern    = regexp.MustCompile(`(?:^|[^a-z]|time|stamp|date)(?:utc|gmt|zulu)(?:$|[^a-z]|time|date)|[(\[]z[)\]]`)
+	// abbreviationPattern requires capitals, because "est" may stand for "estimated".
+	abbreviationPattern = regexp.MustCompile(`[A-Z]{3,}`)
 	zoneNamePattern     = regexp.MustCompile(`[A-Z][a-z]+/[A-Za-z_/-]+`)
 
 	abbreviationOffsetHours = map[string]int32{
@@ -44,10 +46,11 @@ func newStatedZones(location *time.Location) statedZones {
 // readHeader looks for a time zone in the name or the unit of a timestamp column.
 func (z *statedZones) readHeader(text string) {
 	location, _ := LoadLocation(zoneNamePattern.FindString(text)) // "Date/Time" is no zone.
+	abbreviations := abbreviationPattern.FindAllString(text, -1)
 	text = strings.ReplaceAll(normalizeField(text), "−", "-")
 	switch match := headerOffsetPattern.FindStringSubmatch(text); {
 	case location != nil:
-	case match != nil && match[4] != "":
+	case match != nil && (match[4] != "" || strings.Contains(text, "local")):
 		// "(UTC-06:00) Central Time" is the name that Windows gives a local time with daylight saving.
 	case match != nil:
 		offset := parseClockGroups([]string{"", "", "", "", "", match[1], match[2], match[3]})
@@ -55,7 +58,8 @@ func (z *statedZones) readHeader(text string) {
 	case headerUTCPattern.MatchString(text):
 		location = time.UTC
 	case z.ownOffsets != nil:
-		for _, word := range splitWords(text) {
+		for _, word := range abbreviations {
+			word = strings.ToLower(word)
 			// In a header, an abbreviation of the stop's own zone stands for its local time in all seasons.
 			offsetHours, isKnown := abbreviationOffsetHours[word]
 			if _, isOwn := z.ownOffsets[word]; isKnown && !isOwn {
