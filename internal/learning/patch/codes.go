@@ -45,22 +45,28 @@ func buildCodeGroups() (groups [math.MaxUint8 + 1]codeGroup) {
 
 // packCodes overwrites differences with their codes, and the empty buffer with their escapes.
 func packCodes(differences, buffer []byte) (codes, escapes []byte) {
-	const lowBits, highBits = 0x01010101, 0x80808080
-	differences = append(differences, make([]byte, -len(differences)&(codesPerByte-1))...)
-	codes, escapes = differences[:len(differences)/codesPerByte], slices.Grow(buffer, len(differences))[:len(differences)]
-	escapeCount := 0
-	for index := range codes {
-		word := binary.LittleEndian.Uint32(differences[codesPerByte*index : codesPerByte*index+codesPerByte])
-		incremented := (word&^highBits + lowBits) ^ word&highBits
-		isEscape := (incremented&^highBits + (highBits - escapeCode*lowBits) | incremented) >> 7 & lowBits
-		// The multiplication moves the two low bits of each byte into the highest byte.
-		packed := byte((incremented&(escapeCode*lowBits) | escapeCode*isEscape) * (1<<24 | 1<<18 | 1<<12 | 1<<6) >> 24)
-		group := &codeGroups[packed]
-		masks := &group.escapeMasks
-		binary.LittleEndian.PutUint32(escapes[escapeCount:escapeCount+codesPerByte], word&masks[0]|word&masks[1]>>8|word&masks[2]>>16|word&masks[3]>>24)
-		codes[index], escapeCount = packed, escapeCount+group.escapeCount
+	const lowBits, wordSize = 0x0101010101010101, 8
+	codeCount := (len(differences) + codesPerByte - 1) / codesPerByte
+	differences = append(differences, make([]byte, -len(differences)&(wordSize-1))...)
+	escapes, escapeCount := slices.Grow(buffer, len(differences))[:len(differences)], 0
+	for offset := 0; offset <= len(differences)-wordSize; offset += wordSize {
+		word := binary.LittleEndian.Uint64(differences[offset : offset+wordSize])
+		incremented := (word&^signBits + lowBits) ^ word&signBits
+		isEscape := (incremented&^signBits + (signBits - escapeCode*lowBits) | incremented) >> 7 & lowBits
+		// The multiplication moves the two low bits of each byte of a half into one byte.
+		packed := (incremented&(escapeCode*lowBits) | escapeCode*isEscape) * (1<<18 | 1<<12 | 1<<6 | 1)
+		first, second := byte(packed>>18), byte(packed>>50)
+		binary.LittleEndian.PutUint16(differences[offset/codesPerByte:offset/codesPerByte+2], uint16(first)|uint16(second)<<8)
+		escapeCount += codeGroups[first].storeEscapes(escapes[escapeCount:escapeCount+codesPerByte], uint32(word))
+		escapeCount += codeGroups[second].storeEscapes(escapes[escapeCount:escapeCount+codesPerByte], uint32(word>>32))
 	}
-	return codes, escapes[:escapeCount]
+	return differences[:codeCount], escapes[:escapeCount]
+}
+
+// storeEscapes overwrites four bytes, and returns how many of them are escapes.
+func (g *codeGroup) storeEscapes(escapes []byte, word uint32) int {
+	binary.LittleEndian.PutUint32(escapes, word&g.escapeMasks[0]|word&g.escapeMasks[1]>>8|word&g.escapeMasks[2]>>16|word&g.escapeMasks[3]>>24)
+	return g.escapeCount
 }
 
 // unpackCodes overwrites the empty buffer with the differences, followed by those of any padding.

@@ -114,8 +114,14 @@ func FuzzApplyPatch(f *testing.F) {
 }
 
 func BenchmarkPatch(b *testing.B) {
+	for _, deviation := range []float64{0.003, 0.015, 0.05} {
+		b.Run(fmt.Sprint("deviation=", deviation), func(b *testing.B) { measurePatch(b, deviation) })
+	}
+}
+
+func measurePatch(b *testing.B, deviation float64) {
 	schema := newSchema(protocol.EncodingRotated1Bit, 2_000_000)
-	base, target := newTestBase(schema, newCopy(schema, 0.9, 0)), newCopy(schema, 0.9, 0.015)
+	base, target := newTestBase(schema, newCopy(schema, 0.9, 0)), newCopy(schema, 0.9, deviation)
 	patches := make([][]byte, protocol.CountSegments(len(target)))
 	encodePatches := func() {
 		for index := range patches {

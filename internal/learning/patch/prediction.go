@@ -50,13 +50,14 @@ func (p *predictor) recordSpan(current span, actual []byte) {
 }
 
 func subtractBytes(differences, actual, predicted []byte) {
-	for len(differences) >= 8 && len(actual) >= 8 && len(predicted) >= 8 {
-		left, right := binary.LittleEndian.Uint64(actual), binary.LittleEndian.Uint64(predicted)
-		binary.LittleEndian.PutUint64(differences, ((left|signBits)-(right&^signBits))^(^(left^right)&signBits))
-		differences, actual, predicted = differences[8:], actual[8:], predicted[8:]
+	actual, predicted = actual[:len(differences)], predicted[:len(differences)]
+	offset := 0
+	for ; offset <= len(differences)-8; offset += 8 {
+		left, right := binary.LittleEndian.Uint64(actual[offset:offset+8]), binary.LittleEndian.Uint64(predicted[offset:offset+8])
+		binary.LittleEndian.PutUint64(differences[offset:offset+8], ((left|signBits)-(right&^signBits))^(^(left^right)&signBits))
 	}
-	for index := range differences {
-		differences[index] = actual[index] - predicted[index]
+	for ; offset < len(differences); offset++ {
+		differences[offset] = actual[offset] - predicted[offset]
 	}
 }
 
