@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 
@@ -14,6 +15,8 @@ import (
 	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/protocol"
 )
+
+const defaultHistoryHours = 8 * sensor.HoursPerWeek
 
 // Options is the trainer_config of the built-in trainer, a JSON object.
 type Options struct {
@@ -28,7 +31,7 @@ type Options struct {
 
 // ParseOptions returns the default options, overridden by config, which may be empty.
 func ParseOptions(config string) (Options, error) {
-	options := Options{LearningRate: 0.001, StepCount: 192, HistoryHours: 8 * sensor.HoursPerWeek, WeightDecay: 0.008}
+	options := Options{LearningRate: 0.001, StepCount: 192, HistoryHours: defaultHistoryHours, WeightDecay: 0.008}
 	if strings.TrimSpace(config) == "" {
 		return options, nil
 	}
@@ -97,25 +100,39 @@ func FitModel(base *tensor.Model, examples []Example, seed uint64) (*tensor.Mode
 }
 
 type seriesTrainer struct {
-	// loadInputs returns what may leave the unit, and loadLocalInputs what a forecast uses.
-	loadInputs, loadLocalInputs func(trainer.Clock) (*Inputs, error)
+	source sensor.Source
+	// getInputs and getLocalInputs are nil unless the series never changes.
+	getInputs, getLocalInputs func() (*Inputs, error)
 }
 
 // NewTrainer returns the trainer of the stop that source reads.
-func NewTrainer(source sensor.Source) trainer.Trainer {
-	return seriesTrainer{
-		loadInputs:      func(clock trainer.Clock) (*Inputs, error) { return LoadInputs(source, clock) },
-		loadLocalInputs: func(clock trainer.Clock) (*Inputs, error) { return loadLocalInputs(source, clock) },
-	}
-}
+func NewTrainer(source sensor.Source) trainer.Trainer { return seriesTrainer{source: source} }
 
 // NewStaticTrainer is NewTrainer for a series that never changes, so it prepares its inputs once.
+// It keeps only the last defaultHistoryHours training examples, a sixth of the memory of a year.
 func NewStaticTrainer(source *sensor.StaticSource) trainer.Trainer {
-	cacheInputs := func(load func(sensor.Source, trainer.Clock) (*Inputs, error)) func(trainer.Clock) (*Inputs, error) {
-		loadOnce := sync.OnceValues(func() (*Inputs, error) { return load(source, trainer.Clock{}) })
-		return func(trainer.Clock) (*Inputs, error) { return loadOnce() }
+	getInputs := sync.OnceValues(func() (*Inputs, error) {
+		inputs, err := LoadInputs(source, trainer.Clock{})
+		if err == nil {
+			inputs.Training = slices.Clone(inputs.Training[max(0, len(inputs.Training)-defaultHistoryHours):])
+		}
+		return inputs, err
+	})
+	return seriesTrainer{source, getInputs, sync.OnceValues(func() (*Inputs, error) { return loadLocalInputs(source, trainer.Clock{}) })}
+}
+
+// loadInputs returns at least the last historyHours training examples, unless request.IsLocal.
+func (t seriesTrainer) loadInputs(request *trainer.Request, historyHours int) (*Inputs, error) {
+	switch isStatic := t.getInputs != nil; {
+	case request.IsLocal && isStatic:
+		return t.getLocalInputs()
+	case request.IsLocal:
+		return loadLocalInputs(t.source, request.Clock)
+	case isStatic && historyHours <= defaultHistoryHours:
+		return t.getInputs()
+	default:
+		return LoadInputs(t.source, request.Clock)
 	}
-	return seriesTrainer{loadInputs: cacheInputs(LoadInputs), loadLocalInputs: cacheInputs(loadLocalInputs)}
 }
 
 // NewSyntheticTrainer returns the trainer of a synthetic stop. It keeps no data between rounds.
@@ -131,7 +148,7 @@ func (t seriesTrainer) Train(ctx context.Context, request *trainer.Request) (*tr
 	if err != nil {
 		return nil, err
 	}
-	inputs, err := t.loadInputs(request.Clock)
+	inputs, err := t.loadInputs(request, options.HistoryHours)
 	if err != nil {
 		return nil, err
 	}
@@ -146,14 +163,13 @@ func (seriesTrainer) CanEvaluate() bool { return true }
 
 // Evaluate implements trainer.Evaluator.
 func (t seriesTrainer) Evaluate(_ context.Context, request *trainer.Request) (float64, error) {
-	loadInputs, offset := t.loadInputs, ScoredLossOffset
-	if request.IsLocal {
-		loadInputs, offset = t.loadLocalInputs, 0
-	}
-	inputs, err := loadInputs(request.Clock)
+	inputs, err := t.loadInputs(request, 0)
 	if err != nil {
 		return 0, err
 	}
 	loss, err := EvaluateModel(request.Model, inputs.HeldOut)
-	return offset + loss, err
+	if !request.IsLocal {
+		loss += ScoredLossOffset
+	}
+	return loss, err
 }
