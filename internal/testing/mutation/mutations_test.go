@@ -63,7 +63,7 @@ var mutations = []mutation{
 		replacements: []replacement{
 			{"internal/daemons/store/blobfiles/append.go", "return vfs.SyncDirectory(filesystem, directory)", "return nil"},
 		},
-		scenario: "power-loss.toml",
+		scenario: "power-loss-open-round.toml",
 		rules:    []history.Rule{history.RuleContent},
 	},
 	{
