@@ -15,6 +15,7 @@ import torch
 from torch import nn
 
 from fedledger_trainer import Request, is_held_out, run_trainer
+from fedledger_trainer.arguments import StoreOnce
 
 LAG_HOURS = 48
 FEATURE_COUNT = LAG_HOURS + 3
@@ -137,6 +138,7 @@ if __name__ == "__main__":
     # Units share their few cores with other work.
     torch.set_num_threads(1)
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
+    parser.register("action", None, StoreOnce)
     parser.add_argument("--width", type=int, default=1024, help="neurons of the widest layers")
     options, other_arguments = parser.parse_known_args()
     run_trainer(

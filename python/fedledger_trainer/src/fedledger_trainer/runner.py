@@ -12,6 +12,7 @@ from typing import SupportsFloat
 import torch
 
 from fedledger_trainer.architectures import ModelType, list_architectures, load_matching_model
+from fedledger_trainer.arguments import StoreOnce
 from fedledger_trainer.model_files import save_model
 from fedledger_trainer.request import Request, read_request
 from fedledger_trainer.seeds import RandomState
@@ -41,6 +42,7 @@ def run_trainer(
     stay_running=False makes a simulation start the whole command again for each request.
     """
     parser = argparse.ArgumentParser(description="A trainer command for fedledger units.")
+    parser.register("action", None, StoreOnce)
     parser.add_argument(
         "--initial-model", type=Path, metavar="FILE", help="write the untrained model and exit"
     )
