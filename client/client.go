@@ -49,8 +49,8 @@ type Options struct {
 	// PreferredDepots lists the indexes of the depots to try first. The other depots
 	// follow in random order, and a depot that failed recently comes last.
 	PreferredDepots []int
-	// UnitKey, the key of an enrolled unit, signs the downloads that have ModelFile.IsUrgent. From
-	// protocol version 2, stores serve them first only with that signature.
+	// UnitKey, the key of an enrolled unit, signs the downloads that have ModelFile.IsUrgent. Stores
+	// serve them first only with that signature.
 	UnitKey *protocol.PrivateKey
 	// DialContext opens TCP connections. The default is a net.Dialer, with the proxy that
 	// HTTPS_PROXY, HTTP_PROXY and NO_PROXY select.
@@ -92,7 +92,7 @@ type Client struct {
 	checkInClock networkClock
 	// plainCheckInPauseEnd is nil until a check-in without TLS fails.
 	plainCheckInPauseEnd atomic.Pointer[time.Time]
-	stopSparePolls       atomic.Pointer[func()]
+	openingPolls         atomic.Pointer[pollSet]
 	// The rates are results of flow.Race.GetRate.
 	downlinkRate, uplinkRate atomic.Int64
 

@@ -67,6 +67,11 @@ func (d *download) run(ctx context.Context, sources []source, isExpired func(*pr
 	race := flow.NewRace(config)
 	var isExpiryClaimed atomic.Bool
 	err := c.trySources(ctx, sources, "GET "+d.path, race, func(ctx context.Context, source source, limits *timeouts, turn *hedge.Turn) error {
+		if d.urgentRound > 0 {
+			if err := c.waitForOpening(ctx, source); err != nil {
+				return err
+			}
+		}
 		err := d.balancer.RunRequest(source, func() error { return d.resumeFrom(ctx, source, limits, turn) })
 		if errors.Is(err, errMixedContent) {
 			err = d.resumeFrom(ctx, source, limits, turn)
@@ -136,9 +141,6 @@ func (d *download) resumeFrom(ctx context.Context, current source, limits *timeo
 // a unit that is sampled in that round, and so waits for its turn instead of being refused.
 func (c *Client) newDownloadRequest(path string, urgentRound uint64, store source) transport.Request {
 	request := transport.Request{Path: path, Header: http.Header{}}
-	if urgentRound > 0 {
-		request.Header.Set(httpapi.HeaderPriority, httpapi.PriorityUrgent)
-	}
 	if urgentRound > 0 && c.unitKey != nil && store.depotIndex >= 0 {
 		c.signAsSampledUnit(request.Header, urgentRound, store)
 		request.ResponseTimeout, request.StallTimeout = httpapi.MaxLongPollDuration, slowBodyFactor*c.getFailoverTimeout()

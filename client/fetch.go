@@ -109,7 +109,7 @@ func (c *Client) trySources(ctx context.Context, sources []source, description s
 	startTime, failures := time.Now(), map[source]error{}
 	err := hedge.Run(raceContext, hedge.Plan[source]{
 		Race: race, Sources: sources,
-		GetGroup: func(grouped source) int { return slices.IndexFunc(sources, grouped.hasGroupOf) },
+		GetGroup: func(grouped source) int { return slices.IndexFunc(sources, grouped.hasGroupOf) }, IsPreferred: c.hasOpened,
 		Try: func(ctx context.Context, source source, turn *hedge.Turn) error {
 			defer c.demoteIfOvertaken(ctx, source)
 			err := try(ctx, source, limits.Load(), turn)

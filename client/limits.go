@@ -19,11 +19,6 @@ const (
 	idleTimeoutFactor = 5
 	// slowBodyFactor times the failover timeout limits each segment's worth of a response.
 	slowBodyFactor = 6
-	// In protocol version 1, a depot may be maxTusSlowdown times slower than the uplink. That is assumed
-	// to be the downlink over maxLinkAsymmetry before the first upload, or else minLinkRate in bytes per second.
-	maxTusSlowdown   = 3
-	maxLinkAsymmetry = 8
-	minLinkRate      = 12_500
 	// stagingTimeout is the time in which a store checks a staged model.
 	stagingTimeout = 30 * time.Second
 	// defaultRetryDuration is the default of Options.RetryDuration.
@@ -77,9 +72,6 @@ const (
 	maxCachedSignatures = 4096
 	// maxConnectionsPerStore limits the connections to one store.
 	maxConnectionsPerStore = 64
-	// minExpectSize is the smallest upload that waits for "100 Continue". A smaller body
-	// costs less than the round trip.
-	minExpectSize = 64 << 10
 	// minMeasuredSize is the smallest transfer whose rate is not dominated by latency.
 	minMeasuredSize = 64 << 10
 	// maxUploadCopiesPerDepot limits the bytes that one depot can make a unit send, in blobs.

@@ -3,7 +3,6 @@ package client
 import (
 	"bytes"
 	"encoding/json"
-	"strconv"
 	"testing"
 	"time"
 
@@ -57,17 +56,6 @@ func FuzzReceiptFile(f *testing.F) {
 		receipt, err := ParseReceipt(data)
 		if err == nil && VerifyReceipt(ledger.Network, receipt) == nil && receipt.Certificate.Envelope != expected.Certificate.Envelope {
 			t.Fatalf("accepted a receipt of %+v, which is not committed", receipt.Certificate.Envelope)
-		}
-	})
-}
-
-func FuzzUploadOffset(f *testing.F) {
-	for _, text := range []string{"0", "100", "101", "-1", "", "1e2", strconv.Itoa(1 << 30)} {
-		f.Add(text)
-	}
-	f.Fuzz(func(t *testing.T, text string) {
-		if offset, err := parseOffset(text, 100); err == nil && (offset < 0 || offset > 100) {
-			t.Fatalf("offset is %d, expected 0 to 100", offset)
 		}
 	})
 }

@@ -24,8 +24,10 @@ type longPoll struct {
 	// isFailover is set if the poll started because one or two earlier ones were overdue.
 	isFailover bool
 	cancel     context.CancelFunc
-	head       *candidate
-	err        error
+	// ended is closed once head or err is set.
+	ended chan struct{}
+	head  *candidate
+	err   error
 }
 
 // pollSet holds the long polls of one wait for a round.
@@ -33,7 +35,10 @@ type pollSet struct {
 	client     *Client
 	afterRound uint64
 	requests   sync.WaitGroup
-	results    chan *longPoll
+	stop       context.CancelFunc
+	// results has a receiver until decided is closed.
+	results chan *longPoll
+	decided chan struct{}
 	// polls holds at most one poll of each depot, oldest first.
 	polls []*longPoll
 	// failedSources join idleSources at the next hedge.
@@ -50,20 +55,28 @@ type pollSet struct {
 // next sample, and a client that is no unit, opens those three before the round is due.
 func (c *Client) pollSources(ctx context.Context, afterRound uint64) *candidate {
 	set := &pollSet{
-		client: c, afterRound: afterRound, results: make(chan *longPoll),
+		client: c, afterRound: afterRound, results: make(chan *longPoll), decided: make(chan struct{}),
 		idleSources: c.listSourcesForRound(afterRound + 1), hedgeInterval: c.getFailoverTimeout(),
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	stopPolls, isSampledNext := func() { cancel(); set.requests.Wait() }, c.isSampledNext()
-	head := set.waitForHead(ctx, isSampledNext)
-	if head != nil && isSampledNext {
-		// Cancelling a poll closes its connection, which the transfers need if they leave their depot.
-		time.AfterFunc(c.getDelayedRaceConfig().HedgeDelay, cancel)
-		c.replaceSparePolls(&stopPolls)
+	c.replaceOpeningPolls(nil)
+	// The polls of a sampled unit outlast the wait.
+	pollContext, stop := context.WithCancel(context.WithoutCancel(ctx))
+	set.stop = stop
+	isSampledNext := c.isSampledNext()
+	keepPolls := context.AfterFunc(ctx, stop)
+	head := set.waitForHead(pollContext, isSampledNext)
+	close(set.decided)
+	if keepPolls() && head != nil && isSampledNext {
+		c.replaceOpeningPolls(set)
 	} else {
-		stopPolls()
+		set.stopPolls()
 	}
 	return head
+}
+
+func (s *pollSet) stopPolls() {
+	s.stop()
+	s.requests.Wait()
 }
 
 func (s *pollSet) waitForHead(ctx context.Context, isSampledNext bool) *candidate {
@@ -128,15 +141,18 @@ func (s *pollSet) findNextSource() int {
 func (s *pollSet) startPolls(ctx context.Context, pollCount int) {
 	for index := s.findNextSource(); index >= 0 && len(s.polls) < pollCount; index = s.findNextSource() {
 		ctx, cancel := context.WithCancel(ctx)
-		poll := &longPoll{source: s.idleSources[index], startTime: time.Now(), isFailover: s.isFailover, cancel: cancel}
+		poll := &longPoll{source: s.idleSources[index], startTime: time.Now(), isFailover: s.isFailover, cancel: cancel, ended: make(chan struct{})}
 		s.polls, s.idleSources = append(s.polls, poll), slices.Delete(s.idleSources, index, index+1)
 		s.requests.Go(func() {
 			defer cancel()
-			if poll.head, poll.err = s.client.pollSource(ctx, poll.source, s.afterRound); ctx.Err() != nil {
+			poll.head, poll.err = s.client.pollSource(ctx, poll.source, s.afterRound)
+			close(poll.ended)
+			if ctx.Err() != nil {
 				return
 			}
 			select {
 			case s.results <- poll:
+			case <-s.decided:
 			case <-ctx.Done():
 			}
 		})
@@ -150,13 +166,6 @@ func (c *Client) listSourcesForRound(round uint64) []source {
 		return c.sources.listForRead()
 	}
 	return c.sources.listForUnit(round, c.unitKey.GetPublicKey())
-}
-
-// replaceSparePolls stops the polls that outlive the last pollSources. stopPolls may be nil.
-func (c *Client) replaceSparePolls(stopPolls *func()) {
-	if stopPrevious := c.stopSparePolls.Swap(stopPolls); stopPrevious != nil {
-		(*stopPrevious)()
-	}
 }
 
 // estimateTimeUntilRound returns the time until the deadline of round number afterRound.

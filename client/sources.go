@@ -201,6 +201,12 @@ func (s *sourceSet) sortByPenalty(sources []source, getKey func(source) source) 
 	return sources
 }
 
+func (s *sourceSet) hasPenalty(store source) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return time.Now().Before(s.penalties[store.getGroup()].endTime)
+}
+
 // demoteSource moves a depot or mirror behind those without a penalty for duration. It may only
 // have been busy, so that counts as no failure.
 func (s *sourceSet) demoteSource(demoted source, duration time.Duration) {

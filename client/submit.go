@@ -82,17 +82,13 @@ func (c *Client) Submit(ctx context.Context, key *protocol.PrivateKey, update *U
 		client: c, key: key, update: update, envelope: envelope, roster: &view.Roster, proofTime: time.Now(),
 		polls: map[source]chan struct{}{}, closingLock: semaphore.NewWeighted(1),
 	}
-	race, send := flow.NewRace(c.getTusRaceConfig()), s.sendWithTus
-	if view.GetState().Version > protocol.Version1 {
-		// An uplink is rarely faster than its downlink, so reaching that rate needs no comparison.
-		race, send = flow.NewRace(c.getRaceConfig(cmp.Or(c.uplinkRate.Load(), c.downlinkRate.Load()))), s.sendSegments
-		if s.chain, err = update.getSegmentChain(); err != nil {
-			return nil, fmt.Errorf("%w: read the blob: %w", errStorage, err)
-		}
+	if s.chain, err = update.getSegmentChain(); err != nil {
+		return nil, fmt.Errorf("%w: read the blob: %w", errStorage, err)
 	}
-	var offerContext context.Context
-	offerContext, s.cancel = context.WithCancel(ctx)
-	s.offerToDepots(offerContext, race, send)
+	// An uplink is rarely faster than its downlink, so reaching that rate needs no comparison.
+	race := flow.NewRace(c.getRaceConfig(cmp.Or(c.uplinkRate.Load(), c.downlinkRate.Load())))
+	s.ctx, s.cancel = context.WithCancel(ctx)
+	s.offerToDepots(race)
 	if s.hasSentLastByte.Load() && update.Size >= minMeasuredSize {
 		c.uplinkRate.Store(int64(race.GetRate()))
 	}
@@ -111,15 +107,17 @@ type submission struct {
 	roster   *protocol.Roster
 	chain    protocol.SegmentChain
 
-	sentBytes                    [protocol.DepotCount]atomic.Int64
-	hasSentLastByte, hasTriedTus atomic.Bool
+	sentBytes       [protocol.DepotCount]atomic.Int64
+	hasSentLastByte atomic.Bool
 	// witnessDepots is witnesses.ListDepots, for use without the mutex.
 	witnessDepots atomic.Uint32
+
+	// refusals maps a store key to the protocol.ErrorCode of its latest final refusal.
+	refusals sync.Map
 
 	// mutex guards the fields up to polls.
 	mutex     sync.Mutex
 	witnesses flow.Witnesses
-	refusals  [protocol.DepotCount]protocol.ErrorCode
 	// denials holds, for each depot, the store that has closed the round without the update.
 	denials [protocol.DepotCount]source
 	// Of the sentCount segments that have left the unit, an honest depot has held safeCount since proofTime.
@@ -136,6 +134,8 @@ type submission struct {
 	// closingLock lets only the first of the polls that end at a cutoff sync.
 	closingLock *semaphore.Weighted
 
+	// ctx ends with the submission.
+	ctx        context.Context
 	cancel     context.CancelFunc
 	finishOnce sync.Once
 	receipt    *protocol.Receipt
@@ -161,11 +161,8 @@ func (s *submission) recordSentBytes(store source, size int, isLast bool) {
 	}
 }
 
-// sendFunc is one request that tries to complete the upload at a store.
-type sendFunc func(context.Context, source, http.Header, *hedge.Turn) (hasProgress bool, err error)
-
-// offerToDepots runs until ctx ends, because no attempt succeeds and every failure is retried.
-func (s *submission) offerToDepots(ctx context.Context, race *flow.Race, send sendFunc) {
+// offerToDepots runs until the submission ends, because no attempt succeeds and every failure is retried.
+func (s *submission) offerToDepots(race *flow.Race) {
 	listStores := func() []source { return s.client.sources.listForUpload(s.envelope.Round, s.envelope.Unit) }
 	// A failure moves the upload to a sibling of the store.
 	getStore := func(first source) source {
@@ -173,13 +170,18 @@ func (s *submission) offerToDepots(ctx context.Context, race *flow.Race, send se
 		return stores[slices.IndexFunc(stores, func(store source) bool { return store.depotIndex == first.depotIndex })]
 	}
 	startTime := time.Now()
-	_ = hedge.Run(ctx, hedge.Plan[source]{
+	_ = hedge.Run(s.ctx, hedge.Plan[source]{
 		Race: race, Sources: listStores(), GetGroup: func(store source) int { return store.depotIndex },
-		IsPreferred: func(store source) bool { return protocol.DepotSet(s.witnessDepots.Load()).Contains(store.depotIndex) },
+		IsPreferred: func(store source) bool {
+			if witnesses := protocol.DepotSet(s.witnessDepots.Load()); witnesses != 0 {
+				return witnesses.Contains(store.depotIndex)
+			}
+			return s.client.hasOpened(store)
+		},
 		Try: func(attemptContext context.Context, first source, turn *hedge.Turn) error {
 			store := getStore(first)
 			defer s.client.demoteIfOvertaken(attemptContext, store)
-			return s.offerToStore(attemptContext, ctx, store, turn, send)
+			return s.offerToStore(attemptContext, store, turn)
 		},
 		OnFailure: func(_ source, failureIndex int, _ error) (time.Duration, bool) {
 			return computeRetryDelay(failureIndex+2, min(time.Since(startTime), s.client.GetTimeLeft())), true
@@ -190,17 +192,20 @@ func (s *submission) offerToDepots(ctx context.Context, race *flow.Race, send se
 var errNoReceipt = errors.New("store served no receipt")
 
 // offerToStore uploads to store, unless it is too late, and waits for its receipt or denial.
-// The long poll lasts for pollContext.
-func (s *submission) offerToStore(ctx, pollContext context.Context, store source, turn *hedge.Turn, send sendFunc) error {
+// The long poll outlasts ctx.
+func (s *submission) offerToStore(ctx context.Context, store source, turn *hedge.Turn) error {
 	if !s.isTooLate() {
-		if err := s.uploadTo(ctx, store, turn, send); err != nil && !s.handleUploadError(ctx, store, err) {
+		if err := s.client.waitForOpening(ctx, store); err != nil {
+			return err
+		}
+		if err := s.uploadTo(ctx, store, turn); err != nil && !s.handleUploadError(ctx, store, err) {
 			if s.hasSentLastByte.Load() && ctx.Err() == nil && !errors.Is(err, hedge.ErrNotNeeded) { // Only the acknowledgement may be lost.
-				s.startContinuousPoll(pollContext)
+				s.startContinuousPoll(s.ctx)
 			}
 			return err
 		}
 	}
-	pollEnded := s.startReceiptPoll(pollContext, store)
+	pollEnded := s.startReceiptPoll(s.ctx, store)
 	if err := turn.Take(0); err != nil {
 		return err
 	}
@@ -211,13 +216,13 @@ func (s *submission) offerToStore(ctx, pollContext context.Context, store source
 var errUploadQuota = errors.New("depot has refused the blob, or has lost it too often")
 
 // uploadTo completes the upload at store. After an interruption it resumes there.
-func (s *submission) uploadTo(ctx context.Context, store source, turn *hedge.Turn, send sendFunc) error {
+func (s *submission) uploadTo(ctx context.Context, store source, turn *hedge.Turn) error {
 	authorization := protocol.AuthorizeUpload(s.client.network.ID, s.key, s.update.Envelope, store.target.Key)
 	for resumeCount := 0; ; resumeCount++ {
 		if s.sentBytes[store.depotIndex].Load() >= maxUploadCopiesPerDepot*s.update.Size {
 			return errUploadQuota
 		}
-		hasProgress, err := send(ctx, store, http.Header{
+		hasProgress, err := s.sendSegments(ctx, store, http.Header{
 			httpapi.HeaderAuthorization: {httpapi.FormatAuthorization(&authorization)},
 			httpapi.HeaderUploadLength:  {strconv.FormatInt(s.update.Size, 10)},
 		}, turn)
@@ -251,37 +256,13 @@ func (s *submission) handleUploadError(ctx context.Context, store source, err er
 		_ = s.client.recordFailure(store, err)
 	}
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	s.setWitness(store.depotIndex, 0)
+	s.mutex.Unlock()
 	if code != "" && !code.IsRetryable() && code != protocol.CodeTruncated {
 		s.sentBytes[store.depotIndex].Store(maxUploadCopiesPerDepot * s.update.Size)
-		s.refusals[store.depotIndex] = code
-		if isFinalRefusal(code) && s.countRefusals(code) >= protocol.WeakQuorum {
-			s.finish(nil, fmt.Errorf("%w by %d depots: %w", ErrRefused, protocol.WeakQuorum,
-				protocol.Errorf(code, "%s for unit %s in round %d", code, s.envelope.Unit, s.envelope.Round)))
-		}
+	}
+	if isFinalRefusal(code) {
+		s.acceptRefusal(store, code)
 	}
 	return false
-}
-
-// isFinalRefusal reports whether code, from an honest depot, means that the envelope is invalid
-// on the chain and so can never commit.
-func isFinalRefusal(code protocol.ErrorCode) bool {
-	switch code {
-	case protocol.CodeUnknownUnit, protocol.CodeRevokedUnit, protocol.CodeNotSampled, protocol.CodeUnknownBaseModel,
-		protocol.CodeInvalidValue, protocol.CodeSizeMismatch, protocol.CodeTooLarge:
-		return true
-	default:
-		return false
-	}
-}
-
-func (s *submission) countRefusals(code protocol.ErrorCode) int {
-	count := 0
-	for _, refusal := range s.refusals {
-		if refusal == code {
-			count++
-		}
-	}
-	return count
 }

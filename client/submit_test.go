@@ -56,9 +56,9 @@ func TestSubmitUploadsOnce(t *testing.T) {
 	})
 }
 
-// runInBothVersions runs test with tus and with segments.
+// runInBothVersions runs test in the oldest and the latest protocol version.
 func runInBothVersions(t *testing.T, name string, test func(*testing.T, *mockstore.Network)) {
-	for _, version := range []uint64{protocol.Version1, protocol.Version2} {
+	for _, version := range []uint64{protocol.Version1, protocol.LatestVersion} {
 		t.Run(fmt.Sprint(name, " in version ", version), func(t *testing.T) {
 			t.Parallel()
 			mockstore.RunInVirtualTime(t, mockstore.Options{Model: mockstore.NewModel(largeElementCount), Version: version}, test)
@@ -119,7 +119,7 @@ func TestInterruptedUploadResumesAtTheSameStore(t *testing.T) {
 		c := openSyncedClient(t, network, client.Options{})
 		update, _ := newUpdate(network, network.UnitKeys[0], 1)
 		network.Stores[0].SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
-			isInterrupted := request.Method != http.MethodHead && network.Stores[0].UploadedBytes.Load() < update.Size/2
+			isInterrupted := network.Stores[0].UploadedBytes.Load() < update.Size/2
 			if isInterrupted {
 				request.Body = io.NopCloser(io.LimitReader(request.Body, update.Size/3))
 			}

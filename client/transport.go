@@ -29,7 +29,7 @@ func (c *Client) GetTraffic() Traffic {
 
 // CloseIdleConnections closes the connections that no request is using.
 func (c *Client) CloseIdleConnections() {
-	c.replaceSparePolls(nil)
+	c.replaceOpeningPolls(nil)
 	c.transport.Close()
 }
 

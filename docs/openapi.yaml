@@ -166,7 +166,7 @@ paths:
     put:
       operationId: uploadSegments
       summary: Upload an update in verified segments, as described in protocol.md
-      description: Interim responses with status 102 give the turn and the proofs of progress. Only a receipt proves that the update is saved.
+      description: Interim responses with status 102 give the admission and the proofs of progress. Only a receipt proves that the update is saved.
       security: [{upload: []}]
       parameters:
         - $ref: "#/components/parameters/round"
@@ -174,34 +174,7 @@ paths:
         - $ref: "#/components/parameters/blob"
       requestBody: {required: true, content: {application/octet-stream: {}}}
       responses:
-        "204": {$ref: "#/components/responses/Offset"}
-        default: {$ref: "#/components/responses/Error"}
-    head:
-      operationId: getUploadOffset
-      summary: The number of bytes received, as in tus 1.0.0
-      security: [{upload: []}]
-      parameters:
-        - $ref: "#/components/parameters/round"
-        - $ref: "#/components/parameters/unit"
-        - $ref: "#/components/parameters/blob"
-        - $ref: "#/components/parameters/Tus-Resumable"
-      responses:
-        "200": {$ref: "#/components/responses/Offset"}
-        default: {$ref: "#/components/responses/Error"}
-    patch:
-      operationId: appendUpload
-      summary: Append to an update, as in tus 1.0.0
-      description: Only a receipt proves that the update is saved.
-      security: [{upload: []}]
-      parameters:
-        - $ref: "#/components/parameters/round"
-        - $ref: "#/components/parameters/unit"
-        - $ref: "#/components/parameters/blob"
-        - $ref: "#/components/parameters/Tus-Resumable"
-        - $ref: "#/components/parameters/Upload-Offset"
-      requestBody: {required: true, content: {application/offset+octet-stream: {}}}
-      responses:
-        "204": {$ref: "#/components/responses/Offset"}
+        "204": {description: The store has the whole blob}
         default: {$ref: "#/components/responses/Error"}
   /v1/proposals:
     post:
@@ -449,8 +422,6 @@ components:
     min_missed: {name: min_missed, in: query, schema: {type: integer, minimum: 1, default: 5}, description: "Missed sampled rounds that make a unit silent"}
     text: {name: text, in: query, schema: {type: string}, description: "Number, hash, key or stop name"}
     Range: {name: Range, in: header, schema: {type: string}, description: "One byte range"}
-    Tus-Resumable: {name: Tus-Resumable, in: header, required: true, schema: {const: 1.0.0}, description: "tus version"}
-    Upload-Offset: {name: Upload-Offset, in: header, required: true, schema: {type: integer, minimum: 0}, description: "Offset of the body in the blob"}
   responses:
     CBOR: {description: The canonical encoding of the named type, content: {application/cbor: {}}}
     Bytes: {description: The content or the requested range, content: {application/octet-stream: {}}}
@@ -460,10 +431,6 @@ components:
     Status:
       description: The status
       content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
-    Offset:
-      description: The state of the upload
-      headers:
-        Upload-Offset: {schema: {type: integer}}
     Error:
       description: An unsigned error. protocol.md lists the codes, their statuses and which are retryable.
       headers:

@@ -225,14 +225,3 @@ func (b *slowBody) Read(buffer []byte) (int, error) {
 	size, err := b.ReadCloser.Read(buffer[:min(len(buffer), b.chunkSize)])
 	return size, cmp.Or(err, notify.WaitForDuration(b.ctx, computeDelay(size, b.chunkSize)))
 }
-
-// corruptBody changes one bit in each read of a request body.
-type corruptBody struct{ io.ReadCloser }
-
-func (b *corruptBody) Read(buffer []byte) (int, error) {
-	size, err := b.ReadCloser.Read(buffer)
-	if size > 0 {
-		buffer[size-1] ^= 1
-	}
-	return size, err
-}

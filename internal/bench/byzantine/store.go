@@ -11,7 +11,6 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/daemons/store/replication"
-	"github.com/ciderlane/fedledger/internal/learning/update"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
@@ -33,11 +32,12 @@ type store struct {
 func (s *store) wrapHandler(inner http.Handler) http.Handler {
 	return transport.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) error {
 		switch path := request.URL.Path; {
+		case path == replication.PathReplicas:
+			inner.ServeHTTP(holderWriter{ResponseWriter: writer, store: s, ctx: request.Context()}, request)
+			return nil
 		case len(s.conditions.Load().Behaviors) == 0 || path == peers.PathProbe:
 			inner.ServeHTTP(writer, request)
 			return nil
-		case path == replication.PathReplicas:
-			return s.serveOffer(inner, writer, request)
 		case strings.HasPrefix(path, "/v1/uploads/"):
 			return s.serveUpload(inner, writer, request)
 		default:
@@ -64,9 +64,7 @@ func (s *store) serveUpload(inner http.Handler, writer http.ResponseWriter, requ
 		request.Body = s.newSlowBody(request, behavior)
 		fallthrough
 	case NeverForward:
-		if request.Method == http.MethodPut { // It is never busy.
-			transport.WriteProgress(writer, &httpapi.UploadProgress{})
-		}
+		transport.WriteProgress(writer, &httpapi.UploadProgress{}) // It is never busy.
 	default:
 	}
 	inner.ServeHTTP(writer, request)
@@ -81,69 +79,6 @@ func (s *store) holdRequest(request *http.Request, behavior Behavior) error {
 	return cmp.Or(err, request.Context().Err())
 }
 
-func parseOfferedEnvelope(request *http.Request) (*protocol.SignedEnvelope, error) {
-	return httpapi.ParseHeaderValue[protocol.SignedEnvelope](replication.HeaderEnvelope, request.Header.Get(replication.HeaderEnvelope))
-}
-
-func (s *store) serveOffer(inner http.Handler, writer http.ResponseWriter, request *http.Request) error {
-	behavior := s.selectBehavior(s.offerCount.Add(1), Discard, NeverAttest, WrongNorms, SlowRead, Throttle, StallLate, EndlessQueue)
-	switch behavior {
-	case Discard, WrongNorms, NeverAttest:
-		return s.attestWithoutStoring(writer, request, behavior)
-	case EndlessQueue:
-		return s.holdRequest(request, behavior)
-	case SlowRead, Throttle, StallLate:
-		s.record(behavior)
-		request.Body = s.newSlowBody(request, behavior)
-	default:
-	}
-	inner.ServeHTTP(writer, request)
-	return nil
-}
-
-// receiveBlob reads an offer into memory, and signs for each segment.
-func (s *store) receiveBlob(writer http.ResponseWriter, request *http.Request, envelope *protocol.Envelope) ([]byte, error) {
-	blob := make([]byte, s.config.Config.Schema.GetBlobSize())
-	transport.WriteProgress(writer, &httpapi.UploadProgress{})
-	return blob, transport.ReadSegments(request.Body, len(blob), func(segmentIndex int, frame []byte) error {
-		offset, size := protocol.LocateSegment(len(blob), segmentIndex)
-		copy(blob[offset:], frame[len(frame)-size:])
-		proof := protocol.SignProgress(s.config.Network.ID, s.config.StoreKey, s.config.DepotIndex, envelope, segmentIndex+1)
-		transport.WriteProgress(writer, &httpapi.UploadProgress{SegmentCount: proof.SegmentCount, Proofs: []protocol.ProgressProof{proof}})
-		return nil
-	})
-}
-
-func (s *store) attestWithoutStoring(writer http.ResponseWriter, request *http.Request, behavior Behavior) error {
-	envelope, err := parseOfferedEnvelope(request)
-	if err != nil {
-		return err
-	}
-	blob, err := s.receiveBlob(writer, request, &envelope.Envelope)
-	if err != nil {
-		return err
-	} else if behavior == NeverAttest {
-		return s.holdRequest(request, behavior)
-	}
-	s.record(behavior)
-	norms, hasWrongNorms := update.NewNormWriter(&s.config.Config.Schema), behavior == WrongNorms
-	if _, err := norms.Write(blob); err != nil {
-		return err
-	}
-	squaredNorms, err := norms.GetSquaredNorms()
-	if err != nil {
-		return err
-	}
-	if hasWrongNorms && squaredNorms[0] > protocol.MaxSquaredNorm {
-		squaredNorms[0] = protocol.MaxSquaredNorm
-	} else if hasWrongNorms {
-		squaredNorms[0] = protocol.MaxSquaredNorm + 1
-	}
-	signature := s.config.StoreKey.Sign(protocol.BuildAttestationMessage(s.config.Network.ID, &envelope.Envelope, squaredNorms))
-	transport.WriteValue(writer, transport.CacheNever, &replication.Attestation{SquaredNorms: squaredNorms, Signature: signature})
-	return nil
-}
-
 type roundTripperFunc func(*http.Request) (*http.Response, error)
 
 func (f roundTripperFunc) RoundTrip(request *http.Request) (*http.Response, error) { return f(request) }
@@ -152,7 +87,7 @@ func (s *store) wrapRoundTripper(inner http.RoundTripper) http.RoundTripper {
 	return roundTripperFunc(func(request *http.Request) (*http.Response, error) {
 		switch path := request.URL.Path; {
 		case path == replication.PathReplicas:
-			return s.sendOffer(inner, request)
+			return s.openStream(inner, request)
 		case strings.HasPrefix(path, peers.PathBlobPrefix) && s.isEnabled(Discard):
 			// The real store would otherwise repair what it has discarded.
 			return refuseRequest(request, protocol.CodeNotFound), nil
@@ -162,32 +97,12 @@ func (s *store) wrapRoundTripper(inner http.RoundTripper) http.RoundTripper {
 	})
 }
 
-func (s *store) sendOffer(inner http.RoundTripper, request *http.Request) (*http.Response, error) {
-	envelope, err := parseOfferedEnvelope(request)
-	if err != nil {
-		return nil, err
+func (s *store) openStream(inner http.RoundTripper, request *http.Request) (*http.Response, error) {
+	response, err := inner.RoundTrip(request)
+	if err == nil && response.StatusCode == http.StatusSwitchingProtocols {
+		response.Body = &entryStream{ReadWriteCloser: response.Body.(io.ReadWriteCloser), store: s, depotIndex: s.depotsByAddress[request.URL.Host]}
 	}
-	switch behavior := s.selectUploadBehavior(&envelope.Envelope); {
-	case behavior == NeverForward:
-		s.record(behavior)
-		return refuseRequest(request, protocol.CodeDuplicateUpdate), nil
-	case behavior == NeverCertify:
-		response, err := inner.RoundTrip(request)
-		if err == nil {
-			s.record(behavior)
-			_ = response.Body.Close() // It holds the attestation.
-			response = refuseRequest(request, protocol.CodeDuplicateUpdate)
-		}
-		return response, err
-	case behavior == WrongBytes:
-		s.record(behavior)
-		request = request.Clone(request.Context())
-		request.Body = &corruptBody{ReadCloser: request.Body}
-	case behavior == WorstHolders && !s.chooseHolders(&envelope.Envelope).Contains(s.depotsByAddress[request.URL.Host]):
-		s.record(behavior)
-		return refuseRequest(request, protocol.CodeDuplicateUpdate), nil
-	}
-	return inner.RoundTrip(request)
+	return response, err
 }
 
 // chooseHolders spreads the updates over all holder sets that contain the colluders. Each set

@@ -7,15 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"net/http"
 	"slices"
 	"sync"
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/commands/devnet"
 	"github.com/ciderlane/fedledger/internal/learning/update"
-	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/testing/testupload"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -171,17 +170,7 @@ func (a *attacker) getTarget(depotIndex int) transport.Target {
 }
 
 func (a *attacker) buildUpload(depotIndex int, key *protocol.PrivateKey, envelope protocol.SignedEnvelope, blob []byte) transport.Request {
-	authorization := protocol.AuthorizeUpload(a.Network.ID, key, envelope, a.getTarget(depotIndex).Key)
-	return transport.Request{
-		Method: http.MethodPatch, Path: httpapi.FormatUploadPath(&envelope.Envelope), Body: bytes.NewReader(blob),
-		Header: http.Header{
-			httpapi.HeaderAuthorization: {httpapi.FormatAuthorization(&authorization)},
-			httpapi.HeaderTusResumable:  {httpapi.TusVersion},
-			httpapi.HeaderUploadOffset:  {"0"},
-			"Content-Type":              {httpapi.ContentTypeUpload},
-			"Expect":                    {"100-continue"},
-		},
-	}
+	return testupload.BuildRequest(protocol.AuthorizeUpload(a.Network.ID, key, envelope, a.getTarget(depotIndex).Key), blob)
 }
 
 // sendRequest reports whether the store answered, with any status.

@@ -7,7 +7,6 @@ import (
 	"io"
 	"maps"
 	"math/rand/v2"
-	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -120,12 +119,12 @@ func (l *loadShard) followReaderTarget(ctx context.Context, onChange func(*reade
 	return watcher.Close()
 }
 
-// repeatRead is one reader with its own connection. It claims the priority of a sampled unit.
+// repeatRead is one reader with its own connection.
 func repeatRead(ctx context.Context, store transport.Target, getPath func() string) (byteCount int64) {
 	connection := transport.Stack{}.NewClient(transport.ClientOptions{})
 	defer connection.Close()
 	for ctx.Err() == nil {
-		response, err := connection.Send(ctx, store, transport.Request{Path: getPath(), Header: http.Header{httpapi.HeaderPriority: {httpapi.PriorityUrgent}}})
+		response, err := connection.Send(ctx, store, transport.Request{Path: getPath()})
 		if err != nil {
 			_ = notify.WaitForDuration(ctx, readerRetryDelay) // The loop ends with ctx.
 			continue

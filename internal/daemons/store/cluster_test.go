@@ -2,12 +2,9 @@ package store_test
 
 import (
 	"bytes"
-	"io"
 	"math/rand/v2"
 	"net/http"
 	"slices"
-	"strconv"
-	"sync/atomic"
 	"testing"
 
 	"go.uber.org/goleak"
@@ -16,7 +13,9 @@ import (
 	"github.com/ciderlane/fedledger/internal/learning/update"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
+	"github.com/ciderlane/fedledger/internal/testing/testupload"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -24,7 +23,7 @@ import (
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 const (
-	// testParameterCount gives blobs of several copy buffers, offered with Expect: 100-continue.
+	// testParameterCount gives blobs of several segments.
 	testParameterCount  = 150_000
 	testUnitCount       = 24
 	testSampleSize      = 20
@@ -148,71 +147,37 @@ func (c *testCluster) signUpdate(unitKey *protocol.PrivateKey, round *protocol.R
 	})}
 }
 
-// observedReader records whether the store asked for a body.
-type observedReader struct {
-	io.Reader
-	wasRead atomic.Bool
+func (c *testCluster) buildUpload(node *teststores.Node, submitted *testUpdate) transport.Request {
+	return testupload.BuildRequest(protocol.AuthorizeUpload(c.Ledger.Network.ID, submitted.unitKey, submitted.envelope, c.getTarget(node).Key), submitted.blob)
 }
 
-func (r *observedReader) Read(buffer []byte) (int, error) {
-	r.wasRead.Store(true)
-	return r.Reader.Read(buffer)
-}
-
-// buildPatch returns the request that uploads the bytes of submitted from start to end.
-func (c *testCluster) buildPatch(node *teststores.Node, submitted *testUpdate, start, end int) transport.Request {
-	authorization := protocol.AuthorizeUpload(c.Ledger.Network.ID, submitted.unitKey, submitted.envelope, c.getTarget(node).Key)
-	return transport.Request{
-		Method: http.MethodPatch, Path: httpapi.FormatUploadPath(&submitted.envelope.Envelope),
-		Header: http.Header{
-			httpapi.HeaderAuthorization: {httpapi.FormatAuthorization(&authorization)},
-			httpapi.HeaderTusResumable:  {httpapi.TusVersion},
-			httpapi.HeaderUploadOffset:  {strconv.Itoa(start)},
-			"Content-Type":              {httpapi.ContentTypeUpload},
-			"Expect":                    {"100-continue"},
-		},
-		Body: &observedReader{Reader: bytes.NewReader(submitted.blob[start:end])}, ContentLength: int64(end - start),
-	}
-}
-
-func (c *testCluster) buildHead(node *teststores.Node, submitted *testUpdate) transport.Request {
-	request := c.buildPatch(node, submitted, 0, 0)
-	request.Method, request.Body = http.MethodHead, nil
-	return request
-}
-
-func wasBodyRead(request transport.Request) bool {
-	return request.Body.(*observedReader).wasRead.Load()
-}
-
-// sendUpload returns the offset in the response.
-func (c *testCluster) sendUpload(node *teststores.Node, request transport.Request) (offset int, err error) {
-	response, err := c.client.Send(c.t.Context(), c.getTarget(node), request)
-	if err != nil {
-		return 0, err
-	}
-	defer response.Body.Close()
-	return strconv.Atoi(response.Header.Get(httpapi.HeaderUploadOffset))
-}
-
-func (c *testCluster) uploadRange(node *teststores.Node, submitted *testUpdate, start, end int) {
-	c.t.Helper()
-	offset, err := c.sendUpload(node, c.buildPatch(node, submitted, start, end))
-	if err != nil || offset != end {
-		c.t.Fatalf("upload offset is %d with error %v, expected %d", offset, err, end)
-	}
+func (c *testCluster) sendUpload(node *teststores.Node, request transport.Request) error {
+	_, err := c.client.Fetch(c.t.Context(), c.getTarget(node), request, 0)
+	return err
 }
 
 func (c *testCluster) uploadUpdate(node *teststores.Node, submitted *testUpdate) {
 	c.t.Helper()
-	c.uploadRange(node, submitted, 0, len(submitted.blob))
+	testutil.RequireNoError(c.t, c.sendUpload(node, c.buildUpload(node, submitted)))
 }
 
-func (c *testCluster) getUploadOffset(node *teststores.Node, submitted *testUpdate) int {
+// uploadFirstSegment leaves an incomplete blob at node.
+func (c *testCluster) uploadFirstSegment(node *teststores.Node, submitted *testUpdate) {
 	c.t.Helper()
-	offset, err := c.sendUpload(node, c.buildHead(node, submitted))
-	testutil.RequireNoError(c.t, err)
-	return offset
+	request := c.buildUpload(node, submitted)
+	request.Body = bytes.NewReader(testupload.BuildBody(submitted.blob, 0, 1))
+	testchain.RequireCode(c.t, c.sendUpload(node, request), protocol.CodeTruncated)
+}
+
+// requireRefusal requires that node refuses request without admitting it.
+func (c *testCluster) requireRefusal(node *teststores.Node, request transport.Request) error {
+	c.t.Helper()
+	sender := &segmentSender{testUpdate: c.newUpdate(0, 0), cluster: c, firstIndex: -1}
+	err := c.sendUpload(node, transport.NewSegmentRequest(c.t.Context(), request.Path, request.Header, len(sender.blob), sender))
+	if err == nil || sender.firstIndex >= 0 {
+		c.t.Errorf("store asked for the body of %s, with error %v", request.Path, err)
+	}
+	return err
 }
 
 func (c *testCluster) fetchBlob(node *teststores.Node, submitted *testUpdate, header http.Header) ([]byte, error) {

@@ -2,82 +2,48 @@ package store_test
 
 import (
 	"bytes"
-	"encoding/binary"
 	"io"
 	"math"
 	"net/http"
-	"net/http/httptest"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/daemons/store/replication"
-	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
+	"github.com/ciderlane/fedledger/internal/testing/testupload"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// offerHandler replaces the handling of offers. next is the honest handler.
-type offerHandler func(writer http.ResponseWriter, request *http.Request, next http.Handler)
+var neverAttest = answerQueries(func(*protocol.Envelope, *replication.Report) {})
 
-func (h offerHandler) wrapHandler(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if request.URL.Path == replication.PathReplicas {
-			h(writer, request, next)
-		} else {
-			next.ServeHTTP(writer, request)
-		}
-	})
-}
-
-func neverAttest(writer http.ResponseWriter, request *http.Request, _ http.Handler) {
-	transport.WriteProgress(writer, &httpapi.UploadProgress{})
-	_, _ = io.Copy(io.Discard, request.Body)
-	<-request.Context().Done()
-}
-
-var hostileOfferHandlers = map[string]offerHandler{
+var hostileHolders = map[string]hostileHolder{
 	"accept and never attest": neverAttest,
-	"never answer": func(_ http.ResponseWriter, request *http.Request, _ http.Handler) {
-		_, _ = io.Copy(io.Discard, request.Body)
-	},
-	"read very slowly": func(writer http.ResponseWriter, request *http.Request, _ http.Handler) {
-		transport.WriteProgress(writer, &httpapi.UploadProgress{})
-		for notify.WaitForDuration(request.Context(), 50*time.Millisecond) == nil {
-			if _, err := request.Body.Read(make([]byte, 1)); err != nil {
-				return
-			}
+	"never answer":            func(_ *http.Request, stream io.ReadWriteCloser) { _, _ = io.Copy(io.Discard, stream) },
+	"close the stream":        func(*http.Request, io.ReadWriteCloser) {},
+	"read very slowly": func(request *http.Request, stream io.ReadWriteCloser) {
+		for err := error(nil); err == nil; _, err = stream.Read(make([]byte, 1)) {
+			_ = notify.WaitForDuration(request.Context(), 50*time.Millisecond)
 		}
 	},
-	"corrupt signature": func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
-		transport.WriteProgress(writer, &httpapi.UploadProgress{})
-		recorder := httptest.NewRecorder()
-		next.ServeHTTP(recorder, request)
-		body := recorder.Body.Bytes()
-		body[len(body)-1] ^= 1
-		_, _ = writer.Write(body)
-	},
-	"false duplicate": func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
-		transport.WriteProgress(writer, &httpapi.UploadProgress{})
-		transport.WriteError(writer, protocol.Errorf(protocol.CodeDuplicateUpdate, "duplicate"))
-	},
-	"endless response": func(writer http.ResponseWriter, request *http.Request, _ http.Handler) {
-		transport.WriteProgress(writer, &httpapi.UploadProgress{})
-		_, _ = io.Copy(io.Discard, request.Body)
+	"corrupt signature": answerQueries(func(_ *protocol.Envelope, report *replication.Report) { report.Attestation = &protocol.Signature{1} }),
+	"false duplicate":   answerQueries(func(_ *protocol.Envelope, report *replication.Report) { report.Refusal = protocol.CodeDuplicateUpdate }),
+	"false progress":    answerQueries(func(_ *protocol.Envelope, report *replication.Report) { report.SegmentCount = math.MaxUint32 }),
+	"endless response": func(_ *http.Request, stream io.ReadWriteCloser) {
 		for err := error(nil); err == nil; {
-			_, err = writer.Write(make([]byte, 1024))
+			_, err = stream.Write(make([]byte, 1024))
 		}
 	},
 }
 
 func TestHostileHoldersDoNotBlockUpdates(t *testing.T) {
 	t.Parallel()
-	for name, handler := range hostileOfferHandlers {
+	for name, handler := range hostileHolders {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
@@ -110,12 +76,8 @@ func TestSignedWrongNormsAreIgnored(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t, teststores.Options{})
 		for _, depotIndex := range []int{1, 2} {
-			c.getNode(depotIndex).WrapHandler = offerHandler(func(writer http.ResponseWriter, request *http.Request, _ http.Handler) {
-				envelope, _ := httpapi.ParseHeaderValue[protocol.SignedEnvelope](replication.HeaderEnvelope, request.Header.Get(replication.HeaderEnvelope))
-				transport.WriteProgress(writer, &httpapi.UploadProgress{SegmentCount: math.MaxUint32})
-				message := protocol.BuildAttestationMessage(c.Ledger.Network.ID, &envelope.Envelope, []uint64{1})
-				transport.WriteValue(writer, transport.CacheNever,
-					replication.Attestation{SquaredNorms: []uint64{1}, Signature: c.StoreKeys[depotIndex].Sign(message)})
+			c.getNode(depotIndex).WrapHandler = answerQueries(func(envelope *protocol.Envelope, report *replication.Report) {
+				report.Attestation = new(c.StoreKeys[depotIndex].Sign(protocol.BuildAttestationMessage(c.Ledger.Network.ID, envelope, []uint64{1})))
 			}).wrapHandler
 		}
 		requireHonestHolders(c.startDepots(protocol.AllDepots))
@@ -126,34 +88,9 @@ func TestWriteQuorumOfThreeHedgesWhenBothReceiversStall(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t, teststores.Options{ChangeConfig: func(config *protocol.Config) { config.Parameters.WriteQuorum = 3 }})
-		c.getNode(1).WrapHandler, c.getNode(2).WrapHandler = offerHandler(neverAttest).wrapHandler, offerHandler(neverAttest).wrapHandler
+		c.getNode(1).WrapHandler, c.getNode(2).WrapHandler = neverAttest.wrapHandler, neverAttest.wrapHandler
 		requireHonestHolders(c.startDepots(protocol.AllDepots))
 	})
-}
-
-// buildOffer returns a request that sends all segments of blob, without waiting for a report.
-func buildOffer(envelope *protocol.SignedEnvelope, blob []byte) transport.Request {
-	chain := testutil.RequireValue(protocol.ComputeSegmentChain(bytes.NewReader(blob), len(blob)))
-	var body []byte
-	for segmentIndex := range chain.CountVerified() {
-		frame := testutil.RequireValue(chain.BuildFrame(new([protocol.MaxSegmentFrameSize]byte), bytes.NewReader(blob), segmentIndex))
-		body = append(binary.BigEndian.AppendUint32(body, uint32(segmentIndex)), frame...)
-	}
-	return transport.Request{
-		Method: http.MethodPut, Path: replication.PathReplicas,
-		Header: http.Header{replication.HeaderEnvelope: {httpapi.FormatHeaderValue(envelope)}, "Expect": {"100-continue"}},
-		Body:   &observedReader{Reader: bytes.NewReader(body)}, ContentLength: int64(len(body)),
-	}
-}
-
-// newOfferSender returns a function that sends a request to node with the key of depot 6.
-func (c *testCluster) newOfferSender(node *teststores.Node) func(transport.Request) error {
-	client := c.Stack.NewClient(transport.ClientOptions{Key: c.StoreKeys[6], MaxConnectionsPerHost: 256})
-	c.t.Cleanup(client.Close)
-	return func(request transport.Request) error {
-		_, err := transport.FetchValue[replication.Attestation](c.t.Context(), client, c.getTarget(node), request, 1024)
-		return err
-	}
 }
 
 func TestHostileOffersDoNotBlockTheUnit(t *testing.T) {
@@ -161,19 +98,17 @@ func TestHostileOffersDoNotBlockTheUnit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		// Only five depots run, so the certificate needs the attacked one.
 		c := newTestCluster(t, teststores.Options{}).startDepots(testchain.FirstQuorum)
-		submitted, sendOffer := c.newUpdate(0, 0), c.newOfferSender(c.getNode(1))
+		submitted, sender := c.newUpdate(0, 0), c.newOfferSender(c.getNode(1))
 		forged := submitted.envelope
 		forged.Envelope.Loss++
-		testchain.RequireCode(t, sendOffer(buildOffer(&forged, submitted.blob)), protocol.CodeInvalidSignature)
-		testchain.RequireCode(t, sendOffer(buildOffer(&submitted.envelope, c.newUpdate(0, 1).blob)), protocol.CodeHashMismatch)
-		testchain.RequireCode(t, sendOffer(buildOffer(&submitted.envelope, submitted.blob[1:])), protocol.CodeHashMismatch)
+		testchain.RequireCode(t, sender.sendOffer(&forged, submitted.blob), protocol.CodeInvalidSignature)
+		testchain.RequireCode(t, sender.sendOffer(&submitted.envelope, c.newUpdate(0, 1).blob), protocol.CodeHashMismatch)
+		testchain.RequireCode(t, sender.sendOffer(&submitted.envelope, submitted.blob[1:]), protocol.CodeSizeMismatch)
 		maxOffersPerDepot := 128 + c.Ledger.Network.Genesis.Config.Parameters.SampleSize
 		for range maxOffersPerDepot {
-			offer := buildOffer(&submitted.envelope, submitted.blob)
-			offer.StallTimeout = time.Hour
-			startStalledUpload(c, sendOffer, offer, 10)
+			testutil.RequireValue(sender.sendFrames(&submitted.envelope, nil, false))
 		}
-		testchain.RequireCode(t, sendOffer(buildOffer(&submitted.envelope, submitted.blob)), protocol.CodeRateLimited)
+		testchain.RequireCode(t, sender.sendOffer(&submitted.envelope, submitted.blob), protocol.CodeRateLimited)
 
 		c.uploadUpdate(c.getNode(0), submitted)
 		c.requireReplicas(submitted, c.commitUpdate(submitted))
@@ -185,17 +120,12 @@ func TestHolderBecomesEntryStoreWithoutBytes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t, teststores.Options{}).startDepots(protocol.AllDepots)
 		node, submitted := c.getNode(1), c.newUpdate(0, 0)
-		sendOffer := c.newOfferSender(node)
+		sender := c.newOfferSender(node)
 		// Depot 6 replicates to one holder and never submits a certificate.
-		testutil.RequireNoError(t, sendOffer(buildOffer(&submitted.envelope, submitted.blob)))
-		offer, patch := buildOffer(&submitted.envelope, submitted.blob), c.buildPatch(node, submitted, 0, len(submitted.blob))
-		testutil.RequireNoError(t, sendOffer(offer))
-		if offset, err := c.sendUpload(node, patch); err != nil || offset != len(submitted.blob) {
-			t.Fatalf("offset is %d with error %v, expected %d", offset, err, len(submitted.blob))
-		}
-		if wasBodyRead(patch) {
-			t.Fatal("store asked for a blob that it holds")
-		}
+		testutil.RequireNoError(t, sender.sendOffer(&submitted.envelope, submitted.blob))
+		testutil.RequireNoError(t, sender.sendOffer(&submitted.envelope, submitted.blob))
+		unit := testutil.RequireValue(c.sendSegments(node, submitted, 0))
+		testutil.RequireEqual(t, "first segment that the store asks for", unit.firstIndex, unit.endIndex)
 		c.requireReplicas(submitted, c.commitUpdate(submitted))
 	})
 }
@@ -217,8 +147,8 @@ func TestUnitWithEnvelopesAtTwoSiblingsKeepsTheCommittedOne(t *testing.T) {
 		c := newTestCluster(t, teststores.Options{StoresPerDepot: 2}).startDepots(testchain.FirstQuorum)
 		committed, other := c.newUpdate(0, 0), c.newUpdate(0, 1)
 		for depotIndex := range testchain.FirstQuorum.All() {
-			sendOffer := c.newOfferSender(c.RankNodes(depotIndex, teststores.Blob{Key: committed.getKey()})[1])
-			testutil.RequireNoError(t, sendOffer(buildOffer(&other.envelope, other.blob)))
+			sender := c.newOfferSender(c.RankNodes(depotIndex, teststores.Blob{Key: committed.getKey()})[1])
+			testutil.RequireNoError(t, sender.sendOffer(&other.envelope, other.blob))
 		}
 		c.uploadUpdate(c.RankNodes(0, teststores.Blob{Key: committed.getKey()})[0], committed)
 		holders := c.commitUpdate(committed)
@@ -257,5 +187,32 @@ func TestPeerPathsRequireStoreKey(t *testing.T) {
 			client.Close()
 			testchain.RequireCode(t, err, test.expectedCode)
 		}
+	})
+}
+
+// Each incomplete blob occupies memory or disk until the round ends.
+func TestStoreKeepsTheSegmentsOfOneEnvelopePerUnit(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, teststores.Options{}).startDepots(testchain.FirstQuorum)
+		sender, first := c.newOfferSender(c.getNode(1)), c.newUpdate(0, 0)
+		report := testutil.RequireValue(sender.sendFrames(&first.envelope, testupload.BuildFrames(first.blob)[:2], false))
+		testutil.RequireEqual(t, "segment count", report.SegmentCount, 2)
+		second := c.newUpdate(0, 1)
+		testchain.RequireCode(t, sender.sendOffer(&second.envelope, second.blob), protocol.CodeDuplicateUpdate)
+		c.uploadUpdate(c.getNode(0), first)
+		c.requireReplicas(first, c.commitUpdate(first))
+	})
+}
+
+func TestReplicasContinueAfterTheRestartOfANeededHolder(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, teststores.Options{}).startDepots(testchain.FirstQuorum)
+		submitted := c.newUpdate(0, 0)
+		c.uploadFirstSegment(c.getNode(0), submitted)
+		c.getNode(1).Crash()
+		c.startDepots(testchain.FirstQuorum).uploadUpdate(c.getNode(0), submitted)
+		c.requireReplicas(submitted, c.commitUpdate(submitted))
 	})
 }

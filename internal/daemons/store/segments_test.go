@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"io"
-	"net/http"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -73,8 +72,8 @@ func (c *testCluster) sendSegments(node *teststores.Node, submitted *testUpdate,
 	client := c.Stack.NewClient(transport.ClientOptions{})
 	defer client.Close()
 	sender = &segmentSender{testUpdate: submitted, cluster: c, chain: chain, endIndex: chain.CountVerified() - omittedCount, firstIndex: -1}
-	head := c.buildHead(node, submitted)
-	request := transport.NewSegmentRequest(c.t.Context(), head.Path, http.Header{httpapi.HeaderAuthorization: head.Header[httpapi.HeaderAuthorization]}, len(submitted.blob), sender)
+	upload := c.buildUpload(node, submitted)
+	request := transport.NewSegmentRequest(c.t.Context(), upload.Path, upload.Header, len(submitted.blob), sender)
 	_, err = client.Fetch(c.t.Context(), c.getTarget(node), request, 0)
 	return sender, err
 }

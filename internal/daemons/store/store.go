@@ -52,6 +52,8 @@ const (
 	BlobDirectoryName   = "blobs"
 	ModelDirectoryName  = "models"
 	UnitReportFileName  = "unit-reports.json"
+	// segmentFileName is unlinked as soon as it is open.
+	segmentFileName = "segments.tmp"
 )
 
 // Store is one store process of a depot.
@@ -66,6 +68,7 @@ type Store struct {
 	submitter  *mirror.Submitter
 	peers      *peers.Pool
 	pacer      *pacing.Pacer
+	admission  *pacing.Admission
 	holder     *replication.Holder
 	replicator *replication.Replicator
 	uploads    *upload.Service
@@ -138,12 +141,15 @@ func (s *Store) openWritePath() (err error) {
 		ListFormerStores: s.listFormerStores, Stack: c.Stack, Logger: c.Logger, Registerer: c.Registerer,
 	})
 	s.pacer = pacing.NewPacer(s.peers.GetQueueingDelay, c.Registerer)
-	s.holder = replication.NewHolder(replication.HolderOptions{Key: c.Key, Ledger: s.mirror, Blobs: s.blobs, Logger: c.Logger})
+	s.admission = pacing.NewAdmission(c.Registerer)
+	s.holder = replication.NewHolder(replication.HolderOptions{
+		Key: c.Key, Ledger: s.mirror, Blobs: s.blobs, FS: c.FS, TemporaryPath: s.getPath(segmentFileName), Logger: c.Logger,
+	})
 	s.replicator = replication.NewReplicator(replication.ReplicatorOptions{
-		Ledger: s.mirror, Submitter: s.submitter, Pacer: s.pacer, Peers: s.peers, Logger: c.Logger, Registerer: c.Registerer,
+		Ledger: s.mirror, Submitter: s.submitter, Pacer: s.pacer, Admission: s.admission, Peers: s.peers, Logger: c.Logger, Registerer: c.Registerer,
 	})
 	s.uploads = upload.NewService(upload.Options{
-		NetworkID: c.Network.ID, StoreKey: c.Key.GetPublicKey(), Holder: s.holder, Replicator: s.replicator, Blobs: s.blobs, Registerer: c.Registerer,
+		NetworkID: c.Network.ID, StoreKey: c.Key.GetPublicKey(), Holder: s.holder, Replicator: s.replicator, Registerer: c.Registerer,
 	})
 	return nil
 }
@@ -237,7 +243,7 @@ func (s *Store) Run(ctx context.Context) error {
 	} {
 		group.Go(func() error { return run(ctx) })
 	}
-	c, handler := &s.config, server.NewRouter(s.peers, s.pacer, s.buildRouteGroups()...)
+	c, handler := &s.config, server.NewRouter(s.peers, s.pacer, s.admission, s.buildRouteGroups()...)
 	group.Go(func() error {
 		return c.Stack.Serve(ctx, c.Listener, transport.ServerOptions{
 			Handler: handler, Key: c.Key, PlainPath: httpapi.PathHead, WebCertificate: c.WebCertificate, IsPeerKey: s.peers.IsStoreKey, Logger: c.Logger,
@@ -256,10 +262,8 @@ func (s *Store) Run(ctx context.Context) error {
 }
 
 func (s *Store) buildRouteGroups() []server.RouteGroup {
-	ledger := server.NewLedgerHandlers(s.mirror, s.submitter)
-	ledger.Openings = &server.OpeningQueue{StoreKey: s.config.Key.GetPublicKey(), CountBacklog: s.pacer.CountRoundBacklog}
 	return []server.RouteGroup{
-		ledger,
+		server.NewLedgerHandlers(s.mirror, s.submitter, &server.Openings{StoreKey: s.config.Key.GetPublicKey(), Admission: s.admission}),
 		server.StatusHandlers{GetStatus: s.GetStatus},
 		server.UnitReportHandlers{Registry: s.reports},
 		explorer.Handlers{},

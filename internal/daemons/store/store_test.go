@@ -36,8 +36,8 @@ func TestAttestedBlobsSurvivePowerLoss(t *testing.T) {
 		committed, attested, partial := c.newUpdate(0, 0), c.newUpdate(1, 0), c.newUpdate(2, 0)
 		c.uploadUpdate(node, committed)
 		holders := c.commitUpdate(committed)
-		c.uploadRange(node, partial, 0, 1000)
-		testutil.RequireNoError(t, c.newOfferSender(node)(buildOffer(&attested.envelope, attested.blob)))
+		c.uploadFirstSegment(node, partial)
+		testutil.RequireNoError(t, c.newOfferSender(node).sendOffer(&attested.envelope, attested.blob))
 		for _, node := range c.Nodes {
 			node.Crash()
 		}
@@ -45,10 +45,9 @@ func TestAttestedBlobsSurvivePowerLoss(t *testing.T) {
 
 		c.startDepots(protocol.AllDepots)
 		second := c.newUpdate(1, 1)
-		testchain.RequireCode(t, c.newOfferSender(node)(buildOffer(&second.envelope, second.blob)), protocol.CodeDuplicateUpdate)
-		if offset := c.getUploadOffset(node, attested); offset != len(attested.blob) {
-			t.Fatalf("offset of the attested blob is %d, expected %d", offset, len(attested.blob))
-		}
+		testchain.RequireCode(t, c.newOfferSender(node).sendOffer(&second.envelope, second.blob), protocol.CodeDuplicateUpdate)
+		unit := testutil.RequireValue(c.sendSegments(node, attested, 0))
+		testutil.RequireEqual(t, "first segment of the attested blob that the store asks for", unit.firstIndex, unit.endIndex)
 		c.requireReplicas(attested, c.commitUpdate(attested))
 		c.uploadUpdate(node, partial)
 		c.commitUpdate(partial)
@@ -82,8 +81,7 @@ func TestDiskErrorsYieldNoAttestation(t *testing.T) {
 				requireHonestHolders(c.startDepots(protocol.AllDepots))
 				submitted := c.newUpdate(5, 0)
 				for range 2 { // The second offer finds what the first left on the disk.
-					request := buildOffer(&submitted.envelope, submitted.blob)
-					testchain.RequireCode(t, c.newOfferSender(c.getNode(1))(request), test.expectedCode)
+					testchain.RequireCode(t, c.newOfferSender(c.getNode(1)).sendOffer(&submitted.envelope, submitted.blob), test.expectedCode)
 				}
 			})
 		})
@@ -97,12 +95,7 @@ func TestNearlyFullDiskRefusesUploadsAndKeepsBlobs(t *testing.T) {
 		node, stored, refused := c.getNode(0), c.newUpdate(0, 0), c.newUpdate(1, 0)
 		c.uploadUpdate(node, stored)
 		node.FS.TestingSetDiskUsage(pebblevfs.DiskUsage{AvailBytes: 100 << 20, TotalBytes: 1 << 40})
-		request := c.buildPatch(node, refused, 0, len(refused.blob))
-		_, err := c.sendUpload(node, request)
-		testchain.RequireCode(t, err, protocol.CodeDiskFull)
-		if wasBodyRead(request) {
-			t.Fatal("store asked for a blob that does not fit")
-		}
+		testchain.RequireCode(t, c.requireRefusal(node, c.buildUpload(node, refused)), protocol.CodeDiskFull)
 		if !node.Daemon.GetStatus().IsDiskFull || c.getNode(1).Daemon.GetStatus().IsDiskFull {
 			t.Fatal("status must report a full disk on depot 0 only")
 		}

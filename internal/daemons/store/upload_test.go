@@ -15,6 +15,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
+	"github.com/ciderlane/fedledger/internal/testing/testupload"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -38,9 +39,7 @@ func TestInvalidUploadsAreRefusedBeforeTheBody(t *testing.T) {
 		forged.envelope.Signature[0] ^= 1
 		oversized.blob = append(slices.Clone(valid.blob), 0)
 
-		buildRequest := func(submitted *testUpdate) transport.Request {
-			return c.buildPatch(node, submitted, 0, len(submitted.blob))
-		}
+		buildRequest := func(submitted *testUpdate) transport.Request { return c.buildUpload(node, submitted) }
 		buildWithHeader := func(name, value string) transport.Request {
 			request := buildRequest(valid)
 			request.Header.Set(name, value)
@@ -55,7 +54,7 @@ func TestInvalidUploadsAreRefusedBeforeTheBody(t *testing.T) {
 			expectedStatus int
 		}{
 			{"forged envelope", buildRequest(&forged), protocol.CodeInvalidSignature, 403},
-			{"bound to another depot", c.buildPatch(c.getNode(1), valid, 0, len(valid.blob)), protocol.CodeInvalidSignature, 403},
+			{"bound to another depot", c.buildUpload(c.getNode(1), valid), protocol.CodeInvalidSignature, 403},
 			{"unknown unit", buildRequest(c.signUpdate(testchain.DeriveKey("unenrolled", 0), &round, 0)), protocol.CodeUnknownUnit, 403},
 			{"revoked unit", buildRequest(c.signUpdate(revokedKey, &round, 0)), protocol.CodeRevokedUnit, 403},
 			{"unsampled unit", buildRequest(c.signUpdate(unsampledKey, &round, 0)), protocol.CodeNotSampled, 403},
@@ -64,23 +63,16 @@ func TestInvalidUploadsAreRefusedBeforeTheBody(t *testing.T) {
 			{"false base model", buildRequest(c.signUpdate(sampledKeys[0], &protocol.Round{Number: round.Number}, 0)), protocol.CodeUnknownBaseModel, 409},
 			{"second update after a stored one", buildRequest(c.newUpdate(1, 1)), protocol.CodeDuplicateUpdate, 409},
 			{"second update after a committed one", buildRequest(c.newUpdate(2, 1)), protocol.CodeDuplicateUpdate, 409},
-			{"oversized", buildRequest(&oversized), protocol.CodeTooLarge, 413},
+			{"oversized", buildRequest(&oversized), protocol.CodeSizeMismatch, 400},
+			{"negative upload length", buildWithHeader(httpapi.HeaderUploadLength, "-1"), protocol.CodeMalformed, 400},
 			{"short upload length", buildWithHeader(httpapi.HeaderUploadLength, "100"), protocol.CodeSizeMismatch, 400},
-			{"wrong offset", c.buildPatch(node, valid, 1, len(valid.blob)), protocol.CodeOffsetMismatch, 409},
-			{"negative offset", buildWithHeader(httpapi.HeaderUploadOffset, "-1"), protocol.CodeMalformed, 400},
-			{"largest offset", buildWithHeader(httpapi.HeaderUploadOffset, "9223372036854775807"), protocol.CodeTooLarge, 413},
 			{"no authorization", buildWithHeader(httpapi.HeaderAuthorization, ""), protocol.CodeMalformed, 400},
 			{"path of another envelope", otherPath, protocol.CodeMalformed, 400},
-			{"tus version", buildWithHeader(httpapi.HeaderTusResumable, "0.2.2"), protocol.CodeUnsupportedVersion, 412},
-			{"content type", buildWithHeader("Content-Type", "text/plain"), protocol.CodeMalformed, 415},
 		} {
-			_, err := c.sendUpload(node, test.request)
+			err := c.requireRefusal(node, test.request)
 			response, isResponse := errors.AsType[*transport.ResponseError](err)
 			if !isResponse || protocol.GetErrorCode(err) != test.expectedCode || response.Status != test.expectedStatus {
 				t.Errorf("%s: error is %v, expected code %s and status %d", test.name, err, test.expectedCode, test.expectedStatus)
-			}
-			if wasBodyRead(test.request) {
-				t.Errorf("%s: store asked for the body", test.name)
 			}
 		}
 		c.uploadUpdate(node, valid)
@@ -93,48 +85,28 @@ func TestWrongContentIsDiscardedAndLimited(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t, teststores.Options{}).startDepots(protocol.AllDepots)
 		node, valid := c.getNode(0), c.newUpdate(0, 0)
-		corrupt, size := *valid, len(valid.blob)
-		corrupt.blob = append(c.newUpdate(0, 1).blob, 0)
-		sendCorrupt := func(node *teststores.Node, end int, contentLength int64) error {
-			request := c.buildPatch(node, &corrupt, 0, end)
-			request.ContentLength = contentLength
-			_, err := c.sendUpload(node, request)
-			return err
+		corrupt := *valid
+		corrupt.blob = c.newUpdate(0, 1).blob
+		testchain.RequireCode(t, c.sendUpload(node, c.buildUpload(node, &corrupt)), protocol.CodeHashMismatch)
+		for range 4 * protocol.CountSegments(len(valid.blob)) {
+			testchain.RequireCode(t, c.sendUpload(c.getNode(1), c.buildUpload(c.getNode(1), &corrupt)), protocol.CodeHashMismatch)
 		}
-		testchain.RequireCode(t, sendCorrupt(node, size, int64(size)), protocol.CodeHashMismatch)
-		testchain.RequireCode(t, sendCorrupt(node, size+1, 0), protocol.CodeTooLarge) // A chunked body has no declared size.
-		if offset := c.getUploadOffset(node, valid); offset != 0 {
-			t.Fatalf("offset after wrong content is %d, expected 0", offset)
-		}
-		for range 4 {
-			testchain.RequireCode(t, sendCorrupt(c.getNode(1), size, int64(size)), protocol.CodeHashMismatch)
-		}
-		testchain.RequireCode(t, sendCorrupt(c.getNode(1), size, int64(size)), protocol.CodeRateLimited)
+		testchain.RequireCode(t, c.requireRefusal(c.getNode(1), c.buildUpload(c.getNode(1), valid)), protocol.CodeRateLimited)
 		c.uploadUpdate(node, valid)
 		c.requireReplicas(valid, c.commitUpdate(valid))
 	})
 }
 
-// startStalledUpload sends the first sentSize bytes of request and then blocks. The result
+// startStalledUpload sends segmentCount segments and a part of the next, and then blocks. The result
 // arrives once the store ends the request.
-func startStalledUpload(c *testCluster, send func(transport.Request) error, request transport.Request, sentSize int) <-chan error {
+func (c *testCluster) startStalledUpload(node *teststores.Node, submitted *testUpdate, segmentCount int) <-chan error {
 	reader, writer := io.Pipe()
-	body := request.Body
-	request.Body = reader
-	result := make(chan error, 1)
-	go func() { result <- send(request) }()
-	if _, err := io.CopyN(writer, body, int64(sentSize)); err != nil {
-		c.t.Fatalf("stalled upload ended early: %v", <-result)
-	}
 	c.t.Cleanup(func() { _ = writer.Close() })
+	request, result := c.buildUpload(node, submitted), make(chan error, 1)
+	request.Body = io.MultiReader(io.LimitReader(request.Body, int64(len(testupload.BuildBody(submitted.blob, 0, segmentCount))+10)), reader)
+	go func() { result <- c.sendUpload(node, request) }()
+	time.Sleep(time.Second)
 	return result
-}
-
-func (c *testCluster) startStalledPatch(node *teststores.Node, submitted *testUpdate, sentSize int) <-chan error {
-	return startStalledUpload(c, func(request transport.Request) error {
-		_, err := c.sendUpload(node, request)
-		return err
-	}, c.buildPatch(node, submitted, 0, len(submitted.blob)), sentSize)
 }
 
 func TestRetryDisplacesAndResumesStalledUpload(t *testing.T) {
@@ -142,18 +114,14 @@ func TestRetryDisplacesAndResumesStalledUpload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t, teststores.Options{}).startDepots(protocol.AllDepots)
 		node, submitted := c.getNode(0), c.newUpdate(0, 0)
-		const sentSize = 120_001
-		stalledResult := c.startStalledPatch(node, submitted, sentSize)
-		synctest.Wait()
+		stalledResult := c.startStalledUpload(node, submitted, 3)
 		startTime := time.Now()
-		offset := c.getUploadOffset(node, submitted)
+		unit := testutil.RequireValue(c.sendSegments(node, submitted, 0))
 		if delay := time.Since(startTime); delay > time.Second {
 			t.Fatalf("retry waited %s of virtual time for the stalled request, expected at most 1s", delay)
 		}
-		testutil.RequireEqual(t, "offset", offset, sentSize)
+		testutil.RequireEqual(t, "first segment", unit.firstIndex, 3)
 		testchain.RequireCode(t, <-stalledResult, protocol.CodeTruncated)
-		c.uploadRange(node, submitted, offset, offset+7)
-		c.uploadRange(node, submitted, offset+7, len(submitted.blob))
 		c.requireReplicas(submitted, c.commitUpdate(submitted))
 	})
 }
@@ -166,8 +134,8 @@ func TestCutoffEndsUploadsAndDeletesUncommittedBlobs(t *testing.T) {
 		c.uploadUpdate(node, committed)
 		c.commitUpdate(committed)
 		c.uploadUpdate(node, c.newUpdate(1, 0))
-		c.uploadRange(node, c.newUpdate(2, 0), 0, 1000)
-		stalledResult := c.startStalledPatch(node, c.newUpdate(3, 0), 100_000)
+		c.uploadFirstSegment(node, c.newUpdate(2, 0))
+		stalledResult := c.startStalledUpload(node, c.newUpdate(3, 0), 2)
 		c.closeRound()
 		testchain.RequireCode(t, <-stalledResult, protocol.CodeRoundClosed)
 		c.waitUntil("only the committed blob remains", func() bool {
@@ -182,7 +150,7 @@ func TestStoreWithoutQuorumRefusesUploads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t, teststores.Options{}).startDepots(0b0001111)
 		node, submitted := c.getNode(0), c.newUpdate(0, 0)
-		_, err := c.sendUpload(node, c.buildHead(node, c.newUpdate(1, 0)))
+		err := c.requireRefusal(node, c.buildUpload(node, c.newUpdate(1, 0)))
 		testchain.RequireCode(t, err, protocol.CodeOverloaded)
 		c.startDepots(0b1000000)
 		c.uploadUpdate(node, submitted)
@@ -201,7 +169,7 @@ func TestBurstAtOneStoreIsSavedAndPublished(t *testing.T) {
 		for index := range updates {
 			updates[index] = c.newUpdate(index, 0)
 			uploads.Go(func() {
-				if _, err := c.sendUpload(node, c.buildPatch(node, updates[index], 0, len(updates[index].blob))); err != nil {
+				if err := c.sendUpload(node, c.buildUpload(node, updates[index])); err != nil {
 					t.Errorf("upload %d: %v", index, err)
 				}
 			})

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"math"
@@ -288,13 +289,13 @@ func TestMonthlyLimitSurvivesPowerLossAndResetsByBlockTime(t *testing.T) {
 	})
 }
 
-func TestHostileDepotsCannotExceedTheMonthlyLimitByMoreThanOneFile(t *testing.T) {
-	requireLimitedUsage(t, mockstore.Options{Model: mockstore.NewModel(100_000), Version: protocol.Version1}, 400_000, 120_000)
-}
-
 // The last segment of the model is almost full, and each depot corrupts it.
 func TestHostileDepotsCannotExceedTheMonthlyLimitByMoreThanOneSegment(t *testing.T) {
-	requireLimitedUsage(t, mockstore.Options{Model: mockstore.NewModel(96_000)}, 200_000, protocol.SegmentSize+20_000)
+	for _, version := range []uint64{protocol.Version1, protocol.LatestVersion} {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
+			requireLimitedUsage(t, mockstore.Options{Model: mockstore.NewModel(96_000), Version: version}, 200_000, protocol.SegmentSize+20_000)
+		})
+	}
 }
 
 func requireLimitedUsage(t *testing.T, options mockstore.Options, byteLimit, maxExcessBytes uint64) {

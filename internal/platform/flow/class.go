@@ -26,7 +26,8 @@ const Public = -1
 
 // Indexes of the shares of a Link. Each depot has one of each of the last two kinds.
 const (
-	roundShare = iota
+	replicaShare = iota
+	downloadShare
 	controlShare
 	publicationShare
 	backgroundShare
@@ -37,8 +38,10 @@ const (
 
 func getShareIndex(class Class, depotIndex int) int {
 	switch {
-	case class.isOpenRound():
-		return roundShare
+	case class == ClassReplica:
+		return replicaShare
+	case class == ClassDownload:
+		return downloadShare
 	case depotIndex != Public && class == ClassControl:
 		return firstDepotControlShare + depotIndex
 	case depotIndex != Public:
@@ -54,7 +57,7 @@ func getShareIndex(class Class, depotIndex int) int {
 
 func getShareWeight(shareIndex int) float64 {
 	switch {
-	case shareIndex == roundShare:
+	case shareIndex == replicaShare || shareIndex == downloadShare:
 		return roundWeight
 	case shareIndex == controlShare || shareIndex == backgroundShare:
 		return publicWeight

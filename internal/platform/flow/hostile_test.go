@@ -28,21 +28,3 @@ func TestFloodOfLargeControlResponsesDelaysNeitherRoundNorReceipts(t *testing.T)
 		t.Errorf("round has %.2f of the link, expected at least 0.9", fraction)
 	}
 }
-
-// Jobs avoid an honest depot after its restart, so the window then depends on one of two hostile ones.
-func TestHostileHoldersCannotCloseTheWindowBesideASuspectHonestOne(t *testing.T) {
-	const jobCount, linkDuration = 200, 12800 * time.Millisecond
-	for _, delay := range []time.Duration{300 * time.Millisecond, 700 * time.Millisecond, time.Second, 2 * time.Second, time.Hour} {
-		store := newReplicationDriver()
-		store.addJob(4)
-		store.runFor(200 * time.Millisecond)
-		store.depots[3].minDebt = suspectBlobCount * testBlobSize
-		store.durations[1], store.durations[2] = delay, delay
-		for range jobCount {
-			store.addJob(4)
-		}
-		if store.runFor(linkDuration * 11 / 10); store.certifiedCount != 1+jobCount {
-			t.Errorf("%d jobs are certified beside holders with delay %s, expected %d", store.certifiedCount, delay, 1+jobCount)
-		}
-	}
-}

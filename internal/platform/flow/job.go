@@ -1,132 +1,131 @@
 package flow
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// Job is the replication of one blob from its entry store, which starts with the upload.
+// Job is the replication of one blob from its entry store, which starts during the upload.
 type Job struct {
-	BlobSize int
+	SegmentCount int
 	// HolderCount is the number of other depots that must attest the blob.
 	HolderCount int
-	// PreferredDepots get the blob unless another depot is clearly faster.
-	PreferredDepots protocol.DepotSet
-	// HeldCount segments were at the store before. A job with any is admitted before the others.
-	HeldCount int
-	// IsRepeated marks a unit that has had a turn at this store in this round. Its job costs the other
-	// units nothing, so that repeated requests cannot take their turns.
-	IsRepeated bool
-	// OnAdmit tells the caller to obtain the link and then call StartJob.
-	OnAdmit func()
-	// OnStream tells the caller to send the blob to a depot and then call EndStream.
-	OnStream func(depotIndex int)
+	// IsResumed is set if other depots may hold segments already. The job then asks all of them before
+	// it selects its holders.
+	IsResumed bool
+	// OnWork tells the caller that TakeSegments has an offer or segments for a depot.
+	OnWork func(depotIndex int)
 
-	stage jobStage
-	// admissionDuration is the time by which the job has delayed the next admission.
-	admissionDuration time.Duration
-	// The entry store holds receivedCount segments, and all of them since completionTime.
-	receivedCount  int
-	completionTime time.Time
-	// ackTimes holds, for each segment, when the first holder acknowledged it. The attestation
-	// acknowledges the last one.
-	ackTimes []time.Time
-	streams  [protocol.DepotCount]stream
-	attested protocol.DepotSet
+	// The unit isLeased until leaseEndTime, in which a fast one answers its admission or a proof. Until
+	// the first batch, leaseSize bytes then count against every window.
+	isLeased     bool
+	leaseSize    int
+	leaseEndTime time.Time
+	// startTime is zero until the first segment, and again after the end of the job.
+	startTime time.Time
+	// selectionDelay is the time for which a resumed job waits for answers.
+	selectionDelay time.Duration
+	// Of the receivedCount segments, those that are in no batch have waited since receiveTime.
+	receivedCount int
+	receiveTime   time.Time
+	// batchTimes holds, for each segment of a batch, when the batch began.
+	batchTimes []time.Time
+	// progressTimes holds, for each segment and then for the attestation, when all but MaxFaultyDepots
+	// of the required holders had acknowledged it.
+	progressTimes []time.Time
+	replicas      [protocol.DepotCount]replica
+	attested      protocol.DepotSet
 }
 
-type jobStage int
-
-const (
-	stageWaiting jobStage = iota
-	stageAdmitted
-	stageRunning
-	stageEnded
-)
-
-// stream is the state of a job at one depot.
-type stream struct {
-	isRunning bool
-	// isHedged is set once another stream has started as its hedge. Both continue.
-	isHedged  bool
-	startTime time.Time
-	// ackedCount segments are acknowledged, and sendTimes holds the times of those sent after them.
-	ackedCount int
-	sendTimes  []time.Time
-	sentSize   int
-	// answerTime is the last report of the depot, or zero.
-	answerTime time.Time
-	// No stream starts before retryTime.
+// replica is the state of a job at one depot.
+type replica struct {
+	// isOffered is set from the offer until the attestation or a failure, and isSelected while the
+	// depot also gets segments, since startTime.
+	isOffered, isSelected bool
+	startTime             time.Time
+	// needsAnswer delays the segments until the depot has said how many it holds.
+	needsAnswer, hasAnswered bool
+	// isOvertaken is set once another depot has been selected in addition.
+	isOvertaken           bool
+	sentCount, ackedCount int
+	// No offer starts before retryTime.
 	retryTime    time.Time
 	failureCount int
 }
 
-// SelectPreferredDepots returns holderCount depots for the entry depot with entryIndex: the witnesses
-// that hold a part of the blob, and then its successors. If every entry store prefers those, ingress
-// is balanced and a round has 7 holder sets instead of 21.
-func SelectPreferredDepots(entryIndex, holderCount int, witnesses protocol.DepotSet) (preferred protocol.DepotSet) {
-	for _, candidates := range []protocol.DepotSet{witnesses, protocol.AllDepots} {
-		for distance := 1; distance < protocol.DepotCount && preferred.Len() < holderCount; distance++ {
-			if depotIndex := (entryIndex + distance) % protocol.DepotCount; candidates.Contains(depotIndex) {
-				preferred = preferred.Add(depotIndex)
-			}
+// TakeSegments returns the range of at most maxCount segments that the caller now sends to a depot.
+func (j *Job) TakeSegments(depotIndex, maxCount int) (startIndex, endIndex int) {
+	sent := &j.replicas[depotIndex]
+	if !j.HasUnsentSegments(depotIndex) {
+		return 0, 0
+	}
+	startIndex, sent.sentCount = sent.sentCount, min(len(j.batchTimes), sent.sentCount+maxCount)
+	return startIndex, sent.sentCount
+}
+
+// HasUnsentSegments reports whether TakeSegments would return any.
+func (j *Job) HasUnsentSegments(depotIndex int) bool {
+	sent := &j.replicas[depotIndex]
+	return sent.isSelected && (sent.hasAnswered || !sent.needsAnswer) && sent.sentCount < len(j.batchTimes)
+}
+
+// IsReportDue reports whether an honest depot is about to report on the job.
+func (j *Job) IsReportDue(depotIndex int) bool {
+	sent := &j.replicas[depotIndex]
+	return sent.isOffered && (!sent.hasAnswered || sent.ackedCount < sent.sentCount || sent.ackedCount == j.SegmentCount)
+}
+
+// getBacklog returns the bytes that a selected depot lacks, unless it waits for a slow unit.
+func (j *Job) getBacklog(depotIndex int) int {
+	if sent := &j.replicas[depotIndex]; sent.isSelected && (j.isLeased || sent.ackedCount < len(j.batchTimes)) {
+		return (j.SegmentCount - sent.ackedCount) * protocol.SegmentSize
+	}
+	return 0
+}
+
+// isBatchDue reports whether to forward the waiting segments. A batch costs each holder a signature
+// and each side a system call, so it waits for the segments that the unit may send without a proof.
+func (j *Job) isBatchDue(now time.Time) bool {
+	waitingCount := j.receivedCount - len(j.batchTimes)
+	return waitingCount > 0 && (j.receivedCount == j.SegmentCount || now.Sub(j.receiveTime) >= maxBatchDelay ||
+		len(j.batchTimes) == 0 && waitingCount >= minUploadWindow ||
+		waitingCount >= maxUploadWindow/2 && j.receivedCount < j.SegmentCount-1)
+}
+
+// getPosition returns the number of segments that a depot has acknowledged, plus one for its attestation.
+func (j *Job) getPosition(depotIndex int) int {
+	if j.attested.Contains(depotIndex) {
+		return j.SegmentCount + 1
+	}
+	return j.replicas[depotIndex].ackedCount
+}
+
+// updateProgress extends progressTimes. A delay that all holders share is that of the own link or
+// processor, and so makes none of them late.
+func (j *Job) updateProgress(now time.Time) {
+	position := len(j.batchTimes)
+	if position == j.SegmentCount {
+		position++
+	}
+	if honestCount := j.HolderCount - protocol.MaxFaultyDepots; honestCount > 0 {
+		var positions [protocol.DepotCount]int
+		for depotIndex := range positions {
+			positions[depotIndex] = j.getPosition(depotIndex)
 		}
+		slices.Sort(positions[:])
+		position = min(position, positions[len(positions)-honestCount])
 	}
-	return preferred
-}
-
-// GetAdmissionSize returns the bytes that the job is expected to send. Other holders probably have
-// what this store had.
-func (j *Job) GetAdmissionSize() int {
-	if j.IsRepeated {
-		return 0
-	}
-	return j.HolderCount * max(0, j.BlobSize-j.HeldCount*protocol.SegmentSize)
-}
-
-// RecordSend records that the next segment has left for a depot.
-func (j *Job) RecordSend(now time.Time, depotIndex int) {
-	sent := &j.streams[depotIndex]
-	sent.sendTimes, sent.sentSize = append(sent.sendTimes, now), min(j.BlobSize, sent.sentSize+protocol.SegmentSize)
-}
-
-// RecordAck records the claim of a depot that it holds segmentCount segments, from any sender. Only
-// a segment that this job has sent it can make the other holders late.
-func (j *Job) RecordAck(now time.Time, depotIndex, segmentCount int) {
-	acked := &j.streams[depotIndex]
-	newCount := max(0, min(segmentCount, protocol.CountSegments(j.BlobSize)-1)-acked.ackedCount)
-	if acked.ackedCount, acked.answerTime = acked.ackedCount+newCount, now; newCount > 0 && newCount <= len(acked.sendTimes) {
-		j.recordAckTimes(now, acked.ackedCount)
-	}
-	acked.sendTimes = acked.sendTimes[min(newCount, len(acked.sendTimes)):]
-}
-
-// IsStalled reports whether the running stream to a depot has had an answer pending for too long.
-func (j *Job) IsStalled(now time.Time, depotIndex int) bool {
-	running := &j.streams[depotIndex]
-	if len(running.sendTimes) > 0 {
-		return now.Sub(running.sendTimes[0]) > streamStallTimeout
-	}
-	isAnswerPending := running.answerTime.IsZero() || !j.completionTime.IsZero() && running.ackedCount == j.receivedCount-1
-	return isAnswerPending && min(now.Sub(running.startTime), now.Sub(running.answerTime), now.Sub(j.completionTime)) > streamStallTimeout
-}
-
-func (j *Job) recordAckTimes(now time.Time, segmentCount int) {
-	for len(j.ackTimes) < min(segmentCount, j.receivedCount) {
-		j.ackTimes = append(j.ackTimes, now)
+	for len(j.progressTimes) < position {
+		j.progressTimes = append(j.progressTimes, now)
 	}
 }
 
-// getLag returns how far a stream is behind the fastest of its job. That leaves out the upload and
-// the own link, which delay all alike. A job with few holders may have no honest one to compare with.
-func (j *Job) getLag(now time.Time, lagging *stream) time.Duration {
-	switch {
-	case lagging.ackedCount < len(j.ackTimes):
-		return min(now.Sub(j.ackTimes[lagging.ackedCount]), now.Sub(lagging.startTime))
-	case j.HolderCount <= protocol.MaxFaultyDepots && !j.completionTime.IsZero():
-		return min(now.Sub(j.completionTime), now.Sub(lagging.startTime))
-	default:
-		return 0
+// getLag returns for how long a selected depot has been behind the other holders.
+func (j *Job) getLag(now time.Time, depotIndex int) time.Duration {
+	if position := j.getPosition(depotIndex); position < len(j.progressTimes) {
+		return min(now.Sub(j.progressTimes[position]), now.Sub(j.replicas[depotIndex].startTime))
 	}
+	return 0
 }

@@ -69,6 +69,8 @@ const (
 	publicWeight       = 3
 	publicationWeight  = 1
 	depotControlWeight = 0.3
+	// Replicas and downloads divide roundWeight while both wait. An update takes 1.4 downloads and 4 replicas.
+	downloadFraction = 0.25
 	// While the round has transfers and the link a queue, the fraction of the link for all other
 	// shares halves in each interval, down to minSpareFraction. Otherwise it grows by spareStep.
 	minSpareFraction = 0.04
@@ -92,13 +94,13 @@ const (
 const (
 	// burstDuration is the unused link time that writers can take at once.
 	burstDuration = 10 * time.Millisecond
-	// admissionGain is the multiple of the link's rate at which the open round may start transfers.
-	admissionGain = 1.5
-	// downloadFraction is the part of the link for new downloads while uploads wait.
-	downloadFraction = 0.27
+	// Downloads start at up to downloadGain times the rate of the link, while fewer than
+	// maxWaitingDownloads have a write that waits.
+	downloadGain        = 1.5
+	maxWaitingDownloads = 4
 	// maxSparseWriteSize limits a write of ClassControl that does not wait for the link.
 	maxSparseWriteSize = 4 << 10
-	// MaxWriteSize limits a write, and so the time for which it delays another share.
+	// MaxWriteSize limits a write of a response, and so the time for which it delays another share.
 	MaxWriteSize = protocol.MaxSegmentFrameSize
 )
 
@@ -141,40 +143,42 @@ const (
 	MaxRepeatedDownloadSize = 2 * MaxRepeatedSegments * protocol.SegmentSize
 )
 
+// Limits of a Window, in bytes. It aims at a delay of windowDelay above twice the lowest.
+const (
+	minWindowSize     = 128 << 10
+	initialWindowSize = 2 << 20
+	maxWindowSize     = 256 << 20
+	windowDelay       = 100 * time.Millisecond
+)
+
 // Limits of a Replication.
 const (
 	// AdvanceInterval is the resolution of the durations below.
 	AdvanceInterval = 25 * time.Millisecond
-	// maxAdmittedSize limits the blobs that wait for the link instead of the admission.
-	maxAdmittedSize = 1 << 20
-	// minStreamHedgeDelay is the lag that every stream may have.
-	minStreamHedgeDelay = 250 * time.Millisecond
-	// maxBurstGap separates two uploads of a burst.
-	maxBurstGap = 100 * time.Millisecond
-	// streamStallTimeout ends a stream whose connection may be dead, also without a spare depot.
-	streamStallTimeout = 10 * time.Second
-	// lagSampleCount is the length of the moving average of a depot's lag.
+	// leaseDuration is the time in which the segments of a fast unit follow its admission or a proof.
+	leaseDuration = 2 * AdvanceInterval
+	// maxBatchDelay limits the time for which a segment waits for later ones.
+	maxBatchDelay = AdvanceInterval
+	// minOvertakingLag is the lag that every replica may have.
+	minOvertakingLag = 250 * time.Millisecond
+	// The moving averages of a holder cover lagSampleCount samples, and without any decay in
+	// decayStepCount intervals, so that a slow holder is tried again.
 	lagSampleCount = 8
-	// lagDecayDuration is the time constant with which that average is forgotten.
-	lagDecayDuration = 20 * time.Second
-	// The cost of a depot rises by diversionCost if a job does not prefer it, and by wastedBlobCost
-	// for each blob of its debt. A smaller blob counts as minDebtUnit bytes.
-	diversionCost  = 300 * time.Millisecond
-	wastedBlobCost = time.Second
-	minDebtUnit    = 256 << 10
-	// suspectBlobCount blobs of debt outweigh the lag of a busy honest depot.
-	suspectBlobCount = 2
-	// minJobPause separates the jobs of two rounds.
-	minJobPause = 3 * time.Second
-	// An attestation repays repaidFraction of its bytes, so a busy honest depot soon has no debt.
-	repaidFraction = 0.125
-	// Debt expires at wasteFraction of the link, and within maxDebtDuration.
-	wasteFraction   = 0.005
-	maxDebtDuration = 10 * time.Minute
+	decayStepCount = 600
+	// A holder whose delay exceeds the lowest by maxExtraDelay is selected only if it is needed.
+	maxExtraDelay = windowDelay * 3 / 4
+	// maxHolderLoad exceeds the load at which uploads wait, so that duplicates go first, and a
+	// successor is not replaced whenever its window is full.
+	maxHolderLoad = 1.5
+	// A wasted replica takes wasteScoreStep timely ones to make up for, and the pause of a depot that
+	// attests none grows to 10 s.
+	wasteScoreStep     = 8
+	maxWasteScore      = wasteScoreStep * wasteScoreStep
+	pausePerWasteScore = 150 * time.Millisecond
 )
 
-// streamBackoff separates the streams of one job to one depot.
-var streamBackoff = Backoff{Min: 25 * time.Millisecond, Max: 2 * time.Second}
+// offerBackoff separates the offers of one job to one depot.
+var offerBackoff = Backoff{Min: 25 * time.Millisecond, Max: 2 * time.Second}
 
 // Limits of Stripes.
 const (

@@ -3,7 +3,6 @@ package flow
 import (
 	"container/heap"
 	"net/netip"
-	"slices"
 	"time"
 )
 
@@ -27,13 +26,9 @@ type Link struct {
 	idleTime time.Time
 	// emptyTime is when the link last had no queue.
 	emptyTime time.Time
-	// admissionTime is when the next transfer of the open round may start. A new connection takes
-	// only its socket buffer, so a short pause would otherwise start seconds of work.
-	admissionTime time.Time
-	// downloadTime is when the next download may start while hasWaitingUploads.
-	downloadTime      time.Time
-	hasWaitingUploads bool
-	downloadSlots     transferSlots
+	// downloadTime is when the next download may start. A new connection takes only its socket buffer,
+	// so a short pause of the others would otherwise start seconds of work.
+	downloadTime time.Time
 	// spareTime is when the next write outside the open round may go, at spareFraction of the link.
 	// While the capacity is overestimated, the transfers of the round wait for TCP and not here, so
 	// weights alone would leave the link to whoever has the most connections.
@@ -79,30 +74,41 @@ func (l *Link) StartRound(modelSize int) {
 // CloseRound makes the public yield to the exchange of sums, until StartRound.
 func (l *Link) CloseRound() { l.isPublishing = true }
 
-// SetWaitingUploads tells whether uploads wait for an incoming link. Downloads then do not run ahead,
-// because replication alone cannot fill both directions.
-func (l *Link) SetWaitingUploads(hasWaitingUploads bool) { l.hasWaitingUploads = hasWaitingUploads }
+// TryStartDownload reports whether the running downloads leave room for one of size bytes. The caller
+// tries again within AdvanceInterval.
+func (l *Link) TryStartDownload(now time.Time, size int) bool {
+	if l.downloadTime.After(now) || len(l.shares[downloadShare].writes) >= maxWaitingDownloads {
+		return false
+	}
+	l.downloadTime = now.Add(max(l.downloadTime.Sub(now), -AdvanceInterval) + computeDuration(size, downloadGain*l.GetCapacity()))
+	return true
+}
+
+// CountRoundBacklog returns the number of writes of the open round that wait for the link.
+func (l *Link) CountRoundBacklog() int {
+	return len(l.shares[replicaShare].writes) + len(l.shares[downloadShare].writes)
+}
 
 // OpenTransfer adds a transfer, which the caller ends with CloseTransfer.
 func (l *Link) OpenTransfer(spec TransferSpec) *Transfer {
 	l.transferCount++
 	opened, shareIndex := &Transfer{spec: spec, sequence: l.transferCount}, getShareIndex(spec.Class, spec.DepotIndex)
-	if l.shares[shareIndex].addTransfer(opened); shareIndex == publicationShare {
+	l.shares[shareIndex].addTransfer(opened)
+	if shareIndex == publicationShare {
 		l.publications[opened] = true
-	} else if shareIndex == roundShare {
+	} else if spec.Class.isOpenRound() {
 		l.roundTransferCount++
 	}
 	return opened
 }
 
-// CloseTransfer ends closed, and returns what it has not sent to the admission of other transfers.
+// CloseTransfer ends closed.
 func (l *Link) CloseTransfer(closed *Transfer) {
 	closed.share.removeTransfer(closed)
-	if delete(l.publications, closed); closed.spec.Class.isOpenRound() {
+	delete(l.publications, closed)
+	if closed.spec.Class.isOpenRound() {
 		l.roundTransferCount--
-		l.downloadSlots.releaseSlot(closed)
 	}
-	l.admissionTime = l.admissionTime.Add(-computeDuration(max(0, closed.reservedSize), admissionGain*l.GetCapacity()))
 }
 
 // RequestWrite reports whether requested is granted at once. Otherwise it waits for Advance.
@@ -115,6 +121,11 @@ func (l *Link) RequestWrite(now time.Time, requested *Write) (isGranted bool) {
 	if isSparse || !skipsSpareTime && !l.idleTime.After(now) && !l.getReadyTime(transfer).After(now) && l.selectShare(now) == nil {
 		l.grantWrite(now, requested)
 		return true
+	}
+	requested.sequence = transfer.sequence
+	if transfer.spec.Class == ClassReplica { // In order of arrival, so that the delay of each shows the whole queue.
+		l.transferCount++
+		requested.sequence = l.transferCount
 	}
 	heap.Push(&transfer.share.writes, requested)
 	return false
@@ -153,20 +164,10 @@ func (l *Link) Advance(now time.Time) (wakeTime time.Time) {
 
 // getReadyTime returns when the next write of transfer may use an idle link.
 func (l *Link) getReadyTime(transfer *Transfer) time.Time {
-	switch {
-	case transfer.needsAdmission() && transfer.spec.Class == ClassDownload:
-		readyTime := slices.MaxFunc([]time.Time{l.admissionTime, l.downloadSlots.findNextSlot().endTime}, time.Time.Compare)
-		if l.hasWaitingUploads && l.downloadTime.After(readyTime) {
-			return l.downloadTime
-		}
-		return readyTime
-	case transfer.needsAdmission():
-		return l.admissionTime
-	case l.usesSpareCapacity(transfer) && !transfer.hasAllowance():
+	if l.usesSpareCapacity(transfer) && !transfer.hasAllowance() {
 		return l.spareTime
-	default:
-		return time.Time{}
 	}
+	return time.Time{}
 }
 
 func (l *Link) usesSpareCapacity(transfer *Transfer) bool {
@@ -192,19 +193,17 @@ func (l *Link) selectShare(now time.Time) (selected *share) {
 // grantWrite charges granted to the weight of its share.
 func (l *Link) grantWrite(now time.Time, granted *Write) {
 	transfer, share := granted.Transfer, granted.Transfer.share
-	if transfer.needsAdmission() {
-		l.transferCount++
-		transfer.tier, transfer.rank, transfer.sequence, transfer.reservedSize = startedTier, 0, l.transferCount, transfer.spec.Size
-		l.admissionTime = addLinkTime(l.admissionTime, now, computeDuration(transfer.spec.Size, admissionGain*l.GetCapacity()))
-		if transfer.spec.Class == ClassDownload && l.downloadSlots.acquireSlot(now, transfer) && l.hasWaitingUploads {
-			l.downloadTime = addLinkTime(l.downloadTime, now, computeDuration(transfer.spec.Size, downloadFraction*min(l.GetCapacity(), minSlotRate)))
-		}
-	} else if l.usesSpareCapacity(transfer) && l.spareFraction < 1 {
+	if l.usesSpareCapacity(transfer) && l.spareFraction < 1 {
 		l.spareTime = addLinkTime(l.spareTime, now, computeDuration(granted.Size, l.spareFraction*l.GetCapacity()))
 	}
-	transfer.reservedSize -= granted.Size
 	l.virtualTime = max(l.virtualTime, share.finishTag)
-	share.finishTag = l.virtualTime + float64(granted.Size)/share.weight
+	weight := share.weight
+	if transfer.spec.Class == ClassDownload && len(l.shares[replicaShare].writes) > 0 {
+		weight *= downloadFraction
+	} else if transfer.spec.Class == ClassReplica && len(l.shares[downloadShare].writes) > 0 {
+		weight *= 1 - downloadFraction
+	}
+	share.finishTag = l.virtualTime + float64(granted.Size)/weight
 	l.chargeBytes(now, granted)
 }
 
@@ -228,7 +227,7 @@ func (l *Link) endInterval(now time.Time) {
 	l.controller.recordInterval(l.traffic, delay)
 	l.traffic, l.intervalStart = interval{}, now
 	switch {
-	case l.hasWaitingUploads || len(l.shares[roundShare].writes) > 0, delay > minQueueDelay && (l.roundTransferCount > 0 || l.isPublishing):
+	case l.CountRoundBacklog() > 0, delay > minQueueDelay && (l.roundTransferCount > 0 || l.isPublishing):
 		l.spareFraction = max(minSpareFraction, l.spareFraction/2)
 	case delay > longQueueDelay:
 		l.spareFraction = idleSpareFraction

@@ -1,288 +1,242 @@
 package flow
 
 import (
-	"math"
 	"slices"
 	"time"
 
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// Conditions is what an entry store measures about its network.
-type Conditions struct {
-	// LiveDepots excludes the own depot.
-	LiveDepots protocol.DepotSet
-	// Capacity is Link.GetCapacity.
-	Capacity float64
-}
-
-// Replication decides, for an entry store, when an upload starts and which depots hold its blob.
+// Replication decides, for an entry store, whether a further upload may start and which depots hold
+// each blob. journal/self-clocked-transfers.md explains the design.
 //
-// Each job streams to the depots with the lowest cost, which is their lag plus their debt. A stream
-// that lags too far is hedged, and its bytes become debt of its depot. Debt expires at a fixed
-// fraction of the link, and of the attested bytes, which thus bounds what a depot can waste.
+// Each holder has a Window, whose delay includes the own link and processor and the holder's link,
+// processor and disk. An upload starts while enough windows have room. A replica that the others have
+// overtaken gets a duplicate at a depot with room, so overload never adds work.
 type Replication struct {
-	conditions  Conditions
-	advanceTime time.Time
-	depots      [protocol.DepotCount]depot
-
-	// waitingJobs is in order of admission, with the resumed ones first.
-	waitingJobs []*Job
-	runningJobs []*Job
-	// busyTime is when a job last ran.
-	busyTime time.Time
-	// uploadTime is when the latest new upload began.
-	uploadTime time.Time
-	// admittedSize is the size of the blobs that are admitted and wait for the link.
-	admittedSize int
-	// Jobs are admitted at the rate of the outgoing link, the next at admissionTime.
-	admissionTime time.Time
-	slots         transferSlots
+	ownIndex   int
+	liveDepots protocol.DepotSet
+	holders    [protocol.DepotCount]holder
+	// leases is ascending by leaseEndTime.
+	leases []*Job
+	jobs   []*Job
 }
 
-// depot is what an entry store knows about a holder. It outlives rounds.
-type depot struct {
-	// lag is the maximum of its streamCount running streams.
-	streamCount int
-	lag         time.Duration
-	// backlog and inFlightSize are the results of measureBacklogs.
-	backlog, inFlightSize int
-	// attestationTime is that of the last attestation.
-	attestationTime time.Time
-	// finalLag is a moving average of the lag at an attestation, and lagPerStream of that over streamCount.
-	finalLag, lagPerStream time.Duration
-	// debt is in bytes.
-	debt float64
-	// minDebt does not expire until the next attestation or a pause of the jobs, so the depot is tried
-	// again by the first job of a round instead of the last.
-	minDebt float64
+// SetDepots sets the own depot, and the other depots that answer probes.
+func (r *Replication) SetDepots(ownIndex int, liveDepots protocol.DepotSet) {
+	r.ownIndex, r.liveDepots = ownIndex, liveDepots.Remove(ownIndex)
 }
 
-// AddJob queues added, which the caller ends with RemoveJob.
-func (r *Replication) AddJob(now time.Time, added *Job) {
-	index := slices.IndexFunc(r.waitingJobs, func(other *Job) bool { return other.HeldCount == 0 })
-	if index < 0 || added.HeldCount == 0 {
-		index = len(r.waitingJobs)
-	}
-	r.waitingJobs = slices.Insert(r.waitingJobs, index, added)
-	r.admitJobs(now)
-}
-
-// CountWaitingJobs returns the number of jobs that are not admitted yet.
-func (r *Replication) CountWaitingJobs() int { return len(r.waitingJobs) }
-
-// admitJobs passes jobs to the outgoing link at its rate, while enough holders keep up.
-func (r *Replication) admitJobs(now time.Time) {
-	for len(r.waitingJobs) > 0 && r.admittedSize < maxAdmittedSize && !now.Before(r.admissionTime) &&
-		r.hasReadyHolders(r.waitingJobs[0]) && r.slots.acquireSlot(now, r.waitingJobs[0]) {
-		admitted := r.waitingJobs[0]
-		r.waitingJobs, r.admittedSize, admitted.stage = r.waitingJobs[1:], r.admittedSize+admitted.BlobSize, stageAdmitted
-		admitted.admissionDuration = computeDuration(admitted.GetAdmissionSize(), r.getCapacity())
-		r.admissionTime = now.Add(max(r.admissionTime.Sub(now), -2*AdvanceInterval) + admitted.admissionDuration)
-		admitted.OnAdmit()
+// StartRound forgets what held for the previous round only.
+func (r *Replication) StartRound() {
+	for depotIndex := range r.holders {
+		r.holders[depotIndex].window.ForgetBaseDelay()
+		r.holders[depotIndex].needsAnswer = false
 	}
 }
 
-func (r *Replication) getCapacity() float64 { return max(minCapacity, r.conditions.Capacity) }
-
-// StartJob records that an admitted job has the link.
-func (r *Replication) StartJob(now time.Time, started *Job) {
-	r.admittedSize, started.stage = r.admittedSize-started.BlobSize, stageRunning
-	r.runningJobs = append(r.runningJobs, started)
-	r.admitJobs(now)
-}
-
-// RecordUpload records that the unit has accepted its turn, and that the store holds segmentCount
-// segments. A job has no streams before its first segment.
-func (r *Replication) RecordUpload(now time.Time, job *Job, segmentCount int) {
-	if job.stage != stageRunning || segmentCount <= job.receivedCount {
-		return
+// TryAdmit reports whether the upload of job may start, and if so expects its missingCount
+// segments. Bytes that a unit has yet to send hold no credit beyond a round trip, so slow and
+// compromised units cannot exhaust it.
+func (r *Replication) TryAdmit(now time.Time, job *Job, missingCount int) bool {
+	r.leases = slices.DeleteFunc(r.leases, func(leased *Job) bool { return !now.Before(leased.leaseEndTime) })
+	leasedSize, readyCount := 0, 0
+	for _, leased := range r.leases {
+		leasedSize += leased.leaseSize
 	}
-	if job.receivedCount+job.HeldCount == 0 {
-		r.uploadTime = now
+	for depotIndex := range r.liveDepots.All() {
+		if r.isTrusted(now, depotIndex, job.HolderCount) && r.holders[depotIndex].window.GetLoad(leasedSize) < 1 {
+			readyCount++
+		}
 	}
-	if job.receivedCount = segmentCount; segmentCount == protocol.CountSegments(job.BlobSize) {
-		job.completionTime = now
-	}
-	r.startStreams(now, job)
-}
-
-// RemoveJob ends a job at any stage. The caller ends its streams, whose results no longer count.
-func (r *Replication) RemoveJob(now time.Time, removed *Job) {
-	isRemoved := func(other *Job) bool { return other == removed }
-	r.slots.releaseSlot(removed)
-	switch removed.stage {
-	case stageWaiting:
-		r.waitingJobs = slices.DeleteFunc(r.waitingJobs, isRemoved)
-	case stageAdmitted:
-		r.admittedSize -= removed.BlobSize
-	case stageRunning:
-		r.runningJobs = slices.DeleteFunc(r.runningJobs, isRemoved)
-	case stageEnded:
-	}
-	if removed.receivedCount == 0 { // The unit has used another depot.
-		r.admissionTime = r.admissionTime.Add(-removed.admissionDuration)
-	}
-	removed.stage, removed.admissionDuration = stageEnded, 0
-	r.admitJobs(now)
-}
-
-// Outcome is how a stream ended.
-type Outcome string
-
-// Outcomes of a stream.
-const (
-	// OutcomeAttested is a valid attestation.
-	OutcomeAttested Outcome = "attested"
-	// OutcomeRefused is a refusal that a unit or the cutoff can cause at an honest depot.
-	OutcomeRefused Outcome = "refused"
-	// OutcomeFailed is any other error, and OutcomeInvalid a wrong attestation.
-	OutcomeFailed  Outcome = "failed"
-	OutcomeInvalid Outcome = "invalid"
-)
-
-// EndStream records the outcome of a stream, and reports whether that certifies and so ends its job.
-func (r *Replication) EndStream(now time.Time, job *Job, depotIndex int, outcome Outcome) (isCertified bool) {
-	if job.stage != stageRunning {
+	if readyCount < min(job.HolderCount, r.liveDepots.Len()) {
 		return false
 	}
-	ended, holder := &job.streams[depotIndex], &r.depots[depotIndex]
-	if outcome == OutcomeAttested {
-		job.attested, ended.ackedCount = job.attested.Add(depotIndex), protocol.CountSegments(job.BlobSize)-1
-		job.recordAckTimes(now, ended.ackedCount+1)
-		lag := job.getLag(now, ended)
-		holder.debt, holder.minDebt = max(0, holder.debt-repaidFraction*float64(ended.sentSize)), 0
-		holder.attestationTime = now
-		holder.finalLag += (lag - holder.finalLag) / lagSampleCount
-		holder.lagPerStream += (lag/time.Duration(max(1, holder.streamCount)) - holder.lagPerStream) / lagSampleCount
-	} else if outcome != OutcomeRefused || ended.sentSize > 0 {
-		r.chargeWaste(job, depotIndex)
-	}
-	*ended = stream{retryTime: now.Add(streamBackoff.GetDelay(ended.failureCount)), failureCount: ended.failureCount + 1}
-	if job.attested.Len() < job.HolderCount {
-		r.startStreams(now, job)
-		return false
-	}
-	r.RemoveJob(now, job)
+	job.leaseSize, job.leaseEndTime = missingCount*protocol.SegmentSize, now.Add(leaseDuration)
+	r.leases = append(r.leases, job)
 	return true
 }
 
-// chargeWaste adds a stream to the debt of its depot, once. A stream without bytes has wasted time.
-func (r *Replication) chargeWaste(job *Job, depotIndex int) {
-	if wasted := &job.streams[depotIndex]; !wasted.isHedged {
-		wasted.isHedged = true
-		debt := r.depots[depotIndex].debt + float64(max(wasted.sentSize, getDebtUnit(job)/2))
-		r.depots[depotIndex].debt = min(debt, wasteFraction*r.getCapacity()*maxDebtDuration.Seconds())
-		r.depots[depotIndex].minDebt = min(debt, float64(suspectBlobCount*getDebtUnit(job)))
+// RecordUpload records that the store holds segmentCount segments of a job that has not ended. The
+// first call starts the job.
+func (r *Replication) RecordUpload(now time.Time, job *Job, segmentCount int) {
+	if job.startTime.IsZero() {
+		job.startTime, r.jobs = now, append(r.jobs, job)
+		for depotIndex := range r.liveDepots.All() {
+			if job.IsResumed {
+				job.replicas[depotIndex], job.selectionDelay = replica{isOffered: true, needsAnswer: true}, minOvertakingLag
+				job.OnWork(depotIndex)
+			}
+		}
+	}
+	if job.receivedCount == len(job.batchTimes) {
+		job.receiveTime = now
+	}
+	job.receivedCount = max(job.receivedCount, segmentCount)
+	r.changeJob(now, job, func() {})
+}
+
+// RecordAck records the claim of a depot that it holds segmentCount segments, from any sender.
+func (r *Replication) RecordAck(now time.Time, job *Job, depotIndex, segmentCount int) {
+	acked := &job.replicas[depotIndex]
+	segmentCount = min(max(segmentCount, acked.ackedCount), job.SegmentCount)
+	if deliveredCount := min(segmentCount, acked.sentCount); deliveredCount > acked.ackedCount {
+		delay := min(now.Sub(job.batchTimes[deliveredCount-1]), now.Sub(acked.startTime))
+		// The segments under way stand for the whole backlog of the job.
+		size := (deliveredCount - acked.ackedCount) * job.getBacklog(depotIndex) / (len(job.batchTimes) - acked.ackedCount)
+		r.holders[depotIndex].window.RecordCompletion(size, delay)
+		r.holders[depotIndex].delay += (delay - r.holders[depotIndex].delay) / lagSampleCount
+		job.leaseEndTime = now.Add(leaseDuration)
+	}
+	r.changeJob(now, job, func() {
+		acked.ackedCount, acked.sentCount, acked.hasAnswered = segmentCount, max(acked.sentCount, segmentCount), true
+	})
+}
+
+// Outcome is how the offer of a replica ended.
+type Outcome string
+
+// Outcomes of an offer.
+const (
+	// OutcomeAttested is a valid attestation.
+	OutcomeAttested Outcome = "attested"
+	// OutcomeRefused is an error that the depot reported, and OutcomeFailed a lost connection.
+	OutcomeRefused Outcome = "refused"
+	OutcomeFailed  Outcome = "failed"
+	// OutcomeInvalid is a wrong attestation.
+	OutcomeInvalid Outcome = "invalid"
+)
+
+// EndOffer records the outcome of an offer, and reports whether that certifies and so ends its job.
+func (r *Replication) EndOffer(now time.Time, job *Job, depotIndex int, outcome Outcome) (isCertified bool) {
+	ended, other, attested := &job.replicas[depotIndex], &r.holders[depotIndex], job.attested
+	switch {
+	case outcome == OutcomeAttested:
+		attested = attested.Add(depotIndex)
+		if ended.isSelected && !ended.isOvertaken {
+			other.wasteScore = max(0, other.wasteScore-1)
+		}
+	case outcome == OutcomeRefused && !ended.hasAnswered: // A unit with two envelopes causes that at an honest depot.
+		other.needsAnswer = true
+	case ended.isSelected && !ended.isOvertaken:
+		other.recordWaste(now, 0)
+	}
+	isCertified = attested.Len() == job.HolderCount
+	for index := range r.holders {
+		if job.replicas[index].isSelected && (isCertified || index == depotIndex) {
+			r.holders[index].lag += (job.getLag(now, index) - r.holders[index].lag) / lagSampleCount
+		}
+	}
+	if isCertified {
+		r.EndJob(job)
+		return true
+	}
+	r.changeJob(now, job, func() {
+		job.attested = attested
+		*ended = replica{retryTime: now.Add(offerBackoff.GetDelay(ended.failureCount)), failureCount: ended.failureCount + 1}
+	})
+	return false
+}
+
+// EndJob ends a job at any stage. The caller ends its offers, whose results no longer count.
+func (r *Replication) EndJob(ended *Job) {
+	r.countReplicas(ended, -1)
+	ended.replicas, ended.startTime, ended.leaseSize = [protocol.DepotCount]replica{}, time.Time{}, 0
+	r.jobs = slices.DeleteFunc(r.jobs, func(other *Job) bool { return other == ended })
+}
+
+// countReplicas adds the replicas of job to the totals of their holders, or with sign -1 subtracts them.
+func (r *Replication) countReplicas(job *Job, sign int) {
+	for depotIndex := range job.replicas {
+		if job.replicas[depotIndex].isSelected {
+			r.holders[depotIndex].selectedCount += sign
+			r.holders[depotIndex].window.Backlog += sign * job.getBacklog(depotIndex)
+		}
 	}
 }
 
-func getDebtUnit(job *Job) int { return max(job.BlobSize, minDebtUnit) }
-
-// Advance applies the latest conditions, hedges and retries streams, and admits jobs. The caller
-// calls it at least every AdvanceInterval while there are jobs.
-func (r *Replication) Advance(now time.Time, conditions Conditions) {
-	elapsed := now.Sub(r.advanceTime)
-	r.conditions, r.advanceTime = conditions, now
-	hasPaused := now.Sub(r.busyTime) > minJobPause
-	if len(r.runningJobs) > 0 {
-		r.busyTime = now
+// changeJob applies change, and then starts the batch and the replicas that are due.
+func (r *Replication) changeJob(now time.Time, job *Job, change func()) {
+	r.countReplicas(job, -1)
+	change()
+	if job.isBatchDue(now) {
+		job.batchTimes = append(job.batchTimes, slices.Repeat([]time.Time{now}, job.receivedCount-len(job.batchTimes))...)
+		job.leaseSize = 0
 	}
-	var finalLags [protocol.DepotCount]time.Duration
-	for depotIndex := range r.depots {
-		holder := &r.depots[depotIndex]
-		r.measureStreams(now, depotIndex)
-		if hasPaused {
-			holder.minDebt = 0
-		}
-		holder.debt, finalLags[depotIndex] = max(holder.minDebt, holder.debt-wasteFraction*r.getCapacity()*elapsed.Seconds()), holder.finalLag
-		holder.lagPerStream = time.Duration(float64(holder.lagPerStream) * math.Exp(-elapsed.Seconds()/lagDecayDuration.Seconds()))
-	}
-	r.measureBacklogs(now)
-	// At least one honest depot has the third highest lag, so that much is normal on these links.
-	slices.Sort(finalLags[:])
-	for _, job := range r.runningJobs {
-		r.hedgeStreams(now, job, finalLags[protocol.DepotCount-protocol.WeakQuorum])
-		r.startStreams(now, job)
-	}
-	r.admitJobs(now)
-}
-
-func (r *Replication) measureStreams(now time.Time, depotIndex int) {
-	holder := &r.depots[depotIndex]
-	holder.streamCount, holder.lag = 0, 0
-	for _, job := range r.runningJobs {
-		if running := &job.streams[depotIndex]; running.isRunning {
-			holder.streamCount, holder.lag = holder.streamCount+1, max(holder.lag, job.getLag(now, running))
+	job.isLeased = now.Before(job.leaseEndTime)
+	job.updateProgress(now)
+	r.selectHolders(now, job)
+	r.countReplicas(job, 1)
+	for depotIndex := range job.replicas {
+		if job.HasUnsentSegments(depotIndex) {
+			job.OnWork(depotIndex)
 		}
 	}
 }
 
-// hedgeStreams starts a further stream for each that is later than a spare depot would be. After a
-// burst, its lags and debts hardly delay the last attestations of a job, because the link is idle.
-func (r *Replication) hedgeStreams(now time.Time, job *Job, normalLag time.Duration) {
-	for depotIndex := range job.streams {
-		late := &job.streams[depotIndex]
-		excessLag := job.getLag(now, late) - minStreamHedgeDelay
-		if !late.isRunning || late.isHedged || excessLag <= 0 {
-			continue
-		}
-		spareIndex, spareCost := r.selectSpare(now, job)
-		if spareIndex < 0 {
-			return
-		}
-		spare := &r.depots[spareIndex]
-		isAfterBurst := len(r.waitingJobs) == 0 && job.attested != 0 && now.Sub(r.uploadTime) > maxBurstGap
-		if isAfterBurst && excessLag > min(spare.lag+r.getDebtCost(job, spareIndex), minStreamHedgeDelay) ||
-			excessLag-2*normalLag > max(0, spareCost+2*spare.finalLag-r.getDebtCost(job, depotIndex)) {
-			r.chargeWaste(job, depotIndex)
-			r.startStreams(now, job)
-		}
-	}
-}
-
-// startStreams starts streams until job has enough, or no depot is left.
-func (r *Replication) startStreams(now time.Time, job *Job) {
-	if job.receivedCount == 0 {
-		return
-	}
-	missingCount := job.HolderCount - job.attested.Len()
-	for depotIndex := range job.streams {
-		if running := &job.streams[depotIndex]; running.isRunning && !running.isHedged {
+// selectHolders selects depots until job has enough, or none is left.
+func (r *Replication) selectHolders(now time.Time, job *Job) {
+	missingCount, answerCount := job.HolderCount-job.attested.Len(), job.attested.Len()
+	for _, offered := range &job.replicas {
+		if offered.isSelected && !offered.isOvertaken {
 			missingCount--
 		}
+		if offered.hasAnswered {
+			answerCount++
+		}
+	}
+	// Two depots may never answer, so the others get twice the time of the first that suffice.
+	if answerCount >= job.HolderCount {
+		job.selectionDelay = min(job.selectionDelay, 2*now.Sub(job.startTime))
+	}
+	if len(job.batchTimes) == 0 || answerCount < r.liveDepots.Len() && now.Sub(job.startTime) < job.selectionDelay {
+		return
 	}
 	for range missingCount {
-		if depotIndex, _ := r.selectSpare(now, job); depotIndex >= 0 {
-			job.streams[depotIndex].isRunning, job.streams[depotIndex].startTime = true, now
-			r.depots[depotIndex].streamCount++
-			job.OnStream(depotIndex)
+		depotIndex, _ := r.findSpare(now, job)
+		if depotIndex < 0 {
+			return
+		}
+		selected := &job.replicas[depotIndex]
+		selected.isSelected, selected.startTime = true, now
+		if !selected.isOffered {
+			selected.isOffered, selected.needsAnswer = true, selected.failureCount > 0 || r.holders[depotIndex].needsAnswer
+			job.OnWork(depotIndex)
 		}
 	}
 }
 
-// selectSpare returns the cheapest depot to which job can start a stream, or -1.
-func (r *Replication) selectSpare(now time.Time, job *Job) (selectedIndex int, lowestCost time.Duration) {
-	selectedIndex = -1
-	for depotIndex := range (r.conditions.LiveDepots &^ job.attested).All() {
-		cost := r.getCost(job, depotIndex) + r.getBacklogCost(depotIndex)
-		if spare := &job.streams[depotIndex]; !spare.isRunning && !now.Before(spare.retryTime) && (selectedIndex < 0 || cost < lowestCost) {
-			selectedIndex, lowestCost = depotIndex, cost
+// Advance forwards late batches, repeats failed offers and duplicates overtaken replicas. The caller
+// calls it every AdvanceInterval while there are jobs.
+func (r *Replication) Advance(now time.Time) {
+	var lags [protocol.DepotCount]time.Duration
+	for depotIndex := range r.holders {
+		other := &r.holders[depotIndex]
+		other.lag, other.delay = other.lag-other.lag/decayStepCount, other.delay-other.delay/decayStepCount
+		lags[depotIndex] = other.lag
+	}
+	// At least one honest depot has the third highest lag, so that much is normal on these links.
+	slices.Sort(lags[:])
+	maxLag := minOvertakingLag + 2*lags[protocol.DepotCount-protocol.WeakQuorum]
+	for _, job := range r.jobs {
+		r.changeJob(now, job, func() { r.markOvertakenReplica(now, job, maxLag) })
+	}
+}
+
+// markOvertakenReplica marks the first replica of job that lags by more than maxLag, if a spare depot
+// has room for its duplicate. A spare that has wasted more than the late depot needs twice that lag.
+func (r *Replication) markOvertakenReplica(now time.Time, job *Job, maxLag time.Duration) {
+	for depotIndex := range job.replicas {
+		late, lag := &job.replicas[depotIndex], job.getLag(now, depotIndex)
+		if !late.isSelected || late.isOvertaken || lag <= maxLag {
+			continue
+		}
+		spareIndex, rank := r.findSpare(now, job)
+		if spareIndex >= 0 && rank.load <= maxHolderLoad && lag > maxLag+r.holders[spareIndex].delay &&
+			(rank.wasteScore <= r.holders[depotIndex].wasteScore || lag > 2*maxLag) {
+			late.isOvertaken = true
+			r.holders[depotIndex].recordWaste(now, rank.wasteScore)
+			return
 		}
 	}
-	return selectedIndex, lowestCost
-}
-
-// getCost returns the lag to expect of a further stream to a depot, plus the penalties.
-func (r *Replication) getCost(job *Job, depotIndex int) time.Duration {
-	holder := &r.depots[depotIndex]
-	cost := max(holder.lag, holder.lagPerStream*time.Duration(holder.streamCount+1)) + r.getDebtCost(job, depotIndex)
-	if !job.PreferredDepots.Contains(depotIndex) {
-		cost += diversionCost
-	}
-	return cost
-}
-
-func (r *Replication) getDebtCost(job *Job, depotIndex int) time.Duration {
-	return time.Duration(r.depots[depotIndex].debt / float64(getDebtUnit(job)) * float64(wastedBlobCost))
 }

@@ -8,189 +8,340 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-const testBlobSize = 2_000_000
+const (
+	testSegmentCount = 61
+	testBlobSize     = testSegmentCount * protocol.SegmentSize
+	testRoundTrip    = 20 * time.Millisecond
+	testLinkRate     = 125e6
+)
 
-// replicationDriver is the entry store of depot 0, whose holders end each stream after a fixed time.
+// simulatedLink is a queue that drains at rate bytes per second.
+type simulatedLink struct {
+	rate     float64
+	idleTime time.Time
+}
+
+func (l *simulatedLink) addBytes(arrivalTime time.Time, size int) (departureTime time.Time) {
+	l.idleTime = arrivalTime.Add(max(0, l.idleTime.Sub(arrivalTime)) + computeDuration(size, l.rate))
+	return l.idleTime
+}
+
+type simulatedHolder struct {
+	link                  simulatedLink
+	ackDelay, resultDelay time.Duration
+	outcome               Outcome
+	// offerCount counts the offers, and segmentCount the segments that it was sent.
+	offerCount, segmentCount int
+}
+
+// replicationDriver is the entry store of depot 0 in a closed loop with its units and holders.
 type replicationDriver struct {
 	Replication
-	now        time.Time
-	conditions Conditions
-	durations  [protocol.DepotCount]time.Duration
-	// A stream also occupies the incoming link of its depot for linkDurations, after idleTimes.
-	linkDurations [protocol.DepotCount]time.Duration
-	idleTimes     [protocol.DepotCount]time.Time
-	outcomes      [protocol.DepotCount]Outcome
-	// streamCounts holds the streams that have started, and pendingEnds those that run.
-	streamCounts   [protocol.DepotCount]int
-	pendingEnds    []func() bool
+	now     time.Time
+	events  map[int64][]func()
+	link    simulatedLink
+	depots  [protocol.DepotCount]simulatedHolder
+	waiting []*simulatedUpload
+	// heldCounts holds the segments that each depot has of the next upload.
+	heldCounts     [protocol.DepotCount]int
 	certifiedCount int
 }
 
+type simulatedUpload struct {
+	Job
+	heldCounts   [protocol.DepotCount]int
+	isOffered    [protocol.DepotCount]bool
+	witnesses    Witnesses
+	sentCount    int
+	hasCompleted bool
+}
+
 func newReplicationDriver() *replicationDriver {
-	d := &replicationDriver{now: time.Unix(1, 0), conditions: Conditions{LiveDepots: protocol.AllDepots.Remove(0), Capacity: 125e6}}
-	for depotIndex := range protocol.DepotCount {
-		d.durations[depotIndex], d.outcomes[depotIndex] = 100*time.Millisecond, OutcomeAttested
+	d := &replicationDriver{now: time.Unix(1, 0), events: map[int64][]func(){}, link: simulatedLink{rate: testLinkRate}}
+	for depotIndex := range d.depots {
+		d.depots[depotIndex] = simulatedHolder{link: simulatedLink{rate: testLinkRate}, resultDelay: 20 * time.Millisecond, outcome: OutcomeAttested}
 	}
-	d.Advance(d.now, d.conditions)
+	d.SetDepots(0, protocol.AllDepots)
 	return d
 }
 
-func (d *replicationDriver) addJob(holderCount int) {
-	job := &Job{BlobSize: testBlobSize, HolderCount: holderCount, PreferredDepots: SelectPreferredDepots(0, holderCount, 0)}
-	job.OnAdmit = func() {
-		d.pendingEnds = append(d.pendingEnds, func() bool {
-			d.StartJob(d.now, job)
-			d.RecordUpload(d.now, job, protocol.CountSegments(testBlobSize))
-			return true
+func (d *replicationDriver) schedule(dueTime time.Time, event func()) {
+	step := max(d.now.UnixMilli()+1, dueTime.UnixMilli())
+	d.events[step] = append(d.events[step], event)
+}
+
+func (d *replicationDriver) addUploads(uploadCount, holderCount int) {
+	for range uploadCount {
+		upload := &simulatedUpload{heldCounts: d.heldCounts, sentCount: d.heldCounts[0]}
+		upload.Job = Job{SegmentCount: testSegmentCount, HolderCount: holderCount, IsResumed: upload.sentCount > 0, OnWork: func(depotIndex int) {
+			d.schedule(d.now, func() { d.sendSegments(upload, depotIndex) })
+		}}
+		d.waiting = append(d.waiting, upload)
+	}
+}
+
+// continueUpload sends what the proofs allow the unit to send.
+func (d *replicationDriver) continueUpload(upload *simulatedUpload) {
+	limit := min(testSegmentCount, GetSendLimit(upload.heldCounts[0], upload.witnesses.CountProven(0)))
+	if limit > upload.sentCount || upload.startTime.IsZero() {
+		upload.sentCount = limit
+		d.schedule(d.now.Add(testRoundTrip), func() {
+			if !upload.hasCompleted {
+				d.RecordUpload(d.now, &upload.Job, limit)
+			}
 		})
 	}
-	job.OnStream = func(depotIndex int) {
-		d.streamCounts[depotIndex]++
-		job.streams[depotIndex].sentSize = testBlobSize
-		if d.outcomes[depotIndex] == OutcomeRefused {
-			job.streams[depotIndex].sentSize = 0
-		}
-		d.idleTimes[depotIndex] = addLinkTime(d.idleTimes[depotIndex], d.now, d.linkDurations[depotIndex])
-		endTime := d.now.Add(max(d.durations[depotIndex], d.idleTimes[depotIndex].Sub(d.now)))
-		d.pendingEnds = append(d.pendingEnds, func() bool {
-			if !d.now.Before(endTime) && d.EndStream(d.now, job, depotIndex, d.outcomes[depotIndex]) {
+}
+
+func (d *replicationDriver) sendSegments(upload *simulatedUpload, depotIndex int) {
+	other := &d.depots[depotIndex]
+	startIndex, endIndex := upload.TakeSegments(depotIndex, testSegmentCount)
+	if upload.hasCompleted || upload.isOffered[depotIndex] && startIndex == endIndex {
+		return
+	}
+	isNew := !upload.isOffered[depotIndex]
+	if isNew {
+		other.offerCount++
+	}
+	upload.isOffered[depotIndex], other.segmentCount = true, other.segmentCount+endIndex-startIndex
+	size := (endIndex - startIndex) * protocol.SegmentSize
+	reportTime := other.link.addBytes(d.link.addBytes(d.now, size), size).Add(testRoundTrip + other.ackDelay)
+	endOffer := func() {
+		if !upload.hasCompleted && upload.isOffered[depotIndex] {
+			upload.isOffered[depotIndex], upload.hasCompleted = false, d.EndOffer(d.now, &upload.Job, depotIndex, other.outcome)
+			if upload.hasCompleted {
 				d.certifiedCount++
 			}
-			return !d.now.Before(endTime)
-		})
+		}
 	}
-	d.AddJob(d.now, job)
+	if other.outcome == OutcomeRefused {
+		if isNew {
+			d.schedule(reportTime, endOffer)
+		}
+		return
+	}
+	heldCount := max(upload.heldCounts[depotIndex], endIndex)
+	upload.heldCounts[depotIndex] = heldCount
+	d.schedule(reportTime, func() {
+		if !upload.hasCompleted && upload.isOffered[depotIndex] {
+			d.RecordAck(d.now, &upload.Job, depotIndex, heldCount)
+			upload.witnesses[depotIndex] = heldCount
+			d.continueUpload(upload)
+		}
+	})
+	if heldCount == testSegmentCount {
+		d.schedule(reportTime.Add(other.resultDelay), endOffer)
+	}
 }
 
 func (d *replicationDriver) runFor(duration time.Duration) {
-	for range duration / AdvanceInterval {
-		pending := d.pendingEnds
-		d.now, d.pendingEnds = d.now.Add(AdvanceInterval), nil
-		pending = slices.DeleteFunc(pending, func(tryEnd func() bool) bool { return tryEnd() })
-		d.pendingEnds = append(pending, d.pendingEnds...)
-		d.Advance(d.now, d.conditions)
+	for range duration / time.Millisecond {
+		d.now = d.now.Add(time.Millisecond)
+		for _, event := range d.events[d.now.UnixMilli()] {
+			event()
+		}
+		delete(d.events, d.now.UnixMilli())
+		if d.now.UnixMilli()%AdvanceInterval.Milliseconds() == 0 {
+			d.Advance(d.now)
+		}
+		for d.now.UnixMilli()%10 == 0 && len(d.waiting) > 0 && d.TryAdmit(d.now, &d.waiting[0].Job, testSegmentCount) {
+			d.continueUpload(d.waiting[0])
+			d.waiting = d.waiting[1:]
+		}
 	}
 }
 
 func (d *replicationDriver) runJobs(jobCount int) {
 	for range jobCount {
-		d.addJob(4)
+		d.addUploads(1, 4)
 		d.runFor(100 * time.Millisecond)
 	}
 	d.runFor(10 * time.Second)
 }
 
+func (d *replicationDriver) listOfferCounts() (counts [protocol.DepotCount]int) {
+	for depotIndex, other := range d.depots {
+		counts[depotIndex] = other.offerCount
+	}
+	return counts
+}
+
 func TestHealthyNetworkUsesOnlyTheSuccessors(t *testing.T) {
 	d := newReplicationDriver()
-	if d.runJobs(100); d.certifiedCount != 100 || d.streamCounts != [...]int{0, 100, 100, 100, 100, 0, 0} {
-		t.Errorf("%d jobs were certified with the streams %v", d.certifiedCount, d.streamCounts)
-	}
-	if actual, expected := SelectPreferredDepots(5, 4, 0b0111000), protocol.DepotSet(0b1011001); actual != expected {
-		t.Errorf("preferred depots with witnesses are %07b, expected %07b", actual, expected)
+	d.runJobs(100)
+	if d.certifiedCount != 100 || d.listOfferCounts() != [...]int{0, 100, 100, 100, 100, 0, 0} {
+		t.Errorf("%d jobs were certified with the offers %v", d.certifiedCount, d.listOfferCounts())
 	}
 }
 
+var holderFaults = map[string]func(*simulatedHolder){
+	"never answers":  func(other *simulatedHolder) { other.ackDelay = time.Hour },
+	"never attests":  func(other *simulatedHolder) { other.resultDelay = time.Hour },
+	"attests late":   func(other *simulatedHolder) { other.resultDelay = 3 * time.Second },
+	"just too late":  func(other *simulatedHolder) { other.resultDelay = 2 * minOvertakingLag },
+	"just in time":   func(other *simulatedHolder) { other.ackDelay = minOvertakingLag * 9 / 10 },
+	"reads slowly":   func(other *simulatedHolder) { other.link.rate = 200e3 },
+	"wrong norms":    func(other *simulatedHolder) { other.outcome = OutcomeInvalid },
+	"refuses offers": func(other *simulatedHolder) { other.outcome = OutcomeRefused },
+}
+
 func TestFaultyHoldersWasteABoundedPartOfTheLink(t *testing.T) {
-	for name, setFault := range map[string]func(*replicationDriver, int){
-		"never attests": func(d *replicationDriver, depotIndex int) { d.durations[depotIndex] = time.Hour },
-		"attests late":  func(d *replicationDriver, depotIndex int) { d.durations[depotIndex] = 3 * time.Second },
-		"wrong norms":   func(d *replicationDriver, depotIndex int) { d.outcomes[depotIndex] = OutcomeInvalid },
-		"down":          func(d *replicationDriver, depotIndex int) { d.conditions.LiveDepots &^= 1 << depotIndex },
-	} {
+	for name, setFault := range holderFaults {
 		d := newReplicationDriver()
-		setFault(d, 1)
-		setFault(d, 2)
-		// 100 s of the link are 6,250 blobs, of which 31 are wasteFraction.
-		if d.runJobs(1000); d.certifiedCount != 1000 || max(d.streamCounts[1], d.streamCounts[2]) > 45 {
-			t.Errorf("%s: %d jobs were certified with the streams %v", name, d.certifiedCount, d.streamCounts)
+		setFault(&d.depots[1])
+		setFault(&d.depots[2])
+		d.runJobs(1000)
+		sentCount := 0
+		for _, other := range d.depots {
+			sentCount += other.segmentCount
+		}
+		if wastedCount := sentCount/testSegmentCount - 4*1000; d.certifiedCount != 1000 || wastedCount > 2*45 {
+			t.Errorf("%s: %d jobs were certified with %d wasted blobs, expected 1000 and at most 90", name, d.certifiedCount, wastedCount)
 		}
 	}
 }
 
-func TestHolderThatWastedAStreamIsTriedAgainOnlyAfterAPause(t *testing.T) {
-	d := newReplicationDriver()
-	d.durations[1] = time.Hour
-	for range 60 {
-		d.addJob(4)
-		d.runFor(time.Second)
-	}
-	countBeforePause := d.streamCounts[1]
-	d.runFor(10 * time.Second)
-	if d.runJobs(1); countBeforePause != 1 || d.streamCounts[1] != 2 {
-		t.Errorf("holder had %d streams before the pause and %d after it, expected 1 and 2", countBeforePause, d.streamCounts[1])
-	}
-}
-
-func TestLagsAndDebtsOfAPastBurstDoNotDelayTheHedgeOfTheLastJob(t *testing.T) {
-	d := newReplicationDriver()
-	for depotIndex := range d.depots {
-		d.depots[depotIndex].finalLag, d.depots[depotIndex].debt = time.Second, float64(depotIndex/5*10*testBlobSize)
-	}
-	d.durations[1] = time.Hour
-	d.addJob(4)
-	if d.runFor(2*minStreamHedgeDelay + 300*time.Millisecond); d.certifiedCount != 1 {
-		t.Errorf("job is not certified, with the streams %v", d.streamCounts)
+// Jobs avoid an honest depot after its restart, so the admission then depends on one of two hostile ones.
+func TestHostileHoldersCannotCloseTheWindowBesideASuspectHonestOne(t *testing.T) {
+	const jobCount = 400
+	for name, setFault := range holderFaults {
+		d := newReplicationDriver()
+		d.holders[3].wasteScore, d.holders[3].wasteTime = maxWasteScore, d.now
+		setFault(&d.depots[1])
+		setFault(&d.depots[2])
+		d.addUploads(jobCount, 4)
+		d.runFor(computeDuration(4*jobCount*testBlobSize, testLinkRate) * 11 / 10)
+		if d.certifiedCount != jobCount {
+			t.Errorf("%s: %d jobs are certified with the offers %v, expected %d", name, d.certifiedCount, d.listOfferCounts(), jobCount)
+		}
 	}
 }
 
-func TestAttestationsRepayDebt(t *testing.T) {
+func TestDepotThatWastedReplicasIsUsedAgainOnceItAttests(t *testing.T) {
 	d := newReplicationDriver()
-	d.conditions.LiveDepots, d.depots[1].debt = 0b11110, 15*testBlobSize // Time alone needs 48 s for it.
-	if d.runJobs(100); d.depots[1].debt != 0 {
-		t.Errorf("debt is %.0f after 20 s, expected 0", d.depots[1].debt)
+	d.depots[1].resultDelay = time.Hour
+	d.runJobs(600)
+	if offerCount := d.depots[1].offerCount; offerCount > 20 {
+		t.Errorf("holder that never attests got %d of 600 offers, expected at most 20", offerCount)
+	}
+	d.depots[1].resultDelay = 0
+	d.runJobs(600)
+	d.depots[1].offerCount = 0
+	d.runJobs(100)
+	if offerCount := d.depots[1].offerCount; offerCount != 100 {
+		t.Errorf("recovered holder got %d of 100 offers", offerCount)
+	}
+}
+
+func TestPastWasteDoesNotDelayTheDuplicateOfTheLastJob(t *testing.T) {
+	d := newReplicationDriver()
+	for _, depotIndex := range []int{5, 6} {
+		d.holders[depotIndex].wasteScore, d.holders[depotIndex].wasteTime = maxWasteScore, d.now
+	}
+	d.heldCounts = [...]int{testSegmentCount, 0, 0, 0, 0, 0, 0}
+	d.depots[1].resultDelay = time.Hour
+	d.addUploads(1, 4)
+	d.runFor(2*minOvertakingLag + 300*time.Millisecond)
+	if d.certifiedCount != 1 {
+		t.Errorf("job is not certified, with the offers %v", d.listOfferCounts())
 	}
 }
 
 func TestSlowHoldersThatAreNeededFinish(t *testing.T) {
 	for _, holderCount := range []int{2, 4} {
 		d := newReplicationDriver()
-		d.durations = [...]time.Duration{0, time.Hour, time.Hour, time.Second, 20 * time.Second, 20 * time.Second, 20 * time.Second}
-		d.addJob(holderCount)
-		if d.runFor(25 * time.Second); d.certifiedCount != 1 || slices.Max(d.streamCounts[:]) != 1 {
-			t.Errorf("%d holders: %d jobs were certified with the streams %v", holderCount, d.certifiedCount, d.streamCounts)
+		for depotIndex, delay := range []time.Duration{0, time.Hour, time.Hour, time.Second, 20 * time.Second, 20 * time.Second, 20 * time.Second} {
+			d.depots[depotIndex].resultDelay = delay
+		}
+		d.depots[4].resultDelay = time.Second // Two attestations show that the others are late.
+		d.addUploads(1, holderCount)
+		d.runFor(25 * time.Second)
+		if offerCounts := d.listOfferCounts(); d.certifiedCount != 1 || slices.Max(offerCounts[:]) != 1 {
+			t.Errorf("%d holders: %d jobs were certified with the offers %v", holderCount, d.certifiedCount, offerCounts)
 		}
 	}
 }
 
-func TestRefusalIsRetriedRarelyAndCausesNoDebt(t *testing.T) {
+func TestRefusalIsRetriedRarelyAndCountsAsNoWaste(t *testing.T) {
 	d := newReplicationDriver()
-	d.conditions.LiveDepots, d.outcomes[1] = 0b11110, OutcomeRefused
-	if d.runJobs(1); d.certifiedCount != 0 || d.streamCounts[1] > 12 || d.depots[1].debt != 0 {
-		t.Fatalf("%d jobs were certified with the streams %v and a debt of %.0f", d.certifiedCount, d.streamCounts, d.depots[1].debt)
+	d.SetDepots(0, 0b11110)
+	d.depots[1].outcome = OutcomeRefused
+	d.runJobs(1)
+	if d.certifiedCount != 0 || d.depots[1].offerCount > 12 || d.depots[1].segmentCount > minUploadWindow || d.holders[1].wasteScore != 0 {
+		t.Fatalf("%d jobs were certified, and the holder is %+v with waste score %d", d.certifiedCount, d.depots[1], d.holders[1].wasteScore)
 	}
-	d.outcomes[1] = OutcomeAttested // A sibling has become responsible.
-	if d.runFor(3 * time.Second); d.certifiedCount != 1 {
+	d.depots[1].outcome = OutcomeAttested // A sibling has become responsible.
+	d.runFor(3 * time.Second)
+	if d.certifiedCount != 1 {
 		t.Error("job was not certified after the refusal ended")
 	}
 }
 
+func TestResumedJobSendsOnlyWhatItsHoldersLack(t *testing.T) {
+	d := newReplicationDriver()
+	d.heldCounts = [...]int{40, 0, 0, 40, 40, 40, 0}
+	d.runJobs(1)
+	var sentCounts [protocol.DepotCount]int
+	for depotIndex, other := range d.depots {
+		sentCounts[depotIndex] = other.segmentCount
+	}
+	if expected := [...]int{0, 61, 0, 21, 21, 21, 0}; d.certifiedCount != 1 || sentCounts != expected {
+		t.Errorf("%d jobs were certified with the segments %v, expected %v", d.certifiedCount, sentCounts, expected)
+	}
+}
+
 func TestAdmissionFollowsOnlyTheIncomingLinksThatAreNeeded(t *testing.T) {
-	const fullCount = 10 * 125e6 / (4 * testBlobSize)
+	const fullCount = 10 * testLinkRate / (4 * testBlobSize)
 	// Each thin link receives two blobs a second.
 	for thinCount, expectedCount := range []float64{fullCount, fullCount, fullCount, 3 * 20} {
 		d := newReplicationDriver()
 		for index := range thinCount {
-			d.linkDurations[1+index] = 500 * time.Millisecond
+			d.depots[1+index].link.rate = 2 * testBlobSize
 		}
-		for range 1000 {
-			d.addJob(4)
-		}
+		d.addUploads(1000, 4)
 		d.runFor(10 * time.Second)
 		d.certifiedCount = 0
-		if d.runFor(10 * time.Second); float64(d.certifiedCount) < 0.9*expectedCount || float64(d.certifiedCount) > 1.1*expectedCount || len(d.runningJobs) > 10 {
-			t.Errorf("%d thin links: %d jobs were certified in 10 s and %d run, expected %.0f and at most 10", thinCount, d.certifiedCount, len(d.runningJobs), expectedCount)
+		d.runFor(30 * time.Second)
+		if count := float64(d.certifiedCount) / 3; count < 0.9*expectedCount || count > 1.1*expectedCount || len(d.jobs) > 60 {
+			t.Errorf("%d thin links: %.0f jobs were certified in 10 s and %d run, expected %.0f and at most 60", thinCount, count, len(d.jobs), expectedCount)
 		}
 	}
 }
 
-func TestRepeatedRequestsOfAUnitTakeNoTurnFromOthers(t *testing.T) {
+// The load is a hundred times the capacity of the own link, or of every holder.
+func TestOverloadAddsNoWork(t *testing.T) {
+	const slowRate = 2e6
+	for _, areHoldersSlow := range []bool{false, true} {
+		d, expectedCount := newReplicationDriver(), 100*slowRate/(4*testBlobSize)
+		if areHoldersSlow {
+			expectedCount *= 4
+			for depotIndex := range d.depots {
+				d.depots[depotIndex].link.rate = slowRate
+			}
+		} else {
+			d.link.rate = slowRate
+		}
+		d.addUploads(100*int(expectedCount), 4)
+		d.runFor(100 * time.Second)
+		d.certifiedCount = 0
+		d.runFor(100 * time.Second)
+		if float64(d.certifiedCount) < 0.85*expectedCount {
+			t.Errorf("%d jobs were certified with slow holders %t, expected 85%% of %.0f", d.certifiedCount, areHoldersSlow, expectedCount)
+		}
+	}
+}
+
+func TestUnitsThatSendNothingHoldCreditForOneLease(t *testing.T) {
 	d := newReplicationDriver()
 	for range 1000 {
-		repeated := &Job{BlobSize: testBlobSize, HolderCount: 4, HeldCount: 1, IsRepeated: true, OnAdmit: func() {}}
-		d.AddJob(d.now, repeated)
-		d.RemoveJob(d.now, repeated)
+		if !d.TryAdmit(d.now, &Job{HolderCount: 4}, 0) {
+			t.Fatal("repeated request took credit")
+		}
 	}
-	if d.addJob(4); d.CountWaitingJobs() != 0 {
-		t.Error("job of another unit waits")
+	for d.TryAdmit(d.now, &Job{HolderCount: 4}, testSegmentCount) {
+		d.now = d.now.Add(time.Microsecond)
+	}
+	if !d.TryAdmit(d.now.Add(leaseDuration), &Job{HolderCount: 4}, testSegmentCount) {
+		t.Error("credit did not return after the lease")
 	}
 }

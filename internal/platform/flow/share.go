@@ -14,28 +14,17 @@ type TransferSpec struct {
 	Address netip.Prefix
 	// Size is the expected number of bytes.
 	Size int
-	// IsResumed starts a transfer of the open round before those that have not begun at any depot.
-	IsResumed bool
 }
 
 // Transfer is an open transfer of a Link.
 type Transfer struct {
 	spec  TransferSpec
 	share *share
-	// Writes leave a share in the order of tier, then rank, then sequence. Transfers therefore
-	// finish one after another, and the first units upload while the last still download.
-	tier     int
+	// Writes leave a share in the order of class, rank and sequence. Transfers therefore finish one
+	// after another, and the first units upload while the last still download.
 	rank     float64
 	sequence uint64
-	// reservedSize is the part of Size that is charged to Link.admissionTime and not yet sent.
-	reservedSize int
 }
-
-// startedTier is the tier of a transfer of the open round from its first write. Before that, its
-// tier is its class, so a transfer starts only when the running ones leave the link idle.
-const startedTier = 0
-
-func (t *Transfer) needsAdmission() bool { return t.spec.Class.isOpenRound() && t.tier != startedTier }
 
 // hasAllowance is false for the repair reads of a depot, which would use up that of its sums.
 func (t *Transfer) hasAllowance() bool {
@@ -50,12 +39,10 @@ type Write struct {
 	OnGrant func()
 
 	// queue is nil unless the write waits, at index.
-	queue *writeQueue
-	index int
+	queue    *writeQueue
+	index    int
+	sequence uint64
 }
-
-// CountRoundBacklog returns the number of writes of the open round that wait for the link.
-func (l *Link) CountRoundBacklog() int { return len(l.shares[roundShare].writes) }
 
 // share is a part of the link that no other traffic can take.
 type share struct {
@@ -74,14 +61,10 @@ type share struct {
 // addTransfer ranks added by the addressSize at which it would end. A small response thus
 // overtakes large ones, and a flood from few addresses delays mostly itself.
 func (s *share) addTransfer(added *Transfer) {
-	added.share, added.tier = s, int(added.spec.Class)
+	added.share = s
 	if !added.spec.Class.isOpenRound() {
 		s.addressCounts[added.spec.Address]++
 		added.rank = s.addressSize + float64(added.spec.Size)*float64(s.addressCounts[added.spec.Address])
-	} else if added.spec.IsResumed {
-		// The shortest remainder starts first, but new transfers start in order of arrival. In an order
-		// that all depots share, a unit that waits at several would get all its turns at once.
-		added.rank = -1 / float64(1+added.spec.Size)
 	}
 }
 
@@ -98,7 +81,7 @@ func (q *writeQueue) Len() int { return len(*q) }
 
 func (q *writeQueue) Less(i, j int) bool {
 	a, b := (*q)[i].Transfer, (*q)[j].Transfer
-	return cmp.Or(cmp.Compare(a.tier, b.tier), cmp.Compare(a.rank, b.rank), cmp.Compare(a.sequence, b.sequence)) < 0
+	return cmp.Or(cmp.Compare(a.spec.Class, b.spec.Class), cmp.Compare(a.rank, b.rank), cmp.Compare((*q)[i].sequence, (*q)[j].sequence)) < 0
 }
 
 func (q *writeQueue) Swap(i, j int) {

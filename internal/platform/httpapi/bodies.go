@@ -13,17 +13,9 @@ const (
 	HeaderErrorMessage  = "Fedledger-Error-Message"
 	HeaderHeadExtension = "Fedledger-Extension"
 	HeaderAuthorization = "Authorization"
-	HeaderTusResumable  = "Tus-Resumable"
-	HeaderUploadOffset  = "Upload-Offset"
 	HeaderUploadLength  = "Upload-Length"
-	HeaderPriority      = "Priority"
 
-	TusVersion        = "1.0.0"
-	ContentTypeUpload = "application/offset+octet-stream"
-	ContentTypeCBOR   = "application/cbor"
-
-	// PriorityUrgent is the RFC 9218 priority of a sampled unit's model download.
-	PriorityUrgent = "u=1"
+	ContentTypeCBOR = "application/cbor"
 
 	authorizationScheme = "Fedledger "
 )

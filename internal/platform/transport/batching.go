@@ -7,61 +7,64 @@ import (
 	"sync"
 )
 
-var batchBuffers = sync.Pool{New: func() any { return new([maxBatchSize]byte) }}
+var batchBuffers = sync.Pool{New: func() any { return new(make([]byte, 0, maxBatchSize)) }}
 
 // writeBatcher joins the writes between startBatch and flushBatch. It lies below crypto/tls, which
 // writes each record by itself: a segment would otherwise take up to five system calls, most of which
 // end in a short packet. It holds a buffer only while it holds bytes.
 type writeBatcher struct {
-	mutex      sync.Mutex
-	isBatching bool
-	// batch is nil or a prefix of an element of batchBuffers.
-	batch []byte
+	mutex sync.Mutex
+	// buffers is nil outside a batch, and batch is nil or one of its elements.
+	buffers *sync.Pool
+	batch   *[]byte
 }
 
-func (b *writeBatcher) startBatch() {
+func (b *writeBatcher) startBatch(buffers *sync.Pool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.isBatching = true
+	b.buffers = buffers
 }
 
 // writeData adds data to the batch, if one has started, and otherwise writes it to socket.
 func (b *writeBatcher) writeData(socket io.Writer, data []byte) (int, error) {
 	b.mutex.Lock()
-	if !b.isBatching {
+	if b.buffers == nil {
 		b.mutex.Unlock()
 		return socket.Write(data)
 	}
 	defer b.mutex.Unlock()
-	if len(b.batch)+len(data) > maxBatchSize {
-		return 0, fmt.Errorf("batch of writes has %d bytes, limit is %d", len(b.batch)+len(data), maxBatchSize)
-	}
 	if b.batch == nil {
-		b.batch = batchBuffers.Get().(*[maxBatchSize]byte)[:0]
+		b.batch = b.buffers.Get().(*[]byte)
 	}
-	b.batch = append(b.batch, data...)
+	if size := len(*b.batch) + len(data); size > cap(*b.batch) {
+		return 0, fmt.Errorf("batch of writes has %d bytes, limit is %d", size, cap(*b.batch))
+	}
+	*b.batch = append(*b.batch, data...)
 	return len(data), nil
 }
 
 // flushBatch writes the batch to socket. A TLS alert meanwhile joins the batch, so that closing
 // the connection does not wait for a stalled peer.
 func (b *writeBatcher) flushBatch(socket io.Writer) (err error) {
-	for batch := b.takeBatch(); batch != nil; batch = b.takeBatch() {
+	for batch, buffers := b.takeBatch(); batch != nil; batch, buffers = b.takeBatch() {
 		if err == nil {
-			_, err = socket.Write(batch)
+			_, err = socket.Write(*batch)
 		}
-		batchBuffers.Put((*[maxBatchSize]byte)(batch[:maxBatchSize]))
+		*batch = (*batch)[:0]
+		buffers.Put(batch)
 	}
 	return err
 }
 
-// takeBatch returns the bytes of the batch, and ends the batch if there are none.
-func (b *writeBatcher) takeBatch() (batch []byte) {
+// takeBatch returns the bytes of the batch with their pool, and ends the batch if there are none.
+func (b *writeBatcher) takeBatch() (batch *[]byte, buffers *sync.Pool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	batch, b.batch = b.batch, nil
-	b.isBatching = batch != nil
-	return batch
+	batch, buffers, b.batch = b.batch, b.buffers, nil
+	if batch == nil {
+		b.buffers = nil
+	}
+	return batch, buffers
 }
 
 // writerFunc implements io.Writer.
@@ -72,7 +75,7 @@ func (f writerFunc) Write(data []byte) (int, error) { return f(data) }
 // writeBodyPart writes data, of at most one segment frame, with one system call.
 func writeBodyPart(writer http.ResponseWriter, request *http.Request, data []byte) (err error) {
 	if connection := getRequestState(request).connection; connection != nil {
-		connection.batcher.startBatch()
+		connection.batcher.startBatch(&batchBuffers)
 		defer func() {
 			if flushErr := connection.batcher.flushBatch(writerFunc(connection.writeToSocket)); flushErr != nil {
 				_, err = connection.Close(), flushErr // crypto/tls has not seen the error, and would continue.

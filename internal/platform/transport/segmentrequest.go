@@ -100,7 +100,7 @@ func (b *segmentBody) Read(buffer []byte) (int, error) {
 		return 0, err
 	}
 	if b.socket != nil {
-		b.socket.batcher.startBatch()
+		b.socket.batcher.startBatch(&batchBuffers)
 	}
 	size := copy(buffer, record[:segmentIndexSize+len(frame)])
 	b.unread.Write(record[size : segmentIndexSize+len(frame)])

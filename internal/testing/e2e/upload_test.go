@@ -1,16 +1,13 @@
 package e2e
 
 import (
-	"bytes"
-	"net/http"
 	"slices"
-	"strconv"
 	"testing"
 	"time"
 
 	"github.com/ciderlane/fedledger/client"
-	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/internal/testing/testupload"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -37,19 +34,7 @@ func (n *testNetwork) sendUpload(upload *rawUpload) (err error) {
 	signed := protocol.SignEnvelope(n.genesis.ID, upload.signer, upload.envelope)
 	authorization := protocol.AuthorizeUpload(n.genesis.ID, upload.signer, signed, upload.storeKey)
 	for isRetryable := true; isRetryable; isRetryable = protocol.GetErrorCode(err) == protocol.CodeRoundNotOpen {
-		_, err = httpClient.Fetch(n.ctx, transport.NewPinnedTarget(depot.Endpoints.Stores[0].Address, depot.StoreKey), transport.Request{
-			Method: http.MethodPatch,
-			Path:   httpapi.FormatUploadPath(&upload.envelope),
-			Header: http.Header{
-				httpapi.HeaderAuthorization: {httpapi.FormatAuthorization(&authorization)},
-				httpapi.HeaderTusResumable:  {httpapi.TusVersion},
-				httpapi.HeaderUploadOffset:  {"0"},
-				httpapi.HeaderUploadLength:  {strconv.Itoa(len(upload.body))},
-				"Content-Type":              {httpapi.ContentTypeUpload},
-			},
-			Body:          bytes.NewReader(upload.body),
-			ContentLength: int64(len(upload.body)),
-		}, 0)
+		_, err = httpClient.Fetch(n.ctx, transport.NewPinnedTarget(depot.Endpoints.Stores[0].Address, depot.StoreKey), testupload.BuildRequest(authorization, upload.body), 0)
 	}
 	return err
 }
@@ -78,7 +63,7 @@ func TestInvalidUploadsGetTypedErrorsAndAffectNoOtherUnit(t *testing.T) {
 		{"replayed from a closed round", func(u *rawUpload) { *u = *n.newRawUpload(closedRound, unitKey) }, protocol.CodeRoundClosed},
 		{"replayed from another depot", func(u *rawUpload) { u.storeKey = n.genesis.Genesis.Depots[1].StoreKey }, protocol.CodeInvalidSignature},
 		{"false history", func(u *rawUpload) { u.envelope.BaseModel[0] ^= 1 }, protocol.CodeUnknownBaseModel},
-		{"oversized", func(u *rawUpload) { u.body = append(u.body, 0) }, protocol.CodeTooLarge},
+		{"oversized", func(u *rawUpload) { u.body = append(u.body, 0) }, protocol.CodeSizeMismatch},
 		{"truncated", func(u *rawUpload) { u.body = u.body[:protocol.ChunkSize] }, protocol.CodeSizeMismatch},
 		{"corrupt", func(u *rawUpload) { u.body[len(u.body)-1] ^= 1 }, protocol.CodeHashMismatch},
 	} {

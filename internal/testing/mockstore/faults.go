@@ -122,11 +122,8 @@ func SendSlowly() Fault {
 // DiscardUploads acknowledges uploads and keeps nothing.
 func DiscardUploads() Fault {
 	return Fault(func(writer http.ResponseWriter, request *http.Request, _ http.Handler) {
-		if request.Method == http.MethodPut {
-			transport.WriteProgress(writer, &httpapi.UploadProgress{})
-		}
-		size, _ := io.Copy(io.Discard, request.Body)
-		writer.Header().Set(httpapi.HeaderUploadOffset, strconv.FormatInt(size, 10))
+		transport.WriteProgress(writer, &httpapi.UploadProgress{})
+		_, _ = io.Copy(io.Discard, request.Body)
 		writer.WriteHeader(http.StatusNoContent)
 	}).RestrictTo("/v1/uploads/")
 }

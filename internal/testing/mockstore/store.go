@@ -5,8 +5,6 @@ import (
 	"cmp"
 	"io"
 	"net/http"
-	"strconv"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -32,8 +30,6 @@ type Store struct {
 	history    atomic.Pointer[History]
 	frozenSize atomic.Uint64
 	fault      atomic.Pointer[Fault]
-	// partialUploads maps a path to the bytes received so far.
-	partialUploads sync.Map
 }
 
 func newStore(history *History, socket *socket, key protocol.PublicKey) *Store {
@@ -119,7 +115,7 @@ func (s *Store) serveProposal(writer http.ResponseWriter, request *http.Request)
 	return nil
 }
 
-// serveUpload implements PUT, HEAD and PATCH. Every store holds a blob once it is committed.
+// serveUpload commits a complete blob, which every store then holds.
 func (s *Store) serveUpload(writer http.ResponseWriter, request *http.Request) error {
 	history := s.history.Load()
 	authorization := testutil.RequireValue(httpapi.ParseAuthorization(request.Header.Get(httpapi.HeaderAuthorization)))
@@ -130,36 +126,13 @@ func (s *Store) serveUpload(writer http.ResponseWriter, request *http.Request) e
 		return err
 	}
 	transport.ProtectConnection(request, authorization.Envelope.Envelope.Unit)
-	blobSize := snapshot.Config.Schema.GetBlobSize()
-	stored, _ := s.partialUploads.LoadOrStore(request.URL.Path, []byte(nil))
-	blob := stored.([]byte)
-	if committed := history.GetContent(authorization.Envelope.Envelope.Blob); committed != nil {
-		blob = committed
-	}
-	var err error
-	if request.Method == http.MethodPut {
-		if blob, err = s.receiveSegments(writer, request, &authorization.Envelope.Envelope, blobSize); err != nil {
-			return err
-		}
-	}
-	if request.Method == http.MethodPatch && len(blob) < blobSize {
-		if request.Header.Get(httpapi.HeaderUploadOffset) != strconv.Itoa(len(blob)) {
-			return protocol.Errorf(protocol.CodeOffsetMismatch, "offset is %d", len(blob))
-		}
-		remainder, _ := io.ReadAll(request.Body) // An interrupted upload keeps its bytes.
-		s.UploadedBytes.Add(int64(len(remainder)))
-		blob = append(bytes.Clone(blob), remainder...)
-		if s.partialUploads.Store(request.URL.Path, blob); len(blob) < blobSize {
-			return protocol.Errorf(protocol.CodeTruncated, "upload has %d of %d bytes", len(blob), blobSize)
-		}
-	}
-	if len(blob) == blobSize {
+	blob, err := s.receiveSegments(writer, request, &authorization.Envelope.Envelope, snapshot.Config.Schema.GetBlobSize())
+	if err == nil {
 		err = history.CommitUpdate(authorization.Envelope, blob)
 	}
 	if err != nil && protocol.GetErrorCode(err) != protocol.CodeDuplicateUpdate {
 		return err
 	}
-	writer.Header().Set(httpapi.HeaderUploadOffset, strconv.Itoa(len(blob)))
 	writer.WriteHeader(http.StatusNoContent)
 	return nil
 }

@@ -18,8 +18,6 @@ type writeRequest struct {
 	content []byte
 	// isUpload subjects the request to the claims of its round.
 	isUpload bool
-	// isUrgent starts the batch without minBatchInterval.
-	isUrgent bool
 	checksum uint32
 	result   chan error
 }
@@ -71,7 +69,7 @@ func (q *writeQueue) addRequest(request *writeRequest) (shouldStartWriter bool) 
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.requests = append(q.requests, request)
-	if request.isUrgent || len(q.requests)*len(request.content) >= fullBatchSize {
+	if len(q.requests)*len(request.content) >= fullBatchSize {
 		q.wakeWriter()
 	}
 	shouldStartWriter, q.isRunning = !q.isRunning, true

@@ -1,4 +1,4 @@
-// Package pacing runs the flow.Link of a store in real time.
+// Package pacing decides when a store starts a transfer, and runs its flow.Link in real time.
 //
 // Dozens of TCP transfers fill the buffer of a saturated link. Votes, receipts and the
 // acknowledgements of incoming transfers then wait behind them, or are dropped, and the link goes
@@ -74,9 +74,11 @@ func (p *Pacer) StartRound(modelSize int) {
 // CloseRound is flow.Link.CloseRound.
 func (p *Pacer) CloseRound() { p.updateLink(func(time.Time) { p.link.CloseRound() }) }
 
-// SetWaitingUploads is flow.Link.SetWaitingUploads.
-func (p *Pacer) SetWaitingUploads(hasWaitingUploads bool) {
-	p.updateLink(func(time.Time) { p.link.SetWaitingUploads(hasWaitingUploads) })
+// TryStartDownload is flow.Link.TryStartDownload.
+func (p *Pacer) TryStartDownload(size int) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.link.TryStartDownload(time.Now(), size)
 }
 
 // Transfer is an open transfer of a Pacer.
@@ -97,7 +99,7 @@ func (t *Transfer) Close() {
 	t.pacer.updateLink(func(time.Time) { t.pacer.link.CloseTransfer(t.state) })
 }
 
-// WaitForWrite returns when size bytes, at most flow.MaxWriteSize, may be sent, or with the cause of ctx.
+// WaitForWrite returns when size bytes may be sent, or with the cause of ctx.
 func (t *Transfer) WaitForWrite(ctx context.Context, size int) error {
 	if ctx.Err() != nil {
 		return context.Cause(ctx)

@@ -6,8 +6,6 @@ import "time"
 const (
 	// maxBulkConnections bounds the concurrent bulk requests to one store.
 	maxBulkConnections = 64
-	// maxStreamConnections bounds the concurrent replicas to one store.
-	maxStreamConnections = 2048
 	// maxControlConnections bounds the concurrent control requests to one store.
 	maxControlConnections = 16
 	// stallTimeout limits the time without progress of a request.

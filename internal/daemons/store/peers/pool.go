@@ -12,6 +12,7 @@ package peers
 import (
 	"context"
 	"errors"
+	"io"
 	"log/slog"
 	"net/http"
 	"slices"
@@ -48,8 +49,6 @@ const (
 	Control Class = iota
 	// Bulk is for blobs, sums and models.
 	Bulk
-	// Stream is for replicas, each of which lasts as long as its upload.
-	Stream
 )
 
 // Options configures a Pool.
@@ -70,7 +69,7 @@ type Options struct {
 // Pool holds the connections to the other stores and what is known about them.
 type Pool struct {
 	options Options
-	clients [Stream + 1]*transport.Client
+	clients [Bulk + 1]*transport.Client
 	// probeClient is separate, so that exhausted pools do not make a store appear down.
 	probeClient *transport.Client
 	isLiveGauge *prometheus.GaugeVec
@@ -91,7 +90,6 @@ func NewPool(options Options) *Pool {
 		options: options,
 		clients: [...]*transport.Client{
 			Control: newClient(maxControlConnections, stallTimeout),
-			Stream:  newClient(maxStreamConnections, stallTimeout),
 			Bulk:    newClient(maxBulkConnections, stallTimeout),
 		},
 		probeClient: newClient(1, probeTimeout),
@@ -179,15 +177,21 @@ func (p *Pool) GetLiveDepots() protocol.DepotSet {
 // Send is transport.Client.Send to peer, over mutual TLS.
 func (p *Pool) Send(ctx context.Context, peer Peer, class Class, request transport.Request) (*http.Response, error) {
 	response, err := p.clients[class].Send(ctx, peer.GetTarget(), request)
-	if err != nil && ctx.Err() == nil && !isResponseError(err) {
-		p.recordUnreachableStore(peer)
-	}
+	p.recordResult(ctx, peer, err)
 	return response, err
 }
 
-func isResponseError(err error) bool {
-	_, isResponse := errors.AsType[*transport.ResponseError](err)
-	return isResponse
+// OpenStream is transport.Client.OpenStream to peer, over mutual TLS.
+func (p *Pool) OpenStream(ctx context.Context, peer Peer, path string) (io.ReadWriteCloser, error) {
+	stream, err := p.clients[Bulk].OpenStream(ctx, peer.GetTarget(), path)
+	p.recordResult(ctx, peer, err)
+	return stream, err
+}
+
+func (p *Pool) recordResult(ctx context.Context, peer Peer, err error) {
+	if _, isResponse := errors.AsType[*transport.ResponseError](err); err != nil && ctx.Err() == nil && !isResponse {
+		p.recordUnreachableStore(peer)
+	}
 }
 
 // Fetch is Send followed by reading a response body of at most maxSize bytes.

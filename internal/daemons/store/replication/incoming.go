@@ -1,31 +1,18 @@
 package replication
 
 import (
+	"bytes"
 	"context"
 	"errors"
-	"io"
 	"io/fs"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
 	"github.com/ciderlane/fedledger/internal/learning/update"
-	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/notify"
-	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
-
-// Sender is the request of a unit or store that uploads a blob. Reading it reads its body.
-type Sender interface {
-	io.Reader
-	// Interrupt makes a blocked Read fail. It is called from another goroutine.
-	Interrupt()
-	// ReportProgress is transport.WriteProgress.
-	ReportProgress(*httpapi.UploadProgress)
-}
 
 // IncomingBlob is one blob of the open round at this store. Every segment is verified, so all senders
 // share it: each continues where another stopped, and none can damage it.
@@ -33,234 +20,220 @@ type IncomingBlob struct {
 	holder   *Holder
 	round    *Round
 	envelope protocol.Envelope
-	// userCount is guarded by the mutex of round.
-	userCount int
-	changed   notify.Signal
-	// arrivals announces each segment count, modulo its length, and all of them at the attestation.
-	arrivals [8]notify.Signal
-	// state is replaced with the mutex held.
-	state atomic.Pointer[incomingState]
+	// loaded is closed once a blob from before a restart has been looked up.
+	loaded chan struct{}
+	// segmentCount is chain.CountVerified, for use without the mutex.
+	segmentCount atomic.Int64
+	// done is closed once result is set. After a failure, the next sender gets a new IncomingBlob.
+	done   chan struct{}
+	result attestation
 
 	mutex sync.Mutex
-	// partial and norms are nil unless some, but not all, segments have arrived.
-	partial *blobfiles.Partial
-	norms   *update.NormWriter
-}
-
-type incomingState struct {
-	segmentCount int
-	// chain covers fewer segments if the blob was found on the disk.
 	chain protocol.SegmentChain
-	// attestation is nil until the blob is durable, at attestationTime.
-	attestation     *Attestation
-	attestationTime time.Time
+	// frames holds the verified segments until the blob is durable and none of jobCount jobs needs them.
+	frames   []storedFrame
+	jobCount int
 }
 
-// OpenIncomingBlob returns the incoming blob of envelope, which has passed CheckEnvelope, and the caller closes
-// it. It fails with protocol.CodeDuplicateUpdate if the store attested another envelope of the unit.
+// attestation is the statement of this depot that it durably holds a blob with these norms, unless err is set.
+type attestation struct {
+	squaredNorms []uint64
+	signature    protocol.Signature
+	err          error
+}
+
+// OpenIncomingBlob returns the incoming blob of envelope, which has passed CheckEnvelope. It fails with
+// protocol.CodeDuplicateUpdate if the store has accepted another envelope of the unit, and with
+// protocol.CodeDiskFull if a new blob does not fit.
 func (h *Holder) OpenIncomingBlob(round *Round, envelope *protocol.Envelope) (*IncomingBlob, error) {
-	opened := &IncomingBlob{holder: h, round: round, envelope: *envelope}
-	opened.discardSegments()
-	opened, unused := round.registerIncomingBlob(opened)
-	for _, other := range unused {
-		other.releasePartial(true)
-	}
-	if err := opened.LoadStoredBlob(); err != nil {
-		opened.Close()
+	isStored, err := h.options.Blobs.CheckClaim(blobfiles.NewEnvelopeKey(envelope))
+	if err != nil {
 		return nil, err
+	}
+	round.mutex.Lock()
+	opened := round.incomingBlobs[envelope.Unit]
+	isNew := opened == nil || opened.hasFailed()
+	if isNew {
+		opened = &IncomingBlob{
+			holder: h, round: round, envelope: *envelope, loaded: make(chan struct{}), done: make(chan struct{}),
+			chain: protocol.NewSegmentChain(envelope.Blob, round.BlobSize),
+		}
+		round.incomingBlobs[envelope.Unit] = opened
+	}
+	round.mutex.Unlock()
+	if opened.envelope != *envelope {
+		return nil, protocol.Errorf(protocol.CodeDuplicateUpdate, "store has accepted another update of unit %s in round %d", envelope.Unit, envelope.Round)
+	}
+	if isNew {
+		if isStored {
+			opened.loadStoredBlob()
+		}
+		close(opened.loaded)
+	}
+	<-opened.loaded
+	if opened.CountSegments() == 0 {
+		return opened, h.options.Blobs.CheckSpace(round.BlobSize)
 	}
 	return opened, nil
 }
 
-// registerIncomingBlob returns the incoming blob with the envelope of created. It also removes the unused partial
-// incoming blobs of other envelopes, with which a unit could fill the disk.
-func (r *Round) registerIncomingBlob(created *IncomingBlob) (registered *IncomingBlob, unused []*IncomingBlob) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	registered = created
-	others := slices.DeleteFunc(r.incomingBlobs[created.envelope.Unit], func(other *IncomingBlob) bool {
-		if other.envelope == created.envelope {
-			registered = other
-		} else if other.userCount == 0 && other.GetAttestation() == nil {
-			unused = append(unused, other)
-		}
-		return other == registered || slices.Contains(unused, other)
-	})
-	r.incomingBlobs[created.envelope.Unit] = append(others, registered)
-	registered.userCount++
-	return registered, unused
-}
-
-// Close ends one use. The segments stay until the round ends, unless the unit has signed another
-// envelope: each unit thus leaves at most one partial blob.
-func (i *IncomingBlob) Close() {
-	round, unit := i.round, i.envelope.Unit
-	round.mutex.Lock()
-	i.userCount--
-	isUnused := i.userCount == 0
-	isObsolete := isUnused && i.GetAttestation() == nil && len(round.incomingBlobs[unit]) > 1
-	if isObsolete {
-		round.incomingBlobs[unit] = slices.DeleteFunc(round.incomingBlobs[unit], func(other *IncomingBlob) bool { return other == i })
-	}
-	round.mutex.Unlock()
-	if isUnused {
-		i.releasePartial(isObsolete)
-	}
-}
-
-// releasePartial closes the file, or deletes it if it isObsolete.
-func (i *IncomingBlob) releasePartial(isObsolete bool) {
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	if i.partial != nil && (isObsolete || i.round.ctx.Err() != nil || i.partial.Suspend() != nil) {
-		i.discardSegments()
-	}
-}
-
-func (i *IncomingBlob) discardSegments() {
-	if i.partial != nil {
-		i.partial.Discard()
-		i.partial, i.norms = nil, nil
-	}
-	i.state.Store(&incomingState{chain: protocol.NewSegmentChain(i.envelope.Blob, i.round.BlobSize)})
-}
-
 // CountSegments returns the number of verified segments.
-func (i *IncomingBlob) CountSegments() int { return i.state.Load().segmentCount }
+func (i *IncomingBlob) CountSegments() int { return int(i.segmentCount.Load()) }
 
-// GetAttestation returns the own attestation, or nil until the blob is durable.
-func (i *IncomingBlob) GetAttestation() *Attestation { return i.state.Load().attestation }
+// IsComplete reports whether all segments have arrived.
+func (i *IncomingBlob) IsComplete() bool { return i.CountSegments() == i.round.SegmentCount }
+
+func (i *IncomingBlob) isDone() bool { return isClosed(i.done) }
+
+func (i *IncomingBlob) hasFailed() bool { return i.isDone() && i.result.err != nil }
+
+// WaitUntilDurable returns the error of the disk, or the cause of ctx.
+func (i *IncomingBlob) WaitUntilDurable(ctx context.Context) error {
+	select {
+	case <-i.done:
+		return i.result.err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
 
 func (i *IncomingBlob) getKey() blobfiles.Key { return blobfiles.NewEnvelopeKey(&i.envelope) }
 
-// LoadStoredBlob attests a blob that reached the disk before a restart, or not in segments. A file
-// that is missing or corrupt is left for the next transfer to replace.
-func (i *IncomingBlob) LoadStoredBlob() error {
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	options := &i.holder.options
-	if isClaimed, err := options.Blobs.CheckClaim(i.getKey()); err != nil || !isClaimed || i.GetAttestation() != nil {
-		return err
-	}
-	norms := update.NewNormWriter(&i.round.snapshot.Config.Schema)
-	if err := options.Blobs.CopyBlob(i.getKey(), i.round.BlobSize, norms); err != nil {
+// loadStoredBlob attests a blob that reached the disk before a restart. One that is missing or corrupt
+// is left for the next transfer to replace.
+func (i *IncomingBlob) loadStoredBlob() {
+	content := make([]byte, i.round.BlobSize)
+	if err := i.holder.options.Blobs.ReadBlob(i.getKey(), content); err != nil {
 		if !errors.Is(err, fs.ErrNotExist) {
-			options.Logger.Warn("stored blob is unusable", "round", i.round.Number, "unit", i.envelope.Unit, "error", err)
+			i.holder.options.Logger.Warn("stored blob is unusable", "round", i.round.Number, "unit", i.envelope.Unit, "error", err)
 		}
-		return nil
+		return
 	}
-	if err := options.Blobs.SyncBlob(i.getKey(), i.round.BlobSize); err != nil {
-		return err
-	}
-	i.discardSegments()
-	return i.signAttestation(norms)
+	chain, _ := protocol.ComputeSegmentChain(bytes.NewReader(content), len(content)) // It fails only with its reader.
+	i.chain = chain
+	i.segmentCount.Store(int64(chain.CountVerified()))
+	i.finish(i.attestContent(content))
 }
 
-// signAttestation is called only after the blob is verified and durable.
-func (i *IncomingBlob) signAttestation(norms *update.NormWriter) error {
-	squaredNorms, err := norms.GetSquaredNorms()
-	if err != nil {
-		return err
+// addFrame verifies and keeps a segment that is new. If it was the last, the caller calls storeBlob.
+func (i *IncomingBlob) addFrame(segmentIndex int, frame []byte) (isLast bool, err error) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	switch segmentCount := i.chain.CountVerified(); {
+	case i.round.ctx.Err() != nil:
+		return false, context.Cause(i.round.ctx)
+	case segmentIndex < segmentCount:
+		return false, nil
+	case segmentIndex > segmentCount:
+		return false, protocol.Errorf(protocol.CodeOffsetMismatch, "segment index is %d, expected at most %d", segmentIndex, segmentCount)
 	}
-	message := protocol.BuildAttestationMessage(i.round.snapshot.NetworkID, &i.envelope, squaredNorms)
-	i.state.Store(&incomingState{
-		segmentCount: protocol.CountSegments(i.round.BlobSize), chain: i.state.Load().chain, attestationTime: time.Now(),
-		attestation: &Attestation{SquaredNorms: squaredNorms, Signature: i.holder.options.Key.Sign(message)},
-	})
-	i.changed.Broadcast()
-	for index := range i.arrivals {
-		i.arrivals[index].Broadcast()
+	chain := i.chain
+	if _, _, err := chain.AddFrame(frame); err != nil {
+		return false, err
+	}
+	stored, err := i.holder.frames.addFrame(frame)
+	if err != nil {
+		return false, err
+	}
+	i.chain, i.frames = chain, append(i.frames, stored)
+	i.segmentCount.Add(1)
+	return chain.IsComplete(), nil
+}
+
+var contentBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// storeBlob returns once the disk has begun to write the complete blob.
+func (i *IncomingBlob) storeBlob() {
+	if i.holder.startWrite(i.round.ctx, i.round.BlobSize, func() error {
+		content := contentBuffers.Get().(*[]byte)
+		defer contentBuffers.Put(content)
+		*content = slices.Grow((*content)[:0], i.round.BlobSize)[:i.round.BlobSize]
+		result := attestation{err: i.readContent(*content)}
+		if result.err == nil {
+			result = i.attestContent(*content)
+		}
+		i.finish(result)
+		return result.err
+	}) != nil {
+		i.finish(attestation{err: context.Cause(i.round.ctx)})
+	}
+}
+
+// readContent joins the segments. Those that were on a disk meanwhile are verified again.
+func (i *IncomingBlob) readContent(content []byte) error {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if len(i.frames) < i.round.SegmentCount {
+		return context.Cause(i.round.ctx)
+	}
+	for segmentIndex, stored := range i.frames {
+		offset, size := protocol.LocateSegment(len(content), segmentIndex)
+		if err := stored.readAt(content[offset:offset+size], protocol.GetFrameSize(len(content), segmentIndex)-size); err != nil {
+			return err
+		}
+	}
+	if slices.ContainsFunc(i.frames, func(stored storedFrame) bool { return stored.file != nil }) {
+		return i.getKey().CheckHash(protocol.HashBytes(content))
 	}
 	return nil
 }
 
-// ReceiveSegments stores what sender sends, until its body or ctx ends. It calls waitForTurn before each
-// segment, and meanwhile runs reportProgress.
-func (i *IncomingBlob) ReceiveSegments(ctx context.Context, sender Sender, waitForTurn func() error, reportProgress func(context.Context)) error {
-	var reporter sync.WaitGroup
-	defer reporter.Wait()
-	reportContext, stopReports := context.WithCancel(ctx)
-	defer stopReports()
-	reporter.Go(func() { reportProgress(reportContext) })
-	defer context.AfterFunc(ctx, sender.Interrupt)()
-	err := transport.ReadSegments(sender, i.round.BlobSize, func(segmentIndex int, frame []byte) error {
-		if err := waitForTurn(); err != nil {
-			return err
-		}
-		return i.addFrame(segmentIndex, frame)
-	})
-	if err != nil && protocol.GetErrorCode(context.Cause(ctx)) != "" {
-		return context.Cause(ctx)
-	}
-	return err
-}
-
-func (i *IncomingBlob) addFrame(segmentIndex int, frame []byte) (err error) {
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	if segmentCount := i.CountSegments(); segmentIndex < segmentCount {
-		return nil
-	} else if segmentIndex > segmentCount {
-		return protocol.Errorf(protocol.CodeOffsetMismatch, "segment index is %d, expected at most %d", segmentIndex, segmentCount)
-	}
-	if i.partial == nil {
-		if i.partial, err = i.holder.options.Blobs.CreatePartial(i.getKey(), i.round.BlobSize); err != nil {
-			return err
-		}
-		i.norms = update.NewNormWriter(&i.round.snapshot.Config.Schema)
-	}
-	chain, err := i.partial.WriteFrame(frame, i.norms)
-	if protocol.GetErrorCode(err) == protocol.CodeHashMismatch {
-		return err
-	}
+// attestContent makes the verified content durable, and only then signs.
+func (i *IncomingBlob) attestContent(content []byte) attestation {
+	snapshot, options := i.round.snapshot, &i.holder.options
+	squaredNorms, err := update.ComputeSquaredNorms(&snapshot.Config.Schema, content)
 	if err == nil {
-		i.state.Store(&incomingState{segmentCount: chain.CountVerified(), chain: chain})
-		i.arrivals[chain.CountVerified()%len(i.arrivals)].Broadcast()
-		if i.changed.Broadcast(); chain.IsComplete() {
-			err = i.commitPartial()
-		}
+		err = options.Blobs.Put(i.round.ctx, i.getKey(), content)
 	}
 	if err != nil {
-		i.discardSegments()
+		if i.round.ctx.Err() != nil {
+			err = context.Cause(i.round.ctx)
+		} else if protocol.GetErrorCode(err) == "" {
+			options.Logger.Error("blob was not stored", "round", i.round.Number, "unit", i.envelope.Unit, "error", err)
+		}
+		return attestation{err: err}
 	}
+	return attestation{squaredNorms: squaredNorms, signature: options.Key.Sign(protocol.BuildAttestationMessage(snapshot.NetworkID, &i.envelope, squaredNorms))}
+}
+
+func (i *IncomingBlob) finish(result attestation) {
+	i.result = result
+	close(i.done)
+	i.addJobs(0)
+}
+
+// addJobs changes jobCount, and frees the frames once they are no longer needed.
+func (i *IncomingBlob) addJobs(count int) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.jobCount += count
+	if i.jobCount == 0 && i.isDone() || i.round.ctx.Err() != nil {
+		i.holder.frames.removeFrames(i.frames...)
+		i.frames = nil
+	}
+}
+
+// readFrame fills the start of buffer with the frame of a segment that has arrived.
+func (i *IncomingBlob) readFrame(buffer *frameBuffer, segmentIndex int) error {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if i.frames != nil {
+		return i.frames[segmentIndex].readAt(buffer[:protocol.GetFrameSize(i.round.BlobSize, segmentIndex)], 0)
+	}
+	content, err := i.holder.options.Blobs.OpenBlob(i.getKey())
+	if err != nil {
+		return err
+	}
+	defer content.Close()
+	_, err = i.chain.BuildFrame(buffer, content, segmentIndex)
 	return err
 }
 
-func (i *IncomingBlob) commitPartial() error {
-	if err := i.partial.Commit(); err != nil {
-		return err
+func isClosed(channel <-chan struct{}) bool {
+	select {
+	case <-channel:
+		return true
+	default:
+		return false
 	}
-	norms := i.norms
-	i.partial, i.norms = nil, nil
-	return i.signAttestation(norms)
-}
-
-// buildFrame returns the frame of a segment that has arrived.
-func (i *IncomingBlob) buildFrame(buffer *[protocol.MaxSegmentFrameSize]byte, content io.ReaderAt, segmentIndex int) ([]byte, error) {
-	state := i.state.Load()
-	if segmentIndex >= state.chain.CountVerified() {
-		return nil, errSegmentsLost
-	}
-	return state.chain.BuildFrame(buffer, content, segmentIndex)
-}
-
-var errSegmentsLost = errors.New("segments were discarded during their replication")
-
-// openContent opens the segments that have arrived and all later ones.
-func (i *IncomingBlob) openContent() (*blobfiles.Blob, error) {
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	if i.partial != nil {
-		return i.partial.OpenReader()
-	}
-	state := *i.state.Load()
-	content, err := i.holder.options.Blobs.OpenBlob(i.getKey())
-	if err != nil || state.chain.IsComplete() || state.attestation == nil {
-		return content, err
-	}
-	if state.chain, err = protocol.ComputeSegmentChain(content, i.round.BlobSize); err != nil {
-		return nil, errors.Join(err, content.Close())
-	}
-	i.state.Store(&state)
-	return content, nil
 }

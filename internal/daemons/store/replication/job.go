@@ -2,6 +2,8 @@ package replication
 
 import (
 	"context"
+	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -9,125 +11,193 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
+
+// Sender is the request of a unit that uploads a blob. Reading it reads its body.
+type Sender interface {
+	io.Reader
+	// Interrupt makes a blocked Read fail. It is called from another goroutine.
+	Interrupt()
+	// ReportProgress is transport.WriteProgress.
+	ReportProgress(*httpapi.UploadProgress)
+}
+
+// Upload is one request of a unit.
+type Upload struct {
+	Envelope *protocol.SignedEnvelope
+	Incoming *IncomingBlob
+	Sender   Sender
+	// IsResumed is set if the unit has sent segments to another depot.
+	IsResumed bool
+	// IsRepeated is set if the unit has been admitted in this round before. It then takes no credit, so
+	// that repeated requests delay no other unit.
+	IsRepeated bool
+	// WasAdmitted and SegmentCount are results: the latter counts the segments that the unit sent.
+	WasAdmitted  bool
+	SegmentCount int
+}
 
 // Job is the replication of one blob from this entry store. It runs while the unit uploads, and
 // from a complete upload until the update is committed or the round ends.
 type Job struct {
-	replicator *Replicator
-	envelope   *protocol.SignedEnvelope
-	incoming   *IncomingBlob
-	openTime   time.Time
-	// ctx ends with the job, and streamContext drainTimeout later.
-	ctx, streamContext context.Context
-	cancel             context.CancelFunc
-	// granted is closed when the unit may send, and accepted when it does.
-	granted, accepted chan struct{}
-	acceptOnce        sync.Once
-	transfer          *pacing.Transfer
-	streamGroup       sync.WaitGroup
-	proofAdded        notify.Signal
+	replicator      *Replicator
+	envelope        *protocol.SignedEnvelope
+	encodedEnvelope []byte
+	incoming        *IncomingBlob
+	proofAdded      notify.Signal
+	// ctx ends with the replication.
+	ctx    context.Context
+	cancel context.CancelFunc
 
 	// The mutex of the replicator guards the remaining fields.
-	state   flow.Job
-	streams [protocol.DepotCount]*stream
-	// emptyDepots have probably received no segment, so a stream need not wait for their offset.
-	emptyDepots protocol.DepotSet
+	state flow.Job
+	// transfer is set at the first segment, and completionTime at the last.
+	transfer       *pacing.Transfer
+	completionTime time.Time
+	offers         [protocol.DepotCount]*outboundOffer
 	// newProofs holds the latest unverified proof of each holder, until the unit gets it.
 	newProofs []protocol.ProgressProof
-	// relayedCounts holds the segment count of the latest proof of each holder, over all its streams.
+	// relayedCounts holds the segment count of the latest proof of each holder.
 	relayedCounts [protocol.DepotCount]int
 	attestations  protocol.MultiSignature
 }
 
-// run waits for the turn of the job, and then announces each segment to the scheduler.
-func (j *Job) run(admitted <-chan struct{}, cancelStreams context.CancelFunc) {
-	r, round := j.replicator, j.incoming.round
-	j.transfer = r.options.Pacer.OpenTransfer(flow.TransferSpec{Class: flow.ClassReplica, Size: j.state.GetAdmissionSize()})
-	defer func() {
-		r.updateScheduler(func(now time.Time) { r.scheduler.RemoveJob(now, &j.state) })
-		defer time.AfterFunc(drainTimeout, cancelStreams).Stop()
-		j.streamGroup.Wait()
-		cancelStreams()
-		j.transfer.Close()
-	}()
-	maxDelay := min(maxTakeoverDelay, round.snapshot.Config.Parameters.RoundPeriod.ToDuration()/8)
-	for j.ctx.Err() == nil && j.isTakeoverEarly(maxDelay) {
-		_ = notify.WaitForDuration(j.ctx, flow.AdvanceInterval) // The next wait also ends with ctx.
+// ReceiveUpload admits upload, forwards its segments as they arrive, and returns once the blob is
+// durable here. The unit waits for its admission for as long as it stays connected, and may end its
+// body at any time. ctx ends with the round.
+func (r *Replicator) ReceiveUpload(ctx context.Context, upload *Upload) error {
+	job, incoming, admitted := r.newJob(upload), upload.Incoming, make(chan struct{})
+	var reporter sync.WaitGroup
+	defer reporter.Wait()
+	reportContext, stopReports := context.WithCancel(ctx)
+	defer stopReports()
+	reporter.Go(func() {
+		if r.options.Admission.Wait(reportContext, pacing.PriorityUpload, func() bool { return r.tryAdmit(job, upload.IsRepeated) }) == nil {
+			upload.WasAdmitted = true
+			close(admitted)
+			job.relayProofs(reportContext, upload.Sender)
+		}
+	})
+	defer job.abortIfIncomplete()
+	defer context.AfterFunc(ctx, upload.Sender.Interrupt)()
+	err := transport.ReadSegments(upload.Sender, incoming.round.BlobSize, func(segmentIndex int, frame []byte) error {
+		if err := notify.WaitForChannel(ctx, admitted); err != nil {
+			return err
+		}
+		upload.SegmentCount++
+		isLast, err := incoming.addFrame(segmentIndex, frame)
+		if err == nil {
+			job.recordUpload()
+		}
+		if isLast {
+			incoming.storeBlob()
+		}
+		return err
+	})
+	if err == nil && !incoming.IsComplete() {
+		return protocol.Errorf(protocol.CodeTruncated, "store has %d of %d segments", incoming.CountSegments(), incoming.round.SegmentCount)
 	}
-	r.updateScheduler(func(now time.Time) { r.addJob(now, j) })
-	if notify.WaitForChannel(j.ctx, admitted) == nil && j.transfer.WaitForWrite(j.ctx, 0) == nil {
-		r.updateScheduler(func(now time.Time) {
-			if r.scheduler.StartJob(now, &j.state); j.incoming.CountSegments() > 0 {
-				j.emptyDepots = 0
-			}
-		})
+	if err == nil {
+		err = notify.WaitForChannel(ctx, admitted)
 	}
-	close(j.granted) // After a commit, this tells the unit that no segment is needed.
-	for changed := (<-chan struct{})(j.accepted); notify.WaitForChannel(j.ctx, changed) == nil; {
-		changed = j.incoming.changed.Watch()
-		r.updateScheduler(func(now time.Time) { r.scheduler.RecordUpload(now, &j.state, j.incoming.CountSegments()) })
+	if err == nil {
+		job.recordUpload()
+		err = incoming.WaitUntilDurable(ctx)
 	}
-}
-
-// isTakeoverEarly reports whether another entry store has begun the blob, and is no later than the
-// own jobs are. A unit cannot know that normal delay, and a second job would prolong it by sending
-// what is under way again. For a partial blob, that matters only while other uploads wait.
-func (j *Job) isTakeoverEarly(maxDelay time.Duration) bool {
-	r, state := j.replicator, j.incoming.state.Load()
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if state.attestation != nil {
-		return time.Since(state.attestationTime) < min(r.oldestDelay, maxDelay)
-	}
-	return state.segmentCount > 0 && r.scheduler.CountWaitingJobs() > 0 && time.Since(j.openTime) < min(r.oldestDelay, maxDelay)
-}
-
-// AcceptTurn waits until the unit may send, and then lets the streams start.
-func (j *Job) AcceptTurn(ctx context.Context) error {
-	if notify.WaitForChannel(ctx, j.granted) != nil {
+	if err != nil && protocol.GetErrorCode(context.Cause(ctx)) != "" {
 		return context.Cause(ctx)
 	}
-	j.AcceptInAdvance()
-	return nil
+	return err
 }
 
-// AcceptInAdvance lets the streams start as soon as it is the turn of the job.
-func (j *Job) AcceptInAdvance() { j.acceptOnce.Do(func() { close(j.accepted) }) }
-
-// getCompletionTime returns since when the job has had the whole blob.
-func (j *Job) getCompletionTime() time.Time {
-	return j.openTime.Add(max(0, j.incoming.state.Load().attestationTime.Sub(j.openTime)))
+func (r *Replicator) newJob(upload *Upload) *Job {
+	round := upload.Incoming.round
+	job := &Job{replicator: r, envelope: upload.Envelope, encodedEnvelope: protocol.Encode(upload.Envelope), incoming: upload.Incoming}
+	job.ctx, job.cancel = context.WithCancel(context.Background())
+	job.state = flow.Job{SegmentCount: round.SegmentCount, HolderCount: round.Quorum - 1, IsResumed: upload.IsResumed, OnWork: job.enqueueOffer}
+	return job
 }
 
-// RelayProofs tells unit when and where to begin, and then passes on the proofs of the holders.
-func (j *Job) RelayProofs(ctx context.Context, unit Sender) {
-	for changed := (<-chan struct{})(j.granted); notify.WaitForChannel(ctx, changed) == nil; {
-		changed = j.proofAdded.Watch()
+// relayProofs tells unit where to begin, and then passes on the proofs of the holders.
+func (j *Job) relayProofs(ctx context.Context, unit Sender) {
+	for ctx.Err() == nil {
+		proofAdded := j.proofAdded.Watch()
 		progress := &httpapi.UploadProgress{SegmentCount: uint32(j.incoming.CountSegments())}
 		j.replicator.updateScheduler(func(time.Time) { progress.Proofs, j.newProofs = j.newProofs, nil })
-		if unit.ReportProgress(progress); notify.WaitForDuration(ctx, proofInterval) != nil {
-			return
+		unit.ReportProgress(progress)
+		_ = notify.WaitForChannel(ctx, proofAdded) // The loop checks ctx.
+	}
+}
+
+// recordUpload passes the segments that have arrived to the scheduler. The first call starts the job,
+// unless an earlier request of the unit has left one with the whole blob.
+func (j *Job) recordUpload() {
+	r := j.replicator
+	r.updateScheduler(func(now time.Time) {
+		if j.transfer == nil && !j.isEnded() {
+			r.startJob(j)
+		}
+		if j.incoming.IsComplete() && j.completionTime.IsZero() {
+			j.completionTime = now
+		}
+		if !j.isEnded() {
+			r.scheduler.RecordUpload(now, &j.state, j.incoming.CountSegments())
+		}
+	})
+}
+
+func (j *Job) abortIfIncomplete() {
+	j.replicator.updateScheduler(func(time.Time) {
+		if j.completionTime.IsZero() {
+			j.replicator.forgetJob(j)
+		}
+	})
+}
+
+func (j *Job) abort() { j.replicator.updateScheduler(func(time.Time) { j.replicator.forgetJob(j) }) }
+
+// The remaining methods require the mutex of the replicator.
+
+func (j *Job) enqueueOffer(depotIndex int) {
+	if j.offers[depotIndex] == nil {
+		peer := j.replicator.options.Peers.RankStores(depotIndex, j.incoming.round.Number, j.envelope.Envelope.Unit)[0]
+		j.offers[depotIndex] = j.replicator.selectStream(peer).addOffer(j)
+	}
+	j.offers[depotIndex].enqueue()
+}
+
+// addProof keeps a proof for the unit, which needs two. Replicator.advanceJobs relays a single one.
+func (j *Job) addProof(proof protocol.ProgressProof) {
+	segmentCount := int(min(proof.SegmentCount, uint32(j.incoming.CountSegments())))
+	if segmentCount <= j.relayedCounts[proof.DepotIndex] { // A hostile holder must not fill the link of the unit.
+		return
+	}
+	j.newProofs = slices.DeleteFunc(j.newProofs, func(older protocol.ProgressProof) bool { return older.DepotIndex == proof.DepotIndex })
+	j.newProofs, j.relayedCounts[proof.DepotIndex] = append(j.newProofs, proof), segmentCount
+	if len(j.newProofs) >= protocol.MaxFaultyDepots {
+		j.proofAdded.Broadcast()
+	}
+}
+
+func (j *Job) isEnded() bool { return j.ctx.Err() != nil }
+
+func (j *Job) endReplication() {
+	if j.isEnded() {
+		return
+	}
+	j.cancel()
+	j.replicator.scheduler.EndJob(&j.state)
+	for _, offer := range j.offers {
+		if offer != nil {
+			offer.withdraw()
+			j.replicator.countOffer(offer, "cancelled")
 		}
 	}
-}
-
-// Release records that the request of the unit has ended, and reports whether it had its turn. That
-// ends the job unless it has the blob.
-func (j *Job) Release() (wasGranted bool) {
-	wasGranted = isClosed(j.granted)
-	if !isClosed(j.accepted) || j.incoming.GetAttestation() == nil {
-		j.replicator.updateScheduler(func(time.Time) { j.replicator.forgetJob(j) })
-	}
-	return wasGranted
-}
-
-func isClosed(channel <-chan struct{}) bool {
-	select {
-	case <-channel:
-		return true
-	default:
-		return false
+	clear(j.offers[:])
+	if j.transfer != nil {
+		j.transfer.Close()
+		j.replicator.tasks.Go(func() { j.incoming.addJobs(-1) }) // Its mutex may be held during a read of the disk.
 	}
 }

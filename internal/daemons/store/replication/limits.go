@@ -7,16 +7,17 @@ const (
 	// roundWaitTimeout is how long a request waits for a round that the sender has seen
 	// open before this store.
 	roundWaitTimeout = time.Second
-	// A depot may have spareOfferCount more concurrent offers than a round has sampled units.
+	// A depot may have spareOfferCount more open offers than a round has sampled units.
 	spareOfferCount = 128
-	// maxAttestationSize limits the response to an offer.
-	maxAttestationSize = 1 << 10
-	// maxProofDelay limits the time for which a holder waits to sign for several segments at once.
-	maxProofDelay = 40 * time.Millisecond
-	// proofInterval separates two reports to a unit, so that one carries the proofs of several holders.
-	proofInterval = 10 * time.Millisecond
-	// drainTimeout lets the streams of an ended job deliver what has arrived, and keep their connections.
-	drainTimeout = time.Second
-	// maxTakeoverDelay limits how long a holder leaves a complete blob to its first entry store.
-	maxTakeoverDelay = 10 * time.Second
+	// maxReportSize limits a Report, and maxUnsentReportsSize those that an entry store has not read.
+	maxReportSize        = 256
+	maxUnsentReportsSize = 256 << 10
+	// maxMemoryFrames segments of blobs in transfer, 96 MiB, stay in memory.
+	maxMemoryFrames = 3072
+	// maxStreamsPerStore streams to each of four stores fill 200 Mbit/s with CUBIC, at 40 ms and 0.1% loss.
+	maxStreamsPerStore = 8
+	// A write to a stream has the segments of at most maxWriteDuration of the link, and at least one.
+	maxWriteDuration = 5 * time.Millisecond
+	// streamStallTimeout closes a stream on which a report is due.
+	streamStallTimeout = 5 * time.Second
 )

@@ -29,6 +29,7 @@ type ReplicatorOptions struct {
 	Submitter Submitter
 	Peers     *peers.Pool
 	Pacer     *pacing.Pacer
+	Admission *pacing.Admission
 	Logger    *slog.Logger
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
@@ -40,25 +41,25 @@ type Replicator struct {
 	options             ReplicatorOptions
 	transferCount       *prometheus.CounterVec
 	replicationDuration prometheus.Histogram
-	jobGroup            sync.WaitGroup
+	tasks               sync.WaitGroup
 	jobAdded            notify.Signal
 
 	mutex     sync.Mutex
 	scheduler flow.Replication
-	// jobs holds each job until its update is committed. advanceTime is when they were last examined.
-	jobs        map[protocol.Envelope]*Job
-	advanceTime time.Time
-	isStopped   bool
-	// oldestDelay is the longest time for which a running job has had its blob without a commit.
-	oldestDelay time.Duration
+	// round is that of the latest job, and refreshTime when the scheduler last got the live depots.
+	round       *Round
+	refreshTime time.Time
+	// jobs holds each job from its first segment until its update is committed.
+	jobs      map[*IncomingBlob]*Job
+	streams   map[peers.Peer][]*outboundStream
+	isStopped bool
 }
 
 // NewReplicator returns a Replicator. It needs Run for its timeouts.
 func NewReplicator(options ReplicatorOptions) *Replicator {
 	factory := promauto.With(options.Registerer)
-	r := &Replicator{
-		options: options,
-		jobs:    map[protocol.Envelope]*Job{},
+	return &Replicator{
+		options: options, jobs: map[*IncomingBlob]*Job{}, streams: map[peers.Peer][]*outboundStream{},
 		transferCount: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "fedledger_store_replica_transfers_total", Help: "Offers to other depots, by outcome.",
 		}, []string{"depot", "outcome"}),
@@ -66,21 +67,18 @@ func NewReplicator(options ReplicatorOptions) *Replicator {
 			Name: "fedledger_store_replication_seconds", Help: "Time from a complete upload to its availability certificate.",
 		}),
 	}
-	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "fedledger_store_replication_backlog", Help: "Uploads that wait for their turn.",
-	}, func() float64 {
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		return float64(r.scheduler.CountWaitingJobs())
-	})
-	return r
 }
 
 // EstimateDelay returns the current time from a complete upload to its commit, or zero if none is pending.
-func (r *Replicator) EstimateDelay() time.Duration {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.oldestDelay
+func (r *Replicator) EstimateDelay() (delay time.Duration) {
+	r.updateScheduler(func(now time.Time) {
+		for _, job := range r.jobs {
+			if !job.completionTime.IsZero() {
+				delay = max(delay, now.Sub(job.completionTime))
+			}
+		}
+	})
+	return delay
 }
 
 // CheckQuorum fails with protocol.CodeOverloaded while too few depots are reachable for a
@@ -92,36 +90,19 @@ func (r *Replicator) CheckQuorum(round *Round) error {
 	return nil
 }
 
-// OpenJob returns the job of envelope, whose blob arrives in incoming blob, and the caller releases it.
-// witnesses already hold a part of the blob, and isRepeated is as in flow.Job.
-func (r *Replicator) OpenJob(envelope *protocol.SignedEnvelope, incoming *IncomingBlob, witnesses protocol.DepotSet, isRepeated bool) (*Job, error) {
-	round := incoming.round
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.isStopped {
-		return nil, errStopping
-	} else if running := r.jobs[envelope.Envelope]; running != nil {
-		return running, nil
+// tryAdmit reports whether the own disk and enough holders have room for job.
+func (r *Replicator) tryAdmit(job *Job, isRepeated bool) (isAdmitted bool) {
+	incoming := job.incoming
+	missingCount := incoming.round.SegmentCount - incoming.CountSegments()
+	if isRepeated {
+		missingCount = 0
 	}
-	admitted := make(chan struct{})
-	job := &Job{replicator: r, envelope: envelope, incoming: incoming, openTime: time.Now(), granted: make(chan struct{}), accepted: make(chan struct{})}
-	if witnesses == 0 {
-		job.emptyDepots = protocol.AllDepots
-	}
-	job.state = flow.Job{
-		BlobSize: round.BlobSize, HolderCount: round.Quorum - 1, HeldCount: incoming.CountSegments(),
-		PreferredDepots: flow.SelectPreferredDepots(round.depotIndex, round.Quorum-1, witnesses),
-		IsRepeated:      isRepeated,
-		OnAdmit:         func() { close(admitted) },
-		OnStream:        func(depotIndex int) { r.startStream(job, depotIndex) },
-	}
-	var cancelStreams context.CancelFunc
-	job.streamContext, cancelStreams = context.WithCancel(round.ctx)
-	job.ctx, job.cancel = context.WithCancel(round.ctx)
-	r.jobs[envelope.Envelope] = job
-	r.jobGroup.Go(func() { job.run(admitted, cancelStreams) })
-	r.jobAdded.Broadcast()
-	return job, nil
+	r.updateScheduler(func(now time.Time) {
+		job.state.IsResumed = job.state.IsResumed || incoming.CountSegments() > 0
+		r.refreshDepots(now, incoming.round)
+		isAdmitted = incoming.holder.hasDiskRoom() && r.scheduler.TryAdmit(now, &job.state, missingCount)
+	})
+	return isAdmitted
 }
 
 // updateScheduler calls change with the mutex held.
@@ -138,7 +119,8 @@ func (r *Replicator) Run(ctx context.Context) error {
 		var tick <-chan time.Time
 		jobAdded := r.jobAdded.Watch()
 		r.updateScheduler(func(now time.Time) {
-			if r.advanceScheduler(now); len(r.jobs) > 0 {
+			if len(r.jobs) > 0 {
+				r.advanceJobs(now)
 				tick, jobAdded = time.After(flow.AdvanceInterval), nil
 			}
 		})
@@ -153,84 +135,122 @@ func (r *Replicator) Run(ctx context.Context) error {
 		for _, job := range r.jobs {
 			r.forgetJob(job)
 		}
+		for _, streams := range r.streams {
+			for _, stream := range streams {
+				stream.close()
+			}
+		}
 	})
-	r.jobGroup.Wait()
+	r.tasks.Wait()
 	return nil
 }
 
 // The remaining methods require the mutex.
 
-func (r *Replicator) addJob(now time.Time, added *Job) {
-	if now.Sub(r.advanceTime) > 2*flow.AdvanceInterval {
-		r.advanceScheduler(now)
+func (r *Replicator) refreshDepots(now time.Time, round *Round) {
+	if r.round == nil || r.round.Number < round.Number {
+		r.round, r.refreshTime = round, time.Time{}
+		r.scheduler.StartRound()
 	}
-	r.scheduler.AddJob(now, &added.state)
+	if now.Sub(r.refreshTime) >= flow.AdvanceInterval {
+		r.refreshTime = now
+		r.scheduler.SetDepots(r.round.depotIndex, r.options.Peers.GetLiveDepots())
+	}
 }
 
-func (r *Replicator) advanceScheduler(now time.Time) {
-	r.advanceTime, r.oldestDelay = now, 0
-	for _, job := range r.jobs {
-		r.examineJob(now, job)
+func (r *Replicator) startJob(started *Job) {
+	if r.isStopped || r.jobs[started.incoming] != nil {
+		started.endReplication()
+		return
 	}
-	self, _ := r.options.Peers.GetSelf()
-	r.scheduler.Advance(now, flow.Conditions{
-		LiveDepots: r.options.Peers.GetLiveDepots().Remove(max(0, self.DepotIndex)), Capacity: r.options.Pacer.GetCapacity(),
-	})
-	r.options.Pacer.SetWaitingUploads(len(r.jobs) > 0 && r.scheduler.CountWaitingJobs() > 0)
+	started.incoming.addJobs(1)
+	started.transfer = r.options.Pacer.OpenTransfer(flow.TransferSpec{Class: flow.ClassReplica})
+	r.jobs[started.incoming] = started
+	r.jobAdded.Broadcast()
 }
 
-// examineJob ends job if its update is committed or its round closed, and aborts its dead streams.
-func (r *Replicator) examineJob(now time.Time, job *Job) {
-	state := job.incoming.state.Load()
-	switch {
-	case job.incoming.round.ctx.Err() != nil:
-		r.forgetJob(job)
-	case state.attestation != nil && r.options.Ledger.FindUpdate(job.incoming.round.Number, job.envelope.Envelope.Unit) != nil:
-		r.forgetJob(job)
-	case state.attestation != nil && isClosed(job.granted):
-		r.oldestDelay = max(r.oldestDelay, now.Sub(job.getCompletionTime()))
+func (r *Replicator) forgetJob(job *Job) {
+	job.endReplication()
+	if r.jobs[job.incoming] == job {
+		delete(r.jobs, job.incoming)
 	}
-	for depotIndex, running := range job.streams {
-		if running != nil && (job.state.IsStalled(now, depotIndex) || !r.options.Peers.IsLive(running.peer)) {
-			running.abort()
+}
+
+func (r *Replicator) advanceJobs(now time.Time) {
+	for incoming, job := range r.jobs {
+		if incoming.hasFailed() || incoming.round.ctx.Err() != nil || r.options.Ledger.FindUpdate(incoming.round.Number, incoming.envelope.Unit) != nil {
+			r.forgetJob(job)
+		} else if len(job.newProofs) > 0 {
+			job.proofAdded.Broadcast()
+		}
+	}
+	r.refreshDepots(now, r.round)
+	r.scheduler.Advance(now)
+	for _, streams := range r.streams {
+		for _, stream := range streams {
+			stream.closeIfStalled(now)
 		}
 	}
 }
 
-func (r *Replicator) forgetJob(job *Job) {
-	if job.cancel(); r.jobs[job.envelope.Envelope] == job {
-		delete(r.jobs, job.envelope.Envelope)
+func (r *Replicator) handleReport(now time.Time, offer *outboundOffer, report *Report) {
+	job, depotIndex := offer.job, offer.stream.peer.DepotIndex
+	switch {
+	case report.Refusal != "":
+		r.endOffer(now, offer, flow.OutcomeRefused, nil)
+	case report.Attestation != nil:
+		delete(offer.stream.offers, offer.id)
+		r.tasks.Go(func() { r.verifyAttestation(offer, report.Attestation) })
+	default:
+		if report.Proof != nil {
+			job.addProof(protocol.ProgressProof{DepotIndex: uint8(depotIndex), SegmentCount: report.SegmentCount, Signature: *report.Proof})
+		}
+		r.scheduler.RecordAck(now, &job.state, depotIndex, int(min(report.SegmentCount, uint32(job.state.SegmentCount))))
 	}
 }
 
-func (r *Replicator) startStream(job *Job, depotIndex int) {
-	ctx, abort := context.WithCancel(job.streamContext)
-	peer := r.options.Peers.RankStores(depotIndex, job.incoming.round.Number, job.envelope.Envelope.Unit)[0]
-	started := job.addStream(peer, abort)
-	job.streamGroup.Go(func() {
-		defer abort()
-		signature, outcome := started.sendOffer(ctx)
-		r.updateScheduler(func(now time.Time) { r.endStream(now, job, depotIndex, outcome, signature) })
-	})
-}
-
-func (r *Replicator) endStream(now time.Time, job *Job, depotIndex int, outcome flow.Outcome, signature protocol.Signature) {
-	if job.streams[depotIndex] = nil; job.ctx.Err() != nil && outcome != flow.OutcomeInvalid {
-		r.transferCount.WithLabelValues(strconv.Itoa(depotIndex), "cancelled").Inc()
+// verifyAttestation runs without the mutex. It waits for the own norms, because a holder can be faster
+// than the own disk.
+func (r *Replicator) verifyAttestation(offer *outboundOffer, signature *protocol.Signature) {
+	incoming, depotIndex, outcome := offer.job.incoming, offer.stream.peer.DepotIndex, flow.OutcomeAttested
+	if incoming.WaitUntilDurable(offer.job.ctx) != nil {
 		return
 	}
-	r.transferCount.WithLabelValues(strconv.Itoa(depotIndex), string(outcome)).Inc()
+	snapshot, squaredNorms := incoming.round.snapshot, incoming.result.squaredNorms
+	if !snapshot.StoreKeys[depotIndex].VerifyWithTable(protocol.BuildAttestationMessage(snapshot.NetworkID, &incoming.envelope, squaredNorms), *signature) {
+		r.options.Logger.Warn("depot sent an invalid attestation", "depot", depotIndex, "unit", incoming.envelope.Unit, "expected_squared_norms", squaredNorms)
+		outcome = flow.OutcomeInvalid
+	}
+	r.updateScheduler(func(now time.Time) { r.endOffer(now, offer, outcome, signature) })
+}
+
+func (r *Replicator) countOffer(offer *outboundOffer, outcome flow.Outcome) {
+	r.transferCount.WithLabelValues(strconv.Itoa(offer.stream.peer.DepotIndex), string(outcome)).Inc()
+}
+
+// endOffer submits the certificate if the attestation of offer completes it.
+func (r *Replicator) endOffer(now time.Time, offer *outboundOffer, outcome flow.Outcome, signature *protocol.Signature) {
+	job, depotIndex := offer.job, offer.stream.peer.DepotIndex
+	if job.isEnded() {
+		return
+	}
+	delete(offer.stream.offers, offer.id)
+	job.offers[depotIndex] = nil
+	r.countOffer(offer, outcome)
 	if outcome == flow.OutcomeAttested {
-		job.attestations = job.attestations.Add(depotIndex, signature)
+		job.attestations = job.attestations.Add(depotIndex, *signature)
 	}
-	if !r.scheduler.EndStream(now, &job.state, depotIndex, outcome) {
+	if !r.scheduler.EndOffer(now, &job.state, depotIndex, outcome) {
 		return
 	}
-	job.cancel()
-	r.replicationDuration.Observe(now.Sub(job.getCompletionTime()).Seconds())
-	own := job.incoming.GetAttestation()
+	job.endReplication()
+	if job.completionTime.IsZero() { // Another entry store has completed the blob.
+		job.completionTime = now
+	}
+	r.replicationDuration.Observe(now.Sub(job.completionTime).Seconds())
+	own := &job.incoming.result
 	certificate := &protocol.AvailabilityCertificate{
-		Envelope: *job.envelope, SquaredNorms: own.SquaredNorms, Attestations: job.attestations.Add(job.incoming.round.depotIndex, own.Signature),
+		Envelope: *job.envelope, SquaredNorms: own.squaredNorms, Attestations: job.attestations.Add(job.incoming.round.depotIndex, own.signature),
 	}
 	if err := r.options.Submitter.Submit(protocol.Entry{Update: certificate}); err != nil {
 		r.options.Logger.Error("availability certificate was not submitted", "unit", job.envelope.Envelope.Unit, "error", err)

@@ -4,15 +4,11 @@
 // another store. A Replicator offers the blobs of which this store is the entry store to
 // other depots, collects their attestations, and submits the certificate.
 //
-// An offer is one request over mutual TLS, which runs while the upload still arrives:
+// Stores keep streams to each other, over mutual TLS. An entry store sends Messages on them while the
+// upload still arrives. The holder answers with Reports: signatures for the segments so far, which the
+// entry store passes on to the unit, and after its fsync the attestation.
 //
-//	PUT /v1/peer/replicas
-//	Fedledger-Envelope: <unpadded base64url of the protocol.SignedEnvelope>
-//
-// Like the upload of a unit, it is a transport.NewSegmentRequest. The holder signs for the segments
-// as they arrive, and the entry store passes that on to the unit. The response is an Attestation.
-//
-// All state belongs to the open round and is dropped at its cutoff. Exported types are safe
+// Blobs and offers belong to the open round and are dropped at its cutoff. Exported types are safe
 // for concurrent use.
 package replication
 
@@ -38,8 +34,8 @@ type Ledger interface {
 
 // Round holds what is fixed while one round is open.
 type Round struct {
-	Number   uint64
-	BlobSize int
+	Number                 uint64
+	BlobSize, SegmentCount int
 	// Quorum is the number of attestations in an availability certificate.
 	Quorum int
 
@@ -50,27 +46,28 @@ type Round struct {
 	cancel context.CancelCauseFunc
 
 	mutex sync.Mutex
-	// incoming blobs holds those of each unit, which has several only if it signed several envelopes.
-	incomingBlobs map[protocol.PublicKey][]*IncomingBlob
+	// incomingBlobs holds that of the first envelope of each unit.
+	incomingBlobs map[protocol.PublicKey]*IncomingBlob
 }
 
 func newRound(snapshot *chain.Snapshot, depotIndex int) *Round {
 	ctx, cancel := context.WithCancelCause(context.Background())
 	return &Round{
-		Number:   snapshot.State.Round.Number,
-		BlobSize: snapshot.Config.Schema.GetBlobSize(),
-		Quorum:   int(snapshot.Config.Parameters.WriteQuorum),
-		snapshot: snapshot, depotIndex: depotIndex, ctx: ctx, cancel: cancel, incomingBlobs: map[protocol.PublicKey][]*IncomingBlob{},
+		Number:       snapshot.State.Round.Number,
+		BlobSize:     snapshot.Config.Schema.GetBlobSize(),
+		SegmentCount: protocol.CountSegments(snapshot.Config.Schema.GetBlobSize()),
+		Quorum:       int(snapshot.Config.Parameters.WriteQuorum),
+		snapshot:     snapshot, depotIndex: depotIndex, ctx: ctx, cancel: cancel, incomingBlobs: map[protocol.PublicKey]*IncomingBlob{},
 	}
 }
 
-// discardPartials deletes the incomplete blobs after the round has ended.
-func (r *Round) discardPartials() {
+// discardFrames frees the segments after the round has ended.
+func (r *Round) discardFrames() {
 	r.mutex.Lock()
-	incomingBlobs := slices.Concat(slices.Collect(maps.Values(r.incomingBlobs))...)
+	incomingBlobs := slices.Collect(maps.Values(r.incomingBlobs))
 	r.mutex.Unlock()
 	for _, incoming := range incomingBlobs {
-		incoming.releasePartial(true)
+		incoming.addJobs(0)
 	}
 }
 
@@ -91,7 +88,7 @@ var errStopping = protocol.Errorf(protocol.CodeOverloaded, "store is shutting do
 
 // Run ends each round at its cutoff, until ctx is done.
 func (h *Holder) Run(ctx context.Context) error {
-	defer h.cleanups.Wait()
+	defer h.tasks.Wait()
 	for ctx.Err() == nil {
 		snapshot, _ := h.getCurrentRound()
 		observed := snapshot.State.Round
@@ -117,6 +114,7 @@ func (h *Holder) getCurrentRound() (*chain.Snapshot, *Round) {
 	if h.round == nil && !h.isStopped && snapshot.State.Round.Phase == protocol.PhaseOpen {
 		if depotIndex, isMember := snapshot.StoreKeys.FindDepot(h.options.Key.GetPublicKey()); isMember {
 			h.round = newRound(snapshot, depotIndex)
+			h.disk.ForgetBaseDelay()
 		}
 	}
 	return snapshot, h.round
@@ -125,7 +123,7 @@ func (h *Holder) getCurrentRound() (*chain.Snapshot, *Round) {
 func (h *Holder) endRound(cause error) {
 	if h.round != nil {
 		h.round.cancel(cause)
-		h.cleanups.Go(h.round.discardPartials)
+		h.tasks.Go(h.round.discardFrames)
 		h.round = nil
 	}
 }

@@ -21,8 +21,7 @@ import (
 // LedgerHandlers serves the ledger to readers, up to the mirror's signed checkpoint. A
 // request beyond it fails with the retryable protocol.CodeNotYetAvailable.
 type LedgerHandlers struct {
-	// Openings, unless nil, orders the polls of sampled units.
-	Openings *OpeningQueue
+	openings *Openings
 
 	mirror            *mirror.Mirror
 	db                *ledgerdb.DB
@@ -32,9 +31,9 @@ type LedgerHandlers struct {
 }
 
 // NewLedgerHandlers returns the handlers of the ledger in source.
-func NewLedgerHandlers(source *mirror.Mirror, submitter *mirror.Submitter) *LedgerHandlers {
+func NewLedgerHandlers(source *mirror.Mirror, submitter *mirror.Submitter, openings *Openings) *LedgerHandlers {
 	extensions, _ := lru.New[extensionKey, string](maxCachedExtensions) // Fails only for a size below 1.
-	return &LedgerHandlers{
+	return &LedgerHandlers{openings: openings,
 		mirror:            source,
 		db:                source.GetDB(),
 		submitter:         submitter,

@@ -46,7 +46,7 @@ func newLedgerFixture(t testing.TB) *ledgerFixture {
 	submitter := mirror.NewSubmitter(f.mirror)
 	testutil.RunUntilCleanup(t, f.mirror.Run)
 	testutil.RunUntilCleanup(t, submitter.Run)
-	NewLedgerHandlers(f.mirror, submitter).RegisterRoutes(testfeed.UnpacedMux{ServeMux: f.mux})
+	NewLedgerHandlers(f.mirror, submitter, &Openings{}).RegisterRoutes(testfeed.UnpacedMux{ServeMux: f.mux})
 	f.AppendNext()
 	f.AppendNext(f.SignDepotReplacement(6, "replacement"))
 	f.AppendRound(3)

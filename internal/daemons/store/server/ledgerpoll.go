@@ -67,34 +67,21 @@ func (h *LedgerHandlers) parkLongPoll(writer http.ResponseWriter, request *http.
 	if time.Until(deadline) <= 0 {
 		return false
 	}
-	poll := h.queuePoll(request, afterRound)
+	unit, isSampled := h.openings.authenticateUnit(h.mirror.GetSnapshot(), request.Header, afterRound)
+	if isSampled {
+		transport.ProtectConnection(request, unit)
+	}
 	query := request.URL.Query()
 	query.Set(httpapi.QueryWaitSeconds, "0")
-	mustWait := poll != nil || h.mirror.GetHead().GetState().Round.Number <= afterRound
-	isParked := mustWait && transport.ParkRequest(writer, request, query.Encode(), func(ctx context.Context) {
-		defer poll.removeFromQueue()
+	mustWait := isSampled || h.mirror.GetHead().GetState().Round.Number <= afterRound
+	return mustWait && transport.ParkRequest(writer, request, query.Encode(), func(ctx context.Context) {
 		ctx, cancel := context.WithDeadline(ctx, deadline)
 		defer cancel()
 		h.mirror.WaitForRound(ctx, afterRound)
-		poll.waitForRelease(ctx)
+		if isSampled {
+			h.openings.waitForAdmission(ctx, unit)
+		}
 	})
-	if !isParked {
-		poll.removeFromQueue()
-	}
-	return isParked
-}
-
-// queuePoll returns nil unless request is from a unit that is sampled in the round after afterRound.
-func (h *LedgerHandlers) queuePoll(request *http.Request, afterRound uint64) *queuedPoll {
-	if h.Openings == nil {
-		return nil
-	}
-	unit, score, isSampled := h.Openings.authenticateUnit(h.mirror.GetSnapshot(), request.Header, afterRound)
-	if !isSampled {
-		return nil
-	}
-	transport.ProtectConnection(request, unit)
-	return h.Openings.addPoll(afterRound, score)
 }
 
 type extensionKey struct{ knownSize, headSize uint64 }

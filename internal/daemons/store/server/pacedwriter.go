@@ -19,13 +19,14 @@ import (
 // pacedMux implements transport.Mux. A handler gets no other writer than a pacedWriter, so no
 // response bypasses the pacer.
 type pacedMux struct {
-	routes *http.ServeMux
-	pacer  *pacing.Pacer
+	routes    *http.ServeMux
+	pacer     *pacing.Pacer
+	admission *pacing.Admission
 }
 
 func (m pacedMux) Handle(pattern string, class flow.Class, handler transport.HandlerFunc) {
 	m.routes.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
-		paced := &pacedWriter{ResponseWriter: writer, request: request, pacer: m.pacer, class: class, status: http.StatusOK}
+		paced := &pacedWriter{ResponseWriter: writer, request: request, mux: m, class: class, status: http.StatusOK}
 		defer paced.closeTransfer()
 		handler.ServeHTTP(paced, request)
 		if !paced.isHijacked {
@@ -46,7 +47,7 @@ func setTrafficClass(writer http.ResponseWriter, class flow.Class) {
 type pacedWriter struct {
 	http.ResponseWriter
 	request *http.Request
-	pacer   *pacing.Pacer
+	mux     pacedMux
 	class   flow.Class
 	status  int
 	// transfer is nil until the first write is granted, and headerErr is the result of sendHeader.
@@ -82,16 +83,21 @@ func (w *pacedWriter) waitForWrite(class flow.Class, totalSize, writeSize int) e
 	if depotIndex, isDepot := peers.FindCallerDepot(ctx); isDepot {
 		spec.DepotIndex = depotIndex
 	}
-	// A sampled unit that signs its request waits at several depots, and the others at only one.
-	if class == flow.ClassDownload && w.request.Header.Get(httpapi.HeaderSampledUnit) != "" {
-		firstIndex, _ := transport.ParseQueryUint(w.request, httpapi.QuerySegment, 0) // The handler has checked it.
-		spec.IsResumed = firstIndex > 0
+	// A sampled unit waits at several depots, and the others at only one.
+	if class == flow.ClassDownload {
+		priority := pacing.PriorityDownload
+		if firstIndex, _ := transport.ParseQueryUint(w.request, httpapi.QuerySegment, 0); firstIndex > 0 { // The handler has checked it.
+			priority = pacing.PriorityResumedDownload
+		}
+		if err := w.mux.admission.Wait(ctx, priority, func() bool { return w.mux.pacer.TryStartDownload(totalSize) }); err != nil {
+			return err
+		}
 	} else if spec.DepotIndex == flow.Public && class != flow.ClassControl {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeoutCause(ctx, queueTimeout, errQueueTimeout)
 		defer cancel()
 	}
-	transfer := w.pacer.OpenTransfer(spec)
+	transfer := w.mux.pacer.OpenTransfer(spec)
 	if err := transfer.WaitForWrite(ctx, writeSize); err != nil {
 		transfer.Close()
 		return err

@@ -89,7 +89,7 @@ func TestOnlyResponsesWithATurnArePrepared(t *testing.T) {
 
 func TestResumedDownloadOfASampledUnitStartsFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		mux := pacedMux{routes: http.NewServeMux(), pacer: pacing.NewPacer(func() time.Duration { return flow.UnknownDelay }, nil)}
+		mux := pacedMux{routes: http.NewServeMux(), pacer: pacing.NewPacer(func() time.Duration { return flow.UnknownDelay }, nil), admission: pacing.NewAdmission(nil)}
 		paths := []string{"/running?segment=0", "/new?segment=0", "/resumed?segment=1"}
 		startedPaths := make(chan string, len(paths))
 		mux.Handle("GET /", flow.ClassDownload, func(writer http.ResponseWriter, request *http.Request) error {
@@ -119,7 +119,7 @@ func TestObjectsThatUnitsNeedAreControlTraffic(t *testing.T) {
 			state.Units: flow.ClassBackground, f.Results[0].Snapshot.State.Roster: flow.ClassBackground,
 		} {
 			request := httptest.NewRequest(http.MethodGet, httpapi.FormatObjectPath(hash), nil)
-			writer := &pacedWriter{ResponseWriter: httptest.NewRecorder(), request: request, pacer: pacer, class: flow.ClassBackground}
+			writer := &pacedWriter{ResponseWriter: httptest.NewRecorder(), request: request, mux: pacedMux{pacer: pacer}, class: flow.ClassBackground}
 			f.mux.ServeHTTP(writer, request)
 			testutil.RequireEqual(t, "status", writer.status, http.StatusOK)
 			testutil.RequireEqual(t, "traffic class", writer.class, expected)
@@ -137,7 +137,7 @@ func TestOnlySampledUnitsDownloadAsPartOfTheRound(t *testing.T) {
 		return units.AcceptDownload(snapshot, http.Header{httpapi.HeaderSampledUnit: {value}})
 	}
 	for name, actual := range map[string]bool{
-		"unsigned":      units.AcceptDownload(snapshot, http.Header{httpapi.HeaderPriority: {httpapi.PriorityUrgent}}),
+		"unsigned":      units.AcceptDownload(snapshot, http.Header{}),
 		"unknown unit":  isAccepted(ledger.StoreKeys[1], round, storeKey),
 		"another round": isAccepted(sampledKey, round+1, storeKey),
 		"another depot": isAccepted(sampledKey, round, ledger.StoreKeys[1].GetPublicKey()),

@@ -42,8 +42,7 @@ func (h *ModelHandlers) servePatch(writer http.ResponseWriter, request *http.Req
 	}
 	var encoded *encodedPatch
 	if index := findModel(target); index >= 0 && h.Models.HasFile(base) {
-		// Anyone can claim to be sampled in protocol version 1, whose units ask for no patches.
-		isExempt := isSampled && snapshot.State.Version > protocol.Version1 || findModel(base) >= 0
+		isExempt := isSampled || findModel(base) >= 0
 		key := patchKey{base: base, target: target, config: models[index].Config}
 		if encoded = h.patches.getPatch(key, isExempt, func() (*encodedPatch, error) { return h.encodePatch(key) }); encoded != nil && isSampled {
 			h.forecast.recordRequest(key)

@@ -11,7 +11,6 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/daemons/store/replication"
 	"github.com/ciderlane/fedledger/internal/platform/flow"
-	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -26,20 +25,15 @@ type ReplicaHandlers struct {
 
 // RegisterRoutes adds the peer paths for replicas to mux.
 func (h ReplicaHandlers) RegisterRoutes(mux transport.Mux) {
-	mux.Handle("PUT "+replication.PathReplicas, flow.ClassControl, h.acceptOffer)
+	mux.Handle("GET "+replication.PathReplicas, flow.ClassControl, h.serveStream)
 	mux.Handle("GET "+peers.PathBlobPrefix+"{round}/{name}", flow.ClassBackground, h.serveReplica)
 }
 
-func (h ReplicaHandlers) acceptOffer(writer http.ResponseWriter, request *http.Request) error {
-	envelope, err := httpapi.ParseHeaderValue[protocol.SignedEnvelope](replication.HeaderEnvelope, request.Header.Get(replication.HeaderEnvelope))
-	if err != nil {
-		return err
-	}
-	attestation, err := h.Holder.AcceptOffer(request.Context(), peers.GetCallerDepot(request.Context()), envelope, sender{writer, request})
-	if err == nil {
-		transport.WriteValue(writer, transport.CacheNever, attestation)
-	}
-	return err
+func (h ReplicaHandlers) serveStream(writer http.ResponseWriter, request *http.Request) error {
+	key, _ := transport.GetPeerKey(request)
+	return transport.ServeStream(writer, request, func(stream io.ReadWriteCloser) {
+		h.Holder.ServeStream(request.Context(), peers.GetCallerDepot(request.Context()), key, stream)
+	})
 }
 
 // parseBlobKey parses the path wildcards round and name of a peer request.

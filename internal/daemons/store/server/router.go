@@ -25,8 +25,8 @@ type RouteGroup interface {
 
 // NewRouter returns the handler of a store. Paths under httpapi.PathPeerPrefix are reachable
 // only by the stores of the roster, and all others from any web origin.
-func NewRouter(pool *peers.Pool, pacer *pacing.Pacer, groups ...RouteGroup) http.Handler {
-	mux := pacedMux{routes: http.NewServeMux(), pacer: pacer}
+func NewRouter(pool *peers.Pool, pacer *pacing.Pacer, admission *pacing.Admission, groups ...RouteGroup) http.Handler {
+	mux := pacedMux{routes: http.NewServeMux(), pacer: pacer, admission: admission}
 	mux.Handle("/", flow.ClassControl, refuseUnknownPath)
 	mux.Handle("OPTIONS /", flow.ClassControl, serveOptions)
 	mux.Handle("GET "+peers.PathProbe, flow.ClassControl, peers.ServeProbe)
@@ -58,15 +58,17 @@ func refuseUnknownPath(writer http.ResponseWriter, request *http.Request) error 
 	if explorer.RedirectBrowser(writer, request) {
 		return nil
 	}
+	if request.Header.Get("Tus-Resumable") != "" { // The unit logs the remedy.
+		return protocol.Errorf(protocol.CodeUnsupportedVersion, "depot accepts no tus uploads; upgrade the network to protocol version 2, or the unit to release 0.3")
+	}
 	return protocol.Errorf(protocol.CodeNotFound, "store has no route for %.16s %.128q", request.Method, request.URL.Path)
 }
 
-// serveOptions answers both a CORS preflight and the version discovery of tus.
+// serveOptions answers a CORS preflight.
 func serveOptions(writer http.ResponseWriter, _ *http.Request) error {
 	header := writer.Header()
 	header.Set("Access-Control-Allow-Methods", "GET, HEAD")
 	header.Set("Access-Control-Allow-Headers", "Range")
-	header.Set(headerTusVersion, httpapi.TusVersion)
 	writer.WriteHeader(http.StatusNoContent)
 	return nil
 }

@@ -20,12 +20,8 @@ type SampledUnits struct {
 	downloadCounts map[protocol.PublicKey]int
 }
 
-// AcceptDownload reports whether the request with header gets flow.ClassDownload. Units of
-// protocol version 1 need not sign, so in such a network anyone can claim it.
+// AcceptDownload reports whether the request with header gets flow.ClassDownload.
 func (s *SampledUnits) AcceptDownload(snapshot *chain.Snapshot, header http.Header) bool {
-	if snapshot.State.Version == protocol.Version1 {
-		return header.Get(httpapi.HeaderPriority) == httpapi.PriorityUrgent
-	}
 	authorization, err := httpapi.ParseHeaderValue[protocol.DownloadAuthorization](httpapi.HeaderSampledUnit, header.Get(httpapi.HeaderSampledUnit))
 	if err != nil {
 		return false

@@ -13,18 +13,17 @@ import (
 func FuzzParseUploadRequest(f *testing.F) {
 	authorization := &protocol.UploadAuthorization{}
 	path := httpapi.FormatUploadPath(&authorization.Envelope.Envelope)
-	f.Add(path, httpapi.FormatAuthorization(authorization), "0", "")
-	f.Add(path, httpapi.FormatAuthorization(authorization), "9223372036854775808", "-1")
-	f.Add(path+"/", "Fedledger AA", "+1", "1")
-	f.Fuzz(func(t *testing.T, path, authorization, offset, length string) {
-		parsed, err := parseUploadRequest(nil, &http.Request{Method: http.MethodPatch, URL: &url.URL{Path: path}, Header: http.Header{
-			httpapi.HeaderAuthorization: {authorization}, httpapi.HeaderUploadOffset: {offset}, httpapi.HeaderUploadLength: {length},
+	f.Add(path, httpapi.FormatAuthorization(authorization), "")
+	f.Add(path, httpapi.FormatAuthorization(authorization), "9223372036854775808")
+	f.Add(path+"/", "Fedledger AA", "+1")
+	f.Fuzz(func(t *testing.T, path, authorization, length string) {
+		parsed, err := parseUploadRequest(nil, &http.Request{Method: http.MethodPut, URL: &url.URL{Path: path}, Header: http.Header{
+			httpapi.HeaderAuthorization: {authorization}, httpapi.HeaderUploadLength: {length},
 		}})
 		if err != nil {
 			testchain.RequireCode(t, err, protocol.CodeMalformed)
-		} else if parsed.Patch.Offset < 0 || (parsed.BlobSize < 0) != (length == "") ||
-			httpapi.FormatUploadPath(&parsed.Authorization.Envelope.Envelope) != path {
-			t.Fatalf("path %q, offset %q and length %q parsed as %+v", path, offset, length, parsed.Patch)
+		} else if (parsed.BlobSize < 0) != (length == "") || httpapi.FormatUploadPath(&parsed.Authorization.Envelope.Envelope) != path {
+			t.Fatalf("path %q and length %q parsed as %+v", path, length, parsed)
 		}
 	})
 }

@@ -1,10 +1,8 @@
-// Package upload admits and receives the uploads of units, in verified segments or with HEAD and
-// PATCH of tus 1.0 core.
+// Package upload checks the uploads of units, and passes them to package replication.
 //
-// A request is checked in this order, and refused before its body is read: signatures,
-// round and sample, request rate, ledger, stored blobs, offset and size, disk, reachable
-// depots, turn. A complete blob, however it arrived, makes this store an
-// entry store for it.
+// A request is checked in this order, and refused before its body is read: signatures, round and
+// sample, request rate, size, ledger, stored blobs, disk, bytes received, reachable depots. A
+// complete blob, however it arrived, makes this store an entry store for it.
 //
 // A Service is safe for concurrent use.
 package upload
@@ -18,8 +16,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
 	"github.com/ciderlane/fedledger/internal/daemons/store/replication"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -30,7 +29,6 @@ type Options struct {
 	StoreKey   protocol.PublicKey
 	Holder     *replication.Holder
 	Replicator *replication.Replicator
-	Blobs      *blobfiles.Store
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
 }
@@ -41,7 +39,9 @@ type Service struct {
 	requestCount *prometheus.CounterVec
 
 	mutex sync.Mutex
-	table *slotTable
+	// slots holds those of round. Only sampled units get one.
+	round *replication.Round
+	slots map[protocol.PublicKey]*slot
 }
 
 // NewService returns a Service.
@@ -54,7 +54,7 @@ func NewService(options Options) *Service {
 	}
 }
 
-// Request is a PUT, HEAD or PATCH request.
+// Request is one upload in segments.
 type Request struct {
 	// Authorization is not yet verified.
 	Authorization *protocol.UploadAuthorization
@@ -63,28 +63,13 @@ type Request struct {
 	// BlobSize is the declared size of the whole upload, or negative.
 	BlobSize int64
 	Sender   replication.Sender
-	// HasSegments marks a PUT, of whose blob Witnesses hold a part.
-	HasSegments bool
-	Witnesses   protocol.DepotSet
-	// Patch is nil unless the request is a PATCH.
-	Patch *Patch
+	// IsResumed is the claim of the unit that other depots hold a part of the blob.
+	IsResumed bool
 }
 
-// Patch is data to append to an upload.
-type Patch struct {
-	// Offset is not negative.
-	Offset int64
-	// Size is the declared size of the body, or negative.
-	Size int64
-}
-
-// Progress is the state of an upload. It is complete if Offset equals Size.
-type Progress struct{ Offset, Size int }
-
-// HandleRequest returns the progress after request. With an error, the progress is zero
-// unless the request came as far as the partial upload.
-func (s *Service) HandleRequest(ctx context.Context, request Request) (Progress, error) {
-	progress, err := s.processRequest(ctx, request)
+// HandleRequest returns nil once the blob is durable at this store, or its update committed.
+func (s *Service) HandleRequest(ctx context.Context, request Request) error {
+	err := s.processRequest(ctx, request)
 	result := protocol.ErrorCode("ok")
 	if errors.Is(err, context.Canceled) {
 		result = "disconnected"
@@ -92,61 +77,84 @@ func (s *Service) HandleRequest(ctx context.Context, request Request) (Progress,
 		result = cmp.Or(protocol.GetErrorCode(err), protocol.CodeInternal)
 	}
 	s.requestCount.WithLabelValues(string(result)).Inc()
-	return progress, err
+	return err
 }
 
-func (s *Service) processRequest(ctx context.Context, request Request) (Progress, error) {
+func (s *Service) processRequest(ctx context.Context, request Request) error {
 	if err := request.Authorization.Verify(s.options.NetworkID, s.options.StoreKey); err != nil {
-		return Progress{}, err
+		return err
 	}
-	envelope := &request.Authorization.Envelope
-	round, err := s.options.Holder.CheckEnvelope(ctx, &envelope.Envelope)
+	envelope := &request.Authorization.Envelope.Envelope
+	round, err := s.options.Holder.CheckEnvelope(ctx, envelope)
 	if err != nil {
-		return Progress{}, err
+		return err
 	}
-	slot, err := s.getSlot(round, envelope.Envelope.Unit)
+	slot, err := s.getSlot(round, envelope.Unit)
 	if err != nil {
-		return Progress{}, err
+		return err
 	}
 	request.OnAuthenticated()
+	if request.BlobSize >= 0 && request.BlobSize != int64(round.BlobSize) {
+		return protocol.Errorf(protocol.CodeSizeMismatch, "upload length is %d, expected %d", request.BlobSize, round.BlobSize)
+	}
 	ctx, cancel := round.BindContext(ctx)
 	defer cancel(nil)
 	if err := slot.acquireOwnership(ctx, cancel); err != nil {
-		return Progress{}, err
+		return err
 	}
 	defer slot.releaseOwnership()
-	operation := operation{Service: s, round: round, Request: request, slot: slot}
-	offset, err := operation.executeRequest(ctx)
-	return Progress{Offset: offset, Size: round.BlobSize}, err
+	isCommitted, err := s.options.Holder.IsCommitted(envelope)
+	if err != nil {
+		return err
+	} else if isCommitted {
+		return declineSegments(ctx, round, request.Sender)
+	}
+	return s.receiveSegments(ctx, round, slot, request)
+}
+
+// declineSegments tells a unit that the store needs none.
+func declineSegments(ctx context.Context, round *replication.Round, sender replication.Sender) error {
+	defer context.AfterFunc(ctx, sender.Interrupt)()
+	sender.ReportProgress(&httpapi.UploadProgress{SegmentCount: uint32(round.SegmentCount)})
+	return transport.ReadSegments(sender, round.BlobSize, func(int, []byte) error { return nil })
+}
+
+func (s *Service) receiveSegments(ctx context.Context, round *replication.Round, slot *slot, request Request) error {
+	signed := &request.Authorization.Envelope
+	incoming, err := s.options.Holder.OpenIncomingBlob(round, &signed.Envelope)
+	if err != nil {
+		return err
+	}
+	if !incoming.IsComplete() {
+		if limit := maxBlobsPerUnit * round.SegmentCount; slot.segmentCount >= limit {
+			return protocol.Errorf(protocol.CodeRateLimited, "unit %s has sent %d segments in round %d, limit is %d", signed.Envelope.Unit, slot.segmentCount, round.Number, limit)
+		}
+		if err := s.options.Replicator.CheckQuorum(round); err != nil {
+			return err
+		}
+	}
+	upload := &replication.Upload{Envelope: signed, Incoming: incoming, Sender: request.Sender, IsResumed: request.IsResumed, IsRepeated: slot.wasAdmitted}
+	err = s.options.Replicator.ReceiveUpload(ctx, upload)
+	slot.segmentCount, slot.wasAdmitted = slot.segmentCount+upload.SegmentCount, slot.wasAdmitted || upload.WasAdmitted
+	return err
 }
 
 // getSlot returns the slot of unit and charges one request to it.
 func (s *Service) getSlot(round *replication.Round, unit protocol.PublicKey) (*slot, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	// A round ends before the next one exists, so this also keeps the table from going back.
+	// A round ends before the next one exists, so this also keeps the slots from going back.
 	if err := context.Cause(round.GetContext()); err != nil {
 		return nil, err
 	}
-	if s.table == nil || s.table.round != round {
-		table := &slotTable{round: round, slots: map[protocol.PublicKey]*slot{}}
-		s.table = table
-		context.AfterFunc(round.GetContext(), func() { s.closeTable(table) })
+	if s.round != round {
+		s.round, s.slots = round, map[protocol.PublicKey]*slot{}
 	}
-	if s.table.slots[unit] == nil {
-		s.table.slots[unit] = newSlot()
+	if s.slots[unit] == nil {
+		s.slots[unit] = newSlot()
 	}
-	if !s.table.slots[unit].limiter.Allow() {
+	if !s.slots[unit].limiter.Allow() {
 		return nil, protocol.Errorf(protocol.CodeRateLimited, "unit %s exceeds %d requests per second", unit, requestsPerSecond)
 	}
-	return s.table.slots[unit], nil
-}
-
-func (s *Service) closeTable(table *slotTable) {
-	s.mutex.Lock() // After this, getSlot has seen the end of the round and adds no slot.
-	if s.table == table {
-		s.table = nil
-	}
-	s.mutex.Unlock()
-	table.discardPartials()
+	return s.slots[unit], nil
 }

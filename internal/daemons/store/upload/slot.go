@@ -6,8 +6,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
-	"github.com/ciderlane/fedledger/internal/daemons/store/replication"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -21,14 +19,9 @@ type slot struct {
 	// cancelLatest ends the latest request that owns the slot or waits for it.
 	cancelLatest context.CancelCauseFunc
 
-	// The fields below belong to the owner.
-	// partial is nil unless it holds the first offset bytes of a tus upload of envelope.
-	partial       *blobfiles.Partial
-	envelope      protocol.Envelope
-	offset        int
-	receivedBytes int64
-	// wasGranted is set once the unit has had a turn.
-	wasGranted bool
+	// The fields below belong to the owner. The unit has sent segmentCount segments.
+	segmentCount int
+	wasAdmitted  bool
 }
 
 func newSlot() *slot {
@@ -56,33 +49,3 @@ func (s *slot) acquireOwnership(ctx context.Context, cancel context.CancelCauseF
 }
 
 func (s *slot) releaseOwnership() { <-s.ownership }
-
-// getOffset returns the size of the partial upload of envelope.
-func (s *slot) getOffset(envelope *protocol.Envelope) int {
-	if s.envelope != *envelope {
-		return 0
-	}
-	return s.offset
-}
-
-func (s *slot) discardPartial() {
-	if s.partial != nil {
-		s.partial.Discard()
-		s.partial, s.offset = nil, 0
-	}
-}
-
-// slotTable holds the slots of one round. Only sampled units get one.
-type slotTable struct {
-	round *replication.Round
-	slots map[protocol.PublicKey]*slot
-}
-
-// discardPartials deletes the partial uploads after the round has ended.
-func (t *slotTable) discardPartials() {
-	for _, slot := range t.slots {
-		slot.ownership <- struct{}{}
-		slot.discardPartial()
-		slot.releaseOwnership()
-	}
-}

@@ -1,0 +1,124 @@
+package pacing
+
+import (
+	"container/list"
+	"context"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/ciderlane/fedledger/internal/platform/notify"
+)
+
+// Priority is the stage of a sampled unit's round. A later stage goes first, so that the work
+// which a store has begun ends in a saved update.
+type Priority int
+
+// Priorities, from the highest.
+const (
+	PriorityUpload Priority = iota
+	PriorityResumedDownload
+	PriorityDownload
+	// PriorityOpening is the long poll that tells a unit of its round. The unit waits there for a
+	// quarter of the memory of a download, and sends this store no other request.
+	PriorityOpening
+	priorityCount
+)
+
+const (
+	// admissionInterval separates two batches of at most maxBatchSize requests of each priority. A
+	// batch that is maxSchedulingDelay late shows a saturated processor, and halves the next.
+	admissionInterval  = 10 * time.Millisecond
+	maxSchedulingDelay = 2 * admissionInterval
+	maxBatchSize       = 16
+	// maxUploadDelay is the wait of an upload from which no download starts. Up to that, downloads use
+	// the outgoing capacity that replicas leave.
+	maxUploadDelay = 200 * time.Millisecond
+)
+
+// Admission is the only queue in which the requests of sampled units wait. One starts when the
+// resources that it needs have room, the processor keeps up, and no later stage is behind.
+type Admission struct {
+	mutex  sync.Mutex
+	queues [priorityCount]list.List
+	// startedCounts holds the requests of the current batch, which isRunning until the timer ends it.
+	startedCounts [priorityCount]int
+	batchSize     int
+	isRunning     bool
+}
+
+type waiter struct {
+	tryStart    func() bool
+	arrivalTime time.Time
+	started     chan struct{}
+}
+
+// NewAdmission returns an empty Admission. registerer may be nil.
+func NewAdmission(registerer prometheus.Registerer) *Admission {
+	a := &Admission{batchSize: maxBatchSize}
+	promauto.With(registerer).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "fedledger_store_replication_backlog", Help: "Uploads that wait for their admission.",
+	}, func() float64 {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		return float64(a.queues[PriorityUpload].Len())
+	})
+	return a
+}
+
+// Wait returns once tryStart has reported that it has taken its resources, or with the cause of ctx.
+// tryStart is called for the oldest request of priority, and does not block.
+func (a *Admission) Wait(ctx context.Context, priority Priority, tryStart func() bool) error {
+	added := &waiter{tryStart: tryStart, arrivalTime: time.Now(), started: make(chan struct{})}
+	a.mutex.Lock()
+	element := a.queues[priority].PushBack(added)
+	a.startRequests()
+	a.mutex.Unlock()
+	if notify.WaitForChannel(ctx, added.started) == nil {
+		return nil
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.queues[priority].Remove(element)
+	return context.Cause(ctx)
+}
+
+// startRequests requires the mutex.
+func (a *Admission) startRequests() {
+	if !a.isRunning {
+		a.isRunning = true
+		dueTime := time.Now().Add(admissionInterval)
+		time.AfterFunc(admissionInterval, func() { a.startBatch(dueTime) })
+	}
+	for priority := range priorityCount {
+		queue := &a.queues[priority]
+		for queue.Len() > 0 && a.startedCounts[priority] < a.batchSize && queue.Front().Value.(*waiter).tryStart() {
+			close(queue.Remove(queue.Front()).(*waiter).started)
+			a.startedCounts[priority]++
+		}
+		if queue.Len() > 0 && (priority != PriorityUpload || time.Since(queue.Front().Value.(*waiter).arrivalTime) > maxUploadDelay) {
+			return
+		}
+	}
+}
+
+func (a *Admission) startBatch(dueTime time.Time) {
+	runtime.Gosched() // A timer overtakes the goroutines that wait for a processor.
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if time.Since(dueTime) > maxSchedulingDelay {
+		a.batchSize = max(1, a.batchSize/2)
+	} else {
+		a.batchSize = min(maxBatchSize, a.batchSize+1)
+	}
+	a.startedCounts, a.isRunning = [priorityCount]int{}, false
+	for priority := range a.queues {
+		if a.queues[priority].Len() > 0 {
+			a.startRequests()
+			return
+		}
+	}
+}

@@ -1,0 +1,1 @@
+# Self-clocked transfers
