@@ -20,3 +20,12 @@ Stores of release 0.2 decode reports strictly. Hiding the list in the release st
 ## Background work
 
 A unit fetched candidates and releases in the goroutine of its rounds, so a slow download made it miss its next sample. Running the download beside the round would still share the unit's link. The round now cancels it. Trainer runs are cancelled too, but not twice in a row, because a unit that is sampled in every round might otherwise never score.
+
+`fedledger-bench run scenarios/overload/candidate-herd.toml`, alternately without and with preemption, on 6 of 32 cores that other jobs loaded three to four times over:
+
+| Saved of 115 in the download phase | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| Without | 56 | 58 | 55 |
+| With | 115 | 52 | 115 |
+
+In the failed run with preemption, a third of the check-ins of the round before were missing too, and the observer reached a round only after its retention. That suggests a starved host, but we did not prove it.
