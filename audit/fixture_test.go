@@ -81,9 +81,15 @@ type auditResult struct {
 // runAudit calls Run with a new client of mirrors.
 func runAudit(t testing.TB, history *testhistory.History, options Options, mirrors ...string) auditResult {
 	t.Helper()
+	return runAuditWithClient(t, history, options, client.Options{Mirrors: mirrors})
+}
+
+func runAuditWithClient(t testing.TB, history *testhistory.History, options Options, clientOptions client.Options) auditResult {
+	t.Helper()
 	var result auditResult
 	var faults FaultLog
-	lightClient := openClient(t, history, client.Options{Mirrors: mirrors, StateDirectory: options.StateDirectory, Observer: faults.ObserveEvent})
+	clientOptions.StateDirectory, clientOptions.Observer = options.StateDirectory, faults.ObserveEvent
+	lightClient := openClient(t, history, clientOptions)
 	defer lightClient.Close()
 	options.OnRound = func(round RoundReport) { result.rounds = append(result.rounds, round) }
 	result.Report, result.err = Run(t.Context(), lightClient, options)

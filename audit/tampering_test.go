@@ -7,9 +7,11 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/testing/memnet"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testhistory"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -46,7 +48,6 @@ func flipByteOfPath(changedPath string, position int) testhistory.Filter {
 func TestChangedByteInAnyResponseIsDetected(t *testing.T) {
 	history := newEventfulHistory()
 	options := Options{FirstRound: 8, LastRound: 9}
-	honestURL := history.StartServer(t, nil)
 	paths := listRequestedPaths(t, history, options)
 	for _, kind := range []string{"head", "transitions", "summaries", "headers", "objects", "blocks", "blobs", "models"} {
 		if !slices.ContainsFunc(paths, func(path string) bool { return strings.HasPrefix(path, "/v1/"+kind) }) {
@@ -56,14 +57,19 @@ func TestChangedByteInAnyResponseIsDetected(t *testing.T) {
 	for index, path := range paths {
 		t.Run(path, func(t *testing.T) {
 			t.Parallel()
-			changedURL := history.StartServer(t, flipByteOfPath(path, 7919*index))
-			runAudit(t, history, options, changedURL).requireClass(t, client.ErrVerification)
+			filter := flipByteOfPath(path, 7919*index)
+			runAudit(t, history, options, history.StartServer(t, filter)).requireClass(t, client.ErrVerification)
 
-			result := runAudit(t, history, options, changedURL, honestURL)
-			result.requireRounds(t, 8, 9)
-			if len(result.faults) != 1 || result.faults[0].URL != changedURL || !result.faults[0].IsInvalid {
-				t.Errorf("faults are %+v, expected invalid data from %s", result.faults, changedURL)
-			}
+			// In virtual time, the second mirror cannot overtake the first.
+			synctest.Test(t, func(t *testing.T) {
+				var network memnet.Network
+				changedURL, honestURL := network.StartHTTPServer(t, history.NewHandler(filter)), network.StartHTTPServer(t, history.NewHandler(nil))
+				result := runAuditWithClient(t, history, options, client.Options{Mirrors: []string{changedURL, honestURL}, DialContext: network.OpenConnection})
+				result.requireRounds(t, 8, 9)
+				if len(result.faults) != 1 || result.faults[0].URL != changedURL || !result.faults[0].IsInvalid {
+					t.Errorf("faults are %+v, expected invalid data from %s", result.faults, changedURL)
+				}
+			})
 		})
 	}
 }

@@ -79,7 +79,7 @@ func (f *fleetExplorer) appendTrainingRound(lossRatio float64) {
 // buildHistory appends releases in rounds 6 and 10, a return in round 14, a rollback in round 15,
 // the skipped rounds 17 to 26, two more models, and 25 void rounds.
 func (f *fleetExplorer) buildHistory() {
-	key := testchain.DeriveKey("failing", 0)
+	key := testchain.DeriveKey("failing", 1) // One of the last 25 rounds must sample it, which depends on the genesis.
 	f.AddKeys(key)
 	f.failingUnit = key.GetPublicKey()
 	f.AppendNext()
