@@ -17,6 +17,44 @@ added from blobs, and those that a failover left on two stores of a depot are su
 thereby covers restarts, bit rot, a lost disk, failed siblings and changes of the store list. Sums are
 never written to disk, which saves an fsync per update and a recovery protocol.
 
+## Adding as late as possible
+
+A pass every 7 s decoded and encoded all 15 sums of a store, at the cost of about 40 additions each. Blobs now wait while they
+are under a limit: 1 GiB for the page cache, falling by 100 MiB a second to 32 MiB when the sums are due. Above it, the largest
+set is added. A compact round then encodes each sum once, and once more if later updates arrive. No decoded sum outlives its pass.
+
+Core-seconds of all seven stores in profiles of `compact.toml`, three alternating runs on 16 cores of an idle machine:
+
+| Run | Part | Before | After |
+| --- | --- | --- | --- |
+| Three rounds of 20 s, a burst | Sums and models | 29.0, 26.9, 23.6 | 18.8, 19.8, 18.9 |
+| | Patches | 26.0, 22.4, 18.2 | 21.3, 21.5, 19.7 |
+| Two rounds of 36 s, uploads spread over 33 s | Sums and models | 28.1, 25.4, 23.4 | 11.7, 11.8, 11.6 |
+| | Patches | 12.8, 11.1, 11.3 | 10.9, 10.8, 10.4 |
+
+These runs combine the changes below. Their gains by themselves:
+
+| Change | Before | After |
+| --- | --- | --- |
+| Four 1-bit blobs in one pass, with 8-bit lanes, per blob | 375-441 us | 209-261 us |
+| Packing four elements per word, per sum | 7.5-8.8 ms | 5.4-5.6 ms |
+| Unpacking four elements per word, per sum | 4.3-4.5 ms | 3.2-4.0 ms |
+| A speculation writes the model files; median from cutoff to attestation, on tmpfs | 9-36 ms | 0.4-0.5 ms |
+| Preparing patches only in the last 2 s, and only for bases that were requested twice | | Within the noise |
+
+The first row also has the sum in the cache, as a pass does. Alternating between four int8 blobs was slower than one after
+the other, so they get no batch. Packing patch differences eight at a time gained 2 to 10% on a busy machine. Half of a patch's
+time is in the entropy coder, whose format released units fix, so the remaining gain is in fewer patches per store.
+
+Publication did not get measurably shorter. It takes 0.11 to 0.14 s when no round follows, and 0.4 to 0.8 s beside the
+downloads of the next round, before and after.
+
+Three rules keep overload from adding work. Their gains were not measured:
+
+- The idle time before a speculation doubles each time, so a trickle of updates causes four instead of twenty.
+- The wait for signatures, after which a store fetches blobs from their holders, restarts with each sum that arrives.
+- Repair and scrubbing pause for up to 1 s per blob while writes are backlogged. Scrubbing compares the CRC-32 of the index file instead of hashing.
+
 ## Pulling attestations
 
 Pushing them would need buffers for rounds that the receiver has not reached, and resending after its

@@ -241,6 +241,29 @@ func TestPutMakesBlobOfKilledProcessDurable(t *testing.T) {
 	}
 }
 
+func TestUnsyncedCopyOfKilledProcessDoesNotReplaceADurableOne(t *testing.T) {
+	memory := vfs.NewCrashableMem()
+	keys := putBlobs(t, openStore(t, memory), 1)
+	file := testutil.RequireValue(memory.Create(testDirectory+"blobs-6000-2.pack", vfs.Category))
+	testutil.RequireValue(file.Write(testutil.RequireValue(vfs.ReadFile(memory, testDirectory+"blobs-6000-1.pack"))))
+	testutil.RequireNoError(t, compactRound(openStore(t, memory)))
+	testutil.RequireEqual(t, "records", countStoredRecords(t, memory), 1)
+	requireBlobs(t, openStore(t, vfs.Crash(memory)), keys...)
+}
+
+func TestFullPackIsIndexedAndContinued(t *testing.T) {
+	directory, data := t.TempDir(), make([]byte, maxPackSize/2)
+	store, hash := testutil.RequireValue(Open(Options{FS: vfs.Default, Directory: directory, ReserveBytes: 1})), protocol.HashBytes(data)
+	for index := range byte(3) {
+		testutil.RequireNoError(t, store.Put(t.Context(), Key{Unit: protocol.PublicKey{index}, Blob: hash}, data))
+	}
+	testutil.RequireEqual(t, "two packs and an index file", len(testutil.RequireValue(store.listFiles(0))), 3)
+	restarted := testutil.RequireValue(Open(Options{FS: vfs.Default, Directory: directory}))
+	for index := range byte(3) {
+		testutil.RequireNoError(t, restarted.ReadBlob(Key{Unit: protocol.PublicKey{index}, Blob: hash}, data))
+	}
+}
+
 func TestOneOfConcurrentEnvelopesCommits(t *testing.T) {
 	store := openStore(t, vfs.NewCrashableMem())
 	keys, errs := make([]Key, 16), make([]error, 16)

@@ -1,0 +1,53 @@
+# Packs with group commit
+
+## Problem
+
+Each blob above 4 KB had its own file: a create, an fsync, a rename and a directory fsync. At 1,000 Mbit/s of compact updates
+that was 3,900 disk requests a second. An overloaded disk also synced the uploads of rounds that had closed, and each reader held
+a descriptor. The targets were 450 requests a second, and 1.3 times the duration of plain durable writes.
+
+## What starts a batch
+
+`BenchmarkPut` on an idle 32-core virtual machine with ext4, three alternating runs. The first two columns are at 125 MB/s.
+
+| Variant | Requests/s, 254 KB | Requests/s, 2 MB | Highest MB/s, 254 KB | Highest MB/s, 2 MB |
+| --- | --- | --- | --- | --- |
+| One synced file per blob (six runs) | 4,298-4,318 | 536-540 | 425-818 | 1,764-2,374 |
+| Packs, a batch when the previous fsync ends | 1,926-1,930 | 252-261 | 990-1,337 | 1,583-1,790 |
+| **The same, at least 20 ms apart unless 4 MB wait** | 210-212 | 222-227 | 964-1,065 | 1,533-1,728 |
+
+Clocking by the fsync alone misses the target. This disk syncs faster than blobs arrive, so each batch is one blob and costs four
+requests. The interval runs from the start of the previous batch, so a blob on an idle disk does not wait, and a slow disk clocks
+itself. For 2 MB blobs, packs took 1.17 to 1.27 times as long as files in the same run: one goroutine copies and then syncs,
+while 64 files overlap both. O_DIRECT was not tried, because the sums read each blob back from the page cache.
+
+## What ends a batch
+
+A batch that takes the whole queue cannot be cancelled: 48 MB at 1.5 MB/s outlast a short round. A fixed size instead collapses on
+a disk with a high latency. The next batch is therefore sized to last eight times as long as the last single blob did, plus 100 ms.
+That needs no model of the disk. If the latency rises, batches shrink to one blob, which measures it again.
+
+## Layout
+
+- **Records of one size.** All blobs of a round are equally long, so a damaged header cannot hide the next record. It is the
+  record of the old packs for small blobs, so one parser reads both.
+- **Only its creator appends to a pack, and not after an error.** Linux marks the pages of a failed fsync as clean, so a later
+  success proves nothing. A restarted store writes a blob again before it attests it.
+- **An index file per round, as a cache.** Reading 2,000 headers would cost 2,000 seeks for each check of an old round. A separate
+  index with every batch would double the fsyncs, so it is written when a pack is full and at the cutoff. A crash leaves one pack to
+  scan. The scan verifies hashes, because a torn copy must not shadow an intact one.
+- **Compaction is another append.** The old pack is removed when none of its records is in use. Moving the last record into a gap
+  would copy less, but changes bytes under open readers. Punching holes depends on the filesystem. Compaction runs with
+  scrubbing and after a handover, never at the cutoff: on an overloaded disk, it would follow every round.
+- **Old files stay.** A lookup that misses the index tries the old name. A migration would have rewritten terabytes.
+
+## Descriptors
+
+An LRU cache of descriptors keeps deleted files allocated, and misses a replaced file. Readers instead share a descriptor while
+they are open, for at most 64 files; further ones open the file for each read. With 2,400 stalled model downloads at each store and
+a limit of 4,096 descriptors, every round was published and no log reported corruption. The limit on anonymous connections was also in place.
+
+## Found on the way
+
+A test that expected one download for one damaged record saw zero or two: a check, a report and scrubbing each fetched a lost blob.
+They now share the download.
