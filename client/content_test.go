@@ -264,6 +264,32 @@ func TestExplainUpdate(t *testing.T) {
 	})
 }
 
+func TestExplanationNamesTheRollbackThatDiscardedAnUpdate(t *testing.T) {
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		key := network.UnitKeys[0]
+		var models []protocol.ModelHashes
+		finishRound := func() {
+			commitUpdate(t, network, key, byte(1+len(models)))
+			network.FinishRounds(1)
+			models = append(models, network.GetHead().Last.State.Round.BaseModel)
+		}
+		finishRound()
+		finishRound()
+		network.Modify(func(ledger *testchain.Ledger) {
+			ledger.AppendNext(ledger.SignProposal(protocol.Action{RollBackModel: &protocol.RollBack{
+				Round: 1, Model: models[0], Schema: protocol.HashValue(&network.Network.Genesis.Config.Schema),
+			}}))
+		})
+		finishRound()
+		finishRound()
+		c := openSyncedClient(t, network, client.Options{})
+		for round, expected := range map[uint64]client.UpdateStatus{1: client.StatusCounted, 2: client.StatusDiscarded, 3: client.StatusDiscarded, 4: client.StatusCounted} {
+			explanation := testutil.RequireValue(c.ExplainUpdate(newContext(t), round, key.GetPublicKey()))
+			testutil.RequireEqual(t, "status for: "+explanation.Reason, explanation.Status, expected)
+		}
+	})
+}
+
 func TestProposalNeedsThreeMatchingAnswers(t *testing.T) {
 	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
 		c, ctx := openClient(t, network, client.Options{}), newContext(t)

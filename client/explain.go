@@ -14,7 +14,9 @@ type UpdateStatus string
 
 // Statuses of an update.
 const (
-	StatusCounted      UpdateStatus = "counted"
+	StatusCounted UpdateStatus = "counted"
+	// StatusDiscarded means that the update counted, and that a rollback or return has undone its round.
+	StatusDiscarded    UpdateStatus = "discarded"
 	StatusPending      UpdateStatus = "pending"
 	StatusExcluded     UpdateStatus = "excluded"
 	StatusRoundVoid    UpdateStatus = "round_void"
@@ -54,6 +56,16 @@ func (c *Client) ExplainUpdate(ctx context.Context, round uint64, unit protocol.
 	}
 	e.Update, e.Exclusion = manifest.FindUpdate(unit), manifest.FindExclusion(unit)
 	e.Status, e.Reason = e.classifyUpdate(manifest, summary)
+	if e.Status != StatusCounted {
+		return e, nil
+	}
+	change, err := c.findDiscardingChange(ctx, summary)
+	if err != nil {
+		return nil, fmt.Errorf("%s, but the search for a later rollback failed: %w", e.Reason, err)
+	}
+	if change != nil {
+		e.Status, e.Reason = StatusDiscarded, fmt.Sprintf("%s, but %s", e.Reason, change.description)
+	}
 	return e, nil
 }
 
@@ -62,6 +74,8 @@ func (e *Explanation) classifyUpdate(manifest *protocol.Manifest, summary *proto
 	switch {
 	case !slices.Contains(manifest.Sample, e.Unit):
 		return StatusNotSampled, fmt.Sprintf("the unit is not among the %d sampled units", len(manifest.Sample))
+	case len(manifest.Updates) == 0:
+		return StatusNotCommitted, "the unit was sampled, but the depots saved no update of any unit in this round"
 	case e.Update == nil:
 		return StatusNotCommitted, fmt.Sprintf("the unit was sampled, but no update was committed before the cutoff at height %d (%s)",
 			manifest.CutoffHeight, manifest.CutoffTime.ToTime().Format("2006-01-02 15:04:05.000 MST"))

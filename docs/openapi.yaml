@@ -320,6 +320,7 @@ paths:
       operationId: listExplorerEvents
       summary: Proposals, releases, returns and rollbacks, newest first
       parameters:
+        - {name: filter, in: query, description: Selects some kinds of events, schema: {enum: [proposals, releases, rollbacks]}}
         - $ref: "#/components/parameters/offset"
         - $ref: "#/components/parameters/page_end"
       responses:

@@ -21,3 +21,15 @@ one, so a plain head never counts in it. A failure must be attributable, so afte
 answer the unit blames nobody and checks in with TLS for twelve periods. The same fallback covers stores of
 0.2.0. Whoever is on the path can thus do what one hostile depot could, and learns the size of the unit's
 checkpoint.
+
+## Result
+
+3,000 check-ins at one store of an idle network, alternating, on a machine that was overloaded fourfold, so
+only the ratios count. They are core-microseconds per check-in.
+
+| 0.2.0 | With TLS | Without TLS |
+| --- | --- | --- |
+| 1,183, 1,117, 1,167 | 1,213, 1,170, 1,287 | 437, 423, 550 |
+
+The listener's new limits and the test of the first byte thus cost a TLS connection about 6%. A check-in at a
+mock store takes 2.6 KB of TCP payload.

@@ -18,6 +18,12 @@ func ComputeMedianRatio(tally *protocol.Tally) float64 {
 	return math.NaN()
 }
 
+// IsAtScaleEnd reports whether a result of ComputeMedianRatio also stands for every ratio beyond it.
+func IsAtScaleEnd(ratio float64) bool {
+	levels, level := protocol.ListScoreLevels(), int(math.Round(1000*math.Log(ratio)))
+	return level == levels[0] || level == levels[len(levels)-1]
+}
+
 // DescribeEvents returns one phrase for each decision, release and return in summary.
 func DescribeEvents(summary *protocol.Summary) (phrases []string) {
 	if decision := &summary.Decision; decision.Verdict == protocol.VerdictUngated {
@@ -26,6 +32,9 @@ func DescribeEvents(summary *protocol.Summary) (phrases []string) {
 		scores := fmt.Sprintf("%d of %d scores", CountScores(&decision.Tally), decision.Tally.SampledCount)
 		if ratio := ComputeMedianRatio(&decision.Tally); !math.IsNaN(ratio) {
 			scores += fmt.Sprintf(", median %.3fx", ratio)
+			if IsAtScaleEnd(ratio) {
+				scores += " or beyond"
+			}
 		}
 		phrases = append(phrases, fmt.Sprintf("candidate %d is %s (%s)", decision.CandidateRound, decision.Verdict, scores))
 	}

@@ -183,7 +183,7 @@ func (f *fleetExplorer) listPageTexts() map[string][]string {
 		"/depots":                          {"of 7 healthy"},
 		"/search":                          {"1–25 of 20,000"},
 		"/faults?min_missed=1":             {failingStopName + "Failing: quota", "0.2.0", "No update in its last"},
-		"/units/" + f.failingUnit.String(): {"monthly traffic limit", "Not sampled15 Jan 2027", "Did not report"},
+		"/units/" + f.failingUnit.String(): {"monthly traffic limit", "Not sampled15 Jan 2027", "The depots saved no update at all"},
 	}
 }
 
@@ -275,10 +275,9 @@ func (f *fleetExplorer) checkReaderPosition(b *browser) {
 	const nextLink, getTop = ".pagination a:last-child", `document.querySelector(%q).getBoundingClientRect().top`
 	b.showPath("/rounds")
 	release := b.pressElement(nextLink)
-	linkTop := evaluateScript[float64](b, getTop, nextLink)
 	release()
 	b.waitForText(".pagination", "26–")
-	b.waitUntil(`Math.abs(`+getTop+` - %f) < 2`, nextLink, linkTop)
+	b.waitUntil(`((top) => top > 0 && top < innerHeight)(`+getTop+`)`, "tbody tr")
 	firstRow := evaluateScript[string](b, `document.querySelector("tbody tr").textContent`)
 	f.finishRound()
 	b.waitForText(".pagination", "27–")

@@ -3,7 +3,7 @@
 package e2e
 
 func (f *explorerFixture) checkPrivateNames(b *browser) {
-	const name = "<b>Estación Norte"
+	const name = "<b>Estación Norte 4711"
 	selectFile := func(content string) {
 		evaluateScript[bool](b, `{
 			const [input, transfer] = [document.querySelector("input[type=file]"), new DataTransfer()];
@@ -21,7 +21,14 @@ func (f *explorerFixture) checkPrivateNames(b *browser) {
 	b.followLink(name)
 	b.waitForText("h1", name)
 	b.waitForText("main", f.formatKey(5))
-	if evaluateScript[bool](b, `performance.getEntriesByType("resource").some(({ name }) => name.includes("estacion"))`) {
-		b.t.Error("the page sent the search text to the store")
+	for _, text := range []string{"estacion", "4711"} {
+		b.openPage(f.url + "/search?text=" + text)
+		b.waitForText("tbody", name)
+		if evaluateScript[bool](b, `performance.getEntriesByType("resource").some(({ name }) => name.includes("explorer/search"))`) {
+			b.t.Errorf("the page sent the search text %q to the store", text)
+		}
 	}
+	b.openPage(f.url + "/search?text=evil")
+	b.followLink("Search the ledger")
+	b.waitForText("main", hostileNames[2])
 }

@@ -83,13 +83,15 @@ async function navigate() {
   main.ariaBusy = "true";
   const page = await loadRoute(route).catch(buildErrorPage);
   if (route !== currentRoute) return; // A later navigation owns the page.
-  // A filter or an offset changes only the query. The control that did so stays where it is on the screen.
+  // A filter or an offset changes only the query. A filter stays where it is on the screen, and a new page shows its first row.
   const [isNewPath, control] = [shownRoute && shownRoute.path !== route.path, document.activeElement];
-  const controlTop = control.getBoundingClientRect().top;
+  const [controlTop, pagedCard] = [control.getBoundingClientRect().top, control.closest(".pagination")?.closest(".card")];
   showPage(route, page);
   if (isNewPath) {
     main.focus({ preventScroll: true });
     scrollTo(0, 0);
+  } else if (pagedCard?.getBoundingClientRect().top < 0) {
+    pagedCard.scrollIntoView();
   } else if (main.contains(control)) {
     scrollBy(0, control.getBoundingClientRect().top - controlTop);
   }

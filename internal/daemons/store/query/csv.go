@@ -82,7 +82,7 @@ func (s *Service) WriteFaultyUnits(ctx context.Context, writer io.Writer, minMis
 
 var roundColumns = []string{
 	"first_round", "round", "time", "outcome", "reason", "sampled_count", "saved_count", "included_count", "participation", "median_loss", "model",
-	"candidate_round", "verdict", "effect", "score_count", "held_out_loss_ratio", "released_round",
+	"candidate_round", "verdict", "effect", "score_count", "held_out_loss_ratio", "released_round", "discarded",
 }
 
 // WriteRounds writes the last length summaries as CSV, oldest first. Each batch is a separate query,
@@ -98,9 +98,15 @@ func (s *Service) WriteRounds(ctx context.Context, writer io.Writer, length uint
 			if start == firstIndex {
 				addRow(roundColumns...)
 			}
+			indexed, err := ledger.getHistory()
+			if err != nil {
+				return err
+			}
 			summaries, err := ledger.db.ListSummaries(start, min(count, start+summaryBatchLength))
 			for index := range summaries {
-				addRow(formatSummaryRow(&summaries[index])...)
+				summary := &summaries[index]
+				isDiscarded := summary.Outcome == protocol.OutcomeAggregated && indexed.findDiscardingEvent(summary.Round) != nil
+				addRow(append(formatSummaryRow(summary), strconv.FormatBool(isDiscarded))...)
 			}
 			return err
 		})

@@ -48,6 +48,8 @@ type CandidateScore struct {
 	SampledCount   uint32           `json:"sampled_count"`
 	// MedianLossRatio is the candidate's loss over the released model's, or zero without scores.
 	MedianLossRatio float64 `json:"median_loss_ratio,omitzero"`
+	// IsAtScaleEnd is true if the median is the lowest or highest level, which stands for any ratio beyond it.
+	IsAtScaleEnd bool `json:"at_scale_end,omitzero"`
 }
 
 func newProposalEvent(record *governance.ProposalRecord) Event {
@@ -75,6 +77,7 @@ func summarizeDecision(decision *protocol.Decision) *CandidateScore {
 	}
 	if score.ScoreCount > 0 {
 		score.MedianLossRatio = release.ComputeMedianRatio(&decision.Tally)
+		score.IsAtScaleEnd = release.IsAtScaleEnd(score.MedianLossRatio)
 	}
 	return score
 }
@@ -101,35 +104,41 @@ func (h *history) selectEvents(firstRound, lastRound uint64) []Event {
 	return events[:sort.Search(len(events), func(index int) bool { return events[index].Round > lastRound })]
 }
 
-// findDiscardingEvent returns the rollback or return because of which the current model does not
-// descend from round, or nil. It follows the model's ancestry, as a rollback can undo another.
+// findDiscardingEvent returns the rollback or return that has discarded the training of round, or nil.
 func (h *history) findDiscardingEvent(round uint64) *Event {
-	var ancestorRound uint64 = math.MaxUint64
-	for _, event := range slices.Backward(h.events) {
-		switch {
-		case event.Round < round:
-			return nil
-		case event.Round >= ancestorRound:
-		case event.Kind == EventReplacement:
-			ancestorRound = event.Round
-		case event.Kind == EventRollback || event.Kind == EventReturn:
-			if ancestorRound = *event.TargetRound; ancestorRound < round {
-				return new(event)
-			}
+	return release.FindDiscardingEvent(h.events, round, func(event Event) (release.ModelChange, bool) {
+		if event.Kind == EventRollback || event.Kind == EventReturn {
+			return release.ModelChange{Round: event.Round, BaseRound: *event.TargetRound}, true
 		}
-	}
-	return nil
+		return release.ModelChange{Round: event.Round, BaseRound: event.Round}, event.Kind == EventReplacement
+	})
 }
 
-// ListEvents returns a page of the events, newest first.
-func (l *Ledger) ListEvents(position Position) (*Page[Event], error) {
+// isReleased reports whether the model of round has ever been released.
+func (h *history) isReleased(round uint64) bool {
+	return slices.ContainsFunc(h.selectEvents(round, math.MaxUint64), func(event Event) bool { return event.Kind == EventRelease && *event.TargetRound == round })
+}
+
+// eventFilters holds the kinds that each filter of ListEvents selects.
+var eventFilters = map[string][]EventKind{
+	"proposals": {EventProposal, EventRollback, EventReplacement},
+	"releases":  {EventRelease, EventVerdict},
+	"rollbacks": {EventRollback, EventReturn},
+}
+
+// ListEvents returns a page of the events that filter selects, newest first. The empty filter selects all.
+func (l *Ledger) ListEvents(position Position, filter string) (*Page[Event], error) {
+	kinds, isKnown := eventFilters[filter]
+	if !isKnown && filter != "" {
+		return nil, protocol.Errorf(protocol.CodeInvalidValue, "filter is %.32q, expected proposals, releases or rollbacks", filter)
+	}
 	indexed, err := l.getHistory()
 	if err != nil {
 		return nil, err
 	}
-	return buildReversePage(uint64(len(indexed.events)), position, func(start, end uint64) ([]Event, error) {
-		events := slices.Clone(indexed.events[start:end])
-		return events, l.addBlockSigners(events)
+	selected := slices.DeleteFunc(slices.Clone(indexed.events), func(event Event) bool { return isKnown && !slices.Contains(kinds, event.Kind) })
+	return buildReversePage(uint64(len(selected)), position, func(start, end uint64) ([]Event, error) {
+		return selected[start:end], l.addBlockSigners(selected[start:end])
 	})
 }
 
@@ -159,6 +168,7 @@ func (l *Ledger) addBlockSigners(events []Event) error {
 type RoundEvents struct {
 	Events      []Event `json:"events"`
 	DiscardedBy *Event  `json:"discarded_by,omitempty"`
+	IsReleased  bool    `json:"released,omitzero"`
 }
 
 // ListRoundEvents returns the events of round.
@@ -168,5 +178,6 @@ func (l *Ledger) ListRoundEvents(round uint64) (*RoundEvents, error) {
 		return nil, err
 	}
 	result := &RoundEvents{Events: append([]Event{}, indexed.selectEvents(round, round)...), DiscardedBy: indexed.findDiscardingEvent(round)}
+	result.IsReleased = indexed.isReleased(round)
 	return result, l.addBlockSigners(result.Events)
 }

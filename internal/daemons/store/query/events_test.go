@@ -37,7 +37,7 @@ func buildGovernedLedger() *testchain.Ledger {
 func TestEventsNameSignersAndDiscardedRounds(t *testing.T) {
 	source := buildGovernedLedger()
 	ledger := openLedger(t, source)
-	page := testutil.RequireValue(ledger.ListEvents(newestPosition))
+	page := testutil.RequireValue(ledger.ListEvents(newestPosition, ""))
 	var actual []string
 	for _, event := range page.Items {
 		actual = append(actual, string(event.Kind)+" "+formatNumber(event.Round)+" "+event.Signers[4].Role+" "+event.Signers[4].Name)
@@ -51,6 +51,13 @@ func TestEventsNameSignersAndDiscardedRounds(t *testing.T) {
 	}
 	testutil.RequireEqual(t, "discarding event", testutil.RequireValue(ledger.ListRoundEvents(16)).DiscardedBy, &page.Items[1])
 	testutil.RequireEqual(t, "events of round 20", testutil.RequireValue(ledger.ListRoundEvents(20)).Events, page.Items[2:3])
+
+	for _, update := range testutil.RequireValue(ledger.DescribeUnit(source.Network.Genesis.Units[0].Key, 24)).Updates {
+		testutil.RequireEqual(t, "discarding of the update of round "+formatNumber(update.Round), update.Summary.IsDiscarded, update.Round >= 16 && update.Round <= 22)
+	}
+	testutil.RequireEqual(t, "rollbacks and returns", testutil.RequireValue(ledger.ListEvents(newestPosition, "rollbacks")).Items, page.Items[1:3])
+	_, err := ledger.ListEvents(newestPosition, "other")
+	testchain.RequireCode(t, err, protocol.CodeInvalidValue)
 
 	series := testutil.RequireValue(ledger.SampleSeries(10))
 	testutil.RequireEqual(t, "signers in the chart", len(series.Points[8].Events[0].SignerNames), protocol.Quorum)
@@ -69,7 +76,8 @@ func TestQualityIsExportedAsCSVAndMetrics(t *testing.T) {
 		var output strings.Builder
 		testutil.RequireNoError(t, ledger.WriteRounds(t.Context(), &output, math.MaxUint64))
 		testutil.RequireEqual(t, "row of round 12", strings.Split(output.String(), "\n")[12],
-			"12,12,2027-01-15T08:02:00Z,aggregated,,30,30,30,1.0000,1,"+testchain.DeriveModel(12).Model.String()+",8,no_worse,released,60,0.9048,8")
+			"12,12,2027-01-15T08:02:00Z,aggregated,,30,30,30,1.0000,1,"+testchain.DeriveModel(12).Model.String()+",8,no_worse,released,60,0.9048,8,false")
+		testutil.RequireEqual(t, "discarded rounds", strings.Count(output.String(), ",true\n"), 7)
 
 		registry, actual := prometheus.NewPedanticRegistry(), map[string]float64{}
 		registry.MustRegister(Metrics{Service: ledger.Service, Health: NewHealthCollector(ledger.mirror,
@@ -104,4 +112,28 @@ func TestHistoryIsBuiltWithoutAReader(t *testing.T) {
 			return len(ledger.history.current.events) == 4
 		})
 	})
+}
+
+func TestOverridesAndScaleEndsAreStated(t *testing.T) {
+	source := newOpenRound()
+	for range 12 {
+		source.AppendScoredRound(protocol.NewScore(0.01, 1))
+	}
+	parameters := source.Chain.GetSnapshot().Config.Parameters
+	parameters.MinUpdates++
+	parameters.ReleaseInterval++
+	source.AppendNext(source.SignProposal(protocol.Action{ChangeParameters: &parameters}))
+	source.AppendNext(source.SignProposal(protocol.Action{HoldRelease: &protocol.HoldRelease{IsHeld: true}}))
+	source.AppendRound(testUnitCount)
+	source.AppendNext(source.SignProposal(protocol.Action{RollBackModel: &protocol.RollBack{
+		Round: 2, Model: testchain.DeriveModel(2), Schema: protocol.HashValue(&source.Network.Genesis.Config.Schema),
+	}}))
+	ledger := openLedger(t, source)
+	overview, events := ledger.GetOverview(), testutil.RequireValue(ledger.ListEvents(newestPosition, "")).Items
+	testutil.RequireEqual(t, "hold and pending model", [2]bool{overview.IsHeld, overview.HasPendingModel}, [2]bool{true, true})
+	testutil.RequireEqual(t, "description", events[2].Description, "change min_updates, release_interval")
+	testutil.RequireEqual(t, "end of the scale", events[3].Score.IsAtScaleEnd, true)
+	for _, summary := range testutil.RequireValue(ledger.ListSummaries(newestPosition)).Items {
+		testutil.RequireEqual(t, "release of round "+formatNumber(summary.Round), summary.IsReleased, summary.Round == *events[3].TargetRound)
+	}
 }

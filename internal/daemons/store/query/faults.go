@@ -21,7 +21,7 @@ type UnitCondition string
 const (
 	// ConditionFailing means that no update has followed a reported failure, or that the last update was excluded.
 	ConditionFailing UnitCondition = "failing"
-	// ConditionSilent means that the unit has missed several rounds without reporting a cause.
+	// ConditionSilent means that the unit has missed several rounds without a cause, or has stopped reporting it.
 	ConditionSilent UnitCondition = "silent"
 	// ConditionNew means that the unit has no update, and has not been sampled often enough to be silent.
 	ConditionNew       UnitCondition = "new"
@@ -106,8 +106,9 @@ func (l *Ledger) assessUnit(key protocol.PublicKey, minMissedCount uint64) (Unit
 	if health.Release = status.GetSoftware().Release; status.Report != nil {
 		health.LastReportRound = status.Report.Round
 	}
+	hasMissedReport := l.snapshot.State.Round.Number > health.LastReportRound+protocol.UnitReportInterval+reportDelayRounds
 	switch {
-	case status.GetFailureCause() != "":
+	case status.GetFailureCause() != "" && (!hasMissedReport || activity.missedCount < minMissedCount):
 		health.Condition, health.Cause = ConditionFailing, string(status.GetFailureCause())
 	case activity.missedCount >= minMissedCount:
 		health.Condition = ConditionSilent
@@ -115,6 +116,15 @@ func (l *Ledger) assessUnit(key protocol.PublicKey, minMissedCount uint64) (Unit
 		health.Condition, health.Cause = ConditionFailing, string(activity.exclusion)
 	}
 	return health, err
+}
+
+// findFailureCause returns the cause that the unit with key has reported for round, or "". A store keeps
+// only the last report of a unit.
+func (l *Ledger) findFailureCause(key protocol.PublicKey, round uint64) protocol.FailureCause {
+	if report := l.reports.FindReport(key); report != nil && report.LastFailure.Round == round {
+		return report.LastFailure.Cause
+	}
+	return ""
 }
 
 // addUpdateTimes sets LastUpdateTime to the end of the round, and reads each summary once.

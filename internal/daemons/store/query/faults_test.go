@@ -52,6 +52,24 @@ func TestSilentAndFailingUnitsHaveTheirCause(t *testing.T) {
 	}
 }
 
+func TestFailingUnitThatStopsReportingBecomesSilent(t *testing.T) {
+	source := newOpenRound()
+	for range DefaultMinMissedCount {
+		source.AppendRound(testUnitCount - 1)
+	}
+	key := source.Network.Genesis.Units[testUnitCount-1].Key
+	for _, expected := range []UnitCondition{ConditionFailing, ConditionSilent} {
+		ledger := openLedger(t, source)
+		ledger.reports = reportMap{key: {Round: 2, LastFailure: protocol.UnitFailure{Round: 1, Cause: protocol.CauseData}}}
+		testutil.RequireEqual(t, "condition", testutil.RequireValue(ledger.describeUnitHealth(key)).Condition, expected)
+		for round, expected := range map[uint64]protocol.FailureCause{1: protocol.CauseData, 2: ""} {
+			testutil.RequireEqual(t, "cause", testutil.RequireValue(ledger.DescribeRound(round, FilterMissing, 0)).Manifest.Units.Items[0].FailureCause, expected)
+		}
+		snapshot := source.Chain.GetSnapshot()
+		source.Append(snapshot.State.Round.Deadline.Add((protocol.UnitReportInterval + reportDelayRounds) * snapshot.Config.Parameters.RoundPeriod))
+	}
+}
+
 func TestCellsStayText(t *testing.T) {
 	for text, expected := range map[string]string{
 		"": "", "Östra": "Östra", "=1": "'=1", "\t@a": "'\t@a", "007": "'007", "＝1": "'＝1", "a; b": "a; b", `a;=1; "-2`: `a;'=1;' "-2`,

@@ -113,7 +113,8 @@ func loadProposalRecords(db *ledgerdb.DB, block *protocol.Block) ([]governance.P
 	if err != nil {
 		return nil, err
 	}
-	return governance.ListProposalRecords(block, parent, state, roster), nil
+	records := governance.ListProposalRecords(block, parent, state, roster)
+	return records, nameChangedParameters(db, parent, block, records)
 }
 
 // loadParentRoster returns the state before the block at height, and the roster that committed that block.

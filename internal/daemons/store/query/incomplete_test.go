@@ -35,7 +35,7 @@ func TestMissingHistoryIsNeverReportedAsAbsent(t *testing.T) {
 	ledger, key := openSnapshot(t, source), source.UnitKeys[0].GetPublicKey()
 	getError := func(_ any, err error) error { return err }
 	for name, err := range map[string]error{
-		"events":       getError(ledger.ListEvents(newestPosition)),
+		"events":       getError(ledger.ListEvents(newestPosition, "")),
 		"round events": getError(ledger.ListRoundEvents(22)),
 		"round":        getError(ledger.DescribeRound(3, FilterAll, 0)),
 		"rounds":       getError(ledger.ListSummaries(newestPosition)),

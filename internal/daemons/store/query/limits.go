@@ -18,6 +18,8 @@ const (
 	minScanCost       = 200
 	// activityWindow is the number of rounds that a store reads to find silent units after a start.
 	activityWindow = 288
+	// reportDelayRounds allows for the retries of a unit's periodic report, and for its exchange between stores.
+	reportDelayRounds = 12
 	// DefaultMinMissedCount is the number of consecutive sampled rounds without an update that make
 	// a unit silent. If 30% of the updates are lost at random, it lists 1 in 400 working units.
 	DefaultMinMissedCount = 5

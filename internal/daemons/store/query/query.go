@@ -84,6 +84,10 @@ type Overview struct {
 	Governance protocol.Hash `json:"governance"`
 	// Released is the model that stops serve. It is absent in protocol version 1.
 	Released protocol.RoundModel `json:"released,omitzero"`
+	// IsHeld is true while operators suspend releases, and HasPendingModel while a rollback or a new model
+	// awaits the next round.
+	IsHeld          bool `json:"held"`
+	HasPendingModel bool `json:"pending_model"`
 	// IsIncomplete is true while the store fetches older blocks.
 	IsIncomplete bool `json:"incomplete"`
 }
@@ -103,6 +107,8 @@ func (s *Service) GetOverview() *Overview {
 		ActiveUnitCount: len(snapshot.Units.Active),
 		Governance:      snapshot.State.Governance,
 		Released:        snapshot.State.Release.Released,
+		IsHeld:          snapshot.State.Release.IsHeld,
+		HasPendingModel: snapshot.PendingModel != nil,
 		IsIncomplete:    s.mirror.GetDB().GetGap() != nil,
 	}
 }

@@ -16,26 +16,42 @@ type ListedSummary struct {
 	EventKinds []EventKind `json:"event_kinds,omitempty"`
 	// IsDiscarded is true if a rollback or return has discarded the round's training.
 	IsDiscarded bool `json:"discarded,omitzero"`
+	// IsReleased is true if the round's model has been released, which may follow its discarding.
+	IsReleased bool `json:"released,omitzero"`
+}
+
+// getPartialHistory returns an empty history while the store fetches older blocks.
+func (l *Ledger) getPartialHistory() (*history, error) {
+	indexed, err := l.getHistory()
+	if errors.Is(err, ledgerdb.ErrIncomplete) {
+		return &history{}, nil
+	}
+	return indexed, err
+}
+
+func (h *history) describeSummary(summary *protocol.Summary) *ListedSummary {
+	item := &ListedSummary{Summary: *summary}
+	if summary.Outcome == protocol.OutcomeAggregated {
+		item.IsDiscarded, item.IsReleased = h.findDiscardingEvent(summary.Round) != nil, h.isReleased(summary.Round)
+	}
+	for _, event := range h.selectEvents(summary.Round, summary.Round) {
+		if !slices.Contains(item.EventKinds, event.Kind) {
+			item.EventKinds = append(item.EventKinds, event.Kind)
+		}
+	}
+	return item
 }
 
 // ListSummaries returns a page of the summaries, newest first.
 func (l *Ledger) ListSummaries(position Position) (*Page[ListedSummary], error) {
-	indexed, err := l.getHistory()
-	if errors.Is(err, ledgerdb.ErrIncomplete) {
-		indexed = &history{}
-	} else if err != nil {
+	indexed, err := l.getPartialHistory()
+	if err != nil {
 		return nil, err
 	}
 	return buildReversePage(l.snapshot.State.SummaryCount, position, func(start, end uint64) (items []ListedSummary, _ error) {
 		summaries, err := l.db.ListSummaries(start, end)
-		for _, summary := range summaries {
-			item := ListedSummary{Summary: summary, IsDiscarded: summary.Outcome == protocol.OutcomeAggregated && indexed.findDiscardingEvent(summary.Round) != nil}
-			for _, event := range indexed.selectEvents(summary.Round, summary.Round) {
-				if !slices.Contains(item.EventKinds, event.Kind) {
-					item.EventKinds = append(item.EventKinds, event.Kind)
-				}
-			}
-			items = append(items, item)
+		for index := range summaries {
+			items = append(items, *indexed.describeSummary(&summaries[index]))
 		}
 		return items, err
 	})

@@ -33,7 +33,7 @@ type UnitUpdate struct {
 	Round  uint64 `json:"round"`
 	Height uint64 `json:"height"`
 	// Summary is nil for the current round.
-	Summary   *protocol.Summary         `json:"summary,omitempty"`
+	Summary   *ListedSummary            `json:"summary,omitempty"`
 	Update    *protocol.CommittedUpdate `json:"update"`
 	Exclusion *protocol.Exclusion       `json:"exclusion,omitempty"`
 }
@@ -45,6 +45,10 @@ func (l *Ledger) DescribeUnit(key protocol.PublicKey, beforeRound uint64) (*Unit
 		return nil, protocol.Errorf(protocol.CodeNotFound, "unit %s is not enrolled", key)
 	}
 	locations, err := l.db.ListUnitUpdates(key, min(beforeRound, current.Number+1), historyPageLength+1)
+	if err != nil {
+		return nil, err
+	}
+	indexed, err := l.getPartialHistory()
 	if err != nil {
 		return nil, err
 	}
@@ -60,10 +64,11 @@ func (l *Ledger) DescribeUnit(key protocol.PublicKey, beforeRound uint64) (*Unit
 		if err != nil {
 			return nil, err
 		}
-		details.Updates = append(details.Updates, UnitUpdate{
-			Round: location.Round, Height: location.Height, Summary: summary,
-			Update: manifest.FindUpdate(key), Exclusion: manifest.FindExclusion(key),
-		})
+		update := UnitUpdate{Round: location.Round, Height: location.Height, Update: manifest.FindUpdate(key), Exclusion: manifest.FindExclusion(key)}
+		if summary != nil {
+			update.Summary = indexed.describeSummary(summary)
+		}
+		details.Updates = append(details.Updates, update)
 	}
 	return details, nil
 }

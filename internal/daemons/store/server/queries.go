@@ -108,7 +108,7 @@ func queryEvents(ledger *query.Ledger, request *http.Request, offset uint64) (an
 	if err != nil {
 		return nil, err
 	}
-	return ledger.ListEvents(position)
+	return ledger.ListEvents(position, request.URL.Query().Get("filter"))
 }
 
 func queryProposalHeights(ledger *query.Ledger, _ *http.Request, _ uint64) (any, error) {

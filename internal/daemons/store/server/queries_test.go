@@ -42,7 +42,7 @@ func TestQueriesApplyTheirParameters(t *testing.T) {
 			"faults?min_missed=2":         `"counts":{"silent":`,
 			"faults.csv?min_missed=2":     `,stop-7,silent,,2,`,
 			"faults.csv?min_missed=0":     `"code":"invalid_value"`,
-			"rounds.csv?length=1":         "released_round\n2,2,",
+			"rounds.csv?length=1":         "released_round,discarded\n2,2,",
 			"units/00":                    `"code":"malformed"`,
 			"search?text=STOP-7":          `"total":1,`,
 			"search?text=%ff":             `"total":0,`,

@@ -68,6 +68,6 @@ export function createPages(page, path, query, content) {
 }
 
 /** Is createPages for a list that grows at its start. Its links count from the oldest row, so new rows do not move a page. */
-export function createNewestFirstPages(page, path, content) {
-  return createPagedContent(page, content, ["Newer", "Older"], (offset) => `#${path}${formatQuery({ end: offset && page.total - offset })}`);
+export function createNewestFirstPages(page, path, content, query = {}) {
+  return createPagedContent(page, content, ["Newer", "Older"], (offset) => `#${path}${formatQuery({ ...query, end: offset && page.total - offset })}`);
 }

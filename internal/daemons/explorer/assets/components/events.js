@@ -2,7 +2,7 @@
 
 import { html } from "../dom.js";
 import { formatChange, formatCount, formatTime } from "../format.js";
-import { createBadge, createName, createTable } from "./elements.js";
+import { createBadge, createName, createNote, createTable } from "./elements.js";
 import { EVENT_STYLES, createBlockLink, createRoundLink } from "./ledger.js";
 
 export const VERDICT_LABELS = {
@@ -24,17 +24,25 @@ export function createSignerList(signers) {
   return [signers.map(({ name }, index) => [index > 0 && ", ", createName(name)]), html.small({}, role, signers.length > 1 && "s")];
 }
 
-function describeScore({ candidate_round: round, verdict, score_count: count, sampled_count: sampledCount, median_loss_ratio: ratio }) {
-  const scores = ratio ? ` Held-out loss ${formatChange(ratio - 1)}, from ${formatCount(count)} of ${formatCount(sampledCount)} possible scores.` : "";
+/** The ends of the scale stand for every ratio beyond them. */
+export function formatScore({ median_loss_ratio: ratio, at_scale_end: isAtScaleEnd }) {
+  return formatChange(ratio - 1) + (isAtScaleEnd ? ` or ${ratio < 1 ? "better" : "worse"}` : "");
+}
+
+function describeScore(score) {
+  const { candidate_round: round, verdict, score_count: count, sampled_count: sampledCount } = score;
+  const scores = count > 0 ? ` Held-out loss ${formatScore(score)}, from ${formatCount(count)} of ${formatCount(sampledCount)} possible scores.` : "";
   return `Candidate of round ${formatCount(round)}: ${VERDICT_LABELS[verdict]}.${scores}`;
 }
 
+const VALIDATOR_NOTE = "Validators are those whose votes this depot kept for the block. Any five suffice, so another depot or a command may name others.";
+
 export function createEventTable(events, emptyText) {
-  return createTable([
+  return [createTable([
     { title: "Round", getCell: ({ round }) => (round > 0 ? createRoundLink(round) : undefined) },
     { title: "Kind", getCell: ({ kind }) => createBadge(EVENT_STYLES[kind].tone, EVENT_STYLES[kind].label) },
     { title: "Decision", getCell: ({ description, score }) => [createName(capitalize(description)), score && html.small({}, describeScore(score))] },
     { title: "Signed by", getCell: ({ signers }) => createSignerList(signers) },
     { title: "Block", getCell: ({ height, time_ms: time }) => [createBlockLink(height), html.small({}, formatTime(time))] },
-  ], events, emptyText, ({ height }) => height);
+  ], events, emptyText, ({ height }) => height), events.some(({ signers }) => signers[0].role === "validator") && createNote(VALIDATOR_NOTE)];
 }

@@ -30,8 +30,8 @@ export const createEnrollmentBadge = (enrollment) => createBadge(...ENROLLMENT_B
 
 export const createSummaryLink = ({ first_round: first, round }) => createRoundLink(round, [...new Set([first, round])].map(formatCount).join("–"));
 
-export function createOutcomeBadge({ outcome, reason, discarded: isDiscarded }) {
-  if (isDiscarded) return createBadge("neutral", "Model discarded");
+export function createOutcomeBadge({ outcome, reason, discarded: isDiscarded, released: isReleased }) {
+  if (isDiscarded) return createBadge("neutral", isReleased ? "Model released; training discarded" : "Model discarded");
   return outcome === "aggregated" ? createBadge("good", "Model published") : createBadge("warning", VOID_LABELS[reason]);
 }
 
@@ -46,9 +46,15 @@ function describeExclusion({ rule, group, value }) {
     : ["the same content was committed in round ", createRoundLink(value)];
 }
 
+function describeMissingUpdate(failureCause, summary) {
+  if (failureCause) return createBadge("warning", `Reported a failure: ${failureCause}`);
+  if (!summary) return createBadge("neutral", "No update so far");
+  return createBadge("warning", summary.committed_count === 0 ? "The depots saved no update at all" : "No update saved");
+}
+
 /** Describes what became of an update. summary is undefined while its round is the current one. */
-export function describeResult({ update, exclusion }, summary) {
-  if (!update) return summary ? createBadge("warning", "Did not report") : createBadge("neutral", "No update so far");
+export function describeResult({ update, exclusion, failure_cause: failureCause }, summary) {
+  if (!update) return describeMissingUpdate(failureCause, summary);
   if (exclusion) {
     return [createBadge("bad", "Excluded"), html.small({}, "Because ", describeExclusion(exclusion), " (", html.code({}, exclusion.rule), ")")];
   }

@@ -5,7 +5,7 @@ import { html } from "../dom.js";
 import { formatChange, formatCount, formatDecimal, formatPercent } from "../format.js";
 import { createChart } from "./chart.js";
 import { createCard, createNote, createTabs } from "./elements.js";
-import { VERDICT_LABELS, createEventSymbol } from "./events.js";
+import { VERDICT_LABELS, createEventSymbol, formatScore } from "./events.js";
 import { EVENT_STYLES, createIncompleteNote } from "./ledger.js";
 
 const SERIES_LENGTHS = [["All rounds", undefined], ["Last 2,000", "2000"], ["Last 100", "100"]];
@@ -42,7 +42,7 @@ function createFigures(series, length) {
     createFigure("Held-out score", "A candidate's error against the released model's. Below 0% is better.", {
       points: series.scores.map(({ round, time_ms: time, score }) => ({
         round, time, value: score.median_loss_ratio - 1, isAfterGap: true, // Each has another baseline.
-        note: `Candidate of round ${formatCount(score.candidate_round)}: ${VERDICT_LABELS[score.verdict]}`,
+        note: `Candidate of round ${formatCount(score.candidate_round)}: ${VERDICT_LABELS[score.verdict]}${score.at_scale_end ? ` (${formatScore(score)})` : ""}`,
       })),
       formatValue: formatChange, range: [0], minStep: 0.001, emptyText: "No candidate has finished scoring in these rounds.",
     }),

@@ -39,7 +39,7 @@ export async function loadPage({ query, overview }) {
       units.total > 0 && html.div({ class: "card" }, createDefinitions("statistics",
         Object.entries(counts).map(([cause, count]) => [cause === "silent" ? "Silent" : CAUSES[cause]?.[0] ?? cause, formatCount(count)]))),
       createCard(`${formatCount(units.total)} of ${formatQuantity(overview.active_unit_count, "active unit")}`, tabs,
-        createNote(`A unit is silent after ${formatQuantity(Number(query.min_missed ?? 5), "consecutive sampled round")} without an update or a reported cause. `
+        createNote(`A unit is silent after ${formatQuantity(Number(query.min_missed ?? 5), "consecutive sampled round")} without an update, unless it has reported a cause in the last 300 rounds. `
           + "The list changes when a round ends."),
         createDownloadLink(formatUrl("faults.csv", { min_missed: query.min_missed })),
         createPages(units, "/faults", query, createTable([

@@ -118,15 +118,16 @@ export async function loadPage({ id, query, overview }) {
     allowIncomplete(overview, fetchVersioned(version, `rounds/${round}/events`)),
   ]);
   const isDiscarded = Boolean(history?.discarded_by) && record.summary?.outcome === "aggregated";
-  const details = { ...record, summary: record.summary && { ...record.summary, discarded: isDiscarded } };
+  const details = { ...record, summary: record.summary && { ...record.summary, discarded: isDiscarded, released: history?.released } };
   return {
     title: `Round ${round}`,
     content: [
       createHeader(round, details),
       isCurrent && html.section({ class: "card progress", "data-key": "progress" }, createRoundProgress(overview)),
       createEventCards(history, details.summary),
-      details.manifest && [createStatistics(details), createUnitsCard(round, details, query), createBoundsCard(details.manifest)],
+      details.manifest && createStatistics(details),
       createRecordCard(details),
+      details.manifest && [createUnitsCard(round, details, query), createBoundsCard(details.manifest)],
       createVerificationCard(overview, ...selectCommand(round, details)),
     ],
   };

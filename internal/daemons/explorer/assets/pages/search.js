@@ -8,7 +8,7 @@ import { createStopTabs } from "../components/units.js";
 import { createVerificationCard } from "../components/verification.js";
 import { html } from "../dom.js";
 import { formatCount, formatQuantity } from "../format.js";
-import { countStopNames } from "../names.js";
+import { countStopNames, findStops } from "../names.js";
 
 const NUMBER_OR_HASH_PATTERN = /^((round|block|height|depot)?[\s#-]*[\d,]+|(0x|sha256:)?[0-9a-f]{6,})$/i;
 
@@ -27,7 +27,7 @@ function createRecordsCard(result, query) {
     records.length > 0 && html.ul({ class: "record-links" }, records.map((record) => html.li({}, record))),
     result.incomplete && createNote("This depot is still fetching older blocks, so it cannot search all hashes. Another depot can."),
     unsearchedRound && createNote(`The updates up to round ${formatCount(unsearchedRound)} have not been searched. `,
-      html.a({ href: `#/search${formatQuery({ text: query.text, last_round: unsearchedRound })}` }, "Search older rounds"))));
+      html.a({ href: `#/search${formatQuery({ text: query.text, scope: query.scope, last_round: unsearchedRound })}` }, "Search older rounds"))));
 }
 
 /** Matches the depots in the browser, because the store must not learn a private name from a search. */
@@ -37,8 +37,10 @@ async function searchPrivately(text, overview) {
 }
 
 export async function loadPage({ query, overview }) {
-  const hasNames = countStopNames() > 0;
-  const { units, ...result } = hasNames && !NUMBER_OR_HASH_PATTERN.test(query.text ?? "")
+  const text = query.text ?? "";
+  // With names loaded, the store sees only a number or hash that matches none of them, unless the reader asks.
+  const isPrivate = countStopNames() > 0 && query.scope !== "ledger" && (!NUMBER_OR_HASH_PATTERN.test(text) || findStops(text).length > 0);
+  const { units, ...result } = isPrivate
     ? await searchPrivately(query.text, overview)
     : await fetchVersioned(getHistoryVersion(overview), "search", { text: query.text, offset: query.offset, last_round: query.last_round });
   const records = createRecordsCard(result, query);
@@ -47,7 +49,9 @@ export async function loadPage({ query, overview }) {
     content: [
       query.text ? createPageHeader("Search results for", createName(query.text)) : createPageHeader("Network", "Stops", createStopTabs(0)),
       records,
-      hasNames && html.div({ "data-key": "names" }, createNameMatchesCard(query)),
+      isPrivate && html.div({ "data-key": "names" }, createNameMatchesCard(query), createNote(
+        html.a({ href: `#/search${formatQuery({ text: query.text, scope: "ledger" })}` }, text ? "Search the ledger and its public names" : "List all stops of the ledger"),
+        text && ", which sends this text to the store.")),
       units && (units.total > 0 || !records) && html.div({ "data-key": "units" },
         createCard(formatQuantity(units.total, "unit"), undefined, createPages(units, "/search", query, createTable([
           { title: "Stop", getCell: createUnitLink },

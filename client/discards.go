@@ -1,0 +1,66 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/ciderlane/fedledger/internal/ledger/release"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// modelChange is a rollback, a replacement or a return that was committed at height.
+type modelChange struct {
+	release.ModelChange
+	height      uint64
+	description string
+}
+
+// findDiscardingChange returns the rollback or return that has discarded the training of the round of
+// summary, or nil. It reads every later summary.
+func (c *Client) findDiscardingChange(ctx context.Context, summary *protocol.Summary) (*modelChange, error) {
+	view := c.GetView()
+	changes, err := c.listReturns(ctx, view.GetState(), summary.Index)
+	if err != nil {
+		return nil, err
+	}
+	records, err := c.ListProposals(ctx, summary.OpenHeight, view.GetHeight())
+	for _, record := range records {
+		change := modelChange{release.ModelChange{Round: record.Round, BaseRound: record.Round}, record.Height, ""}
+		if record.Action == "roll_back_model" {
+			change.BaseRound = *record.TargetRound
+			change.description = fmt.Sprintf("operators rolled back to the model of round %d in round %d", change.BaseRound, change.Round)
+		}
+		if record.Action == "roll_back_model" || record.Action == "replace_model" {
+			changes = append(changes, change)
+		}
+	}
+	slices.SortStableFunc(changes, func(a, b modelChange) int { return cmp.Compare(a.height, b.height) })
+	return release.FindDiscardingEvent(changes, summary.Round, func(change modelChange) (release.ModelChange, bool) { return change.ModelChange, true }), err
+}
+
+// listReturns returns the returns in the summaries from index start to the last one of state.
+func (c *Client) listReturns(ctx context.Context, state *protocol.State, start uint64) (changes []modelChange, _ error) {
+	for end, expectedHash := state.SummaryCount, state.LastSummary; end > start; {
+		count := min(end-start, httpapi.MaxSummariesPerRequest)
+		summaries, err := fetchValue(ctx, c, c.sources.listForRead(), httpapi.FormatSummariesPath(end-count, end), int64(count+1)*httpapi.MaxSummarySize,
+			func(summaries *[]protocol.Summary) error {
+				return verifySummaryChain(*summaries, int(count), expectedHash)
+			})
+		if err != nil {
+			return nil, err
+		}
+		for _, summary := range *summaries {
+			if decision := summary.Decision; decision.Effect == protocol.EffectReturned {
+				changes = append(changes, modelChange{
+					release.ModelChange{Round: summary.Round, BaseRound: decision.BaselineRound}, summary.Height,
+					fmt.Sprintf("training returned to the released model of round %d in round %d", decision.BaselineRound, summary.Round),
+				})
+			}
+		}
+		end, expectedHash = end-count, (*summaries)[0].Previous
+	}
+	return changes, nil
+}
