@@ -1,15 +1,16 @@
 package testutil
 
 import (
+	"errors"
 	"flag"
 	"testing"
 
 	"pgregory.net/rapid"
 )
 
-// The default of rapid is a random seed. The command line is parsed after init, and overrides this one.
+// The default of rapid is 100 inputs from a random seed. The command line is parsed after init, and overrides these values.
 func init() {
-	if err := flag.Set("rapid.seed", "1"); err != nil {
+	if err := errors.Join(flag.Set("rapid.seed", "1"), flag.Set("rapid.checks", "2000")); err != nil {
 		panic(err)
 	}
 }
