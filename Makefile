@@ -10,12 +10,12 @@ test:
 	go test ./...
 
 # GOFLAGS also instruments the daemons that the end-to-end tests build, whose reports go to files.
-# Each package gets four cores and each network eight, because the detector makes daemons several times slower.
+# Each package gets four cores and each network up to eight, because the detector makes daemons several times slower.
 race:
 	GOMAXPROCS=4 go test -race -timeout 30m -p $$((($$(nproc) + 3) / 4)) -parallel 2 ./audit ./client ./internal/daemons/... ./internal/platform/... \
 		./internal/ledger/ledgersync ./internal/learning/suspect
 	reports=$$(mktemp -d) && \
-		GOMAXPROCS=4 GOFLAGS=-race GORACE="log_path=$$reports/e2e atexit_sleep_ms=0" go test -timeout 30m -parallel $$((($$(nproc) + 7) / 8)) ./internal/testing/e2e && \
+		GOMAXPROCS=4 GOFLAGS=-race GORACE="log_path=$$reports/e2e atexit_sleep_ms=0" go test -timeout 30m -parallel $$(($$(nproc) > 16 ? ($$(nproc) + 7) / 8 : 2)) ./internal/testing/e2e && \
 		! grep -r '' "$$reports"
 
 # Needs the programs that .ci/run installs.
