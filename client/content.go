@@ -80,8 +80,9 @@ func (c *Client) DownloadModel(ctx context.Context, file ModelFile, destination 
 	}
 	if view := c.GetView(); view != nil {
 		transfer.hasPriority = file.IsUrgent || file.Hash == view.GetRound().BaseModel.Model
-		// Mirrors may serve only plain files.
-		transfer.hasSegments = len(c.sources.mirrors) == 0 || file.Base != nil
+		// Mirrors may serve only plain files, as do the stores of release 0.1, which a reader can still audit.
+		mayLackSegments := len(c.sources.mirrors) > 0 || c.unitKey == nil && view.GetState().Version == protocol.Version1
+		transfer.hasSegments = !mayLackSegments || file.Base != nil
 		if model := findModelInUse(view.GetState(), file.Hash); model != nil && file.Hash == model.Quantized {
 			transfer.maxSize = int64(quantizedSize) // Each hostile source can waste maxSize bytes of cellular data.
 		}

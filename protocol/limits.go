@@ -71,7 +71,7 @@ const (
 	// MaxUnitCount limits the active and waiting units together. Before version 3, it includes the revoked ones.
 	MaxUnitCount = 1 << 20
 	// MaxRegistrySize limits, from version 3, the sum of Unit.GetSize over the active, waiting and
-	// revoked units. It fits MaxUnitCount of the longest names, or 3.6 million pseudonyms.
+	// revoked units. It fits MaxUnitCount of the longest names, or 3.2 million pseudonyms.
 	MaxRegistrySize = 190 << 20
 	// unitOverheadSize is the largest size of an encoded Unit without the bytes of its name.
 	unitOverheadSize = 37

@@ -91,13 +91,18 @@ func TestExternalUpgradeFromSecondRelease(t *testing.T) { runUpgradeTest(t, prot
 func runUpgradeTest(t *testing.T, oldVersion uint64) {
 	usePythonAuditor(t)
 	u := createReleasedNetwork(t, oldVersion)
-	for _, step := range []struct {
+	type testStep struct {
 		name string
 		run  func()
-	}{
+	}
+	first, second := testStep{"new units on old depots", u.upgradeEarlyUnits}, testStep{"new depots with old units", u.upgradeDepots}
+	if oldVersion == protocol.Version1 { // In that version, units and depots of different releases share no upload protocol.
+		first, second = testStep{"new depots refuse old units", u.upgradeDepotsOfVersion1}, testStep{"new units on new depots", u.upgradeUnitsOfVersion1}
+	}
+	for _, step := range []testStep{
 		{"old depots and units", u.runOldRelease},
-		{"new units on old depots", u.upgradeEarlyUnits},
-		{"new depots with old units", u.upgradeDepots},
+		first,
+		second,
 		{"activation", u.activateNextVersion},
 		{"late unit", func() { u.upgradeUnit(lateUnit) }},
 		{"later versions", u.activateLatestVersion},
@@ -163,13 +168,10 @@ func (u *upgradeTest) upgradeEarlyUnits() {
 	u.upgradeUnit(earlyUnit)
 	u.waitForLog(earlySimulator, "receipt_time")
 	u.requireFailure(0, fmt.Sprint("versions 1 to ", u.oldVersion), "status")
-	if u.oldVersion == protocol.Version1 {
-		u.requireFailure(0, "readiness of the fleet is unknown", "proposal create upgrade 2 --output early.json")
-	}
 	u.runCommand("audit")
 }
 
-func (u *upgradeTest) upgradeDepots() {
+func (u *upgradeTest) replaceDepots() {
 	var processes []*devnet.Process
 	for _, node := range u.listNodes(allDepots) {
 		processes = append(processes, u.cluster.FindProcess(node.String()))
@@ -177,6 +179,24 @@ func (u *upgradeTest) upgradeDepots() {
 	devnet.StopProcesses(processes)
 	u.cluster.BuildArguments = devnet.NewCluster(u.cluster.Directory, u.plan.Layout, executable).BuildArguments
 	u.startDepots(allDepots...)
+}
+
+func (u *upgradeTest) upgradeDepotsOfVersion1() {
+	u.requireFailure(0, "readiness of the fleet is unknown", "proposal create upgrade 2 --output early.json")
+	u.runCommand("audit")
+	u.replaceDepots()
+	u.waitForLog(lateUnit, `msg="no update saved"`)
+}
+
+func (u *upgradeTest) upgradeUnitsOfVersion1() {
+	u.restartSimulator(earlySimulator, executable, "0/2")
+	u.upgradeUnit(earlyUnit)
+	u.runCommand("status --wait 2m")
+	u.firstRound = u.finishRound() + 1
+}
+
+func (u *upgradeTest) upgradeDepots() {
+	u.replaceDepots()
 	u.runCommand("status --wait 2m")
 	u.firstRound = u.finishRound() + 1
 	u.waitForLog(lateUnit, `msg="update saved"`)
@@ -202,9 +222,10 @@ func (u *upgradeTest) activateNextVersion() {
 	for round, lastRound := u.firstRound, u.finishRound(); round <= lastRound; round++ {
 		summary := testutil.RequireValue(u.client.GetSummary(u.ctx, round))
 		checkAggregation(u.t, summary)
-		isOldVersion, hasReceipts := summary.Version == u.oldVersion, strings.Contains(lateReceipts, fmt.Sprintf(`{"round":%d,`, round))
-		if hasReceipts != isOldVersion {
-			u.t.Errorf("old units have receipts of round %d in version %d: %t, expected %t", round, summary.Version, hasReceipts, isOldVersion)
+		canOldUnitsTrain := u.oldVersion > protocol.Version1 && summary.Version == u.oldVersion
+		hasReceipts := strings.Contains(lateReceipts, fmt.Sprintf(`{"round":%d,`, round))
+		if hasReceipts != canOldUnitsTrain {
+			u.t.Errorf("old units have receipts of round %d in version %d: %t, expected %t", round, summary.Version, hasReceipts, canOldUnitsTrain)
 		}
 	}
 }
