@@ -24,7 +24,7 @@ func ReadBlock(body io.Reader, height uint64) (_ *protocol.CommittedBlock, size 
 // CheckBlockHeight checks the position of block in a response or a feed.
 func CheckBlockHeight(block *protocol.CommittedBlock, expected uint64) error {
 	if actual := block.Block.Header.Height; actual != expected {
-		return protocol.Errorf(protocol.CodeInvalidBlock, "header has height %d, expected %d", actual, expected)
+		return protocol.Errorf(protocol.CodeInvalidBlock, "block at height %d: header has height %d", expected, actual)
 	}
 	return nil
 }
