@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,11 +26,14 @@ type segmentUpload struct {
 	*submission
 	store   source
 	turn    *hedge.Turn
+	cancel  context.CancelFunc
 	changed notify.Signal
 	// The store granted the turn when it had firstIndex segments, and has since proved provenCount.
 	isGranted               bool
 	firstIndex, provenCount int
 	nextIndex               int
+	// withdrawalErr, unless nil, is why the request ends without a segment.
+	withdrawalErr error
 }
 
 // sendSegments completes the upload at store. hasProgress tells whether it proved any.
@@ -38,7 +42,12 @@ func (s *submission) sendSegments(ctx context.Context, store source, header http
 	s.mutex.Lock()
 	header.Set(httpapi.HeaderWitnesses, strconv.Itoa(int(s.witnesses.ListDepots())))
 	s.mutex.Unlock()
-	response, err := s.client.transport.Send(ctx, store.target, transport.NewSegmentRequest(ctx, httpapi.FormatUploadPath(s.envelope), header, s.chain.GetSize(), upload))
+	requestContext, cancel := context.WithCancel(s.ctx)
+	defer cancel()
+	upload.cancel = cancel
+	defer context.AfterFunc(ctx, func() { upload.withdraw(context.Cause(ctx)) })()
+	request := transport.NewSegmentRequest(requestContext, httpapi.FormatUploadPath(s.envelope), header, s.chain.GetSize(), upload)
+	response, err := s.client.transport.Send(requestContext, store.target, request)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err == nil {
@@ -47,7 +56,32 @@ func (s *submission) sendSegments(ctx context.Context, store source, header http
 			err = errIncompleteUpload
 		}
 	}
-	return upload.provenCount > upload.firstIndex, err
+	return upload.provenCount > upload.firstIndex, cmp.Or(upload.withdrawalErr, err)
+}
+
+// withdraw ends the request with err. One that has sent no segment only ends its body, which keeps
+// the connection unless the store is late with its answer.
+func (u *segmentUpload) withdraw(err error) {
+	defer u.changed.Broadcast()
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.withdrawalErr = cmp.Or(u.withdrawalErr, err)
+	if u.isGranted {
+		u.cancel()
+	} else {
+		time.AfterFunc(u.client.getRaceConfig(0).HedgeDelay, u.cancel)
+	}
+}
+
+// acceptAdmission makes the store, which holds heldCount segments, the one that gets the others.
+func (u *segmentUpload) acceptAdmission(heldCount int) error {
+	if err := u.turn.WaitForTakeover(); err != nil {
+		return err
+	}
+	if u.wouldWasteSegments(heldCount) {
+		return hedge.ErrNotNeeded
+	}
+	return u.turn.Take(max(0, int(u.update.Size)-heldCount*protocol.SegmentSize))
 }
 
 // setWitness requires the mutex.
@@ -64,20 +98,19 @@ func (u *segmentUpload) RecordProgress(progress *httpapi.UploadProgress) error {
 		return markInvalid(fmt.Errorf("store sent %d proofs, expected at most %d", len(progress.Proofs), protocol.DepotCount))
 	}
 	heldCount := int(min(progress.SegmentCount, uint32(u.chain.CountVerified())))
-	if !u.isGranted {
-		if err := u.turn.WaitForTakeover(); err != nil {
-			return err
-		}
-		if u.wouldWasteSegments(heldCount) {
-			return hedge.ErrNotNeeded
-		}
-		if err := u.turn.Take(max(0, int(u.update.Size)-heldCount*protocol.SegmentSize)); err != nil {
-			return err
+	u.mutex.Lock()
+	isAdmission := !u.isGranted && u.withdrawalErr == nil
+	u.mutex.Unlock()
+	if isAdmission {
+		if err := u.acceptAdmission(heldCount); err != nil {
+			u.withdraw(err)
 		}
 	}
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	if !u.isGranted {
+	if u.withdrawalErr != nil {
+		return nil
+	} else if !u.isGranted {
 		u.isGranted, u.firstIndex, u.provenCount, u.nextIndex = true, heldCount, heldCount, heldCount
 	}
 	u.setWitness(u.store.depotIndex, min(heldCount, u.sentCount))
@@ -125,7 +158,11 @@ func (u *segmentUpload) WaitForFrame(ctx context.Context, buffer *[protocol.MaxS
 	err = u.changed.WaitUntil(ctx, func() bool {
 		u.mutex.Lock()
 		defer u.mutex.Unlock()
-		if segmentIndex = u.nextIndex; !u.isGranted || segmentIndex >= min(totalCount, flow.GetSendLimit(u.firstIndex, u.provenCount)) {
+		segmentIndex = u.nextIndex
+		if u.withdrawalErr != nil {
+			segmentIndex = totalCount
+			return true
+		} else if !u.isGranted || segmentIndex >= min(totalCount, flow.GetSendLimit(u.firstIndex, u.provenCount)) {
 			return u.isGranted && segmentIndex == totalCount
 		}
 		u.nextIndex, u.sentCount = segmentIndex+1, max(u.sentCount, segmentIndex+1)

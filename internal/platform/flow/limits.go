@@ -69,8 +69,9 @@ const (
 	publicWeight       = 3
 	publicationWeight  = 1
 	depotControlWeight = 0.3
-	// Replicas and downloads divide roundWeight while both wait. An update takes 1.4 downloads and 4 replicas.
-	downloadFraction = 0.25
+	// Downloads get downloadFraction of roundWeight while replicas wait, and start at that fraction of the
+	// link while uploads wait. An update takes 1.4 downloads and 4 replicas.
+	downloadFraction = 0.27
 	// While the round has transfers and the link a queue, the fraction of the link for all other
 	// shares halves in each interval, down to minSpareFraction. Otherwise it grows by spareStep.
 	minSpareFraction = 0.04
@@ -114,6 +115,8 @@ const (
 	targetDurationFactor = 3
 	// sufficientRate, in bytes per second, is fast enough for a transfer of any size.
 	sufficientRate = 650e3
+	// A source may be maxSlowdown times slower than the link while it meets the target duration.
+	maxSlowdown = 4
 	// priorRateDivisor discounts the rate of a burst, which takes at least minBurstDuration, and then
 	// the assumed rate of the link with each turn after the second.
 	priorRateDivisor = 4
@@ -143,12 +146,12 @@ const (
 	MaxRepeatedDownloadSize = 2 * MaxRepeatedSegments * protocol.SegmentSize
 )
 
-// Limits of a Window, in bytes. It aims at a delay of windowDelay above twice the lowest.
+// Limits of a Window, in bytes. At initialWindowSize, it aims at a delay of windowDelay above twice the lowest.
 const (
 	minWindowSize     = 128 << 10
 	initialWindowSize = 2 << 20
 	maxWindowSize     = 256 << 20
-	windowDelay       = 100 * time.Millisecond
+	windowDelay       = 140 * time.Millisecond
 )
 
 // Limits of a Replication.
@@ -166,7 +169,7 @@ const (
 	lagSampleCount = 8
 	decayStepCount = 600
 	// A holder whose delay exceeds the lowest by maxExtraDelay is selected only if it is needed.
-	maxExtraDelay = windowDelay * 3 / 4
+	maxExtraDelay = windowDelay / 2
 	// maxHolderLoad exceeds the load at which uploads wait, so that duplicates go first, and a
 	// successor is not replaced whenever its window is full.
 	maxHolderLoad = 1.5

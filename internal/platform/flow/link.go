@@ -76,11 +76,15 @@ func (l *Link) CloseRound() { l.isPublishing = true }
 
 // TryStartDownload reports whether the running downloads leave room for one of size bytes. The caller
 // tries again within AdvanceInterval.
-func (l *Link) TryStartDownload(now time.Time, size int) bool {
+func (l *Link) TryStartDownload(now time.Time, size int, hasWaitingUploads bool) bool {
 	if l.downloadTime.After(now) || len(l.shares[downloadShare].writes) >= maxWaitingDownloads {
 		return false
 	}
-	l.downloadTime = now.Add(max(l.downloadTime.Sub(now), -AdvanceInterval) + computeDuration(size, downloadGain*l.GetCapacity()))
+	gain := downloadGain
+	if hasWaitingUploads {
+		gain = downloadFraction
+	}
+	l.downloadTime = now.Add(max(l.downloadTime.Sub(now), -AdvanceInterval) + computeDuration(size, gain*l.GetCapacity()))
 	return true
 }
 

@@ -1,7 +1,6 @@
 package flow
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -134,7 +133,10 @@ func (r *Race) RecordGrant(now time.Time, sourceID, remainingSize int) (isActive
 		r.priorRate /= priorRateDivisor
 	}
 	r.totalSize = max(r.totalSize, remainingSize, protocol.SegmentSize)
-	targetRate := min(float64(r.totalSize)/r.config.TargetDuration.Seconds(), cmp.Or(r.config.SufficientRate, math.Inf(1)))
+	targetRate := float64(r.totalSize) / r.config.TargetDuration.Seconds()
+	if r.config.SufficientRate > 0 {
+		targetRate = min(max(targetRate, r.priorRate/maxSlowdown), r.config.SufficientRate)
+	}
 	minRate := min(targetRate, minRateFraction*r.getReferenceRate(sourceID))
 	// Progress arrives in segments. Each change of the source wastes what is in flight, so changes
 	// become rarer once an honest source must have been among them.

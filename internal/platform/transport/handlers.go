@@ -2,6 +2,8 @@ package transport
 
 import (
 	"encoding/json"
+	"errors"
+	"io"
 	"net/http"
 	"strconv"
 
@@ -35,8 +37,8 @@ func (f HandlerFunc) ServeHTTP(writer http.ResponseWriter, request *http.Request
 	if logger := getRequestState(request).logger; logger != nil && protocol.GetErrorCode(err) == "" && !isInterrupted(err) {
 		logger.Error("request failed", "method", request.Method, "path", SanitizeText(request.URL.Path), "error", err)
 	}
-	if request.ContentLength < 0 {
-		// net/http would otherwise read the body first, which its client sends only in its turn.
+	if body := getRequestState(request).body; request.ContentLength < 0 && (body == nil || !errors.Is(body.err, io.EOF)) {
+		// net/http would otherwise read the body first, which its client sends only once it is admitted.
 		writer.Header().Set("Connection", "close")
 	}
 	WriteError(writer, err)

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/protocol"
@@ -29,6 +30,7 @@ var recordBuffers = sync.Pool{New: func() any { return new(recordBuffer) }}
 // is unverified, and valid during that call.
 func ReadSegments(body io.Reader, size int, receive func(segmentIndex int, frame []byte) error) error {
 	var prefix [segmentIndexSize]byte
+	startTime, keepAliveCount := time.Now(), 0
 	for firstIndex := uint32(0); ; {
 		if _, err := io.ReadFull(body, prefix[:]); errors.Is(err, io.EOF) {
 			return nil
@@ -37,6 +39,10 @@ func ReadSegments(body io.Reader, size int, receive func(segmentIndex int, frame
 		}
 		segmentIndex, segmentCount := binary.BigEndian.Uint32(prefix[:]), uint32(protocol.CountSegments(size))
 		if segmentIndex == keepAliveIndex {
+			keepAliveCount++
+			if keepAliveCount > 1+2*int(time.Since(startTime)/keepAliveInterval) {
+				return protocol.Errorf(protocol.CodeRateLimited, "body has more than two keepalive records per %s", keepAliveInterval)
+			}
 			continue
 		}
 		if segmentIndex < firstIndex || segmentIndex >= segmentCount {

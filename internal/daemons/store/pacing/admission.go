@@ -34,9 +34,6 @@ const (
 	admissionInterval  = 10 * time.Millisecond
 	maxSchedulingDelay = 2 * admissionInterval
 	maxBatchSize       = 16
-	// maxUploadDelay is the wait of an upload from which no download starts. Up to that, downloads use
-	// the outgoing capacity that replicas leave.
-	maxUploadDelay = 200 * time.Millisecond
 )
 
 // Admission is the only queue in which the requests of sampled units wait. One starts when the
@@ -51,9 +48,8 @@ type Admission struct {
 }
 
 type waiter struct {
-	tryStart    func() bool
-	arrivalTime time.Time
-	started     chan struct{}
+	tryStart func() bool
+	started  chan struct{}
 }
 
 // NewAdmission returns an empty Admission. registerer may be nil.
@@ -72,7 +68,7 @@ func NewAdmission(registerer prometheus.Registerer) *Admission {
 // Wait returns once tryStart has reported that it has taken its resources, or with the cause of ctx.
 // tryStart is called for the oldest request of priority, and does not block.
 func (a *Admission) Wait(ctx context.Context, priority Priority, tryStart func() bool) error {
-	added := &waiter{tryStart: tryStart, arrivalTime: time.Now(), started: make(chan struct{})}
+	added := &waiter{tryStart: tryStart, started: make(chan struct{})}
 	a.mutex.Lock()
 	element := a.queues[priority].PushBack(added)
 	a.startRequests()
@@ -84,6 +80,11 @@ func (a *Admission) Wait(ctx context.Context, priority Priority, tryStart func()
 	defer a.mutex.Unlock()
 	a.queues[priority].Remove(element)
 	return context.Cause(ctx)
+}
+
+// WaitForDownload is Wait for a download of size bytes over the link of pacer.
+func (a *Admission) WaitForDownload(ctx context.Context, priority Priority, pacer *Pacer, size int) error {
+	return a.Wait(ctx, priority, func() bool { return pacer.tryStartDownload(size, a.queues[PriorityUpload].Len() > 0) })
 }
 
 // startRequests requires the mutex.
@@ -99,7 +100,8 @@ func (a *Admission) startRequests() {
 			close(queue.Remove(queue.Front()).(*waiter).started)
 			a.startedCounts[priority]++
 		}
-		if queue.Len() > 0 && (priority != PriorityUpload || time.Since(queue.Front().Value.(*waiter).arrivalTime) > maxUploadDelay) {
+		// Beside waiting uploads, downloads get a part of the link, but none of a saturated processor.
+		if queue.Len() > 0 && (priority != PriorityUpload || a.batchSize <= maxBatchSize/4) {
 			return
 		}
 	}

@@ -1,7 +1,6 @@
 package pacing
 
 import (
-	"context"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -17,39 +16,43 @@ func TestLaterStagesStartFirstAndInOrderOfArrival(t *testing.T) {
 		var hasRoom atomic.Bool
 		var requests sync.WaitGroup
 		var order []int
-		for index, priority := range []Priority{PriorityUpload, PriorityOpening, PriorityDownload, PriorityDownload, PriorityResumedDownload, PriorityUpload} {
+		for index, priority := range []Priority{PriorityDownload, PriorityOpening, PriorityDownload, PriorityUpload, PriorityResumedDownload, PriorityUpload} {
 			requests.Go(func() {
 				testutil.RequireNoError(t, admission.Wait(t.Context(), priority, func() bool {
-					if priority == PriorityUpload && !hasRoom.Load() {
-						return false
+					if hasRoom.Load() {
+						order = append(order, index)
 					}
-					order = append(order, index)
-					return true
+					return hasRoom.Load()
 				}))
 			})
-			time.Sleep(2 * maxUploadDelay)
+			time.Sleep(time.Second + time.Millisecond)
 		}
 		hasRoom.Store(true)
 		requests.Wait()
-		testutil.RequireEqual(t, "order", order, []int{0, 5, 4, 2, 3, 1})
+		testutil.RequireEqual(t, "order", order, []int{3, 5, 4, 0, 2, 1})
 	})
 }
 
-func TestDownloadsStartBesideABrieflyWaitingUpload(t *testing.T) {
+func saturateProcessor(admission *Admission) {
+	for range 10 {
+		admission.startBatch(time.Now().Add(-2 * maxSchedulingDelay))
+	}
+}
+
+func TestDownloadsStartBesideAWaitingUploadUnlessTheProcessorIsSaturated(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		admission := NewAdmission(nil)
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		defer cancel()
-		go func() { _ = admission.Wait(ctx, PriorityUpload, func() bool { return false }) }()
-		for _, test := range []struct{ arrivalDelay, expectedWait time.Duration }{
-			{maxUploadDelay / 2, 0}, {maxUploadDelay, time.Second - 3*maxUploadDelay/2},
-		} {
-			time.Sleep(test.arrivalDelay)
+		go func() { _ = admission.Wait(t.Context(), PriorityUpload, func() bool { return false }) }()
+		time.Sleep(time.Minute)
+		measureDownload := func() time.Duration {
 			startTime := time.Now()
 			testutil.RequireNoError(t, admission.Wait(t.Context(), PriorityDownload, func() bool { return true }))
-			if wait := time.Since(startTime); wait < test.expectedWait || wait > test.expectedWait+admissionInterval {
-				t.Errorf("download waited %s, expected %s", wait, test.expectedWait)
-			}
+			return time.Since(startTime)
+		}
+		testutil.RequireEqual(t, "wait on an idle processor", measureDownload(), 0)
+		saturateProcessor(admission)
+		if measureDownload() == 0 {
+			t.Error("download started on a saturated processor")
 		}
 	})
 }
@@ -57,9 +60,7 @@ func TestDownloadsStartBesideABrieflyWaitingUpload(t *testing.T) {
 func TestLateBatchesShrinkToOneRequestAndRecover(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		admission := NewAdmission(nil)
-		for range 10 {
-			admission.startBatch(time.Now().Add(-2 * maxSchedulingDelay))
-		}
+		saturateProcessor(admission)
 		var startedCount atomic.Int64
 		var requests sync.WaitGroup
 		for range 1000 {

@@ -74,11 +74,10 @@ func (p *Pacer) StartRound(modelSize int) {
 // CloseRound is flow.Link.CloseRound.
 func (p *Pacer) CloseRound() { p.updateLink(func(time.Time) { p.link.CloseRound() }) }
 
-// TryStartDownload is flow.Link.TryStartDownload.
-func (p *Pacer) TryStartDownload(size int) bool {
+func (p *Pacer) tryStartDownload(size int, hasWaitingUploads bool) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.link.TryStartDownload(time.Now(), size)
+	return p.link.TryStartDownload(time.Now(), size, hasWaitingUploads)
 }
 
 // Transfer is an open transfer of a Pacer.

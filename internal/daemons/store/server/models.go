@@ -70,7 +70,7 @@ func (h *ModelHandlers) serveToReader(writer http.ResponseWriter, request *http.
 	}
 	snapshot := h.waitForSummary(request.Context())
 	current := &snapshot.State.Round.BaseModel
-	isSampled := hash == current.Quantized && h.SampledUnits.AcceptDownload(snapshot, request.Header)
+	isSampled := hash == current.Quantized && h.SampledUnits.AcceptDownload(snapshot, request)
 	if hash == current.Model {
 		setTrafficClass(writer, flow.ClassPublication)
 	} else if isSampled {

@@ -89,7 +89,7 @@ func (w *pacedWriter) waitForWrite(class flow.Class, totalSize, writeSize int) e
 		if firstIndex, _ := transport.ParseQueryUint(w.request, httpapi.QuerySegment, 0); firstIndex > 0 { // The handler has checked it.
 			priority = pacing.PriorityResumedDownload
 		}
-		if err := w.mux.admission.Wait(ctx, priority, func() bool { return w.mux.pacer.TryStartDownload(totalSize) }); err != nil {
+		if err := w.mux.admission.WaitForDownload(ctx, priority, w.mux.pacer, totalSize); err != nil {
 			return err
 		}
 	} else if spec.DepotIndex == flow.Public && class != flow.ClassControl {

@@ -134,10 +134,10 @@ func TestOnlySampledUnitsDownloadAsPartOfTheRound(t *testing.T) {
 	units, round, sampledKey := SampledUnits{StoreKey: storeKey}, snapshot.State.Round.Number, ledger.ListSampledKeys()[0]
 	isAccepted := func(key *protocol.PrivateKey, round uint64, storeKey protocol.PublicKey) bool {
 		value := httpapi.FormatHeaderValue(protocol.AuthorizeDownload(snapshot.NetworkID, key, round, storeKey))
-		return units.AcceptDownload(snapshot, http.Header{httpapi.HeaderSampledUnit: {value}})
+		return units.AcceptDownload(snapshot, &http.Request{Header: http.Header{httpapi.HeaderSampledUnit: {value}}})
 	}
 	for name, actual := range map[string]bool{
-		"unsigned":      units.AcceptDownload(snapshot, http.Header{}),
+		"unsigned":      units.AcceptDownload(snapshot, &http.Request{}),
 		"unknown unit":  isAccepted(ledger.StoreKeys[1], round, storeKey),
 		"another round": isAccepted(sampledKey, round+1, storeKey),
 		"another depot": isAccepted(sampledKey, round, ledger.StoreKeys[1].GetPublicKey()),

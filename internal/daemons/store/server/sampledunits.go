@@ -6,6 +6,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -20,9 +21,9 @@ type SampledUnits struct {
 	downloadCounts map[protocol.PublicKey]int
 }
 
-// AcceptDownload reports whether the request with header gets flow.ClassDownload.
-func (s *SampledUnits) AcceptDownload(snapshot *chain.Snapshot, header http.Header) bool {
-	authorization, err := httpapi.ParseHeaderValue[protocol.DownloadAuthorization](httpapi.HeaderSampledUnit, header.Get(httpapi.HeaderSampledUnit))
+// AcceptDownload reports whether request gets flow.ClassDownload, and then protects its connection.
+func (s *SampledUnits) AcceptDownload(snapshot *chain.Snapshot, request *http.Request) bool {
+	authorization, err := httpapi.ParseHeaderValue[protocol.DownloadAuthorization](httpapi.HeaderSampledUnit, request.Header.Get(httpapi.HeaderSampledUnit))
 	if err != nil {
 		return false
 	}
@@ -30,6 +31,7 @@ func (s *SampledUnits) AcceptDownload(snapshot *chain.Snapshot, header http.Head
 	if snapshot.CheckEnvelope(&expected) != nil || !authorization.IsValid(snapshot.NetworkID, s.StoreKey) {
 		return false
 	}
+	transport.ProtectConnection(request, authorization.Unit)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.round < authorization.Round {
