@@ -42,6 +42,14 @@ round. One run each; cores and memory are those of one store.
 | 64 connections that ask for heads | 3.3 cores | 0.6 cores |
 | 3,500 ranges per request | 3.8 cores | 0.5 cores |
 
+## At the connection limit
+
+`scenarios/overload/descriptors.toml` gives each store 256 connections. With eviction alone, 2,000 units
+evicted each other's handshakes and returned at once: three runs saved 511, 484 and 267 updates, against 800
+at a lower load. The listener now lets new connections replace the busy anonymous ones at most four times
+a second, and skips those whose client has left. Two runs beside the last two saved 808 and 772, with a
+quarter to a ninth of the failed requests.
+
 ## Not bounded
 
 A client that opens a new connection for each request gets a new allowance, and the kernel accepts a

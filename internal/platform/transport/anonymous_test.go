@@ -269,3 +269,19 @@ func TestNewUnitsDisplaceNoRunningTransfer(t *testing.T) {
 		testutil.RequireEqual(t, "expiry of the protection", connections[0].isAnonymous(), true)
 	})
 }
+
+func TestNewConnectionsWaitInsteadOfEvictingEachOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const maxConnections, cycleCount = 10, 4
+		var network memnet.Network
+		listener := &limitedListener{Listener: testutil.RequireValue(network.OpenListener(t.Context(), "tcp", "127.0.0.1:0")), table: newConnectionTable(maxConnections)}
+		defer listener.Close()
+		defer processBudget.addTable(listener.table, defaultMaxConnections)()
+		startTime := time.Now()
+		for range maxConnections*(1+cycleCount) + 1 {
+			testutil.RequireValue(network.OpenConnection(t.Context(), "tcp", listener.Addr().String()))
+			testutil.RequireValue(listener.Accept())
+		}
+		testutil.RequireEqual(t, "duration", time.Since(startTime), cycleCount*evictionCycleDuration)
+	})
+}

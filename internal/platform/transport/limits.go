@@ -31,6 +31,10 @@ const (
 	defaultMaxConnections = 32768
 	// maxConnectionsPerUnit limits the connections that one unit protects from eviction.
 	maxConnectionsPerUnit = 4
+	// evictionCycleDuration is the least time in which new connections replace all busy anonymous ones,
+	// which count as at least 1/minAnonymousShareDivisor of all.
+	evictionCycleDuration    = 250 * time.Millisecond
+	minAnonymousShareDivisor = 8
 	// protectionLifetime is the time after its last signed request at which a connection of a unit, once
 	// idle, becomes anonymous again.
 	protectionLifetime = 2 * time.Minute

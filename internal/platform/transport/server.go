@@ -111,7 +111,7 @@ func (s Stack) Serve(ctx context.Context, listener net.Listener, options ServerO
 	parking.handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		options.serveRequest(writer, request, parking)
 	})
-	wrappedListener, err := wrapListener(&limitedListener{Listener: listener, table: table}, &options, parking)
+	wrappedListener, err := wrapListener(&limitedListener{Listener: listener, table: table, isPeerOnly: options.IsPeerOnly}, &options, parking)
 	if err != nil {
 		return err
 	}

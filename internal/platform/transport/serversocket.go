@@ -7,7 +7,6 @@ import (
 	"net"
 	"slices"
 	"sync/atomic"
-	"syscall"
 	"time"
 )
 
@@ -49,6 +48,12 @@ func newServerConnection(inner net.Conn, table *connectionTable) *serverConnecti
 }
 
 func (c *serverConnection) isAnonymous() bool { return c.owner == connectionOwner{} }
+
+func (c *serverConnection) isIdle() bool {
+	c.table.mutex.Lock()
+	defer c.table.mutex.Unlock()
+	return c.state == stateIdle
+}
 
 // estimateMemorySize uses the largest header so far, because crypto/tls never shrinks its buffers.
 func (c *serverConnection) estimateMemorySize() int {
@@ -134,24 +139,4 @@ func (c *serverConnection) Close() error {
 	c.table.handshakes.releaseSlot(c)
 	c.table.removeConnection(c)
 	return c.Conn.Close()
-}
-
-// limitedListener registers each connection in a connectionTable.
-type limitedListener struct {
-	net.Listener
-	table *connectionTable
-}
-
-func (l *limitedListener) Accept() (net.Conn, error) {
-	accepted, err := l.Listener.Accept()
-	if errors.Is(err, syscall.EMFILE) { // Files or outgoing connections exceed their reserve. net/http retries.
-		closeConnections(l.table.evictAnonymousConnection())
-	}
-	if err != nil {
-		return nil, err
-	}
-	connection := newServerConnection(accepted, l.table)
-	closeConnections(processBudget.admitConnection(connection))
-	l.table.updateConnection(connection, func() {})
-	return connection, nil
 }

@@ -1,0 +1,60 @@
+package transport
+
+import (
+	"errors"
+	"net"
+	"syscall"
+	"time"
+)
+
+// limitedListener registers each connection in a connectionTable. One goroutine calls Accept.
+//
+// While new connections evict busy ones, it accepts them at a limited rate. They then wait in the
+// kernel's backlog, instead of evicting each other before any has been answered.
+type limitedListener struct {
+	net.Listener
+	table *connectionTable
+	// isPeerOnly disables that limit, because a flood would fill the backlog that the few peers need.
+	isPeerOnly bool
+	// nextAcceptTime is zero unless the last connection evicted a busy one.
+	nextAcceptTime time.Time
+}
+
+func (l *limitedListener) Accept() (net.Conn, error) {
+	accepted, err := l.acceptSocket()
+	if errors.Is(err, syscall.EMFILE) { // Files or outgoing connections exceed their reserve. net/http retries.
+		closeConnections(l.table.evictAnonymousConnection())
+	}
+	if err != nil {
+		return nil, err
+	}
+	connection := newServerConnection(accepted, l.table)
+	victim := processBudget.admitConnection(connection)
+	closeConnections(victim)
+	l.table.updateConnection(connection, func() {})
+	if victim == nil || victim.isIdle() || l.isPeerOnly {
+		l.nextAcceptTime = time.Time{}
+		return connection, nil
+	}
+	if time.Since(l.nextAcceptTime) > evictionCycleDuration {
+		l.nextAcceptTime = time.Now()
+	}
+	count, anonymousCount := l.table.countConnections()
+	l.nextAcceptTime = l.nextAcceptTime.Add(evictionCycleDuration / time.Duration(max(1, anonymousCount, count/minAnonymousShareDivisor)))
+	return connection, nil
+}
+
+// acceptSocket waits for nextAcceptTime, and then skips the clients that have left the backlog.
+func (l *limitedListener) acceptSocket() (net.Conn, error) {
+	if l.nextAcceptTime.IsZero() {
+		return l.Listener.Accept()
+	}
+	time.Sleep(time.Until(l.nextAcceptTime))
+	for {
+		accepted, err := l.Listener.Accept()
+		if err != nil || !hasClientLeft(accepted) {
+			return accepted, err
+		}
+		_ = accepted.Close() // It has not been used.
+	}
+}
