@@ -44,6 +44,10 @@ requests, and the two runs branch off the federation, at most halfway. With the 
 | 0 | 0.59%, 0.88% | 0.012%, 0.046% |
 | 148 | 0.53%, 0.83% | 0.009%, 0.028% |
 
+The whole run then took 8 min 37 s on eight cores, and 13 min 43 s while other work took half of them.
+Half of its CPU time is in the kernel, for about 3,200 page faults per request. Both runs printed the
+same result.
+
 ## The baseline of the gain
 
 Against the same network trained at each stop alone (0.0877 without the guard, 0.0870 with it),

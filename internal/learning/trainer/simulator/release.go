@@ -113,6 +113,7 @@ func (s *Simulation) applyReleaseRule(manifest *protocol.Manifest, isAggregated 
 		ActiveCount:  len(s.ActiveUnits),
 		SampledCount: min(parameters.SampleSize, uint32(len(s.ActiveUnits))),
 		IsPretrained: parameters.IsPretrained,
+		InitialModel: releases.history[0].version.Files.Hashes.Model,
 	}
 	for _, committed := range manifest.Updates {
 		finished.Scores = append(finished.Scores, committed.Score)
