@@ -195,52 +195,74 @@ func newBlobAuditor(content *contentAuditor, round *replayedStep, readBlob blobR
 
 func (b *blobAuditor) startWorkers(ctx context.Context, group *errgroup.Group) {
 	for range b.workerCount {
-		group.Go(func() error {
-			buffer := make([]byte, b.round.config.Schema.GetBlobSize())
-			for ctx.Err() == nil {
-				index := int(b.nextIndex.Add(1) - 1)
-				if index >= len(b.round.manifest.Updates) {
-					return nil
-				}
-				if err := b.auditBlob(ctx, index, buffer); err != nil {
-					return err
-				}
-			}
-			return context.Cause(ctx)
-		})
+		group.Go(func() error { return b.runWorker(ctx) })
 	}
 }
 
-func (b *blobAuditor) auditBlob(ctx context.Context, index int, blob []byte) error {
+// runWorker audits blobs until none is left. It adds them in batches, which is faster, if they are small.
+func (b *blobAuditor) runWorker(ctx context.Context) error {
+	blobSize := b.round.config.Schema.GetBlobSize()
+	buffers, pendingCount := make([][]byte, 1), 0
+	if blobSize <= maxBlobBufferBytes/aggregate.BatchLength/b.workerCount {
+		buffers = make([][]byte, aggregate.BatchLength)
+	}
+	for ctx.Err() == nil {
+		index := int(b.nextIndex.Add(1) - 1)
+		if index >= len(b.round.manifest.Updates) {
+			return b.addBlobs(buffers[:pendingCount])
+		}
+		if buffers[pendingCount] == nil {
+			buffers[pendingCount] = make([]byte, blobSize)
+		}
+		isSummed, err := b.auditBlob(ctx, index, buffers[pendingCount])
+		if isSummed {
+			pendingCount++
+		}
+		if pendingCount == len(buffers) {
+			pendingCount, err = 0, b.addBlobs(buffers)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return context.Cause(ctx)
+}
+
+// auditBlob fills blob with the update at index and checks it. isSummed tells whether it belongs to the model.
+func (b *blobAuditor) auditBlob(ctx context.Context, index int, blob []byte) (isSummed bool, err error) {
 	manifest, schema := b.round.manifest, &b.round.config.Schema
 	record := &manifest.Updates[index]
 	at := location{manifest.Round, b.round.commitHeights[record.Unit]}
 	if err := b.readBlob(ctx, index, blob); err != nil {
-		return at.wrapFetchError(fmt.Sprint("blob of unit ", record.Unit), err)
+		return false, at.wrapFetchError(fmt.Sprint("blob of unit ", record.Unit), err)
 	}
 	squaredNorms, err := update.ComputeSquaredNorms(schema, blob)
 	if err != nil {
-		return err
+		return false, err
 	}
 	if !slices.Equal(squaredNorms, record.SquaredNorms) {
-		return at.newFailure("blob of unit %s has squared norms %v, but depots %v attested %v",
+		return false, at.newFailure("blob of unit %s has squared norms %v, but depots %v attested %v",
 			record.Unit, squaredNorms, slices.Collect(record.Holders.All()), record.SquaredNorms)
 	}
 	b.onBlob(len(blob))
 	if manifest.FindExclusion(record.Unit) != nil {
-		return nil
+		return false, nil
 	}
 	if b.sketcher != nil {
 		b.sketches[index] = b.sketcher.ComputeSketch(record.Unit, blob)
 	}
-	if b.round.summary.Outcome != protocol.OutcomeAggregated {
+	return b.round.summary.Outcome == protocol.OutcomeAggregated, nil
+}
+
+func (b *blobAuditor) addBlobs(blobs [][]byte) error {
+	if len(blobs) == 0 {
 		return nil
 	}
 	sum := <-b.sums
 	if sum == nil {
-		sum = aggregate.NewSum(schema)
+		sum = aggregate.NewSum(&b.round.config.Schema)
 	}
-	err = sum.AddBlobs(blob)
+	err := sum.AddBlobs(blobs...)
 	b.sums <- sum
 	return err
 }

@@ -45,7 +45,7 @@ func (s *source) readBlobs(ctx context.Context, manifest *protocol.Manifest, aud
 	}
 }
 
-// newPackReader reads body in order, because not every static server supports ranges.
+// newPackReader returns the reader of the pack at path, whose content is body.
 func newPackReader(path string, body io.Reader, manifest *protocol.Manifest) blobReader {
 	isRead := make([]chan struct{}, len(manifest.Updates)+1) // Element i is closed once i blobs are read.
 	for index := range isRead {
@@ -53,12 +53,17 @@ func newPackReader(path string, body io.Reader, manifest *protocol.Manifest) blo
 	}
 	close(isRead[0])
 	return func(ctx context.Context, index int, blob []byte) error {
-		select {
-		case <-isRead[index]:
-		case <-ctx.Done():
-			return context.Cause(ctx)
+		rest := body
+		if file, isLocal := body.(io.ReaderAt); isLocal {
+			rest = io.NewSectionReader(file, int64(index)*int64(len(blob)), int64(len(blob))+1)
+		} else {
+			select { // Not every static server supports ranges, so a response is read in order.
+			case <-isRead[index]:
+			case <-ctx.Done():
+				return context.Cause(ctx)
+			}
 		}
-		if _, err := io.ReadFull(body, blob); err != nil {
+		if _, err := io.ReadFull(rest, blob); err != nil {
 			return fmt.Errorf("%w: read %s: %w", client.ErrUnavailable, path, err)
 		}
 		close(isRead[index+1])
@@ -66,7 +71,7 @@ func newPackReader(path string, body io.Reader, manifest *protocol.Manifest) blo
 			return fmt.Errorf("%w: blob %d of %s has hash %s, expected %s", client.ErrVerification, index, path, actual, expected)
 		}
 		if index == len(manifest.Updates)-1 {
-			if _, err := io.ReadFull(body, make([]byte, 1)); err == nil {
+			if _, err := io.ReadFull(rest, make([]byte, 1)); err == nil {
 				return fmt.Errorf("%w: %s does not end after its last blob", client.ErrVerification, path)
 			} else if !errors.Is(err, io.EOF) {
 				return fmt.Errorf("%w: read %s: %w", client.ErrUnavailable, path, err)

@@ -20,14 +20,15 @@ The index holds the siblings to the left of the first block and to the right of 
 
 **What went wrong.** The Python auditor fetched the manifests of empty rounds in the replay window, which no partial archive has; the first golden continuous archive showed it. After a merge with the retention rules of version 3, the audit again took the archive's head as proof of expiry; the test of the guide, on real processes, showed it.
 
-**Speed.** `BenchmarkCompactRounds` has 8 rounds of 1,400 `1bit` updates. In its profile, a round costs 0.52 s of CPU to add the blobs, 0.29 s to hash, 0.15 s for signatures and 0.06 s to merge the sums and recompute the model. The last part was serial, and a local pack passed through the pipe of Go's file transport. `fedledger audit --archive` of those rounds, from tmpfs on four cores that other work shared (load average 100 to 120 on 32 cores), alternating:
+**Speed.** `BenchmarkCompactRounds` has 8 rounds of 1,400 `1bit` updates. In its profile, a round costs 0.52 s of CPU to add the blobs, 0.29 s to hash, 0.15 s for signatures and 0.06 s to merge the sums and recompute the model. The last part was serial, blobs were added one at a time, and a local pack passed through the pipe of Go's file transport. `GOMAXPROCS=4 fedledger audit --archive` of those rounds, from tmpfs, alternating, at a load average near 100 on 32 cores:
 
 | Version | Elapsed, s | CPU, s |
 | --- | --- | --- |
-| Before | 6.9, 8.2, 7.0 | 14.1, 14.8, 13.8 |
-| A local pack is read directly | 6.1, 5.9, 6.2 | 13.7, 12.0, 13.2 |
-| Also, the next round's blobs overlap the recomputation | 5.2, 5.9, 6.1 | 12.3, 13.6, 13.6 |
+| Before | 5.7, 5.4, 5.5 | 15.8, 15.5, 14.3 |
+| No pipe, and the next round's blobs overlap the recomputation | 4.3, 4.5, 4.1 | 13.7, 14.0, 12.7 |
+| Also, four blobs are added in one pass | 3.8, 4.6, 4.5 | 11.0, 11.5, 11.4 |
+| Also, the workers read a local pack in parallel | 3.1, 3.4, 3.2 | 10.7, 10.3, 10.6 |
 
-The second gain is within the noise of this machine. It should matter more for smaller updates, and for a link that is the limit; neither was measured.
+Pinned to four shared cores, removing the pipe alone went from 6.9, 8.2 and 7.0 s to 6.1, 5.9 and 6.2 s, and the overlap to 5.2, 5.9 and 6.1 s, which is within the noise. The overlap should matter more for smaller updates, and for a link that is the limit; neither was measured. Four partial sums instead of two gained nothing.
 
 **Model files** are 18 MB of each round. An auditor recomputes them, and downloads them only to check that the stores serve them. Omitting that would save a quarter of the bytes of a round of 42 KB updates, but an audit would pass a network whose models nobody can get.
