@@ -77,9 +77,10 @@ func (j *Job) IsReportDue(depotIndex int) bool {
 	return sent.isOffered && (!sent.hasAnswered || sent.ackedCount < sent.sentCount || sent.ackedCount == j.SegmentCount)
 }
 
-// getBacklog returns the bytes that a selected depot lacks, unless it waits for a slow unit.
+// getBacklog returns the bytes that a selected depot lacks, unless it waits for a slow unit. A repeated
+// offer has none before its answer, because that of a unit with two envelopes is refused until the cutoff.
 func (j *Job) getBacklog(depotIndex int) int {
-	if sent := &j.replicas[depotIndex]; sent.isSelected && (j.isLeased || sent.ackedCount < len(j.batchTimes)) {
+	if sent := &j.replicas[depotIndex]; sent.isSelected && (sent.hasAnswered || sent.failureCount == 0) && (j.isLeased || sent.ackedCount < len(j.batchTimes)) {
 		return (j.SegmentCount - sent.ackedCount) * protocol.SegmentSize
 	}
 	return 0

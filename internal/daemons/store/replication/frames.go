@@ -17,6 +17,8 @@ var frameBuffers = sync.Pool{New: func() any { return new(frameBuffer) }}
 type frameStore struct {
 	fs   vfs.FS
 	path string
+	// checkSpace fails if size more bytes would reach into the reserve of the disk.
+	checkSpace func(size int) error
 
 	mutex       sync.Mutex
 	memoryCount int
@@ -41,7 +43,10 @@ func (s *frameStore) addFrame(frame []byte) (storedFrame, error) {
 	}
 	if stored.buffer != nil {
 		copy(stored.buffer[:], frame)
-	} else if _, err = stored.file.WriteAt(frame, stored.slot*protocol.MaxSegmentFrameSize); err != nil {
+	} else if err = s.checkSpace(len(frame)); err == nil {
+		_, err = stored.file.WriteAt(frame, stored.slot*protocol.MaxSegmentFrameSize)
+	}
+	if err != nil {
 		s.removeFrames(stored)
 	}
 	return stored, err

@@ -7,7 +7,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
+	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
@@ -32,8 +35,10 @@ type Holder struct {
 	frames  frameStore
 	// offerCounts and streamCounts hold the number of open offers and streams of each depot.
 	offerCounts, streamCounts [protocol.DepotCount]atomic.Int64
-	tasks                     sync.WaitGroup
-	diskChanged               notify.Signal
+	// messageLimiters bound the processor time that each depot can take without sending segments.
+	messageLimiters [protocol.DepotCount]*rate.Limiter
+	tasks           sync.WaitGroup
+	diskChanged     notify.Signal
 
 	mutex     sync.Mutex
 	round     *Round
@@ -44,7 +49,16 @@ type Holder struct {
 
 // NewHolder returns a Holder. It needs Run to notice a cutoff promptly.
 func NewHolder(options HolderOptions) *Holder {
-	return &Holder{options: options, frames: frameStore{fs: options.FS, path: options.TemporaryPath}}
+	h := &Holder{options: options, frames: frameStore{fs: options.FS, path: options.TemporaryPath, checkSpace: options.Blobs.CheckSpace}}
+	for depotIndex := range h.messageLimiters {
+		h.messageLimiters[depotIndex] = rate.NewLimiter(messageRatePerOffer*spareOfferCount, messageRatePerOffer*spareOfferCount)
+	}
+	return h
+}
+
+// getOfferLimit returns the number of offers that one depot may have open.
+func getOfferLimit(snapshot *chain.Snapshot) int {
+	return spareOfferCount + int(snapshot.Config.Parameters.SampleSize)
 }
 
 // IsCommitted reports whether the ledger holds envelope. It fails with

@@ -6,6 +6,7 @@ import (
 	"io"
 	"sync"
 
+	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -32,7 +33,8 @@ type inboundOffer struct {
 	provenCount int
 }
 
-// ServeStream stores and attests what the depot with depotIndex and key offers, until stream fails.
+// ServeStream stores and attests what the depot with depotIndex and key offers, until stream fails or
+// key is retired.
 func (h *Holder) ServeStream(ctx context.Context, depotIndex int, key protocol.PublicKey, stream io.ReadWriteCloser) {
 	defer h.streamCounts[depotIndex].Add(-1)
 	if h.streamCounts[depotIndex].Add(1) > 2*maxStreamsPerStore*protocol.MaxStoresPerDepot { // Half of them may be lost connections.
@@ -43,8 +45,18 @@ func (h *Holder) ServeStream(ctx context.Context, depotIndex int, key protocol.P
 	defer stream.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for buffer := make([]byte, MaxMessageSize); ; {
+	s.waits.Go(func() {
+		// The only error is that of ctx.
+		_, _ = h.options.Ledger.WaitForSnapshot(ctx, func(snapshot *chain.Snapshot) bool { return snapshot.StoreKeys[depotIndex] != key })
+		_ = stream.Close()
+	})
+	for buffer, followsSegment := make([]byte, MaxMessageSize), false; ; {
 		message, err := ReadMessage(stream, buffer)
+		isFullSegment := len(message.Payload) >= protocol.SegmentSize
+		if err == nil && !isFullSegment && !followsSegment {
+			err = h.messageLimiters[depotIndex].Wait(ctx)
+		}
+		followsSegment = isFullSegment
 		if err != nil {
 			h.options.Logger.Debug("replica stream ended", "depot", depotIndex, "error", err)
 			return
@@ -89,7 +101,7 @@ func (s *inboundStream) openOffer(ctx context.Context, message Message) error {
 	if err != nil {
 		return err
 	}
-	if limit := spareOfferCount + int64(snapshot.Config.Parameters.SampleSize); h.offerCounts[s.depotIndex].Load() >= limit {
+	if limit := getOfferLimit(snapshot); h.offerCounts[s.depotIndex].Load() >= int64(limit) {
 		return protocol.Errorf(protocol.CodeRateLimited, "depot %d has more than %d open offers", s.depotIndex, limit)
 	}
 	if err := signed.Verify(snapshot.NetworkID); err != nil {

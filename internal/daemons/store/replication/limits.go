@@ -9,6 +9,11 @@ const (
 	roundWaitTimeout = time.Second
 	// A depot may have spareOfferCount more open offers than a round has sampled units.
 	spareOfferCount = 128
+	// Per second, a depot may send messageRatePerOffer messages for each offer that it may have open. A
+	// full segment and the message after it do not count.
+	messageRatePerOffer = 2
+	// maxReportsPerWrite answer one write: for its query, a wrong segment, and the outcome of its offer.
+	maxReportsPerWrite = 3
 	// maxReportSize limits a Report, and maxUnsentReportsSize those that an entry store has not read.
 	maxReportSize        = 256
 	maxUnsentReportsSize = 256 << 10
@@ -20,4 +25,6 @@ const (
 	maxWriteDuration = 5 * time.Millisecond
 	// streamStallTimeout closes a stream on which a report is due.
 	streamStallTimeout = 5 * time.Second
+	// streamWriteTimeout closes a stream that its holder does not read. Its queue would retain jobs and their rounds.
+	streamWriteTimeout = time.Minute
 )

@@ -25,19 +25,24 @@ func FuzzReadMessage(f *testing.F) {
 }
 
 func TestFramesBeyondTheMemoryLimitUseAFileThatLeavesNoTrace(t *testing.T) {
-	store := frameStore{fs: vfs.Default, path: t.TempDir() + "/segments", memoryCount: maxMemoryFrames - 2}
+	var spaceErr error
+	store := frameStore{fs: vfs.Default, path: t.TempDir() + "/segments", checkSpace: func(int) error { return spaceErr }, memoryCount: maxMemoryFrames - 2}
 	var frames []storedFrame
 	for value := range byte(5) {
 		frames = append(frames, testutil.RequireValue(store.addFrame([]byte{0, value})))
 	}
 	store.removeFrames(frames[3])
+	spaceErr = protocol.Errorf(protocol.CodeDiskFull, "disk is full")
+	_, err := store.addFrame([]byte{0, 3})
+	testutil.RequireEqual(t, "code in the reserve of the disk", protocol.GetErrorCode(err), protocol.CodeDiskFull)
+	spaceErr = nil
 	frames[3] = testutil.RequireValue(store.addFrame([]byte{0, 3}))
 	for index, stored := range frames {
 		data := make([]byte, 1)
 		testutil.RequireNoError(t, stored.readAt(data, 1))
 		testutil.RequireEqual(t, "content and location", []any{int(data[0]), stored.file != nil}, []any{index, index >= 2})
 	}
-	_, err := store.fs.Stat(store.path)
+	_, err = store.fs.Stat(store.path)
 	testutil.RequireEqual(t, "slots and absence of the name", []any{store.slotCount, err != nil}, []any{int64(3), true})
 	store.removeFrames(frames...)
 	testutil.RequireEqual(t, "memory and file after the removal", []any{store.memoryCount, store.file == nil}, []any{maxMemoryFrames - 2, true})

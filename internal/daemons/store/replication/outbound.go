@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"errors"
 	"io"
 	"slices"
 	"sync"
@@ -28,6 +29,8 @@ type outboundStream struct {
 	withdrawals []byte
 	// reportTime is when the latest report arrived, or none was due.
 	reportTime time.Time
+	// reportCredit is the number of reports that the writes so far can still cause.
+	reportCredit int
 }
 
 // outboundOffer is the offer of a job to one store.
@@ -82,6 +85,8 @@ func (s *outboundStream) run(ctx context.Context) {
 	})
 }
 
+var errUnrequestedReport = errors.New("holder sent a report that no message requested")
+
 func (s *outboundStream) readReports(stream io.Reader) error {
 	for {
 		report, err := ReadReport(stream)
@@ -89,11 +94,17 @@ func (s *outboundStream) readReports(stream io.Reader) error {
 			return err
 		}
 		s.replicator.updateScheduler(func(now time.Time) {
-			if offer := s.offers[report.OfferID]; offer != nil {
+			s.reportCredit--
+			if s.reportCredit < 0 {
+				err = errUnrequestedReport
+			} else if offer := s.offers[report.OfferID]; offer != nil {
 				s.reportTime = now
 				s.replicator.handleReport(now, offer, report)
 			}
 		})
+		if err != nil {
+			return err
+		}
 	}
 }
 
@@ -110,7 +121,10 @@ func (s *outboundStream) writeMessages(ctx context.Context, stream io.Writer) {
 			return
 		}
 		buffer := writeBuffers.Get().(*[transport.MaxStreamWriteSize]byte)
-		_, err := stream.Write(next.appendMessages(buffer[:0]))
+		messages := next.appendMessages(buffer[:0])
+		timeout := time.AfterFunc(streamWriteTimeout, s.close)
+		_, err := stream.Write(messages)
+		timeout.Stop()
 		writeBuffers.Put(buffer)
 		if err != nil {
 			return
@@ -147,6 +161,7 @@ func (s *outboundStream) takeWrite(next *pendingWrite) bool {
 			continue
 		}
 		next.job, next.offerID, next.startIndex, next.endIndex, offer.isSent = offer.job, offer.id, startIndex, endIndex, true
+		s.reportCredit += maxReportsPerWrite
 		if offer.job.state.HasUnsentSegments(depotIndex) {
 			offer.enqueue()
 		}

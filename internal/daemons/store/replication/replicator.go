@@ -3,6 +3,7 @@ package replication
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -135,11 +136,7 @@ func (r *Replicator) Run(ctx context.Context) error {
 		for _, job := range r.jobs {
 			r.forgetJob(job)
 		}
-		for _, streams := range r.streams {
-			for _, stream := range streams {
-				stream.close()
-			}
-		}
+		r.closeStreams(nil)
 	})
 	r.tasks.Wait()
 	return nil
@@ -151,10 +148,22 @@ func (r *Replicator) refreshDepots(now time.Time, round *Round) {
 	if r.round == nil || r.round.Number < round.Number {
 		r.round, r.refreshTime = round, time.Time{}
 		r.scheduler.StartRound()
+		r.closeStreams(r.options.Peers.ListAllStores())
 	}
 	if now.Sub(r.refreshTime) >= flow.AdvanceInterval {
 		r.refreshTime = now
 		r.scheduler.SetDepots(r.round.depotIndex, r.options.Peers.GetLiveDepots())
+	}
+}
+
+// closeStreams closes the streams to all stores but keptStores.
+func (r *Replicator) closeStreams(keptStores []peers.Peer) {
+	for peer, streams := range r.streams {
+		if !slices.Contains(keptStores, peer) {
+			for _, stream := range streams {
+				stream.close()
+			}
+		}
 	}
 }
 

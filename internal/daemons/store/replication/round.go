@@ -18,6 +18,8 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/time/rate"
+
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -115,6 +117,10 @@ func (h *Holder) getCurrentRound() (*chain.Snapshot, *Round) {
 		if depotIndex, isMember := snapshot.StoreKeys.FindDepot(h.options.Key.GetPublicKey()); isMember {
 			h.round = newRound(snapshot, depotIndex)
 			h.disk.ForgetBaseDelay()
+			for _, limiter := range h.messageLimiters {
+				limiter.SetLimit(rate.Limit(messageRatePerOffer * getOfferLimit(snapshot)))
+				limiter.SetBurst(messageRatePerOffer * getOfferLimit(snapshot))
+			}
 		}
 	}
 	return snapshot, h.round
