@@ -199,27 +199,30 @@ func (b *blobAuditor) startWorkers(ctx context.Context, group *errgroup.Group) {
 	}
 }
 
-// runWorker audits blobs until none is left. It adds them in batches, which is faster, if they are small.
+// runWorker audits blobs until none is left. It adds them in batches, which is faster, if they are
+// small and all have one slice.
 func (b *blobAuditor) runWorker(ctx context.Context) error {
-	blobSize := b.round.config.Schema.GetBlobSize()
-	buffers, pendingCount := make([][]byte, 1), 0
-	if blobSize <= maxBlobBufferBytes/aggregate.BatchLength/b.workerCount {
+	manifest, schema := b.round.manifest, &b.round.config.Schema
+	blobSize := schema.GetBlobSize()
+	buffers, pendingCount, sliceIndex := make([][]byte, 1), 0, 0
+	if schema.CountSlices() == 1 && blobSize <= maxBlobBufferBytes/aggregate.BatchLength/b.workerCount {
 		buffers = make([][]byte, aggregate.BatchLength)
 	}
 	for ctx.Err() == nil {
 		index := int(b.nextIndex.Add(1) - 1)
-		if index >= len(b.round.manifest.Updates) {
-			return b.addBlobs(buffers[:pendingCount])
+		if index >= len(manifest.Updates) {
+			return b.addBlobs(sliceIndex, buffers[:pendingCount])
 		}
 		if buffers[pendingCount] == nil {
 			buffers[pendingCount] = make([]byte, blobSize)
 		}
-		isSummed, err := b.auditBlob(ctx, index, buffers[pendingCount])
+		sliceIndex = schema.SelectSlice(manifest.Round, manifest.BaseModel.Model, manifest.Updates[index].Unit)
+		isSummed, err := b.auditBlob(ctx, index, sliceIndex, buffers[pendingCount])
 		if isSummed {
 			pendingCount++
 		}
 		if pendingCount == len(buffers) {
-			pendingCount, err = 0, b.addBlobs(buffers)
+			pendingCount, err = 0, b.addBlobs(sliceIndex, buffers)
 		}
 		if err != nil {
 			return err
@@ -229,7 +232,7 @@ func (b *blobAuditor) runWorker(ctx context.Context) error {
 }
 
 // auditBlob fills blob with the update at index and checks it. isSummed tells whether it belongs to the model.
-func (b *blobAuditor) auditBlob(ctx context.Context, index int, blob []byte) (isSummed bool, err error) {
+func (b *blobAuditor) auditBlob(ctx context.Context, index, sliceIndex int, blob []byte) (isSummed bool, err error) {
 	manifest, schema := b.round.manifest, &b.round.config.Schema
 	record := &manifest.Updates[index]
 	at := location{manifest.Round, b.round.commitHeights[record.Unit]}
@@ -249,12 +252,12 @@ func (b *blobAuditor) auditBlob(ctx context.Context, index int, blob []byte) (is
 		return false, nil
 	}
 	if b.sketcher != nil {
-		b.sketches[index] = b.sketcher.ComputeSketch(record.Unit, blob)
+		b.sketches[index] = b.sketcher.ComputeSketch(record.Unit, sliceIndex, blob)
 	}
 	return b.round.summary.Outcome == protocol.OutcomeAggregated, nil
 }
 
-func (b *blobAuditor) addBlobs(blobs [][]byte) error {
+func (b *blobAuditor) addBlobs(sliceIndex int, blobs [][]byte) error {
 	if len(blobs) == 0 {
 		return nil
 	}
@@ -262,7 +265,7 @@ func (b *blobAuditor) addBlobs(blobs [][]byte) error {
 	if sum == nil {
 		sum = aggregate.NewSum(&b.round.config.Schema)
 	}
-	err := sum.AddBlobs(blobs...)
+	err := sum.AddBlobs(sliceIndex, blobs...)
 	b.sums <- sum
 	return err
 }

@@ -59,7 +59,7 @@ type GroupSpec struct {
 
 // GroupSpecExtension holds the fields that version 2 adds to GroupSpec.
 type GroupSpecExtension struct {
-	Encoding Encoding `cbor:"1,keyasint,omitempty,omitzero" json:"encoding,omitzero"`
+	Encoding Encoding `cbor:"1,keyasint,omitempty,omitzero" json:"encoding,omitzero" version:"2"`
 }
 
 // Schema fixes the tensors of the model and therefore the size of an update. An

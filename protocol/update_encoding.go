@@ -25,14 +25,17 @@ const (
 	minRotatedGroupLength = 16 << 10
 )
 
+// EncodingNames lists the names of the encodings, for messages.
+const EncodingNames = "int8, 2bit, 1bit, 1bit/2, 1bit/4 or 1bit/8"
+
 // ParseEncoding is the inverse of Encoding.String.
 func ParseEncoding(name string) (Encoding, error) {
-	for _, encoding := range []Encoding{EncodingInt8, EncodingRotated1Bit, EncodingRotated2Bit} {
+	for _, encoding := range []Encoding{EncodingInt8, EncodingRotated1Bit, EncodingRotated2Bit, EncodingSliced2, EncodingSliced4, EncodingSliced8} {
 		if name == encoding.String() {
 			return encoding, nil
 		}
 	}
-	return "", Errorf(CodeInvalidValue, "encoding is %q, expected 1bit, 2bit or int8", name)
+	return "", Errorf(CodeInvalidValue, "encoding is %q, expected %s", name, EncodingNames)
 }
 
 // String returns the name of e in commands and scenarios.
@@ -41,7 +44,7 @@ func (e Encoding) String() string { return cmp.Or(string(e), "int8") }
 // GetCodeWidth returns the number of bits per element.
 func (e Encoding) GetCodeWidth() int {
 	switch e {
-	case EncodingRotated1Bit:
+	case EncodingRotated1Bit, EncodingSliced2, EncodingSliced4, EncodingSliced8:
 		return 1
 	case EncodingRotated2Bit:
 		return 2
@@ -51,7 +54,7 @@ func (e Encoding) GetCodeWidth() int {
 }
 
 // IsRotated reports whether e is a rotated encoding.
-func (e Encoding) IsRotated() bool { return e == EncodingRotated1Bit || e == EncodingRotated2Bit }
+func (e Encoding) IsRotated() bool { return e.GetCodeWidth() < 8 }
 
 // GetChunkLength returns the number of elements that share one multiplier.
 func (e Encoding) GetChunkLength() int {
@@ -62,7 +65,7 @@ func (e Encoding) GetChunkLength() int {
 }
 
 // GetChunkSize returns the size of a chunk in bytes.
-func (e Encoding) GetChunkSize() int { return 2 + e.GetChunkLength()*e.GetCodeWidth()/8 }
+func (e Encoding) GetChunkSize() int { return 2 + e.GetSliceLength()*e.GetCodeWidth()/8 }
 
 // validateEncoding keeps statistics and counters in int8: a rotation spreads the error of a large
 // element over its whole chunk, which only training corrects.
@@ -71,7 +74,7 @@ func (g *GroupSpec) validateEncoding() error {
 	case g.Encoding == EncodingInt8:
 		return nil
 	case !g.Encoding.IsRotated():
-		return Errorf(CodeInvalidValue, "group %q has encoding %q, expected 1bit, 2bit, or none for int8", g.Name, g.Encoding)
+		return Errorf(CodeInvalidValue, "group %q has encoding %q, expected 2bit, 1bit, 1bit/2, 1bit/4, 1bit/8, or none for int8", g.Name, g.Encoding)
 	case !g.HasMomentum:
 		return Errorf(CodeInvalidValue, "group %q has encoding %s, but a group without momentum must have int8", g.Name, g.Encoding)
 	default:
@@ -80,9 +83,9 @@ func (g *GroupSpec) validateEncoding() error {
 }
 
 // SelectEncodings gives each group with momentum the encoding with name. An empty name selects the
-// default of a new network: 1bit, or int8 for a small group. See journal/compact-updates.md.
-func (s *Schema) SelectEncodings(name string) error {
-	encoding, err := ParseEncoding(cmp.Or(name, EncodingRotated1Bit.String()))
+// default: defaultEncoding, or int8 for a small group. See journal/compact-updates.md.
+func (s *Schema) SelectEncodings(name string, defaultEncoding Encoding) error {
+	encoding, err := ParseEncoding(cmp.Or(name, defaultEncoding.String()))
 	if err != nil {
 		return err
 	}
@@ -112,7 +115,7 @@ func (s *Schema) HashWithoutEncodings() Hash {
 type SetEncoding struct {
 	_        struct{} `cbor:",toarray"`
 	Group    string   `json:"group"`
-	Encoding Encoding `json:"encoding"`
+	Encoding Encoding `json:"encoding" version:"2"`
 }
 
 func (a *SetEncoding) applyToConfig(config Config) (Config, error) {

@@ -70,7 +70,8 @@ func (Proposal) getLatestVersion() uint64 { return LatestVersion }
 func (Receipt) getLatestVersion() uint64  { return ReceiptVersion }
 
 // CheckFieldVersions returns an error if value sets a field that a protocol version after
-// version introduced. The struct tag `version:"N"` marks such a field.
+// version introduced. The struct tag `version:"N"` marks such a field. A sliced
+// Encoding in a marked field needs version 3.
 func CheckFieldVersions(name string, value any, version uint64) error {
 	if version >= LatestVersion {
 		return nil
@@ -83,6 +84,10 @@ func CheckFieldVersions(name string, value any, version uint64) error {
 
 func getRequiredVersion(value reflect.Value) (required uint64) {
 	switch value.Kind() {
+	case reflect.String:
+		if value.Type() == reflect.TypeFor[Encoding]() && Encoding(value.String()).GetSliceCount() > 1 {
+			return Version3
+		}
 	case reflect.Pointer:
 		return getRequiredVersion(value.Elem())
 	case reflect.Slice, reflect.Array:

@@ -28,12 +28,12 @@ func newCentralCommand() *cobra.Command {
 
 func newCentralLoadCommand() *cobra.Command {
 	command := &cobra.Command{Use: "load HOST:PORT", Short: "Run the units, and print one line of JSON per round", Args: cobra.ExactArgs(1)}
-	workloadName := command.Flags().String("workload", "compact", "`NAME` of the sizes: reference or compact")
+	workloadName := command.Flags().String("workload", "compact", "`NAME` of the sizes: reference, compact or unsliced")
 	roundCount := command.Flags().Uint("rounds", 3, "`COUNT` of rounds")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		workload, isKnown := central.Workloads[*workloadName]
 		if !isKnown {
-			return fmt.Errorf("--workload is %q, expected reference or compact", *workloadName)
+			return fmt.Errorf("--workload is %q, expected reference, compact or unsliced", *workloadName)
 		}
 		fleet := central.NewFleet(arguments[0])
 		for range *roundCount {

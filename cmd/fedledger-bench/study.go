@@ -49,7 +49,7 @@ func newSimulationCommand(name, short string, settings *study.Settings, runStudy
 	flags.IntVar(&settings.StopCount, "stops", settings.StopCount, "`N` synthetic stops")
 	flags.Uint32Var(&settings.SampleSize, "sample-size", settings.SampleSize, "`N` units sampled per round")
 	flags.Float32SliceVar(&settings.L2Bounds, "l2-bound", settings.L2Bounds, "the largest L2 `BOUND` of each tensor group")
-	flags.StringVar(&settings.EncodingName, "encoding", "", "encoding of the updates of weights, `1bit|2bit|int8` (default: that of a new network)")
+	flags.StringVar(&settings.EncodingName, "encoding", "", "`ENCODING` of the updates of weights, as in fedledger simulate (default: that of a new network)")
 	flags.StringVar(&settings.TrainerConfig, "trainer-config", "", "options of the trainer, as `JSON`")
 	flags.StringSliceVar(&settings.DisabledDefenses, "disable", nil, "defenses to disable: "+strings.Join(study.ListDefenseNames(), ","))
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {

@@ -87,9 +87,10 @@ func (l schemaLayout) getBlobSize() (size int) {
 func (l schemaLayout) computeSquaredNorms(vector []int64) []uint64 {
 	norms, start := make([]uint64, len(l.groupEnds)), 0
 	for group, end := range l.groupEnds {
+		sliceCount := uint64(l.encodings[group].countSlices())
 		for _, element := range vector[start:end] {
 			var carry uint64
-			if norms[group], carry = bits.Add64(norms[group], uint64(element*element), 0); carry != 0 {
+			if norms[group], carry = bits.Add64(norms[group], uint64(element*element)*sliceCount, 0); carry != 0 {
 				norms[group] = math.MaxUint64
 			}
 		}

@@ -97,7 +97,7 @@ func (c *checker) sumIncludedBlobs(history *roundHistory) (sum []int64, isComple
 			c.reportf(RuleNorm, "the blob of round %d and unit %x has %d bytes, expected %d", history.Number, key, len(blob), layout.getBlobSize())
 			return nil, false
 		}
-		vector := layout.decodeBlob(blob)
+		vector := layout.decodeBlob(blob, computeSliceByte(history.BaseModel.Model, history.Number, key[:]))
 		if norms := layout.computeSquaredNorms(vector); !slices.Equal(norms, update.SquaredNorms) {
 			c.reportf(RuleNorm, "round %d commits the squared norms %v for unit %x, but its blob has %v", history.Number, update.SquaredNorms, key, norms)
 		}

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"crypto/sha256"
 	"crypto/sha3"
 	"math"
 	"slices"
@@ -23,14 +24,26 @@ var groupEncodings = map[string]groupEncoding{
 	"":     {codeWidth: 8, chunkLength: chunkLength, chunkSize: chunkSize},
 	"1bit": {codeWidth: 1, chunkLength: rotatedChunkLength, chunkSize: 130, gain: 20, maxCopyValue: 31},
 	"2bit": {codeWidth: 2, chunkLength: rotatedChunkLength, chunkSize: 258, gain: 17, maxCopyValue: 127},
+
+	"1bit/2": {codeWidth: 1, chunkLength: rotatedChunkLength, chunkSize: 66, gain: 40, maxCopyValue: 31},
+	"1bit/4": {codeWidth: 1, chunkLength: rotatedChunkLength, chunkSize: 34, gain: 80, maxCopyValue: 31},
+	"1bit/8": {codeWidth: 1, chunkLength: rotatedChunkLength, chunkSize: 18, gain: 160, maxCopyValue: 31},
+}
+
+func (e groupEncoding) countSlices() int { return e.chunkLength * e.codeWidth / 8 / (e.chunkSize - 2) }
+
+// computeSliceByte returns the number that selects the slice of unit in each group.
+func computeSliceByte(baseModel digest, roundNumber uint64, unit []byte) byte {
+	return sha256.Sum256(slices.Concat(baseModel[:], littleEndian.AppendUint64(nil, roundNumber), unit))[0]
 }
 
 // decodeBlob returns the update vector in steps.
-func (l schemaLayout) decodeBlob(blob []byte) []int64 {
+func (l schemaLayout) decodeBlob(blob []byte, sliceByte byte) []int64 {
 	vector := make([]int64, 0, l.vectorLength)
 	for group, encoding := range l.encodings {
 		for maxCode := int64(1)<<encoding.codeWidth - 1; len(vector) < l.groupEnds[group]; blob = blob[encoding.chunkSize:] {
-			multiplier := int64(littleEndian.Uint16(blob))
+			multiplier, chunkEnd := int64(littleEndian.Uint16(blob)), len(vector)+encoding.chunkLength
+			vector = vector[:len(vector)+int(sliceByte)%encoding.countSlices()*encoding.chunkLength/encoding.countSlices()]
 			for _, codes := range blob[2:encoding.chunkSize] {
 				if encoding.gain == 0 {
 					vector = append(vector, multiplier*int64(int8(codes)))
@@ -40,6 +53,7 @@ func (l schemaLayout) decodeBlob(blob []byte) []int64 {
 					vector = append(vector, multiplier*(2*(int64(codes>>shift)&maxCode)-maxCode))
 				}
 			}
+			vector = vector[:chunkEnd] // The elements of the other slices stay zero.
 		}
 	}
 	return vector

@@ -3,6 +3,7 @@ package scenario
 import (
 	"encoding/binary"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/ciderlane/fedledger/internal/bench/emulator"
 	"github.com/ciderlane/fedledger/internal/commands/devnet"
@@ -77,7 +78,8 @@ func (s *Scenario) buildSetupParameters() protocol.Parameters {
 }
 
 func (s *Scenario) buildParameters(period Seconds) protocol.Parameters {
-	parameters := devnet.NewShortRoundParameters(period.ToDuration(), []protocol.Float32{protocol.NewFloat32(crowding.DefaultL2Bound)})
+	bounds := slices.Repeat([]protocol.Float32{protocol.NewFloat32(crowding.DefaultL2Bound)}, len(s.buildSchema().Groups))
+	parameters := devnet.NewShortRoundParameters(period.ToDuration(), bounds)
 	parameters.SampleSize, parameters.MinUpdates = s.Rounds.SampleSize, s.Rounds.MinUpdates
 	parameters.WriteQuorum, parameters.ReleaseInterval = s.Rounds.WriteQuorum, s.Rounds.ReleaseInterval
 	parameters.ViewTimeout = protocol.NewMilliseconds(s.Rounds.ViewTimeout.ToDuration())
@@ -97,6 +99,10 @@ func (s *Scenario) buildSchema() *protocol.Schema {
 	schema := crowding.NewSchema()
 	if s.Model.ParameterCount > 0 {
 		schema.Tensors = []protocol.TensorSpec{{Name: "weights", DataType: protocol.DataTypeF32, Shape: []uint32{s.Model.ParameterCount}}}
+	}
+	if s.Model.StatisticCount > 0 {
+		schema.Groups = append(schema.Groups, protocol.GroupSpec{Name: "statistics"})
+		schema.Tensors = append(schema.Tensors, protocol.TensorSpec{Name: "weights.running_mean", DataType: protocol.DataTypeF32, Shape: []uint32{s.Model.StatisticCount}, Group: 1})
 	}
 	schema.Groups[0].Encoding, _ = protocol.ParseEncoding(s.Model.EncodingName) // Parse has checked the name.
 	return schema

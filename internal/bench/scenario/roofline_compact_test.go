@@ -15,16 +15,16 @@ import (
 )
 
 // BenchmarkCompactRoofline is BenchmarkRoofline for scenarios/compact.toml. It adds the requests of
-// the check-ins, and leaves out handshakes and the coding of patches. write-s stores 1.8 GB.
+// the check-ins, and leaves out handshakes and the coding of patches. write-s stores 0.25 GB.
 func BenchmarkCompactRoofline(b *testing.B) {
 	const unitCount, sampledCount, patchSize, headSize = 20_000, 2000, 340_000, 3000
 	schema, modelCopy := newRooflineBlob()
-	schema.Groups[0].Encoding = protocol.EncodingRotated1Bit
+	schema.Groups[0].Encoding = protocol.EncodingSliced8
 	blob := bytes.Repeat([]byte{1, 0}, schema.GetBlobSize()/2)
 	sums := make([]*aggregate.Sum, runtime.GOMAXPROCS(0))
 	for index := range sums {
 		sums[index] = aggregate.NewSum(schema)
-		testutil.RequireNoError(b, errors.Join(sums[index].AddBlobs(blob), sums[index].Merge(aggregate.NewSum(schema))))
+		testutil.RequireNoError(b, errors.Join(sums[index].AddBlobs(0, blob), sums[index].Merge(aggregate.NewSum(schema))))
 	}
 	key, message := testchain.DeriveKey("roofline", 0), make([]byte, 180)
 	publicKey, signature := key.GetPublicKey(), key.Sign(message)
@@ -36,7 +36,7 @@ func BenchmarkCompactRoofline(b *testing.B) {
 		{"patch-tls-s", sampledCount, newTransferOperation(b, modelCopy[:patchSize])},
 		{"check-in-s", unitCount, newTransferOperation(b, modelCopy[:headSize])},
 		{"norm-s", rooflineReplicaCount, func(int, int) error { _, err := update.ComputeSquaredNorms(schema, blob); return err }},
-		{"sum-s", rooflineReplicaCount, func(workerIndex, _ int) error { return sums[workerIndex].AddBlobs(blob) }},
+		{"sum-s", rooflineReplicaCount, func(workerIndex, _ int) error { return sums[workerIndex].AddBlobs(0, blob) }},
 		{"signature-s", rooflineSignatureCount - attestationCount, func(int, int) error { publicKey.Verify(message, signature); return nil }},
 		{"attestation-s", attestationCount, func(int, int) error { publicKey.VerifyWithTable(message, signature); return nil }},
 	}

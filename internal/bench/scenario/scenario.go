@@ -97,7 +97,9 @@ type ModelSettings struct {
 	// ParameterCount selects a model of that size with random updates, which are incompressible at
 	// 2,000,000. Zero selects the built-in network, which the units really train.
 	ParameterCount uint32 `toml:"parameters"`
-	// EncodingName is the encoding of the updates: "int8", "2bit" or "1bit".
+	// StatisticCount adds a group of that many running statistics, which are always int8, to such a model.
+	StatisticCount uint32 `toml:"statistics"`
+	// EncodingName is the encoding of the updates: one of protocol.EncodingNames.
 	EncodingName string `toml:"encoding"`
 }
 
@@ -245,6 +247,7 @@ func (s *Scenario) validate() error {
 		checkRange("rounds.period_seconds", s.Rounds.Period, 0.1, maxSeconds),
 		checkRange("rounds.audit_delay_fraction", s.Rounds.AuditDelayFraction, 0, 0.9),
 		checkRange("model.parameters", s.Model.ParameterCount, 0, protocol.MaxParameterCount),
+		checkRange("model.statistics", s.Model.StatisticCount, 0, s.Model.ParameterCount),
 		checkRange("depots.stores", s.Depots.StoreCount, 1, protocol.MaxStoresPerDepot),
 		checkRange("depots.round_trip_seconds", s.Depots.RoundTrip, 0, 10),
 		checkRange("number of depots.stopped", len(s.Depots.Stopped), 0, protocol.MaxFaultyDepots),
@@ -267,6 +270,8 @@ func (s *Scenario) validate() error {
 		errs = append(errs, fmt.Errorf("model: %w", err))
 	} else if encoding.IsRotated() && s.ProtocolVersion == protocol.Version1 {
 		errs = append(errs, fmt.Errorf("model.encoding %s requires protocol version 2", encoding))
+	} else if encoding.GetSliceCount() > 1 && s.ProtocolVersion == protocol.Version2 {
+		errs = append(errs, fmt.Errorf("model.encoding %s requires protocol version 3", encoding))
 	}
 	if count := len(s.Depots.LinkMbits); count != 1 && count != protocol.DepotCount {
 		errs = append(errs, fmt.Errorf("depots.link_mbits has %d values, expected 1 or %d", count, protocol.DepotCount))

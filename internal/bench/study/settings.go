@@ -84,14 +84,14 @@ func (s *Settings) buildConfig() (config *protocol.Config, err error) {
 		}
 	}
 	config = &protocol.Config{Parameters: protocol.NewParameters(5*time.Minute, nil), Schema: *schema}
-	if err := config.Schema.SelectEncodings(s.EncodingName); err != nil {
-		return nil, err
-	}
 	parameters := &config.Parameters
 	for _, bound := range s.L2Bounds {
 		parameters.L2Bounds = append(parameters.L2Bounds, protocol.NewFloat32(bound))
 	}
 	parameters.SampleSize, parameters.MinUpdates, parameters.TrainerConfig = s.SampleSize, max(1, s.SampleSize/4), s.TrainerConfig
+	if err := config.Schema.SelectEncodings(s.EncodingName, parameters.SelectDefaultEncoding(cmp.Or(len(s.Stops), s.StopCount))); err != nil {
+		return nil, err
+	}
 	if s.Model == nil && !s.hasDefense(defenseWeightDecay) {
 		options, err := crowding.ParseOptions(s.TrainerConfig)
 		options.WeightDecay = 0

@@ -164,7 +164,7 @@ func (s *simulation) auditRound(manifest *protocol.Manifest, baseHash protocol.H
 			}
 		}
 		if submitted.Blob != nil && !isExcluded && s.tracker != nil {
-			sketches = append(sketches, sketcher.ComputeSketch(unit, submitted.Blob))
+			sketches = append(sketches, sketcher.ComputeSketch(unit, s.Config.Schema.SelectSlice(manifest.Round, manifest.BaseModel.Model, unit), submitted.Blob))
 		}
 	}
 	if s.tracker != nil {

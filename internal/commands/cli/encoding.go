@@ -10,7 +10,8 @@ import (
 )
 
 func addEncodingFlag(flags *pflag.FlagSet, name *string) {
-	flags.StringVar(name, "encoding", "", "encoding of the updates of weights, `1bit|2bit|int8` (default: 1bit, or int8 for a small model)")
+	flags.StringVar(name, "encoding", "", "`ENCODING` of the updates of weights: "+protocol.EncodingNames+
+		" (default: 1bit with the most slices that the sample supports, or int8 for a small model)")
 }
 
 func buildEncodingChange(_ *cobra.Command, arguments []string, ledger *governedLedger) (protocol.Action, error) {
@@ -38,12 +39,24 @@ func printGroups(writer io.Writer, schema *protocol.Schema) {
 	}
 }
 
-// printUpdateSizeEffect shows how proposal changes the bytes that units send and depots store.
+// printUpdateSizeEffect shows how proposal changes the bytes that units send and depots store, and
+// warns if it leaves too few updates for each slice.
 func printUpdateSizeEffect(writer io.Writer, current *protocol.Config, proposal *protocol.Proposal) {
-	if proposal.Action.SetEncoding == nil && proposal.Action.ReplaceModel == nil {
+	if !proposal.Action.IsChangingConfig() && proposal.Action.SetEncoding == nil {
 		return
 	}
-	if merged, err := proposal.MergeConfig(current); err == nil && merged.Validate() == nil && merged.Schema.GetBlobSize() != current.Schema.GetBlobSize() {
+	merged, err := proposal.MergeConfig(current)
+	if err != nil || merged.Validate() != nil {
+		return
+	}
+	supported := merged.Parameters.SelectDefaultEncoding(protocol.MaxUnitCount)
+	for _, group := range merged.Schema.Groups {
+		if group.Encoding.GetSliceCount() > supported.GetSliceCount() {
+			printLine(writer, "warning: sample_size %d and min_updates %d support at most encoding %s, so group %s learns more slowly with encoding %s",
+				merged.Parameters.SampleSize, merged.Parameters.MinUpdates, supported, group.Name, group.Encoding)
+		}
+	}
+	if merged.Schema.GetBlobSize() != current.Schema.GetBlobSize() {
 		printLine(writer, "changes the size of an update from %s to %s",
 			formatBytes(uint64(current.Schema.GetBlobSize())), formatBytes(uint64(merged.Schema.GetBlobSize())))
 	}

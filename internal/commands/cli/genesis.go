@@ -55,7 +55,7 @@ func newGenesisCreateCommand() *cobra.Command {
 		// A file does not tell whether it is trained. This default can delay the first release, but
 		// the opposite one lets compromised units replace a trained model. See journal/adaptive-attacks.md.
 		parameters.IsPretrained = modelPath != ""
-		config, files, err := model.buildConfig(modelPath, parameters)
+		config, files, err := model.buildConfig(modelPath, parameters, genesis.Version, len(genesis.Units))
 		if err != nil {
 			return err
 		}

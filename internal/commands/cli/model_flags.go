@@ -24,7 +24,8 @@ func (f *modelFlags) register(flags *pflag.FlagSet) {
 
 // buildConfig returns the configuration and files of the model at modelPath, or of the
 // built-in model if modelPath is empty. Only the built-in model has a default bound.
-func (f *modelFlags) buildConfig(modelPath string, base protocol.Parameters) (*protocol.Config, *aggregate.Files, error) {
+// The network's protocol version and unitCount limit the default encoding.
+func (f *modelFlags) buildConfig(modelPath string, base protocol.Parameters, version uint64, unitCount int) (*protocol.Config, *aggregate.Files, error) {
 	model, err := readModel(modelPath)
 	if err != nil {
 		return nil, nil, err
@@ -34,15 +35,22 @@ func (f *modelFlags) buildConfig(modelPath string, base protocol.Parameters) (*p
 		base.L2Bounds = nil
 	}
 	schema, err := tensor.InferSchema(model, tensor.SchemaOptions{FrozenPatterns: f.frozenPatterns})
-	if err == nil {
-		err = schema.SelectEncodings(f.encodingName)
-	}
 	if err != nil {
 		return nil, nil, newUsageError("%w", err)
 	}
 	config := &protocol.Config{Schema: *schema}
 	if config.Parameters, err = f.parameters.overrideParameters(base); err != nil {
 		return nil, nil, err
+	}
+	defaultEncoding := config.Parameters.SelectDefaultEncoding(unitCount)
+	switch version {
+	case protocol.Version1:
+		defaultEncoding = protocol.EncodingInt8
+	case protocol.Version2:
+		defaultEncoding = protocol.EncodingRotated1Bit
+	}
+	if err := config.Schema.SelectEncodings(f.encodingName, defaultEncoding); err != nil {
+		return nil, nil, newUsageError("%w", err)
 	}
 	if len(config.Parameters.L2Bounds) != len(schema.Groups) {
 		names := make([]string, len(schema.Groups))
@@ -54,7 +62,7 @@ func (f *modelFlags) buildConfig(modelPath string, base protocol.Parameters) (*p
 	if err := config.Validate(); err != nil {
 		return nil, nil, newUsageError("%w", err)
 	}
-	files, err := aggregate.NewInitialFiles(schema, model.Encode())
+	files, err := aggregate.NewInitialFiles(&config.Schema, model.Encode())
 	return config, files, err
 }
 

@@ -21,7 +21,7 @@ func newProposalCreateCommand() *cobra.Command {
 		newActionCommand("replace-depot DEPOT DESCRIPTOR.json", "Replace a depot, or rotate its keys", 2, buildDepotReplacement),
 		newActionCommand("rollback ROUND", "Restore the model of an earlier round; 0 is the initial model", 1, buildRollback),
 		newModelActionCommand(),
-		newActionCommand("encoding GROUP 1bit|2bit|int8", "Change the encoding of a tensor group's updates, and keep the model", 2, buildEncodingChange),
+		newActionCommand("encoding GROUP ENCODING", "Encode a tensor group's updates as "+protocol.EncodingNames, 2, buildEncodingChange),
 		newActionCommand("hold-release", "Keep the released model at the stops, and suspend automatic returns", 0, newHoldBuilder(true)),
 		newActionCommand("resume-release", "End a hold", 0, newHoldBuilder(false)),
 		newActionCommand("force-release ROUND", "Release the model of a round, whatever its scores", 1, buildForcedRelease),
@@ -130,10 +130,8 @@ func newModelActionCommand() *cobra.Command {
 	var flags modelFlags
 	command := newActionCommand("replace-model MODEL.safetensors", "Replace the model and its schema", 1,
 		func(_ *cobra.Command, arguments []string, ledger *governedLedger) (protocol.Action, error) {
-			if flags.encodingName == "" && ledger.view.GetState().Version == protocol.Version1 {
-				flags.encodingName = protocol.EncodingInt8.String()
-			}
-			config, files, err := flags.buildConfig(arguments[0], ledger.state.Next.Config.Parameters)
+			next := &ledger.state.Next
+			config, files, err := flags.buildConfig(arguments[0], next.Config.Parameters, ledger.view.GetState().Version, len(next.Units.Active))
 			if err != nil {
 				return protocol.Action{}, err
 			}

@@ -70,6 +70,9 @@ func (f *simulateFlags) runSimulation(command *cobra.Command, paths []string) (e
 	if err := f.completeSettings(&settings); err != nil {
 		return err
 	}
+	if err := settings.Config.Schema.SelectEncodings(f.encodingName, settings.Config.Parameters.SelectDefaultEncoding(len(paths))); err != nil {
+		return err
+	}
 	if settings.Stops, err = f.readStops(command, paths); err != nil {
 		return err
 	}

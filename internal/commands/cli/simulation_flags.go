@@ -55,7 +55,7 @@ func (f *simulationFlags) buildSettings(command *cobra.Command, stopCount int) (
 	}
 	schema, err := tensor.InferSchema(settings.InitialModel, tensor.SchemaOptions{FrozenPatterns: f.frozenPatterns})
 	if err == nil {
-		err = schema.SelectEncodings(f.encodingName)
+		err = schema.SelectEncodings(f.encodingName, protocol.EncodingRotated1Bit)
 	}
 	if err != nil {
 		return settings, newUsageError("%w", err)

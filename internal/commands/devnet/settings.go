@@ -151,9 +151,6 @@ func (s *Settings) buildConfig() (*protocol.Config, []byte, error) {
 	if err != nil {
 		return nil, nil, fmt.Errorf("--model %s: %w", s.ModelFile, err)
 	}
-	if err := schema.SelectEncodings(s.EncodingName); err != nil {
-		return nil, nil, err
-	}
 	if s.L2Bound != 0 {
 		bounds[0] = protocol.NewFloat32(s.L2Bound)
 	}
@@ -161,6 +158,9 @@ func (s *Settings) buildConfig() (*protocol.Config, []byte, error) {
 	ledgerConfig.Parameters.SampleSize, ledgerConfig.Parameters.MinUpdates = s.SampleSize, s.MinUpdates
 	ledgerConfig.Parameters.TimeZone = s.TimeZone
 	ledgerConfig.Parameters.TrainerConfig = s.TrainerConfig
+	if err := ledgerConfig.Schema.SelectEncodings(s.EncodingName, ledgerConfig.Parameters.SelectDefaultEncoding(s.SimulatedUnitCount+s.UnitProcessCount)); err != nil {
+		return nil, nil, err
+	}
 	return ledgerConfig, model.Encode(), ledgerConfig.Validate()
 }
 

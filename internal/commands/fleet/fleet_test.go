@@ -188,9 +188,21 @@ func TestRandomBlobsAreDistinctAndInBound(t *testing.T) {
 	}
 }
 
+func TestSlicedRandomBlobWithStatisticsIsInBound(t *testing.T) {
+	schema := buildSchema(2_000_000)
+	schema.Groups = append(schema.Groups, protocol.GroupSpec{Name: "statistics"})
+	schema.Groups[0].Encoding = protocol.EncodingSliced8
+	schema.Tensors = append(schema.Tensors, protocol.TensorSpec{Name: "z", DataType: protocol.DataTypeF32, Shape: []uint32{6000}, Group: 1})
+	blob := newBlobPool(schema, testSeed).drawBlob(newRandom("round", testSeed, 0, 1))
+	data, _ := io.ReadAll(io.NewSectionReader(blob, 0, blob.getSize()))
+	if norms, err := update.ComputeSquaredNorms(schema, data); err != nil || min(norms[0], norms[1]) == 0 || max(norms[0], norms[1]) > protocol.MaxSquaredNorm {
+		t.Errorf("blob has squared norms %v and error %v, expected 1 to 2^32", norms, err)
+	}
+}
+
 func TestSplitBlobReadsAcrossItsParts(t *testing.T) {
-	blob := &splitBlob{head: []byte("head"), tail: []byte("and tail")}
-	if err := iotest.TestReader(io.NewSectionReader(blob, 0, blob.getSize()), []byte("headand tail")); err != nil {
+	blob := &splitBlob{head: []byte("head"), tail: []byte("and tail"), suffix: []byte("!")}
+	if err := iotest.TestReader(io.NewSectionReader(blob, 0, blob.getSize()), []byte("headand tail!")); err != nil {
 		t.Fatal(err)
 	}
 }

@@ -32,7 +32,7 @@ func newFullSizeRound(b *testing.B, encoding protocol.Encoding, blobCount int) (
 }
 
 func BenchmarkFullSizeRound(b *testing.B) {
-	for _, encoding := range []protocol.Encoding{protocol.EncodingInt8, protocol.EncodingRotated1Bit, protocol.EncodingRotated2Bit} {
+	for _, encoding := range []protocol.Encoding{protocol.EncodingInt8, protocol.EncodingRotated1Bit, protocol.EncodingRotated2Bit, protocol.EncodingSliced8} {
 		b.Run("AddBlobs/"+encoding.String(), func(b *testing.B) { measureAdditions(b, encoding) })
 		b.Run("Publication/"+encoding.String(), func(b *testing.B) { measurePublication(b, encoding) })
 	}
@@ -45,7 +45,7 @@ func measureAdditions(b *testing.B, encoding protocol.Encoding) {
 	for index := range sums {
 		sums[index] = NewSum(&config.Schema)
 		testutil.RequireNoError(b, sums[index].Merge(sums[0]))
-		testutil.RequireNoError(b, sums[index].AddBlobs(blobs[0]))
+		testutil.RequireNoError(b, sums[index].AddBlobs(0, blobs[0]))
 	}
 	// The memory roofline: one write to each cache line of the partial sums.
 	b.Run("memory", func(b *testing.B) {
@@ -61,13 +61,13 @@ func measureAdditions(b *testing.B, encoding protocol.Encoding) {
 	b.Run("lanes", func(b *testing.B) {
 		b.SetBytes(int64(len(blobs[0])))
 		for index := 0; b.Loop(); index++ {
-			testutil.RequireNoError(b, sums[index%len(sums)].AddBlobs(blobs[index%len(blobs)]))
+			testutil.RequireNoError(b, sums[index%len(sums)].AddBlobs(0, blobs[index%len(blobs)]))
 		}
 	})
 	b.Run("batches", func(b *testing.B) {
 		b.SetBytes(int64(BatchLength * len(blobs[0])))
 		for index := 0; b.Loop(); index += BatchLength {
-			testutil.RequireNoError(b, sums[0].AddBlobs(blobs[index%len(blobs):][:BatchLength]...))
+			testutil.RequireNoError(b, sums[0].AddBlobs(0, blobs[index%len(blobs):][:BatchLength]...))
 		}
 	})
 }
@@ -76,7 +76,7 @@ func measurePublication(b *testing.B, encoding protocol.Encoding) {
 	config, blobs := newFullSizeRound(b, encoding, 64)
 	schema := &config.Schema
 	sum, total := NewSum(schema), NewSum(schema)
-	testutil.RequireNoError(b, sum.AddBlobs(blobs...))
+	testutil.RequireNoError(b, sum.AddBlobs(0, blobs...))
 	encoded, base := sum.Encode(), newFiles(b, schema, newRandomModel(rand.New(rand.NewPCG(9, 9)), schema))
 	b.Logf("sum of %d blobs: %d bytes; 8-bit copy: %d bytes", len(blobs), len(encoded), len(base.Quantized))
 	for _, step := range []struct {

@@ -65,7 +65,7 @@ func newFiles(t testing.TB, schema *protocol.Schema, model *tensor.Model) *Files
 func runRound(t *testing.T, config *protocol.Config, base *Files, blobs ...[]byte) *Files {
 	t.Helper()
 	sum := NewSum(&config.Schema)
-	testutil.RequireNoError(t, sum.AddBlobs(blobs...))
+	testutil.RequireNoError(t, sum.AddBlobs(0, blobs...))
 	updates := make([]protocol.CommittedUpdate, len(blobs))
 	for index, blob := range blobs {
 		updates[index].SquaredNorms = testutil.RequireValue(update.ComputeSquaredNorms(&config.Schema, blob))

@@ -19,7 +19,10 @@ func TestUpdateAtTheBoundHasThePublishedInfluence(t *testing.T) {
 		// codeByte holds only the levels -1 and 1.
 		codeByte byte
 		ratio    float64
-	}{protocol.EncodingInt8: {1, 1}, protocol.EncodingRotated1Bit: {0x66, 1.25}, protocol.EncodingRotated2Bit: {0x66, 1.0625}} {
+	}{
+		protocol.EncodingInt8: {1, 1}, protocol.EncodingRotated1Bit: {0x66, 1.25}, protocol.EncodingRotated2Bit: {0x66, 1.0625},
+		protocol.EncodingSliced2: {0x66, 1.25 * math.Sqrt2}, protocol.EncodingSliced4: {0x66, 2.5}, protocol.EncodingSliced8: {0x66, 2.5 * math.Sqrt2},
+	} {
 		const minUpdates = 500
 		config := testchain.NewConfig(2000)
 		schema := &config.Schema
@@ -31,7 +34,7 @@ func TestUpdateAtTheBoundHasThePublishedInfluence(t *testing.T) {
 		}
 		norms, sum := testutil.RequireValue(update.ComputeSquaredNorms(schema, blob)), aggregate.NewSum(schema)
 		testutil.RequireEqual(t, "squared norm", norms[0], protocol.MaxSquaredNorm)
-		testutil.RequireNoError(t, sum.AddBlobs(blob))
+		testutil.RequireNoError(t, sum.AddBlobs(0, blob))
 		base := testutil.RequireValue(aggregate.NewInitialFiles(schema, tensor.NewModel(schema).Encode()))
 		files := testutil.RequireValue(aggregate.ComputeNextModel(config, 7, base, sum, []protocol.CommittedUpdate{{SquaredNorms: norms}}))
 		var squaredDistance float64

@@ -97,7 +97,7 @@ func restoreQuantized(schema *protocol.Schema, layout tensor.FileLayout, model, 
 
 // quantizeTensor overwrites the blocks of the base model, at the start of output, from little-endian floats.
 func quantizeTensor(output, data []byte, encoding protocol.Encoding) {
-	maxValue, hasStableScales := stableMaxValues[encoding]
+	maxValue, hasStableScales := stableMaxValues[encoding.GetCodeWidth()]
 	for floats := range slices.Chunk(data, floatSize*protocol.ChunkLength) {
 		block := output[:floatSize+len(floats)/floatSize]
 		if hasStableScales {

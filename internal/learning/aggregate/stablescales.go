@@ -5,15 +5,14 @@ import (
 	"slices"
 
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
-	"github.com/ciderlane/fedledger/protocol"
 )
 
 // A scale that follows the largest weight of its block changes many values in every round. The
 // copy of a group with compact updates therefore has stable scales: powers of two that a block
 // keeps from its base model while they fit. See journal/model-patches.md.
 
-// stableMaxValues holds the largest magnitude of a value for the encodings with stable scales.
-var stableMaxValues = map[protocol.Encoding]float32{protocol.EncodingRotated1Bit: 31, protocol.EncodingRotated2Bit: 127}
+// stableMaxValues holds the largest magnitude of a value for the code widths of the encodings with stable scales.
+var stableMaxValues = map[int]float32{1: 31, 2: 127}
 
 // minScaleUsePercent is the share of its range below which a block gives up a scale.
 const minScaleUsePercent = 35

@@ -31,6 +31,8 @@ type partialSum struct {
 	lanes [protocol.ChunkLength / 8][2]uint64
 	// multiplierSum is so small that no lane overflows.
 	multiplierSum int32
+	// skippedSums holds, for each half of the chunk, the part of multiplierSum that added no codes to it.
+	skippedSums [2]int32
 	// rotatedWidth is zero for int8. Otherwise, lanes holds codes of this width; see addRotatedChunk.
 	rotatedWidth uint8
 }
@@ -115,30 +117,42 @@ func (s *Sum) Reset() {
 	clear(s.partials)
 }
 
-// AddBlobs adds blobs, or nothing if one has the wrong size. It is fastest for multiples of
-// BatchLength blobs; see journal/kernels.md.
-func (s *Sum) AddBlobs(blobs ...[]byte) error {
+// AddBlobs adds blobs, or nothing if one has the wrong size. sliceIndex is Schema.SelectSlice of
+// each of their units. It is fastest for multiples of BatchLength blobs; see journal/kernels.md.
+func (s *Sum) AddBlobs(sliceIndex int, blobs ...[]byte) error {
 	for _, blob := range blobs {
 		if err := update.CheckBlobSize(len(blob), s.blobSize); err != nil {
 			return err
 		}
 	}
-	for ; len(blobs) >= BatchLength; blobs = blobs[BatchLength:] {
-		s.addBatch((*[BatchLength][]byte)(blobs))
-	}
-	for _, blob := range blobs {
-		for elementIndex, chunk := range s.layout.SplitBlob(blob) {
-			s.addChunk(elementIndex/protocol.ChunkLength, chunk)
+	blobOffset := 0
+	for groupIndex, encoding := range s.layout.Encodings {
+		start, end := s.layout.GroupOffsets[groupIndex], s.layout.GroupOffsets[groupIndex+1]
+		remaining := blobs
+		for ; encoding == protocol.EncodingRotated1Bit && len(remaining) >= BatchLength; remaining = remaining[BatchLength:] {
+			s.add1BitBatch(start, end, (*[BatchLength][]byte)(remaining), blobOffset)
 		}
+		for _, blob := range remaining { // Alternating between the blobs would defeat the prefetcher.
+			s.addGroup(start, end, encoding, sliceIndex, blob[blobOffset:])
+		}
+		blobOffset += (end - start) / encoding.GetChunkLength() * encoding.GetChunkSize()
 	}
 	return nil
 }
 
-func (s *Sum) addChunk(chunkIndex int, chunk update.Chunk) {
-	if chunk.IsRotated() {
-		s.addRotatedChunk(chunkIndex, chunk)
-	} else {
-		s.addInt8Chunk(chunkIndex, chunk)
+// addGroup adds the chunks at the start of data to the elements from start to end.
+func (s *Sum) addGroup(start, end int, encoding protocol.Encoding, sliceIndex int, data []byte) {
+	chunkLength, isSliced, sliceOffset := encoding.GetChunkLength(), encoding.GetSliceCount() > 1, encoding.GetSliceOffset(sliceIndex)
+	for chunk := range update.SplitChunks(encoding, data, (end-start)/chunkLength) {
+		switch {
+		case isSliced:
+			s.addSlicedChunk(start+sliceOffset, chunk)
+		case chunk.IsRotated():
+			s.addRotatedChunk(start/protocol.ChunkLength, chunk)
+		default:
+			s.addInt8Chunk(start/protocol.ChunkLength, chunk)
+		}
+		start += chunkLength
 	}
 }
 

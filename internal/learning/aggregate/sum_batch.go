@@ -11,24 +11,10 @@ import (
 // BatchLength is the number of blobs that AddBlobs adds in one pass over the sum.
 const BatchLength = 4
 
-func (s *Sum) addBatch(blobs *[BatchLength][]byte) {
-	groupOffset := 0
-	for groupIndex, encoding := range s.layout.Encodings {
-		firstIndex, chunkSize := s.layout.GroupOffsets[groupIndex]/protocol.ChunkLength, encoding.GetChunkSize()
-		chunkCount := (s.layout.GroupOffsets[groupIndex+1] - s.layout.GroupOffsets[groupIndex]) / encoding.GetChunkLength()
-		if encoding == protocol.EncodingRotated1Bit {
-			for index := range chunkCount {
-				s.add1BitChunks(firstIndex+index*quartersPerChunk, blobs, groupOffset+index*chunkSize)
-			}
-		} else {
-			stride := encoding.GetChunkLength() / protocol.ChunkLength
-			for _, blob := range blobs { // Alternating between the blobs would defeat the prefetcher.
-				for index := range chunkCount {
-					s.addChunk(firstIndex+index*stride, update.NewChunk(encoding, blob[groupOffset+index*chunkSize:]))
-				}
-			}
-		}
-		groupOffset += chunkCount * chunkSize
+// add1BitBatch adds the chunks from blobOffset of each blob to the elements from start to end.
+func (s *Sum) add1BitBatch(start, end int, blobs *[BatchLength][]byte, blobOffset int) {
+	for chunkSize := protocol.EncodingRotated1Bit.GetChunkSize(); start < end; start, blobOffset = start+protocol.RotatedChunkLength, blobOffset+chunkSize {
+		s.add1BitChunks(start/protocol.ChunkLength, blobs, blobOffset)
 	}
 }
 

@@ -38,16 +38,21 @@ const lowLaneBits = 0x0001000100010001
 
 func (p *partialSum) add1BitCodes(codes *[32]byte, multiplier uint64) {
 	for index := range len(codes) / 8 {
-		lanes, word := (*[8][2]uint64)(p.lanes[8*index:8*index+8]), binary.LittleEndian.Uint64(codes[8*index:8*index+8])
-		word = addCodePair(&lanes[0], word, 1, lowLaneBits, multiplier)
-		word = addCodePair(&lanes[1], word, 1, lowLaneBits, multiplier)
-		word = addCodePair(&lanes[2], word, 1, lowLaneBits, multiplier)
-		word = addCodePair(&lanes[3], word, 1, lowLaneBits, multiplier)
-		word = addCodePair(&lanes[4], word, 1, lowLaneBits, multiplier)
-		word = addCodePair(&lanes[5], word, 1, lowLaneBits, multiplier)
-		word = addCodePair(&lanes[6], word, 1, lowLaneBits, multiplier)
-		addCodePair(&lanes[7], word, 1, lowLaneBits, multiplier)
+		p.add1BitWord(index, binary.LittleEndian.Uint64(codes[8*index:8*index+8]), multiplier)
 	}
+}
+
+// add1BitWord adds the 64 codes of word to the elements from 64*wordIndex.
+func (p *partialSum) add1BitWord(wordIndex int, word, multiplier uint64) {
+	lanes := (*[8][2]uint64)(p.lanes[8*wordIndex : 8*wordIndex+8])
+	word = addCodePair(&lanes[0], word, 1, lowLaneBits, multiplier)
+	word = addCodePair(&lanes[1], word, 1, lowLaneBits, multiplier)
+	word = addCodePair(&lanes[2], word, 1, lowLaneBits, multiplier)
+	word = addCodePair(&lanes[3], word, 1, lowLaneBits, multiplier)
+	word = addCodePair(&lanes[4], word, 1, lowLaneBits, multiplier)
+	word = addCodePair(&lanes[5], word, 1, lowLaneBits, multiplier)
+	word = addCodePair(&lanes[6], word, 1, lowLaneBits, multiplier)
+	addCodePair(&lanes[7], word, 1, lowLaneBits, multiplier)
 }
 
 func (p *partialSum) add2BitCodes(codes *[64]byte, multiplier uint64) {
@@ -70,8 +75,10 @@ func addCodePair(lanes *[2]uint64, word uint64, codeWidth uint, mask, multiplier
 
 // addCodesToTotals converts the sums of multiplier*code to sums of multiplier*level.
 func (p *partialSum) addCodesToTotals(totals *chunkTotals) {
-	bias, stride := (int32(1)<<p.rotatedWidth-1)*p.multiplierSum, 16/p.rotatedWidth
+	maxLevel, stride := int32(1)<<p.rotatedWidth-1, 16/p.rotatedWidth
+	biases := [2]int32{maxLevel * (p.multiplierSum - p.skippedSums[0]), maxLevel * (p.multiplierSum - p.skippedSums[1])}
 	for wordIndex := range uint8(2 * len(p.lanes)) {
+		bias := biases[int(wordIndex)/len(p.lanes)]
 		word, index := p.lanes[wordIndex/2][wordIndex%2], 4*wordIndex-3*(wordIndex&(stride-1))
 		totals[index] += 2*int32(uint16(word)) - bias
 		totals[index+stride] += 2*int32(uint16(word>>16)) - bias

@@ -39,11 +39,11 @@ func TestRotatedSumMatchesElementwiseSum(t *testing.T) {
 				chunk.SetMultiplier(chunk.GetMultiplier() & multiplier)
 				chunk.AddSteps(expected[elementIndex:])
 			}
-			testutil.RequireNoError(t, sums[blobIndex%3].AddBlobs(blob))
+			testutil.RequireNoError(t, sums[blobIndex%3].AddBlobs(0, blob))
 			batches[min(blobIndex%3, 1)] = append(batches[min(blobIndex%3, 1)], blob)
 		}
 		batched := NewSum(schema)
-		testutil.RequireNoError(t, batched.AddBlobs(slices.Concat(batches[0], batches[1], batches[0], batches[0], batches[0])...))
+		testutil.RequireNoError(t, batched.AddBlobs(0, slices.Concat(batches[0], batches[1], batches[0], batches[0], batches[0])...))
 		for range 3 {
 			testutil.RequireNoError(t, batched.Subtract(sums[0]))
 		}
@@ -83,7 +83,7 @@ func TestRoundsMatchReferenceAndPinnedHashesInEveryEncoding(t *testing.T) {
 				blob[index] = byte(index * (index + 2*round + 29*unit) / 7)
 			}
 			updates[unit].SquaredNorms = testutil.RequireValue(update.ComputeSquaredNorms(&config.Schema, blob))
-			testutil.RequireNoError(t, sum.AddBlobs(blob))
+			testutil.RequireNoError(t, sum.AddBlobs(0, blob))
 		}
 		files = testutil.RequireValue(ComputeNextModel(config, uint64(round)<<30, files, sum, updates))
 	}

@@ -85,21 +85,21 @@ func TestSumIsIndependentOfOrderAndGrouping(t *testing.T) {
 			blobs[index] = newRandomBlob(random, schema, maxMultiplier)
 		}
 		batched, streamed, merged := NewSum(schema), NewSum(schema), NewSum(schema)
-		testutil.RequireNoError(t, batched.AddBlobs(blobs...))
+		testutil.RequireNoError(t, batched.AddBlobs(0, blobs...))
 		checkSum(t, batched, blobs)
 
 		random.Shuffle(len(blobs), func(i, j int) { blobs[i], blobs[j] = blobs[j], blobs[i] })
 		for _, blob := range blobs[:100] {
-			testutil.RequireNoError(t, streamed.AddBlobs(blob))
+			testutil.RequireNoError(t, streamed.AddBlobs(0, blob))
 		}
 		batched.Reset()
-		testutil.RequireNoError(t, batched.AddBlobs(blobs[100:200]...))
+		testutil.RequireNoError(t, batched.AddBlobs(0, blobs[100:200]...))
 		decoded, err := DecodeSum(schema, batched.Encode())
 		testutil.RequireNoError(t, err)
-		testutil.RequireNoError(t, merged.AddBlobs(blobs[200:250]...))
+		testutil.RequireNoError(t, merged.AddBlobs(0, blobs[200:250]...))
 		testutil.RequireNoError(t, merged.Merge(streamed))
 		testutil.RequireNoError(t, merged.Merge(decoded))
-		testutil.RequireNoError(t, merged.AddBlobs(blobs[250:]...))
+		testutil.RequireNoError(t, merged.AddBlobs(0, blobs[250:]...))
 		checkSum(t, merged, blobs)
 	}
 }
@@ -109,7 +109,7 @@ func TestExtremeValuesDoNotOverflowLanes(t *testing.T) {
 		for _, multiplier := range []uint16{1, 129, 257, 258} {
 			blob := append(binary.LittleEndian.AppendUint16(nil, multiplier), bytes.Repeat([]byte{value}, protocol.ChunkLength)...)
 			blobs, sum := slices.Repeat([][]byte{blob}, 600), NewSum(newVectorSchema(1))
-			testutil.RequireNoError(t, sum.AddBlobs(blobs...))
+			testutil.RequireNoError(t, sum.AddBlobs(0, blobs...))
 			checkSum(t, sum, blobs)
 		}
 	}
@@ -119,7 +119,7 @@ func TestLargestSampleAtTheBoundFitsInt32(t *testing.T) {
 	blob := make([]byte, protocol.ChunkSize)
 	copy(blob, []byte{0, 4, 64})
 	sum := NewSum(newVectorSchema(1))
-	testutil.RequireNoError(t, sum.AddBlobs(slices.Repeat([][]byte{blob}, protocol.MaxSampleSize)...))
+	testutil.RequireNoError(t, sum.AddBlobs(0, slices.Repeat([][]byte{blob}, protocol.MaxSampleSize)...))
 	if actual := sum.loadChunk(0, new(chunkTotals))[0]; actual != protocol.MaxSampleSize*protocol.StepsPerBound {
 		t.Errorf("sum is %d", actual)
 	}
@@ -129,7 +129,7 @@ func TestWrongSizesLeaveSumUnchanged(t *testing.T) {
 	schema := newVectorSchema(300)
 	blob, sum := newRandomBlob(rand.New(rand.NewPCG(2, 2)), schema, 9), NewSum(schema)
 	for index, err := range []error{
-		sum.AddBlobs(blob, blob[1:]), sum.Merge(NewSum(newVectorSchema(1))),
+		sum.AddBlobs(0, blob, blob[1:]), sum.Merge(NewSum(newVectorSchema(1))),
 	} {
 		if protocol.GetErrorCode(err) != protocol.CodeSizeMismatch {
 			t.Errorf("call %d gives %v, expected a size mismatch", index, err)

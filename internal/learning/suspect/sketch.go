@@ -11,6 +11,8 @@ import (
 // Sketch is an update, projected to at most sketchLength elements.
 type Sketch struct {
 	unit protocol.PublicKey
+	// sliceIndex is that of the blob. Sketches of different slices have no element in common.
+	sliceIndex int
 	// rank orders the sketches of a round at random.
 	rank protocol.Hash
 	// direction has length 1 as a vector.
@@ -51,8 +53,8 @@ func NewSketcher(schema *protocol.Schema, seed protocol.Hash) *Sketcher {
 		for range chunkCount {
 			if group.HasMomentum {
 				s.projections = append(s.projections, chunkProjection{encoding: group.Encoding, blobOffset: blobOffset, offset: s.length})
-				s.length += group.Encoding.GetChunkLength()
-				s.gain += (update.GetGain(group.Encoding) - s.gain) * float64(group.Encoding.GetChunkLength()) / float64(s.length)
+				s.length += group.Encoding.GetSliceLength()
+				s.gain += (update.GetGain(group.Encoding) - s.gain) * float64(group.Encoding.GetSliceLength()) / float64(s.length)
 			}
 			blobOffset += group.Encoding.GetChunkSize()
 		}
@@ -61,7 +63,7 @@ func NewSketcher(schema *protocol.Schema, seed protocol.Hash) *Sketcher {
 		s.length = sketchLength
 		random := rand.New(rand.NewChaCha8(seed))
 		for index := range s.projections {
-			s.projections[index].offset = random.IntN(sketchLength - s.projections[index].encoding.GetChunkLength() + 1)
+			s.projections[index].offset = random.IntN(sketchLength - s.projections[index].encoding.GetSliceLength() + 1)
 			s.projections[index].isNegated = random.IntN(2) == 1
 		}
 	}
@@ -70,7 +72,7 @@ func NewSketcher(schema *protocol.Schema, seed protocol.Hash) *Sketcher {
 
 // ComputeSketch returns the sketch of the in-bound blob of unit, or nil if its projection is
 // zero. The blob has the size of the schema.
-func (s *Sketcher) ComputeSketch(unit protocol.PublicKey, blob []byte) *Sketch {
+func (s *Sketcher) ComputeSketch(unit protocol.PublicKey, sliceIndex int, blob []byte) *Sketch {
 	added, subtracted := make([]int32, s.length), make([]int32, s.length)
 	for _, projection := range s.projections {
 		totals := added
@@ -90,7 +92,7 @@ func (s *Sketcher) ComputeSketch(unit protocol.PublicKey, blob []byte) *Sketch {
 	for index := range direction {
 		direction[index] /= norm
 	}
-	return &Sketch{unit: unit, rank: protocol.ComputeSampleScore(s.seed, unit), direction: direction, norm: norm, gain: s.gain}
+	return &Sketch{unit: unit, sliceIndex: sliceIndex, rank: protocol.ComputeSampleScore(s.seed, unit), direction: direction, norm: norm, gain: s.gain}
 }
 
 // estimateCosine returns the cosine of two updates from the cosine of their sketches, which coarse levels

@@ -39,15 +39,15 @@ func TestSketchPreservesCosine(t *testing.T) {
 	for _, chunkCount := range []int{8, 9, 1000} {
 		schema := newSchema(chunkCount)
 		sketcher := NewSketcher(schema, protocol.Hash{1})
-		reference := sketcher.ComputeSketch(protocol.PublicKey{}, generateBlob(schema, 1, noise))
+		reference := sketcher.ComputeSketch(protocol.PublicKey{}, 0, generateBlob(schema, 1, noise))
 		for weight, expected := range map[float64]float64{1: 0.5, 0: 0, -1: -0.5} {
-			sketch := sketcher.ComputeSketch(protocol.PublicKey{}, generateBlob(schema, weight, rand.New(rand.NewPCG(2, 2))))
+			sketch := sketcher.ComputeSketch(protocol.PublicKey{}, 0, generateBlob(schema, weight, rand.New(rand.NewPCG(2, 2))))
 			actual := float64(computeInnerProduct(sketch.direction, reference.direction))
 			if math.Abs(actual-expected) > 0.1 || len(sketch.direction) > sketchLength {
 				t.Errorf("%d chunks: cosine is %.3f from %d elements, expected %.1f from at most %d", chunkCount, actual, len(sketch.direction), expected, sketchLength)
 			}
 		}
-		if sketch := sketcher.ComputeSketch(protocol.PublicKey{}, make([]byte, schema.GetBlobSize())); sketch != nil {
+		if sketch := sketcher.ComputeSketch(protocol.PublicKey{}, 0, make([]byte, schema.GetBlobSize())); sketch != nil {
 			t.Errorf("sketch of a zero update is %v, expected nil", sketch)
 		}
 	}
@@ -66,7 +66,7 @@ func TestTrackerFindsPersistentMinority(t *testing.T) {
 			if index < attackerCount || index == occasionalUnit && round < 3 {
 				weight = -3 // The attackers dominate the sum.
 			}
-			sketches[index] = sketcher.ComputeSketch(protocol.PublicKey{byte(index)}, generateBlob(schema, weight, noise))
+			sketches[index] = sketcher.ComputeSketch(protocol.PublicKey{byte(index)}, 0, generateBlob(schema, weight, noise))
 		}
 		tracker.AddSketches(sketches)
 		tracker.AddManifest(&protocol.Manifest{Exclusions: []protocol.Exclusion{{Unit: protocol.PublicKey{excludedUnit}}}})
@@ -84,7 +84,7 @@ func TestTrackerFindsPersistentMinority(t *testing.T) {
 
 func TestSmallRoundHasNoScores(t *testing.T) {
 	schema := newSchema(1)
-	sketch := NewSketcher(schema, protocol.Hash{}).ComputeSketch(protocol.PublicKey{}, generateBlob(schema, 1, rand.New(rand.NewPCG(1, 1))))
+	sketch := NewSketcher(schema, protocol.Hash{}).ComputeSketch(protocol.PublicKey{}, 0, generateBlob(schema, 1, rand.New(rand.NewPCG(1, 1))))
 	tracker := NewTracker()
 	if tracker.AddSketches([]*Sketch{sketch, nil, nil, nil, nil}); len(tracker.records) != 0 {
 		t.Errorf("records are %v, expected none", tracker.records)
@@ -114,7 +114,7 @@ func TestTrackerFindsSharedDirection(t *testing.T) {
 						unitNoise = rand.New(rand.NewPCG(2, uint64(round)))
 					}
 				}
-				sketches[index] = sketcher.ComputeSketch(protocol.PublicKey{byte(index)}, generateBlob(schema, weight, unitNoise))
+				sketches[index] = sketcher.ComputeSketch(protocol.PublicKey{byte(index)}, 0, generateBlob(schema, weight, unitNoise))
 				if index < attackerCount && test.isAttackerSmall {
 					sketches[index].norm /= 10
 				}
@@ -139,14 +139,14 @@ func TestCosineEstimateIsIndependentOfEncoding(t *testing.T) {
 	config := &protocol.Config{Schema: *newSchema(chunkCount)}
 	config.Parameters.L2Bounds = []protocol.Float32{protocol.NewFloat32(1), protocol.NewFloat32(1)}
 	for _, encodingName := range []string{"int8", "2bit", "1bit"} {
-		testutil.RequireNoError(t, config.Schema.SelectEncodings(encodingName))
+		testutil.RequireNoError(t, config.Schema.SelectEncodings(encodingName, protocol.EncodingRotated1Bit))
 		computeSketch := func(cosine float64) *Sketch {
 			delta, random := make([]float32, (1+chunkCount)*protocol.ChunkLength), rand.New(rand.NewPCG(1, 1))
 			for index := range delta {
 				delta[index] = float32(cosine*random.NormFloat64() + math.Sqrt(1-cosine*cosine)*random.NormFloat64())
 			}
 			blob := testutil.RequireValue(update.EncodeDelta(config, delta, &protocol.Round{Number: 1}, protocol.PublicKey{}))
-			return NewSketcher(&config.Schema, protocol.Hash{1}).ComputeSketch(protocol.PublicKey{}, blob)
+			return NewSketcher(&config.Schema, protocol.Hash{1}).ComputeSketch(protocol.PublicKey{}, 0, blob)
 		}
 		reference := computeSketch(1)
 		for _, expected := range []float64{-0.4, 0, 0.5, 0.9, 1} {
@@ -154,6 +154,36 @@ func TestCosineEstimateIsIndependentOfEncoding(t *testing.T) {
 			if math.Abs(float64(actual)-expected) > 0.07 {
 				t.Errorf("%s: estimated cosine is %.3f, expected %v", encodingName, actual, expected)
 			}
+		}
+	}
+}
+
+// Units that submit one vector have disjoint codes unless they share a slice.
+func TestTrackerFindsEqualUpdatesInSlices(t *testing.T) {
+	const unitCount, attackerCount, chunkCount = 800, 160, 16
+	config, random, tracker := &protocol.Config{Schema: *newSchema(chunkCount)}, rand.New(rand.NewPCG(1, 1)), NewTracker()
+	config.Schema.Groups[1].Encoding = protocol.EncodingSliced8
+	config.Parameters.L2Bounds = []protocol.Float32{protocol.NewFloat32(1), protocol.NewFloat32(1)}
+	delta := make([]float32, (1+chunkCount)*protocol.ChunkLength)
+	for round := range uint64(NewThresholds().MinComparedCount) {
+		sketcher, sketches := NewSketcher(&config.Schema, protocol.HashValue(round)), make([]*Sketch, unitCount)
+		for index := range sketches {
+			if index == 0 || index >= attackerCount {
+				for elementIndex := range delta {
+					delta[elementIndex] = float32(random.NormFloat64())
+				}
+			}
+			unit := protocol.PublicKey{byte(index), byte(index >> 8)}
+			blob := testutil.RequireValue(update.EncodeDelta(config, delta, &protocol.Round{Number: round}, unit))
+			sketches[index] = sketcher.ComputeSketch(unit, config.Schema.SelectSlice(round, protocol.Hash{}, unit), blob)
+		}
+		tracker.AddSketches(sketches)
+	}
+	findings := tracker.ListSuspects(NewThresholds())
+	testutil.RequireEqual(t, "number of findings", len(findings), attackerCount)
+	for _, finding := range findings {
+		if finding.Unit[0] >= attackerCount || finding.Unit[1] != 0 || !finding.IsCoordinated {
+			t.Errorf("finding is %+v, expected a coordinated attacker", finding)
 		}
 	}
 }

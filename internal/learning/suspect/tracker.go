@@ -101,15 +101,23 @@ func (t *Tracker) AddManifest(manifest *protocol.Manifest) {
 	}
 }
 
-// AddSketches records the scores of the sketches of one round. It ignores nil elements, and a
-// round of fewer than minRoundSize sketches.
+// AddSketches records the scores of the sketches of one round. Each is compared with those of its
+// slice, which is a random projection of the updates. It ignores nil elements, and a slice with fewer
+// than minRoundSize sketches.
 func (t *Tracker) AddSketches(sketches []*Sketch) {
-	sketches = slices.DeleteFunc(slices.Clone(sketches), func(sketch *Sketch) bool { return sketch == nil })
-	if len(sketches) < minRoundSize {
-		return
+	sketchesBySlice := map[int][]*Sketch{}
+	for _, sketch := range sketches {
+		if sketch != nil {
+			sketchesBySlice[sketch.sliceIndex] = append(sketchesBySlice[sketch.sliceIndex], sketch)
+		}
 	}
-	for index, scores := range computeScores(sketches) {
-		t.getRecord(sketches[index].unit).addScores(scores)
+	for _, compared := range sketchesBySlice {
+		if len(compared) < minRoundSize {
+			continue
+		}
+		for index, scores := range computeScores(compared) {
+			t.getRecord(compared[index].unit).addScores(scores)
+		}
 	}
 }
 

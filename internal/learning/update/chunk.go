@@ -20,6 +20,18 @@ func NewChunk(encoding protocol.Encoding, data []byte) Chunk {
 	return Chunk{data: data[:encoding.GetChunkSize()], codeWidth: encoding.GetCodeWidth()}
 }
 
+// SplitChunks yields the first chunkCount chunks of data.
+func SplitChunks(encoding protocol.Encoding, data []byte, chunkCount int) iter.Seq[Chunk] {
+	chunkSize, codeWidth := encoding.GetChunkSize(), encoding.GetCodeWidth()
+	return func(yield func(Chunk) bool) {
+		for index := range chunkCount {
+			if !yield(Chunk{data: data[index*chunkSize:][:chunkSize], codeWidth: codeWidth}) {
+				return
+			}
+		}
+	}
+}
+
 // SplitBlob yields each chunk of blob, which has the size of the schema, with the index of its
 // first element in the vector.
 func (l Layout) SplitBlob(blob []byte) iter.Seq2[int, Chunk] {
@@ -52,7 +64,7 @@ func (c Chunk) GetCodeWidth() int { return c.codeWidth }
 // IsRotated reports whether c has a rotated encoding.
 func (c Chunk) IsRotated() bool { return c.codeWidth != int8CodeWidth }
 
-// AddSteps adds the elements of c, in steps, to the first elements of totals.
+// AddSteps adds the elements that c has codes for, in steps, to the first elements of totals.
 func (c Chunk) AddSteps(totals []int32) {
 	multiplier, codes := int32(c.GetMultiplier()), c.GetCodes()
 	if !c.IsRotated() {
@@ -63,7 +75,7 @@ func (c Chunk) AddSteps(totals []int32) {
 		return
 	}
 	maxCode := int32(1)<<c.codeWidth - 1
-	for index := range totals[:protocol.RotatedChunkLength] {
+	for index := range totals[:8*len(codes)/c.codeWidth] {
 		bitOffset := uint(index * c.codeWidth)
 		totals[index] += multiplier * (2*(int32(codes[bitOffset/8]>>(bitOffset%8))&maxCode) - maxCode)
 	}

@@ -73,15 +73,16 @@ func EncodeDelta(config *protocol.Config, delta []float32, round *protocol.Round
 	}
 	seed := protocol.HashValue([]any{round.Number, unit})
 	random := rand.NewPCG(binary.LittleEndian.Uint64(seed[:]), binary.LittleEndian.Uint64(seed[8:]))
-	blob, entropy, err := quantizeDelta(config, delta, round, noDither, random)
+	sliceIndex := config.Schema.SelectSlice(round.Number, round.BaseModel.Model, unit)
+	blob, entropy, err := quantizeDelta(config, delta, round, sliceIndex, noDither, random)
 	if err == nil && entropy < minBlobEntropy && !storeNonce(layout, blob, seed) {
-		blob, _, err = quantizeDelta(config, delta, round, findFinestChunk(layout, blob), random)
+		blob, _, err = quantizeDelta(config, delta, round, sliceIndex, findFinestChunk(layout, blob), random)
 	}
 	return blob, err
 }
 
 // quantizeDelta also returns a lower bound on the entropy of the blob, in bits.
-func quantizeDelta(config *protocol.Config, delta []float32, round *protocol.Round, ditheredOffset int, random *rand.PCG) (blob []byte, entropy int, err error) {
+func quantizeDelta(config *protocol.Config, delta []float32, round *protocol.Round, sliceIndex, ditheredOffset int, random *rand.PCG) (blob []byte, entropy int, err error) {
 	layout := ComputeLayout(&config.Schema)
 	blob = make([]byte, config.Schema.GetBlobSize())
 	bounds, isZero, remaining := config.ListBounds(&round.BaseModel), true, blob
@@ -93,7 +94,9 @@ func quantizeDelta(config *protocol.Config, delta []float32, round *protocol.Rou
 		}
 		bound := float64(bounds[groupIndex].ToFloat())
 		scale := protocol.StepsPerBound / max(bound, norm/ClipFraction)
-		quantizer := groupQuantizer{encoding: group.Encoding, roundNumber: round.Number, groupOffset: start, ditheredOffset: ditheredOffset, random: random}
+		quantizer := groupQuantizer{
+			encoding: group.Encoding, roundNumber: round.Number, sliceIndex: sliceIndex, groupOffset: start, ditheredOffset: ditheredOffset, random: random,
+		}
 		if quantizer.quantizeGroup(remaining, delta[start:end], scale) != 0 {
 			isZero = false
 		}
@@ -109,6 +112,7 @@ func quantizeDelta(config *protocol.Config, delta []float32, round *protocol.Rou
 type groupQuantizer struct {
 	encoding    protocol.Encoding
 	roundNumber uint64
+	sliceIndex  int
 	// groupOffset is the index of the group's first element in the vector.
 	groupOffset int
 	// ditheredOffset is that of an int8 chunk whose rounding gets extra noise, or noDither.
@@ -128,7 +132,7 @@ func (q *groupQuantizer) quantizeGroup(chunks []byte, values []float32, scale fl
 		for chunkIndex := range len(values) / chunkLength {
 			chunk, start := NewChunk(q.encoding, chunks[chunkIndex*q.encoding.GetChunkSize():]), chunkIndex*chunkLength
 			if chunk.IsRotated() {
-				chunk.quantizeRotated(values[start:start+chunkLength], scale, deriveRotation(q.roundNumber, q.groupOffset+start), q.random)
+				chunk.quantizeRotated(values[start:start+chunkLength], scale, deriveRotation(q.roundNumber, q.groupOffset+start), q.encoding.GetSliceOffset(q.sliceIndex), q.random)
 				q.entropy += minBlobEntropy * min(1, int(chunk.GetMultiplier())) // Each round has its own rotation.
 			} else {
 				q.entropy += chunk.quantizeInt8((*[protocol.ChunkLength]float32)(values[start:]), scale, q.groupOffset+start == q.ditheredOffset, q.random)

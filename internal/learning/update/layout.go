@@ -8,7 +8,8 @@
 //
 // A chunk has 256 int8 levels, or 1,024 codes of 1 or 2 bits for the levels -1, 1 or -3, -1, 1, 3.
 // An element is multiplier*level steps. In int8, a step is the group's l2_bound / 65536. The other
-// encodings hold rotated elements, so their sum needs InvertRotation.
+// encodings hold rotated elements, so their sum needs InvertRotation. A sliced encoding has the codes
+// of only one slice of each chunk; the blob does not say which (see protocol.Schema.SelectSlice).
 // Every byte string of the schema's blob size is a well-formed blob.
 //
 // Functions are safe for concurrent use; a NormWriter is not.

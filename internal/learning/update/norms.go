@@ -112,7 +112,7 @@ func (c Chunk) computeSquaredNorm() uint64 {
 
 func (c Chunk) sumSquaredLevels() uint64 {
 	switch c.codeWidth {
-	case 1:
+	case 1: // A slice counts as its whole chunk.
 		return protocol.RotatedChunkLength
 	case 2:
 		return protocol.RotatedChunkLength + (3*3-1)*countOuterLevels((*[protocol.RotatedChunkLength / 4]byte)(c.GetCodes()))

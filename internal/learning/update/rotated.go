@@ -14,7 +14,8 @@ const deviationShift = 20
 
 // quantizeRotated stores the levels that are nearest to the rotated values, with the multiplier at
 // which the chunk has the norm of values*scale. The attested norm is thereby that of the delta.
-func (c Chunk) quantizeRotated(values []float32, scale float64, signs rotation, random *rand.PCG) {
+// The codes are those of the rotated elements from sliceOffset.
+func (c Chunk) quantizeRotated(values []float32, scale float64, signs rotation, sliceOffset int, random *rand.PCG) {
 	norm := ComputeNorm(values)
 	if norm == 0 {
 		return
@@ -27,7 +28,7 @@ func (c Chunk) quantizeRotated(values []float32, scale float64, signs rotation, 
 	signs.rotateVector(&vector)
 	// For normal values, the best uniform quantizer of 2 bits has a step of 0.996 deviations.
 	codes, codeWidth := c.GetCodes(), c.GetCodeWidth()
-	maxCode, remaining := int64(1)<<codeWidth-1, vector[:]
+	maxCode, remaining := int64(1)<<codeWidth-1, vector[sliceOffset:]
 	for ; len(codes) > 0; codes, remaining = codes[8:], remaining[64/codeWidth:] {
 		var word uint64
 		for index, value := range remaining[:64/codeWidth] {

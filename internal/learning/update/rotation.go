@@ -40,13 +40,14 @@ func (r *rotation) rotateVector(vector *chunkVector) {
 }
 
 // InvertRotation turns steps, the sum of the rotated chunks that start at elementIndex of the
-// vector, into the sum of the updates in steps of l2_bound / StepsPerBound.
+// vector, into the sum of the updates in steps of l2_bound / StepsPerBound. An element has the
+// codes of one in GetSliceCount updates on average, so it is multiplied by that fixed number.
 func InvertRotation(steps *[protocol.RotatedChunkLength]int32, encoding protocol.Encoding, roundNumber uint64, elementIndex int) {
 	var vector, intermediate chunkVector
 	for index, step := range steps {
 		vector[index] = int64(step)
 	}
-	signs, gain := deriveRotation(roundNumber, elementIndex), int64(GetGain(encoding)*(1<<gainShift))
+	signs, gain := deriveRotation(roundNumber, elementIndex), int64(GetGain(encoding)*(1<<gainShift))*int64(encoding.GetSliceCount())
 	transformVector(&intermediate, &vector)
 	negateElements(&intermediate, &signs[1])
 	transformVector(&vector, &intermediate)
@@ -59,11 +60,12 @@ func InvertRotation(steps *[protocol.RotatedChunkLength]int32, encoding protocol
 
 // GetGain returns the factor by which decoding lengthens an update. The levels of a normal vector have
 // a cosine of 1/1.2533 or 1/1.0653 with it, so an update keeps its length in its own direction, and no more.
+// A slice is longer by another factor of the square root of the slice count, but not in that direction.
 func GetGain(encoding protocol.Encoding) float64 {
-	switch encoding {
-	case protocol.EncodingRotated1Bit:
+	switch encoding.GetCodeWidth() {
+	case 1:
 		return 1.25
-	case protocol.EncodingRotated2Bit:
+	case 2:
 		return 1.0625
 	default:
 		return 1

@@ -61,8 +61,8 @@ func drawAction(history *testhistory.History, random *rand.Rand) protocol.Action
 	case 3:
 		return protocol.Action{HoldRelease: &protocol.HoldRelease{IsHeld: random.IntN(4) == 0}}
 	case 4, 5:
-		encodings := []protocol.Encoding{protocol.EncodingInt8, protocol.EncodingRotated1Bit, protocol.EncodingRotated2Bit}
-		return protocol.Action{SetEncoding: &protocol.SetEncoding{Group: "weights", Encoding: encodings[random.IntN(3)]}}
+		encodings := []protocol.Encoding{protocol.EncodingInt8, protocol.EncodingRotated1Bit, protocol.EncodingRotated2Bit, protocol.EncodingSliced2, protocol.EncodingSliced4, protocol.EncodingSliced8}
+		return protocol.Action{SetEncoding: &protocol.SetEncoding{Group: "weights", Encoding: encodings[random.IntN(len(encodings))]}}
 	case 6:
 		return protocol.Action{SetRetention: &protocol.Retention{BlobRounds: []uint64{0, 3, 25}[random.IntN(3)], ModelRounds: random.Uint64N(6)}}
 	case 7:

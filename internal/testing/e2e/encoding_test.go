@@ -50,6 +50,8 @@ func TestExternalEncodingChangesWhileUnitsTrain(t *testing.T) {
 	n.applyProposal("encoding weights 1bit")
 	n.applyProposal(fmt.Sprint("rollback ", firstRound))
 	requireUnitBlob(130)
+	n.applyProposal("encoding weights 1bit/8")
+	requireUnitBlob(18)
 
 	_, err := n.client.Submit(n.ctx, n.unitKeys[1], saved)
 	testutil.RequireNoError(t, err)

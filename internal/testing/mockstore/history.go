@@ -98,7 +98,7 @@ func (h *History) FinishRounds(count int) {
 			}
 			sum, updates := aggregate.NewSum(&snapshot.Config.Schema), snapshot.Manifest.ListIncludedUpdates()
 			for _, included := range updates {
-				requireSuccess(sum.AddBlobs(h.content[included.Blob]))
+				requireSuccess(sum.AddBlobs(snapshot.Config.Schema.SelectSlice(snapshot.Manifest.Round, snapshot.Manifest.BaseModel.Model, included.Unit), h.content[included.Blob]))
 			}
 			h.installFiles(testutil.RequireValue(aggregate.ComputeNextModel(snapshot.Config, snapshot.Manifest.Round, h.files, sum, updates)))
 			ledger.AppendNext(ledger.CertifyModel(h.files.Hashes))

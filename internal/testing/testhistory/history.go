@@ -147,7 +147,8 @@ func (h *History) appendUpdates(round *Round) (sum *aggregate.Sum) {
 	for batch := range slices.Chunk(entries, round.UpdatesPerBlock) {
 		for _, committed := range h.AppendNext(batch...).Updates {
 			if committed.Exclusion == nil {
-				if err := sum.AddBlobs(h.content[httpapi.FormatBlobPath(roundNumber, committed.Certificate.Envelope.Envelope.Unit)]); err != nil {
+				envelope := &committed.Certificate.Envelope.Envelope
+				if err := sum.AddBlobs(schema.SelectSlice(roundNumber, envelope.BaseModel, envelope.Unit), h.content[httpapi.FormatBlobPath(roundNumber, envelope.Unit)]); err != nil {
 					panic(err)
 				}
 			}

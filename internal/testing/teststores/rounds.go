@@ -106,7 +106,7 @@ func (c *Cluster) CloseRound() {
 	c.AppendCutoff()
 	if snapshot := c.Chain.GetSnapshot(); snapshot.Manifest != nil {
 		sum := aggregate.NewSum(&snapshot.Config.Schema)
-		testutil.RequireNoError(c.test, sum.AddBlobs(c.includedBlobs...))
+		testutil.RequireNoError(c.test, sum.AddBlobs(0, c.includedBlobs...)) // NewBlob is int8, which has one slice.
 		model, err := aggregate.ComputeNextModel(snapshot.Config, snapshot.Manifest.Round, c.Model, sum, snapshot.Manifest.ListIncludedUpdates())
 		testutil.RequireNoError(c.test, err)
 		c.Model = model

@@ -188,7 +188,7 @@ def record_network(network: Network, output_directory: Path) -> None:
     network.run_command(
         "devnet --directory . --rounds 2 --simulated-units 3 --compromised-units 1 --dropout 0 "
         f"--unit-processes 3 --sample-size 4 --min-updates 2 --period {PERIOD_SECONDS}s "
-        f"--encoding 1bit --trainer {shlex.quote(trainer)}"
+        f"--encoding 1bit/8 --trainer {shlex.quote(trainer)}"
     )
     copy_data_directories(network, output_directory)
     time.sleep(3 * PERIOD_SECONDS)  # The outage makes the ledger skip round numbers.

@@ -42,13 +42,16 @@ def test_archive_has_every_outcome_and_exclusion(run_audit: RunAudit) -> None:
 
 
 @pytest.mark.parametrize("golden_directory", [GOLDEN_V2_DIRECTORY, GOLDEN_V3_DIRECTORY])
-def test_later_archive_has_every_encoding_and_effect(run_audit: RunAudit, archive: Path) -> None:
+def test_later_archive_has_every_encoding_and_effect(
+    run_audit: RunAudit, archive: Path, golden_directory: Path
+) -> None:
     exit_code, report = run_audit()
     assert exit_code == 0
     rounds = [r for r in report["rounds"] if r["content"] == "verified" and r["included_count"]]
     configs = [(archive / "v1" / "objects" / r["config"]).read_bytes() for r in rounds]
     groups = [group for data in configs for group in decode(Config, data).schema.groups]
-    assert {group.encoding for group in groups if group.momentum} == {"", "1bit", "2bit"}
+    sliced = {"1bit/8"} if golden_directory == GOLDEN_V3_DIRECTORY else set()
+    assert {group.encoding for group in groups if group.momentum} == {"", "1bit", "2bit", *sliced}
     assert {r["decision"]["effect"] for r in rounds if r["decision"]} >= {"released", "returned"}
     assert {exclusion["rule"] for r in rounds for exclusion in r["exclusions"]} == {"l2_bound"}
     assert report["rounds"][0]["content"] == "expired"

@@ -3,11 +3,22 @@
 import numpy as np
 import pytest
 
+from fedledger_audit.encodings import compute_slice_byte
 from fedledger_audit.errors import VerificationError
 from fedledger_audit.merkle import hash_bytes, hash_value
 from fedledger_audit.model import Layout, Model, count_elements
-from fedledger_audit.records import Config, GroupSpec, Parameters, Schema, SetEncoding, TensorSpec
-from fedledger_audit.validation import check_config
+from fedledger_audit.records import (
+    ZERO,
+    Config,
+    GroupSpec,
+    ModelHashes,
+    Parameters,
+    ReplaceModel,
+    Schema,
+    SetEncoding,
+    TensorSpec,
+)
+from fedledger_audit.validation import check_config, check_encoding_version
 from fedledger_audit.versions import hash_schema, set_encoding
 
 
@@ -67,3 +78,44 @@ def test_encoding_is_no_part_of_the_schema_hash() -> None:
 def test_invalid_encoding_is_refused(group: str, encoding: str) -> None:
     with pytest.raises(VerificationError, match="group"):
         check_config(set_encoding(build_config(), SetEncoding(group, encoding)))
+
+
+def build_sliced_config() -> Config:
+    config = set_encoding(build_config(), SetEncoding("weights", "1bit/8"))
+    return set_encoding(config, SetEncoding("output", "1bit/2"))
+
+
+def test_sliced_rounds_match_the_hash_that_the_go_test_pins() -> None:
+    config = build_sliced_config()
+    layout = Layout(config.schema)
+    zeros = {spec: np.zeros(count_elements(spec), np.float32) for spec in config.schema.tensors}
+    model = Model(zeros, {tensor: zeros[tensor] for tensor in layout.momentum_tensors})
+    indexes = np.arange(layout.blob_size)
+    for round_index in range(20):
+        base_hash, vectors = hash_bytes(layout.encode_model(model)[0]), []
+        for unit in range(1 + round_index % 5):
+            blob = (indexes * (indexes + 2 * round_index + 29 * unit) // 7).astype("u1").tobytes()
+            slice_byte = compute_slice_byte(base_hash, round_index << 30, bytes([unit]) + bytes(31))
+            vectors.append(layout.decode_blob(blob, slice_byte))
+        total = np.sum(vectors, axis=0, dtype=np.int32)
+        layout.invert_rotations(total, round_index << 30)
+        model = layout.compute_next_model(model, total, len(vectors), config.parameters)
+    digest = hash_bytes(layout.encode_model(model)[0]).hex()
+    assert digest == "87da759216fb971bc67e2286344eeba8451b4baab3f91347f9f27615e0fd8f6e"
+
+
+def test_slice_has_the_squared_norm_of_its_whole_chunk() -> None:
+    layout = Layout(build_sliced_config().schema)
+    blob = (b"\x02\x00" + b"\x5a" * 16) * 5 + bytes(258) + (b"\x03\x00" + b"\xe4" * 64) * 2
+    norms = layout.compute_squared_norms(layout.decode_blob(blob, 5))
+    assert norms == (5 * 1024 * 2**2, 0, 2 * 1024 * 3**2)
+
+
+def test_sliced_encoding_needs_version_3() -> None:
+    config = build_sliced_config()
+    replacement = ReplaceModel(config, ModelHashes(ZERO, ZERO, ZERO))
+    for value in config.schema, replacement, SetEncoding("weights", "1bit/4"):
+        check_encoding_version(value, 3)
+        with pytest.raises(VerificationError, match="needs version 3"):
+            check_encoding_version(value, 2)
+    check_encoding_version(build_config().schema, 2)

@@ -42,7 +42,7 @@ func (s *Syncer) recomputeModel(ctx context.Context, summaryCount uint64, model 
 		return err
 	}
 	updates, sum := manifest.ListIncludedUpdates(), aggregate.NewSum(&config.Schema)
-	if err := s.config.Blobs.AddBlobs(ctx, sum, &config.Schema, manifest.Round, updates); err != nil {
+	if err := s.config.Blobs.AddBlobs(ctx, sum, &config.Schema, manifest, updates); err != nil {
 		return err
 	}
 	files, err := aggregate.ComputeNextModel(config, manifest.Round, base, sum, updates)

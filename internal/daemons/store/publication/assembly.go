@@ -90,15 +90,14 @@ func (a *aggregation) waitForRunningSum(ctx context.Context, holders protocol.De
 // correctSum adds the missing updates, and subtracts those that a failover left on several
 // stores of this depot.
 func (a *aggregation) correctSum(ctx context.Context, sum *aggregate.Sum, counts *runningsums.UpdateCounts) error {
-	round := a.manifest.Round
 	if repeated := counts.ListRepeated(); len(repeated) > 0 {
 		surplus := aggregate.NewSum(a.schema)
-		if err := a.blobs.AddBlobs(ctx, surplus, a.schema, round, repeated); err != nil {
+		if err := a.blobs.AddBlobs(ctx, surplus, a.schema, a.manifest, repeated); err != nil {
 			return err
 		}
 		if err := sum.Subtract(surplus); err != nil {
 			return err
 		}
 	}
-	return a.blobs.AddBlobs(ctx, sum, a.schema, round, counts.ListMissing())
+	return a.blobs.AddBlobs(ctx, sum, a.schema, a.manifest, counts.ListMissing())
 }

@@ -59,6 +59,7 @@ type holderSet struct {
 type pendingBlob struct {
 	key         blobfiles.Key
 	updateIndex int
+	sliceIndex  int
 }
 
 // workspace is the memory of one pass.
@@ -132,7 +133,9 @@ func (a *Accumulator) listUpdates(updates []chain.Update) (largestSet *holderSet
 		if a.sets[holders] == nil {
 			a.sets[holders] = &holderSet{passSlot: make(chan struct{}, 1)}
 		}
-		a.sets[holders].pending = append(a.sets[holders].pending, pendingBlob{blobfiles.NewEnvelopeKey(&update.Certificate.Envelope.Envelope), a.listedCount})
+		envelope := &update.Certificate.Envelope.Envelope
+		sliceIndex := a.config.Schema.SelectSlice(envelope.Round, envelope.BaseModel, envelope.Unit)
+		a.sets[holders].pending = append(a.sets[holders].pending, pendingBlob{blobfiles.NewEnvelopeKey(envelope), a.listedCount, sliceIndex})
 	}
 	blobSize := int64(a.config.Schema.GetBlobSize())
 	for _, set := range a.sets {
@@ -194,8 +197,8 @@ func (a *Accumulator) addBlobs(previous Sum, blobs []pendingBlob) Sum {
 			members, batchLength = append(members, blob.key.Unit), batchLength+1
 			a.config.OnAddedBlob()
 		}
-		if batchLength == len(work.blobs) || index == len(blobs)-1 {
-			_ = work.sum.AddBlobs(work.blobs[:batchLength]...) // Fails only for another size.
+		if batchLength == len(work.blobs) || index == len(blobs)-1 || blobs[index+1].sliceIndex != blob.sliceIndex {
+			_ = work.sum.AddBlobs(blob.sliceIndex, work.blobs[:batchLength]...) // Fails only for another size.
 			batchLength = 0
 		}
 	}

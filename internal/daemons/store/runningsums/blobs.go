@@ -49,9 +49,9 @@ func (s *BlobSource) readBlob(ctx context.Context, key blobfiles.Key, holders pr
 	return nil
 }
 
-// AddBlobs adds the blobs of updates to sum. It fetches the blobs that are not local, and
+// AddBlobs adds the blobs of updates, which manifest lists, to sum. It fetches the blobs that are not local, and
 // repeats a failed fetch until ctx ends.
-func (s *BlobSource) AddBlobs(ctx context.Context, sum *aggregate.Sum, schema *protocol.Schema, round uint64, updates []protocol.CommittedUpdate) error {
+func (s *BlobSource) AddBlobs(ctx context.Context, sum *aggregate.Sum, schema *protocol.Schema, manifest *protocol.Manifest, updates []protocol.CommittedUpdate) error {
 	queue := make(chan *protocol.CommittedUpdate, len(updates))
 	for index := range updates {
 		queue <- &updates[index]
@@ -59,13 +59,13 @@ func (s *BlobSource) AddBlobs(ctx context.Context, sum *aggregate.Sum, schema *p
 	close(queue)
 	var sumMutex sync.Mutex
 	addBlob := func(update *protocol.CommittedUpdate, blob []byte) error {
-		key := blobfiles.NewUpdateKey(round, update)
+		key := blobfiles.NewUpdateKey(manifest.Round, update)
 		if err := hedge.RetryUntilSuccess(ctx, s.Logger, "read blob", func() error { return s.readBlob(ctx, key, update.Holders, blob) }); err != nil {
 			return err
 		}
 		sumMutex.Lock()
 		defer sumMutex.Unlock()
-		return errors.Join(ctx.Err(), sum.AddBlobs(blob))
+		return errors.Join(ctx.Err(), sum.AddBlobs(schema.SelectSlice(manifest.Round, manifest.BaseModel.Model, update.Unit), blob))
 	}
 	var workers errgroup.Group
 	for range min(len(updates), maxBlobReadsPerSum) {

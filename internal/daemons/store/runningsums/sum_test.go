@@ -42,7 +42,7 @@ func TestSumCoversExactlyTheRequestedLocalUpdates(t *testing.T) {
 		updates[index].Certificate, expected[index+1] = certificate, expected[index]
 		if index%7 != 0 { // A sibling has the others.
 			testutil.RequireNoError(t, blobs.PutBlob(blobfiles.NewEnvelopeKey(&certificate.Envelope.Envelope), blob))
-			testutil.RequireNoError(t, reference.AddBlobs(blob))
+			testutil.RequireNoError(t, reference.AddBlobs(0, blob))
 			expected[index+1] = Sum{Members: append(slices.Clip(expected[index].Members), protocol.PublicKey{byte(index)}), Encoded: reference.Encode()}
 		}
 	}

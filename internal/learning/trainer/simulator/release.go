@@ -56,7 +56,7 @@ func (s *Simulation) NewVersion(files *aggregate.Files) (version *Version, err e
 // and add their clipped deltas instead of their blobs.
 func (s *Simulation) removeEncoding() (err error) {
 	// The sum of a group with this encoding is not rotated.
-	if err := s.Config.Schema.SelectEncodings(protocol.EncodingInt8.String()); err != nil {
+	if err := s.Config.Schema.SelectEncodings("", protocol.EncodingInt8); err != nil {
 		return err
 	}
 	s.hasNoEncoding = true

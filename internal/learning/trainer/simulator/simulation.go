@@ -164,7 +164,7 @@ func (s *Simulation) EncodeUpdate(trained *Update) (err error) {
 func (s *Simulation) FinishRound(updates []Update) (manifest *protocol.Manifest, decision protocol.Decision, err error) {
 	// A manifest is sorted by unit.
 	updates = slices.SortedFunc(slices.Values(updates), func(a, b Update) int { return a.StopIndex - b.StopIndex })
-	manifest, sum := &protocol.Manifest{Round: s.Round}, aggregate.NewSum(&s.Config.Schema)
+	manifest, sum := &protocol.Manifest{Round: s.Round, BaseModel: s.Training.Files.Hashes}, aggregate.NewSum(&s.Config.Schema)
 	s.replays.RemoveBefore(s.Round - min(s.Round, uint64(s.Config.Parameters.ReplayWindow)))
 	for _, submitted := range updates {
 		if submitted.Blob != nil && err == nil {
@@ -198,7 +198,7 @@ func (s *Simulation) commitUpdate(manifest *protocol.Manifest, sum *aggregate.Su
 		return nil
 	}
 	if !s.hasNoEncoding {
-		return sum.AddBlobs(submitted.Blob)
+		return sum.AddBlobs(s.Config.Schema.SelectSlice(s.Round, manifest.BaseModel.Model, envelope.Unit), submitted.Blob)
 	}
 	offsets := update.ComputeLayout(&s.Config.Schema).GroupOffsets
 	for groupIndex, bound := range s.Config.ListBounds(&s.Training.Files.Hashes) {

@@ -136,7 +136,7 @@ func TestComparisonRanksPredictorsAndIgnoresTheJobCount(t *testing.T) {
 
 func TestEncodingsScatterAroundTheUnencodedModel(t *testing.T) {
 	settings := newSettings(4)
-	testutil.RequireNoError(t, settings.Config.Schema.SelectEncodings("1bit"))
+	testutil.RequireNoError(t, settings.Config.Schema.SelectEncodings("1bit", protocol.EncodingRotated1Bit))
 	exact := testutil.RequireValue(New(settings))
 	testutil.RequireNoError(t, exact.removeEncoding())
 	_, _, err := exact.RunRound(t.Context())
@@ -145,7 +145,7 @@ func TestEncodingsScatterAroundTheUnencodedModel(t *testing.T) {
 		return update.ComputeNorm(testutil.RequireValue(update.ComputeDelta(&settings.Config.Schema, a, b)))
 	}
 	for name, expected := range map[string][2]float64{"int8": {0.001, 0.03}, "1bit": {0.3, 2}} {
-		testutil.RequireNoError(t, settings.Config.Schema.SelectEncodings(name))
+		testutil.RequireNoError(t, settings.Config.Schema.SelectEncodings(name, protocol.EncodingRotated1Bit))
 		encoded, _ := runRounds(t, settings, 1)
 		if ratio := computeDistance(exact.Training.Copy, encoded.Training.Copy) / computeDistance(exact.Training.Copy, settings.InitialModel); ratio < expected[0] || ratio > expected[1] {
 			t.Errorf("relative error of %s is %v, expected %v", name, ratio, expected)

@@ -6,13 +6,13 @@ from collections.abc import Sequence
 import numpy as np
 
 from fedledger_audit.codec import decode_float
+from fedledger_audit.encodings import MAX_STEPS
 from fedledger_audit.records import Config, Parameters
 from fedledger_audit.rounds import CLIPPED_SQUARED_NORM
 
 STEPS_PER_BOUND = 65536
 FULL_BOUND_SCALE = 65536
 MIN_SPREAD_LENGTH = 1024
-MAX_STEPS = 2**31 - 1
 
 
 def _clamp_bound_scale(parameters: Parameters, scale: int) -> int:

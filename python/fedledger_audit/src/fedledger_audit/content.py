@@ -4,6 +4,7 @@ import numpy as np
 
 from fedledger_audit.aggregation_rules import compute_bound_reduction
 from fedledger_audit.chain import RoundResult
+from fedledger_audit.encodings import compute_slice_byte
 from fedledger_audit.errors import require, require_equal
 from fedledger_audit.merkle import hash_bytes
 from fedledger_audit.model import Layout
@@ -36,7 +37,9 @@ def verify_content(reader: Reader, result: RoundResult, manifest: Manifest) -> N
     total = layout.decode_blob(bytes(layout.blob_size))
     for update in manifest.updates:
         path = f"/v1/blobs/{manifest.round}/{update.unit.hex()}"
-        steps = layout.decode_blob(reader.fetch_content(path, update.blob, layout.blob_size))
+        blob = reader.fetch_content(path, update.blob, layout.blob_size)
+        slice_byte = compute_slice_byte(manifest.base_model.model, manifest.round, update.unit)
+        steps = layout.decode_blob(blob, slice_byte)
         norms = layout.compute_squared_norms(steps)
         require_equal(update.squared_norms, norms, f"squared_norms of unit {update.unit.hex()}")
         if update.unit in included_units:

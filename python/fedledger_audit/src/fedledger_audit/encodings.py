@@ -7,8 +7,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from fedledger_audit.aggregation_rules import MAX_STEPS
-
+MAX_STEPS = 2**31 - 1
 ROTATED_CHUNK_LENGTH = 1024
 ROTATION_BATCH_LENGTH = 64 * ROTATED_CHUNK_LENGTH
 """The elements that are rotated together, which bounds the temporary arrays."""
@@ -22,12 +21,13 @@ class Encoding:
     """In sixteenths, or None without a rotation."""
     max_copy_value: int | None
     """The largest value in the 8-bit copy, or None without stable scales."""
+    slice_count: int = 1
 
     def get_chunk_size(self) -> int:
-        return 2 + self.chunk_length * self.code_width // 8
+        return 2 + self.chunk_length // self.slice_count * self.code_width // 8
 
-    def decode_chunks(self, data: bytes) -> NDArray[np.int32]:
-        """Returns the elements of whole chunks, in steps."""
+    def decode_chunks(self, data: bytes, slice_byte: int) -> NDArray[np.int32]:
+        """Returns the elements of whole chunks, in steps. Those of other slices are zero."""
         dtype = np.dtype([("multiplier", "<u2"), ("codes", "u1", self.get_chunk_size() - 2)])
         chunks = np.frombuffer(data, dtype)
         if self.gain is None:
@@ -37,7 +37,9 @@ class Encoding:
             codes = np.arange(256)[:, None] >> np.arange(0, 8, self.code_width) & max_code
             byte_levels = (2 * codes - max_code).astype(np.int8)
             levels = byte_levels.take(chunks["codes"], axis=0).reshape(len(chunks), -1)
-        steps: NDArray[np.int32] = levels * chunks["multiplier"].astype(np.int32)[:, None]
+        steps = np.zeros((len(chunks), self.slice_count, levels.shape[1]), np.int32)
+        multipliers = chunks["multiplier"].astype(np.int32)[:, None]
+        np.multiply(levels, multipliers, out=steps[:, slice_byte % self.slice_count])
         return steps.reshape(-1)
 
 
@@ -45,7 +47,17 @@ ENCODINGS = {
     "": Encoding(8, 256, None, None),
     "1bit": Encoding(1, ROTATED_CHUNK_LENGTH, 20, 31),
     "2bit": Encoding(2, ROTATED_CHUNK_LENGTH, 17, 127),
+    **{f"1bit/{k}": Encoding(1, ROTATED_CHUNK_LENGTH, 20 * k, 31, k) for k in (2, 4, 8)},
 }
+
+
+def compute_slice_byte(base_model: bytes, round_number: int, unit: bytes) -> int:
+    """Returns the number that selects the slice of unit in each group."""
+    return hashlib.sha256(base_model + struct.pack("<Q", round_number) + unit).digest()[0]
+
+
+def is_sliced(encoding_name: str) -> bool:
+    return encoding_name in ENCODINGS and ENCODINGS[encoding_name].slice_count > 1
 
 
 def invert_rotation(vector: NDArray[np.int32], group: slice, gain: int, round_number: int) -> None:

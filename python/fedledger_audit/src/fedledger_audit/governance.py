@@ -25,6 +25,7 @@ from fedledger_audit.validation import (
     check_ascending,
     check_config,
     check_distinct,
+    check_encoding_version,
     check_endpoints,
     check_range,
     check_roster,
@@ -139,6 +140,7 @@ class Governor:
                 keys, threshold = {depot.operator_key for depot in self.roster}, QUORUM
                 last_sequence, self.sequence = self.sequence, proposal.sequence
         require_equal(proposal.sequence, last_sequence + 1, "the proposal's sequence number")
+        check_encoding_version(proposal.action, proposal.version)
         require(proposal.expiry_round >= round_number, "the proposal has expired")
         message = build_message("proposal", network_id, proposal)
         check_range(len(message), 0, MAX_MESSAGE_SIZE, "the proposal's size")

@@ -68,17 +68,21 @@ class Layout:
             self.group_bytes.append(slice(blob_offset, self.blob_size))
         self.model_size = len(self.header) + count_bytes(self.file_order)
 
-    def decode_blob(self, blob: bytes) -> NDArray[np.int32]:
+    def decode_blob(self, blob: bytes, slice_byte: int = 0) -> NDArray[np.int32]:
         """Returns the update vector in steps."""
         require_equal(len(blob), self.blob_size, "the size of the blob")
         groups = zip(self.encodings, self.group_bytes, strict=True)
-        return np.concatenate([encoding.decode_chunks(blob[part]) for encoding, part in groups])
+        parts = [encoding.decode_chunks(blob[part], slice_byte) for encoding, part in groups]
+        return np.concatenate(parts)
 
     def compute_squared_norms(self, steps: NDArray[np.int32]) -> tuple[int, ...]:
         # A row's sum is below 2^54; the sum of a group needs Python's unbounded integers.
         groups = (steps[elements].reshape(-1, CHUNK_LENGTH) for elements in self.group_elements)
         row_norms = (np.einsum("ij,ij->i", rows, rows, dtype=np.int64).tolist() for rows in groups)
-        return tuple(min(sum(norms), 2**64 - 1) for norms in row_norms)
+        return tuple(
+            min(encoding.slice_count * sum(norms), 2**64 - 1)
+            for encoding, norms in zip(self.encodings, row_norms, strict=True)
+        )
 
     def invert_rotations(self, total: NDArray[np.int32], round_number: int) -> None:
         """Brings the rotated groups of a round's sum to the coordinates of the model."""
@@ -114,7 +118,7 @@ class Layout:
             any(
                 part == self._encode_copy_part(tensor, model.weights[tensor], encoding, part)
                 for name, encoding in ENCODINGS.items()
-                if tensor.group != FROZEN_GROUP or not name
+                if encoding.slice_count == 1 and (tensor.group != FROZEN_GROUP or not name)
             )
             for tensor, part in parts.items()
         )

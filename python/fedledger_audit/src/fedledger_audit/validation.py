@@ -6,9 +6,20 @@ from collections.abc import Hashable, Iterable
 from itertools import pairwise
 
 from fedledger_audit.codec import DEPOT_COUNT, decode_float, decode_json, has_extension
+from fedledger_audit.encodings import ENCODINGS, is_sliced
 from fedledger_audit.errors import require, require_equal
 from fedledger_audit.merkle import hash_value
-from fedledger_audit.records import ZERO, Config, Endpoints, GenesisFile, Roster, Schema, Unit
+from fedledger_audit.records import (
+    ZERO,
+    Config,
+    Endpoints,
+    GenesisFile,
+    ReplaceModel,
+    Roster,
+    Schema,
+    SetEncoding,
+    Unit,
+)
 from fedledger_audit.signatures import build_message, verify_multi_signature
 
 MAX_UNIT_COUNT = 1 << 20
@@ -89,9 +100,19 @@ def check_schema(schema: Schema) -> None:
     check_distinct((group.name for group in schema.groups), "the group names")
     for index, group in enumerate(schema.groups):
         check_name(group.name)
-        encodings = ("", "1bit", "2bit") if group.momentum else ("",)
+        encodings = tuple(ENCODINGS) if group.momentum else ("",)
         require(group.encoding in encodings, f"group {index} has the encoding {group.encoding!r}")
         require(any(t.group == index for t in schema.tensors), f"group {index} has no tensor")
+
+
+def check_encoding_version(value: object, version: int) -> None:
+    """Refuses a Schema, or a proposal's action, with a sliced encoding before version 3."""
+    if isinstance(value, ReplaceModel):
+        value = value.config.schema
+    names = [group.encoding for group in value.groups] if isinstance(value, Schema) else []
+    if isinstance(value, SetEncoding):
+        names = [value.encoding]
+    require(version > 2 or not any(map(is_sliced, names)), "a sliced encoding needs version 3")
 
 
 def check_config(config: Config) -> None:
@@ -128,6 +149,7 @@ def parse_genesis_file(data: bytes) -> GenesisFile:
     file = decode_json(GenesisFile, data)
     genesis = file.genesis
     require(genesis.version > 1 or not has_extension(genesis), "the genesis needs version 2")
+    check_encoding_version(genesis.config.schema, genesis.version)
     check_name(genesis.name)
     check_roster(genesis.depots)
     check_config(genesis.config)
