@@ -3,7 +3,6 @@ package blobfiles
 import (
 	"context"
 	"hash/crc32"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -123,7 +122,7 @@ func (q *writeQueue) takeBatch() (batch []*writeRequest) {
 	case <-q.wakeups:
 	default:
 	}
-	for size := 0; len(batch) < len(q.requests) && (size == 0 || float64(size) < q.maxBatchBytes); {
+	for size := 0; len(batch) < len(q.requests) && (size == 0 || float64(size+len(q.requests[len(batch)].content)) <= q.maxBatchBytes); {
 		size += len(q.requests[len(batch)].content)
 		batch = append(batch, q.requests[len(batch)])
 	}
@@ -132,16 +131,20 @@ func (q *writeQueue) takeBatch() (batch []*writeRequest) {
 	return batch
 }
 
-// recordBatch sizes the next batch. If the latency of the disk rises, batches shrink to one blob,
-// whose duration then lets them grow again.
+// recordBatch sizes the next batch from the latency of the disk: the duration that a batch without
+// bytes would have, extrapolated from this batch and the last single blob. If the latency rises,
+// batches shrink to one blob, which measures it again.
 func (q *writeQueue) recordBatch(blobCount, size int) {
-	duration := time.Since(q.lastStartTime)
+	duration, latency := time.Since(q.lastStartTime), time.Duration(0)
 	if blobCount == 1 {
 		q.singleDuration = duration
+	} else {
+		blobDuration := max(0, duration-q.singleDuration) / time.Duration(blobCount-1)
+		latency = max(0, q.singleDuration-blobDuration)
 	}
-	q.maxBatchBytes = math.Inf(1)
-	if duration > 0 {
-		q.maxBatchBytes = float64(size) * float64(minBatchDuration+batchDurationFactor*q.singleDuration) / float64(duration)
+	q.maxBatchBytes = float64(size) * float64(minBatchDuration+batchLatencyFactor*latency) / float64(max(duration, 1))
+	if blobCount == 1 { // The estimate needs a batch of two.
+		q.maxBatchBytes = max(q.maxBatchBytes, float64(2*size))
 	}
 }
 

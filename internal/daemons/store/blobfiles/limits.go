@@ -27,8 +27,8 @@ const (
 	// fast disk would otherwise sync each blob by itself.
 	minBatchInterval = 20 * time.Millisecond
 	fullBatchSize    = 4 << 20
-	// A batch should last batchDurationFactor times as long as a single blob does, plus
+	// A batch should last batchLatencyFactor times the latency of the disk, plus
 	// minBatchDuration. A longer one gains little throughput, but cannot be cancelled.
-	batchDurationFactor = 8
-	minBatchDuration    = 100 * time.Millisecond
+	batchLatencyFactor = 8
+	minBatchDuration   = 100 * time.Millisecond
 )

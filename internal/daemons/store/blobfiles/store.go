@@ -196,6 +196,9 @@ func (s *Store) ListBlobs(round uint64) (keys []Key, err error) {
 	return keys, err
 }
 
+// HasPendingWrites reports whether any blob waits for the disk.
+func (s *Store) HasPendingWrites() bool { return s.pendingBytes.Load() > 0 }
+
 // CheckSpace returns an error with code protocol.CodeDiskFull if size more bytes would
 // reach into the reserve. A filesystem that cannot report its usage passes; its writes
 // still fail with that code.

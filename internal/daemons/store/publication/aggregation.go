@@ -229,9 +229,11 @@ func (a *aggregation) publishModel(ctx, roundContext context.Context) error {
 	defer a.config.OnModelComputed(a.snapshot, files)
 	if a.isSpeculative() {
 		a.metrics.speculativeModels.Inc()
-		a.config.Models.PrepareFiles(ctx, map[protocol.Hash][]byte{
-			files.Hashes.Model: files.Model, files.Hashes.Quantized: files.Quantized, files.Hashes.Optimizer: files.Optimizer,
-		})
+		if !a.config.Blobs.HasPendingWrites() { // Those would be delayed, and would make the files obsolete.
+			a.config.Models.PrepareFiles(ctx, map[protocol.Hash][]byte{
+				files.Hashes.Model: files.Model, files.Hashes.Quantized: files.Quantized, files.Hashes.Optimizer: files.Optimizer,
+			})
+		}
 		return nil
 	}
 	if err := a.ModelSyncer.PutModel(files); err != nil {
