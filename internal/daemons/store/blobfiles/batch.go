@@ -58,6 +58,9 @@ func (s *Store) submitRequest(request *writeRequest) error {
 	}
 	defer context.AfterFunc(request.ctx, func() { s.queue.cancelRequest(request) })()
 	err := <-request.result
+	if request.isUpload && time.Since(startTime) > maxUploadWait {
+		s.lastOverloadTime.Store(new(time.Now()))
+	}
 	if err == nil {
 		s.commitDuration.Observe(time.Since(startTime).Seconds())
 	}
@@ -189,6 +192,12 @@ func (s *Store) writeBatch(batch []*writeRequest) (blobCount, size int) {
 		}
 	}
 	return blobCount, size
+}
+
+// wasOverloaded reports whether an upload waited too long within the last compactionPause.
+func (s *Store) wasOverloaded() bool {
+	overloadTime := s.lastOverloadTime.Load()
+	return overloadTime != nil && time.Since(*overloadTime) < compactionPause
 }
 
 // WaitForSpareCapacity waits until the disk keeps up with the writes.

@@ -97,5 +97,11 @@ func TestOverloadedDiskKeepsItsRateAndDropsCancelledBlobs(t *testing.T) {
 		requireBlobs(t, store, keys...)
 		key, data := newBlob(3999, 1) // A cancelled blob leaves no claim.
 		testutil.RequireNoError(t, store.Put(t.Context(), key, data))
+
+		testutil.RequireNoError(t, errors.Join(store.PruneRound(newManifest(key)), compactRound(store)))
+		testutil.RequireEqual(t, "records directly after the overload", countStoredRecords(t, store.fs), len(keys)+1)
+		time.Sleep(compactionPause)
+		testutil.RequireNoError(t, compactRound(store))
+		testutil.RequireEqual(t, "records after the pause", countStoredRecords(t, store.fs), 1)
 	})
 }

@@ -61,7 +61,8 @@ func (s *Store) DeleteRound(round uint64) error {
 
 // CompactRound frees the space of the deleted blobs of a closed round. It appends the other blobs of
 // each sparse pack to a new one, and deletes the old pack once all of them are durable. A corrupt
-// record keeps its pack until it is replaced. waitForQuota precedes each copy.
+// record keeps its pack until it is replaced. waitForQuota precedes each copy. An overloaded disk
+// leaves the work to a later call.
 func (s *Store) CompactRound(ctx context.Context, round uint64, waitForQuota func(size int) error) error {
 	return s.accessIndex(round, func(index *roundIndex) error {
 		errs := []error{s.sealRound(index)}
@@ -73,7 +74,7 @@ func (s *Store) CompactRound(ctx context.Context, round uint64, waitForQuota fun
 			var copies errgroup.Group
 			copies.SetLimit(maxConcurrentCopies)
 			for _, key := range keys {
-				if err := waitForQuota(sparse.blobSize); err != nil {
+				if err := waitForQuota(sparse.blobSize); err != nil || s.wasOverloaded() {
 					return errors.Join(err, copies.Wait())
 				}
 				copies.Go(func() error {

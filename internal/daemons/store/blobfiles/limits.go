@@ -15,6 +15,10 @@ const (
 	compactionDivisor = 4
 	// maxConcurrentCopies limits the blobs that a compaction holds in memory.
 	maxConcurrentCopies = 8
+	// No compaction runs for compactionPause after an upload waited maxUploadWait for the disk. Overload
+	// leaves many uncommitted blobs, so compaction would otherwise prolong it.
+	maxUploadWait   = time.Second
+	compactionPause = time.Minute
 	// maxCachedRounds is the number of closed rounds whose index stays in memory.
 	maxCachedRounds = 32
 	// writeBufferSize lets small records share a system call.

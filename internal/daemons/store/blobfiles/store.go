@@ -27,6 +27,7 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -59,9 +60,10 @@ type Store struct {
 	writeLock chan struct{}
 
 	// pendingBytes is the size of the blobs that are not durable yet.
-	pendingBytes   atomic.Int64
-	writtenBytes   prometheus.Counter
-	commitDuration prometheus.Histogram
+	pendingBytes     atomic.Int64
+	lastOverloadTime atomic.Pointer[time.Time]
+	writtenBytes     prometheus.Counter
+	commitDuration   prometheus.Histogram
 
 	mutex sync.Mutex
 	// indexes is ordered by last use.
