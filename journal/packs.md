@@ -24,8 +24,22 @@ while 64 files overlap both. O_DIRECT was not tried, because the sums read each 
 ## What ends a batch
 
 A batch that takes the whole queue cannot be cancelled: 48 MB at 1.5 MB/s outlast a short round. A fixed size instead collapses on
-a disk with a high latency. The next batch is therefore sized to last eight times as long as the last single blob did, plus 100 ms.
-That needs no model of the disk. If the latency rises, batches shrink to one blob, which measures it again.
+a disk with a high latency. The next batch is therefore sized to last eight times the latency of the disk, plus 100 ms. The
+latency is extrapolated from the last batch and the last single blob.
+
+The first version took the whole duration of a single blob for the latency. At 1.5 MB/s that gave batches of 1.5 s, which only
+delayed attestations. Saved updates in `overload/disk.toml`, on a busy machine:
+
+| Variant | 80 units | 160 | 320 | 800 | 800 again |
+| --- | --- | --- | --- | --- | --- |
+| Eight times a single blob | 54 | 38 | 43 | 24 | 21 |
+| **Eight times the latency, and no prepared model beside uploads** | 62, 57 | 47, 51 | 56, 45 | 43, 44 | 16, 11 |
+| That, with one order of the queue at all stores | 60, 62 | 47, 45 | 41, 44 | 45, 44 | 10, 7 |
+
+The common order should have made the depots finish the same blobs, but the queue holds only three, so it was dropped.
+Pausing compaction after an overload did not change these figures either; it stays because compaction can only cost then.
+In a round that saved 13 updates, every disk had written 47 to 49 blobs without a pause, which is its capacity. The replicas
+were of different blobs, so that loss arises before the disk.
 
 ## Layout
 
