@@ -3,7 +3,7 @@
 ## Problem
 
 With 1,400 uploads spread over 80 s, validators used 50 core-seconds per round, and committed about 410 blocks.
-Signatures were only 13% of their profile. The rest was messages: a write, a wakeup and a cold decode cost about
+Signatures were only 11% of their profile. The rest was messages: a write, a wakeup and a cold decode cost about
 0.4 ms together, in a virtual machine. So the changes below remove messages and wakeups.
 
 ## Each change

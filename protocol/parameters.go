@@ -26,7 +26,7 @@ type Parameters struct {
 	// WriteQuorum is the number of depots that attest an update. Below Quorum, a saved
 	// update does not survive two Byzantine and two stopped holders.
 	WriteQuorum uint8 `json:"write_quorum"`
-	// MinBlockInterval is the time for which a leader batches updates, from the oldest one.
+	// MinBlockInterval is the shortest time for which a leader batches updates, from the oldest one.
 	MinBlockInterval Milliseconds `json:"min_block_interval_ms"`
 	// ViewTimeout is the initial consensus timeout.
 	ViewTimeout Milliseconds `json:"view_timeout_ms"`

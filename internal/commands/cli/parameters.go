@@ -18,7 +18,7 @@ func bindParameterFlags(p *protocol.Parameters) *pflag.FlagSet {
 	flags.SortFlags = false
 	flags.Var((*millisecondsValue)(&p.RoundPeriod), "round-period", "time between deadlines; also resets the three parameters that scale with it")
 	flags.Var((*millisecondsValue)(&p.MinRoundDuration), "min-round-duration", "shortest time from opening to deadline (0.8 periods)")
-	flags.Var((*millisecondsValue)(&p.MinBlockInterval), "min-block-interval", "time for which a leader batches updates (150ms, at most 0.1 periods)")
+	flags.Var((*millisecondsValue)(&p.MinBlockInterval), "min-block-interval", "shortest time for which a leader batches updates (150ms, at most 0.1 periods)")
 	flags.Var((*millisecondsValue)(&p.MaxClockSkew), "max-clock-skew", "how far a block time may be ahead (2s, at most 0.05 periods)")
 	flags.Uint32Var(&p.SampleSize, "sample-size", p.SampleSize, "units sampled per round")
 	flags.Uint32Var(&p.MinUpdates, "min-updates", p.MinUpdates, "committed updates below which a round is void")
