@@ -14,6 +14,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/record"
 )
 
+// newerFormatText identifies Pebble's error for a newer format, which has no type or sentinel.
+const newerFormatText = "unknown format major version"
+
 // checkFiles opens an existing database for reading only. It precedes the opening for writes, in
 // which Pebble takes a missing or truncated MANIFEST or marker for an interrupted write, and deletes
 // the tables that it then does not know.
@@ -24,17 +27,19 @@ func (db *DB) checkFiles() error {
 	} else if err != nil {
 		return err
 	}
-	// Neither the format of a newer release nor a database that is in use is damage.
-	description, err := pebble.Peek(db.directory, db.fs)
-	if err != nil {
-		return err
-	}
+	// Neither a database that is in use nor the format of a newer release is damage.
 	lock, err := pebble.LockDirectory(db.directory, db.fs)
 	if err != nil {
 		return err
 	}
 	if err := lock.Close(); err != nil {
 		return err
+	}
+	description, err := pebble.Peek(db.directory, db.fs)
+	if isEnvironmentError(err) || err != nil && strings.Contains(err.Error(), newerFormatText) {
+		return err
+	} else if err != nil {
+		return fmt.Errorf("%w: %w", errDamaged, err)
 	}
 	hasTable := slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".sst") })
 	hasLog := slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".log") })

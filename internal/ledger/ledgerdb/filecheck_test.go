@@ -82,6 +82,30 @@ func TestMissingOrTruncatedFileStartsARebuildAndDeletesNothing(t *testing.T) {
 	}
 }
 
+func TestDamagedNameOfAMarkerStartsARebuildButANewerFormatDoesNot(t *testing.T) {
+	ledger := buildLedger()
+	intact := buildDisk(t, ledger)
+	renameMarker := func(prefix, newSuffix string) vfs.FS {
+		disk := vfs.Crash(intact)
+		names := listFiles(disk, "ledger")
+		name := names[slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, prefix) })]
+		testutil.RequireNoError(t, disk.Rename("ledger/"+name, "ledger/"+prefix+newSuffix))
+		return disk
+	}
+	for prefix, suffixes := range map[string][]string{
+		"marker.manifest.":       {"00000p.MANIFEST-000001", "000001.MANIFESU-000001", "000001"},
+		"marker.format-version.": {"00000w.020", "000007.0r0", "000007.000", "000007.002"},
+	} {
+		for _, suffix := range suffixes {
+			testutil.RequireEqual(t, "rebuild with "+prefix+suffix, requireIntactOrSetAside(t, prefix+suffix, renameMarker(prefix, suffix), ledger), true)
+		}
+	}
+	disk := renameMarker("marker.format-version.", "000007.999")
+	if _, err := Open(disk, "/ledger", ledger.Network, nil); err == nil || len(listFiles(disk, "/")) != 1 {
+		t.Errorf("error is %v with the directories %q, expected a refusal that moves nothing", err, listFiles(disk, "/"))
+	}
+}
+
 func TestTableThatDisappearsOrShrinksWhileInUseIsDamage(t *testing.T) {
 	ledger := buildLedger()
 	for name, damage := range map[string]func(vfs.FS, string) error{
