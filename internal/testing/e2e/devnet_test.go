@@ -22,6 +22,17 @@ import (
 // compromised.
 var smallFleetFlags = strings.Fields("--unit-processes 2 --simulated-units 20 --compromised-units 1 --dropout 0 --period 2s")
 
+// lostRoundPattern matches the line of a void or skipped round in the output of `fedledger devnet`.
+var lostRoundPattern = regexp.MustCompile(`(?m)^round \S+  (skipped|saved \S+  void).*`)
+
+// requireNoLostRound is needed beside the exit code, because a devnet succeeds with one aggregated round.
+func requireNoLostRound(t *testing.T, output string) {
+	t.Helper()
+	if line := lostRoundPattern.FindString(output); line != "" {
+		t.Fatalf("devnet printed %q, expected only aggregated rounds:\n%s", line, output)
+	}
+}
+
 // devnetRun is a running `fedledger devnet`.
 type devnetRun struct {
 	t                  *testing.T
@@ -48,6 +59,11 @@ func (r *devnetRun) waitForOutput(pattern string) {
 	}))
 }
 
+func (r *devnetRun) requireNoLostRound() {
+	r.t.Helper()
+	requireNoLostRound(r.t, string(testutil.RequireValue(os.ReadFile(r.logPath))))
+}
+
 // reserveAdjacentPorts returns the first port of the devnet. While its launcher is down, another
 // network can then reserve one of its ports only by drawing exactly the same range.
 func (r *devnetRun) reserveAdjacentPorts() int {
@@ -70,14 +86,15 @@ func (r *devnetRun) readProcessID(pidPath string) int {
 	return processID
 }
 
-// requireCommand runs fedledger, and requires its exit code and a text in its output.
-func requireCommand(t *testing.T, expectedCode int, expectedText string, arguments ...string) {
+// requireCommand runs fedledger, and requires its exit code and a text in its output, which it returns.
+func requireCommand(t *testing.T, expectedCode int, expectedText string, arguments ...string) string {
 	t.Helper()
 	command := exec.CommandContext(newTestContext(t), executable, arguments...)
 	output, err := command.CombinedOutput()
 	if command.ProcessState.ExitCode() != expectedCode || !strings.Contains(string(output), expectedText) {
 		t.Fatalf("fedledger %q returned %v, expected exit code %d and %q:\n%s", arguments, err, expectedCode, expectedText, output)
 	}
+	return string(output)
 }
 
 func TestDevnetSurvivesKilledChildAndResumesAfterKilledLauncher(t *testing.T) {
@@ -90,6 +107,7 @@ func TestDevnetSurvivesKilledChildAndResumesAfterKilledLauncher(t *testing.T) {
 
 	testutil.RequireNoError(t, syscall.Kill(first.readProcessID(filepath.Join(directory, "depot-2", "store-0.pid")), syscall.SIGKILL))
 	first.waitForOutput(`(?s)depot-2/store-0 exited.*loss`)
+	first.requireNoLostRound()
 	requireCommand(t, 0, "", "sync", "--genesis", genesisPath, "--state", stateDirectory)
 	first.reserveAdjacentPorts()
 	first.process.Kill()
@@ -115,7 +133,7 @@ func TestDevnetSurvivesKilledChildAndResumesAfterKilledLauncher(t *testing.T) {
 
 func TestDevnetTrainsAndAuditsRequestedRounds(t *testing.T) {
 	t.Parallel()
-	requireCommand(t, 0, "audit passed", append([]string{"devnet", "--rounds", "3", "--min-updates", "2"}, smallFleetFlags...)...)
+	requireNoLostRound(t, requireCommand(t, 0, "audit passed", append([]string{"devnet", "--rounds", "3", "--min-updates", "2"}, smallFleetFlags...)...))
 }
 
 func TestDevnetRefusesDirectoryWithOtherFiles(t *testing.T) {

@@ -37,7 +37,9 @@ func requireInstalledDevnet(t *testing.T, binaryDirectory string) {
 	t.Helper()
 	t.Chdir(t.TempDir())
 	t.Setenv("PATH", binaryDirectory)
-	requireText(t, runProgram(t, "fedledger", slices.Concat([]string{"devnet", "--rounds", "2"}, smallFleetFlags)...), "audit passed")
+	output := runProgram(t, "fedledger", slices.Concat([]string{"devnet", "--rounds", "2"}, smallFleetFlags)...)
+	requireText(t, output, "audit passed")
+	requireNoLostRound(t, output)
 }
 
 func TestExternalReleaseArchives(t *testing.T) {
@@ -109,5 +111,6 @@ func TestExternalTwoHundredUnitProcessesCompleteRounds(t *testing.T) {
 	run := startDevnet(t, executable, directory, strings.Fields("--unit-processes 200 --simulated-units 0 --compromised-units 0 --period 10s")...)
 	run.waitForOutput(`saved 200/200`)
 	run.waitForOutput(`(?s)(saved 200/200.*){3}`)
+	run.requireNoLostRound()
 	requireCommand(t, 0, "", "audit", "--genesis", filepath.Join(directory, "genesis.json"))
 }

@@ -13,18 +13,9 @@ func TestRoundIsVoidWith499UpdatesAndAggregatedWith500(t *testing.T) {
 	options := networkOptions{unitCount: minUpdates, sampleSize: minUpdates, minUpdates: minUpdates}
 	options.period = 4*time.Second + 20*time.Second/time.Duration(runtime.GOMAXPROCS(0))
 	n := startNetwork(t, options)
-	// runRound doubles the period until updateCount updates fit in it.
 	runRound := func(updateCount int) (*protocol.Round, *protocol.Summary) {
-		for {
-			round := n.waitForNewRound()
-			receipts := n.submitUpdates(round, n.unitKeys[:updateCount])
-			if summary := n.checkOutcome(round, receipts); len(receipts) == updateCount {
-				return round, summary
-			}
-			n.cluster.StopAll()
-			options.period *= 2
-			n = startNetwork(t, options)
-		}
+		round, receipts := n.saveUpdates(n.unitKeys[:updateCount])
+		return round, n.checkOutcome(round, receipts)
 	}
 	round, summary := runRound(minUpdates - 1)
 	if summary.Reason != protocol.ReasonTooFewUpdates || summary.CommittedCount != 499 || summary.Model != round.BaseModel {

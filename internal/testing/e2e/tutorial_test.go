@@ -33,6 +33,7 @@ func TestTutorial(t *testing.T) {
 		if t.Logf("%s%s", step[1], output); err != nil || !regexp.MustCompile(pattern).Match(output) {
 			t.Fatalf("script returned %v, expected the output\n%s", err, step[2])
 		}
+		requireNoLostRound(t, string(output))
 		for _, row := range lossRowPattern.FindAllStringSubmatch(string(output), -1) {
 			losses[row[1]] = testutil.RequireValue(strconv.ParseFloat(row[2], 64))
 		}
