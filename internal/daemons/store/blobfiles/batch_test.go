@@ -9,20 +9,29 @@ import (
 	"testing/synctest"
 	"time"
 
+	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/protocol"
 )
 
 // slowDisk takes latency for each fsync of a pack, and writeDuration for each write.
 type slowDisk struct {
 	latency, writeDuration time.Duration
 	syncCount              atomic.Int32
+	// availableBytes, unless 0, is the free space that the disk reports.
+	availableBytes uint64
 }
 
 func (d *slowDisk) openStore(t *testing.T) *Store {
-	return openStore(t, errorfs.Wrap(vfs.NewCrashableMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	memory := vfs.NewCrashableMem()
+	if d.availableBytes > 0 {
+		memory.TestingSetDiskUsage(pebblevfs.DiskUsage{AvailBytes: d.availableBytes})
+	}
+	return openStore(t, errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		switch operation.Kind {
 		case errorfs.OpFileSyncData:
 			d.syncCount.Add(1)
@@ -76,6 +85,32 @@ func TestSingleBlobDoesNotWait(t *testing.T) {
 		putBlobs(t, (&slowDisk{latency: time.Millisecond}).openStore(t), 1)
 		testutil.RequireEqual(t, "duration", time.Since(startTime), time.Millisecond)
 	})
+}
+
+func TestReserveCountsWritesInProgress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := (&slowDisk{latency: time.Second, availableBytes: DefaultReserveBytes + 2*testBlobSize - 1}).openStore(t)
+		firstKey, firstData := newBlob(0, 0)
+		firstResult := make(chan error, 1)
+		go func() { firstResult <- store.Put(t.Context(), firstKey, firstData) }()
+		synctest.Wait()
+		key, data := newBlob(1, 0)
+		secondErr := store.Put(t.Context(), key, data)
+		testutil.RequireNoError(t, <-firstResult)
+		testchain.RequireCode(t, secondErr, protocol.CodeDiskFull)
+		testutil.RequireNoError(t, store.Put(t.Context(), key, data))
+	})
+}
+
+func TestWrongContentLeavesNoBlobOrClaim(t *testing.T) {
+	store := openStore(t, vfs.NewCrashableMem())
+	key, data := newBlob(0, 0)
+	otherKey, otherData := newBlob(0, 1)
+	for _, content := range [][]byte{otherData, data[1:], append(data, 0)} {
+		testchain.RequireCode(t, store.PutBlob(key, content), protocol.CodeHashMismatch)
+	}
+	requireBlobs(t, store)
+	testutil.RequireNoError(t, store.Put(t.Context(), otherKey, otherData))
 }
 
 // The disk writes 273 blobs a second, and gets 2,000.
