@@ -66,7 +66,7 @@ func runScenarioFile(t *testing.T, fileName string) *scenario.Report {
 func TestExternalFaultScenarios(t *testing.T) {
 	for _, fileName := range []string{
 		"byzantine.toml", "faults/stopped-pairs.toml", "faults/lost-disks.toml", "faults/deadline.toml", "faults/partition.toml",
-		"faults/outages.toml", "faults/power-loss.toml", "faults/clock-steps.toml", "faults/stalls.toml",
+		"faults/outages.toml", "faults/power-loss.toml", "faults/clock-steps.toml", "faults/stalls.toml", "faults/sliced.toml",
 	} {
 		t.Run(fileName, func(t *testing.T) {
 			t.Parallel()

@@ -112,7 +112,7 @@ func (a *attacker) buildBlob(key *protocol.PrivateKey, round uint64, variant int
 	blob := make([]byte, a.Config.Schema.GetBlobSize())
 	values := protocol.HashValue([]any{key.GetPublicKey(), round, variant})
 	binary.LittleEndian.PutUint16(blob, 1)
-	copy(blob[2:], values[:])
+	copy(update.NewChunk(a.Config.Schema.Groups[0].Encoding, blob).GetCodes(), values[:])
 	return blob
 }
 
