@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/daemons/store/pacing"
 	"github.com/ciderlane/fedledger/internal/daemons/store/replication"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
@@ -39,21 +40,19 @@ func TestStreamsOfARetiredKeyDoNotExcludeItsSuccessor(t *testing.T) {
 	})
 }
 
-// Each offer costs the holder a signature verification, and the sender 200 bytes.
-func TestOffersWithoutSegmentsAreRateLimited(t *testing.T) {
+// An offer of 200 bytes costs the holder a signature verification, and a query a write.
+func TestMessagesWithoutSegmentsAreRateLimited(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		const offerCount, maxOffersPerSecond = 1000, 128 + testSampleSize
+		const honestRate = 3 * pacing.MaxStartsPerSecond
 		c := newTestCluster(t, teststores.Options{}).startDepots(testchain.FirstQuorum)
 		sender, submitted, startTime := c.newOfferSender(c.getNode(1)), c.newUpdate(0, 0), time.Now()
-		forged := submitted.envelope
-		forged.Envelope.Loss++
-		for range offerCount {
-			_, err := sender.sendFrames(&forged, nil, false)
-			testchain.RequireCode(t, err, protocol.CodeInvalidSignature)
+		for range 4 {
+			testutil.RequireValue(sender.stream.Write(slices.Repeat(replication.AppendMessage(nil, replication.Message{Kind: replication.MessageQuery}), honestRate)))
 		}
-		if duration, minDuration := time.Since(startTime), (offerCount/maxOffersPerSecond-1)*time.Second; duration < minDuration {
-			t.Errorf("%d offers took %s of virtual time, expected at least %s", offerCount, duration, minDuration)
+		testutil.RequireNoError(t, sender.sendOffer(&submitted.envelope, submitted.blob))
+		if duration := time.Since(startTime); duration < 2*time.Second || duration > 4*time.Second {
+			t.Errorf("%d messages took %s of virtual time, expected 2s to 4s", 4*honestRate, duration)
 		}
 	})
 }

@@ -36,6 +36,9 @@ const (
 	maxBatchSize       = 16
 )
 
+// MaxStartsPerSecond limits the requests of each priority.
+const MaxStartsPerSecond = maxBatchSize * int(time.Second/admissionInterval)
+
 // Admission is the only queue in which the requests of sampled units wait. One starts when the
 // resources that it needs have room, the processor keeps up, and no later stage is behind.
 type Admission struct {

@@ -10,7 +10,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
-	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
@@ -51,14 +50,9 @@ type Holder struct {
 func NewHolder(options HolderOptions) *Holder {
 	h := &Holder{options: options, frames: frameStore{fs: options.FS, path: options.TemporaryPath, checkSpace: options.Blobs.CheckSpace}}
 	for depotIndex := range h.messageLimiters {
-		h.messageLimiters[depotIndex] = rate.NewLimiter(messageRatePerOffer*spareOfferCount, messageRatePerOffer*spareOfferCount)
+		h.messageLimiters[depotIndex] = rate.NewLimiter(rate.Limit(baseMessageRate), baseMessageRate)
 	}
 	return h
-}
-
-// getOfferLimit returns the number of offers that one depot may have open.
-func getOfferLimit(snapshot *chain.Snapshot) int {
-	return spareOfferCount + int(snapshot.Config.Parameters.SampleSize)
 }
 
 // IsCommitted reports whether the ledger holds envelope. It fails with

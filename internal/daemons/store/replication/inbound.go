@@ -101,7 +101,7 @@ func (s *inboundStream) openOffer(ctx context.Context, message Message) error {
 	if err != nil {
 		return err
 	}
-	if limit := getOfferLimit(snapshot); h.offerCounts[s.depotIndex].Load() >= int64(limit) {
+	if limit := spareOfferCount + int64(snapshot.Config.Parameters.SampleSize); h.offerCounts[s.depotIndex].Load() >= limit {
 		return protocol.Errorf(protocol.CodeRateLimited, "depot %d has more than %d open offers", s.depotIndex, limit)
 	}
 	if err := signed.Verify(snapshot.NetworkID); err != nil {

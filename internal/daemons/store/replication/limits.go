@@ -1,6 +1,10 @@
 package replication
 
-import "time"
+import (
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/daemons/store/pacing"
+)
 
 // Package flow has the limits of the decisions about transfers.
 const (
@@ -9,9 +13,10 @@ const (
 	roundWaitTimeout = time.Second
 	// A depot may have spareOfferCount more open offers than a round has sampled units.
 	spareOfferCount = 128
-	// Per second, a depot may send messageRatePerOffer messages for each offer that it may have open. A
-	// full segment and the message after it do not count.
-	messageRatePerOffer = 2
+	// A depot may send baseMessageRate messages per second, and two more per sampled unit. A full segment and
+	// the message after it do not count. Compromised units can cause less at an honest entry store: an
+	// offer, a query and a withdrawal per admission, and an offer and a query per repeated offer.
+	baseMessageRate = 3 * pacing.MaxStartsPerSecond
 	// maxReportsPerWrite answer one write: for its query, a wrong segment, and the outcome of its offer.
 	maxReportsPerWrite = 3
 	// maxReportSize limits a Report, and maxUnsentReportsSize those that an entry store has not read.

@@ -118,8 +118,7 @@ func (h *Holder) getCurrentRound() (*chain.Snapshot, *Round) {
 			h.round = newRound(snapshot, depotIndex)
 			h.disk.ForgetBaseDelay()
 			for _, limiter := range h.messageLimiters {
-				limiter.SetLimit(rate.Limit(messageRatePerOffer * getOfferLimit(snapshot)))
-				limiter.SetBurst(messageRatePerOffer * getOfferLimit(snapshot))
+				limiter.SetLimit(rate.Limit(baseMessageRate + 2*int(snapshot.Config.Parameters.SampleSize)))
 			}
 		}
 	}
