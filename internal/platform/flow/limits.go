@@ -71,7 +71,7 @@ const (
 	depotControlWeight = 0.3
 	// Downloads get downloadFraction of roundWeight while replicas wait, and start at that fraction of the
 	// link while uploads wait. An update takes 1.4 downloads and 4 replicas.
-	downloadFraction = 0.27
+	downloadFraction = 0.22
 	// While the round has transfers and the link a queue, the fraction of the link for all other
 	// shares halves in each interval, down to minSpareFraction. Otherwise it grows by spareStep.
 	minSpareFraction = 0.04
@@ -97,7 +97,7 @@ const (
 	burstDuration = 10 * time.Millisecond
 	// Downloads start at up to downloadGain times the rate of the link, while fewer than
 	// maxWaitingDownloads have a write that waits.
-	downloadGain        = 1.5
+	downloadGain        = 1.1
 	maxWaitingDownloads = 4
 	// maxSparseWriteSize limits a write of ClassControl that does not wait for the link.
 	maxSparseWriteSize = 4 << 10
@@ -151,7 +151,7 @@ const (
 	minWindowSize     = 128 << 10
 	initialWindowSize = 2 << 20
 	maxWindowSize     = 256 << 20
-	windowDelay       = 140 * time.Millisecond
+	windowDelay       = 300 * time.Millisecond
 )
 
 // Limits of a Replication.
@@ -169,7 +169,7 @@ const (
 	lagSampleCount = 8
 	decayStepCount = 600
 	// A holder whose delay exceeds the lowest by maxExtraDelay is selected only if it is needed.
-	maxExtraDelay = windowDelay / 2
+	maxExtraDelay = windowDelay / 4
 	// maxHolderLoad exceeds the load at which uploads wait, so that duplicates go first, and a
 	// successor is not replaced whenever its window is full.
 	maxHolderLoad = 1.5

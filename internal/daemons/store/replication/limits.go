@@ -25,7 +25,7 @@ const (
 	// maxMemoryFrames segments of blobs in transfer, 96 MiB, stay in memory.
 	maxMemoryFrames = 3072
 	// maxStreamsPerStore streams to each of four stores fill 200 Mbit/s with CUBIC, at 40 ms and 0.1% loss.
-	maxStreamsPerStore = 8
+	maxStreamsPerStore = 12
 	// A write to a stream has the segments of at most maxWriteDuration of the link, and at least one.
 	maxWriteDuration = 5 * time.Millisecond
 	// streamStallTimeout closes a stream on which a report is due.
