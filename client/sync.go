@@ -105,7 +105,8 @@ func (c *Client) compareSources(ctx context.Context, m *comparison, targetCount 
 			return newCancellationError(ctx, "sync")
 		case len(m.heads) >= quorum || len(m.heads) > 0 && !c.needsComparison(m.base, m.heads[0].head):
 			return nil
-		case len(m.retrySources) > 0 && retryPeriod.Err() == nil:
+		// In a storm the first pass can outlast retryPeriod. With some heads, a second pass saves asking for all again.
+		case len(m.retrySources) > 0 && (retryPeriod.Err() == nil || passCount == 0 && len(m.heads) > 0):
 			sources = m.retrySources
 			_ = notify.WaitForDuration(ctx, computeBackoff(passCount, maxBackoff))
 		case len(unpinnedSources) > 0 && m.hasKeyMismatch():

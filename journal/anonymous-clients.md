@@ -39,6 +39,7 @@ round. One run each; cores and memory are those of one store.
 | 5,000 polls with 2,600 header fields | 1,485 MiB, 3.4 cores | 428 MiB, 1.5 cores |
 | 2,400 readers that read nothing, with 4,096 descriptors | All descriptors; two rounds skipped | 3,117 descriptors; no round lost |
 | 64 connections with 14 KB headers, 30 Mbit/s | 47 of 76 updates saved | 77 of 77 |
+| The same, with all units at the client's address, after the new transfers | | 71 of 71 |
 | 64 connections that ask for heads | 3.3 cores | 0.6 cores |
 | 3,500 ranges per request | 3.8 cores | 0.5 cores |
 

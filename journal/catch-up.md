@@ -46,6 +46,10 @@ check-ins and the data path changed between the rows.
 | All changes; about 400 rounds | 4,997 | 12.6 s, 209 KB | 8.7 s, 122 KB |
 
 The three failures of the last row spent all 10 s of their `Sync` in one pass, mostly in handshakes, and so never retried.
+A unit that has some heads now gets a second pass in any case. On eight cores of an overloaded machine, with a small
+model, 4,436 units finished with 0.2.0, 4,499 before this change and 4,869 after it, in one run each; the times of
+18 to 41 s followed the machine's load. The profiles had no hot spot: TLS handshakes took 28% on both sides, and the
+summaries 8% of a store.
 
 The bytes are no bound for every attack. A depot that declares a head of 16 KiB still costs that much, and 16 KiB more in headers.
 

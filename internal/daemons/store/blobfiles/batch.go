@@ -32,6 +32,8 @@ type writeQueue struct {
 	isRunning bool
 	// isBacklogged is true if the last batch could not take all requests.
 	isBacklogged bool
+	// isSlow is true if the last batch took longer than minBatchDuration.
+	isSlow bool
 
 	// The following fields belong to the writing goroutine.
 	lastStartTime time.Time
@@ -139,6 +141,9 @@ func (q *writeQueue) takeBatch() (batch []*writeRequest) {
 // batches shrink to one blob, which measures it again.
 func (q *writeQueue) recordBatch(blobCount, size int) {
 	duration, latency := time.Since(q.lastStartTime), time.Duration(0)
+	q.mutex.Lock()
+	q.isSlow = duration > minBatchDuration
+	q.mutex.Unlock()
 	if blobCount == 1 {
 		q.singleDuration = duration
 	} else {
@@ -213,5 +218,5 @@ func (s *Store) WaitForSpareCapacity(ctx context.Context) error {
 func (s *Store) IsBacklogged() bool {
 	s.queue.mutex.Lock()
 	defer s.queue.mutex.Unlock()
-	return s.queue.isBacklogged || s.queue.isRunning && time.Since(s.queue.lastStartTime) > minBatchDuration
+	return s.queue.isBacklogged || s.queue.isRunning && (s.queue.isSlow || time.Since(s.queue.lastStartTime) > minBatchDuration)
 }

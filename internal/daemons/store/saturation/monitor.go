@@ -60,8 +60,14 @@ func (m *Monitor) Run(ctx context.Context) error {
 		// A saturated CPU delays this goroutine, so a late sample stands for all that were due.
 		dueCount := max(1, time.Since(sampleTime)/interval)
 		sampleTime = sampleTime.Add(dueCount * interval)
+		results := map[httpapi.Resource]bool{}
 		for resource, isSaturated := range m.probes {
-			m.recordSamples(resource, isSaturated(), int(min(dueCount, sampleCount)))
+			results[resource] = isSaturated()
+		}
+		// The pacer cannot tell the delay of a saturated CPU from that of the link.
+		results[httpapi.ResourceLink] = results[httpapi.ResourceLink] && !results[httpapi.ResourceCPU]
+		for resource, isSaturated := range results {
+			m.recordSamples(resource, isSaturated, int(min(dueCount, sampleCount)))
 		}
 	}
 }

@@ -38,3 +38,13 @@ func TestProcessProbesReadTheProcess(t *testing.T) {
 	debug.SetMemoryLimit(2 * limit)
 	testutil.RequireEqual(t, "saturation at a raised limit", isMemorySaturated(), true)
 }
+
+func TestSaturatedCPUDoesNotCountAgainstTheLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		isSaturated := func() bool { return true }
+		monitor := NewMonitor(Probes{httpapi.ResourceLink: isSaturated, httpapi.ResourceCPU: isSaturated}, func() time.Duration { return time.Minute }, nil)
+		testutil.RunUntilCleanup(t, monitor.Run)
+		time.Sleep(time.Minute)
+		testutil.RequireEqual(t, "saturated resources", fmt.Sprint(monitor.ListSaturatedResources()), "[cpu]")
+	})
+}
