@@ -61,5 +61,8 @@ func WaitForChannel[T any](ctx context.Context, channel <-chan T) error {
 
 // WaitForDuration sleeps for duration, or returns the error of ctx.
 func WaitForDuration(ctx context.Context, duration time.Duration) error {
+	if duration <= 0 {
+		return ctx.Err()
+	}
 	return WaitForChannel(ctx, time.After(duration))
 }

@@ -110,10 +110,10 @@ func (q *writeQueue) waitForBatch() bool {
 		return true
 	}
 	q.drained.Broadcast()
-	if isRunning {
+	if delay := minBatchInterval - time.Since(q.lastStartTime); isRunning && delay > 0 {
 		select {
 		case <-q.wakeups:
-		case <-time.After(minBatchInterval - time.Since(q.lastStartTime)):
+		case <-time.After(delay):
 		}
 	}
 	return isRunning
