@@ -6,7 +6,7 @@ import (
 	"net/netip"
 
 	"github.com/ciderlane/fedledger/internal/bench/byzantine"
-	"github.com/ciderlane/fedledger/internal/commands/fleet"
+	"github.com/ciderlane/fedledger/internal/commands/devnet"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -15,7 +15,7 @@ import (
 func (s *Scenario) listCompromisedKeys() []*protocol.PrivateKey {
 	keys := make([]*protocol.PrivateKey, s.Compromised.UnitCount)
 	for index := range keys {
-		keys[index] = fleet.DeriveKey(s.Seed, s.Fleet.UnitCount+index)
+		keys[index] = devnet.DeriveUnitKey(s.Seed, s.Fleet.UnitCount+index)
 	}
 	return keys
 }

@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"github.com/ciderlane/fedledger/internal/bench/emulator"
+	"github.com/ciderlane/fedledger/internal/bench/fleet"
 	"github.com/ciderlane/fedledger/internal/commands/devnet"
-	"github.com/ciderlane/fedledger/internal/commands/fleet"
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
 	"github.com/ciderlane/fedledger/protocol"
@@ -48,7 +48,7 @@ func (d *Deployment) buildNetwork() (*devnet.Plan, *protocol.Network, error) {
 	plan.Name, plan.Layout, plan.Config = "benchmark", d.Layout, *d.buildConfig()
 	plan.Version, plan.Config.Parameters = d.ProtocolVersion, d.buildSetupParameters()
 	plan.Model = d.buildInitialModel().Encode()
-	plan.Units = fleet.ListUnits(d.Seed, d.Fleet.UnitCount+d.Compromised.UnitCount)
+	plan.Units = devnet.ListUnits(d.Seed, d.Fleet.UnitCount+d.Compromised.UnitCount)
 	plan.Retention = d.buildRetention()
 	network, err := plan.BuildNetwork()
 	return plan, network, err

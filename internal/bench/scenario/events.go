@@ -12,8 +12,8 @@ import (
 	"sync"
 
 	"github.com/ciderlane/fedledger/internal/bench/byzantine"
+	"github.com/ciderlane/fedledger/internal/bench/fleet"
 	"github.com/ciderlane/fedledger/internal/commands/devnet"
-	"github.com/ciderlane/fedledger/internal/commands/fleet"
 	"github.com/ciderlane/fedledger/protocol"
 )
 

@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ciderlane/fedledger/internal/commands/fleet"
+	"github.com/ciderlane/fedledger/internal/bench/fleet"
 	"github.com/ciderlane/fedledger/protocol"
 )
 

@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	"github.com/ciderlane/fedledger/client"
-	"github.com/ciderlane/fedledger/internal/commands/fleet"
+	"github.com/ciderlane/fedledger/internal/commands/devnet"
 	"github.com/ciderlane/fedledger/internal/learning/update"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -39,7 +39,7 @@ func (o *observer) runMissedRound(ctx context.Context, view *client.View) error 
 		return nil
 	}
 	for unitIndex := len(o.unitKeys); unitIndex < o.Fleet.UnitCount+o.Compromised.UnitCount; unitIndex++ {
-		o.unitKeys = append(o.unitKeys, fleet.DeriveKey(o.Seed, unitIndex))
+		o.unitKeys = append(o.unitKeys, devnet.DeriveUnitKey(o.Seed, unitIndex))
 	}
 	key := o.unitKeys[slices.IndexFunc(o.unitKeys, func(key *protocol.PrivateKey) bool { return round.IsSampled(key.GetPublicKey()) })]
 	delta := make([]float32, update.ComputeLayout(&config.Schema).GetLength())

@@ -9,7 +9,6 @@ import (
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/commands/devnet"
-	"github.com/ciderlane/fedledger/internal/commands/fleet"
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/protocol"
@@ -228,8 +227,8 @@ func (p *proposer) buildReplacementModel(schema *protocol.Schema) *aggregate.Fil
 
 func (p *proposer) buildAction(view *client.View, nextConfig *protocol.Config) protocol.Action {
 	index, last := p.fault.index, view.LastSummary
-	retiredKey := fleet.DeriveKey(p.Seed, p.selectRetiredUnit(index)).GetPublicKey()
-	newKey := fleet.DeriveKey(p.Seed, protocol.MaxUnitCount+index).GetPublicKey()
+	retiredKey := devnet.DeriveUnitKey(p.Seed, p.selectRetiredUnit(index)).GetPublicKey()
+	newKey := devnet.DeriveUnitKey(p.Seed, protocol.MaxUnitCount+index).GetPublicKey()
 	switch p.fault.Action {
 	case ActionEnrollUnit:
 		return protocol.Action{EnrollUnits: &protocol.EnrollUnits{Units: []protocol.Unit{{Key: newKey, Name: fmt.Sprint("enrolled-", index)}}}}

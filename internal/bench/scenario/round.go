@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/ciderlane/fedledger/internal/commands/fleet"
+	"github.com/ciderlane/fedledger/internal/bench/fleet"
 	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
 	"github.com/ciderlane/fedledger/protocol"
 )

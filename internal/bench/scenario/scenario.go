@@ -23,7 +23,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ciderlane/fedledger/internal/commands/fleet"
+	"github.com/ciderlane/fedledger/internal/bench/fleet"
 	"github.com/ciderlane/fedledger/internal/daemons/config"
 	"github.com/ciderlane/fedledger/internal/platform/durable"
 	"github.com/ciderlane/fedledger/protocol"

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"sync"
 
-	"github.com/ciderlane/fedledger/internal/commands/fleet"
+	"github.com/ciderlane/fedledger/internal/commands/devnet"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -41,7 +41,7 @@ func (s *Scenario) isUnitOffline(unitIndex, ordinal int) bool {
 func (s *Scenario) indexUnitKeys() map[protocol.PublicKey]int {
 	indexes := make(map[protocol.PublicKey]int, s.Fleet.UnitCount)
 	for unitIndex := range s.Fleet.UnitCount {
-		indexes[fleet.DeriveKey(s.Seed, unitIndex).GetPublicKey()] = unitIndex
+		indexes[devnet.DeriveUnitKey(s.Seed, unitIndex).GetPublicKey()] = unitIndex
 	}
 	return indexes
 }

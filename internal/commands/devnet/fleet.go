@@ -6,66 +6,16 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/ciderlane/fedledger/internal/commands/fleet"
 	"github.com/ciderlane/fedledger/internal/daemons/config"
-	"github.com/ciderlane/fedledger/internal/daemons/daemon"
 	"github.com/ciderlane/fedledger/internal/daemons/unit"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 )
-
-// SimulatorCommandName is the subcommand of `fedledger devnet` that calls RunSimulator.
-const SimulatorCommandName = "simulate"
-
-// simulatorMessage is one line of a simulator's standard output. The first line, which is
-// empty, tells that the simulator is waiting for a round. Each later one reports a verified receipt.
-type simulatorMessage struct {
-	Round       uint64    `json:"round,omitzero"`
-	ReceiptTime time.Time `json:"receipt_time,omitzero"`
-}
-
-// RunSimulator runs shard of the simulated units of the devnet in directory.
-func RunSimulator(ctx context.Context, directory string, shard Shard, output, logOutput io.Writer) error {
-	settings, err := ReadSettings(directory)
-	if err != nil {
-		return err
-	}
-	network, err := daemon.ReadNetwork(filepath.Join(directory, GenesisFileName))
-	if err != nil {
-		return err
-	}
-	var outputMutex sync.Mutex
-	sendMessage := func(message simulatorMessage) {
-		outputMutex.Lock()
-		defer outputMutex.Unlock()
-		_ = json.NewEncoder(output).Encode(message) // The pipe closes only when the launcher exits.
-	}
-	firstUnit, unitCount := shard.GetUnitRange(settings.SimulatedUnitCount)
-	sendMessage(simulatorMessage{})
-	return fleet.Run(ctx, fleet.Config{
-		Network:         network,
-		Seed:            fleetSeed,
-		FirstUnit:       firstUnit,
-		UnitCount:       unitCount,
-		Workload:        fleet.WorkloadTrain,
-		ArrivalSeconds:  fleet.Distribution{Kind: "uniform", Max: settings.RoundPeriod.Seconds() * arrivalWindowFraction},
-		Dropout:         fleet.Dropout{BeforeDownload: settings.DropoutFraction},
-		OutOfBoundCount: settings.CompromisedUnitCount,
-		Logger:          slog.New(slog.NewTextHandler(logOutput, nil)),
-		OnEvent: func(event fleet.Event) {
-			if event.Receipt != nil {
-				sendMessage(simulatorMessage{Round: event.Round, ReceiptTime: event.EndTime})
-			}
-		},
-	})
-}
 
 func formatUnitName(processIndex int) string { return fmt.Sprintf("unit-%d/unit", processIndex) }
 
@@ -90,7 +40,7 @@ func (l *launcher) writeUnitFiles(processIndex int) error {
 	}
 	unitIndex := l.Settings.SimulatedUnitCount + processIndex
 	return errors.Join(
-		writeMissingKey(filepath.Join(dataDirectory, unit.KeyFileName), fleet.DeriveKey(fleetSeed, unitIndex)),
+		writeMissingKey(filepath.Join(dataDirectory, unit.KeyFileName), DeriveUnitKey(fleetSeed, unitIndex)),
 		l.writeSensorFile(processIndex),
 		config.Write(configPath, settings),
 	)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/ciderlane/fedledger/internal/daemons/config"
 	"github.com/ciderlane/fedledger/internal/daemons/validator"
@@ -44,6 +45,21 @@ type Plan struct {
 // DeriveKey returns the validator or store key of a depot.
 func (p *Plan) DeriveKey(role Role, depotIndex int) *protocol.PrivateKey {
 	return protocol.NewPrivateKey(protocol.HashValue([]any{p.KeySeed, role, depotIndex}))
+}
+
+// DeriveUnitKey returns the key of a simulated unit. Anyone who knows seed knows the key.
+func DeriveUnitKey(seed uint64, unitIndex int) *protocol.PrivateKey {
+	return protocol.NewPrivateKey(protocol.HashValue([]any{"fleet unit key", seed, unitIndex}))
+}
+
+// ListUnits returns the first count units, sorted by key for a genesis.
+func ListUnits(seed uint64, count int) []protocol.Unit {
+	units := make([]protocol.Unit, count)
+	for unitIndex := range units {
+		units[unitIndex] = protocol.Unit{Key: DeriveUnitKey(seed, unitIndex).GetPublicKey(), Name: fmt.Sprintf("stop-%d", unitIndex)}
+	}
+	slices.SortFunc(units, protocol.CompareUnits)
+	return units
 }
 
 // SignProposal returns proposal with the signatures of a quorum of the operators.

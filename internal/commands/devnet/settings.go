@@ -11,7 +11,6 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/ciderlane/fedledger/internal/commands/fleet"
 	"github.com/ciderlane/fedledger/internal/daemons/config"
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
@@ -208,6 +207,6 @@ func (s *Settings) buildPlan(layout *Layout) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	units := fleet.ListUnits(fleetSeed, s.countUnits())
+	units := ListUnits(fleetSeed, s.countUnits())
 	return &Plan{Name: "devnet", KeySeed: s.KeySeed, Layout: layout, Config: *ledgerConfig, Model: model, Units: units}, nil
 }

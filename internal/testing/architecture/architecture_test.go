@@ -47,7 +47,7 @@ var layers = [][]string{
 	{"training"},
 	{"unit"},
 	{"config", "daemon", "flagcheck"},
-	{"fleet", "devnet"},
+	{"devnet"},
 	{"cli"},
 	{"cmd/fedledger"},
 	{"bench", "testing"},
@@ -167,7 +167,7 @@ func isClockAccess(node ast.Node) bool {
 
 // The simulated units, including the compromised ones, use only the public client.
 func TestFleetUsesOnlyPublicClient(t *testing.T) {
-	project, _ := listImports(parsePackages(t)["fleet"])
+	project, _ := listImports(parsePackages(t)["bench/fleet"])
 	if !slices.Contains(project, "client") || slices.Contains(project, "httpapi") {
 		t.Errorf("fleet imports %v, expected client and not httpapi", project)
 	}

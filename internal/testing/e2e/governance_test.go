@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/bench/fleet"
 	"github.com/ciderlane/fedledger/internal/commands/devnet"
-	"github.com/ciderlane/fedledger/internal/commands/fleet"
 	"github.com/ciderlane/fedledger/internal/daemons/config"
 	"github.com/ciderlane/fedledger/internal/daemons/daemon"
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
@@ -139,7 +139,7 @@ func (g *governanceTest) enrollAndRevokeUnits() {
 	g.applyProposal("enroll enroll.csv")
 	g.finishRound() // Its sample was announced before the enrollment.
 	requireEqual(g.t, "sampled units", firstEnrolledUnit+1000, g.syncView().GetRound().SampledCount)
-	enrolledKey := fleet.DeriveKey(fleetSeed, firstRevokedUnit).GetPublicKey()
+	enrolledKey := devnet.DeriveUnitKey(fleetSeed, firstRevokedUnit).GetPublicKey()
 	g.requireFailure(0, "counted", "unit explain --round %d --key %s", g.finishRound(), enrolledKey)
 	requireEqual(g.t, "sampled units", firstEnrolledUnit+900, g.applyProposal("revoke revoke.csv").GetRound().SampledCount)
 
@@ -161,7 +161,7 @@ func (g *governanceTest) swapUnit() {
 	delegate := g.runCommand("key generate delegate.key")
 	g.applyProposal("delegate " + delegate + " 1")
 	name := g.writeUnitFiles(5000)
-	oldKey, newKey := fleet.DeriveKey(fleetSeed, swappedUnit).GetPublicKey(), fleet.DeriveKey(fleetSeed, 5000).GetPublicKey()
+	oldKey, newKey := devnet.DeriveUnitKey(fleetSeed, swappedUnit).GetPublicKey(), devnet.DeriveUnitKey(fleetSeed, 5000).GetPublicKey()
 	process := g.startDaemon("unit", name)
 	g.applyProposal(fmt.Sprint("swap ", delegate, " ", oldKey, " ", newKey), "delegate.key")
 	g.waitForLog(name, `msg="update saved"`)

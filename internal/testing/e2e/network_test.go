@@ -18,7 +18,6 @@ import (
 	"github.com/ciderlane/fedledger/audit"
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/commands/devnet"
-	"github.com/ciderlane/fedledger/internal/commands/fleet"
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -106,7 +105,7 @@ func newNetwork(t *testing.T, options networkOptions) *testNetwork {
 		Layout:  devnet.NewLoopbackLayout(ports.First, 1),
 		Config:  protocol.Config{Parameters: parameters, Schema: *crowding.NewSchema()},
 		Model:   crowding.NewInitialModel(fleetSeed).Encode(),
-		Units:   fleet.ListUnits(fleetSeed, options.unitCount),
+		Units:   devnet.ListUnits(fleetSeed, options.unitCount),
 	}}
 	if options.model != nil {
 		schema := testutil.RequireValue(tensor.InferSchema(options.model, tensor.SchemaOptions{}))
@@ -114,7 +113,7 @@ func newNetwork(t *testing.T, options networkOptions) *testNetwork {
 		n.plan.Config.Parameters.L2Bounds = slices.Repeat(parameters.L2Bounds, len(schema.Groups))
 	}
 	for unitIndex := range options.unitCount {
-		n.unitKeys = append(n.unitKeys, fleet.DeriveKey(fleetSeed, unitIndex))
+		n.unitKeys = append(n.unitKeys, devnet.DeriveUnitKey(fleetSeed, unitIndex))
 	}
 	for index, name := range options.stopNames {
 		position, _ := slices.BinarySearchFunc(n.plan.Units, protocol.Unit{Key: n.unitKeys[index].GetPublicKey()}, protocol.CompareUnits)

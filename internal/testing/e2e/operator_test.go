@@ -15,8 +15,8 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/bench/fleet"
 	"github.com/ciderlane/fedledger/internal/commands/devnet"
-	"github.com/ciderlane/fedledger/internal/commands/fleet"
 	"github.com/ciderlane/fedledger/internal/daemons/config"
 	"github.com/ciderlane/fedledger/internal/daemons/daemon"
 	"github.com/ciderlane/fedledger/internal/daemons/unit"
@@ -195,7 +195,7 @@ func (n *operatedNetwork) listEvents() []fleet.Event {
 func (n *operatedNetwork) writeUnitList(path string, firstUnit, unitCount int) {
 	rows := []string{"key,name"}
 	for unitIndex := firstUnit; unitIndex < firstUnit+unitCount; unitIndex++ {
-		rows = append(rows, fmt.Sprintf("%s,stop-%d", fleet.DeriveKey(fleetSeed, unitIndex).GetPublicKey(), unitIndex))
+		rows = append(rows, fmt.Sprintf("%s,stop-%d", devnet.DeriveUnitKey(fleetSeed, unitIndex).GetPublicKey(), unitIndex))
 	}
 	testutil.RequireNoError(n.t, os.WriteFile(path, []byte(strings.Join(rows, "\n")), 0o600))
 }
@@ -205,7 +205,7 @@ func (n *operatedNetwork) writeUnitFiles(unitIndex int) string {
 	directory, settings := fmt.Sprint("unit-", unitIndex), config.NewUnit()
 	settings.GenesisFile, settings.DataFile = filepath.Join("..", devnet.GenesisFileName), "sensor.csv"
 	settings.TrainOnEarlierReadings = true // Each unit gets a history of its own.
-	testutil.RequireNoError(n.t, keyfile.Write(filepath.Join(directory, settings.DataDirectory, unit.KeyFileName), fleet.DeriveKey(fleetSeed, unitIndex)))
+	testutil.RequireNoError(n.t, keyfile.Write(filepath.Join(directory, settings.DataDirectory, unit.KeyFileName), devnet.DeriveUnitKey(fleetSeed, unitIndex)))
 	testutil.RequireNoError(n.t, os.WriteFile(filepath.Join(directory, settings.DataFile), sensor.GenerateRecentSeries(fleetSeed, unitIndex, time.Now()).FormatCSV(), 0o600))
 	testutil.RequireNoError(n.t, config.Write(filepath.Join(directory, "unit.toml"), settings))
 	return filepath.Join(directory, "unit")

@@ -16,9 +16,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/ciderlane/fedledger/internal/bench/fleet"
 	"github.com/ciderlane/fedledger/internal/bench/study"
 	"github.com/ciderlane/fedledger/internal/commands/devnet"
-	"github.com/ciderlane/fedledger/internal/commands/fleet"
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"

@@ -139,18 +139,3 @@ func computeSum(values []float64) (sum float64) {
 	}
 	return sum
 }
-
-// DeriveKey returns the key of a simulated unit. Anyone who knows seed knows the key.
-func DeriveKey(seed uint64, unitIndex int) *protocol.PrivateKey {
-	return protocol.NewPrivateKey(protocol.HashValue([]any{"fleet unit key", seed, unitIndex}))
-}
-
-// ListUnits returns the first count units, sorted by key for a genesis.
-func ListUnits(seed uint64, count int) []protocol.Unit {
-	units := make([]protocol.Unit, count)
-	for unitIndex := range units {
-		units[unitIndex] = protocol.Unit{Key: DeriveKey(seed, unitIndex).GetPublicKey(), Name: fmt.Sprintf("stop-%d", unitIndex)}
-	}
-	slices.SortFunc(units, protocol.CompareUnits)
-	return units
-}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/commands/devnet"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
@@ -41,7 +42,7 @@ type simulatedUnit struct {
 
 func newSimulatedUnit(s *simulator, unitIndex int) (*simulatedUnit, error) {
 	config := &s.config
-	u := &simulatedUnit{simulator: s, index: unitIndex, key: DeriveKey(config.Seed, unitIndex), depotIndex: -1}
+	u := &simulatedUnit{simulator: s, index: unitIndex, key: devnet.DeriveUnitKey(config.Seed, unitIndex), depotIndex: -1}
 	if config.NewTrainer != nil {
 		u.trainer = config.NewTrainer(unitIndex)
 	} else {

@@ -19,6 +19,7 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/commands/devnet"
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
 	"github.com/ciderlane/fedledger/internal/learning/update"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
@@ -74,7 +75,7 @@ func TestTrainingLowersTheLossAndOnlyOutOfBoundUnitsAreExcluded(t *testing.T) {
 
 func checkTraining(t *testing.T, modelSeed uint64) {
 	const unitCount, roundCount = 24, 4
-	mockstore.RunInVirtualTime(t, mockstore.Options{Model: crowding.NewInitialModel(modelSeed), Units: ListUnits(testSeed, unitCount)}, func(t *testing.T, network *mockstore.Network) {
+	mockstore.RunInVirtualTime(t, mockstore.Options{Model: crowding.NewInitialModel(modelSeed), Units: devnet.ListUnits(testSeed, unitCount)}, func(t *testing.T, network *mockstore.Network) {
 		events, reader := runFleet(t, network, Config{
 			UnitCount: unitCount, OutOfBoundCount: 3, CheckInFraction: 1,
 		}, roundCount, unitCount)
@@ -93,7 +94,7 @@ func checkTraining(t *testing.T, modelSeed uint64) {
 
 func TestOnlySampledUnitsConnectAndDropOutAtEachStage(t *testing.T) {
 	const unitCount, sampleSize = 80, 40
-	mockstore.RunInVirtualTime(t, mockstore.Options{Model: mockstore.NewModel(100_000), Units: ListUnits(testSeed, unitCount), SampleSize: sampleSize}, func(t *testing.T, network *mockstore.Network) {
+	mockstore.RunInVirtualTime(t, mockstore.Options{Model: mockstore.NewModel(100_000), Units: devnet.ListUnits(testSeed, unitCount), SampleSize: sampleSize}, func(t *testing.T, network *mockstore.Network) {
 		for _, store := range network.Stores {
 			// The delay lets a unit disconnect before its receipt.
 			store.SetFault(mockstore.Fault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
@@ -125,7 +126,7 @@ func TestOnlySampledUnitsConnectAndDropOutAtEachStage(t *testing.T) {
 
 func TestStormUnitsCatchUp(t *testing.T) {
 	const unitCount = 10
-	mockstore.RunInVirtualTime(t, mockstore.Options{Units: ListUnits(testSeed, unitCount)}, func(t *testing.T, network *mockstore.Network) {
+	mockstore.RunInVirtualTime(t, mockstore.Options{Units: devnet.ListUnits(testSeed, unitCount)}, func(t *testing.T, network *mockstore.Network) {
 		events := make(chan Event, unitCount)
 		storm, err := PrepareStorm(t.Context(), Config{Network: network.Network, DialContext: network.DialContext, Seed: testSeed, UnitCount: unitCount, OnEvent: func(event Event) { events <- event }})
 		if err != nil {
