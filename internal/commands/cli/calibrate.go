@@ -22,7 +22,7 @@ func newCalibrateCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "calibrate DATA_PATH...",
 		Short: "Recommend l2_bound from training on sample data",
-		Long: `Simulate rounds in which each DATA_PATH is the data of one stop, measure the norms of the updates in
+		Long: `Simulate rounds on the stops whose data is in DATA_PATH, measure the norms of the updates in
 the second half of the rounds, and recommend an l2_bound for each tensor group. No network is needed.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: flags.runCalibration,
@@ -37,21 +37,18 @@ func (f *calibrateFlags) runCalibration(command *cobra.Command, dataPaths []stri
 		return newUsageError("--raw-data needs --trainer")
 	}
 	f.pool.IsVerbose = true
-	settings, err := f.buildSettings(command, len(dataPaths))
+	stops, err := f.readCalibratedStops(command, dataPaths)
+	if err != nil {
+		return err
+	}
+	settings, err := f.buildSettings(command, stops)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, settings.Pool.Close()) }()
-	for index, path := range dataPaths {
-		stop, err := f.readStop(command, path, index)
-		if err != nil {
-			return newUsageError("%w", err)
-		}
-		settings.Stops = append(settings.Stops, stop)
-	}
 	printUpdateSize(command, &settings.Config.Schema)
 	recommendations, err := simulator.Calibrate(command.Context(), settings, f.roundCount, func(round uint64, updateCount int, medianLoss float32) {
-		printLine(command.ErrOrStderr(), "round %d of %d: %d of %d stops have data, median loss %.4g", round, f.roundCount, updateCount, len(dataPaths), medianLoss)
+		printLine(command.ErrOrStderr(), "round %d of %d: %d of %d stops have data, median loss %.4g", round, f.roundCount, updateCount, len(stops), medianLoss)
 	})
 	if err != nil {
 		return err
@@ -62,17 +59,24 @@ func (f *calibrateFlags) runCalibration(command *cobra.Command, dataPaths []stri
 	return writeRecommendations(command.OutOrStdout(), recommendations)
 }
 
-func (f *calibrateFlags) readStop(command *cobra.Command, path string, index int) (*simulator.Stop, error) {
-	if _, err := os.Stat(path); err != nil || f.isDataRaw {
-		return &simulator.Stop{Name: path}, err
+func (f *calibrateFlags) readCalibratedStops(command *cobra.Command, paths []string) (stops []*simulator.Stop, err error) {
+	if f.isDataRaw {
+		for _, path := range paths {
+			if _, err := os.Stat(path); err != nil {
+				return nil, newUsageError("%w", err)
+			}
+			stops = append(stops, &simulator.Stop{Name: path})
+		}
+		return stops, nil
 	}
-	series, err := f.sensor.readSeries(command, path, "")
+	stopSeries, err := f.sensor.readStops(command, paths, "")
 	if errors.Is(err, sensor.ErrNotSensorFile) && f.pool.Command != "" {
 		return nil, fmt.Errorf("%w; for other data, pass --raw-data", err)
-	} else if err != nil {
-		return nil, err
 	}
-	return simulator.NewStop(path, series, len(series.Counts), simulator.NewNoiseKey(0, index)), nil
+	for index, stop := range stopSeries {
+		stops = append(stops, simulator.NewStop(stop.Name, stop.Series, len(stop.Series.Counts), simulator.NewNoiseKey(0, index)))
+	}
+	return stops, err
 }
 
 func writeRecommendations(writer io.Writer, recommendations []simulator.Recommendation) error {

@@ -58,8 +58,12 @@ func (f *evaluateFlags) runEvaluation(command *cobra.Command, paths []string) er
 	if len(models) == 2 {
 		comparison.ModelNames = []string{models[0].name, models[1].name}
 	}
-	for _, path := range paths {
-		if err := f.addFile(command, comparison, models, path); err != nil {
+	stops, err := f.sensor.readStops(command, paths, f.networkTimeZone)
+	if err != nil {
+		return err
+	}
+	for _, stop := range stops {
+		if err := f.addSeries(command, comparison, models, stop.Series); err != nil {
 			return err
 		}
 	}
@@ -83,11 +87,7 @@ func (f *evaluateFlags) runEvaluation(command *cobra.Command, paths []string) er
 	return table.flush()
 }
 
-func (f *evaluateFlags) addFile(command *cobra.Command, comparison *evaluation.Comparison, models []namedModel, path string) error {
-	series, err := f.sensor.readSeries(command, path, f.networkTimeZone)
-	if err != nil {
-		return err
-	}
+func (f *evaluateFlags) addSeries(command *cobra.Command, comparison *evaluation.Comparison, models []namedModel, series *sensor.Series) (err error) {
 	if !f.lastDate.IsZero() {
 		series = series.Slice(0, findDateIndex(series, f.lastDate.AddDate(0, 0, 1)))
 	}

@@ -2,11 +2,18 @@ package cli
 
 import (
 	"cmp"
+	"context"
+	"runtime"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
+	"github.com/ciderlane/fedledger/internal/learning/trainer/simulator"
 )
+
+// maxDescribedStopCount limits the stops for which a command tells how they were read.
+const maxDescribedStopCount = 5
 
 // sensorFlags holds the flags of every command that reads sensor CSV files.
 type sensorFlags struct{ options sensor.Options }
@@ -29,19 +36,53 @@ func (f *sensorFlags) registerColumns(command *cobra.Command) {
 	flags.StringVar(&options.Stop, "stop", "", "read only the rows of the stop `ID`; * combines all stops")
 }
 
-// readSeries reads the file at path, and tells on standard error how it was read.
+// readSeries reads the one stop of the file at path, and tells on standard error how it was read.
 func (f *sensorFlags) readSeries(command *cobra.Command, path, networkTimeZone string) (*sensor.Series, error) {
-	options := f.options
-	options.TimeZone = cmp.Or(options.TimeZone, networkTimeZone)
-	series, report, err := sensor.ReadFile(path, options)
+	series, report, err := sensor.ReadFile(path, f.getOptions(networkTimeZone))
 	if err != nil {
 		return nil, newUsageError("%w", err)
 	}
-	printLine(command.ErrOrStderr(), "%s: %s, %s", path, formatCount(series.CountReadings(), "hour"), report)
-	if stuckHours := series.CountStuckHours(); stuckHours > 0 {
-		printLine(command.ErrOrStderr(), "warning: %s: the last %d hourly counts are equal, so a unit would report a stuck sensor and no data", path, stuckHours)
-	}
+	describeStops(command, []sensor.StopSeries{{Name: path, Series: series, Report: report}})
 	return series, nil
+}
+
+// readStops is readSeries for all stops in paths.
+func (f *sensorFlags) readStops(command *cobra.Command, paths []string, networkTimeZone string) ([]sensor.StopSeries, error) {
+	files, err := simulator.RunParallel(command.Context(), len(paths), runtime.GOMAXPROCS(0), func(_ context.Context, index int) ([]sensor.StopSeries, error) {
+		return sensor.ReadStops(paths[index], f.getOptions(networkTimeZone))
+	})
+	if err != nil {
+		return nil, newUsageError("%w", err)
+	}
+	stops := slices.Concat(files...)
+	describeStops(command, stops)
+	return stops, nil
+}
+
+func (f *sensorFlags) getOptions(networkTimeZone string) sensor.Options {
+	options := f.options
+	options.TimeZone = cmp.Or(options.TimeZone, networkTimeZone)
+	return options
+}
+
+// describeStops prints the report of the first stops, and of each other one with skipped lines or
+// with another interpretation than the previous stop.
+func describeStops(command *cobra.Command, stops []sensor.StopSeries) {
+	output, stuckCount := command.ErrOrStderr(), 0
+	for index, stop := range stops {
+		if index < maxDescribedStopCount || stop.Report.CountSkippedLines() > 0 || !stop.Report.HasSameInterpretation(stops[index-1].Report) {
+			printLine(output, "%s: %s, %s", stop.Name, formatCount(stop.Series.CountReadings(), "hour"), stop.Report)
+		}
+		if stuckHours := stop.Series.CountStuckHours(); stuckHours > 0 {
+			stuckCount++
+			if stuckCount <= maxDescribedStopCount {
+				printLine(output, "warning: %s: the last %d hourly counts are equal, so a unit would report a stuck sensor and no data", stop.Name, stuckHours)
+			}
+		}
+	}
+	if stuckCount > maxDescribedStopCount {
+		printLine(output, "warning: %d of %d stops end with such equal counts", stuckCount, len(stops))
+	}
 }
 
 // timeZoneValue is an IANA name that this binary knows, or empty.

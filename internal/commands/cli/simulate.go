@@ -1,10 +1,10 @@
 package cli
 
 import (
-	"context"
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -14,12 +14,8 @@ import (
 	"github.com/ciderlane/fedledger/internal/learning/trainer/simulator"
 )
 
-const (
-	// minSimulatedSampleSize keeps the rounds of a small city from depending on a few stops.
-	minSimulatedSampleSize = 20
-	// maxDescribedFileCount limits the files for which simulate tells how they were read.
-	maxDescribedFileCount = 5
-)
+// minSimulatedSampleSize keeps the rounds of a small city from depending on a few stops.
+const minSimulatedSampleSize = 20
 
 type simulateFlags struct {
 	simulationFlags
@@ -35,9 +31,11 @@ func newSimulateCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "simulate CSV_FILE...",
 		Short: "Measure what federated training gains on the data of stops",
-		Long: `Train on sensor CSV files, one per stop, as a network would: with its noise, sampling, dropout,
-encoding, aggregation, releases and prediction guard. Then compare the result with each stop alone,
-central training and last week's value, on the final week, which no training sees.
+		Long: `Train on sensor CSV files as a network would: with its noise, sampling, dropout, encoding,
+aggregation, releases and prediction guard. Then compare the result with each stop alone, central
+training and last week's value, on the final week, which no training sees.
+
+A file holds one stop, or several with a column such as stop_id.
 
 LOSS is the mean squared error of log(1 + count), one hour ahead; the other errors are in passengers.
 No network is needed, and the files are not sent anywhere.`,
@@ -62,7 +60,14 @@ No network is needed, and the files are not sent anywhere.`,
 }
 
 func (f *simulateFlags) runSimulation(command *cobra.Command, paths []string) (err error) {
-	settings, err := f.buildSettings(command, len(paths))
+	if err := f.checkFlags(); err != nil {
+		return err
+	}
+	stops, err := f.readSimulatedStops(command, paths)
+	if err != nil {
+		return err
+	}
+	settings, err := f.buildSettings(command, stops)
 	if err != nil {
 		return err
 	}
@@ -70,16 +75,13 @@ func (f *simulateFlags) runSimulation(command *cobra.Command, paths []string) (e
 	if err := f.completeSettings(&settings); err != nil {
 		return err
 	}
-	if err := settings.Config.Schema.SelectEncodings(f.encodingName, settings.Config.Parameters.SelectDefaultEncoding(len(paths))); err != nil {
-		return err
-	}
-	if settings.Stops, err = f.readStops(command, paths); err != nil {
+	if err := settings.Config.Schema.SelectEncodings(f.encodingName, settings.Config.Parameters.SelectDefaultEncoding(len(stops))); err != nil {
 		return err
 	}
 	printUpdateSize(command, &settings.Config.Schema)
 	printLine(command.ErrOrStderr(), "calibrating the bound")
 	parameters := &settings.Config.Parameters
-	result := &simulationResult{StopCount: len(paths), RoundCount: f.roundCount, SampleSize: parameters.SampleSize}
+	result := &simulationResult{StopCount: len(stops), RoundCount: f.roundCount, SampleSize: parameters.SampleSize}
 	if result.Recommendations, err = simulator.Calibrate(command.Context(), settings, calibrationRoundCount, func(uint64, int, float32) {}); err != nil {
 		return err
 	}
@@ -88,7 +90,7 @@ func (f *simulateFlags) runSimulation(command *cobra.Command, paths []string) (e
 	}
 	result.L2Bounds = parameters.L2Bounds
 	printLine(command.ErrOrStderr(), "simulating %s with %d of %s sampled and --l2-bound %s",
-		formatCount(f.roundCount, "round"), result.SampleSize, formatCount(len(paths), "stop"), new(boundsValue(result.L2Bounds)))
+		formatCount(f.roundCount, "round"), result.SampleSize, formatCount(len(stops), "stop"), new(boundsValue(result.L2Bounds)))
 	comparison, err := simulator.NewComparison(settings, f.roundCount)
 	if err != nil {
 		return newUsageError("%w", err)
@@ -110,8 +112,8 @@ func (f *simulateFlags) runSimulation(command *cobra.Command, paths []string) (e
 	return err
 }
 
-// completeSettings applies the flags, and refuses those that would fail only after the simulation.
-func (f *simulateFlags) completeSettings(settings *simulator.Settings) (err error) {
+// checkFlags refuses the flags that would fail only after the simulation.
+func (f *simulateFlags) checkFlags() error {
 	if !(f.dropoutFraction >= 0 && f.dropoutFraction < 1) || f.heldOutDays == 0 {
 		return newUsageError("--dropout is %v and --held-out-days is %d, expected at least 0 and below 1, and at least 1", f.dropoutFraction, f.heldOutDays)
 	}
@@ -121,6 +123,11 @@ func (f *simulateFlags) completeSettings(settings *simulator.Settings) (err erro
 			return newUsageError("--plot is %s, expected a name that ends in .svg, in an existing directory", f.plotPath)
 		}
 	}
+	return nil
+}
+
+// completeSettings applies the flags of the rounds.
+func (f *simulateFlags) completeSettings(settings *simulator.Settings) (err error) {
 	parameters := &settings.Config.Parameters
 	stopCount := parameters.SampleSize
 	parameters.SampleSize = max(minSimulatedSampleSize, (stopCount+9)/10)
@@ -137,26 +144,24 @@ func (f *simulateFlags) completeSettings(settings *simulator.Settings) (err erro
 	return nil
 }
 
-// readStops tells how the first files were read, and about each other one that has skipped lines.
-func (f *simulateFlags) readStops(command *cobra.Command, paths []string) ([]*simulator.Stop, error) {
-	reports, output := make([]*sensor.Report, len(paths)), command.ErrOrStderr()
-	allSeries, err := simulator.RunParallel(command.Context(), len(paths), f.pool.JobCount, func(_ context.Context, index int) (series *sensor.Series, err error) {
-		if series, reports[index], err = sensor.ReadFile(paths[index], f.sensor.options); err != nil {
-			return nil, newUsageError("%w", err)
-		} else if len(series.Counts) == 0 {
-			return nil, newUsageError("%s has no readings", paths[index])
-		}
-		return series, nil
-	})
+// readSimulatedStops omits the stops without readings, unless one is a whole file.
+func (f *simulateFlags) readSimulatedStops(command *cobra.Command, paths []string) ([]*simulator.Stop, error) {
+	stopSeries, err := f.sensor.readStops(command, paths, "")
 	if err != nil {
 		return nil, err
 	}
-	stops := simulator.NewStops(paths, allSeries, int(f.heldOutDays)*sensor.HoursPerDay, f.seed)
-	var trainingCount, measuredCount int
-	for index, stop := range stops {
-		if index < maxDescribedFileCount || reports[index].CountSkippedLines() > 0 {
-			printLine(output, "%s: %s, %s", stop.Name, formatCount(allSeries[index].CountReadings(), "hour"), reports[index])
+	var names []string
+	var allSeries []*sensor.Series
+	for _, stop := range stopSeries {
+		if len(stop.Series.Counts) > 0 {
+			names, allSeries = append(names, stop.Name), append(allSeries, stop.Series)
+		} else if slices.Contains(paths, stop.Name) {
+			return nil, newUsageError("%s has no readings", stop.Name)
 		}
+	}
+	stops := simulator.NewStops(names, allSeries, int(f.heldOutDays)*sensor.HoursPerDay, f.seed)
+	var trainingCount, measuredCount int
+	for _, stop := range stops {
 		if stop.Series.Slice(0, stop.HeldOutIndex).CountReadings() >= sensor.MinTrainingHours {
 			trainingCount++
 		}
@@ -165,10 +170,10 @@ func (f *simulateFlags) readStops(command *cobra.Command, paths []string) ([]*si
 		}
 	}
 	if trainingCount == 0 {
-		return nil, newUsageError("no file has the %d hourly readings that training needs before the last %s, which are held out; see --held-out-days",
+		return nil, newUsageError("no stop has the %d hourly readings that training needs before the last %s, which are held out; see --held-out-days",
 			sensor.MinTrainingHours, formatCount(int(f.heldOutDays), "day"))
 	}
-	printLine(output, "%d of %s have enough readings to train, and %d have readings in the last %s, which are held out",
-		trainingCount, formatCount(len(stops), "stop"), measuredCount, formatCount(int(f.heldOutDays), "day"))
+	printLine(command.ErrOrStderr(), "%d of %s have enough readings to train, and %d have readings in the last %s, which are held out",
+		trainingCount, formatCount(len(stopSeries), "stop"), measuredCount, formatCount(int(f.heldOutDays), "day"))
 	return stops, nil
 }

@@ -31,7 +31,7 @@ func TestSimulateCommand(t *testing.T) {
 		{"stop1.csv --l2-bound 1,2", exitUsage, "l2_bound"},
 		{"stop1.csv --dropout 30", exitUsage, "--dropout is 30"},
 		{"stop1.csv --jobs 0", exitUsage, "--jobs is 0"},
-		{"stop1.csv --held-out-days 20", exitUsage, "no file has the 168 hourly readings"},
+		{"stop1.csv --held-out-days 20", exitUsage, "no stop has the 168 hourly readings"},
 		{"stop1.csv empty.csv", exitUsage, "empty.csv has no readings"},
 		{"stop1.csv missing.csv", exitUsage, "missing.csv"},
 		{"--plot stop1.csv stop2.csv", exitUsage, "expected a name that ends in .svg"},
@@ -43,6 +43,36 @@ func TestSimulateCommand(t *testing.T) {
 		if actual.exitCode != testCase.expectedExitCode || !strings.Contains(actual.stdout+actual.stderr, testCase.expectedOutput) {
 			t.Errorf("%s: result is %+v, expected exit code %d and output with %q", testCase.arguments, actual, testCase.expectedExitCode, testCase.expectedOutput)
 		}
+	}
+}
+
+func TestOneFileWithAStopColumnEqualsAFilePerStop(t *testing.T) {
+	writeTrainingFiles(t)
+	combined := "stop_id,timestamp,count\nclosed,2026-01-05 07:00,\n"
+	for _, name := range []string{"stop2.csv", "stop1.csv"} {
+		_, rows, _ := strings.Cut(string(testutil.RequireValue(os.ReadFile(name))), "\n")
+		for row := range strings.Lines(rows) {
+			combined += name + "," + row
+		}
+	}
+	testutil.RequireNoError(t, os.WriteFile("all.csv", []byte(combined), 0o600))
+	testutil.RequireNoError(t, os.WriteFile("open.csv", []byte(strings.Replace(combined, "closed", "#", 1)), 0o600))
+	for command, path := range map[string]string{"simulate --rounds 10": "all.csv", "evaluate --model zero.safetensors": "all.csv", "calibrate": "open.csv"} {
+		expected := runCommand(t, strings.Fields(command+" --json stop1.csv stop2.csv")...)
+		actual := runCommand(t, strings.Fields(command+" --json "+path)...)
+		if actual.exitCode != exitSuccess || actual.stdout != expected.stdout {
+			t.Errorf("%s: result is %+v, expected %+v", command, actual, expected)
+		}
+	}
+}
+
+func TestSimulateReportsAConvertedOffsetInAnyFile(t *testing.T) {
+	writeTrainingFiles(t)
+	testutil.RequireNoError(t, os.WriteFile("offset.csv", []byte("timestamp,count\n2026-01-20T07:00-03:00,4\n"), 0o600))
+	arguments := "simulate --rounds 1 --time-zone UTC " + strings.Repeat("stop1.csv ", maxDescribedStopCount+1) + "offset.csv"
+	output := runCommand(t, strings.Fields(arguments)...).stderr
+	if strings.Count(output, "stop1.csv: ") != maxDescribedStopCount || !strings.Contains(output, "UTC-03:00 to UTC+00:00") {
+		t.Errorf("output is %q, expected %d reports on stop1.csv and the conversion", output, maxDescribedStopCount)
 	}
 }
 

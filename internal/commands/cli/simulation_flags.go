@@ -41,9 +41,8 @@ func (f *simulationFlags) register(command *cobra.Command, defaultRoundCount int
 	f.sensor.register(command)
 }
 
-// buildSettings returns settings without stops, in which all of stopCount stops are sampled. The
-// caller closes their pool.
-func (f *simulationFlags) buildSettings(command *cobra.Command, stopCount int) (settings simulator.Settings, err error) {
+// buildSettings returns settings in which all stops are sampled. The caller closes their pool.
+func (f *simulationFlags) buildSettings(command *cobra.Command, stops []*simulator.Stop) (settings simulator.Settings, err error) {
 	if f.roundCount < 1 || f.pool.JobCount < 1 || f.timeout <= 0 {
 		return settings, newUsageError("--rounds is %d, --jobs is %d and --timeout is %v, expected positive values", f.roundCount, f.pool.JobCount, f.timeout)
 	}
@@ -61,8 +60,8 @@ func (f *simulationFlags) buildSettings(command *cobra.Command, stopCount int) (
 		return settings, newUsageError("%w", err)
 	}
 	parameters := protocol.NewParameters(5*time.Minute, update.GetDefaultBounds(schema))
-	parameters.SampleSize, parameters.TrainerConfig = uint32(stopCount), f.trainerConfig
-	f.pool.Output = command.ErrOrStderr()
+	parameters.SampleSize, parameters.TrainerConfig = uint32(len(stops)), f.trainerConfig
+	settings.Stops, f.pool.Output = stops, command.ErrOrStderr()
 	settings.Config, settings.Pool, settings.Timeout = protocol.Config{Schema: *schema, Parameters: parameters}, simulator.NewPool(f.pool), f.timeout
 	return settings, nil
 }

@@ -94,12 +94,25 @@ func (c *conventions) isOutvoted() bool {
 		c.rangeOrOffset.isOutvoted() || c.yearOrder.isOutvoted() || c.rounding.ambiguousCount > 0 && c.rounding.isOutvoted()
 }
 
+func (c *conventions) listAll() [6]*convention {
+	return [...]*convention{&c.dateOrder, &c.decimalSeparator, &c.timeKind, &c.rangeOrOffset, &c.yearOrder, &c.rounding}
+}
+
 // adoptWinners sets the choices with which to read a file again.
 func (c *conventions) adoptWinners(previous *conventions) {
-	c.dateOrder.choice = previous.dateOrder.getWinner()
-	c.decimalSeparator.choice = previous.decimalSeparator.getWinner()
-	c.timeKind.choice = previous.timeKind.getWinner()
-	c.rangeOrOffset.choice = previous.rangeOrOffset.getWinner()
-	c.yearOrder.choice = previous.yearOrder.getWinner()
-	c.rounding.choice = previous.rounding.getWinner()
+	for index, current := range c.listAll() {
+		current.choice = previous.listAll()[index].getWinner()
+	}
+}
+
+// addVotes adds the votes of other rows of the same file.
+func (c *conventions) addVotes(other *conventions) {
+	for index, total := range c.listAll() {
+		added := other.listAll()[index]
+		total.votes = [2]int{total.votes[0] + added.votes[0], total.votes[1] + added.votes[1]}
+		total.ambiguousCount += added.ambiguousCount
+		if added.fallback == undecided {
+			total.fallback = undecided
+		}
+	}
 }

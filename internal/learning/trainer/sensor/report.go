@@ -91,6 +91,13 @@ func (r *Report) CountSkippedLines() (lineCount int) {
 	return lineCount
 }
 
+// HasSameInterpretation reports whether the two reports differ at most in line numbers and skipped lines.
+func (r *Report) HasSameInterpretation(other *Report) bool {
+	aligned := *r
+	aligned.skipped, aligned.conversion.line = other.skipped, other.conversion.line
+	return aligned == *other
+}
+
 // String returns the report on one line.
 func (r *Report) String() string {
 	var text strings.Builder

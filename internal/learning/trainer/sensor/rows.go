@@ -7,6 +7,7 @@ import (
 	"hash/maphash"
 	"io"
 	"strings"
+	"time"
 
 	"golang.org/x/text/width"
 
@@ -71,10 +72,16 @@ func newRowReader(file io.Reader, options Options, isGrowing bool) (*rowReader, 
 	format.IsGrowing = isGrowing
 	table, err := csvtable.Open(file, format)
 	if errors.Is(err, csvtable.ErrNoHeader) {
-		return nil, fmt.Errorf("%w: %w; name other columns with %s and %s", ErrNotSensorFile, err, formatSetting("count_column"), formatSetting("timestamp_column"))
+		return nil, fmt.Errorf("%w: %w; name other columns with %s and %s, or reshape a table with one column per stop to the columns timestamp, stop_id and count",
+			ErrNotSensorFile, err, formatSetting("count_column"), formatSetting("timestamp_column"))
 	} else if err != nil {
 		return nil, err
 	}
+	location, err := LoadLocation(options.TimeZone)
+	return newTableReader(table, options, location), err
+}
+
+func newTableReader(table *csvtable.Table, options Options, location *time.Location) *rowReader {
 	r := &rowReader{options: options, table: table, hashSeed: maphash.MakeSeed(), hours: map[int64]*hourTotal{}}
 	r.recentRows[0] = map[uint64]float64{}
 	r.label.name = cmp.Or(options.IntervalLabel, chooseIntervalLabel(table))
@@ -84,39 +91,46 @@ func newRowReader(file io.Reader, options Options, isGrowing bool) (*rowReader, 
 		// A decimal comma would need quotes.
 		r.conventions.decimalSeparator.fallback = firstInterpretation
 	}
-	r.resolver.location, err = LoadLocation(options.TimeZone)
-	r.zones = newStatedZones(r.resolver.location)
+	r.resolver.location, r.zones = location, newStatedZones(location)
 	r.readHeaderZone(table.GetHeaderField)
-	return r, err
+	return r
 }
 
 // readRows reads to the current end of the file.
 func (r *rowReader) readRows() error {
 	for {
 		row, err := r.table.ReadRow()
-		reason := causeMalformedLine
-		switch lineError, isLineError := errors.AsType[*csvtable.LineError](err); {
-		case isLineError:
-			row.Line = lineError.Line
-		case errors.Is(err, io.EOF):
+		if errors.Is(err, io.EOF) {
 			return nil
-		case err != nil:
+		} else if err := r.handleRow(&row, err); err != nil {
 			return err
-		case r.options.Stop != "" && r.options.Stop != allStops && r.options.Stop != row.Fields[stopColumn]:
-			r.otherStopCount++
-			continue
-		case r.isLabel(&row):
-			if r.rowCount == 0 {
-				r.readHeaderZone(func(column int) string { return row.Fields[column] })
-			}
-			continue
-		case row.HasField(countColumn):
-			reason = r.addRow(&row)
-		}
-		if r.rowCount++; reason != noCause {
-			r.skipped.addLines(reason, row.Line, 1)
 		}
 	}
+}
+
+// handleRow takes a result of ReadRow, and returns readErr unless it concerns only one line.
+func (r *rowReader) handleRow(row *csvtable.Row, readErr error) error {
+	reason := causeMalformedLine
+	switch lineError, isLineError := errors.AsType[*csvtable.LineError](readErr); {
+	case isLineError:
+		row.Line = lineError.Line
+	case readErr != nil:
+		return readErr
+	case r.options.Stop != "" && r.options.Stop != allStops && r.options.Stop != row.Fields[stopColumn]:
+		r.otherStopCount++
+		return nil
+	case r.isLabel(row):
+		if r.rowCount == 0 {
+			r.readHeaderZone(func(column int) string { return row.Fields[column] })
+		}
+		return nil
+	case row.HasField(countColumn):
+		reason = r.addRow(row)
+	}
+	if r.rowCount++; reason != noCause {
+		r.skipped.addLines(reason, row.Line, 1)
+	}
+	return nil
 }
 
 // isLabel reports whether row holds the units below a spreadsheet's header, or a total.
