@@ -102,7 +102,7 @@ type Suspect struct {
 
 func listSuspects(tracker *suspect.Tracker, registry *protocol.UnitRegistry) []Suspect {
 	suspects := []Suspect{}
-	for _, finding := range tracker.ListSuspects(suspect.NewThresholds()) {
+	for _, finding := range tracker.ListSuspects() {
 		unit, err := registry.FindUnit(finding.Unit)
 		suspects = append(suspects, Suspect{
 			Unit:                  finding.Unit,

@@ -192,7 +192,7 @@ func (s *simulation) startAudit() { s.tracker = suspect.NewTracker() }
 
 func (s *simulation) finishAudit() []suspect.Finding {
 	defer func() { s.tracker = nil }()
-	return s.tracker.ListSuspects(suspect.NewThresholds())
+	return s.tracker.ListSuspects()
 }
 
 func (s *simulation) revokeUnits(findings []suspect.Finding) {

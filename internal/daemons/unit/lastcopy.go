@@ -13,9 +13,6 @@ const lastCopyFileName = "last-copy.bin"
 
 // downloadCopy returns the verified 8-bit copy that file names.
 func (d *Daemon) downloadCopy(ctx context.Context, file client.ModelFile, schema *protocol.Schema) ([]byte, error) {
-	if d.client.GetView().GetState().Version == protocol.Version1 {
-		return d.client.GetModel(ctx, file)
-	}
 	// No store knows the hash of a damaged copy, so like a missing one it causes a full download.
 	_, size, _ := aggregate.GetFileSizes(schema)
 	lastCopy, _ := d.files.readLimitedFile(lastCopyFileName, int64(size))

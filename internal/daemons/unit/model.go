@@ -102,20 +102,15 @@ func (d *Daemon) refreshModel(ctx context.Context) error {
 }
 
 func (d *Daemon) selectModelFile(ctx context.Context, view *client.View) (client.ModelFile, error) {
-	file, genesis := client.GetCopyFile(view.GetReleasedModel()), &d.config.Network.Genesis
-	switch pinnedRound := d.config.PinnedRound; {
-	case pinnedRound == nil && d.config.IsModelExact:
-		file = client.GetExactFile(view.GetReleasedModel())
-	case pinnedRound != nil && *pinnedRound == 0:
-		file = client.ModelFile{Hash: genesis.Model.Model, Config: protocol.HashValue(&genesis.Config)}
-	case pinnedRound != nil:
-		summary, err := d.client.GetSummary(ctx, *pinnedRound)
-		if err != nil {
-			return file, err
-		}
-		file = client.ModelFile{Hash: summary.Model.Model, Round: *pinnedRound, Config: summary.Config}
+	switch {
+	case d.config.PinnedRound != nil:
+		model, err := d.client.GetRoundModel(ctx, *d.config.PinnedRound)
+		return client.GetExactFile(model), err
+	case d.config.IsModelExact:
+		return client.GetExactFile(view.GetReleasedModel()), nil
+	default:
+		return client.GetCopyFile(view.GetReleasedModel()), nil
 	}
-	return file, nil
 }
 
 // downloadModel returns file as safetensors with the tensors of the schema.

@@ -56,8 +56,8 @@ func TestSketchPreservesCosine(t *testing.T) {
 func TestTrackerFindsPersistentMinority(t *testing.T) {
 	const unitCount, attackerCount, occasionalUnit, excludedUnit = 150, 30, 40, 41
 	schema, noise, tracker := newSchema(2), rand.New(rand.NewPCG(1, 1)), NewTracker()
-	for round := range NewThresholds().MinComparedCount {
-		if findings := tracker.ListSuspects(NewThresholds()); round < 2 && len(findings) > 0 || len(findings) > 1 {
+	for round := range minComparedCount {
+		if findings := tracker.ListSuspects(); round < 2 && len(findings) > 0 || len(findings) > 1 {
 			t.Fatalf("findings after %d rounds are %+v, expected no opposing unit yet", round, findings)
 		}
 		sketcher, sketches := NewSketcher(schema, protocol.HashValue(round)), make([]*Sketch, unitCount+1)
@@ -71,7 +71,7 @@ func TestTrackerFindsPersistentMinority(t *testing.T) {
 		tracker.AddSketches(sketches)
 		tracker.AddManifest(&protocol.Manifest{Exclusions: []protocol.Exclusion{{Unit: protocol.PublicKey{excludedUnit}}}})
 	}
-	findings := tracker.ListSuspects(NewThresholds())
+	findings := tracker.ListSuspects()
 	if len(findings) != attackerCount+1 || findings[0].Unit[0] != excludedUnit || findings[0].IsOpposing {
 		t.Fatalf("findings are %+v, expected the excluded unit and then %d attackers", findings, attackerCount)
 	}
@@ -105,7 +105,7 @@ func TestTrackerFindsSharedDirection(t *testing.T) {
 		"all units in one direction": {honestWeight: 3, attackerWeight: 3},
 	} {
 		noise, tracker := rand.New(rand.NewPCG(1, 1)), NewTracker()
-		for round := range NewThresholds().MinComparedCount {
+		for round := range minComparedCount {
 			sketcher, sketches := NewSketcher(schema, protocol.HashValue(round)), make([]*Sketch, unitCount)
 			for index := range sketches {
 				weight, unitNoise := test.honestWeight, noise
@@ -121,7 +121,7 @@ func TestTrackerFindsSharedDirection(t *testing.T) {
 			}
 			tracker.AddSketches(sketches)
 		}
-		findings := tracker.ListSuspects(NewThresholds())
+		findings := tracker.ListSuspects()
 		if test.isDominantExpected && len(findings) != attackerCount {
 			t.Errorf("%s: %d findings, expected %d", name, len(findings), attackerCount)
 		}
@@ -165,7 +165,7 @@ func TestTrackerFindsEqualUpdatesInSlices(t *testing.T) {
 	config.Schema.Groups[1].Encoding = protocol.EncodingSliced8
 	config.Parameters.L2Bounds = []protocol.Float32{protocol.NewFloat32(1), protocol.NewFloat32(1)}
 	delta := make([]float32, (1+chunkCount)*protocol.ChunkLength)
-	for round := range uint64(NewThresholds().MinComparedCount) {
+	for round := range uint64(minComparedCount) {
 		sketcher, sketches := NewSketcher(&config.Schema, protocol.HashValue(round)), make([]*Sketch, unitCount)
 		for index := range sketches {
 			if index == 0 || index >= attackerCount {
@@ -179,7 +179,7 @@ func TestTrackerFindsEqualUpdatesInSlices(t *testing.T) {
 		}
 		tracker.AddSketches(sketches)
 	}
-	findings := tracker.ListSuspects(NewThresholds())
+	findings := tracker.ListSuspects()
 	testutil.RequireEqual(t, "number of findings", len(findings), attackerCount)
 	for _, finding := range findings {
 		if finding.Unit[0] >= attackerCount || finding.Unit[1] != 0 || !finding.IsCoordinated {

@@ -16,34 +16,22 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// Thresholds decides which units are suspects.
-type Thresholds struct {
-	// MinExclusionCount is the number of exclusions that makes a suspect. An honest unit is
+// Thresholds that make a unit a suspect. journal/suspects.md has their measurements.
+const (
+	// minExclusionCount is the number of exclusions that makes a suspect. An honest unit is
 	// never excluded.
-	MinExclusionCount int
-	// The other rules apply to a unit that was compared in at least MinComparedCount rounds.
-	MinComparedCount int
-	// A unit is opposing if it had a negative agreement in at least MinOpposedFraction of them, and
-	// has a mean agreement of at most MaxMeanAgreement.
-	MinOpposedFraction float64
-	MaxMeanAgreement   float64
-	// A unit is coordinated from a mean similarity of MinMeanSimilarity, and dominant from a mean
-	// dominance of MinMeanDominance.
-	MinMeanSimilarity float64
-	MinMeanDominance  float64
-}
-
-// NewThresholds returns the default thresholds. journal/suspects.md has their measurements.
-func NewThresholds() Thresholds {
-	return Thresholds{
-		MinExclusionCount:  2,
-		MinComparedCount:   5,
-		MinOpposedFraction: 0.8,
-		MaxMeanAgreement:   -0.25,
-		MinMeanSimilarity:  0.9,
-		MinMeanDominance:   0.4,
-	}
-}
+	minExclusionCount = 2
+	// The other rules apply to a unit that was compared in at least minComparedCount rounds.
+	minComparedCount = 5
+	// A unit is opposing if it had a negative agreement in at least minOpposedFraction of them, and
+	// has a mean agreement of at most maxMeanAgreement.
+	minOpposedFraction = 0.8
+	maxMeanAgreement   = -0.25
+	// A unit is coordinated from a mean similarity of minMeanSimilarity, and dominant from a mean
+	// dominance of minMeanDominance.
+	minMeanSimilarity = 0.9
+	minMeanDominance  = 0.4
+)
 
 // Record holds the observations of one unit.
 type Record struct {
@@ -123,15 +111,15 @@ func (t *Tracker) AddSketches(sketches []*Sketch) {
 
 // ListSuspects returns the units that meet a threshold: those with the most exclusions first,
 // and then by descending mean similarity.
-func (t *Tracker) ListSuspects(thresholds Thresholds) []Finding {
+func (t *Tracker) ListSuspects() []Finding {
 	var findings []Finding
 	for _, record := range t.records {
-		finding := Finding{Record: *record, HasRepeatedExclusions: record.ExclusionCount >= thresholds.MinExclusionCount}
-		if record.ComparedCount >= thresholds.MinComparedCount {
-			finding.IsOpposing = record.MeanScores.Agreement <= thresholds.MaxMeanAgreement &&
-				float64(record.OpposedCount) >= thresholds.MinOpposedFraction*float64(record.ComparedCount)
-			finding.IsCoordinated = record.MeanScores.Similarity >= thresholds.MinMeanSimilarity
-			finding.IsDominant = record.MeanScores.Dominance >= thresholds.MinMeanDominance
+		finding := Finding{Record: *record, HasRepeatedExclusions: record.ExclusionCount >= minExclusionCount}
+		if record.ComparedCount >= minComparedCount {
+			finding.IsOpposing = record.MeanScores.Agreement <= maxMeanAgreement &&
+				float64(record.OpposedCount) >= minOpposedFraction*float64(record.ComparedCount)
+			finding.IsCoordinated = record.MeanScores.Similarity >= minMeanSimilarity
+			finding.IsDominant = record.MeanScores.Dominance >= minMeanDominance
 		}
 		if finding.HasRepeatedExclusions || finding.IsOpposing || finding.IsCoordinated || finding.IsDominant {
 			findings = append(findings, finding)

@@ -78,6 +78,11 @@ func (s *Store) HasFile(hash protocol.Hash) bool {
 	return err == nil
 }
 
+// HasModel is HasFile for all files of model.
+func (s *Store) HasModel(model protocol.ModelHashes) bool {
+	return s.HasFile(model.Model) && s.HasFile(model.Quantized) && s.HasFile(model.Optimizer)
+}
+
 // WaitForPresence waits until HasFile(hash) equals isPresent.
 func (s *Store) WaitForPresence(ctx context.Context, hash protocol.Hash, isPresent bool) error {
 	return s.changes.WaitUntil(ctx, func() bool { return s.HasFile(hash) == isPresent })

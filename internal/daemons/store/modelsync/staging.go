@@ -25,7 +25,8 @@ func (s *Syncer) StageModel(signed *protocol.SignedProposal, hash protocol.Hash,
 	replacement := signed.Proposal.Action.ReplaceModel
 	switch {
 	case refusal == nil:
-		if err = s.config.Models.AddPin(modelfiles.Pin{Model: *model, Sequence: signed.Proposal.Sequence, ExpiryRound: signed.Proposal.ExpiryRound}); replacement != nil {
+		err = s.config.Models.AddPin(modelfiles.Pin{Model: *model, Sequence: signed.Proposal.Sequence, ExpiryRound: signed.Proposal.ExpiryRound})
+		if replacement != nil {
 			schema = &replacement.Config.Schema
 		}
 	case *model == snapshot.State.Round.BaseModel:
@@ -57,17 +58,14 @@ func (s *Syncer) hasIntactModel(model protocol.ModelHashes) bool {
 }
 
 // receiveModel stores the files of model. schema is nil if they cannot be derived from a model file.
-func (s *Syncer) receiveModel(schema *protocol.Schema, model protocol.ModelHashes, content io.Reader) (err error) {
+func (s *Syncer) receiveModel(schema *protocol.Schema, model protocol.ModelHashes, content io.Reader) error {
 	errMissing := protocol.Errorf(protocol.CodeNotYetAvailable, "store lacks a file of model %s", model.Model)
 	if schema == nil {
 		return errMissing
 	}
-	if s.stagingCount.Add(1) > maxConcurrentStagings {
-		err = protocol.Errorf(protocol.CodeOverloaded, "store is already receiving %d models", maxConcurrentStagings)
-	}
 	defer s.stagingCount.Add(-1)
-	if err != nil {
-		return err
+	if s.stagingCount.Add(1) > maxConcurrentStagings {
+		return protocol.Errorf(protocol.CodeOverloaded, "store is already receiving %d models", maxConcurrentStagings)
 	}
 	modelSize, _, _ := aggregate.GetFileSizes(schema)
 	safetensors, err := transport.ReadLimited(content, modelSize)
@@ -109,13 +107,8 @@ func (s *Syncer) StoreInitialModel(safetensors []byte) error {
 		return err
 	}
 	state := &s.config.Mirror.GetSnapshot().State
-	if s.hasModel(genesis.Model) || s.config.Mirror.GetRetainedRounds().ModelsFrom > 0 && state.Round.BaseModel != genesis.Model && state.Release.Released.Model != genesis.Model {
+	if s.config.Models.HasModel(genesis.Model) || s.config.Mirror.GetRetainedRounds().ModelsFrom > 0 && state.Round.BaseModel != genesis.Model && state.Release.Released.Model != genesis.Model {
 		return nil
 	}
 	return s.PutModel(files)
-}
-
-func (s *Syncer) hasModel(model protocol.ModelHashes) bool {
-	files := s.config.Models
-	return files.HasFile(model.Model) && files.HasFile(model.Quantized) && files.HasFile(model.Optimizer)
 }

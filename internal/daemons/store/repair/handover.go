@@ -49,9 +49,7 @@ func (p *progress) isCompleteThrough(lastRound uint64) bool {
 // hasReleaseModels reports whether the store has the released model and the candidate, unless they
 // are from after lastRound. No check of a round covers them once that round has expired.
 func (r *Repairer) hasReleaseModels(lastRound uint64) bool {
-	files := r.config.Models
 	return !slices.ContainsFunc(r.config.Mirror.GetSnapshot().ListReleaseModels(), func(kept protocol.RoundModel) bool {
-		isStored := files.HasFile(kept.Model.Model) && files.HasFile(kept.Model.Quantized) && files.HasFile(kept.Model.Optimizer)
-		return kept.Round <= lastRound && !isStored
+		return kept.Round <= lastRound && !r.config.Models.HasModel(kept.Model)
 	})
 }

@@ -63,7 +63,7 @@ func (h *BlobHandlers) serveBlob(writer http.ResponseWriter, request *http.Reque
 		return protocol.Errorf(protocol.CodeOverloaded, "store lacks the descriptors or memory to open the blob")
 	}
 	h.options.OnDamagedBlob(key)
-	if err := waitForTurn(writer, round.blobSize); err != nil {
+	if err := waitForLink(writer, round.blobSize); err != nil {
 		return err
 	}
 	return h.relayBlob(request.Context(), key, update.Holders, round.blobSize, writeContent)
@@ -72,13 +72,10 @@ func (h *BlobHandlers) serveBlob(writer http.ResponseWriter, request *http.Reque
 // findRequestedUpdate fails with protocol.CodeNotFound only if the ledger proves that the
 // unit has no update in the round.
 func (h *BlobHandlers) findRequestedUpdate(request *http.Request) (*closedRound, *protocol.CommittedUpdate, error) {
-	roundNumber, err := transport.ParsePathUint(request, "round")
-	if err != nil {
-		return nil, nil, err
-	}
-	unit, err := transport.ParsePathKey(request, "unit")
-	if err != nil {
-		return nil, nil, err
+	parameters := parameterParser{request: request}
+	roundNumber, unit := parameters.parsePathUint("round"), parameters.parsePathKey("unit")
+	if parameters.err != nil {
+		return nil, nil, parameters.err
 	}
 	state := &h.options.Mirror.GetSnapshot().State
 	if !state.Round.IsClosed(roundNumber) {

@@ -13,15 +13,10 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 )
 
-// startLongPoll returns a context that ends when request may wait no longer.
-func startLongPoll(request *http.Request) (context.Context, context.CancelFunc, error) {
+// parsePollTimeout returns how long a long poll may wait.
+func parsePollTimeout(parameters *parameterParser) time.Duration {
 	const maxSeconds = uint64(httpapi.MaxLongPollDuration / time.Second)
-	seconds, err := transport.ParseQueryUint(request, httpapi.QueryWaitSeconds, maxSeconds)
-	if err != nil {
-		return nil, nil, err
-	}
-	ctx, cancel := context.WithTimeout(request.Context(), time.Duration(min(seconds, maxSeconds))*time.Second)
-	return ctx, cancel, nil
+	return time.Duration(min(parameters.parseQueryUint(httpapi.QueryWaitSeconds, maxSeconds), maxSeconds)) * time.Second
 }
 
 // serveHead answers a long poll that times out with the current head.
@@ -32,14 +27,12 @@ func (h *LedgerHandlers) serveHead(writer http.ResponseWriter, request *http.Req
 	}
 	head, cacheControl := h.mirror.GetHead(), transport.CacheOneSecond
 	if request.URL.Query().Has(httpapi.QueryAfterRound) {
-		afterRound, err := transport.ParseQueryUint(request, httpapi.QueryAfterRound, 0)
-		if err != nil {
-			return err
+		parameters := parameterParser{request: request}
+		afterRound, timeout := parameters.parseQueryUint(httpapi.QueryAfterRound, 0), parsePollTimeout(&parameters)
+		if parameters.err != nil {
+			return parameters.err
 		}
-		ctx, cancel, err := startLongPoll(request)
-		if err != nil {
-			return err
-		}
+		ctx, cancel := context.WithTimeout(request.Context(), timeout)
 		defer cancel()
 		if deadline, _ := ctx.Deadline(); h.parkLongPoll(writer, request, afterRound, deadline) {
 			return nil
@@ -107,22 +100,14 @@ func (h *LedgerHandlers) formatHeadExtension(head *mirror.Head, knownSize uint64
 }
 
 func (h *LedgerHandlers) serveReceipt(writer http.ResponseWriter, request *http.Request) error {
-	round, err := transport.ParsePathUint(request, "round")
-	if err != nil {
-		return err
+	parameters := parameterParser{request: request}
+	round, unit := parameters.parsePathUint("round"), parameters.parsePathKey("unit")
+	knownSize := parameters.parseQueryUint(httpapi.QueryKnownSize, 0)
+	timeout := parsePollTimeout(&parameters)
+	if parameters.err != nil {
+		return parameters.err
 	}
-	unit, err := transport.ParsePathKey(request, "unit")
-	if err != nil {
-		return err
-	}
-	knownSize, err := transport.ParseQueryUint(request, httpapi.QueryKnownSize, 0)
-	if err != nil {
-		return err
-	}
-	ctx, cancel, err := startLongPoll(request)
-	if err != nil {
-		return err
-	}
+	ctx, cancel := context.WithTimeout(request.Context(), timeout)
 	defer cancel()
 	head, location, err := h.mirror.WaitForUpdate(ctx, round, unit)
 	if err != nil {

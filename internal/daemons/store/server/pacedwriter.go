@@ -43,7 +43,7 @@ func setTrafficClass(writer http.ResponseWriter, class flow.Class) {
 }
 
 // pacedWriter holds back the header until the first bytes of the body are granted, so a client
-// can tell a wait for its turn from a slow transfer.
+// can tell time in the queue from a slow transfer.
 type pacedWriter struct {
 	http.ResponseWriter
 	request *http.Request
@@ -64,9 +64,9 @@ func (w *pacedWriter) WriteHeader(status int) {
 	}
 }
 
-// waitForTurn waits until the link would start a body of size bytes. A handler calls it before it
-// spends other resources on a response that may get no turn.
-func waitForTurn(writer http.ResponseWriter, size int) error {
+// waitForLink waits until the link would start a body of size bytes. A handler calls it before it
+// spends other resources on a response that may time out in the queue.
+func waitForLink(writer http.ResponseWriter, size int) error {
 	if paced, isPaced := writer.(*pacedWriter); isPaced {
 		return paced.waitForWrite(paced.class, size, flow.MaxWriteSize)
 	}
@@ -144,7 +144,8 @@ func (w *pacedWriter) Write(data []byte) (writtenSize int, err error) {
 			return writtenSize, err
 		}
 		size, err := w.ResponseWriter.Write(part)
-		if writtenSize += size; err != nil {
+		writtenSize += size
+		if err != nil {
 			return writtenSize, err
 		}
 	}

@@ -64,7 +64,7 @@ func TestOnlyResponsesWithATurnArePrepared(t *testing.T) {
 		mux := pacedMux{routes: http.NewServeMux(), pacer: pacing.NewPacer(func() time.Duration { return 28 * time.Millisecond }, nil)}
 		var preparedCount, servedCount atomic.Int32
 		mux.Handle("GET /", flow.ClassBackground, func(writer http.ResponseWriter, _ *http.Request) error {
-			if err := waitForTurn(writer, len(body)); err != nil {
+			if err := waitForLink(writer, len(body)); err != nil {
 				return err
 			}
 			preparedCount.Add(1)
@@ -93,7 +93,7 @@ func TestResumedDownloadOfASampledUnitStartsFirst(t *testing.T) {
 		paths := []string{"/running?segment=0", "/new?segment=0", "/resumed?segment=1"}
 		startedPaths := make(chan string, len(paths))
 		mux.Handle("GET /", flow.ClassDownload, func(writer http.ResponseWriter, request *http.Request) error {
-			err := waitForTurn(writer, 2e6)
+			err := waitForLink(writer, 2e6)
 			startedPaths <- request.RequestURI
 			transport.WriteBody(writer, contentTypeBinary, transport.CacheImmutable, make([]byte, 2e6))
 			return err

@@ -90,10 +90,8 @@ func (f *patchForecast) waitForPending(ctx context.Context, timeout time.Duratio
 
 // AnnounceModel reports a possible result of the round of snapshot. It does not block.
 func (h *ModelHandlers) AnnounceModel(snapshot *chain.Snapshot, files *aggregate.Files) {
-	if snapshot.State.Version > protocol.Version1 { // Earlier units ask for no patches.
-		h.forecast.swapPending(&nextModel{snapshot: snapshot, files: files})
-		h.forecast.changed.Broadcast()
-	}
+	h.forecast.swapPending(&nextModel{snapshot: snapshot, files: files})
+	h.forecast.changed.Broadcast()
 }
 
 // Run prepares the segment chain and the patches of the latest announced model, until ctx is done.

@@ -18,8 +18,8 @@ type QueryHandlers struct {
 	Health  *query.HealthCollector
 }
 
-// ledgerQuery answers request, whose query parameter "offset" is already parsed.
-type ledgerQuery func(ledger *query.Ledger, request *http.Request, offset uint64) (any, error)
+// ledgerQuery answers a request. Its result is discarded if it parses a malformed parameter.
+type ledgerQuery func(ledger *query.Ledger, parameters *parameterParser) (any, error)
 
 // RegisterRoutes adds the paths under httpapi.PathExplorerPrefix to mux.
 func (h QueryHandlers) RegisterRoutes(mux transport.Mux) {
@@ -61,13 +61,10 @@ func (h QueryHandlers) serveHealth(writer http.ResponseWriter, _ *http.Request) 
 // buildHandler writes the response after Execute returns, so a slow reader delays no other.
 func (h QueryHandlers) buildHandler(answer ledgerQuery) transport.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) error {
-		offset, err := transport.ParseQueryUint(request, "offset", 0)
-		if err != nil {
-			return err
-		}
 		body, err := query.Execute(request.Context(), h.Service, func(ledger *query.Ledger) ([]byte, error) {
-			result, err := answer(ledger, request, offset)
-			if err != nil {
+			parameters := &parameterParser{request: request}
+			result, err := answer(ledger, parameters)
+			if err := cmp.Or(parameters.err, err); err != nil {
 				return nil, err
 			}
 			body, err := json.Marshal(result)
@@ -82,99 +79,53 @@ func (h QueryHandlers) buildHandler(answer ledgerQuery) transport.HandlerFunc {
 	}
 }
 
-func querySeries(ledger *query.Ledger, request *http.Request, _ uint64) (any, error) {
-	length, err := transport.ParseQueryUint(request, "length", math.MaxUint64)
-	if err != nil {
-		return nil, err
-	}
-	return ledger.SampleSeries(length)
+func parseOffset(parameters *parameterParser) uint64 { return parameters.parseQueryUint("offset", 0) }
+
+func parsePosition(parameters *parameterParser) query.Position {
+	return query.Position{Offset: parseOffset(parameters), End: parameters.parseQueryUint("end", math.MaxUint64)}
 }
 
-func parsePosition(request *http.Request, offset uint64) (query.Position, error) {
-	end, err := transport.ParseQueryUint(request, "end", math.MaxUint64)
-	return query.Position{Offset: offset, End: end}, err
+func querySeries(ledger *query.Ledger, parameters *parameterParser) (any, error) {
+	return ledger.SampleSeries(parameters.parseQueryUint("length", math.MaxUint64))
 }
 
-func querySummaries(ledger *query.Ledger, request *http.Request, offset uint64) (any, error) {
-	position, err := parsePosition(request, offset)
-	if err != nil {
-		return nil, err
-	}
-	return ledger.ListSummaries(position)
+func querySummaries(ledger *query.Ledger, parameters *parameterParser) (any, error) {
+	return ledger.ListSummaries(parsePosition(parameters))
 }
 
-func queryEvents(ledger *query.Ledger, request *http.Request, offset uint64) (any, error) {
-	position, err := parsePosition(request, offset)
-	if err != nil {
-		return nil, err
-	}
-	return ledger.ListEvents(position, request.URL.Query().Get("filter"))
+func queryEvents(ledger *query.Ledger, parameters *parameterParser) (any, error) {
+	return ledger.ListEvents(parsePosition(parameters), parameters.getQueryText("filter"))
 }
 
-func queryProposalHeights(ledger *query.Ledger, _ *http.Request, _ uint64) (any, error) {
+func queryProposalHeights(ledger *query.Ledger, _ *parameterParser) (any, error) {
 	return ledger.ListProposalHeights()
 }
 
-func queryRoundEvents(ledger *query.Ledger, request *http.Request, _ uint64) (any, error) {
-	round, err := transport.ParsePathUint(request, "round")
-	if err != nil {
-		return nil, err
-	}
-	return ledger.ListRoundEvents(round)
+func queryRoundEvents(ledger *query.Ledger, parameters *parameterParser) (any, error) {
+	return ledger.ListRoundEvents(parameters.parsePathUint("round"))
 }
 
-func queryFaults(ledger *query.Ledger, request *http.Request, offset uint64) (any, error) {
-	minMissedCount, err := transport.ParseQueryUint(request, "min_missed", query.DefaultMinMissedCount)
-	if err != nil {
-		return nil, err
-	}
-	return ledger.ListFaultyUnits(minMissedCount, offset)
+func queryFaults(ledger *query.Ledger, parameters *parameterParser) (any, error) {
+	return ledger.ListFaultyUnits(parameters.parseQueryUint("min_missed", query.DefaultMinMissedCount), parseOffset(parameters))
 }
 
-func queryRound(ledger *query.Ledger, request *http.Request, offset uint64) (any, error) {
-	round, err := transport.ParsePathUint(request, "round")
-	if err != nil {
-		return nil, err
-	}
-	return ledger.DescribeRound(round, cmp.Or(query.Filter(request.URL.Query().Get("filter")), query.FilterAll), offset)
+func queryRound(ledger *query.Ledger, parameters *parameterParser) (any, error) {
+	filter := cmp.Or(query.Filter(parameters.getQueryText("filter")), query.FilterAll)
+	return ledger.DescribeRound(parameters.parsePathUint("round"), filter, parseOffset(parameters))
 }
 
-func queryBlock(ledger *query.Ledger, request *http.Request, offset uint64) (any, error) {
-	height, err := transport.ParsePathUint(request, "height")
-	if err != nil {
-		return nil, err
-	}
-	return ledger.DescribeBlock(height, offset)
+func queryBlock(ledger *query.Ledger, parameters *parameterParser) (any, error) {
+	return ledger.DescribeBlock(parameters.parsePathUint("height"), parseOffset(parameters))
 }
 
-func queryUnit(ledger *query.Ledger, request *http.Request, _ uint64) (any, error) {
-	key, err := transport.ParsePathKey(request, "unit")
-	if err != nil {
-		return nil, err
-	}
-	beforeRound, err := transport.ParseQueryUint(request, "before_round", math.MaxUint64)
-	if err != nil {
-		return nil, err
-	}
-	return ledger.DescribeUnit(key, beforeRound)
+func queryUnit(ledger *query.Ledger, parameters *parameterParser) (any, error) {
+	return ledger.DescribeUnit(parameters.parsePathKey("unit"), parameters.parseQueryUint("before_round", math.MaxUint64))
 }
 
-func queryUnitRounds(ledger *query.Ledger, request *http.Request, offset uint64) (any, error) {
-	key, err := transport.ParsePathKey(request, "unit")
-	if err != nil {
-		return nil, err
-	}
-	position, err := parsePosition(request, offset)
-	if err != nil {
-		return nil, err
-	}
-	return ledger.ListUnitRounds(key, position)
+func queryUnitRounds(ledger *query.Ledger, parameters *parameterParser) (any, error) {
+	return ledger.ListUnitRounds(parameters.parsePathKey("unit"), parsePosition(parameters))
 }
 
-func querySearch(ledger *query.Ledger, request *http.Request, offset uint64) (any, error) {
-	lastRound, err := transport.ParseQueryUint(request, "last_round", math.MaxUint64)
-	if err != nil {
-		return nil, err
-	}
-	return ledger.Search(request.URL.Query().Get("text"), offset, lastRound)
+func querySearch(ledger *query.Ledger, parameters *parameterParser) (any, error) {
+	return ledger.Search(parameters.getQueryText("text"), parseOffset(parameters), parameters.parseQueryUint("last_round", math.MaxUint64))
 }

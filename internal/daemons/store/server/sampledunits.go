@@ -38,9 +38,5 @@ func (s *SampledUnits) AcceptDownload(snapshot *chain.Snapshot, request *http.Re
 		s.round, s.downloadCounts = authorization.Round, map[protocol.PublicKey]int{}
 	}
 	s.downloadCounts[authorization.Unit]++
-	if s.downloadCounts[authorization.Unit] > maxDownloadsPerUnit {
-		return false
-	}
-	transport.ProtectConnection(request, authorization.Unit)
-	return true
+	return s.downloadCounts[authorization.Unit] <= maxDownloadsPerUnit
 }
