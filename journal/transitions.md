@@ -14,6 +14,9 @@ store or reader could follow it.
 | Do not vote past a change before its checkpoint exists | Turns the stalled readers into a stalled chain. |
 | Use the block's commit certificate | It exists by definition, and the header names the new set. Chosen. |
 
-A transition is a proof and not ledger content, so the certificate also serves version 1. There it is
-only the fallback, because readers of release 0.1 cannot parse it. Feeds no longer wait for the
-checkpoint. They send it when it arrives, and at the start of every connection.
+A transition is a proof and not ledger content, so the certificate also serves version 1.
+
+Release 0.2 used it there only as the fallback, because readers of release 0.1 cannot parse it. Validators
+collected the checkpoint of each change for an unlimited time, feeds repeated it on every connection, and
+stores fetched and indexed it. Release 0.3 removed those 150 lines: they served only programs that can no
+longer upload. Readers still verify the checkpoint form, which stored receipts and archives contain.

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"slices"
 	"strconv"
 	"time"
 
@@ -154,8 +153,6 @@ type feed struct {
 	// nextHeight is the first height not yet sent.
 	nextHeight     uint64
 	checkpointSize uint64
-	// transitionSizes holds the sizes of the sent checkpoints of validator changes.
-	transitionSizes []uint64
 }
 
 func (v *Validator) serveFeed(writer http.ResponseWriter, request *http.Request) error {
@@ -203,7 +200,6 @@ func (v *Validator) serveFeed(writer http.ResponseWriter, request *http.Request)
 func (f *feed) writeItems(ctx context.Context, view *ledgerView) error {
 	db := f.validator.db
 	for ; f.stream.err == nil && f.waitForBudget(ctx) == nil; f.nextHeight++ {
-		f.writeTransitionCheckpoints()
 		if f.nextHeight > view.snapshot.Header.Height {
 			f.writeCheckpoint(view.checkpoint)
 			break
@@ -217,19 +213,6 @@ func (f *feed) writeItems(ctx context.Context, view *ledgerView) error {
 		f.limiter.recordBlock(f.nextHeight, view.snapshot.Header.Height, len(block), len(view.snapshot.Roster[f.depotIndex].Endpoints.Stores))
 	}
 	return f.stream.flushFrames()
-}
-
-// writeTransitionCheckpoints sends each stored checkpoint of a validator change below nextHeight
-// once. The feed does not wait for one, because the outgoing set may never complete it.
-func (f *feed) writeTransitionCheckpoints() {
-	db := f.validator.db
-	for _, validators := range db.GetValidatorHistory()[1:] {
-		size := validators.ChangeHeight + 1
-		if signed := db.GetTransitionCheckpoint(size); signed != nil && size <= f.nextHeight && !slices.Contains(f.transitionSizes, size) {
-			f.transitionSizes, f.checkpointSize = append(f.transitionSizes, size), max(f.checkpointSize, size)
-			f.limiter.recordBytes(f.writeItem(&httpapi.FeedItem{Checkpoint: signed}))
-		}
-	}
 }
 
 func (f *feed) writeCheckpoint(signed *protocol.SignedCheckpoint) {

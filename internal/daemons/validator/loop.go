@@ -108,7 +108,7 @@ func (v *Validator) applyInput(queued input) {
 }
 
 func (v *Validator) persistWrites(ready *engine.Ready) error {
-	if !ready.HasLedgerWrites() && ready.SigningRecord == nil {
+	if len(ready.Commits) == 0 && ready.SigningRecord == nil {
 		return nil
 	}
 	defer prometheus.NewTimer(v.metrics.writeDuration).ObserveDuration()
@@ -119,15 +119,15 @@ func (v *Validator) persistWrites(ready *engine.Ready) error {
 }
 
 func (v *Validator) writeLedger(ready *engine.Ready) error {
-	if !ready.HasLedgerWrites() {
+	if len(ready.Commits) == 0 {
 		return nil
 	}
 	batch := v.db.NewBatch()
 	for _, commit := range ready.Commits {
 		batch.AppendBlock(commit.Result, commit.Certificate)
 	}
-	for _, signed := range ready.Checkpoints {
-		batch.PutCheckpoint(signed)
+	if ready.Checkpoint != nil {
+		batch.PutCheckpoint(ready.Checkpoint)
 	}
 	if err := batch.Commit(); err != nil {
 		return fmt.Errorf("write ledger at height %d: %w", v.db.GetSize(), err)

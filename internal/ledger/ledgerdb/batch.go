@@ -3,7 +3,6 @@ package ledgerdb
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -27,9 +26,7 @@ type Batch struct {
 
 // NewBatch returns an empty batch.
 func (db *DB) NewBatch() *Batch {
-	batch := &Batch{db: db, writes: db.store.NewBatch(), index: *db.index.Load(), logHashes: map[int64]tlog.Hash{}}
-	batch.index.records = slices.Clone(batch.index.records)
-	return batch
+	return &Batch{db: db, writes: db.store.NewBatch(), index: *db.index.Load(), logHashes: map[int64]tlog.Hash{}}
 }
 
 func (b *Batch) recordError(err error) {
@@ -42,8 +39,7 @@ func (b *Batch) setBytes(key, value []byte) { b.recordError(b.writes.Set(key, va
 
 func (b *Batch) setValue(key []byte, value any) { b.setBytes(key, protocol.Encode(value)) }
 
-// AppendBlock adds the next block with everything derived from it, and deletes the
-// consensus records up to its height.
+// AppendBlock adds the next block with everything derived from it.
 func (b *Batch) AppendBlock(result *chain.Result, certificate *protocol.VoteCertificate) {
 	height := result.Block.Header.Height
 	if height != b.index.size {
@@ -54,8 +50,7 @@ func (b *Batch) AppendBlock(result *chain.Result, certificate *protocol.VoteCert
 	b.putBlock(result, certificate)
 	b.indexFormerStores(b.index.roster, result.Snapshot)
 	b.index.roster = result.Snapshot.Roster
-	b.indexValidators(result.Snapshot.Validators, &result.Block.Header)
-	b.deleteRecords(height)
+	b.indexValidators(result.Snapshot.Validators)
 }
 
 // putBlock writes a block and the keys derived from it. Later blocks may already be stored.
@@ -76,15 +71,11 @@ func (b *Batch) putBlock(result *chain.Result, certificate *protocol.VoteCertifi
 	b.indexRounds(result)
 }
 
-// indexValidators stores validators if they are new, in which case header installs them.
-func (b *Batch) indexValidators(validators protocol.ValidatorSet, header *protocol.Header) {
+// indexValidators stores validators if they are new.
+func (b *Batch) indexValidators(validators protocol.ValidatorSet) {
 	if validators.Epoch == uint64(len(b.index.validators)) {
 		b.setValue(tableValidators.buildKey(nil, validators.Epoch), &validators)
 		b.index.validators = append(slices.Clip(b.index.validators), validators)
-		if b.index.firstCommitEpoch == 0 && header.Version > protocol.Version1 {
-			b.index.firstCommitEpoch = validators.Epoch
-			b.setValue(tableCommitEpoch.buildKey(nil), validators.Epoch)
-		}
 	}
 }
 
@@ -145,8 +136,7 @@ func (b *Batch) indexModel(model protocol.ModelHashes, round uint64) {
 	}
 }
 
-// PutCheckpoint keeps a checkpoint that the caller has verified, if it is the largest or
-// ends with a validator change.
+// PutCheckpoint keeps a checkpoint that the caller has verified, if it is the largest.
 func (b *Batch) PutCheckpoint(signed *protocol.SignedCheckpoint) {
 	size := signed.Checkpoint.Size
 	if size > b.index.size {
@@ -157,26 +147,6 @@ func (b *Batch) PutCheckpoint(signed *protocol.SignedCheckpoint) {
 		b.setValue(tableCheckpoint.buildKey(nil), signed)
 		b.index.checkpoint = signed
 	}
-	b.putTransitionCheckpoint(signed)
-}
-
-func (b *Batch) putTransitionCheckpoint(signed *protocol.SignedCheckpoint) {
-	if size := signed.Checkpoint.Size; slices.Contains(b.index.listMissingTransitionSizes(), size) {
-		b.setValue(tableTransition.buildKey(nil, size), signed)
-		transitions := map[uint64]*protocol.SignedCheckpoint{size: signed}
-		maps.Copy(transitions, b.index.transitions)
-		b.index.transitions = transitions
-	}
-}
-
-// deleteRecords uses point deletions, because every read pays for range deletions.
-func (b *Batch) deleteRecords(committedHeight uint64) {
-	b.index.records = slices.DeleteFunc(b.index.records, func(id recordID) bool {
-		if id.height <= committedHeight {
-			b.recordError(b.writes.Delete(id.buildKey(), nil))
-		}
-		return id.height <= committedHeight
-	})
 }
 
 // PutMetadata sets an opaque value that commits do not delete.

@@ -185,7 +185,7 @@ func (db *DB) Replace(replacement *DB) error {
 	return db.openStore(writeMode)
 }
 
-// copyIndex durably adds the checkpoints and former stores of source.
+// copyIndex durably adds the checkpoint and former stores of source.
 func (db *DB) copyIndex(source *index) error {
 	if size := db.GetSize(); size < source.size {
 		return fmt.Errorf("replacement has %d blocks, expected at least %d", size, source.size)
@@ -193,9 +193,6 @@ func (db *DB) copyIndex(source *index) error {
 	batch := db.NewBatch()
 	if gap, signed := db.GetGap(), source.checkpoint; signed != nil && (gap == nil || signed.Checkpoint.Size > gap.End) {
 		batch.PutCheckpoint(signed)
-	}
-	for _, signed := range source.transitions {
-		batch.putTransitionCheckpoint(signed)
 	}
 	if db.GetSize() == source.size { // The snapshot has dated the removals by its own height.
 		batch.index.formerStores = nil

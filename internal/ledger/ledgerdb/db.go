@@ -22,9 +22,8 @@
 //	u unit round         height and entry index of the committed update
 //	v epoch              protocol.ValidatorSet
 //	c                    latest protocol.SignedCheckpoint
-//	t size               protocol.SignedCheckpoint that ends with a validator change of version 1
-//	w height sequence    consensus record of release 0.1, deleted when the height commits
-//	q                    first epoch that a block after version 1 installed
+//	w height sequence    consensus record of release 0.1
+//	t, q                 unused; releases before 0.3 wrote them
 //	e epoch              protocol.Transition that came with a snapshot
 //	g                    Gap
 //	x                    former stores
@@ -85,23 +84,12 @@ type index struct {
 	size       uint64
 	validators checkpoint.ValidatorHistory
 	checkpoint *protocol.SignedCheckpoint
-	// transitions holds the checkpoints that end with a validator change, by size.
-	transitions map[uint64]*protocol.SignedCheckpoint
-	// firstCommitEpoch, unless 0, is the first epoch that a block after version 1 installed. From
-	// there on, the commit certificate proves a change, and no checkpoint is kept for it.
-	firstCommitEpoch uint64
 	// gap is nil if no block is missing.
 	gap *Gap
 	// roster is the roster after the last block.
 	roster       *protocol.Roster
 	formerStores []FormerStore
-	// records identifies the stored consensus records.
-	records []recordID
 }
-
-type recordID struct{ height, sequence uint64 }
-
-func (r recordID) buildKey() []byte { return tableRecord.buildKey(nil, r.height, r.sequence) }
 
 // Open opens the database in directory. A new database starts with height 0 of network. So does
 // one that is too damaged to start from, after it has been set aside. logger may be nil.
@@ -238,7 +226,7 @@ func (db *DB) initialize(network *protocol.Network) error {
 }
 
 func (db *DB) loadIndex() error {
-	loaded := &index{transitions: map[uint64]*protocol.SignedCheckpoint{}}
+	loaded := &index{}
 	err := errors.Join(
 		db.scanBackward(tableHeader.buildKey(nil), tableHeader.buildKey(nil, math.MaxUint64), 1, func(key, _ []byte) error {
 			loaded.size = parseLastNumber(key) + 1
@@ -246,14 +234,8 @@ func (db *DB) loadIndex() error {
 		}),
 		scanValues(db, tableValidators, func(set *protocol.ValidatorSet) { loaded.validators = append(loaded.validators, *set) }),
 		scanValues(db, tableCheckpoint, func(signed *protocol.SignedCheckpoint) { loaded.checkpoint = signed }),
-		scanValues(db, tableTransition, func(signed *protocol.SignedCheckpoint) { loaded.transitions[signed.Checkpoint.Size] = signed }),
 		scanValues(db, tableFormerStores, func(stores *[]FormerStore) { loaded.formerStores = *stores }),
-		scanValues(db, tableCommitEpoch, func(epoch *uint64) { loaded.firstCommitEpoch = *epoch }),
 		scanValues(db, tableGap, func(gap *Gap) { loaded.gap = gap }),
-		db.scanTable(tableRecord, func(key, _ []byte) error {
-			loaded.records = append(loaded.records, recordID{height: parseLastNumber(key[:len(key)-8]), sequence: parseLastNumber(key)})
-			return nil
-		}),
 	)
 	db.index.Store(loaded)
 	if err != nil {

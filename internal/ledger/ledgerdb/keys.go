@@ -22,13 +22,11 @@ const (
 	tableObject     table = 'o'
 	tableRound      table = 'r'
 	tableSummary    table = 's'
-	tableTransition table = 't'
 	tableUpdate     table = 'u'
 	tableValidators table = 'v'
 	tableRecord     table = 'w'
 
 	tableTransitionProof table = 'e'
-	tableCommitEpoch     table = 'q'
 	tableGap             table = 'g'
 	tableFormerStores    table = 'x'
 )

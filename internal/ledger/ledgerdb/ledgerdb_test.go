@@ -137,7 +137,7 @@ func TestOpenRefusesAnotherNetworkOrVersion(t *testing.T) {
 	testchain.RequireCode(t, err, protocol.CodeUnsupportedVersion)
 }
 
-func TestRecordsSurviveCrashesUntilTheirHeightCommits(t *testing.T) {
+func TestRecordsAndMetadataSurviveCrashesAndCommits(t *testing.T) {
 	ledger, fs := buildLedger(), vfs.NewCrashableMem()
 	for index, height := range []uint64{2, 1, 2} {
 		batch := openDB(t, fs, ledger).NewBatch()
@@ -147,11 +147,9 @@ func TestRecordsSurviveCrashesUntilTheirHeightCommits(t *testing.T) {
 		fs = vfs.Crash(fs)
 	}
 	db := openDB(t, fs, ledger)
-	for height, expected := range [][][]byte{{{1}, {0}, {2}}, {{0}, {2}}, {}} {
-		testutil.RequireNoError(t, appendBlocks(db, ledger, height+1))
-		records, err := db.ListRecords()
-		requireEncoding(t, records, err, expected)
-	}
+	testutil.RequireNoError(t, appendBlocks(db, ledger, 3))
+	records, err := db.ListRecords()
+	requireEncoding(t, records, err, [][]byte{{1}, {0}, {2}})
 	value, err := db.GetMetadata("name")
 	requireEncoding(t, value, err, []byte{2})
 }
@@ -159,16 +157,14 @@ func TestRecordsSurviveCrashesUntilTheirHeightCommits(t *testing.T) {
 func TestTransitionOfVersion2NeedsNoCheckpoint(t *testing.T) {
 	ledger, fs := buildLedger(), vfs.NewCrashableMem()
 	for _, db := range []*DB{openFilledDB(t, fs, ledger), openDB(t, vfs.Crash(fs), ledger)} {
-		requireEncoding(t, db.ListMissingTransitionSizes(), nil, []uint64{})
 		transition, err := db.BuildTransition(1)
 		requireEncoding(t, transition, err, ledger.GetTransition(changeHeight))
 	}
 }
 
-func TestTransitionCheckpointMayArriveAfterALargerOne(t *testing.T) {
+func TestOlderCheckpointChangesNeitherTheHeadNorATransitionOfVersion1(t *testing.T) {
 	ledger, fs := buildLedgerOfVersion(protocol.Version1), vfs.NewCrashableMem()
 	db := openFilledDB(t, fs, ledger)
-	requireEncoding(t, db.ListMissingTransitionSizes(), nil, []uint64{changeHeight + 1})
 	_, err := db.BuildTransition(2)
 	testchain.RequireCode(t, err, protocol.CodeNotFound)
 	_, err = db.GetValidatorHistory()[:1].Extend(ledger.Network.ID, testutil.RequireValue(db.BuildTransition(1)))
@@ -180,9 +176,9 @@ func TestTransitionCheckpointMayArriveAfterALargerOne(t *testing.T) {
 
 	db = openDB(t, vfs.Crash(fs), ledger)
 	requireEncoding(t, db.GetCheckpoint(), nil, ledger.SignCheckpoint(db.GetSize()))
-	requireEncoding(t, db.ListMissingTransitionSizes(), nil, []uint64{})
 	transition, err := db.BuildTransition(1)
-	requireEncoding(t, transition, err, ledger.GetTransition(changeHeight))
+	change := ledger.Results[changeHeight].Snapshot
+	requireEncoding(t, transition, err, protocol.NewCommitTransition(&change.Header, &change.State, change.Validators, ledger.Blocks[changeHeight].Certificate))
 	testutil.RequireNoError(t, db.GetValidatorHistory().VerifyCheckpoint(ledger.Network.ID, db.GetCheckpoint()))
 }
 

@@ -32,8 +32,7 @@ func (db *DB) BuildHead(signed *protocol.SignedCheckpoint) (*protocol.Head, erro
 	return &protocol.Head{Checkpoint: *signed, Last: *last}, nil
 }
 
-// BuildTransition proves the validator change that starts epoch. It uses the commit certificate
-// unless the change has a stored checkpoint, which readers of release 0.1 need.
+// BuildTransition proves the validator change that starts epoch, with its commit certificate.
 func (db *DB) BuildTransition(epoch uint64) (*protocol.Transition, error) {
 	current := db.index.Load()
 	if epoch == 0 || epoch >= uint64(len(current.validators)) {
@@ -42,13 +41,6 @@ func (db *DB) BuildTransition(epoch uint64) (*protocol.Transition, error) {
 	validators := current.validators[epoch]
 	if current.gap != nil && validators.ChangeHeight >= current.gap.Start && validators.ChangeHeight < current.gap.End {
 		return loadValue[protocol.Transition](db, tableTransitionProof.buildKey(nil, epoch))
-	}
-	if signed := current.transitions[validators.ChangeHeight+1]; signed != nil {
-		head, err := db.BuildHead(signed)
-		if err != nil {
-			return nil, err
-		}
-		return &protocol.Transition{Head: *head, Validators: validators}, nil
 	}
 	header, state, err := db.GetHeaderAndState(validators.ChangeHeight)
 	if err != nil {

@@ -28,27 +28,6 @@ func (db *DB) GetRoster() *protocol.Roster { return db.index.Load().roster }
 // GetCheckpoint returns the largest signed checkpoint, or nil.
 func (db *DB) GetCheckpoint() *protocol.SignedCheckpoint { return db.index.Load().checkpoint }
 
-// GetTransitionCheckpoint returns the signed checkpoint of size if its last block changes
-// the validators in version 1, else nil.
-func (db *DB) GetTransitionCheckpoint(size uint64) *protocol.SignedCheckpoint {
-	return db.index.Load().transitions[size]
-}
-
-// ListMissingTransitionSizes returns, in ascending order, the sizes that end with a
-// validator change of version 1 and have no signed checkpoint yet.
-func (db *DB) ListMissingTransitionSizes() []uint64 {
-	return db.index.Load().listMissingTransitionSizes()
-}
-
-func (i *index) listMissingTransitionSizes() (sizes []uint64) {
-	for _, set := range i.validators {
-		if size := set.ChangeHeight + 1; set.Epoch > 0 && i.transitions[size] == nil && (i.firstCommitEpoch == 0 || set.Epoch < i.firstCommitEpoch) {
-			sizes = append(sizes, size)
-		}
-	}
-	return sizes
-}
-
 // ListRecords returns the consensus records that release 0.1 stored, in write order.
 func (db *DB) ListRecords() (records [][]byte, err error) {
 	err = db.scanTable(tableRecord, func(_, value []byte) error {

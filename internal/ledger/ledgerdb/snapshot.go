@@ -77,9 +77,8 @@ func (b *Batch) AppendSnapshot(snapshot *Snapshot, restored *chain.Snapshot, sum
 	}
 	for index := range snapshot.Transitions {
 		transition := &snapshot.Transitions[index]
-		b.indexValidators(transition.Validators, &transition.Head.Last.Header)
+		b.indexValidators(transition.Validators)
 		b.setValue(tableTransitionProof.buildKey(nil, transition.Validators.Epoch), transition)
-		b.putTransitionCheckpoint(&transition.Head.Checkpoint)
 	}
 	b.index.size = height
 	b.AppendBlock(&chain.Result{Block: &snapshot.Block.Block, Snapshot: restored, Summaries: summaries}, &snapshot.Block.Certificate)

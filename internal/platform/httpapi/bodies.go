@@ -72,8 +72,7 @@ type ReceiptResponse struct {
 }
 
 // FeedItem is one frame of a feed. Blocks arrive in height order, and a checkpoint
-// arrives after its last block. The feed holds every known checkpoint of a validator change
-// of version 1, also of those before its first height.
+// arrives after its last block.
 // An item without fields is a heartbeat, sent after FeedHeartbeatInterval of silence.
 type FeedItem struct {
 	_          struct{} `cbor:",toarray"`

@@ -72,7 +72,7 @@ func (c *checker) checkWrites(n *node, ready *engine.Ready) {
 			c.log.Append(snapshot.BlockHash)
 		}
 	}
-	for _, signed := range ready.Checkpoints {
+	if signed := ready.Checkpoint; signed != nil {
 		c.checkCheckpoint(n, signed, protocol.Quorum)
 	}
 }

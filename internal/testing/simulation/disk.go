@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/ciderlane/fedledger/internal/daemons/validator/engine"
@@ -22,13 +21,12 @@ type disk struct {
 	records       [][]byte
 	history       checkpoint.ValidatorHistory
 	latest        *protocol.SignedCheckpoint
-	transitions   map[uint64]*protocol.SignedCheckpoint
 	signingRecord engine.SigningRecord
 	isBackup      bool
 }
 
 func newEmptyDisk(network *protocol.Network) *disk {
-	d := &disk{network: network, transitions: map[uint64]*protocol.SignedCheckpoint{}}
+	d := &disk{network: network}
 	_, genesis := chain.New(network)
 	d.appendCommit(engine.Commit{Result: genesis, Certificate: &protocol.VoteCertificate{}})
 	return d
@@ -41,7 +39,6 @@ func (d *disk) makeBackup() *disk {
 		backup.appendCommit(commit)
 	}
 	backup.records, backup.latest, backup.signingRecord = slices.Clone(d.records), d.latest, d.signingRecord
-	maps.Copy(backup.transitions, d.transitions)
 	return backup
 }
 
@@ -60,14 +57,8 @@ func (d *disk) writeLedger(ready *engine.Ready) {
 	for _, commit := range ready.Commits {
 		d.appendCommit(commit)
 	}
-	for _, signed := range ready.Checkpoints {
-		size := signed.Checkpoint.Size
-		if d.latest == nil || size > d.latest.Checkpoint.Size {
-			d.latest = signed
-		}
-		if slices.Contains(d.ListMissingTransitionSizes(), size) {
-			d.transitions[size] = signed
-		}
+	if signed := ready.Checkpoint; signed != nil && (d.latest == nil || signed.Checkpoint.Size > d.latest.Checkpoint.Size) {
+		d.latest = signed
 	}
 }
 
@@ -107,16 +98,3 @@ func (d *disk) GetObject(hash protocol.Hash) ([]byte, error) {
 func (d *disk) GetValidatorHistory() checkpoint.ValidatorHistory { return d.history }
 
 func (d *disk) GetCheckpoint() *protocol.SignedCheckpoint { return d.latest }
-
-func (d *disk) GetTransitionCheckpoint(size uint64) *protocol.SignedCheckpoint {
-	return d.transitions[size]
-}
-
-func (d *disk) ListMissingTransitionSizes() (sizes []uint64) {
-	for _, validators := range d.history[1:] {
-		if size := validators.ChangeHeight + 1; d.transitions[size] == nil && d.commits[size-1].Result.Block.Header.Version == protocol.Version1 {
-			sizes = append(sizes, size)
-		}
-	}
-	return sizes
-}

@@ -125,7 +125,7 @@ func (n *node) runStep() {
 	if ready.Wakeup <= n.world.now && len(ready.Commits) == 0 {
 		n.world.reportViolation("node %d requests a wakeup at %v, which is a busy loop", n.index, ready.Wakeup)
 	}
-	if !ready.HasLedgerWrites() && ready.SigningRecord == nil {
+	if len(ready.Commits) == 0 && ready.SigningRecord == nil {
 		n.finishStep(ready)
 		return
 	}

@@ -317,7 +317,10 @@ func TestRetiredKeySignsItsTransitionCheckpoint(t *testing.T) {
 		crashNodes(w.nodes[5:]...)
 		successor := w.rotateValidatorKey(0, 0)
 		w.startWorkload(viewTimeout, 1)
-		w.runUntil("the transition has a checkpoint", progressTimeout, func() bool { return len(w.nodes[1].disk.transitions) == 1 })
+		w.runUntil("the transition has a checkpoint", progressTimeout, func() bool {
+			validators := w.checker.getSnapshot().Validators
+			return validators.Epoch == 1 && w.nodes[1].engine.GetStatus().CheckpointSize == validators.ChangeHeight+1
+		})
 		if mode := w.nodes[0].engine.GetStatus().Mode; mode != engine.ModeObserving {
 			w.reportViolation("mode of the retired key is %q, expected %q", mode, engine.ModeObserving)
 		}

@@ -52,9 +52,7 @@ func (w *world) startWorkload(maxInterval time.Duration, deliveryRate float64) {
 }
 
 // waitForProgress requires, within timeout, that an update known to just one honest
-// validator commits, that all running honest validators vote and hold its checkpoint,
-// and that they hold the checkpoints of all validator changes of version 1 whose outgoing
-// validators still run.
+// validator commits, and that all running honest validators vote and hold its checkpoint.
 func (w *world) waitForProgress(timeout time.Duration) {
 	submittedBlobs, nextHeight, commitHeight := map[protocol.Hash]bool{}, len(w.checker.results), uint64(0)
 	w.repeatEvent(viewTimeout, func() bool {
@@ -68,7 +66,7 @@ func (w *world) waitForProgress(timeout time.Duration) {
 		drawElement(w, w.listHonestValidators()...).submitEntry(entry)
 		return true
 	})
-	deadline, hasOutgoingValidators := w.now+timeout, len(w.listNodes(roleDecommissioned))+len(w.listNodes(roleLeaked)) == 0
+	deadline := w.now + timeout
 	w.runUntil("an update commits", timeout, func() bool {
 		for ; nextHeight < len(w.checker.results); nextHeight++ {
 			for _, update := range w.checker.results[nextHeight].Updates {
@@ -81,8 +79,7 @@ func (w *world) waitForProgress(timeout time.Duration) {
 	})
 	w.runUntil("all honest validators are ready and hold the checkpoints", deadline-w.now, func() bool {
 		for _, n := range w.listHonestValidators() {
-			if status := n.engine.GetStatus(); !status.IsReady || status.CheckpointSize <= commitHeight ||
-				hasOutgoingValidators && len(n.disk.ListMissingTransitionSizes()) > 0 {
+			if status := n.engine.GetStatus(); !status.IsReady || status.CheckpointSize <= commitHeight {
 				return false
 			}
 		}

@@ -210,8 +210,7 @@ func (m *Mirror) applyCheckpoints(group []delivery) error {
 	})
 	for _, item := range candidates {
 		size := item.Checkpoint.Checkpoint.Size
-		isNeeded := size > latestSize || slices.Contains(db.ListMissingTransitionSizes(), size)
-		if item.source.isRejected || !isNeeded && m.isPrefix(item.Checkpoint.Checkpoint) {
+		if item.source.isRejected || size <= latestSize && m.isPrefix(item.Checkpoint.Checkpoint) {
 			continue
 		}
 		if err := m.verifyCheckpoint(item.Checkpoint); errors.Is(err, ledgerdb.ErrIncomplete) {
@@ -227,7 +226,6 @@ func (m *Mirror) applyCheckpoints(group []delivery) error {
 		}
 		latestSize = max(latestSize, size)
 	}
-	// A reader of the new head needs the transitions that arrived with it.
 	err := m.publishHead()
 	m.saveEvidence()
 	return err

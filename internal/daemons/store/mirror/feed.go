@@ -147,19 +147,10 @@ func (m *Mirror) readFeed(ctx context.Context, connection *feedConnection, body 
 		}
 		if item.Block == nil && item.Checkpoint == nil {
 			connection.state.lastHeartbeat.Store(&heartbeat{time: m.options.Now(), height: m.GetSnapshot().Header.Height})
-		} else if item.Block == nil && m.hasTransitionCheckpoint(item.Checkpoint.Checkpoint) {
-			continue
 		} else if err := m.deliverItem(ctx, connection.source, *item, len(frame)); err != nil {
 			return err
 		}
 	}
-}
-
-// hasTransitionCheckpoint reports whether log is the stored checkpoint of a validator change. Every
-// connection begins with those.
-func (m *Mirror) hasTransitionCheckpoint(log protocol.Checkpoint) bool {
-	stored := m.options.DB.GetTransitionCheckpoint(log.Size)
-	return stored != nil && stored.Checkpoint == log
 }
 
 // advancePosition reports whether item has the next block or a current checkpoint.

@@ -15,6 +15,7 @@ import (
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
+	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
@@ -239,7 +240,7 @@ func TestRetiredValidatorKeyDoesNotCountTowardACertificate(t *testing.T) {
 	})
 }
 
-func TestWithheldTransitionCheckpointIsFetchedAgain(t *testing.T) {
+func TestKeyChangeOfVersion1IsProvedWithoutItsCheckpoint(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		network := testfeed.NewNetwork(t, testchain.Options{Version: protocol.Version1})
@@ -256,8 +257,8 @@ func TestWithheldTransitionCheckpointIsFetchedAgain(t *testing.T) {
 		})
 		follower := startMirror(t, network, vfs.NewCrashableMem())
 		requireCurrentHead(t, network, follower)
-		network.StartValidators(0b10)
-		testutil.WaitUntil(t, "the transition is stored", func() bool { return follower.GetDB().GetTransitionCheckpoint(transitionSize) != nil })
+		_, err := checkpoint.NewValidatorHistory(network.Network).Extend(network.Network.ID, testutil.RequireValue(follower.GetDB().BuildTransition(1)))
+		testutil.RequireNoError(t, err)
 	})
 }
 

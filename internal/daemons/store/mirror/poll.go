@@ -2,7 +2,6 @@ package mirror
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
@@ -51,7 +50,7 @@ func (m *Mirror) selectPollTarget(pollCount int) transport.Target {
 	return transport.Target{URL: "https://" + stores[pollCount/turnCount%len(stores)].Address}
 }
 
-// pollStore copies the blocks, the transitions and the checkpoint that target has in addition.
+// pollStore copies the blocks and the checkpoint that target has in addition.
 // With hasWorkingFeed, it copies only what the feeds do not deliver within pollInterval.
 func (m *Mirror) pollStore(ctx context.Context, client *transport.Client, target transport.Target, hasWorkingFeed bool) error {
 	pollContext, cancel := context.WithTimeout(ctx, pollTimeout)
@@ -75,10 +74,7 @@ func (m *Mirror) pollStore(ctx context.Context, client *transport.Client, target
 	if err := m.deliverItem(pollContext, origin, httpapi.FeedItem{Checkpoint: &head.Checkpoint}, httpapi.MaxProofSize); err != nil {
 		return err
 	}
-	if err := origin.waitUntilApplied(pollContext); err != nil {
-		return err
-	}
-	return m.fetchMissingTransitions(pollContext, client, origin)
+	return origin.waitUntilApplied(pollContext)
 }
 
 func (m *Mirror) fetchBlocks(ctx context.Context, client *transport.Client, origin *source, start, end uint64) error {
@@ -99,25 +95,4 @@ func (m *Mirror) fetchBlocks(ctx context.Context, client *transport.Client, orig
 	// Reading the end of the body lets the next request reuse the connection.
 	_, err = transport.ReadLimited(response.Body, 0)
 	return err
-}
-
-func (m *Mirror) fetchMissingTransitions(ctx context.Context, client *transport.Client, origin *source) error {
-	db := m.options.DB
-	for _, validators := range db.GetValidatorHistory()[1:] {
-		if !slices.Contains(db.ListMissingTransitionSizes(), validators.ChangeHeight+1) {
-			continue
-		}
-		request := transport.Request{Path: httpapi.FormatTransitionPath(validators.Epoch)}
-		transition, err := transport.FetchValue[protocol.Transition](ctx, client, origin.target, request, httpapi.MaxProofSize)
-		if err != nil {
-			return err
-		}
-		if transition.Commit != nil {
-			continue // That store lacks the checkpoint too.
-		}
-		if err := m.deliverItem(ctx, origin, httpapi.FeedItem{Checkpoint: &transition.Head.Checkpoint}, httpapi.MaxProofSize); err != nil {
-			return err
-		}
-	}
-	return nil
 }

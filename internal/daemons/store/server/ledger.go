@@ -163,11 +163,6 @@ func (h *LedgerHandlers) serveTransition(writer http.ResponseWriter, request *ht
 		return protocol.Errorf(protocol.CodeNotFound, "epoch 0 has no transition; its validators are in the genesis file")
 	}
 	transition, err := h.db.BuildTransition(epoch)
-	if err == nil && transition.Commit != nil && transition.Head.Last.Header.Version == protocol.Version1 {
-		// The checkpoint, which readers of release 0.1 need, may still arrive.
-		transport.WriteValue(writer, transport.CacheNever, transition)
-		return nil
-	}
 	return writeImmutableValue(writer, transition, convertNotFound(err))
 }
 

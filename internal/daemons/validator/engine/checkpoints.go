@@ -3,7 +3,6 @@ package engine
 import (
 	"fmt"
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
@@ -44,14 +43,9 @@ func (e *Engine) getCheckpointSigners(size uint64) *protocol.DepotKeys {
 	return &e.config.Storage.GetValidatorHistory().GetSigners(size - 1).Keys
 }
 
-func (e *Engine) isTransitionMissing(size uint64) bool {
-	return slices.Contains(e.config.Storage.ListMissingTransitionSizes(), size) &&
-		!slices.ContainsFunc(e.ready.Checkpoints, func(signed *protocol.SignedCheckpoint) bool { return signed.Checkpoint.Size == size })
-}
-
 // isCheckpointNeeded reports whether signatures are collected for a durable size.
 func (e *Engine) isCheckpointNeeded(size uint64) bool {
-	return size > max(e.checkpoints.getLatestSize(), 1) && size+checkpointWindow > e.getDurableSize() || e.isTransitionMissing(size)
+	return size > max(e.checkpoints.getLatestSize(), 1) && size+checkpointWindow > e.getDurableSize()
 }
 
 // signCheckpoint returns the checkpoint of a durable size, with this validator's
@@ -133,12 +127,7 @@ func (e *Engine) receiveCheckpoint(source *peer, received *protocol.SignedCheckp
 		return
 	}
 	delete(state.partial, size)
-	if e.isTransitionMissing(size) {
-		e.ready.Checkpoints = append(e.ready.Checkpoints, &merged)
-	}
-	if size > state.getLatestSize() {
-		state.latest, state.isLatestWritten = &merged, false
-	}
+	state.latest, state.isLatestWritten = &merged, false
 }
 
 // answerCheckpointRequest sends a quorum of signatures if they are known, and otherwise
@@ -147,10 +136,8 @@ func (e *Engine) answerCheckpointRequest(source *peer, size uint64) {
 	if size < 2 || size > e.getDurableSize() {
 		return
 	}
-	signed := e.config.Storage.GetTransitionCheckpoint(size)
-	if size == e.checkpoints.getLatestSize() {
-		signed = e.checkpoints.latest
-	} else if signed == nil {
+	signed := e.checkpoints.latest
+	if size != e.checkpoints.getLatestSize() {
 		signed, _ = e.signCheckpoint(size) // The peer asks the other validators too.
 	}
 	if signed != nil && signed.Signatures.Signers != 0 {
@@ -160,12 +147,8 @@ func (e *Engine) answerCheckpointRequest(source *peer, size uint64) {
 
 // requestCheckpoints asks, once per retry interval, for the signatures that were lost.
 func (e *Engine) requestCheckpoints() {
-	state, missingSizes := &e.checkpoints, e.config.Storage.ListMissingTransitionSizes()
-	sizes := slices.Clone(missingSizes[:min(len(missingSizes), checkpointWindow)])
-	if e.isCheckpointNeeded(e.getDurableSize()) {
-		sizes = append(sizes, e.getDurableSize())
-	}
-	if len(sizes) == 0 {
+	state := &e.checkpoints
+	if !e.isCheckpointNeeded(e.getDurableSize()) {
 		// The signatures of the next block get a whole interval to arrive without a request.
 		state.requestTime = e.now.Monotonic + e.getRetryInterval()
 		return
@@ -175,15 +158,13 @@ func (e *Engine) requestCheckpoints() {
 	}
 	state.requestTime = e.now.Monotonic + e.getRetryInterval()
 	e.scheduleWakeup(state.requestTime)
-	for _, size := range sizes {
-		e.broadcastMessage(&Message{CheckpointRequest: size})
-	}
+	e.broadcastMessage(&Message{CheckpointRequest: e.getDurableSize()})
 }
 
 // queueCheckpointWrite stores the latest checkpoint only together with a block: peers can
 // sign it again, so it is not worth an fsync of its own.
 func (e *Engine) queueCheckpointWrite() {
 	if state := &e.checkpoints; !state.isLatestWritten && len(e.ready.Commits) > 0 {
-		e.ready.Checkpoints, state.isLatestWritten = append(e.ready.Checkpoints, state.latest), true
+		e.ready.Checkpoint, state.isLatestWritten = state.latest, true
 	}
 }

@@ -82,7 +82,7 @@ const (
 	// maxLeaderLag is how far a validator may be behind before it counts as stale.
 	maxLeaderLag = 16
 	// retiredPeerHeights is how long a retired key stays a peer, so that it can learn of
-	// its retirement. It stays longer while its transition checkpoint is incomplete.
+	// its retirement.
 	retiredPeerHeights = 64
 	// maxRetiredEpochs limits the validator sets whose retired keys are peers.
 	maxRetiredEpochs = 2

@@ -143,7 +143,7 @@ func (e *Engine) listRetiredHeights() (heights []uint64) {
 	history := e.config.Storage.GetValidatorHistory()
 	for epoch := len(history) - 1; epoch >= max(1, len(history)-maxRetiredEpochs); epoch-- {
 		changeHeight := history[epoch].ChangeHeight
-		if e.durableHeight < changeHeight+retiredPeerHeights || slices.Contains(e.config.Storage.ListMissingTransitionSizes(), changeHeight+1) {
+		if e.durableHeight < changeHeight+retiredPeerHeights {
 			heights = append(heights, changeHeight-1)
 		}
 	}

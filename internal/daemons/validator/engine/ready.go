@@ -21,12 +21,6 @@ type Storage interface {
 	GetValidatorHistory() checkpoint.ValidatorHistory
 	// GetCheckpoint returns the largest checkpoint, or nil.
 	GetCheckpoint() *protocol.SignedCheckpoint
-	// GetTransitionCheckpoint returns the checkpoint of size if it ends with a change of
-	// validator set, or nil.
-	GetTransitionCheckpoint(size uint64) *protocol.SignedCheckpoint
-	// ListMissingTransitionSizes returns the sizes of the validator changes of version 1 that have
-	// no checkpoint yet, in ascending order. Readers of release 0.1 accept no other proof.
-	ListMissingTransitionSizes() []uint64
 }
 
 // Commit is a decided block with its certificate.
@@ -45,9 +39,9 @@ type Send struct {
 // transmits Sends, publishes a commit or calls the engine again. If a write fails, it must
 // discard the engine.
 type Ready struct {
-	// Commits and Checkpoints are one atomic write to Storage.
-	Commits     []Commit
-	Checkpoints []*protocol.SignedCheckpoint
+	// Commits and Checkpoint are one atomic write to Storage. Checkpoint may be nil, and is nil without Commits.
+	Commits    []Commit
+	Checkpoint *protocol.SignedCheckpoint
 	// SigningRecord, unless nil, and Records are a second atomic write. It comes after the first,
 	// or a power loss could leave a quorum abstaining at a height that none of them has stored.
 	// Records follow the stored ones, or replace them if AbstainThrough or IsComplete changes.
@@ -61,9 +55,6 @@ type Ready struct {
 	// Wakeup is the monotonic time at which Step must run even without input.
 	Wakeup time.Duration
 }
-
-// HasLedgerWrites reports whether Commits or Checkpoints is not empty.
-func (r *Ready) HasLedgerWrites() bool { return len(r.Commits)+len(r.Checkpoints) > 0 }
 
 // Mode tells whether a validator votes, or why it does not.
 type Mode string
