@@ -104,13 +104,13 @@ func (q *writeQueue) waitForBatch() bool {
 	q.mutex.Lock()
 	q.isRunning = len(q.requests) > 0
 	q.isBacklogged = q.isBacklogged && q.isRunning
-	isRunning, isBacklogged := q.isRunning, q.isBacklogged
+	isRunning, isBacklogged, delay := q.isRunning, q.isBacklogged, minBatchInterval-time.Since(q.lastStartTime)
 	q.mutex.Unlock()
 	if isBacklogged {
 		return true
 	}
 	q.drained.Broadcast()
-	if delay := minBatchInterval - time.Since(q.lastStartTime); isRunning && delay > 0 {
+	if isRunning && delay > 0 {
 		select {
 		case <-q.wakeups:
 		case <-time.After(delay):
