@@ -34,7 +34,7 @@ type Deployment struct {
 // buildArguments returns the command line of a child process with the same deployment.
 func (d *Deployment) buildArguments(commandName string, flags ...string) []string {
 	return append([]string{d.Executable, commandName, d.ScenarioPath,
-		"--addresses", d.Layout.String(), "--directory", d.Directory, "--events", d.EventDirectory}, flags...)
+		"--addresses", formatLayout(d.Layout), "--directory", d.Directory, "--events", d.EventDirectory}, flags...)
 }
 
 // buildKeyPlan returns a plan that only derives keys, which is much cheaper than buildNetwork.

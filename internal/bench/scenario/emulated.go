@@ -60,7 +60,7 @@ func (d *Deployment) startEmulator(emulation *Emulation) (err error) {
 	for range d.Fleet.ProcessCount + 1 {
 		links = append(links, emulator.Link{Delay: emulation.UnitRoundTrip/2 - emulation.RoundTrip/4})
 	}
-	if d.Layout, err = devnet.ParseLayout(strings.Join(addresses, ","), d.Depots.StoreCount); err != nil {
+	if d.Layout, err = ParseLayout(strings.Join(addresses, ","), d.Depots.StoreCount); err != nil {
 		return err
 	}
 	d.emulator, err = emulator.Start(emulation.Settings, links)

@@ -153,7 +153,7 @@ func (l *loadShard) buildShardConfig(unitCount int, clientPrefix string) fleet.C
 	fleetConfig.Logger = slog.New(slog.NewTextHandler(os.Stderr, nil))
 	fleetConfig.Observer = l.newUnitObserver(l.recorder, clientPrefix)
 	fleetConfig.OnEvent = func(event fleet.Event) { l.log.record(Event{Unit: &event}) }
-	if strings.HasPrefix(l.Layout.String(), "127.") {
+	if strings.HasPrefix(l.Layout.Machines[0].Host, "127.") {
 		for index := range byte(sourceAddressesPerShard) {
 			fleetConfig.SourceAddresses = append(fleetConfig.SourceAddresses, netip.AddrFrom4([4]byte{127, 1, byte(l.shard.Index), 1 + index}))
 		}

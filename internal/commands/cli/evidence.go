@@ -17,35 +17,17 @@ type evidenceOutput struct {
 }
 
 func newEvidenceCommand() *cobra.Command {
-	var flags readerFlags
-	verify := &cobra.Command{
-		Use:   "verify FILE",
-		Short: "Verify an evidence file offline and list the validator keys at fault",
-		Long:  "Verify offline that an evidence file proves a conflict between signed checkpoints. Exit code 0 means that it does.",
-		Args:  cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			network, err := flags.loadNetwork(command)
-			if err != nil {
-				return err
-			}
-			output, err := verifyEvidenceFile(network, arguments[0])
-			if err != nil {
-				return err
-			}
-			stdout := command.OutOrStdout()
-			if flags.isJSON {
-				return writeJSON(stdout, output)
-			}
-			printLine(stdout, "the signed checkpoints of sizes %d and %d conflict; %s signed both",
-				output.Older.Size, output.Newer.Size, formatCount(len(output.FaultyKeys), "validator key"))
-			for _, faulty := range output.FaultyKeys {
-				printLine(stdout, "depot %d: %s", faulty.DepotIndex, faulty.Key)
-			}
-			return nil
-		},
-	}
-	flags.registerOffline(verify)
+	verify := newVerifyCommand("Verify an evidence file offline and list the validator keys at fault", verifyEvidenceFile, printEvidence)
+	verify.Long = "Verify offline that an evidence file proves a conflict between signed checkpoints. Exit code 0 means that it does."
 	return newGroupCommand("evidence", "Check evidence of misbehavior", verify)
+}
+
+func printEvidence(writer io.Writer, output *evidenceOutput) {
+	printLine(writer, "the signed checkpoints of sizes %d and %d conflict; %s signed both",
+		output.Older.Size, output.Newer.Size, formatCount(len(output.FaultyKeys), "validator key"))
+	for _, faulty := range output.FaultyKeys {
+		printLine(writer, "depot %d: %s", faulty.DepotIndex, faulty.Key)
+	}
 }
 
 func verifyEvidenceFile(network *protocol.Network, path string) (*evidenceOutput, error) {

@@ -65,12 +65,3 @@ func (f *modelFlags) buildConfig(modelPath string, base protocol.Parameters, ver
 	files, err := aggregate.NewInitialFiles(&config.Schema, model.Encode())
 	return config, files, err
 }
-
-// readModelFiles derives the canonical files of the model at path.
-func readModelFiles(path string, schema *protocol.Schema) (*aggregate.Files, error) {
-	model, err := readModel(path)
-	if err != nil {
-		return nil, err
-	}
-	return aggregate.NewInitialFiles(schema, model.Encode())
-}

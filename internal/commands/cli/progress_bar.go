@@ -1,12 +1,15 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"os"
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/ciderlane/fedledger/internal/platform/notify"
 )
 
 // showProgress draws a bar for getFraction until the caller calls the result. A terminal gets one
@@ -32,20 +35,16 @@ func showProgress(writer io.Writer, getFraction func() float64) (stop func(isCom
 		}
 	}
 	var drawing sync.WaitGroup
-	stopped := make(chan struct{})
+	ctx, stopDrawing := context.WithCancel(context.Background())
 	drawing.Go(func() {
-		for {
-			select {
-			case <-stopped:
-				return
-			case <-time.After(redrawInterval):
-				drawBar(getFraction())
-			}
+		for notify.WaitForDuration(ctx, redrawInterval) == nil {
+			drawBar(getFraction())
 		}
 	})
 	return func(isComplete bool) {
-		close(stopped)
-		if drawing.Wait(); isComplete {
+		stopDrawing()
+		drawing.Wait()
+		if isComplete {
 			drawBar(1)
 		}
 		if prefix != "" {

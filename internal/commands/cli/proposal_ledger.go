@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/ledger/governance"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
@@ -121,7 +122,11 @@ func (l *governedLedger) findEarlyCommit(ctx context.Context, proposal *protocol
 // stageModel uploads the model to a quorum, so that it survives as a saved update does.
 func (l *governedLedger) stageModel(ctx context.Context, signed *protocol.SignedProposal, modelPath string) error {
 	action := signed.Proposal.Action.ReplaceModel
-	files, err := readModelFiles(modelPath, &action.Config.Schema)
+	model, err := readModel(modelPath)
+	if err != nil {
+		return err
+	}
+	files, err := aggregate.NewInitialFiles(&action.Config.Schema, model.Encode())
 	if err != nil {
 		return err
 	}
@@ -155,10 +160,8 @@ func (l *governedLedger) waitForProposal(ctx context.Context, proposal *protocol
 			}
 			continue
 		}
-		select {
-		case <-ctx.Done():
-			return 0, ctx.Err()
-		case <-time.After(pollInterval):
+		if err := notify.WaitForDuration(ctx, pollInterval); err != nil {
+			return 0, err
 		}
 		if _, err := l.client.Sync(ctx); err != nil {
 			return 0, err

@@ -82,6 +82,29 @@ func (f *readerFlags) openClient(command *cobra.Command, stateDirectory string) 
 	return lightClient, err
 }
 
+// newVerifyCommand returns a command that checks one file against the genesis, without a store.
+func newVerifyCommand[Output any](short string, verifyFile func(*protocol.Network, string) (Output, error), printText func(io.Writer, Output)) *cobra.Command {
+	var flags readerFlags
+	command := &cobra.Command{Use: "verify FILE", Short: short, Args: cobra.ExactArgs(1)}
+	flags.registerOffline(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		network, err := flags.loadNetwork(command)
+		if err != nil {
+			return err
+		}
+		output, err := verifyFile(network, arguments[0])
+		if err != nil {
+			return err
+		}
+		if flags.isJSON {
+			return writeJSON(command.OutOrStdout(), output)
+		}
+		printText(command.OutOrStdout(), output)
+		return nil
+	}
+	return command
+}
+
 // readNetworkFile parses the genesis file at path, which all operators must have signed.
 func readNetworkFile(path string) (*protocol.Network, error) {
 	return readGenesisFile(path, protocol.DepotCount)

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"io"
+
 	"github.com/spf13/cobra"
 
 	"github.com/ciderlane/fedledger/client"
@@ -16,31 +18,14 @@ type receiptOutput struct {
 }
 
 func newReceiptCommand() *cobra.Command {
-	var flags readerFlags
-	verify := &cobra.Command{
-		Use:   "verify FILE",
-		Short: "Verify offline that a receipt proves a saved update",
-		Args:  cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			network, err := flags.loadNetwork(command)
-			if err != nil {
-				return err
-			}
-			output, err := verifyReceiptFile(network, arguments[0])
-			if err != nil {
-				return err
-			}
-			if flags.isJSON {
-				return writeJSON(command.OutOrStdout(), output)
-			}
-			printLine(command.OutOrStdout(), "update %s of unit %s is saved in round %d, at height %d (%s), by %s",
-				output.Envelope.Blob, output.Envelope.Unit, output.Envelope.Round, output.Height, formatTime(output.Time),
-				formatCount(output.Holders.Len(), "depot"))
-			return nil
-		},
-	}
-	flags.registerOffline(verify)
+	verify := newVerifyCommand("Verify offline that a receipt proves a saved update", verifyReceiptFile, printReceipt)
 	return newGroupCommand("receipt", "Check the receipt of an update", verify)
+}
+
+func printReceipt(writer io.Writer, output *receiptOutput) {
+	printLine(writer, "update %s of unit %s is saved in round %d, at height %d (%s), by %s",
+		output.Envelope.Blob, output.Envelope.Unit, output.Envelope.Round, output.Height, formatTime(output.Time),
+		formatCount(output.Holders.Len(), "depot"))
 }
 
 func verifyReceiptFile(network *protocol.Network, path string) (*receiptOutput, error) {

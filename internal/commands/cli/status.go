@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -66,10 +67,7 @@ The command succeeds if it verifies a head, also if depots are down.`,
 			} else {
 				err = printStatus(command.OutOrStdout(), output)
 			}
-			if statusErr != nil {
-				return statusErr
-			}
-			return err
+			return cmp.Or(statusErr, err)
 		},
 	}
 	flags.register(command)

@@ -62,11 +62,7 @@ func newUnitExplainCommand() *cobra.Command {
 // fills the flags that were not given from its configuration.
 func selectUnitKey(command *cobra.Command, flags *readerFlags, keyText string) (protocol.PublicKey, error) {
 	if keyText != "" {
-		key, err := protocol.ParsePublicKey(keyText)
-		if err != nil {
-			return key, newUsageError("--key: %w", err)
-		}
-		return key, nil
+		return parseKeyArgument("--key", keyText)
 	}
 	settings := config.NewUnit()
 	if err := loadConfigFile(command, settings); err != nil {

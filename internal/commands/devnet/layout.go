@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"net"
 	"path"
-	"strconv"
-	"strings"
 
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -48,18 +46,18 @@ const (
 	portsPerNode
 )
 
-// machine is a host with the first of the consecutive ports that its nodes use.
-type machine struct {
-	host      string
-	firstPort int
+// Machine is a host with the first of the consecutive ports that its nodes use.
+type Machine struct {
+	Host      string
+	FirstPort int
 }
 
 // Layout assigns addresses to the nodes of a network.
 type Layout struct {
-	storesPerDepot int
-	// machines has one element per depot, or one per store in depot order. A validator
+	StoresPerDepot int
+	// Machines has one element per depot, or one per store in depot order. A validator
 	// shares the machine of its depot's first store.
-	machines []machine
+	Machines []Machine
 }
 
 // CountPorts returns the number of consecutive ports that NewLoopbackLayout uses.
@@ -69,40 +67,11 @@ func CountPorts(storesPerDepot int) int {
 
 // NewLoopbackLayout puts all nodes on the loopback interface, from firstPort.
 func NewLoopbackLayout(firstPort, storesPerDepot int) *Layout {
-	layout := &Layout{storesPerDepot: storesPerDepot}
+	layout := &Layout{StoresPerDepot: storesPerDepot}
 	for depotIndex := range protocol.DepotCount {
-		layout.machines = append(layout.machines, machine{loopbackHost, firstPort + depotIndex*(1+storesPerDepot)*portsPerNode})
+		layout.Machines = append(layout.Machines, Machine{loopbackHost, firstPort + depotIndex*(1+storesPerDepot)*portsPerNode})
 	}
 	return layout
-}
-
-// ParseLayout parses comma-separated host:port addresses: one per depot, or one per store
-// in depot order. The nodes of a machine use consecutive ports from its port.
-func ParseLayout(text string, storesPerDepot int) (*Layout, error) {
-	layout := &Layout{storesPerDepot: storesPerDepot}
-	maxFirstPort := 1<<16 - (1+storesPerDepot)*portsPerNode
-	for address := range strings.SplitSeq(text, ",") {
-		host, portText, splitError := net.SplitHostPort(strings.TrimSpace(address))
-		port, portError := strconv.Atoi(portText)
-		if splitError != nil || portError != nil || host == "" || port < 1 || port > maxFirstPort {
-			return nil, fmt.Errorf("address is %q, expected host:port with a port from 1 to %d", address, maxFirstPort)
-		}
-		layout.machines = append(layout.machines, machine{host, port})
-	}
-	if count := len(layout.machines); count != protocol.DepotCount && count != protocol.DepotCount*storesPerDepot {
-		return nil, fmt.Errorf("address list has %d elements, expected one per depot (%d) or one per store (%d)",
-			count, protocol.DepotCount, protocol.DepotCount*storesPerDepot)
-	}
-	return layout, nil
-}
-
-// String returns the text that ParseLayout accepts.
-func (l *Layout) String() string {
-	addresses := make([]string, len(l.machines))
-	for index, machine := range l.machines {
-		addresses[index] = formatAddress(machine.host, machine.firstPort)
-	}
-	return strings.Join(addresses, ",")
 }
 
 // ListNodes returns all nodes in depot order, each validator before its stores.
@@ -110,7 +79,7 @@ func (l *Layout) ListNodes() []Node {
 	var nodes []Node
 	for depotIndex := range protocol.DepotCount {
 		nodes = append(nodes, Node{Role: RoleValidator, DepotIndex: depotIndex})
-		for storeIndex := range l.storesPerDepot {
+		for storeIndex := range l.StoresPerDepot {
 			nodes = append(nodes, Node{Role: RoleStore, DepotIndex: depotIndex, StoreIndex: storeIndex})
 		}
 	}
@@ -119,18 +88,18 @@ func (l *Layout) ListNodes() []Node {
 
 // GetMachineIndex returns the index, in the address list, of the machine that runs node.
 func (l *Layout) GetMachineIndex(node Node) int {
-	if len(l.machines) == protocol.DepotCount {
+	if len(l.Machines) == protocol.DepotCount {
 		return node.DepotIndex
 	}
-	return node.DepotIndex*l.storesPerDepot + node.StoreIndex
+	return node.DepotIndex*l.StoresPerDepot + node.StoreIndex
 }
 
 func (l *Layout) locatePort(node Node, portOffset int) (host string, port int) {
-	machine := l.machines[l.GetMachineIndex(node)]
+	machine := l.Machines[l.GetMachineIndex(node)]
 	if node.Role == RoleStore {
 		portOffset += (1 + node.StoreIndex) * portsPerNode
 	}
-	return machine.host, machine.firstPort + portOffset
+	return machine.Host, machine.FirstPort + portOffset
 }
 
 // GetAddress returns the address of node in the roster.

@@ -1,18 +1,12 @@
 package devnet
 
 import (
-	"strings"
 	"testing"
-
-	"github.com/ciderlane/fedledger/protocol"
 )
 
 func TestLoopbackLayoutUsesEachReservedPortOnce(t *testing.T) {
 	const firstPort, storeCount = 20000, 3
-	layout, err := ParseLayout(NewLoopbackLayout(firstPort, storeCount).String(), storeCount)
-	if err != nil {
-		t.Fatal(err)
-	}
+	layout := NewLoopbackLayout(firstPort, storeCount)
 	isUsed := map[int]bool{}
 	for _, node := range layout.ListNodes() {
 		for portOffset := range portsPerNode {
@@ -23,34 +17,6 @@ func TestLoopbackLayoutUsesEachReservedPortOnce(t *testing.T) {
 			isUsed[port] = true
 		}
 	}
-}
-
-func TestLayoutPutsEachStoreOnItsMachine(t *testing.T) {
-	layout, err := ParseLayout(strings.Repeat("a:7000,b:7000,", protocol.DepotCount-1)+"c:7000, [::2]:8000", 2)
-	if err != nil {
-		t.Fatal(err)
-	}
-	for node, expected := range map[Node]string{{RoleValidator, 6, 0}: "c:7000", {RoleStore, 6, 0}: "c:7003", {RoleStore, 6, 1}: "[::2]:8006"} {
-		if actual := layout.GetAddress(node); actual != expected {
-			t.Errorf("address of %s is %s, expected %s", node, actual, expected)
-		}
-	}
-}
-
-func FuzzParseLayout(f *testing.F) {
-	f.Add(NewLoopbackLayout(minPort, 2).String())
-	f.Add("a:65535")
-	f.Fuzz(func(t *testing.T, text string) {
-		layout, err := ParseLayout(text, 2)
-		if err != nil {
-			return
-		}
-		for _, node := range layout.ListNodes() {
-			if _, port := layout.locatePort(node, plainPortOffset); port < 1 || port > 65535 {
-				t.Errorf("%s has port %d", node, port)
-			}
-		}
-	})
 }
 
 func FuzzShardsPartitionUnits(f *testing.F) {

@@ -58,7 +58,7 @@ func TestResponsesArePacedOrRefusedBeforeTheirFirstByte(t *testing.T) {
 	})
 }
 
-func TestOnlyResponsesWithATurnArePrepared(t *testing.T) {
+func TestOnlyAdmittedResponsesArePrepared(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		body := make([]byte, 10e6)
 		mux := pacedMux{routes: http.NewServeMux(), pacer: pacing.NewPacer(func() time.Duration { return 28 * time.Millisecond }, nil)}

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
@@ -25,10 +26,8 @@ type Stop struct {
 // NewStop returns a stop with the built-in trainer. A nil key gives every trainer exact counts.
 func NewStop(name string, series *sensor.Series, heldOutIndex int, key *sensor.NoiseKey) *Stop {
 	newSource := func(part *sensor.Series) *sensor.StaticSource {
-		source := &sensor.StaticSource{GetSeries: func() *sensor.Series { return part }, IsExact: key == nil}
-		if key != nil {
-			source.NoiseKey = *key
-		}
+		source := sensor.NewStaticSource(part, *cmp.Or(key, &sensor.NoiseKey{}))
+		source.IsExact = key == nil
 		return source
 	}
 	history := newSource(series.Slice(max(0, heldOutIndex-sensor.MaxHistoryHours), heldOutIndex))
