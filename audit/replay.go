@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
+	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
 	"github.com/ciderlane/fedledger/internal/ledger/governance"
 	"github.com/ciderlane/fedledger/internal/platform/archive"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
@@ -18,7 +19,7 @@ type replayer struct {
 	// chain is nil before the first step.
 	chain *chain.Chain
 	// frontier covers the leaves before the chain's last block.
-	frontier frontier
+	frontier checkpoint.Frontier
 	// lastSummaries holds the summaries that the chain's last block recorded.
 	lastSummaries []protocol.Summary
 }
@@ -83,7 +84,7 @@ func (r *replayer) replayStep(ctx context.Context, step step, ranges <-chan *blo
 		snapshot := r.chain.GetSnapshot()
 		replayed.config = snapshot.Config
 		if r.source.isContinuous && r.source.archive != nil {
-			replayed.blocks = &archive.Blocks{Frontier: slices.Clone(r.frontier), Leaves: []protocol.Hash{snapshot.BlockHash}}
+			replayed.blocks = &archive.Blocks{Frontier: r.frontier, Leaves: []protocol.Hash{snapshot.BlockHash}}
 			replayed.blocks.Headers = []protocol.HeaderProof{{Header: snapshot.Header, State: snapshot.State}}
 		}
 	}
@@ -126,7 +127,7 @@ func (r *replayer) applyBlock(ctx context.Context, replayed *replayedStep, commi
 		return at.newFailure("the served summaries end the round at height %d, but its blocks do not", replayed.lastHeight)
 	}
 	r.chain.Commit(result)
-	r.frontier = r.frontier.appendLeaf(parent.BlockHash, parent.Header.Height)
+	r.frontier = r.frontier.AppendLeaf(parent.BlockHash, parent.Header.Height)
 	r.lastSummaries = result.Summaries
 
 	replayed.proposals = append(replayed.proposals, governance.ListProposalRecords(&committed.Block, &parent.State, &result.Snapshot.State, parent.Roster)...)
@@ -193,7 +194,7 @@ func (r *replayer) startFinalChecks(ctx context.Context, replayed *replayedStep)
 	if replayed.openHeight == replayed.lastHeight {
 		return nil
 	}
-	blockHash, roots := r.chain.GetSnapshot().BlockHash, slices.Clone(r.frontier)
+	blockHash, roots := r.chain.GetSnapshot().BlockHash, r.frontier
 	replayed.checks.Go(func() { replayed.recordCheck(r.checkLog(ctx, at, blockHash, roots)) })
 	if replayed.isSelected {
 		// The summary holds the hash of the recomputed manifest.
@@ -208,13 +209,14 @@ func (r *replayer) startFinalChecks(ctx context.Context, replayed *replayedStep)
 }
 
 // checkLog checks that the replayed blocks, up to the one with blockHash, are the leaves of
-// the signed log. roots is their frontier without that block.
-func (r *replayer) checkLog(ctx context.Context, at location, blockHash protocol.Hash, roots frontier) error {
+// the signed log. roots is their frontier without that block. Parent hashes do not imply this: colluding
+// validators could sign a log with a foreign leaf, and prove that leaf to a light client.
+func (r *replayer) checkLog(ctx context.Context, at location, blockHash protocol.Hash, roots checkpoint.Frontier) error {
 	proof, err := r.source.fetchHeader(ctx, at.height)
 	if err != nil {
 		return at.wrapFetchError("header proof", err)
 	}
-	if proof.Header.ComputeHash() != blockHash || !slices.Equal(extractFrontier(proof.Proof, at.height), roots) {
+	if proof.Header.ComputeHash() != blockHash || !slices.Equal(checkpoint.ExtractFrontier(proof.Proof, at.height), roots) {
 		return at.newFailure("the signed log has a leaf at or before this height that is not the block of the hash chain")
 	}
 	return nil

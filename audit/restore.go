@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
+	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -46,7 +47,7 @@ func (r *replayer) restoreChain(ctx context.Context, target location) error {
 	if err != nil {
 		return target.newFailure("state of the opening block: %w", err)
 	}
-	r.chain, r.frontier = restored, extractFrontier(proof.Proof, target.height)
+	r.chain, r.frontier = restored, checkpoint.ExtractFrontier(proof.Proof, target.height)
 	return r.checkValidators(target)
 }
 

@@ -7,27 +7,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
 	"github.com/ciderlane/fedledger/protocol"
 )
-
-func TestFrontierMatchesEveryInclusionProof(t *testing.T) {
-	const maxSize = 70
-	var log checkpoint.MemoryLog
-	frontiers := []frontier{nil}
-	for index := range uint64(maxSize) {
-		log.Append(protocol.HashValue(index))
-		frontiers = append(frontiers, slices.Clone(frontiers[index]).appendLeaf(protocol.HashValue(index), index))
-	}
-	for size := uint64(1); size <= maxSize; size++ {
-		for index := range size {
-			proof, err := checkpoint.ProveInclusion(index, size, &log)
-			if actual := extractFrontier(proof, index); err != nil || !slices.Equal(actual, frontiers[index]) {
-				t.Fatalf("index %d of size %d: frontier is %v with error %v, expected %v", index, size, actual, err, frontiers[index])
-			}
-		}
-	}
-}
 
 func TestIndexSetMatchesMap(t *testing.T) {
 	const limit = 60

@@ -65,25 +65,17 @@ func (c *Client) readBlocks(body io.Reader, start, end uint64, lastHash protocol
 	history := c.buildHistory(c.GetView().Transitions)
 	blocks := make([]*protocol.CommittedBlock, 0, end-start)
 	var parentHash protocol.Hash
-	for height := start; height < end; height++ {
-		block, _, err := httpapi.ReadBlock(body, height)
-		if err != nil {
-			return nil, err
+	err := httpapi.ReadBlocks(body, start, end, func(block *protocol.CommittedBlock, _ int) error {
+		header := &block.Block.Header
+		err := history.VerifyBlock(c.network.ID, block, header.Height)
+		if err == nil && header.Height > start {
+			err = protocol.CheckHash("parent", header.Parent, parentHash)
 		}
-		err = history.VerifyBlock(c.network.ID, block, height)
-		if err == nil && height > start {
-			err = checkHash("parent", block.Block.Header.Parent, parentHash)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("block at height %d: %w", height, err)
-		}
-		blocks, parentHash = append(blocks, block), block.Block.Header.ComputeHash()
-	}
-	if _, err := io.ReadFull(body, make([]byte, 1)); !errors.Is(err, io.EOF) {
-		return nil, fmt.Errorf("response does not end after the block at height %d", end-1)
-	}
-	if err := checkHash(fmt.Sprintf("block at height %d", end-1), parentHash, lastHash); err != nil {
+		blocks, parentHash = append(blocks, block), header.ComputeHash()
+		return err
+	})
+	if err != nil {
 		return nil, err
 	}
-	return blocks, nil
+	return blocks, protocol.CheckHash(fmt.Sprintf("block at height %d", end-1), parentHash, lastHash)
 }

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/ciderlane/fedledger/internal/ledger/release"
-	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -43,16 +42,8 @@ func (c *Client) findDiscardingChange(ctx context.Context, summary *protocol.Sum
 
 // listReturns returns the returns in the summaries from index start to the last one of state.
 func (c *Client) listReturns(ctx context.Context, state *protocol.State, start uint64) (changes []modelChange, _ error) {
-	for end, expectedHash := state.SummaryCount, state.LastSummary; end > start; {
-		count := min(end-start, httpapi.MaxSummariesPerRequest)
-		summaries, err := fetchValue(ctx, c, c.sources.listForRead(), httpapi.FormatSummariesPath(end-count, end), int64(count+1)*httpapi.MaxSummarySize,
-			func(summaries *[]protocol.Summary) error {
-				return verifySummaryChain(*summaries, int(count), expectedHash)
-			})
-		if err != nil {
-			return nil, err
-		}
-		for _, summary := range *summaries {
+	err := c.visitSummaries(ctx, c.sources.listForRead(), state, start, nil, func(page []protocol.Summary) {
+		for _, summary := range page {
 			if decision := summary.Decision; decision.Effect == protocol.EffectReturned {
 				changes = append(changes, modelChange{
 					release.ModelChange{Round: summary.Round, BaseRound: decision.BaselineRound}, summary.Height,
@@ -60,7 +51,6 @@ func (c *Client) listReturns(ctx context.Context, state *protocol.State, start u
 				})
 			}
 		}
-		end, expectedHash = end-count, (*summaries)[0].Previous
-	}
-	return changes, nil
+	})
+	return changes, err
 }

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"golang.org/x/mod/sumdb/tlog"
-
 	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -98,7 +96,7 @@ func (e *Evidence) Verify(network *protocol.Network) ([]FaultyKey, error) {
 
 // verify checks s and returns the validator keys of its checkpoint.
 func (s *Statement) verify(network *protocol.Network) (*protocol.DepotKeys, error) {
-	history, err := verifyTransitions(network, s.Transitions)
+	history, err := checkpoint.VerifyTransitions(network, s.Transitions)
 	if err != nil {
 		return nil, err
 	}
@@ -122,27 +120,12 @@ func isConflict(older, newer *Statement) bool {
 	case newer.Header == nil:
 		return false
 	case newer.Header.Header.Height == olderLog.Size-1:
-		return computePrefixRoot(newer.Header, newerLog.Size) != olderLog.Root
+		frontier := checkpoint.ExtractFrontier(newer.Header.Proof, olderLog.Size-1)
+		return frontier.ComputeRoot(newer.Header.Header.ComputeHash()) != olderLog.Root
 	default:
 		return older.Header != nil && older.Header.Header.Height < newer.Header.Header.Height &&
 			older.Header.Header.Time >= newer.Header.Header.Time
 	}
-}
-
-// computePrefixRoot returns the root of the prefix of a log of logSize that ends with the header
-// of a verified proof. The left siblings on the path of a leaf cover all earlier leaves.
-func computePrefixRoot(proof *protocol.HeaderProof, logSize uint64) protocol.Hash {
-	root := tlog.Hash(proof.Header.ComputeHash())
-	siblings := proof.Proof
-	for index, lastIndex := proof.Header.Height, logSize-1; lastIndex > 0; index, lastIndex = index/2, lastIndex/2 {
-		if index%2 == 1 {
-			root = tlog.NodeHash(tlog.Hash(siblings[0]), root)
-		}
-		if index%2 == 1 || index < lastIndex {
-			siblings = siblings[1:]
-		}
-	}
-	return protocol.Hash(root)
 }
 
 // checkConflict returns a *ConflictError, after saving its evidence, if the statements conflict.

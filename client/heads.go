@@ -115,7 +115,9 @@ func (c *Client) proveExtension(ctx context.Context, provers []source, limits *t
 		return err
 	}
 	header, headerErr := requestProofFromAny(ctx, c, provers, limits, httpapi.FormatHeaderProofPath(olderLog.Size-1, newerLog.Size),
-		func(header *protocol.HeaderProof) error { return verifyHeaderAt(header, olderLog.Size-1, newerLog) })
+		func(header *protocol.HeaderProof) error {
+			return checkpoint.VerifyHeaderAt(header, olderLog.Size-1, newerLog)
+		})
 	if headerErr != nil {
 		return fmt.Errorf("consistency of sizes %d and %d: %w", olderLog.Size, newerLog.Size, err)
 	}
@@ -161,11 +163,4 @@ func (c *Client) provePrefix(ctx context.Context, provers []source, limits *time
 	}
 	head.prefixes = append(head.prefixes, older.Checkpoint.Checkpoint)
 	return nil
-}
-
-func verifyHeaderAt(proof *protocol.HeaderProof, height uint64, log protocol.Checkpoint) error {
-	if proof.Header.Height != height {
-		return protocol.Errorf(protocol.CodeInvalidProof, "header has height %d, expected %d", proof.Header.Height, height)
-	}
-	return checkpoint.VerifyHeaderProof(proof, log)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
@@ -84,7 +85,7 @@ func (c *Client) GetHeader(ctx context.Context, height uint64) (*protocol.Header
 	}
 	log := view.Head.Checkpoint.Checkpoint
 	return fetchValue(ctx, c, c.sources.listForRead(), httpapi.FormatHeaderProofPath(height, log.Size), httpapi.MaxProofSize,
-		func(proof *protocol.HeaderProof) error { return verifyHeaderAt(proof, height, log) })
+		func(proof *protocol.HeaderProof) error { return checkpoint.VerifyHeaderAt(proof, height, log) })
 }
 
 // GetSummary returns the summary that covers round. It fails with ErrUnavailable if the round
@@ -117,7 +118,7 @@ func (c *Client) verifySummary(ctx context.Context, source source, limits *timeo
 	if err != nil {
 		return err
 	}
-	if err := verifyHeaderAt(proof, summary.Height, log); err != nil {
+	if err := checkpoint.VerifyHeaderAt(proof, summary.Height, log); err != nil {
 		return markInvalid(err)
 	}
 	chain := []protocol.Summary{*summary}
@@ -128,7 +129,7 @@ func (c *Client) verifySummary(ctx context.Context, source source, limits *timeo
 		}
 		chain = append(chain, *next)
 	}
-	return markInvalid(verifySummaryChain(chain, len(chain), proof.State.LastSummary))
+	return markInvalid(checkpoint.VerifySummaryChain(chain, len(chain), proof.State.LastSummary))
 }
 
 // GetManifest returns the manifest of a round that is closed in the view, or nil for a skipped

@@ -12,12 +12,38 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
 	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/hedge"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
+
+// visitSummaries passes the verified summaries from index start to the last one of state to visit,
+// newest page first. knownSummaries replaces a request if it verifies.
+func (c *Client) visitSummaries(ctx context.Context, sources []source, state *protocol.State, start uint64,
+	knownSummaries []protocol.Summary, visit func(page []protocol.Summary),
+) error {
+	for end, lastHash := state.SummaryCount, state.LastSummary; end > start; {
+		count := min(end-start, httpapi.MaxSummariesPerRequest)
+		verify := func(page *[]protocol.Summary) error {
+			return checkpoint.VerifySummaryChain(*page, int(count), lastHash)
+		}
+		page, err := &knownSummaries, verify(&knownSummaries)
+		if err != nil && len(c.sources.mirrors) == 0 {
+			page, err = c.streamSummaries(ctx, sources, end-count, end, lastHash)
+		} else if err != nil {
+			page, err = fetchValue(ctx, c, sources, httpapi.FormatSummariesPath(end-count, end), int64(count+1)*httpapi.MaxSummarySize, verify)
+		}
+		if err != nil {
+			return err
+		}
+		visit(*page)
+		end, lastHash = end-count, (*page)[0].Previous
+	}
+	return nil
+}
 
 // summaryStream receives a range of summaries from its end. Each is verified as it arrives, so a
 // hostile source is left at its first wrong one, and the next source continues there.

@@ -7,7 +7,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -213,49 +212,23 @@ func (c *Client) fetchRoster(ctx context.Context, sources []source, base *View, 
 }
 
 // verifyNewSummaries follows the hash chain of summaries from result.View back to
-// result.Previous, one request at a time, and sets the summaries of result and its view.
-// knownSummaries replaces a request if it verifies.
+// result.Previous, and sets the summaries of result and its view.
 func (c *Client) verifyNewSummaries(ctx context.Context, sources []source, knownSummaries []protocol.Summary, result *SyncResult) error {
 	state := result.View.GetState()
-	start, end, expectedHash := max(1, state.SummaryCount)-1, state.SummaryCount, state.LastSummary
+	start := max(1, state.SummaryCount) - 1
 	if result.Previous != nil {
 		start, result.View.LastSummary = result.Previous.GetState().SummaryCount, result.Previous.LastSummary
 	}
-	for end > start {
-		count := min(end-start, httpapi.MaxSummariesPerRequest)
-		verify := func(summaries *[]protocol.Summary) error {
-			return verifySummaryChain(*summaries, int(count), expectedHash)
-		}
-		summaries, err := &knownSummaries, verify(&knownSummaries)
-		if err != nil && state.Version > protocol.Version1 && len(c.sources.mirrors) == 0 {
-			summaries, err = c.streamSummaries(ctx, sources, end-count, end, expectedHash)
-		} else if err != nil {
-			summaries, err = fetchValue(ctx, c, sources, httpapi.FormatSummariesPath(end-count, end), int64(count+1)*httpapi.MaxSummarySize, verify)
-		}
-		if err != nil {
-			return err
-		}
+	previousHash := state.LastSummary
+	err := c.visitSummaries(ctx, sources, state, start, knownSummaries, func(page []protocol.Summary) {
 		if result.Summaries == nil {
-			result.Summaries, result.View.LastSummary = *summaries, new((*summaries)[count-1])
+			result.Summaries, result.View.LastSummary = page, new(page[len(page)-1])
 		}
-		end, expectedHash, result.SummaryCount = end-count, (*summaries)[0].Previous, result.SummaryCount+count
+		previousHash = page[0].Previous
+		result.SummaryCount += uint64(len(page))
+	})
+	if err != nil || result.Previous == nil {
+		return err
 	}
-	if result.Previous == nil {
-		return nil
-	}
-	return markInvalid(checkHash("summary that precedes the new ones", expectedHash, result.Previous.GetState().LastSummary))
-}
-
-// verifySummaryChain checks that summaries is a hash chain of count elements that ends in lastHash.
-func verifySummaryChain(summaries []protocol.Summary, count int, lastHash protocol.Hash) error {
-	if len(summaries) != count {
-		return protocol.Errorf(protocol.CodeInvalidProof, "response has %d summaries, expected %d", len(summaries), count)
-	}
-	for _, summary := range slices.Backward(summaries) {
-		if err := checkHash("summary", protocol.HashValue(&summary), lastHash); err != nil {
-			return fmt.Errorf("round %d: %w", summary.Round, err)
-		}
-		lastHash = summary.Previous
-	}
-	return nil
+	return markInvalid(checkHash("summary that precedes the new ones", previousHash, result.Previous.GetState().LastSummary))
 }

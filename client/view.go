@@ -48,7 +48,7 @@ func (v *View) GetTrainingFile() ModelFile {
 
 // verify checks a view that was read from storage.
 func (v *View) verify(network *protocol.Network) error {
-	history, err := verifyTransitions(network, v.Transitions)
+	history, err := checkpoint.VerifyTransitions(network, v.Transitions)
 	if err != nil {
 		return err
 	}
@@ -66,18 +66,6 @@ func (v *View) verify(network *protocol.Network) error {
 		summaryHash = protocol.HashValue(v.LastSummary)
 	}
 	return checkHash("last summary", summaryHash, v.GetState().LastSummary)
-}
-
-// verifyTransitions returns the validator sets that transitions install.
-func verifyTransitions(network *protocol.Network, transitions []protocol.Transition) (checkpoint.ValidatorHistory, error) {
-	history := checkpoint.NewValidatorHistory(network)
-	for index := range transitions {
-		var err error
-		if history, err = history.Extend(network.ID, &transitions[index]); err != nil {
-			return nil, err
-		}
-	}
-	return history, nil
 }
 
 // buildHistory returns the validator sets of transitions that are already verified.

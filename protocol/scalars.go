@@ -25,6 +25,14 @@ func HashValue(value any) Hash { return HashBytes(Encode(value)) }
 // HashLeaf returns the RFC 6962 leaf hash of data.
 func HashLeaf(data []byte) Hash { return HashBytes(append([]byte{0}, data...)) }
 
+// CheckHash returns an error with CodeHashMismatch, which names description, unless actual is expected.
+func CheckHash(description string, actual, expected Hash) error {
+	if actual != expected {
+		return Errorf(CodeHashMismatch, "%s has hash %s, expected %s", description, actual, expected)
+	}
+	return nil
+}
+
 // ParseHash parses 64 hexadecimal digits.
 func ParseHash(text string) (hash Hash, err error) {
 	err = hash.UnmarshalText([]byte(text))

@@ -15,6 +15,17 @@ func NewValidatorHistory(network *protocol.Network) ValidatorHistory {
 	return ValidatorHistory{network.GetInitialValidators()}
 }
 
+// VerifyTransitions returns the validator sets that the genesis and transitions install.
+func VerifyTransitions(network *protocol.Network, transitions []protocol.Transition) (history ValidatorHistory, err error) {
+	history = NewValidatorHistory(network)
+	for index := range transitions {
+		if history, err = history.Extend(network.ID, &transitions[index]); err != nil {
+			return nil, err
+		}
+	}
+	return history, nil
+}
+
 // GetSigners returns the set that signs the block at height and the checkpoint that
 // ends with it.
 func (h ValidatorHistory) GetSigners(height uint64) *protocol.ValidatorSet {
@@ -124,6 +135,28 @@ func VerifyHeaderProof(proof *protocol.HeaderProof, checkpoint protocol.Checkpoi
 		return fmt.Errorf("header at height %d: %w", header.Height, err)
 	}
 	return checkState(proof)
+}
+
+// VerifyHeaderAt is VerifyHeaderProof for a header that must have height.
+func VerifyHeaderAt(proof *protocol.HeaderProof, height uint64, checkpoint protocol.Checkpoint) error {
+	if proof.Header.Height != height {
+		return protocol.Errorf(protocol.CodeInvalidProof, "header has height %d, expected %d", proof.Header.Height, height)
+	}
+	return VerifyHeaderProof(proof, checkpoint)
+}
+
+// VerifySummaryChain checks that summaries is a hash chain of count elements that ends in lastHash.
+func VerifySummaryChain(summaries []protocol.Summary, count int, lastHash protocol.Hash) error {
+	if len(summaries) != count {
+		return protocol.Errorf(protocol.CodeInvalidProof, "response has %d summaries, expected %d", len(summaries), count)
+	}
+	for _, summary := range slices.Backward(summaries) {
+		if err := protocol.CheckHash("summary", protocol.HashValue(&summary), lastHash); err != nil {
+			return fmt.Errorf("round %d: %w", summary.Round, err)
+		}
+		lastHash = summary.Previous
+	}
+	return nil
 }
 
 // checkState checks that the header of proof commits to its state, and the versions of both.

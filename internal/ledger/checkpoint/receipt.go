@@ -34,12 +34,9 @@ func CheckReceiptProofs(receipt *protocol.Receipt) error {
 
 // VerifyReceiptOffline verifies a saved receipt, with its transitions, from the genesis.
 func VerifyReceiptOffline(network *protocol.Network, receipt *protocol.Receipt) error {
-	history := NewValidatorHistory(network)
-	for index := range receipt.Transitions {
-		var err error
-		if history, err = history.Extend(network.ID, &receipt.Transitions[index]); err != nil {
-			return err
-		}
+	history, err := VerifyTransitions(network, receipt.Transitions)
+	if err != nil {
+		return err
 	}
 	return history.VerifyReceipt(network.ID, receipt)
 }

@@ -53,6 +53,18 @@ func (db *DB) BuildTransition(epoch uint64) (*protocol.Transition, error) {
 	return protocol.NewCommitTransition(header, state, validators, committed.Certificate), nil
 }
 
+// ListTransitions proves the validator changes from epoch 1 to lastEpoch.
+func (db *DB) ListTransitions(lastEpoch uint64) (transitions []protocol.Transition, _ error) {
+	for epoch := range lastEpoch {
+		transition, err := db.BuildTransition(epoch + 1)
+		if err != nil {
+			return nil, err
+		}
+		transitions = append(transitions, *transition)
+	}
+	return transitions, nil
+}
+
 // entryTree is a block with the Merkle tree of its entries.
 type entryTree struct {
 	block *protocol.Block

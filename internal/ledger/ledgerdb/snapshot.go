@@ -32,12 +32,8 @@ func (db *DB) BuildSnapshot() (*Snapshot, error) {
 	if snapshot.Block, err = db.GetBlock(height); err != nil {
 		return nil, err
 	}
-	for epoch := range snapshot.Block.Block.Header.Epoch {
-		transition, err := db.BuildTransition(epoch + 1)
-		if err != nil {
-			return nil, err
-		}
-		snapshot.Transitions = append(snapshot.Transitions, *transition)
+	if snapshot.Transitions, err = db.ListTransitions(snapshot.Block.Block.Header.Epoch); err != nil {
+		return nil, err
 	}
 	snapshot.Frontier, err = checkpoint.ProveInclusion(height, height+1, db) // The last leaf has only left siblings.
 	return snapshot, err

@@ -66,15 +66,12 @@ func (l *snapshotLoader) fetchSnapshot(ctx context.Context, minHeight uint64) (*
 		if opening, err = protocol.Decode[protocol.HeaderProof](body); err != nil {
 			return err
 		}
-		if opening.Header.Height != height {
-			return protocol.Errorf(protocol.CodeInvalidProof, "header has height %d, expected %d", opening.Header.Height, height)
-		}
-		return checkpoint.VerifyHeaderProof(opening, log)
+		return checkpoint.VerifyHeaderAt(opening, height, log)
 	})
 	if err != nil {
 		return nil, err
 	}
-	snapshot := &ledgerdb.Snapshot{Frontier: checkpoint.ExtractFrontier(opening.Proof, height, log.Size), Transitions: head.transitions[:opening.Header.Epoch]}
+	snapshot := &ledgerdb.Snapshot{Frontier: checkpoint.ExtractFrontier(opening.Proof, height), Transitions: head.transitions[:opening.Header.Epoch]}
 	snapshot.Block, err = l.fetchBlock(ctx, head.history, &opening.Header)
 	if err != nil {
 		return nil, err
@@ -84,14 +81,14 @@ func (l *snapshotLoader) fetchSnapshot(ctx context.Context, minHeight uint64) (*
 
 // fetchBlock returns the committed block of the verified header.
 func (l *snapshotLoader) fetchBlock(ctx context.Context, history checkpoint.ValidatorHistory, header *protocol.Header) (block *protocol.CommittedBlock, _ error) {
-	err := l.sources.fetchSmallBody(ctx, l.stores, httpapi.FormatBlocksPath(header.Height, header.Height+1), func(body []byte) (err error) {
-		if block, _, err = httpapi.ReadBlock(bytes.NewReader(body), header.Height); err != nil {
-			return err
-		}
-		if actual, expected := block.Block.Header.ComputeHash(), header.ComputeHash(); actual != expected {
-			return protocol.Errorf(protocol.CodeHashMismatch, "block has hash %s, expected %s", actual, expected)
-		}
-		return history.VerifyBlock(l.sources.options.Network.ID, block, header.Height)
+	err := l.sources.fetchSmallBody(ctx, l.stores, httpapi.FormatBlocksPath(header.Height, header.Height+1), func(body []byte) error {
+		return httpapi.ReadBlocks(bytes.NewReader(body), header.Height, header.Height+1, func(received *protocol.CommittedBlock, _ int) error {
+			if err := protocol.CheckHash("block", received.Block.Header.ComputeHash(), header.ComputeHash()); err != nil {
+				return err
+			}
+			block = received
+			return history.VerifyBlock(l.sources.options.Network.ID, block, header.Height)
+		})
 	})
 	return block, err
 }
@@ -204,7 +201,7 @@ func (l *snapshotLoader) fetchLargeObject(ctx context.Context, hash protocol.Has
 		if err != nil {
 			return nil, err
 		}
-		return body, checkObjectHash(hash, body)
+		return body, protocol.CheckHash("object", protocol.HashBytes(body), hash)
 	})
 	if len(bodies) == 0 {
 		return nil, fmt.Errorf("no store returned object %s; last error: %w", hash, err)
@@ -212,15 +209,8 @@ func (l *snapshotLoader) fetchLargeObject(ctx context.Context, hash protocol.Has
 	return bodies[0], nil
 }
 
-func checkObjectHash(expected protocol.Hash, data []byte) error {
-	if actual := protocol.HashBytes(data); actual != expected {
-		return protocol.Errorf(protocol.CodeHashMismatch, "object has hash %s, expected %s", actual, expected)
-	}
-	return nil
-}
-
 func (l *snapshotLoader) putObject(hash protocol.Hash, data []byte) error {
-	if err := checkObjectHash(hash, data); err != nil {
+	if err := protocol.CheckHash("object", protocol.HashBytes(data), hash); err != nil {
 		return err
 	}
 	return l.destination.PutObject(chain.Object{Hash: hash, Data: data})

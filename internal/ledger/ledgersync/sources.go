@@ -213,7 +213,7 @@ func (s *sources) readBlocks(ctx context.Context, start, end uint64, consume blo
 	for _, depot := range s.options.DB.GetRoster() {
 		validators = append(validators, remoteSource{depot.ValidatorKey, transport.NewPinnedTarget(depot.Endpoints.ValidatorAddress, depot.ValidatorKey)})
 	}
-	path := fmt.Sprintf("%s?%s=%d", httpapi.PathFeed, httpapi.QueryFromHeight, start)
+	path := httpapi.FormatFeedPath(start)
 	if err := s.tryTargets(ctx, validators, func(target transport.Target) error {
 		return s.downloadBlocks(ctx, target, path, start, end, readFeedBlock, consume)
 	}); err != nil {
@@ -225,16 +225,12 @@ func (s *sources) readBlocks(ctx context.Context, start, end uint64, consume blo
 // readFeedBlock is httpapi.ReadBlock for a feed. It skips the items without a block.
 func readFeedBlock(body io.Reader, height uint64) (*protocol.CommittedBlock, int, error) {
 	for {
-		frame, err := protocol.ReadFrame(body, protocol.MaxBlockSize)
-		if err != nil {
-			return nil, 0, err
-		}
-		item, err := protocol.Decode[httpapi.FeedItem](frame)
+		item, size, err := httpapi.ReadValueFrame[httpapi.FeedItem](body, protocol.MaxBlockSize)
 		if err != nil {
 			return nil, 0, err
 		}
 		if item.Block != nil {
-			return item.Block, len(frame), httpapi.CheckBlockHeight(item.Block, height)
+			return item.Block, size, httpapi.CheckBlockHeight(item.Block, height)
 		}
 	}
 }

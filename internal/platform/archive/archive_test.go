@@ -19,9 +19,7 @@ func commitLeaves(t testing.TB, log *checkpoint.MemoryLog, first, last uint64) *
 	directory, head := &Directory{FS: vfs.ToDurable(vfs.NewCrashableMem()), Path: "/archive"}, log.GetCheckpoint()
 	testutil.RequireNoError(t, directory.WriteFile(httpapi.PathGenesis, nil))
 	blocks := &Blocks{Segment: Segment{Headers: []protocol.HeaderProof{{Header: protocol.Header{Height: first}}}}}
-	for _, root := range testutil.RequireValue(checkpoint.ProveInclusion(first, first+1, log)) {
-		blocks.Frontier = append([]protocol.Hash{root}, blocks.Frontier...)
-	}
+	blocks.Frontier = testutil.RequireValue(checkpoint.ProveInclusion(first, first+1, log))
 	for height := first; height <= last; height++ {
 		blocks.Leaves = append(blocks.Leaves, protocol.HashValue(height))
 	}

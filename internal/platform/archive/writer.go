@@ -22,7 +22,7 @@ type Writer struct {
 // Blocks is a segment with the hashes that it adds to the log.
 type Blocks struct {
 	Segment
-	// Frontier holds the left siblings of the opening block, largest first.
+	// Frontier holds the left siblings of the opening block, smallest first.
 	Frontier []protocol.Hash
 	// Leaves holds the hashes of the opening block and of the segment's blocks.
 	Leaves []protocol.Hash
@@ -90,7 +90,7 @@ func (w *Writer) Commit(addition *Addition) error {
 		index.StartIndex, index.FirstRound, index.LastHeight = summary.Index, summary.FirstRound, first.Headers[0].Header.Height
 		index.Before = listSiblings(index.LastHeight, index.LastHeight+1)
 		for position, root := range first.Frontier {
-			index.Before[len(index.Before)-1-position].Root = root
+			index.Before[position].Root = root
 		}
 	} else if summary.Index != index.EndIndex {
 		return fmt.Errorf("round %d does not follow round %d, the last of the archive", summary.FirstRound, index.LastRound)

@@ -62,6 +62,11 @@ const (
 	QueryFromHeight = "from_height"
 )
 
+// FormatFeedPath returns PathFeed for the blocks from fromHeight.
+func FormatFeedPath(fromHeight uint64) string {
+	return fmt.Sprintf("%s?%s=%d", PathFeed, QueryFromHeight, fromHeight)
+}
+
 // FormatHeaderProofPath returns the path of the protocol.HeaderProof of height in the
 // log of size.
 func FormatHeaderProofPath(height, size uint64) string {
@@ -77,7 +82,7 @@ func FormatConsistencyPath(oldSize, newSize uint64) string {
 func FormatTransitionPath(epoch uint64) string { return fmt.Sprintf("/v1/transitions/%d", epoch) }
 
 // QueryNewestFirst reverses the summaries of FormatSummariesPath, so that each is authenticated by
-// the one before. Mirrors, and stores of protocol version 1, may ignore it.
+// the one before. Mirrors may ignore it.
 const QueryNewestFirst = "newest_first"
 
 // FormatSummariesPath returns the path of the []protocol.Summary with indexes start to
@@ -109,10 +114,8 @@ func FormatBlobPath(round uint64, unit protocol.PublicKey) string {
 	return fmt.Sprintf("/v1/blobs/%d/%s", round, unit)
 }
 
-// FormatUploadPath returns the tus 1.0 upload URL of envelope. The resource exists
-// implicitly: HEAD returns its offset and PATCH appends to it, and both require
-// HeaderAuthorization. A request that finds the blob complete makes the store act as an
-// entry store for it.
+// FormatUploadPath returns the path to which the blob of envelope is sent in segments, with
+// HeaderAuthorization. A request that finds the blob complete makes the store act as an entry store for it.
 func FormatUploadPath(envelope *protocol.Envelope) string {
 	return fmt.Sprintf("/v1/uploads/%d/%s/%s", envelope.Round, envelope.Unit, envelope.Blob)
 }

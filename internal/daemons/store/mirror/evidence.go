@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"github.com/ciderlane/fedledger/client"
-	"github.com/ciderlane/fedledger/protocol"
 )
 
 // saveEvidence writes the evidence of the first conflict, once the head is large enough to
@@ -31,13 +30,9 @@ func (m *Mirror) formatEvidence() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	var transitions []protocol.Transition
-	for epoch := range head.Value.Last.Header.Epoch {
-		transition, err := db.BuildTransition(epoch + 1)
-		if err != nil {
-			return nil, err
-		}
-		transitions = append(transitions, *transition)
+	transitions, err := db.ListTransitions(head.Value.Last.Header.Epoch)
+	if err != nil {
+		return nil, err
 	}
 	evidence := client.Evidence{
 		Version: client.EvidenceVersion, NetworkID: m.options.Network.ID,

@@ -3,7 +3,6 @@ package mirror
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"strconv"
 	"sync/atomic"
@@ -93,7 +92,7 @@ func (m *Mirror) followFeed(ctx context.Context, client *transport.Client, feedI
 		checkpointTimer: time.AfterFunc(checkpointTimeout, func() { origin.disconnect(errNoCheckpoint) }),
 	}
 	defer connection.checkpointTimer.Stop()
-	path := fmt.Sprintf("%s?%s=%d", httpapi.PathFeed, httpapi.QueryFromHeight, connection.nextHeight)
+	path := httpapi.FormatFeedPath(connection.nextHeight)
 	response, err := client.Send(connectionContext, target, transport.Request{Path: path})
 	if err != nil {
 		return err
@@ -129,25 +128,21 @@ type feedConnection struct {
 func (m *Mirror) readFeed(ctx context.Context, connection *feedConnection, body io.Reader) error {
 	limiter := rate.NewLimiter(maxRedundantBytesPerSecond, maxRedundantBytesPerSecond)
 	for {
-		frame, err := protocol.ReadFrame(body, maxFeedItemSize)
-		if err != nil {
-			return err
-		}
-		item, err := protocol.Decode[httpapi.FeedItem](frame)
+		item, size, err := httpapi.ReadValueFrame[httpapi.FeedItem](body, maxFeedItemSize)
 		if err != nil {
 			return err
 		}
 		connection.state.isConnected.Store(true)
 		isProgress, err := connection.advancePosition(item, m.GetHead().GetSize())
 		if err == nil && !isProgress {
-			err = limiter.WaitN(ctx, len(frame))
+			err = limiter.WaitN(ctx, size)
 		}
 		if err != nil {
 			return err
 		}
 		if item.Block == nil && item.Checkpoint == nil {
 			connection.state.lastHeartbeat.Store(&heartbeat{time: m.options.Now(), height: m.GetSnapshot().Header.Height})
-		} else if err := m.deliverItem(ctx, connection.source, *item, len(frame)); err != nil {
+		} else if err := m.deliverItem(ctx, connection.source, *item, size); err != nil {
 			return err
 		}
 	}

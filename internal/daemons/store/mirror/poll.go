@@ -83,16 +83,7 @@ func (m *Mirror) fetchBlocks(ctx context.Context, client *transport.Client, orig
 		return err
 	}
 	defer response.Body.Close()
-	for height := start; height < end; height++ {
-		block, size, err := httpapi.ReadBlock(response.Body, height)
-		if err != nil {
-			return err
-		}
-		if err := m.deliverItem(ctx, origin, httpapi.FeedItem{Block: block}, size); err != nil {
-			return err
-		}
-	}
-	// Reading the end of the body lets the next request reuse the connection.
-	_, err = transport.ReadLimited(response.Body, 0)
-	return err
+	return httpapi.ReadBlocks(response.Body, start, end, func(block *protocol.CommittedBlock, size int) error {
+		return m.deliverItem(ctx, origin, httpapi.FeedItem{Block: block}, size)
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/ledger/consensus"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -155,19 +156,11 @@ func (e *Engine) readRoster(height uint64) (*protocol.Roster, error) {
 	if err != nil {
 		return nil, err
 	}
-	state, err := readObject[protocol.State](e.config.Storage, block.Block.Header.State)
+	state, err := chain.LoadObject[protocol.State](e.config.Storage.GetObject, block.Block.Header.State)
 	if err != nil {
 		return nil, err
 	}
-	return readObject[protocol.Roster](e.config.Storage, state.Roster)
-}
-
-func readObject[T any](storage Storage, hash protocol.Hash) (*T, error) {
-	data, err := storage.GetObject(hash)
-	if err != nil {
-		return nil, err
-	}
-	return protocol.Decode[T](data)
+	return chain.LoadObject[protocol.Roster](e.config.Storage.GetObject, state.Roster)
 }
 
 // findValidator returns the state of the current validator with depotIndex, or nil.
