@@ -1,17 +1,14 @@
 package replication
 
 import (
-	"context"
 	"log/slog"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
 	"github.com/ciderlane/fedledger/internal/platform/flow"
-	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -37,13 +34,13 @@ type Holder struct {
 	// messageLimiters bound the processor time that each depot can take without sending segments.
 	messageLimiters [protocol.DepotCount]*rate.Limiter
 	tasks           sync.WaitGroup
-	diskChanged     notify.Signal
 
 	mutex     sync.Mutex
 	round     *Round
 	isStopped bool
-	// disk limits the complete blobs that are not durable yet.
-	disk flow.Window
+	// disk limits the blobs that are being written, and queuedWrites holds the others, oldest offer first.
+	disk         flow.Window
+	queuedWrites []*IncomingBlob
 }
 
 // NewHolder returns a Holder. It needs Run to notice a cutoff promptly.
@@ -66,34 +63,9 @@ func (h *Holder) IsCommitted(envelope *protocol.Envelope) (bool, error) {
 	return committed != nil, nil
 }
 
-// hasDiskRoom reports whether the disk keeps up with the complete blobs.
-func (h *Holder) hasDiskRoom() bool {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	return h.disk.GetLoad(0) < 1
-}
-
-// startWrite waits until the disk has room for size bytes, and then calls write on a new goroutine.
-// The sender of the blob waits meanwhile, which is how a slow disk closes the windows of other stores.
-func (h *Holder) startWrite(ctx context.Context, size int, write func() error) error {
-	return h.diskChanged.WaitUntil(ctx, func() bool {
-		h.mutex.Lock()
-		defer h.mutex.Unlock()
-		if h.isStopped || h.disk.GetLoad(0) >= 1 {
-			return false
-		}
-		h.disk.Backlog += size
-		h.tasks.Go(func() {
-			defer h.diskChanged.Broadcast()
-			startTime := time.Now()
-			err := write()
-			h.mutex.Lock()
-			defer h.mutex.Unlock()
-			if err == nil {
-				h.disk.RecordCompletion(size, time.Since(startTime))
-			}
-			h.disk.Backlog -= size
-		})
-		return true
-	})
+func (h *Holder) checkUncommitted(envelope *protocol.Envelope) error {
+	if h.options.Ledger.FindUpdate(envelope.Round, envelope.Unit) != nil {
+		return protocol.Errorf(protocol.CodeDuplicateUpdate, "update of unit %s is already committed", envelope.Unit)
+	}
+	return nil
 }

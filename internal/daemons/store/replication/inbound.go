@@ -82,7 +82,7 @@ func (s *inboundStream) handleMessage(ctx context.Context, message Message) erro
 	case MessageSegment:
 		isLast, err := offer.incoming.addFrame(int(message.SegmentIndex), message.Payload)
 		if isLast {
-			offer.incoming.storeBlob()
+			s.holder.storeBlob(offer.incoming)
 		} else if err != nil {
 			s.closeOffer(message.OfferID, offer)
 		}
@@ -119,8 +119,8 @@ func (s *inboundStream) openOffer(ctx context.Context, message Message) error {
 	if err != nil {
 		return err
 	}
-	if !incoming.IsComplete() && h.options.Ledger.FindUpdate(envelope.Round, envelope.Unit) != nil {
-		return protocol.Errorf(protocol.CodeDuplicateUpdate, "update of unit %s is already committed", envelope.Unit)
+	if err := h.checkUncommitted(envelope); err != nil && !incoming.IsComplete() {
+		return err
 	}
 	offer := &inboundOffer{incoming: incoming}
 	ctx, offer.cancel = round.BindContext(ctx)

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
 	"github.com/ciderlane/fedledger/internal/learning/update"
@@ -20,6 +21,9 @@ type IncomingBlob struct {
 	holder   *Holder
 	round    *Round
 	envelope protocol.Envelope
+	// offerTime is when the first sender opened the blob, and writeStarted is closed when the disk takes it.
+	offerTime    time.Time
+	writeStarted chan struct{}
 	// loaded is closed once a blob from before a restart has been looked up.
 	loaded chan struct{}
 	// segmentCount is chain.CountVerified, for use without the mutex.
@@ -55,7 +59,8 @@ func (h *Holder) OpenIncomingBlob(round *Round, envelope *protocol.Envelope) (*I
 	isNew := opened == nil || opened.hasFailed()
 	if isNew {
 		opened = &IncomingBlob{
-			holder: h, round: round, envelope: *envelope, loaded: make(chan struct{}), done: make(chan struct{}),
+			holder: h, round: round, envelope: *envelope, offerTime: time.Now(),
+			loaded: make(chan struct{}), writeStarted: make(chan struct{}), done: make(chan struct{}),
 			chain: protocol.NewSegmentChain(envelope.Blob, round.BlobSize),
 		}
 		round.incomingBlobs[envelope.Unit] = opened
@@ -115,7 +120,7 @@ func (i *IncomingBlob) loadStoredBlob() {
 	i.finish(i.attestContent(content))
 }
 
-// addFrame verifies and keeps a segment that is new. If it was the last, the caller calls storeBlob.
+// addFrame verifies and keeps a segment that is new. If it was the last, the caller calls Holder.storeBlob.
 func (i *IncomingBlob) addFrame(segmentIndex int, frame []byte) (isLast bool, err error) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
@@ -142,21 +147,20 @@ func (i *IncomingBlob) addFrame(segmentIndex int, frame []byte) (isLast bool, er
 
 var contentBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-// storeBlob returns once the disk has begun to write the complete blob.
-func (i *IncomingBlob) storeBlob() {
-	if i.holder.startWrite(i.round.ctx, i.round.BlobSize, func() error {
-		content := contentBuffers.Get().(*[]byte)
-		defer contentBuffers.Put(content)
-		*content = slices.Grow((*content)[:0], i.round.BlobSize)[:i.round.BlobSize]
-		result := attestation{err: i.readContent(*content)}
-		if result.err == nil {
-			result = i.attestContent(*content)
-		}
-		i.finish(result)
-		return result.err
-	}) != nil {
-		i.finish(attestation{err: context.Cause(i.round.ctx)})
+// writeContent makes the complete blob durable, unless enough other depots have done so.
+func (i *IncomingBlob) writeContent() error {
+	content := contentBuffers.Get().(*[]byte)
+	defer contentBuffers.Put(content)
+	*content = slices.Grow((*content)[:0], i.round.BlobSize)[:i.round.BlobSize]
+	result := attestation{err: i.holder.checkUncommitted(&i.envelope)}
+	if result.err == nil {
+		result.err = i.readContent(*content)
 	}
+	if result.err == nil {
+		result = i.attestContent(*content)
+	}
+	i.finish(result)
+	return result.err
 }
 
 // readContent joins the segments. Those that were on a disk meanwhile are verified again.

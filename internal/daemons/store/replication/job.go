@@ -92,7 +92,7 @@ func (r *Replicator) ReceiveUpload(ctx context.Context, upload *Upload) error {
 			job.recordUpload()
 		}
 		if isLast {
-			incoming.storeBlob()
+			incoming.holder.storeBlob(incoming)
 		}
 		return err
 	})
