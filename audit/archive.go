@@ -79,12 +79,10 @@ func Export(ctx context.Context, lightClient *client.Client, directory string, o
 func (s *source) recordHeadFiles(ctx context.Context) error {
 	view := s.view
 	state := view.GetState()
-	var errs []error
-	if !s.isContinuous { // The index of such an archive holds its head, and may have been replaced.
-		errs = append(errs, s.recordValue(ctx, httpapi.PathHead, &view.Head))
-	}
+	// The sync has verified the head of an archive. That of the view may have other signers.
+	errs := []error{s.archive.writeFile(httpapi.PathHead, protocol.Encode(&view.Head))}
 	for index := range view.Transitions {
-		errs = append(errs, s.recordValue(ctx, httpapi.FormatTransitionPath(uint64(index+1)), &view.Transitions[index]))
+		errs = append(errs, s.recordTransition(ctx, index))
 	}
 	if count := state.SummaryCount; count > 0 {
 		errs = append(errs, s.recordValue(ctx, httpapi.FormatSummariesPath(count-1, count), []*protocol.Summary{view.LastSummary}))
@@ -95,6 +93,27 @@ func (s *source) recordHeadFiles(ctx context.Context) error {
 		errs = append(errs, err)
 	}
 	return cmp.Or(errs...)
+}
+
+// recordTransition is recordValue for the transition at index of the view. It accepts any valid proof in
+// an archive, because a stored view may have the certificate of another depot.
+func (s *source) recordTransition(ctx context.Context, index int) error {
+	path, expected := httpapi.FormatTransitionPath(uint64(index+1)), &s.view.Transitions[index]
+	if s.isArchive {
+		network := s.client.GetNetwork()
+		_, err := s.client.Fetch(ctx, path, httpapi.MaxProofSize, func(body []byte) error {
+			transition, err := protocol.Decode[protocol.Transition](body)
+			if err != nil {
+				return err
+			}
+			_, err = checkpoint.NewValidatorHistory(network, s.view.Transitions[:index]...).Extend(network.ID, transition)
+			return cmp.Or(err, protocol.CheckHash("header", transition.Head.Last.Header.ComputeHash(), expected.Head.Last.Header.ComputeHash()))
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return s.archive.writeFile(path, protocol.Encode(expected))
 }
 
 // checkArchiveHead checks the files of an archive that belong to no round.

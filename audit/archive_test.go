@@ -10,7 +10,10 @@ import (
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testhistory"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/protocol"
 )
 
 func exportArchive(t *testing.T, history *testhistory.History, directory string, options Options, filter testhistory.Filter) error {
@@ -89,5 +92,39 @@ func TestExportRefusesUsedDirectory(t *testing.T) {
 		if err := exportArchive(t, history, directory, Options{}, nil); !errors.Is(err, ErrInvalidOptions) {
 			t.Errorf("error for directory %s is %v, expected %v", directory, err, ErrInvalidOptions)
 		}
+	}
+}
+
+// Honest depots hold the signatures of different quorums.
+func TestStateDirectoryAcceptsAnArchiveWithOtherSigners(t *testing.T) {
+	history := newEventfulHistory()
+	const otherQuorum = protocol.DepotSet(0b1111100) // It excludes the replaced depot.
+	for path, replaceSignatures := range map[string]func([]byte) any{
+		httpapi.FormatTransitionPath(1): func(data []byte) any {
+			transition := testutil.RequireValue(protocol.Decode[protocol.Transition](data))
+			transition.Commit.Signatures = testchain.SignMessage(&history.ValidatorKeys, otherQuorum, transition.Commit.Vote.BuildMessage(history.Network.ID))
+			return transition
+		},
+		httpapi.PathHead: func(data []byte) any {
+			head := testutil.RequireValue(protocol.Decode[protocol.Head](data))
+			head.Checkpoint.Signatures = testchain.SignMessage(&history.ValidatorKeys, otherQuorum, head.Checkpoint.Checkpoint.BuildMessage(history.Network.ID))
+			return head
+		},
+	} {
+		t.Run(path, func(t *testing.T) {
+			directory := createArchive(t, history, Options{})
+			options := Options{IsArchive: true, ArchiveName: "first", StateDirectory: t.TempDir()}
+			runAudit(t, history, options, directory).requireRounds(t, eventfulRounds...)
+
+			filePath := filepath.Join(directory, path)
+			data := protocol.Encode(replaceSignatures(testutil.RequireValue(os.ReadFile(filePath))))
+			testutil.RequireNoError(t, os.WriteFile(filePath, data, 0o600))
+			options.ArchiveName = "second"
+			runAudit(t, history, options, directory).requireRounds(t, eventfulRounds...)
+
+			data[len(data)-1] ^= 1
+			testutil.RequireNoError(t, os.WriteFile(filePath, data, 0o600))
+			runAudit(t, history, options, directory).requireClass(t, client.ErrVerification)
+		})
 	}
 }

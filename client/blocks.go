@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 
+	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
 	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/hedge"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
@@ -62,7 +63,7 @@ func (r *errorRecorder) Read(buffer []byte) (int, error) {
 
 // readBlocks verifies each block as it arrives, so that an endless response costs one frame.
 func (c *Client) readBlocks(body io.Reader, start, end uint64, lastHash protocol.Hash) ([]*protocol.CommittedBlock, error) {
-	history := c.buildHistory(c.GetView().Transitions)
+	history := checkpoint.NewValidatorHistory(c.network, c.GetView().Transitions...)
 	blocks := make([]*protocol.CommittedBlock, 0, end-start)
 	var parentHash protocol.Hash
 	err := httpapi.ReadBlocks(body, start, end, func(block *protocol.CommittedBlock, _ int) error {

@@ -67,7 +67,7 @@ func (c *Client) verifyHead(ctx context.Context, source source, limits *timeouts
 	if view := c.GetView(); view != nil {
 		result.transitions = slices.Clip(view.Transitions)
 	}
-	history := c.buildHistory(result.transitions)
+	history := checkpoint.NewValidatorHistory(c.network, result.transitions...)
 	for epoch := uint64(len(history)); epoch <= min(head.Last.Header.Epoch, maxEpoch); epoch++ {
 		transition, err := requestProof[protocol.Transition](ctx, c, source, limits, transport.Request{Path: httpapi.FormatTransitionPath(epoch)})
 		if err == nil {

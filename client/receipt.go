@@ -158,7 +158,7 @@ func (c *Client) verifyNewReceipt(ctx context.Context, receipt *protocol.Receipt
 	}
 	verifySignatures := func() error {
 		receipt.Transitions = c.GetView().Transitions
-		return c.signatures.verifyCheckpoint(c.network.ID, c.buildHistory(receipt.Transitions), &receipt.Checkpoint)
+		return c.signatures.verifyCheckpoint(c.network.ID, checkpoint.NewValidatorHistory(c.network, receipt.Transitions...), &receipt.Checkpoint)
 	}
 	err := verifySignatures()
 	if err != nil {
@@ -188,7 +188,7 @@ func (c *Client) adoptCheckpoint(ctx context.Context, prover source, limits *tim
 	}
 	// A concurrent sync may have retired a signer, and loadView would then refuse the stored view.
 	if len(view.Transitions) != len(statement.Transitions) {
-		if err := c.buildHistory(view.Transitions).VerifyCheckpoint(c.network.ID, &statement.Checkpoint); err != nil {
+		if err := checkpoint.NewValidatorHistory(c.network, view.Transitions...).VerifyCheckpoint(c.network.ID, &statement.Checkpoint); err != nil {
 			return markInvalid(err)
 		}
 	}

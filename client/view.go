@@ -68,15 +68,6 @@ func (v *View) verify(network *protocol.Network) error {
 	return checkHash("last summary", summaryHash, v.GetState().LastSummary)
 }
 
-// buildHistory returns the validator sets of transitions that are already verified.
-func (c *Client) buildHistory(transitions []protocol.Transition) checkpoint.ValidatorHistory {
-	history := checkpoint.NewValidatorHistory(c.network)
-	for index := range transitions {
-		history = append(history, transitions[index].Validators)
-	}
-	return history
-}
-
 func checkHash(description string, actual, expected protocol.Hash) error {
 	if actual != expected {
 		return protocol.Errorf(protocol.CodeHashMismatch, "%s has hash %s, expected %s", description, actual, expected)

@@ -10,9 +10,13 @@ import (
 // ValidatorHistory holds the verified validator sets of a network, indexed by epoch.
 type ValidatorHistory []protocol.ValidatorSet
 
-// NewValidatorHistory returns the history that the genesis alone establishes.
-func NewValidatorHistory(network *protocol.Network) ValidatorHistory {
-	return ValidatorHistory{network.GetInitialValidators()}
+// NewValidatorHistory returns the history of the genesis and of transitions that are already verified.
+func NewValidatorHistory(network *protocol.Network, transitions ...protocol.Transition) ValidatorHistory {
+	history := ValidatorHistory{network.GetInitialValidators()}
+	for index := range transitions {
+		history = append(history, transitions[index].Validators)
+	}
+	return history
 }
 
 // VerifyTransitions returns the validator sets that the genesis and transitions install.
