@@ -30,11 +30,13 @@ func (a *auditor) findKeptRounds(ctx context.Context, summaries *summaryLog, sel
 			return err
 		}
 		if summary.Outcome == protocol.OutcomeAggregated {
-			if aggregatedCount++; aggregatedCount == state.Retention.BlobRounds {
+			aggregatedCount++
+			if aggregatedCount == state.Retention.BlobRounds {
 				firstRound = summary.Round
 			}
 		} else if summary.CommittedCount > 0 {
-			if voidCount++; voidCount == state.Retention.BlobRounds {
+			voidCount++
+			if voidCount == state.Retention.BlobRounds {
 				firstVoidRound = summary.Round
 			}
 		}

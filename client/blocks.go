@@ -35,7 +35,8 @@ func (c *Client) GetBlocks(ctx context.Context, start, end uint64) ([]*protocol.
 				return err
 			}
 			reader := &errorRecorder{reader: io.TeeReader(body, turn)}
-			if blocks, err = c.readBlocks(reader, start, end, last.Header.ComputeHash()); reader.err != nil {
+			blocks, err = c.readBlocks(reader, start, end, last.Header.ComputeHash())
+			if reader.err != nil {
 				return markInterrupted(reader.err)
 			}
 			return markInvalid(err)

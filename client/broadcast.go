@@ -72,7 +72,8 @@ func (c *Client) submitToAll(ctx context.Context, stallTimeout time.Duration, ne
 	var failures []error
 	for _, response := range c.broadcastRequest(ctx, stallTimeout, newRequest) {
 		responder := source{target: transport.Target{URL: response.URL}, depotIndex: response.DepotIndex}
-		if all = append(all, responder); response.Err == nil {
+		all = append(all, responder)
+		if response.Err == nil {
 			accepted = append(accepted, responder)
 			continue
 		}
@@ -103,7 +104,8 @@ func (c *Client) broadcastRequest(ctx context.Context, stallTimeout time.Duratio
 	var group sync.WaitGroup
 	for index, source := range sources {
 		response := &responses[index]
-		if response.DepotIndex, response.URL = source.depotIndex, source.target.URL; source.depotIndex >= 0 {
+		response.DepotIndex, response.URL = source.depotIndex, source.target.URL
+		if source.depotIndex >= 0 {
 			response.Name = roster[source.depotIndex].Name
 		}
 		group.Go(func() {

@@ -33,7 +33,8 @@ func (k *networkClock) estimateTime(localTime time.Time) (estimate protocol.Time
 // suspended since the latest head. The monotonic clock stops meanwhile, but the wall clock does not.
 func (k *networkClock) estimateLatestTime() (estimate protocol.Timestamp, isSet bool) {
 	now := time.Now()
-	if estimate, isSet = k.estimateTime(now); !isSet {
+	estimate, isSet = k.estimateTime(now)
+	if !isSet {
 		return 0, false
 	}
 	k.mutex.Lock()

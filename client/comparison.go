@@ -132,8 +132,8 @@ func (m *comparison) addHead(ctx context.Context, head *candidate) error {
 	return nil
 }
 
-// linkHeads drops the largest head until its source proves that it extends all others. The
-// burden lies there because only that source is known to have the log.
+// linkHeads drops the largest head until its source proves that it extends all others. Only
+// that source is known to have the log, so only its head is dropped.
 func (m *comparison) linkHeads(ctx context.Context) error {
 	slices.SortStableFunc(m.heads, func(a, b *candidate) int { return cmp.Compare(b.getSize(), a.getSize()) })
 	for len(m.heads) > 0 {

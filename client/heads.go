@@ -139,7 +139,8 @@ func requestProofFromAny[T any](ctx context.Context, c *Client, provers []source
 			return hedge.StoreResult(turn, &verified, proof, err)
 		},
 		OnFailure: func(prover source, failureIndex int, err error) (time.Duration, bool) {
-			if failures[prover] = err; !isRetryable(err) {
+			failures[prover] = err
+			if !isRetryable(err) {
 				return hedge.NoRetry, false
 			}
 			return computeBackoff(failureIndex, maxBackoff), false
@@ -148,7 +149,7 @@ func requestProofFromAny[T any](ctx context.Context, c *Client, provers []source
 	if firstErr := failures[provers[0]]; errors.Is(err, hedge.ErrNoSource) {
 		return nil, firstErr
 	} else if err == nil && firstErr != nil {
-		_ = c.recordFailure(provers[0], firstErr) // Another prover has made up for it.
+		_ = c.recordFailure(provers[0], firstErr) // Another prover has served the proof.
 	}
 	return verified, err
 }

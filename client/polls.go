@@ -119,7 +119,8 @@ func (s *pollSet) waitForHead(ctx context.Context, isSampledNext bool) *candidat
 // prepareHedge lets the failed sources be asked again, and ends the oldest of three polls. The open
 // polls may be hostile, or silent since a power loss.
 func (s *pollSet) prepareHedge() {
-	if s.isFailover = len(s.polls) < protocol.WeakQuorum; s.isFailover && s.findNextSource() < 0 {
+	s.isFailover = len(s.polls) < protocol.WeakQuorum
+	if s.isFailover && s.findNextSource() < 0 {
 		s.hedgeInterval = min(2*s.hedgeInterval, s.client.getMaxOutageBackoff())
 	}
 	s.idleSources, s.failedSources = append(s.idleSources, s.failedSources...), nil

@@ -80,7 +80,8 @@ func (s *proposalSearch) findHeights(ctx context.Context, start, end uint64, hin
 		if err != nil {
 			return nil, err
 		}
-		if heights, start, hints = append(heights, changes...), batchEnd, hints[len(batch):]; !slices.Equal(changes, batch) {
+		heights, start, hints = append(heights, changes...), batchEnd, hints[len(batch):]
+		if !slices.Equal(changes, batch) {
 			hints = nil
 		}
 	}

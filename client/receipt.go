@@ -83,7 +83,8 @@ func (s *submission) startContinuousPoll(ctx context.Context) {
 		s.pollGroup.Go(func() {
 			for attemptCount := 0; ; {
 				for _, store := range s.client.sources.listForUpload(s.envelope.Round, s.envelope.Unit) {
-					if attemptCount++; notify.WaitForDuration(ctx, computeBackoff(attemptCount, maxBackoff)) != nil {
+					attemptCount++
+					if notify.WaitForDuration(ctx, computeBackoff(attemptCount, maxBackoff)) != nil {
 						return
 					}
 					s.runReceiptPoll(ctx, store)

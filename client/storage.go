@@ -78,7 +78,8 @@ func (c *Client) loadView(shouldResetDamagedState bool) error {
 		}
 	}
 	if err := errors.Join(failures...); err != nil {
-		if c.hasLostView = latest == nil; c.hasLostView && !shouldResetDamagedState {
+		c.hasLostView = latest == nil
+		if c.hasLostView && !shouldResetDamagedState {
 			return fmt.Errorf("%w; without its state files, a client starts from the genesis", err)
 		}
 		c.emitEvent(source{depotIndex: -1}, Event{Kind: EventRepair, Err: err})

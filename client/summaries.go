@@ -65,7 +65,7 @@ func (c *Client) streamSummaries(ctx context.Context, sources []source, start, e
 			count := int(max(1, stream.missingCount.Load()))
 			request := transport.Request{Path: httpapi.FormatSummariesPath(start, start+uint64(count)) + "?" + httpapi.QueryNewestFirst}
 			return c.streamResponse(ctx, source, limits, request, func(response *http.Response, body io.Reader) error {
-				// A source earns its turn with bytes, so one that only sends a header displaces no other.
+				// A source becomes the active one only after minSummaryPrefixSize bytes, not after a header alone.
 				buffered := bufio.NewReaderSize(body, minSummaryPrefixSize)
 				if _, err := buffered.Peek(minSummaryPrefixSize); err != nil && !errors.Is(err, io.EOF) {
 					return markInterrupted(err)

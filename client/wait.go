@@ -27,7 +27,8 @@ func (c *Client) syncUntilRound(ctx context.Context, afterRound uint64, advanceV
 	total := &SyncResult{View: c.GetView(), Previous: c.GetView()}
 	for failureCount := 0; ; {
 		_, isClockSet := c.clock.estimateTime(time.Now())
-		if total.View = c.GetView(); isClockSet && total.View.GetRound().Number > afterRound {
+		total.View = c.GetView()
+		if isClockSet && total.View.GetRound().Number > afterRound {
 			return total, nil
 		}
 		result, err := advanceView(ctx, afterRound)

@@ -57,7 +57,8 @@ func checkValueCounts(data []byte) error {
 			isInString = !isInString
 		case isInString:
 		case character == '[' || character == '{':
-			if depth++; depth > MaxNestingDepth {
+			depth++
+			if depth > MaxNestingDepth {
 				return Errorf(CodeTooLarge, "JSON has more than %d levels of nesting", MaxNestingDepth)
 			}
 			commaCounts[depth] = 0
@@ -65,7 +66,8 @@ func checkValueCounts(data []byte) error {
 		case character == ']' || character == '}':
 			depth = max(depth, 1) - 1
 		case character == ',':
-			if commaCounts[depth]++; commaCounts[depth] >= MaxArrayLength {
+			commaCounts[depth]++
+			if commaCounts[depth] >= MaxArrayLength {
 				return Errorf(CodeTooLarge, "JSON array or object has more than %d elements", MaxArrayLength)
 			}
 			valueCount, valueStart = valueCount+1, index

@@ -136,7 +136,8 @@ func (s *Schema) Validate() error {
 		if index > 0 && s.Tensors[index-1].Name >= tensor.Name {
 			return Errorf(CodeInvalidValue, "tensor %q is repeated or not sorted by name", tensor.Name)
 		}
-		if parameterCount += tensor.CountElements(); parameterCount > MaxParameterCount {
+		parameterCount += tensor.CountElements()
+		if parameterCount > MaxParameterCount {
 			return Errorf(CodeInvalidValue, "schema has more than %d parameters", MaxParameterCount)
 		}
 	}
@@ -173,7 +174,8 @@ func (s *Schema) validateTensor(tensor *TensorSpec) error {
 	}
 	elementCount := uint64(1)
 	for _, dimension := range tensor.Shape {
-		if elementCount *= uint64(max(dimension, 1)); dimension == 0 && !tensor.IsVerbatim || elementCount > MaxParameterCount {
+		elementCount *= uint64(max(dimension, 1))
+		if dimension == 0 && !tensor.IsVerbatim || elementCount > MaxParameterCount {
 			return Errorf(CodeInvalidValue, "tensor %q has shape %v, expected 1 to %d elements", tensor.Name, tensor.Shape, MaxParameterCount)
 		}
 	}

@@ -128,7 +128,8 @@ func (c *SegmentChain) AddFrame(frame []byte) (segment []byte, offset int, err e
 	}
 	offset, segmentSize := LocateSegment(c.size, segmentIndex)
 	hasher, chainingValue := sha256.New(), Hash{}
-	if segment = frame[len(frame)-segmentSize:]; offset > 0 {
+	segment = frame[len(frame)-segmentSize:]
+	if offset > 0 {
 		chainingValue = Hash(frame)
 		if hasher, err = resumeHasher(chainingValue[:], offset); err != nil {
 			return nil, 0, err

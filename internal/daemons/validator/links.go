@@ -187,7 +187,8 @@ func (v *Validator) verifyMessageEntries(message *engine.Message) {
 	if len(message.Entries) > 0 {
 		oldest := message.Entries[0]
 		// The engine ignores a known update unverified, but learns that the sender finds it overdue.
-		if message.Entries = v.verifier.filterSubmission(snapshot, message.Entries, now); v.verifier.isUpdateKnown(&oldest) {
+		message.Entries = v.verifier.filterSubmission(snapshot, message.Entries, now)
+		if v.verifier.isUpdateKnown(&oldest) {
 			message.Entries = append(message.Entries, oldest)
 		}
 	} else if message.Consensus != nil && message.Consensus.Proposal != nil && message.Consensus.GetHeight() > snapshot.Header.Height {

@@ -91,7 +91,8 @@ func (v *Validator) applyInput(queued input) {
 	defer queued.quota.Release(queued.size)
 	message := queued.message
 	if v.config.Interceptor != nil {
-		if message = v.config.Interceptor.InterceptReceive(queued.sender, message); message == nil {
+		message = v.config.Interceptor.InterceptReceive(queued.sender, message)
+		if message == nil {
 			return
 		}
 	}

@@ -69,7 +69,8 @@ func (v *entryVerifier) verifyOnce(key verificationKey, verify func() error) err
 		result = cached
 	}
 	result.once.Do(func() {
-		if result.err = verify(); result.err != nil {
+		result.err = verify()
+		if result.err != nil {
 			v.verifications.Remove(key) // Invalid entries must not evict valid ones.
 		}
 	})

@@ -38,14 +38,16 @@ func (b *blockBuilder) drawSamples(opened *protocol.Round, revealedSeed protocol
 	next, parent := &b.next, b.chain.snapshot
 	state, sampleSize := &next.State, next.Config.Parameters.SampleSize
 	sampleUnits := next.Units
+	opened.Seed = revealedSeed
 	if state.HasNextSample() {
 		opened.Seed, state.NextSeed, sampleUnits = state.NextSeed, revealedSeed, parent.Units
-	} else if opened.Seed = revealedSeed; state.Version > protocol.Version1 {
+	} else if state.Version > protocol.Version1 {
 		state.NextSeed = protocol.HashBytes(revealedSeed[:])
 	}
 	current := next.announcedSample.redraw(sampleInput{opened.Seed, sampleUnits, sampleSize})
 	next.Sample, opened.SampleThreshold = current.keys, current.threshold
-	if state.SampleUnits = (protocol.Hash{}); !haveSameUnits(sampleUnits, next.Units) {
+	state.SampleUnits = protocol.Hash{}
+	if !haveSameUnits(sampleUnits, next.Units) {
 		state.SampleUnits = parent.State.Units
 		next.Sample = keepActiveUnits(slices.Clone(next.Sample), next.Units)
 	}

@@ -44,7 +44,8 @@ func loadUnits(source ObjectSource, hash protocol.Hash, loaded *Snapshot) (*prot
 	remainingSize := protocol.MaxObjectSize
 	limitedSource := func(pageHash protocol.Hash) ([]byte, error) {
 		page, err := source(pageHash)
-		if remainingSize -= len(page); remainingSize < 0 {
+		remainingSize -= len(page)
+		if remainingSize < 0 {
 			return nil, protocol.Errorf(protocol.CodeTooLarge, "pages of the unit registry exceed %d bytes", protocol.MaxObjectSize)
 		}
 		return page, err

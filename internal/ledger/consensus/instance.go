@@ -112,7 +112,8 @@ func NewInstance(config Config) *Instance {
 		blocks: map[protocol.Hash]*protocol.Block{},
 	}
 	var isMember bool
-	if instance.self, isMember = config.Validators.FindDepot(config.Key.GetPublicKey()); isMember {
+	instance.self, isMember = config.Validators.FindDepot(config.Key.GetPublicKey())
+	if isMember {
 		instance.peers = instance.peers.Remove(instance.self)
 	}
 	return instance

@@ -178,7 +178,8 @@ func (in *Instance) proposeBlock(conditions *Conditions) {
 	}
 	var block *protocol.Block
 	if in.prepared != nil {
-		if block = in.blocks[in.prepared.Vote.Block]; block == nil {
+		block = in.blocks[in.prepared.Vote.Block]
+		if block == nil {
 			in.requestMissingBlock(now.Monotonic)
 			return
 		}

@@ -94,7 +94,8 @@ func (s *State) replaceDepot(action *protocol.ReplaceDepot) error {
 	if err := checkDepotIndex(action.DepotIndex); err != nil {
 		return err
 	}
-	if s.replacedDepots = s.replacedDepots.Add(int(action.DepotIndex)); s.replacedDepots.Len() > protocol.MaxFaultyDepots {
+	s.replacedDepots = s.replacedDepots.Add(int(action.DepotIndex))
+	if s.replacedDepots.Len() > protocol.MaxFaultyDepots {
 		return protocol.Errorf(protocol.CodeRateLimited, "at most %d depots can be replaced in one round", protocol.MaxFaultyDepots)
 	}
 	roster := *s.Next.Roster
@@ -105,7 +106,8 @@ func (s *State) replaceDepot(action *protocol.ReplaceDepot) error {
 
 func (s *State) setEndpoints(action *protocol.SetEndpoints) error {
 	depotIndex := int(action.DepotIndex)
-	if s.endpointChangeCounts[depotIndex]++; s.endpointChangeCounts[depotIndex] > protocol.MaxEndpointChangesPerRound {
+	s.endpointChangeCounts[depotIndex]++
+	if s.endpointChangeCounts[depotIndex] > protocol.MaxEndpointChangesPerRound {
 		return protocol.Errorf(protocol.CodeRateLimited, "depot %d has already changed its endpoints %d times in this round",
 			depotIndex, protocol.MaxEndpointChangesPerRound)
 	}

@@ -44,7 +44,8 @@ func (s *State) CheckSignatures(context Context, signed *protocol.SignedProposal
 			return protocol.Errorf(protocol.CodeMalformed, "signature of key %s is repeated or not sorted by key", signature.Key)
 		}
 	}
-	if threshold = min(threshold, maxThreshold); len(signed.Signatures) < threshold {
+	threshold = min(threshold, maxThreshold)
+	if len(signed.Signatures) < threshold {
 		return protocol.Errorf(protocol.CodeNoQuorum, "proposal has %d signatures, expected at least %d", len(signed.Signatures), threshold)
 	}
 	message := signed.Proposal.BuildMessage(context.NetworkID)

@@ -63,7 +63,8 @@ func (s *State) swapUnit(context Context, delegate *protocol.Delegate, action *p
 	if day := uint64(context.Time / millisecondsPerDay); day != delegate.Day {
 		delegate.Day, delegate.SwapCount = day, 0
 	}
-	if delegate.SwapCount++; delegate.SwapCount > delegate.SwapsPerDay {
+	delegate.SwapCount++
+	if delegate.SwapCount > delegate.SwapsPerDay {
 		return protocol.Errorf(protocol.CodeRateLimited, "delegate %s has used its %d swaps of this UTC day", delegate.Key, delegate.SwapsPerDay)
 	}
 	oldUnit, err := s.FindUnit(action.OldKey)

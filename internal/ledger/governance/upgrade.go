@@ -21,7 +21,7 @@ func (s *State) activateUpgrade(previousRoster *protocol.Roster) uint64 {
 	upgrade := &s.Record.Upgrade
 	for depotIndex := range upgrade.Supporters.All() {
 		if s.Next.Roster[depotIndex].ValidatorKey != previousRoster[depotIndex].ValidatorKey {
-			upgrade.Supporters &^= protocol.DepotSet(0).Add(depotIndex)
+			upgrade.Supporters = upgrade.Supporters.Remove(depotIndex)
 		}
 	}
 	version := upgrade.Version

@@ -42,7 +42,7 @@ func isEnvironmentError(err error) bool {
 	return isSystemError && errno != syscall.EIO && errno != syscall.EBADMSG && errno != syscall.ENOENT
 }
 
-// damageSignal belongs to one directory, so a late report does not condemn its replacement.
+// damageSignal belongs to one directory, so a late report does not mark its replacement as damaged.
 type damageSignal struct {
 	once     sync.Once
 	detected chan struct{}

@@ -36,7 +36,8 @@ func (db *DB) HasUsedSnapshot() (bool, error) {
 }
 
 func (b *Batch) setGap(gap *Gap) {
-	if b.index.gap = gap; gap.Start <= gap.End {
+	b.index.gap = gap
+	if gap.Start <= gap.End {
 		b.setValue(tableGap.buildKey(nil), gap)
 		return
 	}

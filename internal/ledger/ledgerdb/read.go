@@ -57,7 +57,8 @@ func (db *DB) ReadHashes(indexes []int64) ([]tlog.Hash, error) {
 				return describeNotFound(pebble.ErrNotFound, "log hash with index %d", hashIndex)
 			}
 			var isCached bool
-			if hashes[position], isCached = db.logHashes.Get(hashIndex); isCached {
+			hashes[position], isCached = db.logHashes.Get(hashIndex)
+			if isCached {
 				continue
 			}
 			key := buildLogHashKey(hashIndex)

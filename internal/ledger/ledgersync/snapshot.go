@@ -40,7 +40,8 @@ func (s *Syncer) skipToSnapshot(ctx context.Context) (hasSkipped bool, _ error) 
 	}
 	height := snapshot.Block.Block.Header.Height
 	err = s.executeWrite(ctx, func() error {
-		if hasSkipped = height > s.db.GetSize(); !hasSkipped {
+		hasSkipped = height > s.db.GetSize()
+		if !hasSkipped {
 			return nil
 		}
 		s.options.Logger.Info("continuing from a verified snapshot; older blocks follow in the background", "height", height)
@@ -133,7 +134,8 @@ func (l *snapshotLoader) copyReplayWindow(ctx context.Context, state *protocol.S
 			return nil, err
 		}
 		objects[summary.Manifest], objects[summary.Config] = true, true
-		if hash, summaries = summary.Previous, append(summaries, *summary); summary.Round < state.Round.ReplayStart {
+		hash, summaries = summary.Previous, append(summaries, *summary)
+		if summary.Round < state.Round.ReplayStart {
 			break
 		}
 	}
@@ -177,7 +179,8 @@ func (l *snapshotLoader) copyObject(ctx context.Context, hash protocol.Hash) ([]
 	if err := waitForBulkWrite(ctx, l.destination); err != nil {
 		return nil, err
 	}
-	if data = l.sources.readLocalObject(hash); data != nil {
+	data = l.sources.readLocalObject(hash)
+	if data != nil {
 		return data, l.putObject(hash, data)
 	}
 	if l.sources.fetchSmallBody(ctx, l.stores, httpapi.FormatObjectPath(hash), func(body []byte) error {

@@ -155,7 +155,8 @@ func (s *sources) consumeChunk(start, end uint64, read func(height uint64) (*pro
 		blocks, chunkSize = append(blocks, block), chunkSize+size
 	}
 	blocks, verificationErr := s.verifyBlocks(start, blocks)
-	if err = cmp.Or(verificationErr, err); len(blocks) == 0 {
+	err = cmp.Or(verificationErr, err)
+	if len(blocks) == 0 {
 		return err
 	} else if err != nil {
 		err = errPartialChunk

@@ -14,7 +14,8 @@ func CompareLocally(installedRatio, installedLoss, releasedLoss float64) (ratio 
 	if math.IsNaN(installedLoss) {
 		return 1, true
 	}
-	if ratio = max(1, installedRatio); releasedLoss != installedLoss {
+	ratio = max(1, installedRatio)
+	if releasedLoss != installedLoss {
 		ratio = max(1, ratio*releasedLoss/installedLoss)
 	}
 	return ratio, ratio <= maxLocalLossRatio

@@ -59,7 +59,8 @@ func FinishRound(state *protocol.Release, interval uint32, round *Round) (decisi
 		// Every outcome counts. During an outage, compromised units decide which rounds are
 		// aggregated, and could otherwise select the samples in which they are many.
 		AddScores(&candidate.Tally, round.SampledCount, round.Scores)
-		if candidate.ScoringRounds--; candidate.ScoringRounds == 0 {
+		candidate.ScoringRounds--
+		if candidate.ScoringRounds == 0 {
 			decision = decideCandidate(state, interval, round)
 		}
 	} else if state.HasCandidate() && round.IsAggregated {

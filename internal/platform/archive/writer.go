@@ -109,7 +109,8 @@ func (w *Writer) Commit(addition *Addition) error {
 	}
 	index.EndIndex, index.LastRound, index.Head = summary.Index+1, summary.Round, *addition.Head
 	for position, sibling := range listSiblings(index.LastHeight, index.Head.Checkpoint.Checkpoint.Size) {
-		if sibling.Root = addition.Proof[position]; sibling.Start > index.LastHeight {
+		sibling.Root = addition.Proof[position]
+		if sibling.Start > index.LastHeight {
 			index.After = append(index.After, sibling)
 		}
 	}

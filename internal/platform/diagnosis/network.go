@@ -115,7 +115,8 @@ func AssessNetwork(observation *Observation) NetworkHealth {
 	health := a.describeHealthy()
 	for _, check := range []func() *NetworkHealth{a.checkBlocks, a.checkBlockTime, a.checkStores, a.checkRounds, a.checkDepots} {
 		if finding := check(); finding != nil && (finding.State != NetworkDegraded || health.State == NetworkHealthy) {
-			if health = finding; finding.State != NetworkDegraded {
+			health = finding
+			if finding.State != NetworkDegraded {
 				break
 			}
 		}
@@ -184,10 +185,8 @@ func formatDuration(duration protocol.Milliseconds) string {
 
 func (a *assessment) formatNames(depots protocol.DepotSet) string {
 	var names []string
-	for depotIndex := range protocol.DepotCount {
-		if depots.Contains(depotIndex) {
-			names = append(names, a.Roster[depotIndex].Name)
-		}
+	for depotIndex := range depots.All() {
+		names = append(names, a.Roster[depotIndex].Name)
 	}
 	return strings.Join(names, ", ")
 }

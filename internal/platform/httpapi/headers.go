@@ -44,7 +44,7 @@ const (
 	HeaderWitnesses = "Fedledger-Witnesses"
 )
 
-// UploadProgress tells a sender what the receiver holds. The first one is its turn to send.
+// UploadProgress tells a sender what the receiver holds. The first one permits it to send.
 type UploadProgress struct {
 	_            struct{} `cbor:",toarray"`
 	SegmentCount uint32

@@ -17,7 +17,8 @@ func (m *Mirror) saveEvidence() {
 	if err == nil {
 		err = m.options.WriteEvidence(name, data)
 	}
-	if m.isEvidenceSaved = err == nil; m.isEvidenceSaved {
+	m.isEvidenceSaved = err == nil
+	if m.isEvidenceSaved {
 		m.options.Logger.Error("saved evidence of conflicting checkpoints in the data directory", "file", name)
 	} else {
 		m.options.Logger.Error("saving evidence of conflicting checkpoints failed", "file", name, "error", err)

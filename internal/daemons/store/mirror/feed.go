@@ -158,7 +158,8 @@ func (c *feedConnection) advancePosition(item *httpapi.FeedItem, headSize uint64
 		isProgress = true
 	}
 	if signed := item.Checkpoint; signed != nil && signed.Checkpoint.Size > c.checkpointSize {
-		if c.checkpointSize = signed.Checkpoint.Size; c.checkpointSize >= headSize {
+		c.checkpointSize = signed.Checkpoint.Size
+		if c.checkpointSize >= headSize {
 			c.checkpointTimer.Reset(checkpointTimeout)
 			isProgress = true
 		}

@@ -145,7 +145,8 @@ func (m *Mirror) removeUpdateWaiter(id updateID) {
 	m.updatesMutex.Lock()
 	defer m.updatesMutex.Unlock()
 	waiter := m.updateWaiters[id]
-	if waiter.referenceCount--; waiter.referenceCount == 0 {
+	waiter.referenceCount--
+	if waiter.referenceCount == 0 {
 		delete(m.updateWaiters, id)
 	}
 }

@@ -20,11 +20,13 @@ func (m *Mirror) pollStores(ctx context.Context, client *transport.Client) {
 		headDuration, idleDuration time.Duration
 	)
 	for notify.WaitForDuration(ctx, pollInterval) == nil {
-		if headDuration += pollInterval; m.GetHead().GetSize() != headSize {
+		headDuration += pollInterval
+		if m.GetHead().GetSize() != headSize {
 			headSize, headDuration = m.GetHead().GetSize(), 0
 		}
 		hasWorkingFeed := m.countConnectedFeeds() > 0 && headDuration < checkpointTimeout
-		if idleDuration += pollInterval; hasWorkingFeed && idleDuration < headComparisonInterval {
+		idleDuration += pollInterval
+		if hasWorkingFeed && idleDuration < headComparisonInterval {
 			continue
 		}
 		target := m.selectPollTarget(pollCount)
@@ -38,16 +40,16 @@ func (m *Mirror) pollStores(ctx context.Context, client *transport.Client) {
 	}
 }
 
-// selectPollTarget gives each mirror and each depot one turn, however many stores it has. It pins
+// selectPollTarget selects mirrors and depots round-robin, however many stores a depot has. It pins
 // no key: the content is verified, and a mirror that is behind knows only retired keys.
 func (m *Mirror) selectPollTarget(pollCount int) transport.Target {
-	turnCount := len(m.mirrorTargets) + protocol.DepotCount
-	turn := pollCount % turnCount
-	if turn < len(m.mirrorTargets) {
-		return m.mirrorTargets[turn]
+	sourceCount := len(m.mirrorTargets) + protocol.DepotCount
+	sourceIndex := pollCount % sourceCount
+	if sourceIndex < len(m.mirrorTargets) {
+		return m.mirrorTargets[sourceIndex]
 	}
-	stores := m.GetSnapshot().Roster[turn-len(m.mirrorTargets)].Endpoints.Stores
-	return transport.Target{URL: "https://" + stores[pollCount/turnCount%len(stores)].Address}
+	stores := m.GetSnapshot().Roster[sourceIndex-len(m.mirrorTargets)].Endpoints.Stores
+	return transport.Target{URL: "https://" + stores[pollCount/sourceCount%len(stores)].Address}
 }
 
 // pollStore copies the blocks and the checkpoint that target has in addition.

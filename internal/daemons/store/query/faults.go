@@ -103,7 +103,8 @@ func (l *Ledger) assessUnit(key protocol.PublicKey, minMissedCount uint64) (Unit
 	if len(locations) > 0 {
 		status.LastUpdateRound, health.LastUpdateRound, health.Condition = locations[0].Round, locations[0].Round, ConditionReporting
 	}
-	if health.Release = status.GetSoftware().Release; status.Report != nil {
+	health.Release = status.GetSoftware().Release
+	if status.Report != nil {
 		health.LastReportRound = status.Report.Round
 	}
 	hasMissedReport := l.snapshot.State.Round.Number > health.LastReportRound+protocol.UnitReportInterval+reportDelayRounds

@@ -71,7 +71,8 @@ func (l *Ledger) collectReleaseMetrics(sink gaugeSink) {
 	var score *CandidateScore
 	times := map[EventKind]protocol.Timestamp{}
 	for _, event := range slices.Backward(indexed.events) {
-		if times[event.Kind] = max(times[event.Kind], event.WallTime); score == nil {
+		times[event.Kind] = max(times[event.Kind], event.WallTime)
+		if score == nil {
 			score = event.Score
 		}
 	}

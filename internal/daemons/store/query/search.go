@@ -72,7 +72,8 @@ func (l *Ledger) Search(text string, offset, lastRound uint64) (*SearchResult, e
 	if err == nil && result.Height == nil && result.Round == nil && result.Units.Total+len(result.ModelRounds)+len(result.ModelHeights) == 0 {
 		err = l.matchUpdates(result, prefix, lastRound)
 	}
-	if result.IsIncomplete = errors.Is(err, ledgerdb.ErrIncomplete); result.IsIncomplete {
+	result.IsIncomplete = errors.Is(err, ledgerdb.ErrIncomplete)
+	if result.IsIncomplete {
 		return result, nil
 	}
 	return result, err

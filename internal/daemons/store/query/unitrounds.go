@@ -82,7 +82,8 @@ func (l *Ledger) describeUnitRound(key protocol.PublicKey, summary *ListedSummar
 		return item, err
 	}
 	_, item.IsSampled = slices.BinarySearchFunc(manifest.Sample, key, protocol.PublicKey.Compare) // The unit may have been inactive.
-	if item.Update, item.Exclusion = manifest.FindUpdate(key), manifest.FindExclusion(key); item.Update == nil {
+	item.Update, item.Exclusion = manifest.FindUpdate(key), manifest.FindExclusion(key)
+	if item.Update == nil {
 		return item, nil
 	}
 	location, err := l.db.FindUpdate(summary.Round, key)

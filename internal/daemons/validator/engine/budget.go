@@ -2,14 +2,14 @@ package engine
 
 import "time"
 
-// Budget limits the bytes that one requester draws from this validator. Each recent block is free
-// once, so a requester that catches up is not slowed. Everything else gets budgetBytesPerSecond,
-// after a burst of budgetBurstSize. The zero value is ready.
+// Budget is a token bucket for the bytes that this validator sends to one requester. It holds
+// budgetBurstSize and refills at budgetBytesPerSecond. The first request for each recent block is exempt,
+// so a requester that catches up is not slowed. The zero value is ready.
 type Budget struct {
-	// servedHeight is the greatest height that was free.
+	// servedHeight is the greatest height that was exempt.
 	servedHeight uint64
-	// debt is the time that budgetBytesPerSecond needs for the bytes that were unpaid at updateTime.
-	debt, updateTime time.Duration
+	// refillDuration is the time from updateTime until the token bucket is full again.
+	refillDuration, updateTime time.Duration
 }
 
 func computeBudgetDuration(size int) time.Duration {
@@ -18,12 +18,12 @@ func computeBudgetDuration(size int) time.Duration {
 
 // GetDelay returns the time from the monotonic time now until the next response may be sent.
 func (b *Budget) GetDelay(now time.Duration) time.Duration {
-	b.debt, b.updateTime = max(0, b.debt-(now-b.updateTime)), now
-	return max(0, b.debt-computeBudgetDuration(budgetBurstSize))
+	b.refillDuration, b.updateTime = max(0, b.refillDuration-(now-b.updateTime)), now
+	return max(0, b.refillDuration-computeBudgetDuration(budgetBurstSize))
 }
 
 // RecordBytes charges size bytes.
-func (b *Budget) RecordBytes(size int) { b.debt += computeBudgetDuration(size) }
+func (b *Budget) RecordBytes(size int) { b.refillDuration += computeBudgetDuration(size) }
 
 // RecordBlock charges the size bytes of the block at height, in a ledger that ends at lastHeight.
 // An honest requester needs each block copyCount times.

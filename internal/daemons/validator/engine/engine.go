@@ -71,8 +71,8 @@ type Engine struct {
 	sync          syncState
 	restart       restartState
 	checkpoints   checkpointState
-	// missedTurnCounts holds the turns that each leader has missed since its last block.
-	missedTurnCounts [protocol.DepotCount]int
+	// missedViewCounts holds the number of failed views of each leader since its last block.
+	missedViewCounts [protocol.DepotCount]int
 
 	ready Ready
 	// err is the first failure of Storage or of an invariant. It ends the engine.

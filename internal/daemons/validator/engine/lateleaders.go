@@ -7,27 +7,27 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// A leader is late from a turn that it has missed until its next block with entries. The headers show that, so
-// validators mostly agree. Skipping late leaders lets one delay a round once, instead of in every turn.
+// A leader is late from one of its views that failed until its next block with entries. The headers show
+// both, so validators mostly agree. Late leaders are skipped, so each delays a round once instead of in all its views.
 
-// recordProposer counts the turns that were missed before the next block, which is that of proposer.
-// A late leader probably had none, so another that keeps missing its turns soon replaces it. A block
-// without entries may have had no short timer, and so proves nothing.
+// recordProposer adds a missed view for each leader between the previous proposer and proposer. It omits
+// late leaders, which were probably skipped, so the count of another failing leader soon exceeds theirs.
+// A block without entries does not reset a late leader's count, because it may have had no short timer.
 func (e *Engine) recordProposer(proposer uint8, hasEntries bool) {
 	late := e.listLateLeaders()
 	for missed := (e.snapshot.Header.Proposer + 1) % protocol.DepotCount; missed != proposer; missed = (missed + 1) % protocol.DepotCount {
 		if !late.Contains(int(missed)) {
-			e.missedTurnCounts[missed] = min(e.missedTurnCounts[missed]+1, protocol.WeakQuorum)
+			e.missedViewCounts[missed] = min(e.missedViewCounts[missed]+1, protocol.WeakQuorum)
 		}
 	}
 	if hasEntries || !late.Contains(int(proposer)) {
-		e.missedTurnCounts[proposer] = 0
+		e.missedViewCounts[proposer] = 0
 	}
 }
 
-// listLateLeaders returns at most two leaders: the stale ones, and then those that have missed the most turns.
+// listLateLeaders returns at most two leaders: the stale ones, and then those that have missed the most views.
 func (e *Engine) listLateLeaders() (late protocol.DepotSet) {
-	counts := e.missedTurnCounts
+	counts := e.missedViewCounts
 	for stale := range e.listStaleLeaders().All() {
 		counts[stale] = math.MaxInt
 	}
@@ -41,8 +41,8 @@ func (e *Engine) listLateLeaders() (late protocol.DepotSet) {
 	return late
 }
 
-// listSkippedLeaders returns the leaders whose views end at once. A late leader that is not stale gets
-// its turn while no client waits, in the third quarter of a round, and from the second for a seed proof.
+// listSkippedLeaders returns the leaders whose views end at once. A late leader that is not stale keeps
+// its view while no client waits, in the third quarter of a round, and from the second for a seed proof.
 func (e *Engine) listSkippedLeaders() protocol.DepotSet {
 	switch quarterIndex := e.getQuarterIndex(); {
 	case e.instance.GetView() > protocol.DepotCount:

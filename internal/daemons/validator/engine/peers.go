@@ -60,7 +60,8 @@ func (p *peer) bufferFutureMessage(message *consensus.Message) {
 		if buffered.Proposal == nil {
 			continue
 		}
-		if proposalCount++; proposalCount > maxFutureProposals {
+		proposalCount++
+		if proposalCount > maxFutureProposals {
 			p.futureMessages = slices.Delete(p.futureMessages, index, index+1)
 			return
 		}

@@ -77,7 +77,8 @@ func (e *Engine) forwardEntries() {
 	entries := e.pool.listEntries(maxForwardedEntries, arrivalLimit, arrivalLimit-e.snapshot.Config.Parameters.MinBlockInterval.ToDuration())
 	size := 0
 	for index := range entries {
-		if size += len(protocol.Encode(&entries[index])); size > protocol.MaxBlockEntriesSize {
+		size += len(protocol.Encode(&entries[index]))
+		if size > protocol.MaxBlockEntriesSize {
 			entries = entries[:index]
 			break
 		}

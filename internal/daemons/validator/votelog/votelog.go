@@ -36,7 +36,8 @@ type Content struct {
 
 // ApplyChange adds change to c, and reports whether it replaced the records of another height.
 func (c *Content) ApplyChange(change *Content) (isNewHeight bool) {
-	if isNewHeight = change.SigningRecord.AbstainThrough != c.SigningRecord.AbstainThrough; isNewHeight || !change.SigningRecord.IsComplete {
+	isNewHeight = change.SigningRecord.AbstainThrough != c.SigningRecord.AbstainThrough
+	if isNewHeight || !change.SigningRecord.IsComplete {
 		c.Records = nil
 	}
 	c.SigningRecord, c.Records = change.SigningRecord, append(c.Records, change.Records...)
