@@ -50,7 +50,8 @@ func newAuditCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if options.IsArchive = archiveLocation != ""; options.IsArchive {
+			options.IsArchive = archiveLocation != ""
+			if options.IsArchive {
 				flags.storeURLs, flags.failoverTimeout, options.ArchiveName = []string{archiveLocation}, archiveTimeout, archiveLocation
 				if !strings.Contains(archiveLocation, "://") {
 					if options.ArchiveName, err = filepath.Abs(archiveLocation); err != nil {

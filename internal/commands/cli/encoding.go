@@ -21,7 +21,8 @@ func buildEncodingChange(_ *cobra.Command, arguments []string, ledger *governedL
 	}
 	var names []string
 	for _, group := range ledger.state.Next.Config.Schema.Groups {
-		if names = append(names, group.Name); group.Name != arguments[0] {
+		names = append(names, group.Name)
+		if group.Name != arguments[0] {
 			continue
 		}
 		if group.Encoding == encoding {

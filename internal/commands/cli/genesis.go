@@ -177,7 +177,8 @@ func readSignedCopies(paths []string) ([]*protocol.Network, error) {
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for index, path := range paths {
 		group.Go(func() error {
-			if networks[index], errs[index] = readDraftNetwork(path); errs[index] == nil && index > 0 {
+			networks[index], errs[index] = readDraftNetwork(path)
+			if errs[index] == nil && index > 0 {
 				networks[index].Genesis.Units = nil
 			}
 			return errs[index]

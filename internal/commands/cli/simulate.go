@@ -97,7 +97,8 @@ func (f *simulateFlags) runSimulation(command *cobra.Command, paths []string) (e
 	}
 	stopProgress := showProgress(command.ErrOrStderr(), comparison.EstimateProgress)
 	result.Report, err = comparison.Run(command.Context())
-	if stopProgress(err == nil); err != nil {
+	stopProgress(err == nil)
+	if err != nil {
 		return err
 	}
 	result.Summary = result.formatSummary()
@@ -134,7 +135,8 @@ func (f *simulateFlags) completeSettings(settings *simulator.Settings) (err erro
 	if *parameters, err = f.parameters.overrideParameters(*parameters); err != nil {
 		return err
 	}
-	if parameters.SampleSize = min(parameters.SampleSize, stopCount); !f.parameters.flags.Changed("min-updates") {
+	parameters.SampleSize = min(parameters.SampleSize, stopCount)
+	if !f.parameters.flags.Changed("min-updates") {
 		parameters.MinUpdates = max(1, parameters.SampleSize/4)
 	}
 	settings.Seed, settings.DropoutFraction = f.seed, f.dropoutFraction

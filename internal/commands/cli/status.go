@@ -165,7 +165,8 @@ func assessStore(response client.StoreStatus, networkID protocol.Hash, view *cli
 	if view != nil {
 		blockTime = view.Head.Last.Header.Time
 	}
-	if output.Health, output.Status = diagnosis.AssessStatus(response.Body, networkID, blockTime); output.Status == nil {
+	output.Health, output.Status = diagnosis.AssessStatus(response.Body, networkID, blockTime)
+	if output.Status == nil {
 		output.Error = "the response is not a status of this network"
 	}
 	return output

@@ -41,7 +41,8 @@ func assessNetwork(ctx context.Context, lightClient *client.Client, syncTime tim
 	if last := view.LastSummary; last != nil && last.Reason == protocol.ReasonSkipped {
 		observation.LastSummary, err = lightClient.GetSummary(ctx, last.FirstRound-1)
 	}
-	if health = diagnosis.AssessNetwork(observation); err != nil || health.Cause == diagnosis.CauseNone || view.GetHeight() == 0 {
+	health = diagnosis.AssessNetwork(observation)
+	if err != nil || health.Cause == diagnosis.CauseNone || view.GetHeight() == 0 {
 		return health, err
 	}
 	parent, err := lightClient.GetHeader(ctx, view.GetHeight()-1)

@@ -82,7 +82,8 @@ func (c *unitChecker) runChecks(ctx context.Context) (results []checkResult, fir
 	runCheck := func(name string, check func(context.Context) (string, error)) bool {
 		detail, err := check(ctx)
 		if err != nil {
-			if detail = err.Error(); firstErr == nil {
+			detail = err.Error()
+			if firstErr == nil {
 				firstErr = fmt.Errorf("check %q failed: %w", name, err)
 			}
 		}
@@ -135,7 +136,8 @@ func (c *unitChecker) checkEnrollment(ctx context.Context) (string, error) {
 }
 
 func (c *unitChecker) checkSensor(ctx context.Context) (string, error) {
-	if c.source = daemon.NewSensorSource(c.settings, &c.client.GetNetwork().Genesis, vfs.Default, slog.New(slog.DiscardHandler)); c.source == nil {
+	c.source = daemon.NewSensorSource(c.settings, &c.client.GetNetwork().Genesis, vfs.Default, slog.New(slog.DiscardHandler))
+	if c.source == nil {
 		return "none; trainer_command reads its own data, to which the unit adds no noise", nil
 	}
 	c.source.IsReadOnly = true

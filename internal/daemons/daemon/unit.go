@@ -33,7 +33,8 @@ func RunUnit(ctx context.Context, settings *config.Unit, environment Environment
 		unitConfig, source := buildUnitConfig(network, settings, environment), NewSensorSource(settings, &network.Genesis, environment.FS, logger)
 		// A unit proves its membership without the unit list, which would fill its heap.
 		network.Genesis.Units = nil
-		if unitConfig.Logger = logger; source != nil {
+		unitConfig.Logger = logger
+		if source != nil {
 			unitConfig.Source = source
 		}
 		if unitConfig.Trainer, err = NewTrainer(settings, source, environment.LogOutput); err != nil {

@@ -50,7 +50,8 @@ func (d *Daemon) loadFrozenTensors(fileName string, schema *protocol.Schema, dow
 	var checksum protocol.Hash
 	modelSize, _, _ := aggregate.GetFileSizes(schema)
 	if saved, _ := d.files.readLimitedFile(fileName, int64(len(checksum)+modelSize)); len(saved) > len(checksum) {
-		if checksum = protocol.HashBytes(saved[len(checksum):]); bytes.HasPrefix(saved, checksum[:]) {
+		checksum = protocol.HashBytes(saved[len(checksum):])
+		if bytes.HasPrefix(saved, checksum[:]) {
 			return tensor.Parse(saved[len(checksum):])
 		}
 		d.reportDamage(fmt.Errorf("%s does not match its checksum", d.files.GetPath(fileName)))

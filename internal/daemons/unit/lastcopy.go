@@ -16,7 +16,8 @@ func (d *Daemon) downloadCopy(ctx context.Context, file client.ModelFile, schema
 	// No store knows the hash of a damaged copy, so like a missing one it causes a full download.
 	_, size, _ := aggregate.GetFileSizes(schema)
 	lastCopy, _ := d.files.readLimitedFile(lastCopyFileName, int64(size))
-	if file.Base = client.NewPatchBase(schema, lastCopy); file.Base != nil && file.Base.GetHash() == file.Hash {
+	file.Base = client.NewPatchBase(schema, lastCopy)
+	if file.Base != nil && file.Base.GetHash() == file.Hash {
 		return lastCopy, nil
 	}
 	data, err := d.client.GetModel(ctx, file)

@@ -127,7 +127,8 @@ func (s *Syncer) downloadModelFile(ctx context.Context, file ModelFile, preferre
 		Path: modelFilePrefix + file.Hash.String(), Hash: file.Hash, Size: file.Size, Stores: s.config.Peers.ListAllStores(), PreferredDepots: preferredDepots,
 	}
 	data, err := s.config.Peers.FetchFile(ctx, remote, s.config.Observer)
-	if remote.Stores = s.config.Peers.ListFormerStores(); err != nil && len(remote.Stores) > 0 {
+	remote.Stores = s.config.Peers.ListFormerStores()
+	if err != nil && len(remote.Stores) > 0 {
 		return s.config.Peers.FetchFile(ctx, remote, s.config.Observer)
 	}
 	return data, err

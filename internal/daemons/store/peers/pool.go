@@ -105,7 +105,8 @@ func NewPool(options Options) *Pool {
 func (p *Pool) GetSelf() (self Peer, isMember bool) {
 	roster := p.options.GetRoster()
 	self = Peer{Name: p.options.Name, Key: p.options.Key.GetPublicKey()}
-	if self.DepotIndex, isMember = roster.GetStoreKeys().FindDepot(self.Key); !isMember {
+	self.DepotIndex, isMember = roster.GetStoreKeys().FindDepot(self.Key)
+	if !isMember {
 		return self, false
 	}
 	for _, store := range roster[self.DepotIndex].Endpoints.Stores {

@@ -166,7 +166,8 @@ func (r *Repairer) recordFailedProbe(store peers.Peer, evidence *blobfiles.Key) 
 		entry := &state.Suspects[index]
 		// Since is in the future if it was read from a wrong clock.
 		entry.Evidence, entry.Since = evidence, min(entry.Since, now)
-		if isNewlyLost = !entry.IsLost && now >= entry.Since.Add(repairDelay); isNewlyLost {
+		isNewlyLost = !entry.IsLost && now >= entry.Since.Add(repairDelay)
+		if isNewlyLost {
 			entry.IsLost = true
 			state.requeueAllRounds()
 		}

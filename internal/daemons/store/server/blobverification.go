@@ -33,7 +33,8 @@ func (r *verifyingReader) ReadAt(buffer []byte, offset int64) (int, error) {
 	}
 	if err == nil && offset == r.hashedSize {
 		r.hasher.Write(buffer)
-		if r.hashedSize += int64(size); r.hashedSize == r.size {
+		r.hashedSize += int64(size)
+		if r.hashedSize == r.size {
 			err = r.key.CheckHash(protocol.Hash(r.hasher.Sum(nil)))
 		}
 	}

@@ -37,7 +37,8 @@ func (h *LedgerHandlers) serveHead(writer http.ResponseWriter, request *http.Req
 		if deadline, _ := ctx.Deadline(); h.parkLongPoll(writer, request, afterRound, deadline) {
 			return nil
 		}
-		if head = h.mirror.WaitForRound(ctx, afterRound); head.GetState().Round.Number <= afterRound {
+		head = h.mirror.WaitForRound(ctx, afterRound)
+		if head.GetState().Round.Number <= afterRound {
 			cacheControl = transport.CacheNever // A cached timeout would end the next poll at once.
 		}
 	}

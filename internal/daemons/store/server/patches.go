@@ -44,7 +44,8 @@ func (h *ModelHandlers) servePatch(writer http.ResponseWriter, request *http.Req
 	if index := findModel(target); index >= 0 && h.Models.HasFile(base) {
 		isExempt := isSampled || findModel(base) >= 0
 		key := patchKey{base: base, target: target, config: models[index].Config}
-		if encoded = h.patches.getPatch(key, isExempt, func() (*encodedPatch, error) { return h.encodePatch(key) }); encoded != nil && isSampled {
+		encoded = h.patches.getPatch(key, isExempt, func() (*encodedPatch, error) { return h.encodePatch(key) })
+		if encoded != nil && isSampled {
 			h.forecast.recordRequest(key)
 		}
 	}

@@ -71,7 +71,8 @@ func (r *resultFile) getHeldOutLoss() float64 {
 func (r *resultFile) listPredictions() []float32 {
 	predictions := make([]float32, len(r.Predictions))
 	for index, prediction := range r.Predictions {
-		if predictions[index] = float32(math.NaN()); prediction != nil {
+		predictions[index] = float32(math.NaN())
+		if prediction != nil {
 			predictions[index] = float32(min(max(*prediction, 0), math.MaxInt32))
 		}
 	}

@@ -40,7 +40,8 @@ func (t *Trainer) Predict(ctx context.Context, request *trainer.Request, series 
 		}
 		// The noisy series lacks the withheld hours at its start and end.
 		for index, prediction := range result.listPredictions() {
-			if index += int(content.series.StartHour - series.StartHour); index >= 0 && index < len(predictions) {
+			index += int(content.series.StartHour - series.StartHour)
+			if index >= 0 && index < len(predictions) {
 				predictions[index] = prediction
 			}
 		}

@@ -31,7 +31,8 @@ func (t *Trainer) startOfferedServer(ctx context.Context) {
 	if err == nil {
 		err = cmp.Or(t.waitForServer(ctx), ctx.Err())
 	}
-	if t.hasServerFailed = t.server == nil && ctx.Err() == nil; t.hasServerFailed && t.config.Stderr != nil {
+	t.hasServerFailed = t.server == nil && ctx.Err() == nil
+	if t.hasServerFailed && t.config.Stderr != nil {
 		fmt.Fprintf(t.config.Stderr, "trainer command cannot start without a request, so each request starts it again: %v\n", cmp.Or(err, errors.New("it exited")))
 	}
 }

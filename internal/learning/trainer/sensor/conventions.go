@@ -33,7 +33,8 @@ func selectCandidate[T comparable](c *convention, line int, candidates [2]candid
 	case first == second:
 		return first
 	case first.isValid && second.isValid:
-		if c.ambiguousCount++; c.ambiguousCount == 1 {
+		c.ambiguousCount++
+		if c.ambiguousCount == 1 {
 			c.ambiguousLine = line
 		}
 	case first.isValid:

@@ -97,7 +97,8 @@ func (r *rowReader) buildSeries(hours []int64, aggregation string, isAddingDupli
 func (r *rowReader) checkRows(skipped *skipCounts) error {
 	unreadableCount, mainCause := 0, noCause
 	for reason := range causeUnsetClock {
-		if unreadableCount += skipped[reason].count; skipped[reason].count > skipped[mainCause].count {
+		unreadableCount += skipped[reason].count
+		if skipped[reason].count > skipped[mainCause].count {
 			mainCause = reason
 		}
 	}
@@ -195,7 +196,8 @@ func (f *hourFilter) removeIncompleteHours(hasTrips bool) {
 	hourCounts := map[uint64]int{}
 	for _, hour := range f.hours {
 		minutes := f.totals[hour].minutes
-		if hourCounts[minutes]++; float64(hourCounts[minutes]) >= minRegularFraction*float64(len(f.hours)) && isFixedInterval(minutes) && !hasTrips {
+		hourCounts[minutes]++
+		if float64(hourCounts[minutes]) >= minRegularFraction*float64(len(f.hours)) && isFixedInterval(minutes) && !hasTrips {
 			regularMinutes = minutes
 		}
 	}

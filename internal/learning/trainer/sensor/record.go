@@ -71,7 +71,8 @@ func (r *noiseRecord) applyNoise(series *Series, key *NoiseKey) {
 		if IsGap(r.getCount(hour)) && hour >= r.FloorHour {
 			r.setCount(hour, key.addNoise(hour, count))
 		}
-		if series.Counts[index] = r.getCount(hour); series.Counts[index] == withheld {
+		series.Counts[index] = r.getCount(hour)
+		if series.Counts[index] == withheld {
 			series.Counts[index] = gap
 		}
 	}
@@ -82,7 +83,8 @@ func (r *noiseRecord) applyNoise(series *Series, key *NoiseKey) {
 func (r *noiseRecord) forgetOldHours() {
 	hour := r.getEndHour()
 	for readingCount := 0; hour > r.StartHour && readingCount < maxHistoryHours; {
-		if hour--; !IsGap(r.getCount(hour)) {
+		hour--
+		if !IsGap(r.getCount(hour)) {
 			readingCount++
 		}
 	}

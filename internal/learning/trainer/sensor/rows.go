@@ -127,7 +127,8 @@ func (r *rowReader) handleRow(row *csvtable.Row, readErr error) error {
 	case row.HasField(countColumn):
 		reason = r.addRow(row)
 	}
-	if r.rowCount++; reason != noCause {
+	r.rowCount++
+	if reason != noCause {
 		r.skipped.addLines(reason, row.Line, 1)
 	}
 	return nil

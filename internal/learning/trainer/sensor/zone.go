@@ -107,7 +107,8 @@ func (r *zoneResolver) resolveTimestamp(written timestamp, identity uint64) (res
 	} else {
 		r.repetition = nil
 	}
-	if r.previousSeconds = seconds; fitsBefore {
+	r.previousSeconds = seconds
+	if fitsBefore {
 		return zonedTime{seconds, before}, true
 	}
 	return zonedTime{seconds, after}, fitsAfter

@@ -31,7 +31,8 @@ func (s *Simulation) TrainBaseline(ctx context.Context, stops []*Stop, passCount
 		} else if result == nil {
 			continue
 		}
-		if model = result.Model; mean == nil || passIndex <= passCount*3/4 {
+		model = result.Model
+		if mean == nil || passIndex <= passCount*3/4 {
 			mean, meanCount = model.Clone(), 1
 			continue
 		}

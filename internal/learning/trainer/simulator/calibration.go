@@ -51,9 +51,11 @@ func Calibrate(ctx context.Context, settings Settings, roundCount int, onRound f
 		updates, err := RunParallel(ctx, len(sample), s.Pool.config.JobCount, func(ctx context.Context, index int) (Update, error) {
 			return s.TrainStop(ctx, s.Training.Copy, sample[index])
 		})
-		if updates = slices.DeleteFunc(updates, func(trained Update) bool { return trained.Delta == nil }); err != nil {
+		if err != nil {
 			return nil, err
-		} else if len(updates) == 0 {
+		}
+		updates = slices.DeleteFunc(updates, func(trained Update) bool { return trained.Delta == nil })
+		if len(updates) == 0 {
 			continue
 		}
 		norms, losses := measureUpdates(&s.Config.Schema, updates)

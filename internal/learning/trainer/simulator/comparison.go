@@ -101,7 +101,8 @@ func NewComparison(settings Settings, roundCount int) (*Comparison, error) {
 		return nil, errors.New("trainer command declares neither the task predict nor evaluate, so its models cannot be measured; pass predict_counts to run_trainer")
 	}
 	c := &Comparison{federated: s, roundCount: roundCount, exactStops: s.Stops, firstCallCount: s.Pool.callCount.Load()}
-	if c.report.UsesTrainerLoss = !s.canPredict(); s.canPredict() {
+	c.report.UsesTrainerLoss = !s.canPredict()
+	if s.canPredict() {
 		c.exactStops = removeNoise(s.Stops)
 	}
 	for index, stop := range s.Stops {
@@ -122,7 +123,8 @@ func NewComparison(settings Settings, roundCount int) (*Comparison, error) {
 	c.alonePassCount, c.centralPassCount = max(1, sideCount/len(s.Stops)), min(updateCount, centralPassesPerRound*roundCount)
 	c.report.BranchRound = uint64(min(roundCount*(updateCount-sideCount)/updateCount, roundCount/2))
 	// Scores and local comparisons add about a quarter to the calls of the three federations.
-	if c.callCount = int64(updateCount * (3*roundCount - 2*int(c.report.BranchRound)) / roundCount * 5 / 4); s.Pool.hasCommand() {
+	c.callCount = int64(updateCount * (3*roundCount - 2*int(c.report.BranchRound)) / roundCount * 5 / 4)
+	if s.Pool.hasCommand() {
 		c.callCount += int64(c.centralPassCount + len(s.Stops)*(c.alonePassCount+len(predictorNames)))
 	}
 	return c, nil
@@ -262,7 +264,8 @@ func (c *Comparison) completeReport() (err error) {
 	}
 	report.GainBaseline, report.EncodingCost = EachStopAlone, computeChange(TrainingModel, WithoutEncoding)
 	if !report.UsesTrainerLoss {
-		if report.NoiseCost = new(computeChange(TrainingModel, WithoutNoise)); computeChange(LocalLinearModel, EachStopAlone) < 0 {
+		report.NoiseCost = new(computeChange(TrainingModel, WithoutNoise))
+		if computeChange(LocalLinearModel, EachStopAlone) < 0 {
 			report.GainBaseline = LocalLinearModel
 		}
 	}
@@ -270,7 +273,8 @@ func (c *Comparison) completeReport() (err error) {
 	report.FederationGain = -computeChange(all[0].name, report.GainBaseline)
 	for _, stopIndex := range c.allIndexes {
 		if result, err := c.scoreStops([]int{stopIndex}, all[0], all[findIndex(report.GainBaseline)]); err == nil {
-			if report.ScoredStopCount++; result.Metrics[0].Loss < result.Metrics[1].Loss {
+			report.ScoredStopCount++
+			if result.Metrics[0].Loss < result.Metrics[1].Loss {
 				report.GainingStopCount++
 			}
 		}

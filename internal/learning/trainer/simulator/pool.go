@@ -104,7 +104,8 @@ func (p *Pool) releaseWorker(w *worker, hasFailed bool) error {
 		p.canPredict.Store(true)
 	}
 	// One failure ends the simulation, and the other programs would repeat its message.
-	if w.verboseCallCount--; !p.hasFailed && (hasFailed || p.config.IsVerbose || w.verboseCallCount >= 0) {
+	w.verboseCallCount--
+	if !p.hasFailed && (hasFailed || p.config.IsVerbose || w.verboseCallCount >= 0) {
 		_, _ = io.Copy(p.config.Output, io.NewSectionReader(w.log, 0, math.MaxInt64)) // Diagnostics have no fallback.
 	}
 	p.hasFailed = p.hasFailed || hasFailed

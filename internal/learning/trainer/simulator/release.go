@@ -44,7 +44,8 @@ type pastRelease struct {
 
 // NewVersion returns the model of the current round.
 func (s *Simulation) NewVersion(files *aggregate.Files) (version *Version, err error) {
-	if version = (&Version{Round: s.Round, Files: files}); s.hasNoEncoding {
+	version = &Version{Round: s.Round, Files: files}
+	if s.hasNoEncoding {
 		version.Copy, err = tensor.Parse(files.Model)
 	} else {
 		version.Copy, err = aggregate.DecodeQuantized(&s.Config.Schema, files.Quantized)

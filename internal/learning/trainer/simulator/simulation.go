@@ -139,7 +139,8 @@ func (s *Simulation) TrainStop(ctx context.Context, base *tensor.Model, stopInde
 	random := s.NewRandom(stopIndex)
 	random.Uint64() // The first value decides the dropout.
 	result, err := s.trainModel(ctx, s.Stops[stopIndex], base, s.Round, random.Uint32())
-	if trained.StopIndex = stopIndex; result != nil {
+	trained.StopIndex = stopIndex
+	if result != nil {
 		trained.Loss = result.Loss
 		trained.Delta, err = update.ComputeDelta(&s.Config.Schema, base, result.Model)
 	}
