@@ -22,6 +22,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/archive"
 	"github.com/ciderlane/fedledger/internal/platform/durable"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testhistory"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -254,7 +255,7 @@ func (c *crashingFS) OpenDir(path string) (durable.File, error) {
 	return c.FS.OpenDir(path)
 }
 
-func copyToDisk(t *testing.T, memory *vfs.MemFS, source, destination string) {
+func copyToDisk(t *testing.T, memory *crashfs.FS, source, destination string) {
 	if info, err := memory.Stat(source); err == nil && info.IsDir() {
 		testutil.RequireNoError(t, os.MkdirAll(destination, 0o700))
 		for _, name := range testutil.RequireValue(memory.List(source)) {
@@ -285,10 +286,10 @@ func (u unsyncedFS) CreateReplacement(path string) (durable.File, string, error)
 
 func TestContinuousArchiveSurvivesPowerLossAtEveryWrite(t *testing.T) {
 	type crash struct {
-		disk          *vfs.MemFS
+		disk          *crashfs.FS
 		reportedRound uint64
 	}
-	history, memory, random := newHistory(2), vfs.NewCrashableMem(), rand.New(rand.NewPCG(3, 4))
+	history, memory, random := newHistory(2), crashfs.New(), rand.New(rand.NewPCG(3, 4))
 	var crashes []crash
 	var reportedRound uint64
 	disk := &crashingFS{FS: vfs.ToDurable(memory), onChange: func() {
@@ -302,7 +303,7 @@ func TestContinuousArchiveSurvivesPowerLossAtEveryWrite(t *testing.T) {
 		disk.mutex.Lock()
 		defer disk.mutex.Unlock()
 		reportedRound = round.Round
-		crashes = append(crashes, crash{vfs.Crash(memory), reportedRound})
+		crashes = append(crashes, crash{crashfs.Crash(memory), reportedRound})
 	}}).requireRounds(t, 2, 3)
 	for _, state := range crashes {
 		directory := &archive.Directory{FS: unsyncedFS{durable.OS}, Path: filepath.Join(t.TempDir(), "archive")}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
 
@@ -21,7 +22,7 @@ func TestConcurrentSyncsShareEachDiskLimit(t *testing.T) {
 		{SyncLatency: time.Second}: 2 * time.Second,
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			disk, startTime := NewDisk(vfs.NewCrashableMem(), limits), time.Now()
+			disk, startTime := NewDisk(crashfs.New(), limits), time.Now()
 			var writers sync.WaitGroup
 			for index := range fileCount {
 				writers.Go(func() {

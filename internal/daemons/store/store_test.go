@@ -21,6 +21,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testfeed"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
@@ -163,7 +164,7 @@ func TestClientGetsReceiptsFromRealValidatorsWithTwoDepotsCrashing(t *testing.T)
 		c.StopValidators(protocol.AllDepots)
 		var stopValidators [protocol.DepotCount]func()
 		for depotIndex, depot := range c.Ledger.Network.Genesis.Depots {
-			fs := vfs.NewCrashableMem()
+			fs := crashfs.New()
 			testutil.RequireNoError(t, validator.Initialize(fs, "/data", depot.ValidatorKey))
 			daemon, err := validator.New(validator.Config{
 				Network: c.Ledger.Network, Key: c.ValidatorKeys[depotIndex], Directory: "/data", FS: fs, Stack: c.Stack,

@@ -24,6 +24,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/learning/trainer"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -51,7 +52,7 @@ func (c *countingTrainer) Train(_ context.Context, request *trainer.Request) (*t
 type testUnit struct {
 	*testing.T
 	network *mockstore.Network
-	fs      *vfs.MemFS
+	fs      *crashfs.FS
 	trainer countingTrainer
 	config  Config
 	stop    func()
@@ -67,7 +68,7 @@ func runInVirtualTime(t *testing.T, options mockstore.Options, test func(*testin
 }
 
 func attachUnit(t *testing.T, network *mockstore.Network) *testUnit {
-	u := &testUnit{T: t, network: network, fs: vfs.NewCrashableMem()}
+	u := &testUnit{T: t, network: network, fs: crashfs.New()}
 	u.config = Config{
 		DialContext: network.DialContext,
 		Network:     u.network.Network, Directory: "/unit", Key: testchain.DeriveKey("unit", 0), Trainer: &u.trainer,
@@ -104,7 +105,7 @@ func (u *testUnit) startDaemon() {
 
 // cutPower stops the daemon and keeps only what it had synced at this moment.
 func (u *testUnit) cutPower() {
-	u.fs = vfs.Crash(u.fs)
+	u.fs = crashfs.Crash(u.fs)
 	u.stop()
 }
 
@@ -351,7 +352,7 @@ func TestKeyIsGeneratedOnFirstBoot(t *testing.T) {
 }
 
 func TestOldestReceiptsAreDeleted(t *testing.T) {
-	files := &directory{fs: vfs.NewCrashableMem(), path: "/unit"}
+	files := &directory{fs: crashfs.New(), path: "/unit"}
 	err := vfs.MakeDirectory(files.fs, files.GetPath(receiptDirectoryName))
 	for round := range uint64(maxSavedReceipts + 2) {
 		var receipt protocol.Receipt
@@ -364,7 +365,7 @@ func TestOldestReceiptsAreDeleted(t *testing.T) {
 }
 
 func FuzzPendingUpdate(f *testing.F) {
-	files := &directory{fs: vfs.NewCrashableMem(), path: "/"}
+	files := &directory{fs: crashfs.New(), path: "/"}
 	expected := client.NewUpdate(protocol.Hash{}, testchain.DeriveKey("unit", 0), &protocol.Round{Number: 1}, []byte("blob"), 1)
 	writeErr := files.writePendingUpdate(expected)
 	data, err := files.ReadFile(pendingFileName)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -59,7 +60,7 @@ func TestDamagedFilesAreRepaired(t *testing.T) {
 }
 
 func TestNoFlippedBitOfPendingUpdatePreventsAStart(t *testing.T) {
-	files := &directory{fs: vfs.NewCrashableMem(), path: "/"}
+	files := &directory{fs: crashfs.New(), path: "/"}
 	update := client.NewUpdate(protocol.Hash{}, testchain.DeriveKey("unit", 0), &protocol.Round{Number: 1}, []byte("blob"), 1)
 	testutil.RequireNoError(t, files.writePendingUpdate(update))
 	intact := testutil.RequireValue(files.ReadFile(pendingFileName))

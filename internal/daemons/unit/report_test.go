@@ -13,6 +13,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/durable"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -91,7 +92,7 @@ func TestUnitNamesTheReleaseThatAnUpgradeNeeds(t *testing.T) {
 }
 
 func TestFilesWithALaterLayoutAreNotDamage(t *testing.T) {
-	files := &directory{fs: vfs.NewCrashableMem(), path: "/"}
+	files := &directory{fs: crashfs.New(), path: "/"}
 	testutil.RequireNoError(t, files.WriteFile(pendingFileName, protocol.AppendFrame(nil, protocol.Encode([]any{4, "another", "layout"}))))
 	testutil.RequireNoError(t, files.WriteFile("receipt.json", []byte(`{"version": 1, "header": {"version": 4, "later_field": 1}}`)))
 	for _, err := range []error{files.checkPendingVersion(protocol.Hash{}), (&Daemon{files: files}).verifyReceiptFile("receipt.json")} {

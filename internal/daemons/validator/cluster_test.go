@@ -15,7 +15,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
-	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/memnet"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -83,7 +83,7 @@ func newClusterOnStack(t testing.TB, unitCount int, version uint64, stack transp
 }
 
 func (c *testCluster) addNode(key *protocol.PrivateKey, address string) (nodeIndex int) {
-	node := &testNode{address: address, config: Config{Stack: c.stack, Network: c.ledger.Network, Key: key, Directory: "/data", FS: vfs.NewCrashableMem()}}
+	node := &testNode{address: address, config: Config{Stack: c.stack, Network: c.ledger.Network, Key: key, Directory: "/data", FS: crashfs.New()}}
 	testutil.RequireNoError(c.t, Initialize(node.config.FS, node.config.Directory, key.GetPublicKey()))
 	c.nodes = append(c.nodes, node)
 	return len(c.nodes) - 1

@@ -5,7 +5,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/daemons/validator/engine"
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
-	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
@@ -25,7 +25,7 @@ func TestAllValidatorsRepairDifferentDamageWithoutAbstaining(t *testing.T) {
 		for _, nodeIndex := range damagedNodes {
 			testchain.FlipTableBit(t, cluster.nodes[nodeIndex].config.FS, "/data/"+ledgerDirectoryName, int64(2+10*nodeIndex))
 		}
-		cluster.nodes[6].config.FS = vfs.NewCrashableMem()
+		cluster.nodes[6].config.FS = crashfs.New()
 		cluster.startNodes(6)
 		testutil.WaitUntil(t, "all databases are rebuilt", func() bool {
 			isRebuilt := true

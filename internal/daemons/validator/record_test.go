@@ -14,6 +14,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/ledger/consensus"
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -21,7 +22,7 @@ import (
 // requireVoteLog opens the data directory after a power loss.
 func (n *testNode) requireVoteLog(t *testing.T, expected votelog.Content) {
 	t.Helper()
-	n.config.FS, n.config.Listener = vfs.Crash(n.config.FS.(*vfs.MemFS)), n.openListener()
+	n.config.FS, n.config.Listener = crashfs.Crash(n.config.FS.(*crashfs.FS)), n.openListener()
 	opened, err := New(n.config)
 	testutil.RequireNoError(t, err)
 	actual := opened.votes.GetContent()

@@ -18,6 +18,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -55,7 +56,7 @@ func TestPowerLossOfAllValidatorsKeepsCommittedBlocks(t *testing.T) {
 		cluster.waitForOpenRound(0)
 		cluster.commitUpdates(0, 3)
 		for _, node := range cluster.nodes {
-			node.config.FS = vfs.Crash(node.config.FS.(*vfs.MemFS))
+			node.config.FS = crashfs.Crash(node.config.FS.(*crashfs.FS))
 		}
 		cluster.stopNodes(0, 1, 2, 3, 4, 5, 6)
 		cluster.startNodes(0, 1, 2, 3, 4, 5, 6)
@@ -70,7 +71,7 @@ func TestValidatorWithEmptyDiskAbstainsThenVotes(t *testing.T) {
 		cluster.waitForOpenRound(0)
 		cluster.commitUpdates(0, 3)
 		cluster.stopNodes(2)
-		cluster.nodes[2].config.FS = vfs.NewCrashableMem()
+		cluster.nodes[2].config.FS = crashfs.New()
 		cluster.startNodes(2)
 		cluster.waitForStatus(2, "abstains", func(status Status) bool { return status.Mode == engine.ModeAbstaining })
 		cluster.commitUpdates(0, 2)

@@ -13,11 +13,12 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
 
 func TestFlippedBitInAnyFileIsHarmlessOrDetected(t *testing.T) {
-	ledger, intact, random := buildLedger(), vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 1))
+	ledger, intact, random := buildLedger(), crashfs.New(), rand.New(rand.NewPCG(1, 1))
 	for range 30 {
 		ledger.AppendCutoff()
 	}
@@ -28,7 +29,7 @@ func TestFlippedBitInAnyFileIsHarmlessOrDetected(t *testing.T) {
 	testutil.RequireNoError(t, errors.Join(appendBlocks(db, ledger, len(ledger.Blocks)), db.Close()))
 	for _, name := range slices.Sorted(slices.Values(testutil.RequireValue(intact.List("ledger")))) {
 		for range 40 {
-			fs, path := vfs.Crash(intact), "ledger/"+name
+			fs, path := crashfs.Crash(intact), "ledger/"+name
 			data, _ := vfs.ReadFile(fs, path)
 			if len(data) == 0 {
 				break
@@ -61,12 +62,12 @@ func TestFlippedBitInAnyFileIsHarmlessOrDetected(t *testing.T) {
 }
 
 func TestCrashAtEachStepOfAReplacementKeepsAllBlocks(t *testing.T) {
-	ledger, fs := buildLedger(), vfs.NewCrashableMem()
-	var crashed []*vfs.MemFS
+	ledger, fs := buildLedger(), crashfs.New()
+	var crashed []*crashfs.FS
 	var isReplacing atomic.Bool
 	db := openFilledDB(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if isReplacing.Load() && operation.Kind == errorfs.OpRename {
-			crashed = append(crashed, vfs.Crash(fs))
+			crashed = append(crashed, crashfs.Crash(fs))
 		}
 		return nil
 	})), ledger)
@@ -76,7 +77,7 @@ func TestCrashAtEachStepOfAReplacementKeepsAllBlocks(t *testing.T) {
 	isReplacing.Store(true)
 	testutil.RequireNoError(t, db.Replace(replacement))
 	testutil.RequireEqual(t, "health", db.GetHealth(), Health{DamagedCopyCount: 1, MissingBlockCount: changeHeight})
-	for _, disk := range append(crashed, vfs.Crash(fs)) {
+	for _, disk := range append(crashed, crashfs.Crash(fs)) {
 		reopened := openDB(t, disk, ledger)
 		testutil.RequireEqual(t, "size", reopened.GetSize(), db.GetSize())
 		for _, damaged := range reopened.OpenDamagedCopies() {
@@ -89,7 +90,7 @@ func TestCrashAtEachStepOfAReplacementKeepsAllBlocks(t *testing.T) {
 }
 
 func TestCommitThatNeedsADamagedLogHashWritesNothingAndARestartRebuilds(t *testing.T) {
-	ledger, fs := buildLedger(), vfs.NewCrashableMem()
+	ledger, fs := buildLedger(), crashfs.New()
 	var isUnreadable atomic.Bool
 	failingFS := errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if isUnreadable.Load() && strings.HasSuffix(operation.Path, ".sst") && operation.Kind == errorfs.OpFileReadAt {

@@ -13,14 +13,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
 
 // buildDisk returns a closed database with all blocks of ledger in three tables.
-func buildDisk(t *testing.T, ledger *testchain.Ledger) *vfs.MemFS {
+func buildDisk(t *testing.T, ledger *testchain.Ledger) *crashfs.FS {
 	t.Helper()
-	disk := vfs.NewCrashableMem()
+	disk := crashfs.New()
 	for _, size := range []int{len(ledger.Blocks) / 3, 2 * len(ledger.Blocks) / 3, len(ledger.Blocks), len(ledger.Blocks)} {
 		db := openDB(t, disk, ledger)
 		testutil.RequireNoError(t, errors.Join(appendBlocks(db, ledger, size), db.Close()))
@@ -59,7 +60,7 @@ func TestMissingOrTruncatedFileStartsARebuildAndDeletesNothing(t *testing.T) {
 	ledger := buildLedger()
 	intact := buildDisk(t, ledger)
 	for _, name := range listFiles(intact, "ledger") {
-		filePath, disk := path.Join("ledger", name), vfs.Crash(intact)
+		filePath, disk := path.Join("ledger", name), crashfs.Crash(intact)
 		data := testutil.RequireValue(vfs.ReadFile(intact, filePath))
 		testutil.RequireNoError(t, disk.Remove(filePath))
 		isSetAside := requireIntactOrSetAside(t, "without "+name, disk, ledger)
@@ -72,7 +73,7 @@ func TestMissingOrTruncatedFileStartsARebuildAndDeletesNothing(t *testing.T) {
 		}
 		for size := 0; size < len(data); size += step {
 			for _, content := range [][]byte{data[:size], append(slices.Clone(data[:size]), make([]byte, len(data)-size)...)} {
-				disk := vfs.Crash(intact)
+				disk := crashfs.Crash(intact)
 				testutil.RequireNoError(t, vfs.WriteFileAtomic(disk, filePath, content))
 				if len(content) < len(data) || !strings.HasSuffix(name, ".sst") { // Scrub finds zeros in a table.
 					requireIntactOrSetAside(t, fmt.Sprintf("%s with %d of %d bytes", name, size, len(data)), disk, ledger)
@@ -86,7 +87,7 @@ func TestDamagedNameOfAMarkerStartsARebuildButANewerFormatDoesNot(t *testing.T) 
 	ledger := buildLedger()
 	intact := buildDisk(t, ledger)
 	renameMarker := func(prefix, newSuffix string) vfs.FS {
-		disk := vfs.Crash(intact)
+		disk := crashfs.Crash(intact)
 		names := listFiles(disk, "ledger")
 		name := names[slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, prefix) })]
 		testutil.RequireNoError(t, disk.Rename("ledger/"+name, "ledger/"+prefix+newSuffix))
@@ -132,7 +133,7 @@ func TestLackOfResourcesIsNeverDamage(t *testing.T) {
 		syscall.ENOSPC: {errorfs.OpMkdirAll, errorfs.OpLock},
 	} {
 		for failureIndex, hasFailed := int64(1), true; hasFailed; failureIndex++ {
-			disk := vfs.Crash(intact)
+			disk := crashfs.Crash(intact)
 			var operationCount atomic.Int64
 			var hasFlushed atomic.Bool
 			db, err := Open(errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {

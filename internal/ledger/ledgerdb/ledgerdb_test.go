@@ -13,6 +13,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -65,7 +66,7 @@ func requireEncoding(t *testing.T, actual any, err error, expected any) {
 }
 
 func TestEveryCommittedBlockSurvivesACrashWithAnyUnsyncedData(t *testing.T) {
-	ledger, fs, random := buildLedger(), vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 1))
+	ledger, fs, random := buildLedger(), crashfs.New(), rand.New(rand.NewPCG(1, 1))
 	db := openDB(t, fs, ledger)
 	for size := 1; size <= len(ledger.Blocks); size++ {
 		testutil.RequireNoError(t, appendBlocks(db, ledger, size))
@@ -90,7 +91,7 @@ func TestFailedSyncHidesTheBlockAndStopsLaterWrites(t *testing.T) {
 		}
 		return nil
 	})}
-	db := openDB(t, errorfs.Wrap(vfs.NewCrashableMem(), failure), ledger)
+	db := openDB(t, errorfs.Wrap(crashfs.New(), failure), ledger)
 	failure.On()
 	firstErr := appendBlocks(db, ledger, 5)
 	failure.Off()
@@ -107,7 +108,7 @@ func TestFailedSyncHidesTheBlockAndStopsLaterWrites(t *testing.T) {
 
 func TestInvalidBatchWritesNothing(t *testing.T) {
 	ledger := buildLedger()
-	db := openDB(t, vfs.NewCrashableMem(), ledger)
+	db := openDB(t, crashfs.New(), ledger)
 	for name, commit := range map[string]func(*Batch) error{
 		"gap": func(b *Batch) error {
 			b.AppendBlock(ledger.Results[3], &ledger.Blocks[3].Certificate)
@@ -125,26 +126,26 @@ func TestInvalidBatchWritesNothing(t *testing.T) {
 }
 
 func TestOpenRefusesAnotherNetworkOrVersion(t *testing.T) {
-	ledger, fs := buildLedger(), vfs.NewCrashableMem()
+	ledger, fs := buildLedger(), crashfs.New()
 	db := openDB(t, fs, ledger)
-	if _, err := Open(vfs.Crash(fs), "ledger", testchain.NewFixture(testchain.Options{UnitCount: 3}).Network, nil); err == nil {
+	if _, err := Open(crashfs.Crash(fs), "ledger", testchain.NewFixture(testchain.Options{UnitCount: 3}).Network, nil); err == nil {
 		t.Error("another network was accepted")
 	}
 	batch := db.NewBatch()
 	batch.setValue(tableIdentity.buildKey(nil), identity{Version: snapshotFormatVersion + 1, NetworkID: ledger.Network.ID})
 	testutil.RequireNoError(t, batch.Commit())
-	_, err := Open(vfs.Crash(fs), "ledger", ledger.Network, nil)
+	_, err := Open(crashfs.Crash(fs), "ledger", ledger.Network, nil)
 	testchain.RequireCode(t, err, protocol.CodeUnsupportedVersion)
 }
 
 func TestRecordsAndMetadataSurviveCrashesAndCommits(t *testing.T) {
-	ledger, fs := buildLedger(), vfs.NewCrashableMem()
+	ledger, fs := buildLedger(), crashfs.New()
 	for index, height := range []uint64{2, 1, 2} {
 		batch := openDB(t, fs, ledger).NewBatch()
 		batch.setBytes(tableRecord.buildKey(nil, height, uint64(index)), []byte{byte(index)})
 		batch.PutMetadata("name", []byte{byte(index)})
 		testutil.RequireNoError(t, batch.Commit())
-		fs = vfs.Crash(fs)
+		fs = crashfs.Crash(fs)
 	}
 	db := openDB(t, fs, ledger)
 	testutil.RequireNoError(t, appendBlocks(db, ledger, 3))
@@ -155,15 +156,15 @@ func TestRecordsAndMetadataSurviveCrashesAndCommits(t *testing.T) {
 }
 
 func TestTransitionOfVersion2NeedsNoCheckpoint(t *testing.T) {
-	ledger, fs := buildLedger(), vfs.NewCrashableMem()
-	for _, db := range []*DB{openFilledDB(t, fs, ledger), openDB(t, vfs.Crash(fs), ledger)} {
+	ledger, fs := buildLedger(), crashfs.New()
+	for _, db := range []*DB{openFilledDB(t, fs, ledger), openDB(t, crashfs.Crash(fs), ledger)} {
 		transition, err := db.BuildTransition(1)
 		requireEncoding(t, transition, err, ledger.GetTransition(changeHeight))
 	}
 }
 
 func TestOlderCheckpointChangesNeitherTheHeadNorATransitionOfVersion1(t *testing.T) {
-	ledger, fs := buildLedgerOfVersion(protocol.Version1), vfs.NewCrashableMem()
+	ledger, fs := buildLedgerOfVersion(protocol.Version1), crashfs.New()
 	db := openFilledDB(t, fs, ledger)
 	_, err := db.BuildTransition(2)
 	testchain.RequireCode(t, err, protocol.CodeNotFound)
@@ -174,7 +175,7 @@ func TestOlderCheckpointChangesNeitherTheHeadNorATransitionOfVersion1(t *testing
 	batch.PutCheckpoint(ledger.SignCheckpoint(changeHeight + 1))
 	testutil.RequireNoError(t, batch.Commit())
 
-	db = openDB(t, vfs.Crash(fs), ledger)
+	db = openDB(t, crashfs.Crash(fs), ledger)
 	requireEncoding(t, db.GetCheckpoint(), nil, ledger.SignCheckpoint(db.GetSize()))
 	transition, err := db.BuildTransition(1)
 	change := ledger.Results[changeHeight].Snapshot
@@ -184,7 +185,7 @@ func TestOlderCheckpointChangesNeitherTheHeadNorATransitionOfVersion1(t *testing
 
 func TestEveryUpdateHasAReceiptAndAHistory(t *testing.T) {
 	ledger := buildLedger()
-	db := openFilledDB(t, vfs.NewCrashableMem(), ledger)
+	db := openFilledDB(t, crashfs.New(), ledger)
 	histories := map[protocol.PublicKey][]UpdateLocation{}
 	for height, result := range ledger.Results {
 		for _, update := range result.Updates {
@@ -206,7 +207,7 @@ func TestEveryUpdateHasAReceiptAndAHistory(t *testing.T) {
 
 func TestSummariesAndModelsAreIndexedByRound(t *testing.T) {
 	ledger := buildLedger()
-	db := openFilledDB(t, vfs.NewCrashableMem(), ledger)
+	db := openFilledDB(t, crashfs.New(), ledger)
 	var expected []protocol.Summary
 	for _, result := range ledger.Results {
 		expected = append(expected, result.Summaries...)
@@ -237,7 +238,7 @@ func TestTilesHoldTheHeadersAndTheirHashes(t *testing.T) {
 	for len(ledger.Blocks) < 259 {
 		ledger.AppendNext()
 	}
-	db := openFilledDB(t, vfs.NewCrashableMem(), ledger)
+	db := openFilledDB(t, crashfs.New(), ledger)
 	var bundle, hashes []byte
 	for _, result := range ledger.Results[256:258] {
 		header := protocol.Encode(&result.Block.Header)
@@ -264,7 +265,7 @@ func FuzzParseTilePath(f *testing.F) {
 	} {
 		f.Add("/tile/" + seed)
 	}
-	db := openFilledDB(f, vfs.NewCrashableMem(), buildLedger())
+	db := openFilledDB(f, crashfs.New(), buildLedger())
 	f.Fuzz(func(t *testing.T, path string) {
 		tile, err := ParseTilePath(path)
 		if err != nil {

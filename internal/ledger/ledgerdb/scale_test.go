@@ -8,6 +8,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -94,7 +95,7 @@ func (l *syntheticLedger) measureTableSize() int64 {
 
 // measureRoundGrowth returns the mean growth of a round with updateCount updates in blockCount blocks.
 func measureRoundGrowth(t testing.TB, updateCount, blockCount, roundCount int) int64 {
-	ledger := newSyntheticLedger(t, vfs.NewCrashableMem(), "ledger",
+	ledger := newSyntheticLedger(t, crashfs.New(), "ledger",
 		testchain.Options{UnitCount: 10 * updateCount, Config: testchain.NewConfig(updateCount)})
 	defer ledger.db.Close()
 	initialSize := ledger.measureTableSize()
@@ -125,7 +126,7 @@ func BenchmarkRoundGrowth(b *testing.B) {
 
 // The ledger is several times larger than the cache, and its log has hashes in three tiers.
 func TestReadingTheWholeLedgerUsesBoundedMemory(t *testing.T) {
-	ledger := newSyntheticLedger(t, vfs.NewCrashableMem(), "ledger", testchain.Options{})
+	ledger := newSyntheticLedger(t, crashfs.New(), "ledger", testchain.Options{})
 	defer ledger.db.Close()
 	for range 20 {
 		ledger.appendRound(998)

@@ -7,7 +7,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
-	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -15,7 +15,7 @@ import (
 
 // appendSnapshot makes db skip to the block at height, which opens a round.
 func appendSnapshot(t *testing.T, db *DB, ledger *testchain.Ledger, height int) {
-	source := openDB(t, vfs.NewCrashableMem(), ledger)
+	source := openDB(t, crashfs.New(), ledger)
 	testutil.RequireNoError(t, appendBlocks(source, ledger, height+1))
 	snapshot := testutil.RequireValue(source.BuildSnapshot())
 	restored := testutil.RequireValue(chain.Restore(ledger.Network, &snapshot.Block.Block.Header, func(hash protocol.Hash) ([]byte, error) {
@@ -67,7 +67,7 @@ func compareReads(t *testing.T, db, complete *DB, ledger *testchain.Ledger) {
 
 func TestDatabaseWithAGapGivesNoWrongAnswerAndEndsComplete(t *testing.T) {
 	ledger := buildLedger()
-	complete := openFilledDB(t, vfs.NewCrashableMem(), ledger)
+	complete := openFilledDB(t, crashfs.New(), ledger)
 	var openHeights []int
 	for height, result := range ledger.Results {
 		if result.HasOpenedRound {
@@ -75,7 +75,7 @@ func TestDatabaseWithAGapGivesNoWrongAnswerAndEndsComplete(t *testing.T) {
 		}
 	}
 	for selection := 1; selection < 1<<len(openHeights); selection++ {
-		fs := vfs.NewCrashableMem()
+		fs := crashfs.New()
 		db := openDB(t, fs, ledger)
 		for index, height := range openHeights {
 			if selection>>index&1 == 1 {
@@ -83,7 +83,7 @@ func TestDatabaseWithAGapGivesNoWrongAnswerAndEndsComplete(t *testing.T) {
 			}
 		}
 		testutil.RequireNoError(t, appendBlocks(db, ledger, len(ledger.Blocks)))
-		db = openDB(t, vfs.Crash(fs), ledger)
+		db = openDB(t, crashfs.Crash(fs), ledger)
 		testutil.RequireEqual(t, "root", testutil.RequireValue(checkpoint.ComputeRoot(db.GetSize(), db)), ledger.Log.GetCheckpoint().Root)
 		testutil.RequireValue(db.BuildTransition(1))
 		for compareReads(t, db, complete, ledger); db.GetGap() != nil; compareReads(t, db, complete, ledger) {

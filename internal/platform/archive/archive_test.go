@@ -10,13 +10,14 @@ import (
 	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
 // commitLeaves returns an archive with the leaves first to last of log.
 func commitLeaves(t testing.TB, log *checkpoint.MemoryLog, first, last uint64) *Writer {
-	directory, head := &Directory{FS: vfs.ToDurable(vfs.NewCrashableMem()), Path: "/archive"}, log.GetCheckpoint()
+	directory, head := &Directory{FS: vfs.ToDurable(crashfs.New()), Path: "/archive"}, log.GetCheckpoint()
 	testutil.RequireNoError(t, directory.WriteFile(httpapi.PathGenesis, nil))
 	blocks := &Blocks{Segment: Segment{Headers: []protocol.HeaderProof{{Header: protocol.Header{Height: first}}}}}
 	blocks.Frontier = testutil.RequireValue(checkpoint.ProveInclusion(first, first+1, log))

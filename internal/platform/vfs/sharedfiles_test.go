@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 )
 
 type countingFS struct {
@@ -31,7 +33,7 @@ func (f countedFile) Close() error {
 
 func TestReadersHoldBoundedDescriptors(t *testing.T) {
 	for fileCount, expectedCount := range map[int]int{1: 1, 3 * maxSharedDescriptors: maxSharedDescriptors} {
-		filesystem := &countingFS{FS: NewCrashableMem()}
+		filesystem := &countingFS{FS: crashfs.New()}
 		files := SharedFiles{FS: filesystem}
 		readers := make([]*Reader, 1000)
 		for index := range readers {

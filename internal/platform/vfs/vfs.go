@@ -2,7 +2,7 @@
 // package durable to it.
 //
 // FS is Pebble's interface, so one filesystem serves the ledger database and plain
-// files, and a test can drop the unsynced writes of both with Crash. A file is
+// files, and a test can drop the unsynced writes of both. A file is
 // durable only after both the file and its directory have been synced.
 //
 // All functions are safe for concurrent use on distinct paths.
@@ -23,8 +23,6 @@ type (
 	FS = pebblevfs.FS
 	// File is an open file or directory.
 	File = pebblevfs.File
-	// MemFS is an in-memory filesystem.
-	MemFS = pebblevfs.MemFS
 )
 
 const (
@@ -36,12 +34,6 @@ const (
 
 // Default is the filesystem of the operating system.
 var Default = pebblevfs.Default
-
-// NewCrashableMem returns an empty in-memory filesystem that supports Crash.
-func NewCrashableMem() *MemFS { return pebblevfs.NewCrashableMem() }
-
-// Crash returns a copy of fs that holds only its synced data, as after a power loss.
-func Crash(fs *MemFS) *MemFS { return fs.CrashClone(pebblevfs.CrashCloneCfg{}) }
 
 // IsNoSpaceError reports whether err means that the disk is full.
 func IsNoSpaceError(err error) bool { return pebblevfs.IsNoSpaceError(err) }

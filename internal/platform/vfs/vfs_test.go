@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -23,11 +24,11 @@ func readText(t *testing.T, fs FS, path string) string {
 func TestWriteFileAtomicKeepsOldOrNewContentWhenAnyOperationFails(t *testing.T) {
 	const path = "a/b/c/file"
 	for failureIndex := int32(0); ; failureIndex++ {
-		fs := NewCrashableMem()
+		fs := crashfs.New()
 		testutil.RequireNoError(t, MakeDirectory(fs, "a/b/c/"))
 		testutil.RequireNoError(t, WriteFileAtomic(fs, path, []byte("old")))
 		err := WriteFileAtomic(errorfs.Wrap(fs, errorfs.ErrInjected.If(errorfs.OnIndex(failureIndex))), path, []byte("new"))
-		actual := readText(t, Crash(fs), path)
+		actual := readText(t, crashfs.Crash(fs), path)
 		if actual != "new" && (err == nil || actual != "old") {
 			t.Fatalf("operation %d failed with %v: content after a crash is %q", failureIndex, err, actual)
 		}
@@ -38,7 +39,7 @@ func TestWriteFileAtomicKeepsOldOrNewContentWhenAnyOperationFails(t *testing.T) 
 }
 
 func TestWriteAtomicRemovesTemporaryFileAfterContentError(t *testing.T) {
-	fs := NewCrashableMem()
+	fs := crashfs.New()
 	err := WriteAtomic(fs, "file", func(io.Writer) error { return io.ErrUnexpectedEOF })
 	if names, _ := fs.List(""); !errors.Is(err, io.ErrUnexpectedEOF) || len(names) != 0 {
 		t.Fatalf("error is %v and files are %v, expected the content error and no file", err, names)
@@ -46,7 +47,7 @@ func TestWriteAtomicRemovesTemporaryFileAfterContentError(t *testing.T) {
 }
 
 func TestOpenDataDirectoryRefusesAnotherOwner(t *testing.T) {
-	fs, networkID := NewCrashableMem(), protocol.Hash{1}
+	fs, networkID := crashfs.New(), protocol.Hash{1}
 	lock, err := OpenDataDirectory(fs, "data", "store", networkID)
 	testutil.RequireNoError(t, err)
 	if _, err := OpenDataDirectory(fs, "data", "store", networkID); err == nil || !strings.Contains(err.Error(), "another process") {
@@ -54,7 +55,7 @@ func TestOpenDataDirectoryRefusesAnotherOwner(t *testing.T) {
 	}
 	testutil.RequireNoError(t, lock.Close())
 
-	fs = Crash(fs)
+	fs = crashfs.Crash(fs)
 	if _, err := OpenDataDirectory(fs, "data", "validator", networkID); err == nil {
 		t.Error("another role was accepted")
 	}

@@ -21,7 +21,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/store/query"
 	"github.com/ciderlane/fedledger/internal/daemons/store/server"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testfeed"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -106,7 +106,7 @@ func startFleetExplorer(t *testing.T) *fleetExplorer {
 	f := &fleetExplorer{Network: testfeed.NewNetwork(t, testchain.Options{UnitCount: 19_999, Config: config})}
 	f.buildHistory()
 	f.StartValidators(testchain.FirstQuorum)
-	f.mirror = f.NewMirror(vfs.NewCrashableMem())
+	f.mirror = f.NewMirror(crashfs.New())
 	testutil.RunUntilCleanup(t, f.mirror.Run)
 	f.PublishTo(f.mirror)
 

@@ -26,6 +26,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testfeed"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -71,7 +72,7 @@ type Node struct {
 	DepotIndex int
 	Store      protocol.Store
 	// The next Start uses FS, WrapFS and WrapHandler. The last two may be nil.
-	FS          *vfs.MemFS
+	FS          *crashfs.FS
 	WrapFS      func(vfs.FS) vfs.FS
 	WrapHandler func(http.Handler) http.Handler
 	// ClockOffset is added to the wall clock of the store from the next Start.
@@ -132,7 +133,7 @@ func NewCluster(t testing.TB, options Options) *Cluster {
 
 // AddNode adds a stopped store with an empty disk. It does not change the roster.
 func (c *Cluster) AddNode(depotIndex int, entry protocol.Store) *Node {
-	node := &Node{DepotIndex: depotIndex, Store: entry, FS: vfs.NewCrashableMem(), cluster: c}
+	node := &Node{DepotIndex: depotIndex, Store: entry, FS: crashfs.New(), cluster: c}
 	c.Nodes = append(c.Nodes, node)
 	return node
 }
@@ -205,7 +206,7 @@ func (n *Node) Stop() {
 
 // Crash stops the store and leaves only what it had fsynced before the call.
 func (n *Node) Crash() {
-	synced := vfs.Crash(n.FS)
+	synced := crashfs.Crash(n.FS)
 	n.Stop()
 	n.FS = synced
 }

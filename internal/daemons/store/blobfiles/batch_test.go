@@ -12,7 +12,7 @@ import (
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -27,7 +27,7 @@ type slowDisk struct {
 }
 
 func (d *slowDisk) openStore(t *testing.T) *Store {
-	memory := vfs.NewCrashableMem()
+	memory := crashfs.New()
 	if d.availableBytes > 0 {
 		memory.TestingSetDiskUsage(pebblevfs.DiskUsage{AvailBytes: d.availableBytes})
 	}
@@ -103,7 +103,7 @@ func TestReserveCountsWritesInProgress(t *testing.T) {
 }
 
 func TestWrongContentLeavesNoBlobOrClaim(t *testing.T) {
-	store := openStore(t, vfs.NewCrashableMem())
+	store := openStore(t, crashfs.New())
 	key, data := newBlob(0, 0)
 	otherKey, otherData := newBlob(0, 1)
 	for _, content := range [][]byte{otherData, data[1:], append(data, 0)} {

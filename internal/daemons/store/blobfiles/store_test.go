@@ -19,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -131,7 +132,7 @@ func runLifecycle(filesystem vfs.FS, onDurable func(Key)) (errs []error) {
 // blob and its claim, and expose no torn record, also after the next compaction.
 func TestPowerLossAtEveryOperation(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		memory, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 2))
+		memory, random := crashfs.New(), rand.New(rand.NewPCG(1, 2))
 		var mutex sync.Mutex
 		var durableKeys []Key
 		var checks []func()
@@ -150,7 +151,7 @@ func TestPowerLossAtEveryOperation(t *testing.T) {
 					}
 					testutil.RequireNoError(t, compactRound(recovered))
 					for _, key := range expectedKeys {
-						testutil.RequireNoError(t, openStore(t, vfs.Crash(crashed)).ReadBlob(key, make([]byte, testBlobSize)))
+						testutil.RequireNoError(t, openStore(t, crashfs.Crash(crashed)).ReadBlob(key, make([]byte, testBlobSize)))
 					}
 				})
 			}
@@ -174,7 +175,7 @@ func TestFailureOfEveryOperationLosesNoDurableBlob(t *testing.T) {
 		for _, injectedErr := range []error{syscall.EIO, syscall.EMFILE, syscall.ENOSPC} {
 			var remainingCount atomic.Int32
 			for failingIndex := int32(1); remainingCount.Load() <= 0; failingIndex++ {
-				memory := vfs.NewCrashableMem()
+				memory := crashfs.New()
 				testutil.RequireNoError(t, vfs.MakeDirectory(memory, "/data"))
 				remainingCount.Store(failingIndex)
 				var durableKeys []Key
@@ -184,11 +185,11 @@ func TestFailureOfEveryOperationLosesNoDurableBlob(t *testing.T) {
 					}
 					return nil
 				})), func(key Key) {
-					testutil.RequireNoError(t, openStore(t, vfs.Crash(memory)).ReadBlob(key, make([]byte, testBlobSize)))
+					testutil.RequireNoError(t, openStore(t, crashfs.Crash(memory)).ReadBlob(key, make([]byte, testBlobSize)))
 					durableKeys = append(durableKeys, key)
 				})
 				for _, key := range durableKeys {
-					testutil.RequireNoError(t, openStore(t, vfs.Crash(memory)).ReadBlob(key, make([]byte, testBlobSize)))
+					testutil.RequireNoError(t, openStore(t, crashfs.Crash(memory)).ReadBlob(key, make([]byte, testBlobSize)))
 				}
 			}
 		}
@@ -198,7 +199,7 @@ func TestFailureOfEveryOperationLosesNoDurableBlob(t *testing.T) {
 // Linux marks the pages of a failed fsync as clean, so the next fsync succeeds without writing them.
 func TestPackIsAbandonedAfterAFailedFsync(t *testing.T) {
 	for _, isRestarted := range []bool{false, true} {
-		memory := vfs.NewCrashableMem()
+		memory := crashfs.New()
 		var failedPath string
 		shouldFail := false
 		filesystem := errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
@@ -222,12 +223,12 @@ func TestPackIsAbandonedAfterAFailedFsync(t *testing.T) {
 			store = openStore(t, filesystem)
 		}
 		testutil.RequireValue(putBlob(store, 1))
-		testutil.RequireNoError(t, openStore(t, vfs.Crash(memory)).ReadBlob(key, make([]byte, testBlobSize)))
+		testutil.RequireNoError(t, openStore(t, crashfs.Crash(memory)).ReadBlob(key, make([]byte, testBlobSize)))
 	}
 }
 
 func TestPutMakesBlobOfKilledProcessDurable(t *testing.T) {
-	memory := vfs.NewCrashableMem()
+	memory := crashfs.New()
 	key, data := newBlob(0, 0)
 	testutil.RequireNoError(t, vfs.MakeDirectory(memory, testDirectory))
 	file := testutil.RequireValue(memory.Create(testDirectory+"blobs-6000-1.pack", vfs.Category))
@@ -236,19 +237,19 @@ func TestPutMakesBlobOfKilledProcessDurable(t *testing.T) {
 	requireBlobs(t, store, key)
 	for range 2 {
 		putBlobs(t, store, 1)
-		requireBlobs(t, openStore(t, vfs.Crash(memory)), key)
+		requireBlobs(t, openStore(t, crashfs.Crash(memory)), key)
 		testutil.RequireEqual(t, "records", countStoredRecords(t, memory), 2)
 	}
 }
 
 func TestUnsyncedCopyOfKilledProcessDoesNotReplaceADurableOne(t *testing.T) {
-	memory := vfs.NewCrashableMem()
+	memory := crashfs.New()
 	keys := putBlobs(t, openStore(t, memory), 1)
 	file := testutil.RequireValue(memory.Create(testDirectory+"blobs-6000-2.pack", vfs.Category))
 	testutil.RequireValue(file.Write(testutil.RequireValue(vfs.ReadFile(memory, testDirectory+"blobs-6000-1.pack"))))
 	testutil.RequireNoError(t, compactRound(openStore(t, memory)))
 	testutil.RequireEqual(t, "records", countStoredRecords(t, memory), 1)
-	requireBlobs(t, openStore(t, vfs.Crash(memory)), keys...)
+	requireBlobs(t, openStore(t, crashfs.Crash(memory)), keys...)
 }
 
 func TestFullPackIsIndexedAndContinued(t *testing.T) {
@@ -265,7 +266,7 @@ func TestFullPackIsIndexedAndContinued(t *testing.T) {
 }
 
 func TestOneOfConcurrentEnvelopesCommits(t *testing.T) {
-	store := openStore(t, vfs.NewCrashableMem())
+	store := openStore(t, crashfs.New())
 	keys, errs := make([]Key, 16), make([]error, 16)
 	var writers sync.WaitGroup
 	for index := range keys {
@@ -286,7 +287,7 @@ func TestDamageCostsAtMostOneBlob(t *testing.T) {
 		const recordSize, blobCount = recordHeaderSize + testBlobSize, 5
 		for _, isSealed := range []bool{false, true} {
 			for _, offset := range []int{0, recordSize + recordLossOffset, recordSize + recordHashOffset, 3*recordSize - 1, -1} {
-				memory := vfs.NewCrashableMem()
+				memory := crashfs.New()
 				store := openStore(t, memory)
 				keys := putBlobs(t, store, blobCount)
 				if isSealed {
@@ -300,7 +301,7 @@ func TestDamageCostsAtMostOneBlob(t *testing.T) {
 					content[offset] ^= 1
 				}
 				testutil.RequireNoError(t, vfs.WriteFileAtomic(memory, path, content))
-				for _, reader := range []*Store{openStore(t, vfs.Crash(memory)), store} {
+				for _, reader := range []*Store{openStore(t, crashfs.Crash(memory)), store} {
 					repairedCount := 0
 					for unitIndex, key := range keys {
 						buffer := make([]byte, testBlobSize)
@@ -323,7 +324,7 @@ func TestDamageCostsAtMostOneBlob(t *testing.T) {
 
 func TestIndexFileReplacesTheScanUnlessItIsDamaged(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		memory := vfs.NewCrashableMem()
+		memory := crashfs.New()
 		store := openStore(t, memory)
 		keys := putBlobs(t, store, 3)
 		testutil.RequireNoError(t, store.PruneRound(newManifest(keys...)))
@@ -345,7 +346,7 @@ func TestIndexFileReplacesTheScanUnlessItIsDamaged(t *testing.T) {
 }
 
 func TestLayoutOfEarlierReleasesOpensWhole(t *testing.T) {
-	memory := vfs.NewCrashableMem()
+	memory := crashfs.New()
 	testutil.RequireNoError(t, vfs.MakeDirectory(memory, testDirectory))
 	var keys []Key
 	packContent := make([]byte, recordHeaderSize+testBlobSize) // A deleted record.
@@ -375,7 +376,7 @@ func TestLayoutOfEarlierReleasesOpensWhole(t *testing.T) {
 }
 
 func TestConcurrentWritersOfMoreRoundsThanAreCached(t *testing.T) {
-	memory := vfs.NewCrashableMem()
+	memory := crashfs.New()
 	store := openStore(t, memory)
 	keys, errs := make([]Key, 600), make([]error, 600)
 	var writers sync.WaitGroup
@@ -387,7 +388,7 @@ func TestConcurrentWritersOfMoreRoundsThanAreCached(t *testing.T) {
 	}
 	writers.Wait()
 	testutil.RequireNoError(t, errors.Join(errs...))
-	recovered := openStore(t, vfs.Crash(memory))
+	recovered := openStore(t, crashfs.Crash(memory))
 	for _, key := range keys {
 		testutil.RequireNoError(t, recovered.ReadBlob(key, make([]byte, testBlobSize)))
 	}
@@ -395,7 +396,7 @@ func TestConcurrentWritersOfMoreRoundsThanAreCached(t *testing.T) {
 }
 
 func TestPruneKeepsOnlyCommittedBlobs(t *testing.T) {
-	store := openStore(t, vfs.NewCrashableMem())
+	store := openStore(t, crashfs.New())
 	keys := putBlobs(t, store, 3)
 	nextKey, data := newBlob(3, 0)
 	nextKey.Round++
@@ -417,7 +418,7 @@ func TestPruneKeepsOnlyCommittedBlobs(t *testing.T) {
 }
 
 func TestCompactionWorksInTheReserve(t *testing.T) {
-	memory := vfs.NewCrashableMem()
+	memory := crashfs.New()
 	store := openStore(t, memory)
 	keys := putBlobs(t, store, 2)
 	memory.TestingSetDiskUsage(pebblevfs.DiskUsage{AvailBytes: DefaultReserveBytes + testBlobSize - 1})
@@ -430,7 +431,7 @@ func TestCompactionWorksInTheReserve(t *testing.T) {
 
 // FuzzLoadRound checks that a round with any pack and index file accepts a blob.
 func FuzzLoadRound(f *testing.F) {
-	memory := vfs.NewCrashableMem()
+	memory := crashfs.New()
 	store := openStore(f, memory)
 	testutil.RequireNoError(f, store.PruneRound(newManifest(putBlobs(f, store, 2)...)))
 	content := testutil.RequireValue(vfs.ReadFile(memory, testDirectory+"blobs-6000-1.pack"))
@@ -440,7 +441,7 @@ func FuzzLoadRound(f *testing.F) {
 		if parsePackName(name) == nil {
 			return
 		}
-		store := openStore(t, vfs.NewCrashableMem())
+		store := openStore(t, crashfs.New())
 		testutil.RequireNoError(t, errors.Join(vfs.MakeDirectory(store.fs, testDirectory),
 			vfs.WriteFileAtomic(store.fs, testDirectory+name, packContent), vfs.WriteFileAtomic(store.fs, testDirectory+indexFileName, indexContent)))
 		key, data := newBlob(9, 0)

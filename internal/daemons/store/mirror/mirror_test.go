@@ -18,6 +18,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testfeed"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -52,7 +53,7 @@ func TestSubscriberReceivesEachBlockOnceInOrder(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		network := startNetwork(t, protocol.AllDepots)
-		follower := network.NewMirror(vfs.NewCrashableMem())
+		follower := network.NewMirror(crashfs.New())
 		var heights []uint64
 		follower.Subscribe(func(result *chain.Result) { heights = append(heights, result.Block.Header.Height) })
 		testutil.RunUntilCleanup(t, follower.Run)
@@ -72,7 +73,7 @@ func TestSubscriberReceivesEachBlockOnceInOrder(t *testing.T) {
 func TestViewHoldsTheUpdatesOfTheCurrentRoundAcrossACrash(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		network, fs := startNetwork(t, protocol.AllDepots), vfs.NewCrashableMem()
+		network, fs := startNetwork(t, protocol.AllDepots), crashfs.New()
 		follower := startMirror(t, network, fs)
 		network.AppendRound(5)
 		updates := network.CertifyUpdates(3)
@@ -80,14 +81,14 @@ func TestViewHoldsTheUpdatesOfTheCurrentRoundAcrossACrash(t *testing.T) {
 		network.AppendNext(updates[2:]...)
 		network.PublishTo(follower)
 		unit := updates[2].Update.Envelope.Envelope.Unit
-		for _, checked := range []*mirror.Mirror{follower, network.NewMirror(vfs.Crash(fs))} {
+		for _, checked := range []*mirror.Mirror{follower, network.NewMirror(crashfs.Crash(fs))} {
 			view, _ := checked.Watch()
 			if len(view.Updates) != 3 || checked.FindUpdate(2, unit) == nil || checked.FindUpdate(1, unit) != nil {
 				t.Fatalf("view has updates %+v, expected only the three of round 2", view.Updates)
 			}
 		}
 		network.AppendCutoff()
-		requireCurrentHead(t, network, startMirror(t, network, vfs.Crash(fs)))
+		requireCurrentHead(t, network, startMirror(t, network, crashfs.Crash(fs)))
 	})
 }
 
@@ -134,7 +135,7 @@ func TestFaultyFeedsChangeNothing(t *testing.T) {
 				network.SetFilter(0b0000011, filter)
 				network.AppendRound(4)
 				network.Publish()
-				follower := startMirror(t, network, vfs.NewCrashableMem())
+				follower := startMirror(t, network, crashfs.New())
 				testutil.WaitUntil(t, "a faulty feed is connected", func() bool { return network.CountFeeds(0) > 0 })
 				network.StartValidators(0b1111100)
 				requireCurrentHead(t, network, follower)
@@ -153,7 +154,7 @@ func TestWithholdingFeedsAreReplacedWhileTheOwnValidatorIsDown(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := startNetwork(t, protocol.AllDepots.Remove(0))
 		network.SetFilter(0b0000110, listFaults()["only heartbeats"])
-		follower := startMirror(t, network, vfs.NewCrashableMem())
+		follower := startMirror(t, network, crashfs.New())
 		requireCurrentHead(t, network, follower)
 		if follower.GetStatus().IsValidatorReachable {
 			t.Fatal("stopped validator is reported as reachable")
@@ -174,7 +175,7 @@ func TestSignedCheckpointOfAnotherHistoryIsNotServed(t *testing.T) {
 			}
 		})
 		network.Publish()
-		follower := startMirror(t, network, vfs.NewCrashableMem())
+		follower := startMirror(t, network, crashfs.New())
 		testutil.WaitUntil(t, "the mirror has reconnected", func() bool { return network.CountFeeds(0) > 1 })
 		if size, height := follower.GetHead().GetSize(), follower.GetSnapshot().Header.Height; size != 0 || height != 1 {
 			t.Fatalf("head size is %d and height is %d, expected 0 and 1", size, height)
@@ -187,7 +188,7 @@ func TestConflictingCheckpointIsSavedAsEvidence(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
-				network, fs := startNetwork(t, 1), vfs.NewCrashableMem()
+				network, fs := startNetwork(t, 1), crashfs.New()
 				fork := testchain.NewLedger(network.Fixture)
 				fork.Append(testchain.StartTime + 1)
 				forged, follower := fork.SignCheckpoint(2), startMirror(t, network, fs)
@@ -232,7 +233,7 @@ func TestRetiredValidatorKeyDoesNotCountTowardACertificate(t *testing.T) {
 		certificate := &network.Blocks[changeHeight+1].Certificate
 		certificate.Signatures = testchain.SignMessage(&network.ValidatorKeys, testchain.FirstQuorum, certificate.Vote.BuildMessage(network.Network.ID))
 		network.PublishBlocks()
-		follower := startMirror(t, network, vfs.NewCrashableMem())
+		follower := startMirror(t, network, crashfs.New())
 		testutil.WaitUntil(t, "the mirror has reconnected", func() bool { return network.CountFeeds(0) > 1 })
 		if actual := follower.GetSnapshot().Header.Height; actual != changeHeight {
 			t.Fatalf("height is %d, expected %d", actual, changeHeight)
@@ -255,7 +256,7 @@ func TestKeyChangeOfVersion1IsProvedWithoutItsCheckpoint(t *testing.T) {
 				item.Checkpoint = nil
 			}
 		})
-		follower := startMirror(t, network, vfs.NewCrashableMem())
+		follower := startMirror(t, network, crashfs.New())
 		requireCurrentHead(t, network, follower)
 		_, err := checkpoint.NewValidatorHistory(network.Network).Extend(network.Network.ID, testutil.RequireValue(follower.GetDB().BuildTransition(1)))
 		testutil.RequireNoError(t, err)
@@ -267,7 +268,7 @@ func TestFailedSyncStopsTheMirrorBeforeItPublishes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := startNetwork(t, protocol.AllDepots)
 		failure := &errorfs.Toggle{Injector: errorfs.ErrInjected.If(errorfs.Writes)}
-		follower := network.NewMirror(errorfs.Wrap(vfs.NewCrashableMem(), failure))
+		follower := network.NewMirror(errorfs.Wrap(crashfs.New(), failure))
 		failure.On()
 		defer failure.Off()
 		network.Publish()
@@ -281,7 +282,7 @@ func TestUpdateIsDecidedOnlyByASignedCheckpoint(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		network := startNetwork(t, protocol.AllDepots)
-		follower := startMirror(t, network, vfs.NewCrashableMem())
+		follower := startMirror(t, network, crashfs.New())
 		var waiters sync.WaitGroup
 		defer waiters.Wait()
 		for index, key := range network.ListSampledKeys() {
@@ -314,7 +315,7 @@ func TestStatusDistinguishesAStalledNetworkFromABacklog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := testfeed.NewNetwork(t, testchain.Options{})
 		network.Append(testchain.StartTime - 3_600_000)
-		follower := startMirror(t, network, vfs.NewCrashableMem())
+		follower := startMirror(t, network, crashfs.New())
 		network.StartValidators(0b11)
 		network.PublishTo(follower)
 		if !follower.GetStatus().IsCatchingUp {

@@ -8,7 +8,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
-	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -16,7 +16,7 @@ import (
 
 func TestVersion1StoreCountsOnlyAggregatedRoundsAcrossRestarts(t *testing.T) {
 	ledger := testchain.NewLedger(testchain.NewFixture(testchain.Options{Version: protocol.Version1, Retention: protocol.Retention{BlobRounds: 2, ModelRounds: 3}}))
-	db := testutil.RequireValue(ledgerdb.Open(vfs.NewCrashableMem(), "/ledger", ledger.Network, slog.New(slog.DiscardHandler)))
+	db := testutil.RequireValue(ledgerdb.Open(crashfs.New(), "/ledger", ledger.Network, slog.New(slog.DiscardHandler)))
 	defer db.Close()
 	var voidBlobsFrom uint64
 	requireRetained := func(blobsFrom, modelsFrom uint64) {
@@ -50,7 +50,7 @@ func TestVersion1StoreCountsOnlyAggregatedRoundsAcrossRestarts(t *testing.T) {
 func TestStoreKeepsAVoidRoundThroughRoundsWithoutUpdatesInEveryVersion(t *testing.T) {
 	for version := uint64(protocol.Version1); version <= protocol.LatestVersion; version++ {
 		ledger := testchain.NewLedger(testchain.NewFixture(testchain.Options{Version: version, Retention: protocol.Retention{BlobRounds: 2}}))
-		db := testutil.RequireValue(ledgerdb.Open(vfs.NewCrashableMem(), "/ledger", ledger.Network, slog.New(slog.DiscardHandler)))
+		db := testutil.RequireValue(ledgerdb.Open(crashfs.New(), "/ledger", ledger.Network, slog.New(slog.DiscardHandler)))
 		t.Cleanup(func() { testutil.RequireNoError(t, db.Close()) })
 		appendVoidRound := func(updateCount int, isExpiryExpected bool) {
 			t.Helper()
@@ -91,7 +91,7 @@ func checkRebuiltStore(t *testing.T, lastRetention protocol.Retention) {
 	}
 	ledger.AppendNext(ledger.SignProposal(protocol.Action{SetRetention: &lastRetention}))
 	opening := ledger.Append(ledger.Chain.GetSnapshot().State.Round.Deadline + 1_000_000)
-	db := testutil.RequireValue(ledgerdb.Open(vfs.NewCrashableMem(), "/ledger", ledger.Network, nil))
+	db := testutil.RequireValue(ledgerdb.Open(crashfs.New(), "/ledger", ledger.Network, nil))
 	defer db.Close()
 	height := opening.Snapshot.Header.Height
 	frontier := testutil.RequireValue(checkpoint.ProveInclusion(height, height+1, &ledger.Log))

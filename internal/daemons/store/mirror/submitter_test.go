@@ -11,7 +11,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
-	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -27,7 +27,7 @@ func TestSubmitterRepeatsEntriesUntilTheyAreCommittedOrObsolete(t *testing.T) {
 				<-request.Context().Done() // Depot 5 never responds.
 			}),
 		})
-		follower := startMirror(t, network, vfs.NewCrashableMem())
+		follower := startMirror(t, network, crashfs.New())
 		network.PublishTo(follower)
 		submitter := mirror.NewSubmitter(follower)
 		testutil.RunUntilCleanup(t, submitter.Run)
@@ -63,7 +63,7 @@ func TestOneOperatorCannotFillTheProposalQueue(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		network := startNetwork(t, 0)
-		submitter := mirror.NewSubmitter(network.NewMirror(vfs.NewCrashableMem()))
+		submitter := mirror.NewSubmitter(network.NewMirror(crashfs.New()))
 		var err error
 		for port := 1; port < 100 && err == nil; port++ {
 			endpoints := network.Network.Genesis.Depots[0].Endpoints
@@ -89,7 +89,7 @@ func TestSubmitterSendsALoneEntryAtOnceAndBatchesABurst(t *testing.T) {
 				}
 			}),
 		})
-		follower := startMirror(t, network, vfs.NewCrashableMem())
+		follower := startMirror(t, network, crashfs.New())
 		network.PublishTo(follower)
 		submitter := mirror.NewSubmitter(follower)
 		testutil.RunUntilCleanup(t, submitter.Run)

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -28,16 +29,16 @@ func openStore(t *testing.T, filesystem vfs.FS, contents ...string) (store *Stor
 }
 
 func TestFileSurvivesPowerLoss(t *testing.T) {
-	filesystem := vfs.NewCrashableMem()
+	filesystem := crashfs.New()
 	_, hashes := openStore(t, filesystem, "model")
-	restarted, _ := openStore(t, vfs.Crash(filesystem))
+	restarted, _ := openStore(t, crashfs.Crash(filesystem))
 	if actual, err := restarted.ReadFile(hashes[0]); err != nil || !bytes.Equal(actual, []byte("model")) {
 		t.Fatalf("content is %q with error %v", actual, err)
 	}
 }
 
 func TestPreparedFileIsOnlyRenamed(t *testing.T) {
-	memory, writeCount := vfs.NewCrashableMem(), 0
+	memory, writeCount := crashfs.New(), 0
 	store, _ := openStore(t, errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpCreate {
 			writeCount++
@@ -51,7 +52,7 @@ func TestPreparedFileIsOnlyRenamed(t *testing.T) {
 	}
 	for _, content := range contents {
 		testutil.RequireNoError(t, store.PutFile(protocol.HashBytes(content), content))
-		restarted, _ := openStore(t, vfs.Crash(memory))
+		restarted, _ := openStore(t, crashfs.Crash(memory))
 		testutil.RequireValue(restarted.ReadFile(protocol.HashBytes(content)))
 		testutil.RequireEqual(t, "written files", writeCount, 3)
 	}
@@ -63,7 +64,7 @@ func TestEveryReadDeletesACorruptFile(t *testing.T) {
 		"VerifyFile": func(store *Store, hash protocol.Hash) error { _, err := store.VerifyFile(hash); return err },
 		"OpenFile":   func(store *Store, hash protocol.Hash) error { _, _, err := store.OpenFile(hash); return err },
 	} {
-		store, hashes := openStore(t, vfs.NewCrashableMem(), "model")
+		store, hashes := openStore(t, crashfs.New(), "model")
 		testutil.RequireNoError(t, read(store, hashes[0]))
 		testutil.RequireNoError(t, vfs.WriteFileAtomic(store.fs, store.getPath(hashes[0]), []byte("modal")))
 		if err := read(store, hashes[0]); !errors.Is(err, fs.ErrNotExist) || store.HasFile(hashes[0]) {
@@ -73,7 +74,7 @@ func TestEveryReadDeletesACorruptFile(t *testing.T) {
 }
 
 func TestOnlyOldUnreferencedFilesAreDeleted(t *testing.T) {
-	store, hashes := openStore(t, vfs.NewCrashableMem(), "referenced", "unreferenced")
+	store, hashes := openStore(t, crashfs.New(), "referenced", "unreferenced")
 	testutil.RequireNoError(t, vfs.WriteFileAtomic(store.fs, store.getPath(hashes[0])+vfs.TemporarySuffix, []byte("ref")))
 	for _, test := range []struct {
 		minAge        time.Duration
@@ -98,7 +99,7 @@ func (o observedFS) Open(path string, options ...pebblevfs.OpenOption) (vfs.File
 }
 
 func TestCorruptFileThatIsRepairedDuringOpenFileIsNotReturned(t *testing.T) {
-	filesystem := vfs.NewCrashableMem()
+	filesystem := crashfs.New()
 	store, hashes := openStore(t, filesystem, "model")
 	path := store.getPath(hashes[0])
 	testutil.RequireNoError(t, vfs.WriteFileAtomic(filesystem, path, []byte("modal")))

@@ -13,6 +13,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/store/modelfiles"
 	"github.com/ciderlane/fedledger/internal/daemons/store/modelsync"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
@@ -35,7 +36,7 @@ func TestLateTaskOfAnEarlierRoundKeepsTheStoredRound(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		cluster, logger := teststores.NewCluster(t, teststores.Options{}), slog.New(slog.DiscardHandler)
-		follower, disk := cluster.NewMirror(vfs.NewCrashableMem()), &blockingFS{FS: vfs.NewCrashableMem(), released: make(chan struct{})}
+		follower, disk := cluster.NewMirror(crashfs.New()), &blockingFS{FS: crashfs.New(), released: make(chan struct{})}
 		testutil.RunUntilCleanup(t, follower.Run)
 		cluster.PublishTo(follower)
 		syncer := modelsync.New(modelsync.Config{

@@ -9,7 +9,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
-	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -18,7 +18,7 @@ import (
 // openSnapshot returns a ledger that starts at the last block of source, which opens a round.
 func openSnapshot(t *testing.T, source *testchain.Ledger) *Ledger {
 	snapshot := testutil.RequireValue(openLedger(t, source).db.BuildSnapshot())
-	db := testutil.RequireValue(ledgerdb.Open(vfs.NewCrashableMem(), "ledger", source.Network, nil))
+	db := testutil.RequireValue(ledgerdb.Open(crashfs.New(), "ledger", source.Network, nil))
 	t.Cleanup(func() { testutil.RequireNoError(t, db.Close()) })
 	restored := testutil.RequireValue(chain.Restore(source.Network, &snapshot.Block.Block.Header, func(hash protocol.Hash) ([]byte, error) {
 		return source.Objects[hash], db.PutObject(chain.Object{Hash: hash, Data: source.Objects[hash]})

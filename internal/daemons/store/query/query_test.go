@@ -19,6 +19,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
 	"github.com/ciderlane/fedledger/internal/platform/diagnosis"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -45,7 +46,7 @@ func openService(t testing.TB, source *testchain.Ledger, fs vfs.FS, directory st
 }
 
 func openLedger(t testing.TB, source *testchain.Ledger) *Ledger {
-	return openService(t, source, vfs.NewCrashableMem(), "ledger").getLedger()
+	return openService(t, source, crashfs.New(), "ledger").getLedger()
 }
 
 // newOpenRound returns a ledger in which round 1 is open and all units are sampled.
@@ -205,7 +206,7 @@ func TestInvalidQueriesHaveTypedErrors(t *testing.T) {
 
 func TestQueryDoesNotStartWhileAnotherRuns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		service := openService(t, newOpenRound(), vfs.NewCrashableMem(), "ledger")
+		service := openService(t, newOpenRound(), crashfs.New(), "ledger")
 		_, err := Execute(t.Context(), service, func(*Ledger) (any, error) {
 			ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 			defer cancel()

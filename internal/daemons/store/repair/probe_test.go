@@ -10,7 +10,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
-	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testfeed"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -20,7 +20,7 @@ import (
 // newIdleRepairer returns the repairer of depot 0. Neither it nor its peer pool runs.
 func newIdleRepairer(t *testing.T, suspects ...suspect) (*Repairer, *testfeed.Network) {
 	network, logger := testfeed.NewNetwork(t, testchain.Options{}), slog.New(slog.DiscardHandler)
-	db, err := ledgerdb.Open(vfs.NewCrashableMem(), "ledger", network.Network, logger)
+	db, err := ledgerdb.Open(crashfs.New(), "ledger", network.Network, logger)
 	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { testutil.RequireNoError(t, db.Close()) })
 	ledger, err := mirror.New(mirror.Options{Network: network.Network, DB: db, Key: network.StoreKeys[0], Stack: network.Stack, Now: time.Now, Logger: logger})

@@ -20,6 +20,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -124,7 +125,7 @@ func TestWipedStoreRegainsItsBlobsAndModels(t *testing.T) {
 		blobs, models := runRounds(cluster, 3)
 		node := cluster.Nodes[2]
 		node.Stop()
-		node.FS = vfs.NewCrashableMem()
+		node.FS = crashfs.New()
 		node.Start()
 		laterBlobs, _ := runRounds(cluster, 1)
 		waitForPlacement(t, cluster, 0b100, append(blobs, laterBlobs...))

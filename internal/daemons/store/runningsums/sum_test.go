@@ -11,7 +11,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
 	"github.com/ciderlane/fedledger/internal/learning/aggregate"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
-	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -30,7 +30,7 @@ func FuzzDecodeRunningSum(f *testing.F) {
 
 func TestSumCoversExactlyTheRequestedLocalUpdates(t *testing.T) {
 	schema, random := &testchain.NewConfig(1).Schema, rand.NewChaCha8([32]byte{})
-	blobs := testutil.RequireValue(blobfiles.Open(blobfiles.Options{FS: vfs.NewCrashableMem(), Directory: "blobs"}))
+	blobs := testutil.RequireValue(blobfiles.Open(blobfiles.Options{FS: crashfs.New(), Directory: "blobs"}))
 	accumulator := NewAccumulator(Config{Source: &BlobSource{Blobs: blobs}, Schema: schema, OnAddedBlob: func() {}})
 	reference, updates := aggregate.NewSum(schema), make([]chain.Update, 24)
 	expected := make([]Sum, len(updates)+1)

@@ -18,7 +18,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
-	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testfeed"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -42,7 +42,7 @@ type ledgerFixture struct {
 func newLedgerFixture(t testing.TB) *ledgerFixture {
 	f := &ledgerFixture{Network: testfeed.NewNetwork(t, testchain.Options{}), mux: http.NewServeMux()}
 	f.StartValidators(protocol.AllDepots)
-	f.mirror = f.NewMirror(vfs.NewCrashableMem())
+	f.mirror = f.NewMirror(crashfs.New())
 	submitter := mirror.NewSubmitter(f.mirror)
 	testutil.RunUntilCleanup(t, f.mirror.Run)
 	testutil.RunUntilCleanup(t, submitter.Run)
@@ -230,7 +230,7 @@ func TestNewMirrorBootstrapsFromLedgerHandlersWithoutValidators(t *testing.T) {
 		})})
 		isolated.StartServer(f.Ledger.Network.Genesis.Depots[0].Endpoints.Stores[0].Address,
 			transport.ServerOptions{Handler: f.mux, Key: testchain.DeriveKey("rotated", 0)})
-		follower := isolated.NewMirror(vfs.NewCrashableMem(), "http://corrupt.invalid")
+		follower := isolated.NewMirror(crashfs.New(), "http://corrupt.invalid")
 		testutil.RunUntilCleanup(t, follower.Run)
 		testutil.WaitUntil(t, "the new mirror has the head and the transition", func() bool {
 			_, err := follower.GetDB().BuildTransition(1)

@@ -16,6 +16,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/teststores"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -81,7 +82,7 @@ func TestReportsAreVerifiedExchangedAndKept(t *testing.T) {
 }
 
 func TestFileOfANewerReleaseIsRefused(t *testing.T) {
-	fs := vfs.NewCrashableMem()
+	fs := crashfs.New()
 	testutil.RequireNoError(t, vfs.WriteFileAtomic(fs, "/reports", []byte(`{"version":4}`)))
 	_, err := unitreports.Open(unitreports.Options{FS: fs, Path: "/reports"})
 	testutil.RequireEqual(t, "required version", protocol.GetNewerVersion(err), 4)

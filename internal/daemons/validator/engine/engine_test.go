@@ -12,7 +12,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
 	"github.com/ciderlane/fedledger/internal/ledger/consensus"
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
-	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -34,7 +34,7 @@ func newTestEngine(t testing.TB, record SigningRecord) *testEngine {
 	for range 3 {
 		ledger.AppendNext()
 	}
-	db, err := ledgerdb.Open(vfs.NewCrashableMem(), "/ledger", ledger.Network, slog.New(slog.DiscardHandler))
+	db, err := ledgerdb.Open(crashfs.New(), "/ledger", ledger.Network, slog.New(slog.DiscardHandler))
 	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { testutil.RequireNoError(t, db.Close()) })
 	started, err := New(Config{

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/daemons/validator/engine"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
+	"github.com/ciderlane/fedledger/internal/testing/crashfs"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -45,7 +46,7 @@ func requireContent(t *testing.T, actual *Log, expected *Content) {
 
 // buildFile returns the bytes of a log after changes.
 func buildFile(t testing.TB, changes ...*Content) []byte {
-	fs := vfs.NewCrashableMem()
+	fs := crashfs.New()
 	opened := openLog(t, fs, logKey)
 	for _, change := range changes {
 		testutil.RequireNoError(t, opened.AppendChange(change))
@@ -53,14 +54,14 @@ func buildFile(t testing.TB, changes ...*Content) []byte {
 	return testutil.RequireValue(vfs.ReadFile(fs, logPath))
 }
 
-func newFSWithFile(t *testing.T, data []byte) *vfs.MemFS {
-	fs := vfs.NewCrashableMem()
+func newFSWithFile(t *testing.T, data []byte) *crashfs.FS {
+	fs := crashfs.New()
 	testutil.RequireNoError(t, vfs.WriteFileAtomic(fs, logPath, data))
 	return fs
 }
 
 func TestRecordsOfTheLastHeightSurvivePowerLoss(t *testing.T) {
-	fs := vfs.NewCrashableMem()
+	fs := crashfs.New()
 	opened := openLog(t, fs, logKey)
 	requireContent(t, opened, &Content{})
 	for _, step := range []struct{ change, expected *Content }{
@@ -70,7 +71,7 @@ func TestRecordsOfTheLastHeightSurvivePowerLoss(t *testing.T) {
 		{buildContent(5, "d"), buildContent(5, "d")},
 	} {
 		testutil.RequireNoError(t, opened.AppendChange(step.change))
-		requireContent(t, openLog(t, vfs.Crash(fs), logKey), step.expected)
+		requireContent(t, openLog(t, crashfs.Crash(fs), logKey), step.expected)
 	}
 	requireContent(t, openLog(t, fs, protocol.PublicKey{2}), &Content{})
 	requireContent(t, openLog(t, fs, logKey), buildContent(5, "d"))
@@ -94,7 +95,7 @@ func TestInterruptedAppendLosesNoEarlierRecord(t *testing.T) {
 		for _, padding := range []int{0, len(frame) - size} {
 			fs := newFSWithFile(t, slices.Concat(data, frame[:size], make([]byte, padding)))
 			testutil.RequireNoError(t, openLog(t, fs, logKey).AppendChange(buildContent(1, "c")))
-			requireContent(t, openLog(t, vfs.Crash(fs), logKey), buildContent(1, "a", "c"))
+			requireContent(t, openLog(t, crashfs.Crash(fs), logKey), buildContent(1, "a", "c"))
 		}
 	}
 }
@@ -106,7 +107,7 @@ func TestOpenSyncsTheAppendOfAKilledProcess(t *testing.T) {
 	testutil.RequireValue(file.WriteAt(encodeFrame(protocol.Encode(buildContent(1, "b"))), int64(len(data))))
 	testutil.RequireNoError(t, file.Close())
 	requireContent(t, openLog(t, fs, logKey), buildContent(1, "a", "b"))
-	requireContent(t, openLog(t, vfs.Crash(fs), logKey), buildContent(1, "a", "b"))
+	requireContent(t, openLog(t, crashfs.Crash(fs), logKey), buildContent(1, "a", "b"))
 }
 
 func TestFileSizeIsBounded(t *testing.T) {
