@@ -35,12 +35,14 @@ func (l *launcher) writeSensorFile(processIndex int) (err error) {
 	series := sensor.GenerateRecentSeries(fleetSeed, l.Settings.SimulatedUnitCount+processIndex, now)
 	if l.Settings.RecordingsHash != (protocol.Hash{}) {
 		currentHour := series.GetLocalHour(len(series.Counts))
-		if series, _, err = sensor.ReadFile(l.getUnitFilePath(processIndex, recordingFileName), sensor.Options{}); err != nil {
+		if series, _, err = sensor.ReadFile(l.getUnitFilePath(processIndex, recordingFileName), sensor.Options{IntervalLabel: "start"}); err != nil {
 			return err
 		}
 		shiftRecording(series, currentHour)
 	}
-	return vfs.WriteFileAtomic(vfs.Default, l.getUnitFilePath(processIndex, sensorFileName), appendGeneratorComment(series.FormatCSV()))
+	// With the column name "timestamp", a unit refuses rows from 01:00 to 00:00 as ambiguous.
+	rows := bytes.Replace(series.FormatCSV(), []byte("timestamp"), []byte("interval_start"), 1)
+	return vfs.WriteFileAtomic(vfs.Default, l.getUnitFilePath(processIndex, sensorFileName), appendGeneratorComment(rows))
 }
 
 // startSensors keeps the generated sensor files from becoming stale, until stopSensors is called.

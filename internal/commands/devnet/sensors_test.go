@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -21,5 +22,25 @@ func TestOnlyGeneratedSensorFilesAreRenewed(t *testing.T) {
 		actual, err := os.ReadFile(path)
 		testutil.RequireNoError(t, err)
 		testutil.RequireEqual(t, "file is renewed", !bytes.Equal(actual, []byte(content)), isRenewed)
+	}
+}
+
+func TestRecordingFromOneOClockToMidnightIsReadable(t *testing.T) {
+	l := &launcher{Options: Options{Directory: t.TempDir()}}
+	recording := sensor.GenerateSeries(fleetSeed, 0).Slice(1, 1+20*sensor.HoursPerDay)
+	testutil.RequireNoError(t, l.Settings.AddRecording(recording))
+	testutil.RequireNoError(t, l.writeUnitFiles(0))
+	series, _, err := sensor.ReadFile(l.getUnitFilePath(0, sensorFileName), sensor.Options{})
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "first hour of the week", series.StartHour%sensor.HoursPerWeek, recording.StartHour%sensor.HoursPerWeek)
+	testutil.RequireEqual(t, "reading count", series.CountReadings(), recording.CountReadings())
+}
+
+func TestRecentSeriesIsReadableAtEveryHourOfTheDay(t *testing.T) {
+	for hour := range sensor.HoursPerDay {
+		now := time.Date(2027, time.January, 9, hour, 30, 0, 0, time.UTC)
+		series, _, err := sensor.Read(bytes.NewReader(sensor.GenerateRecentSeries(fleetSeed, 0, now).FormatCSV()), sensor.Options{})
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "end time", series.GetTime(len(series.Counts)).Unix(), now.Truncate(time.Hour).Unix())
 	}
 }

@@ -46,12 +46,13 @@ func GenerateSeries(seed uint64, stopIndex int) *Series {
 }
 
 // GenerateRecentSeries returns the three weeks before now of a stop that repeats GenerateSeries
-// forever. Its hours are those of the clock of now's location.
+// forever, from their first midnight. Its hours are those of the clock of now's location.
 func GenerateRecentSeries(seed uint64, stopIndex int, now time.Time) *Series {
 	_, offsetSeconds := now.Zone()
 	startHour := (now.Unix()+int64(offsetSeconds))/secondsPerHour - syntheticHourCount
 	counts, phase := GenerateSeries(seed, stopIndex).Counts, (startHour-syntheticStartHour%syntheticHourCount)%syntheticHourCount
-	return &Series{StartHour: startHour, Counts: slices.Concat(counts[phase:], counts[:phase])}
+	series := &Series{StartHour: startHour, Counts: slices.Concat(counts[phase:], counts[:phase])}
+	return series.Slice(int(HoursPerDay-startHour%HoursPerDay)%HoursPerDay, syntheticHourCount)
 }
 
 func generateRates(random *rand.Rand) (weekdayRates, weekendRates [HoursPerDay]float64) {
