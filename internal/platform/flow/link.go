@@ -215,7 +215,12 @@ func (l *Link) chargeBytes(now time.Time, granted *Write) {
 	if l.traffic.duration = now.Sub(l.intervalStart); l.traffic.duration >= controlInterval {
 		l.endInterval(now)
 	}
-	share := granted.Transfer.share
+	transfer, share := granted.Transfer, granted.Transfer.share
+	// A long read forfeits the unused link time. Others would start within it, and then stall behind this one.
+	if !transfer.hasStarted && l.usesSpareCapacity(transfer) && l.idleTime.Before(now) && computeDuration(transfer.spec.Size, l.GetCapacity()) > controlInterval {
+		l.idleTime = now
+	}
+	transfer.hasStarted = true
 	share.addressSize += float64(granted.Size) / float64(max(1, len(share.addressCounts)))
 	l.traffic.size += granted.Size
 	l.idleTime = addLinkTime(l.idleTime, now, computeDuration(granted.Size, l.controller.getRate()))

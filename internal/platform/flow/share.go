@@ -22,8 +22,9 @@ type Transfer struct {
 	share *share
 	// Writes leave a share in the order of class, rank and sequence. Transfers therefore finish one
 	// after another, and the first units upload while the last still download.
-	rank     float64
-	sequence uint64
+	rank       float64
+	sequence   uint64
+	hasStarted bool
 }
 
 // hasAllowance is false for the repair reads of a depot, which would use up that of its sums.
