@@ -144,7 +144,7 @@ func (s *sources) readLocalObject(hash protocol.Hash) []byte {
 type blockConsumer func(blocks []*protocol.CommittedBlock) error
 
 // consumeChunk reads some blocks from start, below end, and passes those before the first error to
-// consume. They are below the size of the database, which therefore knows their validators.
+// consume. For a block beyond the database, consume must check the certificate against later validator changes.
 func (s *sources) consumeChunk(start, end uint64, read func(height uint64) (*protocol.CommittedBlock, int, error), consume blockConsumer) (err error) {
 	var blocks []*protocol.CommittedBlock
 	for chunkSize := 0; uint64(len(blocks)) < min(end-start, httpapi.MaxBlocksPerRequest) && chunkSize < maxChunkSize; {

@@ -3,7 +3,8 @@
 //   - It scrubs the database. After damage, it builds a replacement from a snapshot of the current
 //     round and exchanges the two at the same height, so the daemon neither stops nor goes backward.
 //   - If the daemon is far behind, it skips to a snapshot, which it verifies as a light client does.
-//   - Either leaves a gap in the history. It fills that by replaying the blocks, from the damaged
+//   - If a validator is behind and its peers do not advance it, it appends the blocks of the stores.
+//   - A snapshot leaves a gap in the history. It fills that by replaying the blocks, from the damaged
 //     copies where they are readable, and otherwise from other depots.
 //
 // The database keeps its single writer: the daemon's writing goroutine executes each Write that it
@@ -36,7 +37,9 @@ type Options struct {
 	Stack transport.Stack
 	// Mirrors are sources in addition to the stores of the roster.
 	Mirrors []transport.Target
-	// Now decides only when to look for a snapshot.
+	// IsValidator enables appendStoredBlocks. A store follows other stores by itself.
+	IsValidator bool
+	// Now decides only when to look for a snapshot or for the blocks of the stores.
 	Now    func() time.Time
 	Logger *slog.Logger
 	// Registerer may be nil.
@@ -53,6 +56,8 @@ type Syncer struct {
 	db      *ledgerdb.DB
 	sources *sources
 	writes  chan Write
+	// previousSize is the size of the database at the end of the previous step.
+	previousSize uint64
 }
 
 // New returns a syncer, which works during Run.
@@ -102,6 +107,7 @@ func (s *Syncer) Run(ctx context.Context) {
 
 // runStep does the most urgent work.
 func (s *Syncer) runStep(ctx context.Context) (hasChanged bool, err error) {
+	defer func() { s.previousSize = s.db.GetSize() }()
 	health := s.db.GetHealth()
 	isBehind := !health.IsDamaged && s.isLastBlockOld()
 	if !health.IsDamaged && !isBehind && health.MissingBlockCount == 0 {
@@ -117,6 +123,13 @@ func (s *Syncer) runStep(ctx context.Context) (hasChanged bool, err error) {
 			return true, nil
 		} else if err != nil { // It is usual in a network that is new or stalled.
 			s.options.Logger.Debug("no snapshot is available", "error", err)
+		}
+	}
+	if isBehind && s.options.IsValidator && s.db.GetSize() == s.previousSize {
+		if hasAppended, err := s.appendStoredBlocks(ctx); hasAppended {
+			return true, nil
+		} else if err != nil {
+			s.options.Logger.Debug("no store has later blocks", "error", err)
 		}
 	}
 	return s.fillGap(ctx)

@@ -43,3 +43,21 @@ func TestExternalFlippedBitsAtAllDaemonsLoseNothing(t *testing.T) {
 	}
 	n.requireAudit()
 }
+
+// The chain is too short for a snapshot, and no validator can serve a block.
+func TestExternalValidatorsRegainTheirLedgersFromTheStores(t *testing.T) {
+	n := startOperatedNetwork(t, smallNetwork)
+	n.aggregateRound()
+	validators := devnet.FilterNodes(n.listNodes(allDepots), devnet.RoleValidator)
+	for _, node := range validators {
+		n.cluster.FindProcess(node.String()).Kill()
+	}
+	for _, node := range validators {
+		testutil.RequireNoError(t, os.RemoveAll(devnet.GetDataDirectory(n.cluster.Directory, node)+"/ledger"))
+	}
+	lastRound := n.syncView().GetRound().Number
+	testutil.RequireNoError(t, n.cluster.StartNodes(n.ctx, validators...))
+	testutil.WaitUntil(t, "a later round opens", func() bool { return n.syncView().GetRound().Number > lastRound })
+	n.aggregateRound()
+	n.requireAudit()
+}
