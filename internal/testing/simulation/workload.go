@@ -56,15 +56,12 @@ func (w *world) startWorkload(maxInterval time.Duration, deliveryRate float64) {
 func (w *world) waitForProgress(timeout time.Duration) {
 	submittedBlobs, nextHeight, commitHeight := map[protocol.Hash]bool{}, len(w.checker.results), uint64(0)
 	w.repeatEvent(viewTimeout, func() bool {
-		if commitHeight > 0 {
-			return false // A further entry would start a block during the caller's next step.
-		}
 		entry := w.buildEntry(w.checker.getSnapshot())
 		if entry.Update != nil {
 			submittedBlobs[entry.Update.Envelope.Envelope.Blob] = true
 		}
 		drawElement(w, w.listHonestValidators()...).submitEntry(entry)
-		return true
+		return commitHeight == 0
 	})
 	deadline := w.now + timeout
 	w.runUntil("an update commits", timeout, func() bool {
