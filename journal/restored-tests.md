@@ -77,3 +77,12 @@ The restored tests ran on 32 cores at load averages of 40 to 170. Failures:
 | `TestSeparateMachinesShareOnlyScenarioAndAddresses`, in 1 of 3 runs on two cores that it shared with the end-to-end tests and a load average of 100 | A void round of 2.5 s: 21 daemons lacked CPU | None. It is the overload that the transfers must survive. |
 | Mutation `attestation_without_directory_fsync` was not detected | With packs, the index file of a finished round syncs the directory | A new scenario cuts the power while the round is open. |
 | `TestExternalExplorerAtFullSize` | The genesis of version 3 no longer sampled the fixture's unit | Another key for that unit |
+
+## Independent check
+
+| Test | Finding |
+| --- | --- |
+| `TestHostileHoldersCannotCloseTheWindowBesideASuspectHonestOne` | **Open.** d4258c2 doubled its 200 jobs. With 200, they take up to 1.13 times the link's time, limit 1.10: a faulty holder gets 36 to 50 jobs before it is avoided. A `windowDelay` of 100 to 200 ms still fails. Avoiding a holder at half the overtaking lag gave 1.14, and halved the rate beside thin links. |
+| `TestHostileDepotsProlongABurstLittleMoreThanDeadOnes`, `TestThinLinksOfUnequalDepotsStayBusy` | **Open.** Deleted with `transfersim`. Their successors in `flow` have one entry store and no search for the worst strategy. |
+| `TestResponsesArePacedOrRefusedBeforeTheirFirstByte` | It failed in 4 of 150 runs, because up to nine readers started within the unused time of an idle link. A long read now forfeits that time: 0 of 600. |
+| `waitForProgress` of the simulation | 75b83e0 dropped its last entry. Restored. |
