@@ -53,9 +53,6 @@ func newDecodingMode(maxArrayLength int) cbor.DecMode {
 // Encode returns the canonical encoding of value. It panics if the type of value
 // has no CBOR representation, which is a programming error.
 func Encode(value any) []byte {
-	if entry, _ := value.(*Entry); entry != nil && entry.Update != nil && entry.Validate() == nil {
-		return entry.Update.encodeAsEntry()
-	}
 	data, err := encodingMode.Marshal(value)
 	if err != nil {
 		panic(fmt.Sprintf("encode %T: %v", value, err))
@@ -67,9 +64,6 @@ func Encode(value any) []byte {
 // code CodeMalformed, or CodeUnsupportedVersion for a versioned format.
 func Decode[T any](data []byte) (*T, error) {
 	value := new(T)
-	if entry, isEntry := any(value).(*Entry); isEntry && entry.decodeUpdate(data) {
-		return value, nil
-	}
 	mode := decodingMode
 	if _, isRegistry := any(value).(*UnitRegistry); isRegistry {
 		mode = registryDecodingMode

@@ -17,7 +17,11 @@ import (
 //
 //	`cbor:"1,keyasint,omitempty,omitzero" json:"name,omitzero"`
 
-const cborEmptyMap = 0xa0
+// First bytes of a CBOR array and map, to which a length below 24 is added.
+const (
+	cborArrayType = 0x80
+	cborEmptyMap  = 0xa0
+)
 
 // encodeExtensible encodes structure, which has a blank field, fewer than 23 others, and extension.
 // It encodes each field once: extensible structures nest, so a second pass would cost 2^depth. The
@@ -79,6 +83,11 @@ func decodeExtensible(data []byte, structure any, baseFieldCount byte) error {
 }
 
 type plainEnvelope Envelope
+
+// MarshalCBOR implements cbor.Marshaler.
+func (e *Envelope) MarshalCBOR() ([]byte, error) {
+	return encodeExtensible((*plainEnvelope)(e), &e.EnvelopeExtension)
+}
 
 // UnmarshalCBOR implements cbor.Unmarshaler.
 func (e *Envelope) UnmarshalCBOR(data []byte) error {

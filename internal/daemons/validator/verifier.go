@@ -50,13 +50,7 @@ func newEntryVerifier(verifiedCount prometheus.Counter) *entryVerifier {
 
 // verifyEntry is a chain.EntryVerifier for one network.
 func (v *entryVerifier) verifyEntry(networkID protocol.Hash, storeKeys *protocol.DepotKeys, entry *protocol.Entry) error {
-	key := verificationKey{storeKeys: storeKeys}
-	if entry.Update != nil && entry.Validate() == nil {
-		key.hash = entry.Update.ComputeHash()
-	} else {
-		key.hash = protocol.HashValue(entry)
-	}
-	return v.verifyOnce(key, func() error {
+	return v.verifyOnce(verificationKey{hash: protocol.HashValue(entry), storeKeys: storeKeys}, func() error {
 		v.verifiedCount.Inc()
 		return chain.VerifyEntrySignatures(networkID, storeKeys, entry)
 	})
