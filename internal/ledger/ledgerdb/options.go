@@ -25,6 +25,9 @@ func newPebbleOptions(fs vfs.FS, logger *slog.Logger) *pebble.Options {
 		// From this version the write-ahead log records what was synced, so recovery tells
 		// corruption from a torn tail instead of silently dropping durable blocks.
 		FormatMajorVersion: pebble.FormatWALSyncChunks,
+		// A large value starts its own table block, in every level. By default it joins a block that is
+		// less than 90% full, and each read of a log hash there would also load the unit registry.
+		Levels: [7]pebble.LevelOptions{{BlockSizeThreshold: 1}},
 	}
 }
 
