@@ -38,3 +38,15 @@ Sharing 28 verification slots among the seven validators of the benchmark lowere
 
 - **Batch verification under ZIP-215.** By operation counts, an entry would take about 90 us instead of 180. It needs a second rule in three verifiers forever, and gains nothing while entries arrive one by one, as they do at the real period.
 - **Removing the vote log's fsync.** With all files on tmpfs, the p99 was 0.96 to 1.01 s against 1.07 to 1.09 s, so all writes together cost 0.1 s.
+
+## Only the libraries
+
+Release 0.3 asked whether both special paths still pay. The bursts are the p99 of `BenchmarkSubmitToCommit` in three alternating runs on 32 Intel vCPUs with little other load.
+
+| Variant | Burst of 1,400, ms | Burst of 14,000, s | Core-seconds per round of `compact/spread.toml`, one run |
+| --- | --- | --- | --- |
+| Both paths | 160, 160, 164 | 1.31, 1.22, 1.20 | 134 |
+| **The library encodes certificates** | 207, 187, 191 | 1.69, 1.37, 1.44 | Not measured |
+| The library also verifies all signatures (commit 6df6647) | 312, 263, 250 | 2.15, 1.97, 1.93 | 138 |
+
+The second encoder and decoder is removed, for 30 ms in a burst of a whole round. The tables stay. The [CPU target](depot-cpu.md) is missed with or without them, but their 208 lines save 70 ms in such a burst, and a quarter of the time of a large one.
