@@ -37,11 +37,11 @@ Nothing dominates. The [roofline](release-targets.md#cpu-roofline) of 26 core-se
 
 ## One certificate per batch
 
-It was not built. The profile bounds its gain: in a burst, all that stores sign outside TLS is 0.7 core-seconds a round, and validators verify a round's attestations in 1.0. With the entry stores' share, that is an estimated 4% of a burst. Spread uploads reach a holder 80 ms apart, so its batches would have one update unless receipts waited. The format would also stay in receipts and both auditors forever. Its remaining merit is the ledger's size, 127 instead of 521 bytes per update in a prototype with batches of 32.
+It was not built. The profile bounds its gain: in a burst, all that stores sign outside TLS is 0.7 core-seconds a round, and validators verified a spread round's attestations in 1.0. With the entry stores' share, that is an estimated 4% of a burst. Spread uploads reach a holder 80 ms apart, so its batches would have one update unless receipts waited. The format would also stay in receipts and both auditors forever. Its remaining merit is the ledger's size, 127 instead of 521 bytes per update in a prototype with batches of 32.
 
 ## Publication
 
-In the profiled burst, stores attested the model 64 to 79 ms after the deadline of the last round, whose publication took 343 ms. Speculation had left no sum to compute. The rest is the model's block and the reader's download of 8 MB beside the opening of the next round; those were not timed apart.
+In the profiled burst, stores attested the model within 1 ms of starting on the cutoff of the last round, whose publication took 343 ms. Speculation had left no sum to compute. The rest is the blocks of the cutoff and the model, and the reader's download of 8 MB beside the opening of the next round; those were not timed apart.
 
 ## Not tried
 
