@@ -62,15 +62,17 @@ var verdictExplanations = map[protocol.Verdict]string{
 // staleReleaseRounds is two days, or eight candidates, with the default parameters.
 const staleReleaseRounds = 576
 
-// describeStaleRelease returns a warning if scores keep a replaced or old model at the stops, or "".
+// describeStaleRelease returns a note if the stops serve a replaced model, or an old one because of scores, or "".
 func describeStaleRelease(state *protocol.Release, roundNumber uint64) string {
 	const remedy = `; run "evaluate" with and without --training on some stops' files, and propose force-release if training is ahead`
+	const replacedText = "stops still serve the model from before replace-model or the protocol upgrade"
+	isWithheld := !state.IsHeld && state.LastVerdict == protocol.VerdictNotBetter
 	switch age := roundNumber - state.Released.Round; {
-	case state.IsHeld || state.LastVerdict != protocol.VerdictNotBetter:
-		return ""
+	case state.Released.Round < state.ReplacedRound && isWithheld:
+		return "warning: " + replacedText + remedy
 	case state.Released.Round < state.ReplacedRound:
-		return "warning: stops still serve the model from before replace-model or the protocol upgrade" + remedy
-	case age >= staleReleaseRounds:
+		return replacedText
+	case age >= staleReleaseRounds && isWithheld:
 		return fmt.Sprintf("the released model is %d rounds old: either training has converged, or scores withhold its gains%s", age, remedy)
 	default:
 		return ""
