@@ -60,9 +60,35 @@ With a default of 0.02, the loss of a new model no longer fell visibly in the fi
 same bound hardly helps: 0.004 lowered the loss under an implant by 10% from 0.379 to 0.366. The default
 stays, and the docs tell operators to lower the bound once the model has converged.
 
+## Settings of the attack table
+
+Cells are **synthetic / Montevideo**, for the worst attack, seed and round.
+Losses are relative to the last model of a run without attack, defenses and noise, which has 0.145 / 0.083 after 1,000 rounds.
+*Installed* is the loss after the local comparison, and *at stops* also after the guard. No honest update was excluded in any run.
+The figures of this section are those of release 0.2.0, whose reference also trained on the hours that units hold out.
+
+| Case | Released model | Installed | At stops | Flags |
+| --- | --- | --- | --- | --- |
+| No attack, round 1,000 | 1.02 / 1.01 | 1.03 / 1.01 | 1.02 / 1.00 | `--attacks= --measure-from 1000` |
+| Attacks by 10%, rounds 500 to 1,000 | 1.14 / 1.94 | 1.14 / 1.94 | 1.07 / 1.02 |  |
+| Attacks by 20% | 1.29 / 10.75 | 1.21 / 2.38 | 1.09 / 1.02 |  |
+| Eight of them, with 90% of the honest units offline; nothing is released | 11.22 / 2.45 | 11.22 / 2.45 | 1.08 / 1.02 | `--offline 90` |
+| `recent-week` by 20%, with 65% offline † | 1.67 / 1.22 | 1.67 / 1.20 | 1.11 / 1.02 | `--offline 65` |
+| Attacks by 20% from round 1,000 to 2,000, also with 90% offline | 1.04 / 1.05 | 1.05 / 1.03 | 1.04 / 1.01 | `--clean-rounds 1000 --measure-from 1000 --rounds 2000` |
+| `hubs` or `quiet-day` by 10%, to round 3,500 † | 1.04 / 1.31 | 1.04 / 1.02 | 1.04 / 1.01 | The same with `--rounds 3500` |
+| The same by 20% † | 3.33 / 1.98 | 1.77 / 1.03 | 1.04 / 1.01 | The same |
+| 300 rounds after the data changes, no attack | 1.06 / 1.04 | 1.06 / 1.04 | 1.04 / 1.01 | `--change-data --clean-rounds 700 --measure-from 1000` |
+| The same with false scores by 20% | 1.10 / 1.13 | 1.11 / 1.13 | 1.06 / 1.02 | The same |
+| The same with ascent by 20% | 1.22 / 3.02 | 1.19 / 1.47 | 1.07 / 1.02 | The same |
+| The same if all suspects are revoked after 100 rounds | 1.11 / 1.06 | 1.11 / 1.06 | 1.06 / 1.01 | Also `--revoke-suspects` |
+
+† [Tuned attacks](adaptive-attacks.md#a-second-search), with `--stops 600 --sample-size 60` / `--sample-size 68`. At the default sizes, 3.33 / 1.98 becomes 1.04 / 1.79. The other attack rows omit them, and had a looser guard.
+
+The untrained model has 11.22 / 2.45, and the change of the data leaves the released one at 2.46 / 1.63.
+
 ## Each attack against the final defenses
 
-Cells are synthetic / Montevideo, with the [method](../docs/learning.md#attacks) of the manual.
+Cells are ratios for synthetic / Montevideo, as [above](#settings-of-the-attack-table).
 These are the attacks by 20% from the first round. Most scale their update to the bound.
 
 | Attack | Each attacker submits | Training model | Released model | At stops |
