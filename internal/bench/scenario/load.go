@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -42,6 +43,7 @@ func (d *Deployment) RunLoad(ctx context.Context, shard devnet.Shard, output io.
 	if err != nil {
 		return err
 	}
+	network.Genesis.Units = nil // Each garbage collection would scan the list, which no unit needs.
 	reader, err := client.Open(network, client.Options{})
 	if err != nil {
 		return err
@@ -134,7 +136,9 @@ func (l *loadShard) run(ctx context.Context, reader *client.Client, onReady func
 
 // prepareStorm syncs the units of the catch-up storm.
 func (l *loadShard) prepareStorm(ctx context.Context, reader *client.Client) (err error) {
-	if l.storm, err = fleet.PrepareStorm(ctx, l.buildShardConfig(l.Catchup.UnitCount, "returning-unit")); err != nil {
+	stormConfig := l.buildShardConfig(l.Catchup.UnitCount, "returning-unit")
+	stormConfig.ArrivalSeconds = cmp.Or(l.Catchup.ArrivalSeconds, stormConfig.ArrivalSeconds)
+	if l.storm, err = fleet.PrepareStorm(ctx, stormConfig); err != nil {
 		return err
 	}
 	result, err := reader.Sync(ctx)

@@ -122,7 +122,13 @@ func (m *merger) addEvent(event *Event) error {
 }
 
 func (r *CatchupReport) addStormUnit(event *fleet.Event) {
-	r.UnitCount++
+	if r.UnitCount++; r.UnitCount == 1 || event.SubmitTime.Before(r.startTime) {
+		r.startTime = event.SubmitTime
+	}
+	if event.SeenTime.After(r.endTime) {
+		r.endTime = event.SeenTime
+	}
+	r.TotalSeconds = measureSeconds(r.startTime, r.endTime)
 	r.SecondsMax = max(r.SecondsMax, measureSeconds(event.SubmitTime, event.SeenTime))
 	r.ModelSecondsMax = max(r.ModelSecondsMax, measureSeconds(event.SubmitTime, event.ModelTime))
 	r.BytesMax = max(r.BytesMax, event.SentBytes+event.ReceivedBytes)

@@ -19,13 +19,16 @@ const (
 	// Their period covers a publication and an upload on new connections with a round trip of 20 ms.
 	minMissedRoundPeriod          Seconds = 0.75
 	missedRoundPeriodPerParameter Seconds = 0.375e-6
+	// missedRoundPeriodPerUnit covers the sample, which validators, stores and the observer draw in turn.
+	missedRoundPeriodPerUnit Seconds = 0.5e-6
 	// missedRoundExpiry is the number of rounds within which the proposal that ends them must commit.
 	missedRoundExpiry = 100
 )
 
 func (s *Scenario) buildMissedRoundConfig() *protocol.Config {
 	config := s.buildConfig()
-	config.Parameters = s.buildParameters(minMissedRoundPeriod + missedRoundPeriodPerParameter*Seconds(s.Model.ParameterCount))
+	config.Parameters = s.buildParameters(minMissedRoundPeriod + missedRoundPeriodPerParameter*Seconds(s.Model.ParameterCount) +
+		missedRoundPeriodPerUnit*Seconds(s.Fleet.UnitCount))
 	config.Parameters.SampleSize, config.Parameters.MinUpdates, config.Parameters.MinBlockInterval = 1, 1, 0
 	config.Parameters.MinRoundDuration = config.Parameters.RoundPeriod / 2
 	return config
@@ -38,10 +41,10 @@ func (o *observer) runMissedRound(ctx context.Context, view *client.View) error 
 	if o.missedCount == o.Catchup.MissedCount {
 		return nil
 	}
-	for unitIndex := len(o.unitKeys); unitIndex < o.Fleet.UnitCount+o.Compromised.UnitCount; unitIndex++ {
-		o.unitKeys = append(o.unitKeys, devnet.DeriveUnitKey(o.Seed, unitIndex))
+	if o.unitKeys == nil {
+		o.unitKeys = devnet.DeriveUnitPublicKeys(o.Seed, o.Fleet.UnitCount+o.Compromised.UnitCount)
 	}
-	key := o.unitKeys[slices.IndexFunc(o.unitKeys, func(key *protocol.PrivateKey) bool { return round.IsSampled(key.GetPublicKey()) })]
+	key := devnet.DeriveUnitKey(o.Seed, slices.IndexFunc(o.unitKeys, round.IsSampled))
 	delta := make([]float32, update.ComputeLayout(&config.Schema).GetLength())
 	for index := range min(len(delta), protocol.ChunkLength) {
 		delta[index] = rand.Float32()

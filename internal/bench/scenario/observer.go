@@ -30,7 +30,7 @@ type observer struct {
 	// missedCount counts the missed rounds whose update was saved.
 	missedCount uint64
 	// unitKeys is empty until the first missed round.
-	unitKeys []*protocol.PrivateKey
+	unitKeys []protocol.PublicKey
 }
 
 // RunObserver records and audits every round of the run, and prints its progress to output.
@@ -54,7 +54,9 @@ func (d *Deployment) RunObserver(ctx context.Context, output io.Writer) (err err
 }
 
 func (o *observer) run(ctx context.Context) error {
-	o.log.record(Event{Network: o.network})
+	network := *o.network
+	network.Genesis.Units = nil // The report verifies only receipts with it.
+	o.log.record(Event{Network: &network})
 	fmt.Fprintf(o.output, "observing network %s\n", o.network.ID)
 	finishedRounds := make(chan *RoundEvent, o.countRounds())
 	group, ctx := errgroup.WithContext(ctx)

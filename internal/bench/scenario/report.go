@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"text/tabwriter"
+	"time"
 
 	"github.com/ciderlane/fedledger/internal/bench/history"
 	"github.com/ciderlane/fedledger/protocol"
@@ -60,10 +61,14 @@ type CatchupReport struct {
 	// SecondsMax is the time of a sync, with handshakes and without the model. BytesMax and
 	// RequestCountMax cover the same.
 	SecondsMax Seconds `json:"catchup_seconds_max"`
-	// ModelSecondsMax is from the start of the storm until the last unit holds the model.
+	// TotalSeconds is from the start of the first sync to the end of the last.
+	TotalSeconds Seconds `json:"catchup_total_seconds"`
+	// ModelSecondsMax is the time of a sync and the download of the model.
 	ModelSecondsMax Seconds `json:"catchup_model_seconds_max"`
 	BytesMax        uint64  `json:"catchup_bytes_max"`
 	RequestCountMax uint64  `json:"catchup_request_count_max"`
+
+	startTime, endTime time.Time
 }
 
 // RoundReport holds the figures of one measured round.

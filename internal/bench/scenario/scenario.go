@@ -155,6 +155,8 @@ type CatchupSettings struct {
 	// MissedCount aggregated rounds of one update precede the rounds of the fleet. Each takes 1.5 s at
 	// full size.
 	MissedCount uint64 `toml:"missed_rounds"`
+	// ArrivalSeconds delays the return of each unit after the opening of Round. The default is that of the fleet.
+	ArrivalSeconds fleet.Distribution `toml:"arrival_seconds"`
 	// DownloadModel makes the returning units also download the 8-bit copy.
 	DownloadModel bool `toml:"download_model"`
 }
@@ -285,8 +287,8 @@ func (s *Scenario) validate() error {
 	if err := errors.Join(errs...); err != nil {
 		return err
 	}
-	fleetConfig := s.buildFleetConfig()
-	return errors.Join(s.buildConfig().Validate(), fleetConfig.Validate(), s.validateCopies())
+	fleetConfig, stormConfig := s.buildFleetConfig(), fleet.Config{ArrivalSeconds: s.Catchup.ArrivalSeconds}
+	return errors.Join(s.buildConfig().Validate(), fleetConfig.Validate(), stormConfig.Validate(), s.validateCopies())
 }
 
 // checkRange requires low <= value <= high, which NaN does not satisfy.

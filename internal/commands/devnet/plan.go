@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
+	"sync"
 
 	"github.com/ciderlane/fedledger/internal/daemons/config"
 	"github.com/ciderlane/fedledger/internal/daemons/validator"
@@ -52,11 +54,26 @@ func DeriveUnitKey(seed uint64, unitIndex int) *protocol.PrivateKey {
 	return protocol.NewPrivateKey(protocol.HashValue([]any{"fleet unit key", seed, unitIndex}))
 }
 
+// DeriveUnitPublicKeys returns the public keys of the first count units, by index.
+func DeriveUnitPublicKeys(seed uint64, count int) []protocol.PublicKey {
+	keys, workerCount := make([]protocol.PublicKey, count), runtime.GOMAXPROCS(0)
+	var workers sync.WaitGroup
+	for workerIndex := range workerCount {
+		workers.Go(func() {
+			for unitIndex := workerIndex; unitIndex < count; unitIndex += workerCount {
+				keys[unitIndex] = DeriveUnitKey(seed, unitIndex).GetPublicKey()
+			}
+		})
+	}
+	workers.Wait()
+	return keys
+}
+
 // ListUnits returns the first count units, sorted by key for a genesis.
 func ListUnits(seed uint64, count int) []protocol.Unit {
 	units := make([]protocol.Unit, count)
-	for unitIndex := range units {
-		units[unitIndex] = protocol.Unit{Key: DeriveUnitKey(seed, unitIndex).GetPublicKey(), Name: fmt.Sprintf("stop-%d", unitIndex)}
+	for unitIndex, key := range DeriveUnitPublicKeys(seed, count) {
+		units[unitIndex] = protocol.Unit{Key: key, Name: fmt.Sprintf("stop-%d", unitIndex)}
 	}
 	slices.SortFunc(units, protocol.CompareUnits)
 	return units
