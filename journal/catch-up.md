@@ -33,7 +33,7 @@ a hostile depot could hold up each of up to six steps.
 | A quarter of a store's CPU decoded and encoded summaries | It sends the stored bytes |
 | An endless head cost two TLS records | A store must declare the length of a small response |
 
-Each row is one run on separate machines, in which the load generators were saturated. Changes of one row were not measured apart, and
+Each row is one run on separate machines, and in all but the last the load generators were saturated. Changes of one row were not measured apart, and
 check-ins and the data path changed between the rows.
 
 | Run | Units that finished | Worst unit | Median |
@@ -44,8 +44,9 @@ check-ins and the data path changed between the rows.
 | The first five changes; 145 rounds | 5,000 | 8.4 s, 112 KB | 5.8 s, 54 KB |
 | All changes; 152 rounds, other machines | 5,000 | 10.8 s, 78 KB | 3.7 and 8.1 s on the two load machines, 56 KB |
 | All changes; about 400 rounds | 4,997 | 12.6 s, 209 KB | 8.7 s, 122 KB |
+| Later data path; 152 rounds, nine load machines instead of two | 5,000 | 1.6 s, 63 KB | |
 
-The three failures of the last row spent all 10 s of their `Sync` in one pass, mostly in handshakes, and so never retried.
+The three failures after 400 rounds spent all 10 s of their `Sync` in one pass, mostly in handshakes, and so never retried.
 A unit that has some heads now gets a second pass in any case. On eight cores of an overloaded machine, with a small
 model, 4,436 units finished with 0.2.0, 4,499 before this change and 4,869 after it, in one run each; the times of
 18 to 41 s followed the machine's load. The profiles had no hot spot: TLS handshakes took 28% on both sides, and the

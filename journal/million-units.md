@@ -50,3 +50,27 @@ two to four stores, and no running units, so every round was void.
 | Audit of 11 rounds with a swap, in Go; of round 2, in Python | 7.7 s; 70 s |
 
 Not solved: every unit and command still reads the whole genesis file.
+
+## Running units
+
+Each row is one run, with two depots down, 42 KB updates, 30% dropout and copies without dithering. All units checked in, all
+timely updates were saved, and the audits passed. The separate machines had 8 cores, 20,000 descriptors per process, 1,000 Mbit/s,
+20 ms and BBR; nine more ran 27 load processes. Every process wrote CPU profiles. The roofline counts only patches and updates.
+
+| Units, sampled | Machines, period | Rounds, s | Mean patch | Roofline, s | Store peak | Depot CPU per round, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 50,000, 1,500 | One, 30 s | 1.2, 1.1 | 579 KB | | 459 MB | 66, 64 |
+| 200,000, 20,000 | Separate, 50 s | 17.8, 18.2, 18.3 | 333 KB | 14.4 | 780 MB | 396 to 406 |
+| 1,000,000, 30,000 | Separate, 110 s | 38.3 | 579 KB | 33.4 | 1,137 MB | 966 |
+
+The last row is `compact/million.toml` with one measured round and no returning units, so its catch-up is unmeasured. A validator
+peaked at 320 MB. Two of the load processes, with 37,000 units each, took at most 1.7 GB and 158 core-seconds in the whole run.
+
+These runs and the code showed further costs, none of which is fixed:
+
+- **Old copies are not exercised.** The harness has 60 past copies, but 16% of these units would have an older one, which makes
+  their patches larger. A round would then have about 230 bases, and the patch cache holds the size of 20 copies, so by
+  calculation a store would encode the same patches repeatedly. Both numbers should grow with units / sampled units.
+- **Connections.** A sampled unit made 14.9 attempts to connect, against 5.8 to 9.0 at 200,000 units. The store that was inspected held 9,592
+  descriptors, near its limit of half of 20,000. In two minutes of its profile, handshakes took 18% and garbage collection 22%.
+- **A dead depot turns plain check-ins off.** A unit that cannot connect uses TLS for twelve periods, although that failure says nothing about TLS.
