@@ -120,7 +120,7 @@ func (d *download) resumeFrom(ctx context.Context, current source, limits *timeo
 		// What other sources have delivered since the request arrives a second time.
 		isPrompt := time.Since(askTime) < d.client.getRaceConfig(0).HedgeDelay
 		if !isPrompt && !d.isSingleSource.Load() && d.receivedSize.Load()-receivedSize > flow.MaxRepeatedDownloadSize {
-			return hedge.ErrNotNeeded
+			return errOutdatedResponse
 		}
 		expectedSize := getExpectedSize(response, d.maxSize-position*positionSize, d.hasSegments && !d.isPatch(response))
 		if err := turn.Take(expectedSize); err != nil {
@@ -129,6 +129,9 @@ func (d *download) resumeFrom(ctx context.Context, current source, limits *timeo
 		d.lastSource, d.responseSize = current, int64(expectedSize)
 		return receive(response, io.TeeReader(body, io.MultiWriter(turn, &d.receivedSize)), position)
 	})
+	if errors.Is(err, errOutdatedResponse) {
+		return d.resumeFrom(ctx, current, limits, turn)
+	}
 	if refusal, isRefusal := errors.AsType[*transport.ResponseError](err); isRefusal && position > 0 &&
 		refusal.Status == http.StatusRequestedRangeNotSatisfiable && !d.hasSegments {
 		d.isSingleSource.Store(true) // Another source may have sent too many bytes.
@@ -136,6 +139,8 @@ func (d *download) resumeFrom(ctx context.Context, current source, limits *timeo
 	}
 	return err
 }
+
+var errOutdatedResponse = errors.New("response starts far before the position of the download")
 
 // newDownloadRequest returns a GET of path from store. With urgentRound, it claims the priority of
 // a unit that is sampled in that round, and so waits for its turn instead of being refused.

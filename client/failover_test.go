@@ -101,7 +101,7 @@ func TestLateResponseIsDeclinedIfItWouldRepeatManySegments(t *testing.T) {
 				}
 				honest.ServeHTTP(writer, request)
 			})
-			setFaults(network.Stores[2:], mockstore.RefuseWith(protocol.CodeNotFound))
+			setFaults(network.Stores[2:], mockstore.NeverRespond())
 			testutil.RequireValue(c.GetModel(t.Context(), c.GetView().GetTrainingFile()))
 			testutil.RequireEqual(t, "request count", requestCount.Load(), expectedCount)
 		})

@@ -86,7 +86,9 @@ func (c *Client) Submit(ctx context.Context, key *protocol.PrivateKey, update *U
 		return nil, fmt.Errorf("%w: read the blob: %w", errStorage, err)
 	}
 	// An uplink is rarely faster than its downlink, so reaching that rate needs no comparison.
-	race := flow.NewRace(c.getRaceConfig(cmp.Or(c.uplinkRate.Load(), c.downlinkRate.Load())))
+	config := c.getRaceConfig(cmp.Or(c.uplinkRate.Load(), c.downlinkRate.Load()))
+	config.SufficientRate = min(config.SufficientRate, flow.SufficientUploadRate)
+	race := flow.NewRace(config)
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	s.offerToDepots(race)
 	if s.hasSentLastByte.Load() && update.Size >= minMeasuredSize {

@@ -30,7 +30,7 @@ type interval struct {
 	size     int
 	// hasWaited tells whether the rate delayed a writer.
 	hasWaited bool
-	// isSpare is set while the round has no transfers. The capacity then grows slowly, because the
+	// isSpare is set if the round sent nothing. The capacity then grows slowly, because the
 	// socket buffers of hundreds of readers would turn an overshoot into seconds of loss.
 	isSpare bool
 }

@@ -74,7 +74,7 @@ const (
 	downloadFraction = 0.22
 	// While the round has transfers and the link a queue, the fraction of the link for all other
 	// shares halves in each interval, down to minSpareFraction. Otherwise it grows by spareStep.
-	minSpareFraction = 0.04
+	minSpareFraction = 0.06
 	spareStep        = 0.02
 	// idleSpareFraction drains a long queue between rounds, which would delay the votes.
 	idleSpareFraction = 0.6
@@ -114,7 +114,9 @@ const (
 	// A transfer within targetDurationFactor hedge delays is fast enough.
 	targetDurationFactor = 3
 	// sufficientRate, in bytes per second, is fast enough for a transfer of any size.
-	sufficientRate = 650e3
+	sufficientRate = 1e6
+	// SufficientUploadRate is lower, because a busy store proves only maxUploadWindow segments per windowDelay.
+	SufficientUploadRate = 650e3
 	// A source may be maxSlowdown times slower than the link while it meets the target duration.
 	maxSlowdown = 4
 	// priorRateDivisor discounts the rate of a burst, which takes at least minBurstDuration, and then
@@ -123,8 +125,8 @@ const (
 	minBurstDuration = time.Millisecond
 	// unreportedDownloadSize is half of a TLS record, which is unreadable until it is complete.
 	unreportedDownloadSize = 8 << 10
-	// minComparedSegments give a usable rate of a slow link.
-	minComparedSegments = 3
+	// With minComparedSegments, the segment that is under way overstates a rate by at most 1/minRateFraction.
+	minComparedSegments = 2
 	// minRateFraction is the part of the reference rate that the active source must achieve.
 	minRateFraction = 2.0 / 3
 	// A source has resultDelayFactor hedge delays for its result, doubled at most

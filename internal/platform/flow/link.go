@@ -223,6 +223,7 @@ func (l *Link) chargeBytes(now time.Time, granted *Write) {
 	transfer.hasStarted = true
 	share.addressSize += float64(granted.Size) / float64(max(1, len(share.addressCounts)))
 	l.traffic.size += granted.Size
+	l.traffic.isSpare = l.traffic.isSpare && !granted.Transfer.spec.Class.isOpenRound()
 	l.idleTime = addLinkTime(l.idleTime, now, computeDuration(granted.Size, l.controller.getRate()))
 }
 
@@ -232,9 +233,8 @@ func (l *Link) endInterval(now time.Time) {
 	if l.traffic.hasWaited || float64(l.traffic.size) > minMeasuredRate*l.traffic.duration.Seconds() {
 		delay = l.getQueueingDelay()
 	}
-	l.traffic.isSpare = l.roundTransferCount == 0
 	l.controller.recordInterval(l.traffic, delay)
-	l.traffic, l.intervalStart = interval{}, now
+	l.traffic, l.intervalStart = interval{isSpare: true}, now
 	switch {
 	case l.CountRoundBacklog() > 0, delay > minQueueDelay && (l.roundTransferCount > 0 || l.isPublishing):
 		l.spareFraction = max(minSpareFraction, l.spareFraction/2)

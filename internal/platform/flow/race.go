@@ -140,7 +140,8 @@ func (r *Race) RecordGrant(now time.Time, sourceID, remainingSize int) (isActive
 	minRate := min(targetRate, minRateFraction*r.getReferenceRate(sourceID))
 	// Progress arrives in segments. Each change of the source wastes what is in flight, so changes
 	// become rarer once an honest source must have been among them.
-	maxLead := (r.config.HedgeDelay + computeDuration(min(remainingSize, protocol.SegmentSize), minRate)) << min(max(0, r.turnCount-protocol.WeakQuorum), maxAskDelayDoublings)
+	maxLead := max(r.config.HedgeDelay, r.config.HedgeDelay*3/4+computeDuration(min(remainingSize, protocol.SegmentSize), minRate))
+	maxLead <<= min(max(0, r.turnCount-protocol.WeakQuorum), maxAskDelayDoublings)
 	// Two sources could otherwise replace each other forever, without a result or a timeout.
 	maxLead = min(maxLead, maxLeadFactor*r.config.TargetDuration) << min(max(0, r.alternationCount-maxAskDelayDoublings), maxBackoffDoublings)
 	r.active = &turn{sourceID: sourceID, startTime: now, burstTime: now, dueTime: now.Add(maxLead), minRate: minRate, maxLead: maxLead}
@@ -187,7 +188,8 @@ func (r *Race) getReferenceRate(sourceID int) float64 {
 // resumed transfer first anyway.
 func (r *Race) RecordProgress(now time.Time, size int) (isSettled bool) {
 	active := r.active
-	if active.size += size; active.size <= minComparedSegments*protocol.SegmentSize && math.IsInf(r.getReferenceRate(active.sourceID), 1) {
+	active.size, active.comparisonEndTime = active.size+size, time.Time{}
+	if active.size < minComparedSegments*protocol.SegmentSize && math.IsInf(r.getReferenceRate(active.sourceID), 1) {
 		active.comparisonEndTime = active.startTime.Add(min(now.Sub(active.startTime)+active.maxLead*3/4, minComparedSegments*active.maxLead))
 	}
 	if active.burstSize += size; active.burstSize >= protocol.SegmentSize && r.config.KnownRate == 0 && r.turnCount <= protocol.WeakQuorum+protocol.MaxFaultyDepots {
@@ -243,11 +245,14 @@ func (r *Race) listRecentMeasurements(maxCount int) []measurement {
 // GetRate returns the rate of the link. One source can raise it, but only three can lower it. So an
 // unknown rate stays zero, unless a source has shown that the link is no limit.
 func (r *Race) GetRate() float64 {
-	rate := max(r.priorRate, r.burstRate)
+	rate := r.burstRate
+	if len(r.measurements) < protocol.WeakQuorum {
+		rate = max(rate, r.priorRate)
+	}
 	for _, recent := range r.listRecentMeasurements(protocol.WeakQuorum) {
 		rate = max(rate, recent.provenRate)
 	}
-	if r.config.KnownRate == 0 && len(r.measurements) < protocol.WeakQuorum && minRateFraction*rate < r.config.SufficientRate {
+	if r.config.KnownRate == 0 && len(r.measurements) < protocol.WeakQuorum && minRateFraction*rate < min(r.config.SufficientRate, SufficientUploadRate) {
 		return 0
 	}
 	return rate
