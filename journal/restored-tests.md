@@ -25,8 +25,8 @@ timeout of 0.2 s and accepts none; its first 120 rounds saved 99.88%.
 | --- | --- | --- |
 | 843120c | Rounds exempt after a measured stall; waits for any later aggregated round; no content audit of void rounds after an outage; retention 1 to 10 min; `status --wait` 1 to 5 min; repeated `status`, syncs, proposals and overloaded uploads; failover timeout 5 s to 5 min; nginx lock timeouts; no test timeout; a poll counted for at most 1 s | All restored. `saveUpdates`, which had always repeated rounds, must succeed in the next round. Kept, because they are as strict: `waitForStores` before the Python auditor, the clock jump of the unsupported-version test, the stepped fleet (each permitted round must now aggregate), one more click in the explorer, and the start-up timeouts of the browsers. |
 | 79273db | The simulation brought back a ledger with the only honest copy of a block | Removed with the fix of the vote log ([vote-log.md](vote-log.md)), which has its own scenario. The simulation still supplies the *parent* of the last block if all its honest holders, at least three, lost their ledgers. |
-| 6affb88 | Link shares 0.95-1.05 to 0.3-1.1; rate estimate 1.05 to 1.3; two hostile depots 1.6 to 3 s | **Open**, see below. |
-| ccfc101 | Readers 1.2 to 1.3 of the link; the flood test pins the capacity | **Open**, see below. The pinned capacity stays. |
+| 6affb88 | Link shares 0.95-1.05 to 0.3-1.1; rate estimate 1.05 to 1.3; two hostile depots 1.6 to 3 s | Restored, see below. |
+| ccfc101 | Readers 1.2 to 1.3 of the link; the flood test pins the capacity | Restored, see below. The pinned capacity stays. |
 | 5decc30 | Generated scenarios: saved fraction 0.1 to 0.01, last rounds repeated | 0.1 again. The last three rounds must aggregate at once, and the others unless over two depots are faulty. |
 | 770c1f8 | `repeat_void_rounds`; `void` turned into `any`; retention 1 to 2 in `full-disks.toml` | Key removed, retention 1. Eight of ten files run with their own fleet, `min_updates`, outcomes and saved fraction, where the test had always used 1 update and 1%. The two large ones keep their checks on 100 units. Recovery limits stay at 120 s in the test, as they always were. |
 | 09bccb3 | Five releases to recover instead of one; the stop lost its readings | One release. The stop stays without readings, so its own check cannot hide a poisoned release. |
@@ -36,7 +36,7 @@ timeout of 0.2 s and accepts none; its first 120 rounds saved 99.88%.
 | 6f325ae | The release test turned two aggregation limits off | It keeps them off, since they would stop the attack before the release rule is tested. `TestExternalDefaultDefensesReleaseNoPoisonedModel` runs the attack with them on. |
 | 836fce4 | The attack started just after a nomination | It starts just after a release again, so the first candidate is only partly poisoned. |
 | 4cce71d | `force-release` if the first decision failed | Removed. The first decision must release. |
-| 12996b4 | Retention 4 to 0 in `compact/short-period.toml`, because audits fell behind | **Open**, see below. The rest of the commit fixed the harness. |
+| 12996b4 | Retention 4 to 0 in `compact/short-period.toml`, because audits fell behind | Restored, see below. The rest of the commit fixed the harness. |
 | 5b04d12 | Arrivals over 8 instead of 2 s beside Byzantine leaders | Kept, because each behavior must take effect. Later uploads have less time, and 99% must now be saved instead of 1%, with no void round. |
 | 5332932 | Periods doubled on few cores; longer missed rounds | `ScalePeriod` removed, missed rounds restored. |
 | 505bf41 | Periods five times as long under the race detector; one network at a time on two cores | Periods restored, and at least two networks at a time. |
@@ -47,7 +47,7 @@ timeout of 0.2 s and accepts none; its first 120 rounds saved 99.88%.
 | 88888f7 | A warm-up round hid the first opening in six scenarios | Warm-up rounds must aggregate, and `compact/first-round.toml` measures that opening. The six keep theirs, so that figures stay comparable. |
 | a91e7e1 | `allow_late_audits` | Already removed by 770c1f8, at the cost of the retention that is restored above. |
 | dbc923b | Prefetch beside hostile sources: 2 ranges instead of more than the window | Restored with its limits. |
-| 7ef8d03 | Five depots refused instead of staying silent | **Open**, see below. |
+| 7ef8d03 | Five depots refused instead of staying silent | Restored, see below. |
 | 1a4e156 | Three current depots instead of one after a restart | Three are the intended defense against retired keys. The test now also requires that zero to two do not suffice then, and that one does for a client that follows the ledger. The second test of that commit keeps three for the same reason. |
 | ccc85b8 | Scaling attack: one share, 100 rounds, no late detection; slower loss limits; recovery without defenses | Both shares, 220 rounds, early and late detection. `TestLossFallsWithoutAggregationLimits` has the old limits. The recovery test has the configuration that it had before those defenses became defaults. |
 | 0392835 | A key that is sampled in every round | The original key and loop, in virtual time. |
@@ -56,17 +56,16 @@ timeout of 0.2 s and accepts none; its first 120 rounds saved 99.88%.
 
 ## Limits that need the new transfers
 
-These fail at d4258c2, which has the new admission and replication but the old download race. The branch
-`restore-after-transfers` restores them.
+These failed at d4258c2. 3f0f801 restores them; nobody else has checked that commit yet.
 
-| Test | Limit | Measured |
-| --- | --- | --- |
-| `TestFloodsLeaveNineTenthsToTheRoundAndStarveNobody` | 0.95 to 1.05 of each weight | 0.53 for public readers, 0.80 for three other shares. It passes with `minSpareFraction` 0.06 instead of 0.04. |
-| `TestReadersYieldToARoundThatWaitsForTCP` | 1.2 | 1.26 |
-| `TestRaceTellsASlowSourceFromASlowLink` | 1.05 | 1.25 |
-| `TestTwoHostileGroupsCostOneTurnEach` | 1.6 s | 1.602 s stalled, 2.50 s slow |
-| `TestLateResponseIsDeclinedIfItWouldRepeatManySegments` beside five silent depots | 2 requests | 1 |
-| `compact/short-period.toml` with retention 4 | Every audit passes | Not run; it needs several machines |
+| Test | Limit | Measured before | Fix |
+| --- | --- | --- | --- |
+| `TestFloodsLeaveNineTenthsToTheRoundAndStarveNobody` | 0.95 to 1.05 of each weight | 0.53 | `minSpareFraction` 0.06 |
+| `TestReadersYieldToARoundThatWaitsForTCP` | 1.2 | 1.26 | Only bytes of the round raise the capacity quickly. |
+| `TestRaceTellsASlowSourceFromASlowLink` | 1.05 | 1.25 | Three measured sources replace the prior rate. |
+| `TestTwoHostileGroupsCostOneTurnEach` | 1.6 s | 2.50 s | A shorter lead, a comparison of two segments, and a sufficient rate of 1 MB/s. Uploads keep 650 KB/s, which this test does not cover. |
+| `TestLateResponseIsDeclinedIfItWouldRepeatManySegments` beside five silent depots | 2 requests | 1 | An outdated response is requested again at once. |
+| `compact/short-period.toml` with retention 4 | Every audit passes | | **Open:** restored, but not run |
 
 ## Results
 

@@ -1,1 +1,60 @@
 # Self-clocked transfers
+
+## Problem
+
+In 0.2.0, six gates admitted an upload, and timers started duplicates. With a saturated processor or disk, rounds
+saved nothing.
+
+## Design
+
+- `pacing.Admission` is the only queue of sampled units. Later stages go first: uploads, downloads, opening polls.
+- Each holder has a `flow.Window` that follows the delay of its acknowledgements, whichever resource causes it.
+- A replica gets a duplicate only if the others have overtaken it and a spare depot has room.
+- A unit keeps three opening polls, and sends a depot nothing more until that has answered.
+
+| Tried | Why it failed |
+| --- | --- |
+| Charge a window only for bytes that have arrived | The windows inflated. |
+| Send the oldest job first | It hid the queue from the delay. |
+| Judge holders only by relative lag | It missed equally thin links. |
+| Close the connection of a declined grant | It caused false failures. |
+| No downloads while uploads wait | The stages alternated. Without any limit, downloads took the link. |
+
+## Stripes or one source
+
+All figures below come from seven virtual machines with 8 cores, disks, 1,000 Mbit/s tunnels, 20 ms and BBR, whose
+processors can differ by a factor of two. Each cell is one run. Commit 9d4a5d1 (branch `striped-downloads`) downloads a
+unit's copy from three depots at once. Striped uploads were not built.
+
+| Transfer time, s | Stripes | One source |
+| --- | --- | --- |
+| Compact, healthy | 3.53, 3.57, 3.22; 10.5 requests per unit; 86-90 core-seconds | 3.22, 3.30, 3.34; 6.2; 79 |
+| A reduced reference round, two hostile | 13.51, 15.46; 18.7; 195-215 | 14.63, 14.75; 11.7; 193-200 |
+
+One source stays: it is as fast, and cheaper. In that reduced round, 3 streams per holder with a `windowDelay` of
+100 ms took 16.2 and 15.2 s, 8 with 140 ms 17.5 and 14.4, 5 with 300 ms 14.0 and 14.3, and 12 with 300 ms 14.2 and 13.6.
+
+## Against 0.2.0
+
+| Round time, s | 0.2.0 | 22be802 | Target |
+| --- | --- | --- | --- |
+| Reference, two throttle, period 40 s | 28.4, 26.3, 26.0 | 28.3, 27.6, 28.4 | 26.5 |
+| Reference, two stall | 26.5, 26.7, 27.7 | 27.6, 25.9, 26.2 | 26.5 |
+| Reference, healthy, period 32 s | 21.4, 21.0, 22.2 | 22.0, 20.1, 20.4 | 19.5 |
+| Compact with 254 KB, two throttle, period 14 s | 6.4, 5.2, 4.5 | 5.1, 4.9, 4.5 | 4.3 |
+| Compact with 42 KB, period 8 s: healthy / two throttle | | 2.2, 2.1, 2.0, 2.1 / 4.3, 2.8, 2.5, 3.9 | 1.5 / 2.0 |
+
+The reference runs of 22be802 had three load machines, and all others seven. Three were the bottleneck with 42 KB.
+
+**Beside throttling depots, the new path is slower, and a unit moves 4.29 instead of 4.17 MB.** Downloads end after
+19 s. Uploads wait 7 s for their admission, and the last 8 s carry only replicas, for which the incoming links bind.
+
+Starting downloads at `downloadGain / (1 + waiting uploads / k)` of the link spreads them over the round. With the
+shorter turns of 3f0f801, transfers beside throttling depots took 27.2 and 26.0 s at k = 2, and 27.7 and 25.1 s at
+k = 8. The extra bytes remained, so the long wait does not cause them. Three of six compact transfers took 5.8 s, and
+the runs do not tell which of the two changes causes that. The rule is therefore not adopted yet.
+
+## Open
+
+- The client still races with timers, so flow control is far above 2,500 lines.
+- A unit makes 100 to 170 connection attempts in an outage of 16 s, and a dial outlives its request.
