@@ -126,7 +126,7 @@ func Open(network *protocol.Network, options Options) (*Client, error) {
 		sources:         sources,
 		viewLock:        semaphore.NewWeighted(1),
 	}
-	c.transport = newTransport(options.DialContext, &c.traffic, len(options.Mirrors) > 0)
+	c.transport = c.newTransport(options.DialContext, len(options.Mirrors) > 0)
 	c.config.Store(&cachedConfig{hash: protocol.HashValue(&network.Genesis.Config), config: &network.Genesis.Config})
 	if options.StateDirectory != "" {
 		if c.storage, c.storageLock, err = openDirectoryStorage(options.StateDirectory, network.ID); err != nil {

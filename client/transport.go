@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/ciderlane/fedledger/internal/platform/archive"
+	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 )
 
@@ -38,8 +39,14 @@ type trafficCounter struct{ sentBytes, receivedBytes, requestCount atomic.Uint64
 type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
 
 // newTransport returns an HTTP client that counts its traffic and also reads file URLs and archives.
-func newTransport(dial dialFunc, counter *trafficCounter, hasMirrors bool) *transport.Client {
+func (c *Client) newTransport(dial dialFunc, hasMirrors bool) *transport.Client {
+	counter := &c.traffic
 	options := transport.ClientOptions{MaxConnectionsPerHost: maxConnectionsPerStore, IdleTimeout: idleConnectionTimeout}
+	if c.unitKey != nil { // Other clients are few, and open many connections at once.
+		options.GetRedialBackoff = func() flow.Backoff {
+			return flow.Backoff{Min: c.getDelayedRaceConfig().HedgeDelay, Max: c.getFailoverTimeout()}
+		}
+	}
 	if dial == nil {
 		dial, options.Proxy = transport.NewDialer().DialContext, http.ProxyFromEnvironment
 	}

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/protocol"
@@ -30,6 +31,9 @@ type ClientOptions struct {
 	StallTimeout time.Duration
 	// IdleTimeout closes a connection without a request. The default is 90 s.
 	IdleTimeout time.Duration
+	// GetRedialBackoff, unless nil, allows one dial to an address at a time. After a failed one, requests
+	// that need a connection fail with its error for a delay of that backoff, or until Close.
+	GetRedialBackoff func() flow.Backoff
 	// Proxy is http.Transport.Proxy. Pinned keys are checked through the proxy's tunnel.
 	Proxy func(*http.Request) (*url.URL, error)
 }
@@ -96,8 +100,11 @@ func (c *Client) getRoundTripper(serverKey protocol.PublicKey) http.RoundTripper
 		flag, _ := c.reservedNameFlags.LoadOrStore(serverKey, new(atomic.Bool))
 		pool.transport = newServerNameFallback(func(serverName string) *http.Transport { return c.newTransport(serverKey, serverName) }, flag.(*atomic.Bool))
 		pool.wrapped = pool.transport
+		if c.options.GetRedialBackoff != nil {
+			pool.wrapped = demandTracker{pool.wrapped}
+		}
 		if c.stack.WrapRoundTripper != nil {
-			pool.wrapped = c.stack.WrapRoundTripper(pool.transport)
+			pool.wrapped = c.stack.WrapRoundTripper(pool.wrapped)
 		}
 		c.pools[serverKey] = pool
 	}
@@ -125,21 +132,29 @@ func (c *Client) newTransport(serverKey protocol.PublicKey, serverName string) *
 		host, _, _ := net.SplitHostPort(address) // net/http always adds the port.
 		return newClientConfig(cmp.Or(serverName, host), serverKey, c.options.Key)
 	}
+	var limiters sync.Map
 	dial := func(ctx context.Context, network, address string, isTLS bool) (net.Conn, error) {
-		// A dial outlives the request that started it, so it needs its own timeout.
-		ctx, monitor := startStallMonitor(ctx, c.options.StallTimeout)
-		defer monitor.stop()
-		connection, err := c.openConnection(ctx, network, address)
-		if err == nil {
-			connection = newClientSocket(connection)
+		connect := func() (net.Conn, error) {
+			// A handshake outlives the request that started it, so it needs its own timeout.
+			ctx, monitor := startStallMonitor(ctx, c.options.StallTimeout)
+			defer monitor.stop()
+			connection, err := c.openConnection(ctx, network, address)
+			if err == nil {
+				connection = newClientSocket(connection)
+			}
+			if err == nil && isTLS {
+				connection, err = startTLS(ctx, connection, selectConfig(address))
+			}
+			if err != nil && ctx.Err() != nil {
+				return nil, context.Cause(ctx)
+			}
+			return connection, err
 		}
-		if err == nil && isTLS {
-			connection, err = startTLS(ctx, connection, selectConfig(address))
+		if c.options.GetRedialBackoff == nil {
+			return connect()
 		}
-		if err != nil && ctx.Err() != nil {
-			return nil, context.Cause(ctx)
-		}
-		return connection, err
+		limiter, _ := limiters.LoadOrStore(address, newDialLimiter())
+		return limiter.(*dialLimiter).runDial(getDemand(ctx), c.options.GetRedialBackoff(), connect)
 	}
 	return &http.Transport{
 		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
@@ -164,12 +179,21 @@ func (c *Client) newTransport(serverKey protocol.PublicKey, serverName string) *
 // openConnection dials with a deadline, which net.Dialer divides among the addresses of a host. If a
 // suspension of this process has used up that deadline but not ctx, it dials again.
 func (c *Client) openConnection(ctx context.Context, network, address string) (net.Conn, error) {
+	if c.options.GetRedialBackoff != nil {
+		// After a partition, the kernel's backoff of this SYN would delay all later requests.
+		var cancel context.CancelCauseFunc
+		ctx, cancel = context.WithCancelCause(ctx)
+		defer cancel(nil)
+		defer context.AfterFunc(getDemand(ctx), func() { cancel(errDialUnused) })()
+	}
 	for {
 		deadline := time.Now().Add(c.options.StallTimeout)
 		dialContext, cancel := context.WithDeadline(ctx, deadline)
 		connection, err := c.stack.OpenConnection(dialContext, network, address)
 		cancel()
-		if err == nil || ctx.Err() != nil || time.Now().Before(deadline) {
+		if err != nil && ctx.Err() != nil {
+			return nil, context.Cause(ctx)
+		} else if err == nil || time.Now().Before(deadline) {
 			return connection, err
 		}
 	}
