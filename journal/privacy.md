@@ -41,9 +41,15 @@ Each unit had its own key and record, so a second network on the same file drew 
 | One noise key for the device | Equal values only for equal counts, so a late row or another `aggregation` gives a second value. Two stops on one gateway would reveal equal counts. |
 | A record beside the sensor file | That directory is read-only under the systemd service. |
 | A setting for a shared directory | Unsafe by default. |
-| A locked record in the user's state directory, for each file, column and stop | Chosen. |
+| A locked record in the user's state directory, for each file, column and stop | Built first. Copies of a file, and units of different users, silently stayed independent. |
+| One record for the whole device | Two stops on one gateway would train on each other's counts. |
+| A directory in `/var/tmp` | Needs no administrator, but `PrivateTmp=` silently gives each service its own. |
+| A directory that all users can write | Any local user could read the series or choose its noise. |
+| **One directory in `/var/lib/fedledger`, owned by one user, and copies recognized by their readings** | Chosen. The service files of 0.2.0 can already write there, and every other setup is refused instead of separated. A user other than root needs one `install -d`. |
 
-A unit keeps its own record, which takes precedence, so earlier values never change. It fills that record's gaps from the device's, draws the rest under the lock, and writes the device's first. Copies of a file, and units of different users without a common `XDG_STATE_HOME`, stay independent. So do the factors on the loss.
+A unit keeps its own record, which takes precedence, so earlier values never change. It fills that record's gaps from the device's, draws the rest under the lock, and writes the device's first. The factors on the loss stay independent.
+
+To recognize a copy, each record has the exact hourly totals of its last two weeks, which do not depend on `aggregation`. They are compared at equal hours, after a conversion of the time zone. Allowing any shift would merge two quiet stops with one commuter each, and equal first bytes would merge stops whose files begin with zeros. The comparison is repeated at each training, so files that diverge stop sharing. A copy that is read with another `interval_label` has other totals, and is not recognized; one of the two settings is then wrong.
 
 ## Trainer commands
 

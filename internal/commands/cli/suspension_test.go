@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
@@ -19,6 +20,11 @@ const commandVariable = "FEDLEDGER_TEST_RUNS_COMMAND"
 func TestMain(m *testing.M) {
 	if os.Getenv(commandVariable) != "" {
 		os.Exit(Main())
+	}
+	noiseDirectory := testutil.RequireValue(os.MkdirTemp("", "fedledger-noise-"))
+	defer os.RemoveAll(noiseDirectory)
+	if err := os.Setenv(sensor.DeviceDirectoryVariable, noiseDirectory); err != nil {
+		panic(err)
 	}
 	m.Run()
 }

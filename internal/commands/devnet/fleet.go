@@ -14,6 +14,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/daemons/config"
 	"github.com/ciderlane/fedledger/internal/daemons/unit"
+	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 )
 
@@ -53,11 +54,11 @@ func (l *launcher) startFleet(ctx context.Context) ([]*Process, error) {
 		name := formatUnitName(processIndex)
 		arguments := []string{l.Executable, "unit", "--config", filepath.Join(l.Directory, name+".toml")}
 		// Each unit is its own device, whose noisy counts are deleted with the devnet.
-		stateDirectory, err := filepath.Abs(l.getUnitFilePath(processIndex, "state"))
+		noiseDirectory, err := filepath.Abs(l.getUnitFilePath(processIndex, "noise"))
 		if err != nil {
 			return nil, err
 		}
-		process, err := l.cluster.Start(ProcessSpec{Name: name, Arguments: arguments, Environment: []string{"XDG_STATE_HOME=" + stateDirectory}})
+		process, err := l.cluster.Start(ProcessSpec{Name: name, Arguments: arguments, Environment: []string{sensor.DeviceDirectoryVariable + "=" + noiseDirectory}})
 		if err != nil {
 			return nil, err
 		}

@@ -1,13 +1,13 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"os"
-	"os/user"
 	"path/filepath"
 	"slices"
 	"time"
@@ -92,20 +92,10 @@ func NewSensorSource(settings *config.Unit, genesis *protocol.Genesis, fileSyste
 		MayUseEarlierHours: func(clock trainer.Clock) bool {
 			return settings.TrainOnEarlierReadings || isUpgraded || isInGenesis && clock.IsNetworkNew
 		},
-		Path: settings.DataFile, Options: settings.Options, FS: fileSystem, Directory: settings.DataDirectory, DeviceDirectory: findNoiseDirectory(), Logger: logger,
-		LoadKey: func() (*protocol.PrivateKey, error) { return keyfile.Read(keyPath) },
+		Path: settings.DataFile, Options: settings.Options, FS: fileSystem, Directory: settings.DataDirectory, Logger: logger,
+		DeviceDirectory: cmp.Or(os.Getenv(sensor.DeviceDirectoryVariable), sensor.DefaultDeviceDirectory),
+		LoadKey:         func() (*protocol.PrivateKey, error) { return keyfile.Read(keyPath) },
 	}
-}
-
-// findNoiseDirectory returns the directory that all units of this user share, or "" without a home
-// directory. It is independent of unit.toml, so that no setting separates two networks.
-func findNoiseDirectory() string {
-	if stateDirectory := os.Getenv("XDG_STATE_HOME"); filepath.IsAbs(stateDirectory) {
-		return filepath.Join(stateDirectory, "fedledger", "noise")
-	} else if account, err := user.Current(); err == nil {
-		return filepath.Join(account.HomeDir, ".local", "state", "fedledger", "noise")
-	}
-	return ""
 }
 
 // NewTrainer returns the trainer that settings select, for the source of NewSensorSource. For

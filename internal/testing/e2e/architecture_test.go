@@ -34,7 +34,6 @@ func checkForecast(dataDirectory string) error {
 func TestExternalRolloutOfAnArchitectureLosesNoRoundOrForecast(t *testing.T) {
 	packagePath := testutil.RequireValue(filepath.Abs("../../../python/fedledger_trainer"))
 	t.Setenv("PYTHONPATH", filepath.Join(packagePath, "src")+":"+filepath.Join(packagePath, "examples"))
-	t.Setenv("XDG_STATE_HOME", t.TempDir())
 	scriptDirectory := t.TempDir()
 	scriptPath, mlpPath, gruPath := filepath.Join(scriptDirectory, "trainer.py"), filepath.Join(scriptDirectory, "mlp"), filepath.Join(scriptDirectory, "gru")
 	installTrainer := func(example, modelPath string) {

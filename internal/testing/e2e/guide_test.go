@@ -75,7 +75,7 @@ func listGuideMachines(t *testing.T) (machines []*guideMachine) {
 		directory := t.TempDir()
 		machines = append(machines, &guideMachine{roles, directory, append(variables,
 			"RELEASE="+release, "ARCHITECTURE="+runtime.GOARCH, "EXCHANGE="+exchange, "PREFIX="+directory+"/prefix",
-			"PATH="+directory+"/prefix/bin:"+os.Getenv("PATH"), "DIRECTORY="+directory+"/state")})
+			"PATH="+directory+"/prefix/bin:"+os.Getenv("PATH"), "DIRECTORY="+directory+"/state", sensor.DeviceDirectoryVariable+"="+directory+"/noise")})
 		return machines[len(machines)-1]
 	}
 	for depotIndex := range protocol.DepotCount {

@@ -2,6 +2,7 @@ package sensor
 
 import (
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -32,8 +33,15 @@ func TestNetworksOnOneDeviceShareEachNoisyCount(t *testing.T) {
 		}
 		sources[1].Path = filepath.Join(t.TempDir(), "link.csv")
 		testutil.RequireNoError(t, os.Symlink(first.Path, sources[1].Path))
+		for index, options := range []Options{{}, {Aggregation: AggregationMean}, {TimeZone: "America/Chicago"}} {
+			reader := joinOtherNetwork(t, first, byte(10+index), options)
+			reader.Path = filepath.Join(t.TempDir(), "copy.csv")
+			sources = append(sources, reader)
+		}
 		for hourCount := 200; hourCount < 204; hourCount++ {
-			writeFile(t, first.Path, buildFile(layout, hourCount, getRampCount))
+			for _, source := range sources {
+				writeFile(t, source.Path, buildFile(layout, hourCount, getRampCount))
+			}
 			counts := make([][]float32, len(sources))
 			var group sync.WaitGroup
 			for index, source := range sources {
@@ -86,12 +94,66 @@ func TestOtherColumnsAndStopsOfAFileHaveTheirOwnCounts(t *testing.T) {
 	}
 }
 
-func TestOnlyAUnitWithARecordTrainsWithoutThatOfTheDevice(t *testing.T) {
+func TestEditedCopySharesTheNoiseAndOtherStopsDoNot(t *testing.T) {
+	const hourCount = 3 * HoursPerWeek
+	getCommuterCount := func(hourOfDay int) func(int) int {
+		return func(hourIndex int) int { return max(0, 1-(hourIndex+HoursPerDay-hourOfDay)%HoursPerDay) }
+	}
+	for name, testCase := range map[string]struct {
+		getFirstCount func(int) int
+		secondFile    []byte
+		isShared      bool
+	}{
+		"other timestamp layout": {getRampCount, buildFile(time.RFC3339, hourCount, getRampCount), true},
+		"delayed copy":           {getRampCount, buildFile(time.DateTime, hourCount-2*HoursPerDay, getRampCount), true},
+		"corrected hours":        {getRampCount, buildFile(time.DateTime, hourCount, func(index int) int { return index + max(0, 1-index%10) }), true},
+		"copy of a quiet stop":   {getCommuterCount(7), buildFile(time.DateTime, hourCount, getCommuterCount(7)), true},
+		"other quiet stop":       {getCommuterCount(7), buildFile(time.DateTime, hourCount, getCommuterCount(8)), false},
+		"other busy stop":        {getRampCount, buildFile(time.DateTime, hourCount, func(index int) int { return index + index%2 }), false},
+	} {
+		first, clock := newTestSource(t, buildFile(time.DateTime, hourCount, testCase.getFirstCount)), newClock(hourCount, "UTC")
+		expected, second := loadNoisyCounts(t, first, clock), joinOtherNetwork(t, first, 2, Options{})
+		testutil.RequireNoError(t, os.Remove(first.Path))
+		second.Path = filepath.Join(t.TempDir(), "second.csv")
+		writeFile(t, second.Path, testCase.secondFile)
+		for index, count := range loadNoisyCounts(t, second, clock) {
+			if (count == expected[index]) != testCase.isShared {
+				t.Fatalf("%s: hour %d has the noisy counts %v and %v", name, index, expected[index], count)
+			}
+		}
+	}
+}
+
+func TestForecastOfANewUnitDoesNotReleaseEarlierHours(t *testing.T) {
+	first := newTestSource(t, buildFile(time.DateTime, 200, getRampCount))
+	loadNoisyCounts(t, first, newClock(200, "UTC"))
+	writeFile(t, first.Path, buildFile(time.DateTime, 250, getRampCount))
+	second, clock := joinOtherNetwork(t, first, 2, Options{}), newClock(250, "UTC")
+	second.MayUseEarlierHours = func(trainer.Clock) bool { return false }
+	testutil.RequireValue(second.LoadExactSeries(clock))
+	testutil.RequireEqual(t, "noisy hours", len(loadNoisyCounts(t, second, clock)), 200)
+}
+
+func TestUnitDoesNotTrainWithoutTheDirectoryOfTheDevice(t *testing.T) {
 	first, clock := newTestSource(t, buildFile(time.DateTime, 200, getRampCount)), newClock(200, "UTC")
 	expected := loadNoisyCounts(t, first, clock)
-	first.DeviceDirectory = first.Path
-	testutil.RequireEqual(t, "counts are equal", slices.Equal(loadNoisyCounts(t, first, clock), expected), true)
-	if _, err := joinOtherNetwork(t, first, 2, Options{}).LoadTrainingSeries(clock); err == nil || !strings.Contains(err.Error(), "XDG_STATE_HOME") {
-		t.Errorf("error is %v, expected the name of the variable", err)
+	foreignDirectory := "/" // It belongs to root.
+	if os.Geteuid() == 0 {
+		foreignDirectory = t.TempDir()
+		testutil.RequireNoError(t, os.Chown(foreignDirectory, 12345, 12345))
 	}
+	for _, directory := range []string{first.Path, foreignDirectory} {
+		checker := restartSource(first, Options{})
+		checker.IsReadOnly = true
+		for _, source := range []*FileSource{restartSource(first, Options{}), joinOtherNetwork(t, first, 2, Options{}), checker} {
+			var log strings.Builder
+			source.DeviceDirectory, source.Logger = directory, slog.New(slog.NewTextHandler(&log, nil))
+			testutil.RequireValue(source.LoadExactSeries(clock))
+			_, err := source.LoadTrainingSeries(clock)
+			if advice := "the owner of " + directory; err == nil || !strings.Contains(err.Error(), advice) || !strings.Contains(log.String(), advice) {
+				t.Errorf("error is %v and the log is %q, expected %q in both", err, log.String(), advice)
+			}
+		}
+	}
+	testutil.RequireEqual(t, "counts are equal", slices.Equal(loadNoisyCounts(t, first, clock), expected), true)
 }

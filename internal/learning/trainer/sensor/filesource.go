@@ -65,13 +65,29 @@ func (s *FileSource) LoadExactSeries(clock trainer.Clock) (*Series, error) {
 		return nil, err
 	}
 	// The forecast calls this at the start, long before the first sampled round would pass an existing
-	// record to the device. That round reports any error.
+	// record to the device, or fail.
 	s.firstShare.Do(func() {
-		if record, err := s.openOwnRecord(data); err == nil && len(record.Counts) > 0 {
-			_ = s.shareRecord(record, data, func() error { return nil })
+		if err := s.shareExistingRecord(data); err != nil {
+			s.Logger.Warn("the unit cannot train", "error", err)
 		}
 	})
 	return data.series, nil
+}
+
+// shareExistingRecord leaves an empty record unchanged, because LoadTrainingSeries sets its FloorHour.
+func (s *FileSource) shareExistingRecord(data *hourlyData) error {
+	record, err := s.openOwnRecord(data)
+	if err != nil {
+		return err
+	}
+	if len(record.Counts) > 0 {
+		return s.shareRecord(record, data, func() error { return nil })
+	}
+	lock, err := s.lockDeviceDirectory()
+	if err != nil {
+		return err
+	}
+	return lock.Close()
 }
 
 // LoadTrainingSeries implements Source. Each noisy count is durable before it is returned.
@@ -100,7 +116,7 @@ func (s *FileSource) LoadTrainingSeries(clock trainer.Clock) (*Series, error) {
 
 // openOwnRecord returns the record of the unit, for the time zone of data.
 func (s *FileSource) openOwnRecord(data *hourlyData) (*storedRecord, error) {
-	record, err := openNoiseRecord(s.FS, s.Directory)
+	record, err := openRecord(s.FS, s.Directory, noiseRecordFileNames)
 	if err == nil && record.TimeZone != data.report.TimeZone {
 		err = record.changeTimeZone(data.report.TimeZone)
 	}

@@ -15,6 +15,9 @@ import (
 type hourlyData struct {
 	series *Series
 	report Report
+	// totals holds the sum of the rows of each hour, whatever the aggregation. It identifies the
+	// readings in a copy of the file.
+	totals noiseRecord
 	// countField and stop tell this series from others in the file. stop is empty if all rows count.
 	countField, stop string
 	// hasLocalTimes tells that the UTC hours of the readings depend on the time zone.
@@ -58,6 +61,10 @@ func (r *rowReader) buildHourlyData(maxHour int64) (*hourlyData, error) {
 	}
 	if len(filter.hours) > 0 {
 		data.series = r.buildSeries(filter.hours, data.report.Aggregation, isAddingDuplicates)
+	}
+	data.totals = noiseRecord{TimeZone: r.options.TimeZone, HasLocalTimes: data.hasLocalTimes}
+	for _, hour := range filter.hours {
+		data.totals.setCount(hour, float32(r.hours[hour].total))
 	}
 	if last := len(filter.hours) - 1; last > 0 {
 		data.isLastHourPartial = r.hours[filter.hours[last]].rowCount < r.hours[filter.hours[last-1]].rowCount

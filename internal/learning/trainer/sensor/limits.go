@@ -46,6 +46,9 @@ const (
 
 	// lockTimeout limits the wait for another unit that is writing the record of the device.
 	lockTimeout, lockRetryInterval = 30 * time.Second, 10 * time.Millisecond
+	// Two files of a device have the same readings if they have minComparedHours in common, among the
+	// last maxComparedHours of one, and more than minEqualFraction of the nonempty ones are equal.
+	minComparedHours, maxComparedHours, minEqualFraction = HoursPerDay, 2 * HoursPerWeek, 0.75
 	// maxHistoryHours limits the series of a unit, and with it the work of a round.
 	maxHistoryHours = 53 * HoursPerWeek
 	// MinTrainingHours is the number of complete hours with a reading that a unit needs to train.

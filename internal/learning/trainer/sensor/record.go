@@ -76,13 +76,14 @@ func (r *noiseRecord) applyNoise(series *Series, key *NoiseKey) {
 			series.Counts[index] = gap
 		}
 	}
-	r.forgetOldHours()
+	r.forgetOldHours(maxHistoryHours)
 }
 
-// forgetOldHours counts readings instead of time, so a wrong clock cannot raise FloorHour.
-func (r *noiseRecord) forgetOldHours() {
+// forgetOldHours keeps the last keptCount readings. It counts readings instead of time, so a wrong
+// clock cannot raise FloorHour.
+func (r *noiseRecord) forgetOldHours(keptCount int) {
 	hour := r.getEndHour()
-	for readingCount := 0; hour > r.StartHour && readingCount < maxHistoryHours; {
+	for readingCount := 0; hour > r.StartHour && readingCount < keptCount; {
 		hour--
 		if !IsGap(r.getCount(hour)) {
 			readingCount++
@@ -133,17 +134,18 @@ type storedRecord struct {
 	noiseRecord
 	fs        vfs.FS
 	directory string
+	fileNames [2]string
 	// savedHash is that of the record in the files, or zero if a copy is missing or differs.
 	savedHash protocol.Hash
 }
 
-func openNoiseRecord(fileSystem vfs.FS, directory string) (*storedRecord, error) {
-	record, intactCount, err := readNoiseRecord(fileSystem, directory)
+func openRecord(fileSystem vfs.FS, directory string, fileNames [2]string) (*storedRecord, error) {
+	record, intactCount, err := readNoiseRecord(fileSystem, directory, fileNames)
 	if err != nil {
 		return nil, err
 	}
-	stored := &storedRecord{noiseRecord: *record, fs: fileSystem, directory: directory}
-	if intactCount == len(noiseRecordFileNames) {
+	stored := &storedRecord{noiseRecord: *record, fs: fileSystem, directory: directory, fileNames: fileNames}
+	if intactCount == len(fileNames) {
 		stored.savedHash = protocol.HashValue(record)
 	}
 	return stored, nil
@@ -151,12 +153,12 @@ func openNoiseRecord(fileSystem vfs.FS, directory string) (*storedRecord, error)
 
 // readNoiseRecord returns an empty record if no copy is intact. Of two different copies it returns
 // the first, which is written first, and which a technician copies from an earlier unit.
-func readNoiseRecord(fileSystem vfs.FS, directory string) (record *noiseRecord, intactCount int, err error) {
+func readNoiseRecord(fileSystem vfs.FS, directory string, fileNames [2]string) (record *noiseRecord, intactCount int, err error) {
 	const hashSize, versionSize = len(protocol.Hash{}), 8
 	record = &noiseRecord{}
 	var readErr error
 	var firstHash protocol.Hash
-	for _, name := range noiseRecordFileNames {
+	for _, name := range fileNames {
 		path := fileSystem.PathJoin(directory, name)
 		data, err := vfs.ReadFile(fileSystem, path)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -191,7 +193,7 @@ func (r *storedRecord) saveChanges() error {
 	}
 	content := append(binary.BigEndian.AppendUint64(nil, noiseRecordVersion), protocol.Encode(&r.noiseRecord)...)
 	hash := protocol.HashBytes(content)
-	for _, name := range noiseRecordFileNames {
+	for _, name := range r.fileNames {
 		if err := vfs.WriteFileAtomic(r.fs, r.fs.PathJoin(r.directory, name), append(hash[:], content...)); err != nil {
 			return fmt.Errorf("record the noisy counts: %w", err)
 		}
