@@ -53,8 +53,8 @@ func (s *Schema) SelectSlice(roundNumber uint64, baseModel Hash, unit PublicKey)
 	return int(digest[0]) % s.CountSlices()
 }
 
-// Minimums for one slice of a default encoding. With them, held-out loss stays within 1% of that of
-// EncodingRotated1Bit in a usual round, and within 2.5% in a round with MinUpdates.
+// Minimums for one slice of a default encoding. With them, the mean held-out loss of a model with 25,000
+// parameters was within 1% of that of EncodingRotated1Bit in usual rounds, and within 2.5% with MinUpdates.
 const (
 	minSampleSizePerSlice = 250
 	minUpdatesPerSlice    = 62
