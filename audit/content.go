@@ -155,6 +155,9 @@ func compareModels(at location, committed, recomputed protocol.ModelHashes) erro
 			return at.newFailure("%s has hash %s on the ledger, but %s when recomputed", modelFileNames[index], hash, recomputedHashes[index])
 		}
 	}
+	if committed.Dithered != recomputed.Dithered {
+		return at.newFailure("dithered copies have the hashes %s on the ledger, but %s when recomputed", committed.Dithered, recomputed.Dithered)
+	}
 	if committed.BoundReduction != recomputed.BoundReduction {
 		return at.newFailure("bound_reduction is %d on the ledger, but %d when recomputed", committed.BoundReduction, recomputed.BoundReduction)
 	}

@@ -215,6 +215,7 @@ func TestFalseAttestationsAreDetected(t *testing.T) {
 		"model has hash":           {testhistory.Round{EditModel: func(hashes *protocol.ModelHashes) { hashes.Model[0] ^= 1 }}, 11},
 		"8-bit copy has hash":      {testhistory.Round{EditModel: func(hashes *protocol.ModelHashes) { hashes.Quantized[0] ^= 1 }}, 11},
 		"optimizer state has hash": {testhistory.Round{EditModel: func(hashes *protocol.ModelHashes) { hashes.Optimizer[0] ^= 1 }}, 11},
+		"dithered copies have":     {testhistory.Round{EditModel: func(hashes *protocol.ModelHashes) { hashes.Dithered[1][0]++ }}, 11},
 		"bound_reduction is":       {testhistory.Round{EditModel: func(hashes *protocol.ModelHashes) { hashes.BoundReduction++ }}, 11},
 		"has squared norms": {testhistory.Round{EditBlob: exceedBound, EditNorms: func(position int, squaredNorms []uint64) {
 			if position == 0 {

@@ -34,7 +34,7 @@ func (c *Client) GetBlob(ctx context.Context, round uint64, update *protocol.Com
 	return err
 }
 
-// ModelFile identifies a model, its 8-bit copy or its optimizer state.
+// ModelFile identifies a model, one of its copies or its optimizer state.
 type ModelFile struct {
 	// Hash is a field of the protocol.ModelHashes of a verified summary or state.
 	Hash protocol.Hash
@@ -44,7 +44,9 @@ type ModelFile struct {
 	Config protocol.Hash
 	// IsUrgent asks stores to serve the file before those of units that are not training.
 	IsUrgent bool
-	// Base, unless nil, is another 8-bit copy, from which stores send a patch if they can.
+	// Variant is the number of a dithered copy, and otherwise zero.
+	Variant protocol.CopyVariant
+	// Base, unless nil, is another copy, from which stores send a patch if they can.
 	Base PatchBase
 }
 
@@ -67,6 +69,7 @@ func (c *Client) DownloadModel(ctx context.Context, file ModelFile, destination 
 		return 0, err
 	}
 	modelSize, quantizedSize, optimizerSize := aggregate.GetFileSizes(&config.Schema)
+	file.Base = convertBase(file.Base, file.Variant)
 	transfer := &download{
 		client:       c,
 		path:         httpapi.FormatModelPath(file.Hash),
@@ -74,6 +77,9 @@ func (c *Client) DownloadModel(ctx context.Context, file ModelFile, destination 
 		maxSize:      int64(max(modelSize, quantizedSize, optimizerSize)),
 		destination:  destination,
 		base:         file.Base,
+	}
+	if file.Variant != protocol.PlainCopy {
+		transfer.maxSize = int64(quantizedSize + aggregate.DitheredTrailerSize)
 	}
 	if file.IsUrgent {
 		transfer.urgentRound = file.Round

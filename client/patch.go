@@ -13,18 +13,28 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// PatchBase is an 8-bit copy that the caller has, so that it needs only the difference to another.
+// PatchBase is an 8-bit or dithered copy that the caller has, so that it needs only the difference to another.
 type PatchBase interface {
 	GetHash() protocol.Hash
 	// ApplyPatch fills the segment with segmentIndex from an untrusted patch. The client verifies it.
 	ApplyPatch(segment, patch []byte, segmentIndex int) error
 }
 
-// NewPatchBase returns content as ModelFile.Base for the 8-bit copies under schema, or nil if it has
+// NewPatchBase returns content as ModelFile.Base for the copies under schema, or nil if it has
 // another size. content need not be verified: if no store knows it, the whole file is downloaded.
 func NewPatchBase(schema *protocol.Schema, content []byte) PatchBase {
 	if base, err := patch.NewBase(schema, protocol.HashBytes(content), content); err == nil {
 		return base
+	}
+	return nil
+}
+
+// convertBase returns base for patches to a copy of variant, or nil if there can be none.
+func convertBase(base PatchBase, variant protocol.CopyVariant) PatchBase {
+	if local, isLocal := base.(*patch.Base); !isLocal {
+		return base
+	} else if converted, isPossible := local.ConvertToVariant(variant); isPossible {
+		return converted
 	}
 	return nil
 }

@@ -21,6 +21,15 @@ func (v *View) GetTrainingModel() protocol.RoundModel {
 	return protocol.RoundModel{Round: max(v.GetRound().Number, 1) - 1, Model: v.GetRound().BaseModel, Config: v.GetState().Config}
 }
 
+// SelectTrainingFile is GetTrainingFile with the dithered copy of unit, if the base model has one.
+// Its patches are smaller, but it suits only training, and stores serve it only during its round.
+func (v *View) SelectTrainingFile(unit protocol.PublicKey) ModelFile {
+	file, model := v.GetTrainingFile(), &v.GetRound().BaseModel
+	file.Variant = model.SelectCopyVariant(unit)
+	file.Hash = model.GetCopyHash(file.Variant)
+	return file
+}
+
 // GetRoundModel returns the model after a finished round. Round 0 is the genesis.
 func (c *Client) GetRoundModel(ctx context.Context, round uint64) (protocol.RoundModel, error) {
 	if genesis := &c.network.Genesis; round == 0 {

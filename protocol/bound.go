@@ -5,11 +5,14 @@ import "math"
 // FullBoundScale is the scale of a bound that equals l2_bound.
 const FullBoundScale = 1 << 16
 
-// ModelHashesExtension holds the fields that version 2 adds to ModelHashes.
+// ModelHashesExtension holds the fields that later versions add to ModelHashes.
 type ModelHashesExtension struct {
 	// BoundReduction is FullBoundScale less the scale of the bound in a round that trains on this
 	// model version. It belongs to the version, so whatever restores that restores the bound.
 	BoundReduction uint16 `cbor:"1,keyasint,omitempty,omitzero" json:"bound_reduction,omitzero"`
+	// Dithered holds the hashes of the dithered copies, if the round that computed this version had
+	// Parameters.HasDitheredCopies. They derive from the 8-bit copy, and are never stored.
+	Dithered [DitheredCopyCount]Hash `cbor:"2,keyasint,omitempty,omitzero" json:"dithered,omitzero" version:"3"`
 }
 
 type plainModelHashes ModelHashes

@@ -40,7 +40,7 @@ type Parameters struct {
 	ParametersExtension `cbor:"extension" version:"2"`
 }
 
-// ParametersExtension holds the fields that version 2 adds to Parameters.
+// ParametersExtension holds the fields that later versions add to Parameters.
 type ParametersExtension struct {
 	// ReleaseInterval is the number of aggregated rounds between two release candidates. Zero
 	// derives it from the fraction of sampled units.
@@ -59,6 +59,8 @@ type ParametersExtension struct {
 	// CoordinateLimit limits each element of the mean update of a tensor with momentum, relative
 	// to the bound spread evenly over that tensor. Zero sets no limit.
 	CoordinateLimit Float32 `cbor:"11,keyasint,omitempty,omitzero" json:"coordinate_limit,omitzero"`
+	// HasDitheredCopies gives each computed model version dithered copies, whose patches are smaller.
+	HasDitheredCopies bool `cbor:"12,keyasint,omitempty,omitzero" json:"dithered_copies,omitzero" version:"3"`
 }
 
 // NewParameters returns the default parameters for roundPeriod and l2Bounds.

@@ -51,7 +51,7 @@ var ErrZeroUpdate = update.ErrZeroUpdate
 // ReadKey reads a private key file of "fedledger unit init" or "fedledger key generate".
 func ReadKey(path string) (*protocol.PrivateKey, error) { return keyfile.Read(path) }
 
-// DecodeModel decodes an 8-bit copy, which View.GetTrainingFile or client.GetCopyFile selects. The
+// DecodeModel decodes a copy, which View.SelectTrainingFile or client.GetCopyFile selects. The
 // caller takes the tensors of schema.ListQuantizedFrozenTensors, if any, from client.GetExactFile.
 func DecodeModel(schema *protocol.Schema, data []byte) (*Model, error) {
 	return aggregate.DecodeQuantized(schema, data)

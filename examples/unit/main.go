@@ -127,7 +127,7 @@ func (u *unit) submitUpdate(ctx context.Context, view *client.View) error {
 	if err != nil {
 		return err
 	}
-	base, err := u.downloadModel(ctx, view.GetTrainingFile(), &config.Schema)
+	base, err := u.downloadModel(ctx, view.SelectTrainingFile(u.key.GetPublicKey()), &config.Schema)
 	if err != nil {
 		return err
 	}

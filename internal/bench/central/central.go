@@ -35,7 +35,7 @@ type Workload struct {
 // Workloads has the rounds of full.toml, compact.toml and compact/unsliced.toml in scenarios/.
 var Workloads = map[string]Workload{
 	"reference": {SampledCount: 2000, ReportingCount: 1400, DownloadSize: 2_000_000, UpdateSize: 2_000_000},
-	"compact":   {SampledCount: 2000, ReportingCount: 1400, DownloadSize: 340_000, UpdateSize: 42_000},
+	"compact":   {SampledCount: 2000, ReportingCount: 1400, DownloadSize: 220_000, UpdateSize: 42_000},
 	"unsliced":  {SampledCount: 2000, ReportingCount: 1400, DownloadSize: 340_000, UpdateSize: 254_000},
 }
 

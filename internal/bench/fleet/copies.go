@@ -8,6 +8,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/learning/patch"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -29,6 +30,7 @@ type copyPool struct {
 
 type segmentKey struct {
 	base, patch  protocol.Hash
+	variant      protocol.CopyVariant
 	segmentIndex int
 }
 
@@ -36,7 +38,10 @@ type segmentKey struct {
 type sharedCopy struct {
 	client.PatchBase
 	pool    *copyPool
+	variant protocol.CopyVariant
 	content []byte
+	// dithered returns the bases that derive from an 8-bit copy.
+	dithered [protocol.DitheredCopyCount]func() *sharedCopy
 }
 
 func newCopyPool(pastCopies []client.PatchBase) *copyPool {
@@ -45,9 +50,21 @@ func newCopyPool(pastCopies []client.PatchBase) *copyPool {
 	pool.copies, _ = lru.New[protocol.Hash, *sharedCopy](maxSharedCopies)
 	pool.segments, _ = lru.New[segmentKey, func() (unique.Handle[string], error)](maxSharedSegments)
 	for _, base := range pastCopies {
-		pool.pastCopies = append(pool.pastCopies, &sharedCopy{PatchBase: base, pool: pool})
+		pool.pastCopies = append(pool.pastCopies, pool.newSharedCopy(base, nil))
 	}
 	return pool
+}
+
+func (p *copyPool) newSharedCopy(base client.PatchBase, content []byte) *sharedCopy {
+	shared := &sharedCopy{PatchBase: base, pool: p, content: content}
+	for index := range shared.dithered {
+		shared.dithered[index] = sync.OnceValue(func() *sharedCopy {
+			variant := protocol.CopyVariant(1 + index)
+			converted, _ := base.(*patch.Base).ConvertToVariant(variant) // base is an 8-bit copy.
+			return &sharedCopy{PatchBase: converted, pool: p, variant: variant}
+		})
+	}
+	return shared
 }
 
 // ApplyPatch implements client.PatchBase.
@@ -56,7 +73,7 @@ func (c *sharedCopy) ApplyPatch(segment, patch []byte, segmentIndex int) error {
 		err := c.PatchBase.ApplyPatch(segment, patch, segmentIndex)
 		return unique.Make(string(segment)), err
 	})
-	if previous, isCached, _ := c.pool.segments.PeekOrAdd(segmentKey{c.GetHash(), protocol.HashBytes(patch), segmentIndex}, getSegment); isCached {
+	if previous, isCached, _ := c.pool.segments.PeekOrAdd(segmentKey{c.GetHash(), protocol.HashBytes(patch), c.variant, segmentIndex}, getSegment); isCached {
 		getSegment = previous
 	}
 	shared, err := getSegment()
@@ -79,7 +96,7 @@ func (s *simulator) getSharedCopy(ctx context.Context, file client.ModelFile) (*
 	if err != nil {
 		return nil, err
 	}
-	shared := &sharedCopy{PatchBase: client.NewPatchBase(&config.Schema, content), pool: s.copies, content: content}
+	shared := s.copies.newSharedCopy(client.NewPatchBase(&config.Schema, content), content)
 	s.copies.copies.Add(file.Hash, shared)
 	return shared, nil
 }
@@ -87,14 +104,28 @@ func (s *simulator) getSharedCopy(ctx context.Context, file client.ModelFile) (*
 // downloadCopy downloads and verifies file, with a patch if the unit has a copy.
 func (u *simulatedUnit) downloadCopy(ctx context.Context, file client.ModelFile) error {
 	config, pool := &u.simulator.config, u.simulator.copies
-	if len(pool.pastCopies) > 0 {
+	if len(pool.pastCopies) > 0 && file.Variant == protocol.PlainCopy && u.client.GetView().GetRound().BaseModel.HasDitheredCopies() {
+		file.Base = pool.pastCopies[len(pool.pastCopies)-1] // The last 8-bit copy is the previous candidate.
+	} else if len(pool.pastCopies) > 0 {
 		file.Base = pool.pastCopies[config.DrawPastCopyIndex(u.index, file.Round, len(pool.pastCopies))]
 	} else if shared, isKept := pool.copies.Peek(u.lastCopy.Hash); isKept && config.KeepsCopies {
 		file.Base = shared
 	}
+	if shared, hasBase := file.Base.(*sharedCopy); hasBase && file.Variant != protocol.PlainCopy {
+		file.Base = shared.dithered[file.Variant-1]()
+	}
 	_, err := u.client.DownloadModel(ctx, file, nil)
-	if err == nil && config.KeepsCopies {
+	if err == nil && config.KeepsCopies && file.Variant == protocol.PlainCopy {
 		u.lastCopy = file
+	}
+	return err
+}
+
+// downloadTrainingCopy is downloadCopy for a sampled unit. The pool derives its dithered copy from the 8-bit copy.
+func (u *simulatedUnit) downloadTrainingCopy(ctx context.Context, view *client.View) error {
+	err := u.downloadCopy(ctx, view.SelectTrainingFile(u.key.GetPublicKey()))
+	if err == nil && u.simulator.config.KeepsCopies {
+		u.lastCopy = view.GetTrainingFile()
 	}
 	return err
 }

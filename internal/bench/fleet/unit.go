@@ -245,7 +245,7 @@ func (u *simulatedUnit) prepareUpdate(ctx context.Context, view *client.View, ev
 	if notify.WaitForDuration(ctx, plan.arrivalDelay) != nil {
 		return nil, ctx.Err()
 	}
-	err := client.RetryWhileUnavailable(ctx, func() error { return u.downloadCopy(ctx, view.GetTrainingFile()) })
+	err := client.RetryWhileUnavailable(ctx, func() error { return u.downloadTrainingCopy(ctx, view) })
 	if err != nil {
 		return nil, err
 	}

@@ -48,7 +48,7 @@ func (c *config) getBound(group int, boundScale int64) float32 {
 }
 
 // computeModelExtension returns the extension of the model after a round with an included update.
-func (h *roundHistory) computeModelExtension() extension {
+func (h *roundHistory) computeModelExtension(quantized []byte) extension {
 	var includedCount, clippedCount int64
 	for key, update := range h.updates {
 		if _, isExcluded := h.exclusions[key]; isExcluded {
@@ -63,10 +63,17 @@ func (h *roundHistory) computeModelExtension() extension {
 		}
 	}
 	scale := h.config.Parameters.clampBoundScale(h.getBoundScale() * (21*includedCount + 5*clippedCount) / (25 * includedCount))
-	if scale == fullBoundScale {
+	fields := map[int]any{}
+	if scale != fullBoundScale {
+		fields[boundReductionKey] = fullBoundScale - scale
+	}
+	if layout := computeLayout(h.config.Schema); getField[bool](h.config.Parameters.Extension, ditheredCopiesKey) {
+		fields[ditheredHashesKey] = []digest{layout.hashDitheredCopy(quantized, 1), layout.hashDitheredCopy(quantized, 2)}
+	}
+	if len(fields) == 0 {
 		return ""
 	}
-	return extension(encode(map[int]int64{boundReductionKey: fullBoundScale - scale}))
+	return extension(encode(fields))
 }
 
 // limitCoordinates returns the elements of the sum for tensor after the limit per coordinate.

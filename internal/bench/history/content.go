@@ -128,7 +128,7 @@ func (c *checker) recomputeModel(history *roundHistory, sum []int64) {
 			return
 		}
 		expected = modelHashes{Model: sha256.Sum256(files.model), Quantized: sha256.Sum256(files.quantized), Optimizer: sha256.Sum256(files.optimizer)}
-		expected.Extension = history.computeModelExtension()
+		expected.Extension = history.computeModelExtension(files.quantized)
 	}
 	c.Coverage.RecomputedModelCount++
 	if expected != *history.certifiedModel {

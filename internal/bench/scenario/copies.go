@@ -28,7 +28,7 @@ const (
 	copiesKept = "kept"
 	// copiesSteady is the steady state, which a fleet reaches after 60 rounds, from the first round on.
 	// Stores and units get synthetic past copies, and each download starts from one of a random age.
-	// A patch then averages 333 KB at 2,000,000 parameters and a sample of a tenth.
+	// A patch then averages 333 KB at 2,000,000 parameters and a sample of a tenth, or 220 KB between dithered copies.
 	copiesSteady = "steady"
 )
 
@@ -46,6 +46,13 @@ func (s *Scenario) validateCopies() error {
 		return fmt.Errorf("fleet.copies is %q, expected %q, %q or %q", s.Fleet.Copies, copiesNone, copiesKept, copiesSteady)
 	}
 	return nil
+}
+
+// hasDitheredCopies returns the default of a new network.
+func (s *Scenario) hasDitheredCopies() bool {
+	config := protocol.Config{Schema: *s.buildSchema()}
+	config.SelectDefaultCopies()
+	return config.Parameters.HasDitheredCopies
 }
 
 // listPastCopies yields the past copies by increasing age.
@@ -89,14 +96,20 @@ func (s *Scenario) buildPatchBases() (bases []client.PatchBase) {
 func (s *Scenario) listDownloadSizes() (sizes []int) {
 	// No call fails, because all content is in memory and built for the schema.
 	files, _ := aggregate.NewInitialFiles(s.buildSchema(), s.buildInitialModel().Encode())
-	chain, _ := protocol.ComputeSegmentChain(bytes.NewReader(files.Quantized), len(files.Quantized))
+	variant := protocol.PlainCopy
+	if s.hasDitheredCopies() {
+		variant = 1
+	}
+	target := aggregate.DitherCopy(s.buildSchema(), files.Quantized, files.Hashes.Quantized, variant)
+	chain, _ := protocol.ComputeSegmentChain(bytes.NewReader(target), len(target))
 	for content := range s.listPastCopies() {
 		base, _ := patch.NewBase(s.buildSchema(), protocol.Hash{}, content)
-		records, _ := base.EncodeRecords(files.Quantized, chain)
+		base, _ = base.ConvertToVariant(variant)
+		records, _ := base.EncodeRecords(target, chain)
 		sizes = append(sizes, patch.SumRecordSizes(records))
 	}
 	if sizes == nil {
-		return []int{len(files.Quantized)}
+		return []int{len(target)}
 	}
 	return sizes
 }

@@ -2,14 +2,16 @@ package scenario
 
 import "testing"
 
-func TestSteadyFleetDownloadsAtLeast333KBPerTwoMillionParameters(t *testing.T) {
-	s := &Scenario{Model: ModelSettings{ParameterCount: 200_000, EncodingName: "1bit"}, Fleet: FleetSettings{Copies: copiesSteady}}
-	meanSize, probability := 0.0, 0.1
-	for _, size := range s.listDownloadSizes() {
-		meanSize += probability * float64(size)
-		probability *= 0.9
-	}
-	if meanSize < 33_300 || meanSize > 34_500 {
-		t.Errorf("mean patch of 200,000 parameters has %.0f bytes, expected 33,300 to 34,500", meanSize)
+func TestSteadyFleetDownloadsTheDocumentedSizes(t *testing.T) {
+	for encodingName, minSize := range map[string]float64{"1bit": 33_300, "1bit/8": 22_000} {
+		s := &Scenario{Model: ModelSettings{ParameterCount: 200_000, EncodingName: encodingName}, Fleet: FleetSettings{Copies: copiesSteady}}
+		meanSize, probability := 0.0, 0.1
+		for _, size := range s.listDownloadSizes() {
+			meanSize += probability * float64(size)
+			probability *= 0.9
+		}
+		if meanSize < minSize || meanSize > minSize+1200 {
+			t.Errorf("mean patch of 200,000 parameters with %s has %.0f bytes, expected %.0f to %.0f", encodingName, meanSize, minSize, minSize+1200)
+		}
 	}
 }

@@ -81,6 +81,7 @@ func (s *Scenario) buildParameters(period Seconds) protocol.Parameters {
 	bounds := slices.Repeat([]protocol.Float32{protocol.NewFloat32(crowding.DefaultL2Bound)}, len(s.buildSchema().Groups))
 	parameters := devnet.NewShortRoundParameters(period.ToDuration(), bounds)
 	parameters.SampleSize, parameters.MinUpdates = s.Rounds.SampleSize, s.Rounds.MinUpdates
+	parameters.HasDitheredCopies = s.hasDitheredCopies()
 	parameters.WriteQuorum, parameters.ReleaseInterval = s.Rounds.WriteQuorum, s.Rounds.ReleaseInterval
 	parameters.ViewTimeout = protocol.NewMilliseconds(s.Rounds.ViewTimeout.ToDuration())
 	if interval := s.Rounds.MinBlockInterval; interval != nil {

@@ -17,7 +17,7 @@ import (
 // BenchmarkCompactRoofline is BenchmarkRoofline for scenarios/compact.toml. It adds the requests of
 // the check-ins, and leaves out handshakes and the coding of patches. write-s stores 0.25 GB.
 func BenchmarkCompactRoofline(b *testing.B) {
-	const unitCount, sampledCount, patchSize, headSize = 20_000, 2000, 340_000, 3000
+	const unitCount, sampledCount, patchSize, headSize = 20_000, 2000, 220_000, 3000
 	schema, modelCopy := newRooflineBlob()
 	schema.Groups[0].Encoding = protocol.EncodingSliced8
 	blob := bytes.Repeat([]byte{1, 0}, schema.GetBlobSize()/2)

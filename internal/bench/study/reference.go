@@ -16,7 +16,7 @@ var builtInSchema = crowding.NewSchema()
 func (s *simulation) trainReference(ctx context.Context, roundCount int) (*tensor.Model, error) {
 	reference := newFloatAggregator(&s.Config, s.Seed)
 	for range roundCount {
-		updates, err := s.trainHonestStops(ctx, reference.model, s.StartRound())
+		updates, err := s.trainHonestStops(ctx, func(int) *tensor.Model { return reference.model }, s.StartRound())
 		if err != nil {
 			return nil, err
 		}

@@ -92,6 +92,7 @@ func (s *Settings) buildConfig() (config *protocol.Config, err error) {
 	if err := config.Schema.SelectEncodings(s.EncodingName, parameters.SelectDefaultEncoding(cmp.Or(len(s.Stops), s.StopCount))); err != nil {
 		return nil, err
 	}
+	config.SelectDefaultCopies()
 	if s.Model == nil && !s.hasDefense(defenseWeightDecay) {
 		options, err := crowding.ParseOptions(s.TrainerConfig)
 		options.WeightDecay = 0

@@ -81,7 +81,7 @@ func (s *simulation) runUntil(ctx context.Context, lastRound int) (err error) {
 // runRound trains the honest units first, because attackers know their updates.
 func (s *simulation) runRound(ctx context.Context) error {
 	sample := s.StartRound()
-	updates, err := s.trainHonestStops(ctx, s.Training.Copy, sample)
+	updates, err := s.trainHonestStops(ctx, s.Training.GetTrainingCopy, sample)
 	if err != nil {
 		return err
 	}
@@ -112,10 +112,10 @@ func (s *simulation) runRound(ctx context.Context) error {
 }
 
 // trainHonestStops returns the updates of the honest stops in sample that report.
-func (s *simulation) trainHonestStops(ctx context.Context, base *tensor.Model, sample []int) ([]simulator.Update, error) {
+func (s *simulation) trainHonestStops(ctx context.Context, getBase func(stopIndex int) *tensor.Model, sample []int) ([]simulator.Update, error) {
 	honest := slices.DeleteFunc(slices.Clone(sample), func(stopIndex int) bool { return stopIndex < s.attackerCount || s.HasDroppedOut(stopIndex) })
 	updates, err := runParallel(ctx, len(honest), func(ctx context.Context, index int) (simulator.Update, error) {
-		return s.TrainStop(ctx, base, honest[index])
+		return s.TrainStop(ctx, getBase(honest[index]), honest[index])
 	})
 	return slices.DeleteFunc(updates, func(trained simulator.Update) bool { return trained.Delta == nil }), err
 }

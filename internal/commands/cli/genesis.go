@@ -59,6 +59,7 @@ func newGenesisCreateCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		model.parameters.selectCopies(config)
 		hideStopNames(genesis.Units, &config.Parameters)
 		genesis.Config, genesis.Model = *config, files.Hashes
 		genesis.Retention = retention.buildRetention(config.Parameters.RoundPeriod)

@@ -29,6 +29,7 @@ func bindParameterFlags(p *protocol.Parameters) *pflag.FlagSet {
 	flags.Uint32Var(&p.ReplayWindow, "replay-window", p.ReplayWindow, "earlier rounds whose blobs are excluded as replayed; --sample-size lowers it to 2,097,152 blobs")
 	flags.Uint32Var(&p.ReleaseInterval, "release-interval", p.ReleaseInterval, "aggregated rounds between release candidates; 0 is 7.2 times the units per sampled unit")
 	flags.BoolVar(&p.IsPretrained, "pretrained", p.IsPretrained, "keep the initial model until a candidate scores no worse; give --pretrained=false for random weights (new networks: true with --model)")
+	flags.BoolVar(&p.HasDitheredCopies, "dithered-copies", p.HasDitheredCopies, "let units train on coarser copies, whose patches are smaller (new networks: true with a sliced encoding)")
 	flags.Uint8Var(&p.WriteQuorum, "write-quorum", p.WriteQuorum, "depots that store an update; below 5, two hostile depots can lose it")
 	flags.Var((*millisecondsValue)(&p.ViewTimeout), "view-timeout", "initial consensus timeout")
 	flags.Var((*millisecondsValue)(&p.RepairDelay), "repair-delay", "outage after which a holder's replicas are rebuilt elsewhere")
@@ -72,6 +73,13 @@ func (f *parameterFlags) overrideParameters(parameters protocol.Parameters) (pro
 		}
 	})
 	return parameters, errors.Join(errs...)
+}
+
+// selectCopies gives the config of a new network its default copies, unless a flag selects them.
+func (f *parameterFlags) selectCopies(config *protocol.Config) {
+	if !f.flags.Changed("dithered-copies") {
+		config.SelectDefaultCopies()
+	}
 }
 
 type namedValue struct{ name, value string }

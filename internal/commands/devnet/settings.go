@@ -160,6 +160,7 @@ func (s *Settings) buildConfig() (*protocol.Config, []byte, error) {
 	if err := ledgerConfig.Schema.SelectEncodings(s.EncodingName, ledgerConfig.Parameters.SelectDefaultEncoding(s.SimulatedUnitCount+s.UnitProcessCount)); err != nil {
 		return nil, nil, err
 	}
+	ledgerConfig.SelectDefaultCopies()
 	return ledgerConfig, model.Encode(), ledgerConfig.Validate()
 }
 

@@ -117,7 +117,7 @@ func (d *Daemon) downloadBaseModel(ctx context.Context, view *client.View, schem
 	var data []byte
 	err := client.RetryWhileUnavailable(ctx, func() (err error) {
 		startTime, startBytes := time.Now(), d.client.GetTraffic().ReceivedBytes
-		data, err = d.downloadCopy(ctx, view.GetTrainingFile(), schema)
+		data, err = d.downloadCopy(ctx, view.SelectTrainingFile(d.GetPublicKey()), schema)
 		d.downloadDuration, d.downloadSize = time.Since(startTime), int(d.client.GetTraffic().ReceivedBytes-startBytes)
 		return err
 	})

@@ -59,6 +59,9 @@ func RestoreFiles(config *protocol.Config, stored *Files) (*Files, error) {
 	}
 	files.Quantized = restoreQuantized(&config.Schema, tensor.ComputeFileLayout(config.Schema.Tensors), files.Model, files.Quantized)
 	files.Hashes.Quantized = protocol.HashBytes(files.Quantized)
+	if files.Hashes.HasDitheredCopies() {
+		files.hashDitheredCopies(&config.Schema)
+	}
 	return files, model.CheckSchema(&config.Schema)
 }
 
@@ -89,6 +92,11 @@ func ComputeNextModel(config *protocol.Config, roundNumber uint64, base *Files, 
 	}
 	files := hashFiles(model, quantized, optimizer)
 	files.Hashes.BoundReduction = boundReduction
+	if len(included) == 0 {
+		files.Hashes.Dithered = base.Hashes.Dithered
+	} else if config.Parameters.HasDitheredCopies {
+		files.hashDitheredCopies(schema)
+	}
 	return files, nil
 }
 

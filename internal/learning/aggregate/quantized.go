@@ -134,9 +134,10 @@ func storeBlock(block, floats []byte, scale float32) {
 	}
 }
 
-// DecodeQuantized returns the model that an 8-bit copy under schema represents.
+// DecodeQuantized returns the model that an 8-bit or dithered copy under schema represents.
 func DecodeQuantized(schema *protocol.Schema, file []byte) (*tensor.Model, error) {
-	if err := quantizedFormat.checkFile(file, getQuantizedSize(schema)); err != nil {
+	variant, err := checkCopy(schema, file)
+	if err != nil {
 		return nil, err
 	}
 	data := file[prefixSize:]
@@ -147,21 +148,25 @@ func DecodeQuantized(schema *protocol.Schema, file []byte) (*tensor.Model, error
 		if schema.IsExactInCopy(spec) {
 			model.Tensors[index] = tensor.DecodeTensor(spec, data[:size])
 		} else {
-			model.Tensors[index] = decodeBlocks(spec, data[:size])
+			model.Tensors[index] = decodeBlocks(spec, data[:size], variant)
 		}
 		data = data[size:]
 	}
 	return model, nil
 }
 
-func decodeBlocks(spec *protocol.TensorSpec, data []byte) tensor.Tensor {
+func decodeBlocks(spec *protocol.TensorSpec, data []byte, variant protocol.CopyVariant) tensor.Tensor {
 	floats := make([]float32, spec.CountElements())
 	remaining := floats
 	for block := range slices.Chunk(data, floatSize+protocol.ChunkLength) {
 		scale, values := tensor.LoadFloat(block), block[floatSize:]
 		output := remaining[:len(values)]
-		for index, value := range values {
-			output[index] = float32(int8(value)) * scale
+		if variant != protocol.PlainCopy && spec.Group != protocol.FrozenGroup {
+			decodeDitheredBlock(output, block, getDitherOffsets(variant, (len(floats)-len(remaining))/protocol.ChunkLength))
+		} else {
+			for index, value := range values {
+				output[index] = float32(int8(value)) * scale
+			}
 		}
 		remaining = remaining[len(values):]
 	}

@@ -1,4 +1,4 @@
-// Package patch encodes a segment of a model's 8-bit copy as its difference from an earlier copy.
+// Package patch encodes a segment of a model's 8-bit or dithered copy as its difference from an earlier copy.
 //
 // A patch is never hashed or signed. The receiver applies it and verifies the resulting segment
 // against the ledger like any other, so stores need not agree on a compressor's output, and a
@@ -40,21 +40,37 @@ const (
 
 // Base is the copy from which patches start. It is immutable and safe for concurrent use.
 type Base struct {
+	schema  *protocol.Schema
+	variant protocol.CopyVariant
 	hash    protocol.Hash
 	content []byte
 	tensors []aggregate.QuantizedTensor
 }
 
-// NewBase returns the base for patches to copies under schema. The caller has verified content
-// against hash. Any content of their size gives right results; a similar copy gives small patches.
+// NewBase returns the base for patches to copies under schema. Any content of their size gives right
+// results; a similar copy gives small patches. hash is that of content, unless content is a dithered
+// copy, which names its 8-bit copy itself.
 func NewBase(schema *protocol.Schema, hash protocol.Hash, content []byte) (*Base, error) {
-	if _, size, _ := aggregate.GetFileSizes(schema); len(content) != size {
+	base := &Base{schema: schema, hash: hash, content: content, tensors: aggregate.ListQuantizedTensors(schema)}
+	if variant, source, isDithered := aggregate.ParseDitheredCopy(schema, content); isDithered {
+		base.variant, base.hash = variant, source
+	} else if _, size, _ := aggregate.GetFileSizes(schema); len(content) != size {
 		return nil, protocol.Errorf(protocol.CodeSizeMismatch, "base of a patch has %d bytes, expected %d", len(content), size)
 	}
-	return &Base{hash: hash, content: content, tensors: aggregate.ListQuantizedTensors(schema)}, nil
+	return base, nil
 }
 
-// GetHash returns the SHA-256 of the copy.
+// ConvertToVariant returns the base for patches to copies of variant. Only the 8-bit copy converts to another.
+func (b *Base) ConvertToVariant(variant protocol.CopyVariant) (converted *Base, isPossible bool) {
+	if b.variant == variant || b.variant != protocol.PlainCopy {
+		return b, b.variant == variant
+	}
+	converted = new(*b)
+	converted.variant, converted.content = variant, aggregate.DeriveCopy(b.schema, b.content, b.hash, variant)
+	return converted, true
+}
+
+// GetHash returns the SHA-256 of the 8-bit copy that the base is, or derives from.
 func (b *Base) GetHash() protocol.Hash { return b.hash }
 
 // span is a range of a copy whose bytes belong to one stream.

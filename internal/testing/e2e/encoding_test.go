@@ -52,6 +52,9 @@ func TestExternalEncodingChangesWhileUnitsTrain(t *testing.T) {
 	requireUnitBlob(130)
 	n.applyProposal("encoding weights 1bit/8")
 	requireUnitBlob(18)
+	n.applyProposal("parameters --dithered-copies")
+	n.requireAggregation()
+	requireUnitBlob(18)
 
 	_, err := n.client.Submit(n.ctx, n.unitKeys[1], saved)
 	testutil.RequireNoError(t, err)

@@ -42,6 +42,9 @@ func (s *Syncer) StageModel(signed *protocol.SignedProposal, hash protocol.Hash,
 	if err == nil && !s.hasIntactModel(*model) {
 		err = s.receiveModel(schema, *model, content)
 	}
+	if err == nil && replacement != nil && model.HasDitheredCopies() {
+		err = protocol.Errorf(protocol.CodeInvalidValue, "replacement model %s has dithered copies, which only a round computes", hash)
+	}
 	if err != nil || refusal != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -34,6 +35,7 @@ type ModelHandlers struct {
 
 	peerTransfers peerTransferLimiter
 	chains        loadingCache[protocol.Hash, protocol.SegmentChain]
+	copies        loadingCache[usedCopy, loadedCopy]
 	patches       patchCache
 	forecast      patchForecast
 }
@@ -57,20 +59,13 @@ func newModelHandler(handle func(http.ResponseWriter, *http.Request, protocol.Ha
 }
 
 func (h *ModelHandlers) serveToReader(writer http.ResponseWriter, request *http.Request, hash protocol.Hash) error {
-	if !h.Models.HasFile(hash) {
-		// The reader may have seen the summary before this store, or before it has the file.
-		if err := h.explainMissingFile(hash); protocol.GetErrorCode(err) == protocol.CodeExpired {
-			return err
-		}
-		ctx, cancel := context.WithTimeout(request.Context(), modelWaitTimeout)
-		defer cancel()
-		if h.Models.WaitForPresence(ctx, hash, true) != nil {
-			return h.explainMissingFile(hash)
-		}
+	if err := h.waitForFile(request.Context(), hash); err != nil {
+		return err
 	}
 	snapshot := h.waitForSummary(request.Context())
 	current := &snapshot.State.Round.BaseModel
-	isSampled := hash == current.Quantized && h.SampledUnits.AcceptDownload(snapshot, request)
+	_, isCopy := current.FindCopyVariant(hash)
+	isSampled := isCopy && h.SampledUnits.AcceptDownload(snapshot, request)
 	if hash == current.Model {
 		setTrafficClass(writer, flow.ClassPublication)
 	} else if isSampled {
@@ -99,8 +94,15 @@ func (h *ModelHandlers) serveToPeer(writer http.ResponseWriter, request *http.Re
 	return h.serveFile(writer, request, hash, transport.CacheImmutable)
 }
 
-// serveFile streams a verified file from the page cache, so a slow reader holds no copy.
+// serveFile streams a verified file from the page cache or h.copies, so a slow reader holds no copy of its own.
 func (h *ModelHandlers) serveFile(writer http.ResponseWriter, request *http.Request, hash protocol.Hash, cacheControl string) error {
+	if used, _ := findUsedCopy(&h.Mirror.GetSnapshot().State, hash); used.variant != protocol.PlainCopy {
+		_, content, err := h.loadCopy(used)
+		if err != nil {
+			return err
+		}
+		return h.serveContent(writer, request, hash, cacheControl, bytes.NewReader(content), int64(len(content)))
+	}
 	file, size, err := h.Models.OpenFile(hash)
 	if errors.Is(err, fs.ErrNotExist) {
 		return h.explainMissingFile(hash)
@@ -108,6 +110,10 @@ func (h *ModelHandlers) serveFile(writer http.ResponseWriter, request *http.Requ
 		return err
 	}
 	defer file.Close()
+	return h.serveContent(writer, request, hash, cacheControl, file, size)
+}
+
+func (h *ModelHandlers) serveContent(writer http.ResponseWriter, request *http.Request, hash protocol.Hash, cacheControl string, file io.ReaderAt, size int64) error {
 	header := writer.Header()
 	header.Set("Content-Type", contentTypeBinary)
 	header.Set("Cache-Control", selectCacheControl(request, cacheControl))

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"fmt"
 	"runtime"
 	"sync"
 	"time"
@@ -27,8 +28,11 @@ const (
 	cacheMissingPatch = "public, max-age=60"
 )
 
-// patchKey holds the hashes of two copies, and that of the configuration with their schema.
-type patchKey struct{ base, target, config protocol.Hash }
+// patchKey names the patch to target from the same variant of the 8-bit copy with the hash base.
+type patchKey struct {
+	base   protocol.Hash
+	target usedCopy
+}
 
 type encodedPatch struct {
 	contentSize int
@@ -44,10 +48,6 @@ type patchCache struct {
 	// publicMutex admits one anonymous reader's encoder. publicBudget counts its microseconds.
 	publicMutex  sync.Mutex
 	publicBudget *rate.Limiter
-	// targetMutex guards the verified content of the latest target.
-	targetMutex sync.Mutex
-	targetHash  protocol.Hash
-	target      []byte
 
 	mutex       sync.Mutex
 	patches     *simplelru.LRU[patchKey, *encodedPatch]
@@ -79,7 +79,7 @@ func (c *patchCache) getPatch(key patchKey, isExempt bool, encode func() (*encod
 			c.publicBudget.ReserveN(time.Now(), int(min(time.Since(startTime), publicPatchBurst).Microseconds()))
 		}(time.Now())
 	}
-	result, err, _ := c.encodings.Do(string(key.base[:])+string(key.target[:])+string(key.config[:]), func() (any, error) {
+	result, err, _ := c.encodings.Do(fmt.Sprint(key), func() (any, error) {
 		if cached := c.findPatch(key); cached != nil {
 			return cached, nil
 		}

@@ -56,18 +56,19 @@ func TestMostRequestedPatchesArePreparedWithinTheMemoryLimit(t *testing.T) {
 		var cache patchCache
 		var forecast patchForecast
 		var encodingCount atomic.Int32
-		const baseCount = 100
+		const baseCount = 200
 		previous := protocol.HashValue(baseCount)
 		for baseIndex := range baseCount {
-			key := patchKey{base: protocol.HashValue(baseIndex), target: previous}
+			key := patchKey{base: protocol.HashValue(baseIndex), target: usedCopy{source: previous}}
 			cache.getPatch(key, true, func() (*encodedPatch, error) { return newHalfSizePatch(), nil })
 			for range baseIndex {
 				forecast.recordRequest(key)
 			}
 		}
 		var keys []patchKey
-		for _, base := range forecast.listLikelyBases(previous) {
-			keys = append(keys, patchKey{base: base})
+		state := &protocol.State{Round: protocol.Round{BaseModel: protocol.ModelHashes{Quantized: previous}}}
+		for _, key := range forecast.listLikelyPatches(state, &protocol.ModelHashes{Quantized: protocol.Hash{1}}) {
+			keys = append(keys, patchKey{base: key.base})
 		}
 		testutil.RequireEqual(t, "likely bases", len(keys), maxPreparedPatches)
 		cache.retainTargets([]protocol.Hash{{}})

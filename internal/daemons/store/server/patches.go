@@ -3,12 +3,10 @@ package server
 import (
 	"bytes"
 	"net/http"
-	"slices"
 	"sync"
 
 	"github.com/ciderlane/fedledger/internal/learning/patch"
 	"github.com/ciderlane/fedledger/internal/ledger/chain"
-	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
@@ -36,14 +34,10 @@ func (h *ModelHandlers) servePatch(writer http.ResponseWriter, request *http.Req
 	if err != nil {
 		return protocol.Errorf(protocol.CodeMalformed, "query parameter %s: %v", httpapi.QueryBase, err)
 	}
-	models := append(snapshot.State.Release.ListModels(), protocol.RoundModel{Model: snapshot.State.Round.BaseModel, Config: snapshot.State.Config})
-	findModel := func(hash protocol.Hash) int {
-		return slices.IndexFunc(models, func(model protocol.RoundModel) bool { return model.Model.Quantized == hash })
-	}
 	var encoded *encodedPatch
-	if index := findModel(target); index >= 0 && h.Models.HasFile(base) {
-		isExempt := isSampled || findModel(base) >= 0
-		key := patchKey{base: base, target: target, config: models[index].Config}
+	if used, isUsed := findUsedCopy(&snapshot.State, target); isUsed && h.Models.HasFile(base) {
+		_, isBaseUsed := findUsedCopy(&snapshot.State, base)
+		key, isExempt := patchKey{base: base, target: used}, isSampled || isBaseUsed
 		encoded = h.patches.getPatch(key, isExempt, func() (*encodedPatch, error) { return h.encodePatch(key) })
 		if encoded != nil && isSampled {
 			h.forecast.recordRequest(key)
@@ -58,15 +52,11 @@ func (h *ModelHandlers) servePatch(writer http.ResponseWriter, request *http.Req
 }
 
 func (h *ModelHandlers) encodePatch(key patchKey) (*encodedPatch, error) {
-	config, err := ledgerdb.LoadObject[protocol.Config](h.Mirror.GetDB(), key.config)
+	schema, target, err := h.loadCopy(key.target)
 	if err != nil {
 		return nil, err
 	}
-	target, err := h.readPatchTarget(key.target)
-	if err != nil {
-		return nil, err
-	}
-	return h.encodeRecords(&config.Schema, key, target)
+	return h.encodeRecords(schema, key, target)
 }
 
 var baseBuffers = sync.Pool{New: func() any { return new([]byte) }}
@@ -75,32 +65,18 @@ var baseBuffers = sync.Pool{New: func() any { return new([]byte) }}
 func (h *ModelHandlers) encodeRecords(schema *protocol.Schema, key patchKey, target []byte) (*encodedPatch, error) {
 	baseContent := baseBuffers.Get().(*[]byte)
 	defer baseBuffers.Put(baseContent)
-	*baseContent = slices.Grow((*baseContent)[:0], len(target))[:len(target)]
-	if err := h.Models.ReadFileInto(key.base, *baseContent); err != nil {
+	var err error
+	if *baseContent, err = h.readCopy(*baseContent, schema, key.base, key.target.variant); err != nil {
 		return nil, err
 	}
 	base, err := patch.NewBase(schema, key.base, *baseContent)
 	if err != nil {
 		return nil, err
 	}
-	segmentChain, err := h.getSegmentChain(key.target, bytes.NewReader(target), len(target))
+	segmentChain, err := h.getSegmentChain(key.target.hash, bytes.NewReader(target), len(target))
 	if err != nil {
 		return nil, err
 	}
 	records, err := base.EncodeRecords(target, segmentChain)
 	return &encodedPatch{contentSize: len(target), records: records}, err
-}
-
-// readPatchTarget shares one copy of the target among the encoders of a round.
-func (h *ModelHandlers) readPatchTarget(hash protocol.Hash) ([]byte, error) {
-	h.patches.targetMutex.Lock()
-	defer h.patches.targetMutex.Unlock()
-	if h.patches.targetHash != hash {
-		content, err := h.Models.ReadFile(hash)
-		if err != nil {
-			return nil, err
-		}
-		h.patches.targetHash, h.patches.target = hash, content
-	}
-	return h.patches.target, nil
 }

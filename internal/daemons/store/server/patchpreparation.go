@@ -22,7 +22,7 @@ import (
 
 const (
 	// maxPreparedPatches covers all but 0.1% of the units when a tenth is sampled in each round.
-	maxPreparedPatches = 64
+	maxPreparedPatches = 64 * protocol.DitheredCopyCount
 	// maxPreparationWorkers leaves cores for the publication of the model.
 	maxPreparationWorkers = maxPatchWorkers / 2
 	// minPreparedRequestCount excludes the bases for which half of the patches would be wasted.
@@ -38,14 +38,20 @@ type nextModel struct {
 	files    *aggregate.Files
 }
 
+// patchBase is a variant of the 8-bit copy with hash.
+type patchBase struct {
+	hash    protocol.Hash
+	variant protocol.CopyVariant
+}
+
 // patchForecast holds what the preparation of patches needs. The zero value is ready.
 type patchForecast struct {
 	changed notify.Signal
 
 	mutex sync.Mutex
-	// requestCounts holds the number of sampled units that patched each base to target.
+	// requestCounts holds the number of sampled units that patched each base to a variant of target.
 	target        protocol.Hash
-	requestCounts map[protocol.Hash]int
+	requestCounts map[patchBase]int
 	// pending is nil unless a model waits for its patches.
 	pending *nextModel
 }
@@ -53,19 +59,28 @@ type patchForecast struct {
 func (f *patchForecast) recordRequest(key patchKey) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.target != key.target {
-		f.target, f.requestCounts = key.target, map[protocol.Hash]int{}
+	if f.target != key.target.source {
+		f.target, f.requestCounts = key.target.source, map[patchBase]int{}
 	}
-	f.requestCounts[key.base]++
+	f.requestCounts[patchBase{key.base, key.target.variant}]++
 }
 
-// listLikelyBases returns current, the copy of the latest round, and then the most requested bases.
-func (f *patchForecast) listLikelyBases(current protocol.Hash) []protocol.Hash {
+// listLikelyPatches returns the patches to next from the base model of state, and then from the most requested bases.
+func (f *patchForecast) listLikelyPatches(state *protocol.State, next *protocol.ModelHashes) (keys []patchKey) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	bases := slices.SortedFunc(maps.Keys(f.requestCounts), func(a, b protocol.Hash) int { return f.requestCounts[b] - f.requestCounts[a] })
-	bases = slices.DeleteFunc(bases, func(base protocol.Hash) bool { return f.requestCounts[base] < minPreparedRequestCount })
-	return slices.Insert(bases[:min(len(bases), maxPreparedPatches-1)], 0, current)
+	bases := slices.SortedFunc(maps.Keys(f.requestCounts), func(a, b patchBase) int { return f.requestCounts[b] - f.requestCounts[a] })
+	bases = slices.DeleteFunc(bases, func(base patchBase) bool { return f.requestCounts[base] < minPreparedRequestCount })
+	latest := []patchBase{{hash: state.Round.BaseModel.Quantized}}
+	if next.HasDitheredCopies() {
+		latest = []patchBase{{latest[0].hash, 1}, {latest[0].hash, 2}}
+	}
+	for _, base := range slices.Concat(latest, bases) {
+		if hash := next.GetCopyHash(base.variant); hash != (protocol.Hash{}) && len(keys) < maxPreparedPatches {
+			keys = append(keys, patchKey{base.hash, usedCopy{hash: hash, source: next.Quantized, config: state.Config, variant: base.variant}})
+		}
+	}
+	return keys
 }
 
 func (f *patchForecast) swapPending(next *nextModel) (previous *nextModel) {
@@ -103,29 +118,30 @@ func (h *ModelHandlers) Run(ctx context.Context) error {
 			continue
 		}
 		_, _ = h.getSegmentChain(next.files.Hashes.Model, bytes.NewReader(next.files.Model), len(next.files.Model)) // It fails only with its reader.
-		var keys []patchKey
-		for _, base := range h.forecast.listLikelyBases(state.Round.BaseModel.Quantized) {
-			keys = append(keys, patchKey{base: base, target: next.files.Hashes.Quantized, config: state.Config})
-		}
+		keys := h.forecast.listLikelyPatches(state, &next.files.Hashes)
 		usedTargets := []protocol.Hash{next.files.Hashes.Quantized}
 		for _, model := range state.Release.ListModels() {
 			usedTargets = append(usedTargets, model.Model.Quantized)
 		}
 		h.patches.retainTargets(usedTargets)
 		h.patches.preparePatches(keys, func() bool { return ctx.Err() != nil || h.forecast.hasPending() }, func(key patchKey) (*encodedPatch, error) {
-			return h.encodeRecords(&next.snapshot.Config.Schema, key, next.files.Quantized)
+			schema := &next.snapshot.Config.Schema
+			target, _ := h.copies.getValue(key.target, maxCachedCopies, func() (loadedCopy, error) { // It cannot fail.
+				return loadedCopy{schema, aggregate.DeriveCopy(schema, next.files.Quantized, key.target.source, key.target.variant)}, nil
+			})
+			return h.encodeRecords(schema, key, target.content)
 		})
 	}
 	return nil
 }
 
-// retainTargets removes the patches to all other copies.
+// retainTargets removes the patches to the variants of all other 8-bit copies.
 func (c *patchCache) retainTargets(targets []protocol.Hash) {
 	c.initialization.Do(c.initialize)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, key := range c.patches.Keys() {
-		if !slices.Contains(targets, key.target) {
+		if !slices.Contains(targets, key.target.source) {
 			c.patches.Remove(key)
 		}
 	}

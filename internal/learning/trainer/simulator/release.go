@@ -17,8 +17,9 @@ import (
 type Version struct {
 	Round uint64
 	Files *aggregate.Files
-	// Copy is what units download, train from, score and install.
-	Copy *tensor.Model
+	// Copy is what units score and install. They train on it unless it has dithered copies.
+	Copy           *tensor.Model
+	ditheredCopies [protocol.DitheredCopyCount]*tensor.Model
 	// losses maps a lossKey to the result of evaluateModel.
 	losses sync.Map
 }
@@ -50,7 +51,19 @@ func (s *Simulation) NewVersion(files *aggregate.Files) (version *Version, err e
 	} else {
 		version.Copy, err = aggregate.DecodeQuantized(&s.Config.Schema, files.Quantized)
 	}
+	for index := 0; index < len(version.ditheredCopies) && files.Hashes.HasDitheredCopies() && err == nil; index++ {
+		content := aggregate.DeriveCopy(&s.Config.Schema, files.Quantized, files.Hashes.Quantized, protocol.CopyVariant(1+index))
+		version.ditheredCopies[index], err = aggregate.DecodeQuantized(&s.Config.Schema, content)
+	}
 	return version, err
+}
+
+// GetTrainingCopy returns the copy on which a stop trains.
+func (v *Version) GetTrainingCopy(stopIndex int) *tensor.Model {
+	if variant := v.Files.Hashes.SelectCopyVariant(FormatKey(stopIndex)); variant != protocol.PlainCopy {
+		return v.ditheredCopies[variant-1]
+	}
+	return v.Copy
 }
 
 // removeEncoding makes the later rounds give units the float32 model instead of its 8-bit copy,
@@ -60,7 +73,7 @@ func (s *Simulation) removeEncoding() (err error) {
 	if err := s.Config.Schema.SelectEncodings("", protocol.EncodingInt8); err != nil {
 		return err
 	}
-	s.hasNoEncoding = true
+	s.hasNoEncoding, s.Config.Parameters.HasDitheredCopies = true, false
 	s.Training, err = s.NewVersion(s.Training.Files)
 	return err
 }

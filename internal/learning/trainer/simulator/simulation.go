@@ -99,7 +99,7 @@ func (s *Simulation) Clone() *Simulation {
 func (s *Simulation) RunRound(ctx context.Context) (*protocol.Manifest, protocol.Decision, error) {
 	sample := slices.DeleteFunc(s.StartRound(), s.HasDroppedOut)
 	updates, err := RunParallel(ctx, len(sample), s.Pool.config.JobCount, func(ctx context.Context, index int) (Update, error) {
-		trained, err := s.TrainStop(ctx, s.Training.Copy, sample[index])
+		trained, err := s.TrainStop(ctx, s.Training.GetTrainingCopy(sample[index]), sample[index])
 		if err != nil || trained.Delta == nil {
 			return trained, err
 		}

@@ -9,7 +9,7 @@ from fedledger_audit.errors import require, require_equal
 from fedledger_audit.merkle import hash_bytes
 from fedledger_audit.model import Layout
 from fedledger_audit.reader import Reader
-from fedledger_audit.records import Manifest, ModelHashes
+from fedledger_audit.records import NO_DITHERED_COPIES, Manifest, ModelHashes
 from fedledger_audit.rounds import list_included
 
 FILE_NAMES = ("model", "8-bit copy", "optimizer state")
@@ -31,6 +31,10 @@ def verify_content(reader: Reader, result: RoundResult, manifest: Manifest) -> N
     base = layout.decode_model(model_file, optimizer_file)
     is_derived = layout.is_copy_derived(base, quantized_file)
     require(is_derived, "the 8-bit copy of the base model does not derive from that model")
+    dithered = manifest.base_model.dithered
+    if dithered != NO_DITHERED_COPIES:
+        derived = layout.hash_dithered_copies(quantized_file)
+        require_equal(dithered, derived, "the dithered copies of the base model")
     included_units = {
         update.unit for update in list_included(manifest.updates, manifest.exclusions)
     }
@@ -56,6 +60,10 @@ def verify_content(reader: Reader, result: RoundResult, manifest: Manifest) -> N
     files = (model_file, quantized_file, optimizer_file)
     if included:
         files = layout.encode_model(model, quantized_file)
+        dithered = NO_DITHERED_COPIES
+        if parameters.dithered_copies:
+            dithered = layout.hash_dithered_copies(files[1])
     for name, certified_hash, data in zip(FILE_NAMES, certified.list_files(), files, strict=True):
         require_equal(certified_hash, hash_bytes(data), f"the certified hash of the {name}")
+    require_equal(certified.dithered, dithered, "the certified dithered copies")
     fetch_model_files(reader, layout, result.summary.model)

@@ -2,6 +2,7 @@
 
 import json
 import math
+import zlib
 from dataclasses import dataclass
 from typing import Any
 
@@ -12,7 +13,8 @@ from fedledger_audit.aggregation_rules import STEPS_PER_BOUND, compute_coordinat
 from fedledger_audit.codec import decode_float
 from fedledger_audit.encodings import ENCODINGS, Encoding, invert_rotation
 from fedledger_audit.errors import require, require_equal
-from fedledger_audit.quantization import CHUNK_LENGTH, quantize_tensor
+from fedledger_audit.merkle import hash_bytes
+from fedledger_audit.quantization import CHUNK_LENGTH, dither_tensor, quantize_tensor
 from fedledger_audit.records import Config, Parameters, Schema, TensorSpec
 from fedledger_audit.validation import FROZEN_GROUP
 
@@ -122,6 +124,22 @@ class Layout:
             )
             for tensor, part in parts.items()
         )
+
+    def hash_dithered_copies(self, copy_file: bytes) -> tuple[bytes, ...]:
+        """Returns the hashes of both variants of an 8-bit copy."""
+        return tuple(hash_bytes(self._dither_copy(copy_file, variant)) for variant in (1, 2))
+
+    def _dither_copy(self, copy_file: bytes, variant: int) -> bytes:
+        parts = (
+            part
+            if tensor.group == FROZEN_GROUP or tensor.dtype == "I64"
+            else dither_tensor(
+                part, count_elements(tensor), variant, is_exact=self._is_exact(tensor)
+            )
+            for tensor, part in self._split_copy(copy_file).items()
+        )
+        data = b"".join([b"FLD%d" % variant, QUANTIZED_PREFIX[4:], *parts, hash_bytes(copy_file)])
+        return data + zlib.crc32(data).to_bytes(4, "little")
 
     def _split_copy(self, copy_file: bytes) -> dict[TensorSpec, bytes]:
         parts, offset = {}, len(QUANTIZED_PREFIX)

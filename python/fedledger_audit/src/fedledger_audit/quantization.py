@@ -1,4 +1,6 @@
-"""The blocks of the 8-bit copy of model-formats.md."""
+"""The blocks of the 8-bit copy and the dithered copies of model-formats.md."""
+
+import hashlib
 
 import numpy as np
 from numpy.typing import NDArray
@@ -9,6 +11,7 @@ CHUNK_LENGTH = 256
 BLOCK_DTYPE = np.dtype([("scale", "<f4"), ("values", "i1", CHUNK_LENGTH)])
 MAX_SCALE = decode_float(0x7C010203)
 POWERS_OF_TWO = np.ldexp(1.0, np.arange(-126, 128))
+DITHER_TABLE = np.frombuffer(hashlib.shake_128(b"fedledger dither").digest(1280), np.uint8)
 
 
 def quantize_tensor(weights: NDArray[np.float32], max_value: int | None, base_part: bytes) -> bytes:
@@ -27,6 +30,20 @@ def quantize_tensor(weights: NDArray[np.float32], max_value: int | None, base_pa
     values = np.rint(rows[is_normal] / scales[is_normal, None])
     blocks["values"][is_normal] = values.clip(-max_value, max_value)
     return blocks.tobytes()[: blocks.nbytes - padding]
+
+
+def dither_tensor(part: bytes, element_count: int, variant: int, *, is_exact: bool) -> bytes:
+    """Returns the dithered form of part, the bytes of a trained F32 tensor in the 8-bit copy."""
+    block_indexes, indexes = np.divmod(np.arange(element_count), CHUNK_LENGTH)
+    offsets = (DITHER_TABLE[block_indexes % 1024 + indexes].astype(np.int64) + variant) % 2
+    if is_exact:
+        signs, magnitudes = np.divmod(np.frombuffer(part, "<u4").astype(np.int64), 1 << 31)
+        rounded = np.minimum((magnitudes + 0x4000 + 0x8000 * offsets) >> 16, 0x7F7F)
+        return bytes((signs << 31 | rounded << 16).astype("<u4").tobytes())
+    data = np.frombuffer(part, np.int8).copy()
+    positions = block_indexes * BLOCK_DTYPE.itemsize + 4 + indexes
+    data[positions] = (data[positions] + offsets) // 2
+    return data.tobytes()
 
 
 def _select_stable_scales(

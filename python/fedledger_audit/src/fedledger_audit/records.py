@@ -99,6 +99,7 @@ class Parameters:
     private_stop_names: Annotated[bool, Extension(6)] = False
     min_bound_ratio: Annotated[F32, Extension(10)] = 0
     coordinate_limit: Annotated[F32, Extension(11)] = 0
+    dithered_copies: Annotated[bool, Extension(12)] = False
 
 
 @dataclass(frozen=True)
@@ -130,12 +131,16 @@ class Config:
     schema: Schema
 
 
+NO_DITHERED_COPIES = (ZERO, ZERO)
+
+
 @dataclass(frozen=True)
 class ModelHashes:
     model: Hash
     quantized: Hash
     optimizer: Hash
     bound_reduction: Annotated[int, range(1 << 16), Extension(1)] = 0
+    dithered: Annotated[tuple[Hash, ...], Length(2), Extension(2)] = NO_DITHERED_COPIES
 
     def list_files(self) -> tuple[Hash, Hash, Hash]:
         return self.model, self.quantized, self.optimizer

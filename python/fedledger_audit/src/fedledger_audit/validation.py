@@ -10,11 +10,13 @@ from fedledger_audit.encodings import ENCODINGS, is_sliced
 from fedledger_audit.errors import require, require_equal
 from fedledger_audit.merkle import hash_value
 from fedledger_audit.records import (
+    NO_DITHERED_COPIES,
     ZERO,
     Config,
     Endpoints,
     GenesisFile,
-    ReplaceModel,
+    ModelHashes,
+    Parameters,
     Roster,
     Schema,
     SetEncoding,
@@ -106,9 +108,15 @@ def check_schema(schema: Schema) -> None:
 
 
 def check_encoding_version(value: object, version: int) -> None:
-    """Refuses a Schema, or a proposal's action, with a sliced encoding before version 3."""
-    if isinstance(value, ReplaceModel):
-        value = value.config.schema
+    """Refuses a Genesis or an action with slices or dithered copies before version 3."""
+    config = getattr(value, "config", value)
+    parameters, model = getattr(config, "parameters", config), getattr(value, "model", None)
+    is_dithered = (isinstance(parameters, Parameters) and parameters.dithered_copies) or (
+        isinstance(model, ModelHashes) and model.dithered != NO_DITHERED_COPIES
+    )
+    require(version > 2 or not is_dithered, "dithered copies need version 3")
+    if isinstance(config, Config):
+        value = config.schema
     names = [group.encoding for group in value.groups] if isinstance(value, Schema) else []
     if isinstance(value, SetEncoding):
         names = [value.encoding]
@@ -149,7 +157,7 @@ def parse_genesis_file(data: bytes) -> GenesisFile:
     file = decode_json(GenesisFile, data)
     genesis = file.genesis
     require(genesis.version > 1 or not has_extension(genesis), "the genesis needs version 2")
-    check_encoding_version(genesis.config.schema, genesis.version)
+    check_encoding_version(genesis, genesis.version)
     check_name(genesis.name)
     check_roster(genesis.depots)
     check_config(genesis.config)

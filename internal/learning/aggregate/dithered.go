@@ -1,0 +1,134 @@
+package aggregate
+
+import (
+	"bytes"
+	"crypto/sha3"
+	"encoding/binary"
+	"hash/crc32"
+	"math"
+
+	"github.com/ciderlane/fedledger/internal/learning/tensor"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// A dithered copy has the layout of the 8-bit copy from which it derives, so that patches apply to
+// both. Its values have one bit less, and its exact floats are rounded to bfloat16. A trailer holds
+// the hash of the 8-bit copy, by which stores find the base of a patch, and a CRC-32 of the file.
+const (
+	// DitheredTrailerSize is the number of bytes by which a dithered copy exceeds the 8-bit copy.
+	DitheredTrailerSize = len(protocol.Hash{}) + crc32.Size
+	// ditherPeriod is the number of blocks after which the offsets repeat.
+	ditherPeriod = 1024
+	// maxBfloat16Bits is the largest finite bfloat16, as the bits of a float32.
+	maxBfloat16Bits = 0x7f7f0000
+)
+
+var copyFormats = [1 + protocol.DitheredCopyCount]fileFormat{
+	quantizedFormat, {name: "dithered copy", magic: "FLD1"}, {name: "dithered copy", magic: "FLD2"},
+}
+
+var ditherOffsets = buildDitherOffsets()
+
+func buildDitherOffsets() (offsets [protocol.DitheredCopyCount][ditherPeriod + protocol.ChunkLength]byte) {
+	for index, random := range sha3.SumSHAKE128([]byte("fedledger dither"), len(offsets[0])) {
+		offsets[0][index], offsets[1][index] = ^random&1, random&1
+	}
+	return offsets
+}
+
+// getDitherOffsets returns 0 or 1 for each element of a block.
+func getDitherOffsets(variant protocol.CopyVariant, blockIndex int) []byte {
+	return ditherOffsets[variant-1][blockIndex%ditherPeriod:]
+}
+
+// DitherCopy overwrites file, the 8-bit copy with hash under schema, and returns its dithered variant.
+func DitherCopy(schema *protocol.Schema, file []byte, hash protocol.Hash, variant protocol.CopyVariant) []byte {
+	if variant == protocol.PlainCopy {
+		return file
+	}
+	copy(file, copyFormats[variant].magic)
+	data := file[prefixSize:]
+	for index := range schema.Tensors {
+		spec := &schema.Tensors[index]
+		size := getQuantizedTensorSize(schema, spec)
+		switch {
+		case spec.Group == protocol.FrozenGroup || spec.DataType != protocol.DataTypeF32:
+		case schema.IsExactInCopy(spec):
+			ditherFloats(data[:size], variant)
+		default:
+			ditherBlocks(data[:size], variant)
+		}
+		data = data[size:]
+	}
+	file = append(file, hash[:]...)
+	return binary.LittleEndian.AppendUint32(file, crc32.ChecksumIEEE(file))
+}
+
+func ditherFloats(floats []byte, variant protocol.CopyVariant) {
+	for index := range len(floats) / floatSize {
+		element := floats[floatSize*index:]
+		offset := uint32(getDitherOffsets(variant, index/protocol.ChunkLength)[index%protocol.ChunkLength])
+		bits := binary.LittleEndian.Uint32(element)
+		magnitude := min((bits&math.MaxInt32+0x4000+offset<<15)&^0xffff, maxBfloat16Bits)
+		binary.LittleEndian.PutUint32(element, bits&^math.MaxInt32|magnitude)
+	}
+}
+
+// ditherBlocks replaces each value with floor((value + offset) / 2), eight at a time.
+func ditherBlocks(blocks []byte, variant protocol.CopyVariant) {
+	const blockSize, signBits = floatSize + protocol.ChunkLength, 0x8080808080808080
+	for start := 0; start < len(blocks); start += blockSize {
+		values, offsets := blocks[start+floatSize:min(start+blockSize, len(blocks))], getDitherOffsets(variant, start/blockSize)
+		for ; len(values) >= 8; values, offsets = values[8:], offsets[8:] {
+			biased := binary.LittleEndian.Uint64(values) ^ signBits
+			halved := biased>>1&^signBits + biased&binary.LittleEndian.Uint64(offsets)
+			binary.LittleEndian.PutUint64(values, (halved+signBits>>1)^signBits)
+		}
+		for index, value := range values {
+			values[index] = byte(int8(value)>>1) + value&offsets[index]
+		}
+	}
+}
+
+// decodeDitheredBlock gives each element the midpoint of the two values that it may have had.
+func decodeDitheredBlock(output []float32, block, offsets []byte) {
+	scale := tensor.LoadFloat(block)
+	for index, value := range block[floatSize:] {
+		midpoint := float32(2*int(int8(value))-int(offsets[index])) + 0.5
+		output[index] = min(max(midpoint*scale, -math.MaxFloat32), math.MaxFloat32)
+	}
+}
+
+// checkCopy returns the variant of file, if it has the prefix and size of a copy under schema.
+func checkCopy(schema *protocol.Schema, file []byte) (protocol.CopyVariant, error) {
+	for index, format := range copyFormats[1:] {
+		if bytes.HasPrefix(file, []byte(format.magic)) {
+			return protocol.CopyVariant(1 + index), format.checkFile(file, getQuantizedSize(schema)+DitheredTrailerSize)
+		}
+	}
+	return protocol.PlainCopy, quantizedFormat.checkFile(file, getQuantizedSize(schema))
+}
+
+// ParseDitheredCopy returns the variant of file and the hash of its 8-bit copy, if file is an
+// undamaged dithered copy under schema.
+func ParseDitheredCopy(schema *protocol.Schema, file []byte) (variant protocol.CopyVariant, source protocol.Hash, isValid bool) {
+	variant, err := checkCopy(schema, file)
+	if err != nil || variant == protocol.PlainCopy {
+		return variant, source, false
+	}
+	checksumOffset := len(file) - crc32.Size
+	return variant, protocol.Hash(file[len(file)-DitheredTrailerSize:]), crc32.ChecksumIEEE(file[:checksumOffset]) == binary.LittleEndian.Uint32(file[checksumOffset:])
+}
+
+// DeriveCopy is DitherCopy with a new result, which leaves file unchanged.
+func DeriveCopy(schema *protocol.Schema, file []byte, hash protocol.Hash, variant protocol.CopyVariant) []byte {
+	return DitherCopy(schema, append(make([]byte, 0, len(file)+DitheredTrailerSize), file...), hash, variant)
+}
+
+// hashDitheredCopies sets f.Hashes.Dithered.
+func (f *Files) hashDitheredCopies(schema *protocol.Schema) {
+	buffer := make([]byte, 0, len(f.Quantized)+DitheredTrailerSize)
+	for index := range f.Hashes.Dithered {
+		f.Hashes.Dithered[index] = protocol.HashBytes(DitherCopy(schema, append(buffer, f.Quantized...), f.Hashes.Quantized, protocol.CopyVariant(1+index)))
+	}
+}
