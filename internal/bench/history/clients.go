@@ -148,7 +148,8 @@ func (c *checker) checkDownloads() {
 	for _, event := range c.events[KindDownload] {
 		if history := c.rounds[event.Round]; history != nil {
 			c.Coverage.DownloadCount++
-			if !slices.Contains(history.BaseModel.listFiles(), event.Hash) && !slices.Contains(releaseFiles[event.Round], event.Hash) {
+			ditheredCopies := getField[[]digest](history.BaseModel.Extension, ditheredHashesKey)
+			if !slices.Contains(slices.Concat(history.BaseModel.listFiles(), ditheredCopies, releaseFiles[event.Round]), event.Hash) {
 				c.reportf(RuleDownload, "%s accepted a file with hash %x as the candidate or base model of round %d", event.Client, event.Hash, event.Round)
 			}
 		}
