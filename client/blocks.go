@@ -29,12 +29,12 @@ func (c *Client) GetBlocks(ctx context.Context, start, end uint64) ([]*protocol.
 	var blocks []*protocol.CommittedBlock
 	path := httpapi.FormatBlocksPath(start, end)
 	race := flow.NewRace(c.getDelayedRaceConfig())
-	err = c.trySources(ctx, c.sources.listForRead(), "GET "+path, race, func(ctx context.Context, source source, limits *timeouts, turn *hedge.Turn) error {
+	err = c.trySources(ctx, c.sources.listForRead(), "GET "+path, race, func(ctx context.Context, source source, limits *timeouts, attempt *hedge.Attempt) error {
 		return c.streamResponse(ctx, source, limits, transport.Request{Path: path}, func(_ *http.Response, body io.Reader) (err error) {
-			if err := turn.Take(protocol.MaxBlockSize); err != nil {
+			if err := attempt.Activate(protocol.MaxBlockSize); err != nil {
 				return err
 			}
-			reader := &errorRecorder{reader: io.TeeReader(body, turn)}
+			reader := &errorRecorder{reader: io.TeeReader(body, attempt)}
 			blocks, err = c.readBlocks(reader, start, end, last.Header.ComputeHash())
 			if reader.err != nil {
 				return markInterrupted(reader.err)

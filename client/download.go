@@ -66,15 +66,15 @@ func (d *download) run(ctx context.Context, sources []source, isExpired func(*pr
 	}
 	race := flow.NewRace(config)
 	var isExpiryClaimed atomic.Bool
-	err := c.trySources(ctx, sources, "GET "+d.path, race, func(ctx context.Context, source source, limits *timeouts, turn *hedge.Turn) error {
+	err := c.trySources(ctx, sources, "GET "+d.path, race, func(ctx context.Context, source source, limits *timeouts, attempt *hedge.Attempt) error {
 		if d.urgentRound > 0 {
 			if err := c.waitForOpening(ctx, source); err != nil {
 				return err
 			}
 		}
-		err := d.balancer.RunRequest(source, func() error { return d.resumeFrom(ctx, source, limits, turn) })
+		err := d.balancer.RunRequest(source, func() error { return d.resumeFrom(ctx, source, limits, attempt) })
 		if errors.Is(err, errMixedContent) {
-			err = d.resumeFrom(ctx, source, limits, turn)
+			err = d.resumeFrom(ctx, source, limits, attempt)
 		}
 		isExpiryClaimed.CompareAndSwap(false, getResponseCode(err) == protocol.CodeExpired)
 		return err
@@ -99,8 +99,8 @@ func (d *download) run(ctx context.Context, sources []source, isExpired func(*pr
 	return err
 }
 
-// resumeFrom completes the file from the current source, once that has its turn.
-func (d *download) resumeFrom(ctx context.Context, current source, limits *timeouts, turn *hedge.Turn) error {
+// resumeFrom completes the file from the current source, once that is active.
+func (d *download) resumeFrom(ctx context.Context, current source, limits *timeouts, attempt *hedge.Attempt) error {
 	position, receivedSize, askTime := d.position.Load(), d.receivedSize.Load(), time.Now()
 	if d.isSingleSource.Load() {
 		position = 0
@@ -123,14 +123,14 @@ func (d *download) resumeFrom(ctx context.Context, current source, limits *timeo
 			return errOutdatedResponse
 		}
 		expectedSize := getExpectedSize(response, d.maxSize-position*positionSize, d.hasSegments && !d.isPatch(response))
-		if err := turn.Take(expectedSize); err != nil {
+		if err := attempt.Activate(expectedSize); err != nil {
 			return err
 		}
 		d.lastSource, d.responseSize = current, int64(expectedSize)
-		return receive(response, io.TeeReader(body, io.MultiWriter(turn, &d.receivedSize)), position)
+		return receive(response, io.TeeReader(body, io.MultiWriter(attempt, &d.receivedSize)), position)
 	})
 	if errors.Is(err, errOutdatedResponse) {
-		return d.resumeFrom(ctx, current, limits, turn)
+		return d.resumeFrom(ctx, current, limits, attempt)
 	}
 	if refusal, isRefusal := errors.AsType[*transport.ResponseError](err); isRefusal && position > 0 &&
 		refusal.Status == http.StatusRequestedRangeNotSatisfiable && !d.hasSegments {
@@ -143,7 +143,7 @@ func (d *download) resumeFrom(ctx context.Context, current source, limits *timeo
 var errOutdatedResponse = errors.New("response starts far before the position of the download")
 
 // newDownloadRequest returns a GET of path from store. With urgentRound, it claims the priority of
-// a unit that is sampled in that round, and so waits for its turn instead of being refused.
+// a unit that is sampled in that round, and so waits in the queue instead of being refused.
 func (c *Client) newDownloadRequest(path string, urgentRound uint64, store source) transport.Request {
 	request := transport.Request{Path: path, Header: http.Header{}}
 	if urgentRound > 0 && c.unitKey != nil && store.depotIndex >= 0 {

@@ -22,7 +22,7 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// Each depot sends a header and a byte now and then, and takes the turn before the other times out.
+// Each depot sends a header and a byte now and then, and becomes active before the other times out.
 func TestTwoHostileDepotsCannotProlongAReadForever(t *testing.T) {
 	mockstore.RunInVirtualTime(t, mockstore.Options{Model: mockstore.NewModel(largeElementCount)}, func(t *testing.T, network *mockstore.Network) {
 		update := commitUpdate(t, network, network.UnitKeys[0], 1)

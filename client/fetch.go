@@ -31,18 +31,18 @@ func (c *Client) fetchFrom(ctx context.Context, sources []source, path string, m
 	if isSmall {
 		race = flow.NewRace(c.getRaceConfig(0))
 	}
-	err := c.trySources(ctx, sources, "GET "+path, race, func(ctx context.Context, source source, limits *timeouts, turn *hedge.Turn) error {
+	err := c.trySources(ctx, sources, "GET "+path, race, func(ctx context.Context, source source, limits *timeouts, attempt *hedge.Attempt) error {
 		return c.streamResponse(ctx, source, limits, transport.Request{Path: path}, func(response *http.Response, reader io.Reader) error {
 			if !isSmall { // Several sources may send a small body at once.
-				if err := turn.Take(getExpectedSize(response, maxSize, false)); err != nil {
+				if err := attempt.Activate(getExpectedSize(response, maxSize, false)); err != nil {
 					return err
 				}
 			}
-			body, err := readBody(response, io.TeeReader(reader, turn), maxSize)
+			body, err := readBody(response, io.TeeReader(reader, attempt), maxSize)
 			if err != nil {
 				return err
 			}
-			if err := turn.Take(0); err != nil {
+			if err := attempt.Activate(0); err != nil {
 				return err
 			}
 			verified = body
@@ -84,12 +84,12 @@ func fetchValue[T any](ctx context.Context, c *Client, sources []source, path st
 func fetchProvenValue[T any](ctx context.Context, c *Client, sources []source, path string,
 	verify func(context.Context, source, *timeouts, *T) error,
 ) (verified *T, err error) {
-	err = c.trySources(ctx, sources, "GET "+path, flow.NewRace(c.getRaceConfig(0)), func(ctx context.Context, source source, limits *timeouts, turn *hedge.Turn) error {
+	err = c.trySources(ctx, sources, "GET "+path, flow.NewRace(c.getRaceConfig(0)), func(ctx context.Context, source source, limits *timeouts, attempt *hedge.Attempt) error {
 		value, err := requestProof[T](ctx, c, source, limits, transport.Request{Path: path})
 		if err == nil {
 			err = verify(ctx, source, limits, value)
 		}
-		return hedge.StoreResult(turn, &verified, value, err)
+		return hedge.StoreResult(attempt, &verified, value, err)
 	})
 	return verified, err
 }
@@ -98,7 +98,7 @@ func fetchProvenValue[T any](ctx context.Context, c *Client, sources []source, p
 // failure may pass for RetryDuration, and for longer while an honest depot says that it is overloaded.
 // Those that sent no bad body are also asked again while a slow source prolongs the transfer.
 func (c *Client) trySources(ctx context.Context, sources []source, description string, race *flow.Race,
-	try func(context.Context, source, *timeouts, *hedge.Turn) error,
+	try func(context.Context, source, *timeouts, *hedge.Attempt) error,
 ) error {
 	raceContext, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
@@ -110,9 +110,9 @@ func (c *Client) trySources(ctx context.Context, sources []source, description s
 	err := hedge.Run(raceContext, hedge.Plan[source]{
 		Race: race, Sources: sources,
 		GetGroup: func(grouped source) int { return slices.IndexFunc(sources, grouped.hasGroupOf) }, IsPreferred: c.hasOpened,
-		Try: func(ctx context.Context, source source, turn *hedge.Turn) error {
+		Try: func(ctx context.Context, source source, attempt *hedge.Attempt) error {
 			defer c.demoteIfOvertaken(ctx, source)
-			err := try(ctx, source, limits.Load(), turn)
+			err := try(ctx, source, limits.Load(), attempt)
 			if isFatal(err) {
 				stop(err)
 			}

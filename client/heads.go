@@ -130,13 +130,13 @@ func requestProofFromAny[T any](ctx context.Context, c *Client, provers []source
 	failures := map[source]error{}
 	err = hedge.Run(ctx, hedge.Plan[source]{
 		Race: flow.NewRace(c.getRaceConfig(0)), Sources: provers, GetGroup: func(prover source) int { return slices.Index(provers, prover) },
-		Try: func(ctx context.Context, prover source, turn *hedge.Turn) error {
+		Try: func(ctx context.Context, prover source, attempt *hedge.Attempt) error {
 			defer c.demoteIfOvertaken(ctx, prover)
 			proof, err := requestProof[T](ctx, c, prover, limits, transport.Request{Path: path})
 			if err == nil {
 				err = markInvalid(verify(proof))
 			}
-			return hedge.StoreResult(turn, &verified, proof, err)
+			return hedge.StoreResult(attempt, &verified, proof, err)
 		},
 		OnFailure: func(prover source, failureIndex int, err error) (time.Duration, bool) {
 			failures[prover] = err

@@ -52,7 +52,7 @@ const (
 const (
 	// maxResultSummaries limits SyncResult.Summaries.
 	maxResultSummaries = 1024
-	// A source of summaries gets its turn after minSummaryPrefixSize bytes, unless other sources have
+	// A source of summaries becomes active after minSummaryPrefixSize bytes, unless other sources have
 	// delivered more than maxRepeatedSummaries of them.
 	minSummaryPrefixSize = 3 << 10
 	maxRepeatedSummaries = 24

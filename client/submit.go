@@ -125,7 +125,7 @@ type submission struct {
 	// Of the sentCount segments that have left the unit, an honest depot has held safeCount since proofTime.
 	sentCount, safeCount int
 	proofTime            time.Time
-	// unprovenDepots got segments in their last turn and proved none.
+	// unprovenDepots got segments in their last attempt and proved none.
 	unprovenDepots protocol.DepotSet
 	// polls holds, for each store, a channel that is closed when its long poll has ended.
 	polls     map[source]chan struct{}
@@ -180,10 +180,10 @@ func (s *submission) offerToDepots(race *flow.Race) {
 			}
 			return s.client.hasOpened(store)
 		},
-		Try: func(attemptContext context.Context, first source, turn *hedge.Turn) error {
+		Try: func(attemptContext context.Context, first source, attempt *hedge.Attempt) error {
 			store := getStore(first)
 			defer s.client.demoteIfOvertaken(attemptContext, store)
-			return s.offerToStore(attemptContext, store, turn)
+			return s.offerToStore(attemptContext, store, attempt)
 		},
 		OnFailure: func(_ source, failureIndex int, _ error) (time.Duration, bool) {
 			return computeRetryDelay(failureIndex+2, min(time.Since(startTime), s.client.GetTimeLeft())), true
@@ -195,12 +195,12 @@ var errNoReceipt = errors.New("store served no receipt")
 
 // offerToStore uploads to store, unless it is too late, and waits for its receipt or denial.
 // The long poll outlasts ctx.
-func (s *submission) offerToStore(ctx context.Context, store source, turn *hedge.Turn) error {
+func (s *submission) offerToStore(ctx context.Context, store source, attempt *hedge.Attempt) error {
 	if !s.isTooLate() {
 		if err := s.client.waitForOpening(ctx, store); err != nil {
 			return err
 		}
-		if err := s.uploadTo(ctx, store, turn); err != nil && !s.handleUploadError(ctx, store, err) {
+		if err := s.uploadTo(ctx, store, attempt); err != nil && !s.handleUploadError(ctx, store, err) {
 			if s.hasSentLastByte.Load() && ctx.Err() == nil && !errors.Is(err, hedge.ErrNotNeeded) { // Only the acknowledgement may be lost.
 				s.startContinuousPoll(s.ctx)
 			}
@@ -208,17 +208,17 @@ func (s *submission) offerToStore(ctx context.Context, store source, turn *hedge
 		}
 	}
 	pollEnded := s.startReceiptPoll(s.ctx, store)
-	if err := turn.Take(0); err != nil {
+	if err := attempt.Activate(0); err != nil {
 		return err
 	}
-	turn.RecordCompletion()
+	attempt.RecordCompletion()
 	return cmp.Or(notify.WaitForChannel(ctx, pollEnded), errNoReceipt)
 }
 
 var errUploadQuota = errors.New("depot has refused the blob, or has lost it too often")
 
 // uploadTo completes the upload at store. After an interruption it resumes there.
-func (s *submission) uploadTo(ctx context.Context, store source, turn *hedge.Turn) error {
+func (s *submission) uploadTo(ctx context.Context, store source, attempt *hedge.Attempt) error {
 	authorization := protocol.AuthorizeUpload(s.client.network.ID, s.key, s.update.Envelope, store.target.Key)
 	for resumeCount := 0; ; resumeCount++ {
 		if s.sentBytes[store.depotIndex].Load() >= maxUploadCopiesPerDepot*s.update.Size {
@@ -227,7 +227,7 @@ func (s *submission) uploadTo(ctx context.Context, store source, turn *hedge.Tur
 		hasProgress, err := s.sendSegments(ctx, store, http.Header{
 			httpapi.HeaderAuthorization: {httpapi.FormatAuthorization(&authorization)},
 			httpapi.HeaderUploadLength:  {strconv.FormatInt(s.update.Size, 10)},
-		}, turn)
+		}, attempt)
 		code := getResponseCode(err)
 		isResumable := code == protocol.CodeOffsetMismatch || code == protocol.CodeTruncated || code == "" && !isTimeout(err)
 		if err == nil || !hasProgress || !isResumable || ctx.Err() != nil || resumeCount == maxUploadResumes {

@@ -61,7 +61,7 @@ func (c *Client) streamSummaries(ctx context.Context, sources []source, start, e
 	hedgeDelay := c.getDelayedRaceConfig().HedgeDelay
 	race := flow.NewRace(flow.RaceConfig{HedgeDelay: hedgeDelay, TargetDuration: hedgeDelay})
 	return &stream.summaries, c.trySources(ctx, sources, "GET "+httpapi.FormatSummariesPath(start, end), race,
-		func(ctx context.Context, source source, limits *timeouts, turn *hedge.Turn) error {
+		func(ctx context.Context, source source, limits *timeouts, attempt *hedge.Attempt) error {
 			count := int(max(1, stream.missingCount.Load()))
 			request := transport.Request{Path: httpapi.FormatSummariesPath(start, start+uint64(count)) + "?" + httpapi.QueryNewestFirst}
 			return c.streamResponse(ctx, source, limits, request, func(response *http.Response, body io.Reader) error {
@@ -71,10 +71,10 @@ func (c *Client) streamSummaries(ctx context.Context, sources []source, start, e
 					return markInterrupted(err)
 				} else if count-int(stream.missingCount.Load()) > maxRepeatedSummaries {
 					return hedge.ErrNotNeeded
-				} else if err := turn.Take(getExpectedSize(response, int64(count)*httpapi.MaxSummarySize, false)); err != nil {
+				} else if err := attempt.Activate(getExpectedSize(response, int64(count)*httpapi.MaxSummarySize, false)); err != nil {
 					return err
 				}
-				return stream.readArray(io.TeeReader(buffered, turn), count)
+				return stream.readArray(io.TeeReader(buffered, attempt), count)
 			})
 		})
 }

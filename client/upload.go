@@ -25,10 +25,10 @@ import (
 type segmentUpload struct {
 	*submission
 	store   source
-	turn    *hedge.Turn
+	attempt *hedge.Attempt
 	cancel  context.CancelFunc
 	changed notify.Signal
-	// The store granted the turn when it had firstIndex segments, and has since proved provenCount.
+	// The store became active when it had firstIndex segments, and has since proved provenCount.
 	isGranted               bool
 	firstIndex, provenCount int
 	nextIndex               int
@@ -37,8 +37,8 @@ type segmentUpload struct {
 }
 
 // sendSegments completes the upload at store. hasProgress tells whether it proved any.
-func (s *submission) sendSegments(ctx context.Context, store source, header http.Header, turn *hedge.Turn) (hasProgress bool, err error) {
-	upload := &segmentUpload{submission: s, store: store, turn: turn}
+func (s *submission) sendSegments(ctx context.Context, store source, header http.Header, attempt *hedge.Attempt) (hasProgress bool, err error) {
+	upload := &segmentUpload{submission: s, store: store, attempt: attempt}
 	s.mutex.Lock()
 	header.Set(httpapi.HeaderWitnesses, strconv.Itoa(int(s.witnesses.ListDepots())))
 	s.mutex.Unlock()
@@ -75,13 +75,13 @@ func (u *segmentUpload) withdraw(err error) {
 
 // acceptAdmission makes the store, which holds heldCount segments, the one that gets the others.
 func (u *segmentUpload) acceptAdmission(heldCount int) error {
-	if err := u.turn.WaitForTakeover(); err != nil {
+	if err := u.attempt.WaitForTakeover(); err != nil {
 		return err
 	}
 	if u.wouldWasteSegments(heldCount) {
 		return hedge.ErrNotNeeded
 	}
-	return u.turn.Take(max(0, int(u.update.Size)-heldCount*protocol.SegmentSize))
+	return u.attempt.Activate(max(0, int(u.update.Size)-heldCount*protocol.SegmentSize))
 }
 
 // setWitness requires the mutex.
@@ -121,7 +121,7 @@ func (u *segmentUpload) RecordProgress(progress *httpapi.UploadProgress) error {
 }
 
 // wouldWasteSegments reports whether the store, which holds heldCount segments, needs some again that
-// another depot probably still has, or is one of at most two that proved nothing in their turn. That
+// another depot probably still has, or is one of at most two that proved nothing while active. That
 // ends after half of the time left, because the other depots may never answer.
 func (u *segmentUpload) wouldWasteSegments(heldCount int) bool {
 	u.mutex.Lock()
@@ -148,7 +148,7 @@ func (u *segmentUpload) addProof(proof *protocol.ProgressProof) {
 func (u *segmentUpload) advanceProvenCount() {
 	if provenCount := min(u.witnesses.CountProven(u.store.depotIndex), u.nextIndex); provenCount > u.provenCount {
 		u.unprovenDepots = u.unprovenDepots.Remove(u.store.depotIndex)
-		u.turn.RecordProgress((provenCount - u.provenCount) * protocol.SegmentSize)
+		u.attempt.RecordProgress((provenCount - u.provenCount) * protocol.SegmentSize)
 		u.provenCount, u.safeCount, u.proofTime = provenCount, max(u.safeCount, provenCount), time.Now()
 	}
 }

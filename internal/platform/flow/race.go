@@ -42,7 +42,7 @@ func (c *RaceConfig) LimitTargetDuration(size int64) {
 // and a slow source looks like a slow link.
 //
 // A client waits in the queues of several sources, of which at least one is honest. The first that
-// grants its turn becomes active, and only that one moves bytes. It stays active while it keeps up
+// is ready becomes active, and only that one moves bytes. It stays active while it keeps up
 // with the faster of the two sources before it: if it is hostile, one of those was honest. An honest
 // source is slow too while it is overloaded, so a link that is known to be fast is trusted for longer.
 type Race struct {
@@ -61,7 +61,7 @@ type Race struct {
 	// alternationCount counts the takeovers since a source other than the last two was active.
 	alternationCount int
 	// active is nil while no source moves bytes.
-	active *turn
+	active *activePeriod
 }
 
 type measurement struct {
@@ -70,8 +70,8 @@ type measurement struct {
 	rate, provenRate float64
 }
 
-// turn is the time during which one source is active.
-type turn struct {
+// activePeriod is the time during which one source is active.
+type activePeriod struct {
 	sourceID  int
 	startTime time.Time
 	size      int
@@ -79,14 +79,14 @@ type turn struct {
 	dueTime time.Time
 	minRate float64
 	maxLead time.Duration
-	// While no rate is known, no alternative is asked before comparisonEndTime, so that the turn gives one.
+	// While no rate is known, no alternative is asked before comparisonEndTime, so that the period gives one.
 	comparisonEndTime time.Time
 	// burstSize bytes have moved since burstTime.
 	burstSize int
 	burstTime time.Time
 	// isHedged is set from a request to a further source until this one is far ahead again.
 	isHedged bool
-	// isMeasured is set when the rate of the turn has been recorded.
+	// isMeasured is set when the rate of the period has been recorded.
 	isMeasured bool
 }
 
@@ -144,7 +144,7 @@ func (r *Race) RecordGrant(now time.Time, sourceID, remainingSize int) (isActive
 	maxLead <<= min(max(0, r.turnCount-protocol.WeakQuorum), maxAskDelayDoublings)
 	// Two sources could otherwise replace each other forever, without a result or a timeout.
 	maxLead = min(maxLead, maxLeadFactor*r.config.TargetDuration) << min(max(0, r.alternationCount-maxAskDelayDoublings), maxBackoffDoublings)
-	r.active = &turn{sourceID: sourceID, startTime: now, burstTime: now, dueTime: now.Add(maxLead), minRate: minRate, maxLead: maxLead}
+	r.active = &activePeriod{sourceID: sourceID, startTime: now, burstTime: now, dueTime: now.Add(maxLead), minRate: minRate, maxLead: maxLead}
 	return true
 }
 
@@ -163,7 +163,7 @@ func (r *Race) GetTakeoverTime() time.Time {
 
 // getReferenceRate returns the highest of the prior rate and the rates of the sources other than
 // sourceID. Without a known rate, it is infinite until an honest source has surely been measured: one
-// pause of a short turn may be a lost packet, so such a turn needs a further source.
+// pause of a short period may be a lost packet, so such a period needs a further source.
 func (r *Race) getReferenceRate(sourceID int) float64 {
 	rate, comparedCount, requiredCount := r.priorRate, 0, protocol.MaxFaultyDepots
 	for _, other := range slices.Backward(r.measurements) {
@@ -184,7 +184,7 @@ func (r *Race) getReferenceRate(sourceID int) float64 {
 }
 
 // RecordProgress records that the active source has moved size more bytes, and reports whether it is so
-// far ahead that the waiting requests should end. Their turns would be wasted, and stores serve a
+// far ahead that the waiting requests should end. Their grants would be wasted, and stores serve a
 // resumed transfer first anyway.
 func (r *Race) RecordProgress(now time.Time, size int) (isSettled bool) {
 	active := r.active

@@ -2,7 +2,7 @@
 // a flow.Race in real time.
 //
 // Run calls Plan.Try on its own goroutine for each source that it asks. Try sends a request, and calls
-// Turn.Take once the source is ready. From then until it returns, no other Try holds a turn, so they
+// Attempt.Activate once the source is ready. From then until it returns, no other Try is active, so they
 // can share the state of the transfer. It reports progress, and is cancelled when a faster source
 // replaces it.
 package hedge
@@ -23,7 +23,7 @@ var (
 	// ErrNotNeeded ends an attempt without a failure of its source, which may be asked again.
 	ErrNotNeeded = errors.New("another source performs the transfer")
 	// ErrOvertaken is the ErrNotNeeded of a source that was slower than one that was asked later, or
-	// that lost its turn.
+	// that was replaced while active.
 	ErrOvertaken = fmt.Errorf("source was overtaken: %w", ErrNotNeeded)
 	// ErrNoSource means that every source has had a failure that is not retryable.
 	ErrNoSource = errors.New("no source is left")
@@ -43,7 +43,7 @@ type Plan[Source any] struct {
 	// IsPreferred, unless nil, selects sources to ask before all others.
 	IsPreferred func(Source) bool
 	// Try returns nil when the transfer is complete.
-	Try func(context.Context, Source, *Turn) error
+	Try func(context.Context, Source, *Attempt) error
 	// OnFailure returns when to ask a source again after its failure with failureIndex. Unless that
 	// isRetryable, it happens only while another source, which may be hostile, prolongs the transfer.
 	OnFailure func(source Source, failureIndex int, err error) (delay time.Duration, isRetryable bool)
@@ -53,25 +53,25 @@ type candidate[Source any] struct {
 	source       Source
 	failureCount int
 	retryTime    time.Time
-	// isExhausted is set from a failure that is not retryable until the next turn of the source.
+	// isExhausted is set from a failure that is not retryable until the source is active again.
 	isExhausted bool
 }
 
-// arbiter is the state that the turns of one transfer share.
+// arbiter is the state that the attempts of one transfer share.
 type arbiter struct {
 	mutex   sync.Mutex
 	changed notify.Signal
 	race    *flow.Race
-	// active is the last turn that was taken, and may have ended.
-	active *Turn
-	// turns holds the running attempt of each group.
-	turns map[int]*Turn
+	// active is the last attempt that was activated, and may have ended.
+	active *Attempt
+	// attempts holds the running attempt of each group.
+	attempts map[int]*Attempt
 }
 
 type runner[Source any] struct {
 	arbiter
 	plan         Plan[Source]
-	attempts     sync.WaitGroup
+	goroutines   sync.WaitGroup
 	idleSources  []candidate[Source]
 	askCount     int
 	hasSucceeded bool
@@ -80,11 +80,11 @@ type runner[Source any] struct {
 // Run returns nil after a successful Try, and otherwise ErrNoSource or the cause of ctx. It waits
 // for all calls of Try.
 func Run[Source any](ctx context.Context, plan Plan[Source]) error {
-	r := &runner[Source]{arbiter: arbiter{race: plan.Race, turns: map[int]*Turn{}}, plan: plan}
+	r := &runner[Source]{arbiter: arbiter{race: plan.Race, attempts: map[int]*Attempt{}}, plan: plan}
 	for _, source := range plan.Sources {
 		r.idleSources = append(r.idleSources, candidate[Source]{source: source})
 	}
-	defer r.attempts.Wait()
+	defer r.goroutines.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	for {
@@ -111,8 +111,8 @@ func (r *runner[Source]) askSources(ctx context.Context) (delay time.Duration, h
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	hasSources = slices.ContainsFunc(r.idleSources, func(idle candidate[Source]) bool { return !idle.isExhausted })
-	for _, turn := range r.turns {
-		hasSources = hasSources || !turn.isExhausted
+	for _, attempt := range r.attempts {
+		hasSources = hasSources || !attempt.isExhausted
 	}
 	for delay <= 0 && hasSources && !r.hasSucceeded && ctx.Err() == nil {
 		now := time.Now()
@@ -144,7 +144,7 @@ func (r *runner[Source]) selectSource(now time.Time) (selectedIndex int, delay t
 	delay = time.Hour
 	for index, idle := range r.idleSources {
 		switch {
-		case r.turns[r.plan.GetGroup(idle.source)] != nil:
+		case r.attempts[r.plan.GetGroup(idle.source)] != nil:
 		case idle.retryTime.After(now):
 			delay = min(delay, idle.retryTime.Sub(now))
 		case idle.retryTime.IsZero() && r.plan.IsPreferred != nil && r.plan.IsPreferred(idle.source):
@@ -157,30 +157,30 @@ func (r *runner[Source]) selectSource(now time.Time) (selectedIndex int, delay t
 }
 
 func (r *runner[Source]) startAttempt(ctx context.Context, asked candidate[Source]) {
-	turn := &Turn{arbiter: &r.arbiter, group: r.plan.GetGroup(asked.source), askIndex: r.askCount, isExhausted: asked.isExhausted, ended: make(chan struct{})}
+	attempt := &Attempt{arbiter: &r.arbiter, group: r.plan.GetGroup(asked.source), askIndex: r.askCount, isExhausted: asked.isExhausted, ended: make(chan struct{})}
 	r.askCount++
-	turn.ctx, turn.cancel = context.WithCancelCause(ctx)
-	r.turns[turn.group] = turn
+	attempt.ctx, attempt.cancel = context.WithCancelCause(ctx)
+	r.attempts[attempt.group] = attempt
 	r.race.RecordAsk(time.Now())
-	r.attempts.Go(func() {
+	r.goroutines.Go(func() {
 		defer r.changed.Broadcast()
-		err := r.plan.Try(turn.ctx, asked.source, turn)
+		err := r.plan.Try(attempt.ctx, asked.source, attempt)
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		isFailure := err != nil && turn.ctx.Err() == nil && !errors.Is(err, ErrNotNeeded)
+		isFailure := err != nil && attempt.ctx.Err() == nil && !errors.Is(err, ErrNotNeeded)
 		if err == nil {
 			r.hasSucceeded = true
-			turn.cancelOtherAttempts() // A successor must not change the result.
+			attempt.cancelOtherAttempts() // A successor must not change the result.
 		}
-		turn.endAttempt()
-		delete(r.turns, turn.group)
-		delay, isRetryable := time.Duration(0), !turn.isExhausted
+		attempt.endAttempt()
+		delete(r.attempts, attempt.group)
+		delay, isRetryable := time.Duration(0), !attempt.isExhausted
 		if isFailure {
 			delay, isRetryable = r.plan.OnFailure(asked.source, asked.failureCount, err)
 			asked.failureCount++
 		}
 		asked.retryTime, asked.isExhausted = time.Now().Add(max(delay, minRetryDelay)), !isRetryable
-		if turn.isDeclined {
+		if attempt.isDeclined {
 			// Otherwise a source that is timely for one instant would send its alternative behind all others.
 			r.idleSources = slices.Insert(r.idleSources, 0, asked)
 		} else {

@@ -36,8 +36,8 @@ func (p *Pool) FetchBlob(ctx context.Context, key blobfiles.Key, holders protoco
 	err := hedge.Run(ctx, hedge.Plan[Peer]{
 		Race:    flow.NewRace(flow.RaceConfig{HedgeDelay: fetchHedgeDelay, TargetDuration: fetchTargetDuration}),
 		Sources: sources, GetGroup: func(peer Peer) int { return peer.DepotIndex },
-		Try: func(ctx context.Context, peer Peer, turn *hedge.Turn) error {
-			return p.balancer.RunRequest(peer, func() error { return p.downloadBlob(ctx, peer, key, buffer, turn) })
+		Try: func(ctx context.Context, peer Peer, attempt *hedge.Attempt) error {
+			return p.balancer.RunRequest(peer, func() error { return p.downloadBlob(ctx, peer, key, buffer, attempt) })
 		},
 		OnFailure: func(_ Peer, _ int, err error) (time.Duration, bool) {
 			lastErr = err
@@ -50,7 +50,7 @@ func (p *Pool) FetchBlob(ctx context.Context, key blobfiles.Key, holders protoco
 	return protocol.Errorf(protocol.CodeNotYetAvailable, "no store returned the blob of unit %s in round %d; last error: %v", key.Unit, key.Round, lastErr)
 }
 
-func (p *Pool) downloadBlob(ctx context.Context, peer Peer, key blobfiles.Key, buffer []byte, turn *hedge.Turn) error {
+func (p *Pool) downloadBlob(ctx context.Context, peer Peer, key blobfiles.Key, buffer []byte, attempt *hedge.Attempt) error {
 	ctx, cancel := context.WithTimeout(ctx, stallTimeout+time.Duration(len(buffer)/minFetchBytesPerSecond)*time.Second)
 	defer cancel()
 	response, err := p.Send(ctx, peer, Bulk, transport.Request{Path: FormatBlobPath(key)})
@@ -58,10 +58,10 @@ func (p *Pool) downloadBlob(ctx context.Context, peer Peer, key blobfiles.Key, b
 		return err
 	}
 	defer response.Body.Close()
-	if err := turn.Take(len(buffer)); err != nil {
+	if err := attempt.Activate(len(buffer)); err != nil {
 		return err
 	}
-	if _, err := io.ReadFull(io.TeeReader(response.Body, turn), buffer); err != nil {
+	if _, err := io.ReadFull(io.TeeReader(response.Body, attempt), buffer); err != nil {
 		return fmt.Errorf("read blob from depot %d: %w", peer.DepotIndex, err)
 	}
 	return key.CheckHash(protocol.HashBytes(buffer))

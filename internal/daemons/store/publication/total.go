@@ -60,7 +60,7 @@ func (a *aggregation) fetchSubtotal(ctx context.Context, sibling peers.Peer, hol
 	err = hedge.Run(ctx, hedge.Plan[int]{
 		Race:    flow.NewRace(flow.RaceConfig{HedgeDelay: siblingTimeout, TargetDuration: siblingTimeout}),
 		Sources: []int{0, 1}, GetGroup: func(methodIndex int) int { return methodIndex },
-		Try: func(ctx context.Context, methodIndex int, turn *hedge.Turn) (err error) {
+		Try: func(ctx context.Context, methodIndex int, attempt *hedge.Attempt) (err error) {
 			subtotal := &completeSum{}
 			if methodIndex == 0 {
 				subtotal.Data, err = a.fetchFromSibling(ctx, sibling, formatSumPath(a.offers.manifestHash, "subtotals", holderSets...))
@@ -68,7 +68,7 @@ func (a *aggregation) fetchSubtotal(ctx context.Context, sibling peers.Peer, hol
 				local := a.newSharedSum()
 				subtotal.decoded, err = local.sum, a.addSums(ctx, local, holderSets)
 			}
-			return hedge.StoreResult(turn, &result, subtotal, err)
+			return hedge.StoreResult(attempt, &result, subtotal, err)
 		},
 		OnFailure: func(int, int, error) (time.Duration, bool) { return hedge.NoRetry, false },
 	})
