@@ -119,13 +119,19 @@ func (l *Ledger) assessUnit(key protocol.PublicKey, minMissedCount uint64) (Unit
 	return health, err
 }
 
-// findFailureCause returns the cause that the unit with key has reported for round, or "". A store keeps
-// only the last report of a unit.
-func (l *Ledger) findFailureCause(key protocol.PublicKey, round uint64) protocol.FailureCause {
-	if report := l.reports.FindReport(key); report != nil && report.LastFailure.Round == round {
-		return report.LastFailure.Cause
+// findFailure returns the failure in the last report of the unit with key, unless an update of the
+// unit lies between that failure and round. A unit repeats an unchanged cause only once a day.
+func (l *Ledger) findFailure(key protocol.PublicKey, round uint64) *protocol.UnitFailure {
+	report := l.reports.FindReport(key)
+	if report == nil || report.LastFailure.Cause == "" {
+		return nil
 	}
-	return ""
+	failure := &report.LastFailure
+	updates, err := l.db.ListUnitUpdates(key, max(round, failure.Round)+1, 1)
+	if round != failure.Round && (err != nil || len(updates) > 0 && updates[0].Round >= min(round, failure.Round)) {
+		return nil
+	}
+	return failure
 }
 
 // addUpdateTimes sets LastUpdateTime to the end of the round, and reads each summary once.

@@ -62,12 +62,29 @@ func TestFailingUnitThatStopsReportingBecomesSilent(t *testing.T) {
 		ledger := openLedger(t, source)
 		ledger.reports = reportMap{key: {Round: 2, LastFailure: protocol.UnitFailure{Round: 1, Cause: protocol.CauseData}}}
 		testutil.RequireEqual(t, "condition", testutil.RequireValue(ledger.describeUnitHealth(key)).Condition, expected)
-		for round, expected := range map[uint64]protocol.FailureCause{1: protocol.CauseData, 2: ""} {
-			testutil.RequireEqual(t, "cause", testutil.RequireValue(ledger.DescribeRound(round, FilterMissing, 0)).Manifest.Units.Items[0].FailureCause, expected)
-		}
 		snapshot := source.Chain.GetSnapshot()
 		source.Append(snapshot.State.Round.Deadline.Add((protocol.UnitReportInterval + reportDelayRounds) * snapshot.Config.Parameters.RoundPeriod))
 	}
+}
+
+func TestFailureExplainsTheMissedRoundsBetweenTwoUpdates(t *testing.T) {
+	source := newOpenRound()
+	const firstUpdateRound, failureRound, secondUpdateRound = 2, 4, 6
+	for round := 1; round <= secondUpdateRound+1; round++ {
+		if round == firstUpdateRound || round == secondUpdateRound {
+			source.AppendRound(testUnitCount)
+		} else {
+			source.AppendRound(testUnitCount - 1)
+		}
+	}
+	ledger, key := openLedger(t, source), source.Network.Genesis.Units[testUnitCount-1].Key
+	failure := protocol.UnitFailure{Round: failureRound, Cause: protocol.CauseData}
+	ledger.reports = reportMap{key: {Round: failureRound, LastFailure: failure}}
+	for _, item := range testutil.RequireValue(ledger.ListUnitRounds(key, newestPosition)).Rounds.Items {
+		round := item.Summary.Round
+		testutil.RequireEqual(t, "a failure is shown in round "+formatNumber(round), item.Failure != nil, round > firstUpdateRound && round < secondUpdateRound)
+	}
+	testutil.RequireEqual(t, "failure", *testutil.RequireValue(ledger.DescribeRound(failureRound+1, FilterMissing, 0)).Manifest.Units.Items[0].Failure, failure)
 }
 
 func TestCellsStayText(t *testing.T) {

@@ -51,8 +51,8 @@ type Participation struct {
 	Unit      protocol.Unit             `json:"unit"`
 	Update    *protocol.CommittedUpdate `json:"update,omitempty"`
 	Exclusion *protocol.Exclusion       `json:"exclusion,omitempty"`
-	// FailureCause is what the unit has reported for this round, if the store still knows it.
-	FailureCause protocol.FailureCause `json:"failure_cause,omitempty"`
+	// Failure is what the unit has reported for this round, or for another in the same run without updates.
+	Failure *protocol.UnitFailure `json:"failure,omitempty"`
 }
 
 // DescribeRound returns roundNumber with the page at offset of the units that filter selects.
@@ -95,7 +95,7 @@ func (l *Ledger) describeManifest(manifest *protocol.Manifest, filter Filter, of
 		Bounds:         round.ReportBounds(manifest, config),
 		Units: buildPage(l.sortByName(keys), offset, func(key protocol.PublicKey) Participation {
 			return Participation{
-				Unit: l.getUnit(key), Update: manifest.FindUpdate(key), Exclusion: manifest.FindExclusion(key), FailureCause: l.findFailureCause(key, manifest.Round),
+				Unit: l.getUnit(key), Update: manifest.FindUpdate(key), Exclusion: manifest.FindExclusion(key), Failure: l.findFailure(key, manifest.Round),
 			}
 		}),
 	}, nil

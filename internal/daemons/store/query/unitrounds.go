@@ -26,8 +26,8 @@ type UnitRound struct {
 	IsSampled bool                      `json:"sampled"`
 	Update    *protocol.CommittedUpdate `json:"update,omitempty"`
 	Exclusion *protocol.Exclusion       `json:"exclusion,omitempty"`
-	// FailureCause is what the unit has reported for this round, if the store still knows it.
-	FailureCause protocol.FailureCause `json:"failure_cause,omitempty"`
+	// Failure is what the unit has reported for this round, or for another in the same run without updates.
+	Failure *protocol.UnitFailure `json:"failure,omitempty"`
 	// Height is that of the block that committed Update.
 	Height uint64 `json:"height,omitzero"`
 }
@@ -69,7 +69,7 @@ func (l *Ledger) buildUnitRoundPage(key protocol.PublicKey, position Position) (
 
 // describeUnitRound decodes the manifest only if the round's seed selects the unit.
 func (l *Ledger) describeUnitRound(key protocol.PublicKey, summary *ListedSummary) (UnitRound, error) {
-	item := UnitRound{Summary: *summary, FailureCause: l.findFailureCause(key, summary.Round)}
+	item := UnitRound{Summary: *summary, Failure: l.findFailure(key, summary.Round)}
 	if summary.SampledCount == 0 {
 		return item, nil
 	}

@@ -46,15 +46,15 @@ function describeExclusion({ rule, group, value }) {
     : ["the same content was committed in round ", createRoundLink(value)];
 }
 
-function describeMissingUpdate(failureCause, summary) {
-  if (failureCause) return createBadge("warning", `Reported a failure: ${failureCause}`);
-  if (!summary) return createBadge("neutral", "No update so far");
-  return createBadge("warning", summary.committed_count === 0 ? "The depots saved no update at all" : "No update saved");
+function describeMissingUpdate(failure, summary) {
+  const cause = failure && html.small({}, `The unit reported a failure (${failure.cause}) in round `, createRoundLink(failure.round));
+  if (!summary) return [createBadge("neutral", "No update so far"), cause];
+  return [createBadge("warning", summary.committed_count === 0 ? "The depots saved no update at all" : "No update saved"), cause];
 }
 
 /** Describes what became of an update. summary is undefined while its round is the current one. */
-export function describeResult({ update, exclusion, failure_cause: failureCause }, summary) {
-  if (!update) return describeMissingUpdate(failureCause, summary);
+export function describeResult({ update, exclusion, failure }, summary) {
+  if (!update) return describeMissingUpdate(failure, summary);
   if (exclusion) {
     return [createBadge("bad", "Excluded"), html.small({}, "Because ", describeExclusion(exclusion), " (", html.code({}, exclusion.rule), ")")];
   }
