@@ -18,29 +18,45 @@ type holder struct {
 	// falls with each timely attestation.
 	wasteScore int
 	wasteTime  time.Time
+	// attestedSize is the number of bytes that it has attested in time, in this round and after wasteTime.
+	attestedSize int
+	// isSlow is set while delay exceeds that of the fastest holder without waste by maxExtraDelay.
+	isSlow bool
 	// needsAnswer is set from a refusal to the next round, in which refusals then waste no bytes.
 	needsAnswer bool
 }
 
-// recordWaste ranks the holder after the depot with spareScore that replaces it.
-func (h *holder) recordWaste(now time.Time, spareScore int) {
-	h.wasteScore, h.wasteTime = min(maxWasteScore, max(h.wasteScore, spareScore)+wasteScoreStep), now
+// getLoad is Window.GetLoad for a window of at most initialCredit plus attestedSize. Acknowledgements
+// alone would let a holder that never attests take the replicas of two seconds.
+func (h *holder) getLoad(addedSize int) float64 {
+	return max(h.window.GetLoad(addedSize), float64(h.window.Backlog+addedSize)/float64(initialCredit+h.attestedSize))
 }
 
-// isTrusted reports whether a depot may get a further replica of a job that needs holderCount. One
-// that has wasted replicas gets one at a time after a pause, unless too few have wasted less.
-func (r *Replication) isTrusted(now time.Time, depotIndex, holderCount int) bool {
+// recordWaste ranks the holder after the depot with spareScore that replaces it.
+func (h *holder) recordWaste(now time.Time, spareScore int) {
+	h.wasteScore, h.wasteTime, h.attestedSize = min(maxWasteScore, max(h.wasteScore, spareScore)+wasteScoreStep), now, 0
+}
+
+// isTrusted reports whether a depot may get the replica of job. One that has wasted replicas gets twice
+// as many as it has attested since, or any number if too few depots have wasted less. Otherwise it gets
+// one at a time, after a pause or while the other depots limit the admission.
+func (r *Replication) isTrusted(now time.Time, job *Job, depotIndex int) bool {
 	candidate := &r.holders[depotIndex]
-	if candidate.wasteScore == 0 || candidate.selectedCount == 0 && now.Sub(candidate.wasteTime) > time.Duration(candidate.wasteScore)*pausePerWasteScore {
+	if candidate.wasteScore == 0 || candidate.selectedCount*job.getSize() < 2*candidate.attestedSize {
 		return true
 	}
-	betterCount := 0
+	betterCount, usableCount := 0, 0
 	for otherIndex := range r.liveDepots.All() {
-		if r.holders[otherIndex].wasteScore < candidate.wasteScore {
+		other := &r.holders[otherIndex]
+		if other.wasteScore < candidate.wasteScore {
 			betterCount++
 		}
+		if other.wasteScore == 0 && (!other.isSlow || other.getLoad(0) < 1) {
+			usableCount++
+		}
 	}
-	return betterCount < holderCount
+	hasPaused := now.Sub(candidate.wasteTime) > time.Duration(candidate.wasteScore)*pausePerWasteScore
+	return betterCount < job.HolderCount || candidate.selectedCount == 0 && (hasPaused || usableCount < job.HolderCount)
 }
 
 // holderRank orders the depots for one job. The lowest is the best.
@@ -57,12 +73,7 @@ func (a holderRank) isBetter(b holderRank) bool {
 // findSpare returns the best depot that job can select in addition, or -1. Among equal ones it is the
 // nearest successor of the own depot, so that ingress is balanced and a round has 7 holder sets instead of 21.
 func (r *Replication) findSpare(now time.Time, job *Job) (spareIndex int, best holderRank) {
-	spareIndex, lowestDelay := -1, time.Hour
-	for depotIndex := range r.liveDepots.All() {
-		if delay := r.holders[depotIndex].delay; delay > 0 {
-			lowestDelay = min(lowestDelay, delay)
-		}
-	}
+	spareIndex = -1
 	for distance := 1; distance < protocol.DepotCount; distance++ {
 		depotIndex := (r.ownIndex + distance) % protocol.DepotCount
 		spare, candidate := &job.replicas[depotIndex], &r.holders[depotIndex]
@@ -70,10 +81,10 @@ func (r *Replication) findSpare(now time.Time, job *Job) (spareIndex int, best h
 			continue
 		}
 		rank := holderRank{missingCount: job.SegmentCount - spare.ackedCount}
-		if load := candidate.window.GetLoad(protocol.SegmentSize); load > maxHolderLoad || candidate.delay > lowestDelay+maxExtraDelay {
+		if load := candidate.getLoad(protocol.SegmentSize); load > maxHolderLoad || candidate.isSlow {
 			rank.load = load
 		}
-		if !r.isTrusted(now, depotIndex, job.HolderCount) {
+		if !r.isTrusted(now, job, depotIndex) {
 			rank.wasteScore = candidate.wasteScore
 		}
 		if spareIndex < 0 || rank.isBetter(best) {

@@ -45,6 +45,8 @@ type replica struct {
 	// depot also gets segments, since startTime.
 	isOffered, isSelected bool
 	startTime             time.Time
+	// ackTime is when ackedCount last rose.
+	ackTime time.Time
 	// needsAnswer delays the segments until the depot has said how many it holds.
 	needsAnswer, hasAnswered bool
 	// isOvertaken is set once another depot has been selected in addition.
@@ -55,20 +57,28 @@ type replica struct {
 	failureCount int
 }
 
+func (j *Job) getSize() int { return j.SegmentCount * protocol.SegmentSize }
+
 // TakeSegments returns the range of at most maxCount segments that the caller now sends to a depot.
 func (j *Job) TakeSegments(depotIndex, maxCount int) (startIndex, endIndex int) {
 	sent := &j.replicas[depotIndex]
 	if !j.HasUnsentSegments(depotIndex) {
 		return 0, 0
 	}
-	startIndex, sent.sentCount = sent.sentCount, min(len(j.batchTimes), sent.sentCount+maxCount)
+	startIndex, sent.sentCount = sent.sentCount, min(j.getSendLimit(sent), sent.sentCount+maxCount)
 	return startIndex, sent.sentCount
 }
 
 // HasUnsentSegments reports whether TakeSegments would return any.
 func (j *Job) HasUnsentSegments(depotIndex int) bool {
 	sent := &j.replicas[depotIndex]
-	return sent.isSelected && (sent.hasAnswered || !sent.needsAnswer) && sent.sentCount < len(j.batchTimes)
+	return sent.isSelected && (sent.hasAnswered || !sent.needsAnswer) && sent.sentCount < j.getSendLimit(sent)
+}
+
+// getSendLimit returns the number of segments that a depot may have been sent. It earns them with
+// acknowledgements, so a silent or throttled depot wastes only a part of the blob.
+func (j *Job) getSendLimit(sent *replica) int {
+	return min(len(j.batchTimes), 2*maxUploadWindow+maxUploadWindow/2*sent.ackedCount)
 }
 
 // IsReportDue reports whether an honest depot is about to report on the job.

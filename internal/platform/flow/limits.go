@@ -175,6 +175,8 @@ const (
 	// maxHolderLoad exceeds the load at which uploads wait, so that duplicates go first, and a
 	// successor is not replaced whenever its window is full.
 	maxHolderLoad = 1.5
+	// initialCredit is the backlog of a holder before its first attestation, 100 ms of 1,000 Mbit/s.
+	initialCredit = 12 << 20
 	// A wasted replica takes wasteScoreStep timely ones to make up for, and the pause of a depot that
 	// attests none grows to 10 s.
 	wasteScoreStep     = 8

@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -31,7 +32,7 @@ func (r *Replication) SetDepots(ownIndex int, liveDepots protocol.DepotSet) {
 func (r *Replication) StartRound() {
 	for depotIndex := range r.holders {
 		r.holders[depotIndex].window.ForgetBaseDelay()
-		r.holders[depotIndex].needsAnswer = false
+		r.holders[depotIndex].needsAnswer, r.holders[depotIndex].attestedSize = false, 0
 	}
 }
 
@@ -45,7 +46,7 @@ func (r *Replication) TryAdmit(now time.Time, job *Job, missingCount int) bool {
 		leasedSize += leased.leaseSize
 	}
 	for depotIndex := range r.liveDepots.All() {
-		if r.isTrusted(now, depotIndex, job.HolderCount) && r.holders[depotIndex].window.GetLoad(leasedSize) < 1 {
+		if r.isTrusted(now, job, depotIndex) && r.holders[depotIndex].getLoad(leasedSize) < 1 {
 			readyCount++
 		}
 	}
@@ -86,7 +87,7 @@ func (r *Replication) RecordAck(now time.Time, job *Job, depotIndex, segmentCoun
 		size := (deliveredCount - acked.ackedCount) * job.getBacklog(depotIndex) / (len(job.batchTimes) - acked.ackedCount)
 		r.holders[depotIndex].window.RecordCompletion(size, delay)
 		r.holders[depotIndex].delay += (delay - r.holders[depotIndex].delay) / lagSampleCount
-		job.leaseEndTime = now.Add(leaseDuration)
+		job.leaseEndTime, acked.ackTime = now.Add(leaseDuration), now
 	}
 	r.changeJob(now, job, func() {
 		acked.ackedCount, acked.sentCount, acked.hasAnswered = segmentCount, max(acked.sentCount, segmentCount), true
@@ -114,7 +115,7 @@ func (r *Replication) EndOffer(now time.Time, job *Job, depotIndex int, outcome 
 	case outcome == OutcomeAttested:
 		attested = attested.Add(depotIndex)
 		if ended.isSelected && !ended.isOvertaken {
-			other.wasteScore = max(0, other.wasteScore-1)
+			other.wasteScore, other.attestedSize = max(0, other.wasteScore-1), other.attestedSize+job.getSize()
 		}
 	case outcome == OutcomeRefused && !ended.hasAnswered: // A unit with two envelopes causes that at an honest depot.
 		other.needsAnswer = true
@@ -209,31 +210,47 @@ func (r *Replication) selectHolders(now time.Time, job *Job) {
 // Advance forwards late batches, repeats failed offers and duplicates overtaken replicas. The caller
 // calls it every AdvanceInterval while there are jobs.
 func (r *Replication) Advance(now time.Time) {
-	var lags [protocol.DepotCount]time.Duration
+	var lags, delays [protocol.DepotCount]time.Duration
+	lowestDelay := time.Hour
+	for depotIndex := range r.liveDepots.All() {
+		if other := &r.holders[depotIndex]; other.wasteScore == 0 {
+			lowestDelay = min(lowestDelay, cmp.Or(other.delay, lowestDelay))
+		}
+	}
 	for depotIndex := range r.holders {
 		other := &r.holders[depotIndex]
 		other.lag, other.delay = other.lag-other.lag/decayStepCount, other.delay-other.delay/decayStepCount
-		lags[depotIndex] = other.lag
+		lags[depotIndex], delays[depotIndex], other.isSlow = other.lag, other.delay, other.delay > lowestDelay+maxExtraDelay
 	}
-	// At least one honest depot has the third highest lag, so that much is normal on these links.
-	slices.Sort(lags[:])
-	maxLag := minOvertakingLag + 2*lags[protocol.DepotCount-protocol.WeakQuorum]
+	maxLag, maxDelay := minOvertakingLag+2*getHonestBound(lags), getHonestBound(delays)
 	for _, job := range r.jobs {
-		r.changeJob(now, job, func() { r.markOvertakenReplica(now, job, maxLag) })
+		r.changeJob(now, job, func() { r.markOvertakenReplica(now, job, maxLag, maxDelay) })
 	}
+}
+
+// getHonestBound returns the third highest of durations. At least one honest depot has that much, so it
+// is normal on these links.
+func getHonestBound(durations [protocol.DepotCount]time.Duration) time.Duration {
+	slices.Sort(durations[:])
+	return durations[protocol.DepotCount-protocol.WeakQuorum]
 }
 
 // markOvertakenReplica marks the first replica of job that lags by more than maxLag, if a spare depot
 // has room for its duplicate. A spare that has wasted more than the late depot needs twice that lag.
-func (r *Replication) markOvertakenReplica(now time.Time, job *Job, maxLag time.Duration) {
+func (r *Replication) markOvertakenReplica(now time.Time, job *Job, maxLag, maxDelay time.Duration) {
 	for depotIndex := range job.replicas {
 		late, lag := &job.replicas[depotIndex], job.getLag(now, depotIndex)
 		if !late.isSelected || late.isOvertaken || lag <= maxLag {
 			continue
 		}
 		spareIndex, rank := r.findSpare(now, job)
-		if spareIndex >= 0 && rank.load <= maxHolderLoad && lag > maxLag+r.holders[spareIndex].delay &&
-			(rank.wasteScore <= r.holders[depotIndex].wasteScore || lag > 2*maxLag) {
+		if spareIndex < 0 || rank.load > maxHolderLoad {
+			continue
+		}
+		// While the depot makes progress, it also has the time in which the duplicate would catch up.
+		spareDelay := r.holders[spareIndex].delay
+		lag = max(lag-min(spareDelay, maxDelay)*time.Duration(late.ackedCount)/maxUploadWindow, min(lag, now.Sub(late.ackTime)))
+		if lag > maxLag+spareDelay && (rank.wasteScore <= r.holders[depotIndex].wasteScore || lag > 2*maxLag) {
 			late.isOvertaken = true
 			r.holders[depotIndex].recordWaste(now, rank.wasteScore)
 			return

@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -203,8 +204,12 @@ func TestFaultyHoldersWasteABoundedPartOfTheLink(t *testing.T) {
 
 // Jobs avoid an honest depot after its restart, so the admission then depends on one of two hostile ones.
 func TestHostileHoldersCannotCloseTheWindowBesideASuspectHonestOne(t *testing.T) {
-	const jobCount = 400
-	for name, setFault := range holderFaults {
+	const jobCount = 200
+	faults := maps.Clone(holderFaults)
+	for _, delay := range []time.Duration{300 * time.Millisecond, 700 * time.Millisecond, time.Second, 2 * time.Second} {
+		faults["attests after "+delay.String()] = func(other *simulatedHolder) { other.resultDelay = delay }
+	}
+	for name, setFault := range faults {
 		d := newReplicationDriver()
 		d.holders[3].wasteScore, d.holders[3].wasteTime = maxWasteScore, d.now
 		setFault(&d.depots[1])
