@@ -120,10 +120,12 @@ func (s *source) recordTransition(ctx context.Context, index int) error {
 func (s *source) checkArchiveHead(ctx context.Context) error {
 	_, err := s.client.Fetch(ctx, httpapi.PathGenesis, protocol.MaxGenesisSize, func(body []byte) error {
 		network, err := protocol.ParseNetwork(body)
-		if expected := s.client.GetNetwork().ID; err == nil && network.ID != expected {
+		if err != nil {
+			return err
+		} else if expected := s.client.GetNetwork().ID; network.ID != expected {
 			return fmt.Errorf("the file belongs to network %s, expected %s", network.ID, expected)
 		}
-		return err
+		return network.CheckUnitList()
 	})
 	if err != nil {
 		return err
@@ -179,6 +181,9 @@ type archiveWriter struct {
 }
 
 func openArchiveWriter(directory *archive.Directory, network *protocol.Network, isContinuous bool) (*archiveWriter, error) {
+	if err := network.CheckUnitList(); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidOptions, err)
+	}
 	if _, err := os.Stat(directory.GetFilePath(archiveIndexPath)); err == nil {
 		return nil, fmt.Errorf("%w: directory %s already holds a complete archive", ErrInvalidOptions, directory.Path)
 	}

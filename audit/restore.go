@@ -19,6 +19,9 @@ func (r *replayer) restoreChain(ctx context.Context, target location) error {
 	network := r.source.client.GetNetwork()
 	r.frontier, r.lastSummaries = nil, nil
 	if target.height == 0 {
+		if err := network.CheckUnitList(); err != nil {
+			return fmt.Errorf("%w: %w", ErrInvalidOptions, err)
+		}
 		var result *chain.Result
 		r.chain, result = chain.New(network)
 		return r.source.recordObjects(ctx, target, result.Objects)

@@ -43,17 +43,34 @@ func (g *Genesis) Validate() error {
 	return g.Config.Validate()
 }
 
-// computeHash returns HashValue(g) without holding the encoding of all units. Units is the
-// last field, so its elements follow the rest of the encoding.
-func (g *Genesis) computeHash() Hash {
+// computeID returns the network ID, and the hash of the unit list if the ID covers the list through that.
+func (g *Genesis) computeID() (id, unitListHash Hash) {
+	if (&UnitRegistry{Active: g.Units}).IsPaged(g.Version) {
+		unitListHash = g.hashUnits(nil)
+		return g.combineWithUnitListHash(unitListHash), unitListHash
+	}
+	// This is HashValue(g). Units is the last field, so it follows the rest of the encoding.
+	prefix := g.encodeWithoutUnits()
+	return g.hashUnits(prefix[:len(prefix)-1]), Hash{}
+}
+
+func (g *Genesis) combineWithUnitListHash(unitListHash Hash) Hash {
+	return HashValue([]Hash{HashBytes(g.encodeWithoutUnits()), unitListHash})
+}
+
+func (g *Genesis) encodeWithoutUnits() []byte {
 	withoutUnits := *g
 	withoutUnits.Units = nil
-	prefix := Encode(&withoutUnits)
+	return Encode(&withoutUnits)
+}
+
+// hashUnits returns the hash of prefix and the encoding of g.Units, which it never holds as a whole.
+func (g *Genesis) hashUnits(prefix []byte) Hash {
 	// The head of an array is that of its length as an integer, with another major type.
 	arrayHead := Encode(len(g.Units))
 	arrayHead[0] |= cborArrayType
 	digest := sha256.New()
-	digest.Write(append(prefix[:len(prefix)-1], arrayHead...))
+	digest.Write(append(prefix, arrayHead...))
 	for index := range g.Units {
 		digest.Write(Encode(&g.Units[index]))
 	}
@@ -62,11 +79,21 @@ func (g *Genesis) computeHash() Hash {
 
 // Network is the content of the genesis file, the trust root of every role.
 type Network struct {
-	// ID is the hash of Genesis, which is shown to users as the fingerprint.
+	// ID is a hash of Genesis, which is shown to users as the fingerprint.
 	ID Hash `json:"network_id"`
 	// Signatures holds the operators' signatures on ID.
 	Signatures MultiSignature `json:"signatures"`
-	Genesis    Genesis        `json:"genesis"`
+	// UnitListHash is zero unless the registry of Genesis is paged. ID then verifies without Genesis.Units.
+	UnitListHash Hash    `json:"unit_list_hash,omitzero"`
+	Genesis   Genesis `json:"genesis"`
+}
+
+// CheckUnitList fails if n comes from a file without the unit list, which suffices only for a light client.
+func (n *Network) CheckUnitList() error {
+	if n.UnitListHash != (Hash{}) && len(n.Genesis.Units) == 0 {
+		return Errorf(CodeInvalidValue, "the genesis file omits the unit list; use the complete file, which stores serve at /v1/genesis")
+	}
+	return nil
 }
 
 // NewNetwork validates genesis and returns an unsigned network.
@@ -74,7 +101,8 @@ func NewNetwork(genesis Genesis) (*Network, error) {
 	if err := genesis.Validate(); err != nil {
 		return nil, err
 	}
-	return &Network{ID: genesis.computeHash(), Genesis: genesis}, nil
+	id, unitListHash := genesis.computeID()
+	return &Network{ID: id, UnitListHash: unitListHash, Genesis: genesis}, nil
 }
 
 func (n *Network) buildSignedMessage() []byte {

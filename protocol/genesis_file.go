@@ -14,7 +14,8 @@ func ParseNetwork(data []byte) (*Network, error) {
 }
 
 // DecodeNetwork parses a genesis file with at least minSignatureCount signatures. It never
-// holds the text of the unit list, which is 26 MB for 200,000 units.
+// holds the text of the unit list, which is 26 MB for 200,000 units. The file may omit
+// a list that has a hash of its own; see Network.CheckUnitList.
 func DecodeNetwork(reader io.Reader, minSignatureCount int) (*Network, error) {
 	limitedReader := &io.LimitedReader{R: reader, N: MaxGenesisSize + 1}
 	network, err := decodeGenesisFile(limitedReader)
@@ -30,7 +31,13 @@ func DecodeNetwork(reader io.Reader, minSignatureCount int) (*Network, error) {
 	if err := network.Genesis.Validate(); err != nil {
 		return nil, fmt.Errorf("genesis file: %w", err)
 	}
-	if id := network.Genesis.computeHash(); id != network.ID {
+	id, unitListHash := network.Genesis.computeID()
+	if network.CheckUnitList() != nil {
+		id = network.Genesis.combineWithUnitListHash(network.UnitListHash)
+	} else if unitListHash != network.UnitListHash {
+		return nil, Errorf(CodeHashMismatch, "genesis file was modified: unit_list_hash is %s, expected %s", network.UnitListHash, unitListHash)
+	}
+	if id != network.ID {
 		return nil, Errorf(CodeHashMismatch, "genesis file was modified: network_id is %s, but the content hashes to %s", network.ID, id)
 	}
 	operatorKeys := network.Genesis.Depots.GetOperatorKeys()
@@ -57,7 +64,7 @@ func decodeGenesisFile(reader io.Reader) (*Network, error) {
 		"units": func() error { return decodeUnits(decoder, &genesis.Units) },
 	}
 	err := decodeFields(decoder, map[string]any{
-		"network_id": &network.ID, "signatures": &network.Signatures,
+		"network_id": &network.ID, "signatures": &network.Signatures, "unit_list_hash": &network.UnitListHash,
 		"genesis": func() error { return decodeFields(decoder, genesisFields) },
 	})
 	if err != nil {

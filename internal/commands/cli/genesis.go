@@ -85,7 +85,7 @@ func newGenesisShowCommand() *cobra.Command {
 		Short: "Check a genesis file and print its content and signers",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			network, err := readDraftNetwork(arguments[0])
+			network, err := readGenesisFile(arguments[0], 0)
 			if err != nil {
 				return err
 			}
@@ -94,7 +94,11 @@ func newGenesisShowCommand() *cobra.Command {
 				printLine(writer, "depot %d", depotIndex)
 				printDepot(writer, &genesis.Depots[depotIndex])
 			}
-			printLine(writer, "%d units, %s", len(genesis.Units), formatRetention(genesis.Retention))
+			unitCount := fmt.Sprintf("%d units", len(genesis.Units))
+			if network.CheckUnitList() != nil {
+				unitCount = "unit list omitted"
+			}
+			printLine(writer, "%s, %s", unitCount, formatRetention(genesis.Retention))
 			printConfig(writer, &genesis.Config, genesis.Model)
 			printNetworkStatus(writer, network)
 			return nil
@@ -165,9 +169,27 @@ func newGenesisMergeCommand() *cobra.Command {
 		if err := checkAbsent(outputPath); err != nil {
 			return err
 		}
+		if err := writeUnitGenesis(command.OutOrStdout(), outputPath, *merged); err != nil {
+			return err
+		}
 		return writeNetwork(command.OutOrStdout(), outputPath, merged)
 	}
 	return command
+}
+
+// writeUnitGenesis writes network without its unit list beside genesisPath, if it verifies without that.
+func writeUnitGenesis(writer io.Writer, genesisPath string, network protocol.Network) error {
+	if network.UnitListHash == (protocol.Hash{}) {
+		return nil
+	}
+	network.Genesis.Units = nil
+	data, err := network.FormatFile()
+	path := filepath.Join(filepath.Dir(genesisPath), "unit-"+filepath.Base(genesisPath))
+	if err := cmp.Or(err, checkAbsent(path)); err != nil {
+		return err
+	}
+	printLine(writer, "%s omits the unit list; give it to units as their genesis file", path)
+	return replaceFile(path, data)
 }
 
 // readSignedCopies verifies the genesis files at paths in parallel, and returns the error of the
@@ -191,7 +213,14 @@ func readSignedCopies(paths []string) ([]*protocol.Network, error) {
 	return networks, nil
 }
 
-func readDraftNetwork(path string) (*protocol.Network, error) { return readGenesisFile(path, 0) }
+// readDraftNetwork requires the unit list, which an operator must see before signing.
+func readDraftNetwork(path string) (*protocol.Network, error) {
+	network, err := readGenesisFile(path, 0)
+	if err != nil {
+		return nil, err
+	}
+	return network, network.CheckUnitList()
+}
 
 func writeNetwork(writer io.Writer, path string, network *protocol.Network) error {
 	data, err := network.FormatFile()

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/ciderlane/fedledger/internal/daemons/config"
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -128,4 +129,26 @@ func TestGenesisMergeReportsFirstInvalidCopy(t *testing.T) {
 		t.Fatal(err)
 	}
 	requireOutput(t, exitFailure, "first.json: not a genesis file", "genesis merge first.json second.json --output merged.json")
+}
+
+func TestGenesisMergeWritesAFileWithoutALargeUnitList(t *testing.T) {
+	t.Chdir(t.TempDir())
+	network := testchain.NewFixture(testchain.Options{Version: protocol.Version3, UnitCount: 1, ExtraUnitCount: protocol.MaxUnpagedUnitCount}).Network
+	testutil.RequireNoError(t, os.WriteFile("signed.json", testutil.RequireValue(network.FormatFile()), 0o600))
+	requireOutput(t, exitSuccess, "unit-genesis.json omits the unit list", "genesis merge signed.json --output genesis.json")
+	requireOutput(t, exitSuccess, "65537 units", "genesis show genesis.json")
+	if output := requireOutput(t, exitSuccess, "unit list omitted", "genesis show unit-genesis.json"); !strings.Contains(output, network.ID.String()) {
+		t.Errorf("output lacks fingerprint %s: %s", network.ID, output)
+	}
+	operatorKey := requireOutput(t, exitSuccess, "", "key generate operator.key")
+	requireOutput(t, exitSuccess, "", "depot init --name d0 --host 127.0.0.1 --directory depot --operator-key "+operatorKey)
+	testutil.RequireNoError(t, os.Rename("unit-genesis.json", "depot/genesis.json"))
+	for _, commandLine := range []string{
+		"genesis sign depot/genesis.json --key operator.key --depot depot/depot.json",
+		"genesis merge depot/genesis.json --output other.json",
+		"validator --config depot/validator.toml",
+		"store --config depot/store.toml",
+	} {
+		requireOutput(t, exitFailure, "omits the unit list", commandLine)
+	}
 }

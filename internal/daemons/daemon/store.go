@@ -17,6 +17,9 @@ import (
 // RunStore runs a store.
 func RunStore(ctx context.Context, settings *config.Store, environment Environment) error {
 	return runService(ctx, "store", &settings.Common, environment, func(network *protocol.Network, logger *slog.Logger) (*service, error) {
+		if err := network.CheckUnitList(); err != nil {
+			return nil, err
+		}
 		storeConfig := store.Config{
 			Network:              network,
 			Name:                 settings.Name,

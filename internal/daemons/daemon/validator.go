@@ -15,6 +15,9 @@ import (
 // RunValidator runs a validator.
 func RunValidator(ctx context.Context, settings *config.Validator, environment Environment) error {
 	return runService(ctx, "validator", &settings.Common, environment, func(network *protocol.Network, logger *slog.Logger) (*service, error) {
+		if err := network.CheckUnitList(); err != nil {
+			return nil, err
+		}
 		key, err := keyfile.Read(settings.KeyFile)
 		if err != nil {
 			return nil, fmt.Errorf("key_file: %w", err)

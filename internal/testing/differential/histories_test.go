@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/ciderlane/fedledger/audit"
@@ -204,6 +205,26 @@ func TestExternalAuditorsAndRestoredChainsAgreeOnRandomHistories(t *testing.T) {
 			}
 			t.Logf("final version %d, effects %v", history.Chain.GetSnapshot().State.Version, effectCounts)
 		})
+	}
+}
+
+func TestExternalAuditorsNeedTheUnitListOfAPagedGenesis(t *testing.T) {
+	history := testhistory.New(testchain.Options{Version: protocol.Version3, UnitCount: 2, ExtraUnitCount: protocol.MaxUnpagedUnitCount, Config: testchain.NewConfig(8)})
+	history.AppendRound(testhistory.Round{IsEmpty: true})
+	url := history.StartServer(t, nil)
+	for _, isAccepted := range []bool{true, false} {
+		reader := testutil.RequireValue(client.Open(history.Network, client.Options{Mirrors: []string{url}}))
+		_, goErr := audit.Run(t.Context(), reader, audit.Options{})
+		reader.Close()
+		_, pythonErr := runPython(nil, "-m", "fedledger_audit", "--genesis", writeGenesis(t, history), "--store", url)
+		for _, err := range []error{goErr, pythonErr} {
+			if isAccepted {
+				testutil.RequireNoError(t, err)
+			} else if err == nil || !strings.Contains(err.Error(), "omits the unit list") {
+				t.Errorf("the error is %v, expected one about the unit list", err)
+			}
+		}
+		history.Network.Genesis.Units = nil
 	}
 }
 

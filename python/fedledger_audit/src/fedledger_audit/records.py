@@ -168,6 +168,7 @@ class GenesisFile:
     network_id: Hash
     signatures: MultiSignature
     genesis: Genesis
+    unit_list_hash: Annotated[Hash, Extension(1)] = ZERO  # The file exists only as JSON.
 
 
 @dataclass(frozen=True)

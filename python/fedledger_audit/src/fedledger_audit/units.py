@@ -13,6 +13,10 @@ PAGE_COUNT = 256
 ARRAY_OF_ONE_ELEMENT = b"\x81"
 
 
+def is_paged(units: UnitRegistry, version: int) -> bool:
+    return version >= 3 and len(units.active) + len(units.revoked) > MAX_UNPAGED_UNIT_COUNT
+
+
 def _split_units(units: tuple[Unit, ...]) -> list[tuple[Unit, ...]]:
     pages: list[list[Unit]] = [[] for _ in range(PAGE_COUNT)]
     for unit in units:
@@ -34,7 +38,7 @@ class UnitHasher:
         return self.last_hash
 
     def _compute_hash(self, units: UnitRegistry, version: int) -> bytes:
-        if version < 3 or len(units.active) + len(units.revoked) <= MAX_UNPAGED_UNIT_COUNT:
+        if not is_paged(units, version):
             return hash_value(units)
         pages = list(map(UnitRegistry, _split_units(units.active), _split_units(units.revoked)))
         hashes = tuple(self.page_hashes.get(page) or hash_value(page) for page in pages)

@@ -3,6 +3,7 @@
 import math
 import re
 from collections.abc import Hashable, Iterable
+from dataclasses import replace
 from itertools import pairwise
 
 from fedledger_audit.codec import DEPOT_COUNT, decode_float, decode_json, has_extension
@@ -21,8 +22,10 @@ from fedledger_audit.records import (
     Schema,
     SetEncoding,
     Unit,
+    UnitRegistry,
 )
 from fedledger_audit.signatures import build_message, verify_multi_signature
+from fedledger_audit.units import is_paged
 
 MAX_UNIT_COUNT = 1 << 20
 FROZEN_GROUP = -1
@@ -165,7 +168,17 @@ def parse_genesis_file(data: bytes) -> GenesisFile:
     check_ascending((unit.key for unit in genesis.units), "the unit keys")
     for unit in genesis.units:
         check_unit(unit)
-    require_equal(file.network_id, hash_value(genesis), "network_id")
+    require(
+        genesis.units or file.unit_list_hash == ZERO,
+        "the genesis file omits the unit list; an audit needs the complete file",
+    )
+    if is_paged(UnitRegistry(genesis.units, ()), genesis.version):
+        unit_list_hash = hash_value(genesis.units)
+        network_id = hash_value((hash_value(replace(genesis, units=())), unit_list_hash))
+    else:
+        unit_list_hash, network_id = ZERO, hash_value(genesis)
+    require_equal(file.unit_list_hash, unit_list_hash, "unit_list_hash")
+    require_equal(file.network_id, network_id, "network_id")
     message = build_message("genesis", file.network_id, file.genesis.version)
     keys = [depot.operator_key for depot in genesis.depots]
     verify_multi_signature(keys, message, file.signatures, DEPOT_COUNT, "the genesis file")
