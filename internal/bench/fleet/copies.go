@@ -15,8 +15,8 @@ import (
 const (
 	// maxSharedCopies covers all but 0.1% of the units when a tenth is sampled in each round.
 	maxSharedCopies = 64
-	// maxSharedSegments covers the patches of a few rounds of a model with 2 million parameters.
-	maxSharedSegments = 1 << 14
+	// maxSharedSegments covers the patches from 200 past copies to both variants, at 2 million parameters.
+	maxSharedSegments = 1 << 15
 )
 
 // copyPool holds each 8-bit copy once for all units that have it.

@@ -26,7 +26,7 @@ const (
 	copiesNone = "none"
 	// copiesKept starts without a copy, and keeps the last one as a real unit does. It is the default with training.
 	copiesKept = "kept"
-	// copiesSteady is the steady state, which a fleet reaches after 60 rounds, from the first round on.
+	// copiesSteady is the steady state, which a fleet reaches after countPastCopies rounds, from the first round on.
 	// Stores and units get synthetic past copies, and each download starts from one of a random age.
 	// A patch then averages 333 KB at 2,000,000 parameters and a sample of a tenth, or 220 KB between dithered copies.
 	copiesSteady = "steady"
@@ -36,13 +36,26 @@ const (
 // firstCopyDeviation * n^copyDeviationExponent quantization steps. Its patch is then no smaller
 // than in Adam training of the PyTorch example; see journal/model-patches.md.
 const (
-	pastCopyCount         = 60
 	firstCopyDeviation    = 0.067
 	copyDeviationExponent = 0.9
 )
 
+// The oldest past copy has pastCopyAgeFactor times the mean age, which covers all but 0.25% of the units.
+const (
+	pastCopyAgeFactor = 6
+	minPastCopyCount  = 60
+	maxPastCopyCount  = 1000
+)
+
+func (s *Scenario) countPastCopies() int {
+	return max(minPastCopyCount, pastCopyAgeFactor*s.Fleet.UnitCount/int(max(1, s.Rounds.SampleSize)))
+}
+
 func (s *Scenario) validateCopies() error {
-	if !slices.Contains([]string{"", copiesNone, copiesKept, copiesSteady}, s.Fleet.Copies) {
+	if s.Fleet.Copies == copiesSteady {
+		return checkRange("the number of past copies for fleet.units and rounds.sample_size", s.countPastCopies(), 1, maxPastCopyCount)
+	}
+	if !slices.Contains([]string{"", copiesNone, copiesKept}, s.Fleet.Copies) {
 		return fmt.Errorf("fleet.copies is %q, expected %q, %q or %q", s.Fleet.Copies, copiesNone, copiesKept, copiesSteady)
 	}
 	return nil
@@ -69,7 +82,7 @@ func (s *Scenario) listPastCopies() iter.Seq[[]byte] {
 		for index := range noise {
 			noise[index], offsets[index] = float32(random.NormFloat64()), 256+random.Float32()
 		}
-		for age := 1; age <= pastCopyCount; age++ {
+		for age := 1; age <= s.countPastCopies(); age++ {
 			content, deviation := slices.Clone(files.Quantized), float32(firstCopyDeviation*math.Pow(float64(age), copyDeviationExponent))
 			for _, located := range aggregate.ListQuantizedTensors(schema) {
 				for start := located.Start + scaleSize; start < located.End; start += scaleSize + protocol.ChunkLength {

@@ -58,7 +58,7 @@ func (s *Scenario) buildRetention() (retention protocol.Retention) {
 	if s.Rounds.Retention != protocol.RetainForever {
 		retention = protocol.Retention{BlobRounds: s.Rounds.Retention, ModelRounds: s.Rounds.Retention + 1}
 		if s.Fleet.Copies == copiesKept {
-			retention.ModelRounds += pastCopyCount
+			retention.ModelRounds += uint64(s.countPastCopies())
 		}
 	}
 	return retention

@@ -28,6 +28,8 @@ type loadShard struct {
 	network  *protocol.Network
 	log      *eventLog
 	recorder *history.Recorder
+	// pastCopies is shared by the fleet and the storm.
+	pastCopies []client.PatchBase
 	// storm holds the offline units of a catch-up scenario, and knownSummaryCount the number
 	// of summaries that existed once they were offline.
 	storm             *fleet.Storm
@@ -51,7 +53,7 @@ func (d *Deployment) RunLoad(ctx context.Context, shard devnet.Shard, output io.
 	defer reader.Close()
 	return d.runWithEventLog(formatLoadName(shard), nil, func(log *eventLog) error {
 		return d.runWithRecorder(formatLoadName(shard), func(recorder *history.Recorder) error {
-			load := &loadShard{Deployment: d, shard: shard, network: network, log: log, recorder: recorder}
+			load := &loadShard{Deployment: d, shard: shard, network: network, log: log, recorder: recorder, pastCopies: d.buildPatchBases()}
 			return load.run(ctx, reader, sync.OnceFunc(func() { fmt.Fprintln(output, "ready") }))
 		})
 	})
@@ -152,7 +154,7 @@ func (l *loadShard) prepareStorm(ctx context.Context, reader *client.Client) (er
 // clientPrefix names them in the history.
 func (l *loadShard) buildShardConfig(unitCount int, clientPrefix string) fleet.Config {
 	fleetConfig := l.buildFleetConfig()
-	fleetConfig.Network, fleetConfig.PastCopies = l.network, l.buildPatchBases()
+	fleetConfig.Network, fleetConfig.PastCopies = l.network, l.pastCopies
 	fleetConfig.FirstUnit, fleetConfig.UnitCount = l.shard.GetUnitRange(unitCount)
 	fleetConfig.Logger = slog.New(slog.NewTextHandler(os.Stderr, nil))
 	fleetConfig.Observer = l.newUnitObserver(l.recorder, clientPrefix)

@@ -15,11 +15,12 @@ import (
 )
 
 const (
-	// The cached patches take at most the size of cachedCopyCount copies, and maxCachedPatchBytes.
-	// The 60 patches of a round of Adam training take that of 16.
+	// The cached patches take at most the size of cachedCopyCount copies if the units' copies have a mean
+	// age of up to referenceCopyAge rounds. The 60 patches of such a round of Adam training take that of 16.
 	cachedCopyCount     = 20
-	maxCachedPatchBytes = 256 << 20
-	maxCachedPatches    = 512
+	referenceCopyAge    = 10
+	maxCachedPatchBytes = 512 << 20
+	maxCachedPatches    = 4096
 	maxPatchWorkers     = 8
 	// publicPatchCoreShare and publicPatchBurst limit the time spent on patches for anonymous readers.
 	publicPatchCoreShare = 0.1
@@ -37,6 +38,8 @@ type patchKey struct {
 type encodedPatch struct {
 	contentSize int
 	records     [][]byte
+	// cacheLimit is the size of the cache in bytes when this patch is added.
+	cacheLimit int
 }
 
 // patchCache encodes each patch once, when it is first requested. The zero value is ready.
@@ -109,11 +112,14 @@ func (c *patchCache) addPatch(key patchKey, encoded *encodedPatch) {
 	defer c.mutex.Unlock()
 	c.patches.Add(key, encoded)
 	c.cachedBytes += patch.SumRecordSizes(encoded.records)
-	for c.cachedBytes > getPatchCacheLimit(encoded.contentSize) {
+	for c.cachedBytes > encoded.cacheLimit {
 		c.patches.RemoveOldest()
 	}
 }
 
-func getPatchCacheLimit(copySize int) int {
-	return cachedCopyCount * min(copySize, maxCachedPatchBytes/cachedCopyCount)
+// computePatchCacheLimit grows with the square of the mean age of the units' copies, which is unitCount
+// divided by sampledCount, because both the number of bases and the size of a patch grow with that age.
+func computePatchCacheLimit(copySize, unitCount int, sampledCount uint32) int {
+	ageRatio := max(1, float64(unitCount)/float64(max(1, sampledCount))/referenceCopyAge)
+	return int(min(cachedCopyCount*ageRatio*ageRatio*float64(copySize), maxCachedPatchBytes))
 }

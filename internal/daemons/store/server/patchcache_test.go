@@ -1,6 +1,10 @@
 package server
 
 import (
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -70,7 +74,7 @@ func TestMostRequestedPatchesArePreparedWithinTheMemoryLimit(t *testing.T) {
 		for _, key := range forecast.listLikelyPatches(state, &protocol.ModelHashes{Quantized: protocol.Hash{1}}) {
 			keys = append(keys, patchKey{base: key.base})
 		}
-		testutil.RequireEqual(t, "likely bases", len(keys), maxPreparedPatches)
+		testutil.RequireEqual(t, "likely bases", len(keys), 1+baseCount-minPreparedRequestCount)
 		cache.retainTargets([]protocol.Hash{{}})
 		testutil.RequireEqual(t, "cached bytes of the previous target", cache.cachedBytes, 0)
 		cache.preparePatches(keys, func() bool { return false }, func(patchKey) (*encodedPatch, error) {
@@ -84,6 +88,25 @@ func TestMostRequestedPatchesArePreparedWithinTheMemoryLimit(t *testing.T) {
 	})
 }
 
+func TestCacheHoldsThePatchesOfARoundOfAMillionUnits(t *testing.T) {
+	// One of five stores serves a fifth of the sample. The sizes bound those of the synthetic copies of the scenarios.
+	const copySize, unitCount, sampledCount = 2_100_000, 1_000_000, 30_000
+	var cache patchCache
+	random, patchBytes := rand.New(rand.NewPCG(1, 0)), make([]byte, copySize)
+	encodingCounts := map[patchKey]int{}
+	for range sampledCount / 5 {
+		age := 1 + int(random.ExpFloat64()*unitCount/sampledCount)
+		key := patchKey{base: protocol.HashValue(age), target: usedCopy{variant: protocol.CopyVariant(1 + random.IntN(protocol.DitheredCopyCount))}}
+		cache.getPatch(key, true, func() (*encodedPatch, error) {
+			encodingCounts[key]++
+			records := [][]byte{patchBytes[:min(copySize, int(90_000*math.Sqrt(float64(age))))]}
+			return &encodedPatch{contentSize: copySize, records: records, cacheLimit: computePatchCacheLimit(copySize, unitCount, sampledCount)}, nil
+		})
+	}
+	testutil.RequireEqual(t, "most encodings of one patch", slices.Max(slices.Collect(maps.Values(encodingCounts))), 1)
+	testutil.RequireEqual(t, "limit for one sampled unit", computePatchCacheLimit(copySize, unitCount, 1), maxCachedPatchBytes)
+}
+
 func newHalfSizePatch() *encodedPatch {
-	return &encodedPatch{contentSize: 100, records: [][]byte{make([]byte, 50)}}
+	return &encodedPatch{contentSize: 100, records: [][]byte{make([]byte, 50)}, cacheLimit: computePatchCacheLimit(100, 20_000, 2_000)}
 }

@@ -78,5 +78,7 @@ func (h *ModelHandlers) encodeRecords(schema *protocol.Schema, key patchKey, tar
 		return nil, err
 	}
 	records, err := base.EncodeRecords(target, segmentChain)
-	return &encodedPatch{contentSize: len(target), records: records}, err
+	snapshot := h.Mirror.GetSnapshot()
+	cacheLimit := computePatchCacheLimit(len(target), len(snapshot.Units.Active), snapshot.State.Round.SampledCount)
+	return &encodedPatch{contentSize: len(target), records: records, cacheLimit: cacheLimit}, err
 }

@@ -21,8 +21,6 @@ import (
 // units of one round start predict those of the next.
 
 const (
-	// maxPreparedPatches covers all but 0.1% of the units when a tenth is sampled in each round.
-	maxPreparedPatches = 64 * protocol.DitheredCopyCount
 	// maxPreparationWorkers leaves cores for the publication of the model.
 	maxPreparationWorkers = maxPatchWorkers / 2
 	// minPreparedRequestCount excludes the bases for which half of the patches would be wasted.
@@ -76,7 +74,7 @@ func (f *patchForecast) listLikelyPatches(state *protocol.State, next *protocol.
 		latest = []patchBase{{latest[0].hash, 1}, {latest[0].hash, 2}}
 	}
 	for _, base := range slices.Concat(latest, bases) {
-		if hash := next.GetCopyHash(base.variant); hash != (protocol.Hash{}) && len(keys) < maxPreparedPatches {
+		if hash := next.GetCopyHash(base.variant); hash != (protocol.Hash{}) {
 			keys = append(keys, patchKey{base.hash, usedCopy{hash: hash, source: next.Quantized, config: state.Config, variant: base.variant}})
 		}
 	}
@@ -168,5 +166,5 @@ func (c *patchCache) hasCapacity(patchCount int) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	_, oldest, isFound := c.patches.GetOldest()
-	return !isFound || c.cachedBytes+patchCount*oldest.contentSize <= getPatchCacheLimit(oldest.contentSize)
+	return !isFound || c.cachedBytes+patchCount*oldest.contentSize <= oldest.cacheLimit
 }
