@@ -83,7 +83,7 @@ type auditor struct {
 func newAuditor(lightClient *client.Client, options Options) *auditor {
 	a := &auditor{options: options, source: &source{client: lightClient, isArchive: options.IsArchive}}
 	a.replayer = &replayer{source: a.source}
-	a.content = &contentAuditor{source: a.source, onBlob: a.countBlob}
+	a.content = &contentAuditor{source: a.source, onBlob: a.countBlob, skipsModelDownloads: options.SkipsModelDownloads}
 	if options.FindsSuspects {
 		a.tracker = suspect.NewTracker()
 		a.content.tracker = a.tracker

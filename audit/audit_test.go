@@ -88,7 +88,7 @@ func TestPlanEstimatesDownloadSize(t *testing.T) {
 	for range 6 {
 		history.AppendRound(testhistory.Round{UpdatesPerBlock: 20})
 	}
-	for _, options := range []Options{{}, {IsLedgerOnly: true}, {FirstRound: 5, LastRound: 5}} {
+	for _, options := range []Options{{}, {IsLedgerOnly: true}, {SkipsModelDownloads: true}, {FirstRound: 5, LastRound: 5}} {
 		var mutex sync.Mutex
 		var actualBytes, estimatedBytes uint64
 		options.OnPlan = func(plan Plan) { estimatedBytes = plan.DownloadBytes }

@@ -91,7 +91,7 @@ func BenchmarkFullRound(b *testing.B) {
 // BenchmarkCompactRounds measures consecutive rounds of the default encoding, and the size of their archive.
 func BenchmarkCompactRounds(b *testing.B) {
 	const roundCount = 8
-	history, url := startFullSizeServer(b, roundCount, 2_000_000, protocol.EncodingRotated1Bit)
+	history, url := startFullSizeServer(b, roundCount, 2_000_000, testutil.RequireValue(protocol.ParseEncoding("1bit/8")))
 	directory := filepath.Join(b.TempDir(), "archive")
 	measure := func(name string, auditRounds func() error) {
 		b.Run(name, func(b *testing.B) {

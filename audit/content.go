@@ -23,10 +23,16 @@ import (
 type contentAuditor struct {
 	source *source
 	onBlob func(size int)
+	// skipsModelDownloads is Options.SkipsModelDownloads.
+	skipsModelDownloads bool
 	// tracker is nil unless suspects are requested.
 	tracker *suspect.Tracker
 	// latest is the last verified model version, which is usually the next base model.
 	latest *aggregate.Files
+}
+
+func (c *contentAuditor) downloadsResults() bool {
+	return !c.skipsModelDownloads || c.source.archive != nil
 }
 
 // auditBlobs checks and adds every blob of a round.
@@ -53,7 +59,7 @@ func (c *contentAuditor) auditRound(ctx context.Context, round *replayedStep) er
 	// The result is downloaded beside the blobs, but a wrong hash on the ledger is reported
 	// in preference to the files being missing.
 	var servedErr error
-	if summary.Model != round.manifest.BaseModel {
+	if summary.Model != round.manifest.BaseModel && c.downloadsResults() {
 		group.Go(func() error {
 			_, servedErr = c.fetchModel(groupCtx, location{summary.Round, summary.Height}, summary.Model,
 				client.ModelFile{Round: summary.Round, Config: summary.Config})

@@ -13,6 +13,11 @@ var ErrInvalidOptions = errors.New("invalid audit options")
 type Options struct {
 	// IsLedgerOnly skips blobs and model files.
 	IsLedgerOnly bool
+	// SkipsModelDownloads compares each recomputed model with the ledger, but does not check that the sources
+	// serve it. That saves a quarter of the bytes with the default encoding, so set it on a metered or slow link.
+	// It is off because such an audit passes although nobody can get the models; see journal/continuous-archives.md.
+	// An export ignores it.
+	SkipsModelDownloads bool
 
 	// FirstRound and LastRound select an inclusive range of round numbers. Zero leaves that
 	// end open.

@@ -107,7 +107,7 @@ func (a *auditor) estimatePlan(ctx context.Context, steps []step) (Plan, error) 
 		if modelHash == (protocol.Hash{}) && summary.Outcome == protocol.OutcomeAggregated {
 			plan.DownloadBytes += versionSize // The first base model.
 		}
-		if summary.Model.Model != modelHash {
+		if summary.Model.Model != modelHash && a.content.downloadsResults() {
 			plan.DownloadBytes += versionSize
 		}
 		modelHash = summary.Model.Model

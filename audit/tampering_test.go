@@ -110,6 +110,16 @@ func TestFailureNamesRoundHeightAndContent(t *testing.T) {
 	}
 }
 
+func TestAuditWithoutModelDownloadsStillRecomputesEachModel(t *testing.T) {
+	history, options := newHistory(3), Options{SkipsModelDownloads: true}
+	paths := slices.DeleteFunc(listRequestedPaths(t, history, options), func(path string) bool { return !strings.HasPrefix(path, "/v1/models/") })
+	if len(paths) != len(modelFileNames) {
+		t.Errorf("requested %v, expected only the files of the initial model", paths)
+	}
+	summary := history.AppendRound(testhistory.Round{EditModel: func(hashes *protocol.ModelHashes) { hashes.Optimizer[0] ^= 1 }})
+	runAudit(t, history, options, history.StartServer(t, nil)).requireFailure(t, location{4, summary.Height}, "optimizer state has hash")
+}
+
 func TestChangedBlobThatIsNotSummedIsDetected(t *testing.T) {
 	for _, round := range []testhistory.Round{{EditBlob: exceedBound}, {UpdateCount: 1}, {IsAbandoned: true}} {
 		history := newHistory(0)
