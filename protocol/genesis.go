@@ -85,7 +85,7 @@ type Network struct {
 	Signatures MultiSignature `json:"signatures"`
 	// UnitListHash is zero unless the registry of Genesis is paged. ID then verifies without Genesis.Units.
 	UnitListHash Hash    `json:"unit_list_hash,omitzero"`
-	Genesis   Genesis `json:"genesis"`
+	Genesis      Genesis `json:"genesis"`
 }
 
 // CheckUnitList fails if n comes from a file without the unit list, which suffices only for a light client.
