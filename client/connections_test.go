@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"net"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -12,6 +13,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
@@ -127,4 +130,43 @@ type delayedConnection struct {
 func (c *delayedConnection) Read(buffer []byte) (int, error) {
 	<-c.ready
 	return c.Conn.Read(buffer)
+}
+
+// A unit that loses its round needs three denials, at a time when the next round opens.
+func TestClosingALostRoundNeedsNoHandshake(t *testing.T) {
+	for _, name := range []string{"queued", "refused", "uncommitted"} {
+		t.Run(name, func(t *testing.T) {
+			mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+				c, recorder := openRecordedUnit(t, network)
+				roundContext, closeRound := context.WithCancel(t.Context())
+				defer closeRound()
+				update, _ := newUpdate(network, network.UnitKeys[0], 1)
+				handleUpload := transport.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) error {
+					if name == "refused" && roundContext.Err() == nil {
+						return protocol.Errorf(protocol.CodeOverloaded, "store has no quorum")
+					} else if name == "uncommitted" {
+						transport.WriteProgress(writer, &httpapi.UploadProgress{SegmentCount: uint32(protocol.CountSegments(int(update.Size)))})
+					}
+					defer context.AfterFunc(roundContext, func() { transport.InterruptBody(request) })()
+					if transport.ReadSegments(request.Body, int(update.Size), func(int, []byte) error { return nil }) == nil && roundContext.Err() == nil {
+						return nil
+					}
+					return protocol.Errorf(protocol.CodeRoundClosed, "round is closed")
+				})
+				setFaults(network.Stores[:], mockstore.Fault(func(writer http.ResponseWriter, request *http.Request, _ http.Handler) {
+					handleUpload.ServeHTTP(writer, request)
+				}).RestrictTo("/v1/uploads/"))
+				time.Sleep(c.GetTimeLeft() - 20*time.Second)
+				time.AfterFunc(20*time.Second, func() {
+					network.Modify(appendCutoff)
+					closeRound()
+				})
+				_, err := c.Submit(t.Context(), network.UnitKeys[0], update)
+				requireClass(t, err, client.ErrRoundClosed)
+				if count := recorder.dialCount.Load(); count > protocol.DepotCount {
+					t.Errorf("unit made %d dials, expected at most one per store", count)
+				}
+			})
+		})
+	}
 }

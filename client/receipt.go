@@ -87,7 +87,7 @@ func (s *submission) startContinuousPoll(ctx context.Context) {
 					if notify.WaitForDuration(ctx, computeBackoff(attemptCount, maxBackoff)) != nil {
 						return
 					}
-					s.runReceiptPoll(ctx, store)
+					<-s.startReceiptPoll(ctx, store)
 				}
 			}
 		})

@@ -216,7 +216,8 @@ func wrapRequestError(target Target, request *Request, err error) error {
 func (c *Client) roundTrip(ctx context.Context, target Target, request *Request) (*http.Response, error) {
 	stallTimeout := cmp.Or(request.StallTimeout, c.options.StallTimeout)
 	ctx, monitor := startStallMonitor(ctx, stallTimeout)
-	if segments, hasSegments := request.Body.(*segmentBody); hasSegments {
+	segments, hasSegments := request.Body.(*segmentBody)
+	if hasSegments {
 		ctx = httptrace.WithClientTrace(ctx, segments.newTrace(ctx))
 	}
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
@@ -239,7 +240,10 @@ func (c *Client) roundTrip(ctx context.Context, target Target, request *Request)
 		monitor.stop()
 		return nil, err
 	}
-	monitor.pauseTimer(phaseResponse)
+	if monitor.pauseTimer(phaseResponse); hasSegments {
+		segments.isAnswered.Store(true)
+		segments.cancel()
+	}
 	response.Body = &responseBody{ReadCloser: response.Body, monitor: monitor}
 	if response.StatusCode/100 != 2 {
 		defer response.Body.Close()

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strconv"
 	"strings"
 	"unicode"
 
@@ -79,14 +80,15 @@ func WriteError(writer http.ResponseWriter, err error) {
 	default:
 		body = protocol.Error{Code: protocol.CodeInternal, Message: "internal error; see the log of the server"}
 	}
+	encoded, _ := json.Marshal(body) // Two strings always encode.
 	header := writer.Header()
-	header.Del("Content-Length")
+	header.Set("Content-Length", strconv.Itoa(len(encoded)+1))
 	header.Set("Content-Type", "application/json")
 	header.Set("Cache-Control", CacheNever)
 	header.Set(httpapi.HeaderErrorCode, string(body.Code))
 	header.Set(httpapi.HeaderErrorMessage, body.Message)
 	writer.WriteHeader(httpapi.GetHTTPStatus(body.Code))
-	_ = json.NewEncoder(writer).Encode(body) // The client has disconnected if this fails.
+	_, _ = writer.Write(append(encoded, '\n')) // The client has disconnected if this fails.
 }
 
 // isInterrupted reports whether err is caused by the client's connection or by shutdown.

@@ -37,8 +37,17 @@ func (f HandlerFunc) ServeHTTP(writer http.ResponseWriter, request *http.Request
 	if logger := getRequestState(request).logger; logger != nil && protocol.GetErrorCode(err) == "" && !isInterrupted(err) {
 		logger.Error("request failed", "method", request.Method, "path", SanitizeText(request.URL.Path), "error", err)
 	}
+	// net/http would read a chunked body first, which its client sends only once it is admitted.
 	if body := getRequestState(request).body; request.ContentLength < 0 && (body == nil || !errors.Is(body.err, io.EOF)) {
-		// net/http would otherwise read the body first, which its client sends only once it is admitted.
+		if body != nil && body.err == nil && !body.hasPayload.Load() && body.controller.EnableFullDuplex() == nil {
+			// The connection survives, so the request for the receipt, or a retry, needs no handshake.
+			WriteError(writer, err)
+			_ = http.NewResponseController(writer).Flush() // waitForEnd reports a closed connection.
+			if !body.waitForEnd(request.Context()) {
+				panic(http.ErrAbortHandler)
+			}
+			return
+		}
 		writer.Header().Set("Connection", "close")
 	}
 	WriteError(writer, err)

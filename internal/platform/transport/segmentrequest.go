@@ -5,9 +5,11 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"io"
 	"net/http"
 	"net/http/httptrace"
 	"net/textproto"
+	"sync/atomic"
 
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/protocol"
@@ -37,6 +39,8 @@ type segmentBody struct {
 	source SegmentSource
 	// maxReportSize limits the bytes of all reports together.
 	maxReportSize int64
+	// isAnswered is set before cancel if the response has arrived.
+	isAnswered atomic.Bool
 	// socket is set before the first read.
 	socket *clientSocket
 	// interval ends when the next keepalive record is due.
@@ -96,6 +100,8 @@ func (b *segmentBody) Read(buffer []byte) (int, error) {
 		binary.BigEndian.PutUint32(record[:], keepAliveIndex)
 		b.endInterval()
 		b.interval = nil
+	} else if err != nil && b.isAnswered.Load() {
+		return 0, io.EOF // Unlike an error, it keeps the connection.
 	} else if err != nil {
 		return 0, err
 	}

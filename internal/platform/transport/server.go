@@ -208,8 +208,7 @@ func (o *ServerOptions) serveRequest(writer http.ResponseWriter, request *http.R
 	state.connection.allowance.addBytes(-requestOverheadSize)
 	if request.Body != http.NoBody {
 		state.connection.hasReadBody.Store(true)
-		state.body = &stallReader{ReadCloser: request.Body, controller: http.NewResponseController(writer), timeout: defaultStallTimeout}
-		state.body.renewDeadline() // Also limits net/http's read of a body that the handler ignores.
+		state.body = newStallReader(writer, request)
 	}
 	if o.Key != nil && request.TLS == nil && request.URL.Path != o.PlainPath {
 		WriteError(writer, protocol.Errorf(protocol.CodeForbidden, "this port serves only %s without TLS; use https", o.PlainPath))
