@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -27,27 +28,33 @@ type runningUnit struct {
 	*client.Client
 	network                       *mockstore.Network
 	connectionCount, failureCount atomic.Int64
+	key                           protocol.PublicKey
+	// refusingStores holds the URLs of the stores that refuse connections.
+	refusingStores sync.Map
 	// results receives the result of the wait for a later round.
 	results chan *client.SyncResult
 	traffic client.Traffic
 }
 
 func runUnit(t *testing.T, version uint64, isSampledNext bool, test func(*testing.T, *runningUnit)) {
+	runUnitAfter(t, version, isSampledNext, 0, test)
+}
+
+// runUnitAfter is runUnit for a unit after the first skippedKeyCount.
+func runUnitAfter(t *testing.T, version uint64, isSampledNext bool, skippedKeyCount int, test func(*testing.T, *runningUnit)) {
 	mockstore.RunInVirtualTime(t, mockstore.Options{SampleSize: 2, Version: version}, func(t *testing.T, network *mockstore.Network) {
 		u, future := &runningUnit{network: network, results: make(chan *client.SyncResult, 1)}, network.Fork(1)
 		future.FinishRounds(1)
-		keyIndex := slices.IndexFunc(network.UnitKeys, func(key *protocol.PrivateKey) bool {
+		keyIndex := skippedKeyCount + slices.IndexFunc(network.UnitKeys[skippedKeyCount:], func(key *protocol.PrivateKey) bool {
 			return future.GetHead().Last.State.IsSampledNext(key.GetPublicKey()) == isSampledNext
 		})
+		u.key = network.UnitKeys[keyIndex].GetPublicKey()
 		u.Client = openSyncedClient(t, network, client.Options{UnitKey: network.UnitKeys[keyIndex], DialContext: u.openConnection, Observer: u.countFailure})
 		network.FinishRounds(1)
 		testutil.RequireValue(u.WaitForCheckIn(t.Context(), 1))
 		synctest.Wait()
 		u.traffic = u.GetTraffic()
-		go func() {
-			result, _ := u.WaitForCheckIn(t.Context(), 2) // It is nil if the test ends first.
-			u.results <- result
-		}()
+		u.checkInAgain(t)
 		test(t, u)
 	})
 }
@@ -69,6 +76,9 @@ func (c trackedConnection) Close() error {
 }
 
 func (u *runningUnit) openConnection(ctx context.Context, network, address string) (net.Conn, error) {
+	if _, isRefused := u.refusingStores.Load("https://" + address); isRefused {
+		return nil, &net.OpError{Op: "dial", Net: network, Err: syscall.ECONNREFUSED}
+	}
 	connection, err := u.network.DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err
@@ -261,5 +271,95 @@ func TestUnitUsesOneStoreOfItsDepotInARound(t *testing.T) {
 			addresses = append(addresses, address)
 		}
 		testutil.RequireEqual(t, "addresses", addresses, []any{view.Roster.RankStores(0, 2, key.GetPublicKey())[0].Address})
+	})
+}
+
+// countHeadRequests counts the requests for a head, with and without TLS.
+func countHeadRequests(stores []*mockstore.Store) (pinnedCount, plainCount *atomic.Int64) {
+	pinnedCount, plainCount = new(atomic.Int64), new(atomic.Int64)
+	setFaults(stores, mockstore.Fault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+		if request.TLS != nil {
+			pinnedCount.Add(1)
+		} else {
+			plainCount.Add(1)
+		}
+		honest.ServeHTTP(writer, request)
+	}).RestrictTo("/v1/head"))
+	return pinnedCount, plainCount
+}
+
+// checkInAgain starts the wait for the round after that of the view.
+func (u *runningUnit) checkInAgain(t *testing.T) {
+	go func() {
+		result, _ := u.WaitForCheckIn(t.Context(), u.GetView().GetRound().Number) // It is nil if the test ends first.
+		u.results <- result
+	}()
+}
+
+func TestDeadPreferredDepotCostsAtMostOneCheckInWithTLS(t *testing.T) {
+	for name, maxPinnedCount := range map[string]int64{"refused": 0, "closed": 1, "silent": 2} {
+		t.Run(name, func(t *testing.T) {
+			runUnit(t, protocol.Version2, false, func(t *testing.T, u *runningUnit) {
+				pinnedCount, plainCount := countHeadRequests(u.network.Stores[1:])
+				switch name {
+				case "refused":
+					u.refusingStores.Store(u.network.Stores[0].GetURL(), nil)
+				case "closed":
+					u.network.Stores[0].Stop()
+				default:
+					u.network.Stores[0].SetFault(mockstore.NeverRespond())
+				}
+				u.advanceTime(period * 19 / 10)
+				u.requireRound(t, 3)
+				if pinnedCount.Load() > maxPinnedCount {
+					t.Errorf("check-in made %d requests with TLS, expected at most %d", pinnedCount.Load(), maxPinnedCount)
+				}
+				plainCount.Store(0)
+				for plainCount.Load() == 0 && u.GetView().GetRound().Number < 7 {
+					isSampledNext, traffic := u.GetView().GetState().IsSampledNext(u.key), u.GetTraffic()
+					u.checkInAgain(t)
+					u.advanceTime(period)
+					<-u.results
+					if requestCount := u.GetTraffic().Subtract(traffic).RequestCount; !isSampledNext && (requestCount != 1 || plainCount.Load() != 1) {
+						t.Fatalf("next check-in made %d requests, %d without TLS, expected only one without", requestCount, plainCount.Load())
+					}
+				}
+				testutil.RequireEqual(t, "plain requests", plainCount.Load(), 1)
+			})
+		})
+	}
+}
+
+// After an outage that hid a round, every unit needs three depots, but only some need them at once.
+func TestOnlySampledUnitsCompareDepotsRightAfterAnOutage(t *testing.T) {
+	var seenSampled, seenUnsampled bool
+	for skippedKeyCount := 0; !seenSampled || !seenUnsampled; skippedKeyCount++ {
+		runUnitAfter(t, protocol.Version2, false, skippedKeyCount, func(t *testing.T, u *runningUnit) {
+			for _, store := range u.network.Stores {
+				u.refusingStores.Store(store.GetURL(), nil)
+			}
+			u.advanceTime(period * 22 / 10)
+			pinnedCount, _ := countHeadRequests(u.network.Stores[:])
+			u.refusingStores.Clear()
+			u.advanceTime(period / 4)
+			if u.network.GetHead().Last.State.Round.IsSampled(u.key) {
+				seenSampled = true
+			} else {
+				seenUnsampled = true
+				testutil.RequireEqual(t, "requests with TLS in the first half of the round", pinnedCount.Load(), 0)
+				u.advanceTime(period * 4 / 10)
+			}
+			u.requireRound(t, 4)
+			testutil.RequireEqual(t, "requests with TLS", pinnedCount.Load(), protocol.WeakQuorum)
+		})
+	}
+}
+
+func TestSampledUnitKeepsItsConnectionsWhileItTrains(t *testing.T) {
+	runUnit(t, protocol.Version2, true, func(t *testing.T, u *runningUnit) {
+		u.advanceTime(period)
+		u.requireRound(t, 3)
+		u.advanceTime(20 * time.Second)
+		testutil.RequireEqual(t, "connection count", u.connectionCount.Load(), protocol.WeakQuorum)
 	})
 }

@@ -41,9 +41,8 @@ const (
 	// failure. It doubles with each further failure, at most maxPenaltyDoublings times.
 	penaltyPeriods      = 8
 	maxPenaltyDoublings = 5
-	// idleConnectionTimeout closes the connections that a sync or failover left at other
-	// depots. A fleet that kept them would multiply the connections of every store.
-	idleConnectionTimeout = 5 * time.Second
+	// idleConnectionTimeout lets a unit reuse the connections of its polls for as long as no carrier drops them.
+	idleConnectionTimeout = idleTimeoutFactor * maxFailoverTimeout
 	// maxDriftRatio is the inverse of the assumed worst drift of the monotonic clock.
 	maxDriftRatio = 2000
 )

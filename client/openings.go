@@ -29,6 +29,7 @@ func (c *Client) findOpeningPoll(store source) *longPoll {
 }
 
 // hasOpened reports whether the depot of store has answered a poll for the round, and has no penalty.
+// Penalties of all polled depots, of which one is honest, come from an outage and do not count.
 func (c *Client) hasOpened(store source) bool {
 	poll := c.findOpeningPoll(store)
 	if poll == nil {
@@ -36,7 +37,9 @@ func (c *Client) hasOpened(store source) bool {
 	}
 	select {
 	case <-poll.ended:
-		return poll.err == nil && !c.sources.hasPenalty(store)
+		set := c.openingPolls.Load()
+		return poll.err == nil && set != nil && (!c.sources.hasPenalty(store) ||
+			!slices.ContainsFunc(set.polls, func(other *longPoll) bool { return !c.sources.hasPenalty(other.source) }))
 	default:
 		return false
 	}
