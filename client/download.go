@@ -60,7 +60,8 @@ type download struct {
 func (d *download) run(ctx context.Context, sources []source, isExpired func(*protocol.State) bool) error {
 	c, config := d.client, d.client.getDelayedRaceConfig()
 	config.LimitTargetDuration(d.maxSize)
-	if d.hasher = sha256.New(); d.hasPriority {
+	d.hasher = sha256.New()
+	if d.hasPriority {
 		config = c.getRaceConfig(c.downlinkRate.Load())
 		config.IsResumableDownload = true
 	}
@@ -227,7 +228,8 @@ func (d *download) receiveBytes(response *http.Response, body io.Reader, offset 
 		d.contributors = append(d.contributors, d.lastSource)
 	}
 	_, err := io.Copy(d, body)
-	if d.size = d.position.Load(); err == nil {
+	d.size = d.position.Load()
+	if err == nil {
 		err = markInvalid(checkHash("content", protocol.Hash(d.hasher.Sum(nil)), d.expectedHash))
 	} else if !errors.Is(err, ErrVerification) {
 		return markInterrupted(err)

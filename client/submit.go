@@ -157,7 +157,8 @@ func (s *submission) failOnReadError(err error) error {
 }
 
 func (s *submission) recordSentBytes(store source, size int, isLast bool) {
-	if s.sentBytes[store.depotIndex].Add(int64(size)); isLast {
+	s.sentBytes[store.depotIndex].Add(int64(size))
+	if isLast {
 		s.hasSentLastByte.Store(true)
 		s.client.emitEvent(store, Event{Kind: EventLastByte, Round: s.envelope.Round})
 	}

@@ -46,7 +46,8 @@ func (c *Config) ListBounds(base *ModelHashes) []Float32 {
 	ratio := float32(c.Parameters.GetBoundScale(base)) / FullBoundScale
 	bounds := make([]Float32, len(c.Schema.Groups))
 	for groupIndex, group := range c.Schema.Groups {
-		if bounds[groupIndex] = c.Parameters.L2Bounds[groupIndex]; group.HasMomentum {
+		bounds[groupIndex] = c.Parameters.L2Bounds[groupIndex]
+		if group.HasMomentum {
 			bounds[groupIndex] = NewFloat32(bounds[groupIndex].ToFloat() * ratio)
 		}
 	}

@@ -27,7 +27,8 @@ func (d *Daemon) downloadCopy(ctx context.Context, file client.ModelFile, schema
 		if protocol.HashBytes(lastCopy) == file.Hash {
 			return lastCopy, nil
 		}
-		if file.Base = client.NewPatchBase(schema, lastCopy); file.Base != nil {
+		file.Base = client.NewPatchBase(schema, lastCopy)
+		if file.Base != nil {
 			break
 		}
 	}

@@ -25,7 +25,8 @@ func (s *Sum) addRotatedChunk(firstIndex int, chunk update.Chunk) {
 		part := min(multiplier, capacity)
 		for quarter := range quartersPerChunk {
 			partial := s.reservePartial(firstIndex+quarter, part, capacity)
-			if partial.rotatedWidth = uint8(codeWidth); codeWidth == 1 {
+			partial.rotatedWidth = uint8(codeWidth)
+			if codeWidth == 1 {
 				partial.add1BitCodes((*[32]byte)(codes[32*quarter:]), uint64(part))
 			} else {
 				partial.add2BitCodes((*[64]byte)(codes[64*quarter:]), uint64(part))

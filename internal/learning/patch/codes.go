@@ -78,7 +78,8 @@ func unpackCodes(codes, escapes, buffer []byte) ([]byte, error) {
 		masks := &group.escapeMasks
 		binary.LittleEndian.PutUint32(differences[codesPerByte*index:codesPerByte*index+codesPerByte],
 			group.differences|word&masks[0]|word<<8&masks[1]|word<<16&masks[2]|word<<24&masks[3])
-		if escapeCount += group.escapeCount; escapeCount > len(escapes) {
+		escapeCount += group.escapeCount
+		if escapeCount > len(escapes) {
 			return nil, protocol.Errorf(protocol.CodeMalformed, "patch has %d escapes, expected at least %d", len(escapes), escapeCount)
 		}
 	}

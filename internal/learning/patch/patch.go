@@ -95,7 +95,8 @@ func (b *Base) listSpans(start, end int) iter.Seq[span] {
 					tensors = tensors[1:]
 				}
 			}
-			if offset = next.end; !yield(next) {
+			offset = next.end
+			if !yield(next) {
 				return
 			}
 		}

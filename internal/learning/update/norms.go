@@ -62,7 +62,8 @@ func (w *NormWriter) addGroupData(groupIndex int, data []byte, offset int) {
 	skippedSize := (offset - w.groupOffsets[groupIndex]) % chunkSize
 	for chunkOffset := offset - skippedSize; len(data) > 0; chunkOffset, skippedSize = chunkOffset+chunkSize, 0 {
 		chunk := data[:min(len(data), chunkSize-skippedSize)]
-		if data = data[len(chunk):]; len(chunk) < chunkSize {
+		data = data[len(chunk):]
+		if len(chunk) < chunkSize {
 			chunk = w.completeChunk(chunkOffset, chunkSize, chunk, skippedSize)
 		}
 		if chunk != nil {
@@ -79,7 +80,8 @@ func (w *NormWriter) completeChunk(chunkOffset, chunkSize int, part []byte, part
 		chunk = &incompleteChunk{data: make([]byte, chunkSize)}
 		w.incompleteChunks[chunkOffset] = chunk
 	}
-	if chunk.writtenSize += copy(chunk.data[partOffset:], part); chunk.writtenSize < chunkSize {
+	chunk.writtenSize += copy(chunk.data[partOffset:], part)
+	if chunk.writtenSize < chunkSize {
 		return nil
 	}
 	delete(w.incompleteChunks, chunkOffset)

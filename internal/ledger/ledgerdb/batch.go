@@ -128,7 +128,8 @@ func (b *Batch) indexModel(model protocol.ModelHashes, round uint64) {
 	for _, hash := range []protocol.Hash{model.Model, model.Quantized, model.Optimizer} {
 		if gap := b.index.gap; gap != nil && round <= gap.EndRound {
 			laterRound, _, err := b.db.loadModelRound(hash)
-			if b.recordError(err); laterRound > round {
+			b.recordError(err)
+			if laterRound > round {
 				continue
 			}
 		}

@@ -37,7 +37,8 @@ func (s *Syncer) appendStoredBlocks(ctx context.Context) (hasAppended bool, _ er
 		return false, err
 	}
 	err = s.executeWrite(ctx, func() error {
-		if hasAppended = s.db.GetSize() == size; !hasAppended {
+		hasAppended = s.db.GetSize() == size
+		if !hasAppended {
 			return nil
 		}
 		s.options.Logger.Info("appending blocks from the stores, because no validator supplies them", "height", size, "block_count", len(verified))

@@ -65,7 +65,8 @@ func (c *controller) recordInterval(traffic interval, delay time.Duration) {
 		delay = 0
 	}
 	queueGrowth := min(max((delay-c.delay).Seconds()/traffic.duration.Seconds(), -maxQueueGrowth), maxQueueGrowth)
-	if c.delay, c.queueCount = delay, c.queueCount+1; delay <= targetDelay {
+	c.delay, c.queueCount = delay, c.queueCount+1
+	if delay <= targetDelay {
 		c.queueCount = 0
 	}
 	switch {
@@ -79,7 +80,8 @@ func (c *controller) recordInterval(traffic interval, delay time.Duration) {
 	case isLimited && (c.sampleCount == 0 || c.spareCount >= maxSpareCount) && !traffic.isSpare:
 		c.capacity *= maxGrowth
 	case isLimited:
-		if c.spareCount++; traffic.isSpare {
+		c.spareCount++
+		if traffic.isSpare {
 			c.spareCount = min(c.spareCount, maxSampleCount)
 		}
 		c.capacity *= min(minGrowth+growthStep*float64(c.spareCount), maxGrowth)
@@ -98,10 +100,12 @@ func (c *controller) updateCompetition(duration, delay time.Duration, isLimited 
 	case c.remainingCompetition > 0:
 		c.remainingCompetition -= duration
 	case c.isDraining():
-		if c.emptyCount++; delay > minQueueDelay {
+		c.emptyCount++
+		if delay > minQueueDelay {
 			c.emptyCount = 0
 		}
-		if c.remainingDrain -= duration; c.emptyCount == minEmptyCount {
+		c.remainingDrain -= duration
+		if c.emptyCount == minEmptyCount {
 			c.remainingDrain, c.capacity = 0, max(minCapacity, minGain*c.capacity)
 		} else if c.remainingDrain <= 0 {
 			c.sampleCount, c.remainingCompetition, c.capacity = 0, competitionDuration, max(c.capacity, initialCapacity)
@@ -109,7 +113,8 @@ func (c *controller) updateCompetition(duration, delay time.Duration, isLimited 
 	case delay <= longQueueDelay:
 		c.yieldDuration = max(0, c.yieldDuration-duration)
 	case isLimited:
-		if c.yieldDuration += duration; c.yieldDuration > drainTimeout {
+		c.yieldDuration += duration
+		if c.yieldDuration > drainTimeout {
 			c.yieldDuration, c.emptyCount, c.remainingDrain = 0, 0, drainTimeout
 		}
 	}

@@ -212,7 +212,8 @@ func (l *Link) grantWrite(now time.Time, granted *Write) {
 }
 
 func (l *Link) chargeBytes(now time.Time, granted *Write) {
-	if l.traffic.duration = now.Sub(l.intervalStart); l.traffic.duration >= controlInterval {
+	l.traffic.duration = now.Sub(l.intervalStart)
+	if l.traffic.duration >= controlInterval {
 		l.endInterval(now)
 	}
 	transfer, share := granted.Transfer, granted.Transfer.share

@@ -56,8 +56,8 @@ type Race struct {
 	// waitingCount sources have been asked and have not answered, the last at askTime.
 	waitingCount int
 	askTime      time.Time
-	// turnCount sources have become active, and completionCount of them got all bytes.
-	turnCount, completionCount int
+	// activationCount sources have become active, and completionCount of them got all bytes.
+	activationCount, completionCount int
 	// alternationCount counts the takeovers since a source other than the last two was active.
 	alternationCount int
 	// active is nil while no source moves bytes.
@@ -108,7 +108,8 @@ func (r *Race) GetAskTime() (askTime time.Time) {
 
 // RecordAsk records a request to a source, which ends with RecordGrant or RecordRefusal.
 func (r *Race) RecordAsk(now time.Time) {
-	if r.waitingCount, r.askTime = r.waitingCount+1, now; r.active != nil {
+	r.waitingCount, r.askTime = r.waitingCount+1, now
+	if r.active != nil {
 		r.active.isHedged = true
 	}
 }
@@ -119,7 +120,8 @@ func (r *Race) RecordRefusal() { r.waitingCount-- }
 // RecordGrant records that a source is ready to move remainingSize bytes, and reports whether it
 // replaces the active one. The stores of a depot share their sourceID.
 func (r *Race) RecordGrant(now time.Time, sourceID, remainingSize int) (isActive bool) {
-	if r.waitingCount--; now.Before(r.GetTakeoverTime()) {
+	r.waitingCount--
+	if now.Before(r.GetTakeoverTime()) {
 		return false
 	}
 	isTakeover := r.active != nil
@@ -129,7 +131,8 @@ func (r *Race) RecordGrant(now time.Time, sourceID, remainingSize int) (isActive
 	} else if isTakeover {
 		r.alternationCount++
 	}
-	if r.turnCount++; r.turnCount > protocol.MaxFaultyDepots && remainingSize > 0 {
+	r.activationCount++
+	if r.activationCount > protocol.MaxFaultyDepots && remainingSize > 0 {
 		r.priorRate /= priorRateDivisor
 	}
 	r.totalSize = max(r.totalSize, remainingSize, protocol.SegmentSize)
@@ -141,7 +144,7 @@ func (r *Race) RecordGrant(now time.Time, sourceID, remainingSize int) (isActive
 	// Progress arrives in segments. Each change of the source wastes what is in flight, so changes
 	// become rarer once an honest source must have been among them.
 	maxLead := max(r.config.HedgeDelay, r.config.HedgeDelay*3/4+computeDuration(min(remainingSize, protocol.SegmentSize), minRate))
-	maxLead <<= min(max(0, r.turnCount-protocol.WeakQuorum), maxAskDelayDoublings)
+	maxLead <<= min(max(0, r.activationCount-protocol.WeakQuorum), maxAskDelayDoublings)
 	// Two sources could otherwise replace each other forever, without a result or a timeout.
 	maxLead = min(maxLead, maxLeadFactor*r.config.TargetDuration) << min(max(0, r.alternationCount-maxAskDelayDoublings), maxBackoffDoublings)
 	r.active = &activePeriod{sourceID: sourceID, startTime: now, burstTime: now, dueTime: now.Add(maxLead), minRate: minRate, maxLead: maxLead}
@@ -170,10 +173,12 @@ func (r *Race) getReferenceRate(sourceID int) float64 {
 		if other.sourceID == sourceID {
 			continue
 		}
-		if rate = max(rate, other.provenRate); comparedCount < protocol.MaxFaultyDepots {
+		rate = max(rate, other.provenRate)
+		if comparedCount < protocol.MaxFaultyDepots {
 			rate = max(rate, other.rate)
 		}
-		if comparedCount++; other.rate > 2*other.provenRate {
+		comparedCount++
+		if other.rate > 2*other.provenRate {
 			requiredCount = protocol.WeakQuorum
 		}
 	}
@@ -192,7 +197,8 @@ func (r *Race) RecordProgress(now time.Time, size int) (isSettled bool) {
 	if active.size < minComparedSegments*protocol.SegmentSize && math.IsInf(r.getReferenceRate(active.sourceID), 1) {
 		active.comparisonEndTime = active.startTime.Add(min(now.Sub(active.startTime)+active.maxLead*3/4, minComparedSegments*active.maxLead))
 	}
-	if active.burstSize += size; active.burstSize >= protocol.SegmentSize && r.config.KnownRate == 0 && r.turnCount <= protocol.WeakQuorum+protocol.MaxFaultyDepots {
+	active.burstSize += size
+	if active.burstSize >= protocol.SegmentSize && r.config.KnownRate == 0 && r.activationCount <= protocol.WeakQuorum+protocol.MaxFaultyDepots {
 		// Buffers let a burst exceed the rate of the link.
 		rate := float64(active.burstSize) / max(now.Sub(active.burstTime), minBurstDuration).Seconds() / priorRateDivisor
 		r.priorRate, r.burstRate = max(r.priorRate, rate), max(r.burstRate, rate)

@@ -70,7 +70,8 @@ func (s *share) addTransfer(added *Transfer) {
 }
 
 func (s *share) removeTransfer(removed *Transfer) {
-	if s.addressCounts[removed.spec.Address]--; s.addressCounts[removed.spec.Address] <= 0 {
+	s.addressCounts[removed.spec.Address]--
+	if s.addressCounts[removed.spec.Address] <= 0 {
 		delete(s.addressCounts, removed.spec.Address)
 	}
 }

@@ -31,7 +31,8 @@ type Attempt struct {
 func (a *Attempt) Activate(remainingSize int) error {
 	a.mutex.Lock()
 	if !a.isAnswered && a.ctx.Err() == nil {
-		if a.isAnswered = true; a.race.RecordGrant(time.Now(), a.group, remainingSize) {
+		a.isAnswered = true
+		if a.race.RecordGrant(time.Now(), a.group, remainingSize) {
 			a.replaceActive()
 		} else {
 			a.isDeclined = true
@@ -124,7 +125,8 @@ func (a *Attempt) Write(data []byte) (int, error) {
 
 // endAttempt requires the mutex.
 func (a *Attempt) endAttempt() {
-	if a.cancel(ErrNotNeeded); !a.isAnswered {
+	a.cancel(ErrNotNeeded)
+	if !a.isAnswered {
 		a.race.RecordRefusal()
 	} else if a.active == a {
 		a.race.RecordEnd(time.Now())

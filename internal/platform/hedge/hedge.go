@@ -117,7 +117,8 @@ func (r *runner[Source]) askSources(ctx context.Context) (delay time.Duration, h
 	for delay <= 0 && hasSources && !r.hasSucceeded && ctx.Err() == nil {
 		now := time.Now()
 		index, retryDelay := r.selectSource(now)
-		if delay = max(retryDelay, r.race.GetAskTime().Sub(now)); delay <= 0 {
+		delay = max(retryDelay, r.race.GetAskTime().Sub(now))
+		if delay <= 0 {
 			r.startAttempt(ctx, r.removeSource(index))
 		}
 	}

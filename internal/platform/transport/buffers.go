@@ -91,7 +91,8 @@ func (t *bufferTable) selectVictim() *trackedBuffer {
 func (t *bufferTable) removeHolder(holder *serverConnection, buffer *trackedBuffer) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if delete(buffer.holders, holder); len(buffer.holders) == 0 {
+	delete(buffer.holders, holder)
+	if len(buffer.holders) == 0 {
 		t.removeBuffer(buffer)
 	}
 }

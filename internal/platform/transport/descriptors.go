@@ -78,7 +78,8 @@ func (b *descriptorBudget) admitConnection(connection *serverConnection) (victim
 	totalCount, selectedCount, selectedAnonymousCount := 0, 0, 0
 	for table := range b.tables {
 		count, anonymousCount := table.countConnections()
-		if totalCount += count; anonymousCount > selectedAnonymousCount || anonymousCount == selectedAnonymousCount && count > selectedCount {
+		totalCount += count
+		if anonymousCount > selectedAnonymousCount || anonymousCount == selectedAnonymousCount && count > selectedCount {
 			selected, selectedCount, selectedAnonymousCount = table, count, anonymousCount
 		}
 	}

@@ -81,7 +81,8 @@ func (l *dialLimiter) runDial(demand context.Context, backoff flow.Backoff, dial
 		l.failureCount++
 		return nil, err
 	}
-	if l.failureCount = 0; demand.Err() != nil {
+	l.failureCount = 0
+	if demand.Err() != nil {
 		select {
 		case l.unusedConnections <- connection:
 			return nil, errDialUnused

@@ -123,7 +123,8 @@ func (l *parkingListener) runConnection(connection *parkedConnection, request *h
 			cancel()
 		}
 	})
-	if wait(waitContext); !l.serveRequest(connection, request) {
+	wait(waitContext)
+	if !l.serveRequest(connection, request) {
 		return false
 	}
 	connection.socket.setState(stateIdle)

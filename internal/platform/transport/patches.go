@@ -24,7 +24,8 @@ func ServePatch(writer http.ResponseWriter, request *http.Request, base protocol
 	// The first write waits for the turn of the client, as thousands may do, so it takes no buffer.
 	unsent := net.Buffers(slices.Clone(records[firstIndex:]))
 	first := unsent[0][:min(len(unsent[0]), protocol.SegmentSize)]
-	if unsent[0] = unsent[0][len(first):]; writeBodyPart(writer, request, first) != nil {
+	unsent[0] = unsent[0][len(first):]
+	if writeBodyPart(writer, request, first) != nil {
 		unsent = nil
 	}
 	buffer := recordBuffers.Get().(*recordBuffer)

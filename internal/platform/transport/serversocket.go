@@ -122,7 +122,8 @@ func (c *serverConnection) writeToSocket(data []byte) (writtenSize int, _ error)
 			}
 		}
 		size, err := c.Conn.Write(part)
-		if writtenSize += size; err != nil {
+		writtenSize += size
+		if err != nil {
 			return writtenSize, err
 		}
 	}

@@ -154,7 +154,8 @@ func (p *Publisher) startAggregation(ctx, roundContext context.Context, work *ro
 	p.aggregationChanges.Broadcast()
 	work.tasks.Go(func() {
 		current.run(ctx, roundContext)
-		if p.currentAggregation.CompareAndSwap(current, nil); current.isSpeculative() {
+		p.currentAggregation.CompareAndSwap(current, nil)
+		if current.isSpeculative() {
 			p.withdrawOffers(current.offers)
 		}
 	})

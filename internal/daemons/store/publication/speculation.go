@@ -75,7 +75,8 @@ func (a *aggregation) reuseResults(previous *aggregation) {
 	}
 	for holders, previousSet := range previous.sets {
 		if set, sum := a.sets[holders], previousSet.result.Load(); sum != nil && len(set.updates) == len(previousSet.updates) {
-			if a.resolveSum(set, sum); holders == sumexchange.TotalHolders {
+			a.resolveSum(set, sum)
+			if holders == sumexchange.TotalHolders {
 				a.files.Store(previous.files.Load())
 			}
 		}

@@ -52,7 +52,8 @@ func (h *ModelHandlers) waitForFile(ctx context.Context, hash protocol.Hash) err
 		})
 	}()
 	_ = h.Models.WaitForPresence(untilDithered, hash, true) // The next wait reports a timeout.
-	if used, _ = findUsedCopy(&h.Mirror.GetSnapshot().State, hash); h.Models.WaitForPresence(ctx, used.source, true) != nil {
+	used, _ = findUsedCopy(&h.Mirror.GetSnapshot().State, hash)
+	if h.Models.WaitForPresence(ctx, used.source, true) != nil {
 		return h.explainMissingFile(used.source)
 	}
 	return nil
