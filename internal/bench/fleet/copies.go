@@ -42,6 +42,8 @@ type sharedCopy struct {
 	content []byte
 	// dithered returns the bases that derive from an 8-bit copy.
 	dithered [protocol.DitheredCopyCount]func() *sharedCopy
+	// expanded returns the base that a dithered copy gives for an 8-bit copy.
+	expanded func() *sharedCopy
 }
 
 func newCopyPool(pastCopies []client.PatchBase) *copyPool {
@@ -61,7 +63,10 @@ func (p *copyPool) newSharedCopy(base client.PatchBase, content []byte) *sharedC
 		shared.dithered[index] = sync.OnceValue(func() *sharedCopy {
 			variant := protocol.CopyVariant(1 + index)
 			converted, _ := base.(*patch.Base).ConvertToVariant(variant) // base is an 8-bit copy.
-			return &sharedCopy{PatchBase: converted, pool: p, variant: variant}
+			return &sharedCopy{PatchBase: converted, pool: p, variant: variant, expanded: sync.OnceValue(func() *sharedCopy {
+				expanded, _ := converted.ConvertToVariant(protocol.PlainCopy) // Every variant converts to that.
+				return &sharedCopy{PatchBase: expanded, pool: p}
+			})}
 		})
 	}
 	return shared
@@ -104,15 +109,15 @@ func (s *simulator) getSharedCopy(ctx context.Context, file client.ModelFile) (*
 // downloadCopy downloads and verifies file, with a patch if the unit has a copy.
 func (u *simulatedUnit) downloadCopy(ctx context.Context, file client.ModelFile) error {
 	config, pool := &u.simulator.config, u.simulator.copies
-	if len(pool.pastCopies) > 0 && file.Variant == protocol.PlainCopy && u.client.GetView().GetRound().BaseModel.HasDitheredCopies() {
-		file.Base = pool.pastCopies[len(pool.pastCopies)-1] // The last 8-bit copy is the previous candidate.
-	} else if len(pool.pastCopies) > 0 {
+	if len(pool.pastCopies) > 0 {
 		file.Base = pool.pastCopies[config.DrawPastCopyIndex(u.index, file.Round, len(pool.pastCopies))]
 	} else if shared, isKept := pool.copies.Peek(u.lastCopy.Hash); isKept && config.KeepsCopies {
 		file.Base = shared
 	}
 	if shared, hasBase := file.Base.(*sharedCopy); hasBase && file.Variant != protocol.PlainCopy {
 		file.Base = shared.dithered[file.Variant-1]()
+	} else if variant := u.client.GetView().SelectTrainingFile(u.key.GetPublicKey()).Variant; hasBase && variant != protocol.PlainCopy {
+		file.Base = shared.dithered[variant-1]().expanded() // The unit has last trained on that variant.
 	}
 	_, err := u.client.DownloadModel(ctx, file, nil)
 	if err == nil && config.KeepsCopies && file.Variant == protocol.PlainCopy {

@@ -125,6 +125,25 @@ func DeriveCopy(schema *protocol.Schema, file []byte, hash protocol.Hash, varian
 	return DitherCopy(schema, append(make([]byte, 0, len(file)+DitheredTrailerSize), file...), hash, variant)
 }
 
+// ExpandDitheredCopy returns an estimate of the 8-bit copy from which file, of variant, derives. Each value
+// of a block is the lower of the two that it may have had.
+func ExpandDitheredCopy(schema *protocol.Schema, file []byte, variant protocol.CopyVariant) []byte {
+	const blockSize = floatSize + protocol.ChunkLength
+	expanded := bytes.Clone(file[:len(file)-DitheredTrailerSize])
+	for _, located := range ListQuantizedTensors(schema) {
+		if schema.Tensors[located.TensorIndex].Group == protocol.FrozenGroup {
+			continue
+		}
+		for start := located.Start; start < located.End; start += blockSize {
+			values, offsets := expanded[start+floatSize:min(start+blockSize, located.End)], getDitherOffsets(variant, (start-located.Start)/blockSize)
+			for index, value := range values {
+				values[index] = 2*value - offsets[index]
+			}
+		}
+	}
+	return expanded
+}
+
 // hashDitheredCopies sets f.Hashes.Dithered.
 func (f *Files) hashDitheredCopies(schema *protocol.Schema) {
 	buffer := make([]byte, 0, len(f.Quantized)+DitheredTrailerSize)

@@ -52,6 +52,23 @@ func TestMeanOfDitheredCopiesIsThe8BitCopy(t *testing.T) {
 	}
 }
 
+func TestExpandedCopyLacksOnlyTheLowestBitOfTrainedBlocks(t *testing.T) {
+	schema, files := newDitheringFiles(protocol.EncodingSliced8, 1)
+	for variant := protocol.CopyVariant(1); variant <= protocol.DitheredCopyCount; variant++ {
+		expanded := ExpandDitheredCopy(schema, DeriveCopy(schema, files.Quantized, files.Hashes.Quantized, variant), variant)
+		testutil.RequireEqual(t, "size", len(expanded), len(files.Quantized))
+		for _, located := range ListQuantizedTensors(schema) {
+			var maxDifference byte
+			for index := located.Start; index < located.End; index++ {
+				maxDifference = max(maxDifference, files.Quantized[index]-expanded[index])
+			}
+			if spec := &schema.Tensors[located.TensorIndex]; maxDifference > 1 || maxDifference > 0 && spec.Group == protocol.FrozenGroup {
+				t.Errorf("variant %d of tensor %s differs by up to %d", variant, spec.Name, maxDifference)
+			}
+		}
+	}
+}
+
 func FuzzDamagedDitheredCopyIsRefused(f *testing.F) {
 	schema, files := newDitheringFiles(protocol.EncodingSliced8, 1)
 	for _, offset := range []int{0, 3, 4, 1000, len(files.Quantized), len(files.Quantized) + DitheredTrailerSize - 1} {

@@ -60,17 +60,30 @@ func NewBase(schema *protocol.Schema, hash protocol.Hash, content []byte) (*Base
 	return base, nil
 }
 
-// ConvertToVariant returns the base for patches to copies of variant. Only the 8-bit copy converts to another.
+// ConvertToVariant returns the base for patches to copies of variant. A dithered copy converts only to
+// the 8-bit copy, of which it gives an estimate.
 func (b *Base) ConvertToVariant(variant protocol.CopyVariant) (converted *Base, isPossible bool) {
-	if b.variant == variant || b.variant != protocol.PlainCopy {
-		return b, b.variant == variant
-	}
 	converted = new(*b)
-	converted.variant, converted.content = variant, aggregate.DeriveCopy(b.schema, b.content, b.hash, variant)
+	switch converted.variant = variant; {
+	case b.variant == variant:
+	case b.variant == protocol.PlainCopy:
+		converted.content = aggregate.DeriveCopy(b.schema, b.content, b.hash, variant)
+	case variant == protocol.PlainCopy:
+		converted.hash, converted.content = ToggleVariant(b.hash, b.variant), aggregate.ExpandDitheredCopy(b.schema, b.content, b.variant)
+	default:
+		return nil, false
+	}
 	return converted, true
 }
 
-// GetHash returns the SHA-256 of the 8-bit copy that the base is, or derives from.
+// ToggleVariant maps the hash of an 8-bit copy to the name of its estimate from variant, and back.
+func ToggleVariant(hash protocol.Hash, variant protocol.CopyVariant) protocol.Hash {
+	hash[len(hash)-1] ^= byte(variant)
+	return hash
+}
+
+// GetHash returns the name of the base in a request: the SHA-256 of the 8-bit copy that the base is or
+// derives from, or for an estimate the result of ToggleVariant.
 func (b *Base) GetHash() protocol.Hash { return b.hash }
 
 // span is a range of a copy whose bytes belong to one stream.

@@ -57,5 +57,10 @@ func TestExternalUpgradedNetworkServesDitheredCopies(t *testing.T) {
 			testutil.RequireValue(reader.GetModel(n.ctx, file))
 			testutil.RequireEqual(t, "patched from the "+name+" copy", int(reader.GetTraffic().ReceivedBytes-startBytes) < len(source), test.isPatch)
 		}
+		// One bit per value is missing, which is an eighth of the file.
+		plainFile, startBytes := view.GetQuantizedFile(), reader.GetTraffic().ReceivedBytes
+		plainFile.Base = client.NewPatchBase(schema, deriveCopy(file.Variant))
+		testutil.RequireValue(reader.GetModel(n.ctx, plainFile))
+		testutil.RequireEqual(t, "8-bit copy patched from a dithered one", int(reader.GetTraffic().ReceivedBytes-startBytes) < len(source)/4, true)
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/ciderlane/fedledger/internal/learning/patch"
-	"github.com/ciderlane/fedledger/protocol"
 )
 
 const (
@@ -29,9 +28,9 @@ const (
 	cacheMissingPatch = "public, max-age=60"
 )
 
-// patchKey names the patch to target from the same variant of the 8-bit copy with the hash base.
+// patchKey names the patch from base to target.
 type patchKey struct {
-	base   protocol.Hash
+	base   patchBase
 	target usedCopy
 }
 

@@ -17,7 +17,7 @@ import (
 
 // requestPatch simulates an encoder that takes 10 ms for a patch of half the size of the copy.
 func requestPatch(cache *patchCache, baseIndex int, isExempt bool, encodingCount *atomic.Int32) bool {
-	return nil != cache.getPatch(patchKey{base: protocol.HashValue(baseIndex)}, isExempt, func() (*encodedPatch, error) {
+	return nil != cache.getPatch(patchKey{base: patchBase{hash: protocol.HashValue(baseIndex)}}, isExempt, func() (*encodedPatch, error) {
 		encodingCount.Add(1)
 		time.Sleep(10 * time.Millisecond)
 		return newHalfSizePatch(), nil
@@ -63,7 +63,7 @@ func TestMostRequestedPatchesArePreparedWithinTheMemoryLimit(t *testing.T) {
 		const baseCount = 200
 		previous := protocol.HashValue(baseCount)
 		for baseIndex := range baseCount {
-			key := patchKey{base: protocol.HashValue(baseIndex), target: usedCopy{source: previous}}
+			key := patchKey{base: patchBase{hash: protocol.HashValue(baseIndex)}, target: usedCopy{source: previous}}
 			cache.getPatch(key, true, func() (*encodedPatch, error) { return newHalfSizePatch(), nil })
 			for range baseIndex {
 				forecast.recordRequest(key)
@@ -96,7 +96,7 @@ func TestCacheHoldsThePatchesOfARoundOfAMillionUnits(t *testing.T) {
 	encodingCounts := map[patchKey]int{}
 	for range sampledCount / 5 {
 		age := 1 + int(random.ExpFloat64()*unitCount/sampledCount)
-		key := patchKey{base: protocol.HashValue(age), target: usedCopy{variant: protocol.CopyVariant(1 + random.IntN(protocol.DitheredCopyCount))}}
+		key := patchKey{base: patchBase{hash: protocol.HashValue(age)}, target: usedCopy{variant: protocol.CopyVariant(1 + random.IntN(protocol.DitheredCopyCount))}}
 		cache.getPatch(key, true, func() (*encodedPatch, error) {
 			encodingCounts[key]++
 			records := [][]byte{patchBytes[:min(copySize, int(90_000*math.Sqrt(float64(age))))]}

@@ -35,9 +35,10 @@ func (h *ModelHandlers) servePatch(writer http.ResponseWriter, request *http.Req
 		return protocol.Errorf(protocol.CodeMalformed, "query parameter %s: %v", httpapi.QueryBase, err)
 	}
 	var encoded *encodedPatch
-	if used, isUsed := findUsedCopy(&snapshot.State, target); isUsed && h.Models.HasFile(base) {
-		_, isBaseUsed := findUsedCopy(&snapshot.State, base)
-		key, isExempt := patchKey{base: base, target: used}, isSampled || isBaseUsed
+	used, isUsed := findUsedCopy(&snapshot.State, target)
+	if key, hasBase := h.findPatchKey(base, used); isUsed && hasBase {
+		_, isBaseUsed := findUsedCopy(&snapshot.State, key.base.hash)
+		isExempt := isSampled || isBaseUsed
 		encoded = h.patches.getPatch(key, isExempt, func() (*encodedPatch, error) { return h.encodePatch(key) })
 		if encoded != nil && isSampled {
 			h.forecast.recordRequest(key)
@@ -49,6 +50,19 @@ func (h *ModelHandlers) servePatch(writer http.ResponseWriter, request *http.Req
 	writer.Header().Set("Content-Type", contentTypeBinary)
 	writer.Header().Set("Cache-Control", selectCacheControl(request, transport.CacheImmutable))
 	return transport.ServePatch(writer, request, base, encoded.contentSize, encoded.records)
+}
+
+// findPatchKey resolves name, the base in a request. An 8-bit copy may be patched from any variant.
+func (h *ModelHandlers) findPatchKey(name protocol.Hash, target usedCopy) (key patchKey, hasBase bool) {
+	if target.variant != protocol.PlainCopy {
+		return patchKey{patchBase{name, target.variant}, target}, h.Models.HasFile(name)
+	}
+	for variant := range protocol.CopyVariant(1 + protocol.DitheredCopyCount) {
+		if hash := patch.ToggleVariant(name, variant); h.Models.HasFile(hash) {
+			return patchKey{patchBase{hash, variant}, target}, true
+		}
+	}
+	return patchKey{}, false
 }
 
 func (h *ModelHandlers) encodePatch(key patchKey) (*encodedPatch, error) {
@@ -66,13 +80,14 @@ func (h *ModelHandlers) encodeRecords(schema *protocol.Schema, key patchKey, tar
 	baseContent := baseBuffers.Get().(*[]byte)
 	defer baseBuffers.Put(baseContent)
 	var err error
-	if *baseContent, err = h.readCopy(*baseContent, schema, key.base, key.target.variant); err != nil {
+	if *baseContent, err = h.readCopy(*baseContent, schema, key.base.hash, key.base.variant); err != nil {
 		return nil, err
 	}
-	base, err := patch.NewBase(schema, key.base, *baseContent)
+	base, err := patch.NewBase(schema, key.base.hash, *baseContent)
 	if err != nil {
 		return nil, err
 	}
+	base, _ = base.ConvertToVariant(key.target.variant) // A key has no two different dithered variants.
 	segmentChain, err := h.getSegmentChain(key.target.hash, bytes.NewReader(target), len(target))
 	if err != nil {
 		return nil, err

@@ -60,7 +60,7 @@ func (f *patchForecast) recordRequest(key patchKey) {
 	if f.target != key.target.source {
 		f.target, f.requestCounts = key.target.source, map[patchBase]int{}
 	}
-	f.requestCounts[patchBase{key.base, key.target.variant}]++
+	f.requestCounts[key.base]++
 }
 
 // listLikelyPatches returns the patches to next from the base model of state, and then from the most requested bases.
@@ -75,7 +75,7 @@ func (f *patchForecast) listLikelyPatches(state *protocol.State, next *protocol.
 	}
 	for _, base := range slices.Concat(latest, bases) {
 		if hash := next.GetCopyHash(base.variant); hash != (protocol.Hash{}) {
-			keys = append(keys, patchKey{base.hash, usedCopy{hash: hash, source: next.Quantized, config: state.Config, variant: base.variant}})
+			keys = append(keys, patchKey{base, usedCopy{hash: hash, source: next.Quantized, config: state.Config, variant: base.variant}})
 		}
 	}
 	return keys
