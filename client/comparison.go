@@ -48,7 +48,9 @@ type headResult struct {
 }
 
 // fetchHeads requests as many heads as are missing, and returns the sources that have not answered.
-// Whenever a head is late, it asks two depots more, so two hostile ones cost one hedge delay.
+// Whenever a head is late, it asks two depots more, so two hostile ones cost one hedge delay. Of three
+// requests, one goes to an honest depot. They are late only in relation to the first head, so that
+// overloaded depots get no further handshakes.
 func (m *comparison) fetchHeads(ctx context.Context, idle []source, targetCount int) ([]source, error) {
 	var requests sync.WaitGroup
 	defer requests.Wait()
@@ -59,13 +61,16 @@ func (m *comparison) fetchHeads(ctx context.Context, idle []source, targetCount 
 	// Among equal heads, that of the preferred source comes first and serves the further requests.
 	preference := append(m.listHeadSources(), idle...)
 	hedgeDelay := c.getDelayedRaceConfig().HedgeDelay
-	hedgeTimer, spareCount := time.After(hedgeDelay), 0
+	hedgeTimer, spareCount, hasHead := time.After(hedgeDelay), 0, false
 	for len(m.heads) < targetCount {
 		index := slices.IndexFunc(idle, func(next source) bool {
 			return !slices.ContainsFunc(append(m.listHeadSources(), asked...), next.hasGroupOf)
 		})
 		if index >= 0 && len(m.heads)+len(asked)-spareCount < targetCount {
 			next, limits := idle[index], *m.limits
+			if targetCount == protocol.WeakQuorum { // A timeout would add a handshake as well.
+				limits.stall = max(limits.stall, 2*c.getFailoverTimeout())
+			}
 			asked, idle = append(asked, next), slices.Delete(idle, index, index+1)
 			requests.Go(func() {
 				startTime := time.Now()
@@ -79,17 +84,26 @@ func (m *comparison) fetchHeads(ctx context.Context, idle []source, targetCount 
 		} else if len(asked) == 0 {
 			break
 		}
+		activeTimer := hedgeTimer
+		if !hasHead && len(asked) >= protocol.WeakQuorum {
+			activeTimer = nil
+		}
 		select {
-		case <-hedgeTimer:
+		case <-activeTimer:
 			spareCount += protocol.MaxFaultyDepots
 			hedgeTimer = time.After(hedgeDelay * time.Duration(spareCount))
 		case result := <-results:
 			asked = slices.DeleteFunc(asked, func(other source) bool { return other == result.source })
 			if result.err != nil {
 				m.recordFailure(ctx, result.source, result.err)
+				continue
 			} else if err := m.addHead(ctx, result.head); err != nil {
 				return nil, err
 			}
+			if duration := result.head.requestDuration; activeTimer == nil {
+				hedgeTimer = time.After(max(hedgeDelay-duration, 2*duration))
+			}
+			hasHead = true
 		}
 	}
 	slices.SortFunc(m.heads, func(a, b *candidate) int {

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"sync"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -167,6 +169,30 @@ func TestClosingALostRoundNeedsNoHandshake(t *testing.T) {
 					t.Errorf("unit made %d dials, expected at most one per store", count)
 				}
 			})
+		})
+	}
+}
+
+// A whole fleet returns from an outage, so every handshake and response is slow.
+func TestComparisonOfSlowStoresCostsThreeHandshakes(t *testing.T) {
+	for _, delay := range []time.Duration{0, time.Second, 2 * time.Second, 4 * time.Second} {
+		mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+			c, recorder := openRecordedUnit(t, network)
+			network.FinishRounds(3)
+			drawDelay := func() time.Duration { return delay/2 + rand.N(delay/2+1) }
+			recorder.setOutageDial(func(ctx context.Context, kind, address string) (net.Conn, error) {
+				ready := make(chan struct{})
+				time.AfterFunc(drawDelay(), func() { close(ready) })
+				connection, err := network.DialContext(ctx, kind, address)
+				return &delayedConnection{connection, ready}, err
+			})
+			setFaults(network.Stores[:], func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+				if notify.WaitForDuration(request.Context(), drawDelay()) == nil {
+					honest.ServeHTTP(writer, request)
+				}
+			})
+			testutil.RequireValue(c.Sync(t.Context()))
+			testutil.RequireEqual(t, "dials with a delay of "+delay.String(), recorder.dialCount.Load(), protocol.WeakQuorum)
 		})
 	}
 }

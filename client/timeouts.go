@@ -26,6 +26,11 @@ func (c *Client) getFailoverTimeout() time.Duration {
 	return cmp.Or(c.failoverTimeout, min(maxFailoverTimeout, max(minFailoverTimeout, c.getRoundPeriod()/failoverTimeoutsPerPeriod)))
 }
 
+// getRedialBackoff separates the dials of a unit to a store that accepts no connection.
+func (c *Client) getRedialBackoff() flow.Backoff {
+	return flow.Backoff{Min: c.getDelayedRaceConfig().HedgeDelay, Max: c.getFailoverTimeout()}
+}
+
 func (c *Client) newTimeouts() *timeouts { return &timeouts{stall: c.getFailoverTimeout()} }
 
 // recordFailure doubles the stall timeout from the third timeout, because the client's own link, or

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 
 	"github.com/ciderlane/fedledger/internal/platform/archive"
-	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 )
 
@@ -43,9 +42,7 @@ func (c *Client) newTransport(dial dialFunc, hasMirrors bool) *transport.Client 
 	counter := &c.traffic
 	options := transport.ClientOptions{MaxConnectionsPerHost: maxConnectionsPerStore, IdleTimeout: idleConnectionTimeout}
 	if c.unitKey != nil { // Other clients are few, and open many connections at once.
-		options.GetRedialBackoff = func() flow.Backoff {
-			return flow.Backoff{Min: c.getDelayedRaceConfig().HedgeDelay, Max: c.getFailoverTimeout()}
-		}
+		options.GetRedialBackoff = c.getRedialBackoff
 	}
 	if dial == nil {
 		dial, options.Proxy = transport.NewDialer().DialContext, http.ProxyFromEnvironment

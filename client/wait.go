@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -41,8 +42,10 @@ func (c *Client) syncUntilRound(ctx context.Context, afterRound uint64, advanceV
 			return nil, err
 		default:
 			c.emitEvent(source{depotIndex: -1}, Event{Kind: EventOutage, Err: err})
+			// An earlier retry would only repeat the errors of the last dials.
+			backoff := flow.Backoff{Min: c.getRedialBackoff().Min, Max: c.getMaxOutageBackoff()}
+			_ = notify.WaitForDuration(ctx, backoff.DrawDelay(failureCount))
 			failureCount++
-			_ = notify.WaitForDuration(ctx, computeBackoff(failureCount, c.getMaxOutageBackoff()))
 		}
 	}
 }
