@@ -59,7 +59,7 @@ func (c *Client) StageModel(ctx context.Context, proposal *protocol.SignedPropos
 	if action == nil {
 		return 0, protocol.Errorf(protocol.CodeInvalidValue, "proposal does not replace the model")
 	}
-	if err := checkHash("model file", protocol.HashBytes(modelFile), action.Model.Model); err != nil {
+	if err := protocol.CheckHash("model file", protocol.HashBytes(modelFile), action.Model.Model); err != nil {
 		return 0, err
 	}
 	return c.submitToAll(ctx, stagingTimeout, func() transport.Request { return newStagingRequest(proposal, modelFile) })

@@ -146,7 +146,7 @@ func Open(network *protocol.Network, options Options) (*Client, error) {
 
 func (c *Client) inheritView(predecessor *Client) error {
 	view := predecessor.GetView()
-	if err := checkHash("network of option Predecessor", predecessor.network.ID, c.network.ID); err != nil || view == nil {
+	if err := protocol.CheckHash("network of option Predecessor", predecessor.network.ID, c.network.ID); err != nil || view == nil {
 		return err
 	}
 	c.clock.copyEstimate(&predecessor.clock)

@@ -230,7 +230,7 @@ func (d *download) receiveBytes(response *http.Response, body io.Reader, offset 
 	_, err := io.Copy(d, body)
 	d.size = d.position.Load()
 	if err == nil {
-		err = markInvalid(checkHash("content", protocol.Hash(d.hasher.Sum(nil)), d.expectedHash))
+		err = markInvalid(protocol.CheckHash("content", protocol.Hash(d.hasher.Sum(nil)), d.expectedHash))
 	} else if !errors.Is(err, ErrVerification) {
 		return markInterrupted(err)
 	}

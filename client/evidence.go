@@ -70,7 +70,7 @@ func (e *Evidence) FormatFile() ([]byte, error) {
 // validator signs the checkpoints of one log only, so none of these keys is honest. The list
 // is empty if disjoint keys signed, which proves a conflict but not who caused it.
 func (e *Evidence) Verify(network *protocol.Network) ([]FaultyKey, error) {
-	if err := checkHash("network of the evidence", e.NetworkID, network.ID); err != nil {
+	if err := protocol.CheckHash("network of the evidence", e.NetworkID, network.ID); err != nil {
 		return nil, markInvalid(err)
 	}
 	olderKeys, err := e.Older.verify(network)

@@ -187,7 +187,8 @@ func (s *submission) offerToDepots(race *flow.Race) {
 			return s.offerToStore(attemptContext, store, attempt)
 		},
 		OnFailure: func(_ source, failureIndex int, _ error) (time.Duration, bool) {
-			return computeRetryDelay(failureIndex+2, min(time.Since(startTime), s.client.GetTimeLeft())), true
+			duration := min(time.Since(startTime), s.client.GetTimeLeft())
+			return computeRetryDelay(failureIndex+2, max(duration, retryDelayDivisor*s.client.getFailoverTimeout())), true
 		},
 	})
 }

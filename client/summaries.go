@@ -102,7 +102,7 @@ func (s *summaryStream) readArray(body io.Reader, count int) error {
 		}
 		summary, err := protocol.Decode[protocol.Summary](encoded)
 		if err == nil {
-			err = checkHash("summary", protocol.HashBytes(encoded), s.expectedHash)
+			err = protocol.CheckHash("summary", protocol.HashBytes(encoded), s.expectedHash)
 		}
 		if err != nil {
 			return markInvalid(err)

@@ -230,5 +230,5 @@ func (c *Client) verifyNewSummaries(ctx context.Context, sources []source, known
 	if err != nil || result.Previous == nil {
 		return err
 	}
-	return markInvalid(checkHash("summary that precedes the new ones", previousHash, result.Previous.GetState().LastSummary))
+	return markInvalid(protocol.CheckHash("summary that precedes the new ones", previousHash, result.Previous.GetState().LastSummary))
 }

@@ -58,19 +58,12 @@ func (v *View) verify(network *protocol.Network) error {
 	if err := history.VerifyCheckpoint(network.ID, &v.Checkpoint); err != nil {
 		return err
 	}
-	if err := checkHash("roster", protocol.HashValue(&v.Roster), v.GetState().Roster); err != nil {
+	if err := protocol.CheckHash("roster", protocol.HashValue(&v.Roster), v.GetState().Roster); err != nil {
 		return err
 	}
 	var summaryHash protocol.Hash
 	if v.LastSummary != nil {
 		summaryHash = protocol.HashValue(v.LastSummary)
 	}
-	return checkHash("last summary", summaryHash, v.GetState().LastSummary)
-}
-
-func checkHash(description string, actual, expected protocol.Hash) error {
-	if actual != expected {
-		return protocol.Errorf(protocol.CodeHashMismatch, "%s has hash %s, expected %s", description, actual, expected)
-	}
-	return nil
+	return protocol.CheckHash("last summary", summaryHash, v.GetState().LastSummary)
 }
