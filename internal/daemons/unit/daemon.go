@@ -198,6 +198,9 @@ func (d *Daemon) observeEvent(event client.Event) {
 // network, the trainer or the disk costs one round at most, and is logged.
 func (d *Daemon) Run(ctx context.Context) error {
 	d.logger.Info("unit started", "key", d.GetPublicKey())
+	if view := d.client.GetView(); d.config.Network.Genesis.Version == protocol.Version1 && (view == nil || view.GetState().Version == protocol.Version1) {
+		d.logger.Warn("the last known protocol version is 1; if the depots still run release 0.1, this unit cannot train: upgrade the network to version 2 with release 0.2 first")
+	}
 	d.forecastRequests = make(chan struct{}, 1)
 	d.ledgerClock.Store(&ledgerClock{settings: d.state.Trainer})
 	var forecasts sync.WaitGroup

@@ -186,6 +186,7 @@ func (u *upgradeTest) upgradeDepotsOfVersion1() {
 	u.runCommand("audit")
 	u.replaceDepots()
 	u.waitForLog(lateUnit, `msg="no update saved"`)
+	requireText(u.t, u.runCommand("status"), "accept no updates from older units")
 }
 
 func (u *upgradeTest) upgradeUnitsOfVersion1() {

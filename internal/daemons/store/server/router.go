@@ -58,7 +58,7 @@ func refuseUnknownPath(writer http.ResponseWriter, request *http.Request) error 
 	if explorer.RedirectBrowser(writer, request) {
 		return nil
 	}
-	if request.Header.Get("Tus-Resumable") != "" { // The unit logs the remedy.
+	if request.Header.Get("Tus-Resumable") != "" { // After this code, an old unit stops sending its blob.
 		return protocol.Errorf(protocol.CodeUnsupportedVersion, "depot accepts no tus uploads; upgrade the network to protocol version 2, or the unit to release 0.3")
 	}
 	return protocol.Errorf(protocol.CodeNotFound, "store has no route for %.16s %.128q", request.Method, request.URL.Path)
