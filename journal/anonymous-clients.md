@@ -51,9 +51,37 @@ at a lower load. The listener now lets new connections replace the busy anonymou
 a second, and skips those whose client has left. Two runs beside the last two saved 808 and 772, with a
 quarter to a ninth of the failed requests.
 
+## Large responses
+
+Downloads refilled the allowance, so only the link limited them: one reader of patches took five cores on
+loopback, and one of 9 KB responses escaped the request rate. Now a response of 16 KB or more waits for its
+address's 128 MiB/s, and only such a response refills the allowance. Heads and receipts are smaller, and the
+download of a sampled unit is signed, so a unit waits only for a large config.
+
+| Option | Why it lost |
+| --- | --- |
+| Charge responses to the allowance of the connection | Each handshake would buy a megabyte. |
+| An eighth of the rate during a round, as for requests | Spread rounds are always busy, so a mirror would lose most of an idle link. The pacer already yields to the round. |
+| Charge the time of a handler | It includes long polls and the queue of the pacer, and grows with the load. |
+| One running handler per address | A poll for a receipt would hold the slot. |
+
+Handlers that load more than they send charge that too: `HEAD`, ranges of objects and of relayed blobs, and
+receipts of old rounds. Transitions, which decode a block, are cached.
+
+One store, for 5 s, on four cores that held the whole network, at a load average of 85. Three alternating runs:
+
+| Reader, 32 or 64 connections | Before, MB / cores | After |
+| --- | --- | --- |
+| Models | 592 / 0.5, 3,451 / 1.3, 5,529 / 1.5 | 120 / 0.3, 646 / 0.7, 643 / 0.7 |
+| Frames of the copy | 1,446 / 0.7, 3,712 / 1.2, 4,174 / 1.2 | 597 / 0.6, 676 / 0.6, 670 / 0.6 |
+| Blocks | 242 / 0.6, 1,066 / 1.2, 1,382 / 1.2 | 178 / 0.6, 562 / 1.1, 644 / 1.0 |
+| Depots of the explorer, 9 KB | 74 / 0.5, 262 / 1.2, 401 / 1.3 | 34 / 0.3, 110 / 0.8, 124 / 0.9 |
+
+The cores include the store's round. The shared processor, not the link, limited the runs before.
+
 ## Not bounded
 
 A client that opens a new connection for each request gets a new allowance, and the kernel accepts a
 receive buffer of bytes whether or not the store reads them. Only the handshake queue limits that client,
-and before a signature it cannot be told from the units at its address. Large responses cost CPU time in
-proportion to the link: 1.5 cores at 550 MB/s on loopback.
+and before a signature it cannot be told from the units at its address. Each further address gets its own rate
+of large responses, up to the link.

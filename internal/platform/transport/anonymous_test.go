@@ -10,6 +10,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -24,7 +25,7 @@ import (
 )
 
 // limitedServer serves clients that all have one address. The path /unit authenticates its request,
-// /wait is parked forever, and /large has a body of 64 KiB.
+// /wait is parked forever, and /large has a body of 64 KiB. The query parameter size sets that of any other.
 type limitedServer struct {
 	t       *testing.T
 	network memnet.Network
@@ -38,7 +39,8 @@ func startLimitedServer(t *testing.T) *limitedServer {
 	s.address = listener.Addr().String()
 	handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		s.table.Store(getRequestState(request).connection.table)
-		var body []byte
+		size, _ := strconv.Atoi(request.URL.Query().Get("size"))
+		body := make([]byte, size)
 		switch request.URL.Path {
 		case "/unit":
 			ProtectConnection(request, protocol.PublicKey{1})
@@ -108,6 +110,44 @@ func TestHeavyClientHasABoundedRateAndDelaysNoUnitAtItsAddress(t *testing.T) {
 			actual, expected := float64(requestCount.Load())*float64(headerSize+requestOverheadSize), duration.Seconds()*busyBytesPerSecond
 			if actual < expected/2 || actual > 2*expected {
 				t.Errorf("requests with %d bytes of padding cost %.0f bytes, expected about %.0f", headerSize, actual, expected)
+			}
+		})
+	}
+}
+
+func TestHeavyReaderHasABoundedRateAndDelaysNoUnitAtItsAddress(t *testing.T) {
+	const connectionCount, duration = 16, time.Second / 2
+	const maxSize = responseBurstSize + responseBytesPerSecond/2
+	for _, test := range []struct {
+		responseSize, minSize int
+		reconnects            bool
+	}{{8 << 10, 0, false}, {minPacedSize, maxSize / 2, false}, {1 << 20, maxSize / 2, false}, {256 << 10, maxSize / 2, true}} {
+		synctest.Test(t, func(t *testing.T) {
+			server, endTime := startLimitedServer(t), time.Now().Add(duration)
+			var receivedSize atomic.Int64
+			var readers sync.WaitGroup
+			for range connectionCount {
+				readers.Go(func() {
+					connection := server.openConnection()
+					for receivedSize.Load() <= maxSize && sendRawRequest(connection, fmt.Sprint("/?size=", test.responseSize), "", 0) == nil && time.Now().Before(endTime) {
+						if receivedSize.Add(int64(test.responseSize)); test.reconnects {
+							_ = connection.Close()
+							connection = server.openConnection()
+						}
+					}
+				})
+			}
+			for ; time.Now().Before(endTime); time.Sleep(duration / 5) {
+				unit, startTime := server.openConnection(), time.Now()
+				// These are a head, a download and a receipt.
+				for _, path := range []string{"/?size=8000", "/unit?size=2000000", "/?size=8000"} {
+					testutil.RequireNoError(t, sendRawRequest(unit, path, "", 0))
+				}
+				testutil.RequireEqual(t, "duration of the requests of a unit", time.Since(startTime), 0)
+			}
+			readers.Wait()
+			if actual := int(receivedSize.Load()); actual < test.minSize || actual > maxSize {
+				t.Errorf("reader %+v received %d bytes in %s, expected %d to %d", test, actual, duration, test.minSize, maxSize)
 			}
 		})
 	}

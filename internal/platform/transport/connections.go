@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -54,10 +55,11 @@ func (q *connectionQueue) getVictim() *serverConnection {
 
 // addressBucket holds the state of the source addresses with one hash.
 type addressBucket struct {
-	// anonymous is guarded by the mutex of the table, and throttledCount by that of its readThrottle.
+	// anonymous is guarded by the mutex of the table, and throttledCount by that of its addressThrottle.
 	anonymous                   connectionQueue
 	throttledCount              int
 	resumeSlots, handshakeSlots *semaphore.Weighted
+	responseLimiter             *rate.Limiter
 }
 
 // connectionTable limits the number of connections, and the memory of the anonymous ones, by eviction.
@@ -72,7 +74,7 @@ type connectionTable struct {
 	addressSeed                      maphash.Seed
 	buffers                          bufferTable
 	handshakes                       handshakeQueue
-	throttle                         readThrottle
+	throttle                         addressThrottle
 
 	mutex sync.Mutex
 	// count covers all connections, and anonymousSize is the memory of the anonymous ones.
@@ -95,6 +97,7 @@ func newConnectionTable(maxConnections int) *connectionTable {
 	for index := range table.buckets {
 		bucket := &table.buckets[index]
 		bucket.resumeSlots, bucket.handshakeSlots = semaphore.NewWeighted(resumeSlotsPerBucket), semaphore.NewWeighted(countHandshakeSlots())
+		bucket.responseLimiter = rate.NewLimiter(responseBytesPerSecond, responseBurstSize)
 	}
 	return table
 }

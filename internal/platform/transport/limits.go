@@ -79,7 +79,7 @@ const (
 	otherTimePerHandshakeTime = 3
 )
 
-// Limits of readThrottle.
+// Limits of addressThrottle.
 const (
 	// maxReadAllowance covers a handshake and a dozen requests, and allowanceBytesPerSecond refills it.
 	maxReadAllowance        = 8 << 10
@@ -96,6 +96,11 @@ const (
 	idleBytesPerSecond = 2 << 20
 	busyDuration       = time.Second
 	minBulkSize        = 4 << 10
+	// The responses of minPacedSize bytes or more to an address share responseBytesPerSecond, which fills
+	// 1,000 Mbit/s with half of a core. The request rate bounds the smaller ones.
+	minPacedSize           = 16 << 10
+	responseBytesPerSecond = 128 << 20
+	responseBurstSize      = 8 << 20
 	// fullRateBucketCount limits the rate of all addresses to that multiple of the rate of one.
 	fullRateBucketCount = 4
 )

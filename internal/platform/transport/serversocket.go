@@ -26,8 +26,8 @@ type serverConnection struct {
 	// isAuthenticated holds from the authentication of a request to the next idle state, and for a peer.
 	isAuthenticated atomic.Bool
 	// receivedSize counts the unauthenticated bytes since the last idle state, all of which may be a
-	// pipelined header.
-	receivedSize atomic.Int64
+	// pipelined header. sentSize counts those of the response.
+	receivedSize, sentSize atomic.Int64
 	// unread holds the bytes that sniffingListener has read.
 	unread []byte
 	// maxHeaderSize belongs to the goroutine that reads, which changes it under the table's mutex.
@@ -71,6 +71,7 @@ func (c *serverConnection) setState(state connectionState) {
 		if state == stateIdle {
 			c.isAuthenticated.Store(c.owner.isPeer)
 			c.receivedSize.Store(0)
+			c.sentSize.Store(0)
 			if !c.isAnonymous() && !c.owner.isPeer && time.Since(c.authenticationTime) > protectionLifetime {
 				c.table.clearOwner(c)
 			}
@@ -114,8 +115,8 @@ func (c *serverConnection) Write(data []byte) (int, error) {
 // writeToSocket renews the deadline for each part of data, so that it limits a stall and not the
 // duration of a large response.
 func (c *serverConnection) writeToSocket(data []byte) (writtenSize int, _ error) {
-	c.table.throttle.recordTransfer(c, len(data))
 	for part := range slices.Chunk(data, maxBatchSize) {
+		c.table.throttle.waitForWrite(c, len(part))
 		if !c.hasWriteDeadline.Load() {
 			if err := c.Conn.SetWriteDeadline(time.Now().Add(defaultStallTimeout)); err != nil {
 				return writtenSize, err

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,10 +28,11 @@ func (a *readAllowance) addBytes(size int) int {
 	return maxReadAllowance - a.spentSize
 }
 
-// readThrottle bounds the incoming bytes and the request rate, and so the CPU time, of unauthenticated
-// clients. The connections of an address that have spent their readAllowance share one rate. A unit
-// authenticates within its allowance, so a heavy client at its address does not delay it.
-type readThrottle struct {
+// addressThrottle bounds the bytes in both directions and the request rate, and so the CPU time, of
+// unauthenticated clients. The connections of an address that have spent their readAllowance share one
+// rate, and so do its bulk responses. A unit authenticates within its allowance, and its other responses
+// are small, so a heavy client at its address does not delay it.
+type addressThrottle struct {
 	// transferTime is the Unix time in nanoseconds at which a unit or a peer last moved bulk data.
 	transferTime atomic.Int64
 
@@ -40,7 +42,7 @@ type readThrottle struct {
 }
 
 // readData reads from the socket of connection.
-func (t *readThrottle) readData(connection *serverConnection, buffer []byte) (int, error) {
+func (t *addressThrottle) readData(connection *serverConnection, buffer []byte) (int, error) {
 	if !connection.isAuthenticated.Load() {
 		allowance := connection.allowance.addBytes(0)
 		if allowance <= 0 {
@@ -57,8 +59,31 @@ func (t *readThrottle) readData(connection *serverConnection, buffer []byte) (in
 	return size, err
 }
 
-// recordTransfer records size bytes of a response or of an authenticated request.
-func (t *readThrottle) recordTransfer(connection *serverConnection, size int) {
+// waitForWrite returns when size bytes of a response may be written to connection, or it is closed. Once
+// an anonymous response has minPacedSize bytes, all of them count, so a new connection gains nothing.
+func (t *addressThrottle) waitForWrite(connection *serverConnection, size int) {
+	if !connection.isAuthenticated.Load() {
+		sentSize := int(connection.sentSize.Add(int64(size)))
+		if sentSize < minPacedSize {
+			return
+		} else if sentSize-size < minPacedSize {
+			size = sentSize
+		}
+		_ = connection.bucket.responseLimiter.WaitN(connection.lifetime, size) // The write to a closed connection fails.
+	}
+	t.recordTransfer(connection, size)
+}
+
+// ChargeUnsentBytes delays an anonymous request as if its response had size more bytes. A handler calls
+// it for work that the size of its response does not show.
+func ChargeUnsentBytes(request *http.Request, size int) {
+	for connection := getRequestState(request).connection; connection != nil && size > 0; size -= responseBurstSize / 2 {
+		connection.table.throttle.waitForWrite(connection, min(size, responseBurstSize/2))
+	}
+}
+
+// recordTransfer records size bytes of an authenticated request, or of an authenticated or paced response.
+func (t *addressThrottle) recordTransfer(connection *serverConnection, size int) {
 	connection.allowance.addBytes(size / transferBytesPerAllowanceByte)
 	if size >= minBulkSize && connection.isAuthenticated.Load() {
 		t.transferTime.Store(time.Now().UnixNano())
@@ -67,7 +92,7 @@ func (t *readThrottle) recordTransfer(connection *serverConnection, size int) {
 
 // waitForAllowance waits for the time that size bytes take at the connection's share of the rate, or
 // until it is closed. It returns the new allowance.
-func (t *readThrottle) waitForAllowance(connection *serverConnection, size int) int {
+func (t *addressThrottle) waitForAllowance(connection *serverConnection, size int) int {
 	bytesPerSecond := float64(idleBytesPerSecond)
 	if time.Since(time.Unix(0, t.transferTime.Load())) < busyDuration {
 		bytesPerSecond = busyBytesPerSecond
@@ -79,7 +104,7 @@ func (t *readThrottle) waitForAllowance(connection *serverConnection, size int) 
 }
 
 // changeThrottledCount returns the number by which each connection of bucket divides the rate.
-func (t *readThrottle) changeThrottledCount(bucket *addressBucket, change int) (shareCount float64) {
+func (t *addressThrottle) changeThrottledCount(bucket *addressBucket, change int) (shareCount float64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.bucketCount += min(1, bucket.throttledCount+change) - min(1, bucket.throttledCount)

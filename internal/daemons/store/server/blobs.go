@@ -63,6 +63,7 @@ func (h *BlobHandlers) serveBlob(writer http.ResponseWriter, request *http.Reque
 		return protocol.Errorf(protocol.CodeOverloaded, "store lacks the descriptors or memory to open the blob")
 	}
 	h.options.OnDamagedBlob(key)
+	chargePartialRead(request, round.blobSize)
 	if err := waitForLink(writer, round.blobSize); err != nil {
 		return err
 	}

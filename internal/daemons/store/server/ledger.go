@@ -28,6 +28,7 @@ type LedgerHandlers struct {
 	submitter         *mirror.Submitter
 	formatGenesisFile func() ([]byte, error)
 	extensions        *lru.Cache[extensionKey, string]
+	transitions       loadingCache[uint64, *protocol.Transition]
 }
 
 // NewLedgerHandlers returns the handlers of the ledger in source.
@@ -162,7 +163,7 @@ func (h *LedgerHandlers) serveTransition(writer http.ResponseWriter, request *ht
 	if epoch == 0 {
 		return protocol.Errorf(protocol.CodeNotFound, "epoch 0 has no transition; its validators are in the genesis file")
 	}
-	transition, err := h.db.BuildTransition(epoch)
+	transition, err := h.transitions.getValue(epoch, maxCachedTransitions, func() (*protocol.Transition, error) { return h.db.BuildTransition(epoch) })
 	return writeImmutableValue(writer, transition, convertNotFound(err))
 }
 
@@ -212,6 +213,7 @@ func (h *LedgerHandlers) serveObject(writer http.ResponseWriter, request *http.R
 		setTrafficClass(writer, flow.ClassControl)
 	}
 	defer transport.TrackResponseBuffer(request, data)()
+	chargePartialRead(request, len(data))
 	writer.Header().Set("Content-Type", httpapi.ContentTypeCBOR)
 	writer.Header().Set("Cache-Control", transport.CacheImmutable)
 	http.ServeContent(writer, request, "", time.Time{}, bytes.NewReader(data))

@@ -114,6 +114,9 @@ func (h *LedgerHandlers) serveReceipt(writer http.ResponseWriter, request *http.
 	if err != nil {
 		return err
 	}
+	if location != nil && round+1 < head.GetState().Round.Number {
+		transport.ChargeUnsentBytes(request, oldReceiptSize)
+	}
 	var response httpapi.ReceiptResponse
 	if location == nil {
 		response.Closed = head.Value

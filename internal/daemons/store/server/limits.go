@@ -34,5 +34,11 @@ const (
 // maxCachedExtensions limits the cached head extensions, of about 1 KB each.
 const maxCachedExtensions = 256
 
+// maxCachedTransitions limits the cached transitions, each of which decodes a block.
+const maxCachedTransitions = 64
+
+// oldReceiptSize is charged for a receipt of a round before the previous one, whose block is rarely cached.
+const oldReceiptSize = 256 << 10
+
 // maxCachedChains limits the cached segment chains, each a thousandth of its file.
 const maxCachedChains = 32

@@ -73,6 +73,13 @@ func waitForLink(writer http.ResponseWriter, size int) error {
 	return nil
 }
 
+// chargePartialRead charges a request that omits parts of a body for which the handler loads all size bytes.
+func chargePartialRead(request *http.Request, size int) {
+	if request.Method == http.MethodHead || request.Header.Get("Range")+request.Header.Get("If-Match")+request.Header.Get("If-None-Match") != "" {
+		transport.ChargeUnsentBytes(request, size)
+	}
+}
+
 // waitForWrite waits until writeSize bytes may be sent. The first call opens a transfer of class and totalSize.
 func (w *pacedWriter) waitForWrite(class flow.Class, totalSize, writeSize int) error {
 	ctx := w.request.Context()
@@ -142,6 +149,9 @@ func (w *pacedWriter) Write(data []byte) (writtenSize int, err error) {
 		}
 		if err != nil {
 			return writtenSize, err
+		}
+		if w.request.Method == http.MethodHead {
+			transport.ChargeUnsentBytes(w.request, len(part))
 		}
 		size, err := w.ResponseWriter.Write(part)
 		writtenSize += size
