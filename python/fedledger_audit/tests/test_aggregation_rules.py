@@ -3,9 +3,9 @@
 import numpy as np
 
 from fedledger_audit.aggregation_rules import compute_bound_reduction
+from fedledger_audit.genesis_records import Config, GroupSpec, Parameters, Schema, TensorSpec
 from fedledger_audit.merkle import hash_bytes
 from fedledger_audit.model import Layout, Model, count_elements
-from fedledger_audit.records import Config, GroupSpec, Parameters, Schema, TensorSpec
 from fedledger_audit.versions import upgrade_config
 
 

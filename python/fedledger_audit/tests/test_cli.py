@@ -11,8 +11,8 @@ import pytest
 
 from conftest import GOLDEN_DIRECTORY, GOLDEN_V2_DIRECTORY, GOLDEN_V3_DIRECTORY, RunAudit
 from fedledger_audit.codec import decode
+from fedledger_audit.genesis_records import Config
 from fedledger_audit.merkle import hash_value
-from fedledger_audit.records import Config
 
 
 def flip_bit(path: Path, offset: int) -> None:

@@ -5,19 +5,18 @@ import pytest
 
 from fedledger_audit.encodings import compute_slice_byte
 from fedledger_audit.errors import VerificationError
-from fedledger_audit.merkle import hash_bytes, hash_value
-from fedledger_audit.model import Layout, Model, count_elements
-from fedledger_audit.records import (
+from fedledger_audit.genesis_records import (
     ZERO,
     Config,
     GroupSpec,
     ModelHashes,
     Parameters,
-    ReplaceModel,
     Schema,
-    SetEncoding,
     TensorSpec,
 )
+from fedledger_audit.merkle import hash_bytes, hash_value
+from fedledger_audit.model import Layout, Model, count_elements
+from fedledger_audit.proposal_records import ReplaceModel, SetEncoding
 from fedledger_audit.validation import check_config, check_encoding_version
 from fedledger_audit.versions import hash_schema, set_encoding
 

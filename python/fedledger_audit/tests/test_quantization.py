@@ -5,9 +5,9 @@ import struct
 import numpy as np
 import pytest
 
+from fedledger_audit.genesis_records import GroupSpec, Schema, TensorSpec
 from fedledger_audit.model import Layout, Model
 from fedledger_audit.quantization import quantize_tensor
-from fedledger_audit.records import GroupSpec, Schema, TensorSpec
 
 MAX_FLOAT = float(np.finfo(np.float32).max)
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from fedledger_audit.records import Tally
+from fedledger_audit.proposal_records import Tally
 from fedledger_audit.release import (
     LEVELS,
     compute_interval,

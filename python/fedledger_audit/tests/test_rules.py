@@ -8,21 +8,22 @@ from typing import Any
 import pytest
 
 from conftest import GOLDEN_DIRECTORY
-from fedledger_audit import records
 from fedledger_audit.audit import Auditor, Options
 from fedledger_audit.chain import start_chain
 from fedledger_audit.codec import decode, encode
 from fedledger_audit.content import verify_content
 from fedledger_audit.errors import VerificationError
+from fedledger_audit.genesis_records import ZERO
+from fedledger_audit.ledger_records import AvailabilityCertificate, CommittedBlock, ModelCertificate
+from fedledger_audit.proposal_records import SignedProposal, SupportUpgrade, Upgrade
 from fedledger_audit.reader import split_frames
-from fedledger_audit.records import ZERO, AvailabilityCertificate, ModelCertificate, SignedProposal
 from fedledger_audit.validation import parse_genesis_file
 from fedledger_audit.versions import VERSION_1_ACTIONS
 
 GENESIS = parse_genesis_file((GOLDEN_DIRECTORY / "genesis.json").read_bytes())
 BLOCKS = sorted(
     (
-        decode(records.CommittedBlock, frame).block
+        decode(CommittedBlock, frame).block
         for path in GOLDEN_DIRECTORY.glob("archive/v1/blocks/*/*")
         for frame in split_frames(path.read_bytes())
     ),
@@ -58,7 +59,7 @@ def apply_changed_block(entry_type: type | None, path: str, change: Callable[[An
 def test_archive_has_every_action() -> None:
     entries = [entry for block in BLOCKS for entry in block.entries]
     actions = {type(e.proposal.action) for e in entries if isinstance(e, SignedProposal)}
-    assert actions == set(VERSION_1_ACTIONS) - {records.Upgrade, records.SupportUpgrade}
+    assert actions == set(VERSION_1_ACTIONS) - {Upgrade, SupportUpgrade}
 
 
 @pytest.mark.parametrize(

@@ -15,7 +15,7 @@ from fedledger_audit import sources
 from fedledger_audit.audit import Auditor, Options
 from fedledger_audit.codec import decode, encode
 from fedledger_audit.errors import AuditError, UnavailableError
-from fedledger_audit.records import Transition
+from fedledger_audit.ledger_records import Transition
 from fedledger_audit.sources import Sources
 from fedledger_audit.validation import parse_genesis_file
 

@@ -5,9 +5,9 @@ import pytest
 
 from conftest import RunAudit
 from fedledger_audit.codec import decode, encode
+from fedledger_audit.ledger_records import CommittedBlock, Head, Transition
 from fedledger_audit.log import ZERO_CHECKPOINT
 from fedledger_audit.reader import split_frames
-from fedledger_audit.records import CommittedBlock, Head, Transition
 
 
 @pytest.mark.parametrize("fault", [None, "checkpoint", "signature", "state", "validators"])

@@ -6,8 +6,8 @@ import numpy as np
 import pytest
 
 from fedledger_audit.errors import VerificationError
+from fedledger_audit.genesis_records import GroupSpec, Schema, TensorSpec
 from fedledger_audit.model import Layout, Model
-from fedledger_audit.records import GroupSpec, Schema, TensorSpec
 from fedledger_audit.validation import check_schema
 
 

@@ -2,8 +2,8 @@
 
 import random
 
+from fedledger_audit.ledger_records import VoidRange
 from fedledger_audit.merkle import hash_value
-from fedledger_audit.records import VoidRange
 from fedledger_audit.windows import VoidRanges
 
 

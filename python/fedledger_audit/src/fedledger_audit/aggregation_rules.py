@@ -7,7 +7,7 @@ import numpy as np
 
 from fedledger_audit.codec import decode_float
 from fedledger_audit.encodings import MAX_STEPS
-from fedledger_audit.records import Config, Parameters
+from fedledger_audit.genesis_records import Config, Parameters
 from fedledger_audit.rounds import CLIPPED_SQUARED_NORM
 
 STEPS_PER_BOUND = 65536

@@ -8,8 +8,8 @@ from typing import Any
 
 from fedledger_audit.codec import U64, Hash, decode, encode
 from fedledger_audit.errors import UnavailableError, require
+from fedledger_audit.ledger_records import Head, HeaderProof, Summary
 from fedledger_audit.merkle import get_left_size, hash_bytes, hash_node
-from fedledger_audit.records import Head, HeaderProof, Summary
 from fedledger_audit.sources import MAX_TIMEOUT_SECONDS, Sources
 from fedledger_audit.transfer import Budget, open_file, read_prefix
 

@@ -5,7 +5,6 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 
-from fedledger_audit import records
 from fedledger_audit.archive import ContinuousArchive, open_archive
 from fedledger_audit.chain import Chain, RoundResult, start_chain
 from fedledger_audit.content import verify_content
@@ -16,11 +15,20 @@ from fedledger_audit.errors import (
     require,
     require_equal,
 )
+from fedledger_audit.genesis_records import ZERO, Config, GenesisFile
 from fedledger_audit.governance import Governor
+from fedledger_audit.ledger_records import (
+    Block,
+    HeaderProof,
+    Manifest,
+    State,
+    Summary,
+    VoidRangePage,
+)
 from fedledger_audit.log import Log
 from fedledger_audit.merkle import extend_frontier, extract_frontier, hash_header, hash_value
+from fedledger_audit.proposal_records import Governance, RollBack, RoundModel, SignedProposal
 from fedledger_audit.reader import Reader
-from fedledger_audit.records import Summary
 from fedledger_audit.rounds import UpdateSet, draw_sample
 from fedledger_audit.sources import Sources
 from fedledger_audit.units import load_units
@@ -39,7 +47,7 @@ class Options:
 class Auditor:
     """One audit. Construction fetches and verifies the head."""
 
-    def __init__(self, genesis_file: records.GenesisFile, options: Options) -> None:
+    def __init__(self, genesis_file: GenesisFile, options: Options) -> None:
         self.options = options
         self.has_selection = (options.first_round, options.last_round) != (None, None)
         self.genesis_file, self.genesis = genesis_file, genesis_file.genesis
@@ -139,33 +147,33 @@ class Auditor:
         require(is_logged, f"the log has a foreign leaf before height {last_height}")
         return results
 
-    def _check_rollbacks(self, block: records.Block) -> None:
+    def _check_rollbacks(self, block: Block) -> None:
         for entry in block.entries:
-            action = entry.proposal.action if isinstance(entry, records.SignedProposal) else None
-            if isinstance(action, records.RollBack):
+            action = entry.proposal.action if isinstance(entry, SignedProposal) else None
+            if isinstance(action, RollBack):
                 expected = self._find_rollback_target(action.round)
                 require_equal(action.model, expected.model, "the rollback model")
                 require_equal(action.schema, expected.schema, "the rollback schema")
-            elif isinstance(action, records.RoundModel):
+            elif isinstance(action, RoundModel):
                 require_equal(action, self._find_round_model(action.round), "the forced release")
 
-    def _find_rollback_target(self, round_number: int) -> records.RollBack:
+    def _find_rollback_target(self, round_number: int) -> RollBack:
         target, config = self._find_round_model(round_number), self.genesis.config
         if round_number > 0:
-            config = self.reader.fetch_object(records.Config, target.config)
-        return records.RollBack(round_number, target.model, hash_schema(config.schema))
+            config = self.reader.fetch_object(Config, target.config)
+        return RollBack(round_number, target.model, hash_schema(config.schema))
 
-    def _find_round_model(self, round_number: int) -> records.RoundModel:
+    def _find_round_model(self, round_number: int) -> RoundModel:
         """Returns the model after a round. The initial model counts as round 0."""
         if round_number == 0:
-            return records.RoundModel(0, self.genesis.model, hash_value(self.genesis.config))
+            return RoundModel(0, self.genesis.model, hash_value(self.genesis.config))
         indexes = range(self.reader.state.summary_count)
         index = bisect_left(indexes, round_number, key=lambda i: self.reader.get_summary(i).round)
         require(index in indexes, f"no summary covers round {round_number}")
         summary = self.reader.get_summary(index)
-        return records.RoundModel(round_number, summary.model, summary.config)
+        return RoundModel(round_number, summary.model, summary.config)
 
-    def _fetch_frontier(self, height: int) -> tuple[records.HeaderProof, list[bytes]]:
+    def _fetch_frontier(self, height: int) -> tuple[HeaderProof, list[bytes]]:
         proof = self.reader.fetch_header_proof(height)
         return proof, extract_frontier(height, self.reader.checkpoint.size, proof.proof)
 
@@ -175,23 +183,23 @@ class Auditor:
         state = proof.state
         require_equal(state.round.open_height, height, "the opening height of the starting point")
         governor = Governor(
-            reader.fetch_object(records.Config, state.config),
+            reader.fetch_object(Config, state.config),
             reader.fetch_roster(state.roster),
             load_units(reader.fetch_encoded_object, state.units),
-            reader.fetch_object(records.Governance, state.governance),
+            reader.fetch_object(Governance, state.governance),
         )
         sample_units = governor.units
-        if state.sample_units != records.ZERO:
+        if state.sample_units != ZERO:
             sample_units = load_units(reader.fetch_encoded_object, state.sample_units)
         sample, _ = draw_sample(state.round.seed, sample_units, governor)
         update_set = UpdateSet(state.round, sample, governor, self._collect_replays(state))
         validators = reader.log.get_validators(height + 1)
         self.chain = Chain(self.genesis_file, proof.header, state, validators, update_set)
         self.chain.void_ranges.restore_pages(
-            state, lambda digest: reader.fetch_object(records.VoidRangePage, digest)
+            state, lambda digest: reader.fetch_object(VoidRangePage, digest)
         )
 
-    def _collect_replays(self, state: records.State) -> dict[bytes, int]:
+    def _collect_replays(self, state: State) -> dict[bytes, int]:
         replays: dict[bytes, int] = {}
         digest, index = state.last_summary, state.summary_count
         round_number = state.round.number - 1
@@ -200,7 +208,7 @@ class Auditor:
             summary = self.reader.get_summary(index)
             require_equal(hash_value(summary), digest, f"the hash of summary {index}")
             if summary.committed_count:  # An archive omits the other manifests of the window.
-                for update in self.reader.fetch_object(records.Manifest, summary.manifest).updates:
+                for update in self.reader.fetch_object(Manifest, summary.manifest).updates:
                     replays.setdefault(update.blob, summary.round)
             digest, round_number = summary.previous, summary.first_round - 1
         return replays

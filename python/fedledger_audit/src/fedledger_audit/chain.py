@@ -2,21 +2,41 @@
 
 from dataclasses import dataclass, replace
 
-from fedledger_audit import records, vrf
+from fedledger_audit import vrf
 from fedledger_audit.codec import DEPOT_COUNT, has_extension
 from fedledger_audit.errors import require, require_equal
-from fedledger_audit.governance import Governor
-from fedledger_audit.merkle import compute_root, hash_bytes, hash_header, hash_value
-from fedledger_audit.records import (
+from fedledger_audit.genesis_records import (
     ZERO,
     Config,
+    GenesisFile,
+    ModelHashes,
+    Retention,
+    UnitRegistry,
+    ValidatorSet,
+)
+from fedledger_audit.governance import Governor
+from fedledger_audit.ledger_records import (
+    AvailabilityCertificate,
+    Block,
+    Entry,
     Header,
     Manifest,
-    ModelHashes,
+    ModelCertificate,
     Round,
     State,
     Summary,
-    ValidatorSet,
+)
+from fedledger_audit.merkle import compute_root, hash_bytes, hash_header, hash_value
+from fedledger_audit.proposal_records import (
+    NO_CANDIDATE,
+    AbandonRound,
+    Governance,
+    Release,
+    ReplaceModel,
+    RollBack,
+    RoundModel,
+    SetTimeOffset,
+    SignedProposal,
 )
 from fedledger_audit.release import (
     ReleaseRule,
@@ -63,7 +83,7 @@ class Chain:
 
     def __init__(
         self,
-        file: records.GenesisFile,
+        file: GenesisFile,
         header: Header,
         state: State,
         validators: ValidatorSet,
@@ -80,7 +100,7 @@ class Chain:
         self.void_ranges = VoidRanges()
         self.unit_hasher = UnitHasher()
 
-    def apply_block(self, block: records.Block) -> list[RoundResult]:
+    def apply_block(self, block: Block) -> list[RoundResult]:
         """Applies a block that Log.verify_block accepts, and returns the finished rounds."""
         header, entries = block.header, block.entries
         require_equal(header.height, self.header.height + 1, "header.height")
@@ -115,29 +135,29 @@ class Chain:
         else:
             require_equal(len(header.seed_proof), 0, "the size of header.seed_proof")
 
-    def _apply_entry(self, entry: records.Entry, header: Header, effects: BlockEffects) -> None:
+    def _apply_entry(self, entry: Entry, header: Header, effects: BlockEffects) -> None:
         current = self.state.round
         is_finished = effects.is_abandoned or effects.certified_model is not None
         require(self.state.version > 1 or not has_extension(entry), "an entry needs version 2")
         match entry:
-            case records.AvailabilityCertificate():
+            case AvailabilityCertificate():
                 is_open = current.phase == "open" and not effects.is_cutoff and not is_finished
                 require(is_open, "the block has an update after the cutoff")
                 self.update_set.add_update(entry, self.network_id)
                 if self.state.version > 1:
                     vrf.check_key_strength(entry.envelope.envelope.unit)
                 effects.has_update = True
-            case records.ModelCertificate():
+            case ModelCertificate():
                 is_expected = current.phase == "aggregating" and not is_finished
                 require(is_expected, "the block certifies a model outside the aggregating phase")
                 self._verify_model_certificate(entry)
                 effects.certified_model = entry.statement.model
-            case records.SignedProposal():
+            case SignedProposal():
                 self.governor.authorize_proposal(entry, self.network_id, current.number)
                 check_version_rules(entry.proposal, self.state.version)
                 self._verify_staging(entry)
                 action = merge_action(entry.proposal, self.governor.next_config)
-                if isinstance(action, records.AbandonRound):
+                if isinstance(action, AbandonRound):
                     require(
                         action.round == current.number != 0, "the abandoned round is not current"
                     )
@@ -146,12 +166,12 @@ class Chain:
                         "an abandonment follows an update, a model or another abandonment",
                     )
                     effects.is_abandoned = True
-                elif isinstance(action, records.SetTimeOffset):
+                elif isinstance(action, SetTimeOffset):
                     require(self.state.version > 1, "a time offset needs version 2")
                     min_offset = self.state.time_offset_ms + 1
                     check_range(action.offset_ms, min_offset, header.time_ms, "the time offset")
                     self.state = replace(self.state, time_offset_ms=action.offset_ms)
-                elif isinstance(action, records.Retention):
+                elif isinstance(action, Retention):
                     self.state = replace(self.state, retention=action)
                     if self.state.version > 1:
                         period = self.governor.next_config.parameters.round_period_ms
@@ -159,8 +179,8 @@ class Chain:
                 else:
                     self.governor.apply_action(action, self.state, header.time_ms)
 
-    def _verify_staging(self, signed: records.SignedProposal) -> None:
-        installs_model = isinstance(signed.proposal.action, records.RollBack | records.ReplaceModel)
+    def _verify_staging(self, signed: SignedProposal) -> None:
+        installs_model = isinstance(signed.proposal.action, RollBack | ReplaceModel)
         require_equal(
             signed.attestations is not None,
             installs_model and self.state.version > 1,
@@ -171,7 +191,7 @@ class Chain:
             message = build_message("staging", self.network_id, hash_value(signed.proposal))
             verify_multi_signature(keys, message, signed.attestations, QUORUM, "the staged model")
 
-    def _verify_model_certificate(self, certificate: records.ModelCertificate) -> None:
+    def _verify_model_certificate(self, certificate: ModelCertificate) -> None:
         statement = certificate.statement
         require_equal(statement.round, self.state.round.number, "the certified round")
         require_equal(statement.manifest, self.state.round.manifest, "the certified manifest")
@@ -252,13 +272,11 @@ class Chain:
         return summary
 
     def _open_release(
-        self, initial: records.Release, finished: Summary | None, *, is_replaced: bool
+        self, initial: Release, finished: Summary | None, *, is_replaced: bool
     ) -> None:
         release, opened = self.state.release or initial, self.state.round
         if is_replaced:
-            release = replace(
-                release, candidate=records.NO_CANDIDATE, age=0, replaced_round=opened.number
-            )
+            release = replace(release, candidate=NO_CANDIDATE, age=0, replaced_round=opened.number)
         if finished and finished.decision and finished.decision.effect == "returned":
             opened = replace(opened, base_model=release.released.model)
         self.state = replace(self.state, round=opened, release=release)
@@ -283,8 +301,8 @@ class Chain:
         )
 
     def _announce_sample(
-        self, new_seed: bytes, old_units: records.UnitRegistry
-    ) -> tuple[bytes, records.UnitRegistry]:
+        self, new_seed: bytes, old_units: UnitRegistry
+    ) -> tuple[bytes, UnitRegistry]:
         """Returns the seed and the units of the opening round, and announces the next sample."""
         units = self.governor.units
         if self.state.version == 1:
@@ -345,10 +363,10 @@ class Chain:
         self.state = replace(self.state, round=opened)
         self.state = scale_retention(self.state, previous.config.parameters.round_period_ms, period)
         if version > 1:
-            result = records.RoundModel(old.number, model, self.state.config)
+            result = RoundModel(old.number, model, self.state.config)
             if target := previous.release_actions.rollback:
                 config_hash = hash_value(self.governor.config)
-                result = records.RoundModel(target.round, target.model, config_hash)
+                result = RoundModel(target.round, target.model, config_hash)
             interval = compute_interval(0, len(previous.units.active), old.sampled_count)
             initial = start_release(result, max(1, interval // 4))
             initial = replace(initial, replaced_round=old.number, override_round=old.number)
@@ -395,11 +413,11 @@ class Chain:
         self.header = header
 
 
-def start_chain(file: records.GenesisFile) -> Chain:
+def start_chain(file: GenesisFile) -> Chain:
     """Returns the chain at height 0."""
     genesis, network_id = file.genesis, file.network_id
-    units, unit_hasher = records.UnitRegistry(genesis.units, ()), UnitHasher()
-    governance = records.Governance(0, (0,) * DEPOT_COUNT, (), hash_value(genesis.config))
+    units, unit_hasher = UnitRegistry(genesis.units, ()), UnitHasher()
+    governance = Governance(0, (0,) * DEPOT_COUNT, (), hash_value(genesis.config))
     validators = ValidatorSet(0, 0, tuple(depot.validator_key for depot in genesis.depots))
     first = Round(0, "genesis", 0, 0, 0, network_id, ZERO, 0, genesis.model, 0, ZERO)
     state = State(
@@ -416,7 +434,7 @@ def start_chain(file: records.GenesisFile) -> Chain:
         models_retained_from=0,
     )
     if genesis.version > 1:
-        initial = records.RoundModel(0, genesis.model, state.config)
+        initial = RoundModel(0, genesis.model, state.config)
         state = replace(state, release=start_release(initial))
     header = Header(
         version=genesis.version,

@@ -6,10 +6,11 @@ from fedledger_audit.aggregation_rules import compute_bound_reduction
 from fedledger_audit.chain import RoundResult
 from fedledger_audit.encodings import compute_slice_byte
 from fedledger_audit.errors import require, require_equal
+from fedledger_audit.genesis_records import NO_DITHERED_COPIES, ModelHashes
+from fedledger_audit.ledger_records import Manifest
 from fedledger_audit.merkle import hash_bytes
 from fedledger_audit.model import Layout
 from fedledger_audit.reader import Reader
-from fedledger_audit.records import NO_DITHERED_COPIES, Manifest, ModelHashes
 from fedledger_audit.rounds import list_included
 
 FILE_NAMES = ("model", "8-bit copy", "optimizer state")

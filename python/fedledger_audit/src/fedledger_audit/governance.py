@@ -3,19 +3,40 @@
 from collections import Counter
 from dataclasses import replace
 
-from fedledger_audit import records
 from fedledger_audit.codec import DEPOT_COUNT
 from fedledger_audit.errors import VerificationError, require, require_equal
-from fedledger_audit.merkle import hash_value
-from fedledger_audit.records import (
+from fedledger_audit.genesis_records import (
     ZERO,
     Config,
-    Delegate,
-    Governance,
+    Depot,
+    Endpoints,
+    ModelHashes,
+    Parameters,
     Roster,
-    State,
     Unit,
     UnitRegistry,
+)
+from fedledger_audit.ledger_records import State
+from fedledger_audit.merkle import hash_value
+from fedledger_audit.proposal_records import (
+    Action,
+    Delegate,
+    EnrollUnits,
+    Governance,
+    HoldRelease,
+    PendingUpgrade,
+    ReplaceDepot,
+    ReplaceModel,
+    RevokeUnits,
+    RollBack,
+    RoundModel,
+    SetDelegate,
+    SetEncoding,
+    SetEndpoints,
+    SignedProposal,
+    SupportUpgrade,
+    SwapUnit,
+    Upgrade,
     WaitingUnit,
 )
 from fedledger_audit.release import ReleaseActions
@@ -66,7 +87,7 @@ class Governor:
         self.depot_sequences = list(governance.depot_sequences)
         self.delegates = {delegate.key: delegate for delegate in governance.delegates}
         self.upgrade = governance.upgrade
-        self.pending_model: records.ModelHashes | None = None
+        self.pending_model: ModelHashes | None = None
         self.release_actions = ReleaseActions()
         self.replaced_depots: set[int] = set()
         self.endpoint_changes: Counter[int] = Counter()
@@ -96,7 +117,7 @@ class Governor:
         units = UnitRegistry(active, revoked)
         return Governor(self.next_config, tuple(self.next_roster), units, governance)
 
-    def activate_upgrade(self, previous_roster: list[records.Depot]) -> int | None:
+    def activate_upgrade(self, previous_roster: list[Depot]) -> int | None:
         """Returns the version that takes effect with the round of this governor, if any."""
         if self.upgrade is None:
             return None
@@ -113,22 +134,22 @@ class Governor:
         return version
 
     def authorize_proposal(
-        self, signed: records.SignedProposal, network_id: bytes, round_number: int
+        self, signed: SignedProposal, network_id: bytes, round_number: int
     ) -> None:
         """Verifies the signatures, expiry and sequence number, and consumes that number."""
         proposal = signed.proposal
         match proposal.action:
-            case records.SetEndpoints(depot_index=index):
+            case SetEndpoints(depot_index=index):
                 check_range(index, 0, DEPOT_COUNT - 1, "depot_index")
                 keys, threshold = {self.roster[index].operator_key}, 1
                 last_sequence = self.depot_sequences[index]
                 self.depot_sequences[index] = proposal.sequence
-            case records.SwapUnit(delegate=key):
+            case SwapUnit(delegate=key):
                 require(key in self.delegates, f"{key.hex()} is not a delegate")
                 keys, threshold = {key}, 1
                 last_sequence = self.delegates[key].sequence
                 self.delegates[key] = replace(self.delegates[key], sequence=proposal.sequence)
-            case records.SupportUpgrade(index):
+            case SupportUpgrade(index):
                 check_range(index, 0, DEPOT_COUNT - 1, "depot_index")
                 if self.upgrade is None or self.upgrade.supporters >> index & 1:
                     raise VerificationError(f"no upgrade awaits the support of depot {index}")
@@ -152,52 +173,52 @@ class Governor:
             require(signature.key in keys, f"{signature.key.hex()} may not sign the proposal")
             verify_signature(signature.key, message, signature.signature, "the proposal")
 
-    def apply_action(self, action: records.Action, state: State, time_ms: int) -> None:
+    def apply_action(self, action: Action, state: State, time_ms: int) -> None:
         """Applies any action but Retention and AbandonRound, which belong to the chain."""
         match action:
-            case records.EnrollUnits(units):
+            case EnrollUnits(units):
                 self._enroll_units(units, state.version > 1)
                 self._check_unit_limits(state.version)
-            case records.RevokeUnits(keys):
+            case RevokeUnits(keys):
                 self._revoke_units(keys, state.version > 1)
-            case records.Parameters():
+            case Parameters():
                 self.next_config = Config(action, self.next_config.schema)
                 check_config(self.next_config)
-            case records.SetEncoding():
+            case SetEncoding():
                 self.next_config = set_encoding(self.next_config, action)
                 check_config(self.next_config)
-            case records.ReplaceDepot(index, depot):
+            case ReplaceDepot(index, depot):
                 self._replace_depot(index, depot)
-            case records.RollBack(number, model, schema):
+            case RollBack(number, model, schema):
                 _check_retained_model(number, state, "the rollback round")
                 require_equal(schema, hash_schema(self.next_config.schema), "the rollback schema")
                 self.pending_model, self.release_actions.rollback = model, action
                 release = state.release
                 if release and number < (self.release_actions.forced or release.released).round:
                     config_hash = hash_value(self.next_config)
-                    self.release_actions.forced = records.RoundModel(number, model, config_hash)
-            case records.ReplaceModel(config, model):
+                    self.release_actions.forced = RoundModel(number, model, config_hash)
+            case ReplaceModel(config, model):
                 check_config(config)
                 self.next_config, self.pending_model = config, model
                 self.release_actions.is_replaced, self.release_actions.rollback = True, None
-            case records.HoldRelease(held):
+            case HoldRelease(held):
                 require(state.round.number > 0, "a hold precedes round 1")
                 self.release_actions.held = held
-            case records.RoundModel(number):
+            case RoundModel(number):
                 _check_retained_model(number, state, "the released round")
                 self.release_actions.forced = action
-            case records.SetDelegate(key, swaps_per_day):
+            case SetDelegate(key, swaps_per_day):
                 self._set_delegate(key, swaps_per_day)
-            case records.SwapUnit():
+            case SwapUnit():
                 self._swap_unit(action, time_ms // DAY_MS, state.version)
                 self._check_unit_limits(state.version)
-            case records.SetEndpoints(index, endpoints):
+            case SetEndpoints(index, endpoints):
                 self._set_endpoints(index, endpoints)
-            case records.Upgrade(version) if version == state.version and self.upgrade:
+            case Upgrade(version) if version == state.version and self.upgrade:
                 self.upgrade = None
-            case records.Upgrade(version):
+            case Upgrade(version):
                 require_equal(version, state.version + 1, "the version of the upgrade")
-                self.upgrade = records.PendingUpgrade(version, self.sequence, 0)
+                self.upgrade = PendingUpgrade(version, self.sequence, 0)
 
     def _enroll_units(self, units: tuple[Unit, ...], is_idempotent: bool = False) -> None:
         check_range(len(units), 1, MAX_UNITS_PER_PROPOSAL, "the number of enrolled units")
@@ -231,7 +252,7 @@ class Governor:
             require(key in self.next_active, f"unit {key.hex()} is not active")
             self.next_revoked[key] = self.next_active.pop(key)
 
-    def _replace_depot(self, index: int, depot: records.Depot) -> None:
+    def _replace_depot(self, index: int, depot: Depot) -> None:
         check_range(index, 0, DEPOT_COUNT - 1, "depot_index")
         self.replaced_depots.add(index)
         check_range(len(self.replaced_depots), 1, MAX_REPLACED_DEPOTS, "the replaced depot count")
@@ -246,7 +267,7 @@ class Governor:
             self.delegates[key] = Delegate(key, 0, 0, 0, 0, 0)
         self.delegates[key] = replace(self.delegates[key], next_swaps_per_day=swaps_per_day)
 
-    def _swap_unit(self, swap: records.SwapUnit, day: int, version: int) -> None:
+    def _swap_unit(self, swap: SwapUnit, day: int, version: int) -> None:
         delegate = self.delegates[swap.delegate]
         swap_count = delegate.swap_count + 1 if day == delegate.day else 1
         check_range(swap_count, 0, delegate.swaps_per_day, "the delegate's swap_count")
@@ -260,7 +281,7 @@ class Governor:
             self.waiting[unit.key] = WaitingUnit(unit, SWAP_WAITING_ROUNDS)
             check_range(len(self.waiting), 1, MAX_UNITS_PER_PROPOSAL, "the waiting unit count")
 
-    def _set_endpoints(self, index: int, endpoints: records.Endpoints) -> None:
+    def _set_endpoints(self, index: int, endpoints: Endpoints) -> None:
         check_endpoints(endpoints)
         self.endpoint_changes[index] += 1
         check_range(

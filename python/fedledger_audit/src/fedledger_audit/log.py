@@ -4,25 +4,24 @@ import base64
 
 from fedledger_audit.codec import encode
 from fedledger_audit.errors import require, require_equal
-from fedledger_audit.merkle import (
-    compute_proven_root,
-    compute_root,
-    hash_header,
-    hash_leaf,
-    hash_value,
-)
-from fedledger_audit.records import (
+from fedledger_audit.genesis_records import MultiSignature, ValidatorSet
+from fedledger_audit.ledger_records import (
     Checkpoint,
     CommittedBlock,
     Entry,
     Head,
     Header,
     HeaderProof,
-    MultiSignature,
     SignedCheckpoint,
     Transition,
-    ValidatorSet,
     VoteCertificate,
+)
+from fedledger_audit.merkle import (
+    compute_proven_root,
+    compute_root,
+    hash_header,
+    hash_leaf,
+    hash_value,
 )
 from fedledger_audit.signatures import QUORUM, build_message, verify_multi_signature
 from fedledger_audit.validation import check_range

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 
 from fedledger_audit.codec import encode
 from fedledger_audit.errors import require, require_equal
-from fedledger_audit.records import Header
+from fedledger_audit.ledger_records import Header
 
 
 def hash_bytes(data: bytes) -> bytes:

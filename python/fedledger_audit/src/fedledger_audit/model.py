@@ -13,9 +13,9 @@ from fedledger_audit.aggregation_rules import STEPS_PER_BOUND, compute_coordinat
 from fedledger_audit.codec import decode_float
 from fedledger_audit.encodings import ENCODINGS, Encoding, invert_rotation
 from fedledger_audit.errors import require, require_equal
+from fedledger_audit.genesis_records import Config, Parameters, Schema, TensorSpec
 from fedledger_audit.merkle import hash_bytes
 from fedledger_audit.quantization import CHUNK_LENGTH, dither_tensor, quantize_tensor
-from fedledger_audit.records import Config, Parameters, Schema, TensorSpec
 from fedledger_audit.validation import FROZEN_GROUP
 
 DTYPES: dict[str, np.dtype[Any]] = {"I64": np.dtype("<i8"), "F32": np.dtype("<f4")}

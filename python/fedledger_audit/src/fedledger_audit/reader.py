@@ -5,13 +5,21 @@ from functools import partial
 from itertools import islice
 from typing import Any, TypeVar
 
-from fedledger_audit import records
 from fedledger_audit.archive import ContinuousArchive
 from fedledger_audit.codec import decode, decode_json
 from fedledger_audit.errors import require, require_equal
+from fedledger_audit.genesis_records import ZERO, Roster
+from fedledger_audit.ledger_records import (
+    ArchiveIndex,
+    Block,
+    CommittedBlock,
+    Head,
+    HeaderProof,
+    Summary,
+    Transition,
+)
 from fedledger_audit.log import Log, verify_header_proof
 from fedledger_audit.merkle import hash_bytes, hash_header, hash_value
-from fedledger_audit.records import Block, Head, HeaderProof, Summary
 from fedledger_audit.sources import Sources
 
 HEAD_COUNT = 3  # One of three depots is honest, so two cannot hide rounds with an old head.
@@ -51,12 +59,12 @@ class Reader:
             start, end = self.sources.index.start_index, self.sources.index.end_index
             require(end <= self.state.summary_count, "the archive lists summaries after its head")
             return range(start, end), False
-        parse = partial(decode_json, records.ArchiveIndex)
+        parse = partial(decode_json, ArchiveIndex)
         index = self.sources.fetch_value("/v1/archive", MAX_RECORD_SIZE, parse)
         require_equal(index.network_id, self.log.network_id, "the network ID of the archive")
         bounds = [bound for span in index.summaries for bound in (span.start, span.end)]
         checksum = hash_value((index.has_unfinished_round, *bounds))
-        require(index.checksum in (records.ZERO, checksum), "the index of the archive is damaged")
+        require(index.checksum in (ZERO, checksum), "the index of the archive is damaged")
         indexes: list[int] = []
         for span in index.summaries:
             is_ascending = not indexes or indexes[-1] < span.start
@@ -64,7 +72,7 @@ class Reader:
             require(is_valid, f"the archive lists the invalid range {span}")
             indexes += range(span.start, span.end)
         # Release 0.1 wrote neither the flag nor the checksum.
-        is_unmarked = index.checksum == records.ZERO and self.state.blobs_retained_from > 1
+        is_unmarked = index.checksum == ZERO and self.state.blobs_retained_from > 1
         has_tail = index.has_unfinished_round or is_unmarked
         return indexes, has_tail and len(indexes) == self.state.summary_count
 
@@ -81,8 +89,8 @@ class Reader:
     def fetch_object(self, object_type: type[T], digest: bytes) -> T:
         return decode(object_type, self.fetch_encoded_object(digest))
 
-    def fetch_roster(self, digest: bytes) -> records.Roster:
-        roster_type: Any = records.Roster
+    def fetch_roster(self, digest: bytes) -> Roster:
+        roster_type: Any = Roster
         return tuple(self.fetch_object(roster_type, digest))
 
     def fetch_header_proof(self, height: int) -> HeaderProof:
@@ -158,7 +166,7 @@ class Reader:
             self.log = self.sources.fetch_value(
                 f"/v1/transitions/{epoch}",
                 MAX_RECORD_SIZE,
-                lambda body: self.log.apply_transition(decode(records.Transition, body)),
+                lambda body: self.log.apply_transition(decode(Transition, body)),
             )
         self.log.verify_head(head)
         return head
@@ -168,7 +176,7 @@ class Reader:
         require_equal(len(frames), count, "the number of blocks")
         blocks, expected_hash = [], last_hash
         for frame in reversed(frames):
-            committed = decode(records.CommittedBlock, frame)
+            committed = decode(CommittedBlock, frame)
             header = committed.block.header
             require_equal(hash_header(header), expected_hash, f"the hash of block {header.height}")
             self.log.verify_block(committed)

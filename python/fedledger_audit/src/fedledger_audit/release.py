@@ -3,15 +3,14 @@
 from collections import Counter
 from dataclasses import dataclass, replace
 
-from fedledger_audit.records import (
+from fedledger_audit.ledger_records import Manifest, Summary
+from fedledger_audit.proposal_records import (
     NO_CANDIDATE,
     Candidate,
     Decision,
-    Manifest,
     Release,
     RollBack,
     RoundModel,
-    Summary,
     Tally,
 )
 

@@ -5,10 +5,9 @@ from collections.abc import Iterable, Sequence
 
 from fedledger_audit.codec import decode_float
 from fedledger_audit.errors import require, require_equal
+from fedledger_audit.genesis_records import ZERO, UnitRegistry
 from fedledger_audit.governance import Governor
-from fedledger_audit.merkle import hash_bytes, hash_value
-from fedledger_audit.records import (
-    ZERO,
+from fedledger_audit.ledger_records import (
     AvailabilityCertificate,
     BoundUsage,
     CommittedUpdate,
@@ -16,8 +15,8 @@ from fedledger_audit.records import (
     Header,
     Manifest,
     Round,
-    UnitRegistry,
 )
+from fedledger_audit.merkle import hash_bytes, hash_value
 from fedledger_audit.release import MAX_SCORE
 from fedledger_audit.signatures import build_message, verify_multi_signature, verify_signature
 

@@ -7,7 +7,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 from fedledger_audit.codec import encode
 from fedledger_audit.errors import VerificationError, require, require_equal
-from fedledger_audit.records import MultiSignature
+from fedledger_audit.genesis_records import MultiSignature
 
 QUORUM = 5
 

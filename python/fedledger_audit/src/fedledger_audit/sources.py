@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from typing import TypeVar
 
 from fedledger_audit.errors import AuditError, VerificationError
-from fedledger_audit.records import Roster
+from fedledger_audit.genesis_records import Roster
 from fedledger_audit.transfer import DeadlineError, RetryableError, read_file
 
 # The timeout of a whole response grows by TIMEOUT_FACTOR when most groups exceed it.

@@ -4,8 +4,8 @@ from collections.abc import Callable
 
 from fedledger_audit.codec import decode
 from fedledger_audit.errors import require
+from fedledger_audit.genesis_records import Unit, UnitPageIndex, UnitRegistry
 from fedledger_audit.merkle import hash_value
-from fedledger_audit.records import Unit, UnitPageIndex, UnitRegistry
 
 MAX_UNPAGED_UNIT_COUNT = 1 << 16
 MAX_PAGES_SIZE = 192 << 20

@@ -9,8 +9,7 @@ from itertools import pairwise
 from fedledger_audit.codec import DEPOT_COUNT, decode_float, decode_json, has_extension
 from fedledger_audit.encodings import ENCODINGS, is_sliced
 from fedledger_audit.errors import require, require_equal
-from fedledger_audit.merkle import hash_value
-from fedledger_audit.records import (
+from fedledger_audit.genesis_records import (
     NO_DITHERED_COPIES,
     ZERO,
     Config,
@@ -20,10 +19,11 @@ from fedledger_audit.records import (
     Parameters,
     Roster,
     Schema,
-    SetEncoding,
     Unit,
     UnitRegistry,
 )
+from fedledger_audit.merkle import hash_value
+from fedledger_audit.proposal_records import SetEncoding
 from fedledger_audit.signatures import build_message, verify_multi_signature
 from fedledger_audit.units import is_paged
 

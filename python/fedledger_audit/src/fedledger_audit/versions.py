@@ -3,15 +3,24 @@
 from dataclasses import fields, replace
 from typing import get_args
 
-from fedledger_audit import records
 from fedledger_audit.codec import has_extension
 from fedledger_audit.errors import require, require_equal
+from fedledger_audit.genesis_records import Config, Parameters, Schema
 from fedledger_audit.merkle import hash_value
-from fedledger_audit.records import Config, Parameters, Proposal, ReplaceModel, Schema
+from fedledger_audit.proposal_records import (
+    Action,
+    EnrollUnits,
+    Proposal,
+    ReplaceDepot,
+    ReplaceModel,
+    SetDelegate,
+    SetEncoding,
+    SwapUnit,
+)
 from fedledger_audit.vrf import check_key_strength
 
 # The actions with the keys 1 to 13.
-VERSION_1_ACTIONS = get_args(get_args(records.Action)[0])[:13]
+VERSION_1_ACTIONS = get_args(get_args(Action)[0])[:13]
 
 
 def upgrade_config(config: Config) -> Config:
@@ -27,7 +36,7 @@ def hash_schema(schema: Schema) -> bytes:
     return hash_value(replace(schema, groups=groups))
 
 
-def set_encoding(config: Config, action: records.SetEncoding) -> Config:
+def set_encoding(config: Config, action: SetEncoding) -> Config:
     groups = {group.name: group for group in config.schema.groups}
     require(action.group in groups, f"the schema has no group {action.group!r}")
     groups[action.group] = replace(groups[action.group], encoding=action.encoding)
@@ -47,20 +56,20 @@ def check_version_rules(proposal: Proposal, version: int) -> None:
             check_key_strength(key)
 
 
-def _list_authorized_keys(action: records.Action) -> list[bytes]:
+def _list_authorized_keys(action: Action) -> list[bytes]:
     match action:
-        case records.EnrollUnits(units):
+        case EnrollUnits(units):
             return [unit.key for unit in units]
-        case records.SwapUnit(new_key=key):
+        case SwapUnit(new_key=key):
             return [key]
-        case records.ReplaceDepot(depot=depot):
+        case ReplaceDepot(depot=depot):
             return [depot.operator_key, depot.validator_key, depot.vrf_key, depot.store_key]
-        case records.SetDelegate(key, swaps_per_day) if swaps_per_day > 0:
+        case SetDelegate(key, swaps_per_day) if swaps_per_day > 0:
             return [key]
     return []
 
 
-def merge_action(proposal: Proposal, current: Config) -> records.Action:
+def merge_action(proposal: Proposal, current: Config) -> Action:
     """Returns the action with the current value of each parameter that equals its base."""
     action, base = proposal.action, proposal.base
     if base is None:

@@ -3,8 +3,9 @@
 from collections.abc import Callable
 from dataclasses import replace
 
+from fedledger_audit.genesis_records import ZERO, Retention
+from fedledger_audit.ledger_records import State, Summary, VoidRange, VoidRangePage
 from fedledger_audit.merkle import hash_value
-from fedledger_audit.records import ZERO, Retention, State, Summary, VoidRange, VoidRangePage
 
 MAX_RANGES_PER_PAGE = 256
 

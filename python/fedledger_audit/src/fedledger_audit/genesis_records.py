@@ -1,0 +1,173 @@
+"""The types of protocol.md that a genesis file holds.
+
+The order of fields and of union members is the encoding.
+"""
+
+from dataclasses import dataclass
+from typing import Annotated
+
+from fedledger_audit.codec import (
+    DEPOT_COUNT,
+    F32,
+    I64,
+    U8,
+    U32,
+    U64,
+    DepotSet,
+    Extension,
+    Hash,
+    Key,
+    Length,
+    Signature,
+)
+
+ZERO = bytes(32)
+LEVEL_COUNT = 25
+
+
+@dataclass(frozen=True)
+class MultiSignature:
+    signers: DepotSet
+    signatures: tuple[Signature, ...]
+
+
+@dataclass(frozen=True)
+class Store:
+    name: str
+    address: str
+
+
+@dataclass(frozen=True)
+class Endpoints:
+    validator_address: str
+    stores: tuple[Store, ...]
+
+
+@dataclass(frozen=True)
+class Depot:
+    name: str
+    operator_key: Key
+    validator_key: Key
+    vrf_key: Key
+    store_key: Key
+    endpoints: Endpoints
+
+
+Roster = Annotated[tuple[Depot, ...], Length(DEPOT_COUNT)]
+
+
+@dataclass(frozen=True)
+class ValidatorSet:
+    epoch: U64
+    change_height: U64
+    keys: Annotated[tuple[Key, ...], Length(DEPOT_COUNT)]
+
+
+@dataclass(frozen=True)
+class Unit:
+    key: Key
+    name: str
+
+
+@dataclass(frozen=True)
+class UnitPageIndex:
+    pages: Annotated[tuple[Hash, ...], Length(256)]
+
+
+@dataclass(frozen=True)
+class UnitRegistry:
+    active: tuple[Unit, ...]
+    revoked: tuple[Unit, ...]
+
+
+@dataclass(frozen=True)
+class Parameters:
+    round_period_ms: I64
+    min_round_duration_ms: I64
+    sample_size: U32
+    min_updates: U32
+    l2_bounds: tuple[F32, ...]
+    momentum: F32
+    replay_window: U32
+    write_quorum: U8
+    min_block_interval_ms: I64
+    view_timeout_ms: I64
+    max_clock_skew_ms: I64
+    repair_delay_ms: I64
+    trainer_config: str
+    release_interval: Annotated[U32, Extension(1)] = 0
+    pretrained: Annotated[bool, Extension(2)] = False
+    time_zone: Annotated[str, Extension(5)] = ""
+    private_stop_names: Annotated[bool, Extension(6)] = False
+    min_bound_ratio: Annotated[F32, Extension(10)] = 0
+    coordinate_limit: Annotated[F32, Extension(11)] = 0
+    dithered_copies: Annotated[bool, Extension(12)] = False
+
+
+@dataclass(frozen=True)
+class TensorSpec:
+    name: str
+    dtype: str
+    shape: tuple[U32, ...]
+    group: I64
+    non_negative: bool
+    verbatim: Annotated[bool, Extension(1)] = False
+
+
+@dataclass(frozen=True)
+class GroupSpec:
+    name: str
+    momentum: bool
+    encoding: Annotated[str, Extension(1)] = ""
+
+
+@dataclass(frozen=True)
+class Schema:
+    tensors: tuple[TensorSpec, ...]
+    groups: tuple[GroupSpec, ...]
+
+
+@dataclass(frozen=True)
+class Config:
+    parameters: Parameters
+    schema: Schema
+
+
+NO_DITHERED_COPIES = (ZERO, ZERO)
+
+
+@dataclass(frozen=True)
+class ModelHashes:
+    model: Hash
+    quantized: Hash
+    optimizer: Hash
+    bound_reduction: Annotated[int, range(1 << 16), Extension(1)] = 0
+    dithered: Annotated[tuple[Hash, ...], Length(2), Extension(2)] = NO_DITHERED_COPIES
+
+    def list_files(self) -> tuple[Hash, Hash, Hash]:
+        return self.model, self.quantized, self.optimizer
+
+
+@dataclass(frozen=True)
+class Retention:
+    blob_rounds: U64
+    model_rounds: U64
+
+
+@dataclass(frozen=True)
+class Genesis:
+    version: U64
+    name: str
+    depots: Roster
+    config: Config
+    model: ModelHashes
+    retention: Retention
+    units: tuple[Unit, ...]
+
+
+@dataclass(frozen=True)
+class GenesisFile:
+    network_id: Hash
+    signatures: MultiSignature
+    genesis: Genesis
+    unit_list_hash: Annotated[Hash, Extension(1)] = ZERO  # The file exists only as JSON.
