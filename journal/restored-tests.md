@@ -81,7 +81,7 @@ The restored tests ran on 32 cores at load averages of 40 to 170. Failures:
 
 | Test | Finding |
 | --- | --- |
-| `TestHostileHoldersCannotCloseTheWindowBesideASuspectHonestOne` | **Open.** d4258c2 doubled its 200 jobs. With 200, they take up to 1.13 times the link's time, limit 1.10: a faulty holder gets 36 to 50 jobs before it is avoided. A `windowDelay` of 100 to 200 ms still fails. Avoiding a holder at half the overtaking lag gave 1.14, and halved the rate beside thin links. |
-| `TestHostileDepotsProlongABurstLittleMoreThanDeadOnes`, `TestThinLinksOfUnequalDepotsStayBusy` | **Open.** Deleted with `transfersim`. Their successors in `flow` have one entry store and no search for the worst strategy. |
+| `TestHostileHoldersCannotCloseTheWindowBesideASuspectHonestOne` | d4258c2 doubled its 200 jobs, which took up to 1.13 times the link's time, limit 1.10. Restored with its four attestation delays: at most 1.08, since [holders earn their replicas](self-clocked-transfers.md#holders-earn-their-replicas). |
+| `TestHostileDepotsProlongABurstLittleMoreThanDeadOnes`, `TestThinLinksOfUnequalDepotsStayBusy` | Deleted with `transfersim`. Restored with their limits and the search, on a model of the new transfers. Thin links took 22.4, 24.5 and 25.0 s with three seeds, limit 23. The test now runs all three, in under 19 s. |
 | `TestResponsesArePacedOrRefusedBeforeTheirFirstByte` | It failed in 4 of 150 runs, because up to nine readers started within the unused time of an idle link. A long read now forfeits that time: 0 of 600. |
 | `waitForProgress` of the simulation | 75b83e0 dropped its last entry. Restored. |

@@ -54,6 +54,49 @@ shorter turns of 3f0f801, transfers beside throttling depots took 27.2 and 26.0 
 k = 8. The extra bytes remained, so the long wait does not cause them. Three of six compact transfers took 5.8 s, and
 the runs do not tell which of the two changes causes that. The rule is therefore not adopted yet.
 
+## Holders earn their replicas
+
+One entry store with 200 blobs of 2 MB, two faulty holders and a suspect honest one took up to 1.13 times the link's
+time. A trace showed three causes. Acknowledgements opened the windows to 36 jobs before the first attestation was due.
+The honest depot regained one replica at a time. And `transfersim`, ported to this design, showed 600 duplicates in a
+healthy round, mostly of replicas that were over half complete behind a busy incoming link.
+
+Each row adds to the one above. The last two columns are rounds of `transfersim` with three seeds, in virtual seconds.
+
+| Change | Never attests | Attests after 0.5 s | Reference, healthy | Unequal links |
+| --- | --- | --- | --- | --- |
+| Before | 1.115 | 1.109 | 20.8, 20.8, 20.8 | 22.4, 24.5, 25.0 |
+| The backlog of a holder is at most 12 MB plus what it has attested in the round | 1.063 | 1.120 | | |
+| A suspect gets twice what it has attested since its waste, and a probe while it is needed | 1.066 | 1.120 | 19.5, 19.9, 19.9 | 19.1, 20.6, 19.8 |
+| A replica that progresses has the time in which its duplicate would catch up | 1.066 | 1.120 | 19.5, 19.3, 19.1 | 18.6, 18.4, 18.0 |
+| A replica gets 16 segments, and four per acknowledged one; probes also while slow holders limit the admission | 1.081 | 1.072 | 19.1, 19.4, 19.2 | 17.6, 18.8, 17.9 |
+
+| Tried | Why it failed |
+| --- | --- |
+| A `windowDelay` of 100 to 200 ms, or half the overtaking lag | Above 1.10, and the latter halved the rate beside thin links. |
+| Slower growth of a window, or whole blobs as its backlog | Still 30 to 33 jobs, and thin links lost 30 to 55%. |
+| Always 16 unacknowledged segments | The duplicate of the last job took four round trips, and missed its limit. |
+
+Holders that stop attesting in the middle of such a burst cost 1.11, before 1.10: their credit is then large.
+
+## Resumed downloads start newest first
+
+I expected replicas to throttling holders to explain the slow hostile round. They were 1 to 2% of the replica bytes. In
+the simulation, the honest links instead idled for six seconds with 700 downloads in each queue. A throttling depot had
+moved each unit more than four segments beyond its queued offset. The unit declined the response and queued again, and
+each declined start used up the link time of a whole download.
+
+| Reference round, virtual seconds, three seeds | Two throttle | Two stall | Extra KB per unit, throttle |
+| --- | --- | --- | --- |
+| Oldest first | 31.7, 38.3, 36.9 | over 40, 39.6, over 40 | 237 to 262 |
+| Refund the unsent bytes of a start | 32.2, 33.8, 31.7 | 31.7, 33.9, 31.2 | 419 to 452 |
+| Newest first (chosen) | 27.6, 27.2, 28.5 | 34.1, 26.6, 26.7 | 185 to 188 |
+| Both | 29.2, 26.1, 27.5 | 31.2, 26.9, 26.4 | 184 to 192 |
+
+Once the simulated units also demoted overtaken depots, as real ones do, oldest first took 35.2 to 35.5 s and 34.1 to
+34.7 s, and newest first 26.6 to 27.5 s and 26.7 to 26.9 s. Compact rounds did not change beyond their noise. The
+simulated hostile depots answer every request at once, so they capture more units than those of the benchmark.
+
 ## Open
 
 - The client still races with timers, so flow control is far above 2,500 lines.

@@ -1,6 +1,9 @@
 package transfersim
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // The priorities and limits are those of pacing.Admission with an idle processor.
 const (
@@ -23,7 +26,11 @@ type waiter struct {
 }
 
 func (d *store) waitForAdmission(priority int, added *waiter) {
-	d.queues[priority] = append(d.queues[priority], added)
+	index := len(d.queues[priority])
+	if priority == priorityResumedDownload {
+		index = 0
+	}
+	d.queues[priority] = slices.Insert(d.queues[priority], index, added)
 	d.startRequests()
 }
 

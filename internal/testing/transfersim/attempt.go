@@ -80,6 +80,7 @@ func (a *attempt) acceptGrant(segmentIndex int) bool {
 		return false
 	}
 	if u.active != nil {
+		u.demotedDepots = u.demotedDepots.Add(u.active.store.depotIndex)
 		u.active.disconnect()
 	}
 	u.active = a
@@ -88,7 +89,11 @@ func (a *attempt) acceptGrant(segmentIndex int) bool {
 
 func (a *attempt) recordProgress(size int) {
 	if u := a.unit; u.race.RecordProgress(u.now, size) {
-		for _, other := range slices.Clone(u.attempts) {
+		activeIndex := slices.Index(u.attempts, a)
+		for index, other := range slices.Clone(u.attempts) {
+			if index < activeIndex {
+				u.demotedDepots = u.demotedDepots.Add(other.store.depotIndex)
+			}
 			if other != a {
 				u.race.RecordRefusal()
 				other.disconnect()

@@ -57,6 +57,16 @@ func TestHostileDepotsProlongABurstLittleMoreThanDeadOnes(t *testing.T) {
 	requireCostLimit(t, scaleRound(newBurst(500_000, time.Minute, 1000), 5), getTransferTime, 8*time.Second, 3*time.Second)
 }
 
+// Each unit that a throttling depot serves also waits at honest ones, while its position advances.
+func TestHonestLinksStayBusyBesideThrottlingDepots(t *testing.T) {
+	config, throttle := newBurst(2e6, 40*time.Second, 1000), &Tactic{BytesPerSecond: 200e3}
+	config.Strategy = &Strategy{VictimFraction: 1, Tactics: [...]*Tactic{throttle, throttle, throttle}}
+	// The roofline of the five honest depots is 24.3 s.
+	if result := Run(config); result.SavedCount != config.UploadCount || result.TransferTime > 29*time.Second {
+		t.Errorf("result is %+v, expected all updates within 29s", result)
+	}
+}
+
 func TestHostileDepotsDelayCellularUnitsByAtMostFiveSeconds(t *testing.T) {
 	requireCostLimit(t, scaleRound(newCellularRound(2e6, 2000), 10), getDelay, 2*time.Second, 5*time.Second)
 }

@@ -34,7 +34,9 @@ type unit struct {
 
 	// pollingDepots hold a poll of the unit, and openedDepots have answered one.
 	pollingDepots, openedDepots protocol.DepotSet
-	downloadedCount             int
+	// demotedDepots were overtaken, and come last in the next race.
+	demotedDepots   protocol.DepotSet
+	downloadedCount int
 	// submitTime is zero until the upload begins.
 	submitTime time.Time
 	witnesses  flow.Witnesses
@@ -83,6 +85,7 @@ func (u *unit) startRace(knownRate float64) {
 	if config.IsResumableDownload = u.submitTime.IsZero(); !config.IsResumableDownload {
 		config.SufficientRate = flow.SufficientUploadRate
 	}
+	slices.SortStableFunc(u.idleDepots, func(a, b int) int { return int(u.demotedDepots>>a&1) - int(u.demotedDepots>>b&1) })
 	u.race, u.askedDepots = flow.NewRace(config), 0
 	u.askDepots()
 }
@@ -99,7 +102,7 @@ func (u *unit) askDepots() {
 		}
 		return
 	}
-	preferredDepots := cmp.Or(u.witnesses.ListDepots(), u.openedDepots) &^ u.askedDepots
+	preferredDepots := cmp.Or(u.witnesses.ListDepots(), u.openedDepots&^u.demotedDepots) &^ u.askedDepots
 	u.askDepot(max(0, slices.IndexFunc(u.idleDepots, preferredDepots.Contains)))
 	u.askDepots()
 }

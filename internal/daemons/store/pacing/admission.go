@@ -20,6 +20,8 @@ type Priority int
 // Priorities, from the highest.
 const (
 	PriorityUpload Priority = iota
+	// PriorityResumedDownload starts the newest request first. A slow source meanwhile moves the unit
+	// beyond the offset of an old one, so the unit would decline its response and queue again.
 	PriorityResumedDownload
 	PriorityDownload
 	// PriorityOpening is the long poll that tells a unit of its round. The unit waits there for a
@@ -69,11 +71,14 @@ func NewAdmission(registerer prometheus.Registerer) *Admission {
 }
 
 // Wait returns once tryStart has reported that it has taken its resources, or with the cause of ctx.
-// tryStart is called for the oldest request of priority, and does not block.
+// tryStart is called for the next request of priority, and does not block.
 func (a *Admission) Wait(ctx context.Context, priority Priority, tryStart func() bool) error {
 	added := &waiter{tryStart: tryStart, started: make(chan struct{})}
 	a.mutex.Lock()
 	element := a.queues[priority].PushBack(added)
+	if priority == PriorityResumedDownload {
+		a.queues[priority].MoveToFront(element)
+	}
 	a.startRequests()
 	a.mutex.Unlock()
 	if notify.WaitForChannel(ctx, added.started) == nil {

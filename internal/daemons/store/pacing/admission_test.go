@@ -10,13 +10,13 @@ import (
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 )
 
-func TestLaterStagesStartFirstAndInOrderOfArrival(t *testing.T) {
+func TestLaterStagesStartFirstAndOnlyResumedDownloadsNewestFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		admission := NewAdmission(nil)
 		var hasRoom atomic.Bool
 		var requests sync.WaitGroup
 		var order []int
-		for index, priority := range []Priority{PriorityDownload, PriorityOpening, PriorityDownload, PriorityUpload, PriorityResumedDownload, PriorityUpload} {
+		for index, priority := range []Priority{PriorityDownload, PriorityOpening, PriorityDownload, PriorityUpload, PriorityResumedDownload, PriorityUpload, PriorityResumedDownload} {
 			requests.Go(func() {
 				testutil.RequireNoError(t, admission.Wait(t.Context(), priority, func() bool {
 					if hasRoom.Load() {
@@ -29,7 +29,7 @@ func TestLaterStagesStartFirstAndInOrderOfArrival(t *testing.T) {
 		}
 		hasRoom.Store(true)
 		requests.Wait()
-		testutil.RequireEqual(t, "order", order, []int{3, 5, 4, 0, 2, 1})
+		testutil.RequireEqual(t, "order", order, []int{3, 5, 6, 4, 0, 2, 1})
 	})
 }
 
