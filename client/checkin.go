@@ -8,15 +8,23 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
+	"github.com/ciderlane/fedledger/internal/ledger/round"
+	"github.com/ciderlane/fedledger/internal/platform/flow"
+	"github.com/ciderlane/fedledger/internal/platform/hedge"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// plainCheckInPausePeriods is the number of round periods for which check-ins use TLS after one failed without.
-const plainCheckInPausePeriods = 12
+const (
+	// plainCheckInPausePeriods is the number of round periods for which check-ins use TLS after only that worked.
+	plainCheckInPausePeriods = 12
+	// Of the idle units that need a comparison while stores are slow, one in slowComparisonRatio makes it.
+	slowComparisonRatio = 4
+)
 
 // WaitForCheckIn is WaitForRound for the unit of Options.UnitKey. If the view announces a next sample
 // without that unit, it holds no connection, and returns after one request at a random time in the second
@@ -44,15 +52,21 @@ func (c *Client) WaitForCheckIn(ctx context.Context, afterRound uint64) (*SyncRe
 				return nil, err
 			}
 		}
-		var deferredTime protocol.Timestamp
-		if hasFailed {
-			deferredTime = c.findNextCheckInTime(checkInTime, period, 0)
+		head, err := c.fetchCheckInHead(ctx)
+		isAfterOutage := hasFailed
+		if hasFailed = err != nil; hasFailed {
+			return nil, err
 		}
-		result, err := c.checkIn(ctx, afterRound, deferredTime)
-		if hasFailed = isOutage(err); errors.Is(err, errCheckInDeferred) {
-			checkInTime = deferredTime
+		// A comparison costs the stores ten check-ins, and after a fault the whole fleet needs one. The
+		// handshakes of the sampled units go first, and a slow store gets few others.
+		if nextTime := c.findNextCheckInTime(checkInTime, period, period/10); head != nil && nextTime != checkInTime && !c.isAdoptable(head, afterRound) &&
+			(isAfterOutage || head.getRound() == afterRound || head.isLate && rand.N(slowComparisonRatio) > 0) &&
+			c.isIdleUntil(&head.head.Last, &config.Parameters, nextTime) {
+			checkInTime = nextTime
 			return &SyncResult{}, nil
-		} else if err != nil {
+		}
+		result, err := c.adoptCheckInHead(ctx, head, afterRound)
+		if hasFailed = err != nil; hasFailed {
 			return nil, err
 		}
 		last := &result.View.Head.Last
@@ -80,95 +94,134 @@ func drawCheckInOffset(period protocol.Milliseconds) protocol.Milliseconds {
 	return protocol.Milliseconds(float64(period) * (firstCheckInFraction + (lastCheckInFraction-firstCheckInFraction)*rand.Float64()))
 }
 
-var errCheckInDeferred = errors.New("check-in is deferred")
+// checkInSource is a source, or with isPlain a store without TLS, which halves its CPU time. Anyone on
+// the path can answer for that, as a hostile depot could.
+type checkInSource struct {
+	source
+	isPlain bool
+}
 
-// checkIn advances the view with one request. Only a comparison of depots shows that no round after
-// afterRound has opened. Unless deferredTime is zero, it may leave a comparison until then.
-func (c *Client) checkIn(ctx context.Context, afterRound uint64, deferredTime protocol.Timestamp) (*SyncResult, error) {
-	m := &comparison{client: c, limits: c.newTimeouts(), base: c.GetView()}
-	stores := c.sources.listForRead()
-	var plainErr error
-	for ; len(stores) > 0 && c.allowsPlainCheckIn(stores[0]); stores = stores[1:] {
-		var head *candidate
-		if head, plainErr = c.fetchPlainHead(ctx, m, stores[0]); plainErr == nil {
-			return c.adoptPlainHead(ctx, head, afterRound, deferredTime)
-		} else if failure, isFound := errors.AsType[*net.OpError](plainErr); !isFound || failure.Op != "dial" {
-			break
+type checkInHead struct {
+	*candidate
+	isPlain bool
+	// isLate is set if three depots, and so an honest one, were slow.
+	isLate bool
+}
+
+func (h *checkInHead) getRound() uint64 { return h.head.Last.State.Round.Number }
+
+// listCheckInSources puts a request with TLS after three without. Stores of release 0.2.0 and some
+// firewalls require it, but an overloaded store answers it last.
+func (c *Client) listCheckInSources() []checkInSource {
+	var plain, secure []checkInSource
+	pauseEnd := c.plainCheckInPauseEnd.Load()
+	for _, store := range c.sources.listForRead() {
+		secure = append(secure, checkInSource{store, false})
+		if store.depotIndex >= 0 && !isProxied(store.target) && (pauseEnd == nil || !time.Now().Before(*pauseEnd)) {
+			plain = append(plain, checkInSource{store, true})
 		}
-		m.recordFailure(ctx, stores[0], plainErr) // TLS uses the same port.
 	}
-	if len(stores) == 0 {
-		return nil, summarizeSyncFailures(c.network, m.failures)
-	} else if _, err := m.fetchHeads(ctx, slices.Clone(stores), 1); err != nil {
-		return nil, err
-	} else if len(m.heads) == 0 {
-		return c.Sync(ctx)
+	return append(slices.Insert(plain, min(len(plain), protocol.WeakQuorum), secure[0]), secure[1:]...)
+}
+
+// fetchCheckInHead returns the first head of any source. It fails if the stores are down or silent, and
+// returns nil after other failures, which Sync classifies or overcomes.
+func (c *Client) fetchCheckInHead(ctx context.Context) (result *checkInHead, _ error) {
+	raceContext, stop := context.WithCancel(ctx)
+	defer stop()
+	m := &comparison{client: c, limits: &timeouts{stall: idleConnectionTimeout}, base: c.GetView()}
+	sources, config, startTime := c.listCheckInSources(), c.getDelayedRaceConfig(), time.Now()
+	var dialErrors sync.Map
+	var plainFailures []source
+	var needsSync bool
+	_ = hedge.Run(raceContext, hedge.Plan[checkInSource]{ // result and m.failures hold the outcome.
+		Race: flow.NewRace(config), Sources: sources,
+		GetGroup: func(asked checkInSource) int {
+			return slices.IndexFunc(sources, func(other checkInSource) bool {
+				return other.isPlain == asked.isPlain && other.hasGroupOf(asked.source)
+			})
+		},
+		Try: func(ctx context.Context, asked checkInSource, attempt *hedge.Attempt) error {
+			defer c.demoteIfOvertaken(ctx, asked.source)
+			if err, isDown := dialErrors.Load(asked.source); isDown { // TLS uses the same port.
+				return err.(error)
+			}
+			head, err := m.fetchSingleHead(ctx, asked)
+			isLate := time.Since(startTime) > protocol.WeakQuorum*config.HedgeDelay
+			return hedge.StoreResult(attempt, &result, &checkInHead{head, asked.isPlain, isLate}, err)
+		},
+		OnFailure: func(failed checkInSource, _ int, err error) (time.Duration, bool) {
+			switch networkErr, _ := errors.AsType[*net.OpError](err); {
+			case isTimeout(err):
+				stop()
+				m.recordFailure(ctx, failed.source, err)
+			case networkErr != nil && networkErr.Op == "dial":
+				if _, isKnown := dialErrors.LoadOrStore(failed.source, err); !isKnown {
+					m.recordFailure(ctx, failed.source, err)
+				}
+			case failed.isPlain:
+				plainFailures = append(plainFailures, failed.source)
+			default:
+				needsSync = true
+				m.recordFailure(ctx, failed.source, err)
+			}
+			return hedge.NoRetry, false
+		},
+	})
+	switch {
+	case result == nil && !needsSync:
+		return nil, summarizeFailures("check-in", m.failures)
+	case result != nil && result.isPlain: // The path carries plain requests, so the others failed at their stores.
+		for _, store := range plainFailures {
+			c.sources.penalizeSource(store, false, c.getRoundPeriod())
+		}
+	case result != nil && sources[0].isPlain:
+		c.plainCheckInPauseEnd.Store(new(time.Now().Add(plainCheckInPausePeriods * c.getRoundPeriod())))
 	}
-	head := m.heads[0]
-	if plainErr != nil && head.source != stores[0] { // The store is down, and the next one may need no TLS.
-		c.sources.penalizeSource(stores[0], false, c.getRoundPeriod())
-	} else if plainErr != nil { // Stores of release 0.2.0, and some firewalls, require TLS.
-		c.pausePlainCheckIns()
+	return result, nil
+}
+
+func (m *comparison) fetchSingleHead(ctx context.Context, asked checkInSource) (*candidate, error) {
+	store, request := asked.source, m.newHeadRequest(asked.source, 1)
+	if asked.isPlain {
+		store.target = transport.Target{URL: strings.Replace(store.target.URL, "https:", "http:", 1)}
+		request.Header = http.Header{"Connection": {"close"}}
 	}
-	if head.head.Last.State.Round.Number > afterRound {
-		return c.adoptNewRound(ctx, head)
+	head, err := m.client.fetchHead(ctx, store, m.limits, request)
+	if err == nil {
+		head.source = asked.source
+	}
+	return head, err
+}
+
+// isAdoptable reports whether head has a round after afterRound, and needs no comparison.
+func (c *Client) isAdoptable(head *checkInHead, afterRound uint64) bool {
+	base := c.GetView()
+	return head.getRound() > afterRound && head.getSize() >= base.Checkpoint.Checkpoint.Size && !c.mayBeStale(head.candidate) && !c.needsComparison(base, head.head)
+}
+
+// adoptCheckInHead advances the view. Only a comparison of depots shows that no round after afterRound
+// has opened, and a plain head does not count in it. head may be nil.
+func (c *Client) adoptCheckInHead(ctx context.Context, head *checkInHead, afterRound uint64) (*SyncResult, error) {
+	if head != nil && (c.isAdoptable(head, afterRound) || !head.isPlain && head.getRound() > afterRound) {
+		return c.adoptNewRound(ctx, head.candidate)
 	}
 	result, err := c.Sync(ctx)
-	if err == nil && result.View.GetRound().Number > afterRound {
+	if err == nil && head != nil && result.View.GetRound().Number > head.getRound() {
 		_ = c.recordFailure(head.source, errRoundWithheld)
 	}
 	return result, err
 }
 
-func (c *Client) allowsPlainCheckIn(store source) bool {
-	pauseEnd := c.plainCheckInPauseEnd.Load()
-	return store.depotIndex >= 0 && !isProxied(store.target) && (pauseEnd == nil || !time.Now().Before(*pauseEnd))
-}
-
-// fetchPlainHead asks store for its head without TLS, which halves the store's CPU time. Anyone on the
-// path can answer, as a hostile depot could, so no response is held against the store.
-func (c *Client) fetchPlainHead(ctx context.Context, m *comparison, store source) (*candidate, error) {
-	ctx, cancel := notify.WithActiveTimeout(ctx, m.limits.stall/2)
-	defer cancel()
-	plainStore, request := store, m.newHeadRequest(store, 1)
-	plainStore.target = transport.Target{URL: strings.Replace(store.target.URL, "https:", "http:", 1)}
-	request.Header = http.Header{"Connection": {"close"}}
-	head, err := c.fetchHead(ctx, plainStore, m.limits, request)
-	if err == nil {
-		head.source = store
-	}
-	return head, err
-}
-
-// adoptPlainHead advances the view to head only if that needs no comparison, in which head would count as
-// that of a depot.
-func (c *Client) adoptPlainHead(ctx context.Context, head *candidate, afterRound uint64, deferredTime protocol.Timestamp) (*SyncResult, error) {
-	base, headRound := c.GetView(), head.head.Last.State.Round.Number
-	if headRound > afterRound && c.checkFreshness(head, base) == nil && !c.mayBeStale(head) && !c.needsComparison(base, head.head) {
-		return c.synchronize(ctx, head, 1)
-	} else if deferredTime != 0 && c.isIdleUntil(&head.head.Last.State, deferredTime) {
-		return nil, errCheckInDeferred
-	}
-	result, err := c.Sync(ctx)
-	if err == nil && result.View.GetRound().Number > headRound {
-		c.pausePlainCheckIns() // With TLS, the next check-in shows whether the store withholds rounds.
-	}
-	return result, err
-}
-
-// isIdleUntil reports whether state, however old, gives the unit no work before endTime. After an outage
-// the whole fleet needs a comparison at once, and the handshakes of the sampled units must go first.
-func (c *Client) isIdleUntil(state *protocol.State, endTime protocol.Timestamp) bool {
-	unit, known, idleEndTime := c.unitKey.GetPublicKey(), c.GetView().GetState(), state.Round.Deadline
+// isIdleUntil reports whether last, however old, shows that no round samples the unit before endTime.
+func (c *Client) isIdleUntil(last *protocol.HeaderProof, parameters *protocol.Parameters, endTime protocol.Timestamp) bool {
+	unit, known, state := c.unitKey.GetPublicKey(), c.GetView().GetState(), &last.State
+	idleEndTime := state.Round.Deadline
 	if !state.HasNextSample() || state.Config != known.Config || state.TimeOffset != known.TimeOffset ||
-		state.Round.IsSampled(unit) && c.checkInClock.getTimeUntil(state.Round.Deadline) > 0 {
+		state.Round.IsSampled(unit) && c.checkInClock.getTimeUntil(idleEndTime) > 0 {
 		return false
 	} else if !state.IsSampledNext(unit) {
-		idleEndTime = idleEndTime.Add(protocol.NewMilliseconds(c.getRoundPeriod()))
+		_, idleEndTime = round.ScheduleRound(state.Round.Number, idleEndTime, last.Header.Time, parameters)
 	}
 	return endTime < idleEndTime
-}
-
-func (c *Client) pausePlainCheckIns() {
-	c.plainCheckInPauseEnd.Store(new(time.Now().Add(plainCheckInPausePeriods * c.getRoundPeriod())))
 }

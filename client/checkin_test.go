@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -37,12 +38,12 @@ type runningUnit struct {
 }
 
 func runUnit(t *testing.T, version uint64, isSampledNext bool, test func(*testing.T, *runningUnit)) {
-	runUnitAfter(t, version, isSampledNext, 0, test)
+	runUnitAfter(t, version, isSampledNext, 0, 0, test)
 }
 
 // runUnitAfter is runUnit for a unit after the first skippedKeyCount.
-func runUnitAfter(t *testing.T, version uint64, isSampledNext bool, skippedKeyCount int, test func(*testing.T, *runningUnit)) {
-	mockstore.RunInVirtualTime(t, mockstore.Options{SampleSize: 2, Version: version}, func(t *testing.T, network *mockstore.Network) {
+func runUnitAfter(t *testing.T, version uint64, isSampledNext bool, skippedKeyCount int, minRoundDuration time.Duration, test func(*testing.T, *runningUnit)) {
+	mockstore.RunInVirtualTime(t, mockstore.Options{SampleSize: 2, Version: version, MinRoundDuration: minRoundDuration}, func(t *testing.T, network *mockstore.Network) {
 		u, future := &runningUnit{network: network, results: make(chan *client.SyncResult, 1)}, network.Fork(1)
 		future.FinishRounds(1)
 		keyIndex := skippedKeyCount + slices.IndexFunc(network.UnitKeys[skippedKeyCount:], func(key *protocol.PrivateKey) bool {
@@ -141,8 +142,8 @@ func TestFailedPlainCheckInFallsBackToTLSAndBlamesNoDepot(t *testing.T) {
 				})
 				u.advanceTime(period * 11 / 6)
 				u.requireRound(t, 3)
-				testutil.RequireEqual(t, "plain requests", plainCount.Load(), 1)
-				testutil.RequireEqual(t, "requests", u.GetTraffic().Subtract(u.traffic).RequestCount, 2)
+				testutil.RequireEqual(t, "plain requests", plainCount.Load(), protocol.WeakQuorum)
+				testutil.RequireEqual(t, "requests", u.GetTraffic().Subtract(u.traffic).RequestCount, protocol.WeakQuorum+1)
 				testutil.RequireEqual(t, "failures of sources", u.failureCount.Load(), 0)
 			})
 		})
@@ -296,8 +297,8 @@ func (u *runningUnit) checkInAgain(t *testing.T) {
 	}()
 }
 
-func TestDeadPreferredDepotCostsAtMostOneCheckInWithTLS(t *testing.T) {
-	for name, maxPinnedCount := range map[string]int64{"refused": 0, "closed": 1, "silent": 2} {
+func TestDeadPreferredDepotCostsNoCheckInWithTLS(t *testing.T) {
+	for _, name := range []string{"refused", "closed", "silent"} {
 		t.Run(name, func(t *testing.T) {
 			runUnit(t, protocol.Version2, false, func(t *testing.T, u *runningUnit) {
 				pinnedCount, plainCount := countHeadRequests(u.network.Stores[1:])
@@ -311,20 +312,16 @@ func TestDeadPreferredDepotCostsAtMostOneCheckInWithTLS(t *testing.T) {
 				}
 				u.advanceTime(period * 19 / 10)
 				u.requireRound(t, 3)
-				if pinnedCount.Load() > maxPinnedCount {
-					t.Errorf("check-in made %d requests with TLS, expected at most %d", pinnedCount.Load(), maxPinnedCount)
-				}
-				plainCount.Store(0)
-				for plainCount.Load() == 0 && u.GetView().GetRound().Number < 7 {
-					isSampledNext, traffic := u.GetView().GetState().IsSampledNext(u.key), u.GetTraffic()
+				testutil.RequireEqual(t, "requests with TLS", pinnedCount.Load(), 0)
+				for hasCheckedIn := false; !hasCheckedIn; {
+					hasCheckedIn = !u.GetView().GetState().IsSampledNext(u.key)
+					pinnedCount.Store(0)
+					plainCount.Store(0)
 					u.checkInAgain(t)
 					u.advanceTime(period)
 					<-u.results
-					if requestCount := u.GetTraffic().Subtract(traffic).RequestCount; !isSampledNext && (requestCount != 1 || plainCount.Load() != 1) {
-						t.Fatalf("next check-in made %d requests, %d without TLS, expected only one without", requestCount, plainCount.Load())
-					}
 				}
-				testutil.RequireEqual(t, "plain requests", plainCount.Load(), 1)
+				testutil.RequireEqual(t, "requests of the next check-in with and without TLS", []int64{pinnedCount.Load(), plainCount.Load()}, []int64{0, 1})
 			})
 		})
 	}
@@ -334,7 +331,7 @@ func TestDeadPreferredDepotCostsAtMostOneCheckInWithTLS(t *testing.T) {
 func TestOnlySampledUnitsCompareDepotsRightAfterAnOutage(t *testing.T) {
 	var seenSampled, seenUnsampled bool
 	for skippedKeyCount := 0; !seenSampled || !seenUnsampled; skippedKeyCount++ {
-		runUnitAfter(t, protocol.Version2, false, skippedKeyCount, func(t *testing.T, u *runningUnit) {
+		runUnitAfter(t, protocol.Version2, false, skippedKeyCount, 0, func(t *testing.T, u *runningUnit) {
 			for _, store := range u.network.Stores {
 				u.refusingStores.Store(store.GetURL(), nil)
 			}
@@ -361,5 +358,69 @@ func TestSampledUnitKeepsItsConnectionsWhileItTrains(t *testing.T) {
 		u.requireRound(t, 3)
 		u.advanceTime(20 * time.Second)
 		testutil.RequireEqual(t, "connection count", u.connectionCount.Load(), protocol.WeakQuorum)
+	})
+}
+
+// delayResponses returns the fault of a store that is overloaded.
+func delayResponses(delay time.Duration, pinnedCount *atomic.Int64) mockstore.Fault {
+	return func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+		if request.TLS != nil {
+			pinnedCount.Add(1)
+		}
+		if notify.WaitForDuration(request.Context(), delay) == nil {
+			honest.ServeHTTP(writer, request)
+		}
+	}
+}
+
+func TestSlowStoresGetNoHandshakeFromACheckIn(t *testing.T) {
+	runUnit(t, protocol.Version2, false, func(t *testing.T, u *runningUnit) {
+		var pinnedCount atomic.Int64
+		setFaults(u.network.Stores[:], delayResponses(7*time.Second, &pinnedCount))
+		u.advanceTime(period * 19 / 10)
+		u.requireRound(t, 3)
+		testutil.RequireEqual(t, "requests", u.GetTraffic().Subtract(u.traffic).RequestCount, protocol.WeakQuorum)
+		testutil.RequireEqual(t, "requests with TLS", pinnedCount.Load(), 0)
+	})
+}
+
+// The unit has missed a round, and learns from slow stores that it is in neither of the latest samples.
+func TestSlowStoresGetFewComparisonsFromIdleUnits(t *testing.T) {
+	const unitCount = 40
+	var comparedCount int
+	for skippedKeyCount, idleCount := 0, 0; idleCount < unitCount; {
+		runUnitAfter(t, protocol.Version2, false, skippedKeyCount, 0, func(t *testing.T, u *runningUnit) {
+			var pinnedCount atomic.Int64
+			setFaults(u.network.Stores[:], delayResponses(4*time.Second, &pinnedCount))
+			u.network.FinishRounds(2)
+			if state := u.network.GetHead().Last.State; state.Round.IsSampled(u.key) || state.IsSampledNext(u.key) {
+				skippedKeyCount++
+				return
+			}
+			u.advanceTime(period * 19 / 10)
+			idleCount, comparedCount = idleCount+1, comparedCount+int(min(1, pinnedCount.Load()))
+			if len(u.results) == 0 {
+				setFaults(u.network.Stores[:], nil)
+				u.advanceTime(period)
+			}
+			testutil.RequireEqual(t, "results", len(u.results), 1)
+		})
+	}
+	if comparedCount > unitCount*2/3 {
+		t.Errorf("%d of %d units compared depots, expected about a quarter", comparedCount, unitCount)
+	}
+}
+
+// A recent block proves that the next round has not opened, and that it ends after the next check-in.
+func TestLatePublicationCostsACheckInNoComparison(t *testing.T) {
+	runUnitAfter(t, protocol.Version2, false, 0, period*8/10, func(t *testing.T, u *runningUnit) {
+		time.Sleep(period * 14 / 10)
+		u.network.Modify(func(ledger *testchain.Ledger) {
+			ledger.AppendNext(ledger.CertifyUpdates(1)...)
+			ledger.Append(ledger.Chain.GetSnapshot().State.Round.Deadline.Add(protocol.NewMilliseconds(period * 4 / 10)))
+		})
+		u.advanceTime(period / 2)
+		testutil.RequireEqual(t, "round of the network", u.network.GetHead().Last.State.Round.Number, 2)
+		testutil.RequireEqual(t, "requests", u.GetTraffic().Subtract(u.traffic).RequestCount, 1)
 	})
 }

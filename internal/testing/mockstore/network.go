@@ -43,6 +43,8 @@ type Options struct {
 	// Version is protocol.LatestVersion by default.
 	Version         uint64
 	ReleaseInterval uint32
+	// MinRoundDuration is that of the fixture by default.
+	MinRoundDuration time.Duration
 }
 
 // Network is seven stores that serve History.
@@ -75,6 +77,7 @@ func startNetwork(scope Scope, options Options, openListener func() net.Listener
 	config := testchain.NewConfig(cmp.Or(options.SampleSize, len(options.Units), 8))
 	config.Schema = *cmp.Or(options.Schema, testutil.RequireValue(tensor.InferSchema(model, tensor.SchemaOptions{})))
 	config.Parameters.RoundPeriod, config.Parameters.MinUpdates = protocol.NewMilliseconds(RoundPeriod), 1
+	config.Parameters.MinRoundDuration = cmp.Or(protocol.NewMilliseconds(options.MinRoundDuration), config.Parameters.MinRoundDuration)
 	config.Parameters.ReleaseInterval = options.ReleaseInterval
 	files := testutil.RequireValue(aggregate.NewInitialFiles(&config.Schema, model.Encode()))
 	var listeners [protocol.DepotCount]*socket
