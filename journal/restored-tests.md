@@ -65,7 +65,7 @@ These failed at d4258c2. 3f0f801 restores them; nobody else has checked that com
 | `TestRaceTellsASlowSourceFromASlowLink` | 1.05 | 1.25 | Three measured sources replace the prior rate. |
 | `TestTwoHostileGroupsCostOneTurnEach` | 1.6 s | 2.50 s | A shorter lead, a comparison of two segments, and a sufficient rate of 1 MB/s. Uploads keep 650 KB/s, which this test does not cover. |
 | `TestLateResponseIsDeclinedIfItWouldRepeatManySegments` beside five silent depots | 2 requests | 1 | An outdated response is requested again at once. |
-| `compact/short-period.toml` with retention 4 | Every audit passes | | **Open:** restored, but not run |
+| `compact/short-period.toml` with retention 4 | Every audit passes | | Restored. With a tenth of the fleet on four cores, all 20 audits passed, in 0.8 to 3.3 s. **Open:** the full size needs several machines; on those four cores every round was void. |
 
 ## Results
 
