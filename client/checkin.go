@@ -22,8 +22,8 @@ import (
 const (
 	// plainCheckInPausePeriods is the number of round periods for which check-ins use TLS after only that worked.
 	plainCheckInPausePeriods = 12
-	// Of the idle units that need a comparison while stores are slow, one in slowComparisonRatio makes it.
-	slowComparisonRatio = 4
+	// After an outage or a timeout, one in comparisonSpreadCount idle units compares depots in each period.
+	comparisonSpreadCount = 4
 )
 
 // WaitForCheckIn is WaitForRound for the unit of Options.UnitKey. If the view announces a next sample
@@ -36,7 +36,8 @@ func (c *Client) WaitForCheckIn(ctx context.Context, afterRound uint64) (*SyncRe
 		return c.WaitForRound(ctx, afterRound)
 	}
 	var checkInTime protocol.Timestamp
-	var hasFailed bool
+	var hasFailed, isSpreading bool
+	comparisonTimeout := c.getFailoverTimeout()
 	return c.syncUntilRound(ctx, afterRound, func(ctx context.Context, afterRound uint64) (*SyncResult, error) {
 		config, err := c.GetConfig(ctx, view.GetState().Config)
 		if err != nil {
@@ -57,16 +58,23 @@ func (c *Client) WaitForCheckIn(ctx context.Context, afterRound uint64) (*SyncRe
 		if hasFailed = err != nil; hasFailed {
 			return nil, err
 		}
-		// A comparison costs the stores ten check-ins, and after a fault the whole fleet needs one. The
-		// handshakes of the sampled units go first, and a slow store gets few others.
-		if nextTime := c.findNextCheckInTime(checkInTime, period, period/10); head != nil && nextTime != checkInTime && !c.isAdoptable(head, afterRound) &&
-			(isAfterOutage || head.getRound() == afterRound || head.isLate && rand.N(slowComparisonRatio) > 0) &&
-			c.isIdleUntil(&head.head.Last, &config.Parameters, nextTime) {
-			checkInTime = nextTime
+		// A comparison costs the stores ten check-ins, and after a fault the whole fleet needs one. An idle
+		// unit can leave it to a later period, so that the handshakes of the sampled units go first.
+		nextTime := c.findNextCheckInTime(checkInTime, period, period/10)
+		isIdle := head != nil && nextTime != checkInTime && !c.isAdoptable(head, afterRound) && c.isIdleUntil(&head.head.Last, &config.Parameters, nextTime)
+		if isIdle && (isAfterOutage || head.getRound() == afterRound || isSpreading && rand.N(comparisonSpreadCount) > 0) {
+			checkInTime, isSpreading = nextTime, isSpreading || isAfterOutage
 			return &SyncResult{}, nil
+		} else if isIdle {
+			var cancel context.CancelFunc
+			ctx, cancel = notify.WithActiveTimeout(ctx, comparisonTimeout)
+			defer cancel()
 		}
 		result, err := c.adoptCheckInHead(ctx, head, afterRound)
-		if hasFailed = err != nil; hasFailed {
+		if isIdle && isOutage(err) {
+			checkInTime, isSpreading, comparisonTimeout = nextTime, true, min(2*comparisonTimeout, maxCheckInInterval)
+			return &SyncResult{}, nil
+		} else if hasFailed = err != nil; hasFailed {
 			return nil, err
 		}
 		last := &result.View.Head.Last
@@ -104,8 +112,6 @@ type checkInSource struct {
 type checkInHead struct {
 	*candidate
 	isPlain bool
-	// isLate is set if three depots, and so an honest one, were slow.
-	isLate bool
 }
 
 func (h *checkInHead) getRound() uint64 { return h.head.Last.State.Round.Number }
@@ -130,12 +136,12 @@ func (c *Client) fetchCheckInHead(ctx context.Context) (result *checkInHead, _ e
 	raceContext, stop := context.WithCancel(ctx)
 	defer stop()
 	m := &comparison{client: c, limits: &timeouts{stall: idleConnectionTimeout}, base: c.GetView()}
-	sources, config, startTime := c.listCheckInSources(), c.getDelayedRaceConfig(), time.Now()
+	sources := c.listCheckInSources()
 	var dialErrors sync.Map
 	var plainFailures []source
 	var needsSync bool
 	_ = hedge.Run(raceContext, hedge.Plan[checkInSource]{ // result and m.failures hold the outcome.
-		Race: flow.NewRace(config), Sources: sources,
+		Race: flow.NewRace(c.getDelayedRaceConfig()), Sources: sources,
 		GetGroup: func(asked checkInSource) int {
 			return slices.IndexFunc(sources, func(other checkInSource) bool {
 				return other.isPlain == asked.isPlain && other.hasGroupOf(asked.source)
@@ -147,8 +153,7 @@ func (c *Client) fetchCheckInHead(ctx context.Context) (result *checkInHead, _ e
 				return err.(error)
 			}
 			head, err := m.fetchSingleHead(ctx, asked)
-			isLate := time.Since(startTime) > protocol.WeakQuorum*config.HedgeDelay
-			return hedge.StoreResult(attempt, &result, &checkInHead{head, asked.isPlain, isLate}, err)
+			return hedge.StoreResult(attempt, &result, &checkInHead{head, asked.isPlain}, err)
 		},
 		OnFailure: func(failed checkInSource, _ int, err error) (time.Duration, bool) {
 			switch networkErr, _ := errors.AsType[*net.OpError](err); {
@@ -213,11 +218,13 @@ func (c *Client) adoptCheckInHead(ctx context.Context, head *checkInHead, afterR
 	return result, err
 }
 
-// isIdleUntil reports whether last, however old, shows that no round samples the unit before endTime.
+// isIdleUntil reports whether last, however old, shows that no round samples the unit before endTime. It is
+// false for a unit that is far behind, whose cancelled sync would waste many bytes.
 func (c *Client) isIdleUntil(last *protocol.HeaderProof, parameters *protocol.Parameters, endTime protocol.Timestamp) bool {
 	unit, known, state := c.unitKey.GetPublicKey(), c.GetView().GetState(), &last.State
 	idleEndTime := state.Round.Deadline
 	if !state.HasNextSample() || state.Config != known.Config || state.TimeOffset != known.TimeOffset ||
+		state.SummaryCount > known.SummaryCount+maxRepeatedSummaries ||
 		state.Round.IsSampled(unit) && c.checkInClock.getTimeUntil(idleEndTime) > 0 {
 		return false
 	} else if !state.IsSampledNext(unit) {

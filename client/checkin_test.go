@@ -344,9 +344,9 @@ func TestOnlySampledUnitsCompareDepotsRightAfterAnOutage(t *testing.T) {
 			} else {
 				seenUnsampled = true
 				testutil.RequireEqual(t, "requests with TLS in the first half of the round", pinnedCount.Load(), 0)
-				u.advanceTime(period * 4 / 10)
+				u.advanceUntilResult(t)
 			}
-			u.requireRound(t, 4)
+			testutil.RequireEqual(t, "results", len(u.results), 1)
 			testutil.RequireEqual(t, "requests with TLS", pinnedCount.Load(), protocol.WeakQuorum)
 		})
 	}
@@ -384,30 +384,40 @@ func TestSlowStoresGetNoHandshakeFromACheckIn(t *testing.T) {
 	})
 }
 
-// The unit has missed a round, and learns from slow stores that it is in neither of the latest samples.
-func TestSlowStoresGetFewComparisonsFromIdleUnits(t *testing.T) {
-	const unitCount = 40
-	var comparedCount int
-	for skippedKeyCount, idleCount := 0, 0; idleCount < unitCount; {
+// advanceUntilResult stays within the number of summaries up to which a unit may defer a comparison.
+func (u *runningUnit) advanceUntilResult(t *testing.T) {
+	t.Helper()
+	for periodCount := 0; len(u.results) == 0; periodCount++ {
+		if periodCount > 30 {
+			t.Fatalf("unit has not compared depots in %d periods", periodCount)
+		}
+		u.advanceTime(period)
+	}
+}
+
+// The unit has missed a round, and is in neither of the latest samples. Only handshakes are slow.
+func TestIdleUnitAbandonsASlowComparison(t *testing.T) {
+	for skippedKeyCount, isIdle := 0, false; !isIdle; skippedKeyCount++ {
 		runUnitAfter(t, protocol.Version2, false, skippedKeyCount, 0, func(t *testing.T, u *runningUnit) {
-			var pinnedCount atomic.Int64
-			setFaults(u.network.Stores[:], delayResponses(4*time.Second, &pinnedCount))
 			u.network.FinishRounds(2)
-			if state := u.network.GetHead().Last.State; state.Round.IsSampled(u.key) || state.IsSampledNext(u.key) {
-				skippedKeyCount++
+			state := u.network.GetHead().Last.State
+			if isIdle = !state.Round.IsSampled(u.key) && !state.IsSampledNext(u.key); !isIdle {
 				return
 			}
-			u.advanceTime(period * 19 / 10)
-			idleCount, comparedCount = idleCount+1, comparedCount+int(min(1, pinnedCount.Load()))
-			if len(u.results) == 0 {
-				setFaults(u.network.Stores[:], nil)
-				u.advanceTime(period)
-			}
-			testutil.RequireEqual(t, "results", len(u.results), 1)
+			var pinnedCount atomic.Int64
+			setFaults(u.network.Stores[:], func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+				if request.TLS == nil {
+					honest.ServeHTTP(writer, request)
+					return
+				}
+				delayResponses(12*time.Second, &pinnedCount)(writer, request, honest)
+			})
+			u.advanceTime(period * 2)
+			u.requireRound(t, 0)
+			testutil.RequireEqual(t, "requests with TLS", pinnedCount.Load(), protocol.WeakQuorum)
+			testutil.RequireEqual(t, "connection count", u.connectionCount.Load(), 0)
+			u.advanceUntilResult(t)
 		})
-	}
-	if comparedCount > unitCount*2/3 {
-		t.Errorf("%d of %d units compared depots, expected about a quarter", comparedCount, unitCount)
 	}
 }
 
