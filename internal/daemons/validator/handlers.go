@@ -60,36 +60,42 @@ func (v *Validator) serveEntries(writer http.ResponseWriter, request *http.Reque
 	if err != nil {
 		return err
 	}
-	ctx, limits := request.Context(), &v.depots[depotIndex]
+	sender, _ := transport.GetPeerKey(request)
+	for reader := bufio.NewReader(request.Body); ; {
+		if _, err := reader.Peek(1); errors.Is(err, io.EOF) {
+			writer.WriteHeader(http.StatusAccepted)
+			return nil
+		} else if err != nil {
+			return protocol.Errorf(protocol.CodeTruncated, "read entry frame: %v", err)
+		} else if err := v.acceptEntryBatch(request.Context(), depotIndex, sender, reader); err != nil {
+			return err
+		}
+	}
+}
+
+func (v *Validator) acceptEntryBatch(ctx context.Context, depotIndex int, sender protocol.PublicKey, reader *bufio.Reader) error {
+	limits := &v.depots[depotIndex]
 	errCanceled := protocol.Errorf(protocol.CodeOverloaded, "request was canceled before its entries were queued")
 	if limits.submissions.Acquire(ctx, 1) != nil {
 		return errCanceled
 	}
 	defer limits.submissions.Release(1)
-	sender, _ := transport.GetPeerKey(request)
-	for reader := bufio.NewReader(request.Body); ; {
-		entries, size, err := readEntryBatch(reader)
-		if err != nil {
-			return err
-		}
-		if size == 0 {
-			writer.WriteHeader(http.StatusAccepted)
-			return nil
-		}
-		entries = v.verifier.filterSubmission(v.view.Load().snapshot, entries, v.readClocks().Wall)
-		if len(entries) > 0 && v.enqueueInput(ctx, sender, &engine.Message{Entries: entries}, limits.inputQuota, size) != nil {
-			return errCanceled
-		}
+	entries, size, err := readEntryBatch(reader)
+	if err != nil {
+		return err
 	}
+	entries = v.verifier.filterSubmission(v.view.Load().snapshot, entries, v.readClocks().Wall)
+	if len(entries) > 0 && v.enqueueInput(ctx, sender, &engine.Message{Entries: entries}, limits.inputQuota, size) != nil {
+		return errCanceled
+	}
+	return nil
 }
 
-// readEntryBatch returns size 0 at the end of the body.
-func readEntryBatch(reader io.Reader) (entries []protocol.Entry, size int, _ error) {
-	for len(entries) < maxEntryBatchLength && size < maxEntrySize {
+// readEntryBatch waits for no further frame after the first, because a store keeps its request open.
+func readEntryBatch(reader *bufio.Reader) (entries []protocol.Entry, size int, _ error) {
+	for len(entries) < maxEntryBatchLength && size < maxEntrySize && reader.Buffered() > 0 {
 		frame, err := protocol.ReadFrame(reader, maxEntrySize)
-		if errors.Is(err, io.EOF) {
-			break
-		} else if protocol.GetErrorCode(err) != "" {
+		if protocol.GetErrorCode(err) != "" {
 			return nil, 0, err
 		} else if err != nil {
 			return nil, 0, protocol.Errorf(protocol.CodeTruncated, "read entry frame: %v", err)

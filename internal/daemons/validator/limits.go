@@ -44,7 +44,7 @@ const (
 	// A request is verified and passed to the engine in batches of at most
 	// maxEntryBatchLength entries. A batch also ends once it has maxEntrySize bytes.
 	maxEntryBatchLength = 256
-	// maxSubmissionsPerDepot limits the concurrent requests to httpapi.PathEntries; further
+	// maxSubmissionsPerDepot limits the batches of httpapi.PathEntries in progress; further
 	// ones wait.
 	maxSubmissionsPerDepot = 8
 	// verificationCacheLength covers the updates of the largest sample.

@@ -1,6 +1,7 @@
 package validator
 
 import (
+	"bufio"
 	"bytes"
 	"errors"
 	"flag"
@@ -200,7 +201,9 @@ func FuzzReadEntryBatch(f *testing.F) {
 	f.Add(encodeEntries(ledger.CertifyUpdates(2)...))
 	f.Add([]byte{0, 0, 0, 0})
 	f.Fuzz(func(t *testing.T, body []byte) {
-		entries, _, err := readEntryBatch(bytes.NewReader(body))
+		reader := bufio.NewReader(bytes.NewReader(body))
+		_, _ = reader.Peek(1) // An empty body gives no entries.
+		entries, _, err := readEntryBatch(reader)
 		if err != nil && protocol.GetErrorCode(err) == "" || !bytes.HasPrefix(body, encodeEntries(entries...)) {
 			t.Fatalf("body %x gave %d entries and error %v, expected a prefix of the body or a typed error", body, len(entries), err)
 		}

@@ -41,10 +41,13 @@ const (
 
 // Limits on submitting entries.
 const (
-	// maxBatchSize is the size from which a request takes no further entry.
+	// maxBatchSize is the size from which a batch takes no further entry.
 	maxBatchSize = 512 << 10
-	// requestsPerBlockInterval limits the requests to one validator per min_block_interval.
-	requestsPerBlockInterval = 3
+	// batchesPerBlockInterval limits the batches to one validator per min_block_interval.
+	batchesPerBlockInterval = 3
+	// submissionDuration is the time for which a request takes further batches. Only its response shows
+	// that the connection works.
+	submissionDuration = stallTimeout / 2
 	// submitTimeout limits one request.
 	submitTimeout = 20 * time.Second
 	// resendCheckInterval is the resolution of resendBackoff.

@@ -3,6 +3,7 @@ package mirror
 import (
 	"bytes"
 	"context"
+	"io"
 	"net/http"
 	"sync"
 	"time"
@@ -19,7 +20,7 @@ import (
 
 // Submitter sends entries to all validators until the mirror shows them committed or
 // obsolete. Each validator has its own queue and connection, so a slow one delays no other.
-// Requests to a validator are a fraction of min_block_interval apart, so batches grow with the load.
+// Batches to a validator are a fraction of min_block_interval apart, so they grow with the load.
 type Submitter struct {
 	mirror *Mirror
 	// wakeups signals the sender of each depot that its queue may have entries.
@@ -200,27 +201,45 @@ func (m *Mirror) CheckProposal(proposal *protocol.SignedProposal) error {
 	return snapshot.CheckProposal(proposal, protocol.NewTimestamp(m.GetLedgerTime()))
 }
 
-// sendQueue drops the batch of a failed request; resendEntries queues its entries again.
+// sendQueue drops the batches of a failed request; resendEntries queues their entries again.
 func (s *Submitter) sendQueue(ctx context.Context, client *transport.Client, depotIndex int) {
-	var nextTime time.Time
-	for notify.WaitForChannel(ctx, s.wakeups[depotIndex]) == nil && notify.WaitForDuration(ctx, time.Until(nextTime)) == nil {
-		batch := s.takeBatch(depotIndex)
-		if len(batch) == 0 {
-			continue
-		}
-		snapshot := s.mirror.GetSnapshot()
-		target := getValidatorTarget(&snapshot.Roster[depotIndex])
-		nextTime = time.Now().Add(snapshot.Config.Parameters.MinBlockInterval.ToDuration() / requestsPerBlockInterval)
-		request := transport.Request{Method: http.MethodPost, Path: httpapi.PathEntries, Body: bytes.NewReader(batch)}
+	for nextTime := (time.Time{}); notify.WaitForChannel(ctx, s.wakeups[depotIndex]) == nil && notify.WaitForDuration(ctx, time.Until(nextTime)) == nil; {
 		// The total timeout keeps a validator that reads slowly from pinning a growing queue.
 		requestContext, cancel := context.WithTimeout(ctx, submitTimeout)
-		_, err := client.Fetch(requestContext, target, request, httpapi.MaxProofSize)
-		cancel()
-		if err != nil {
-			s.mirror.options.Logger.Debug("submission failed", "depot", depotIndex, "error", err)
+		bodyContext, endBody := context.WithTimeout(requestContext, submissionDuration)
+		body := &submissionBody{submitter: s, depotIndex: depotIndex, ctx: bodyContext}
+		s.wakeSender(depotIndex)
+		request := transport.Request{Method: http.MethodPost, Path: httpapi.PathEntries, Body: body}
+		_, err := client.Fetch(requestContext, getValidatorTarget(&s.mirror.GetSnapshot().Roster[depotIndex]), request, httpapi.MaxProofSize)
+		if err != nil || bodyContext.Err() == nil {
+			s.mirror.options.Logger.Debug("submission failed or ended early", "depot", depotIndex, "error", err)
+			s.takeBatch(depotIndex) // The queue of a dead validator would grow.
 			nextTime = time.Now().Add(reconnectDelay)
 		}
+		endBody()
+		cancel()
 	}
+}
+
+// submissionBody streams the batches of one queue until ctx ends. A spread update then costs each
+// validator one read instead of a request.
+type submissionBody struct {
+	submitter  *Submitter
+	depotIndex int
+	ctx        context.Context
+	unread     bytes.Reader
+	nextTime   time.Time
+}
+
+func (b *submissionBody) Read(buffer []byte) (int, error) {
+	for s := b.submitter; b.unread.Len() == 0; {
+		if notify.WaitForDuration(b.ctx, time.Until(b.nextTime)) != nil || notify.WaitForChannel(b.ctx, s.wakeups[b.depotIndex]) != nil {
+			return 0, io.EOF
+		}
+		b.unread.Reset(s.takeBatch(b.depotIndex))
+		b.nextTime = time.Now().Add(s.mirror.GetSnapshot().Config.Parameters.MinBlockInterval.ToDuration() / batchesPerBlockInterval)
+	}
+	return b.unread.Read(buffer)
 }
 
 // takeBatch removes entries from a queue, and returns the frames of those still pending.

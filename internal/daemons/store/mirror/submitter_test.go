@@ -2,7 +2,6 @@ package mirror_test
 
 import (
 	"fmt"
-	"io"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -79,13 +78,17 @@ func TestSubmitterSendsALoneEntryAtOnceAndBatchesABurst(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		network := startNetwork(t, 0b1)
-		var requestCount, receivedSize atomic.Int64
+		var requestCount, readCount, receivedSize atomic.Int64
 		network.StartServer(network.Network.Genesis.Depots[1].Endpoints.ValidatorAddress, transport.ServerOptions{
 			Key: network.ValidatorKeys[1],
 			Handler: http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
 				if request.Method == http.MethodPost {
 					requestCount.Add(1)
-					receivedSize.Add(testutil.RequireValue(io.Copy(io.Discard, request.Body)))
+					buffer := make([]byte, 1<<20)
+					for size, _ := request.Body.Read(buffer); size > 0; size, _ = request.Body.Read(buffer) {
+						readCount.Add(1)
+						receivedSize.Add(int64(size))
+					}
 				}
 			}),
 		})
@@ -98,10 +101,10 @@ func TestSubmitterSendsALoneEntryAtOnceAndBatchesABurst(t *testing.T) {
 			testutil.RequireNoError(t, submitter.Submit(entry))
 			expectedSize += len(protocol.AppendFrame(nil, protocol.Encode(&entry)))
 			time.Sleep(interval / 40)
-			testutil.RequireEqual(t, "requests during the burst", requestCount.Load(), 1)
+			testutil.RequireEqual(t, "batches during the burst", readCount.Load(), 1)
 		}
 		time.Sleep(interval / 4)
-		testutil.RequireEqual(t, "requests after the burst", requestCount.Load(), 2)
+		testutil.RequireEqual(t, "requests after the burst", requestCount.Load(), 1)
 		testutil.RequireEqual(t, "submitted bytes", receivedSize.Load(), int64(expectedSize))
 	})
 }
