@@ -40,7 +40,8 @@ const (
 	copyDeviationExponent = 0.9
 )
 
-// The oldest past copy has pastCopyAgeFactor times the mean age, which covers all but 0.25% of the units.
+// The oldest past copy has pastCopyAgeFactor times the mean age, which covers all but 0.25% of the units,
+// but at most maxPastCopyCount rounds. A unit that draws a higher age holds the oldest copy.
 const (
 	pastCopyAgeFactor = 6
 	minPastCopyCount  = 60
@@ -48,14 +49,11 @@ const (
 )
 
 func (s *Scenario) countPastCopies() int {
-	return max(minPastCopyCount, pastCopyAgeFactor*s.Fleet.UnitCount/int(max(1, s.Rounds.SampleSize)))
+	return min(max(minPastCopyCount, pastCopyAgeFactor*s.Fleet.UnitCount/int(max(1, s.Rounds.SampleSize))), maxPastCopyCount)
 }
 
 func (s *Scenario) validateCopies() error {
-	if s.Fleet.Copies == copiesSteady {
-		return checkRange("the number of past copies for fleet.units and rounds.sample_size", s.countPastCopies(), 1, maxPastCopyCount)
-	}
-	if !slices.Contains([]string{"", copiesNone, copiesKept}, s.Fleet.Copies) {
+	if !slices.Contains([]string{"", copiesNone, copiesKept, copiesSteady}, s.Fleet.Copies) {
 		return fmt.Errorf("fleet.copies is %q, expected %q, %q or %q", s.Fleet.Copies, copiesNone, copiesKept, copiesSteady)
 	}
 	return nil
