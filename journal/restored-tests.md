@@ -56,7 +56,7 @@ timeout of 0.2 s and accepts none; its first 120 rounds saved 99.88%.
 
 ## Limits that need the new transfers
 
-These failed at d4258c2. 3f0f801 restores them; nobody else has checked that commit yet.
+These failed at d4258c2. 3f0f801 restores them, and the independent check found it as strict as the originals. No limit is still waiting.
 
 | Test | Limit | Measured before | Fix |
 | --- | --- | --- | --- |
@@ -65,7 +65,7 @@ These failed at d4258c2. 3f0f801 restores them; nobody else has checked that com
 | `TestRaceTellsASlowSourceFromASlowLink` | 1.05 | 1.25 | Three measured sources replace the prior rate. |
 | `TestTwoHostileGroupsCostOneTurnEach` | 1.6 s | 2.50 s | A shorter lead, a comparison of two segments, and a sufficient rate of 1 MB/s. Uploads keep 650 KB/s, which this test does not cover. |
 | `TestLateResponseIsDeclinedIfItWouldRepeatManySegments` beside five silent depots | 2 requests | 1 | An outdated response is requested again at once. |
-| `compact/short-period.toml` with retention 4 | Every audit passes | | Restored. With a tenth of the fleet on four cores, all 20 audits passed, in 0.8 to 3.3 s. **Open:** the full size needs several machines; on those four cores every round was void. |
+| `compact/short-period.toml` with retention 4 | Every audit passes | | Restored. It passed on seven separate machines at a period of 4 s: 30 rounds, two hostile depots, no violation, and every audit passed. On four cores, only a tenth of the fleet had passed. |
 
 ## Results
 
@@ -84,4 +84,7 @@ The restored tests ran on 32 cores at load averages of 40 to 170. Failures:
 | `TestHostileHoldersCannotCloseTheWindowBesideASuspectHonestOne` | d4258c2 doubled its 200 jobs, which took up to 1.13 times the link's time, limit 1.10. Restored with its four attestation delays: at most 1.08, since [holders earn their replicas](self-clocked-transfers.md#holders-earn-their-replicas). |
 | `TestHostileDepotsProlongABurstLittleMoreThanDeadOnes`, `TestThinLinksOfUnequalDepotsStayBusy` | Deleted with `transfersim`. Restored with their limits and the search, on a model of the new transfers. Thin links took 22.4, 24.5 and 25.0 s with three seeds, limit 23. The test now runs all three, in under 19 s. |
 | `TestResponsesArePacedOrRefusedBeforeTheirFirstByte` | It failed in 4 of 150 runs, because up to nine readers started within the unused time of an idle link. A long read now forfeits that time: 0 of 600. |
+| `TestSlowHoldersThatAreNeededFinish` | d4258c2 gave it a second fast holder, because the original took 40.8 s, limit 25: no replica was late before two attestations. They are now also due after twice the time of the first. The original workload takes 22.9 s. |
+| `TestHolderThatWastedAReplicaIsTriedAgainOnlyAfterAPause` | d4258c2 replaced it, because a holder that never attests got 9 offers in 60 s, limit 1. Restored: a holder that withholds the attestation of a complete replica, after a minute without any, pauses for a minute. The same pause after any waste prolonged the simulated round beside throttling depots from 26.6-27.5 to 28.9-29.6 s. |
+| `TestAdmissionFollowsOnlyTheIncomingLinksThatAreNeeded` | d4258c2 allowed 60 running jobs instead of 10, and averaged the rate over 30 s instead of 10. Both are restored for the original workload, in which a blob arrives at once: 5 or 6 jobs run. A unit now waits for proofs, so its job runs during its upload with at most 8 of 61 segments under way, and 10 jobs would not bound the same queue. That workload has the same rate limits, at most 10 blobs of unacknowledged bytes (measured: 5.3), and the measured 42 jobs. The driver now writes at most 7 segments at once, as a store does; with one acknowledgement for 45 segments, three thin links carried 53 blobs, limit 54. |
 | `waitForProgress` of the simulation | 75b83e0 dropped its last entry. Restored. |

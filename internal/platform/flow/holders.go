@@ -18,6 +18,9 @@ type holder struct {
 	// falls with each timely attestation.
 	wasteScore int
 	wasteTime  time.Time
+	// attestationTime is that of its latest valid attestation, timely or not. At withholdingTime, it
+	// was last overtaken with a complete replica.
+	attestationTime, withholdingTime time.Time
 	// attestedSize is the number of bytes that it has attested in time, in this round and after wasteTime.
 	attestedSize int
 	// isSlow is set while delay exceeds that of the fastest holder without waste by maxExtraDelay.
@@ -35,6 +38,14 @@ func (h *holder) getLoad(addedSize int) float64 {
 // recordWaste ranks the holder after the depot with spareScore that replaces it.
 func (h *holder) recordWaste(now time.Time, spareScore int) {
 	h.wasteScore, h.wasteTime, h.attestedSize = min(maxWasteScore, max(h.wasteScore, spareScore)+wasteScoreStep), now, 0
+}
+
+// getPause returns the time after wasteTime in which the holder gets a replica only if it is needed.
+func (h *holder) getPause() time.Duration {
+	if h.withholdingTime.Sub(h.attestationTime) > maxHolderPause {
+		return maxHolderPause
+	}
+	return time.Duration(h.wasteScore) * pausePerWasteScore
 }
 
 // isTrusted reports whether a depot may get the replica of job. One that has wasted replicas gets twice
@@ -55,7 +66,7 @@ func (r *Replication) isTrusted(now time.Time, job *Job, depotIndex int) bool {
 			usableCount++
 		}
 	}
-	hasPaused := now.Sub(candidate.wasteTime) > time.Duration(candidate.wasteScore)*pausePerWasteScore
+	hasPaused := now.Sub(candidate.wasteTime) > candidate.getPause()
 	return betterCount < job.HolderCount || candidate.selectedCount == 0 && (hasPaused || usableCount < job.HolderCount)
 }
 

@@ -33,10 +33,12 @@ type Job struct {
 	// batchTimes holds, for each segment of a batch, when the batch began.
 	batchTimes []time.Time
 	// progressTimes holds, for each segment and then for the attestation, when all but MaxFaultyDepots
-	// of the required holders had acknowledged it.
+	// of the required holders had acknowledged it, or when the attestation became due.
 	progressTimes []time.Time
 	replicas      [protocol.DepotCount]replica
-	attested      protocol.DepotSet
+	// attested has been nonempty since attestationTime.
+	attested        protocol.DepotSet
+	attestationTime time.Time
 }
 
 // replica is the state of a job at one depot.
@@ -127,6 +129,10 @@ func (j *Job) updateProgress(now time.Time) {
 		}
 		slices.Sort(positions[:])
 		position = min(position, positions[len(positions)-honestCount])
+	}
+	// Attestations are also due after twice the time of the first, so a slow second one does not delay the duplicates.
+	if position == j.SegmentCount && j.attested != 0 && now.Sub(j.attestationTime) >= j.attestationTime.Sub(j.batchTimes[position-1]) {
+		position++
 	}
 	for len(j.progressTimes) < position {
 		j.progressTimes = append(j.progressTimes, now)

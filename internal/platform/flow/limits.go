@@ -177,11 +177,12 @@ const (
 	maxHolderLoad = 1.5
 	// initialCredit is the backlog of a holder before its first attestation, 100 ms of 1,000 Mbit/s.
 	initialCredit = 12 << 20
-	// A wasted replica takes wasteScoreStep timely ones to make up for, and the pause of a depot that
-	// attests none grows to 10 s.
+	// A wasted replica takes wasteScoreStep timely ones to make up for, and the pause of a depot grows
+	// to 10 s. It is maxHolderPause if the depot withholds an attestation after that long without any.
 	wasteScoreStep     = 8
 	maxWasteScore      = wasteScoreStep * wasteScoreStep
 	pausePerWasteScore = 150 * time.Millisecond
+	maxHolderPause     = time.Minute
 )
 
 // offerBackoff separates the offers of one job to one depot.

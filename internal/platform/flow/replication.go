@@ -113,7 +113,7 @@ func (r *Replication) EndOffer(now time.Time, job *Job, depotIndex int, outcome 
 	ended, other, attested := &job.replicas[depotIndex], &r.holders[depotIndex], job.attested
 	switch {
 	case outcome == OutcomeAttested:
-		attested = attested.Add(depotIndex)
+		attested, other.attestationTime, job.attestationTime = attested.Add(depotIndex), now, cmp.Or(job.attestationTime, now)
 		if ended.isSelected && !ended.isOvertaken {
 			other.wasteScore, other.attestedSize = max(0, other.wasteScore-1), other.attestedSize+job.getSize()
 		}
@@ -252,6 +252,9 @@ func (r *Replication) markOvertakenReplica(now time.Time, job *Job, maxLag, maxD
 		lag = max(lag-min(spareDelay, maxDelay)*time.Duration(late.ackedCount)/maxUploadWindow, min(lag, now.Sub(late.ackTime)))
 		if lag > maxLag+spareDelay && (rank.wasteScore <= r.holders[depotIndex].wasteScore || lag > 2*maxLag) {
 			late.isOvertaken = true
+			if late.ackedCount == job.SegmentCount {
+				r.holders[depotIndex].withholdingTime = now
+			}
 			r.holders[depotIndex].recordWaste(now, rank.wasteScore)
 			return
 		}

@@ -14,6 +14,8 @@ const (
 	testBlobSize     = testSegmentCount * protocol.SegmentSize
 	testRoundTrip    = 20 * time.Millisecond
 	testLinkRate     = 125e6
+	// testWriteSegmentCount limits the segments of one write and so of one acknowledgement, as in a store.
+	testWriteSegmentCount = 7
 )
 
 // simulatedLink is a queue that drains at rate bytes per second.
@@ -96,7 +98,7 @@ func (d *replicationDriver) continueUpload(upload *simulatedUpload) {
 
 func (d *replicationDriver) sendSegments(upload *simulatedUpload, depotIndex int) {
 	other := &d.depots[depotIndex]
-	startIndex, endIndex := upload.TakeSegments(depotIndex, testSegmentCount)
+	startIndex, endIndex := upload.TakeSegments(depotIndex, testWriteSegmentCount)
 	if upload.hasCompleted || upload.isOffered[depotIndex] && startIndex == endIndex {
 		return
 	}
@@ -133,6 +135,7 @@ func (d *replicationDriver) sendSegments(upload *simulatedUpload, depotIndex int
 	if heldCount == testSegmentCount {
 		d.schedule(reportTime.Add(other.resultDelay), endOffer)
 	}
+	d.sendSegments(upload, depotIndex)
 }
 
 func (d *replicationDriver) runFor(duration time.Duration) {
@@ -222,6 +225,33 @@ func TestHostileHoldersCannotCloseTheWindowBesideASuspectHonestOne(t *testing.T)
 	}
 }
 
+func TestHolderThatWastedAReplicaIsTriedAgainOnlyAfterAPause(t *testing.T) {
+	d := newReplicationDriver()
+	d.depots[1].resultDelay = time.Hour
+	for range 60 {
+		d.addUploads(1, 4)
+		d.runFor(time.Second)
+	}
+	countBeforePause := d.depots[1].offerCount
+	d.runFor(10 * time.Second)
+	d.runJobs(1)
+	if countBeforePause != 1 || d.depots[1].offerCount != 2 {
+		t.Errorf("holder had %d offers before the pause and %d after it, expected 1 and 2", countBeforePause, d.depots[1].offerCount)
+	}
+}
+
+func TestHolderThatAttestedRecentlyIsUsedAgainWithinSeconds(t *testing.T) {
+	d := newReplicationDriver()
+	d.runJobs(1)
+	d.depots[1].resultDelay = time.Hour
+	d.runJobs(1)
+	d.depots[1].resultDelay = 0
+	d.runJobs(10)
+	if offerCount := d.depots[1].offerCount; offerCount <= 2 {
+		t.Errorf("holder got %d offers, expected more than the 2 before its pause", offerCount)
+	}
+}
+
 func TestDepotThatWastedReplicasIsUsedAgainOnceItAttests(t *testing.T) {
 	d := newReplicationDriver()
 	d.depots[1].resultDelay = time.Hour
@@ -258,7 +288,6 @@ func TestSlowHoldersThatAreNeededFinish(t *testing.T) {
 		for depotIndex, delay := range []time.Duration{0, time.Hour, time.Hour, time.Second, 20 * time.Second, 20 * time.Second, 20 * time.Second} {
 			d.depots[depotIndex].resultDelay = delay
 		}
-		d.depots[4].resultDelay = time.Second // Two attestations show that the others are late.
 		d.addUploads(1, holderCount)
 		d.runFor(25 * time.Second)
 		if offerCounts := d.listOfferCounts(); d.certifiedCount != 1 || slices.Max(offerCounts[:]) != 1 {
@@ -295,20 +324,44 @@ func TestResumedJobSendsOnlyWhatItsHoldersLack(t *testing.T) {
 	}
 }
 
+// countUnacknowledgedBlobs returns the received bytes, in blobs, that a selected holder has yet to acknowledge.
+func (d *replicationDriver) countUnacknowledgedBlobs() (blobCount float64) {
+	for _, job := range d.jobs {
+		ackedCount := job.receivedCount
+		for _, offered := range &job.replicas {
+			if offered.isSelected && !offered.isOvertaken {
+				ackedCount = min(ackedCount, offered.ackedCount)
+			}
+		}
+		blobCount += float64(job.receivedCount-ackedCount) / testSegmentCount
+	}
+	return blobCount
+}
+
 func TestAdmissionFollowsOnlyTheIncomingLinksThatAreNeeded(t *testing.T) {
 	const fullCount = 10 * testLinkRate / (4 * testBlobSize)
-	// Each thin link receives two blobs a second.
-	for thinCount, expectedCount := range []float64{fullCount, fullCount, fullCount, 3 * 20} {
-		d := newReplicationDriver()
-		for index := range thinCount {
-			d.depots[1+index].link.rate = 2 * testBlobSize
-		}
-		d.addUploads(1000, 4)
-		d.runFor(10 * time.Second)
-		d.certifiedCount = 0
-		d.runFor(30 * time.Second)
-		if count := float64(d.certifiedCount) / 3; count < 0.9*expectedCount || count > 1.1*expectedCount || len(d.jobs) > 60 {
-			t.Errorf("%d thin links: %.0f jobs were certified in 10 s and %d run, expected %.0f and at most 60", thinCount, count, len(d.jobs), expectedCount)
+	// A unit that waits for proofs has at most maxUploadWindow segments under way, so more of its jobs run.
+	for waitsForProofs, maxJobCount := range map[bool]int{false: 10, true: 42} {
+		// Each thin link receives two blobs a second.
+		for thinCount, expectedCount := range []float64{fullCount, fullCount, fullCount, 3 * 20} {
+			d := newReplicationDriver()
+			for index := range thinCount {
+				d.depots[1+index].link.rate = 2 * testBlobSize
+			}
+			d.addUploads(1000, 4)
+			for _, upload := range d.waiting {
+				if !waitsForProofs {
+					upload.heldCounts[0] = testSegmentCount
+				}
+			}
+			d.runFor(10 * time.Second)
+			d.certifiedCount = 0
+			d.runFor(10 * time.Second)
+			count, blobCount := float64(d.certifiedCount), d.countUnacknowledgedBlobs()
+			if count < 0.9*expectedCount || count > 1.1*expectedCount || len(d.jobs) > maxJobCount || blobCount > 10 {
+				t.Errorf("%d thin links, waitsForProofs %t: %.0f jobs were certified in 10 s and %d run with %.1f unacknowledged blobs, expected %.0f, at most %d and at most 10",
+					thinCount, waitsForProofs, count, len(d.jobs), blobCount, expectedCount, maxJobCount)
+			}
 		}
 	}
 }
