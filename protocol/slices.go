@@ -53,17 +53,22 @@ func (s *Schema) SelectSlice(roundNumber uint64, baseModel Hash, unit PublicKey)
 	return int(digest[0]) % s.CountSlices()
 }
 
-// Minimums for one slice of a default encoding. With them, the mean held-out loss of a model with 25,000
-// parameters was within 1% of that of EncodingRotated1Bit in usual rounds, and within 2.5% with MinUpdates.
+// Minimums for one slice of a default encoding. They keep the held-out loss within 1% of that of
+// EncodingRotated1Bit in usual rounds, and within 2.5% with MinUpdates. A model with fewer than
+// minLargeModelLength weights needs twice as many, because the same noise costs it more loss.
 const (
 	minSampleSizePerSlice = 250
 	minUpdatesPerSlice    = 62
+	minLargeModelLength   = 2_000_000
 )
 
-// SelectDefaultEncoding returns the rotated encoding with the most slices that p supports in a
+// SelectDefaultEncoding returns the rotated encoding with the most slices that c supports in a
 // network of unitCount units.
-func (p *Parameters) SelectDefaultEncoding(unitCount int) Encoding {
-	maxSliceCount := min(min(int(p.SampleSize), unitCount)/minSampleSizePerSlice, int(p.MinUpdates)/minUpdatesPerSlice)
+func (c *Config) SelectDefaultEncoding(unitCount int) Encoding {
+	maxSliceCount := min(min(int(c.Parameters.SampleSize), unitCount)/minSampleSizePerSlice, int(c.Parameters.MinUpdates)/minUpdatesPerSlice)
+	if !slices.ContainsFunc(c.Schema.CountGroupElements(), func(elementCount int) bool { return elementCount >= minLargeModelLength }) {
+		maxSliceCount /= 2
+	}
 	for _, encoding := range []Encoding{EncodingSliced8, EncodingSliced4, EncodingSliced2} {
 		if encoding.GetSliceCount() <= maxSliceCount {
 			return encoding

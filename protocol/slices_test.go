@@ -28,14 +28,20 @@ func TestSliceIsUniformInEachInput(t *testing.T) {
 	}
 }
 
-func TestDefaultEncodingFollowsSampleSizeAndMinUpdates(t *testing.T) {
-	for sizes, expected := range map[[2]uint32]protocol.Encoding{
-		{1, 1}: "1bit", {499, 499}: "1bit", {500, 125}: "1bit/2", {1999, 500}: "1bit/4", {2000, 500}: "1bit/8",
-		{2000, 250}: "1bit/4", {2000, 100}: "1bit", {30_000, 7500}: "1bit/8",
+func TestDefaultEncodingFollowsSampleSizeMinUpdatesAndModelSize(t *testing.T) {
+	for sizes, expected := range map[[2]uint32][2]protocol.Encoding{
+		{1, 1}: {"1bit", "1bit"}, {499, 499}: {"1bit", "1bit"}, {500, 125}: {"1bit/2", "1bit"}, {1999, 500}: {"1bit/4", "1bit/2"},
+		{2000, 500}: {"1bit/8", "1bit/4"}, {2000, 250}: {"1bit/4", "1bit/2"}, {2000, 100}: {"1bit", "1bit"}, {4000, 1000}: {"1bit/8", "1bit/8"},
+		{30_000, 7500}: {"1bit/8", "1bit/8"},
 	} {
-		parameters := protocol.Parameters{SampleSize: sizes[0], MinUpdates: sizes[1]}
-		if actual := parameters.SelectDefaultEncoding(protocol.MaxUnitCount); actual != expected {
-			t.Errorf("default encoding for sample_size and min_updates %v is %s, expected %s", sizes, actual, expected)
+		for index, weightCount := range []uint32{2_000_000, 1_999_999} {
+			config := protocol.Config{
+				Parameters: protocol.Parameters{SampleSize: sizes[0], MinUpdates: sizes[1]},
+				Schema:     protocol.Schema{Tensors: []protocol.TensorSpec{{Shape: []uint32{weightCount}}}, Groups: make([]protocol.GroupSpec, 1)},
+			}
+			if actual := config.SelectDefaultEncoding(protocol.MaxUnitCount); actual != expected[index] {
+				t.Errorf("default encoding for %d weights, sample_size and min_updates %v is %s, expected %s", weightCount, sizes, actual, expected[index])
+			}
 		}
 	}
 }

@@ -89,7 +89,7 @@ func (s *Settings) buildConfig() (config *protocol.Config, err error) {
 		parameters.L2Bounds = append(parameters.L2Bounds, protocol.NewFloat32(bound))
 	}
 	parameters.SampleSize, parameters.MinUpdates, parameters.TrainerConfig = s.SampleSize, max(1, s.SampleSize/4), s.TrainerConfig
-	if err := config.Schema.SelectEncodings(s.EncodingName, parameters.SelectDefaultEncoding(cmp.Or(len(s.Stops), s.StopCount))); err != nil {
+	if err := config.Schema.SelectEncodings(s.EncodingName, config.SelectDefaultEncoding(cmp.Or(len(s.Stops), s.StopCount))); err != nil {
 		return nil, err
 	}
 	config.SelectDefaultCopies()

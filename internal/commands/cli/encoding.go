@@ -50,10 +50,10 @@ func printUpdateSizeEffect(writer io.Writer, current *protocol.Config, proposal 
 	if err != nil || merged.Validate() != nil {
 		return
 	}
-	supported := merged.Parameters.SelectDefaultEncoding(protocol.MaxUnitCount)
+	supported := merged.SelectDefaultEncoding(protocol.MaxUnitCount)
 	for _, group := range merged.Schema.Groups {
 		if group.Encoding.GetSliceCount() > supported.GetSliceCount() {
-			printLine(writer, "warning: sample_size %d and min_updates %d support at most encoding %s, so group %s learns more slowly with encoding %s",
+			printLine(writer, "warning: sample_size %d and min_updates %d support at most encoding %s for this model size, so group %s learns more slowly with encoding %s",
 				merged.Parameters.SampleSize, merged.Parameters.MinUpdates, supported, group.Name, group.Encoding)
 		}
 	}

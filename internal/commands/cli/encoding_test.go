@@ -37,7 +37,7 @@ func TestProposalsSelectEncodings(t *testing.T) {
 			},
 			protocol.Version3: {
 				"encoding weights 1bit/8":          {exitSuccess, "to 18 B"},
-				"encoding weights 1bit/2":          {exitSuccess, "support at most encoding 1bit, so group weights learns more slowly"},
+				"encoding weights 1bit/2":          {exitSuccess, "support at most encoding 1bit for this model size, so group weights learns more slowly"},
 				"replace-model large --l2-bound 1": {exitSuccess, "encoding 1bit\n"},
 			},
 		} {
@@ -62,7 +62,7 @@ func TestDefaultEncodingFollowsVersionAndUnitCount(t *testing.T) {
 		unitCount int
 		expected  protocol.Encoding
 	}{
-		{protocol.Version3, 20_000, protocol.EncodingSliced8}, {protocol.Version3, 600, protocol.EncodingSliced2},
+		{protocol.Version3, 20_000, protocol.EncodingSliced4}, {protocol.Version3, 1200, protocol.EncodingSliced2},
 		{protocol.Version2, 20_000, protocol.EncodingRotated1Bit}, {protocol.Version1, 20_000, protocol.EncodingInt8},
 	} {
 		var model modelFlags

@@ -42,7 +42,7 @@ func (f *modelFlags) buildConfig(modelPath string, base protocol.Parameters, ver
 	if config.Parameters, err = f.parameters.overrideParameters(base); err != nil {
 		return nil, nil, err
 	}
-	defaultEncoding := config.Parameters.SelectDefaultEncoding(unitCount)
+	defaultEncoding := config.SelectDefaultEncoding(unitCount)
 	switch version {
 	case protocol.Version1:
 		defaultEncoding = protocol.EncodingInt8

@@ -75,7 +75,7 @@ func (f *simulateFlags) runSimulation(command *cobra.Command, paths []string) (e
 	if err := f.completeSettings(&settings); err != nil {
 		return err
 	}
-	if err := settings.Config.Schema.SelectEncodings(f.encodingName, settings.Config.Parameters.SelectDefaultEncoding(len(stops))); err != nil {
+	if err := settings.Config.Schema.SelectEncodings(f.encodingName, settings.Config.SelectDefaultEncoding(len(stops))); err != nil {
 		return err
 	}
 	f.parameters.selectCopies(&settings.Config)

@@ -157,7 +157,7 @@ func (s *Settings) buildConfig() (*protocol.Config, []byte, error) {
 	ledgerConfig.Parameters.SampleSize, ledgerConfig.Parameters.MinUpdates = s.SampleSize, s.MinUpdates
 	ledgerConfig.Parameters.TimeZone = s.TimeZone
 	ledgerConfig.Parameters.TrainerConfig = s.TrainerConfig
-	if err := ledgerConfig.Schema.SelectEncodings(s.EncodingName, ledgerConfig.Parameters.SelectDefaultEncoding(s.SimulatedUnitCount+s.UnitProcessCount)); err != nil {
+	if err := ledgerConfig.Schema.SelectEncodings(s.EncodingName, ledgerConfig.SelectDefaultEncoding(s.SimulatedUnitCount+s.UnitProcessCount)); err != nil {
 		return nil, nil, err
 	}
 	ledgerConfig.SelectDefaultCopies()
