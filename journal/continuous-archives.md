@@ -31,4 +31,4 @@ The index holds the siblings to the left of the first block and to the right of 
 
 Pinned to four shared cores, removing the pipe alone went from 6.9, 8.2 and 7.0 s to 6.1, 5.9 and 6.2 s, and the overlap to 5.2, 5.9 and 6.1 s, which is within the noise. The overlap should matter more for smaller updates, and for a link that is the limit; neither was measured. Four partial sums instead of two gained nothing.
 
-**Model files** are 18 MB of each round. An auditor recomputes them, and downloads them only to check that the stores serve them. Omitting that would save a quarter of the bytes of a round of 42 KB updates, but an audit would pass a network whose models nobody can get.
+**Model files** are 18 MB of each round. An auditor recomputes them, and downloads them only to check that the stores serve them. On real rounds of 42 KB updates, each further round costs 79.3 MB with them and 60.3 MB without: 22.8 and 17.4 GB a day, against a target of 20. Without them, an audit passes a network whose models nobody can get, so `--skip-model-downloads` is off by default. Downloading only the float32 file would give 19.9 GB by calculation, but would no longer detect a damaged optimizer state, which the audit of the next round alone needs.

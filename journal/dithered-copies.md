@@ -32,10 +32,20 @@ The scenario's synthetic past copies are unchanged. At 200,000 parameters, a tes
 34.5 KB between 8-bit copies, and by 22.0 to 23.2 KB between dithered ones. The bus task's patches were already below
 the target at 2M (144 KB with Adam), and the text task's estimate of about 360 KB misses it.
 
+## Candidates
+
+Stops need the 8-bit copy, which was at first a patch from the previous candidate, 72 rounds old: 953 KB with the synthetic copies,
+or 114 MB a month. It is now a patch from the last dithered copy, expanded to the lower of the two values that each element may have had.
+That costs 308 KB at an age of one round, and 453 KB on average. A unit again keeps one last copy. The variant is part of the base's name, so URLs and caches are unchanged.
+With very slow training, the old base would be smaller; that was not measured.
+
+In `compact/data-usage`, all 20,000 units fetch the candidate in one round instead of 18. On busy cores that exhausted the budget of anonymous
+readers: 17% got whole files, and the mean was 793 KB. With 1,110 units and a period of 60 s, which is five times the default rate, 1.2% did, and the mean was 506 KB.
+The month is then 349 MB, or 366 MB with 5% for headers, which misses the target of 350 MB.
+
 ## Not measured
 
 - Loss and real patch sizes of the 2M model with a full cohort. `tools/cohort_study` is written for that, but has never
   run on a GPU or for a whole run. On a CPU, one unit's bfloat16 delta had a cosine of 0.99 with that of `torch.optim`
   for bus with Adam, and of only 0.89 for text with SGD.
-- Monthly data. A candidate is now a patch from the previous candidate, which is older than the last training copy.
 - Round time. Stores encode up to twice as many distinct patches, and each model costs two more hashes of 2 MB.

@@ -49,7 +49,46 @@ two to four stores, and no running units, so every round was void.
 | The first search of the explorer | 5.6 s |
 | Audit of 11 rounds with a swap, in Go; of round 2, in Python | 7.7 s; 70 s |
 
-Not solved: every unit and command still reads the whole genesis file.
+## The genesis file
+
+Real binaries, seven depots and one real unit on four shared cores, with 1,000,000 enrolled units. One run per column.
+
+| Cost | Complete file | File without the list |
+| --- | --- | --- |
+| File | 130 MB, or 45 MB with gzip | 6.7 KB |
+| Unit: peak memory, CPU time, disk | 245 MB, 19 s, 249 MB | 38 MB, under 1 s, 0.1 MB |
+| `status`; `unit check`; `proposal sign` | 3.6 s; 2.5 s; 3.0 s | 0.2 s; 0.2 s; 0.1 s |
+
+| Option | Verdict |
+| --- | --- |
+| Hash the list while streaming it | Saves the memory, but neither the file nor the time |
+| A small genesis, and 200 proposals of 5,000 units | Works without code, with 1,000 signatures |
+| The network ID covers the list's hash, and readers stop at the list | Built first. It needed two decoders, and a text search of the file for the unit's key. |
+| **The same ID, and a second file without the list** | Chosen: one decoder. Depots, signers, archives and audits from height 0 refuse that file. |
+
+A unit with that file cannot tell that it is a first unit, so it needs `train_on_earlier_readings` to use its history.
+
+With the complete file, `genesis create`, `sign` and `merge` took 8 to 12 s and under 1 GB. `proposal create enroll` of 5,000 units took 4.5 s,
+an audit or archive of 8 to 11 void rounds 8 to 10 s and up to 1 GB, and the explorer 6 s for its first round page and 3 s for `/v1/fleet`.
+
+## Old copies
+
+The harness had 60 past copies, and 16% of these units have an older one. It now has six times the mean age, or 200. Their dithered patches
+grow from 58 KB at one round to 645 KB at 61 and 1,034 KB at 200, and the mean from 399 to 420 KB. The growth beyond 60 rounds is extrapolated.
+
+By calculation, one of five stores then serves about 340 distinct patches of 270 MB in a round, and its cache held 42 MB. The limit now grows with the square of
+units / sampled units, up to 512 MiB. A fixed large limit would let anonymous readers fill the memory of a small network's stores.
+
+## Catch-up
+
+Small versions of `compact/million.toml` on four cores, which other work shared, with two depots down. The first two have about four times the
+requests per core of the full scenario.
+
+| Units, returning, within | Code | Result |
+| --- | --- | --- |
+| 20,000, 5,000, 10 s | Unlimited dials | Collapse: 1,806 in 20 s, then about one per second. A load process held 12,000 descriptors for 1,900 units. |
+| The same, with 200,000 parameters and a period of 20 s instead of 30 | One dial per store at a time | 4,835 in 63 s; the other 165 failed their only `Sync` |
+| 5,000, 1,250, 12 s | The same, and cheaper check-ins | All in 12.2 s. The live round took 12.7 s instead of 3.9, and saved every update. |
 
 ## Running units
 
@@ -66,11 +105,8 @@ timely updates were saved, and the audits passed. The separate machines had 8 co
 The last row is `compact/million.toml` with one measured round and no returning units, so its catch-up is unmeasured. A validator
 peaked at 320 MB. Two of the load processes, with 37,000 units each, took at most 1.7 GB and 158 core-seconds in the whole run.
 
-These runs and the code showed further costs, none of which is fixed:
+These runs and the code showed further costs:
 
-- **Old copies are not exercised.** The harness has 60 past copies, but 16% of these units would have an older one, which makes
-  their patches larger. A round would then have about 230 bases, and the patch cache holds the size of 20 copies, so by
-  calculation a store would encode the same patches repeatedly. Both numbers should grow with units / sampled units.
 - **Connections.** A sampled unit made 14.9 attempts to connect, against 5.8 to 9.0 at 200,000 units. The store that was inspected held 9,592
   descriptors, near its limit of half of 20,000. In two minutes of its profile, handshakes took 18% and garbage collection 22%.
-- **A dead depot turns plain check-ins off.** A unit that cannot connect uses TLS for twelve periods, although that failure says nothing about TLS.
+- **A dead depot turned plain check-ins off** for twelve periods, although a refused connection says nothing about TLS. The unit now asks the next store without TLS.
