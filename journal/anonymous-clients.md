@@ -15,7 +15,7 @@ All limits are in the listener, below the routes, so a new route needs none of i
 | Memory | Each connection has an estimated size: 40 KB, 64 KB more while a handler runs, and 20 bytes per received byte above 2 KB. Above the budget, idle connections are closed, then the oldest of the largest address. |
 | Descriptors | The connection limit counts two for each connection. |
 | Request bytes and rate | A connection has an allowance of 8 KB, which downloads refill. Beyond it, the connections of an address share one rate. A signed request is exempt, and fits into the allowance. |
-| Handshakes | A queue for each address feeds half of the cores. The holder of a slot yields to the runnable goroutines first, and then has a third of the time that they took. |
+| Handshakes | A queue with a rate for each address feeds half of the cores. The holder of a slot yields to the runnable goroutines first, and then has a third of the time that they took. |
 
 ## Options that lost
 
@@ -79,9 +79,32 @@ One store, for 5 s, on four cores that held the whole network, at a load average
 
 The cores include the store's round. The shared processor, not the link, limited the runs before.
 
+## Reconnecting clients
+
+A client that reconnects for each request gets a new allowance, so only the handshake queue limited it: to half of
+the cores, plus the work outside the queue. Before a signature it cannot be told from the units at its address. An
+address now has 2,500 handshakes a second after a burst of 10,000, above the 2,000 of 85,000 units behind one address.
+
+One store, on four shared cores that also held the network and the client, at load averages of 50 to 150. A client with
+real requests reached 1,850 to 2,080 handshakes a second and 1.2 to 1.4 cores; the shared cores limited it below the new
+rate. So the comparison uses 256 connections that repeat one ClientHello for 19 s, in three alternating runs:
+
+| | Handshakes | Cores, with the burst and the round |
+| --- | --- | --- |
+| Before | 85,342, 67,989, 78,014 | 1.89, 1.59, 1.83 |
+| After | 57,415, 56,849, 56,963 | 1.58, 1.57, 1.63 |
+
+At 0.5 ms each, the rate is 1.3 cores. A store with more cores was not measured. With 2,000 such connections at the
+address of an eighth of the units, one run saved all 286 updates of three rounds, the last after 2.3 s instead of 1.7.
+
+| Finding | Change |
+| --- | --- |
+| A handshake with P-521 cost 4 ms, six times as much | Browsers get only X25519MLKEM768, X25519 and P-256. |
+| A flood at twice the rate evicts from the head of the queue, so none of 40 connections of units survived one round trip | A connection that gets its turn becomes the newest of its address, and 20 of 40 were served. |
+
 ## Not bounded
 
-A client that opens a new connection for each request gets a new allowance, and the kernel accepts a
-receive buffer of bytes whether or not the store reads them. Only the handshake queue limits that client,
-and before a signature it cannot be told from the units at its address. Each further address gets its own rate
-of large responses, up to the link.
+The kernel accepts a receive buffer of bytes whether or not the store reads them. Connections without TLS have no rate
+per address, and an RSA web certificate makes each handshake of a browser costlier. If a flood exceeds both the handshake
+rate and the memory limit, a unit at its address gets only its share of the turns, and must try again or use another depot.
+Each further address gets its own rate of large responses, up to the link, and of handshakes.

@@ -153,6 +153,105 @@ func TestHeavyReaderHasABoundedRateAndDelaysNoUnitAtItsAddress(t *testing.T) {
 	}
 }
 
+// exhaustHandshakeBurst spends the burst of the clients' address, and returns the server's table.
+func (s *limitedServer) exhaustHandshakeBurst() *connectionTable {
+	connection := s.openConnection()
+	testutil.RequireNoError(s.t, sendRawRequest(connection, "/", "", 0))
+	table := s.table.Load()
+	testutil.RequireEqual(s.t, "burst", table.findBucket(connection.LocalAddr().String()).handshakeLimiter.AllowN(time.Now(), handshakeBurstCount-1), true)
+	return table
+}
+
+func TestReconnectingClientHasABoundedRateAndAUnitAtItsAddressWaitsOneTurn(t *testing.T) {
+	const duration, expectedCount = time.Second / 2, handshakesPerSecond / 2
+	for _, connectionCount := range []int{16, 500} {
+		synctest.Test(t, func(t *testing.T) {
+			server, endTime := startLimitedServer(t), time.Now().Add(duration)
+			server.exhaustHandshakeBurst()
+			var requestCount atomic.Int64
+			var clients sync.WaitGroup
+			for range connectionCount {
+				clients.Go(func() {
+					for time.Now().Before(endTime) && requestCount.Load() <= expectedCount {
+						connection := server.openConnection()
+						if sendRawRequest(connection, "/", "", 0) == nil && time.Now().Before(endTime) {
+							requestCount.Add(1)
+						}
+						_ = connection.Close()
+					}
+				})
+			}
+			for ; time.Now().Before(endTime); time.Sleep(duration / 5) {
+				startTime := time.Now()
+				testutil.RequireNoError(t, sendRawRequest(server.openConnection(), "/unit?size=2000000", "", 1<<20))
+				if actual, limit := time.Since(startTime), time.Duration(connectionCount+2)*time.Second/handshakesPerSecond; actual > limit {
+					t.Errorf("transfers of a unit beside %d connections took %s, expected at most %s", connectionCount, actual, limit)
+				}
+			}
+			clients.Wait()
+			if actual := requestCount.Load(); actual < expectedCount*9/10 || actual > expectedCount {
+				t.Errorf("%d connections had %d handshakes in %s, expected 90%% to 100%% of %d", connectionCount, actual, duration, expectedCount)
+			}
+		})
+	}
+}
+
+// The flood opens connections at twice the rate of its address, so they evict each other from the queue.
+func TestUnitAuthenticatesBesideAFloodOfHandshakesAtItsAddress(t *testing.T) {
+	const queueLength, unitCount, roundTrip = 200, 40, 20 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		server := startLimitedServer(t)
+		table := server.exhaustHandshakeBurst()
+		table.mutex.Lock()
+		table.maxAnonymousSize = queueLength * connectionMemorySize
+		table.mutex.Unlock()
+		var successCount atomic.Int64
+		var clients sync.WaitGroup
+		for index := range 4*queueLength + 51*unitCount {
+			time.Sleep(time.Second / (2 * handshakesPerSecond))
+			connection, isUnit := server.openConnection(), index >= 3*queueLength && index < 3*queueLength+51*unitCount && index%51 == 0
+			clients.Go(func() {
+				if connection.HandshakeContext(t.Context()) == nil && isUnit {
+					time.Sleep(roundTrip)
+					if sendRawRequest(connection, "/unit", "", 0) == nil {
+						successCount.Add(1)
+					}
+				}
+			})
+		}
+		clients.Wait()
+		if actual := successCount.Load(); actual < unitCount/4 {
+			t.Errorf("%d of %d connections of units were served, expected at least a quarter", actual, unitCount)
+		}
+	})
+}
+
+func TestFleetBehindOneAddressWaitsForNoHandshake(t *testing.T) {
+	const unitCount, restartCount, ratePerSecond = 85_000, 4000, 2000
+	synctest.Test(t, func(t *testing.T) {
+		table, startTime := newConnectionTable(1), time.Now()
+		connection := newAddressedConnection(table, 0)
+		for index := range restartCount + unitCount {
+			if index >= restartCount && index%ratePerSecond == 0 {
+				time.Sleep(time.Second)
+			}
+			testutil.RequireNoError(t, table.handshakes.acquireSlot(connection))
+			table.handshakes.releaseSlot(connection)
+		}
+		testutil.RequireEqual(t, "duration", time.Since(startTime), (unitCount/ratePerSecond+1)*time.Second)
+	})
+}
+
+func TestCostlyCurvesAreRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := startLimitedServer(t)
+		for curve, expected := range map[tls.CurveID]bool{tls.X25519MLKEM768: true, tls.X25519: true, tls.CurveP256: true, tls.CurveP384: false, tls.CurveP521: false} {
+			connection := tls.Client(server.openConnection().NetConn(), &tls.Config{InsecureSkipVerify: true, CurvePreferences: []tls.CurveID{curve}})
+			testutil.RequireEqual(t, "success with "+curve.String(), sendRawRequest(connection, "/", "", 0) == nil, expected)
+		}
+	})
+}
+
 func TestReaderOfLargeResponsesIsNotDelayed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		connection, startTime := startLimitedServer(t).openConnection(), time.Now()

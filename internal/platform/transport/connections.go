@@ -56,10 +56,10 @@ func (q *connectionQueue) getVictim() *serverConnection {
 // addressBucket holds the state of the source addresses with one hash.
 type addressBucket struct {
 	// anonymous is guarded by the mutex of the table, and throttledCount by that of its addressThrottle.
-	anonymous                   connectionQueue
-	throttledCount              int
-	resumeSlots, handshakeSlots *semaphore.Weighted
-	responseLimiter             *rate.Limiter
+	anonymous                         connectionQueue
+	throttledCount                    int
+	resumeSlots, handshakeSlots       *semaphore.Weighted
+	responseLimiter, handshakeLimiter *rate.Limiter
 }
 
 // connectionTable limits the number of connections, and the memory of the anonymous ones, by eviction.
@@ -98,6 +98,7 @@ func newConnectionTable(maxConnections int) *connectionTable {
 		bucket := &table.buckets[index]
 		bucket.resumeSlots, bucket.handshakeSlots = semaphore.NewWeighted(resumeSlotsPerBucket), semaphore.NewWeighted(countHandshakeSlots())
 		bucket.responseLimiter = rate.NewLimiter(responseBytesPerSecond, responseBurstSize)
+		bucket.handshakeLimiter = rate.NewLimiter(handshakesPerSecond, handshakeBurstCount)
 	}
 	return table
 }

@@ -35,7 +35,11 @@ func (q *handshakeQueue) acquireSlot(connection *serverConnection) error {
 	if err := connection.bucket.handshakeSlots.Acquire(connection.lifetime, 1); err != nil {
 		return err
 	}
-	if err := q.slots.Acquire(connection.lifetime, 1); err != nil {
+	err := waitForHandshakeToken(connection)
+	if err == nil {
+		err = q.slots.Acquire(connection.lifetime, 1)
+	}
+	if err != nil {
 		connection.bucket.handshakeSlots.Release(1)
 		return err
 	}
@@ -45,6 +49,20 @@ func (q *handshakeQueue) acquireSlot(connection *serverConnection) error {
 	}
 	q.yieldProcessor()
 	return nil
+}
+
+// waitForHandshakeToken limits an address to handshakesPerSecond. The caller holds a slot of that
+// address, so the connections that are evicted from its queue have reserved no tokens.
+func waitForHandshakeToken(connection *serverConnection) error {
+	if connection.bucket.handshakeLimiter.Allow() {
+		return nil
+	}
+	if hasClientLeft(connection.Conn) {
+		return errClientLeft
+	}
+	// The queue has made it the oldest connection, which would be evicted before it could authenticate.
+	connection.table.updateConnection(connection, func() {})
+	return connection.bucket.handshakeLimiter.Wait(connection.lifetime)
 }
 
 func (q *handshakeQueue) releaseSlot(connection *serverConnection) {

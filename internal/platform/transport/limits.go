@@ -77,6 +77,10 @@ const (
 	maxHeaderReadSize = 32 << 10
 	// otherTimePerHandshakeTime gives handshakes a quarter of a saturated core.
 	otherTimePerHandshakeTime = 3
+	// An address has handshakesPerSecond after handshakeBurstCount. The 85,000 units behind one carrier NAT
+	// address need up to 2,000 a second, and a restarted fleet of 20,000 sends 4,000 at once.
+	handshakesPerSecond = 2500
+	handshakeBurstCount = 4 * handshakesPerSecond
 )
 
 // Limits of addressThrottle.

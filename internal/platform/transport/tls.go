@@ -111,7 +111,8 @@ func newServerConfig(options *ServerOptions) (*tls.Config, error) {
 		}
 		return err
 	}
-	web := &tls.Config{MinVersion: tls.VersionTLS12}
+	// A client that offered only P-521 would cost six times as much.
+	web := &tls.Config{MinVersion: tls.VersionTLS12, CurvePreferences: []tls.CurveID{tls.X25519MLKEM768, tls.X25519, tls.CurveP256}}
 	webCertificate := options.WebCertificate
 	if webCertificate == nil && !options.IsPeerOnly {
 		if webCertificate, err = generateWebCertificate(); err != nil {
