@@ -71,8 +71,8 @@ const (
 	// The short timeout is latencyFactor commit latencies, and at least half a heartbeat interval.
 	latencyFactor = 3
 	// entriesPerViewTimeout pending entries add one view timeout to it. At the default, that is
-	// the time to send them to six peers at 30 Mbit/s.
-	entriesPerViewTimeout = 1024
+	// the time to send them to six peers at 240 Mbit/s. Thinner links certify few updates per block.
+	entriesPerViewTimeout = 8192
 )
 
 // Limits in heights.
