@@ -95,6 +95,8 @@ type Client struct {
 	openingPolls         atomic.Pointer[pollSet]
 	// The rates are results of flow.Race.GetRate.
 	downlinkRate, uplinkRate atomic.Int64
+	// minDownlinkRate is flow.Race.GetMinRate of the latest download.
+	minDownlinkRate atomic.Int64
 
 	// viewLock is held from reading view as the base of a change until the new view is stored.
 	viewLock *semaphore.Weighted

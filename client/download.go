@@ -82,6 +82,7 @@ func (d *download) run(ctx context.Context, sources []source, isExpired func(*pr
 	})
 	if err == nil && d.hasPriority && d.responseSize >= minMeasuredSize {
 		c.downlinkRate.Store(int64(race.GetRate()))
+		c.minDownlinkRate.Store(int64(race.GetMinRate()))
 	}
 	if err == nil || isFatal(err) || ctx.Err() != nil {
 		return err

@@ -52,7 +52,7 @@ func (c *Client) getRaceConfig(knownRate int64) flow.RaceConfig {
 	if timeout := c.failoverTimeout; timeout > 0 {
 		config = flow.RaceConfig{HedgeDelay: timeout / hedgesPerFailoverTimeout, ResultDelay: timeout, TargetDuration: timeout}
 	}
-	config.KnownRate = float64(knownRate)
+	config.KnownRate, config.MinRate = float64(knownRate), float64(c.minDownlinkRate.Load())
 	return config
 }
 

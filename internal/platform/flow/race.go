@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -14,14 +15,16 @@ type RaceConfig struct {
 	HedgeDelay time.Duration
 	// ResultDelay is how long a source that has all bytes may take for its result.
 	ResultDelay time.Duration
-	// No faster source is sought for a transfer within TargetDuration, nor for one at SufficientRate,
-	// unless that is zero.
+	// No faster source is sought for a transfer at SufficientRate, nor for one within targetDurationFactor
+	// hedge delays. If SufficientRate is zero, TargetDuration replaces both. It also limits the silence of a source.
 	TargetDuration time.Duration
 	SufficientRate float64
 	// IsResumableDownload is set for a download that another source continues at the same byte.
 	IsResumableDownload bool
 	// KnownRate is Race.GetRate of an earlier transfer, in bytes per second, or zero.
 	KnownRate float64
+	// MinRate is Race.GetMinRate of an earlier transfer, or zero. It matters only without KnownRate.
+	MinRate float64
 }
 
 // NewRaceConfig returns the timing of a client in a network with roundPeriod.
@@ -91,7 +94,9 @@ type activePeriod struct {
 }
 
 // NewRace returns a race that has asked no source.
-func NewRace(config RaceConfig) *Race { return &Race{config: config, priorRate: config.KnownRate} }
+func NewRace(config RaceConfig) *Race {
+	return &Race{config: config, priorRate: cmp.Or(config.KnownRate, config.MinRate)}
+}
 
 // GetAskTime returns when to ask a further source. The delay grows once an honest one must be
 // among those asked, and from then on only spreads the load. A resumed transfer skips the queues, so
@@ -138,6 +143,7 @@ func (r *Race) RecordGrant(now time.Time, sourceID, remainingSize int) (isActive
 	r.totalSize = max(r.totalSize, remainingSize, protocol.SegmentSize)
 	targetRate := float64(r.totalSize) / r.config.TargetDuration.Seconds()
 	if r.config.SufficientRate > 0 {
+		targetRate = float64(r.totalSize) / (targetDurationFactor * r.config.HedgeDelay).Seconds()
 		targetRate = min(max(targetRate, r.priorRate/maxSlowdown), r.config.SufficientRate)
 	}
 	minRate := min(targetRate, minRateFraction*r.getReferenceRate(sourceID))
@@ -248,9 +254,8 @@ func (r *Race) listRecentMeasurements(maxCount int) []measurement {
 	return r.measurements[max(0, len(r.measurements)-maxCount):]
 }
 
-// GetRate returns the rate of the link. One source can raise it, but only three can lower it. So an
-// unknown rate stays zero, unless a source has shown that the link is no limit.
-func (r *Race) GetRate() float64 {
+// GetMinRate returns a rate that the link has reached.
+func (r *Race) GetMinRate() float64 {
 	rate := r.burstRate
 	if len(r.measurements) < protocol.WeakQuorum {
 		rate = max(rate, r.priorRate)
@@ -258,6 +263,13 @@ func (r *Race) GetRate() float64 {
 	for _, recent := range r.listRecentMeasurements(protocol.WeakQuorum) {
 		rate = max(rate, recent.provenRate)
 	}
+	return rate
+}
+
+// GetRate returns the rate of the link. One source can raise it, but only three can lower it. So an
+// unknown rate stays zero, unless a source has shown that the link is no limit.
+func (r *Race) GetRate() float64 {
+	rate := r.GetMinRate()
 	if r.config.KnownRate == 0 && len(r.measurements) < protocol.WeakQuorum && minRateFraction*rate < min(r.config.SufficientRate, SufficientUploadRate) {
 		return 0
 	}

@@ -73,15 +73,15 @@ func (u *unit) startPolls() {
 func (u *unit) receiveOpening(depotIndex int) {
 	u.pollingDepots, u.openedDepots = u.pollingDepots.Remove(depotIndex), u.openedDepots.Add(depotIndex)
 	if u.openedDepots.Len() == 1 {
-		u.startRace(0)
+		u.startRace(0, 0)
 	} else if index := slices.IndexFunc(u.attempts, func(waiting *attempt) bool { return waiting.store.depotIndex == depotIndex }); index >= 0 {
 		u.attempts[index].sendRequest()
 	}
 }
 
-func (u *unit) startRace(knownRate float64) {
+func (u *unit) startRace(knownRate, minRate float64) {
 	config := flow.NewRaceConfig(u.Period)
-	config.KnownRate = knownRate
+	config.KnownRate, config.MinRate = knownRate, minRate
 	if config.IsResumableDownload = u.submitTime.IsZero(); !config.IsResumableDownload {
 		config.SufficientRate = flow.SufficientUploadRate
 	}
@@ -131,7 +131,7 @@ func (u *unit) finishDownload(depotIndex int) {
 	if u.willUpload {
 		u.scheduleEvent(u.trainingTime, func() {
 			u.submitTime = u.now
-			u.startRace(race.GetRate())
+			u.startRace(race.GetRate(), race.GetMinRate())
 		})
 	}
 }
