@@ -58,12 +58,12 @@ func TestChangedByteInAnyResponseIsDetected(t *testing.T) {
 		t.Run(path, func(t *testing.T) {
 			t.Parallel()
 			filter := flipByteOfPath(path, 7919*index)
-			runAudit(t, history, options, history.StartServer(t, filter)).requireClass(t, client.ErrVerification)
-
-			// In virtual time, the second mirror cannot overtake the first.
+			// In virtual time, no request times out on a busy machine, and the second mirror cannot overtake the first.
 			synctest.Test(t, func(t *testing.T) {
 				var network memnet.Network
 				changedURL, honestURL := network.StartHTTPServer(t, history.NewHandler(filter)), network.StartHTTPServer(t, history.NewHandler(nil))
+				runAuditWithClient(t, history, options, client.Options{Mirrors: []string{changedURL}, DialContext: network.OpenConnection}).
+					requireClass(t, client.ErrVerification)
 				result := runAuditWithClient(t, history, options, client.Options{Mirrors: []string{changedURL, honestURL}, DialContext: network.OpenConnection})
 				result.requireRounds(t, 8, 9)
 				if len(result.faults) != 1 || result.faults[0].URL != changedURL || !result.faults[0].IsInvalid {
