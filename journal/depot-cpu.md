@@ -43,9 +43,22 @@ It was not built. The profile bounds its gain: in a burst, all that stores sign 
 
 In the profiled burst, stores attested the model within 1 ms of starting on the cutoff of the last round, whose publication took 343 ms. Speculation had left no sum to compute. The rest is the blocks of the cutoff and the model, and the reader's download of 8 MB beside the opening of the next round; those were not timed apart.
 
+## Spread rounds are mostly wakeups
+
+These figures are from six shared AMD vCPUs. No function of the product has more than 9% of a spread round's profile.
+`perf` shows what Go's profiler does not: with 17 small updates a second, the runtime's monitor thread takes 23% of the
+stores' time, and the scheduler 25%. An idle store or validator uses 30 to 35 ms a second, so the 14 processes spend about
+45 core-seconds of a period of 100 s without any update. The wakeups are heartbeats, probes and Pebble's compaction timer.
+
+| Change | Before | After | Verdict |
+| --- | --- | --- | --- |
+| A store streams entries to each validator, in requests of 2 s, instead of one request per update. Two rounds of 800 updates over 45 s, one simultaneous pair. | 51.7, 54.1 | 50.4, 53.0 | Kept |
+| 1 ms of timer slack. One round of 530 updates over 30 s, simultaneous runs. | 39.2 | 33.5; 36.2 with 0.3 ms | Not kept: it saves time only on a mostly idle machine, and delays every timer |
+
+Sending an update only to the leader at first was not built, because the other validators need it to notice a leader that withholds it.
+
 ## Not tried
 
 - Nearly half of the patch encoding still ran on request, while the round opened.
 - Each replica is copied into frames and out again, which is 3% of the stores' time.
 - Scrubbing took 4 core-seconds in the stores of a spread round, because its passes over a small disk repeat often.
-- Each spread update is submitted in seven requests. Their handler took 2.4 core-seconds, of which 1.9 checked entries.

@@ -100,4 +100,3 @@ simulated hostile depots answer every request at once, so they capture more unit
 ## Open
 
 - The client still races with timers, so flow control is far above 2,500 lines.
-- A unit makes 100 to 170 connection attempts in an outage of 16 s, and a dial outlives its request.
