@@ -9,7 +9,9 @@ import (
 
 // holder is what an entry store knows about another depot. It outlives rounds.
 type holder struct {
+	// window limits the bytes that the holder has not acknowledged, and disk the blobs that it has not attested.
 	window Window
+	disk   diskWindow
 	// selectedCount replicas are under way.
 	selectedCount int
 	// lag is a moving average of the lag at an attestation, and delay of the time to an acknowledgement.
@@ -29,10 +31,11 @@ type holder struct {
 	needsAnswer bool
 }
 
-// getLoad is Window.GetLoad for a window of at most initialCredit plus attestedSize. Acknowledgements
-// alone would let a holder that never attests take the replicas of two seconds.
+// getLoad is Window.GetLoad for a window of at most initialCredit plus attestedSize, or the load of
+// the disk if that is higher. Acknowledgements alone would let a holder that never attests take the
+// replicas of two seconds.
 func (h *holder) getLoad(addedSize int) float64 {
-	return max(h.window.GetLoad(addedSize), float64(h.window.Backlog+addedSize)/float64(initialCredit+h.attestedSize))
+	return max(h.window.GetLoad(addedSize), h.disk.getLoad(addedSize), float64(h.window.Backlog+addedSize)/float64(initialCredit+h.attestedSize))
 }
 
 // recordWaste ranks the holder after the depot with spareScore that replaces it.
@@ -62,7 +65,7 @@ func (r *Replication) isTrusted(now time.Time, job *Job, depotIndex int) bool {
 		if other.wasteScore < candidate.wasteScore {
 			betterCount++
 		}
-		if other.wasteScore == 0 && (!other.isSlow || other.getLoad(0) < 1) {
+		if other.wasteScore == 0 && (!other.isSlow && other.disk.getLoad(0) < 1 || other.getLoad(0) < 1) {
 			usableCount++
 		}
 	}

@@ -98,6 +98,14 @@ func (j *Job) getBacklog(depotIndex int) int {
 	return 0
 }
 
+// getDiskBacklog returns the size of the blob, unless a selected depot waits for a slow unit.
+func (j *Job) getDiskBacklog(depotIndex int) int {
+	if j.getBacklog(depotIndex) > 0 || j.replicas[depotIndex].ackedCount == j.SegmentCount {
+		return j.getSize()
+	}
+	return 0
+}
+
 // isBatchDue reports whether to forward the waiting segments. A batch costs each holder a signature
 // and each side a system call, so it waits for the segments that the unit may send without a proof.
 func (j *Job) isBatchDue(now time.Time) bool {

@@ -150,10 +150,12 @@ const (
 
 // Limits of a Window, in bytes. At initialWindowSize, it aims at a delay of windowDelay above twice the lowest.
 const (
-	minWindowSize     = 128 << 10
+	minWindowSize     = protocol.SegmentSize
 	initialWindowSize = 2 << 20
 	maxWindowSize     = 256 << 20
 	windowDelay       = 300 * time.Millisecond
+	// The smallest windows aim at minWindowDelayFraction of windowDelay.
+	minWindowDelayFraction = 0.35
 )
 
 // Limits of a Replication.

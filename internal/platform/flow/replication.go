@@ -11,9 +11,9 @@ import (
 // Replication decides, for an entry store, whether a further upload may start and which depots hold
 // each blob. journal/self-clocked-transfers.md explains the design.
 //
-// Each holder has a Window, whose delay includes the own link and processor and the holder's link,
-// processor and disk. An upload starts while enough windows have room. A replica that the others have
-// overtaken gets a duplicate at a depot with room, so overload never adds work.
+// Each holder has a Window for the links and processors up to its acknowledgements, and one for the disk
+// from there to its attestation. An upload starts while enough windows have room. A replica that the
+// others have overtaken gets a duplicate at a depot with room, so overload never adds work.
 type Replication struct {
 	ownIndex   int
 	liveDepots protocol.DepotSet
@@ -32,6 +32,7 @@ func (r *Replication) SetDepots(ownIndex int, liveDepots protocol.DepotSet) {
 func (r *Replication) StartRound() {
 	for depotIndex := range r.holders {
 		r.holders[depotIndex].window.ForgetBaseDelay()
+		r.holders[depotIndex].disk.ForgetBaseDelay()
 		r.holders[depotIndex].needsAnswer, r.holders[depotIndex].attestedSize = false, 0
 	}
 }
@@ -114,6 +115,9 @@ func (r *Replication) EndOffer(now time.Time, job *Job, depotIndex int, outcome 
 	switch {
 	case outcome == OutcomeAttested:
 		attested, other.attestationTime, job.attestationTime = attested.Add(depotIndex), now, cmp.Or(job.attestationTime, now)
+		if ended.ackedCount == job.SegmentCount && !ended.ackTime.IsZero() {
+			other.disk.recordAttestation(job.getSize(), now.Sub(ended.ackTime))
+		}
 		if ended.isSelected && !ended.isOvertaken {
 			other.wasteScore, other.attestedSize = max(0, other.wasteScore-1), other.attestedSize+job.getSize()
 		}
@@ -152,6 +156,7 @@ func (r *Replication) countReplicas(job *Job, sign int) {
 		if job.replicas[depotIndex].isSelected {
 			r.holders[depotIndex].selectedCount += sign
 			r.holders[depotIndex].window.Backlog += sign * job.getBacklog(depotIndex)
+			r.holders[depotIndex].disk.Backlog += sign * job.getDiskBacklog(depotIndex)
 		}
 	}
 }

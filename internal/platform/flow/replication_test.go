@@ -30,7 +30,8 @@ func (l *simulatedLink) addBytes(arrivalTime time.Time, size int) (departureTime
 }
 
 type simulatedHolder struct {
-	link                  simulatedLink
+	// disk is unlimited while its rate is zero.
+	link, disk            simulatedLink
 	ackDelay, resultDelay time.Duration
 	outcome               Outcome
 	// offerCount counts the offers, and segmentCount the segments that it was sent.
@@ -133,6 +134,9 @@ func (d *replicationDriver) sendSegments(upload *simulatedUpload, depotIndex int
 		}
 	})
 	if heldCount == testSegmentCount {
+		if other.disk.rate > 0 {
+			reportTime = other.disk.addBytes(reportTime, testBlobSize)
+		}
 		d.schedule(reportTime.Add(other.resultDelay), endOffer)
 	}
 	d.sendSegments(upload, depotIndex)
@@ -401,5 +405,18 @@ func TestUnitsThatSendNothingHoldCreditForOneLease(t *testing.T) {
 	}
 	if !d.TryAdmit(d.now.Add(leaseDuration), &Job{HolderCount: 4}, testSegmentCount) {
 		t.Error("credit did not return after the lease")
+	}
+}
+
+func TestSlowDisksStayBusyWithAShortQueue(t *testing.T) {
+	const diskRate, duration = 10e6, 2 * time.Minute
+	d := newReplicationDriver()
+	for depotIndex := range d.depots {
+		d.depots[depotIndex].disk.rate = diskRate
+	}
+	d.addUploads(2000, 4)
+	d.runFor(duration)
+	if minCount := 0.9 * diskRate * duration.Seconds() / testBlobSize; float64(d.certifiedCount) < minCount || len(d.jobs) > 10 {
+		t.Errorf("%d jobs are certified and %d under way, expected at least %.0f and at most 10", d.certifiedCount, len(d.jobs), minCount)
 	}
 }

@@ -33,13 +33,45 @@ func (w *Window) getSize() float64 {
 func (w *Window) RecordCompletion(size int, delay time.Duration) {
 	delay = max(1, delay)
 	w.lowestDelay, w.baseDelay = min(cmp.Or(w.lowestDelay, delay), delay), min(cmp.Or(w.baseDelay, delay), delay)
-	// A small window tolerates more delay, so the stores that share a holder get similar parts of it.
-	targetDelay := 2*w.baseDelay.Seconds() + windowDelay.Seconds()*math.Cbrt(initialWindowSize/w.getSize())
-	gain := max(-0.5, 1-delay.Seconds()/targetDelay)
+	gain := w.computeGain(delay)
 	if gain < 0 || w.GetLoad(0) >= 0.5 { // A window that limits nothing must not grow.
 		w.size = min(max(w.getSize()+gain*float64(size)/max(1, w.GetLoad(0)), minWindowSize), maxWindowSize)
 	}
 }
 
+// computeGain returns the growth per byte that has completed after delay.
+func (w *Window) computeGain(delay time.Duration) float64 {
+	// A large window tolerates less delay, so the stores that share a holder get similar parts of it. So
+	// does a small one: its resource is slow, and units leave a store whose proofs take windowDelay longer.
+	ratio := w.getSize() / initialWindowSize
+	maxQueueDelay := windowDelay.Seconds() * min(1, max(minWindowDelayFraction, 2*ratio), 1/math.Cbrt(ratio))
+	return max(-0.5, 1-delay.Seconds()/(2*w.baseDelay.Seconds()+maxQueueDelay))
+}
+
 // ForgetBaseDelay lets the window follow a longer route or a slower disk. The caller calls it once per round.
 func (w *Window) ForgetBaseDelay() { w.baseDelay, w.lowestDelay = w.lowestDelay, 0 }
+
+// diskWindow is a Window of whole blobs. They complete too rarely for a slow start, so it limits
+// nothing until one is late, and then starts from the backlog.
+type diskWindow struct {
+	Window
+	isLimiting bool
+}
+
+func (w *diskWindow) getLoad(addedSize int) float64 {
+	if !w.isLimiting {
+		return 0
+	}
+	return w.GetLoad(addedSize)
+}
+
+// recordAttestation is RecordCompletion for a blob that was attested delay after its last acknowledgement.
+func (w *diskWindow) recordAttestation(size int, delay time.Duration) {
+	w.RecordCompletion(size, delay)
+	if w.computeGain(delay) < 0 {
+		if !w.isLimiting || float64(w.Backlog) < w.size {
+			w.size = float64(max(w.Backlog, minWindowSize))
+		}
+		w.isLimiting = true
+	}
+}

@@ -5,6 +5,8 @@ import (
 	"io/fs"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 )
 
@@ -55,13 +57,18 @@ func (i *roundIndex) writePack(target *pack, offset int64, requests []*writeRequ
 	if offset > 0 {
 		return writeRecords(filesystem, path, offset, requests)
 	}
-	if err := vfs.MakeDirectory(filesystem, directory); err != nil {
+	if err := filesystem.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
-	if err := writeRecords(filesystem, path, 0, requests); err != nil {
+	file, err := filesystem.OpenReadWrite(path, vfs.Category)
+	if err != nil {
 		return err
 	}
-	return vfs.SyncDirectory(filesystem, directory)
+	// The first batch of a round waits for one fsync instead of three in a row.
+	var syncs errgroup.Group
+	syncs.Go(func() error { return vfs.MakeDirectory(filesystem, directory) })
+	syncs.Go(func() error { return vfs.SyncDirectory(filesystem, directory) })
+	return errors.Join(file.Close(), writeRecords(filesystem, path, 0, requests), syncs.Wait())
 }
 
 // sealPacks ends the active pack, deletes the packs without a record in use, and saves the index

@@ -34,12 +34,13 @@ type writeQueue struct {
 	isBacklogged bool
 	// isSlow is true if the last batch took longer than minBatchDuration.
 	isSlow bool
+	// maxBatchBytes limits a batch of several blobs.
+	maxBatchBytes float64
 
 	// The following fields belong to the writing goroutine.
 	lastStartTime time.Time
 	// singleDuration is that of the last batch of one blob.
 	singleDuration time.Duration
-	maxBatchBytes  float64
 }
 
 // writeBlob returns once request is durable, or has left the queue because its context ended.
@@ -142,8 +143,8 @@ func (q *writeQueue) takeBatch() (batch []*writeRequest) {
 func (q *writeQueue) recordBatch(blobCount, size int) {
 	duration, latency := time.Since(q.lastStartTime), time.Duration(0)
 	q.mutex.Lock()
+	defer q.mutex.Unlock()
 	q.isSlow = duration > minBatchDuration
-	q.mutex.Unlock()
 	if blobCount == 1 {
 		q.singleDuration = duration
 	} else {
@@ -197,6 +198,13 @@ func (s *Store) writeBatch(batch []*writeRequest) (blobCount, size int) {
 		}
 	}
 	return blobCount, size
+}
+
+// GetBatchSize returns the bytes that the next batch may take. More would only wait in the queue.
+func (s *Store) GetBatchSize() int {
+	s.queue.mutex.Lock()
+	defer s.queue.mutex.Unlock()
+	return int(s.queue.maxBatchBytes)
 }
 
 // wasOverloaded reports whether an upload waited too long within the last compactionPause.

@@ -8,7 +8,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
-	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -38,8 +37,8 @@ type Holder struct {
 	mutex     sync.Mutex
 	round     *Round
 	isStopped bool
-	// disk limits the blobs that are being written, and queuedWrites holds the others, oldest offer first.
-	disk         flow.Window
+	// writingSize bytes of blobs are being written, and queuedWrites holds the others, oldest upload first.
+	writingSize  int
 	queuedWrites []*IncomingBlob
 }
 

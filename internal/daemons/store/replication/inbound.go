@@ -82,6 +82,7 @@ func (s *inboundStream) handleMessage(ctx context.Context, message Message) erro
 	case MessageSegment:
 		isLast, err := offer.incoming.addFrame(int(message.SegmentIndex), message.Payload)
 		if isLast {
+			s.sendReport(offer.buildReport(message.OfferID)) // From here to the attestation, the entry store measures the disk.
 			s.holder.storeBlob(offer.incoming)
 		} else if err != nil {
 			s.closeOffer(message.OfferID, offer)

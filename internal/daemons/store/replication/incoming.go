@@ -21,8 +21,8 @@ type IncomingBlob struct {
 	holder   *Holder
 	round    *Round
 	envelope protocol.Envelope
-	// offerTime is when the first sender opened the blob, and writeStarted is closed when the disk takes it.
-	offerTime    time.Time
+	// startTime is when the first segment arrived, and writeStarted is closed when the disk takes it.
+	startTime    time.Time
 	writeStarted chan struct{}
 	// loaded is closed once a blob from before a restart has been looked up.
 	loaded chan struct{}
@@ -59,7 +59,7 @@ func (h *Holder) OpenIncomingBlob(round *Round, envelope *protocol.Envelope) (*I
 	isNew := opened == nil || opened.hasFailed()
 	if isNew {
 		opened = &IncomingBlob{
-			holder: h, round: round, envelope: *envelope, offerTime: time.Now(),
+			holder: h, round: round, envelope: *envelope,
 			loaded: make(chan struct{}), writeStarted: make(chan struct{}), done: make(chan struct{}),
 			chain: protocol.NewSegmentChain(envelope.Blob, round.BlobSize),
 		}
@@ -140,6 +140,9 @@ func (i *IncomingBlob) addFrame(segmentIndex int, frame []byte) (isLast bool, er
 	if err != nil {
 		return false, err
 	}
+	if segmentIndex == 0 {
+		i.startTime = time.Now()
+	}
 	i.chain, i.frames = chain, append(i.frames, stored)
 	i.segmentCount.Add(1)
 	return chain.IsComplete(), nil
@@ -148,7 +151,7 @@ func (i *IncomingBlob) addFrame(segmentIndex int, frame []byte) (isLast bool, er
 var contentBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // writeContent makes the complete blob durable, unless enough other depots have done so.
-func (i *IncomingBlob) writeContent() error {
+func (i *IncomingBlob) writeContent() {
 	content := contentBuffers.Get().(*[]byte)
 	defer contentBuffers.Put(content)
 	*content = slices.Grow((*content)[:0], i.round.BlobSize)[:i.round.BlobSize]
@@ -160,7 +163,6 @@ func (i *IncomingBlob) writeContent() error {
 		result = i.attestContent(*content)
 	}
 	i.finish(result)
-	return result.err
 }
 
 // readContent joins the segments. Those that were on a disk meanwhile are verified again.

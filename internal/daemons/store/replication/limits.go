@@ -17,8 +17,8 @@ const (
 	// the message after it do not count. Compromised units can cause less at an honest entry store: an
 	// offer, a query and a withdrawal per admission, and an offer and a query per repeated offer.
 	baseMessageRate = 3 * pacing.MaxStartsPerSecond
-	// maxReportsPerWrite answer one write: for its query, a wrong segment, and the outcome of its offer.
-	maxReportsPerWrite = 3
+	// maxReportsPerWrite answer one write: for its query, its last segment, a wrong one, and the outcome of its offer.
+	maxReportsPerWrite = 4
 	// maxReportSize limits a Report, and maxUnsentReportsSize those that an entry store has not read.
 	maxReportSize        = 256
 	maxUnsentReportsSize = 256 << 10

@@ -116,7 +116,6 @@ func (h *Holder) getCurrentRound() (*chain.Snapshot, *Round) {
 	if h.round == nil && !h.isStopped && snapshot.State.Round.Phase == protocol.PhaseOpen {
 		if depotIndex, isMember := snapshot.StoreKeys.FindDepot(h.options.Key.GetPublicKey()); isMember {
 			h.round = newRound(snapshot, depotIndex)
-			h.disk.ForgetBaseDelay()
 			for _, limiter := range h.messageLimiters {
 				limiter.SetLimit(rate.Limit(baseMessageRate + 2*int(snapshot.Config.Parameters.SampleSize)))
 			}
