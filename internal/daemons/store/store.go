@@ -247,6 +247,7 @@ func (s *Store) Run(ctx context.Context) error {
 	group.Go(func() error {
 		return c.Stack.Serve(ctx, c.Listener, transport.ServerOptions{
 			Handler: handler, Key: c.Key, PlainPath: httpapi.PathHead, WebCertificate: c.WebCertificate, IsPeerKey: s.peers.IsStoreKey, Logger: c.Logger,
+			AdmitHandshake: s.admission.WaitForHandshake,
 		})
 	})
 	if c.PlainListener != nil {

@@ -424,3 +424,42 @@ func TestNewConnectionsWaitInsteadOfEvictingEachOther(t *testing.T) {
 		testutil.RequireEqual(t, "duration", time.Since(startTime), cycleCount*evictionCycleDuration)
 	})
 }
+
+func TestParkedPollsYieldTheirProtectionToTransfers(t *testing.T) {
+	table := newConnectionTable(8)
+	for index := range byte(7) {
+		connection := newAddressedConnection(table, index)
+		table.addConnection(connection)
+		connection.setState(stateServing)
+		connection.authenticateRequest(connectionOwner{key: protocol.PublicKey{1, index}})
+		testutil.RequireEqual(t, "anonymity of the newest connection", connection.isAnonymous(), false)
+		connection.setState(stateWaiting)
+	}
+}
+
+func TestOnlyAddressesOfPeersSkipTheAdmissionOfHandshakes(t *testing.T) {
+	table, errRefused := newConnectionTable(8), errors.New("refused")
+	table.handshakes.admit = func(context.Context) error { return errRefused }
+	peer := newAddressedConnection(table, 0)
+	table.addConnection(peer)
+	testutil.RequireEqual(t, "error before the authentication", errors.Is(table.handshakes.acquireSlot(peer), errRefused), true)
+	peer.authenticateRequest(connectionOwner{key: protocol.PublicKey{1}, isPeer: true})
+	testutil.RequireNoError(t, table.handshakes.acquireSlot(newAddressedConnection(table, 0)))
+}
+
+func TestFullListenerSkipsConnectionsThatWaitedTooLong(t *testing.T) {
+	listener := &limitedListener{Listener: testutil.RequireValue(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")), table: newConnectionTable(1)}
+	defer listener.Close()
+	openConnection := func() net.Conn {
+		connection := testutil.RequireValue(new(net.Dialer).DialContext(t.Context(), "tcp", listener.Addr().String()))
+		t.Cleanup(func() { _ = connection.Close() })
+		return connection
+	}
+	openConnection()
+	time.Sleep(evictionCycleDuration * 11 / 10)
+	recent := openConnection()
+	listener.nextAcceptTime = time.Now()
+	accepted := testutil.RequireValue(listener.acceptSocket())
+	defer accepted.Close()
+	testutil.RequireEqual(t, "accepted address", accepted.RemoteAddr().String(), recent.LocalAddr().String())
+}

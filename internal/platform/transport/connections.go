@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -39,8 +40,10 @@ type connectionQueue struct {
 
 func (q *connectionQueue) countConnections() int { return q.idle.Len() + q.busy.Len() }
 
-func (q *connectionQueue) getList(state connectionState) *list.List {
-	if state == stateIdle {
+// getList counts the parked poll of a unit as idle. Such polls would otherwise fill the share of the units
+// for a whole round, and leave their transfers unprotected.
+func (q *connectionQueue) getList(connection *serverConnection) *list.List {
+	if connection.state == stateIdle || connection.state == stateWaiting && !connection.isAnonymous() {
 		return &q.idle
 	}
 	return &q.busy
@@ -60,6 +63,8 @@ type addressBucket struct {
 	throttledCount                    int
 	resumeSlots, handshakeSlots       *semaphore.Weighted
 	responseLimiter, handshakeLimiter *rate.Limiter
+	// hasPeer is set once a peer has authenticated from one of the addresses.
+	hasPeer atomic.Bool
 }
 
 // connectionTable limits the number of connections, and the memory of the anonymous ones, by eviction.
@@ -68,7 +73,7 @@ type addressBucket struct {
 // Idle anonymous connections go first, and then the oldest one of the addresses with the most memory.
 // A flood therefore evicts itself, and an honest client that shares its address has a whole cycle of
 // that queue in which to authenticate. Authenticated connections are limited per owner, and units
-// together to three quarters of the table.
+// together to three quarters of what the peers leave.
 type connectionTable struct {
 	maxConnections, maxAnonymousSize int
 	addressSeed                      maphash.Seed
@@ -93,7 +98,7 @@ func newConnectionTable(maxConnections int) *connectionTable {
 		addressSeed:      maphash.MakeSeed(),
 		byOwner:          map[connectionOwner][]*serverConnection{},
 	}
-	table.handshakes.slots = semaphore.NewWeighted(countHandshakeSlots())
+	table.handshakes.slots, table.handshakes.admissionSlot = semaphore.NewWeighted(countHandshakeSlots()), semaphore.NewWeighted(1)
 	for index := range table.buckets {
 		bucket := &table.buckets[index]
 		bucket.resumeSlots, bucket.handshakeSlots = semaphore.NewWeighted(resumeSlotsPerBucket), semaphore.NewWeighted(countHandshakeSlots())
@@ -199,12 +204,13 @@ func (t *connectionTable) protectConnection(connection *serverConnection, owner 
 	}
 	limit := maxConnectionsPerUnit
 	if owner.isPeer {
+		connection.bucket.hasPeer.Store(true)
 		limit = max(t.maxConnections/connectionSharesPerPeerKey, 1)
 	}
 	if owned := t.byOwner[owner]; len(owned) >= limit {
 		t.demoteConnection(owned[0])
 	}
-	if !owner.isPeer && t.units.countConnections() >= max(1, t.maxConnections/4*3) {
+	if !owner.isPeer && t.units.countConnections() >= max(1, (t.maxConnections-t.peers.countConnections())/4*3) {
 		if t.units.idle.Len() == 0 {
 			return
 		}
@@ -240,12 +246,12 @@ func (t *connectionTable) getQueue(connection *serverConnection) *connectionQueu
 }
 
 func (t *connectionTable) linkConnection(connection *serverConnection) {
-	connection.element = t.getQueue(connection).getList(connection.state).PushBack(connection)
+	connection.element = t.getQueue(connection).getList(connection).PushBack(connection)
 	t.addToTotals(connection, 1)
 }
 
 func (t *connectionTable) unlinkConnection(connection *serverConnection) {
-	t.getQueue(connection).getList(connection.state).Remove(connection.element)
+	t.getQueue(connection).getList(connection).Remove(connection.element)
 	connection.element = nil
 	t.addToTotals(connection, -1)
 }

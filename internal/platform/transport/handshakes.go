@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"errors"
 	"net"
 	"runtime"
@@ -19,6 +20,9 @@ var errClientLeft = errors.New("client closed the connection before its handshak
 // CPU, handshakes keep a minimum share of it.
 type handshakeQueue struct {
 	slots *semaphore.Weighted
+	// admit is ServerOptions.AdmitHandshake, which only the holder of admissionSlot calls.
+	admit         func(context.Context) error
+	admissionSlot *semaphore.Weighted
 
 	mutex sync.Mutex
 	// nextYieldTime ends the period in which handshakes take their minimum share.
@@ -36,6 +40,9 @@ func (q *handshakeQueue) acquireSlot(connection *serverConnection) error {
 		return err
 	}
 	err := waitForHandshakeToken(connection)
+	if err == nil {
+		err = q.waitForAdmission(connection)
+	}
 	if err == nil {
 		err = q.slots.Acquire(connection.lifetime, 1)
 	}
@@ -65,6 +72,21 @@ func waitForHandshakeToken(connection *serverConnection) error {
 	return connection.bucket.handshakeLimiter.Wait(connection.lifetime)
 }
 
+// waitForAdmission spends no admission on a client that has left.
+func (q *handshakeQueue) waitForAdmission(connection *serverConnection) error {
+	if q.admit == nil || connection.bucket.hasPeer.Load() {
+		return nil
+	}
+	if err := q.admissionSlot.Acquire(connection.lifetime, 1); err != nil {
+		return err
+	}
+	defer q.admissionSlot.Release(1)
+	if hasClientLeft(connection.Conn) {
+		return errClientLeft
+	}
+	return q.admit(connection.lifetime)
+}
+
 func (q *handshakeQueue) releaseSlot(connection *serverConnection) {
 	if connection.hasHandshakeSlot.CompareAndSwap(true, false) {
 		q.slots.Release(1)
@@ -87,19 +109,24 @@ func (q *handshakeQueue) yieldProcessor() {
 }
 
 // hasClientLeft reports whether the kernel has received the end of connection, even behind unread bytes.
-func hasClientLeft(connection net.Conn) (hasLeft bool) {
+func hasClientLeft(connection net.Conn) bool {
+	return checkSocket(connection, func(descriptor int) bool {
+		readyCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLRDHUP}}, 0)
+		return readyCount > 0
+	})
+}
+
+// checkSocket reports whether the socket below connection is closed, or isUnusable.
+func checkSocket(connection net.Conn, isUnusable func(descriptor int) bool) (result bool) {
 	switch connection := connection.(type) {
 	case syscall.Conn:
 		socket, err := connection.SyscallConn()
 		if err == nil {
-			err = socket.Control(func(descriptor uintptr) {
-				readyCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLRDHUP}}, 0)
-				hasLeft = readyCount > 0
-			})
+			err = socket.Control(func(descriptor uintptr) { result = isUnusable(int(descriptor)) })
 		}
-		return hasLeft || err != nil
+		return result || err != nil
 	case interface{ NetConn() net.Conn }:
-		return hasClientLeft(connection.NetConn())
+		return checkSocket(connection.NetConn(), isUnusable)
 	default:
 		return false
 	}

@@ -32,8 +32,8 @@ const (
 	// maxConnectionsPerUnit limits the connections that one unit protects from eviction.
 	maxConnectionsPerUnit = 4
 	// evictionCycleDuration is the least time in which new connections replace all busy anonymous ones,
-	// which count as at least 1/minAnonymousShareDivisor of all.
-	evictionCycleDuration    = 250 * time.Millisecond
+	// which count as at least 1/minAnonymousShareDivisor of all. It covers a handshake and a request.
+	evictionCycleDuration    = time.Second
 	minAnonymousShareDivisor = 8
 	// protectionLifetime is the time after its last signed request at which a connection of a unit, once
 	// idle, becomes anonymous again.

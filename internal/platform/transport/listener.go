@@ -5,6 +5,8 @@ import (
 	"net"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // limitedListener registers each connection in a connectionTable. One goroutine calls Accept.
@@ -44,7 +46,8 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 	return connection, nil
 }
 
-// acceptSocket waits for nextAcceptTime, and then skips the clients that have left the backlog.
+// acceptSocket waits for nextAcceptTime, and then skips the clients that have left the backlog,
+// or waited too long in it.
 func (l *limitedListener) acceptSocket() (net.Conn, error) {
 	if l.nextAcceptTime.IsZero() {
 		return l.Listener.Accept()
@@ -52,9 +55,18 @@ func (l *limitedListener) acceptSocket() (net.Conn, error) {
 	time.Sleep(time.Until(l.nextAcceptTime))
 	for {
 		accepted, err := l.Listener.Accept()
-		if err != nil || !hasClientLeft(accepted) {
+		if err != nil || !hasClientLeft(accepted) && !l.hasWaitedTooLong(accepted) {
 			return accepted, err
 		}
 		_ = accepted.Close() // It has not been used.
 	}
+}
+
+// hasWaitedTooLong reports whether the first bytes of connection are older than evictionCycleDuration,
+// unless it may be that of a peer. In a longer queue, every request would time out before its turn.
+func (l *limitedListener) hasWaitedTooLong(connection net.Conn) bool {
+	return !l.table.findBucket(connection.RemoteAddr().String()).hasPeer.Load() && checkSocket(connection, func(descriptor int) bool {
+		info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+		return err == nil && time.Duration(info.Last_data_recv)*time.Millisecond > evictionCycleDuration
+	})
 }

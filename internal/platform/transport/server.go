@@ -34,6 +34,9 @@ type ServerOptions struct {
 	// OnForeignClient is called for each handshake or request that is not from a peer. It
 	// may be nil.
 	OnForeignClient func()
+	// AdmitHandshake, unless nil, returns when the next TLS handshake may start, or with the cause of
+	// ctx. The addresses from which a peer has connected do not wait for it.
+	AdmitHandshake func(ctx context.Context) error
 	// MaxConnections limits the open connections. Zero selects the default. All servers of a
 	// process together also stay within a share of its descriptor limit.
 	MaxConnections int
@@ -103,6 +106,7 @@ func (s Stack) Serve(ctx context.Context, listener net.Listener, options ServerO
 		return err
 	}
 	table := newConnectionTable(min(cmp.Or(options.MaxConnections, defaultMaxConnections), connectionLimit))
+	table.handshakes.admit = options.AdmitHandshake
 	defer processBudget.addTable(table, connectionLimit)()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/ciderlane/fedledger/internal/platform/notify"
+	"github.com/ciderlane/fedledger/protocol"
 )
 
 // Priority is the stage of a sampled unit's round. A later stage goes first, so that the work
@@ -19,7 +20,10 @@ type Priority int
 
 // Priorities, from the highest.
 const (
-	PriorityUpload Priority = iota
+	// priorityHandshake has a share of each batch, and delays no other priority. It precedes the stages,
+	// because a unit at any of them may need a connection.
+	priorityHandshake Priority = iota
+	PriorityUpload
 	// PriorityResumedDownload starts the newest request first. A slow source meanwhile moves the unit
 	// beyond the offset of an old one, so the unit would decline its response and queue again.
 	PriorityResumedDownload
@@ -36,6 +40,11 @@ const (
 	admissionInterval  = 10 * time.Millisecond
 	maxSchedulingDelay = 2 * admissionInterval
 	maxBatchSize       = 16
+	// A timely batch enlarges the next by batchGrowth of its size, and at most by one request.
+	batchGrowth = 0.1
+	// handshakesPerRequest gives each unit that starts the connections of its polls. Without a limit, the
+	// handshakes of the units that will miss the round take a saturated processor.
+	handshakesPerRequest = protocol.WeakQuorum
 )
 
 // MaxStartsPerSecond limits the requests of each priority.
@@ -47,8 +56,8 @@ type Admission struct {
 	mutex  sync.Mutex
 	queues [priorityCount]list.List
 	// startedCounts holds the requests of the current batch, which isRunning until the timer ends it.
-	startedCounts [priorityCount]int
-	batchSize     int
+	startedCounts [priorityCount]float64
+	batchSize     float64
 	isRunning     bool
 }
 
@@ -95,6 +104,11 @@ func (a *Admission) WaitForDownload(ctx context.Context, priority Priority, pace
 	return a.Wait(ctx, priority, func() bool { return pacer.tryStartDownload(size, a.queues[PriorityUpload].Len() > 0) })
 }
 
+// WaitForHandshake is Wait for a TLS handshake.
+func (a *Admission) WaitForHandshake(ctx context.Context) error {
+	return a.Wait(ctx, priorityHandshake, func() bool { return true })
+}
+
 // startRequests requires the mutex.
 func (a *Admission) startRequests() {
 	if !a.isRunning {
@@ -103,13 +117,16 @@ func (a *Admission) startRequests() {
 		time.AfterFunc(admissionInterval, func() { a.startBatch(dueTime) })
 	}
 	for priority := range priorityCount {
-		queue := &a.queues[priority]
+		queue, cost := &a.queues[priority], 1.0
+		if priority == priorityHandshake {
+			cost /= handshakesPerRequest
+		}
 		for queue.Len() > 0 && a.startedCounts[priority] < a.batchSize && queue.Front().Value.(*waiter).tryStart() {
 			close(queue.Remove(queue.Front()).(*waiter).started)
-			a.startedCounts[priority]++
+			a.startedCounts[priority] += cost
 		}
 		// Beside waiting uploads, downloads get a part of the link, but none of a saturated processor.
-		if queue.Len() > 0 && (priority != PriorityUpload || a.batchSize <= maxBatchSize/4) {
+		if queue.Len() > 0 && (priority > PriorityUpload || priority == PriorityUpload && a.batchSize <= maxBatchSize/4) {
 			return
 		}
 	}
@@ -120,11 +137,15 @@ func (a *Admission) startBatch(dueTime time.Time) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if time.Since(dueTime) > maxSchedulingDelay {
-		a.batchSize = max(1, a.batchSize/2)
+		a.batchSize = max(1.0/maxBatchSize, a.batchSize/2)
 	} else {
-		a.batchSize = min(maxBatchSize, a.batchSize+1)
+		a.batchSize = min(maxBatchSize, a.batchSize+min(1, a.batchSize*batchGrowth))
 	}
-	a.startedCounts, a.isRunning = [priorityCount]int{}, false
+	// Below a batchSize of one, new work also counts against later batches. Work that has begun does not.
+	for priority, count := range a.startedCounts {
+		a.startedCounts[priority] = max(0, min(count, 1)-a.batchSize)
+	}
+	a.startedCounts[PriorityUpload], a.startedCounts[PriorityResumedDownload], a.isRunning = 0, 0, false
 	for priority := range a.queues {
 		if a.queues[priority].Len() > 0 {
 			a.startRequests()

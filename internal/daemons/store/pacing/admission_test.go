@@ -58,6 +58,7 @@ func TestDownloadsStartBesideAWaitingUploadUnlessTheProcessorIsSaturated(t *test
 }
 
 func TestLateBatchesShrinkToOneRequestAndRecover(t *testing.T) {
+	const recoveryBatchCount = 48
 	synctest.Test(t, func(t *testing.T) {
 		admission := NewAdmission(nil)
 		saturateProcessor(admission)
@@ -72,8 +73,34 @@ func TestLateBatchesShrinkToOneRequestAndRecover(t *testing.T) {
 		testutil.RequireEqual(t, "requests of the first batch", startedCount.Load(), 1)
 		startTime := time.Now()
 		requests.Wait()
-		if duration := time.Since(startTime); duration > (1000/maxBatchSize+maxBatchSize)*admissionInterval {
+		if duration := time.Since(startTime); duration > (1000/maxBatchSize+recoveryBatchCount)*admissionInterval {
 			t.Errorf("1000 requests took %s", duration)
+		}
+	})
+}
+
+func TestSaturatedProcessorStartsThreeHandshakesPerRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		admission := NewAdmission(nil)
+		saturateProcessor(admission)
+		var handshakeCount, openingCount atomic.Int64
+		for range 100 {
+			go func() {
+				if admission.WaitForHandshake(t.Context()) == nil {
+					handshakeCount.Add(1)
+				}
+			}()
+			go func() {
+				_ = admission.Wait(t.Context(), PriorityOpening, func() bool { return openingCount.Add(1) > 0 })
+			}()
+		}
+		synctest.Wait()
+		for range 10*maxBatchSize - 1 {
+			admission.startBatch(time.Now().Add(-2 * maxSchedulingDelay))
+		}
+		synctest.Wait()
+		if openingCount.Load() != 10 || handshakeCount.Load() < 30 || handshakeCount.Load() > 31 {
+			t.Errorf("%d polls and %d handshakes started, expected 10 and 30", openingCount.Load(), handshakeCount.Load())
 		}
 	})
 }
