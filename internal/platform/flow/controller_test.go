@@ -33,7 +33,7 @@ func (l *fluidLink) runFor(duration time.Duration, capacity float64, getExtraDel
 func TestRateFollowsTheLinkWithAShortQueue(t *testing.T) {
 	link := fluidLink{controller: controller{capacity: initialCapacity}}
 	getNoDelay := func() time.Duration { return 0 }
-	for _, capacity := range []float64{112e6, 11e6, 22e6, 1100e6, 112e6} {
+	for _, capacity := range []float64{112e6, 11e6, 22e6, 1100e6, 112e6, 11e6, 1e6, 112e6} {
 		link.runFor(5*time.Second, capacity, getNoDelay)
 		if utilization, delay := link.runFor(20*time.Second, capacity, getNoDelay); utilization < 0.97 || delay > 2*targetDelay {
 			t.Errorf("link of %.0f bytes/s has utilization %.2f and mean delay %s", capacity, utilization, delay)

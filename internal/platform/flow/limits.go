@@ -28,9 +28,9 @@ const (
 	minGain       = 0.7
 	// initialCapacity and minCapacity are in bytes per second. Only TCP paces a slower link.
 	initialCapacity = 25e6
-	minCapacity     = 3.5e6
+	minCapacity     = 0.7e6
 	// Below minMeasuredRate, in bytes per second, the link counts as idle.
-	minMeasuredRate = minCapacity / 4
+	minMeasuredRate = minCapacity
 	// Writers that the rate does not limit give a sample only after minQueueCount intervals with a queue.
 	minQueueCount = 4
 	// The capacity is a moving average of at least minSampleCount and at most maxSampleCount intervals.
