@@ -18,5 +18,7 @@ func (s *Store) openSaturationMonitor() error {
 }
 
 // isLinkSaturated reports whether downloads or replicas of the open round wait for the link. Readers
-// and repair do not count, because they take only spare capacity.
-func (s *Store) isLinkSaturated() bool { return s.pacer.CountRoundBacklog() > 0 }
+// and repair do not count, because they take only spare capacity. A slow disk delays the admission of downloads too.
+func (s *Store) isLinkSaturated() bool {
+	return s.pacer.CountRoundBacklog() > 0 || s.admission.HasWaitingDownloads() && !s.blobs.IsBacklogged()
+}

@@ -104,6 +104,13 @@ func (a *Admission) WaitForDownload(ctx context.Context, priority Priority, pace
 	return a.Wait(ctx, priority, func() bool { return pacer.tryStartDownload(size, a.queues[PriorityUpload].Len() > 0) })
 }
 
+// HasWaitingDownloads reports whether a new download waits for its admission.
+func (a *Admission) HasWaitingDownloads() bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.queues[PriorityDownload].Len() > 0
+}
+
 // WaitForHandshake is Wait for a TLS handshake.
 func (a *Admission) WaitForHandshake(ctx context.Context) error {
 	return a.Wait(ctx, priorityHandshake, func() bool { return true })
