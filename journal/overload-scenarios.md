@@ -13,11 +13,11 @@ Overload could only be reproduced with external scripts, which neither audited t
 With the transfers of 0.2.0, all stores on one core and disks of 1.5 MB/s, loads of 40, 160, 400, 40 and 40 saved
 40, 1, 0, 0 and 0 updates, with 11 to 33 connections per unit. That is the collapse that the scripts showed.
 
-## Results
+## First results
 
 One run per cell on 8-core virtual machines, not alternated; some runs shared a machine. A cell has the peak, the range of
 the rounds at higher loads, and the share saved in the next normal round. *Hostile* adds two preferred depots with
-`throttle` and `delay_proposals`. The new path includes 18f6194, which is not on main.
+`throttle` and `delay_proposals`. The new path has windows down to one segment.
 
 | Scenario | 0.2.0 | New path | 0.2.0, hostile | New path, hostile |
 | --- | --- | --- | --- | --- |
@@ -27,12 +27,12 @@ the rounds at higher loads, and the share saved in the next normal round. *Hosti
 | link | 230; 211-226; 100% | 229; 185-213; 100% | 191; 151-186; 100% | 175; 136-170; 100% |
 | descriptors | 800; 286; 100% | 916 at the highest load; 100% | 800; 353; 100% | 800; 498; 100% |
 | memory | 394; 0-181; 42% | 600; 111-292; 45% | 299 at the normal load; 0-238; 99.7% | 391; 159-229; 86% |
-| memory, with 2cfd2ec | | 600; 341-438; 100% | | |
+| memory, small batches | | 600; 341-438; 100% | | |
 | cpu-short | 401; 0-308; 4% | 202; 0-182; 0% | | |
-| cpu-short, with 2cfd2ec | | 315; 67-212; 100% | | |
+| cpu-short, small batches | | 315; 67-212; 100% | | |
 
 Only disk-requests and healthy descriptors keep 85% of the higher peak. `cpu.toml` needs 27 GB and was not run. On both
-commits, audits of link, memory and cpu-short outlast the retention of two rounds; with 2cfd2ec those of the last two pass.
+commits, audits of link, memory and cpu-short outlast the retention of two rounds; with small batches those of the last two pass.
 On the new path, the blob probe also fails in link and in hostile memory.
 
 `restart.toml`, new path only: the next round saves all 1,000 updates after a restart of 2 s and after a partition, but 241 and
@@ -43,14 +43,62 @@ On the new path, the blob probe also fails in link and in hostile memory.
 | Change | Effect by itself | State |
 | --- | --- | --- |
 | Write the oldest offer first, and skip committed updates | Worst disk round 39 instead of 14. A later run on a shared machine had a void round. | On main |
-| Windows down to one segment, whose target delay does not grow below 2 MiB | link: 185-229 instead of 174-193. Not measured at 1,000 Mbit/s. It may cause the loss in fsync-latency, which has no control run. | 18f6194 |
+| Windows down to one segment, whose target delay does not grow below 2 MiB | link: 185-229 instead of 174-193. Not measured at 1,000 Mbit/s. | Adopted |
 | Only the lower minimum of the window | disk: 38-43 instead of 36-48 | Dropped |
 | Add the wait of the last acknowledgement for the disk to all delays of a holder | disk: 49 instead of 48 of 160, and 5-18 in the second round of 800 | Dropped |
-| Batches down to 1/16 request, which grow by a tenth | The two rows above. Receipts take 0.6 s instead of 1.9 s. | 2cfd2ec |
+| Batches down to 1/16 request, which grow by a tenth | The two rows above. Receipts take 0.6 s instead of 1.9 s. | Adopted |
+
+## Causes and fixes
+
+Traces of each admission and write, profiles, and three runs per variant on a quiet machine, unless a cell has one figure.
+
+| Resource | Cause | Change | Effect by itself |
+| --- | --- | --- | --- |
+| Disk | The fast acknowledgement of a blob's first segments opened the window more than the late last one closed it. All 80 uploads of a round started within 0.3 s. | A second window per holder, from the last acknowledgement to the attestation | 52 instead of 45 of 160 |
+| Disk | A request that only waited at a store set the blob's position in the order of writes, so the holders disagreed | Order by the first segment | 49 instead of 35 of 800 |
+| fsync of 0.5 s | The first batch of a round needed three fsyncs in a row. The holder's own window then shrank, and with it the batches. | Concurrent fsyncs; the batch size of the disk replaces that window | Together 244 instead of 66 of 320 |
+| Processor | Handshakes took 41% of the core. They made the batches late, which throttled only the useful requests. | Three handshakes per admitted request | 218-413 instead of 78-289 at 1,000 and 2,500 |
+| Descriptors | With a busy processor too, new connections evicted each other within 250 ms, and the backlog outlasted every timeout | An eviction cycle of 1 s | 546-788 instead of 83-105 of 2,000 |
+| Descriptors | The same | Also skip the backlog older than that | The second normal round saves 100 of 100. Without it, rounds fell behind their schedule. |
+| Link | A queue of 300 ms exceeds the hedge delay. Units changed stores, and sent twice their blob. | Small windows aim at 35% of that delay | 233-240 instead of 201-211 of 920 |
+
+| Failed | Why |
+| --- | --- |
+| A disk window with a slow start | Blobs of 2 MB complete too rarely: 174 instead of 200 simulated jobs. It now limits nothing until an attestation is late. |
+| Full growth of a window up to twice the base delay | A simulated round beside throttling depots exceeded its limit of 29 s |
+| Newest handshake first; 2, 6 or 12 handshakes per request; batches that grow only when full; costlier polls | No gain over three in order of arrival |
+| Batches that double | 169-338 instead of 229-422 |
+| Slower downloads for each waiting upload | Link: 178-197 instead of 201-211 of 920 with a divisor of 32; 247-263 instead of 226-249 with 8 and small delays |
+| Only protecting transfers before parked polls | No gain in descriptors by itself. It stays, and its part in the final figures is unmeasured. |
+
+## Results
+
+Three alternating runs per commit on a quiet 32-core AMD EPYC with tmpfs, seven scenarios at a time on 4 to 6 cores each:
+`taskset -c CORES fedledger-bench run scenarios/overload/NAME.toml --directory /dev/shm/DIR`. The figures are committed
+updates. Each run was ended at its last round or at a time limit, so audits and the promise check did not finish, and `-` is a round that was not reached.
+Shares refer to the higher peak of each pair of runs.
+
+| Scenario | Peak, 0.2.0 / now | Overloaded rounds, share of the higher peak: 0.2.0 | Now | Next normal round: 0.2.0 | Now |
+| --- | --- | --- | --- | --- | --- |
+| cpu | 618 / 1140 | 0-10% | 71-93% | 0% | 97-100% |
+| cpu-short | 343 / 500 | 0-24% | 54-80% | 0% | 74-91% |
+| memory | 570 / 877 | 0-30% | 81-100% | 75-100% | 100% |
+| memory, hostile | 308 / 877 | 0-20% | 80-100% | 48-100% | 100% |
+| disk | 40 / 77 | 0% | 61-82% | 0% | 100% |
+| disk, hostile | 40 / 59 | 0% | 71-84% | 0% | 100% |
+| disk-requests | 160 / 777 | - | 100% | - | 100% |
+| fsync-latency | 320 / 320 | 100% | 100% | - | - |
+| link | 238 / 258 | 69-99% | 82-100% | 100% | 100% |
+| link, hostile | 189 / 183 | 55-100% | 76-100% | 100% | 100% |
+| descriptors | 800 / 974 | 14-39% | 98-100% | 0% | 100% |
+| descriptors, hostile | 603 / 800 | 19-29% | 77-81% | 0% | 100% |
 
 ## Open causes
 
-- After an overloaded disk round, units sometimes need 9 s for their three denials while the processors are mostly idle, and
-  miss the next round. It appeared only on the virtual machines, and the cause is unknown.
-- Handshakes take a fifth of a saturated core, at 6 to 16 connections per unit. From reading the client: a dial outlives its
-  request, so each timeout adds one, and the connections of answered polls close after 5 s.
+- The peak of `disk` borrows time: after an idle round it has 10 s, and after a full one 8 s, because the model files
+  share the disk. About 64 updates fit then.
+- In `cpu-short`, the handshakes of the overloaded rounds still drain during the next normal one.
+- `descriptors` still collapses on four busy cores that the units share with the depots: 162 of 2,000, then 0 and 1 of 100.
+- In `link`, audits outlast the retention of two rounds and blob probes get status 503, because readers keep only a few
+  percent of a saturated link. 0.2.0 fails those audits too.
+- A thin link needs one round to learn its windows: a first round saves about 170 of 230, and 230 with 0.2.0.
