@@ -37,6 +37,20 @@ The first failed because plain requests stay fast while the handshakes queue. Th
 hid a round, an unsampled unit sees a release or candidate four periods later on average, and at most 24 rounds later.
 With twice the fleet and cores, the first saved 228 to 300 of 300, and 77098b6 saved 0 to 2.
 
+## All changes together
+
+All processes shared six AMD vCPUs of a busy machine. A cell is one run, with a period of 15 s.
+
+| Saved in the round after | Without, 2,000 units | With, 2,000 units | 77098b6, 5,000 units | With, 5,000 units |
+| --- | --- | --- | --- | --- |
+| An outage of 16 s | 232 of 400 | 400 | 20 of 1,000 | 508 |
+| A restart of 2 s | 400 | 400 | 764 | 1,000 |
+| A partition of 30 s | 400 | 400 | 1,000 | 1,000 |
+
+With 5,000 units a healthy round takes half of the period there, and the round after the outage has 11.5 s, so 99% is
+shown only for the smaller fleet. A unit made 48 instead of 171 connection attempts in the round of the outage. With 200
+sampled units on the links of `links/cellular-two-hostile.toml`, a saved update cost 4.346 instead of 4.326 MB, in one pair of runs.
+
 ## Open
 
 - Downloads and uploads still ask further depots by timers. With every response 3 s late, a round costs 7 handshakes instead of 3.

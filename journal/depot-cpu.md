@@ -43,6 +43,15 @@ It was not built. The profile bounds its gain: in a burst, all that stores sign 
 
 In the profiled burst, stores attested the model within 1 ms of starting on the cutoff of the last round, whose publication took 343 ms. Speculation had left no sum to compute. The rest is the blocks of the cutoff and the model, and the reader's download of 8 MB beside the opening of the next round; those were not timed apart.
 
+## Against 0.2.0 on the same cores
+
+Core-seconds of all stores and validators in a whole run of 82ff24b, with its warmup round. One run each, on six shared AMD vCPUs.
+
+| Workload | 0.2.0 | Now | Ratio |
+| --- | --- | --- | --- |
+| Burst, period 40 s, two rounds | 399 | 253; 77 and 76 per round | 0.63 |
+| Spread, one round | 332 | 225; 104 per round | 0.68 |
+
 ## Spread rounds are mostly wakeups
 
 These figures are from six shared AMD vCPUs. No function of the product has more than 9% of a spread round's profile.
