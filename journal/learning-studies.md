@@ -84,6 +84,10 @@ The figures of this section are those of release 0.2.0, whose reference also tra
 
 † [Tuned attacks](adaptive-attacks.md#a-second-search), with `--stops 600 --sample-size 60` / `--sample-size 68`. At the default sizes, 3.33 / 1.98 becomes 1.04 / 1.79. The other attack rows omit them, and had a looser guard.
 
+The table in the docs was measured again with protocol version 3, with these flags and the attacks that it names. The other attacks were not
+repeated. Against a trained model on Montevideo, the worst of all attacks had reached 1.05, where `busiest` now has 1.02. The largest changes are on Montevideo, from 10.75 to 7.92 and from 3.02 to 2.34, and each
+is one release of one seed. The row without attack now has the worst of rounds 500 to 1,000, like the rows below it.
+
 The untrained model has 11.22 / 2.45, and the change of the data leaves the released one at 2.46 / 1.63.
 
 ## Each attack against the final defenses

@@ -6,8 +6,8 @@ Five depots hold every update, so only smaller updates lower the link roofline a
 a unit sends one of k slices of every rotated chunk: 42 KB instead of 263 KB at k = 8. The target is a held-out loss
 within 1% of `1bit`, and within 2.5% at `min_updates`.
 
-**The target is not verified for the 2M model with a full cohort.** No results of the study behind the default were
-kept, and two later attempts got no GPU. A smaller model meets it on the mean of three seeds, without margin.
+**With 2M parameters and a full cohort, the target is met by one seed of the text task, up to round 75.** Further
+seeds, longer runs and the bus task at that size need a GPU, and none would start. Smaller models miss it at k = 8.
 
 ## Options
 
@@ -22,8 +22,8 @@ seed. *Bus* is the Montevideo data. *Text* is next-character prediction, where c
 | Text, 2M, 64, round 60 | 1.5% | | | 5.1% with 4 times fewer |
 
 Slicing is barely better than a smaller sample on small models, and clearly better in the one large run. Slices of
-whole chunks cost 6%, because their energy is uneven. The default is the largest k up to 8 with 250 sampled units and
-62 of `min_updates` per slice. Those are the second and third rows at k = 8; for k = 2 and 4 they are extrapolated.
+whole chunks cost 6%, because their energy is uneven.
+The first default was the largest k up to 8 with 250 sampled units and 62 of `min_updates` per slice, for any model.
 
 ## With dithered copies
 
@@ -34,6 +34,37 @@ The same port: text, 25K parameters, k = 8 with the fixed divisor and two dither
 | --- | --- | --- | --- | --- |
 | 1,400 | 2.6774, 2.6944, 2.6871 | 2.7076, 2.7185, 2.7110 | **1.13**, 0.90, 0.89% | 0.97% |
 | 500 | 2.6838, 2.6995, 2.6937 | 2.7496, 2.7563, 2.7550 | 2.45, 2.10, 2.28% | 2.28% |
+
+## Full cohorts
+
+```sh
+python tools/cohort_study/simulate.py data "task=text update_count=1400,500,224" "task=text update_count=1400,500 slice_count=8 variant_count=2"
+```
+
+That command is for a GPU, and has never run on one. The figures come from its round loop, quantizer and tasks on six CPU
+cores, with two replacements that are not in the repository: an AVX-512 trainer with bfloat16 products (31 ms per unit
+at 2M) and an integer sum of the signs. The smaller models have a width of 256. The corpus is Perl, C, Python and Go source.
+Losses are means of the last four measurements, five rounds apart, on a fifth of the held-out examples. Sliced runs have dithered copies.
+
+| Task, parameters | Updates | Last round | Loss with `1bit`, by seed | k = 4 | k = 8 | `1bit` with 224 updates |
+| --- | --- | --- | --- | --- | --- | --- |
+| Text, 2.07M | 1,400 | 75 | 2.2724 | | 0.42% | 0.67% |
+| Text, 2.07M | 500 | 100 | 2.1707 | | 0.83% | |
+| Text, 174K | 1,400 | 100 | 2.2884, 2.2835, 2.2843 | 0.60, 0.68, 0.53% | **1.24%**, seed 1 | 0.84%, seed 1 |
+| Text, 174K | 500 | 100 | 2.2946, 2.2918, 2.2883 | 1.21, 1.34, 1.43% | 2.44%, seed 1 | |
+| Bus with Adam, 146K | 1,400 | 40 | 0.1439, 0.1524, 0.1377 | | -0.10, 0.11, -0.16% | 0.86, -0.09, -0.01% |
+| Bus with Adam, 146K | 500 | 40 | 0.1424, 0.1531, 0.1381 | | -0.17, -0.47, -0.41% | |
+
+- The same noise costs the 174K model three times as much as the 2M model. So a model below 2,000,000 weights now
+  gets half as many slices. Nothing between the two sizes was measured, which is why the threshold is the upper one.
+  Other sample sizes are extrapolated: the variance that the encoding adds to the mean is (πk/2 - 1) / updates.
+- Slices cause the loss, not the copies: at 174K, k = 8 alone cost 1.17%.
+- We expected slices to beat a smaller sample of equal bytes clearly. At 2M they win by 0.25 points, and at 174K they lose.
+  They still keep 1,400 updates in the divisor, so one attacker moves a fixed direction a sixth as far.
+- The difference grows with training. At 2M and 500 updates it was 0.34% in round 30, 0.62% in round 60 and 0.87% in round 100.
+  A network runs 288 rounds a day, and no run shows where the growth ends.
+- One unit's bfloat16 delta on text has a cosine of only 0.9 with that of `torch.optim`. That is no defect of the
+  trainers: rounding just the start of a float32 run to bfloat16 gives the same, and the norms agree within 1.4%.
 
 ## Influence
 
@@ -59,4 +90,14 @@ copies, which for this model only round to bfloat16.
 | False positives | 0 | 0 |
 
 All other recalls were equal. The released model is up to 0.7% worse under attack, so "no worse" holds only at the
-stops. A run with three seeds and 500 updates reached its timeout without a result.
+stops.
+
+With `--attacks negation,opposition` and seeds 1 to 3, `1bit/4`, the default of a small rotated model, gave these means:
+
+| Measure | `1bit` | `1bit/4` |
+| --- | --- | --- |
+| Released model without attack, under `negation` and under `opposition` | 1.858, 1.927, 1.915 | 1.857, 1.930, 1.922 |
+| Loss at stops | 0.957 | 0.957 |
+| Recall for the two attacks; false positives | 97.3, 100%; 0 | 98.0, 100%; 0 |
+
+So the released model is still up to 0.4% worse. No attack has run against a sliced model with 2M parameters.
