@@ -37,7 +37,7 @@ notice. A new `sample_size` applies at once, with the same seed, because `min_up
 
 ## Gains
 
-Each row is one run on the machines of [performance.md](../docs/performance.md#limited-links). Other work on transfers went on
+Each row is one run on the machines of [figures-before-0.3.md](figures-before-0.3.md#limited-links). Other work on transfers went on
 meanwhile, so only the two figures of one row are comparable.
 
 | Change | Scenario | Before | After |

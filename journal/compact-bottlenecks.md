@@ -2,7 +2,7 @@
 
 [data-path.md](data-path.md) continues this entry.
 
-**Problem.** On one machine, `scenarios/compact.toml` should take 1.5 s, with stores of 350 MB. Both are missed; [docs/performance.md](../docs/performance.md#one-machine) has the figures. The roofline is about 26 core-seconds, and a round took about 108.
+**Problem.** On one machine, `scenarios/compact.toml` should take 1.5 s, with stores of 350 MB. Both are missed; [figures-before-0.3.md](figures-before-0.3.md#one-machine) has the figures. The roofline is about 26 core-seconds, and a round took about 108.
 
 ## Where the time goes
 

@@ -1,6 +1,6 @@
 # CPU and memory of the data path
 
-This follows [compact-bottlenecks.md](compact-bottlenecks.md). [docs/performance.md](../docs/performance.md#one-machine) has the final figures.
+This follows [compact-bottlenecks.md](compact-bottlenecks.md). [figures-before-0.3.md](figures-before-0.3.md#one-machine) has the final figures.
 
 **Problem.** On one machine with 32 cores, the reference workload took 8.2 to 11 s against 4.6 to 7.2 s in release 0.1.0. A compact round took 4.3 s, with stores of 763 MB.
 

@@ -1,6 +1,6 @@
 # A compact round beside two hostile depots
 
-This follows [transfers.md](transfers.md). [performance.md](../docs/performance.md#limited-links) has the final figures.
+This follows [transfers.md](transfers.md). [figures-before-0.3.md](figures-before-0.3.md#limited-links) has the final figures.
 
 ## Problem
 

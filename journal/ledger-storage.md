@@ -20,7 +20,7 @@ unit's history.
 
 ## Measurements
 
-The figures for growth and length are in [docs/performance.md](../docs/performance.md#ledger-length-and-growth).
+The figures for growth and length are in [figures-before-0.3.md](figures-before-0.3.md#ledger-length-and-growth).
 Growth was measured with one tensor group, one holder set and random bytes as signatures. A first
 measurement of restart also timed `Close`, which waits for compactions, and gave 6 ms at 10,000
 blocks and 283 ms at 10,000,000.

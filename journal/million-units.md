@@ -110,3 +110,10 @@ These runs and the code showed further costs:
 - **Connections.** A sampled unit made 14.9 attempts to connect, against 5.8 to 9.0 at 200,000 units. The store that was inspected held 9,592
   descriptors, near its limit of half of 20,000. In two minutes of its profile, handshakes took 18% and garbage collection 22%.
 - **A dead depot turned plain check-ins off** for twelve periods, although a refused connection says nothing about TLS. The unit now asks the next store without TLS.
+
+## With old copies and returning units
+
+One run of `compact/million.toml` at about 93d57785, before handshakes joined the admission queue, with twelve load machines. Copies were dithered
+and up to 200 rounds old, so the roofline is 25.8 s. The first measured round took 32.2 s, and a store peaked at 2,024 MB. In the second,
+250,000 units returned within a minute. Stores closed connections that they had no room for, and only 92,545 units finished their
+single `Sync`, the last after 111 s. A real unit would try again. The live round saved every update, but took 77.9 s.

@@ -97,6 +97,41 @@ Once the simulated units also demoted overtaken depots, as real ones do, oldest 
 34.7 s, and newest first 26.6 to 27.5 s and 26.7 to 26.9 s. Compact rounds did not change beyond their noise. The
 simulated hostile depots answer every request at once, so they capture more units than those of the benchmark.
 
+## Small transfers beside hostile depots
+
+With 42 KB updates and 220 KB downloads, 99% of the units had their receipts after 1.5 to 1.7 s, and a few set the round. Each row is
+one run of four rounds on the separate machines. A period of 8 s with the timers of 300 s lets the throttling depots deliver 21 KB/s,
+close to the rate that those timers accepted, which is worse than any scenario file.
+
+| Change | Timers | Transfer time, s | Kept |
+| --- | --- | --- | --- |
+| Start | 8 s | 2.8, 2.6, 2.6, 2.4 | |
+| A leader gets `T/8192` instead of `T/1024` per pending entry, and a small upload may start again anywhere | 8 s | 2.9, 2.6, 1.9, 3.3; in the first round, nine tenths had receipts after 1.7 instead of 2.4 s | Only the first |
+| The upload starts from the download's burst rate | 300 s | 6.7, 6.5, 6.5, 6.7 | Replaced |
+| It starts from the download's mean rate, and a source gets three hedge delays instead of a hundredth of the period | 300 s | 2.7, 2.9, 4.1, 3.2 | Yes |
+
+The last row costs slow units a comparison of depots once. With unit links of 0.1 to 10 Mbit/s and no unit that knew its rate, a saved
+update moved 403 instead of 400 KB, and the slowest receipt came after 64 instead of 47 s (one round each).
+
+About three units per round still take 1.6 s from their last byte to the receipt, and send one segment twice. Neither the rule against
+repeated segments nor an unknown rate explained them. Asking a fourth depot later did not lower the reference round's bytes (4.19 and 4.18 MB either way).
+
+## Thin links
+
+The pacer assumed at least 3.5 MB/s. On a thinner link it never made a write wait, so every opening poll was answered, and all transfers
+shared the link until the deadline. Single runs with links shaped in the process:
+
+| `minCapacity` | 8 Mbit/s, two down, saved | 10 Mbit/s, two hostile, round | 11 Mbit/s, 250 KB, 40 s: saved of 120, 300 and 1,200 |
+| --- | --- | --- | --- |
+| 3.5 MB/s | 0 of 1,400 | 254 s | 120, 32, 9 |
+| **0.7 MB/s** | 1,390 of 1,390 in 243 s | 197 s | 120, 126, 108 |
+| The same, and no download starts beside a long queue | | | 120, 117, 102 |
+| Both, and `initialCapacity` 4 MB/s | | | 120, 122, 120 |
+
+The roofline of the last column is 270, because units repeat their uploads. With a period of 10 s and updates that take 0.2 s of the link
+each, no variant saved more than 17 of 60 or more.
+
 ## Open
 
-- The client still races with timers, so flow control is far above 2,500 lines.
+- The client still races with timers, so flow control is far above 2,500 lines. A timer cannot tell a thin depot link from a hostile depot.
+- When honest depots are slow for its first seconds, a download can give a throttling depot its fourth to sixth attempt, whose allowed silence has doubled to over 2 s. On overloaded cores, such downloads took 7 to 14 s.

@@ -1,6 +1,6 @@
 # Round time on one machine
 
-**Problem.** With all depots and units on 32 cores, a full round should take at most 1.3 times the larger of its CPU and disk rooflines. It does not; [docs/performance.md](../docs/performance.md#one-machine) has the current figures.
+**Problem.** With all depots and units on 32 cores, a full round should take at most 1.3 times the larger of its CPU and disk rooflines. It does not; [figures-before-0.3.md](figures-before-0.3.md#one-machine) has the current figures.
 
 Times are from an idle virtual machine, with `scenarios/full.toml` on tmpfs at a period of 12 or 14 s. CPU figures are for a whole run of three rounds, with setup and audits.
 

@@ -43,7 +43,7 @@ Of 36 strategies, the worst served 60 to 70% of each transfer at full speed and 
 
 ## What real links found
 
-Transfer time of single rounds, on machines with six cores per depot, 1,000 Mbit/s and 20 ms. [performance.md](../docs/performance.md#limited-links) has the final figures.
+Transfer time of single rounds, on machines with six cores per depot, 1,000 Mbit/s and 20 ms. [figures-before-0.3.md](figures-before-0.3.md#limited-links) has the final figures.
 
 | Change, added to the one above | Healthy | Two dead | Two throttle |
 | --- | --- | --- | --- |
