@@ -95,7 +95,7 @@ paths:
   /v1/objects/{hash}:
     get:
       operationId: getObject
-      summary: A State, Config, Roster, UnitRegistry, Governance, ValidatorSet, Manifest or Summary
+      summary: A State, Config, Roster, UnitRegistry, UnitPageIndex, Governance, ValidatorSet, VoidRangePage, Manifest or Summary
       parameters:
         - $ref: "#/components/parameters/hash"
       responses:
@@ -116,7 +116,7 @@ paths:
   /v1/models/{hash}:
     get:
       operationId: getModelFile
-      summary: A model, its 8-bit copy or an optimizer state
+      summary: A model, its 8-bit or dithered copy, or an optimizer state
       parameters:
         - {name: segment, in: query, description: Serves the frames from this index instead of the plain file, schema: {type: integer}}
         - {name: segment_count, in: query, description: Limits the number of those frames, schema: {type: integer}}
