@@ -23,7 +23,7 @@ saved nothing.
 ## Stripes or one source
 
 All figures below come from seven virtual machines with 8 cores, disks, 1,000 Mbit/s tunnels, 20 ms and BBR, whose
-processors can differ by a factor of two. Each cell is one run. Commit 9d4a5d1 (branch `striped-downloads`) downloads a
+processors can differ by a factor of two. Each cell is one run. [A patch of f716018](alternatives/striped-downloads.patch), commit 9d4a5d1, downloads a
 unit's copy from three depots at once. Striped uploads were not built.
 
 | Transfer time, s | Stripes | One source |

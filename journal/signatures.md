@@ -47,6 +47,6 @@ Release 0.3 asked whether both special paths still pay. The bursts are the p99 o
 | --- | --- | --- | --- |
 | Both paths | 160, 160, 164 | 1.31, 1.22, 1.20 | 134 |
 | **The library encodes certificates** | 207, 187, 191 | 1.69, 1.37, 1.44 | Not measured |
-| The library also verifies all signatures (commit 6df6647) | 312, 263, 250 | 2.15, 1.97, 1.93 | 138 |
+| The library also verifies all signatures ([a patch of 05f194d](alternatives/library-verification.patch)) | 312, 263, 250 | 2.15, 1.97, 1.93 | 138 |
 
 The second encoder and decoder is removed, for 30 ms in a burst of a whole round. The tables stay. The [CPU target](depot-cpu.md) is missed with or without them, but their 208 lines save 70 ms in such a burst, and a quarter of the time of a large one.

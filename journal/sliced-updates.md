@@ -6,8 +6,8 @@ Five depots hold every update, so only smaller updates lower the link roofline a
 a unit sends one of k slices of every rotated chunk: 42 KB instead of 263 KB at k = 8. The target is a held-out loss
 within 1% of `1bit`, and within 2.5% at `min_updates`.
 
-**With 2M parameters and a full cohort, the target is met by one seed of the text task, up to round 75.** Further
-seeds, longer runs and the bus task at that size need a GPU, and none would start. Smaller models miss it at k = 8.
+**With 2M parameters and a full cohort, three seeds of both tasks meet the target, in runs of 30 to 100 rounds.**
+Longer runs need a GPU, and none would start. Smaller models miss it at k = 8.
 
 ## Options
 
@@ -48,8 +48,11 @@ Losses are means of the last four measurements, five rounds apart, on a fifth of
 
 | Task, parameters | Updates | Last round | Loss with `1bit`, by seed | k = 4 | k = 8 | `1bit` with 224 updates |
 | --- | --- | --- | --- | --- | --- | --- |
-| Text, 2.07M | 1,400 | 75 | 2.2724 | | 0.42% | 0.67% |
-| Text, 2.07M | 500 | 100 | 2.1707 | | 0.83% | |
+| Text, 2.07M | 1,400 | 75 | 2.2724, seed 1 | | 0.42% | 0.67% |
+| Text, 2.07M | 1,400 | 55 to 65 | Not kept | 0.18, 0.19%, two seeds | 0.33, 0.27, 0.34% | 0.63, 0.33, 0.55% |
+| Text, 2.07M | 500 | 100 | 2.1707, 2.1714, 2.1568 | | 0.83, 0.87, 0.91% | |
+| Bus with Adam, 2M | 1,400 | 30 to 35 | 0.1280, 0.1339, 0.1412 | | -0.33, -0.17, -0.18% | 0.00, -0.88, -0.21% |
+| Bus with Adam, 2M | 500 | 85 to 90 | Not kept | | -0.80, -0.08, -0.03% | |
 | Text, 174K | 1,400 | 100 | 2.2884, 2.2835, 2.2843 | 0.60, 0.68, 0.53% | **1.24%**, seed 1 | 0.84%, seed 1 |
 | Text, 174K | 500 | 100 | 2.2946, 2.2918, 2.2883 | 1.21, 1.34, 1.43% | 2.44%, seed 1 | |
 | Bus with Adam, 146K | 1,400 | 40 | 0.1439, 0.1524, 0.1377 | | -0.10, 0.11, -0.16% | 0.86, -0.09, -0.01% |
@@ -59,7 +62,7 @@ Losses are means of the last four measurements, five rounds apart, on a fifth of
   gets half as many slices. Nothing between the two sizes was measured, which is why the threshold is the upper one.
   Other sample sizes are extrapolated: the variance that the encoding adds to the mean is (πk/2 - 1) / updates.
 - Slices cause the loss, not the copies: at 174K, k = 8 alone cost 1.17%.
-- We expected slices to beat a smaller sample of equal bytes clearly. At 2M they win by 0.25 points, and at 174K they lose.
+- We expected slices to beat a smaller sample of equal bytes clearly. At 2M they win by about 0.2 points on text, and at 174K they lose.
   They still keep 1,400 updates in the divisor, so one attacker moves a fixed direction a sixth as far.
 - The difference grows with training. At 2M and 500 updates it was 0.34% in round 30, 0.62% in round 60 and 0.87% in round 100.
   A network runs 288 rounds a day, and no run shows where the growth ends.
