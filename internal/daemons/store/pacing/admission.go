@@ -42,6 +42,9 @@ const (
 	maxBatchSize       = 16
 	// A timely batch enlarges the next by batchGrowth of its size, and at most by one request.
 	batchGrowth = 0.1
+	// minIdleBatchCount consecutive batches within maxIdleDelay show an idle processor. Each then adds one request.
+	minIdleBatchCount = 8
+	maxIdleDelay      = admissionInterval / 5
 	// handshakesPerRequest gives each unit that starts the connections of its polls. Without a limit, the
 	// handshakes of the units that will miss the round take a saturated processor.
 	handshakesPerRequest = protocol.WeakQuorum
@@ -56,9 +59,10 @@ type Admission struct {
 	mutex  sync.Mutex
 	queues [priorityCount]list.List
 	// startedCounts holds the requests of the current batch, which isRunning until the timer ends it.
-	startedCounts [priorityCount]float64
-	batchSize     float64
-	isRunning     bool
+	startedCounts  [priorityCount]float64
+	batchSize      float64
+	isRunning      bool
+	idleBatchCount int
 }
 
 type waiter struct {
@@ -143,11 +147,7 @@ func (a *Admission) startBatch(dueTime time.Time) {
 	runtime.Gosched() // A timer overtakes the goroutines that wait for a processor.
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if time.Since(dueTime) > maxSchedulingDelay {
-		a.batchSize = max(1.0/maxBatchSize, a.batchSize/2)
-	} else {
-		a.batchSize = min(maxBatchSize, a.batchSize+min(1, a.batchSize*batchGrowth))
-	}
+	a.resizeBatch(time.Since(dueTime))
 	// Below a batchSize of one, new work also counts against later batches. Work that has begun does not.
 	for priority, count := range a.startedCounts {
 		a.startedCounts[priority] = max(0, min(count, 1)-a.batchSize)
@@ -158,5 +158,21 @@ func (a *Admission) startBatch(dueTime time.Time) {
 			a.startRequests()
 			return
 		}
+	}
+}
+
+// resizeBatch sizes the next batch from the scheduling delay of its timer. It requires the mutex.
+func (a *Admission) resizeBatch(delay time.Duration) {
+	a.idleBatchCount++
+	if delay > maxIdleDelay {
+		a.idleBatchCount = 0
+	}
+	switch {
+	case delay > maxSchedulingDelay:
+		a.batchSize = max(1.0/maxBatchSize, a.batchSize/2)
+	case a.idleBatchCount >= minIdleBatchCount:
+		a.batchSize = min(maxBatchSize, a.batchSize+1)
+	default:
+		a.batchSize = min(maxBatchSize, a.batchSize+min(1, a.batchSize*batchGrowth))
 	}
 }

@@ -58,7 +58,6 @@ func TestDownloadsStartBesideAWaitingUploadUnlessTheProcessorIsSaturated(t *test
 }
 
 func TestLateBatchesShrinkToOneRequestAndRecover(t *testing.T) {
-	const recoveryBatchCount = 48
 	synctest.Test(t, func(t *testing.T) {
 		admission := NewAdmission(nil)
 		saturateProcessor(admission)
@@ -73,7 +72,7 @@ func TestLateBatchesShrinkToOneRequestAndRecover(t *testing.T) {
 		testutil.RequireEqual(t, "requests of the first batch", startedCount.Load(), 1)
 		startTime := time.Now()
 		requests.Wait()
-		if duration := time.Since(startTime); duration > (1000/maxBatchSize+recoveryBatchCount)*admissionInterval {
+		if duration := time.Since(startTime); duration > (1000/maxBatchSize+maxBatchSize)*admissionInterval {
 			t.Errorf("1000 requests took %s", duration)
 		}
 	})
