@@ -151,7 +151,8 @@ func (q *writeQueue) recordBatch(blobCount, size int) {
 		blobDuration := max(0, duration-q.singleDuration) / time.Duration(blobCount-1)
 		latency = max(0, q.singleDuration-blobDuration)
 	}
-	q.maxBatchBytes = float64(size) * float64(minBatchDuration+batchLatencyFactor*latency) / float64(max(duration, 1))
+	bytesPerSecond := min(float64(size)/max(duration, 1).Seconds(), maxBatchSizingRate)
+	q.maxBatchBytes = bytesPerSecond * (minBatchDuration + batchLatencyFactor*latency).Seconds()
 	if blobCount == 1 { // The estimate needs a batch of two.
 		q.maxBatchBytes = max(q.maxBatchBytes, float64(2*size))
 	}

@@ -35,4 +35,7 @@ const (
 	// minBatchDuration. A longer one gains little throughput, but cannot be cancelled.
 	batchLatencyFactor = 8
 	minBatchDuration   = 100 * time.Millisecond
+	// maxBatchSizingRate, in bytes per second, limits the disk rate that converts this duration to a size.
+	// Writers hold two batches in memory, so a faster disk writes more batches instead of larger ones.
+	maxBatchSizingRate = 125e6
 )
