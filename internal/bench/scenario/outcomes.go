@@ -14,10 +14,7 @@ const anyOutcome protocol.Outcome = "any"
 
 // checkOutcome adds a violation unless round has the outcome that the scenario expects.
 func (m *merger) checkOutcome(round *RoundEvent) {
-	expected, summary := protocol.OutcomeAggregated, &round.Summary
-	if outcomes := m.scenario.Checks.ExpectedOutcomes; round.Ordinal >= 1 && round.Ordinal <= len(outcomes) {
-		expected = outcomes[round.Ordinal-1]
-	}
+	expected, summary := m.scenario.Checks.getExpectedOutcome(round.Ordinal), &round.Summary
 	if expected == anyOutcome {
 		openTime := round.Opening.ToWallTime(round.Opening.Round.OpenTime).ToTime()
 		if summary.Reason == protocol.ReasonAbandoned || m.scenario.isFaultModelExceeded(m.report.Faults, openTime, summary.GetWallTime().ToTime()) {
@@ -47,4 +44,23 @@ func (s *Scenario) isFaultModelExceeded(executed []*FaultEvent, startTime, endTi
 		}
 	}
 	return faultyDepots.Len() > protocol.MaxFaultyDepots
+}
+
+// checkRoundFraction applies Checks.MinRoundSavedFraction.
+func (m *merger) checkRoundFraction() {
+	checks := &m.scenario.Checks
+	for index, round := range m.report.Rounds {
+		minCount := checks.MinRoundSavedFraction * float64(round.ExpectedCount)
+		if checks.getExpectedOutcome(index+1) == protocol.OutcomeAggregated && float64(round.SavedCount) < minCount {
+			m.report.addViolation("round %d saved %d of %d updates, expected at least %.1f", round.Round, round.SavedCount, round.ExpectedCount, minCount)
+		}
+	}
+}
+
+// getExpectedOutcome returns the expected outcome of a round. The first measured round has ordinal 1.
+func (c *CheckSettings) getExpectedOutcome(ordinal int) protocol.Outcome {
+	if ordinal >= 1 && ordinal <= len(c.ExpectedOutcomes) {
+		return c.ExpectedOutcomes[ordinal-1]
+	}
+	return protocol.OutcomeAggregated
 }

@@ -165,6 +165,8 @@ type CatchupSettings struct {
 type CheckSettings struct {
 	// MinSavedFraction is the lowest acceptable Report.SavedFraction.
 	MinSavedFraction float64 `toml:"min_saved_fraction"`
+	// MinRoundSavedFraction is the lowest acceptable saved fraction of each round that must aggregate.
+	MinRoundSavedFraction float64 `toml:"min_round_saved_fraction"`
 	// MinPeakFraction, unless zero, applies MinSavedFraction to each round instead, and also accepts a
 	// round that saves this fraction of the highest saved count of any round.
 	MinPeakFraction float64 `toml:"min_peak_fraction"`
@@ -262,6 +264,7 @@ func (s *Scenario) validate() error {
 		checkRange("checks.min_saved_fraction", s.Checks.MinSavedFraction, 0, 1),
 		checkRange("checks.timely_margin_seconds", s.Checks.TimelyMargin, 0, s.Rounds.Period),
 		checkRange("checks.spare_seconds", s.Checks.SpareTime, 0, s.Rounds.Period),
+		checkRange("checks.min_round_saved_fraction", s.Checks.MinRoundSavedFraction, 0, 1),
 		checkRange("checks.min_peak_fraction", s.Checks.MinPeakFraction, 0, 1),
 		s.validateLoads(),
 		s.Limits.validate(),

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/protocol"
 )
 
 func TestEachRoundHasExactlyItsLoad(t *testing.T) {
@@ -37,6 +38,19 @@ func TestPeakFractionAcceptsSaturationButNoCollapse(t *testing.T) {
 			merger.report.Rounds = append(merger.report.Rounds, &RoundReport{ExpectedCount: load, SavedCount: savedCounts[index]})
 		}
 		merger.checkPeakFraction()
+		testutil.RequireEqual(t, "violation count", merger.report.ViolationCount, expectedViolationCount)
+	}
+}
+
+func TestRoundFractionAppliesToEachRoundThatMustAggregate(t *testing.T) {
+	for expectedViolationCount, savedCounts := range [][]int{{0, 99, 100}, {100, 98, 100}, {100, 98, 98}} {
+		merger := newMerger(&Scenario{Checks: CheckSettings{
+			MinRoundSavedFraction: 0.99, ExpectedOutcomes: []protocol.Outcome{anyOutcome, protocol.OutcomeAggregated, protocol.OutcomeAggregated},
+		}})
+		for _, savedCount := range savedCounts {
+			merger.report.Rounds = append(merger.report.Rounds, &RoundReport{ExpectedCount: 100, SavedCount: savedCount})
+		}
+		merger.checkRoundFraction()
 		testutil.RequireEqual(t, "violation count", merger.report.ViolationCount, expectedViolationCount)
 	}
 }
