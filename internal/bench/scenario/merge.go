@@ -168,6 +168,7 @@ func (m *merger) finishReport() *Report {
 	if expectedCount := m.scenario.Rounds.Count; report.AuditedRoundCount != expectedCount {
 		report.addViolation("%d rounds passed the audit, expected %d", report.AuditedRoundCount, expectedCount)
 	}
+	m.checkRoundFraction()
 	if minFraction := m.scenario.Checks.MinSavedFraction; m.scenario.Checks.MinPeakFraction > 0 {
 		m.checkPeakFraction()
 	} else if report.SavedFraction < minFraction {
