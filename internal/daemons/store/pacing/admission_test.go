@@ -103,3 +103,13 @@ func TestSaturatedProcessorStartsThreeHandshakesPerRequest(t *testing.T) {
 		}
 	})
 }
+
+func TestBatchesGrowSlowlyUntilTheProcessorIsIdle(t *testing.T) {
+	admission := NewAdmission(nil)
+	for range minIdleBatchCount {
+		admission.resizeBatch(0)
+	}
+	admission.batchSize = 1
+	admission.resizeBatch(2 * maxIdleDelay)
+	testutil.RequireEqual(t, "batch size", admission.batchSize, 1.1)
+}
