@@ -97,7 +97,8 @@ Shares refer to the higher peak of each pair of runs.
 
 - The peak of `disk` borrows time: after an idle round it has 10 s, and after a full one 8 s, because the model files
   share the disk. About 64 updates fit then.
-- In `cpu-short`, the handshakes of the overloaded rounds still drain during the next normal one.
+- In `cpu-short`, the handshakes of the overloaded rounds still drain during the next normal one. Each unit that missed a round
+  needs the heads of three depots, and a store cannot tell its handshakes from those of a sampled unit.
 - `descriptors` still collapses on four busy cores that the units share with the depots: 162 of 2,000, then 0 and 1 of 100.
 - In `link`, audits outlast the retention of two rounds and blob probes get status 503, because readers keep only a few
   percent of a saturated link. 0.2.0 fails those audits too.

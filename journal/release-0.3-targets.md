@@ -1,0 +1,76 @@
+# Targets of release 0.3
+
+[performance.md](../docs/performance.md) has the methods. Commas separate rounds, and semicolons runs. Runs on separate machines are single
+runs of 79fbcb1f, and those on one machine alternate 919d1086 with 0.2.0, unless stated. Two product changes followed both: 27caf46a and c363b64a, [below](#the-last-two-changes).
+
+## Data path
+
+| Target | Result | Verdict |
+| --- | --- | --- |
+| Reference, two hostile, worst of 20 at 40 s: 26.5 s | 26.8, 28.0, 27.0, 27.6, 27.8, 27.9, 30.3, 29.1, 28.6, 29.8, 28.9, 28.1, 28.6, 29.7, 28.7, 27.8, 28.8, 27.8, 29.2, 28.7; audits overlapped the next round. At 300 s: 26.55, 27.17, 26.56. 0.2.0 at 40 s: 28.4, 26.3, 26.0 | Missed, and no faster than 0.2.0 |
+| Reference, healthy: 19.5 s | 20.6, 20.9, 20.7; 0.2.0: 21.4, 21.0, 22.2 | Missed |
+| Unsliced at 300 s: 4.3 s | 5.26, 4.93, 4.97 | Missed |
+| Two cores per depot: 5 s | 1.91; 2.06; 2.19. 0.2.0: 2.37; 2.25; 2.67 | Measured only healthy and on one machine |
+| Machines with two cores: 10 s | 9.94, 8.97, 9.12 at a period of 25 s, final code; compact 6.23, 5.39, 5.51. An earlier build saved 61 to 76% at 15 s. | Met |
+| Overload: 85% of the peak, then 99% | [54 to 100%, then 74 to 100%](overload-scenarios.md#results); lower on Intel cores, below | Met only for healthy descriptors and disk requests |
+| After a restart or partition: 99% | 1,000 of 1,000 after each of three faults, in two runs, one of the final code. On saturated cores, an earlier build saved 508 after the long outage. | Met with free cores |
+| Lossy links: 143 s, audit 45 s | 151 s and 113 s in one emulated round of the final code. 0.2.0, emulated on another machine: 171 and 220 s | Missed |
+| A third of the CPU | Burst 61 (59-65) against 75 (71-91) core-seconds, or 49 with slices. Spread 103; 127; 142 against 175; 184; 226, the last two pairs with 7 to 19% steal | Missed |
+| 450 disk requests a second | 212 to 289 in the benchmark of the packs | Met |
+| Reference, tmpfs, two dead: 3.8 s | 8.77, 7.09, 7.51; 9.70, 7.51, 7.04; 8.23, 6.54, 7.30. 0.2.0: 9.92, 7.83, 4.60; 6.16, 5.55, 4.81; 6.05, 4.23, 4.34 | Missed, and **slower than 0.2.0** |
+| Reference on a disk: 1.3 times its writes | 19.4; 18.1; 23.7 s, or 1.43; 1.07; 1.78 times. 0.2.0: 29.4; 29.7; 28.1 s | Met in one of three runs |
+| Catch-up of 5,000: 8 s | 4.8 to 5.5 s, earlier build; 0.2.0: 4.9 to 5.0 s | Met, without a gain |
+| Flow control: 2,500 lines, 60 constants | 5,175 and 176. The same counter gives 4,622 and 173 for 0.2.0. | Missed |
+| Nothing else gets worse | Commit bursts, p99: 202 to 260 against 163 to 188 ms for 1,400, and 1.31 to 1.33 against 1.03 to 1.21 s for 14,000. Failures at the peak are unmeasured. | Missed |
+
+## Scale
+
+| Target | Result | Verdict |
+| --- | --- | --- |
+| Loss within 1%, and 2.5% at `min_updates` | At most 0.42% and 0.91% with 2M parameters, [three seeds](sliced-updates.md#full-cohorts) | Met for 30 to 100 rounds |
+| Attacks no worse | Equal at stops; the released model is up to 0.7% worse | Missed for the model |
+| Compact: 2.0 s hostile, 1.5 s healthy | At 300 s: 3.20, 2.93, 2.81 and 2.06, 2.18, 2.02. At 8 s: throttling 2.5, 3.0, 3.0, 3.0; stalling 3.02, 4.13, 2.97 (919d1086) | Missed |
+| Twice as fast as the central server | It took 4.64, 4.12, 5.02 s on other machines: about 1.5 times our throttled round | Missed |
+| 100 rounds at 4 s | 30 rounds on separate machines (b4184a15), the worst 4.01 s. A run of 100 there was cut off before its report. On one machine, whose cores were shared with the units and with fault tests, three rounds saved about 1,400 updates and the other 98 only 12 to 745, so most were void. | Not shown |
+| 200,000 units: 15 s | 13.8, 14.2 (b4184a15) | Met |
+| A million units: 1.25 times the roofline | 32.2 s, or 1.25 times, in one round (about 93d57785) | Met, barely |
+| 250,000 catch up in 120 s | 92,545 at their only attempt | Missed |
+| Depot links of 10 Mbit/s | All 1,393 saved in 197 s and audited; 10 final probes of content failed | Met for the round, missed for readers |
+| 20 GB per depot and day | Mean 18.5, fullest 20.0, extrapolated from six rounds like the next three rows | Met |
+| 350 MB per unit and month | 366 with packet headers; 403 with the scenario as written | Missed |
+| Audit of a day: 20 GB, 2 min | 22.8 GB, or 17.4 without model downloads; 81 to 86 s from an archive, 4.3 min beside live stores | Missed by default; met from an archive |
+| A million files a year | 0.74 million | Met |
+| 62,000 lines of product code | About 69,900; a search found no dead code | Missed |
+
+The runs of a cold fleet and of failures at the peak on separate machines were ended by too short a time limit, before their reports.
+
+## Large blobs on saturated cores
+
+Reference rounds on tmpfs with two dead depots are limited by the processors. Core-seconds of the stores in three rounds on 32 Intel vCPUs, one profile each:
+
+| Work | 0.2.0 | Final |
+| --- | --- | --- |
+| All | 554 | 744 |
+| Garbage collection, with assists | 15 | 100, and 18 for returning memory |
+| Copying memory | 18 | 54 |
+| Scheduler | 29 | 44 |
+
+0.2.0 wrote each segment to the blob's file. A pack needs the whole blob, so segments wait in 96 MiB of buffers or a temporary file, and are
+copied once more. Those buffers bring the live heap to the memory limit. The collector then runs almost continuously and empties the buffer
+pools, whose refills are about 60% of all allocated bytes. Admission is not the cause: without its throttling, rounds took 11.6 to 13.2 s against 10.7 to 14.5 s on a shared machine.
+With a limit of 2,000 MiB they took 7.0 to 13.5 s. Writing packs directly from the segments, with a fixed set of buffers, was not tried.
+
+## The last two changes
+
+Both were measured on 32 Intel vCPUs of a busy host.
+
+| Change | Before | After |
+| --- | --- | --- |
+| Size write batches for at most 125 MB/s. Two alternating runs of the round above. | 10.2, 12.4, 10.5; 12.1, 11.8, 11.4 s; store peak 568; 588 MiB | 10.1, 11.3, 8.5; 11.5, 10.8, 9.6 s; 472; 454 MiB. 0.2.0: 7.3, 5.6, 5.5; 7.4, 6.3, 5.4 s |
+| After eight punctual batches, admission grows by one request per batch. Updates saved in all of `cpu-short`, four runs, which also had the first change. | 16, 18, 24, 25%; next normal round 28, 34, 90, 93 of 125 | 16, 19, 21, 26%; 42, 43, 44, 87 |
+
+The second one restores the test limit that bbe47087 had relaxed, and changes nothing else beyond the noise.
+
+Eight of the eleven fault scenarios of the tests missed their saved fractions in a run beside the promise check, at load averages of up to 700. I suspected that admission
+mistakes the load of other processes for its own. But beside 40 busy loops on four cores, two of those scenarios saved every update. Shrinking a batch only while the process has
+runnable goroutines gained nothing there or in `cpu-short` (24 to 28% against 18 to 28%), and never shrinking it collapsed to 0 of 5,000. That failure remains unexplained, except by the lack of cores.
