@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -34,13 +35,18 @@ func (s *Scenario) getLinkMbits(node devnet.Node) float64 {
 	return s.Depots.LinkMbits[node.DepotIndex%len(s.Depots.LinkMbits)]
 }
 
-// writeConditions does not sync, because a fault must start on time on a busy disk.
+// writeConditions does not sync, because a fault must start on time on a busy disk. It leaves an
+// unchanged file alone, because ext4 flushes a file that replaces another.
 func (d *Deployment) writeConditions(node devnet.Node, conditions nodeConditions) error {
 	data, err := json.Marshal(conditions)
 	if err != nil {
 		return err
 	}
 	path := d.getConditionsPath(node)
+	previous, _ := os.ReadFile(path) // A missing file differs from data.
+	if bytes.Equal(previous, data) {
+		return nil
+	}
 	return errors.Join(os.WriteFile(path+vfs.TemporarySuffix, data, 0o600), os.Rename(path+vfs.TemporarySuffix, path))
 }
 
