@@ -74,3 +74,7 @@ The second one restores the test limit that bbe47087 had relaxed, and changes no
 Eight of the eleven fault scenarios of the tests missed their saved fractions in a run beside the promise check, at load averages of up to 700. I suspected that admission
 mistakes the load of other processes for its own. But beside 40 busy loops on four cores, two of those scenarios saved every update. Shrinking a batch only while the process has
 runnable goroutines gained nothing there or in `cpu-short` (24 to 28% against 18 to 28%), and never shrinking it collapsed to 0 of 5,000. That failure remains unexplained, except by the lack of cores.
+
+`faults/outages.toml` also failed once in a whole test run: the round after the kill of all depots saved 2 of 100. The kill came about 0.15 s late, so that round of 4 s was already open,
+and the 2 s of the outage began only after 0.49 s. The validators had a quorum 0.65 s before its deadline. The harness now replaces only changed condition files before a fault, which an
+independent check found as strict as before. That check measured only 10 to 42 ms for those files, and attributes 0.32 s to waiting for the killed processes, so the failure can recur.
