@@ -78,3 +78,17 @@ runnable goroutines gained nothing there or in `cpu-short` (24 to 28% against 18
 `faults/outages.toml` also failed once in a whole test run: the round after the kill of all depots saved 2 of 100. The kill came about 0.15 s late, so that round of 4 s was already open,
 and the 2 s of the outage began only after 0.49 s. The validators had a quorum 0.65 s before its deadline. The harness now replaces only changed condition files before a fault, which an
 independent check found as strict as before. That check measured only 10 to 42 ms for those files, and attributes 0.32 s to waiting for the killed processes, so the failure can recur.
+
+## Open: the fault scenarios fill 32 cores
+
+In the next run of the external tests, `outages` passed, but `stopped-pairs`, `lost-disks` and `partition` saved 69, 89 and 68.9% instead of 99, 99 and 70%. They lost updates in their first
+rounds, while 13 networks and two other tests started on 32 Intel vCPUs. No limit was changed, and the tests were not given more cores. Without the two other tests, all four runs below passed,
+with 85% of the cores busy and up to 540 runnable threads.
+
+| Variant | Mean transfer time of the first two rounds, s | Depot CPU per round, s |
+| --- | --- | --- |
+| Unchanged, two runs | 3.51; 3.35 | 9.8; 9.7 |
+| Admission ignores a late timer unless goroutines are runnable | 3.29 | 9.4 |
+| `GOMAXPROCS=8` | 3.32 | 9.1 |
+
+Neither is kept. The profile is flat: system calls take 20% and futexes 7%. A round of only 150 small updates costs that much, so the fixed cost of a network has to fall.
