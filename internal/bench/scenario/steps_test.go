@@ -50,7 +50,6 @@ func TestRoundFractionAppliesToEachRoundThatMustAggregate(t *testing.T) {
 		for _, savedCount := range savedCounts {
 			merger.report.Rounds = append(merger.report.Rounds, &RoundReport{ExpectedCount: 100, SavedCount: savedCount})
 		}
-		merger.checkRoundFraction()
-		testutil.RequireEqual(t, "violation count", merger.report.ViolationCount, expectedViolationCount)
+		testutil.RequireEqual(t, "violation count", merger.finishReport().ViolationCount, expectedViolationCount)
 	}
 }
