@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"syscall"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -50,6 +51,9 @@ func (t *timeline) damageNode(ctx context.Context, fault *activeFault, node devn
 	process, dataDirectory := t.cluster.FindProcess(node.String()), devnet.GetDataDirectory(t.Directory, node)
 	switch fault.Action {
 	case ActionKill:
+		t.mutex.Lock()
+		fault.killTime = time.Now()
+		t.mutex.Unlock()
 		process.Kill()
 	case ActionPowerLoss: // The process exits once it has read its conditions.
 		ctx, cancel := context.WithTimeout(context.Background(), powerLossTimeout)

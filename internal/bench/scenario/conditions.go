@@ -7,17 +7,22 @@ import (
 	"errors"
 	"log"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"slices"
+	"syscall"
+	"time"
 
 	"github.com/ciderlane/fedledger/internal/bench/byzantine"
 	"github.com/ciderlane/fedledger/internal/bench/shaping"
 	"github.com/ciderlane/fedledger/internal/commands/devnet"
 	"github.com/ciderlane/fedledger/internal/daemons/daemon"
-	"github.com/ciderlane/fedledger/internal/platform/notify"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 )
+
+// conditionsSignal makes a node read its conditions. A process ignores it until it has a handler.
+const conditionsSignal = syscall.SIGWINCH
 
 // nodeConditions is the content of the file through which a timeline changes a running node.
 // The file also applies the faults to a node that restarts while they last.
@@ -37,17 +42,21 @@ func (s *Scenario) getLinkMbits(node devnet.Node) float64 {
 
 // writeConditions does not sync, because a fault must start on time on a busy disk. It leaves an
 // unchanged file alone, because ext4 flushes a file that replaces another.
-func (d *Deployment) writeConditions(node devnet.Node, conditions nodeConditions) error {
+func (m *machine) writeConditions(node devnet.Node, conditions nodeConditions) error {
 	data, err := json.Marshal(conditions)
 	if err != nil {
 		return err
 	}
-	path := d.getConditionsPath(node)
+	path := m.getConditionsPath(node)
 	previous, _ := os.ReadFile(path) // A missing file differs from data.
 	if bytes.Equal(previous, data) {
 		return nil
 	}
-	return errors.Join(os.WriteFile(path+vfs.TemporarySuffix, data, 0o600), os.Rename(path+vfs.TemporarySuffix, path))
+	err = errors.Join(os.WriteFile(path+vfs.TemporarySuffix, data, 0o600), os.Rename(path+vfs.TemporarySuffix, path))
+	if process := m.cluster.FindProcess(node.String()); process != nil {
+		process.Signal(conditionsSignal)
+	}
+	return err
 }
 
 // injectFaults puts environment and link under the conditions of node until ctx ends. It returns
@@ -87,10 +96,18 @@ func (d *Deployment) injectFaults(ctx context.Context, node devnet.Node, environ
 			}
 		}
 	}
+	changes := make(chan os.Signal, 1)
+	signal.Notify(changes, conditionsSignal) // The first read covers all earlier signals.
 	applyConditions()
 	go func() {
-		for notify.WaitForDuration(ctx, conditionsPollInterval) == nil {
-			applyConditions()
+		defer signal.Stop(changes)
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case <-changes:
+				applyConditions()
+			}
 		}
 	}()
 	return &faulty.Activations, nil
@@ -114,6 +131,8 @@ type activeFault struct {
 	nodes []devnet.Node
 	// diskCapacities is set for ActionFullDisk.
 	diskCapacities map[devnet.Node]uint64
+	// killTime is when ActionKill signalled the last of its nodes.
+	killTime time.Time
 }
 
 // addToConditions applies f to the conditions of node, which need not be a target.

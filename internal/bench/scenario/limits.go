@@ -48,8 +48,6 @@ const (
 
 // Limits of the fault timeline.
 const (
-	// conditionsPollInterval is the resolution at which a node applies its faults.
-	conditionsPollInterval = 10 * time.Millisecond
 	// recoveryPollInterval is the resolution of a recovery time.
 	recoveryPollInterval = 50 * time.Millisecond
 	// agreementTimeout limits the wait for all stores and units to prove the last round.

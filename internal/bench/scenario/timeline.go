@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -183,7 +184,9 @@ func (t *timeline) executeFault(ctx context.Context, index int, state *protocol.
 	if fault.Duration == nil {
 		return nil
 	}
-	if err := notify.WaitForDuration(ctx, fault.Duration.ToDuration()); err != nil {
+	// A killed process is down from its signal, although a busy kernel reports its exit much later.
+	endTime := cmp.Or(fault.killTime, event.AppliedTime).Add(fault.Duration.ToDuration())
+	if err := notify.WaitForDuration(ctx, time.Until(endTime)); err != nil {
 		return err
 	}
 	event.EndTime = time.Now()

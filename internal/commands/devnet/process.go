@@ -91,11 +91,12 @@ func (s *Supervisor) runProcess(process *Process, pidPath string, startErrors ch
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	setTimerSlack(s.TimerSlack)
+	s.mutex.Lock() // FindProcess returns every process that is already running.
 	if err := process.command.Start(); err != nil {
+		s.mutex.Unlock()
 		startErrors <- err
 		return
 	}
-	s.mutex.Lock()
 	s.processes = append(s.processes, process)
 	s.mutex.Unlock()
 	startErrors <- os.WriteFile(pidPath, []byte(strconv.Itoa(process.command.Process.Pid)+"\n"), 0o644)
