@@ -15,18 +15,6 @@ type ModelHashesExtension struct {
 	Dithered [DitheredCopyCount]Hash `cbor:"2,keyasint,omitempty,omitzero" json:"dithered,omitzero" version:"3"`
 }
 
-type plainModelHashes ModelHashes
-
-// MarshalCBOR implements cbor.Marshaler.
-func (m *ModelHashes) MarshalCBOR() ([]byte, error) {
-	return encodeExtensible((*plainModelHashes)(m), &m.ModelHashesExtension)
-}
-
-// UnmarshalCBOR implements cbor.Unmarshaler.
-func (m *ModelHashes) UnmarshalCBOR(data []byte) error {
-	return decodeExtensible(data, (*plainModelHashes)(m), 3)
-}
-
 // GetMinBoundScale returns the lower end of the committed range of the bound's scale.
 func (p *Parameters) GetMinBoundScale() int64 {
 	if p.MinBoundRatio == 0 {

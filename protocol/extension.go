@@ -23,11 +23,12 @@ const (
 	cborEmptyMap  = 0xa0
 )
 
-// encodeExtensible encodes structure, which has a blank field, fewer than 23 others, and extension.
+// encodeExtensible encodes structure, which has a blank field, fewer than 23 others, and an extension.
 // It encodes each field once: extensible structures nest, so a second pass would cost 2^depth. The
 // CBOR library's omitzero would keep a zero structure that is encoded as an array.
-func encodeExtensible(structure, extension any) ([]byte, error) {
-	baseFields, extensionFields := reflect.ValueOf(structure).Elem(), reflect.ValueOf(extension).Elem()
+func encodeExtensible(structure any) ([]byte, error) {
+	baseFields := reflect.ValueOf(structure).Elem()
+	extensionFields := baseFields.Field(baseFields.NumField() - 1)
 	buffer := bytes.NewBuffer(make([]byte, 0, baseFields.Type().Size()))
 	buffer.WriteByte(cborArrayType + byte(baseFields.NumField()-2))
 	var err error
@@ -73,155 +74,144 @@ func listExtensionFields(extension reflect.Type) []extensionField {
 	return fields
 }
 
-// decodeExtensible decodes a structure that has baseFieldCount fields before its extension.
-func decodeExtensible(data []byte, structure any, baseFieldCount byte) error {
-	if data[0] == cborArrayType+baseFieldCount {
+// decodeExtensible decodes a structure with the fields that encodeExtensible expects.
+func decodeExtensible[T any](data []byte, structure *T) error {
+	if data[0] == cborArrayType+byte(reflect.TypeFor[T]().NumField()-2) {
 		data = slices.Concat(data, []byte{cborEmptyMap})
 		data[0]++
 	}
 	return decodingMode.Unmarshal(data, structure)
 }
 
-type plainEnvelope Envelope
+// The plain types lack UnmarshalCBOR, so the library decodes their fields.
+type (
+	plainEnvelope        Envelope
+	plainCommittedUpdate CommittedUpdate
+	plainState           State
+	plainSummary         Summary
+	plainParameters      Parameters
+	plainTensorSpec      TensorSpec
+	plainGroupSpec       GroupSpec
+	plainProposal        Proposal
+	plainGovernance      Governance
+	plainTransition      Transition
+	plainRelease         Release
+	plainVoidRange       VoidRange
+	plainModelHashes     ModelHashes
+	plainSignedProposal  SignedProposal
+	plainUnitReport      UnitReport
+)
 
 // MarshalCBOR implements cbor.Marshaler.
-func (e *Envelope) MarshalCBOR() ([]byte, error) {
-	return encodeExtensible((*plainEnvelope)(e), &e.EnvelopeExtension)
-}
+func (e *Envelope) MarshalCBOR() ([]byte, error) { return encodeExtensible(e) }
 
 // UnmarshalCBOR implements cbor.Unmarshaler.
 func (e *Envelope) UnmarshalCBOR(data []byte) error {
-	return decodeExtensible(data, (*plainEnvelope)(e), 5)
+	return decodeExtensible(data, (*plainEnvelope)(e))
 }
-
-type plainCommittedUpdate CommittedUpdate
 
 // MarshalCBOR implements cbor.Marshaler.
-func (u *CommittedUpdate) MarshalCBOR() ([]byte, error) {
-	return encodeExtensible((*plainCommittedUpdate)(u), &u.CommittedUpdateExtension)
-}
+func (u *CommittedUpdate) MarshalCBOR() ([]byte, error) { return encodeExtensible(u) }
 
 // UnmarshalCBOR implements cbor.Unmarshaler.
 func (u *CommittedUpdate) UnmarshalCBOR(data []byte) error {
-	return decodeExtensible(data, (*plainCommittedUpdate)(u), 5)
+	return decodeExtensible(data, (*plainCommittedUpdate)(u))
 }
-
-type plainState State
 
 // MarshalCBOR implements cbor.Marshaler.
-func (s *State) MarshalCBOR() ([]byte, error) {
-	return encodeExtensible((*plainState)(s), &s.StateExtension)
-}
+func (s *State) MarshalCBOR() ([]byte, error) { return encodeExtensible(s) }
 
 // UnmarshalCBOR implements cbor.Unmarshaler.
-func (s *State) UnmarshalCBOR(data []byte) error {
-	return decodeExtensible(data, (*plainState)(s), 11)
-}
-
-type plainSummary Summary
+func (s *State) UnmarshalCBOR(data []byte) error { return decodeExtensible(data, (*plainState)(s)) }
 
 // MarshalCBOR implements cbor.Marshaler.
-func (s *Summary) MarshalCBOR() ([]byte, error) {
-	return encodeExtensible((*plainSummary)(s), &s.SummaryExtension)
-}
+func (s *Summary) MarshalCBOR() ([]byte, error) { return encodeExtensible(s) }
 
 // UnmarshalCBOR implements cbor.Unmarshaler.
-func (s *Summary) UnmarshalCBOR(data []byte) error {
-	return decodeExtensible(data, (*plainSummary)(s), 17)
-}
-
-type plainParameters Parameters
+func (s *Summary) UnmarshalCBOR(data []byte) error { return decodeExtensible(data, (*plainSummary)(s)) }
 
 // MarshalCBOR implements cbor.Marshaler.
-func (p *Parameters) MarshalCBOR() ([]byte, error) {
-	return encodeExtensible((*plainParameters)(p), &p.ParametersExtension)
-}
+func (p *Parameters) MarshalCBOR() ([]byte, error) { return encodeExtensible(p) }
 
 // UnmarshalCBOR implements cbor.Unmarshaler.
 func (p *Parameters) UnmarshalCBOR(data []byte) error {
-	return decodeExtensible(data, (*plainParameters)(p), 13)
+	return decodeExtensible(data, (*plainParameters)(p))
 }
-
-type plainTensorSpec TensorSpec
 
 // MarshalCBOR implements cbor.Marshaler.
-func (t *TensorSpec) MarshalCBOR() ([]byte, error) {
-	return encodeExtensible((*plainTensorSpec)(t), &t.TensorSpecExtension)
-}
+func (t *TensorSpec) MarshalCBOR() ([]byte, error) { return encodeExtensible(t) }
 
 // UnmarshalCBOR implements cbor.Unmarshaler.
 func (t *TensorSpec) UnmarshalCBOR(data []byte) error {
-	return decodeExtensible(data, (*plainTensorSpec)(t), 5)
+	return decodeExtensible(data, (*plainTensorSpec)(t))
 }
-
-type plainGroupSpec GroupSpec
 
 // MarshalCBOR implements cbor.Marshaler.
-func (g *GroupSpec) MarshalCBOR() ([]byte, error) {
-	return encodeExtensible((*plainGroupSpec)(g), &g.GroupSpecExtension)
-}
+func (g *GroupSpec) MarshalCBOR() ([]byte, error) { return encodeExtensible(g) }
 
 // UnmarshalCBOR implements cbor.Unmarshaler.
 func (g *GroupSpec) UnmarshalCBOR(data []byte) error {
-	return decodeExtensible(data, (*plainGroupSpec)(g), 2)
+	return decodeExtensible(data, (*plainGroupSpec)(g))
 }
-
-type plainProposal Proposal
 
 // MarshalCBOR implements cbor.Marshaler.
-func (p *Proposal) MarshalCBOR() ([]byte, error) {
-	return encodeExtensible((*plainProposal)(p), &p.ProposalExtension)
-}
+func (p *Proposal) MarshalCBOR() ([]byte, error) { return encodeExtensible(p) }
 
 // UnmarshalCBOR implements cbor.Unmarshaler.
 func (p *Proposal) UnmarshalCBOR(data []byte) error {
-	return decodeExtensible(data, (*plainProposal)(p), 4)
+	return decodeExtensible(data, (*plainProposal)(p))
 }
-
-type plainGovernance Governance
 
 // MarshalCBOR implements cbor.Marshaler.
-func (g *Governance) MarshalCBOR() ([]byte, error) {
-	return encodeExtensible((*plainGovernance)(g), &g.GovernanceExtension)
-}
+func (g *Governance) MarshalCBOR() ([]byte, error) { return encodeExtensible(g) }
 
 // UnmarshalCBOR implements cbor.Unmarshaler.
 func (g *Governance) UnmarshalCBOR(data []byte) error {
-	return decodeExtensible(data, (*plainGovernance)(g), 4)
+	return decodeExtensible(data, (*plainGovernance)(g))
 }
-
-type plainTransition Transition
 
 // MarshalCBOR implements cbor.Marshaler.
-func (t *Transition) MarshalCBOR() ([]byte, error) {
-	return encodeExtensible((*plainTransition)(t), &t.TransitionExtension)
-}
+func (t *Transition) MarshalCBOR() ([]byte, error) { return encodeExtensible(t) }
 
 // UnmarshalCBOR implements cbor.Unmarshaler.
 func (t *Transition) UnmarshalCBOR(data []byte) error {
-	return decodeExtensible(data, (*plainTransition)(t), 2)
+	return decodeExtensible(data, (*plainTransition)(t))
 }
-
-type plainRelease Release
 
 // MarshalCBOR implements cbor.Marshaler.
-func (r *Release) MarshalCBOR() ([]byte, error) {
-	return encodeExtensible((*plainRelease)(r), &r.ReleaseExtension)
-}
+func (r *Release) MarshalCBOR() ([]byte, error) { return encodeExtensible(r) }
 
 // UnmarshalCBOR implements cbor.Unmarshaler.
-func (r *Release) UnmarshalCBOR(data []byte) error {
-	return decodeExtensible(data, (*plainRelease)(r), 9)
-}
-
-type plainVoidRange VoidRange
+func (r *Release) UnmarshalCBOR(data []byte) error { return decodeExtensible(data, (*plainRelease)(r)) }
 
 // MarshalCBOR implements cbor.Marshaler.
-func (v *VoidRange) MarshalCBOR() ([]byte, error) {
-	return encodeExtensible((*plainVoidRange)(v), &v.VoidRangeExtension)
-}
+func (v *VoidRange) MarshalCBOR() ([]byte, error) { return encodeExtensible(v) }
 
 // UnmarshalCBOR implements cbor.Unmarshaler.
 func (v *VoidRange) UnmarshalCBOR(data []byte) error {
-	return decodeExtensible(data, (*plainVoidRange)(v), 3)
+	return decodeExtensible(data, (*plainVoidRange)(v))
+}
+
+// MarshalCBOR implements cbor.Marshaler.
+func (m *ModelHashes) MarshalCBOR() ([]byte, error) { return encodeExtensible(m) }
+
+// UnmarshalCBOR implements cbor.Unmarshaler.
+func (m *ModelHashes) UnmarshalCBOR(data []byte) error {
+	return decodeExtensible(data, (*plainModelHashes)(m))
+}
+
+// MarshalCBOR implements cbor.Marshaler.
+func (s *SignedProposal) MarshalCBOR() ([]byte, error) { return encodeExtensible(s) }
+
+// UnmarshalCBOR implements cbor.Unmarshaler.
+func (s *SignedProposal) UnmarshalCBOR(data []byte) error {
+	return decodeExtensible(data, (*plainSignedProposal)(s))
+}
+
+// MarshalCBOR implements cbor.Marshaler.
+func (r *UnitReport) MarshalCBOR() ([]byte, error) { return encodeExtensible(r) }
+
+// UnmarshalCBOR implements cbor.Unmarshaler.
+func (r *UnitReport) UnmarshalCBOR(data []byte) error {
+	return decodeExtensible(data, (*plainUnitReport)(r))
 }

@@ -10,18 +10,6 @@ type SignedProposalExtension struct {
 	Attestations *MultiSignature `cbor:"1,keyasint,omitempty,omitzero" json:"attestations,omitzero"`
 }
 
-type plainSignedProposal SignedProposal
-
-// MarshalCBOR implements cbor.Marshaler.
-func (s *SignedProposal) MarshalCBOR() ([]byte, error) {
-	return encodeExtensible((*plainSignedProposal)(s), &s.SignedProposalExtension)
-}
-
-// UnmarshalCBOR implements cbor.Unmarshaler.
-func (s *SignedProposal) UnmarshalCBOR(data []byte) error {
-	return decodeExtensible(data, (*plainSignedProposal)(s), 2)
-}
-
 // GetInstalledModel returns the model that a replacement or rollback installs, or nil.
 func (a *Action) GetInstalledModel() *ModelHashes {
 	switch {

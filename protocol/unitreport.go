@@ -66,18 +66,6 @@ type UnitReportExtension struct {
 	Architectures [MaxArchitectureCount]Architecture `cbor:"1,keyasint,omitempty,omitzero" json:"architectures,omitzero"`
 }
 
-type plainUnitReport UnitReport
-
-// MarshalCBOR implements cbor.Marshaler.
-func (r *UnitReport) MarshalCBOR() ([]byte, error) {
-	return encodeExtensible((*plainUnitReport)(r), &r.UnitReportExtension)
-}
-
-// UnmarshalCBOR implements cbor.Unmarshaler.
-func (r *UnitReport) UnmarshalCBOR(data []byte) error {
-	return decodeExtensible(data, (*plainUnitReport)(r), 4)
-}
-
 // SignedUnitReport is a report with the signature of its unit.
 type SignedUnitReport struct {
 	_         struct{} `cbor:",toarray"`
