@@ -50,21 +50,17 @@ func newBlockCommand() *cobra.Command {
 				}
 				output.TimeOffset = proof.State.TimeOffset
 			}
-			if flags.isJSON {
-				return writeJSON(command.OutOrStdout(), output)
-			}
-			output.printBlock(command.OutOrStdout())
-			return nil
+			return printResult(command, output, printBlock)
 		},
 	}
 	flags.register(command)
 	return command
 }
 
-func (b *blockOutput) printBlock(writer io.Writer) {
-	printLine(writer, "block %d is verified and has hash %s", b.Header.Height, b.Hash)
-	printLine(writer, "time %s, proposer depot %d, entries: %d", formatTime(b.Header.Time.Add(-b.TimeOffset)), b.Header.Proposer, len(b.Entries))
-	for _, entry := range b.Entries {
+func printBlock(writer io.Writer, block *blockOutput) error {
+	printLine(writer, "block %d is verified and has hash %s", block.Header.Height, block.Hash)
+	printLine(writer, "time %s, proposer depot %d, entries: %d", formatTime(block.Header.Time.Add(-block.TimeOffset)), block.Header.Proposer, len(block.Entries))
+	for _, entry := range block.Entries {
 		switch {
 		case entry.Update != nil:
 			envelope := &entry.Update.Envelope.Envelope
@@ -75,4 +71,5 @@ func (b *blockOutput) printBlock(writer io.Writer) {
 			printLine(writer, "proposal %s", protocol.HashValue(&entry.Proposal.Proposal))
 		}
 	}
+	return nil
 }

@@ -53,10 +53,7 @@ func (f *calibrateFlags) runCalibration(command *cobra.Command, dataPaths []stri
 	if err != nil {
 		return err
 	}
-	if f.isJSON {
-		return writeJSON(command.OutOrStdout(), recommendations)
-	}
-	return writeRecommendations(command.OutOrStdout(), recommendations)
+	return printResult(command, recommendations, writeRecommendations)
 }
 
 func (f *calibrateFlags) readCalibratedStops(command *cobra.Command, paths []string) (stops []*simulator.Stop, err error) {

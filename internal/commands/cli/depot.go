@@ -12,6 +12,7 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/daemons/config"
 	"github.com/ciderlane/fedledger/internal/daemons/validator"
+	"github.com/ciderlane/fedledger/internal/platform/durable"
 	"github.com/ciderlane/fedledger/internal/platform/keyfile"
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
@@ -134,7 +135,7 @@ func newDepotMarkRestoredCommand() *cobra.Command {
 			if err := loadConfigFile(command, settings); err != nil {
 				return err
 			}
-			return vfs.ModifyDataDirectory(vfs.Default, settings.DataDirectory, func() error {
+			return durable.ModifyDataDirectory(durable.OS, settings.DataDirectory, func() error {
 				return validator.DeleteSigningRecord(vfs.Default, settings.DataDirectory)
 			})
 		},
@@ -163,7 +164,7 @@ func newDepotForceVotingCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return vfs.ModifyDataDirectory(vfs.Default, settings.DataDirectory, func() error {
+			return durable.ModifyDataDirectory(durable.OS, settings.DataDirectory, func() error {
 				return validator.OverrideSigningRecord(vfs.Default, settings.DataDirectory, key.GetPublicKey(), height)
 			})
 		},

@@ -22,12 +22,13 @@ func newEvidenceCommand() *cobra.Command {
 	return newGroupCommand("evidence", "Check evidence of misbehavior", verify)
 }
 
-func printEvidence(writer io.Writer, output *evidenceOutput) {
+func printEvidence(writer io.Writer, output *evidenceOutput) error {
 	printLine(writer, "the signed checkpoints of sizes %d and %d conflict; %s signed both",
 		output.Older.Size, output.Newer.Size, formatCount(len(output.FaultyKeys), "validator key"))
 	for _, faulty := range output.FaultyKeys {
 		printLine(writer, "depot %d: %s", faulty.DepotIndex, faulty.Key)
 	}
+	return nil
 }
 
 func verifyEvidenceFile(network *protocol.Network, path string) (*evidenceOutput, error) {

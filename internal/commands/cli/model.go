@@ -26,6 +26,7 @@ func newModelCommand() *cobra.Command {
 func newModelGetCommand() *cobra.Command {
 	var flags readerFlags
 	var outputPath string
+	var roundNumber uint64
 	command := &cobra.Command{
 		Use:   "get --output FILE",
 		Short: "Download a model and verify its hash against the ledger",
@@ -50,7 +51,11 @@ replaced atomically, and only by a verified model. Use "fedledger audit" to reco
 				return err
 			}
 			defer lightClient.Close()
-			model, err := downloadModel(command, lightClient, getModelRound(command))
+			var round *uint64
+			if command.Flags().Changed("round") {
+				round = &roundNumber
+			}
+			model, err := downloadModel(command, lightClient, round)
 			if err != nil {
 				return err
 			}
@@ -66,23 +71,10 @@ replaced atomically, and only by a verified model. Use "fedledger audit" to reco
 		},
 	}
 	flags.register(command)
-	registerModelRound(command)
+	command.Flags().Uint64Var(&roundNumber, "round", 0, "use the model after round `R`; 0 is the initial model (default: the model that stops use)")
+	registerTrainingFlag(command)
 	command.Flags().StringVar(&outputPath, "output", "", "safetensors `FILE` to write (required)")
 	return command
-}
-
-// registerModelRound adds the flag that getModelRound reads.
-func registerModelRound(command *cobra.Command) {
-	command.Flags().Uint64("round", 0, "use the model after round `R`; 0 is the initial model (default: the model that stops use)")
-	registerTrainingFlag(command)
-}
-
-// getModelRound returns the value of --round, or nil if the flag is absent.
-func getModelRound(command *cobra.Command) *uint64 {
-	if round, err := command.Flags().GetUint64("round"); err == nil && command.Flags().Changed("round") {
-		return &round
-	}
-	return nil
 }
 
 // registerTrainingFlag adds the alternative to --round that downloadModel reads.

@@ -13,6 +13,8 @@ import (
 	"unicode/utf16"
 	"unicode/utf8"
 
+	"github.com/spf13/cobra"
+
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -35,6 +37,14 @@ func writeJSON(writer io.Writer, value any) error {
 	}
 	_, err = writer.Write(append(escaped, '\n'))
 	return err
+}
+
+// printResult writes result to standard output: as JSON with --json, and otherwise with printText.
+func printResult[Result any](command *cobra.Command, result Result, printText func(io.Writer, Result) error) error {
+	if isJSON, _ := command.Flags().GetBool("json"); isJSON {
+		return writeJSON(command.OutOrStdout(), result)
+	}
+	return printText(command.OutOrStdout(), result)
 }
 
 // trackingWriter records whether a command has printed a result.

@@ -44,10 +44,7 @@ The last row is the forecast for the hour after the last reading. The file is no
 			if len(predictions) == 0 {
 				return newUsageError("%s has no readings", arguments[0])
 			}
-			if flags.isJSON {
-				return writeJSON(command.OutOrStdout(), predictions)
-			}
-			return writePredictions(command.OutOrStdout(), predictions)
+			return printResult(command, predictions, writePredictions)
 		},
 	}
 	flags.register(command)

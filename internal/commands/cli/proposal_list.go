@@ -46,10 +46,7 @@ the absence of others. "fedledger block HEIGHT --json" prints the whole content 
 			if err != nil {
 				return err
 			}
-			if flags.isJSON {
-				return writeJSON(command.OutOrStdout(), output)
-			}
-			return printProposalList(command.OutOrStdout(), output)
+			return printResult(command, output, printProposalList)
 		},
 	}
 	flags.register(command)

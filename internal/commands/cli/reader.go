@@ -83,7 +83,7 @@ func (f *readerFlags) openClient(command *cobra.Command, stateDirectory string) 
 }
 
 // newVerifyCommand returns a command that checks one file against the genesis, without a store.
-func newVerifyCommand[Output any](short string, verifyFile func(*protocol.Network, string) (Output, error), printText func(io.Writer, Output)) *cobra.Command {
+func newVerifyCommand[Output any](short string, verifyFile func(*protocol.Network, string) (Output, error), printText func(io.Writer, Output) error) *cobra.Command {
 	var flags readerFlags
 	command := &cobra.Command{Use: "verify FILE", Short: short, Args: cobra.ExactArgs(1)}
 	flags.registerOffline(command)
@@ -96,11 +96,7 @@ func newVerifyCommand[Output any](short string, verifyFile func(*protocol.Networ
 		if err != nil {
 			return err
 		}
-		if flags.isJSON {
-			return writeJSON(command.OutOrStdout(), output)
-		}
-		printText(command.OutOrStdout(), output)
-		return nil
+		return printResult(command, output, printText)
 	}
 	return command
 }

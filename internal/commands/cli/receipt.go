@@ -22,10 +22,11 @@ func newReceiptCommand() *cobra.Command {
 	return newGroupCommand("receipt", "Check the receipt of an update", verify)
 }
 
-func printReceipt(writer io.Writer, output *receiptOutput) {
+func printReceipt(writer io.Writer, output *receiptOutput) error {
 	printLine(writer, "update %s of unit %s is saved in round %d, at height %d (%s), by %s",
 		output.Envelope.Blob, output.Envelope.Unit, output.Envelope.Round, output.Height, formatTime(output.Time),
 		formatCount(output.Holders.Len(), "depot"))
+	return nil
 }
 
 func verifyReceiptFile(network *protocol.Network, path string) (*receiptOutput, error) {

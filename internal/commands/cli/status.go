@@ -62,12 +62,7 @@ The command succeeds if it verifies a head, also if depots are down.`,
 			}
 			defer lightClient.Close()
 			output, statusErr := waitUntilHealthy(command, lightClient, waitTimeout)
-			if flags.isJSON {
-				err = writeJSON(command.OutOrStdout(), output)
-			} else {
-				err = printStatus(command.OutOrStdout(), output)
-			}
-			return cmp.Or(statusErr, err)
+			return cmp.Or(statusErr, printResult(command, output, printStatus))
 		},
 	}
 	flags.register(command)

@@ -117,11 +117,7 @@ signature, a replayed update, or a wrong sample, exclusion or outcome, only
 			if result.Previous != nil {
 				output.PreviousHeight = new(result.Previous.GetHeight())
 			}
-			if flags.isJSON {
-				return writeJSON(command.OutOrStdout(), output)
-			}
-			printSync(command.OutOrStdout(), output)
-			return nil
+			return printResult(command, output, printSync)
 		},
 	}
 	flags.register(command)
@@ -129,7 +125,7 @@ signature, a replayed update, or a wrong sample, exclusion or outcome, only
 	return command
 }
 
-func printSync(writer io.Writer, output *syncOutput) {
+func printSync(writer io.Writer, output *syncOutput) error {
 	output.printHead(writer)
 	result := "stored the first checkpoint"
 	if output.PreviousHeight != nil {
@@ -138,4 +134,5 @@ func printSync(writer io.Writer, output *syncOutput) {
 	printLine(writer, "%s; verified %s, compared %s", result,
 		formatCount(output.SummaryCount, "round outcome"), formatCount(output.ComparedCount, "source"))
 	printLine(writer, "not checked: signatures, replays and rules inside new blocks; fedledger audit --ledger-only checks them")
+	return nil
 }

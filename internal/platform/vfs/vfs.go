@@ -67,11 +67,6 @@ func OpenDataDirectory(fs FS, path, role string, networkID protocol.Hash) (lock 
 	return durable.OpenDataDirectory(ToDurable(fs), path, role, networkID)
 }
 
-// ModifyDataDirectory is durable.ModifyDataDirectory.
-func ModifyDataDirectory(fs FS, path string, modify func() error) error {
-	return durable.ModifyDataDirectory(ToDurable(fs), path, modify)
-}
-
 // ToDurable returns fs as a durable.FS. Only Default has symbolic links and permissions.
 func ToDurable(fs FS) durable.FS {
 	if fs == Default {
