@@ -26,9 +26,6 @@ func GetMaxEncodedSumSize(schema *protocol.Schema) int {
 	return prefixSize + countChunks(schema)*maxChunkSize
 }
 
-// Hash returns the SHA-256 of the encoding of s.
-func (s *Sum) Hash() protocol.Hash { return protocol.HashBytes(s.Encode()) }
-
 // Encode returns the canonical encoding of s.
 func (s *Sum) Encode() []byte {
 	encoded := slices.Grow(sumFormat.newFile(prefixSize), s.estimateEncodedSize())

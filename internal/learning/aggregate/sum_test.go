@@ -67,7 +67,7 @@ func encodeReferenceSum(steps []int32) []byte {
 func checkSum(t *testing.T, sum *Sum, blobs [][]byte) {
 	t.Helper()
 	expected := encodeReferenceSum(computeReferenceSum(blobs))
-	if !bytes.Equal(sum.Encode(), expected) || sum.Hash() != protocol.HashBytes(expected) {
+	if !bytes.Equal(sum.Encode(), expected) {
 		t.Fatalf("sum of %d blobs differs from the reference", len(blobs))
 	}
 	extended, err := sum.AddToEncoded(encodeReferenceSum(computeReferenceSum(blobs[:1])))

@@ -22,9 +22,6 @@ func ListArchitectures(t Trainer) []protocol.Architecture {
 
 // GetArchitecture returns the architecture of model.
 func GetArchitecture(model *tensor.Model) protocol.Architecture {
-	var schema protocol.Schema
-	for _, current := range model.Tensors {
-		schema.Tensors = append(schema.Tensors, protocol.TensorSpec{Name: current.Name, Shape: current.Shape})
-	}
+	schema := protocol.Schema{Tensors: model.ListSpecs()}
 	return schema.GetArchitecture()
 }

@@ -21,29 +21,56 @@ type QueryHandlers struct {
 // ledgerQuery answers a request. Its result is discarded if it parses a malformed parameter.
 type ledgerQuery func(ledger *query.Ledger, parameters *parameterParser) (any, error)
 
+// ledgerQueries is indexed by the path after httpapi.PathExplorerPrefix.
+var ledgerQueries = map[string]ledgerQuery{
+	"faults": func(ledger *query.Ledger, parameters *parameterParser) (any, error) {
+		return ledger.ListFaultyUnits(parameters.parseQueryUint("min_missed", query.DefaultMinMissedCount), parseOffset(parameters))
+	},
+	"events": func(ledger *query.Ledger, parameters *parameterParser) (any, error) {
+		return ledger.ListEvents(parsePosition(parameters), parameters.getQueryText("filter"))
+	},
+	"proposal-heights": func(ledger *query.Ledger, _ *parameterParser) (any, error) {
+		return ledger.ListProposalHeights()
+	},
+	"rounds/{round}/events": func(ledger *query.Ledger, parameters *parameterParser) (any, error) {
+		return ledger.ListRoundEvents(parameters.parsePathUint("round"))
+	},
+	"series": func(ledger *query.Ledger, parameters *parameterParser) (any, error) {
+		return ledger.SampleSeries(parameters.parseQueryUint("length", math.MaxUint64))
+	},
+	"rounds": func(ledger *query.Ledger, parameters *parameterParser) (any, error) {
+		return ledger.ListSummaries(parsePosition(parameters))
+	},
+	"rounds/{round}": func(ledger *query.Ledger, parameters *parameterParser) (any, error) {
+		filter := cmp.Or(query.Filter(parameters.getQueryText("filter")), query.FilterAll)
+		return ledger.DescribeRound(parameters.parsePathUint("round"), filter, parseOffset(parameters))
+	},
+	"blocks/{height}": func(ledger *query.Ledger, parameters *parameterParser) (any, error) {
+		return ledger.DescribeBlock(parameters.parsePathUint("height"), parseOffset(parameters))
+	},
+	"units/{unit}": func(ledger *query.Ledger, parameters *parameterParser) (any, error) {
+		return ledger.DescribeUnit(parameters.parsePathKey("unit"), parameters.parseQueryUint("before_round", math.MaxUint64))
+	},
+	"units/{unit}/rounds": func(ledger *query.Ledger, parameters *parameterParser) (any, error) {
+		return ledger.ListUnitRounds(parameters.parsePathKey("unit"), parsePosition(parameters))
+	},
+	"search": func(ledger *query.Ledger, parameters *parameterParser) (any, error) {
+		return ledger.Search(parameters.getQueryText("text"), parseOffset(parameters), parameters.parseQueryUint("last_round", math.MaxUint64))
+	},
+}
+
 // RegisterRoutes adds the paths under httpapi.PathExplorerPrefix to mux.
 func (h QueryHandlers) RegisterRoutes(mux transport.Mux) {
-	for path, handler := range map[string]transport.HandlerFunc{
-		"overview":              h.serveOverview,
-		"rounds.csv":            h.serveRoundsCSV,
-		"faults.csv":            h.serveFaultsCSV,
-		"faults":                h.buildHandler(queryFaults),
-		"events":                h.buildHandler(queryEvents),
-		"proposal-heights":      h.buildHandler(queryProposalHeights),
-		"rounds/{round}/events": h.buildHandler(queryRoundEvents),
-		"depots":                h.serveDepots,
-		"series":                h.buildHandler(querySeries),
-		"rounds":                h.buildHandler(querySummaries),
-		"rounds/{round}":        h.buildHandler(queryRound),
-		"blocks/{height}":       h.buildHandler(queryBlock),
-		"units/{unit}":          h.buildHandler(queryUnit),
-		"units/{unit}/rounds":   h.buildHandler(queryUnitRounds),
-		"search":                h.buildHandler(querySearch),
-	} {
-		mux.Handle("GET "+httpapi.PathExplorerPrefix+path, flow.ClassBackground, handler)
+	const prefix = "GET " + httpapi.PathExplorerPrefix
+	for path, answer := range ledgerQueries {
+		mux.Handle(prefix+path, flow.ClassBackground, h.buildHandler(answer))
 	}
+	mux.Handle(prefix+"overview", flow.ClassBackground, h.serveOverview)
+	mux.Handle(prefix+"depots", flow.ClassBackground, h.serveDepots)
+	mux.Handle(prefix+"rounds.csv", flow.ClassBackground, h.serveRoundsCSV)
+	mux.Handle(prefix+"faults.csv", flow.ClassBackground, h.serveFaultsCSV)
 	// The verdict is as small as a status, and must not wait behind transfers.
-	mux.Handle("GET "+httpapi.PathExplorerPrefix+"health", flow.ClassControl, h.serveHealth)
+	mux.Handle(prefix+"health", flow.ClassControl, h.serveHealth)
 }
 
 func (h QueryHandlers) serveOverview(writer http.ResponseWriter, _ *http.Request) error {
@@ -83,49 +110,4 @@ func parseOffset(parameters *parameterParser) uint64 { return parameters.parseQu
 
 func parsePosition(parameters *parameterParser) query.Position {
 	return query.Position{Offset: parseOffset(parameters), End: parameters.parseQueryUint("end", math.MaxUint64)}
-}
-
-func querySeries(ledger *query.Ledger, parameters *parameterParser) (any, error) {
-	return ledger.SampleSeries(parameters.parseQueryUint("length", math.MaxUint64))
-}
-
-func querySummaries(ledger *query.Ledger, parameters *parameterParser) (any, error) {
-	return ledger.ListSummaries(parsePosition(parameters))
-}
-
-func queryEvents(ledger *query.Ledger, parameters *parameterParser) (any, error) {
-	return ledger.ListEvents(parsePosition(parameters), parameters.getQueryText("filter"))
-}
-
-func queryProposalHeights(ledger *query.Ledger, _ *parameterParser) (any, error) {
-	return ledger.ListProposalHeights()
-}
-
-func queryRoundEvents(ledger *query.Ledger, parameters *parameterParser) (any, error) {
-	return ledger.ListRoundEvents(parameters.parsePathUint("round"))
-}
-
-func queryFaults(ledger *query.Ledger, parameters *parameterParser) (any, error) {
-	return ledger.ListFaultyUnits(parameters.parseQueryUint("min_missed", query.DefaultMinMissedCount), parseOffset(parameters))
-}
-
-func queryRound(ledger *query.Ledger, parameters *parameterParser) (any, error) {
-	filter := cmp.Or(query.Filter(parameters.getQueryText("filter")), query.FilterAll)
-	return ledger.DescribeRound(parameters.parsePathUint("round"), filter, parseOffset(parameters))
-}
-
-func queryBlock(ledger *query.Ledger, parameters *parameterParser) (any, error) {
-	return ledger.DescribeBlock(parameters.parsePathUint("height"), parseOffset(parameters))
-}
-
-func queryUnit(ledger *query.Ledger, parameters *parameterParser) (any, error) {
-	return ledger.DescribeUnit(parameters.parsePathKey("unit"), parameters.parseQueryUint("before_round", math.MaxUint64))
-}
-
-func queryUnitRounds(ledger *query.Ledger, parameters *parameterParser) (any, error) {
-	return ledger.ListUnitRounds(parameters.parsePathKey("unit"), parsePosition(parameters))
-}
-
-func querySearch(ledger *query.Ledger, parameters *parameterParser) (any, error) {
-	return ledger.Search(parameters.getQueryText("text"), parseOffset(parameters), parameters.parseQueryUint("last_round", math.MaxUint64))
 }

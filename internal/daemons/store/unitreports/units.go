@@ -9,7 +9,6 @@ import (
 
 // UnitStatus is what a store knows about an active unit.
 type UnitStatus struct {
-	Unit protocol.Unit
 	// LastUpdateRound is the last finished round with an update of the unit, or 0.
 	LastUpdateRound uint64
 	// Report is nil if the unit has never reported. Release 0.1 does not.
@@ -76,7 +75,7 @@ func (r *Registry) ListUnits() ([]UnitStatus, error) {
 	}
 	statuses := make([]UnitStatus, len(units))
 	for index, unit := range units {
-		statuses[index] = UnitStatus{Unit: unit, LastUpdateRound: cache.lastUpdateRounds[index], Report: r.FindReport(unit.Key)}
+		statuses[index] = UnitStatus{LastUpdateRound: cache.lastUpdateRounds[index], Report: r.FindReport(unit.Key)}
 	}
 	return statuses, nil
 }
