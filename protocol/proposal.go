@@ -106,13 +106,6 @@ type SetEndpoints struct {
 	Endpoints  Endpoints `json:"endpoints"`
 }
 
-// SetTimeOffset raises State.TimeOffset, so that the validators' clocks reach a block time that
-// wrong clocks have committed.
-type SetTimeOffset struct {
-	_      struct{}     `cbor:",toarray"`
-	Offset Milliseconds `json:"offset_ms"`
-}
-
 // Proposal is a governance action with its replay protection.
 type Proposal struct {
 	_       struct{} `cbor:",toarray"`

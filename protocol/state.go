@@ -184,10 +184,3 @@ type SummaryExtension struct {
 	// Released is set if the round changed the released model, by Decision or by a proposal.
 	Released RoundModel `cbor:"3,keyasint,omitempty,omitzero" json:"released,omitzero"`
 }
-
-// ToWallTime returns the time that a correct clock shows at ledgerTime, which is the time of
-// the block of s or a later one.
-func (s *State) ToWallTime(ledgerTime Timestamp) Timestamp { return ledgerTime.Add(-s.TimeOffset) }
-
-// GetWallTime returns the time of the validators' clocks at the block that recorded s.
-func (s *Summary) GetWallTime() Timestamp { return s.Time.Add(-s.TimeOffset) }

@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -174,29 +172,4 @@ func (p *progressPrinter) printProgress(counts audit.Counts) {
 	p.printTime = time.Now()
 	printLine(p.writer, "progress after %s: %d of %d rounds, %d of %d blobs (%s)", time.Since(p.startTime).Round(time.Second),
 		counts.RoundCount, p.total.RoundCount, counts.BlobCount, p.total.BlobCount, formatBytes(counts.BlobBytes))
-}
-
-func printRoundGovernance(writer io.Writer, round *audit.RoundReport) {
-	for _, record := range round.Proposals {
-		printLine(writer, "  %s", describeProposalRecord(&record))
-	}
-	if signers := strings.Join(round.SignerNames, ", "); round.Released != (protocol.RoundModel{}) {
-		printLine(writer, "  release at height %d: signed by the validators of %s", round.Height, signers)
-	} else if round.Decision.Effect == protocol.EffectReturned {
-		printLine(writer, "  return at height %d: signed by the validators of %s", round.Height, signers)
-	}
-}
-
-// listLaterProposals returns the later rollbacks to a round before last, which is the last audited
-// round, and the proposals of the current round, which no audit covers yet. They are no part of the
-// audit, so a failure is only a warning.
-func listLaterProposals(command *cobra.Command, lightClient *client.Client, last *protocol.Summary) []client.ProposalRecord {
-	view := lightClient.GetView()
-	records, err := lightClient.ListProposals(command.Context(), last.Height, view.GetHeight())
-	if err != nil {
-		printLine(command.ErrOrStderr(), "warning: proposals after round %d are not listed: %v", last.Round, err)
-	}
-	return slices.DeleteFunc(records, func(record client.ProposalRecord) bool {
-		return record.Round < view.GetRound().Number && (record.Action != "roll_back_model" || *record.TargetRound >= last.Round)
-	})
 }

@@ -11,7 +11,6 @@ import (
 	"io"
 	"os"
 	"os/signal"
-	"runtime"
 	"strings"
 	"syscall"
 
@@ -19,7 +18,6 @@ import (
 
 	"github.com/ciderlane/fedledger/internal/commands/flagcheck"
 	"github.com/ciderlane/fedledger/internal/platform/version"
-	"github.com/ciderlane/fedledger/protocol"
 )
 
 const rootDescription = `fedledger trains a shared model across many devices and records every round on a
@@ -132,18 +130,5 @@ func notifyOnStart(command *cobra.Command, onStart func()) {
 	}
 	for _, subcommand := range command.Commands() {
 		notifyOnStart(subcommand, onStart)
-	}
-}
-
-func newVersionCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:   "version",
-		Short: "Print the release and the supported protocol versions",
-		Args:  cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			printLine(command.OutOrStdout(), "fedledger %s (protocol versions 1 to %d, %s, %s/%s)",
-				version.Get(), protocol.LatestVersion, runtime.Version(), runtime.GOOS, runtime.GOARCH)
-			return nil
-		},
 	}
 }

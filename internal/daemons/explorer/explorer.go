@@ -12,7 +12,6 @@ import (
 	"io/fs"
 	"net/http"
 	"path"
-	"strings"
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/platform/flow"
@@ -65,22 +64,4 @@ func serveAsset(writer http.ResponseWriter, request *http.Request, name string) 
 	header.Set("ETag", `"`+protocol.HashBytes(data).String()+`"`)
 	http.ServeContent(writer, request, name, time.Time{}, bytes.NewReader(data))
 	return nil
-}
-
-// RedirectBrowser sends a browser that has opened a path without a route, such as /rounds/3, to that
-// path within the explorer. It reports whether request came from a browser.
-func RedirectBrowser(writer http.ResponseWriter, request *http.Request) bool {
-	if request.Method != http.MethodGet || !strings.Contains(request.Header.Get("Accept"), "text/html") {
-		return false
-	}
-	// A relative location keeps the path prefix of a proxy, and cannot name another host.
-	path := request.URL.EscapedPath()
-	location := "./" + strings.Repeat("../", max(1, strings.Count(path, "/"))-1)
-	if !strings.HasSuffix(path, "/index.html") { // The browser then keeps its fragment.
-		location += "#" + request.URL.RequestURI()
-	}
-	writer.Header().Set("Location", location)
-	writer.Header().Set("Cache-Control", transport.CacheNever)
-	writer.WriteHeader(http.StatusFound)
-	return true
 }

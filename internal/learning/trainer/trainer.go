@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/learning/tensor"
-	"github.com/ciderlane/fedledger/protocol"
 )
 
 // ErrNoData reports that the unit has too little data to train in this round.
@@ -54,35 +53,4 @@ type Trainer interface {
 	// Train returns an error that wraps ErrNoData if there is nothing to train on. An
 	// error affects only this round, and its message contains no data value.
 	Train(ctx context.Context, request *Request) (*Result, error)
-}
-
-// Evaluator is a Trainer that may also measure a model on data that it never trains on.
-type Evaluator interface {
-	// CanEvaluate reports whether Evaluate is supported. An external program declares that in
-	// each result, so the answer is false until it has run.
-	CanEvaluate() bool
-	// Evaluate returns the non-negative loss of request.Model on recent held-out data. The loss
-	// of a model with non-finite outputs is +Inf. Errors are those of Train.
-	Evaluate(ctx context.Context, request *Request) (float64, error)
-}
-
-// ArchitectureLister is a Trainer that declares the architectures that it can run.
-type ArchitectureLister interface {
-	// ListArchitectures may be called concurrently. An external program declares its architectures in
-	// each result, so the list is empty until it has run.
-	ListArchitectures() []protocol.Architecture
-}
-
-// ListArchitectures returns the architectures that t declares, if any.
-func ListArchitectures(t Trainer) []protocol.Architecture {
-	if lister, isLister := t.(ArchitectureLister); isLister {
-		return lister.ListArchitectures()
-	}
-	return nil
-}
-
-// GetArchitecture returns the architecture of model.
-func GetArchitecture(model *tensor.Model) protocol.Architecture {
-	schema := protocol.Schema{Tensors: model.ListSpecs()}
-	return schema.GetArchitecture()
 }

@@ -1,7 +1,6 @@
 package governance
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/ciderlane/fedledger/protocol"
@@ -104,33 +103,6 @@ func checkVersionRules(version uint64, proposal *protocol.Proposal) error {
 func checkDepotIndex(depotIndex uint8) error {
 	if depotIndex >= protocol.DepotCount {
 		return protocol.Errorf(protocol.CodeInvalidValue, "depot_index is %d, expected 0 to %d", depotIndex, protocol.DepotCount-1)
-	}
-	return nil
-}
-
-// CheckStaging checks that stores should keep the model of signed. The signatures of three
-// operators suffice: one of them is honest, and a store cannot commit the proposal with them.
-func (s *State) CheckStaging(context Context, signed *protocol.SignedProposal) error {
-	if err := s.CheckSignatures(context, signed, protocol.WeakQuorum); err != nil {
-		return err
-	}
-	_, err := s.PreviewProposal(context, &signed.Proposal)
-	return err
-}
-
-// checkAttestations checks that a quorum of depots holds the model that signed installs.
-func (s *State) checkAttestations(context Context, signed *protocol.SignedProposal) error {
-	isRequired := context.Version > protocol.Version1 && signed.Proposal.Action.GetInstalledModel() != nil
-	switch {
-	case signed.Attestations == nil && isRequired:
-		return protocol.Errorf(protocol.CodeNoQuorum, "no depot attests that it holds the model of the proposal, expected at least %d", protocol.Quorum)
-	case signed.Attestations == nil:
-		return nil
-	case !isRequired:
-		return protocol.Errorf(protocol.CodeInvalidValue, "proposal has attestations, which only a replacement or rollback has, from protocol version 2")
-	}
-	if err := signed.Attestations.Verify(s.Current.Roster.GetStoreKeys(), signed.Proposal.BuildStagingMessage(context.NetworkID), protocol.Quorum); err != nil {
-		return fmt.Errorf("attestations of the proposal's model: %w", err)
 	}
 	return nil
 }

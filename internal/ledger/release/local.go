@@ -1,11 +1,6 @@
 package release
 
-import (
-	"encoding/binary"
-	"math"
-
-	"github.com/ciderlane/fedledger/protocol"
-)
+import "math"
 
 // maxLocalLossRatio limits how much a series of releases may raise the held-out loss at one stop.
 // The ledger cannot tell a harmed minority from false scores, but a stop trusts its own
@@ -24,11 +19,4 @@ func CompareLocally(installedRatio, installedLoss, releasedLoss float64) (ratio 
 		ratio = max(1, ratio*releasedLoss/installedLoss)
 	}
 	return ratio, ratio <= maxLocalLossRatio
-}
-
-// IsDownloadDue reports whether unit, which lacks model, downloads it in the current round. It
-// holds for one in remainingRounds units, which spreads a fleet evenly over those rounds.
-func IsDownloadDue(unit protocol.PublicKey, model *protocol.RoundModel, remainingRounds uint32) bool {
-	draw := protocol.HashValue([]any{unit, model.Model.Quantized, remainingRounds})
-	return binary.BigEndian.Uint32(draw[:])%max(1, remainingRounds) == 0
 }

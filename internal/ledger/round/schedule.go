@@ -2,11 +2,7 @@
 // sample, exclusions, manifest and summary. Package chain decides when each applies.
 package round
 
-import (
-	"math"
-
-	"github.com/ciderlane/fedledger/protocol"
-)
+import "github.com/ciderlane/fedledger/protocol"
 
 // ScheduleRound returns the number and deadline of the round that opens at openTime: the
 // first point of the grid that is at least min_round_duration away. The grid assigns
@@ -16,14 +12,4 @@ func ScheduleRound(anchorNumber uint64, anchorTime, openTime protocol.Timestamp,
 	distance := protocol.Milliseconds(openTime.Add(parameters.MinRoundDuration) - anchorTime)
 	periodCount := max(1, (distance+period-1)/period)
 	return anchorNumber + uint64(periodCount), anchorTime.Add(periodCount * period)
-}
-
-// ScaleRetention returns the retention that lasts at least as long with period as retention
-// does with referencePeriod. It never has fewer rounds, which would delete content at once.
-func ScaleRetention(retention protocol.Retention, referencePeriod, period protocol.Milliseconds) protocol.Retention {
-	scaleRounds := func(roundCount uint64) uint64 {
-		duration := min(roundCount, math.MaxUint32) * uint64(referencePeriod)
-		return max(roundCount, (duration+uint64(period)-1)/uint64(period))
-	}
-	return protocol.Retention{BlobRounds: scaleRounds(retention.BlobRounds), ModelRounds: scaleRounds(retention.ModelRounds)}
 }

@@ -121,27 +121,3 @@ type Status struct {
 	// Handover is absent unless the depot has removed or replaced a store.
 	Handover *Handover `json:"handover,omitempty"`
 }
-
-// Handover tells whether a store still needs the stores that its depot has removed or replaced.
-type Handover struct {
-	// Roster is the hash of the roster to which the statement applies.
-	Roster protocol.Hash `json:"roster"`
-	// IsComplete is true once the round of the last removal has ended, and the store holds all
-	// retained content that Roster assigns to it up to that round.
-	IsComplete bool `json:"complete"`
-}
-
-// Resource is something of which a store can run short.
-type Resource string
-
-// Values of Resource.
-const (
-	ResourceCPU         Resource = "cpu"
-	ResourceDisk        Resource = "disk"
-	ResourceLink        Resource = "link"
-	ResourceMemory      Resource = "memory"
-	ResourceDescriptors Resource = "descriptors"
-)
-
-// Resources holds every Resource. The caller must not modify it.
-var Resources = []Resource{ResourceCPU, ResourceDisk, ResourceLink, ResourceMemory, ResourceDescriptors}

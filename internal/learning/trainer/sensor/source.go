@@ -1,7 +1,6 @@
 package sensor
 
 import (
-	"context"
 	"fmt"
 	"slices"
 
@@ -57,14 +56,4 @@ func checkHistory(series *Series) error {
 		return fmt.Errorf("%w: %d complete hours have a reading, and training needs %d", trainer.ErrNoData, readingCount, MinTrainingHours)
 	}
 	return nil
-}
-
-// Forecaster is a trainer that can predict the hours after a series. Its methods may run
-// concurrently with training.
-type Forecaster interface {
-	// CanPredict reports whether Forecast is known to work.
-	CanPredict() bool
-	// Forecast returns a guarded count for each of the hourCount hours after the exact series, whose last
-	// hour has a reading. request.Model is nil if the unit has no model yet.
-	Forecast(ctx context.Context, request *trainer.Request, series *Series, hourCount int) ([]float32, error)
 }

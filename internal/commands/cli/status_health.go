@@ -1,0 +1,62 @@
+package cli
+
+import (
+	"context"
+	"io"
+	"time"
+
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/platform/diagnosis"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// statusTimeout keeps a slow store from delaying the verdict.
+const statusTimeout = 4 * time.Second
+
+func listStoreReports(stores []storeOutput) (reports []diagnosis.StoreReport) {
+	for _, store := range stores {
+		reports = append(reports, diagnosis.StoreReport{DepotIndex: store.DepotIndex, Health: store.Health, Status: store.Status})
+	}
+	return reports
+}
+
+func fetchStoreOutputs(ctx context.Context, lightClient *client.Client) (stores []storeOutput) {
+	ctx, cancel := notify.WithActiveTimeout(ctx, statusTimeout)
+	defer cancel()
+	for _, response := range lightClient.GetStatuses(ctx) {
+		stores = append(stores, assessStore(response, lightClient.GetNetwork().ID, lightClient.GetView()))
+	}
+	return stores
+}
+
+// assessNetwork returns the verdict on the view of lightClient, which was current at syncTime.
+func assessNetwork(ctx context.Context, lightClient *client.Client, syncTime time.Time, parameters *protocol.Parameters, stores []storeOutput,
+) (health diagnosis.NetworkHealth, err error) {
+	view := lightClient.GetView()
+	observation := &diagnosis.Observation{
+		Header: &view.Head.Last.Header, State: view.GetState(), Parameters: parameters, Roster: &view.Roster,
+		LastSummary: view.LastSummary, Reports: listStoreReports(stores), LocalTime: protocol.NewTimestamp(syncTime),
+	}
+	if last := view.LastSummary; last != nil && last.Reason == protocol.ReasonSkipped {
+		observation.LastSummary, err = lightClient.GetSummary(ctx, last.FirstRound-1)
+	}
+	health = diagnosis.AssessNetwork(observation)
+	if err != nil || health.Cause == diagnosis.CauseNone || view.GetHeight() == 0 {
+		return health, err
+	}
+	parent, err := lightClient.GetHeader(ctx, view.GetHeight()-1)
+	if err != nil {
+		return health, err
+	}
+	observation.ParentTime = parent.Header.Time
+	return diagnosis.AssessNetwork(observation), nil
+}
+
+func printHealth(writer io.Writer, health *diagnosis.NetworkHealth) {
+	printLine(writer, "%s.", health.Summary)
+	if health.Remedy != "" {
+		printLine(writer, "%s", health.Remedy)
+	}
+	printLine(writer, "")
+}

@@ -1,0 +1,90 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/daemons/unit"
+	"github.com/ciderlane/fedledger/internal/learning/trainer"
+	"github.com/ciderlane/fedledger/protocol"
+	"github.com/ciderlane/fedledger/training"
+)
+
+// checkStopModels evaluates and predicts with each model that the stop serves or scores. After a
+// replace-model, they have another architecture than the one that checkTrainer has trained.
+func (c *unitChecker) checkStopModels(ctx context.Context) (string, error) {
+	view := c.client.GetView()
+	current, err := c.client.GetConfig(ctx, view.GetState().Config)
+	if err != nil {
+		return "", err
+	}
+	var details []string
+	checkModel := func(name string, model *training.Model, modelConfig *protocol.Config) error {
+		request := training.NewRequest(view, current, model, current.Parameters.RoundPeriod.ToDuration())
+		request.Config = training.SelectTrainerConfig(modelConfig, current)
+		detail, err := c.checkInference(ctx, request)
+		if err != nil {
+			return fmt.Errorf("the trainer cannot run the %s model, of architecture %s: %w", name, trainer.GetArchitecture(model), err)
+		}
+		details = append(details, name+": "+detail)
+		return nil
+	}
+	models, state := []protocol.RoundModel{view.GetReleasedModel()}, &view.GetState().Release
+	if state.HasCandidate() {
+		models = append(models, state.Candidate.Model)
+	}
+	for index, roundModel := range models {
+		model, modelConfig, err := c.downloadModel(ctx, client.GetCopyFile(roundModel))
+		if err == nil {
+			err = checkModel([]string{"released", "candidate"}[index], model, modelConfig)
+		}
+		if err != nil {
+			return "", err
+		}
+	}
+	// A stop keeps an earlier model if it is pinned, or has declined the release.
+	model, configHash := unit.ReadInstalledModel(c.environment.FS, c.settings.DataDirectory, c.settings.ModelFile)
+	if model != nil && configHash != (protocol.Hash{}) && configHash != models[0].Config {
+		modelConfig, err := c.client.GetConfig(ctx, configHash)
+		if err == nil {
+			err = checkModel("installed", model, modelConfig)
+		}
+		if err != nil {
+			return "", err
+		}
+	}
+	return strings.Join(details, "; "), nil
+}
+
+// downloadModel returns the decoded 8-bit copy that file names, and its configuration.
+func (c *unitChecker) downloadModel(ctx context.Context, file client.ModelFile) (*training.Model, *protocol.Config, error) {
+	modelConfig, err := c.client.GetConfig(ctx, file.Config)
+	if err != nil {
+		return nil, nil, err
+	}
+	data, err := c.client.GetModel(ctx, file)
+	if err != nil {
+		return nil, nil, err
+	}
+	model, err := training.DecodeModel(&modelConfig.Schema, data)
+	return model, modelConfig, err
+}
+
+// checkInference performs the tasks besides training that the trainer has declared.
+func (c *unitChecker) checkInference(ctx context.Context, request *trainer.Request) (string, error) {
+	evaluation, err := checkEvaluation(ctx, c.trainer, request)
+	if err != nil || c.source == nil {
+		return evaluation, err
+	}
+	switch isSupported, err := unit.TryForecast(ctx, c.trainer, c.source, request); {
+	case !isSupported:
+		return evaluation + ", and it cannot predict, so the forecast uses only the local model", nil
+	case errors.Is(err, trainer.ErrNoData):
+		return evaluation + ", and too little data to predict", nil
+	default:
+		return evaluation + ", and a forecast", err
+	}
+}

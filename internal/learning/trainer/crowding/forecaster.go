@@ -1,0 +1,29 @@
+package crowding
+
+import (
+	"context"
+
+	"github.com/ciderlane/fedledger/internal/learning/trainer"
+	"github.com/ciderlane/fedledger/internal/learning/trainer/sensor"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// CanPredict implements sensor.Forecaster.
+func (seriesTrainer) CanPredict() bool { return true }
+
+// ListArchitectures implements trainer.ArchitectureLister.
+func (seriesTrainer) ListArchitectures() []protocol.Architecture {
+	return []protocol.Architecture{NewSchema().GetArchitecture()}
+}
+
+// Forecast implements sensor.Forecaster. Without a model, the guard's local model predicts alone.
+func (seriesTrainer) Forecast(_ context.Context, request *trainer.Request, series *sensor.Series, hourCount int) ([]float32, error) {
+	if request.Model == nil {
+		return ForecastSeries(nil, series, hourCount), nil
+	}
+	network, err := NewNetwork(request.Model)
+	if err != nil {
+		return nil, err
+	}
+	return ForecastSeries(network, series, hourCount), nil
+}
