@@ -10,46 +10,70 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 )
 
+// packWrite is the part of a batch that goes to target, from offset on.
+type packWrite struct {
+	target   *pack
+	offset   int64
+	requests []*writeRequest
+}
+
 // appendBlobs makes the blobs of requests, which have one size, durable and then readable. After
-// a failure the pack receives nothing more, because a later fsync would prove nothing. It requires
+// a failure the packs receive nothing more, because a later fsync would prove nothing. It requires
 // the write lock of the store.
-func (i *roundIndex) appendBlobs(requests []*writeRequest) error {
-	target, offset := i.selectPack(len(requests[0].content))
-	err := i.writePack(target, offset, requests)
-	info, statErr := i.store.fs.Stat(i.getPath(target.formatName()))
-	i.mutex.Lock()
-	if statErr == nil {
-		target.fileSize = info.Size()
+func (i *roundIndex) appendBlobs(requests []*writeRequest, maxPackCount int) error {
+	writes := make([]packWrite, max(1, min(maxPackCount, len(requests), len(requests)*requests[0].size/minPackWriteSize)))
+	var writers errgroup.Group
+	for index := range writes {
+		write := &writes[index]
+		write.target, write.offset = i.selectPack(index, requests[0].size)
+		write.requests = requests[index*len(requests)/len(writes) : (index+1)*len(requests)/len(writes)]
+		writers.Go(func() error { return i.writePack(write.target, write.offset, write.requests) })
 	}
-	if !slices.Contains(i.packs, target) {
-		i.packs = append(i.packs, target)
+	err := writers.Wait()
+	var maxFileSize int64
+	for _, write := range writes {
+		maxFileSize = max(maxFileSize, i.recordWrite(write, err == nil))
 	}
-	if err == nil {
-		for _, request := range requests {
-			i.locations[request.key] = location{pack: target, offset: offset, checksum: request.checksum, isWritten: true}
-			offset += target.getRecordSize()
-		}
-		target.fileSize = offset
-	}
-	i.activePack, i.isChanged = target, true
-	i.mutex.Unlock()
-	if err != nil || offset >= maxPackSize {
+	if err != nil || maxFileSize >= maxPackSize {
 		_ = i.sealPacks() // A scan replaces the index file.
 	}
 	return err
 }
 
-// selectPack returns the active pack and its size, or a new pack if that one is unusable.
-func (i *roundIndex) selectPack(blobSize int) (target *pack, offset int64) {
+// recordWrite lists the pack of write, and its records if isDurable. It returns the size of the pack.
+func (i *roundIndex) recordWrite(write packWrite, isDurable bool) int64 {
+	target := write.target
+	info, statErr := i.store.fs.Stat(i.getPath(target.formatName()))
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	if active := i.activePack; active != nil && active.blobSize == blobSize {
+	if isDurable {
+		target.fileSize = write.offset
+		for _, request := range write.requests {
+			i.locations[request.key] = location{pack: target, offset: target.fileSize, checksum: request.checksum, isWritten: true}
+			target.fileSize += target.getRecordSize()
+		}
+	} else if statErr == nil {
+		target.fileSize = info.Size()
+	}
+	if !slices.Contains(i.packs, target) {
+		i.packs = append(i.packs, target)
+	}
+	i.isChanged = true
+	return target.fileSize
+}
+
+// selectPack returns the active pack at activeIndex and its size. It replaces one that is unusable.
+func (i *roundIndex) selectPack(activeIndex, blobSize int) (target *pack, offset int64) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if active := i.activePacks[activeIndex]; active != nil && active.blobSize == blobSize {
 		if info, err := i.store.fs.Stat(i.getPath(active.formatName())); err == nil && info.Size() == active.fileSize {
 			return active, active.fileSize
 		}
 	}
 	i.lastPackNumber++
-	return &pack{number: i.lastPackNumber, blobSize: blobSize}, 0
+	i.activePacks[activeIndex] = &pack{number: i.lastPackNumber, blobSize: blobSize}
+	return i.activePacks[activeIndex], 0
 }
 
 func (i *roundIndex) writePack(target *pack, offset int64, requests []*writeRequest) error {
@@ -71,7 +95,7 @@ func (i *roundIndex) writePack(target *pack, offset int64, requests []*writeRequ
 	return errors.Join(file.Close(), writeRecords(filesystem, path, 0, requests), syncs.Wait())
 }
 
-// sealPacks ends the active pack, deletes the packs without a record in use, and saves the index
+// sealPacks ends the active packs, deletes the packs without a record in use, and saves the index
 // file. Every record in use is durable before that, because it may replace one in a deleted pack.
 // It requires the write lock of the store.
 func (i *roundIndex) sealPacks() error {
@@ -97,10 +121,10 @@ func (i *roundIndex) sealPacks() error {
 	return errors.Join(errs...)
 }
 
-// syncScannedPacks also ends the active pack. It fails only for a lack of resources.
+// syncScannedPacks also ends the active packs. It fails only for a lack of resources.
 func (i *roundIndex) syncScannedPacks() error {
 	i.mutex.Lock()
-	i.activePack = nil
+	clear(i.activePacks[:])
 	scannedPacks := slices.DeleteFunc(slices.Clone(i.packs), func(listed *pack) bool { return !listed.isScanned })
 	i.mutex.Unlock()
 	for _, scanned := range scannedPacks {

@@ -12,13 +12,24 @@ import (
 
 // writeRequest is a blob that waits for its batch.
 type writeRequest struct {
-	ctx     context.Context
-	key     Key
-	content []byte
+	ctx context.Context
+	key Key
+	// The concatenation of parts is the blob, which has size bytes.
+	parts [][]byte
+	size  int
 	// isUpload subjects the request to the claims of its round.
 	isUpload bool
 	checksum uint32
 	result   chan error
+}
+
+func newWriteRequest(ctx context.Context, key Key, parts ...[]byte) *writeRequest {
+	request := &writeRequest{ctx: ctx, key: key, parts: parts, result: make(chan error, 1)}
+	for _, part := range parts {
+		request.size += len(part)
+		request.checksum = crc32.Update(request.checksum, crc32.IEEETable, part)
+	}
+	return request
 }
 
 // writeQueue orders the requests of all rounds. One goroutine writes them while there are any.
@@ -45,16 +56,15 @@ type writeQueue struct {
 
 // writeBlob returns once request is durable, or has left the queue because its context ended.
 func (s *Store) writeBlob(request *writeRequest) error {
-	if err := s.CheckSpace(len(request.content)); err != nil {
+	if err := s.CheckSpace(request.size); err != nil {
 		return err
 	}
 	return s.submitRequest(request)
 }
 
 func (s *Store) submitRequest(request *writeRequest) error {
-	s.pendingBytes.Add(int64(len(request.content)))
-	defer s.pendingBytes.Add(-int64(len(request.content)))
-	request.checksum, request.result = crc32.ChecksumIEEE(request.content), make(chan error, 1)
+	s.pendingBytes.Add(int64(request.size))
+	defer s.pendingBytes.Add(-int64(request.size))
 	startTime := time.Now()
 	if s.queue.addRequest(request) {
 		go s.writeBatches()
@@ -74,7 +84,7 @@ func (q *writeQueue) addRequest(request *writeRequest) (shouldStartWriter bool) 
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.requests = append(q.requests, request)
-	if len(q.requests)*len(request.content) >= fullBatchSize {
+	if len(q.requests)*request.size >= fullBatchSize {
 		q.wakeWriter()
 	}
 	shouldStartWriter, q.isRunning = !q.isRunning, true
@@ -128,8 +138,8 @@ func (q *writeQueue) takeBatch() (batch []*writeRequest) {
 	case <-q.wakeups:
 	default:
 	}
-	for size := 0; len(batch) < len(q.requests) && (size == 0 || float64(size+len(q.requests[len(batch)].content)) <= q.maxBatchBytes); {
-		size += len(q.requests[len(batch)].content)
+	for size := 0; len(batch) < len(q.requests) && (size == 0 || float64(size+q.requests[len(batch)].size) <= q.maxBatchBytes); {
+		size += q.requests[len(batch)].size
 		batch = append(batch, q.requests[len(batch)])
 	}
 	q.requests = slices.Delete(q.requests, 0, len(batch))
@@ -186,11 +196,15 @@ func (s *Store) writeBatch(batch []*writeRequest) (blobCount, size int) {
 			request.result <- err
 			continue
 		}
-		key := packKey{request.key.Round, len(request.content)}
+		key := packKey{request.key.Round, request.size}
 		groups[key] = append(groups[key], request)
 	}
+	maxPackCount := maxActivePacks
+	if s.queue.isSlow { // The disk limits the rate, so further packs would only add fsyncs. Only this goroutine sets isSlow.
+		maxPackCount = 1
+	}
 	for key, requests := range groups {
-		err := s.accessIndex(key.round, func(index *roundIndex) error { return index.appendBlobs(requests) })
+		err := s.accessIndex(key.round, func(index *roundIndex) error { return index.appendBlobs(requests, maxPackCount) })
 		if err == nil {
 			blobCount, size = blobCount+len(requests), size+len(requests)*key.blobSize
 		}

@@ -1,8 +1,11 @@
 package blobfiles
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -18,8 +21,9 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// slowDisk takes latency for each fsync of a pack, and writeDuration for each write.
+// slowDisk takes latency for each fsync of a pack, and writeDuration for each started 16 KiB of a write.
 type slowDisk struct {
+	pebblevfs.FS
 	latency, writeDuration time.Duration
 	syncCount              atomic.Int32
 	// availableBytes, unless 0, is the free space that the disk reports.
@@ -31,17 +35,31 @@ func (d *slowDisk) openStore(t *testing.T) *Store {
 	if d.availableBytes > 0 {
 		memory.TestingSetDiskUsage(pebblevfs.DiskUsage{AvailBytes: d.availableBytes})
 	}
-	return openStore(t, errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		switch operation.Kind {
-		case errorfs.OpFileSyncData:
-			d.syncCount.Add(1)
-			time.Sleep(d.latency)
-		case errorfs.OpFileWriteAt:
-			time.Sleep(d.writeDuration)
-		default:
-		}
-		return nil
-	})))
+	d.FS = memory
+	return openStore(t, d)
+}
+
+func (d *slowDisk) OpenReadWrite(path string, category pebblevfs.DiskWriteCategory, options ...pebblevfs.OpenOption) (pebblevfs.File, error) {
+	file, err := d.FS.OpenReadWrite(path, category, options...)
+	return slowFile{file, d}, err
+}
+
+type slowFile struct {
+	pebblevfs.File
+	disk *slowDisk
+}
+
+func (f slowFile) WriteAt(data []byte, offset int64) (int, error) {
+	for range slices.Chunk(data, 16<<10) {
+		time.Sleep(f.disk.writeDuration)
+	}
+	return f.File.WriteAt(data, offset)
+}
+
+func (f slowFile) SyncData() error {
+	f.disk.syncCount.Add(1)
+	time.Sleep(f.disk.latency)
+	return f.File.SyncData()
 }
 
 // putAtIntervals returns the keys that became durable.
@@ -139,4 +157,39 @@ func TestOverloadedDiskKeepsItsRateAndDropsCancelledBlobs(t *testing.T) {
 		testutil.RequireNoError(t, compactRound(store))
 		testutil.RequireEqual(t, "records after the pause", countStoredRecords(t, store.fs), 1)
 	})
+}
+
+// Each large batch is divided among several packs. If the fsync of one fails, no blob of it is confirmed.
+func TestParallelPackWritesSurvivePowerLoss(t *testing.T) {
+	const blobCount, blobSize = 12, minPackWriteSize
+	for _, failingSuffix := range []string{"none", "-2.pack", "-3.pack"} {
+		synctest.Test(t, func(t *testing.T) {
+			memory := crashfs.New()
+			store := openStore(t, errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if operation.Kind == errorfs.OpFileSyncData {
+					time.Sleep(time.Millisecond)
+					if strings.HasSuffix(operation.Path, failingSuffix) {
+						return errorfs.ErrInjected
+					}
+				}
+				return nil
+			})))
+			var writers sync.WaitGroup
+			keys, errs := make([]Key, blobCount), make([]error, blobCount)
+			for index := range byte(blobCount) {
+				content := bytes.Repeat([]byte{index, 1, 2}, blobSize/3)
+				keys[index] = Key{Round: testRound, Unit: protocol.PublicKey{index}, Blob: protocol.HashBytes(content)}
+				writers.Go(func() { errs[index] = store.Put(t.Context(), keys[index], content[:1000], content[1000:]) })
+			}
+			writers.Wait()
+			testutil.RequireEqual(t, "success of all writes", errors.Join(errs...) == nil, failingSuffix == "none")
+			for _, reader := range []*Store{store, openStore(t, crashfs.Crash(memory))} {
+				for index, key := range keys {
+					if errs[index] == nil {
+						testutil.RequireNoError(t, reader.ReadBlob(key, make([]byte, blobSize)))
+					}
+				}
+			}
+		})
+	}
 }

@@ -82,7 +82,7 @@ func (s *Store) CompactRound(ctx context.Context, round uint64, waitForQuota fun
 					if err := s.ReadBlob(key, content); err != nil {
 						return err
 					}
-					return s.submitRequest(&writeRequest{ctx: ctx, key: key, content: content})
+					return s.submitRequest(newWriteRequest(ctx, key, content))
 				})
 			}
 			errs = append(errs, copies.Wait(), s.sealRound(index))

@@ -42,8 +42,9 @@ type roundIndex struct {
 	// packs is ordered by number.
 	packs          []*pack
 	lastPackNumber uint64
-	// activePack receives the next batch. It may be nil.
-	activePack *pack
+	// activePacks receive the next batch, and may be nil. They are sealed together, so each has a higher
+	// number than all packs in the index file.
+	activePacks [maxActivePacks]*pack
 	// isChanged is true while the index file is out of date.
 	isChanged bool
 }

@@ -11,6 +11,10 @@ const (
 	// maxPackSize is the size from which a pack receives no further batch. It bounds the scan
 	// after a crash, and the space that one compaction needs.
 	maxPackSize = 128 << 20
+	// A batch is divided among up to maxActivePacks packs, with at least minPackWriteSize bytes for each. Linux
+	// serializes the writes to one file, so one pack takes only what one core can copy.
+	maxActivePacks   = 3
+	minPackWriteSize = 3 << 20
 	// A pack is compacted once one of compactionDivisor records is unused.
 	compactionDivisor = 4
 	// maxConcurrentCopies limits the blobs that a compaction holds in memory.
@@ -21,8 +25,9 @@ const (
 	compactionPause = time.Minute
 	// maxCachedRounds is the number of closed rounds whose index stays in memory.
 	maxCachedRounds = 32
-	// writeBufferSize lets small records share a system call.
-	writeBufferSize = 16 << 10
+	// writeBufferSize joins records and their parts. It fits into the processor's cache, and lets the
+	// kernel allocate large folios.
+	writeBufferSize = 256 << 10
 )
 
 // Limits on batches. See journal/packs.md.

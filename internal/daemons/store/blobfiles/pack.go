@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"io"
 	"slices"
+	"sync"
 
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
@@ -98,6 +99,8 @@ func (p *pack) recordError(err error) error {
 	return nil
 }
 
+var recordWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBufferSize) }}
+
 // writeRecords writes the blobs of requests from offset on, and syncs the file. It uses one
 // descriptor for both, because a later one may not see a write-back error.
 func writeRecords(filesystem vfs.FS, path string, offset int64, requests []*writeRequest) error {
@@ -105,10 +108,14 @@ func writeRecords(filesystem vfs.FS, path string, offset int64, requests []*writ
 	if err != nil {
 		return err
 	}
-	writer := bufio.NewWriterSize(io.NewOffsetWriter(file, offset), writeBufferSize)
+	writer := recordWriters.Get().(*bufio.Writer)
+	defer recordWriters.Put(writer)
+	writer.Reset(io.NewOffsetWriter(file, offset))
 	for _, request := range requests {
 		_, _ = writer.Write(encodeHeader(request.key)) // Flush returns the first error.
-		_, _ = writer.Write(request.content)
+		for _, part := range request.parts {
+			_, _ = writer.Write(part)
+		}
 	}
 	err = writer.Flush()
 	if err == nil {

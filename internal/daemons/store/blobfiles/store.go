@@ -113,19 +113,17 @@ func (s *Store) getSeparatePath(key Key) string {
 // Put stores the blob of an open round, whose hash the caller has verified, and returns nil once
 // it is durable. It is idempotent, and fails with protocol.CodeDuplicateUpdate if another key of
 // the same round and unit was stored, also before a restart. If ctx ends before the write starts,
-// nothing is written. Put does not retain content.
-func (s *Store) Put(ctx context.Context, key Key, content []byte) error {
-	return s.putUpload(&writeRequest{ctx: ctx, key: key, content: content, isUpload: true})
-}
-
-func (s *Store) putUpload(request *writeRequest) error {
-	isClaimed, err := s.CheckClaim(request.key)
+// nothing is written. The blob is the concatenation of parts, which Put does not retain.
+func (s *Store) Put(ctx context.Context, key Key, parts ...[]byte) error {
+	request := newWriteRequest(ctx, key, parts...)
+	request.isUpload = true
+	isClaimed, err := s.CheckClaim(key)
 	if err != nil {
 		return err
 	}
 	if isClaimed {
-		found, _, err := s.findBlob(request.key)
-		if err == nil && found.isWritten && s.ReadBlob(request.key, make([]byte, len(request.content))) == nil {
+		found, _, err := s.findBlob(key)
+		if err == nil && found.isWritten && s.ReadBlob(key, make([]byte, request.size)) == nil {
 			return nil
 		}
 	}
@@ -138,7 +136,7 @@ func (s *Store) PutBlob(key Key, content []byte) error {
 	if err := key.CheckHash(protocol.HashBytes(content)); err != nil {
 		return err
 	}
-	if err := s.writeBlob(&writeRequest{ctx: context.Background(), key: key, content: content}); err != nil {
+	if err := s.writeBlob(newWriteRequest(context.Background(), key, content)); err != nil {
 		return err
 	}
 	return s.removeFile(s.getSeparatePath(key))
