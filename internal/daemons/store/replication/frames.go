@@ -2,6 +2,7 @@ package replication
 
 import (
 	"errors"
+	"hash/crc32"
 	"sync"
 
 	"github.com/ciderlane/fedledger/internal/platform/vfs"
@@ -10,7 +11,10 @@ import (
 
 type frameBuffer = [protocol.MaxSegmentFrameSize]byte
 
-var frameBuffers = sync.Pool{New: func() any { return new(frameBuffer) }}
+// segmentBuffer omits the chaining value, with which the allocator would round 32 KiB up to 40.
+type segmentBuffer = [protocol.SegmentSize]byte
+
+var segmentBuffers = sync.Pool{New: func() any { return new(segmentBuffer) }}
 
 // frameStore holds the segments of the blobs in transfer. Slow units leave many incomplete, so
 // those beyond maxMemoryFrames go to a temporary file, which is unlinked and never fsynced.
@@ -30,21 +34,24 @@ type frameStore struct {
 
 // storedFrame is in buffer, or else in file at slot.
 type storedFrame struct {
-	buffer *frameBuffer
+	buffer *segmentBuffer
 	file   vfs.File
 	slot   int64
+	// checksum is the CRC-32 of a segment in file.
+	checksum uint32
 }
 
-// addFrame returns a copy of frame, which the caller removes.
-func (s *frameStore) addFrame(frame []byte) (storedFrame, error) {
+// addFrame returns a copy of segment, which the caller removes.
+func (s *frameStore) addFrame(segment []byte) (storedFrame, error) {
 	stored, err := s.allocateFrame()
 	if err != nil {
 		return stored, err
 	}
 	if stored.buffer != nil {
-		copy(stored.buffer[:], frame)
-	} else if err = s.checkSpace(len(frame)); err == nil {
-		_, err = stored.file.WriteAt(frame, stored.slot*protocol.MaxSegmentFrameSize)
+		copy(stored.buffer[:], segment)
+	} else if err = s.checkSpace(len(segment)); err == nil {
+		stored.checksum = crc32.ChecksumIEEE(segment)
+		_, err = stored.file.WriteAt(segment, stored.slot*protocol.SegmentSize)
 	}
 	if err != nil {
 		s.removeFrames(stored)
@@ -57,7 +64,7 @@ func (s *frameStore) allocateFrame() (storedFrame, error) {
 	defer s.mutex.Unlock()
 	if s.memoryCount < maxMemoryFrames {
 		s.memoryCount++
-		return storedFrame{buffer: frameBuffers.Get().(*frameBuffer)}, nil
+		return storedFrame{buffer: segmentBuffers.Get().(*segmentBuffer)}, nil
 	}
 	if s.file == nil {
 		file, err := s.fs.OpenReadWrite(s.path, vfs.Category)
@@ -83,7 +90,7 @@ func (s *frameStore) removeFrames(frames ...storedFrame) {
 	for _, stored := range frames {
 		if stored.buffer != nil {
 			s.memoryCount--
-			frameBuffers.Put(stored.buffer)
+			segmentBuffers.Put(stored.buffer)
 		} else {
 			s.freeSlots = append(s.freeSlots, stored.slot)
 		}
@@ -94,12 +101,31 @@ func (s *frameStore) removeFrames(frames ...storedFrame) {
 	}
 }
 
-// readAt fills data from offset within the frame.
-func (f storedFrame) readAt(data []byte, offset int) (err error) {
+// readSegment fills segment, which has the size of the stored one.
+func (f storedFrame) readSegment(segment []byte) error {
 	if f.buffer != nil {
-		copy(data, f.buffer[offset:])
-	} else {
-		_, err = f.file.ReadAt(data, f.slot*protocol.MaxSegmentFrameSize+int64(offset))
+		copy(segment, f.buffer[:])
+		return nil
 	}
-	return err
+	if _, err := f.file.ReadAt(segment, f.slot*protocol.SegmentSize); err != nil {
+		return err
+	}
+	if checksum := crc32.ChecksumIEEE(segment); checksum != f.checksum {
+		return protocol.Errorf(protocol.CodeHashMismatch, "slot %d of the temporary file has checksum %08x, expected %08x", f.slot, checksum, f.checksum)
+	}
+	return nil
+}
+
+// frameReader reads the first segments of a blob of segmentCount segments.
+type frameReader struct {
+	frames       []storedFrame
+	segmentCount int
+}
+
+// ReadAt implements io.ReaderAt for reads of exactly one of the segments.
+func (r frameReader) ReadAt(segment []byte, offset int64) (int, error) {
+	if err := r.frames[r.segmentCount-1-int(offset/protocol.SegmentSize)].readSegment(segment); err != nil {
+		return 0, err
+	}
+	return len(segment), nil
 }

@@ -37,6 +37,8 @@ type IncomingBlob struct {
 	// frames holds the verified segments until the blob is durable and none of jobCount jobs needs them.
 	frames   []storedFrame
 	jobCount int
+	// isWriting keeps frames after the end of the round, until done is closed, because the disk reads their buffers.
+	isWriting bool
 }
 
 // attestation is the statement of this depot that it durably holds a blob with these norms, unless err is set.
@@ -133,10 +135,11 @@ func (i *IncomingBlob) addFrame(segmentIndex int, frame []byte) (isLast bool, er
 		return false, protocol.Errorf(protocol.CodeOffsetMismatch, "segment index is %d, expected at most %d", segmentIndex, segmentCount)
 	}
 	chain := i.chain
-	if _, _, err := chain.AddFrame(frame); err != nil {
+	segment, _, err := chain.AddFrame(frame)
+	if err != nil {
 		return false, err
 	}
-	stored, err := i.holder.frames.addFrame(frame)
+	stored, err := i.holder.frames.addFrame(segment)
 	if err != nil {
 		return false, err
 	}
@@ -148,48 +151,49 @@ func (i *IncomingBlob) addFrame(segmentIndex int, frame []byte) (isLast bool, er
 	return chain.IsComplete(), nil
 }
 
-var contentBuffers = sync.Pool{New: func() any { return new([]byte) }}
-
 // writeContent makes the complete blob durable, unless enough other depots have done so.
 func (i *IncomingBlob) writeContent() {
-	content := contentBuffers.Get().(*[]byte)
-	defer contentBuffers.Put(content)
-	*content = slices.Grow((*content)[:0], i.round.BlobSize)[:i.round.BlobSize]
-	result := attestation{err: i.holder.checkUncommitted(&i.envelope)}
-	if result.err == nil {
-		result.err = i.readContent(*content)
-	}
-	if result.err == nil {
-		result = i.attestContent(*content)
-	}
-	i.finish(result)
-}
-
-// readContent joins the segments. Those that were on a disk meanwhile are verified again.
-func (i *IncomingBlob) readContent(content []byte) error {
 	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	if len(i.frames) < i.round.SegmentCount {
-		return context.Cause(i.round.ctx)
-	}
-	for segmentIndex, stored := range i.frames {
-		offset, size := protocol.LocateSegment(len(content), segmentIndex)
-		if err := stored.readAt(content[offset:offset+size], protocol.GetFrameSize(len(content), segmentIndex)-size); err != nil {
-			return err
-		}
-	}
-	if slices.ContainsFunc(i.frames, func(stored storedFrame) bool { return stored.file != nil }) {
-		return i.getKey().CheckHash(protocol.HashBytes(content))
-	}
-	return nil
+	frames := i.frames
+	i.isWriting = true
+	i.mutex.Unlock()
+	i.finish(i.attestFrames(frames))
 }
 
-// attestContent makes the verified content durable, and only then signs.
-func (i *IncomingBlob) attestContent(content []byte) attestation {
+// attestFrames passes the buffers of frames to the disk without copying them.
+func (i *IncomingBlob) attestFrames(frames []storedFrame) attestation {
+	if err := i.holder.checkUncommitted(&i.envelope); err != nil {
+		return attestation{err: err}
+	}
+	if len(frames) < i.round.SegmentCount {
+		return attestation{err: context.Cause(i.round.ctx)}
+	}
+	parts := make([][]byte, 0, len(frames))
+	for segmentIndex, stored := range slices.Backward(frames) {
+		_, size := protocol.LocateSegment(i.round.BlobSize, segmentIndex)
+		buffer := stored.buffer
+		if buffer == nil {
+			buffer = segmentBuffers.Get().(*segmentBuffer)
+			defer segmentBuffers.Put(buffer)
+			if err := stored.readSegment(buffer[:size]); err != nil {
+				return attestation{err: err}
+			}
+		}
+		parts = append(parts, buffer[:size])
+	}
+	return i.attestContent(parts...)
+}
+
+// attestContent makes the verified blob, the concatenation of parts, durable, and only then signs.
+func (i *IncomingBlob) attestContent(parts ...[]byte) attestation {
 	snapshot, options := i.round.snapshot, &i.holder.options
-	squaredNorms, err := update.ComputeSquaredNorms(&snapshot.Config.Schema, content)
+	normWriter := update.NewNormWriter(&snapshot.Config.Schema)
+	for _, part := range parts {
+		_, _ = normWriter.Write(part) // It fails only beyond the blob size.
+	}
+	squaredNorms, err := normWriter.GetSquaredNorms()
 	if err == nil {
-		err = options.Blobs.Put(i.round.ctx, i.getKey(), content)
+		err = options.Blobs.Put(i.round.ctx, i.getKey(), parts...)
 	}
 	if err != nil {
 		if i.round.ctx.Err() != nil {
@@ -213,7 +217,7 @@ func (i *IncomingBlob) addJobs(count int) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	i.jobCount += count
-	if i.jobCount == 0 && i.isDone() || i.round.ctx.Err() != nil {
+	if i.jobCount == 0 && i.isDone() || i.round.ctx.Err() != nil && (i.isDone() || !i.isWriting) {
 		i.holder.frames.removeFrames(i.frames...)
 		i.frames = nil
 	}
@@ -224,7 +228,8 @@ func (i *IncomingBlob) readFrame(buffer *frameBuffer, segmentIndex int) error {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	if i.frames != nil {
-		return i.frames[segmentIndex].readAt(buffer[:protocol.GetFrameSize(i.round.BlobSize, segmentIndex)], 0)
+		_, err := i.chain.BuildFrame(buffer, frameReader{i.frames, i.round.SegmentCount}, segmentIndex)
+		return err
 	}
 	content, err := i.holder.options.Blobs.OpenBlob(i.getKey())
 	if err != nil {

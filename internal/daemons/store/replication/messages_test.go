@@ -38,10 +38,12 @@ func TestFramesBeyondTheMemoryLimitUseAFileThatLeavesNoTrace(t *testing.T) {
 	spaceErr = nil
 	frames[3] = testutil.RequireValue(store.addFrame([]byte{0, 3}))
 	for index, stored := range frames {
-		data := make([]byte, 1)
-		testutil.RequireNoError(t, stored.readAt(data, 1))
-		testutil.RequireEqual(t, "content and location", []any{int(data[0]), stored.file != nil}, []any{index, index >= 2})
+		data := make([]byte, 2)
+		testutil.RequireNoError(t, stored.readSegment(data))
+		testutil.RequireEqual(t, "content and location", []any{int(data[1]), stored.file != nil}, []any{index, index >= 2})
 	}
+	testutil.RequireValue(store.file.WriteAt([]byte{1}, frames[4].slot*protocol.SegmentSize))
+	testutil.RequireEqual(t, "code for a corrupt slot", protocol.GetErrorCode(frames[4].readSegment(make([]byte, 2))), protocol.CodeHashMismatch)
 	_, err = store.fs.Stat(store.path)
 	testutil.RequireEqual(t, "slots and absence of the name", []any{store.slotCount, err != nil}, []any{int64(3), true})
 	store.removeFrames(frames...)
