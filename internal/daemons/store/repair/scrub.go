@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -17,14 +18,16 @@ import (
 
 // scrubContent verifies all retained content, pass after pass. A restart resumes the pass.
 func (r *Repairer) scrubContent(ctx context.Context) {
-	for notify.WaitForDuration(ctx, r.getProbeInterval()) == nil {
-		state := &r.config.Mirror.GetSnapshot().State
+	for pause := time.Duration(0); notify.WaitForDuration(ctx, max(pause, r.getProbeInterval())) == nil; {
+		snapshot, startTime := r.config.Mirror.GetSnapshot(), time.Now()
+		pause = 0
 		r.accessProgress(func(saved *progress) { saved.ScrubRound = max(saved.ScrubRound, r.getFirstRetainedRound()) })
-		err := r.advanceCursor(ctx, &r.progress.ScrubRound, state.Round.Number, func(content *roundContent) error {
+		err := r.advanceCursor(ctx, &r.progress.ScrubRound, snapshot.State.Round.Number, func(content *roundContent) error {
 			r.logFailure(ctx, "scrubbing left a damaged file", r.scrubRound(ctx, content), "round", content.summary.Round)
 			return ctx.Err()
 		})
 		if err == nil {
+			pause = min(scrubPauseFactor*time.Since(startTime), snapshot.Config.Parameters.RepairDelay.ToDuration())
 			r.accessProgress(func(saved *progress) { saved.ScrubRound = 1 })
 			r.metrics.scrubbingPasses.Inc()
 			err = r.deleteLeftoverFiles()
