@@ -16,7 +16,9 @@ import (
 // store, in a block and perhaps forwarded. It is safe for concurrent use.
 type entryVerifier struct {
 	verifications *lru.Cache[verificationKey, *verification]
-	knownUpdates  *lru.Cache[updateKey, struct{}]
+	// verifiedValues is keyed by the pointers of an entry.
+	verifiedValues *lru.Cache[protocol.Entry, *protocol.DepotKeys]
+	knownUpdates   *lru.Cache[updateKey, struct{}]
 	// submissionSlots limits concurrent verifications, so that the engine keeps a core.
 	submissionSlots chan struct{}
 	verifiedCount   prometheus.Counter
@@ -44,16 +46,25 @@ func newEntryVerifier(verifiedCount prometheus.Counter) *entryVerifier {
 	v := &entryVerifier{submissionSlots: make(chan struct{}, max(runtime.GOMAXPROCS(0)-1, 1)), verifiedCount: verifiedCount}
 	// lru.New fails only for a length below 1.
 	v.verifications, _ = lru.New[verificationKey, *verification](verificationCacheLength)
+	v.verifiedValues, _ = lru.New[protocol.Entry, *protocol.DepotKeys](2 * protocol.MaxBlockEntries)
 	v.knownUpdates, _ = lru.New[updateKey, struct{}](verificationCacheLength)
 	return v
 }
 
 // verifyEntry is a chain.EntryVerifier for one network.
 func (v *entryVerifier) verifyEntry(networkID protocol.Hash, storeKeys *protocol.DepotKeys, entry *protocol.Entry) error {
-	return v.verifyOnce(verificationKey{hash: protocol.HashValue(entry), storeKeys: storeKeys}, func() error {
+	// The engine gets the same immutable values that a connection has verified, and need not encode them again.
+	if verifiedKeys, _ := v.verifiedValues.Peek(*entry); verifiedKeys == storeKeys {
+		return nil
+	}
+	err := v.verifyOnce(verificationKey{hash: protocol.HashValue(entry), storeKeys: storeKeys}, func() error {
 		v.verifiedCount.Inc()
 		return chain.VerifyEntrySignatures(networkID, storeKeys, entry)
 	})
+	if err == nil && entry.Update != nil {
+		v.verifiedValues.Add(*entry, storeKeys)
+	}
+	return err
 }
 
 // verifyOnce calls verify, unless a call with the same key is running or has succeeded.
@@ -100,6 +111,7 @@ func (v *entryVerifier) isUpdateKnown(entry *protocol.Entry) bool {
 // clearCaches frees the entries of a finished round, whose updates checkEntry refuses unverified.
 func (v *entryVerifier) clearCaches() {
 	v.verifications.Purge()
+	v.verifiedValues.Purge()
 	v.knownUpdates.Purge()
 }
 
