@@ -48,5 +48,9 @@ func (e *Engine) computeBatchEnd() time.Duration {
 	if len(updates) >= fullBatchLength {
 		extendedEnd = min(extendedEnd, updates[fullBatchLength-1].arrivalTime)
 	}
-	return max(startTime+parameters.MinBlockInterval.ToDuration(), extendedEnd)
+	batchEnd := max(startTime+parameters.MinBlockInterval.ToDuration(), extendedEnd)
+	if e.pool.arrivals.count >= fullBatchLength { // The last updates of a burst wait for no others.
+		batchEnd = min(batchEnd, max(e.heightStart+parameters.MinBlockInterval.ToDuration(), e.pool.arrivals.computePauseEnd()))
+	}
+	return batchEnd
 }

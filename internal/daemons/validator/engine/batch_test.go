@@ -20,6 +20,7 @@ func runBatches(t *testing.T, updateCount int, gap, lastArrival time.Duration) (
 		batchEnd := e.computeBatchEnd()
 		batchCount, maxWait, lastWait = batchCount+1, max(maxWait, batchEnd-e.pool.updates[0].arrivalTime), batchEnd-e.pool.arrivals.lastTime
 		e.pool.removeEntries(func(*protocol.Entry) bool { return true })
+		e.heightStart = batchEnd
 	}
 	for remainingCount := updateCount - 1; remainingCount >= 0; remainingCount-- {
 		arrivalTime := lastArrival - time.Duration(remainingCount)*gap
@@ -54,6 +55,21 @@ func TestBatchesGrowOnlyWhileSpreadUpdatesKeepArriving(t *testing.T) {
 		if batchCount > test.maxBatchCount || maxWait > test.maxWait || lastWait > test.maxLastWait {
 			t.Errorf("%s: %d batches, longest wait %v and last wait %v, expected at most %d, %v and %v",
 				name, batchCount, maxWait, lastWait, test.maxBatchCount, test.maxWait, test.maxLastWait)
+		}
+	}
+}
+
+func TestLateUpdateOfABurstWaitsOnlyForTheIntervalSinceTheLastBlock(t *testing.T) {
+	e := newTestEngine(t, SigningRecord{})
+	snapshot, config := *e.snapshot, *e.snapshot.Config
+	config.Parameters = protocol.NewParameters(5*time.Minute, nil)
+	snapshot.Config, e.snapshot, e.heightStart = &config, &snapshot, time.Second
+	for arrivalTime, expected := range map[time.Duration]time.Duration{1100 * time.Millisecond: 1150 * time.Millisecond, 2 * time.Second: 2016 * time.Millisecond} {
+		e.pool = newPool()
+		e.pool.arrivals = arrivalStatistics{round: 1, count: 999}
+		e.pool.addEntry(pendingEntry{entry: protocol.Entry{Update: &protocol.AvailabilityCertificate{}}, key: entryKey{round: 1}, arrivalTime: arrivalTime})
+		if actual := e.computeBatchEnd(); actual != expected {
+			t.Errorf("batch of an update at %v ends at %v, expected %v", arrivalTime, actual, expected)
 		}
 	}
 }
