@@ -188,10 +188,9 @@ type blobAuditor struct {
 
 func newBlobAuditor(content *contentAuditor, round *replayedStep, readBlob blobReader) *blobAuditor {
 	schema := &round.config.Schema
-	workerCount := min(max(2*runtime.GOMAXPROCS(0), minBlobWorkers), maxBlobWorkers,
-		max(maxBlobBufferBytes/schema.GetBlobSize(), 1), len(round.manifest.Updates))
+	workerCount := min(maxBlobWorkers, max(maxBlobBufferBytes/schema.GetBlobSize(), 1), len(round.manifest.Updates))
 	b := &blobAuditor{contentAuditor: content, round: round, readBlob: readBlob, workerCount: workerCount}
-	b.sums = make(chan *aggregate.Sum, max(min(workerCount/workersPerSum, runtime.GOMAXPROCS(0)), 1))
+	b.sums = make(chan *aggregate.Sum, max(min(workerCount, 2*runtime.GOMAXPROCS(0))/workersPerSum, 1))
 	for range cap(b.sums) {
 		b.sums <- nil
 	}

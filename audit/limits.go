@@ -22,13 +22,12 @@ const (
 	maxPendingSignatureJobs = 8192
 	// maxConcurrentPages limits the concurrent downloads of summary pages.
 	maxConcurrentPages = 8
-	// minBlobWorkers and maxBlobWorkers limit the concurrent blob downloads. Between them
-	// there are two per core, so that one computes while the other waits.
-	minBlobWorkers = 16
-	maxBlobWorkers = 64
+	// maxBlobWorkers limits the concurrent blob downloads. With CUBIC, 0.1% loss and a round trip of
+	// 80 ms, that many connections fill five links of 200 Mbit/s.
+	maxBlobWorkers = 128
 	// maxBlobBufferBytes limits the buffers of the blob workers together.
 	maxBlobBufferBytes = 256 << 20
-	// workersPerSum is the number of blob workers per partial sum. An addition is a small
+	// workersPerSum is the number of blob workers, up to two per core, per partial sum. An addition is a small
 	// share of the work on a blob, and a sum has six times the size of a blob.
 	workersPerSum = 6
 	// maxSelectedRounds limits the summaries in the range of one audit, which stay in memory.

@@ -27,6 +27,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/ciderlane/fedledger/internal/platform/hedge"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -85,6 +86,7 @@ type Client struct {
 
 	transport *transport.Client
 	sources   *sourceSet
+	blobQueue hedge.Queue[source]
 	traffic   trafficCounter
 	clock     networkClock
 	// checkInClock is set by the opening of a round, because any other head may be as old as a short
@@ -126,6 +128,7 @@ func Open(network *protocol.Network, options Options) (*Client, error) {
 		retryDuration:   cmp.Or(options.RetryDuration, defaultRetryDuration),
 		failoverTimeout: options.FailoverTimeout,
 		sources:         sources,
+		blobQueue:       hedge.Queue[source]{MaxWindow: maxConnectionsPerStore},
 		viewLock:        semaphore.NewWeighted(1),
 	}
 	c.transport = c.newTransport(options.DialContext, len(options.Mirrors) > 0)

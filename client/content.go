@@ -10,30 +10,6 @@ import (
 	"github.com/ciderlane/fedledger/protocol"
 )
 
-// GetBlob fills buffer with the blob of an update from the manifest of round. The length of
-// buffer is the blob size of the round's schema.
-func (c *Client) GetBlob(ctx context.Context, round uint64, update *protocol.CommittedUpdate, buffer []byte) error {
-	transfer := &download{
-		client:       c,
-		path:         httpapi.FormatBlobPath(round, update.Unit),
-		expectedHash: update.Blob,
-		maxSize:      int64(len(buffer)),
-		destination:  new(memoryFile(buffer[:0])),
-		balancer:     &c.sources.blobBalancer,
-	}
-	err := transfer.run(ctx, c.sources.listForBlob(round, update.Unit, update.Holders), func(state *protocol.State) bool {
-		if round < state.BlobsRetainedFrom || round >= state.VoidBlobsRetainedFrom {
-			return round < state.BlobsRetainedFrom
-		}
-		summary, err := c.GetSummary(ctx, round)
-		return err == nil && state.HasExpiredBlobs(summary)
-	})
-	if err == nil && transfer.size != transfer.maxSize {
-		return markInvalid(protocol.Errorf(protocol.CodeSizeMismatch, "blob %s has %d bytes, expected %d", update.Blob, transfer.size, len(buffer)))
-	}
-	return err
-}
-
 // ModelFile identifies a model, one of its copies or its optimizer state.
 type ModelFile struct {
 	// Hash is a field of the protocol.ModelHashes of a verified summary or state.

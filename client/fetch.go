@@ -94,54 +94,71 @@ func fetchProvenValue[T any](ctx context.Context, c *Client, sources []source, p
 	return verified, err
 }
 
-// trySources calls try for sources, as hedge.Run does, until one succeeds. It repeats the sources whose
-// failure may pass for RetryDuration, and for longer while an honest depot says that it is overloaded.
-// Those that sent no bad body are also asked again while a slow source prolongs the transfer.
+// trySources calls try for sources, as hedge.Run does with a retryPolicy, until one succeeds.
 func (c *Client) trySources(ctx context.Context, sources []source, description string, race *flow.Race,
 	try func(context.Context, source, *timeouts, *hedge.Attempt) error,
 ) error {
 	raceContext, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	var limits atomic.Pointer[timeouts]
-	limits.Store(c.newTimeouts())
+	return c.runWithRetries(ctx, sources, description, func(policy *retryPolicy) error {
+		return hedge.Run(raceContext, hedge.Plan[source]{
+			Race: race, Sources: sources, OnFailure: policy.recordFailure,
+			GetGroup: func(grouped source) int { return slices.IndexFunc(sources, grouped.hasGroupOf) }, IsPreferred: c.hasOpened,
+			Try: func(ctx context.Context, source source, attempt *hedge.Attempt) error {
+				defer c.demoteIfOvertaken(ctx, source)
+				err := try(ctx, source, policy.limits.Load(), attempt)
+				if isFatal(err) {
+					stop(err)
+				}
+				return err
+			},
+		})
+	})
+}
+
+// retryPolicy repeats the sources of one read whose failure may pass, for RetryDuration, and for longer while
+// an honest depot says that it is overloaded. Those that sent no bad body are also asked again while a
+// slow source prolongs the read.
+type retryPolicy struct {
+	client      *Client
+	sources     []source
+	limits      atomic.Pointer[timeouts]
+	retryPeriod context.Context
+	startTime   time.Time
+	failures    map[source]error
+}
+
+// runWithRetries calls read with a new retryPolicy, and classifies its error by the failures of sources.
+func (c *Client) runWithRetries(ctx context.Context, sources []source, description string, read func(*retryPolicy) error) error {
 	retryPeriod, endRetryPeriod := notify.WithActiveTimeout(ctx, c.retryDuration)
 	defer endRetryPeriod()
-	startTime, failures := time.Now(), map[source]error{}
-	err := hedge.Run(raceContext, hedge.Plan[source]{
-		Race: race, Sources: sources,
-		GetGroup: func(grouped source) int { return slices.IndexFunc(sources, grouped.hasGroupOf) }, IsPreferred: c.hasOpened,
-		Try: func(ctx context.Context, source source, attempt *hedge.Attempt) error {
-			defer c.demoteIfOvertaken(ctx, source)
-			err := try(ctx, source, limits.Load(), attempt)
-			if isFatal(err) {
-				stop(err)
-			}
-			return err
-		},
-		OnFailure: func(failed source, failureIndex int, err error) (time.Duration, bool) {
-			relaxed := *limits.Load()
-			relaxed.recordFailure(err)
-			limits.Store(&relaxed)
-			failures[failed] = c.recordFailure(failed, err)
-			overloaded := slices.DeleteFunc(slices.Clone(sources), func(other source) bool { return getResponseCode(failures[other]) != protocol.CodeOverloaded })
-			hasTime := retryPeriod.Err() == nil || countGroups(overloaded) >= protocol.WeakQuorum
-			switch delay := computeRetryDelay(failureIndex, time.Since(startTime)); {
-			case hasTime && isRetryable(err):
-				return delay, true
-			case errors.Is(err, ErrVerification) || errors.Is(err, errInterrupted): // It could waste bytes again.
-				return hedge.NoRetry, false
-			default:
-				return max(delay, relaxed.stall), false
-			}
-		},
-	})
-	switch {
+	policy := &retryPolicy{client: c, sources: sources, retryPeriod: retryPeriod, startTime: time.Now(), failures: map[source]error{}}
+	policy.limits.Store(c.newTimeouts())
+	switch err := read(policy); {
 	case err == nil || isFatal(err):
 		return err
 	case ctx.Err() != nil:
 		return newCancellationError(ctx, description)
 	default:
-		return summarizeFailures(description, slices.Collect(maps.Values(failures)))
+		return summarizeFailures(description, slices.Collect(maps.Values(policy.failures)))
+	}
+}
+
+// recordFailure implements hedge.Plan.OnFailure.
+func (p *retryPolicy) recordFailure(failed source, failureIndex int, err error) (time.Duration, bool) {
+	relaxed := *p.limits.Load()
+	relaxed.recordFailure(err)
+	p.limits.Store(&relaxed)
+	p.failures[failed] = p.client.recordFailure(failed, err)
+	overloaded := slices.DeleteFunc(slices.Clone(p.sources), func(other source) bool { return getResponseCode(p.failures[other]) != protocol.CodeOverloaded })
+	hasTime := p.retryPeriod.Err() == nil || countGroups(overloaded) >= protocol.WeakQuorum
+	switch delay := computeRetryDelay(failureIndex, time.Since(p.startTime)); {
+	case hasTime && isRetryable(err):
+		return delay, true
+	case errors.Is(err, ErrVerification) || errors.Is(err, errInterrupted): // It could waste bytes again.
+		return hedge.NoRetry, false
+	default:
+		return max(delay, relaxed.stall), false
 	}
 }
 

@@ -189,14 +189,3 @@ const (
 
 // offerBackoff separates the offers of one job to one depot.
 var offerBackoff = Backoff{Min: 25 * time.Millisecond, Max: 2 * time.Second}
-
-// Limits of Stripes.
-const (
-	// initialStripeDuration is assumed for a source that has delivered no piece.
-	initialStripeDuration = 75 * time.Millisecond
-	// minStripeDuration keeps the jitter of a fast link from repeating pieces.
-	minStripeDuration = 10 * time.Millisecond
-)
-
-// stripeBackoff separates the requests to a source that fails, often because it is about to have the file.
-var stripeBackoff = Backoff{Min: 25 * time.Millisecond, Max: 500 * time.Millisecond}

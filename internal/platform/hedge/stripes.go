@@ -4,10 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
-	"github.com/ciderlane/fedledger/internal/platform/flow"
+	"golang.org/x/sync/errgroup"
+
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -16,9 +16,12 @@ import (
 const (
 	PieceSize        = segmentsPerPiece * protocol.SegmentSize
 	segmentsPerPiece = 4
+	// initialPieceDuration is Job.InitialDuration of a piece.
+	initialPieceDuration = 75 * time.Millisecond
 )
 
-// StripedFile describes a file that several sources serve in segments.
+// StripedFile describes a file that several sources serve in segments. It is read from all of them at
+// once, because one connection is slow on a link with loss or a long round trip.
 type StripedFile[Source any] struct {
 	// Hash and Size are trusted.
 	Hash protocol.Hash
@@ -33,89 +36,96 @@ type StripedFile[Source any] struct {
 	OnCorruption func(Source, error)
 }
 
-type stripeResult struct {
-	request flow.StripeRequest
-	frames  []byte
-	err     error
+// stripeSource is a source during one StripedFile.Download.
+type stripeSource[Source any] struct {
+	source Source
+	// validity ends once the source has sent a corrupt piece.
+	validity context.Context
+	exclude  context.CancelCauseFunc
 }
 
-// Download runs a flow.Stripes in real time, and passes each verified segment to storeSegment. It
-// fails with ErrNoSource once every source has failed.
+func (s *stripeSource[Source]) GetOwner() any { return s }
+
+// Download passes each verified segment to storeSegment, in order. It fails with ErrNoSource once
+// every source has failed for one piece.
 func (f *StripedFile[Source]) Download(ctx context.Context, storeSegment func(segment []byte, offset int64) error) error {
-	var requests sync.WaitGroup
-	defer requests.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	chain, pieces := protocol.NewSegmentChain(f.Hash, f.Size), make([][]byte, (protocol.CountSegments(f.Size)+segmentsPerPiece-1)/segmentsPerPiece)
-	stripes := flow.NewStripes(len(pieces), len(f.Sources), f.RequestsPerSource)
-	results, cancellations := make(chan stripeResult), map[flow.StripeRequest]context.CancelFunc{}
+	group, ctx := errgroup.WithContext(ctx)
 	var lastErr error
-	for stripes.HasSource() {
-		started, wakeTime := stripes.Advance(time.Now())
-		for _, request := range started {
-			requestContext, cancelRequest := context.WithCancel(ctx)
-			cancellations[request] = cancelRequest
-			requests.Go(func() { f.requestPiece(requestContext, request, results) })
+	queue := &Queue[*stripeSource[Source]]{MaxWindow: f.RequestsPerSource}
+	template := Job[*stripeSource[Source]]{
+		HolderCount: len(f.Sources), InitialDuration: initialPieceDuration,
+		OnFailure: func(_ *stripeSource[Source], failureIndex int, err error) (time.Duration, bool) {
+			lastErr = err
+			return RetryBackoff.GetDelay(failureIndex), false
+		},
+	}
+	for _, source := range f.Sources {
+		added := &stripeSource[Source]{source: source}
+		added.validity, added.exclude = context.WithCancelCause(ctx)
+		template.Sources = append(template.Sources, added)
+	}
+	// Each piece is authenticated by the one before, whose goroutine passes the chain on.
+	lastChain := make(chan protocol.SegmentChain, 1)
+	lastChain <- protocol.NewSegmentChain(f.Hash, f.Size)
+	for firstIndex := 0; firstIndex < protocol.CountSegments(f.Size); firstIndex += segmentsPerPiece {
+		job, input, output := template, lastChain, make(chan protocol.SegmentChain, 1)
+		job.Fetch = func(ctx context.Context, source *stripeSource[Source]) ([]byte, error) {
+			return f.readPiece(ctx, source, firstIndex)
 		}
-		for request, cancelRequest := range cancellations {
-			if !stripes.IsOpen(request) {
-				cancelRequest()
-				delete(cancellations, request)
-			}
-		}
-		var wakeup <-chan time.Time
-		if !wakeTime.IsZero() {
-			wakeup = time.After(time.Until(wakeTime))
-		}
-		select {
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		case <-wakeup:
-		case result := <-results:
-			if isOpen := stripes.IsOpen(result.request); isOpen && result.err == nil {
-				pieces[result.request.PieceIndex] = result.frames
-				stripes.RecordDelivery(time.Now(), result.request)
-			} else if isOpen {
-				lastErr = result.err
-				stripes.RecordFailure(time.Now(), result.request)
-			}
-		}
-		if err := f.verifyPieces(&chain, stripes, pieces, storeSegment); err != nil || chain.IsComplete() {
+		lastChain = output
+		task := queue.AddJob(ctx, job)
+		group.Go(func() error { return f.verifyPiece(ctx, task, input, output, storeSegment) })
+	}
+	err := group.Wait()
+	if errors.Is(err, ErrNoSource) {
+		return errors.Join(err, lastErr)
+	}
+	return err
+}
+
+func (f *StripedFile[Source]) readPiece(ctx context.Context, source *stripeSource[Source], firstIndex int) ([]byte, error) {
+	if source.validity.Err() != nil {
+		return nil, context.Cause(source.validity)
+	}
+	frames := make([]byte, protocol.SumFrameRange(f.Size, firstIndex, firstIndex+segmentsPerPiece))
+	query := fmt.Sprintf("?%s=%d&%s=%d", httpapi.QuerySegment, firstIndex, httpapi.QuerySegmentCount, segmentsPerPiece)
+	return frames, f.ReadFrames(ctx, source.source, query, frames)
+}
+
+// verifyPiece extends the chain from input by the piece of task, and sends it to output. It repeats
+// the job if this piece or an earlier one of the same source is corrupt.
+func (f *StripedFile[Source]) verifyPiece(ctx context.Context, task *Task[*stripeSource[Source]], input, output chan protocol.SegmentChain,
+	storeSegment func(segment []byte, offset int64) error,
+) error {
+	for ; ; task = task.queue.AddJob(ctx, task.job) {
+		frames, supplier, err := task.WaitForValue()
+		if err != nil {
 			return err
 		}
-	}
-	return errors.Join(ErrNoSource, lastErr)
-}
-
-func (f *StripedFile[Source]) requestPiece(ctx context.Context, request flow.StripeRequest, results chan<- stripeResult) {
-	firstIndex := request.PieceIndex * segmentsPerPiece
-	result := stripeResult{request: request, frames: make([]byte, protocol.SumFrameRange(f.Size, firstIndex, firstIndex+segmentsPerPiece))}
-	query := fmt.Sprintf("?%s=%d&%s=%d", httpapi.QuerySegment, firstIndex, httpapi.QuerySegmentCount, segmentsPerPiece)
-	result.err = f.ReadFrames(ctx, f.Sources[request.SourceIndex], query, result.frames)
-	select {
-	case results <- result:
-	case <-ctx.Done():
-	}
-}
-
-// verifyPieces extends chain by the pieces that follow it. Each is authenticated by the one before,
-// so a mismatch identifies its source.
-func (f *StripedFile[Source]) verifyPieces(chain *protocol.SegmentChain, stripes *flow.Stripes, pieces [][]byte, storeSegment func(segment []byte, offset int64) error) error {
-	for pieceIndex := chain.CountVerified() / segmentsPerPiece; !chain.IsComplete() && stripes.HasPiece(pieceIndex); pieceIndex++ {
-		extended := *chain
-		for frames := pieces[pieceIndex]; len(frames) > 0; {
+		var chain protocol.SegmentChain
+		select {
+		case chain = <-input:
+		case <-supplier.validity.Done():
+			continue
+		}
+		extended := chain
+		for len(frames) > 0 && supplier.validity.Err() == nil {
 			frameSize := protocol.GetFrameSize(f.Size, extended.CountVerified())
 			segment, offset, err := extended.AddFrame(frames[:frameSize])
 			if err != nil {
-				f.OnCorruption(f.Sources[stripes.RejectPiece(pieceIndex)], err)
-				return nil
+				supplier.exclude(err)
+				f.OnCorruption(supplier.source, err)
+				break
 			}
 			if err := storeSegment(segment, int64(offset)); err != nil {
 				return err
 			}
 			frames = frames[frameSize:]
 		}
-		*chain, pieces[pieceIndex] = extended, nil
+		if len(frames) == 0 {
+			output <- extended
+			return nil
+		}
+		input <- chain
 	}
-	return nil
 }

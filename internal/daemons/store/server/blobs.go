@@ -57,6 +57,7 @@ func (h *BlobHandlers) serveBlob(writer http.ResponseWriter, request *http.Reque
 	writeContent := func(content io.ReadSeeker) { writeBlob(writer, request, transport.CacheImmutable, key, content) }
 	if file, err := h.options.Blobs.OpenSizedBlob(key, round.blobSize); err == nil {
 		defer file.Close()
+		disableQueueTimeout(writer) // The other holders are probably as busy.
 		writeContent(newVerifyingReader(file, int64(round.blobSize), key, h.options.OnDamagedBlob))
 		return nil
 	} else if vfs.IsResourceError(err) {

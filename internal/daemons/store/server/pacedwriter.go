@@ -42,6 +42,13 @@ func setTrafficClass(writer http.ResponseWriter, class flow.Class) {
 	}
 }
 
+// disableQueueTimeout lets a public response wait for the link as long as its client does.
+func disableQueueTimeout(writer http.ResponseWriter) {
+	if paced, isPaced := writer.(*pacedWriter); isPaced {
+		paced.hasNoQueueTimeout = true
+	}
+}
+
 // pacedWriter holds back the header until the first bytes of the body are granted, so a client
 // can tell time in the queue from a slow transfer.
 type pacedWriter struct {
@@ -54,6 +61,7 @@ type pacedWriter struct {
 	transfer                  *pacing.Transfer
 	headerErr                 error
 	hasSentHeader, isHijacked bool
+	hasNoQueueTimeout         bool
 }
 
 func (w *pacedWriter) WriteHeader(status int) {
@@ -99,7 +107,7 @@ func (w *pacedWriter) waitForWrite(class flow.Class, totalSize, writeSize int) e
 		if err := w.mux.admission.WaitForDownload(ctx, priority, w.mux.pacer, totalSize); err != nil {
 			return err
 		}
-	} else if spec.DepotIndex == flow.Public && class != flow.ClassControl {
+	} else if spec.DepotIndex == flow.Public && class != flow.ClassControl && !w.hasNoQueueTimeout {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeoutCause(ctx, queueTimeout, errQueueTimeout)
 		defer cancel()

@@ -152,3 +152,26 @@ func TestOnlySampledUnitsDownloadAsPartOfTheRound(t *testing.T) {
 		}
 	}
 }
+
+func TestResponsesWithoutQueueTimeoutAreNeverRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		body := make([]byte, 10e6)
+		mux := pacedMux{routes: http.NewServeMux(), pacer: pacing.NewPacer(func() time.Duration { return flow.UnknownDelay }, nil)}
+		mux.Handle("GET /", flow.ClassBackground, func(writer http.ResponseWriter, _ *http.Request) error {
+			disableQueueTimeout(writer)
+			transport.WriteBody(writer, contentTypeBinary, transport.CacheImmutable, body)
+			return nil
+		})
+		var requests sync.WaitGroup
+		for range 40 {
+			requests.Go(func() {
+				response := countingWriter{ResponseRecorder: httptest.NewRecorder()}
+				mux.routes.ServeHTTP(&response, httptest.NewRequest(http.MethodGet, "/", nil))
+				if response.size != len(body) {
+					t.Errorf("response has status %d and %d bytes, expected %d bytes", response.Code, response.size, len(body))
+				}
+			})
+		}
+		requests.Wait()
+	})
+}

@@ -1,0 +1,119 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/platform/hedge"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// GetBlob fills buffer with the blob of an update from the manifest of round. The length of
+// buffer is the blob size of the round's schema. Concurrent calls share one queue, which limits the
+// requests to each depot, so a caller should make as many as it has buffers for.
+func (c *Client) GetBlob(ctx context.Context, round uint64, update *protocol.CommittedUpdate, buffer []byte) error {
+	path := httpapi.FormatBlobPath(round, update.Unit)
+	sources, holderCount := c.sources.listBlobSources(round, update)
+	var isBufferUsed, isExpiryClaimed atomic.Bool
+	err := c.runWithRetries(ctx, sources, "GET "+path, func(policy *retryPolicy) error {
+		blob, _, err := c.blobQueue.AddJob(ctx, hedge.Job[source]{
+			Sources: sources, HolderCount: holderCount, InitialDuration: c.getFailoverTimeout() / hedgesPerFailoverTimeout, OnFailure: policy.recordFailure,
+			Fetch: func(ctx context.Context, store source) ([]byte, error) {
+				destination := buffer
+				if isBufferUsed.Swap(true) {
+					destination = make([]byte, len(buffer))
+				}
+				err := c.readBlob(ctx, store, policy.limits.Load(), path, update.Blob, destination)
+				isExpiryClaimed.CompareAndSwap(false, getResponseCode(err) == protocol.CodeExpired)
+				return destination, err
+			},
+		}).WaitForValue()
+		copy(buffer, blob)
+		return err
+	})
+	return c.convertExpiry(ctx, path, err, isExpiryClaimed.Load(), func(state *protocol.State) bool {
+		if round < state.BlobsRetainedFrom || round >= state.VoidBlobsRetainedFrom {
+			return round < state.BlobsRetainedFrom
+		}
+		summary, err := c.GetSummary(ctx, round)
+		return err == nil && state.HasExpiredBlobs(summary)
+	})
+}
+
+// readBlob fills destination with the body at path of store, which must have expectedHash.
+func (c *Client) readBlob(ctx context.Context, store source, limits *timeouts, path string, expectedHash protocol.Hash, destination []byte) error {
+	// A store sends no header while the request waits for its link.
+	request := transport.Request{Path: path, StallTimeout: slowBodyFactor * limits.stall}
+	return c.streamResponse(ctx, store, limits, request, func(_ *http.Response, body io.Reader) error {
+		// io.ReadFull would report a short file like an interrupted response.
+		size, excess := 0, make([]byte, 1)
+		for {
+			rest := destination[size:]
+			if len(rest) == 0 {
+				rest = excess
+			}
+			readSize, err := body.Read(rest)
+			size += readSize
+			switch {
+			case size > len(destination):
+				return newOversizeError(int64(len(destination)))
+			case errors.Is(err, io.EOF) && size < len(destination):
+				return markInvalid(protocol.Errorf(protocol.CodeSizeMismatch, "blob %s has %d bytes, expected %d", expectedHash, size, len(destination)))
+			case errors.Is(err, io.EOF):
+				return markInvalid(protocol.CheckHash("content", protocol.HashBytes(destination), expectedHash))
+			case err != nil:
+				return markInterrupted(err)
+			}
+		}
+	})
+}
+
+// convertExpiry replaces err, the result of a read of path, with ErrExpired if isExpired accepts a
+// verified state. isClaimed tells whether a source said so, which is not enough.
+func (c *Client) convertExpiry(ctx context.Context, path string, err error, isClaimed bool, isExpired func(*protocol.State) bool) error {
+	if err == nil || isFatal(err) || ctx.Err() != nil {
+		return err
+	}
+	view := c.GetView()
+	if isClaimed && (view == nil || !isExpired(view.GetState())) {
+		// The content may have expired after the view. If this Sync fails, err stands.
+		if _, syncErr := c.Sync(ctx); isFatal(syncErr) {
+			return syncErr
+		}
+		view = c.GetView()
+	}
+	if view != nil && isExpired(view.GetState()) {
+		return fmt.Errorf("GET %s: %w", path, ErrExpired)
+	}
+	return err
+}
+
+// listBlobSources returns the sources of the blob of update in round. The first holderCount are its holders,
+// or the preferred mirror. Only invalid data counts as a penalty, because a reader needs every honest link.
+func (s *sourceSet) listBlobSources(round uint64, update *protocol.CommittedUpdate) (sources []source, holderCount int) {
+	sources = s.listForUnit(round, update.Unit)
+	if len(s.mirrors) > 0 {
+		return sources, 1
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var holders, others []source
+	for index, store := range sources {
+		penalty := s.penalties[store.getGroup()]
+		isTrusted := !penalty.hasServedInvalidData || time.Now().After(penalty.endTime)
+		if index < protocol.DepotCount && update.Holders.Contains(store.depotIndex) && isTrusted {
+			holders = append(holders, store)
+		} else {
+			others = append(others, store)
+		}
+	}
+	return slices.Concat(holders, others), len(holders)
+}
