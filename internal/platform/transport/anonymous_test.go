@@ -314,7 +314,7 @@ func TestCostlyClientCertificatesAreRefused(t *testing.T) {
 	})
 }
 
-func TestIdleAnonymousConnectionsAreEvictedFirst(t *testing.T) {
+func TestUnusedAnonymousConnectionsAreEvictedFirst(t *testing.T) {
 	table := newConnectionTable(4)
 	var connections []*serverConnection
 	for host := byte(0); len(connections) < 4; host++ {
@@ -325,7 +325,20 @@ func TestIdleAnonymousConnectionsAreEvictedFirst(t *testing.T) {
 		}
 	}
 	connections[3].setState(stateIdle)
+	connections[3].linkTime = time.Now().Add(-evictionCycleDuration)
 	testutil.RequireEqual(t, "victim", table.addConnection(newAddressedConnection(table, 0)), connections[3])
+}
+
+func TestConnectionOutlastsAnOlderOneBetweenTwoRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table := newConnectionTable(2)
+		older, idle := newAddressedConnection(table, 0), newAddressedConnection(table, 0)
+		table.addConnection(older)
+		time.Sleep(time.Millisecond)
+		table.addConnection(idle)
+		idle.setState(stateIdle)
+		testutil.RequireEqual(t, "eviction of the older connection", table.addConnection(newAddressedConnection(table, 0)) == older, true)
+	})
 }
 
 func TestAddressesTakeTurnsInTheHandshakeQueue(t *testing.T) {

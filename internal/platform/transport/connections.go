@@ -50,10 +50,19 @@ func (q *connectionQueue) getList(connection *serverConnection) *list.List {
 }
 
 func (q *connectionQueue) getVictim() *serverConnection {
-	if q.idle.Len() > 0 {
-		return q.idle.Front().Value.(*serverConnection)
+	idle, busy := getOldestConnection(&q.idle), getOldestConnection(&q.busy)
+	if busy == nil || idle != nil && (!idle.isAnonymous() || idle.isUnused() || idle.linkTime.Before(busy.linkTime)) {
+		return idle
 	}
-	return q.busy.Front().Value.(*serverConnection)
+	return busy
+}
+
+// getOldestConnection returns nil if connections is empty.
+func getOldestConnection(connections *list.List) *serverConnection {
+	if connections.Len() == 0 {
+		return nil
+	}
+	return connections.Front().Value.(*serverConnection)
 }
 
 // addressBucket holds the state of the source addresses with one hash.
@@ -70,7 +79,7 @@ type addressBucket struct {
 // connectionTable limits the number of connections, and the memory of the anonymous ones, by eviction.
 // Refusing new connections would let a flood that arrives first lock everyone out.
 //
-// Idle anonymous connections go first, and then the oldest one of the addresses with the most memory.
+// Unused anonymous connections go first, and then the oldest one of the addresses with the most memory.
 // A flood therefore evicts itself, and an honest client that shares its address has a whole cycle of
 // that queue in which to authenticate. Authenticated connections are limited per owner, and units
 // together to three quarters of what the peers leave.
@@ -145,23 +154,23 @@ func (t *connectionTable) selectVictim() *serverConnection {
 	}
 }
 
-// selectAnonymousQueue returns the largest queue with an idle connection. It returns the largest of all
+// selectAnonymousQueue returns the largest queue with an unused connection. It returns the largest of all
 // if there is none, or if that one has most of the memory, so that a flood closes no other's connection.
 func (t *connectionTable) selectAnonymousQueue() *connectionQueue {
-	largest, largestWithIdle := &t.buckets[0].anonymous, (*connectionQueue)(nil)
+	largest, largestWithUnused := &t.buckets[0].anonymous, (*connectionQueue)(nil)
 	for index := range t.buckets {
 		queue := &t.buckets[index].anonymous
 		if queue.memorySize > largest.memorySize {
 			largest = queue
 		}
-		if queue.idle.Len() > 0 && (largestWithIdle == nil || queue.memorySize > largestWithIdle.memorySize) {
-			largestWithIdle = queue
+		if queue.idle.Len() > 0 && (largestWithUnused == nil || queue.memorySize > largestWithUnused.memorySize) && getOldestConnection(&queue.idle).isUnused() {
+			largestWithUnused = queue
 		}
 	}
-	if largestWithIdle == nil || largest.memorySize > t.anonymousSize/2 {
+	if largestWithUnused == nil || largest.memorySize > t.anonymousSize/2 {
 		return largest
 	}
-	return largestWithIdle
+	return largestWithUnused
 }
 
 // updateConnection applies change to the state or the header size of connection, and then closes
@@ -246,7 +255,7 @@ func (t *connectionTable) getQueue(connection *serverConnection) *connectionQueu
 }
 
 func (t *connectionTable) linkConnection(connection *serverConnection) {
-	connection.element = t.getQueue(connection).getList(connection).PushBack(connection)
+	connection.element, connection.linkTime = t.getQueue(connection).getList(connection).PushBack(connection), time.Now()
 	t.addToTotals(connection, 1)
 }
 

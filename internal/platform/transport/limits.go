@@ -31,9 +31,10 @@ const (
 	defaultMaxConnections = 32768
 	// maxConnectionsPerUnit limits the connections that one unit protects from eviction.
 	maxConnectionsPerUnit = 4
-	// evictionCycleDuration is the least time in which new connections replace all busy anonymous ones,
-	// which count as at least 1/minAnonymousShareDivisor of all. It covers a handshake and a request.
-	evictionCycleDuration    = time.Second
+	// evictionCycleDuration is the least time in which new connections replace all anonymous ones in use,
+	// which count as at least 1/minAnonymousShareDivisor of all. On a saturated processor, it covers a handshake
+	// and a request, or the pause between two requests of one operation.
+	evictionCycleDuration    = 2 * time.Second
 	minAnonymousShareDivisor = 8
 	// protectionLifetime is the time after its last signed request at which a connection of a unit, once
 	// idle, becomes anonymous again.

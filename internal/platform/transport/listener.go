@@ -11,14 +11,14 @@ import (
 
 // limitedListener registers each connection in a connectionTable. One goroutine calls Accept.
 //
-// While new connections evict busy ones, it accepts them at a limited rate. They then wait in the
+// While new connections evict ones in use, it accepts them at a limited rate. They then wait in the
 // kernel's backlog, instead of evicting each other before any has been answered.
 type limitedListener struct {
 	net.Listener
 	table *connectionTable
 	// isPeerOnly disables that limit, because a flood would fill the backlog that the few peers need.
 	isPeerOnly bool
-	// nextAcceptTime is zero unless the last connection evicted a busy one.
+	// nextAcceptTime is zero unless the last connection evicted one in use.
 	nextAcceptTime time.Time
 }
 
@@ -34,7 +34,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 	victim := processBudget.admitConnection(connection)
 	closeConnections(victim)
 	l.table.updateConnection(connection, func() {})
-	if victim == nil || victim.isIdle() || l.isPeerOnly {
+	if victim == nil || victim.isUnused() || l.isPeerOnly {
 		l.nextAcceptTime = time.Time{}
 		return connection, nil
 	}

@@ -37,8 +37,8 @@ type serverConnection struct {
 	element *list.Element
 	owner   connectionOwner
 	state   connectionState
-	// authenticationTime is that of the last signed request.
-	authenticationTime time.Time
+	// authenticationTime is that of the last signed request, and linkTime that of the creation of element.
+	authenticationTime, linkTime time.Time
 }
 
 func newServerConnection(inner net.Conn, table *connectionTable) *serverConnection {
@@ -49,10 +49,10 @@ func newServerConnection(inner net.Conn, table *connectionTable) *serverConnecti
 
 func (c *serverConnection) isAnonymous() bool { return c.owner == connectionOwner{} }
 
-func (c *serverConnection) isIdle() bool {
-	c.table.mutex.Lock()
-	defer c.table.mutex.Unlock()
-	return c.state == stateIdle
+// isUnused reports whether the connection has been idle for evictionCycleDuration. Until then, its client
+// would probably replace it. It requires the table's mutex, unless the connection has been evicted.
+func (c *serverConnection) isUnused() bool {
+	return c.state == stateIdle && time.Since(c.linkTime) >= evictionCycleDuration
 }
 
 // estimateMemorySize uses the largest header so far, because crypto/tls never shrinks its buffers.
