@@ -196,3 +196,50 @@ func TestComparisonOfSlowStoresCostsThreeHandshakes(t *testing.T) {
 		})
 	}
 }
+
+// delayHandshakes makes the new connections of r receive nothing during the next duration.
+func (r *dialRecorder) delayHandshakes(t *testing.T, network *mockstore.Network, duration time.Duration) {
+	ready, cancel := context.WithTimeout(t.Context(), duration)
+	t.Cleanup(cancel)
+	r.setOutageDial(func(ctx context.Context, kind, address string) (net.Conn, error) {
+		connection, err := network.DialContext(ctx, kind, address)
+		return &delayedConnection{connection, ready.Done()}, err
+	})
+}
+
+func TestOverduePollsQueueOnlyThreeHandshakes(t *testing.T) {
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		c, recorder := openRecordedUnit(t, network)
+		time.Sleep(period)
+		network.FinishRounds(1)
+		recorder.delayHandshakes(t, network, 25*time.Second)
+		testutil.RequireValue(c.WaitForRound(newContext(t), 1))
+		testutil.RequireEqual(t, "dials", recorder.dialCount.Load(), protocol.WeakQuorum)
+	})
+}
+
+func TestUnitThatMissedRoundsComparesTheHeadsOfItsPolls(t *testing.T) {
+	for silentCount := range protocol.WeakQuorum {
+		mockstore.RunInVirtualTime(t, mockstore.Options{Version: protocol.Version2}, func(t *testing.T, network *mockstore.Network) {
+			network.FinishRounds(1)
+			c, recorder := openRecordedUnit(t, network)
+			time.Sleep(3 * period)
+			network.FinishRounds(3)
+			for index, store := range network.Stores {
+				store.SetFault(delayResponses(time.Duration(index)*time.Millisecond, new(atomic.Int64)))
+			}
+			for _, store := range network.Stores[:silentCount] {
+				store.SetFault(mockstore.NeverRespond())
+			}
+			recorder.delayHandshakes(t, network, 100*time.Millisecond)
+			startTime := time.Now()
+			result := testutil.RequireValue(c.WaitForCheckIn(newContext(t), 2))
+			testutil.RequireEqual(t, "compared depots", result.ComparedCount, protocol.WeakQuorum)
+			if silentCount == 0 {
+				testutil.RequireEqual(t, "dials", recorder.dialCount.Load(), protocol.WeakQuorum)
+			} else if duration := time.Since(startTime); duration > 3*time.Second {
+				t.Errorf("wait beside %d silent depots took %v, expected at most 3s", silentCount, duration)
+			}
+		})
+	}
+}

@@ -53,7 +53,8 @@ type Request struct {
 	// Time spent inside Body, or between reads of the response, does not count.
 	StallTimeout time.Duration
 	// ResponseTimeout limits the time from the end of the request to the response header.
-	// The default is StallTimeout; a long poll needs more.
+	// The default is StallTimeout; a long poll needs more. With ClientOptions.GetRedialBackoff, a longer
+	// one also applies to the handshake, which waits in a queue of a busy server as well.
 	ResponseTimeout time.Duration
 }
 
@@ -134,7 +135,7 @@ func (c *Client) newTransport(serverKey protocol.PublicKey, serverName string) *
 	}
 	var limiters sync.Map
 	dial := func(ctx context.Context, network, address string, isTLS bool) (net.Conn, error) {
-		connect := func() (net.Conn, error) {
+		connect := func(ctx context.Context) (net.Conn, error) {
 			// A handshake outlives the request that started it, so it needs its own timeout.
 			ctx, monitor := startStallMonitor(ctx, c.options.StallTimeout)
 			defer monitor.stop()
@@ -143,6 +144,9 @@ func (c *Client) newTransport(serverKey protocol.PublicKey, serverName string) *
 				connection = newClientSocket(connection)
 			}
 			if err == nil && isTLS {
+				if c.options.GetRedialBackoff != nil && getDemand(ctx).Err() == nil {
+					httptrace.ContextClientTrace(ctx).TLSHandshakeStart()
+				}
 				connection, err = startTLS(ctx, connection, selectConfig(address))
 			}
 			if err != nil && ctx.Err() != nil {
@@ -151,10 +155,10 @@ func (c *Client) newTransport(serverKey protocol.PublicKey, serverName string) *
 			return connection, err
 		}
 		if c.options.GetRedialBackoff == nil {
-			return connect()
+			return connect(ctx)
 		}
 		limiter, _ := limiters.LoadOrStore(address, newDialLimiter())
-		return limiter.(*dialLimiter).runDial(getDemand(ctx), c.options.GetRedialBackoff(), connect)
+		return limiter.(*dialLimiter).runDial(ctx, c.options.GetRedialBackoff(), connect)
 	}
 	return &http.Transport{
 		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
@@ -221,7 +225,8 @@ func (c *Client) roundTrip(ctx context.Context, target Target, request *Request)
 		ctx = httptrace.WithClientTrace(ctx, segments.newTrace(ctx))
 	}
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-		GotConn: func(httptrace.GotConnInfo) { monitor.restartTimer(phaseRequest, stallTimeout) },
+		GotConn:           func(httptrace.GotConnInfo) { monitor.restartTimer(phaseRequest, stallTimeout) },
+		TLSHandshakeStart: func() { monitor.restartTimer(phaseRequest, max(request.ResponseTimeout, stallTimeout)) },
 		WroteRequest: func(httptrace.WroteRequestInfo) {
 			monitor.restartTimer(phaseRequest, cmp.Or(request.ResponseTimeout, stallTimeout))
 		},

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/platform/flow"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
 )
 
 var errDialUnused = errors.New("request no longer needs a connection")
@@ -57,9 +58,10 @@ func newDialLimiter() *dialLimiter {
 	return &dialLimiter{slot: make(chan struct{}, 1), unusedConnections: make(chan net.Conn)}
 }
 
-// runDial returns a connection for the request of demand. In a backoff, it returns the last error at
+// runDial returns a connection for the request of ctx. In a backoff, it returns the last error at
 // once, so that the caller fails over.
-func (l *dialLimiter) runDial(demand context.Context, backoff flow.Backoff, dial func() (net.Conn, error)) (net.Conn, error) {
+func (l *dialLimiter) runDial(ctx context.Context, backoff flow.Backoff, dial func(context.Context) (net.Conn, error)) (net.Conn, error) {
+	demand := getDemand(ctx)
 	select {
 	case l.slot <- struct{}{}:
 		defer func() { <-l.slot }()
@@ -73,7 +75,16 @@ func (l *dialLimiter) runDial(demand context.Context, backoff flow.Backoff, dial
 	} else if time.Now().Before(l.retryTime) {
 		return nil, l.lastErr
 	}
-	connection, err := dial()
+	// A request that has timed out will be repeated, so its handshake keeps its position in the store's
+	// queue. After any other end, a slow handshake would only delay those of other units.
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer time.AfterFunc(backoff.Min, func() {
+		if notify.WaitForChannel(ctx, demand.Done()) == nil && !errors.Is(context.Cause(demand), ErrStalled) {
+			cancel(errDialUnused)
+		}
+	}).Stop()
+	connection, err := dial(ctx)
 	if errors.Is(err, errDialUnused) {
 		return nil, err
 	} else if err != nil {
