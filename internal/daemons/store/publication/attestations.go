@@ -3,7 +3,9 @@ package publication
 import (
 	"bufio"
 	"context"
+	"io"
 	"sync"
+	"time"
 
 	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
 	"github.com/ciderlane/fedledger/internal/daemons/store/sumexchange"
@@ -59,13 +61,11 @@ func (a *aggregation) receiveAttestations(ctx context.Context, store peers.Peer)
 }
 
 func (a *aggregation) readAttestationStream(ctx context.Context, store peers.Peer) error {
-	response, err := a.config.Peers.Send(ctx, store, peers.Control, transport.Request{Path: formatAttestationsPath(a.offers.manifestHash)})
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	reader := bufio.NewReader(response.Body)
-	// The last read finds the end of an honest stream, which keeps the connection reusable.
+	stream, streamWriter := io.Pipe()
+	defer stream.Close()
+	defer context.AfterFunc(ctx, func() { stream.CloseWithError(ctx.Err()) })()
+	go copyAttestationStream(ctx, a.config.Peers, store, a.offers.manifestHash, streamWriter)
+	reader := bufio.NewReader(stream)
 	for range maxAttestationCount + 1 {
 		frame, err := protocol.ReadFrame(reader, maxAttestationSize)
 		if err != nil {
@@ -78,4 +78,20 @@ func (a *aggregation) readAttestationStream(ctx context.Context, store peers.Pee
 		a.addAttestation(store, attestation)
 	}
 	return protocol.Errorf(protocol.CodeMalformed, "stream has more than %d attestations", maxAttestationCount)
+}
+
+// copyAttestationStream outlives ctx until an honest store has ended its stream, because
+// cancelling the request would cost the next round a TLS handshake.
+func copyAttestationStream(ctx context.Context, pool *peers.Pool, store peers.Peer, manifest protocol.Hash, writer *io.PipeWriter) {
+	requestContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(offerRetention+aggregationWaitTimeout, cancel) })()
+	response, err := pool.Send(requestContext, store, peers.Control, transport.Request{Path: formatAttestationsPath(manifest)})
+	if err == nil {
+		defer response.Body.Close()
+		if _, err = io.Copy(writer, response.Body); ctx.Err() != nil {
+			_, _ = io.CopyN(io.Discard, response.Body, maxAttestationCount*maxAttestationSize) // A failure only closes the connection.
+		}
+	}
+	writer.CloseWithError(err)
 }
