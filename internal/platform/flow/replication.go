@@ -31,9 +31,10 @@ func (r *Replication) SetDepots(ownIndex int, liveDepots protocol.DepotSet) {
 // StartRound forgets what held for the previous round only.
 func (r *Replication) StartRound() {
 	for depotIndex := range r.holders {
-		r.holders[depotIndex].window.ForgetBaseDelay()
-		r.holders[depotIndex].disk.ForgetBaseDelay()
-		r.holders[depotIndex].needsAnswer, r.holders[depotIndex].attestedSize = false, 0
+		other := &r.holders[depotIndex]
+		other.window.ForgetBaseDelay()
+		other.disk.ForgetBaseDelay()
+		other.needsAnswer, other.attestedSize, other.disk.peakBacklog = false, 0, 0
 	}
 }
 

@@ -420,3 +420,20 @@ func TestSlowDisksStayBusyWithAShortQueue(t *testing.T) {
 		t.Errorf("%d jobs are certified and %d under way, expected at least %.0f and at most 10", d.certifiedCount, len(d.jobs), minCount)
 	}
 }
+
+// The late attestations drain the backlog, and the disk window must not shrink with it.
+func TestLinkStaysBusyAfterSlowFsyncs(t *testing.T) {
+	const fsyncDuration, fsyncInterval, fsyncCount = 1500 * time.Millisecond, 4 * time.Second, 8
+	d := newReplicationDriver()
+	d.addUploads(2000, 4)
+	for range fsyncCount {
+		for depotIndex := range d.depots {
+			d.depots[depotIndex].ackDelay = 4 * testRoundTrip
+			d.depots[depotIndex].disk = simulatedLink{rate: testLinkRate, idleTime: d.now.Add(fsyncDuration)}
+		}
+		d.runFor(fsyncInterval)
+	}
+	if minCount := 0.85 * fsyncCount * fsyncInterval.Seconds() * testLinkRate / (4 * testBlobSize); float64(d.certifiedCount) < minCount {
+		t.Errorf("%d jobs are certified, expected at least %.0f", d.certifiedCount, minCount)
+	}
+}

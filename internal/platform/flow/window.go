@@ -52,10 +52,13 @@ func (w *Window) computeGain(delay time.Duration) float64 {
 func (w *Window) ForgetBaseDelay() { w.baseDelay, w.lowestDelay = w.lowestDelay, 0 }
 
 // diskWindow is a Window of whole blobs. They complete too rarely for a slow start, so it limits
-// nothing until one is late, and then starts from the backlog.
+// nothing until one is late, and then starts from the peak backlog. The current backlog falls to zero when
+// one slow fsync completes all blobs, and the window would need seconds to grow again.
 type diskWindow struct {
 	Window
 	isLimiting bool
+	// peakBacklog is the largest backlog at an attestation of this round.
+	peakBacklog int
 }
 
 func (w *diskWindow) getLoad(addedSize int) float64 {
@@ -67,10 +70,11 @@ func (w *diskWindow) getLoad(addedSize int) float64 {
 
 // recordAttestation is RecordCompletion for a blob that was attested delay after its last acknowledgement.
 func (w *diskWindow) recordAttestation(size int, delay time.Duration) {
+	w.peakBacklog = max(w.peakBacklog, w.Backlog, minWindowSize)
 	w.RecordCompletion(size, delay)
 	if w.computeGain(delay) < 0 {
-		if !w.isLimiting || float64(w.Backlog) < w.size {
-			w.size = float64(max(w.Backlog, minWindowSize))
+		if !w.isLimiting || float64(w.peakBacklog) < w.size {
+			w.size = float64(w.peakBacklog)
 		}
 		w.isLimiting = true
 	}
