@@ -23,6 +23,8 @@ type holder struct {
 	// attestationTime is that of its latest valid attestation, timely or not. At withholdingTime, it
 	// was last overtaken with a complete replica.
 	attestationTime, withholdingTime time.Time
+	// timelyAttestationTime leaves out the attestations of overtaken replicas.
+	timelyAttestationTime time.Time
 	// attestedSize is the number of bytes that it has attested in time, in this round and after wasteTime.
 	attestedSize int
 	// isSlow is set while delay exceeds that of the fastest holder without waste by maxExtraDelay.
@@ -38,9 +40,14 @@ func (h *holder) getLoad(addedSize int) float64 {
 	return max(h.window.GetLoad(addedSize), h.disk.getLoad(addedSize), float64(h.window.Backlog+addedSize)/float64(initialCredit+h.attestedSize))
 }
 
-// recordWaste ranks the holder after the depot with spareScore that replaces it.
-func (h *holder) recordWaste(now time.Time, spareScore int) {
-	h.wasteScore, h.wasteTime, h.attestedSize = min(maxWasteScore, max(h.wasteScore, spareScore)+wasteScoreStep), now, 0
+// recordWaste ranks the holder after the depot with spareScore that replaces it. One that has attested in time
+// since startTime, that of the wasted replica, stays before silent ones: a lost packet delays many small replicas.
+func (h *holder) recordWaste(now, startTime time.Time, spareScore int) {
+	maxScore := maxWasteScore
+	if h.timelyAttestationTime.After(startTime) {
+		maxScore -= wasteScoreStep
+	}
+	h.wasteScore, h.wasteTime, h.attestedSize = min(maxScore, max(h.wasteScore, spareScore)+wasteScoreStep), now, 0
 }
 
 // getPause returns the time after wasteTime in which the holder gets a replica only if it is needed.
@@ -53,7 +60,7 @@ func (h *holder) getPause() time.Duration {
 
 // isTrusted reports whether a depot may get the replica of job. One that has wasted replicas gets twice
 // as many as it has attested since, or any number if too few depots have wasted less. Otherwise it gets
-// one at a time, after a pause or while the other depots limit the admission.
+// one at a time, after a pause or while those depots limit the admission.
 func (r *Replication) isTrusted(now time.Time, job *Job, depotIndex int) bool {
 	candidate := &r.holders[depotIndex]
 	if candidate.wasteScore == 0 || candidate.selectedCount*job.getSize() < 2*candidate.attestedSize {
@@ -62,10 +69,11 @@ func (r *Replication) isTrusted(now time.Time, job *Job, depotIndex int) bool {
 	betterCount, usableCount := 0, 0
 	for otherIndex := range r.liveDepots.All() {
 		other := &r.holders[otherIndex]
-		if other.wasteScore < candidate.wasteScore {
-			betterCount++
+		if other.wasteScore >= candidate.wasteScore {
+			continue
 		}
-		if other.wasteScore == 0 && (!other.isSlow && other.disk.getLoad(0) < 1 || other.getLoad(0) < 1) {
+		betterCount++
+		if !other.isSlow && other.disk.getLoad(0) < 1 || other.getLoad(0) < 1 {
 			usableCount++
 		}
 	}

@@ -121,11 +121,12 @@ func (r *Replication) EndOffer(now time.Time, job *Job, depotIndex int, outcome 
 		}
 		if ended.isSelected && !ended.isOvertaken {
 			other.wasteScore, other.attestedSize = max(0, other.wasteScore-1), other.attestedSize+job.getSize()
+			other.timelyAttestationTime = now
 		}
 	case outcome == OutcomeRefused && !ended.hasAnswered: // A unit with two envelopes causes that at an honest depot.
 		other.needsAnswer = true
 	case ended.isSelected && !ended.isOvertaken:
-		other.recordWaste(now, 0)
+		other.recordWaste(now, ended.startTime, 0)
 	}
 	isCertified = attested.Len() == job.HolderCount
 	for index := range r.holders {
@@ -261,7 +262,7 @@ func (r *Replication) markOvertakenReplica(now time.Time, job *Job, maxLag, maxD
 			if late.ackedCount == job.SegmentCount {
 				r.holders[depotIndex].withholdingTime = now
 			}
-			r.holders[depotIndex].recordWaste(now, rank.wasteScore)
+			r.holders[depotIndex].recordWaste(now, late.startTime, rank.wasteScore)
 			return
 		}
 	}

@@ -229,6 +229,22 @@ func TestHostileHoldersCannotCloseTheWindowBesideASuspectHonestOne(t *testing.T)
 	}
 }
 
+// One lost packet delays enough small replicas to give an honest holder the highest waste score.
+func TestHolderThatStillAttestsIsSelectedBeforeSilentOnes(t *testing.T) {
+	d := newReplicationDriver()
+	d.runJobs(1)
+	for range wasteScoreStep {
+		d.holders[1].recordWaste(d.now, d.now, 0)
+		d.holders[2].recordWaste(d.now, d.now, 0)
+		d.holders[3].recordWaste(d.now, time.Unix(1, 0), 0)
+	}
+	d.addUploads(1, 4)
+	d.runFor(minOvertakingLag)
+	if actual, expected := d.listOfferCounts(), [...]int{0, 1, 1, 2, 2, 1, 1}; actual != expected {
+		t.Errorf("offer counts are %v, expected %v", actual, expected)
+	}
+}
+
 func TestHolderThatWastedAReplicaIsTriedAgainOnlyAfterAPause(t *testing.T) {
 	d := newReplicationDriver()
 	d.depots[1].resultDelay = time.Hour
