@@ -99,6 +99,8 @@ type Client struct {
 	downlinkRate, uplinkRate atomic.Int64
 	// minDownlinkRate is flow.Race.GetMinRate of the latest download.
 	minDownlinkRate atomic.Int64
+	// downloadSource completed the download of the training copy. Submit clears it.
+	downloadSource atomic.Pointer[source]
 
 	// viewLock is held from reading view as the base of a change until the new view is stored.
 	viewLock *semaphore.Weighted

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -50,9 +51,9 @@ type download struct {
 	// isSingleSource is set after content from several sources was corrupt. From then on, each
 	// attempt starts at the first byte, so that corruption is attributable.
 	isSingleSource atomic.Bool
-	// lastSource completed the download, which has size bytes, with a response of responseSize.
-	lastSource         source
-	size, responseSize int64
+	// lastSource completed the download, which has size bytes.
+	lastSource source
+	size       int64
 }
 
 // run downloads from sources. isExpired tells whether a state shows the content as expired; the
@@ -80,9 +81,12 @@ func (d *download) run(ctx context.Context, sources []source, isExpired func(*pr
 		isExpiryClaimed.CompareAndSwap(false, getResponseCode(err) == protocol.CodeExpired)
 		return err
 	})
-	if err == nil && d.hasPriority && d.responseSize >= minMeasuredSize {
+	if err == nil && d.hasPriority && d.receivedSize.Load() >= minMeasuredSize {
 		c.downlinkRate.Store(int64(race.GetRate()))
 		c.minDownlinkRate.Store(int64(race.GetMinRate()))
+	}
+	if err == nil && d.urgentRound > 0 {
+		c.downloadSource.Store(new(d.lastSource))
 	}
 	if err == nil || isFatal(err) || ctx.Err() != nil {
 		return err
@@ -125,11 +129,19 @@ func (d *download) resumeFrom(ctx context.Context, current source, limits *timeo
 			return errOutdatedResponse
 		}
 		expectedSize := getExpectedSize(response, d.maxSize-position*positionSize, d.hasSegments && !d.isPatch(response))
+		// Beside a timely source, this one becomes active with its first segment, which is already in flight.
+		// A source that keeps up cancels the request before that.
+		var prefix bytes.Buffer
+		if d.hasPriority && attempt.GetTakeoverDelay() > 0 {
+			if _, err := prefix.ReadFrom(io.LimitReader(body, int64(min(expectedSize, protocol.SegmentSize)))); err != nil {
+				return markInterrupted(err)
+			}
+		}
 		if err := attempt.Activate(expectedSize); err != nil {
 			return err
 		}
-		d.lastSource, d.responseSize = current, int64(expectedSize)
-		return receive(response, io.TeeReader(body, io.MultiWriter(attempt, &d.receivedSize)), position)
+		d.lastSource = current
+		return receive(response, io.TeeReader(io.MultiReader(&prefix, io.TeeReader(body, attempt)), &d.receivedSize), position)
 	})
 	if errors.Is(err, errOutdatedResponse) {
 		return d.resumeFrom(ctx, current, limits, attempt)

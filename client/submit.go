@@ -172,14 +172,20 @@ func (s *submission) offerToDepots(race *flow.Race) {
 		stores := listStores()
 		return stores[slices.IndexFunc(stores, func(store source) bool { return store.depotIndex == first.depotIndex })]
 	}
+	// The depot that has just completed the download has a connection, and was the fastest of those asked.
+	stores, downloadSource := listStores(), s.client.downloadSource.Swap(nil)
+	isDownloadSource := func(store source) bool { return downloadSource != nil && store.hasGroupOf(*downloadSource) }
+	if index := slices.IndexFunc(stores, isDownloadSource); index > 0 {
+		stores = slices.Concat(stores[index:index+1], stores[:index], stores[index+1:])
+	}
 	startTime := time.Now()
 	_ = hedge.Run(s.ctx, hedge.Plan[source]{
-		Race: race, Sources: listStores(), GetGroup: func(store source) int { return store.depotIndex },
+		Race: race, Sources: stores, GetGroup: func(store source) int { return store.depotIndex },
 		IsPreferred: func(store source) bool {
 			if witnesses := protocol.DepotSet(s.witnessDepots.Load()); witnesses != 0 {
 				return witnesses.Contains(store.depotIndex)
 			}
-			return s.client.hasOpened(store)
+			return isDownloadSource(store) || s.client.hasOpened(store)
 		},
 		Try: func(attemptContext context.Context, first source, attempt *hedge.Attempt) error {
 			store := getStore(first)

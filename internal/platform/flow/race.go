@@ -19,7 +19,8 @@ type RaceConfig struct {
 	// hedge delays. If SufficientRate is zero, TargetDuration replaces both. It also limits the silence of a source.
 	TargetDuration time.Duration
 	SufficientRate float64
-	// IsResumableDownload is set for a download that another source continues at the same byte.
+	// IsResumableDownload is set for a download that another source continues at the same byte. Each of its
+	// grants becomes active, so before GetTakeoverTime the caller reports one only after its first segment.
 	IsResumableDownload bool
 	// KnownRate is Race.GetRate of an earlier transfer, in bytes per second, or zero.
 	KnownRate float64
@@ -77,7 +78,8 @@ type measurement struct {
 type activePeriod struct {
 	sourceID  int
 	startTime time.Time
-	size      int
+	// The source has moved size of expectedSize bytes.
+	size, expectedSize int
 	// Each byte postpones dueTime by 1/minRate, to at most maxLead after the present.
 	dueTime time.Time
 	minRate float64
@@ -99,10 +101,9 @@ func NewRace(config RaceConfig) *Race {
 }
 
 // GetAskTime returns when to ask a further source. The delay grows once an honest one must be
-// among those asked, and from then on only spreads the load. A resumed transfer skips the queues, so
-// earlier requests do not delay the first alternative of a source that has made progress.
+// among those asked, and from then on only spreads the load.
 func (r *Race) GetAskTime() (askTime time.Time) {
-	if r.waitingCount > 0 && (r.active == nil || r.active.isHedged || r.active.size == 0) {
+	if r.waitingCount > 0 {
 		askTime = r.askTime.Add(r.config.HedgeDelay << min(2*max(0, r.waitingCount-protocol.MaxFaultyDepots), maxAskDelayDoublings))
 	}
 	if r.active != nil {
@@ -126,7 +127,7 @@ func (r *Race) RecordRefusal() { r.waitingCount-- }
 // replaces the active one. The stores of a depot share their sourceID.
 func (r *Race) RecordGrant(now time.Time, sourceID, remainingSize int) (isActive bool) {
 	r.waitingCount--
-	if now.Before(r.GetTakeoverTime()) {
+	if now.Before(r.GetTakeoverTime()) && !r.config.IsResumableDownload {
 		return false
 	}
 	isTakeover := r.active != nil
@@ -147,13 +148,17 @@ func (r *Race) RecordGrant(now time.Time, sourceID, remainingSize int) (isActive
 		targetRate = min(max(targetRate, r.priorRate/maxSlowdown), r.config.SufficientRate)
 	}
 	minRate := min(targetRate, minRateFraction*r.getReferenceRate(sourceID))
-	// Progress arrives in segments. Each change of the source wastes what is in flight, so changes
-	// become rarer once an honest source must have been among them.
+	// Progress arrives in segments. Each change of the source wastes what is in flight, so the lead doubles
+	// after every three sources, of which one is honest. Without any progress, it then doubles with each source.
 	maxLead := max(r.config.HedgeDelay, r.config.HedgeDelay*3/4+computeDuration(min(remainingSize, protocol.SegmentSize), minRate))
-	maxLead <<= min(max(0, r.activationCount-protocol.WeakQuorum), maxAskDelayDoublings)
+	doublingCount := (r.activationCount - 1) / protocol.WeakQuorum
+	if !slices.ContainsFunc(r.measurements, func(other measurement) bool { return other.provenRate > 0 }) {
+		doublingCount = max(0, r.activationCount-protocol.WeakQuorum)
+	}
+	maxLead <<= min(doublingCount, maxAskDelayDoublings)
 	// Two sources could otherwise replace each other forever, without a result or a timeout.
 	maxLead = min(maxLead, maxLeadFactor*r.config.TargetDuration) << min(max(0, r.alternationCount-maxAskDelayDoublings), maxBackoffDoublings)
-	r.active = &activePeriod{sourceID: sourceID, startTime: now, burstTime: now, dueTime: now.Add(maxLead), minRate: minRate, maxLead: maxLead}
+	r.active = &activePeriod{sourceID: sourceID, expectedSize: remainingSize, startTime: now, burstTime: now, dueTime: now.Add(maxLead), minRate: minRate, maxLead: maxLead}
 	return true
 }
 
@@ -219,6 +224,7 @@ func (r *Race) RecordProgress(now time.Time, size int) (isSettled bool) {
 // RecordCompletion records that the active source has all bytes and its result is pending. Asking another
 // for it costs no bytes, so the wait is short until two sources have been late.
 func (r *Race) RecordCompletion(now time.Time) {
+	r.active.size = max(r.active.size, r.active.expectedSize) // The last segments of an upload get no proof.
 	r.recordRate(now)
 	r.completionCount++
 	delay := r.config.ResultDelay << min(max(0, r.completionCount-protocol.MaxFaultyDepots), maxResultDelayDoublings)

@@ -59,15 +59,23 @@ func StoreResult[T any](attempt *Attempt, result *T, value T, err error) error {
 	return err
 }
 
+// GetTakeoverDelay returns for how long another source is active and timely without further progress.
+func (a *Attempt) GetTakeoverDelay() time.Duration {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.isAnswered {
+		return 0
+	}
+	return time.Until(a.race.GetTakeoverTime())
+}
+
 // WaitForTakeover waits until Activate would replace the active source, or this one is not needed. It
 // suits a source that sends nothing meanwhile, and keeps its grant if the active one is hostile.
 func (a *Attempt) WaitForTakeover() error {
 	for {
 		changed := a.changed.Watch()
-		a.mutex.Lock()
-		delay, isAnswered := time.Until(a.race.GetTakeoverTime()), a.isAnswered
-		a.mutex.Unlock()
-		if delay <= 0 || isAnswered {
+		delay := a.GetTakeoverDelay()
+		if delay <= 0 {
 			return nil
 		}
 		select {

@@ -62,7 +62,9 @@ func (a *attempt) receiveHeader(segmentIndex int) {
 	if a.hasEnded {
 		return
 	} else if (u.downloadedCount-segmentIndex)*protocol.SegmentSize <= flow.MaxRepeatedDownloadSize {
-		a.acceptGrant(segmentIndex)
+		if !u.now.Before(u.race.GetTakeoverTime()) {
+			a.acceptGrant(segmentIndex)
+		}
 		return
 	}
 	a.disconnect()
@@ -102,12 +104,20 @@ func (a *attempt) recordProgress(size int) {
 	}
 }
 
+// receiveSegment activates a response whose header arrived beside a timely source.
 func (a *attempt) receiveSegment(segmentIndex int) {
-	if u := a.unit; u.active == a {
+	u := a.unit
+	switch {
+	case a.hasEnded:
+		return
+	case u.active == a:
 		a.recordProgress(protocol.SegmentSize)
-		if u.downloadedCount = max(u.downloadedCount, segmentIndex+1); u.downloadedCount == u.countSegments() {
-			u.finishDownload(a.store.depotIndex)
-		}
+	default:
+		a.acceptGrant(segmentIndex)
+	}
+	u.downloadedCount = max(u.downloadedCount, segmentIndex+1)
+	if u.downloadedCount == u.countSegments() {
+		u.finishDownload(a.store.depotIndex)
 	}
 }
 
