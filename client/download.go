@@ -37,8 +37,6 @@ type download struct {
 	hasSegments bool
 	// base, unless nil, lets a source send the frames as patches.
 	base PatchBase
-	// balancer, unless nil, measures the requests.
-	balancer *hedge.Balancer[source]
 
 	// position counts the segments or bytes received, and receivedSize the bytes of the responses. The
 	// other fields belong to the active attempt.
@@ -74,7 +72,7 @@ func (d *download) run(ctx context.Context, sources []source, isExpired func(*pr
 				return err
 			}
 		}
-		err := d.balancer.RunRequest(source, func() error { return d.resumeFrom(ctx, source, limits, attempt) })
+		err := d.resumeFrom(ctx, source, limits, attempt)
 		if errors.Is(err, errMixedContent) {
 			err = d.resumeFrom(ctx, source, limits, attempt)
 		}
@@ -88,21 +86,7 @@ func (d *download) run(ctx context.Context, sources []source, isExpired func(*pr
 	if err == nil && d.urgentRound > 0 {
 		c.downloadSource.Store(new(d.lastSource))
 	}
-	if err == nil || isFatal(err) || ctx.Err() != nil {
-		return err
-	}
-	view := c.GetView()
-	if isExpiryClaimed.Load() && (view == nil || !isExpired(view.GetState())) {
-		// The content may have expired after the view. If this Sync fails, err stands.
-		if _, syncErr := c.Sync(ctx); isFatal(syncErr) {
-			return syncErr
-		}
-		view = c.GetView()
-	}
-	if view != nil && isExpired(view.GetState()) {
-		return fmt.Errorf("GET %s: %w", d.path, ErrExpired)
-	}
-	return err
+	return c.convertExpiry(ctx, d.path, err, isExpiryClaimed.Load(), isExpired)
 }
 
 // resumeFrom completes the file from the current source, once that is active.

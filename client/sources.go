@@ -12,7 +12,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ciderlane/fedledger/internal/platform/hedge"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -61,8 +60,7 @@ type sourceSet struct {
 	mirrors    []source
 	depotOrder []int
 	// readKey spreads the readers of a depot over its stores.
-	readKey      protocol.PublicKey
-	blobBalancer hedge.Balancer[source]
+	readKey protocol.PublicKey
 
 	mutex     sync.Mutex
 	roster    *protocol.Roster
@@ -124,32 +122,6 @@ func (s *sourceSet) listForUnit(round uint64, unit protocol.PublicKey) []source 
 		return s.rankSources(slices.Clone(s.mirrors))
 	}
 	return s.listStores(s.depotOrder, round, unit)
-}
-
-// listForBlob returns the sources of the blob of unit in round, starting with its fastest holders.
-// Only invalid data counts as a penalty here: during a round, honest depots delay and refuse blob
-// reads, and the reader needs all of their links afterwards.
-func (s *sourceSet) listForBlob(round uint64, unit protocol.PublicKey, holders protocol.DepotSet) []source {
-	sources := s.listForUnit(round, unit)
-	if len(s.mirrors) > 0 {
-		return sources
-	}
-	firstStores := sources[:protocol.DepotCount]
-	s.blobBalancer.SortSources(firstStores)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	var holderStores, relayStores, invalidStores []source
-	for _, store := range firstStores {
-		switch penalty := s.penalties[store.getGroup()]; {
-		case penalty.hasServedInvalidData && time.Now().Before(penalty.endTime):
-			invalidStores = append(invalidStores, store)
-		case holders.Contains(store.depotIndex):
-			holderStores = append(holderStores, store)
-		default:
-			relayStores = append(relayStores, store)
-		}
-	}
-	return slices.Concat(holderStores, relayStores, invalidStores, sources[protocol.DepotCount:])
 }
 
 // listForUpload returns the entry store of each depot for the update of unit in round.

@@ -63,11 +63,8 @@ func (b *Balancer[Source]) SortSources(sources []Source) {
 	slices.SortStableFunc(sources, func(left, right Source) int { return cmp.Compare(costs[left.GetOwner()], costs[right.GetOwner()]) })
 }
 
-// RunRequest measures request, which uses source, and returns its error. A nil Balancer only runs it.
+// RunRequest measures request, which uses source, and returns its error.
 func (b *Balancer[Source]) RunRequest(source Source, request func() error) error {
-	if b == nil {
-		return request()
-	}
 	b.mutex.Lock()
 	load, startTime := b.getLoad(source), time.Now()
 	load.startTimes = append(load.startTimes, startTime)
