@@ -26,14 +26,14 @@ func (c *Client) GetBlob(ctx context.Context, round uint64, update *protocol.Com
 	err := c.runWithRetries(ctx, sources, "GET "+path, func(policy *retryPolicy) error {
 		blob, _, err := c.blobQueue.AddJob(ctx, hedge.Job[source]{
 			Sources: sources, HolderCount: holderCount, InitialDuration: c.getFailoverTimeout() / hedgesPerFailoverTimeout, OnFailure: policy.recordFailure,
-			Fetch: func(ctx context.Context, store source) ([]byte, error) {
+			Fetch: func(ctx context.Context, store source) ([]byte, time.Duration, error) {
 				destination := buffer
 				if isBufferUsed.Swap(true) {
 					destination = make([]byte, len(buffer))
 				}
-				err := c.readBlob(ctx, store, policy.limits.Load(), path, update.Blob, destination)
+				responseDelay, err := c.readBlob(ctx, store, policy.startRequest(), path, update.Blob, destination)
 				isExpiryClaimed.CompareAndSwap(false, getResponseCode(err) == protocol.CodeExpired)
-				return destination, err
+				return destination, responseDelay, err
 			},
 		}).WaitForValue()
 		copy(buffer, blob)
@@ -49,10 +49,12 @@ func (c *Client) GetBlob(ctx context.Context, round uint64, update *protocol.Com
 }
 
 // readBlob fills destination with the body at path of store, which must have expectedHash.
-func (c *Client) readBlob(ctx context.Context, store source, limits *timeouts, path string, expectedHash protocol.Hash, destination []byte) error {
+func (c *Client) readBlob(ctx context.Context, store source, limits *timeouts, path string, expectedHash protocol.Hash, destination []byte,
+) (responseDelay time.Duration, err error) {
 	// A store sends no header while the request waits for its link.
-	request := transport.Request{Path: path, StallTimeout: slowBodyFactor * limits.stall}
-	return c.streamResponse(ctx, store, limits, request, func(_ *http.Response, body io.Reader) error {
+	request, startTime := transport.Request{Path: path, StallTimeout: slowBodyFactor * limits.stall}, time.Now()
+	err = c.streamResponse(ctx, store, limits, request, func(_ *http.Response, body io.Reader) error {
+		responseDelay = time.Since(startTime)
 		// io.ReadFull would report a short file like an interrupted response.
 		size, excess := 0, make([]byte, 1)
 		for {
@@ -74,6 +76,7 @@ func (c *Client) readBlob(ctx context.Context, store source, limits *timeouts, p
 			}
 		}
 	})
+	return responseDelay, err
 }
 
 // convertExpiry replaces err, the result of a read of path, with ErrExpired if isExpired accepts a

@@ -14,6 +14,7 @@ import (
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -103,5 +104,26 @@ func TestHostileHoldersGainNothingFromListingManyStores(t *testing.T) {
 		if duration, minDuration := time.Since(startTime), blobCount*blobDuration; duration > minDuration*5/4 {
 			t.Errorf("%d blobs took %s, expected at most 25%% above %s", blobCount, duration, minDuration)
 		}
+	})
+}
+
+func TestWaitInTheBlobQueueDoesNotUseUpTheRetryDuration(t *testing.T) {
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		blobSize := commitUpdate(t, network, network.UnitKeys[0], 1).Size
+		network.FinishRounds(1)
+		c := openSyncedClient(t, network, client.Options{RetryDuration: 10 * time.Second})
+		update := &testutil.RequireValue(c.GetManifest(t.Context(), 1)).Updates[0]
+		var reads errgroup.Group
+		setFaults(network.Stores[:], limitResponseRate(300*time.Millisecond))
+		for range 200 {
+			reads.Go(func() error { return c.GetBlob(t.Context(), 1, update, make([]byte, blobSize)) })
+		}
+		time.Sleep(40 * time.Second)
+		setFaults(network.Stores[:], func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
+			transport.WriteError(writer, protocol.Errorf(protocol.CodeNotYetAvailable, "store is catching up"))
+		})
+		time.Sleep(5 * time.Second)
+		setFaults(network.Stores[:], nil)
+		testutil.RequireNoError(t, reads.Wait())
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -106,7 +107,7 @@ func (c *Client) trySources(ctx context.Context, sources []source, description s
 			GetGroup: func(grouped source) int { return slices.IndexFunc(sources, grouped.hasGroupOf) }, IsPreferred: c.hasOpened,
 			Try: func(ctx context.Context, source source, attempt *hedge.Attempt) error {
 				defer c.demoteIfOvertaken(ctx, source)
-				err := try(ctx, source, policy.limits.Load(), attempt)
+				err := try(ctx, source, policy.startRequest(), attempt)
 				if isFatal(err) {
 					stop(err)
 				}
@@ -120,21 +121,34 @@ func (c *Client) trySources(ctx context.Context, sources []source, description s
 // an honest depot says that it is overloaded. Those that sent no bad body are also asked again while a
 // slow source prolongs the read.
 type retryPolicy struct {
-	client      *Client
-	sources     []source
-	limits      atomic.Pointer[timeouts]
-	retryPeriod context.Context
-	startTime   time.Time
-	failures    map[source]error
+	client   *Client
+	sources  []source
+	limits   atomic.Pointer[timeouts]
+	failures map[source]error
+	// The first request sets startTime and retryTimer, which sets isLate. A read may wait in a queue before it.
+	firstRequest sync.Once
+	startTime    time.Time
+	retryTimer   *notify.ActiveTimer
+	isLate       atomic.Bool
+}
+
+// startRequest returns the timeouts of the next request.
+func (p *retryPolicy) startRequest() *timeouts {
+	p.firstRequest.Do(func() {
+		p.startTime, p.retryTimer = time.Now(), notify.StartActiveTimer(p.client.retryDuration, func() { p.isLate.Store(true) })
+		p.limits.Store(p.client.newTimeouts())
+	})
+	return p.limits.Load()
 }
 
 // runWithRetries calls read with a new retryPolicy, and classifies its error by the failures of sources.
 func (c *Client) runWithRetries(ctx context.Context, sources []source, description string, read func(*retryPolicy) error) error {
-	retryPeriod, endRetryPeriod := notify.WithActiveTimeout(ctx, c.retryDuration)
-	defer endRetryPeriod()
-	policy := &retryPolicy{client: c, sources: sources, retryPeriod: retryPeriod, startTime: time.Now(), failures: map[source]error{}}
-	policy.limits.Store(c.newTimeouts())
-	switch err := read(policy); {
+	policy := &retryPolicy{client: c, sources: sources, failures: map[source]error{}}
+	err := read(policy)
+	if policy.retryTimer != nil {
+		policy.retryTimer.Stop()
+	}
+	switch {
 	case err == nil || isFatal(err):
 		return err
 	case ctx.Err() != nil:
@@ -151,7 +165,7 @@ func (p *retryPolicy) recordFailure(failed source, failureIndex int, err error) 
 	p.limits.Store(&relaxed)
 	p.failures[failed] = p.client.recordFailure(failed, err)
 	overloaded := slices.DeleteFunc(slices.Clone(p.sources), func(other source) bool { return getResponseCode(p.failures[other]) != protocol.CodeOverloaded })
-	hasTime := p.retryPeriod.Err() == nil || countGroups(overloaded) >= protocol.WeakQuorum
+	hasTime := !p.isLate.Load() || countGroups(overloaded) >= protocol.WeakQuorum
 	switch delay := computeRetryDelay(failureIndex, time.Since(p.startTime)); {
 	case hasTime && isRetryable(err):
 		return delay, true

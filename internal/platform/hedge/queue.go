@@ -12,9 +12,11 @@ import (
 
 // Limits of a Queue. journal/background-traffic.md explains the choices.
 const (
-	// The window of a depot starts at initialQueueWindow requests. It grows by one with each delivery
-	// within maxDeliveryDuration, shrinks by one with each later one, and halves after a failure.
+	// The window of a depot starts at initialQueueWindow requests. It grows by one with each delivery that began within
+	// maxResponseDelay and ended within maxDeliveryDuration, shrinks by one with each other, and halves after a failure.
+	// A longer queue at a store would make it refuse the other reads of the same client.
 	initialQueueWindow  = 8
+	maxResponseDelay    = time.Second
 	maxDeliveryDuration = 10 * time.Second
 	// durationSampleCount is the length of the moving average of a depot's deliveries.
 	durationSampleCount = 4
@@ -35,8 +37,9 @@ type Job[Source any] struct {
 	HolderCount int
 	// InitialDuration is assumed for a depot that has delivered nothing.
 	InitialDuration time.Duration
-	// Fetch returns the value from one source, within a timeout. Only it is called concurrently.
-	Fetch func(context.Context, Source) ([]byte, error)
+	// Fetch returns the value from one source, within a timeout, and the delay of its first byte, or zero.
+	// Only it is called concurrently.
+	Fetch func(context.Context, Source) (value []byte, responseDelay time.Duration, err error)
 	// OnFailure is Plan.OnFailure.
 	OnFailure func(source Source, failureIndex int, err error) (delay time.Duration, isRetryable bool)
 }
@@ -73,10 +76,14 @@ type depotState struct {
 	failureTime  time.Time
 }
 
-func (d *depotState) recordDelivery(duration time.Duration, maxWindow int) {
+func (d *depotState) recordDelivery(responseDelay, duration time.Duration, maxWindow int) {
 	d.failureCount, d.duration, d.deliveryTime = 0, cmp.Or(d.duration, duration), time.Now()
 	d.duration += (duration - d.duration) / durationSampleCount
-	d.window = min(max(d.window+cmp.Compare(maxDeliveryDuration, duration), 2), maxWindow)
+	if responseDelay <= maxResponseDelay && duration <= maxDeliveryDuration || d.window == 1 {
+		d.window = min(d.window+1, maxWindow)
+	} else if d.window > 2 { // The second request covers the round trip of the first.
+		d.window--
+	}
 }
 
 // recordFailure counts concurrent requests once.
@@ -239,19 +246,19 @@ func (t *Task[Source]) startRequest(now time.Time, source *taskSource[Source]) {
 	depot.startTimes, depot.lastRequestNumber = append(depot.startTimes, now), q.requestCount
 	source.startTime, t.running = now, append(t.running, source)
 	t.requests.Go(func() {
-		value, err := t.job.Fetch(t.ctx, source.source)
+		value, responseDelay, err := t.job.Fetch(t.ctx, source.source)
 		q.mutex.Lock()
 		defer q.mutex.Unlock()
 		index := slices.Index(depot.startTimes, now)
 		depot.startTimes = slices.Delete(depot.startTimes, index, index+1)
 		if t.ctx.Err() == nil {
-			t.recordResult(source, value, err)
+			t.recordResult(source, value, responseDelay, err)
 		}
 		q.dispatchTasks()
 	})
 }
 
-func (t *Task[Source]) recordResult(source *taskSource[Source], value []byte, err error) {
+func (t *Task[Source]) recordResult(source *taskSource[Source], value []byte, responseDelay time.Duration, err error) {
 	index := slices.Index(t.running, source)
 	if err == nil {
 		for _, overtaken := range t.running[:index] {
@@ -259,7 +266,7 @@ func (t *Task[Source]) recordResult(source *taskSource[Source], value []byte, er
 				overtaken.depot.recordFailure(overtaken.startTime)
 			}
 		}
-		source.depot.recordDelivery(time.Since(source.startTime), t.queue.MaxWindow)
+		source.depot.recordDelivery(responseDelay, time.Since(source.startTime), t.queue.MaxWindow)
 		t.supplier, t.value = source, value
 		t.cancel(nil)
 		return

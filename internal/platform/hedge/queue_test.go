@@ -20,6 +20,7 @@ const holderCount, workerCount = 5, 192
 // simulatedDepot answers each request after the result of getDelay, which runs under mutex.
 type simulatedDepot struct {
 	getDelay func() (time.Duration, error)
+	isSerial bool
 
 	mutex                                       sync.Mutex
 	requestCount, runningCount, maxRunningCount int
@@ -27,7 +28,7 @@ type simulatedDepot struct {
 
 func (d *simulatedDepot) GetOwner() any { return d }
 
-func (d *simulatedDepot) serveRequest(ctx context.Context) error {
+func fetchFromDepot(ctx context.Context, d *simulatedDepot) (_ []byte, responseDelay time.Duration, _ error) {
 	d.mutex.Lock()
 	d.requestCount++
 	d.runningCount++
@@ -38,7 +39,10 @@ func (d *simulatedDepot) serveRequest(ctx context.Context) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.runningCount--
-	return err
+	if d.isSerial {
+		responseDelay = delay
+	}
+	return nil, responseDelay, err
 }
 
 // newDelayedDepot is limited by the rate of each connection.
@@ -49,7 +53,7 @@ func newDelayedDepot(delay time.Duration, err error) *simulatedDepot {
 // newSerialDepot is limited by its link, which sends one response in the result of getDuration.
 func newSerialDepot(getDuration func() time.Duration) *simulatedDepot {
 	var idleTime time.Time
-	return &simulatedDepot{getDelay: func() (time.Duration, error) {
+	return &simulatedDepot{isSerial: true, getDelay: func() (time.Duration, error) {
 		delay := max(0, time.Until(idleTime)) + getDuration()
 		idleTime = time.Now().Add(delay)
 		return delay, nil
@@ -68,7 +72,7 @@ func runJobs(t *testing.T, jobCount int, newDepot func(index int) *simulatedDepo
 		workers.Go(func() error {
 			_, _, err := queue.AddJob(ctx, Job[*simulatedDepot]{
 				Sources: depots, HolderCount: holderCount, InitialDuration: 500 * time.Millisecond,
-				Fetch:     func(ctx context.Context, depot *simulatedDepot) ([]byte, error) { return nil, depot.serveRequest(ctx) },
+				Fetch:     fetchFromDepot,
 				OnFailure: func(*simulatedDepot, int, error) (time.Duration, bool) { return time.Second, false },
 			}).WaitForValue()
 			return err
@@ -154,9 +158,23 @@ func TestRetriesOfHostileHoldersDoNotPostponeADuplicate(t *testing.T) {
 		defer cancel()
 		_, _, err := (&Queue[*simulatedDepot]{MaxWindow: 64}).AddJob(ctx, Job[*simulatedDepot]{
 			Sources: depots, HolderCount: len(depots), InitialDuration: 10 * time.Second,
-			Fetch:     func(ctx context.Context, depot *simulatedDepot) ([]byte, error) { return nil, depot.serveRequest(ctx) },
+			Fetch:     fetchFromDepot,
 			OnFailure: func(*simulatedDepot, int, error) (time.Duration, bool) { return time.Millisecond, true },
 		}).WaitForValue()
 		testutil.RequireNoError(t, err)
+	})
+}
+
+func TestQueueAtADepotStaysBelowItsQueueTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const responseDuration = 200 * time.Millisecond
+		depots, duration, err := runJobs(t, 1000, func(int) *simulatedDepot {
+			return newSerialDepot(func() time.Duration { return responseDuration })
+		})
+		testutil.RequireNoError(t, err)
+		requireMaxDuration(t, duration, 41*time.Second)
+		if delay := time.Duration(depots[0].maxRunningCount) * responseDuration; delay >= 3*time.Second {
+			t.Errorf("longest queue took %s, expected less than 3s", delay)
+		}
 	})
 }

@@ -69,8 +69,9 @@ func (f *StripedFile[Source]) Download(ctx context.Context, storeSegment func(se
 	lastChain <- protocol.NewSegmentChain(f.Hash, f.Size)
 	for firstIndex := 0; firstIndex < protocol.CountSegments(f.Size); firstIndex += segmentsPerPiece {
 		job, input, output := template, lastChain, make(chan protocol.SegmentChain, 1)
-		job.Fetch = func(ctx context.Context, source *stripeSource[Source]) ([]byte, error) {
-			return f.readPiece(ctx, source, firstIndex)
+		job.Fetch = func(ctx context.Context, source *stripeSource[Source]) ([]byte, time.Duration, error) {
+			frames, err := f.readPiece(ctx, source, firstIndex)
+			return frames, 0, err
 		}
 		lastChain = output
 		task := queue.AddJob(ctx, job)

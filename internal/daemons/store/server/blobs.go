@@ -53,11 +53,11 @@ func (h *BlobHandlers) serveBlob(writer http.ResponseWriter, request *http.Reque
 	if err != nil {
 		return err
 	}
+	disableQueueTimeout(writer) // The other depots are probably as busy.
 	key := blobfiles.NewUpdateKey(round.manifest.Round, update)
 	writeContent := func(content io.ReadSeeker) { writeBlob(writer, request, transport.CacheImmutable, key, content) }
 	if file, err := h.options.Blobs.OpenSizedBlob(key, round.blobSize); err == nil {
 		defer file.Close()
-		disableQueueTimeout(writer) // The other holders are probably as busy.
 		writeContent(newVerifyingReader(file, int64(round.blobSize), key, h.options.OnDamagedBlob))
 		return nil
 	} else if vfs.IsResourceError(err) {
