@@ -127,3 +127,14 @@ func TestWaitInTheBlobQueueDoesNotUseUpTheRetryDuration(t *testing.T) {
 		testutil.RequireNoError(t, reads.Wait())
 	})
 }
+
+func TestReaderWaitsForItsOnlyStoreWhileThatIsOverloaded(t *testing.T) {
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		network.FinishRounds(1)
+		c := openSyncedClient(t, network, client.Options{Mirrors: []string{"https://" + network.Network.Genesis.Depots[0].Endpoints.Stores[0].Address}})
+		network.Stores[0].SetFault(mockstore.RefuseWith(protocol.CodeOverloaded))
+		time.AfterFunc(time.Minute, func() { network.Stores[0].SetFault(nil) })
+		_, err := c.GetManifest(t.Context(), 1)
+		testutil.RequireNoError(t, err)
+	})
+}

@@ -118,7 +118,7 @@ func (c *Client) trySources(ctx context.Context, sources []source, description s
 }
 
 // retryPolicy repeats the sources of one read whose failure may pass, for RetryDuration, and for longer while
-// an honest depot says that it is overloaded. Those that sent no bad body are also asked again while a
+// an honest depot, or every mirror of a reader, says that it is overloaded. Those that sent no bad body are also asked again while a
 // slow source prolongs the read.
 type retryPolicy struct {
 	client   *Client
@@ -165,7 +165,8 @@ func (p *retryPolicy) recordFailure(failed source, failureIndex int, err error) 
 	p.limits.Store(&relaxed)
 	p.failures[failed] = p.client.recordFailure(failed, err)
 	overloaded := slices.DeleteFunc(slices.Clone(p.sources), func(other source) bool { return getResponseCode(p.failures[other]) != protocol.CodeOverloaded })
-	hasTime := !p.isLate.Load() || countGroups(overloaded) >= protocol.WeakQuorum
+	hasNoAlternative := p.client.unitKey == nil && len(overloaded) > 0 && len(overloaded) == len(p.client.sources.mirrors)
+	hasTime := !p.isLate.Load() || countGroups(overloaded) >= protocol.WeakQuorum || hasNoAlternative
 	switch delay := computeRetryDelay(failureIndex, time.Since(p.startTime)); {
 	case hasTime && isRetryable(err):
 		return delay, true

@@ -43,7 +43,7 @@ type Link struct {
 func NewLink(getQueueingDelay func() time.Duration) *Link {
 	l := &Link{getQueueingDelay: getQueueingDelay, controller: controller{capacity: initialCapacity}, spareFraction: 1, publications: map[*Transfer]bool{}}
 	for index := range l.shares {
-		l.shares[index] = share{weight: getShareWeight(index), addressCounts: map[netip.Prefix]int{}}
+		l.shares[index] = share{weight: getShareWeight(index), addressLoads: map[netip.Prefix]addressLoad{}}
 	}
 	return l
 }
@@ -222,7 +222,7 @@ func (l *Link) chargeBytes(now time.Time, granted *Write) {
 		l.idleTime = now
 	}
 	transfer.hasStarted = true
-	share.addressSize += float64(granted.Size) / float64(max(1, len(share.addressCounts)))
+	share.addressSize += float64(granted.Size) / float64(max(1, len(share.addressLoads)))
 	l.traffic.size += granted.Size
 	l.traffic.isSpare = l.traffic.isSpare && !granted.Transfer.spec.Class.isOpenRound()
 	l.idleTime = addLinkTime(l.idleTime, now, computeDuration(granted.Size, l.controller.getRate()))

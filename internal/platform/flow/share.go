@@ -53,27 +53,37 @@ type share struct {
 	finishTag float64
 	// allowance is the number of bytes that go before all shares without one.
 	allowance int
-	// addressCounts holds the number of open transfers of each address, and addressSize the bytes
+	// addressLoads holds the open transfers of each address, and addressSize the bytes
 	// that an address would have received if all were served at the same rate.
-	addressCounts map[netip.Prefix]int
-	addressSize   float64
+	addressLoads map[netip.Prefix]addressLoad
+	addressSize  float64
 }
 
+type addressLoad struct{ transferCount, totalSize float64 }
+
 // addTransfer ranks added by the addressSize at which it would end. A small response thus
-// overtakes large ones, and a flood from few addresses delays mostly itself.
+// overtakes large ones, and a flood from few addresses delays mostly itself. A large response waits
+// for no more bytes than its address has requested, so a stream of smaller ones does not starve it.
 func (s *share) addTransfer(added *Transfer) {
 	added.share = s
 	if !added.spec.Class.isOpenRound() {
-		s.addressCounts[added.spec.Address]++
-		added.rank = s.addressSize + float64(added.spec.Size)*float64(s.addressCounts[added.spec.Address])
+		load := s.changeAddressLoad(added, 1)
+		added.rank = s.addressSize + min(float64(added.spec.Size)*load.transferCount, load.totalSize)
 	}
 }
 
 func (s *share) removeTransfer(removed *Transfer) {
-	s.addressCounts[removed.spec.Address]--
-	if s.addressCounts[removed.spec.Address] <= 0 {
-		delete(s.addressCounts, removed.spec.Address)
+	s.changeAddressLoad(removed, -1)
+}
+
+func (s *share) changeAddressLoad(transfer *Transfer, countChange float64) addressLoad {
+	load := s.addressLoads[transfer.spec.Address]
+	load = addressLoad{load.transferCount + countChange, load.totalSize + countChange*float64(transfer.spec.Size)}
+	s.addressLoads[transfer.spec.Address] = load
+	if load.transferCount <= 0 {
+		delete(s.addressLoads, transfer.spec.Address)
 	}
+	return load
 }
 
 // writeQueue implements heap.Interface.
