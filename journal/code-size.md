@@ -1,6 +1,6 @@
 # Size of the product code
 
-Go source outside tests, `internal/bench`, `internal/testing` and `cmd/fedledger-bench` had 69,869 lines, against a limit of 62,000. We expected duplicates and test-only code to explain much of that. They did not: this pass removed 242 lines, and the limit is missed. The growth belongs to features.
+Go source outside tests, `internal/bench`, `internal/testing` and `cmd/fedledger-bench` had 69,869 lines, against a limit of 62,000. We expected duplicates and test-only code to explain much of that. They did not: this pass removed 95 lines, and the limit is missed. The growth belongs to features.
 
 ## Search
 
@@ -17,7 +17,7 @@ We read the commands, `learning`, the unit, the store's queries, repair and publ
 | Change | Lines |
 | --- | --- |
 | Extensible CBOR types derive their field counts, commands share the choice of JSON or text, explorer queries form one table, and unused members are gone | 95 |
-| 25 fragments joined the files of their subjects. That removes only package clauses and imports. | 147 |
+| 25 small files joined their neighbors. Reverted: it removed only package clauses and imports, and mixed subjects. | 147 |
 
 ## Kept
 
