@@ -193,3 +193,37 @@ func TestParallelPackWritesSurvivePowerLoss(t *testing.T) {
 		})
 	}
 }
+
+// The replacement of a corrupt record in an active pack may go to a pack with a lower number.
+func TestCorruptRecordDoesNotShadowItsReplacementInAnEarlierPack(t *testing.T) {
+	for _, sealTime := range []string{"never", "before the replacement", "after the replacement"} {
+		memory := crashfs.New()
+		store := openStore(t, memory)
+		var requests []*writeRequest
+		for index := range byte(2) {
+			content := bytes.Repeat([]byte{index}, minPackWriteSize)
+			requests = append(requests, newWriteRequest(t.Context(), Key{Round: testRound, Unit: protocol.PublicKey{index}, Blob: protocol.HashBytes(content)}, content))
+		}
+		store.writeBatch(requests)
+		key, content := requests[1].key, requests[1].parts[0]
+		file := testutil.RequireValue(memory.OpenReadWrite(testDirectory+(&pack{number: 2, blobSize: len(content)}).formatName(), pebblevfs.WriteCategoryUnspecified))
+		testutil.RequireValue(file.WriteAt([]byte{9}, 1000))
+		testutil.RequireNoError(t, errors.Join(file.Sync(), file.Close()))
+		testchain.RequireCode(t, store.ReadBlob(key, make([]byte, len(content))), protocol.CodeHashMismatch)
+		if sealTime == "before the replacement" {
+			testutil.RequireNoError(t, compactRound(store))
+		}
+		testutil.RequireNoError(t, store.PutBlob(key, content))
+		if sealTime == "after the replacement" {
+			testutil.RequireNoError(t, compactRound(store))
+		}
+		for range 2 {
+			memory = crashfs.Crash(memory)
+			store = openStore(t, memory)
+			for _, request := range requests {
+				testutil.RequireNoError(t, store.ReadBlob(request.key, make([]byte, request.size)))
+			}
+			testutil.RequireNoError(t, compactRound(store))
+		}
+	}
+}
