@@ -71,3 +71,19 @@ Sending an update only to the leader at first was not built, because the other v
 - Nearly half of the patch encoding still ran on request, while the round opened.
 - Each replica is copied into frames and out again, which is 3% of the stores' time.
 - Scrubbing took 4 core-seconds in the stores of a spread round, because its passes over a small disk repeat often.
+
+## Patches, copies and scrubbing
+
+These follow up the list of untried changes, on 8 AMD vCPUs shared with the units. None changes a round's cost beyond the noise. With the first four rows, the stores took
+188, 182 and 179 core-seconds in alternating runs of `compact/unsliced.toml` at a period of 15 s, against 191, 181 and 184. A round cost the depots 43 to 52 against 44 to 57.
+
+| Change | Result | Verdict |
+| --- | --- | --- |
+| [Writing blobs from their segments](packs.md#large-blobs) | Saves memory with large blobs | Kept |
+| A pause of eight times a scrubbing pass, up to `repair_delay` | Scrubbing took 6.9 instead of 10.9 core-seconds in one pair of runs of five minutes. By calculation, 20 GB are read every 80 minutes instead of every 21, so damage is found that much later. | Kept |
+| Skipping the escapes of words without one | 5.0-5.2 instead of 6.1-6.5 ms for a patch of 123 KB, 3.6-3.8 instead of 4.4-4.6 for 360 KB, equal for 637 KB | Not applied |
+| Adding sliced blobs in the order of their slices | 4.2% of a compact profile instead of 4.5 and 4.6% | Not kept |
+| Profile-guided optimization | Stores of `compact.toml`: 154; 150; 156 against 153; 155; 153 | Not kept |
+
+Patches are 19% of the stores' profile in `compact.toml`. I suspected that the cache evicts them, but a log of the encodings showed no repetition: a store prepares about 48 patches
+and encodes 16 to 33 more on request, for bases that the forecast omits. Preparing those would only move the work. Entropy coding is 44% of it, and an FSE encoder of our own was not tried.

@@ -48,12 +48,54 @@ were of different blobs, so that loss arises before the disk.
 - **Only its creator appends to a pack, and not after an error.** Linux marks the pages of a failed fsync as clean, so a later
   success proves nothing. A restarted store writes a blob again before it attests it.
 - **An index file per round, as a cache.** Reading 2,000 headers would cost 2,000 seeks for each check of an old round. A separate
-  index with every batch would double the fsyncs, so it is written when a pack is full and at the cutoff. A crash leaves one pack to
+  index with every batch would double the fsyncs, so it is written when a pack is full and at the cutoff. A crash leaves up to three packs to
   scan. The scan verifies hashes, because a torn copy must not shadow an intact one.
 - **Compaction is another append.** The old pack is removed when none of its records is in use. Moving the last record into a gap
   would copy less, but changes bytes under open readers. Punching holes depends on the filesystem. Compaction runs with
   scrubbing and after a handover, never at the cutoff: on an overloaded disk, it would follow every round.
 - **Old files stay.** A lookup that misses the index tries the old name. A migration would have rewritten terabytes.
+
+## Large blobs
+
+Reference rounds on tmpfs were [slower than in 0.2.0](release-0.3-targets.md#large-blobs-on-saturated-cores). Three things contributed:
+
+- A frame buffer had 32 KiB and a chaining value, which the allocator rounds to 40 KiB. The budget of 96 MiB took 120.
+- Each blob was joined in another pooled buffer, for two batches at a time.
+- One goroutine wrote all packs, with 14 to 21% of the store's CPU time. That alone limits a store to five to seven cores.
+
+Segments now go from their buffers of 32 KiB to the pack. Core-seconds for writing 1 GB of them, three runs on 8 AMD vCPUs:
+
+| Writes | tmpfs | ext4 |
+| --- | --- | --- |
+| One per segment | 0.64-0.75 | 0.78-0.94 |
+| **Through one buffer of 256 KiB** | 0.49-0.60 | 0.39-0.46 |
+| That, at aligned offsets | 0.51-0.58 | 0.30-0.32 |
+
+I expected `pwritev` to win. On an Intel machine it took 2.7 to 2.9 core-seconds on ext4 against 1.0 to 1.1 for the buffer, and gained nothing on tmpfs.
+Alignment would need a buffered writer of our own, for 1.4 core-seconds of a reference round. Reserved extents were not built: slow units would leave holes in the packs.
+
+A batch of at least 6 MiB is also divided among up to three packs, unless the previous batch was slow. `BenchmarkPut` with the buffer and
+the division, before that exception was added, in MB/s. Three alternating runs on 16 shared Intel vCPUs:
+
+| Blobs | tmpfs before | After | ext4 before | After |
+| --- | --- | --- | --- | --- |
+| 2 MB | 1,469; 1,784; 1,561 | 2,625; 3,126; 3,329 | 402; 605; 479 | 1,160; 1,032; 1,066 |
+| 254 KB | 1,695; 1,452; 1,912 | 1,542; 1,447; 1,634 | 649; 794; 776 | 1,012; 941; 927 |
+
+At 125 MB/s the disk had 238 and 241 requests a second for the two sizes, against 220 and 224. Another pair of runs, whose counter other users of the disk share, had 247 and 919 against 341 and 1,275.
+
+Whole rounds gain little on 8 AMD vCPUs, where five writers cannot be the limit. Five rounds of 420 reference updates with two dead depots and
+`memory_limit_mib = 170`, three alternating runs:
+
+| Measure | Before | After |
+| --- | --- | --- |
+| Median transfer time, s | 4.43; 5.03; 5.16 | 4.11; 4.75; 4.51 |
+| Worst transfer time, s | 6.04; 5.42; 5.73 | 5.96; 5.77; 6.04 |
+| Core-seconds of the stores | 196; 206; 207 | 190; 199; 198 |
+| Peak of a store, MiB | 298; 379; 317 | 256; 247; 275 |
+
+The segment buffers alone cut garbage collection from 14.9 to 8.4 core-seconds in one profiled pair. In one full-size run on 16 Intel vCPUs it was 6% of the
+stores' time, against 13% on 32 before. Copying stayed at 8%, because the write buffer replaces the joined blob.
 
 ## Descriptors
 
