@@ -57,6 +57,9 @@ func packCodes(differences, buffer []byte) (codes, escapes []byte) {
 		packed := (incremented&(escapeCode*lowBits) | escapeCode*isEscape) * (1<<18 | 1<<12 | 1<<6 | 1)
 		first, second := byte(packed>>18), byte(packed>>50)
 		binary.LittleEndian.PutUint16(differences[offset/codesPerByte:offset/codesPerByte+2], uint16(first)|uint16(second)<<8)
+		if isEscape == 0 {
+			continue
+		}
 		escapeCount += codeGroups[first].storeEscapes(escapes[escapeCount:escapeCount+codesPerByte], uint32(word))
 		escapeCount += codeGroups[second].storeEscapes(escapes[escapeCount:escapeCount+codesPerByte], uint32(word>>32))
 	}
