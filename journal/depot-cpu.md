@@ -80,7 +80,7 @@ These follow up the list of untried changes, on 8 AMD vCPUs shared with the unit
 | Change | Result | Verdict |
 | --- | --- | --- |
 | [Writing blobs from their segments](packs.md#large-blobs) | Saves memory with large blobs | Kept |
-| A pause of eight times a scrubbing pass, up to `repair_delay` | Scrubbing took 6.9 instead of 10.9 core-seconds in one pair of runs of five minutes. By calculation, 20 GB are read every 80 minutes instead of every 21, so damage is found that much later. | Kept |
+| A pause of eight times a scrubbing pass, up to `repair_delay` | Scrubbing took 6.9 instead of 10.9 core-seconds in one pair of runs of five minutes. By calculation, 20 GB are read every 80 minutes instead of every 21, so damage is found that much later. | Reverted for that reason |
 | Skipping the escapes of words without one | 5.0-5.2 instead of 6.1-6.5 ms for a patch of 123 KB, 3.6-3.8 instead of 4.4-4.6 for 360 KB, equal for 637 KB | Kept |
 | Adding sliced blobs in the order of their slices | 4.2% of a compact profile instead of 4.5 and 4.6% | Not kept |
 | Profile-guided optimization | Stores of `compact.toml`: 154; 150; 156 against 153; 155; 153 | Not kept |

@@ -44,9 +44,6 @@ const (
 	probesPerRepairDelay = 8
 	minProbeInterval     = 100 * time.Millisecond
 	maxProbeInterval     = time.Minute
-	// A complete scrubbing pass delays the next one by scrubPauseFactor times its duration, up to
-	// repair_delay. A small disk would otherwise be read as much as a large one.
-	scrubPauseFactor = 8
 	// peerQueryTimeout limits a request without a blob.
 	peerQueryTimeout = 3 * time.Second
 	// probeTimeout plus the transfer time at minProbeBytesPerSecond limits a probe.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"time"
 
 	"golang.org/x/time/rate"
 
@@ -18,16 +17,14 @@ import (
 
 // scrubContent verifies all retained content, pass after pass. A restart resumes the pass.
 func (r *Repairer) scrubContent(ctx context.Context) {
-	for pause := time.Duration(0); notify.WaitForDuration(ctx, max(pause, r.getProbeInterval())) == nil; {
-		snapshot, startTime := r.config.Mirror.GetSnapshot(), time.Now()
-		pause = 0
+	for notify.WaitForDuration(ctx, r.getProbeInterval()) == nil {
+		state := &r.config.Mirror.GetSnapshot().State
 		r.accessProgress(func(saved *progress) { saved.ScrubRound = max(saved.ScrubRound, r.getFirstRetainedRound()) })
-		err := r.advanceCursor(ctx, &r.progress.ScrubRound, snapshot.State.Round.Number, func(content *roundContent) error {
+		err := r.advanceCursor(ctx, &r.progress.ScrubRound, state.Round.Number, func(content *roundContent) error {
 			r.logFailure(ctx, "scrubbing left a damaged file", r.scrubRound(ctx, content), "round", content.summary.Round)
 			return ctx.Err()
 		})
 		if err == nil {
-			pause = min(scrubPauseFactor*time.Since(startTime), snapshot.Config.Parameters.RepairDelay.ToDuration())
 			r.accessProgress(func(saved *progress) { saved.ScrubRound = 1 })
 			r.metrics.scrubbingPasses.Inc()
 			err = r.deleteLeftoverFiles()
