@@ -54,7 +54,7 @@ func newEntryVerifier(verifiedCount prometheus.Counter) *entryVerifier {
 // verifyEntry is a chain.EntryVerifier for one network.
 func (v *entryVerifier) verifyEntry(networkID protocol.Hash, storeKeys *protocol.DepotKeys, entry *protocol.Entry) error {
 	// The engine gets the same immutable values that a connection has verified, and need not encode them again.
-	if verifiedKeys, _ := v.verifiedValues.Peek(*entry); verifiedKeys == storeKeys {
+	if verifiedKeys, isCached := v.verifiedValues.Peek(*entry); isCached && verifiedKeys == storeKeys {
 		return nil
 	}
 	err := v.verifyOnce(verificationKey{hash: protocol.HashValue(entry), storeKeys: storeKeys}, func() error {

@@ -1,6 +1,7 @@
 package validator
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -23,7 +24,7 @@ func TestVerifierCachesOnlyTheCurrentRound(t *testing.T) {
 			testutil.RequireNoError(t, v.verifier.verifyEntry(ledger.Network.ID, result.Snapshot.StoreKeys, &entry))
 		}
 		v.reportEvents(&engine.Ready{Commits: []engine.Commit{{Result: result, Certificate: &ledger.Blocks[result.Block.Header.Height].Certificate}}})
-		cachedCount := v.verifier.verifications.Len() + v.verifier.knownUpdates.Len()
+		cachedCount := v.verifier.verifications.Len() + v.verifier.verifiedValues.Len() + v.verifier.knownUpdates.Len()
 		testutil.RequireEqual(t, "emptiness of the caches", cachedCount == 0, result.HasOpenedRound)
 	}
 }
@@ -43,4 +44,17 @@ func TestVerifierChecksProposalOncePerSnapshot(t *testing.T) {
 	snapshot.NetworkID = protocol.Hash{} // A second call of CheckProposal would fail.
 	testutil.RequireEqual(t, "code of the second copy", getErrorCode(&snapshot, entry), "")
 	testutil.RequireEqual(t, "code after the commit", getErrorCode(ledger.AppendNext(entry).Snapshot, entry), protocol.CodeProposalReplayed)
+}
+
+func TestVerifierCachesAnUpdateOnlyForTheKeysThatVerifyIt(t *testing.T) {
+	ledger := testchain.NewLedger(testchain.NewFixture(testchain.Options{}))
+	ledger.AppendNext()
+	ledger.AppendRound(5)
+	result := ledger.Results[slices.IndexFunc(ledger.Results, func(result *chain.Result) bool { return len(result.Updates) > 0 })]
+	entry, storeKeys := protocol.Entry{Update: result.Updates[0].Certificate}, result.Snapshot.StoreKeys
+	verifier := newEntryVerifier(prometheus.NewCounter(prometheus.CounterOpts{Name: "unused"}))
+	otherKeys := &result.Snapshot.Validators.Keys
+	for _, keys := range []*protocol.DepotKeys{otherKeys, otherKeys, storeKeys, storeKeys, otherKeys} {
+		testutil.RequireEqual(t, "acceptance", verifier.verifyEntry(ledger.Network.ID, keys, &entry) == nil, keys == storeKeys)
+	}
 }
