@@ -50,7 +50,7 @@ func (a *aggregation) receiveAllAttestations(ctx context.Context, _ *chain.Snaps
 func (a *aggregation) receiveAttestations(ctx context.Context, store peers.Peer) {
 	for failureIndex := 0; ; failureIndex++ {
 		err := a.readAttestationStream(ctx, store)
-		if code := protocol.GetErrorCode(err); code == protocol.CodeInvalidSignature || code == protocol.CodeMalformed {
+		if code := protocol.GetErrorCode(err); code == protocol.CodeInvalidSignature || code == protocol.CodeMalformed || code == protocol.CodeTooLarge {
 			a.metrics.RecordMisbehavior(store.DepotIndex, err.Error())
 			return
 		}
