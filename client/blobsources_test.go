@@ -138,3 +138,19 @@ func TestReaderWaitsForItsOnlyStoreWhileThatIsOverloaded(t *testing.T) {
 		testutil.RequireNoError(t, err)
 	})
 }
+
+func TestReaderOutlastsPausesInTheBodyFromItsOnlyStore(t *testing.T) {
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		network.FinishRounds(1)
+		address := network.Network.Genesis.Depots[0].Endpoints.Stores[0].Address
+		c := openSyncedClient(t, network, client.Options{Mirrors: []string{"https://" + address}, FailoverTimeout: 5 * time.Second})
+		network.Stores[0].SetFault(mockstore.Fault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+			_ = http.NewResponseController(writer).Flush()
+			if notify.WaitForDuration(request.Context(), 25*time.Second) == nil {
+				honest.ServeHTTP(writer, request)
+			}
+		}).RestrictTo("/v1/models/"))
+		_, err := c.GetModel(t.Context(), c.GetView().GetTrainingFile())
+		testutil.RequireNoError(t, err)
+	})
+}

@@ -147,6 +147,8 @@ func (c *Client) newDownloadRequest(path string, urgentRound uint64, store sourc
 	if urgentRound > 0 && c.unitKey != nil && store.depotIndex >= 0 {
 		c.signAsSampledUnit(request.Header, urgentRound, store)
 		request.ResponseTimeout, request.StallTimeout = httpapi.MaxLongPollDuration, slowBodyFactor*c.getFailoverTimeout()
+	} else if c.unitKey == nil && store.depotIndex < 0 { // A busy store pauses a large body for smaller ones, and may be the only source.
+		request.StallTimeout = slowBodyFactor * c.getFailoverTimeout()
 	}
 	return request
 }
