@@ -136,6 +136,13 @@ func TestReaderWaitsForItsOnlyStoreWhileThatIsOverloaded(t *testing.T) {
 		time.AfterFunc(time.Minute, func() { network.Stores[0].SetFault(nil) })
 		_, err := c.GetManifest(t.Context(), 1)
 		testutil.RequireNoError(t, err)
+
+		network.Stores[0].SetFault(mockstore.RefuseWith(protocol.CodeOverloaded))
+		ctx, cancel := context.WithTimeout(t.Context(), 7*time.Minute)
+		defer cancel()
+		_, err = c.GetManifest(ctx, 1)
+		requireClass(t, err, client.ErrUnavailable)
+		testutil.RequireNoError(t, ctx.Err())
 	})
 }
 

@@ -68,7 +68,8 @@ type Options struct {
 	// the round period, from 250 ms to 5 s, and at most 1 s for a receipt.
 	FailoverTimeout time.Duration
 	// RetryDuration is how long a read repeats requests that fail with a retryable error.
-	// The default is 10 s.
+	// The default is 10 s. A read continues while three depots are overloaded, and without
+	// UnitKey for about five minutes while all mirrors are.
 	RetryDuration time.Duration
 }
 

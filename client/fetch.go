@@ -117,6 +117,9 @@ func (c *Client) trySources(ctx context.Context, sources []source, description s
 	})
 }
 
+// maxMirrorOverloadDuration limits the retries of overloaded mirrors, all of which may be hostile.
+const maxMirrorOverloadDuration = 5 * time.Minute
+
 // retryPolicy repeats the sources of one read whose failure may pass, for RetryDuration, and for longer while
 // an honest depot, or every mirror of a reader, says that it is overloaded. Those that sent no bad body are also asked again while a
 // slow source prolongs the read.
@@ -166,7 +169,7 @@ func (p *retryPolicy) recordFailure(failed source, failureIndex int, err error) 
 	p.failures[failed] = p.client.recordFailure(failed, err)
 	overloaded := slices.DeleteFunc(slices.Clone(p.sources), func(other source) bool { return getResponseCode(p.failures[other]) != protocol.CodeOverloaded })
 	hasNoAlternative := p.client.unitKey == nil && len(overloaded) > 0 && len(overloaded) == len(p.client.sources.mirrors)
-	hasTime := !p.isLate.Load() || countGroups(overloaded) >= protocol.WeakQuorum || hasNoAlternative
+	hasTime := !p.isLate.Load() || countGroups(overloaded) >= protocol.WeakQuorum || hasNoAlternative && time.Since(p.startTime) < maxMirrorOverloadDuration
 	switch delay := computeRetryDelay(failureIndex, time.Since(p.startTime)); {
 	case hasTime && isRetryable(err):
 		return delay, true
