@@ -148,14 +148,10 @@ func (r *Race) RecordGrant(now time.Time, sourceID, remainingSize int) (isActive
 		targetRate = min(max(targetRate, r.priorRate/maxSlowdown), r.config.SufficientRate)
 	}
 	minRate := min(targetRate, minRateFraction*r.getReferenceRate(sourceID))
-	// Progress arrives in segments. Each change of the source wastes what is in flight, so the lead doubles
-	// after every three sources, of which one is honest. Without any progress, it then doubles with each source.
+	// Progress arrives in segments. Each change of the source wastes what is in flight, so changes
+	// become rarer once an honest source must have been among them.
 	maxLead := max(r.config.HedgeDelay, r.config.HedgeDelay*3/4+computeDuration(min(remainingSize, protocol.SegmentSize), minRate))
-	doublingCount := (r.activationCount - 1) / protocol.WeakQuorum
-	if !slices.ContainsFunc(r.measurements, func(other measurement) bool { return other.provenRate > 0 }) {
-		doublingCount = max(0, r.activationCount-protocol.WeakQuorum)
-	}
-	maxLead <<= min(doublingCount, maxAskDelayDoublings)
+	maxLead <<= min(max(0, r.activationCount-protocol.WeakQuorum), maxAskDelayDoublings)
 	// Two sources could otherwise replace each other forever, without a result or a timeout.
 	maxLead = min(maxLead, maxLeadFactor*r.config.TargetDuration) << min(max(0, r.alternationCount-maxAskDelayDoublings), maxBackoffDoublings)
 	r.active = &activePeriod{sourceID: sourceID, expectedSize: remainingSize, startTime: now, burstTime: now, dueTime: now.Add(maxLead), minRate: minRate, maxLead: maxLead}
