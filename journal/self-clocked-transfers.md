@@ -131,7 +131,62 @@ shared the link until the deadline. Single runs with links shaped in the process
 The roofline of the last column is 270, because units repeat their uploads. With a period of 10 s and updates that take 0.2 s of the link
 each, no variant saved more than 17 of 60 or more.
 
+## Traces of the last units
+
+Every attempt of a unit was logged, and each store's queues, windows and link every 100 ms. These machines were all AMD EPYC, with five load machines, and were faster
+than those above. Compact runs had periods of 7 to 9 s with the hedge delay and throttling rate of 300 s. Commas separate rounds, and semicolons runs. Changes to the ledger and the packs arrived between runs.
+
+**A slow fsync closed the disk window.** Downloads were not early here: they ended after 23 s, and both directions carried about 120 MB/s. In the slow round, all links instead fell
+to half for three seconds. Each late attestation lowered the window to the backlog that it was draining. That round had no store trace, so the cause is inferred; a test with eight fsyncs of 1.5 s certifies 350 jobs before and 462 after.
+
+| Reference, two throttle | Round time, s |
+| --- | --- |
+| Before | 27.7, 29.1; 27.3, 25.9 |
+| The window starts from the peak backlog of the round | 25.8, 25.3, 25.8, 26.2 |
+| Also the changes below, at 40 s with audits, slower doubling and a `sufficientRate` of 650 KB/s | 26.55, 25.6, 25.9, 25.5, 25.2, 25.2 |
+
+`overload/disk` saved 26 to 59 instead of 19 to 59 in its highest rounds, and `fsync-latency` 251 to 320 instead of 238 to 320, in five runs each. Healthy rounds took 20.3, 19.8 s before and 20.7, 19.3, 20.1 s after, mostly by their number of uploads.
+
+Each row adds to the one above. Single units set these rounds, so most gains show better in the traces than in the totals.
+
+| Change | Sliced, two throttle | Unsliced, two throttle |
+| --- | --- | --- |
+| Start, with a download's rate kept even if its last response was small | 3.3, 3.4, 2.2 | 4.6, 5.0 |
+| The upload starts at the depot that completed the download; 291 instead of 299 KB sent | 2.8, 2.4, 2.4, 3.5, 2.3 | 5.1, 4.9, 4.5, 4.2, 4.4 |
+| A response beside a timely source takes over with its first segment. It was declined, often twice. The last unsliced download ends after 3.2 to 3.4 instead of 3.6 to 4.1 s. | 3.0, 3.0, 2.2, 2.3, 2.2 | 4.7, 4.3, 4.2, 4.2, 4.4 |
+| A holder that still attests ranks before silent ones; an upload's rate counts its unproven segments | 2.2, 2.8, 2.5; 3.2, 2.5, 2.3; 3.4, 3.0, 2.2, 2.1, 2.1; 2.8, 2.3, 2.3 | 4.6, 4.1, 4.3; 4.4, 4.2, 4.7 |
+
+The 3.4 s of the first row was a unit that saw the round late, probably because that run also had the failover timeout of 300 s. With the last row, healthy sliced rounds took 2.0, 2.1, 1.8 s, and stalled ones 3.2, 3.0, 3.0 s.
+
+| Tried | Why it failed |
+| --- | --- |
+| Half the `windowDelay` | Reference 27.0, 27.1, 27.1 s, about 0.7 s more after correcting for the uploads; unsliced 4.4 to 4.8 s. |
+| Twice the `initialCredit` | Healthy reference 21.2, 20.0, 20.6 s. |
+| A hedge delay of 250 ms at any period | Unsliced 4.4 to 4.5 s, with a third more connections. |
+| A lead of half a hedge delay and two segments | Small patches got longer leads: unsliced up to 5.6 s. |
+| A steeper rate or faster estimate above the target delay | Sliced 2.1 to 3.2 s, and no fewer retransmissions. |
+| Every late response must deliver a segment before its takeover | Simulated units of 0.1 to 1 Mbit/s waited 26 instead of 19 s at p99, and wasted a quarter more. |
+| The lead doubles only after every three sources (commit a2446faf) | The worst of nine simulated attacks took 26.9 to 28.8 instead of 27.5 to 42.8 s over nine seeds. But five real cellular rounds of 50 s lost six updates, and five with the faster doubling of uploads none. |
+| The same only for downloads, only on a fast link, or with a doubling per silent source | The simulated worst returned: 42.8, 41.2 and 38.0 s. |
+
+## What each mechanism still pays
+
+Each was disabled alone, in `transfersim` and the tests.
+
+| Mechanism | Without it |
+| --- | --- |
+| An early request after progress | No difference beyond the noise of nine seeds. Deleted. |
+| Rate of a burst; short second result delay; doubling lead | Worst rounds of 5.0 instead of 3.9 s; 6.5 instead of 6.0 s; 37 instead of 28 s |
+| Target duration | Compact rounds gain 0.6 to 1 s, but a cellular unit wastes 90 instead of 35 KB. |
+| Comparison time; partial TLS record; takeover after half a hedge delay | Slow units waste 7 to 28 KB more. |
+| A fourth source after a short attempt | Better without packet loss, for which it exists and which is not simulated. Kept. |
+| Leases; `isSlow`; `maxHolderPause`; early due attestations; twice the lag before a worse spare | Tests of `flow` fail. |
+| Average lag of holders | 55 instead of 46 s at 30 Mbit/s beside late stalls |
+| `minWindowDelayFraction`; shorter selection delay | No loss in the simulation, which has no disks or short periods. Not measured on machines, so kept. |
+
 ## Open
 
+- A unit that meets both hostile depots still loses two hedge delays per transfer, or three for a withheld receipt. The first round of an attack is usually the slowest, because stores have yet to rank the holders.
+- Streams between honest depots sometimes stall for up to 1 s in a compact burst, probably after a lost packet.
 - The client still races with timers, so flow control is far above 2,500 lines. A timer cannot tell a thin depot link from a hostile depot.
 - When honest depots are slow for its first seconds, a download can give a throttling depot its fourth to sixth attempt, whose allowed silence has doubled to over 2 s. On overloaded cores, such downloads took 7 to 14 s.
