@@ -91,13 +91,10 @@ func (s *pollSet) collectHeads(ctx context.Context, first *longPoll) []*candidat
 	queueDuration := min(time.Since(first.startTime), max(0, -c.clock.getTimeUntil(first.head.head.Last.State.Round.OpenTime)))
 	ctx, cancel := context.WithTimeout(ctx, c.getDelayedRaceConfig().HedgeDelay+2*min(queueDuration, c.getFailoverTimeout()))
 	defer cancel()
-	hasHeadOf := func(poll *longPoll) bool {
-		return slices.ContainsFunc(heads, func(head *candidate) bool { return head.source.hasGroupOf(poll.source) })
-	}
 	for range len(s.polls) - 1 {
 		select {
 		case poll := <-s.results:
-			if poll.err == nil && !hasHeadOf(poll) { // A replaced poll may be of the same depot as another.
+			if poll.err == nil {
 				heads = append(heads, poll.head)
 			}
 		case <-ctx.Done():

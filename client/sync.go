@@ -47,7 +47,7 @@ func (c *Client) SyncAll(ctx context.Context) (*SyncResult, error) {
 }
 
 // synchronize advances the view to the largest of at least targetCount heads, if so many are
-// available. They include knownHeads, which are from distinct depots.
+// available. They include the first of knownHeads from each depot.
 func (c *Client) synchronize(ctx context.Context, targetCount int, knownHeads ...*candidate) (*SyncResult, error) {
 	if err := c.viewLock.Acquire(ctx, 1); err != nil {
 		return nil, newCancellationError(ctx, "sync")
@@ -55,6 +55,9 @@ func (c *Client) synchronize(ctx context.Context, targetCount int, knownHeads ..
 	defer c.viewLock.Release(1)
 	m := &comparison{client: c, limits: c.newTimeouts(), base: c.GetView()}
 	for _, head := range knownHeads {
+		if slices.ContainsFunc(m.listHeadSources(), head.source.hasGroupOf) {
+			continue
+		}
 		if err := m.addHead(ctx, head); err != nil {
 			return nil, err
 		}
