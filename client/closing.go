@@ -55,7 +55,7 @@ func (s *submission) adoptClosingHead(ctx context.Context, store source, limits 
 	}
 	defer s.closingLock.Release(1)
 	if !c.GetView().GetRound().IsClosed(round) {
-		_, err = c.synchronize(ctx, 1, head)
+		_, err = c.synchronize(ctx, head, 1)
 	}
 	return err
 }

@@ -8,10 +8,8 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/http"
-	"net/http/httptrace"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
@@ -26,8 +24,6 @@ type longPoll struct {
 	// isFailover is set if the poll started because one or two earlier ones were overdue.
 	isFailover bool
 	cancel     context.CancelFunc
-	// isInHandshake is set while the store has accepted the connection, but not completed TLS.
-	isInHandshake atomic.Bool
 	// ended is closed once head or err is set.
 	ended chan struct{}
 	head  *candidate
@@ -53,11 +49,11 @@ type pollSet struct {
 	isFailover bool
 }
 
-// pollSources returns heads with a round number above afterRound, or nil if every source has
+// pollSources returns a head with a round number above afterRound, or nil if every source has
 // failed or ctx has ended. While that round is overdue, it adds a long poll after each failover
 // timeout and keeps the latest three, of which at least one goes to an honest depot. A unit of the
 // next sample, and a client that is no unit, opens those three before the round is due.
-func (c *Client) pollSources(ctx context.Context, afterRound uint64) (heads []*candidate) {
+func (c *Client) pollSources(ctx context.Context, afterRound uint64) *candidate {
 	set := &pollSet{
 		client: c, afterRound: afterRound, results: make(chan *longPoll), decided: make(chan struct{}),
 		idleSources: c.listSourcesForRound(afterRound + 1), hedgeInterval: c.getFailoverTimeout(),
@@ -68,39 +64,14 @@ func (c *Client) pollSources(ctx context.Context, afterRound uint64) (heads []*c
 	set.stop = stop
 	isSampledNext := c.isSampledNext()
 	keepPolls := context.AfterFunc(ctx, stop)
-	if first := set.waitForAnswer(pollContext, isSampledNext); first != nil {
-		heads = set.collectHeads(pollContext, first)
-	}
+	head := set.waitForHead(pollContext, isSampledNext)
 	close(set.decided)
-	if keepPolls() && heads != nil && isSampledNext {
+	if keepPolls() && head != nil && isSampledNext {
 		c.replaceOpeningPolls(set)
 	} else {
 		set.stopPolls()
 	}
-	return heads
-}
-
-// collectHeads returns the head of first. If that needs a comparison, a unit adds those of the other polls,
-// because a further request to their depots would need a handshake. As in fetchHeads, they are late only in
-// relation to the time for which first has waited at its store.
-func (s *pollSet) collectHeads(ctx context.Context, first *longPoll) []*candidate {
-	c, heads := s.client, []*candidate{first.head}
-	if c.unitKey == nil || !c.mayBeStale(first.head) && !c.needsComparison(c.GetView(), first.head.head) {
-		return heads
-	}
-	queueDuration := min(time.Since(first.startTime), max(0, -c.clock.getTimeUntil(first.head.head.Last.State.Round.OpenTime)))
-	ctx, cancel := context.WithTimeout(ctx, c.getDelayedRaceConfig().HedgeDelay+2*min(queueDuration, c.getFailoverTimeout()))
-	defer cancel()
-	for range len(s.polls) - 1 {
-		select {
-		case poll := <-s.results:
-			if poll.err == nil {
-				heads = append(heads, poll.head)
-			}
-		case <-ctx.Done():
-		}
-	}
-	return heads
+	return head
 }
 
 func (s *pollSet) stopPolls() {
@@ -108,7 +79,7 @@ func (s *pollSet) stopPolls() {
 	s.requests.Wait()
 }
 
-func (s *pollSet) waitForAnswer(ctx context.Context, isSampledNext bool) *longPoll {
+func (s *pollSet) waitForHead(ctx context.Context, isSampledNext bool) *candidate {
 	c, failures, sourceCount := s.client, map[source]error{}, len(s.idleSources)
 	roundDelay, timeout := c.estimateTimeUntilRound(s.afterRound), c.getFailoverTimeout()
 	hedgeDelay := roundDelay + timeout
@@ -120,12 +91,12 @@ func (s *pollSet) waitForAnswer(ctx context.Context, isSampledNext bool) *longPo
 		earlyPollTimer = time.After(roundDelay - timeout/2 - rand.N(timeout/2+1))
 	}
 	for minPollCount, hedgeTimer := 1, time.After(hedgeDelay); len(s.polls) > 0 || len(s.idleSources) > 0; {
-		s.startPolls(ctx, min(max(minPollCount, len(s.polls)+1), protocol.WeakQuorum))
+		s.startPolls(ctx, max(minPollCount, len(s.polls)+1))
 		select {
 		case poll := <-s.results:
 			if poll.err == nil {
 				c.penalizeOvertakenPolls(s.polls, poll)
-				return poll
+				return poll.head
 			}
 			failures[poll.source], s.failedSources = c.recordFailure(poll.source, poll.err), append(s.failedSources, poll.source)
 			// A depot that has missed an upgrade holds its poll forever.
@@ -146,21 +117,17 @@ func (s *pollSet) waitForAnswer(ctx context.Context, isSampledNext bool) *longPo
 }
 
 // prepareHedge lets the failed sources be asked again, and ends the oldest of three polls. The open
-// polls may be hostile, or silent since a power loss. While a handshake is pending, a replacement would only
-// add another to the queues of busy stores.
+// polls may be hostile, or silent since a power loss.
 func (s *pollSet) prepareHedge() {
 	s.isFailover = len(s.polls) < protocol.WeakQuorum
 	if s.isFailover && s.findNextSource() < 0 {
 		s.hedgeInterval = min(2*s.hedgeInterval, s.client.getMaxOutageBackoff())
 	}
 	s.idleSources, s.failedSources = append(s.idleSources, s.failedSources...), nil
-	if s.isFailover || len(s.idleSources) == 0 {
-		return
-	}
-	s.hedgeInterval = min(2*s.hedgeInterval, maxWaitBackoff)
-	if !slices.ContainsFunc(s.polls, func(poll *longPoll) bool { return poll.isInHandshake.Load() }) {
+	if !s.isFailover && len(s.idleSources) > 0 {
 		s.polls[0].cancel()
 		s.polls, s.idleSources = s.polls[1:], append(s.idleSources, s.polls[0].source)
+		s.hedgeInterval = min(2*s.hedgeInterval, maxWaitBackoff)
 	}
 }
 
@@ -179,7 +146,7 @@ func (s *pollSet) startPolls(ctx context.Context, pollCount int) {
 		s.polls, s.idleSources = append(s.polls, poll), slices.Delete(s.idleSources, index, index+1)
 		s.requests.Go(func() {
 			defer cancel()
-			poll.head, poll.err = s.client.pollSource(ctx, poll, s.afterRound)
+			poll.head, poll.err = s.client.pollSource(ctx, poll.source, s.afterRound)
 			close(poll.ended)
 			if ctx.Err() != nil {
 				return
@@ -206,26 +173,22 @@ func (c *Client) listSourcesForRound(round uint64) []source {
 func (c *Client) estimateTimeUntilRound(afterRound uint64) time.Duration {
 	round := c.GetView().GetRound()
 	periodCount := min(max(afterRound, round.Number)-round.Number, 1024)
-	return max(0, c.clock.getTimeUntil(round.Deadline)+time.Duration(periodCount)*c.getRoundPeriod())
+	return max(0, c.clock.getTimeUntil(round.Deadline)) + time.Duration(periodCount)*c.getRoundPeriod()
 }
 
-// pollSource repeats a long poll for as long as its source holds it open for a plausible time.
+// pollSource repeats a long poll for as long as source holds it open for a plausible time.
 //
 // A carrier may drop an idle connection without notice. So a long wait gets a new connection shortly
-// before the round is due, and the loss of the old one is no failure of the source.
-func (c *Client) pollSource(ctx context.Context, poll *longPoll, afterRound uint64) (*candidate, error) {
-	source, limits, header := poll.source, c.newTimeouts(), http.Header{}
+// before the round is due, and the loss of the old one is no failure of source.
+func (c *Client) pollSource(ctx context.Context, source source, afterRound uint64) (*candidate, error) {
+	limits, header := c.newTimeouts(), http.Header{}
 	if c.isSampledNext() && source.depotIndex >= 0 {
 		c.signAsSampledUnit(header, afterRound+1, source)
 	}
 	for {
 		renewalDelay := c.computeRenewalDelay(afterRound)
 		startTime := time.Now()
-		var hasConnection atomic.Bool // The request may get another connection before its own dial completes.
-		pollContext, cancel := context.WithTimeout(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-			TLSHandshakeStart: func() { poll.isInHandshake.Store(!hasConnection.Load()) },
-			GotConn:           func(httptrace.GotConnInfo) { hasConnection.Store(true); poll.isInHandshake.Store(false) },
-		}), renewalDelay)
+		pollContext, cancel := context.WithTimeout(ctx, renewalDelay)
 		head, err := c.fetchHead(pollContext, source, limits, transport.Request{
 			Path: fmt.Sprintf("%s?%s=%d&%s=%d", httpapi.PathHead, httpapi.QueryAfterRound, afterRound,
 				httpapi.QueryKnownSize, c.GetView().Checkpoint.Checkpoint.Size),
@@ -240,7 +203,7 @@ func (c *Client) pollSource(ctx context.Context, poll *longPoll, afterRound uint
 		}
 		// The response may be what was lost, after an abandoned round, so the next poll starts at once.
 		isEarly := time.Since(startTime) < min(renewalDelay, idleTimeoutFactor*limits.stall, httpapi.MaxLongPollDuration/2)
-		if isEarly || poll.isInHandshake.Load() || ctx.Err() != nil || errors.Is(err, ErrVerification) || protocol.GetNewerVersion(err) > 0 {
+		if isEarly || ctx.Err() != nil || errors.Is(err, ErrVerification) || protocol.GetNewerVersion(err) > 0 {
 			return nil, err
 		}
 	}

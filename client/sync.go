@@ -38,35 +38,32 @@ type SyncResult struct {
 // Sync reads no blocks. Only package audit detects an invalid entry in a new block that five
 // validators signed.
 func (c *Client) Sync(ctx context.Context) (*SyncResult, error) {
-	return c.synchronize(ctx, protocol.WeakQuorum)
+	return c.synchronize(ctx, nil, protocol.WeakQuorum)
 }
 
 // SyncAll is Sync with a comparison of every reachable depot or mirror.
 func (c *Client) SyncAll(ctx context.Context) (*SyncResult, error) {
-	return c.synchronize(ctx, allSourcesCount)
+	return c.synchronize(ctx, nil, allSourcesCount)
 }
 
 // synchronize advances the view to the largest of at least targetCount heads, if so many are
-// available. They include the first of knownHeads from each depot.
-func (c *Client) synchronize(ctx context.Context, targetCount int, knownHeads ...*candidate) (*SyncResult, error) {
+// available. The first of them is knownHead, unless that is nil.
+func (c *Client) synchronize(ctx context.Context, knownHead *candidate, targetCount int) (*SyncResult, error) {
 	if err := c.viewLock.Acquire(ctx, 1); err != nil {
 		return nil, newCancellationError(ctx, "sync")
 	}
 	defer c.viewLock.Release(1)
 	m := &comparison{client: c, limits: c.newTimeouts(), base: c.GetView()}
-	for _, head := range knownHeads {
-		if slices.ContainsFunc(m.listHeadSources(), head.source.hasGroupOf) {
-			continue
-		}
-		if err := m.addHead(ctx, head); err != nil {
+	if knownHead != nil {
+		if err := m.addHead(ctx, knownHead); err != nil {
 			return nil, err
 		}
-	}
-	if err := m.linkHeads(ctx); err != nil {
-		return nil, err
-	}
-	if len(m.heads) == 0 || c.needsComparison(m.base, m.heads[0].head) {
-		targetCount = max(targetCount, protocol.WeakQuorum)
+		if err := m.linkHeads(ctx); err != nil {
+			return nil, err
+		}
+		if len(m.heads) == 0 || c.needsComparison(m.base, knownHead.head) {
+			targetCount = protocol.WeakQuorum
+		}
 	}
 	if len(m.heads) < targetCount {
 		if err := c.compareSources(ctx, m, targetCount); err != nil {

@@ -66,27 +66,27 @@ func (c *Client) syncNextRound(ctx context.Context, afterRound uint64) (*SyncRes
 	if _, isClockSet := c.clock.estimateTime(time.Now()); !isClockSet {
 		return c.Sync(ctx)
 	}
-	heads := c.pollSources(ctx, afterRound)
-	if heads == nil {
+	head := c.pollSources(ctx, afterRound)
+	if head == nil {
 		result, err := c.Sync(ctx)
 		if err == nil && result.View.GetRound().Number <= afterRound {
 			_ = notify.WaitForDuration(ctx, computeBackoff(16, c.getFailoverTimeout()))
 		}
 		return result, err
 	}
-	result, err := c.adoptNewRound(ctx, heads...)
+	result, err := c.adoptNewRound(ctx, head)
 	if err == nil {
 		c.checkInClock.copyEstimate(&c.clock)
 	}
 	return result, err
 }
 
-// adoptNewRound advances the view to the largest of heads, or further if the first may be stale.
-func (c *Client) adoptNewRound(ctx context.Context, heads ...*candidate) (*SyncResult, error) {
-	if c.mayBeStale(heads[0]) {
-		return c.synchronize(ctx, protocol.WeakQuorum, heads...)
+// adoptNewRound advances the view to head, or further if head may be stale.
+func (c *Client) adoptNewRound(ctx context.Context, head *candidate) (*SyncResult, error) {
+	if c.mayBeStale(head) {
+		return c.synchronize(ctx, head, protocol.WeakQuorum)
 	}
-	return c.synchronize(ctx, 1, heads...)
+	return c.synchronize(ctx, head, 1)
 }
 
 // mayBeStale reports whether head arrived much later than its block, so that its round may not be the latest.

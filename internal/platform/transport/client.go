@@ -53,8 +53,7 @@ type Request struct {
 	// Time spent inside Body, or between reads of the response, does not count.
 	StallTimeout time.Duration
 	// ResponseTimeout limits the time from the end of the request to the response header.
-	// The default is StallTimeout; a long poll needs more. With ClientOptions.GetRedialBackoff, a longer
-	// one also applies to the handshake, which waits in a queue of a busy server as well.
+	// The default is StallTimeout; a long poll needs more.
 	ResponseTimeout time.Duration
 }
 
@@ -144,9 +143,6 @@ func (c *Client) newTransport(serverKey protocol.PublicKey, serverName string) *
 				connection = newClientSocket(connection)
 			}
 			if err == nil && isTLS {
-				if c.options.GetRedialBackoff != nil && getDemand(ctx).Err() == nil {
-					httptrace.ContextClientTrace(ctx).TLSHandshakeStart()
-				}
 				connection, err = startTLS(ctx, connection, selectConfig(address))
 			}
 			if err != nil && ctx.Err() != nil {
@@ -225,8 +221,7 @@ func (c *Client) roundTrip(ctx context.Context, target Target, request *Request)
 		ctx = httptrace.WithClientTrace(ctx, segments.newTrace(ctx))
 	}
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-		GotConn:           func(httptrace.GotConnInfo) { monitor.restartTimer(phaseRequest, stallTimeout) },
-		TLSHandshakeStart: func() { monitor.restartTimer(phaseRequest, max(request.ResponseTimeout, stallTimeout)) },
+		GotConn: func(httptrace.GotConnInfo) { monitor.restartTimer(phaseRequest, stallTimeout) },
 		WroteRequest: func(httptrace.WroteRequestInfo) {
 			monitor.restartTimer(phaseRequest, cmp.Or(request.ResponseTimeout, stallTimeout))
 		},
