@@ -93,13 +93,44 @@ Shares refer to the higher peak of each pair of runs.
 | descriptors | 800 / 974 | 14-39% | 98-100% | 0% | 100% |
 | descriptors, hostile | 603 / 800 | 19-29% | 77-81% | 0% | 100% |
 
+## Saturated cores
+
+The guess that handshakes dominate `cpu-short` was wrong: since their admission they take 7 to 12% of the stores' profile, and
+no other part takes more than 14%. At the connection limit they did multiply. A full listener evicted idle connections first and
+at any rate, so a head, its proof, the summaries and the download each cost a handshake: 13,341 in a round that saved 20 updates.
+
+Now a connection counts as in use until it has been idle for an eviction cycle, which lasts 2 s, and a unit abandons a slow
+handshake that no request needs. Old and new ran side by side on 8-core AMD EPYC machines, with all processes of a run on the
+stated cores. *New* also had the polls of 7f2c8dc8, which were then removed.
+
+| `descriptors` | Old: of 800 | Of 2,000 | Next 100 | New: of 800 | Of 2,000 | Next 100 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 4 cores | 611, 722 | 481, 535 | 100, 100 | 800, 800 | 517, 571 | 100, 100 |
+| 4 cores, hostile | 800 | 612 | 100 | 767 | 743 | 100 |
+| 3 cores | 535, 403, 407 | 265, 333, 406 | 0, 0, 1 | 567, 762, 494 | 519, 549, 448 | 100, 100, 100 |
+| 2 cores | 210 | 10 | 0, then 0 | 344 | 127 | 3, then 100 |
+| 3 cores, final code | | | | 720, 569 | 480, 521 | 100, 100 |
+| The same on another machine | | | | 394, 366 | 346, 260 | 23, 13 |
+
+Abandoning handshakes by itself saved 800 and 517 instead of 548 and 382, in one pair.
+
+| Failed | Result |
+| --- | --- |
+| Polls wait for queued handshakes, and all their heads count in a comparison (7f2c8dc8) | A fifth fewer requests, but `cpu-short` saved 209-414 instead of 255-383, and then 68, 83, 89 instead of 76, 89, 100 of 125. Runs at different times had suggested a gain of 40%, which runs side by side did not confirm. |
+| Polls of the latest round first; one handshake per request while polls wait | Within the noise |
+| An ALPN value with which idle units let other handshakes go first | `restart`: 707 instead of 414 after the outage, but in a round of 11.9 instead of 10.5 s; 564 and 559 after the partition. No change in `check-in-herd`. |
+| A batch is late after 8 instead of 20 ms | `restart` on four cores recovers in the second round (873-1,000 instead of 427-586), but not in the first (305-758). `compact.toml` on eight shared cores took 4.6, 3.8, 3.4 instead of 3.6, 3.7, 3.3 s. |
+| Skipping the backlog only after 10 or 30 s; a cycle of 5 s | Five of six runs fell behind their schedule. The new connections of peers wait in that backlog too. |
+| Weighting the eviction by age | Within the noise |
+
 ## Open causes
 
 - The peak of `disk` borrows time: after an idle round it has 10 s, and after a full one 8 s, because the model files
   share the disk. About 64 updates fit then.
-- In `cpu-short`, the handshakes of the overloaded rounds still drain during the next normal one. Each unit that missed a round
-  needs the heads of three depots, and a store cannot tell its handshakes from those of a sampled unit.
-- `descriptors` still collapses on four busy cores that the units share with the depots: 162 of 2,000, then 0 and 1 of 100.
+- In `cpu-short`, the 2,200 units that missed rounds catch up during the next normal one, with about 4,500 handshakes and 11,000
+  requests. All of them are sampled, so no hint can tell them from the units that will upload.
+- `descriptors` still collapses on two cores that the units share with the depots, and on three slow ones.
+- `restart` passes on six shared cores, and misses its target on four, where a healthy round needs 9 to 12 s.
 - In `link`, audits outlast the retention of two rounds and blob probes get status 503, because readers keep only a few
   percent of a saturated link. 0.2.0 fails those audits too.
 - A thin link needs one round to learn its windows: a first round saves about 170 of 230, and 230 with 0.2.0.
