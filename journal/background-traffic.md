@@ -121,6 +121,6 @@ At 10 Mbit/s, all 10 failed probes before and all 11 after are final probes of m
 | Readers also yield whenever the round uses a quarter of the link. Two rounds of 400 units at 200 Mbit/s beside an audit, two depots down, s | 30.0, 29.5 | 29.4, 29.9 |
 | 32 instead of 12 replica streams per store. Transfer time of the lossy round of 600 units, s | 48.5; 55.7; 49.7; 47.4 | 48.4; 49.1 |
 
-Those two rounds took 29.7 and 29.4 s without an audit beside them, and 30.3 and 29.3 s before the queue. Other traffic than the round's was 4.2 to 4.5% of the bytes beside an audit, and 0.9% without. With two throttling depots, single rounds varied too much to compare: 33.5; 36.1 s beside an audit, 30.4 s with the first option, and 36.5 s without an audit, against 29.4 and 31.5 s before the queue.
+Those two rounds took 29.7 and 29.4 s without an audit beside them, and 30.3 and 29.3 s before the queue. Other traffic than the round's was 4.2 to 4.5% of the bytes beside an audit, and 0.9% without. With two throttling depots, single rounds varied too much to compare: 33.5; 36.1; 35.4; 36.5 s beside an audit, against 29.4; 33.3; 37.3 s before the queue, and 30.4 s with the first option. Without an audit, they took 36.5 s, and 31.5 s before.
 
 In the lossy round, the estimated capacity was mostly above the link's and the queue short, so the rate controller is not its limit. In good runs, the incoming links carried 22 to 24 of 25 MB/s.
