@@ -1,7 +1,7 @@
 # The independent promise check of release 0.3
 
-Three passes checked the [promises](../docs/guarantees.md), each by a model that wrote none of the code. None found a
-broken promise. The first two found rounds that save less than their scenarios require. Recovery from CPU overload is still slow.
+Four passes checked the [promises](../docs/guarantees.md), each by a model that wrote none of the code. None found a
+broken promise. All but the third found rounds that save less than their scenarios require. Recovery from CPU overload is still slow.
 
 ## First pass, before the overload changes
 
@@ -81,3 +81,73 @@ and reported no violation, and all 118 rounds passed their audits. Each run had 
 
 The last three reuse fault schedules of the second pass, without hostile depots, and require no saved fraction.
 This pass did not run `cpu-short` or separate machines, and did not measure what the limit on write batches costs in throughput.
+
+## Fourth pass, at 56853684
+
+Reading the changes since 2172ff34 found no safety hole. They include parallel packs, buffers shared with the disk writer, the validator's cache,
+the readers' queue and attestation streams. The tests detected six of nine seeded bugs. These findings are fixed:
+
+- No test failed if the validator cached an invalid update, or ignored the store keys of a cached one. Since 16fed06d both fail.
+- No test failed if one depot counted twice among three compared heads. 8f22f2e2 removed that path.
+- A reader retried its only mirror forever if that claimed overload (8bd3c9e6).
+- An oversized attestation frame was retried every second, and each attempt kept its connection (177ee237).
+
+91 completed runs recorded 121,895 receipts and read 365,124 replicas again. The checker recomputed 1,281 models and reported no violation,
+and all 1,420 rounds passed their audits. Five further runs stalled, and their histories were not checked. Each virtual machine had 8 AMD vCPUs.
+
+| Scenario | Seeds | Runs | Failed | Updates saved |
+| --- | --- | --- | --- | --- |
+| `byzantine` and all of `faults/` except `soak` | 9401, 9402 | 28 | 0 | |
+| `soak` | 9401 | 1 | 0 | 99.1% in 500 rounds, none void |
+| `generate` | 960001-960023 | 23 | 0 | |
+| `generate` | 960024 | 11 | 5 | See the findings |
+| Blobs of 2 MB; all stores lose power twice | 9401, 9402 | 4 | 0 | 157-187 of 200, a fifth of which finish in the last 0.5 s |
+| Disk overload | 9401, 9402 | 4 | 0 | 21-66 of 800 per round, then 39-40 of 40 |
+| CPU overload, with 50,000 parameters | 9401, 9402 | 4 | 0 | 159-484 of 5,000 per round, then 59-85, 83-125 and 125 of 125 |
+| Fsyncs of 0.2 s | 9401, 9402 | 4 | 0 | 84-320 of 320, then 40 of 40 |
+| `overload/candidate-herd` | 9401-9403 | 3 | 0 | All |
+| `overload/restart` twice, `check-in-herd` and `fsync-latency` | 9401, 9402 | 4 | 0 | All in each round that must aggregate |
+| `overload/descriptors` | 9401 | 4 | 1 | 774 of 800 in one round of the first run; otherwise all |
+| `overload/disk` | 9401 | 3 | 3 | 52-61 under overload, with a peak of 71-72 |
+| `overload/cpu-short` | 9401 | 1 | 1 | 167-225 of 1,000 or more, with a peak of 382; then 84 and 125 of 125 |
+| Seven machines with real power loss; updates of 32 KB and of 2 MB | 9411, 9412 | 2 | 0 | 91.9% and 87.6% |
+
+The rows from 2 MB to the fsyncs require no saved fraction, and half of their runs have two hostile depots.
+On the seven machines, one and then two more lost power, and 20 s later all seven; that round saved 17% and 10%, and the next was skipped.
+Then two lost power, and twice more all seven within 2 s. Afterwards, audits from the genesis verified every blob.
+
+### Findings
+
+- **Seed 960024 can stall permanently**, also at 2172ff34 (5 of 10 runs). One validator is restored from a backup while two others rotate their keys.
+  Two hostile validators with `flood_peers` sign votes that their own logs lack. A restart response shows them those votes, so they abstain, even after their fault ends.
+  That is the [documented stall](../docs/consensus.md#when-three-validators-abstain) of one lost disk and two hostile depots, but the generated scenario expects progress. It is not fixed.
+- **`disk`, `cpu-short` and once `descriptors` miss their limits.** In alternating runs, 2172ff34 also failed `disk` three times (51-63, with a peak of 73), and passed `descriptors` three times.
+
+### Compatibility and heavy clients
+
+`TestExternalUpgradeFromSecondRelease` passed with the real binary of 591f6ec, and with 402 units instead of 42. New units trained on old depots, and old units on new depots
+until the activation under load. Both auditors verified the network from the genesis, and the Go auditor also through each store alone.
+
+Beside each heavy client, every upload was saved and the audit passed. Each case ran once, on a loopback network.
+
+| One client address | Cost at one store |
+| --- | --- |
+| 5,000 long polls with 2,600 headers each | 457 MiB instead of 120, and 1.7 cores |
+| 10,236 model reads that never read, over seven stores with 4,096 descriptors | 304 MiB and 1,647 descriptors |
+| 64 connections per store that repeat requests of 14 KB, at 30 Mbit/s | Last receipt after 7.7 s; 5.6 to 8.4 s without |
+| Ranges, fleet queries, keep-alive records, patches, CSV files, searches or heads | At most 1.05 cores and 319 MiB |
+
+### Changed tests
+
+No scenario file changed, and no limit or seed of a fault test.
+
+- 88547dc5 is as strict. A node registers for the signal before its first read, and restarts hold the mutex under which conditions change, so none is missed.
+  A killed process is still down for its whole stated duration, but no longer for the time of its exit in addition.
+- The `slowDisk` fixture of a57ad45a keeps its rate and limits, and detects both unbounded batches and batches of one blob.
+- Three tests follow the design. An idle connection is evicted first only after 2 s. The listener's expected time doubles with `evictionCycleDuration`.
+  The test of a download's takeover checks its delay, and no longer that an earlier grant is refused.
+
+### Not checked
+
+- The checker recomputed no model of 2,000,000 parameters; the audits did. Full-size scenarios, and `cpu`, `disk-requests`, `link`, `memory`, `one-core-burst` and `two-cores` of `overload/`, did not run.
+- Seven attempts failed in their setup and were run again: two for ports in the ephemeral range, four for disk space, and `soak` for a timeout of the script after 400 rounds.
