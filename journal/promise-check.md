@@ -121,6 +121,7 @@ Then two lost power, and twice more all seven within 2 s. Afterwards, audits fro
 - **Seed 960024 can stall permanently**, also at 2172ff34 (5 of 10 runs). One validator is restored from a backup while two others rotate their keys.
   Two hostile validators with `flood_peers` sign votes that their own logs lack. A restart response shows them those votes, so they abstain, even after their fault ends.
   That is the [documented stall](../docs/consensus.md#when-three-validators-abstain) of one lost disk and two hostile depots, but the generated scenario expects progress. It is not fixed.
+  Without `flood_peers`, ten further runs passed; the totals omit them.
 - **`disk`, `cpu-short` and once `descriptors` miss their limits.** In alternating runs, 2172ff34 also failed `disk` three times (51-63, with a peak of 73), and passed `descriptors` three times.
 
 ### Compatibility and heavy clients
