@@ -24,7 +24,8 @@ I expected the throttles to mistake other processes' load for their own. Without
 a validator's trace showed blocks of 0.2 to 0.8 s, without failed views. The profile of the first rounds is flat: TLS handshakes 11%, the scheduler 10%, the runtime's monitor
 thread 6%, page faults 6% and the signature tables 4%. A run made 71,000 probes and about 55,000 connections, two thirds of them by clients, and 5,900 for attestation streams.
 
-So the changes save a tenth of the CPU time, and eleven networks still need more than 16 of these cores.
+Eleven networks still need more than 16 of these cores. On 24, three alternating runs passed before and after, with 1,054; 1,083; 1,093 and 1,014; 1,020; 1,005 core-seconds.
+Beside the other external tests on 32 cores, the final code passed seven of seven runs. A gain of 6% does not rule out the earlier failures on a busier host.
 
 ## The ledger's share of a round
 

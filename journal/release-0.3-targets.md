@@ -1,7 +1,60 @@
 # Targets of release 0.3
 
-[performance.md](../docs/performance.md) has the methods. Commas separate rounds, and semicolons runs. Runs on separate machines are single
-runs of 79fbcb1f, and those on one machine alternate 919d1086 with 0.2.0, unless stated. Two product changes followed both: 27caf46a and c363b64a, [below](#the-last-two-changes).
+[performance.md](../docs/performance.md) has the methods. Commas separate rounds, and semicolons runs.
+
+## Final code
+
+These runs are of 9d648f3f. Those on one machine alternate with 0.2.0.
+
+| Target | Result | Verdict |
+| --- | --- | --- |
+| Reference, two hostile, worst of 20 at 40 s: 26.5 s | 27.8, 27.4, 27.4, 26.3, 27.4, 27.0, 26.9, 27.1, 27.2, 27.0, 27.4, 27.4, 26.5, 27.3, 28.1, 28.7, 27.6, 28.1, 29.0, 28.9. One unit missed the second round. Publication mostly took 1.1 to 1.8 s, because its reader was also auditing. At 300 s: 31.07, 27.22, 27.11; 27.23, 25.89, 25.85. The first of those runs had much steal time, and one download set its first round. | Missed |
+| Reference, healthy: 19.5 s | 20.11, 19.62, 19.75 | Missed |
+| Unsliced at 300 s: 4.3 s | 4.77, 4.50, 4.59 | Missed |
+| Two cores per depot: 5 s | 1.86; 3.27; 1.70. 0.2.0: 2.95; 15.81; 2.30. The second runs had 8 and 28% steal. | Measured only healthy and on one machine |
+| Machines with two cores: 10 s | 11.04, 11.37, 9.44; sliced 5.44, 4.44, 4.75 | Missed; the earlier build met it on other machines |
+| Overload: 85% of the peak, then 99% | [Below](#overload-on-three-machines) | Met for descriptors and healthy links |
+| After a restart or partition: 99% | 1,000 of 1,000 after eight of nine faults; 909 once on the slowest machine | Met on two of three machines |
+| Lossy links: 143 s, audit 45 s | 190.2; 190.8 s, and audits of 35.8; 35.0 s, emulated | Missed; met for the audit |
+| A third of the CPU | Unsliced burst 59 (51-84) against 76 (68-108) core-seconds. Spread was not repeated. | Missed |
+| Reference, tmpfs, two dead: 3.8 s | 7.82, 6.16, 6.09; 8.07, 5.63, 5.98; 7.60, 5.75, 5.99. 0.2.0: 10.61, 7.95, 5.01; 6.01, 4.54, 4.49; 6.36, 4.51, 4.41 | Missed, and **slower than 0.2.0** |
+| Failures at the peak: 25.0 and 5.0 s | Killed, paused, cut off: reference 23.21; 23.66; 23.58, unsliced 4.63; 4.89; 8.05 | Met, except for the unsliced partition, whose cause is unknown |
+| Unequal links, readers and slow units no worse | 34.54, 32.30, 32.73 s; beside readers 22.43, 21.66 s; 1,381 of 1,381 cellular updates saved | No loss against the [earlier figures](figures-before-0.3.md), which were emulated |
+| Nothing else gets worse | A unit moves 4.20 to 4.23 instead of 4.17 MB beside hostile depots. Commit bursts, p99: 217 to 241 against 166 to 183 ms for 1,400, and 1.29 to 1.33 against 1.04 to 1.07 s for 14,000. An audit on loopback takes 4.5 instead of 1.2 s, which matches the limit of 128 MiB/s per address and store. | Missed |
+| Compact: 2.0 s hostile, 1.5 s healthy | At 300 s: 3.55, 2.36, 2.52 and 2.13, 2.21, 2.04. Stalling at 8 s: 2.56, 2.48, 2.51. Cold fleet: 6.18, 6.00, 6.11 | Missed |
+| 100 rounds at 4 s | All updates saved, in 2.14 to 3.64 s. The first audits took about 1.1 s. Once they reached into the next round they took 3 to 6 s, and 19 expired. | Missed for the audits |
+| 62,000 lines of product code | 70,207; see [code-size.md](code-size.md) | Missed |
+
+The other targets were not measured again, and are in the tables of the earlier builds. Flow control has not shrunk since.
+
+The lossy round had taken 151 s in a single earlier run, so I suspected a regression. With 1,100 sampled units, on a machine each, 2172ff34 took 83; 89; 85; 81 s and the final code 94; 84; 82 s.
+Without its changes to the race, the holders or the transport, it took 82; 85 s, 86; 82; 116 s and 80; 82; 82 s.
+At full size, with three runs at a time on 32 Intel vCPUs, 2172ff34 took 205; 168 s and the final code 161; 165 s, or 163 and 168 s without the first two changes.
+The last 1% of the units added 40 s to the run of 205 s. So no regression showed, but the runs of 190 s are unexplained.
+
+### Overload on three machines
+
+Updates saved in the rounds above the capacity, and after the bar in the next normal round. 0.2.0 was not run again; [it fell to zero](overload-scenarios.md#results).
+
+| Scenario | Machine 1 | Machine 2 | Machine 3 |
+| --- | --- | --- | --- |
+| `cpu-short`, then of 125 | 280-412 / 96 | 279-435 / 84 | 88-270 / 32 |
+| Hostile | 167-350 / 72 | 203-302 / 95 | 75-174, after 250 / 47 |
+| `memory`, then of 300 | 879, 636 / 300 | 882, 514 / 300 | 391, 281, after 600 / 173 |
+| Hostile | 881, 440 / 300 | 522, 410, after 600 / 285 | 413, 254, 299 / 168 |
+| `disk`, then of 40 | 59-70 / 40 | 56-72 / 40 | 55-74 / 40 |
+| Hostile | 47-57 / 40 | 43-57 / 40 | 44-59 / 40 |
+| `link`, then of 115 | 253-270 / 115 | 240-265 / 115 | 245-259 / 115 |
+| Hostile | 163-194 / 115 | 177-184 / 115 | 173-178 / 115 |
+| `descriptors`, of 2,000, then of 100 | 2,000 / 100 | 2,000 / 100 | 1,580 / 100 |
+| Hostile | 2,000 / 100 | 1,867 / 100 | 1,283 / 100 |
+
+These shares are lower than the earlier ones, but side by side on three further machines, 2172ff34 and the final code saved about the same: in `memory`, 314; 643; 616 and 357; 686; 581 of 2,500.
+
+# Earlier builds
+
+Runs on separate machines are single runs of 79fbcb1f, and those on one machine alternate 919d1086 with 0.2.0, unless stated. Two product changes followed both: 27caf46a and c363b64a,
+[below](#the-last-two-changes). Here, *final* means c363b64a.
 
 ## Data path
 
@@ -79,7 +132,7 @@ runnable goroutines gained nothing there or in `cpu-short` (24 to 28% against 18
 and the 2 s of the outage began only after 0.49 s. The validators had a quorum 0.65 s before its deadline. The harness now replaces only changed condition files before a fault, which an
 independent check found as strict as before. That check measured only 10 to 42 ms for those files, and attributes 0.32 s to waiting for the killed processes, so the failure can recur.
 
-## Open: the fault scenarios fill 32 cores
+## The fault scenarios fill 32 cores
 
 In the next run of the external tests, `outages` passed, but `stopped-pairs`, `lost-disks` and `partition` saved 69, 89 and 68.9% instead of 99, 99 and 70%. They lost updates in their first
 rounds, while 13 networks and two other tests started on 32 Intel vCPUs. No limit was changed, and the tests were not given more cores. Without the two other tests, all four runs below passed,
@@ -91,4 +144,4 @@ with 85% of the cores busy and up to 540 runnable threads.
 | Admission ignores a late timer unless goroutines are runnable | 3.29 | 9.4 |
 | `GOMAXPROCS=8` | 3.32 | 9.1 |
 
-Neither is kept. The profile is flat: system calls take 20% and futexes 7%. A round of only 150 small updates costs that much, so the fixed cost of a network has to fall.
+Neither is kept. The profile is flat: system calls take 20% and futexes 7%. A round of only 150 small updates costs that much, so the fixed cost of a network has to fall; see [busy-machine.md](busy-machine.md).

@@ -190,3 +190,11 @@ Each was disabled alone, in `transfersim` and the tests.
 - Streams between honest depots sometimes stall for up to 1 s in a compact burst, probably after a lost packet.
 - The client still races with timers, so flow control is far above 2,500 lines. A timer cannot tell a thin depot link from a hostile depot.
 - When honest depots are slow for its first seconds, a download can give a throttling depot its fourth to sixth attempt, whose allowed silence has doubled to over 2 s. On overloaded cores, such downloads took 7 to 14 s.
+
+## A unit that settles for a throttling depot
+
+In 20 reference rounds of 40 s, one unit needed 13 s for its download and 9 s for its upload, close to the rate of the throttling depots, and missed the deadline. Its attempts were not
+logged, so the cause is inferred from the rule: if one honest depot is slow for a moment, three slow measurements establish a slow link, and the upload inherits that rate.
+
+[A patch of 9d648f3f](alternatives/repeated-comparison.patch) tries one more source after 256 KiB of a long transfer on an unknown link. In `transfersim`, a cellular unit then wasted 292 to 294 instead of 197 to 199 KB
+in three seeds, and nine throttled bursts did not change, because the simulation loses no packets. Real units have slow links, so it is not adopted.
