@@ -24,6 +24,10 @@ type proposalFile struct {
 	Overwrites protocol.Hash `json:"overwrites,omitzero"`
 	// RoundPeriod is the period with which a duration was converted to rounds, or zero.
 	RoundPeriod protocol.Milliseconds `json:"round_period_ms,omitzero"`
+	// RetentionDurations is the time for which a retention kept blobs and models when the proposal was created.
+	RetentionDurations *retentionDurations `json:"retention_ms,omitzero"`
+	// ExpiryTime is the end of the proposal's lifetime, or zero. A longer period moves ExpiryRound beyond it.
+	ExpiryTime protocol.Timestamp `json:"expiry_time_ms,omitzero"`
 	// Readiness is set only in the output of a command.
 	Readiness *readinessOutput `json:"fleet_readiness,omitzero"`
 }
@@ -66,7 +70,8 @@ func mergeProposalFiles(paths []string, network *protocol.Network) (*proposalFil
 			return nil, err
 		}
 		if merged == nil {
-			merged = &proposalFile{NetworkID: network.ID, Overwrites: file.Overwrites, RoundPeriod: file.RoundPeriod, SignedProposal: protocol.SignedProposal{Proposal: file.Proposal}}
+			merged = new(*file)
+			merged.SignedProposal, merged.Readiness = protocol.SignedProposal{Proposal: file.Proposal}, nil
 		} else if protocol.HashValue(&file.Proposal) != protocol.HashValue(&merged.Proposal) {
 			return nil, fmt.Errorf("%s and %s hold different proposals", paths[0], path)
 		}
@@ -175,10 +180,13 @@ func newProposalSubmitCommand() *cobra.Command {
 	reader.register(command)
 	command.Flags().StringVar(&modelPath, "model", "", "safetensors `FILE` that a replace-model proposal installs")
 	command.Flags().DurationVar(&timeout, "timeout", 2*time.Minute, "how long to wait for the commit")
-	command.Flags().BoolVar(&shouldWait, "wait", false, "also wait until the next round opens, when every change is in force")
+	command.Flags().BoolVar(&shouldWait, "wait", false, "also wait until the next round opens, when every change but a swap or an upgrade is in force")
 	command.RunE = runOnProposalCopies(&reader, func(command *cobra.Command, ledger *governedLedger, file *proposalFile) error {
 		if (modelPath != "") != (file.Proposal.Action.ReplaceModel != nil) {
 			return newUsageError("--model is required for a replace-model proposal, and only for one")
+		}
+		if err := ledger.printDeletions(command.Context(), command.ErrOrStderr(), file.Proposal.Action.SetRetention); err != nil {
+			return err
 		}
 		ctx, cancel := context.WithTimeout(command.Context(), timeout)
 		defer cancel()

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
 	"github.com/ciderlane/fedledger/internal/ledger/governance"
@@ -38,6 +39,12 @@ func (l *governedLedger) checkProposal(ctx context.Context, file *proposalFile) 
 	}
 	if period := l.state.Next.Config.Parameters.RoundPeriod; file.RoundPeriod != 0 && file.RoundPeriod != period {
 		return fmt.Errorf("the proposal counts rounds of %s, but the round period is now %s; create it again", file.RoundPeriod.ToDuration(), period.ToDuration())
+	}
+	if file.ExpiryTime != 0 && time.Now().After(file.ExpiryTime.ToTime()) {
+		return protocol.Errorf(protocol.CodeProposalExpired, "proposal expired at %s", formatTime(file.ExpiryTime))
+	}
+	if action.SetRetention != nil {
+		return l.checkRetention(ctx, file)
 	}
 	if action.IsChangingConfig() {
 		return checkTrainable(next.Next.Config, l.state.Next.Config, len(next.Next.Units.Active))

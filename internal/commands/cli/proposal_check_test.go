@@ -1,11 +1,14 @@
 package cli
 
 import (
+	"fmt"
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ciderlane/fedledger/internal/learning/trainer/crowding"
+	"github.com/ciderlane/fedledger/internal/testing/knownissue"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
 	"github.com/ciderlane/fedledger/internal/testing/testhistory"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
@@ -76,6 +79,38 @@ func TestRetentionDurationIsRefusedAfterThePeriodChanges(t *testing.T) {
 		}
 		fixture.AppendNext(fixture.SignProposal(testutil.RequireValue(readProposalFile("period.json", fixture.Network)).Proposal.Action))
 		fixture.runReader(t, exitFailure, "the round period is now 1s", "proposal", "show", "duration.json")
-		fixture.runReader(t, exitSuccess, "100 rounds", "proposal", "show", "count.json")
+		fixture.runReader(t, exitFailure, "created for (retain blobs: 16.6min, retain models: forever), but shorter rounds reduce that to (retain blobs: 1.6min", "proposal", "show", "count.json")
+	})
+}
+
+func createProposalBeforeLongerPeriod(t *testing.T) (*readerFixture, *proposalFile) {
+	fixture := serveVersion(t, protocol.LatestVersion)
+	file := fixture.createProposal(t, "", "endpoints depot-0 --validator-address new.invalid:1 --expires-after 1m")
+	fixture.commitPeriod(time.Hour)
+	fixture.AppendRounds(2)
+	return fixture, file
+}
+
+func TestProposalExpiresInTimeAfterALongerPeriod(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		fixture, _ := createProposalBeforeLongerPeriod(t)
+		time.Sleep(time.Minute)
+		fixture.runReader(t, exitSuccess, "", "proposal", "show", "proposal.json")
+		time.Sleep(11 * time.Second)
+		fixture.runReader(t, exitFailure, "proposal expired at", "proposal", "show", "proposal.json")
+	})
+}
+
+func TestLedgerRefusesAnExpiredProposalAfterALongerPeriod(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		fixture, file := createProposalBeforeLongerPeriod(t)
+		file.AddSignature(fixture.Network.ID, fixture.OperatorKeys[0])
+		snapshot := fixture.Chain.GetSnapshot()
+		knownissue.ExpectFailure(t, "the ledger counts the lifetime of a proposal in rounds", func() error {
+			if snapshot.CheckProposal(&file.SignedProposal, snapshot.Header.Time) == nil {
+				return fmt.Errorf("a proposal with a lifetime of one minute is valid after an hour, in round %d", snapshot.State.Round.Number)
+			}
+			return nil
+		})
 	})
 }

@@ -63,6 +63,10 @@ func newActionCommand(use, short string, argumentCount int, buildAction actionBu
 		}
 		proposal.SetBase(ledger.state.Next.Config)
 		file.Overwrites, file.RoundPeriod = ledger.hashOverwrittenValue(proposal), ledger.assumedPeriod
+		file.ExpiryTime = ledger.getExpiryTime(lifetime)
+		if file.RetentionDurations, err = ledger.findRetentionDurations(command.Context(), proposal.Action.SetRetention); err != nil {
+			return err
+		}
 		if sequence == 0 {
 			if proposal.Sequence, err = ledger.state.Record.GetNextSequence(&proposal.Action); err != nil {
 				return err
@@ -77,6 +81,11 @@ func newActionCommand(use, short string, argumentCount int, buildAction actionBu
 		return ledger.printProposal(command.Context(), command.OutOrStdout(), file, reader.isJSON)
 	}
 	return command
+}
+
+// getExpiryTime extends lifetime by the rest of the last round, which the ledger also permits at an unchanged period.
+func (l *governedLedger) getExpiryTime(lifetime time.Duration) protocol.Timestamp {
+	return protocol.NewTimestamp(time.Now().Add(lifetime)).Add(l.state.Next.Config.Parameters.RoundPeriod)
 }
 
 func buildEnrollment(_ *cobra.Command, arguments []string, ledger *governedLedger) (protocol.Action, error) {

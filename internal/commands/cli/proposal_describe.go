@@ -88,6 +88,9 @@ func (l *governedLedger) printProposal(ctx context.Context, writer io.Writer, fi
 	l.printUnitEffects(writer, &file.Proposal)
 	printReleaseEffects(writer, l.view.GetState(), action)
 	printRetentionEffect(writer, l.view.GetState(), l.state.Next.Config.Parameters.RoundPeriod, action)
+	if err := l.printDeletions(ctx, writer, action.SetRetention); err != nil {
+		return err
+	}
 	printUpdateSizeEffect(writer, l.state.Next.Config, &file.Proposal)
 	printTimeOffsetEffect(writer, l.view, action)
 	if file.Readiness != nil {

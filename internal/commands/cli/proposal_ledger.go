@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -28,6 +29,9 @@ type governedLedger struct {
 	state *governance.State
 	// assumedPeriod is set by an actionBuilder whose action is right only with that round period.
 	assumedPeriod protocol.Milliseconds
+	// newestSummaries holds the summaries that were loaded from view backward, and roundPeriods the period by configuration hash.
+	newestSummaries []protocol.Summary
+	roundPeriods    map[protocol.Hash]protocol.Milliseconds
 }
 
 func openGovernedLedger(command *cobra.Command, reader *readerFlags) (*governedLedger, error) {
@@ -48,7 +52,7 @@ func (l *governedLedger) loadState(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	l.view = result.View
+	l.view, l.roundPeriods = result.View, map[protocol.Hash]protocol.Milliseconds{}
 	state := l.view.GetState()
 	record, err := client.GetTypedObject[protocol.Governance](ctx, l.client, state.Governance)
 	if err != nil {
@@ -87,7 +91,9 @@ func (l *governedLedger) commitProposal(ctx context.Context, file *proposalFile,
 	if err := l.state.CheckSignatures(l.getContext(), signed, protocol.Quorum); err != nil {
 		return 0, err
 	}
-	if err := l.checkProposal(ctx, file); err != nil {
+	if err := l.checkProposal(ctx, file); modelPath != "" && protocol.GetErrorCode(err) == protocol.CodeProposalReplayed {
+		return l.restageModel(ctx, signed, modelPath, err)
+	} else if err != nil {
 		return 0, err
 	}
 	if modelPath != "" {
@@ -97,8 +103,10 @@ func (l *governedLedger) commitProposal(ctx context.Context, file *proposalFile,
 	}
 	if err := l.client.SubmitProposal(ctx, signed); protocol.GetErrorCode(err) == protocol.CodeProposalReplayed {
 		return l.findEarlyCommit(ctx, &signed.Proposal, err)
-	} else if err != nil {
+	} else if errors.Is(err, client.ErrRefused) {
 		return 0, err
+	} else if err != nil { // One depot that received it suffices for its commit.
+		return l.findEarlyCommit(ctx, &signed.Proposal, fmt.Errorf("%w; if a depot has received the proposal, it may still commit, which `proposal list` shows", err))
 	}
 	height, err := l.waitForProposal(ctx, &signed.Proposal)
 	if err != nil {
@@ -115,6 +123,21 @@ func (l *governedLedger) findEarlyCommit(ctx context.Context, proposal *protocol
 	defer cancel()
 	if height, err := l.waitForProposal(ctx, proposal); err == nil {
 		return height, nil
+	}
+	return 0, refusal
+}
+
+// restageModel uploads the model of a replacement that has committed, possibly without its file,
+// and returns its height. It returns refusal if another proposal has used the sequence number.
+func (l *governedLedger) restageModel(ctx context.Context, signed *protocol.SignedProposal, modelPath string, refusal error) (uint64, error) {
+	records, err := l.client.ListProposals(ctx, 0, l.view.GetHeight())
+	if err != nil {
+		return 0, err
+	}
+	for _, record := range records {
+		if record.Hash == protocol.HashValue(&signed.Proposal) {
+			return record.Height, l.stageModel(ctx, signed, modelPath)
+		}
 	}
 	return 0, refusal
 }

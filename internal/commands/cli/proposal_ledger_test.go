@@ -1,18 +1,36 @@
 package cli
 
 import (
+	"bytes"
+	"fmt"
+	"io"
 	"net/http"
+	"os"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/ciderlane/fedledger/client"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/testing/mockstore"
 	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
 func TestProposalThatCommitsDuringItsSubmissionIsNotRefused(t *testing.T) {
+	checkEarlyCommit(t, func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+		honest.ServeHTTP(writer, request)
+	})
+}
+
+func TestProposalThatCommitsWithoutAnAcceptanceIsNotUnavailable(t *testing.T) {
+	checkEarlyCommit(t, mockstore.RefuseWith(protocol.CodeOverloaded))
+}
+
+// checkEarlyCommit commits a proposal when the first store receives it, before respond runs.
+func checkEarlyCommit(t *testing.T, respond mockstore.Fault) {
 	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
 		var entry protocol.Entry
 		network.Modify(func(ledger *testchain.Ledger) {
@@ -22,7 +40,7 @@ func TestProposalThatCommitsDuringItsSubmissionIsNotRefused(t *testing.T) {
 		for _, store := range network.Stores {
 			store.SetFault(mockstore.Fault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
 				commitOnce()
-				honest.ServeHTTP(writer, request)
+				respond(writer, request, honest)
 			}).RestrictTo(httpapi.PathProposals))
 		}
 		reader, err := client.Open(network.Network, client.Options{DialContext: network.DialContext})
@@ -53,5 +71,33 @@ func TestProposalCommandsWithMistakes(t *testing.T) {
 		}
 		fixture.runReader(t, exitSuccess, "its signature is ignored", "proposal", "show", "proposal.json")
 		fixture.runReader(t, exitFailure, "proposal has 0 signatures", "proposal", "submit", "proposal.json")
+	})
+}
+
+func TestCommittedReplacementIsStagedAgain(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		fixture := serveVersion(t, protocol.Version1)
+		model := mockstore.NewModel(7).Encode()
+		testutil.RequireNoError(t, os.WriteFile("model.safetensors", model, 0o600))
+		file := fixture.createProposal(t, "", "replace-model model.safetensors --l2-bound 1")
+		for _, key := range fixture.OperatorKeys[:protocol.Quorum] {
+			file.AddSignature(fixture.Network.ID, key)
+		}
+		testutil.RequireNoError(t, replaceFile("proposal.json", formatJSONFile(file)))
+		height := fixture.AppendNext(protocol.Entry{Proposal: &file.SignedProposal}).Snapshot.Header.Height
+		var stagedCount atomic.Int32
+		arguments := strings.Fields("proposal submit proposal.json --model model.safetensors")
+		honest := fixture.NewHandler(nil)
+		for range protocol.DepotCount {
+			arguments = append(arguments, "--store", memory.StartHTTPServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				if request.Method != http.MethodPut {
+					honest.ServeHTTP(writer, request)
+				} else if bytes.HasSuffix(testutil.RequireValue(io.ReadAll(request.Body)), model) {
+					stagedCount.Add(1)
+				}
+			})))
+		}
+		fixture.runReader(t, exitSuccess, fmt.Sprint("committed at height ", height), arguments...)
+		testutil.RequireEqual(t, "stores that received the model", stagedCount.Load(), protocol.DepotCount)
 	})
 }

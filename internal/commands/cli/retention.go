@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -57,7 +58,11 @@ func (v *retentionValue) Set(text string) error {
 
 // countRounds rounds a duration up to whole periods.
 func (v *retentionValue) countRounds(period protocol.Milliseconds) uint64 {
-	return v.roundCount + uint64((v.duration+period-1)/period)
+	return v.roundCount + countPeriods(v.duration, period)
+}
+
+func countPeriods(duration, period protocol.Milliseconds) uint64 {
+	return uint64((duration + period - 1) / period)
 }
 
 // retentionFlags holds the retention given on a command line, whose round period is known only later.
@@ -77,12 +82,19 @@ func (f *retentionFlags) buildRetention(period protocol.Milliseconds) protocol.R
 func newRetentionActionCommand() *cobra.Command {
 	var flags retentionFlags
 	command := newActionCommand("retention", "Set how long updates and models are kept", 0,
-		func(_ *cobra.Command, _ []string, ledger *governedLedger) (protocol.Action, error) {
-			period := ledger.state.Next.Config.Parameters.RoundPeriod
-			if flags.blobs.duration > 0 || flags.models.duration > 0 {
-				ledger.assumedPeriod = period
+		func(command *cobra.Command, _ []string, ledger *governedLedger) (protocol.Action, error) {
+			var roundCounts [contentKindCount]uint64
+			for kind, value := range [...]retentionValue{contentBlobs: flags.blobs, contentModels: flags.models} {
+				if roundCounts[kind] = value.roundCount; value.duration == 0 {
+					continue
+				}
+				var err error
+				if roundCounts[kind], err = ledger.countRetentionRounds(command.Context(), contentKind(kind), value.duration); err != nil {
+					return protocol.Action{}, err
+				}
+				ledger.assumedPeriod = ledger.state.Next.Config.Parameters.RoundPeriod
 			}
-			return protocol.Action{SetRetention: new(flags.buildRetention(period))}, nil
+			return protocol.Action{SetRetention: &protocol.Retention{BlobRounds: roundCounts[contentBlobs], ModelRounds: roundCounts[contentModels]}}, nil
 		})
 	flags.register(command.Flags())
 	markRequired(command, "retain-blobs", "retain-models")
@@ -90,12 +102,26 @@ func newRetentionActionCommand() *cobra.Command {
 }
 
 func formatRetention(retention protocol.Retention) string {
-	return formatRetentionWith(retention, func(roundCount uint64) string { return fmt.Sprint(roundCount, " rounds") })
+	return formatRetentionWith(listRoundCounts(retention), func(roundCount uint64) string { return fmt.Sprint(roundCount, " rounds") })
+}
+
+// retentionDurations holds the time for which each contentKind is kept. Zero means forever.
+type retentionDurations [contentKindCount]protocol.Milliseconds
+
+func computeRetentionDurations(retention protocol.Retention, period protocol.Milliseconds) (durations retentionDurations) {
+	for kind, roundCount := range listRoundCounts(retention) {
+		durations[kind] = protocol.Milliseconds(min(roundCount, math.MaxUint32)) * period
+	}
+	return durations
 }
 
 func formatRetentionDuration(retention protocol.Retention, period protocol.Milliseconds) string {
-	return formatRetentionWith(retention, func(roundCount uint64) string {
-		duration := float64(roundCount) * float64(period.ToDuration())
+	return computeRetentionDurations(retention, period).String()
+}
+
+func (d retentionDurations) String() string {
+	return formatRetentionWith(d, func(milliseconds protocol.Milliseconds) string {
+		duration := float64(milliseconds) * float64(time.Millisecond)
 		units := retentionUnits
 		for len(units) > 1 && duration < float64(units[0].duration) {
 			units = units[1:]
@@ -104,23 +130,68 @@ func formatRetentionDuration(retention protocol.Retention, period protocol.Milli
 	})
 }
 
-func formatRetentionWith(retention protocol.Retention, formatRounds func(roundCount uint64) string) string {
+func formatRetentionWith[Length uint64 | protocol.Milliseconds](lengths [contentKindCount]Length, formatLength func(Length) string) string {
 	texts := []any{"forever", "forever"}
-	for index, roundCount := range []uint64{retention.BlobRounds, retention.ModelRounds} {
-		if roundCount != protocol.RetainForever {
-			texts[index] = formatRounds(roundCount)
+	for kind, length := range lengths {
+		if length != protocol.RetainForever {
+			texts[kind] = formatLength(length)
 		}
 	}
 	return fmt.Sprintf("retain blobs: %s, retain models: %s", texts...)
 }
 
-// printRetentionEffect writes how action changes the time for which content is kept. period is
+// findRetentionDurations returns the least time for which retention keeps content, or nil if retention is nil.
+func (l *governedLedger) findRetentionDurations(ctx context.Context, retention *protocol.Retention) (*retentionDurations, error) {
+	if retention == nil {
+		return nil, nil
+	}
+	effects, err := l.computeRetentionEffects(ctx, *retention)
+	return &retentionDurations{effects[contentBlobs].duration, effects[contentModels].duration}, err
+}
+
+// checkRetention refuses a retention that would delete content sooner than its signers were shown.
+func (l *governedLedger) checkRetention(ctx context.Context, file *proposalFile) error {
+	retention := file.Proposal.Action.SetRetention
+	actual, err := l.findRetentionDurations(ctx, retention)
+	if err != nil {
+		return err
+	}
+	// For a file without the field, they were shown the count multiplied by the period.
+	shown := cmp.Or(file.RetentionDurations, new(computeRetentionDurations(*retention, l.state.Next.Config.Parameters.RoundPeriod)))
+	for kind := range actual {
+		if actual[kind] < shown[kind] {
+			return fmt.Errorf("the proposal was created for (%s), but shorter rounds reduce that to (%s); create it again", shown, actual)
+		}
+	}
+	return nil
+}
+
+// printDeletions writes how long retention keeps content, and what its commit deletes. It writes nothing for nil.
+func (l *governedLedger) printDeletions(ctx context.Context, writer io.Writer, retention *protocol.Retention) error {
+	durations, err := l.findRetentionDurations(ctx, retention)
+	if durations == nil || err != nil {
+		return err
+	}
+	printLine(writer, "with round-period %s, that is at least: %s", l.state.Next.Config.Parameters.RoundPeriod.ToDuration(), durations)
+	effects, err := l.computeRetentionEffects(ctx, *retention)
+	if err != nil {
+		return err
+	}
+	for kind, name := range [...]string{contentBlobs: "updates", contentModels: "unused models"} {
+		if summary := effects[kind].lastDeleted; summary != nil {
+			printLine(writer, "the commit deletes %s up to round %d, which ended at %s", name, summary.Round, formatTime(summary.Time.Add(-summary.TimeOffset)))
+		} else {
+			printLine(writer, "the commit deletes no %s of the rounds so far", name)
+		}
+	}
+	return nil
+}
+
+// printRetentionEffect writes how a shorter period in action changes the time for which content is kept. period is
 // that of the next round without action.
 func printRetentionEffect(writer io.Writer, state *protocol.State, period protocol.Milliseconds, action *protocol.Action) {
 	newPeriod := period
 	switch {
-	case action.SetRetention != nil:
-		printLine(writer, "with round-period %s, that is at least: %s", period.ToDuration(), formatRetentionDuration(*action.SetRetention, period))
 	case action.ChangeParameters != nil:
 		newPeriod = action.ChangeParameters.RoundPeriod
 	case action.ReplaceModel != nil:

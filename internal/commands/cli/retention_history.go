@@ -1,0 +1,170 @@
+package cli
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"github.com/ciderlane/fedledger/internal/ledger/checkpoint"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// contentKind selects one of the two counts of a protocol.Retention.
+type contentKind int
+
+const (
+	contentBlobs contentKind = iota
+	contentModels
+	contentKindCount
+)
+
+func listRoundCounts(retention protocol.Retention) [contentKindCount]uint64 {
+	return [...]uint64{contentBlobs: retention.BlobRounds, contentModels: retention.ModelRounds}
+}
+
+// retainedRound is a finished round whose content the stores keep. The ledger applies a new count
+// of rounds also to these, whose period may have been shorter than that of the next round.
+type retainedRound struct {
+	summary *protocol.Summary
+	// laterCount is the number of finished rounds that count toward its expiry.
+	laterCount uint64
+	// age is the sum of the periods of the later finished rounds. Unlike block times, no wrong clock increases it.
+	age protocol.Milliseconds
+}
+
+// visitRetainedRounds passes the rounds with content of kind to visit, newest first, until it returns false.
+func (l *governedLedger) visitRetainedRounds(ctx context.Context, kind contentKind, visit func(retainedRound) bool) error {
+	state := l.view.GetState()
+	firstRound := [...]uint64{contentBlobs: state.BlobsRetainedFrom, contentModels: state.ModelsRetainedFrom}[kind]
+	if l.network.Genesis.Version == protocol.Version1 {
+		firstRound = 0 // The state also counts void rounds, but the stores do not.
+	}
+	length := listRoundCounts(state.Retention)[kind]
+	var aggregatedCount, voidCount uint64
+	var age protocol.Milliseconds
+	for index := 0; uint64(index) < state.SummaryCount && (length == protocol.RetainForever || aggregatedCount < length); index++ {
+		if index == len(l.newestSummaries) {
+			if err := l.loadOlderSummaries(ctx); err != nil {
+				return err
+			}
+		}
+		summary := &l.newestSummaries[index]
+		if summary.Round < firstRound {
+			break
+		}
+		if summary.Outcome == protocol.OutcomeAggregated {
+			if !visit(retainedRound{summary, aggregatedCount, age}) {
+				break
+			}
+			aggregatedCount++
+		} else if kind == contentBlobs && summary.CommittedCount > 0 {
+			if (length == protocol.RetainForever || voidCount < length) && !visit(retainedRound{summary, max(aggregatedCount, voidCount), age}) {
+				break
+			}
+			voidCount++
+		}
+		if summary.Reason != protocol.ReasonSkipped && summary.Reason != protocol.ReasonAbandoned {
+			period, err := l.getRoundPeriod(ctx, summary.Config)
+			if err != nil {
+				return err
+			}
+			age += period
+		}
+	}
+	return nil
+}
+
+// loadOlderSummaries appends one page to l.newestSummaries.
+func (l *governedLedger) loadOlderSummaries(ctx context.Context) error {
+	state := l.view.GetState()
+	end, lastHash := state.SummaryCount-uint64(len(l.newestSummaries)), state.LastSummary
+	if len(l.newestSummaries) > 0 {
+		lastHash = l.newestSummaries[len(l.newestSummaries)-1].Previous
+	}
+	count := min(end, httpapi.MaxSummariesPerRequest)
+	body, err := l.client.Fetch(ctx, httpapi.FormatSummariesPath(end-count, end), int64(count+1)*httpapi.MaxSummarySize, func(body []byte) error {
+		page, err := protocol.Decode[[]protocol.Summary](body)
+		if err != nil {
+			return err
+		}
+		return checkpoint.VerifySummaryChain(*page, int(count), lastHash)
+	})
+	if err != nil {
+		return err
+	}
+	page, err := protocol.Decode[[]protocol.Summary](body)
+	if err == nil {
+		slices.Reverse(*page)
+		l.newestSummaries = append(l.newestSummaries, *page...)
+	}
+	return err
+}
+
+func (l *governedLedger) getRoundPeriod(ctx context.Context, configHash protocol.Hash) (protocol.Milliseconds, error) {
+	if _, isKnown := l.roundPeriods[configHash]; !isKnown {
+		config, err := l.client.GetConfig(ctx, configHash)
+		if err != nil {
+			return 0, err
+		}
+		l.roundPeriods[configHash] = config.Parameters.RoundPeriod
+	}
+	return l.roundPeriods[configHash], nil
+}
+
+// countRetentionRounds returns the lowest count with which content of kind is kept for duration, whether
+// it is saved already or in the future.
+func (l *governedLedger) countRetentionRounds(ctx context.Context, kind contentKind, duration protocol.Milliseconds) (uint64, error) {
+	currentPeriod, err := l.getRoundPeriod(ctx, l.view.GetState().Config)
+	if err != nil {
+		return 0, err
+	}
+	nextPeriod := l.state.Next.Config.Parameters.RoundPeriod
+	roundCount := countPeriods(duration, nextPeriod)
+	err = l.visitRetainedRounds(ctx, kind, func(round retainedRound) bool {
+		if round.age < duration {
+			roundCount = max(roundCount, round.laterCount+1+countPeriods(max(0, duration-round.age-currentPeriod), nextPeriod))
+		}
+		return round.age < duration
+	})
+	return roundCount, err
+}
+
+// retentionEffect is what a count of rounds does to one kind of content.
+type retentionEffect struct {
+	// duration is the least age at which any content is deleted, or zero if none ever is.
+	duration protocol.Milliseconds
+	// lastDeleted is the newest round whose content is deleted at the commit, or nil.
+	lastDeleted *protocol.Summary
+}
+
+func (l *governedLedger) computeRetentionEffects(ctx context.Context, retention protocol.Retention) (effects [contentKindCount]retentionEffect, _ error) {
+	currentPeriod, err := l.getRoundPeriod(ctx, l.view.GetState().Config)
+	if err != nil {
+		return effects, err
+	}
+	nextPeriod := l.state.Next.Config.Parameters.RoundPeriod
+	for kind, roundCount := range listRoundCounts(retention) {
+		if roundCount == protocol.RetainForever {
+			continue
+		}
+		roundCount = min(roundCount, math.MaxUint32)
+		effect := &effects[kind]
+		effect.duration = protocol.Milliseconds(roundCount) * nextPeriod
+		err := l.visitRetainedRounds(ctx, contentKind(kind), func(round retainedRound) bool {
+			if round.laterCount < roundCount {
+				effect.duration = min(effect.duration, round.age+currentPeriod+protocol.Milliseconds(roundCount-round.laterCount-1)*nextPeriod)
+				return true
+			}
+			effect.duration = min(effect.duration, max(1, round.age))
+			if effect.lastDeleted == nil {
+				effect.lastDeleted = round.summary
+			}
+			return round.summary.Outcome != protocol.OutcomeAggregated // Older aggregated rounds may outlast a void one.
+		})
+		if err != nil {
+			return effects, err
+		}
+	}
+	return effects, nil
+}

@@ -1,0 +1,106 @@
+package cli
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/testing/testchain"
+	"github.com/ciderlane/fedledger/internal/testing/testhistory"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// createProposal returns the file of `proposal create arguments`, which it writes to proposal.json.
+func (f *readerFixture) createProposal(t *testing.T, expectedText, arguments string) *proposalFile {
+	t.Helper()
+	testutil.RequireNoError(t, os.RemoveAll("proposal.json"))
+	f.runReader(t, exitSuccess, expectedText, strings.Fields("proposal create "+arguments+" --output proposal.json")...)
+	return testutil.RequireValue(readProposalFile("proposal.json", f.Network))
+}
+
+func (f *readerFixture) commitPeriod(period time.Duration) {
+	parameters := f.Chain.GetSnapshot().GetNextSettings().Config.Parameters
+	parameters.RoundPeriod = protocol.NewMilliseconds(period)
+	f.AppendNext(f.SignProposal(protocol.Action{ChangeParameters: &parameters}))
+}
+
+// serveLengthenedPeriod serves nine finished rounds of 10 s, and an open one of 5 minutes.
+func serveLengthenedPeriod(t *testing.T, version uint64) *readerFixture {
+	fixture := serveVersion(t, version)
+	fixture.AppendRounds(7)
+	fixture.commitPeriod(5 * time.Minute)
+	fixture.AppendRounds(1)
+	return fixture
+}
+
+func TestRetentionDurationCoversEarlierShorterRounds(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		for version := uint64(1); version <= protocol.LatestVersion; version++ {
+			fixture := serveLengthenedPeriod(t, version)
+			file := fixture.createProposal(t, "the commit deletes no updates", "retention --retain-blobs 20min --retain-models 20min")
+			testutil.RequireEqual(t, "retention", *file.Proposal.Action.SetRetention, protocol.Retention{BlobRounds: 12, ModelRounds: 12})
+			fixture.createProposal(t, "at least: retain blobs: 40s, retain models: forever", "retention --retain-blobs 4 --retain-models forever")
+			for _, command := range []string{"show", "submit"} {
+				result := runCommand(t, "proposal", command, "proposal.json", "--genesis", fixture.genesisPath, "--store", fixture.url)
+				if expected := "the commit deletes updates up to round 5, which ended at"; !strings.Contains(result.stdout+result.stderr, expected) {
+					t.Errorf("result of %s is %+v, expected output with %q", command, result, expected)
+				}
+			}
+		}
+	})
+}
+
+func TestRetentionFileWithoutDurationsIsCheckedAgainstItsPeriod(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		fixture := serveLengthenedPeriod(t, protocol.LatestVersion)
+		file := fixture.createProposal(t, "", "retention --retain-blobs 4 --retain-models 4")
+		file.RetentionDurations, file.ExpiryTime, file.RoundPeriod = nil, 0, 300_000
+		testutil.RequireNoError(t, replaceFile("proposal.json", formatJSONFile(file)))
+		fixture.runReader(t, exitFailure, "created for (retain blobs: 20min, retain models: 20min)", "proposal", "show", "proposal.json")
+	})
+}
+
+func TestNoSequenceOfProposalsDeletesContentBelowItsDuration(t *testing.T) {
+	for seed := range uint64(12) {
+		runInVirtualTime(t, func(t *testing.T) {
+			t.Chdir(t.TempDir())
+			random := rand.New(rand.NewPCG(seed, 0))
+			fixture := serveHistory(t, testhistory.New(testchain.Options{Version: protocol.Version2 + seed%2}))
+			var duration protocol.Milliseconds
+			deadlines := map[uint64]protocol.Timestamp{}
+			expiredCount := 0
+			for stepIndex := range 120 {
+				switch choice := random.IntN(12); {
+				case choice == 0 || stepIndex == 20:
+					duration = protocol.Milliseconds(1000 * (20 + random.IntN(200)))
+					file := fixture.createProposal(t, "", fmt.Sprintf("retention --retain-blobs %ds --retain-models forever", duration/1000))
+					fixture.AppendNext(fixture.SignProposal(file.Proposal.Action))
+				case choice == 1:
+					fixture.commitPeriod([]time.Duration{10, 25, 120}[random.IntN(3)] * time.Second)
+				default:
+					round := fixture.Chain.GetSnapshot().State.Round
+					deadlines[round.Number] = round.Deadline
+					fixture.AppendRound(testhistory.Round{UpdateCount: 1 + min(1, random.IntN(4))})
+				}
+				snapshot := fixture.Chain.GetSnapshot()
+				for _, summary := range fixture.Summaries {
+					deadline, isRetained := deadlines[summary.Round]
+					if isRetained && (summary.Round < snapshot.State.BlobsRetainedFrom || summary.Outcome == protocol.OutcomeVoid && summary.Round < snapshot.State.VoidBlobsRetainedFrom) {
+						if age := protocol.Milliseconds(snapshot.Header.Time - deadline); age < duration {
+							t.Fatalf("seed %d, step %d: round %d expired after %d ms, expected at least %d", seed, stepIndex, summary.Round, age, duration)
+						}
+						delete(deadlines, summary.Round)
+						expiredCount++
+					}
+				}
+			}
+			if expiredCount == 0 {
+				t.Errorf("seed %d: no round expired", seed)
+			}
+		})
+	}
+}
