@@ -104,6 +104,13 @@ groups:
         annotations:
           summary: This store lacks committed content, or another store is lost
 
+      - alert: ContentLost
+        expr: fedledger_repair_lost_files > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: No store has a saved update or a model file
+
       - alert: DiskFilling
         expr: fedledger_repair_disk_days_left < 7 or fedledger_repair_disk_free_ratio < 0.05
         for: 15m

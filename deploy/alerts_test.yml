@@ -122,6 +122,18 @@ tests:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: "This store lacks committed content, or another store is lost"}
 
+  - name: no store has a blob
+    interval: 1m
+    input_series:
+      - {series: 'fedledger_repair_lost_files', values: 0+0x9 2+0x20}
+    alert_rule_test:
+      - {alertname: ContentLost, eval_time: 14m, exp_alerts: []}
+      - alertname: ContentLost
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: No store has a saved update or a model file}
+
   - name: the disk fills by updates, then by other files
     interval: 1m
     input_series:

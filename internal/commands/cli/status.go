@@ -15,6 +15,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/diagnosis"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/notify"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -66,7 +67,7 @@ The command succeeds if it verifies a head, also if depots are down.`,
 		},
 	}
 	flags.register(command)
-	command.Flags().DurationVar(&waitTimeout, "wait", 0, "wait this long until every store is healthy and the last round is aggregated, else exit with code 3")
+	command.Flags().DurationVar(&waitTimeout, "wait", 0, "wait this long until every store is ok, every handover is complete, the network is not stalled and the last round is aggregated, else exit with code 3")
 	return command
 }
 
@@ -160,11 +161,29 @@ func assessStore(response client.StoreStatus, networkID protocol.Hash, view *cli
 	if view != nil {
 		blockTime = view.Head.Last.Header.Time
 	}
-	output.Health, output.Status = diagnosis.AssessStatus(response.Body, networkID, blockTime)
+	if listedName := findListedName(view, response); listedName != "" {
+		output.Health, output.Status = diagnosis.AssessListedStore(response.Body, networkID, blockTime, listedName)
+	} else {
+		output.Health, output.Status = diagnosis.AssessStatus(response.Body, networkID, blockTime)
+	}
 	if output.Status == nil {
 		output.Error = "the response is not a status of this network"
 	}
 	return output
+}
+
+// findListedName returns the name of the store that sent response in the roster of view, or "".
+func findListedName(view *client.View, response client.StoreStatus) string {
+	if view == nil || response.DepotIndex < 0 {
+		return ""
+	}
+	depot := &view.Roster[response.DepotIndex]
+	for _, store := range depot.Endpoints.Stores {
+		if transport.NewPinnedTarget(store.Address, depot.StoreKey).URL == response.URL {
+			return store.Name
+		}
+	}
+	return ""
 }
 
 func assessBounds(ctx context.Context, lightClient *client.Client, roundNumber uint64) ([]round.BoundReport, error) {
@@ -195,6 +214,7 @@ func printStatus(writer io.Writer, output *statusOutput) error {
 		printLine(writer, "l2_bound %s of group %s is %s: in round %d, the median norm was %.0f%% of it and %d of %d updates were clipped",
 			bound.L2Bound, bound.Group, bound.Assessment, bound.Round, 100*bound.MedianNormRatio, bound.ClippedCount, bound.IncludedCount)
 	}
+	printStoreWarnings(writer, output.Stores)
 	printHandovers(writer, output.Handovers)
 	printLine(writer, "")
 	rows := newTable(writer, "DEPOT", "STORE", "HEALTH", "HEIGHT", "ROUND", "MISSING BLOBS", "DISK FREE", "DAYS LEFT")

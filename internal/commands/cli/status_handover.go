@@ -5,6 +5,7 @@ import (
 	"io"
 
 	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/platform/diagnosis"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -28,7 +29,8 @@ func listHandovers(stores []storeOutput, rosterHash protocol.Hash) []handoverOut
 				handover.IsComplete = false
 			default:
 				handover.DepotName, isReported = store.DepotName, true
-				handover.IsComplete = handover.IsComplete && store.Status.Handover.IsComplete && store.Status.Handover.Roster == rosterHash
+				handover.IsComplete = handover.IsComplete && store.Status.Handover.IsComplete && store.Status.Handover.Roster == rosterHash &&
+					store.Health != diagnosis.HealthWrongName
 			}
 		}
 		if isReported {

@@ -1,9 +1,13 @@
 package cli
 
 import (
+	"encoding/json"
 	"testing"
 
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/platform/diagnosis"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
 	"github.com/ciderlane/fedledger/internal/testing/testutil"
 	"github.com/ciderlane/fedledger/protocol"
 )
@@ -20,5 +24,17 @@ func TestHandoverIsCompleteOnlyIfEveryStoreConfirmsTheVerifiedRoster(t *testing.
 	} {
 		stores := []storeOutput{{DepotIndex: 0, Status: &httpapi.Status{}}, {DepotIndex: 3, Status: complete}, {DepotIndex: 3, Status: sibling}}
 		testutil.RequireEqual(t, name, listHandovers(stores, rosterHash), []handoverOutput{{DepotIndex: 3, IsComplete: sibling == complete}})
+	}
+}
+
+// A store of release 0.3.0 reports a complete handover under any name.
+func TestStoreWithAnotherNameThanItsListedOneCompletesNoHandover(t *testing.T) {
+	listed, view := protocol.Store{Name: "store-1", Address: "depot.invalid:7701"}, &client.View{}
+	view.Roster[3].Endpoints.Stores = []protocol.Store{{Name: "store-0", Address: "depot.invalid:7700"}, listed}
+	for name, expected := range map[string]diagnosis.Health{"store-1": diagnosis.HealthOK, "store1": diagnosis.HealthWrongName, "store-0": diagnosis.HealthWrongName} {
+		body := testutil.RequireValue(json.Marshal(httpapi.Status{StoreName: name, IsValidatorReachable: true, Handover: &httpapi.Handover{IsComplete: true}}))
+		store := assessStore(client.StoreStatus{DepotIndex: 3, URL: transport.NewPinnedTarget(listed.Address, protocol.PublicKey{}).URL, Body: body}, protocol.Hash{}, view)
+		testutil.RequireEqual(t, "health of "+name, store.Health, expected)
+		testutil.RequireEqual(t, "handover to "+name, listHandovers([]storeOutput{store}, protocol.Hash{}), []handoverOutput{{DepotIndex: 3, IsComplete: name == listed.Name}})
 	}
 }

@@ -60,3 +60,18 @@ func printHealth(writer io.Writer, health *diagnosis.NetworkHealth) {
 	}
 	printLine(writer, "")
 }
+
+// printStoreWarnings prints the reports that need more than a column of the table.
+func printStoreWarnings(writer io.Writer, stores []storeOutput) {
+	for _, store := range stores {
+		status := store.Status
+		if store.Health == diagnosis.HealthWrongName {
+			printLine(writer, "warning: the store at %s has the name %q, but the roster lists it as %q; correct name in its store.toml and restart it",
+				store.URL, status.StoreName, status.ListedStoreName)
+		}
+		if status != nil && (status.LostBlobCount > 0 || status.LostModelFileCount > 0) {
+			printLine(writer, "warning: the store at %s reports %d saved updates and %d model files as lost: no store has them",
+				store.URL, status.LostBlobCount, status.LostModelFileCount)
+		}
+	}
+}

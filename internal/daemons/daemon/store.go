@@ -46,12 +46,7 @@ func RunStore(ctx context.Context, settings *config.Store, environment Environme
 		if err != nil {
 			return nil, err
 		}
-		return &service{run: instance.Run, checkReadiness: func() error {
-			if status := instance.GetStatus(); status.IsCatchingUp {
-				return fmt.Errorf("store is catching up: height %d, %d missing blobs", status.Height, status.MissingBlobCount)
-			}
-			return nil
-		}}, nil
+		return &service{run: instance.Run, checkReadiness: func() error { return new(instance.GetStatus()).CheckReadiness() }}, nil
 	})
 }
 

@@ -194,7 +194,7 @@ func (s *Store) openPublication() (err error) {
 	if err != nil {
 		return err
 	}
-	s.repairer, err = repair.New(repair.Config{
+	s.repairer = repair.New(repair.Config{
 		Mirror: s.mirror, Peers: s.peers, Blobs: s.blobs, Models: s.models, ModelSyncer: s.publisher.ModelSyncer,
 		FS: c.FS, BlobDirectory: s.getPath(BlobDirectoryName), ReserveBytes: c.DiskReserveBytes,
 		BytesPerSecond: c.RepairBytesPerSecond, Now: c.Now, Logger: c.Logger, Registerer: c.Registerer,
@@ -202,7 +202,7 @@ func (s *Store) openPublication() (err error) {
 	s.modelHandlers = &server.ModelHandlers{
 		Mirror: s.mirror, Models: s.models, ModelSyncer: s.publisher.ModelSyncer, Repairer: s.repairer, SampledUnits: &server.SampledUnits{StoreKey: c.Key.GetPublicKey()},
 	}
-	return err
+	return nil
 }
 
 func (s *Store) openQueries() error {
@@ -310,7 +310,9 @@ func (s *Store) GetStatus() httpapi.Status {
 		MissingBlockCount: database.MissingBlockCount, DamagedDatabaseCount: database.CountDamagedDatabases(),
 		ValidatorDamagedDatabaseCount: ledger.ValidatorDamagedDatabaseCount,
 		IsCatchingUp:                  database.MissingBlockCount > 0 || ledger.IsCatchingUp || content.IsCatchingUp, IsValidatorReachable: ledger.IsValidatorReachable,
-		MissingBlobCount: content.MissingBlobCount, DiskDaysLeft: content.DiskDaysLeft, Handover: s.repairer.GetHandover(),
+		MissingBlobCount: content.MissingBlobCount, MissingModelFileCount: content.MissingModelFileCount, UncheckedRoundCount: content.UncheckedRoundCount,
+		LostBlobCount: content.LostBlobCount, LostModelFileCount: content.LostModelFileCount, ListedStoreName: content.ListedName,
+		DiskDaysLeft: content.DiskDaysLeft, Handover: content.Handover,
 		DiskFreeBytes: usage.AvailBytes, DiskTotalBytes: usage.TotalBytes, SaturatedResources: s.saturation.ListSaturatedResources(),
 		IsDiskFull:       s.blobs.CheckSpace(snapshot.Config.Schema.GetBlobSize()) != nil,
 		ReplicationDelay: protocol.NewMilliseconds(s.replicator.EstimateDelay()),

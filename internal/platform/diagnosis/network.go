@@ -40,6 +40,7 @@ const (
 	CauseDamagedDatabase   HealthCause = "damaged_database"
 	CauseOverload          HealthCause = "overload"
 	CauseDepotFaults       HealthCause = "depot_faults"
+	CauseContentLost       HealthCause = "content_lost"
 )
 
 // NetworkHealth is the one verdict that status, the metrics and the explorer show.
@@ -136,7 +137,7 @@ func DescribeUnreachableNetwork(reports []StoreReport) NetworkHealth {
 }
 
 // depotSets classifies depots by the reports of their stores.
-type depotSets struct{ answering, validators, stores, damaged, faulty protocol.DepotSet }
+type depotSets struct{ answering, validators, stores, damaged, faulty, withLosses protocol.DepotSet }
 
 func collectDepotSets(reports []StoreReport) (sets depotSets) {
 	for _, report := range reports {
@@ -148,6 +149,7 @@ func collectDepotSets(reports []StoreReport) (sets depotSets) {
 		addIf(&sets.faulty, report.Health != HealthOK)
 		if status := report.Status; status != nil {
 			addIf(&sets.answering, true)
+			addIf(&sets.withLosses, status.LostBlobCount > 0 || status.LostModelFileCount > 0)
 			addIf(&sets.validators, status.IsValidatorReachable)
 			addIf(&sets.stores, !status.IsDiskFull)
 			addIf(&sets.damaged, status.DamagedDatabaseCount > 0 || status.ValidatorDamagedDatabaseCount > 0)
@@ -294,6 +296,9 @@ func (a *assessment) checkDepots() *NetworkHealth {
 		return health
 	case a.faulty != 0:
 		return newHealth(NetworkDegraded, CauseDepotFaults, "Call their administrators, and postpone maintenance: training needs five depots.", "%s", description)
+	case a.withLosses != 0:
+		return newHealth(NetworkDegraded, CauseContentLost, "Start any former store that may have it. For a lost released model, run `fedledger proposal create force-release`.",
+			"no store has some saved updates or model files, according to %s", a.formatNames(a.withLosses))
 	default:
 		return nil
 	}

@@ -90,6 +90,7 @@ func TestVerdictNamesStateAndCause(t *testing.T) {
 			f.saturateDisks(0, 1)
 			f.LastSummary.Reason = protocol.ReasonTooFewUpdates
 		}},
+		{0, CauseContentLost, "Degraded: no store has some saved updates or model files, according to depot-2", func(f *healthFixture) { f.statuses[2].LostModelFileCount = 1 }},
 		{0, CauseDamagedDatabase, "Degraded: a ledger database is damaged at depot-2", func(f *healthFixture) { f.statuses[2].DamagedDatabaseCount = 1 }},
 		{0, CauseDepotFaults, "Degraded: 5 of 7 depots are healthy (depot-1: validator unreachable; depot-6: unreachable)", func(f *healthFixture) {
 			f.statuses[1].IsValidatorReachable, f.statuses[1].IsCatchingUp, f.statuses[6] = false, true, nil
@@ -132,5 +133,13 @@ func TestStoreOfStalledLedgerIsNotCatchingUp(t *testing.T) {
 	for blockTime, expected := range map[protocol.Timestamp]Health{1000: HealthOK, 1001: HealthCatchingUp} {
 		actual, _ := AssessStatus(body, protocol.Hash{}, blockTime)
 		testutil.RequireEqual(t, "health", actual, expected)
+	}
+}
+
+func TestStalledLedgerDoesNotExcuseMissingContent(t *testing.T) {
+	for _, field := range []string{"missing_blob_count", "missing_model_file_count", "unchecked_round_count"} {
+		body := []byte(`{"time_ms": 30000, "block_time_ms": 1000, "catching_up": true, "validator_reachable": true, "` + field + `": 1}`)
+		actual, _ := AssessStatus(body, protocol.Hash{}, 1000)
+		testutil.RequireEqual(t, "health with "+field, actual, HealthCatchingUp)
 	}
 }

@@ -21,6 +21,7 @@ const (
 	HealthCatchingUp  Health = "catching_up"
 	HealthBehind      Health = "behind"
 	HealthDiskFull    Health = "disk_full"
+	HealthWrongName   Health = "wrong_name"
 )
 
 // maxBlockTimeLag is the block time by which a healthy store may trail the reader.
@@ -40,6 +41,8 @@ func AssessStatus(body []byte, networkID protocol.Hash, blockTime protocol.Times
 	switch err := json.Unmarshal(body, status); {
 	case err != nil || status.NetworkID != networkID:
 		return HealthInvalid, nil
+	case status.ListedStoreName != "":
+		return HealthWrongName, status
 	case status.IsDiskFull:
 		return HealthDiskFull, status
 	case !status.IsValidatorReachable:
@@ -53,8 +56,19 @@ func AssessStatus(body []byte, networkID protocol.Hash, blockTime protocol.Times
 	}
 }
 
+// AssessListedStore is AssessStatus for the store that the roster lists as listedName. A store with
+// another name does not hold the blobs that the roster assigns to its address.
+func AssessListedStore(body []byte, networkID protocol.Hash, blockTime protocol.Timestamp, listedName string) (Health, *httpapi.Status) {
+	health, status := AssessStatus(body, networkID, blockTime)
+	if status != nil && status.StoreName != "" && status.StoreName != listedName {
+		health, status.ListedStoreName = HealthWrongName, listedName
+	}
+	return health, status
+}
+
 // isAtEndOfStalledLedger reports whether s is catching up only because its last block is old,
 // although the reader, whose last block has blockTime, knows no later one.
 func isAtEndOfStalledLedger(s *httpapi.Status, blockTime protocol.Timestamp) bool {
-	return blockTime > 0 && s.BlockTime == blockTime && s.Time > blockTime.Add(maxBlockTimeLag) && s.MissingBlobCount == 0 && s.MissingBlockCount == 0
+	return blockTime > 0 && s.BlockTime == blockTime && s.Time > blockTime.Add(maxBlockTimeLag) &&
+		s.MissingBlobCount == s.LostBlobCount && s.MissingModelFileCount == 0 && s.UncheckedRoundCount == 0 && s.MissingBlockCount == 0
 }

@@ -97,7 +97,7 @@ type Status struct {
 	CheckpointSize uint64             `json:"checkpoint_size"`
 	Round          protocol.Round     `json:"round"`
 	UpdateCount    uint32             `json:"update_count"`
-	// IsCatchingUp is true while the mirror is behind or committed content is missing.
+	// IsCatchingUp is true while the mirror is behind, a round is unchecked, or content is missing that is not lost.
 	IsCatchingUp bool `json:"catching_up"`
 	// IsValidatorReachable tells whether the depot's own validator feeds this store.
 	IsValidatorReachable bool   `json:"validator_reachable"`
@@ -118,6 +118,29 @@ type Status struct {
 	ValidatorDamagedDatabaseCount int `json:"validator_damaged_database_count"`
 	// SaturatedResources holds those for which work waited during most of the last round period.
 	SaturatedResources []Resource `json:"saturated_resources,omitempty"`
+	// MissingModelFileCount excludes lost files, and UncheckedRoundCount counts the retained rounds that
+	// the store has not compared with its disk since it started.
+	MissingModelFileCount uint64 `json:"missing_model_file_count"`
+	UncheckedRoundCount   uint64 `json:"unchecked_round_count"`
+	// LostBlobCount and LostModelFileCount count what this store must hold and no store of the roster
+	// has. MissingBlobCount includes the former.
+	LostBlobCount      uint64 `json:"lost_blob_count"`
+	LostModelFileCount uint64 `json:"lost_model_file_count"`
+	// ListedStoreName is absent unless the roster lists this store under another name than StoreName.
+	ListedStoreName string `json:"listed_store_name,omitempty"`
 	// Handover is absent unless the depot has removed or replaced a store.
 	Handover *Handover `json:"handover,omitempty"`
+}
+
+// CheckReadiness returns the reason why the store is not ready, or nil.
+func (s *Status) CheckReadiness() error {
+	switch {
+	case s.ListedStoreName != "":
+		return protocol.Errorf(protocol.CodeNotYetAvailable, "store has the name %q, but the roster lists it as %q; correct name in store.toml", s.StoreName, s.ListedStoreName)
+	case s.IsCatchingUp:
+		return protocol.Errorf(protocol.CodeNotYetAvailable, "store is catching up: height %d, %d missing blobs, %d missing model files, %d unchecked rounds",
+			s.Height, s.MissingBlobCount, s.MissingModelFileCount, s.UncheckedRoundCount)
+	default:
+		return nil
+	}
 }

@@ -185,7 +185,6 @@ func TestUnknownVersionIsRefused(t *testing.T) {
 		"validator/fedledger.json":        openValidator,
 		"validator/ledger/signing-record": openValidator,
 		"store/fedledger.json":            openStore,
-		"store/blobs/repair-progress":     openStore,
 		"unit/fedledger.json":             openUnit,
 		"unit/unit.json":                  openUnit,
 		"unit/checkpoint.cbor":            openUnit,
@@ -200,6 +199,14 @@ func TestUnknownVersionIsRefused(t *testing.T) {
 			}
 		})
 	}
+}
+
+// No checksum covers this version, and a store derives the whole content again.
+func TestRepairProgressOfAnUnknownVersionIsIgnored(t *testing.T) {
+	const name = "store/blobs/repair-progress"
+	f := newFixture(t, protocol.Version1)
+	testutil.RequireNoError(t, os.WriteFile(f.getPath(name), raiseVersion(f.readFile(name)), 0o600))
+	testutil.RunUntilCleanup(t, testutil.RequireValue(f.openStore(f.openListener())).Run)
 }
 
 func TestUnknownLedgerVersionIsRefused(t *testing.T) {

@@ -75,6 +75,7 @@ func (s *Store) submitRequest(request *writeRequest) error {
 		s.lastOverloadTime.Store(new(time.Now()))
 	}
 	if err == nil {
+		s.corruptions.recordResult(request.key, nil)
 		s.commitDuration.Observe(time.Since(startTime).Seconds())
 	}
 	return convertWriteError(err)

@@ -52,6 +52,7 @@ func (s *Store) sealRound(index *roundIndex) error {
 // DeleteRound deletes all files of a closed round.
 func (s *Store) DeleteRound(round uint64) error {
 	s.closeRounds(round)
+	s.corruptions.removeRound(round)
 	err := s.fs.RemoveAll(s.getRoundPath(round))
 	index := s.acquireIndex(round)
 	defer s.releaseIndex(index)

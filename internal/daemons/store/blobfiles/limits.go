@@ -25,6 +25,8 @@ const (
 	compactionPause = time.Minute
 	// maxCachedRounds is the number of closed rounds whose index stays in memory.
 	maxCachedRounds = 32
+	// maxCorruptKeys limits the corrupt replicas that a store remembers.
+	maxCorruptKeys = 1 << 16
 	// writeBufferSize joins records and their parts. It fits into the processor's cache, and lets the
 	// kernel allocate large folios.
 	writeBufferSize = 256 << 10

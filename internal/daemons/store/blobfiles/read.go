@@ -80,7 +80,8 @@ func (s *Store) openSizedBlob(key Key, size int) (*Blob, location, error) {
 // ReadBlob fills buffer, whose length is the blob size of the round. The error for a
 // missing blob wraps fs.ErrNotExist, and that for a corrupt one has code
 // protocol.CodeHashMismatch.
-func (s *Store) ReadBlob(key Key, buffer []byte) error {
+func (s *Store) ReadBlob(key Key, buffer []byte) (err error) {
+	defer func() { s.corruptions.recordResult(key, err) }()
 	blob, found, err := s.openSizedBlob(key, len(buffer))
 	if err != nil {
 		return err

@@ -54,8 +54,9 @@ type Store struct {
 	directory    string
 	reserveBytes uint64
 
-	files vfs.SharedFiles
-	queue writeQueue
+	files       vfs.SharedFiles
+	corruptions corruptionSet
+	queue       writeQueue
 	// writeLock orders batches, the sealing of packs and the closing of rounds.
 	writeLock chan struct{}
 
@@ -89,6 +90,7 @@ func Open(options Options) (*Store, error) {
 		directory:    options.Directory,
 		reserveBytes: options.ReserveBytes,
 		files:        vfs.SharedFiles{FS: options.FS},
+		corruptions:  corruptionSet{keys: map[Key]bool{}},
 		queue:        writeQueue{wakeups: make(chan struct{}, 1)},
 		writeLock:    make(chan struct{}, 1),
 		claims:       map[uint64]map[protocol.PublicKey]Key{},

@@ -58,6 +58,7 @@ type Mirror struct {
 	options       Options
 	mirrorTargets []transport.Target
 	metrics       *metrics
+	startTime     time.Time
 	deliveries    chan delivery
 	syncer        *ledgersync.Syncer
 	// skips announces that the database has skipped to a snapshot.
@@ -98,6 +99,7 @@ func New(options Options) (*Mirror, error) {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	m := &Mirror{
 		options:       options,
+		startTime:     time.Now(),
 		deliveries:    make(chan delivery, maxGroupLength),
 		updates:       map[updateID]*chain.Update{},
 		updateWaiters: map[updateID]*updateWaiter{},
@@ -153,8 +155,8 @@ func (m *Mirror) GetDB() *ledgerdb.DB { return m.options.DB }
 
 // Status describes the progress of a mirror.
 type Status struct {
-	// IsCatchingUp is true unless the last block is recent, or all feeds have recently
-	// reported that they have no later one.
+	// IsCatchingUp is true unless the last block is recent and from after the start of the mirror,
+	// or all feeds have recently reported that they have no later one.
 	IsCatchingUp bool
 	// IsValidatorReachable tells whether the feed of the depot's own validator is connected.
 	IsValidatorReachable bool
@@ -181,7 +183,7 @@ func (m *Mirror) GetStatus() Status {
 	return Status{
 		ValidatorDamagedDatabaseCount: damagedCount,
 
-		IsCatchingUp:         !areFeedsIdle && m.GetLedgerTime().Sub(header.Time.ToTime()) > maxBlockAge,
+		IsCatchingUp:         !areFeedsIdle && m.GetLedgerTime().Sub(header.Time.ToTime()) > min(maxBlockAge, time.Since(m.startTime)),
 		IsValidatorReachable: isMember && m.feeds[ownFeedIndex].isConnected.Load(),
 		CheckpointSize:       m.GetHead().GetSize(),
 		Validator:            m.feeds[ownFeedIndex].software.Load(),

@@ -88,6 +88,9 @@ func (s *Store) WaitForPresence(ctx context.Context, hash protocol.Hash, isPrese
 	return s.changes.WaitUntil(ctx, func() bool { return s.HasFile(hash) == isPresent })
 }
 
+// AnnounceChange makes WaitForPresence look at the directory again.
+func (s *Store) AnnounceChange() { s.changes.Broadcast() }
+
 // PutFile durably stores data, whose SHA-256 the caller has verified to be hash. It fails with
 // protocol.CodeDiskFull if data would reach into the reserve.
 func (s *Store) PutFile(hash protocol.Hash, data []byte) error {
@@ -96,15 +99,27 @@ func (s *Store) PutFile(hash protocol.Hash, data []byte) error {
 		if s.renamePreparedFile(hash) {
 			return nil, vfs.SyncDirectory(s.fs, s.directory)
 		}
-		if err := s.checkSpace(len(data)); err != nil {
+		if err := s.CheckSpace(len(data)); err != nil {
 			return nil, err
 		}
-		return nil, vfs.WriteFileAtomic(s.fs, s.getPath(hash), data)
+		return nil, s.writeFile(s.getPath(hash), data)
 	})
 	return err
 }
 
-func (s *Store) checkSpace(size int) error {
+// writeFile also recreates the directory if it was removed while the store runs.
+func (s *Store) writeFile(path string, data []byte) error {
+	err := vfs.WriteFileAtomic(s.fs, path, data)
+	if errors.Is(err, fs.ErrNotExist) {
+		if err = vfs.MakeDirectory(s.fs, s.directory); err == nil {
+			err = vfs.WriteFileAtomic(s.fs, path, data)
+		}
+	}
+	return err
+}
+
+// CheckSpace fails with protocol.CodeDiskFull if a file of size bytes would reach into the reserve.
+func (s *Store) CheckSpace(size int) error {
 	if usage, err := s.fs.GetDiskUsage(s.directory); err == nil && usage.AvailBytes < s.reserveBytes+uint64(size) {
 		return protocol.Errorf(protocol.CodeDiskFull, "disk has %d free bytes, but the model file needs %d and the ledger's reserve is %d",
 			usage.AvailBytes, size, s.reserveBytes)

@@ -55,7 +55,7 @@ func (s *Store) AddPin(pin Pin) error {
 		return nil
 	}
 	pins := append(s.filterPins(max(pin.Sequence, 2)-2, 0), pin)
-	err := vfs.WriteFileAtomic(s.fs, s.fs.PathJoin(s.directory, pinFileName), protocol.Encode(pins))
+	err := s.writeFile(s.fs.PathJoin(s.directory, pinFileName), protocol.Encode(pins))
 	if err == nil {
 		s.pins = pins
 	}

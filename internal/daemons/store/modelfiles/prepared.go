@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -22,7 +21,7 @@ func (s *Store) PrepareFiles(ctx context.Context, contents map[protocol.Hash][]b
 	fileIndex := 0
 	for hash, data := range contents {
 		path := s.fs.PathJoin(s.directory, fmt.Sprint("prepared-", fileIndex))
-		if ctx.Err() != nil || s.checkSpace(len(data)) != nil || vfs.WriteFileAtomic(s.fs, path, data) != nil {
+		if ctx.Err() != nil || s.CheckSpace(len(data)) != nil || s.writeFile(path, data) != nil {
 			return
 		}
 		s.mutex.Lock()

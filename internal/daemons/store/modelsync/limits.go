@@ -14,3 +14,10 @@ const (
 
 // maxConcurrentStagings limits the replacement models that are held in memory.
 const maxConcurrentStagings = 2
+
+const (
+	// maxSummariesPerRound counts the summary of a round and that of the round numbers skipped after it.
+	maxSummariesPerRound = 2
+	// summariesPerLoad limits the summaries that a search for a stored model holds in memory.
+	summariesPerLoad = 1024
+)

@@ -25,6 +25,11 @@ func (s *Syncer) recomputeModel(ctx context.Context, summaryCount uint64, model 
 	if err != nil {
 		return err
 	}
+	// The base model and the blobs are downloaded only if the result fits.
+	modelSize, quantizedSize, optimizerSize := aggregate.GetFileSizes(&config.Schema)
+	if err := s.config.Models.CheckSpace(modelSize + quantizedSize + optimizerSize); err != nil {
+		return err
+	}
 	if s.fetchModelFiles(ctx, ListModelFiles(manifest.BaseModel, &config.Schema), protocol.AllDepots) != nil {
 		if err := s.recomputeModel(ctx, summary.Index, manifest.BaseModel); err != nil {
 			return err

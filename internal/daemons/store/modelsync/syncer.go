@@ -21,6 +21,7 @@ import (
 	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
 	"github.com/ciderlane/fedledger/internal/platform/hedge"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/vfs"
 	"github.com/ciderlane/fedledger/protocol"
 )
 
@@ -29,6 +30,9 @@ const (
 	PatternModelFile = modelFilePrefix + "{hash}"
 	modelFilePrefix  = httpapi.PathPeerPrefix + "models/"
 )
+
+// FormatModelFilePath returns the peer path of the model file with hash.
+func FormatModelFilePath(hash protocol.Hash) string { return modelFilePrefix + hash.String() }
 
 // Config holds the dependencies of a Syncer.
 type Config struct {
@@ -48,9 +52,10 @@ type Config struct {
 // Syncer keeps the current and the pending model. It is safe for concurrent use.
 type Syncer struct {
 	config Config
-	// storedRound is the result of GetStoredRound.
-	storedRound  atomic.Uint64
-	stagingCount atomic.Int32
+	// storedModelMutex orders the writers of storedModel.
+	storedModelMutex sync.Mutex
+	storedModel      atomic.Pointer[storedModel]
+	stagingCount     atomic.Int32
 }
 
 // New returns a syncer that has not started.
@@ -75,17 +80,6 @@ type ModelFile struct {
 func ListModelFiles(model protocol.ModelHashes, schema *protocol.Schema) []ModelFile {
 	modelSize, quantizedSize, optimizerSize := aggregate.GetFileSizes(schema)
 	return []ModelFile{{model.Quantized, quantizedSize}, {model.Model, modelSize}, {model.Optimizer, optimizerSize}}
-}
-
-// GetStoredRound returns a round whose model, or a later one, this store has held on disk
-// since it started. It is zero until then.
-func (s *Syncer) GetStoredRound() uint64 { return s.storedRound.Load() }
-
-// raiseStoredRound ignores a lower round, because the task of a round may end after that of the next.
-func (s *Syncer) raiseStoredRound(round uint64) {
-	for stored := s.storedRound.Load(); stored < round; stored = s.storedRound.Load() {
-		s.storedRound.CompareAndSwap(stored, round)
-	}
 }
 
 // FetchModelFile stores file from a peer. It asks each store once, and stops early when the
@@ -123,8 +117,11 @@ func (s *Syncer) ReplaceModelFile(ctx context.Context, file ModelFile) error {
 }
 
 func (s *Syncer) downloadModelFile(ctx context.Context, file ModelFile, preferredDepots protocol.DepotSet) ([]byte, error) {
+	if err := s.config.Models.CheckSpace(file.Size); err != nil {
+		return nil, err
+	}
 	remote := &peers.File{
-		Path: modelFilePrefix + file.Hash.String(), Hash: file.Hash, Size: file.Size, Stores: s.config.Peers.ListAllStores(), PreferredDepots: preferredDepots,
+		Path: FormatModelFilePath(file.Hash), Hash: file.Hash, Size: file.Size, Stores: s.config.Peers.ListAllStores(), PreferredDepots: preferredDepots,
 	}
 	data, err := s.config.Peers.FetchFile(ctx, remote, s.config.Observer)
 	remote.Stores = s.config.Peers.ListFormerStores()
@@ -153,18 +150,23 @@ func (s *Syncer) keepBaseModel(ctx context.Context, snapshot *chain.Snapshot) {
 				})
 			})
 		})
-		startTime := time.Now()
+		startTime, hasSearchedDisk := time.Now(), false
 		err := hedge.RetryUntilSuccess(ctx, s.config.Logger, "fetch the current model", func() error {
 			err := s.fetchModelFiles(ctx, files, signers)
-			if err != nil && time.Since(startTime) >= recomputationDelay {
+			if err != nil && !hasSearchedDisk {
+				hasSearchedDisk = s.findStoredModel(ctx, snapshot.State.SummaryCount) == nil && s.config.Mirror.GetDB().GetGap() == nil
+			}
+			if protocol.GetErrorCode(err) == protocol.CodeDiskFull || vfs.IsNoSpaceError(err) {
+				startTime = time.Now() // The peers may well serve the model.
+			} else if err != nil && time.Since(startTime) >= recomputationDelay {
 				startRecomputation()
 			}
 			return err
 		})
 		cancel()
 		recomputation.Wait()
-		if err == nil && round.Number > 0 {
-			s.raiseStoredRound(round.Number - 1)
+		if err == nil {
+			s.recordStoredModel(&storedModel{round: max(round.Number, 1) - 1, summaryCount: snapshot.State.SummaryCount, model: round.BaseModel})
 		}
 		s.waitForLostFile(ctx, files)
 	}
@@ -177,18 +179,20 @@ func getPendingModel(snapshot *chain.Snapshot) protocol.ModelHashes {
 	return *snapshot.PendingModel
 }
 
-// keepPendingModel fetches the target of a rollback or replacement before its round opens.
+// keepPendingModel keeps the target of a rollback or replacement on disk until its round opens.
 func (s *Syncer) keepPendingModel(ctx context.Context, snapshot *chain.Snapshot) {
-	if snapshot.PendingModel == nil {
-		return
+	for snapshot.PendingModel != nil && ctx.Err() == nil {
+		var files []ModelFile
+		_ = hedge.RetryUntilSuccess(ctx, s.config.Logger, "fetch the pending model", func() error { // Fails only with ctx.
+			schema, err := s.loadNextSchema(snapshot)
+			if err != nil {
+				return err
+			}
+			files = ListModelFiles(*snapshot.PendingModel, schema)
+			return s.fetchModelFiles(ctx, files, protocol.AllDepots)
+		})
+		s.waitForLostFile(ctx, files)
 	}
-	_ = hedge.RetryUntilSuccess(ctx, s.config.Logger, "fetch the pending model", func() error { // Fails only with ctx.
-		schema, err := s.loadNextSchema(snapshot)
-		if err != nil {
-			return err
-		}
-		return s.fetchModelFiles(ctx, ListModelFiles(*snapshot.PendingModel, schema), protocol.AllDepots)
-	})
 }
 
 func (s *Syncer) loadNextSchema(snapshot *chain.Snapshot) (*protocol.Schema, error) {

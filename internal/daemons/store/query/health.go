@@ -120,7 +120,7 @@ func (c *HealthCollector) collectHealth() []DepotHealth {
 			requests.Go(func() {
 				result := StoreHealth{Name: store.Name, Health: diagnosis.HealthUnreachable}
 				if body, err := c.fetchStatus(ctx, store); err == nil {
-					result.Health, result.Status = diagnosis.AssessStatus(body, snapshot.NetworkID, snapshot.Header.Time)
+					result.Health, result.Status = diagnosis.AssessListedStore(body, snapshot.NetworkID, snapshot.Header.Time, store.Name)
 				}
 				depots[depotIndex].Stores[storeIndex] = result
 			})

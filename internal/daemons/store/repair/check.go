@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -65,9 +64,8 @@ func (r *Repairer) getFirstRetainedRound() uint64 {
 	return max(min(retained.BlobsFrom, retained.ModelsFrom), 1)
 }
 
-// selectRounds brings the queues up to date with the rounds firstRound to end-1. It returns the
-// rounds to check now, and the time until the next retry.
-func (p *progress) selectRounds(firstRound, end uint64, placementHash protocol.Hash, now time.Time) (rounds []uint64, retryDelay time.Duration) {
+// updateQueues brings the queues up to date with the rounds firstRound to end-1.
+func (p *progress) updateQueues(firstRound, end uint64, placementHash protocol.Hash) {
 	if p.Placement != placementHash {
 		p.Placement = placementHash
 		p.requeueAllRounds()
@@ -75,12 +73,20 @@ func (p *progress) selectRounds(firstRound, end uint64, placementHash protocol.H
 	p.queueRounds(end)
 	p.removeUnchecked(0, firstRound)
 	p.Incomplete = slices.DeleteFunc(p.Incomplete, func(entry incompleteRound) bool { return entry.Round < firstRound })
+}
+
+// selectRounds calls updateQueues. It returns the rounds to check now, and the time until the next retry.
+func (p *progress) selectRounds(firstRound, end uint64, placementHash protocol.Hash, now time.Time) (rounds []uint64, retryDelay time.Duration) {
+	p.updateQueues(firstRound, end, placementHash)
 	// The queues are ahead of a ledger that is being fetched again.
 	for _, unchecked := range slices.Backward(p.Unchecked) {
 		if unchecked.Start < end {
 			rounds = append(rounds, min(unchecked.End, end)-1)
 			break
 		}
+	}
+	if recheckEnd := min(p.recheckBelow, end); len(rounds) == 0 && recheckEnd > firstRound {
+		rounds = append(rounds, recheckEnd-1)
 	}
 	retryDelay = maxRetryInterval
 	finished := slices.DeleteFunc(slices.Clone(p.Incomplete), func(entry incompleteRound) bool { return entry.Round >= end })
@@ -96,138 +102,107 @@ func (p *progress) selectRounds(firstRound, end uint64, placementHash protocol.H
 	return slices.Compact(rounds), retryDelay
 }
 
-// repairPlan lists the work that makes a round complete.
-type repairPlan struct {
-	heldUpdates, substituteUpdates []*protocol.CommittedUpdate
-	misplacedBlobs                 []blobfiles.Key
-	modelFiles                     []modelsync.ModelFile
-}
-
-func (p *repairPlan) getShortfall() shortfall {
-	return shortfall{
-		HeldBlobs: uint64(len(p.heldUpdates)), SubstituteBlobs: uint64(len(p.substituteUpdates)),
-		MisplacedBlobs: uint64(len(p.misplacedBlobs)), ModelFiles: uint64(len(p.modelFiles)),
-	}
-}
-
-func (r *Repairer) checkRound(ctx context.Context, round uint64) {
-	firstRound, lastRound := round, round
-	var remaining shortfall
+// inspectRound compares a finished round with the disk, and records the result. It fetches nothing.
+func (r *Repairer) inspectRound(layout *placement, round uint64) (*repairPlan, error) {
+	firstRound, lastRound, found := round, round, shortfall{isUnknown: true}
+	var plan *repairPlan
 	content, err := r.loadRound(round)
 	if err == nil {
 		firstRound, lastRound = content.summary.FirstRound, content.summary.Round
-		remaining, err = r.repairRound(ctx, round, content)
+		if plan, err = r.planRepair(layout, content); err == nil {
+			found = plan.getShortfall()
+		}
 	}
-	if ctx.Err() != nil {
-		return
-	}
-	r.logFailure(ctx, "round is incomplete", err, "round", round, "missing_blob_count", remaining.HeldBlobs+remaining.SubstituteBlobs,
-		"missing_model_file_count", remaining.ModelFiles, "misplaced_blob_count", remaining.MisplacedBlobs)
 	r.accessProgress(func(state *progress) {
+		if state.Placement != layout.computeHash() { // All rounds have been queued again since.
+			return
+		}
 		state.removeUnchecked(firstRound, lastRound+1)
-		state.recordCheck(round, remaining, err == nil && remaining == shortfall{}, r.config.Now())
+		if firstRound < state.recheckBelow && state.recheckBelow <= lastRound+1 {
+			state.recheckBelow = firstRound
+		}
+		if found == (shortfall{}) {
+			state.recordCheck(round, found, true, r.config.Now())
+		} else {
+			state.scheduleCheck(round).Shortfall = found
+		}
 	})
+	return plan, err
 }
 
-// repairRound returns what the round still lacks after one attempt at each file.
-func (r *Repairer) repairRound(ctx context.Context, round uint64, content *roundContent) (shortfall, error) {
+// checkRound makes one attempt at each file that the round lacks.
+func (r *Repairer) checkRound(ctx context.Context, round uint64) {
 	layout := r.getPlacement()
 	if layout == nil {
-		return shortfall{}, errors.New("the roster does not list the store key")
+		return
 	}
-	plan, err := r.planRepair(layout, content)
-	if err != nil || plan.getShortfall() == (shortfall{}) {
-		return shortfall{}, err
+	var repairErr error
+	plan, err := r.inspectRound(layout, round)
+	if err == nil && plan.getShortfall() != (shortfall{}) {
+		repairErr = r.executePlan(ctx, layout, plan)
+		if len(plan.misplacedBlobs) > 0 {
+			r.logFailure(ctx, "packs were not compacted after a handover", r.compactRound(ctx, plan.round, r.downloadLimiter), "round", round)
+		}
+		plan, err = r.inspectRound(layout, round)
 	}
-	r.accessProgress(func(state *progress) { state.scheduleCheck(round).Shortfall = plan.getShortfall() })
-	repairErr := r.executePlan(ctx, layout, content, plan)
-	if len(plan.misplacedBlobs) > 0 {
-		r.logFailure(ctx, "packs were not compacted after a handover", r.compactRound(ctx, content.manifest.Round, r.downloadLimiter), "round", round)
+	remaining := shortfall{isUnknown: true}
+	if err == nil {
+		remaining = plan.getShortfall()
 	}
-	remaining, err := r.planRepair(layout, content)
-	if err != nil {
-		return plan.getShortfall(), err
+	if remaining != (shortfall{}) {
+		r.logFailure(ctx, "round is incomplete", errors.Join(err, repairErr), "round", round, "missing_blob_count", remaining.HeldBlobs+remaining.SubstituteBlobs,
+			"missing_model_file_count", remaining.ModelFiles, "misplaced_blob_count", remaining.MisplacedBlobs, "lost_file_count", remaining.lostFiles)
+		r.accessProgress(func(state *progress) { state.recordCheck(round, remaining, false, r.config.Now()) })
 	}
-	return remaining.getShortfall(), repairErr
 }
 
-// planRepair compares the stored keys and file names of a round with the ledger.
-func (r *Repairer) planRepair(layout *placement, content *roundContent) (*repairPlan, error) {
-	plan := &repairPlan{}
-	state := &r.config.Mirror.GetSnapshot().State
-	for _, file := range content.listModelFiles() {
-		// The publisher fetches the current model, without a rate limit.
-		if r.config.Models.HasFile(file.Hash) || containsFile(&state.Round.BaseModel, file.Hash) || slices.Contains(plan.modelFiles, file) {
-			continue
-		}
-		if status, err := r.GetModelStatus(file.Hash); err != nil {
-			return nil, err
-		} else if status == ModelRetained {
-			plan.modelFiles = append(plan.modelFiles, file)
-		}
-	}
-	round := content.manifest.Round
-	if r.config.Mirror.GetRetainedRounds().HasExpiredBlobs(content.summary) {
-		return plan, nil
-	}
-	localKeys, err := r.config.Blobs.ListBlobs(round)
-	if err != nil {
-		return nil, err
-	}
-	r.recordRoundSize(content, len(localKeys))
-	isLocal := make(map[blobfiles.Key]bool, len(localKeys))
-	for _, key := range localKeys {
-		isLocal[key] = true
-	}
-	for _, index := range rand.Perm(len(content.manifest.Updates)) { // Unavailable blobs must not always be first.
-		update := &content.manifest.Updates[index]
-		switch key := blobfiles.NewUpdateKey(round, update); {
-		case !layout.isResponsible(key):
-			if isLocal[key] {
-				plan.misplacedBlobs = append(plan.misplacedBlobs, key)
-			}
-		case isLocal[key]:
-		case update.Holders.Contains(layout.self.depotIndex):
-			plan.heldUpdates = append(plan.heldUpdates, update)
-		case layout.isSubstitute(key, update.Holders):
-			plan.substituteUpdates = append(plan.substituteUpdates, update)
-		}
-	}
-	return plan, nil
-}
-
-// executePlan returns the first error. It stops after maxFailuresPerCheck failures.
-func (r *Repairer) executePlan(ctx context.Context, layout *placement, content *roundContent, plan *repairPlan) error {
+// executePlan returns the first error. It stops after maxFailuresPerCheck failures, among which a newly
+// found loss does not count.
+func (r *Repairer) executePlan(ctx context.Context, layout *placement, plan *repairPlan) error {
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentFetches)
-	var failureCount atomic.Int32
-	startTask := func(task func() error) {
+	var failureCount, lossCount atomic.Int32
+	// id is nil for a task that fetches nothing.
+	startTask := func(id *contentID, task func() error) {
 		if failureCount.Load() < maxFailuresPerCheck && ctx.Err() == nil {
 			group.Go(func() error {
 				err := task()
-				if err != nil {
+				if err != nil && id != nil && protocol.GetErrorCode(err) != protocol.CodeDiskFull && r.checkForLoss(ctx, layout, *id, plan.round) {
+					lossCount.Add(1)
+				} else if err != nil {
 					failureCount.Add(1)
 				}
 				return err
 			})
 		}
 	}
-	for _, file := range plan.modelFiles {
-		startTask(func() error { return r.fetchModelFile(ctx, file) })
+	startFetches := func(files []modelsync.ModelFile, blobs []committedBlob) {
+		for _, file := range files {
+			startTask(&contentID{modelFile: file.Hash}, func() error { return r.fetchModelFile(ctx, file) })
+		}
+		for _, blob := range blobs {
+			startTask(&contentID{blob: blob.key}, func() error { return r.fetchBlob(ctx, blob.key, blob.holders, plan.blobSize) })
+		}
 	}
-	blobSize := content.schema.GetBlobSize()
-	for _, update := range slices.Concat(plan.heldUpdates, plan.substituteUpdates) {
-		startTask(func() error {
-			return r.fetchBlob(ctx, blobfiles.NewUpdateKey(content.manifest.Round, update), update.Holders, blobSize)
-		})
-	}
+	startFetches(plan.modelFiles, slices.Concat(plan.heldBlobs, plan.substituteBlobs))
 	for _, key := range plan.misplacedBlobs {
-		startTask(func() error { return r.handOverBlob(ctx, layout, key) })
+		startTask(nil, func() error { return r.handOverBlob(ctx, layout, key) })
 	}
-	return group.Wait()
+	startFetches(plan.lostModelFiles, plan.lostBlobs) // A disk may have been restored.
+	err := group.Wait()
+	if count := lossCount.Load(); count > 0 {
+		r.config.Logger.Error("content is lost: no store of the roster has it", "round", plan.round, "file_count", count)
+	}
+	return err
 }
 
 func (r *Repairer) fetchModelFile(ctx context.Context, file modelsync.ModelFile) error {
+	if r.isFetchedBySyncer(file.Hash) {
+		return protocol.Errorf(protocol.CodeNotYetAvailable, "model file %s has not been fetched or computed yet", file.Hash)
+	}
+	if err := r.config.Models.CheckSpace(file.Size); err != nil {
+		return err
+	}
 	if err := r.waitForQuota(ctx, r.downloadLimiter, file.Size); err != nil {
 		return err
 	}
@@ -235,6 +210,7 @@ func (r *Repairer) fetchModelFile(ctx context.Context, file modelsync.ModelFile)
 		return err
 	}
 	r.metrics.restoredModels.Inc()
+	r.losses.removeLoss(contentID{modelFile: file.Hash})
 	return r.deleteModelFileIfExpired(file.Hash)
 }
 
@@ -242,6 +218,9 @@ func (r *Repairer) fetchModelFile(ctx context.Context, file modelsync.ModelFile)
 // another task has restored it. A check, a report and scrubbing often find the same loss.
 func (r *Repairer) fetchBlob(ctx context.Context, key blobfiles.Key, holders protocol.DepotSet, size int) error {
 	_, err, _ := r.blobFetches.Do(peers.FormatBlobPath(key), func() (any, error) { return nil, r.downloadBlob(ctx, key, holders, size) })
+	if err == nil {
+		r.losses.removeLoss(contentID{blob: key})
+	}
 	return err
 }
 

@@ -11,45 +11,51 @@ import (
 // handoverReportDuration is the block time after a removal for which a complete handover is reported.
 const handoverReportDuration protocol.Milliseconds = 30 * 24 * 60 * 60 * 1000
 
-// GetHandover tells whether this store holds its part of the content of the former stores of its
-// depot. It returns nil if the depot has none, or if the last one was removed long ago.
-func (r *Repairer) GetHandover() *httpapi.Handover {
-	// The database is at least as recent as the placement.
-	layout := r.getPlacement()
-	if layout == nil {
-		return nil
+// listLastRemovedStores returns the former stores that the last removal at this depot affected.
+func (r *Repairer) listLastRemovedStores(layout *placement) []ledgerdb.FormerStore {
+	stores := slices.DeleteFunc(r.config.Mirror.GetDB().ListFormerStores(), func(former ledgerdb.FormerStore) bool {
+		return former.DepotIndex != layout.self.depotIndex
+	})
+	if index := slices.IndexFunc(stores, func(former ledgerdb.FormerStore) bool { return former.Height != stores[0].Height }); index >= 0 {
+		return stores[:index]
 	}
-	stores := r.config.Mirror.GetDB().ListFormerStores()
-	index := slices.IndexFunc(stores, func(former ledgerdb.FormerStore) bool { return former.DepotIndex == layout.self.depotIndex })
-	if index < 0 {
+	return stores
+}
+
+// assessHandover tells whether this store holds its part of the content of the former stores of its
+// depot. It returns nil if the depot has none, or if the last one was removed long ago. openRound is
+// what the open round and the models in use lack.
+func (r *Repairer) assessHandover(layout *placement, openRound shortfall) *httpapi.Handover {
+	// The database is at least as recent as the placement.
+	stores := r.listLastRemovedStores(layout)
+	if len(stores) == 0 {
 		return nil
 	}
 	// The former store may have attested any update of the round in which it was removed.
-	lastRound := stores[index].LastRound
-	handover := &httpapi.Handover{Roster: layout.rosterHash}
+	lastRound := stores[0].LastRound
+	var isChecked, hasShortfall bool
 	r.accessProgress(func(state *progress) {
-		handover.IsComplete = state.Placement == layout.computeHash() && state.isCompleteThrough(lastRound)
+		isChecked, hasShortfall = state.Placement == layout.computeHash() && state.isCheckedThrough(lastRound), state.hasShortfallThrough(lastRound)
 	})
-	handover.IsComplete = handover.IsComplete && r.config.ModelSyncer.GetStoredRound() >= lastRound && r.config.Mirror.GetDB().GetGap() == nil &&
-		r.hasReleaseModels(lastRound)
-	if handover.IsComplete && r.config.Mirror.GetSnapshot().Header.Time > stores[index].Time.Add(handoverReportDuration) {
+	if !hasShortfall && r.config.Mirror.GetSnapshot().Header.Time > stores[0].Time.Add(handoverReportDuration) {
 		return nil
 	}
-	return handover
+	// The stored round stays low if the current model is lost.
+	hasModels := !openRound.isUnknown && openRound.ModelFiles == 0 && (openRound.lostFiles > 0 || r.config.ModelSyncer.GetStoredRound() >= lastRound)
+	// A store whose name the roster lacks is responsible for no blob, so its checks prove nothing.
+	hasBlobs := isChecked && !hasShortfall && layout.isListed() && r.config.Mirror.GetDB().GetGap() == nil
+	return &httpapi.Handover{Roster: layout.rosterHash, IsComplete: hasModels && hasBlobs && !r.losses.mayBeOnFormerStore(lastRound)}
 }
 
-// isCompleteThrough reports whether every retained round up to lastRound was checked and lacks nothing.
-func (p *progress) isCompleteThrough(lastRound uint64) bool {
-	return p.QueuedBelow > lastRound &&
-		!slices.ContainsFunc(p.Unchecked, func(rounds roundRange) bool { return rounds.Start <= lastRound }) &&
-		!slices.ContainsFunc(p.Incomplete, func(entry incompleteRound) bool { return entry.Round <= lastRound }) &&
-		len(p.Incomplete) < maxIncompleteRounds
+// isCheckedThrough reports whether the result of a check is recorded for every retained round up to lastRound.
+func (p *progress) isCheckedThrough(lastRound uint64) bool {
+	return p.QueuedBelow > lastRound && len(p.Incomplete) < maxIncompleteRounds &&
+		!slices.ContainsFunc(p.Unchecked, func(rounds roundRange) bool { return rounds.Start <= lastRound })
 }
 
-// hasReleaseModels reports whether the store has the released model and the candidate, unless they
-// are from after lastRound. No check of a round covers them once that round has expired.
-func (r *Repairer) hasReleaseModels(lastRound uint64) bool {
-	return !slices.ContainsFunc(r.config.Mirror.GetSnapshot().ListReleaseModels(), func(kept protocol.RoundModel) bool {
-		return kept.Round <= lastRound && !r.config.Models.HasModel(kept.Model)
+// hasShortfallThrough reports whether a round up to lastRound awaits a check for another reason than lost content.
+func (p *progress) hasShortfallThrough(lastRound uint64) bool {
+	return slices.ContainsFunc(p.Incomplete, func(entry incompleteRound) bool {
+		return entry.Round <= lastRound && entry.Shortfall != shortfall{lostFiles: max(entry.Shortfall.lostFiles, 1)}
 	})
 }

@@ -26,6 +26,8 @@ const (
 	recentRoundCount = 4
 	// maxProbeCandidates limits the updates that are searched for a blob of each store.
 	maxProbeCandidates = 128
+	// maxLosses limits the blobs and model files that are remembered as lost.
+	maxLosses = 1 << 18
 	// maxQueuedReports limits the reports of damage. Scrubbing finds what is dropped.
 	maxQueuedReports = 1024
 )
@@ -35,6 +37,16 @@ const (
 	// minRetryInterval doubles up to maxRetryInterval between the checks of an incomplete round.
 	minRetryInterval = 250 * time.Millisecond
 	maxRetryInterval = time.Minute
+	// openRoundCheckInterval separates the checks of the open round. It doubles up to
+	// maxOpenRoundRetryInterval while they fail.
+	openRoundCheckInterval    = time.Second
+	maxOpenRoundRetryInterval = 8 * time.Second
+	// newModelTimeout is the time for which the model of the round that has just ended does not count as missing.
+	newModelTimeout = 10 * time.Second
+	// lossReviewCost lengthens the interval of forgetObsoleteLosses for each loss.
+	lossReviewCost = 100 * time.Microsecond
+	// nameCheckInterval separates the searches of an unlisted store for itself in the roster.
+	nameCheckInterval = time.Second
 	// expiryRetryInterval separates the attempts of a deletion that cannot proceed.
 	expiryRetryInterval = 500 * time.Millisecond
 	// saveInterval limits the work that a crash repeats.

@@ -68,6 +68,11 @@ func (p *placement) computeHash() protocol.Hash {
 	return protocol.HashValue([]any{p.self.depotIndex, p.self.name, names})
 }
 
+// isListed reports whether the roster has the name of this store.
+func (p *placement) isListed() bool {
+	return slices.ContainsFunc(p.roster[p.self.depotIndex].Endpoints.Stores, func(store protocol.Store) bool { return store.Name == p.self.name })
+}
+
 // listOtherStores returns all stores of the roster except this one.
 func (p *placement) listOtherStores() []peers.Peer {
 	return slices.DeleteFunc(peers.ConvertRoster(p.roster), func(store peers.Peer) bool { return storeID{store.DepotIndex, store.Name} == p.self })

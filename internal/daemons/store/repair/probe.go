@@ -169,7 +169,7 @@ func (r *Repairer) recordFailedProbe(store peers.Peer, evidence *blobfiles.Key) 
 		isNewlyLost = !entry.IsLost && now >= entry.Since.Add(repairDelay)
 		if isNewlyLost {
 			entry.IsLost = true
-			state.requeueAllRounds()
+			state.recheckBelow = state.QueuedBelow
 		}
 	})
 	if isNewlyLost {

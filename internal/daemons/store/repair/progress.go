@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"slices"
 	"time"
@@ -19,7 +18,7 @@ import (
 // progressVersion is the format version of the progress file.
 const progressVersion = 1
 
-// progress is the state that survives a restart, so that no pass starts over. All work is
+// progress is saved, so that deletion and scrubbing do not start over after a restart. All work is
 // idempotent: an old or missing file costs time only.
 type progress struct {
 	_ struct{} `cbor:",toarray"`
@@ -37,6 +36,8 @@ type progress struct {
 	// ScrubRound is the next round to scrub.
 	ScrubRound uint64
 	Suspects   []suspect
+	// recheckBelow is the end of the checked rounds that may need substitute replicas. It is not saved.
+	recheckBelow uint64
 }
 
 // roundRange holds the round numbers Start to End-1.
@@ -63,6 +64,10 @@ type shortfall struct {
 	ModelFiles                 uint64
 	// MisplacedBlobs counts the local blobs that belong to a sibling.
 	MisplacedBlobs uint64
+	// lostFiles counts the blobs and model files that no store has. The other counts exclude them.
+	lostFiles uint64
+	// isUnknown is true if the comparison failed. It and lostFiles are not saved.
+	isUnknown bool
 }
 
 // suspect is a store whose probes have failed since a time.
@@ -110,23 +115,23 @@ func decodeProgress(data []byte) (*progress, error) {
 	return protocol.Decode[progress](file.Content)
 }
 
-// loadProgress starts over if the file is missing or corrupt, and refuses an unknown version.
-func (r *Repairer) loadProgress() error {
+// loadProgress starts over if the file is missing, corrupt or of an unknown version, since it holds
+// nothing that cannot be derived again.
+func (r *Repairer) loadProgress() {
 	r.progress = newProgress()
 	data, err := vfs.ReadFile(r.config.FS, r.getProgressPath())
 	var state *progress
 	if err == nil {
 		state, err = decodeProgress(data)
 	}
-	switch {
-	case err == nil:
+	if err == nil {
 		r.progress = *state
-	case protocol.GetErrorCode(err) == protocol.CodeUnsupportedVersion:
-		return fmt.Errorf("%s: %w", r.getProgressPath(), err)
-	case !errors.Is(err, fs.ErrNotExist):
+		// The file may be a copy, or newer than the files beside it, so it proves no round complete.
+		r.progress.requeueAllRounds()
+		r.progress.Incomplete = nil
+	} else if !errors.Is(err, fs.ErrNotExist) {
 		r.config.Logger.Warn("repair progress is unreadable; checking all retained rounds", "error", err)
 	}
-	return nil
 }
 
 func (r *Repairer) getProgressPath() string {

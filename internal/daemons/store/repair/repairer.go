@@ -2,15 +2,18 @@
 // should hold. Its tasks run beside each other, so that a long repair delays no deletion:
 //
 //   - lifecycle.go deletes uncommitted and expired content;
-//   - check.go compares each round with the disk once, and again while it is incomplete,
-//     fetches what is missing and hands blobs over to the sibling that they belong to;
+//   - check.go compares each finished round with the disk once after the start, and again while
+//     it is incomplete, fetches what is missing and hands blobs over to the sibling that they belong to;
+//   - openround.go does that every second for the open round and the models in use;
 //   - scrub.go verifies all retained content, endlessly and slowly, and compacts packs;
 //   - probe.go samples the blobs of other stores, and declares a store lost after
 //     repair_delay, which makes substitute depots copy its blobs.
 //
-// Each task has a cursor in <blob directory>/repair-progress, a CBOR array of format version,
-// checksum and content. The file shares the disk of the blobs, so that losing them also
-// restarts the check of all rounds.
+// Repair, the status and the handover verdict all derive from the comparisons of plan.go, and rely
+// only on those that this process has made.
+//
+// The cursors of deletion and scrubbing are in <blob directory>/repair-progress, a CBOR array of
+// format version, checksum and content.
 //
 // Call New, then Run once. The other methods are safe for concurrent use.
 package repair
@@ -74,24 +77,30 @@ type Repairer struct {
 	// blobBytesPerRound is the size of this store's blobs of a recent round.
 	blobBytesPerRound atomic.Uint64
 
+	openRound openRoundCache
+	losses    lossSet
+	// listedName is the name under which the roster lists this store, if that differs from its own.
+	listedName atomic.Pointer[string]
+	// inspectionMutex lets concurrent readers of the status share the comparison of a new round.
+	inspectionMutex sync.Mutex
+
 	mutex    sync.Mutex
 	progress progress
 }
 
 // New loads the saved progress. Its cost does not depend on the length of the ledger.
-func New(config Config) (*Repairer, error) {
+func New(config Config) *Repairer {
 	config.ReserveBytes = cmp.Or(config.ReserveBytes, blobfiles.DefaultReserveBytes)
 	r := &Repairer{
 		config:          config,
 		downloadLimiter: rate.NewLimiter(cmp.Or(rate.Limit(config.BytesPerSecond), rate.Inf), burstSize),
 		scrubLimiter:    rate.NewLimiter(scrubBytesPerSecond, burstSize),
 		damagedBlobs:    make(chan blobfiles.Key, maxQueuedReports),
+		losses:          lossSet{losses: map[contentID]loss{}},
 	}
-	if err := r.loadProgress(); err != nil {
-		return nil, err
-	}
+	r.loadProgress()
 	r.metrics = newMetrics(r)
-	return r, nil
+	return r
 }
 
 // Run works until ctx ends, and then returns nil. Failed work is logged and repeated.
@@ -99,7 +108,7 @@ func (r *Repairer) Run(ctx context.Context) error {
 	var tasks sync.WaitGroup
 	for _, task := range []func(context.Context){
 		r.pruneRounds, r.expireContent, r.expireAheadOfLedger, r.checkRounds, r.repairReportedBlobs, r.scrubContent,
-		r.expireVoidRounds, r.scrubReleaseModels, r.probeStores, r.saveProgressPeriodically,
+		r.expireVoidRounds, r.scrubKeptModels, r.probeStores, r.saveProgressPeriodically, r.repairOpenRound, r.forgetObsoleteLosses, r.watchListedName,
 	} {
 		tasks.Go(func() { task(ctx) })
 	}

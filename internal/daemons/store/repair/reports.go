@@ -94,8 +94,11 @@ func (r *Repairer) verifyOrFetchBlob(ctx context.Context, key blobfiles.Key, hol
 		r.config.Logger.Warn("replacing a corrupt blob", "round", key.Round, "unit", key.Unit, "error", readErr)
 	}
 	err := r.fetchBlob(ctx, key, holders, len(buffer))
-	if isMissing {
-		r.requestCheck(key.Round) // A blob is seldom lost alone.
+	if isMissing || err != nil { // A blob is seldom lost alone, and a failed repair must show in the status.
+		r.openRound.invalidate()
+		if key.Round < r.config.Mirror.GetSnapshot().State.Round.Number {
+			r.requestCheck(key.Round)
+		}
 	}
 	return err
 }

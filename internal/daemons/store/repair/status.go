@@ -1,42 +1,54 @@
 package repair
 
-import (
-	"math"
-	"time"
+import "github.com/ciderlane/fedledger/internal/platform/httpapi"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
-
-	"github.com/ciderlane/fedledger/internal/learning/aggregate"
-	"github.com/ciderlane/fedledger/protocol"
-)
-
-// Status describes what a store lacks. The counts cover the rounds that have been checked.
+// Status describes what a store lacks. The counts cover the open round, the models in use, and the
+// finished rounds that this process has checked.
 type Status struct {
-	// MissingBlobCount counts the missing blobs that this depot attested.
+	// MissingBlobCount counts the missing blobs that this depot attested, and LostBlobCount.
 	MissingBlobCount uint64
-	// UnderReplicatedBlobCount adds the blobs that this store has yet to copy for a lost holder.
+	// UnderReplicatedBlobCount counts the blobs that repair has yet to fetch, also for a lost holder.
 	UnderReplicatedBlobCount uint64
-	MissingModelFileCount    uint64
-	UncheckedRoundCount      uint64
-	LostStoreCount           uint64
-	// IsCatchingUp is true while committed content is missing or a backlog is unchecked.
+	// MissingModelFileCount counts a file once for each round that needs it. It excludes lost files.
+	MissingModelFileCount uint64
+	// LostBlobCount and LostModelFileCount count the missing content that no store of the roster has.
+	LostBlobCount, LostModelFileCount uint64
+	UncheckedRoundCount               uint64
+	LostStoreCount                    uint64
+	// ListedName is empty unless the roster lists this store under another name than its own.
+	ListedName string
+	// IsCatchingUp is true while a round is unchecked, or content is missing that is not lost.
 	IsCatchingUp bool
-	// DiskDaysLeft is nil if retention keeps the disk from filling at the current rate.
+	// DiskDaysLeft is nil if the disk does not fill at the current rate.
 	DiskDaysLeft *float64
+	// Handover is nil unless the depot has removed or replaced a store.
+	Handover *httpapi.Handover
 }
 
-// GetStatus returns the current status.
+// GetStatus compares the disk with the latest block, so a caller never sees the result for an earlier one.
 func (r *Repairer) GetStatus() Status {
 	status := Status{DiskDaysLeft: r.estimateDiskDaysLeft()}
+	view, _ := r.config.Mirror.Watch()
+	layout := r.getPlacement()
+	if layout == nil { // The ledger obliges a key outside the roster to hold nothing.
+		return status
+	}
+	openRound, end := shortfall{isUnknown: true}, view.Snapshot.State.Round.Number
+	if plan, err := r.planOpenRound(layout, view); err == nil {
+		openRound = plan.getShortfall()
+	}
+	r.inspectNewRounds(layout, end, view.Snapshot.State.SummaryCount)
+	status.addShortfall(openRound)
 	r.accessProgress(func(state *progress) {
+		state.updateQueues(r.getFirstRetainedRound(), end, layout.computeHash())
 		for _, entry := range state.Incomplete {
-			status.MissingBlobCount += entry.Shortfall.HeldBlobs
-			status.UnderReplicatedBlobCount += entry.Shortfall.HeldBlobs + entry.Shortfall.SubstituteBlobs
-			status.MissingModelFileCount += entry.Shortfall.ModelFiles
+			status.addShortfall(entry.Shortfall)
+		}
+		if len(state.Incomplete) >= maxIncompleteRounds { // Further incomplete rounds are not recorded.
+			status.UncheckedRoundCount++
 		}
 		for _, rounds := range state.Unchecked {
-			status.UncheckedRoundCount += rounds.End - rounds.Start
+			status.UncheckedRoundCount += min(rounds.End, end) - min(rounds.Start, end)
 		}
 		for _, entry := range state.Suspects {
 			if entry.IsLost {
@@ -44,108 +56,45 @@ func (r *Repairer) GetStatus() Status {
 			}
 		}
 	})
-	status.IsCatchingUp = status.MissingBlobCount > 0 || status.MissingModelFileCount > 0 || status.UncheckedRoundCount > recentRoundCount
+	if name := r.listedName.Load(); name != nil && !layout.isListed() {
+		status.ListedName = *name
+	}
+	status.IsCatchingUp = status.MissingBlobCount > 0 || status.MissingModelFileCount > 0 || status.UncheckedRoundCount > 0
+	status.LostBlobCount, status.LostModelFileCount = r.losses.countLosses()
+	status.MissingBlobCount += status.LostBlobCount
+	status.Handover = r.assessHandover(layout, openRound)
 	return status
 }
 
-// recordRoundSize takes the growth rate from the recent rounds that stored blobs. A full disk
-// makes rounds void, which must not look like an end of the growth.
-func (r *Repairer) recordRoundSize(content *roundContent, localBlobCount int) {
-	isRecent := content.summary.Round+recentRoundCount >= r.config.Mirror.GetSnapshot().State.Round.Number
-	if localBlobCount > 0 && (isRecent || r.blobBytesPerRound.Load() == 0) {
-		r.blobBytesPerRound.Store(uint64(localBlobCount) * uint64(content.schema.GetBlobSize()))
+func (s *Status) addShortfall(missing shortfall) {
+	s.MissingBlobCount += missing.HeldBlobs
+	s.UnderReplicatedBlobCount += missing.HeldBlobs + missing.SubstituteBlobs
+	s.MissingModelFileCount += missing.ModelFiles
+	if missing.isUnknown {
+		s.UncheckedRoundCount++
 	}
 }
 
-// growth is the disk space that one kind of content takes until retention balances it.
-type growth struct{ bytesPerRound, roundCount float64 }
-
-// countRoundsUntilFull returns +Inf if both kinds of content stop growing within freeBytes.
-func countRoundsUntilFull(freeBytes float64, first, second growth) float64 {
-	if first.roundCount > second.roundCount {
-		first, second = second, first
-	}
-	if roundCount := freeBytes / (first.bytesPerRound + second.bytesPerRound); roundCount < first.roundCount {
-		return roundCount
-	}
-	if roundCount := (freeBytes - first.bytesPerRound*first.roundCount) / second.bytesPerRound; roundCount < second.roundCount {
-		return roundCount
-	}
-	return math.Inf(1)
-}
-
-func (r *Repairer) estimateDiskDaysLeft() *float64 {
-	usage, err := r.config.FS.GetDiskUsage(r.config.BlobDirectory)
-	if err != nil {
-		return nil
-	}
-	snapshot := r.config.Mirror.GetSnapshot()
-	state := &snapshot.State
-	countGrowthRounds := func(retention, retainedFrom uint64) float64 {
-		if retention == protocol.RetainForever {
-			return math.Inf(1)
+// inspectNewRounds checks the unchecked rounds below end at once if they all belong to the last few of
+// summaryCount summaries. A store would otherwise be unready after each round, until checkRounds gets to it.
+func (r *Repairer) inspectNewRounds(layout *placement, end, summaryCount uint64) {
+	r.inspectionMutex.Lock()
+	defer r.inspectionMutex.Unlock()
+	for range recentRoundCount {
+		round := end
+		r.accessProgress(func(state *progress) {
+			if state.updateQueues(r.getFirstRetainedRound(), end, layout.computeHash()); len(state.Unchecked) > 0 {
+				round = state.Unchecked[0].Start
+			}
+		})
+		if round >= end {
+			return
 		}
-		// The open round needs space beyond the retained ones.
-		return max(float64(retention)-float64(snapshot.CountAggregatedRounds(retainedFrom)), 0) + 1
-	}
-	blobs := growth{float64(r.blobBytesPerRound.Load()), countGrowthRounds(state.Retention.BlobRounds, state.BlobsRetainedFrom)}
-	modelSize, quantizedSize, optimizerSize := aggregate.GetFileSizes(&snapshot.Config.Schema)
-	models := growth{
-		float64(modelSize + quantizedSize + optimizerSize),
-		max(blobs.roundCount, countGrowthRounds(state.Retention.ModelRounds, state.ModelsRetainedFrom)),
-	}
-	roundCount := countRoundsUntilFull(max(float64(usage.AvailBytes)-float64(r.config.ReserveBytes), 0), blobs, models)
-	if math.IsInf(roundCount, 1) {
-		return nil
-	}
-	return new(roundCount * float64(snapshot.Config.Parameters.RoundPeriod.ToDuration()) / float64(24*time.Hour))
-}
-
-type metrics struct {
-	restoredBlobs, restoredModels                                 prometheus.Counter
-	corruptBlobs, handedOverBlobs, expiredRounds, scrubbingPasses prometheus.Counter
-}
-
-func newMetrics(r *Repairer) *metrics {
-	const prefix = "fedledger_repair_"
-	factory := promauto.With(r.config.Registerer)
-	addGauge := func(name, help string, selectCount func(Status) uint64) {
-		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help}, func() float64 { return float64(selectCount(r.GetStatus())) })
-	}
-	addGauge("under_replicated_blobs", "Committed blobs that this store should hold and lacks.",
-		func(status Status) uint64 { return status.UnderReplicatedBlobCount })
-	addGauge("missing_model_files", "Retained model files that this store lacks.",
-		func(status Status) uint64 { return status.MissingModelFileCount })
-	addGauge("unchecked_rounds", "Retained rounds that have not been compared with the disk.",
-		func(status Status) uint64 { return status.UncheckedRoundCount })
-	addGauge("lost_stores", "Other stores that were unreachable or withheld a blob for repair_delay.",
-		func(status Status) uint64 { return status.LostStoreCount })
-	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: prefix + "disk_days_left", Help: "Days until uploads are refused at the current rate, or +Inf.",
-	}, func() float64 {
-		if days := r.estimateDiskDaysLeft(); days != nil {
-			return *days
+		if summary, err := r.config.Mirror.GetDB().FindSummary(round); err != nil || summary.Index+recentRoundCount < summaryCount {
+			return
 		}
-		return math.Inf(1)
-	})
-	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: prefix + "disk_free_ratio", Help: "Free fraction of the filesystem of the blobs, or NaN if it is unknown.",
-	}, func() float64 {
-		usage, _ := r.config.FS.GetDiskUsage(r.config.BlobDirectory) // A failure gives zero divided by zero.
-		return float64(usage.AvailBytes) / float64(usage.TotalBytes)
-	})
-	newCounter := func(name, help string) prometheus.Counter {
-		return factory.NewCounter(prometheus.CounterOpts{Name: prefix + name, Help: help})
-	}
-	restoredFiles := factory.NewCounterVec(prometheus.CounterOpts{
-		Name: prefix + "restored_files_total", Help: "Blobs and model files fetched from other stores.",
-	}, []string{"kind"})
-	return &metrics{
-		restoredBlobs:   restoredFiles.WithLabelValues("blob"),
-		restoredModels:  restoredFiles.WithLabelValues("model"),
-		corruptBlobs:    newCounter("corrupt_blobs_total", "Reads that found a local blob corrupt."),
-		handedOverBlobs: newCounter("handed_over_blobs_total", "Blobs deleted after the responsible sibling confirmed them."),
-		expiredRounds:   newCounter("expired_rounds_total", "Rounds whose blobs were deleted by retention."),
-		scrubbingPasses: newCounter("scrubbing_passes_total", "Completed verifications of all retained content."),
+		if plan, err := r.inspectRound(layout, round); err != nil || plan.getShortfall() != (shortfall{}) {
+			r.checkRequests.Broadcast()
+		}
 	}
 }

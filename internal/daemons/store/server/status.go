@@ -6,11 +6,10 @@ import (
 	"github.com/ciderlane/fedledger/internal/platform/flow"
 	"github.com/ciderlane/fedledger/internal/platform/httpapi"
 	"github.com/ciderlane/fedledger/internal/platform/transport"
-	"github.com/ciderlane/fedledger/protocol"
 )
 
 // Paths for a load balancer. PathHealth succeeds while the store runs, and PathReadiness
-// while it is not catching up.
+// while it is ready.
 const (
 	PathHealth    = "/healthz"
 	PathReadiness = "/readyz"
@@ -36,8 +35,8 @@ func serveHealth(writer http.ResponseWriter, _ *http.Request) error {
 }
 
 func (h StatusHandlers) serveReadiness(writer http.ResponseWriter, request *http.Request) error {
-	if status := h.GetStatus(); status.IsCatchingUp {
-		return protocol.Errorf(protocol.CodeNotYetAvailable, "store is catching up: height %d, %d missing blobs", status.Height, status.MissingBlobCount)
+	if err := new(h.GetStatus()).CheckReadiness(); err != nil {
+		return err
 	}
 	return serveHealth(writer, request)
 }

@@ -11,6 +11,7 @@ const HEALTH_BADGES = {
   validator_unreachable: ["warning", "Validator down"],
   damaged_database: ["warning", "Database damaged"],
   disk_full: ["bad", "Disk full"],
+  wrong_name: ["bad", "Wrong store name"],
   invalid_status: ["bad", "Invalid status"],
   unreachable: ["bad", "Unreachable"],
 };

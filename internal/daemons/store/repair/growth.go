@@ -1,0 +1,62 @@
+package repair
+
+import (
+	"math"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/learning/aggregate"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// recordRoundSize takes the growth rate from the recent rounds that stored blobs. A full disk
+// makes rounds void, which must not look like an end of the growth.
+func (r *Repairer) recordRoundSize(content *roundContent, localBlobCount int) {
+	isRecent := content.summary.Round+recentRoundCount >= r.config.Mirror.GetSnapshot().State.Round.Number
+	if localBlobCount > 0 && (isRecent || r.blobBytesPerRound.Load() == 0) {
+		r.blobBytesPerRound.Store(uint64(localBlobCount) * uint64(content.schema.GetBlobSize()))
+	}
+}
+
+// growth is the disk space that one kind of content takes until retention balances it.
+type growth struct{ bytesPerRound, roundCount float64 }
+
+// countRoundsUntilFull returns +Inf if both kinds of content stop growing within freeBytes.
+func countRoundsUntilFull(freeBytes float64, first, second growth) float64 {
+	if first.roundCount > second.roundCount {
+		first, second = second, first
+	}
+	if roundCount := freeBytes / (first.bytesPerRound + second.bytesPerRound); roundCount < first.roundCount {
+		return roundCount
+	}
+	if roundCount := (freeBytes - first.bytesPerRound*first.roundCount) / second.bytesPerRound; roundCount < second.roundCount {
+		return roundCount
+	}
+	return math.Inf(1)
+}
+
+func (r *Repairer) estimateDiskDaysLeft() *float64 {
+	usage, err := r.config.FS.GetDiskUsage(r.config.BlobDirectory)
+	if err != nil {
+		return nil
+	}
+	snapshot := r.config.Mirror.GetSnapshot()
+	state := &snapshot.State
+	countGrowthRounds := func(retention, retainedFrom uint64) float64 {
+		if retention == protocol.RetainForever {
+			return math.Inf(1)
+		}
+		// The open round needs space beyond the retained ones.
+		return max(float64(retention)-float64(snapshot.CountAggregatedRounds(retainedFrom)), 0) + 1
+	}
+	blobs := growth{float64(r.blobBytesPerRound.Load()), countGrowthRounds(state.Retention.BlobRounds, state.BlobsRetainedFrom)}
+	modelSize, quantizedSize, optimizerSize := aggregate.GetFileSizes(&snapshot.Config.Schema)
+	models := growth{
+		float64(modelSize + quantizedSize + optimizerSize),
+		max(blobs.roundCount, countGrowthRounds(state.Retention.ModelRounds, state.ModelsRetainedFrom)),
+	}
+	roundCount := countRoundsUntilFull(max(float64(usage.AvailBytes)-float64(r.config.ReserveBytes), 0), blobs, models)
+	if math.IsInf(roundCount, 1) {
+		return nil
+	}
+	return new(roundCount * float64(snapshot.Config.Parameters.RoundPeriod.ToDuration()) / float64(24*time.Hour))
+}

@@ -1,0 +1,180 @@
+package repair
+
+import (
+	"context"
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
+	"github.com/ciderlane/fedledger/internal/daemons/store/modelsync"
+	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// contentID identifies a blob or a model file. The other field is zero.
+type contentID struct {
+	blob      blobfiles.Key
+	modelFile protocol.Hash
+}
+
+func (id contentID) isBlob() bool { return id.modelFile == protocol.Hash{} }
+
+// loss describes content that this store must hold, and that every store of the roster has denied having.
+type loss struct {
+	// round is that of the blob, or a round that needs the model file.
+	round uint64
+	// isDeniedByFormerStores is true if the stores that this depot removed last have denied it too.
+	isDeniedByFormerStores bool
+}
+
+// lossSet is kept in memory, so a restart asks the other stores again.
+type lossSet struct {
+	mutex  sync.Mutex
+	losses map[contentID]loss
+	// blobCount counts the blobs among losses.
+	blobCount int
+}
+
+func (s *lossSet) contains(id contentID) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	_, isLost := s.losses[id]
+	return isLost
+}
+
+// addLoss reports whether id is new. Beyond maxLosses, content stays missing.
+func (s *lossSet) addLoss(id contentID, added loss) (isNew bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	previous, isKnown := s.losses[id]
+	if !isKnown && len(s.losses) >= maxLosses {
+		return false
+	}
+	added.isDeniedByFormerStores = added.isDeniedByFormerStores || previous.isDeniedByFormerStores
+	s.losses[id] = added
+	if !isKnown && id.isBlob() {
+		s.blobCount++
+	}
+	return !isKnown
+}
+
+func (s *lossSet) removeLoss(id contentID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if _, isKnown := s.losses[id]; isKnown && id.isBlob() {
+		s.blobCount--
+	}
+	delete(s.losses, id)
+}
+
+func (s *lossSet) copyLosses() map[contentID]loss {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return maps.Clone(s.losses)
+}
+
+func (s *lossSet) countLosses() (blobCount, modelFileCount uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return uint64(s.blobCount), uint64(len(s.losses) - s.blobCount)
+}
+
+// mayBeOnFormerStore reports whether a former store has not denied a lost model file, or a lost blob of
+// a round up to lastRound.
+func (s *lossSet) mayBeOnFormerStore(lastRound uint64) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for id, entry := range s.losses {
+		if !entry.isDeniedByFormerStores && (!id.isBlob() || entry.round <= lastRound) {
+			return true
+		}
+	}
+	return false
+}
+
+// presence is what a group of stores answers about one file. A greater value takes precedence.
+type presence int
+
+const (
+	presenceDenied presence = iota
+	presenceUnknown
+	presenceClaimed
+)
+
+// queryPresence returns presenceDenied only if each of stores answers that it lacks the content.
+func (r *Repairer) queryPresence(ctx context.Context, stores []peers.Peer, id contentID) presence {
+	ctx, cancel := context.WithTimeout(ctx, peerQueryTimeout)
+	defer cancel()
+	path, denials := peers.FormatBlobPath(id.blob), []protocol.ErrorCode{protocol.CodeNotFound}
+	if !id.isBlob() {
+		path, denials = modelsync.FormatModelFilePath(id.modelFile), append(denials, protocol.CodeNotYetAvailable, protocol.CodeExpired)
+	}
+	answers := make([]presence, len(stores)+1)
+	var requests sync.WaitGroup
+	for index, store := range stores {
+		requests.Go(func() {
+			if _, err := r.config.Peers.Fetch(ctx, store, peers.Control, transport.Request{Method: http.MethodHead, Path: path}, 0); err == nil {
+				answers[index] = presenceClaimed
+			} else if !slices.Contains(denials, protocol.GetErrorCode(err)) {
+				answers[index] = presenceUnknown
+			}
+		})
+	}
+	requests.Wait()
+	return slices.Max(answers)
+}
+
+// checkForLoss follows a failed repair, and reports whether the content is newly found to be lost. A
+// silent store may have it, and a ledger that is behind may not show yet that it has expired.
+func (r *Repairer) checkForLoss(ctx context.Context, layout *placement, id contentID, round uint64) (isNewlyLost bool) {
+	stores := layout.listOtherStores()
+	if r.config.Mirror.GetStatus().IsCatchingUp || slices.ContainsFunc(stores, func(store peers.Peer) bool { return !r.config.Peers.IsLive(store) }) {
+		return false
+	}
+	current, former := r.queryPresence(ctx, stores, id), presenceUnknown
+	if current == presenceDenied {
+		stores = nil
+		for _, removed := range r.listLastRemovedStores(layout) {
+			stores = append(stores, peers.Peer{DepotIndex: removed.DepotIndex, Address: removed.Address, Key: removed.Key})
+		}
+		former = r.queryPresence(ctx, stores, id)
+	}
+	if max(current, former) == presenceClaimed || r.hasContent(id) {
+		r.losses.removeLoss(id)
+		return false
+	}
+	return current == presenceDenied && r.losses.addLoss(id, loss{round: round, isDeniedByFormerStores: former == presenceDenied})
+}
+
+func (r *Repairer) hasContent(id contentID) bool {
+	if id.isBlob() {
+		return r.config.Blobs.Has(id.blob) && !r.config.Blobs.IsCorrupt(id.blob)
+	}
+	return r.config.Models.HasFile(id.modelFile)
+}
+
+// forgetObsoleteLosses removes the content that has expired, or has arrived by other means than a check.
+func (r *Repairer) forgetObsoleteLosses(ctx context.Context) {
+	for ctx.Err() == nil {
+		losses, hasExpiredBlobs := r.losses.copyLosses(), map[uint64]bool{}
+		for id, entry := range losses {
+			var hasExpired, isKnown bool
+			if !id.isBlob() {
+				status, err := r.GetModelStatus(id.modelFile)
+				hasExpired = err == nil && status != ModelRetained || r.hasContent(id)
+			} else if hasExpired, isKnown = hasExpiredBlobs[entry.round]; !isKnown {
+				hasExpired = r.config.Mirror.HasExpiredBlobs(entry.round)
+				hasExpiredBlobs[entry.round] = hasExpired
+			}
+			if hasExpired {
+				r.losses.removeLoss(id)
+			}
+		}
+		_ = notify.WaitForDuration(ctx, openRoundCheckInterval+time.Duration(len(losses))*lossReviewCost) // Fails only with ctx.
+	}
+}

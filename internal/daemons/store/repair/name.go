@@ -1,0 +1,41 @@
+package repair
+
+import (
+	"context"
+	"encoding/json"
+
+	"github.com/ciderlane/fedledger/internal/daemons/store/peers"
+	"github.com/ciderlane/fedledger/internal/platform/httpapi"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
+	"github.com/ciderlane/fedledger/internal/platform/transport"
+)
+
+// watchListedName finds out whether the roster lists this store under another name. The store would
+// then take uploads, but be responsible for no blob.
+func (r *Repairer) watchListedName(ctx context.Context) {
+	for ; ctx.Err() == nil; _ = notify.WaitForDuration(ctx, nameCheckInterval) {
+		r.listedName.Store(r.findListedName(ctx))
+	}
+}
+
+// findListedName returns nil if the roster has the configured name, or does not list the store, as before its
+// proposal and after its removal. A store does not know its public address, so it asks each one of its depot.
+func (r *Repairer) findListedName(ctx context.Context) *string {
+	self, isMember := r.config.Peers.GetSelf()
+	if !isMember || self.Address != "" {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, peerQueryTimeout)
+	defer cancel()
+	for _, store := range r.config.Peers.ListStores(self.DepotIndex) {
+		var status httpapi.Status
+		if !r.config.Peers.IsLive(store) {
+			continue
+		}
+		body, err := r.config.Peers.Fetch(ctx, store, peers.Control, transport.Request{Path: httpapi.PathStatus}, httpapi.MaxProofSize)
+		if err == nil && json.Unmarshal(body, &status) == nil && status.StoreName == self.Name {
+			return &store.Name
+		}
+	}
+	return nil
+}

@@ -1,0 +1,162 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
+	"github.com/ciderlane/fedledger/internal/daemons/store/mirror"
+	"github.com/ciderlane/fedledger/internal/daemons/store/modelsync"
+	"github.com/ciderlane/fedledger/internal/ledger/chain"
+	"github.com/ciderlane/fedledger/internal/ledger/ledgerdb"
+	"github.com/ciderlane/fedledger/internal/platform/flow"
+	"github.com/ciderlane/fedledger/internal/platform/notify"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// openRoundCache shares one comparison of the open round's blobs among the readers of the status.
+type openRoundCache struct {
+	mutex sync.Mutex
+	view  *mirror.View
+	time  time.Time
+	plan  repairPlan
+	// baseModel has been missing since baseModelTime.
+	baseModel     protocol.ModelHashes
+	baseModelTime time.Time
+}
+
+func (c *openRoundCache) invalidate() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.view = nil
+}
+
+// planOpenRound compares the disk with the saved updates of the round that has no summary yet, and
+// with the models that no retention expires.
+func (r *Repairer) planOpenRound(layout *placement, view *mirror.View) (*repairPlan, error) {
+	cache := &r.openRound
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	snapshot := view.Snapshot
+	if cache.view != view || time.Since(cache.time) >= openRoundCheckInterval {
+		blobs := make([]committedBlob, len(view.Updates))
+		for index, update := range view.Updates {
+			blobs[index] = committedBlob{blobfiles.NewEnvelopeKey(&update.Certificate.Envelope.Envelope), update.Certificate.Attestations.Signers}
+		}
+		plan := repairPlan{round: snapshot.State.Round.Number, blobSize: snapshot.Config.Schema.GetBlobSize()}
+		if _, err := r.addMissingBlobs(&plan, layout, blobs); err != nil {
+			return nil, err
+		}
+		plan.misplacedBlobs = nil // They record which envelopes this store has attested, until the round ends.
+		cache.view, cache.time, cache.plan = view, time.Now(), plan
+	}
+	plan := cache.plan
+	for _, kept := range listKeptModels(snapshot) {
+		if r.config.Models.HasModel(kept.Model) || kept.Model == snapshot.State.Round.BaseModel && r.isComputingBaseModel(snapshot) {
+			continue
+		}
+		files, err := r.listFiles(kept)
+		if err != nil {
+			return nil, err
+		}
+		for _, file := range files {
+			if !r.config.Models.HasFile(file.Hash) {
+				r.addMissingModelFile(&plan, file)
+			}
+		}
+	}
+	return &plan, nil
+}
+
+// isComputingBaseModel reports whether the missing base model is the result of the round that has just
+// ended. A round opens once three depots have it, which must not make the others unready. It requires
+// the mutex of r.openRound.
+func (r *Repairer) isComputingBaseModel(snapshot *chain.Snapshot) bool {
+	cache := &r.openRound
+	if model := snapshot.State.Round.BaseModel; cache.baseModel != model {
+		cache.baseModel, cache.baseModelTime = model, time.Now()
+	}
+	return time.Since(cache.baseModelTime) < newModelTimeout && r.config.ModelSyncer.HasOnlyPreviousModel(snapshot)
+}
+
+// listKeptModels returns the current, pending, released, candidate and forced models. They may repeat.
+func listKeptModels(snapshot *chain.Snapshot) []protocol.RoundModel {
+	models := append(snapshot.ListReleaseModels(), protocol.RoundModel{Model: snapshot.State.Round.BaseModel, Config: snapshot.State.Config})
+	if snapshot.PendingModel != nil {
+		models = append(models, protocol.RoundModel{Model: *snapshot.PendingModel, Config: snapshot.Governance.NextConfig})
+	}
+	return models
+}
+
+func (r *Repairer) listFiles(kept protocol.RoundModel) ([]modelsync.ModelFile, error) {
+	config, err := ledgerdb.LoadObject[protocol.Config](r.config.Mirror.GetDB(), kept.Config)
+	if err != nil {
+		return nil, err
+	}
+	return modelsync.ListModelFiles(kept.Model, &config.Schema), nil
+}
+
+// repairOpenRound runs beside checkRounds, so that no backlog of finished rounds delays it.
+func (r *Repairer) repairOpenRound(ctx context.Context) {
+	var failureCount int
+	var lossCheckTime time.Time
+	backoff := flow.Backoff{Min: openRoundCheckInterval, Max: maxOpenRoundRetryInterval}
+	for ; ctx.Err() == nil; _ = notify.WaitForDuration(ctx, backoff.GetDelay(failureCount)) {
+		view, _ := r.config.Mirror.Watch()
+		layout := r.getPlacement()
+		if layout == nil {
+			continue
+		}
+		plan, err := r.planOpenRound(layout, view)
+		if err == nil {
+			if time.Since(lossCheckTime) < maxRetryInterval {
+				plan.lostBlobs, plan.lostModelFiles = nil, nil
+			} else {
+				lossCheckTime = time.Now()
+			}
+			err = r.executeOpenRoundPlan(ctx, layout, plan)
+		}
+		if failureCount++; err == nil {
+			failureCount = 0
+		} else if failureCount > 1 && failureCount&(failureCount-1) == 0 { // The first failure is normal while a store starts.
+			r.logFailure(ctx, "open round or a model in use is incomplete", err, "round", view.Snapshot.State.Round.Number)
+		}
+	}
+}
+
+func (r *Repairer) executeOpenRoundPlan(ctx context.Context, layout *placement, plan *repairPlan) error {
+	if plan.getShortfall() == (shortfall{}) {
+		return nil
+	}
+	defer r.openRound.invalidate()
+	r.config.Models.AnnounceChange() // The syncer does not notice a deletion by another program.
+	return r.executePlan(ctx, layout, plan)
+}
+
+// isFetchedBySyncer reports whether the file belongs to the current or the pending model.
+func (r *Repairer) isFetchedBySyncer(hash protocol.Hash) bool {
+	snapshot := r.config.Mirror.GetSnapshot()
+	return containsFile(&snapshot.State.Round.BaseModel, hash) || containsFile(snapshot.PendingModel, hash)
+}
+
+// scrubKeptModels verifies the models of listKeptModels, whose rounds may have expired. A corrupt file
+// is deleted, and then repaired like a missing one.
+func (r *Repairer) scrubKeptModels(ctx context.Context) {
+	for ; ctx.Err() == nil; _ = notify.WaitForDuration(ctx, r.getProbeInterval()) {
+		var verified []protocol.ModelHashes
+		for _, kept := range listKeptModels(r.config.Mirror.GetSnapshot()) {
+			if slices.Contains(verified, kept.Model) {
+				continue
+			}
+			verified = append(verified, kept.Model)
+			files, err := r.listFiles(kept)
+			for _, file := range files {
+				err = errors.Join(err, r.scrubModelFile(ctx, file))
+			}
+			r.logFailure(ctx, "model in use was not verified", err, "model", kept.Model.Model)
+		}
+	}
+}

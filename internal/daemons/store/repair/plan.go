@@ -1,0 +1,107 @@
+package repair
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"github.com/ciderlane/fedledger/internal/daemons/store/blobfiles"
+	"github.com/ciderlane/fedledger/internal/daemons/store/modelsync"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// committedBlob is the blob of a committed update, with the depots that attested it.
+type committedBlob struct {
+	key     blobfiles.Key
+	holders protocol.DepotSet
+}
+
+// repairPlan is the difference between the disk and what the ledger obliges the store to hold of one round.
+type repairPlan struct {
+	round    uint64
+	blobSize int
+	// heldBlobs were attested by this depot, and substituteBlobs by a lost one.
+	heldBlobs, substituteBlobs []committedBlob
+	misplacedBlobs             []blobfiles.Key
+	modelFiles                 []modelsync.ModelFile
+	// No store has lostBlobs and lostModelFiles. The other lists exclude them.
+	lostBlobs      []committedBlob
+	lostModelFiles []modelsync.ModelFile
+}
+
+func (p *repairPlan) getShortfall() shortfall {
+	return shortfall{
+		HeldBlobs: uint64(len(p.heldBlobs)), SubstituteBlobs: uint64(len(p.substituteBlobs)),
+		MisplacedBlobs: uint64(len(p.misplacedBlobs)), ModelFiles: uint64(len(p.modelFiles)),
+		lostFiles: uint64(len(p.lostBlobs) + len(p.lostModelFiles)),
+	}
+}
+
+// planRepair compares the stored keys and file names of a finished round with the ledger.
+func (r *Repairer) planRepair(layout *placement, content *roundContent) (*repairPlan, error) {
+	plan := &repairPlan{round: content.manifest.Round, blobSize: content.schema.GetBlobSize()}
+	state := &r.config.Mirror.GetSnapshot().State
+	for _, file := range content.listModelFiles() {
+		// The syncer fetches the current model, without a rate limit.
+		if r.config.Models.HasFile(file.Hash) || containsFile(&state.Round.BaseModel, file.Hash) {
+			continue
+		}
+		if status, err := r.GetModelStatus(file.Hash); err != nil {
+			return nil, err
+		} else if status == ModelRetained {
+			r.addMissingModelFile(plan, file)
+		}
+	}
+	if r.config.Mirror.GetRetainedRounds().HasExpiredBlobs(content.summary) {
+		return plan, nil
+	}
+	blobs := make([]committedBlob, len(content.manifest.Updates))
+	for index := range blobs {
+		update := &content.manifest.Updates[index]
+		blobs[index] = committedBlob{blobfiles.NewUpdateKey(plan.round, update), update.Holders}
+	}
+	localCount, err := r.addMissingBlobs(plan, layout, blobs)
+	r.recordRoundSize(content, localCount)
+	return plan, err
+}
+
+func (r *Repairer) addMissingModelFile(plan *repairPlan, file modelsync.ModelFile) {
+	list := &plan.modelFiles
+	if r.losses.contains(contentID{modelFile: file.Hash}) {
+		list = &plan.lostModelFiles
+	}
+	if !slices.Contains(*list, file) {
+		*list = append(*list, file)
+	}
+}
+
+// addMissingBlobs compares blobs, which it shuffles, with the disk. It returns the number of local blobs of the round.
+func (r *Repairer) addMissingBlobs(plan *repairPlan, layout *placement, blobs []committedBlob) (localCount int, err error) {
+	localKeys, err := r.config.Blobs.ListBlobs(plan.round)
+	if err != nil {
+		return 0, err
+	}
+	isLocal := make(map[blobfiles.Key]bool, len(localKeys))
+	for _, key := range localKeys {
+		isLocal[key] = true
+	}
+	rand.Shuffle(len(blobs), func(i, j int) { blobs[i], blobs[j] = blobs[j], blobs[i] }) // Unavailable blobs must not always be first.
+	for _, blob := range blobs {
+		switch id, isHolder := (contentID{blob: blob.key}), blob.holders.Contains(layout.self.depotIndex); {
+		case !layout.isResponsible(blob.key):
+			r.losses.removeLoss(id)
+			if isLocal[blob.key] {
+				plan.misplacedBlobs = append(plan.misplacedBlobs, blob.key)
+			}
+		case isLocal[blob.key] && !r.config.Blobs.IsCorrupt(blob.key):
+			r.losses.removeLoss(id)
+		case !isHolder && !layout.isSubstitute(blob.key, blob.holders):
+		case r.losses.contains(id):
+			plan.lostBlobs = append(plan.lostBlobs, blob)
+		case isHolder:
+			plan.heldBlobs = append(plan.heldBlobs, blob)
+		default:
+			plan.substituteBlobs = append(plan.substituteBlobs, blob)
+		}
+	}
+	return len(localKeys), nil
+}

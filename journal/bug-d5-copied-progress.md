@@ -1,0 +1,11 @@
+# D5: a copied progress file made a handover complete
+
+**Found by** model testers of storage and of the operator's tools. A store that started from a copy of a running one lacked 40 of 70 replicas when its handover was reported complete.
+
+**Cause.** `blobs/repair-progress` recorded which rounds were complete, and the copy had read it after the round directories.
+
+**Fix.** The file proves nothing about rounds any more: every start compares all retained rounds with the disk, newest first. Tying the file to an address or an inode was rejected, because a restore in place keeps both.
+
+**Test.** `TestSavedProgressDoesNotProveRoundsComplete`.
+
+**Cost.** After a restart, `/readyz` waits for one manifest and one index file to be read per retained round. The store takes uploads and serves readers meanwhile.
