@@ -44,6 +44,9 @@ type Options struct {
 	// that nobody visits recovers. It is off because the client then cannot detect a rewrite of
 	// the history that it had verified; see journal/unit-file-repair.md.
 	ResetDamagedState bool
+	// AcceptSingleHead lets the first Sync of a client without state succeed if fewer than three depots
+	// answer. It is for diagnosing an outage: that head may be arbitrarily old.
+	AcceptSingleHead bool
 	// Mirrors replaces the roster as the source of reads. An element is an http, https or
 	// file URL, or the path of a directory. Uploads always go to the roster.
 	Mirrors []string
@@ -107,6 +110,8 @@ type Client struct {
 	viewLock *semaphore.Weighted
 	// view is nil until the first Sync. It is durable before it is stored here.
 	view atomic.Pointer[View]
+	// acceptsSingleHead tells that a client without a view needs no comparison.
+	acceptsSingleHead bool
 	// hasLostView tells that Open discarded damaged state files.
 	hasLostView bool
 	// config is the most recently used Config object.
@@ -134,6 +139,7 @@ func Open(network *protocol.Network, options Options) (*Client, error) {
 		blobQueue:       hedge.Queue[source]{MaxWindow: maxConnectionsPerStore},
 		viewLock:        semaphore.NewWeighted(1),
 	}
+	c.acceptsSingleHead = options.AcceptSingleHead || len(options.Mirrors) > 0
 	c.transport = c.newTransport(options.DialContext, len(options.Mirrors) > 0)
 	c.config.Store(&cachedConfig{hash: protocol.HashValue(&network.Genesis.Config), config: &network.Genesis.Config})
 	if options.StateDirectory != "" {

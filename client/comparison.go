@@ -27,6 +27,8 @@ type comparison struct {
 	failures   []error
 	// retrySources holds the sources whose failure may pass.
 	retrySources []source
+	// askedSources holds those of all passes of compareSources.
+	askedSources []source
 }
 
 // collectHeads asks sources, in order, until it has targetCount heads. It returns only fatal errors.
@@ -190,9 +192,4 @@ func (m *comparison) recordFailure(ctx context.Context, failed source, err error
 	if isRetryable(err) {
 		m.retrySources = append(m.retrySources, failed)
 	}
-}
-
-// hasKeyMismatch reports whether a store presented a key other than that of the roster.
-func (m *comparison) hasKeyMismatch() bool {
-	return slices.ContainsFunc(m.failures, func(err error) bool { return errors.Is(err, transport.ErrKeyMismatch) })
 }

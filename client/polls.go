@@ -49,8 +49,8 @@ type pollSet struct {
 	isFailover bool
 }
 
-// pollSources returns a head with a round number above afterRound, or nil if every source has
-// failed or ctx has ended. While that round is overdue, it adds a long poll after each failover
+// pollSources returns a head with a round number above afterRound, or nil if the roster is outdated,
+// every source has failed or ctx has ended. While that round is overdue, it adds a long poll after each failover
 // timeout and keeps the latest three, of which at least one goes to an honest depot. A unit of the
 // next sample, and a client that is no unit, opens those three before the round is due.
 func (c *Client) pollSources(ctx context.Context, afterRound uint64) *candidate {
@@ -80,7 +80,7 @@ func (s *pollSet) stopPolls() {
 }
 
 func (s *pollSet) waitForHead(ctx context.Context, isSampledNext bool) *candidate {
-	c, failures, sourceCount := s.client, map[source]error{}, len(s.idleSources)
+	c, failures, sources := s.client, map[source]error{}, slices.Clone(s.idleSources)
 	roundDelay, timeout := c.estimateTimeUntilRound(s.afterRound), c.getFailoverTimeout()
 	hedgeDelay := roundDelay + timeout
 	if isSampledNext { // Busy stores delay a large sample, whose further handshakes must not coincide.
@@ -99,8 +99,9 @@ func (s *pollSet) waitForHead(ctx context.Context, isSampledNext bool) *candidat
 				return poll.head
 			}
 			failures[poll.source], s.failedSources = c.recordFailure(poll.source, poll.err), append(s.failedSources, poll.source)
-			// A depot that has missed an upgrade holds its poll forever.
-			if len(failures) == sourceCount || checkVersionClaims(slices.Collect(maps.Values(failures)), protocol.WeakQuorum) != nil {
+			// A depot that has missed an upgrade or the rotation of keys holds its poll forever.
+			if len(failures) == len(sources) || isRosterOutdated(sources, failures) ||
+				checkVersionClaims(slices.Collect(maps.Values(failures)), protocol.WeakQuorum) != nil {
 				return nil
 			}
 			s.polls = slices.DeleteFunc(s.polls, func(other *longPoll) bool { return other == poll })

@@ -103,6 +103,7 @@ func (s *submission) runReceiptPoll(ctx context.Context, store source) {
 		s.finish(nil, err)
 	} else if err != nil && ctx.Err() == nil {
 		_ = s.client.recordFailure(store, err)
+		s.syncAfterKeyMismatch(err)
 	}
 }
 

@@ -26,13 +26,7 @@ func (s *submission) acceptRefusal(store source, code protocol.ErrorCode) {
 		return
 	}
 	s.pollGroup.Go(func() {
-		err := RetryWhileUnavailable(s.ctx, func() error {
-			_, err := s.client.Sync(s.ctx)
-			return err
-		})
-		if isFatal(err) {
-			s.finish(nil, err)
-		} else if err == nil && s.countRefusals(code) >= protocol.WeakQuorum {
+		if s.syncThroughOutage() == nil && s.countRefusals(code) >= protocol.WeakQuorum {
 			s.finish(nil, fmt.Errorf("%w by %d depots: %w", ErrRefused, protocol.WeakQuorum,
 				protocol.Errorf(code, "%s for unit %s in round %d", code, s.envelope.Unit, s.envelope.Round)))
 		}

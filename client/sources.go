@@ -116,6 +116,11 @@ func (s *sourceSet) setRoster(roster *protocol.Roster) {
 // listForRead returns the sources of ledger data and models.
 func (s *sourceSet) listForRead() []source { return s.listForUnit(0, s.readKey) }
 
+// listForRoster returns the stores of roster, which need not be that of the view.
+func (s *sourceSet) listForRoster(roster *protocol.Roster) []source {
+	return (&sourceSet{roster: roster}).listStores(s.depotOrder, 0, s.readKey)
+}
+
 // listForUnit is listForRead that prefers, within each depot, the store of unit in round.
 func (s *sourceSet) listForUnit(round uint64, unit protocol.PublicKey) []source {
 	if len(s.mirrors) > 0 {

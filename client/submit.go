@@ -73,13 +73,13 @@ func (c *Client) Submit(ctx context.Context, key *protocol.PrivateKey, update *U
 	if update.Size <= 0 {
 		return nil, protocol.Errorf(protocol.CodeSizeMismatch, "update has %d bytes", update.Size)
 	}
-	view, err := c.requireView(ctx)
+	_, err := c.requireView(ctx)
 	if err != nil {
 		return nil, err
 	}
 	c.emitEvent(source{depotIndex: -1}, Event{Kind: EventSubmit, Round: envelope.Round, Envelope: envelope})
 	s := &submission{
-		client: c, key: key, update: update, envelope: envelope, roster: &view.Roster, proofTime: time.Now(),
+		client: c, key: key, update: update, envelope: envelope, proofTime: time.Now(),
 		polls: map[source]chan struct{}{}, closingLock: semaphore.NewWeighted(1),
 	}
 	if s.chain, err = update.getSegmentChain(); err != nil {
@@ -106,7 +106,6 @@ type submission struct {
 	key      *protocol.PrivateKey
 	update   *Update
 	envelope *protocol.Envelope
-	roster   *protocol.Roster
 	chain    protocol.SegmentChain
 
 	sentBytes       [protocol.DepotCount]atomic.Int64
@@ -131,7 +130,7 @@ type submission struct {
 	polls     map[source]chan struct{}
 	pollGroup sync.WaitGroup
 
-	continuousPollOnce sync.Once
+	continuousPollOnce, rosterSyncOnce sync.Once
 
 	// closingLock lets only the first of the polls that end at a cutoff sync.
 	closingLock *semaphore.Weighted
@@ -262,6 +261,7 @@ func (s *submission) handleUploadError(ctx context.Context, store source, err er
 	if ctx.Err() != nil || errors.Is(err, hedge.ErrNotNeeded) {
 		return false
 	}
+	s.syncAfterKeyMismatch(err)
 	if !errors.Is(err, errUploadQuota) {
 		_ = s.client.recordFailure(store, err)
 	}

@@ -33,7 +33,8 @@ type SyncResult struct {
 //
 // A client that was restarted, was offline for a round or missed one needs answers from three
 // depots, or from all mirrors if there are fewer, because retired validator keys may have leaked.
-// Otherwise one answer is enough.
+// A new client needs three depots or one mirror, because two depots may be stale. Otherwise one
+// answer is enough.
 //
 // Sync reads no blocks. Only package audit detects an invalid entry in a new block that five
 // validators signed.
@@ -89,9 +90,9 @@ func (c *Client) compareSources(ctx context.Context, m *comparison, targetCount 
 	defer endRetryPeriod()
 	sources := c.sources.listForRead()
 	quorum := min(protocol.WeakQuorum, countGroups(sources))
-	unpinnedSources := listUnpinnedSources(sources)
 	for passCount := 0; ; passCount++ {
 		m.retrySources, m.staleHeads = nil, nil
+		m.askedSources = append(m.askedSources, slices.DeleteFunc(slices.Clone(sources), func(s source) bool { return slices.Contains(m.askedSources, s) })...)
 		if err := m.collectHeads(ctx, sources, targetCount); err != nil {
 			return err
 		}
@@ -99,17 +100,24 @@ func (c *Client) compareSources(ctx context.Context, m *comparison, targetCount 
 		if err := checkVersionClaims(m.failures, quorum); err != nil {
 			return err
 		}
+		var unaskedSources []source
+		if len(m.heads) < quorum {
+			unaskedSources = m.listUnaskedSources(ctx)
+		}
 		switch {
 		case ctx.Err() != nil:
 			return newCancellationError(ctx, "sync")
+		case len(unaskedSources) > 0:
+			sources = append(unaskedSources, m.retrySources...)
 		case len(m.heads) >= quorum || len(m.heads) > 0 && !c.needsComparison(m.base, m.heads[0].head):
 			return nil
 		// In a storm the first pass can outlast retryPeriod. With some heads, a second pass saves asking for all again.
 		case len(m.retrySources) > 0 && (retryPeriod.Err() == nil || passCount == 0 && len(m.heads) > 0):
 			sources = m.retrySources
 			_ = notify.WaitForDuration(ctx, computeBackoff(passCount, maxBackoff))
-		case len(unpinnedSources) > 0 && m.hasKeyMismatch():
-			sources, unpinnedSources = unpinnedSources, nil
+		case len(m.heads) > 0 && m.base == nil && !c.hasLostView:
+			return summarizeFailures(fmt.Sprintf("sync has %d of %d heads, which may be stale; to read from one store regardless, name it as a mirror or with --store",
+				len(m.heads), quorum), m.failures)
 		case len(m.heads) > 0:
 			return summarizeFailures(fmt.Sprintf("sync after a restart or missed rounds has %d of %d heads", len(m.heads), quorum), m.failures)
 		default:
@@ -158,16 +166,6 @@ func (c *Client) listSourcesForHeads(heads []*candidate) []source {
 		}
 	}
 	return c.sources.rankSources(sources)
-}
-
-// listUnpinnedSources returns the stores of sources as mirrors. A client that was offline while
-// most store keys were rotated learns the new roster from them.
-func listUnpinnedSources(sources []source) []source {
-	unpinnedSources := slices.DeleteFunc(slices.Clone(sources), func(s source) bool { return s.depotIndex < 0 })
-	for index := range unpinnedSources {
-		unpinnedSources[index].target.Key = protocol.PublicKey{}
-	}
-	return unpinnedSources
 }
 
 // adoptHead verifies the summaries and the roster of the first of heads, which extends base and the

@@ -138,7 +138,7 @@ func (u *segmentUpload) wouldWasteSegments(heldCount int) bool {
 func (u *segmentUpload) addProof(proof *protocol.ProgressProof) {
 	segmentCount := int(min(proof.SegmentCount, uint32(u.sentCount)))
 	isProgress := segmentCount > u.provenCount || !u.witnesses.ListDepots().Contains(int(proof.DepotIndex%protocol.DepotCount))
-	if !isProgress || !proof.IsValid(u.client.network.ID, u.roster, u.envelope) {
+	if !isProgress || !proof.IsValid(u.client.network.ID, &u.client.GetView().Roster, u.envelope) {
 		return
 	}
 	u.setWitness(int(proof.DepotIndex), max(u.witnesses[proof.DepotIndex], segmentCount))

@@ -31,6 +31,8 @@ type readerFlags struct {
 	isJSON      bool
 	// failoverTimeout applies if it exceeds readerFailoverTimeout.
 	failoverTimeout time.Duration
+	// acceptsSingleHead is client.Options.AcceptSingleHead.
+	acceptsSingleHead bool
 	// faults holds the failed sources of the client from openClient.
 	faults readerFaultLog
 }
@@ -73,7 +75,7 @@ func (f *readerFlags) openClient(command *cobra.Command, stateDirectory string) 
 	}
 	lightClient, err := client.Open(network, client.Options{
 		StateDirectory: stateDirectory, Mirrors: f.storeURLs, Observer: f.faults.observeEvent,
-		FailoverTimeout: max(readerFailoverTimeout, f.failoverTimeout), DialContext: dialContext,
+		FailoverTimeout: max(readerFailoverTimeout, f.failoverTimeout), DialContext: dialContext, AcceptSingleHead: f.acceptsSingleHead,
 	})
 	if errors.Is(err, client.ErrInvalidMirror) {
 		return nil, &usageError{err}

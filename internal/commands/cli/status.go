@@ -47,7 +47,7 @@ type storeOutput struct {
 }
 
 func newStatusCommand() *cobra.Command {
-	var flags readerFlags
+	flags := readerFlags{acceptsSingleHead: true}
 	var waitTimeout time.Duration
 	command := &cobra.Command{
 		Use:   "status",

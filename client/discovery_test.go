@@ -1,0 +1,84 @@
+package client_test
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ciderlane/fedledger/client"
+	"github.com/ciderlane/fedledger/internal/testing/mockstore"
+	"github.com/ciderlane/fedledger/internal/testing/testutil"
+	"github.com/ciderlane/fedledger/protocol"
+)
+
+// replaceCurrentDepots freezes the last staleCount stores, and then replaces the keys of all others,
+// and the addresses of movedDepots.
+func replaceCurrentDepots(t *testing.T, network *mockstore.Network, staleCount int, movedDepots protocol.DepotSet) {
+	for _, store := range network.Stores[protocol.DepotCount-staleCount:] {
+		store.FreezeAt(network.GetHead().Checkpoint.Checkpoint.Size)
+	}
+	for depotIndex := range protocol.DepotCount - staleCount {
+		network.ReplaceDepot(t, depotIndex, fmt.Sprint("successor-", depotIndex), !movedDepots.Contains(depotIndex))
+		network.FinishRounds(1)
+	}
+}
+
+func TestStaleDepotsDoNotHideReplacedOnesFromANewClient(t *testing.T) {
+	for name, movedDepots := range map[string]protocol.DepotSet{"same addresses": 0, "one known address": 0b111110} {
+		for staleCount := range protocol.MaxFaultyDepots + 1 {
+			for _, acceptSingleHead := range []bool{false, true} {
+				t.Run(fmt.Sprint(name, staleCount, acceptSingleHead), func(t *testing.T) {
+					mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+						replaceCurrentDepots(t, network, staleCount, movedDepots)
+						openSyncedClient(t, network, client.Options{AcceptSingleHead: acceptSingleHead})
+					})
+				})
+			}
+		}
+	}
+}
+
+func TestNewClientRefusesTheHeadsOfTwoDepots(t *testing.T) {
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		replaceCurrentDepots(t, network, protocol.MaxFaultyDepots, 0b11111)
+		_, err := openClient(t, network, client.Options{}).Sync(newContext(t))
+		requireClass(t, err, client.ErrUnavailable)
+		testutil.RequireEqual(t, "mention of the head count", strings.Contains(err.Error(), "2 of 3 heads"), true)
+		testutil.RequireValue(openClient(t, network, client.Options{AcceptSingleHead: true}).Sync(newContext(t)))
+	})
+}
+
+func TestNewClientWaitsForOverloadedDepotsBesideAStaleOne(t *testing.T) {
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		network.Stores[0].FreezeAt(network.GetHead().Checkpoint.Checkpoint.Size)
+		network.FinishRounds(1)
+		setFaults(network.Stores[1:], mockstore.RefuseWith(protocol.CodeOverloaded))
+		time.AfterFunc(time.Second, func() { setFaults(network.Stores[1:], nil) })
+		openSyncedClient(t, network, client.Options{})
+	})
+}
+
+func TestStaleDepotsDoNotHoldARunningClientAcrossKeyRotations(t *testing.T) {
+	for staleCount := 1; staleCount <= protocol.MaxFaultyDepots; staleCount++ {
+		mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+			c := openSyncedClient(t, network, client.Options{UnitKey: network.UnitKeys[0]})
+			replaceCurrentDepots(t, network, staleCount, 0)
+			ctx, cancel := context.WithTimeout(t.Context(), 2*mockstore.RoundPeriod)
+			defer cancel()
+			result := testutil.RequireValue(c.WaitForRound(ctx, 1))
+			testutil.RequireEqual(t, "round", result.View.GetRound().Number, network.GetHead().Last.State.Round.Number)
+		})
+	}
+}
+
+func TestSubmitFromAStoredViewFollowsKeyRotations(t *testing.T) {
+	mockstore.RunInVirtualTime(t, mockstore.Options{}, func(t *testing.T, network *mockstore.Network) {
+		c := openSyncedClient(t, network, client.Options{})
+		replaceCurrentDepots(t, network, 0, 0)
+		update, _ := newUpdate(network, network.UnitKeys[0], 1)
+		_, err := c.Submit(newContext(t), network.UnitKeys[0], update)
+		testutil.RequireNoError(t, err)
+	})
+}
